@@ -1,0 +1,12 @@
+# ferry_layer(NAME [USES layers...] [PUBLIC libraries...] [PRIVATE libraries...])
+# Makes the static library ferry_NAME from every source in the current folder.
+function(ferry_layer name)
+  cmake_parse_arguments(ARG "" "" "USES;PUBLIC;PRIVATE" ${ARGN})
+  file(GLOB_RECURSE sources CONFIGURE_DEPENDS *.cpp)
+  list(FILTER sources EXCLUDE REGEX "/main\\.cpp$")
+  list(TRANSFORM ARG_USES PREPEND ferry_)
+  add_library(ferry_${name} STATIC ${sources})
+  target_include_directories(ferry_${name} PUBLIC ${PROJECT_SOURCE_DIR}/src)
+  target_link_libraries(ferry_${name} PUBLIC ${ARG_USES} ${ARG_PUBLIC} PRIVATE ${ARG_PRIVATE})
+  set_property(GLOBAL APPEND PROPERTY FERRY_LAYERS ${name})
+endfunction()

@@ -1,0 +1,1 @@
+ferry_layer(bake USES scene PUBLIC TBB::tbb)

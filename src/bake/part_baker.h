@@ -1,0 +1,36 @@
+#pragma once
+
+#include "bake/source.h"
+#include "geometry/instance.h"
+#include "scene/blobs.h"
+#include "scene/scene_part.h"
+
+// Baking of what fits in memory, on the calling thread: for the generator, and for tests. Meshes
+// are in scene space, and of any size.
+namespace ferry {
+
+// A sixteen-thousandth of the geometry, within 256 KB to 4 MB.
+uint64_t default_region_size(uint64_t geometry_bytes);
+
+Asset bake_texture(AssetKey key, const TexelImage& image, BlobSink& blobs);
+// The coverage is the image's alpha.
+Asset bake_mask(AssetKey key, const TexelImage& image, BlobSink& blobs);
+
+// A prototype that is small enough to live with the regions that use it.
+struct BakedPrototype {
+  Asset asset;
+  Box bounds;  // For Instance::place.
+  uint64_t triangles = 0;
+  std::vector<AssetKey> assets;          // The textures and masks that it names.
+  std::vector<EmissiveTriangle> lights;  // In object space, with instance zero.
+};
+
+BakedPrototype bake_prototype(AssetKey key, std::span<const Mesh> meshes, BlobSink& blobs);
+
+// Cuts meshes and instances into regions of about `region_size` bytes at most. The result lists no
+// assets and does not count the prototypes' unique triangles: the caller adds those that it baked.
+ScenePart bake_part(std::span<const Mesh> meshes, std::span<const Instance> instances,
+                    std::span<const BakedPrototype> prototypes, uint64_t region_size,
+                    BlobSink& blobs);
+
+}  // namespace ferry

@@ -1,0 +1,39 @@
+#pragma once
+
+#include <filesystem>
+
+#include "bake/source.h"
+
+namespace ferry {
+
+// What an importer pours a scene into. Calls may come from many threads and in any order, and the
+// baked scene does not depend on that order. A call throws an Error if its data is bad (an index
+// out of range, a number that is not finite) or the disk is full; `place` starts that message.
+class SceneSink {
+ public:
+  // A Mesh may have no more triangles than this, nor three times as many vertices.
+  static constexpr size_t kMaxMeshTriangles = 1 << 16;
+
+  virtual ~SceneSink() = default;
+
+  // Into the world if `prototype` is zero, else into that prototype's object space. A transform
+  // that mirrors keeps the outside outside.
+  virtual void add_mesh(Mesh mesh, const Transform& transform, AssetKey prototype,
+                        const std::string& place) = 0;
+  // `id` is unique, stable as a mesh's is, and not zero. A prototype with no triangles draws
+  // nothing.
+  virtual void add_instance(uint64_t id, AssetKey prototype, const Transform& to_world,
+                            const std::string& place) = 0;
+
+  // Adding a key again does nothing. A mask's coverage is the image's alpha.
+  virtual void add_texture(ImageSource source) = 0;
+  virtual void add_mask(ImageSource source) = 0;
+  // Stores an image for a shot now, and returns the name by which the shot refers to it.
+  virtual std::string add_shot_image(const TexelImage& image) = 0;
+
+  // What the importer itself may keep resident, over all its threads, and where it may spill.
+  virtual uint64_t importer_memory() const = 0;
+  virtual std::filesystem::path scratch() const = 0;
+};
+
+}  // namespace ferry

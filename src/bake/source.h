@@ -1,0 +1,42 @@
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "base/texel_image.h"
+#include "base/transform.h"
+#include "shading/surface_parameters.h"
+#include "shading/texture_binding.h"
+
+// A scene before it is baked, as importers and the generator describe it.
+namespace ferry {
+
+struct Material {
+  std::string name;
+  SurfaceParameters parameters;
+  std::vector<TextureBinding> bindings;  // At most one for each target.
+};
+
+// A mesh, or a run of the triangles of one that is too big to hold at once.
+struct Mesh {
+  // Unique among the meshes of the world, or of its prototype, and not changed by edits elsewhere.
+  uint64_t id = 0;
+  uint32_t first_index = 0;  // Of triangles[0] within the whole mesh.
+  std::shared_ptr<const Material> material;
+  std::vector<Vec3f> positions;
+  std::vector<Vec3f> normals;  // One for each position, of any length; or none, for flat shading.
+  std::vector<Vec2f> uvs;      // One for each position, or none.
+  std::vector<std::array<uint32_t, 3>> triangles;  // Counter-clockwise from outside.
+};
+
+// An image that is decoded only when its turn comes, perhaps on another thread.
+struct ImageSource {
+  AssetKey key = 0;
+  std::string name;     // For messages.
+  uint64_t memory = 0;  // About how much `load` needs at its peak.
+  std::function<TexelImage()> load;
+};
+
+}  // namespace ferry

@@ -1,0 +1,1 @@
+ferry_layer(base PUBLIC fmt::fmt Threads::Threads PRIVATE PkgConfig::xxhash)

@@ -1,0 +1,146 @@
+#pragma once
+
+#include <array>
+#include <bit>
+#include <concepts>
+
+#include "base/math.h"
+
+// The elementary functions, from IEEE add, multiply, divide and square root alone. The C library
+// chooses its versions by CPU, so theirs would differ from one worker to the next. These are good
+// to a few units in the last place. Always call them qualified: `elementary::sin(x)`.
+namespace ferry::elementary {
+namespace detail {
+
+// Sums coefficient(i) x^i over as many terms as T's precision needs.
+template <typename T, int kFloatTerms, int kDoubleTerms, double (*kCoefficient)(int)>
+T series(T x) {
+  constexpr int kTerms = sizeof(T) == sizeof(float) ? kFloatTerms : kDoubleTerms;
+  constexpr std::array<T, kTerms> kTable = [] {
+    std::array<T, kTerms> table{};
+    for (int i = 0; i < kTerms; ++i) table[i] = static_cast<T>(kCoefficient(i));
+    return table;
+  }();
+  T sum = kTable[kTerms - 1];
+  for (int i = kTerms - 2; i >= 0; --i) sum = sum * x + kTable[i];
+  return sum;
+}
+
+constexpr double inverse_factorial(int n) {
+  double factorial = 1;
+  for (int i = 2; i <= n; ++i) factorial *= i;
+  return 1 / factorial;
+}
+constexpr double inverse_odd_factorial(int i) { return inverse_factorial(2 * i + 1); }
+constexpr double inverse_even_factorial(int i) { return inverse_factorial(2 * i); }
+constexpr double inverse_odd(int i) { return 1.0 / (2 * i + 1); }
+
+}  // namespace detail
+
+template <std::floating_point T>
+struct SinCos {
+  T sin;
+  T cos;
+};
+
+// Of an angle given in whole turns, so that multiples of a right angle are exact.
+template <std::floating_point T>
+SinCos<T> sin_cos_turns(T turns) {
+  const T quarters = (turns - std::floor(turns)) * 4;
+  const T quadrant = std::floor(quarters + T(0.5));
+  const T x = (quarters - quadrant) * (std::numbers::pi_v<T> / 2);
+  const T s = x * detail::series<T, 5, 9, detail::inverse_odd_factorial>(-x * x);
+  const T c = detail::series<T, 5, 9, detail::inverse_even_factorial>(-x * x);
+  const bool swapped = quadrant == 1 || quadrant == 3;
+  const T sine = swapped ? c : s;
+  const T cosine = swapped ? s : c;
+  return {quadrant == 2 || quadrant == 3 ? -sine : sine,
+          quadrant == 1 || quadrant == 2 ? -cosine : cosine};
+}
+
+template <std::floating_point T>
+SinCos<T> sin_cos(T angle) {
+  const SinCos<T> result = sin_cos_turns(std::abs(angle) * (std::numbers::inv_pi_v<T> / 2));
+  return {angle < 0 ? -result.sin : result.sin, result.cos};
+}
+
+template <std::floating_point T>
+T sin(T angle) {
+  return sin_cos(angle).sin;
+}
+
+template <std::floating_point T>
+T cos(T angle) {
+  return sin_cos(angle).cos;
+}
+
+template <std::floating_point T>
+T tan(T angle) {
+  const SinCos<T> both = sin_cos(angle);
+  return both.sin / both.cos;
+}
+
+template <std::floating_point T>
+T atan2(T y, T x) {
+  constexpr T kHalfTurn = std::numbers::pi_v<T>;
+  const T small = min(std::abs(x), std::abs(y));
+  const T large = max(std::abs(x), std::abs(y));
+  if (large == 0) return 0;
+  // Past tan(pi/8) the series converges slowly, so measure from the diagonal.
+  const bool from_diagonal = small > large * (std::numbers::sqrt2_v<T> - 1);
+  const T z = from_diagonal ? (small - large) / (small + large) : small / large;
+  T angle = z * detail::series<T, 8, 20, detail::inverse_odd>(-z * z);
+  if (from_diagonal) angle += kHalfTurn / 4;
+  if (std::abs(y) > std::abs(x)) angle = kHalfTurn / 2 - angle;
+  if (x < 0) angle = kHalfTurn - angle;
+  return y < 0 ? -angle : angle;
+}
+
+// Arguments outside [-1, 1] count as the nearer end.
+template <std::floating_point T>
+T acos(T x) {
+  return elementary::atan2(std::sqrt(max(T(0), (1 - x) * (1 + x))), x);
+}
+
+template <std::floating_point T>
+T asin(T x) {
+  return elementary::atan2(x, std::sqrt(max(T(0), (1 - x) * (1 + x))));
+}
+
+template <std::floating_point T>
+T exp2(T x) {
+  x = clamp(x, T(-1022), T(1023));
+  const T whole = std::floor(x + T(0.5));
+  const T fraction = (x - whole) * std::numbers::ln2_v<T>;
+  const auto power = std::bit_cast<double>((static_cast<int64_t>(whole) + 1023) << 52);
+  return static_cast<T>(power * detail::series<T, 8, 14, detail::inverse_factorial>(fraction));
+}
+
+// For x > 0.
+template <std::floating_point T>
+T log2(T x) {
+  const auto bits = std::bit_cast<int64_t>(static_cast<double>(x));
+  const int64_t exponent = (bits - std::bit_cast<int64_t>(std::numbers::sqrt2 / 2)) >> 52;
+  const auto mantissa = static_cast<T>(std::bit_cast<double>(bits - exponent * (1LL << 52)));
+  const T z = (mantissa - 1) / (mantissa + 1);
+  const T half_log = z * detail::series<T, 5, 11, detail::inverse_odd>(z * z);
+  return static_cast<T>(exponent) + half_log * (2 * std::numbers::log2e_v<T>);
+}
+
+template <std::floating_point T>
+T exp(T x) {
+  return elementary::exp2(x * std::numbers::log2e_v<T>);
+}
+
+template <std::floating_point T>
+T log(T x) {
+  return elementary::log2(x) * std::numbers::ln2_v<T>;
+}
+
+// A base of zero or less gives zero.
+template <std::floating_point T>
+T pow(T base, T exponent) {
+  return base > 0 ? elementary::exp2(elementary::log2(base) * exponent) : 0;
+}
+
+}  // namespace ferry::elementary

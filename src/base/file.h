@@ -1,0 +1,65 @@
+#pragma once
+
+#include <filesystem>
+
+#include "base/bytes.h"
+
+namespace ferry {
+
+// An open file. Every operation does all that was asked, or throws an Error that names the file.
+// A file that is missing or too short is BadInput; a full or failing disk is a Failure.
+class File {
+ public:
+  static File open(const std::filesystem::path& path);
+  // Empty, for writing and reading back.
+  static File create(const std::filesystem::path& path);
+
+  File(File&& other) noexcept;
+  File& operator=(File&& other) noexcept;
+  ~File();
+
+  const std::filesystem::path& path() const { return path_; }
+  uint64_t size() const;
+
+  // These two may be called from several threads at once.
+  void read_at(uint64_t offset, std::span<uint8_t> into) const;
+  void write_at(uint64_t offset, ByteView bytes);
+
+  void append(ByteView bytes);
+  void sync();
+  // Gives back the page cache that holds the file, so that it does not count as resident.
+  void drop_cache() const;
+
+ private:
+  File(std::filesystem::path path, int descriptor);
+
+  std::filesystem::path path_;
+  int descriptor_ = -1;
+  uint64_t appended_ = 0;
+};
+
+// A file that appears under its name whole, or not at all.
+class AtomicFile {
+ public:
+  explicit AtomicFile(std::filesystem::path path);
+  ~AtomicFile();
+  AtomicFile(const AtomicFile&) = delete;
+  AtomicFile& operator=(const AtomicFile&) = delete;
+
+  // The hidden file beside the final one, which is removed unless committed.
+  File& draft() { return draft_; }
+  // When this returns, the file and its name have reached the disk.
+  void commit();
+
+ private:
+  std::filesystem::path path_;
+  File draft_;
+  bool committed_ = false;
+};
+
+Bytes read_file(const std::filesystem::path& path);
+void write_file_atomically(const std::filesystem::path& path, ByteView bytes);
+// Makes the names in a folder durable.
+void sync_folder(const std::filesystem::path& folder);
+
+}  // namespace ferry

@@ -1,0 +1,39 @@
+#include "base/sections.h"
+
+#include "base/math.h"
+
+namespace ferry {
+namespace {
+
+// Where a section's records start if its length is written at or after `position`.
+size_t records_start(size_t position) {
+  return divide_up(position + sizeof(uint64_t), kSectionAlignment) * kSectionAlignment;
+}
+
+}  // namespace
+
+void SectionWriter::add_bytes(ByteView section) {
+  const uint64_t length = section.size();
+  bytes_.resize(records_start(bytes_.size()));
+  std::memcpy(bytes_.data() + bytes_.size() - sizeof(length), &length, sizeof(length));
+  bytes_.insert(bytes_.end(), section.begin(), section.end());
+}
+
+SectionReader::SectionReader(ByteView blob, std::string_view tag, std::string name)
+    : blob_(blob), position_(tag.size()), name_(std::move(name)) {
+  FERRY_ASSERT(reinterpret_cast<uintptr_t>(blob.data()) % kSectionAlignment == 0);
+  require(text_of(blob).starts_with(tag),
+          "it is of another kind, or from another version of Ferry");
+}
+
+ByteView SectionReader::next_bytes() {
+  const size_t start = records_start(position_);
+  require(start <= blob_.size(), "it is cut short");
+  uint64_t length = 0;
+  std::memcpy(&length, blob_.data() + start - sizeof(length), sizeof(length));
+  require(length <= blob_.size() - start, "it is cut short");
+  position_ = start + length;
+  return blob_.subspan(start, length);
+}
+
+}  // namespace ferry

@@ -1,0 +1,132 @@
+#pragma once
+
+#include <bit>
+#include <span>
+
+#include "geometry/simd.h"
+#include "geometry/slab.h"
+
+namespace ferry {
+
+// Up to eight children, whose boxes are 8-bit steps from the node's corner and contain the true
+// ones after decoding. The root is node 0, and children come after their parent.
+struct BvhNode {
+  static constexpr int kWidth = 8;
+  static constexpr uint8_t kNoChild = 0xff;
+
+  std::array<float, 3> corner;
+  std::array<float, 3> step;  // Powers of two, so that only the addition in `plane` rounds.
+  uint32_t first_node;
+  uint32_t first_item;
+  std::array<std::array<std::array<uint8_t, kWidth>, 2>, 3> planes;  // [axis][lower, upper][child]
+  std::array<uint8_t, kWidth> offset;  // From first_node or first_item, or kNoChild.
+  std::array<uint8_t, kWidth> count;   // Items in a leaf; zero for an inner node.
+
+  float plane(int axis, int steps) const {
+    return corner[axis] + static_cast<float>(steps) * step[axis];
+  }
+};
+static_assert(sizeof(BvhNode) == 96);
+
+inline constexpr uint32_t kMaxLeafItems = 8;
+inline constexpr uint32_t kMaxBvhItems = 1 << 28;
+inline constexpr int kMaxBvhDepth = 64;
+
+// An inner node or a run of items, in one word.
+struct BvhLink {
+  uint32_t bits;
+
+  bool is_leaf() const { return count() != 0; }
+  uint32_t index() const { return bits >> 4; }
+  uint32_t count() const { return bits & 15; }
+};
+
+// The children of one node that a ray passes.
+struct CrossedChildren {
+  alignas(32) std::array<float, BvhNode::kWidth> entry;
+  alignas(32) std::array<BvhLink, BvhNode::kWidth> link;
+  uint32_t mask;
+
+  // The next child's lane, while `mask` is not zero.
+  int pop() {
+    const int lane = std::countr_zero(mask);
+    mask &= mask - 1;
+    return lane;
+  }
+};
+
+// SlabRay::cross for eight boxes, keeping those entered at or before `limit`.
+inline void cross_children(const BvhNode& node, const SlabRay& ray, float limit,
+                           CrossedChildren& crossed) {
+  Float8 near = broadcast(0);
+  Float8 far = broadcast(limit);
+#pragma GCC unroll 3
+  for (int axis = 0; axis < 3; ++axis) {
+    const auto distance_to = [&](int side) {
+      const Float8 steps = _mm256_cvtepi32_ps(widen_bytes(node.planes[axis][side].data()));
+      const Float8 plane =
+          _mm256_fmadd_ps(steps, broadcast(node.step[axis]), broadcast(node.corner[axis]));
+      return plane - broadcast(ray.origin[axis]);
+    };
+    near = max8(distance_to(ray.near_side[axis]) * broadcast(ray.near_scale[axis]), near);
+    far = min8(distance_to(1 - ray.near_side[axis]) * broadcast(ray.far_scale[axis]), far);
+  }
+
+  const __m256i offset = widen_bytes(node.offset.data());
+  const __m256i count = widen_bytes(node.count.data());
+  const __m256i first = _mm256_blendv_epi8(_mm256_set1_epi32(static_cast<int>(node.first_item)),
+                                           _mm256_set1_epi32(static_cast<int>(node.first_node)),
+                                           _mm256_cmpeq_epi32(count, _mm256_setzero_si256()));
+  const __m256i link =
+      _mm256_or_si256(_mm256_slli_epi32(_mm256_add_epi32(first, offset), 4), count);
+  const __m256i absent = _mm256_cmpeq_epi32(offset, _mm256_set1_epi32(BvhNode::kNoChild));
+
+  _mm256_store_ps(crossed.entry.data(), near);
+  _mm256_store_si256(reinterpret_cast<__m256i*>(crossed.link.data()), link);
+  crossed.mask = less_equal(near, far) & ~_mm256_movemask_ps(_mm256_castsi256_ps(absent));
+}
+
+enum class Walk { kContinue, kStop };
+
+// Calls `visit(first, count)` for every leaf that the ray enters at or before `limit`, near ones
+// first. The visitor may lower `limit` as it goes, and returns a Walk.
+template <typename Visit>
+Walk walk_bvh(std::span<const BvhNode> nodes, const SlabRay& ray, const float& limit, Visit visit) {
+  if (nodes.empty()) return Walk::kContinue;
+  struct Pending {
+    BvhLink link;
+    float entry;
+  };
+  std::array<Pending, kMaxBvhDepth * BvhNode::kWidth> stack;
+  int size = 0;
+  CrossedChildren crossed;
+  for (BvhLink link{0};;) {
+    if (link.is_leaf()) {
+      if (visit(link.index(), link.count()) == Walk::kStop) return Walk::kStop;
+    } else {
+      cross_children(nodes[link.index()], ray, limit, crossed);
+      if (std::has_single_bit(crossed.mask)) {
+        link = crossed.link[crossed.pop()];
+        continue;
+      }
+      for (const int base = size; crossed.mask != 0;) {
+        const int lane = crossed.pop();
+        const Pending child{crossed.link[lane], crossed.entry[lane]};
+        int place = size++;
+        for (; place > base && stack[place - 1].entry < child.entry; --place) {
+          stack[place] = stack[place - 1];
+        }
+        stack[place] = child;
+      }
+    }
+    do {
+      if (size == 0) return Walk::kContinue;
+    } while (stack[--size].entry > limit);
+    link = stack[size].link;
+  }
+}
+
+// Whether walking these nodes stays inside them, inside `item_count` items and inside the stack.
+bool is_sound_bvh(std::span<const BvhNode> nodes, size_t item_count);
+
+}  // namespace ferry

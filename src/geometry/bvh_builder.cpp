@@ -1,0 +1,162 @@
+#include "geometry/bvh_builder.h"
+
+#include <algorithm>
+
+#include "base/error.h"
+#include "geometry/binary_tree.h"
+
+namespace ferry {
+namespace {
+
+constexpr int kWidth = BvhNode::kWidth;
+
+// Chooses which binary nodes become wide ones, so that their total area, and with it the expected
+// number that a ray visits, is least (Ylitie, Karras and Laine 2017).
+class Collapse {
+ public:
+  explicit Collapse(const BinaryTree& tree) : tree_(tree), plans_(tree.nodes.size()) {
+    for (size_t index = tree.nodes.size(); index-- > 0;) {
+      if (!tree.nodes[index].is_leaf()) plan(index);
+    }
+  }
+
+  // The binary nodes that are the children of a wide node.
+  std::vector<uint32_t> children_of(uint32_t index) const {
+    std::vector<uint32_t> children;
+    std::vector<std::pair<uint32_t, int>> pending = {{index, kWidth}};
+    while (!pending.empty()) {
+      const auto [node, lanes] = pending.back();
+      pending.pop_back();
+      const int on_left = plans_[node].left_lanes[lanes];
+      if (on_left == 0) {
+        children.push_back(node);
+      } else {
+        pending.emplace_back(tree_.nodes[node].left + 1, lanes - on_left);
+        pending.emplace_back(tree_.nodes[node].left, on_left);
+      }
+    }
+    return children;
+  }
+
+ private:
+  // Indexed by how many lanes of its parent a subtree may fill.
+  struct Plan {
+    std::array<float, kWidth + 1> cost{};
+    std::array<uint8_t, kWidth + 1> left_lanes{};  // Zero: it stays whole, in one lane.
+  };
+
+  void plan(size_t index) {
+    const Plan& left = plans_[tree_.nodes[index].left];
+    const Plan& right = plans_[tree_.nodes[index].left + 1];
+    Plan& own = plans_[index];
+    for (int lanes = 2; lanes <= kWidth; ++lanes) {
+      for (int on_left = 1; on_left < lanes; ++on_left) {
+        const float cost = left.cost[on_left] + right.cost[lanes - on_left];
+        if (on_left > 1 && cost >= own.cost[lanes]) continue;
+        own.cost[lanes] = cost;
+        own.left_lanes[lanes] = static_cast<uint8_t>(on_left);
+      }
+    }
+    own.cost[1] = own.cost[kWidth] + tree_.nodes[index].box.half_area();
+    for (int lanes = 2; lanes < kWidth; ++lanes) {
+      if (own.cost[lanes] <= own.cost[1]) continue;
+      own.cost[lanes] = own.cost[1];
+      own.left_lanes[lanes] = 0;
+    }
+  }
+
+  const BinaryTree& tree_;
+  std::vector<Plan> plans_;
+};
+
+BvhNode empty_node(const Box& box) {
+  BvhNode node{};
+  node.offset.fill(BvhNode::kNoChild);
+  for (int axis = 0; axis < 3; ++axis) {
+    const float rough = max(box.extent()[axis] / 255, 0x1p-100f);
+    node.corner[axis] = box.lower[axis];
+    node.step[axis] = std::bit_cast<float>(std::bit_cast<uint32_t>(rough) & 0x7f800000);
+    while (node.plane(axis, 255) < box.upper[axis]) node.step[axis] *= 2;
+  }
+  return node;
+}
+
+// Checks each plane after decoding, as the ray will see it.
+void set_child_box(BvhNode& node, int lane, const Box& box) {
+  for (int axis = 0; axis < 3; ++axis) {
+    const auto steps_to = [&](float plane) {
+      return static_cast<int>(clamp((plane - node.corner[axis]) / node.step[axis], 0.0f, 255.0f));
+    };
+    int lower = steps_to(box.lower[axis]);
+    int upper = steps_to(box.upper[axis]);
+    while (node.plane(axis, lower) > box.lower[axis]) --lower;
+    while (node.plane(axis, upper) < box.upper[axis]) ++upper;
+    FERRY_ASSERT(lower >= 0 && upper <= 255);
+    node.planes[axis][0][lane] = static_cast<uint8_t>(lower);
+    node.planes[axis][1][lane] = static_cast<uint8_t>(upper);
+  }
+}
+
+void add_wide_nodes(const BinaryTree& tree, Bvh& bvh) {
+  const Collapse collapse(tree);
+  bvh.nodes.resize(1);
+  bvh.order.reserve(tree.order.size());
+  std::vector<std::pair<size_t, uint32_t>> pending = {{0, 0}};  // Wide node, binary node.
+  while (!pending.empty()) {
+    const auto [place, source] = pending.back();
+    pending.pop_back();
+    BvhNode node = empty_node(tree.nodes[source].box);
+    node.first_node = static_cast<uint32_t>(bvh.nodes.size());
+    node.first_item = static_cast<uint32_t>(bvh.order.size());
+    int lane = 0;
+    for (const uint32_t index : collapse.children_of(source)) {
+      const BinaryTree::Node& child = tree.nodes[index];
+      set_child_box(node, lane, child.box);
+      if (child.is_leaf()) {
+        node.offset[lane] = static_cast<uint8_t>(bvh.order.size() - node.first_item);
+        node.count[lane] = static_cast<uint8_t>(child.item_count);
+        const auto items = tree.order.begin() + child.first_item;
+        bvh.order.insert(bvh.order.end(), items, items + child.item_count);
+      } else {
+        node.offset[lane] = static_cast<uint8_t>(bvh.nodes.size() - node.first_node);
+        pending.emplace_back(bvh.nodes.size(), index);
+        bvh.nodes.emplace_back();
+      }
+      ++lane;
+    }
+    bvh.nodes[place] = node;
+  }
+}
+
+// Opens the largest box until there are enough.
+std::vector<Box> make_cover(const BinaryTree& tree, uint32_t limit) {
+  if (limit == 0) return {};
+  const auto openable_area = [&](uint32_t index) {
+    return tree.nodes[index].is_leaf() ? -1 : tree.nodes[index].box.half_area();
+  };
+  std::vector<uint32_t> front = {0};
+  while (front.size() < limit) {
+    uint32_t& largest = *std::ranges::max_element(front, {}, openable_area);
+    if (tree.nodes[largest].is_leaf()) break;
+    const uint32_t left = tree.nodes[largest].left;
+    largest = left;
+    front.push_back(left + 1);
+  }
+  std::vector<Box> cover;
+  cover.reserve(front.size());
+  for (const uint32_t index : front) cover.push_back(tree.nodes[index].box);
+  return cover;
+}
+
+}  // namespace
+
+Bvh build_bvh(std::span<const Box> boxes, const BvhOptions& options) {
+  Bvh bvh;
+  if (boxes.empty()) return bvh;
+  const BinaryTree tree = BinaryTree::build(boxes, options.leaf_items);
+  add_wide_nodes(tree, bvh);
+  bvh.cover = make_cover(tree, options.cover_boxes);
+  return bvh;
+}
+
+}  // namespace ferry

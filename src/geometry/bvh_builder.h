@@ -1,0 +1,26 @@
+#pragma once
+
+#include <vector>
+
+#include "geometry/bvh.h"
+
+namespace ferry {
+
+struct BvhOptions {
+  // A leaf holds up to this many items, and costs the same however many it holds.
+  uint32_t leaf_items = kMaxLeafItems;
+  // How many boxes `Bvh::cover` may have.
+  uint32_t cover_boxes = 0;
+};
+
+struct Bvh {
+  std::vector<BvhNode> nodes;   // Empty if there are no items.
+  std::vector<uint32_t> order;  // Leaves address items in this order: order[place] is the input's.
+  std::vector<Box> cover;       // A few tight boxes; each item's box lies inside one of them.
+};
+
+// A binned surface-area build on one thread. The result depends on the boxes and their order alone,
+// so that equal geometry gives equal blobs on any machine. Boxes must be finite and not empty.
+Bvh build_bvh(std::span<const Box> boxes, const BvhOptions& options);
+
+}  // namespace ferry

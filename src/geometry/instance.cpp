@@ -1,0 +1,31 @@
+#include "geometry/instance.h"
+
+namespace ferry {
+
+std::optional<Instance> Instance::place(uint64_t id, uint64_t prototype, const Box& object_bounds,
+                                        const Transform& to_world) {
+  Instance instance{
+      id, prototype, {}, to_float(to_world.linear.inverse()), to_float(to_world.translation)};
+  const Transform rounded = instance.to_world();
+  if (!is_finite(instance.to_object) || !is_finite(rounded.linear)) return std::nullopt;
+
+  for (int corner = 0; corner < 8; ++corner) {
+    Vec3f point;
+    for (int axis = 0; axis < 3; ++axis) {
+      point[axis] = (corner >> axis & 1 ? object_bounds.upper : object_bounds.lower)[axis];
+    }
+    const Vec3f placed = to_float(rounded.point(to_double(point)));
+    if (!is_finite(placed) || max_component(abs(placed)) > kMaxCoordinate) return std::nullopt;
+    instance.bounds.add(placed);
+  }
+  // Rounding the ray in object space costs in proportion to the distance from the instance's
+  // origin.
+  const Box& box = instance.bounds;
+  const float reach =
+      max_component(max(abs(box.lower - instance.position), abs(box.upper - instance.position)));
+  const Vec3f slack = Vec3f{1, 1, 1} * (reach * 0x1p-18f);
+  instance.bounds = padded(padded({box.lower - slack, box.upper + slack}));
+  return instance;
+}
+
+}  // namespace ferry

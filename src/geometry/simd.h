@@ -1,0 +1,25 @@
+#pragma once
+
+#include <immintrin.h>
+
+#include <cstdint>
+
+// Eight floats at once. The arithmetic operators are the compiler's, and round as scalar ones do.
+namespace ferry {
+
+using Float8 = __m256;
+
+inline Float8 broadcast(float value) { return _mm256_set1_ps(value); }
+inline Float8 min8(Float8 a, Float8 b) { return _mm256_min_ps(a, b); }
+inline Float8 max8(Float8 a, Float8 b) { return _mm256_max_ps(a, b); }
+
+// One bit for each lane where a <= b.
+inline uint32_t less_equal(Float8 a, Float8 b) {
+  return _mm256_movemask_ps(_mm256_cmp_ps(a, b, _CMP_LE_OQ));
+}
+
+inline __m256i widen_bytes(const uint8_t* eight) {
+  return _mm256_cvtepu8_epi32(_mm_loadl_epi64(reinterpret_cast<const __m128i*>(eight)));
+}
+
+}  // namespace ferry

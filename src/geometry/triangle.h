@@ -1,0 +1,93 @@
+#pragma once
+
+#include <optional>
+
+#include "geometry/simd.h"
+#include "geometry/slab.h"
+
+// Whether and where a ray meets a triangle is a pure function of the two:
+//   1. The ray's line passes Woop's watertight edge test, in float, with zero counting as inside.
+//   2. The ray passes the triangle's own box.
+//   3. t is the distance to the triangle's plane, in double, clamped into the own box; and t > 0.
+// The closest hit is the least (t, triangle id). See journal/exact-hits.md.
+namespace ferry {
+
+using Corners = std::array<Vec3f, 3>;
+
+// What every tree, region and map box that leads to the triangle must contain. A box may be cut
+// into closed pieces, provided that every piece is kept.
+inline Box own_box(const Corners& p) {
+  return padded({min(min(p[0], p[1]), p[2]), max(max(p[0], p[1]), p[2])});
+}
+
+// A ray, with the shear that makes it the +z axis.
+struct TriangleRay {
+  explicit TriangleRay(const Ray& source)
+      : ray(source),
+        slab(source),
+        z(max_axis(abs(source.direction))),
+        x(z == 2 ? 0 : z + 1),
+        y(x == 2 ? 0 : x + 1),
+        shear_x(source.direction[x] / source.direction[z]),
+        shear_y(source.direction[y] / source.direction[z]) {}
+
+  Ray ray;
+  SlabRay slab;
+  int z, x, y;
+  float shear_x, shear_y;
+};
+
+struct Point8 {
+  Float8 axis[3];
+};
+
+// Step 1 for eight triangles: one bit for each that passes.
+inline uint32_t pass_edges(const TriangleRay& ray, const Point8& a, const Point8& b,
+                           const Point8& c) {
+  struct Sheared {
+    Float8 x, y;
+  };
+  const auto shear = [&](const Point8& p) {
+    const auto from_origin = [&](int k) { return p.axis[k] - broadcast(ray.slab.origin[k]); };
+    const Float8 z = from_origin(ray.z);
+    return Sheared{from_origin(ray.x) - broadcast(ray.shear_x) * z,
+                   from_origin(ray.y) - broadcast(ray.shear_y) * z};
+  };
+  const Sheared p = shear(a);
+  const Sheared q = shear(b);
+  const Sheared r = shear(c);
+  const Float8 u = r.x * q.y - r.y * q.x;
+  const Float8 v = p.x * r.y - p.y * r.x;
+  const Float8 w = q.x * p.y - q.y * p.x;
+  const Float8 zero = broadcast(0);
+  // Both hold only if all three are zero, when the ray sees the triangle edge on.
+  return less_equal(zero, min8(min8(u, v), w)) ^ less_equal(max8(max8(u, v), w), zero);
+}
+
+// Steps 2 and 3, for a triangle that passed step 1.
+inline std::optional<float> hit_distance(const TriangleRay& ray, const Corners& p) {
+  const Interval inside = ray.slab.cross(own_box(p));
+  if (inside.empty()) return std::nullopt;
+  const Vec3d a = to_double(p[0]);
+  const Vec3d normal = cross(to_double(p[1]) - a, to_double(p[2]) - a);
+  const double to_plane =
+      dot(a - to_double(ray.ray.origin), normal) / dot(to_double(ray.ray.direction), normal);
+  const float t = inside.clamp(static_cast<float>(to_plane));
+  if (t > 0) return t;
+  return std::nullopt;
+}
+
+// Where the ray meets the triangle's plane, moved onto the triangle, as weights of the corners.
+inline Vec3d barycentric_weights(const Ray& ray, const Corners& p) {
+  const Vec3d origin = to_double(ray.origin);
+  const Vec3d d = to_double(ray.direction);
+  const Vec3d a = to_double(p[0]) - origin;
+  const Vec3d b = to_double(p[1]) - origin;
+  const Vec3d c = to_double(p[2]) - origin;
+  const Vec3d volumes = {dot(d, cross(b, c - b)), dot(d, cross(c, a - c)), dot(d, cross(a, b - a))};
+  const Vec3d weights = max(Vec3d{}, volumes.x + volumes.y + volumes.z < 0 ? -volumes : volumes);
+  const double sum = weights.x + weights.y + weights.z;
+  return std::isnormal(sum) ? weights / sum : Vec3d{1.0 / 3, 1.0 / 3, 1.0 / 3};
+}
+
+}  // namespace ferry

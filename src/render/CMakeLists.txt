@@ -1,0 +1,1 @@
+ferry_layer(render USES scene PRIVATE PkgConfig::OpenEXR TBB::tbb)

@@ -1,0 +1,22 @@
+#pragma once
+
+#include <map>
+#include <string>
+#include <variant>
+#include <vector>
+
+#include "shading/shot.h"
+
+namespace ferry {
+
+// A developed picture, as an EXR file holds it.
+struct Image {
+  uint32_t width = 0;  // Of the whole frame.
+  uint32_t height = 0;
+  PixelRect window;  // The part that has data.
+  std::map<std::string, std::vector<float>>
+      channels;  // Each covers the window, in rows from the top.
+  std::map<std::string, std::variant<int, std::string>> attributes;
+};
+
+}  // namespace ferry

@@ -1,0 +1,1 @@
+ferry_layer(scene USES shading PRIVATE nlohmann_json::nlohmann_json)

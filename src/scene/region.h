@@ -1,0 +1,91 @@
+#pragma once
+
+#include <vector>
+
+#include "base/bytes.h"
+#include "geometry/bvh.h"
+#include "geometry/instance.h"
+#include "geometry/triangle.h"
+#include "shading/surface_parameters.h"
+#include "shading/texture_binding.h"
+
+namespace ferry {
+
+struct RegionVertex {
+  Vec3f position;
+  uint32_t normal;  // Octahedral<16>, or zero in a mesh that is shaded flat.
+};
+
+// The geometric normal faces the side from which the corners run counter-clockwise; in an instance,
+// as seen in object space.
+struct RegionTriangle {
+  std::array<uint32_t, 3> vertices;
+  uint32_t surface;
+  uint32_t index;  // Within its mesh.
+};
+
+// A mesh that has triangles in the region.
+struct RegionSurface {
+  uint64_t mesh;
+  uint32_t material;
+  uint32_t cut_out;  // Which of the region's bindings has the target kAlpha, or kOpaque.
+
+  static constexpr uint32_t kOpaque = ~0U;
+};
+
+struct RegionMaterial {
+  uint64_t name;  // hash_text of it.
+  uint32_t first_binding;
+  uint32_t binding_count;  // The cut-out is not among these.
+  SurfaceParameters parameters;
+  uint32_t unused = 0;
+};
+static_assert(sizeof(RegionMaterial) == 20 + sizeof(SurfaceParameters));
+
+// The arrays of a region's blob. A prototype's blob is the same, without instances.
+template <template <typename> typename Array>
+struct RegionArrays {
+  Array<BvhNode> triangle_nodes;
+  Array<RegionTriangle> triangles;  // In the order of the leaves.
+  Array<RegionVertex> vertices;
+  Array<Vec2f> uvs;  // One for each vertex; or none, and then they are all zero.
+  Array<RegionSurface> surfaces;
+  Array<RegionMaterial> materials;
+  Array<TextureBinding> bindings;
+  Array<BvhNode> instance_nodes;
+  Array<Instance> instances;  // In the order of the leaves.
+};
+
+template <typename T>
+using OwnedArray = std::vector<T>;
+template <typename T>
+using ViewedArray = std::span<const T>;
+
+using RegionContents = RegionArrays<OwnedArray>;
+
+Bytes encode_region(const RegionContents& contents);
+
+// A region's blob, used where it lies. Construction checks every index in it, so that no blob can
+// lead a ray outside it; it throws BadInput with `name` otherwise.
+class Region : public RegionArrays<ViewedArray> {
+ public:
+  Region(Bytes blob, const std::string& name);
+  Region(const Region&) = delete;
+  Region& operator=(const Region&) = delete;
+
+  ByteView blob() const { return blob_; }
+
+  Corners corners(const RegionTriangle& triangle) const {
+    return {vertices[triangle.vertices[0]].position, vertices[triangle.vertices[1]].position,
+            vertices[triangle.vertices[2]].position};
+  }
+  std::array<Vec2f, 3> corner_uvs(const RegionTriangle& triangle) const {
+    if (uvs.empty()) return {};
+    return {uvs[triangle.vertices[0]], uvs[triangle.vertices[1]], uvs[triangle.vertices[2]]};
+  }
+
+ private:
+  Bytes blob_;
+};
+
+}  // namespace ferry

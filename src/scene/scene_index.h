@@ -1,0 +1,84 @@
+#pragma once
+
+#include <unordered_map>
+
+#include "scene/scene_map.h"
+#include "scene/scene_part.h"
+
+namespace ferry {
+
+struct NamedShot {
+  std::string name;
+  std::string json;  // Any images in it are blobs of kind kShotImage.
+};
+
+struct SceneDescription {
+  ScenePart whole;
+  // Scene space, in which everything is baked and traced, has its zero here in the source's
+  // coordinates. It keeps floats fine for a scene that lies far from the source's zero.
+  Vec3d origin;
+  std::vector<NamedShot> shots;  // At least one. The first is the default.
+};
+
+// Builds the map. A scene's id is the id of this blob.
+Bytes encode_index(SceneDescription scene);
+
+// The one blob of a scene that every node holds: the map, the light table, the shots, and the names
+// of all the other blobs. Construction checks it, and throws BadInput with `name`.
+class SceneIndex {
+ public:
+  struct RegionRecord {
+    BlobId blob;
+    uint64_t bytes;
+    uint32_t first_companion;
+    uint32_t companion_count;
+  };
+  struct AssetRecord {
+    Asset asset;
+    uint32_t home;  // The region that it is stored with: one that uses it, or else 0.
+    uint32_t unused = 0;
+  };
+
+  SceneIndex(Bytes blob, const std::string& name);
+  SceneIndex(const SceneIndex&) = delete;
+  SceneIndex& operator=(const SceneIndex&) = delete;
+
+  const BlobId& id() const { return id_; }
+  ByteView blob() const { return blob_; }
+  Vec3d origin() const { return origin_; }
+  const Box& bounds() const { return bounds_; }  // In scene space; empty if the scene is.
+  const SceneCounts& counts() const { return counts_; }
+  const SceneMap& map() const { return map_; }
+  std::span<const EmissiveTriangle> lights() const { return lights_; }  // Sorted by id.
+  std::span<const NamedShot> shots() const { return shots_; }
+
+  std::span<const RegionRecord> regions() const { return regions_; }
+  std::span<const AssetRecord> assets() const { return assets_; }
+  // The masks and prototypes that must be resident to trace a region, as indices into `assets`.
+  std::span<const uint32_t> companions(uint32_t region) const {
+    return companions_.subspan(regions_[region].first_companion, regions_[region].companion_count);
+  }
+  // Throws BadInput unless the scene has such an asset.
+  uint32_t find_asset(AssetKey key, AssetKind kind) const;
+
+  // Of regions, prototypes and masks; and of everything else but the index.
+  uint64_t geometry_bytes() const;
+  uint64_t texture_bytes() const;
+
+ private:
+  Bytes blob_;
+  std::string name_;
+  BlobId id_;
+  Vec3d origin_;
+  Box bounds_;
+  SceneCounts counts_;
+  SceneMap map_;
+  std::span<const RegionRecord> regions_;
+  std::span<const AssetRecord> assets_;
+  std::span<const uint32_t> companions_;
+  std::span<const EmissiveTriangle> lights_;
+  std::vector<NamedShot> shots_;
+  std::unordered_map<AssetKey, uint32_t> assets_by_key_;
+};
+
+}  // namespace ferry

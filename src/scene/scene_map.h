@@ -1,0 +1,67 @@
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "base/sections.h"
+#include "geometry/bvh.h"
+#include "geometry/instance.h"
+#include "scene/scene_part.h"
+
+namespace ferry {
+
+// A place that a ray can visit: a region of the world, or one region of one instance of a prototype
+// that was cut up. The first sites are the regions themselves, under their own numbers.
+using Site = uint32_t;
+inline constexpr Site kNoSite = ~Site{0};
+
+// Which regions a ray may meet, and in what order. It is conservative, never approximate: any hit
+// at t lies in a site that the ray enters at or before t.
+class SceneMap {
+ public:
+  struct Location {
+    uint32_t region;
+    const Instance* instance;  // Null for a region of the world.
+  };
+
+  // Adds the map's sections to an index, and returns the bounds of the world.
+  static Box encode(const ScenePart& whole, SectionWriter& writer);
+
+  SceneMap() = default;
+  SceneMap(SectionReader& reader, uint32_t region_count);
+
+  uint32_t site_count() const { return site_count_; }
+  Location locate(Site site) const {
+    return site < region_count_ ? Location{site, nullptr} : locate_in_instance(site);
+  }
+  size_t bytes() const;
+
+ private:
+  friend class Itinerary;
+
+  // The world's tree is first. Its items below region_count_ are regions, and the rest count on
+  // through the instances. In a prototype's tree, an item is a position in `regions`.
+  struct Tree {
+    uint32_t first_node, node_count;
+    uint32_t first_item, item_count;
+    uint32_t first_region, region_count;
+  };
+  struct PlacedTree {
+    Instance instance;
+    uint32_t tree;
+    Site first_site;
+  };
+  struct Encoder;
+
+  Location locate_in_instance(Site site) const;
+
+  uint32_t region_count_ = 0;
+  uint32_t site_count_ = 0;
+  std::span<const Tree> trees_;
+  std::span<const BvhNode> nodes_;
+  std::span<const uint32_t> items_;
+  std::span<const uint32_t> regions_;
+  std::span<const PlacedTree> instances_;
+};
+
+}  // namespace ferry

@@ -1,0 +1,64 @@
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "base/hash.h"
+#include "geometry/instance.h"
+#include "scene/texture.h"
+#include "shading/emissive_triangle.h"
+
+namespace ferry {
+
+enum class AssetKind : uint32_t { kTexture, kMask, kPrototype, kShotImage };
+
+// A blob that is not a region.
+struct Asset {
+  AssetKey key = 0;  // Not zero, and unique in its scene whatever the kind.
+  BlobId blob;
+  uint64_t bytes = 0;
+  AssetKind kind = AssetKind::kTexture;
+  TextureShape shape;  // Of a texture.
+};
+static_assert(sizeof(Asset) == 48);
+
+// What the index needs to know of a region.
+struct RegionSummary {
+  BlobId blob;
+  uint64_t bytes = 0;
+  // Zero for a piece of the world. Else the key of the prototype that was too big to live with its
+  // users and was cut into regions; the boxes are then in its object space.
+  AssetKey prototype = 0;
+  std::vector<Box>
+      boxes;  // Together they hold every piece of an own box that the region answers for.
+  std::vector<AssetKey> assets;  // All that it names, directly or through a prototype.
+};
+
+struct SceneCounts {
+  uint64_t triangles = 0;  // Unique ones: a prototype's count once.
+  uint64_t instances = 0;
+  uint64_t instanced_triangles = 0;  // As rendered, over all instances.
+  uint64_t emissive_triangles = 0;   // As rendered, in the light table or not.
+};
+
+// Some of a scene, whose blobs are already stored. Parts are made apart, on any thread or machine,
+// and joined in a fixed order.
+struct ScenePart {
+  // Neighbours in this order should be neighbours in space: runs of it go to one worker.
+  std::vector<RegionSummary> regions;
+  std::vector<Asset> assets;            // Several parts may list the same one.
+  std::vector<Instance> cut_instances;  // Of the prototypes that were cut into regions.
+  std::vector<EmissiveTriangle> lights;
+  SceneCounts counts;
+
+  // Keeps only the brightest kMaxTableLights lights, whatever the order of joining.
+  void join(ScenePart other);
+  void trim_lights();
+};
+
+inline constexpr size_t kMaxTableLights = 1 << 17;
+
+Bytes encode_part(const ScenePart& part);
+ScenePart decode_part(ByteView blob, const std::string& name);
+
+}  // namespace ferry

@@ -1,0 +1,67 @@
+#pragma once
+
+#include <optional>
+
+#include "base/bytes.h"
+#include "base/texel_image.h"
+#include "shading/texture_binding.h"
+
+// A texture's blob is its MIP levels, finest first, each cut into pages. A page repeats the first
+// column and row of its neighbours, so that a bilinear lookup needs one page, and ends with its own
+// checksum, so that it can be read and sent alone.
+namespace ferry {
+
+inline constexpr uint32_t kPageSide = 32;
+inline constexpr uint32_t kMaxPageBytes = ((kPageSide + 1) * (kPageSide + 1) + 1) * 4;
+inline constexpr uint32_t kMaxTextureSide = 16384;
+
+struct TextureShape {
+  uint32_t width = 0;
+  uint32_t height = 0;
+  TexelFormat format = TexelFormat::kSrgb8;
+
+  uint32_t level_count() const;
+  uint64_t blob_bytes() const;
+};
+
+// Where a page lies in its texture's blob.
+struct PageExtent {
+  uint32_t offset = 0;
+  uint32_t bytes = 0;
+};
+
+// The four texels under one lookup, found without reading anything.
+struct TexelQuad {
+  PageExtent page;
+  uint32_t first = 0;   // The top left texel, within the page.
+  uint32_t stride = 0;  // Texels in a row of the page.
+  Vec2f fraction;
+  Vec2f
+      texels_per_unit;  // Signed: a mirrored repeat runs backward, and a clamped edge stands still.
+};
+
+// `point` is in the image's coordinates, and `footprint` is how much of them the lookup covers.
+TexelQuad locate_texels(const TextureShape& shape, Vec2f point, float footprint, Wrap wrap_u,
+                        Wrap wrap_v);
+
+// The values of a TexelQuad.
+struct TexelPatch {
+  std::array<Rgba, 4> corners;
+  Vec2f fraction;
+  Vec2f texels_per_unit;
+
+  static TexelPatch read(TexelFormat format, const TexelQuad& quad, const uint8_t* page);
+
+  Rgba value() const;
+  // Of one channel, with respect to the image's coordinates.
+  Vec2f gradient(int channel) const;
+};
+
+// The checksum covers the page's place too, so that a page from elsewhere in the blob fails it.
+bool is_intact_page(ByteView page, uint32_t offset);
+
+// Builds the MIP levels. Neither side may be zero or above kMaxTextureSide. Beside the image, it
+// needs memory for the blob and a quarter of the image.
+Bytes encode_texture(const TexelImage& image);
+
+}  // namespace ferry

@@ -1,0 +1,1 @@
+ferry_layer(shading USES geometry PRIVATE nlohmann_json::nlohmann_json)

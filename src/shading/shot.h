@@ -1,0 +1,142 @@
+#pragma once
+
+#include <array>
+#include <optional>
+#include <string>
+#include <variant>
+#include <vector>
+
+#include "base/rgb.h"
+#include "base/transform.h"
+
+// What an artist changes between frames. Positions are in the source's own coordinates, in double.
+// docs/shots.md describes the JSON form.
+namespace ferry {
+
+struct CameraSettings {
+  enum class FovAxis { kVertical, kHorizontal, kShorter };
+
+  Vec3d position{0, 0, 0};
+  Vec3d look_at{0, 0, -1};
+  Vec3d up{0, 1, 0};
+  bool mirrored = false;  // The image's right is forward x up; if mirrored, its opposite.
+  double fov = 40;        // Degrees.
+  FovAxis fov_axis = FovAxis::kVertical;
+  double lens_radius = 0;
+  double focus_distance = 1;
+  double orthographic_height = 0;  // Above zero, rays are parallel and this is the view's height.
+  double exposure = 1;             // Multiplies all light.
+};
+
+struct PixelFilter {
+  enum class Shape { kBox, kTriangle, kGaussian };
+
+  Shape shape = Shape::kGaussian;
+  double radius = 1.5;  // Pixels. A Gaussian's deviation is a third of it.
+};
+
+struct PointLight {
+  Vec3d position;
+  Rgb intensity;  // Radiant intensity: irradiance at a distance of one.
+};
+
+struct SpotLight {
+  Vec3d position;
+  Vec3d direction{0, -1, 0};
+  Rgb intensity;
+  double inner_angle = 25;  // Degrees from the axis: full up to here,
+  double outer_angle = 30;  // and dark from here.
+};
+
+struct DistantLight {
+  Vec3d direction{0, -1, 0};  // In which the light travels.
+  Rgb irradiance;
+  double angle = 0;  // Its angular diameter, in degrees.
+};
+
+struct EnvironmentLight {
+  // kLatitudeLongitude: +y is the top row, -z the middle column, +x three quarters across.
+  // kEqualArea: pbrt-v4's octahedral square, +z in the middle.
+  enum class Mapping { kLatitudeLongitude, kEqualArea };
+
+  Rgb radiance = Rgb::gray(1);  // Multiplies the image, if there is one.
+  std::string image;            // Empty, a file's path, or "blob:" and the id of an image blob.
+  Mapping mapping = Mapping::kLatitudeLongitude;
+  Matrix3d to_world;
+};
+
+struct SphereShape {
+  Vec3d center;
+  double radius = 1;
+};
+
+struct DiskShape {
+  Vec3d center;
+  Vec3d normal{0, -1, 0};
+  double radius = 1;
+};
+
+// Emits toward edge_u x edge_v.
+struct RectangleShape {
+  Vec3d center;
+  Vec3d edge_u{1, 0, 0};
+  Vec3d edge_v{0, 0, 1};
+};
+
+// Emits toward the side from which a triangle's corners run counter-clockwise.
+struct MeshShape {
+  std::vector<Vec3d> positions;
+  std::vector<std::array<uint32_t, 3>> triangles;
+};
+
+// It is hit, and casts shadows, like any geometry.
+struct AreaLight {
+  std::variant<SphereShape, DiskShape, RectangleShape, MeshShape> shape;
+  Rgb radiance;
+  Rgb reflectance;  // It also reflects this much, diffusely.
+  bool two_sided = false;
+};
+
+struct Light {
+  std::string name;
+  std::variant<PointLight, SpotLight, DistantLight, EnvironmentLight, AreaLight> source;
+};
+
+// Pixels, from the top left, ends excluded.
+struct PixelRect {
+  uint32_t x0 = 0;
+  uint32_t y0 = 0;
+  uint32_t x1 = 0;
+  uint32_t y1 = 0;
+
+  uint32_t width() const { return x1 - x0; }
+  uint32_t height() const { return y1 - y0; }
+  uint64_t area() const { return uint64_t{width()} * height(); }
+  friend bool operator==(const PixelRect&, const PixelRect&) = default;
+};
+
+struct Aovs {
+  bool albedo = false;
+  bool normal = false;
+  bool depth = false;
+};
+
+inline constexpr uint32_t kMaxResolution = 32768;
+inline constexpr uint32_t kMaxBounces = 255;
+
+struct Shot {
+  CameraSettings camera;
+  PixelFilter filter;
+  std::vector<Light> lights;
+  uint32_t width = 1280;
+  uint32_t height = 720;
+  uint32_t samples = 64;
+  uint32_t bounces = 8;  // As pbrt's maxdepth: 0 shows what emits, 1 adds direct light.
+  uint64_t seed = 0;
+  std::optional<PixelRect> crop;
+  Aovs aovs;
+
+  PixelRect window() const { return crop.value_or(PixelRect{0, 0, width, height}); }
+};
+
+}  // namespace ferry

@@ -1,0 +1,25 @@
+#pragma once
+
+#include <string>
+#include <string_view>
+
+#include "shading/shot.h"
+
+namespace ferry {
+
+// Whatever the text leaves out is taken from `defaults`; a list of lights replaces the whole list.
+// Throws BadInput with `source` and the place: a line and column, or a path such as
+// lights[3].radius. Unknown keys are errors. The result has passed `check_shot`.
+Shot parse_shot(std::string_view json, const std::string& source, const Shot& defaults = {});
+
+// Complete and exact: parsing it gives back the same numbers, and equal shots give equal text.
+std::string shot_to_json(const Shot& shot);
+std::string camera_to_json(const CameraSettings& camera);
+
+// Throws BadInput, saying which value is wrong and what it may be, unless the shot can be rendered.
+void check_shot(const Shot& shot, const std::string& source);
+
+// "albedo,normal". Throws BadInput.
+Aovs parse_aovs(std::string_view names);
+
+}  // namespace ferry

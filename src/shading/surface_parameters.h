@@ -1,0 +1,39 @@
+#pragma once
+
+#include <cstdint>
+
+#include "base/rgb.h"
+
+namespace ferry {
+
+// Ferry's one material at one point, after textures. It is layered in the manner of OpenPBR:
+//
+//                      coat
+//     metal | specular dielectric interface
+//           | glass | diffuse | diffuse transmission          and emission
+//
+// Weights are in [0, 1]. Roughness is perceptual: the GGX alpha is its square, and zero is a
+// mirror. The record is stored in blobs, so it has no padding.
+struct SurfaceParameters {
+  Rgb base_color = Rgb::gray(0.8f);  // Diffuse albedo, a metal's colour face on, a glass's tint.
+  float metalness = 0;
+  float roughness = 0.5f;
+  float specular_weight =
+      0;  // Scales the reflection of the opaque dielectric; zero is pure Lambert.
+  Rgb specular_color = Rgb::gray(1);  // Tints that reflection, and a metal's edge (F82).
+  float ior = 1.5f;
+
+  float transmission_weight = 0;  // The share of the dielectric that is glass.
+  uint32_t thin_walled = 0;       // Glass is a sheet that does not bend rays, not a solid.
+  Rgb diffuse_transmission;       // The albedo of light scattered out of the far side.
+
+  float coat_weight = 0;
+  float coat_roughness = 0;
+  float coat_ior = 1.5f;
+  float coat_darkening = 1;  // How far light trapped under the coat darkens the base, as it should.
+
+  Rgb emission;  // Radiance, from the side that the geometric normal faces.
+  uint32_t emits_both_sides = 0;
+};
+
+}  // namespace ferry
