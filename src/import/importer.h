@@ -1,0 +1,42 @@
+#pragma once
+
+#include <filesystem>
+#include <mutex>
+#include <string>
+#include <vector>
+
+#include "bake/scene_sink.h"
+#include "shading/shot.h"
+
+// What the readers of all source formats have in common.
+namespace ferry {
+
+// What an import approximated or ignored, each thing once. It is safe to share between threads.
+class Warnings {
+ public:
+  static constexpr size_t kMaxWarnings = 200;
+
+  // Records "place: text", unless this text has been recorded already, at any place.
+  void warn(const std::string& place, const std::string& text);
+  // In the order in which they first came, and a last one to say so if there were too many.
+  std::vector<std::string> messages() const;
+
+ private:
+  mutable std::mutex mutex_;
+  std::vector<std::string> texts_;
+  std::vector<std::string> messages_;
+  bool overflowed_ = false;
+};
+
+struct ImportedShot {
+  Shot shot;  // It has only the lights that the file has; `bake_files` supplies the defaults.
+  bool has_camera = false;
+};
+
+// Pours a file's geometry and textures into the sink, on the threads of the calling TBB arena, and
+// returns the rest. Throws BadInput with the file and the place. To read a file's shot without
+// baking it, pass a `SceneDigest` that has no sink behind it.
+using Importer = ImportedShot (*)(const std::filesystem::path& path, SceneSink& sink,
+                                  Warnings& warnings);
+
+}  // namespace ferry
