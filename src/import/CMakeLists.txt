@@ -1,3 +1,3 @@
 find_package(ZLIB REQUIRED)
 
-ferry_layer(import USES bake PRIVATE ZLIB::ZLIB)
+ferry_layer(import USES bake PRIVATE nlohmann_json::nlohmann_json PkgConfig::OpenEXR ZLIB::ZLIB)

@@ -1,0 +1,63 @@
+#include "import/byte_source.h"
+
+#include <algorithm>
+
+#include "base/error.h"
+#include "base/file.h"
+
+namespace ferry {
+
+ByteSource ByteSource::of_file(const std::filesystem::path& path) {
+  // Opening a pipe would wait for ever.
+  std::error_code ignored;
+  if (std::filesystem::is_other(path, ignored)) {
+    throw BadInput("{}: is not a regular file", path.string());
+  }
+  ByteSource source;
+  source.name_ = path.string();
+  source.path_ = path;
+  source.size_ = File::open(path).size();
+  return source;
+}
+
+ByteSource ByteSource::of_memory(Bytes bytes, std::string name) {
+  ByteSource source;
+  source.name_ = std::move(name);
+  source.size_ = bytes.size();
+  source.memory_ = std::make_shared<const Bytes>(std::move(bytes));
+  return source;
+}
+
+void ByteSource::require(uint64_t offset, uint64_t size) const {
+  if (!contains(offset, size)) {
+    throw BadInput("{}: is cut short: it has {} bytes, and {} are needed from byte {}", name_,
+                   size_, size, offset);
+  }
+}
+
+ByteSource ByteSource::slice(uint64_t offset, uint64_t size, std::string name) const {
+  require(offset, size);
+  ByteSource part = *this;
+  part.name_ = std::move(name);
+  part.start_ += offset;
+  part.size_ = size;
+  return part;
+}
+
+void ByteSource::read_at(uint64_t offset, std::span<uint8_t> into) const {
+  require(offset, into.size());
+  if (memory_) {
+    std::copy_n(memory_->data() + start_ + offset, into.size(), into.data());
+  } else {
+    File::open(path_).read_at(start_ + offset, into);
+  }
+}
+
+Bytes ByteSource::read(uint64_t offset, uint64_t size) const {
+  require(offset, size);
+  Bytes bytes(size);
+  read_at(offset, bytes);
+  return bytes;
+}
+
+}  // namespace ferry

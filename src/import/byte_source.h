@@ -1,0 +1,42 @@
+#pragma once
+
+#include <filesystem>
+#include <memory>
+#include <string>
+
+#include "base/bytes.h"
+
+namespace ferry {
+
+// Bytes that are read by range, from part of a file or from memory. It holds no open file, so a
+// scene may keep any number. Copies are cheap, and any thread may read.
+class ByteSource {
+ public:
+  // Throws BadInput if the file is missing or is not a regular file.
+  static ByteSource of_file(const std::filesystem::path& path);
+  static ByteSource of_memory(Bytes bytes, std::string name);
+
+  // For messages.
+  const std::string& name() const { return name_; }
+  uint64_t size() const { return size_; }
+  bool contains(uint64_t offset, uint64_t size) const {
+    return offset <= size_ && size <= size_ - offset;
+  }
+
+  // These throw BadInput if the range runs past the end.
+  ByteSource slice(uint64_t offset, uint64_t size, std::string name) const;
+  void read_at(uint64_t offset, std::span<uint8_t> into) const;
+  Bytes read(uint64_t offset, uint64_t size) const;
+
+ private:
+  ByteSource() = default;
+  void require(uint64_t offset, uint64_t size) const;
+
+  std::string name_;
+  std::filesystem::path path_;
+  std::shared_ptr<const Bytes> memory_;  // Null for a file.
+  uint64_t start_ = 0;
+  uint64_t size_ = 0;
+};
+
+}  // namespace ferry

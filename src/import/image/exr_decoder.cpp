@@ -1,0 +1,107 @@
+#include <Iex.h>
+#include <ImfChannelList.h>
+#include <ImfFrameBuffer.h>
+#include <ImfHeader.h>
+#include <ImfIO.h>
+#include <ImfInputFile.h>
+
+#include "base/error.h"
+#include "import/image/decoders.h"
+
+namespace ferry {
+namespace {
+
+constexpr uint32_t kStripRows = 64;
+constexpr uint32_t kMaxChunkRows = 256;
+
+class ExrStream : public Imf::IStream {
+ public:
+  explicit ExrStream(const ByteSource& file) : Imf::IStream(file.name().c_str()), file_(file) {}
+
+  bool read(char* into, int count) override {
+    if (count < 0 || !file_.contains(position_, count)) throw Iex::InputExc("It is cut short.");
+    file_.read_at(position_, {reinterpret_cast<uint8_t*>(into), static_cast<size_t>(count)});
+    position_ += count;
+    return position_ < file_.size();
+  }
+  uint64_t tellg() override { return position_; }
+  void seekg(uint64_t position) override { position_ = position; }
+
+ private:
+  const ByteSource& file_;
+  uint64_t position_ = 0;
+};
+
+template <typename Action>
+auto with_stream(const ByteSource& file, Action action) {
+  try {
+    ExrStream stream(file);
+    return action(stream);
+  } catch (const Iex::BaseExc& error) {
+    throw BadInput("{}: is not a sound EXR image: {}", file.name(), error.what());
+  }
+}
+
+// The channels to read as red, green and blue, or the one to read as gray.
+std::vector<std::string> color_channels(const Imf::ChannelList& channels) {
+  const auto has = [&](const char* name) { return channels.findChannel(name) != nullptr; };
+  if (has("R") && has("G") && has("B")) return {"R", "G", "B"};
+  if (has("Y") && !has("RY")) return {"Y"};
+  auto second = channels.begin();
+  if (second != channels.end() && ++second == channels.end()) return {channels.begin().name()};
+  throw Iex::InputExc("Ferry needs the channels R, G and B, or a single one.");
+}
+
+// Opening the file proper allocates by the header's word, so this reads the header alone.
+ImageHeader probe(const ByteSource& file) {
+  return with_stream(file, [](ExrStream& stream) {
+    std::array<int, 2> magic_and_version{};
+    stream.read(reinterpret_cast<char*>(magic_and_version.data()), sizeof magic_and_version);
+    Imf::Header header;
+    header.readFrom(stream, magic_and_version[1]);
+    header.sanityCheck(header.hasTileDescription());
+
+    const Imath::V2i last = header.dataWindow().size();
+    const uint32_t width = last.x + 1U;
+    const uint32_t height = last.y + 1U;
+    const uint32_t chunk_rows =
+        header.hasTileDescription() ? header.tileDescription().ySize : kMaxChunkRows;
+    const uint64_t rows = min<uint64_t>(kStripRows + uint64_t{3} * chunk_rows, height * 4ULL);
+    return ImageHeader{width, height, rows * width * sizeof(Rgba)};
+  });
+}
+
+void decode(const ByteSource& file, TexelWriter& writer) {
+  with_stream(file, [&](ExrStream& stream) {
+    Imf::InputFile input(stream, /*numThreads=*/0);
+    const std::vector<std::string> names = color_channels(input.header().channels());
+    const Imath::V2i corner = input.header().dataWindow().min;
+    std::vector<Rgba> strip;
+    for (uint32_t y = 0; y < writer.height(); y += kStripRows) {
+      const uint32_t rows = min(kStripRows, writer.height() - y);
+      const int top = corner.y + static_cast<int>(y);
+      strip.resize(size_t{rows} * writer.width());
+      Imf::FrameBuffer buffer;
+      const auto add_slice = [&](const std::string& name, float& first) {
+        buffer.insert(name, Imf::Slice::Make(Imf::FLOAT, &first, {corner.x, top}, writer.width(),
+                                             rows, sizeof(Rgba), sizeof(Rgba) * writer.width()));
+      };
+      for (int i = 0; i < std::ssize(names); ++i) add_slice(names[i], strip[0].color[i]);
+      if (names[0] != "A" && input.header().channels().findChannel("A") != nullptr) {
+        add_slice("A", strip[0].alpha);
+      }
+      input.setFrameBuffer(buffer);
+      input.readPixels(top, top + static_cast<int>(rows) - 1);
+      if (names.size() == 1) {
+        for (Rgba& value : strip) value.color = Rgb::gray(value.color.r);
+      }
+      writer.write_floats(y, strip);
+    }
+  });
+}
+
+}  // namespace
+
+const ImageDecoder kExrDecoder{probe, decode};
+
+}  // namespace ferry

@@ -1,0 +1,49 @@
+#include "import/image_file.h"
+
+#include "base/error.h"
+#include "import/image/decoders.h"
+
+namespace ferry {
+namespace {
+
+// No format packs a blank image tighter, so a header that claims more is lying.
+constexpr uint64_t kMaxTexelsPerByte = 1 << 14;
+
+const ImageDecoder& decoder_for(const ByteSource& file) {
+  const Bytes start = file.read(0, min<uint64_t>(file.size(), 4));
+  const std::string_view magic = text_of(start);
+  if (magic == "v/1\x01") return kExrDecoder;
+  if (magic.starts_with("PF") || magic.starts_with("Pf")) return kPfmDecoder;
+  return kStbDecoder;
+}
+
+}  // namespace
+
+ImageHeader probe_image(const ByteSource& file) {
+  ImageHeader header = decoder_for(file).probe(file);
+  const uint64_t texels = uint64_t{header.width} * header.height;
+  if (texels == 0) throw BadInput("{}: the image is empty", file.name());
+  if (max(header.width, header.height) > kMaxImageSide || texels > kMaxImageTexels) {
+    throw BadInput("{}: {} x {} is too large; the limits are {} a side and {} texels", file.name(),
+                   header.width, header.height, kMaxImageSide, kMaxImageTexels);
+  }
+  if (texels / kMaxTexelsPerByte > file.size()) {
+    throw BadInput("{}: is cut short: {} bytes cannot hold {} x {} texels", file.name(),
+                   file.size(), header.width, header.height);
+  }
+  header.memory += texels * sizeof(uint32_t);
+  return header;
+}
+
+TexelImage decode_image(const ByteSource& file, ImageUse use) {
+  TexelWriter writer(file.name(), probe_image(file), use);
+  decoder_for(file).decode(file, writer);
+  return std::move(writer).finish();
+}
+
+ImageSource image_source(AssetKey key, const ByteSource& file, ImageUse use) {
+  return {key, file.name(), probe_image(file).memory,
+          [file, use] { return decode_image(file, use); }};
+}
+
+}  // namespace ferry

@@ -1,0 +1,43 @@
+#pragma once
+
+#include "bake/source.h"
+#include "import/byte_source.h"
+
+// PNG, JPEG, TGA, Radiance HDR, EXR and PFM, told apart by their content. Decoding gives the same
+// bits on every CPU. An image that is missing, cut short, too large or not finite is a BadInput
+// that names it.
+namespace ferry {
+
+inline constexpr uint32_t kMaxImageSide = 32768;
+inline constexpr uint64_t kMaxImageTexels = uint64_t{1} << 29;
+
+struct ImageUse {
+  enum class Kind {
+    kColor,     // kSrgb8 or kLinear8 from a file of integers, kRgbe from a file of floats.
+    kScalar,    // kFloat: the mean of red, green and blue, at the file's full precision.
+    kCoverage,  // kLinear8, whose alpha is the file's; if that is all ones, the scalar above.
+  };
+
+  Kind kind = Kind::kColor;
+  bool srgb = true;  // Whether integer colour is under the sRGB curve. Floats and alpha never are.
+};
+
+inline constexpr ImageUse kColorImage{ImageUse::Kind::kColor, true};
+inline constexpr ImageUse kDataImage{ImageUse::Kind::kColor, false};
+
+struct ImageHeader {
+  uint32_t width = 0;
+  uint32_t height = 0;
+  uint64_t memory = 0;  // About how much decoding needs at its peak, the result included.
+};
+
+// Reads no texels.
+ImageHeader probe_image(const ByteSource& file);
+
+// A gray image fills red, green and blue. Alpha is one where the file has none.
+TexelImage decode_image(const ByteSource& file, ImageUse use);
+
+// Probes now, and decodes when loaded.
+ImageSource image_source(AssetKey key, const ByteSource& file, ImageUse use);
+
+}  // namespace ferry

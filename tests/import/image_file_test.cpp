@@ -1,0 +1,144 @@
+#include "import/image_file.h"
+
+#include <gmock/gmock.h>
+
+#define STB_IMAGE_WRITE_IMPLEMENTATION
+#define STB_IMAGE_WRITE_STATIC
+#include <stb/stb_image_write.h>
+
+#include "base/error.h"
+
+namespace ferry {
+namespace {
+
+using ::testing::HasSubstr;
+using ::testing::ThrowsMessage;
+
+constexpr int kWidth = 40;
+constexpr int kHeight = 24;
+
+void append(void* file, void* data, int size) {
+  auto& bytes = *static_cast<Bytes*>(file);
+  bytes.insert(bytes.end(), static_cast<uint8_t*>(data), static_cast<uint8_t*>(data) + size);
+}
+
+// Red grows to the right and green downward.
+Bytes ramp(int channels) {
+  Bytes samples;
+  for (int i = 0; i < kWidth * kHeight; ++i) {
+    const std::array<int, 4> texel{i % kWidth * 6, i / kWidth * 10, 77, 200};
+    samples.insert(samples.end(), texel.begin(), texel.begin() + channels);
+  }
+  return samples;
+}
+
+Bytes png(int channels) {
+  Bytes file;
+  stbi_write_png_to_func(append, &file, kWidth, kHeight, channels, ramp(channels).data(), 0);
+  return file;
+}
+
+Bytes tga(bool run_lengths) {
+  Bytes file;
+  stbi_write_tga_with_rle = run_lengths ? 1 : 0;
+  stbi_write_tga_to_func(append, &file, kWidth, kHeight, 4, ramp(4).data());
+  return file;
+}
+
+Bytes jpeg() {
+  Bytes file;
+  stbi_write_jpg_to_func(append, &file, kWidth, kHeight, 3, ramp(3).data(), 100);
+  return file;
+}
+
+Bytes hdr() {
+  const Bytes samples = ramp(3);
+  const std::vector<float> values(samples.begin(), samples.end());
+  Bytes file;
+  stbi_write_hdr_to_func(append, &file, kWidth, kHeight, 3, values.data());
+  return file;
+}
+
+Bytes pfm(const std::string& header, const std::vector<float>& values) {
+  const std::string text = header + std::string(text_of(bytes_of(values)));
+  return {text.begin(), text.end()};
+}
+
+TexelImage decode(Bytes file, ImageUse use = kColorImage) {
+  return decode_image(ByteSource::of_memory(std::move(file), "picture"), use);
+}
+
+TEST(ImageFile, LosslessFormatsKeepEveryCode) {
+  for (const Bytes& file : {png(4), tga(false), tga(true)}) {
+    const TexelImage image = decode(file);
+    EXPECT_EQ(image.format, TexelFormat::kSrgb8);
+    EXPECT_EQ(image.width, kWidth);
+    EXPECT_TRUE(std::ranges::equal(bytes_of(image.texels), ramp(4)));
+  }
+}
+
+TEST(ImageFile, JpegIsCloseAndOpaque) {
+  const Rgba texel = decode(jpeg(), kDataImage).at(30, 5);
+  EXPECT_NEAR(texel.color.r * 255, 180, 3);
+  EXPECT_NEAR(texel.color.g * 255, 50, 3);
+  EXPECT_EQ(texel.alpha, 1);
+}
+
+TEST(ImageFile, HdrKeepsBrightValues) {
+  EXPECT_EQ(decode(hdr()).at(30, 5).color, (Rgb{180, 50, 77}));
+}
+
+TEST(ImageFile, PfmRowsRunFromTheBottomInEitherByteOrder) {
+  constexpr ImageUse kHeights{ImageUse::Kind::kScalar};
+  const TexelImage little = decode(pfm("Pf\n1 2\n-2.0\n", {0.1f, -3}), kHeights);
+  EXPECT_EQ(little.at(0, 0).color.r, -6);
+  EXPECT_EQ(little.at(0, 1).color.r, 0.2f);
+  const float swapped_one = std::bit_cast<float>(0x0000803f);
+  EXPECT_EQ(decode(pfm("PF\n1 1\n1\n", {0, swapped_one, 0})).at(0, 0).color, (Rgb{0, 1, 0}));
+}
+
+TEST(ImageFile, ScalarsFollowTheStatedCurve) {
+  const float code = 180.0f / 255;
+  EXPECT_EQ(decode(png(1), {ImageUse::Kind::kScalar, false}).at(30, 0).color.r, code);
+  EXPECT_NEAR(decode(png(1), {ImageUse::Kind::kScalar, true}).at(30, 0).color.r, 0.4564, 1e-4);
+}
+
+TEST(ImageFile, CoverageIsAlphaOrElseGray) {
+  constexpr ImageUse kCoverage{ImageUse::Kind::kCoverage, false};
+  EXPECT_EQ(decode(png(4), kCoverage).at(30, 0).alpha, 200.0f / 255);
+  EXPECT_EQ(decode(png(1), kCoverage).at(30, 0).alpha, 180.0f / 255);
+}
+
+TEST(ImageFile, EveryTruncationIsRefused) {
+  for (Bytes file :
+       {png(3), tga(false), tga(true), jpeg(), hdr(), pfm("Pf\n2 2\n-1\n", {1, 2, 3, 4})}) {
+    while (!file.empty()) {
+      file.pop_back();
+      ASSERT_THAT([&] { decode(file); }, ThrowsMessage<BadInput>(HasSubstr("picture")))
+          << file.size();
+    }
+  }
+}
+
+TEST(ImageFile, NanIsRefusedWithItsPlace) {
+  const Bytes file = pfm("Pf\n2 1\n-1\n", {1, std::nanf("")});
+  EXPECT_THAT([&] { decode(file); }, ThrowsMessage<BadInput>(HasSubstr("(1, 0) is NaN")));
+}
+
+TEST(ImageFile, AHeaderThatClaimsTooMuchIsRefusedBeforeDecoding) {
+  const auto probe_with_side = [](uint8_t high_byte) {
+    Bytes file = tga(false);
+    file[13] = file[15] = high_byte;
+    probe_image(ByteSource::of_memory(file, "picture"));
+  };
+  EXPECT_THAT([&] { probe_with_side(0xff); }, ThrowsMessage<BadInput>(HasSubstr("too large")));
+  EXPECT_THAT([&] { probe_with_side(0x40); }, ThrowsMessage<BadInput>(HasSubstr("cut short")));
+}
+
+TEST(ImageFile, AMissingFileIsNamed) {
+  EXPECT_THAT([] { ByteSource::of_file("no/such.png"); },
+              ThrowsMessage<BadInput>(HasSubstr("no/such.png")));
+}
+
+}  // namespace
+}  // namespace ferry
