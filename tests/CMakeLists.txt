@@ -18,3 +18,5 @@ foreach(layer ${layers})
     gtest_discover_tests(${layer}_test TEST_PREFIX ${layer}. DISCOVERY_MODE PRE_TEST)
   endif()
 endforeach()
+
+add_subdirectory(system)

@@ -4,7 +4,6 @@
 #include <sys/stat.h>
 #include <unistd.h>
 
-#include <atomic>
 #include <cerrno>
 #include <system_error>
 
@@ -19,12 +18,6 @@ std::string last_error() { return std::generic_category().message(errno); }
 
 [[noreturn]] void fail(const fs::path& path, const char* action) {
   throw Failure("{}: cannot {}: {}", path.string(), action, last_error());
-}
-
-fs::path draft_path(const fs::path& path) {
-  static std::atomic<uint64_t> count = 0;
-  return path.parent_path() /
-         fmt::format(".{}.{}-{}.draft", path.filename().string(), getpid(), count++);
 }
 
 }  // namespace
@@ -98,16 +91,11 @@ void File::sync() {
 void File::drop_cache() const { ::posix_fadvise(descriptor_, 0, 0, POSIX_FADV_DONTNEED); }
 
 AtomicFile::AtomicFile(fs::path path)
-    : path_(std::move(path)), draft_(File::create(draft_path(path_))) {}
-
-AtomicFile::~AtomicFile() {
-  if (!committed_) ::unlink(draft_.path().c_str());
-}
+    : path_(std::move(path)), draft_name_(path_), draft_(File::create(draft_name_.path())) {}
 
 void AtomicFile::commit() {
   draft_.sync();
   if (::rename(draft_.path().c_str(), path_.c_str()) != 0) fail(path_, "replace");
-  committed_ = true;
   sync_folder(fs::absolute(path_).parent_path());
 }
 

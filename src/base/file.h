@@ -3,6 +3,7 @@
 #include <filesystem>
 
 #include "base/bytes.h"
+#include "base/draft.h"
 
 namespace ferry {
 
@@ -42,9 +43,6 @@ class File {
 class AtomicFile {
  public:
   explicit AtomicFile(std::filesystem::path path);
-  ~AtomicFile();
-  AtomicFile(const AtomicFile&) = delete;
-  AtomicFile& operator=(const AtomicFile&) = delete;
 
   // The hidden file beside the final one, which is removed unless committed.
   File& draft() { return draft_; }
@@ -53,8 +51,8 @@ class AtomicFile {
 
  private:
   std::filesystem::path path_;
+  Draft draft_name_;
   File draft_;
-  bool committed_ = false;
 };
 
 Bytes read_file(const std::filesystem::path& path);

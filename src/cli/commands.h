@@ -1,0 +1,11 @@
+#pragma once
+
+#include <CLI/CLI.hpp>
+
+// One file a command. Each adds a subcommand whose callback does the work, and fails by throwing an
+// Error. A command whose output has already said all there is throws CLI::RuntimeError(exit_code).
+namespace ferry {
+
+void add_diff_command(CLI::App& program);
+
+}  // namespace ferry

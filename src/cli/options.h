@@ -1,0 +1,38 @@
+#pragma once
+
+#include <CLI/CLI.hpp>
+#include <cstdint>
+#include <functional>
+#include <string>
+
+// Options that several commands share. What they write to must outlive the parse.
+namespace ferry {
+
+// `take` gets the option's text. If it throws BadInput, the message gains the option's name.
+CLI::Option* add_parsed_option(CLI::App& command, const std::string& name,
+                               std::function<void(const std::string&)> take,
+                               const std::string& description);
+
+// "512MB", and "20M". A value other than zero is shown by --help as the default.
+CLI::Option* add_size_option(CLI::App& command, const std::string& name, uint64_t& bytes,
+                             const std::string& description);
+CLI::Option* add_count_option(CLI::App& command, const std::string& name, uint64_t& count,
+                              const std::string& description);
+
+// Decimal digits alone, from `least` to `most`. Throws BadInput.
+uint64_t parse_whole_number(std::string_view text, uint64_t least, uint64_t most);
+
+// --threads N: by default, as many as the cores that the process may run on.
+class ThreadsOption {
+ public:
+  void add_to(CLI::App& command);
+
+  int count() const;
+  // Every TBB algorithm within `work` has that many threads, even if there are fewer cores.
+  void run(const std::function<void()>& work) const;
+
+ private:
+  int chosen_ = 0;
+};
+
+}  // namespace ferry

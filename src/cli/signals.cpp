@@ -1,0 +1,51 @@
+#include "cli/signals.h"
+
+#include <semaphore.h>
+
+#include <atomic>
+#include <csignal>
+#include <thread>
+
+#include "base/draft.h"
+
+namespace ferry {
+namespace {
+
+// A handler may do next to nothing, so it wakes a thread that may.
+sem_t interrupted;
+std::atomic<int> interrupting_signal = 0;
+
+void note_interruption(int signal) {
+  interrupting_signal = signal;
+  sem_post(&interrupted);
+}
+
+// Dying of the signal, rather than exiting, is what tells a shell to stop its loop too.
+void clean_up_and_die_when_interrupted() {
+  while (sem_wait(&interrupted) != 0) continue;
+  Draft::abandon_all();
+  const int signal = interrupting_signal;
+  std::signal(signal, SIG_DFL);
+  std::raise(signal);
+}
+
+// A signal that the parent had us ignore, as nohup does, stays ignored.
+void handle(int signal, void (*handler)(int)) {
+  struct sigaction action {};
+  sigaction(signal, nullptr, &action);
+  if (action.sa_handler == SIG_IGN) return;
+  action.sa_handler = handler;
+  action.sa_flags = SA_RESTART;
+  sigaction(signal, &action, nullptr);
+}
+
+}  // namespace
+
+void handle_signals() {
+  sem_init(&interrupted, 0, 0);
+  std::thread(clean_up_and_die_when_interrupted).detach();
+  for (const int signal : {SIGINT, SIGTERM, SIGHUP}) handle(signal, note_interruption);
+  for (const int signal : {SIGPIPE, SIGXFSZ}) handle(signal, [](int) {});
+}
+
+}  // namespace ferry

@@ -1,0 +1,162 @@
+#include "render/exr.h"
+
+#include <ImfChannelList.h>
+#include <ImfFrameBuffer.h>
+#include <ImfHeader.h>
+#include <ImfIO.h>
+#include <ImfInputFile.h>
+#include <ImfIntAttribute.h>
+#include <ImfOutputFile.h>
+#include <ImfStandardAttributes.h>
+#include <ImfStringAttribute.h>
+#include <ImfThreading.h>
+#include <ImfVersion.h>
+#include <tbb/task_arena.h>
+
+#include <array>
+#include <cstring>
+#include <mutex>
+
+#include "base/error.h"
+#include "base/file.h"
+
+namespace ferry {
+namespace {
+
+constexpr int kZipLevel = 1;
+constexpr uint64_t kMaxValues = uint64_t{1} << 32;
+
+// OpenEXR writes its table of offsets from a destructor, which swallows errors. So it is given
+// memory, and never the disk.
+class MemoryOutput final : public Imf::OStream {
+ public:
+  explicit MemoryOutput(Bytes& bytes) : Imf::OStream("memory"), bytes_(bytes) {}
+
+  void write(const char* data, int size) override {
+    if (position_ + size > bytes_.size()) bytes_.resize(position_ + size);
+    std::memcpy(bytes_.data() + position_, data, size);
+    position_ += size;
+  }
+  uint64_t tellp() override { return position_; }
+  void seekp(uint64_t position) override { position_ = position; }
+
+ private:
+  Bytes& bytes_;
+  uint64_t position_ = 0;
+};
+
+// OpenEXR has one pool for the process. It gets as many threads as the caller may use.
+void start_threads() {
+  static std::once_flag once;
+  std::call_once(once, [] {
+    const int threads = tbb::this_task_arena::max_concurrency();
+    if (threads > 1) Imf::setGlobalThreadCount(threads);
+  });
+}
+
+Imath::Box2i box_of(const PixelRect& rect) {
+  return {{static_cast<int>(rect.x0), static_cast<int>(rect.y0)},
+          {static_cast<int>(rect.x1) - 1, static_cast<int>(rect.y1) - 1}};
+}
+
+PixelRect rect_of(const Imath::Box2i& box) {
+  constexpr int kLimit = kMaxResolution;
+  if (box.min.x < 0 || box.min.y < 0 || box.max.x >= kLimit || box.max.y >= kLimit) {
+    throw BadInput("its pixels lie outside 0 to {}", kLimit - 1);
+  }
+  return {static_cast<uint32_t>(box.min.x), static_cast<uint32_t>(box.min.y),
+          static_cast<uint32_t>(box.max.x + 1), static_cast<uint32_t>(box.max.y + 1)};
+}
+
+Imf::FrameBuffer frame_buffer_of(const Image& image) {
+  Imf::FrameBuffer buffer;
+  for (const auto& [name, values] : image.channels) {
+    FERRY_ASSERT(values.size() == image.window.area());
+    buffer.insert(name, Imf::Slice::Make(Imf::FLOAT, values.data(), box_of(image.window)));
+  }
+  return buffer;
+}
+
+Imf::Header header_of(const Image& image) {
+  Imf::Header header(box_of({0, 0, image.width, image.height}), box_of(image.window));
+  header.compression() = Imf::ZIP_COMPRESSION;
+  header.zipCompressionLevel() = kZipLevel;
+  Imf::addChromaticities(header, Imf::Chromaticities());
+  for (const auto& [name, values] : image.channels) {
+    header.channels().insert(name, Imf::Channel(Imf::FLOAT));
+  }
+  for (const auto& [name, value] : image.attributes) {
+    if (const int* number = std::get_if<int>(&value)) {
+      header.insert(name, Imf::IntAttribute(*number));
+    } else {
+      header.insert(name, Imf::StringAttribute(std::get<std::string>(value)));
+    }
+  }
+  return header;
+}
+
+// With room for the pixels.
+Image image_of(const Imf::Header& header) {
+  const PixelRect frame = rect_of(header.displayWindow());
+  if (frame.x0 != 0 || frame.y0 != 0) throw BadInput("its display window does not start at 0,0");
+  Image image{.width = frame.x1, .height = frame.y1, .window = rect_of(header.dataWindow())};
+  for (auto channel = header.channels().begin(); channel != header.channels().end(); ++channel) {
+    if ((image.channels.size() + 1) * image.window.area() > kMaxValues) {
+      throw BadInput("it holds more than {} values", kMaxValues);
+    }
+    image.channels[channel.name()].resize(image.window.area());
+  }
+  for (auto attribute = header.begin(); attribute != header.end(); ++attribute) {
+    const char* name = attribute.name();
+    if (const auto* number = header.findTypedAttribute<Imf::IntAttribute>(name)) {
+      image.attributes[name] = number->value();
+    } else if (const auto* text = header.findTypedAttribute<Imf::StringAttribute>(name)) {
+      image.attributes[name] = text->value();
+    }
+  }
+  return image;
+}
+
+void require_exr(const File& file) {
+  std::array<uint8_t, 4> magic{};
+  if (file.size() >= magic.size()) file.read_at(0, magic);
+  if (!Imf::isImfMagic(text_of(magic).data())) {
+    throw BadInput("{}: is not an EXR file", file.path().string());
+  }
+}
+
+}  // namespace
+
+Bytes encode_exr(const Image& image) {
+  start_threads();
+  Bytes bytes;
+  {
+    MemoryOutput stream(bytes);
+    Imf::OutputFile file(stream, header_of(image));
+    file.setFrameBuffer(frame_buffer_of(image));
+    file.writePixels(static_cast<int>(image.window.height()));
+  }
+  return bytes;
+}
+
+void write_exr(const Image& image, const std::filesystem::path& path) {
+  write_file_atomically(path, encode_exr(image));
+}
+
+Image read_exr(const std::filesystem::path& path) {
+  require_exr(File::open(path));
+  start_threads();
+  try {
+    Imf::InputFile file(path.c_str());
+    Image image = image_of(file.header());
+    file.setFrameBuffer(frame_buffer_of(image));
+    file.readPixels(file.header().dataWindow().min.y, file.header().dataWindow().max.y);
+    return image;
+  } catch (const std::bad_alloc&) {
+    throw;
+  } catch (const std::exception& error) {
+    throw BadInput("{}: cannot be read: {}", path.string(), error.what());
+  }
+}
+
+}  // namespace ferry

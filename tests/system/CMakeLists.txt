@@ -1,0 +1,30 @@
+# One CTest test for each class in test_*.py that has tests of its own. harness.py says how a class
+# sets its processors and timeout.
+find_program(SYSTEM_PYTHON python3 PATHS /usr/bin NO_DEFAULT_PATH REQUIRED)
+
+function(add_system_tests script)
+  get_filename_component(topic ${script} NAME_WE)
+  string(REGEX REPLACE "^test_" "system." topic ${topic})
+  file(STRINGS ${script} lines REGEX "^(class |    (processors|timeout) = [0-9]+$|    def test)")
+  foreach(line IN LISTS lines)
+    if(line MATCHES "^class ([A-Za-z0-9_]+)")
+      set(class ${CMAKE_MATCH_1})
+      set(processors 2)
+      set(timeout 900)
+    elseif(line MATCHES "^    (processors|timeout) = ([0-9]+)")
+      set(${CMAKE_MATCH_1} ${CMAKE_MATCH_2})
+    elseif(NOT TEST ${topic}.${class})
+      add_test(NAME ${topic}.${class}
+        COMMAND ${SYSTEM_PYTHON} -B ${CMAKE_CURRENT_SOURCE_DIR}/harness.py ${script} ${class})
+      set_tests_properties(${topic}.${class} PROPERTIES
+        ENVIRONMENT FERRY=$<TARGET_FILE:ferry>
+        PROCESSORS ${processors} TIMEOUT ${timeout} SKIP_RETURN_CODE 77)
+    endif()
+  endforeach()
+endfunction()
+
+file(GLOB scripts CONFIGURE_DEPENDS test_*.py)
+set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS ${scripts})
+foreach(script ${scripts})
+  add_system_tests(${script})
+endforeach()
