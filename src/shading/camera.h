@@ -1,6 +1,7 @@
 #pragma once
 
 #include "geometry/ray.h"
+#include "shading/pixel_filter.h"
 #include "shading/shot.h"
 
 namespace ferry {
@@ -16,8 +17,21 @@ class Camera {
   Ray ray(uint32_t pixel_x, uint32_t pixel_y, Vec2f u_filter, Vec2f u_lens) const;
 
   // A pixel's footprint is pixel_width() + pixel_spread() * distance across.
-  float pixel_width() const;
-  float pixel_spread() const;
+  float pixel_width() const { return orthographic_ ? static_cast<float>(pixel_size_) : 0; }
+  float pixel_spread() const { return orthographic_ ? 0 : static_cast<float>(pixel_size_); }
+
+ private:
+  PixelFilterSampler filter_;
+  Vec3d position_;
+  Vec3d forward_;
+  Vec3d right_;
+  Vec3d up_;
+  double half_width_;  // Of the image, in pixels.
+  double half_height_;
+  double lens_radius_;
+  double focus_distance_;
+  bool orthographic_;
+  double pixel_size_;  // On a plane one unit in front of the lens.
 };
 
 }  // namespace ferry

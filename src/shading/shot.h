@@ -76,7 +76,7 @@ struct DiskShape {
   double radius = 1;
 };
 
-// Emits toward edge_u x edge_v.
+// Its corners are center +- edge_u / 2 +- edge_v / 2. Emits toward edge_u x edge_v.
 struct RectangleShape {
   Vec3d center;
   Vec3d edge_u{1, 0, 0};
@@ -123,6 +123,8 @@ struct Aovs {
 
 inline constexpr uint32_t kMaxResolution = 32768;
 inline constexpr uint32_t kMaxBounces = 255;
+inline constexpr size_t kMaxEmitters = 1'000'000;  // Each triangle of a mesh light is one.
+inline constexpr size_t kMaxInfiniteLights = 32;   // Distant lights and environments together.
 
 struct Shot {
   CameraSettings camera;

@@ -7,6 +7,9 @@
 
 namespace ferry {
 
+inline constexpr size_t kMaxShotBytes = size_t{512} << 20;
+inline constexpr size_t kMaxShotText = 4096;  // Bytes in a name or a path.
+
 // Whatever the text leaves out is taken from `defaults`; a list of lights replaces the whole list.
 // Throws BadInput with `source` and the place: a line and column, or a path such as
 // lights[3].radius. Unknown keys are errors. The result has passed `check_shot`.

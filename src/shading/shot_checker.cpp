@@ -1,0 +1,159 @@
+#include "shading/shot_fields.h"
+#include "shading/shot_json.h"
+
+namespace ferry {
+namespace {
+
+using shot_fields::Place;
+using shot_fields::Rule;
+
+// Below this sine, two directions count as parallel.
+constexpr double kLeastSine = 1e-9;
+
+bool are_parallel(Vec3d a, Vec3d b) {
+  return !(length(cross(normalize_or(a, {}), normalize_or(b, {}))) > kLeastSine);
+}
+
+void check_direction(Vec3d direction, const Place& place) {
+  if (!std::isnormal(length_squared(direction))) place.fail("must not be zero");
+}
+
+// What the keys of one record must be to each other. For most records there is nothing.
+void check_relations(const auto& /*record*/, const Place& /*place*/) {}
+
+void check_relations(const CameraSettings& camera, const Place& place) {
+  const Vec3d forward = camera.look_at - camera.position;
+  if (!std::isnormal(length_squared(forward))) {
+    (place / "look_at").fail("must differ from the camera's position");
+  }
+  if (are_parallel(forward, camera.up)) {
+    (place / "up").fail("must not be zero, or along the direction in which the camera looks");
+  }
+}
+
+void check_relations(const SpotLight& light, const Place& place) {
+  check_direction(light.direction, place / "direction");
+  if (light.inner_angle > light.outer_angle) {
+    (place / "inner_angle")
+        .fail("must be at most outer_angle, {}, not {}", light.outer_angle, light.inner_angle);
+  }
+}
+
+void check_relations(const DistantLight& light, const Place& place) {
+  check_direction(light.direction, place / "direction");
+}
+
+void check_relations(const EnvironmentLight& light, const Place& place) {
+  const Matrix3d& m = light.to_world;
+  const double longest = max(max(length(m.x), length(m.y)), length(m.z));
+  if (!(std::abs(m.determinant()) > 1e-6 * longest * longest * longest)) {
+    (place / "matrix").fail("must not be singular, or nearly so");
+  }
+}
+
+void check_relations(const DiskShape& disk, const Place& place) {
+  check_direction(disk.normal, place / "normal");
+}
+
+void check_relations(const RectangleShape& rectangle, const Place& place) {
+  if (are_parallel(rectangle.edge_u, rectangle.edge_v)) {
+    place.fail("edge_u and edge_v must not be zero or parallel");
+  }
+}
+
+void check_relations(const MeshShape& mesh, const Place& place) {
+  for (size_t i = 0; i < mesh.triangles.size(); ++i) {
+    for (const uint32_t corner : mesh.triangles[i]) {
+      if (corner < mesh.positions.size()) continue;
+      (place / "triangles")[i].fail("has the index {}, but there are {} positions", corner,
+                                    mesh.positions.size());
+    }
+  }
+}
+
+void check_relations(const AreaLight& light, const Place& place) {
+  std::visit([&](const auto& shape) { check_relations(shape, place); }, light.shape);
+}
+
+void check_relations(const Light& light, const Place& place) {
+  std::visit([&](const auto& source) { check_relations(source, place); }, light.source);
+}
+
+void check_counts(const std::vector<Light>& lights, const Place& place) {
+  size_t emitters = 0;
+  size_t infinite = 0;
+  for (const Light& light : lights) {
+    const auto* area = std::get_if<AreaLight>(&light.source);
+    const auto* mesh = area ? std::get_if<MeshShape>(&area->shape) : nullptr;
+    emitters += mesh ? max<size_t>(1, mesh->triangles.size()) : 1;
+    infinite += std::holds_alternative<DistantLight>(light.source) ||
+                std::holds_alternative<EnvironmentLight>(light.source);
+  }
+  if (emitters > kMaxEmitters) {
+    place.fail("there are {} lights and mesh triangles, and may be at most {}", emitters,
+               kMaxEmitters);
+  }
+  if (infinite > kMaxInfiniteLights) {
+    place.fail("there are {} distant and environment lights, and may be at most {}", infinite,
+               kMaxInfiniteLights);
+  }
+}
+
+void check_relations(const Shot& shot, const Place& place) {
+  const auto [x0, y0, x1, y1] = shot.window();
+  if (x0 >= x1 || y0 >= y1 || x1 > shot.width || y1 > shot.height) {
+    (place / "crop")
+        .fail("{},{},{},{} must hold at least one pixel, and lie inside the {}x{} frame", x0, y0,
+              x1, y1, shot.width, shot.height);
+  }
+  check_counts(shot.lights, place / "lights");
+}
+
+// Holds every number under each key that it is shown to that key's rule.
+class Checker {
+ public:
+  static void check_record(const auto& record, const Place& place) {
+    Checker checker(place);
+    shot_fields::describe(record, checker);
+    check_relations(record, place);
+  }
+
+  void operator()(std::string_view key, const auto& value, Rule rule) const {
+    check(value, place_ / key, rule);
+  }
+
+ private:
+  explicit Checker(const Place& place) : place_(place) {}
+
+  template <typename Value>
+  static void check(const Value& value, const Place& place, Rule rule) {
+    using shot_fields::Is;
+    if constexpr (std::is_arithmetic_v<Value>) {
+      // A float is held to the ends as a float would be, so that the ends themselves pass.
+      using Real = std::conditional_t<Is<Value, float>, float, double>;
+      const auto number = static_cast<Real>(value);
+      if (number >= static_cast<Real>(rule.least) && number <= static_cast<Real>(rule.most)) return;
+      place.fail("must be from {:g} to {:g}, not {}", rule.least, rule.most, value);
+    } else if constexpr (Is<Value, Vec3d> || Is<Value, Rgb>) {
+      for (int i = 0; i < 3; ++i) check(value[i], place, rule);
+    } else if constexpr (Is<Value, Matrix3d>) {
+      for (const Vec3d& column : {value.x, value.y, value.z}) check(column, place, rule);
+    } else if constexpr (Is<Value, std::string>) {
+      if (value.size() > kMaxShotText) place.fail("may be at most {} bytes long", kMaxShotText);
+    } else if constexpr (std::ranges::range<Value>) {
+      for (size_t i = 0; i < value.size(); ++i) check(value[i], place[i], rule);
+    } else if constexpr (Is<Value, CameraSettings> || Is<Value, PixelFilter> || Is<Value, Light>) {
+      check_record(value, place);
+    }
+  }
+
+  const Place& place_;
+};
+
+}  // namespace
+
+void check_shot(const Shot& shot, const std::string& source) {
+  Checker::check_record(shot, Place(source));
+}
+
+}  // namespace ferry

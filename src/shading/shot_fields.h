@@ -1,0 +1,182 @@
+#pragma once
+
+#include <span>
+#include <string_view>
+#include <type_traits>
+
+#include "base/error.h"
+#include "base/sampler.h"
+#include "geometry/slab.h"
+#include "shading/shot.h"
+
+// The one list of a shot's keys and their limits. The reader, the writer and the checker all walk
+// it, so they cannot disagree; a test holds docs/shot.schema.json to it too.
+namespace ferry::shot_fields {
+
+// Where a value is, such as lights[3].radius. It is spelled out only for an error.
+class Place {
+ public:
+  explicit Place(std::string_view source) : name_(source) {}
+  Place operator/(std::string_view key) const { return {this, key, 0}; }
+  Place operator[](size_t index) const { return {this, {}, index}; }
+
+  template <typename... Args>
+  [[noreturn]] void fail(fmt::format_string<Args...> format, Args&&... args) const {
+    throw BadInput("{}: {}", text(), fmt::format(format, std::forward<Args>(args)...));
+  }
+
+ private:
+  Place(const Place* parent, std::string_view name, size_t index)
+      : parent_(parent), name_(name), index_(index) {}
+
+  std::string text() const {
+    if (!parent_) return std::string(name_);
+    if (name_.empty()) return fmt::format("{}[{}]", parent_->text(), index_);
+    return fmt::format("{}{}{}", parent_->text(), parent_->parent_ ? "." : ": ", name_);
+  }
+
+  const Place* parent_ = nullptr;
+  std::string_view name_;
+  size_t index_ = 0;
+};
+
+// What a key must be. The range, ends included, applies to every number under the key.
+struct Rule {
+  double least = -kLargest;
+  double most = kLargest;
+  bool required = false;
+
+  static constexpr double kLargest = 1e12;
+  static_assert(static_cast<float>(kLargest) == kMaxCoordinate);
+};
+
+constexpr Rule required(Rule rule = {}) { return {rule.least, rule.most, true}; }
+
+inline constexpr Rule kLength{1e-12};
+inline constexpr Rule kBrightness{0, 1e24};
+
+// The names of an enumeration's values, or of a variant's alternatives, in order.
+using Names = std::span<const std::string_view>;
+
+inline Names names_of(CameraSettings::FovAxis) {
+  static constexpr std::string_view kNames[] = {"vertical", "horizontal", "shorter"};
+  return kNames;
+}
+inline Names names_of(PixelFilter::Shape) {
+  static constexpr std::string_view kNames[] = {"box", "triangle", "gaussian"};
+  return kNames;
+}
+inline Names names_of(EnvironmentLight::Mapping) {
+  static constexpr std::string_view kNames[] = {"latitude_longitude", "equal_area"};
+  return kNames;
+}
+
+// Light::source's alternatives, with AreaLight's in the place of the last.
+inline constexpr std::string_view kLightTypes[] = {"point",  "spot", "distant",   "environment",
+                                                   "sphere", "disk", "rectangle", "mesh"};
+
+inline constexpr std::string_view kAovNames[] = {"albedo", "normal", "depth"};
+inline constexpr bool Aovs::*kAovFlags[] = {&Aovs::albedo, &Aovs::normal, &Aovs::depth};
+
+template <typename T, typename Record>
+concept Is = std::is_same_v<std::remove_const_t<T>, Record>;
+
+// Each `describe` calls field(key, value, rule) for every key of a record, const or not.
+
+void describe(Is<CameraSettings> auto& camera, auto& field) {
+  field("position", camera.position, {});
+  field("look_at", camera.look_at, {});
+  field("up", camera.up, {});
+  field("mirrored", camera.mirrored, {});
+  field("fov", camera.fov, {1e-4, 179.9});
+  field("fov_axis", camera.fov_axis, {});
+  field("lens_radius", camera.lens_radius, {0});
+  field("focus_distance", camera.focus_distance, kLength);
+  field("orthographic_height", camera.orthographic_height, {0});
+  field("exposure", camera.exposure, {0});
+}
+
+void describe(Is<PixelFilter> auto& filter, auto& field) {
+  field("shape", filter.shape, {});
+  field("radius", filter.radius, {0, 16});
+}
+
+void describe(Is<PointLight> auto& light, auto& field) {
+  field("position", light.position, required());
+  field("intensity", light.intensity, required(kBrightness));
+}
+
+void describe(Is<SpotLight> auto& light, auto& field) {
+  field("position", light.position, required());
+  field("direction", light.direction, {});
+  field("intensity", light.intensity, required(kBrightness));
+  field("inner_angle", light.inner_angle, {0, 180});
+  field("outer_angle", light.outer_angle, {0, 180});
+}
+
+void describe(Is<DistantLight> auto& light, auto& field) {
+  field("direction", light.direction, {});
+  field("irradiance", light.irradiance, required(kBrightness));
+  field("angle", light.angle, {0, 180});
+}
+
+void describe(Is<EnvironmentLight> auto& light, auto& field) {
+  field("radiance", light.radiance, kBrightness);
+  field("image", light.image, {});
+  field("mapping", light.mapping, {});
+  field("matrix", light.to_world, {});
+}
+
+void describe(Is<SphereShape> auto& sphere, auto& field) {
+  field("center", sphere.center, required());
+  field("radius", sphere.radius, kLength);
+}
+
+void describe(Is<DiskShape> auto& disk, auto& field) {
+  field("center", disk.center, required());
+  field("normal", disk.normal, {});
+  field("radius", disk.radius, kLength);
+}
+
+void describe(Is<RectangleShape> auto& rectangle, auto& field) {
+  field("center", rectangle.center, required());
+  field("edge_u", rectangle.edge_u, {});
+  field("edge_v", rectangle.edge_v, {});
+}
+
+void describe(Is<MeshShape> auto& mesh, auto& field) {
+  field("positions", mesh.positions, required());
+  field("triangles", mesh.triangles, required({0}));
+}
+
+void describe(Is<AreaLight> auto& light, auto& field) {
+  std::visit([&](auto& shape) { describe(shape, field); }, light.shape);
+  field("radiance", light.radiance, required(kBrightness));
+  field("reflectance", light.reflectance, {0, 1});
+  field("two_sided", light.two_sided, {});
+}
+
+// All but its "type".
+void describe(Is<Light> auto& light, auto& field) {
+  field("name", light.name, {});
+  std::visit([&](auto& source) { describe(source, field); }, light.source);
+}
+
+void describe(Is<Shot> auto& shot, auto& field) {
+  std::array resolution = {shot.width, shot.height};
+  field("resolution", resolution, {1, kMaxResolution});
+  if constexpr (!std::is_const_v<std::remove_reference_t<decltype(shot)>>) {
+    shot.width = resolution[0];
+    shot.height = resolution[1];
+  }
+  field("spp", shot.samples, {1, kMaxSamples});
+  field("bounces", shot.bounces, {0, kMaxBounces});
+  field("seed", shot.seed, {0, 0x1p64});
+  field("crop", shot.crop, {0, kMaxResolution});
+  field("aovs", shot.aovs, {});
+  field("filter", shot.filter, {});
+  field("camera", shot.camera, {});
+  field("lights", shot.lights, {});
+}
+
+}  // namespace ferry::shot_fields

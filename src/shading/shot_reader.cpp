@@ -1,0 +1,232 @@
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "base/units.h"
+#include "shading/shot_fields.h"
+#include "shading/shot_json.h"
+#include "shading/strict_json.h"
+
+namespace ferry {
+namespace {
+
+using Json = nlohmann::json;
+using shot_fields::Names;
+using shot_fields::Place;
+using shot_fields::Rule;
+
+[[noreturn]] void wrong_kind(const Json& json, const Place& place, std::string_view expected) {
+  if (json.is_array()) place.fail("must be {}, not a list of {}", expected, json.size());
+  if (json.is_object()) place.fail("must be {}, not an object", expected);
+  place.fail("must be {}, not {:.40}", expected, json.dump());
+}
+
+size_t index_of(std::string_view name, Names names, const Place& place) {
+  const auto found = std::ranges::find(names, name);
+  if (found == names.end()) place.fail("\"{:.40}\" is not one of {}", name, fmt::join(names, ", "));
+  return found - names.begin();
+}
+
+size_t read_choice(const Json& json, Names names, const Place& place) {
+  if (!json.is_string()) wrong_kind(json, place, fmt::format("one of {}", fmt::join(names, ", ")));
+  return index_of(json.get_ref<const std::string&>(), names, place);
+}
+
+void read(const Json& json, const Place& place, bool& value) {
+  if (!json.is_boolean()) wrong_kind(json, place, "true or false");
+  value = json;
+}
+
+void read(const Json& json, const Place& place, double& value) {
+  if (!json.is_number()) wrong_kind(json, place, "a number");
+  value = json;
+}
+
+template <std::unsigned_integral Whole>
+void read(const Json& json, const Place& place, Whole& value) {
+  if (!json.is_number_unsigned()) wrong_kind(json, place, "a whole number, zero or more");
+  if (json.get<uint64_t>() > std::numeric_limits<Whole>::max()) {
+    place.fail("{} is far too large", json.dump());
+  }
+  value = json;
+}
+
+void read(const Json& json, const Place& place, std::string& value) {
+  if (!json.is_string()) wrong_kind(json, place, "a string");
+  value = json;
+}
+
+template <typename Enumeration>
+requires std::is_enum_v<Enumeration>
+void read(const Json& json, const Place& place, Enumeration& value) {
+  value = static_cast<Enumeration>(read_choice(json, shot_fields::names_of(value), place));
+}
+
+template <typename Number, size_t kCount>
+void read(const Json& json, const Place& place, std::array<Number, kCount>& numbers) {
+  if (!json.is_array() || json.size() != kCount) {
+    wrong_kind(json, place, fmt::format("a list of {}", kCount));
+  }
+  for (size_t i = 0; i < kCount; ++i) read(json[i], place[i], numbers[i]);
+}
+
+void read(const Json& json, const Place& place, Vec3d& value) {
+  std::array<double, 3> xyz{};
+  read(json, place, xyz);
+  value = {xyz[0], xyz[1], xyz[2]};
+}
+
+void read(const Json& json, const Place& place, Rgb& color) {
+  Vec3d channels;
+  if (json.is_number()) {
+    channels = Vec3d{1, 1, 1} * json.get<double>();
+  } else if (json.is_array()) {
+    read(json, place, channels);
+  } else {
+    wrong_kind(json, place, "a number or [red, green, blue]");
+  }
+  const Vec3f rounded = to_float(channels);
+  color = {rounded.x, rounded.y, rounded.z};
+}
+
+void read(const Json& json, const Place& place, Matrix3d& matrix) {
+  std::array<std::array<double, 3>, 3> rows{};
+  read(json, place, rows);
+  const auto column = [&](int k) { return Vec3d{rows[0][k], rows[1][k], rows[2][k]}; };
+  matrix = {column(0), column(1), column(2)};
+}
+
+void read(const Json& json, const Place& place, std::optional<PixelRect>& crop) {
+  crop.reset();
+  if (json.is_null()) return;
+  std::array<uint32_t, 4> ends{};
+  read(json, place, ends);
+  crop = {ends[0], ends[1], ends[2], ends[3]};
+}
+
+void read(const Json& json, const Place& place, Aovs& aovs) {
+  if (!json.is_array()) wrong_kind(json, place, "a list of names");
+  aovs = {};
+  for (size_t i = 0; i < json.size(); ++i) {
+    aovs.*shot_fields::kAovFlags[read_choice(json[i], shot_fields::kAovNames, place[i])] = true;
+  }
+}
+
+void read(const Json& json, const Place& place, CameraSettings& camera);
+void read(const Json& json, const Place& place, PixelFilter& filter);
+void read(const Json& json, const Place& place, Light& light);
+
+template <typename Item>
+void read(const Json& json, const Place& place, std::vector<Item>& items) {
+  if (!json.is_array()) wrong_kind(json, place, "a list");
+  items.clear();
+  for (size_t i = 0; i < json.size(); ++i) read(json[i], place[i], items.emplace_back());
+}
+
+// Reads the keys that it is asked for, and then refuses any others.
+class ObjectReader {
+ public:
+  ObjectReader(const Json& json, const Place& place) : json_(json), place_(place) {
+    if (!json.is_object()) wrong_kind(json, place, "an object");
+  }
+
+  const Json* find(std::string_view key) {
+    known_.push_back(key);
+    const auto found = json_.find(key);
+    return found == json_.end() ? nullptr : &*found;
+  }
+
+  void operator()(std::string_view key, auto& value, Rule rule) {
+    if (const Json* json = find(key)) {
+      read(*json, place_ / key, value);
+    } else if (rule.required) {
+      missing_ = key;
+    }
+  }
+
+  // A misspelt key is also a missing one, and is the more useful of the two to hear about.
+  void finish() const {
+    for (auto item = json_.begin(); item != json_.end(); ++item) {
+      if (std::ranges::find(known_, item.key()) != known_.end()) continue;
+      place_.fail("unknown key \"{:.40}\"; the keys are {}", item.key(), fmt::join(known_, ", "));
+    }
+    if (!missing_.empty()) place_.fail("needs \"{}\"", missing_);
+  }
+
+ private:
+  const Json& json_;
+  const Place& place_;
+  std::vector<std::string_view> known_;
+  std::string_view missing_;
+};
+
+void read_record(const Json& json, const Place& place, auto& record) {
+  ObjectReader object(json, place);
+  shot_fields::describe(record, object);
+  object.finish();
+}
+
+void read(const Json& json, const Place& place, CameraSettings& camera) {
+  read_record(json, place, camera);
+}
+
+void read(const Json& json, const Place& place, PixelFilter& filter) {
+  read_record(json, place, filter);
+}
+
+void read(const Json& json, const Place& place, Light& light) {
+  static const std::array<decltype(Light::source), std::size(shot_fields::kLightTypes)> kDefaults =
+      {PointLight{},
+       SpotLight{},
+       DistantLight{},
+       EnvironmentLight{},
+       AreaLight{SphereShape{}},
+       AreaLight{DiskShape{}},
+       AreaLight{RectangleShape{}},
+       AreaLight{MeshShape{}}};
+  ObjectReader object(json, place);
+  const Json* type = object.find("type");
+  if (!type) place.fail("needs a \"type\": one of {}", fmt::join(shot_fields::kLightTypes, ", "));
+  light.source = kDefaults[read_choice(*type, shot_fields::kLightTypes, place / "type")];
+  shot_fields::describe(light, object);
+
+  if (auto* environment = std::get_if<EnvironmentLight>(&light.source)) {
+    double degrees = 0;
+    object("rotation", degrees, {});
+    if (std::abs(degrees) > 360) (place / "rotation").fail("must be from -360 to 360");
+    if (degrees != 0) {
+      environment->to_world = Transform::rotate(degrees, {0, 1, 0}).linear * environment->to_world;
+    }
+  }
+  object.finish();
+}
+
+}  // namespace
+
+Shot parse_shot(std::string_view json, const std::string& source, const Shot& defaults) {
+  if (json.size() > kMaxShotBytes) {
+    throw BadInput("{}: a shot may be at most {}", source, format_size(kMaxShotBytes));
+  }
+  const Json document = parse_strict_json(json, source);
+  const Place place(source);
+  Shot shot = defaults;
+  ObjectReader object(document, place);
+  std::string schema;  // For editors, which then check and complete the file.
+  object("$schema", schema, {});
+  shot_fields::describe(shot, object);
+  object.finish();
+  check_shot(shot, source);
+  return shot;
+}
+
+Aovs parse_aovs(std::string_view names) {
+  Aovs aovs;
+  while (!names.empty()) {
+    const std::string_view name = names.substr(0, names.find(','));
+    aovs.*shot_fields::kAovFlags[index_of(name, shot_fields::kAovNames, Place("AOVs"))] = true;
+    names.remove_prefix(min(names.size(), name.size() + 1));
+  }
+  return aovs;
+}
+
+}  // namespace ferry
