@@ -15,6 +15,7 @@ using ::testing::AssertionSuccess;
 using Density = std::function<double(Vec3f)>;
 
 constexpr double kLeastExpected = 10;
+constexpr double kIntegrationError = 1e-3;
 
 // A square in polar angle and azimuth.
 struct Patch {
@@ -50,7 +51,8 @@ double integrate(const Density& pdf, const Patch& patch, double coarse, double t
   double parts[4];
   double sum = 0;
   for (int i = 0; i < 4; ++i) sum += parts[i] = estimate(pdf, patch.quarter(i));
-  if (forced <= -kMostExtraSplits || (forced <= 1 && std::abs(sum - coarse) <= tolerance)) {
+  if (!std::isfinite(sum) || forced <= -kMostExtraSplits ||
+      (forced <= 1 && std::abs(sum - coarse) <= tolerance)) {
     return sum;
   }
   sum = 0;
@@ -125,7 +127,7 @@ AssertionResult directions_match(const std::function<std::optional<Vec3f>(Unifor
     ++observed[v ? bin_of(to_double(*v), test.rings) : bins];
   }
 
-  std::vector<double> expected(bins + 1);
+  std::vector<double> expected(bins);
   const double size = pi / test.rings;
   double total = 0;
   for (int bin = 0; bin < bins; ++bin) {
@@ -137,8 +139,15 @@ AssertionResult directions_match(const std::function<std::optional<Vec3f>(Unifor
     expected[bin] = test.samples * integrate(pdf, patch, estimate(pdf, patch), tolerance, forced);
     total += expected[bin];
   }
-  expected[bins] = std::max(0.0, test.samples - total);
-  return counts_match(observed, expected) << "; the pdf integrates to " << total / test.samples;
+  // A small error in the total would be lost among so many bins, so it has a test of its own.
+  const double drawn = test.samples - observed[bins];
+  const double deviation = std::sqrt(drawn * observed[bins] / test.samples);
+  if (!(std::abs(total - drawn) <= 5 * deviation + kIntegrationError * test.samples)) {
+    return AssertionFailure() << "the pdf integrates to " << total / test.samples << ", but "
+                              << drawn / test.samples << " of the draws gave a direction";
+  }
+  observed.pop_back();
+  return counts_match(observed, expected);
 }
 
 }  // namespace ferry::testing
