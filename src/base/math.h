@@ -28,6 +28,8 @@ constexpr T clamp(T value, T low, T high) {
   return min(max(low, value), high);
 }
 
+constexpr float saturate(float value) { return clamp(value, 0.0f, 1.0f); }
+
 template <typename T>
 constexpr T square(T x) {
   return x * x;

@@ -28,6 +28,7 @@ struct Rgb {
   friend constexpr bool operator==(Rgb, Rgb) = default;
 };
 
+constexpr Rgb saturate(Rgb c) { return {saturate(c.r), saturate(c.g), saturate(c.b)}; }
 constexpr float max_component(Rgb c) { return max(max(c.r, c.g), c.b); }
 constexpr float average(Rgb c) { return (c.r + c.g + c.b) * (1.0f / 3); }
 constexpr float luminance(Rgb c) { return 0.2126f * c.r + 0.7152f * c.g + 0.0722f * c.b; }

@@ -3,14 +3,10 @@
 #include <optional>
 
 #include "base/vector.h"
+#include "shading/layers.h"
 #include "shading/surface_parameters.h"
 
 namespace ferry {
-
-struct BsdfValue {
-  Rgb value;  // f(wo, wi) |cos(wi)|
-  float pdf = 0;
-};
 
 struct BsdfSample {
   Vec3f wi;
@@ -31,8 +27,17 @@ class Bsdf {
   std::optional<BsdfSample> sample(Vec2f u_direction, float u_lobe) const;
 
   // Whether `evaluate` can be other than zero at all, and whether it can for wi.z < 0.
-  bool spreads() const;
+  bool spreads() const { return spreads_; }
   bool spreads_through() const;
+
+ private:
+  // Calls visit(lobe, chance of choosing it) for each lobe that scatters any light.
+  template <typename Visit>
+  void for_each_lobe(Visit visit) const;
+
+  Layers layers_;
+  float per_importance_ = 1;
+  bool spreads_ = false;
 };
 
 // The overall colour, for the albedo AOV.

@@ -18,8 +18,7 @@ struct SurfaceParameters {
   Rgb base_color = Rgb::gray(0.8f);  // Diffuse albedo, a metal's colour face on, a glass's tint.
   float metalness = 0;
   float roughness = 0.5f;
-  float specular_weight =
-      0;  // Scales the reflection of the opaque dielectric; zero is pure Lambert.
+  float specular_weight = 0;          // Scales the opaque dielectric's reflection; 0 is Lambert.
   Rgb specular_color = Rgb::gray(1);  // Tints that reflection, and a metal's edge (F82).
   float ior = 1.5f;
 
@@ -31,6 +30,7 @@ struct SurfaceParameters {
   float coat_roughness = 0;
   float coat_ior = 1.5f;
   float coat_darkening = 1;  // How far light trapped under the coat darkens the base, as it should.
+  float coat_absorption = 0;  // The coat's optical depth, straight down.
 
   Rgb emission;  // Radiance, from the side that the geometric normal faces.
   uint32_t emits_both_sides = 0;

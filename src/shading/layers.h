@@ -1,0 +1,20 @@
+#pragma once
+
+#include "shading/lobes.h"
+#include "shading/surface_parameters.h"
+
+namespace ferry {
+
+// The material's layers, flattened into lobes for one wo. Each layer is lit by what those above it
+// do not reflect, so together they never give out more than came in.
+struct Layers {
+  // Any parameters will do: each is clamped to its range, and a NaN counts as the low end.
+  Layers(const SurfaceParameters& surface, Vec3f wo, bool from_outside);
+
+  DiffuseLobe diffuse;
+  std::optional<ReflectionLobe> specular;  // The metal, and the dielectric over the diffuse.
+  std::optional<GlassLobe> glass;
+  std::optional<ReflectionLobe> coat;
+};
+
+}  // namespace ferry
