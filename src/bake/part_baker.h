@@ -9,7 +9,7 @@
 // are in scene space, and of any size.
 namespace ferry {
 
-// A sixteen-thousandth of the geometry, within 256 KB to 4 MB.
+// A sixteen-thousandth of the geometry, rounded up to a power of two, within 256 KB to 4 MB.
 uint64_t default_region_size(uint64_t geometry_bytes);
 
 Asset bake_texture(AssetKey key, const TexelImage& image, BlobSink& blobs);
@@ -23,6 +23,7 @@ struct BakedPrototype {
   uint64_t triangles = 0;
   std::vector<AssetKey> assets;          // The textures and masks that it names.
   std::vector<EmissiveTriangle> lights;  // In object space, with instance zero.
+  uint64_t emissive_triangles = 0;       // Among `lights` or not.
 };
 
 BakedPrototype bake_prototype(AssetKey key, std::span<const Mesh> meshes, BlobSink& blobs);

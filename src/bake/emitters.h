@@ -1,0 +1,31 @@
+#pragma once
+
+#include <optional>
+
+#include "bake/items.h"
+#include "bake/material_table.h"
+#include "shading/emissive_triangle.h"
+
+namespace ferry {
+
+inline bool emits(const BakedMaterial& material) { return !is_black(material.parameters.emission); }
+
+// A triangle's row in the light table. There is none unless it emits, and none for a cut-out, whose
+// mask is not on every worker.
+std::optional<EmissiveTriangle> light_of(const LooseTriangle& triangle,
+                                         const BakedMaterial& material);
+
+// Moves the lights of a prototype to where one instance shows them.
+class LightPlacer {
+ public:
+  explicit LightPlacer(const Instance& instance)
+      : instance_(instance.id), to_world_(instance.to_world()) {}
+
+  EmissiveTriangle operator()(EmissiveTriangle light) const;
+
+ private:
+  uint64_t instance_;
+  Transform to_world_;
+};
+
+}  // namespace ferry

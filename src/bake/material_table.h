@@ -1,0 +1,45 @@
+#pragma once
+
+#include <deque>
+#include <mutex>
+#include <optional>
+#include <unordered_map>
+
+#include "bake/source.h"
+#include "base/hash.h"
+
+namespace ferry {
+
+// A material as regions store it.
+struct BakedMaterial {
+  uint64_t name = 0;
+  SurfaceParameters parameters;
+  std::vector<TextureBinding> bindings;  // Without the cut-out.
+  std::optional<TextureBinding> cut_out;
+  std::string place;  // Of a mesh that uses it, for messages.
+
+  bool needs_uvs() const { return !bindings.empty() || (cut_out && cut_out->texture != 0); }
+};
+
+// A scene's distinct materials. Their numbers follow the order of arrival, so none may reach a
+// blob.
+class MaterialTable {
+ public:
+  struct Entry {
+    uint32_t number;
+    const BakedMaterial& material;
+  };
+
+  // Safe from many threads, while none uses the other members. Throws BadInput.
+  Entry intern(const Material& material, const std::string& place);
+
+  const BakedMaterial& operator[](uint32_t number) const { return materials_[number]; }
+  const std::deque<BakedMaterial>& all() const { return materials_; }
+
+ private:
+  std::mutex mutex_;
+  std::deque<BakedMaterial> materials_;
+  std::unordered_map<BlobId, uint32_t> numbers_;
+};
+
+}  // namespace ferry

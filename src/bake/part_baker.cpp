@@ -1,0 +1,108 @@
+#include "bake/part_baker.h"
+
+#include "bake/emitters.h"
+#include "bake/partition.h"
+#include "bake/placed_mesh.h"
+#include "base/error.h"
+#include "base/units.h"
+#include "scene/alpha_mask.h"
+
+namespace ferry {
+namespace {
+
+// Meshes as loose triangles, and what emits among them.
+struct Loosened {
+  explicit Loosened(std::span<const Mesh> meshes) {
+    size_t total = 0;
+    for (const Mesh& mesh : meshes) total += mesh.triangles.size();
+    items.triangles.reserve(total);
+    for (const Mesh& mesh : meshes) add(mesh);
+  }
+
+  void add(const Mesh& mesh) {
+    const Transform identity;
+    const PlacedMesh placed(mesh, identity, materials, fmt::format("mesh {:x}", mesh.id));
+    for (size_t index = 0; index < placed.size(); ++index) {
+      const LooseTriangle triangle = rounded(placed.triangle(index), {});
+      if (is_collapsed(triangle)) continue;
+      items.triangles.push_back(triangle);
+      if (!emits(placed.material())) continue;
+      ++emissive_triangles;
+      if (const auto light = light_of(triangle, placed.material())) lights.push_back(*light);
+    }
+  }
+
+  MaterialTable materials;
+  Items items;
+  std::vector<EmissiveTriangle> lights;
+  uint64_t emissive_triangles = 0;
+};
+
+void add_instance(const Instance& instance, const BakedPrototype& prototype, ScenePart& part) {
+  ++part.counts.instances;
+  part.counts.instanced_triangles += prototype.triangles;
+  part.counts.emissive_triangles += prototype.emissive_triangles;
+  if (prototype.lights.empty()) return;
+  const LightPlacer place(instance);
+  for (const EmissiveTriangle& light : prototype.lights) part.lights.push_back(place(light));
+  if (part.lights.size() > 2 * kMaxTableLights) part.trim_lights();
+}
+
+}  // namespace
+
+uint64_t default_region_size(uint64_t geometry_bytes) {
+  // A power of two, so that a scene that grows a little is still cut in the same places.
+  return std::bit_ceil(clamp(geometry_bytes / 16'000, 256 * kKilobyte, 4 * kMegabyte));
+}
+
+Asset bake_texture(AssetKey key, const TexelImage& image, BlobSink& blobs) {
+  const Bytes blob = encode_texture(image);
+  return {key,
+          blobs.put(blob),
+          blob.size(),
+          AssetKind::kTexture,
+          {image.width, image.height, image.format}};
+}
+
+Asset bake_mask(AssetKey key, const TexelImage& image, BlobSink& blobs) {
+  Bytes coverage;
+  coverage.reserve(image.texels.size());
+  for (const uint32_t texel : image.texels) {
+    const float alpha = decode_texel(image.format, texel).alpha;
+    coverage.push_back(static_cast<uint8_t>(std::floor(alpha * 255 + 0.5f)));
+  }
+  const Bytes blob = AlphaMask::encode(image.width, image.height, std::move(coverage));
+  return {key, blobs.put(blob), blob.size(), AssetKind::kMask};
+}
+
+BakedPrototype bake_prototype(AssetKey key, std::span<const Mesh> meshes, BlobSink& blobs) {
+  Loosened loose(meshes);
+  BakedPrototype prototype = bake_whole(key, loose.items, {loose.materials, blobs});
+  prototype.lights = std::move(loose.lights);
+  prototype.emissive_triangles = loose.emissive_triangles;
+  return prototype;
+}
+
+ScenePart bake_part(std::span<const Mesh> meshes, std::span<const Instance> instances,
+                    std::span<const BakedPrototype> prototypes, uint64_t region_size,
+                    BlobSink& blobs) {
+  Loosened loose(meshes);
+  BakeContext context{loose.materials, blobs, region_size};
+  for (const BakedPrototype& prototype : prototypes) {
+    context.prototypes[prototype.asset.key] = &prototype;
+  }
+  ScenePart part{.lights = std::move(loose.lights),
+                 .counts = {.triangles = loose.items.triangles.size(),
+                            .emissive_triangles = loose.emissive_triangles}};
+  for (const Instance& instance : instances) {
+    const auto prototype = context.prototypes.find(instance.prototype);
+    FERRY_ASSERT(prototype != context.prototypes.end());
+    add_instance(instance, *prototype->second, part);
+  }
+  part.trim_lights();
+  loose.items.instances.assign(instances.begin(), instances.end());
+  part.regions = bake_cell(loose.items, {}, context);
+  return part;
+}
+
+}  // namespace ferry

@@ -1,0 +1,94 @@
+#include "bake/partition.h"
+
+#include <unordered_set>
+
+#include "base/error.h"
+
+namespace ferry {
+namespace {
+
+// A triangle of a closed mesh, with half a vertex and its share of the BVH.
+constexpr uint64_t kLeastItemBytes = 31;
+// Only two items with the same centre and the same lot get this deep.
+constexpr uint32_t kMaxDepth = 200;
+
+// A region's prototypes may weigh this many times as much as a full region.
+constexpr uint64_t kCompanionAllowance = 16;
+// Regions with fewer instances than this would cost more in the map than they save.
+constexpr size_t kFewInstances = 32;
+
+// Whether the cell needs too many prototypes, and smaller cells would need far fewer. They would
+// not in a forest of a few species, however big the trees.
+bool has_too_many_prototypes(const Items& items, std::span<const Piece> pieces,
+                             const BakeContext& context) {
+  std::unordered_set<AssetKey> seen;
+  size_t instances = 0;
+  uint64_t bytes = 0;
+  uint64_t bytes_of_few = 0;
+  for (const Piece& piece : pieces) {
+    if (piece.item < items.triangles.size()) continue;
+    const AssetKey key = items.instances[piece.item - items.triangles.size()].prototype;
+    if (seen.insert(key).second) bytes += context.prototypes.at(key)->asset.bytes;
+    if (++instances <= kFewInstances) bytes_of_few = bytes;
+  }
+  return bytes / kCompanionAllowance > context.region_size && bytes > 2 * bytes_of_few;
+}
+
+// Nothing if the cell should be split.
+std::optional<RegionSummary> bake_region(const Items& items, const Cell& cell,
+                                         std::span<const Piece> pieces,
+                                         const BakeContext& context) {
+  if (pieces.size() == 1 || cell.depth >= kMaxDepth) {
+    return RegionBuilder(items, pieces, context).store();
+  }
+  if (pieces.size() > most_region_items(context.region_size)) return std::nullopt;
+  if (has_too_many_prototypes(items, pieces, context)) return std::nullopt;
+  RegionBuilder builder(items, pieces, context);
+  if (builder.expected_bytes() > context.region_size) return std::nullopt;
+  return std::move(builder).store();
+}
+
+}  // namespace
+
+uint64_t most_region_items(uint64_t region_size) {
+  return clamp<uint64_t>(region_size / kLeastItemBytes, 1, kMaxBvhItems - 1);
+}
+
+std::vector<RegionSummary> bake_cell(const Items& items, const Cell& cell,
+                                     const BakeContext& context) {
+  std::vector<RegionSummary> regions;
+  std::vector<std::pair<Cell, std::vector<Piece>>> pending;
+  pending.emplace_back(cell, pieces_of(items, cell));
+  while (!pending.empty()) {
+    const auto [next, pieces] = std::move(pending.back());
+    pending.pop_back();
+    if (pieces.empty()) continue;
+    if (std::optional<RegionSummary> region = bake_region(items, next, pieces, context)) {
+      regions.push_back(std::move(*region));
+      continue;
+    }
+    const Split split = Split::choose(next, pieces);
+    for (const int side : {1, 0}) {
+      pending.emplace_back(split.child(next, side), split.child(pieces, side));
+    }
+  }
+  return regions;
+}
+
+uint64_t memory_to_bake(uint64_t items, uint64_t region_size) {
+  // A cell's pieces and those of its two sides, or the pieces and their ranks.
+  constexpr uint64_t kPerItem = sizeof(LooseTriangle) + sizeof(Piece) * 5 / 2;
+  return items * kPerItem +
+         min(items, most_region_items(region_size)) * RegionBuilder::kMemoryPerItem;
+}
+
+BakedPrototype bake_whole(AssetKey key, const Items& items, const BakeContext& context) {
+  RegionSummary region = RegionBuilder(items, pieces_of(items, {}), context).store();
+  BakedPrototype prototype{.asset = {key, region.blob, region.bytes, AssetKind::kPrototype},
+                           .triangles = items.triangles.size(),
+                           .assets = std::move(region.assets)};
+  for (const Box& box : region.boxes) prototype.bounds.add(box);
+  return prototype;
+}
+
+}  // namespace ferry

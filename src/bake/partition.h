@@ -1,0 +1,20 @@
+#pragma once
+
+#include "bake/region_builder.h"
+
+namespace ferry {
+
+// A cell with more items than this is always split, whatever they are.
+uint64_t most_region_items(uint64_t region_size);
+
+// Cuts the items of one cell into regions and stores them, on the calling thread. They come out in
+// k-d order, and do not depend on the order of the items.
+std::vector<RegionSummary> bake_cell(const Items& items, const Cell& cell,
+                                     const BakeContext& context);
+// A bound on what that takes, the items included.
+uint64_t memory_to_bake(uint64_t items, uint64_t region_size);
+
+// Stores triangles as one blob, however many they are. The result has no lights.
+BakedPrototype bake_whole(AssetKey key, const Items& items, const BakeContext& context);
+
+}  // namespace ferry

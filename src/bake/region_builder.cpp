@@ -1,0 +1,217 @@
+#include "bake/region_builder.h"
+
+#include <algorithm>
+#include <cstring>
+#include <utility>
+
+#include "base/error.h"
+#include "geometry/bvh_builder.h"
+
+namespace ferry {
+namespace {
+
+constexpr uint32_t kMapBoxes = 16;
+constexpr uint32_t kNone = ~0U;
+
+// Numbers distinct records in the order that they are first seen. They are compared as bytes.
+template <PlainData T>
+class Numbering {
+ public:
+  explicit Numbering(size_t expected) : slots_(std::bit_ceil(2 * expected + 2), kNone) {
+    records_.reserve(expected);
+  }
+
+  uint32_t operator()(const T& record) {
+    uint32_t& slot = find(record);
+    if (slot != kNone) return slot;
+    slot = static_cast<uint32_t>(records_.size());
+    records_.push_back(record);
+    if (2 * records_.size() > slots_.size()) grow();
+    return static_cast<uint32_t>(records_.size() - 1);
+  }
+
+  const std::vector<T>& records() const { return records_; }
+
+ private:
+  uint32_t& find(const T& record) {
+    uint64_t hash = 0;
+    for (const uint64_t word : std::bit_cast<std::array<uint64_t, sizeof(T) / 8>>(record)) {
+      hash = scramble(hash + word);
+    }
+    for (;; ++hash) {
+      uint32_t& slot = slots_[hash & (slots_.size() - 1)];
+      if (slot == kNone || std::memcmp(&records_[slot], &record, sizeof(T)) == 0) return slot;
+    }
+  }
+
+  void grow() {
+    slots_.assign(2 * slots_.size(), kNone);
+    for (uint32_t number = 0; number < records_.size(); ++number) find(records_[number]) = number;
+  }
+
+  std::vector<uint32_t> slots_;
+  std::vector<T> records_;
+};
+
+struct WholeVertex {
+  RegionVertex vertex;
+  Vec2f uv;
+};
+
+struct MeshAndMaterial {
+  uint64_t mesh;
+  uint64_t material;
+};
+
+template <typename T>
+std::vector<T> permuted(const std::vector<T>& records, std::span<const uint32_t> order) {
+  std::vector<T> result;
+  result.reserve(order.size());
+  for (const uint32_t index : order) result.push_back(records[index]);
+  return result;
+}
+
+}  // namespace
+
+std::vector<Piece> pieces_of(const Items& items, const Cell& cell) {
+  RankedPieces pieces(items.size());
+  const auto add = [&](const auto& item) {
+    pieces.add(intersection(box_of(item), cell.bounds), rank_of(item));
+  };
+  std::ranges::for_each(items.triangles, add);
+  std::ranges::for_each(items.instances, add);
+  return std::move(pieces).sorted();
+}
+
+RegionBuilder::RegionBuilder(const Items& items, std::span<const Piece> pieces,
+                             const BakeContext& context)
+    : context_(context) {
+  for (const Piece& piece : pieces) {
+    if (piece.item < items.triangles.size()) continue;
+    contents_.instances.push_back(items.instances[piece.item - items.triangles.size()]);
+    instance_boxes_.push_back(piece.box);
+  }
+  add_triangles(items.triangles, pieces);
+}
+
+void RegionBuilder::add_triangles(std::span<const LooseTriangle> triangles,
+                                  std::span<const Piece> pieces) {
+  constexpr size_t kLookAhead = 8;
+  const size_t count = pieces.size() - contents_.instances.size();
+  contents_.triangles.reserve(count);
+  triangle_boxes_.reserve(count);
+  Numbering<WholeVertex> vertices(count);
+  Numbering<MeshAndMaterial> surfaces(0);
+  for (size_t i = 0; i < pieces.size(); ++i) {
+    if (i + kLookAhead < pieces.size() && pieces[i + kLookAhead].item < triangles.size()) {
+      const LooseTriangle& coming = triangles[pieces[i + kLookAhead].item];
+      __builtin_prefetch(&coming.corners);
+      __builtin_prefetch(&coming.mesh);
+    }
+    if (pieces[i].item >= triangles.size()) continue;
+    const LooseTriangle& loose = triangles[pieces[i].item];
+    const auto vertex = [&](int k) {
+      return vertices({{loose.corners[k], loose.normals[k]}, loose.uvs[k]});
+    };
+    contents_.triangles.push_back(
+        {{vertex(0), vertex(1), vertex(2)}, surfaces({loose.mesh, loose.material}), loose.index});
+    triangle_boxes_.push_back(pieces[i].box);
+  }
+
+  const bool has_uvs = std::ranges::any_of(
+      vertices.records(), [](const WholeVertex& whole) { return whole.uv != Vec2f{}; });
+  contents_.vertices.reserve(vertices.records().size());
+  contents_.uvs.reserve(has_uvs ? vertices.records().size() : 0);
+  for (const WholeVertex& whole : vertices.records()) {
+    contents_.vertices.push_back(whole.vertex);
+    if (has_uvs) contents_.uvs.push_back(whole.uv);
+  }
+  for (const auto [mesh, material] : surfaces.records()) {
+    contents_.surfaces.push_back(surface_of(mesh, static_cast<uint32_t>(material)));
+  }
+}
+
+RegionSurface RegionBuilder::surface_of(uint64_t mesh, uint32_t material_number) {
+  const auto [entry, is_new] = materials_.try_emplace(material_number);
+  RegionSurface& surface = entry->second;
+  if (is_new) {
+    const BakedMaterial& material = context_.materials[material_number];
+    std::vector<TextureBinding>& bindings = contents_.bindings;
+    surface.material = static_cast<uint32_t>(contents_.materials.size());
+    contents_.materials.push_back({material.name, static_cast<uint32_t>(bindings.size()),
+                                   static_cast<uint32_t>(material.bindings.size()),
+                                   material.parameters});
+    bindings.insert(bindings.end(), material.bindings.begin(), material.bindings.end());
+    surface.cut_out =
+        material.cut_out ? static_cast<uint32_t>(bindings.size()) : RegionSurface::kOpaque;
+    if (material.cut_out) bindings.push_back(*material.cut_out);
+  }
+  return {mesh, surface.material, surface.cut_out};
+}
+
+uint64_t RegionBuilder::expected_bytes() const {
+  constexpr uint64_t kFraming = 160;
+  constexpr uint64_t kTrianglesPerNode = 24;
+  constexpr uint64_t kInstancesPerNode = 3;
+  const auto bytes = [](const auto&... arrays) { return (bytes_of(arrays).size() + ...); };
+  const uint64_t nodes = divide_up(contents_.triangles.size(), kTrianglesPerNode) +
+                         divide_up(contents_.instances.size(), kInstancesPerNode);
+  return kFraming + nodes * sizeof(BvhNode) +
+         bytes(contents_.triangles, contents_.vertices, contents_.uvs, contents_.surfaces,
+               contents_.materials, contents_.bindings, contents_.instances);
+}
+
+// Vertices follow in the order of their first use, so that a leaf touches few cache lines.
+void RegionBuilder::order_triangles(std::span<const uint32_t> order) {
+  contents_.triangles = permuted(contents_.triangles, order);
+  std::vector<uint32_t> new_numbers(contents_.vertices.size(), kNone);
+  std::vector<uint32_t> vertex_order;
+  vertex_order.reserve(new_numbers.size());
+  for (RegionTriangle& triangle : contents_.triangles) {
+    for (uint32_t& vertex : triangle.vertices) {
+      if (new_numbers[vertex] == kNone) {
+        new_numbers[vertex] = static_cast<uint32_t>(vertex_order.size());
+        vertex_order.push_back(vertex);
+      }
+      vertex = new_numbers[vertex];
+    }
+  }
+  contents_.vertices = permuted(contents_.vertices, vertex_order);
+  if (!contents_.uvs.empty()) contents_.uvs = permuted(contents_.uvs, vertex_order);
+}
+
+std::vector<AssetKey> RegionBuilder::assets() const {
+  Numbering<AssetKey> keys(0);
+  for (const TextureBinding& binding : contents_.bindings) {
+    if (binding.texture != 0) keys(binding.texture);
+  }
+  for (const Instance& instance : contents_.instances) {
+    const size_t known = keys.records().size();
+    if (keys(instance.prototype) < known) continue;
+    for (const AssetKey key : context_.prototypes.at(instance.prototype)->assets) keys(key);
+  }
+  std::vector<AssetKey> sorted = keys.records();
+  std::ranges::sort(sorted);
+  return sorted;
+}
+
+RegionSummary RegionBuilder::store() && {
+  const uint32_t instance_cover = triangle_boxes_.empty() ? kMapBoxes : kMapBoxes / 2;
+  Bvh triangles = build_bvh(std::exchange(triangle_boxes_, {}), {.cover_boxes = kMapBoxes});
+  Bvh instances = build_bvh(std::exchange(instance_boxes_, {}),
+                            {.leaf_items = 1, .cover_boxes = instance_cover});
+  order_triangles(triangles.order);
+  contents_.triangle_nodes = std::move(triangles.nodes);
+  contents_.instances = permuted(contents_.instances, instances.order);
+  contents_.instance_nodes = std::move(instances.nodes);
+
+  const Bytes blob = encode_region(contents_);
+  RegionSummary summary{.blob = context_.blobs.put(blob),
+                        .bytes = blob.size(),
+                        .boxes = std::move(triangles.cover),
+                        .assets = assets()};
+  summary.boxes.insert(summary.boxes.end(), instances.cover.begin(), instances.cover.end());
+  return summary;
+}
+
+}  // namespace ferry

@@ -1,0 +1,104 @@
+#include "bake/split.h"
+
+#include <algorithm>
+#include <array>
+
+#include "base/error.h"
+
+namespace ferry {
+namespace {
+
+// A plane may leave this share of the centres on its lighter side. The more room, the coarser the
+// grid that it snaps to, and the bigger the edit that it takes to move it.
+constexpr double kLeastShare = 0.35;
+// The share of the centres at each end that does not count toward a cell's width.
+constexpr double kOutlierShare = 0.1;
+constexpr double kMostStraddling = 0.2;
+
+// The point in [low, high] of the coarsest power-of-two grid that has one. The grids are shifted by
+// a third of a step, because modellers put floors and walls at round numbers.
+float snap(float low, float high) {
+  if (low == high) return low;
+  const int coarsest = std::ilogb(max(std::abs(low), std::abs(high))) + 2;
+  for (double step = std::ldexp(1.0, coarsest);; step /= 2) {
+    const double point = (std::ceil(low / step - 1.0 / 3) + 1.0 / 3) * step;
+    if (point <= high) return static_cast<float>(point);
+  }
+}
+
+struct Candidate {
+  int axis;
+  float plane;
+  int width;  // Its exponent alone, so that a small edit seldom changes which axis is widest.
+};
+
+Candidate candidate_on(int axis, std::span<const Piece> sample) {
+  std::array<float, Split::kSampleSize> storage;
+  const std::span<float> centers(storage.data(), sample.size());
+  std::ranges::transform(sample, centers.begin(),
+                         [&](const Piece& piece) { return piece.box.center()[axis]; });
+  const auto without_ends = [&](double share) {
+    const auto count = static_cast<ptrdiff_t>(share * static_cast<double>(centers.size()));
+    std::ranges::nth_element(centers, centers.begin() + count);
+    const float low = centers[count];
+    std::nth_element(centers.begin() + count, centers.end() - 1 - count, centers.end());
+    return std::pair(low, *(centers.end() - 1 - count));
+  };
+  const auto [first, last] = without_ends(kOutlierShare);
+  const auto [low, high] = without_ends(kLeastShare);
+  return {axis, snap(low, high), std::ilogb(max(last - first, 0x1p-126f))};
+}
+
+}  // namespace
+
+std::vector<Piece> RankedPieces::sorted() && {
+  std::vector<Entry> entries = std::move(entries_);
+  std::ranges::sort(entries, {}, &Entry::rank);
+  if (std::ranges::adjacent_find(entries, {}, &Entry::rank) != entries.end()) {
+    throw BadInput("the scene gives one id to two meshes, or to two instances");
+  }
+  std::vector<Piece> pieces;
+  pieces.reserve(entries.size());
+  for (const Entry& entry : entries) {
+    pieces.push_back({entry.box, entry.item, static_cast<uint32_t>(entry.rank)});
+  }
+  return pieces;
+}
+
+Split Split::choose(const Cell& cell, std::span<const Piece> pieces) {
+  FERRY_ASSERT(pieces.size() >= 2);
+  const std::span<const Piece> sample = pieces.first(min(pieces.size(), kSampleSize));
+  std::array candidates = {candidate_on(0, sample), candidate_on(1, sample),
+                           candidate_on(2, sample)};
+  std::ranges::sort(candidates, {}, [](const Candidate& c) { return std::pair(-c.width, c.axis); });
+  for (const Candidate& candidate : candidates) {
+    const Split split(candidate.axis, candidate.plane, true, cell.depth);
+    if (split.separates(sample)) return split;
+  }
+  return {candidates[0].axis, candidates[0].plane, false, cell.depth};
+}
+
+bool Split::separates(std::span<const Piece> sample) const {
+  std::array<size_t, 2> counts{};
+  for (const Piece& piece : sample) {
+    for (const int side : {0, 1}) counts[side] += sends(piece, side) ? 1 : 0;
+  }
+  const auto straddling = static_cast<double>(counts[0] + counts[1] - sample.size());
+  return max(counts[0], counts[1]) < sample.size() &&
+         straddling <= kMostStraddling * static_cast<double>(sample.size());
+}
+
+std::vector<Piece> Split::child(std::span<const Piece> pieces, int side) const {
+  const auto count = static_cast<size_t>(
+      std::ranges::count_if(pieces, [&](const Piece& piece) { return sends(piece, side); }));
+  std::vector<Piece> kept(count);
+  // The order is random, so a branch here would be mispredicted half the time.
+  for (size_t from = 0, to = 0; to < count; ++from) {
+    kept[to] = pieces[from];
+    to += sends(pieces[from], side) ? 1 : 0;
+  }
+  for (Piece& piece : kept) piece.box = clip(piece.box, side);
+  return kept;
+}
+
+}  // namespace ferry

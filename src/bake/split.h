@@ -1,0 +1,91 @@
+#pragma once
+
+#include <span>
+#include <vector>
+
+#include "base/box.h"
+#include "base/hash.h"
+
+// The rule that grows the k-d tree. It looks only at a cell's lowest-ranked items, which can be
+// found without holding the cell, so it gives the same tree in memory and on disk. See
+// journal/partition.md.
+namespace ferry {
+
+// The part of an item's box that lies in one cell.
+struct Piece {
+  Box box;
+  uint32_t item;  // The caller's.
+  uint32_t lot;   // The low bits of the item's rank, which break ties.
+};
+
+struct Cell {
+  Box bounds = Box::everything();
+  uint32_t depth = 0;
+};
+
+// Gathers a cell's pieces in any order, and hands them over by rank.
+class RankedPieces {
+ public:
+  explicit RankedPieces(size_t expected) { entries_.reserve(expected); }
+
+  void add(const Box& box, uint64_t rank) {
+    entries_.push_back({rank, box, static_cast<uint32_t>(entries_.size())});
+  }
+  size_t size() const { return entries_.size(); }
+  // Items are numbered in the order of adding. Throws BadInput if two have one rank, and so one id.
+  std::vector<Piece> sorted() &&;
+
+ private:
+  struct Entry {
+    uint64_t rank;
+    Box box;
+    uint32_t item;
+  };
+  std::vector<Entry> entries_;
+};
+
+// Divides a cell into sides 0 and 1.
+class Split {
+ public:
+  static constexpr size_t kSampleSize = 512;
+
+  // `pieces` are by rank: all of the cell's, which are at least two, or the first kSampleSize or
+  // more of them.
+  static Split choose(const Cell& cell, std::span<const Piece> pieces);
+
+  // True for one side, or for both.
+  bool sends(const Piece& piece, int side) const {
+    if (clips_) {
+      const bool above = piece.box.upper[axis_] > plane_;
+      return side == 1 ? above : !above || piece.box.lower[axis_] < plane_;
+    }
+    const float center = piece.box.center()[axis_];
+    const bool above = center == plane_ ? (hash_of(piece.lot, depth_) & 1) != 0 : center > plane_;
+    return above == (side == 1);
+  }
+
+  Box clip(Box box, int side) const {
+    if (clips_ && side == 0) box.upper[axis_] = min(box.upper[axis_], plane_);
+    if (clips_ && side == 1) box.lower[axis_] = max(box.lower[axis_], plane_);
+    return box;
+  }
+
+  Cell child(const Cell& cell, int side) const { return {clip(cell.bounds, side), cell.depth + 1}; }
+  // Keeps their order.
+  std::vector<Piece> child(std::span<const Piece> pieces, int side) const;
+
+ private:
+  Split(int axis, float plane, bool clips, uint32_t depth)
+      : axis_(axis), plane_(plane), clips_(clips), depth_(depth) {}
+
+  bool separates(std::span<const Piece> sample) const;
+
+  int axis_;
+  float plane_;
+  // Where any plane would cut too many boxes, items go whole to the side of their centre instead,
+  // and the two sides overlap.
+  bool clips_;
+  uint32_t depth_;
+};
+
+}  // namespace ferry
