@@ -38,9 +38,8 @@ struct RegionMaterial {
   uint32_t first_binding;
   uint32_t binding_count;  // The cut-out is not among these.
   SurfaceParameters parameters;
-  uint32_t unused = 0;
 };
-static_assert(sizeof(RegionMaterial) == 20 + sizeof(SurfaceParameters));
+static_assert(sizeof(RegionMaterial) == 16 + sizeof(SurfaceParameters));
 
 // The arrays of a region's blob. A prototype's blob is the same, without instances.
 template <template <typename> typename Array>
