@@ -13,6 +13,8 @@ struct Interval {
 
   bool empty() const { return !(near <= far); }
   float clamp(float t) const { return ferry::clamp(t, near, far); }
+  // How far t may be, and still be at or before `limit` once it is clamped.
+  float unclamped_limit(float limit) const { return limit >= far ? kInfinity : limit; }
 };
 
 // The one test of a ray against a box. Every operation in it is monotone under IEEE rounding, so a

@@ -2,7 +2,10 @@
 
 #include <filesystem>
 #include <memory>
+#include <mutex>
+#include <unordered_set>
 
+#include "base/draft.h"
 #include "scene/blobs.h"
 #include "scene/scene_index.h"
 
@@ -34,7 +37,6 @@ class SceneFolder final : public BlobSource {
 class SceneFolderWriter final : public BlobSink {
  public:
   explicit SceneFolderWriter(const std::filesystem::path& folder);
-  ~SceneFolderWriter() override;
 
   BlobId put(ByteView blob) override;
   // On the same disk, for temporary files. It is removed either way.
@@ -44,7 +46,9 @@ class SceneFolderWriter final : public BlobSink {
 
  private:
   std::filesystem::path folder_;
-  std::filesystem::path draft_;
+  Draft draft_;
+  std::mutex mutex_;
+  std::unordered_set<BlobId> written_;
 };
 
 }  // namespace ferry

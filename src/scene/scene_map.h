@@ -14,6 +14,7 @@ namespace ferry {
 // that was cut up. The first sites are the regions themselves, under their own numbers.
 using Site = uint32_t;
 inline constexpr Site kNoSite = ~Site{0};
+inline constexpr Site kMaxSites = Site{1} << 31;
 
 // Which regions a ray may meet, and in what order. It is conservative, never approximate: any hit
 // at t lies in a site that the ray enters at or before t.

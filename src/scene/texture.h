@@ -1,7 +1,5 @@
 #pragma once
 
-#include <optional>
-
 #include "base/bytes.h"
 #include "base/texel_image.h"
 #include "shading/texture_binding.h"
@@ -38,11 +36,18 @@ struct TexelQuad {
   Vec2f fraction;
   Vec2f
       texels_per_unit;  // Signed: a mirrored repeat runs backward, and a clamped edge stands still.
+
+  // Of the four, within the page.
+  std::array<uint32_t, 4> places() const {
+    return {first, first + 1, first + stride, first + stride + 1};
+  }
 };
 
 // `point` is in the image's coordinates, and `footprint` is how much of them the lookup covers.
 TexelQuad locate_texels(const TextureShape& shape, Vec2f point, float footprint, Wrap wrap_u,
                         Wrap wrap_v);
+
+using Texels = std::array<uint32_t, 4>;
 
 // The values of a TexelQuad.
 struct TexelPatch {
@@ -50,7 +55,7 @@ struct TexelPatch {
   Vec2f fraction;
   Vec2f texels_per_unit;
 
-  static TexelPatch read(TexelFormat format, const TexelQuad& quad, const uint8_t* page);
+  static TexelPatch decode(TexelFormat format, const TexelQuad& quad, const Texels& texels);
 
   Rgba value() const;
   // Of one channel, with respect to the image's coordinates.

@@ -1,0 +1,68 @@
+#pragma once
+
+#include <atomic>
+#include <mutex>
+
+#include "scene/blobs.h"
+#include "scene/resident_region.h"
+#include "scene/scene_index.h"
+
+namespace ferry {
+
+// Pages a scene's regions in from its blobs, and keeps the most recently used within a budget.
+class RegionCache {
+ public:
+  // One thread's view. What `get` returns stays valid until the next `release`, and getting a
+  // region again costs no lock.
+  class Reader {
+   public:
+    explicit Reader(RegionCache& cache) : cache_(cache), held_(cache.entries_.size()) {}
+
+    const ResidentRegion& get(uint32_t region) {
+      if (!held_[region]) hold(region);
+      return *held_[region];
+    }
+    void release() {
+      if (evictions_ != cache_.evictions_.load(std::memory_order_relaxed)) let_go();
+    }
+
+   private:
+    void hold(uint32_t region);
+    void let_go();
+
+    RegionCache& cache_;
+    std::vector<std::shared_ptr<const ResidentRegion>> held_;
+    std::vector<uint32_t> held_regions_;
+    uint64_t evictions_ = 0;
+  };
+
+  RegionCache(const SceneIndex& scene, const BlobSource& blobs, uint64_t budget);
+
+ private:
+  struct Entry {
+    std::mutex loading;
+    std::shared_ptr<const ResidentRegion> region;  // This and the next are guarded by mutex_.
+    uint64_t last_use = 0;
+  };
+
+  std::shared_ptr<const ResidentRegion> get(uint32_t region);
+  std::shared_ptr<const Companion> get_companion(uint32_t asset);
+  void account(uint32_t region, int change);
+  void evict();
+
+  const SceneIndex& scene_;
+  const BlobSource& blobs_;
+  const uint64_t budget_;
+
+  std::mutex mutex_;
+  std::vector<Entry> entries_;
+  std::vector<uint32_t> companion_users_;
+  uint64_t bytes_ = 0;
+  uint64_t uses_ = 0;
+  std::atomic<uint64_t> evictions_ = 0;
+
+  std::mutex companions_mutex_;
+  std::unordered_map<uint32_t, std::weak_ptr<const Companion>> companions_;
+};
+
+}  // namespace ferry

@@ -1,0 +1,48 @@
+#include "scene/resident_region.h"
+
+#include <algorithm>
+
+#include "base/error.h"
+
+namespace ferry {
+
+Companion::Companion(const Asset& asset, Bytes blob, const std::string& name) : key_(asset.key) {
+  if (asset.kind == AssetKind::kPrototype) {
+    prototype_ = std::make_unique<Region>(std::move(blob), name);
+  } else {
+    mask_ = std::make_unique<AlphaMask>(std::move(blob), name);
+  }
+}
+
+ResidentRegion::ResidentRegion(Bytes blob, std::vector<std::shared_ptr<const Companion>> companions,
+                               const std::string& name)
+    : geometry_(std::move(blob), name), companions_(std::move(companions)) {
+  std::ranges::sort(companions_, {}, &Companion::key);
+  for (const auto& companion : companions_) keys_.push_back(companion->key());
+
+  bool whole = has_masks_of(geometry_);
+  for (const auto& companion : companions_) {
+    whole = whole && (companion->prototype() == nullptr || has_masks_of(*companion->prototype()));
+  }
+  for (const Instance& instance : geometry_.instances) {
+    const Companion* companion = find(instance.prototype);
+    whole = whole && companion != nullptr && companion->prototype() != nullptr;
+  }
+  if (!whole) throw BadInput("{}: is damaged: it uses a prototype or mask that it lacks", name);
+}
+
+const Companion* ResidentRegion::find(AssetKey key) const {
+  const auto place = std::ranges::lower_bound(keys_, key);
+  if (place == keys_.end() || *place != key) return nullptr;
+  return companions_[place - keys_.begin()].get();
+}
+
+bool ResidentRegion::has_masks_of(const Region& region) const {
+  return std::ranges::all_of(region.surfaces, [&](const RegionSurface& surface) {
+    if (surface.cut_out == RegionSurface::kOpaque) return true;
+    const AssetKey key = region.bindings[surface.cut_out].texture;
+    return key == 0 || (find(key) != nullptr && find(key)->mask() != nullptr);
+  });
+}
+
+}  // namespace ferry

@@ -1,0 +1,47 @@
+#pragma once
+
+#include <memory>
+
+#include "scene/alpha_mask.h"
+#include "scene/region.h"
+#include "scene/scene_part.h"
+
+namespace ferry {
+
+// A prototype or a mask in memory, shared by the regions that use it.
+class Companion {
+ public:
+  // Throws BadInput with `name` if the blob is not what the asset says.
+  Companion(const Asset& asset, Bytes blob, const std::string& name);
+
+  AssetKey key() const { return key_; }
+  const Region* prototype() const { return prototype_.get(); }
+  const AlphaMask* mask() const { return mask_.get(); }
+
+ private:
+  AssetKey key_;
+  std::unique_ptr<const Region> prototype_;
+  std::unique_ptr<const AlphaMask> mask_;
+};
+
+// A region with everything that tracing it needs, so that no ray can stall inside it.
+class ResidentRegion {
+ public:
+  // Throws BadInput with `name` if the region needs a companion that is not given.
+  ResidentRegion(Bytes blob, std::vector<std::shared_ptr<const Companion>> companions,
+                 const std::string& name);
+
+  const Region& geometry() const { return geometry_; }
+  const Region& prototype(AssetKey key) const { return *find(key)->prototype(); }
+  const AlphaMask& mask(AssetKey key) const { return *find(key)->mask(); }
+
+ private:
+  const Companion* find(AssetKey key) const;
+  bool has_masks_of(const Region& region) const;
+
+  Region geometry_;
+  std::vector<std::shared_ptr<const Companion>> companions_;  // In the order of their keys.
+  std::vector<AssetKey> keys_;
+};
+
+}  // namespace ferry

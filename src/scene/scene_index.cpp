@@ -1,0 +1,151 @@
+#include "scene/scene_index.h"
+
+#include <algorithm>
+
+namespace ferry {
+namespace {
+
+constexpr std::string_view kTag = "FerryIx1";
+
+struct Header {
+  Vec3d origin;
+  Box bounds;
+  SceneCounts counts;
+  uint64_t shot_count;
+};
+
+bool is_geometry(AssetKind kind) {
+  return kind == AssetKind::kMask || kind == AssetKind::kPrototype;
+}
+
+struct Tables {
+  std::vector<SceneIndex::RegionRecord> regions;
+  std::vector<SceneIndex::AssetRecord> assets;
+  std::vector<uint32_t> companions;
+};
+
+Tables make_tables(ScenePart& whole) {
+  std::ranges::sort(whole.assets, {}, &Asset::key);
+  Tables tables;
+  for (const Asset& asset : whole.assets) {
+    if (tables.assets.empty() || tables.assets.back().asset.key != asset.key) {
+      tables.assets.push_back({asset, 0});
+    }
+    FERRY_ASSERT(tables.assets.back().asset.blob == asset.blob);
+  }
+
+  // Of the regions that use an asset, its home is drawn by lot, so that shared ones spread out.
+  std::vector<uint64_t> best_draws(tables.assets.size());
+  for (RegionSummary& region : whole.regions) {
+    const auto first = static_cast<uint32_t>(tables.companions.size());
+    std::ranges::sort(region.assets);
+    region.assets.erase(std::unique(region.assets.begin(), region.assets.end()),
+                        region.assets.end());
+    for (const AssetKey key : region.assets) {
+      const auto record = std::ranges::lower_bound(
+          tables.assets, key, {}, [](const SceneIndex::AssetRecord& r) { return r.asset.key; });
+      FERRY_ASSERT(record != tables.assets.end() && record->asset.key == key);
+      const auto index = static_cast<uint32_t>(record - tables.assets.begin());
+      if (is_geometry(record->asset.kind)) tables.companions.push_back(index);
+      if (const uint64_t draw = hash_of(key, region.blob.low); draw >= best_draws[index]) {
+        best_draws[index] = draw;
+        record->home = static_cast<uint32_t>(tables.regions.size());
+      }
+    }
+    tables.regions.push_back({region.blob, region.bytes, first,
+                              static_cast<uint32_t>(tables.companions.size()) - first});
+  }
+  return tables;
+}
+
+bool is_sound_texture(const Asset& asset) {
+  const TextureShape& shape = asset.shape;
+  return min(shape.width, shape.height) > 0 && max(shape.width, shape.height) <= kMaxTextureSide &&
+         shape.format <= TexelFormat::kFloat && shape.blob_bytes() == asset.bytes;
+}
+
+}  // namespace
+
+Bytes encode_index(SceneDescription scene) {
+  FERRY_ASSERT(!scene.shots.empty());
+  ScenePart& whole = scene.whole;
+  whole.trim_lights();
+  std::ranges::sort(whole.lights, {}, &EmissiveTriangle::id);
+  std::ranges::sort(whole.cut_instances, {}, &Instance::id);
+  const Tables tables = make_tables(whole);
+
+  SectionWriter writer(kTag);
+  writer.add(tables.regions);
+  writer.add(tables.assets);
+  writer.add(tables.companions);
+  writer.add(whole.lights);
+  const Box bounds = SceneMap::encode(whole, writer);
+  writer.add_one(Header{scene.origin, bounds, whole.counts, scene.shots.size()});
+  for (const NamedShot& shot : scene.shots) {
+    writer.add_bytes(bytes_of(shot.name));
+    writer.add_bytes(bytes_of(shot.json));
+  }
+  return std::move(writer).finish();
+}
+
+SceneIndex::SceneIndex(Bytes blob, const std::string& name)
+    : blob_(std::move(blob)), name_(name), id_(BlobId::of(blob_)) {
+  SectionReader reader(blob_, kTag, name);
+  regions_ = reader.next<RegionRecord>();
+  assets_ = reader.next<AssetRecord>();
+  companions_ = reader.next<uint32_t>();
+  lights_ = reader.next<EmissiveTriangle>();
+  map_ = SceneMap(reader, static_cast<uint32_t>(regions_.size()));
+  const Header header = reader.next_one<Header>();
+  origin_ = header.origin;
+  bounds_ = header.bounds;
+  counts_ = header.counts;
+  reader.require(header.shot_count > 0, "it has no shot");
+  for (uint64_t i = 0; i < header.shot_count; ++i) {
+    shots_.push_back(
+        {std::string(text_of(reader.next_bytes())), std::string(text_of(reader.next_bytes()))});
+  }
+
+  for (const RegionRecord& region : regions_) {
+    reader.require(size_t{region.first_companion} + region.companion_count <= companions_.size(),
+                   "a region's companions are not there");
+  }
+  for (const uint32_t companion : companions_) {
+    reader.require(companion < assets_.size() && is_geometry(assets_[companion].asset.kind),
+                   "a region's companion is not geometry");
+  }
+  for (uint32_t index = 0; index < assets_.size(); ++index) {
+    const Asset& asset = assets_[index].asset;
+    reader.require(assets_by_key_.emplace(asset.key, index).second &&
+                       assets_[index].home < max<size_t>(regions_.size(), 1) &&
+                       (asset.kind != AssetKind::kTexture || is_sound_texture(asset)),
+                   "an asset's record makes no sense");
+  }
+}
+
+uint32_t SceneIndex::find_asset(AssetKey key, AssetKind kind) const {
+  const auto found = assets_by_key_.find(key);
+  if (found == assets_by_key_.end() || assets_[found->second].asset.kind != kind) {
+    throw BadInput("{}: is damaged: it lacks the asset {:016x}, which the scene uses", name_, key);
+  }
+  return found->second;
+}
+
+uint64_t SceneIndex::geometry_bytes() const {
+  uint64_t bytes = 0;
+  for (const RegionRecord& region : regions_) bytes += region.bytes;
+  for (const AssetRecord& record : assets_) {
+    if (is_geometry(record.asset.kind)) bytes += record.asset.bytes;
+  }
+  return bytes;
+}
+
+uint64_t SceneIndex::texture_bytes() const {
+  uint64_t bytes = 0;
+  for (const AssetRecord& record : assets_) {
+    if (!is_geometry(record.asset.kind)) bytes += record.asset.bytes;
+  }
+  return bytes;
+}
+
+}  // namespace ferry

@@ -1,0 +1,130 @@
+#include "scene/scene_map.h"
+
+#include <algorithm>
+#include <map>
+
+#include "geometry/bvh_builder.h"
+
+namespace ferry {
+
+struct SceneMap::Encoder {
+  struct Entries {
+    std::vector<Box> boxes;
+    std::vector<uint32_t> items;
+    std::vector<uint32_t> regions;
+
+    void add(std::span<const Box> more, size_t item) {
+      boxes.insert(boxes.end(), more.begin(), more.end());
+      items.resize(boxes.size(), static_cast<uint32_t>(item));
+    }
+  };
+
+  void add_tree(const Entries& entries) {
+    const Bvh bvh = build_bvh(entries.boxes, {.leaf_items = 1});
+    const auto size = [](const auto& array) { return static_cast<uint32_t>(array.size()); };
+    trees.push_back({size(nodes), size(bvh.nodes), size(items), size(bvh.order), size(regions),
+                     size(entries.regions)});
+    nodes.insert(nodes.end(), bvh.nodes.begin(), bvh.nodes.end());
+    for (const uint32_t entry : bvh.order) items.push_back(entries.items[entry]);
+    regions.insert(regions.end(), entries.regions.begin(), entries.regions.end());
+  }
+
+  std::vector<Tree> trees;
+  std::vector<BvhNode> nodes;
+  std::vector<uint32_t> items;
+  std::vector<uint32_t> regions;
+  std::vector<PlacedTree> instances;
+};
+
+Box SceneMap::encode(const ScenePart& whole, SectionWriter& writer) {
+  Encoder::Entries world;
+  std::map<AssetKey, Encoder::Entries> prototypes;
+  for (uint32_t index = 0; index < whole.regions.size(); ++index) {
+    const RegionSummary& region = whole.regions[index];
+    if (region.prototype == 0) {
+      world.add(region.boxes, index);
+    } else {
+      Encoder::Entries& prototype = prototypes[region.prototype];
+      prototype.add(region.boxes, prototype.regions.size());
+      prototype.regions.push_back(index);
+    }
+  }
+  for (size_t i = 0; i < whole.cut_instances.size(); ++i) {
+    world.add({&whole.cut_instances[i].bounds, 1}, whole.regions.size() + i);
+  }
+
+  Encoder encoder;
+  encoder.add_tree(world);
+  std::map<AssetKey, uint32_t> tree_of;
+  for (const auto& [key, entries] : prototypes) {
+    tree_of[key] = static_cast<uint32_t>(encoder.trees.size());
+    encoder.add_tree(entries);
+  }
+  uint64_t sites = whole.regions.size();
+  for (const Instance& instance : whole.cut_instances) {
+    const uint32_t tree = tree_of.at(instance.prototype);
+    encoder.instances.push_back({instance, tree, static_cast<Site>(sites)});
+    sites += encoder.trees[tree].region_count;
+  }
+  if (sites > kMaxSites) {
+    throw BadInput(
+        "the scene's large instances span {} regions in all, and the limit is {}; "
+        "use a larger --region-size",
+        sites, kMaxSites);
+  }
+
+  writer.add(encoder.trees);
+  writer.add(encoder.nodes);
+  writer.add(encoder.items);
+  writer.add(encoder.regions);
+  writer.add(encoder.instances);
+  Box bounds;
+  for (const Box& box : world.boxes) bounds.add(box);
+  return bounds;
+}
+
+SceneMap::SceneMap(SectionReader& reader, uint32_t region_count)
+    : region_count_(region_count),
+      trees_(reader.next<Tree>()),
+      nodes_(reader.next<BvhNode>()),
+      items_(reader.next<uint32_t>()),
+      regions_(reader.next<uint32_t>()),
+      instances_(reader.next<PlacedTree>()) {
+  const auto require = [&](bool condition) { reader.require(condition, "its map leads nowhere"); };
+  require(!trees_.empty());
+  for (const Tree& tree : trees_) {
+    require(size_t{tree.first_node} + tree.node_count <= nodes_.size() &&
+            size_t{tree.first_item} + tree.item_count <= items_.size() &&
+            size_t{tree.first_region} + tree.region_count <= regions_.size());
+    require(is_sound_bvh(nodes_.subspan(tree.first_node, tree.node_count), tree.item_count));
+    const size_t limit =
+        &tree == trees_.data() ? region_count_ + instances_.size() : tree.region_count;
+    for (const uint32_t item : items_.subspan(tree.first_item, tree.item_count))
+      require(item < limit);
+  }
+  for (const uint32_t region : regions_) require(region < region_count_);
+
+  uint64_t sites = region_count_;
+  for (const PlacedTree& placed : instances_) {
+    require(placed.tree > 0 && placed.tree < trees_.size() && placed.first_site == sites &&
+            trees_[placed.tree].node_count > 0);
+    sites += trees_[placed.tree].region_count;
+  }
+  require(sites <= kMaxSites);
+  site_count_ = static_cast<uint32_t>(sites);
+}
+
+SceneMap::Location SceneMap::locate_in_instance(Site site) const {
+  FERRY_ASSERT(site < site_count_);
+  const PlacedTree& placed =
+      *--std::ranges::upper_bound(instances_, site, {}, &PlacedTree::first_site);
+  return {regions_[trees_[placed.tree].first_region + (site - placed.first_site)],
+          &placed.instance};
+}
+
+size_t SceneMap::bytes() const {
+  return trees_.size_bytes() + nodes_.size_bytes() + items_.size_bytes() + regions_.size_bytes() +
+         instances_.size_bytes();
+}
+
+}  // namespace ferry

@@ -1,0 +1,82 @@
+#include "scene/scene_part.h"
+
+#include <algorithm>
+
+#include "base/sections.h"
+
+namespace ferry {
+namespace {
+
+constexpr std::string_view kTag = "FerryPt1";
+
+struct RegionHeader {
+  BlobId blob;
+  uint64_t bytes;
+  AssetKey prototype;
+};
+
+float power(const EmissiveTriangle& light) {
+  const Corners& p = light.corners;
+  const auto area =
+      static_cast<float>(length(cross(to_double(p[1] - p[0]), to_double(p[2] - p[0]))));
+  return area * average(light.emission) * light.mean_texture *
+         (light.both_sides != 0 ? 2.0f : 1.0f);
+}
+
+template <typename T>
+void append(std::vector<T>& to, std::vector<T>& from) {
+  to.insert(to.end(), std::make_move_iterator(from.begin()), std::make_move_iterator(from.end()));
+}
+
+}  // namespace
+
+void ScenePart::join(ScenePart other) {
+  append(regions, other.regions);
+  append(assets, other.assets);
+  append(cut_instances, other.cut_instances);
+  append(lights, other.lights);
+  counts.triangles += other.counts.triangles;
+  counts.instances += other.counts.instances;
+  counts.instanced_triangles += other.counts.instanced_triangles;
+  counts.emissive_triangles += other.counts.emissive_triangles;
+  if (lights.size() > kMaxTableLights + kMaxTableLights / 4) trim_lights();
+}
+
+void ScenePart::trim_lights() {
+  if (lights.size() <= kMaxTableLights) return;
+  std::ranges::nth_element(lights, lights.begin() + kMaxTableLights, {},
+                           [](const EmissiveTriangle& l) { return std::pair(-power(l), l.id); });
+  lights.resize(kMaxTableLights);
+}
+
+Bytes encode_part(const ScenePart& part) {
+  SectionWriter writer(kTag);
+  writer.add_one(part.counts);
+  writer.add(part.assets);
+  writer.add(part.cut_instances);
+  writer.add(part.lights);
+  writer.add_one(uint64_t{part.regions.size()});
+  for (const RegionSummary& region : part.regions) {
+    writer.add_one(RegionHeader{region.blob, region.bytes, region.prototype});
+    writer.add(region.boxes);
+    writer.add(region.assets);
+  }
+  return std::move(writer).finish();
+}
+
+ScenePart decode_part(ByteView blob, const std::string& name) {
+  SectionReader reader(blob, kTag, name);
+  ScenePart part;
+  part.counts = reader.next_one<SceneCounts>();
+  part.assets = reader.next_copy<Asset>();
+  part.cut_instances = reader.next_copy<Instance>();
+  part.lights = reader.next_copy<EmissiveTriangle>();
+  for (uint64_t left = reader.next_one<uint64_t>(); left > 0; --left) {
+    const RegionHeader header = reader.next_one<RegionHeader>();
+    part.regions.push_back({header.blob, header.bytes, header.prototype, reader.next_copy<Box>(),
+                            reader.next_copy<AssetKey>()});
+  }
+  return part;
+}
+
+}  // namespace ferry
