@@ -30,10 +30,12 @@ File File::open(const fs::path& path) {
   return {path, descriptor};
 }
 
-File File::create(const fs::path& path) {
+File File::create(const fs::path& path) { return create(path, path); }
+
+File File::create(const fs::path& path, const fs::path& shown_as) {
   const int descriptor = ::open(path.c_str(), O_RDWR | O_CREAT | O_TRUNC | O_CLOEXEC, 0666);
-  if (descriptor < 0) fail(path, "create");
-  return {path, descriptor};
+  if (descriptor < 0) fail(shown_as, "create");
+  return {shown_as, descriptor};
 }
 
 File::File(File&& other) noexcept { *this = std::move(other); }
@@ -90,13 +92,14 @@ void File::sync() {
 
 void File::drop_cache() const { ::posix_fadvise(descriptor_, 0, 0, POSIX_FADV_DONTNEED); }
 
-AtomicFile::AtomicFile(fs::path path)
-    : path_(std::move(path)), draft_name_(path_), draft_(File::create(draft_name_.path())) {}
+AtomicFile::AtomicFile(const fs::path& path)
+    : draft_name_(path), draft_(File::create(draft_name_.path(), path)) {}
 
 void AtomicFile::commit() {
+  const fs::path& path = draft_.path();
   draft_.sync();
-  if (::rename(draft_.path().c_str(), path_.c_str()) != 0) fail(path_, "replace");
-  sync_folder(fs::absolute(path_).parent_path());
+  if (::rename(draft_name_.path().c_str(), path.c_str()) != 0) fail(path, "replace");
+  sync_folder(fs::absolute(path).parent_path());
 }
 
 Bytes read_file(const fs::path& path) {

@@ -32,7 +32,10 @@ class File {
   void drop_cache() const;
 
  private:
+  friend class AtomicFile;
+
   File(std::filesystem::path path, int descriptor);
+  static File create(const std::filesystem::path& path, const std::filesystem::path& shown_as);
 
   std::filesystem::path path_;
   int descriptor_ = -1;
@@ -42,15 +45,15 @@ class File {
 // A file that appears under its name whole, or not at all.
 class AtomicFile {
  public:
-  explicit AtomicFile(std::filesystem::path path);
+  explicit AtomicFile(const std::filesystem::path& path);
 
-  // The hidden file beside the final one, which is removed unless committed.
+  // The hidden file beside the final one, which is removed unless committed. Its `path`, and so
+  // its errors, give the final name.
   File& draft() { return draft_; }
   // When this returns, the file and its name have reached the disk.
   void commit();
 
  private:
-  std::filesystem::path path_;
   Draft draft_name_;
   File draft_;
 };

@@ -1,0 +1,45 @@
+import os
+import shutil
+
+from harness import FERRY, FerryTest
+
+
+class Usage(FerryTest):
+    processors = 1
+
+    def test_version(self):
+        self.assertRegex(self.ferry("--version").stdout, r"^ferry \d+\.\d+\.\d+\n$")
+
+    def test_every_command_has_help_that_fits_a_terminal(self):
+        overview = self.ferry("--help").stdout
+        self.assertIn("Examples:", overview)
+        listing = overview.split("Subcommands:\n")[1].split("\n\n")[0]
+        commands = [line.split()[0] for line in listing.splitlines() if line[2] != " "]
+        self.assertIn("diff", commands)
+        for command in commands:
+            with self.subTest(command):
+                text = self.ferry(command, "--help").stdout
+                self.assertIn(f"Usage: ferry {command}", text)
+                self.assertLessEqual(max(map(len, text.splitlines())), 120)
+
+    def test_bad_usage_points_to_the_help(self):
+        self.assert_fails([], "a command is needed", "Usage:")
+        self.assert_fails(["paint"], "'paint' is not a command")
+        self.assert_fails(["diff", "a.exr"], "ferry diff --help")
+        self.assert_fails(["diff", "a.exr", "b.exr", "--gently"], "--gently")
+
+    def test_output_to_a_full_disk_is_a_failure(self):
+        with open("/dev/full", "w") as full:
+            self.assert_fails(["--help"], "standard output", expect=1, stdout=full)
+
+    def test_output_to_a_closed_pipe_is_a_failure(self):
+        reader, writer = os.pipe()
+        os.close(reader)
+        self.addCleanup(os.close, writer)
+        self.assert_fails(["--help"], "Broken pipe", expect=1, stdout=writer)
+
+    def test_an_old_cpu_is_told_so(self):
+        if not shutil.which("qemu-x86_64"):
+            self.skipTest("qemu-x86_64 is absent")
+        arguments = ["-cpu", "Nehalem", FERRY, "--version"]
+        self.assert_fails(arguments, "x86-64-v3", expect=1, program="qemu-x86_64")
