@@ -90,4 +90,9 @@ inline Vec3d barycentric_weights(const Ray& ray, const Corners& p) {
   return std::isnormal(sum) ? weights / sum : Vec3d{1.0 / 3, 1.0 / 3, 1.0 / 3};
 }
 
+template <typename T, typename Weight>
+T interpolate(const std::array<T, 3>& at_corners, Vec3<Weight> weights) {
+  return at_corners[0] * weights.x + at_corners[1] * weights.y + at_corners[2] * weights.z;
+}
+
 }  // namespace ferry

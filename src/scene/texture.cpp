@@ -143,6 +143,13 @@ TexelQuad locate_texels(const TextureShape& shape, Vec2f point, float footprint,
           {x.texels_per_unit, y.texels_per_unit}};
 }
 
+Texels TexelQuad::read(ByteView page_bytes) const {
+  FERRY_ASSERT(page_bytes.size() == page.bytes);
+  Texels texels = places();
+  for (uint32_t& texel : texels) std::memcpy(&texel, &page_bytes[size_t{texel} * 4], 4);
+  return texels;
+}
+
 TexelPatch TexelPatch::decode(TexelFormat format, const TexelQuad& quad, const Texels& texels) {
   return {{decode_texel(format, texels[0]), decode_texel(format, texels[1]),
            decode_texel(format, texels[2]), decode_texel(format, texels[3])},

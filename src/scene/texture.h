@@ -28,6 +28,8 @@ struct PageExtent {
   uint32_t bytes = 0;
 };
 
+using Texels = std::array<uint32_t, 4>;
+
 // The four texels under one lookup, found without reading anything.
 struct TexelQuad {
   PageExtent page;
@@ -41,13 +43,12 @@ struct TexelQuad {
   std::array<uint32_t, 4> places() const {
     return {first, first + 1, first + stride, first + stride + 1};
   }
+  Texels read(ByteView page_bytes) const;
 };
 
 // `point` is in the image's coordinates, and `footprint` is how much of them the lookup covers.
 TexelQuad locate_texels(const TextureShape& shape, Vec2f point, float footprint, Wrap wrap_u,
                         Wrap wrap_v);
-
-using Texels = std::array<uint32_t, 4>;
 
 // The values of a TexelQuad.
 struct TexelPatch {

@@ -1,0 +1,75 @@
+#pragma once
+
+#include <vector>
+
+#include "render/image.h"
+#include "render/path.h"
+
+namespace ferry {
+
+// A multiple of 2^-40. Integers add up to the same total in any order and any grouping, which is
+// what lets a pixel's samples be summed on many machines.
+using Sum = __int128;
+
+// Rounds to the nearest. What is not a number counts as nothing, and the rest is kept within 2^50,
+// so that 2^36 contributions cannot overflow.
+inline Sum to_sum(float value) {
+  const float scaled = value * 0x1p40f;
+  if (std::abs(scaled) < 0x1p62f) return _mm_cvtss_si64(_mm_set_ss(scaled));
+  return std::isnan(scaled) ? 0 : static_cast<Sum>(clamp(scaled, -0x1p90f, 0x1p90f));
+}
+
+// Which sums a pixel has: R, G, B and A, then those of each AOV that the shot asks for.
+class FilmLayout {
+ public:
+  static constexpr uint32_t kLightChannels = 3;
+  static constexpr uint32_t kMaxChannels = 11;
+
+  explicit FilmLayout(const Aovs& aovs);
+
+  uint32_t channel_count() const { return static_cast<uint32_t>(names_.size()); }
+  const std::vector<std::string>& names() const { return names_; }
+
+  // Each of these adds to one pixel's sums.
+  static void add_light(Rgb light, Sum* pixel) {
+    for (int channel = 0; channel < 3; ++channel) pixel[channel] += to_sum(light[channel]);
+  }
+  void add_first_hit(const FirstHit& hit, Sum* pixel) const;
+
+  // The mean of each channel. Depth is the mean over the samples that hit something.
+  void develop(const Sum* pixel, uint32_t samples, std::span<float> values) const;
+
+ private:
+  Aovs aovs_;
+  std::vector<std::string> names_;
+};
+
+// The sums of a rectangle of pixels, in rows, over some samples of each.
+class TileSums {
+ public:
+  TileSums(const PixelRect& rect, uint32_t channel_count)
+      : rect_(rect), channel_count_(channel_count), sums_(rect.area() * channel_count) {}
+
+  const PixelRect& rect() const { return rect_; }
+  uint32_t channel_count() const { return channel_count_; }
+  std::span<Sum> sums() { return sums_; }
+  std::span<const Sum> sums() const { return sums_; }
+
+  Sum* at(Pixel pixel) {
+    return &sums_[(size_t{pixel.y - rect_.y0} * rect_.width() + (pixel.x - rect_.x0)) *
+                  channel_count_];
+  }
+
+ private:
+  PixelRect rect_;
+  uint32_t channel_count_;
+  std::vector<Sum> sums_;
+};
+
+// Black, with no samples, and with the header that says how to render it again.
+Image blank_image(const Shot& shot, const BlobId& scene);
+
+// Writes a tile's means and its count. Different tiles may be written from different threads.
+void develop(const FilmLayout& layout, const TileSums& tile, uint32_t samples, Image& image);
+
+}  // namespace ferry

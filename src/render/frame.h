@@ -1,0 +1,28 @@
+#pragma once
+
+#include <memory>
+
+#include "scene/scene_index.h"
+#include "shading/camera.h"
+#include "shading/lights.h"
+
+namespace ferry {
+
+// A scene and a shot, made ready to trace. It holds no geometry and no texture, so every worker has
+// one. It never changes, and all threads share it.
+struct Frame {
+  // Gives an image blob that the shot names.
+  using BlobLoader = std::function<Bytes(const BlobId&)>;
+
+  Frame(std::shared_ptr<const SceneIndex> scene, Shot shot, const BlobLoader& load_blob);
+
+  std::shared_ptr<const SceneIndex> scene;
+  Shot shot;
+  Camera camera;
+  Lights lights;
+};
+
+// The blobs that a shot's lights name, each once. Throws BadInput if one still names a file.
+std::vector<BlobId> shot_blobs(const Shot& shot);
+
+}  // namespace ferry

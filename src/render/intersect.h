@@ -1,0 +1,27 @@
+#pragma once
+
+#include "render/frame.h"
+#include "render/path.h"
+#include "scene/resident_region.h"
+
+// The stages that find what a ray meets. A ray may visit its sites in any order, and any of them
+// again, without changing the outcome.
+namespace ferry {
+
+// The shot's own lights. Every ray starts with this.
+Hit intersect_shot_lights(const Frame& frame, const Ray& ray);
+
+// One site, with its region in memory.
+struct SiteGeometry {
+  Site site;
+  const Instance* instance;  // As SceneMap::locate gives it.
+  const ResidentRegion& region;
+};
+
+// Replaces `hit` if the site has a lesser one, or the same one.
+void intersect(const SiteGeometry& geometry, const TriangleRay& ray, Hit& hit);
+
+// Whether anything in the site lies strictly before `distance`.
+bool occludes(const SiteGeometry& geometry, const TriangleRay& ray, float distance);
+
+}  // namespace ferry

@@ -1,0 +1,95 @@
+#pragma once
+
+#include <cstring>
+#include <optional>
+
+#include "base/packing.h"
+#include "scene/scene_map.h"
+#include "shading/lights.h"
+
+// All that there is to a path between two stages. These records are what travels between workers,
+// so whatever they round is rounded here, at the ray's birth, in the reference too.
+namespace ferry {
+
+struct Pixel {
+  uint16_t x = 0;
+  uint16_t y = 0;
+};
+
+// A colour in six bytes, good to one part in 8,000 of its largest channel.
+class Throughput {
+ public:
+  Throughput() = default;
+  explicit Throughput(Rgb color) {
+    const uint64_t bits = SharedExponent<13>::encode(color);
+    std::memcpy(bytes_.data(), &bits, sizeof(bytes_));
+  }
+  Rgb value() const {
+    uint64_t bits = 0;
+    std::memcpy(&bits, bytes_.data(), sizeof(bytes_));
+    return SharedExponent<13>::decode(bits);
+  }
+
+ private:
+  std::array<uint8_t, 6> bytes_{};
+};
+
+struct PathRay {
+  Ray ray;  // Its direction has unit length.
+  Pixel pixel;
+  uint16_t sample = 0;
+  uint16_t bounce = 0;  // How often the path has scattered; zero from the camera.
+  Throughput throughput;
+  ShortFloat pdf;  // Of its direction; zero if light sampling could not have chosen it.
+  ShortFloat cone_width;
+  ShortFloat cone_spread;
+  uint16_t receiver_normal = 0;  // Octahedral<8>, or zero.
+  uint16_t unused = 0;
+
+  // The point that it left, as light sampling saw it.
+  Receiver receiver() const {
+    return {ray.origin, receiver_normal == 0 ? Vec3f{} : Octahedral<8>::decode(receiver_normal)};
+  }
+};
+static_assert(sizeof(PathRay) == 48);
+
+// It carries its own light, and never reports back to the path that cast it.
+struct ShadowRay {
+  Ray ray;
+  Pixel pixel;
+  float distance = 0;
+  Rgb light;  // Added to the pixel unless something lies before `distance`.
+};
+static_assert(sizeof(ShadowRay) == 44);
+
+// The best hit so far: the least (distance, id).
+struct Hit {
+  static constexpr Site kShotLight = kMaxSites;  // The id is then the light's emitter.
+  static constexpr uint32_t kNone = ~0U;
+
+  TriangleId id = 0;
+  float distance = kInfinity;
+  Site site = kNoSite;
+  // Places in the site's region. They do not travel: tracing the site again finds them.
+  uint32_t triangle = kNone;
+  uint32_t instance = kNone;
+
+  bool is_triangle() const { return site < kMaxSites; }
+};
+
+// What a camera ray saw, for alpha and the AOVs.
+struct FirstHit {
+  Rgb albedo;
+  Vec3f normal;
+  float depth = 0;
+};
+
+// What came of shading the end of one ray.
+struct Scatter {
+  Rgb light;  // Emitted along the path, for its pixel.
+  std::optional<FirstHit> first_hit;
+  std::optional<ShadowRay> shadow;
+  std::optional<PathRay> next;
+};
+
+}  // namespace ferry

@@ -1,0 +1,92 @@
+#include "render/reference.h"
+
+#include <tbb/enumerable_thread_specific.h>
+#include <tbb/parallel_for.h>
+
+#include <chrono>
+
+#include "base/units.h"
+#include "render/tile_grid.h"
+
+namespace ferry {
+namespace {
+
+constexpr uint64_t kPathsPerTile = 16384;
+
+struct Budgets {
+  uint64_t regions;
+  uint64_t pages;
+};
+
+// However little is left, the render goes on: a cache that is too small only costs time.
+Budgets share_memory(const Frame& frame, const Image& image, uint64_t memory) {
+  const SceneIndex& scene = *frame.scene;
+  const uint64_t fixed = 24 * kMegabyte + scene.blob().size() + frame.lights.resident_bytes() +
+                         image.window.area() * image.channels.size() * sizeof(float);
+  // A fifth is slack, for regions that threads still hold and for the allocator.
+  const uint64_t caches = max(memory - min(memory, fixed), memory / 8) / 5 * 4;
+  // Small pages take whole slots.
+  const uint64_t all_pages = scene.texture_bytes() * 2 + scene.assets().size() * 16 * kMaxPageBytes;
+  const uint64_t regions = min(scene.geometry_bytes(), caches - min(all_pages, caches / 4));
+  return {regions, min(all_pages, caches - regions)};
+}
+
+uint32_t tile_side(uint32_t samples) {
+  uint32_t side = 32;
+  while (side > 1 && uint64_t{side} * side * samples > kPathsPerTile) side /= 2;
+  return side;
+}
+
+void trace_tile(LocalTracer& tracer, uint32_t samples, TileSums& tile) {
+  const PixelRect& rect = tile.rect();
+  for (uint32_t y = rect.y0; y < rect.y1; ++y) {
+    for (uint32_t x = rect.x0; x < rect.x1; ++x) {
+      const Pixel pixel{static_cast<uint16_t>(x), static_cast<uint16_t>(y)};
+      for (uint32_t sample = 0; sample < samples; ++sample) {
+        tracer.add_sample(pixel, sample, tile.at(pixel));
+      }
+    }
+  }
+}
+
+}  // namespace
+
+ReferenceResult render_reference(const Frame& frame, const BlobSource& blobs,
+                                 const ReferenceOptions& options) {
+  const Shot& shot = frame.shot;
+  ReferenceResult result{blank_image(shot, frame.scene->id())};
+  const Budgets budgets = share_memory(frame, result.image, options.memory);
+  RegionCache regions(*frame.scene, blobs, budgets.regions);
+  PageCache pages(budgets.pages);
+  if (options.preload && budgets.regions == frame.scene->geometry_bytes()) {
+    tbb::enumerable_thread_specific<RegionCache::Reader> readers(std::ref(regions));
+    tbb::parallel_for(size_t{0}, frame.scene->regions().size(),
+                      [&](size_t region) { readers.local().get(region); });
+  }
+
+  const auto start = std::chrono::steady_clock::now();
+  const FilmLayout layout(shot.aovs);
+  const TileGrid grid(shot.window(), tile_side(shot.samples));
+  tbb::enumerable_thread_specific<LocalTracer> tracers(std::cref(frame), std::cref(blobs),
+                                                       std::ref(regions), std::ref(pages));
+  // Tiles are taken in order, so that the threads work near each other and want the same regions.
+  std::atomic<uint32_t> next_tile = 0;
+  std::atomic<uint64_t> paths_done = 0;
+  tbb::parallel_for(
+      0U, grid.count(),
+      [&](uint32_t) {
+        TileSums tile(grid.rect(next_tile++), layout.channel_count());
+        trace_tile(tracers.local(), shot.samples, tile);
+        develop(layout, tile, shot.samples, result.image);
+        const uint64_t done = paths_done += tile.rect().area() * shot.samples;
+        if (options.on_progress) options.on_progress(done);
+      },
+      tbb::simple_partitioner());
+
+  for (const LocalTracer& tracer : tracers) result.counts.add(tracer.counts());
+  result.tracing_seconds =
+      std::chrono::duration<double>(std::chrono::steady_clock::now() - start).count();
+  return result;
+}
+
+}  // namespace ferry
