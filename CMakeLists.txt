@@ -13,6 +13,7 @@ foreach(layer base geometry shading scene render bake import harbor cli)
     add_subdirectory(src/${layer})
   endif()
 endforeach()
+add_subdirectory(tools)
 
 if(FERRY_TESTS)
   enable_testing()

@@ -7,5 +7,6 @@
 namespace ferry {
 
 void add_diff_command(CLI::App& program);
+void add_doctor_command(CLI::App& program);
 
 }  // namespace ferry

@@ -22,7 +22,10 @@ constexpr const char* kFooter = R"(Examples:
 Exit codes: 0 done, 1 failed, 2 bad usage or bad input, 75 refused for now.)";
 
 // In the order that --help lists them.
-void add_commands(CLI::App& program) { add_diff_command(program); }
+void add_commands(CLI::App& program) {
+  add_diff_command(program);
+  add_doctor_command(program);
+}
 
 [[noreturn]] void reject_usage(const CLI::App& program, const CLI::ParseError& error) {
   if (const auto chosen = program.get_subcommands(); !chosen.empty()) {

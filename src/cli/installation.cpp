@@ -1,0 +1,36 @@
+#include "cli/installation.h"
+
+#include <sys/auxv.h>
+#include <unistd.h>
+
+#include <cerrno>
+#include <cstdlib>
+#include <sstream>
+
+#include "base/error.h"
+
+namespace ferry {
+
+namespace fs = std::filesystem;
+
+fs::path own_program() {
+  // The kernel mapped no loader if it was the loader that it started, as a bundle's launcher has it
+  // do. That launcher makes its own absolute path our name.
+  const bool bundled = getauxval(AT_BASE) == 0;
+  return fs::canonical(bundled ? program_invocation_name : "/proc/self/exe");
+}
+
+fs::path find_etcd() {
+  const fs::path beside = own_program().parent_path();
+  const char* const path = std::getenv("PATH");
+  std::istringstream folders(path != nullptr ? path : "");
+  std::string folder = beside;
+  do {
+    const fs::path etcd = fs::path(folder) / "etcd";
+    if (access(etcd.c_str(), X_OK) == 0 && fs::is_regular_file(etcd)) return fs::absolute(etcd);
+  } while (std::getline(folders, folder, ':'));
+  throw Failure("there is no etcd in {} or on PATH; install etcd-server, or use `./run bundle`",
+                beside.string());
+}
+
+}  // namespace ferry

@@ -1,0 +1,45 @@
+import os
+import shutil
+import subprocess
+
+import numpy
+
+from harness import FERRY, ROOT, FerryTest, write_exr
+
+
+class Bundle(FerryTest):
+    def bundle(self, place):
+        """Made in one place and moved to another."""
+        if not (FERRY.parent / "launcher").exists():
+            self.skipTest("the launcher is not built")
+        subprocess.run([ROOT / "tools/bundle.sh", FERRY.parent, self.folder / "dist"], check=True)
+        (self.folder / place).parent.mkdir(exist_ok=True)
+        return (self.folder / "dist").rename(self.folder / place)
+
+    def test_runs_in_a_root_that_holds_nothing_else(self):
+        self.bundle("opt/any where")
+        enter = [shutil.which("unshare"), "--root", self.folder]
+        if os.geteuid() != 0:
+            enter.append("--map-root-user")
+        if subprocess.run([*enter, "--root", "/", "true"]).returncode != 0:
+            self.skipTest("this user may not change the root")
+
+        def inside(*arguments):
+            return self.ferry(*enter[1:], "opt/any where/ferry", *arguments, program=enter[0], env={})
+
+        self.assertRegex(
+            inside("doctor").stdout,
+            r"^/opt/any where/ferry:\nferry \d.*\n/opt/any where/etcd:\netcd Version",
+        )
+        write_exr(self.folder / "a.exr", {"R": numpy.ones((40, 40))})
+        self.assertIn("Equal", inside("diff", "a.exr", "a.exr").stdout)
+
+    def test_runs_through_a_link_on_the_path(self):
+        bundle = self.bundle("bundle").resolve()
+        (self.folder / "link").symlink_to(bundle / "ferry")
+        report = self.ferry("doctor", program="link", env={"PATH": str(self.folder)}).stdout
+        self.assertIn(f"{bundle}/etcd:", report)
+
+    def test_without_a_bundle_etcd_is_sought_on_the_path(self):
+        self.assertIn(f"{FERRY}:\nferry ", self.ferry("doctor").stdout)
+        self.assert_fails(["doctor"], "no etcd", "etcd-server", expect=1, env={"PATH": "/nowhere"})

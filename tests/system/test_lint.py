@@ -1,0 +1,78 @@
+"""Each check of tools/lint.py passes a sound little tree, and fails it once it is broken."""
+
+import json
+import shutil
+import subprocess
+import sys
+
+from harness import ROOT, FerryTest
+
+
+class Lint(FerryTest):
+    processors = 1
+
+    def lint(self, check, expect):
+        arguments = ["-B", ROOT / "tools/lint.py", "--root", self.folder, check]
+        return self.ferry(*arguments, program=sys.executable, expect=expect).stdout
+
+    def assert_catches(self, check, name, sound, broken, complaint, build=lambda: None):
+        self.write(name, broken)
+        build()
+        self.assertIn(complaint, self.lint(check, expect=1))
+        self.write(name, sound)
+        build()
+        self.lint(check, expect=0)
+
+    def require(self, tool):
+        if not shutil.which(tool):
+            self.skipTest(f"{tool} is absent; `./run lint` installs it")
+
+    def test_includes_point_down(self):
+        down = '#include "base/box.h"\n#include <net/if.h>\n'
+        for upward in '"render/film.h"', "<cli/options.h>", '"base/../cli/a.h"', '"nearby.h"':
+            with self.subTest(upward):
+                broken = f"{down}#include {upward}\n"
+                self.assert_catches("layers", "src/scene/deep/a.h", down, broken, "a.h:3")
+
+    def test_layers_of_one_row_make_no_circle(self):
+        self.write("src/net/a.h", '#include "store/a.h"\n')
+        self.write("src/store/a.h", '#include "protocol/a.h"\n')
+        broken = '#include "net/a.h"\n'
+        self.assert_catches("layers", "src/protocol/a.h", "", broken, "include each other")
+
+    def test_every_folder_is_a_layer(self):
+        self.write("src/misc/a.h", "")
+        self.assertIn("in no layer", self.lint("layers", expect=1))
+
+    def test_length(self):
+        self.assert_catches("length", "tests/a.py", "\n" * 600, "\n" * 601, "601 lines")
+
+    def test_libm(self):
+        def build():
+            (self.folder / "build/src/base").mkdir(parents=True, exist_ok=True)
+            command = "g++ -c a.cpp && ar rc build/src/base/libferry_base.a a.o"
+            subprocess.run(command, shell=True, check=True, cwd=self.folder)
+
+        source = "#include <math.h>\nfloat f(float x) { return %s; }"
+        sound, broken = source % "sqrtf(x)", source % "powf(x, x)"
+        self.assert_catches("libm", "a.cpp", sound, broken, "calls powf", build)
+
+    def test_format(self):
+        self.require("clang-format")
+        shutil.copy(ROOT / ".clang-format", self.folder)
+        self.assert_catches("format", "src/base/a.h", "int* a;\n", "int *a;\n", "a.h:1")
+
+    def test_scripts(self):
+        self.require("shellcheck")
+        self.require("pyflakes3")
+        self.assert_catches("scripts", "run", '#!/bin/sh\nrm "$1"\n', "#!/bin/sh\nrm $1\n", "SC2086")
+        self.assert_catches("scripts", "bench/a.py", "print(1)\n", "print(x)\n", "undefined name")
+
+    def test_tidy(self):
+        self.require("clang-tidy")
+        shutil.copy(ROOT / ".clang-tidy", self.folder)
+        source = str(self.write("src/base/a.cpp", '#include "a.h"\n'))
+        entry = {"directory": str(self.folder), "file": source, "arguments": ["g++", "-c", source]}
+        self.write("build/compile_commands.json", json.dumps([entry]))
+        header = "#include <string>\ninline auto f(std::string a) { auto b = std::move(a); return %s; }"
+        self.assert_catches("tidy", "src/base/a.h", header % "b", header % "a + b", "use-after-move")

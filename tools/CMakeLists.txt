@@ -1,0 +1,6 @@
+# A sanitizer's runtime cannot be linked statically.
+if(NOT CMAKE_CXX_FLAGS MATCHES -fsanitize)
+  add_executable(launcher launcher.cpp)
+  target_compile_options(launcher PRIVATE -march=x86-64)
+  target_link_options(launcher PRIVATE -static -s)
+endif()

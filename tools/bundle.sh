@@ -1,0 +1,51 @@
+#!/usr/bin/env bash
+# bundle.sh BUILD DIST: gathers ferry and etcd, with all that they load, in the folder DIST.
+#
+#   ferry, etcd      the launcher (launcher.cpp), under each name
+#   programs/NAME    the real program
+#   loaders/NAME     the C library's loader, under the name that `top` is to show
+#   lib/             shared libraries
+#   licenses/
+set -euo pipefail
+
+build=$1
+dist=$2
+draft=$(mktemp --directory "$dist.XXXXXX")
+trap 'rm -rf "$draft"' EXIT
+chmod 755 "$draft"
+mkdir "$draft"/{programs,loaders,lib,licenses}
+
+# The files that Debian says this one is licensed under. A package may list it without /usr.
+add_license() {
+  local file package
+  file=$(realpath "$1")
+  package=$(dpkg-query --search "$file" "${file#/usr}" 2>/dev/null | cut -d: -f1 | head -1) || true
+  if [[ -f /usr/share/doc/$package/copyright ]]; then
+    cp "/usr/share/doc/$package/copyright" "$draft/licenses/$package"
+  fi
+}
+
+add_library() {
+  cp --dereference "$1" "$draft/lib/"
+  add_license "$1"
+}
+
+add_program() {
+  local program=$1 name=${1##*/} library
+  cp "$build/launcher" "$draft/$name"
+  cp --dereference "$program" "$draft/programs/$name"
+  cp --dereference /lib64/ld-linux-x86-64.so.2 "$draft/loaders/$name"
+  add_license "$program"
+  for library in $(ldd "$program" | awk '$2 == "=>" { print $3 }'); do
+    add_library "$library"
+    # TBB loads its allocator by itself, so ldd does not list it.
+    if [[ $library == */libtbb.so.* ]]; then add_library "${library%/*}/libtbbmalloc.so.2"; fi
+  done
+}
+
+add_program "$build/ferry"
+add_program "$(command -v etcd)"
+cp "$(dirname "$0")/../LICENSE" "$draft/licenses/ferry"
+
+rm -rf "$dist"
+mv "$draft" "$dist"

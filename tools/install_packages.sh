@@ -1,0 +1,55 @@
+#!/usr/bin/env bash
+# install_packages.sh SECTION...: installs what is missing from those sections of packages.txt.
+set -euo pipefail
+
+list=$(dirname "$0")/../packages.txt
+
+packages_in() {
+  awk -v wanted=" $* " '
+    { sub(/#.*/, "") }
+    /^\[/ { gsub(/[][ ]/, ""); chosen = index(wanted, " " $0 " "); next }
+    chosen && NF { print $1 }' "$list"
+}
+
+is_installed() {
+  [[ $(dpkg-query --show --showformat='${db:Status-Status}' "$1" 2>/dev/null) == installed* ]]
+}
+
+fail() {
+  echo "run: $*" >&2
+  exit 1
+}
+
+as_root() {
+  if ((EUID == 0)); then "$@"; else sudo "$@"; fi
+}
+
+apt_get() {
+  as_root env DEBIAN_FRONTEND=noninteractive \
+    apt-get --yes --quiet -o DPkg::Lock::Timeout=300 -o Acquire::Retries=3 "$@"
+}
+
+mapfile -t wanted < <(packages_in "$@")
+if ! command -v dpkg-query >/dev/null; then
+  echo "run: this is not Debian, so the likes of these are taken to be there: ${wanted[*]}" >&2
+  exit 0
+fi
+
+missing=()
+for package in "${wanted[@]}"; do
+  is_installed "$package" || missing+=("$package")
+done
+((${#missing[@]} > 0)) || exit 0
+
+((EUID == 0)) || command -v sudo >/dev/null ||
+  fail "there is no sudo. As root, run: apt-get install ${missing[*]}"
+echo "Installing ${missing[*]}"
+apt_get update
+apt_get install --no-install-recommends "${missing[@]}"
+
+# Debian starts an etcd of its own, now and at every boot. Ferry needs only the program. An etcd
+# that was there before is someone else's, and is left alone.
+if [[ " ${missing[*]} " == *" etcd-server "* ]]; then
+  as_root /usr/sbin/invoke-rc.d --quiet etcd stop || true  # It fails where there is no init.
+  as_root /usr/sbin/update-rc.d etcd disable
+fi

@@ -1,0 +1,115 @@
+"""Checks the rules that a machine can check. `./run lint` installs and builds what this needs."""
+
+import argparse
+import concurrent.futures
+import json
+import os
+import pathlib
+import re
+import subprocess
+import sys
+import time
+
+from check_layers import check_layers
+
+MAX_LINES = 600
+CODE_FOLDERS = ("src", "tests", "bench", "tools")
+JOBS = int(os.environ.get("FERRY_JOBS", len(os.sched_getaffinity(0))))
+
+# glibc picks these by CPU, and changes them between versions, so their last bits vary.
+INEXACT_FUNCTION = re.compile(
+    r"(__)?c?(a?(sin|cos|tan)h?|sincos|atan2|exp(2|10|m1)?|log(2|10|1p)?|pow|cbrt|hypot"
+    r"|erfc?|[lt]gamma|[jy][01n])[fl]?(_r|_finite)?|cabs[fl]?|carg[fl]?|csqrt[fl]?"
+)
+
+
+def code_files(root, *suffixes):
+    paths = (path for folder in CODE_FOLDERS for path in (root / folder).rglob("*"))
+    return sorted(path.relative_to(root) for path in paths if path.suffix in suffixes)
+
+
+def complaints(root, commands):
+    """Runs the commands, several at once, and yields what those that fail say."""
+
+    def run(command):
+        return subprocess.run(command, cwd=root, capture_output=True, text=True, errors="replace")
+
+    with concurrent.futures.ThreadPoolExecutor(JOBS) as pool:
+        for result in pool.map(run, commands):
+            if result.returncode != 0:
+                yield (result.stdout or result.stderr).strip()
+
+
+def check_format(root):
+    command = ["clang-format", "--dry-run", "--Werror", "--ferror-limit=1"]
+    return complaints(root, ([*command, path] for path in code_files(root, ".h", ".cpp")))
+
+
+def check_length(root):
+    for path in code_files(root, ".h", ".cpp", ".py", ".sh", ".proto"):
+        lines = len((root / path).read_text().splitlines())
+        if lines > MAX_LINES:
+            yield f"{path}: has {lines} lines, and may have {MAX_LINES}; split it by concept"
+
+
+def check_libm(root):
+    libraries = sorted(root.glob("build/src/*/libferry_*.a"))
+    if not libraries:
+        yield "build/ holds no libraries to check"
+    for library in libraries:
+        command = ["nm", "--undefined-only", "--print-file-name", library.relative_to(root)]
+        for line in subprocess.check_output(command, cwd=root, text=True).splitlines():
+            place, symbol = line.split()[0], line.split()[-1]
+            if INEXACT_FUNCTION.fullmatch(symbol):
+                yield f"{place} calls {symbol}, whose bits vary by CPU; use base/elementary.h"
+
+
+def check_scripts(root):
+    shell = [path for path in ("run", ".ci/run") if (root / path).exists()]
+    commands = [["shellcheck", path] for path in shell + code_files(root, ".sh")]
+    commands += [["pyflakes3", path] for path in code_files(root, ".py")]
+    return complaints(root, commands)
+
+
+def check_tidy(root):
+    database = json.loads((root / "build/compile_commands.json").read_text())
+    compiled = {pathlib.Path(entry["file"]).resolve() for entry in database}
+    sources = [path for path in code_files(root, ".cpp") if root / path in compiled]
+    if not sources:
+        yield "build/compile_commands.json lists none of the sources"
+    # Warnings are for the compilers to give.
+    command = ["clang-tidy", "-p", "build", "--quiet", "--extra-arg=-w"]
+    # A fault in a header is told by every file that includes it.
+    yield from dict.fromkeys(complaints(root, ([*command, path] for path in sources)))
+
+
+CHECKS = {
+    "layers": check_layers,
+    "length": check_length,
+    "libm": check_libm,
+    "format": check_format,
+    "scripts": check_scripts,
+    "tidy": check_tidy,
+}
+
+
+def main():
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("checks", nargs="*", help=f"of {', '.join(CHECKS)} (default: all)")
+    parser.add_argument("--root", type=pathlib.Path, default=pathlib.Path(__file__).parent.parent)
+    arguments = parser.parse_args()
+    if unknown := set(arguments.checks) - set(CHECKS):
+        parser.error(f"there is no check named {unknown.pop()}")
+
+    failed = False
+    for name in arguments.checks or CHECKS:
+        start = time.monotonic()
+        faults = list(CHECKS[name](arguments.root.resolve()))
+        verdict = f"{name}: {'FAILED' if faults else 'ok'} ({time.monotonic() - start:.0f} s)"
+        print(*faults, verdict, sep="\n", flush=True)
+        failed = failed or bool(faults)
+    return 1 if failed else 0
+
+
+if __name__ == "__main__":
+    sys.exit(main())
