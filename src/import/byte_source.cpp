@@ -1,6 +1,7 @@
 #include "import/byte_source.h"
 
 #include <algorithm>
+#include <memory>
 
 #include "base/error.h"
 #include "base/file.h"
@@ -21,10 +22,28 @@ ByteSource ByteSource::of_file(const std::filesystem::path& path) {
 }
 
 ByteSource ByteSource::of_memory(Bytes bytes, std::string name) {
+  const auto memory = std::make_shared<const Bytes>(std::move(bytes));
+  const auto copy = [memory](uint64_t offset, std::span<uint8_t> into) {
+    std::copy_n(memory->data() + offset, into.size(), into.data());
+  };
+  return of_reader(copy, memory->size(), std::move(name));
+}
+
+ByteSource ByteSource::of_reader(Reader reader, uint64_t size, std::string name) {
   ByteSource source;
   source.name_ = std::move(name);
-  source.size_ = bytes.size();
-  source.memory_ = std::make_shared<const Bytes>(std::move(bytes));
+  source.reader_ = std::move(reader);
+  source.size_ = size;
+  return source;
+}
+
+ByteSource ByteSource::held_open() const {
+  if (reader_) return *this;
+  ByteSource source = *this;
+  const auto file = std::make_shared<const File>(File::open(path_));
+  source.reader_ = [file](uint64_t offset, std::span<uint8_t> into) {
+    file->read_at(offset, into);
+  };
   return source;
 }
 
@@ -46,8 +65,8 @@ ByteSource ByteSource::slice(uint64_t offset, uint64_t size, std::string name) c
 
 void ByteSource::read_at(uint64_t offset, std::span<uint8_t> into) const {
   require(offset, into.size());
-  if (memory_) {
-    std::copy_n(memory_->data() + start_ + offset, into.size(), into.data());
+  if (reader_) {
+    reader_(start_ + offset, into);
   } else {
     File::open(path_).read_at(start_ + offset, into);
   }

@@ -1,20 +1,26 @@
 #pragma once
 
 #include <filesystem>
-#include <memory>
+#include <functional>
 #include <string>
 
 #include "base/bytes.h"
 
 namespace ferry {
 
-// Bytes that are read by range, from part of a file or from memory. It holds no open file, so a
-// scene may keep any number. Copies are cheap, and any thread may read.
+// Bytes that are read by range, from part of a file or from memory. It holds no file open unless
+// asked, so a scene may keep any number. Copies are cheap, and any thread may read.
 class ByteSource {
  public:
+  using Reader = std::function<void(uint64_t offset, std::span<uint8_t> into)>;
+
   // Throws BadInput if the file is missing or is not a regular file.
   static ByteSource of_file(const std::filesystem::path& path);
   static ByteSource of_memory(Bytes bytes, std::string name);
+  static ByteSource of_reader(Reader reader, uint64_t size, std::string name);
+
+  // The same bytes, for many small reads: their file stays open while the result lives.
+  ByteSource held_open() const;
 
   // For messages.
   const std::string& name() const { return name_; }
@@ -34,7 +40,7 @@ class ByteSource {
 
   std::string name_;
   std::filesystem::path path_;
-  std::shared_ptr<const Bytes> memory_;  // Null for a file.
+  Reader reader_;  // Empty for a file that is opened for each read.
   uint64_t start_ = 0;
   uint64_t size_ = 0;
 };

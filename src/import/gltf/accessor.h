@@ -1,0 +1,57 @@
+#pragma once
+
+#include "import/gltf/document.h"
+
+namespace ferry::gltf {
+
+// Positions in an accessor, in increasing order.
+using ElementIds = std::span<const uint32_t>;
+
+std::vector<uint32_t> consecutive_ids(uint32_t first, uint32_t count);
+
+// A typed array in a buffer, of which only the elements asked for are read. Any thread may read.
+class Accessor {
+ public:
+  // The accessor whose index is `reference`. Its type must be one of `types`, such as "VEC3", and
+  // all of it must lie in its buffer.
+  Accessor(const Document& document, const Json& reference,
+           std::initializer_list<std::string_view> types);
+
+  uint32_t count() const { return count_; }
+  uint32_t components() const { return components_; }
+  const Json& json() const { return json_; }
+
+  // Every component of each element, normalised if the accessor says so. All are finite.
+  std::vector<float> floats(ElementIds ids) const;
+  // Of an accessor of unsigned integers, all of which must be below `limit`.
+  std::vector<uint32_t> indices(ElementIds ids, uint64_t limit) const;
+
+ private:
+  struct Sparse {
+    uint32_t count;
+    uint32_t index_bytes;
+    ByteSource indices;
+    ByteSource values;
+  };
+
+  uint32_t element_bytes() const { return components_ * component_bytes_; }
+  void find_sparse(const Document& document);
+  std::vector<uint32_t> sparse_ids(uint32_t block) const;
+
+  Bytes gather(ElementIds ids) const;
+  void gather_dense(ElementIds ids, uint8_t* into) const;
+  void substitute_sparse(ElementIds ids, uint8_t* into) const;
+
+  Json json_;
+  uint64_t component_type_;
+  uint32_t component_bytes_;
+  uint32_t components_;
+  uint32_t count_;
+  bool normalized_;
+  uint64_t stride_ = 0;
+  std::optional<ByteSource> dense_;  // Without it, elements are zero.
+  std::shared_ptr<const Sparse> sparse_;
+  std::vector<uint32_t> sparse_block_ends_;  // The last id of each block of substitutions.
+};
+
+}  // namespace ferry::gltf

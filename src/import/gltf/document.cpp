@@ -1,0 +1,93 @@
+#include "import/gltf/document.h"
+
+#include <nlohmann/json.hpp>
+
+#include "base/units.h"
+
+namespace ferry::gltf {
+namespace {
+
+constexpr uint64_t kMaxJsonBytes = 512 * kMegabyte;
+constexpr uint64_t kMemoryPerJsonByte = 16;
+
+constexpr uint32_t kGlbMagic = 0x46546c67;     // "glTF"
+constexpr uint32_t kJsonChunk = 0x4e4f534a;    // "JSON"
+constexpr uint32_t kBinaryChunk = 0x004e4942;  // "BIN"
+
+uint32_t word_at(const ByteSource& file, uint64_t offset) {
+  std::array<uint8_t, 4> bytes{};
+  file.read_at(offset, bytes);
+  return std::bit_cast<uint32_t>(bytes);
+}
+
+}  // namespace
+
+Document::Chunks Document::split(const ByteSource& file) {
+  if (file.size() < 4 || word_at(file, 0) != kGlbMagic) return {file};
+  if (const uint32_t version = word_at(file, 4); version != 2) {
+    throw BadInput("{}: is GLB version {}, and Ferry reads version 2", file.name(), version);
+  }
+  const ByteSource glb = file.slice(0, word_at(file, 8), file.name());
+  if (word_at(glb, 16) != kJsonChunk) throw BadInput("{}: has no JSON chunk first", file.name());
+  Chunks chunks{glb.slice(20, word_at(glb, 12), file.name())};
+  const uint64_t second = 20 + chunks.json.size();
+  if (glb.contains(second, 8) && word_at(glb, second + 4) == kBinaryChunk) {
+    chunks.binary = glb.slice(second + 8, word_at(glb, second), file.name());
+  }
+  return chunks;
+}
+
+Document::Document(const std::filesystem::path& path)
+    : Document(path, split(ByteSource::of_file(path))) {}
+
+Document::Document(const std::filesystem::path& path, const Chunks& chunks)
+    : uris_(chunks.json, path.parent_path()) {
+  const std::string text = uris_.text_without_data(kMaxJsonBytes);
+  memory_ = text.size() * kMemoryPerJsonByte;
+  try {
+    tree_ = std::make_shared<const nlohmann::json>(nlohmann::json::parse(text));
+  } catch (const nlohmann::json::exception& error) {
+    throw BadInput("{}: is not sound JSON: {:.300}", path.string(), error.what());
+  }
+  root_.emplace(*tree_, path.string());
+
+  const Json version = (*this)["asset"]["version"];
+  if (!version.text().starts_with("2.")) version.fail("Ferry reads glTF 2, not {}", version.text());
+  find_buffers(chunks.binary);
+}
+
+void Document::find_buffers(const std::optional<ByteSource>& binary_chunk) {
+  for (const Json& buffer : (*this)["buffers"].elements()) {
+    std::optional<ByteSource> bytes = buffers_.empty() ? binary_chunk : std::nullopt;
+    if (buffer["uri"]) bytes = uris_.resolve(buffer["uri"]);
+    if (bytes) {
+      const uint64_t length = buffer["byteLength"].integer();
+      if (bytes->size() < length) {
+        buffer.fail("{} is cut short: it has {} bytes of {}", bytes->name(), bytes->size(), length);
+      }
+      bytes = bytes->slice(0, length, bytes->name());
+      buffer_bytes_ += length;
+    }
+    buffers_.push_back(std::move(bytes));
+  }
+}
+
+ByteSource Document::bytes_of_view(const Json& buffer_view) const {
+  const auto& buffer = buffers_[buffer_view["buffer"].index_into((*this)["buffers"])];
+  if (!buffer) buffer_view["buffer"].fail("that buffer has no data, or only compressed data");
+  const uint64_t offset = buffer_view["byteOffset"].integer_or(0);
+  const uint64_t length = buffer_view["byteLength"].integer();
+  if (!buffer->contains(offset, length)) {
+    buffer_view.fail("{} bytes from byte {} are out of range: its buffer has {}", length, offset,
+                     buffer->size());
+  }
+  return buffer->slice(offset, length, buffer_view.place());
+}
+
+ByteSource Document::bytes_of_image(const Json& image) const {
+  if (image["uri"]) return uris_.resolve(image["uri"]);
+  const ByteSource view = bytes_of_view(image["bufferView"].element_of((*this)["bufferViews"]));
+  return view.slice(0, view.size(), image.place());
+}
+
+}  // namespace ferry::gltf

@@ -1,0 +1,43 @@
+#pragma once
+
+#include <optional>
+
+#include "import/gltf/uri.h"
+
+namespace ferry::gltf {
+
+// A .gltf or .glb file: its JSON in memory, and its buffers left on disk.
+class Document {
+ public:
+  // Checks that the file is glTF 2, and that every buffer is as long as it is said to be.
+  explicit Document(const std::filesystem::path& path);
+
+  // A member of the root, such as "meshes".
+  Json operator[](std::string_view key) const { return (*root_)[key]; }
+
+  ByteSource bytes_of_view(const Json& buffer_view) const;
+  ByteSource bytes_of_image(const Json& image) const;
+
+  uint64_t buffer_bytes() const { return buffer_bytes_; }
+  // About how much the parsed JSON occupies.
+  uint64_t memory() const { return memory_; }
+
+ private:
+  struct Chunks {
+    ByteSource json;
+    std::optional<ByteSource> binary;
+  };
+
+  Document(const std::filesystem::path& path, const Chunks& chunks);
+  static Chunks split(const ByteSource& file);
+  void find_buffers(const std::optional<ByteSource>& binary_chunk);
+
+  UriResolver uris_;
+  std::shared_ptr<const nlohmann::json> tree_;
+  std::optional<Json> root_;
+  std::vector<std::optional<ByteSource>> buffers_;  // Nothing for one that has no data.
+  uint64_t buffer_bytes_ = 0;
+  uint64_t memory_ = 0;
+};
+
+}  // namespace ferry::gltf

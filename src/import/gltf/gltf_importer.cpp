@@ -1,0 +1,116 @@
+#include "import/gltf/gltf_importer.h"
+
+#include <tbb/parallel_pipeline.h>
+
+#include "base/hash.h"
+#include "base/units.h"
+#include "import/gltf/extensions.h"
+#include "import/gltf/scene_plan.h"
+#include "import/gltf/shot.h"
+
+namespace ferry {
+namespace gltf {
+namespace {
+
+// Of triangles or instances, and the most that reading so many takes.
+constexpr uint32_t kRunLength = 1 << 14;
+constexpr uint64_t kRunMemory = 6 * kMegabyte;
+static_assert(kRunLength <= SceneSink::kMaxMeshTriangles);
+
+// Files flatten a thing, or hide it, with a scale of zero, which has no inverse. What is flat is
+// given a trace of thickness, and what has no area left is nothing.
+std::optional<Transform> invertible(Transform transform) {
+  constexpr double kThickness = 1e-5;
+  Matrix3d& m = transform.linear;
+  const std::array columns{&m.x, &m.y, &m.z};
+  const std::array faces{cross(m.y, m.z), cross(m.z, m.x), cross(m.x, m.y)};
+  const Vec3d areas{length(faces[0]), length(faces[1]), length(faces[2])};
+  const int thinnest = max_axis(areas);
+  const double area = areas[thinnest];
+  if (area == 0) return std::nullopt;
+  const double side = std::sqrt(area);
+  if (std::abs(m.determinant()) < square(kThickness) * area * side) {
+    *columns[thinnest] += faces[thinnest] * (kThickness / side);
+  }
+  return transform;
+}
+
+uint32_t length_of(const PlannedMesh& mesh) { return mesh.primitive.triangle_count(); }
+uint32_t length_of(const PlannedInstances& instances) {
+  return instances.array ? instances.array->count() : 1;
+}
+
+void pour_run(const PlannedMesh& planned, uint32_t first, uint32_t count, SceneSink& sink) {
+  const std::optional<Transform> transform = invertible(planned.transform);
+  if (!transform) return;
+  Mesh mesh = planned.primitive.read(first, count);
+  mesh.id = planned.id;
+  sink.add_mesh(std::move(mesh), *transform, planned.prototype, planned.primitive.place());
+}
+
+void pour_run(const PlannedInstances& planned, uint32_t first, uint32_t count, SceneSink& sink) {
+  uint32_t index = first;
+  for (const Transform& local :
+       planned.array ? planned.array->read(first, count) : std::vector<Transform>(1)) {
+    const uint64_t id = hash_of(planned.id, index++) | 1;
+    if (const std::optional<Transform> to_world = invertible(planned.to_world * local)) {
+      sink.add_instance(id, planned.prototype, *to_world, planned.place);
+    }
+  }
+}
+
+// Cuts each item into runs, and pours up to `runs_at_once` of them in parallel.
+template <typename Item>
+void pour(const std::vector<Item>& items, size_t runs_at_once, SceneSink& sink) {
+  struct Run {
+    size_t item = 0;
+    uint32_t first = 0;
+    uint32_t count = 0;
+  };
+  Run last;
+  const auto next_run = [&](tbb::flow_control& control) {
+    last.first += last.count;
+    while (last.item < items.size() && last.first == length_of(items[last.item])) {
+      last = {last.item + 1};
+    }
+    if (last.item == items.size()) {
+      control.stop();
+    } else {
+      last.count = min(kRunLength, length_of(items[last.item]) - last.first);
+    }
+    return last;
+  };
+  const auto pour_one = [&](Run run) { pour_run(items[run.item], run.first, run.count, sink); };
+  tbb::parallel_pipeline(runs_at_once,
+                         tbb::make_filter<void, Run>(tbb::filter_mode::serial_in_order, next_run) &
+                             tbb::make_filter<Run, void>(tbb::filter_mode::parallel, pour_one));
+}
+
+}  // namespace
+}  // namespace gltf
+
+ImportedShot import_gltf(const std::filesystem::path& path, SceneSink& sink, Warnings& warnings) {
+  const gltf::Document document(path);
+  gltf::check_extensions(document, warnings);
+  if (document["animations"].size() > 0) {
+    warnings.warn(document["animations"].place(), "animation is ignored");
+  }
+  const uint64_t memory = sink.importer_memory();
+  if (document.memory() > memory) {
+    warnings.warn(path.string(), fmt::format("its JSON takes about {}, which may exceed --memory",
+                                             format_size(document.memory())));
+  }
+
+  const gltf::NodeTree nodes(document);
+  ImportedShot shot = gltf::import_shot(document, nodes, warnings);
+  gltf::Textures textures(document, sink, warnings);
+  const gltf::ScenePlan plan = gltf::plan_scene(document, nodes, textures, warnings);
+
+  const uint64_t spare = memory - min(memory, document.memory());
+  const size_t runs_at_once = clamp<uint64_t>(spare / gltf::kRunMemory, 1, 1024);
+  gltf::pour(plan.meshes, runs_at_once, sink);
+  gltf::pour(plan.instances, runs_at_once, sink);
+  return shot;
+}
+
+}  // namespace ferry

@@ -1,0 +1,92 @@
+#include "import/gltf/node_tree.h"
+
+#include <algorithm>
+
+namespace ferry::gltf {
+namespace {
+
+Transform local_transform(const Json& node) {
+  if (const Json matrix = node["matrix"]) {
+    return affine_part(matrix.numbers_or(std::vector<double>(16)).data());
+  }
+  const std::vector<double> t = node["translation"].numbers_or({0, 0, 0});
+  const std::vector<double> r = node["rotation"].numbers_or({0, 0, 0, 1});
+  const std::vector<double> s = node["scale"].numbers_or({1, 1, 1});
+  return compose({t[0], t[1], t[2]}, {r[0], r[1], r[2], r[3]}, {s[0], s[1], s[2]});
+}
+
+std::vector<size_t> find_roots(const Json& nodes) {
+  std::vector<bool> has_parent(nodes.size());
+  for (size_t node = 0; node < nodes.size(); ++node) {
+    for (const Json& child : nodes.at(node)["children"].elements()) {
+      const size_t index = child.index_into(nodes);
+      if (has_parent[index]) child.fail("node {} has two parents, or is in a cycle", index);
+      has_parent[index] = true;
+    }
+  }
+  std::vector<size_t> roots;
+  for (size_t node = 0; node < nodes.size(); ++node) {
+    if (!has_parent[node]) roots.push_back(node);
+  }
+  return roots;
+}
+
+// A file without scenes shows all its nodes.
+std::vector<bool> listed_in_scene(const Document& document) {
+  const Json nodes = document["nodes"];
+  const Json scenes = document["scenes"];
+  const Json scene = document["scene"] ? document["scene"].element_of(scenes) : scenes.at(0);
+  std::vector<bool> listed(nodes.size(), !scene);
+  for (const Json& root : scene["nodes"].elements()) listed[root.index_into(nodes)] = true;
+  return listed;
+}
+
+}  // namespace
+
+Transform compose(Vec3d translation, std::array<double, 4> rotation, Vec3d scale) {
+  const Vec3d axis{rotation[0], rotation[1], rotation[2]};
+  const double w = rotation[3];
+  const double norm = dot(axis, axis) + w * w;
+  const auto rotated = [&](Vec3d v) {
+    return norm > 0 ? v + cross(axis, cross(axis, v) + v * w) * (2 / norm) : v;
+  };
+  return {{rotated({scale.x, 0, 0}), rotated({0, scale.y, 0}), rotated({0, 0, scale.z})},
+          translation};
+}
+
+NodeTree::NodeTree(const Document& document) {
+  const Json nodes = document["nodes"];
+  std::vector<size_t> pending = find_roots(nodes);
+  std::vector<bool> in_scene = listed_in_scene(document);
+  std::vector<bool> hidden(nodes.size());
+  std::vector<bool> reached(nodes.size());
+  to_world_.resize(nodes.size());  // Until a node is reached, this holds its parent's.
+
+  while (!pending.empty()) {
+    const size_t index = pending.back();
+    pending.pop_back();
+    const Json node = nodes.at(index);
+    reached[index] = true;
+    Transform& to_world = to_world_[index];
+    to_world = to_world * local_transform(node);
+    if (!is_finite(to_float(to_world.linear)) || !is_finite(to_float(to_world.translation))) {
+      node.fail("its transform is too large");
+    }
+    if (!node.extension("KHR_node_visibility")["visible"].boolean_or(true)) hidden[index] = true;
+    if (in_scene[index] && !hidden[index]) shown_.push_back(index);
+
+    for (const Json& reference : node["children"].elements()) {
+      const size_t child = reference.index_into(nodes);
+      to_world_[child] = to_world;
+      in_scene[child] = in_scene[child] || in_scene[index];
+      hidden[child] = hidden[index];
+      pending.push_back(child);
+    }
+  }
+
+  const auto stray = std::find(reached.begin(), reached.end(), false);
+  if (stray != reached.end()) nodes.at(stray - reached.begin()).fail("is in or under a cycle");
+  std::ranges::sort(shown_);
+}
+
+}  // namespace ferry::gltf

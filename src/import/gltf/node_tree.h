@@ -1,0 +1,32 @@
+#pragma once
+
+#include "base/transform.h"
+#include "import/gltf/document.h"
+
+namespace ferry::gltf {
+
+// Scales, then rotates by a quaternion (x, y, z, w) of any length, then translates.
+Transform compose(Vec3d translation, std::array<double, 4> rotation, Vec3d scale);
+
+// Of sixteen numbers, column by column.
+template <typename T>
+Transform affine_part(const T* m) {
+  return {{{m[0], m[1], m[2]}, {m[4], m[5], m[6]}, {m[8], m[9], m[10]}}, {m[12], m[13], m[14]}};
+}
+
+// Where every node is in the world, and which ones the file's scene shows.
+class NodeTree {
+ public:
+  // Throws BadInput if the nodes are not a forest.
+  explicit NodeTree(const Document& document);
+
+  const Transform& to_world(size_t node) const { return to_world_[node]; }
+  // Their indices, in increasing order.
+  const std::vector<size_t>& shown() const { return shown_; }
+
+ private:
+  std::vector<Transform> to_world_;
+  std::vector<size_t> shown_;
+};
+
+}  // namespace ferry::gltf

@@ -1,0 +1,149 @@
+#include "import/gltf/primitive.h"
+
+#include <algorithm>
+#include <cstring>
+
+namespace ferry::gltf {
+namespace {
+
+// Numbers the distinct vertices of `corners` from zero, and returns their old numbers.
+std::vector<uint32_t> renumber(const std::vector<uint32_t>& corners, Mesh& mesh) {
+  std::vector<uint64_t> sorted(corners.size());
+  for (size_t i = 0; i < corners.size(); ++i) sorted[i] = uint64_t{corners[i]} << 32 | i;
+  std::ranges::sort(sorted);
+
+  std::vector<uint32_t> ids;
+  mesh.triangles.resize(corners.size() / 3);
+  for (const uint64_t pair : sorted) {
+    const auto corner = static_cast<uint32_t>(pair);
+    if (ids.empty() || ids.back() != corners[corner]) ids.push_back(corners[corner]);
+    mesh.triangles[corner / 3][corner % 3] = ids.size() - 1;
+  }
+  return ids;
+}
+
+template <typename Vector>
+std::vector<Vector> read_vectors(const Accessor& accessor, ElementIds ids) {
+  FERRY_ASSERT(accessor.components() * sizeof(float) == sizeof(Vector));
+  std::vector<Vector> vectors(ids.size());
+  const std::vector<float> values = accessor.floats(ids);
+  std::memcpy(static_cast<void*>(vectors.data()), values.data(), values.size() * sizeof(float));
+  return vectors;
+}
+
+template <typename Vector>
+void displace(std::vector<Vector>& vectors, const std::optional<Accessor>& offsets, float weight,
+              ElementIds ids) {
+  if (!offsets || vectors.empty()) return;
+  const std::vector<Vector> values = read_vectors<Vector>(*offsets, ids);
+  for (size_t i = 0; i < vectors.size(); ++i) vectors[i] = vectors[i] + values[i] * weight;
+}
+
+}  // namespace
+
+Primitive::Topology Primitive::topology_of(const Json& primitive) {
+  switch (const uint64_t mode = primitive["mode"].integer_or(4)) {
+    case 4: return Topology::kList;
+    case 5: return Topology::kStrip;
+    case 6: return Topology::kFan;
+    default: primitive["mode"].fail("Ferry renders triangles, not points or lines (mode {})", mode);
+  }
+}
+
+Primitive::Primitive(const Document& document, const Json& json, const ImportedMaterial& material,
+                     const Pose& pose, Warnings& warnings)
+    : json_(json),
+      topology_(topology_of(json)),
+      material_(material.material),
+      positions_(document, json["attributes"]["POSITION"], {"VEC3"}),
+      skin_(pose.skin) {
+  if (const Json draco = json.extension("KHR_draco_mesh_compression")) {
+    if (!positions_.json()["bufferView"]) draco.fail("Ferry can't read compressed geometry");
+  }
+  if (json["indices"]) indices_ = Accessor(document, json["indices"], {"SCALAR"});
+  if (topology_ == Topology::kList && index_count() % 3 != 0) {
+    json.fail("its {} corners do not make whole triangles", index_count());
+  }
+
+  const Json attributes = json["attributes"];
+  const std::string uv_name = fmt::format("TEXCOORD_{}", material.uv_set.value_or(0));
+  normals_ = attribute(document, attributes["NORMAL"], "VEC3");
+  if (material.uv_set) {
+    uvs_ = attribute(document, attributes[uv_name], "VEC2");
+    if (!uvs_) warnings.warn(attributes.place(), "a textured mesh lacks its texture coordinates");
+  }
+  if (attributes["COLOR_0"]) warnings.warn(attributes.place(), "vertex colours are ignored");
+
+  for (size_t i = 0; i < min(json["targets"].size(), pose.morph_weights.size()); ++i) {
+    if (pose.morph_weights[i] == 0) continue;
+    const Json target = json["targets"].at(i);
+    morph_targets_.push_back({static_cast<float>(pose.morph_weights[i]),
+                              attribute(document, target["POSITION"], "VEC3"),
+                              attribute(document, target["NORMAL"], "VEC3"),
+                              attribute(document, target[uv_name], "VEC2")});
+  }
+  if (skin_) find_influences(document);
+}
+
+std::optional<Accessor> Primitive::attribute(const Document& document, const Json& reference,
+                                             std::string_view type) const {
+  if (!reference) return std::nullopt;
+  Accessor accessor(document, reference, {type});
+  if (accessor.count() != positions_.count()) {
+    reference.fail("has {} elements for {} positions", accessor.count(), positions_.count());
+  }
+  return accessor;
+}
+
+void Primitive::find_influences(const Document& document) {
+  const Json attributes = json_["attributes"];
+  for (int set = 0;; ++set) {
+    auto joints = attribute(document, attributes[fmt::format("JOINTS_{}", set)], "VEC4");
+    auto weights = attribute(document, attributes[fmt::format("WEIGHTS_{}", set)], "VEC4");
+    if (!joints || !weights) return;
+    influences_.push_back({std::move(*joints), std::move(*weights)});
+  }
+}
+
+uint32_t Primitive::triangle_count() const {
+  return topology_ == Topology::kList ? index_count() / 3 : max(index_count(), 2U) - 2;
+}
+
+std::vector<uint32_t> Primitive::read_indices(uint32_t first, uint32_t count) const {
+  std::vector<uint32_t> ids = consecutive_ids(first, count);
+  if (!indices_) return ids;
+  return indices_->indices(ids, positions_.count());
+}
+
+std::vector<uint32_t> Primitive::read_corners(uint32_t first, uint32_t count) const {
+  if (topology_ == Topology::kList) return read_indices(first * 3, count * 3);
+  const std::vector<uint32_t> path = read_indices(first, count + 2);
+  const uint32_t hub = read_indices(0, 1)[0];
+  std::vector<uint32_t> corners;
+  for (uint32_t i = 0; i < count; ++i) {
+    if (topology_ == Topology::kFan) {
+      corners.insert(corners.end(), {path[i + 1], path[i + 2], hub});
+    } else {
+      const uint32_t odd = (first + i) % 2;
+      corners.insert(corners.end(), {path[i], path[i + 1 + odd], path[i + 2 - odd]});
+    }
+  }
+  return corners;
+}
+
+Mesh Primitive::read(uint32_t first, uint32_t count) const {
+  Mesh mesh{.first_index = first, .material = material_};
+  const std::vector<uint32_t> ids = renumber(read_corners(first, count), mesh);
+  mesh.positions = read_vectors<Vec3f>(positions_, ids);
+  if (normals_) mesh.normals = read_vectors<Vec3f>(*normals_, ids);
+  if (uvs_) mesh.uvs = read_vectors<Vec2f>(*uvs_, ids);
+  for (const MorphTarget& target : morph_targets_) {
+    displace(mesh.positions, target.positions, target.weight, ids);
+    displace(mesh.normals, target.normals, target.weight, ids);
+    displace(mesh.uvs, target.uvs, target.weight, ids);
+  }
+  if (skin_) skin_->pose(mesh, ids, influences_);
+  return mesh;
+}
+
+}  // namespace ferry::gltf

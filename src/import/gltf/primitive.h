@@ -1,0 +1,58 @@
+#pragma once
+
+#include "import/gltf/material.h"
+#include "import/gltf/skin.h"
+
+namespace ferry::gltf {
+
+// How a node bends its mesh.
+struct Pose {
+  std::vector<double> morph_weights;
+  std::shared_ptr<const Skin> skin;  // Null if there is none.
+};
+
+// The triangles of one primitive, read a run at a time. Memory depends on the length of the run
+// alone, however the indices jump about. Any thread may read.
+class Primitive {
+ public:
+  // Throws BadInput for points, lines and compressed geometry.
+  Primitive(const Document& document, const Json& json, const ImportedMaterial& material,
+            const Pose& pose, Warnings& warnings);
+
+  uint32_t triangle_count() const;
+  const std::string& place() const { return json_.place(); }
+
+  // Triangles [first, first + count), and only the vertices that they use. The id is left zero.
+  Mesh read(uint32_t first, uint32_t count) const;
+
+ private:
+  enum class Topology { kList, kStrip, kFan };
+
+  struct MorphTarget {
+    float weight;
+    std::optional<Accessor> positions;
+    std::optional<Accessor> normals;
+    std::optional<Accessor> uvs;
+  };
+
+  static Topology topology_of(const Json& primitive);
+  uint32_t index_count() const { return indices_ ? indices_->count() : positions_.count(); }
+  std::optional<Accessor> attribute(const Document& document, const Json& reference,
+                                    std::string_view type) const;
+  void find_influences(const Document& document);
+  std::vector<uint32_t> read_indices(uint32_t first, uint32_t count) const;
+  std::vector<uint32_t> read_corners(uint32_t first, uint32_t count) const;
+
+  Json json_;
+  Topology topology_;
+  std::shared_ptr<const Material> material_;
+  Accessor positions_;
+  std::optional<Accessor> indices_;
+  std::optional<Accessor> normals_;
+  std::optional<Accessor> uvs_;
+  std::vector<MorphTarget> morph_targets_;
+  std::shared_ptr<const Skin> skin_;
+  std::vector<Skin::Influences> influences_;
+};
+
+}  // namespace ferry::gltf

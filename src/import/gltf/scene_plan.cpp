@@ -1,0 +1,139 @@
+#include "import/gltf/scene_plan.h"
+
+#include <map>
+
+#include "import/gltf/unique_keys.h"
+
+namespace ferry::gltf {
+namespace {
+
+constexpr std::string_view kInstancing = "EXT_mesh_gpu_instancing";
+
+// A mesh in one pose.
+struct Shape {
+  size_t mesh = 0;
+  std::vector<double> morph_weights;
+  std::optional<size_t> skin;
+
+  friend auto operator<=>(const Shape&, const Shape&) = default;
+};
+
+uint64_t hash_transform(const Transform& transform) {
+  static_assert(sizeof(Transform) == 12 * sizeof(double));
+  return hash_bytes(bytes_of(std::span(&transform, 1)));
+}
+
+class Planner {
+ public:
+  Planner(const Document& document, const NodeTree& nodes, Textures& textures, Warnings& warnings)
+      : document_(document), nodes_(nodes), textures_(textures), warnings_(warnings) {}
+
+  ScenePlan plan() && {
+    std::map<Shape, std::vector<size_t>> users;
+    for (const size_t index : nodes_.shown()) {
+      const Json node = node_at(index);
+      if (node["mesh"]) users[shape_of(node)].push_back(index);
+    }
+    for (const auto& [shape, indices] : users) add_shape(shape, indices);
+    return std::move(plan_);
+  }
+
+ private:
+  Json node_at(size_t index) const { return document_["nodes"].at(index); }
+
+  Shape shape_of(const Json& node) const {
+    Shape shape{node["mesh"].index_into(document_["meshes"])};
+    const Json mesh = document_["meshes"].at(shape.mesh);
+    for (const Json& weight : (node["weights"] ? node : mesh)["weights"].elements()) {
+      shape.morph_weights.push_back(weight.number());
+    }
+    if (node["skin"] && mesh["primitives"].at(0)["attributes"]["JOINTS_0"]) {
+      shape.skin = node["skin"].index_into(document_["skins"]);
+    }
+    return shape;
+  }
+
+  // What tells a mesh from others without reading it: its name, and its parts' sizes and bounds.
+  uint64_t describe(const Json& mesh) const {
+    uint64_t hash = hash_text(mesh["name"].text_or(""));
+    for (const Json& primitive : mesh["primitives"].elements()) {
+      const Json reference = primitive["attributes"]["POSITION"];
+      if (!reference) continue;
+      const Json positions = reference.element_of(document_["accessors"]);
+      hash = hash_of(hash, positions["count"].integer());
+      hash = hash_bytes(bytes_of(positions["min"].numbers_or({0, 0, 0})), hash);
+      hash = hash_bytes(bytes_of(positions["max"].numbers_or({0, 0, 0})), hash);
+    }
+    return hash;
+  }
+
+  void add_shape(const Shape& shape, const std::vector<size_t>& users) {
+    const Json mesh = document_["meshes"].at(shape.mesh);
+    const uint64_t description = hash_bytes(bytes_of(shape.morph_weights), describe(mesh));
+    Pose pose{shape.morph_weights};
+    if (shape.skin) pose.skin = skin_at(*shape.skin);
+    // A skinned mesh follows its joints, and not its own node.
+    const auto to_world = [&](size_t node) {
+      return pose.skin ? Transform::translate(pose.skin->origin()) : nodes_.to_world(node);
+    };
+    const auto key_at = [&](size_t node) {
+      return keys_.next(hash_of(description, hash_transform(to_world(node))));
+    };
+
+    if (users.size() == 1 && !node_at(users[0]).extension(kInstancing)) {
+      add_primitives(mesh, pose, key_at(users[0]), 0, to_world(users[0]));
+      return;
+    }
+    const AssetKey prototype = keys_.next(description);
+    add_primitives(mesh, pose, prototype, prototype, {});
+    for (const size_t user : users) {
+      const Json node = node_at(user);
+      PlannedInstances instances{key_at(user), prototype, to_world(user), node.place()};
+      if (const Json extension = node.extension(kInstancing)) {
+        instances.array = std::make_shared<const InstanceArray>(document_, extension);
+      }
+      plan_.instances.push_back(std::move(instances));
+    }
+  }
+
+  void add_primitives(const Json& mesh, const Pose& pose, uint64_t key, AssetKey prototype,
+                      const Transform& transform) {
+    uint64_t ordinal = 0;
+    for (const Json& json : mesh["primitives"].elements()) {
+      Primitive primitive(document_, json, material_of(json), pose, warnings_);
+      plan_.meshes.push_back({hash_of(key, ordinal++), prototype, transform, std::move(primitive)});
+    }
+  }
+
+  const ImportedMaterial& material_of(const Json& primitive) {
+    const Json all = document_["materials"];
+    const size_t index = primitive["material"] ? primitive["material"].index_into(all) : all.size();
+    ImportedMaterial& material = materials_[index];
+    if (!material.material) material = import_material(all.at(index), textures_, warnings_);
+    return material;
+  }
+
+  std::shared_ptr<const Skin> skin_at(size_t index) {
+    std::shared_ptr<const Skin>& skin = skins_[index];
+    if (!skin) skin = std::make_shared<const Skin>(document_, document_["skins"].at(index), nodes_);
+    return skin;
+  }
+
+  const Document& document_;
+  const NodeTree& nodes_;
+  Textures& textures_;
+  Warnings& warnings_;
+  std::map<size_t, ImportedMaterial> materials_;
+  std::map<size_t, std::shared_ptr<const Skin>> skins_;
+  UniqueKeys keys_;
+  ScenePlan plan_;
+};
+
+}  // namespace
+
+ScenePlan plan_scene(const Document& document, const NodeTree& nodes, Textures& textures,
+                     Warnings& warnings) {
+  return Planner(document, nodes, textures, warnings).plan();
+}
+
+}  // namespace ferry::gltf

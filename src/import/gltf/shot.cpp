@@ -1,0 +1,121 @@
+#include "import/gltf/shot.h"
+
+#include <algorithm>
+#include <sstream>
+
+namespace ferry::gltf {
+namespace {
+
+constexpr std::string_view kLights = "KHR_lights_punctual";
+constexpr double kDegreesPerRadian = 180 / std::numbers::pi;
+constexpr double kMaxIntensity = 1e15;
+constexpr double kLumensPerWatt = 683;
+// Blender can also write plain watts a steradian, and few lamps give this many.
+constexpr double kLeastConvertedIntensity = 100;
+
+// Cameras and lights look down their -z, and ignore scale.
+Vec3d forward_of(const Transform& to_world) { return normalize_or(-to_world.linear.z, {0, 0, -1}); }
+
+double positive(const Json& json) {
+  if (json.number() <= 0) json.fail("must be above zero");
+  return json.number();
+}
+
+// Keeps the length of the longer side.
+void set_aspect(Shot& shot, double aspect) {
+  const double side = max(shot.width, shot.height);
+  shot.width = static_cast<uint32_t>(clamp(side * aspect + 0.5, 1.0, side));
+  shot.height = static_cast<uint32_t>(clamp(side / aspect + 0.5, 1.0, side));
+}
+
+void read_camera(const Json& json, const Transform& to_world, Shot& shot) {
+  CameraSettings& camera = shot.camera;
+  const Vec3d forward = forward_of(to_world);
+  camera.position = to_world.translation;
+  camera.look_at = camera.position + forward;
+  camera.up = normalize_or(to_world.linear.y, {0, 1, 0});
+  if (length(cross(forward, camera.up)) < 1e-6) json.fail("its node's transform is singular");
+
+  const std::string& type = json["type"].text();
+  const Json lens = json[type];
+  if (type == "perspective") {
+    camera.fov = positive(lens["yfov"]) * kDegreesPerRadian;
+    if (camera.fov >= 180) lens["yfov"].fail("must be in radians, and below pi");
+    const double aspect = lens["aspectRatio"].number_or(0);
+    if (aspect > 0) set_aspect(shot, aspect);
+  } else if (type == "orthographic") {
+    camera.orthographic_height = 2 * positive(lens["ymag"]);
+    set_aspect(shot, positive(lens["xmag"]) / positive(lens["ymag"]));
+  } else {
+    json["type"].fail("must be perspective or orthographic, and is {}", type);
+  }
+}
+
+bool is_from_photometric_blender(const Document& document) {
+  constexpr std::string_view kExporter = "Khronos glTF Blender I/O v";
+  const std::string generator = document["asset"]["generator"].text_or("");
+  if (!generator.starts_with(kExporter)) return false;
+  std::pair<int, int> version;
+  char dot = 0;
+  std::istringstream(generator.substr(kExporter.size())) >> version.first >> dot >> version.second;
+  return version >= std::pair(3, 4);
+}
+
+// Candelas, lux and nits all go into the image as they are, as in glTF's viewers. But Blender
+// multiplies its lights, and not its emission, by 683 as it exports, and that is undone.
+double light_scale(const Document& document, const Json& lights, Warnings& warnings) {
+  const auto is_converted = [](const Json& light) {
+    return light["intensity"].number_or(1) >= kLeastConvertedIntensity;
+  };
+  if (!is_from_photometric_blender(document)) return 1;
+  if (std::ranges::none_of(lights.elements(), is_converted)) return 1;
+  warnings.warn(lights.place(),
+                "Blender's lights are divided by 683, to be as bright as they were");
+  return 1 / kLumensPerWatt;
+}
+
+Light read_light(const Json& json, const Transform& to_world, double scale, Warnings& warnings) {
+  const double intensity = clamp(json["intensity"].number_or(1) * scale, 0.0, kMaxIntensity);
+  const Rgb color = json["color"].color_or(Rgb::gray(1)) * static_cast<float>(intensity);
+  if (json["range"]) warnings.warn(json["range"].place(), "a light's range is ignored");
+
+  Light light{json["name"].text_or("")};
+  const std::string& type = json["type"].text();
+  if (type == "point") {
+    light.source = PointLight{to_world.translation, color};
+  } else if (type == "directional") {
+    light.source = DistantLight{forward_of(to_world), color};
+  } else if (type == "spot") {
+    const double outer = json["spot"]["outerConeAngle"].number_or(std::numbers::pi / 4);
+    const double inner = json["spot"]["innerConeAngle"].number_or(0);
+    const double outer_degrees = clamp(outer * kDegreesPerRadian, 0.01, 90.0);
+    light.source = SpotLight{to_world.translation, forward_of(to_world), color,
+                             clamp(inner * kDegreesPerRadian, 0.0, outer_degrees), outer_degrees};
+  } else {
+    json["type"].fail("must be point, spot or directional, and is {}", type);
+  }
+  return light;
+}
+
+}  // namespace
+
+ImportedShot import_shot(const Document& document, const NodeTree& nodes, Warnings& warnings) {
+  const Json lights = document["extensions"][kLights]["lights"];
+  const double scale = light_scale(document, lights, warnings);
+  ImportedShot imported;
+  for (const size_t index : nodes.shown()) {
+    const Json node = document["nodes"].at(index);
+    const Transform& to_world = nodes.to_world(index);
+    if (node["camera"] && !imported.has_camera) {
+      read_camera(node["camera"].element_of(document["cameras"]), to_world, imported.shot);
+      imported.has_camera = true;
+    }
+    if (const Json light = node.extension(kLights)["light"]) {
+      imported.shot.lights.push_back(
+          read_light(light.element_of(lights), to_world, scale, warnings));
+    }
+  }
+  return imported;
+}
+
+}  // namespace ferry::gltf

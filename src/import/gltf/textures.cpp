@@ -1,0 +1,103 @@
+#include "import/gltf/textures.h"
+
+#include "base/elementary.h"
+#include "import/gltf/unique_keys.h"
+
+namespace ferry::gltf {
+namespace {
+
+constexpr uint64_t kNearest = 9728;
+constexpr uint64_t kRepeat = 10497;
+constexpr uint64_t kClampToEdge = 33071;
+constexpr uint64_t kMirroredRepeat = 33648;
+
+Wrap wrap_of(const Json& mode) {
+  switch (mode.integer_or(kRepeat)) {
+    case kRepeat: return Wrap::kRepeat;
+    case kClampToEdge: return Wrap::kClamp;
+    case kMirroredRepeat: return Wrap::kMirror;
+    default: mode.fail("{} is not a wrap mode", mode.integer());
+  }
+}
+
+// The rotation is counter-clockwise as the image is seen, with v downward.
+UvTransform uv_transform(const Json& json) {
+  const std::vector<double> offset = json["offset"].numbers_or({0, 0});
+  const std::vector<double> scale = json["scale"].numbers_or({1, 1});
+  const auto [sin, cos] = elementary::sin_cos(json["rotation"].number_or(0));
+  const auto vector = [](double u, double v) {
+    return Vec2f{static_cast<float>(u), static_cast<float>(v)};
+  };
+  return {vector(cos * scale[0], -sin * scale[0]), vector(sin * scale[1], cos * scale[1]),
+          vector(offset[0], offset[1])};
+}
+
+bool is_color(TextureTarget target) {
+  return target == TextureTarget::kBaseColor || target == TextureTarget::kEmission ||
+         target == TextureTarget::kSpecularColor || target == TextureTarget::kDiffuseTransmission;
+}
+
+ImageSource recoded(ImageSource source, const Textures::Recoding& recoding) {
+  if (!recoding.apply) return source;
+  source.load = [load = source.load, apply = recoding.apply, name = source.name] {
+    TexelImage image = load();
+    if (image.format == TexelFormat::kRgbe) throw BadInput("{}: must be a PNG or JPEG", name);
+    for (uint32_t& texel : image.texels) texel = apply(texel);
+    return image;
+  };
+  return source;
+}
+
+}  // namespace
+
+Textures::Textures(const Document& document, SceneSink& sink, Warnings& warnings)
+    : document_(document), sink_(sink), warnings_(warnings) {
+  UniqueKeys keys;
+  for (const Json& image : document["images"].elements()) {
+    const std::string file = UriResolver::file_name(image["uri"]);
+    image_keys_.push_back(keys.next(hash_text(image["name"].text_or(file))));
+  }
+}
+
+uint64_t Textures::uv_set(const Json& info) {
+  const uint64_t set = info["texCoord"].integer_or(0);
+  return info.extension("KHR_texture_transform")["texCoord"].integer_or(set);
+}
+
+std::optional<TextureBinding> Textures::bind(const Json& info, TextureTarget target,
+                                             uint8_t channel, const Recoding& recoding) {
+  const Json texture = info["index"].element_of(document_["textures"]);
+  if (!texture["source"]) {
+    warnings_.warn(texture.place(), "textures that have no PNG or JPEG image are left out");
+    return std::nullopt;
+  }
+  const size_t image = texture["source"].index_into(document_["images"]);
+  const bool is_mask = target == TextureTarget::kAlpha;
+  const AssetKey key = hash_of(image_keys_[image], is_color(target), is_mask, recoding.id) | 1;
+  if (added_.insert(key).second) {
+    const ByteSource file = document_.bytes_of_image(document_["images"].at(image));
+    const ImageUse use = is_color(target) ? kColorImage : kDataImage;
+    ImageSource source = recoded(image_source(key, file, use), recoding);
+    if (is_mask) {
+      sink_.add_mask(std::move(source));
+    } else {
+      sink_.add_texture(std::move(source));
+    }
+  }
+
+  TextureBinding binding{.texture = key, .target = target, .channel = channel};
+  if (const Json transform = info.extension("KHR_texture_transform")) {
+    binding.transform = uv_transform(transform);
+  }
+  if (texture["sampler"]) {
+    const Json sampler = texture["sampler"].element_of(document_["samplers"]);
+    binding.wrap_u = wrap_of(sampler["wrapS"]);
+    binding.wrap_v = wrap_of(sampler["wrapT"]);
+    if (sampler["magFilter"].integer_or(0) == kNearest) {
+      warnings_.warn(sampler.place(), "nearest-texel filtering is approximated as bilinear");
+    }
+  }
+  return binding;
+}
+
+}  // namespace ferry::gltf

@@ -1,0 +1,37 @@
+#pragma once
+
+#include <unordered_set>
+
+#include "import/gltf/document.h"
+#include "import/image_file.h"
+#include "import/importer.h"
+
+namespace ferry::gltf {
+
+// Makes bindings of the `textureInfo`s of materials, and hands the sink the images that they use.
+class Textures {
+ public:
+  // A change to every texel of an image. `id` tells it from any other change.
+  struct Recoding {
+    uint64_t id = 0;
+    std::function<uint32_t(uint32_t texel)> apply;
+  };
+
+  Textures(const Document& document, SceneSink& sink, Warnings& warnings);
+
+  // Which TEXCOORD set a textureInfo reads.
+  static uint64_t uv_set(const Json& info);
+
+  // Nothing if the image is only in a format that an extension adds.
+  std::optional<TextureBinding> bind(const Json& info, TextureTarget target, uint8_t channel,
+                                     const Recoding& recoding);
+
+ private:
+  const Document& document_;
+  SceneSink& sink_;
+  Warnings& warnings_;
+  std::vector<AssetKey> image_keys_;
+  std::unordered_set<AssetKey> added_;
+};
+
+}  // namespace ferry::gltf
