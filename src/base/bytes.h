@@ -27,6 +27,11 @@ ByteView bytes_of(const std::vector<T>& items) {
 }
 inline ByteView bytes_of(std::string_view text) { return bytes_of(std::span<const char>(text)); }
 
+template <typename... Items>
+size_t allocated_bytes(const std::vector<Items>&... vectors) {
+  return ((vectors.capacity() * sizeof(Items)) + ...);
+}
+
 inline std::string_view text_of(ByteView bytes) {
   return {reinterpret_cast<const char*>(bytes.data()), bytes.size()};
 }

@@ -3,48 +3,13 @@
 #include <functional>
 #include <span>
 
-#include "base/texel_image.h"
 #include "shading/emissive_triangle.h"
-#include "shading/shot.h"
+#include "shading/lights/area_lights.h"
+#include "shading/lights/infinite_light.h"
+#include "shading/lights/lamp.h"
+#include "shading/lights/light_tree.h"
 
 namespace ferry {
-
-// The point that is being lit. It holds only what a path's record does, so that whoever finishes
-// the next ray can work out the same pdf.
-struct Receiver {
-  Vec3f position;
-  // The side that takes light, or zero for both. It is rounded to within kNormalError radians, so
-  // a light that far under its horizon must still have a chance.
-  Vec3f normal;
-
-  static constexpr float kNormalError = 0.02f;
-};
-
-struct LightSample {
-  Vec3f direction;  // Of unit length.
-  float distance;   // Where a shadow ray ends, clear of the light's own surface; may be infinite.
-  Rgb radiance;     // Incident; for a delta light, the irradiance on a surface that faces it.
-  float pdf;  // Over solid angle, the choice of light included; for a delta light, that alone.
-  bool is_delta;
-  const TextureBinding* texture = nullptr;  // If set, its value at `uv` multiplies `radiance`.
-  Vec2f uv;
-};
-
-struct Emission {
-  Rgb radiance;
-  float pdf = 0;  // With which `Lights::sample` would have chosen this direction and light.
-};
-
-struct AreaLightHit {
-  float distance;
-  uint32_t emitter;
-};
-
-struct AreaLightSurface {
-  SurfacePoint point;
-  Rgb reflectance;
-  Emission emission;
-};
 
 // Every light of a frame: the shot's, and the scene's light table. It is built by each worker, and
 // its answers are pure functions of what it was built from. It is safe to share between threads.
@@ -61,18 +26,37 @@ class Lights {
   std::optional<LightSample> sample(const Receiver& receiver, Vec2f u_point, float u_choice) const;
 
   // The shot's area lights, as geometry. Rays have unit directions.
-  std::optional<AreaLightHit> intersect(const Ray& ray) const;
-  bool occludes(const Ray& ray, float distance) const;
+  std::optional<AreaLightHit> intersect(const Ray& ray) const { return areas_.intersect(ray); }
+  bool occludes(const Ray& ray, float distance) const { return areas_.occludes(ray, distance); }
   AreaLightSurface surface(const Receiver& from, Vec3f direction, const AreaLightHit& hit) const;
 
   // For a ray that hit a baked triangle that emits. Zero if the table does not have it.
   float triangle_pdf(const Receiver& from, Vec3f direction, float distance, TriangleId id) const;
 
   // For a ray that left the scene: the environments, and the distant lights that have a size.
-  size_t infinite_count() const;
+  size_t infinite_count() const { return visible_infinite_count_; }
   Emission infinite_emission(size_t index, const Receiver& from, Vec3f direction) const;
 
+  // The table is not counted: it is the caller's.
   size_t resident_bytes() const;
+
+ private:
+  class Odds;
+
+  // The tree's emitters are numbered: those of `areas_`, then the lamps, then the table's rows.
+  uint32_t first_lamp() const { return areas_.size(); }
+  uint32_t first_row() const { return first_lamp() + static_cast<uint32_t>(lamps_.size()); }
+
+  std::optional<LightSample> sample_emitter(uint32_t emitter, const Receiver& receiver,
+                                            Vec2f u) const;
+  float pdf_with_choice(float pdf, uint32_t emitter, const Receiver& receiver) const;
+
+  AreaLights areas_;
+  std::vector<Lamp> lamps_;
+  std::span<const EmissiveTriangle> table_;
+  LightTree tree_;
+  std::vector<InfiniteLight> infinite_;  // Those that a ray can see come first.
+  size_t visible_infinite_count_ = 0;
 };
 
 }  // namespace ferry

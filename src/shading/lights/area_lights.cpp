@@ -1,0 +1,126 @@
+#include "shading/lights/area_lights.h"
+
+#include <algorithm>
+
+#include "base/bytes.h"
+
+namespace ferry {
+
+template <typename Use>
+auto AreaLights::with_shape(uint32_t emitter, Use use) const {
+  if (emitter < spheres_.size()) return use(spheres_[emitter]);
+  const size_t flat = emitter - spheres_.size();
+  if (flat < disks_.size()) return use(disks_[flat]);
+  return use(triangles_[flat - disks_.size()]);
+}
+
+// Calls `visit(hit)`, which returns a Walk, for at least every hit up to `limit`.
+template <typename Visit>
+Walk AreaLights::visit_hits(const Ray& ray, const float& limit, Visit visit) const {
+  if (bvh_.nodes.empty()) return Walk::kContinue;
+  return walk_bvh(bvh_.nodes, SlabRay(ray), limit, [&](uint32_t place, uint32_t /*count*/) {
+    const uint32_t emitter = bvh_.order[place];
+    const auto distance = with_shape(emitter, [&](auto& shape) { return shape.intersect(ray); });
+    return distance ? visit(AreaLightHit{*distance, emitter}) : Walk::kContinue;
+  });
+}
+
+AreaLights::AreaLights(std::span<const Light> lights, Vec3d scene_origin) {
+  std::vector<const AreaLight*> by_shape;
+  for (const Light& light : lights) {
+    if (const auto* area = std::get_if<AreaLight>(&light.source)) by_shape.push_back(area);
+  }
+  std::ranges::stable_sort(by_shape, {}, [](const AreaLight* area) { return area->shape.index(); });
+
+  for (const AreaLight* area : by_shape) {
+    const Finish finish{area->radiance, area->reflectance, area->two_sided};
+    if (finishes_.empty() || finishes_.back() != finish) finishes_.push_back(finish);
+    std::visit([&](const auto& shape) { add(shape, scene_origin); }, area->shape);
+    finish_of_.resize(spheres_.size() + disks_.size() + triangles_.size(),
+                      static_cast<uint32_t>(finishes_.size() - 1));
+  }
+
+  std::vector<Box> boxes(size());
+  for (uint32_t i = 0; i < size(); ++i) {
+    boxes[i] = with_shape(i, [](auto& shape) { return shape.box(); });
+  }
+  bvh_ = build_bvh(boxes, {.leaf_items = 1});
+  [](auto&... vectors) { (vectors.shrink_to_fit(), ...); }(spheres_, disks_, triangles_, finishes_,
+                                                           finish_of_, bvh_.nodes, bvh_.order);
+}
+
+void AreaLights::add(const SphereShape& sphere, Vec3d scene_origin) {
+  spheres_.push_back({sphere.center - scene_origin, sphere.radius});
+}
+
+void AreaLights::add(const DiskShape& disk, Vec3d scene_origin) {
+  disks_.push_back({disk.center - scene_origin, to_float(normalize(disk.normal)),
+                    static_cast<float>(disk.radius)});
+}
+
+void AreaLights::add(const RectangleShape& rectangle, Vec3d scene_origin) {
+  const auto corner = [&](double u, double v) {
+    return to_float(rectangle.center - scene_origin + rectangle.edge_u * u + rectangle.edge_v * v);
+  };
+  triangles_.push_back({{corner(-0.5, -0.5), corner(0.5, -0.5), corner(0.5, 0.5)}});
+  triangles_.push_back({{corner(0.5, 0.5), corner(-0.5, 0.5), corner(-0.5, -0.5)}});
+}
+
+void AreaLights::add(const MeshShape& mesh, Vec3d scene_origin) {
+  const auto corner = [&](uint32_t i) { return to_float(mesh.positions[i] - scene_origin); };
+  for (const auto [a, b, c] : mesh.triangles) {
+    triangles_.push_back({{corner(a), corner(b), corner(c)}});
+  }
+}
+
+EmitterBounds AreaLights::bounds(uint32_t emitter) const {
+  const Finish& finish = finishes_[finish_of_[emitter]];
+  EmitterBounds bounds =
+      with_shape(emitter, [&](auto& shape) { return shape.bounds(finish.two_sided); });
+  bounds.intensity *= average(finish.radiance);
+  return bounds;
+}
+
+std::optional<LightSample> AreaLights::sample(uint32_t emitter, const Receiver& receiver,
+                                              Vec2f u) const {
+  const Finish& finish = finishes_[finish_of_[emitter]];
+  const std::optional<ShapeSample> point =
+      with_shape(emitter, [&](auto& shape) { return shape.sample(receiver, u, finish.two_sided); });
+  if (!point) return std::nullopt;
+  return LightSample{point->direction, point->distance, finish.radiance, point->pdf, false};
+}
+
+std::optional<AreaLightHit> AreaLights::intersect(const Ray& ray) const {
+  AreaLightHit best{kInfinity, 0};
+  visit_hits(ray, best.distance, [&](AreaLightHit hit) {
+    if (std::pair(hit.distance, hit.emitter) < std::pair(best.distance, best.emitter)) best = hit;
+    return Walk::kContinue;
+  });
+  if (best.distance == kInfinity) return std::nullopt;
+  return best;
+}
+
+bool AreaLights::occludes(const Ray& ray, float distance) const {
+  return Walk::kStop == visit_hits(ray, distance, [&](AreaLightHit hit) {
+           return hit.distance < distance ? Walk::kStop : Walk::kContinue;
+         });
+}
+
+AreaLightSurface AreaLights::surface(const Receiver& from, Vec3f direction,
+                                     const AreaLightHit& hit) const {
+  const Finish& finish = finishes_[finish_of_[hit.emitter]];
+  return with_shape(hit.emitter, [&](auto& shape) {
+    AreaLightSurface surface{shape.surface({from.position, direction}), finish.reflectance};
+    if (finish.two_sided || dot(surface.point.normal, direction) < 0) {
+      surface.emission = {finish.radiance, shape.pdf(from, direction, hit.distance)};
+    }
+    return surface;
+  });
+}
+
+size_t AreaLights::resident_bytes() const {
+  return allocated_bytes(spheres_, disks_, triangles_, finishes_, finish_of_, bvh_.nodes,
+                         bvh_.order);
+}
+
+}  // namespace ferry

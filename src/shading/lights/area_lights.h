@@ -1,0 +1,70 @@
+#pragma once
+
+#include <span>
+#include <vector>
+
+#include "geometry/bvh_builder.h"
+#include "shading/lights/shapes.h"
+#include "shading/shot.h"
+
+namespace ferry {
+
+struct AreaLightHit {
+  float distance;
+  uint32_t emitter;
+};
+
+struct AreaLightSurface {
+  SurfacePoint point;
+  Rgb reflectance;
+  Emission emission;
+};
+
+// A shot's area lights, as emitters and as geometry. Each sphere, disk and triangle is one emitter,
+// and a rectangle is two triangles. A pdf here is that of a direction, given its emitter.
+class AreaLights {
+ public:
+  // Takes the area lights from among `lights`.
+  AreaLights(std::span<const Light> lights, Vec3d scene_origin);
+
+  uint32_t size() const { return static_cast<uint32_t>(finish_of_.size()); }
+  EmitterBounds bounds(uint32_t emitter) const;
+  std::optional<LightSample> sample(uint32_t emitter, const Receiver& receiver, Vec2f u) const;
+
+  // The hit is the least (distance, emitter).
+  std::optional<AreaLightHit> intersect(const Ray& ray) const;
+  bool occludes(const Ray& ray, float distance) const;
+  AreaLightSurface surface(const Receiver& from, Vec3f direction, const AreaLightHit& hit) const;
+
+  size_t resident_bytes() const;
+
+ private:
+  struct Finish {
+    Rgb radiance;
+    Rgb reflectance;
+    bool two_sided;
+
+    friend bool operator==(const Finish&, const Finish&) = default;
+  };
+
+  void add(const SphereShape& sphere, Vec3d scene_origin);
+  void add(const DiskShape& disk, Vec3d scene_origin);
+  void add(const RectangleShape& rectangle, Vec3d scene_origin);
+  void add(const MeshShape& mesh, Vec3d scene_origin);
+
+  template <typename Use>
+  auto with_shape(uint32_t emitter, Use use) const;
+  template <typename Visit>
+  Walk visit_hits(const Ray& ray, const float& limit, Visit visit) const;
+
+  // Emitters are numbered through these three in turn.
+  std::vector<EmitterSphere> spheres_;
+  std::vector<EmitterDisk> disks_;
+  std::vector<EmitterTriangle> triangles_;
+
+  std::vector<Finish> finishes_;
+  std::vector<uint32_t> finish_of_;
+  Bvh bvh_;
+};
+
+}  // namespace ferry

@@ -1,0 +1,70 @@
+#pragma once
+
+#include <array>
+#include <optional>
+#include <span>
+#include <vector>
+
+#include "base/packing.h"
+#include "geometry/simd.h"
+#include "shading/lights/emitter_bounds.h"
+#include "shading/lights/light_sample.h"
+
+namespace ferry {
+
+// The EmitterBounds of up to eight children, rounded outward.
+struct alignas(64) LightNode {
+  static constexpr uint32_t kWidth = 8;
+  static constexpr float kUnit = 32767;           // One, in a 16-bit field.
+  static constexpr uint32_t kEmitter = 1u << 31;  // Marks a child that is not a node.
+  // A slot is one lane of one node: node * kWidth + lane.
+  static constexpr uint32_t kNoSlot = UINT32_MAX;
+
+  template <typename T>
+  using Lanes = std::array<T, kWidth>;
+
+  std::array<Lanes<float>, 3> center;
+  Lanes<ShortFloat> radius;
+  Lanes<ShortFloat> intensity;  // As a share of the whole tree's. Zero in an empty lane.
+  std::array<Lanes<int16_t>, 3> axis;
+  Lanes<int16_t> cos_spread;
+  Lanes<int16_t> cos_fade;
+  Lanes<uint32_t> child;
+  uint32_t parent_slot;
+};
+static_assert(sizeof(LightNode) == 256);
+
+// Chooses one of many emitters, roughly in proportion to the light that it sheds on a receiver
+// (Conty Estevez and Kulla 2018). Any emitter that could shed some has a chance. The tree is eight
+// wide, because weighing eight children takes no longer than weighing two.
+class LightTree {
+ public:
+  struct Choice {
+    uint32_t emitter;
+    double probability;
+  };
+
+  // What a receiver makes of the root's children. Every query starts from it.
+  struct Survey {
+    Float8 importance;
+    double irradiance;  // A guess at that from all emitters, with nothing in the way.
+  };
+
+  LightTree() = default;
+  // The tree depends on the emitters and their order alone.
+  explicit LightTree(std::span<const EmitterBounds> emitters);
+
+  Survey survey(const Receiver& receiver) const;
+  // Each level uses up some of the bits of `u`, so it needs more than a float has.
+  std::optional<Choice> choose(const Receiver& receiver, const Survey& survey, double u) const;
+  double probability(const Receiver& receiver, const Survey& survey, uint32_t emitter) const;
+
+  size_t resident_bytes() const;
+
+ private:
+  std::vector<LightNode> nodes_;  // The root is first.
+  std::vector<uint32_t> slots_;   // Of each emitter. A dark one has none.
+  double intensity_ = 0;
+};
+
+}  // namespace ferry

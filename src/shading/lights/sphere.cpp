@@ -1,0 +1,106 @@
+#include "shading/lights/facing_lobe.h"
+#include "shading/lights/shapes.h"
+
+namespace ferry {
+namespace {
+
+// Where a ray comes closest to a point, and the square of how close.
+struct Approach {
+  Approach(Vec3d to_center, Vec3f ray_direction) {
+    const Vec3d direction = to_double(ray_direction);
+    inverse_speed_squared = 1 / length_squared(direction);
+    distance = dot(to_center, direction) * inverse_speed_squared;
+    miss_squared = length_squared(to_center - direction * distance);
+  }
+
+  double half_chord(double radius) const {
+    return std::sqrt(max(0.0, radius * radius - miss_squared) * inverse_speed_squared);
+  }
+
+  double inverse_speed_squared;  // A float direction is not quite of unit length.
+  double distance;
+  double miss_squared;
+};
+
+struct SphereView {
+  SphereView(const EmitterSphere& sphere, Vec3f eye)
+      : to_center(sphere.center - to_double(eye)),
+        distance(length(to_center)),
+        radius(sphere.radius),
+        margin(shadow_margin(abs(sphere.center) + Vec3d{radius, 0, 0}, to_center)) {}
+
+  bool is_outside() const { return distance > radius + 2 * margin; }
+  bool is_inside() const { return distance < radius - 2 * margin; }
+
+  float cone_versine() const {
+    const double sin_squared = square(radius / distance);
+    return static_cast<float>(sin_squared / (1 + std::sqrt(1 - sin_squared)));
+  }
+
+  Vec3d to_center;
+  double distance;
+  double radius;
+  double margin;
+};
+
+}  // namespace
+
+std::optional<ShapeSample> EmitterSphere::sample(const Receiver& receiver, Vec2f u,
+                                                 bool two_sided) const {
+  const SphereView view(*this, receiver.position);
+  if (view.is_outside()) {
+    const float versine = view.cone_versine();
+    const Vec3f direction =
+        Basis::around(to_float(view.to_center / view.distance)).to_world(sample_cone(u, versine));
+    const Approach approach(view.to_center, direction);
+    const double distance = approach.distance - approach.half_chord(radius + view.margin);
+    return ShapeSample{direction, static_cast<float>(distance), 1 / (2 * kPi * versine)};
+  }
+  if (!two_sided || !view.is_inside()) return std::nullopt;
+  const Vec3f direction = sample_facing_lobe(receiver, u);
+  const Approach approach(view.to_center, direction);
+  const double distance = approach.distance + approach.half_chord(radius - view.margin);
+  return ShapeSample{direction, static_cast<float>(distance), facing_lobe_pdf(receiver, direction)};
+}
+
+float EmitterSphere::pdf(const Receiver& receiver, Vec3f direction, float /*distance*/) const {
+  const SphereView view(*this, receiver.position);
+  if (view.is_outside()) return 1 / (2 * kPi * view.cone_versine());
+  return view.is_inside() ? facing_lobe_pdf(receiver, direction) : 0;
+}
+
+EmitterBounds EmitterSphere::bounds(bool /*two_sided*/) const {
+  EmitterBounds bounds = EmitterBounds::around(center, radius);
+  bounds.intensity = std::numbers::pi * radius * radius;
+  return bounds;
+}
+
+Box EmitterSphere::box() const {
+  const Vec3d reach{radius, radius, radius};
+  return padded({to_float(center - reach), to_float(center + reach)});
+}
+
+std::optional<float> EmitterSphere::intersect(const Ray& ray) const {
+  const Approach approach(center - to_double(ray.origin), ray.direction);
+  if (!(approach.miss_squared < radius * radius)) return std::nullopt;
+  const double half_chord = approach.half_chord(radius);
+  for (const double t : {approach.distance - half_chord, approach.distance + half_chord}) {
+    if (static_cast<float>(t) > 0) return static_cast<float>(t);
+  }
+  return std::nullopt;
+}
+
+SurfacePoint EmitterSphere::surface(const Ray& ray) const {
+  const Vec3d to_center = center - to_double(ray.origin);
+  const Approach approach(to_center, ray.direction);
+  const bool is_entry = length_squared(to_center) > radius * radius;
+  const double t = approach.distance + approach.half_chord(radius) * (is_entry ? -1 : 1);
+  const Vec3d outward = normalize_or(to_double(ray.direction) * t - to_center, Vec3d{0, 0, 1});
+  const Vec3d position = center + outward * radius;
+  const Vec3f normal = to_float(outward);
+  // Rounding also moves an origin sideways, which from the inside is toward the curving wall.
+  const double sag = min(radius / 2, length_squared(position) * 0x1p-47 / radius);
+  return {position, normal, clearance_at(position, normal, radius) + static_cast<float>(sag)};
+}
+
+}  // namespace ferry

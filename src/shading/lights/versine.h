@@ -1,0 +1,16 @@
+#pragma once
+
+#include "base/elementary.h"
+#include "base/vector.h"
+
+// An angle's versine is 1 - cos. It stays accurate for narrow cones, whose cosine rounds to one.
+namespace ferry {
+
+inline float versine_of_degrees(double degrees) {
+  return static_cast<float>(2 * square(elementary::sin_cos_turns(degrees / 720).sin));
+}
+
+// Of unit vectors.
+inline float versine_between(Vec3f a, Vec3f b) { return min(2.0f, length_squared(a - b) / 2); }
+
+}  // namespace ferry
