@@ -30,7 +30,7 @@ namespace fs = std::filesystem;
   }
 }
 
-TEST(Signals, AnInterruptedProcessLeavesOnlyWhatItFinished) {
+TEST(SignalsDeathTest, AnInterruptedProcessLeavesOnlyWhatItFinished) {
   for (const int signal : {SIGINT, SIGTERM, SIGHUP}) {
     const testing::TemporaryFolder folder;
     EXPECT_EXIT(write_until_killed(folder.path(), signal), ::testing::KilledBySignal(signal), "");
@@ -51,7 +51,7 @@ TEST(Signals, AnInterruptedProcessLeavesOnlyWhatItFinished) {
   std::_Exit(0);
 }
 
-TEST(Signals, AFileSizeLimitIsAnErrorThatNamesTheFile) {
+TEST(SignalsDeathTest, AFileSizeLimitIsAnErrorThatNamesTheFile) {
   const testing::TemporaryFolder folder;
   EXPECT_EXIT(write_past_the_limit(folder / "big"), ::testing::ExitedWithCode(0),
               "/big: cannot write: File too large");
