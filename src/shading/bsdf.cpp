@@ -16,14 +16,16 @@ void Bsdf::for_each_lobe(Visit visit) const {
     const float importance = lobe.importance();
     if (importance > 0) visit(lobe, importance * per_importance_);
   };
-  if_lit(layers_.diffuse);
-  if (layers_.specular) if_lit(*layers_.specular);
-  if (layers_.glass) if_lit(*layers_.glass);
-  if (layers_.coat) if_lit(*layers_.coat);
+  if_lit(layers_->diffuse);
+  if (layers_->specular) if_lit(*layers_->specular);
+  if (layers_->glass) if_lit(*layers_->glass);
+  if (layers_->coat) if_lit(*layers_->coat);
 }
 
-Bsdf::Bsdf(const SurfaceParameters& surface, Vec3f wo, bool from_outside)
-    : layers_(surface, {wo.x, wo.y, clamp(wo.z, kLeastCosine, 1.0f)}, from_outside) {
+void Bsdf::add_layers(const SurfaceParameters& surface, Vec3f wo, bool from_outside) {
+  layers_.emplace(surface, Vec3f{wo.x, wo.y, clamp(wo.z, kLeastCosine, 1.0f)}, from_outside);
+  spreads_through_ =
+      !is_black(layers_->diffuse.transmitted) || (layers_->glass && layers_->glass->alpha() > 0);
   float total = 0;
   for_each_lobe([&](const auto& lobe, float importance) {
     total += importance;
@@ -32,7 +34,7 @@ Bsdf::Bsdf(const SurfaceParameters& surface, Vec3f wo, bool from_outside)
   per_importance_ = 1 / max(total, kLeastTotal);
 }
 
-BsdfValue Bsdf::evaluate(Vec3f wi) const {
+BsdfValue Bsdf::evaluate_layers(Vec3f wi) const {
   BsdfValue sum;
   for_each_lobe([&](const auto& lobe, float chance) {
     if (lobe.alpha() == 0) return;
@@ -43,7 +45,7 @@ BsdfValue Bsdf::evaluate(Vec3f wi) const {
   return sum;
 }
 
-std::optional<BsdfSample> Bsdf::sample(Vec2f u_direction, float u_lobe) const {
+std::optional<BsdfSample> Bsdf::sample_layers(Vec2f u_direction, float u_lobe) const {
   std::optional<LobeSample> chosen;
   float chosen_chance = 0;
   float alpha = 0;
@@ -59,14 +61,10 @@ std::optional<BsdfSample> Bsdf::sample(Vec2f u_direction, float u_lobe) const {
 
   // Any lobe that spreads could have drawn this direction, so they weigh it together.
   const BsdfValue all =
-      alpha > 0 ? evaluate(chosen->wi) : BsdfValue{chosen->delta_weight, chosen_chance};
+      alpha > 0 ? evaluate_layers(chosen->wi) : BsdfValue{chosen->delta_weight, chosen_chance};
   const Rgb weight = all.value / all.pdf;
   if (!is_finite(weight) || is_black(weight)) return std::nullopt;
   return BsdfSample{chosen->wi, weight, alpha > 0 ? all.pdf : 0, alpha};
-}
-
-bool Bsdf::spreads_through() const {
-  return !is_black(layers_.diffuse.transmitted) || (layers_.glass && layers_.glass->alpha() > 0);
 }
 
 Rgb albedo(const SurfaceParameters& surface) {

@@ -9,13 +9,20 @@ namespace {
 using Curve = DielectricAlbedo::Curve;
 
 constexpr int kCosines = DielectricAlbedo::kCosines;
-constexpr int kRoughnesses = 16;
+constexpr int kRoughnesses = 24;
 constexpr int kEtas = 16;
 
-// Each axis runs over [0, 1], and is finest where albedo changes fastest: at grazing angles, where
-// the node is the root of the cosine, and near eta = 1.
+// Each axis runs over [0, 1] as a square root, to be finest where albedo changes fastest: at
+// grazing angles, at low roughness, and near eta = 1.
+constexpr float kLeastRootRoughness = 0.2f;
+static_assert(square(square(kLeastRootRoughness)) < VisibleFacets::kLeastAlpha);
 constexpr float kMostAmplitude =
     (DielectricAlbedo::kMostEta - 1) / (DielectricAlbedo::kMostEta + 1);
+
+float axis_of_roughness(float roughness) {
+  return (std::sqrt(roughness) - kLeastRootRoughness) * (1 / (1 - kLeastRootRoughness));
+}
+float roughness_of_axis(float x) { return square(mix(kLeastRootRoughness, 1.0f, x)); }
 
 float axis_of_eta(float eta) { return std::sqrt((eta - 1) / ((eta + 1) * kMostAmplitude)); }
 float eta_of_axis(float x) {
@@ -68,7 +75,7 @@ struct Tables {
     constexpr int kStride = 89;
     const float cosine = max(square(node(c, kCosines)), 1e-5f);
     const Vec3f wo = {safe_sqrt(1 - square(cosine)), 0, cosine};
-    const VisibleFacets facets(wo, max(square(node(r, kRoughnesses)), VisibleFacets::kLeastAlpha));
+    const VisibleFacets facets(wo, square(roughness_of_axis(node(r, kRoughnesses))));
     std::array<float, kEtas> etas{};
     for (int e = 0; e < kEtas; ++e) etas[e] = eta_of_axis(node(e, kEtas));
 
@@ -96,7 +103,7 @@ const Tables& tables() {
 
 float mirror_albedo(float cosine, float roughness) {
   const Interval c = locate(std::sqrt(cosine), kCosines);
-  const Interval r = locate(roughness, kRoughnesses);
+  const Interval r = locate(axis_of_roughness(roughness), kRoughnesses);
   const auto at = [&](const Curve& curve) {
     return mix(curve[c.first], curve[c.first + 1], c.along);
   };
@@ -106,7 +113,7 @@ float mirror_albedo(float cosine, float roughness) {
 
 DielectricAlbedo::DielectricAlbedo(float roughness, float eta)
     : eta_(eta), smooth_(square(roughness) < VisibleFacets::kLeastAlpha) {
-  const Interval r = locate(roughness, kRoughnesses);
+  const Interval r = locate(axis_of_roughness(roughness), kRoughnesses);
   const Interval e = locate(axis_of_eta(eta), kEtas);
   corner_ = &tables().dielectric[r.first * kEtas + e.first];
   along_roughness_ = r.along;

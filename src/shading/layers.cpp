@@ -55,6 +55,16 @@ class CoatInterior {
   float returns_;
 };
 
+// Where reflection and transmission add up to more than all the light, they share it.
+void add_transmission(DiffuseLobe& lobe, const SurfaceParameters& surface) {
+  lobe.transmitted = saturate(surface.diffuse_transmission);
+  for (int channel = 0; channel < 3; ++channel) {
+    const float total = max(lobe.bare[channel] + lobe.transmitted[channel], 1.0f);
+    lobe.bare[channel] /= total;
+    lobe.transmitted[channel] /= total;
+  }
+}
+
 // What reaches the layers under the coat and gets out again, for each kind of base.
 struct UnderCoat {
   Rgb metal = Rgb::gray(1);
@@ -62,6 +72,7 @@ struct UnderCoat {
 };
 
 UnderCoat add_coat(Layers& layers, const SurfaceParameters& surface, Vec3f wo, Rgb color) {
+  const Rgb diffuse = layers.diffuse.bare;
   const float weight = saturate(surface.coat_weight);
   const float roughness = saturate(surface.coat_roughness);
   const float eta = layer_eta(surface.coat_ior);
@@ -75,8 +86,8 @@ UnderCoat add_coat(Layers& layers, const SurfaceParameters& surface, Vec3f wo, R
   const CoatInterior interior(surface, eta, top.mean_reflected());
   const float bare = 1 - weight;
   const float coated = weight * (1 - reflected) * interior.there_and_back();
-  layers.diffuse.bare = color * bare;
-  layers.diffuse.coated = color * interior.darkening(color, 1) * coated;
+  layers.diffuse.bare = diffuse * bare;
+  layers.diffuse.coated = diffuse * interior.darkening(diffuse, 1) * coated;
   layers.diffuse.transmitted *= bare + coated;
   return {Rgb::gray(bare) + interior.darkening(color, saturate(surface.roughness)) * coated,
           bare + coated};
@@ -126,7 +137,7 @@ GlassLobe make_glass(const SurfaceParameters& surface, Vec3f wo, bool from_outsi
 Layers::Layers(const SurfaceParameters& surface, Vec3f wo, bool from_outside) {
   const Rgb color = saturate(surface.base_color);
   diffuse.bare = color;
-  diffuse.transmitted = saturate(surface.diffuse_transmission);
+  if (!is_black(surface.diffuse_transmission)) add_transmission(diffuse, surface);
   const UnderCoat under =
       surface.coat_weight > 0 ? add_coat(*this, surface, wo, color) : UnderCoat{};
 

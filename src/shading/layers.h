@@ -1,6 +1,8 @@
 #pragma once
 
-#include "shading/lobes.h"
+#include "shading/diffuse_lobe.h"
+#include "shading/glass_lobe.h"
+#include "shading/reflection_lobe.h"
 #include "shading/surface_parameters.h"
 
 namespace ferry {

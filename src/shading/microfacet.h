@@ -4,6 +4,8 @@
 
 namespace ferry {
 
+inline constexpr Vec3f kShadingNormal = {0, 0, 1};
+
 // The isotropic GGX distribution of facet normals as seen from one direction, wo.z > 0, with
 // Smith's height-correlated masking. Light that meets a second facet is lost.
 class VisibleFacets {
@@ -22,7 +24,7 @@ class VisibleFacets {
   Vec3f sample(Vec2f u) const {
     const Vec3f view = Vec3f{alpha_ * wo_.x, alpha_ * wo_.y, wo_.z} / stretched_wo_;
     const Vec3f half = view + sample_cone(u, 1 + view.z);
-    return normalize_or({alpha_ * half.x, alpha_ * half.y, half.z}, Vec3f{0, 0, 1});
+    return normalize_or({alpha_ * half.x, alpha_ * half.y, half.z}, kShadingNormal);
   }
 
   // The density of the mirror direction about a sampled normal m.
@@ -48,6 +50,15 @@ class VisibleFacets {
   Vec3f wo_;
   float alpha_;
   float stretched_wo_;  // The length of wo once the surface is stretched to alpha = 1.
+};
+
+// The facet that mirrors one direction into the other, and the cosine of either against it.
+struct Halfway {
+  Vec3f m;
+  float cosine;
+
+  Halfway(Vec3f wo, Vec3f wi)
+      : m(normalize_or(wo + wi, kShadingNormal)), cosine(clamp(dot(wo, m), 0.0f, 1.0f)) {}
 };
 
 inline Vec3f reflect(Vec3f w, Vec3f m) { return 2 * dot(w, m) * m - w; }

@@ -28,20 +28,21 @@ struct Patch {
   }
 };
 
-// Gauss's rule with two points a side.
+// Simpson's rule. Its outer points lie just inside the patch, so that it notices any straight edge
+// of the density that crosses the patch, and none that runs along its border.
 double estimate(const Density& pdf, const Patch& patch) {
-  constexpr double kNodes[] = {0.5 - std::numbers::inv_sqrt3 / 2,
-                               0.5 + std::numbers::inv_sqrt3 / 2};
+  constexpr std::pair<double, double> kNodes[] = {{0.001, 1}, {0.5, 4}, {0.999, 1}};
   double sum = 0;
-  for (const double u : kNodes) {
+  for (const auto& [u, u_weight] : kNodes) {
     const double z = std::cos(patch.theta + u * patch.size);
     const double radius = std::sin(patch.theta + u * patch.size);
-    for (const double v : kNodes) {
+    for (const auto& [v, v_weight] : kNodes) {
       const double phi = patch.phi + v * patch.size;
-      sum += radius * pdf(to_float({radius * std::cos(phi), radius * std::sin(phi), z}));
+      const Vec3d direction = {radius * std::cos(phi), radius * std::sin(phi), z};
+      sum += u_weight * v_weight * radius * pdf(to_float(direction));
     }
   }
-  return sum * patch.size * patch.size / 4;
+  return sum * patch.size * patch.size / 36;
 }
 
 // Splits at least `forced` times, and then until splitting changes less than `tolerance`.
