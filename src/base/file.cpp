@@ -115,6 +115,13 @@ void write_file_atomically(const fs::path& path, ByteView bytes) {
   file.commit();
 }
 
+void check_writable(const fs::path& path) {
+  if (!path.has_filename() || fs::is_directory(path)) {
+    throw BadInput("{}: is a folder, not a file", path.string());
+  }
+  AtomicFile(path).draft().append(bytes_of("a full disk refuses this"));
+}
+
 void sync_folder(const fs::path& folder) { File::open(folder).sync(); }
 
 }  // namespace ferry

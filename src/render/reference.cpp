@@ -5,6 +5,7 @@
 
 #include <chrono>
 
+#include "base/resources.h"
 #include "base/units.h"
 #include "render/tile_grid.h"
 
@@ -65,6 +66,7 @@ ReferenceResult render_reference(const Frame& frame, const BlobSource& blobs,
   }
 
   const auto start = std::chrono::steady_clock::now();
+  const double cpu_at_start = cpu_seconds_used();
   const FilmLayout layout(shot.aovs);
   const TileGrid grid(shot.window(), tile_side(shot.samples));
   tbb::enumerable_thread_specific<LocalTracer> tracers(std::cref(frame), std::cref(blobs),
@@ -86,6 +88,7 @@ ReferenceResult render_reference(const Frame& frame, const BlobSource& blobs,
   for (const LocalTracer& tracer : tracers) result.counts.add(tracer.counts());
   result.tracing_seconds =
       std::chrono::duration<double>(std::chrono::steady_clock::now() - start).count();
+  result.tracing_cpu_seconds = cpu_seconds_used() - cpu_at_start;
   return result;
 }
 

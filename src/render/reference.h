@@ -16,6 +16,7 @@ struct ReferenceResult {
   Image image;
   TraceCounts counts;
   double tracing_seconds = 0;
+  double tracing_cpu_seconds = 0;
 };
 
 // The image that a farm must equal: a plain loop over pixels and samples, on the threads of the
