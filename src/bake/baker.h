@@ -16,10 +16,27 @@ struct BakeOptions {
 // blobs depend on the scene and the region size alone: not on memory, threads or order of arrival.
 class Baker final : public SceneSink {
  public:
+  // `scratch` is a folder that exists, with room for about 130 bytes a triangle.
   Baker(const BakeOptions& options, BlobSink& blobs, std::filesystem::path scratch);
+  ~Baker() override;
 
-  // Call it once, after the last addition. The result lacks only its shots.
+  void add_mesh(Mesh mesh, const Transform& transform, AssetKey prototype,
+                const std::string& place) override;
+  void add_instance(uint64_t id, AssetKey prototype, const Transform& to_world,
+                    const std::string& place) override;
+  void add_texture(ImageSource source) override;
+  void add_mask(ImageSource source) override;
+  std::string add_shot_image(const TexelImage& image) override;
+  uint64_t importer_memory() const override;
+  std::filesystem::path scratch() const override;
+
+  // Call it once, after the last addition, when the importer has given up its memory. Images are
+  // loaded now. The result lacks only its shots.
   SceneDescription finish();
+
+ private:
+  struct State;
+  std::unique_ptr<State> state_;
 };
 
 }  // namespace ferry

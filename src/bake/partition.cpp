@@ -91,4 +91,8 @@ BakedPrototype bake_whole(AssetKey key, const Items& items, const BakeContext& c
   return prototype;
 }
 
+uint64_t memory_to_bake_whole(uint64_t triangles) {
+  return triangles * (sizeof(LooseTriangle) + sizeof(Piece) + RegionBuilder::kMemoryPerItem);
+}
+
 }  // namespace ferry

@@ -4,6 +4,10 @@
 
 namespace ferry {
 
+// For choices that must be made before anything is baked.
+inline constexpr uint64_t kTypicalTriangleBytes = 40;
+inline constexpr uint64_t kTypicalInstanceBytes = 110;
+
 // A cell with more items than this is always split, whatever they are.
 uint64_t most_region_items(uint64_t region_size);
 
@@ -16,5 +20,6 @@ uint64_t memory_to_bake(uint64_t items, uint64_t region_size);
 
 // Stores triangles as one blob, however many they are. The result has no lights.
 BakedPrototype bake_whole(AssetKey key, const Items& items, const BakeContext& context);
+uint64_t memory_to_bake_whole(uint64_t triangles);
 
 }  // namespace ferry

@@ -37,6 +37,7 @@ struct ImageSource {
   std::string name;     // For messages.
   uint64_t memory = 0;  // About how much `load` needs at its peak.
   std::function<TexelImage()> load;
+  uint64_t texels = 0;  // If known. Else the image is taken to be as big as `memory` allows.
 };
 
 }  // namespace ferry

@@ -3,8 +3,6 @@
 #include <algorithm>
 #include <array>
 
-#include "base/error.h"
-
 namespace ferry {
 namespace {
 
@@ -55,7 +53,7 @@ std::vector<Piece> RankedPieces::sorted() && {
   std::vector<Entry> entries = std::move(entries_);
   std::ranges::sort(entries, {}, &Entry::rank);
   if (std::ranges::adjacent_find(entries, {}, &Entry::rank) != entries.end()) {
-    throw BadInput("the scene gives one id to two meshes, or to two instances");
+    throw repeated_id();
   }
   std::vector<Piece> pieces;
   pieces.reserve(entries.size());

@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "base/box.h"
+#include "base/error.h"
 #include "base/hash.h"
 
 // The rule that grows the k-d tree. It looks only at a cell's lowest-ranked items, which can be
@@ -34,6 +35,10 @@ class RankedPieces {
   size_t size() const { return entries_.size(); }
   // Items are numbered in the order of adding. Throws BadInput if two have one rank, and so one id.
   std::vector<Piece> sorted() &&;
+
+  static BadInput repeated_id() {
+    return BadInput("the scene gives one id to two meshes, or to two instances");
+  }
 
  private:
   struct Entry {

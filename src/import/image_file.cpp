@@ -42,8 +42,9 @@ TexelImage decode_image(const ByteSource& file, ImageUse use) {
 }
 
 ImageSource image_source(AssetKey key, const ByteSource& file, ImageUse use) {
-  return {key, file.name(), probe_image(file).memory,
-          [file, use] { return decode_image(file, use); }};
+  const ImageHeader header = probe_image(file);
+  return {key, file.name(), header.memory, [file, use] { return decode_image(file, use); },
+          uint64_t{header.width} * header.height};
 }
 
 }  // namespace ferry

@@ -15,14 +15,6 @@ struct RegionHeader {
   AssetKey prototype;
 };
 
-float power(const EmissiveTriangle& light) {
-  const Corners& p = light.corners;
-  const auto area =
-      static_cast<float>(length(cross(to_double(p[1] - p[0]), to_double(p[2] - p[0]))));
-  return area * average(light.emission) * light.mean_texture *
-         (light.both_sides != 0 ? 2.0f : 1.0f);
-}
-
 template <typename T>
 void append(std::vector<T>& to, std::vector<T>& from) {
   to.insert(to.end(), std::make_move_iterator(from.begin()), std::make_move_iterator(from.end()));
@@ -30,22 +22,35 @@ void append(std::vector<T>& to, std::vector<T>& from) {
 
 }  // namespace
 
+SceneCounts& SceneCounts::operator+=(const SceneCounts& other) {
+  triangles += other.triangles;
+  instances += other.instances;
+  instanced_triangles += other.instanced_triangles;
+  emissive_triangles += other.emissive_triangles;
+  return *this;
+}
+
+LightPrecedence precedence_of(const EmissiveTriangle& light) {
+  const Corners& p = light.corners;
+  const auto area =
+      static_cast<float>(length(cross(to_double(p[1] - p[0]), to_double(p[2] - p[0]))));
+  const float sides = light.both_sides != 0 ? 2 : 1;
+  return {-area * average(light.emission) * light.mean_texture * sides, light.id};
+}
+
 void ScenePart::join(ScenePart other) {
   append(regions, other.regions);
   append(assets, other.assets);
   append(cut_instances, other.cut_instances);
   append(lights, other.lights);
-  counts.triangles += other.counts.triangles;
-  counts.instances += other.counts.instances;
-  counts.instanced_triangles += other.counts.instanced_triangles;
-  counts.emissive_triangles += other.counts.emissive_triangles;
+  counts += other.counts;
   if (lights.size() > kMaxTableLights + kMaxTableLights / 4) trim_lights();
 }
 
 void ScenePart::trim_lights() {
   if (lights.size() <= kMaxTableLights) return;
   std::ranges::nth_element(lights, lights.begin() + kMaxTableLights, {},
-                           [](const EmissiveTriangle& l) { return std::pair(-power(l), l.id); });
+                           precedence_of);
   lights.resize(kMaxTableLights);
 }
 

@@ -39,6 +39,8 @@ struct SceneCounts {
   uint64_t instances = 0;
   uint64_t instanced_triangles = 0;  // As rendered, over all instances.
   uint64_t emissive_triangles = 0;   // As rendered, in the light table or not.
+
+  SceneCounts& operator+=(const SceneCounts& other);
 };
 
 // Some of a scene, whose blobs are already stored. Parts are made apart, on any thread or machine,
@@ -57,6 +59,10 @@ struct ScenePart {
 };
 
 inline constexpr size_t kMaxTableLights = 1 << 17;
+
+// The least come first into the light table: the most powerful, and of equals the lowest id.
+using LightPrecedence = std::pair<float, TriangleId>;
+LightPrecedence precedence_of(const EmissiveTriangle& light);
 
 Bytes encode_part(const ScenePart& part);
 ScenePart decode_part(ByteView blob, const std::string& name);

@@ -1,0 +1,83 @@
+#include "bake/image_baker.h"
+
+#include "bake/part_baker.h"
+#include "base/error.h"
+#include "base/random.h"
+
+namespace ferry {
+namespace {
+
+uint64_t memory_to_bake(const ImageSource& source, AssetKind kind) {
+  // The image, its blob and one smaller level; or the image and its coverage.
+  const uint64_t per_texel = kind == AssetKind::kTexture ? 11 : 7;
+  const uint64_t texels = source.texels != 0 ? source.texels : source.memory / sizeof(uint32_t);
+  return max(source.memory, texels * per_texel);
+}
+
+TexelImage load(const ImageSource& source) {
+  TexelImage image = source.load();
+  if (min(image.width, image.height) == 0 || max(image.width, image.height) > kMaxTextureSide) {
+    throw BadInput("{}: is {} x {} texels, and a side must be from 1 to {}", source.name,
+                   image.width, image.height, kMaxTextureSide);
+  }
+  return image;
+}
+
+float estimate_mean(const TexelImage& image) {
+  constexpr int kSamples = 1024;
+  // The samples may have missed what is bright.
+  constexpr float kLeast = 1.0f / kSamples;
+  Random random(0);
+  float mean = 0;
+  for (int sample = 0; sample < kSamples; ++sample) {
+    const uint32_t texel = image.texels[random.below(image.texels.size())];
+    mean += average(decode_texel(image.format, texel).color) / kSamples;
+  }
+  return max(kLeast, mean);
+}
+
+}  // namespace
+
+void ImageBaker::add(ImageSource source, AssetKind kind) {
+  const AssetKey key = source.key;
+  FERRY_ASSERT(key != 0);
+  const std::lock_guard lock(mutex_);
+  const Image& image = images_.try_emplace(key, Image{std::move(source), kind}).first->second;
+  if (image.kind != kind) {
+    throw BadInput("{}: has one key as a texture and as a mask", image.source.name);
+  }
+}
+
+void ImageBaker::require_images_of(const BakedMaterial& material) const {
+  const auto require = [&](AssetKey key, AssetKind kind) {
+    const auto found = images_.find(key);
+    if (found != images_.end() && found->second.kind == kind) return;
+    throw BadInput("{} uses the {} {:016x}, which the scene does not have", material.place,
+                   kind == AssetKind::kMask ? "mask" : "texture", key);
+  };
+  for (const TextureBinding& binding : material.bindings) {
+    require(binding.texture, AssetKind::kTexture);
+  }
+  if (material.cut_out && material.cut_out->texture != 0) {
+    require(material.cut_out->texture, AssetKind::kMask);
+  }
+}
+
+std::vector<Asset> ImageBaker::bake(BlobSink& blobs, MemoryBudget& budget) {
+  std::vector<Image*> queue;
+  for (auto& [key, image] : images_) queue.push_back(&image);
+  std::vector<Asset> assets(queue.size());
+  for_each_index(queue.size(), [&](size_t index) {
+    Image& image = *queue[index];
+    const ImageSource source = std::move(image.source);
+    budget.run(memory_to_bake(source, image.kind), source.name + ": baking this image", [&] {
+      const TexelImage texels = load(source);
+      image.mean = estimate_mean(texels);
+      assets[index] = image.kind == AssetKind::kMask ? bake_mask(source.key, texels, blobs)
+                                                     : bake_texture(source.key, texels, blobs);
+    });
+  });
+  return assets;
+}
+
+}  // namespace ferry

@@ -1,0 +1,49 @@
+#include "bake/light_table.h"
+
+#include <algorithm>
+
+#include "bake/emitters.h"
+
+namespace ferry {
+
+void LightTable::add(std::span<const EmissiveTriangle> lights, const Instance& instance) {
+  if (lights.empty()) return;
+  const LightPlacer place(instance);
+  const std::lock_guard lock(mutex_);
+  for (const EmissiveTriangle& light : lights) offer(place(light));
+}
+
+void LightTable::add(std::span<const LooseTriangle> triangles, const MaterialTable& materials,
+                     const ImageBaker& images) {
+  std::unique_lock lock(mutex_, std::defer_lock);
+  for (const LooseTriangle& triangle : triangles) {
+    std::optional<EmissiveTriangle> light = light_of(triangle, materials[triangle.material]);
+    if (!light) continue;
+    if (light->texture.texture != 0) light->mean_texture = images.mean_of(light->texture.texture);
+    if (!lock) lock.lock();
+    offer(*light);
+  }
+}
+
+void LightTable::offer(const EmissiveTriangle& light) {
+  if (first_dropped_ && precedence_of(light) > *first_dropped_) return;
+  lights_.reserve(capacity(limit_));
+  lights_.push_back(light);
+  if (lights_.size() == capacity(limit_)) trim();
+}
+
+void LightTable::trim() {
+  if (lights_.size() <= limit_) return;
+  const auto end = lights_.begin() + static_cast<ptrdiff_t>(limit_);
+  std::ranges::nth_element(lights_, end, {}, precedence_of);
+  first_dropped_ = precedence_of(*end);
+  lights_.resize(limit_);
+}
+
+std::vector<EmissiveTriangle> LightTable::take() {
+  trim();
+  std::ranges::sort(lights_, {}, &EmissiveTriangle::id);
+  return std::move(lights_);
+}
+
+}  // namespace ferry

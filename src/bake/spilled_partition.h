@@ -1,0 +1,29 @@
+#pragma once
+
+#include <memory>
+
+#include "bake/memory_budget.h"
+#include "bake/partition.h"
+
+namespace ferry {
+
+// The items that reach one cell, on disk.
+struct SpilledCell {
+  explicit SpilledCell(Scratch& scratch) : triangles(scratch), instances(scratch) {}
+
+  uint64_t size() const { return triangles.size() + instances.size(); }
+
+  Cell cell;
+  AssetKey prototype = 0;  // As in RegionSummary.
+  Pile<LooseTriangle> triangles;
+  Pile<Instance> instances;
+};
+
+using SpilledCells = std::vector<std::unique_ptr<SpilledCell>>;
+
+// Gives the regions that bake_cell would give for each of these sealed cells in turn, on all
+// threads and within the budget. Cells are divided on disk until they fit.
+std::vector<RegionSummary> bake_spilled(SpilledCells cells, const BakeContext& context,
+                                        Scratch& scratch, MemoryBudget& budget);
+
+}  // namespace ferry
