@@ -117,7 +117,8 @@ SceneDescription Baker::finish() {
   expected += whole.counts;
 
   release_free_memory();
-  const uint64_t records = state.materials.all().size() + state.images.size() + state.prototypes.size();
+  const uint64_t records =
+      state.materials.all().size() + state.images.size() + state.prototypes.size();
   budget.set_aside(records * kRecordMemory,
                    fmt::format("listing {} materials, images and prototypes", records));
   whole.assets = state.images.bake(state.blobs, budget);

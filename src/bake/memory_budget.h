@@ -68,7 +68,8 @@ void for_each_index(size_t count, Body body) {
 
 enum class Scan { kKeep, kConsume };
 
-// Calls `visit(records)` for each batch, in parallel. A visit may use a few batches' worth of memory.
+// Calls `visit(records)` for each batch, in parallel. A visit may use a few batches' worth of
+// memory.
 template <typename T, typename Visit>
 void scan(Pile<T>& pile, Scan mode, MemoryBudget& budget, Visit visit) {
   const std::string what = "reading temporary files";

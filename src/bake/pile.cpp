@@ -15,7 +15,8 @@ Scratch::Scratch(const std::filesystem::path& folder) {
 Scratch::Extent Scratch::write(ByteView bytes) {
   static std::atomic<uint32_t> threads = 0;
   thread_local const uint32_t file = threads++ % kFiles;
-  const Extent extent{ends_[file].fetch_add(bytes.size()), static_cast<uint32_t>(bytes.size()), file};
+  const Extent extent{ends_[file].fetch_add(bytes.size()), static_cast<uint32_t>(bytes.size()),
+                      file};
   files_[file].write_at(extent.offset, bytes);
   return extent;
 }

@@ -121,7 +121,8 @@ uint64_t PrototypeSet::choose_lights(const MaterialTable& materials, const Image
 }
 
 void PrototypeSet::drop_lights() {
-  for (auto& [key, prototype] : prototypes_) prototype.baked.lights = std::vector<EmissiveTriangle>();
+  for (auto& [key, prototype] : prototypes_)
+    prototype.baked.lights = std::vector<EmissiveTriangle>();
 }
 
 SpilledCells PrototypeSet::bake(BakeContext& context, MemoryBudget& budget,
@@ -144,7 +145,8 @@ SpilledCells PrototypeSet::bake(BakeContext& context, MemoryBudget& budget,
     const std::string what = fmt::format("{}: baking this prototype whole, for its {} instances,",
                                          prototype.place, prototype.instances);
     budget.run(memory_to_bake_whole(spilled->size()), what, [&] {
-      BakedPrototype baked = bake_whole(spilled->prototype, {spilled->triangles.take_all()}, context);
+      BakedPrototype baked =
+          bake_whole(spilled->prototype, {spilled->triangles.take_all()}, context);
       prototype.baked.asset = baked.asset;
       prototype.baked.assets = std::move(baked.assets);
     });

@@ -10,7 +10,8 @@ namespace {
 constexpr uint32_t kLevelsPerPass = 6;
 // The cells of a pass's last level need a whole sample each, although splits are uneven.
 constexpr uint64_t kPassSample = Split::kSampleSize << kLevelsPerPass;
-constexpr uint64_t kPassMemory = (kBatchBytes << kLevelsPerPass) + kPassSample * 4 * sizeof(Piece);
+// The write buffers of those cells. The sample takes less, and is gone by then.
+constexpr uint64_t kPassMemory = kBatchBytes << kLevelsPerPass;
 
 // The most items of a cell that one thread is to load.
 uint64_t loadable_items(uint64_t total, uint64_t region_size, uint64_t memory) {

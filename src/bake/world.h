@@ -5,8 +5,8 @@
 
 namespace ferry {
 
-// A streamed scene's meshes and instances. They wait on disk in double precision until their bounds,
-// and with them the scene's origin, are known.
+// A streamed scene's meshes and instances. They wait on disk in double precision until their
+// bounds, and with them the scene's origin, are known.
 class World {
  public:
   explicit World(Scratch& scratch);

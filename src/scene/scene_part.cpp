@@ -49,8 +49,7 @@ void ScenePart::join(ScenePart other) {
 
 void ScenePart::trim_lights() {
   if (lights.size() <= kMaxTableLights) return;
-  std::ranges::nth_element(lights, lights.begin() + kMaxTableLights, {},
-                           precedence_of);
+  std::ranges::nth_element(lights, lights.begin() + kMaxTableLights, {}, precedence_of);
   lights.resize(kMaxTableLights);
 }
 
