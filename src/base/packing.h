@@ -22,15 +22,16 @@ class ShortFloat {
 };
 
 // A non-negative colour as three kBits-bit mantissas under one 8-bit exponent, rounded to nearest.
+// A colour that has been rounded once is not changed by another trip.
 template <int kBits>
 struct SharedExponent {
   static uint64_t encode(Rgb color) {
-    // The margin keeps the largest mantissa from rounding up out of its field.
-    constexpr float kMargin = 1 + 1.0f / (1 << kBits);
+    // Adding half a step first keeps the largest mantissa from rounding up out of its field.
+    constexpr uint32_t kHalfStep = 1 << (23 - kBits);
     const Rgb c = {clamp(color.r, 0.0f, 0x1p100f), clamp(color.g, 0.0f, 0x1p100f),
                    clamp(color.b, 0.0f, 0x1p100f)};
-    const float largest = max(max_component(c), 0x1p-100f) * kMargin;
-    const uint32_t exponent = (std::bit_cast<uint32_t>(largest) >> 23) - (kBits - 1);
+    const float largest = max(max_component(c), 0x1p-100f);
+    const uint32_t exponent = ((std::bit_cast<uint32_t>(largest) + kHalfStep) >> 23) - (kBits - 1);
     const auto scale = std::bit_cast<float>((254 - exponent) << 23);
     const auto mantissa = [&](float v) {
       return uint64_t{static_cast<uint32_t>(v * scale + 0.5f)};
