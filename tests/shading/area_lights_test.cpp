@@ -185,7 +185,7 @@ TEST(AreaLights, TheHitIsTheNearestOfMany) {
     const Ray ray{{}, to_float(any_direction(uniform))};
     std::pair<float, int> nearest{kInfinity, 0};
     for (int k = 0; k < 300; ++k) {
-      if (const auto hit = alone[k].intersect(ray)) nearest = min(nearest, {hit->distance, k});
+      if (const auto hit = alone[k].intersect(ray)) nearest = std::min(nearest, {hit->distance, k});
     }
     const auto hit = lights.intersect(ray);
     ASSERT_EQ(hit ? hit->distance : kInfinity, nearest.first);

@@ -114,6 +114,7 @@ TEST_P(EachMapping, HasNoSeams) {
   for (int i = 0; i < 3000; ++i) {
     // The edges of both images lie in the planes x = 0 and y = 0.
     Vec3f near = to_float(any_direction(uniform));
+    if (std::abs(near.z) < 0.05f) continue;  // A whole row of texels meets at a pole.
     Vec3f far = near;
     near[i % 2] = 1e-6f;
     far[i % 2] = -1e-6f;

@@ -133,11 +133,13 @@ TEST(LightTree, CopesWithLampsInOnePlaceOrAtEveryScale) {
   const std::vector<LightSource> together(5000, PointLight{{0, 2, 0}, Rgb::gray(1)});
   EXPECT_NEAR(irradiance(make_lights(together), kFloor, 10'000), 1250, 1);
   std::vector<LightSource> spread;
+  double exact = 0;
   for (int i = 0; i < 4000; ++i) {
     const double height = std::exp2(i * 0.015 - 25);
-    spread.emplace_back(PointLight{{0, height, 0}, Rgb::gray(static_cast<float>(square(height)))});
+    spread.emplace_back(PointLight{{0, height, 0}, Rgb::gray(1)});
+    exact += 1 / square(height);
   }
-  EXPECT_NEAR(irradiance(make_lights(spread), kFloor) / 4000, 1, 0.1);
+  EXPECT_NEAR(irradiance(make_lights(spread), kFloor) / exact, 1, 0.02);
 }
 
 }  // namespace

@@ -1,0 +1,12 @@
+find_package(benchmark REQUIRED)
+
+# One program a file: bench/NAME_bench.cpp makes NAME_bench, which may use any layer.
+get_property(layers GLOBAL PROPERTY FERRY_LAYERS)
+list(TRANSFORM layers PREPEND ferry_ OUTPUT_VARIABLE libraries)
+
+file(GLOB sources CONFIGURE_DEPENDS *_bench.cpp)
+foreach(source ${sources})
+  get_filename_component(name ${source} NAME_WE)
+  add_executable(${name} ${source})
+  target_link_libraries(${name} PRIVATE ${libraries} benchmark::benchmark_main)
+endforeach()
