@@ -6,6 +6,7 @@
 // Error. A command whose output has already said all there is throws CLI::RuntimeError(exit_code).
 namespace ferry {
 
+void add_bake_command(CLI::App& program);
 void add_info_command(CLI::App& program);
 void add_render_command(CLI::App& program);
 void add_diff_command(CLI::App& program);

@@ -35,7 +35,7 @@ struct ImportedShot {
 
 // Pours a file's geometry and textures into the sink, on the threads of the calling TBB arena, and
 // returns the rest. Throws BadInput with the file and the place. To read a file's shot without
-// baking it, pass a `SceneDigest` that has no sink behind it.
+// baking it, pass a `SceneDigest` in the mode kShotOnly.
 using Importer = ImportedShot (*)(const std::filesystem::path& path, SceneSink& sink,
                                   Warnings& warnings);
 

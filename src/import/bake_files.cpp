@@ -1,0 +1,113 @@
+#include "import/bake_files.h"
+
+#include <algorithm>
+
+#include "base/error.h"
+#include "import/default_shot.h"
+#include "import/gltf/gltf_importer.h"
+#include "import/pbrt/pbrt_importer.h"
+#include "import/scene_digest.h"
+#include "scene/scene_folder.h"
+#include "shading/shot_json.h"
+
+namespace ferry {
+namespace {
+
+namespace fs = std::filesystem;
+
+struct Format {
+  std::string_view ending;
+  Importer import;
+};
+
+constexpr Format kFormats[] = {{".pbrt", import_pbrt},
+                               {".pbrt.gz", import_pbrt},
+                               {".gltf", import_gltf},
+                               {".glb", import_gltf}};
+
+const Format* find_format(const fs::path& path) {
+  std::string name = path.filename().string();
+  for (char& c : name) c = c >= 'A' && c <= 'Z' ? static_cast<char>(c - 'A' + 'a') : c;
+  const auto found =
+      std::ranges::find_if(kFormats, [&](const Format& f) { return name.ends_with(f.ending); });
+  return found == std::end(kFormats) ? nullptr : found;
+}
+
+std::string stem_of(const fs::path& file) {
+  const std::string name = file.filename().string();
+  return name.substr(0, name.size() - find_format(file)->ending.size());
+}
+
+std::string folder_name_of(const fs::path& file) {
+  const std::string name = fs::absolute(file).lexically_normal().parent_path().filename().string();
+  return name.empty() ? "scene" : name;
+}
+
+std::string scene_name(const fs::path& file) {
+  constexpr std::string_view kGeneric[] = {"", "scene", "scene-v4", "scene_v4", "main", "model"};
+  const std::string stem = stem_of(file);
+  return std::ranges::count(kGeneric, stem) > 0 ? folder_name_of(file) : stem;
+}
+
+// Files that have the same stem go by their folders.
+std::vector<std::string> shot_names(std::span<const fs::path> files) {
+  if (files.size() == 1) return {"default"};
+  std::vector<std::string> names;
+  for (const fs::path& file : files) {
+    const bool is_unique = std::ranges::count(files, stem_of(file), stem_of) == 1;
+    const std::string name = is_unique ? stem_of(file) : folder_name_of(file);
+    if (std::ranges::count(names, name) > 0) {
+      throw BadInput("{}: another file already gives a shot named \"{}\"", file.string(), name);
+    }
+    names.push_back(name);
+  }
+  return names;
+}
+
+std::vector<ImportedShot> import_all(std::span<const fs::path> files, SceneSink& sink,
+                                     Warnings& warnings) {
+  if (files.size() == 1) return {find_format(files[0])->import(files[0], sink, warnings)};
+  std::vector<ImportedShot> shots;
+  uint64_t first_digest = 0;
+  for (const fs::path& file : files) {
+    using enum SceneDigest::Mode;
+    SceneDigest digest(sink, shots.empty() ? kPassEverything : kShotOnly);
+    shots.push_back(find_format(file)->import(file, digest, warnings));
+    if (shots.size() == 1) first_digest = digest.value();
+    if (digest.value() != first_digest) {
+      throw BadInput(
+          "{}: its geometry, materials or textures differ from those of {}; files that are baked "
+          "together may differ only in camera and lights",
+          file.string(), files[0].string());
+    }
+  }
+  return shots;
+}
+
+}  // namespace
+
+bool is_source_file(const fs::path& path) { return find_format(path) != nullptr; }
+
+BlobId bake_files(std::span<const fs::path> files, const fs::path& folder,
+                  const BakeOptions& options, Warnings& warnings) {
+  FERRY_ASSERT(!files.empty());
+  for (const fs::path& file : files) {
+    if (!is_source_file(file)) {
+      throw BadInput("{}: Ferry can bake only .pbrt, .gltf and .glb files", file.string());
+    }
+  }
+  const std::vector<std::string> names = shot_names(files);
+
+  SceneFolderWriter writer(folder);
+  Baker baker(options, writer, writer.scratch());
+  std::vector<ImportedShot> imported = import_all(files, baker, warnings);
+  SceneDescription scene = baker.finish();
+  for (size_t i = 0; i < files.size(); ++i) {
+    const Shot shot = complete_shot(std::move(imported[i]), scene, files[i].string(), warnings);
+    check_shot(shot, files[i].string());
+    scene.shots.push_back({names[i], shot_to_json(shot)});
+  }
+  return writer.commit(scene_name(files[0]), std::move(scene));
+}
+
+}  // namespace ferry

@@ -1,0 +1,13 @@
+#pragma once
+
+#include "import/importer.h"
+#include "scene/scene_index.h"
+
+namespace ferry {
+
+// Gives a shot that has no camera one that sees the whole scene, and a scene in which nothing
+// shines a sky and a sun, each with a warning. Up is taken to be +y.
+Shot complete_shot(ImportedShot imported, const SceneDescription& scene, const std::string& file,
+                   Warnings& warnings);
+
+}  // namespace ferry

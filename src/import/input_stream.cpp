@@ -1,0 +1,57 @@
+#include "import/input_stream.h"
+
+#include <zlib.h>
+
+#include <cerrno>
+#include <cstring>
+
+#include "base/error.h"
+
+namespace ferry {
+namespace {
+
+constexpr size_t kWindowSize = 4 * InputStream::kMaxPeek;
+
+}  // namespace
+
+InputStream::InputStream(const std::filesystem::path& path)
+    : name_(path.string()), file_(nullptr, gzclose), window_(new char[kWindowSize]) {
+  std::error_code error;
+  if (!std::filesystem::is_regular_file(path, error)) {
+    throw BadInput("{}: cannot open: {}", name_, error ? error.message() : "it is not a file");
+  }
+  file_.reset(gzopen(path.c_str(), "rbe"));
+  if (!file_) throw BadInput("{}: cannot open: {}", name_, std::generic_category().message(errno));
+}
+
+void InputStream::refill() {
+  if (exhausted_) return;
+  std::memmove(window_.get(), window_.get() + begin_, end_ - begin_);
+  window_offset_ += begin_;
+  end_ -= begin_;
+  begin_ = 0;
+
+  const int count = gzread(file_.get(), window_.get() + end_, kWindowSize - end_);
+  int status = Z_OK;
+  gzerror(file_.get(), &status);
+  if (status == Z_ERRNO) {
+    throw Failure("{}: cannot read: {}", name_, std::generic_category().message(errno));
+  }
+  if (count < 0 || status != Z_OK) {
+    throw BadInput("{}: byte {}: the compressed data is {}", name_, gzoffset(file_.get()),
+                   status == Z_BUF_ERROR ? "cut short" : "damaged");
+  }
+  end_ += count;
+  exhausted_ = end_ < kWindowSize;
+}
+
+std::string printable(std::string_view text) {
+  constexpr size_t kLongest = 60;
+  std::string result(text.substr(0, kLongest));
+  for (char& c : result) {
+    if (c < ' ' || c > '~') c = '?';
+  }
+  return text.size() > kLongest ? result + "..." : result;
+}
+
+}  // namespace ferry

@@ -1,0 +1,214 @@
+#include "import/pbrt/material_library.h"
+
+#include "base/elementary.h"
+
+namespace ferry::pbrt {
+namespace {
+
+constexpr int kMaxDepth = 8;
+
+const Texture kOne = Texture::constant(1);
+
+Rgb root(Rgb c) { return {safe_sqrt(c.r), safe_sqrt(c.g), safe_sqrt(c.b)}; }
+
+// The k with which a conductor of index one reflects that much face on.
+Rgb absorption_for(Rgb reflectance, Rgb, Rgb) {
+  Rgb k;
+  for (int i = 0; i < 3; ++i) {
+    const float r = clamp(reflectance[i], 0.0f, 0.9999f);
+    k[i] = 2 * std::sqrt(r / (1 - r));
+  }
+  return k;
+}
+
+// The colour of a deep medium, from its albedo for one scattering (van de Hulst's fit).
+Rgb deep_albedo(Rgb absorption, Rgb scattering, Rgb) {
+  Rgb albedo;
+  for (int i = 0; i < 3; ++i) {
+    const float s = safe_sqrt(absorption[i] / (absorption[i] + scattering[i]));
+    albedo[i] = (1 - s) * (1 - 0.139f * s) / (1 + 1.17f * s);
+  }
+  return albedo;
+}
+
+// The colour of a head of hair, from the absorption in one fibre (after Chiang et al. 2016).
+Rgb hair_albedo(Rgb absorption, Rgb, Rgb) {
+  const Rgb exponent = root(absorption) * -5.9f;
+  return {elementary::exp(exponent.r), elementary::exp(exponent.g), elementary::exp(exponent.b)};
+}
+
+}  // namespace
+
+const Surface& MaterialLibrary::named(const std::string& name, const Place& place) {
+  if (const auto found = named_.find(name); found != named_.end()) return found->second;
+  Statement* statement = definitions_.find(Definitions::Kind::kMaterial, name);
+  if (!statement) place.fail("the material \"{}\" is not defined", printable(name));
+  Surface surface = build(*statement);
+  surface.name = name;
+  return named_[name] = std::move(surface);
+}
+
+Surface MaterialLibrary::build(Statement& statement) {
+  if (statement.type() == "mix") return mixture(statement);
+  Surface surface{statement.type()};
+  surface.bump = textures_.get(statement, "displacement", TextureUse::kNumber, 0);
+  if (const std::string file = statement.string("normalmap"); !file.empty()) {
+    surface.normal = textures_.image(file, statement.place(), TextureUse::kColor, false);
+  }
+  if (build_exactly(statement, surface)) {
+    statement.warn_of_unused(context_);
+  } else {
+    approximate(statement, surface);
+  }
+  return surface;
+}
+
+bool MaterialLibrary::build_exactly(Statement& statement, Surface& surface) {
+  const std::string& type = statement.type();
+  if (type == "diffuse") {
+    surface.base_color = color(statement, "reflectance", 0.5f);
+  } else if (type == "coateddiffuse") {
+    surface.base_color = color(statement, "reflectance", 0.5f);
+    surface.coat_ior = ior(statement, "eta", 1.5f);
+    add_coat(statement, surface, "");
+  } else if (type == "conductor") {
+    add_conductor(statement, surface, "", 1);
+  } else if (type == "coatedconductor") {
+    surface.coat_ior = ior(statement, "interface.eta", 1.5f);
+    add_conductor(statement, surface, "conductor.", surface.coat_ior);
+    add_coat(statement, surface, "interface.");
+  } else if (type == "dielectric" || type == "thindielectric") {
+    surface.base_color = surface.specular_weight = surface.transmission_weight = kOne;
+    surface.ior = ior(statement, "eta", 1.5f);
+    surface.thin_walled = type == "thindielectric";
+    if (!surface.thin_walled) surface.roughness = roughness(statement, "");
+  } else if (type == "diffusetransmission") {
+    const Texture scale = Texture::constant(static_cast<float>(statement.number("scale", 1)));
+    surface.base_color =
+        multiply(TextureUse::kColor, color(statement, "reflectance", 0.25f), scale);
+    surface.diffuse_transmission =
+        multiply(TextureUse::kColor, color(statement, "transmittance", 0.25f), scale);
+  } else {
+    return false;
+  }
+  return true;
+}
+
+void MaterialLibrary::approximate(Statement& statement, Surface& surface) {
+  const std::string& type = statement.type();
+  const auto find = [&](const char* name) {
+    return textures_.find(statement, name, TextureUse::kColor);
+  };
+  if (type == "interface" || type == "none" || type.empty()) {
+    statement.warn(context_, " only bounds a medium, so its shapes are invisible");
+    surface.coverage = {};
+    return;
+  }
+  std::optional<Texture> albedo = find("reflectance");
+  if (type == "subsurface") {
+    statement.warn(context_, " is approximated by a diffuse surface with a gloss");
+    if (const auto absorption = find("sigma_a"); absorption && !albedo) {
+      albedo = combine("deep albedo", TextureUse::kColor, deep_albedo, *absorption,
+                       color(statement, "sigma_s", 2.5f));
+    }
+    surface.base_color = albedo.value_or(Texture::constant(0.8f));
+    surface.specular_weight = kOne;
+    surface.roughness = roughness(statement, "");
+    surface.ior = ior(statement, "eta", 1.33f);
+  } else if (type == "hair") {
+    statement.warn(context_, " is approximated by a diffuse surface with a gloss");
+    const Rgb melanin = Rgb{0.419f, 0.697f, 1.37f} * color(statement, "eumelanin", 1.3f).number() +
+                        Rgb{0.187f, 0.4f, 1.05f} * color(statement, "pheomelanin", 0).number();
+    if (!albedo) albedo = find("color");
+    surface.base_color = albedo.value_or(combine("hair albedo", TextureUse::kColor, hair_albedo,
+                                                 find("sigma_a").value_or(Texture{melanin})));
+    surface.specular_weight = kOne;
+    surface.roughness = Texture::constant(0.5f);
+  } else {
+    statement.warn(context_, " is approximated by a diffuse surface");
+    surface.base_color = albedo ? *albedo : color(statement, "Kd", 0.5f);
+  }
+}
+
+Surface MaterialLibrary::mixture(Statement& statement) {
+  const Parameter* names = statement.find("materials");
+  if (!names || names->strings.size() != 2) {
+    statement.place().fail("a mix needs \"string materials\" with two names");
+  }
+  if (++depth_ > kMaxDepth) names->place.fail("the mix is made from itself, or nested too deeply");
+  const Surface& a = named(names->strings[0], names->place);
+  const Surface& b = named(names->strings[1], names->place);
+  --depth_;
+  statement.warn(context_, " is approximated by mixing the two materials' parameters");
+  return blend(a, b, textures_.get(statement, "amount", TextureUse::kNumber, 0.5f));
+}
+
+void MaterialLibrary::add_conductor(Statement& statement, Surface& surface,
+                                    const std::string& prefix, float outer_ior) {
+  const auto index = [&](const char* name, const char* of_copper) {
+    return textures_.find(statement, prefix + name, TextureUse::kColor, SpectrumUse::kIndex)
+        .value_or(Texture{*named_spectrum(of_copper)});
+  };
+  Texture eta = index("eta", "metal-Cu-eta");
+  Texture k = index("k", "metal-Cu-k");
+  const auto reflectance = textures_.find(statement, "reflectance", TextureUse::kColor);
+  if (reflectance) {
+    eta = kOne;
+    k = combine("absorption", TextureUse::kColor, absorption_for, *reflectance);
+  }
+  eta.factor *= 1 / outer_ior;
+  k.factor *= 1 / outer_ior;
+  make_conductor(surface, eta, k);
+  if (reflectance && reflectance->pattern && outer_ior == 1) {
+    // The artist's own image will serve, and spares the scene two more.
+    surface.base_color = *reflectance;
+    surface.specular_color = kOne;
+  }
+  surface.roughness = roughness(statement, prefix);
+}
+
+void MaterialLibrary::add_coat(Statement& statement, Surface& surface, const std::string& prefix) {
+  surface.coat_weight = kOne;
+  surface.coat_roughness = roughness(statement, prefix);
+  statement.accept({"g", "maxdepth", "nsamples"});
+  const Texture thickness = textures_.get(statement, "thickness", TextureUse::kNumber, 0.01f);
+  if (!is_black(color(statement, "albedo", 0).factor) || thickness.pattern) {
+    statement.warn(context_, ": a coat that scatters or varies in thickness is made clear");
+    return;
+  }
+  surface.coat_absorption = max(0.0f, thickness.number());
+}
+
+Texture MaterialLibrary::color(Statement& statement, std::string_view name, float fallback) {
+  return textures_.get(statement, name, TextureUse::kColor, fallback);
+}
+
+// pbrt's roughness is the GGX alpha or, if it is remapped, the square of that.
+Texture MaterialLibrary::roughness(Statement& statement, const std::string& prefix) {
+  const auto find = [&](const char* name) {
+    return textures_.find(statement, prefix + name, TextureUse::kNumber);
+  };
+  const Texture both = find("roughness").value_or(Texture{});
+  const Texture u = find("uroughness").value_or(both);
+  const Texture v = find("vroughness").value_or(both);
+  if (u.hash() != v.hash()) statement.warn(context_, ": anisotropic roughness is averaged");
+  const Texture mean = blend(TextureUse::kNumber, u, v, Texture::constant(0.5f));
+  const bool remapped = statement.flag("remaproughness", true);
+  const auto perceptual = [remapped](Rgb r, Rgb, Rgb) { return root(remapped ? root(r) : r); };
+  return combine(remapped ? "fourth root" : "root", TextureUse::kNumber, perceptual, mean);
+}
+
+float MaterialLibrary::ior(Statement& statement, const std::string& name, float fallback) {
+  const auto eta = textures_.find(statement, name, TextureUse::kNumber, SpectrumUse::kIndex);
+  if (!eta) return fallback;
+  const Parameter& parameter = *statement.find(name);
+  if (eta->pattern) {
+    statement.warn(context_, ": an index of refraction that varies is made constant");
+    return fallback;
+  }
+  if (parameter.type == "spectrum") statement.warn(context_, ": dispersion is ignored");
+  if (eta->number() < 0) parameter.place.fail("\"{}\" is negative", name);
+  return eta->number() == 0 ? 1 : eta->number();
+}
+
+}  // namespace ferry::pbrt

@@ -1,0 +1,346 @@
+#include "import/pbrt/pbrt_importer.h"
+
+#include "import/parse_number.h"
+#include "import/pbrt/material_library.h"
+#include "import/pbrt/render_options.h"
+#include "import/pbrt/transform_directive.h"
+#include "import/pbrt/world_builder.h"
+
+namespace ferry::pbrt {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr size_t kMaxIncludeDepth = 32;
+constexpr size_t kMaxBlockDepth = 4096;
+
+// A statement that is interpreted only if a shape uses it, and then only once.
+template <typename Result>
+struct Deferred {
+  Statement statement;
+  std::optional<Result> result;
+};
+
+struct MaterialName {
+  std::string name;
+  Place place;
+};
+
+// What the Attribute directive can give defaults to.
+enum Target { kShape, kLight, kMaterial, kTexture, kMedium, kTargets };
+
+struct GraphicsState {
+  Transform to_world;
+  bool moves_start = true;  // False while ActiveTransform selects only the end of the shutter.
+  bool reversed = false;
+  AssetKey prototype = 0;
+  std::variant<std::monostate, MaterialName, std::shared_ptr<Deferred<Surface>>> material;
+  std::shared_ptr<Deferred<Emitter>> area_light;
+  std::array<std::shared_ptr<const Statement>, kTargets> defaults;
+};
+
+struct Block {
+  std::string_view kind;  // "Attribute", "Transform" or "Object".
+  Place place;
+  GraphicsState outside;
+};
+
+// What turns statements into a scene.
+struct Builders {
+  Builders(const Context& context, Definitions& definitions)
+      : textures(context, definitions), materials(context, definitions, textures), world(context) {}
+
+  TextureLibrary textures;
+  MaterialLibrary materials;
+  WorldBuilder world;
+};
+
+// Follows a scene's directives, and keeps the graphics state. Without builders, it only collects
+// the definitions.
+class Interpreter {
+ public:
+  Interpreter(const Context& context, Definitions& definitions, Builders* builders)
+      : context_(context), definitions_(definitions), builders_(builders) {}
+
+  RenderOptions run(const fs::path& path) && {
+    read_file(path, InputStream(path));
+    if (!blocks_.empty()) {
+      blocks_.back().place.fail("{0}Begin has no {0}End", blocks_.back().kind);
+    }
+    if (!in_world_) throw BadInput("{}: is cut short: it has no WorldBegin", path.string());
+    return std::move(options_);
+  }
+
+ private:
+  void read_file(const fs::path& path, InputStream input) {
+    std::error_code ignored;
+    open_files_.push_back(fs::weakly_canonical(path, ignored));
+    Lexer lexer(std::move(input));
+    while (lexer.kind() != Lexer::Kind::kEnd) {
+      if (lexer.kind() != Lexer::Kind::kWord) lexer.expected("a directive");
+      const std::string directive(lexer.text());
+      const Place place = lexer.place();
+      lexer.advance();
+      if (!follow_transform(directive, place, lexer) && !follow_block(directive, place, lexer) &&
+          !follow_world(directive, place, lexer) && !follow_option(directive, place, lexer)) {
+        place.fail("unknown directive \"{}\"", printable(directive));
+      }
+    }
+    open_files_.pop_back();
+  }
+
+  void include(const std::string& name, const Place& place) {
+    const fs::path path = context_.resolve(name, place);
+    InputStream input = place.blame([&] { return InputStream(path); });
+    std::error_code ignored;
+    if (std::ranges::count(open_files_, fs::weakly_canonical(path, ignored)) > 0) {
+      place.fail("include loop: {} is already being read", path.string());
+    }
+    if (open_files_.size() == kMaxIncludeDepth) place.fail("includes are nested too deeply");
+    read_file(path, std::move(input));
+  }
+
+  bool follow_transform(const std::string& directive, const Place& place, Lexer& lexer) {
+    if (const auto result = read_transform_directive(directive, place, lexer, state_.to_world)) {
+      if (state_.moves_start) state_.to_world = *result;
+    } else if (directive == "CoordinateSystem") {
+      coordinate_systems_[lexer.take_string()] = state_.to_world;
+    } else if (directive == "CoordSysTransform") {
+      const std::string name = lexer.take_string();
+      if (!coordinate_systems_.contains(name)) {
+        place.fail("the coordinate system \"{}\" is not defined", printable(name));
+      }
+      state_.to_world = coordinate_systems_[name];
+    } else if (directive == "ActiveTransform") {
+      const std::string_view time = lexer.text();
+      if (time != "StartTime" && time != "EndTime" && time != "All") {
+        lexer.expected("StartTime, EndTime or All");
+      }
+      if (time != "All") context_.warn(place, "motion is ignored: all is as the shutter opens");
+      state_.moves_start = time != "EndTime";
+      lexer.advance();
+    } else if (directive == "TransformTimes") {
+      lexer.take_number();
+      lexer.take_number();
+    } else if (directive == "ReverseOrientation") {
+      state_.reversed = !state_.reversed;
+    } else {
+      return false;
+    }
+    return true;
+  }
+
+  bool follow_block(const std::string& directive, const Place& place, Lexer& lexer) {
+    if (directive == "AttributeBegin") {
+      begin_block("Attribute", place);
+    } else if (directive == "AttributeEnd") {
+      state_ = end_block("Attribute", place);
+    } else if (directive == "TransformBegin") {
+      begin_block("Transform", place);
+    } else if (directive == "TransformEnd") {
+      state_.to_world = end_block("Transform", place).to_world;
+    } else if (directive == "ObjectBegin") {
+      const std::string name = lexer.take_string();
+      if (state_.prototype != 0) place.fail("objects cannot be nested");
+      begin_block("Object", place);
+      if (builders_) state_.prototype = builders_->world.define_object(name, place);
+    } else if (directive == "ObjectEnd") {
+      state_ = end_block("Object", place);
+    } else if (directive == "WorldBegin") {
+      if (std::exchange(in_world_, true)) place.fail("there is already a WorldBegin");
+      state_.to_world = coordinate_systems_["world"] = {};
+      state_.moves_start = true;
+    } else if (directive == "Include") {
+      include(lexer.take_string(), place);
+    } else if (directive == "Import") {
+      const GraphicsState outside = state_;
+      include(lexer.take_string(), place);
+      state_ = outside;
+    } else {
+      return directive == "WorldEnd";  // Left over from pbrt-v3, and harmless.
+    }
+    return true;
+  }
+
+  void begin_block(std::string_view kind, const Place& place) {
+    if (blocks_.size() == kMaxBlockDepth) place.fail("blocks are nested too deeply");
+    blocks_.push_back({kind, place, state_});
+  }
+
+  GraphicsState end_block(std::string_view kind, const Place& place) {
+    if (blocks_.empty()) place.fail("{0}End has no {0}Begin", kind);
+    Block block = std::move(blocks_.back());
+    blocks_.pop_back();
+    if (block.kind != kind) {
+      place.fail("{}End does not match the {}Begin at {}", kind, block.kind, block.place.text());
+    }
+    return std::move(block.outside);
+  }
+
+  bool follow_world(const std::string& directive, const Place& place, Lexer& lexer) {
+    const auto read = [&](Target target, ShapeArrays* arrays = nullptr) {
+      Statement statement(directive, lexer.take_string(), place, lexer, arrays);
+      if (state_.defaults[target]) statement.inherit(*state_.defaults[target]);
+      if (!in_world_) place.fail("{} must come after WorldBegin", directive);
+      return statement;
+    };
+    if (directive == "Shape") {
+      ShapeArrays arrays(context_.scratch);
+      Statement shape = read(kShape, &arrays);
+      if (builders_) builders_->world.add_shape(shape, std::move(arrays), setting_for(shape));
+    } else if (directive == "ObjectInstance") {
+      const std::string name = lexer.take_string();
+      if (state_.prototype != 0) place.fail("an object cannot hold an instance of another");
+      if (builders_) builders_->world.add_instance(name, state_.to_world, place);
+    } else if (directive == "Material") {
+      state_.material = std::make_shared<Deferred<Surface>>(Deferred<Surface>{read(kMaterial)});
+    } else if (directive == "NamedMaterial") {
+      state_.material = MaterialName{lexer.take_string(), place};
+    } else if (directive == "MakeNamedMaterial") {
+      define_material(read(kMaterial));
+    } else if (directive == "Texture") {
+      const std::string name = lexer.take_string();
+      const Definitions::Kind kind = take_texture_kind(lexer);
+      definitions_.define(definition_count_++, kind, name, read(kTexture));
+    } else if (directive == "LightSource") {
+      Statement light = read(kLight);
+      if (builders_) builders_->world.add_light(make_light(light, state_.to_world, context_));
+    } else if (directive == "AreaLightSource") {
+      state_.area_light = std::make_shared<Deferred<Emitter>>(Deferred<Emitter>{read(kLight)});
+    } else if (directive == "Attribute") {
+      add_defaults(Statement(directive, lexer.take_string(), place, lexer));
+    } else {
+      return false;
+    }
+    return true;
+  }
+
+  static Definitions::Kind take_texture_kind(Lexer& lexer) {
+    const std::string_view kind = lexer.text();
+    if (kind != "float" && kind != "spectrum" && kind != "color") {
+      lexer.expected("\"float\" or \"spectrum\"");
+    }
+    return lexer.take_string() == "float" ? Definitions::Kind::kFloatTexture
+                                          : Definitions::Kind::kSpectrumTexture;
+  }
+
+  void define_material(Statement statement) {
+    const std::string name = statement.type();
+    if (!statement.find("type")) statement.place().fail("the material needs a \"string type\"");
+    statement.rename("Material", statement.string("type"));
+    definitions_.define(definition_count_++, Definitions::Kind::kMaterial, name,
+                        std::move(statement));
+  }
+
+  void add_defaults(Statement statement) {
+    constexpr std::string_view kNames[kTargets] = {"shape", "light", "material", "texture",
+                                                   "medium"};
+    const auto target = std::ranges::find(kNames, statement.type()) - kNames;
+    if (target == kTargets) {
+      statement.place().fail("unknown attribute target \"{}\"", printable(statement.type()));
+    }
+    if (state_.defaults[target]) statement.inherit(*state_.defaults[target]);
+    state_.defaults[target] = std::make_shared<Statement>(std::move(statement));
+  }
+
+  ShapeSetting setting_for(Statement& shape) {
+    ShapeSetting setting{state_.to_world, state_.reversed, state_.prototype};
+    if (const auto* named = std::get_if<MaterialName>(&state_.material)) {
+      setting.surface = builders_->materials.named(named->name, named->place);
+    } else if (const auto* own =
+                   std::get_if<std::shared_ptr<Deferred<Surface>>>(&state_.material)) {
+      Deferred<Surface>& material = **own;
+      if (!material.result) material.result = builders_->materials.build(material.statement);
+      setting.surface = *material.result;
+    }
+    setting.surface.coverage =
+        multiply(TextureUse::kCoverage, setting.surface.coverage,
+                 builders_->textures.get(shape, "alpha", TextureUse::kCoverage, 1));
+    if (Deferred<Emitter>* light = state_.area_light.get()) {
+      if (!light->result) {
+        light->result = make_emitter(light->statement, builders_->textures, context_);
+      }
+      setting.emitter = &*light->result;
+    }
+    return setting;
+  }
+
+  bool follow_option(const std::string& directive, const Place& place, Lexer& lexer) {
+    const auto read = [&] {
+      if (in_world_) place.fail("{} must come before WorldBegin", directive);
+      return Statement(directive, lexer.take_string(), place, lexer);
+    };
+    if (directive == "Camera") {
+      options_.camera = read();
+      const std::optional<Transform> to_world = state_.to_world.inverse();
+      if (!to_world) place.fail("the camera's transform is singular");
+      options_.camera_to_world = coordinate_systems_["camera"] = *to_world;
+    } else if (directive == "Film") {
+      options_.film = read();
+    } else if (directive == "PixelFilter") {
+      options_.filter = read();
+    } else if (directive == "Sampler") {
+      options_.sampler = read();
+    } else if (directive == "Integrator") {
+      options_.integrator = read();
+    } else if (directive == "Accelerator") {
+      read();
+    } else if (directive == "Option") {
+      follow_global_option(place, lexer);
+    } else if (directive == "ColorSpace") {
+      if (lexer.take_string() != "srgb") context_.warn(place, "all colours are read as sRGB");
+    } else if (directive == "MakeNamedMedium") {
+      Statement(directive, lexer.take_string(), place, lexer);
+      context_.warn(place, "participating media are ignored");
+    } else if (directive == "MediumInterface") {
+      lexer.take_string();
+      if (lexer.kind() == Lexer::Kind::kString) lexer.advance();
+    } else {
+      return false;
+    }
+    return true;
+  }
+
+  void follow_global_option(const Place& place, Lexer& lexer) {
+    const std::string name = lexer.take_string();
+    const bool bracketed = lexer.kind() == Lexer::Kind::kOpen;
+    if (bracketed) lexer.advance();
+    if (lexer.kind() == Lexer::Kind::kEnd) lexer.expected("a value");
+    if (const auto seed = parse_number<int32_t>(lexer.text()); seed && name.ends_with("seed")) {
+      options_.seed = *seed;
+    } else {
+      context_.warn(place, fmt::format("Option \"{}\" is ignored", printable(name)));
+    }
+    lexer.advance();
+    if (bracketed && lexer.kind() == Lexer::Kind::kClose) lexer.advance();
+  }
+
+  const Context& context_;
+  Definitions& definitions_;
+  Builders* builders_;
+  RenderOptions options_;
+  GraphicsState state_;
+  std::vector<Block> blocks_;
+  std::vector<fs::path> open_files_;
+  std::map<std::string, Transform> coordinate_systems_;
+  uint64_t definition_count_ = 0;
+  bool in_world_ = false;
+};
+
+}  // namespace
+}  // namespace ferry::pbrt
+
+namespace ferry {
+
+ImportedShot import_pbrt(const std::filesystem::path& path, SceneSink& sink, Warnings& warnings) {
+  const pbrt::Context context{path.parent_path(), sink.scratch(), sink, warnings};
+  pbrt::Definitions definitions(
+      [&] { pbrt::Interpreter(context, definitions, nullptr).run(path); });
+  pbrt::Builders builders(context, definitions);
+  ImportedShot imported =
+      pbrt::Interpreter(context, definitions, &builders).run(path).to_shot(context);
+  imported.shot.lights = builders.world.finish();
+  return imported;
+}
+
+}  // namespace ferry

@@ -1,0 +1,22 @@
+#pragma once
+
+#include "import/pbrt/statement.h"
+
+namespace ferry::pbrt {
+
+// The statements before WorldBegin. They depend on each other and may come in any order, so they
+// are kept until all are known.
+struct RenderOptions {
+  std::optional<Statement> camera;
+  Transform camera_to_world;
+  Statement film;
+  Statement filter;
+  Statement sampler;
+  Statement integrator;
+  uint32_t seed = 0;
+
+  // Without lights.
+  ImportedShot to_shot(const Context& context);
+};
+
+}  // namespace ferry::pbrt

@@ -1,0 +1,85 @@
+#pragma once
+
+#include <initializer_list>
+
+#include "import/importer.h"
+#include "import/pbrt/lexer.h"
+#include "import/source_mesh.h"
+
+namespace ferry::pbrt {
+
+// What every part of one import shares.
+struct Context {
+  std::filesystem::path folder;  // Of the main file.
+  std::filesystem::path scratch;
+  SceneSink& sink;
+  Warnings& warnings;
+
+  // A file's name is relative to the main file or, failing that, to the file that has the name.
+  std::filesystem::path resolve(const std::string& name, const Place& place) const;
+  void warn(const Place& place, const std::string& text) const;
+};
+
+// Such as `"rgb reflectance" [1 0 0]`.
+struct Parameter {
+  std::string type;
+  std::string name;
+  Place place;
+  std::vector<double> numbers;
+  std::vector<std::string> strings;  // Truth values too.
+  bool too_long = false;             // The values past the limit were dropped.
+  bool used = false;
+};
+
+// The arrays of a shape, which may be larger than memory, as they are parsed.
+struct ShapeArrays {
+  explicit ShapeArrays(const std::filesystem::path& scratch) : mesh(scratch), quads(scratch) {}
+
+  SourceMesh mesh;
+  SpillArray<std::array<uint32_t, 4>> quads;  // Where a bilinear mesh's indices go.
+  uint32_t highest_index = 0;
+  Place highest_index_place;
+};
+
+// A directive that has a type and parameters, such as `Shape "sphere" "float radius" 2`. The
+// getters throw BadInput if a parameter has the wrong type or number of values.
+class Statement {
+ public:
+  Statement() = default;
+  // Reads the parameters. A shape's P, N, uv and indices go to `arrays`.
+  Statement(std::string directive, std::string type, Place place, Lexer& lexer,
+            ShapeArrays* arrays = nullptr);
+
+  const std::string& type() const { return type_; }
+  const Place& place() const { return place_; }
+  void rename(std::string directive, std::string type) {
+    directive_ = std::move(directive);
+    type_ = std::move(type);
+  }
+  // Takes the parameters that this lacks. They are not reported if they go unused.
+  void inherit(const Statement& defaults);
+
+  // It counts as used from then on.
+  const Parameter* find(std::string_view name);
+  void accept(std::initializer_list<std::string_view> names);
+
+  // Empty if the parameter is absent.
+  std::span<const double> numbers(std::string_view name, size_t count);
+  double number(std::string_view name, double fallback);
+  uint32_t integer(std::string_view name, uint32_t fallback, uint32_t lowest, uint32_t highest);
+  Vec3d point(std::string_view name, Vec3d fallback);
+  std::string string(std::string_view name, std::string_view fallback = "");
+  bool flag(std::string_view name, bool fallback);
+
+  // The text follows the directive and the type: `Material "hair"` + " is approximated".
+  void warn(const Context& context, std::string_view text) const;
+  void warn_of_unused(const Context& context) const;
+
+ private:
+  std::string directive_;
+  std::string type_;
+  Place place_;
+  std::vector<Parameter> parameters_;
+};
+
+}  // namespace ferry::pbrt

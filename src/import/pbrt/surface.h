@@ -1,0 +1,43 @@
+#pragma once
+
+#include "bake/scene_sink.h"
+#include "import/pbrt/texture.h"
+
+namespace ferry::pbrt {
+
+// Ferry's material, while its inputs are still Textures that can be mixed.
+struct Surface {
+  std::string name;
+  Texture base_color = Texture::constant(0.5f);
+  Texture metalness;
+  Texture roughness;
+  Texture specular_weight;
+  Texture specular_color = Texture::constant(1);
+  Texture transmission_weight;
+  Texture diffuse_transmission;
+  Texture coat_weight;
+  Texture coat_roughness;
+  float ior = 1.5f;
+  float coat_ior = 1.5f;
+  float coat_absorption = 0;
+  bool thin_walled = false;
+
+  Texture normal;
+  Texture bump;
+  Texture coverage = Texture::constant(1);
+  Texture emission;
+  bool emits_both_sides = false;
+
+  // Whether all that it does is to reflect one colour diffusely.
+  bool is_plain() const;
+  // Gives the sink the images that the material names.
+  std::shared_ptr<const Material> to_material(SceneSink& sink) const;
+};
+
+// Input by input. What cannot be mixed comes from the one that has the greater share.
+Surface blend(const Surface& a, const Surface& b, const Texture& amount);
+
+// A metal of that complex index of refraction.
+void make_conductor(Surface& surface, const Texture& eta, const Texture& k);
+
+}  // namespace ferry::pbrt

@@ -1,0 +1,164 @@
+#include "import/pbrt/texture.h"
+
+#include <algorithm>
+
+#include "base/hash.h"
+
+namespace ferry::pbrt {
+namespace {
+
+constexpr uint32_t kDrawnSize = 512;
+constexpr float kMaxResampledSize = 2048;
+
+using Inputs = std::array<Texture, 3>;
+
+uint64_t placement_hash(const Texture& texture) {
+  return hash_bytes(bytes_of(std::span(&texture.transform, 1)), static_cast<int>(texture.wrap));
+}
+
+uint32_t wrap_index(float position, uint32_t size, Wrap wrap) {
+  const auto end = static_cast<float>(size);
+  if (wrap == Wrap::kRepeat) position -= end * std::floor(position / end);
+  return static_cast<uint32_t>(clamp(position, 0.0f, end - 1));
+}
+
+Rgb bilinear(const TexelImage& image, Vec2f position, Wrap wrap) {
+  const float x = position.x * static_cast<float>(image.width) - 0.5f;
+  const float y = position.y * static_cast<float>(image.height) - 0.5f;
+  const float left = std::floor(x);
+  const float top = std::floor(y);
+  const auto row = [&](float at) {
+    const uint32_t index = wrap_index(at, image.height, wrap);
+    return mix(image.at(wrap_index(left, image.width, wrap), index).color,
+               image.at(wrap_index(left + 1, image.width, wrap), index).color, x - left);
+  };
+  return mix(row(top), row(top + 1), y - top);
+}
+
+template <typename ColorAt>
+TexelImage draw(uint32_t width, uint32_t height, TextureUse use, const ColorAt& color_at) {
+  constexpr TexelFormat kFormats[] = {TexelFormat::kRgbe, TexelFormat::kFloat,
+                                      TexelFormat::kLinear8};
+  TexelImage image{width, height, kFormats[static_cast<int>(use)]};
+  image.texels.reserve(size_t{width} * height);
+  for (uint32_t y = 0; y < height; ++y) {
+    for (uint32_t x = 0; x < width; ++x) {
+      const Vec2f center = {(static_cast<float>(x) + 0.5f) / static_cast<float>(width),
+                            (static_cast<float>(y) + 0.5f) / static_cast<float>(height)};
+      const Rgb color = color_at(x, y, center);
+      const Rgb kept = is_finite(color) ? color : Rgb{};
+      image.texels.push_back(encode_texel(image.format, {kept, kept.r}));
+    }
+  }
+  return image;
+}
+
+TexelImage evaluate(const Inputs& inputs, const TexelFunction& function, TextureUse use,
+                    uint32_t width, uint32_t height) {
+  const bool in_place = aligned(inputs[0], inputs[1], inputs[2]);
+  std::array<TexelImage, 3> images;
+  for (size_t i = 0; i < inputs.size(); ++i) {
+    if (inputs[i].pattern) images[i] = inputs[i].pattern->source.load();
+  }
+  return draw(width, height, use, [&](uint32_t x, uint32_t y, Vec2f center) {
+    const auto value = [&](size_t i) {
+      const Texture& input = inputs[i];
+      if (!input.pattern) return input.factor;
+      if (in_place && images[i].width == width && images[i].height == height) {
+        return input.factor * images[i].at(x, y).color;
+      }
+      const Vec2f position = in_place ? center : input.transform.point(kFlipV.point(center));
+      return input.factor * bilinear(images[i], position, input.wrap);
+    };
+    return function(value(0), value(1), value(2));
+  });
+}
+
+// How many texels keep an image's detail over the unit square, if it is repeated this often.
+uint32_t resampled_size(uint32_t size, float repeats) {
+  return static_cast<uint32_t>(
+      clamp(static_cast<float>(size) * std::abs(repeats), 1.0f, kMaxResampledSize));
+}
+
+}  // namespace
+
+uint64_t Texture::hash() const {
+  const uint64_t image = pattern ? hash_of(pattern->source.key, placement_hash(*this)) : 0;
+  return hash_bytes(bytes_of(std::span(&factor, 1)), image);
+}
+
+TextureBinding Texture::binding(TextureTarget target) const {
+  return {.texture = pattern ? pattern->source.key : 0,
+          .transform = transform,
+          .target = target,
+          .wrap_u = wrap,
+          .wrap_v = wrap};
+}
+
+bool aligned(const Texture& a, const Texture& b, const Texture& c) {
+  const auto agree = [](const Texture& x, const Texture& y) {
+    return !x.pattern || !y.pattern || placement_hash(x) == placement_hash(y);
+  };
+  return agree(a, b) && agree(a, c) && agree(b, c);
+}
+
+Texture combine(std::string_view operation, TextureUse use, const TexelFunction& function,
+                const Texture& a, const Texture& b, const Texture& c) {
+  const Inputs inputs = {a, b, c};
+  const auto first = std::ranges::find_if(inputs, [](const Texture& t) { return !!t.pattern; });
+  if (first == inputs.end()) return {function(a.factor, b.factor, c.factor)};
+
+  const bool in_place = aligned(a, b, c);
+  Pattern result;
+  result.source.key = hash_of(hash_text(operation), use, a.hash(), b.hash(), c.hash()) | 1;
+  result.source.name = first->pattern->source.name;
+  for (const Texture& input : inputs) {
+    if (!input.pattern) continue;
+    const Pattern& from = *input.pattern;
+    const UvTransform& to = input.transform;
+    result.width =
+        max(result.width, in_place ? from.width : resampled_size(from.width, to.u_axis.x));
+    result.height =
+        max(result.height, in_place ? from.height : resampled_size(from.height, to.v_axis.y));
+    result.source.memory += from.source.memory;
+    result.steps += from.steps;
+  }
+  result.source.texels = uint64_t{result.width} * result.height;
+  result.source.memory += sizeof(uint32_t) * result.source.texels;
+  result.source.load = [inputs, function, use, width = result.width, height = result.height] {
+    return evaluate(inputs, function, use, width, height);
+  };
+  return {Rgb::gray(1), std::make_shared<Pattern>(std::move(result)),
+          in_place ? first->transform : kFlipV, in_place ? first->wrap : Wrap::kRepeat};
+}
+
+Texture multiply(TextureUse use, const Texture& a, const Texture& b) {
+  if (a.pattern && b.pattern) {
+    return combine(
+        "multiply", use, [](Rgb x, Rgb y, Rgb) { return x * y; }, a, b);
+  }
+  Texture product = a.pattern ? a : b;
+  product.factor = a.factor * b.factor;
+  return product;
+}
+
+Texture blend(TextureUse use, const Texture& a, const Texture& b, const Texture& amount) {
+  if (a.hash() == b.hash() || (!amount.pattern && amount.number() == 0)) return a;
+  if (!amount.pattern && amount.number() == 1) return b;
+  return combine(
+      "blend", use, [](Rgb x, Rgb y, Rgb t) { return mix(x, y, t.g); }, a, b, amount);
+}
+
+std::shared_ptr<const Pattern> draw_pattern(AssetKey key, TextureUse use,
+                                            std::function<Rgb(Vec2f)> color_at) {
+  const auto load = [use, color_at = std::move(color_at)] {
+    return draw(kDrawnSize, kDrawnSize, use,
+                [&](uint32_t, uint32_t, Vec2f center) { return color_at(center); });
+  };
+  constexpr uint64_t kTexels = uint64_t{kDrawnSize} * kDrawnSize;
+  const ImageSource source{hash_of(key, use) | 1, "a procedural texture",
+                           sizeof(uint32_t) * kTexels, load, kTexels};
+  return std::make_shared<Pattern>(Pattern{source, kDrawnSize, kDrawnSize});
+}
+
+}  // namespace ferry::pbrt

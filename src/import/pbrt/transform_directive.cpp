@@ -1,0 +1,75 @@
+#include "import/pbrt/transform_directive.h"
+
+#include <array>
+
+namespace ferry::pbrt {
+namespace {
+
+Vec3d take_vector(Lexer& lexer) {
+  return {lexer.take_number(), lexer.take_number(), lexer.take_number()};
+}
+
+// Sixteen numbers, column by column.
+Transform take_matrix(Lexer& lexer, const Place& place) {
+  if (lexer.kind() != Lexer::Kind::kOpen) lexer.expected("[");
+  lexer.advance();
+  std::array<Vec3d, 4> columns;
+  std::array<double, 4> last_row{};
+  for (size_t i = 0; i < 4; ++i) {
+    columns[i] = take_vector(lexer);
+    last_row[i] = lexer.take_number();
+  }
+  if (lexer.kind() != Lexer::Kind::kClose) lexer.expected("] after sixteen numbers");
+  lexer.advance();
+  const double w = last_row[3];
+  if (!(max_component(abs(Vec3d{last_row[0], last_row[1], last_row[2]})) < 1e-6 * std::abs(w))) {
+    place.fail("Ferry cannot use a projective transform");
+  }
+  return {{columns[0] / w, columns[1] / w, columns[2] / w}, columns[3] / w};
+}
+
+// From the world to the camera.
+Transform take_look_at(Lexer& lexer, const Place& place) {
+  const Vec3d eye = take_vector(lexer);
+  const Vec3d forward = normalize(take_vector(lexer) - eye);
+  const Vec3d right = normalize(cross(take_vector(lexer), forward));
+  const auto to_camera = Transform{{right, cross(forward, right), forward}, eye}.inverse();
+  if (!to_camera) place.fail("LookAt has no direction, or its up vector lies along it");
+  return *to_camera;
+}
+
+Transform take_rotation(Lexer& lexer, const Place& place) {
+  const double degrees = lexer.take_number();
+  const Vec3d axis = take_vector(lexer);
+  if (degrees == 0) return {};
+  if (!std::isnormal(length_squared(axis))) place.fail("Rotate has no axis");
+  return Transform::rotate(degrees, axis);
+}
+
+}  // namespace
+
+std::optional<Transform> read_transform_directive(std::string_view directive, const Place& place,
+                                                  Lexer& lexer, const Transform& current) {
+  Transform result;
+  if (directive == "Translate") {
+    result = current * Transform::translate(take_vector(lexer));
+  } else if (directive == "Scale") {
+    result = current * Transform::scale(take_vector(lexer));
+  } else if (directive == "Rotate") {
+    result = current * take_rotation(lexer, place);
+  } else if (directive == "LookAt") {
+    result = current * take_look_at(lexer, place);
+  } else if (directive == "ConcatTransform") {
+    result = current * take_matrix(lexer, place);
+  } else if (directive == "Transform") {
+    result = take_matrix(lexer, place);
+  } else if (directive != "Identity") {
+    return std::nullopt;
+  }
+  if (!is_finite(result.linear) || !is_finite(result.translation)) {
+    place.fail("the transform is out of range");
+  }
+  return result;
+}
+
+}  // namespace ferry::pbrt

@@ -1,0 +1,245 @@
+#include "import/pbrt/world_builder.h"
+
+#include <tbb/task_arena.h>
+
+#include "import/scene_digest.h"
+
+namespace ferry::pbrt {
+namespace {
+
+// Segments to a full turn. At 128, a surface is within 0.06% of the radius of the true one.
+constexpr uint32_t kSegments = 128;
+constexpr uint32_t kLightSegments = 32;
+// A sphere or disk this large is usually the ground or the sky, and is seen from very near.
+constexpr double kHugeRadius = 200;
+constexpr uint32_t kHugeSegments = 768;
+// Further spheres with the same material are instances of one.
+constexpr uint32_t kMaxSphereCopies = 4;
+
+size_t task_limit(const SceneSink& sink) {
+  const uint64_t affordable = sink.importer_memory() / SourceMesh::kResidentBytes;
+  const uint64_t useful = 2 * (tbb::this_task_arena::max_concurrency() - 1);
+  return min(useful, max<uint64_t>(affordable, 1) - 1);  // The parser has a mesh too.
+}
+
+uint64_t hash_transform(const Transform& transform) {
+  return hash_bytes(bytes_of(std::span(&transform, 1)));
+}
+
+AssetKey object_key(const std::string& name) {
+  return hash_of(hash_text("object"), hash_text(name)) | 1;
+}
+
+// Whether the unit circle in x and y stays a circle.
+bool keeps_circle(Vec3d x, Vec3d y) {
+  const double tolerance = 1e-4 * length_squared(x);
+  return std::abs(dot(x, y)) < tolerance &&
+         std::abs(length_squared(x) - length_squared(y)) < tolerance;
+}
+
+double mean_triangle_area(const SourceMesh& source, const Transform& to_world) {
+  double sum = 0;
+  for (size_t run = 0; run < source.run_count(); ++run) {
+    const Mesh mesh = source.run(run);
+    const auto edge = [&](uint32_t from, uint32_t to) {
+      return to_world.vector(to_double(mesh.positions[to]) - to_double(mesh.positions[from]));
+    };
+    for (const auto& [a, b, c] : mesh.triangles) {
+      sum += length(cross(edge(a, b), edge(a, c))) / 2;
+    }
+  }
+  return sum / static_cast<double>(max<uint64_t>(1, source.triangles.size()));
+}
+
+bool may_join_shot(const ShapeSetting& setting) {
+  return setting.emitter && setting.prototype == 0 && setting.surface.is_plain();
+}
+
+bool needs_uvs(const Material& material) {
+  return std::ranges::any_of(material.bindings, &TextureBinding::texture);
+}
+
+}  // namespace
+
+WorldBuilder::WorldBuilder(const Context& context)
+    : context_(context), tasks_(task_limit(context.sink)) {}
+
+void WorldBuilder::add_shape(Statement& shape, ShapeArrays arrays, ShapeSetting setting) {
+  Surface& surface = setting.surface;
+  if (setting.emitter) {
+    surface.emission = setting.emitter->radiance;
+    surface.emits_both_sides = setting.emitter->two_sided;
+    if (!surface.coverage.pattern && surface.coverage.number() <= 0) {
+      context_.warn(shape.place(), "an invisible area light is made visible");
+      surface.coverage = Texture::constant(1);
+      surface.base_color = {};
+    }
+  }
+
+  if (const std::optional<Quadric> quadric = Quadric::read(shape)) {
+    if (setting.emitter) surface.emission.factor *= setting.emitter->scale_for(quadric->area());
+    add_quadric(*quadric, shape.place(), std::move(setting));
+  } else {
+    MeshRecipe recipe = read_mesh_shape(shape, std::move(arrays), context_);
+    if (setting.emitter && setting.emitter->power > 0) {
+      const double area = mean_triangle_area(*recipe.make(), setting.to_world);
+      const int per_face = shape.type() == "bilinearmesh" ? 2 : 1;
+      surface.emission.factor *= setting.emitter->scale_for(area * per_face);
+    }
+    if (!add_mesh_light(recipe, setting)) add_mesh(std::move(recipe), setting);
+  }
+  shape.warn_of_unused(context_);
+}
+
+void WorldBuilder::add_quadric(const Quadric& quadric, const Place& place, ShapeSetting setting) {
+  if (quadric.area() == 0) return context_.warn(place, "a shape that has no area draws nothing");
+  if (setting.emitter) {
+    if (add_quadric_light(quadric, setting)) return;
+    MeshRecipe coarse = recipe_for(quadric, kLightSegments, place);
+    if (add_mesh_light(coarse, setting)) return;
+    if (may_join_shot(setting)) return add_mesh(std::move(coarse), setting);
+  }
+  const bool is_huge = quadric.radius * length(setting.to_world.linear.x) >= kHugeRadius;
+  const uint32_t segments = is_huge ? kHugeSegments : kSegments;
+
+  // Bumps are measured in the world, so they would not scale with an instance.
+  if (quadric.is_whole_sphere() && setting.prototype == 0 && !setting.surface.bump.pattern &&
+      setting.to_world.inverse()) {
+    const uint64_t material = hash_material(*setting.surface.to_material(context_.sink));
+    const AssetKey key = hash_of(material, segments, setting.reversed) | 1;
+    const uint32_t uses = ++sphere_uses_[key];
+    if (uses > kMaxSphereCopies) {
+      const double r = quadric.radius;
+      instantiate(key, std::exchange(setting.to_world, {}) * Transform::scale({r, r, r}),
+                  place.text());
+      setting.prototype = key;
+      if (uses == kMaxSphereCopies + 1)
+        add_mesh(recipe_for({.z_min = -1, .z_max = 1}, segments, place), setting);
+      return;
+    }
+  }
+  add_mesh(recipe_for(quadric, segments, place), setting);
+}
+
+MeshRecipe WorldBuilder::recipe_for(const Quadric& quadric, uint32_t segments,
+                                    const Place& place) const {
+  const auto make = [quadric, segments, this] {
+    return std::make_shared<const SourceMesh>(quadric.tessellate(segments, context_.scratch));
+  };
+  return {quadric.hash(), place.text(), make, [make] { return make()->triangles.size(); }};
+}
+
+bool WorldBuilder::add_quadric_light(const Quadric& quadric, const ShapeSetting& setting) {
+  const Matrix3d& axes = setting.to_world.linear;
+  if (!may_join_shot(setting) || shot_quadrics_ == kMaxShotQuadrics ||
+      !keeps_circle(axes.x, axes.y)) {
+    return false;
+  }
+  const double radius = quadric.radius * length(axes.x);
+  if (quadric.is_whole_disk()) {
+    const double side = setting.reversed != setting.to_world.mirrors() ? -1 : 1;
+    add_area_light(DiskShape{setting.to_world.point({0, 0, quadric.z_min}),
+                             normalize(cross(axes.x, axes.y)) * side, radius},
+                   setting.surface);
+  } else if (quadric.is_whole_sphere() && keeps_circle(axes.x, axes.z) &&
+             keeps_circle(axes.y, axes.z) && (!setting.reversed || setting.emitter->two_sided)) {
+    add_area_light(SphereShape{setting.to_world.translation, radius}, setting.surface);
+  } else {
+    return false;
+  }
+  ++shot_quadrics_;
+  return true;
+}
+
+bool WorldBuilder::add_mesh_light(const MeshRecipe& recipe, const ShapeSetting& setting) {
+  if (!may_join_shot(setting)) return false;
+  const uint64_t room = kMaxShotTriangles - shot_triangles_;
+  const uint64_t faces = recipe.count_faces();
+  if (faces == 0 || faces > kMaxLightFaces) return false;
+  const std::shared_ptr<const SourceMesh> source = recipe.make();
+  if (source->triangles.size() > room) return false;
+  shot_triangles_ += source->triangles.size();
+
+  static_assert(kMaxShotTriangles <= SceneSink::kMaxMeshTriangles);
+  Mesh mesh = source->run(0);
+  orient(mesh, setting.reversed);
+  MeshShape shape{.triangles = std::move(mesh.triangles)};
+  for (const Vec3f p : mesh.positions)
+    shape.positions.push_back(setting.to_world.point(to_double(p)));
+  if (setting.to_world.mirrors()) {
+    for (auto& [a, b, c] : shape.triangles) std::swap(b, c);
+  }
+  add_area_light(std::move(shape), setting.surface);
+  return true;
+}
+
+void WorldBuilder::add_area_light(decltype(AreaLight::shape) shape, const Surface& surface) {
+  const Rgb reflectance = surface.to_material(context_.sink)->parameters.base_color;
+  add_light({.source = AreaLight{std::move(shape), surface.emission.factor, reflectance,
+                                 surface.emits_both_sides}});
+}
+
+void WorldBuilder::add_mesh(MeshRecipe recipe, const ShapeSetting& setting) {
+  struct Job {
+    MeshRecipe recipe;
+    uint64_t id;
+    std::shared_ptr<const Material> material;
+    Transform to_world;
+    AssetKey prototype;
+    bool reversed;
+  };
+  const uint64_t id =
+      ids_.claim(hash_of(recipe.identity, hash_transform(setting.to_world), setting.prototype));
+  const auto job = std::make_shared<const Job>(
+      Job{std::move(recipe), id, setting.surface.to_material(context_.sink), setting.to_world,
+          setting.prototype, setting.reversed});
+
+  const auto send_run = [this, job](const SourceMesh& source, size_t run) {
+    Mesh mesh = source.run(run);
+    mesh.id = job->id;
+    mesh.material = job->material;
+    if (mesh.uvs.empty() && needs_uvs(*mesh.material)) add_default_uvs(mesh);
+    orient(mesh, job->reversed);
+    context_.sink.add_mesh(std::move(mesh), job->to_world, job->prototype, job->recipe.place);
+  };
+  const auto send_all = [this, job, send_run] {
+    const std::shared_ptr<const SourceMesh> source = job->recipe.make();
+    for (size_t run = 1; run < source->run_count(); ++run) {
+      tasks_.run([send_run, source, run] { send_run(*source, run); });
+    }
+    if (source->run_count() > 0) send_run(*source, 0);
+  };
+  job->recipe.is_quick ? send_all() : tasks_.run(send_all);
+}
+
+AssetKey WorldBuilder::define_object(const std::string& name, const Place& place) {
+  if (!objects_.insert(object_key(name)).second) {
+    place.fail("the object \"{}\" is already defined", printable(name));
+  }
+  awaited_objects_.erase(name);
+  return object_key(name);
+}
+
+void WorldBuilder::add_instance(const std::string& name, const Transform& to_world,
+                                const Place& place) {
+  const AssetKey key = object_key(name);
+  if (!objects_.contains(key)) awaited_objects_.try_emplace(name, place);
+  instantiate(key, to_world, place.text());
+}
+
+void WorldBuilder::instantiate(AssetKey prototype, const Transform& to_world,
+                               const std::string& place) {
+  const uint64_t id = ids_.claim(hash_of(prototype, hash_transform(to_world)));
+  context_.sink.add_instance(id, prototype, to_world, place);
+}
+
+std::vector<Light> WorldBuilder::finish() {
+  tasks_.finish();
+  if (!awaited_objects_.empty()) {
+    const auto& [name, place] = *awaited_objects_.begin();
+    place.fail("the object \"{}\" is not defined", printable(name));
+  }
+  return std::move(lights_);
+}
+
+}  // namespace ferry::pbrt

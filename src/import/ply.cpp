@@ -1,0 +1,214 @@
+#include "import/ply.h"
+
+#include "import/parse_number.h"
+#include "import/ply_header.h"
+#include "import/polygon.h"
+
+namespace ferry {
+namespace {
+
+constexpr size_t kMaxPolygonCorners = 1024;
+constexpr size_t kMaxNumberLength = 512;
+
+// Where in a vertex a property's value goes.
+enum Slot { kX, kY, kZ, kNormalX, kNormalY, kNormalZ, kU, kV, kUnused, kSlots };
+
+Slot slot_of(const PlyProperty& property) {
+  constexpr std::pair<std::string_view, Slot> kNames[] = {
+      {"x", kX},         {"y", kY},         {"z", kZ},         {"nx", kNormalX}, {"ny", kNormalY},
+      {"nz", kNormalZ},  {"u", kU},         {"v", kV},         {"s", kU},        {"t", kV},
+      {"texture_u", kU}, {"texture_v", kV}, {"texture_s", kU}, {"texture_t", kV}};
+  for (const auto& [name, slot] : kNames) {
+    if (!property.is_list && property.name == name) return slot;
+  }
+  return kUnused;
+}
+
+bool lists_corners(const PlyProperty& property) {
+  return property.is_list && (property.name == "vertex_indices" || property.name == "vertex_index");
+}
+
+template <typename T>
+double load(const char* from, bool big_endian) {
+  std::array<char, sizeof(T)> bytes;
+  std::memcpy(bytes.data(), from, sizeof(T));
+  if (big_endian) std::ranges::reverse(bytes);
+  return std::bit_cast<T>(bytes);
+}
+
+double load(PlyType type, const char* bytes, bool big_endian) {
+  switch (type) {
+    case PlyType::kInt8: return load<int8_t>(bytes, big_endian);
+    case PlyType::kUint8: return load<uint8_t>(bytes, big_endian);
+    case PlyType::kInt16: return load<int16_t>(bytes, big_endian);
+    case PlyType::kUint16: return load<uint16_t>(bytes, big_endian);
+    case PlyType::kInt32: return load<int32_t>(bytes, big_endian);
+    case PlyType::kUint32: return load<uint32_t>(bytes, big_endian);
+    case PlyType::kFloat32: return load<float>(bytes, big_endian);
+    default: return load<double>(bytes, big_endian);
+  }
+}
+
+class PlyReader {
+ public:
+  PlyReader(const std::filesystem::path& path, const std::filesystem::path& scratch)
+      : input_(path), header_(read_ply_header(input_)), line_(header_.lines + 1), mesh_(scratch) {}
+
+  SourceMesh read() && {
+    for (const char* name : {"vertex", "face"}) {
+      if (!header_.find(name)) throw BadInput("{}: has no \"{}\" element", input_.name(), name);
+    }
+    for (const PlyElement& element : header_.elements) {
+      element_ = &element;
+      if (element.name == "vertex") {
+        read_vertices();
+      } else if (element.name == "face") {
+        read_faces();
+      } else if (element.name == "tristrips" && element.count > 0) {
+        throw BadInput("{}: has triangle strips, which Ferry cannot read", input_.name());
+      } else if (!element.properties.empty()) {
+        for (row_ = 0; row_ < element.count; ++row_) {
+          for (const PlyProperty& property : element.properties) skip(property);
+        }
+      }
+    }
+    return std::move(mesh_);
+  }
+
+ private:
+  bool is_text() const { return header_.format == PlyHeader::Format::kAscii; }
+
+  [[noreturn]] void fail(const std::string& problem) const {
+    const std::string where =
+        is_text() ? fmt::format(":{}", line_) : fmt::format(": byte {}", input_.offset());
+    throw BadInput("{}{}: {} {} of {}: {}", input_.name(), where, printable(element_->name), row_,
+                   element_->count, problem);
+  }
+
+  double next(PlyType type) {
+    if (is_text()) return next_text();
+    const size_t size = size_of(type);
+    const std::string_view bytes = input_.peek(size);
+    if (bytes.size() < size) fail("the file is cut short");
+    input_.skip(size);
+    return load(type, bytes.data(), header_.format == PlyHeader::Format::kBigEndian);
+  }
+
+  // NaN for a word that is not a finite number, which matters only if the value is used.
+  double next_text() {
+    std::string_view text = input_.peek(kMaxNumberLength);
+    for (; !text.empty() && text[0] <= ' '; text = input_.peek(kMaxNumberLength)) {
+      line_ += text[0] == '\n';
+      input_.skip(1);
+    }
+    if (text.empty()) fail("the file is cut short");
+    size_t length = 1;
+    while (length < text.size() && text[length] > ' ') ++length;
+    if (length >= kMaxNumberLength) fail("a number is too long");
+    input_.skip(length);
+    return parse_number<double>(text.substr(0, length)).value_or(NAN);
+  }
+
+  uint32_t next_below(PlyType type, uint32_t end, const char* what) {
+    const double value = next(type);
+    if (!(value >= 0 && value < end && value == std::floor(value))) {
+      fail(fmt::format("{} {} is out of range; it must be below {}", what, value, end));
+    }
+    return static_cast<uint32_t>(value);
+  }
+
+  void skip(const PlyProperty& property) {
+    const uint32_t count =
+        property.is_list ? next_below(property.length_type, UINT32_MAX, "the list length") : 1;
+    for (uint32_t i = 0; i < count; ++i) next(property.type);
+  }
+
+  void read_vertices() {
+    const std::vector<PlyProperty>& properties = element_->properties;
+    std::vector<Slot> slots;
+    std::array<bool, kSlots> has{};
+    for (const PlyProperty& property : properties)
+      has[slots.emplace_back(slot_of(property))] = true;
+    if (!(has[kX] && has[kY] && has[kZ])) {
+      throw BadInput("{}: its vertices lack x, y or z", input_.name());
+    }
+    for (row_ = 0; row_ < element_->count; ++row_) {
+      std::array<float, kSlots> v{};
+      for (size_t i = 0; i < slots.size(); ++i) {
+        if (slots[i] == kUnused) {
+          skip(properties[i]);
+          continue;
+        }
+        v[slots[i]] = static_cast<float>(next(properties[i].type));
+        if (!std::isfinite(v[slots[i]])) fail(properties[i].name + " is not a finite number");
+      }
+      mesh_.positions.push_back({v[kX], v[kY], v[kZ]});
+      if (has[kNormalX] && has[kNormalY] && has[kNormalZ]) {
+        mesh_.normals.push_back({v[kNormalX], v[kNormalY], v[kNormalZ]});
+      }
+      if (has[kU] && has[kV]) mesh_.uvs.push_back({v[kU], v[kV]});
+    }
+  }
+
+  void read_faces() {
+    const std::vector<PlyProperty>& properties = element_->properties;
+    const auto corner_list = std::ranges::find_if(properties, lists_corners);
+    if (corner_list == properties.end()) {
+      throw BadInput("{}: its faces lack the list vertex_indices", input_.name());
+    }
+    const uint32_t vertices = header_.find("vertex")->count;
+    std::vector<uint32_t> corners;
+    for (row_ = 0; row_ < element_->count; ++row_) {
+      for (const PlyProperty& property : properties) {
+        if (&property != &*corner_list) {
+          skip(property);
+          continue;
+        }
+        corners.resize(next_below(property.length_type, kMaxPolygonCorners, "the corner count"));
+        for (uint32_t& corner : corners) {
+          corner = next_below(property.type, vertices, "vertex index");
+        }
+        add_face(corners);
+      }
+    }
+  }
+
+  void add_face(const std::vector<uint32_t>& corners) {
+    if (corners.size() < 3) fail(fmt::format("it has only {} corners", corners.size()));
+    if (mesh_.triangles.size() + corners.size() > UINT32_MAX) fail("there are too many triangles");
+    // Quads are pbrt's bilinear patches, which only make sense if they are convex.
+    if (corners.size() <= 4 || mesh_.positions.empty()) {
+      for (size_t i = 2; i < corners.size(); ++i) {
+        mesh_.triangles.push_back({corners[0], corners[i - 1], corners[i]});
+      }
+      return;
+    }
+    std::vector<Vec3f> outline;
+    for (const uint32_t corner : corners) outline.push_back(mesh_.positions.at(corner));
+    for (const auto [a, b, c] : triangulate_polygon(outline)) {
+      mesh_.triangles.push_back({corners[a], corners[b], corners[c]});
+    }
+  }
+
+  InputStream input_;
+  PlyHeader header_;
+  uint64_t line_;
+  const PlyElement* element_ = nullptr;
+  uint32_t row_ = 0;
+  SourceMesh mesh_;
+};
+
+}  // namespace
+
+SourceMesh read_ply(const std::filesystem::path& path, const std::filesystem::path& scratch) {
+  return PlyReader(path, scratch).read();
+}
+
+uint32_t count_ply_faces(const std::filesystem::path& path) {
+  InputStream input(path);
+  const PlyHeader header = read_ply_header(input);
+  const PlyElement* faces = header.find("face");
+  return faces ? faces->count : 0;
+}
+
+}  // namespace ferry

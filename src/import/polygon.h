@@ -1,0 +1,15 @@
+#pragma once
+
+#include <array>
+#include <span>
+#include <vector>
+
+#include "base/vector.h"
+
+namespace ferry {
+
+// Cuts a roughly flat polygon, convex or not, into triangles that wind as it does, by clipping
+// ears. There are always two fewer triangles than corners.
+std::vector<std::array<uint32_t, 3>> triangulate_polygon(std::span<const Vec3f> outline);
+
+}  // namespace ferry

@@ -1,0 +1,57 @@
+#include "import/scene_digest.h"
+
+#include "base/hash.h"
+
+namespace ferry {
+namespace {
+
+template <PlainData T>
+uint64_t hash_record(const T& record) {
+  return hash_bytes(bytes_of(std::span(&record, 1)));
+}
+
+template <PlainData T>
+uint64_t hash_records(const std::vector<T>& records) {
+  return hash_bytes(bytes_of(records));
+}
+
+}  // namespace
+
+uint64_t hash_material(const Material& material) {
+  return hash_of(hash_record(material.parameters), hash_records(material.bindings));
+}
+
+void SceneDigest::add_mesh(Mesh mesh, const Transform& transform, AssetKey prototype,
+                           const std::string& place) {
+  sum_ += hash_of(mesh.id, mesh.first_index, prototype, hash_record(transform),
+                  hash_material(*mesh.material), hash_records(mesh.positions),
+                  hash_records(mesh.normals), hash_records(mesh.uvs), hash_records(mesh.triangles));
+  if (mode_ == Mode::kPassEverything)
+    behind_.add_mesh(std::move(mesh), transform, prototype, place);
+}
+
+void SceneDigest::add_instance(uint64_t id, AssetKey prototype, const Transform& to_world,
+                               const std::string& place) {
+  sum_ += hash_of(id, prototype, hash_record(to_world));
+  if (mode_ == Mode::kPassEverything) behind_.add_instance(id, prototype, to_world, place);
+}
+
+void SceneDigest::add_texture(ImageSource source) {
+  add_image(source);
+  if (mode_ == Mode::kPassEverything) behind_.add_texture(std::move(source));
+}
+
+void SceneDigest::add_mask(ImageSource source) {
+  add_image(source);
+  if (mode_ == Mode::kPassEverything) behind_.add_mask(std::move(source));
+}
+
+// A key is only a name, and two files may give one name to different images.
+void SceneDigest::add_image(const ImageSource& source) {
+  const std::lock_guard lock(image_mutex_);
+  if (!images_.insert(source.key).second) return;
+  const TexelImage image = source.load();
+  sum_ += hash_of(source.key, image.width, image.format, hash_records(image.texels));
+}
+
+}  // namespace ferry

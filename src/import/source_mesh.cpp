@@ -1,0 +1,71 @@
+#include "import/source_mesh.h"
+
+namespace ferry {
+namespace {
+
+// Both of these renumber the vertices that the triangles use from zero, in their old order, and
+// return their old numbers. This one needs a table as long as the range of those numbers.
+std::vector<uint32_t> renumber_by_table(std::vector<IndexedTriangle>& triangles, uint32_t lowest,
+                                        uint32_t highest) {
+  std::vector<uint32_t> table(highest - lowest + 1);
+  for (const IndexedTriangle& triangle : triangles) {
+    for (const uint32_t vertex : triangle) table[vertex - lowest] = 1;
+  }
+  std::vector<uint32_t> used;
+  for (uint32_t i = 0; i < table.size(); ++i) {
+    if (table[i] == 0) continue;
+    table[i] = used.size();
+    used.push_back(lowest + i);
+  }
+  for (IndexedTriangle& triangle : triangles) {
+    for (uint32_t& vertex : triangle) vertex = table[vertex - lowest];
+  }
+  return used;
+}
+
+std::vector<uint32_t> renumber_by_sorting(std::vector<IndexedTriangle>& triangles) {
+  std::vector<uint64_t> uses;  // A vertex in the high half, and a corner that has it in the low.
+  uses.reserve(3 * triangles.size());
+  for (const IndexedTriangle& triangle : triangles) {
+    for (const uint64_t vertex : triangle) uses.push_back(vertex << 32 | uses.size());
+  }
+  std::ranges::sort(uses);
+  std::vector<uint32_t> used;
+  for (const uint64_t use : uses) {
+    const auto vertex = static_cast<uint32_t>(use >> 32);
+    const auto corner = static_cast<uint32_t>(use);
+    if (used.empty() || used.back() != vertex) used.push_back(vertex);
+    triangles[corner / 3][corner % 3] = used.size() - 1;
+  }
+  return used;
+}
+
+std::vector<uint32_t> renumber(std::vector<IndexedTriangle>& triangles) {
+  uint32_t lowest = UINT32_MAX;
+  uint32_t highest = 0;
+  for (const IndexedTriangle& triangle : triangles) {
+    for (const uint32_t vertex : triangle) {
+      lowest = min(lowest, vertex);
+      highest = max(highest, vertex);
+    }
+  }
+  const bool compact = highest - lowest < 8 * triangles.size();
+  return compact ? renumber_by_table(triangles, lowest, highest) : renumber_by_sorting(triangles);
+}
+
+}  // namespace
+
+Mesh SourceMesh::run(size_t index) const {
+  FERRY_ASSERT(index < run_count() && triangles.size() <= UINT32_MAX);
+  Mesh mesh;
+  mesh.first_index = index * SceneSink::kMaxMeshTriangles;
+  mesh.triangles = triangles.read(
+      mesh.first_index, min(SceneSink::kMaxMeshTriangles, triangles.size() - mesh.first_index));
+  const std::vector<uint32_t> used = renumber(mesh.triangles);
+  mesh.positions = positions.gather(used);
+  if (!normals.empty()) mesh.normals = normals.gather(used);
+  if (!uvs.empty()) mesh.uvs = uvs.gather(used);
+  return mesh;
+}
+
+}  // namespace ferry

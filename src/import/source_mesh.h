@@ -1,0 +1,34 @@
+#pragma once
+
+#include "bake/scene_sink.h"
+#include "import/spill_array.h"
+
+namespace ferry {
+
+using IndexedTriangle = std::array<uint32_t, 3>;
+
+// A whole mesh as a file gives it, of any size, in a fixed amount of memory.
+struct SourceMesh {
+  // The most that one of these and one run cut from it keep resident.
+  static constexpr uint64_t kResidentBytes = 16 * kMegabyte;
+
+  explicit SourceMesh(const std::filesystem::path& scratch)
+      : positions(scratch), normals(scratch), uvs(scratch), triangles(scratch) {}
+
+  uint64_t content_hash() const {
+    return hash_of(positions.content_hash(), triangles.content_hash());
+  }
+
+  size_t run_count() const {
+    return divide_up<uint64_t>(triangles.size(), SceneSink::kMaxMeshTriangles);
+  }
+  // Some of the triangles and the vertices that they use. The id and material are left unset.
+  Mesh run(size_t index) const;
+
+  SpillArray<Vec3f> positions;
+  SpillArray<Vec3f> normals;              // One for each position, or none.
+  SpillArray<Vec2f> uvs;                  // Likewise.
+  SpillArray<IndexedTriangle> triangles;  // Whoever fills it checks the indices.
+};
+
+}  // namespace ferry
