@@ -15,8 +15,9 @@ struct Ray {
 // elsewhere in the scene; geometry that is not instanced has instance zero.
 using TriangleId = uint64_t;
 
+// The factor keeps instance a of mesh b apart from instance b of mesh a.
 constexpr TriangleId triangle_id(uint64_t instance, uint64_t mesh, uint32_t index) {
-  return scramble(instance) + scramble(mesh) + index;
+  return 3 * scramble(instance) + scramble(mesh) + index;
 }
 
 // A point on a surface, and how far along its normal a float origin must be to lie clear of it.

@@ -1,0 +1,143 @@
+#include "brute_force.h"
+
+#include <algorithm>
+
+namespace ferry::testing {
+namespace {
+
+using Triangle = std::array<Vec3f, 3>;
+
+struct Span {
+  float near = 0;
+  float far = kInfinity;
+};
+
+Triangle corners_of(const Mesh& mesh, size_t index) {
+  const auto& [a, b, c] = mesh.triangles[index];
+  return {mesh.positions[a], mesh.positions[b], mesh.positions[c]};
+}
+
+Box own_box_of(const Triangle& p) {
+  Box box;
+  for (const Vec3f& corner : p) box.add(corner);
+  const float longest = std::max({box.extent().x, box.extent().y, box.extent().z});
+  for (int k = 0; k < 3; ++k) {
+    const float pad = std::max({longest * 0x1p-20f, std::abs(box.lower[k]) * 0x1p-23f,
+                                std::abs(box.upper[k]) * 0x1p-23f, 0x1p-40f});
+    box.lower[k] -= pad;
+    box.upper[k] += pad;
+  }
+  return box;
+}
+
+std::optional<Span> pass_box(const Ray& ray, const Box& box) {
+  Span span;
+  for (int k = 0; k < 3; ++k) {
+    const bool backward = std::signbit(ray.direction[k]);
+    const float inverse =
+        (backward ? -1.0f : 1.0f) / std::max(std::abs(ray.direction[k]), 0x1p-60f);
+    const float to_near = (backward ? box.upper : box.lower)[k] - ray.origin[k];
+    const float to_far = (backward ? box.lower : box.upper)[k] - ray.origin[k];
+    span.near = std::max(span.near, to_near * (inverse * (1 - 0x1p-20f)));
+    span.far = std::min(span.far, to_far * (inverse * (1 + 0x1p-20f)));
+  }
+  if (span.near > span.far) return std::nullopt;
+  return span;
+}
+
+bool line_passes(const Ray& ray, const Triangle& p) {
+  const Vec3f d = ray.direction;
+  int z = 0;
+  for (int k = 1; k < 3; ++k) z = std::abs(d[k]) > std::abs(d[z]) ? k : z;
+  const int x = (z + 1) % 3;
+  const int y = (z + 2) % 3;
+  std::array<Vec2f, 3> seen;
+  for (int i = 0; i < 3; ++i) {
+    const Vec3f q = p[i] - ray.origin;
+    seen[i] = {q[x] - d[x] / d[z] * q[z], q[y] - d[y] / d[z] * q[z]};
+  }
+  bool left = false;
+  bool right = false;
+  for (int i = 0; i < 3; ++i) {
+    const float side = cross(seen[i], seen[(i + 1) % 3]);
+    left = left || side > 0;
+    right = right || side < 0;
+  }
+  return left != right;
+}
+
+std::optional<float> distance_to(const Ray& ray, const Triangle& p) {
+  if (!line_passes(ray, p)) return std::nullopt;
+  const std::optional<Span> span = pass_box(ray, own_box_of(p));
+  if (!span) return std::nullopt;
+  const Vec3d normal = cross(to_double(p[1]) - to_double(p[0]), to_double(p[2]) - to_double(p[0]));
+  const auto to_plane = static_cast<float>(dot(to_double(p[0]) - to_double(ray.origin), normal) /
+                                           dot(to_double(ray.direction), normal));
+  const float t = std::isnan(to_plane) ? span->near : std::clamp(to_plane, span->near, span->far);
+  return t > 0 ? std::optional(t) : std::nullopt;
+}
+
+// The chance that a cut-out is there: the nearest texel of a repeating mask.
+float presence(const SourceScene& scene, const Mesh& mesh, size_t index, const Ray& ray) {
+  if (!mesh.material || mesh.material->bindings.empty()) return 1;
+  const TextureBinding& binding = mesh.material->bindings[0];
+  if (binding.texture == 0) return binding.strength;
+  // Only the same arithmetic could agree on the texel at a texel's very edge.
+  const Vec3f weights = to_float(barycentric_weights(ray, corners_of(mesh, index)));
+  const auto& [a, b, c] = mesh.triangles[index];
+  const Vec2f uv = mesh.uvs[a] * weights.x + mesh.uvs[b] * weights.y + mesh.uvs[c] * weights.z;
+  const auto texel = [](float u, uint32_t size) {
+    return std::min(static_cast<uint32_t>((u - std::floor(u)) * static_cast<float>(size)),
+                    size - 1);
+  };
+  const TexelImage& mask = scene.masks.at(binding.texture);
+  const uint32_t stored =
+      mask.texels[texel(uv.y, mask.height) * mask.width + texel(uv.x, mask.width)];
+  return binding.strength * (static_cast<float>(stored >> 24) / 255);
+}
+
+}  // namespace
+
+BruteForce::BruteForce(const SourceScene& scene) : scene_(scene) {
+  for (const Placement& placement : scene.placements) {
+    Box bounds;
+    for (const Mesh& mesh : scene.prototypes.at(placement.prototype)) {
+      for (size_t index = 0; index < mesh.triangles.size(); ++index) {
+        const Triangle p = corners_of(mesh, index);
+        if (p[0] != p[1] && p[1] != p[2] && p[2] != p[0]) bounds.add(own_box_of(p));
+      }
+    }
+    instances_.push_back(
+        Instance::place(placement.id, placement.prototype, bounds, placement.to_world).value());
+  }
+}
+
+BruteForce::Closest BruteForce::closest(const Ray& ray) const {
+  const auto words = std::bit_cast<std::array<uint64_t, 3>>(ray);
+  Closest best;
+  const auto search = [&](std::span<const Mesh> meshes, const Ray& local, uint64_t owner, Span in) {
+    for (const Mesh& mesh : meshes) {
+      for (uint32_t index = 0; index < mesh.triangles.size(); ++index) {
+        const std::optional<float> found = distance_to(local, corners_of(mesh, index));
+        if (!found) continue;
+        const float t = std::clamp(*found, in.near, in.far);
+        const TriangleId id = triangle_id(owner, mesh.id, index);
+        const float draw = unit_float(hash_of(words[0], words[1], words[2], id));
+        if (t > best.distance || draw >= presence(scene_, mesh, index, local)) continue;
+        best =
+            t < best.distance ? Closest{t, id} : Closest{t, std::min(id, best.id), best.ties + 1};
+      }
+    }
+  };
+  search(scene_.meshes, ray, 0, {});
+  for (const Instance& instance : instances_) {
+    if (const std::optional<Span> inside = pass_box(ray, instance.bounds)) {
+      const Ray local = {instance.to_object * (ray.origin - instance.position),
+                         instance.to_object * ray.direction};
+      search(scene_.prototypes.at(instance.prototype), local, instance.id, *inside);
+    }
+  }
+  return best;
+}
+
+}  // namespace ferry::testing

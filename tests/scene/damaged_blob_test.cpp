@@ -1,0 +1,64 @@
+#include <gmock/gmock.h>
+
+#include "render/intersect.h"
+#include "scene/itinerary.h"
+#include "support/hostile_scene.h"
+
+// A checksum catches damage first. These are for a blob that is wrong under a right checksum.
+namespace ferry::testing {
+namespace {
+
+// `use` must either work or throw BadInput; the sanitizers see to the rest.
+template <typename Use>
+void try_damage(const Bytes& blob, Use use) {
+  const auto refused = ::testing::ThrowsMessage<BadInput>(::testing::HasSubstr("the-blob"));
+  for (size_t size = 0; size < blob.size() - 64; size += 61) {
+    const Bytes start(blob.begin(), blob.begin() + static_cast<ptrdiff_t>(size));
+    ASSERT_THAT([&] { use(start); }, refused) << size << " bytes";
+  }
+  Random random(1);
+  int refusals = 0;
+  for (int trial = 0; trial < 3000; ++trial) {
+    Bytes changed = blob;
+    const uint32_t place = random.below(blob.size());
+    changed[place] ^= 1 << random.below(8);
+    try {
+      use(changed);
+    } catch (const BadInput&) {
+      ++refusals;
+    }
+  }
+  EXPECT_GT(refusals, 100);
+}
+
+TEST(DamagedBlob, OfARegionIsRefusedOrHarmless) {
+  const BakedScene scene({{lumpy_ball(1, 8)}}, {});
+  Random random(2);
+  try_damage(scene.read(scene.index()->regions()[0].blob), [&](const Bytes& blob) {
+    const ResidentRegion region(blob, {}, "the-blob");
+    for (int number = 0; number < 100; ++number) {
+      Hit hit;
+      intersect({0, nullptr, region}, TriangleRay(ray_through({}, random_direction(random))), hit);
+    }
+  });
+}
+
+TEST(DamagedBlob, OfTheIndexIsRefusedOrHarmless) {
+  const BakedScene scene(hostile_scene({}), {16'000, true});
+  const ByteView whole = scene.index()->blob();
+  Random random(2);
+  try_damage({whole.begin(), whole.end()}, [&](const Bytes& blob) {
+    const SceneIndex index(blob, "the-blob");
+    Itinerary itinerary;
+    for (int number = 0; number < 30; ++number) {
+      const TriangleRay ray(ray_through({}, random_direction(random)));
+      itinerary.start(index.map(), ray);
+      for (Site site; (site = itinerary.next(kInfinity)) != kNoSite;) {
+        ASSERT_LT(index.map().locate(site).region, index.regions().size());
+      }
+    }
+  });
+}
+
+}  // namespace
+}  // namespace ferry::testing
