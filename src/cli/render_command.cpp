@@ -7,12 +7,12 @@
 #include "base/resources.h"
 #include "base/units.h"
 #include "cli/commands.h"
+#include "cli/local_scene.h"
 #include "cli/options.h"
 #include "cli/progress_bar.h"
 #include "cli/shot_options.h"
 #include "render/exr.h"
 #include "render/reference.h"
-#include "scene/scene_folder.h"
 
 namespace ferry {
 namespace {
@@ -84,7 +84,8 @@ void render(const RenderOptions& options) {
   if (!options.stats.empty()) check_writable(options.stats);
   const uint64_t memory = options.memory > 0 ? options.memory : memory_limit() / 4 * 3;
 
-  const SceneFolder folder(options.scene);
+  const LocalScene scene(options.scene, memory);
+  const SceneFolder& folder = scene.folder();
   const ChosenShot chosen = options.shot.choose(folder.index()->shots());
   const Frame frame(folder.index(), chosen.shot,
                     [&](const BlobId& id) { return load_shot_blob(chosen, folder, id); });
