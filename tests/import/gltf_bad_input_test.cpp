@@ -1,0 +1,108 @@
+#include "gltf_fixture.h"
+
+namespace ferry::testing {
+namespace {
+
+using GltfBadInput = GltfFixture;
+
+TEST_F(GltfBadInput, EachFaultIsNamedWithItsPlace) {
+  struct Fault {
+    const char* path;
+    const char* value;
+    const char* mention;
+  };
+  const json sound = gltf;
+  for (const auto& [path, value, mention] : std::initializer_list<Fault>{
+           {"/asset/version", R"("1.0")", "/asset/version: Ferry reads glTF 2"},
+           {"/extensionsRequired", R"(["KHR_draco_mesh_compression"])", "requires KHR_draco"},
+           {"/extensionsRequired", R"(["EXT_meshopt_compression"])", "requires EXT_meshopt"},
+           {"/extensionsRequired", R"(["ACME_splines"])", "requires ACME_splines"},
+           {"/buffers", R"([{"uri": "absent.bin", "byteLength": 36}])", "absent.bin"},
+           {"/buffers", R"([{"uri": "scene.gltf", "byteLength": 99999}])", "is cut short"},
+           {"/buffers", R"([{"uri": "https://a.example/b", "byteLength": 1}])", "local files"},
+           {"/buffers", R"([{"uri": "data:,text", "byteLength": 1}])", "/uri: is not base64"},
+           {"/buffers", R"([{"byteLength": 36}])", "has no data"},
+           {"/bufferViews/0/byteOffset", "4", "/bufferViews/0: 36 bytes from byte 4"},
+           {"/bufferViews/0/byteStride", "4", "/bufferViews/0/byteStride"},
+           {"/accessors/0/count", "6", "/accessors/0: 72 bytes from byte 0"},
+           {"/accessors/0/count", "2", "whole triangles"},
+           {"/accessors/0/count", "-3", "/accessors/0/count"},
+           {"/accessors/0/type", R"("VEC2")", "/accessors/0/type: must be VEC3"},
+           {"/accessors/0", R"({"type": "VEC3", "componentType": 5126, "count": 3e9})", "/count"},
+           {"/meshes/0/primitives/0/mode", "0", "/mode: Ferry renders triangles"},
+           {"/meshes/0/primitives/0/mode", "3", "/mode: Ferry renders triangles"},
+           {"/meshes/0/primitives/0/material", "0", "there are 0 materials"},
+           {"/nodes/0/mesh", "1", "/nodes/0/mesh: 1 is out of range"},
+           {"/nodes/0/scale", "[1, 1]", "/nodes/0/scale: must have 3 numbers"},
+           {"/nodes/0/translation", R"([0, "NaN", 0])", "/translation/1: must be a number"},
+           {"/nodes/0/children", "[0]", "cycle"},
+           {"/nodes", R"([{"children": [1]}, {"children": [0]}])", "cycle"},
+           {"/nodes", R"([{"children": [2]}, {"children": [2]}, {}])", "two parents"},
+           {"/nodes", "{}", "/nodes: must be an array"},
+       }) {
+    SCOPED_TRACE(value);
+    gltf = sound;
+    gltf[json::json_pointer(path)] = json::parse(value);
+    expect_refusal(mention);
+  }
+}
+
+TEST_F(GltfBadInput, AnIndexBeyondTheVertices) {
+  primitive()["indices"] = add_accessor<uint16_t>("SCALAR", {0, 3, 1});
+  expect_refusal("/accessors/1: the index 3 in element 1 is out of range");
+}
+
+TEST_F(GltfBadInput, ANormalThatIsNotANumber) {
+  const std::vector<float> normals{0, 0, 1, 0, 0, 1, 0, std::nanf(""), 1};
+  primitive()["attributes"]["NORMAL"] = add_accessor("VEC3", normals);
+  expect_refusal("/accessors/1: element 2 is NaN");
+}
+
+TEST_F(GltfBadInput, OptionalDracoWithNoFallback) {
+  gltf["accessors"][0].erase("bufferView");
+  primitive()["extensions"]["KHR_draco_mesh_compression"] = json::object();
+  expect_refusal("compressed geometry");
+}
+
+// Any other exception, a failed assertion or a crash fails this.
+TEST_F(GltfBadInput, AnyValueMayBeReplacedByAnyOther) {
+  const size_t texture = add_texture({1, 2});
+  const size_t bytes = add_accessor<uint8_t>("SCALAR", {0, 1, 2});
+  const size_t uvs = add_accessor<uint8_t>("VEC2", {0, 0, 1, 0, 0, 1});
+  const size_t joints = add_accessor("VEC4", std::vector<uint8_t>(12));
+  primitive().update({{"indices", bytes}, {"material", 0}, {"targets", {{{"POSITION", 0}}}}});
+  primitive()["attributes"].update(
+      {{"NORMAL", 0}, {"TEXCOORD_0", uvs}, {"JOINTS_0", joints}, {"WEIGHTS_0", joints}});
+  gltf["materials"][0]["pbrMetallicRoughness"]["baseColorTexture"]["index"] = texture;
+  gltf["accessors"][0]["sparse"] = R"({"count": 2, "values": {"bufferView": 0},
+    "indices": {"bufferView": 2, "componentType": 5121}})"_json;
+  gltf.update(R"({"scene": 0, "scenes": [{"nodes": [0]}], "skins": [{"joints": [0]}],
+    "cameras": [{"type": "perspective", "perspective": {"yfov": 1, "aspectRatio": 1}}],
+    "nodes": [{"children": [1], "camera": 0, "scale": [1, 1, 1]},
+              {"mesh": 0, "skin": 0, "weights": [1], "extensions":
+                {"EXT_mesh_gpu_instancing": {"attributes": {"SCALE": 0}}}}]})"_json);
+  import();
+
+  const json sound = gltf;
+  const json leaves = sound.flatten();
+  const json values = R"([null, true, "", [], {}, -1, 0, 1, 0.5, 4294967295, 1e300])"_json;
+  int refused = 0;
+  for (const auto& leaf : leaves.items()) {
+    const json::json_pointer path(leaf.key());
+    for (size_t i = 0; i < values.size() * 2; ++i) {
+      gltf = sound;
+      const bool whole = i % 2 == 1 && !path.parent_pointer().empty();
+      gltf[whole ? path.parent_pointer() : path] = values[i / 2];
+      try {
+        import();
+      } catch (const BadInput& error) {
+        EXPECT_THAT(error.what(), ::testing::HasSubstr("scene.gltf: /"));
+        ++refused;
+      }
+    }
+  }
+  EXPECT_GT(refused, 1000);
+}
+
+}  // namespace
+}  // namespace ferry::testing
