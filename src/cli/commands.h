@@ -7,6 +7,7 @@
 namespace ferry {
 
 void add_bake_command(CLI::App& program);
+void add_generate_command(CLI::App& program);
 void add_info_command(CLI::App& program);
 void add_render_command(CLI::App& program);
 void add_diff_command(CLI::App& program);

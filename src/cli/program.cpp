@@ -24,6 +24,7 @@ Exit codes: 0 done, 1 failed, 2 bad usage or bad input, 75 refused for now.)";
 // In the order that --help lists them.
 void add_commands(CLI::App& program) {
   add_bake_command(program);
+  add_generate_command(program);
   add_info_command(program);
   add_render_command(program);
   add_diff_command(program);

@@ -1,0 +1,112 @@
+#include "harbor/city_plan.h"
+
+#include "base/error.h"
+#include "harbor/noise.h"
+
+namespace ferry::harbor {
+namespace {
+
+constexpr District kTerminal = {{2, 0}, {14, 1}};
+constexpr District kBerths = {{2, 1}, {14, 2}};
+constexpr District kWarehouses = {{2, -1}, {14, 0}};
+constexpr District kOldTown = {{-2, -4}, {4, 0}};
+constexpr Cell kCathedral = {0, -3};
+
+Cell step(Cell from, Cell direction, int count) {
+  return {from.column + direction.column * count, from.row + direction.row * count};
+}
+
+// Hilbert's curve, on a rectangle of any even sides. It enters at `start`, and leaves at the other
+// end of the side that runs `length` cells in the direction `along`.
+void walk(Cell start, Cell along, int length, Cell across, int breadth, std::vector<Cell>& cells) {
+  const auto even_half = [](int n) { return n > 2 ? (n / 2 + 1) & ~1 : 1; };
+  if (breadth == 1 || length == 1) {
+    const Cell direction = breadth == 1 ? along : across;
+    for (int i = 0; i < length * breadth; ++i) cells.push_back(step(start, direction, i));
+  } else if (2 * length > 3 * breadth) {
+    const int half = even_half(length);
+    walk(start, along, half, across, breadth, cells);
+    walk(step(start, along, half), along, length - half, across, breadth, cells);
+  } else {
+    const int rise = even_half(breadth);
+    const Cell far = step(step(start, along, length - 1), across, rise - 1);
+    walk(start, across, rise, along, length / 2, cells);
+    walk(step(start, across, rise), along, length, across, breadth - rise, cells);
+    walk(far, step({}, across, -1), rise, step({}, along, -1), length - length / 2, cells);
+  }
+}
+
+// Starts at `slope` and levels off toward `height`.
+float hill(float distance, float slope, float height) {
+  const float rise = max(0.0f, distance) * slope;
+  return rise * height / (rise + height);
+}
+
+}  // namespace
+
+CityPlan::CityPlan(int side, uint64_t seed) : seed_(seed) {
+  FERRY_ASSERT(side >= kMinSide && side % 2 == 0);
+  const int sea_rows = clamp(side / 6, 3, 12);
+  limits_ = {{-side / 2, sea_rows - side}, {side / 2, sea_rows}};
+  market_ = {{max(-side / 2, -2 - clamp(side / 4, 1, 8)), 0}, {-2, clamp(side / 8, 1, 3)}};
+}
+
+uint64_t CityPlan::seed_of(Cell cell) const { return hash_of(seed_, cell.column, cell.row); }
+
+Vec3f CityPlan::center() const { return mix(corner(limits_.first), corner(limits_.end), 0.5f); }
+
+std::vector<Cell> CityPlan::cells() const {
+  const int side = limits_.end.column - limits_.first.column;
+  std::vector<Cell> cells;
+  walk(limits_.first, {1, 0}, side, {0, 1}, side, cells);
+  return cells;
+}
+
+Use CityPlan::use_of(Cell cell) const {
+  if (market_.contains(cell)) return Use::kMarket;
+  if (kTerminal.contains(cell)) return Use::kTerminal;
+  if (kBerths.contains(cell)) return Use::kBerth;
+  if (kWarehouses.contains(cell)) return Use::kWarehouses;
+  if (cell.row >= 0) return cell.row == 0 ? Use::kQuay : Use::kAnchorage;
+  if (cell == kCathedral) return Use::kChurch;
+  if (kOldTown.contains(cell)) return Use::kHouses;
+
+  const float green = fractal_noise(cell.column * 0.4f, cell.row * 0.4f, 2, seed_);
+  if (green > 0.72f) return Use::kPark;
+  return roll(seed_of(cell)) < 0.035f ? Use::kChurch : Use::kHouses;
+}
+
+Vec3f CityPlan::corner(Cell cell) const {
+  const Vec3f on_grid = {cell.column * kCellSide, 0, cell.row * kCellSide};
+  const int clearance =
+      min(min(cell.column - limits_.first.column, limits_.end.column - cell.column),
+          min(cell.row - limits_.first.row, -cell.row));
+  if (clearance <= 0) return on_grid;
+  const auto shift = [&](int axis) {
+    const float drift = fractal_noise(cell.column / 6.0f, cell.row / 6.0f, 1, hash_of(seed_, axis));
+    return (drift - 0.5f) * 70 * ramp(0, 8, clearance) + (roll(seed_of(cell), axis) - 0.5f) * 8;
+  };
+  return on_grid + Vec3f{shift(0), 0, shift(2)};
+}
+
+std::array<Vec3f, 4> CityPlan::outline(Cell cell) const {
+  const auto [column, row] = cell;
+  return {corner({column, row + 1}), corner({column + 1, row + 1}), corner({column + 1, row}),
+          corner(cell)};
+}
+
+Vec3f CityPlan::on_ground(Vec3f point) const {
+  const float beside_city = max(0.0f, std::abs(point.x) - width() / 2);
+  const float behind_city = max(0.0f, limits_.first.row * kCellSide - point.z);
+  const float inland = 0.4f * beside_city - point.z;  // The coast curves out into a bay.
+  if (inland < 0) return {point.x, max(-8.0f, kQuayLevel + 0.3f * inland), point.z};
+
+  const float folds = fractal_noise(point.x / 420, point.z / 420, 2, seed_) - 0.5f;
+  const float town = hill(inland - 36, 0.3f, 300) * (1 + 0.5f * folds * ramp(100, 500, inland));
+  float mountains = hill(min(inland, max(beside_city, behind_city)), 0.4f, 1100);
+  if (mountains > 0)
+    mountains *= 0.3f + 1.3f * fractal_noise(point.x / 900, point.z / 900, 6, ~seed_);
+  return {point.x, kQuayLevel + town + mountains, point.z};
+}
+
+}  // namespace ferry::harbor

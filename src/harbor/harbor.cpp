@@ -1,0 +1,165 @@
+#include "harbor/harbor.h"
+
+#include <algorithm>
+#include <mutex>
+
+#include "bake/part_baker.h"
+#include "base/error.h"
+#include "harbor/budget.h"
+#include "harbor/lots.h"
+#include "harbor/props.h"
+#include "harbor/shots.h"
+#include "scene/image_blob.h"
+
+namespace ferry {
+namespace {
+
+using namespace harbor;
+
+constexpr uint32_t kMinTextureSide = 16;
+// The image, its blob and a level in the making fit a part's memory.
+constexpr uint32_t kMaxPaintedSide = 1792;
+
+AssetKey sky_key(uint32_t hour) { return kLeafMaskKey + 1 + hour; }
+AssetKey prop_key(uint32_t prop) { return sky_key(kHourCount) + prop; }
+
+class DiscardedBlobs final : public BlobSink {
+ public:
+  BlobId put(ByteView blob) override { return BlobId::of(blob); }
+};
+
+std::vector<BakedPrototype> bake_props(const Budget& budget, BlobSink& blobs) {
+  std::vector<BakedPrototype> props;
+  for (uint32_t prop = 0; prop < kPropCount; ++prop) {
+    const Model model = model_prop(static_cast<Prop>(prop), budget.prop_detail);
+    props.push_back(bake_prototype(prop_key(prop), model.meshes(), blobs));
+  }
+  return props;
+}
+
+void store_shared(const Budget& budget, uint64_t seed, ScenePart& part, BlobSink& blobs) {
+  part.assets.push_back(bake_mask(kLeafMaskKey, paint_leaf_mask(), blobs));
+  for (const BakedPrototype& prop : bake_props(budget, blobs)) {
+    part.assets.push_back(prop.asset);
+    part.counts.triangles += prop.triangles;
+  }
+  for (uint32_t hour = 0; hour < kHourCount; ++hour) {
+    const Sky& sky = sky_at(static_cast<Hour>(hour));
+    const Bytes blob = encode_image_blob(paint_sky(sky, budget.sky_width, hash_of(seed, hour)));
+    part.assets.push_back({sky_key(hour), blobs.put(blob), blob.size(), AssetKind::kShotImage});
+  }
+}
+
+// At the most detail that leaves the lot's reliefs some triangles. They take all that is left.
+Model model_lot(const Lot& lot, uint32_t texture_variants) {
+  for (int detail = Model::kMaxDetail;; --detail) {
+    Model model(lot.seed(), detail, texture_variants);
+    add_lot(model, lot);
+    if (detail > 0 && model.triangle_count() > lot.triangles * 15 / 16) continue;
+    model.spend(lot.triangles);
+    return model;
+  }
+}
+
+std::vector<Instance> place_props(const Model& model, uint64_t lot_id,
+                                  std::span<const BakedPrototype> props) {
+  std::vector<Instance> instances;
+  for (const auto& [prop, frame] : model.placements()) {
+    const BakedPrototype& prototype = props[static_cast<size_t>(prop)];
+    instances.push_back(Instance::place(hash_of(lot_id, instances.size()) | 1, prototype.asset.key,
+                                        prototype.bounds,
+                                        {to_double(frame.axes), to_double(frame.origin)})
+                            .value());
+  }
+  return instances;
+}
+
+// The largest side at which a texture's blob fits in `bytes`.
+uint32_t side_within(double bytes) {
+  uint32_t side = kMinTextureSide;
+  for (uint32_t step = 1024; step > 0; step /= 2) {
+    const uint32_t larger = side + step;
+    if (larger <= kMaxPaintedSide && TextureShape{larger, larger}.blob_bytes() <= bytes)
+      side = larger;
+  }
+  return side;
+}
+
+// Shares `bytes` out by weight. The heaviest go first, so that what they cannot take passes on.
+void store_textures(std::vector<Swatch> swatches, double bytes, ScenePart& part, BlobSink& blobs) {
+  std::ranges::stable_sort(swatches, std::greater(),
+                           [](const Swatch& s) { return texture_weight(s.finish); });
+  double weight_left = 0;
+  for (const Swatch& swatch : swatches) weight_left += texture_weight(swatch.finish);
+  for (const Swatch& swatch : swatches) {
+    const double weight = texture_weight(swatch.finish);
+    const uint32_t side = side_within(bytes * weight / weight_left);
+    part.assets.push_back(bake_texture(swatch.key, paint_texture(swatch, side), blobs));
+    bytes -= part.assets.back().bytes;
+    weight_left -= weight;
+  }
+}
+
+}  // namespace
+
+struct Harbor::State {
+  explicit State(const HarborOptions& options)
+      : budget(Budget::of(options)), plan(budget.side, options.seed), cells(plan.cells()) {}
+
+  // Every part needs their bounds.
+  std::span<const BakedPrototype> props() const {
+    std::call_once(props_once_, [this] {
+      DiscardedBlobs nowhere;
+      props_ = bake_props(budget, nowhere);
+    });
+    return props_;
+  }
+
+  const Budget budget;
+  const CityPlan plan;
+  const std::vector<Cell> cells;
+
+ private:
+  mutable std::once_flag props_once_;
+  mutable std::vector<BakedPrototype> props_;
+};
+
+Harbor::Harbor(const HarborOptions& options) : state_(std::make_shared<State>(options)) {}
+
+uint32_t Harbor::part_count() const { return static_cast<uint32_t>(state_->cells.size()); }
+
+uint64_t Harbor::estimate_part_bytes(uint32_t index) const {
+  return state_->budget.part_bytes + (index == 0 ? state_->budget.shared_bytes : 0);
+}
+
+ScenePart Harbor::make_part(uint32_t index, BlobSink& blobs) const {
+  FERRY_ASSERT(index < part_count());
+  const Budget& budget = state_->budget;
+  const Lot lot = {state_->plan, state_->cells[index], budget.part_triangles};
+
+  ScenePart part;
+  std::vector<Swatch> swatches;
+  {  // The meshes go before the textures come.
+    const Model model = model_lot(lot, budget.texture_variants);
+    part = bake_part(model.meshes(), place_props(model, lot.seed(), state_->props()),
+                     state_->props(), budget.region_size, blobs);
+    swatches.assign(model.swatches().begin(), model.swatches().end());
+  }
+  double bytes_left = budget.part_bytes;
+  for (const RegionSummary& region : part.regions) bytes_left -= region.bytes;
+  store_textures(std::move(swatches), bytes_left, part, blobs);
+  if (index == 0) store_shared(budget, state_->plan.seed(), part, blobs);
+  return part;
+}
+
+SceneDescription Harbor::describe(ScenePart whole) const {
+  std::array<BlobId, kHourCount> skies;
+  for (uint32_t hour = 0; hour < kHourCount; ++hour) {
+    const auto sky = std::ranges::find(whole.assets, sky_key(hour), &Asset::key);
+    FERRY_ASSERT(sky != whole.assets.end());
+    skies[hour] = sky->blob;
+  }
+  return {std::move(whole), {}, make_shots(state_->plan, skies)};
+}
+
+}  // namespace ferry

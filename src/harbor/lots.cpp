@@ -1,0 +1,20 @@
+#include "harbor/lots.h"
+
+namespace ferry::harbor {
+
+void add_lot(Model& model, const Lot& lot) {
+  switch (lot.plan.use_of(lot.cell)) {
+    case Use::kHouses: add_houses(model, lot); break;
+    case Use::kChurch: add_church_square(model, lot); break;
+    case Use::kPark: add_park(model, lot); break;
+    case Use::kWarehouses: add_warehouses(model, lot); break;
+    case Use::kQuay: add_quay(model, lot); break;
+    case Use::kTerminal: add_terminal(model, lot); break;
+    case Use::kMarket: add_market(model, lot); break;
+    case Use::kBerth: add_berth(model, lot); break;
+    case Use::kAnchorage: add_anchorage(model, lot); break;
+  }
+  add_surroundings(model, lot);
+}
+
+}  // namespace ferry::harbor

@@ -1,0 +1,43 @@
+#pragma once
+
+#include "harbor/city_plan.h"
+#include "harbor/model.h"
+
+// What fills one cell of the plan, for each use that a cell can have.
+namespace ferry::harbor {
+
+struct Lot {
+  const CityPlan& plan;
+  Cell cell;
+  // About how many triangles a cell has. Whatever must meet a neighbour's edge goes by this, since
+  // the neighbour may have another level of detail.
+  uint64_t triangles;
+
+  uint64_t seed() const { return plan.seed_of(cell); }
+  // At the north-west corner.
+  Frame frame(float level) const { return Frame::at(plan.corner(cell) + Vec3f{0, level, 0}); }
+};
+
+inline constexpr float kLotSide = CityPlan::kCellSide;
+
+// Whatever the plan says, and the surroundings.
+void add_lot(Model& model, const Lot& lot);
+
+void add_houses(Model& model, const Lot& lot);
+void add_church_square(Model& model, const Lot& lot);
+void add_park(Model& model, const Lot& lot);
+void add_warehouses(Model& model, const Lot& lot);
+void add_quay(Model& model, const Lot& lot);
+void add_terminal(Model& model, const Lot& lot);
+void add_market(Model& model, const Lot& lot);
+void add_berth(Model& model, const Lot& lot);
+void add_anchorage(Model& model, const Lot& lot);
+
+// The sea over the lot, from `from_z` metres south of its northern edge.
+void add_water(Model& model, const Lot& lot, float from_z = 0);
+// A paved platform at the level of the quays, from the lot's northern edge to `depth`.
+void add_mole(Model& model, const Lot& lot, const Look& paving, float depth);
+// The hills and open sea out to the horizon, beyond any edge of the lot that is the city's too.
+void add_surroundings(Model& model, const Lot& lot);
+
+}  // namespace ferry::harbor

@@ -1,0 +1,17 @@
+#pragma once
+
+#include "harbor/city_plan.h"
+#include "harbor/sky.h"
+#include "scene/scene_index.h"
+
+namespace ferry::harbor {
+
+enum Hour : uint32_t { kGoldenHour, kDay, kNight, kHourCount };
+
+const Sky& sky_at(Hour hour);
+
+// waterfront, aerial, street and market. Every lamp and lit window is a light of its shot.
+std::vector<NamedShot> make_shots(const CityPlan& plan,
+                                  const std::array<BlobId, kHourCount>& skies);
+
+}  // namespace ferry::harbor
