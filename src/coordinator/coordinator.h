@@ -1,0 +1,45 @@
+#pragma once
+
+#include <memory>
+
+#include "net/runtime.h"
+#include "net/transport.h"
+#include "protocol/api.pb.h"
+#include "store/metadata.h"
+
+namespace ferry {
+
+class Election;
+class Endpoint;
+class Leader;
+
+struct CoordinatorOptions {
+  std::string name;                 // Unique in the farm.
+  std::string url;                  // Of its HTTP API.
+  uint64_t kernel = 0;              // kernel_probe()
+  uint32_t max_waiting_jobs = 256;  // Past this many unfinished jobs, a submit is refused for now.
+  uint32_t kept_jobs = 128;         // Of the ended jobs, the newest this many keep their images.
+};
+
+// Stands for election, and leads the farm while it holds the term. It keeps nothing of its own, so
+// it needs no disk. Stop the runtime, its pools too, before destroying it.
+class Coordinator {
+ public:
+  using Answer = std::function<void(pb::ApiResponse)>;
+
+  Coordinator(CoordinatorOptions options, Runtime& runtime, Transport& transport,
+              Metadata& metadata);
+  ~Coordinator();
+
+  // On the loop. Answers exactly once, perhaps before it returns, and within half a minute.
+  void handle(pb::ApiRequest request, Answer answer);
+
+ private:
+  CoordinatorOptions options_;
+  Runtime& runtime_;
+  std::unique_ptr<Endpoint> endpoint_;
+  std::unique_ptr<Election> election_;
+  std::unique_ptr<Leader> leader_;
+};
+
+}  // namespace ferry

@@ -1,0 +1,42 @@
+#pragma once
+
+#include <functional>
+#include <string>
+
+#include "base/bytes.h"
+#include "base/units.h"
+
+namespace ferry {
+
+using Address = std::string;  // "host:port"
+
+// Whole messages between nodes, used on the loop. A message arrives at most once, and may be lost,
+// or be overtaken by one sent after a broken connection. Nothing is ever sent again, and a node
+// never stops reading. Connections are made when they are first needed.
+class Transport {
+ public:
+  static constexpr size_t kMaxMessageBytes = 32 * kMegabyte;
+
+  struct Handlers {
+    std::function<void(ByteView message)> on_message;
+    // A connection to there could not be made, or failed with messages on it, or has carried
+    // nothing that was waiting for a few seconds. What was waiting is dropped.
+    std::function<void(const Address&)> on_broken;
+  };
+
+  virtual ~Transport() = default;
+
+  // By which other nodes reach this one.
+  virtual const Address& address() const = 0;
+  virtual void listen(Handlers handlers) = 0;
+
+  virtual void send(const Address& to, Bytes message) = 0;
+  // Drops whatever waits to go there, without calling on_broken.
+  virtual void disconnect(const Address& to) = 0;
+
+  // Bytes that were sent and still take up this node's memory.
+  virtual size_t backlog() const = 0;
+  virtual size_t backlog(const Address& to) const = 0;
+};
+
+}  // namespace ferry

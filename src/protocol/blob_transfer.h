@@ -1,0 +1,29 @@
+#pragma once
+
+#include "protocol/endpoint.h"
+#include "protocol/terms.h"
+
+// Blobs move one chunk at a time, so that a transfer needs a chunk's memory whatever the blob's
+// size.
+namespace ferry {
+
+inline constexpr Duration kChunkTimeout = 20s;
+
+// Called once. The text is empty if all went well.
+using TransferDone = std::function<void(const std::string& error)>;
+// Must call `resume` when it is ready for the next chunk, or has failed.
+using ChunkSink = std::function<void(uint64_t offset, std::string chunk, TransferDone resume)>;
+
+// From the first of `sources` that gives all of it; after a failure it starts again from zero.
+void stream_blob(Endpoint& endpoint, const pb::BlobRef& blob, std::vector<Address> sources,
+                 ChunkSink sink, TransferDone done);
+
+// Into memory, checked against its id.
+void download_blob(Endpoint& endpoint, const pb::BlobRef& blob, std::vector<Address> sources,
+                   std::function<void(Result<Bytes>)> done);
+
+// Succeeds once the worker has checked and synced it.
+void upload_blob(Endpoint& endpoint, const Address& to, const std::shared_ptr<const Bytes>& blob,
+                 const TransferDone& done);
+
+}  // namespace ferry

@@ -1,0 +1,26 @@
+#pragma once
+
+#include "protocol/terms.h"
+
+namespace ferry {
+
+// How a worker divides its memory cap. The leader uses the same figures to refuse what cannot fit.
+// What is left over is slack, for socket buffers, the allocator and work in the threads' hands.
+struct MemoryBudget {
+  static constexpr uint64_t kLeastCap = 48 * kMegabyte;
+
+  MemoryBudget(uint64_t cap, uint32_t threads);
+
+  // What a shot's lights and images take, once they are made ready.
+  static uint64_t frame_bytes(const Shot& shot, uint64_t table_lights, uint64_t image_bytes);
+
+  uint64_t scene;    // The index, the frames and the regions.
+  uint64_t frames;   // The most of that which frames may take.
+  uint64_t pages;    // The texture cache.
+  uint64_t replies;  // Pages on their way to parked hits.
+  uint64_t rays;     // Waiting to be traced, or parked.
+  uint64_t sending;  // Waiting to leave.
+  uint64_t units;    // The sums of units, and tile states on their way to the disk.
+};
+
+}  // namespace ferry

@@ -1,0 +1,99 @@
+#pragma once
+
+#include "protocol/terms.h"
+#include "store/byte_stream.h"
+
+// The ray plane's messages. A batch is the farm's id and then runs, of any jobs and kinds. A run is
+// a header and the records of one attempt. Readers throw BadInput on what is malformed.
+namespace ferry {
+
+// Names an attempt, and says where its light must go. Lesser tickets are older work.
+struct __attribute__((packed)) Ticket {
+  uint32_t job = 0;  // Its number.
+  // The unit's place in its home's order, which needs no clock and is kept across retries.
+  uint16_t age = 0;
+  WorkerNumber home = 0;
+  uint16_t session = 0;  // The home's: a restart cannot repeat a ticket.
+  uint32_t attempt = 0;
+
+  friend auto operator<=>(const Ticket&, const Ticket&) = default;
+};
+
+enum class RunKind : uint8_t {
+  kRays,     // TravellingRays.
+  kResults,  // For the home: credit, and the light that goes with it.
+  kBusy,     // For the home: its rays have joined a long queue.
+  kShed,     // For the home: some of the attempt's rays were thrown away for lack of room,
+  kLost,     // or because they could not be traced.
+};
+
+struct Run {
+  static constexpr size_t kHeaderBytes = sizeof(Ticket) + sizeof(RunKind) + sizeof(uint32_t);
+
+  Ticket ticket;
+  RunKind kind = RunKind::kRays;
+  ByteView records;
+
+  static Run read(ByteReader& reader);
+};
+
+// Appends runs to one buffer. Records for the same ticket and kind as the last go on in that run.
+class RunWriter {
+ public:
+  void add(const Run& run);
+
+  size_t size() const { return bytes_.size(); }
+  Bytes take();
+
+ private:
+  Bytes bytes_;
+  size_t last_header_ = 0;
+};
+
+// A path starts with one credit for every ray that it could cast, and a shadow ray holds one.
+constexpr uint32_t path_credit(uint32_t bounce, uint32_t bounces) {
+  return 1 + 2 * (bounces - bounce);
+}
+
+// A ray between two workers: 51 bytes, 16 more once it has hit something, or 49 for a shadow ray.
+struct TravellingRay {
+  bool is_shadow = false;
+  PathRay path;
+  ShadowRay shadow;
+  Hit hit;
+  // The first site of its itinerary that it has not visited. kNoSite when the hit is final, and
+  // only has to be shaded.
+  Site cursor = kNoSite;
+
+  static void write(Bytes& out, const PathRay& path, const Hit& hit, Site cursor);
+  static void write(Bytes& out, const ShadowRay& shadow, Site cursor);
+  static TravellingRay read(ByteReader& reader);
+};
+
+// What some rays of one attempt gave, merged by pixel. The credit of dark rays costs no bytes.
+class ResultMerger {
+ public:
+  explicit ResultMerger(const Shot& shot);
+
+  void add_credit(uint32_t credit) { credit_ += credit; }
+  void add_light(Pixel pixel, Rgb light);
+  void add_first_hit(Pixel pixel, const FirstHit& hit);
+
+  // The records of a kResults run, or nothing if no credit came in. It starts afresh.
+  Bytes take();
+
+ private:
+  uint16_t touch(Pixel pixel, uint8_t channels);
+
+  PixelRect window_;
+  FilmLayout layout_;
+  uint32_t credit_ = 0;
+  std::vector<Sum> sums_;
+  std::vector<uint8_t> channels_;  // How many of each pixel's are in use.
+  std::vector<uint16_t> touched_;
+};
+
+// Adds the records of a kResults run to its unit's sums, and returns their credit.
+uint64_t add_results(ByteView records, TileSums& sums);
+
+}  // namespace ferry

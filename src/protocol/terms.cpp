@@ -1,0 +1,24 @@
+#include "protocol/terms.h"
+
+#include "base/error.h"
+
+namespace ferry {
+
+JobId job_id(const pb::JobRecord& job) {
+  const uint64_t hash = hash_of(hash_text(job.scene()), hash_text(job.shot().id()), job.kernel());
+  return uint64_t{job.number()} << 32 | hash >> 32;
+}
+
+BlobId blob_id(const std::string& hex) {
+  if (const std::optional<BlobId> id = BlobId::parse(hex)) return *id;
+  throw BadInput("'{:.40}' is not a blob's id", hex);
+}
+
+pb::BlobRef blob_ref(const BlobId& id, uint64_t bytes) {
+  pb::BlobRef blob;
+  blob.set_id(id.hex());
+  blob.set_bytes(bytes);
+  return blob;
+}
+
+}  // namespace ferry

@@ -1,0 +1,41 @@
+#pragma once
+
+#include "base/hash.h"
+#include "base/units.h"
+#include "protocol/records.pb.h"
+#include "render/tile_grid.h"
+
+// The names, sizes and conventions on which all nodes and clients agree.
+namespace ferry {
+
+using WorkerNumber = uint16_t;
+inline constexpr WorkerNumber kNoWorker = 0xffff;
+inline constexpr size_t kMaxWorkers = 8192;
+
+// A job's number, then a hash of all that its pixels depend on. So a tile state left on a disk by
+// another farm's job of the same number can never be taken for one of this job's.
+using JobId = uint64_t;
+JobId job_id(const pb::JobRecord& job);
+constexpr uint32_t job_number(JobId id) { return static_cast<uint32_t>(id >> 32); }
+
+inline constexpr uint64_t kBlobChunkBytes = kMegabyte;
+inline constexpr uint64_t kMaxShotBytes = 24 * kMegabyte;
+inline constexpr int kMaxTilesPerRequest = 64;
+
+inline constexpr uint32_t kTileSide = 32;
+inline constexpr uint32_t kMaxTiles = 1 << 17;
+inline TileGrid film_tiles(const Shot& shot) { return {shot.window(), kTileSide}; }
+
+// A unit is one tile's samples from `first` up to this. The steps are the same for every tile and
+// every home, so whoever traces a tile again passes through the same counts.
+constexpr uint32_t unit_end(uint32_t first, uint32_t samples) {
+  const uint32_t step = first == 0 ? 1 : first == 1 ? 3 : min(first, 32U);
+  return min(first + step, samples);
+}
+
+// Throw BadInput if the text is not an id.
+BlobId blob_id(const std::string& hex);
+inline BlobId blob_id(const pb::BlobRef& blob) { return blob_id(blob.id()); }
+pb::BlobRef blob_ref(const BlobId& id, uint64_t bytes);
+
+}  // namespace ferry

@@ -1,0 +1,1 @@
+ferry_layer(store USES net render)

@@ -1,0 +1,156 @@
+#include "store/blob_store.h"
+
+#include "base/error.h"
+#include "base/math.h"
+#include "base/units.h"
+
+namespace ferry {
+namespace {
+
+std::string final_name(const BlobId& id) { return "blobs/" + id.hex(); }
+std::string partial_name(const BlobId& id) { return "incoming/" + id.hex(); }
+
+}  // namespace
+
+BlobStore::BlobStore(Disk& disk) : disk_(disk) {
+  for (const Disk::Entry& entry : disk.list("incoming")) disk.remove("incoming/" + entry.name);
+  for (const Disk::Entry& entry : disk.list("blobs")) {
+    if (const std::optional<BlobId> id = BlobId::parse(entry.name)) {
+      listed_[*id] = entry.bytes;
+      unread_.insert(*id);
+    }
+  }
+}
+
+bool BlobStore::has(const BlobId& id) const {
+  const std::lock_guard lock(mutex_);
+  return listed_.contains(id);
+}
+
+std::vector<BlobId> BlobStore::ids() const {
+  const std::lock_guard lock(mutex_);
+  std::vector<BlobId> ids;
+  ids.reserve(listed_.size());
+  for (const auto& entry : listed_) ids.push_back(entry.first);
+  return ids;
+}
+
+uint64_t BlobStore::size_of(const BlobId& id) const {
+  const std::lock_guard lock(mutex_);
+  const auto found = listed_.find(id);
+  if (found == listed_.end()) throw Failure("{} is not here", name_of(id));
+  return found->second;
+}
+
+Bytes BlobStore::read(const BlobId& id) const {
+  Bytes blob(size_of(id));
+  read_part(id, 0, blob);
+  if (BlobId::of(blob) != id) {
+    doubt(id);
+    throw Failure("{} fails its checksum", name_of(id));
+  }
+  const std::lock_guard lock(mutex_);
+  unread_.erase(id);
+  return blob;
+}
+
+void BlobStore::read_part(const BlobId& id, uint64_t offset, std::span<uint8_t> into) const {
+  const Disk::Range range{offset, into};
+  read_parts(id, {&range, 1});
+}
+
+void BlobStore::read_parts(const BlobId& id, std::span<const Disk::Range> ranges) const {
+  size_of(id);
+  try {
+    disk_.read(final_name(id), ranges);
+  } catch (const Error& error) {
+    doubt(id);
+    throw Failure("{}", error.what());
+  }
+}
+
+BlobId BlobStore::put(ByteView blob) {
+  const BlobId id = BlobId::of(blob);
+  write_chunk(id, blob.size(), 0, blob);
+  return id;
+}
+
+void BlobStore::write_chunk(const BlobId& id, uint64_t size, uint64_t offset, ByteView chunk) {
+  if (offset > size || chunk.size() > size - offset)
+    throw BadInput("{} has no such chunk", name_of(id));
+  const std::lock_guard one_writer(writer_of(id));
+  if (has(id)) return;
+  const std::string partial = partial_name(id);
+  try {
+    if (chunk.size() == size) disk_.remove(partial);
+    disk_.write_at(partial, offset, chunk);
+    if (offset + chunk.size() < size) return;
+    if (!(offset == 0 ? BlobId::of(chunk) == id : matches(partial, id, size))) {
+      disk_.remove(partial);
+      throw BadInput("{} arrived damaged or incomplete", name_of(id));
+    }
+    disk_.commit(partial, final_name(id));
+  } catch (const Failure&) {
+    ++write_failures_;
+    disk_.remove(partial);
+    throw;
+  }
+  const std::lock_guard lock(mutex_);
+  listed_[id] = size;
+  doubted_.erase(id);
+  ++changes_;
+}
+
+void BlobStore::doubt(const BlobId& id) const {
+  const std::lock_guard lock(mutex_);
+  if (auto entry = listed_.extract(id)) {
+    doubted_.insert(std::move(entry));
+    ++changes_;
+  }
+}
+
+bool BlobStore::scrub() {
+  std::unique_lock lock(mutex_);
+  if (doubted_.empty() && unread_.empty()) return false;
+  const BlobId id = doubted_.empty() ? *unread_.begin() : doubted_.begin()->first;
+  lock.unlock();
+  const std::lock_guard one_writer(writer_of(id));
+  lock.lock();
+  unread_.erase(id);
+  if (!listed_.contains(id) && !doubted_.contains(id)) return true;
+  const uint64_t size = listed_.contains(id) ? listed_[id] : doubted_[id];
+  lock.unlock();
+
+  // A disk that fails to read at all throws. Its blob may yet be the last copy, so it stays.
+  bool intact = false;
+  try {
+    intact = matches(final_name(id), id, size);
+  } catch (const Failure&) {
+    doubt(id);
+    throw;
+  }
+  if (!intact) disk_.remove(final_name(id));
+  lock.lock();
+  if (intact != listed_.contains(id)) ++changes_;
+  doubted_.erase(id);
+  listed_.erase(id);
+  if (intact) listed_[id] = size;
+  return true;
+}
+
+bool BlobStore::matches(const std::string& file, const BlobId& id, uint64_t size) const {
+  BlobHasher hasher;
+  Bytes piece;
+  try {
+    for (uint64_t offset = 0; offset < size; offset += piece.size()) {
+      piece.resize(min(kMegabyte, size - offset));
+      disk_.read_at(file, offset, piece);
+      hasher.add(piece);
+    }
+  } catch (const BadInput&) {
+    return false;
+  }
+  return hasher.id() == id;
+}
+
+}  // namespace ferry

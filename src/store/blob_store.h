@@ -1,0 +1,57 @@
+#pragma once
+
+#include <array>
+#include <atomic>
+#include <map>
+#include <mutex>
+#include <set>
+
+#include "scene/blobs.h"
+#include "store/disk.h"
+
+namespace ferry {
+
+// A worker's blobs. One is listed only once it has been checked against its id and synced, and it
+// is unlisted the moment a read finds it damaged, so that the farm replaces it. Safe on any thread.
+// `has`, `ids` and the counters never touch the disk; the rest blocks, and throws Errors.
+class BlobStore final : public BlobSource, public BlobSink {
+ public:
+  explicit BlobStore(Disk& disk);
+
+  bool has(const BlobId& id) const;
+  std::vector<BlobId> ids() const;
+  uint64_t changes() const { return changes_; }
+  uint64_t write_failures() const { return write_failures_; }
+
+  Bytes read(const BlobId& id) const override;
+  void read_part(const BlobId& id, uint64_t offset, std::span<uint8_t> into) const override;
+  void read_parts(const BlobId& id, std::span<const Disk::Range> ranges) const;
+  std::string name_of(const BlobId& id) const override { return "blob " + id.hex(); }
+
+  BlobId put(ByteView blob) override;
+  // Chunks must come in order. The last one checks the whole, and commits it.
+  void write_chunk(const BlobId& id, uint64_t size, uint64_t offset, ByteView chunk);
+
+  // Stops listing a blob that looks damaged, until `scrub` has read all of it.
+  void doubt(const BlobId& id) const;
+  // Checks one blob that is in doubt, or has not been read since the start: it lists it or deletes
+  // it. False if there was none.
+  bool scrub();
+
+ private:
+  bool matches(const std::string& file, const BlobId& id, uint64_t size) const;
+  uint64_t size_of(const BlobId& id) const;
+  std::mutex& writer_of(const BlobId& id) { return writers_[id.low % writers_.size()]; }
+
+  Disk& disk_;
+  std::array<std::mutex, 16> writers_;
+
+  mutable std::mutex mutex_;
+  mutable std::map<BlobId, uint64_t> listed_;  // Each with its size.
+  mutable std::map<BlobId, uint64_t> doubted_;
+  mutable std::set<BlobId> unread_;
+  mutable std::atomic<uint64_t> changes_ = 0;
+  std::atomic<uint64_t> write_failures_ = 0;
+};
+
+}  // namespace ferry

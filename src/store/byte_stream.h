@@ -1,0 +1,49 @@
+#pragma once
+
+#include <cstring>
+
+#include "base/bytes.h"
+#include "base/error.h"
+#include "render/film.h"
+
+// Records laid end to end, without alignment: the encoding of rays, results and tile states.
+namespace ferry {
+
+template <PlainData T>
+void put(Bytes& out, const T& record, size_t size = sizeof(T)) {
+  out.resize(out.size() + size);
+  std::memcpy(out.data() + out.size() - size, &record, size);
+}
+
+inline void append(Bytes& out, ByteView more) { out.insert(out.end(), more.begin(), more.end()); }
+
+// One byte for the sign and the span of bytes that are not zero, then those bytes.
+void put_sum(Bytes& out, Sum sum);
+
+// Throws BadInput rather than read past the end.
+class ByteReader {
+ public:
+  explicit ByteReader(ByteView bytes) : rest_(bytes) {}
+
+  bool empty() const { return rest_.empty(); }
+  ByteView rest() const { return rest_; }
+
+  ByteView take(size_t size) {
+    if (size > rest_.size()) throw BadInput("a record is cut short");
+    const ByteView taken = rest_.first(size);
+    rest_ = rest_.subspan(size);
+    return taken;
+  }
+  template <PlainData T>
+  T get(size_t size = sizeof(T)) {
+    T record{};
+    std::memcpy(static_cast<void*>(&record), take(size).data(), size);
+    return record;
+  }
+  Sum get_sum();
+
+ private:
+  ByteView rest_;
+};
+
+}  // namespace ferry

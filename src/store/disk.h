@@ -1,0 +1,48 @@
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "base/bytes.h"
+
+namespace ferry {
+
+// A node's own files, named "folder/file". Calls block, so roles make them from offloaded work, on
+// any thread. They throw BadInput for a file that is missing or too short, and Failure for a disk
+// that is full or failing. Nothing stays in the page cache, which counts against a worker's memory.
+class Disk {
+ public:
+  struct Entry {
+    std::string name;  // Within its folder.
+    uint64_t bytes = 0;
+  };
+  struct Space {
+    uint64_t free_bytes = 0;
+    uint64_t volume = 0;  // Equal on nodes that share a file system, and so share the free bytes.
+  };
+  struct Range {
+    uint64_t offset = 0;
+    std::span<uint8_t> into;
+  };
+
+  virtual ~Disk() = default;
+
+  // Sorted by name; nothing for a folder that is not there.
+  virtual std::vector<Entry> list(const std::string& folder) const = 0;
+  virtual void read(const std::string& name, std::span<const Range> ranges) const = 0;
+  void read_at(const std::string& name, uint64_t offset, std::span<uint8_t> into) const {
+    const Range range{offset, into};
+    read(name, {&range, 1});
+  }
+
+  // Makes the file and its folder if need be. A power loss may undo any part of it.
+  virtual void write_at(const std::string& name, uint64_t offset, ByteView bytes) = 0;
+  // Syncs a file and renames it. Once this returns, both survive a power loss.
+  virtual void commit(const std::string& from, const std::string& to) = 0;
+  // Never throws. A power loss may bring the file back.
+  virtual void remove(const std::string& name) = 0;
+
+  virtual Space space() const = 0;
+};
+
+}  // namespace ferry

@@ -1,0 +1,37 @@
+#include "store/tile_state.h"
+
+#include "base/hash.h"
+#include "store/byte_stream.h"
+
+namespace ferry {
+namespace {
+
+constexpr size_t kChecksumBytes = sizeof(uint64_t);
+
+}  // namespace
+
+Bytes encode_tile_state(const TileStateName& name, const TileSums& sums) {
+  Bytes state;
+  state.reserve(sums.sums().size() * 6);
+  put(state, name);
+  for (const Sum sum : sums.sums()) put_sum(state, sum);
+  put(state, hash_bytes(state));
+  return state;
+}
+
+std::optional<TileStateName> check_tile_state(ByteView state) {
+  if (state.size() < sizeof(TileStateName) + kChecksumBytes) return std::nullopt;
+  const ByteView body = state.first(state.size() - kChecksumBytes);
+  if (ByteReader(state.last(kChecksumBytes)).get<uint64_t>() != hash_bytes(body))
+    return std::nullopt;
+  return ByteReader(body).get<TileStateName>();
+}
+
+void add_tile_state(ByteView state, TileSums& sums) {
+  ByteReader reader(state);
+  reader.take(sizeof(TileStateName));
+  for (Sum& sum : sums.sums()) sum += reader.get_sum();
+  if (reader.rest().size() != kChecksumBytes) throw BadInput("a tile's state has the wrong size");
+}
+
+}  // namespace ferry

@@ -1,0 +1,208 @@
+#include "store/tile_store.h"
+
+#include <charconv>
+
+#include "base/hash.h"
+#include "base/units.h"
+#include "store/byte_stream.h"
+
+namespace ferry {
+namespace {
+
+// A file is a count, that many rows, their checksum, and then the states in the same order.
+struct Row {
+  TileStateName name;
+  uint64_t bytes;
+};
+
+constexpr size_t kMaxRows = 256;
+constexpr size_t kMaxFileBytes = 2 * kMegabyte;
+constexpr uint64_t kMaxStateBytes = kMegabyte;
+constexpr const char* kDraft = "tiles/draft";
+
+std::string file_name(uint64_t file) { return fmt::format("tiles/{:016x}", file); }
+uint32_t head_bytes(size_t rows) {
+  return static_cast<uint32_t>(sizeof(uint64_t) * 2 + rows * sizeof(Row));
+}
+
+}  // namespace
+
+TileStore::TileStore(Runtime& runtime, Disk& disk, std::function<void(uint64_t)> on_change)
+    : runtime_(runtime), disk_(disk), on_change_(std::move(on_change)) {
+  for (const Disk::Entry& entry : disk.list("tiles")) {
+    uint64_t file = 0;
+    std::from_chars(entry.name.data(), entry.name.data() + entry.name.size(), file, 16);
+    try {
+      recover(file, entry.bytes);
+    } catch (const Error& error) {
+      if ("tiles/" + entry.name != kDraft)
+        runtime.warn("tiles/{} is lost: {}", entry.name, error.what());
+    }
+    if (!states_in_file_.contains(file)) disk.remove("tiles/" + entry.name);
+  }
+  if (!entries_.empty()) scrub_after({});
+}
+
+void TileStore::recover(uint64_t file, uint64_t bytes) {
+  Bytes head(min<uint64_t>(bytes, head_bytes(kMaxRows)));
+  disk_.read_at(file_name(file), 0, head);
+  ByteReader reader(head);
+  const size_t count = min<uint64_t>(reader.get<uint64_t>(), kMaxRows);
+  ByteReader rows(reader.take(count * sizeof(Row)));
+  if (reader.get<uint64_t>() != hash_bytes(rows.rest())) throw BadInput("it fails its checksum");
+
+  for (uint64_t offset = head_bytes(count); !rows.empty();) {
+    const Row row = rows.get<Row>();
+    if (row.bytes > kMaxStateBytes || offset + row.bytes > bytes) throw BadInput("it is cut short");
+    const Entry entry{nullptr, file, static_cast<uint32_t>(offset),
+                      static_cast<uint32_t>(row.bytes)};
+    if (entries_.emplace(row.name, entry).second) ++states_in_file_[file];
+    offset += row.bytes;
+  }
+}
+
+// Reads what survived a restart, one state at a time, so that a damaged one is found and replaced.
+void TileStore::scrub_after(const TileStateName& name) {
+  const auto next = entries_.upper_bound(name);
+  if (next == entries_.end()) return;
+  get(next->first, [this, checked = next->first](const State&) {
+    runtime_.after(1ms, [this, checked] { scrub_after(checked); });
+  });
+}
+
+void TileStore::put(const TileStateName& name, State state) {
+  if (state->size() > kMaxStateBytes || !entries_.emplace(name, Entry{state}).second) return;
+  unsynced_bytes_ += state->size();
+  waiting_.emplace_back(name, std::move(state));
+  write_next();
+}
+
+void TileStore::write_next() {
+  if (writing_ || waiting_.empty()) return;
+  writing_ = true;
+  Batch batch;
+  for (size_t bytes = 0; !waiting_.empty() && batch.size() < kMaxRows && bytes < kMaxFileBytes;) {
+    bytes += waiting_.front().second->size();
+    batch.push_back(std::move(waiting_.front()));
+    waiting_.pop_front();
+  }
+
+  const uint64_t file = runtime_.random() | 1;
+  const auto write = [&disk = disk_, file, batch] {
+    Bytes content;
+    ferry::put(content, uint64_t{batch.size()});
+    for (const auto& [name, state] : batch) ferry::put(content, Row{name, state->size()});
+    ferry::put(content, hash_bytes(ByteView(content).subspan(sizeof(uint64_t))));
+    for (const auto& entry : batch) append(content, *entry.second);
+    disk.remove(kDraft);
+    disk.write_at(kDraft, 0, content);
+    disk.commit(kDraft, file_name(file));
+    return true;
+  };
+  runtime_.offload(Runtime::Pool::kDisk, write, [this, file, batch](const Result<bool>& result) {
+    if (!result.value) runtime_.warn("cannot keep tiles: {}", result.error);
+    finish_write(file, batch, result.value.has_value());
+  });
+}
+
+void TileStore::finish_write(uint64_t file, const Batch& batch, bool succeeded) {
+  writing_ = false;
+  write_failures_ += succeeded ? 0 : 1;
+  states_in_file_[file] = 1;
+  uint32_t offset = head_bytes(batch.size());
+  for (const auto& [name, state] : batch) {
+    const auto bytes = static_cast<uint32_t>(state->size());
+    unsynced_bytes_ -= bytes;
+    if (const auto entry = entries_.find(name); entry != entries_.end() && entry->second.unsynced) {
+      if (succeeded) {
+        entry->second = {nullptr, file, offset, bytes};
+        ++states_in_file_[file];
+      } else {
+        entries_.erase(entry);
+      }
+    }
+    offset += bytes;
+  }
+  release(file);
+  write_next();
+  for (size_t i = 0; i < batch.size(); ++i) {
+    if (i == 0 || batch[i].first.job != batch[i - 1].first.job) on_change_(batch[i].first.job);
+  }
+}
+
+void TileStore::get(const TileStateName& name, std::function<void(State)> done) {
+  const auto found = entries_.find(name);
+  if (found == entries_.end() || found->second.unsynced) {
+    const State state = found == entries_.end() ? nullptr : found->second.unsynced;
+    runtime_.after({}, [state, done = std::move(done)] { done(state); });
+    return;
+  }
+  const Entry entry = found->second;
+  const auto read = [&disk = disk_, name, entry]() -> State {
+    auto state = std::make_shared<Bytes>(entry.bytes);
+    disk.read_at(file_name(entry.file), entry.offset, *state);
+    if (check_tile_state(*state) != name) throw BadInput("it fails its checksum");
+    return state;
+  };
+  runtime_.offload(
+      Runtime::Pool::kDisk, read,
+      [this, name, entry, done = std::move(done)](const Result<State>& result) {
+        const auto still = entries_.find(name);
+        if (!result.value && still != entries_.end() && still->second.file == entry.file) {
+          runtime_.warn("a state of tile {} is lost: {}", name.tile, result.error);
+          drop(still, std::next(still));
+        }
+        done(result.value.value_or(nullptr));
+      });
+}
+
+uint32_t TileStore::highest(uint64_t job, uint32_t tile) const {
+  const auto after = entries_.upper_bound({job, tile, ~0U});
+  if (after == entries_.begin()) return 0;
+  const TileStateName& last = std::prev(after)->first;
+  return last.job == job && last.tile == tile ? last.samples : 0;
+}
+
+std::vector<TileStateName> TileStore::synced(uint64_t job) const {
+  std::vector<TileStateName> names;
+  for (auto i = entries_.lower_bound({job}); i != entries_.end() && i->first.job == job; ++i) {
+    if (!i->second.unsynced) names.push_back(i->first);
+  }
+  return names;
+}
+
+std::vector<uint64_t> TileStore::jobs() const {
+  std::vector<uint64_t> jobs;
+  for (auto i = entries_.begin(); i != entries_.end();
+       i = entries_.upper_bound({jobs.back(), ~0U, ~0U})) {
+    jobs.push_back(i->first.job);
+  }
+  return jobs;
+}
+
+void TileStore::drop_below(const TileStateName& name) {
+  drop(entries_.lower_bound({name.job, name.tile}), entries_.lower_bound(name));
+}
+
+void TileStore::drop_job(uint64_t job) {
+  drop(entries_.lower_bound({job}), entries_.upper_bound({job, ~0U, ~0U}));
+}
+
+void TileStore::drop(Entries::iterator first, Entries::iterator last) {
+  if (first == last) return;
+  const uint64_t job = first->first.job;
+  for (auto i = first; i != last; ++i) {
+    if (!i->second.unsynced) release(i->second.file);
+  }
+  entries_.erase(first, last);
+  on_change_(job);
+}
+
+void TileStore::release(uint64_t file) {
+  if (--states_in_file_.at(file) > 0) return;
+  states_in_file_.erase(file);
+  runtime_.run_in(
+      Runtime::Pool::kDisk, [&disk = disk_, file] { disk.remove(file_name(file)); }, [] {});
+}
+
+}  // namespace ferry

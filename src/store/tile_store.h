@@ -1,0 +1,68 @@
+#pragma once
+
+#include <deque>
+#include <map>
+
+#include "net/runtime.h"
+#include "store/disk.h"
+#include "store/tile_state.h"
+
+namespace ferry {
+
+// The tile states that a worker keeps. Those that arrive while one file is being synced go into the
+// next file together, so a sync serves many. A state that was dropped may come back after a
+// restart, which does no harm. Used on the loop.
+class TileStore {
+ public:
+  using State = std::shared_ptr<const Bytes>;
+
+  // Blocks, to read what the disk has. `on_change` is told of a job whose synced states changed.
+  TileStore(Runtime& runtime, Disk& disk, std::function<void(uint64_t job)> on_change);
+
+  // The state must have passed its check. It can be read at once, but counts as kept only when
+  // `synced` lists it. If the disk refuses it, it is forgotten.
+  void put(const TileStateName& name, State state);
+  // Answers with nothing if the state is not here, or is damaged, and then forgets it.
+  void get(const TileStateName& name, std::function<void(State)> done);
+
+  bool has(const TileStateName& name) const { return entries_.contains(name); }
+  // Zero if it has none.
+  uint32_t highest(uint64_t job, uint32_t tile) const;
+  std::vector<TileStateName> synced(uint64_t job) const;
+  std::vector<uint64_t> jobs() const;
+
+  void drop_below(const TileStateName& name);
+  void drop_job(uint64_t job);
+
+  uint64_t unsynced_bytes() const { return unsynced_bytes_; }
+  uint64_t write_failures() const { return write_failures_; }
+
+ private:
+  struct Entry {
+    State unsynced;
+    uint64_t file = 0;
+    uint32_t offset = 0;
+    uint32_t bytes = 0;
+  };
+  using Entries = std::map<TileStateName, Entry>;
+  using Batch = std::vector<std::pair<TileStateName, State>>;
+
+  void recover(uint64_t file, uint64_t bytes);
+  void write_next();
+  void finish_write(uint64_t file, const Batch& batch, bool succeeded);
+  void drop(Entries::iterator first, Entries::iterator last);
+  void release(uint64_t file);
+  void scrub_after(const TileStateName& name);
+
+  Runtime& runtime_;
+  Disk& disk_;
+  std::function<void(uint64_t)> on_change_;
+  Entries entries_;
+  std::map<uint64_t, uint32_t> states_in_file_;
+  std::deque<std::pair<TileStateName, State>> waiting_;
+  bool writing_ = false;
+  uint64_t unsynced_bytes_ = 0;
+  uint64_t write_failures_ = 0;
+};
+
+}  // namespace ferry

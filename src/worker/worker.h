@@ -1,0 +1,34 @@
+#pragma once
+
+#include <memory>
+
+#include "net/runtime.h"
+#include "net/transport.h"
+#include "store/disk.h"
+
+namespace ferry {
+
+struct WorkerOptions {
+  std::string name;    // Unique in the farm, and the same after a restart.
+  std::string domain;  // Workers with the same label may fail together.
+  std::vector<Address> coordinators;
+  uint64_t memory = 0;   // At least MemoryBudget::kLeastCap.
+  uint32_t threads = 1;  // Those of the runtime's compute pool.
+  uint64_t kernel = 0;   // kernel_probe()
+  // It may not join this farm, for the reason given.
+  std::function<void(const std::string&)> on_refused;
+};
+
+// Holds regions and tiles, and traces rays. It starts at once, and works for as long as the loop
+// runs. Stop the runtime, its pools too, before destroying it. It may be killed at any moment.
+class Worker {
+ public:
+  Worker(WorkerOptions options, Runtime& runtime, Transport& transport, Disk& disk);
+  ~Worker();
+
+ private:
+  class Parts;
+  std::unique_ptr<Parts> parts_;
+};
+
+}  // namespace ferry
