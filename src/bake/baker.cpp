@@ -140,6 +140,7 @@ SceneDescription Baker::finish() {
   const uint64_t regions = 2 * bytes / region_size;
   budget.set_aside(regions * kRecordMemory, fmt::format("listing about {} regions", regions));
   whole.regions = bake_spilled(std::move(cells), context, state.scratch, budget);
+  state.scratch.close();
   release_free_memory();
   return scene;
 }

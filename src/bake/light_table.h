@@ -1,5 +1,7 @@
 #pragma once
 
+#include <oneapi/tbb/mutex.h>
+
 #include <mutex>
 
 #include "bake/image_baker.h"
@@ -30,7 +32,7 @@ class LightTable {
   void trim();
 
   size_t limit_;
-  std::mutex mutex_;
+  tbb::mutex mutex_;
   std::vector<EmissiveTriangle> lights_;
   std::optional<LightPrecedence> first_dropped_;
 };

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <oneapi/tbb/mutex.h>
+
 #include <deque>
 #include <mutex>
 #include <optional>
@@ -37,7 +39,7 @@ class MaterialTable {
   const std::deque<BakedMaterial>& all() const { return materials_; }
 
  private:
-  std::mutex mutex_;
+  tbb::mutex mutex_;
   std::deque<BakedMaterial> materials_;
   std::unordered_map<BlobId, uint32_t> numbers_;
 };

@@ -12,12 +12,25 @@ Scratch::Scratch(const std::filesystem::path& folder) {
   }
 }
 
-Scratch::Extent Scratch::write(ByteView bytes) {
+Scratch::Extent Scratch::find_room(uint32_t bytes) {
+  const bool is_slot = bytes > kBatchBytes / 2;
+  if (is_slot) {
+    const std::lock_guard lock(mutex_);
+    if (!free_slots_.empty()) {
+      const Extent slot = free_slots_.back();
+      free_slots_.pop_back();
+      return {slot.offset, bytes, slot.file, true};
+    }
+  }
   static std::atomic<uint32_t> threads = 0;
-  thread_local const uint32_t file = threads++ % kFiles;
-  const Extent extent{ends_[file].fetch_add(bytes.size()), static_cast<uint32_t>(bytes.size()),
-                      file};
-  files_[file].write_at(extent.offset, bytes);
+  thread_local const auto file = static_cast<uint16_t>(threads++ % kFiles);
+  return {ends_[file].fetch_add(is_slot ? kBatchBytes : bytes), bytes, file, is_slot};
+}
+
+Scratch::Extent Scratch::write(ByteView bytes) {
+  FERRY_ASSERT(bytes.size() <= kBatchBytes);
+  const Extent extent = find_room(static_cast<uint32_t>(bytes.size()));
+  files_[extent.file].write_at(extent.offset, bytes);
   return extent;
 }
 
@@ -26,7 +39,9 @@ void Scratch::read(const Extent& extent, void* into) const {
 }
 
 void Scratch::discard(const Extent& extent) {
-  files_[extent.file].discard(extent.offset, extent.bytes);
+  if (!extent.is_slot) return;
+  const std::lock_guard lock(mutex_);
+  free_slots_.push_back(extent);
 }
 
 }  // namespace ferry

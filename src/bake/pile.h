@@ -1,14 +1,20 @@
 #pragma once
 
+#include <oneapi/tbb/mutex.h>
+
 #include <array>
 #include <atomic>
 #include <mutex>
+#include <utility>
 
 #include "base/file.h"
 #include "base/math.h"
 #include "base/units.h"
 
 namespace ferry {
+
+// Below the size from which the allocator goes to the system for each block.
+inline constexpr size_t kBatchBytes = 120 * kKilobyte;
 
 // Temporary bytes on disk. Its files have no names, so they vanish however the process ends. It is
 // safe to share between threads.
@@ -17,25 +23,30 @@ class Scratch {
   struct Extent {
     uint64_t offset;
     uint32_t bytes;
-    uint32_t file;
+    uint16_t file;
+    bool is_slot;  // It starts a space of kBatchBytes, which can be used again.
   };
 
   explicit Scratch(const std::filesystem::path& folder);
 
+  // Of kBatchBytes at most.
   Extent write(ByteView bytes);
   void read(const Extent& extent, void* into) const;
-  // Gives the space back to the disk.
   void discard(const Extent& extent);
+  // Gives all the space back to the disk. Nothing may follow.
+  void close() { files_.clear(); }
 
  private:
   // Writes to one file take turns in the kernel, so threads get different ones.
-  static constexpr size_t kFiles = 16;
+  static constexpr size_t kFiles = 32;
+
+  Extent find_room(uint32_t bytes);
 
   std::vector<File> files_;
   std::array<std::atomic<uint64_t>, kFiles> ends_{};
+  tbb::mutex mutex_;
+  std::vector<Extent> free_slots_;
 };
-
-inline constexpr size_t kBatchBytes = 120 * kKilobyte;
 
 // Records on disk, in batches, in no particular order. First any threads append; then, after
 // `seal`, any threads read.
@@ -53,23 +64,29 @@ class Pile {
   }
 
   void append(std::span<const T> records) {
-    while (records.size() >= kBatchRecords / 2) {
+    while (records.size() > kBatchRecords / 2) {
       const size_t count = min(records.size(), kBatchRecords);
-      const Scratch::Extent extent = scratch_.write(bytes_of(records.first(count)));
+      write(records.first(count));
       records = records.subspan(count);
-      const std::lock_guard lock(mutex_);
-      add_extent(extent);
     }
     if (records.empty()) return;
-    const std::lock_guard lock(mutex_);
-    if (buffer_.capacity() == 0) return add_extent(scratch_.write(bytes_of(records)));
-    if (buffer_.size() + records.size() > kBatchRecords) flush();
+    std::unique_lock lock(mutex_);
+    if (buffer_.capacity() == 0) {
+      lock.unlock();
+      return write(records);
+    }
+    std::vector<T> full;
+    if (buffer_.size() + records.size() > kBatchRecords) {
+      full.reserve(kBatchRecords);
+      std::swap(full, buffer_);
+    }
     buffer_.insert(buffer_.end(), records.begin(), records.end());
+    lock.unlock();
+    write(full);
   }
 
   void seal() {
-    flush();
-    buffer_.shrink_to_fit();
+    write(std::exchange(buffer_, {}));
     extents_.shrink_to_fit();
   }
 
@@ -96,14 +113,12 @@ class Pile {
   }
 
  private:
-  void flush() {
-    if (!buffer_.empty()) add_extent(scratch_.write(bytes_of(buffer_)));
-    buffer_.clear();
-  }
-
-  void add_extent(const Scratch::Extent& extent) {
+  void write(std::span<const T> records) {
+    if (records.empty()) return;
+    const Scratch::Extent extent = scratch_.write(bytes_of(records));
+    const std::lock_guard lock(mutex_);
     size_ += extent.bytes / sizeof(T);
-    if (!extents_.empty()) {
+    if (!extent.is_slot && !extents_.empty()) {
       Scratch::Extent& last = extents_.back();
       if (last.file == extent.file && last.offset + last.bytes == extent.offset &&
           last.bytes + extent.bytes <= kBatchBytes) {
@@ -115,7 +130,7 @@ class Pile {
   }
 
   Scratch& scratch_;
-  std::mutex mutex_;
+  tbb::mutex mutex_;
   std::vector<T> buffer_;
   std::vector<Scratch::Extent> extents_;
   uint64_t size_ = 0;

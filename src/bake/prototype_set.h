@@ -1,5 +1,7 @@
 #pragma once
 
+#include <oneapi/tbb/mutex.h>
+
 #include <map>
 
 #include "bake/image_baker.h"
@@ -49,7 +51,7 @@ class PrototypeSet {
   uint64_t light_share() const;
 
   Scratch& scratch_;
-  std::mutex mutex_;
+  tbb::mutex mutex_;
   std::map<AssetKey, Prototype> prototypes_;
   size_t buffered_ = 0;
 };

@@ -34,11 +34,11 @@ class Numbering {
 
  private:
   uint32_t& find(const T& record) {
-    uint64_t hash = 0;
+    uint64_t sum = 0;
     for (const uint64_t word : std::bit_cast<std::array<uint64_t, sizeof(T) / 8>>(record)) {
-      hash = scramble(hash + word);
+      sum = std::rotl(sum, 23) + word * 0x9e3779b97f4a7c15;
     }
-    for (;; ++hash) {
+    for (uint64_t hash = scramble(sum);; ++hash) {
       uint32_t& slot = slots_[hash & (slots_.size() - 1)];
       if (slot == kNone || std::memcmp(&records_[slot], &record, sizeof(T)) == 0) return slot;
     }
@@ -106,6 +106,7 @@ void RegionBuilder::add_triangles(std::span<const LooseTriangle> triangles,
     if (i + kLookAhead < pieces.size() && pieces[i + kLookAhead].item < triangles.size()) {
       const LooseTriangle& coming = triangles[pieces[i + kLookAhead].item];
       __builtin_prefetch(&coming.corners);
+      __builtin_prefetch(&coming.uvs);
       __builtin_prefetch(&coming.mesh);
     }
     if (pieces[i].item >= triangles.size()) continue;

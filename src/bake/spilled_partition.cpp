@@ -34,7 +34,7 @@ std::vector<Piece> sample_of(SpilledCell& spilled, MemoryBudget& budget) {
   const uint64_t last_rank = kAll / max(spilled.size(), kPassSample) * kPassSample;
   constexpr uint64_t kMost = kPassSample + kPassSample / 4;
   RankedPieces sample(kMost);
-  std::mutex mutex;
+  tbb::mutex mutex;
   const auto gather = [&](auto items) {
     for (const auto& item : items) {
       const uint64_t rank = rank_of(item);

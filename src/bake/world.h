@@ -1,5 +1,7 @@
 #pragma once
 
+#include <oneapi/tbb/mutex.h>
+
 #include "bake/light_table.h"
 #include "bake/prototype_set.h"
 
@@ -53,7 +55,7 @@ class World {
 
   Pile<UnroundedTriangle> triangles_;
   Pile<UnplacedInstance> instances_;
-  std::mutex mutex_;
+  tbb::mutex mutex_;
   Bounds bounds_;
   uint64_t emissive_triangles_ = 0;
 };

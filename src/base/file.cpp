@@ -92,14 +92,6 @@ void File::sync() {
 
 void File::drop_cache() const { ::posix_fadvise(descriptor_, 0, 0, POSIX_FADV_DONTNEED); }
 
-void File::discard(uint64_t offset, uint64_t size) {
-  constexpr uint64_t kBlock = 4096;
-  const auto start = static_cast<off_t>((offset + kBlock - 1) / kBlock * kBlock);
-  const auto end = static_cast<off_t>((offset + size) / kBlock * kBlock);
-  if (start >= end) return;
-  ::fallocate(descriptor_, FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE, start, end - start);
-}
-
 AtomicFile::AtomicFile(const fs::path& path)
     : draft_name_(path), draft_(File::create(draft_name_.path(), path)) {}
 

@@ -30,8 +30,6 @@ class File {
   void sync();
   // Gives back the page cache that holds the file, so that it does not count as resident.
   void drop_cache() const;
-  // Frees the whole blocks of a range that will not be read again, if the file system can.
-  void discard(uint64_t offset, uint64_t size);
 
  private:
   friend class AtomicFile;
