@@ -62,9 +62,7 @@ void Baker::add_mesh(Mesh mesh, const Transform& transform, AssetKey prototype,
 void Baker::add_instance(uint64_t id, AssetKey prototype, const Transform& to_world,
                          const std::string& place) {
   FERRY_ASSERT(id != 0 && prototype != 0);
-  if (state_->world.add_instance(id, prototype, to_world, place)) {
-    state_->prototypes.count_instance(prototype);
-  }
+  state_->world.add_instance(id, prototype, to_world, place);
 }
 
 void Baker::add_texture(ImageSource source) {
@@ -94,7 +92,6 @@ std::unique_ptr<SpilledCell> Baker::State::settle(SceneDescription& scene, uint6
   budget.set_aside(LightTable::memory(table_size), "the table of lights");
   LightTable lights(table_size);
   auto root = std::make_unique<SpilledCell>(scratch);
-  scene.origin = world.choose_origin(prototypes, budget);
   scene.whole.counts +=
       world.settle_triangles(scene.origin, materials, images, budget, *root, lights);
   scene.whole.cut_instances =
@@ -112,8 +109,9 @@ SceneDescription Baker::finish() {
   }
   SceneDescription scene;
   ScenePart& whole = scene.whole;
-  whole.counts = state.prototypes.seal();
   SceneCounts expected = state.world.seal();
+  scene.origin = state.world.survey(state.prototypes, budget);
+  whole.counts = state.prototypes.seal();
   expected += whole.counts;
 
   release_free_memory();

@@ -46,13 +46,13 @@ BakedMaterial bake_material(const Material& material, const std::string& place) 
 
 MaterialTable::Entry MaterialTable::intern(const Material& material, const std::string& place) {
   const BlobId key = fingerprint(material);
+  if (const auto found = entries_.find(key); found != entries_.end()) return found->second;
   const std::lock_guard lock(mutex_);
-  auto found = numbers_.find(key);
-  if (found == numbers_.end()) {
-    materials_.push_back(bake_material(material, place));
-    found = numbers_.emplace(key, static_cast<uint32_t>(materials_.size() - 1)).first;
-  }
-  return {found->second, materials_[found->second]};
+  if (const auto found = entries_.find(key); found != entries_.end()) return found->second;
+  materials_.push_back(bake_material(material, place));
+  const Entry entry{static_cast<uint32_t>(materials_.size() - 1), materials_.back()};
+  entries_.emplace(key, entry);
+  return entry;
 }
 
 }  // namespace ferry

@@ -1,11 +1,10 @@
 #pragma once
 
-#include <oneapi/tbb/mutex.h>
+#include <tbb/concurrent_unordered_map.h>
 
 #include <deque>
 #include <mutex>
 #include <optional>
-#include <unordered_map>
 
 #include "bake/source.h"
 #include "base/hash.h"
@@ -39,9 +38,9 @@ class MaterialTable {
   const std::deque<BakedMaterial>& all() const { return materials_; }
 
  private:
-  tbb::mutex mutex_;
+  std::mutex mutex_;
   std::deque<BakedMaterial> materials_;
-  std::unordered_map<BlobId, uint32_t> numbers_;
+  tbb::concurrent_unordered_map<BlobId, Entry> entries_;
 };
 
 }  // namespace ferry

@@ -63,7 +63,9 @@ void release_free_memory();
 // Calls `body(index)` in parallel, for bodies so long that each is worth a task of its own.
 template <typename Body>
 void for_each_index(size_t count, Body body) {
-  tbb::parallel_for(size_t{0}, count, body, tbb::simple_partitioner());
+  // A loop within another that fails must not return as if it were done.
+  tbb::task_group_context context(tbb::task_group_context::isolated);
+  tbb::parallel_for(size_t{0}, count, body, tbb::simple_partitioner(), context);
 }
 
 enum class Scan { kKeep, kConsume };

@@ -6,12 +6,17 @@
 #include "base/packing.h"
 
 namespace ferry {
+namespace {
+
+const Material kPlain;
+
+}  // namespace
 
 PlacedMesh::PlacedMesh(const Mesh& mesh, const Transform& transform, MaterialTable& materials,
                        const std::string& place)
     : mesh_(mesh),
       transform_(transform),
-      material_(materials.intern(mesh.material ? *mesh.material : Material{}, place)),
+      material_(materials.intern(mesh.material ? *mesh.material : kPlain, place)),
       mirrors_(transform.mirrors()),
       keeps_uvs_(!mesh.uvs.empty() && material().needs_uvs()),
       normal_transform_(cofactors(transform.linear)) {

@@ -55,15 +55,15 @@ void PrototypeSet::add_mesh(AssetKey key, const PlacedMesh& mesh, const std::str
   if (emits(mesh.material())) prototype.baked.emissive_triangles += count;
 }
 
-void PrototypeSet::count_instance(AssetKey key) {
-  const std::lock_guard lock(mutex_);
-  ++prototypes_[key].instances;
+const PrototypeSet::Prototype* PrototypeSet::count_instance(AssetKey key) {
+  const auto found = prototypes_.find(key);
+  if (found == prototypes_.end() || found->second.baked.triangles == 0) return nullptr;
+  ++found->second.instances;
+  return &found->second;
 }
 
 SceneCounts PrototypeSet::seal() {
-  std::erase_if(prototypes_, [](const auto& entry) {
-    return entry.second.instances == 0 || entry.second.baked.triangles == 0;
-  });
+  std::erase_if(prototypes_, [](const auto& entry) { return entry.second.instances == 0; });
   SceneCounts counts;
   for (auto& [key, prototype] : prototypes_) {
     prototype.spilled->triangles.seal();
@@ -143,7 +143,7 @@ SpilledCells PrototypeSet::bake(BakeContext& context, MemoryBudget& budget,
     Prototype& prototype = *whole[index];
     const std::unique_ptr<SpilledCell> spilled = std::move(prototype.spilled);
     const std::string what = fmt::format("{}: baking this prototype whole, for its {} instances,",
-                                         prototype.place, prototype.instances);
+                                         prototype.place, prototype.instances.load());
     budget.run(memory_to_bake_whole(spilled->size()), what, [&] {
       BakedPrototype baked =
           bake_whole(spilled->prototype, {spilled->triangles.take_all()}, context);

@@ -20,7 +20,7 @@ class PrototypeSet {
   struct Prototype {
     // Its asset is set only if it is not cut, and its lights are a share of the table.
     BakedPrototype baked;
-    uint64_t instances = 0;
+    std::atomic<uint64_t> instances = 0;
     bool is_cut = false;
     std::string place;  // Of one of its meshes.
     uint64_t meshes = 0;
@@ -29,12 +29,13 @@ class PrototypeSet {
 
   explicit PrototypeSet(Scratch& scratch) : scratch_(scratch) {}
 
-  // These two are safe from many threads.
+  // Safe from many threads.
   void add_mesh(AssetKey key, const PlacedMesh& mesh, const std::string& place);
-  void count_instance(AssetKey key);
-
-  // Ends the additions, and forgets the prototypes that draw nothing.
+  // After the last mesh; safe from many threads. Null if the prototype has no triangles.
+  const Prototype* count_instance(AssetKey key);
+  // After the last instance. It forgets the prototypes that draw nothing.
   SceneCounts seal();
+
   size_t size() const { return prototypes_.size(); }
   // Null if it draws nothing.
   const Prototype* find(AssetKey key) const;

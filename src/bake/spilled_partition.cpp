@@ -13,6 +13,13 @@ constexpr uint64_t kPassSample = Split::kSampleSize << kLevelsPerPass;
 // The write buffers of those cells. The sample takes less, and is gone by then.
 constexpr uint64_t kPassMemory = kBatchBytes << kLevelsPerPass;
 
+template <typename T>
+std::vector<T> concatenated(std::vector<std::vector<T>> runs) {
+  std::vector<T> all;
+  for (std::vector<T>& run : runs) std::ranges::move(run, std::back_inserter(all));
+  return all;
+}
+
 // The most items of a cell that one thread is to load.
 uint64_t loadable_items(uint64_t total, uint64_t region_size, uint64_t memory) {
   // Bigger cells would gain nothing, and fall out of the cache.
@@ -28,20 +35,22 @@ uint64_t loadable_items(uint64_t total, uint64_t region_size, uint64_t memory) {
   return items;
 }
 
-// The pieces of about kPassSample of a cell's items: all those below some rank.
-std::vector<Piece> sample_of(SpilledCell& spilled, MemoryBudget& budget) {
-  constexpr uint64_t kAll = ~uint64_t{0};
-  const uint64_t last_rank = kAll / max(spilled.size(), kPassSample) * kPassSample;
-  constexpr uint64_t kMost = kPassSample + kPassSample / 4;
-  RankedPieces sample(kMost);
+// The pieces of about `count` of a cell's items: all those below some rank.
+std::vector<Piece> sample_of(SpilledCell& spilled, uint64_t count, MemoryBudget& budget) {
+  const uint64_t last_rank = ~uint64_t{0} / max(spilled.size(), count) * count;
+  // Only repeated ids can stray this far from the count, and sorting reports those.
+  const uint64_t most = 2 * count;
+  RankedPieces sample(most);
   tbb::mutex mutex;
-  const auto gather = [&](auto items) {
-    for (const auto& item : items) {
-      const uint64_t rank = rank_of(item);
-      if (rank > last_rank) continue;
-      const std::lock_guard lock(mutex);
-      // Only repeated ids can fill it, and sorting reports those.
-      if (sample.size() < kMost) sample.add(intersection(box_of(item), spilled.cell.bounds), rank);
+  const auto gather = [&]<typename T>(std::span<const T> items) {
+    std::vector<const T*> chosen;
+    for (const T& item : items) {
+      if (rank_of(item) <= last_rank) chosen.push_back(&item);
+    }
+    const std::lock_guard lock(mutex);
+    for (const T* item : chosen) {
+      if (sample.size() == most) break;
+      sample.add(intersection(box_of(*item), spilled.cell.bounds), rank_of(*item));
     }
   };
   scan(spilled.triangles, Scan::kKeep, budget, gather);
@@ -56,7 +65,8 @@ class Division {
   // Below the first level, a cell is split only if the sample shows about `ample_items` in it.
   Division(SpilledCell& parent, uint64_t ample_items, Scratch& scratch, MemoryBudget& budget)
       : parent_(parent), scratch_(scratch), budget_(budget) {
-    const std::vector<Piece> sample = sample_of(parent, budget);
+    const uint64_t count = 2 * Split::kSampleSize * divide_up(parent.size(), ample_items);
+    const std::vector<Piece> sample = sample_of(parent, min(count, kPassSample), budget);
     least_sample_ = max(Split::kSampleSize, ample_items * sample.size() / parent.size());
     grow(parent.cell, sample);
   }
@@ -136,6 +146,28 @@ class Division {
   SpilledCells children_;
 };
 
+// Replaces each cell of more than `loadable` items by smaller ones, several at a time.
+SpilledCells divide_once(SpilledCells cells, uint64_t loadable, uint64_t ample, Scratch& scratch,
+                         MemoryBudget& budget) {
+  const uint64_t lanes = clamp<uint64_t>(budget.available() * 2 / 3 / kPassMemory, 1,
+                                         tbb::this_task_arena::max_concurrency());
+  budget.set_aside(lanes * kPassMemory, "sorting the scene on disk");
+  std::vector<SpilledCells> replacements(cells.size());
+  std::atomic<size_t> next = 0;
+  for_each_index(lanes, [&](size_t) {
+    for (size_t index = next++; index < cells.size(); index = next++) {
+      std::unique_ptr<SpilledCell> cell = std::move(cells[index]);
+      if (cell->size() <= loadable) {
+        replacements[index].push_back(std::move(cell));
+      } else {
+        replacements[index] = Division(*cell, ample, scratch, budget).deal();
+      }
+    }
+  });
+  budget.give_back(lanes * kPassMemory);
+  return concatenated(std::move(replacements));
+}
+
 SpilledCells divide_until_loadable(SpilledCells cells, uint64_t region_size, Scratch& scratch,
                                    MemoryBudget& budget) {
   uint64_t total = 0;
@@ -144,22 +176,10 @@ SpilledCells divide_until_loadable(SpilledCells cells, uint64_t region_size, Scr
   // A cell that bake_cell would leave whole must not be split. The chance that a whole sample
   // doubles a count is below 1e-40.
   const uint64_t ample = max(loadable * 7 / 8, 2 * most_region_items(region_size));
-
-  budget.set_aside(kPassMemory, "sorting the scene on disk");
-  SpilledCells done;
-  std::ranges::reverse(cells);
-  while (!cells.empty()) {
-    std::unique_ptr<SpilledCell> cell = std::move(cells.back());
-    cells.pop_back();
-    if (cell->size() <= loadable) {
-      done.push_back(std::move(cell));
-      continue;
-    }
-    SpilledCells children = Division(*cell, ample, scratch, budget).deal();
-    std::move(children.rbegin(), children.rend(), std::back_inserter(cells));
+  while (std::ranges::any_of(cells, [&](const auto& cell) { return cell->size() > loadable; })) {
+    cells = divide_once(std::move(cells), loadable, ample, scratch, budget);
   }
-  budget.give_back(kPassMemory);
-  return done;
+  return cells;
 }
 
 }  // namespace
@@ -178,10 +198,7 @@ std::vector<RegionSummary> bake_spilled(SpilledCells cells, const BakeContext& c
     });
     for (RegionSummary& region : baked[index]) region.prototype = spilled.prototype;
   });
-
-  std::vector<RegionSummary> regions;
-  for (std::vector<RegionSummary>& run : baked) std::ranges::move(run, std::back_inserter(regions));
-  return regions;
+  return concatenated(std::move(baked));
 }
 
 }  // namespace ferry

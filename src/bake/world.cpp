@@ -24,31 +24,27 @@ Vec3d origin_for(Vec3d lower, Vec3d upper) {
 
 }  // namespace
 
-World::World(Scratch& scratch) : triangles_(scratch), instances_(scratch) {
-  triangles_.start_buffering();
-  instances_.start_buffering();
-}
+World::World(Scratch& scratch)
+    : triangles_(scratch), instances_(scratch), intakes_([this] {
+        return Intake{PileWriter(triangles_), PileWriter(instances_)};
+      }) {}
 
 void World::add_mesh(const PlacedMesh& mesh) {
-  Bounds bounds;
-  PileWriter writer(triangles_);
+  Intake& intake = intakes_.local();
   for (size_t index = 0; index < mesh.size(); ++index) {
     const UnroundedTriangle triangle = mesh.triangle(index);
-    for (const Vec3d& corner : triangle.corners) bounds.add(corner);
-    writer.add(triangle);
+    for (const Vec3d& corner : triangle.corners) intake.bounds.add(corner);
+    intake.triangles.add(triangle);
   }
-  writer.flush();
-  const std::lock_guard lock(mutex_);
-  bounds_.add(bounds);
-  if (emits(mesh.material())) emissive_triangles_ += mesh.size();
+  if (emits(mesh.material())) intake.emissive_triangles += mesh.size();
 }
 
-bool World::add_instance(uint64_t id, AssetKey prototype, const Transform& to_world,
+void World::add_instance(uint64_t id, AssetKey prototype, const Transform& to_world,
                          const std::string& place) {
   if (!is_finite(to_world.linear) || !is_finite(to_world.translation)) {
     throw BadInput("{}: the instance's transform has a number that is not finite", place);
   }
-  if (cofactors(to_world.linear) == Matrix3d{{}, {}, {}}) return false;
+  if (cofactors(to_world.linear) == Matrix3d{{}, {}, {}}) return;
   if (!is_finite(to_float(to_world.linear.inverse()))) {
     throw BadInput("{}: the instance's transform is singular: it flattens its object", place);
   }
@@ -56,11 +52,17 @@ bool World::add_instance(uint64_t id, AssetKey prototype, const Transform& to_wo
   const size_t kept = min(place.size(), instance.place.size() - 1);
   place.copy(instance.place.data(), kept, place.size() - kept);
   if (kept < place.size()) std::fill_n(instance.place.begin(), 3, '.');
-  instances_.append({&instance, 1});
-  return true;
+  intakes_.local().instances.add(instance);
 }
 
 SceneCounts World::seal() {
+  for (Intake& intake : intakes_) {
+    intake.triangles.flush();
+    intake.instances.flush();
+    bounds_.add(intake.bounds);
+    emissive_triangles_ += intake.emissive_triangles;
+  }
+  intakes_.clear();
   triangles_.seal();
   instances_.seal();
   return {.triangles = triangles_.size(), .emissive_triangles = emissive_triangles_};
@@ -81,11 +83,11 @@ World::Bounds World::bounds_of(const UnplacedInstance& instance, const Box& obje
   return bounds;
 }
 
-Vec3d World::choose_origin(const PrototypeSet& prototypes, MemoryBudget& budget) {
+Vec3d World::survey(PrototypeSet& prototypes, MemoryBudget& budget) {
   scan(instances_, Scan::kKeep, budget, [&](std::span<const UnplacedInstance> batch) {
     Bounds bounds;
     for (const UnplacedInstance& instance : batch) {
-      if (const auto* prototype = prototypes.find(instance.prototype)) {
+      if (const auto* prototype = prototypes.count_instance(instance.prototype)) {
         bounds.add(bounds_of(instance, prototype->baked.bounds));
       }
     }

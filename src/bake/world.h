@@ -1,6 +1,7 @@
 #pragma once
 
 #include <oneapi/tbb/mutex.h>
+#include <tbb/enumerable_thread_specific.h>
 
 #include "bake/light_table.h"
 #include "bake/prototype_set.h"
@@ -15,13 +16,14 @@ class World {
 
   // These two are safe from many threads.
   void add_mesh(const PlacedMesh& mesh);
-  // False if the instance is shrunk to nothing. Throws BadInput that starts with `place`.
-  bool add_instance(uint64_t id, AssetKey prototype, const Transform& to_world,
+  // Throws BadInput that starts with `place`.
+  void add_instance(uint64_t id, AssetKey prototype, const Transform& to_world,
                     const std::string& place);
 
   // Ends the additions. The counts are of meshes alone, and include any collapsed triangles.
   SceneCounts seal();
-  Vec3d choose_origin(const PrototypeSet& prototypes, MemoryBudget& budget);
+  // Counts each prototype's instances, and returns the scene's origin.
+  Vec3d survey(PrototypeSet& prototypes, MemoryBudget& budget);
 
   // These two round to scene space, and move what they round into `root`.
   SceneCounts settle_triangles(Vec3d origin, const MaterialTable& materials,
@@ -51,10 +53,19 @@ class World {
     }
   };
 
+  // What one thread has added.
+  struct Intake {
+    PileWriter<UnroundedTriangle> triangles;
+    PileWriter<UnplacedInstance> instances;
+    Bounds bounds;
+    uint64_t emissive_triangles = 0;
+  };
+
   static Bounds bounds_of(const UnplacedInstance& instance, const Box& object_bounds);
 
   Pile<UnroundedTriangle> triangles_;
   Pile<UnplacedInstance> instances_;
+  tbb::enumerable_thread_specific<Intake> intakes_;
   tbb::mutex mutex_;
   Bounds bounds_;
   uint64_t emissive_triangles_ = 0;
