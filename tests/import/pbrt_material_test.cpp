@@ -1,0 +1,148 @@
+#include <complex>
+
+#include "import/pbrt_fixture.h"
+
+namespace ferry::testing {
+namespace {
+
+using ::testing::ElementsAre;
+using ::testing::HasSubstr;
+
+class PbrtMaterial : public PbrtTest {
+ protected:
+  void SetUp() override { write_image("a.pfm", {{0.125f, 0.25f}, {0.5f, 1}}); }
+
+  const SurfaceParameters& parameters(const std::string& text) {
+    load_world(fmt::format("{} {}", text, kTriangle));
+    return only_mesh().mesh.material->parameters;
+  }
+
+  const TextureBinding& binding(TextureTarget target) const {
+    const auto& bindings = only_mesh().mesh.material->bindings;
+    return bindings.at(std::ranges::find(bindings, target, &TextureBinding::target) -
+                       bindings.begin());
+  }
+
+  // The nearest texel.
+  Rgba look_up(TextureTarget target, Vec2f uv) const {
+    const TextureBinding& bound = binding(target);
+    const auto& images = target == TextureTarget::kAlpha ? sink->masks : sink->textures;
+    const TexelImage image = images.at(bound.texture).load();
+    const auto texel = [](float at, float size) { return (at - std::floor(at)) * size; };
+    const Vec2f at = bound.transform.point(uv);
+    return image.at(texel(at.x, image.width), texel(at.y, image.height));
+  }
+
+  // Of a diffuse material whose reflectance is the texture "t".
+  float reflectance(const std::string& textures, Vec2f uv) {
+    const float factor =
+        parameters(textures + R"( Material "diffuse" "texture reflectance" "t")").base_color.g;
+    return factor * look_up(TextureTarget::kBaseColor, uv).color.g;
+  }
+
+  const std::string image_ = R"( "imagemap" "string filename" "a.pfm" )";
+};
+
+TEST_F(PbrtMaterial, RoughnessIsRemappedUnlessToldNot) {
+  const std::string coated = R"(Material "coateddiffuse" "float roughness" 0.0625 )";
+  EXPECT_EQ(parameters(coated).coat_roughness, 0.5f);
+  const SurfaceParameters& raw = parameters(coated + R"("bool remaproughness" "false")");
+  EXPECT_EQ(std::tuple(raw.coat_roughness, raw.coat_weight, raw.specular_weight),
+            std::tuple(0.25f, 1, 0));
+}
+
+TEST_F(PbrtMaterial, AMetalReflectsAsItsIndexSays) {
+  const SurfaceParameters& metal =
+      parameters(R"(Material "conductor" "rgb eta" [1.5 1.5 1.5] "rgb k" [7 7 7])");
+  const auto fresnel = [](double cosine) {
+    const std::complex<double> n(1.5, 7);
+    const auto inside = std::sqrt(1.0 - (1 - cosine * cosine) / (n * n));
+    return (std::norm((cosine - n * inside) / (cosine + n * inside)) +
+            std::norm((n * cosine - inside) / (n * cosine + inside))) /
+           2;
+  };
+  EXPECT_EQ(metal.metalness, 1);
+  EXPECT_NEAR(metal.base_color.g, fresnel(1), 1e-6);
+  const double schlick = fresnel(1) + (1 - fresnel(1)) * std::pow(6.0 / 7, 5);
+  EXPECT_NEAR(metal.specular_color.g * schlick, fresnel(1.0 / 7), 1e-6);
+  EXPECT_THAT(parameters(R"(Material "conductor" "rgb reflectance" [.2 .5 .9])").base_color,
+              is_color(0.2f, 0.5f, 0.9f));
+}
+
+TEST_F(PbrtMaterial, GlassAndLeaves) {
+  const SurfaceParameters glass = parameters(R"(Material "dielectric" "float eta" 1.25)");
+  EXPECT_EQ(std::tuple(glass.transmission_weight, glass.ior, glass.roughness, glass.thin_walled),
+            std::tuple(1, 1.25f, 0, 0));
+  EXPECT_EQ(glass.base_color, Rgb::gray(1));
+  EXPECT_TRUE(parameters(R"(Material "thindielectric")").thin_walled);
+  EXPECT_EQ(parameters(R"(Material "diffusetransmission" "float scale" 2)").diffuse_transmission,
+            Rgb::gray(0.5f));
+}
+
+TEST_F(PbrtMaterial, AMixBlendsParameters) {
+  const SurfaceParameters& mixed = parameters(R"(
+      MakeNamedMaterial "a" "string type" "diffuse"
+      MakeNamedMaterial "b" "string type" "conductor" "float roughness" 0.0625
+      Material "mix" "string materials" ["a" "b"] "float amount" 0.25)");
+  EXPECT_EQ(std::tuple(mixed.metalness, mixed.roughness), std::tuple(0.25f, 0.5f));
+  EXPECT_THAT(warnings, ElementsAre(HasSubstr("scene.pbrt:4: Material \"mix\"")));
+}
+
+TEST_F(PbrtMaterial, NamesMayBeDefinedAfterTheirUse) {
+  load_world(R"(Texture "early" "spectrum" "constant" "rgb value" [.1 .2 .3] NamedMaterial "m" )" +
+             kTriangle + R"(
+      MakeNamedMaterial "m" "string type" "diffuse" "texture reflectance" "late"
+      Texture "late" "spectrum" "scale" "texture tex" "early" "float scale" 2)");
+  EXPECT_THAT(only_mesh().mesh.material->parameters.base_color, is_color(0.2f, 0.4f, 0.6f));
+}
+
+TEST_F(PbrtMaterial, VRunsUpAnImage) {
+  const std::string t = R"(Texture "t" "spectrum")" + image_;
+  EXPECT_EQ(reflectance(t, {0.25f, 0.25f}), 0.5f);
+  EXPECT_EQ(reflectance(t, {0.25f, 0.75f}), 0.125f);
+  EXPECT_EQ(reflectance(t + R"("float uscale" 3 "float vdelta" 0.5)", {0.25f, 0.1f}), 0.25f);
+  EXPECT_EQ(reflectance(t + R"("float scale" 0.5 "bool invert" true)", {0.25f, 0.25f}), 0.75f);
+  EXPECT_EQ(reflectance(t + R"("float scale" 4)", {0.25f, 0.25f}), 1);
+  EXPECT_THAT(only_mesh().mesh.uvs, ElementsAre(Vec2f{0, 0}, Vec2f{1, 0}, Vec2f{1, 1}));
+}
+
+TEST_F(PbrtMaterial, TextureGraphsAreFolded) {
+  const std::string a = R"(Texture "a" "float")" + image_;
+  EXPECT_EQ(reflectance(a + R"(Texture "t" "spectrum" "mix" "rgb tex1" [1 1 1] "rgb tex2" [.5 .5 .5]
+                                       "texture amount" "a")",
+                        {0.25f, 0.25f}),
+            0.75f);
+  EXPECT_EQ(
+      reflectance(a + R"(Texture "t" "spectrum" "scale" "texture tex" "a" "texture scale" "a")",
+                  {0.25f, 0.25f}),
+      0.25f);
+  const std::string checks = R"(Texture "t" "spectrum" "checkerboard" "float uscale" 10 )";
+  EXPECT_EQ(reflectance(checks, {0.05f, 0.5f}), 1);
+  EXPECT_EQ(reflectance(checks, {0.15f, 0.5f}), 0);
+  EXPECT_EQ(reflectance(checks, {0.15f, -0.5f}), 1);
+  EXPECT_THAT(warnings, ElementsAre());
+  EXPECT_NEAR(reflectance(a + checks + R"("texture tex2" "a")", {0.35f, 0.25f}), 0.6f, 0.01f);
+  EXPECT_THAT(warnings, ElementsAre(HasSubstr("resampled")));
+}
+
+TEST_F(PbrtMaterial, NumbersMayBeImages) {
+  load_world(R"(Texture "a" "float")" + image_ + R"(
+      Texture "low" "float" "scale" "texture tex" "a" "float scale" 0.01
+      Material "conductor" "texture roughness" "a" "bool remaproughness" false
+               "texture displacement" "low" )" +
+             kTriangle + R"("texture alpha" "a")");
+  EXPECT_EQ(look_up(TextureTarget::kRoughness, {0.75f, 0.75f}).color.r, 0.5f);
+  EXPECT_EQ(binding(TextureTarget::kBump).strength, 0.01f);
+  EXPECT_NEAR(look_up(TextureTarget::kAlpha, {0.75f, 0.75f}).alpha, 0.25f, 0.005f);
+}
+
+TEST_F(PbrtMaterial, ImagesOfOneNameInTwoFoldersStayApart) {
+  write_image("other/a.pfm", {{0}});
+  parameters(R"(Texture "a" "spectrum")" + image_ + R"(
+      Texture "b" "spectrum" "imagemap" "string filename" "other/a.pfm"
+      Material "diffusetransmission" "texture reflectance" "a" "texture transmittance" "b")");
+  EXPECT_EQ(sink->textures.size(), 2);
+}
+
+}  // namespace
+}  // namespace ferry::testing

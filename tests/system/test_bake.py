@@ -1,0 +1,174 @@
+"""ferry bake, from the outside: what it refuses, what it shares, and what it keeps in memory."""
+
+import gzip
+import json
+import os
+import resource
+
+import numpy
+
+from harness import FERRY, FerryTest, read_exr
+
+CAMERA = 'LookAt 0 3 6  0 0 0  0 1 0 Camera "perspective" "float fov" 40\n'
+WORLD = """
+Texture "paint" "spectrum" "imagemap" "string filename" "paint.pfm"
+Material "diffuse" "texture reflectance" "paint"
+Shape "plymesh" "string filename" "ground.ply"
+ObjectBegin "ball" Shape "sphere" "float radius" 0.5 ObjectEnd
+ObjectInstance "ball"
+"""
+LAMP = """
+AttributeBegin AreaLightSource "diffuse" Translate {} 3 0 Shape "sphere" "float radius" 0.2
+Shape "trianglemesh" "point3 P" [0 1 0 1 1 0 0 1 1] AttributeEnd
+"""
+
+
+def ground(side):
+    """A binary PLY file of side x side quads."""
+    x, z = numpy.meshgrid(*[numpy.linspace(-2, 2, side + 1)] * 2)
+    height = numpy.random.default_rng(1).random(x.shape) / side
+    vertices = numpy.stack([x, height, z, 0 * x, 1 + 0 * x, 0 * x, x, z], axis=-1).astype("<f4")
+    first = numpy.arange(x.size).reshape(x.shape)[:-1, :-1].ravel()
+    faces = numpy.zeros(first.size, [("count", "u1"), ("corners", "<i4", 4)])
+    faces["count"] = 4
+    faces["corners"] = first[:, None] + [0, side + 1, side + 2, 1]
+    header = [
+        "ply\nformat binary_little_endian 1.0",
+        f"element vertex {x.size}",
+        *(f"property float {name}" for name in "x y z nx ny nz u v".split()),
+        f"element face {first.size}\nproperty list uchar int vertex_indices\nend_header\n",
+    ]
+    return "\n".join(header).encode() + vertices.tobytes() + faces.tobytes()
+
+
+class BakeTest(FerryTest):
+    def scene(self, name, lights="", camera=CAMERA, world=WORLD):
+        path = self.write(name, f"{camera}WorldBegin\n{lights}{world}")
+        self.write(path.parent / "ground.ply", ground(100))
+        self.write(path.parent / "paint.pfm", b"Pf\n1 1\n-1\n" + numpy.float32(0.5).tobytes())
+        return name
+
+    def blobs(self, folder):
+        """All but the index, which holds the shots."""
+        names = {path.name for path in (self.folder / folder / "blobs").glob("*/*")}
+        names.remove(self.info(folder)["id"])
+        return names
+
+    def info(self, folder):
+        return json.loads(self.ferry("info", folder, "--json").stdout)
+
+
+class Sharing(BakeTest):
+    def test_camera_and_lights_change_no_blob(self):
+        self.scene("a/scene.pbrt", LAMP.format(0))
+        lights = LAMP.format(1) + LAMP.format(2) + 'LightSource "point"\n'
+        self.scene("far/away/night.pbrt", lights, "Scale -1 1 1 " + CAMERA)
+        self.ferry("bake", "a/scene.pbrt", "-o", "one", "--region-size", "64KB", "--threads", 1)
+        self.ferry("bake", self.folder / "far/away/night.pbrt", "-o", "two", "--region-size", "64KB")
+        self.assertGreater(len(self.blobs("one")), 10)
+        self.assertEqual(self.blobs("one"), self.blobs("two"))
+        self.assertEqual([self.info("one")["name"], self.info("two")["name"]], ["a", "night"])
+        self.assertEqual([shot["name"] for shot in self.info("one")["shots"]], ["default"])
+
+    def test_several_files_become_shots(self):
+        self.scene("day.pbrt", LAMP.format(0))
+        self.scene("night.pbrt", LAMP.format(1) + LAMP.format(2))
+        self.ferry("bake", "day.pbrt", "night.pbrt", "-o", "both")
+        self.ferry("bake", "night.pbrt", "-o", "alone")
+        self.assertEqual([shot["name"] for shot in self.info("both")["shots"]], ["day", "night"])
+        small = ["--resolution", "32x24", "--spp", 2]
+        self.ferry("render", "both", "--shot", "night", "-o", "both.exr", *small)
+        self.ferry("render", "alone", "-o", "alone.exr", *small)
+        self.ferry("diff", "both.exr", "alone.exr")
+
+    def test_files_that_differ_in_more_are_refused(self):
+        self.scene("a.pbrt")
+        self.scene("moved.pbrt", "Translate 0 0 1e-3")
+        self.assert_fails(["bake", "a.pbrt", "moved.pbrt", "-o", "out"], "moved.pbrt", "geometry")
+        self.scene("repainted/b.pbrt")
+        self.write("repainted/paint.pfm", b"Pf\n1 1\n-1\n" + numpy.float32(1).tobytes())
+        self.assert_fails(["bake", "a.pbrt", "repainted/b.pbrt", "-o", "out"], "b.pbrt", "textures")
+
+    def test_gzip_changes_nothing(self):
+        self.ferry("bake", self.scene("a.pbrt"), "-o", "plain")
+        self.write("ground.ply", gzip.compress(ground(100)))
+        self.write("world.pbrt.gz", gzip.compress(WORLD.encode()))
+        self.write("a.pbrt.gz", gzip.compress(f'{CAMERA}WorldBegin Import "world.pbrt.gz"'.encode()))
+        self.ferry("bake", "a.pbrt.gz", "-o", "zipped")
+        self.assertEqual(self.info("plain")["id"], self.info("zipped")["id"])
+
+    def test_clang_bakes_the_same_scene(self):
+        lights = LAMP.format(0) + 'LightSource "spot" "blackbody I" 3000 "float power" 9\n'
+        metal = 'Rotate 17 1 2 3 Material "coatedconductor" Shape "cylinder" "float phimax" 100'
+        self.scene("a.pbrt", lights, world=WORLD + metal)
+        self.ferry("bake", "a.pbrt", "-o", "clang", program=self.clang_program())
+        self.ferry("bake", "a.pbrt", "-o", "gcc")
+        self.assertEqual(self.info("gcc")["id"], self.info("clang")["id"])
+
+
+class Defaults(BakeTest):
+    def test_a_bare_model_is_framed_and_lit(self):
+        model = 'Translate 5000 -70 30 Scale 9 9 9 Shape "plymesh" "string filename" "ground.ply"'
+        self.scene("a.pbrt", camera="", world=model)
+        said = self.ferry("bake", "a.pbrt", "-o", "out").stderr
+        self.assertIn("a.pbrt: there is no camera", said)
+        self.assertIn("a.pbrt: there is no light", said)
+        self.ferry("render", "out", "-o", "a.exr", "--resolution", "64x36", "--spp", 4)
+        image = read_exr(self.folder / "a.exr")
+        covered = image["A"] > 0.99
+        self.assertGreater(covered.mean(), 0.1)
+        self.assertEqual(covered.sum(), covered[1:-1, 1:-1].sum())
+        self.assertTrue(0.2 < image.luminance[covered].mean() < 0.9)
+
+    def test_a_baked_emitter_counts_as_a_light(self):
+        self.scene("a.pbrt", 'AreaLightSource "diffuse"')
+        self.assertNotIn("no light", self.ferry("bake", "a.pbrt", "-o", "out").stderr)
+
+
+class BadInput(BakeTest):
+    def refuses(self, *mentions, **options):
+        self.assert_fails(["bake", "a.pbrt", "-o", "out"], *mentions, **options)
+
+    def test_missing_and_unknown_files(self):
+        self.refuses("a.pbrt", "No such file")
+        self.assert_fails(["bake", self.write("a.obj", ""), "-o", "out"], "a.obj", ".pbrt")
+
+    def test_damaged_meshes(self):
+        self.scene("a.pbrt")
+        whole = ground(100)
+        self.write("ground.ply", whole[:-5])
+        self.refuses("a.pbrt:6", "ground.ply: byte", "face 9999", "cut short")
+        self.write("ground.ply", whole[:-4] + numpy.int32(10201).tobytes())
+        self.refuses("a.pbrt:6", "ground.ply: byte", "index 10201")
+        self.write("ground.ply", gzip.compress(whole)[:-100])
+        self.refuses("a.pbrt:6", "ground.ply: byte", "cut short")
+
+    def test_a_damaged_texture(self):
+        self.scene("a.pbrt")
+        self.write("paint.pfm", b"Pf\n1 1\n-1\n" + numpy.float32("nan").tobytes())
+        self.refuses("a.pbrt:4", "paint.pfm")
+
+    def test_a_late_error_spares_the_old_scene(self):
+        self.ferry("bake", self.scene("a.pbrt"), "-o", "out")
+        self.scene("a.pbrt", world=WORLD + 'Include "a.pbrt"')
+        self.refuses("a.pbrt:9", "include loop")
+        self.scene("a.pbrt", world=WORLD + 'Shape "curve"')
+        self.refuses("a.pbrt:9", "curve")
+
+    def test_a_disk_that_fills(self):
+        self.scene("a.pbrt")
+        self.write("ground.ply", ground(400))
+        limit = lambda: resource.setrlimit(resource.RLIMIT_FSIZE, (100_000, 100_000))
+        self.refuses("cannot write", expect=1, preexec_fn=limit)
+
+
+class Streaming(BakeTest):
+    def test_one_mesh_larger_than_memory(self):
+        self.scene("a.pbrt")
+        self.write("ground.ply", ground(1500))
+        self.assertGreater(os.path.getsize(self.folder / "ground.ply"), 100 << 20)
+        # A child's peak starts from its parent's, so a small process in between measures it.
+        bake = ["bake", "a.pbrt", "-o", "out", "--memory", "64MB", "--threads", 4]
+        said = self.ferry("-f", "%M", FERRY, *bake, program="/usr/bin/time").stderr
+        self.assertLess(int(said.split()[-1]), 64 << 10)
+        self.assertGreater(self.info("out")["triangles"], 2 * 1500 * 1500)
