@@ -6,8 +6,10 @@
 #include <nlohmann/json.hpp>
 
 #include "base/error.h"
+#include "base/resources.h"
 #include "base/units.h"
 #include "cli/commands.h"
+#include "cli/local_scene.h"
 #include "cli/options.h"
 #include "cli/progress_bar.h"
 #include "scene/scene_folder.h"
@@ -144,9 +146,10 @@ void print_for_people(const Json& info) {
 }
 
 void show_info(const InfoOptions& options) {
-  const SceneFolder scene(options.scene);
+  const LocalScene local(options.scene, memory_limit() / 2);
+  const SceneFolder& scene = local.folder();
   Json info = describe(scene);
-  if (options.verify) options.threads.run([&] { info["verified_blobs"] = verify_blobs(scene); });
+  if (options.verify) info["verified_blobs"] = verify_blobs(scene);
   if (options.json) {
     fmt::print("{}\n", info.dump(2, ' ', false, Json::error_handler_t::replace));
   } else {
@@ -159,11 +162,13 @@ void show_info(const InfoOptions& options) {
 void add_info_command(CLI::App& program) {
   const auto options = std::make_shared<InfoOptions>();
   CLI::App& command = *program.add_subcommand("info", "Describe a scene");
-  command.add_option("SCENE", options->scene, "A baked folder")->type_name("")->required();
+  command.add_option("SCENE", options->scene, "A baked folder, or a .pbrt, .gltf or .glb file")
+      ->type_name("PATH")
+      ->required();
   command.add_flag("--json", options->json, "Print JSON, with exact figures");
   command.add_flag("--verify", options->verify, "Read every blob and check it against its id");
   options->threads.add_to(command);
-  command.callback([options] { show_info(*options); });
+  command.callback([options] { options->threads.run([&] { show_info(*options); }); });
 }
 
 }  // namespace ferry

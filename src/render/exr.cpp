@@ -23,7 +23,6 @@
 namespace ferry {
 namespace {
 
-constexpr int kZipLevel = 1;
 constexpr uint64_t kMaxValues = uint64_t{1} << 32;
 
 // OpenEXR writes its table of offsets from a destructor, which swallows errors. So it is given
@@ -79,8 +78,8 @@ Imf::FrameBuffer frame_buffer_of(const Image& image) {
 
 Imf::Header header_of(const Image& image) {
   Imf::Header header(box_of({0, 0, image.width, image.height}), box_of(image.window));
-  header.compression() = Imf::ZIP_COMPRESSION;
-  header.zipCompressionLevel() = kZipLevel;
+  // Zip is 30% smaller, and takes four times as long: journal/exr-output.md.
+  header.compression() = Imf::RLE_COMPRESSION;
   Imf::addChromaticities(header, Imf::Chromaticities());
   for (const auto& [name, values] : image.channels) {
     header.channels().insert(name, Imf::Channel(Imf::FLOAT));

@@ -53,6 +53,10 @@ class Info(FerryTest):
         for part in info["id"], "4 unique", "40x30, 7 spp":
             self.assertIn(part, text)
 
+    def test_a_source_file_is_described_as_it_would_be_baked(self):
+        baked = self.bake()
+        self.assertEqual(json.loads(self.ferry("info", "yard.pbrt", "--json").stdout), baked)
+
     def test_an_empty_scene_has_no_bounds(self):
         info = self.bake("WorldBegin")
         self.assertEqual((info["triangles"], info["bounds"]), (0, None))

@@ -1,5 +1,7 @@
 import os
 import shutil
+import signal
+import time
 
 from harness import FERRY, FerryTest
 
@@ -43,3 +45,26 @@ class Usage(FerryTest):
             self.skipTest("qemu-x86_64 is absent")
         arguments = ["-cpu", "Nehalem", FERRY, "--version"]
         self.assert_fails(arguments, "x86-64-v3", expect=1, program="qemu-x86_64")
+
+
+class Interruption(FerryTest):
+    def interrupt_while_writing(self, number):
+        process = self.start(
+            *("generate", "harbor", "--size", "2GB", "--threads", 2, "-o", "harbor"),
+            preexec_fn=lambda: signal.signal(number, signal.SIG_DFL),
+        )
+        while len(list(self.folder.glob(".harbor.*/blobs/*/*"))) < 20:
+            self.assertIsNone(process.poll())
+            time.sleep(0.01)
+        process.send_signal(number)
+        self.assertEqual(process.wait(), -number)
+
+    def test_leaves_nothing(self):
+        self.interrupt_while_writing(signal.SIGINT)
+        self.assertEqual(self.files(), [])
+
+    def test_leaves_an_older_scene_as_it_was(self):
+        self.ferry("bake", self.write("empty.pbrt", "WorldBegin"), "-o", "harbor")
+        before = self.files()
+        self.interrupt_while_writing(signal.SIGTERM)
+        self.assertEqual(self.files(), before)

@@ -1,0 +1,25 @@
+# Beside Cycles
+
+The target is 150,000 paths/s/core on the kitchen at 8 bounces, on a core where Cycles does about
+215,000. bench/README.md has the method.
+
+## Is it the same scene?
+
+Blender reads no pbrt, so `bench/cycles_scene.py` rebuilds the scene. pbrt's coated diffuse has no
+match in Cycles 3.4; it becomes a Principled material whose base is darkened as a coat would darken
+it. At 17 bounces, Cycles' mean red, green and blue were each within 1.2% of the pbrt reference's. At
+8, its mean luminance was 1.2378 and Ferry's 1.2364, and the pictures look alike but for the
+lettering on the bread bin, a very steep bump map. The window dominates those means, so they say
+less than the pictures do.
+
+## Figures
+
+1280 x 720, 32 samples less 4, 8 threads of a 32-core EPYC that was otherwise busy. Two equal Cycles
+runs took 153 and 171 CPU seconds, so trust the speeds to about 10%.
+
+| | Paths/s/core | Noise, median | Noise, RMS |
+|---|---|---|---|
+| Cycles 3.4 | 215,000 | 0.198 | 0.357 |
+| Ferry, first working render (22458ae) | 110,000 | 0.185 | 0.339 |
+
+In that run Ferry cast 6.6 rays a path, and a ray visited 3.2 of the 300 regions.
