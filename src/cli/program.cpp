@@ -21,6 +21,24 @@ constexpr const char* kFooter = R"(Examples:
 `ferry COMMAND --help` describes a command.
 Exit codes: 0 done, 1 failed, 2 bad usage or bad input, 75 refused for now.)";
 
+constexpr size_t kHelpColumns = 100;
+
+// CLI11 indents each line of an option's description, but breaks none.
+class WrappingFormatter final : public CLI::Formatter {
+ public:
+  std::string make_option_desc(const CLI::Option* option) const override {
+    std::string text = option->get_description();
+    const size_t width = kHelpColumns - get_column_width();
+    for (size_t start = 0; text.size() - start > width;) {
+      const size_t end = text.find_last_of(" \n", start + width);
+      if (end == std::string::npos || end < start) break;
+      text[end] = '\n';
+      start = end + 1;
+    }
+    return text;
+  }
+};
+
 // In the order that --help lists them.
 void add_commands(CLI::App& program) {
   add_bake_command(program);
@@ -45,6 +63,7 @@ int run_command(int argc, char** argv) {
   CLI::App program("Ferry: a path tracer for scenes that fit on no one machine.", "ferry");
   program.set_version_flag("--version", "ferry " FERRY_VERSION, "Print the version and exit");
   program.require_subcommand(1);
+  program.formatter(std::make_shared<WrappingFormatter>());
   add_commands(program);
   program.footer(kFooter);  // Only now, or each command would inherit it.
   try {
