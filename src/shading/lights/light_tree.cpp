@@ -1,6 +1,7 @@
 #include "shading/lights/light_tree.h"
 
 #include "base/bytes.h"
+#include "shading/lights/trial.h"
 
 namespace ferry {
 namespace {
@@ -62,12 +63,23 @@ Float8 importance_of_children(const LightNode& node, const Receiver& receiver) {
   if (!receiver.is_lit_from_both_sides()) {
     const Vec3f n = receiver.normal;
     const Angles off_normal = Angles::of_cosine((n.x * x + n.y * y + n.z * z) * inverse_distance);
-    cos_received = off_normal.reduced_by(reach).cos + Receiver::kHorizonSlack;
+    cos_received =
+        (off_normal.reduced_by(reach).cos + Receiver::kHorizonSlack) * (1 - kTrialReceive) +
+        max8(off_normal.cos, broadcast(0)) * kTrialReceive;
   }
 
   const Float8 intensity = decode(node.intensity);
   const Float8 importance =
-      intensity / max8(distance_squared, radius * radius) * cos_emitted * cos_received;
+      kTrialPowerOnly != 0
+          ? intensity
+          : intensity /
+                max8(distance_squared + radius * radius * kTrialSoften,
+                     radius * radius * kTrialFloor) *
+                (cos_emitted * (1 - kTrialEmit) +
+                 kTrialEmit *
+                     max8(broadcast(0),
+                          off_axis.reduced_by(Angles::of_cosine(decode(node.cos_spread))).cos)) *
+                cos_received;
   const auto can_light =
       (intensity > 0) & (cos_emitted >= decode(node.cos_fade)) & (cos_received > 0);
   return can_light ? max8(importance, broadcast(0x1p-100f)) : broadcast(0);

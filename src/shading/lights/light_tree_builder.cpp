@@ -3,6 +3,7 @@
 #include "base/box.h"
 #include "base/error.h"
 #include "shading/lights/light_tree.h"
+#include "shading/lights/trial.h"
 
 namespace ferry {
 namespace {
@@ -46,6 +47,9 @@ struct Tally {
   // whose length is one less the cone's share of the sphere.
   double cost() const {
     const double unfocused = max(share - length(to_double(headings)), share * 0x1p-10);
+    if (kTrialCost == 1) return unfocused * box.half_area();
+    if (kTrialCost == 2) return unfocused * length(to_double(box.extent()));
+    if (kTrialCost == 3) return share * length_squared(to_double(box.extent()));
     return unfocused * length_squared(to_double(box.extent()));
   }
 };
@@ -108,7 +112,7 @@ Split best_split(std::span<const Item> items, int feature) {
 // Puts the left side's items first, and says how many they are.
 size_t divide(std::span<Item> items, bool by_cost) {
   Split best;
-  for (int feature = 0; by_cost && feature < kFeatures; ++feature) {
+  for (int feature = 0; by_cost && feature < kTrialFeatures; ++feature) {
     if (const Split split = best_split(items, feature); split.cost < best.cost) best = split;
   }
   if (best.first_right_bin == 0) return items.size() / 2;
@@ -170,7 +174,7 @@ EmitterBounds enclose(const Group& group, std::span<const EmitterBounds> emitter
     moment += to_double(item.center) * item.share;
     share += item.share;
   }
-  const Vec3f center = to_float(moment / share);
+  const Vec3f center = kTrialBoxCenter != 0 ? group.tally.box.center() : to_float(moment / share);
   const Vec3d axis = normalize_or(to_double(group.tally.headings), {0, 0, 1});
   double radius = 0;
   double cos_spread = 1;
@@ -181,6 +185,11 @@ EmitterBounds enclose(const Group& group, std::span<const EmitterBounds> emitter
     const double cos_apart = dot(axis, normalize(to_double(emitter.axis)));
     cos_spread = min(cos_spread, cos_of_sum(cos_apart, emitter.cos_spread));
     cos_fade = min(cos_fade, emitter.cos_fade);
+  }
+  if (kTrialMean != 0 && group.items.size() > 1) {
+    double flux = 0;
+    for (const Item& item : group.items) flux += item.share * (1 - length(item.heading));
+    share = min(share, flux / max(1e-3, (2 - cos_spread - cos_of_sum(cos_spread, cos_fade)) / 4));
   }
   return {center,         static_cast<float>(radius),
           to_float(axis), static_cast<float>(cos_spread),

@@ -1,5 +1,6 @@
 #include "base/warp.h"
 #include "shading/lights/flat_view.h"
+#include "shading/lights/trial.h"
 
 namespace ferry {
 namespace {
@@ -28,7 +29,7 @@ struct TriangleView : FlatView {
     return max(max(length_squared(b - a), length_squared(c - b)), length_squared(a - c));
   }
   bool is_near() const {
-    return length_squared(a + b + c) < square(3 * kNearEdges) * longest_edge_squared();
+    return length_squared(a + b + c) < square(3.0 * kTrialNear) * longest_edge_squared();
   }
 
   Vec3d a, b, c;
