@@ -44,7 +44,7 @@ float EmitterDisk::pdf(const Receiver& receiver, Vec3f /*direction*/, float dist
 }
 
 EmitterBounds EmitterDisk::bounds(bool two_sided) const {
-  return flat_bounds(center, radius, normal, area_of(*this), two_sided);
+  return flat_bounds(box(), normal, area_of(*this), two_sided);
 }
 
 Box EmitterDisk::box() const {

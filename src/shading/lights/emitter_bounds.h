@@ -1,25 +1,18 @@
 #pragma once
 
-#include "base/vector.h"
+#include "base/box.h"
 
 namespace ferry {
 
 // Where an emitter is, which way it shines and how brightly: all that the light tree knows of it.
 struct EmitterBounds {
-  Vec3f center;
-  float radius = 0;
+  Box box;
   // It is brightest within the spread of its axis, and dark beyond the fade, which is measured on
   // from the spread and is at most a right angle. These defaults shine everywhere.
   Vec3f axis{0, 0, 1};
   float cos_spread = -1;
   float cos_fade = 1;
   double intensity = 0;  // Radiant intensity at its brightest, averaged over the channels.
-
-  // The sphere, grown to cover the rounding of its centre.
-  static EmitterBounds around(Vec3d center, double radius) {
-    const Vec3f rounded = to_float(center);
-    return {rounded, static_cast<float>(radius + length(center - to_double(rounded)))};
-  }
 };
 
 }  // namespace ferry

@@ -29,14 +29,8 @@ struct FlatView {
   }
 };
 
-inline EmitterBounds flat_bounds(Vec3d center, double radius, Vec3f normal, double area,
-                                 bool two_sided) {
-  EmitterBounds bounds = EmitterBounds::around(center, radius);
-  bounds.axis = normal;
-  bounds.cos_spread = two_sided ? -1 : 1;
-  bounds.cos_fade = 0;
-  bounds.intensity = area;
-  return bounds;
+inline EmitterBounds flat_bounds(const Box& box, Vec3f normal, double area, bool two_sided) {
+  return {box, normal, two_sided ? -1.0f : 1.0f, 0, area};
 }
 
 }  // namespace ferry

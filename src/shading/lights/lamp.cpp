@@ -41,7 +41,7 @@ EmitterBounds Lamp::bounds() const {
   const double outer = angle(outer_);
   // Half way through the falloff it is still half as bright.
   const double spread = max(angle((inner_ + outer_) / 2), outer - std::numbers::pi / 2);
-  return {.center = position_,
+  return {.box = {position_, position_},
           .axis = axis_,
           .cos_spread = static_cast<float>(elementary::cos(spread)),
           .cos_fade = static_cast<float>(elementary::cos(outer - spread)),

@@ -47,7 +47,10 @@ Float8 importance_of_children(const LightNode& node, const Receiver& receiver) {
   const Float8 inverse_distance = 1 / _mm256_sqrt_ps(distance_squared);
 
   // How far from its centre, as seen from the receiver, a child reaches.
-  const Float8 radius = decode(node.radius);
+  const Float8 ex = decode(node.half_extent[0]);
+  const Float8 ey = decode(node.half_extent[1]);
+  const Float8 ez = decode(node.half_extent[2]);
+  const Float8 radius = _mm256_sqrt_ps(ex * ex + ey * ey + ez * ez);
   const Float8 sin_reach = radius * inverse_distance;
   const auto is_outside = sin_reach < 1;
   const Angles reach = {is_outside ? Angles::other_leg(sin_reach) : broadcast(-1),
@@ -59,27 +62,42 @@ Float8 importance_of_children(const LightNode& node, const Receiver& receiver) {
   const Float8 cos_emitted =
       off_axis.reduced_by(Angles::of_cosine(decode(node.cos_spread))).reduced_by(reach).cos;
 
+  const auto gap = [](Float8 v, Float8 e) {
+    const Float8 g = max8(max8(v, -v) - e, broadcast(0));
+    return g * g;
+  };
+  const Float8 nearest =
+      max8(gap(x, ex) + gap(y, ey) + gap(z, ez), radius * radius * kTrialFloor + 0x1p-100f);
+  const Float8 distance = distance_squared * inverse_distance;
   Float8 cos_received = broadcast(1);
   if (!receiver.is_lit_from_both_sides()) {
     const Vec3f n = receiver.normal;
-    const Angles off_normal = Angles::of_cosine((n.x * x + n.y * y + n.z * z) * inverse_distance);
-    cos_received =
-        (off_normal.reduced_by(reach).cos + Receiver::kHorizonSlack) * (1 - kTrialReceive) +
-        max8(off_normal.cos, broadcast(0)) * kTrialReceive;
+    const Float8 height = n.x * x + n.y * y + n.z * z;
+    const Float8 depth = std::abs(n.x) * ex + std::abs(n.y) * ey + std::abs(n.z) * ez;
+    const Float8 top = max8(height + depth, broadcast(0));
+    const Float8 mean = height < depth ? top * top / (4 * depth + 0x1p-100f) : height;
+    const Float8 near = _mm256_sqrt_ps(nearest);
+    const Float8 over = kTrialCosine == 0   ? distance
+                        : kTrialCosine == 1 ? near
+                        : kTrialCosine == 2 ? _mm256_sqrt_ps(near * distance)
+                                            : (near + distance) / 2;
+    cos_received = (mean * kTrialReceive + top * (1 - kTrialReceive)) / max8(over, top);
+    cos_received = height + depth + Receiver::kHorizonSlack * (distance + radius) > 0
+                       ? cos_received + kTrialSlack
+                       : broadcast(0);
   }
+  const Float8 falloff =
+      kTrialFalloff == 0 ? max8(distance_squared, radius * radius * kTrialFar)
+      : kTrialFalloff == 1
+          ? _mm256_sqrt_ps(nearest) * (distance_squared * inverse_distance + radius * kTrialFar)
+          : nearest;
 
   const Float8 intensity = decode(node.intensity);
   const Float8 importance =
-      kTrialPowerOnly != 0
-          ? intensity
-          : intensity /
-                max8(distance_squared + radius * radius * kTrialSoften,
-                     radius * radius * kTrialFloor) *
-                (cos_emitted * (1 - kTrialEmit) +
-                 kTrialEmit *
-                     max8(broadcast(0),
-                          off_axis.reduced_by(Angles::of_cosine(decode(node.cos_spread))).cos)) *
-                cos_received;
+      intensity / max8(falloff, broadcast(0x1p-100f)) * cos_received *
+      (cos_emitted * (1 - kTrialEmit) +
+       kTrialEmit *
+           max8(broadcast(0), off_axis.reduced_by(Angles::of_cosine(decode(node.cos_spread))).cos));
   const auto can_light =
       (intensity > 0) & (cos_emitted >= decode(node.cos_fade)) & (cos_received > 0);
   return can_light ? max8(importance, broadcast(0x1p-100f)) : broadcast(0);

@@ -24,7 +24,7 @@ struct alignas(64) LightNode {
   using Lanes = std::array<T, kWidth>;
 
   std::array<Lanes<float>, 3> center;
-  Lanes<ShortFloat> radius;
+  std::array<Lanes<ShortFloat>, 3> half_extent;
   Lanes<ShortFloat> intensity;  // As a share of the whole tree's. Zero in an empty lane.
   std::array<Lanes<int16_t>, 3> axis;
   Lanes<int16_t> cos_spread;
@@ -32,7 +32,7 @@ struct alignas(64) LightNode {
   Lanes<uint32_t> child;
   uint32_t parent_slot;
 };
-static_assert(sizeof(LightNode) == 256);
+static_assert(sizeof(LightNode) == 320);
 
 // Chooses one of many emitters, roughly in proportion to the light that it sheds on a receiver
 // (Conty Estevez and Kulla 2018). Any emitter that could shed some has a chance. The tree is eight

@@ -16,14 +16,13 @@ constexpr uint32_t kHeuristicDepth = 16;
 constexpr double kLeastShare = 0x1p-60;
 
 struct Item {
-  Vec3f center;
-  float radius;
+  Box box;
   // The mean direction of its light: zero if it shines everywhere, and near one for a beam.
   Vec3f heading;
   float share;
   uint32_t emitter;
 
-  float feature(int k) const { return k < 3 ? center[k] : heading[k - 3]; }
+  float feature(int k) const { return k < 3 ? box.lower[k] + box.upper[k] : heading[k - 3]; }
 };
 
 // What the cost of a group depends on. Unlike a bounding cone, it all adds up cheaply.
@@ -32,10 +31,7 @@ struct Tally {
   Vec3f headings;
   float share = 0;
 
-  static Tally of(const Item& item) {
-    const Vec3f reach{item.radius, item.radius, item.radius};
-    return {{item.center - reach, item.center + reach}, item.heading * item.share, item.share};
-  }
+  static Tally of(const Item& item) { return {item.box, item.heading * item.share, item.share}; }
 
   void add(const Tally& other) {
     box.add(other.box);
@@ -168,20 +164,12 @@ Vec3f heading_of(const EmitterBounds& emitter) {
 }
 
 EmitterBounds enclose(const Group& group, std::span<const EmitterBounds> emitters) {
-  Vec3d moment;
-  double share = 0;
-  for (const Item& item : group.items) {
-    moment += to_double(item.center) * item.share;
-    share += item.share;
-  }
-  const Vec3f center = kTrialBoxCenter != 0 ? group.tally.box.center() : to_float(moment / share);
+  double share = group.tally.share;
   const Vec3d axis = normalize_or(to_double(group.tally.headings), {0, 0, 1});
-  double radius = 0;
   double cos_spread = 1;
   float cos_fade = 1;
   for (const Item& item : group.items) {
     const EmitterBounds& emitter = emitters[item.emitter];
-    radius = max(radius, length(to_double(item.center) - to_double(center)) + item.radius);
     const double cos_apart = dot(axis, normalize(to_double(emitter.axis)));
     cos_spread = min(cos_spread, cos_of_sum(cos_apart, emitter.cos_spread));
     cos_fade = min(cos_fade, emitter.cos_fade);
@@ -191,9 +179,7 @@ EmitterBounds enclose(const Group& group, std::span<const EmitterBounds> emitter
     for (const Item& item : group.items) flux += item.share * (1 - length(item.heading));
     share = min(share, flux / max(1e-3, (2 - cos_spread - cos_of_sum(cos_spread, cos_fade)) / 4));
   }
-  return {center,         static_cast<float>(radius),
-          to_float(axis), static_cast<float>(cos_spread),
-          cos_fade,       share};
+  return {group.tally.box, to_float(axis), static_cast<float>(cos_spread), cos_fade, share};
 }
 
 void store(const EmitterBounds& bounds, LightNode& node, uint32_t lane) {
@@ -201,10 +187,12 @@ void store(const EmitterBounds& bounds, LightNode& node, uint32_t lane) {
     return static_cast<int16_t>(std::floor(value * LightNode::kUnit));
   };
   for (int k = 0; k < 3; ++k) {
-    node.center[k][lane] = bounds.center[k];
+    const float center = bounds.box.center()[k];
+    const float half_extent = max(bounds.box.upper[k] - center, center - bounds.box.lower[k]);
+    node.center[k][lane] = center;
+    node.half_extent[k][lane] = ShortFloat(half_extent * (1 + 0x1p-8f));
     node.axis[k][lane] = round_down(bounds.axis[k] + 0.5f / LightNode::kUnit);
   }
-  node.radius[lane] = ShortFloat(bounds.radius * (1 + 0x1p-8f));
   node.intensity[lane] = ShortFloat(static_cast<float>(bounds.intensity));
   node.cos_spread[lane] = round_down(bounds.cos_spread);
   node.cos_fade[lane] = round_down(bounds.cos_fade - 1 / LightNode::kUnit);
@@ -223,7 +211,7 @@ LightTree::LightTree(std::span<const EmitterBounds> emitters)
     const EmitterBounds& emitter = emitters[i];
     if (!(emitter.intensity > 0)) continue;
     const auto share = static_cast<float>(max(kLeastShare, emitter.intensity / intensity_));
-    items.push_back({emitter.center, emitter.radius, heading_of(emitter), share, i});
+    items.push_back({emitter.box, heading_of(emitter), share, i});
   }
   if (items.empty()) return;
 

@@ -70,9 +70,7 @@ float EmitterSphere::pdf(const Receiver& receiver, Vec3f direction, float /*dist
 }
 
 EmitterBounds EmitterSphere::bounds(bool /*two_sided*/) const {
-  EmitterBounds bounds = EmitterBounds::around(center, radius);
-  bounds.intensity = std::numbers::pi * radius * radius;
-  return bounds;
+  return {.box = box(), .intensity = std::numbers::pi * radius * radius};
 }
 
 Box EmitterSphere::box() const {

@@ -12,14 +12,15 @@ inline float trial(const char* name, float otherwise) {
 
 inline const float kTrialNear = trial("NEAR", 2);
 inline const float kTrialOdds = trial("ODDS", 1);
-inline const float kTrialEmit = trial("EMIT", 0);
-inline const float kTrialReceive = trial("RECEIVE", 0);
-inline const float kTrialFloor = trial("FLOOR", 1);
-inline const float kTrialSoften = trial("SOFTEN", 0);
-inline const float kTrialBoxCenter = trial("BOX_CENTER", 0);
-inline const float kTrialFeatures = trial("FEATURES", 6);
-inline const float kTrialPowerOnly = trial("POWER_ONLY", 0);
-inline const float kTrialCost = trial("COST", 0);
+inline const float kTrialEmit = trial("EMIT", 0.75f);
+inline const float kTrialReceive = trial("RECEIVE", 1);
+inline const float kTrialFloor = trial("FLOOR", 0.0001f);
+inline const float kTrialFalloff = trial("FALLOFF", 1);
+inline const float kTrialFar = trial("FAR", 0.5f);
+inline const float kTrialFeatures = trial("FEATURES", 3);
+inline const float kTrialCost = trial("COST", 3);
 inline const float kTrialMean = trial("MEAN", 0);
+inline const float kTrialCosine = trial("COSINE", 1);
+inline const float kTrialSlack = trial("SLACK", 0.03f);
 
 }  // namespace ferry

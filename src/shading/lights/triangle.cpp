@@ -97,13 +97,9 @@ float EmitterTriangle::pdf(const Receiver& receiver, Vec3f /*direction*/, float 
 }
 
 EmitterBounds EmitterTriangle::bounds(bool two_sided) const {
-  const Vec3d centroid =
-      (to_double(corners[0]) + to_double(corners[1]) + to_double(corners[2])) / 3;
-  double radius = 0;
-  for (const Vec3f corner : corners) radius = max(radius, length(to_double(corner) - centroid));
   const Vec3d normal = doubled_area_vector(corners);
-  return flat_bounds(centroid, radius, to_float(normalize_or(normal, {0, 0, 1})),
-                     length(normal) / 2, two_sided);
+  return flat_bounds(box(), to_float(normalize_or(normal, {0, 0, 1})), length(normal) / 2,
+                     two_sided);
 }
 
 std::optional<float> EmitterTriangle::intersect(const Ray& ray) const {
