@@ -22,7 +22,7 @@ struct Rig {
   bool roofed = false;  // No light from infinitely far away arrives.
 
   void add(const auto& source) { shot_lights.push_back({"", source}); }
-  Lights build() const { return {shot_lights, {}, {}, {}, {}}; }
+  Lights build() const { return {shot_lights, {}, {}, {}}; }
 };
 
 Vec3f any_direction(Random& random) { return sample_cone({random.uniform(), random.uniform()}, 2); }

@@ -18,10 +18,9 @@ Frame::Frame(std::shared_ptr<const SceneIndex> index, Shot settings, const BlobL
     : scene(std::move(index)),
       shot(std::move(settings)),
       camera(shot, scene->origin()),
-      lights(shot.lights, scene->lights(), scene->origin(), scene->bounds(),
-             [&](const std::string& image) {
-               return decode_image_blob(load_blob(blob_named(image)), image);
-             }) {}
+      lights(shot.lights, scene->lights(), scene->origin(), [&](const std::string& image) {
+        return decode_image_blob(load_blob(blob_named(image)), image);
+      }) {}
 
 std::vector<BlobId> shot_blobs(const Shot& shot) {
   std::vector<BlobId> blobs;

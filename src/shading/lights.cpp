@@ -3,7 +3,6 @@
 #include <algorithm>
 
 #include "base/error.h"
-#include "shading/lights/trial.h"
 
 namespace ferry {
 namespace {
@@ -15,10 +14,6 @@ double with_more_bits(float u_choice, Vec2f u_point) {
       scramble(std::bit_cast<uint64_t>(u_point) + std::bit_cast<uint32_t>(u_choice));
   const auto steps = static_cast<int64_t>(u_choice * 0x1p24f);
   return static_cast<double>(steps << 29 | static_cast<int64_t>(noise >> 35)) * 0x1p-53;
-}
-
-double odds_of(double guess) {
-  return kTrialOdds == 2 ? guess : kTrialOdds == 1 ? std::sqrt(guess) : guess > 0;
 }
 
 // Always finite, though a speck's density may not be.
@@ -59,11 +54,11 @@ class Lights::Odds {
       : survey_(lights.tree_.survey(receiver)), tree_(lights.infinite_.size()) {
     for (size_t i = 0; i < tree_; ++i) {
       weights_[i] =
-          odds_of(std::visit([&](const auto& light) { return light.irradiance_guess(receiver); },
-                             lights.infinite_[i]));
+          std::sqrt(std::visit([&](const auto& light) { return light.irradiance_guess(receiver); },
+                               lights.infinite_[i]));
       total_ += weights_[i];
     }
-    weights_[tree_] = tree_ == 0 ? 1 : odds_of(survey_.irradiance);
+    weights_[tree_] = tree_ == 0 ? 1 : std::sqrt(survey_.irradiance);
     total_ += weights_[tree_];
   }
 
@@ -91,7 +86,7 @@ class Lights::Odds {
 };
 
 Lights::Lights(std::span<const Light> shot_lights, std::span<const EmissiveTriangle> table,
-               Vec3d scene_origin, const Box& /*scene_bounds*/, const ImageLoader& load_image)
+               Vec3d scene_origin, const ImageLoader& load_image)
     : areas_(shot_lights, scene_origin), table_(table) {
   for (const Light& light : shot_lights) {
     if (const auto* point = std::get_if<PointLight>(&light.source)) {

@@ -18,10 +18,9 @@ class Lights {
   // Gives the image that an EnvironmentLight names.
   using ImageLoader = std::function<TexelImage(const std::string& image)>;
 
-  // `table` is sorted by id, and must outlive this. `scene_bounds` is in scene space, and may be
-  // empty.
+  // `table` is sorted by id, and must outlive this.
   Lights(std::span<const Light> shot_lights, std::span<const EmissiveTriangle> table,
-         Vec3d scene_origin, const Box& scene_bounds, const ImageLoader& load_image);
+         Vec3d scene_origin, const ImageLoader& load_image);
 
   std::optional<LightSample> sample(const Receiver& receiver, Vec2f u_point, float u_choice) const;
 

@@ -12,7 +12,7 @@ inline Lights make_lights(const std::vector<LightSource>& sources,
                           const TexelImage& image = {}, Vec3d scene_origin = {}) {
   std::vector<Light> lights;
   for (const LightSource& source : sources) lights.push_back({"", source});
-  return {lights, table, scene_origin, {}, [&](const std::string& /*name*/) { return image; }};
+  return {lights, table, scene_origin, [&](const std::string& /*name*/) { return image; }};
 }
 
 inline std::optional<LightSample> draw(const Lights& lights, const Receiver& receiver,

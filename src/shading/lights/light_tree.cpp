@@ -1,13 +1,19 @@
 #include "shading/lights/light_tree.h"
 
 #include "base/bytes.h"
-#include "shading/lights/trial.h"
+#include "geometry/triangle.h"
 
 namespace ferry {
 namespace {
 
 // Covers the error in a cosine that comes from a 16-bit axis.
 constexpr float kCosineSlack = 0x1p-14f;
+// Keeps a divisor, or a chance, from being zero.
+constexpr float kTiny = 0x1p-100f;
+// A box counts as no nearer than this share of its radius.
+constexpr float kLeastGap = 1.0f / 16;
+// The cosine that light from just under the horizon counts as having.
+constexpr float kLeastCosine = 1.0f / 64;
 
 __m128i load(const auto& lanes) { return std::bit_cast<__m128i>(lanes); }
 
@@ -35,72 +41,72 @@ struct Angles {
   }
 };
 
-// A guess at each child's irradiance. It is zero only where none of its light can arrive.
-Float8 importance_of_children(const LightNode& node, const Receiver& receiver) {
-  const auto offset = [&](int k) {
-    return _mm256_load_ps(node.center[k].data()) - receiver.position[k];
-  };
-  const Float8 x = offset(0);
-  const Float8 y = offset(1);
-  const Float8 z = offset(2);
-  const Float8 distance_squared = max8(x * x + y * y + z * z, broadcast(0x1p-100f));
-  const Float8 inverse_distance = 1 / _mm256_sqrt_ps(distance_squared);
+Float8 dot(const Point8& a, const Point8& b) {
+  return a.axis[0] * b.axis[0] + a.axis[1] * b.axis[1] + a.axis[2] * b.axis[2];
+}
+Float8 dot(const Point8& a, Vec3f b) { return a.axis[0] * b.x + a.axis[1] * b.y + a.axis[2] * b.z; }
 
-  // How far from its centre, as seen from the receiver, a child reaches.
-  const Float8 ex = decode(node.half_extent[0]);
-  const Float8 ey = decode(node.half_extent[1]);
-  const Float8 ez = decode(node.half_extent[2]);
-  const Float8 radius = _mm256_sqrt_ps(ex * ex + ey * ey + ez * ez);
-  const Float8 sin_reach = radius * inverse_distance;
+// The boxes of a node's children, with the receiver at zero.
+struct ChildBoxes {
+  ChildBoxes(const LightNode& node, Vec3f receiver) {
+    Point8 gap;
+#pragma GCC unroll 3
+    for (int k = 0; k < 3; ++k) {
+      center.axis[k] = _mm256_load_ps(node.center[k].data()) - receiver[k];
+      half_extent.axis[k] = decode(node.half_extent[k]);
+      gap.axis[k] = max8(max8(center.axis[k], -center.axis[k]) - half_extent.axis[k], broadcast(0));
+    }
+    distance = _mm256_sqrt_ps(max8(dot(center, center), broadcast(kTiny)));
+    radius = _mm256_sqrt_ps(dot(half_extent, half_extent));
+    nearest = max8(_mm256_sqrt_ps(max8(dot(gap, gap), broadcast(kTiny))), radius * kLeastGap);
+    farthest = distance + radius;
+  }
+
+  Point8 center;
+  Point8 half_extent;
+  Float8 distance;  // Of the centre.
+  Float8 radius;
+  Float8 nearest;
+  Float8 farthest;
+};
+
+// A guess at the cosine at which light leaves each child. It is zero only if none can.
+Float8 cos_emitted(const LightNode& node, const ChildBoxes& boxes) {
+  const Float8 inverse_distance = 1 / boxes.distance;
+  const Float8 sin_reach = boxes.radius * inverse_distance;
   const auto is_outside = sin_reach < 1;
   const Angles reach = {is_outside ? Angles::other_leg(sin_reach) : broadcast(-1),
                         is_outside ? sin_reach : broadcast(0)};
+  const Point8 axis{{decode(node.axis[0]), decode(node.axis[1]), decode(node.axis[2])}};
+  const Angles from_center =
+      Angles::of_cosine(kCosineSlack - dot(axis, boxes.center) * inverse_distance)
+          .reduced_by(Angles::of_cosine(decode(node.cos_spread)));
+  const Float8 at_best = from_center.reduced_by(reach).cos;
+  const Float8 guess = max8(from_center.cos, broadcast(0)) * 0.75f + at_best * 0.25f;
+  return at_best >= decode(node.cos_fade) ? max8(guess, broadcast(kTiny)) : broadcast(0);
+}
 
-  const Float8 along_axis =
-      decode(node.axis[0]) * x + decode(node.axis[1]) * y + decode(node.axis[2]) * z;
-  const Angles off_axis = Angles::of_cosine(kCosineSlack - along_axis * inverse_distance);
-  const Float8 cos_emitted =
-      off_axis.reduced_by(Angles::of_cosine(decode(node.cos_spread))).reduced_by(reach).cos;
+// The same for the cosine at which it arrives, if the light is spread evenly through its box.
+Float8 cos_received(const Receiver& receiver, const ChildBoxes& boxes) {
+  if (receiver.is_lit_from_both_sides()) return broadcast(1);
+  const Float8 height = dot(boxes.center, receiver.normal);
+  const Float8 half_depth = dot(boxes.half_extent, abs(receiver.normal));
+  const Float8 top = max8(height + half_depth, broadcast(0));
+  const Float8 mean_height = height < half_depth ? top * top / (4 * half_depth + kTiny) : height;
+  const auto is_above_horizon = height + half_depth + Receiver::kHorizonSlack * boxes.farthest > 0;
+  return is_above_horizon ? mean_height / max8(boxes.nearest, top) + kLeastCosine : broadcast(0);
+}
 
-  const auto gap = [](Float8 v, Float8 e) {
-    const Float8 g = max8(max8(v, -v) - e, broadcast(0));
-    return g * g;
-  };
-  const Float8 nearest =
-      max8(gap(x, ex) + gap(y, ey) + gap(z, ez), radius * radius * kTrialFloor + 0x1p-100f);
-  const Float8 distance = distance_squared * inverse_distance;
-  Float8 cos_received = broadcast(1);
-  if (!receiver.is_lit_from_both_sides()) {
-    const Vec3f n = receiver.normal;
-    const Float8 height = n.x * x + n.y * y + n.z * z;
-    const Float8 depth = std::abs(n.x) * ex + std::abs(n.y) * ey + std::abs(n.z) * ez;
-    const Float8 top = max8(height + depth, broadcast(0));
-    const Float8 mean = height < depth ? top * top / (4 * depth + 0x1p-100f) : height;
-    const Float8 near = _mm256_sqrt_ps(nearest);
-    const Float8 over = kTrialCosine == 0   ? distance
-                        : kTrialCosine == 1 ? near
-                        : kTrialCosine == 2 ? _mm256_sqrt_ps(near * distance)
-                                            : (near + distance) / 2;
-    cos_received = (mean * kTrialReceive + top * (1 - kTrialReceive)) / max8(over, top);
-    cos_received = height + depth + Receiver::kHorizonSlack * (distance + radius) > 0
-                       ? cos_received + kTrialSlack
-                       : broadcast(0);
-  }
-  const Float8 falloff =
-      kTrialFalloff == 0 ? max8(distance_squared, radius * radius * kTrialFar)
-      : kTrialFalloff == 1
-          ? _mm256_sqrt_ps(nearest) * (distance_squared * inverse_distance + radius * kTrialFar)
-          : nearest;
-
+// A guess at each child's irradiance, which is zero only where none of its light can arrive. The
+// mean of 1 / distance^2 along a line from near to far is 1 / (near * far).
+Float8 importance_of_children(const LightNode& node, const Receiver& receiver) {
+  const ChildBoxes boxes(node, receiver.position);
   const Float8 intensity = decode(node.intensity);
-  const Float8 importance =
-      intensity / max8(falloff, broadcast(0x1p-100f)) * cos_received *
-      (cos_emitted * (1 - kTrialEmit) +
-       kTrialEmit *
-           max8(broadcast(0), off_axis.reduced_by(Angles::of_cosine(decode(node.cos_spread))).cos));
-  const auto can_light =
-      (intensity > 0) & (cos_emitted >= decode(node.cos_fade)) & (cos_received > 0);
-  return can_light ? max8(importance, broadcast(0x1p-100f)) : broadcast(0);
+  const Float8 emitted = cos_emitted(node, boxes);
+  const Float8 received = cos_received(receiver, boxes);
+  const Float8 importance = intensity / (boxes.nearest * boxes.farthest) * (emitted * received);
+  return min8(min8(intensity, emitted), received) > 0 ? max8(importance, broadcast(kTiny))
+                                                      : broadcast(0);
 }
 
 // Importances as whole numbers of tickets. They add up exactly, so a child is drawn with just the
@@ -111,7 +117,7 @@ class Lottery {
     Float8 most = max8(importance, _mm256_permute2f128_ps(importance, importance, 1));
     most = max8(most, _mm256_permute_ps(most, 0b01'00'11'10));
     most = max8(most, _mm256_permute_ps(most, 0b10'11'00'01));
-    const Float8 share = importance / max8(most, broadcast(0x1p-100f));
+    const Float8 share = importance / max8(most, broadcast(kTiny));
     __m256i sums = _mm256_cvtps_epi32(_mm256_ceil_ps(share * 0x1p27f));
     sums = _mm256_max_epi32(sums, _mm256_srli_epi32(std::bit_cast<__m256i>(importance > 0), 31));
     sums = _mm256_add_epi32(sums, _mm256_slli_si256(sums, 4));

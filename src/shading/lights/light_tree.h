@@ -13,7 +13,7 @@
 namespace ferry {
 
 // The EmitterBounds of up to eight children, rounded outward.
-struct alignas(64) LightNode {
+struct alignas(32) LightNode {
   static constexpr uint32_t kWidth = 8;
   static constexpr float kUnit = 32767;           // One, in a 16-bit field.
   static constexpr uint32_t kEmitter = 1u << 31;  // Marks a child that is not a node.
@@ -32,7 +32,7 @@ struct alignas(64) LightNode {
   Lanes<uint32_t> child;
   uint32_t parent_slot;
 };
-static_assert(sizeof(LightNode) == 320);
+static_assert(sizeof(LightNode) == 288);
 
 // Chooses one of many emitters, roughly in proportion to the light that it sheds on a receiver
 // (Conty Estevez and Kulla 2018). Any emitter that could shed some has a chance. The tree is eight

@@ -3,87 +3,66 @@
 #include "base/box.h"
 #include "base/error.h"
 #include "shading/lights/light_tree.h"
-#include "shading/lights/trial.h"
 
 namespace ferry {
 namespace {
 
 constexpr int kBins = 12;
-constexpr int kFeatures = 6;  // Emitters are told apart by position, or by heading.
 // Below this many levels groups are simply halved, which bounds the time that a build can take.
 constexpr uint32_t kHeuristicDepth = 16;
 // The least share of the whole intensity that an emitter counts as having.
 constexpr double kLeastShare = 0x1p-60;
 
-struct Item {
-  Box box;
-  // The mean direction of its light: zero if it shines everywhere, and near one for a beam.
-  Vec3f heading;
-  float share;
-  uint32_t emitter;
-
-  float feature(int k) const { return k < 3 ? box.lower[k] + box.upper[k] : heading[k - 3]; }
-};
-
-// What the cost of a group depends on. Unlike a bounding cone, it all adds up cheaply.
+// Of one emitter, or of several.
 struct Tally {
   Box box;
-  Vec3f headings;
   float share = 0;
-
-  static Tally of(const Item& item) { return {item.box, item.heading * item.share, item.share}; }
 
   void add(const Tally& other) {
     box.add(other.box);
-    headings += other.headings;
     share += other.share;
   }
+  double cost() const { return share * length_squared(to_double(box.extent())); }
+};
 
-  // Brightness times size times solid angle. Light that fills a cone evenly has a mean direction
-  // whose length is one less the cone's share of the sphere.
-  double cost() const {
-    const double unfocused = max(share - length(to_double(headings)), share * 0x1p-10);
-    if (kTrialCost == 1) return unfocused * box.half_area();
-    if (kTrialCost == 2) return unfocused * length(to_double(box.extent()));
-    if (kTrialCost == 3) return share * length_squared(to_double(box.extent()));
-    return unfocused * length_squared(to_double(box.extent()));
-  }
+struct Item : Tally {
+  uint32_t emitter;
 };
 
 struct Group {
   explicit Group(std::span<Item> members) : items(members) {
-    for (const Item& item : items) tally.add(Tally::of(item));
+    for (const Item& item : items) tally.add(item);
   }
 
   std::span<Item> items;
   Tally tally;
 };
 
-// A cut between two bins of one feature.
+// A cut between two bins along one axis.
 struct Split {
-  int feature = 0;
+  int axis = 0;
   float start = 0;
   float scale = 0;
   int first_right_bin = 0;
   double cost = std::numeric_limits<double>::infinity();
 
   int bin(const Item& item) const {
-    return min(kBins - 1, static_cast<int>((item.feature(feature) - start) * scale));
+    return min(kBins - 1, static_cast<int>((item.box.center()[axis] - start) * scale));
   }
 };
 
-Split best_split(std::span<const Item> items, int feature) {
+Split best_split(std::span<const Item> items, int axis) {
   float least = kInfinity;
   float most = -kInfinity;
   for (const Item& item : items) {
-    least = min(least, item.feature(feature));
-    most = max(most, item.feature(feature));
+    least = min(least, item.box.center()[axis]);
+    most = max(most, item.box.center()[axis]);
   }
   if (!(most - least > 0x1p-100f)) return {};
 
-  Split split{feature, least, kBins / (most - least)};
+  Split split{axis, least, kBins / (most - least)};
   std::array<Tally, kBins> bins;
-  for (const Item& item : items) bins[split.bin(item)].add(Tally::of(item));
+  for (const Item& item : items) bins[split.bin(item)].add(item);
 
   // The first bin and the last are never empty.
   std::array<double, kBins> right_costs{};
@@ -108,8 +87,8 @@ Split best_split(std::span<const Item> items, int feature) {
 // Puts the left side's items first, and says how many they are.
 size_t divide(std::span<Item> items, bool by_cost) {
   Split best;
-  for (int feature = 0; by_cost && feature < kTrialFeatures; ++feature) {
-    if (const Split split = best_split(items, feature); split.cost < best.cost) best = split;
+  for (int axis = 0; by_cost && axis < 3; ++axis) {
+    if (const Split split = best_split(items, axis); split.cost < best.cost) best = split;
   }
   if (best.first_right_bin == 0) return items.size() / 2;
   // Not std::partition, whose order differs from one library to the next.
@@ -158,14 +137,21 @@ double cos_of_sum(double cos_a, double cos_b) {
   return cos_a * cos_b - std::sqrt(max(0.0, (1 - cos_a * cos_a) * (1 - cos_b * cos_b)));
 }
 
-Vec3f heading_of(const EmitterBounds& emitter) {
-  const double cos_limit = cos_of_sum(emitter.cos_spread, emitter.cos_fade);
-  return emitter.axis * static_cast<float>((2 + emitter.cos_spread + cos_limit) / 4);
+// The share of all directions that a cone lights, counting its fade as half lit.
+double coverage(double cos_spread, double cos_fade) {
+  return max(0x1p-24, (2 - cos_spread - cos_of_sum(cos_spread, cos_fade)) / 4);
 }
 
 EmitterBounds enclose(const Group& group, std::span<const EmitterBounds> emitters) {
-  double share = group.tally.share;
-  const Vec3d axis = normalize_or(to_double(group.tally.headings), {0, 0, 1});
+  Vec3d heading;
+  double flux = 0;
+  for (const Item& item : group.items) {
+    const EmitterBounds& emitter = emitters[item.emitter];
+    const double covered = coverage(emitter.cos_spread, emitter.cos_fade);
+    heading += to_double(emitter.axis) * (item.share * (1 - covered));
+    flux += item.share * covered;
+  }
+  const Vec3d axis = normalize_or(heading, {0, 0, 1});
   double cos_spread = 1;
   float cos_fade = 1;
   for (const Item& item : group.items) {
@@ -174,12 +160,9 @@ EmitterBounds enclose(const Group& group, std::span<const EmitterBounds> emitter
     cos_spread = min(cos_spread, cos_of_sum(cos_apart, emitter.cos_spread));
     cos_fade = min(cos_fade, emitter.cos_fade);
   }
-  if (kTrialMean != 0 && group.items.size() > 1) {
-    double flux = 0;
-    for (const Item& item : group.items) flux += item.share * (1 - length(item.heading));
-    share = min(share, flux / max(1e-3, (2 - cos_spread - cos_of_sum(cos_spread, cos_fade)) / 4));
-  }
-  return {group.tally.box, to_float(axis), static_cast<float>(cos_spread), cos_fade, share};
+  // Emitters that face different ways are not all at their brightest at once.
+  return {group.tally.box, to_float(axis), static_cast<float>(cos_spread), cos_fade,
+          flux / coverage(cos_spread, cos_fade)};
 }
 
 void store(const EmitterBounds& bounds, LightNode& node, uint32_t lane) {
@@ -211,7 +194,7 @@ LightTree::LightTree(std::span<const EmitterBounds> emitters)
     const EmitterBounds& emitter = emitters[i];
     if (!(emitter.intensity > 0)) continue;
     const auto share = static_cast<float>(max(kLeastShare, emitter.intensity / intensity_));
-    items.push_back({emitter.box, heading_of(emitter), share, i});
+    items.push_back({{emitter.box, share}, i});
   }
   if (items.empty()) return;
 

@@ -1,12 +1,8 @@
 #include "base/warp.h"
 #include "shading/lights/flat_view.h"
-#include "shading/lights/trial.h"
 
 namespace ferry {
 namespace {
-
-// A triangle is near within this many times its longest edge of its centroid.
-constexpr double kNearEdges = 2;
 
 Vec3d doubled_area_vector(const Corners& p) {
   return cross(to_double(p[1]) - to_double(p[0]), to_double(p[2]) - to_double(p[0]));
@@ -28,9 +24,8 @@ struct TriangleView : FlatView {
   double longest_edge_squared() const {
     return max(max(length_squared(b - a), length_squared(c - b)), length_squared(a - c));
   }
-  bool is_near() const {
-    return length_squared(a + b + c) < square(3.0 * kTrialNear) * longest_edge_squared();
-  }
+  // Whether its centroid is closer than its longest edge is long.
+  bool is_near() const { return length_squared(a + b + c) < 9 * longest_edge_squared(); }
 
   Vec3d a, b, c;
   Vec3d normal;
