@@ -7,6 +7,7 @@ namespace {
 
 constexpr double kFov = 40;
 constexpr double kMargin = 1.08;
+constexpr double kLeastMeanRadiance = 0.05;
 
 Box world_bounds(const ScenePart& part) {
   Box bounds;
@@ -44,27 +45,53 @@ void frame(Shot& shot, const SceneDescription& scene) {
                  .exposure = shot.camera.exposure};
 }
 
-// The sun is over the camera's shoulder, so that what is seen is lit whichever way is up.
-std::vector<Light> daylight(const CameraSettings& camera) {
+// The lights follow the camera, so that what is seen is lit whichever way is up. They are broad,
+// which gives metal something to reflect and makes no fireflies, and all are out of view.
+std::vector<Light> studio_lights(const CameraSettings& camera) {
   const Vec3d forward = normalize_or(camera.look_at - camera.position, {0, 0, -1});
   const Vec3d up = normalize_or(camera.up, {0, 1, 0});
-  const Vec3d direction = normalize(forward * 0.6 - up + cross(forward, up) * 0.5);
-  return {{"sky", EnvironmentLight{{0.5f, 0.55f, 0.6f}}},
-          {"sun", DistantLight{direction, {2.2f, 2.05f, 1.85f}, 2}}};
+  const Vec3d right = cross(forward, up) * (camera.mirrored ? -1.0 : 1.0);
+  const Vec3d key = normalize(forward * 0.7 - up * 0.7 + right * 0.8);
+  const Vec3d fill = normalize(forward * 0.3 - up * 0.1 - right);
+  return {{"backdrop", EnvironmentLight{{0.1f, 0.11f, 0.13f}}},
+          {"sky", DistantLight{-up, {0.8f, 0.88f, 1.0f}, 100}},
+          {"key", DistantLight{key, {2.1f, 1.95f, 1.75f}, 30}},
+          {"fill", DistantLight{fill, {0.4f, 0.43f, 0.5f}, 50}}};
+}
+
+// A room's ceiling lamp is its lighting, and a car's headlights are not. Emitters count if, spread
+// over the scene's box, they would be bright enough to see by; or if the author set up a camera and
+// made a whole surface brighter than white.
+bool is_lit_by_emitters(const ImportedShot& imported, const ScenePart& scene) {
+  if (!imported.emission_may_be_ornament) return scene.counts.emissive_triangles > 0;
+  double total = 0;
+  for (const EmissiveTriangle& light : scene.lights) {
+    const bool is_lamp = light.texture.texture == 0 && max_component(light.emission) > 1;
+    if (is_lamp && imported.has_camera) return true;
+    const Corners& p = light.corners;
+    const double area = length(cross(to_double(p[1] - p[0]), to_double(p[2] - p[0]))) / 2;
+    total += area * average(light.emission) * light.mean_texture;
+  }
+  if (total == 0) return false;
+  // The table lists only so many.
+  total *= static_cast<double>(scene.counts.emissive_triangles) /
+           static_cast<double>(scene.lights.size());
+  return total >= kLeastMeanRadiance * 2 * world_bounds(scene).half_area();
 }
 
 }  // namespace
 
 Shot complete_shot(ImportedShot imported, const SceneDescription& scene, const std::string& file,
                    Warnings& warnings) {
+  const bool is_lit = !imported.shot.lights.empty() || is_lit_by_emitters(imported, scene.whole);
   Shot shot = std::move(imported.shot);
   if (!imported.has_camera) {
     frame(shot, scene);
     warnings.warn(file, "there is no camera, so a default one looks at the whole scene");
   }
-  if (shot.lights.empty() && scene.whole.counts.emissive_triangles == 0) {
-    shot.lights = daylight(shot.camera);
-    warnings.warn(file, "there is no light, so a default sky and sun light the scene");
+  if (!is_lit) {
+    shot.lights = studio_lights(shot.camera);
+    warnings.warn(file, "there is no light to see by, so a default sky and lamps light the scene");
   }
   return shot;
 }

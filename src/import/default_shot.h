@@ -5,8 +5,8 @@
 
 namespace ferry {
 
-// Gives a shot that has no camera one that sees the whole scene, and a scene in which nothing
-// shines a sky and a sun, each with a warning. Up is taken to be +y.
+// Gives a shot that has no camera one that sees the whole scene, and a scene with no light to
+// see by a sky and two soft lamps, each with a warning. Up is taken to be +y.
 Shot complete_shot(ImportedShot imported, const SceneDescription& scene, const std::string& file,
                    Warnings& warnings);
 

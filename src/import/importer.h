@@ -31,6 +31,8 @@ class Warnings {
 struct ImportedShot {
   Shot shot;  // It has only the lights that the file has; `bake_files` supplies the defaults.
   bool has_camera = false;
+  // Whether files of this format expect their viewer to light them, even if parts of them glow.
+  bool emission_may_be_ornament = false;
 };
 
 // Pours a file's geometry and textures into the sink, on the threads of the calling TBB arena, and

@@ -145,6 +145,22 @@ TEST_F(GltfMaterial, GlossinessBecomesRoughness) {
   EXPECT_EQ(roughness.at(2, 0)[binding(kRoughness).channel], 15.0f / 255);
 }
 
+TEST_F(GltfMaterial, VertexColoursPaintAMeshThatHasNoTextures) {
+  primitive()["attributes"]["COLOR_0"] =
+      add_accessor<float>("VEC4", {1, 0.6f, 0, 1, 1, 0, 0, 1, 1, 0, 0.09f, 1});
+  import();
+  const TexelImage palette = sink->textures.at(binding(kBaseColor).texture).load();
+  const Vec2f uv = sink->meshes[0].mesh.uvs.at(2) * static_cast<float>(palette.width);
+  const Rgb color = palette.at(static_cast<uint32_t>(uv.x), static_cast<uint32_t>(uv.y)).color;
+  EXPECT_EQ(color.r, 1);
+  EXPECT_NEAR(color.g, 0.2, 0.008);
+  EXPECT_NEAR(color.b, 0.03, 0.003);
+  EXPECT_THAT(warnings, ElementsAre(HasSubstr("vertex colours")));
+
+  import_material(R"({"pbrMetallicRoughness": {"baseColorTexture": {"index": 0}}})");
+  EXPECT_EQ(sink->meshes[0].mesh.uvs.at(1), (Vec2f{1, 0}));
+}
+
 TEST_F(GltfMaterial, WhatIsApproximatedOrIgnoredIsSaidOnce) {
   constexpr const char* kVelvet =
       R"({"extensions": {"KHR_materials_sheen": {"sheenColorFactor": [1, 0, 0]}}})";

@@ -1,9 +1,8 @@
 #include "import/gltf/gltf_importer.h"
 
-#include <tbb/parallel_pipeline.h>
-
 #include "base/hash.h"
 #include "base/units.h"
+#include "import/bounded_tasks.h"
 #include "import/gltf/extensions.h"
 #include "import/gltf/scene_plan.h"
 #include "import/gltf/shot.h"
@@ -59,31 +58,15 @@ void pour_run(const PlannedInstances& planned, uint32_t first, uint32_t count, S
   }
 }
 
-// Cuts each item into runs, and pours up to `runs_at_once` of them in parallel.
 template <typename Item>
-void pour(const std::vector<Item>& items, size_t runs_at_once, SceneSink& sink) {
-  struct Run {
-    size_t item = 0;
-    uint32_t first = 0;
-    uint32_t count = 0;
-  };
-  Run last;
-  const auto next_run = [&](tbb::flow_control& control) {
-    last.first += last.count;
-    while (last.item < items.size() && last.first == length_of(items[last.item])) {
-      last = {last.item + 1};
+void pour(const std::vector<Item>& items, SceneSink& sink, BoundedTasks& tasks) {
+  for (const Item& item : items) {
+    for (uint32_t first = 0; first < length_of(item);) {
+      const uint32_t count = min(kRunLength, length_of(item) - first);
+      tasks.run([&item, first, count, &sink] { pour_run(item, first, count, sink); });
+      first += count;
     }
-    if (last.item == items.size()) {
-      control.stop();
-    } else {
-      last.count = min(kRunLength, length_of(items[last.item]) - last.first);
-    }
-    return last;
-  };
-  const auto pour_one = [&](Run run) { pour_run(items[run.item], run.first, run.count, sink); };
-  tbb::parallel_pipeline(runs_at_once,
-                         tbb::make_filter<void, Run>(tbb::filter_mode::serial_in_order, next_run) &
-                             tbb::make_filter<Run, void>(tbb::filter_mode::parallel, pour_one));
+  }
 }
 
 }  // namespace
@@ -107,9 +90,11 @@ ImportedShot import_gltf(const std::filesystem::path& path, SceneSink& sink, War
   const gltf::ScenePlan plan = gltf::plan_scene(document, nodes, textures, warnings);
 
   const uint64_t spare = memory - min(memory, document.memory());
-  const size_t runs_at_once = clamp<uint64_t>(spare / gltf::kRunMemory, 1, 1024);
-  gltf::pour(plan.meshes, runs_at_once, sink);
-  gltf::pour(plan.instances, runs_at_once, sink);
+  // This thread reads a run too.
+  BoundedTasks tasks(max<uint64_t>(spare / gltf::kRunMemory, 1) - 1);
+  gltf::pour(plan.meshes, sink, tasks);
+  gltf::pour(plan.instances, sink, tasks);
+  tasks.finish();
   return shot;
 }
 

@@ -39,14 +39,15 @@ class MaterialReader {
       : json_(json), textures_(textures), warnings_(warnings) {}
 
   // The first texture bound settles the UV set, so the order is that of what shows most.
-  ImportedMaterial read() && {
+  ImportedMaterial read(bool has_vertex_colors) && {
     const Json pbr = json_["pbrMetallicRoughness"];
     const Json glossy = json_.extension("KHR_materials_pbrSpecularGlossiness");
     const Json color = glossy ? glossy["diffuseFactor"] : pbr["baseColorFactor"];
     const Json texture = glossy ? glossy["diffuseTexture"] : pbr["baseColorTexture"];
     read_alpha(color.at(3).factor_or(1), texture);
 
-    if (json_.extension("KHR_materials_unlit")) {
+    const bool is_unlit = static_cast<bool>(json_.extension("KHR_materials_unlit"));
+    if (is_unlit) {
       read_unlit(color.color_or(kWhite), texture);
     } else {
       surface_.base_color = color.color_or(kWhite);
@@ -64,8 +65,11 @@ class MaterialReader {
       read_sheen();
       read_clearcoat();
     }
+    const bool uses_palette = has_vertex_colors && !uv_set_;
+    if (uses_palette)
+      bindings_.push_back(textures_.bind_palette(is_unlit ? kEmission : kBaseColor));
     Material material{json_["name"].text_or(""), surface_, std::move(bindings_)};
-    return {std::make_shared<const Material>(std::move(material)), uv_set_};
+    return {std::make_shared<const Material>(std::move(material)), uv_set_, uses_palette};
   }
 
  private:
@@ -242,8 +246,9 @@ class MaterialReader {
 
 }  // namespace
 
-ImportedMaterial import_material(const Json& json, Textures& textures, Warnings& warnings) {
-  return MaterialReader(json, textures, warnings).read();
+ImportedMaterial import_material(const Json& json, bool has_vertex_colors, Textures& textures,
+                                 Warnings& warnings) {
+  return MaterialReader(json, textures, warnings).read(has_vertex_colors);
 }
 
 }  // namespace ferry::gltf

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <cstring>
 
+#include "import/gltf/vertex_colors.h"
+
 namespace ferry::gltf {
 namespace {
 
@@ -67,28 +69,33 @@ Primitive::Primitive(const Document& document, const Json& json, const ImportedM
 
   const Json attributes = json["attributes"];
   const std::string uv_name = fmt::format("TEXCOORD_{}", material.uv_set.value_or(0));
-  normals_ = attribute(document, attributes["NORMAL"], "VEC3");
+  normals_ = attribute(document, attributes["NORMAL"], {"VEC3"});
   if (material.uv_set) {
-    uvs_ = attribute(document, attributes[uv_name], "VEC2");
+    uvs_ = attribute(document, attributes[uv_name], {"VEC2"});
     if (!uvs_) warnings.warn(attributes.place(), "a textured mesh lacks its texture coordinates");
   }
-  if (attributes["COLOR_0"]) warnings.warn(attributes.place(), "vertex colours are ignored");
+  if (const Json colors = attributes["COLOR_0"]) {
+    if (material.uses_palette) colors_ = attribute(document, colors, {"VEC3", "VEC4"});
+    warnings.warn(
+        colors.place(),
+        "vertex colours are approximated as one a triangle, and ignored on textured meshes");
+  }
 
   for (size_t i = 0; i < min(json["targets"].size(), pose.morph_weights.size()); ++i) {
     if (pose.morph_weights[i] == 0) continue;
     const Json target = json["targets"].at(i);
     morph_targets_.push_back({static_cast<float>(pose.morph_weights[i]),
-                              attribute(document, target["POSITION"], "VEC3"),
-                              attribute(document, target["NORMAL"], "VEC3"),
-                              attribute(document, target[uv_name], "VEC2")});
+                              attribute(document, target["POSITION"], {"VEC3"}),
+                              attribute(document, target["NORMAL"], {"VEC3"}),
+                              attribute(document, target[uv_name], {"VEC2"})});
   }
   if (skin_) find_influences(document);
 }
 
 std::optional<Accessor> Primitive::attribute(const Document& document, const Json& reference,
-                                             std::string_view type) const {
+                                             std::initializer_list<std::string_view> types) const {
   if (!reference) return std::nullopt;
-  Accessor accessor(document, reference, {type});
+  Accessor accessor(document, reference, types);
   if (accessor.count() != positions_.count()) {
     reference.fail("has {} elements for {} positions", accessor.count(), positions_.count());
   }
@@ -98,8 +105,8 @@ std::optional<Accessor> Primitive::attribute(const Document& document, const Jso
 void Primitive::find_influences(const Document& document) {
   const Json attributes = json_["attributes"];
   for (int set = 0;; ++set) {
-    auto joints = attribute(document, attributes[fmt::format("JOINTS_{}", set)], "VEC4");
-    auto weights = attribute(document, attributes[fmt::format("WEIGHTS_{}", set)], "VEC4");
+    auto joints = attribute(document, attributes[fmt::format("JOINTS_{}", set)], {"VEC4"});
+    auto weights = attribute(document, attributes[fmt::format("WEIGHTS_{}", set)], {"VEC4"});
     if (!joints || !weights) return;
     influences_.push_back({std::move(*joints), std::move(*weights)});
   }
@@ -143,6 +150,7 @@ Mesh Primitive::read(uint32_t first, uint32_t count) const {
     displace(mesh.uvs, target.uvs, target.weight, ids);
   }
   if (skin_) skin_->pose(mesh, ids, influences_);
+  if (colors_) paint_from_palette(mesh, colors_->floats(ids), colors_->components());
   return mesh;
 }
 

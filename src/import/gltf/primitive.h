@@ -38,7 +38,7 @@ class Primitive {
   static Topology topology_of(const Json& primitive);
   uint32_t index_count() const { return indices_ ? indices_->count() : positions_.count(); }
   std::optional<Accessor> attribute(const Document& document, const Json& reference,
-                                    std::string_view type) const;
+                                    std::initializer_list<std::string_view> types) const;
   void find_influences(const Document& document);
   std::vector<uint32_t> read_indices(uint32_t first, uint32_t count) const;
   std::vector<uint32_t> read_corners(uint32_t first, uint32_t count) const;
@@ -50,6 +50,7 @@ class Primitive {
   std::optional<Accessor> indices_;
   std::optional<Accessor> normals_;
   std::optional<Accessor> uvs_;
+  std::optional<Accessor> colors_;
   std::vector<MorphTarget> morph_targets_;
   std::shared_ptr<const Skin> skin_;
   std::vector<Skin::Influences> influences_;

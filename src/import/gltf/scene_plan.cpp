@@ -108,8 +108,11 @@ class Planner {
   const ImportedMaterial& material_of(const Json& primitive) {
     const Json all = document_["materials"];
     const size_t index = primitive["material"] ? primitive["material"].index_into(all) : all.size();
-    ImportedMaterial& material = materials_[index];
-    if (!material.material) material = import_material(all.at(index), textures_, warnings_);
+    const bool has_colors = static_cast<bool>(primitive["attributes"]["COLOR_0"]);
+    ImportedMaterial& material = materials_[{index, has_colors}];
+    if (!material.material) {
+      material = import_material(all.at(index), has_colors, textures_, warnings_);
+    }
     return material;
   }
 
@@ -123,7 +126,7 @@ class Planner {
   const NodeTree& nodes_;
   Textures& textures_;
   Warnings& warnings_;
-  std::map<size_t, ImportedMaterial> materials_;
+  std::map<std::pair<size_t, bool>, ImportedMaterial> materials_;
   std::map<size_t, std::shared_ptr<const Skin>> skins_;
   UniqueKeys keys_;
   ScenePlan plan_;

@@ -102,7 +102,7 @@ Light read_light(const Json& json, const Transform& to_world, double scale, Warn
 ImportedShot import_shot(const Document& document, const NodeTree& nodes, Warnings& warnings) {
   const Json lights = document["extensions"][kLights]["lights"];
   const double scale = light_scale(document, lights, warnings);
-  ImportedShot imported;
+  ImportedShot imported{.emission_may_be_ornament = true};
   for (const size_t index : nodes.shown()) {
     const Json node = document["nodes"].at(index);
     const Transform& to_world = nodes.to_world(index);

@@ -2,6 +2,7 @@
 
 #include "base/elementary.h"
 #include "import/gltf/unique_keys.h"
+#include "import/gltf/vertex_colors.h"
 
 namespace ferry::gltf {
 namespace {
@@ -98,6 +99,12 @@ std::optional<TextureBinding> Textures::bind(const Json& info, TextureTarget tar
     }
   }
   return binding;
+}
+
+TextureBinding Textures::bind_palette(TextureTarget target) {
+  const ImageSource palette = palette_image();
+  sink_.add_texture(palette);
+  return {.texture = palette.key, .target = target};
 }
 
 }  // namespace ferry::gltf
