@@ -161,6 +161,15 @@ TEST_F(GltfMaterial, VertexColoursPaintAMeshThatHasNoTextures) {
   EXPECT_EQ(sink->meshes[0].mesh.uvs.at(1), (Vec2f{1, 0}));
 }
 
+TEST_F(GltfMaterial, SheenShowsOnBlackCloth) {
+  const SurfaceParameters& surface = import_material(R"({
+    "pbrMetallicRoughness": {"baseColorFactor": [0, 0, 0, 1], "baseColorTexture": {"index": 0}},
+    "extensions": {"KHR_materials_sheen": {"sheenColorFactor": [1, 0, 0]}}})");
+  const Rgba texel = sink->textures.at(binding(kBaseColor).texture).load().at(0, 0);
+  EXPECT_GT(texel.color.r * surface.base_color.r, 0.04);
+  EXPECT_EQ(texel.color.g, 0);
+}
+
 TEST_F(GltfMaterial, WhatIsApproximatedOrIgnoredIsSaidOnce) {
   constexpr const char* kVelvet =
       R"({"extensions": {"KHR_materials_sheen": {"sheenColorFactor": [1, 0, 0]}}})";

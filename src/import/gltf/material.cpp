@@ -33,6 +33,13 @@ Textures::Recoding roughness_of(float glossiness) {
           }};
 }
 
+Textures::Recoding scaled_and_lifted(Rgb scale, Rgb lift) {
+  return {hash_bytes(bytes_of(std::vector{scale, lift})), [scale, lift](uint32_t texel) {
+            const Rgb color = decode_texel(TexelFormat::kSrgb8, texel).color;
+            return encode_texel(TexelFormat::kSrgb8, {color * scale + lift});
+          }};
+}
+
 class MaterialReader {
  public:
   MaterialReader(const Json& json, Textures& textures, Warnings& warnings)
@@ -50,8 +57,7 @@ class MaterialReader {
     if (is_unlit) {
       read_unlit(color.color_or(kWhite), texture);
     } else {
-      surface_.base_color = color.color_or(kWhite);
-      bind(texture, kBaseColor);
+      read_base_color(color.color_or(kWhite), texture);
       read_emission();
       read_specular();
       if (glossy) {
@@ -62,7 +68,6 @@ class MaterialReader {
       read_normal_map();
       read_transmission();
       read_diffuse_transmission();
-      read_sheen();
       read_clearcoat();
     }
     const bool uses_palette = has_vertex_colors && !uv_set_;
@@ -123,6 +128,23 @@ class MaterialReader {
     surface_.emission = color;
     surface_.emits_both_sides = 1;
     bind(texture, kEmission);
+  }
+
+  void read_base_color(Rgb color, const Json& texture) {
+    surface_.base_color = color;
+    const Json sheen = json_.extension("KHR_materials_sheen");
+    const Rgb tint = sheen["sheenColorFactor"].color_or({});
+    if (is_black(tint)) {
+      bind(texture, kBaseColor);
+      return;
+    }
+    warn(sheen, "sheen is approximated by adding its colour to the base colour");
+    // Roughly what such a layer reflects, over all directions.
+    const Rgb albedo = tint * mix(0.05f, 0.2f, sheen["sheenRoughnessFactor"].factor_or(0));
+    const Rgb under = color * (1 - max_component(albedo));
+    const bool is_textured =
+        bind(texture, kBaseColor, kRed, scaled_and_lifted(under, albedo)) != nullptr;
+    surface_.base_color = is_textured ? kWhite : under + albedo;
   }
 
   void read_emission() {
@@ -211,17 +233,6 @@ class MaterialReader {
     surface_.base_color *= 1 - share;
     surface_.diffuse_transmission = json["diffuseTransmissionColorFactor"].color_or(kWhite) * share;
     bind(json["diffuseTransmissionColorTexture"], kDiffuseTransmission);
-  }
-
-  // Over all directions, a sheen layer reflects about this much for its roughness.
-  void read_sheen() {
-    const Json sheen = json_.extension("KHR_materials_sheen");
-    const Rgb color = sheen["sheenColorFactor"].color_or({});
-    if (is_black(color)) return;
-    warn(sheen, "sheen is approximated as a tint of the base colour");
-    const float albedo = mix(0.1f, 0.35f, sheen["sheenRoughnessFactor"].factor_or(0));
-    surface_.base_color =
-        surface_.base_color * (1 - albedo * max_component(color)) + color * albedo;
   }
 
   void read_clearcoat() {
