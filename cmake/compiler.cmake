@@ -7,6 +7,9 @@ set(CMAKE_RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR})
 # Every machine must compute the same bits: one fixed instruction set, and no operation that the
 # source did not spell out. The two -fno flags drop errno and trap bookkeeping, and change no value.
 add_compile_options(-march=x86-64-v3 -ffp-contract=off -fno-math-errno -fno-trapping-math)
+# The vectorisers of gcc 12 break that promise in two ways: they fuse multiplications in spite of the
+# flag, and they drop the rounding in double(float(x)). See journal/exact-hits.md.
+add_compile_options($<$<CXX_COMPILER_ID:GNU>:-fno-tree-vectorize>)
 add_compile_options(-Wall -Wextra -Wshadow -Wno-missing-field-initializers)
 
 find_program(CCACHE ccache)
