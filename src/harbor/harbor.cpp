@@ -139,14 +139,22 @@ ScenePart Harbor::make_part(uint32_t index, BlobSink& blobs) const {
 
   ScenePart part;
   std::vector<Swatch> swatches;
+  double bytes_left = budget.part_bytes;
   {  // The meshes go before the textures come.
     const Model model = model_lot(lot, budget.texture_variants);
-    part = bake_part(model.meshes(), place_props(model, lot.seed(), state_->props()),
-                     state_->props(), budget.region_size, blobs);
+    const auto props = place_props(model, lot.seed(), state_->props());
+    const auto bake = [&](uint64_t region_size, BlobSink& sink) {
+      return bake_part(model.meshes(), props, state_->props(), region_size, sink);
+    };
+    part = bake(budget.region_size, blobs);
+    // Textures get what the usual regions leave, so that the picture is the same for any others.
+    DiscardedBlobs nowhere;
+    const ScenePart usual = budget.region_size == budget.usual_region_size
+                                ? part
+                                : bake(budget.usual_region_size, nowhere);
+    for (const RegionSummary& region : usual.regions) bytes_left -= region.bytes;
     swatches.assign(model.swatches().begin(), model.swatches().end());
   }
-  double bytes_left = budget.part_bytes;
-  for (const RegionSummary& region : part.regions) bytes_left -= region.bytes;
   store_textures(std::move(swatches), bytes_left, part, blobs);
   if (index == 0) store_shared(budget, state_->plan.seed(), part, blobs);
   return part;

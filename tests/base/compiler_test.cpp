@@ -20,8 +20,9 @@ void multiply_and_alternate(const Pair& a, const Pair& b, const Pair& c, Pair& r
 
 // Keeps the compiler from working the answer out in advance.
 template <typename Function>
-Function* opaque(Function* volatile function) {
-  return function;
+Function* opaque(Function* function) {
+  Function* volatile hidden = function;
+  return hidden;
 }
 
 TEST(Compiler, RoundsToFloatWhereTheSourceDoes) {
