@@ -51,6 +51,22 @@ TEST_F(PbrtMaterial, RoughnessIsRemappedUnlessToldNot) {
             std::tuple(0.25f, 1, 0));
 }
 
+TEST_F(PbrtMaterial, ACoatActsOnTheSpectrumOfItsBase) {
+  const auto base = [&](Rgb c) {
+    return parameters(fmt::format(R"(Material "coateddiffuse" "integer maxdepth" 64
+                                     "rgb reflectance" [{} {} {}])",
+                                  c.r, c.g, c.b))
+        .base_color;
+  };
+  EXPECT_THAT(base(Rgb::gray(0.7f)), is_color(0.7f, 0.7f, 0.7f, 1e-3f));
+  EXPECT_LT(base({1, 0.4f, 0}).r, 0.96f);
+  constexpr float kLevels[] = {0, 0.02f, 0.4f, 0.9f, 1};
+  for (int i = 0; i < 125; ++i) {
+    const Rgb c = {kLevels[i % 5], kLevels[i / 5 % 5], kLevels[i / 25]};
+    EXPECT_THAT(base(c), is_color(c.r, c.g, c.b, 0.15f));
+  }
+}
+
 TEST_F(PbrtMaterial, AMetalReflectsAsItsIndexSays) {
   const SurfaceParameters& metal =
       parameters(R"(Material "conductor" "rgb eta" [1.5 1.5 1.5] "rgb k" [7 7 7])");

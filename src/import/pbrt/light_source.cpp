@@ -61,6 +61,15 @@ double image_illuminance(const TexelImage& image) {
   return sum * 2 * pi / static_cast<double>(image.texels.size());
 }
 
+TexelImage load_environment(const std::filesystem::path& path, const SceneSink& sink) {
+  const ByteSource file = ByteSource::of_file(path);
+  if (const uint64_t needed = probe_image(file).memory; needed > sink.importer_memory()) {
+    throw BadInput("{}: needs {} of memory, and --memory leaves {} for it", file.name(),
+                   format_size(needed), format_size(sink.importer_memory()));
+  }
+  return decode_image(file, kColorImage);
+}
+
 EnvironmentLight make_environment(Statement& statement, const Transform& to_world,
                                   const Context& context) {
   EnvironmentLight light{brightness(statement, "L", context)};
@@ -72,8 +81,7 @@ EnvironmentLight make_environment(Statement& statement, const Transform& to_worl
   }
   const Place& place = statement.place();
   const std::filesystem::path path = context.resolve(file_name, place);
-  const TexelImage image =
-      place.blame([&] { return decode_image(ByteSource::of_file(path), kColorImage); });
+  const TexelImage image = place.blame([&] { return load_environment(path, context.sink); });
   if (image.width != image.height) {
     place.fail("{} is {} x {}, but pbrt-v4's environment maps are square (equal-area)",
                path.string(), image.width, image.height);

@@ -109,7 +109,73 @@ Rgb convert(const Parameter& parameter, SpectrumUse use, const Context& context)
   return project(piecewise_linear(std::move(pairs), parameter.place), use);
 }
 
+// A band of wavelengths: the powers of its place in the visible range, and its share of daylight.
+struct Band {
+  Vec3d powers;
+  Vec3d weight;
+};
+
+const std::vector<Band>& daylight_bands() {
+  static const std::vector<Band> kBands = [] {
+    const Spectrum daylight = blackbody(6504);
+    std::vector<Band> bands;
+    Vec3d white;
+    for (int nanometers = 390; nanometers <= 730; nanometers += 10) {
+      const double x = (nanometers - 560) / 170.0;
+      const Rgb color = from_xyz(observer(nanometers) * (daylight(nanometers) / daylight(560)));
+      white += bands.emplace_back(Band{{1, x, x * x}, {color.r, color.g, color.b}}).weight;
+    }
+    for (Band& band : bands)
+      band.weight = band.weight * Vec3d{1 / white.x, 1 / white.y, 1 / white.z};
+    return bands;
+  }();
+  return kBands;
+}
+
+double sigmoid(double x) { return 0.5 + x / (2 * std::sqrt(1 + x * x)); }
+
+// The quadratic whose sigmoid has that colour, by Newton's method with a limit on each step.
+Vec3d fit_spectrum(Vec3d color) {
+  constexpr int kSteps = 24;
+  Vec3d quadratic;
+  for (int i = 0; i < kSteps; ++i) {
+    Vec3d error = color;
+    Matrix3d jacobian{{}, {}, {}};
+    for (const Band& band : daylight_bands()) {
+      const double x = dot(quadratic, band.powers);
+      const Vec3d slope = band.weight / (2 * (1 + x * x) * std::sqrt(1 + x * x));
+      error -= band.weight * sigmoid(x);
+      jacobian.x += slope;
+      jacobian.y += slope * band.powers.y;
+      jacobian.z += slope * band.powers.z;
+    }
+    const Vec3d step = jacobian.inverse() * error;
+    if (!is_finite(step) || length(error) < 1e-4) break;
+    quadratic += step * min(1.0, (1 + length(quadratic)) / (2 * length(step)));
+  }
+  return quadratic;
+}
+
 }  // namespace
+
+Rgb change_spectrum(Rgb reflectance, const std::function<double(double)>& change) {
+  const Vec3d color = {reflectance.r, reflectance.g, reflectance.b};
+  const Vec3d quadratic = fit_spectrum(color);
+  Vec3d before;
+  Vec3d after;
+  for (const Band& band : daylight_bands()) {
+    const double value = sigmoid(dot(quadratic, band.powers));
+    before += band.weight * value;
+    after += band.weight * change(value);
+  }
+  // Colours at the edge of the gamut have no exact fit; what the fit lacks is put back.
+  Rgb result;
+  for (int i = 0; i < 3; ++i) {
+    const double lacking = change(color[i]) - change(clamp(before[i], 0.0, 1.0));
+    result[i] = static_cast<float>(max(0.0, after[i] + lacking));
+  }
+  return result;
+}
 
 Rgb to_rgb(const Parameter& parameter, SpectrumUse use, const Context& context) {
   const Rgb color = convert(parameter, use, context);

@@ -69,6 +69,9 @@ void WorldBuilder::add_shape(Statement& shape, ShapeArrays arrays, ShapeSetting 
   if (setting.emitter) {
     surface.emission = setting.emitter->radiance;
     surface.emits_both_sides = setting.emitter->two_sided;
+    if (setting.prototype != 0) {
+      context_.warn(shape.place(), "area lights in objects shine here, though not in pbrt");
+    }
     if (!surface.coverage.pattern && surface.coverage.number() <= 0) {
       context_.warn(shape.place(), "an invisible area light is made visible");
       surface.coverage = Texture::constant(1);
