@@ -7,12 +7,15 @@
 namespace ferry::pbrt {
 namespace {
 
-// Segments to a full turn. At 128, a surface is within 0.06% of the radius of the true one.
+// Segments to a full turn. At 128, a surface is within 0.06% of the radius of the true one, and a
+// sphere has 16,000 triangles; so only some spheres can have as many.
 constexpr uint32_t kSegments = 128;
-constexpr uint32_t kLightSegments = 32;
-// A sphere or disk this large is usually the ground or the sky, and is seen from very near.
+constexpr uint32_t kCoarseSegments = 32;
+constexpr uint64_t kMaxFineSpheres = 1024;
+// A sphere this large is usually the ground or the sky, and is seen from very near.
 constexpr double kHugeRadius = 200;
 constexpr uint32_t kHugeSegments = 768;
+constexpr uint64_t kMaxHugeSpheres = 16;
 // Further spheres with the same material are instances of one.
 constexpr uint32_t kMaxSphereCopies = 4;
 
@@ -55,6 +58,10 @@ bool may_join_shot(const ShapeSetting& setting) {
   return setting.emitter && setting.prototype == 0 && setting.surface.is_plain();
 }
 
+bool is_huge(double radius, const ShapeSetting& setting) {
+  return radius * length(setting.to_world.linear.x) >= kHugeRadius;
+}
+
 bool needs_uvs(const Material& material) {
   return std::ranges::any_of(material.bindings, &TextureBinding::texture);
 }
@@ -81,7 +88,7 @@ void WorldBuilder::add_shape(Statement& shape, ShapeArrays arrays, ShapeSetting 
 
   if (const std::optional<Quadric> quadric = Quadric::read(shape)) {
     if (setting.emitter) surface.emission.factor *= setting.emitter->scale_for(quadric->area());
-    add_quadric(*quadric, shape.place(), std::move(setting));
+    add_quadric(*quadric, shape.place(), setting);
   } else {
     MeshRecipe recipe = read_mesh_shape(shape, std::move(arrays), context_);
     if (setting.emitter && setting.emitter->power > 0) {
@@ -94,34 +101,47 @@ void WorldBuilder::add_shape(Statement& shape, ShapeArrays arrays, ShapeSetting 
   shape.warn_of_unused(context_);
 }
 
-void WorldBuilder::add_quadric(const Quadric& quadric, const Place& place, ShapeSetting setting) {
+void WorldBuilder::add_quadric(const Quadric& quadric, const Place& place,
+                               const ShapeSetting& setting) {
   if (quadric.area() == 0) return context_.warn(place, "a shape that has no area draws nothing");
   if (setting.emitter) {
     if (add_quadric_light(quadric, setting)) return;
-    MeshRecipe coarse = recipe_for(quadric, kLightSegments, place);
+    MeshRecipe coarse = recipe_for(quadric, kCoarseSegments, place);
     if (add_mesh_light(coarse, setting)) return;
     if (may_join_shot(setting)) return add_mesh(std::move(coarse), setting);
   }
-  const bool is_huge = quadric.radius * length(setting.to_world.linear.x) >= kHugeRadius;
-  const uint32_t segments = is_huge ? kHugeSegments : kSegments;
+  if (quadric.is_whole_sphere() && add_sphere_instance(quadric.radius, place, setting)) return;
+  add_mesh(recipe_for(quadric, choose_segments(quadric, place, setting), place), setting);
+}
 
+uint32_t WorldBuilder::choose_segments(const Quadric& quadric, const Place& place,
+                                       const ShapeSetting& setting) {
+  if (quadric.kind != Quadric::Kind::kSphere) return kSegments;
+  if (is_huge(quadric.radius, setting) && ++huge_spheres_ <= kMaxHugeSpheres) return kHugeSegments;
+  if (++fine_spheres_ <= kMaxFineSpheres) return kSegments;
+  context_.warn(place, fmt::format("spheres after the first {} are tessellated more coarsely",
+                                   kMaxFineSpheres));
+  return kCoarseSegments;
+}
+
+bool WorldBuilder::add_sphere_instance(double radius, const Place& place, ShapeSetting setting) {
   // Bumps are measured in the world, so they would not scale with an instance.
-  if (quadric.is_whole_sphere() && setting.prototype == 0 && !setting.surface.bump.pattern &&
-      setting.to_world.inverse()) {
-    const uint64_t material = hash_material(*setting.surface.to_material(context_.sink));
-    const AssetKey key = hash_of(material, segments, setting.reversed) | 1;
-    const uint32_t uses = ++sphere_uses_[key];
-    if (uses > kMaxSphereCopies) {
-      const double r = quadric.radius;
-      instantiate(key, std::exchange(setting.to_world, {}) * Transform::scale({r, r, r}),
-                  place.text());
-      setting.prototype = key;
-      if (uses == kMaxSphereCopies + 1)
-        add_mesh(recipe_for({.z_min = -1, .z_max = 1}, segments, place), setting);
-      return;
-    }
+  if (setting.prototype != 0 || setting.surface.bump.pattern || is_huge(radius, setting) ||
+      !setting.to_world.inverse()) {
+    return false;
   }
-  add_mesh(recipe_for(quadric, segments, place), setting);
+  const uint64_t material = hash_material(*setting.surface.to_material(context_.sink));
+  const AssetKey key = hash_of(material, setting.reversed) | 1;
+  const uint32_t uses = ++sphere_uses_[key];
+  if (uses <= kMaxSphereCopies) return false;
+  instantiate(key, setting.to_world * Transform::scale({radius, radius, radius}), place.text());
+  if (uses == kMaxSphereCopies + 1) {
+    const Quadric unit{.z_min = -1, .z_max = 1};
+    setting.to_world = {};
+    setting.prototype = key;
+    add_mesh(recipe_for(unit, choose_segments(unit, place, setting), place), setting);
+  }
+  return true;
 }
 
 MeshRecipe WorldBuilder::recipe_for(const Quadric& quadric, uint32_t segments,

@@ -41,7 +41,9 @@ class WorldBuilder {
   std::vector<Light> finish();
 
  private:
-  void add_quadric(const Quadric& quadric, const Place& place, ShapeSetting setting);
+  void add_quadric(const Quadric& quadric, const Place& place, const ShapeSetting& setting);
+  uint32_t choose_segments(const Quadric& quadric, const Place& place, const ShapeSetting& setting);
+  bool add_sphere_instance(double radius, const Place& place, ShapeSetting setting);
   bool add_quadric_light(const Quadric& quadric, const ShapeSetting& setting);
   bool add_mesh_light(const MeshRecipe& recipe, const ShapeSetting& setting);
   void add_area_light(decltype(AreaLight::shape) shape, const Surface& surface);
@@ -54,6 +56,8 @@ class WorldBuilder {
   std::vector<Light> lights_;
   uint64_t shot_triangles_ = 0;
   uint64_t shot_quadrics_ = 0;
+  uint64_t fine_spheres_ = 0;
+  uint64_t huge_spheres_ = 0;
   std::set<AssetKey> objects_;
   std::map<std::string, Place> awaited_objects_;
   std::map<AssetKey, uint32_t> sphere_uses_;
