@@ -22,6 +22,20 @@ uint64_t working_memory(uint64_t limit) {
   return limit - limit / 8 - kProgramMemory;
 }
 
+// The index is built in memory, once the baker has given up its own.
+void require_room_for_index(uint64_t regions, const ScenePart& whole, uint64_t limit) {
+  constexpr uint64_t kPerRegion = 3200;
+  constexpr uint64_t kPerCutInstance = 600;
+  constexpr uint64_t kPerUseOfAsset = 20;
+  uint64_t bytes = regions * kPerRegion + whole.cut_instances.size() * kPerCutInstance +
+                   whole.lights.size() * 2 * sizeof(EmissiveTriangle);
+  for (const RegionSummary& region : whole.regions) bytes += region.assets.size() * kPerUseOfAsset;
+  MemoryBudget(limit, limit - kProgramMemory)
+      .set_aside(bytes,
+                 fmt::format("the index of about {} regions (see --region-size) and {} lights",
+                             regions, whole.lights.size()));
+}
+
 }  // namespace
 
 struct Baker::State {
@@ -135,9 +149,11 @@ SceneDescription Baker::finish() {
   budget.give_back(light_memory);
 
   release_free_memory();
-  const uint64_t regions = 2 * bytes / region_size;
+  const uint64_t regions = bytes / region_size * 3 / 2;  // They come out about two thirds full.
+  require_room_for_index(regions, whole, state.options.memory);
   budget.set_aside(regions * kRecordMemory, fmt::format("listing about {} regions", regions));
   whole.regions = bake_spilled(std::move(cells), context, state.scratch, budget);
+  require_room_for_index(whole.regions.size(), whole, state.options.memory);
   state.scratch.close();
   release_free_memory();
   return scene;

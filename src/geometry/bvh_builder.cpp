@@ -14,7 +14,7 @@ constexpr int kWidth = BvhNode::kWidth;
 // number that a ray visits, is least (Ylitie, Karras and Laine 2017).
 class Collapse {
  public:
-  explicit Collapse(const BinaryTree& tree) : tree_(tree), plans_(tree.nodes.size()) {
+  explicit Collapse(const BinaryTree& tree) : tree_(tree), plans_(tree.nodes.size() / 2 + 1) {
     for (size_t index = tree.nodes.size(); index-- > 0;) {
       if (!tree.nodes[index].is_leaf()) plan(index);
     }
@@ -27,7 +27,7 @@ class Collapse {
     while (!pending.empty()) {
       const auto [node, lanes] = pending.back();
       pending.pop_back();
-      const int on_left = plans_[node].left_lanes[lanes];
+      const int on_left = plans_[plan_of(node)].left_lanes[lanes];
       if (on_left == 0) {
         children.push_back(node);
       } else {
@@ -45,10 +45,13 @@ class Collapse {
     std::array<uint8_t, kWidth + 1> left_lanes{};  // Zero: it stays whole, in one lane.
   };
 
+  // Leaves share the first plan, which stays empty. Left children are the odd nodes.
+  size_t plan_of(size_t index) const { return (tree_.nodes[index].left + 1) / 2; }
+
   void plan(size_t index) {
-    const Plan& left = plans_[tree_.nodes[index].left];
-    const Plan& right = plans_[tree_.nodes[index].left + 1];
-    Plan& own = plans_[index];
+    const Plan& left = plans_[plan_of(tree_.nodes[index].left)];
+    const Plan& right = plans_[plan_of(tree_.nodes[index].left + 1)];
+    Plan& own = plans_[plan_of(index)];
     for (int lanes = 2; lanes <= kWidth; ++lanes) {
       for (int on_left = 1; on_left < lanes; ++on_left) {
         const float cost = left.cost[on_left] + right.cost[lanes - on_left];

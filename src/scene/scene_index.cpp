@@ -1,6 +1,7 @@
 #include "scene/scene_index.h"
 
 #include <algorithm>
+#include <utility>
 
 namespace ferry {
 namespace {
@@ -78,7 +79,7 @@ Bytes encode_index(SceneDescription scene) {
   writer.add(tables.regions);
   writer.add(tables.assets);
   writer.add(tables.companions);
-  writer.add(whole.lights);
+  writer.add(std::exchange(whole.lights, {}));
   const Box bounds = SceneMap::encode(whole, writer);
   writer.add_one(Header{scene.origin, bounds, whole.counts, scene.shots.size()});
   for (const NamedShot& shot : scene.shots) {

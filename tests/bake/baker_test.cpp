@@ -267,6 +267,7 @@ TEST(Baker, GivesTheFiguresWhenMemoryIsShort) {
   TestScene land;
   land.add(terrain(1, 180));
   expect_refusal(land, "--region-size", "--memory 32", {32 * kMegabyte, kGigabyte});
+  expect_refusal(land, "the index", "--memory 32", {32 * kMegabyte, 256});
   expect_refusal(land, "--memory", "at least", {.memory = kMegabyte});
 }
 

@@ -1,0 +1,92 @@
+"""`ferry bake` stays within --memory, and a full disk leaves nothing behind."""
+
+import resource
+import subprocess
+
+import numpy
+from harness import FERRY, FerryTest
+from spanning_scene import measure_bake, write_scene
+
+MEGABYTE = 1 << 20
+
+
+class WithinMemory(FerryTest):
+    processors = 8
+
+    def bake_within(self, source, megabytes):
+        """More threads than could all be given a cell, however few cores there are."""
+        options = ("--memory", f"{megabytes}MB", "--threads", 32)
+        bake = measure_bake(FERRY, source, self.folder / "baked", *options)
+        self.assertLessEqual(bake.peak_bytes, megabytes * MEGABYTE)
+        return bake.info
+
+    def test_a_scene_ten_times_the_memory(self):
+        info = self.bake_within(write_scene(self.folder, 19_000_000, files=8), 64)
+        self.assertGreater(info["geometry_bytes"], 10 * 64 * MEGABYTE)
+
+    def test_a_prototype_bigger_than_the_memory_comes_out_the_same(self):
+        source = write_scene(self.folder, 3_000_000, files=3, instanced=True)
+        info = self.bake_within(source, 64)
+        self.assertGreater(info["geometry_bytes"], 64 * MEGABYTE)
+        ample = measure_bake(FERRY, source, self.folder / "baked", "--threads", 2)
+        self.assertEqual(info["id"], ample.info["id"])
+
+    def test_a_million_instances_and_tiny_meshes(self):
+        triangle = 'Shape "trianglemesh" "point3 P" [0 0 0 1 0 0 0 1 0] "integer indices" [0 1 2]\n'
+        lines = ['WorldBegin\nObjectBegin "leaf"\n', triangle, "ObjectEnd\n"]
+        for x, y, z in numpy.random.default_rng(1).integers(2000, size=(1_000_000, 3)).tolist():
+            lines.append(f'Identity Translate {x} {y} {z} ObjectInstance "leaf"\n{triangle}')
+        info = self.bake_within(self.write("leaves.pbrt", "".join(lines)), 64)
+        self.assertEqual((info["instances"], info["triangles"]), (1_000_000, 1_000_001))
+
+    def test_textures_take_turns(self):
+        side = 1024
+        texels = numpy.random.default_rng(2).random((side, side, 3)).astype("<f4")
+        lines = ["WorldBegin"]
+        for index in range(12):
+            header = f"PF\n{side} {side}\n-1\n".encode()
+            self.write(f"{index}.pfm", header + (texels + index).tobytes())
+            lines += [
+                f'Texture "t{index}" "spectrum" "imagemap" "string filename" "{index}.pfm"',
+                f'Material "diffuse" "texture reflectance" "t{index}"',
+                'Translate 3 0 0 Shape "disk"',
+            ]
+        info = self.bake_within(self.write("gallery.pbrt", "\n".join(lines)), 64)
+        self.assertEqual(info["textures"], 12)
+
+
+class FullDisk(FerryTest):
+    def setUp(self):
+        super().setUp()
+        self.source = write_scene(self.folder, 200_000, files=2)
+
+    def test_an_older_scene_survives(self):
+        def limit_files():
+            resource.setrlimit(resource.RLIMIT_FSIZE, (MEGABYTE // 4, MEGABYTE // 4))
+
+        self.ferry("bake", self.write("old.pbrt", 'WorldBegin Shape "disk"'), "-o", "baked")
+        arguments = ("bake", self.source, "-o", "baked")
+        self.assert_fails(arguments, "baked", "cannot write", expect=1, preexec_fn=limit_files)
+
+    def test_wherever_the_disk_fills(self):
+        (self.folder / "disk").mkdir()
+
+        def on_disk_of(megabytes, command):
+            script = f"mount -t tmpfs -o size={megabytes}m none disk || exit 99; {command}"
+            arguments = ["unshare", "--map-root-user", "--mount", "sh", "-c", script]
+            return subprocess.run(arguments, cwd=self.folder, capture_output=True, text=True)
+
+        if on_disk_of(1, "true").returncode != 0:
+            self.skipTest("cannot mount a small file system")
+        bake = f"'{FERRY}' bake '{self.source}' -o disk/baked --threads 4; echo $?; ls -A disk"
+        # The last sizes to fail have room for the scratch files, but not for the regions too.
+        for megabytes in range(1, 60, 2):
+            result = on_disk_of(megabytes, bake)
+            if result.stdout == "0\nbaked\n":
+                break
+            self.assertEqual(result.stdout, "1\n", result.stderr)
+            self.assertIn("No space left", result.stderr)
+            last_failure = result.stderr
+        else:
+            self.fail("the scene never fitted")
+        self.assertIn("blobs", last_failure)
