@@ -155,7 +155,6 @@ SceneDescription Baker::finish() {
   whole.regions = bake_spilled(std::move(cells), context, state.scratch, budget);
   require_room_for_index(whole.regions.size(), whole, state.options.memory);
   state.scratch.close();
-  release_free_memory();
   return scene;
 }
 

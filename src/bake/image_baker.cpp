@@ -67,15 +67,18 @@ std::vector<Asset> ImageBaker::bake(BlobSink& blobs, MemoryBudget& budget) {
   std::vector<Image*> queue;
   for (auto& [key, image] : images_) queue.push_back(&image);
   std::vector<Asset> assets(queue.size());
-  for_each_index(queue.size(), [&](size_t index) {
+  const auto describe = [&](size_t index) {
+    const Image& image = *queue[index];
+    return BudgetedTask{memory_to_bake(image.source, image.kind),
+                        image.source.name + ": baking this image"};
+  };
+  run_within(budget, queue.size(), describe, [&](size_t index) {
     Image& image = *queue[index];
     const ImageSource source = std::move(image.source);
-    budget.run(memory_to_bake(source, image.kind), source.name + ": baking this image", [&] {
-      const TexelImage texels = load(source);
-      image.mean = estimate_mean(texels);
-      assets[index] = image.kind == AssetKind::kMask ? bake_mask(source.key, texels, blobs)
-                                                     : bake_texture(source.key, texels, blobs);
-    });
+    const TexelImage texels = load(source);
+    image.mean = estimate_mean(texels);
+    assets[index] = image.kind == AssetKind::kMask ? bake_mask(source.key, texels, blobs)
+                                                   : bake_texture(source.key, texels, blobs);
   });
   return assets;
 }

@@ -1,6 +1,7 @@
 #include "bake/memory_budget.h"
 
 #include <malloc.h>
+#include <tbb/parallel_for.h>
 
 #include "base/error.h"
 
@@ -10,6 +11,11 @@ void MemoryBudget::require(uint64_t bytes, const std::string& what) const {
   if (bytes <= available_) return;
   throw BadInput("{} needs {} of memory, and --memory {} leaves {} for it", what,
                  format_size(bytes), format_size(limit_), format_size(available_));
+}
+
+size_t MemoryBudget::lanes_for(uint64_t bytes) const {
+  return clamp<size_t>(available_ / max<uint64_t>(bytes, 1), 1,
+                       tbb::this_task_arena::max_concurrency());
 }
 
 void MemoryBudget::set_aside(uint64_t bytes, const std::string& what) {
@@ -40,5 +46,31 @@ void limit_allocator_slack(uint64_t limit) {
 }
 
 void release_free_memory() { malloc_trim(0); }
+
+void for_each_index(size_t count, size_t lanes, const std::function<void(size_t)>& body) {
+  // A loop within another that fails must not return as if it were done.
+  tbb::task_group_context context(tbb::task_group_context::isolated);
+  std::atomic<size_t> next = 0;
+  const auto lane = [&](size_t) {
+    for (size_t index = next++; index < count && !context.is_group_execution_cancelled();
+         index = next++) {
+      body(index);
+    }
+  };
+  tbb::parallel_for(size_t{0}, min(lanes, count), lane, tbb::simple_partitioner(), context);
+}
+
+void run_within(MemoryBudget& budget, size_t count,
+                const std::function<BudgetedTask(size_t)>& describe,
+                const std::function<void(size_t)>& body) {
+  if (count == 0) return;
+  uint64_t total = 0;
+  for (size_t index = 0; index < count; ++index) total += describe(index).memory;
+  for_each_index(count, budget.lanes_for(total / count), [&](size_t index) {
+    const BudgetedTask task = describe(index);
+    budget.run(task.memory, task.what, [&] { body(index); });
+  });
+  release_free_memory();
+}
 
 }  // namespace ferry

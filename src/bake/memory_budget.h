@@ -1,9 +1,9 @@
 #pragma once
 
-#include <tbb/parallel_for.h>
 #include <tbb/task_arena.h>
 
 #include <condition_variable>
+#include <functional>
 #include <mutex>
 #include <string>
 
@@ -18,6 +18,9 @@ class MemoryBudget {
   MemoryBudget(uint64_t limit, uint64_t available) : limit_(limit), available_(available) {}
 
   uint64_t available() const { return available_; }
+
+  // How many tasks of this size can run at once, from one to the number of threads.
+  size_t lanes_for(uint64_t bytes) const;
 
   // For what stays resident. Call it only while no task runs.
   void set_aside(uint64_t bytes, const std::string& what);
@@ -60,13 +63,19 @@ void limit_allocator_slack(uint64_t limit);
 // Hands back to the system what one phase freed and the next may not reuse.
 void release_free_memory();
 
-// Calls `body(index)` in parallel, for bodies so long that each is worth a task of its own.
-template <typename Body>
-void for_each_index(size_t count, Body body) {
-  // A loop within another that fails must not return as if it were done.
-  tbb::task_group_context context(tbb::task_group_context::isolated);
-  tbb::parallel_for(size_t{0}, count, body, tbb::simple_partitioner(), context);
-}
+// Calls `body(index)` for every index, on `lanes` threads at most. Each thread's heap keeps some of
+// what it frees, so no more should take part than the budget can keep busy.
+void for_each_index(size_t count, size_t lanes, const std::function<void(size_t)>& body);
+
+struct BudgetedTask {
+  uint64_t memory;
+  std::string what;  // As for MemoryBudget::run.
+};
+
+// Runs each `body(index)`, in parallel, within the memory that `describe(index)` asks for.
+void run_within(MemoryBudget& budget, size_t count,
+                const std::function<BudgetedTask(size_t)>& describe,
+                const std::function<void(size_t)>& body);
 
 enum class Scan { kKeep, kConsume };
 
@@ -75,8 +84,9 @@ enum class Scan { kKeep, kConsume };
 template <typename T, typename Visit>
 void scan(Pile<T>& pile, Scan mode, MemoryBudget& budget, Visit visit) {
   const std::string what = "reading temporary files";
-  for_each_index(pile.batch_count(), [&](size_t batch) {
-    budget.run(6 * kBatchBytes, what, [&] {
+  constexpr uint64_t kMemory = 6 * kBatchBytes;
+  for_each_index(pile.batch_count(), budget.lanes_for(kMemory), [&](size_t batch) {
+    budget.run(kMemory, what, [&] {
       std::vector<T> records;
       mode == Scan::kKeep ? pile.read(batch, records) : pile.take(batch, records);
       visit(std::span<const T>(records));

@@ -75,10 +75,11 @@ class Pile {
       lock.unlock();
       return write(records);
     }
+    // The buffer stays where it is, so that its memory does not wander among the threads' heaps.
     std::vector<T> full;
     if (buffer_.size() + records.size() > kBatchRecords) {
-      full.reserve(kBatchRecords);
-      std::swap(full, buffer_);
+      full = buffer_;
+      buffer_.clear();
     }
     buffer_.insert(buffer_.end(), records.begin(), records.end());
     lock.unlock();

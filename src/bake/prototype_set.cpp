@@ -110,7 +110,7 @@ uint64_t PrototypeSet::choose_lights(const MaterialTable& materials, const Image
     memory += LightTable::memory(quota);
   }
   budget.set_aside(memory, "choosing the lights of instances");
-  for_each_index(quotas.size(), [&](size_t index) {
+  for_each_index(quotas.size(), budget.lanes_for(kMegabyte), [&](size_t index) {
     Prototype& prototype = *quotas[index].first;
     LightTable table(quotas[index].second);
     scan(prototype.spilled->triangles, Scan::kKeep, budget,
@@ -139,17 +139,18 @@ SpilledCells PrototypeSet::bake(BakeContext& context, MemoryBudget& budget,
       context.prototypes[key] = &prototype.baked;
     }
   }
-  for_each_index(whole.size(), [&](size_t index) {
+  const auto describe = [&](size_t index) {
+    const Prototype& prototype = *whole[index];
+    return BudgetedTask{memory_to_bake_whole(prototype.baked.triangles),
+                        fmt::format("{}: baking this prototype whole, for its {} instances,",
+                                    prototype.place, prototype.instances.load())};
+  };
+  run_within(budget, whole.size(), describe, [&](size_t index) {
     Prototype& prototype = *whole[index];
     const std::unique_ptr<SpilledCell> spilled = std::move(prototype.spilled);
-    const std::string what = fmt::format("{}: baking this prototype whole, for its {} instances,",
-                                         prototype.place, prototype.instances.load());
-    budget.run(memory_to_bake_whole(spilled->size()), what, [&] {
-      BakedPrototype baked =
-          bake_whole(spilled->prototype, {spilled->triangles.take_all()}, context);
-      prototype.baked.asset = baked.asset;
-      prototype.baked.assets = std::move(baked.assets);
-    });
+    BakedPrototype baked = bake_whole(spilled->prototype, {spilled->triangles.take_all()}, context);
+    prototype.baked.asset = baked.asset;
+    prototype.baked.assets = std::move(baked.assets);
   });
   for (const Prototype* prototype : whole) assets.push_back(prototype->baked.asset);
   return cut;

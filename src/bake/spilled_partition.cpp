@@ -149,21 +149,19 @@ class Division {
 // Replaces each cell of more than `loadable` items by smaller ones, several at a time.
 SpilledCells divide_once(SpilledCells cells, uint64_t loadable, uint64_t ample, Scratch& scratch,
                          MemoryBudget& budget) {
-  const uint64_t lanes = clamp<uint64_t>(budget.available() * 2 / 3 / kPassMemory, 1,
-                                         tbb::this_task_arena::max_concurrency());
+  // A third of the memory is left for the batches that they read.
+  const size_t lanes = budget.lanes_for(kPassMemory * 3 / 2);
   budget.set_aside(lanes * kPassMemory, "sorting the scene on disk");
   std::vector<SpilledCells> replacements(cells.size());
-  std::atomic<size_t> next = 0;
-  for_each_index(lanes, [&](size_t) {
-    for (size_t index = next++; index < cells.size(); index = next++) {
-      std::unique_ptr<SpilledCell> cell = std::move(cells[index]);
-      if (cell->size() <= loadable) {
-        replacements[index].push_back(std::move(cell));
-      } else {
-        replacements[index] = Division(*cell, ample, scratch, budget).deal();
-      }
+  for_each_index(cells.size(), lanes, [&](size_t index) {
+    std::unique_ptr<SpilledCell> cell = std::move(cells[index]);
+    if (cell->size() <= loadable) {
+      replacements[index].push_back(std::move(cell));
+    } else {
+      replacements[index] = Division(*cell, ample, scratch, budget).deal();
     }
   });
+  release_free_memory();
   budget.give_back(lanes * kPassMemory);
   return concatenated(std::move(replacements));
 }
@@ -190,12 +188,13 @@ std::vector<RegionSummary> bake_spilled(SpilledCells cells, const BakeContext& c
   const std::string what =
       fmt::format("building regions of {} (--region-size)", format_size(context.region_size));
   std::vector<std::vector<RegionSummary>> baked(cells.size());
-  for_each_index(cells.size(), [&](size_t index) {
+  const auto describe = [&](size_t index) {
+    return BudgetedTask{memory_to_bake(cells[index]->size(), context.region_size), what};
+  };
+  run_within(budget, cells.size(), describe, [&](size_t index) {
     SpilledCell& spilled = *cells[index];
-    budget.run(memory_to_bake(spilled.size(), context.region_size), what, [&] {
-      const Items items{spilled.triangles.take_all(), spilled.instances.take_all()};
-      baked[index] = bake_cell(items, spilled.cell, context);
-    });
+    const Items items{spilled.triangles.take_all(), spilled.instances.take_all()};
+    baked[index] = bake_cell(items, spilled.cell, context);
     for (RegionSummary& region : baked[index]) region.prototype = spilled.prototype;
   });
   return concatenated(std::move(baked));
