@@ -38,8 +38,8 @@ uint64_t memory_limit() {
     if (line.starts_with("0::")) {
       limit = std::min(limit, tightest_limit("/sys/fs/cgroup", group, "memory.max"));
     } else if (line.find("memory") < slash) {
-      limit = std::min(limit,
-                       tightest_limit("/sys/fs/cgroup/memory", group, "memory.limit_in_bytes"));
+      limit =
+          std::min(limit, tightest_limit("/sys/fs/cgroup/memory", group, "memory.limit_in_bytes"));
     }
   }
   return limit;

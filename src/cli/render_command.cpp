@@ -47,9 +47,9 @@ ReferenceResult trace(const Frame& frame, const BlobSource& blobs, ReferenceOpti
   ProgressBar bar("Rendering");
   options.on_progress = [&](uint64_t paths_done) {
     const auto done = static_cast<double>(paths_done);
-    bar.update(done / paths, fmt::format("{} of {} samples, {}/s", format_count(done),
-                                         format_count(paths),
-                                         format_count(done / seconds_since(start))));
+    bar.update(done / paths,
+               fmt::format("{} of {} samples, {}/s", format_count(done), format_count(paths),
+                           format_count(done / seconds_since(start))));
   };
   return render_reference(frame, blobs, options);
 }

@@ -290,7 +290,7 @@ class Interpreter {
     } else if (directive == "ColorSpace") {
       if (lexer.take_string() != "srgb") context_.warn(place, "all colours are read as sRGB");
     } else if (directive == "MakeNamedMedium") {
-      Statement(directive, lexer.take_string(), place, lexer);
+      const Statement skipped(directive, lexer.take_string(), place, lexer);
       context_.warn(place, "participating media are ignored");
     } else if (directive == "MediumInterface") {
       lexer.take_string();
