@@ -5,8 +5,9 @@ To run some by hand:  /usr/bin/python3 tests/system/harness.py test_diff [CLASS[
 FERRY names the program (default build/ferry), FERRY_CLANG the same built by clang (default
 build-clang/ferry), and FERRY_SCENES the sample scenes (default ../shared/scenes).
 
-CTest runs each test class as one test. Within the class, `processors = N` and `timeout = SECONDS`
-replace the defaults below; CTest reads them from the text, so they must be plain numbers.
+CTest runs each class that defines a test as one test. At the top of such a class, `processors = N`
+and `timeout = SECONDS` replace the defaults below; CMake reads them from the text, so they must be
+plain numbers, and are not inherited.
 """
 
 import dataclasses

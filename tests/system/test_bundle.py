@@ -2,9 +2,7 @@ import os
 import shutil
 import subprocess
 
-import numpy
-
-from harness import FERRY, ROOT, FerryTest, write_exr
+from harness import FERRY, ROOT, FerryTest
 
 
 class Bundle(FerryTest):
@@ -25,14 +23,18 @@ class Bundle(FerryTest):
             self.skipTest("this user may not change the root")
 
         def inside(*arguments):
-            return self.ferry(*enter[1:], "opt/any where/ferry", *arguments, program=enter[0], env={})
+            command = [*enter[1:], "opt/any where/ferry", *arguments]
+            return self.ferry(*command, program=enter[0], env={})
 
         self.assertRegex(
             inside("doctor").stdout,
             r"^/opt/any where/ferry:\nferry \d.*\n/opt/any where/etcd:\netcd Version",
         )
-        write_exr(self.folder / "a.exr", {"R": numpy.ones((40, 40))})
-        self.assertIn("Equal", inside("diff", "a.exr", "a.exr").stdout)
+        render = ["render", "harbor", "--resolution", "64x36", "--spp", 2, "--threads", 2]
+        inside("generate", "harbor", "--size", "10MB", "--threads", 2, "-o", "harbor")
+        inside(*render, "-o", "inside.exr")
+        self.ferry(*render, "-o", "outside.exr")
+        inside("diff", "inside.exr", "outside.exr")
 
     def test_runs_through_a_link_on_the_path(self):
         bundle = self.bundle("bundle").resolve()

@@ -65,7 +65,8 @@ class Lint(FerryTest):
     def test_scripts(self):
         self.require("shellcheck")
         self.require("pyflakes3")
-        self.assert_catches("scripts", "run", '#!/bin/sh\nrm "$1"\n', "#!/bin/sh\nrm $1\n", "SC2086")
+        script = "#!/bin/sh\nrm %s\n"
+        self.assert_catches("scripts", "run", script % '"$1"', script % "$1", "SC2086")
         self.assert_catches("scripts", "bench/a.py", "print(1)\n", "print(x)\n", "undefined name")
 
     def test_tidy(self):
@@ -74,5 +75,7 @@ class Lint(FerryTest):
         source = str(self.write("src/base/a.cpp", '#include "a.h"\n'))
         entry = {"directory": str(self.folder), "file": source, "arguments": ["g++", "-c", source]}
         self.write("build/compile_commands.json", json.dumps([entry]))
-        header = "#include <string>\ninline auto f(std::string a) { auto b = std::move(a); return %s; }"
-        self.assert_catches("tidy", "src/base/a.h", header % "b", header % "a + b", "use-after-move")
+        header = "#include <string>\n"
+        header += "inline auto f(std::string a) { auto b = std::move(a); return %s; }"
+        sound, broken = header % "b", header % "a + b"
+        self.assert_catches("tidy", "src/base/a.h", sound, broken, "use-after-move")
