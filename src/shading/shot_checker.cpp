@@ -138,6 +138,8 @@ class Checker {
       for (int i = 0; i < 3; ++i) check(value[i], place, rule);
     } else if constexpr (Is<Value, Matrix3d>) {
       for (const Vec3d& column : {value.x, value.y, value.z}) check(column, place, rule);
+    } else if constexpr (Is<Value, std::optional<PixelRect>>) {
+      if (value) check(std::array{value->x0, value->y0, value->x1, value->y1}, place, rule);
     } else if constexpr (Is<Value, std::string>) {
       if (value.size() > kMaxShotText) place.fail("may be at most {} bytes long", kMaxShotText);
     } else if constexpr (std::ranges::range<Value>) {

@@ -10,7 +10,7 @@
 #include "shading/shot.h"
 
 // The one list of a shot's keys and their limits. The reader, the writer and the checker all walk
-// it, so they cannot disagree; a test holds docs/shot.schema.json to it too.
+// it, so they cannot disagree. tests/system/test_shots.py holds the guide and the schema to it too.
 namespace ferry::shot_fields {
 
 // Where a value is, such as lights[3].radius. It is spelled out only for an error.

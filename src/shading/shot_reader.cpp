@@ -207,14 +207,21 @@ Shot parse_shot(std::string_view json, const std::string& source, const Shot& de
   if (json.size() > kMaxShotBytes) {
     throw BadInput("{}: a shot may be at most {}", source, format_size(kMaxShotBytes));
   }
-  const Json document = parse_strict_json(json, source);
   const Place place(source);
+  std::vector<Light> lights;
+  const auto take_light = [&](const Json& item) {
+    const size_t index = lights.size();
+    if (index == kMaxEmitters) (place / "lights").fail("there may be at most {}", kMaxEmitters);
+    read(item, (place / "lights")[index], lights.emplace_back());
+  };
+  const Json document = parse_strict_json(json, source, {"lights", take_light});
   Shot shot = defaults;
   ObjectReader object(document, place);
   std::string schema;  // For editors, which then check and complete the file.
   object("$schema", schema, {});
   shot_fields::describe(shot, object);
   object.finish();
+  if (document.contains("lights")) shot.lights = std::move(lights);
   check_shot(shot, source);
   return shot;
 }

@@ -16,8 +16,9 @@ constexpr size_t kMaxDepth = 16;
 // equal keys in silence, and the one that takes a callback is quadratic in a list's length.
 class StrictBuilder final : public Json::json_sax_t {
  public:
-  StrictBuilder(std::string_view text, const std::string& source, Json& document)
-      : text_(text), source_(source), slot_(&document) {}
+  StrictBuilder(std::string_view text, const std::string& source, const StreamedList& streamed,
+                Json& document)
+      : text_(text), source_(source), streamed_(streamed), slot_(&document) {}
 
   bool null() override { return add(nullptr); }
   bool boolean(bool value) override { return add(value); }
@@ -54,16 +55,32 @@ class StrictBuilder final : public Json::json_sax_t {
   struct Container {
     Json* json;
     std::string_view key;  // In an object, the latest.
+    size_t items = 0;      // In a list, how many have begun.
   };
 
-  bool add(Json value) {
-    if (!open_.empty() && open_.back().json->is_array()) slot_ = &open_.back().json->emplace_back();
+  void place(Json value) {
+    if (!open_.empty() && open_.back().json->is_array()) {
+      slot_ = &open_.back().json->emplace_back();
+      ++open_.back().items;
+    }
     *slot_ = std::move(value);
+  }
+
+  bool finish_value() {
+    if (open_.size() == 2 && open_[0].key == streamed_.key && open_[1].json->is_array()) {
+      streamed_.take(open_[1].json->back());
+      open_[1].json->clear();
+    }
     return true;
   }
 
+  bool add(Json value) {
+    place(std::move(value));
+    return finish_value();
+  }
+
   bool open(Json container) {
-    add(std::move(container));
+    place(std::move(container));
     if (open_.size() == kMaxDepth) {
       throw BadInput("{}: {:.200}: is nested more than {} deep", source_, path(), kMaxDepth);
     }
@@ -73,13 +90,13 @@ class StrictBuilder final : public Json::json_sax_t {
 
   bool close() {
     open_.pop_back();
-    return true;
+    return finish_value();
   }
 
   std::string path() const {
     std::string path;
-    for (const auto& [json, key] : open_) {
-      path += json->is_array() ? fmt::format("[{}]", json->size() - 1)
+    for (const auto& [json, key, items] : open_) {
+      path += json->is_array() ? fmt::format("[{}]", items - 1)
                                : fmt::format("{}{}", path.empty() ? "" : ".", key);
     }
     return path;
@@ -87,15 +104,17 @@ class StrictBuilder final : public Json::json_sax_t {
 
   std::string_view text_;
   const std::string& source_;
+  const StreamedList& streamed_;
   Json* slot_;  // Where the latest value went, or the next one of an object goes.
   std::vector<Container> open_;
 };
 
 }  // namespace
 
-nlohmann::json parse_strict_json(std::string_view text, const std::string& source) {
+nlohmann::json parse_strict_json(std::string_view text, const std::string& source,
+                                 const StreamedList& streamed) {
   Json document;
-  StrictBuilder builder(text, source, document);
+  StrictBuilder builder(text, source, streamed, document);
   Json::sax_parse(text, &builder);
   return document;
 }
