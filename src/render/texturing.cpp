@@ -20,9 +20,10 @@ Vec3f bumped(Vec3f normal, const ImageGradients& image, Vec2f slope) {
 }
 
 Vec3f normal_mapped(Vec3f normal, const ImageGradients& image, Rgb texel, float strength) {
-  const Vec3f right = normalize_or(image.x, Vec3f{});
-  const Vec3f across = cross(normal, right);
-  const Vec3f up = dot(across, image.y) > 0 ? -across : across;
+  // Maps are made for a tangent that runs along the image's rows, also where the UVs are sheared.
+  const Vec3f up = -normalize_or(image.y, Vec3f{});
+  const Vec3f along = cross(up, normal);
+  const Vec3f right = dot(along, image.x) < 0 ? -along : along;
   const Vec3f tilt = (right * (2 * texel.r - 1) + up * (2 * texel.g - 1)) * strength;
   return normalize_or(normal * (2 * texel.b - 1) + tilt, normal);
 }

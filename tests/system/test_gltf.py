@@ -44,10 +44,11 @@ class Glb:
         image = self.add("images", {"bufferView": view})
         return {"index": self.add("textures", {"source": image})}
 
-    def square(self, material, **node):
+    def square(self, material, shear=0, **node):
         """From -1 to 1 in x and y, facing +z, with an image upright on it."""
         corners = numpy.array([[-1, -1, 0], [1, -1, 0], [1, 1, 0], [-1, 1, 0]])
         uvs = corners[:, :2] * (0.5, -0.5) + 0.5
+        uvs[:, 0] += shear * uvs[:, 1]
         primitive = {
             "attributes": {"POSITION": self.accessor(corners), "TEXCOORD_0": self.accessor(uvs)},
             "mode": 6,
@@ -135,11 +136,11 @@ class Pictures(GltfTest):
             expected = [[[1, 0, 0], [0, 0.215, 0]], [[0, 0, 1], [0, 0, 0]]]
             numpy.testing.assert_allclose(self.render(glb).rgb[4::8, 4::8], expected, atol=0.003)
 
-    def test_a_normal_maps_green_is_up_and_its_red_mirrors_with_the_node(self):
+    def test_a_normal_maps_red_lies_along_u_and_its_green_up(self):
         picture = self.image("normal.png", [[[0.74, 0.82, 0.8]]])
-        for mirror in (1, -1):
+        for mirror, shear in ((1, 0), (-1, 0), (1, 0.5)):
             glb = Glb()
-            glb.square(matte() | {"normalTexture": glb.texture(picture)}, scale=[mirror, 1, 1])
+            glb.square(matte() | {"normalTexture": glb.texture(picture)}, shear, scale=[mirror, 1, 1])
             glb.camera()
             image = self.render(glb, "--aovs", "normal")
             normal = [image[name][8, 8] for name in ("normal.X", "normal.Y", "normal.Z")]
