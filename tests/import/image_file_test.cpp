@@ -135,6 +135,12 @@ TEST(ImageFile, AHeaderThatClaimsTooMuchIsRefusedBeforeDecoding) {
   EXPECT_THAT([&] { probe_with_side(0x40); }, ThrowsMessage<BadInput>(HasSubstr("cut short")));
 }
 
+TEST(ImageFile, APngChunksLengthIsNotBelieved) {
+  Bytes file = png(3);
+  file[text_of(file).find("IDAT") - 4] = 0x20;
+  EXPECT_THAT([&] { decode(file); }, ThrowsMessage<BadInput>(HasSubstr("outofmem")));
+}
+
 TEST(ImageFile, AMissingFileIsNamed) {
   EXPECT_THAT([] { ByteSource::of_file("no/such.png"); },
               ThrowsMessage<BadInput>(HasSubstr("no/such.png")));

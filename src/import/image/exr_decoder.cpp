@@ -52,11 +52,31 @@ std::vector<std::string> color_channels(const Imf::ChannelList& channels) {
   throw Iex::InputExc("Ferry needs the channels R, G and B, or a single one.");
 }
 
+// OpenEXR allocates an attribute at its stated size before it finds that the file is shorter.
+void check_attribute_sizes(ExrStream& stream) {
+  const uint64_t start = stream.tellg();
+  char byte = 0;
+  const auto skip_name = [&] {
+    const uint64_t first = stream.tellg();
+    do stream.read(&byte, 1);
+    while (byte != 0);
+    return stream.tellg() - first > 1;
+  };
+  while (skip_name()) {
+    skip_name();  // Of its type.
+    uint32_t size = 0;
+    stream.read(reinterpret_cast<char*>(&size), sizeof size);
+    stream.seekg(stream.tellg() + size);
+  }
+  stream.seekg(start);
+}
+
 // Opening the file proper allocates by the header's word, so this reads the header alone.
 ImageHeader probe(const ByteSource& file) {
   return with_stream(file, [](ExrStream& stream) {
     std::array<int, 2> magic_and_version{};
     stream.read(reinterpret_cast<char*>(magic_and_version.data()), sizeof magic_and_version);
+    check_attribute_sizes(stream);
     Imf::Header header;
     header.readFrom(stream, magic_and_version[1]);
     header.sanityCheck(header.hasTileDescription());
