@@ -8,7 +8,7 @@ namespace {
 
 // A plane may leave this share of the centres on its lighter side. The more room, the coarser the
 // grid that it snaps to, and the bigger the edit that it takes to move it.
-constexpr double kLeastShare = 0.35;
+constexpr double kLeastShare = 0.25;
 // The share of the centres at each end that does not count toward a cell's width.
 constexpr double kOutlierShare = 0.1;
 constexpr double kMostStraddling = 0.2;

@@ -141,6 +141,13 @@ TEST(Partition, FindsFineDetailOnHugeGround) {
   EXPECT_LT(baked.part.regions.size(), 2 * baked.bytes / kSmall);
 }
 
+TEST(Partition, LeavesTheAirOfARoomOutOfTheMap) {
+  Mesh wall = quad(3, 50);
+  for (Vec3f& p : wall.positions) p = {50, p.z + 50, p.x};
+  const Partitioned room({quad(1, 50), quad(2, 50, 100), wall, terrain(4, 20, {0, 1, 0}, 5)}, kSmall);
+  for (const Box& box : room.part.regions.at(0).boxes) EXPECT_FALSE(contains(box, {0, 50, 0}));
+}
+
 TEST(Partition, EndsWhenARegionCannotHoldOneTriangle) {
   KeptBlobs blobs;
   const ScenePart part = bake_part(std::vector{terrain(1, 10)}, {}, {}, 1, blobs);
@@ -175,18 +182,18 @@ TEST(Partition, ALocalEditChangesFewRegions) {
   for (const RegionSummary& region : bake_part(tiles, {}, {}, 16 * kKilobyte, blobs).regions) {
     before.insert(region.blob);
   }
-  double changed = 0;
-  double total = 0;
   for (size_t tile = 3; tile < tiles.size(); tile += 11) {
     std::vector<Mesh> edited = tiles;
     edited[tile] = terrain(1000, 42, tiles[tile].positions[0] + Vec3f{0, 1, 0}, 10);
+    uint64_t changed = 0;
+    uint64_t total = 0;
     for (const RegionSummary& region : bake_part(edited, {}, {}, 16 * kKilobyte, blobs).regions) {
-      total += static_cast<double>(region.bytes);
-      if (!before.contains(region.blob)) changed += static_cast<double>(region.bytes);
+      total += region.bytes;
+      if (!before.contains(region.blob)) changed += region.bytes;
     }
+    EXPECT_GT(changed, total / 100) << tile;
+    EXPECT_LT(changed, total / 10) << tile;
   }
-  EXPECT_GT(changed / total, 0.01);
-  EXPECT_LT(changed / total, 0.1);
 }
 
 TEST(Partition, RefusesTwoMeshesWithOneId) {
