@@ -4,6 +4,7 @@
 
 #include "base/error.h"
 #include "geometry/binary_tree.h"
+#include "geometry/cover.h"
 
 namespace ferry {
 namespace {
@@ -131,26 +132,6 @@ void add_wide_nodes(const BinaryTree& tree, Bvh& bvh) {
   }
 }
 
-// Opens the largest box until there are enough.
-std::vector<Box> make_cover(const BinaryTree& tree, uint32_t limit) {
-  if (limit == 0) return {};
-  const auto openable_area = [&](uint32_t index) {
-    return tree.nodes[index].is_leaf() ? -1 : tree.nodes[index].box.half_area();
-  };
-  std::vector<uint32_t> front = {0};
-  while (front.size() < limit) {
-    uint32_t& largest = *std::ranges::max_element(front, {}, openable_area);
-    if (tree.nodes[largest].is_leaf()) break;
-    const uint32_t left = tree.nodes[largest].left;
-    largest = left;
-    front.push_back(left + 1);
-  }
-  std::vector<Box> cover;
-  cover.reserve(front.size());
-  for (const uint32_t index : front) cover.push_back(tree.nodes[index].box);
-  return cover;
-}
-
 }  // namespace
 
 Bvh build_bvh(std::span<const Box> boxes, const BvhOptions& options) {
@@ -158,7 +139,7 @@ Bvh build_bvh(std::span<const Box> boxes, const BvhOptions& options) {
   if (boxes.empty()) return bvh;
   const BinaryTree tree = BinaryTree::build(boxes, options.leaf_items);
   add_wide_nodes(tree, bvh);
-  bvh.cover = make_cover(tree, options.cover_boxes);
+  bvh.cover = make_cover(tree, boxes, options.cover_boxes);
   return bvh;
 }
 
