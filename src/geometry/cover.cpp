@@ -1,6 +1,7 @@
 #include "geometry/cover.h"
 
 #include <algorithm>
+#include <utility>
 
 namespace ferry {
 namespace {
@@ -40,12 +41,51 @@ std::vector<Box> top_parts(const BinaryTree& tree, std::span<const Box> boxes, u
   return parts;
 }
 
+float cost_of_merging(const Box& a, const Box& b) {
+  Box both = a;
+  both.add(b);
+  return both.half_area() - a.half_area() - b.half_area();
+}
+
+// Merges the pair that adds the least area, until there are `limit`.
+std::vector<Box> merge_cheapest(std::vector<Box> parts, uint32_t limit) {
+  struct Partner {
+    float cost = kInfinity;
+    size_t index = 0;
+  };
+  const auto best_partner = [&](size_t part) {
+    Partner best;
+    for (size_t other = 0; other < parts.size(); ++other) {
+      if (other == part || parts[other].empty()) continue;
+      const float cost = cost_of_merging(parts[part], parts[other]);
+      if (cost < best.cost) best = {cost, other};
+    }
+    return best;
+  };
+  std::vector<Partner> partners(parts.size());
+  for (size_t part = 0; part < parts.size(); ++part) partners[part] = best_partner(part);
+
+  for (size_t count = parts.size(); count > limit; --count) {
+    const auto kept = static_cast<size_t>(std::ranges::min_element(partners, {}, &Partner::cost) -
+                                          partners.begin());
+    const size_t gone = partners[kept].index;
+    parts[kept].add(std::exchange(parts[gone], {}));
+    partners[gone] = {};
+    for (size_t part = 0; part < parts.size(); ++part) {
+      const bool is_stale = partners[part].index == kept || partners[part].index == gone;
+      if (is_stale && !parts[part].empty()) partners[part] = best_partner(part);
+    }
+  }
+  std::erase_if(parts, [](const Box& box) { return box.empty(); });
+  return parts;
+}
+
 }  // namespace
 
 std::vector<Box> make_cover(const BinaryTree& tree, std::span<const Box> boxes, uint32_t limit) {
   if (limit == 0) return {};
   const std::vector<Box> parts = top_parts(tree, boxes, kPartsPerBox * limit);
-  return top_parts(BinaryTree::build(parts, 1), parts, limit);
+  return merge_cheapest(top_parts(BinaryTree::build(parts, 1), parts, kPartsPerBox * limit), limit);
 }
 
 }  // namespace ferry

@@ -144,7 +144,8 @@ TEST(Partition, FindsFineDetailOnHugeGround) {
 TEST(Partition, LeavesTheAirOfARoomOutOfTheMap) {
   Mesh wall = quad(3, 50);
   for (Vec3f& p : wall.positions) p = {50, p.z + 50, p.x};
-  const Partitioned room({quad(1, 50), quad(2, 50, 100), wall, terrain(4, 20, {0, 1, 0}, 5)}, kSmall);
+  const Partitioned room({quad(1, 50), quad(2, 50, 100), wall, terrain(4, 20, {0, 1, 0}, 5)},
+                         kSmall);
   for (const Box& box : room.part.regions.at(0).boxes) EXPECT_FALSE(contains(box, {0, 50, 0}));
 }
 
