@@ -79,16 +79,16 @@ void fit_out_sloop(Model& model, const Frame& frame, const Hull& hull, const Loo
 
 }  // namespace
 
-void add_boat(Model& model, const Frame& frame, bool under_way, uint64_t seed) {
+void add_craft(Model& model, const Frame& frame, Craft craft, bool under_way, uint64_t seed) {
+  if (craft == Craft::kTallShip) return add_tall_ship(model, frame, under_way, seed);
   Random random(seed);
-  const float kind = random.uniform();
-  const Hull hull =
-      random_hull(kind < 0.25f ? random.uniform(4, 5.5f) : random.uniform(7.5f, 11), random);
+  const Hull hull = random_hull(
+      craft == Craft::kDinghy ? random.uniform(4, 5.5f) : random.uniform(7.5f, 11), random);
   const Frame afloat = frame.rolled(random.uniform(-0.006f, 0.006f));
   add_hull(model, afloat, hull);
-  if (kind < 0.25f) {
+  if (craft == Craft::kDinghy) {
     fit_out_dinghy(model, afloat, hull);
-  } else if (kind < 0.62f) {
+  } else if (craft == Craft::kFishingBoat) {
     fit_out_fishing_boat(model, afloat, hull);
   } else {
     const Look cloth = {Finish::kCanvas,

@@ -76,8 +76,9 @@ Budget Budget::of(const HarborOptions& options) {
                         (100 + 100 * budget.prop_detail) * kKilobyte;
   budget.part_triangles = triangles / parts;
   budget.part_bytes = (size - budget.shared_bytes) / parts;
-  budget.usual_region_size = default_region_size(triangles * kBytesPerTriangle);
-  budget.region_size = options.region_size != 0 ? options.region_size : budget.usual_region_size;
+  budget.region_size = options.region_size != 0
+                           ? options.region_size
+                           : default_region_size(triangles * kBytesPerTriangle);
   const uint64_t texture_bytes = budget.part_bytes - budget.part_triangles * kBytesPerTriangle;
   budget.texture_variants =
       static_cast<uint32_t>(clamp<uint64_t>(texture_bytes / (3 * kMegabyte), 1, 6));

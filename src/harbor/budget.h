@@ -13,7 +13,6 @@ struct Budget {
   uint64_t part_triangles;
   uint64_t part_bytes;
   uint64_t shared_bytes;  // About what the first part stores for all.
-  uint64_t usual_region_size;
   uint64_t region_size;
   uint32_t texture_variants;
   uint32_t sky_width;

@@ -71,8 +71,11 @@ Use CityPlan::use_of(Cell cell) const {
   if (cell == kCathedral) return Use::kChurch;
   if (kOldTown.contains(cell)) return Use::kHouses;
 
+  // The town thins out toward the hills.
+  const float outward = square(2.0f * cell.column + 1) / square(width() / kCellSide) +
+                        square(cell.row + 0.5f) / square(limits_.first.row);
   const float green = fractal_noise(cell.column * 0.4f, cell.row * 0.4f, 2, seed_);
-  if (green > 0.72f) return Use::kPark;
+  if (green + 0.5f * ramp(0.8f, 1.8f, outward) > 0.74f) return Use::kPark;
   return roll(seed_of(cell)) < 0.035f ? Use::kChurch : Use::kHouses;
 }
 
@@ -102,8 +105,8 @@ Vec3f CityPlan::on_ground(Vec3f point) const {
   if (inland < 0) return {point.x, max(-8.0f, kQuayLevel + 0.3f * inland), point.z};
 
   const float folds = fractal_noise(point.x / 420, point.z / 420, 2, seed_) - 0.5f;
-  const float town = hill(inland - 36, 0.3f, 300) * (1 + 0.5f * folds * ramp(100, 500, inland));
-  float mountains = hill(min(inland, max(beside_city, behind_city)), 0.4f, 1100);
+  const float town = hill(inland - 36, 0.3f, 6000) * (1 + 0.45f * folds * ramp(100, 500, inland));
+  float mountains = hill(min(inland, max(beside_city, behind_city)), 0.25f, 900);
   if (mountains > 0)
     mountains *= 0.3f + 1.3f * fractal_noise(point.x / 900, point.z / 900, 6, ~seed_);
   return {point.x, kQuayLevel + town + mountains, point.z};

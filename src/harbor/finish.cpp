@@ -19,19 +19,20 @@ struct Recipe {
 // In the order of Finish.
 constexpr auto kRecipes = std::to_array<Recipe>({
     {"plaster", 0, 0.9f, patterns::plaster, 9, 0.025f, 1},
+    {"limewash", 0, 0.9f, patterns::limewash, 12, 0.01f, 2},
     {"brick", 0, 0.9f, patterns::brick, 5, 0.012f, 1.2f},
     {"ashlar", 0, 0.8f, patterns::ashlar, 7, 0.025f, 1},
     {"roof tiles", 0, 0.7f, patterns::roof_tiles, 7.2f, 0.04f, 0.6f},
-    {"cobbles", 1, 0.38f, patterns::cobbles, 5, 0.022f, 2},
+    {"cobbles", 1, 0.32f, patterns::cobbles, 5, 0.012f, 2},
     {"flagstones", 0.7f, 0.45f, patterns::flagstones, 8, 0.012f, 2},
     {"planks", 0.4f, 0.5f, patterns::planks, 4.4f, 0.008f, 0.6f},
     {"steel", 0.6f, 0.45f, patterns::steel, 9, 0.004f, 0.8f},
     {"canvas", 0, 0.9f, patterns::canvas, 8, 0.01f, 0.4f},
     {"scrub", 0, 1, patterns::scrub, 240, 2.5f, 1.5f},
-    {"water", 1, 0.07f, patterns::ripples, 12, 0, 1.5f},
+    {"water", 1, 0.09f, patterns::ripples, 12, 0, 1.5f},
     {"matte", 0, 0.8f},
     {"gloss", 1, 0.3f},
-    {"glass", 1, 0.06f},
+    {"glass", 1, 0.12f},
     {"leaves", 0, 0.6f},
 });
 static_assert(kRecipes.size() == static_cast<size_t>(Finish::kLeaves) + 1);
@@ -47,7 +48,7 @@ std::vector<TextureBinding> bind_texture(Finish finish, AssetKey texture) {
   const float scale = 1 / recipe.period;
   const UvTransform transform = finish == Finish::kPlanks ? UvTransform{{0, scale}, {scale, 0}}
                                                           : UvTransform{{scale, 0}, {0, scale}};
-  if (finish == Finish::kWater) return {{texture, transform, 0.3f, TextureTarget::kNormal}};
+  if (finish == Finish::kWater) return {{texture, transform, 0.13f, TextureTarget::kNormal}};
   return {{texture, transform, 1, TextureTarget::kBaseColor},
           {texture, transform, recipe.relief, TextureTarget::kBump, 3}};
 }

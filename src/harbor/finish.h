@@ -8,6 +8,7 @@ namespace ferry::harbor {
 // What a surface is made of.
 enum class Finish : uint8_t {
   kPlaster,
+  kLimewash,
   kBrick,
   kAshlar,
   kRoofTiles,
@@ -36,7 +37,7 @@ inline constexpr Look kWhitePaint = {Finish::kMatte, {0.82f, 0.8f, 0.75f}};
 inline constexpr Look kRope = {Finish::kMatte, {0.09f, 0.06f, 0.04f}};
 inline constexpr Look kTimber = {Finish::kPlanks, {0.56f, 0.38f, 0.22f}};
 inline constexpr Look kLimestone = {Finish::kAshlar, {0.84f, 0.76f, 0.62f}};
-inline constexpr Look kStreet = {Finish::kCobbles, {0.66f, 0.62f, 0.57f}};
+inline constexpr Look kStreet = {Finish::kCobbles, {0.8f, 0.75f, 0.68f}};
 inline constexpr Look kPaving = {Finish::kFlagstones, {0.74f, 0.68f, 0.58f}};
 inline constexpr Look kVerdigris = {Finish::kSteel, {0.25f, 0.52f, 0.44f}};
 inline constexpr Look kSea = {Finish::kWater, {0.012f, 0.075f, 0.085f}};

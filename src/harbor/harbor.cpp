@@ -50,17 +50,6 @@ void store_shared(const Budget& budget, uint64_t seed, ScenePart& part, BlobSink
   }
 }
 
-// At the most detail that leaves the lot's reliefs some triangles. They take all that is left.
-Model model_lot(const Lot& lot, uint32_t texture_variants) {
-  for (int detail = Model::kMaxDetail;; --detail) {
-    Model model(lot.seed(), detail, texture_variants);
-    add_lot(model, lot);
-    if (detail > 0 && model.triangle_count() > lot.triangles * 15 / 16) continue;
-    model.spend(lot.triangles);
-    return model;
-  }
-}
-
 std::vector<Instance> place_props(const Model& model, uint64_t lot_id,
                                   std::span<const BakedPrototype> props) {
   std::vector<Instance> instances;
@@ -139,22 +128,15 @@ ScenePart Harbor::make_part(uint32_t index, BlobSink& blobs) const {
 
   ScenePart part;
   std::vector<Swatch> swatches;
-  double bytes_left = budget.part_bytes;
   {  // The meshes go before the textures come.
-    const Model model = model_lot(lot, budget.texture_variants);
-    const auto props = place_props(model, lot.seed(), state_->props());
-    const auto bake = [&](uint64_t region_size, BlobSink& sink) {
-      return bake_part(model.meshes(), props, state_->props(), region_size, sink);
-    };
-    part = bake(budget.region_size, blobs);
-    // Textures get what the usual regions leave, so that the picture is the same for any others.
-    DiscardedBlobs nowhere;
-    const ScenePart usual = budget.region_size == budget.usual_region_size
-                                ? part
-                                : bake(budget.usual_region_size, nowhere);
-    for (const RegionSummary& region : usual.regions) bytes_left -= region.bytes;
+    Model model = model_lot(lot, budget.texture_variants);
+    model.spend(lot.triangles);
+    part = bake_part(model.meshes(), place_props(model, lot.seed(), state_->props()),
+                     state_->props(), budget.region_size, blobs);
     swatches.assign(model.swatches().begin(), model.swatches().end());
   }
+  double bytes_left = budget.part_bytes;
+  for (const RegionSummary& region : part.regions) bytes_left -= region.bytes;
   store_textures(std::move(swatches), bytes_left, part, blobs);
   if (index == 0) store_shared(budget, state_->plan.seed(), part, blobs);
   return part;
@@ -167,7 +149,7 @@ SceneDescription Harbor::describe(ScenePart whole) const {
     FERRY_ASSERT(sky != whole.assets.end());
     skies[hour] = sky->blob;
   }
-  return {std::move(whole), {}, make_shots(state_->plan, skies)};
+  return {std::move(whole), {}, make_shots(state_->plan, state_->budget.part_triangles, skies)};
 }
 
 }  // namespace ferry

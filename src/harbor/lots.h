@@ -20,8 +20,10 @@ struct Lot {
 
 inline constexpr float kLotSide = CityPlan::kCellSide;
 
-// Whatever the plan says, and the surroundings.
+// What the plan puts there, and the surroundings.
 void add_lot(Model& model, const Lot& lot);
+// The same, at the most detail that leaves some of the lot's triangles for its reliefs.
+Model model_lot(const Lot& lot, uint32_t texture_variants);
 
 void add_houses(Model& model, const Lot& lot);
 void add_church_square(Model& model, const Lot& lot);

@@ -12,10 +12,10 @@ constexpr float kSpring = 11;  // The height at which the vaults start.
 constexpr float kRise = 13;
 constexpr float kBay = 12;
 constexpr int kBays = static_cast<int>(kLotSide / kBay);
-constexpr float kSkylight = 0.045f;  // Half its width, as a share of the way over the vault.
+constexpr float kSkylight = 0.032f;  // Half its width, as a share of the way over the vault.
 
-constexpr Look kWhitewash = {Finish::kPlaster, {0.94f, 0.91f, 0.85f}};
-constexpr Look kIronwork = {Finish::kGloss, {0.16f, 0.4f, 0.36f}};
+constexpr Look kWhitewash = {Finish::kLimewash, {0.95f, 0.94f, 0.91f}};
+constexpr Look kIronwork = {Finish::kGloss, {0.36f, 0.66f, 0.6f}};
 constexpr auto kProduce = std::to_array<Rgb>({{0.85f, 0.3f, 0.02f},
                                               {0.62f, 0.03f, 0.02f},
                                               {0.85f, 0.68f, 0.05f},
@@ -41,6 +41,14 @@ void add_vault(Model& model, const Frame& floor) {
       return SheetPoint{on_vault(s * kLotSide, over, -0.45f * ramp(0.25f, 0.7f, coffer)),
                         {s * kLotSide, over * 58}};
     });
+    model.sheet(
+        kVerdigris, floor, model.by_detail({1, 1, 48, 96, 96}), model.by_detail({5, 8, 12, 12, 12}),
+        [=](float s, float t) {
+          // It stops short of the gutters, where it would reach into the next vault.
+          const float over = mix(max(span.x, 0.05f), min(span.y, 0.95f), t);
+          const float seam = 0.1f * cosine(s * 24);
+          return SheetPoint{on_vault(s * kLotSide, over, -0.9f - seam), {s * kLotSide, over * 58}};
+        });
   }
   for (float x = 0; x < kLotSide; x += model.detail() == 0 ? 6 : 2) {
     model.rope(kIronwork, floor, on_vault(x, 0.5f - kSkylight, 0), on_vault(x, 0.5f + kSkylight, 0),
@@ -84,10 +92,10 @@ void add_wall(Model& model, const Frame& frame) {
   model.box(kWhitewash, frame, {0, -0.1f, -0.3f}, {kLotSide, 4.5f, 0.3f});
   model.box(kWhitewash, frame, {0, 9.5f, -0.4f}, {kLotSide, kSpring + 0.3f, 0.4f});
   for (float x = 0; x < kLotSide; x += kPitch) {
-    model.box(kWhitewash, frame, {x, 0, -0.5f}, {x + 3.4f, 9.6f, 0.5f});
+    model.box(kWhitewash, frame, {x, 0, -0.5f}, {x + 4, 9.6f, 0.5f});
     if (model.detail() < 2) continue;
-    model.box(kIronwork, frame, {x + 4.65f, 4.5f, -0.05f}, {x + 4.75f, 9.5f, 0.05f});
-    model.box(kIronwork, frame, {x + 3.4f, 7.7f, -0.04f}, {x + kPitch, 7.8f, 0.04f});
+    model.box(kIronwork, frame, {x + 4.95f, 4.5f, -0.05f}, {x + 5.05f, 9.5f, 0.05f});
+    model.box(kIronwork, frame, {x + 4, 7.7f, -0.04f}, {x + kPitch, 7.8f, 0.04f});
   }
 }
 
@@ -171,7 +179,7 @@ void add_trade(Model& model, const Frame& floor, uint64_t seed) {
 void add_market(Model& model, const Lot& lot) {
   const District& hall = lot.plan.market();
   const Frame floor = lot.frame(CityPlan::kQuayLevel);
-  add_mole(model, lot, {Finish::kFlagstones, {0.92f, 0.86f, 0.76f}}, kLotSide);
+  add_mole(model, lot, {Finish::kFlagstones, {0.97f, 0.93f, 0.88f}}, kLotSide);
   add_vault(model, floor);
   for (int bay = 0; bay < kBays; ++bay) add_rib(model, floor, (bay + 0.5f) * kBay);
   add_trade(model, floor, lot.seed());

@@ -56,6 +56,12 @@ Rgba plaster(const Texel& texel) {
   return {weathered(mix(coat, bare, fallen), texel, 0.9f), mix(0.8f, 0.3f * unit.face, fallen)};
 }
 
+Rgba limewash(const Texel& texel) {
+  const Unit unit = lay(texel, {14, 30, 1, 0.08f});
+  const float tone = 0.92f + 0.04f * unit.face + 0.04f * texel.broad + 0.02f * unit.tone;
+  return {Rgb::gray(tone), unit.face * (0.6f + 0.4f * texel.fine)};
+}
+
 Rgba brick(const Texel& texel) {
   const Unit unit = lay(texel, {18, 52, 1, 0.2f});
   const Rgb clay = mix(Rgb{0.6f, 0.22f, 0.12f}, Rgb{0.7f, 0.38f, 0.2f}, unit.hue);
@@ -83,14 +89,15 @@ Rgba cobbles(const Texel& texel) {
   const Rgb stone = mix(Rgb{1, 0.9f, 0.8f}, Rgb{0.85f, 0.9f, 0.95f}, unit.hue);
   const float dome = 1 - square(2 * unit.x - 1) * 0.2f - square(2 * unit.y - 1) * 0.2f;
   const float wear = (0.6f + 0.4f * unit.tone) * (0.75f + 0.4f * texel.broad);
-  return {stone * (wear * (0.35f + 0.65f * unit.face)),
+  return {stone * (wear * (0.45f + 0.55f * unit.face)),
           unit.face * dome * (0.8f + 0.2f * unit.hue)};
 }
 
 Rgba flagstones(const Texel& texel) {
   const Unit unit = lay(texel, {7, 10, 1, 0.035f});
   const Rgb stone = mix(Rgb{1, 0.95f, 0.87f}, Rgb::gray(0.97f), unit.hue);
-  const float wear = (0.82f + 0.18f * unit.tone) * (0.76f + 0.2f * texel.broad + 0.2f * texel.fine);
+  const float wear =
+      (0.88f + 0.12f * unit.tone) * (0.85f + 0.15f * texel.broad + 0.15f * texel.fine);
   return {stone * (wear * (0.45f + 0.55f * unit.face)), unit.face * (0.7f + 0.3f * texel.fine)};
 }
 

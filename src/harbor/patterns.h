@@ -14,6 +14,7 @@ struct Texel {
 };
 
 Rgba plaster(const Texel& texel);
+Rgba limewash(const Texel& texel);
 Rgba brick(const Texel& texel);
 Rgba ashlar(const Texel& texel);
 Rgba roof_tiles(const Texel& texel);

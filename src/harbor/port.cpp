@@ -10,9 +10,48 @@ namespace {
 constexpr float kQuayDepth = 9;
 constexpr float kLevel = CityPlan::kQuayLevel;
 
-// The ship that the waterfront shot looks at, and the water that it looks across.
-constexpr Cell kFlagship = {0, 1};
-constexpr District kRoadstead = {{-2, 1}, {2, 3}};
+// The water that the waterfront shot looks across. What floats there is placed by hand.
+constexpr District kRoadstead = {{-1, 1}, {2, 3}};
+
+struct Mooring {
+  Vec3f position;
+  float heading;
+  Craft craft;
+  bool under_way;
+};
+constexpr auto kMoorings = std::to_array<Mooring>({
+    {{47, 0, 76}, 0.56f, Craft::kTallShip, true},
+    {{1, 0, 84}, 0.55f, Craft::kSloop, true},
+    {{19, 0, 62}, 0.52f, Craft::kFishingBoat, false},
+    {{4, 0, 119}, 0.6f, Craft::kFishingBoat, true},
+    {{14, 0, 128}, 0.4f, Craft::kDinghy, false},
+    {{20, 0, 100}, 0.54f, Craft::kDinghy, false},
+    {{58, 0, 118}, 0.5f, Craft::kFishingBoat, false},
+    {{34, 0, 116}, 0.57f, Craft::kFishingBoat, false},
+    {{84, 0, 90}, 0.53f, Craft::kSloop, false},
+    {{72, 0, 56}, 0.55f, Craft::kFishingBoat, false},
+    {{70, 0, 130}, 0.55f, Craft::kSloop, false},
+    {{-14, 0, 64}, 0.55f, Craft::kFishingBoat, false},
+    {{-34, 0, 80}, 0.5f, Craft::kSloop, false},
+    {{-30, 0, 118}, 0.58f, Craft::kFishingBoat, false},
+    {{-40, 0, 134}, 0.52f, Craft::kSloop, true},
+});
+
+void add_moorings(Model& model, const Lot& lot) {
+  for (size_t i = 0; i < kMoorings.size(); ++i) {
+    const Mooring& mooring = kMoorings[i];
+    const Vec3f cell = mooring.position / kLotSide;
+    if (lot.cell != Cell{static_cast<int>(std::floor(cell.x)), static_cast<int>(cell.z)}) continue;
+    add_craft(model, Frame::at(mooring.position).turned(mooring.heading), mooring.craft,
+              mooring.under_way, hash_of(lot.plan.seed(), i));
+  }
+}
+
+void add_boat(Model& model, const Frame& frame, bool under_way, uint64_t seed) {
+  constexpr std::array kBoats = {Craft::kDinghy, Craft::kFishingBoat, Craft::kFishingBoat,
+                                 Craft::kSloop, Craft::kSloop};
+  add_craft(model, frame, kBoats[seed % kBoats.size()], under_way, seed);
+}
 
 void add_pier(Model& model, const Frame& root, float reach, Random& random) {
   const Frame along = root.turned(-0.25f);
@@ -120,10 +159,8 @@ void add_anchorage(Model& model, const Lot& lot) {
   add_water(model, lot);
   add_gulls(model, lot);
   const Frame middle = lot.frame(0).moved({kLotSide / 2, 0, kLotSide / 2});
-  if (lot.cell == kFlagship) {
-    return add_tall_ship(model, middle.turned(0.53f), true, 0);
-  }
-  if (!kRoadstead.contains(lot.cell) && random.chance(0.14f)) {
+  if (kRoadstead.contains(lot.cell)) return add_moorings(model, lot);
+  if (random.chance(0.14f)) {
     const Frame heading = middle.turned(random.uniform(0.4f, 0.6f));
     const bool under_sail = random.chance(0.6f);
     return add_tall_ship(model, heading, under_sail, random.bits());

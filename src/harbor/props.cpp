@@ -101,13 +101,13 @@ Model model_prop(Prop prop, int detail) {
   Model model(static_cast<uint64_t>(prop), detail, 1);
   switch (prop) {
     case Prop::kPlaneTree:
-      add_tree(model, {{2.9f, 2.4f, 2.9f}, 6.2f, 20, 1.25f, {0.24f, 0.36f, 0.07f}});
+      add_tree(model, {{2.9f, 2.4f, 2.9f}, 6.2f, 20, 1.25f, {0.33f, 0.44f, 0.1f}});
       break;
     case Prop::kPine:
-      add_tree(model, {{3.8f, 1.1f, 3.8f}, 8.5f, 18, 1.3f, {0.13f, 0.24f, 0.07f}});
+      add_tree(model, {{3.8f, 1.1f, 3.8f}, 8.5f, 18, 1.3f, {0.2f, 0.32f, 0.11f}});
       break;
     case Prop::kCypress:
-      add_tree(model, {{0.9f, 5, 0.9f}, 6.2f, 22, 0.8f, {0.08f, 0.17f, 0.06f}});
+      add_tree(model, {{0.9f, 5, 0.9f}, 6.2f, 22, 0.8f, {0.11f, 0.21f, 0.09f}});
       break;
     case Prop::kLampPost: add_lamp_post(model); break;
     case Prop::kGull: add_gull(model); break;
@@ -150,7 +150,7 @@ void place_person(Model& model, const Frame& frame, Random& random) {
 
 void place_lamp(Model& model, const Frame& frame) {
   model.place(Prop::kLampPost, frame);
-  model.add(Bulb{frame.point({0, kLanternHeight, 0}), 0.13f});
+  model.add(Bulb{frame.point({0, kLanternHeight, 0}), 0.16f});
 }
 
 }  // namespace ferry::harbor

@@ -6,12 +6,12 @@
 
 namespace ferry::harbor {
 
-enum Hour : uint32_t { kGoldenHour, kDay, kNight, kHourCount };
+enum Hour : uint32_t { kGoldenHour, kAfternoon, kNoon, kNight, kHourCount };
 
 const Sky& sky_at(Hour hour);
 
 // waterfront, aerial, street and market. Every lamp and lit window is a light of its shot.
-std::vector<NamedShot> make_shots(const CityPlan& plan,
+std::vector<NamedShot> make_shots(const CityPlan& plan, uint64_t lot_triangles,
                                   const std::array<BlobId, kHourCount>& skies);
 
 }  // namespace ferry::harbor

@@ -13,7 +13,8 @@ Rgb radiance(const Sky& sky, Vec3f direction, uint64_t seed) {
   const float haze = square(square(1 - height));
   const Rgb glow = sky.glow * (0.25f * square(sunward) * haze + elementary::pow(sunward, 24.0f));
   const Rgb clear = mix(sky.zenith, sky.horizon, haze) + glow;
-  if (direction.y <= 0) return clear;
+  // Light from below would only draw shadow rays into the ground.
+  if (direction.y <= 0) return clear * ramp(-0.1f, -0.02f, direction.y);
 
   // A layer of cloud, lit where it thins toward the sun.
   const Vec3f at = direction * (1.5f / (height + 0.12f));

@@ -7,7 +7,7 @@ namespace ferry::harbor {
 
 // The light at one time of day. It is painted by eye, not simulated.
 struct Sky {
-  Vec3f toward_sun;  // Or moon. Of any length.
+  Vec3f toward_sun;  // Of any length.
   Rgb sunlight;      // Its irradiance, which is not in the image.
   Rgb zenith;
   Rgb horizon;

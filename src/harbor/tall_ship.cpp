@@ -7,7 +7,7 @@ namespace {
 constexpr Look kSpar = {Finish::kGloss, {0.5f, 0.27f, 0.09f}};
 constexpr Look kSailcloth = {Finish::kCanvas, {0.98f, 0.93f, 0.82f}};
 constexpr auto kTopsides = std::to_array<Rgb>(
-    {{0.03f, 0.05f, 0.1f}, {0.035f, 0.03f, 0.03f}, {0.03f, 0.11f, 0.08f}, {0.8f, 0.78f, 0.72f}});
+    {{0.03f, 0.05f, 0.1f}, {0.035f, 0.03f, 0.03f}, {0.03f, 0.11f, 0.08f}, {0.05f, 0.09f, 0.2f}});
 
 struct Mast {
   float along;
@@ -77,7 +77,7 @@ class ShipBuilder {
   void line(Vec3f from, Vec3f to, float sag) { model_.rope(kRope, frame_, from, to, 0.028f, sag); }
 
   void add_yards(const Mast& mast) {
-    const Frame braced = Frame{}.turned(-0.11f);
+    const Frame braced = Frame{}.turned(0.14f);
     std::array<Vec3f, 2> below;
     for (int tier = 0; tier < 4; ++tier) {
       const float share = 0.33f + 0.24f * tier - 0.015f * tier * tier;

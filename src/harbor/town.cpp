@@ -82,7 +82,7 @@ void add_festoons(Model& model, const Lot& lot) {
     model.rope(kIron, middle, from, to, 0.012f, 0.9f);
     for (float t = 0.125f; t < 0.9f; t += 0.125f) {
       model.add(
-          Bulb{middle.point(mix(from, to, t) - Vec3f{0, 3.6f * t * (1 - t) + 0.1f, 0}), 0.06f});
+          Bulb{middle.point(mix(from, to, t) - Vec3f{0, 3.6f * t * (1 - t) + 0.1f, 0}), 0.05f});
     }
   }
 }

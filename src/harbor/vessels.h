@@ -35,8 +35,9 @@ struct Sail {
 void add_sail(Model& model, const Frame& frame, const Sail& sail, const Look& cloth);
 
 void add_tall_ship(Model& model, const Frame& frame, bool under_sail, uint64_t seed);
-// A dinghy, a fishing boat or a sloop, of up to 11 metres.
-void add_boat(Model& model, const Frame& frame, bool under_way, uint64_t seed);
+// All but the last are of 11 metres at most.
+enum class Craft : uint8_t { kDinghy, kFishingBoat, kSloop, kTallShip };
+void add_craft(Model& model, const Frame& frame, Craft craft, bool under_way, uint64_t seed);
 // Of 96 metres.
 void add_freighter(Model& model, const Frame& frame, uint64_t seed);
 

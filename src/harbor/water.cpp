@@ -23,7 +23,7 @@ class Waves {
 };
 
 Waves::Waves(uint64_t seed, float spacing) {
-  constexpr float kSteepness = 0.019f;
+  constexpr float kSteepness = 0.012f;
   Random random(seed);
   for (float wavelength = 13; wavelength > max(0.5f, 3.5f * spacing); wavelength *= 0.86f) {
     const auto [s, c] = elementary::sin_cos_turns(random.uniform(0.05f, 0.45f));
