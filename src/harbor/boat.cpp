@@ -1,3 +1,4 @@
+#include "harbor/cargo.h"
 #include "harbor/props.h"
 #include "harbor/vessels.h"
 
@@ -36,8 +37,15 @@ void fit_out_dinghy(Model& model, const Frame& frame, const Hull& hull) {
              0.06f, 0.03f);
 }
 
+void add_lifebuoy(Model& model, const Frame& frame) {
+  model.lathe({Finish::kGloss, {0.85f, 0.16f, 0.03f}}, frame,
+              {{0.2f, 0}, {0.27f, -0.06f}, {0.34f, 0}, {0.27f, 0.06f}, {0.2f, 0}}, 14);
+}
+
 void fit_out_fishing_boat(Model& model, const Frame& frame, const Hull& hull) {
-  add_deckhouse(model, frame.moved(hull.deck_center(-0.3f)), {2.1f, 2.1f, 1.7f}, kWhitePaint);
+  const Frame wheelhouse = frame.moved(hull.deck_center(-0.3f));
+  add_deckhouse(model, wheelhouse, {2.1f, 2.1f, 1.7f},
+                {Finish::kPlanks, kLiveries[0], hull.sides.variant});
   const Vec3f step = hull.deck_center(0.35f);
   const Vec3f truck = step + Vec3f{0, 5.5f, 0};
   model.pole(kWhitePaint, frame, step, truck, 0.08f, 0.05f);
@@ -48,9 +56,15 @@ void fit_out_fishing_boat(Model& model, const Frame& frame, const Hull& hull) {
   for (const float along : {-0.5f, -0.1f, 0.3f}) {
     for (const float side : {-1.0f, 1.0f}) {
       const Vec3f fender = (hull.rail(along) + Vec3f{0, -0.4f, 0.14f}) * Vec3f{1, 1, side};
-      model.ball({Finish::kGloss, {0.85f, 0.2f, 0.03f}}, frame, fender, 0.19f);
+      model.ball({Finish::kGloss, {0.85f, 0.2f, 0.03f}}, frame, fender, 0.16f);
     }
   }
+  if (model.detail() < 3) return;
+  model.pole(kIron, wheelhouse, {-1.2f, 0, 0.4f}, {-1.2f, 2.8f, 0.4f}, 0.07f, 0.07f);
+  model.box(hull.stripe, wheelhouse, {-0.9f, 2.18f, -0.7f}, {0.9f, 2.3f, 0.7f});
+  for (const float side : {-1.0f, 1.0f})
+    add_lifebuoy(model, wheelhouse.moved({0, 0.65f, side * 0.9f}).rolled(0.25f));
+  add_goods(model, frame.moved(hull.deck_center(0.05f)).scaled(0.55f), hull.sides.variant);
 }
 
 void fit_out_sloop(Model& model, const Frame& frame, const Hull& hull, const Look* cloth) {

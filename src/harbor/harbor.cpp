@@ -63,6 +63,15 @@ std::vector<Instance> place_props(const Model& model, uint64_t lot_id,
   return instances;
 }
 
+// Textures get what this leaves. The regions' true bytes would not do: the picture would then
+// depend on how the scene is cut.
+uint64_t estimate_geometry_bytes(const Model& model) {
+  uint64_t bytes = 100 * model.placements().size();
+  for (const Mesh& mesh : model.meshes())
+    bytes += 26 * mesh.triangles.size() + 24 * mesh.positions.size();
+  return bytes;
+}
+
 // The largest side at which a texture's blob fits in `bytes`.
 uint32_t side_within(double bytes) {
   uint32_t side = kMinTextureSide;
@@ -128,15 +137,15 @@ ScenePart Harbor::make_part(uint32_t index, BlobSink& blobs) const {
 
   ScenePart part;
   std::vector<Swatch> swatches;
+  double bytes_left = budget.part_bytes;
   {  // The meshes go before the textures come.
     Model model = model_lot(lot, budget.texture_variants);
     model.spend(lot.triangles);
     part = bake_part(model.meshes(), place_props(model, lot.seed(), state_->props()),
                      state_->props(), budget.region_size, blobs);
     swatches.assign(model.swatches().begin(), model.swatches().end());
+    bytes_left -= estimate_geometry_bytes(model);
   }
-  double bytes_left = budget.part_bytes;
-  for (const RegionSummary& region : part.regions) bytes_left -= region.bytes;
   store_textures(std::move(swatches), bytes_left, part, blobs);
   if (index == 0) store_shared(budget, state_->plan.seed(), part, blobs);
   return part;

@@ -78,6 +78,10 @@ void add_deckhouse(Model& model, const Frame& frame, Vec3f size, const Look& wal
       model.box({Finish::kGlass, Rgb::gray(0.015f)}, frame.turned(turned ? 0.25f : 0),
                 {left, size.y * 0.55f, -extent.y / 2 - 0.01f},
                 {left + 0.6f * pitch, size.y * 0.85f, extent.y / 2 + 0.01f});
+      if (model.detail() < 4) continue;
+      model.box(kTimber, frame.turned(turned ? 0.25f : 0),
+                {left - 0.06f, size.y * 0.55f - 0.06f, -extent.y / 2 - 0.005f},
+                {left + 0.6f * pitch + 0.06f, size.y * 0.85f + 0.06f, extent.y / 2 + 0.005f});
     }
   }
 }

@@ -89,7 +89,7 @@ void add_promenade(Model& model, const Frame& quay, Random& random) {
 void add_gulls(Model& model, const Lot& lot) {
   Random random(~lot.seed());
   for (int i = 0; i < 5; ++i) {
-    const Vec3f spot = {random.uniform(0, kLotSide), random.uniform(4, 30),
+    const Vec3f spot = {random.uniform(0, kLotSide), random.uniform(12, 40),
                         random.uniform(0, kLotSide)};
     const Frame heading = lot.frame(0).moved(spot).turned(random.uniform());
     model.place(Prop::kGull, heading.rolled(random.uniform(-0.08f, 0.08f)));

@@ -13,7 +13,7 @@ namespace {
 constexpr size_t kMaxStreetLamps = 3000;
 // Degrees. A path finds the sun's reflection in the water only by chance, and the true half degree
 // would leave every hull speckled.
-constexpr double kSunDiameter = 3;
+constexpr double kSunDiameter = 5;
 
 constexpr std::array<Sky, kHourCount> kSkies = {{
     {.toward_sun = {0.8f, 0.24f, 0.62f},

@@ -74,7 +74,7 @@ class ShipBuilder {
     return hull_.deck_center(mast.along) + Vec3f{-0.04f, 1, 0} * (mast.height * share);
   }
 
-  void line(Vec3f from, Vec3f to, float sag) { model_.rope(kRope, frame_, from, to, 0.028f, sag); }
+  void line(Vec3f from, Vec3f to, float sag) { model_.rope(kRope, frame_, from, to, 0.036f, sag); }
 
   void add_yards(const Mast& mast) {
     const Frame braced = Frame{}.turned(0.14f);

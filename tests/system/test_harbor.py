@@ -1,0 +1,43 @@
+"""`ferry generate harbor`, and what its four shots promise."""
+
+import json
+
+import numpy
+from harness import FerryTest, read_exr
+
+LEAST_RAYS_A_PATH = {"waterfront": 4, "aerial": 4, "street": 4, "market": 8}
+
+
+class Shots(FerryTest):
+    processors = 4
+
+    def check_shots(self, size):
+        self.ferry("generate", "harbor", "--size", size, "-o", "harbor", "--threads", 4)
+        for shot, least_rays in LEAST_RAYS_A_PATH.items():
+            with self.subTest(shot):
+                self.ferry(
+                    *("render", "harbor", "--shot", shot, "--resolution", "160x90", "--spp", 16),
+                    *("--threads", 4, "-o", "shot.exr", "--stats", "stats.json"),
+                )
+                stats = json.loads((self.folder / "stats.json").read_text())
+                self.assertGreaterEqual(stats["rays"] / stats["paths"], least_rays)
+
+                image = read_exr(self.folder / "shot.exr")
+                self.assertLessEqual(1 - image["A"].mean(), 0.2, "too much sky")
+                self.assertGreater(numpy.median(image.luminance), 0.02, "too dark")
+                self.assertLess((image.luminance > 1).mean(), 0.1, "burnt out")
+
+    def test_the_smallest_harbor(self):
+        self.check_shots("10MB")
+
+    def test_a_harbor_with_most_of_its_detail(self):
+        self.check_shots("200MB")
+
+
+class Usage(FerryTest):
+    def test_an_impossible_harbor_is_refused_with_what_would_do(self):
+        self.assert_fails(["generate", "harbor", "--size", "1MB", "-o", "harbor"], "10.0 MB")
+        self.assert_fails(
+            ["generate", "harbor", "--size", "1GB", "--triangles", "1G", "-o", "harbor"], "17.9 M"
+        )
+        self.assert_fails(["generate", "castle", "-o", "castle"], "harbor")
