@@ -39,8 +39,10 @@ EmitterBounds bounds_of(const EmissiveTriangle& row) {
   EmitterBounds bounds = EmitterTriangle{row.corners}.bounds(row.both_sides != 0);
   bounds.intensity *= double{average(row.emission)} * row.mean_texture;
   // A damaged row is left to BSDF rays.
-  if (!(bounds.intensity > 0 && bounds.intensity < 0x1p500)) return {};
-  return bounds;
+  const float reach = max_component(max(-bounds.box.lower, bounds.box.upper));
+  const bool is_sound =
+      bounds.intensity > 0 && std::isfinite(bounds.intensity) && reach < 2 * kMaxCoordinate;
+  return is_sound ? bounds : EmitterBounds{};
 }
 
 }  // namespace

@@ -236,5 +236,19 @@ TEST(LightTable, RowsAreSampledWithTheirTextureAndFoundByTheirId) {
   EXPECT_FALSE(lights.intersect({{0.1f, 0, 0.1f}, {0, 1, 0}}));
 }
 
+TEST(LightTable, DamagedRowsAreNeverChosen) {
+  const EmissiveTriangle sound{.corners = {{{0, 1, 0}, {1, 1, 0}, {0, 1, 1}}}, .emission = kWhite};
+  std::vector<EmissiveTriangle> table(50, sound);
+  for (uint32_t i = 0; i < table.size(); ++i) {
+    table[i].id = i;
+    if (i % 5 == 1) table[i].corners[0].x = std::nanf("");
+    if (i % 5 == 2) table[i].corners[1].x = i % 2 == 0 ? 3e38f : -3e38f;
+    if (i % 5 == 3) table[i].corners[2] = table[i].corners[1];
+    if (i % 5 == 4) table[i].emission.r = kInfinity;
+  }
+  const double one = irradiance(make_lights({}, {&sound, 1}), kFloor);
+  EXPECT_NEAR(irradiance(make_lights({}, table), kFloor) / one, 10, 0.01);
+}
+
 }  // namespace
 }  // namespace ferry::testing

@@ -18,9 +18,15 @@ auto AreaLights::with_shape(uint32_t emitter, Use use) const {
 template <typename Visit>
 Walk AreaLights::visit_hits(const Ray& ray, const float& limit, Visit visit) const {
   if (bvh_.nodes.empty()) return Walk::kContinue;
-  return walk_bvh(bvh_.nodes, SlabRay(ray), limit, [&](uint32_t place, uint32_t /*count*/) {
+  const SlabRay slab(ray);
+  return walk_bvh(bvh_.nodes, slab, limit, [&](uint32_t place, uint32_t /*count*/) {
     const uint32_t emitter = bvh_.order[place];
-    const auto distance = with_shape(emitter, [&](auto& shape) { return shape.intersect(ray); });
+    const auto distance = with_shape(emitter, [&](auto& shape) -> std::optional<float> {
+      // A shadow ray ends inside the tree's rounded box of its light, but mostly outside this one.
+      const Interval inside = slab.cross(shape.box());
+      if (inside.empty() || inside.near > limit) return std::nullopt;
+      return shape.intersect(ray);
+    });
     return distance ? visit(AreaLightHit{*distance, emitter}) : Walk::kContinue;
   });
 }
