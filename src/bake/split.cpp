@@ -11,7 +11,8 @@ namespace {
 constexpr double kLeastShare = 0.25;
 // The share of the centres at each end that does not count toward a cell's width.
 constexpr double kOutlierShare = 0.1;
-constexpr double kMostStraddling = 0.2;
+// A plane may cut this share of the boxes. Copies compound from level to level.
+constexpr double kMostStraddling = 0.1;
 
 // The point in [low, high] of the coarsest power-of-two grid that has one. The grids are shifted by
 // a third of a step, because modellers put floors and walls at round numbers.

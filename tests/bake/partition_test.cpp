@@ -131,7 +131,7 @@ TEST(Partition, DividesCoincidentTrianglesWithoutCopyingThem) {
 
 TEST(Partition, DoesNotMultiplyLongSlivers) {
   for (const float length : {5.0f, 20.0f, 100.0f}) {
-    EXPECT_LT(Partitioned({soup(1, 40'000, length)}, 16 * kKilobyte).copies(), 3) << length;
+    EXPECT_LT(Partitioned({soup(1, 40'000, length)}, 16 * kKilobyte).copies(), 1.7) << length;
   }
 }
 
