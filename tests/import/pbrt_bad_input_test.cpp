@@ -53,6 +53,7 @@ TEST_F(PbrtBadInput, NamesTheLineAndTheProblem) {
            mesh,
        "made from itself"},
       {R"(LightSource "point" "spectrum I" [500 1 400 1])", "must rise"},
+      {R"(AreaLightSource "diffuse" Translate 1e30 0 0 Shape "disk")", "center"},
       {R"(LightSource "torch")", "unknown light"},
       {R"(Camera "perspective")", "before WorldBegin"},
       {R"(Include "gone.pbrt")", "gone.pbrt: cannot open"},
@@ -73,7 +74,7 @@ TEST_F(PbrtBadInput, ShuffledWordsAreReadOrRefused) {
   std::istringstream source(R"(
       LookAt 1 2 3 0 0 0 0 1 0 Camera "perspective" "float|fov" 30 "float|screenwindow" [ -1 1 -1 1 ]
       Film "rgb" "float|cropwindow" [ 0 1 0 0.5 ] Sampler "halton" "integer|seed" -4 WorldBegin
-      LightSource "infinite" "string|filename" "a.pfm" "float|illuminance" 1e30
+      LightSource "infinite" "string|filename" "a.pfm" "float|illuminance" 1e20
       LightSource "spot" "blackbody|I" 3000 Attribute "shape" "float|phimax" 90
       Texture "a" "float" "imagemap" "string|filename" "a.pfm" "float|uscale" 1e-30
       Texture "b" "spectrum" "checkerboard" "texture|tex1" "a"

@@ -204,7 +204,8 @@ class Interpreter {
       definitions_.define(definition_count_++, kind, name, read(kTexture));
     } else if (directive == "LightSource") {
       Statement light = read(kLight);
-      if (builders_) builders_->world.add_light(make_light(light, state_.to_world, context_));
+      if (builders_)
+        builders_->world.add_light(make_light(light, state_.to_world, context_), place);
     } else if (directive == "AreaLightSource") {
       state_.area_light = std::make_shared<Deferred<Emitter>>(Deferred<Emitter>{read(kLight)});
     } else if (directive == "Attribute") {
@@ -244,7 +245,7 @@ class Interpreter {
   }
 
   ShapeSetting setting_for(Statement& shape) {
-    ShapeSetting setting{state_.to_world, state_.reversed, state_.prototype};
+    ShapeSetting setting{shape.place(), state_.to_world, state_.reversed, state_.prototype};
     if (const auto* named = std::get_if<MaterialName>(&state_.material)) {
       setting.surface = builders_->materials.named(named->name, named->place);
     } else if (const auto* own =

@@ -2,6 +2,7 @@
 
 #include "base/elementary.h"
 #include "base/sampler.h"
+#include "shading/shot_json.h"
 
 namespace ferry::pbrt {
 namespace {
@@ -156,7 +157,10 @@ ImportedShot RenderOptions::to_shot(const Context& context) {
   read_sampler(sampler, shot, context);
   shot.filter = read_filter(filter, context);
   shot.bounces = read_bounces(integrator, context);
-  if (camera) read_camera(*camera, camera_to_world, shot, context);
+  if (camera) {
+    read_camera(*camera, camera_to_world, shot, context);
+    check_shot({.camera = shot.camera}, camera->place().text());
+  }
   return {shot, camera.has_value()};
 }
 

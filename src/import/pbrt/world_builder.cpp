@@ -3,6 +3,7 @@
 #include <tbb/task_arena.h>
 
 #include "import/scene_digest.h"
+#include "shading/shot_json.h"
 
 namespace ferry::pbrt {
 namespace {
@@ -88,7 +89,7 @@ void WorldBuilder::add_shape(Statement& shape, ShapeArrays arrays, ShapeSetting 
 
   if (const std::optional<Quadric> quadric = Quadric::read(shape)) {
     if (setting.emitter) surface.emission.factor *= setting.emitter->scale_for(quadric->area());
-    add_quadric(*quadric, shape.place(), setting);
+    add_quadric(*quadric, setting);
   } else {
     MeshRecipe recipe = read_mesh_shape(shape, std::move(arrays), context_);
     if (setting.emitter && setting.emitter->power > 0) {
@@ -101,30 +102,30 @@ void WorldBuilder::add_shape(Statement& shape, ShapeArrays arrays, ShapeSetting 
   shape.warn_of_unused(context_);
 }
 
-void WorldBuilder::add_quadric(const Quadric& quadric, const Place& place,
-                               const ShapeSetting& setting) {
-  if (quadric.area() == 0) return context_.warn(place, "a shape that has no area draws nothing");
+void WorldBuilder::add_quadric(const Quadric& quadric, const ShapeSetting& setting) {
+  if (quadric.area() == 0)
+    return context_.warn(setting.place, "a shape that has no area draws nothing");
   if (setting.emitter) {
     if (add_quadric_light(quadric, setting)) return;
-    MeshRecipe coarse = recipe_for(quadric, kCoarseSegments, place);
+    MeshRecipe coarse = recipe_for(quadric, kCoarseSegments, setting.place);
     if (add_mesh_light(coarse, setting)) return;
     if (may_join_shot(setting)) return add_mesh(std::move(coarse), setting);
   }
-  if (quadric.is_whole_sphere() && add_sphere_instance(quadric.radius, place, setting)) return;
-  add_mesh(recipe_for(quadric, choose_segments(quadric, place, setting), place), setting);
+  if (quadric.is_whole_sphere() && add_sphere_instance(quadric.radius, setting)) return;
+  add_mesh(recipe_for(quadric, choose_segments(quadric, setting), setting.place), setting);
 }
 
-uint32_t WorldBuilder::choose_segments(const Quadric& quadric, const Place& place,
-                                       const ShapeSetting& setting) {
+uint32_t WorldBuilder::choose_segments(const Quadric& quadric, const ShapeSetting& setting) {
   if (quadric.kind != Quadric::Kind::kSphere) return kSegments;
   if (is_huge(quadric.radius, setting) && ++huge_spheres_ <= kMaxHugeSpheres) return kHugeSegments;
   if (++fine_spheres_ <= kMaxFineSpheres) return kSegments;
-  context_.warn(place, fmt::format("spheres after the first {} are tessellated more coarsely",
-                                   kMaxFineSpheres));
+  context_.warn(
+      setting.place,
+      fmt::format("spheres after the first {} are tessellated more coarsely", kMaxFineSpheres));
   return kCoarseSegments;
 }
 
-bool WorldBuilder::add_sphere_instance(double radius, const Place& place, ShapeSetting setting) {
+bool WorldBuilder::add_sphere_instance(double radius, ShapeSetting setting) {
   // Bumps are measured in the world, so they would not scale with an instance.
   if (setting.prototype != 0 || setting.surface.bump.pattern || is_huge(radius, setting) ||
       !setting.to_world.inverse()) {
@@ -134,12 +135,13 @@ bool WorldBuilder::add_sphere_instance(double radius, const Place& place, ShapeS
   const AssetKey key = hash_of(material, setting.reversed) | 1;
   const uint32_t uses = ++sphere_uses_[key];
   if (uses <= kMaxSphereCopies) return false;
-  instantiate(key, setting.to_world * Transform::scale({radius, radius, radius}), place.text());
+  instantiate(key, setting.to_world * Transform::scale({radius, radius, radius}),
+              setting.place.text());
   if (uses == kMaxSphereCopies + 1) {
     const Quadric unit{.z_min = -1, .z_max = 1};
     setting.to_world = {};
     setting.prototype = key;
-    add_mesh(recipe_for(unit, choose_segments(unit, place, setting), place), setting);
+    add_mesh(recipe_for(unit, choose_segments(unit, setting), setting.place), setting);
   }
   return true;
 }
@@ -163,10 +165,10 @@ bool WorldBuilder::add_quadric_light(const Quadric& quadric, const ShapeSetting&
     const double side = setting.reversed != setting.to_world.mirrors() ? -1 : 1;
     add_area_light(DiskShape{setting.to_world.point({0, 0, quadric.z_min}),
                              normalize(cross(axes.x, axes.y)) * side, radius},
-                   setting.surface);
+                   setting);
   } else if (quadric.is_whole_sphere() && keeps_circle(axes.x, axes.z) &&
              keeps_circle(axes.y, axes.z) && (!setting.reversed || setting.emitter->two_sided)) {
-    add_area_light(SphereShape{setting.to_world.translation, radius}, setting.surface);
+    add_area_light(SphereShape{setting.to_world.translation, radius}, setting);
   } else {
     return false;
   }
@@ -192,14 +194,24 @@ bool WorldBuilder::add_mesh_light(const MeshRecipe& recipe, const ShapeSetting& 
   if (setting.to_world.mirrors()) {
     for (auto& [a, b, c] : shape.triangles) std::swap(b, c);
   }
-  add_area_light(std::move(shape), setting.surface);
+  add_area_light(std::move(shape), setting);
   return true;
 }
 
-void WorldBuilder::add_area_light(decltype(AreaLight::shape) shape, const Surface& surface) {
+void WorldBuilder::add_area_light(decltype(AreaLight::shape) shape, const ShapeSetting& setting) {
+  const Surface& surface = setting.surface;
   const Rgb reflectance = surface.to_material(context_.sink)->parameters.base_color;
   add_light({.source = AreaLight{std::move(shape), surface.emission.factor, reflectance,
-                                 surface.emits_both_sides}});
+                                 surface.emits_both_sides}},
+            setting.place);
+}
+
+// Checked now, while its line is known and before hours of baking.
+void WorldBuilder::add_light(Light light, const Place& place) {
+  Shot alone;
+  alone.lights.push_back(std::move(light));
+  check_shot(alone, place.text());
+  lights_.push_back(std::move(alone.lights[0]));
 }
 
 void WorldBuilder::add_mesh(MeshRecipe recipe, const ShapeSetting& setting) {

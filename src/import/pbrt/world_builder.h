@@ -13,6 +13,7 @@ namespace ferry::pbrt {
 
 // What the graphics state says of a shape.
 struct ShapeSetting {
+  Place place;
   Transform to_world;
   bool reversed = false;
   AssetKey prototype = 0;
@@ -32,7 +33,7 @@ class WorldBuilder {
   explicit WorldBuilder(const Context& context);
 
   void add_shape(Statement& shape, ShapeArrays arrays, ShapeSetting setting);
-  void add_light(Light light) { lights_.push_back(std::move(light)); }
+  void add_light(Light light, const Place& place);
 
   AssetKey define_object(const std::string& name, const Place& place);
   void add_instance(const std::string& name, const Transform& to_world, const Place& place);
@@ -41,12 +42,12 @@ class WorldBuilder {
   std::vector<Light> finish();
 
  private:
-  void add_quadric(const Quadric& quadric, const Place& place, const ShapeSetting& setting);
-  uint32_t choose_segments(const Quadric& quadric, const Place& place, const ShapeSetting& setting);
-  bool add_sphere_instance(double radius, const Place& place, ShapeSetting setting);
+  void add_quadric(const Quadric& quadric, const ShapeSetting& setting);
+  uint32_t choose_segments(const Quadric& quadric, const ShapeSetting& setting);
+  bool add_sphere_instance(double radius, ShapeSetting setting);
   bool add_quadric_light(const Quadric& quadric, const ShapeSetting& setting);
   bool add_mesh_light(const MeshRecipe& recipe, const ShapeSetting& setting);
-  void add_area_light(decltype(AreaLight::shape) shape, const Surface& surface);
+  void add_area_light(decltype(AreaLight::shape) shape, const ShapeSetting& setting);
   void add_mesh(MeshRecipe recipe, const ShapeSetting& setting);
   void instantiate(AssetKey prototype, const Transform& to_world, const std::string& place);
   MeshRecipe recipe_for(const Quadric& quadric, uint32_t segments, const Place& place) const;
