@@ -72,6 +72,19 @@ TravellingRay TravellingRay::read(ByteReader& reader) {
   return ray;
 }
 
+size_t TravellingRay::whole_records(ByteView records, size_t limit) {
+  if (records.size() <= limit) return records.size();
+  for (size_t size = 0;;) {
+    const auto tag = static_cast<Tag>(records[size]);
+    const size_t body = tag == Tag::kShadow
+                            ? sizeof(ShadowRay)
+                            : kPathBytes + (tag == Tag::kPathWithHit ? kHitBytes : 0);
+    const size_t next = size + sizeof(Tag) + sizeof(Site) + body;
+    if (next > limit) return size;
+    size = next;
+  }
+}
+
 ResultMerger::ResultMerger(const Shot& shot)
     : window_(shot.window()),
       layout_(shot.aovs),

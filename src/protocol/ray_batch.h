@@ -3,8 +3,8 @@
 #include "protocol/terms.h"
 #include "store/byte_stream.h"
 
-// The ray plane's messages. A batch is the farm's id and then runs, of any jobs and kinds. A run is
-// a header and the records of one attempt. Readers throw BadInput on what is malformed.
+// The ray plane's messages. A batch is runs, of any jobs and kinds, and then the farm's id. A run
+// is a header and the records of one attempt. Readers throw BadInput on what is malformed.
 namespace ferry {
 
 // Names an attempt, and says where its light must go. Lesser tickets are older work.
@@ -68,6 +68,8 @@ struct TravellingRay {
   static void write(Bytes& out, const PathRay& path, const Hit& hit, Site cursor);
   static void write(Bytes& out, const ShadowRay& shadow, Site cursor);
   static TravellingRay read(ByteReader& reader);
+  // Where to cut records so that the first piece has `limit` bytes or fewer.
+  static size_t whole_records(ByteView records, size_t limit);
 };
 
 // What some rays of one attempt gave, merged by pixel. The credit of dark rays costs no bytes.

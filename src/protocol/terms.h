@@ -19,7 +19,7 @@ JobId job_id(const pb::JobRecord& job);
 constexpr uint32_t job_number(JobId id) { return static_cast<uint32_t>(id >> 32); }
 
 inline constexpr uint64_t kBlobChunkBytes = kMegabyte;
-inline constexpr uint64_t kMaxShotBytes = 24 * kMegabyte;
+inline constexpr uint64_t kMaxSubmittedShotBytes = 24 * kMegabyte;
 inline constexpr int kMaxTilesPerRequest = 64;
 
 inline constexpr uint32_t kTileSide = 32;

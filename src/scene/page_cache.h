@@ -18,6 +18,10 @@ class PageCache {
 
   // False if the page is not here.
   bool read(const BlobId& texture, const TexelQuad& quad, Texels& texels) const;
+  bool contains(const BlobId& texture, uint32_t offset) const {
+    Texels ignored;
+    return read(texture, {.page = {offset}}, ignored);
+  }
   // The page must have passed is_intact_page.
   void insert(const BlobId& texture, uint32_t offset, ByteView page);
 

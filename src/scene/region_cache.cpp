@@ -18,9 +18,15 @@ void RegionCache::Reader::let_go() {
 RegionCache::RegionCache(const SceneIndex& scene, const BlobSource& blobs, uint64_t budget)
     : scene_(scene),
       blobs_(blobs),
-      budget_(budget),
       entries_(scene.regions().size()),
-      companion_users_(scene.assets().size()) {}
+      companion_users_(scene.assets().size()),
+      budget_(budget) {}
+
+void RegionCache::set_budget(uint64_t budget) {
+  const std::lock_guard lock(mutex_);
+  budget_ = budget;
+  if (bytes_ > budget_) evict();
+}
 
 std::shared_ptr<const ResidentRegion> RegionCache::get(uint32_t region) {
   Entry& entry = entries_[region];

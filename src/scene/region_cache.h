@@ -25,10 +25,11 @@ class RegionCache {
     void release() {
       if (evictions_ != cache_.evictions_.load(std::memory_order_relaxed)) let_go();
     }
+    // For a reader that will now lie idle, and must not keep evicted regions in memory meanwhile.
+    void let_go();
 
    private:
     void hold(uint32_t region);
-    void let_go();
 
     RegionCache& cache_;
     std::vector<std::shared_ptr<const ResidentRegion>> held_;
@@ -37,6 +38,8 @@ class RegionCache {
   };
 
   RegionCache(const SceneIndex& scene, const BlobSource& blobs, uint64_t budget);
+
+  void set_budget(uint64_t budget);
 
  private:
   struct Entry {
@@ -52,11 +55,11 @@ class RegionCache {
 
   const SceneIndex& scene_;
   const BlobSource& blobs_;
-  const uint64_t budget_;
 
   std::mutex mutex_;
   std::vector<Entry> entries_;
   std::vector<uint32_t> companion_users_;
+  uint64_t budget_;
   uint64_t bytes_ = 0;
   uint64_t uses_ = 0;
   std::atomic<uint64_t> evictions_ = 0;

@@ -138,6 +138,11 @@ bool BlobStore::scrub() {
   return true;
 }
 
+void BlobStore::scrub_again(const BlobId& id) {
+  const std::lock_guard lock(mutex_);
+  if (listed_.contains(id)) unread_.insert(id);
+}
+
 bool BlobStore::matches(const std::string& file, const BlobId& id, uint64_t size) const {
   BlobHasher hasher;
   Bytes piece;

@@ -37,6 +37,7 @@ class BlobStore final : public BlobSource, public BlobSink {
   // Checks one blob that is in doubt, or has not been read since the start: it lists it or deletes
   // it. False if there was none.
   bool scrub();
+  void scrub_again(const BlobId& id);
 
  private:
   bool matches(const std::string& file, const BlobId& id, uint64_t size) const;

@@ -1,0 +1,1 @@
+ferry_layer(worker USES protocol)

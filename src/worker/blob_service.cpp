@@ -1,0 +1,123 @@
+#include "worker/blob_service.h"
+
+#include "scene/texture.h"
+
+namespace ferry {
+namespace {
+
+constexpr size_t kMaxWaitingCalls = 4096;
+constexpr uint64_t kMaxPageReplyBytes = 4 * kMegabyte;
+
+std::span<uint8_t> writable(std::string& text) {
+  return {reinterpret_cast<uint8_t*>(text.data()), text.size()};
+}
+
+uint64_t reply_bytes(const pb::ReadPages& request) {
+  uint64_t bytes = 0;
+  for (const pb::ReadPages::Texture& texture : request.textures()) {
+    for (const uint32_t size : texture.sizes()) bytes += size;
+  }
+  return bytes;
+}
+
+uint64_t memory_for(const pb::Request& request) {
+  if (request.has_read_pages()) return reply_bytes(request.read_pages());
+  if (request.has_read_blob()) return min(kBlobChunkBytes, request.read_blob().blob().bytes());
+  return request.write_blob().data().size();
+}
+
+std::string read_pages(const BlobStore& blobs, const pb::ReadPages& request) {
+  if (reply_bytes(request) > kMaxPageReplyBytes) throw BadInput("too many pages were asked for");
+  std::string data(reply_bytes(request), '\0');
+  std::span<uint8_t> rest = writable(data);
+  for (const pb::ReadPages::Texture& texture : request.textures()) {
+    if (texture.offsets_size() != texture.sizes_size()) throw BadInput("a page has no size");
+    std::vector<Disk::Range> ranges;
+    for (int i = 0; i < texture.sizes_size(); ++i) {
+      ranges.push_back({texture.offsets(i), rest.first(texture.sizes(i))});
+      rest = rest.subspan(texture.sizes(i));
+    }
+    const BlobId id = blob_id(texture.blob());
+    blobs.read_parts(id, ranges);
+    for (const Disk::Range& range : ranges) {
+      if (is_intact_page(range.into, static_cast<uint32_t>(range.offset))) continue;
+      blobs.doubt(id);
+      throw Failure("{} has a page that fails its checksum", blobs.name_of(id));
+    }
+  }
+  return data;
+}
+
+// Only the reader can check a blob of many chunks, and it would never tell this worker of a
+// failure. So such a blob is scrubbed again once it has been copied.
+std::string read_chunk(BlobStore& blobs, const pb::ReadBlob& request) {
+  const BlobId id = blob_id(request.blob());
+  const uint64_t size = request.blob().bytes();
+  if (size <= kBlobChunkBytes) return std::string(text_of(blobs.read(id)));
+  if (request.offset() + kBlobChunkBytes >= size) blobs.scrub_again(id);
+  std::string data(min(kBlobChunkBytes, size - min(size, request.offset())), '\0');
+  blobs.read_part(id, request.offset(), writable(data));
+  return data;
+}
+
+std::string carry_out(BlobStore& blobs, const pb::Request& request) {
+  if (request.has_read_pages()) return read_pages(blobs, request.read_pages());
+  if (request.has_read_blob()) return read_chunk(blobs, request.read_blob());
+  if (request.has_list_blobs()) return std::string(text_of(bytes_of(blobs.ids())));
+  const pb::BlobChunk& chunk = request.write_blob();
+  blobs.write_chunk(blob_id(chunk.blob()), chunk.blob().bytes(), chunk.offset(),
+                    bytes_of(chunk.data()));
+  return {};
+}
+
+}  // namespace
+
+void BlobService::serve(pb::Request request, Endpoint::Respond respond) {
+  if (request.has_read_pages() || request.has_read_blob()) {
+    std::deque<Call>& queue = request.has_read_pages() ? page_reads_ : chunk_reads_;
+    if (queue.size() >= kMaxWaitingCalls)
+      return respond(error_response("too many reads are waiting"));
+    queue.push_back({std::move(request), std::move(respond)});
+    start_waiting();
+  } else if (request.has_write_blob() &&
+             bytes_in_hand_ > context_.budget.sending + 8 * kBlobChunkBytes) {
+    respond(error_response("too many writes are waiting"));
+  } else {
+    start({std::move(request), std::move(respond)});
+  }
+}
+
+void BlobService::start(Call call) {
+  const uint64_t bytes = memory_for(call.request);
+  bytes_in_hand_ += bytes;
+  context_.runtime.offload(
+      Runtime::Pool::kDisk,
+      [&blobs = context_.blobs, request = std::move(call.request)] {
+        return carry_out(blobs, request);
+      },
+      [this, bytes, respond = std::move(call.respond)](Result<std::string> result) {
+        bytes_in_hand_ -= bytes;
+        pb::Response response = error_response(result.error);
+        if (result.value) response.set_data(std::move(*result.value));
+        respond(std::move(response));
+        start_waiting();
+      });
+}
+
+void BlobService::start_waiting() {
+  while (!page_reads_.empty() || !chunk_reads_.empty()) {
+    if (bytes_in_hand_ > context_.budget.sending / 2) return;
+    if (context_.endpoint.transport().backlog() > context_.budget.sending) break;
+    std::deque<Call>& queue = page_reads_.empty() ? chunk_reads_ : page_reads_;
+    start(std::move(queue.front()));
+    queue.pop_front();
+  }
+  if ((page_reads_.empty() && chunk_reads_.empty()) || std::exchange(will_look_again_, true))
+    return;
+  context_.runtime.after(2ms, [this] {
+    will_look_again_ = false;
+    start_waiting();
+  });
+}
+
+}  // namespace ferry

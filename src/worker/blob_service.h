@@ -1,0 +1,35 @@
+#pragma once
+
+#include <deque>
+
+#include "worker/context.h"
+
+namespace ferry {
+
+// Answers the calls that read or write a worker's blobs. However many peers ask at once, it has
+// only a few answers in memory: the other calls wait, texture pages first, since rays are waiting
+// on them.
+class BlobService {
+ public:
+  explicit BlobService(WorkerContext& context) : context_(context) {}
+
+  // For write_blob, read_blob, list_blobs and read_pages.
+  void serve(pb::Request request, Endpoint::Respond respond);
+
+ private:
+  struct Call {
+    pb::Request request;
+    Endpoint::Respond respond;
+  };
+
+  void start(Call call);
+  void start_waiting();
+
+  WorkerContext& context_;
+  std::deque<Call> page_reads_;
+  std::deque<Call> chunk_reads_;
+  uint64_t bytes_in_hand_ = 0;
+  bool will_look_again_ = false;
+};
+
+}  // namespace ferry

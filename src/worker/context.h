@@ -1,0 +1,59 @@
+#pragma once
+
+#include <map>
+
+#include "protocol/endpoint.h"
+#include "protocol/memory_budget.h"
+#include "store/blob_store.h"
+#include "worker/worker.h"
+
+namespace ferry {
+
+// A worker's place in the farm, as the newest leader last described it.
+struct Standing {
+  struct Peer {
+    Address address;
+    uint32_t session = 0;
+
+    friend bool operator==(const Peer&, const Peer&) = default;
+  };
+
+  Address leader;
+  uint64_t farm = 0;
+  WorkerNumber number = kNoWorker;
+  uint16_t session = 0;
+  std::map<WorkerNumber, Peer> crew;  // The workers that are up.
+
+  // Null if it is not up.
+  const Address* address_of(uint32_t worker) const {
+    const auto found = crew.find(static_cast<WorkerNumber>(worker));
+    return found == crew.end() ? nullptr : &found->second.address;
+  }
+};
+
+// What a worker did for one job.
+struct Tally {
+  uint64_t rays = 0;
+  uint64_t hops = 0;
+  uint64_t messages = 0;
+  uint64_t ray_bytes = 0;
+  uint64_t result_bytes = 0;
+  uint64_t texture_bytes = 0;
+  uint64_t retried_paths = 0;
+  uint64_t shed_paths = 0;
+  double cpu_seconds = 0;
+  uint64_t peak_bytes = 0;
+};
+
+// What all the parts of a worker share. It outlives them.
+struct WorkerContext {
+  const WorkerOptions& options;
+  Runtime& runtime;
+  Endpoint& endpoint;
+  BlobStore& blobs;
+  const MemoryBudget budget;
+  Standing standing;
+  std::map<uint32_t, Tally> tallies;  // By job number.
+};
+
+}  // namespace ferry

@@ -1,0 +1,164 @@
+#include "worker/film_keeper.h"
+
+namespace ferry {
+namespace {
+
+constexpr int kMaxFetches = 4;
+constexpr int kTilesPerFetch = 8;
+constexpr Duration kFetchTimeout = 10s;
+
+}  // namespace
+
+FilmKeeper::FilmKeeper(WorkerContext& context, Disk& disk, std::function<void(JobId)> on_change)
+    : context_(context),
+      store_(context.runtime, disk, [this, on_change = std::move(on_change)](JobId job) {
+        fetch_wanted();
+        on_change(job);
+      }) {
+  lifetime_.every(context.runtime, 1s, [this] {
+    for (const auto& entry : films_) find_wanted(entry.first);
+    fetch_wanted();
+  });
+}
+
+void FilmKeeper::apply(const pb::JobPlan& plan) {
+  Film film;
+  for (const pb::TilePlan& tile : plan.tiles()) {
+    film.tiles[tile.tile()] = tile;
+    if (tile.duty() == pb::TilePlan::FIRST) film.own.push_back(tile.tile());
+  }
+  films_[plan.job()] = std::move(film);
+  for (const pb::TilePlan& tile : plan.tiles()) {
+    // A tile that is being traced again has not reached its recorded count, and needs its last
+    // state.
+    store_.drop_below(
+        {plan.job(), tile.tile(), min(tile.recorded(), progress(plan.job(), tile.tile()))});
+  }
+  find_wanted(plan.job());
+  fetch_wanted();
+}
+
+void FilmKeeper::forget_job(JobId job) {
+  films_.erase(job);
+  store_.drop_job(job);
+}
+
+std::span<const uint32_t> FilmKeeper::own_tiles(JobId job) const {
+  const auto film = films_.find(job);
+  if (film == films_.end()) return {};
+  return film->second.own;
+}
+
+uint32_t FilmKeeper::progress(JobId job, uint32_t tile) const {
+  const pb::TilePlan* plan = plan_of(job, tile);
+  return max(store_.highest(job, tile), plan != nullptr ? plan->best() : 0);
+}
+
+const pb::TilePlan* FilmKeeper::plan_of(JobId job, uint32_t tile) const {
+  const auto film = films_.find(job);
+  if (film == films_.end()) return nullptr;
+  const auto plan = film->second.tiles.find(tile);
+  return plan == film->second.tiles.end() ? nullptr : &plan->second;
+}
+
+void FilmKeeper::commit(const TileStateName& from, uint32_t end,
+                        const std::shared_ptr<TileSums>& unit, const std::function<void()>& done) {
+  const TileStateName name{from.job, from.tile, end};
+  store_.get(from, [this, from, name, unit, done](const TileStore::State& before) {
+    if (from.samples > 0 && !before) return done();
+    context_.runtime.offload(
+        Runtime::Pool::kDisk,
+        [name, unit, before] {
+          if (before) add_tile_state(*before, *unit);
+          return std::make_shared<const Bytes>(encode_tile_state(name, *unit));
+        },
+        [this, name, done](const Result<TileStore::State>& result) {
+          if (result.value) keep(name, *result.value);
+          done();
+        });
+  });
+}
+
+void FilmKeeper::keep(const TileStateName& name, const TileStore::State& state) {
+  const pb::TilePlan* plan = plan_of(name.job, name.tile);
+  if (plan == nullptr) return;
+  store_.put(name, state);
+  if (const Address* partner = context_.standing.address_of(plan->partner())) {
+    pb::Envelope envelope;
+    envelope.set_tile_state(state->data(), state->size());
+    context_.endpoint.notify(*partner, std::move(envelope));
+  }
+}
+
+void FilmKeeper::receive(ByteView state) {
+  const std::optional<TileStateName> name = check_tile_state(state);
+  if (!name || store_.unsynced_bytes() > context_.budget.units / 2) return;
+  if (plan_of(name->job, name->tile) == nullptr) return;
+  store_.put(*name, std::make_shared<Bytes>(state.begin(), state.end()));
+}
+
+void FilmKeeper::serve(const pb::ReadTiles& request, const Endpoint::Respond& respond) {
+  const int count = request.tiles_size();
+  if (count == 0 || count > kMaxTilesPerRequest || count != request.samples_size()) {
+    throw BadInput("the list of tiles is malformed");
+  }
+  struct Gathering {
+    pb::Response response;
+    int left;
+  };
+  const auto gathering = std::make_shared<Gathering>(Gathering{{}, count});
+  for (int i = 0; i < count; ++i) {
+    store_.get({request.job(), request.tiles(i), request.samples(i)},
+               [gathering, respond](const TileStore::State& state) {
+                 if (state) gathering->response.add_states(state->data(), state->size());
+                 if (--gathering->left == 0) respond(std::move(gathering->response));
+               });
+  }
+}
+
+void FilmKeeper::describe(JobId job, pb::JobReport& report) const {
+  for (const TileStateName& name : store_.synced(job)) {
+    report.add_tiles(name.tile);
+    report.add_samples(name.samples);
+  }
+}
+
+void FilmKeeper::find_wanted(JobId job) {
+  for (const auto& [tile, plan] : films_.at(job).tiles) {
+    if (plan.duty() != pb::TilePlan::NONE && plan.best() > store_.highest(job, tile))
+      wanted_.emplace(job, tile);
+  }
+}
+
+void FilmKeeper::fetch_wanted() {
+  while (!wanted_.empty() && fetches_ < kMaxFetches && has_room()) {
+    pb::Request request;
+    pb::ReadTiles& read = *request.mutable_read_tiles();
+    read.set_job(wanted_.begin()->first);
+    const Address* source = nullptr;
+    for (auto next = wanted_.begin(); next != wanted_.end() && next->first == read.job() &&
+                                      read.tiles_size() < kTilesPerFetch;) {
+      const pb::TilePlan* plan = plan_of(next->first, next->second);
+      const Address* holder =
+          plan != nullptr ? context_.standing.address_of(plan->source()) : nullptr;
+      if (holder != nullptr && plan->best() > store_.highest(next->first, next->second)) {
+        if (source != nullptr && source != holder) break;
+        source = holder;
+        read.add_tiles(plan->tile());
+        read.add_samples(plan->best());
+      }
+      next = wanted_.erase(next);
+    }
+    if (source == nullptr) continue;
+    ++fetches_;
+    context_.endpoint.call(*source, std::move(request), kFetchTimeout,
+                           [this](const pb::Response& response) {
+                             --fetches_;
+                             for (const std::string& state : response.states())
+                               receive(bytes_of(state));
+                             fetch_wanted();
+                           });
+  }
+}
+
+}  // namespace ferry

@@ -1,0 +1,57 @@
+#pragma once
+
+#include <set>
+
+#include "store/tile_store.h"
+#include "worker/context.h"
+
+namespace ferry {
+
+// Keeps a worker's tiles. A first keeper adds each finished unit [a, b) to the state at a, and to
+// no other, and sends the new state to the second. Either fetches any state that the leader says is
+// better than its own, and neither drops the recorded one until a later one is recorded.
+class FilmKeeper {
+ public:
+  FilmKeeper(WorkerContext& context, Disk& disk, std::function<void(JobId)> on_change);
+
+  void apply(const pb::JobPlan& plan);
+  void forget_job(JobId job);
+
+  // Those whose units this worker is home to, in the order of the plan.
+  std::span<const uint32_t> own_tiles(JobId job) const;
+  // The count from which a tile's next unit starts: the best state that is here, or is on its way.
+  uint32_t progress(JobId job, uint32_t tile) const;
+  bool can_commit(const TileStateName& from) const { return from.samples == 0 || store_.has(from); }
+  // Whether the disk is keeping up.
+  bool has_room() const { return store_.unsynced_bytes() < context_.budget.units / 3; }
+
+  // Makes the state at `end` from the one named and the unit's sums. `done` is called either way.
+  void commit(const TileStateName& from, uint32_t end, const std::shared_ptr<TileSums>& unit,
+              const std::function<void()>& done);
+  // A state from a peer. One that is damaged, or not wanted here, is ignored.
+  void receive(ByteView state);
+  void serve(const pb::ReadTiles& request, const Endpoint::Respond& respond);
+
+  void describe(JobId job, pb::JobReport& report) const;
+  const TileStore& store() const { return store_; }
+
+ private:
+  struct Film {
+    std::map<uint32_t, pb::TilePlan> tiles;
+    std::vector<uint32_t> own;
+  };
+
+  const pb::TilePlan* plan_of(JobId job, uint32_t tile) const;
+  void keep(const TileStateName& name, const TileStore::State& state);
+  void find_wanted(JobId job);
+  void fetch_wanted();
+
+  WorkerContext& context_;
+  TileStore store_;
+  std::map<JobId, Film> films_;
+  std::set<std::pair<JobId, uint32_t>> wanted_;  // Tiles that may have a better state elsewhere.
+  int fetches_ = 0;
+  Lifetime lifetime_;
+};
+
+}  // namespace ferry

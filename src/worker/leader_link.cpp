@@ -1,0 +1,91 @@
+#include "worker/leader_link.h"
+
+namespace ferry {
+namespace {
+
+constexpr Duration kBeatPeriod = 400ms;
+// After this long without a plan, heartbeats go to every coordinator.
+constexpr Duration kLeaderSilence = 1s;
+
+}  // namespace
+
+LeaderLink::LeaderLink(WorkerContext& context, Handlers handlers)
+    : context_(context), handlers_(std::move(handlers)), incarnation_(context.runtime.random()) {
+  lifetime_.every(context.runtime, kBeatPeriod / 4, [this] {
+    if (context_.runtime.now() - last_beat_ >= kBeatPeriod) beat();
+  });
+  beat_soon();
+}
+
+void LeaderLink::receive(const Address& from, const pb::Plan& plan) {
+  if (plan.incarnation() != incarnation_ || plan.term() < term_) return;
+  if (!plan.refusal().empty()) return context_.options.on_refused(plan.refusal());
+  if (plan.term() > term_) {
+    context_.runtime.info("following the leader of term {} at {}", plan.term(), from);
+    term_ = plan.term();
+    revision_ = 0;
+    beat_soon();
+  }
+  context_.standing.leader = from;
+  last_plan_ = context_.runtime.now();
+  acknowledged_ = plan.acknowledged();
+  if (plan.since() > revision_ || plan.revision() <= revision_) return;
+  revision_ = plan.revision();
+  handlers_.on_plan(plan);
+}
+
+void LeaderLink::touch_scene(const std::string& scene) {
+  scenes_[scene] = ++sequence_;
+  beat_soon();
+}
+
+void LeaderLink::touch_job(JobId job) {
+  jobs_[job] = ++sequence_;
+  beat_soon();
+}
+
+// News travels at once on a small farm. On a big one, the leader gets 2,000 heartbeats a second.
+void LeaderLink::beat_soon() {
+  if (std::exchange(beat_due_, true)) return;
+  const Duration spacing =
+      std::min<Duration>(kBeatPeriod, 20ms + 500us * context_.standing.crew.size());
+  context_.runtime.after(std::max(Duration{}, last_beat_ + spacing - context_.runtime.now()),
+                         [this] {
+                           beat_due_ = false;
+                           beat();
+                         });
+}
+
+void LeaderLink::beat() {
+  const WorkerOptions& options = context_.options;
+  pb::Envelope envelope;
+  pb::Heartbeat& heartbeat = *envelope.mutable_heartbeat();
+  handlers_.describe_health(heartbeat);
+  pb::WorkerRecord& self = *heartbeat.mutable_worker();
+  self.set_name(options.name);
+  self.set_domain(options.domain);
+  self.set_address(context_.endpoint.transport().address());
+  self.set_memory(options.memory);
+  self.set_threads(options.threads);
+  self.set_incarnation(incarnation_);
+  heartbeat.set_kernel(options.kernel);
+  heartbeat.set_term(term_);
+  heartbeat.set_revision(revision_);
+  heartbeat.set_since(acknowledged_);
+  heartbeat.set_sequence(sequence_);
+  for (const auto& [scene, changed] : scenes_) {
+    if (changed > acknowledged_) *heartbeat.add_scenes() = handlers_.report_scene(scene);
+  }
+  for (const auto& [job, changed] : jobs_) {
+    if (changed > acknowledged_) *heartbeat.add_jobs() = handlers_.report_job(job);
+  }
+
+  last_beat_ = context_.runtime.now();
+  const bool led = last_beat_ - last_plan_ < kLeaderSilence;
+  for (const Address& to : led ? std::vector{context_.standing.leader} : options.coordinators) {
+    if (context_.endpoint.transport().backlog(to) < kMegabyte)
+      context_.endpoint.notify(to, envelope);
+  }
+}
+
+}  // namespace ferry

@@ -1,0 +1,48 @@
+#pragma once
+
+#include "worker/context.h"
+
+namespace ferry {
+
+// A worker's half of its talk with the leader. Each heartbeat carries the reports that the leader
+// has not acknowledged, so a lost message, a restart or a new leader needs no special case. Plans
+// from any but the newest term are ignored.
+class LeaderLink {
+ public:
+  struct Handlers {
+    std::function<void(const pb::Plan&)> on_plan;
+    std::function<void(pb::Heartbeat&)> describe_health;
+    std::function<pb::SceneReport(const std::string& scene)> report_scene;
+    std::function<pb::JobReport(JobId)> report_job;
+  };
+
+  LeaderLink(WorkerContext& context, Handlers handlers);
+
+  void receive(const Address& from, const pb::Plan& plan);
+
+  // The report has changed, and should go soon.
+  void touch_scene(const std::string& scene);
+  void touch_job(JobId job);
+  void forget_scene(const std::string& scene) { scenes_.erase(scene); }
+  void forget_job(JobId job) { jobs_.erase(job); }
+
+ private:
+  void beat_soon();
+  void beat();
+
+  WorkerContext& context_;
+  Handlers handlers_;
+  const uint64_t incarnation_;
+  uint64_t term_ = 0;
+  uint64_t revision_ = 0;
+  uint64_t sequence_ = 1;
+  uint64_t acknowledged_ = 0;
+  std::map<std::string, uint64_t> scenes_;  // When each report last changed.
+  std::map<JobId, uint64_t> jobs_;
+  Instant last_beat_;
+  Instant last_plan_;
+  bool beat_due_ = false;
+  Lifetime lifetime_;
+};
+
+}  // namespace ferry

@@ -1,0 +1,177 @@
+#include "worker/ray_plane.h"
+
+namespace ferry {
+namespace {
+
+// A turn on a compute thread is a few milliseconds' work.
+constexpr size_t kRaysPerTurn = 1024;
+constexpr Duration kBusyNoticeSpacing = 50ms;
+
+}  // namespace
+
+RayPlane::RayPlane(WorkerContext& context, Stage& stage, FilmKeeper& keeper)
+    : context_(context),
+      stage_(stage),
+      outbox_(context),
+      pages_(context, stage,
+             {[this] { wake(); },
+              [this](const Ticket& ticket) {
+                send(ticket.home, {ticket, RunKind::kLost});
+              }}),
+      home_(context, stage, keeper, [this] { wake(); }) {
+  lifetime_.every(context.runtime, 2s, [this] { drop_strays(); });
+}
+
+void RayPlane::receive(ByteView batch) {
+  try {
+    ByteReader message(batch);
+    ByteReader runs(message.take(batch.size() - min(batch.size(), sizeof(uint64_t))));
+    if (message.get<uint64_t>() != context_.standing.farm) return;
+    while (!runs.empty()) deliver(Run::read(runs));
+  } catch (const BadInput& error) {
+    context_.runtime.warn("dropped the rest of a batch of rays: {}", error.what());
+  }
+  wake();
+}
+
+void RayPlane::review() {
+  std::erase_if(spare_tracers_, [&](const auto& tracer) {
+    const StagedJob* job = stage_.ready(tracer->job());
+    return job == nullptr || !tracer->serves(*job);
+  });
+  home_.review();
+  wake();
+}
+
+void RayPlane::on_film_change() {
+  home_.commit_traced();
+  wake();
+}
+
+// Every home abandons all its attempts when it hears the same news. But some may have heard it
+// first, and started anew, so only what is known to be dead is dropped here.
+void RayPlane::on_worker_lost() {
+  home_.abandon_all();
+  inbox_.drop_if([&](const Ticket& ticket) {
+    return ticket.home == context_.standing.number && !home_.is_live(ticket);
+  });
+}
+
+void RayPlane::deliver(const Run& run) {
+  if (run.kind != RunKind::kRays) return home_.receive(run);
+  inbox_.add(run.ticket, run.records);
+  relieve_inbox(run.ticket);
+}
+
+void RayPlane::send(WorkerNumber to, const Run& run) {
+  to == context_.standing.number ? deliver(run) : outbox_.add(to, run);
+}
+
+void RayPlane::relieve_inbox(const Ticket& arrived) {
+  const uint64_t pool = context_.budget.rays / 4 * 3;
+  if (inbox_.memory() < pool / 4) return;
+  const Instant now = context_.runtime.now();
+  if (Instant& last = last_told_busy_[arrived.home]; now - last >= kBusyNoticeSpacing) {
+    last = now;
+    send(arrived.home, {arrived, RunKind::kBusy});
+  }
+  while (inbox_.memory() > pool) {
+    const Ticket shed = inbox_.shed_youngest();
+    send(shed.home, {shed, RunKind::kShed});
+  }
+}
+
+void RayPlane::wake() {
+  if (std::exchange(will_pump_, true)) return;
+  context_.runtime.after({}, [this] {
+    will_pump_ = false;
+    pump();
+  });
+}
+
+// One turn more than there are threads, so that a thread never waits for the loop.
+void RayPlane::pump() {
+  while (turns_running_ <= context_.options.threads) {
+    if (context_.endpoint.transport().backlog() > context_.budget.sending) {
+      will_pump_ = true;
+      return context_.runtime.after(2ms, [this] {
+        will_pump_ = false;
+        pump();
+      });
+    }
+    if (!start_turn()) break;
+  }
+  outbox_.set_idle(turns_running_ == 0);
+}
+
+bool RayPlane::start_turn() {
+  if (const std::shared_ptr<PageFetcher::Group> group = pages_.take_ready()) {
+    const StagedJob* job = stage_.ready(group->job());
+    job != nullptr ? trace(*job, std::move(group->hits.bundles), group) : pages_.give_back(*group);
+    return true;
+  }
+  if (pages_.waiting_memory() > context_.budget.rays / 4) return false;
+  home_.feed(inbox_, kRaysPerTurn);
+  std::vector<Bundle> bundles =
+      inbox_.take(kRaysPerTurn, [&](uint32_t job) { return stage_.ready(job) != nullptr; });
+  if (bundles.empty()) return false;
+  const StagedJob& job = *stage_.ready(bundles.front().ticket.job);
+  trace(job, std::move(bundles), nullptr);
+  return true;
+}
+
+void RayPlane::trace(const StagedJob& job, std::vector<Bundle> bundles,
+                     const std::shared_ptr<PageFetcher::Group>& group) {
+  std::shared_ptr<BundleTracer> tracer;
+  const auto spare =
+      std::ranges::find_if(spare_tracers_, [&](const auto& t) { return t->serves(job); });
+  if (spare == spare_tracers_.end()) {
+    tracer = std::make_shared<BundleTracer>(job, context_.standing.number);
+  } else {
+    tracer = std::move(*spare);
+    spare_tracers_.erase(spare);
+  }
+
+  ++turns_running_;
+  context_.runtime.offload(
+      Runtime::Pool::kCompute,
+      [tracer, group, bundles = std::move(bundles)] {
+        return tracer->trace(bundles, group ? &group->pinned : nullptr);
+      },
+      [this, job, tracer, group](Result<TraceOutput> result) {
+        FERRY_ASSERT(result.value.has_value());
+        --turns_running_;
+        const StagedJob* current = stage_.ready(tracer->job());
+        if (current != nullptr && tracer->serves(*current)) spare_tracers_.push_back(tracer);
+        if (group) pages_.give_back(*group);
+        finish_turn(job, std::move(*result.value));
+        if (!will_pump_) pump();
+      });
+}
+
+void RayPlane::finish_turn(const StagedJob& job, TraceOutput output) {
+  Tally& tally = context_.tallies[job_number(job.id)];
+  tally.rays += output.rays;
+  tally.hops += output.hops;
+  if (output.error_is_final) {
+    stage_.fail(job.id, output.error);
+  } else if (!output.error.empty()) {
+    context_.runtime.warn("some rays of job {} are lost: {}", job_number(job.id), output.error);
+  }
+  for (const TraceOutput::Outgoing& run : output.runs)
+    send(run.to, {run.ticket, run.kind, run.records});
+  for (ParkedHits& hits : output.parked) pages_.park(std::move(hits));
+}
+
+// Rays can come before the plan that announces their job, so they are given a while.
+void RayPlane::drop_strays() {
+  const std::set<uint32_t> suspects = std::exchange(stray_jobs_, {});
+  inbox_.drop_if([&](const Ticket& ticket) {
+    return suspects.contains(ticket.job) && !stage_.is_planned(ticket.job);
+  });
+  for (const uint32_t job : inbox_.jobs()) {
+    if (!stage_.is_planned(job)) stray_jobs_.insert(job);
+  }
+}
+
+}  // namespace ferry

@@ -1,0 +1,55 @@
+#pragma once
+
+#include "worker/bundle_tracer.h"
+#include "worker/home.h"
+#include "worker/page_fetcher.h"
+#include "worker/ray_outbox.h"
+
+namespace ferry {
+
+// Moves rays through a worker: from peers and its own home, through the compute threads, and out.
+//
+// Its memory is bounded whatever the peers send. Tracing stops while too much waits to leave or is
+// parked, so that all pressure ends up in the inbox. A long inbox tells homes to shrink their
+// windows; a full one sheds its youngest attempts. It never refuses a message, so the cycles in the
+// ray graph cannot deadlock, and it sheds the oldest attempt last, so that one finishes.
+class RayPlane {
+ public:
+  RayPlane(WorkerContext& context, Stage& stage, FilmKeeper& keeper);
+
+  void receive(ByteView batch);
+  // The plan or the stage has changed.
+  void review();
+  // A state has come that a traced unit may have been waiting for, or the disk has caught up.
+  void on_film_change();
+  // Some worker that was up is not, or has restarted.
+  void on_worker_lost();
+
+ private:
+  void deliver(const Run& run);
+  void send(WorkerNumber to, const Run& run);
+  void relieve_inbox(const Ticket& arrived);
+  void wake();
+  void pump();
+  bool start_turn();
+  void trace(const StagedJob& job, std::vector<Bundle> bundles,
+             const std::shared_ptr<PageFetcher::Group>& group);
+  void finish_turn(const StagedJob& job, TraceOutput output);
+  void drop_strays();
+
+  WorkerContext& context_;
+  Stage& stage_;
+  RayInbox inbox_;
+  RayOutbox outbox_;
+  PageFetcher pages_;
+  Home home_;
+
+  std::vector<std::shared_ptr<BundleTracer>> spare_tracers_;
+  uint32_t turns_running_ = 0;
+  bool will_pump_ = false;
+  std::map<WorkerNumber, Instant> last_told_busy_;
+  std::set<uint32_t> stray_jobs_;  // Had rays here, and were not in the plan, at the last look.
+  Lifetime lifetime_;
+};
+
+}  // namespace ferry

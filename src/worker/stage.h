@@ -1,0 +1,81 @@
+#pragma once
+
+#include "render/frame.h"
+#include "scene/page_cache.h"
+#include "scene/region_cache.h"
+#include "worker/librarian.h"
+
+namespace ferry {
+
+// The one scene that a worker has in memory. It stays when its jobs end, for the next frame.
+struct LoadedScene {
+  LoadedScene(std::shared_ptr<const SceneIndex> scene, const BlobStore& blobs,
+              const MemoryBudget& budget)
+      : index(std::move(scene)), regions(*index, blobs, 0), pages(budget.pages) {}
+
+  const std::shared_ptr<const SceneIndex> index;
+  RegionCache regions;
+  PageCache pages;
+};
+
+// All that tracing a job's rays needs. A copy is a snapshot, which any thread may use.
+struct StagedJob {
+  JobId id = 0;
+  std::shared_ptr<LoadedScene> scene;
+  std::shared_ptr<const Frame> frame;
+  std::shared_ptr<const std::vector<WorkerNumber>> servers;  // Who takes each region's rays.
+};
+
+// Makes the jobs that the plan says to trace ready to be traced.
+class Stage {
+ public:
+  // `on_change` is told of a job that became ready, or whose report changed.
+  Stage(WorkerContext& context, Librarian& librarian, std::function<void(JobId)> on_change);
+
+  void apply(const pb::ScenePlan& plan);
+  void apply(const pb::JobPlan& plan);
+  void forget_scene(const std::string& scene);
+  void forget_job(JobId job);
+  // After a plan has been applied whole.
+  void review();
+  // Frees the scene's memory, unless a job needs it.
+  void unload();
+
+  // By job number.
+  bool is_planned(uint32_t job) const { return jobs_.contains(job); }
+  const StagedJob* ready(uint32_t job) const;
+  std::vector<JobId> planned() const;
+
+  void fail(JobId job, const std::string& reason);
+  void describe(JobId job, pb::JobReport& report) const;
+
+ private:
+  struct Job {
+    pb::JobPlan plan;  // Without its tiles.
+    StagedJob staged;
+    uint64_t frame_bytes = 0;
+    std::string waiting_for;
+    std::string failure;
+  };
+  struct PlannedScene {
+    pb::BlobRef index;
+    std::shared_ptr<const std::vector<WorkerNumber>> servers;
+  };
+  using Blobs = std::map<BlobId, Bytes>;
+
+  void load_blobs(JobId job, std::vector<pb::BlobRef> wanted, const std::shared_ptr<Blobs>& loaded,
+                  const std::function<void()>& then);
+  void load_scene(JobId job, const pb::BlobRef& index);
+  void load_frame(const pb::JobPlan& plan);
+  Job* find(JobId job);
+
+  WorkerContext& context_;
+  Librarian& librarian_;
+  std::function<void(JobId)> on_change_;
+  std::map<std::string, PlannedScene> scenes_;
+  std::map<uint32_t, Job> jobs_;
+  std::shared_ptr<LoadedScene> loaded_;
+  bool loading_ = false;
+};
+
+}  // namespace ferry

@@ -1,0 +1,192 @@
+#include "worker/worker.h"
+
+#include "worker/blob_service.h"
+#include "worker/health.h"
+#include "worker/leader_link.h"
+#include "worker/part_maker.h"
+#include "worker/ray_plane.h"
+
+namespace ferry {
+
+// Wires the parts together, and hands each its share of every plan and message.
+class Worker::Parts {
+ public:
+  Parts(WorkerOptions options, Runtime& runtime, Transport& transport, Disk& disk)
+      : options_(std::move(options)),
+        blobs_(disk),
+        endpoint_(runtime, transport,
+                  {[this](pb::Request request, Endpoint::Respond respond) {
+                     serve(std::move(request), std::move(respond));
+                   },
+                   [this](const pb::Envelope& notice) { receive(notice); },
+                   [this](ByteView batch) { rays_.receive(batch); },
+                   [this](const Address& peer) { health_.note_broken(peer); }}),
+        context_{options_, runtime, endpoint_, blobs_, {options_.memory, options_.threads}},
+        link_(context_, {[this](const pb::Plan& plan) { apply(plan); },
+                         [this](pb::Heartbeat& heartbeat) { health_.describe(heartbeat); },
+                         [this](const std::string& scene) { return librarian_.report(scene); },
+                         [this](JobId job) { return report(job); }}),
+        librarian_(context_, [this](const std::string& scene) { link_.touch_scene(scene); }),
+        blob_service_(context_),
+        keeper_(context_, disk, [this](JobId job) { on_film_change(job); }),
+        stage_(context_, librarian_, [this](JobId job) { on_stage_change(job); }),
+        rays_(context_, stage_, keeper_),
+        part_maker_(context_, stage_),
+        health_(context_, disk, keeper_.store()) {
+    for (const JobId job : keeper_.store().jobs()) {
+      jobs_.insert(job);
+      link_.touch_job(job);
+    }
+    lifetime_.every(runtime, 1s, [this] {
+      for (const JobId job : stage_.planned()) link_.touch_job(job);
+    });
+  }
+
+ private:
+  void serve(pb::Request request, Endpoint::Respond respond) {
+    switch (request.call_case()) {
+      case pb::Request::kWriteBlob:
+      case pb::Request::kReadBlob:
+      case pb::Request::kListBlobs:
+      case pb::Request::kReadPages:
+        return blob_service_.serve(std::move(request), std::move(respond));
+      case pb::Request::kReadTiles: return keeper_.serve(request.read_tiles(), respond);
+      case pb::Request::kMakePart: return part_maker_.serve(request.make_part(), respond);
+      default: throw BadInput("a worker does not answer such a call");
+    }
+  }
+
+  void receive(const pb::Envelope& notice) {
+    if (notice.has_plan()) link_.receive(notice.from(), notice.plan());
+    if (notice.has_tile_state()) keeper_.receive(bytes_of(notice.tile_state()));
+  }
+
+  void apply(const pb::Plan& plan) {
+    charge_jobs();
+    Standing& standing = context_.standing;
+    standing.farm = plan.farm();
+    standing.number = static_cast<WorkerNumber>(plan.number());
+    standing.session = static_cast<uint16_t>(plan.session());
+    if (plan.has_crew()) apply(plan.crew());
+    if (plan.has_catalog()) apply(plan.catalog());
+    for (const pb::ScenePlan& scene : plan.scenes()) {
+      scenes_.insert(scene.index().id());
+      librarian_.apply(scene);
+      stage_.apply(scene);
+    }
+    for (const pb::JobPlan& job : plan.jobs()) {
+      jobs_.insert(job.job());
+      if (stage_.is_planned(job_number(job.job())) && !job.tracing()) link_.touch_job(job.job());
+      librarian_.apply(job);
+      stage_.apply(job);
+      keeper_.apply(job);
+    }
+    stage_.review();
+    rays_.review();
+  }
+
+  void apply(const pb::Crew& crew) {
+    std::map<WorkerNumber, Standing::Peer> peers;
+    for (const pb::Peer& peer : crew.peers())
+      peers[static_cast<WorkerNumber>(peer.number())] = {peer.address(), peer.session()};
+    bool any_lost = false;
+    for (const auto& [number, peer] : context_.standing.crew) {
+      if (peers.contains(number) && peers[number] == peer) continue;
+      endpoint_.hang_up(peer.address);
+      any_lost = true;
+    }
+    context_.standing.crew = std::move(peers);
+    if (any_lost) rays_.on_worker_lost();
+  }
+
+  void apply(const pb::Catalog& catalog) {
+    const std::set<std::string> scenes(catalog.scenes().begin(), catalog.scenes().end());
+    const std::set<JobId> jobs(catalog.jobs().begin(), catalog.jobs().end());
+    for (const JobId job : std::set(jobs_)) {
+      if (jobs.contains(job)) continue;
+      stage_.forget_job(job);
+      if (job_number(job) >= catalog.next_job()) continue;
+      jobs_.erase(job);
+      librarian_.forget_job(job);
+      keeper_.forget_job(job);
+      link_.forget_job(job);
+      context_.tallies.erase(job_number(job));
+    }
+    for (const std::string& scene : std::set(scenes_)) {
+      if (scenes.contains(scene)) continue;
+      scenes_.erase(scene);
+      librarian_.forget_scene(scene);
+      stage_.forget_scene(scene);
+      link_.forget_scene(scene);
+    }
+  }
+
+  void on_film_change(JobId job) {
+    link_.touch_job(job);
+    rays_.on_film_change();
+  }
+
+  void on_stage_change(JobId job) {
+    link_.touch_job(job);
+    rays_.review();
+  }
+
+  // Shares the CPU time since the last call among the jobs being traced. Nothing polls, so all of
+  // it was work.
+  void charge_jobs() {
+    const Runtime::Usage usage = context_.runtime.usage();
+    const double spent = usage.cpu_seconds - std::exchange(cpu_charged_, usage.cpu_seconds);
+    const std::vector<JobId> jobs = stage_.planned();
+    for (const JobId job : jobs) {
+      Tally& tally = context_.tallies[job_number(job)];
+      tally.cpu_seconds += spent / static_cast<double>(jobs.size());
+      tally.peak_bytes = usage.peak_bytes;
+    }
+  }
+
+  pb::JobReport report(JobId job) {
+    charge_jobs();
+    pb::JobReport report;
+    report.set_job(job);
+    keeper_.describe(job, report);
+    stage_.describe(job, report);
+    const Tally& tally = context_.tallies[job_number(job)];
+    pb::JobCounters& counters = *report.mutable_counters();
+    counters.set_rays(tally.rays);
+    counters.set_hops(tally.hops);
+    counters.set_messages(tally.messages);
+    counters.set_ray_bytes(tally.ray_bytes);
+    counters.set_result_bytes(tally.result_bytes);
+    counters.set_texture_bytes(tally.texture_bytes);
+    counters.set_retried_paths(tally.retried_paths);
+    counters.set_shed_paths(tally.shed_paths);
+    counters.set_cpu_microseconds(static_cast<uint64_t>(tally.cpu_seconds * 1e6));
+    counters.set_peak_bytes(tally.peak_bytes);
+    return report;
+  }
+
+  const WorkerOptions options_;
+  BlobStore blobs_;
+  Endpoint endpoint_;
+  WorkerContext context_;
+  LeaderLink link_;
+  Librarian librarian_;
+  BlobService blob_service_;
+  FilmKeeper keeper_;
+  Stage stage_;
+  RayPlane rays_;
+  PartMaker part_maker_;
+  Health health_;
+
+  std::set<std::string> scenes_;
+  std::set<JobId> jobs_;
+  double cpu_charged_ = 0;
+  Lifetime lifetime_;
+};
+
+Worker::Worker(WorkerOptions options, Runtime& runtime, Transport& transport, Disk& disk)
+    : parts_(std::make_unique<Parts>(std::move(options), runtime, transport, disk)) {}
+
+Worker::~Worker() = default;
+
+}  // namespace ferry
