@@ -69,6 +69,10 @@ the best outdoors, and pays for it indoors: a closed room is better rendered wit
 | Resident | 824 B | 0.55 MB | 19 MB |
 | Build | | | 0.18 s |
 
+On the whole kitchen (49e0977; 640 x 360, 32 samples) the median noise is 0.183 and the RMS 0.337,
+against Cycles' 0.198 and 0.358. The first tree gave nearly the same (journal/beside-cycles.md), so
+the room's gain does not show there.
+
 Lights are 9% of the kitchen's profile. They were 11% until a shadow ray checked its light's exact
 box before the triangle test.
 
