@@ -17,9 +17,10 @@ less than the pictures do.
 1280 x 720, 32 samples less 4, 8 threads of a 32-core EPYC that was otherwise busy. Two equal Cycles
 runs took 153 and 171 CPU seconds, so trust the speeds to about 10%.
 
-| | Paths/s/core | Noise, median | Noise, RMS |
-|---|---|---|---|
-| Cycles 3.4 | 215,000 | 0.198 | 0.357 |
-| Ferry, first working render (22458ae) | 110,000 | 0.185 | 0.339 |
+| Commit | Ferry, paths/s/core | Cycles 3.4, same run | Ratio | Ferry's noise: median, RMS |
+|---|---|---|---|---|
+| First working render (22458ae) | 110,000 | 215,000 | 0.51 | 0.185, 0.339 |
+| Tighter map boxes, and other changes (49e0977) | 130,000 | 191,000 | 0.68 | 0.181, 0.335 |
 
-In that run Ferry cast 6.6 rays a path, and a ray visited 3.2 of the 300 regions.
+The target is a ratio of 0.70. Cycles' noise was 0.198 and 0.357. Between the two rows a ray's visits
+to regions fell from 3.2 to 1.7; a path cast 6.6 rays, then 6.9.

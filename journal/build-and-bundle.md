@@ -38,3 +38,6 @@ clang-tidy runs a list of checks rather than whole families. Two were tried and 
 that they found was meant: `bugprone-incorrect-roundings` (adding a half to what is never negative)
 and `bugprone-suspicious-memory-comparison` (floats compared as bits). The check for libm calls reads
 the libraries' symbols, not the source, and its first run found a `powf` inside stb_image.
+
+On 33,000 lines (68c71f4), clang-tidy took 83 s with 16 jobs. All of `.ci/run` took 36 CPU minutes
+with a partly warm ccache, in a minimal Debian 12 that held only what `./run` had installed.
