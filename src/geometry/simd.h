@@ -18,6 +18,10 @@ inline uint32_t less_equal(Float8 a, Float8 b) {
   return _mm256_movemask_ps(_mm256_cmp_ps(a, b, _CMP_LE_OQ));
 }
 
+inline __m256i load_words(const uint32_t* eight) {
+  return _mm256_loadu_si256(reinterpret_cast<const __m256i*>(eight));
+}
+
 inline __m256i widen_bytes(const uint8_t* eight) {
   return _mm256_cvtepu8_epi32(_mm_loadl_epi64(reinterpret_cast<const __m128i*>(eight)));
 }

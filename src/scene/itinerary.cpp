@@ -4,75 +4,84 @@
 
 namespace ferry {
 
-void Itinerary::start(const SceneMap& map, const TriangleRay& ray) {
-  map_ = &map;
-  ray_ = &ray;
-  steps_.clear();
-  visited_.clear();
-  if (map.trees_[0].node_count > 0) push(0, kNoSite, 0, kWorld);
-}
-
-Site Itinerary::next(float limit) {
-  while (!steps_.empty() && steps_.back().entry() <= limit) {
-    const Step step = steps_.back();
-    steps_.pop_back();
-    const Site site = static_cast<Site>(step.order) - 1;
-    if (site == kNoSite) {
-      step.instance == kWorld ? open_in_world(step, limit) : open_in_instance(step, limit);
-    } else if (std::ranges::find(visited_, site) == visited_.end()) {
-      visited_.push_back(site);
-      return site;
-    }
-  }
-  return kNoSite;
-}
-
-inline void Itinerary::push(float entry, Site site, uint32_t node, uint32_t instance) {
-  const Step step{uint64_t{std::bit_cast<uint32_t>(entry)} << 32 | Site{site + 1}, node, instance};
-  steps_.emplace_back();
-  Step* place = &steps_.back();
-  for (; place != steps_.data() && place[-1].order < step.order; --place) *place = place[-1];
-  *place = step;
-}
-
 // A child's rounded box may stick out of its parent's, so it is never entered before the parent.
-void Itinerary::open_in_world(const Step& step, float limit) {
-  CrossedChildren crossed;
-  cross_children(map_->nodes_[step.node], ray_->slab, limit, crossed);
-  while (crossed.mask != 0) {
-    const int lane = crossed.pop();
-    const BvhLink link = crossed.link[lane];
-    const float entry = max(step.entry(), crossed.entry[lane]);
-    if (!link.is_leaf()) {
-      push(entry, kNoSite, link.index(), kWorld);
-    } else if (const uint32_t item = map_->items_[link.index()]; item < map_->region_count_) {
-      push(entry, item, 0, kWorld);
-    } else {
-      push(entry, kNoSite, 0, item - map_->region_count_);
+// Nodes that are entered with their parent, as all are that hold the ray's origin, would be next
+// in any case, and so skip the queue.
+void Itinerary::open_in_world(uint32_t node, float entry, float limit) {
+  std::array<uint32_t, kMaxBvhDepth * BvhNode::kWidth> due;
+  due[0] = node;
+  for (int size = 1; size > 0;) {
+    const uint32_t index = due[--size];
+    CrossedChildren crossed;
+    cross_children(map_->nodes_[index], ray_->slab, limit, crossed);
+    const Float8 entries = _mm256_load_ps(crossed.entry.data());
+    const SceneMap::Targets& targets = map_->world_targets_[index];
+    const __m256i words = load_words(targets.of_lane.data());
+    const __m256i is_node = _mm256_cmpeq_epi32(
+        _mm256_min_epu32(words, _mm256_set1_epi32(SceneMap::kToInstance - 1)), words);
+    const uint32_t at_once = less_equal(entries, broadcast(entry)) &
+                             _mm256_movemask_ps(_mm256_castsi256_ps(is_node));
+    steps_.push(max8(entries, broadcast(entry)), words, crossed.mask & ~at_once);
+    for (crossed.mask &= at_once; crossed.mask != 0;) {
+      due[size++] = targets.of_lane[crossed.pop()] - SceneMap::kToWorldNode;
     }
   }
 }
 
-void Itinerary::open_in_instance(const Step& step, float limit) {
-  const SceneMap::PlacedTree& placed = map_->instances_[step.instance];
+void Itinerary::open_in_instance(InstanceNode place, float entry, float limit) {
+  const SceneMap::PlacedTree& placed = map_->instances_[place.instance];
   const SceneMap::Tree& tree = map_->trees_[placed.tree];
   const Interval inside = ray_->slab.cross(placed.instance.bounds);
   if (inside.empty()) return;
 
   CrossedChildren crossed;
-  cross_children(map_->nodes_[tree.first_node + step.node],
+  cross_children(map_->nodes_[tree.first_node + place.node],
                  SlabRay(placed.instance.in_object_space(ray_->ray)), inside.unclamped_limit(limit),
                  crossed);
+  const uint32_t mask = crossed.mask;
+  SceneMap::Targets targets;
   while (crossed.mask != 0) {
     const int lane = crossed.pop();
     const BvhLink link = crossed.link[lane];
-    const float entry = max(step.entry(), inside.clamp(crossed.entry[lane]));
+    crossed.entry[lane] = max(entry, inside.clamp(crossed.entry[lane]));
     if (link.is_leaf()) {
-      push(entry, placed.first_site + map_->items_[tree.first_item + link.index()], 0, kWorld);
+      targets.of_lane[lane] =
+          SceneMap::kToSite + placed.first_site + map_->items_[tree.first_item + link.index()];
     } else {
-      push(entry, kNoSite, link.index(), step.instance);
+      targets.of_lane[lane] =
+          SceneMap::kToInstanceNode + static_cast<uint32_t>(instance_nodes_.size());
+      instance_nodes_.push_back({place.instance, link.index()});
     }
   }
+  steps_.push(_mm256_load_ps(crossed.entry.data()), load_words(targets.of_lane.data()), mask);
+}
+
+void Itinerary::start(const SceneMap& map, const TriangleRay& ray) {
+  map_ = &map;
+  ray_ = &ray;
+  steps_.clear();
+  instance_nodes_.clear();
+  visited_.clear();
+  if (!map.world_targets_.empty()) open_in_world(0, 0, kInfinity);
+}
+
+Site Itinerary::next(float limit) {
+  while (!steps_.empty()) {
+    const auto [target, entry] = steps_.pop();
+    if (entry > limit) break;
+    if (target < SceneMap::kToInstance) {
+      open_in_world(target - SceneMap::kToWorldNode, entry, limit);
+    } else if (target < SceneMap::kToInstanceNode) {
+      open_in_instance({target - SceneMap::kToInstance, 0}, entry, limit);
+    } else if (target < SceneMap::kToSite) {
+      open_in_instance(instance_nodes_[target - SceneMap::kToInstanceNode], entry, limit);
+    } else if (const Site site = target - SceneMap::kToSite;
+               std::ranges::find(visited_, site) == visited_.end()) {
+      visited_.push_back(site);
+      return site;
+    }
+  }
+  return kNoSite;
 }
 
 }  // namespace ferry

@@ -4,6 +4,7 @@
 
 #include "geometry/triangle.h"
 #include "scene/scene_map.h"
+#include "scene/step_queue.h"
 
 namespace ferry {
 
@@ -19,25 +20,18 @@ class Itinerary {
   Site next(float limit);
 
  private:
-  static constexpr uint32_t kWorld = ~0U;
-
-  // A node to open or a site to visit. At one distance nodes come first, so that every site at
-  // that distance is known before the least is chosen.
-  struct Step {
-    uint64_t order;  // The entry distance's bits; then zero for a node, or one more than the site.
-    uint32_t node;
+  struct InstanceNode {
     uint32_t instance;
-
-    float entry() const { return std::bit_cast<float>(static_cast<uint32_t>(order >> 32)); }
+    uint32_t node;
   };
 
-  void push(float entry, Site site, uint32_t node, uint32_t instance);
-  void open_in_world(const Step& step, float limit);
-  void open_in_instance(const Step& step, float limit);
+  void open_in_world(uint32_t node, float entry, float limit);
+  void open_in_instance(InstanceNode place, float entry, float limit);
 
   const SceneMap* map_ = nullptr;
   const TriangleRay* ray_ = nullptr;
-  std::vector<Step> steps_;  // The first to take is at the back.
+  StepQueue steps_;
+  std::vector<InstanceNode> instance_nodes_;
   std::vector<Site> visited_;
 };
 

@@ -91,7 +91,7 @@ SceneMap::SceneMap(SectionReader& reader, uint32_t region_count)
       regions_(reader.next<uint32_t>()),
       instances_(reader.next<PlacedTree>()) {
   const auto require = [&](bool condition) { reader.require(condition, "its map leads nowhere"); };
-  require(!trees_.empty());
+  require(!trees_.empty() && trees_[0].first_node == 0 && trees_[0].first_item == 0);
   for (const Tree& tree : trees_) {
     require(size_t{tree.first_node} + tree.node_count <= nodes_.size() &&
             size_t{tree.first_item} + tree.item_count <= items_.size() &&
@@ -110,8 +110,29 @@ SceneMap::SceneMap(SectionReader& reader, uint32_t region_count)
             trees_[placed.tree].node_count > 0);
     sites += trees_[placed.tree].region_count;
   }
-  require(sites <= kMaxSites);
+  require(sites <= kMaxSites && instances_.size() <= kMaxBvhItems);
   site_count_ = static_cast<uint32_t>(sites);
+
+  world_targets_.reserve(trees_[0].node_count);
+  for (const BvhNode& node : nodes_.first(trees_[0].node_count)) {
+    world_targets_.push_back(targets_in_world(node));
+  }
+}
+
+SceneMap::Targets SceneMap::targets_in_world(const BvhNode& node) const {
+  Targets targets;
+  for (int lane = 0; lane < BvhNode::kWidth; ++lane) {
+    const uint32_t offset = node.offset[lane];
+    if (offset == BvhNode::kNoChild) continue;
+    if (node.count[lane] == 0) {
+      targets.of_lane[lane] = kToWorldNode + node.first_node + offset;
+    } else if (const uint32_t item = items_[node.first_item + offset]; item < region_count_) {
+      targets.of_lane[lane] = kToSite + item;
+    } else {
+      targets.of_lane[lane] = kToInstance + (item - region_count_);
+    }
+  }
+  return targets;
 }
 
 SceneMap::Location SceneMap::locate_in_instance(Site site) const {
@@ -124,7 +145,7 @@ SceneMap::Location SceneMap::locate_in_instance(Site site) const {
 
 size_t SceneMap::bytes() const {
   return trees_.size_bytes() + nodes_.size_bytes() + items_.size_bytes() + regions_.size_bytes() +
-         instances_.size_bytes();
+         instances_.size_bytes() + world_targets_.size() * sizeof(Targets);
 }
 
 }  // namespace ferry

@@ -54,7 +54,18 @@ class SceneMap {
   };
   struct Encoder;
 
+  // Where a lane of a node leads: one of these, plus a number. At one distance an itinerary takes
+  // them in this order, so that every site at that distance is known before the least is chosen.
+  static constexpr uint32_t kToWorldNode = 0;
+  static constexpr uint32_t kToInstance = 1U << 29;
+  static constexpr uint32_t kToInstanceNode = 1U << 30;
+  static constexpr uint32_t kToSite = kMaxSites;
+  struct alignas(32) Targets {
+    std::array<uint32_t, BvhNode::kWidth> of_lane{};
+  };
+
   Location locate_in_instance(Site site) const;
+  Targets targets_in_world(const BvhNode& node) const;
 
   uint32_t region_count_ = 0;
   uint32_t site_count_ = 0;
@@ -63,6 +74,7 @@ class SceneMap {
   std::span<const uint32_t> items_;
   std::span<const uint32_t> regions_;
   std::span<const PlacedTree> instances_;
+  std::vector<Targets> world_targets_;  // For each node of the world's tree.
 };
 
 }  // namespace ferry
