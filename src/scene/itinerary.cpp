@@ -19,8 +19,8 @@ void Itinerary::open_in_world(uint32_t node, float entry, float limit) {
     const __m256i words = load_words(targets.of_lane.data());
     const __m256i is_node = _mm256_cmpeq_epi32(
         _mm256_min_epu32(words, _mm256_set1_epi32(SceneMap::kToInstance - 1)), words);
-    const uint32_t at_once = less_equal(entries, broadcast(entry)) &
-                             _mm256_movemask_ps(_mm256_castsi256_ps(is_node));
+    const uint32_t at_once =
+        less_equal(entries, broadcast(entry)) & _mm256_movemask_ps(_mm256_castsi256_ps(is_node));
     steps_.push(max8(entries, broadcast(entry)), words, crossed.mask & ~at_once);
     for (crossed.mask &= at_once; crossed.mask != 0;) {
       due[size++] = targets.of_lane[crossed.pop()] - SceneMap::kToWorldNode;

@@ -29,9 +29,9 @@ class StepQueue {
     if (keys_.size() < size_ + 8 + kScan) keys_.resize(2 * keys_.size());
     const __m256i packing = widen_bytes(kPackings[mask].data());
     const __m256i low = _mm256_permutevar8x32_epi32(targets, packing);
-    const __m256i high = _mm256_add_epi32(
-        _mm256_permutevar8x32_epi32(_mm256_castps_si256(distances), packing),
-        _mm256_set1_epi32(kBias));
+    const __m256i high =
+        _mm256_add_epi32(_mm256_permutevar8x32_epi32(_mm256_castps_si256(distances), packing),
+                         _mm256_set1_epi32(kBias));
     _mm256_storeu_pd(&keys_[size_], _mm256_castsi256_pd(_mm256_unpacklo_epi32(low, high)));
     _mm256_storeu_pd(&keys_[size_ + 4], _mm256_castsi256_pd(_mm256_unpackhi_epi32(low, high)));
     end_at(size_ + std::popcount(mask));
@@ -60,7 +60,8 @@ class StepQueue {
   static constexpr int kBias = 1 << 20;
   static constexpr double kNoKey = std::numeric_limits<double>::infinity();
 
-  // For each mask, its lanes, placed so that the two unpacking instructions leave them at the front.
+  // For each mask, its lanes, placed so that the two unpacking instructions leave them at the
+  // front.
   static constexpr auto kPackings = [] {
     std::array<std::array<uint8_t, 8>, 256> packings{};
     for (uint32_t mask = 0; mask < 256; ++mask) {

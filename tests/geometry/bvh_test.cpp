@@ -82,6 +82,12 @@ TEST(Bvh, ARayVisitsFewLeaves) {
   EXPECT_THAT(visits, ::testing::AllOf(::testing::Gt(50), ::testing::Lt(500)));
 }
 
+TEST(Bvh, TheCoverOfAFloorAndAWallLeavesOutTheAirBetween) {
+  const std::vector<Box> boxes = {padded({{0, 0, 0}, {1, 0, 1}}), padded({{0, 0, 0}, {0, 1, 1}})};
+  EXPECT_THAT(build_bvh(boxes, {.cover_boxes = 16}).cover,
+              ::testing::UnorderedElementsAreArray(boxes));
+}
+
 TEST(Bvh, OneThatLoopsOrLeadsOutsideIsNotSound) {
   const Bvh bvh = build_bvh(make_boxes(Layout::kScattered, 3000), {});
   EXPECT_FALSE(is_sound_bvh(bvh.nodes, 2999));
