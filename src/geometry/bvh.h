@@ -89,9 +89,11 @@ inline void cross_children(const BvhNode& node, const SlabRay& ray, float limit,
 enum class Walk { kContinue, kStop };
 
 // Calls `visit(first, count)` for every leaf that the ray enters at or before `limit`, near ones
-// first. The visitor may lower `limit` as it goes, and returns a Walk.
-template <typename Visit>
-Walk walk_bvh(std::span<const BvhNode> nodes, const SlabRay& ray, const float& limit, Visit visit) {
+// first. The visitor may lower `limit` as it goes, and returns a Walk. If the items lie in one
+// array, giving it lets their way into the cache overlap the rest of the walk.
+template <typename Visit, typename Item = char>
+Walk walk_bvh(std::span<const BvhNode> nodes, const SlabRay& ray, const float& limit, Visit visit,
+              const Item* items = nullptr) {
   if (nodes.empty()) return Walk::kContinue;
   struct Pending {
     BvhLink link;
@@ -112,6 +114,11 @@ Walk walk_bvh(std::span<const BvhNode> nodes, const SlabRay& ray, const float& l
       for (const int base = size; crossed.mask != 0;) {
         const int lane = crossed.pop();
         const Pending child{crossed.link[lane], crossed.entry[lane]};
+        if (!child.link.is_leaf()) {
+          prefetch(&nodes[child.link.index()], 1);
+        } else if (items != nullptr) {
+          prefetch(items + child.link.index(), child.link.count());
+        }
         int place = size++;
         for (; place > base && stack[place - 1].entry < child.entry; --place) {
           stack[place] = stack[place - 1];

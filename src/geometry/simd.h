@@ -18,6 +18,15 @@ inline uint32_t less_equal(Float8 a, Float8 b) {
   return _mm256_movemask_ps(_mm256_cmp_ps(a, b, _CMP_LE_OQ));
 }
 
+// The first, middle and last of their bytes, which is all of up to two or three cache lines.
+template <typename T>
+void prefetch(const T* items, uint32_t count) {
+  const auto* bytes = reinterpret_cast<const char*>(items);
+  __builtin_prefetch(bytes);
+  __builtin_prefetch(bytes + count * sizeof(T) / 2);
+  __builtin_prefetch(bytes + count * sizeof(T) - 1);
+}
+
 inline __m256i load_words(const uint32_t* eight) {
   return _mm256_loadu_si256(reinterpret_cast<const __m256i*>(eight));
 }

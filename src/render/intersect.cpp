@@ -61,7 +61,7 @@ class Search {
 
   Walk in_triangles(const Region& region, const TriangleRay& ray, const Owner& owner) {
     float limit = owner.inside.unclamped_limit(hit_.distance);
-    return walk_bvh(region.triangle_nodes, ray.slab, limit, [&](uint32_t first, uint32_t count) {
+    const auto test_leaf = [&](uint32_t first, uint32_t count) {
       const auto corner = [&](int which) {
         return load_corner(region.vertices.data(), &region.triangles[first], count - 1, which);
       };
@@ -72,7 +72,8 @@ class Search {
         limit = owner.inside.unclamped_limit(hit_.distance);
       }
       return Walk::kContinue;
-    });
+    };
+    return walk_bvh(region.triangle_nodes, ray.slab, limit, test_leaf, region.triangles.data());
   }
 
   // Whether a triangle that passed the edge test became the hit.
