@@ -100,13 +100,16 @@ std::array<Vec3f, 4> CityPlan::outline(Cell cell) const {
 
 Vec3f CityPlan::on_ground(Vec3f point) const {
   const float beside_city = max(0.0f, std::abs(point.x) - width() / 2);
-  const float behind_city = max(0.0f, limits_.first.row * kCellSide - point.z);
+  const float behind_city = max(0.0f, -town_depth() - point.z);
   const float inland = 0.4f * beside_city - point.z;  // The coast curves out into a bay.
   if (inland < 0) return {point.x, max(-8.0f, kQuayLevel + 0.3f * inland), point.z};
 
   const float folds = fractal_noise(point.x / 420, point.z / 420, 2, seed_) - 0.5f;
-  const float town = hill(inland - 36, 0.3f, 6000) * (1 + 0.45f * folds * ramp(100, 500, inland));
-  float mountains = hill(min(inland, max(beside_city, behind_city)), 0.25f, 900);
+  // The town is an amphitheatre, so that it fills the view from the water however large it is.
+  const float wings = 1 + 0.16f * ramp(0.1f, 0.8f, std::abs(point.x) / (inland + 400));
+  const float town = hill(min(inland, town_depth()) - 36, 0.3f, 12000) * wings +
+                     70 * folds * ramp(100, 600, inland);
+  float mountains = hill(min(inland, max(0.55f * beside_city, behind_city)), 0.52f, 1400);
   if (mountains > 0)
     mountains *= 0.3f + 1.3f * fractal_noise(point.x / 900, point.z / 900, 6, ~seed_);
   return {point.x, kQuayLevel + town + mountains, point.z};

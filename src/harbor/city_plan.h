@@ -59,6 +59,7 @@ class CityPlan {
   const District& limits() const { return limits_; }
   const District& market() const { return market_; }
   float width() const { return (limits_.end.column - limits_.first.column) * kCellSide; }
+  float town_depth() const { return -limits_.first.row * kCellSide; }
   Vec3f center() const;
 
   // All the cells along a Hilbert curve: each is next to the one before.

@@ -87,9 +87,9 @@ Shot waterfront(const BlobId& sky) {
 
 Shot aerial(const CityPlan& plan, const BlobId& sky) {
   const float width = plan.width();
-  const float depth = -plan.corner(plan.limits().first).z;
-  const Vec3f target = plan.on_ground({0.03f * width, 0, -0.27f * depth});
-  return outdoors(kAfternoon, sky, target + Vec3f{0.22f, 0.4f, 0.85f} * mix(width, depth, 0.7f),
+  const float depth = plan.town_depth();
+  const Vec3f target = plan.on_ground({0.03f * width, 0, -0.27f * depth - 24});
+  return outdoors(kAfternoon, sky, target + Vec3f{0.22f, 0.4f, 0.85f} * mix(width, depth, 0.5f),
                   target, 62);
 }
 

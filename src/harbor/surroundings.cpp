@@ -5,7 +5,7 @@
 namespace ferry::harbor {
 namespace {
 
-constexpr float kReach = 4000;  // Beyond the city's edge.
+constexpr float kReach = 3000;  // Beyond the city's edge, and as far again as the city is wide.
 constexpr int kBands = 4;
 
 // What lies straight out from the city's centre, behind one edge of a lot. Together the wedges
@@ -16,7 +16,7 @@ struct Wedge {
   Vec3f right;
 
   Vec3f at(float s, float t) const {
-    const float distance = kReach * t * (0.06f + 0.94f * t * t);
+    const float distance = (kReach + plan.width()) * t * (0.06f + 0.94f * t * t);
     return plan.center() +
            (mix(left, right, s) - plan.center()) * (1 + 2 * distance / plan.width());
   }
