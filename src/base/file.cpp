@@ -1,6 +1,7 @@
 #include "base/file.h"
 
 #include <fcntl.h>
+#include <sys/file.h>
 #include <sys/stat.h>
 #include <unistd.h>
 
@@ -91,6 +92,13 @@ void File::sync() {
 }
 
 void File::drop_cache() const { ::posix_fadvise(descriptor_, 0, 0, POSIX_FADV_DONTNEED); }
+
+std::optional<File> try_lock_folder(const fs::path& folder) {
+  File lock = File::create(folder / "lock");
+  if (::flock(lock.descriptor(), LOCK_EX | LOCK_NB) == 0) return lock;
+  if (errno != EWOULDBLOCK) fail(folder, "lock");
+  return std::nullopt;
+}
 
 AtomicFile::AtomicFile(const fs::path& path)
     : draft_name_(path), draft_(File::create(draft_name_.path(), path)) {}

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <filesystem>
+#include <optional>
 
 #include "base/bytes.h"
 #include "base/draft.h"
@@ -15,11 +16,14 @@ class File {
   // Empty, for writing and reading back.
   static File create(const std::filesystem::path& path);
 
+  // Takes over a descriptor.
+  File(std::filesystem::path path, int descriptor);
   File(File&& other) noexcept;
   File& operator=(File&& other) noexcept;
   ~File();
 
   const std::filesystem::path& path() const { return path_; }
+  int descriptor() const { return descriptor_; }
   uint64_t size() const;
 
   // These two may be called from several threads at once.
@@ -34,13 +38,16 @@ class File {
  private:
   friend class AtomicFile;
 
-  File(std::filesystem::path path, int descriptor);
   static File create(const std::filesystem::path& path, const std::filesystem::path& shown_as);
 
   std::filesystem::path path_;
   int descriptor_ = -1;
   uint64_t appended_ = 0;
 };
+
+// Keeps every other holder out of a folder, until the result is closed or its process dies. Nothing
+// if there is a holder already.
+std::optional<File> try_lock_folder(const std::filesystem::path& folder);
 
 // A file that appears under its name whole, or not at all.
 class AtomicFile {

@@ -1,5 +1,6 @@
 #include "base/resources.h"
 
+#include <sys/resource.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -43,6 +44,13 @@ uint64_t memory_limit() {
     }
   }
   return limit;
+}
+
+void raise_open_file_limit() {
+  rlimit limit{};
+  if (getrlimit(RLIMIT_NOFILE, &limit) != 0) return;
+  limit.rlim_cur = limit.rlim_max;
+  setrlimit(RLIMIT_NOFILE, &limit);
 }
 
 double cpu_seconds_used() { return static_cast<double>(std::clock()) / CLOCKS_PER_SEC; }

@@ -8,6 +8,9 @@ namespace ferry {
 // The machine's memory, or the tightest limit of the control groups that the process is in.
 uint64_t memory_limit();
 
+// To the most that is allowed. The usual 1,024 is too few for a node with hundreds of peers.
+void raise_open_file_limit();
+
 // On all threads, in user and kernel mode.
 double cpu_seconds_used();
 uint64_t peak_resident_bytes();

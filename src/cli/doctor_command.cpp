@@ -7,6 +7,7 @@
 #include "base/error.h"
 #include "cli/commands.h"
 #include "cli/installation.h"
+#include "protocol/kernel_probe.h"
 
 namespace ferry {
 namespace {
@@ -31,10 +32,11 @@ void show_version(const std::filesystem::path& program) {
 }  // namespace
 
 void add_doctor_command(CLI::App& program) {
-  program.add_subcommand("doctor", "Check that this machine can start ferry and etcd")
+  program.add_subcommand("doctor", "Check that ferry and etcd run here, and show the kernel probe")
       ->callback([] {
         show_version(own_program());
         show_version(find_etcd());
+        fmt::print("Kernel probe: {:016x}\n", kernel_probe());
       });
 }
 

@@ -1,1 +1,1 @@
-ferry_layer(net USES base)
+ferry_layer(net USES base PRIVATE spdlog::spdlog Threads::Threads)

@@ -1,1 +1,2 @@
-ferry_layer(store USES net render)
+ferry_layer(store USES net render
+  PRIVATE nlohmann_json::nlohmann_json PkgConfig::httplib PkgConfig::libcrypto)

@@ -1,0 +1,67 @@
+#pragma once
+
+#include <asio/ip/tcp.hpp>
+#include <asio/steady_timer.hpp>
+#include <deque>
+#include <unordered_map>
+
+#include "net/asio_runtime.h"
+#include "net/framing.h"
+#include "net/transport.h"
+
+namespace ferry {
+
+// The sending half of TcpTransport. All that one turn of the loop sends to a peer leaves in one
+// system call. A message is dropped only with its link, and that is always reported.
+class Dialler {
+ public:
+  explicit Dialler(AsioRuntime& runtime) : runtime_(runtime), resolver_(runtime.loop()) {}
+
+  void report_to(std::function<void(const Address&)> on_broken);
+
+  void send(const Address& to, Bytes message);
+  void disconnect(const Address& to);
+
+  size_t backlog() const { return backlog_; }
+  size_t backlog(const Address& to) const;
+
+ private:
+  struct Frame {
+    FrameLength length = 0;
+    Bytes message;
+  };
+  struct Link {
+    enum class State { kDialling, kIdle, kWriting };
+
+    Link(asio::io_context& loop, Address address)
+        : to(std::move(address)), socket(loop), deadline(loop) {}
+
+    Address to;
+    asio::ip::tcp::socket socket;
+    asio::steady_timer deadline;
+    State state = State::kDialling;
+    std::deque<Frame> frames;
+    size_t written = 0;  // Of the first frame.
+    size_t backlog = 0;
+    Lifetime lifetime;
+  };
+  using Endpoints = std::vector<asio::ip::tcp::endpoint>;
+
+  Link& add_link(const Address& to, Duration pause);
+  void dial(Link& link);
+  void connect(Link& link, Endpoints endpoints);
+  void greet(Link& link);
+  void write(Link& link);
+  void discard_written(Link& link, size_t count);
+  void set_deadline(Link& link);
+  void fail(Link& link);
+
+  AsioRuntime& runtime_;
+  asio::ip::tcp::resolver resolver_;  // It has a thread of its own, from the first name on.
+  std::function<void(const Address&)> on_broken_;
+  std::unordered_map<Address, Link> links_;
+  size_t backlog_ = 0;
+  uint8_t unwanted_ = 0;
+};
+
+}  // namespace ferry

@@ -1,0 +1,33 @@
+#pragma once
+
+#include <functional>
+
+#include "base/bytes.h"
+
+// A connection carries a hello, and then frames: each is a length and a message of that length.
+namespace ferry {
+
+// Its digit is the version of this framing. What messages mean is versioned by the kernel
+// probe, so that a node of another version can still be told why it is refused.
+inline constexpr std::string_view kHello = "ferry/1\n";
+
+using FrameLength = uint32_t;
+
+// Cuts a stream into messages. It keeps only an unfinished frame, and at most twice as much of it
+// as has arrived, whatever length it claims.
+class FrameReader {
+ public:
+  // False if the stream is not Ferry's, after which it must not be fed again.
+  bool feed(ByteView bytes, const std::function<void(ByteView)>& on_message);
+
+  bool greeted() const { return greeted_bytes_ == kHello.size(); }
+  size_t held_bytes() const { return partial_.capacity(); }
+
+ private:
+  void keep(ByteView bytes, size_t frame_bytes);
+
+  size_t greeted_bytes_ = 0;
+  Bytes partial_;
+};
+
+}  // namespace ferry

@@ -1,0 +1,34 @@
+#pragma once
+
+#include "net/asio_runtime.h"
+#include "net/host_port.h"
+#include "net/transport.h"
+
+namespace ferry {
+
+class Dialler;
+class Listener;
+
+// The Transport of a real process. A connection carries messages one way, from the node that
+// dialled it. Its sender hears of every one that ends, since it cannot know what the peer had read.
+// Destroy it before its runtime, while the loop is not running.
+class TcpTransport final : public Transport {
+ public:
+  // Binds at once, or throws Failure. Port 0 takes any that is free.
+  TcpTransport(AsioRuntime& runtime, const HostPort& bind_to, const std::string& advertised_host);
+  ~TcpTransport() override;
+
+  const Address& address() const override { return address_; }
+  void listen(Handlers handlers) override;
+  void send(const Address& to, Bytes message) override;
+  void disconnect(const Address& to) override;
+  size_t backlog() const override;
+  size_t backlog(const Address& to) const override;
+
+ private:
+  std::unique_ptr<Listener> listener_;
+  std::unique_ptr<Dialler> dialler_;
+  Address address_;
+};
+
+}  // namespace ferry

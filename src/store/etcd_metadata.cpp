@@ -1,0 +1,146 @@
+#include "store/etcd_metadata.h"
+
+#include <httplib.h>
+#include <openssl/evp.h>
+
+#include <nlohmann/json.hpp>
+
+#include "base/bytes.h"
+#include "net/host_port.h"
+
+namespace ferry {
+namespace {
+
+using nlohmann::json;
+
+constexpr std::string_view kScheme = "http://";
+// For a thread to be free, for a connection, and for each silence on it.
+constexpr Duration kPatience = 1500ms;
+constexpr size_t kMaxQuotedBytes = 200;
+
+std::string to_base64(std::string_view plain) {
+  Bytes text((plain.size() + 2) / 3 * 4 + 1);
+  text.resize(EVP_EncodeBlock(text.data(), bytes_of(plain).data(), static_cast<int>(plain.size())));
+  return std::string(text_of(text));
+}
+
+std::string from_base64(std::string_view text) {
+  Bytes plain(text.size());
+  const int padded =
+      EVP_DecodeBlock(plain.data(), bytes_of(text).data(), static_cast<int>(text.size()));
+  const int padding = text.ends_with("==") ? 2 : text.ends_with('=') ? 1 : 0;
+  if (padded < padding) throw Failure("its answer is not in base64");
+  return std::string(text_of(plain).substr(0, padded - padding));
+}
+
+// To etcd, a zero byte means no bound.
+json range_of(std::string prefix) {
+  const std::string unbounded(1, '\0');
+  const std::string first = prefix.empty() ? unbounded : prefix;
+  while (prefix.ends_with('\xff')) prefix.pop_back();
+  if (!prefix.empty()) prefix.back() = static_cast<char>(prefix.back() + 1);
+  return {{"key", to_base64(first)}, {"range_end", to_base64(prefix.empty() ? unbounded : prefix)}};
+}
+
+json comparison_of(const Transaction::Condition& condition) {
+  using Kind = Transaction::Condition::Kind;
+  const std::string key = to_base64(condition.key);
+  if (condition.kind == Kind::kAbsent) {
+    return {{"key", key}, {"target", "CREATE"}, {"result", "EQUAL"}, {"create_revision", 0}};
+  }
+  return {{"key", key},
+          {"target", "VALUE"},
+          {"result", condition.kind == Kind::kEquals ? "EQUAL" : "LESS"},
+          {"value", to_base64(condition.value)}};
+}
+
+std::string encode(const Transaction& transaction) {
+  json request;
+  if (transaction.condition) request["compare"].push_back(comparison_of(*transaction.condition));
+  const auto add = [&](const char* branch, const char* kind, json operation) {
+    request[branch].push_back(json::object({{kind, std::move(operation)}}));
+  };
+  for (const auto& [key, value] : transaction.writes) {
+    json operation = json::object({{"key", to_base64(key)}});
+    if (value) operation["value"] = to_base64(*value);
+    add("success", value ? "request_put" : "request_delete_range", std::move(operation));
+  }
+  for (const std::string& prefix : transaction.read_prefixes) {
+    add("success", "request_range", range_of(prefix));
+  }
+  // Given no operation at all, a member would judge the condition by its own, perhaps stale, copy.
+  add("failure", "request_range", {{"key", to_base64("-")}, {"count_only", true}});
+  return request.dump();
+}
+
+// The gateway leaves out every field that is false or empty.
+TransactionOutcome decode(const std::string& body) try {
+  json answer = json::parse(body);
+  if (!answer.contains("header")) throw Failure("its answer is not etcd's");
+  TransactionOutcome outcome{answer.value("succeeded", false)};
+  for (json& response : answer["responses"]) {
+    for (const json& entry : response["response_range"]["kvs"]) {
+      outcome.entries[from_base64(entry.value("key", ""))] = from_base64(entry.value("value", ""));
+    }
+  }
+  return outcome;
+} catch (const json::exception& error) {
+  throw Failure("its answer makes no sense: {}", error.what());
+}
+
+// Each on a connection of its own: there are a few a second, and a kept one may have gone stale.
+TransactionOutcome ask(const std::string& member, const Transaction& transaction) {
+  const HostPort address = HostPort::parse(member.substr(kScheme.size()));
+  httplib::Client client(address.host, address.port);
+  client.set_tcp_nodelay(true);
+  client.set_connection_timeout(kPatience);
+  client.set_write_timeout(kPatience);
+  client.set_read_timeout(kPatience);
+  const httplib::Result result = client.Post("/v3/kv/txn", encode(transaction), "application/json");
+  if (!result) throw Failure("no answer ({})", httplib::to_string(result.error()));
+  if (result->status != 200) {
+    throw Failure("status {}: {}", result->status, result->body.substr(0, kMaxQuotedBytes));
+  }
+  return decode(result->body);
+}
+
+}  // namespace
+
+EtcdMetadata::EtcdMetadata(Runtime& runtime, std::vector<std::string> members)
+    : runtime_(runtime), members_(std::move(members)) {
+  FERRY_ASSERT(!members_.empty());
+  for (const std::string& member : members_) {
+    if (!member.starts_with(kScheme)) throw BadInput("'{}' is not http://HOST:PORT", member);
+    HostPort::parse(member.substr(kScheme.size()));
+  }
+}
+
+void EtcdMetadata::transact(Transaction transaction, Done done) {
+  using Clock = std::chrono::steady_clock;
+  runtime_.offload(
+      Runtime::Pool::kDisk,
+      [member = members_[current_], transaction = std::move(transaction), asked = Clock::now()] {
+        if (Clock::now() - asked > kPatience) throw Failure("earlier calls took too long");
+        return ask(member, transaction);
+      },
+      lifetime_.guard(
+          [this, member = current_, done = std::move(done)](Result<TransactionOutcome> result) {
+            note_outcome(member, result.error);
+            done(std::move(result.value));
+          }));
+}
+
+void EtcdMetadata::note_outcome(size_t member, const std::string& error) {
+  if (member != current_) return;
+  if (error.empty()) {
+    if (failures_in_a_row_ > 0) runtime_.info("etcd at {} answers", members_[member]);
+    failures_in_a_row_ = 0;
+    return;
+  }
+  if (++failures_in_a_row_ <= members_.size()) {
+    runtime_.warn("etcd at {}: {}", members_[member], error);
+  }
+  current_ = (current_ + 1) % members_.size();
+}
+
+}  // namespace ferry

@@ -1,0 +1,28 @@
+#pragma once
+
+#include "net/runtime.h"
+#include "store/metadata.h"
+
+namespace ferry {
+
+// Metadata in an etcd cluster (3.4 or later), through its JSON gateway. Calls block threads of the
+// disk pool, for which a coordinator has no other use. A transaction goes to one member, once; if
+// that fails or is silent, the next transaction goes to the next member.
+class EtcdMetadata final : public Metadata {
+ public:
+  // Each is "http://HOST:PORT". Throws BadInput if not.
+  EtcdMetadata(Runtime& runtime, std::vector<std::string> members);
+
+  void transact(Transaction transaction, Done done) override;
+
+ private:
+  void note_outcome(size_t member, const std::string& error);
+
+  Runtime& runtime_;
+  std::vector<std::string> members_;
+  size_t current_ = 0;
+  size_t failures_in_a_row_ = 0;
+  Lifetime lifetime_;
+};
+
+}  // namespace ferry

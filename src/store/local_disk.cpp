@@ -1,0 +1,167 @@
+#include "store/local_disk.h"
+
+#include <fcntl.h>
+#include <sys/stat.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <fstream>
+
+#include "base/error.h"
+#include "base/hash.h"
+#include "base/units.h"
+
+namespace ferry {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr size_t kPieceBytes = kMegabyte;
+// A smaller write waits in the page cache for the commit, which saves it a trip to the disk.
+constexpr size_t kLeastFlushedBytes = 256 * kKilobyte;
+
+[[noreturn]] void fail(const fs::path& path, const char* action,
+                       std::error_code error = {errno, std::generic_category()}) {
+  throw Failure("{}: cannot {}: {}", path.string(), action, error.message());
+}
+
+// Only absence is BadInput. A caller may delete such a file, so lack of descriptors must not be.
+File open_file(const fs::path& path, int flags) {
+  const int descriptor = open(path.c_str(), flags | O_CLOEXEC, 0666);
+  if (descriptor >= 0) return {path, descriptor};
+  if (errno == ENOENT && (flags & O_CREAT) == 0) throw BadInput("{}: is missing", path.string());
+  fail(path, "open");
+}
+
+void sync_names(const fs::path& folder) { open_file(folder, O_RDONLY).sync(); }
+
+void make_durable_folder(const fs::path& folder) {
+  std::error_code error;
+  if (!fs::exists(folder.parent_path(), error)) make_durable_folder(folder.parent_path());
+  fs::create_directory(folder, error);
+  if (error) fail(folder, "create", error);
+  sync_names(folder.parent_path());
+}
+
+File claim(const fs::path& root) {
+  make_durable_folder(root);
+  std::optional<File> lock = try_lock_folder(root);
+  if (!lock) throw Failure("{}: another worker is using this folder", root.string());
+  return std::move(*lock);
+}
+
+// Machines made from one image share a machine id and device numbers, but never a boot id.
+uint64_t volume_of(const File& file) {
+  std::string boot;
+  std::ifstream("/proc/sys/kernel/random/boot_id") >> boot;
+  struct stat status {};
+  if (fstat(file.descriptor(), &status) != 0) fail(file.path(), "examine");
+  return hash_of(hash_text(boot), status.st_dev);
+}
+
+void advise(const File& file, uint64_t offset, size_t size, int advice) {
+  posix_fadvise(file.descriptor(), static_cast<off_t>(offset), static_cast<off_t>(size), advice);
+}
+
+// Asks for the first ranges together, so that the device works on them at once. Says how many.
+size_t prefetch(const File& file, std::span<const Disk::Range> ranges) {
+  size_t count = 0;
+  for (size_t bytes = 0; count < ranges.size(); ++count) {
+    const Disk::Range& range = ranges[count];
+    bytes += range.into.size();
+    if (bytes > kPieceBytes) break;
+    if (!range.into.empty()) advise(file, range.offset, range.into.size(), POSIX_FADV_WILLNEED);
+  }
+  return count;
+}
+
+void read_ranges(const File& file, std::span<const Disk::Range> ranges) {
+  while (!ranges.empty()) {
+    const size_t count = ranges.size() > 1 ? std::max<size_t>(prefetch(file, ranges), 1) : 1;
+    for (const auto& [offset, into] : ranges.first(count)) {
+      for (size_t done = 0; done < into.size(); done += kPieceBytes) {
+        if (done > 0) file.drop_cache();
+        file.read_at(offset + done, into.subspan(done, std::min(kPieceBytes, into.size() - done)));
+      }
+    }
+    file.drop_cache();
+    ranges = ranges.subspan(count);
+  }
+}
+
+// Dirty pages cannot be dropped. This promises nothing about a power loss.
+void flush_and_drop(const File& file) {
+  constexpr unsigned kAndWait =
+      SYNC_FILE_RANGE_WAIT_BEFORE | SYNC_FILE_RANGE_WRITE | SYNC_FILE_RANGE_WAIT_AFTER;
+  if (sync_file_range(file.descriptor(), 0, 0, kAndWait) != 0 && errno != ENOSYS) {
+    fail(file.path(), "write");
+  }
+  file.drop_cache();
+}
+
+}  // namespace
+
+LocalDisk::LocalDisk(const fs::path& root)
+    : root_(fs::absolute(root)), lock_(claim(root_)), volume_(volume_of(lock_)) {}
+
+std::vector<Disk::Entry> LocalDisk::list(const std::string& folder) const {
+  std::vector<Entry> entries;
+  std::error_code error;
+  for (fs::directory_iterator file(root_ / folder, error), end; file != end;
+       file.increment(error)) {
+    std::error_code not_a_file;
+    const uint64_t bytes = file->file_size(not_a_file);
+    if (!not_a_file) entries.push_back({file->path().filename(), bytes});
+  }
+  if (error && error != std::errc::no_such_file_or_directory) fail(root_ / folder, "list", error);
+  std::ranges::sort(entries, {}, &Entry::name);
+  return entries;
+}
+
+void LocalDisk::read(const std::string& name, std::span<const Range> ranges) const {
+  const File file = open_file(root_ / name, O_RDONLY);
+  advise(file, 0, 0, POSIX_FADV_RANDOM);
+  read_ranges(file, ranges);
+}
+
+void LocalDisk::write_at(const std::string& name, uint64_t offset, ByteView bytes) {
+  File file = open_file(prepare(name), O_WRONLY | O_CREAT);
+  for (size_t done = 0; done < bytes.size(); done += kPieceBytes) {
+    const ByteView piece = bytes.subspan(done, std::min(kPieceBytes, bytes.size() - done));
+    file.write_at(offset + done, piece);
+    if (piece.size() >= kLeastFlushedBytes) flush_and_drop(file);
+  }
+}
+
+void LocalDisk::commit(const std::string& from, const std::string& to) {
+  const fs::path source = root_ / from;
+  const fs::path target = prepare(to);
+  File file = open_file(source, O_WRONLY);
+  file.sync();
+  file.drop_cache();
+  if (rename(source.c_str(), target.c_str()) != 0) fail(target, "replace");
+  sync_names(target.parent_path());
+  if (source.parent_path() != target.parent_path()) sync_names(source.parent_path());
+}
+
+void LocalDisk::remove(const std::string& name) { unlink((root_ / name).c_str()); }
+
+Disk::Space LocalDisk::space() const {
+  std::error_code error;
+  const fs::space_info space = fs::space(root_, error);
+  return {error ? 0 : space.available, volume_};
+}
+
+fs::path LocalDisk::prepare(const std::string& name) {
+  fs::path path = root_ / name;
+  const fs::path folder = path.parent_path();
+  const std::lock_guard lock(mutex_);
+  std::error_code error;
+  if (!durable_folders_.contains(folder) || !fs::exists(folder, error)) {
+    make_durable_folder(folder);
+    durable_folders_.insert(folder);
+  }
+  return path;
+}
+
+}  // namespace ferry

@@ -1,0 +1,37 @@
+#pragma once
+
+#include <mutex>
+#include <set>
+
+#include "base/file.h"
+#include "store/disk.h"
+
+namespace ferry {
+
+// The Disk of a real process: a folder that it has to itself. Data passes through the page cache a
+// megabyte at a time and is dropped from it at once, which works on file systems that refuse
+// O_DIRECT, and needs no alignment.
+class LocalDisk final : public Disk {
+ public:
+  // Makes the folder if need be. Throws Failure if another LocalDisk has it, in any process.
+  explicit LocalDisk(const std::filesystem::path& root);
+
+  std::vector<Entry> list(const std::string& folder) const override;
+  void read(const std::string& name, std::span<const Range> ranges) const override;
+  void write_at(const std::string& name, uint64_t offset, ByteView bytes) override;
+  void commit(const std::string& from, const std::string& to) override;
+  void remove(const std::string& name) override;
+  Space space() const override;
+
+ private:
+  // The path of a file whose folder is there, and will be after a power loss.
+  std::filesystem::path prepare(const std::string& name);
+
+  std::filesystem::path root_;
+  File lock_;
+  uint64_t volume_;
+  std::mutex mutex_;
+  std::set<std::filesystem::path> durable_folders_;
+};
+
+}  // namespace ferry
