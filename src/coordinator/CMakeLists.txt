@@ -1,0 +1,1 @@
+ferry_layer(coordinator USES protocol PRIVATE PkgConfig::httplib)

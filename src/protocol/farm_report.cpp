@@ -1,0 +1,130 @@
+#include "protocol/farm_report.h"
+
+#include <fmt/chrono.h>
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "base/units.h"
+
+namespace ferry {
+namespace {
+
+using Table = std::vector<std::vector<std::string>>;
+
+constexpr size_t kMaxListedNumbers = 16;
+
+std::string align(const Table& table) {
+  std::vector<size_t> widths(table.front().size());
+  for (const auto& row : table) {
+    for (size_t i = 0; i < row.size(); ++i) widths[i] = std::max(widths[i], row[i].size());
+  }
+  std::string text;
+  for (const auto& row : table) {
+    for (size_t i = 0; i < row.size(); ++i) text += fmt::format("{:<{}}  ", row[i], widths[i]);
+    text.erase(text.find_last_not_of(' ') + 1);
+    text += '\n';
+  }
+  return text;
+}
+
+std::string count(uint64_t number) { return format_count(static_cast<double>(number)); }
+std::string percent(double fraction) {
+  return fmt::format("{}%", static_cast<int>(100 * fraction));
+}
+
+std::string local_time(double unix_seconds) {
+  return fmt::format("{:%F %T}", fmt::localtime(static_cast<std::time_t>(unix_seconds)));
+}
+
+std::string abridge(const google::protobuf::RepeatedField<uint32_t>& numbers) {
+  const size_t shown = std::min<size_t>(numbers.size(), kMaxListedNumbers);
+  const size_t rest = numbers.size() - shown;
+  return fmt::format("{}{}", fmt::join(numbers.data(), numbers.data() + shown, ", "),
+                     rest > 0 ? fmt::format(" and {} more", rest) : "");
+}
+
+std::string scene_state(const pb::SceneInfo& scene) {
+  if (scene.lost_regions() > 0) return fmt::format("{} regions lost", scene.lost_regions());
+  if (!scene.held()) return percent(scene.progress()) + " there";
+  if (scene.regions_short_of_copies() > 0) {
+    return fmt::format("held, {} regions short of a copy", scene.regions_short_of_copies());
+  }
+  return scene.copies() == 1 ? "held, in one copy only" : "held";
+}
+
+std::string report_workers(const pb::FarmInfo& farm) {
+  if (farm.workers().empty()) return "No worker has joined.\n";
+  Table table{{"WORKER", "STATE", "ADDRESS", "DOMAIN", "THREADS", "MEMORY", "FREE DISK", ""}};
+  for (const pb::WorkerInfo& worker : farm.workers()) {
+    table.push_back({worker.name(), worker.up() ? "up" : "down", worker.address(), worker.domain(),
+                     std::to_string(worker.threads()), format_size(worker.memory()),
+                     format_size(worker.free_bytes()), worker.trouble()});
+  }
+  return align(table);
+}
+
+std::string report_scenes(const pb::FarmInfo& farm) {
+  if (farm.scenes().empty()) return "No scenes.\n";
+  Table table{{"SCENE", "ID", "TRIANGLES", "REGIONS", "GEOMETRY", "TEXTURES", "STATE"}};
+  for (const pb::SceneInfo& scene : farm.scenes()) {
+    table.push_back({scene.name(), scene.id(), count(scene.triangles()),
+                     std::to_string(scene.regions()), format_size(scene.geometry_bytes()),
+                     format_size(scene.texture_bytes()), scene_state(scene)});
+  }
+  return align(table);
+}
+
+std::string report_jobs(const pb::FarmInfo& farm) {
+  if (farm.jobs().empty()) return "No jobs.\n";
+  Table table{{"JOB", "STATE", "DONE", "SPP", "SCENE", "ARTIST", "PRIORITY", "SUBMITTED", ""}};
+  for (const pb::JobInfo& job : farm.jobs()) {
+    table.push_back({std::to_string(job.job()), state_name(job.state()), percent(job.progress()),
+                     fmt::format("{}/{}", job.least_samples(), job.samples()), job.scene_name(),
+                     job.artist(), std::to_string(job.priority()), local_time(job.submitted_at()),
+                     job.reason()});
+  }
+  return align(table);
+}
+
+}  // namespace
+
+std::string state_name(pb::JobInfo::State state) {
+  std::string name = pb::JobInfo::State_Name(state);
+  for (char& letter : name) letter = static_cast<char>(std::tolower(letter));
+  return name;
+}
+
+std::string report_farm(const pb::FarmInfo& farm) {
+  return fmt::format("{} leads (term {}); {} of {} workers are up.\n\n{}\n{}\n{}", farm.leader(),
+                     farm.term(), std::ranges::count_if(farm.workers(), &pb::WorkerInfo::up),
+                     farm.workers_size(), report_workers(farm), report_scenes(farm),
+                     report_jobs(farm));
+}
+
+std::string report_job(const pb::JobInfo& job) {
+  Table table{
+      {"Job", std::to_string(job.job())},
+      {"State", state_name(job.state()) + (job.reason().empty() ? "" : ": " + job.reason())},
+      {"Progress",
+       fmt::format("{} of {} samples; every tile has {} of {} spp", percent(job.progress()),
+                   count(job.paths()), job.least_samples(), job.samples())},
+      {"Scene", fmt::format("{} ({})", job.scene_name(), job.scene())},
+      {"Artist", fmt::format("{}, at priority {}", job.artist(), job.priority())},
+      {"Submitted", local_time(job.submitted_at())}};
+  const auto add_time = [&](const char* name, double at) {
+    if (at > 0) table.push_back({name, "after " + format_duration(at - job.submitted_at())});
+  };
+  add_time("First preview", job.previewed_at());
+  add_time("Ended", job.ended_at());
+  if (!job.lost_regions().empty()) table.push_back({"Lost regions", abridge(job.lost_regions())});
+  if (!job.lost_tiles().empty()) table.push_back({"Lost tiles", abridge(job.lost_tiles())});
+  if (const pb::JobCounters& counters = job.counters(); counters.rays() > 0) {
+    table.push_back(
+        {"Rays", fmt::format("{}, with {} hops in {}", count(counters.rays()),
+                             count(counters.hops()), format_size(counters.ray_bytes()))});
+  }
+  return align(table);
+}
+
+}  // namespace ferry

@@ -1,0 +1,57 @@
+#pragma once
+
+#include <string>
+#include <string_view>
+
+#include "protocol/api.pb.h"
+
+// How the requests and responses of api.proto travel over HTTP. The server and the client both go
+// by one table of routes, so they cannot disagree. docs/api.md describes the result.
+namespace ferry {
+
+enum class Encoding { kJson, kProtobuf };
+
+inline constexpr const char* kProtobufMediaType = "application/x-protobuf";
+inline const char* media_type(Encoding encoding) {
+  return encoding == Encoding::kJson ? "application/json" : kProtobufMediaType;
+}
+
+struct Route {
+  std::string_view method;
+  // A {field} in it is a field of the request. The others are a GET's query, or a POST's body.
+  std::string_view path;
+  pb::ApiRequest::RequestCase request;
+  // The one field of ApiResponse that a success consists of; zero if it may have several.
+  int answer_field;
+  size_t max_body_bytes;
+};
+
+struct HttpRequest {
+  std::string method;
+  std::string target;  // The path and query, percent-encoded.
+  std::string body;
+};
+
+struct HttpResponse {
+  int status = 0;
+  std::string body;
+};
+
+// Null if there is none.
+const Route* find_route(std::string_view method, std::string_view target);
+const Route& route_of(const pb::ApiRequest& request);
+
+// The client's half, in protobuf. What does not parse did not come from a coordinator, and so is
+// UNAVAILABLE.
+HttpRequest encode_request(const pb::ApiRequest& request);
+pb::ApiResponse decode_response(const Route& route, const HttpResponse& response);
+
+// The server's half. Decoding throws BadInput.
+pb::ApiRequest decode_request(const Route& route, const HttpRequest& request, Encoding encoding);
+HttpResponse encode_response(const Route& route, const pb::ApiResponse& response,
+                             Encoding encoding);
+HttpResponse encode_refusal(const pb::ApiResponse& refusal, Encoding encoding);
+
+pb::ApiResponse api_refusal(pb::ApiResponse::Status status, std::string message);
+
+}  // namespace ferry
