@@ -178,6 +178,8 @@ TEST_P(Hits, ASpawnedRayNeverMeetsItsOwnTriangle) {
     Vec3d direction = random_direction(random_);
     if (number % 2 == 0)
       direction = normalize(direction - normal * (dot(direction, normal) * 0.999));
+    // Floats cannot say which side such a ray leaves by.
+    if (std::abs(dot(direction, normal)) < 0x1p-22) continue;
     const Hit next = traced.closest(point.spawn(to_float(direction)));
     ++spawned;
     self_hits += next.is_triangle() && next.id == hit.id ? 1 : 0;

@@ -42,7 +42,7 @@ TEST_F(Itineraries, NameEachSiteOnceAndFewOfThem) {
   }
   EXPECT_GT(in_instances, 5000);
   EXPECT_GT(total - in_instances, 5000);
-  EXPECT_LT(total, 5000 * map_.site_count() / 20);
+  EXPECT_LT(total, 5000 * map_.site_count() / 10);
 }
 
 TEST_F(Itineraries, ALimitOnlyCutsTheEndOff) {

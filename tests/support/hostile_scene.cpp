@@ -106,6 +106,7 @@ std::vector<Transform> awkward_transforms() {
           shear * Transform::scale({1, 1, -1}) * turn,
           Transform::scale({3, 0.003, 3}),
           turn * Transform::scale({3, 0.003, 3}) * turn,
+          Transform::scale({3, 3e-5, 3}) * turn,
           turn * Transform::scale({0.01, 0.01, 0.01})};
 }
 
@@ -175,7 +176,7 @@ Ray aimed_ray(Aim aim, const std::array<Vec3d, 3>& triangle, double reach, Rando
   const Vec3d edge = triangle[(first + 1) % 3] - a;
   const Vec3d other_edge = triangle[(first + 2) % 3] - a;
   const Vec3d on_edge = a + edge * static_cast<double>(random.uniform());
-  const double distance = reach * std::array{0.01, 0.1, 1.0, 1.0, 100.0}[random.below(5)];
+  const double distance = reach * std::array{0.01, 0.1, 1.0, 1.0, 100.0, 1e4}[random.below(6)];
   const Vec3d away = random_direction(random) * distance;
   Vec3d axis;
   axis[static_cast<int>(random.below(3))] = std::copysign(1.0, away.x);

@@ -12,7 +12,7 @@ Mesh lumpy_ball(uint64_t id, uint32_t rings);
 Mesh cube(uint64_t id);
 Mesh transformed(Mesh mesh, const Transform& transform);
 
-// Rotated, mirrored, sheared, squashed a thousandfold, and so on.
+// Rotated, mirrored, sheared, squashed to a hundred-thousandth, and so on.
 std::vector<Transform> awkward_transforms();
 
 // About 20 units across before `where`, on a ground of 20,000, with cubes of 0.01 lying about. It
@@ -28,7 +28,7 @@ inline constexpr int kAimCount = 7;
 
 Vec3d random_direction(Random& random);
 Ray ray_through(Vec3d origin, Vec3d target);
-// From between a hundredth and a hundred times `reach` away.
+// From between a hundredth and ten thousand times `reach` away.
 Ray aimed_ray(Aim aim, const std::array<Vec3d, 3>& triangle, double reach, Random& random);
 
 }  // namespace ferry::testing
