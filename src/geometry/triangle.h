@@ -68,17 +68,11 @@ inline uint32_t pass_edges(const TriangleRay& ray, const Point8& a, const Point8
 inline std::optional<float> hit_distance(const TriangleRay& ray, const Corners& p) {
   const Interval inside = ray.slab.cross(own_box(p));
   if (inside.empty()) return std::nullopt;
-  std::array<Vec3f, 3> q;
-  for (int i = 0; i < 3; ++i) {
-    const Vec3f r = p[i] - ray.ray.origin;
-    q[i] = {r[ray.x] - ray.shear_x * r[ray.z], r[ray.y] - ray.shear_y * r[ray.z], r[ray.z]};
-  }
-  const float u = q[2].x * q[1].y - q[2].y * q[1].x;
-  const float v = q[0].x * q[2].y - q[0].y * q[2].x;
-  const float w = q[1].x * q[0].y - q[1].y * q[0].x;
-  const float raw =
-      (u * q[0].z + v * q[1].z + w * q[2].z) / ((u + v + w) * ray.ray.direction[ray.z]);
-  const float t = raw > 0 ? inside.clamp(raw) : 0;
+  const Vec3d a = to_double(p[0]);
+  const Vec3d normal = cross(to_double(p[1]) - a, to_double(p[2]) - a);
+  const double to_plane =
+      dot(a - to_double(ray.ray.origin), normal) / dot(to_double(ray.ray.direction), normal);
+  const float t = inside.clamp(static_cast<float>(to_plane));
   if (t > 0) return t;
   return std::nullopt;
 }
