@@ -1,1 +1,1 @@
-ferry_layer(geometry USES base PRIVATE embree3)
+ferry_layer(geometry USES base)
