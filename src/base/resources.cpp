@@ -28,22 +28,27 @@ uint64_t tightest_limit(const fs::path& mount, fs::path group, const char* file)
 
 }  // namespace
 
-uint64_t memory_limit() {
-  uint64_t limit = static_cast<uint64_t>(sysconf(_SC_PHYS_PAGES)) * sysconf(_SC_PAGESIZE);
+std::optional<MemoryCgroup> MemoryCgroup::of_this_process() {
+  std::optional<MemoryCgroup> unified;
   std::ifstream groups("/proc/self/cgroup");
-  // Each line is "number:controllers:/group". Version 2 names no controllers.
+  // Each line is "number:controllers:/group". Version 2 names no controllers, and has those that
+  // version 1 has not taken.
   for (std::string line; std::getline(groups, line);) {
     const size_t slash = line.find(":/");
     if (slash == std::string::npos) continue;
     const fs::path group = line.substr(slash + 2);
-    if (line.starts_with("0::")) {
-      limit = std::min(limit, tightest_limit("/sys/fs/cgroup", group, "memory.max"));
-    } else if (line.find("memory") < slash) {
-      limit =
-          std::min(limit, tightest_limit("/sys/fs/cgroup/memory", group, "memory.limit_in_bytes"));
-    }
+    if (line.find("memory") < slash) return MemoryCgroup{"/sys/fs/cgroup/memory", group};
+    if (line.starts_with("0::")) unified = {"/sys/fs/cgroup", group, true};
   }
-  return limit;
+  return unified;
+}
+
+uint64_t memory_limit() {
+  const uint64_t machine = static_cast<uint64_t>(sysconf(_SC_PHYS_PAGES)) * sysconf(_SC_PAGESIZE);
+  const std::optional<MemoryCgroup> group = MemoryCgroup::of_this_process();
+  if (!group) return machine;
+  const char* const file = group->is_version_2 ? "memory.max" : "memory.limit_in_bytes";
+  return std::min(machine, tightest_limit(group->mount, group->name, file));
 }
 
 void raise_open_file_limit() {

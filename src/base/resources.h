@@ -1,9 +1,22 @@
 #pragma once
 
 #include <cstdint>
+#include <filesystem>
+#include <optional>
 
 // What the machine gives this process, and what the process has used.
 namespace ferry {
+
+// The control group that counts a process's memory.
+struct MemoryCgroup {
+  static std::optional<MemoryCgroup> of_this_process();
+
+  std::filesystem::path folder() const { return mount / name; }
+
+  std::filesystem::path mount;
+  std::filesystem::path name;  // Relative to that.
+  bool is_version_2 = false;
+};
 
 // The machine's memory, or the tightest limit of the control groups that the process is in.
 uint64_t memory_limit();

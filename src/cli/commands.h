@@ -11,6 +11,8 @@ void add_generate_command(CLI::App& program);
 void add_info_command(CLI::App& program);
 void add_render_command(CLI::App& program);
 void add_diff_command(CLI::App& program);
+void add_farm_command(CLI::App& program);
+void add_worker_command(CLI::App& program);
 void add_doctor_command(CLI::App& program);
 
 }  // namespace ferry

@@ -27,10 +27,20 @@ fs::path find_etcd() {
   std::string folder = beside;
   do {
     const fs::path etcd = fs::path(folder) / "etcd";
-    if (access(etcd.c_str(), X_OK) == 0 && fs::is_regular_file(etcd)) return fs::absolute(etcd);
+    if (access(etcd.c_str(), X_OK) == 0 && fs::is_regular_file(etcd)) return fs::canonical(etcd);
   } while (std::getline(folders, folder, ':'));
   throw Failure("there is no etcd in {} or on PATH; install etcd-server, or use `./run bundle`",
                 beside.string());
+}
+
+std::vector<std::string> as_typed(std::vector<std::string> command_line) {
+  // LOADER --inhibit-cache --library-path FOLDER --argv0 LAUNCHER PROGRAM ARGUMENTS...
+  constexpr int kLauncher = 5;
+  if (command_line.size() > kLauncher + 1 && command_line[kLauncher - 1] == "--argv0") {
+    command_line.erase(command_line.begin() + kLauncher + 1);
+    command_line.erase(command_line.begin(), command_line.begin() + kLauncher);
+  }
+  return command_line;
 }
 
 }  // namespace ferry

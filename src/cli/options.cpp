@@ -8,13 +8,9 @@
 
 #include "base/error.h"
 #include "base/units.h"
+#include "protocol/memory_budget.h"
 
 namespace ferry {
-namespace {
-
-constexpr uint64_t kMaxThreads = 1024;
-
-}  // namespace
 
 CLI::Option* add_parsed_option(CLI::App& command, const std::string& name,
                                std::function<void(const std::string&)> take,
@@ -52,6 +48,13 @@ uint64_t parse_whole_number(std::string_view text, uint64_t least, uint64_t most
     throw BadInput("'{}' is not a whole number from {} to {}", text, least, most);
   }
   return number;
+}
+
+void check_worker_memory(const std::string& option, uint64_t bytes) {
+  if (bytes < MemoryBudget::kLeastCap) {
+    throw BadInput("{}: {} is too little; a worker needs at least {}", option, format_size(bytes),
+                   format_size(MemoryBudget::kLeastCap));
+  }
 }
 
 void ThreadsOption::add_to(CLI::App& command) {

@@ -22,6 +22,11 @@ CLI::Option* add_count_option(CLI::App& command, const std::string& name, uint64
 // Decimal digits alone, from `least` to `most`. Throws BadInput.
 uint64_t parse_whole_number(std::string_view text, uint64_t least, uint64_t most);
 
+// Throws BadInput if no worker can run under that cap.
+void check_worker_memory(const std::string& option, uint64_t bytes);
+
+inline constexpr uint64_t kMaxThreads = 1024;
+
 // --threads N: by default, as many as the cores that the process may run on.
 class ThreadsOption {
  public:

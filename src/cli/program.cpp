@@ -46,6 +46,8 @@ void add_commands(CLI::App& program) {
   add_info_command(program);
   add_render_command(program);
   add_diff_command(program);
+  add_farm_command(program);
+  add_worker_command(program);
   add_doctor_command(program);
 }
 

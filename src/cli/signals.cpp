@@ -4,6 +4,7 @@
 
 #include <atomic>
 #include <csignal>
+#include <mutex>
 #include <thread>
 
 #include "base/draft.h"
@@ -15,6 +16,9 @@ namespace {
 sem_t interrupted;
 std::atomic<int> interrupting_signal = 0;
 
+std::mutex action_mutex;
+std::function<void()> interruption_action;
+
 void note_interruption(int signal) {
   interrupting_signal = signal;
   sem_post(&interrupted);
@@ -23,6 +27,8 @@ void note_interruption(int signal) {
 // Dying of the signal, rather than exiting, is what tells a shell to stop its loop too.
 void clean_up_and_die_when_interrupted() {
   while (sem_wait(&interrupted) != 0) continue;
+  action_mutex.lock();
+  if (interruption_action) interruption_action();
   Draft::abandon_all();
   const int signal = interrupting_signal;
   std::signal(signal, SIG_DFL);
@@ -46,6 +52,16 @@ void handle_signals() {
   std::thread(clean_up_and_die_when_interrupted).detach();
   for (const int signal : {SIGINT, SIGTERM, SIGHUP}) handle(signal, note_interruption);
   for (const int signal : {SIGPIPE, SIGXFSZ}) handle(signal, [](int) {});
+}
+
+OnInterruption::OnInterruption(std::function<void()> action) {
+  const std::lock_guard lock(action_mutex);
+  interruption_action = std::move(action);
+}
+
+OnInterruption::~OnInterruption() {
+  const std::lock_guard lock(action_mutex);
+  interruption_action = nullptr;
 }
 
 }  // namespace ferry

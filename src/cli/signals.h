@@ -1,10 +1,21 @@
 #pragma once
 
+#include <functional>
+
 namespace ferry {
 
 // From now on SIGINT, SIGTERM and SIGHUP remove every Draft before they end the process, and a
 // closed pipe or a file-size limit makes a write fail instead of killing the writer. No signal is
 // blocked or ignored, so a child process starts with none of this.
 void handle_signals();
+
+// While it lives, those three signals first run `action`, on another thread. One at a time.
+class OnInterruption {
+ public:
+  explicit OnInterruption(std::function<void()> action);
+  ~OnInterruption();  // Waits for an action that has begun, and so for the end of the process.
+  OnInterruption(const OnInterruption&) = delete;
+  OnInterruption& operator=(const OnInterruption&) = delete;
+};
 
 }  // namespace ferry

@@ -1,0 +1,51 @@
+#pragma once
+
+#include <sys/types.h>
+
+#include <filesystem>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "base/units.h"
+
+namespace ferry {
+
+using Command = std::vector<std::string>;  // A program's absolute path, and its arguments.
+
+struct FarmSettings {
+  uint32_t workers = 0;
+  uint64_t worker_memory = 512 * kMegabyte;
+  uint32_t worker_threads = 1;
+  bool replicas = true;
+  bool cgroups = false;
+};
+
+struct FarmProcess {
+  std::string role;
+  std::string name;
+  std::string data_dir;
+  std::string log;
+  Command command;  // It names its farm: no other farm's process has the same.
+  std::string cgroup;
+  pid_t pid = 0;
+};
+
+// What farm.json holds: all that clients need, and all that it takes to stop or restart the farm.
+struct FarmRecord {
+  static std::filesystem::path path_in(const std::filesystem::path& dir) {
+    return dir / "farm.json";
+  }
+  // Nothing if there is no such file. Throws BadInput if it is not a local farm's.
+  static std::optional<FarmRecord> read(const std::filesystem::path& dir);
+  void write() const;
+
+  std::string dir;  // Absolute.
+  FarmSettings settings;
+  std::vector<uint16_t> port_blocks;
+  std::vector<std::string> etcd_peers;  // HOST:PORT. They are in etcd's data, so they never change.
+  std::vector<std::string> coordinator_urls;
+  std::vector<FarmProcess> processes;
+};
+
+}  // namespace ferry

@@ -1,0 +1,84 @@
+#include <malloc.h>
+#include <sys/prctl.h>
+
+#include "cli/commands.h"
+#include "cli/node_options.h"
+#include "cli/options.h"
+#include "net/tcp_transport.h"
+#include "protocol/kernel_probe.h"
+#include "protocol/memory_budget.h"
+#include "store/local_disk.h"
+#include "worker/worker.h"
+
+namespace ferry {
+namespace {
+
+struct WorkerCommand {
+  NodeOptions node{.listen = {"127.0.0.1", 7410}};
+  std::string data_dir;
+  std::vector<std::string> coordinators;
+  uint64_t memory = 512 * kMegabyte;
+  ThreadsOption threads;
+  std::string domain = own_host_name();
+};
+
+// Under a hard cap, memory that is freed must be usable again, by any thread and for any purpose.
+void tune_allocator(int threads) {
+  // Free space in one arena is of no use to the threads of another.
+  mallopt(M_ARENA_MAX, 1 + threads / 4);
+  // Batches of rays stay below this, and regions above. Left alone, it rises to the largest block
+  // that was ever freed, and regions then leave holes in the heap.
+  mallopt(M_MMAP_THRESHOLD, 256 * kKilobyte);
+  mallopt(M_TRIM_THRESHOLD, 2 * kMegabyte);
+  // A huge page makes 2 MB resident for the first byte that is touched.
+  prctl(PR_SET_THP_DISABLE, 1, 0, 0, 0);
+}
+
+void run_worker(const WorkerCommand& command) {
+  check_worker_memory("--memory", command.memory);
+  for (const std::string& coordinator : command.coordinators) HostPort::parse(coordinator);
+  const auto threads = static_cast<uint32_t>(command.threads.count());
+  tune_allocator(command.threads.count());
+
+  const NodeOptions& node = command.node;
+  AsioRuntime runtime(node.name, threads);
+  LocalDisk disk(command.data_dir);
+  TcpTransport transport(runtime, node.listen, node.advertised_host(node.listen));
+  const uint64_t kernel = kernel_probe();
+  runtime.info("at {}, with {} and {} thread(s); kernel {:016x}", transport.address(),
+               format_size(command.memory), threads, kernel);
+
+  const auto give_up = [&runtime](const std::string& reason) {
+    runtime.post([reason] { throw Failure("the farm refuses this worker: {}", reason); });
+  };
+  const Worker worker(
+      {node.name, command.domain, command.coordinators, command.memory, threads, kernel, give_up},
+      runtime, transport, disk);
+  run_until_stopped(runtime);
+}
+
+}  // namespace
+
+void add_worker_command(CLI::App& program) {
+  const auto options = std::make_shared<WorkerCommand>();
+  CLI::App& command = *program.add_subcommand("worker", "Run one worker, in the foreground");
+  options->node.add_to(command);
+  command.add_option("--data-dir", options->data_dir, "Its own folder, on a local disk")
+      ->type_name("DIR")
+      ->required();
+  command.add_option("--coordinators", options->coordinators, "Each coordinator's --listen")
+      ->type_name("HOST:PORT,")
+      ->delimiter(',')
+      ->required();
+  add_size_option(command, "--memory", options->memory,
+                  "A cap on all that it keeps resident, page cache and socket buffers too");
+  options->threads.add_to(command);
+  command
+      .add_option("--domain", options->domain,
+                  "Workers with one label may fail together, so copies go to different ones "
+                  "(default: the host name)")
+      ->type_name("LABEL");
+  command.callback([options] { run_worker(*options); });
+}
+
+}  // namespace ferry
