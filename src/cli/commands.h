@@ -2,7 +2,7 @@
 
 #include <CLI/CLI.hpp>
 
-// One file a command. Each adds a subcommand whose callback does the work, and fails by throwing an
+// Each adds a subcommand whose callback does the work, and fails by throwing an
 // Error. A command whose output has already said all there is throws CLI::RuntimeError(exit_code).
 namespace ferry {
 
@@ -13,6 +13,12 @@ void add_render_command(CLI::App& program);
 void add_diff_command(CLI::App& program);
 void add_farm_command(CLI::App& program);
 void add_worker_command(CLI::App& program);
+void add_push_command(CLI::App& program);
+void add_submit_command(CLI::App& program);
+void add_wait_command(CLI::App& program);
+void add_preview_command(CLI::App& program);
+void add_status_command(CLI::App& program);
+void add_cancel_command(CLI::App& program);
 void add_doctor_command(CLI::App& program);
 
 }  // namespace ferry

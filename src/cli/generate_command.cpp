@@ -3,9 +3,12 @@
 #include <memory>
 
 #include "cli/commands.h"
+#include "cli/farm_option.h"
+#include "cli/farm_scenes.h"
 #include "cli/options.h"
 #include "cli/progress_bar.h"
 #include "harbor/harbor.h"
+#include "protocol/harbor_recipe.h"
 #include "scene/scene_folder.h"
 
 namespace ferry {
@@ -14,6 +17,8 @@ namespace {
 struct GenerateOptions {
   std::string scene;
   std::string output;
+  std::string name;
+  FarmOption farm;
   HarborOptions harbor;
   ThreadsOption threads;
 };
@@ -43,7 +48,7 @@ ScenePart make_all_parts(const Harbor& harbor, BlobSink& blobs, int threads) {
   return whole;
 }
 
-void generate(const GenerateOptions& options) {
+void generate_to_folder(const GenerateOptions& options) {
   const Harbor harbor(options.harbor);
   SceneFolderWriter folder(options.output);
   ScenePart whole;
@@ -51,8 +56,23 @@ void generate(const GenerateOptions& options) {
   const SceneCounts counts = whole.counts;
   const size_t regions = whole.regions.size();
   const BlobId id = folder.commit(options.scene, harbor.describe(std::move(whole)));
-  fmt::print("{}: {} triangles in {} regions, scene {}\n", options.output,
-             format_count(static_cast<double>(counts.triangles)), regions, id.hex());
+  fmt::print("{}\n", describe_scene(options.output, counts.triangles, regions, id.hex()));
+}
+
+void generate_on_farm(const GenerateOptions& options) {
+  FarmClient farm = options.farm.connect();
+  ProgressBar bar("Generating");
+  const pb::SceneInfo scene = generate_harbor(
+      farm, harbor_recipe(options.harbor), options.name.empty() ? options.scene : options.name,
+      [&](const UploadProgress& progress) { bar.update(progress.fraction); });
+  bar.finish();
+  announce_scene(scene);
+}
+
+void generate(const GenerateOptions& options) {
+  if (!options.output.empty()) return generate_to_folder(options);
+  if (options.farm.given() || !options.name.empty()) return generate_on_farm(options);
+  throw BadInput("where to? Give --output DIR, or --farm FILE and a name for the scene");
 }
 
 }  // namespace
@@ -64,9 +84,15 @@ void add_generate_command(CLI::App& program) {
   command.add_option("SCENE", options->scene, "What to make")
       ->check(CLI::IsMember({"harbor"}))
       ->required();
+  CLI::Option* name =
+      command
+          .add_option("NAME,--name", options->name,
+                      "Make it on a farm, under this name: each worker makes its own part")
+          ->type_name("NAME");
+  CLI::Option* farm = options->farm.add_to(command);
   command.add_option("-o,--output", options->output, "The folder to make")
       ->type_name("DIR")
-      ->required();
+      ->excludes(name, farm);
   add_size_option(command, "--size", harbor.size, "Of the whole scene, from 10MB up");
   add_count_option(command, "--triangles", harbor.triangles,
                    "Unique triangles; by default, as many as suit the size");

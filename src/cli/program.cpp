@@ -48,6 +48,12 @@ void add_commands(CLI::App& program) {
   add_diff_command(program);
   add_farm_command(program);
   add_worker_command(program);
+  add_push_command(program);
+  add_submit_command(program);
+  add_wait_command(program);
+  add_preview_command(program);
+  add_status_command(program);
+  add_cancel_command(program);
   add_doctor_command(program);
 }
 

@@ -60,6 +60,12 @@ void ProgressBar::update(double fraction, std::string_view detail, Clock::time_p
   }
 }
 
+void ProgressBar::restart(double fraction, Clock::time_point now) {
+  const std::lock_guard lock(mutex_);
+  start_ = now;
+  start_fraction_ = fraction_ = std::clamp(fraction, fraction_, 1.0);
+}
+
 void ProgressBar::finish() {
   const std::lock_guard lock(mutex_);
   if (on_terminal_ && !finished_) write(kEraseToEndOfLine);
@@ -69,9 +75,10 @@ void ProgressBar::finish() {
 std::string ProgressBar::describe(std::string_view detail, Clock::time_point now) const {
   std::string text = fmt::format("{}%", static_cast<int>(100 * fraction_));
   if (!detail.empty()) text += fmt::format(", {}", detail);
-  if (fraction_ > 0 && fraction_ < 1) {
+  if (fraction_ > start_fraction_ && fraction_ < 1) {
     const double elapsed = std::chrono::duration<double>(now - start_).count();
-    text += fmt::format(", {} left", format_duration(elapsed * (1 - fraction_) / fraction_));
+    text += fmt::format(", {} left",
+                        format_duration(elapsed * (1 - fraction_) / (fraction_ - start_fraction_)));
   }
   return text;
 }

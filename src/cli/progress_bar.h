@@ -23,6 +23,8 @@ class ProgressBar {
 
   // `fraction` is from 0 to 1; the bar never moves back. `detail` is short: "12/64 spp, 3.1 M/s".
   void update(double fraction, std::string_view detail = {}, Clock::time_point now = Clock::now());
+  // Judges the time left by what happens from here on: for work that was joined late, or held up.
+  void restart(double fraction, Clock::time_point now = Clock::now());
   // Leaves the line free for other output. Later updates are ignored.
   void finish();
 
@@ -33,9 +35,10 @@ class ProgressBar {
   const std::string title_;
   std::FILE* const stream_;
   const bool on_terminal_;
-  const Clock::time_point start_;
 
   std::mutex mutex_;
+  Clock::time_point start_;
+  double start_fraction_ = 0;
   Clock::time_point last_shown_;
   double fraction_ = 0;
   bool finished_ = false;

@@ -4,6 +4,7 @@
 
 #include <atomic>
 #include <csignal>
+#include <cstdio>
 #include <mutex>
 #include <thread>
 
@@ -15,6 +16,9 @@ namespace {
 // A handler may do next to nothing, so it wakes a thread that may.
 sem_t interrupted;
 std::atomic<int> interrupting_signal = 0;
+
+std::mutex last_words_mutex;
+std::string last_words;
 
 std::mutex action_mutex;
 std::function<void()> interruption_action;
@@ -30,6 +34,8 @@ void clean_up_and_die_when_interrupted() {
   action_mutex.lock();
   if (interruption_action) interruption_action();
   Draft::abandon_all();
+  const std::lock_guard lock(last_words_mutex);
+  std::fputs(last_words.c_str(), stderr);
   const int signal = interrupting_signal;
   std::signal(signal, SIG_DFL);
   std::raise(signal);
@@ -52,6 +58,11 @@ void handle_signals() {
   std::thread(clean_up_and_die_when_interrupted).detach();
   for (const int signal : {SIGINT, SIGTERM, SIGHUP}) handle(signal, note_interruption);
   for (const int signal : {SIGPIPE, SIGXFSZ}) handle(signal, [](int) {});
+}
+
+void set_last_words(std::string words) {
+  const std::lock_guard lock(last_words_mutex);
+  last_words = std::move(words);
 }
 
 OnInterruption::OnInterruption(std::function<void()> action) {

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <string>
+
 #include <functional>
 
 namespace ferry {
@@ -8,6 +10,9 @@ namespace ferry {
 // closed pipe or a file-size limit makes a write fail instead of killing the writer. No signal is
 // blocked or ignored, so a child process starts with none of this.
 void handle_signals();
+
+// Printed to standard error if one of those signals ends the process. Empty text says nothing.
+void set_last_words(std::string words);
 
 // While it lives, those three signals first run `action`, on another thread. One at a time.
 class OnInterruption {

@@ -135,14 +135,7 @@ Message& mutable_part(Message& whole, int field) {
 
 std::string encode_body(const Message& message, Encoding encoding, bool with_defaults) {
   if (encoding == Encoding::kProtobuf) return message.SerializeAsString();
-  google::protobuf::util::JsonPrintOptions options;
-  options.add_whitespace = true;
-  options.always_print_primitive_fields = with_defaults;
-  options.preserve_proto_field_names = true;
-  std::string json;
-  const auto status = google::protobuf::util::MessageToJsonString(message, &json, options);
-  if (!status.ok()) throw Failure("cannot write the answer as JSON: {}", status.ToString());
-  return json;
+  return to_json(message, with_defaults);
 }
 
 void decode_body(const std::string& body, Encoding encoding, Message& message) {
@@ -237,6 +230,17 @@ HttpResponse encode_response(const Route& route, const Response& response, Encod
 
 HttpResponse encode_refusal(const Response& refusal, Encoding encoding) {
   return {http_status(refusal.status()), encode_body(refusal, encoding, false)};
+}
+
+std::string to_json(const Message& message, bool with_defaults) {
+  google::protobuf::util::JsonPrintOptions options;
+  options.add_whitespace = true;
+  options.always_print_primitive_fields = with_defaults;
+  options.preserve_proto_field_names = true;
+  std::string json;
+  const auto status = google::protobuf::util::MessageToJsonString(message, &json, options);
+  if (!status.ok()) throw Failure("cannot write the answer as JSON: {}", status.ToString());
+  return json;
 }
 
 Response api_refusal(Response::Status status, std::string message) {

@@ -52,6 +52,9 @@ HttpResponse encode_response(const Route& route, const pb::ApiResponse& response
                              Encoding encoding);
 HttpResponse encode_refusal(const pb::ApiResponse& refusal, Encoding encoding);
 
+// Protobuf's own mapping, with the field names of the schema.
+std::string to_json(const google::protobuf::Message& message, bool with_defaults);
+
 pb::ApiResponse api_refusal(pb::ApiResponse::Status status, std::string message);
 
 }  // namespace ferry

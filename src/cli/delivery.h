@@ -1,0 +1,26 @@
+#pragma once
+
+#include "cli/farm_option.h"
+
+namespace ferry {
+
+// -o and --stats, and the waiting that `submit` and `wait` share.
+class Delivery {
+ public:
+  // This must outlive the parse.
+  void add_to(CLI::App& command);
+
+  // Throws now what would otherwise be found only after the render.
+  void check_outputs() const;
+
+  // Shows the job's progress until it is done, then writes what was asked for. `submitted` is when
+  // this process began to submit it, if it did.
+  void await(FarmClient& farm, const FarmOption& option, uint32_t job,
+             std::optional<FarmClient::Clock::time_point> submitted) const;
+
+ private:
+  std::string output_;
+  std::string stats_;
+};
+
+}  // namespace ferry

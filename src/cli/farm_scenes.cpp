@@ -1,0 +1,42 @@
+#include "cli/farm_scenes.h"
+
+#include "base/units.h"
+#include "cli/progress_bar.h"
+
+namespace ferry {
+
+PushedScene push_with_progress(FarmClient& farm, const SceneFolder& folder,
+                               const std::string& name) {
+  ProgressBar bar("Pushing");
+  PushedScene pushed;
+  pushed.scene = push_scene(farm, folder, name, [&](const UploadProgress& progress) {
+    pushed.sent = progress;
+    bar.update(progress.fraction, format_size(progress.sent_bytes) + " sent");
+  });
+  return pushed;
+}
+
+std::string describe_scene(const std::string& name, uint64_t triangles, size_t regions,
+                           const std::string& id) {
+  return fmt::format("{}: {} triangles in {} regions, scene {}", name,
+                     format_count(static_cast<double>(triangles)), regions, id);
+}
+
+void announce_scene(const pb::SceneInfo& scene) {
+  fmt::print("{}\n", describe_scene(scene.name(), scene.triangles(), scene.regions(), scene.id()));
+  warn_of_one_copy(scene);
+}
+
+void warn_of_one_copy(const pb::SceneInfo& scene) {
+  if (scene.copies() > 1) return;
+  fmt::print(stderr,
+             "warning: this farm keeps one copy of the scene, which goes if a disk does; a worker "
+             "in another failure domain would keep a second\n");
+}
+
+std::string describe_sent(const UploadProgress& sent) {
+  if (sent.sent_bytes == 0) return "Sent nothing: the farm had it all.";
+  return fmt::format("Sent {} in {} blobs.", format_size(sent.sent_bytes), sent.sent_blobs);
+}
+
+}  // namespace ferry

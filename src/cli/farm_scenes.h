@@ -1,0 +1,26 @@
+#pragma once
+
+#include "client/uploads.h"
+
+// Putting a scene on a farm, with a progress bar.
+namespace ferry {
+
+struct PushedScene {
+  pb::SceneInfo scene;
+  UploadProgress sent;
+};
+
+PushedScene push_with_progress(FarmClient& farm, const SceneFolder& folder,
+                               const std::string& name);
+
+// "harbor: 20.0 M triangles in 2000 regions, scene 0123..."
+std::string describe_scene(const std::string& name, uint64_t triangles, size_t regions,
+                           const std::string& id);
+std::string describe_sent(const UploadProgress& sent);
+
+// Prints its description, and the warning below.
+void announce_scene(const pb::SceneInfo& scene);
+// If that is all the farm keeps.
+void warn_of_one_copy(const pb::SceneInfo& scene);
+
+}  // namespace ferry

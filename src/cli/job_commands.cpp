@@ -1,0 +1,113 @@
+#include <memory>
+
+#include "base/file.h"
+#include "cli/commands.h"
+#include "cli/delivery.h"
+#include "cli/job_json.h"
+#include "client/jobs.h"
+#include "protocol/farm_report.h"
+#include "render/exr.h"
+
+// The commands that look at jobs, and at the farm, after a submit.
+namespace ferry {
+namespace {
+
+struct JobOptions {
+  uint32_t job = 0;
+  FarmOption farm;
+};
+
+void preview(const JobOptions& options, const std::string& output) {
+  check_writable(output);
+  FarmClient farm = options.farm.connect();
+  const pb::JobInfo job = look_up_job(farm, options.job);
+  check_not_abandoned(job);
+  Darkroom darkroom(farm, job);
+  if (const std::optional<std::string> trouble = darkroom.fetch(job, 1)) {
+    throw RefusedForNow("job {} has no preview for now: {}", options.job, *trouble);
+  }
+  write_exr(darkroom.image(), output);
+  fmt::print(stderr, "Wrote {}: its tiles have from {} to {} of {} spp.\n", output,
+             darkroom.least_samples(), darkroom.most_samples(), job.samples());
+}
+
+void print_json(const google::protobuf::Message& message) {
+  fmt::print("{}\n", plain_json(message).dump(2));
+}
+
+void show_job(const JobOptions& options, bool json) {
+  FarmClient farm = options.farm.connect();
+  const pb::JobInfo job = look_up_job(farm, options.job);
+  json ? print_json(job) : fmt::print("{}", report_job(job));
+}
+
+void show_farm(const FarmOption& option, bool json) {
+  pb::ApiRequest request;
+  request.mutable_farm();
+  const pb::FarmInfo farm = option.connect().call(request).farm();
+  json ? print_json(farm) : fmt::print("{}", report_farm(farm));
+}
+
+void cancel(const JobOptions& options) {
+  pb::ApiRequest request;
+  request.mutable_cancel()->set_job(options.job);
+  const pb::JobInfo::State state = options.farm.connect().call(request).job().state();
+  fmt::print(
+      stderr, "Job {} {}.\n", options.job,
+      state == pb::JobInfo::CANCELLED ? "is cancelled" : "had ended already: " + state_name(state));
+}
+
+}  // namespace
+
+void add_wait_command(CLI::App& program) {
+  const auto options = std::make_shared<JobOptions>();
+  const auto delivery = std::make_shared<Delivery>();
+  CLI::App& command = *program.add_subcommand("wait", "Wait for a job, and fetch its image");
+  add_job_argument(command, options->job)->required();
+  delivery->add_to(command);
+  options->farm.add_to(command);
+  command.footer(
+      "It waits through pauses and elections. A job that is cancelled or fails exits 1.");
+  command.callback([options, delivery] {
+    delivery->check_outputs();
+    FarmClient farm = options->farm.connect(FarmOption::Waiting::kForEver);
+    delivery->await(farm, options->farm, options->job, std::nullopt);
+  });
+}
+
+void add_preview_command(CLI::App& program) {
+  const auto options = std::make_shared<JobOptions>();
+  const auto output = std::make_shared<std::string>();
+  CLI::App& command = *program.add_subcommand("preview", "Fetch a job's image as it is so far");
+  add_job_argument(command, options->job)->required();
+  command.add_option("-o,--output", *output, "The EXR file to write")
+      ->type_name("FILE")
+      ->required();
+  options->farm.add_to(command);
+  command.footer(
+      "The channel `samples` has each pixel's count. Where that is N, the pixel equals that of\n"
+      "`ferry render --spp N`. While a lost tile is traced again, it exits 75.");
+  command.callback([options, output] { preview(*options, *output); });
+}
+
+void add_status_command(CLI::App& program) {
+  const auto options = std::make_shared<JobOptions>();
+  CLI::App& command =
+      *program.add_subcommand("status", "Show a farm's workers, scenes and jobs, or one job");
+  const CLI::Option* job = add_job_argument(command, options->job);
+  const CLI::Option* json = command.add_flag("--json")->description("Print JSON");
+  options->farm.add_to(command);
+  command.callback([options, job, json] {
+    job->empty() ? show_farm(options->farm, !json->empty()) : show_job(*options, !json->empty());
+  });
+}
+
+void add_cancel_command(CLI::App& program) {
+  const auto options = std::make_shared<JobOptions>();
+  CLI::App& command = *program.add_subcommand("cancel", "End a job that has not finished");
+  add_job_argument(command, options->job)->required();
+  options->farm.add_to(command);
+  command.callback([options] { cancel(*options); });
+}
+
+}  // namespace ferry

@@ -1,0 +1,1 @@
+ferry_layer(client USES protocol PRIVATE PkgConfig::httplib nlohmann_json::nlohmann_json)

@@ -1,0 +1,155 @@
+#include "client/farm_client.h"
+
+#include <fmt/format.h>
+#include <httplib.h>
+
+#include <future>
+
+#include "base/error.h"
+#include "base/units.h"
+#include "client/farm_address.h"
+#include "protocol/http_api.h"
+
+namespace ferry {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr auto kConnectTimeout = 2s;
+constexpr auto kAnswerTimeout = 40s;  // A leader answers within half a minute.
+constexpr auto kProbeInterval = 1s;
+constexpr auto kProbeTimeout = 2s;
+constexpr auto kRetryPause = 50ms;
+constexpr auto kSilentTrouble = 2s;
+constexpr auto kReportInterval = 30s;
+
+std::unique_ptr<httplib::Client> connect(const std::string& url, std::chrono::seconds timeout) {
+  auto connection = std::make_unique<httplib::Client>(url);
+  connection->set_keep_alive(true);
+  connection->set_tcp_nodelay(true);
+  connection->set_url_encode(false);
+  connection->set_connection_timeout(kConnectTimeout);
+  connection->set_read_timeout(timeout);
+  connection->set_write_timeout(timeout);
+  return connection;
+}
+
+pb::ApiResponse exchange(httplib::Client& connection, const pb::ApiRequest& request) {
+  const HttpRequest http = encode_request(request);
+  const httplib::Headers headers = {{"Accept", kProtobufMediaType}};
+  httplib::Result result =
+      http.method == "GET" ? connection.Get(http.target, headers)
+                           : connection.Post(http.target, headers, http.body, kProtobufMediaType);
+  if (result) return decode_response(route_of(request), {result->status, std::move(result->body)});
+  return api_refusal(pb::ApiResponse::UNAVAILABLE, result.error() == httplib::Error::Connection
+                                                       ? "cannot connect"
+                                                       : "it does not answer");
+}
+
+bool leads(const std::string& url) {
+  pb::ApiRequest request;
+  request.mutable_farm();
+  return exchange(*connect(url, kProbeTimeout), request).status() != pb::ApiResponse::UNAVAILABLE;
+}
+
+// No one timeout tells a frozen coordinator from a slow disk, so a late answer is awaited only
+// while its coordinator can show, on another connection, that it still leads.
+pb::ApiResponse exchange_while_leading(httplib::Client& connection, const std::string& url,
+                                       const pb::ApiRequest& request) {
+  auto answer = std::async(std::launch::async, [&] { return exchange(connection, request); });
+  while (answer.wait_for(kProbeInterval) != std::future_status::ready) {
+    if (leads(url)) continue;
+    // The library would reconnect if stopped before it had sent.
+    do connection.stop();
+    while (answer.wait_for(kRetryPause) != std::future_status::ready);
+  }
+  return answer.get();
+}
+
+}  // namespace
+
+FarmClient::FarmClient(Options options)
+    : options_(std::move(options)), leader_(options_.coordinators.at(0)) {}
+
+FarmClient::~FarmClient() = default;
+
+pb::ApiResponse FarmClient::ask(const pb::ApiRequest& request) {
+  const Clock::time_point start = Clock::now();
+  std::set<std::string> troubles;
+  for (size_t tries = 1;; ++tries) {
+    pb::ApiResponse response = ask_once(request);
+    if (response.status() != pb::ApiResponse::UNAVAILABLE) return response;
+    if (troubles.size() > 2 * options_.coordinators.size()) troubles.clear();
+    troubles.insert(response.message());
+    if (tries <= options_.coordinators.size()) continue;
+
+    const Seconds waited = Clock::now() - start;
+    const std::string trouble =
+        fmt::format("the farm has not answered for {} ({})", format_duration(waited.count()),
+                    fmt::join(troubles, "; "));
+    if (options_.patience && waited > *options_.patience) throw RefusedForNow("{}", trouble);
+    if (waited > kSilentTrouble) report_trouble(trouble);
+    std::this_thread::sleep_for(kRetryPause + std::min<Seconds>(waited / 50, 1s));
+  }
+}
+
+pb::ApiResponse FarmClient::ask_once(const pb::ApiRequest& request) {
+  const std::string url = presumed_leader();
+  Connection connection = take_connection(url);
+  pb::ApiResponse response = exchange_while_leading(*connection, url, request);
+  if (response.status() == pb::ApiResponse::UNAVAILABLE) {
+    response.set_message(url + ": " + response.message());
+    pass_over(url, response.leader_url());
+  } else {
+    const std::lock_guard lock(mutex_);
+    idle_.emplace(url, std::move(connection));
+  }
+  return response;
+}
+
+pb::ApiResponse FarmClient::accepted(pb::ApiResponse response) {
+  switch (response.status()) {
+    case pb::ApiResponse::OK: return response;
+    case pb::ApiResponse::BAD_INPUT:
+    case pb::ApiResponse::NOT_FOUND: throw BadInput("{}", response.message());
+    case pb::ApiResponse::REFUSED_FOR_NOW:
+    case pb::ApiResponse::UNAVAILABLE: throw RefusedForNow("{}", response.message());
+    default: throw Failure("{}", response.message());
+  }
+}
+
+std::string FarmClient::presumed_leader() {
+  const std::lock_guard lock(mutex_);
+  return leader_;
+}
+
+// The turn moves only along the list, so hints that lead nowhere cannot keep any from being tried.
+void FarmClient::pass_over(const std::string& url, const std::string& hint) {
+  const std::vector<std::string>& listed = options_.coordinators;
+  const std::lock_guard lock(mutex_);
+  idle_.erase(url);
+  if (leader_ != url) return;  // Another thread has moved on already.
+  if (url == listed[turn_] && hint != url && is_coordinator_url(hint)) {
+    leader_ = hint;
+    return;
+  }
+  for (size_t step = 0; step < listed.size() && leader_ == url; ++step) {
+    turn_ = (turn_ + 1) % listed.size();
+    leader_ = listed[turn_];
+  }
+}
+
+FarmClient::Connection FarmClient::take_connection(const std::string& url) {
+  const std::lock_guard lock(mutex_);
+  auto idle = idle_.extract(url);
+  return idle ? std::move(idle.mapped()) : connect(url, kAnswerTimeout);
+}
+
+void FarmClient::report_trouble(const std::string& trouble) {
+  const std::lock_guard lock(mutex_);
+  if (Clock::now() < next_report_) return;
+  next_report_ = Clock::now() + kReportInterval;
+  options_.on_trouble(trouble);
+}
+
+}  // namespace ferry

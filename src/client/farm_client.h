@@ -1,0 +1,65 @@
+#pragma once
+
+#include <chrono>
+#include <functional>
+#include <map>
+#include <memory>
+#include <mutex>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "protocol/api.pb.h"
+
+namespace httplib {
+class Client;
+}
+
+namespace ferry {
+
+// Blocking calls to whichever coordinator leads. Any request may be repeated, so one that gets no
+// answer is simply put to the next coordinator. It is safe to share between threads.
+class FarmClient {
+ public:
+  using Clock = std::chrono::steady_clock;
+  using Seconds = std::chrono::duration<double>;
+
+  struct Options {
+    std::vector<std::string> coordinators;  // At least one.
+    std::optional<Seconds> patience;        // How long a call goes on trying; by default, for ever.
+    // Told now and then why a call is taking long.
+    std::function<void(const std::string&)> on_trouble = [](const std::string&) {};
+  };
+
+  explicit FarmClient(Options options);
+  ~FarmClient();
+
+  const Options& options() const { return options_; }
+
+  // The leader's answer, whatever its status. Throws RefusedForNow when patience runs out.
+  pb::ApiResponse ask(const pb::ApiRequest& request);
+  // The same, but any status other than OK is thrown as the Error that it stands for.
+  pb::ApiResponse call(const pb::ApiRequest& request) { return accepted(ask(request)); }
+  // One try at one coordinator. It is UNAVAILABLE within seconds if that one is frozen or gone.
+  pb::ApiResponse ask_once(const pb::ApiRequest& request);
+
+  static pb::ApiResponse accepted(pb::ApiResponse response);
+
+ private:
+  using Connection = std::unique_ptr<httplib::Client>;
+
+  std::string presumed_leader();
+  void pass_over(const std::string& url, const std::string& hint);
+  Connection take_connection(const std::string& url);
+  void report_trouble(const std::string& trouble);
+
+  const Options options_;
+
+  std::mutex mutex_;
+  std::string leader_;
+  size_t turn_ = 0;  // Which of the coordinators to try when nothing better is known.
+  std::multimap<std::string, Connection> idle_;
+  Clock::time_point next_report_;
+};
+
+}  // namespace ferry

@@ -1,0 +1,54 @@
+#include "client/jobs.h"
+
+#include <thread>
+
+#include "base/error.h"
+
+namespace ferry {
+namespace {
+
+using namespace std::chrono_literals;
+using Seconds = FarmClient::Seconds;
+
+// The pause between polls is a small share of the time waited so far, within these.
+constexpr Seconds kLeastPause = 50ms;
+constexpr Seconds kMostPause = 500ms;
+constexpr double kPauseShare = 0.002;
+
+}  // namespace
+
+pb::JobInfo look_up_job(FarmClient& farm, uint32_t job) {
+  pb::ApiRequest request;
+  request.mutable_job()->set_job(job);
+  return farm.call(request).job();
+}
+
+void check_not_abandoned(const pb::JobInfo& job) {
+  const std::string reason = job.reason().empty() ? "" : ": " + job.reason();
+  if (job.state() == pb::JobInfo::CANCELLED) {
+    throw Failure("job {} was cancelled{}", job.job(), reason);
+  }
+  if (job.state() == pb::JobInfo::FAILED) throw Failure("job {} failed{}", job.job(), reason);
+}
+
+pb::JobInfo await_job(FarmClient& farm, pb::JobInfo job, Darkroom* darkroom,
+                      const std::function<void(const pb::JobInfo&)>& on_news) {
+  for (const auto start = FarmClient::Clock::now();; job = look_up_job(farm, job.job())) {
+    const auto polled = FarmClient::Clock::now();
+    check_not_abandoned(job);
+    bool whole = true;
+    if (darkroom != nullptr) {
+      const uint32_t samples = darkroom->shot().samples;
+      const std::optional<std::string> trouble = darkroom->fetch(job, samples);
+      if (trouble && job.reason().empty()) job.set_reason(*trouble);
+      whole = darkroom->least_samples() == samples;
+    }
+    if (job.state() == pb::JobInfo::DONE && whole) return job;
+    on_news(job);
+    const Seconds pause =
+        std::clamp<Seconds>((polled - start) * kPauseShare, kLeastPause, kMostPause);
+    std::this_thread::sleep_until(polled + pause);
+  }
+}
+
+}  // namespace ferry

@@ -1,0 +1,19 @@
+#pragma once
+
+#include "client/darkroom.h"
+
+namespace ferry {
+
+pb::JobInfo look_up_job(FarmClient& farm, uint32_t job);
+
+// Throws Failure, with the reason, if it was cancelled or has failed.
+void check_not_abandoned(const pb::JobInfo& job);
+
+// Follows a job from `job`, an answer of `look_up_job`, until it is done, and returns the last
+// answer. If there is a darkroom, each tile goes to it as soon as it is final, so that little is
+// left to fetch at the end; on return it has every tile at the full count. `on_news` gets each
+// answer; its reason also tells of tiles that cannot be had for now.
+pb::JobInfo await_job(FarmClient& farm, pb::JobInfo job, Darkroom* darkroom,
+                      const std::function<void(const pb::JobInfo&)>& on_news);
+
+}  // namespace ferry

@@ -1,0 +1,166 @@
+#include "client/uploads.h"
+
+#include <random>
+#include <thread>
+
+#include "client/side_by_side.h"
+#include "protocol/terms.h"
+
+namespace ferry {
+namespace {
+
+using namespace std::chrono_literals;
+using Clock = FarmClient::Clock;
+
+constexpr size_t kLanes = 8;
+constexpr auto kIdlePause = 50ms;
+// A farm that answers but makes no headway, as while it gives up on a worker, is waited for this
+// many times as long as one that is silent.
+constexpr double kStallPatience = 4;
+
+class BlobsInMemory final : public BlobSource {
+ public:
+  explicit BlobsInMemory(std::span<const Bytes> blobs) {
+    for (const Bytes& blob : blobs) blobs_.emplace(BlobId::of(blob), blob);
+  }
+
+  const std::map<BlobId, ByteView>& all() const { return blobs_; }
+
+  Bytes read(const BlobId& id) const override { return {find(id).begin(), find(id).end()}; }
+  void read_part(const BlobId& id, uint64_t offset, std::span<uint8_t> into) const override {
+    const ByteView blob = find(id);
+    if (offset + into.size() > blob.size()) throw Failure("{}: is too short", name_of(id));
+    std::ranges::copy(blob.subspan(offset, into.size()), into.begin());
+  }
+  std::string name_of(const BlobId& id) const override { return "blob " + id.hex(); }
+
+ private:
+  ByteView find(const BlobId& id) const {
+    if (!blobs_.contains(id)) throw Failure("the farm wants {}, which is not here", name_of(id));
+    return blobs_.at(id);
+  }
+
+  std::map<BlobId, ByteView> blobs_;
+};
+
+class Uploader {
+ public:
+  Uploader(FarmClient& farm, const BlobSource& blobs, OnUploadProgress on_progress)
+      : farm_(farm), blobs_(blobs), on_progress_(std::move(on_progress)) {}
+
+  pb::ApiResponse repeat_until_content(const pb::ApiRequest& request) {
+    for (Clock::time_point last_headway = Clock::now();;) {
+      pb::ApiResponse response = farm_.call(request);
+      if (response.has_job() || response.scene().held()) return response;
+
+      const UploadProgress before = progress_;
+      progress_.fraction = response.scene().progress();
+      on_progress_(progress_);
+      trouble_.clear();
+      side_by_side(response.wanted_size(), kLanes,
+                   [&](size_t index) { send(response.wanted(static_cast<int>(index))); });
+
+      const bool sent = progress_.sent_blobs > before.sent_blobs;
+      if (sent || progress_.fraction != before.fraction) last_headway = Clock::now();
+      if (!sent) pause(Clock::now() - last_headway);
+    }
+  }
+
+ private:
+  void pause(FarmClient::Seconds stalled) const {
+    const auto& patience = farm_.options().patience;
+    if (patience && stalled > *patience * kStallPatience) {
+      throw RefusedForNow("the farm has made no headway for {}{}; the same command will resume",
+                          format_duration(stalled.count()),
+                          trouble_.empty() ? "" : " (" + trouble_ + ")");
+    }
+    std::this_thread::sleep_for(kIdlePause + std::min<FarmClient::Seconds>(stalled / 20, 1s));
+  }
+
+  // A failure ends the round, as the leader may have changed, or the blob's place.
+  void send(const pb::WantedBlob& wanted) {
+    const BlobId id = blob_id(wanted.blob());
+    const uint64_t size = wanted.blob().bytes();
+    pb::ApiRequest request;
+    if (wanted.has_worker()) request.mutable_upload()->set_worker(wanted.worker());
+    pb::BlobChunk& chunk = *request.mutable_upload()->mutable_chunk();
+    *chunk.mutable_blob() = wanted.blob();
+    BlobHasher hasher;
+    for (bool last = false; !last && !troubled();) {
+      std::string& data = *chunk.mutable_data();
+      chunk.set_offset(chunk.offset() + data.size());
+      data.resize(min(kBlobChunkBytes, size - chunk.offset()));
+      last = chunk.offset() + data.size() == size;
+      blobs_.read_part(id, chunk.offset(), {reinterpret_cast<uint8_t*>(data.data()), data.size()});
+      hasher.add(bytes_of(data));
+      if (last && hasher.id() != id) {
+        throw BadInput("{}: is corrupt: its {} bytes fail their checksum", blobs_.name_of(id),
+                       size);
+      }
+      note(farm_.ask_once(request), data.size(), last);
+    }
+  }
+
+  bool troubled() {
+    const std::lock_guard lock(mutex_);
+    return !trouble_.empty();
+  }
+
+  void note(const pb::ApiResponse& response, uint64_t bytes, bool last) {
+    const std::lock_guard lock(mutex_);
+    if (response.status() != pb::ApiResponse::OK) {
+      trouble_ = "an upload failed: " + response.message();
+      return;
+    }
+    progress_.sent_bytes += bytes;
+    progress_.sent_blobs += last ? 1 : 0;
+    on_progress_(progress_);
+  }
+
+  FarmClient& farm_;
+  const BlobSource& blobs_;
+  const OnUploadProgress on_progress_;
+
+  std::mutex mutex_;  // For the lanes.
+  UploadProgress progress_;
+  std::string trouble_;
+};
+
+}  // namespace
+
+pb::SceneInfo push_scene(FarmClient& farm, const SceneFolder& folder, const std::string& name,
+                         const OnUploadProgress& on_progress) {
+  const SceneIndex& index = *folder.index();
+  pb::ApiRequest request;
+  *request.mutable_push()->mutable_index() = blob_ref(index.id(), index.blob().size());
+  request.mutable_push()->set_name(name);
+  return Uploader(farm, folder, on_progress).repeat_until_content(request).scene();
+}
+
+pb::SceneInfo generate_harbor(FarmClient& farm, const pb::HarborRecipe& recipe,
+                              const std::string& name, const OnUploadProgress& on_progress) {
+  pb::ApiRequest request;
+  *request.mutable_generate()->mutable_recipe() = recipe;
+  request.mutable_generate()->set_name(name);
+  const BlobsInMemory none({});
+  return Uploader(farm, none, on_progress).repeat_until_content(request).scene();
+}
+
+pb::JobInfo submit_job(FarmClient& farm, pb::SubmitRequest submit, std::span<const Bytes> images) {
+  if (submit.shot().size() > kMaxSubmittedShotBytes) {
+    throw BadInput("the shot takes {} and a farm accepts {}; bake its mesh lights into the scene",
+                   format_size(submit.shot().size()), format_size(kMaxSubmittedShotBytes));
+  }
+  const BlobsInMemory blobs(images);
+  for (const auto& [id, blob] : blobs.all()) *submit.add_images() = blob_ref(id, blob.size());
+  pb::ApiRequest request;
+  *request.mutable_submit() = std::move(submit);
+  return Uploader(farm, blobs, [](const UploadProgress&) {}).repeat_until_content(request).job();
+}
+
+std::string draw_request_key() {
+  std::random_device random;
+  return fmt::format("{:08x}{:08x}{:08x}{:08x}", random(), random(), random(), random());
+}
+
+}  // namespace ferry

@@ -1,0 +1,31 @@
+#pragma once
+
+#include "client/farm_client.h"
+#include "scene/scene_folder.h"
+
+// Getting scenes and shots onto a farm. Each of these repeats one request, and sends the blobs that
+// the answer wants, until the farm is content. The farm alone knows what it has, so they resume
+// after any failure on either side, and send nothing that is there already. They hold a few chunks
+// in memory, whatever the size of a blob.
+namespace ferry {
+
+struct UploadProgress {
+  double fraction = 0;  // Of the way to the scene being held.
+  uint64_t sent_blobs = 0;
+  uint64_t sent_bytes = 0;
+};
+// Called from several threads, one at a time.
+using OnUploadProgress = std::function<void(const UploadProgress&)>;
+
+// These two return once the scene is held.
+pb::SceneInfo push_scene(FarmClient& farm, const SceneFolder& folder, const std::string& name,
+                         const OnUploadProgress& on_progress);
+pb::SceneInfo generate_harbor(FarmClient& farm, const pb::HarborRecipe& recipe,
+                              const std::string& name, const OnUploadProgress& on_progress);
+
+// Returns once the job is acknowledged. `images` are the shot's own; they are added to the request.
+pb::JobInfo submit_job(FarmClient& farm, pb::SubmitRequest submit, std::span<const Bytes> images);
+
+std::string draw_request_key();
+
+}  // namespace ferry
