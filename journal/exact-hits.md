@@ -65,8 +65,8 @@ as small as a region's are not what it is made for.
 
 (instance, mesh, index) takes 20 bytes, in a ray that should take 48. Two triangles with one id matter
 only if they lie at exactly the same t, or if both emit, as the light table is searched by id. A 200 MB
-harbor draws 15,050,616 triangles and no two share an id. By arithmetic, a scene of 2e9 has a one in ten
-chance of one such pair at most, and that pair would also have to meet.
+harbor draws 15,050,616 triangles and no two share an id. By arithmetic, a scene that draws 2e9 has about
+one chance in ten of one such pair, and that pair would also have to meet.
 
 The first fold was `scramble(instance) + scramble(mesh) + index`, which gives instance 1 of mesh 2 the
 ids of instance 2 of mesh 1. It showed up as 30 false self-hits in 192,000. The instance now has a factor.

@@ -42,6 +42,7 @@ The itinerary took 26% of the time and, under callgrind, 61% of the mispredicted
 | Nodes that hold the ray's origin skip the queue | 1.03 more | kept (6864a4a) |
 | Prefetch the children that a ray will come back to | 1.05 | kept (00c1868) |
 | Split a region's large leaves further | 1.15; 1.01 once the map's boxes were tight | dropped |
+| Draw a vertex's random numbers early; prefetch UVs and materials too | 1.00; 1.01 | dropped |
 | Link-time optimisation | 0.96 | dropped |
 | Huge pages for the heap | 0.95 | dropped |
 | `-O2`, or `-mtune=znver3`, for the five hottest files | 0.99, 1.00 | dropped |
@@ -50,6 +51,9 @@ The itinerary took 26% of the time and, under callgrind, 61% of the mispredicted
 The first was a wrong guess. It halved the whole program's simulated mispredictions, and we expected
 15%. But each step then waited on a chain of vector operations, and the kernel is bound by latency, not
 by instructions. What is left to try is tracing several rays at once, so that their waits overlap.
+
+After all this (bbd2ac4) `./run bench` gave 146,500 paths/s/core beside Cycles' 194,100, on a busy
+machine. That ratio, 0.75, is above the target's 0.70; the figure itself is under 150,000.
 
 Starting Russian roulette a bounce earlier would cast 12% fewer rays in the kitchen, and so raise the
 paths a second. For equal rays, the inverse of the variance was 1.05, 0.95, 0.90 and 1.13 times as
