@@ -35,11 +35,15 @@ class Coordinator {
   void handle(pb::ApiRequest request, Answer answer);
 
  private:
+  void turn_away(uint64_t request, const std::string& why);
+
   CoordinatorOptions options_;
   Runtime& runtime_;
   std::unique_ptr<Endpoint> endpoint_;
   std::unique_ptr<Election> election_;
   std::unique_ptr<Leader> leader_;
+  std::map<uint64_t, Answer> unanswered_;
+  uint64_t next_request_ = 0;
 };
 
 }  // namespace ferry

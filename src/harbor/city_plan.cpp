@@ -1,6 +1,7 @@
 #include "harbor/city_plan.h"
 
 #include "base/error.h"
+#include "base/hilbert.h"
 #include "harbor/noise.h"
 
 namespace ferry::harbor {
@@ -11,30 +12,6 @@ constexpr District kBerths = {{2, 1}, {14, 2}};
 constexpr District kWarehouses = {{2, -1}, {14, 0}};
 constexpr District kOldTown = {{-2, -4}, {4, 0}};
 constexpr Cell kCathedral = {0, -3};
-
-Cell step(Cell from, Cell direction, int count) {
-  return {from.column + direction.column * count, from.row + direction.row * count};
-}
-
-// Hilbert's curve, on a rectangle of any even sides. It enters at `start`, and leaves at the other
-// end of the side that runs `length` cells in the direction `along`.
-void walk(Cell start, Cell along, int length, Cell across, int breadth, std::vector<Cell>& cells) {
-  const auto even_half = [](int n) { return n > 2 ? (n / 2 + 1) & ~1 : 1; };
-  if (breadth == 1 || length == 1) {
-    const Cell direction = breadth == 1 ? along : across;
-    for (int i = 0; i < length * breadth; ++i) cells.push_back(step(start, direction, i));
-  } else if (2 * length > 3 * breadth) {
-    const int half = even_half(length);
-    walk(start, along, half, across, breadth, cells);
-    walk(step(start, along, half), along, length - half, across, breadth, cells);
-  } else {
-    const int rise = even_half(breadth);
-    const Cell far = step(step(start, along, length - 1), across, rise - 1);
-    walk(start, across, rise, along, length / 2, cells);
-    walk(step(start, across, rise), along, length, across, breadth - rise, cells);
-    walk(far, step({}, across, -1), rise, step({}, along, -1), length - length / 2, cells);
-  }
-}
 
 // Starts at `slope` and levels off toward `height`.
 float hill(float distance, float slope, float height) {
@@ -58,7 +35,10 @@ Vec3f CityPlan::center() const { return mix(corner(limits_.first), corner(limits
 std::vector<Cell> CityPlan::cells() const {
   const int side = limits_.end.column - limits_.first.column;
   std::vector<Cell> cells;
-  walk(limits_.first, {1, 0}, side, {0, 1}, side, cells);
+  for (const uint32_t place : hilbert_order(side, side)) {
+    const auto offset = static_cast<int>(place);
+    cells.push_back({limits_.first.column + offset % side, limits_.first.row + offset / side});
+  }
   return cells;
 }
 

@@ -126,6 +126,10 @@ Harbor::Harbor(const HarborOptions& options) : state_(std::make_shared<State>(op
 
 uint32_t Harbor::part_count() const { return static_cast<uint32_t>(state_->cells.size()); }
 
+uint64_t Harbor::triangles() const {
+  return uint64_t{part_count()} * state_->budget.part_triangles;
+}
+
 uint64_t Harbor::estimate_part_bytes(uint32_t index) const {
   return state_->budget.part_bytes + (index == 0 ? state_->budget.shared_bytes : 0);
 }

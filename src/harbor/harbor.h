@@ -28,6 +28,8 @@ class Harbor {
   explicit Harbor(const HarborOptions& options);
 
   uint32_t part_count() const;
+  // About how many unique ones the whole has.
+  uint64_t triangles() const;
   // About how many bytes make_part would store.
   uint64_t estimate_part_bytes(uint32_t index) const;
   // On the calling thread. What many parts use is stored by the first, and only named by the rest.

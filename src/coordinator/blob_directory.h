@@ -1,0 +1,55 @@
+#pragma once
+
+#include <unordered_map>
+
+#include "coordinator/roster.h"
+#include "protocol/blob_transfer.h"
+
+namespace ferry {
+
+// Which workers have which blobs, as far as the leader has asked or seen. Placement says where
+// blobs should be; this says where they can be got from, wherever that is.
+class BlobDirectory {
+ public:
+  BlobDirectory(LeaderContext& context, const Roster& roster)
+      : context_(context), roster_(roster) {}
+
+  // Asks every worker that is up, and calls back when the answers are newer than this call.
+  void take_census(std::function<void()> done);
+  void note(const BlobId& id, WorkerNumber worker);
+  void forget_worker(WorkerNumber worker);
+
+  // Those that are up.
+  std::vector<WorkerNumber> holders(const BlobId& id) const;
+  // A few of them, in an order that spreads the load.
+  std::vector<Address> sources(const BlobId& id) const;
+  bool has_enough_copies(const BlobId& id) const;
+
+  void serve(const pb::LocateBlobs& request, const Endpoint::Respond& respond);
+
+  // For the blobs that belong to no region: indices, shots and their images. They go to as many
+  // workers as the farm keeps copies on, and every other worker fetches them later.
+  void store_common(const std::shared_ptr<const Bytes>& blob, const TransferDone& done);
+  // One chunk of a client's upload; to the same workers as `store_common` unless it names one.
+  void store_chunk(const pb::UploadRequest& upload, const TransferDone& done);
+
+ private:
+  using Send = std::function<void(const Address&, TransferDone)>;
+
+  void start_census();
+  void replace(WorkerNumber worker, ByteView ids);
+  std::vector<WorkerNumber> common_targets(const BlobId& id) const;
+  void send_to(const std::vector<WorkerNumber>& workers, std::optional<BlobId> completes,
+               const Send& send, const TransferDone& done);
+
+  LeaderContext& context_;
+  const Roster& roster_;
+  std::unordered_map<BlobId, std::vector<WorkerNumber>> holders_;
+  std::map<WorkerNumber, std::vector<BlobId>> blobs_;
+  std::vector<std::function<void()>> waiting_;
+  bool counting_ = false;
+  Instant next_census_;
+  Lifetime lifetime_;
+};
+
+}  // namespace ferry

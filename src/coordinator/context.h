@@ -1,0 +1,49 @@
+#pragma once
+
+#include "coordinator/election.h"
+#include "protocol/endpoint.h"
+#include "protocol/terms.h"
+
+namespace ferry {
+
+// How long a worker may be down before its copies are made again elsewhere. Rays and tiles in
+// progress never wait for this: they move at once.
+inline constexpr Duration kRepairDelay = 10s;
+
+// Names a scene or job that the farm does not have.
+struct NotFound : BadInput {
+  using BadInput::BadInput;
+};
+
+// What all the parts of a leader share, for one term.
+struct LeaderContext {
+  const CoordinatorOptions& options;
+  Runtime& runtime;
+  Endpoint& endpoint;
+  Election& election;
+  pb::FarmRecord farm;
+
+  // Each part of the plan carries the revision at which it last changed.
+  uint64_t revision = 1;
+  uint64_t urgent_revision = 1;  // The last that should not wait for a heartbeat.
+  uint64_t catalog_revision = 1;
+
+  uint64_t stamp() { return ++revision; }
+  uint64_t stamp_urgent() { return urgent_revision = ++revision; }
+};
+
+inline constexpr const char* kFarmKey = "farm";
+
+// The records whose keys start with `prefix`.
+template <typename Record>
+std::vector<Record> parse_records(const Election::Entries& entries, const std::string& prefix) {
+  std::vector<Record> records;
+  for (auto i = entries.lower_bound(prefix); i != entries.end() && i->first.starts_with(prefix);
+       ++i) {
+    const bool parsed = records.emplace_back().ParseFromString(i->second);
+    FERRY_ASSERT(parsed);
+  }
+  return records;
+}
+
+}  // namespace ferry

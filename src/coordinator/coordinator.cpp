@@ -1,0 +1,65 @@
+#include "coordinator/coordinator.h"
+
+#include "coordinator/leader.h"
+
+namespace ferry {
+namespace {
+
+constexpr Duration kAnswerTimeout = 25s;
+
+}  // namespace
+
+Coordinator::Coordinator(CoordinatorOptions options, Runtime& runtime, Transport& transport,
+                         Metadata& metadata)
+    : options_(std::move(options)), runtime_(runtime) {
+  Endpoint::Handlers on_wire;
+  on_wire.on_request = [this](const pb::Request& request, const Endpoint::Respond& respond) {
+    leader_ ? leader_->serve(request, respond)
+            : respond(error_response("this coordinator does not lead"));
+  };
+  on_wire.on_notice = [this](const pb::Envelope& notice) {
+    if (!leader_ || !notice.has_heartbeat()) return;
+    notice.heartbeat().term() > election_->term()
+        ? election_->resign()
+        : leader_->hear(notice.from(), notice.heartbeat());
+  };
+  endpoint_ = std::make_unique<Endpoint>(runtime, transport, std::move(on_wire));
+
+  Election::Handlers on_vote;
+  on_vote.on_elected = [this](const Election::Entries& entries) {
+    leader_ = std::make_unique<Leader>(options_, runtime_, *endpoint_, *election_, entries);
+  };
+  on_vote.on_deposed = [this] {
+    leader_.reset();
+    while (!unanswered_.empty())
+      turn_away(unanswered_.begin()->first, "this coordinator no longer leads");
+  };
+  election_ = std::make_unique<Election>(options_, runtime, metadata, std::move(on_vote));
+}
+
+Coordinator::~Coordinator() = default;
+
+void Coordinator::handle(pb::ApiRequest request, Answer answer) {
+  const uint64_t number = next_request_++;
+  unanswered_[number] = std::move(answer);
+  if (!leader_) return turn_away(number, "this coordinator does not lead");
+  runtime_.after(kAnswerTimeout, [this, number] {
+    turn_away(number, "the leader could not get an answer in time");
+  });
+  leader_->handle(request, Reply([this, number](pb::ApiResponse response) {
+                    if (auto entry = unanswered_.extract(number))
+                      entry.mapped()(std::move(response));
+                  }));
+}
+
+void Coordinator::turn_away(uint64_t request, const std::string& why) {
+  auto entry = unanswered_.extract(request);
+  if (!entry) return;
+  pb::ApiResponse response;
+  response.set_status(pb::ApiResponse::UNAVAILABLE);
+  response.set_message(why);
+  if (election_->leader_url() != options_.url) response.set_leader_url(election_->leader_url());
+  entry.mapped()(std::move(response));
+}
+
+}  // namespace ferry

@@ -1,0 +1,148 @@
+#include "coordinator/election.h"
+
+#include <charconv>
+
+namespace ferry {
+namespace {
+
+const std::string kLeaderKey = "/ferry/leader";
+const std::string kDataPrefix = "/ferry/data/";
+
+constexpr Duration kTick = 200ms;
+constexpr Duration kBeatPeriod = 350ms;
+constexpr Duration kTakeoverSilence = 3s;
+
+std::string position(uint64_t term, uint64_t sequence) {
+  return fmt::format("{:016x} {:016x}", term, sequence);
+}
+
+}  // namespace
+
+Election::Election(const CoordinatorOptions& options, Runtime& runtime, Metadata& metadata,
+                   Handlers handlers)
+    : options_(options), runtime_(runtime), metadata_(metadata), handlers_(std::move(handlers)) {
+  lifetime_.every(runtime, kTick, [this] { tick(); });
+  runtime.after({}, [this] { tick(); });
+}
+
+std::string Election::mark(uint64_t term, uint64_t sequence) const {
+  return fmt::format("{} {} {}", position(term, sequence), options_.name, options_.url);
+}
+
+void Election::tick() {
+  if (in_flight_) return;
+  if (term_ != 0) {
+    if (runtime_.now() - last_write_ >= kBeatPeriod) confirm([] {});
+    return;
+  }
+  in_flight_ = true;
+  metadata_.transact({.read_prefixes = {kLeaderKey}},
+                     [this](std::optional<TransactionOutcome> outcome) {
+                       in_flight_ = false;
+                       if (!outcome) {
+                         // The leader may be as cut off from etcd as this one, so the silence
+                         // proves nothing.
+                         seen_since_ = runtime_.now();
+                       } else if (const auto held = outcome->entries.find(kLeaderKey);
+                                  held != outcome->entries.end()) {
+                         observe(held->second);
+                       } else {
+                         observe(std::nullopt);
+                       }
+                     });
+}
+
+void Election::observe(const std::optional<std::string>& held) {
+  if (!held) return claim(held);
+  // This coordinator's own former life, or its own claim whose answer was lost, need not be waited
+  // for.
+  const bool own =
+      *held == last_claim_ || (!seen_ && held->ends_with(mark(0, 0).substr(position(0, 0).size())));
+  if (std::exchange(seen_, held) != held) seen_since_ = runtime_.now();
+  leader_url_ = held->substr(held->rfind(' ') + 1);
+  if (own || runtime_.now() - seen_since_ >= kTakeoverSilence) claim(held);
+}
+
+void Election::claim(const std::optional<std::string>& held) {
+  using Kind = Transaction::Condition::Kind;
+  uint64_t term = 0;
+  if (held) std::from_chars(held->data(), held->data() + held->size(), term, 16);
+  last_claim_ = mark(++term, 0);
+  in_flight_ = true;
+  metadata_.transact(
+      {Transaction::Condition{kLeaderKey, held ? Kind::kEquals : Kind::kAbsent, held.value_or("")},
+       {{kLeaderKey, last_claim_}},
+       {kDataPrefix}},
+      [this, term](const std::optional<TransactionOutcome>& outcome) {
+        in_flight_ = false;
+        if (!outcome || !outcome->succeeded) return;
+        runtime_.info("leading, in term {}", term);
+        term_ = term;
+        sequence_ = 0;
+        leader_url_.clear();
+        Entries entries;
+        for (const auto& [key, value] : outcome->entries)
+          entries[key.substr(kDataPrefix.size())] = value;
+        handlers_.on_elected(entries);
+      });
+}
+
+void Election::write(Writes writes, std::function<void()> done) {
+  FERRY_ASSERT(term_ != 0 && writes.size() < Transaction::kMaxOperations);
+  pending_.push_back({std::move(writes), std::move(done)});
+  send_pending();
+}
+
+void Election::resign() {
+  if (term_ == 0) return;
+  runtime_.warn("no longer leading: term {} is over", term_);
+  term_ = 0;
+  seen_since_ = runtime_.now();
+  seen_ = "";
+  pending_.clear();
+  handlers_.on_deposed();
+}
+
+// All that waits goes in one transaction, as far as etcd's limits allow.
+void Election::send_pending() {
+  if (in_flight_ || pending_.empty()) return;
+  ++sequence_;
+  Transaction transaction;
+  transaction.condition = {kLeaderKey, Transaction::Condition::Kind::kSortsBefore,
+                           position(term_, sequence_ + 1)};
+  size_t count = 0;
+  for (size_t bytes = 0; count < pending_.size(); ++count) {
+    const Writes& writes = pending_[count].writes;
+    for (const auto& [key, value] : writes) bytes += key.size() + (value ? value->size() : 0);
+    const size_t operations = transaction.writes.size() + writes.size();
+    if (count > 0 && (bytes > Transaction::kMaxBytes || operations >= Transaction::kMaxOperations))
+      break;
+    for (const auto& [key, value] : writes) transaction.writes[kDataPrefix + key] = value;
+  }
+  if (!transaction.writes.empty() || runtime_.now() - last_write_ >= kBeatPeriod) {
+    transaction.writes[kLeaderKey] = mark(term_, sequence_);
+    last_write_ = runtime_.now();
+  }
+  in_flight_ = true;
+  send(transaction, count);
+}
+
+void Election::send(const Transaction& transaction, size_t count) {
+  metadata_.transact(transaction, [this, transaction, count,
+                                   term = term_](const std::optional<TransactionOutcome>& outcome) {
+    if (!outcome && term_ == term)
+      return runtime_.after(50ms, [this, transaction, count, term] {
+        term_ == term ? send(transaction, count) : void(in_flight_ = false);
+      });
+    if (outcome && !outcome->succeeded) resign();
+    for (size_t i = 0; i < count && term_ == term; ++i) {
+      const std::function<void()> done = std::move(pending_.front().done);
+      pending_.pop_front();
+      done();
+    }
+    in_flight_ = false;
+    send_pending();
+  });
+}
+
+}  // namespace ferry

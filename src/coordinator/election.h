@@ -1,0 +1,72 @@
+#pragma once
+
+#include <deque>
+
+#include "coordinator/coordinator.h"
+
+namespace ferry {
+
+// Who leads, and the leader's only way to write.
+//
+// One key holds "term, sequence number, name". The leader raises the sequence number with every
+// write, and a few times a second besides. A standby that sees the key stand still takes the next
+// term by compare-and-set. Each write is conditional on the key sorting before its own successor.
+// So nothing that a deposed leader writes can land, and neither can a delayed write after a later
+// one, which makes it safe to repeat a write whose outcome is unknown. Timing decides only how soon
+// a takeover happens.
+class Election {
+ public:
+  using Entries = std::map<std::string, std::string>;
+  using Writes = std::map<std::string, std::optional<std::string>>;
+
+  struct Handlers {
+    std::function<void(const Entries& everything)> on_elected;
+    std::function<void()> on_deposed;
+  };
+
+  Election(const CoordinatorOptions& options, Runtime& runtime, Metadata& metadata,
+           Handlers handlers);
+
+  uint64_t term() const { return term_; }  // Zero unless this one leads.
+  const std::string& leader_url() const { return leader_url_; }
+
+  // Writes land in order, each whole. If the term ends first, `done` is never called.
+  void write(Writes writes, std::function<void()> done);
+  // Calls back once earlier writes have landed, and this was still the leader at some moment after
+  // the call. What it then has in memory is as good as a linearizable read.
+  void confirm(std::function<void()> done) { write({}, std::move(done)); }
+  // On hearing of a newer term.
+  void resign();
+
+ private:
+  struct Pending {
+    Writes writes;
+    std::function<void()> done;
+  };
+
+  void tick();
+  void observe(const std::optional<std::string>& held);
+  void claim(const std::optional<std::string>& held);
+  std::string mark(uint64_t term, uint64_t sequence) const;
+  void send_pending();
+  void send(const Transaction& transaction, size_t count);
+
+  const CoordinatorOptions& options_;
+  Runtime& runtime_;
+  Metadata& metadata_;
+  Handlers handlers_;
+  bool in_flight_ = false;
+
+  std::optional<std::string> seen_;
+  Instant seen_since_;
+  std::string last_claim_;
+  std::string leader_url_;
+
+  uint64_t term_ = 0;
+  uint64_t sequence_ = 0;
+  Instant last_write_;
+  std::deque<Pending> pending_;
+  Lifetime lifetime_;
+};
+
+}  // namespace ferry

@@ -1,0 +1,169 @@
+#include "coordinator/film_ledger.h"
+
+#include "base/hilbert.h"
+
+namespace ferry {
+
+FilmLedger::FilmLedger(const Roster& roster, const TileGrid& grid, uint32_t samples,
+                       std::vector<uint32_t> recorded)
+    : roster_(roster),
+      grid_(grid),
+      samples_(samples),
+      order_(hilbert_order(grid.columns(), grid.rows())),
+      tiles_(grid.count()),
+      recorded_(std::move(recorded)) {
+  FERRY_ASSERT(recorded_.empty() || recorded_.size() == tiles_.size());
+  recorded_.resize(tiles_.size());
+}
+
+void FilmLedger::hear(WorkerNumber worker, const pb::JobReport& report) {
+  if (auto former = reports_.extract(worker)) {
+    for (const uint32_t tile : former.mapped()) {
+      std::erase_if(tiles_[tile].copies, [&](const Copy& copy) { return copy.worker == worker; });
+    }
+  }
+  for (int i = 0; i < min(report.tiles_size(), report.samples_size()); ++i) {
+    if (report.tiles(i) >= tiles_.size() || report.samples(i) > samples_) continue;
+    tiles_[report.tiles(i)].copies.push_back({worker, report.samples(i)});
+    reports_[worker].push_back(report.tiles(i));
+  }
+}
+
+FilmLedger::Copy FilmLedger::best_copy(const Tile& tile,
+                                       const std::function<bool(WorkerNumber)>& accepts) const {
+  Copy best;
+  for (const Copy& copy : tile.copies) {
+    if (copy.samples > best.samples && roster_.is_up(copy.worker) && accepts(copy.worker))
+      best = copy;
+  }
+  return best;
+}
+
+void FilmLedger::deal() {
+  std::vector<WorkerNumber> threads;
+  for (const WorkerNumber worker : roster_.writable())
+    threads.insert(threads.end(), min(roster_[worker].record.threads(), 1024U), worker);
+  if (threads.empty()) return;
+  for (size_t place = 0; place < order_.size(); ++place) {
+    Tile& tile = tiles_[order_[place]];
+    const bool finished = best_copy(tile, [](WorkerNumber) { return true; }).samples == samples_;
+    if (finished) continue;
+    const WorkerNumber home = threads[place * threads.size() / order_.size()];
+    if (tile.second == home) tile.second = tile.first;
+    tile.first = home;
+  }
+}
+
+bool FilmLedger::mend(bool wait_for_the_absent) {
+  const auto can_keep = [&](WorkerNumber worker) {
+    return worker != kNoWorker &&
+           (roster_.can_write(worker) || (wait_for_the_absent && roster_.is_briefly_down(worker)));
+  };
+  bool changed = false;
+  for (uint32_t place = 0; place < order_.size(); ++place) {
+    Tile& tile = tiles_[order_[place]];
+    const Tile before{tile.first, tile.second};
+    const auto choose = [&](WorkerNumber other) {
+      const Copy best = best_copy(tile, [&](WorkerNumber worker) {
+        return roster_.can_write(worker) &&
+               (other == kNoWorker || roster_.are_apart(worker, other));
+      });
+      return best.worker != kNoWorker ? best.worker : roster_.pick(place, other);
+    };
+    if (!can_keep(tile.first)) tile.first = can_keep(tile.second) ? tile.second : choose(kNoWorker);
+    if (tile.first == kNoWorker) {
+      tile.second = kNoWorker;
+    } else if (!can_keep(tile.second) || !roster_.are_apart(tile.first, tile.second)) {
+      tile.second = choose(tile.first);
+    }
+    changed |= tile.first != before.first || tile.second != before.second;
+  }
+  return changed;
+}
+
+std::vector<uint32_t> FilmLedger::recordable() const {
+  std::vector<uint32_t> counts = recorded_;
+  for (size_t index = 0; index < tiles_.size(); ++index) {
+    for (const Copy& one : tiles_[index].copies) {
+      if (one.samples <= counts[index] || !roster_.is_up(one.worker)) continue;
+      const auto is_twin = [&](const Copy& other) {
+        return other.samples == one.samples && roster_.is_up(other.worker) &&
+               roster_.are_apart(one.worker, other.worker);
+      };
+      if (roster_.copies() == 1 || std::ranges::any_of(tiles_[index].copies, is_twin))
+        counts[index] = one.samples;
+    }
+  }
+  return counts;
+}
+
+void FilmLedger::set_recorded(std::vector<uint32_t> counts) {
+  FERRY_ASSERT(std::ranges::equal(recorded_, counts, std::less_equal()));
+  recorded_ = std::move(counts);
+}
+
+std::vector<WorkerNumber> FilmLedger::holders(uint32_t tile) const {
+  std::vector<WorkerNumber> workers;
+  for (const Copy& copy : tiles_[tile].copies) {
+    if (copy.samples == recorded_[tile] && roster_.is_up(copy.worker))
+      workers.push_back(copy.worker);
+  }
+  return workers;
+}
+
+std::vector<uint32_t> FilmLedger::lost_tiles() const {
+  std::vector<uint32_t> lost;
+  for (uint32_t tile = 0; tile < tiles_.size(); ++tile) {
+    if (recorded_[tile] > 0 && holders(tile).empty()) lost.push_back(tile);
+  }
+  return lost;
+}
+
+bool FilmLedger::has_every_final_state() const {
+  return std::ranges::all_of(tiles_, [&](const Tile& tile) {
+    return best_copy(tile, [](WorkerNumber) { return true; }).samples == samples_;
+  });
+}
+
+double FilmLedger::progress() const {
+  uint64_t done = 0;
+  uint64_t all = 0;
+  for (uint32_t tile = 0; tile < tiles_.size(); ++tile) {
+    done += grid_.rect(tile).area() * recorded_[tile];
+    all += grid_.rect(tile).area() * samples_;
+  }
+  return static_cast<double>(done) / static_cast<double>(all);
+}
+
+void FilmLedger::publish() {
+  duties_.clear();
+  for (const uint32_t index : order_) {
+    const Tile& tile = tiles_[index];
+    const auto tell = [&](WorkerNumber worker, pb::TilePlan::Duty duty, WorkerNumber partner) {
+      if (worker == kNoWorker) return;
+      std::vector<Duty>& duties = duties_[worker];
+      if (!duties.empty() && duties.back().tile == index) return;
+      duties.push_back({index, duty, partner, recorded_[index],
+                        best_copy(tile, [&](WorkerNumber other) { return other != worker; })});
+    };
+    tell(tile.first, pb::TilePlan::FIRST, tile.second);
+    tell(tile.second, pb::TilePlan::SECOND, tile.first);
+    for (const Copy& copy : tile.copies) tell(copy.worker, pb::TilePlan::NONE, kNoWorker);
+  }
+}
+
+void FilmLedger::plan_for(WorkerNumber worker, pb::JobPlan& plan) const {
+  const auto duties = duties_.find(worker);
+  if (duties == duties_.end()) return;
+  for (const Duty& duty : duties->second) {
+    pb::TilePlan& tile = *plan.add_tiles();
+    tile.set_tile(duty.tile);
+    tile.set_duty(duty.duty);
+    tile.set_partner(duty.partner);
+    tile.set_recorded(duty.recorded);
+    tile.set_best(duty.best.samples);
+    tile.set_source(duty.best.worker);
+  }
+}
+
+}  // namespace ferry

@@ -1,0 +1,71 @@
+#pragma once
+
+#include "coordinator/roster.h"
+
+namespace ferry {
+
+// The leader's view of one job's tiles: who keeps each, which states are on whose disks, and which
+// count has been recorded. Only the recorded counts are in etcd. The rest comes from the workers'
+// reports, and may be chosen afresh by any leader, since states with equal counts are equal.
+class FilmLedger {
+ public:
+  // `recorded` is empty, or has a count for each tile.
+  FilmLedger(const Roster& roster, const TileGrid& grid, uint32_t samples,
+             std::vector<uint32_t> recorded);
+
+  void hear(WorkerNumber worker, const pb::JobReport& report);
+
+  // Gives each writable worker a compact patch of the screen, in proportion to its threads.
+  void deal();
+  // Replaces keepers that cannot serve, preferring workers that have the tile. True if any changed.
+  bool mend(bool wait_for_the_absent);
+
+  const std::vector<uint32_t>& recorded() const { return recorded_; }
+  // For each tile, the highest count that is synced on enough workers, or else the recorded one.
+  std::vector<uint32_t> recordable() const;
+  void set_recorded(std::vector<uint32_t> counts);
+
+  // The workers that are up and have the tile's recorded state.
+  std::vector<WorkerNumber> holders(uint32_t tile) const;
+  std::vector<uint32_t> lost_tiles() const;
+  bool has_every_final_state() const;
+  bool is_started() const { return !reports_.empty(); }
+  double progress() const;
+
+  // Takes the picture from which `plan_for` answers.
+  void publish();
+  void plan_for(WorkerNumber worker, pb::JobPlan& plan) const;
+
+ private:
+  struct Copy {
+    WorkerNumber worker = kNoWorker;
+    uint32_t samples = 0;
+  };
+  struct Tile {
+    WorkerNumber first = kNoWorker;
+    WorkerNumber second = kNoWorker;
+    std::vector<Copy> copies;
+  };
+  struct Duty {
+    uint32_t tile;
+    pb::TilePlan::Duty duty;
+    WorkerNumber partner;
+    uint32_t recorded;
+    Copy best;
+  };
+
+  // The highest state that an accepted worker has, of those that are up.
+  Copy best_copy(const Tile& tile, const std::function<bool(WorkerNumber)>& accepts) const;
+
+  const Roster& roster_;
+  TileGrid grid_;
+  uint32_t samples_;
+  std::vector<uint32_t> order_;  // The tiles along a Hilbert curve.
+  std::vector<Tile> tiles_;
+  std::vector<uint32_t> recorded_;
+  std::map<WorkerNumber, std::vector<uint32_t>>
+      reports_;  // The tiles that each worker has states of.
+  std::map<WorkerNumber, std::vector<Duty>> duties_;
+};
+
+}  // namespace ferry

@@ -1,0 +1,221 @@
+#include "coordinator/front_desk.h"
+
+#include "render/frame.h"
+#include "shading/shot_json.h"
+#include "store/tile_state.h"
+
+namespace ferry {
+namespace {
+
+constexpr size_t kMaxLabelLength = 200;
+constexpr Duration kTileTimeout = 3s;
+constexpr uint32_t kTileRounds = 6;
+
+// All of a job's record that follows from the request. Throws BadInput.
+pb::JobRecord draft_record(const pb::SubmitRequest& request, const pb::SceneRecord& scene) {
+  Shot shot = parse_shot(request.shot(), "the shot");
+  if (const TileGrid tiles = film_tiles(shot); tiles.count() > kMaxTiles) {
+    throw BadInput(
+        "the frame has {} tiles of {} pixels a side, and a farm takes {} at most; render it in "
+        "crops",
+        tiles.count(), kTileSide, kMaxTiles);
+  }
+  pb::JobRecord record;
+  record.set_request_key(request.request_key());
+  record.set_artist(request.artist());
+  record.set_priority(request.priority());
+  record.set_scene(scene.index().id());
+  *record.mutable_shot() = blob_ref(BlobId::of(bytes_of(request.shot())), request.shot().size());
+
+  std::map<std::string, pb::BlobRef> offered;
+  for (const pb::BlobRef& image : request.images()) offered[image.id()] = image;
+  for (const pb::BlobRef& image : scene.images()) offered[image.id()] = image;
+  uint64_t image_bytes = 0;
+  for (const BlobId& id : shot_blobs(shot)) {
+    if (!offered.contains(id.hex()))
+      throw BadInput("the shot names the image {}, which neither it nor the scene brings",
+                     id.hex());
+    *record.add_images() = offered[id.hex()];
+    image_bytes += min(offered[id.hex()].bytes(), 1024 * kGigabyte);
+  }
+  record.set_frame_bytes(MemoryBudget::frame_bytes(shot, scene.table_lights(), image_bytes));
+  shot.lights.clear();
+  record.set_bare_shot(shot_to_json(shot));
+  return record;
+}
+
+}  // namespace
+
+struct FrontDesk::Gathering {
+  uint32_t job;
+  std::set<uint32_t> tiles;  // Still to get.
+  Reply reply;
+  pb::ApiResponse response;
+  uint32_t round = 0;
+  size_t calls = 0;
+};
+
+FrontDesk::FrontDesk(LeaderContext& context, const Roster& roster, BlobDirectory& directory,
+                     SceneLibrary& library, HarborBuilder& builder, JobBoard& board)
+    : context_(context),
+      roster_(roster),
+      directory_(directory),
+      library_(library),
+      builder_(builder),
+      board_(board) {}
+
+void FrontDesk::handle(const pb::ApiRequest& request, const Reply& reply) {
+  reply.catching([&] { dispatch(request, reply); })();
+}
+
+void FrontDesk::dispatch(const pb::ApiRequest& request, const Reply& reply) {
+  const auto once_confirmed = [&](auto step) {
+    context_.election.confirm(reply.catching(std::move(step)));
+  };
+  switch (request.request_case()) {
+    case pb::ApiRequest::kUpload:
+      return directory_.store_chunk(request.upload(), [reply](const std::string& error) {
+        error.empty() ? reply.send({}) : reply.fail(pb::ApiResponse::FAILED, error);
+      });
+    case pb::ApiRequest::kPush: return library_.push(request.push(), reply);
+    case pb::ApiRequest::kGenerate: return builder_.generate(request.generate(), reply);
+    case pb::ApiRequest::kScene: return library_.describe(request.scene().scene(), reply);
+    case pb::ApiRequest::kSubmit:
+      return once_confirmed([this, request, reply] { submit(request.submit(), reply); });
+    case pb::ApiRequest::kJob: return show_job(request.job().job(), reply);
+    case pb::ApiRequest::kCancel:
+      return once_confirmed([this, number = request.cancel().job(), reply] {
+        board_.find(number).end(pb::JobRecord::CANCELLED, "");
+        show_job(number, reply);
+      });
+    case pb::ApiRequest::kTiles: {
+      const pb::TilesRequest& tiles = request.tiles();
+      if (tiles.tiles_size() > kMaxTilesPerRequest)
+        throw BadInput("ask for {} tiles at most", kMaxTilesPerRequest);
+      const auto gathering = std::make_shared<Gathering>(
+          Gathering{tiles.job(), {tiles.tiles().begin(), tiles.tiles().end()}, reply});
+      return once_confirmed([this, gathering] { gather(gathering); });
+    }
+    case pb::ApiRequest::kFarm: return once_confirmed([this, reply] { show_farm(reply); });
+    default: throw BadInput("the request is empty");
+  }
+}
+
+void FrontDesk::submit(const pb::SubmitRequest& request, const Reply& reply) {
+  if (request.request_key().empty() ||
+      max(request.request_key().size(), request.artist().size()) > kMaxLabelLength) {
+    throw BadInput(
+        "a job needs a request key, and that and the artist's name may have {} characters at most",
+        kMaxLabelLength);
+  }
+  if (const auto number = board_.number_for(request.request_key())) return show_job(*number, reply);
+  if (request.shot().size() > kMaxSubmittedShotBytes) {
+    throw BadInput("the shot is {}, and a farm takes {} at most",
+                   format_size(request.shot().size()), format_size(kMaxSubmittedShotBytes));
+  }
+  const pb::SceneRecord& scene = library_.find(request.scene()).record();
+  board_.check_room();
+
+  const auto shot = std::make_shared<const Bytes>(request.shot().begin(), request.shot().end());
+  context_.runtime.offload(
+      Runtime::Pool::kCompute, [request, scene] { return draft_record(request, scene); },
+      lifetime_.guard(reply.catching([this, shot, reply](const Result<pb::JobRecord>& draft) {
+        if (!draft.value) throw BadInput("{}", draft.error);
+        if (draft.value->frame_bytes() > frame_memory(roster_)) {
+          throw BadInput(
+              "the shot's lights and images need about {} on every worker, and the smallest has {} "
+              "for them; "
+              "use fewer lights or smaller images, or give the workers more memory",
+              format_size(draft.value->frame_bytes()), format_size(frame_memory(roster_)));
+        }
+        secure_blobs(*draft.value, shot, false, reply);
+      })));
+}
+
+// A job is recorded only after all that it needs has been synced on two workers.
+void FrontDesk::secure_blobs(const pb::JobRecord& record, const std::shared_ptr<const Bytes>& shot,
+                             bool census_taken, const Reply& reply) {
+  if (roster_.writable().empty()) throw RefusedForNow("no worker is up that can write to its disk");
+  const auto& own_images = library_.find(record.scene()).record().images();
+  pb::ApiResponse response;
+  for (const pb::BlobRef& image : record.images()) {
+    if (std::ranges::count(own_images, image.id(), &pb::BlobRef::id) > 0) continue;
+    if (!census_taken) {
+      return directory_.take_census(
+          reply.catching([this, record, shot, reply] { secure_blobs(record, shot, true, reply); }));
+    }
+    if (!directory_.has_enough_copies(blob_id(image)))
+      *response.add_wanted()->mutable_blob() = image;
+  }
+  if (!response.wanted().empty()) return reply.send(std::move(response));
+
+  directory_.store_common(shot, reply.catching([this, record, reply](const std::string& error) {
+    if (!error.empty()) return reply.try_again(error);
+    const std::optional<uint32_t> twin = board_.number_for(record.request_key());
+    show_job(twin ? *twin : board_.add(record), reply);
+  }));
+}
+
+void FrontDesk::show_job(uint32_t number, const Reply& reply) {
+  context_.election.confirm(reply.catching([this, number, reply] {
+    pb::ApiResponse response;
+    *response.mutable_job() = board_.find(number).info(true);
+    reply.send(std::move(response));
+  }));
+}
+
+void FrontDesk::show_farm(const Reply& reply) {
+  pb::ApiResponse response;
+  pb::FarmInfo& farm = *response.mutable_farm();
+  farm.set_leader(context_.options.name);
+  farm.set_term(context_.election.term());
+  for (size_t worker = 0; worker < roster_.size(); ++worker)
+    *farm.add_workers() = roster_.info(static_cast<WorkerNumber>(worker));
+  for (const auto& entry : library_.scenes()) *farm.add_scenes() = entry.second.info();
+  for (const auto& entry : board_.jobs()) *farm.add_jobs() = entry.second.info(false);
+  reply.send(std::move(response));
+}
+
+// A keeper may drop a state just as it is asked for, once a later one is recorded. The next round
+// then asks for that one.
+void FrontDesk::gather(const std::shared_ptr<Gathering>& gathering) {
+  const Job& job = board_.find(gathering->job);
+  const std::vector<uint32_t>& recorded = job.film().recorded();
+  std::map<WorkerNumber, pb::Request> requests;
+  for (const uint32_t tile : gathering->tiles) {
+    if (tile >= recorded.size()) throw BadInput("the job has no tile {}", tile);
+    if (recorded[tile] == 0) continue;
+    const std::vector<WorkerNumber> holders = job.film().holders(tile);
+    if (holders.empty())
+      throw RefusedForNow("tile {} has lost both its copies, and must be traced again", tile);
+    pb::ReadTiles& read =
+        *requests[holders[gathering->round % holders.size()]].mutable_read_tiles();
+    read.set_job(job.id());
+    read.add_tiles(tile);
+    read.add_samples(recorded[tile]);
+  }
+  if (requests.empty()) return gathering->reply.send(std::move(gathering->response));
+  if (gathering->round++ == kTileRounds)
+    return gathering->reply.try_again("the keepers of some tiles do not answer");
+  gathering->calls = requests.size();
+  for (auto& [worker, request] : requests) ask_for_tiles(worker, std::move(request), gathering);
+}
+
+void FrontDesk::ask_for_tiles(WorkerNumber worker, pb::Request request,
+                              const std::shared_ptr<Gathering>& gathering) {
+  const auto next_round =
+      lifetime_.guard(gathering->reply.catching([this, gathering] { gather(gathering); }));
+  context_.endpoint.call(roster_[worker].record.address(), std::move(request), kTileTimeout,
+                         lifetime_.guard([this, gathering, next_round](pb::Response response) {
+                           for (std::string& state : *response.mutable_states()) {
+                             const std::optional<TileStateName> name =
+                                 check_tile_state(bytes_of(state));
+                             if (name && gathering->tiles.erase(name->tile) > 0)
+                               gathering->response.add_states(std::move(state));
+                           }
+                           if (--gathering->calls == 0)
+                             context_.runtime.after(100ms * (gathering->round - 1), next_round);
+                         }));
+}
+
+}  // namespace ferry

@@ -1,0 +1,39 @@
+#pragma once
+
+#include "coordinator/harbor_builder.h"
+#include "coordinator/job_board.h"
+
+namespace ferry {
+
+// Answers clients. Whatever it tells them of a job comes after a linearizable read, so a deposed
+// leader that does not yet know it can never show a count that has since been passed.
+class FrontDesk {
+ public:
+  FrontDesk(LeaderContext& context, const Roster& roster, BlobDirectory& directory,
+            SceneLibrary& library, HarborBuilder& builder, JobBoard& board);
+
+  void handle(const pb::ApiRequest& request, const Reply& reply);
+
+ private:
+  struct Gathering;
+
+  void dispatch(const pb::ApiRequest& request, const Reply& reply);
+  void submit(const pb::SubmitRequest& request, const Reply& reply);
+  void secure_blobs(const pb::JobRecord& record, const std::shared_ptr<const Bytes>& shot,
+                    bool census_taken, const Reply& reply);
+  void show_job(uint32_t number, const Reply& reply);
+  void show_farm(const Reply& reply);
+  void gather(const std::shared_ptr<Gathering>& gathering);
+  void ask_for_tiles(WorkerNumber worker, pb::Request request,
+                     const std::shared_ptr<Gathering>& gathering);
+
+  LeaderContext& context_;
+  const Roster& roster_;
+  BlobDirectory& directory_;
+  SceneLibrary& library_;
+  HarborBuilder& builder_;
+  JobBoard& board_;
+  Lifetime lifetime_;
+};
+
+}  // namespace ferry

@@ -1,0 +1,171 @@
+#include "coordinator/harbor_builder.h"
+
+namespace ferry {
+namespace {
+
+constexpr Duration kPartTimeout = 300s;
+constexpr uint32_t kMaxFailuresInARow = 200;
+constexpr uint64_t kTriangleBytes = 44;
+
+}  // namespace
+
+HarborBuilder::HarborBuilder(LeaderContext& context, const Roster& roster, BlobDirectory& directory,
+                             SceneLibrary& library)
+    : context_(context), roster_(roster), directory_(directory), library_(library) {}
+
+void HarborBuilder::generate(const pb::GenerateRequest& request, const Reply& reply) {
+  SceneLibrary::check_name(request.name());
+  const std::string recipe = request.recipe().SerializeAsString();
+  if (const auto outcome = outcomes_.find(recipe); outcome != outcomes_.end()) {
+    if (!outcome->second.value) throw Failure("{}", outcomes_.extract(outcome).mapped().error);
+    // From here on it is a push, but one that makes the harbor again if any blob is wanted.
+    pb::PushRequest push;
+    *push.mutable_index() = *outcome->second.value;
+    push.set_name(request.name());
+    return library_.push(
+        push, Reply([this, recipe, reply](pb::ApiResponse response) {
+          if (!response.wanted().empty()) outcomes_.erase(recipe);
+          response.clear_wanted();
+          if (response.has_scene())
+            response.mutable_scene()->set_progress(0.7 + 0.3 * response.scene().progress());
+          reply.send(std::move(response));
+        }));
+  }
+
+  if (!build_) start(request);
+  pb::ApiResponse response;
+  response.mutable_scene()->set_name(request.name());
+  if (build_->request.recipe().SerializeAsString() == recipe) {
+    response.mutable_scene()->set_progress(0.7 * static_cast<double>(build_->made) /
+                                           static_cast<double>(build_->parts.size()));
+  }
+  reply.send(std::move(response));
+}
+
+std::vector<WorkerNumber> HarborBuilder::able_workers() const {
+  std::vector<WorkerNumber> workers = roster_.writable();
+  std::erase_if(workers, [&](WorkerNumber worker) {
+    return parts_at_once(roster_[worker].record.memory(), roster_[worker].record.threads()) == 0;
+  });
+  return workers;
+}
+
+void HarborBuilder::start(const pb::GenerateRequest& request) {
+  const Harbor harbor(harbor_options(request.recipe()));
+  const std::vector<WorkerNumber> workers = able_workers();
+  if (roster_.writable().empty()) throw RefusedForNow("no worker is up that can write to its disk");
+  if (workers.empty()) {
+    throw BadInput(
+        "making a part of the harbor takes {}, more than any worker can spare; give them more "
+        "memory, "
+        "or generate the harbor into a folder and push it",
+        format_size(Harbor::kPartMemory));
+  }
+  std::map<WorkerNumber, Burden> burdens;
+  for (const WorkerNumber worker : workers) {
+    burdens[worker] = {harbor.triangles() * kTriangleBytes / workers.size(),
+                       request.recipe().size() * roster_.copies() / workers.size()};
+  }
+  check_capacity(burdens, roster_);
+
+  build_ = Build{request, harbor, std::vector<Part>(harbor.part_count())};
+  for (size_t index = 0; index < build_->parts.size(); ++index) {
+    build_->parts[index].maker = workers[index * workers.size() / build_->parts.size()];
+  }
+}
+
+void HarborBuilder::review(bool farm_is_free) {
+  if (!build_ || !farm_is_free || build_->joining || context_.runtime.now() < build_->not_before)
+    return;
+  const std::vector<WorkerNumber> workers = able_workers();
+  if (workers.empty()) return note_failure("no worker is up that can make a part");
+  for (uint32_t index = 0; index < build_->parts.size(); ++index) {
+    Part& part = build_->parts[index];
+    const bool is_made = !part.made.empty();
+    if (is_made && roster_.is_up(part.maker) &&
+        roster_[part.maker].record.session() == part.session)
+      continue;
+    if (is_made) {
+      --build_->made;
+      part = {part.maker};
+    }
+    if (part.asked) continue;
+    if (!std::ranges::binary_search(workers, part.maker))
+      part.maker = workers[index % workers.size()];
+    const pb::WorkerRecord& maker = roster_[part.maker].record;
+    if (build_->calls[part.maker] < parts_at_once(maker.memory(), maker.threads())) ask(index);
+  }
+  if (build_->made == build_->parts.size()) join();
+}
+
+void HarborBuilder::ask(uint32_t index) {
+  Part& part = build_->parts[index];
+  part.asked = true;
+  part.session = roster_[part.maker].record.session();
+  ++build_->calls[part.maker];
+  pb::Request request;
+  *request.mutable_make_part()->mutable_recipe() = build_->request.recipe();
+  request.mutable_make_part()->set_part(index);
+  context_.endpoint.call(roster_[part.maker].record.address(), std::move(request), kPartTimeout,
+                         build_->lifetime->guard([this, index](pb::Response response) {
+                           Part& answered = build_->parts[index];
+                           --build_->calls[answered.maker];
+                           answered.asked = false;
+                           answered.made = std::move(*response.mutable_data());
+                           if (answered.made.empty()) return note_failure(response.error());
+                           ++build_->made;
+                           build_->failures = 0;
+                         }));
+}
+
+void HarborBuilder::join() {
+  build_->joining = true;
+  context_.runtime.offload(
+      Runtime::Pool::kCompute,
+      [harbor = build_->harbor, parts = build_->parts] {
+        Joined joined;
+        ScenePart whole;
+        for (const Part& part : parts) {
+          whole.join(
+              decode_part(Bytes(part.made.begin(), part.made.end()), "a part of the harbor"));
+          joined.firsts.resize(whole.regions.size(), part.maker);
+        }
+        joined.index = std::make_shared<SceneIndex>(encode_index(harbor.describe(std::move(whole))),
+                                                    "the harbor's index");
+        return joined;
+      },
+      build_->lifetime->guard([this](const Result<Joined>& result) {
+        result.value ? publish(*result.value) : note_failure(result.error);
+      }));
+}
+
+void HarborBuilder::publish(const Joined& joined) {
+  const ByteView blob = joined.index->blob();
+  directory_.store_common(
+      std::make_shared<Bytes>(blob.begin(), blob.end()),
+      build_->lifetime->guard([this, joined](const std::string& error) {
+        if (!error.empty()) return note_failure(error);
+        Result<pb::BlobRef> outcome;
+        try {
+          library_.adopt(joined.index, build_->request.name(), joined.firsts);
+          outcome.value = blob_ref(joined.index->id(), joined.index->blob().size());
+        } catch (const Error& refusal) {
+          outcome.error = refusal.what();
+        }
+        outcomes_[build_->request.recipe().SerializeAsString()] = std::move(outcome);
+        build_.reset();
+      }));
+}
+
+void HarborBuilder::note_failure(const std::string& error) {
+  context_.runtime.warn("making the harbor: {}", error);
+  build_->joining = false;
+  if (context_.runtime.now() < build_->not_before) return;
+  build_->not_before = context_.runtime.now() + 500ms;
+  if (++build_->failures < kMaxFailuresInARow) return;
+  outcomes_[build_->request.recipe().SerializeAsString()] = {std::nullopt,
+                                                             "the harbor cannot be made: " + error};
+  build_.reset();
+}
+
+}  // namespace ferry

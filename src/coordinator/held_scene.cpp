@@ -1,0 +1,178 @@
+#include "coordinator/held_scene.h"
+
+#include <fmt/format.h>
+
+namespace ferry {
+namespace {
+
+constexpr Duration kReportingTime = 2s;
+constexpr size_t kRegionsNamed = 12;
+
+}  // namespace
+
+HeldScene::HeldScene(LeaderContext& context, const Roster& roster, pb::SceneRecord record)
+    : context_(context),
+      roster_(roster),
+      record_(std::move(record)),
+      placement_(decode_placement(record_)),
+      last_whole_(context.runtime.now()),
+      revision_(context.stamp_urgent()) {
+  survey();
+}
+
+void HeldScene::hear(WorkerNumber worker, const pb::SceneReport& report) {
+  std::vector<uint32_t>& whole = whole_[worker];
+  whole.assign(report.whole_regions().begin(), report.whole_regions().end());
+  std::ranges::sort(whole);
+  report.has_common_blobs() ? void(with_common_.insert(worker)) : void(with_common_.erase(worker));
+  stale_ = true;
+}
+
+void HeldScene::forget_worker(WorkerNumber worker) { hear(worker, {}); }
+
+bool HeldScene::is_whole_on(WorkerNumber worker, uint32_t region) const {
+  const auto whole = whole_.find(worker);
+  return whole != whole_.end() && std::ranges::binary_search(whole->second, region);
+}
+
+uint32_t HeldScene::copies_among(std::span<const WorkerNumber> workers) const {
+  if (workers.empty()) return 0;
+  return std::ranges::any_of(
+             workers, [&](WorkerNumber other) { return roster_.are_apart(workers[0], other); })
+             ? 2
+             : 1;
+}
+
+void HeldScene::review() {
+  const Instant now = context_.runtime.now();
+  if (is_whole()) last_whole_ = now;
+  const bool wanting = short_of_copies_ > 0 && now - last_survey_ >= 1s;
+  if (!stale_ && !wanting && roster_revision_ == roster_.revision()) return;
+  if (record_.state() != pb::SceneRecord::UPLOADING) mend(true);
+  survey();
+  if (record_.state() == pb::SceneRecord::COPYING && short_of_copies_ == 0 &&
+      common_copies_ >= roster_.copies()) {
+    record_.set_state(pb::SceneRecord::HELD);
+    record_.set_was_held(true);
+    save();
+  }
+}
+
+void HeldScene::mend(bool wait_for_the_absent) {
+  bool changed = false;
+  for (uint32_t region = 0; region < placement_.size(); ++region) {
+    changed |= mend_holders(placement_[region], region, roster_, wait_for_the_absent,
+                            [&](WorkerNumber worker) { return is_whole_on(worker, region); });
+  }
+  if (!changed) return;
+  encode_placement(placement_, record_);
+  revision_ = context_.stamp_urgent();
+  save();
+}
+
+void HeldScene::survey() {
+  stale_ = false;
+  roster_revision_ = roster_.revision();
+  last_survey_ = context_.runtime.now();
+  lost_.clear();
+  short_of_copies_ = 0;
+  std::vector<WorkerNumber> servers;
+  Holders good;
+  for (uint32_t region = 0; region < placement_.size(); ++region) {
+    good = placement_[region];
+    std::erase_if(good, [&](WorkerNumber worker) {
+      return !roster_.is_up(worker) || !is_whole_on(worker, region);
+    });
+    servers.push_back(good.empty() ? kNoWorker : good[0]);
+    if (good.empty()) lost_.push_back(region);
+    if (copies_among(good) < roster_.copies()) ++short_of_copies_;
+  }
+  good.assign(with_common_.begin(), with_common_.end());
+  std::erase_if(good, [&](WorkerNumber worker) { return !roster_.is_up(worker); });
+  common_copies_ = copies_among(good);
+  if (traced_ && servers != servers_) revision_ = context_.stamp_urgent();
+  servers_ = std::move(servers);
+}
+
+void HeldScene::replace_absent_holders() {
+  mend(false);
+  stale_ = true;
+}
+
+void HeldScene::await_copies() {
+  if (record_.state() == pb::SceneRecord::COPYING) return;
+  record_.set_state(pb::SceneRecord::COPYING);
+  revision_ = context_.stamp_urgent();
+  stale_ = true;
+  save();
+}
+
+void HeldScene::set_name(const std::string& name) {
+  if (name == record_.name()) return;
+  record_.set_name(name);
+  save();
+}
+
+void HeldScene::set_traced(bool traced) {
+  if (std::exchange(traced_, traced) != traced) revision_ = context_.stamp_urgent();
+}
+
+void HeldScene::save() {
+  context_.election.write({{kPrefix + record_.index().id(), record_.SerializeAsString()}}, [] {});
+}
+
+bool HeldScene::is_missing_blobs() const {
+  return !is_whole() && context_.runtime.now() - last_whole_ >= kReportingTime;
+}
+
+std::string HeldScene::describe_loss() const {
+  const std::string remedy = "the job resumes when a copy is back, or the scene is pushed again";
+  if (lost_.empty())
+    return fmt::format("no worker that is up has the index and images of scene {}; {}",
+                       record_.name(), remedy);
+  std::set<std::string> machines;
+  for (const uint32_t region : lost_) {
+    for (size_t i = 0; i < min<size_t>(2, placement_[region].size()); ++i) {
+      const Roster::Member& member = roster_[placement_[region][i]];
+      machines.insert(fmt::format("{} ({})", member.record.name(),
+                                  member.up ? "up, but its copy is gone" : "down"));
+    }
+  }
+  const size_t named = min(kRegionsNamed, lost_.size());
+  return fmt::format("scene {} has no copy of region{} {}{}, which {} on {}; {}", record_.name(),
+                     lost_.size() > 1 ? "s" : "", fmt::join(std::span(lost_).first(named), ", "),
+                     named < lost_.size() ? fmt::format(" and {} more", lost_.size() - named) : "",
+                     lost_.size() > 1 ? "were" : "was", fmt::join(machines, ", "), remedy);
+}
+
+pb::SceneInfo HeldScene::info() const {
+  pb::SceneInfo info;
+  info.set_id(record_.index().id());
+  info.set_name(record_.name());
+  info.set_held(is_held());
+  const double missing = static_cast<double>(lost_.size() + short_of_copies_) /
+                         static_cast<double>(2 * placement_.size() + 1);
+  info.set_progress(is_held() ? 1 : min(0.99, 1 - missing));
+  info.set_copies(roster_.copies());
+  info.set_regions(record_.regions());
+  info.set_lost_regions(static_cast<uint32_t>(lost_.size()));
+  info.set_regions_short_of_copies(short_of_copies_);
+  info.set_triangles(record_.triangles());
+  info.set_geometry_bytes(record_.geometry_bytes());
+  info.set_texture_bytes(record_.texture_bytes());
+  return info;
+}
+
+pb::ScenePlan HeldScene::plan_for(WorkerNumber worker) const {
+  pb::ScenePlan plan;
+  *plan.mutable_index() = record_.index();
+  *plan.mutable_images() = record_.images();
+  plan.set_repair(record_.state() != pb::SceneRecord::UPLOADING);
+  for (uint32_t region = 0; region < placement_.size(); ++region) {
+    if (std::ranges::count(placement_[region], worker) > 0) plan.add_regions(region);
+  }
+  if (traced_) plan.mutable_servers()->Add(servers_.begin(), servers_.end());
+  return plan;
+}
+
+}  // namespace ferry

@@ -1,0 +1,70 @@
+#pragma once
+
+#include <set>
+
+#include "coordinator/placement.h"
+
+namespace ferry {
+
+// The leader's view of one scene: where each region should be, where it really is, and so who takes
+// its rays. A region is served only by a worker that is up and has reported every blob of it.
+class HeldScene {
+ public:
+  static constexpr const char* kPrefix = "scenes/";
+
+  HeldScene(LeaderContext& context, const Roster& roster, pb::SceneRecord record);
+
+  void hear(WorkerNumber worker, const pb::SceneReport& report);
+  void forget_worker(WorkerNumber worker);
+  // Chooses servers, replaces lost holders, and notices when the scene has become held.
+  void review();
+
+  // A client has the blobs at hand, so there is no reason to wait for holders that are down.
+  void replace_absent_holders();
+  // Moves to COPYING, from which `review` goes on to HELD.
+  void await_copies();
+  void set_name(const std::string& name);
+  void set_traced(bool traced);
+
+  const pb::SceneRecord& record() const { return record_; }
+  const Holders& holders(uint32_t region) const { return placement_[region]; }
+  // Every blob has a copy that is up.
+  bool is_whole() const { return lost_.empty() && common_copies_ > 0; }
+  bool is_held() const { return record_.state() == pb::SceneRecord::HELD && is_whole(); }
+  // Not whole, and for longer than workers take to report.
+  bool is_missing_blobs() const;
+  const std::vector<uint32_t>& lost_regions() const { return lost_; }
+  std::string describe_loss() const;
+  pb::SceneInfo info() const;
+
+  uint64_t revision() const { return revision_; }
+  pb::ScenePlan plan_for(WorkerNumber worker) const;
+
+ private:
+  bool is_whole_on(WorkerNumber worker, uint32_t region) const;
+  uint32_t copies_among(std::span<const WorkerNumber> workers) const;
+  void mend(bool wait_for_the_absent);
+  void survey();
+  void save();
+
+  LeaderContext& context_;
+  const Roster& roster_;
+  pb::SceneRecord record_;
+  Placement placement_;
+  std::map<WorkerNumber, std::vector<uint32_t>> whole_;  // Sorted.
+  std::set<WorkerNumber> with_common_;
+
+  std::vector<WorkerNumber> servers_;
+  std::vector<uint32_t> lost_;
+  uint32_t short_of_copies_ = 0;
+  uint32_t common_copies_ = 0;
+  Instant last_whole_;
+  bool traced_ = false;
+
+  bool stale_ = true;
+  uint64_t roster_revision_ = 0;
+  Instant last_survey_;
+  uint64_t revision_;
+};
+
+}  // namespace ferry

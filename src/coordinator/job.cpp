@@ -1,0 +1,238 @@
+#include "coordinator/job.h"
+
+#include "shading/shot_json.h"
+
+namespace ferry {
+namespace {
+
+constexpr Duration kRecordPeriod = 500ms;
+constexpr Duration kPublishPeriod = 100ms;
+constexpr Duration kBlobPatience = 5s;
+
+}  // namespace
+
+Job::Job(LeaderContext& context, const Roster& roster, const HeldScene& scene,
+         const pb::JobRecord& record, const pb::CountsRecord& counts)
+    : context_(context),
+      roster_(roster),
+      scene_(scene),
+      id_(job_id(record)),
+      shot_(parse_shot(record.bare_shot(), "a job's record")),
+      record_(record),
+      intended_(record),
+      film_(roster, film_tiles(shot_), shot_.samples,
+            {counts.samples().begin(), counts.samples().end()}),
+      revision_(context.stamp_urgent()) {}
+
+void Job::hear(WorkerNumber worker, const pb::JobReport& report) {
+  film_.hear(worker, report);
+  unpublished_ = unrecorded_ = true;
+  if (report.counters().cpu_microseconds() > 0)
+    counters_[{worker, roster_[worker].record.session()}] = report.counters();
+  if (report.waiting_for().empty()) {
+    stuck_.erase(worker);
+  } else {
+    stuck_.try_emplace(worker, report.waiting_for(), context_.runtime.now());
+  }
+  if (!report.failure().empty()) end(pb::JobRecord::FAILED, report.failure());
+}
+
+void Job::forget_worker(WorkerNumber worker) { hear(worker, {}); }
+
+void Job::review() {
+  const Instant now = context_.runtime.now();
+  bool urgent = false;
+  if (std::exchange(roster_revision_, roster_.revision()) != roster_.revision()) {
+    mend_until_ = now + kRepairDelay + 2s;
+    last_mend_ = {};
+    unpublished_ = unrecorded_ = urgent = true;
+  }
+  // A worker that has come gets a patch. When one goes, only its own tiles move.
+  if (tracing_ && !std::ranges::includes(dealt_to_, roster_.writable())) {
+    film_.deal();
+    last_mend_ = {};
+    unpublished_ = urgent = true;
+  }
+  dealt_to_ = tracing_ ? roster_.writable() : std::vector<WorkerNumber>{};
+  if ((tracing_ || film_.is_started()) &&
+      (last_mend_ == Instant{} || (now < mend_until_ && now - last_mend_ >= 1s))) {
+    last_mend_ = now;
+    if (film_.mend(!tracing_)) unpublished_ = urgent = true;
+  }
+
+  if (unpublished_ && (urgent || now - last_published_ >= kPublishPeriod)) {
+    film_.publish();
+    lacks_final_states_ = !film_.has_every_final_state();
+    unpublished_ = false;
+    last_published_ = now;
+    revision_ = urgent ? context_.stamp_urgent() : context_.stamp();
+  }
+  notice_missing_blobs();
+  if (unrecorded_ && !recording_) record_counts();
+}
+
+// The first preview and the last count are what an artist waits for, so they do not wait their
+// turn.
+void Job::record_counts() {
+  std::vector<uint32_t> counts = film_.recordable();
+  unrecorded_ = counts != film_.recorded();
+  if (!unrecorded_) return;
+  const uint32_t least = std::ranges::min(counts);
+  const bool previewed = least > 0 && intended_.previewed_at() == 0;
+  const bool done = least == shot_.samples;
+  if (!previewed && !done && context_.runtime.now() - last_recorded_ < kRecordPeriod) return;
+
+  if (previewed) intended_.set_previewed_at(context_.runtime.unix_seconds());
+  if (done && intended_.ending() == pb::JobRecord::NONE) {
+    intended_.set_ending(pb::JobRecord::DONE);
+    intended_.set_ended_at(context_.runtime.unix_seconds());
+  }
+  unrecorded_ = false;
+  recording_ = true;
+  last_recorded_ = context_.runtime.now();
+  save(std::move(counts));
+}
+
+void Job::save(std::optional<std::vector<uint32_t>> counts) {
+  Election::Writes writes = {{record_key(record_.number()), intended_.SerializeAsString()}};
+  if (counts) {
+    pb::CountsRecord recorded;
+    recorded.mutable_samples()->Add(counts->begin(), counts->end());
+    writes[counts_key(record_.number())] = recorded.SerializeAsString();
+  }
+  context_.election.write(std::move(writes),
+                          lifetime_.guard([this, record = intended_, counts]() mutable {
+                            record_ = std::move(record);
+                            if (!counts) return;
+                            film_.set_recorded(std::move(*counts));
+                            lacks_final_states_ = !film_.has_every_final_state();
+                            recording_ = false;
+                            unpublished_ = true;
+                          }));
+}
+
+void Job::end(pb::JobRecord::Ending ending, const std::string& failure) {
+  if (intended_.ending() != pb::JobRecord::NONE) return;
+  intended_.set_ending(ending);
+  intended_.set_failure(failure.substr(0, 1000));
+  intended_.set_ended_at(context_.runtime.unix_seconds());
+  save(std::nullopt);
+}
+
+// A job whose shot cannot be found makes way for others, and is tried again now and then.
+void Job::notice_missing_blobs() {
+  const Instant now = context_.runtime.now();
+  for (const auto& [worker, stuck] : stuck_) {
+    if (!roster_.is_up(worker) || now - stuck.second < kBlobPatience) continue;
+    missing_blob_ = stuck.first;
+    next_try_ = now + kBlobPatience;
+  }
+  if (now < next_try_) stuck_.clear();
+  if (stuck_.empty() && now > next_try_ + 2s) missing_blob_.clear();
+}
+
+bool Job::needs_tracing() const {
+  return !has_ended() || (record_.ending() == pb::JobRecord::DONE && lacks_final_states_);
+}
+
+std::string Job::obstacle() const {
+  if (record_.kernel() != context_.farm.kernel())
+    return "it has lost tiles that only the version of Ferry that rendered it could trace again";
+  if (!scene_.is_whole())
+    return scene_.is_missing_blobs() ? scene_.describe_loss() : "waiting for the workers to report";
+  if (roster_.writable().empty()) return "no worker is up that can write to its disk";
+  if (context_.runtime.now() < next_try_) return describe_missing_blob();
+  return {};
+}
+
+void Job::set_tracing(bool tracing, std::string waiting_for) {
+  waiting_for_ = std::move(waiting_for);
+  if (std::exchange(tracing_, tracing) != tracing) revision_ = context_.stamp_urgent();
+}
+
+pb::JobInfo Job::info(bool in_detail) const {
+  pb::JobInfo info;
+  info.set_job(record_.number());
+  info.set_reason(record_.ending() == pb::JobRecord::FAILED ? record_.failure()
+                  : needs_tracing()                         ? waiting_for_
+                                                            : "");
+  info.set_progress(film_.progress());
+  const bool paused = scene_.is_missing_blobs() || !missing_blob_.empty() ||
+                      (scene_.is_whole() && roster_.writable().empty());
+  switch (record_.ending()) {
+    case pb::JobRecord::DONE: info.set_state(pb::JobInfo::DONE); break;
+    case pb::JobRecord::CANCELLED: info.set_state(pb::JobInfo::CANCELLED); break;
+    case pb::JobRecord::FAILED: info.set_state(pb::JobInfo::FAILED); break;
+    default:
+      info.set_state(paused ? pb::JobInfo::PAUSED
+                     : tracing_ || (!scene_.is_whole() && film_.is_started())
+                         ? pb::JobInfo::RUNNING
+                         : pb::JobInfo::QUEUED);
+      if (paused) info.set_reason(missing_blob_.empty() ? obstacle() : describe_missing_blob());
+  }
+  info.set_artist(record_.artist());
+  info.set_priority(record_.priority());
+  info.set_scene(record_.scene());
+  info.set_scene_name(scene_.record().name());
+  info.set_samples(shot_.samples);
+  info.set_least_samples(std::ranges::min(film_.recorded()));
+  info.set_paths(shot_.window().area() * shot_.samples);
+  info.set_submitted_at(record_.submitted_at());
+  info.set_previewed_at(record_.previewed_at());
+  info.set_ended_at(record_.ended_at());
+  if (!in_detail) return info;
+
+  info.set_bare_shot(record_.bare_shot());
+  info.mutable_counts()->Add(film_.recorded().begin(), film_.recorded().end());
+  for (const uint32_t tile : film_.lost_tiles()) info.add_lost_tiles(tile);
+  if (info.reason().empty() && !info.lost_tiles().empty()) {
+    info.set_reason(fmt::format("{} tiles have lost both their copies{}", info.lost_tiles_size(),
+                                needs_tracing() ? ", and are being traced again" : ""));
+  }
+  if (needs_tracing() && scene_.is_missing_blobs())
+    info.mutable_lost_regions()->Add(scene_.lost_regions().begin(), scene_.lost_regions().end());
+  add_counters(info);
+  return info;
+}
+
+std::string Job::describe_missing_blob() const {
+  return fmt::format(
+      "no worker that is up has blob {}, which the job needs; it resumes when a copy is back, or "
+      "the same shot is submitted again",
+      missing_blob_);
+}
+
+void Job::add_counters(pb::JobInfo& info) const {
+  pb::JobCounters& total = *info.mutable_counters();
+  const google::protobuf::Reflection& fields = *pb::JobCounters::GetReflection();
+  std::map<WorkerNumber, uint64_t> cpu;
+  uint64_t peak = 0;
+  for (const auto& [life, counters] : counters_) {
+    for (int i = 0; i < pb::JobCounters::descriptor()->field_count(); ++i) {
+      const auto* field = pb::JobCounters::descriptor()->field(i);
+      fields.SetUInt64(&total, field,
+                       fields.GetUInt64(total, field) + fields.GetUInt64(counters, field));
+    }
+    cpu[life.first] += counters.cpu_microseconds();
+    peak = max(peak, counters.peak_bytes());
+  }
+  total.set_peak_bytes(peak);
+  for (const auto& entry : cpu) {
+    const double share = static_cast<double>(entry.second * cpu.size()) /
+                         static_cast<double>(total.cpu_microseconds());
+    info.set_busiest_over_mean(max(info.busiest_over_mean(), share));
+  }
+}
+
+pb::JobPlan Job::plan_for(WorkerNumber worker) const {
+  pb::JobPlan plan;
+  plan.set_job(id_);
+  plan.set_scene(record_.scene());
+  *plan.mutable_shot() = record_.shot();
+  *plan.mutable_images() = record_.images();
+  plan.set_tracing(tracing_);
+  film_.plan_for(worker, plan);
+  return plan;
+}
+
+}  // namespace ferry

@@ -1,0 +1,85 @@
+#pragma once
+
+#include "coordinator/film_ledger.h"
+#include "coordinator/held_scene.h"
+
+namespace ferry {
+
+// One acknowledged job, at the leader. Clients are shown only what etcd already has: the counts and
+// the ending change here when their write has landed, and not before.
+class Job {
+ public:
+  static constexpr const char* kPrefix = "jobs/";
+  static std::string record_key(uint32_t number) {
+    return fmt::format("{}{:010}", kPrefix, number);
+  }
+  static std::string counts_key(uint32_t number) { return fmt::format("counts/{:010}", number); }
+
+  Job(LeaderContext& context, const Roster& roster, const HeldScene& scene,
+      const pb::JobRecord& record, const pb::CountsRecord& counts);
+
+  void hear(WorkerNumber worker, const pb::JobReport& report);
+  void forget_worker(WorkerNumber worker);
+  // Keeps the tiles with keepers that can serve, records new counts, and ends the job when they are
+  // final.
+  void review();
+
+  // It is unfinished, or is done and has lost tiles that must be traced again.
+  bool needs_tracing() const;
+  // Why it could not be traced even on an idle farm, or nothing.
+  std::string obstacle() const;
+  // `waiting_for` is why a job that needs tracing is not being traced.
+  void set_tracing(bool tracing, std::string waiting_for);
+  // The first ending stands.
+  void end(pb::JobRecord::Ending ending, const std::string& failure);
+
+  JobId id() const { return id_; }
+  const pb::JobRecord& record() const { return record_; }
+  const FilmLedger& film() const { return film_; }
+  bool is_tracing() const { return tracing_; }
+  bool has_ended() const { return record_.ending() != pb::JobRecord::NONE; }
+  pb::JobInfo info(bool in_detail) const;
+
+  uint64_t revision() const { return revision_; }
+  pb::JobPlan plan_for(WorkerNumber worker) const;
+
+ private:
+  void record_counts();
+  void save(std::optional<std::vector<uint32_t>> counts);
+  void notice_missing_blobs();
+  std::string describe_missing_blob() const;
+  void add_counters(pb::JobInfo& info) const;
+
+  LeaderContext& context_;
+  const Roster& roster_;
+  const HeldScene& scene_;
+  const JobId id_;
+  const Shot shot_;  // Without its lights.
+  pb::JobRecord record_;
+  pb::JobRecord intended_;  // The record once all the writes under way have landed.
+  FilmLedger film_;
+
+  bool tracing_ = false;
+  bool lacks_final_states_ = false;
+  std::string waiting_for_;
+  std::map<std::pair<WorkerNumber, uint32_t>, pb::JobCounters> counters_;  // By worker and session.
+
+  // Workers that cannot find one of the job's own blobs, and since when.
+  std::map<WorkerNumber, std::pair<std::string, Instant>> stuck_;
+  std::string missing_blob_;
+  Instant next_try_;
+
+  std::vector<WorkerNumber> dealt_to_;
+  uint64_t roster_revision_ = 0;
+  Instant mend_until_;
+  Instant last_mend_;
+  bool unpublished_ = true;
+  bool unrecorded_ = true;
+  bool recording_ = false;
+  Instant last_published_;
+  Instant last_recorded_;
+  uint64_t revision_;
+  Lifetime lifetime_;
+};
+
+}  // namespace ferry

@@ -1,0 +1,141 @@
+#include "coordinator/job_board.h"
+
+namespace ferry {
+namespace {
+
+constexpr size_t kMaxTracedJobs = 3;
+// A burst of short jobs must not push an image out before its artist has had time to fetch it.
+constexpr double kLeastKeptSeconds = 3600;
+constexpr size_t kBurstFactor = 8;
+
+}  // namespace
+
+uint64_t frame_memory(const Roster& roster) {
+  uint64_t least = std::numeric_limits<uint64_t>::max();
+  for (const WorkerNumber worker : roster.up()) least = min(least, roster[worker].budget().frames);
+  return least;
+}
+
+JobBoard::JobBoard(LeaderContext& context, const Roster& roster, SceneLibrary& library,
+                   const Election::Entries& entries)
+    : context_(context), roster_(roster), library_(library) {
+  for (const pb::JobRecord& record : parse_records<pb::JobRecord>(entries, Job::kPrefix)) {
+    const auto counts = parse_records<pb::CountsRecord>(entries, Job::counts_key(record.number()));
+    numbers_by_key_[record.request_key()] = record.number();
+    put_on_board(record, counts.empty() ? pb::CountsRecord() : counts[0]);
+  }
+}
+
+void JobBoard::put_on_board(const pb::JobRecord& record, const pb::CountsRecord& counts) {
+  jobs_.try_emplace(record.number(), context_, roster_, library_.scenes().at(record.scene()),
+                    record, counts);
+  context_.catalog_revision = context_.stamp_urgent();
+}
+
+Job& JobBoard::find(uint32_t number) {
+  if (const auto found = jobs_.find(number); found != jobs_.end()) return found->second;
+  if (number > 0 && number < context_.farm.next_job())
+    throw NotFound("job {} has expired: the farm keeps only the latest images", number);
+  throw NotFound("the farm has no job {}", number);
+}
+
+std::optional<uint32_t> JobBoard::number_for(const std::string& request_key) const {
+  const auto found = numbers_by_key_.find(request_key);
+  return found == numbers_by_key_.end() ? std::nullopt : std::optional(found->second);
+}
+
+void JobBoard::check_room() const {
+  const size_t unfinished = being_recorded_ + std::ranges::count_if(jobs_, [](const auto& entry) {
+                              return !entry.second.has_ended();
+                            });
+  if (unfinished >= context_.options.max_waiting_jobs) {
+    throw RefusedForNow(
+        "the farm has {} unfinished jobs, which is its limit; try again when some have ended",
+        unfinished);
+  }
+}
+
+uint32_t JobBoard::add(pb::JobRecord record) {
+  check_room();
+  record.set_number(context_.farm.next_job());
+  record.set_kernel(context_.farm.kernel());
+  record.set_submitted_at(context_.runtime.unix_seconds());
+  context_.farm.set_next_job(record.number() + 1);
+  numbers_by_key_[record.request_key()] = record.number();
+  ++being_recorded_;
+  context_.election.write({{kFarmKey, context_.farm.SerializeAsString()},
+                           {Job::record_key(record.number()), record.SerializeAsString()}},
+                          [this, record] {
+                            --being_recorded_;
+                            put_on_board(record, {});
+                          });
+  return record.number();
+}
+
+void JobBoard::review(bool hold_new) {
+  expire();
+  schedule(hold_new);
+  for (auto& entry : jobs_) entry.second.review();
+}
+
+bool JobBoard::is_idle() const {
+  return std::ranges::none_of(jobs_, [](const auto& entry) { return entry.second.is_tracing(); });
+}
+
+void JobBoard::schedule(bool hold_new) {
+  std::vector<Job*> line;
+  for (auto& [number, job] : jobs_) {
+    const std::string obstacle = job.needs_tracing() ? job.obstacle() : "";
+    job.needs_tracing() && obstacle.empty() ? line.push_back(&job)
+                                            : job.set_tracing(false, obstacle);
+  }
+  std::ranges::sort(line, {}, [](const Job* job) {
+    return std::tuple(!job->is_tracing(), -int64_t{job->record().priority()},
+                      job->record().number());
+  });
+
+  // Nothing overtakes a job that has to wait, so a job on another scene is never starved.
+  size_t traced = 0;
+  uint64_t frame_bytes = 0;
+  for (size_t place = 0; place < line.size(); ++place) {
+    Job& job = *line[place];
+    frame_bytes += job.record().frame_bytes();
+    const bool fits = place == 0 || (place < kMaxTracedJobs &&
+                                     job.record().scene() == line[0]->record().scene() &&
+                                     frame_bytes <= frame_memory(roster_));
+    if (job.is_tracing() || (fits && !hold_new && traced == place)) {
+      job.set_tracing(true, "");
+      ++traced;
+    } else {
+      job.set_tracing(false, place == 0 ? "the workers are generating a scene"
+                                        : fmt::format("{} job{} ahead of it", place,
+                                                      place == 1 ? " is" : "s are"));
+    }
+  }
+  for (auto& [id, scene] : library_.scenes())
+    scene.set_traced(traced > 0 && id == line[0]->record().scene());
+}
+
+void JobBoard::expire() {
+  std::vector<const Job*> ended;
+  for (const auto& entry : jobs_) {
+    if (entry.second.has_ended()) ended.push_back(&entry.second);
+  }
+  if (ended.size() <= context_.options.kept_jobs) return;
+  const pb::JobRecord oldest = (*std::ranges::min_element(ended, {}, [](const Job* job) {
+                                 return job->record().ended_at();
+                               }))->record();
+  const bool recent = context_.runtime.unix_seconds() - oldest.ended_at() < kLeastKeptSeconds;
+  if (recent && ended.size() <= kBurstFactor * context_.options.kept_jobs) return;
+
+  // Workers drop its tiles when it leaves the catalog. If the erasure is then lost with this term,
+  // the next leader finds a job with no tiles, and expires it in the same way.
+  jobs_.erase(oldest.number());
+  numbers_by_key_.erase(oldest.request_key());
+  context_.catalog_revision = context_.stamp();
+  context_.election.write({{Job::record_key(oldest.number()), std::nullopt},
+                           {Job::counts_key(oldest.number()), std::nullopt}},
+                          [] {});
+}
+
+}  // namespace ferry

@@ -1,0 +1,162 @@
+#include "coordinator/leader.h"
+
+namespace ferry {
+namespace {
+
+constexpr Duration kTick = 20ms;
+constexpr Duration kSettlingTime = 3s;
+constexpr uint64_t kMaxPlanBacklog = 16 * kMegabyte;
+
+// A farm takes this program's kernel only while no job is unfinished, so no image mixes two.
+pb::FarmRecord farm_record(const CoordinatorOptions& options, Runtime& runtime,
+                           const Election::Entries& entries) {
+  pb::FarmRecord farm;
+  farm.set_id(runtime.random());
+  farm.set_next_job(1);
+  for (const pb::FarmRecord& recorded : parse_records<pb::FarmRecord>(entries, kFarmKey))
+    farm = recorded;
+  const auto jobs = parse_records<pb::JobRecord>(entries, Job::kPrefix);
+  if (std::ranges::count(jobs, pb::JobRecord::NONE, &pb::JobRecord::ending) == 0)
+    farm.set_kernel(options.kernel);
+  return farm;
+}
+
+}  // namespace
+
+Leader::Leader(const CoordinatorOptions& options, Runtime& runtime, Endpoint& endpoint,
+               Election& election, const Election::Entries& entries)
+    : context_{options, runtime, endpoint, election, farm_record(options, runtime, entries)},
+      roster_(context_, entries, [this](WorkerNumber worker) { forget_worker(worker); }),
+      directory_(context_, roster_),
+      library_(context_, roster_, directory_, entries),
+      builder_(context_, roster_, directory_, library_),
+      board_(context_, roster_, library_, entries),
+      desk_(context_, roster_, directory_, library_, builder_, board_),
+      elected_at_(runtime.now()) {
+  election.write({{kFarmKey, context_.farm.SerializeAsString()}},
+                 [this] { farm_recorded_ = true; });
+  lifetime_.every(runtime, kTick, [this] { tick(); });
+}
+
+void Leader::hear(const Address& from, const pb::Heartbeat& heartbeat) {
+  Roster::Member* member = nullptr;
+  try {
+    member = roster_.hear(heartbeat);
+  } catch (const BadInput& refusal) {
+    pb::Envelope envelope;
+    envelope.mutable_plan()->set_term(context_.election.term());
+    envelope.mutable_plan()->set_incarnation(heartbeat.worker().incarnation());
+    envelope.mutable_plan()->set_refusal(refusal.what());
+    context_.endpoint.notify(from, std::move(envelope));
+  }
+  if (member == nullptr) return;
+
+  // A plan that was sent before the last heartbeat, and has still not been applied, was lost.
+  const bool in_term = heartbeat.term() == context_.election.term();
+  const uint64_t applied = in_term ? heartbeat.revision() : 0;
+  if (applied < member->expected) member->sent = applied;
+  member->expected = member->sent;
+  if (in_term && heartbeat.since() <= member->reported && heartbeat.sequence() > member->reported)
+    take_reports(*member, heartbeat);
+  send_plan(*member);
+}
+
+void Leader::take_reports(Roster::Member& member, const pb::Heartbeat& heartbeat) {
+  const auto worker = static_cast<WorkerNumber>(member.record.number());
+  member.reported = heartbeat.sequence();
+  for (const pb::SceneReport& report : heartbeat.scenes()) {
+    const auto scene = library_.scenes().find(report.scene());
+    if (scene != library_.scenes().end()) scene->second.hear(worker, report);
+  }
+  for (const pb::JobReport& report : heartbeat.jobs()) {
+    const auto job = board_.jobs().find(job_number(report.job()));
+    if (job != board_.jobs().end() && job->second.id() == report.job())
+      job->second.hear(worker, report);
+  }
+}
+
+void Leader::forget_worker(WorkerNumber worker) {
+  directory_.forget_worker(worker);
+  for (auto& entry : library_.scenes()) entry.second.forget_worker(worker);
+  for (auto& entry : board_.jobs()) entry.second.forget_worker(worker);
+}
+
+void Leader::serve(const pb::Request& request, const Endpoint::Respond& respond) {
+  if (!request.has_locate_blobs()) throw BadInput("a leader does not answer such a call");
+  directory_.serve(request.locate_blobs(), respond);
+}
+
+void Leader::handle(const pb::ApiRequest& request, const Reply& reply) {
+  settled_ ? desk_.handle(request, reply)
+           : reply.try_again("the new leader is waiting for the workers to report");
+}
+
+bool Leader::settle() {
+  bool all_reported = true;
+  for (size_t worker = 0; worker < roster_.size(); ++worker) {
+    const Roster::Member& member = roster_[static_cast<WorkerNumber>(worker)];
+    all_reported = all_reported && member.up && member.reported > 0;
+  }
+  return farm_recorded_ && (all_reported || context_.runtime.now() - elected_at_ >= kSettlingTime);
+}
+
+void Leader::tick() {
+  roster_.review();
+  if (std::exchange(roster_revision_, roster_.revision()) != roster_.revision())
+    hang_up_on_the_lost();
+  settled_ = settled_ || settle();
+  if (!settled_) return;
+
+  for (auto& entry : library_.scenes()) entry.second.review();
+  board_.review(builder_.wants_the_farm());
+  builder_.review(board_.is_idle());
+  for (const WorkerNumber worker : roster_.up()) {
+    if (roster_[worker].sent < context_.urgent_revision) send_plan(roster_[worker]);
+  }
+}
+
+void Leader::hang_up_on_the_lost() {
+  std::erase_if(in_touch_, [&](const auto& entry) {
+    const bool lost =
+        !roster_.is_up(entry.first) || roster_[entry.first].record.session() != entry.second.second;
+    if (lost) context_.endpoint.hang_up(entry.second.first);
+    return lost;
+  });
+  for (const WorkerNumber worker : roster_.up()) {
+    in_touch_[worker] = {roster_[worker].record.address(), roster_[worker].record.session()};
+  }
+}
+
+void Leader::send_plan(Roster::Member& member) {
+  const Address& address = member.record.address();
+  if (context_.endpoint.transport().backlog(address) > kMaxPlanBacklog) return;
+  pb::Envelope envelope;
+  pb::Plan& plan = *envelope.mutable_plan();
+  plan.set_term(context_.election.term());
+  plan.set_incarnation(member.record.incarnation());
+  plan.set_acknowledged(member.reported);
+  if (settled_ && member.recorded && member.sent < context_.revision) {
+    const auto worker = static_cast<WorkerNumber>(member.record.number());
+    const uint64_t since = std::exchange(member.sent, context_.revision);
+    plan.set_since(since);
+    plan.set_revision(context_.revision);
+    plan.set_farm(context_.farm.id());
+    plan.set_number(worker);
+    plan.set_session(member.record.session());
+    if (roster_.revision() > since) *plan.mutable_crew() = roster_.crew();
+    pb::Catalog catalog;
+    catalog.set_next_job(context_.farm.next_job());
+    for (const auto& [id, scene] : library_.scenes()) {
+      catalog.add_scenes(id);
+      if (scene.revision() > since) *plan.add_scenes() = scene.plan_for(worker);
+    }
+    for (const auto& [number, job] : board_.jobs()) {
+      catalog.add_jobs(job.id());
+      if (job.revision() > since) *plan.add_jobs() = job.plan_for(worker);
+    }
+    if (context_.catalog_revision > since) *plan.mutable_catalog() = std::move(catalog);
+  }
+  context_.endpoint.notify(address, std::move(envelope));
+}
+
+}  // namespace ferry

@@ -1,0 +1,44 @@
+#pragma once
+
+#include "coordinator/front_desk.h"
+
+namespace ferry {
+
+// One term of leadership. It starts from what etcd holds and what the workers report, and from then
+// on compares how things are with how they should be, many times a second. It never touches a ray,
+// so the workers go on tracing while there is no leader.
+class Leader {
+ public:
+  Leader(const CoordinatorOptions& options, Runtime& runtime, Endpoint& endpoint,
+         Election& election, const Election::Entries& entries);
+
+  void hear(const Address& from, const pb::Heartbeat& heartbeat);
+  void serve(const pb::Request& request, const Endpoint::Respond& respond);
+  void handle(const pb::ApiRequest& request, const Reply& reply);
+
+ private:
+  void take_reports(Roster::Member& member, const pb::Heartbeat& heartbeat);
+  void forget_worker(WorkerNumber worker);
+  bool settle();
+  void tick();
+  void hang_up_on_the_lost();
+  void send_plan(Roster::Member& member);
+
+  LeaderContext context_;
+  Roster roster_;
+  BlobDirectory directory_;
+  SceneLibrary library_;
+  HarborBuilder builder_;
+  JobBoard board_;
+  FrontDesk desk_;
+
+  // Until the workers have had time to report, it neither plans nor answers.
+  bool settled_ = false;
+  bool farm_recorded_ = false;
+  Instant elected_at_;
+  std::map<WorkerNumber, std::pair<Address, uint32_t>> in_touch_;  // With each one's session.
+  uint64_t roster_revision_ = 0;
+  Lifetime lifetime_;
+};
+
+}  // namespace ferry

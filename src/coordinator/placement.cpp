@@ -1,0 +1,180 @@
+#include "coordinator/placement.h"
+
+#include <set>
+
+namespace ferry {
+namespace {
+
+constexpr size_t kMaxHolders = 4;
+// A worker's regions go to their second holders in this many runs, if it has that many peers.
+constexpr size_t kSecondRuns = 32;
+// Left free on every disk, for tiles and repairs.
+constexpr uint64_t kDiskReserve = 64 * kMegabyte;
+
+std::vector<WorkerNumber> deal_runs(const SceneIndex& scene, const Roster& roster) {
+  const std::vector<WorkerNumber>& workers = roster.writable();
+  const auto weight = [&](WorkerNumber worker) {
+    return static_cast<double>(roster[worker].budget().scene);
+  };
+  double total_weight = 0;
+  double total_bytes = 0;
+  for (const WorkerNumber worker : workers) total_weight += weight(worker);
+  for (const auto& region : scene.regions()) total_bytes += static_cast<double>(region.bytes);
+
+  std::vector<WorkerNumber> firsts;
+  size_t turn = 0;
+  double dealt = 0;
+  double reach = weight(workers[0]);
+  for (const auto& region : scene.regions()) {
+    const auto bytes = static_cast<double>(region.bytes);
+    while (turn + 1 < workers.size() && (dealt + bytes / 2) / total_bytes > reach / total_weight) {
+      reach += weight(workers[++turn]);
+    }
+    firsts.push_back(workers[turn]);
+    dealt += bytes;
+  }
+  return firsts;
+}
+
+// How many of these count as separate copies, up to two, and the place of the last that counts.
+std::pair<uint32_t, size_t> count_copies(const Holders& holders, const Roster& roster,
+                                         const std::function<bool(WorkerNumber)>& counts) {
+  const auto first = std::ranges::find_if(holders, counts);
+  if (first == holders.end()) return {0, 0};
+  const auto second = std::find_if(first, holders.end(), [&](WorkerNumber worker) {
+    return counts(worker) && roster.are_apart(*first, worker);
+  });
+  if (second == holders.end()) return {1, first - holders.begin()};
+  return {2, second - holders.begin()};
+}
+
+}  // namespace
+
+Placement place_regions(const SceneIndex& scene, const Roster& roster,
+                        std::span<const WorkerNumber> firsts) {
+  if (scene.regions().size() > kMaxPlacedRegions) {
+    throw BadInput(
+        "the scene has {} regions, and a farm places {} at most; bake it with a larger "
+        "--region-size",
+        scene.regions().size(), kMaxPlacedRegions);
+  }
+  if (roster.writable().empty()) throw RefusedForNow("no worker is up that can write to its disk");
+  const std::vector<WorkerNumber> dealt =
+      firsts.empty() ? deal_runs(scene, roster) : std::vector(firsts.begin(), firsts.end());
+
+  std::map<WorkerNumber, size_t> totals;
+  std::map<WorkerNumber, size_t> seen;
+  for (const WorkerNumber first : dealt) ++totals[first];
+  const size_t runs = clamp<size_t>(roster.writable().size() - 1, 1, kSecondRuns);
+  Placement placement;
+  for (const WorkerNumber first : dealt) {
+    const size_t own_place =
+        std::ranges::lower_bound(roster.writable(), first) - roster.writable().begin();
+    const WorkerNumber second =
+        roster.pick(own_place + 1 + seen[first]++ * runs / totals[first], first);
+    placement.push_back(second == kNoWorker ? Holders{first} : Holders{first, second});
+  }
+  return placement;
+}
+
+std::map<WorkerNumber, Burden> burdens_of(
+    const SceneIndex& scene, const Placement& placement,
+    const std::function<bool(const BlobId&, WorkerNumber)>& has) {
+  std::map<WorkerNumber, Burden> burdens;
+  const auto store = [&](uint32_t region, const BlobId& blob, uint64_t bytes) {
+    for (const WorkerNumber holder : placement[region])
+      burdens[holder].disk += has(blob, holder) ? 0 : bytes;
+  };
+  std::set<std::pair<WorkerNumber, uint32_t>> companions;
+  for (uint32_t region = 0; region < placement.size(); ++region) {
+    const WorkerNumber first = placement[region][0];
+    store(region, scene.regions()[region].blob, scene.regions()[region].bytes);
+    burdens[first].memory += scene.regions()[region].bytes;
+    for (const uint32_t asset : scene.companions(region)) {
+      if (companions.emplace(first, asset).second)
+        burdens[first].memory += scene.assets()[asset].asset.bytes;
+    }
+  }
+  for (const SceneIndex::AssetRecord& record : scene.assets()) {
+    if (record.home < placement.size()) store(record.home, record.asset.blob, record.asset.bytes);
+  }
+  for (auto& entry : burdens) entry.second.memory += scene.blob().size();
+  return burdens;
+}
+
+void check_capacity(const std::map<WorkerNumber, Burden>& burdens, const Roster& roster) {
+  std::map<uint64_t, uint64_t> by_volume;
+  uint64_t all_memory = 0;
+  for (const auto& [worker, burden] : burdens) {
+    by_volume[roster[worker].volume] += burden.disk;
+    all_memory += burden.memory;
+  }
+  for (const auto& [worker, burden] : burdens) {
+    const Roster::Member& member = roster[worker];
+    if (burden.memory > member.budget().scene) {
+      throw BadInput(
+          "the farm cannot hold the scene: its geometry needs {} of memory over {} workers, and {} "
+          "of "
+          "that on {}, whose cap of {} leaves {} for geometry; add workers, or give them more "
+          "memory",
+          format_size(all_memory), roster.writable().size(), format_size(burden.memory),
+          member.record.name(), format_size(member.record.memory()),
+          format_size(member.budget().scene));
+    }
+    if (const uint64_t needed = by_volume[member.volume];
+        needed > 0 && needed + kDiskReserve > member.free_bytes) {
+      throw BadInput(
+          "the farm cannot hold the scene: with its copies it needs {} on the disk of {}, which "
+          "has {} "
+          "free; free some space, or add workers with disks of their own",
+          format_size(needed + kDiskReserve), member.record.name(), format_size(member.free_bytes));
+    }
+  }
+}
+
+bool mend_holders(Holders& holders, uint32_t region, const Roster& roster, bool wait_for_the_absent,
+                  const std::function<bool(WorkerNumber)>& is_whole) {
+  const auto is_good = [&](WorkerNumber worker) {
+    return roster.is_up(worker) && is_whole(worker);
+  };
+  if (const auto [copies, last] = count_copies(holders, roster, is_good); copies == 2) {
+    if (last + 1 == holders.size()) return false;
+    holders.resize(last + 1);
+    return true;
+  }
+
+  const auto is_promising = [&](WorkerNumber worker) {
+    return is_good(worker) || roster.can_write(worker) ||
+           (wait_for_the_absent && roster.is_briefly_down(worker));
+  };
+  const auto [copies, last] = count_copies(holders, roster, is_promising);
+  if (copies >= roster.copies()) return false;
+  const WorkerNumber stand_in =
+      roster.pick(hash_of(region, holders.back()), copies == 0 ? kNoWorker : holders[last]);
+  if (stand_in == kNoWorker) return false;
+  if (holders.size() == kMaxHolders)
+    holders.erase(holders.end() - (copies == 1 && last + 1 == holders.size() ? 2 : 1));
+  holders.push_back(stand_in);
+  return true;
+}
+
+void encode_placement(const Placement& placement, pb::SceneRecord& record) {
+  record.clear_placement();
+  for (const Holders& holders : placement) {
+    record.add_placement(static_cast<uint32_t>(holders.size()));
+    for (const WorkerNumber holder : holders) record.add_placement(holder);
+  }
+}
+
+Placement decode_placement(const pb::SceneRecord& record) {
+  Placement placement;
+  for (auto next = record.placement().begin(); next != record.placement().end();) {
+    const auto count = static_cast<std::ptrdiff_t>(*next++);
+    FERRY_ASSERT(count > 0 && count <= record.placement().end() - next);
+    placement.emplace_back(next, next + count);
+    next += count;
+  }
+  return placement;
+}
+
+}  // namespace ferry

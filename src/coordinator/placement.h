@@ -1,0 +1,43 @@
+#pragma once
+
+#include "coordinator/roster.h"
+#include "scene/scene_index.h"
+
+namespace ferry {
+
+// The workers that are to hold one region with its assets, best first. The first two are chosen
+// with the scene and never change, so one that comes back finds its place. Any more stand in for
+// them.
+using Holders = std::vector<WorkerNumber>;
+using Placement = std::vector<Holders>;
+
+// Keeps a scene's record within what etcd takes at once.
+inline constexpr size_t kMaxPlacedRegions = 100'000;
+
+// Gives each worker a run of neighbouring regions, in proportion to its memory, unless `firsts`
+// names each region's first holder. A worker's second copies are spread over many peers, so that
+// its loss burdens none of them much.
+Placement place_regions(const SceneIndex& scene, const Roster& roster,
+                        std::span<const WorkerNumber> firsts);
+
+// What a scene asks of each worker.
+struct Burden {
+  uint64_t memory = 0;
+  uint64_t disk = 0;
+};
+// `has` says whether a worker has a blob already.
+std::map<WorkerNumber, Burden> burdens_of(
+    const SceneIndex& scene, const Placement& placement,
+    const std::function<bool(const BlobId&, WorkerNumber)>& has);
+// Throws BadInput, with the figures and what to do, unless the workers can bear them.
+void check_capacity(const std::map<WorkerNumber, Burden>& burdens, const Roster& roster);
+
+// Adds stand-ins for holders that are lost, and lets go of those that are no longer needed.
+// `is_whole` says whether a worker has all of the region. True if anything changed.
+bool mend_holders(Holders& holders, uint32_t region, const Roster& roster, bool wait_for_the_absent,
+                  const std::function<bool(WorkerNumber)>& is_whole);
+
+void encode_placement(const Placement& placement, pb::SceneRecord& record);
+Placement decode_placement(const pb::SceneRecord& record);
+
+}  // namespace ferry

@@ -1,0 +1,186 @@
+#include "coordinator/roster.h"
+
+namespace ferry {
+namespace {
+
+const std::string kPrefix = "workers/";
+
+constexpr Duration kSilenceLimit = 3s;
+// Reports of broken links are gathered for this long, so that the worker at fault stands out.
+constexpr Duration kBlameWindow = 1s;
+constexpr Duration kBenchTime = 20s;
+constexpr size_t kRememberedIncarnations = 8;
+
+}  // namespace
+
+Roster::Roster(LeaderContext& context, const Election::Entries& entries,
+               std::function<void(WorkerNumber)> on_restart)
+    : context_(context), on_restart_(std::move(on_restart)), last_review_(context.runtime.now()) {
+  for (const pb::WorkerRecord& record : parse_records<pb::WorkerRecord>(entries, kPrefix)) {
+    FERRY_ASSERT(record.number() == members_.size());
+    numbers_[record.name()] = static_cast<WorkerNumber>(record.number());
+    members_.push_back({.record = record, .recorded = true, .down_since = last_review_});
+  }
+}
+
+Roster::Member* Roster::hear(const pb::Heartbeat& heartbeat) {
+  const pb::WorkerRecord& claimed = heartbeat.worker();
+  if (heartbeat.kernel() != context_.farm.kernel()) {
+    throw BadInput(
+        "its probe renders as {:016x} and the farm's as {:016x}, so its images would differ; "
+        "run the same version of Ferry on every machine",
+        heartbeat.kernel(), context_.farm.kernel());
+  }
+  if (claimed.threads() == 0) throw BadInput("it has no threads");
+  if (!numbers_.contains(claimed.name())) {
+    if (members_.size() >= kMaxWorkers)
+      throw BadInput("the farm already knows {} workers", kMaxWorkers);
+    numbers_[claimed.name()] = static_cast<WorkerNumber>(members_.size());
+    members_.emplace_back().record.set_number(numbers_[claimed.name()]);
+  }
+
+  Member& member = members_[numbers_[claimed.name()]];
+  const Instant now = context_.runtime.now();
+  if (claimed.incarnation() != member.record.incarnation()) {
+    if (std::ranges::count(member.former_incarnations, claimed.incarnation()) > 0 &&
+        now - member.last_heard < kSilenceLimit) {
+      return nullptr;
+    }
+    // Of two that run under one name, the first keeps it.
+    if (claimed.address() != member.record.address() && now - member.last_heard < kSilenceLimit)
+      return nullptr;
+    admit(member, claimed);
+  }
+  member.last_heard = now;
+  member.free_bytes = heartbeat.free_bytes();
+  member.volume = heartbeat.volume();
+  member.cannot_write = heartbeat.cannot_write();
+  member.unreachable.assign(heartbeat.unreachable().begin(), heartbeat.unreachable().end());
+  return &member;
+}
+
+void Roster::admit(Member& member, const pb::WorkerRecord& claimed) {
+  if (member.former_incarnations.size() == kRememberedIncarnations)
+    member.former_incarnations.clear();
+  member.former_incarnations.push_back(member.record.incarnation());
+  const auto number = static_cast<WorkerNumber>(member.record.number());
+  const uint32_t session = member.record.session() + 1;
+  member.record = claimed;
+  member.record.set_number(number);
+  member.record.set_session(session);
+  member.recorded = false;
+  member.reported = member.sent = member.expected = 0;
+  member.benched_until = {};
+  restarted_ = true;
+  on_restart_(number);
+  context_.election.write(
+      {{fmt::format("{}{:05}", kPrefix, number), member.record.SerializeAsString()}},
+      [this, number, session] {
+        members_[number].recorded = members_[number].record.session() == session;
+      });
+}
+
+void Roster::review() {
+  const Instant now = context_.runtime.now();
+  // If the leader itself stood still, that time is not the workers' silence.
+  const Duration gap = now - std::exchange(last_review_, now);
+  bench_a_cut_off_worker();
+
+  std::vector<WorkerNumber> up;
+  std::vector<WorkerNumber> writable;
+  for (Member& member : members_) {
+    if (member.up && gap > kSilenceLimit / 4)
+      member.last_heard = std::min(now, member.last_heard + gap);
+    const bool is_up =
+        member.recorded && now - member.last_heard < kSilenceLimit && now >= member.benched_until;
+    if (is_up != member.up)
+      context_.runtime.info("worker {} is {}", member.record.name(), is_up ? "up" : "down");
+    if (member.up && !is_up) member.down_since = now;
+    member.up = is_up;
+    const auto number = static_cast<WorkerNumber>(member.record.number());
+    if (is_up) up.push_back(number);
+    if (is_up && !member.cannot_write) writable.push_back(number);
+  }
+  if (!std::exchange(restarted_, false) && up == up_ && writable == writable_) return;
+  up_ = std::move(up);
+  writable_ = std::move(writable);
+  has_domains_ = std::ranges::any_of(writable_, [&](WorkerNumber worker) {
+    return members_[worker].record.domain() != members_[writable_[0]].record.domain();
+  });
+  revision_ = context_.stamp_urgent();
+}
+
+// Rays need a way between every two workers. When two that the leader hears cannot reach each
+// other, the one with more broken links sits out for a while.
+void Roster::bench_a_cut_off_worker() {
+  const Instant now = context_.runtime.now();
+  std::map<WorkerNumber, uint32_t> broken;
+  for (const WorkerNumber worker : up_) {
+    for (const uint32_t peer : members_[worker].unreachable) {
+      if (!is_up(peer) || now - members_[peer].last_heard > kSilenceLimit / 2) continue;
+      broken[worker] += 2;
+      broken[static_cast<WorkerNumber>(peer)] += 3;
+    }
+  }
+  if (broken.empty()) return links_broken_since_.reset();
+  if (!links_broken_since_) links_broken_since_ = now;
+  if (now - *links_broken_since_ < kBlameWindow) return;
+
+  for (const auto& [worker, links] : broken) members_[worker].blame += links;
+  Member& worst = members_[std::ranges::max_element(broken, {}, [&](const auto& entry) {
+                             return uint64_t{entry.second} + members_[entry.first].blame;
+                           })->first];
+  context_.runtime.warn("worker {} and its peers cannot reach each other", worst.record.name());
+  worst.benched_until = now + kBenchTime;
+  links_broken_since_.reset();
+}
+
+bool Roster::is_briefly_down(WorkerNumber worker) const {
+  return !members_[worker].up &&
+         context_.runtime.now() - members_[worker].down_since < kRepairDelay;
+}
+
+bool Roster::are_apart(WorkerNumber a, WorkerNumber b) const {
+  return a != b && (!has_domains_ || members_[a].record.domain() != members_[b].record.domain());
+}
+
+WorkerNumber Roster::pick(uint64_t lot, WorkerNumber other) const {
+  if (writable_.empty()) return kNoWorker;
+  const WorkerNumber drawn = writable_[lot % writable_.size()];
+  if (other == kNoWorker || are_apart(drawn, other)) return drawn;
+  std::vector<WorkerNumber> apart = writable_;
+  std::erase_if(apart, [&](WorkerNumber worker) { return !are_apart(worker, other); });
+  return apart.empty() ? kNoWorker : apart[hash_of(lot) % apart.size()];
+}
+
+pb::Crew Roster::crew() const {
+  pb::Crew crew;
+  for (const WorkerNumber worker : up_) {
+    if (!members_[worker].recorded) continue;
+    pb::Peer& peer = *crew.add_peers();
+    peer.set_number(worker);
+    peer.set_address(members_[worker].record.address());
+    peer.set_session(members_[worker].record.session());
+  }
+  return crew;
+}
+
+pb::WorkerInfo Roster::info(WorkerNumber worker) const {
+  const Member& member = members_[worker];
+  pb::WorkerInfo info;
+  info.set_name(member.record.name());
+  info.set_domain(member.record.domain());
+  info.set_address(member.record.address());
+  info.set_up(member.up);
+  info.set_memory(member.record.memory());
+  info.set_threads(member.record.threads());
+  info.set_free_bytes(member.free_bytes);
+  if (context_.runtime.now() < member.benched_until) {
+    info.set_trouble("it and its peers cannot reach each other");
+  } else if (member.up && member.cannot_write) {
+    info.set_trouble("its disk is full or failing");
+  }
+  return info;
+}
+
+}  // namespace ferry

@@ -1,0 +1,86 @@
+#pragma once
+
+#include <algorithm>
+
+#include "coordinator/context.h"
+#include "protocol/memory_budget.h"
+
+namespace ferry {
+
+// The workers that the farm has known, and which of them are up. Calling a worker down by mistake
+// costs time and nothing else, so the roster is quick to do it.
+class Roster {
+ public:
+  struct Member {
+    pb::WorkerRecord record;
+    bool recorded = false;  // etcd has this session.
+    bool up = false;
+    Instant last_heard;
+    Instant down_since;
+    std::vector<uint64_t> former_incarnations;
+
+    uint64_t free_bytes = 0;
+    uint64_t volume = 0;
+    bool cannot_write = false;
+    std::vector<uint32_t> unreachable;
+    uint32_t blame = 0;  // For broken links, over the whole term.
+    Instant benched_until;
+
+    // Its talk with this leader.
+    uint64_t reported = 0;  // The sequence number of its reports.
+    uint64_t sent = 0;      // The revision that it was last sent,
+    uint64_t expected = 0;  // and that its next heartbeat should show.
+
+    MemoryBudget budget() const { return {record.memory(), record.threads()}; }
+  };
+
+  // `on_restart` is told of a worker whose earlier reports no longer hold.
+  Roster(LeaderContext& context, const Election::Entries& entries,
+         std::function<void(WorkerNumber)> on_restart);
+
+  // Null for a heartbeat from a life that is over. Throws BadInput if the worker may not join.
+  Member* hear(const pb::Heartbeat& heartbeat);
+  // Settles who is up. The accessors below change only here.
+  void review();
+
+  size_t size() const { return members_.size(); }
+  Member& operator[](WorkerNumber worker) { return members_[worker]; }
+  const Member& operator[](WorkerNumber worker) const { return members_[worker]; }
+  bool is_up(uint32_t worker) const { return worker < members_.size() && members_[worker].up; }
+  bool can_write(uint32_t worker) const { return std::ranges::binary_search(writable_, worker); }
+  bool is_briefly_down(WorkerNumber worker) const;
+  const std::vector<WorkerNumber>& up() const { return up_; }
+  const std::vector<WorkerNumber>& writable() const { return writable_; }
+
+  // How many copies of anything the farm can make now: two, unless it has only one place to put
+  // them.
+  uint32_t copies() const { return writable_.size() > 1 ? 2 : 1; }
+  // Whether copies on these two count as two: they differ in domain, if the farm has more than one.
+  bool are_apart(WorkerNumber a, WorkerNumber b) const;
+  // A writable worker that is apart from `other`, which may be kNoWorker. The same `lot` gives the
+  // same one, and consecutive lots go round them all. kNoWorker if there is none.
+  WorkerNumber pick(uint64_t lot, WorkerNumber other) const;
+
+  // Changes whenever `up` or `writable` does.
+  uint64_t revision() const { return revision_; }
+  pb::Crew crew() const;
+  pb::WorkerInfo info(WorkerNumber worker) const;
+
+ private:
+  void admit(Member& member, const pb::WorkerRecord& claimed);
+  void bench_a_cut_off_worker();
+
+  LeaderContext& context_;
+  std::function<void(WorkerNumber)> on_restart_;
+  std::vector<Member> members_;
+  std::map<std::string, WorkerNumber> numbers_;
+  std::vector<WorkerNumber> up_;
+  std::vector<WorkerNumber> writable_;
+  bool has_domains_ = false;
+  bool restarted_ = false;
+  uint64_t revision_ = 1;
+  Instant last_review_;
+  std::optional<Instant> links_broken_since_;
+};
+
+}  // namespace ferry

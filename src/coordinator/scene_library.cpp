@@ -1,0 +1,203 @@
+#include "coordinator/scene_library.h"
+
+#include <fmt/format.h>
+
+namespace ferry {
+namespace {
+
+const std::string kNamePrefix = "names/";
+
+constexpr size_t kMaxScenes = 1024;
+constexpr size_t kMaxNameLength = 200;
+constexpr uint64_t kMaxIndexBytes = 512 * kMegabyte;
+constexpr size_t kIndicesKept = 4;
+constexpr int kMaxWanted = 8192;
+
+}  // namespace
+
+SceneLibrary::SceneLibrary(LeaderContext& context, const Roster& roster, BlobDirectory& directory,
+                           const Election::Entries& entries)
+    : context_(context), roster_(roster), directory_(directory) {
+  for (const pb::SceneRecord& record :
+       parse_records<pb::SceneRecord>(entries, HeldScene::kPrefix)) {
+    scenes_.try_emplace(record.index().id(), context, roster, record);
+  }
+  for (const auto& [key, id] : entries) {
+    if (key.starts_with(kNamePrefix)) ids_by_name_[key.substr(kNamePrefix.size())] = id;
+  }
+}
+
+void SceneLibrary::check_name(const std::string& name) {
+  const bool printable = std::ranges::none_of(name, [](unsigned char c) { return c < ' '; });
+  if (name.empty() || name.size() > kMaxNameLength || !printable) {
+    throw BadInput("a scene's name must have from 1 to {} printable characters", kMaxNameLength);
+  }
+}
+
+HeldScene& SceneLibrary::find(const std::string& scene) {
+  const bool by_name = !scenes_.contains(scene) && ids_by_name_.contains(scene);
+  const auto found = scenes_.find(by_name ? ids_by_name_[scene] : scene);
+  if (found != scenes_.end() && found->second.record().was_held()) return found->second;
+  std::vector<std::string> names;
+  for (const auto& entry : ids_by_name_) names.push_back(entry.first);
+  if (names.empty())
+    throw NotFound("the farm holds no scene '{:.200}', nor any other; push one first", scene);
+  throw NotFound("the farm holds no scene '{:.200}'; it has {}", scene, fmt::join(names, ", "));
+}
+
+void SceneLibrary::push(const pb::PushRequest& request, const Reply& reply) {
+  check_name(request.name());
+  const BlobId id = blob_id(request.index());
+  if (request.index().bytes() > kMaxIndexBytes)
+    throw BadInput("a scene's index may be {} at most", format_size(kMaxIndexBytes));
+  if (const auto known = scenes_.find(id.hex());
+      known != scenes_.end() && known->second.is_whole() &&
+      known->second.record().state() != pb::SceneRecord::UPLOADING) {
+    return answer_push(known->second, request.name(), {}, reply);
+  }
+  if (roster_.writable().empty()) throw RefusedForNow("no worker is up that can write to its disk");
+
+  const auto with_index = [this, name = request.name(),
+                           reply](const std::shared_ptr<const SceneIndex>& index) {
+    if (!scenes_.contains(index->id().hex())) {
+      const Placement placement = place_regions(*index, roster_, {});
+      check_capacity(burdens_of(*index, placement,
+                                [&](const BlobId& blob, WorkerNumber worker) {
+                                  return std::ranges::count(directory_.holders(blob), worker) > 0;
+                                }),
+                     roster_);
+      add(*index, name, placement);
+    }
+    HeldScene& scene = scenes_.at(index->id().hex());
+    scene.replace_absent_holders();
+    pb::ApiResponse response = list_wanted(*index, scene);
+    const bool uploading = scene.record().state() == pb::SceneRecord::UPLOADING;
+    if (uploading == response.wanted().empty()) scene.await_copies();
+    answer_push(scene, name, std::move(response), reply);
+  };
+  directory_.take_census(reply.catching([this, id, request, reply, with_index] {
+    if (!directory_.holders(id).empty()) return load_index(request.index(), reply, with_index);
+    pb::ApiResponse response;
+    *response.add_wanted()->mutable_blob() = request.index();
+    reply.send(std::move(response));
+  }));
+}
+
+// Each blob is uploaded once, to one holder. The others fetch it from there.
+pb::ApiResponse SceneLibrary::list_wanted(const SceneIndex& index, const HeldScene& scene) const {
+  pb::ApiResponse response;
+  std::set<BlobId> listed;
+  const auto consider = [&](const BlobId& blob, uint64_t bytes, const Holders& holders) {
+    if (response.wanted_size() >= kMaxWanted || !directory_.holders(blob).empty() ||
+        !listed.insert(blob).second)
+      return;
+    pb::WantedBlob& wanted = *response.add_wanted();
+    *wanted.mutable_blob() = blob_ref(blob, bytes);
+    const auto holder = std::ranges::find_if(
+        holders, [&](WorkerNumber worker) { return roster_.can_write(worker); });
+    if (holder != holders.end()) wanted.set_worker(*holder);
+  };
+  // In a scattered order, so that uploads that run together go to different workers.
+  const auto count = static_cast<uint32_t>(index.regions().size());
+  std::vector<uint32_t> regions(count);
+  for (uint32_t region = 0; region < count; ++region) regions[region] = region;
+  std::ranges::sort(regions, {}, scramble);
+  for (const uint32_t region : regions)
+    consider(index.regions()[region].blob, index.regions()[region].bytes, scene.holders(region));
+  for (const SceneIndex::AssetRecord& record : index.assets()) {
+    const bool common = record.asset.kind == AssetKind::kShotImage || record.home >= count;
+    consider(record.asset.blob, record.asset.bytes,
+             common ? Holders{} : scene.holders(record.home));
+  }
+  return response;
+}
+
+void SceneLibrary::answer_push(HeldScene& scene, const std::string& name, pb::ApiResponse response,
+                               const Reply& reply) {
+  Election::Writes writes;
+  const std::string& id = scene.record().index().id();
+  if (scene.is_held() && response.wanted().empty()) {
+    scene.set_name(name);
+    if (std::exchange(ids_by_name_[name], id) != id) writes[kNamePrefix + name] = id;
+  }
+  *response.mutable_scene() = scene.info();
+  if (!response.wanted().empty()) response.mutable_scene()->set_held(false);
+  context_.election.write(std::move(writes),
+                          [reply, response = std::move(response)] { reply.send(response); });
+}
+
+void SceneLibrary::adopt(const std::shared_ptr<const SceneIndex>& index, const std::string& name,
+                         std::span<const WorkerNumber> firsts) {
+  if (!scenes_.contains(index->id().hex()))
+    add(*index, name, place_regions(*index, roster_, firsts));
+  scenes_.at(index->id().hex()).await_copies();
+}
+
+HeldScene& SceneLibrary::add(const SceneIndex& index, const std::string& name,
+                             const Placement& placement) {
+  if (scenes_.size() >= kMaxScenes)
+    throw BadInput("the farm already holds {} scenes, which is its limit", kMaxScenes);
+  pb::SceneRecord record;
+  *record.mutable_index() = blob_ref(index.id(), index.blob().size());
+  record.set_name(name);
+  for (const SceneIndex::AssetRecord& asset : index.assets()) {
+    if (asset.asset.kind == AssetKind::kShotImage)
+      *record.add_images() = blob_ref(asset.asset.blob, asset.asset.bytes);
+  }
+  record.set_regions(static_cast<uint32_t>(index.regions().size()));
+  record.set_triangles(index.counts().triangles);
+  record.set_geometry_bytes(index.geometry_bytes());
+  record.set_texture_bytes(index.texture_bytes());
+  record.set_table_lights(index.lights().size());
+  encode_placement(placement, record);
+  if (record.ByteSizeLong() > Transaction::kMaxBytes / 2)
+    throw BadInput("the scene has too many regions and shot images to record");
+  context_.election.write({{HeldScene::kPrefix + index.id().hex(), record.SerializeAsString()}},
+                          [] {});
+  context_.catalog_revision = context_.stamp_urgent();
+  return scenes_.try_emplace(index.id().hex(), context_, roster_, std::move(record)).first->second;
+}
+
+void SceneLibrary::describe(const std::string& scene, const Reply& reply) {
+  context_.election.confirm(reply.catching([this, scene, reply] {
+    load_index(find(scene).record().index(), reply,
+               [this, reply](const std::shared_ptr<const SceneIndex>& index) {
+                 pb::ApiResponse response;
+                 *response.mutable_scene() = scenes_.at(index->id().hex()).info();
+                 for (const NamedShot& shot : index->shots()) {
+                   pb::SceneInfo::Shot& listed = *response.mutable_scene()->add_shots();
+                   listed.set_name(shot.name);
+                   listed.set_json(shot.json);
+                 }
+                 reply.send(std::move(response));
+               });
+  }));
+}
+
+void SceneLibrary::load_index(const pb::BlobRef& blob, const Reply& reply, const WithIndex& then) {
+  const BlobId id = blob_id(blob);
+  if (const auto kept = std::ranges::find(recent_indices_, id, &SceneIndex::id);
+      kept != recent_indices_.end())
+    return then(*kept);
+
+  const auto parsed = [this, then](const Result<std::shared_ptr<const SceneIndex>>& result) {
+    if (!result.value) throw BadInput("{}", result.error);
+    if (recent_indices_.size() == kIndicesKept) recent_indices_.pop_back();
+    recent_indices_.push_front(*result.value);
+    then(*result.value);
+  };
+  const auto downloaded = [this, reply, parsed](Result<Bytes> result) {
+    if (!result.value) return reply.try_again(result.error);
+    context_.runtime.offload(
+        Runtime::Pool::kCompute,
+        [bytes = std::make_shared<Bytes>(std::move(*result.value))] {
+          return std::make_shared<const SceneIndex>(std::move(*bytes), "the scene's index");
+        },
+        lifetime_.guard(reply.catching(parsed)));
+  };
+  directory_.take_census([this, id, blob, downloaded] {
+    download_blob(context_.endpoint, blob, directory_.sources(id), lifetime_.guard(downloaded));
+  });
+}
+
+}  // namespace ferry

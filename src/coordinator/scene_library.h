@@ -1,0 +1,48 @@
+#pragma once
+
+#include "coordinator/blob_directory.h"
+#include "coordinator/held_scene.h"
+#include "coordinator/reply.h"
+
+namespace ferry {
+
+// The scenes of the farm, their names, and the pushing of new ones. A push keeps no state: each
+// request is answered from what the workers have at that moment, so it can be resumed by any client
+// with any leader.
+class SceneLibrary {
+ public:
+  SceneLibrary(LeaderContext& context, const Roster& roster, BlobDirectory& directory,
+               const Election::Entries& entries);
+
+  std::map<std::string, HeldScene>& scenes() { return scenes_; }
+  // By name or id, of those that have ever been held. Throws NotFound.
+  HeldScene& find(const std::string& scene);
+
+  void push(const pb::PushRequest& request, const Reply& reply);
+  void describe(const std::string& scene, const Reply& reply);
+  // For a scene whose blobs are on the workers already, each region's on `firsts`. Nothing happens
+  // if the farm knows the scene.
+  void adopt(const std::shared_ptr<const SceneIndex>& index, const std::string& name,
+             std::span<const WorkerNumber> firsts);
+
+  static void check_name(const std::string& name);
+
+ private:
+  using WithIndex = std::function<void(const std::shared_ptr<const SceneIndex>&)>;
+
+  void load_index(const pb::BlobRef& blob, const Reply& reply, const WithIndex& then);
+  HeldScene& add(const SceneIndex& index, const std::string& name, const Placement& placement);
+  pb::ApiResponse list_wanted(const SceneIndex& index, const HeldScene& scene) const;
+  void answer_push(HeldScene& scene, const std::string& name, pb::ApiResponse response,
+                   const Reply& reply);
+
+  LeaderContext& context_;
+  const Roster& roster_;
+  BlobDirectory& directory_;
+  std::map<std::string, HeldScene> scenes_;
+  std::map<std::string, std::string> ids_by_name_;
+  std::deque<std::shared_ptr<const SceneIndex>> recent_indices_;
+  Lifetime lifetime_;
+};
+
+}  // namespace ferry
