@@ -1,0 +1,88 @@
+#include "client/farm_client.h"
+
+#include <gmock/gmock.h>
+
+#include "base/error.h"
+#include "client/farm_address.h"
+#include "protocol/http_api.h"
+#include "support/fake_coordinator.h"
+
+namespace ferry {
+namespace {
+
+using testing::ElementsAre;
+using testing::HasSubstr;
+using testing::ThrowsMessage;
+
+constexpr const char* kNobody = "http://127.0.0.1:1";
+
+pb::ApiResponse lead(const pb::ApiRequest&) {
+  pb::ApiResponse response;
+  response.mutable_job()->set_job(7);
+  return response;
+}
+
+FakeCoordinator::Script point_to(const std::string& leader) {
+  return [leader](const pb::ApiRequest&) {
+    pb::ApiResponse response = api_refusal(pb::ApiResponse::UNAVAILABLE, "it stands by");
+    response.set_leader_url(leader);
+    return response;
+  };
+}
+
+uint32_t ask_for_job(FarmClient& farm) {
+  pb::ApiRequest request;
+  request.mutable_job();
+  return farm.call(request).job().job();
+}
+
+TEST(FarmClient, FollowsAHintAndStaysWithTheLeader) {
+  FakeCoordinator unlisted(lead);
+  FakeCoordinator standby(point_to(unlisted.url()));
+  FarmClient farm({{kNobody, standby.url()}});
+  for (int i = 0; i < 3; ++i) EXPECT_EQ(ask_for_job(farm), 7);
+  EXPECT_EQ(standby.requests().size(), 1);
+}
+
+TEST(FarmClient, IsNotTrappedByAStaleHint) {
+  FakeCoordinator leader(lead);
+  FakeCoordinator standby(point_to(kNobody));
+  FarmClient farm({{kNobody, standby.url(), leader.url()}, FarmClient::Seconds(60)});
+  EXPECT_EQ(ask_for_job(farm), 7);
+}
+
+TEST(FarmClient, LeavesAFrozenCoordinatorLongBeforeItsTimeout) {
+  FakeCoordinator frozen([](const pb::ApiRequest&) { return std::nullopt; });
+  FakeCoordinator leader(lead);
+  FarmClient farm({{frozen.url(), leader.url()}});
+  EXPECT_EQ(ask_for_job(farm), 7);
+  EXPECT_EQ(frozen.requests().size(), 2) << "the request, and one probe";
+}
+
+TEST(FarmClient, GivesUpWithWhatEachCoordinatorSaid) {
+  FakeCoordinator standby(point_to(""));
+  FarmClient farm({{standby.url(), kNobody}, FarmClient::Seconds(0)});
+  EXPECT_THAT(
+      [&] { ask_for_job(farm); },
+      ThrowsMessage<RefusedForNow>(AllOf(HasSubstr("stands by"), HasSubstr("cannot connect"))));
+}
+
+TEST(FarmClient, TheLeadersRefusalIsNotRetried) {
+  FakeCoordinator leader([](const pb::ApiRequest&) {
+    return api_refusal(pb::ApiResponse::REFUSED_FOR_NOW, "the queue is full");
+  });
+  FarmClient farm({{leader.url()}});
+  EXPECT_THROW(ask_for_job(farm), RefusedForNow);
+  EXPECT_EQ(leader.requests().size(), 1);
+}
+
+TEST(FarmAddress, TakesAListOfUrls) {
+  EXPECT_THAT(find_coordinators("http://a:1/,http://[::1]:2"),
+              ElementsAre("http://a:1", "http://[::1]:2"));
+  for (const char* bad : {"ftp://a:1", "http://a:1/v1", "http://a:1,b", "no/such/farm.json"}) {
+    EXPECT_THROW(find_coordinators(bad), BadInput) << bad;
+  }
+}
+
+}  // namespace
+}  // namespace ferry

@@ -1,0 +1,77 @@
+"""The base of the tests that need a farm."""
+
+import json
+import os
+import sys
+
+from harness import FERRY, FerryTest
+from local_farm import LocalFarm, wait_until
+
+ALL_AOVS = ("--aovs", "albedo,normal,depth")
+
+
+class FarmTest(FerryTest):
+    """Commands go to the farm that was started last, `self.farm`. It ends with the test."""
+
+    farm = None
+
+    def start_farm(self, workers, threads=1, memory="128MB"):
+        if self.farm:
+            self.farm.down()
+        folder = self.folder / f"farm-{len(list(self.folder.glob('farm-*')))}"
+        self.farm = self.enterContext(LocalFarm(FERRY, folder))
+        self.farm.up("--workers", workers, "--worker-threads", threads, "--worker-memory", memory)
+        self.addCleanup(self.show_logs_if_failed, self.farm)
+        return self.farm
+
+    def run(self, result=None):
+        self.result, self.earlier_troubles = result, len(result.errors + result.failures)
+        return super().run(result)
+
+    def show_logs_if_failed(self, farm):
+        if len(self.result.errors + self.result.failures) > self.earlier_troubles:
+            print(farm.ends_of_logs(), file=sys.stderr)
+
+    def start(self, *arguments, **options):
+        environment = os.environ | {"FERRY_FARM": str(self.farm.file) if self.farm else ""}
+        return super().start(*arguments, **({"env": environment} | options))
+
+    def files(self):
+        return [name for name in super().files() if not name.startswith("farm-")]
+
+    def make_harbor(self, folder="baked", size="20MB", *options):
+        """In regions so small that most rays leave the worker that they were born on."""
+        recipe = ("--size", size, "--region-size", "64KB", *options)
+        self.ferry("generate", "harbor", *recipe, "--threads", 2, "-o", folder)
+        return folder
+
+    def status(self, *job):
+        return json.loads(self.ferry("status", *job, "--json").stdout)
+
+    def detach(self, *arguments):
+        stdout = self.ferry("submit", *arguments, "--detach").stdout
+        self.assertRegex(stdout, r"\A\d+\n\Z")
+        return int(stdout)
+
+    def await_status(self, job, condition, what):
+        return wait_until(lambda: condition(status := self.status(job)) and status, what)
+
+    def await_progress(self, job, least):
+        """Returns the job's status in mid-frame."""
+        status = self.await_status(job, lambda s: s["progress"] >= least, f"progress of {least}")
+        self.assertEqual(status["state"], "running", "the frame is too small for this test")
+        return status
+
+    def reference(self, *arguments, name="reference.exr"):
+        self.ferry("render", *arguments, "--threads", self.processors, "-o", name)
+        return name
+
+    def assert_same_image(self, name, reference):
+        self.ferry("diff", name, reference)
+
+    def assert_farm_renders(self, arguments, reference):
+        """Returns the job's --stats."""
+        self.ferry("submit", *arguments, "-o", "farm.exr", "--stats", "stats.json")
+        self.assert_same_image("farm.exr", reference)
+        (self.folder / "farm.exr").unlink()
+        return json.loads((self.folder / "stats.json").read_text())

@@ -1,0 +1,128 @@
+"""A farm of real processes on this machine, for tests and benchmarks. It needs only the standard
+library."""
+
+import json
+import os
+import pathlib
+import signal
+import subprocess
+import time
+import urllib.request
+
+# No proxy, whatever the environment says.
+HTTP = urllib.request.build_opener(urllib.request.ProxyHandler({}))
+
+
+def wait_until(condition, what, seconds=300):
+    """Returns the first true value of `condition()`."""
+    deadline = time.monotonic() + seconds
+    while not (value := condition()):
+        if time.monotonic() > deadline:
+            raise AssertionError(f"waited {seconds} s in vain for {what}")
+        time.sleep(0.02)
+    return value
+
+
+class LocalFarm:
+    """Within `with`, `up` starts it. It is stopped on the way out, even if this process is killed."""
+
+    def __init__(self, ferry, folder):
+        self.ferry = str(ferry)
+        self.folder = pathlib.Path(folder)
+        self.file = self.folder / "farm.json"
+        self.restarted = []
+
+    def __enter__(self):
+        # The guard is no descendant of ours, so it outlives whatever kills our whole tree.
+        script = 'read -r _ || "$0" farm down --dir "$1"'
+        self.guard = subprocess.Popen(
+            ["setsid", "--fork", "sh", "-c", script, self.ferry, self.folder],
+            stdin=subprocess.PIPE,
+            stdout=subprocess.DEVNULL,
+            stderr=subprocess.DEVNULL,
+        )
+        return self
+
+    def __exit__(self, *_):
+        self.down()
+        self.guard.communicate(b"dismissed\n")
+
+    def up(self, *options):
+        """Takes the options of `ferry farm up`. Restarts the farm if it has been up before."""
+        self.manage("up", *options)
+        self.record = json.loads(self.file.read_text())
+        return self
+
+    def down(self):
+        if self.file.exists():
+            self.manage("down")
+        while self.restarted:
+            self.restarted.pop().wait()
+
+    def manage(self, verb, *options):
+        command = [self.ferry, "farm", verb, "--dir", self.folder, *map(str, options)]
+        result = subprocess.run(command, capture_output=True, text=True)
+        if result.returncode != 0:
+            raise RuntimeError(f"`ferry farm {verb}` failed:\n{result.stderr}")
+
+    def processes(self, role):
+        """Their entries in farm.json, with each `pid` kept up to date."""
+        return [process for process in self.record["processes"] if process["role"] == role]
+
+    def leader(self):
+        """Waits until there is one, and returns its process and its URL."""
+
+        def find():
+            for process, url in zip(self.processes("coordinator"), self.record["coordinators"]):
+                try:
+                    with HTTP.open(url + "/v1/farm", timeout=2):
+                        return process, url
+                except OSError:
+                    continue
+
+        return wait_until(find, "a leader")
+
+    def signal(self, process, number):
+        os.kill(process["pid"], number)
+
+    def kill(self, process):
+        """Returns once it is dead."""
+
+        def is_dead():
+            try:
+                return len(os.listdir(f"/proc/{process['pid']}/fd")) == 0
+            except OSError:
+                return True
+
+        self.signal(process, signal.SIGKILL)
+        wait_until(is_dead, f"the death of {process['name']}")
+
+    def restart(self, process):
+        with open(process["log"], "a") as log:
+            started = subprocess.Popen(
+                process["command"], stdin=subprocess.DEVNULL, stdout=log, stderr=log
+            )
+        self.restarted.append(started)
+        process["pid"] = started.pid
+
+    def cgroup_figures(self):
+        """For each worker of a farm with --cgroup: its peak in bytes, and its OOM kills."""
+        figures = {}
+        for worker in self.processes("worker"):
+            group = pathlib.Path(worker["cgroup"])
+            version_2 = (group / "memory.max").exists()
+            peak = group / ("memory.peak" if version_2 else "memory.max_usage_in_bytes")
+            events = group / ("memory.events" if version_2 else "memory.oom_control")
+            counts = dict(line.split() for line in events.read_text().splitlines())
+            figures[worker["name"]] = {
+                "peak_bytes": int(peak.read_text()),
+                "oom_kills": int(counts["oom_kill"]),
+            }
+        return figures
+
+    def ends_of_logs(self, lines=15):
+        text = ""
+        for process in self.processes("coordinator") + self.processes("worker"):
+            end = pathlib.Path(process["log"]).read_text(errors="replace").splitlines()[-lines:]
+            text += "\n".join([f"--- {process['name']}", *end, ""])
+        return text
