@@ -1,0 +1,176 @@
+#include "net/tcp_transport.h"
+
+#include <arpa/inet.h>
+#include <gmock/gmock.h>
+#include <sys/resource.h>
+#include <unistd.h>
+
+#include "base/file.h"
+#include "cli/local_farm/port_blocks.h"
+#include "net/framing.h"
+#include "support/noise.h"
+#include "support/real_loop.h"
+
+namespace ferry::testing {
+namespace {
+
+using ::testing::ElementsAre;
+
+struct Node {
+  explicit Node(AsioRuntime& runtime, uint16_t port = 0)
+      : transport(runtime, {"127.0.0.1", port}, "127.0.0.1") {}
+
+  Node& listening() {
+    transport.listen({[this](ByteView got) { received.emplace_back(got.begin(), got.end()); },
+                      [this](const Address& to) { broken.push_back(to); }});
+    return *this;
+  }
+  const Address& address() const { return transport.address(); }
+  uint16_t port() const { return HostPort::parse(address()).port; }
+
+  TcpTransport transport;
+  std::vector<Bytes> received;
+  std::vector<Address> broken;
+};
+
+File connect_and_say(const Node& node, std::string_view text) {
+  File stranger("a socket", socket(AF_INET, SOCK_STREAM, 0));
+  const sockaddr_in address{AF_INET, htons(node.port()), {htonl(INADDR_LOOPBACK)}};
+  EXPECT_EQ(
+      connect(stranger.descriptor(), reinterpret_cast<const sockaddr*>(&address), sizeof(address)),
+      0);
+  EXPECT_EQ(write(stranger.descriptor(), text.data(), text.size()), std::ssize(text));
+  return stranger;
+}
+
+bool was_closed(const File& stranger) {
+  char byte = 0;
+  return recv(stranger.descriptor(), &byte, 1, MSG_DONTWAIT) == 0 || errno == ECONNRESET;
+}
+
+class TcpTransportTest : public ::testing::Test {
+ protected:
+  TcpTransportTest() { sender.listening(); }
+
+  bool delivers(const Address& to, Node& receiver) {
+    receiver.received.clear();
+    sender.transport.send(to, noise(10));
+    return run_until(runtime, [&] { return receiver.received == std::vector<Bytes>{noise(10)}; });
+  }
+  bool breaks(size_t times = 1) {
+    return run_until(runtime, [&] { return sender.broken.size() >= times; });
+  }
+
+  AsioRuntime runtime{"test", 1};
+  Node sender{runtime};
+};
+
+TEST_F(TcpTransportTest, DeliversMessagesOfEverySizeInOrderAndCountsItsBacklog) {
+  Node receiver(runtime);
+  receiver.listening();
+  std::vector<Bytes> messages{{}, noise(Transport::kMaxMessageBytes)};
+  for (size_t i = 0; i < 1000; ++i) messages.push_back(noise(hash_of(i) % (2 << i % 18), i));
+  size_t bytes = 0;
+  for (const Bytes& message : messages) {
+    sender.transport.send(receiver.address(), message);
+    bytes += message.size();
+  }
+  EXPECT_EQ(sender.transport.backlog(), bytes);
+  EXPECT_EQ(sender.transport.backlog(receiver.address()), bytes);
+  EXPECT_EQ(sender.transport.backlog(sender.address()), 0);
+
+  ASSERT_TRUE(run_until(runtime, [&] { return receiver.received.size() == messages.size(); }));
+  EXPECT_TRUE(receiver.received == messages);
+  EXPECT_EQ(sender.transport.backlog(), 0);
+  EXPECT_TRUE(sender.broken.empty());
+}
+
+TEST_F(TcpTransportTest, FindsAPeerByName) {
+  Node receiver(runtime);
+  EXPECT_TRUE(delivers(fmt::format("localhost:{}", receiver.port()), receiver.listening()));
+}
+
+TEST_F(TcpTransportTest, ReportsEverySendThatItDropsButNotFromInsideIt) {
+  const PortBlocks ports(1, {});
+  for (const Address& nowhere : {fmt::format("127.0.0.1:{}", ports.port(0)), Address("nonsense")}) {
+    sender.broken.clear();
+    for (size_t times = 1; times <= 3; ++times) {
+      sender.transport.send(nowhere, noise(10));
+      EXPECT_EQ(sender.broken.size(), times - 1);
+      ASSERT_TRUE(breaks(times));
+      EXPECT_EQ(sender.broken.back(), nowhere);
+      EXPECT_EQ(sender.transport.backlog(), 0);
+    }
+  }
+}
+
+TEST_F(TcpTransportTest, TheFirstMessageAfterAPeersRestartArrives) {
+  const PortBlocks ports(1, {});
+  std::optional<Node> receiver(std::in_place, runtime, ports.port(0));
+  ASSERT_TRUE(delivers(receiver->address(), receiver->listening()));
+  receiver.emplace(runtime, ports.port(0));
+  ASSERT_TRUE(breaks());
+  EXPECT_TRUE(delivers(receiver->address(), receiver->listening()));
+  EXPECT_THAT(sender.broken, ElementsAre(receiver->address()));
+}
+
+TEST_F(TcpTransportTest, GivesUpOnAPeerThatStopsReadingAndReachesItOnceItReads) {
+  Node paused(runtime);
+  sender.transport.send(paused.address(), Bytes(8 * kMegabyte));
+  ASSERT_TRUE(breaks());
+  EXPECT_EQ(sender.transport.backlog(), 0);
+  EXPECT_TRUE(delivers(paused.address(), paused.listening()));
+}
+
+TEST_F(TcpTransportTest, DisconnectDropsWhatWaitsAndReportsNothing) {
+  Node receiver(runtime);
+  sender.transport.send(receiver.address(), Bytes(8 * kMegabyte));
+  run_for(runtime, 10ms);
+  sender.transport.disconnect(receiver.address());
+  EXPECT_EQ(sender.transport.backlog(), 0);
+  EXPECT_TRUE(delivers(receiver.address(), receiver.listening()));
+  EXPECT_TRUE(sender.broken.empty());
+}
+
+TEST_F(TcpTransportTest, GarbageAndSilenceCloseOnlyTheirOwnConnections) {
+  Node receiver(runtime);
+  ASSERT_TRUE(delivers(receiver.address(), receiver.listening()));
+  for (const std::string& text :
+       {std::string("GET / HTTP/1.1\r\n"), std::string(kHello) + "\xff\xff\xff\xff", {}}) {
+    const File stranger = connect_and_say(receiver, text);
+    EXPECT_TRUE(run_until(runtime, [&] { return was_closed(stranger); }));
+  }
+  EXPECT_TRUE(delivers(receiver.address(), receiver));
+  EXPECT_TRUE(sender.broken.empty());
+}
+
+TEST_F(TcpTransportTest, AcceptsAgainAfterRunningOutOfDescriptors) {
+  Node receiver(runtime);
+  const File stranger = connect_and_say(receiver, std::string(kHello) + std::string(4, '\0'));
+  rlimit usual{};
+  ASSERT_EQ(getrlimit(RLIMIT_NOFILE, &usual), 0);
+  const rlimit none{0, usual.rlim_max};
+  ASSERT_EQ(setrlimit(RLIMIT_NOFILE, &none), 0);
+  receiver.listening();
+  run_for(runtime, 20ms);
+  ASSERT_EQ(setrlimit(RLIMIT_NOFILE, &usual), 0);
+  EXPECT_TRUE(receiver.received.empty());
+  EXPECT_TRUE(run_until(runtime, [&] { return receiver.received.size() == 1; }));
+}
+
+TEST_F(TcpTransportTest, RefusesAPortThatIsTaken) {
+  EXPECT_THROW(Node(runtime, sender.port()), Failure);
+}
+
+TEST(HostPort, ReadsWhatItWritesAndNothingElse) {
+  for (const char* text : {"node7:7400", "[::1]:65535"}) {
+    EXPECT_EQ(HostPort::parse(text).text(), text);
+  }
+  EXPECT_EQ(HostPort::parse("[::1]:1").host, "::1");
+  for (const char* text : {"", "node7", ":1", "a:", "a:65536", "a:-1", "a:1/"}) {
+    EXPECT_THROW(HostPort::parse(text), BadInput) << text;
+  }
+}
+
+}  // namespace
+}  // namespace ferry::testing

@@ -1,0 +1,109 @@
+#include "store/blob_store.h"
+
+#include <gtest/gtest.h>
+
+#include "failing_disk.h"
+#include "support/noise.h"
+
+namespace ferry::testing {
+namespace {
+
+class BlobStoreTest : public ::testing::Test {
+ protected:
+  void write_third(size_t third) {
+    store.write_chunk(id, blob.size(), third * 1000, ByteView(blob).subspan(third * 1000, 1000));
+  }
+  static std::string file_of(const BlobId& any) { return "blobs/" + any.hex(); }
+
+  const Bytes blob = noise(3000);
+  const BlobId id = BlobId::of(blob);
+  FailingDisk disk;
+  BlobStore store{disk};
+};
+
+TEST_F(BlobStoreTest, ListsABlobOnlyOnceItIsWholeAndKeepsItOverARestart) {
+  for (const size_t third : {0, 1, 1}) write_third(third);
+  EXPECT_FALSE(store.has(id));
+  EXPECT_THROW(store.read(id), Failure);
+  write_third(2);
+  EXPECT_EQ(store.changes(), 1);
+  EXPECT_EQ(store.put(blob), id);
+  EXPECT_EQ(store.changes(), 1);
+
+  const BlobStore restarted(disk);
+  EXPECT_EQ(restarted.ids(), std::vector{id});
+  EXPECT_EQ(restarted.read(id), blob);
+}
+
+TEST_F(BlobStoreTest, RefusesWhatIsNotTheBlobAndLeavesNothingOfIt) {
+  write_third(0);
+  EXPECT_THROW(write_third(2), BadInput);
+  EXPECT_THROW(store.write_chunk(id, 10, 0, noise(10)), BadInput);
+  EXPECT_THROW(store.write_chunk(id, 10, 5, noise(10)), BadInput);
+  EXPECT_TRUE(store.ids().empty());
+  EXPECT_TRUE(disk.list("incoming").empty());
+
+  write_third(0);
+  const BlobStore restarted(disk);
+  EXPECT_TRUE(disk.list("incoming").empty());
+}
+
+TEST_F(BlobStoreTest, NeverCommitsWhatAnEarlierWriterLeftBeyondTheEnd) {
+  store.write_chunk(id, 9000, 0, noise(5000, 1));
+  for (const size_t third : {0, 1}) write_third(third);
+  EXPECT_THROW(write_third(2), BadInput);
+  for (const size_t third : {0, 1, 2}) write_third(third);
+  EXPECT_EQ(BlobStore(disk).read(id), blob);
+}
+
+TEST_F(BlobStoreTest, DoesNotListWhatItCouldNotSync) {
+  disk.refuses_commits = true;
+  EXPECT_THROW(store.put(blob), Failure);
+  EXPECT_FALSE(store.has(id));
+  EXPECT_EQ(store.write_failures(), 1);
+  EXPECT_TRUE(disk.list("incoming").empty());
+}
+
+TEST_F(BlobStoreTest, UnlistsADamagedBlobAtOnceAndTakesANewCopy) {
+  store.put(blob);
+  disk.flip_bit(file_of(id), 1234);
+  EXPECT_THROW(store.read(id), Failure);
+  EXPECT_FALSE(store.has(id));
+  store.put(blob);
+  EXPECT_EQ(store.read(id), blob);
+}
+
+TEST_F(BlobStoreTest, ScrubsAwayWhatWasDamagedWhileItWasDown) {
+  const BlobId sound = store.put(noise(10));
+  store.put(blob);
+  disk.flip_bit(file_of(id), 0);
+  BlobStore restarted(disk);
+  while (restarted.scrub()) continue;
+  EXPECT_EQ(restarted.ids(), std::vector{sound});
+  EXPECT_EQ(disk.list("blobs").size(), 1);
+}
+
+TEST_F(BlobStoreTest, ABlobThatCannotBeReadIsKeptAndDoesNotHoldUpTheScrub) {
+  for (uint64_t seed = 0; seed < 3; ++seed) store.put(noise(10, seed));
+  const std::vector<BlobId> ids = store.ids();
+  disk.flip_bit(file_of(ids[2]), 0);
+  disk.unreadable = {file_of(ids[0])};
+  BlobStore restarted(disk);
+  restarted.doubt(ids[0]);
+  restarted.doubt(ids[1]);
+  for (int turn = 0; turn < 6; ++turn) {
+    try {
+      restarted.scrub();
+    } catch (const Failure&) {
+      EXPECT_FALSE(restarted.has(ids[0]));
+    }
+  }
+  EXPECT_EQ(restarted.ids(), std::vector{ids[1]});
+
+  disk.unreadable.clear();
+  while (restarted.scrub()) continue;
+  EXPECT_EQ(restarted.ids(), (std::vector{ids[0], ids[1]}));
+}
+
+}  // namespace
+}  // namespace ferry::testing

@@ -1,0 +1,42 @@
+#pragma once
+
+#include "base/error.h"
+#include "store/local_disk.h"
+#include "support/temporary_folder.h"
+
+namespace ferry::testing {
+
+// A real disk that fails when it is told to. Tell it only while it is idle.
+class FailingDisk final : public Disk {
+ public:
+  std::set<std::string> unreadable;
+  bool refuses_commits = false;
+
+  void flip_bit(const std::string& name, uint64_t offset) {
+    uint8_t byte = 0;
+    disk_.read_at(name, offset, {&byte, 1});
+    byte ^= 1;
+    disk_.write_at(name, offset, {&byte, 1});
+  }
+
+  std::vector<Entry> list(const std::string& folder) const override { return disk_.list(folder); }
+  void read(const std::string& name, std::span<const Range> ranges) const override {
+    if (unreadable.contains(name)) throw Failure("{}: input/output error", name);
+    disk_.read(name, ranges);
+  }
+  void write_at(const std::string& name, uint64_t offset, ByteView bytes) override {
+    disk_.write_at(name, offset, bytes);
+  }
+  void commit(const std::string& from, const std::string& to) override {
+    if (refuses_commits) throw Failure("{}: cannot sync", from);
+    disk_.commit(from, to);
+  }
+  void remove(const std::string& name) override { disk_.remove(name); }
+  Space space() const override { return disk_.space(); }
+
+ private:
+  TemporaryFolder folder_;
+  LocalDisk disk_{folder_.path()};
+};
+
+}  // namespace ferry::testing

@@ -1,0 +1,105 @@
+#include "store/local_disk.h"
+
+#include <gtest/gtest.h>
+#include <linux/magic.h>
+#include <sys/mman.h>
+#include <sys/resource.h>
+#include <sys/vfs.h>
+
+#include <algorithm>
+
+#include "base/error.h"
+#include "base/units.h"
+#include "support/noise.h"
+#include "support/temporary_folder.h"
+
+namespace ferry::testing {
+namespace {
+
+long cached_pages(const std::filesystem::path& path) {
+  const File file = File::open(path);
+  void* const mapping = mmap(nullptr, file.size(), PROT_READ, MAP_SHARED, file.descriptor(), 0);
+  Bytes pages(file.size() / 4096 + 1);
+  EXPECT_EQ(mincore(mapping, file.size(), pages.data()), 0);
+  munmap(mapping, file.size());
+  return std::ranges::count_if(pages, [](uint8_t page) { return (page & 1) != 0; });
+}
+
+class LocalDiskTest : public ::testing::Test {
+ protected:
+  TemporaryFolder folder;
+  const std::filesystem::path root = folder / "new/root";
+  LocalDisk disk{root};
+};
+
+TEST_F(LocalDiskTest, WritesCommitsListsReadsAndRemoves) {
+  const Bytes content = noise(3 * kMegabyte + 5);
+  disk.write_at("in/x", 100, ByteView(content).subspan(100));
+  disk.write_at("in/x", 0, ByteView(content).first(100));
+  disk.commit("in/x", "out/b");
+  disk.write_at("out/a", 0, {});
+  EXPECT_TRUE(disk.list("in").empty());
+  EXPECT_TRUE(disk.list("absent").empty());
+  const std::vector<Disk::Entry> entries = disk.list("out");
+  ASSERT_EQ(entries.size(), 2);
+  EXPECT_EQ(entries[1].name, "b");
+  EXPECT_EQ(entries[1].bytes, content.size());
+
+  Bytes read(content.size());
+  const std::span into(read);
+  disk.read("out/b", std::array<Disk::Range, 4>{{{10, into.subspan(10, 20)},
+                                                 {0, into.first(10)},
+                                                 {40, into.subspan(40)},
+                                                 {30, into.subspan(30, 10)}}});
+  EXPECT_TRUE(read == content);
+  EXPECT_THROW(disk.read_at("out/b", 1, read), BadInput);
+  disk.remove("out/b");
+  disk.remove("out/b");
+  EXPECT_THROW(disk.read_at("out/b", 0, read), BadInput);
+}
+
+TEST_F(LocalDiskTest, LeavesNothingInThePageCache) {
+  struct statfs system {};
+  ASSERT_EQ(statfs(root.c_str(), &system), 0);
+  if (system.f_type == TMPFS_MAGIC) GTEST_SKIP() << root << " is in memory";
+  Bytes content = noise(4 * kMegabyte);
+  disk.write_at("in/x", 0, content);
+  EXPECT_EQ(cached_pages(root / "in/x"), 0);
+  disk.write_at("in/x", content.size(), noise(10'000));
+  disk.commit("in/x", "out/x");
+  EXPECT_EQ(cached_pages(root / "out/x"), 0);
+  for (const size_t size : {size_t{5000}, content.size()}) {
+    disk.read_at("out/x", 0, std::span(content).first(size));
+    EXPECT_EQ(cached_pages(root / "out/x"), 0);
+  }
+  read_file(root / "out/x");
+  EXPECT_GT(cached_pages(root / "out/x"), 0);
+}
+
+TEST_F(LocalDiskTest, DoesNotTakeLackOfDescriptorsForAMissingFile) {
+  disk.write_at("in/x", 0, noise(1));
+  rlimit usual{};
+  ASSERT_EQ(getrlimit(RLIMIT_NOFILE, &usual), 0);
+  const rlimit none{0, usual.rlim_max};
+  ASSERT_EQ(setrlimit(RLIMIT_NOFILE, &none), 0);
+  EXPECT_THROW(disk.read_at("in/x", 0, {}), Failure);
+  EXPECT_THROW(disk.list("in"), Failure);
+  ASSERT_EQ(setrlimit(RLIMIT_NOFILE, &usual), 0);
+}
+
+TEST_F(LocalDiskTest, AFullDiskAndASyncThatFailsAreFailures) {
+  disk.write_at("in/x", 0, {});
+  std::filesystem::create_symlink("/dev/full", root / "in/full");
+  EXPECT_THROW(disk.write_at("in/full", 0, noise(1)), Failure);
+  EXPECT_THROW(disk.commit("in/full", "out/x"), Failure);
+  EXPECT_TRUE(disk.list("out").empty());
+}
+
+TEST_F(LocalDiskTest, HasItsFolderToItselfAndKnowsWhoSharesItsVolume) {
+  EXPECT_THROW(LocalDisk{root}, Failure);
+  EXPECT_EQ(LocalDisk(folder / "other").space().volume, disk.space().volume);
+  EXPECT_GT(LocalDisk(folder / "other").space().free_bytes, 0);
+}
+
+}  // namespace
+}  // namespace ferry::testing

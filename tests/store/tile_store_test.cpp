@@ -1,0 +1,165 @@
+#include "store/tile_store.h"
+
+#include <gtest/gtest.h>
+
+#include <algorithm>
+
+#include "base/hash.h"
+#include "failing_disk.h"
+
+
+namespace ferry::testing {
+namespace {
+
+using Names = std::vector<TileStateName>;
+
+constexpr uint64_t kJob = 7;
+
+Bytes state_of(const TileStateName& name) {
+  TileSums sums({0, 0, 4, 4}, 4);
+  for (Sum& sum : sums.sums()) sum = Sum{name.samples} * 1000 + name.tile;
+  return encode_tile_state(name, sums);
+}
+
+// Runs work and its result on the loop, so that a test can tell when all is done.
+class OneThread final : public Runtime {
+ public:
+  void settle() {
+    for (; !tasks_.empty(); tasks_.pop_front()) tasks_.front()();
+  }
+
+  Instant now() const override { return {}; }
+  double unix_seconds() const override { return 0; }
+  uint64_t random() override { return scramble(++draws_); }
+  Usage usage() const override { return {}; }
+  void after(Duration, Task task) override { tasks_.push_back(std::move(task)); }
+  void run_in(Pool, Task work, Task done) override { tasks_.insert(tasks_.end(), {work, done}); }
+  void write_log(Level, const std::string&) override {}
+
+ private:
+  std::deque<Task> tasks_;
+  uint64_t draws_ = 0;
+};
+
+class TileStoreTest : public ::testing::Test {
+ protected:
+  TileStoreTest() { restart(); }
+
+  void restart() {
+    store.emplace(runtime, disk, [this](uint64_t job) { changed.insert(job); });
+    runtime.settle();
+  }
+  void put(const TileStateName& name) { store->put(name, std::make_shared<Bytes>(state_of(name))); }
+  void keep(const Names& names) {
+    for (const TileStateName& name : names) put(name);
+    runtime.settle();
+  }
+  Bytes get(const TileStateName& name) {
+    Bytes got;
+    store->get(name, [&](const TileStore::State& state) { got = state ? *state : Bytes{}; });
+    runtime.settle();
+    return got;
+  }
+  std::pair<std::string, uint64_t> biggest_file() const {
+    const Disk::Entry file = std::ranges::max(disk.list("tiles"), {}, &Disk::Entry::bytes);
+    return {"tiles/" + file.name, file.bytes};
+  }
+
+  OneThread runtime;
+  FailingDisk disk;
+  std::set<uint64_t> changed;
+  std::optional<TileStore> store;
+};
+
+TEST_F(TileStoreTest, AStateCountsAsKeptOnlyOnceSyncedAndThenSurvivesARestart) {
+  const TileStateName name{kJob, 3, 16};
+  put(name);
+  EXPECT_TRUE(store->has(name));
+  EXPECT_TRUE(store->synced(kJob).empty());
+  EXPECT_EQ(store->unsynced_bytes(), state_of(name).size());
+  EXPECT_EQ(get(name), state_of(name));
+  EXPECT_EQ(store->unsynced_bytes(), 0);
+  EXPECT_EQ(changed, std::set{kJob});
+
+  restart();
+  EXPECT_EQ(store->synced(kJob), Names{name});
+  EXPECT_EQ(get(name), state_of(name));
+  EXPECT_EQ(store->highest(kJob, 3), 16);
+  EXPECT_EQ(store->highest(kJob, 4), 0);
+}
+
+TEST_F(TileStoreTest, ManyStatesShareASyncAndAFileGoesWithItsLastState) {
+  Names names;
+  for (uint32_t i = 0; i < 600; ++i) names.push_back({kJob + i % 2, i / 4, 1 + i / 2 % 2});
+  keep(names);
+  EXPECT_EQ(disk.list("tiles").size(), 4);
+  restart();
+  for (const TileStateName& name : names) EXPECT_EQ(get(name), state_of(name));
+  EXPECT_EQ(store->jobs(), (std::vector{kJob, kJob + 1}));
+
+  store->drop_below({kJob, 5, 2});
+  EXPECT_FALSE(store->has({kJob, 5, 1}));
+  EXPECT_EQ(store->synced(kJob).size(), 299);
+  store->drop_job(kJob);
+  EXPECT_EQ(store->synced(kJob + 1).size(), 300);
+  put({kJob + 1, 1000, 1});
+  store->drop_job(kJob + 1);
+  runtime.settle();
+  EXPECT_TRUE(store->jobs().empty());
+  EXPECT_TRUE(disk.list("tiles").empty());
+}
+
+TEST_F(TileStoreTest, ForgetsWhatTheDiskRefuses) {
+  disk.refuses_commits = true;
+  keep({{kJob, 0, 1}});
+  EXPECT_FALSE(store->has({kJob, 0, 1}));
+  EXPECT_EQ(store->write_failures(), 1);
+  disk.refuses_commits = false;
+  keep({{kJob, 0, 1}});
+  EXPECT_EQ(store->synced(kJob).size(), 1);
+}
+
+TEST_F(TileStoreTest, FindsADamagedStateAfterARestartAndKeepsItsNeighbours) {
+  keep({{kJob, 0, 1}, {kJob, 1, 1}, {kJob, 2, 1}});
+  const auto [file, bytes] = biggest_file();
+  disk.flip_bit(file, bytes - 20);
+  restart();
+  EXPECT_EQ(store->synced(kJob), (Names{{kJob, 0, 1}, {kJob, 1, 1}}));
+
+  disk.flip_bit(file, 10);
+  restart();
+  EXPECT_EQ(store->synced(kJob), (Names{{kJob, 0, 1}}));
+  EXPECT_EQ(disk.list("tiles").size(), 1);
+}
+
+TEST_F(TileStoreTest, ARestartPrefersARepairedStateToItsDamagedTwin) {
+  // Several times, as files are named at random, and so are read in either order.
+  for (uint64_t job = 1; job <= 8; ++job) {
+    const TileStateName name{job, 2, 1};
+    keep({{job, 0, 1}, {job, 1, 1}, name});
+    const auto [file, bytes] = biggest_file();
+    disk.flip_bit(file, bytes - 20);
+    EXPECT_TRUE(get(name).empty());
+    keep({name});
+    restart();
+    EXPECT_EQ(get(name), state_of(name));
+    store->drop_job(job);
+    runtime.settle();
+    EXPECT_TRUE(disk.list("tiles").empty());
+  }
+}
+
+TEST_F(TileStoreTest, DoesNotDeleteAFileThatItMerelyFailedToRead) {
+  const TileStateName name{kJob, 0, 1};
+  keep({name});
+  disk.unreadable = {biggest_file().first};
+  EXPECT_TRUE(get(name).empty());
+  EXPECT_FALSE(store->has(name));
+  restart();
+  disk.unreadable.clear();
+  restart();
+  EXPECT_EQ(get(name), state_of(name));
+}
+
+}  // namespace
+}  // namespace ferry::testing
