@@ -34,11 +34,12 @@ std::string NodeOptions::advertised_host(const HostPort& bound) const {
   return bound.host == "0.0.0.0" || bound.host == "::" ? own_host_name() : bound.host;
 }
 
-void run_until_stopped(AsioRuntime& runtime) {
+void run_until_stopped(AsioRuntime& runtime, const std::string& first_log_line) {
   const OnInterruption stop([&runtime] {
     runtime.info("stopping, as asked");
     std::_Exit(EXIT_SUCCESS);
   });
+  runtime.info("{}", first_log_line);
   try {
     runtime.run();
   } catch (const std::exception& error) {

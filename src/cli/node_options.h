@@ -24,6 +24,6 @@ struct NodeOptions {
 
 // A node may be killed at any moment, and so has nothing to put in order. It does not even wait for
 // its threads: SIGTERM and SIGINT end it at once, with exit code 0.
-void run_until_stopped(AsioRuntime& runtime);
+void run_until_stopped(AsioRuntime& runtime, const std::string& first_log_line);
 
 }  // namespace ferry

@@ -45,8 +45,6 @@ void run_worker(const WorkerCommand& command) {
   LocalDisk disk(command.data_dir);
   TcpTransport transport(runtime, node.listen, node.advertised_host(node.listen));
   const uint64_t kernel = kernel_probe();
-  runtime.info("at {}, with {} and {} thread(s); kernel {:016x}", transport.address(),
-               format_size(command.memory), threads, kernel);
 
   const auto give_up = [&runtime](const std::string& reason) {
     runtime.post([reason] { throw Failure("the farm refuses this worker: {}", reason); });
@@ -54,7 +52,9 @@ void run_worker(const WorkerCommand& command) {
   const Worker worker(
       {node.name, command.domain, command.coordinators, command.memory, threads, kernel, give_up},
       runtime, transport, disk);
-  run_until_stopped(runtime);
+  run_until_stopped(
+      runtime, fmt::format("at {}, with {} and {} thread(s); kernel {:016x}", transport.address(),
+                           format_size(command.memory), threads, kernel));
 }
 
 }  // namespace

@@ -10,6 +10,16 @@ namespace {
 std::string final_name(const BlobId& id) { return "blobs/" + id.hex(); }
 std::string partial_name(const BlobId& id) { return "incoming/" + id.hex(); }
 
+bool has_byte(const Disk& disk, const std::string& file, uint64_t offset) {
+  uint8_t byte = 0;
+  try {
+    disk.read_at(file, offset, {&byte, 1});
+    return true;
+  } catch (const BadInput&) {
+    return false;
+  }
+}
+
 }  // namespace
 
 BlobStore::BlobStore(Disk& disk) : disk_(disk) {
@@ -85,7 +95,9 @@ void BlobStore::write_chunk(const BlobId& id, uint64_t size, uint64_t offset, By
     if (chunk.size() == size) disk_.remove(partial);
     disk_.write_at(partial, offset, chunk);
     if (offset + chunk.size() < size) return;
-    if (!(offset == 0 ? BlobId::of(chunk) == id : matches(partial, id, size))) {
+    const bool whole = offset == 0 ? BlobId::of(chunk) == id
+                                   : matches(partial, id, size) && !has_byte(disk_, partial, size);
+    if (!whole) {
       disk_.remove(partial);
       throw BadInput("{} arrived damaged or incomplete", name_of(id));
     }
@@ -112,7 +124,7 @@ void BlobStore::doubt(const BlobId& id) const {
 bool BlobStore::scrub() {
   std::unique_lock lock(mutex_);
   if (doubted_.empty() && unread_.empty()) return false;
-  const BlobId id = doubted_.empty() ? *unread_.begin() : doubted_.begin()->first;
+  const BlobId id = next_to_scrub();
   lock.unlock();
   const std::lock_guard one_writer(writer_of(id));
   lock.lock();
@@ -127,6 +139,8 @@ bool BlobStore::scrub() {
     intact = matches(final_name(id), id, size);
   } catch (const Failure&) {
     doubt(id);
+    lock.lock();
+    unreadable_.insert(id);
     throw;
   }
   if (!intact) disk_.remove(final_name(id));
@@ -136,6 +150,15 @@ bool BlobStore::scrub() {
   listed_.erase(id);
   if (intact) listed_[id] = size;
   return true;
+}
+
+BlobId BlobStore::next_to_scrub() {
+  for (const auto& [id, size] : doubted_) {
+    if (!unreadable_.contains(id)) return id;
+  }
+  if (!unread_.empty()) return *unread_.begin();
+  unreadable_.clear();
+  return doubted_.begin()->first;
 }
 
 void BlobStore::scrub_again(const BlobId& id) {

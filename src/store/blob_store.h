@@ -41,6 +41,7 @@ class BlobStore final : public BlobSource, public BlobSink {
 
  private:
   bool matches(const std::string& file, const BlobId& id, uint64_t size) const;
+  BlobId next_to_scrub();
   uint64_t size_of(const BlobId& id) const;
   std::mutex& writer_of(const BlobId& id) { return writers_[id.low % writers_.size()]; }
 
@@ -51,6 +52,7 @@ class BlobStore final : public BlobSource, public BlobSink {
   mutable std::map<BlobId, uint64_t> listed_;  // Each with its size.
   mutable std::map<BlobId, uint64_t> doubted_;
   mutable std::set<BlobId> unread_;
+  std::set<BlobId> unreadable_;  // The scrub tries these again only after all the rest.
   mutable std::atomic<uint64_t> changes_ = 0;
   std::atomic<uint64_t> write_failures_ = 0;
 };

@@ -7,6 +7,7 @@ using Magnitude = unsigned __int128;
 
 constexpr uint8_t kNegative = 0x80;
 constexpr int kMaxSkipped = 7;
+constexpr int kMaxMagnitudeBytes = 15;
 
 }  // namespace
 
@@ -16,7 +17,7 @@ void put_sum(Bytes& out, Sum sum) {
   const auto high = static_cast<uint64_t>(magnitude >> 64);
   const int end = divide_up<int>(high != 0 ? 64 + std::bit_width(high) : std::bit_width(low), 8);
   const int skipped = min(min(std::countr_zero(low) / 8, kMaxSkipped), end);
-  FERRY_ASSERT(end < 16);
+  FERRY_ASSERT(end <= kMaxMagnitudeBytes);
   const auto head =
       static_cast<uint8_t>((sum < 0 ? kNegative : 0) | skipped << 4 | (end - skipped));
   put(out, (magnitude >> 8 * skipped) << 8 | head, 1 + end - skipped);
@@ -26,7 +27,7 @@ Sum ByteReader::get_sum() {
   const auto head = get<uint8_t>();
   const int skipped = head >> 4 & kMaxSkipped;
   const int size = head & 15;
-  if (skipped + size > 14) throw BadInput("a sum is out of range");
+  if (skipped + size > kMaxMagnitudeBytes) throw BadInput("a sum is out of range");
   const auto magnitude = static_cast<Sum>(get<Magnitude>(size) << 8 * skipped);
   return (head & kNegative) != 0 ? -magnitude : magnitude;
 }

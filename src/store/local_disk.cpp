@@ -102,7 +102,13 @@ void flush_and_drop(const File& file) {
 }  // namespace
 
 LocalDisk::LocalDisk(const fs::path& root)
-    : root_(fs::absolute(root)), lock_(claim(root_)), volume_(volume_of(lock_)) {}
+    : root_(fs::absolute(root)), lock_(claim(root_)), volume_(volume_of(lock_)) {
+  // The last owner may have been killed between a rename and its sync, and what is listed now will
+  // be taken as safe.
+  for (const fs::directory_entry& entry : fs::directory_iterator(root_)) {
+    if (entry.is_directory() && entry.path().filename() != "lost+found") sync_names(entry.path());
+  }
+}
 
 std::vector<Disk::Entry> LocalDisk::list(const std::string& folder) const {
   std::vector<Entry> entries;

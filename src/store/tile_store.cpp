@@ -1,6 +1,7 @@
 #include "store/tile_store.h"
 
 #include <charconv>
+#include <utility>
 
 #include "base/hash.h"
 #include "base/units.h"
@@ -29,16 +30,21 @@ uint32_t head_bytes(size_t rows) {
 
 TileStore::TileStore(Runtime& runtime, Disk& disk, std::function<void(uint64_t)> on_change)
     : runtime_(runtime), disk_(disk), on_change_(std::move(on_change)) {
+  disk.remove(kDraft);
   for (const Disk::Entry& entry : disk.list("tiles")) {
     uint64_t file = 0;
     std::from_chars(entry.name.data(), entry.name.data() + entry.name.size(), file, 16);
+    if ("tiles/" + entry.name != file_name(file)) continue;
+    states_in_file_[file] = 1;
     try {
       recover(file, entry.bytes);
-    } catch (const Error& error) {
-      if ("tiles/" + entry.name != kDraft)
-        runtime.warn("tiles/{} is lost: {}", entry.name, error.what());
+    } catch (const BadInput& error) {
+      runtime.warn("{} is lost: {}", file_name(file), error.what());
+    } catch (const Failure& error) {
+      runtime.warn("{} is left for the next start: {}", file_name(file), error.what());
+      continue;
     }
-    if (!states_in_file_.contains(file)) disk.remove("tiles/" + entry.name);
+    release(file);
   }
   if (!entries_.empty()) scrub_after({});
 }
@@ -56,9 +62,23 @@ void TileStore::recover(uint64_t file, uint64_t bytes) {
     if (row.bytes > kMaxStateBytes || offset + row.bytes > bytes) throw BadInput("it is cut short");
     const Entry entry{nullptr, file, static_cast<uint32_t>(offset),
                       static_cast<uint32_t>(row.bytes)};
-    if (entries_.emplace(row.name, entry).second) ++states_in_file_[file];
     offset += row.bytes;
+    // A state is in two files if one copy was found damaged, and replaced.
+    const auto [known, is_new] = entries_.emplace(row.name, entry);
+    if (!is_new && !read(disk_, row.name, entry)) continue;
+    ++states_in_file_[file];
+    if (!is_new) release(std::exchange(known->second, entry).file);
   }
+}
+
+TileStore::State TileStore::read(const Disk& disk, const TileStateName& name, const Entry& entry) {
+  auto state = std::make_shared<Bytes>(entry.bytes);
+  try {
+    disk.read_at(file_name(entry.file), entry.offset, *state);
+  } catch (const BadInput&) {
+    return nullptr;
+  }
+  return check_tile_state(*state) == name ? state : nullptr;
 }
 
 // Reads what survived a restart, one state at a time, so that a damaged one is found and replaced.
@@ -138,21 +158,19 @@ void TileStore::get(const TileStateName& name, std::function<void(State)> done) 
     return;
   }
   const Entry entry = found->second;
-  const auto read = [&disk = disk_, name, entry]() -> State {
-    auto state = std::make_shared<Bytes>(entry.bytes);
-    disk.read_at(file_name(entry.file), entry.offset, *state);
-    if (check_tile_state(*state) != name) throw BadInput("it fails its checksum");
-    return state;
-  };
   runtime_.offload(
-      Runtime::Pool::kDisk, read,
+      Runtime::Pool::kDisk, [&disk = disk_, name, entry] { return read(disk, name, entry); },
       [this, name, entry, done = std::move(done)](const Result<State>& result) {
+        const State state = result.value.value_or(nullptr);
         const auto still = entries_.find(name);
-        if (!result.value && still != entries_.end() && still->second.file == entry.file) {
-          runtime_.warn("a state of tile {} is lost: {}", name.tile, result.error);
+        if (!state && still != entries_.end() && still->second.file == entry.file) {
+          runtime_.warn("a state of tile {} is lost: {}", name.tile,
+                        result.value ? "it is damaged" : result.error);
+          // A read that failed says nothing against the file, so it stays for the next start.
+          if (!result.value) ++states_in_file_[entry.file];
           drop(still, std::next(still));
         }
-        done(result.value.value_or(nullptr));
+        done(state);
       });
 }
 

@@ -47,6 +47,8 @@ class TileStore {
   using Entries = std::map<TileStateName, Entry>;
   using Batch = std::vector<std::pair<TileStateName, State>>;
 
+  // Blocks. Nothing if the state is damaged; throws Failure if the disk cannot say.
+  static State read(const Disk& disk, const TileStateName& name, const Entry& entry);
   void recover(uint64_t file, uint64_t bytes);
   void write_next();
   void finish_write(uint64_t file, const Batch& batch, bool succeeded);

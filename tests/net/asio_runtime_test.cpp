@@ -30,7 +30,8 @@ TEST(AsioRuntime, RunsTasksInOrderOfTimeAndNeverEarly) {
 TEST(AsioRuntime, KeepsEveryOneOfManyTimers) {
   AsioRuntime runtime("test", 1);
   int left = 100'000;
-  for (int i = 0; i < left; ++i) runtime.after(Duration(runtime.random() % 50'000), [&] { --left; });
+  for (int i = 0; i < left; ++i)
+    runtime.after(Duration(runtime.random() % 50'000), [&] { --left; });
   EXPECT_TRUE(run_until(runtime, [&] { return left == 0; }));
 }
 

@@ -27,7 +27,8 @@ TEST(KernelProbe, NoticesTheLastBitOfAnyMaterialsColour) {
   for (size_t i = 0; i < materials.size(); ++i) {
     EXPECT_TRUE(shows([&](ProbeScene& scene) {
       Rgb& color = scene.materials[i].parameters.base_color;
-      for (int channel = 0; channel < 3; ++channel) color[channel] = std::nextafter(color[channel], 0.0f);
+      for (int channel = 0; channel < 3; ++channel)
+        color[channel] = std::nextafter(color[channel], 0.0f);
     })) << materials[i].name;
   }
 }
@@ -37,7 +38,8 @@ TEST(KernelProbe, ShowsATextureOnEveryTarget) {
   std::set<TextureTarget> shown;
   for (size_t i = 0; i < materials.size(); ++i) {
     for (size_t j = 0; j < materials[i].bindings.size(); ++j) {
-      if (shows([&](ProbeScene& scene) { scene.materials[i].bindings[j].transform.offset.x = 0; })) {
+      if (shows(
+              [&](ProbeScene& scene) { scene.materials[i].bindings[j].transform.offset.x = 0; })) {
         shown.insert(materials[i].bindings[j].target);
       }
     }

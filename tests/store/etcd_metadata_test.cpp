@@ -86,7 +86,7 @@ TEST_F(EtcdMetadataTest, WritesErasesAndReadsByPrefixUnderConditions) {
   Transaction erase{{{"a/2", Kind::kEquals, "y"}}, {{"a/1", std::nullopt}}, {"a/"}};
   EXPECT_TRUE(insist(erase).entries.empty());
   EXPECT_EQ(read(""), all);
-  erase.condition->value = "x";
+  erase.condition = {"a/2", Kind::kEquals, "x"};
   EXPECT_EQ(insist(erase).entries, (Entries{{"a/2", "x"}}));
 }
 

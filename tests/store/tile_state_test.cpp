@@ -53,7 +53,8 @@ TEST(TileState, NamesItselfAndAddsToWhatIsThere) {
   TileSums twice = some_sums();
   add_tile_state(state, twice);
   const TileSums once = some_sums();
-  EXPECT_TRUE(std::ranges::equal(twice.sums(), once.sums(), [](Sum a, Sum b) { return a == 2 * b; }));
+  EXPECT_TRUE(
+      std::ranges::equal(twice.sums(), once.sums(), [](Sum a, Sum b) { return a == 2 * b; }));
 }
 
 TEST(TileState, FailsItsCheckIfDamagedOrCutAnywhere) {

@@ -7,7 +7,6 @@
 #include "base/hash.h"
 #include "failing_disk.h"
 
-
 namespace ferry::testing {
 namespace {
 
