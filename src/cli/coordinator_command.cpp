@@ -1,0 +1,58 @@
+#include "cli/commands.h"
+#include "cli/node_options.h"
+#include "coordinator/coordinator.h"
+#include "coordinator/http_server.h"
+#include "net/tcp_transport.h"
+#include "protocol/kernel_probe.h"
+#include "store/etcd_metadata.h"
+
+namespace ferry {
+namespace {
+
+constexpr uint32_t kComputeThreads = 4;
+
+struct CoordinatorCommand {
+  NodeOptions node{.listen = {"127.0.0.1", 7400}};
+  HostPort http{"127.0.0.1", 7480};
+  std::vector<std::string> etcd;
+};
+
+void run_coordinator(const CoordinatorCommand& command) {
+  if (command.http.port == 0) throw BadInput("--http: clients need a fixed port, not 0");
+  const NodeOptions& node = command.node;
+  const std::string url =
+      "http://" + HostPort{node.advertised_host(command.http), command.http.port}.text();
+
+  AsioRuntime runtime(node.name, kComputeThreads);
+  EtcdMetadata metadata(runtime, command.etcd);
+  TcpTransport transport(runtime, node.listen, node.advertised_host(node.listen));
+  const uint64_t kernel = kernel_probe();
+  Coordinator coordinator({node.name, url, kernel}, runtime, transport, metadata);
+  const HttpServer server(command.http.host, command.http.port,
+                          [&](pb::ApiRequest request, Coordinator::Answer answer) {
+                            runtime.post([&coordinator, request = std::move(request),
+                                          answer = std::move(answer)]() mutable {
+                              coordinator.handle(std::move(request), std::move(answer));
+                            });
+                          });
+  run_until_stopped(runtime,
+                    fmt::format("at {} and {}; kernel {:016x}", transport.address(), url, kernel));
+}
+
+}  // namespace
+
+void add_coordinator_command(CLI::App& program) {
+  const auto options = std::make_shared<CoordinatorCommand>();
+  CLI::App& command =
+      *program.add_subcommand("coordinator", "Run one coordinator, in the foreground");
+  options->node.add_to(command);
+  add_address_option(command, "--http", options->http, "Where clients connect");
+  command.add_option("--etcd", options->etcd, "Each etcd member, as http://HOST:PORT")
+      ->type_name("URL,")
+      ->delimiter(',')
+      ->required();
+  command.footer("Run two or more. One is elected to lead, and the others stand by.");
+  command.callback([options] { run_coordinator(*options); });
+}
+
+}  // namespace ferry
