@@ -40,8 +40,8 @@ std::shared_ptr<const SceneIndex> bake(const ProbeScene& scene, BlobSink& blobs)
   for (const auto& [key, image] : scene.textures) {
     whole.assets.push_back(bake_texture(key, image, blobs));
   }
-  return std::make_shared<SceneIndex>(encode_index({std::move(whole), {}, {{"probe", "{}"}}}),
-                                      "the probe's scene");
+  return std::make_shared<SceneIndex>(
+      encode_index({std::move(whole), {}, {{"kernel probe shot", "{}"}}}), "the probe's scene");
 }
 
 uint64_t hash_of_sums(const Frame& frame, const BlobSource& blobs) {

@@ -16,6 +16,7 @@ using nlohmann::json;
 constexpr std::string_view kScheme = "http://";
 // For a thread to be free, for a connection, and for each silence on it.
 constexpr Duration kPatience = 1500ms;
+constexpr size_t kMaxPatienceFactor = 6;
 constexpr size_t kMaxQuotedBytes = 200;
 
 std::string to_base64(std::string_view plain) {
@@ -89,13 +90,14 @@ TransactionOutcome decode(const std::string& body) try {
 }
 
 // Each on a connection of its own: there are a few a second, and a kept one may have gone stale.
-TransactionOutcome ask(const std::string& member, const Transaction& transaction) {
+TransactionOutcome ask(const std::string& member, const Transaction& transaction,
+                       Duration patience) {
   const HostPort address = HostPort::parse(member.substr(kScheme.size()));
   httplib::Client client(address.host, address.port);
   client.set_tcp_nodelay(true);
   client.set_connection_timeout(kPatience);
   client.set_write_timeout(kPatience);
-  client.set_read_timeout(kPatience);
+  client.set_read_timeout(patience);
   const httplib::Result result = client.Post("/v3/kv/txn", encode(transaction), "application/json");
   if (!result) throw Failure("no answer ({})", httplib::to_string(result.error()));
   if (result->status != 200) {
@@ -117,17 +119,32 @@ EtcdMetadata::EtcdMetadata(Runtime& runtime, std::vector<std::string> members)
 
 void EtcdMetadata::transact(Transaction transaction, Done done) {
   using Clock = std::chrono::steady_clock;
+  const std::vector<std::string> prefixes = transaction.read_prefixes;
   runtime_.offload(
       Runtime::Pool::kDisk,
-      [member = members_[current_], transaction = std::move(transaction), asked = Clock::now()] {
+      [member = members_[current_], transaction = std::move(transaction),
+       patience = patience_for(prefixes), asked = Clock::now()] {
         if (Clock::now() - asked > kPatience) throw Failure("earlier calls took too long");
-        return ask(member, transaction);
+        return ask(member, transaction, patience);
       },
-      lifetime_.guard(
-          [this, member = current_, done = std::move(done)](Result<TransactionOutcome> result) {
-            note_outcome(member, result.error);
-            done(std::move(result.value));
-          }));
+      lifetime_.guard([this, member = current_, prefixes,
+                       done = std::move(done)](Result<TransactionOutcome> result) {
+        if (result.value) {
+          failed_reads_.erase(prefixes);
+        } else if (!prefixes.empty()) {
+          ++failed_reads_[prefixes];
+        }
+        note_outcome(member, result.error);
+        done(std::move(result.value));
+      }));
+}
+
+// etcd is silent until it has a whole answer ready, so a read that no member gave in time may just
+// be big. Without more time, it could never succeed.
+Duration EtcdMetadata::patience_for(const std::vector<std::string>& prefixes) const {
+  const auto failed = failed_reads_.find(prefixes);
+  const size_t rounds = failed == failed_reads_.end() ? 0 : failed->second / members_.size();
+  return kPatience * static_cast<int>(std::min(1 + rounds, kMaxPatienceFactor));
 }
 
 void EtcdMetadata::note_outcome(size_t member, const std::string& error) {

@@ -16,12 +16,14 @@ class EtcdMetadata final : public Metadata {
   void transact(Transaction transaction, Done done) override;
 
  private:
+  Duration patience_for(const std::vector<std::string>& prefixes) const;
   void note_outcome(size_t member, const std::string& error);
 
   Runtime& runtime_;
   std::vector<std::string> members_;
   size_t current_ = 0;
   size_t failures_in_a_row_ = 0;
+  std::map<std::vector<std::string>, size_t> failed_reads_;  // In a row, by their prefixes.
   Lifetime lifetime_;
 };
 

@@ -208,6 +208,18 @@ class Failures(LocalFarmTest):
         self.assertEqual(start.wait(), -signal.SIGTERM)
         self.assert_running(self.record(), False)
 
+    def test_a_worker_with_another_kernel_is_refused_and_says_so(self):
+        farm = self.up("--workers", 1)
+        # The name is in the probe scene's index.
+        other = self.write("other", FERRY.read_bytes().replace(b"kernel probe sho", b"x" * 16))
+        other.chmod(0o755)
+        command = farm["processes"][-1]["command"]
+        coordinators = command[command.index("--coordinators") + 1]
+        options = ["--data-dir", "w", "--listen", 0, "--coordinators", coordinators]
+        result = self.ferry("worker", "--name", "w", *options, program=other, expect=1)
+        self.assertRegex(result.stderr, "ferry: the farm refuses this worker: its probe")
+        self.assertEqual(len(leaders_view(farm)["workers"]), 1)
+
     def test_bad_usage(self):
         up = ["farm", "up", "--dir", "farm"]
         self.assert_fails(up, "--workers")
