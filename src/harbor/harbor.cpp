@@ -17,8 +17,8 @@ namespace {
 using namespace harbor;
 
 constexpr uint32_t kMinTextureSide = 16;
-// The image, its blob and a level in the making fit a part's memory.
-constexpr uint32_t kMaxPaintedSide = 1792;
+// The image, its blob and a level in the making fit, beside what the meshes left of the heap.
+constexpr uint32_t kMaxPaintedSide = 1536;
 
 AssetKey sky_key(uint32_t hour) { return kLeafMaskKey + 1 + hour; }
 AssetKey prop_key(uint32_t prop) { return sky_key(kHourCount) + prop; }

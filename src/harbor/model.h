@@ -41,7 +41,7 @@ enum class Shading : uint8_t { kFlat, kSmooth };
 // vertices, even across creases, which is what keeps the baked geometry small.
 class Model {
  public:
-  // How much a thing spends on triangles. Where things stand never depends on it.
+  // How much a thing spends on triangles. Where lamps stand never depends on it.
   static constexpr int kMaxDetail = 4;
 
   using Quad = std::array<uint32_t, 4>;

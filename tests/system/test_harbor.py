@@ -35,6 +35,22 @@ class Shots(FerryTest):
 
 
 class Usage(FerryTest):
+    def test_an_artist_can_turn_the_street_lamps_off(self):
+        self.ferry("generate", "harbor", "--size", "10MB", "-o", "harbor")
+        shot = json.loads(self.ferry("info", "harbor", "--shot", "street").stdout)
+        self.write("same.json", json.dumps(shot))
+        shot["lights"] = [light for light in shot["lights"] if light["name"] != "lamps"]
+        self.write("dark.json", json.dumps(shot))
+
+        def render(choice):
+            self.ferry("render", "harbor", "--shot", choice, "--resolution", "32x18", "-o", "a.exr")
+            return read_exr(self.folder / "a.exr").luminance
+
+        lit = render("street")
+        numpy.testing.assert_array_equal(render("same.json"), lit)
+        self.assertLess(numpy.median(render("dark.json")), numpy.median(lit) / 2)
+        self.assert_fails(["info", "harbor", "--shot", "beach"], "beach", "waterfront")
+
     def test_an_impossible_harbor_is_refused_with_what_would_do(self):
         self.assert_fails(["generate", "harbor", "--size", "1MB", "-o", "harbor"], "10.0 MB")
         self.assert_fails(
