@@ -1,4 +1,5 @@
 get_property(layers GLOBAL PROPERTY FERRY_LAYERS)
+list(REMOVE_ITEM layers simulator)
 ferry_layer(cli USES ${layers} PUBLIC CLI11::CLI11 TBB::tbb
   PRIVATE nlohmann_json::nlohmann_json PkgConfig::httplib)
 set_source_files_properties(program.cpp PROPERTIES

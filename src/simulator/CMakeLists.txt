@@ -1,0 +1,6 @@
+ferry_layer(simulator USES worker coordinator bake)
+
+add_executable(ferry_simulator_program main.cpp)
+set_target_properties(ferry_simulator_program PROPERTIES OUTPUT_NAME ferry_simulator)
+target_link_libraries(ferry_simulator_program PRIVATE ferry_simulator CLI11::CLI11)
+target_compile_options(ferry_simulator_program PRIVATE -O1)

@@ -1,0 +1,156 @@
+#include "simulator/artist.h"
+
+#include <algorithm>
+
+#include "protocol/terms.h"
+
+namespace ferry::simulator {
+namespace {
+
+constexpr auto kPhaseNames =
+    std::to_array({"pushing", "submitting", "watching", "previewing", "cancelling", "fetching"});
+
+std::string gist(const pb::ApiResponse& response) {
+  if (response.has_job()) {
+    const pb::JobInfo& job = response.job();
+    return fmt::format("job {} is {} at {:.0f}% {}", job.job(),
+                       pb::JobInfo::State_Name(job.state()), 100 * job.progress(), job.reason());
+  }
+  if (response.has_scene()) {
+    return fmt::format("the scene is {} at {:.0f}%, and {} blobs are wanted",
+                       response.scene().held() ? "held" : "not held",
+                       100 * response.scene().progress(), response.wanted_size());
+  }
+  return pb::ApiResponse::Status_Name(response.status()) + " " + response.message();
+}
+
+}  // namespace
+
+Artist::Artist(Timeline& timeline, Farm& farm, Order& order, bool fickle, Client::Listener witness)
+    : timeline_(timeline),
+      farm_(farm),
+      order_(order),
+      client_(timeline, farm, order.key, std::move(witness)),
+      fickle_(fickle),
+      cancels_(timeline.random().chance(0.12f)),
+      priority_(static_cast<int32_t>(timeline.random().below(3)) - 1),
+      patience_(timeline.spread(3s, 40s)) {}
+
+std::string Artist::describe() const {
+  return fmt::format("{} is {}, and last heard: {}", order_.key,
+                     kPhaseNames.at(static_cast<size_t>(phase_)), last_heard_);
+}
+
+void Artist::step() {
+  if (is_satisfied()) return;
+  Random& random = timeline_.random();
+  const pb::ApiRequest request = next_request();
+  if (fickle_ && random.chance(request.has_submit() ? 0.4f : 0.02f)) {
+    // It never reads the answer.
+    client_.ask(&order_, request, [](const Exchange&) {});
+    client_.switch_coordinator();
+    phase_ = random.chance(0.5f) ? Phase::kPush : std::min(phase_, Phase::kSubmit);
+    wanted_.clear();
+    return timeline_.after(timeline_.spread(100us, 2s), [this] { step(); });
+  }
+  client_.ask(&order_, request, [this](const Exchange& exchange) { hear(exchange); });
+}
+
+pb::ApiRequest Artist::next_request() {
+  pb::ApiRequest request;
+  const uint32_t tiles = film_tiles(order_.shot).count();
+  if (!wanted_.empty()) {
+    *request.mutable_upload() = upload(wanted_.back());
+  } else if (phase_ == Phase::kPush) {
+    const SceneIndex& index = *order_.scene.index;
+    *request.mutable_push()->mutable_index() = blob_ref(index.id(), index.blob().size());
+    request.mutable_push()->set_name(order_.scene.name);
+  } else if (phase_ == Phase::kSubmit) {
+    *request.mutable_submit() = submission();
+  } else if (phase_ == Phase::kWatch || phase_ == Phase::kCancel) {
+    (phase_ == Phase::kWatch ? request.mutable_job() : request.mutable_cancel())
+        ->set_job(order_.job);
+  } else {
+    const uint32_t first = phase_ == Phase::kFetch ? fetched_ : timeline_.random().below(tiles);
+    request.mutable_tiles()->set_job(order_.job);
+    for (uint32_t tile = first; tile < min(tiles, first + kMaxTilesPerRequest); ++tile)
+      request.mutable_tiles()->add_tiles(tile);
+  }
+  return request;
+}
+
+pb::UploadRequest Artist::upload(const pb::WantedBlob& wanted) const {
+  const BlobId id = blob_id(wanted.blob());
+  const Bytes blob = (order_.files.all().contains(id) ? order_.files : order_.scene.blobs).read(id);
+  FERRY_ASSERT(blob.size() <= kBlobChunkBytes);
+  pb::UploadRequest request;
+  *request.mutable_chunk()->mutable_blob() = wanted.blob();
+  request.mutable_chunk()->set_data(blob.data(), blob.size());
+  if (wanted.has_worker()) request.set_worker(wanted.worker());
+  return request;
+}
+
+pb::SubmitRequest Artist::submission() const {
+  pb::SubmitRequest request;
+  request.set_request_key(order_.key);
+  request.set_scene(order_.scene.name);
+  request.set_shot(order_.json);
+  for (const BlobId& image : shot_blobs(order_.shot))
+    *request.add_images() = blob_ref(image, order_.files.all().at(image).size());
+  request.set_artist(order_.key.substr(0, order_.key.find('/')));
+  request.set_priority(priority_);
+  return request;
+}
+
+void Artist::hear(const Exchange& exchange) {
+  const bool was_upload = exchange.request.has_upload();
+  if (std::string heard = gist(exchange.response); heard != last_heard_ && heard != "OK ") {
+    last_heard_ = std::move(heard);
+    timeline_.log("artist", "{}", describe());
+  }
+  if (exchange.is_ok()) {
+    was_upload ? wanted_.pop_back() : advance(exchange.response);
+  } else {
+    wanted_.clear();
+    if (phase_ > Phase::kWatch) phase_ = Phase::kWatch;
+    if (phase_ == Phase::kSubmit && order_.job == 0 && has_lost_blobs()) phase_ = Phase::kPush;
+  }
+  const bool hurries = exchange.is_ok() && (was_upload || phase_ != Phase::kWatch) &&
+                       !(exchange.request.has_push() && wanted_.empty());
+  timeline_.after(hurries ? 100us : timeline_.spread(30ms, 600ms), [this] { step(); });
+}
+
+void Artist::advance(const pb::ApiResponse& response) {
+  wanted_.assign(response.wanted().begin(), response.wanted().end());
+  if (response.has_job()) return consider(response.job());
+  if (phase_ == Phase::kPush && response.scene().held()) phase_ = Phase::kSubmit;
+  if (phase_ == Phase::kPreview) phase_ = Phase::kWatch;
+  if (phase_ == Phase::kFetch) {
+    fetched_ += kMaxTilesPerRequest;
+    if (fetched_ >= film_tiles(order_.shot).count()) phase_ = Phase::kSatisfied;
+  }
+}
+
+void Artist::consider(const pb::JobInfo& job) {
+  Random& random = timeline_.random();
+  order_.job = job.job();
+  phase_ = random.chance(0.4f) ? Phase::kPreview : Phase::kWatch;
+  if (cancels_ && random.chance(0.2f)) phase_ = Phase::kCancel;
+  order_.is_unwanted |= phase_ == Phase::kCancel;
+  if (job.state() == pb::JobInfo::DONE) phase_ = Phase::kFetch;
+  if (job.state() == pb::JobInfo::CANCELLED) phase_ = Phase::kSatisfied;
+
+  if (job.state() != pb::JobInfo::PAUSED) return paused_since_.reset();
+  if (!paused_since_) paused_since_ = timeline_.now();
+  if (timeline_.now() - *paused_since_ > patience_ && has_lost_blobs()) {
+    paused_since_.reset();
+    phase_ = Phase::kPush;
+  }
+}
+
+bool Artist::has_lost_blobs() const {
+  return !std::ranges::all_of(order_.blobs(),
+                              [&](const BlobId& id) { return farm_.survives(Ledger::blob(id)); });
+}
+
+}  // namespace ferry::simulator

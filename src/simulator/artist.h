@@ -1,0 +1,48 @@
+#pragma once
+
+#include "simulator/client.h"
+
+namespace ferry::simulator {
+
+// Sees one order through: pushes its scene, submits it, watches and previews it, and fetches its
+// image or cancels it. A fickle artist's program dies now and then, and is run again with the same
+// request key. No artist gives up, and none pushes again what the farm could repair by itself.
+class Artist {
+ public:
+  Artist(Timeline& timeline, Farm& farm, Order& order, bool fickle, Client::Listener witness);
+
+  void step();
+  void settle_down() { fickle_ = false; }
+
+  bool is_satisfied() const { return phase_ == Phase::kSatisfied; }
+  // What it is waiting for, and what it was last told.
+  std::string describe() const;
+
+ private:
+  enum class Phase { kPush, kSubmit, kWatch, kPreview, kCancel, kFetch, kSatisfied };
+
+  pb::ApiRequest next_request();
+  pb::UploadRequest upload(const pb::WantedBlob& wanted) const;
+  pb::SubmitRequest submission() const;
+  void hear(const Exchange& exchange);
+  void advance(const pb::ApiResponse& response);
+  void consider(const pb::JobInfo& job);
+  bool has_lost_blobs() const;
+
+  Timeline& timeline_;
+  const Farm& farm_;
+  Order& order_;
+  Client client_;
+  bool fickle_;
+  const bool cancels_;
+  const int32_t priority_;
+  const Duration patience_;  // With a job that is paused.
+
+  Phase phase_ = Phase::kPush;
+  std::vector<pb::WantedBlob> wanted_;
+  uint32_t fetched_ = 0;  // Tiles.
+  std::optional<Time> paused_since_;
+  std::string last_heard_;
+};
+
+}  // namespace ferry::simulator

@@ -1,0 +1,35 @@
+#pragma once
+
+#include "simulator/farm.h"
+#include "simulator/order.h"
+
+namespace ferry::simulator {
+
+// One client's way to the coordinators, in place of HTTP. Every answer that it gets is shown to a
+// witness. Where none comes, it makes up an UNAVAILABLE one and turns to another coordinator.
+class Client {
+ public:
+  using Listener = std::function<void(const Exchange&)>;
+
+  Client(Timeline& timeline, Farm& farm, std::string name, Listener witness)
+      : timeline_(timeline), farm_(farm), name_(std::move(name)), witness_(std::move(witness)) {}
+
+  const std::string& name() const { return name_; }
+
+  void ask(Order* order, pb::ApiRequest request, Listener listener);
+  void switch_coordinator();
+
+ private:
+  struct Call;
+
+  void hand_over(Machine& machine, const std::shared_ptr<Call>& call);
+  void finish(Call& call, pb::ApiResponse response);
+
+  Timeline& timeline_;
+  Farm& farm_;
+  const std::string name_;
+  Listener witness_;
+  Machine* coordinator_ = nullptr;
+};
+
+}  // namespace ferry::simulator

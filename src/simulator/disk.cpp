@@ -1,0 +1,128 @@
+#include "simulator/disk.h"
+
+#include <algorithm>
+
+#include "base/math.h"
+#include "base/units.h"
+
+namespace ferry::simulator {
+namespace {
+
+constexpr uint64_t kFreeBytes = 100 * kGigabyte;
+constexpr size_t kUndoableRemovals = 8;
+
+}  // namespace
+
+std::vector<Disk::Entry> SimulatedDisk::list(const std::string& folder) const {
+  const std::string prefix = folder + "/";
+  std::vector<Entry> entries;
+  for (auto file = files_.lower_bound(prefix);
+       file != files_.end() && file->first.starts_with(prefix); ++file) {
+    entries.push_back({file->first.substr(prefix.size()), file->second.content->size()});
+  }
+  return entries;
+}
+
+void SimulatedDisk::read(const std::string& name, std::span<const Range> ranges) const {
+  const auto file = files_.find(name);
+  if (file == files_.end()) throw BadInput("{} is missing", name);
+  const ByteView content = *file->second.content;
+  for (const Range& range : ranges) {
+    if (range.offset + range.into.size() > content.size()) throw BadInput("{} is too short", name);
+    std::ranges::copy(content.subspan(range.offset, range.into.size()), range.into.begin());
+  }
+}
+
+void SimulatedDisk::write_at(const std::string& name, uint64_t offset, ByteView bytes) {
+  if (!takes_change()) throw Failure("{}: the process is dying", name);
+  if (full_) bytes = bytes.first(timeline_.random().below(bytes.size()));
+  const auto old = files_.find(name);
+  const auto content =
+      std::make_shared<Bytes>(old == files_.end() ? Bytes{} : *old->second.content);
+  content->resize(max<size_t>(content->size(), offset + bytes.size()));
+  std::ranges::copy(bytes, content->data() + offset);
+  place(name, {content});
+  if (full_) throw Failure("{}: no space left on the device", name);
+}
+
+void SimulatedDisk::commit(const std::string& from, const std::string& to) {
+  if (!takes_change()) throw Failure("{}: the process is dying", from);
+  const auto file = files_.find(from);
+  if (file == files_.end()) throw BadInput("{} is missing", from);
+  const std::shared_ptr<Bytes> content = file->second.content;
+  erase(from);
+  std::erase_if(lately_removed_, [&](const auto& entry) { return entry.first == to; });
+  place(to, {content, true, Ledger::items_in(to, *content)});
+}
+
+void SimulatedDisk::remove(const std::string& name) {
+  if (!files_.contains(name) || !takes_change()) return;
+  lately_removed_.emplace_back(name, files_.at(name));
+  if (lately_removed_.size() > kUndoableRemovals) lately_removed_.pop_front();
+  erase(name);
+}
+
+Disk::Space SimulatedDisk::space() const { return {full_ ? 0 : kFreeBytes, number_ + 1}; }
+
+void SimulatedDisk::lose_power() {
+  for (const auto& [name, file] : std::exchange(lately_removed_, {})) {
+    if (!files_.contains(name) && timeline_.random().chance(0.5f)) place(name, file);
+  }
+  std::erase_if(files_, [&](const auto& entry) {
+    return !entry.second.synced && timeline_.random().chance(0.4f);
+  });
+  for (auto& [name, file] : files_) {
+    if (!file.synced && timeline_.random().chance(0.7f)) damage(file);
+  }
+}
+
+void SimulatedDisk::replace_with(const Files& files) {
+  lately_removed_.clear();
+  for (const auto& [name, file] : std::exchange(files_, {})) {
+    ledger_.remove(number_, file.items);
+    ledger_.note_robbery(number_, file.items);
+  }
+  for (const auto& [name, file] : files) place(name, file);
+}
+
+void SimulatedDisk::corrupt(float chance) {
+  for (auto& [name, file] : files_) {
+    if (timeline_.random().chance(chance)) damage(file);
+  }
+}
+
+void SimulatedDisk::set_fuse(uint32_t calls, Runtime::Task on_blown) {
+  fuse_ = {calls, std::move(on_blown)};
+}
+
+bool SimulatedDisk::takes_change() {
+  if (!fuse_) return true;
+  if (fuse_->calls > 0) return fuse_->calls-- > 0;
+  if (fuse_->on_blown) timeline_.after({}, std::exchange(fuse_->on_blown, nullptr));
+  return false;
+}
+
+void SimulatedDisk::place(const std::string& name, File file) {
+  erase(name);
+  ledger_.add(number_, file.items);
+  files_[name] = std::move(file);
+}
+
+void SimulatedDisk::erase(const std::string& name) {
+  if (const auto entry = files_.extract(name)) ledger_.remove(number_, entry.mapped().items);
+}
+
+void SimulatedDisk::damage(File& file) {
+  if (file.content->empty()) return;
+  file.content = std::make_shared<Bytes>(*file.content);
+  const uint32_t place = timeline_.random().below(file.content->size());
+  if (timeline_.random().chance(0.3f)) {
+    file.content->resize(place);
+  } else {
+    (*file.content)[place] ^= 1 << timeline_.random().below(8);
+  }
+  ledger_.remove(number_, file.items);
+  ledger_.note_robbery(number_, std::exchange(file.items, {}));
+}
+
+}  // namespace ferry::simulator

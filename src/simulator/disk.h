@@ -1,0 +1,67 @@
+#pragma once
+
+#include <deque>
+
+#include "simulator/ledger.h"
+#include "simulator/timeline.h"
+#include "store/disk.h"
+
+namespace ferry::simulator {
+
+// A disk in memory that keeps no promise beyond those of Disk, and tells the ledger of every copy
+// that comes or goes.
+class SimulatedDisk final : public Disk {
+ public:
+  struct File {
+    std::shared_ptr<Bytes> content;  // Shared with snapshots, so never changed in place.
+    bool synced = false;
+    std::vector<Ledger::Item> items;  // None unless it is synced and intact.
+  };
+  using Files = std::map<std::string, File>;
+
+  SimulatedDisk(Timeline& timeline, Ledger& ledger, uint32_t number)
+      : timeline_(timeline), ledger_(ledger), number_(number) {}
+
+  std::vector<Entry> list(const std::string& folder) const override;
+  void read(const std::string& name, std::span<const Range> ranges) const override;
+  void write_at(const std::string& name, uint64_t offset, ByteView bytes) override;
+  void commit(const std::string& from, const std::string& to) override;
+  void remove(const std::string& name) override;
+  Space space() const override;
+
+  const Files& files() const { return files_; }
+
+  // Unsynced files vanish or are torn, and files that were removed lately may come back.
+  void lose_power();
+  // Puts back an old snapshot, or none at all.
+  void replace_with(const Files& files);
+  // Flips a bit of each file, or cuts it short, with this chance.
+  void corrupt(float chance);
+  void set_full(bool full) { full_ = full; }
+
+  // After this many more calls that would change it, the disk takes no more and calls `on_blown`,
+  // which is to crash its process. So a crash can fall between any two calls of one task.
+  void set_fuse(uint32_t calls, Runtime::Task on_blown);
+  void clear_fuse() { fuse_.reset(); }
+
+ private:
+  struct Fuse {
+    uint32_t calls;
+    Runtime::Task on_blown;
+  };
+
+  bool takes_change();
+  void place(const std::string& name, File file);
+  void erase(const std::string& name);
+  void damage(File& file);
+
+  Timeline& timeline_;
+  Ledger& ledger_;
+  const uint32_t number_;
+  Files files_;
+  std::deque<std::pair<std::string, File>> lately_removed_;
+  bool full_ = false;
+  std::optional<Fuse> fuse_;
+};
+
+}  // namespace ferry::simulator

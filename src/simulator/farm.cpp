@@ -1,0 +1,155 @@
+#include "simulator/farm.h"
+
+#include <algorithm>
+
+#include "base/math.h"
+
+namespace ferry::simulator {
+namespace {
+
+constexpr uint64_t kKernel = 1;
+// A leader may shun a worker for this long after its trouble has ended.
+constexpr Duration kSuspicion = 30s;
+
+}  // namespace
+
+Farm::Farm(Timeline& timeline, const Scenario& scenario, Sightings& sightings)
+    : timeline_(timeline), scenario_(scenario), sightings_(sightings), ledger_(timeline) {
+  network.latency = scenario.latency;
+  network.bytes_per_second = scenario.bytes_per_second;
+  etcd.latency = 2 * scenario.latency + scenario.disk_time;
+  for (uint32_t i = 0; i < scenario.coordinators; ++i) add(Machine::Role::kCoordinator);
+  for (uint32_t i = 0; i < scenario.workers; ++i) add(Machine::Role::kWorker);
+  for (Machine& machine : machines_)
+    timeline.after(timeline.between(0s, 1s), [this, &machine] { start(machine); });
+}
+
+Machine& Farm::add(Machine::Role role) {
+  Random& random = timeline_.random();
+  const auto number = static_cast<uint32_t>(machines_.size());
+  const bool works = role == Machine::Role::kWorker;
+  const uint32_t index = works ? workers_++ : number;
+  const uint32_t per_domain = scenario_.workers > 2 ? scenario_.workers_per_domain : 1;
+  const int most_drift = scenario_.has(Fault::kClockSkew) ? 100 : 1;
+  machines_.push_back({role,
+                       fmt::format("{}{}", works ? "worker" : "coord", index),
+                       fmt::format("rack{}", index / per_domain),
+                       static_cast<int>(random.below(2 * most_drift + 1)) - most_drift,
+                       {1 + random.below(3), scenario_.compute_time, scenario_.disk_time},
+                       {timeline_, ledger_, number}});
+  return machines_.back();
+}
+
+void Farm::start(Machine& machine) {
+  if (machine.running || machine.gone) return;
+  timeline_.log(machine.name, "starts");
+  network.powered_off.erase(machine.name);
+  machine.running = std::make_unique<Machine::Running>(
+      timeline_, network, etcd, machine,
+      [this, &machine](const std::string& line) { hear(machine, line); });
+  Machine::Running& node = *machine.running;
+  if (machine.role == Machine::Role::kCoordinator) {
+    node.coordinator.emplace(
+        CoordinatorOptions{machine.name, machine.name, kKernel, scenario_.max_waiting_jobs},
+        node.process, node.transport, node.metadata);
+    return;
+  }
+  WorkerOptions options{machine.name,     machine.domain,           {},
+                        scenario_.memory, machine.hardware.threads, kKernel};
+  for (uint32_t i = 0; i < scenario_.coordinators; ++i)
+    options.coordinators.push_back(machines_[i].name);
+  options.on_refused = [&machine](const std::string& why) {
+    throw Violation("{} was turned away: {}", machine.name, why);
+  };
+  node.worker.emplace(std::move(options), node.process, node.transport, machine.disk);
+}
+
+void Farm::crash(Machine& machine, Crash crash) {
+  if (!machine.running) return;
+  timeline_.log(machine.name, "{}", crash == Crash::kKill ? "is killed" : "loses power");
+  if (crash == Crash::kPowerLoss) {
+    network.powered_off.insert(machine.name);
+    machine.disk.lose_power();
+  }
+  machine.running.reset();
+  machine.disk.clear_fuse();
+}
+
+void Farm::lose(Machine& machine) {
+  crash(machine, Crash::kPowerLoss);
+  timeline_.log(machine.name, "is gone for good");
+  machine.disk.replace_with({});
+  machine.gone = true;
+}
+
+std::vector<Machine*> Farm::remaining(Machine::Role role) {
+  std::vector<Machine*> found;
+  for (Machine& machine : machines_) {
+    if (machine.role == role && !machine.gone) found.push_back(&machine);
+  }
+  return found;
+}
+
+Machine& Farm::leader() {
+  const auto found = std::ranges::find(machines_, etcd.last_writer(), &Machine::name);
+  return found != machines_.end() ? *found : machines_.front();
+}
+
+bool Farm::is_ailing(const Machine& machine) const {
+  const auto is_cut = [&](const auto& entry) {
+    return entry.second.from.contains(machine.name) || entry.second.to.contains(machine.name);
+  };
+  return !machine.running || machine.running->process.is_paused() ||
+         machine.disk.space().free_bytes == 0 || network.loss > 0 || etcd.doubt > 0 ||
+         std::ranges::any_of(network.cuts, is_cut);
+}
+
+void Farm::note_health() {
+  const Time now = timeline_.now();
+  Ledger::Disks sound;
+  for (uint32_t disk = 0; disk < machines_.size(); ++disk) {
+    Machine& machine = machines_[disk];
+    if (is_ailing(machine)) machine.suspect_until = now + kSuspicion;
+    if (machine.role == Machine::Role::kWorker && now >= machine.suspect_until) sound.insert(disk);
+  }
+  if (!are_enough(sound)) last_cramped_ = now + 1s;
+}
+
+bool Farm::are_enough(const Ledger::Disks& disks) const {
+  if (scenario_.workers == 1) return !disks.empty();
+  return std::ranges::any_of(disks, [&](uint32_t disk) {
+    return machines_[disk].domain != machines_[*disks.begin()].domain;
+  });
+}
+
+bool Farm::was_made_safe(Ledger::Item item) const {
+  const Ledger::Disks disks = ledger_.holders_but_for_faults(item);
+  return are_enough(disks) || (!disks.empty() && ledger_.first_synced(item) <= last_cramped_);
+}
+
+bool Farm::is_safe(Ledger::Item item) const { return are_enough(ledger_.holders(item)); }
+
+bool Farm::is_at_hand(Ledger::Item item) const {
+  return std::ranges::any_of(ledger_.holders(item),
+                             [&](uint32_t disk) { return machines_[disk].running != nullptr; });
+}
+
+bool Farm::seems_at_hand(const BlobId& blob) const {
+  if (is_at_hand(Ledger::blob(blob))) return true;
+  const std::string file = "blobs/" + blob.hex();
+  return std::ranges::any_of(machines_, [&](const Machine& machine) {
+    return machine.running && machine.disk.files().contains(file);
+  });
+}
+
+void Farm::hear(const Machine& machine, const std::string& line) {
+  const auto says = [&](const char* words) { return line.find(words) != std::string::npos; };
+  timeline_.log(machine.name, "{}", line);
+  sightings_.note(Sighting::kDeadline, says("heard nothing"));
+  sightings_.note(Sighting::kDamageFound, says("its checksum") && !says("a message"));
+  // Checksums keep damage from getting this far, so only a role's own bug can.
+  if (says("makes no sense") || says("abandoning an attempt") || says("the rest of a batch"))
+    throw Violation("{} says: {}", machine.name, line);
+}
+
+}  // namespace ferry::simulator

@@ -1,0 +1,89 @@
+#pragma once
+
+#include "coordinator/coordinator.h"
+#include "simulator/disk.h"
+#include "simulator/metadata.h"
+#include "simulator/scenario.h"
+#include "simulator/sightings.h"
+#include "worker/worker.h"
+
+namespace ferry::simulator {
+
+struct Machine {
+  enum class Role { kWorker, kCoordinator };
+
+  // The real role, and all that it is handed.
+  struct Running {
+    Running(Timeline& timeline, Network& network, MetadataCluster& etcd, const Machine& machine,
+            Process::Logger logger)
+        : process(timeline, machine.hardware, machine.drift, std::move(logger)),
+          transport(timeline, network, process, machine.name),
+          metadata(timeline, network, etcd, process, machine.name) {}
+
+    Process process;
+    SimulatedTransport transport;
+    SimulatedMetadata metadata;
+    std::optional<Worker> worker;
+    std::optional<Coordinator> coordinator;
+  };
+
+  const Role role;
+  const std::string name;  // And its address.
+  const std::string domain;
+  const int drift;
+  Hardware hardware;
+  SimulatedDisk disk;
+  std::unique_ptr<Running> running;
+  bool gone = false;     // For good.
+  Time suspect_until{};  // Till then, a leader may be right to do without it.
+};
+
+// The machines, what joins them, and the truth about them.
+class Farm {
+ public:
+  enum class Crash { kKill, kPowerLoss };
+
+  Farm(Timeline& timeline, const Scenario& scenario, Sightings& sightings);
+
+  Machine& add(Machine::Role role);
+  // Neither does anything to a machine that is that way already.
+  void start(Machine& machine);
+  void crash(Machine& machine, Crash crash);
+  void lose(Machine& machine);
+
+  std::deque<Machine>& machines() { return machines_; }
+  // Those that are not gone for good.
+  std::vector<Machine*> remaining(Machine::Role role);
+  // Or the last to have led.
+  Machine& leader();
+
+  // Call it after each fault, and a few times a second, once the farm has formed.
+  void note_health();
+  // Whether two failure domains have it, counting copies that faults took. One copy will do if, at
+  // some time since it was made, the farm may have had nowhere to put a second.
+  bool was_made_safe(Ledger::Item item) const;
+  bool is_safe(Ledger::Item item) const;
+  // An intact copy: on any disk, or on that of a worker that is running.
+  bool survives(Ledger::Item item) const { return !ledger_.holders(item).empty(); }
+  bool is_at_hand(Ledger::Item item) const;
+  // A running worker has a file of that name, and may not know that it is damaged.
+  bool seems_at_hand(const BlobId& blob) const;
+
+  Network network;
+  MetadataCluster etcd;
+
+ private:
+  bool is_ailing(const Machine& machine) const;
+  bool are_enough(const Ledger::Disks& disks) const;
+  void hear(const Machine& machine, const std::string& line);
+
+  Timeline& timeline_;
+  const Scenario& scenario_;
+  Sightings& sightings_;
+  Ledger ledger_;
+  Time last_cramped_{};
+  uint32_t workers_ = 0;
+  std::deque<Machine> machines_;  // By the number of their disks.
+};
+
+}  // namespace ferry::simulator

@@ -1,0 +1,238 @@
+#include "simulator/nemesis.h"
+
+#include <fmt/ranges.h>
+
+#include <algorithm>
+
+#include "simulator/toy_scene.h"
+
+namespace ferry::simulator {
+namespace {
+
+constexpr auto kWorker = Machine::Role::kWorker;
+constexpr auto kCoordinator = Machine::Role::kCoordinator;
+constexpr int kSlowness = 10;
+
+}  // namespace
+
+void Nemesis::begin() {
+  for (size_t fault = 0; fault < kFaultNames.size(); ++fault) {
+    if (scenario_.faults[fault] && static_cast<Fault>(fault) != Fault::kFickleClient)
+      faults_.push_back(static_cast<Fault>(fault));
+  }
+  raging_ = !faults_.empty();
+  strike_again();
+}
+
+void Nemesis::strike_again() {
+  if (!raging_) return;
+  timeline_.after(timeline_.between({}, 2 * scenario_.fault_gap), [this] {
+    strike();
+    strike_again();
+  });
+}
+
+void Nemesis::tempt() {
+  if (timeline_.random().chance(0.25f))
+    timeline_.after(timeline_.spread(1ms, 2s), [this] { strike(); });
+}
+
+void Nemesis::heal() {
+  timeline_.log("nemesis", "heals");
+  raging_ = false;
+  for (Machine& machine : farm_.machines()) machine.disk.clear_fuse();
+  for (const auto& entry : std::exchange(undos_, {})) entry.second();
+}
+
+void Nemesis::restart_corrupted() {
+  for (Machine* machine : std::exchange(corrupted_, {})) {
+    farm_.crash(*machine, Farm::Crash::kKill);
+    farm_.start(*machine);
+    last_upset_ = timeline_.now();
+  }
+}
+
+void Nemesis::strike() {
+  if (!raging_) return;
+  const Fault fault = timeline_.one_of(faults_);
+  const std::vector<Machine*> workers = farm_.remaining(kWorker);
+  Machine& worker = *timeline_.one_of(workers);
+  Machine& leader = farm_.leader();
+  timeline_.log("nemesis", "{} (the worker is {}, and the leader {})",
+                kFaultNames[static_cast<size_t>(fault)], worker.name, leader.name);
+  last_upset_ = timeline_.now();
+
+  switch (fault) {
+    case Fault::kKillWorker: return crash(worker);
+    case Fault::kKillLeader: return crash(leader);
+    case Fault::kCrashInWrite: return crash_in_write(worker);
+    case Fault::kLoseWorker: return lose_worker(worker);
+    case Fault::kLoseLeader:
+      return farm_.remaining(kCoordinator).size() > 1 ? farm_.lose(leader) : crash(leader);
+    case Fault::kLoseRegion: return lose_region();
+    case Fault::kBlackout: return black_out();
+    case Fault::kPauseWorker: return pause(worker);
+    case Fault::kPauseLeader: return pause(leader);
+    case Fault::kPartition: return partition();
+    case Fault::kOneWayCut: return cut({{some_hosts(), some_hosts()}});
+    case Fault::kHermit: {
+      Network::Hosts peers;
+      for (const Machine* peer : workers) peers.insert(peer->name);
+      return cut({{{worker.name}, peers}, {peers, {worker.name}}});
+    }
+    case Fault::kPacketLoss:
+      farm_.network.loss = timeline_.random().uniform(0.001f, 0.1f);
+      return trouble_until_undone([this] { farm_.network.loss = 0; });
+    case Fault::kSlowWorker:
+      worker.hardware.slowness = kSlowness;
+      return trouble_until_undone([&worker] { worker.hardware.slowness = 1; });
+    case Fault::kClockSkew: leader.hardware.wall_clock_error = timeline_.between(-24h, 24h); return;
+    case Fault::kEtcdOutage: return cut({{all_but({}), {MetadataCluster::kAddress}}});
+    case Fault::kEtcdDoubt:
+      farm_.etcd.doubt = timeline_.random().uniform(0.05f, 0.5f);
+      return trouble_until_undone([this] { farm_.etcd.doubt = 0; });
+    case Fault::kOldDisk: return put_back_old_disk(worker);
+    case Fault::kEmptyDisk: return crash(worker, [&worker] { worker.disk.replace_with({}); });
+    case Fault::kFullDisk:
+      worker.disk.set_full(true);
+      return trouble_until_undone([&worker] { worker.disk.set_full(false); });
+    case Fault::kCorruptDisk: return corrupt(worker);
+    case Fault::kFickleClient: return;
+  }
+}
+
+void Nemesis::crash(Machine& machine, Task meanwhile) {
+  if (!machine.running) return;
+  farm_.crash(machine,
+              timeline_.random().chance(0.5f) ? Farm::Crash::kKill : Farm::Crash::kPowerLoss);
+  last_upset_ = timeline_.now();
+  if (meanwhile) meanwhile();
+  undo_after(a_while(), [this, &machine] { farm_.start(machine); });
+}
+
+void Nemesis::crash_in_write(Machine& machine) {
+  if (!machine.running) return;
+  machine.disk.set_fuse(timeline_.random().below(6), [this, &machine] {
+    sightings_.note(Sighting::kCrashInWrite);
+    crash(machine);
+    if (!raging_) farm_.start(machine);
+  });
+}
+
+// The studio buys another if it must, to keep two failure domains.
+void Nemesis::lose_worker(Machine& machine) {
+  farm_.lose(machine);
+  const auto has_two_domains = [&] {
+    const std::vector<Machine*> left = farm_.remaining(kWorker);
+    return std::ranges::any_of(left, [&](Machine* m) { return m->domain != left[0]->domain; });
+  };
+  for (bool buys = timeline_.random().chance(0.3f); buys || !has_two_domains(); buys = false) {
+    Machine& bought = farm_.add(kWorker);
+    undo_after(a_while(), [this, &bought] { farm_.start(bought); });
+  }
+}
+
+// Every worker that has one region, at once.
+void Nemesis::lose_region() {
+  const std::span<const ToyScene> scenes = toy_scenes();
+  const auto regions = timeline_.one_of(scenes).index->regions();
+  const std::string file = "blobs/" + timeline_.one_of(regions).blob.hex();
+  const bool for_good = timeline_.random().chance(0.5f);
+  for (Machine* machine : farm_.remaining(kWorker)) {
+    if (!machine->disk.files().contains(file)) continue;
+    for_good ? lose_worker(*machine) : crash(*machine);
+  }
+}
+
+void Nemesis::black_out() {
+  const Duration length = a_while();
+  for (Machine& machine : farm_.machines()) {
+    if (!machine.running) continue;
+    farm_.crash(machine, Farm::Crash::kPowerLoss);
+    undo_after(length + timeline_.spread(1ms, 8s), [this, &machine] { farm_.start(machine); });
+  }
+}
+
+void Nemesis::pause(Machine& machine) {
+  if (!machine.running || machine.running->process.is_paused()) return;
+  machine.running->process.pause();
+  trouble_until_undone([this, &machine] {
+    if (!machine.running) return;
+    timeline_.log(machine.name, "wakes");
+    machine.running->process.resume();
+  });
+}
+
+void Nemesis::partition() {
+  const Network::Hosts side = some_hosts();
+  const Network::Hosts rest = all_but(side);
+  cut({{side, rest}, {rest, side}});
+}
+
+void Nemesis::cut(std::vector<Network::Cut> cuts) {
+  const uint64_t first = next_number_;
+  for (Network::Cut& cut : cuts) {
+    timeline_.log("nemesis", "cut {} is from {} to {}", next_number_, cut.from, cut.to);
+    farm_.network.cuts[next_number_++] = std::move(cut);
+  }
+  trouble_until_undone([this, first, end = next_number_] {
+    timeline_.log("nemesis", "cuts {} to {} are mended", first, end - 1);
+    for (uint64_t number = first; number < end; ++number) farm_.network.cuts.erase(number);
+  });
+}
+
+void Nemesis::put_back_old_disk(Machine& machine) {
+  undo_after(timeline_.spread(500ms, 30s), [this, &machine, snapshot = machine.disk.files()] {
+    if (raging_) crash(machine, [&] { machine.disk.replace_with(snapshot); });
+  });
+}
+
+void Nemesis::corrupt(Machine& machine) {
+  const auto damage = [&] { machine.disk.corrupt(timeline_.random().chance(0.3f) ? 1 : 0.15f); };
+  if (timeline_.random().chance(0.5f)) return crash(machine, damage);
+  damage();
+  corrupted_.push_back(&machine);
+}
+
+// Often the leader alone, or one other.
+Network::Hosts Nemesis::some_hosts() {
+  Random& random = timeline_.random();
+  if (random.chance(0.25f)) return {farm_.leader().name};
+  if (random.chance(0.3f)) return {timeline_.one_of(farm_.machines()).name};
+  Network::Hosts hosts;
+  for (const Address& host : all_but({})) {
+    if (random.chance(0.5f)) hosts.insert(host);
+  }
+  return hosts;
+}
+
+Network::Hosts Nemesis::all_but(const Network::Hosts& hosts) {
+  Network::Hosts rest = {MetadataCluster::kAddress};
+  for (const Machine& machine : farm_.machines()) rest.insert(machine.name);
+  std::erase_if(rest, [&](const Address& host) { return hosts.contains(host); });
+  return rest;
+}
+
+Duration Nemesis::a_while() { return timeline_.spread(100ms, 50s); }
+
+void Nemesis::undo_after(Duration delay, Task undo) {
+  const uint64_t number = next_number_++;
+  farm_.note_health();
+  undos_[number] = [this, undo = std::move(undo)] {
+    last_upset_ = timeline_.now();
+    undo();
+  };
+  timeline_.after(delay, [this, number] {
+    if (const auto entry = undos_.extract(number)) entry.mapped()();
+  });
+}
+
+void Nemesis::trouble_until_undone(Task undo) {
+  ++troubles_;
+  undo_after(a_while(), [this, undo = std::move(undo)] {
+    --troubles_;
+    undo();
+  });
+}
+
+}  // namespace ferry::simulator

@@ -1,0 +1,189 @@
+#include "simulator/network.h"
+
+#include <algorithm>
+
+#include "base/math.h"
+
+namespace ferry::simulator {
+namespace {
+
+constexpr Duration kPatience = 4s;
+constexpr Duration kRedialPause = 100ms;
+constexpr Duration kRetransmission = 200ms;
+constexpr float kLossesThatBreak = 0.1f;
+constexpr float kLossesThatGarble = 0.02f;
+
+}  // namespace
+
+bool Network::is_open(const Address& from, const Address& to) const {
+  return !powered_off.contains(to) && std::ranges::none_of(cuts, [&](const auto& entry) {
+    return entry.second.from.contains(from) && entry.second.to.contains(to);
+  });
+}
+
+// One connection. It outlives its sender for as long as it has something to deliver.
+class SimulatedTransport::Link : public std::enable_shared_from_this<Link> {
+ public:
+  Link(SimulatedTransport& sender, Address to, Time opens)
+      : timeline_(sender.timeline_),
+        network_(sender.network_),
+        sender_(&sender),
+        from_(sender.address_),
+        to_(std::move(to)),
+        wire_free_(opens + 2 * network_.latency) {}
+
+  size_t backlog() const { return bytes_ - min<size_t>(bytes_, network_.socket_bytes); }
+  bool leads_to(uint64_t life) const { return receiver_life_ == life; }
+
+  void add(Bytes message) {
+    wire_free_ = std::max(wire_free_, timeline_.now()) +
+                 Duration(message.size() * 1'000'000 / network_.bytes_per_second);
+    set_bytes(bytes_ + message.size());
+    messages_.push_back({wire_free_ + timeline_.between(network_.latency / 2, 2 * network_.latency),
+                         std::move(message)});
+    if (messages_.size() == 1) carry_at(messages_.front().due);
+  }
+
+  // The sender lets go of it. Some of what the socket held is already on its way.
+  void abandon() {
+    size_t kept = 0;
+    for (size_t bytes = 0; kept < messages_.size() && timeline_.random().chance(0.7f); ++kept) {
+      bytes += messages_[kept].bytes.size();
+      if (bytes > network_.socket_bytes) break;
+      messages_[kept].due += timeline_.spread(100us, 2 * kRetransmission);
+    }
+    messages_.resize(kept);
+    set_bytes(0);
+    sender_ = nullptr;
+  }
+
+  void fail() {
+    if (sender_ != nullptr) return sender_->fail(to_);
+    messages_.clear();
+  }
+
+ private:
+  struct Message {
+    Time due;
+    Bytes bytes;
+  };
+
+  void set_bytes(size_t bytes) {
+    if (sender_ == nullptr) return;
+    sender_->backlog_ -= backlog();
+    bytes_ = bytes;
+    sender_->backlog_ += backlog();
+  }
+
+  void carry_at(Time time) {
+    timeline_.after(time - timeline_.now(), [self = shared_from_this()] { self->carry(); });
+  }
+
+  void stall() {
+    if (!stalled_since_) stalled_since_ = timeline_.now();
+    if (timeline_.now() - *stalled_since_ >= kPatience) fail();
+    carry_at(timeline_.now() + kRetransmission);
+  }
+
+  void carry() {
+    if (messages_.empty()) return;
+    if (messages_.front().due > timeline_.now()) return carry_at(messages_.front().due);
+    if (!network_.is_open(from_, to_)) return stall();
+    const auto listener = network_.listeners.find(to_);
+    if (listener == network_.listeners.end()) return refuse();
+    SimulatedTransport& receiver = *listener->second;
+    if (receiver_life_.value_or(receiver.life_) != receiver.life_) return refuse();
+    receiver_life_ = receiver.life_;
+
+    if (!receiver.process_.is_paused()) unread_ = 0;
+    if (unread_ > network_.socket_bytes) return stall();
+    if (network_.loss > 0 && timeline_.random().chance(network_.loss)) {
+      if (timeline_.random().chance(kLossesThatBreak)) fail();
+      if (!timeline_.random().chance(kLossesThatGarble) || messages_.empty()) return stall();
+      timeline_.one_of(messages_.front().bytes) ^= 0x10;
+    }
+    deliver(receiver);
+  }
+
+  void refuse() {
+    messages_.clear();
+    fail();
+  }
+
+  void deliver(SimulatedTransport& receiver) {
+    Bytes message = std::move(messages_.front().bytes);
+    messages_.pop_front();
+    set_bytes(bytes_ - message.size());
+    unread_ += message.size();
+    stalled_since_.reset();
+    if (!messages_.empty()) carry_at(messages_.front().due);
+    timeline_.add_to_trace(hash_bytes(message));
+    receiver.process_.run(
+        [&receiver, message = std::move(message)] { receiver.handlers_.on_message(message); });
+  }
+
+  Timeline& timeline_;
+  Network& network_;
+  SimulatedTransport* sender_;
+  const Address from_;
+  const Address to_;
+  std::optional<uint64_t> receiver_life_;
+  std::deque<Message> messages_;
+  size_t bytes_ = 0;
+  size_t unread_ = 0;  // By a receiver that is paused.
+  Time wire_free_;
+  std::optional<Time> stalled_since_;
+};
+
+SimulatedTransport::SimulatedTransport(Timeline& timeline, Network& network, Process& process,
+                                       Address address)
+    : timeline_(timeline),
+      network_(network),
+      process_(process),
+      address_(std::move(address)),
+      life_(timeline.random().bits()) {}
+
+SimulatedTransport::~SimulatedTransport() {
+  network_.listeners.erase(address_);
+  for (const auto& entry : links_) entry.second->abandon();
+  if (network_.powered_off.contains(address_)) return;
+  for (const auto& [peer, transport] : network_.listeners) {
+    const auto link = transport->links_.find(address_);
+    if (link == transport->links_.end() || !link->second->leads_to(life_)) continue;
+    if (network_.is_open(peer, address_))
+      timeline_.after(network_.latency, [reset = link->second] { reset->fail(); });
+  }
+}
+
+void SimulatedTransport::listen(Handlers handlers) {
+  handlers_ = std::move(handlers);
+  network_.listeners[address_] = this;
+}
+
+void SimulatedTransport::send(const Address& to, Bytes message) {
+  FERRY_ASSERT(!message.empty() && message.size() <= kMaxMessageBytes);
+  std::shared_ptr<Link>& link = links_[to];
+  if (!link) {
+    const auto failed = failed_at_.extract(to);
+    const Time opens = failed ? failed.mapped() + kRedialPause : Time{};
+    link = std::make_shared<Link>(*this, to, std::max(opens, timeline_.now()));
+  }
+  link->add(std::move(message));
+}
+
+void SimulatedTransport::disconnect(const Address& to) {
+  if (const auto link = links_.extract(to)) link.mapped()->abandon();
+}
+
+size_t SimulatedTransport::backlog(const Address& to) const {
+  const auto link = links_.find(to);
+  return link == links_.end() ? 0 : link->second->backlog();
+}
+
+void SimulatedTransport::fail(const Address& to) {
+  disconnect(to);
+  failed_at_[to] = timeline_.now();
+  process_.post({}, [this, to] { handlers_.on_broken(to); });
+}
+
+}  // namespace ferry::simulator

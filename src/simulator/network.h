@@ -1,0 +1,67 @@
+#pragma once
+
+#include <map>
+#include <set>
+
+#include "net/transport.h"
+#include "simulator/process.h"
+
+namespace ferry::simulator {
+
+class SimulatedTransport;
+
+// What lies between the nodes. Faults change it as they talk.
+struct Network {
+  using Hosts = std::set<Address>;
+  // No connection can be made or used from one side to the other. The way back may be open.
+  struct Cut {
+    Hosts from;
+    Hosts to;
+  };
+
+  bool is_open(const Address& from, const Address& to) const;
+
+  Duration latency = 200us;
+  uint64_t bytes_per_second = 1000 * kMegabyte;
+  uint64_t socket_bytes = 64 * kKilobyte;  // What a connection holds outside its sender's memory.
+  // The chance that a message needs a packet sent again. Some of those break their connection, and
+  // some arrive garbled.
+  float loss = 0;
+  std::map<uint64_t, Cut> cuts;
+  Hosts powered_off;
+  std::map<Address, SimulatedTransport*> listeners;
+};
+
+// TCP, as TcpTransport shows it. Each link is in order. A dead process refuses at once; a machine
+// that is off, cut off or no longer reading is given up after four seconds. Some of what a broken
+// link held may still arrive, and late.
+class SimulatedTransport final : public Transport {
+ public:
+  SimulatedTransport(Timeline& timeline, Network& network, Process& process, Address address);
+  // Resets its connections, unless the machine's power is off.
+  ~SimulatedTransport() override;
+
+  const Address& address() const override { return address_; }
+  void listen(Handlers handlers) override;
+  void send(const Address& to, Bytes message) override;
+  void disconnect(const Address& to) override;
+  size_t backlog() const override { return backlog_; }
+  size_t backlog(const Address& to) const override;
+
+ private:
+  class Link;
+
+  void fail(const Address& to);
+
+  Timeline& timeline_;
+  Network& network_;
+  Process& process_;
+  const Address address_;
+  const uint64_t life_;  // Tells this process from others at the same address.
+  Handlers handlers_;
+  std::map<Address, std::shared_ptr<Link>> links_;
+  std::map<Address, Time> failed_at_;
+  size_t backlog_ = 0;
+};
+
+}  // namespace ferry::simulator

@@ -1,0 +1,24 @@
+#include "simulator/order.h"
+
+#include "shading/shot_json.h"
+
+namespace ferry::simulator {
+
+Order::Order(std::string request_key, const ToyScene& of, Random& random, uint32_t tiles)
+    : key(std::move(request_key)),
+      scene(of),
+      shot(draw_shot(random, tiles, files)),
+      json(shot_to_json(shot)),
+      reference(scene.index, scene.blobs, shot, files) {
+  files.put(bytes_of(json));
+}
+
+std::vector<BlobId> Order::blobs() const {
+  std::vector<BlobId> ids;
+  for (const BlobShelf* shelf : {&scene.blobs, &files}) {
+    for (const auto& entry : shelf->all()) ids.push_back(entry.first);
+  }
+  return ids;
+}
+
+}  // namespace ferry::simulator

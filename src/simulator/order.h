@@ -1,0 +1,43 @@
+#pragma once
+
+#include "protocol/api.pb.h"
+#include "simulator/reference_film.h"
+#include "simulator/timeline.h"
+#include "simulator/toy_scene.h"
+
+namespace ferry::simulator {
+
+// A frame that an artist wants.
+struct Order {
+  Order(std::string request_key, const ToyScene& of, Random& random, uint32_t tiles);
+
+  // All that the farm must have to render it.
+  std::vector<BlobId> blobs() const;
+
+  const std::string key;
+  const ToyScene& scene;
+  BlobShelf files;  // The shot's JSON and images.
+  const Shot shot;
+  const std::string json;
+  ReferenceFilm reference;
+  uint32_t job = 0;          // Once the artist knows.
+  bool is_unwanted = false;  // The artist has tried to cancel it.
+};
+
+// A request, and the answer that a client got.
+struct Exchange {
+  Order* order;  // On whose behalf, if any.
+  Time asked;
+  pb::ApiRequest request;
+  pb::ApiResponse response;
+
+  bool is_ok() const { return response.status() == pb::ApiResponse::OK; }
+  // Null unless the answer describes the order's job.
+  const pb::JobInfo* job() const {
+    return is_ok() && order != nullptr && response.has_job() ? &response.job() : nullptr;
+  }
+};
+
+inline bool has_ended(const pb::JobInfo& job) { return job.state() >= pb::JobInfo::DONE; }
+
+}  // namespace ferry::simulator

@@ -1,0 +1,80 @@
+#include "simulator/process.h"
+
+#include "base/math.h"
+
+namespace ferry::simulator {
+namespace {
+
+constexpr uint32_t kDiskThreads = 4;
+constexpr double kUnixSecondsAtStart = 1.8e9;
+constexpr Duration kTimerSlack = 200us;
+// A free thread takes any of the oldest few tasks.
+constexpr size_t kReorderedTasks = 4;
+
+}  // namespace
+
+Process::Process(Timeline& timeline, const Hardware& hardware, int drift, Logger logger)
+    : timeline_(timeline),
+      hardware_(hardware),
+      clock_offset_(timeline.between(24h, 2400h)),
+      clock_rate_(1000 + drift),
+      logger_(std::move(logger)) {}
+
+Instant Process::now() const {
+  return Instant(clock_offset_ + timeline_.now() * clock_rate_ / 1000);
+}
+
+double Process::unix_seconds() const {
+  return kUnixSecondsAtStart + seconds(timeline_.now() + hardware_.wall_clock_error);
+}
+
+void Process::after(Duration delay, Task task) {
+  if (delay > Duration{}) delay = delay * 1000 / clock_rate_ + timeline_.between(2us, kTimerSlack);
+  post(delay, std::move(task));
+}
+
+void Process::post(Duration delay, Task task) {
+  timeline_.after(
+      delay, lifetime_.guard([this, task = std::move(task)]() mutable { run(std::move(task)); }));
+}
+
+void Process::run(Task task) { paused_ ? overdue_.push_back(std::move(task)) : task(); }
+
+void Process::pause() {
+  paused_ = true;
+  ++pauses_;
+}
+
+void Process::resume() {
+  paused_ = false;
+  for (const Task& task : std::exchange(overdue_, {})) task();
+}
+
+void Process::run_in(Pool pool, Task work, Task done) {
+  pools_[static_cast<size_t>(pool)].waiting.push_back({std::move(work), std::move(done)});
+  start_work(pool);
+}
+
+void Process::start_work(Pool pool) {
+  Threads& threads = pools_[static_cast<size_t>(pool)];
+  const bool computes = pool == Pool::kCompute;
+  if (threads.waiting.empty() || threads.busy == (computes ? hardware_.threads : kDiskThreads))
+    return;
+  ++threads.busy;
+  const auto chosen = threads.waiting.begin() +
+                      timeline_.random().below(min(threads.waiting.size(), kReorderedTasks));
+  Offloaded task = std::move(*chosen);
+  threads.waiting.erase(chosen);
+
+  const Duration typical = computes ? hardware_.compute_time : hardware_.disk_time;
+  const Duration length = timeline_.spread(typical / 4, typical * 4) * hardware_.slowness;
+  if (computes) computed_ += length;
+  post(timeline_.between({}, length), std::move(task.work));
+  post(length, [this, &threads, pool, done = std::move(task.done)] {
+    --threads.busy;
+    start_work(pool);
+    done();
+  });
+}
+
+}  // namespace ferry::simulator

@@ -1,0 +1,72 @@
+#pragma once
+
+#include <array>
+#include <deque>
+
+#include "simulator/timeline.h"
+
+namespace ferry::simulator {
+
+// What a process gets from the machine that it runs on. Faults change it as the process runs.
+struct Hardware {
+  uint32_t threads = 1;
+  Duration compute_time = 2ms;  // Of a typical task.
+  Duration disk_time = 1ms;
+  int slowness = 1;
+  Duration wall_clock_error{};
+};
+
+// One life of a node, from its start until it is destroyed, after which none of its events run.
+// Offloaded work waits for a thread, happens at one moment, and is reported at a later one.
+class Process final : public Runtime {
+ public:
+  using Logger = std::function<void(const std::string&)>;
+
+  // Its steady clock gains `drift` thousandths.
+  Process(Timeline& timeline, const Hardware& hardware, int drift, Logger logger);
+
+  Instant now() const override;
+  double unix_seconds() const override;
+  uint64_t random() override { return timeline_.random().bits(); }
+  Usage usage() const override { return {seconds(computed_)}; }
+  void after(Duration delay, Task task) override;
+  void run_in(Pool pool, Task work, Task done) override;
+  void write_log(Level, const std::string& line) override { logger_(line); }
+
+  // As `after`, in true time.
+  void post(Duration delay, Task task);
+  // At once, or when the pause is over.
+  void run(Task task);
+
+  // Its clock goes on, and it notices nothing.
+  void pause();
+  void resume();
+  bool is_paused() const { return paused_; }
+  uint32_t pauses() const { return pauses_; }
+
+ private:
+  struct Offloaded {
+    Task work;
+    Task done;
+  };
+  struct Threads {
+    std::deque<Offloaded> waiting;
+    uint32_t busy = 0;
+  };
+
+  void start_work(Pool pool);
+
+  Timeline& timeline_;
+  const Hardware& hardware_;
+  const Duration clock_offset_;
+  const int64_t clock_rate_;  // In thousandths.
+  Logger logger_;
+  std::array<Threads, 2> pools_;
+  Duration computed_{};
+  bool paused_ = false;
+  uint32_t pauses_ = 0;
+  std::deque<Task> overdue_;
+  Lifetime lifetime_;
+};
+
+}  // namespace ferry::simulator

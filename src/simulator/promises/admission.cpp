@@ -1,0 +1,64 @@
+#include <algorithm>
+
+#include "simulator/promises/promise.h"
+
+namespace ferry::simulator {
+namespace {
+
+class Admission final : public Promise {
+ public:
+  using Promise::Promise;
+
+  void witness(const Exchange& exchange) override {
+    const pb::ApiResponse& response = exchange.response;
+    if (response.has_farm()) check_queue(response.farm());
+    if (exchange.order == nullptr) return;
+    if (response.status() == pb::ApiResponse::BAD_INPUT ||
+        (response.status() == pb::ApiResponse::FAILED && !exchange.request.has_upload())) {
+      throw Violation("{} was turned away for good: {}", exchange.order->key, response.message());
+    }
+    truth_.sightings.note(
+        Sighting::kRefusal,
+        exchange.request.has_submit() && response.status() == pb::ApiResponse::REFUSED_FOR_NOW);
+    if (const pb::JobInfo* job = exchange.job()) check_state(exchange, *job);
+  }
+
+ private:
+  struct Ending {
+    pb::JobInfo::State state;
+    Time seen;
+  };
+
+  void check_queue(const pb::FarmInfo& farm) const {
+    const auto waiting = farm.jobs_size() - std::ranges::count_if(farm.jobs(), has_ended);
+    if (waiting > truth_.scenario.max_waiting_jobs)
+      throw Violation("{} jobs are waiting, past the limit", waiting);
+  }
+
+  void check_state(const Exchange& exchange, const pb::JobInfo& job) {
+    const std::string& state = pb::JobInfo::State_Name(job.state());
+    const bool cancelled = job.state() == pb::JobInfo::CANCELLED;
+    if (job.state() == pb::JobInfo::FAILED || (cancelled && !exchange.order->is_unwanted))
+      throw Violation("job {} was dropped as {}: {}", job.job(), state, job.reason());
+    truth_.sightings.note(Sighting::kCancel, cancelled);
+
+    const auto ending = endings_.find(job.job());
+    if (ending == endings_.end()) {
+      if (has_ended(job)) endings_[job.job()] = {job.state(), truth_.timeline.now()};
+    } else if (job.state() != ending->second.state &&
+               (has_ended(job) || exchange.asked > ending->second.seen)) {
+      throw Violation("job {} was {}, and is now {}", job.job(),
+                      pb::JobInfo::State_Name(ending->second.state), state);
+    }
+  }
+
+  std::map<uint32_t, Ending> endings_;
+};
+
+}  // namespace
+
+std::unique_ptr<Promise> check_admission(const Truth& truth) {
+  return std::make_unique<Admission>(truth);
+}
+
+}  // namespace ferry::simulator

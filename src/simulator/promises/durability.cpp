@@ -1,0 +1,55 @@
+#include "simulator/promises/promise.h"
+
+namespace ferry::simulator {
+namespace {
+
+class Durability final : public Promise {
+ public:
+  using Promise::Promise;
+
+  void witness(const Exchange& exchange) override {
+    const Order* order = exchange.order;
+    if (order == nullptr) return;
+    if (exchange.request.has_push() && exchange.response.scene().held())
+      check_copies(order->scene.blobs, "the held scene " + order->scene.name);
+
+    const bool names_job =
+        exchange.request.has_job() || exchange.request.has_cancel() || exchange.request.has_tiles();
+    if (names_job && exchange.response.status() == pb::ApiResponse::NOT_FOUND)
+      throw Violation("{} was acknowledged, and is forgotten", order->key);
+
+    if (const pb::JobInfo* job = exchange.job(); job != nullptr && exchange.request.has_submit()) {
+      check_copies(order->files, "the shot of " + order->key);
+      check_copies(order->scene.blobs, "the scene of " + order->key);
+      check_identity(*order, job->job());
+    }
+  }
+
+ private:
+  void check_copies(const BlobShelf& blobs, const std::string& whose) const {
+    for (const auto& entry : blobs.all()) {
+      if (!truth_.farm.was_made_safe(Ledger::blob(entry.first)))
+        throw Violation("blob {} of {} was never synced twice", entry.first.hex(), whose);
+    }
+  }
+
+  void check_identity(const Order& order, uint32_t number) {
+    const auto [job, is_new] = jobs_.emplace(order.key, number);
+    truth_.sightings.note(Sighting::kRepeatedSubmit, !is_new);
+    if (job->second != number)
+      throw Violation("{} was job {}, and is now job {}", order.key, job->second, number);
+    if (const std::string& key = keys_.emplace(number, order.key).first->second; key != order.key)
+      throw Violation("job {} is both {} and {}", number, key, order.key);
+  }
+
+  std::map<std::string, uint32_t> jobs_;
+  std::map<uint32_t, std::string> keys_;
+};
+
+}  // namespace
+
+std::unique_ptr<Promise> check_durability(const Truth& truth) {
+  return std::make_unique<Durability>(truth);
+}
+
+}  // namespace ferry::simulator

@@ -1,0 +1,68 @@
+#include <algorithm>
+
+#include "simulator/promises/promise.h"
+
+namespace ferry::simulator {
+namespace {
+
+// The farm is held to the rule once nothing has changed for this long.
+constexpr Duration kGrace = 15s;
+
+class Pauses final : public Promise {
+ public:
+  using Promise::Promise;
+
+  void inspect() override {
+    const Farm& farm = truth_.farm;
+    for (const Order& order : truth_.orders) {
+      const auto watched = watched_.find(order.key);
+      if (watched == watched_.end()) continue;
+      const auto is_at_hand = [&](const BlobId& id) { return farm.is_at_hand(Ledger::blob(id)); };
+      const auto seems_so = [&](const auto& region) { return farm.seems_at_hand(region.blob); };
+      if (!std::ranges::all_of(order.blobs(), is_at_hand))
+        watched->second.last_lacked_a_blob = truth_.timeline.now();
+      if (std::ranges::all_of(order.scene.index->regions(), seems_so))
+        watched->second.last_had_regions = truth_.timeline.now();
+    }
+  }
+
+  void witness(const Exchange& exchange) override {
+    const pb::JobInfo* job = exchange.job();
+    if (job == nullptr) return;
+    const Time now = truth_.timeline.now();
+    Watch& watch = watched_.try_emplace(exchange.order->key, Watch{now, now}).first->second;
+    const bool paused = job->state() == pb::JobInfo::PAUSED;
+    truth_.sightings.note(Sighting::kPause, paused);
+    truth_.sightings.note(Sighting::kResumption,
+                          watch.was_paused && job->state() == pb::JobInfo::DONE);
+    watch.was_paused |= paused;
+    if (paused && job->reason().empty())
+      throw Violation("job {} is paused for no reason", job->job());
+    if (has_ended(*job)) return void(watched_.erase(exchange.order->key));
+    if (truth_.nemesis.calm() < kGrace + (now - exchange.asked)) return;
+
+    if (paused && exchange.asked - watch.last_lacked_a_blob > kGrace)
+      throw Violation("job {} is paused, and lacks nothing: {}", job->job(), job->reason());
+    if (exchange.asked - watch.last_had_regions > kGrace && exchange.request.has_job()) {
+      if (!paused) throw Violation("job {} has lost a region, and is not paused", job->job());
+      truth_.sightings.note(Sighting::kLongPause);
+    }
+  }
+
+ private:
+  struct Watch {
+    Time last_lacked_a_blob;
+    Time last_had_regions;
+    bool was_paused = false;
+  };
+
+  std::map<std::string, Watch> watched_;  // By the key of each job that has not ended.
+};
+
+}  // namespace
+
+std::unique_ptr<Promise> check_pauses(const Truth& truth) {
+  return std::make_unique<Pauses>(truth);
+}
+
+}  // namespace ferry::simulator

@@ -1,0 +1,44 @@
+#pragma once
+
+#include "simulator/nemesis.h"
+#include "simulator/order.h"
+
+namespace ferry::simulator {
+
+// What a checker may know, beside what clients are told. No node can see it.
+struct Truth {
+  const Timeline& timeline;
+  const Scenario& scenario;
+  Farm& farm;
+  const Nemesis& nemesis;
+  const std::deque<Order>& orders;
+  Sightings& sightings;
+};
+
+// Checks one of the promises of docs/promises.md. It throws a Violation when that is broken.
+class Promise {
+ public:
+  explicit Promise(const Truth& truth) : truth_(truth) {}
+  virtual ~Promise() = default;
+
+  // For every answer, in the order in which clients get them.
+  virtual void witness(const Exchange& exchange) = 0;
+  // A few times a second.
+  virtual void inspect() {}
+
+ protected:
+  const Truth truth_;
+};
+
+// 1. What is acknowledged is on two disks, and is never forgotten.
+std::unique_ptr<Promise> check_durability(const Truth& truth);
+// 2. Every tile is the reference's, bit for bit, and a job that is done has them all.
+std::unique_ptr<Promise> check_exactness(const Truth& truth);
+// 3. A count is shown only once it is on two disks, and never falls.
+std::unique_ptr<Promise> check_counts(const Truth& truth);
+// 4. A job is paused when something that it needs has no copy, and only then.
+std::unique_ptr<Promise> check_pauses(const Truth& truth);
+// 5. Overload refuses new jobs, drops none, and fills no queue past its limit.
+std::unique_ptr<Promise> check_admission(const Truth& truth);
+
+}  // namespace ferry::simulator

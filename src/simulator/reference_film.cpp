@@ -1,0 +1,29 @@
+#include "simulator/reference_film.h"
+
+#include "protocol/terms.h"
+
+namespace ferry::simulator {
+
+ReferenceFilm::ReferenceFilm(std::shared_ptr<const SceneIndex> scene, const BlobSource& blobs,
+                             const Shot& shot, const BlobSource& images)
+    : frame_(std::move(scene), shot, [&](const BlobId& id) { return images.read(id); }),
+      regions_(*frame_.scene, blobs, kGigabyte),
+      pages_(kMegabyte),
+      tracer_(frame_, blobs, regions_, pages_) {}
+
+const TileSums& ReferenceFilm::at(uint32_t tile, uint32_t samples) {
+  const PixelRect rect = film_tiles(frame_.shot).rect(tile);
+  std::map<uint32_t, TileSums>& states = tiles_[tile];
+  states.try_emplace(0, rect, FilmLayout(frame_.shot.aovs).channel_count());
+  auto [first, sums] = *std::prev(states.upper_bound(samples));
+  for (uint32_t y = rect.y0; y < rect.y1; ++y) {
+    for (uint32_t x = rect.x0; x < rect.x1; ++x) {
+      const Pixel pixel{static_cast<uint16_t>(x), static_cast<uint16_t>(y)};
+      for (uint32_t sample = first; sample < samples; ++sample)
+        tracer_.add_sample(pixel, sample, sums.at(pixel));
+    }
+  }
+  return states.try_emplace(samples, std::move(sums)).first->second;
+}
+
+}  // namespace ferry::simulator

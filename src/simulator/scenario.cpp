@@ -1,0 +1,59 @@
+#include "simulator/scenario.h"
+
+#include <algorithm>
+
+#include "base/math.h"
+#include "base/units.h"
+
+namespace ferry::simulator {
+
+Scenario Scenario::draw(uint64_t seed) {
+  Random random(hash_of(seed));
+  const auto pick = [&]<typename T>(std::initializer_list<T> choices) {
+    return choices.begin()[random.below(choices.size())];
+  };
+  Scenario scenario{
+      .seed = seed,
+      .workers = pick({1U, 2U, 3U, 3U, 4U, 4U, 5U, 6U, 7U, 9U, 12U, 20U}),
+      .workers_per_domain = pick({1U, 1U, 2U}),
+      .coordinators = pick({2U, 2U, 3U}),
+      .memory = pick({2 * kMegabyte, 8 * kMegabyte, 64 * kMegabyte, 512 * kMegabyte}),
+      .compute_time = pick({2ms, 20ms, 60ms, 150ms}),
+      .disk_time = pick({200us, 2000us, 10'000us}),
+      .latency = pick({50us, 300us, 3000us}),
+      .bytes_per_second = pick({2 * kMegabyte, 100 * kMegabyte, kGigabyte}),
+      .max_waiting_jobs = pick({1U, 2U, 256U}),
+      .artists = 1 + random.below(4),
+      .orders_per_artist = 1 + random.below(3),
+      .most_tiles = pick({3U, 6U, 12U}),
+      .storm = pick({10s, 25s, 60s}),
+      .fault_gap = pick({1s, 3s, 10s}),
+  };
+  const float share = pick({0.1f, 0.2f, 0.4f, 1.0f});
+  for (size_t fault = 0; fault < kFaultNames.size(); ++fault)
+    scenario.faults[fault] = random.chance(share);
+  return scenario;
+}
+
+void Scenario::set_faults(std::string_view names) {
+  faults.reset();
+  while (!names.empty() && names != "none") {
+    const std::string_view name = names.substr(0, names.find(','));
+    const auto found = std::ranges::find(kFaultNames, name);
+    if (found == kFaultNames.end()) throw BadInput("there is no fault called '{}'", name);
+    faults.set(found - kFaultNames.begin());
+    names.remove_prefix(min(names.size(), name.size() + 1));
+  }
+}
+
+std::string Scenario::describe() const {
+  std::string names;
+  for (size_t fault = 0; fault < kFaultNames.size(); ++fault) {
+    if (faults[fault]) names += fmt::format("{}{}", names.empty() ? "" : ",", kFaultNames[fault]);
+  }
+  return fmt::format("{} workers of {}, {} coordinators, {} artists; {:.0f} s of faults: {}",
+                     workers, format_size(memory), coordinators, artists, seconds(storm),
+                     names.empty() ? "none" : names);
+}
+
+}  // namespace ferry::simulator

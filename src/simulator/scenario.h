@@ -1,0 +1,71 @@
+#pragma once
+
+#include <array>
+#include <bitset>
+
+#include "simulator/timeline.h"
+
+namespace ferry::simulator {
+
+enum class Fault {
+  kKillWorker,
+  kKillLeader,
+  kCrashInWrite,
+  kLoseWorker,
+  kLoseLeader,
+  kLoseRegion,
+  kBlackout,
+  kPauseWorker,
+  kPauseLeader,
+  kPartition,
+  kOneWayCut,
+  kHermit,
+  kPacketLoss,
+  kSlowWorker,
+  kClockSkew,
+  kEtcdOutage,
+  kEtcdDoubt,
+  kOldDisk,
+  kEmptyDisk,
+  kFullDisk,
+  kCorruptDisk,
+  kFickleClient,
+};
+inline constexpr auto kFaultNames = std::to_array<std::string_view>(
+    {"kill-worker", "kill-leader",  "crash-in-write", "lose-worker",  "lose-leader", "lose-region",
+     "blackout",    "pause-worker", "pause-leader",   "partition",    "one-way-cut", "hermit",
+     "packet-loss", "slow-worker",  "clock-skew",     "etcd-outage",  "etcd-doubt",  "old-disk",
+     "empty-disk",  "full-disk",    "corrupt-disk",   "fickle-client"});
+
+// The size of a world, its work, and what goes wrong in it. Every seed turns on different faults,
+// because a bug that needs a few of them is hidden by the noise of the rest.
+struct Scenario {
+  static Scenario draw(uint64_t seed);
+
+  bool has(Fault fault) const { return faults[static_cast<size_t>(fault)]; }
+  // "kill-worker,blackout", or "none". Throws BadInput.
+  void set_faults(std::string_view names);
+  std::string describe() const;
+
+  uint64_t seed = 0;
+
+  uint32_t workers = 1;
+  uint32_t workers_per_domain = 1;
+  uint32_t coordinators = 2;
+  uint64_t memory = 0;
+  Duration compute_time{};
+  Duration disk_time{};
+  Duration latency{};
+  uint64_t bytes_per_second = 0;
+  uint32_t max_waiting_jobs = 0;
+
+  uint32_t artists = 1;
+  uint32_t orders_per_artist = 1;
+  uint32_t most_tiles = 1;
+
+  std::bitset<kFaultNames.size()> faults;
+  Duration storm{};      // How long faults keep coming,
+  Duration fault_gap{};  // and about how often.
+};
+
+}  // namespace ferry::simulator

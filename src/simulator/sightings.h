@@ -1,0 +1,43 @@
+#pragma once
+
+#include <array>
+#include <cstdint>
+#include <string_view>
+
+namespace ferry::simulator {
+
+// Rare turns of events. Seeds that pass mean little unless some of them come this way.
+enum class Sighting {
+  kFrame,
+  kPreview,
+  kCancel,
+  kRefusal,
+  kRepeatedSubmit,
+  kTakeover,
+  kHop,
+  kFetchedPage,
+  kRetry,
+  kDeadline,
+  kShedding,
+  kLostTile,
+  kPause,
+  kLongPause,
+  kResumption,
+  kShortOfCopies,
+  kDamageFound,
+  kCrashInWrite,
+};
+inline constexpr auto kSightingNames = std::to_array<std::string_view>(
+    {"a whole frame", "a preview", "a cancelled job", "a refused submit", "a repeated submit",
+     "a new leader", "a forwarded ray", "a page from a peer", "a retried attempt",
+     "an attempt's deadline", "shedding", "a lost tile", "a paused job", "a pause held to the rule",
+     "a resumed job", "a region short of copies", "damage found on a disk", "a crash in a write"});
+
+struct Sightings {
+  void note(Sighting sighting, bool seen = true) { counts[static_cast<size_t>(sighting)] += seen; }
+  uint64_t operator[](Sighting sighting) const { return counts[static_cast<size_t>(sighting)]; }
+
+  std::array<uint64_t, kSightingNames.size()> counts{};
+};
+
+}  // namespace ferry::simulator

@@ -1,0 +1,175 @@
+#include "simulator/simulation.h"
+
+#include <algorithm>
+
+#include "protocol/terms.h"
+#include "simulator/artist.h"
+#include "simulator/promises/promise.h"
+
+namespace ferry::simulator {
+namespace {
+
+constexpr Duration kInspectionPeriod = 250ms;
+constexpr Duration kTimeToForm = 20s;
+constexpr Duration kTimeToFinish = 120s;  // For each order.
+constexpr Duration kTimeToRepair = 180s;
+
+class Simulation {
+ public:
+  Simulation(const Scenario& scenario, bool verbose)
+      : scenario_(scenario),
+        timeline_(scenario.seed, verbose),
+        farm_(timeline_, scenario, sightings_),
+        nemesis_(timeline_, scenario, farm_, sightings_),
+        operator_(timeline_, farm_, "operator", [this](const Exchange& seen) { witness(seen); }) {
+    const Truth truth{timeline_, scenario_, farm_, nemesis_, orders_, sightings_};
+    for (const auto check :
+         {check_durability, check_exactness, check_counts, check_pauses, check_admission}) {
+      promises_.push_back(check(truth));
+    }
+  }
+
+  Outcome run() {
+    std::string violation;
+    try {
+      play();
+    } catch (const std::exception& error) {
+      violation = fmt::format("at {:.3f} s, {}", seconds(timeline_.now()), error.what());
+    }
+    return {violation, timeline_.trace(), timeline_.events(), timeline_.now(), sightings_};
+  }
+
+ private:
+  // Says what is still to happen, or nothing.
+  using Awaited = std::function<std::string()>;
+
+  void play() {
+    watch_farm();
+    await(kTimeToForm, [this] { return missing_workers(); });
+
+    nemesis_.begin();
+    place_orders();
+    pass(scenario_.storm);
+
+    nemesis_.heal();
+    for (Artist& artist : artists_) artist.settle_down();
+    await(kTimeToFinish * orders_.size(), [this] { return unsatisfied_artist(); });
+
+    nemesis_.restart_corrupted();
+    await(kTimeToRepair, [this] { return missing_workers() + missing_copy(); });
+  }
+
+  void pass(Duration length) {
+    for (const Time end = timeline_.now() + length; timeline_.now() < end;) {
+      bool is_due = false;
+      timeline_.after(kInspectionPeriod, [&is_due] { is_due = true; });
+      while (!is_due) timeline_.step();
+      if (!orders_.empty()) farm_.note_health();
+      for (const auto& promise : promises_) promise->inspect();
+    }
+  }
+
+  void await(Duration limit, const Awaited& awaited) {
+    for (const Time end = timeline_.now() + limit; !awaited().empty(); pass(kInspectionPeriod)) {
+      if (timeline_.now() > end) throw Violation("after {:.0f} s, {}", seconds(limit), awaited());
+    }
+  }
+
+  void place_orders() {
+    Random& random = timeline_.random();
+    const std::span<const ToyScene> scenes = toy_scenes();
+    for (uint32_t artist = 0; artist < scenario_.artists; ++artist) {
+      const ToyScene& scene = timeline_.one_of(scenes);
+      for (uint32_t i = 0; i < scenario_.orders_per_artist; ++i) {
+        const uint32_t tiles =
+            scenario_.most_tiles - random.below(scenario_.most_tiles * 3 / 4 + 1);
+        Order& order =
+            orders_.emplace_back(fmt::format("artist{}/{}", artist, i), scene, random, tiles);
+        Artist& placed =
+            artists_.emplace_back(timeline_, farm_, order, scenario_.has(Fault::kFickleClient),
+                                  [this](const Exchange& seen) { witness(seen); });
+        timeline_.after(timeline_.between({}, scenario_.storm * 3 / 4),
+                        [&placed] { placed.step(); });
+      }
+    }
+  }
+
+  void watch_farm() {
+    pb::ApiRequest request;
+    request.mutable_farm();
+    operator_.ask(nullptr, request, [this](const Exchange& exchange) {
+      const pb::FarmInfo& seen = exchange.response.farm();
+      if (exchange.is_ok()) {
+        sightings_.note(Sighting::kTakeover, status_.term() != 0 && seen.term() > status_.term());
+        for (const pb::SceneInfo& scene : seen.scenes())
+          sightings_.note(Sighting::kShortOfCopies,
+                          scene.held() && scene.regions_short_of_copies() > 0);
+        status_ = seen;
+      }
+      if (timeline_.random().chance(0.2f)) operator_.switch_coordinator();
+      timeline_.after(timeline_.between(200ms, 1s), [this] { watch_farm(); });
+    });
+  }
+
+  void witness(const Exchange& exchange) {
+    for (const auto& promise : promises_) promise->witness(exchange);
+    const pb::JobInfo* job = exchange.job();
+    if (exchange.response.scene().held() ||
+        (job != nullptr && (exchange.request.has_submit() || has_ended(*job)))) {
+      nemesis_.tempt();
+    }
+    if (job == nullptr) return;
+    sightings_.note(Sighting::kHop, job->counters().hops() > 0);
+    sightings_.note(Sighting::kFetchedPage, job->counters().texture_bytes() > 0);
+    sightings_.note(Sighting::kRetry, job->counters().retried_paths() > 0);
+    sightings_.note(Sighting::kShedding, job->counters().shed_paths() > 0);
+  }
+
+  std::string missing_workers() {
+    const size_t up = std::ranges::count_if(status_.workers(), &pb::WorkerInfo::up);
+    const size_t all = farm_.remaining(Machine::Role::kWorker).size();
+    return up == all ? "" : fmt::format("{} of {} workers are up. ", up, all);
+  }
+
+  std::string unsatisfied_artist() const {
+    const auto artist = std::ranges::find_if_not(artists_, &Artist::is_satisfied);
+    return artist == artists_.end() ? "" : artist->describe();
+  }
+
+  // What has no copy at all is for an artist to push again.
+  std::string missing_copy() const {
+    const auto is_short = [&](Ledger::Item item) {
+      return farm_.survives(item) && !farm_.is_safe(item);
+    };
+    for (const Order& order : orders_) {
+      for (const auto& entry : order.scene.blobs.all()) {
+        if (is_short(Ledger::blob(entry.first)))
+          return fmt::format("blob {} of {} has one copy", entry.first.hex(), order.scene.name);
+      }
+      for (uint32_t tile = 0; !order.is_unwanted && tile < film_tiles(order.shot).count(); ++tile) {
+        if (is_short(Ledger::tile_state(order.job, tile, order.shot.samples)))
+          return fmt::format("tile {} of job {} has one copy", tile, order.job);
+      }
+    }
+    return {};
+  }
+
+  const Scenario& scenario_;
+  Sightings sightings_;
+  Timeline timeline_;
+  Farm farm_;
+  Nemesis nemesis_;
+  Client operator_;
+  pb::FarmInfo status_;  // As the operator last saw it.
+  std::deque<Order> orders_;
+  std::deque<Artist> artists_;
+  std::vector<std::unique_ptr<Promise>> promises_;
+};
+
+}  // namespace
+
+Outcome simulate(const Scenario& scenario, bool verbose) {
+  return Simulation(scenario, verbose).run();
+}
+
+}  // namespace ferry::simulator

@@ -1,0 +1,160 @@
+#include "simulator/toy_scene.h"
+
+#include <algorithm>
+
+#include "bake/part_baker.h"
+#include "protocol/terms.h"
+#include "scene/image_blob.h"
+#include "shading/shot_json.h"
+
+namespace ferry::simulator {
+namespace {
+
+constexpr AssetKey kMask = 1;
+constexpr AssetKey kSmallPrototype = 2;
+constexpr AssetKey kCutPrototype = 3;
+constexpr AssetKey kFirstTexture = 10;
+constexpr uint32_t kTextures = 5;
+constexpr float kYardRadius = 8;
+
+TexelImage noise(Random& random, uint32_t side, TexelFormat format) {
+  TexelImage image{side, side, format};
+  for (uint32_t i = 0; i < side * side; ++i) {
+    const Rgba value{{random.uniform(), random.uniform(), random.uniform()}, random.uniform()};
+    image.texels.push_back(encode_texel(format, value));
+  }
+  return image;
+}
+
+std::shared_ptr<const Material> draw_material(Random& random) {
+  Material material;
+  material.parameters.metalness = random.chance(0.2f) ? 1 : 0;
+  if (random.chance(0.05f)) material.parameters.emission = {4, 3, 2};
+  if (random.chance(0.6f))
+    material.bindings.push_back({.texture = kFirstTexture + random.below(kTextures)});
+  if (random.chance(0.2f))
+    material.bindings.push_back({.texture = kMask, .target = TextureTarget::kAlpha});
+  return std::make_shared<Material>(std::move(material));
+}
+
+Mesh crate(uint64_t id, Vec3f center, Vec3f half, Random& random) {
+  Mesh mesh{.id = id, .material = draw_material(random)};
+  for (int corner = 0; corner < 8; ++corner) {
+    const auto side = [&](int axis) {
+      return (corner >> axis & 1) != 0 ? half[axis] : -half[axis];
+    };
+    mesh.positions.push_back(center + Vec3f{side(0), side(1), side(2)});
+    mesh.uvs.push_back(Vec2f{side(0) + side(2), side(1) + side(2)} * 0.05f);
+  }
+  mesh.triangles = {{0, 2, 3}, {0, 3, 1}, {4, 5, 7}, {4, 7, 6}, {0, 1, 5}, {0, 5, 4},
+                    {2, 6, 7}, {2, 7, 3}, {0, 4, 6}, {0, 6, 2}, {1, 3, 7}, {1, 7, 5}};
+  return mesh;
+}
+
+Vec3f draw_spot(Random& random, float reach) {
+  return {random.uniform(-reach, reach), random.uniform(0, reach / 4),
+          random.uniform(-reach, reach)};
+}
+
+std::vector<Mesh> crates(uint32_t count, float reach, Random& random) {
+  std::vector<Mesh> meshes;
+  for (uint32_t id = 1; id <= count; ++id) {
+    const Vec3f center = draw_spot(random, reach);
+    const Vec3f half{random.uniform(0.2f, 0.7f), random.uniform(0.2f, 1), 0.4f};
+    meshes.push_back(crate(id, center, half, random));
+  }
+  return meshes;
+}
+
+std::vector<Instance> scatter(AssetKey prototype, const Box& bounds, Random& random) {
+  std::vector<Instance> instances;
+  for (uint64_t copy = 0; copy < 3; ++copy) {
+    const Transform turn = Transform::rotate(random.uniform(0, 360), {0, 1, 0});
+    const Transform place = Transform::translate(to_double(draw_spot(random, kYardRadius))) * turn;
+    instances.push_back(Instance::place(prototype * 10 + copy, prototype, bounds, place).value());
+  }
+  return instances;
+}
+
+void add_cut_prototype(ScenePart& whole, uint64_t region_size, Random& random, BlobSink& blobs) {
+  Box bounds;
+  for (RegionSummary& region :
+       bake_part(crates(6, 1.5f, random), {}, {}, region_size, blobs).regions) {
+    for (const Box& box : region.boxes) bounds.add(box);
+    region.prototype = kCutPrototype;
+    whole.regions.push_back(std::move(region));
+  }
+  whole.cut_instances = scatter(kCutPrototype, bounds, random);
+}
+
+ToyScene bake_yard(std::string name, uint32_t crate_count, uint64_t region_size) {
+  ToyScene scene{std::move(name)};
+  Random random(crate_count);
+  std::vector<Mesh> meshes = crates(crate_count, kYardRadius, random);
+  meshes.push_back(crate(crate_count + 1, {0, -0.5f, 0}, {12, 0.5f, 12}, random));
+  meshes.push_back(crate(crate_count + 2, {0, 2, -10}, {12, 2, 0.5f}, random));
+
+  const BakedPrototype small = bake_prototype(kSmallPrototype, crates(2, 1, random), scene.blobs);
+  ScenePart whole = bake_part(meshes, scatter(kSmallPrototype, small.bounds, random), {&small, 1},
+                              region_size, scene.blobs);
+  add_cut_prototype(whole, region_size, random, scene.blobs);
+
+  Random paint(0);
+  whole.assets = {small.asset,
+                  bake_mask(kMask, noise(paint, 8, TexelFormat::kLinear8), scene.blobs)};
+  for (uint32_t i = 0; i < kTextures; ++i) {
+    const TexelImage image = noise(i < 2 ? paint : random, 16 + 16 * i, TexelFormat::kSrgb8);
+    whole.assets.push_back(bake_texture(kFirstTexture + i, image, scene.blobs));
+  }
+  Bytes index = encode_index({std::move(whole), {}, {{"default", shot_to_json({})}}});
+  scene.blobs.put(index);
+  scene.index = std::make_shared<SceneIndex>(std::move(index), scene.name);
+  return scene;
+}
+
+std::vector<Light> draw_lights(Random& random, BlobShelf& images) {
+  EnvironmentLight sky;
+  if (random.chance(0.4f))
+    sky.image = blob_reference(images.put(encode_image_blob(noise(random, 8, TexelFormat::kRgbe))));
+  std::vector<Light> lights = {{"sky", sky}};
+  if (random.chance(0.6f)) lights.push_back({"sun", DistantLight{{1, -1, -1}, Rgb::gray(3), 2}});
+  if (random.chance(0.4f))
+    lights.push_back({"globe", AreaLight{SphereShape{{0, 2, 0}, 0.5}, Rgb::gray(20)}});
+  return lights;
+}
+
+}  // namespace
+
+void BlobShelf::read_part(const BlobId& id, uint64_t offset, std::span<uint8_t> into) const {
+  std::ranges::copy(ByteView(blobs_.at(id)).subspan(offset, into.size()), into.begin());
+}
+
+BlobId BlobShelf::put(ByteView blob) {
+  return blobs_.try_emplace(BlobId::of(blob), blob.begin(), blob.end()).first->first;
+}
+
+std::span<const ToyScene> toy_scenes() {
+  static const std::array scenes = {bake_yard("alley", 10, 3 * kKilobyte),
+                                    bake_yard("yard", 40, 3 * kKilobyte),
+                                    bake_yard("depot", 120, 4 * kKilobyte)};
+  return scenes;
+}
+
+Shot draw_shot(Random& random, uint32_t tiles, BlobShelf& images) {
+  Shot shot;
+  shot.camera.position = {random.uniform(-6, 6), random.uniform(2, 8), 11};
+  shot.camera.look_at = to_double(draw_spot(random, 2));
+  shot.camera.fov = random.chance(0.2f) ? 2 : 70;  // A narrow view makes one region hot.
+  shot.camera.fov_axis = CameraSettings::FovAxis::kHorizontal;
+  shot.lights = draw_lights(random, images);
+  shot.width = kTileSide * tiles + 8;
+  shot.height = 16;
+  shot.crop = PixelRect{8, 7, shot.width - random.below(kTileSide), 8 + random.below(3)};
+  shot.samples = std::array{1U, 3U, 4U, 8U, 11U, 16U, 16U, 36U}[random.below(8)];
+  shot.bounces = random.chance(0.1f) ? 20 : random.below(5);
+  shot.seed = random.below(1 << 30);
+  shot.aovs = {random.chance(0.2f), random.chance(0.2f), random.chance(0.2f)};
+  return shot;
+}
+
+}  // namespace ferry::simulator

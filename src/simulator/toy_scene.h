@@ -1,0 +1,41 @@
+#pragma once
+
+#include <map>
+
+#include "base/random.h"
+#include "scene/blobs.h"
+#include "scene/scene_index.h"
+#include "shading/shot.h"
+
+namespace ferry::simulator {
+
+// Blobs in memory.
+class BlobShelf final : public BlobSource, public BlobSink {
+ public:
+  const std::map<BlobId, Bytes>& all() const { return blobs_; }
+
+  Bytes read(const BlobId& id) const override { return blobs_.at(id); }
+  void read_part(const BlobId& id, uint64_t offset, std::span<uint8_t> into) const override;
+  std::string name_of(const BlobId& id) const override { return id.hex(); }
+  BlobId put(ByteView blob) override;
+
+ private:
+  std::map<BlobId, Bytes> blobs_;
+};
+
+// A walled yard of crates, in dozens of regions of a few triangles each, with textures, cut-outs,
+// instances and lamps. Nearly every ray of it hops, and many hits park.
+struct ToyScene {
+  std::string name;
+  BlobShelf blobs;  // The index too.
+  std::shared_ptr<const SceneIndex> index;
+};
+
+// A few, baked once. Some of their blobs are the same.
+std::span<const ToyScene> toy_scenes();
+
+// A shot of about this many tiles. They are only a few pixels tall, which makes them cheap. Any
+// image that it names is put on the shelf.
+Shot draw_shot(Random& random, uint32_t tiles, BlobShelf& images);
+
+}  // namespace ferry::simulator
