@@ -108,13 +108,17 @@ void FrontDesk::submit(const pb::SubmitRequest& request, const Reply& reply) {
         "a job needs a request key, and that and the artist's name may have {} characters at most",
         kMaxLabelLength);
   }
-  if (const auto number = board_.number_for(request.request_key())) return show_job(*number, reply);
+  // A shot that the farm has lost is taken in even from a repeat, or when the queue is full.
+  if (!board_.awaits_shot(BlobId::of(bytes_of(request.shot())))) {
+    if (const auto number = board_.number_for(request.request_key()))
+      return show_job(*number, reply);
+    board_.check_room();
+  }
   if (request.shot().size() > kMaxSubmittedShotBytes) {
     throw BadInput("the shot is {}, and a farm takes {} at most",
                    format_size(request.shot().size()), format_size(kMaxSubmittedShotBytes));
   }
   const pb::SceneRecord& scene = library_.find(request.scene()).record();
-  board_.check_room();
 
   const auto shot = std::make_shared<const Bytes>(request.shot().begin(), request.shot().end());
   context_.runtime.offload(

@@ -7,14 +7,15 @@ namespace {
 
 constexpr Duration kRecordPeriod = 500ms;
 constexpr Duration kPublishPeriod = 100ms;
-constexpr Duration kBlobPatience = 5s;
+constexpr Duration kBlobPatience = 2s;
 
 }  // namespace
 
-Job::Job(LeaderContext& context, const Roster& roster, const HeldScene& scene,
-         const pb::JobRecord& record, const pb::CountsRecord& counts)
+Job::Job(LeaderContext& context, const Roster& roster, const BlobDirectory& directory,
+         const HeldScene& scene, const pb::JobRecord& record, const pb::CountsRecord& counts)
     : context_(context),
       roster_(roster),
+      directory_(directory),
       scene_(scene),
       id_(job_id(record)),
       shot_(parse_shot(record.bare_shot(), "a job's record")),
@@ -32,7 +33,8 @@ void Job::hear(WorkerNumber worker, const pb::JobReport& report) {
   if (report.waiting_for().empty()) {
     stuck_.erase(worker);
   } else {
-    stuck_.try_emplace(worker, report.waiting_for(), context_.runtime.now());
+    stuck_.try_emplace(worker, BlobId{}, context_.runtime.now()).first->second.first =
+        blob_id(report.waiting_for());
   }
   if (!report.failure().empty()) end(pb::JobRecord::FAILED, report.failure());
 }
@@ -45,6 +47,7 @@ void Job::review() {
   if (std::exchange(roster_revision_, roster_.revision()) != roster_.revision()) {
     mend_until_ = now + kRepairDelay + 2s;
     last_mend_ = {};
+    missing_blob_.reset();
     unpublished_ = unrecorded_ = urgent = true;
   }
   // A worker that has come gets a patch. When one goes, only its own tiles move.
@@ -119,16 +122,16 @@ void Job::end(pb::JobRecord::Ending ending, const std::string& failure) {
   save(std::nullopt);
 }
 
-// A job whose shot cannot be found makes way for others, and is tried again now and then.
+// A job whose shot cannot be found makes way for others. Every worker that lacks the blob keeps
+// asking for it, which keeps the directory fresh.
 void Job::notice_missing_blobs() {
-  const Instant now = context_.runtime.now();
+  if (missing_blob_ && !directory_.holders(*missing_blob_).empty()) missing_blob_.reset();
   for (const auto& [worker, stuck] : stuck_) {
-    if (!roster_.is_up(worker) || now - stuck.second < kBlobPatience) continue;
-    missing_blob_ = stuck.first;
-    next_try_ = now + kBlobPatience;
+    if (roster_.is_up(worker) && context_.runtime.now() - stuck.second >= kBlobPatience &&
+        directory_.holders(stuck.first).empty()) {
+      missing_blob_ = stuck.first;
+    }
   }
-  if (now < next_try_) stuck_.clear();
-  if (stuck_.empty() && now > next_try_ + 2s) missing_blob_.clear();
 }
 
 bool Job::needs_tracing() const {
@@ -141,7 +144,7 @@ std::string Job::obstacle() const {
   if (!scene_.is_whole())
     return scene_.is_missing_blobs() ? scene_.describe_loss() : "waiting for the workers to report";
   if (roster_.writable().empty()) return "no worker is up that can write to its disk";
-  if (context_.runtime.now() < next_try_) return describe_missing_blob();
+  if (missing_blob_) return describe_missing_blob();
   return {};
 }
 
@@ -157,7 +160,7 @@ pb::JobInfo Job::info(bool in_detail) const {
                   : needs_tracing()                         ? waiting_for_
                                                             : "");
   info.set_progress(film_.progress());
-  const bool paused = scene_.is_missing_blobs() || !missing_blob_.empty() ||
+  const bool paused = scene_.is_missing_blobs() || missing_blob_ ||
                       (scene_.is_whole() && roster_.writable().empty());
   switch (record_.ending()) {
     case pb::JobRecord::DONE: info.set_state(pb::JobInfo::DONE); break;
@@ -168,7 +171,7 @@ pb::JobInfo Job::info(bool in_detail) const {
                      : tracing_ || (!scene_.is_whole() && film_.is_started())
                          ? pb::JobInfo::RUNNING
                          : pb::JobInfo::QUEUED);
-      if (paused) info.set_reason(missing_blob_.empty() ? obstacle() : describe_missing_blob());
+      if (paused) info.set_reason(obstacle());
   }
   info.set_artist(record_.artist());
   info.set_priority(record_.priority());
@@ -199,7 +202,7 @@ std::string Job::describe_missing_blob() const {
   return fmt::format(
       "no worker that is up has blob {}, which the job needs; it resumes when a copy is back, or "
       "the same shot is submitted again",
-      missing_blob_);
+      missing_blob_->hex());
 }
 
 void Job::add_counters(pb::JobInfo& info) const {

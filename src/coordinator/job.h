@@ -1,5 +1,6 @@
 #pragma once
 
+#include "coordinator/blob_directory.h"
 #include "coordinator/film_ledger.h"
 #include "coordinator/held_scene.h"
 
@@ -15,8 +16,8 @@ class Job {
   }
   static std::string counts_key(uint32_t number) { return fmt::format("counts/{:010}", number); }
 
-  Job(LeaderContext& context, const Roster& roster, const HeldScene& scene,
-      const pb::JobRecord& record, const pb::CountsRecord& counts);
+  Job(LeaderContext& context, const Roster& roster, const BlobDirectory& directory,
+      const HeldScene& scene, const pb::JobRecord& record, const pb::CountsRecord& counts);
 
   void hear(WorkerNumber worker, const pb::JobReport& report);
   void forget_worker(WorkerNumber worker);
@@ -37,6 +38,7 @@ class Job {
   const pb::JobRecord& record() const { return record_; }
   const FilmLedger& film() const { return film_; }
   bool is_tracing() const { return tracing_; }
+  bool is_missing_a_blob() const { return missing_blob_.has_value(); }
   bool has_ended() const { return record_.ending() != pb::JobRecord::NONE; }
   pb::JobInfo info(bool in_detail) const;
 
@@ -52,6 +54,7 @@ class Job {
 
   LeaderContext& context_;
   const Roster& roster_;
+  const BlobDirectory& directory_;
   const HeldScene& scene_;
   const JobId id_;
   const Shot shot_;  // Without its lights.
@@ -65,9 +68,8 @@ class Job {
   std::map<std::pair<WorkerNumber, uint32_t>, pb::JobCounters> counters_;  // By worker and session.
 
   // Workers that cannot find one of the job's own blobs, and since when.
-  std::map<WorkerNumber, std::pair<std::string, Instant>> stuck_;
-  std::string missing_blob_;
-  Instant next_try_;
+  std::map<WorkerNumber, std::pair<BlobId, Instant>> stuck_;
+  std::optional<BlobId> missing_blob_;
 
   std::vector<WorkerNumber> dealt_to_;
   uint64_t roster_revision_ = 0;

@@ -16,9 +16,9 @@ uint64_t frame_memory(const Roster& roster) {
   return least;
 }
 
-JobBoard::JobBoard(LeaderContext& context, const Roster& roster, SceneLibrary& library,
-                   const Election::Entries& entries)
-    : context_(context), roster_(roster), library_(library) {
+JobBoard::JobBoard(LeaderContext& context, const Roster& roster, const BlobDirectory& directory,
+                   SceneLibrary& library, const Election::Entries& entries)
+    : context_(context), roster_(roster), directory_(directory), library_(library) {
   for (const pb::JobRecord& record : parse_records<pb::JobRecord>(entries, Job::kPrefix)) {
     const auto counts = parse_records<pb::CountsRecord>(entries, Job::counts_key(record.number()));
     numbers_by_key_[record.request_key()] = record.number();
@@ -27,8 +27,8 @@ JobBoard::JobBoard(LeaderContext& context, const Roster& roster, SceneLibrary& l
 }
 
 void JobBoard::put_on_board(const pb::JobRecord& record, const pb::CountsRecord& counts) {
-  jobs_.try_emplace(record.number(), context_, roster_, library_.scenes().at(record.scene()),
-                    record, counts);
+  jobs_.try_emplace(record.number(), context_, roster_, directory_,
+                    library_.scenes().at(record.scene()), record, counts);
   context_.catalog_revision = context_.stamp_urgent();
 }
 
@@ -42,6 +42,12 @@ Job& JobBoard::find(uint32_t number) {
 std::optional<uint32_t> JobBoard::number_for(const std::string& request_key) const {
   const auto found = numbers_by_key_.find(request_key);
   return found == numbers_by_key_.end() ? std::nullopt : std::optional(found->second);
+}
+
+bool JobBoard::awaits_shot(const BlobId& shot) const {
+  return std::ranges::any_of(jobs_, [&](const auto& entry) {
+    return entry.second.is_missing_a_blob() && blob_id(entry.second.record().shot()) == shot;
+  });
 }
 
 void JobBoard::check_room() const {

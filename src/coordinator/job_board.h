@@ -10,14 +10,17 @@ namespace ferry {
 // few run together if they share a scene, so that one's tail is filled by the next.
 class JobBoard {
  public:
-  JobBoard(LeaderContext& context, const Roster& roster, SceneLibrary& library,
-           const Election::Entries& entries);
+  JobBoard(LeaderContext& context, const Roster& roster, const BlobDirectory& directory,
+           SceneLibrary& library, const Election::Entries& entries);
 
   std::map<uint32_t, Job>& jobs() { return jobs_; }
   // Throws NotFound.
   Job& find(uint32_t number);
   // Of a job that is recorded, or is being.
   std::optional<uint32_t> number_for(const std::string& request_key) const;
+
+  // Whether some job is paused for want of this shot, or of an image that it names.
+  bool awaits_shot(const BlobId& shot) const;
 
   // Throws RefusedForNow if the queue is full.
   void check_room() const;
@@ -36,6 +39,7 @@ class JobBoard {
 
   LeaderContext& context_;
   const Roster& roster_;
+  const BlobDirectory& directory_;
   SceneLibrary& library_;
   std::map<uint32_t, Job> jobs_;
   std::map<std::string, uint32_t> numbers_by_key_;

@@ -30,7 +30,7 @@ Leader::Leader(const CoordinatorOptions& options, Runtime& runtime, Endpoint& en
       directory_(context_, roster_),
       library_(context_, roster_, directory_, entries),
       builder_(context_, roster_, directory_, library_),
-      board_(context_, roster_, library_, entries),
+      board_(context_, roster_, directory_, library_, entries),
       desk_(context_, roster_, directory_, library_, builder_, board_),
       elected_at_(runtime.now()) {
   election.write({{kFarmKey, context_.farm.SerializeAsString()}},

@@ -140,7 +140,7 @@ void Artist::consider(const pb::JobInfo& job) {
   if (job.state() == pb::JobInfo::DONE) phase_ = Phase::kFetch;
   if (job.state() == pb::JobInfo::CANCELLED) phase_ = Phase::kSatisfied;
 
-  if (job.state() != pb::JobInfo::PAUSED) return paused_since_.reset();
+  if (job.state() != pb::JobInfo::PAUSED && job.lost_tiles().empty()) return paused_since_.reset();
   if (!paused_since_) paused_since_ = timeline_.now();
   if (timeline_.now() - *paused_since_ > patience_ && has_lost_blobs()) {
     paused_since_.reset();
