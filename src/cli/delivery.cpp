@@ -85,8 +85,9 @@ void Delivery::await(FarmClient& farm, const FarmOption& option, uint32_t number
                      std::optional<Clock::time_point> submitted) const {
   const std::string to_fetch =
       option.suggest(fmt::format("wait {} -o {}", number, output_.empty() ? "FILE.exr" : output_));
-  set_last_words(fmt::format("\nJob {} goes on. {} waits for it, and {} ends it.\n", number,
-                             to_fetch, option.suggest(fmt::format("cancel {}", number))));
+  const OnInterruption note =
+      say_if_interrupted(fmt::format("Job {} goes on. {} waits for it, and {} ends it.", number,
+                                     to_fetch, option.suggest(fmt::format("cancel {}", number))));
   pb::JobInfo job = look_up_job(farm, number);
   check_not_abandoned(job);
   std::optional<Darkroom> darkroom;
@@ -101,7 +102,6 @@ void Delivery::await(FarmClient& farm, const FarmOption& option, uint32_t number
     });
   }
   if (darkroom) write_exr(darkroom->image(), output_);
-  set_last_words("");
   const double wall_seconds =
       submitted ? seconds_since(*submitted)
                 : job.ended_at() - job.submitted_at() + seconds_since(last_seen_unfinished);

@@ -19,10 +19,10 @@ struct PushOptions {
 void push(const PushOptions& options) {
   FarmClient farm = options.farm.connect();
   const LocalScene local(options.scene, memory_limit() / 2);
-  set_last_words("\nThe farm keeps what was sent. The same command sends the rest.\n");
+  const OnInterruption note =
+      say_if_interrupted("The farm keeps what was sent. The same command sends the rest.");
   const PushedScene pushed = push_with_progress(
       farm, local.folder(), options.name.empty() ? local.folder().name() : options.name);
-  set_last_words("");
   fmt::print(stderr, "{}\n", describe_sent(pushed.sent));
   announce_scene(pushed.scene);
 }

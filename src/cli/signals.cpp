@@ -17,9 +17,6 @@ namespace {
 sem_t interrupted;
 std::atomic<int> interrupting_signal = 0;
 
-std::mutex last_words_mutex;
-std::string last_words;
-
 std::mutex action_mutex;
 std::function<void()> interruption_action;
 
@@ -34,8 +31,6 @@ void clean_up_and_die_when_interrupted() {
   action_mutex.lock();
   if (interruption_action) interruption_action();
   Draft::abandon_all();
-  const std::lock_guard lock(last_words_mutex);
-  std::fputs(last_words.c_str(), stderr);
   const int signal = interrupting_signal;
   std::signal(signal, SIG_DFL);
   std::raise(signal);
@@ -60,11 +55,6 @@ void handle_signals() {
   for (const int signal : {SIGPIPE, SIGXFSZ}) handle(signal, [](int) {});
 }
 
-void set_last_words(std::string words) {
-  const std::lock_guard lock(last_words_mutex);
-  last_words = std::move(words);
-}
-
 OnInterruption::OnInterruption(std::function<void()> action) {
   const std::lock_guard lock(action_mutex);
   interruption_action = std::move(action);
@@ -73,6 +63,11 @@ OnInterruption::OnInterruption(std::function<void()> action) {
 OnInterruption::~OnInterruption() {
   const std::lock_guard lock(action_mutex);
   interruption_action = nullptr;
+}
+
+OnInterruption say_if_interrupted(std::string words) {
+  return OnInterruption(
+      [words = std::move(words)] { std::fprintf(stderr, "\n%s\n", words.c_str()); });
 }
 
 }  // namespace ferry

@@ -1,8 +1,7 @@
 #pragma once
 
-#include <string>
-
 #include <functional>
+#include <string>
 
 namespace ferry {
 
@@ -10,9 +9,6 @@ namespace ferry {
 // closed pipe or a file-size limit makes a write fail instead of killing the writer. No signal is
 // blocked or ignored, so a child process starts with none of this.
 void handle_signals();
-
-// Printed to standard error if one of those signals ends the process. Empty text says nothing.
-void set_last_words(std::string words);
 
 // While it lives, those three signals first run `action`, on another thread. One at a time.
 class OnInterruption {
@@ -22,5 +18,8 @@ class OnInterruption {
   OnInterruption(const OnInterruption&) = delete;
   OnInterruption& operator=(const OnInterruption&) = delete;
 };
+
+// Prints `words` to standard error, on a line of their own.
+[[nodiscard]] OnInterruption say_if_interrupted(std::string words);
 
 }  // namespace ferry

@@ -74,6 +74,19 @@ Order order_from_farm(FarmClient& farm, const SubmitOptions& options) {
   return {scene.id(), options.shot.choose(shots)};
 }
 
+uint32_t place_order(FarmClient& farm, const Order& order, const SubmitOptions& options) {
+  pb::SubmitRequest request;
+  request.set_request_key(options.request_key.empty() ? draw_request_key() : options.request_key);
+  request.set_scene(order.scene);
+  request.set_shot(shot_to_json(order.shot.shot));
+  request.set_artist(options.artist.empty() ? user_name() : options.artist);
+  request.set_priority(options.priority);
+  const OnInterruption note = say_if_interrupted(
+      fmt::format("The farm may have the job. Submit with --request-key {} to get it once only.",
+                  request.request_key()));
+  return submit_job(farm, std::move(request), order.shot.files).job();
+}
+
 void submit(const SubmitOptions& options) {
   auto start = FarmClient::Clock::now();
   options.delivery.check_outputs();
@@ -83,18 +96,7 @@ void submit(const SubmitOptions& options) {
   const Order order = local ? order_from_disk(farm, options) : order_from_farm(farm, options);
   if (local) start = FarmClient::Clock::now();
 
-  pb::SubmitRequest request;
-  request.set_request_key(options.request_key.empty() ? draw_request_key() : options.request_key);
-  request.set_scene(order.scene);
-  request.set_shot(shot_to_json(order.shot.shot));
-  request.set_artist(options.artist.empty() ? user_name() : options.artist);
-  request.set_priority(options.priority);
-  set_last_words(fmt::format(
-      "\nThe farm may have the job. Submit with --request-key {} to get it once only.\n",
-      request.request_key()));
-  const uint32_t job = submit_job(farm, std::move(request), order.shot.files).job();
-  set_last_words("");
-
+  const uint32_t job = place_order(farm, order, options);
   if (options.detach) return fmt::print("{}\n", job);
   fmt::print(stderr, "Submitted job {}.\n", job);
   options.delivery.await(farm, options.farm, job, start);

@@ -17,6 +17,8 @@ constexpr auto kIdlePause = 50ms;
 // A farm that answers but makes no headway, as while it gives up on a worker, is waited for this
 // many times as long as one that is silent.
 constexpr double kStallPatience = 4;
+// The farm gives its progress once a round, so bytes sent stand in for it. The rest is its copying.
+constexpr double kSendingShare = 0.9;
 
 class BlobsInMemory final : public BlobSource {
  public:
@@ -45,8 +47,12 @@ class BlobsInMemory final : public BlobSource {
 
 class Uploader {
  public:
-  Uploader(FarmClient& farm, const BlobSource& blobs, OnUploadProgress on_progress)
-      : farm_(farm), blobs_(blobs), on_progress_(std::move(on_progress)) {}
+  Uploader(FarmClient& farm, const BlobSource& blobs, OnUploadProgress on_progress,
+           uint64_t scene_bytes = 0)
+      : farm_(farm),
+        blobs_(blobs),
+        on_progress_(std::move(on_progress)),
+        progress_a_byte_(scene_bytes > 0 ? kSendingShare / static_cast<double>(scene_bytes) : 0) {}
 
   pb::ApiResponse repeat_until_content(const pb::ApiRequest& request) {
     for (Clock::time_point last_headway = Clock::now();;) {
@@ -112,6 +118,7 @@ class Uploader {
       trouble_ = "an upload failed: " + response.message();
       return;
     }
+    progress_.fraction += progress_a_byte_ * static_cast<double>(bytes);
     progress_.sent_bytes += bytes;
     progress_.sent_blobs += last ? 1 : 0;
     on_progress_(progress_);
@@ -120,6 +127,7 @@ class Uploader {
   FarmClient& farm_;
   const BlobSource& blobs_;
   const OnUploadProgress on_progress_;
+  const double progress_a_byte_;
 
   std::mutex mutex_;  // For the lanes.
   UploadProgress progress_;
@@ -134,7 +142,8 @@ pb::SceneInfo push_scene(FarmClient& farm, const SceneFolder& folder, const std:
   pb::ApiRequest request;
   *request.mutable_push()->mutable_index() = blob_ref(index.id(), index.blob().size());
   request.mutable_push()->set_name(name);
-  return Uploader(farm, folder, on_progress).repeat_until_content(request).scene();
+  const uint64_t bytes = index.blob().size() + index.geometry_bytes() + index.texture_bytes();
+  return Uploader(farm, folder, on_progress, bytes).repeat_until_content(request).scene();
 }
 
 pb::SceneInfo generate_harbor(FarmClient& farm, const pb::HarborRecipe& recipe,
