@@ -19,25 +19,30 @@ class EveryScene(FarmTest, MadeSceneTest):
         harbor = self.make_harbor()
         frames = [(harbor, "--shot", shot, *FRAME) for shot in HARBOR_SHOTS]
         frames.append((harbor, "--shot", "street", *FRAME, *CROP))
-        self.bake(hostile_scene(FAR).write(self.folder), "hostile", "16KB")
+        self.cut_up(hostile_scene(FAR).write(self.folder), "hostile")
         return frames + [("hostile", "--shot", self.write_shot(**hostile_shot(FAR)))]
 
     def sample_frames(self):
         sources = sorted(p for p in SCENES.glob("*/*") if p.suffix in (".pbrt", ".gltf", ".glb"))
         for source in sources:
-            small = sum(path.stat().st_size for path in source.parent.rglob("*")) < 20 << 20
-            self.bake(source, source.parent.name, "16KB" if small else "128KB")
+            self.cut_up(source, source.parent.name)
         return [(source.parent.name, *FRAME) for source in sources]
 
-    def bake(self, source, folder, region_size):
-        self.ferry("bake", source, "-o", folder, "--region-size", region_size, "--threads", 2)
+    def cut_up(self, source, folder):
+        """Into a few regions for each of 32 workers, where the scene has enough triangles."""
+        bake = ("bake", source, "-o", folder, "--threads", 2)
+        self.ferry(*bake)
+        size = json.loads(self.ferry("info", folder, "--json").stdout)["geometry_bytes"]
+        self.ferry(*bake, "--region-size", max(size // 64, 4096))
 
     def check(self, workers):
         samples = self.sample_frames()
         frames = self.made_frames() + samples
         references = [self.reference(*frame, name=f"{i}.exr") for i, frame in enumerate(frames)]
+        self.start_farm(workers, memory="512MB" if workers < 7 else "128MB")
         for threads in (1, 4):
-            self.start_farm(workers, threads, memory="512MB" if workers < 7 else "128MB")
+            if threads > 1:
+                self.farm.up("--worker-threads", threads)
             for frame, reference in zip(frames, references):
                 with self.subTest(frame, threads=threads):
                     stats = self.assert_farm_renders(frame, reference)
