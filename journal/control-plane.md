@@ -1,0 +1,32 @@
+# State, not events; and one fenced key
+
+**Problem.** The leader and the workers must agree on who holds and traces what, while any message may be
+lost and any node may die, pause, or come back with any disk.
+
+These were chosen by argument. The simulator and the history checker test them.
+
+**Events or state?** Commands such as "copy this blob" or "take this tile" each need an acknowledgement,
+a retry, and a rule for when the sender or the receiver restarts in between. Ferry sends only facts: a
+heartbeat says what the worker has, and a plan what it should have. Each side stamps what changes and
+repeats what is not acknowledged. Second copies, repair, a returning disk and failover then have no code
+of their own. The cost is latency: a change takes a heartbeat and a tick, some tens of milliseconds.
+
+**etcd's leases, or a key that must keep changing?** A lease needs three more calls in the store's
+interface, and in the simulator, and would still need a fence. With a key that holds the term and a
+sequence number, the interface is one conditional transaction. The same condition fences a deposed
+leader, orders a delayed write, makes a write of unknown outcome safe to repeat, and gives a
+linearizable read. The cost is three small writes a second.
+
+**Do clients talk to workers?** Direct uploads and downloads would be faster. But then every artist's
+machine needs a route to every worker and the farm's own key, and a browser could not do it. So blobs
+and tiles go through the leader, which uploads each blob once and leaves the second copy to the workers.
+
+**Where is a blob?** Placement says where it should be. To find it, the leader asks every worker what it
+has. That one question also resumes a push, skips blobs that an older scene brought, finds what a
+generator left on its maker, and recovers a region from a worker that held it long ago.
+
+**Callbacks or coroutines?** Coroutines would read better in the few sequential places (a push, a
+submit). But most of the code compares and repairs, and has no sequence; and a simulated crash has to
+destroy a node at any point, which is simple when no frames are suspended.
+
+**Left.** One scene is traced at a time. The leader keeps a copy of every worker's list of blobs.
