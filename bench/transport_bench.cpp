@@ -1,0 +1,54 @@
+// What a message costs on loopback, in the CPU time of both its ends, and what a peer costs.
+
+#include <benchmark/benchmark.h>
+#include <malloc.h>
+
+#include <deque>
+
+#include "net/tcp_transport.h"
+
+namespace ferry {
+namespace {
+
+// One node, and peers to each of which it sends a message a round.
+class Fan {
+ public:
+  explicit Fan(int64_t peers) {
+    hub_.listen({[](ByteView) {}, [](const Address&) { FERRY_ASSERT(false); }});
+    while (std::ssize(peers_) < peers) {
+      peers_.emplace_back(runtime_, HostPort{"127.0.0.1"}, "127.0.0.1").listen({[this](ByteView) {
+        if (--awaited_ == 0) runtime_.stop();
+      }});
+    }
+  }
+
+  void run_round(size_t message_bytes) {
+    for (const TcpTransport& peer : peers_) hub_.send(peer.address(), Bytes(message_bytes));
+    awaited_ = peers_.size();
+    runtime_.run();
+  }
+
+ private:
+  AsioRuntime runtime_{"bench", 1};
+  TcpTransport hub_{runtime_, {"127.0.0.1"}, "127.0.0.1"};
+  std::deque<TcpTransport> peers_;
+  size_t awaited_ = 0;
+};
+
+void send_to_peers(benchmark::State& state) {
+  Fan fan(state.range(0));
+  const size_t heap_before = mallinfo2().uordblks;
+  fan.run_round(0);
+  state.counters["heap_per_link"] =
+      static_cast<double>(mallinfo2().uordblks - heap_before) / static_cast<double>(state.range(0));
+  for ([[maybe_unused]] const auto round : state) fan.run_round(state.range(1));
+  state.SetItemsProcessed(state.iterations() * state.range(0));
+  state.SetBytesProcessed(state.iterations() * state.range(0) * state.range(1));
+}
+BENCHMARK(send_to_peers)
+    ->ArgNames({"peers", "bytes"})
+    ->ArgsProduct({{1, 400}, {64, 4 << 10, 64 << 10}})
+    ->Args({1, 1 << 20});
+
+}  // namespace
+}  // namespace ferry
