@@ -2,6 +2,7 @@
 
 #include <arpa/inet.h>
 #include <gmock/gmock.h>
+#include <linux/filter.h>
 #include <sys/resource.h>
 #include <unistd.h>
 
@@ -46,6 +47,14 @@ File connect_and_say(const Node& node, std::string_view text) {
 bool was_closed(const File& stranger) {
   char byte = 0;
   return recv(stranger.descriptor(), &byte, 1, MSG_DONTWAIT) == 0 || errno == ECONNRESET;
+}
+
+// As if its machine had lost power: every packet for it is dropped, and nothing is reset.
+void deafen(const File& socket) {
+  sock_filter drop = BPF_STMT(BPF_RET | BPF_K, 0);
+  const sock_fprog filter{1, &drop};
+  EXPECT_EQ(setsockopt(socket.descriptor(), SOL_SOCKET, SO_ATTACH_FILTER, &filter, sizeof(filter)),
+            0);
 }
 
 class TcpTransportTest : public ::testing::Test {
@@ -120,6 +129,27 @@ TEST_F(TcpTransportTest, GivesUpOnAPeerThatStopsReadingAndReachesItOnceItReads) 
   ASSERT_TRUE(breaks());
   EXPECT_EQ(sender.transport.backlog(), 0);
   EXPECT_TRUE(delivers(paused.address(), paused.listening()));
+}
+
+TEST_F(TcpTransportTest, GivesUpOnAPeerThatFallsSilentAndOnDiallingItAgain) {
+  const File peer("a socket", socket(AF_INET, SOCK_STREAM | SOCK_NONBLOCK, 0));
+  sockaddr_in bound{AF_INET, 0, {htonl(INADDR_LOOPBACK)}};
+  socklen_t size = sizeof(bound);
+  ASSERT_EQ(bind(peer.descriptor(), reinterpret_cast<sockaddr*>(&bound), size), 0);
+  ASSERT_EQ(getsockname(peer.descriptor(), reinterpret_cast<sockaddr*>(&bound), &size), 0);
+  ASSERT_EQ(listen(peer.descriptor(), 1), 0);
+  const Address address = fmt::format("127.0.0.1:{}", ntohs(bound.sin_port));
+  sender.transport.send(address, noise(10));
+  int accepted = -1;
+  ASSERT_TRUE(
+      run_until(runtime, [&] { return (accepted = accept(peer.descriptor(), {}, {})) >= 0; }));
+  const File connection("a socket", accepted);
+  deafen(connection);
+  deafen(peer);
+  for (size_t times = 1; times <= 2; ++times) {
+    sender.transport.send(address, noise(10));
+    ASSERT_TRUE(breaks(times));
+  }
 }
 
 TEST_F(TcpTransportTest, DisconnectDropsWhatWaitsAndReportsNothing) {
