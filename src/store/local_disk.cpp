@@ -5,7 +5,9 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <cstring>
 #include <fstream>
+#include <memory>
 
 #include "base/error.h"
 #include "base/hash.h"
@@ -17,6 +19,8 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr size_t kPieceBytes = kMegabyte;
+constexpr size_t kBlockBytes = 4 * kKilobyte;
+constexpr size_t kLeastDirectBytes = 128 * kKilobyte;
 // A smaller write waits in the page cache for the commit, which saves it a trip to the disk.
 constexpr size_t kLeastFlushedBytes = 256 * kKilobyte;
 
@@ -89,6 +93,26 @@ void read_ranges(const File& file, std::span<const Disk::Range> ranges) {
   }
 }
 
+// Reads all but the last blocks of a big range past the page cache, and returns what is left to
+// read. Whole blocks are read to an aligned place within the range, and then moved down. If the
+// file system will not do it, or anything else is wrong, all is left.
+Disk::Range read_bulk_directly(const fs::path& path, const Disk::Range& range) {
+  if (range.into.size() < kLeastDirectBytes) return range;
+  void* place = range.into.data();
+  size_t room = range.into.size();
+  std::align(kBlockBytes, kBlockBytes, place, room);
+  const size_t size = room / kBlockBytes * kBlockBytes;
+  const size_t unwanted = range.offset % kBlockBytes;
+  const File file(path, open(path.c_str(), O_RDONLY | O_DIRECT | O_CLOEXEC));
+  if (pread(file.descriptor(), place, size, static_cast<off_t>(range.offset - unwanted)) !=
+      static_cast<ssize_t>(size)) {
+    return range;
+  }
+  const size_t done = size - unwanted;
+  std::memmove(range.into.data(), static_cast<uint8_t*>(place) + unwanted, done);
+  return {range.offset + done, range.into.subspan(done)};
+}
+
 // Dirty pages cannot be dropped. This promises nothing about a power loss.
 void flush_and_drop(const File& file) {
   constexpr unsigned kAndWait =
@@ -127,7 +151,9 @@ std::vector<Disk::Entry> LocalDisk::list(const std::string& folder) const {
 void LocalDisk::read(const std::string& name, std::span<const Range> ranges) const {
   const File file = open_file(root_ / name, O_RDONLY);
   advise(file, 0, 0, POSIX_FADV_RANDOM);
-  read_ranges(file, ranges);
+  if (ranges.size() != 1) return read_ranges(file, ranges);
+  const Range rest = read_bulk_directly(file.path(), ranges.front());
+  read_ranges(file, {&rest, 1});
 }
 
 void LocalDisk::write_at(const std::string& name, uint64_t offset, ByteView bytes) {

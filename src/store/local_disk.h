@@ -8,9 +8,9 @@
 
 namespace ferry {
 
-// The Disk of a real process: a folder that it has to itself. Data passes through the page cache a
-// megabyte at a time and is dropped from it at once, which works on file systems that refuse
-// O_DIRECT, and needs no alignment.
+// The Disk of a real process: a folder that it has to itself. Big reads bypass the page cache where
+// the file system allows it. All else passes through it a megabyte at a time, and is dropped at
+// once.
 class LocalDisk final : public Disk {
  public:
   // Makes the folder if need be. Throws Failure if another LocalDisk has it, in any process.

@@ -58,6 +58,21 @@ TEST_F(LocalDiskTest, WritesCommitsListsReadsAndRemoves) {
   EXPECT_THROW(disk.read_at("out/b", 0, read), BadInput);
 }
 
+TEST_F(LocalDiskTest, ReadsABigRangeAtAnyAlignmentAndTouchesNothingElse) {
+  const Bytes content = noise(300'000);
+  disk.write_at("in/x", 0, content);
+  for (const size_t offset : {0, 1, 4095, 4096, 100'001}) {
+    for (const size_t margin : {0, 1, 2048, 4095}) {
+      const ByteView wanted = ByteView(content).subspan(offset);
+      Bytes expected(wanted.size() + 2 * margin);
+      Bytes read = expected;
+      std::ranges::copy(wanted, &expected[margin]);
+      disk.read_at("in/x", offset, std::span(read).subspan(margin, wanted.size()));
+      EXPECT_TRUE(read == expected) << offset << " " << margin;
+    }
+  }
+}
+
 TEST_F(LocalDiskTest, LeavesNothingInThePageCache) {
   struct statfs system {};
   ASSERT_EQ(statfs(root.c_str(), &system), 0);
