@@ -93,8 +93,9 @@ void Stage::load_blobs(JobId job, std::vector<pb::BlobRef> wanted,
   const pb::BlobRef blob = wanted.back();
   wanted.pop_back();
   librarian_.load(blob, [this, job, wanted, loaded, then, blob](Result<Bytes> result) {
+    // The wait for one blob does not end when another loads.
     if (Job* found = find(job);
-        found != nullptr && found->waiting_for.empty() != result.value.has_value()) {
+        found != nullptr && (found->waiting_for == blob.id()) == result.value.has_value()) {
       if (!result.value)
         context_.runtime.warn("job {} is waiting: {}", job_number(job), result.error);
       found->waiting_for = result.value ? "" : blob.id();
