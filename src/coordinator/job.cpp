@@ -138,6 +138,11 @@ bool Job::needs_tracing() const {
   return !has_ended() || (record_.ending() == pb::JobRecord::DONE && lacks_final_states_);
 }
 
+bool Job::is_paused() const {
+  return !has_ended() && (scene_.is_missing_blobs() || missing_blob_ ||
+                          (scene_.is_whole() && roster_.writable().empty()));
+}
+
 std::string Job::obstacle() const {
   if (record_.kernel() != context_.farm.kernel())
     return "it has lost tiles that only the version of Ferry that rendered it could trace again";
@@ -160,8 +165,7 @@ pb::JobInfo Job::info(bool in_detail) const {
                   : needs_tracing()                         ? waiting_for_
                                                             : "");
   info.set_progress(film_.progress());
-  const bool paused = scene_.is_missing_blobs() || missing_blob_ ||
-                      (scene_.is_whole() && roster_.writable().empty());
+  const bool paused = is_paused();
   switch (record_.ending()) {
     case pb::JobRecord::DONE: info.set_state(pb::JobInfo::DONE); break;
     case pb::JobRecord::CANCELLED: info.set_state(pb::JobInfo::CANCELLED); break;

@@ -38,6 +38,7 @@ class Job {
   const pb::JobRecord& record() const { return record_; }
   const FilmLedger& film() const { return film_; }
   bool is_tracing() const { return tracing_; }
+  bool is_paused() const;
   bool is_missing_a_blob() const { return missing_blob_.has_value(); }
   bool has_ended() const { return record_.ending() != pb::JobRecord::NONE; }
   pb::JobInfo info(bool in_detail) const;

@@ -110,6 +110,8 @@ void Leader::tick() {
   for (auto& entry : library_.scenes()) entry.second.review();
   board_.review(builder_.wants_the_farm());
   builder_.review(board_.is_idle());
+  if (std::ranges::any_of(board_.jobs(), [](const auto& job) { return job.second.is_paused(); }))
+    roster_.shorten_benches();
   for (const WorkerNumber worker : roster_.up()) {
     if (roster_[worker].sent < context_.urgent_revision) send_plan(roster_[worker]);
   }

@@ -9,6 +9,7 @@ constexpr Duration kSilenceLimit = 3s;
 // Reports of broken links are gathered for this long, so that the worker at fault stands out.
 constexpr Duration kBlameWindow = 1s;
 constexpr Duration kBenchTime = 20s;
+constexpr Duration kShortBenchTime = 4s;
 constexpr size_t kRememberedIncarnations = 8;
 
 }  // namespace
@@ -133,6 +134,11 @@ void Roster::bench_a_cut_off_worker() {
   context_.runtime.warn("worker {} and its peers cannot reach each other", worst.record.name());
   worst.benched_until = now + kBenchTime;
   links_broken_since_.reset();
+}
+
+void Roster::shorten_benches() {
+  const Instant latest = context_.runtime.now() + kShortBenchTime;
+  for (Member& member : members_) member.benched_until = std::min(member.benched_until, latest);
 }
 
 bool Roster::is_briefly_down(WorkerNumber worker) const {

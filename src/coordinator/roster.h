@@ -43,6 +43,10 @@ class Roster {
   // Settles who is up. The accessors below change only here.
   void review();
 
+  // A job is paused, perhaps for want of a worker that sits out: it is worth trying that one
+  // sooner.
+  void shorten_benches();
+
   size_t size() const { return members_.size(); }
   Member& operator[](WorkerNumber worker) { return members_[worker]; }
   const Member& operator[](WorkerNumber worker) const { return members_[worker]; }
