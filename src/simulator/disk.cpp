@@ -72,7 +72,7 @@ void SimulatedDisk::lose_power() {
     return !entry.second.synced && timeline_.random().chance(0.4f);
   });
   for (auto& [name, file] : files_) {
-    if (!file.synced && timeline_.random().chance(0.7f)) damage(file);
+    if (!file.synced && timeline_.random().chance(0.7f)) damage(name, file);
   }
 }
 
@@ -87,7 +87,7 @@ void SimulatedDisk::replace_with(const Files& files) {
 
 void SimulatedDisk::corrupt(float chance) {
   for (auto& [name, file] : files_) {
-    if (timeline_.random().chance(chance)) damage(file);
+    if (timeline_.random().chance(chance)) damage(name, file);
   }
 }
 
@@ -112,7 +112,7 @@ void SimulatedDisk::erase(const std::string& name) {
   if (const auto entry = files_.extract(name)) ledger_.remove(number_, entry.mapped().items);
 }
 
-void SimulatedDisk::damage(File& file) {
+void SimulatedDisk::damage(const std::string& name, File& file) {
   if (file.content->empty()) return;
   file.content = std::make_shared<Bytes>(*file.content);
   const uint32_t place = timeline_.random().below(file.content->size());
@@ -121,8 +121,11 @@ void SimulatedDisk::damage(File& file) {
   } else {
     (*file.content)[place] ^= 1 << timeline_.random().below(8);
   }
+  if (!file.synced) return;
   ledger_.remove(number_, file.items);
-  ledger_.note_robbery(number_, std::exchange(file.items, {}));
+  ledger_.note_robbery(number_, file.items);
+  file.items = Ledger::items_in(name, *file.content);
+  ledger_.add(number_, file.items);
 }
 
 }  // namespace ferry::simulator

@@ -15,7 +15,7 @@ class SimulatedDisk final : public Disk {
   struct File {
     std::shared_ptr<Bytes> content;  // Shared with snapshots, so never changed in place.
     bool synced = false;
-    std::vector<Ledger::Item> items;  // None unless it is synced and intact.
+    std::vector<Ledger::Item> items;  // None unless it is synced.
   };
   using Files = std::map<std::string, File>;
 
@@ -53,7 +53,7 @@ class SimulatedDisk final : public Disk {
   bool takes_change();
   void place(const std::string& name, File file);
   void erase(const std::string& name);
-  void damage(File& file);
+  void damage(const std::string& name, File& file);
 
   Timeline& timeline_;
   Ledger& ledger_;

@@ -146,7 +146,8 @@ void Farm::hear(const Machine& machine, const std::string& line) {
   const auto says = [&](const char* words) { return line.find(words) != std::string::npos; };
   timeline_.log(machine.name, "{}", line);
   sightings_.note(Sighting::kDeadline, says("heard nothing"));
-  sightings_.note(Sighting::kDamageFound, says("its checksum") && !says("a message"));
+  sightings_.note(Sighting::kDamageFound,
+                  (says("damaged") || says("checksum")) && !says("a message"));
   // Checksums keep damage from getting this far, so only a role's own bug can.
   if (says("makes no sense") || says("abandoning an attempt") || says("the rest of a batch"))
     throw Violation("{} says: {}", machine.name, line);

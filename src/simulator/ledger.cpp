@@ -7,14 +7,22 @@
 namespace ferry::simulator {
 
 std::vector<Ledger::Item> Ledger::items_in(const std::string& file, ByteView content) {
-  if (file.starts_with("blobs/")) return {blob(BlobId::of(content))};
+  if (const BlobId id = BlobId::of(content); file == "blobs/" + id.hex()) return {blob(id)};
   std::vector<Item> items;
   if (!file.starts_with("tiles/")) return items;
-  ByteReader reader(content);
-  for (auto rows = reader.get<uint64_t>(); rows > 0; --rows) {
-    const auto name = reader.get<TileStateName>();
-    reader.take(sizeof(uint64_t));
-    items.push_back(tile_state(job_number(name.job), name.tile, name.samples));
+  try {
+    // A count, that many rows, their checksum, and the states.
+    constexpr size_t kRowBytes = sizeof(TileStateName) + sizeof(uint64_t);
+    ByteReader reader(content);
+    ByteReader rows(reader.take(min<uint64_t>(reader.get<uint64_t>(), content.size()) * kRowBytes));
+    if (reader.get<uint64_t>() != hash_bytes(rows.rest())) return items;
+    while (!rows.empty()) {
+      const auto name = rows.get<TileStateName>();
+      if (check_tile_state(reader.take(rows.get<uint64_t>())) == name)
+        items.push_back(tile_state(job_number(name.job), name.tile, name.samples));
+    }
+  } catch (const BadInput&) {
+    // The rest was cut off.
   }
   return items;
 }

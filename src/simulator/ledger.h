@@ -22,6 +22,7 @@ class Ledger {
   static Item tile_state(uint32_t job, uint32_t tile, uint32_t samples) {
     return hash_of(job, tile, samples);
   }
+  // Those that are intact.
   static std::vector<Item> items_in(const std::string& file, ByteView content);
 
   void add(uint32_t disk, std::span<const Item> items);

@@ -136,19 +136,19 @@ class Simulation {
     return artist == artists_.end() ? "" : artist->describe();
   }
 
-  // What has no copy at all is for an artist to push again.
+  // A blob with no copy at all is for an artist to push again, and so is a tile that needs it.
   std::string missing_copy() const {
-    const auto is_short = [&](Ledger::Item item) {
-      return farm_.survives(item) && !farm_.is_safe(item);
-    };
     for (const Order& order : orders_) {
-      for (const auto& entry : order.scene.blobs.all()) {
-        if (is_short(Ledger::blob(entry.first)))
-          return fmt::format("blob {} of {} has one copy", entry.first.hex(), order.scene.name);
+      bool can_trace = true;
+      for (const BlobId& id : order.blobs()) {
+        can_trace = can_trace && farm_.survives(Ledger::blob(id));
+        if (farm_.survives(Ledger::blob(id)) && !farm_.is_safe(Ledger::blob(id)))
+          return fmt::format("blob {} of {} has one copy", id.hex(), order.key);
       }
       for (uint32_t tile = 0; !order.is_unwanted && tile < film_tiles(order.shot).count(); ++tile) {
-        if (is_short(Ledger::tile_state(order.job, tile, order.shot.samples)))
-          return fmt::format("tile {} of job {} has one copy", tile, order.job);
+        const Ledger::Item state = Ledger::tile_state(order.job, tile, order.shot.samples);
+        if ((can_trace || farm_.survives(state)) && !farm_.is_safe(state))
+          return fmt::format("tile {} of job {} is short of copies", tile, order.job);
       }
     }
     return {};
