@@ -18,7 +18,8 @@ Coordinator::Coordinator(CoordinatorOptions options, Runtime& runtime, Transport
             : respond(error_response("this coordinator does not lead"));
   };
   on_wire.on_notice = [this](const pb::Envelope& notice) {
-    if (!leader_ || !notice.has_heartbeat()) return;
+    if (!notice.has_heartbeat()) return;
+    if (!leader_) return election_->hear_orphan(notice.from());
     notice.heartbeat().term() > election_->term()
         ? election_->resign()
         : leader_->hear(notice.from(), notice.heartbeat());
@@ -46,6 +47,8 @@ void Coordinator::handle(pb::ApiRequest request, Answer answer) {
   runtime_.after(kAnswerTimeout, [this, number] {
     turn_away(number, "the leader could not get an answer in time");
   });
+  // They could be of any size, and parts of a request are copied into etcd.
+  request.DiscardUnknownFields();
   leader_->handle(request, Reply([this, number](pb::ApiResponse response) {
                     if (auto entry = unanswered_.extract(number))
                       entry.mapped()(std::move(response));

@@ -1,6 +1,7 @@
 #include "coordinator/election.h"
 
-#include <charconv>
+#include <algorithm>
+#include <sstream>
 
 namespace ferry {
 namespace {
@@ -11,6 +12,20 @@ const std::string kDataPrefix = "/ferry/data/";
 constexpr Duration kTick = 200ms;
 constexpr Duration kBeatPeriod = 350ms;
 constexpr Duration kTakeoverSilence = 3s;
+// Longer than etcd takes to replace a leader of its own.
+constexpr Duration kResignationSilence = 5s;
+constexpr Duration kOrphanTime = 5s;
+constexpr Duration kOrphanSilence = 2s;
+
+struct Mark {
+  explicit Mark(const std::string& text) {
+    std::istringstream(text) >> std::hex >> term >> sequence >> workers;
+  }
+
+  uint64_t term = 0;
+  uint64_t sequence = 0;
+  size_t workers = 0;
+};
 
 std::string position(uint64_t term, uint64_t sequence) {
   return fmt::format("{:016x} {:016x}", term, sequence);
@@ -26,10 +41,14 @@ Election::Election(const CoordinatorOptions& options, Runtime& runtime, Metadata
 }
 
 std::string Election::mark(uint64_t term, uint64_t sequence) const {
-  return fmt::format("{} {} {}", position(term, sequence), options_.name, options_.url);
+  return fmt::format("{} {:x} {} {}", position(term, sequence), workers_, options_.name,
+                     options_.url);
 }
 
 void Election::tick() {
+  std::erase_if(orphans_, [&](const auto& entry) {
+    return runtime_.now() - entry.second.last_heard > kOrphanSilence;
+  });
   if (in_flight_) return;
   if (term_ != 0) {
     if (runtime_.now() - last_write_ >= kBeatPeriod) confirm([] {});
@@ -43,6 +62,7 @@ void Election::tick() {
                          // The leader may be as cut off from etcd as this one, so the silence
                          // proves nothing.
                          seen_since_ = runtime_.now();
+                         orphans_.clear();
                        } else if (const auto held = outcome->entries.find(kLeaderKey);
                                   held != outcome->entries.end()) {
                          observe(held->second);
@@ -56,18 +76,32 @@ void Election::observe(const std::optional<std::string>& held) {
   if (!held) return claim(held);
   // This coordinator's own former life, or its own claim whose answer was lost, need not be waited
   // for.
-  const bool own =
-      *held == last_claim_ || (!seen_ && held->ends_with(mark(0, 0).substr(position(0, 0).size())));
+  const bool own = *held == last_claim_ ||
+                   (!seen_ && held->ends_with(fmt::format(" {} {}", options_.name, options_.url)));
+  if (Mark(*held).term != Mark(seen_.value_or("")).term) orphans_.clear();
   if (std::exchange(seen_, held) != held) seen_since_ = runtime_.now();
   leader_url_ = held->substr(held->rfind(' ') + 1);
-  if (own || runtime_.now() - seen_since_ >= kTakeoverSilence) claim(held);
+  const bool silent = runtime_.now() - seen_since_ >= kTakeoverSilence;
+  if (own || silent || has_many_orphans(Mark(*held).workers)) claim(held);
+}
+
+void Election::hear_orphan(const Address& worker) {
+  const Instant now = runtime_.now();
+  orphans_.try_emplace(worker, Orphan{now}).first->second.last_heard = now;
+}
+
+// The leader may count workers that cannot hear it, so half of its number is enough.
+bool Election::has_many_orphans(size_t workers_led) const {
+  const size_t orphans = std::ranges::count_if(orphans_, [](const auto& entry) {
+    return entry.second.last_heard - entry.second.since >= kOrphanTime;
+  });
+  return 2 * orphans > workers_led;
 }
 
 void Election::claim(const std::optional<std::string>& held) {
   using Kind = Transaction::Condition::Kind;
-  uint64_t term = 0;
-  if (held) std::from_chars(held->data(), held->data() + held->size(), term, 16);
-  last_claim_ = mark(++term, 0);
+  const uint64_t term = Mark(held.value_or("")).term + 1;
+  last_claim_ = mark(term, 0);
   in_flight_ = true;
   metadata_.transact(
       {Transaction::Condition{kLeaderKey, held ? Kind::kEquals : Kind::kAbsent, held.value_or("")},
@@ -124,12 +158,17 @@ void Election::send_pending() {
     last_write_ = runtime_.now();
   }
   in_flight_ = true;
+  last_asked_ = runtime_.now();
   send(transaction, count);
 }
 
 void Election::send(const Transaction& transaction, size_t count) {
   metadata_.transact(transaction, [this, transaction, count,
                                    term = term_](const std::optional<TransactionOutcome>& outcome) {
+    if (!outcome && runtime_.now() - last_asked_ >= kResignationSilence) {
+      resign();
+      seen_.reset();  // If nobody has taken over meanwhile, there is nobody to wait for.
+    }
     if (!outcome && term_ == term)
       return runtime_.after(50ms, [this, transaction, count, term] {
         term_ == term ? send(transaction, count) : void(in_flight_ = false);

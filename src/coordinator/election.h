@@ -8,12 +8,15 @@ namespace ferry {
 
 // Who leads, and the leader's only way to write.
 //
-// One key holds "term, sequence number, name". The leader raises the sequence number with every
-// write, and a few times a second besides. A standby that sees the key stand still takes the next
-// term by compare-and-set. Each write is conditional on the key sorting before its own successor.
-// So nothing that a deposed leader writes can land, and neither can a delayed write after a later
-// one, which makes it safe to repeat a write whose outcome is unknown. Timing decides only how soon
-// a takeover happens.
+// One key holds "term, sequence number, workers, name". The leader raises the sequence number with
+// every write, and a few times a second besides. A standby that sees the key stand still takes the
+// next term by compare-and-set. Each write is conditional on the key sorting before its own
+// successor. So nothing that a deposed leader writes can land, and neither can a delayed write
+// after a later one, which makes it safe to repeat a write whose outcome is unknown. Timing decides
+// only how soon a takeover happens.
+//
+// A leader is no use without both etcd and the workers. One that cannot reach etcd resigns, and one
+// that many workers cannot reach is replaced by a standby that they can.
 class Election {
  public:
   using Entries = std::map<std::string, std::string>;
@@ -38,14 +41,25 @@ class Election {
   // On hearing of a newer term.
   void resign();
 
+  // For the leader to tell the standbys how many workers it has.
+  void set_workers(size_t workers) { workers_ = workers; }
+  // For a standby: a worker calls on it only while no leader answers.
+  void hear_orphan(const Address& worker);
+
  private:
   struct Pending {
     Writes writes;
     std::function<void()> done;
   };
 
+  struct Orphan {
+    Instant since;
+    Instant last_heard;
+  };
+
   void tick();
   void observe(const std::optional<std::string>& held);
+  bool has_many_orphans(size_t workers_led) const;
   void claim(const std::optional<std::string>& held);
   std::string mark(uint64_t term, uint64_t sequence) const;
   void send_pending();
@@ -61,10 +75,13 @@ class Election {
   Instant seen_since_;
   std::string last_claim_;
   std::string leader_url_;
+  std::map<Address, Orphan> orphans_;
 
   uint64_t term_ = 0;
   uint64_t sequence_ = 0;
+  size_t workers_ = 0;
   Instant last_write_;
+  Instant last_asked_;  // When the transaction under way was first sent.
   std::deque<Pending> pending_;
   Lifetime lifetime_;
 };

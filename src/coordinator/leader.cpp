@@ -35,6 +35,9 @@ Leader::Leader(const CoordinatorOptions& options, Runtime& runtime, Endpoint& en
       elected_at_(runtime.now()) {
   election.write({{kFarmKey, context_.farm.SerializeAsString()}},
                  [this] { farm_recorded_ = true; });
+  // Workers that are still answered by the last leader would not look for another.
+  for (size_t worker = 0; worker < roster_.size(); ++worker)
+    send_plan(roster_[static_cast<WorkerNumber>(worker)]);
   lifetime_.every(runtime, kTick, [this] { tick(); });
 }
 
@@ -102,6 +105,7 @@ bool Leader::settle() {
 
 void Leader::tick() {
   roster_.review();
+  context_.election.set_workers(roster_.up().size());
   if (std::exchange(roster_revision_, roster_.revision()) != roster_.revision())
     hang_up_on_the_lost();
   settled_ = settled_ || settle();

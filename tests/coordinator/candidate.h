@@ -1,0 +1,90 @@
+#pragma once
+
+#include "coordinator/roster.h"
+#include "simulator/metadata.h"
+
+namespace ferry::testing {
+
+// Simulated time, a network and etcd.
+struct World {
+  void run_for(Duration duration) {
+    bool over = false;
+    timeline.after(duration, [&] { over = true; });
+    while (!over) timeline.step();
+  }
+  void cut(const Address& from, const Address& to) {
+    network.cuts[network.cuts.size()] = {{from}, {to}};
+  }
+
+  simulator::Timeline timeline{1, false};
+  simulator::Hardware hardware;
+  simulator::Network network;
+  simulator::MetadataCluster etcd;
+};
+
+// An Election with nothing behind it.
+struct Candidate {
+  Candidate(World& world, const std::string& name)
+      : options{name, "http://" + name},
+        process(world.timeline, world.hardware, 0, [](const std::string&) {}),
+        metadata(world.timeline, world.network, world.etcd, process, name),
+        election(options, process, metadata,
+                 {[this](const Election::Entries& read) { entries = read; }, [] {}}) {}
+
+  bool leads() const { return election.term() != 0; }
+
+  CoordinatorOptions options;
+  simulator::Process process;
+  simulator::SimulatedMetadata metadata;
+  Election::Entries entries;  // As they were when it was last elected.
+  Election election;
+};
+
+// A leader's roster, with a worker in each of the domains given, all of them up.
+class TestRoster {
+ public:
+  explicit TestRoster(const std::vector<std::string>& domains) {
+    world_.run_for(1s);
+    for (const std::string& domain : domains) {
+      const std::string name = fmt::format("worker-{}", heartbeats_.size());
+      pb::Heartbeat& heartbeat = heartbeats_[static_cast<WorkerNumber>(heartbeats_.size())];
+      heartbeat.set_free_bytes(kGigabyte);
+      pb::WorkerRecord& worker = *heartbeat.mutable_worker();
+      worker.set_name(name);
+      worker.set_address(name);
+      worker.set_domain(domain);
+      worker.set_memory(kGigabyte);
+      worker.set_threads(1);
+      worker.set_incarnation(1);
+    }
+    run_for(1s);
+  }
+
+  const Roster& get() const { return roster_; }
+
+  // For just long enough to be called down.
+  void silence(WorkerNumber worker) {
+    heartbeats_.erase(worker);
+    run_for(4s);
+  }
+
+  void run_for(Duration duration) {
+    for (; duration > Duration{}; duration -= 200ms) {
+      for (const auto& entry : heartbeats_) roster_.hear(entry.second);
+      world_.run_for(200ms);
+      roster_.review();
+    }
+  }
+
+ private:
+  World world_;
+  Candidate leader_{world_, "leader"};
+  simulator::SimulatedTransport transport_{world_.timeline, world_.network, leader_.process,
+                                           "leader"};
+  Endpoint endpoint_{leader_.process, transport_, {}};
+  LeaderContext context_{leader_.options, leader_.process, endpoint_, leader_.election};
+  Roster roster_{context_, {}, [](WorkerNumber) {}};
+  std::map<WorkerNumber, pb::Heartbeat> heartbeats_;
+};
+
+}  // namespace ferry::testing
