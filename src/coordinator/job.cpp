@@ -117,7 +117,8 @@ void Job::save(std::optional<std::vector<uint32_t>> counts) {
 void Job::end(pb::JobRecord::Ending ending, const std::string& failure) {
   if (intended_.ending() != pb::JobRecord::NONE) return;
   intended_.set_ending(ending);
-  intended_.set_failure(failure.substr(0, 1000));
+  // Cut between characters: a record that is not UTF-8 could never be read back.
+  intended_.set_failure(fmt::format("{:.1000}", failure));
   intended_.set_ended_at(context_.runtime.unix_seconds());
   save(std::nullopt);
 }

@@ -11,6 +11,7 @@ constexpr Duration kBlameWindow = 1s;
 constexpr Duration kBenchTime = 20s;
 constexpr Duration kShortBenchTime = 4s;
 constexpr size_t kRememberedIncarnations = 8;
+constexpr size_t kMaxRecordBytes = 1024;
 
 }  // namespace
 
@@ -33,6 +34,8 @@ Roster::Member* Roster::hear(const pb::Heartbeat& heartbeat) {
         heartbeat.kernel(), context_.farm.kernel());
   }
   if (claimed.threads() == 0) throw BadInput("it has no threads");
+  if (claimed.incarnation() == 0) throw BadInput("it has drawn no incarnation");
+  if (claimed.ByteSizeLong() > kMaxRecordBytes) throw BadInput("its name or domain is too long");
   if (!numbers_.contains(claimed.name())) {
     if (members_.size() >= kMaxWorkers)
       throw BadInput("the farm already knows {} workers", kMaxWorkers);

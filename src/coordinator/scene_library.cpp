@@ -8,6 +8,7 @@ namespace {
 const std::string kNamePrefix = "names/";
 
 constexpr size_t kMaxScenes = 1024;
+constexpr size_t kMaxNames = 4 * kMaxScenes;
 constexpr size_t kMaxNameLength = 200;
 constexpr uint64_t kMaxIndexBytes = 512 * kMegabyte;
 constexpr size_t kIndicesKept = 4;
@@ -47,6 +48,8 @@ HeldScene& SceneLibrary::find(const std::string& scene) {
 
 void SceneLibrary::push(const pb::PushRequest& request, const Reply& reply) {
   check_name(request.name());
+  if (ids_by_name_.size() >= kMaxNames && !ids_by_name_.contains(request.name()))
+    throw BadInput("the farm has {} names for scenes, which is its limit; reuse one", kMaxNames);
   const BlobId id = blob_id(request.index());
   if (request.index().bytes() > kMaxIndexBytes)
     throw BadInput("a scene's index may be {} at most", format_size(kMaxIndexBytes));
