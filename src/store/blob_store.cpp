@@ -92,6 +92,11 @@ void BlobStore::write_chunk(const BlobId& id, uint64_t size, uint64_t offset, By
   if (has(id)) return;
   const std::string partial = partial_name(id);
   try {
+    // A write at a wild offset would fail, and so make the disk look broken.
+    if (offset > 0 && !has_byte(disk_, partial, offset - 1)) {
+      disk_.remove(partial);
+      throw BadInput("{} arrived incomplete", name_of(id));
+    }
     if (chunk.size() == size) disk_.remove(partial);
     disk_.write_at(partial, offset, chunk);
     if (offset + chunk.size() < size) return;

@@ -120,7 +120,7 @@ void Librarian::update_reports() {
   }
 }
 
-// From a random place in the list, so that blobs that nobody has cannot hold up the rest.
+// From a random place in the list, so that blobs that cannot be had do not hold up the rest.
 std::vector<pb::BlobRef> Librarian::lacking() const {
   std::vector<Blob> blobs;
   const auto consider = [&](const std::vector<Blob>& wanted) {
@@ -137,7 +137,7 @@ std::vector<pb::BlobRef> Librarian::lacking() const {
 
   std::vector<pb::BlobRef> chosen;
   std::set<BlobId> seen;
-  const size_t start = blobs.size() > kBlobsPerRound ? context_.runtime.random() % blobs.size() : 0;
+  const size_t start = blobs.empty() ? 0 : context_.runtime.random() % blobs.size();
   for (size_t i = 0; i < blobs.size() && chosen.size() < kBlobsPerRound; ++i) {
     const Blob& blob = blobs[(start + i) % blobs.size()];
     if (seen.insert(blob.id).second) chosen.push_back(blob_ref(blob.id, blob.bytes));

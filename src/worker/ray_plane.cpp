@@ -40,6 +40,7 @@ void RayPlane::review() {
     return job == nullptr || !tracer->serves(*job);
   });
   home_.review();
+  drop_abandoned();
   wake();
 }
 
@@ -52,6 +53,11 @@ void RayPlane::on_film_change() {
 // first, and started anew, so only what is known to be dead is dropped here.
 void RayPlane::on_worker_lost() {
   home_.abandon_all();
+  drop_abandoned();
+}
+
+// Paths that wait to start keep the home from starting others, even if their job has ended.
+void RayPlane::drop_abandoned() {
   inbox_.drop_if([&](const Ticket& ticket) {
     return ticket.home == context_.standing.number && !home_.is_live(ticket);
   });

@@ -35,6 +35,7 @@ class RayPlane {
   void trace(const StagedJob& job, std::vector<Bundle> bundles,
              const std::shared_ptr<PageFetcher::Group>& group);
   void finish_turn(const StagedJob& job, TraceOutput output);
+  void drop_abandoned();
   void drop_strays();
 
   WorkerContext& context_;

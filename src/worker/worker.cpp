@@ -72,6 +72,8 @@ class Worker::Parts {
     for (const pb::ScenePlan& scene : plan.scenes()) {
       scenes_.insert(scene.index().id());
       librarian_.apply(scene);
+      // The leader may have passed over the last report, before it knew the scene.
+      link_.touch_scene(scene.index().id());
       stage_.apply(scene);
     }
     for (const pb::JobPlan& job : plan.jobs()) {

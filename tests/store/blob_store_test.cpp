@@ -40,6 +40,8 @@ TEST_F(BlobStoreTest, RefusesWhatIsNotTheBlobAndLeavesNothingOfIt) {
   EXPECT_THROW(write_third(2), BadInput);
   EXPECT_THROW(store.write_chunk(id, 10, 0, noise(10)), BadInput);
   EXPECT_THROW(store.write_chunk(id, 10, 5, noise(10)), BadInput);
+  EXPECT_THROW(store.write_chunk(id, ~uint64_t{0}, uint64_t{1} << 63, noise(10)), BadInput);
+  EXPECT_EQ(store.write_failures(), 0);
   EXPECT_TRUE(store.ids().empty());
   EXPECT_TRUE(disk.list("incoming").empty());
 
