@@ -1,0 +1,84 @@
+#include "coordinator/placement.h"
+
+#include <gmock/gmock.h>
+
+#include "coordinator/candidate.h"
+#include "support/baked_scene.h"
+
+namespace ferry::testing {
+namespace {
+
+using ::testing::ElementsAre;
+
+// A row of small triangles, cut into many regions.
+BakedScene long_scene() {
+  Mesh mesh;
+  for (uint32_t i = 0; i < 20'000; ++i) {
+    const auto x = static_cast<float>(i);
+    mesh.positions.insert(mesh.positions.end(), {{x, 0, 0}, {x, 1, 0}, {x, 0, 1}});
+    mesh.triangles.push_back({3 * i, 3 * i + 1, 3 * i + 2});
+  }
+  return {{.meshes = {mesh}}, {.region_size = 16 * kKilobyte}};
+}
+
+bool always(WorkerNumber) { return true; }
+
+TEST(Placement, GivesEachWorkerOneRunAndSpreadsItsCopiesOverOtherDomains) {
+  const TestRoster roster({"a", "a", "b", "b", "c", "c"});
+  const BakedScene scene = long_scene();
+  const auto placement = place_regions(*scene.index(), roster.get(), {});
+  ASSERT_GE(placement.size(), 60);
+  EXPECT_TRUE(std::ranges::is_sorted(placement, {}, [](const Holders& h) { return h[0]; }));
+
+  std::map<WorkerNumber, std::multiset<WorkerNumber>> seconds;
+  for (const Holders& holders : placement) {
+    ASSERT_EQ(holders.size(), 2);
+    EXPECT_NE(holders[0] / 2, holders[1] / 2);
+    seconds[holders[0]].insert(holders[1]);
+  }
+  for (const auto& [first, peers] : seconds) {
+    EXPECT_NEAR(peers.size(), placement.size() / 6.0, placement.size() / 20.0);
+    EXPECT_GE(std::set(peers.begin(), peers.end()).size(), 3);
+  }
+
+  pb::SceneRecord record;
+  encode_placement(placement, record);
+  EXPECT_EQ(decode_placement(record), placement);
+}
+
+TEST(Placement, CountsWorkersThatShareADiskTogether) {
+  const TestRoster roster({"a", "b"});
+  const Burden most_of_a_disk{0, 600 * kMegabyte};
+  check_capacity({{0, most_of_a_disk}}, roster.get());
+  EXPECT_THROW(check_capacity({{0, most_of_a_disk}, {1, most_of_a_disk}}, roster.get()), BadInput);
+  EXPECT_THROW(check_capacity({{0, {kGigabyte, 0}}}, roster.get()), BadInput);
+}
+
+TEST(Placement, WaitsAWhileForAHolderThenFindsAStandInApartFromTheOther) {
+  TestRoster roster({"a", "b", "a", "c"});
+  Holders holders = {0, 1};
+  roster.silence(1);
+  EXPECT_FALSE(mend_holders(holders, 0, roster.get(), true, always));
+  roster.run_for(kRepairDelay);
+  EXPECT_TRUE(mend_holders(holders, 0, roster.get(), true, always));
+  EXPECT_THAT(holders, ElementsAre(0, 1, 3));
+}
+
+TEST(Placement, KeepsAStandInUntilTheHolderIsWholeAgain) {
+  const TestRoster roster({"a", "b", "c"});
+  Holders holders = {0, 1, 2};
+  EXPECT_FALSE(mend_holders(holders, 0, roster.get(), true, [](WorkerNumber w) { return w != 1; }));
+  EXPECT_TRUE(mend_holders(holders, 0, roster.get(), true, always));
+  EXPECT_THAT(holders, ElementsAre(0, 1));
+}
+
+TEST(Placement, NeverDropsTheLastCopyToMakeRoomForAStandIn) {
+  TestRoster roster({"a", "b", "c", "d", "e"});
+  for (const WorkerNumber worker : {0, 1, 2}) roster.silence(worker);
+  Holders holders = {0, 1, 2, 3};
+  EXPECT_TRUE(mend_holders(holders, 0, roster.get(), false, always));
+  EXPECT_THAT(holders, ElementsAre(0, 1, 3, 4));
+}
+
+}  // namespace
+}  // namespace ferry::testing
