@@ -80,6 +80,33 @@ class LocalFarmTest(FerryTest):
         self.addCleanup(socket.create_server((host, int(port))).close)
 
 
+class EtcdDisks(LocalFarmTest):
+    def test_each_member_in_turn_comes_back_old_or_empty_and_nothing_is_forgotten(self):
+        members = [self.folder / "farm" / f"etcd-{i}" for i in range(3)]
+        self.up("--workers", 1)
+        self.down()
+        shutil.copytree(members[0], self.folder / "old")
+        term = int(leaders_view(self.up())["term"])
+        self.down()
+        shutil.rmtree(members[0])
+        shutil.move(self.folder / "old", members[0])
+        for emptied in (None, members[1], members[2]):
+            if emptied:
+                shutil.rmtree(emptied)
+            farm = self.up()
+            self.assertGreater(int(leaders_view(farm)["term"]), term)
+            term = int(leaders_view(farm)["term"])
+            # The farm goes on without another member, so the one that came back counts.
+            self.kill(farm["processes"][0 if emptied else 1])
+            self.wait_for(lambda: workers_up(farm) == 1)
+            self.down()
+
+        for member in members[:2]:
+            shutil.rmtree(member)
+        refusal = self.ferry("farm", "up", "--dir", "farm", expect=1)
+        self.assertIn("both lost their data", refusal.stderr)
+
+
 class UpAndDown(LocalFarmTest):
     def test_a_farm_is_ready_detached_and_described(self):
         reader, writer = os.pipe()

@@ -7,6 +7,7 @@
 
 #include "base/error.h"
 #include "base/resources.h"
+#include "cli/local_farm/etcd_members.h"
 #include "cli/local_farm/farm_plan.h"
 #include "cli/local_farm/memory_cgroup.h"
 #include "cli/local_farm/processes.h"
@@ -110,19 +111,23 @@ std::string explain(const Holdup& holdup) {
 
 void check_that_all_live(const FarmRecord& farm) {
   for (const FarmProcess& process : farm.processes) {
-    const std::optional<std::string> ending = ending_of(process.pid);
+    const std::optional<std::string> ending =
+        process.pid != 0 ? ending_of(process.pid) : std::nullopt;
     if (!ending) continue;
     const std::string message = explain({process, *ending});
     if (message.find("ddress already in use") != std::string::npos) throw PortTaken("{}", message);
-    throw Failure("{}", message);
+    if (process.role != "etcd") throw Failure("{}", message);
+    throw Failure("{}\nIf its data is damaged, delete {}, and the other members will replace it.",
+                  message, process.data_dir);
   }
 }
 
-void wait_until_ready(const FarmRecord& farm, const std::atomic<bool>& interrupted) {
+void wait_out(const std::function<std::optional<Holdup>()>& look, const FarmRecord& farm,
+              const std::atomic<bool>& interrupted) {
   const auto deadline =
       Clock::now() + kStartTimeout + kStartTimeoutPerWorker * farm.settings.workers;
   for (;; std::this_thread::sleep_for(kPollGap)) {
-    const std::optional<Holdup> holdup = find_holdup(farm);
+    const std::optional<Holdup> holdup = look();
     check_that_all_live(farm);
     if (interrupted) throw Failure("interrupted");
     if (!holdup) return;
@@ -138,19 +143,28 @@ void start_processes(FarmRecord& farm) {
     settled.get_future().wait();
   });
   std::vector<RunningProcess> started;
+  const auto start = [&](FarmProcess& process) {
+    if (!process.cgroup.empty()) make_memory_cgroup(process.cgroup, farm.settings.worker_memory);
+    // etcd takes settings from its environment, and refuses those that a flag repeats.
+    const bool is_etcd = process.role == "etcd";
+    if (!is_etcd) fs::create_directories(process.data_dir);
+    process.pid = start_detached(process, !is_etcd);
+    if (const auto running = RunningProcess::with_pid(process.pid)) started.push_back(*running);
+  };
   try {
+    FarmProcess* const newcomer = plan_etcd_replacement(farm);
     // Before any of them starts, so that `down` can find them even if we are killed.
     farm.write();
     for (FarmProcess& process : farm.processes) {
-      if (!process.cgroup.empty()) make_memory_cgroup(process.cgroup, farm.settings.worker_memory);
-      // etcd takes settings from its environment, and refuses those that a flag repeats.
-      const bool is_etcd = process.role == "etcd";
-      if (!is_etcd) fs::create_directories(process.data_dir);
-      process.pid = start_detached(process, !is_etcd);
-      if (const auto running = RunningProcess::with_pid(process.pid)) started.push_back(*running);
+      if (&process != newcomer) start(process);
+    }
+    if (newcomer != nullptr) {
+      wait_out([&] { return make_room_in_etcd(farm, *newcomer); }, farm, interrupted);
+      start(*newcomer);
     }
     farm.write();
-    wait_until_ready(farm, interrupted);
+    wait_out([&] { return find_holdup(farm); }, farm, interrupted);
+    note_etcd_formed(farm);
   } catch (...) {
     stop_all(started, 0s);
     remove_cgroups(farm);
