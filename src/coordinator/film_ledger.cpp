@@ -41,7 +41,7 @@ FilmLedger::Copy FilmLedger::best_copy(const Tile& tile,
 
 void FilmLedger::deal() {
   std::vector<WorkerNumber> threads;
-  for (const WorkerNumber worker : roster_.writable())
+  for (const WorkerNumber worker : roster_.homes())
     threads.insert(threads.end(), min(roster_[worker].record.threads(), 1024U), worker);
   if (threads.empty()) return;
   for (size_t place = 0; place < order_.size(); ++place) {
@@ -75,6 +75,9 @@ bool FilmLedger::mend(bool wait_for_the_absent) {
       tile.second = kNoWorker;
     } else if (!can_keep(tile.second) || !roster_.are_apart(tile.first, tile.second)) {
       tile.second = choose(tile.first);
+    }
+    if (tile.second != kNoWorker && roster_.is_slow(tile.first) && !roster_.is_slow(tile.second)) {
+      std::swap(tile.first, tile.second);
     }
     changed |= tile.first != before.first || tile.second != before.second;
   }

@@ -15,7 +15,7 @@ class FilmLedger {
 
   void hear(WorkerNumber worker, const pb::JobReport& report);
 
-  // Gives each writable worker a compact patch of the screen, in proportion to its threads.
+  // Gives each home a compact patch of the screen, in proportion to its threads.
   void deal();
   // Replaces keepers that cannot serve, preferring workers that have the tile. True if any changed.
   bool mend(bool wait_for_the_absent);

@@ -83,7 +83,9 @@ void HeldScene::survey() {
     std::erase_if(good, [&](WorkerNumber worker) {
       return !roster_.is_up(worker) || !is_whole_on(worker, region);
     });
-    servers.push_back(good.empty() ? kNoWorker : good[0]);
+    const auto quick =
+        std::ranges::find_if(good, [&](WorkerNumber worker) { return !roster_.is_slow(worker); });
+    servers.push_back(quick != good.end() ? *quick : good.empty() ? kNoWorker : good[0]);
     if (good.empty()) lost_.push_back(region);
     if (copies_among(good) < roster_.copies()) ++short_of_copies_;
   }

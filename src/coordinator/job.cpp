@@ -51,12 +51,12 @@ void Job::review() {
     unpublished_ = unrecorded_ = urgent = true;
   }
   // A worker that has come gets a patch. When one goes, only its own tiles move.
-  if (tracing_ && !std::ranges::includes(dealt_to_, roster_.writable())) {
+  if (tracing_ && !std::ranges::includes(dealt_to_, roster_.homes())) {
     film_.deal();
     last_mend_ = {};
     unpublished_ = urgent = true;
   }
-  dealt_to_ = tracing_ ? roster_.writable() : std::vector<WorkerNumber>{};
+  dealt_to_ = tracing_ ? roster_.homes() : std::vector<WorkerNumber>{};
   if ((tracing_ || film_.is_started()) &&
       (last_mend_ == Instant{} || (now < mend_until_ && now - last_mend_ >= 1s))) {
     last_mend_ = now;

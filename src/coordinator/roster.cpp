@@ -60,6 +60,8 @@ Roster::Member* Roster::hear(const pb::Heartbeat& heartbeat) {
   member.volume = heartbeat.volume();
   member.cannot_write = heartbeat.cannot_write();
   member.unreachable.assign(heartbeat.unreachable().begin(), heartbeat.unreachable().end());
+  stragglers_.hear(numbers_[claimed.name()], claimed.threads(), heartbeat.rays_traced(),
+                   Duration(heartbeat.busy_microseconds()), now);
   return &member;
 }
 
@@ -76,6 +78,7 @@ void Roster::admit(Member& member, const pb::WorkerRecord& claimed) {
   member.reported = member.sent = member.expected = 0;
   member.benched_until = {};
   restarted_ = true;
+  stragglers_.forget(number);
   on_restart_(number);
   context_.election.write(
       {{fmt::format("{}{:05}", kPrefix, number), member.record.SerializeAsString()}},
@@ -90,8 +93,14 @@ void Roster::review() {
   const Duration gap = now - std::exchange(last_review_, now);
   bench_a_cut_off_worker();
 
+  if (const WorkerNumber worker = stragglers_.review(now); worker != kNoWorker) {
+    context_.runtime.warn("worker {} is slow, and is relieved of its work",
+                          members_[worker].record.name());
+  }
+
   std::vector<WorkerNumber> up;
   std::vector<WorkerNumber> writable;
+  std::vector<WorkerNumber> slow;
   for (Member& member : members_) {
     if (member.up && gap > kSilenceLimit / 4)
       member.last_heard = std::min(now, member.last_heard + gap);
@@ -104,10 +113,16 @@ void Roster::review() {
     const auto number = static_cast<WorkerNumber>(member.record.number());
     if (is_up) up.push_back(number);
     if (is_up && !member.cannot_write) writable.push_back(number);
+    if (is_up && stragglers_.is_slow(number, now)) slow.push_back(number);
   }
-  if (!std::exchange(restarted_, false) && up == up_ && writable == writable_) return;
+  if (!std::exchange(restarted_, false) && up == up_ && writable == writable_ && slow == slow_)
+    return;
   up_ = std::move(up);
   writable_ = std::move(writable);
+  slow_ = std::move(slow);
+  homes_.clear();
+  std::ranges::set_difference(writable_, slow_, std::back_inserter(homes_));
+  if (homes_.empty()) homes_ = writable_;
   has_domains_ = std::ranges::any_of(writable_, [&](WorkerNumber worker) {
     return members_[worker].record.domain() != members_[writable_[0]].record.domain();
   });
@@ -188,6 +203,8 @@ pb::WorkerInfo Roster::info(WorkerNumber worker) const {
     info.set_trouble("it and its peers cannot reach each other");
   } else if (member.up && member.cannot_write) {
     info.set_trouble("its disk is full or failing");
+  } else if (is_slow(worker)) {
+    info.set_trouble("it is much slower than the others");
   }
   return info;
 }

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "coordinator/context.h"
+#include "coordinator/stragglers.h"
 #include "protocol/memory_budget.h"
 
 namespace ferry {
@@ -55,6 +56,10 @@ class Roster {
   bool is_briefly_down(WorkerNumber worker) const;
   const std::vector<WorkerNumber>& up() const { return up_; }
   const std::vector<WorkerNumber>& writable() const { return writable_; }
+  // A slow worker keeps its copies, but is given rays and units only if nobody else can take them.
+  bool is_slow(WorkerNumber worker) const { return std::ranges::binary_search(slow_, worker); }
+  // The writable workers that are not slow, unless all are.
+  const std::vector<WorkerNumber>& homes() const { return homes_; }
 
   // How many copies of anything the farm can make now: two, unless it has only one place to put
   // them.
@@ -65,7 +70,7 @@ class Roster {
   // same one, and consecutive lots go round them all. kNoWorker if there is none.
   WorkerNumber pick(uint64_t lot, WorkerNumber other) const;
 
-  // Changes whenever `up` or `writable` does.
+  // Changes whenever `up`, `writable` or `homes` does.
   uint64_t revision() const { return revision_; }
   pb::Crew crew() const;
   pb::WorkerInfo info(WorkerNumber worker) const;
@@ -80,6 +85,9 @@ class Roster {
   std::map<std::string, WorkerNumber> numbers_;
   std::vector<WorkerNumber> up_;
   std::vector<WorkerNumber> writable_;
+  std::vector<WorkerNumber> slow_;
+  std::vector<WorkerNumber> homes_;
+  Stragglers stragglers_;
   bool has_domains_ = false;
   bool restarted_ = false;
   uint64_t revision_ = 1;

@@ -7,6 +7,9 @@
 
 namespace ferry {
 
+// What a waiting ray takes, with its share of the bookkeeping.
+inline constexpr uint64_t kTypicalRayBytes = 64;
+
 // Some of a unit's paths, not yet started. They are numbered through each pixel's samples in turn.
 struct PathRange {
   PixelRect tile;

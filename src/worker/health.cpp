@@ -13,8 +13,8 @@ constexpr Duration kOutageNotice = 2s;
 
 }  // namespace
 
-Health::Health(WorkerContext& context, const Disk& disk, const TileStore& tiles)
-    : context_(context), disk_(disk), tiles_(tiles), space_(disk.space()) {
+Health::Health(WorkerContext& context, const Disk& disk, const TileStore& tiles, const Pace& pace)
+    : context_(context), disk_(disk), tiles_(tiles), pace_(pace), space_(disk.space()) {
   lifetime_.every(context.runtime, 1s, [this] { measure_disk(); });
 }
 
@@ -29,6 +29,8 @@ void Health::describe(pb::Heartbeat& heartbeat) {
   const Instant now = context_.runtime.now();
   const uint64_t failures = context_.blobs.write_failures() + tiles_.write_failures();
   if (std::exchange(write_failures_, failures) != failures) last_write_failure_ = now;
+  heartbeat.set_rays_traced(pace_.rays());
+  heartbeat.set_busy_microseconds(pace_.busy().count());
   heartbeat.set_free_bytes(space_.free_bytes);
   heartbeat.set_volume(space_.volume);
   heartbeat.set_cannot_write(space_.free_bytes < kLeastFreeBytes ||

@@ -5,7 +5,7 @@ namespace {
 
 constexpr size_t kAttemptsPerThread = 32;
 constexpr uint64_t kPathsPerBundle = 128;
-constexpr uint64_t kRayBytes = 64;
+
 // An attempt that has credit out, and hears nothing for this long, has lost some. Retries double
 // it.
 constexpr Duration kPatience = 4s;
@@ -33,7 +33,7 @@ Home::Home(WorkerContext& context, const Stage& stage, FilmKeeper& keeper,
 }
 
 Window Home::new_window() const {
-  return {context_.budget.rays / kRayBytes, context_.standing.crew.size()};
+  return {context_.budget.rays / kTypicalRayBytes, context_.standing.crew.size()};
 }
 
 void Home::review() {

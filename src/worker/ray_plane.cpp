@@ -5,6 +5,8 @@ namespace {
 
 // A turn on a compute thread is a few milliseconds' work.
 constexpr size_t kRaysPerTurn = 1024;
+// A queue of this many bytes for each thread is never called long.
+constexpr uint64_t kShortQueueBytes = 256 * kKilobyte;
 constexpr Duration kBusyNoticeSpacing = 50ms;
 
 }  // namespace
@@ -18,7 +20,8 @@ RayPlane::RayPlane(WorkerContext& context, Stage& stage, FilmKeeper& keeper)
               [this](const Ticket& ticket) {
                 send(ticket.home, {ticket, RunKind::kLost});
               }}),
-      home_(context, stage, keeper, [this] { wake(); }) {
+      home_(context, stage, keeper, [this] { wake(); }),
+      pace_(context.options.threads) {
   lifetime_.every(context.runtime, 2s, [this] { drop_strays(); });
 }
 
@@ -75,7 +78,9 @@ void RayPlane::send(WorkerNumber to, const Run& run) {
 
 void RayPlane::relieve_inbox(const Ticket& arrived) {
   const uint64_t pool = context_.budget.rays / 4 * 3;
-  if (inbox_.memory() < pool / 4) return;
+  const uint64_t period_of_work = max(pace_.taken_in_a_period() * kTypicalRayBytes,
+                                      kShortQueueBytes * context_.options.threads);
+  if (inbox_.memory() < min(pool / 4, period_of_work)) return;
   const Instant now = context_.runtime.now();
   if (Instant& last = last_told_busy_[arrived.home]; now - last >= kBusyNoticeSpacing) {
     last = now;
@@ -97,7 +102,7 @@ void RayPlane::wake() {
 
 // One turn more than there are threads, so that a thread never waits for the loop.
 void RayPlane::pump() {
-  while (turns_running_ <= context_.options.threads) {
+  while (pace_.turns() <= context_.options.threads) {
     if (context_.endpoint.transport().backlog() > context_.budget.sending) {
       will_pump_ = true;
       return context_.runtime.after(2ms, [this] {
@@ -107,7 +112,7 @@ void RayPlane::pump() {
     }
     if (!start_turn()) break;
   }
-  outbox_.set_idle(turns_running_ == 0);
+  outbox_.set_idle(pace_.turns() == 0);
 }
 
 bool RayPlane::start_turn() {
@@ -116,7 +121,9 @@ bool RayPlane::start_turn() {
     job != nullptr ? trace(*job, std::move(group->hits.bundles), group) : pages_.give_back(*group);
     return true;
   }
-  if (pages_.waiting_memory() > context_.budget.rays / 4) return false;
+  if (pages_.waiting_memory() >
+      min(context_.budget.rays / 4, kShortQueueBytes * context_.options.threads))
+    return false;
   home_.feed(inbox_, kRaysPerTurn);
   std::vector<Bundle> bundles =
       inbox_.take(kRaysPerTurn, [&](uint32_t job) { return stage_.ready(job) != nullptr; });
@@ -138,15 +145,17 @@ void RayPlane::trace(const StagedJob& job, std::vector<Bundle> bundles,
     spare_tracers_.erase(spare);
   }
 
-  ++turns_running_;
+  size_t taken = 0;
+  for (const Bundle& bundle : bundles) taken += group ? 0 : bundle.ray_count();
+  pace_.begin_turn(context_.runtime.now());
   context_.runtime.offload(
       Runtime::Pool::kCompute,
       [tracer, group, bundles = std::move(bundles)] {
         return tracer->trace(bundles, group ? &group->pinned : nullptr);
       },
-      [this, job, tracer, group](Result<TraceOutput> result) {
+      [this, job, tracer, group, taken](Result<TraceOutput> result) {
         FERRY_ASSERT(result.value.has_value());
-        --turns_running_;
+        pace_.end_turn(context_.runtime.now(), taken, result.value->rays);
         const StagedJob* current = stage_.ready(tracer->job());
         if (current != nullptr && tracer->serves(*current)) spare_tracers_.push_back(tracer);
         if (group) pages_.give_back(*group);

@@ -2,6 +2,7 @@
 
 #include "worker/bundle_tracer.h"
 #include "worker/home.h"
+#include "worker/pace.h"
 #include "worker/page_fetcher.h"
 #include "worker/ray_outbox.h"
 
@@ -10,9 +11,10 @@ namespace ferry {
 // Moves rays through a worker: from peers and its own home, through the compute threads, and out.
 //
 // Its memory is bounded whatever the peers send. Tracing stops while too much waits to leave or is
-// parked, so that all pressure ends up in the inbox. A long inbox tells homes to shrink their
-// windows; a full one sheds its youngest attempts. It never refuses a message, so the cycles in the
-// ray graph cannot deadlock, and it sheds the oldest attempt last, so that one finishes.
+// parked, so that all pressure ends up in the inbox. An inbox that is long, in bytes or in time,
+// tells homes to shrink their windows; a full one sheds its youngest attempts. It never refuses a
+// message, so the cycles in the ray graph cannot deadlock, and it sheds the oldest attempt last, so
+// that one finishes.
 class RayPlane {
  public:
   RayPlane(WorkerContext& context, Stage& stage, FilmKeeper& keeper);
@@ -24,6 +26,8 @@ class RayPlane {
   void on_film_change();
   // Some worker that was up is not, or has restarted.
   void on_worker_lost();
+
+  const Pace& pace() const { return pace_; }
 
  private:
   void deliver(const Run& run);
@@ -46,7 +50,7 @@ class RayPlane {
   Home home_;
 
   std::vector<std::shared_ptr<BundleTracer>> spare_tracers_;
-  uint32_t turns_running_ = 0;
+  Pace pace_;
   bool will_pump_ = false;
   std::map<WorkerNumber, Instant> last_told_busy_;
   std::set<uint32_t> stray_jobs_;  // Had rays here, and were not in the plan, at the last look.

@@ -32,7 +32,7 @@ class Worker::Parts {
         stage_(context_, librarian_, [this](JobId job) { on_stage_change(job); }),
         rays_(context_, stage_, keeper_),
         part_maker_(context_, stage_),
-        health_(context_, disk, keeper_.store()) {
+        health_(context_, disk, keeper_.store(), rays_.pace()) {
     for (const JobId job : keeper_.store().jobs()) {
       jobs_.insert(job);
       link_.touch_job(job);
