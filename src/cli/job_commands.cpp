@@ -42,10 +42,9 @@ void show_job(const JobOptions& options, bool json) {
 }
 
 void show_farm(const FarmOption& option, bool json) {
-  pb::ApiRequest request;
-  request.mutable_farm();
-  const pb::FarmInfo farm = option.connect().call(request).farm();
-  json ? print_json(farm) : fmt::print("{}", report_farm(farm));
+  FarmClient farm = option.connect();
+  const pb::FarmInfo info = look_up_farm(farm);
+  json ? print_json(info) : fmt::print("{}", report_farm(info));
 }
 
 void cancel(const JobOptions& options) {

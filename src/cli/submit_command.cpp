@@ -10,6 +10,7 @@
 #include "cli/local_scene.h"
 #include "cli/shot_options.h"
 #include "cli/signals.h"
+#include "client/jobs.h"
 #include "import/bake_files.h"
 #include "shading/shot_json.h"
 
@@ -42,16 +43,24 @@ bool is_local(const std::string& scene) {
   return SceneFolder::exists_at(scene) || (is_source_file(scene) && std::filesystem::exists(scene));
 }
 
-// The shot is checked first, so that a slip costs no upload.
+bool holds(FarmClient& farm, const std::string& id) {
+  return std::ranges::any_of(look_up_farm(farm).scenes(), [&](const pb::SceneInfo& scene) {
+    return scene.id() == id && scene.held();
+  });
+}
+
+// The shot is checked first, so that a slip costs no upload. A scene that is held is not pushed
+// even for form's sake, since a push takes over a name.
 Order order_from_disk(FarmClient& farm, const SubmitOptions& options) {
   const LocalScene local(options.scene, memory_limit() / 2);
   ChosenShot shot = options.shot.choose(local.folder().index()->shots());
-  const PushedScene pushed = push_with_progress(farm, local.folder(), local.folder().name());
-  if (pushed.sent.sent_bytes > 0) {
+  const std::string id = local.folder().index()->id().hex();
+  if (!holds(farm, id)) {
+    const PushedScene pushed = push_with_progress(farm, local.folder(), local.folder().name());
     fmt::print(stderr, "{}\n", describe_sent(pushed.sent));
     warn_of_one_copy(pushed.scene);
   }
-  return {pushed.scene.id(), std::move(shot)};
+  return {id, std::move(shot)};
 }
 
 Order order_from_farm(FarmClient& farm, const SubmitOptions& options) {

@@ -17,6 +17,12 @@ constexpr double kPauseShare = 0.002;
 
 }  // namespace
 
+pb::FarmInfo look_up_farm(FarmClient& farm) {
+  pb::ApiRequest request;
+  request.mutable_farm();
+  return farm.call(request).farm();
+}
+
 pb::JobInfo look_up_job(FarmClient& farm, uint32_t job) {
   pb::ApiRequest request;
   request.mutable_job()->set_job(job);

@@ -4,6 +4,7 @@
 
 namespace ferry {
 
+pb::FarmInfo look_up_farm(FarmClient& farm);
 pb::JobInfo look_up_job(FarmClient& farm, uint32_t job);
 
 // Throws Failure, with the reason, if it was cancelled or has failed.

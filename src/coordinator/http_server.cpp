@@ -20,6 +20,7 @@ constexpr time_t kIdleSeconds = 1;  // Stopping waits for idle connections, so t
 constexpr auto kSocketTimeout = 10s;
 constexpr auto kAnswerTimeout = 35s;
 constexpr auto kStopCheckInterval = 100ms;
+constexpr int kMethodNotAllowed = 405;
 
 Encoding encoding_named_by(const httplib::Request& request, const std::string& header) {
   const bool binary =
@@ -74,6 +75,14 @@ class HttpServer::Service {
         .set_keep_alive_timeout(kIdleSeconds)
         .set_read_timeout(kSocketTimeout)
         .set_write_timeout(kSocketTimeout);
+    // For any other method, the library would read a body of any size before finding no route.
+    server_.set_pre_routing_handler(
+        [](const httplib::Request& request, httplib::Response& response) {
+          using Verdict = httplib::Server::HandlerResponse;
+          if (request.method == "GET" || request.method == "POST") return Verdict::Unhandled;
+          response.status = kMethodNotAllowed;
+          return Verdict::Handled;
+        });
     server_.Get("/", [this](const httplib::Request&, httplib::Response& response) {
       pb::ApiRequest request;
       request.mutable_farm();

@@ -7,9 +7,10 @@
 namespace ferry {
 namespace {
 
+constexpr int kRefreshSeconds = 2;
 constexpr const char* kPage = R"(<!doctype html>
 <html lang="en">
-<meta http-equiv="refresh" content="2">
+<meta http-equiv="refresh" content="{}">
 <meta name="color-scheme" content="light dark">
 <title>Ferry</title>
 <h1>Ferry</h1>
@@ -29,12 +30,12 @@ std::string escape(std::string_view text) {
 }  // namespace
 
 std::string status_page(const pb::ApiResponse& answer) {
-  if (answer.status() == pb::ApiResponse::OK) {
-    return fmt::format(kPage, escape(report_farm(answer.farm())));
+  if (const std::string leader = escape(answer.leader_url()); !leader.empty()) {
+    return fmt::format(kPage, "0; url=" + leader, "The leader is at " + leader);
   }
-  if (answer.leader_url().empty()) return fmt::format(kPage, escape(answer.message()));
-  return fmt::format(kPage, fmt::format(R"(The leader is at <a href="{0}">{0}</a>.)",
-                                        escape(answer.leader_url())));
+  const bool answered = answer.status() == pb::ApiResponse::OK;
+  return fmt::format(kPage, kRefreshSeconds,
+                     escape(answered ? report_farm(answer.farm()) : answer.message()));
 }
 
 }  // namespace ferry

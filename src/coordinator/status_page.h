@@ -6,7 +6,7 @@
 
 namespace ferry {
 
-// HTML that refreshes itself, from the answer to a FarmRequest. A standby's links to the leader's.
+// HTML that refreshes itself, from the answer to a FarmRequest. A standby's leads to the leader's.
 std::string status_page(const pb::ApiResponse& answer);
 
 }  // namespace ferry

@@ -61,6 +61,9 @@ std::string report_workers(const pb::FarmInfo& farm) {
                      std::to_string(worker.threads()), format_size(worker.memory()),
                      format_size(worker.free_bytes()), worker.trouble()});
   }
+  // Shorter names first, so that worker-9 comes before worker-10.
+  std::ranges::sort(table.begin() + 1, table.end(), {},
+                    [](const auto& row) { return std::pair(row[0].size(), row[0]); });
   return align(table);
 }
 

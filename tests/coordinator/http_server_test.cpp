@@ -87,6 +87,7 @@ TEST(HttpServer, WhatIsMalformedNeverReachesTheLeader) {
     EXPECT_EQ(http.Get(target)->status, 400) << target;
   }
   EXPECT_EQ(http.Get("/v1/jobs/1/cancel")->status, 404);
+  EXPECT_EQ(http.Delete("/v1/jobs/1")->status, 405);
   EXPECT_EQ(http.Post("/v1/jobs", R"({"colour": 1})", "application/json")->status, 400);
   EXPECT_EQ(http.Post("/v1/jobs", "\xff\xff", kProtobufMediaType)->status, 400);
 

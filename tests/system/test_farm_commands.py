@@ -56,6 +56,9 @@ class Push(FarmTest):
         self.assertEqual(self.push("second", "--name", "balls"), len(new))
         self.assert_farm_renders(("balls", *DRAFT), self.reference("second", *DRAFT))
 
+        self.assertNotIn("Sent", self.ferry("submit", "first", *DRAFT).stderr)
+        self.assertEqual({scene["name"] for scene in self.status()["scenes"]}, {"balls"})
+
     def test_stops_at_a_corrupt_blob_and_resumes_once_it_is_mended(self):
         scene = self.make_harbor()
         index = json.loads((self.folder / scene / "scene.json").read_text())["id"]
@@ -113,7 +116,7 @@ class Refusals(FarmTest, MadeSceneTest):
         self.assert_fails([*submit, "--resolution", "64x36", "--crop", "0,0,65,1"], "crop", "64")
         self.assert_fails([*submit, "--shot", self.write_shot(spp=0)], "shot.json", "spp")
         self.assert_fails(["submit", "castle", "-o", "out.exr"], "castle")
-        self.assert_fails(["submit", "harbor", "-o", "nowhere/out.exr"], "nowhere", expect=None)
+        self.assert_fails(["submit", "harbor", "-o", "nowhere/out.exr"], "nowhere")
 
         write_exr(self.folder / "sky.exr", {name: numpy.ones((2048, 4096)) for name in "RGB"})
         shot = self.write_shot(lights=[{"type": "environment", "image": "sky.exr"}])
@@ -143,7 +146,8 @@ class Jobs(FarmTest, MadeSceneTest):
         self.assertLess(stats["first_preview_s"], stats["wall_s"])
 
         expected = {"state": "done", "reason": "", "progress": 1, "artist": "ann", "priority": -3}
-        self.assertLessEqual(expected.items(), {k: self.status(job)[k] for k in expected}.items())
+        status = self.status(job)
+        self.assertEqual({key: status[key] for key in expected}, expected)
         self.assertRegex(self.ferry("status").stdout, rf"(?m)^{job} +done +100% .* ann ")
         self.assertRegex(self.ferry("status", job).stdout, "State +done")
         with HTTP.open(self.farm.leader()[1]) as page:
