@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "protocol/terms.h"
+#include "protocol/harbor_recipe.h"
 
 namespace ferry::simulator {
 namespace {
@@ -61,6 +61,9 @@ pb::ApiRequest Artist::next_request() {
   const uint32_t tiles = film_tiles(order_.shot).count();
   if (!wanted_.empty()) {
     *request.mutable_upload() = upload(wanted_.back());
+  } else if (phase_ == Phase::kPush && order_.scene.recipe) {
+    *request.mutable_generate()->mutable_recipe() = harbor_recipe(*order_.scene.recipe);
+    request.mutable_generate()->set_name(order_.scene.name);
   } else if (phase_ == Phase::kPush) {
     const SceneIndex& index = *order_.scene.index;
     *request.mutable_push()->mutable_index() = blob_ref(index.id(), index.blob().size());
@@ -81,11 +84,13 @@ pb::ApiRequest Artist::next_request() {
 
 pb::UploadRequest Artist::upload(const pb::WantedBlob& wanted) const {
   const BlobId id = blob_id(wanted.blob());
-  const Bytes blob = (order_.files.all().contains(id) ? order_.files : order_.scene.blobs).read(id);
-  FERRY_ASSERT(blob.size() <= kBlobChunkBytes);
+  const Bytes& blob =
+      (order_.files.all().contains(id) ? order_.files : order_.scene.blobs).all().at(id);
   pb::UploadRequest request;
-  *request.mutable_chunk()->mutable_blob() = wanted.blob();
-  request.mutable_chunk()->set_data(blob.data(), blob.size());
+  pb::BlobChunk& chunk = *request.mutable_chunk();
+  *chunk.mutable_blob() = wanted.blob();
+  chunk.set_offset(uploaded_);
+  chunk.set_data(blob.data() + uploaded_, min<uint64_t>(kBlobChunkBytes, blob.size() - uploaded_));
   if (wanted.has_worker()) request.set_worker(wanted.worker());
   return request;
 }
@@ -109,18 +114,26 @@ void Artist::hear(const Exchange& exchange) {
     timeline_.log("artist", "{}", describe());
   }
   if (exchange.is_ok()) {
-    was_upload ? wanted_.pop_back() : advance(exchange.response);
+    was_upload ? advance_upload() : advance(exchange.response);
   } else {
     wanted_.clear();
     if (phase_ > Phase::kWatch) phase_ = Phase::kWatch;
     if (phase_ == Phase::kSubmit && order_.job == 0 && has_lost_blobs()) phase_ = Phase::kPush;
   }
   const bool hurries = exchange.is_ok() && (was_upload || phase_ != Phase::kWatch) &&
-                       !(exchange.request.has_push() && wanted_.empty());
+                       !(phase_ == Phase::kPush && wanted_.empty());
   timeline_.after(hurries ? 100us : timeline_.spread(30ms, 600ms), [this] { step(); });
 }
 
+void Artist::advance_upload() {
+  uploaded_ += kBlobChunkBytes;
+  if (uploaded_ < wanted_.back().blob().bytes()) return;
+  uploaded_ = 0;
+  wanted_.pop_back();
+}
+
 void Artist::advance(const pb::ApiResponse& response) {
+  uploaded_ = 0;
   wanted_.assign(response.wanted().begin(), response.wanted().end());
   if (response.has_job()) return consider(response.job());
   if (phase_ == Phase::kPush && response.scene().held()) phase_ = Phase::kSubmit;
@@ -149,8 +162,8 @@ void Artist::consider(const pb::JobInfo& job) {
 }
 
 bool Artist::has_lost_blobs() const {
-  return !std::ranges::all_of(order_.blobs(),
-                              [&](const BlobId& id) { return farm_.survives(Ledger::blob(id)); });
+  return !std::ranges::all_of(
+      order_.blobs(), [&](const BlobId& id) { return farm_.is_recoverable(Ledger::blob(id)); });
 }
 
 }  // namespace ferry::simulator

@@ -25,6 +25,7 @@ class Artist {
   pb::UploadRequest upload(const pb::WantedBlob& wanted) const;
   pb::SubmitRequest submission() const;
   void hear(const Exchange& exchange);
+  void advance_upload();
   void advance(const pb::ApiResponse& response);
   void consider(const pb::JobInfo& job);
   bool has_lost_blobs() const;
@@ -40,7 +41,8 @@ class Artist {
 
   Phase phase_ = Phase::kPush;
   std::vector<pb::WantedBlob> wanted_;
-  uint32_t fetched_ = 0;  // Tiles.
+  uint64_t uploaded_ = 0;  // Of the last of those.
+  uint32_t fetched_ = 0;   // Tiles.
   std::optional<Time> paused_since_;
   std::string last_heard_;
 };

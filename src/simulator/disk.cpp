@@ -24,6 +24,7 @@ std::vector<Disk::Entry> SimulatedDisk::list(const std::string& folder) const {
 }
 
 void SimulatedDisk::read(const std::string& name, std::span<const Range> ranges) const {
+  if (failing_) throw Failure("{}: input/output error", name);
   const auto file = files_.find(name);
   if (file == files_.end()) throw BadInput("{} is missing", name);
   const ByteView content = *file->second.content;
@@ -34,7 +35,7 @@ void SimulatedDisk::read(const std::string& name, std::span<const Range> ranges)
 }
 
 void SimulatedDisk::write_at(const std::string& name, uint64_t offset, ByteView bytes) {
-  if (!takes_change()) throw Failure("{}: the process is dying", name);
+  if (!takes_change()) throw Failure("{}: input/output error", name);
   if (full_) bytes = bytes.first(timeline_.random().below(bytes.size()));
   const auto old = files_.find(name);
   const auto content =
@@ -46,7 +47,7 @@ void SimulatedDisk::write_at(const std::string& name, uint64_t offset, ByteView 
 }
 
 void SimulatedDisk::commit(const std::string& from, const std::string& to) {
-  if (!takes_change()) throw Failure("{}: the process is dying", from);
+  if (!takes_change()) throw Failure("{}: input/output error", from);
   const auto file = files_.find(from);
   if (file == files_.end()) throw BadInput("{} is missing", from);
   const std::shared_ptr<Bytes> content = file->second.content;
@@ -96,7 +97,7 @@ void SimulatedDisk::set_fuse(uint32_t calls, Runtime::Task on_blown) {
 }
 
 bool SimulatedDisk::takes_change() {
-  if (!fuse_) return true;
+  if (failing_ || !fuse_) return !failing_;
   if (fuse_->calls > 0) return fuse_->calls-- > 0;
   if (fuse_->on_blown) timeline_.after({}, std::exchange(fuse_->on_blown, nullptr));
   return false;

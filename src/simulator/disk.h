@@ -38,6 +38,9 @@ class SimulatedDisk final : public Disk {
   // Flips a bit of each file, or cuts it short, with this chance.
   void corrupt(float chance);
   void set_full(bool full) { full_ = full; }
+  // Reads and writes fail, and the files are none the worse.
+  void set_failing(bool failing) { failing_ = failing; }
+  bool is_sound() const { return !full_ && !failing_; }
 
   // After this many more calls that would change it, the disk takes no more and calls `on_blown`,
   // which is to crash its process. So a crash can fall between any two calls of one task.
@@ -61,6 +64,7 @@ class SimulatedDisk final : public Disk {
   Files files_;
   std::deque<std::pair<std::string, File>> lately_removed_;
   bool full_ = false;
+  bool failing_ = false;
   std::optional<Fuse> fuse_;
 };
 

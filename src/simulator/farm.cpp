@@ -31,12 +31,13 @@ Machine& Farm::add(Machine::Role role) {
   const uint32_t index = works ? workers_++ : number;
   const uint32_t per_domain = scenario_.workers > 2 ? scenario_.workers_per_domain : 1;
   const int most_drift = scenario_.has(Fault::kClockSkew) ? 100 : 1;
-  machines_.push_back({role,
-                       fmt::format("{}{}", works ? "worker" : "coord", index),
-                       fmt::format("rack{}", index / per_domain),
-                       static_cast<int>(random.below(2 * most_drift + 1)) - most_drift,
-                       {1 + random.below(3), scenario_.compute_time, scenario_.disk_time},
-                       {timeline_, ledger_, number}});
+  machines_.push_back(
+      {role,
+       fmt::format("{}{}", works ? "worker" : "coord", index),
+       fmt::format("rack{}", index / per_domain),
+       static_cast<int>(random.below(2 * most_drift + 1)) - most_drift,
+       {1 + random.below(Hardware::kMaxThreads), scenario_.compute_time, scenario_.disk_time},
+       {timeline_, ledger_, number}});
   return machines_.back();
 }
 
@@ -99,9 +100,8 @@ bool Farm::is_ailing(const Machine& machine) const {
   const auto is_cut = [&](const auto& entry) {
     return entry.second.from.contains(machine.name) || entry.second.to.contains(machine.name);
   };
-  return !machine.running || machine.running->process.is_paused() ||
-         machine.disk.space().free_bytes == 0 || network.loss > 0 || etcd.doubt > 0 ||
-         std::ranges::any_of(network.cuts, is_cut);
+  return !machine.running || machine.running->process.is_paused() || !machine.disk.is_sound() ||
+         network.loss > 0 || etcd.doubt > 0 || std::ranges::any_of(network.cuts, is_cut);
 }
 
 void Farm::note_health() {
@@ -129,6 +129,11 @@ bool Farm::was_made_safe(Ledger::Item item) const {
 
 bool Farm::is_safe(Ledger::Item item) const { return are_enough(ledger_.holders(item)); }
 
+bool Farm::is_recoverable(Ledger::Item item) const {
+  return std::ranges::any_of(ledger_.holders(item),
+                             [&](uint32_t disk) { return &machines_[disk] != outcast; });
+}
+
 bool Farm::is_at_hand(Ledger::Item item) const {
   return std::ranges::any_of(ledger_.holders(item),
                              [&](uint32_t disk) { return machines_[disk].running != nullptr; });
@@ -145,6 +150,7 @@ bool Farm::seems_at_hand(const BlobId& blob) const {
 void Farm::hear(const Machine& machine, const std::string& line) {
   const auto says = [&](const char* words) { return line.find(words) != std::string::npos; };
   timeline_.log(machine.name, "{}", line);
+  sightings_.note(Sighting::kBench, says("cannot reach each other"));
   sightings_.note(Sighting::kDeadline, says("heard nothing"));
   sightings_.note(Sighting::kDamageFound,
                   (says("damaged") || says("checksum")) && !says("a message"));

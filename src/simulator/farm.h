@@ -63,14 +63,16 @@ class Farm {
   // some time since it was made, the farm may have had nowhere to put a second.
   bool was_made_safe(Ledger::Item item) const;
   bool is_safe(Ledger::Item item) const;
-  // An intact copy: on any disk, or on that of a worker that is running.
+  // An intact copy: on any disk; on any but the outcast's; on that of a worker that is running.
   bool survives(Ledger::Item item) const { return !ledger_.holders(item).empty(); }
+  bool is_recoverable(Ledger::Item item) const;
   bool is_at_hand(Ledger::Item item) const;
   // A running worker has a file of that name, and may not know that it is damaged.
   bool seems_at_hand(const BlobId& blob) const;
 
   Network network;
   MetadataCluster etcd;
+  const Machine* outcast = nullptr;  // A worker that the jobs must finish without.
 
  private:
   bool is_ailing(const Machine& machine) const;

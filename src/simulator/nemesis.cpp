@@ -12,6 +12,8 @@ namespace {
 constexpr auto kWorker = Machine::Role::kWorker;
 constexpr auto kCoordinator = Machine::Role::kCoordinator;
 constexpr int kSlowness = 10;
+constexpr std::array kWideFaults = {Fault::kLoseRegion, Fault::kBlackout, Fault::kPartition,
+                                    Fault::kOneWayCut, Fault::kPacketLoss};
 
 }  // namespace
 
@@ -44,7 +46,13 @@ void Nemesis::heal() {
   for (const auto& entry : std::exchange(undos_, {})) entry.second();
 }
 
-void Nemesis::restart_corrupted() {
+void Nemesis::make_amends() {
+  if (farm_.outcast != nullptr) {
+    take_back_outcast_();
+    farm_.outcast = nullptr;
+    last_upset_ = timeline_.now();
+    --troubles_;
+  }
   for (Machine* machine : std::exchange(corrupted_, {})) {
     farm_.crash(*machine, Farm::Crash::kKill);
     farm_.start(*machine);
@@ -53,7 +61,7 @@ void Nemesis::restart_corrupted() {
 }
 
 void Nemesis::strike() {
-  if (!raging_) return;
+  if (!raging_ || faults_.empty()) return;
   const Fault fault = timeline_.one_of(faults_);
   const std::vector<Machine*> workers = farm_.remaining(kWorker);
   Machine& worker = *timeline_.one_of(workers);
@@ -61,7 +69,12 @@ void Nemesis::strike() {
   timeline_.log("nemesis", "{} (the worker is {}, and the leader {})",
                 kFaultNames[static_cast<size_t>(fault)], worker.name, leader.name);
   last_upset_ = timeline_.now();
+  victims_ += std::ranges::count(kWideFaults, fault) > 0 ? 2 : 1;
+  inflict(fault, worker, leader);
+  if (scenario_.strikes_once) faults_.clear();
+}
 
+void Nemesis::inflict(Fault fault, Machine& worker, Machine& leader) {
   switch (fault) {
     case Fault::kKillWorker: return crash(worker);
     case Fault::kKillLeader: return crash(leader);
@@ -75,11 +88,8 @@ void Nemesis::strike() {
     case Fault::kPauseLeader: return pause(leader);
     case Fault::kPartition: return partition();
     case Fault::kOneWayCut: return cut({{some_hosts(), some_hosts()}});
-    case Fault::kHermit: {
-      Network::Hosts peers;
-      for (const Machine* peer : workers) peers.insert(peer->name);
-      return cut({{{worker.name}, peers}, {peers, {worker.name}}});
-    }
+    case Fault::kHermit:
+      return cut({{{worker.name}, hosts_of(kWorker)}, {hosts_of(kWorker), {worker.name}}});
     case Fault::kPacketLoss:
       farm_.network.loss = timeline_.random().uniform(0.001f, 0.1f);
       return trouble_until_undone([this] { farm_.network.loss = 0; });
@@ -97,8 +107,39 @@ void Nemesis::strike() {
       worker.disk.set_full(true);
       return trouble_until_undone([&worker] { worker.disk.set_full(false); });
     case Fault::kCorruptDisk: return corrupt(worker);
+    case Fault::kFailingDisk:
+      worker.disk.set_failing(true);
+      return trouble_until_undone([&worker] { worker.disk.set_failing(false); });
+    case Fault::kOutcast: return cast_out(worker);
     case Fault::kFickleClient: return;
   }
+}
+
+// One worker's trouble outlasts the storm, so the farm must get round it and cannot sit it out.
+void Nemesis::cast_out(Machine& worker) {
+  const std::vector<Machine*> workers = farm_.remaining(kWorker);
+  if (farm_.outcast != nullptr || workers.size() < 2) return;
+  farm_.outcast = &worker;
+  ++troubles_;
+  const Network::Hosts self = {worker.name};
+  const std::array others = {all_but(self), hosts_of(kWorker), hosts_of(kCoordinator)};
+  const uint32_t kind = timeline_.random().below(8);
+  if (kind < 5) {
+    std::vector<Network::Cut> cuts = {{self, timeline_.one_of(others)}};
+    if (kind >= 2) cuts.push_back({cuts[0].to, self});
+    if (kind >= 3) cuts.erase(cuts.begin());
+    take_back_outcast_ = make_cuts(std::move(cuts));
+    return;
+  }
+  timeline_.log(worker.name, "stays {}", std::array{"full", "failing", "slow"}[kind - 5]);
+  worker.disk.set_full(kind == 5);
+  worker.disk.set_failing(kind == 6);
+  worker.hardware.slowness = kind == 7 ? kSlowness : 1;
+  take_back_outcast_ = [&worker] {
+    worker.disk.set_full(false);
+    worker.disk.set_failing(false);
+    worker.hardware.slowness = 1;
+  };
 }
 
 void Nemesis::crash(Machine& machine, Task meanwhile) {
@@ -169,16 +210,16 @@ void Nemesis::partition() {
   cut({{side, rest}, {rest, side}});
 }
 
-void Nemesis::cut(std::vector<Network::Cut> cuts) {
+Nemesis::Task Nemesis::make_cuts(std::vector<Network::Cut> cuts) {
   const uint64_t first = next_number_;
   for (Network::Cut& cut : cuts) {
     timeline_.log("nemesis", "cut {} is from {} to {}", next_number_, cut.from, cut.to);
     farm_.network.cuts[next_number_++] = std::move(cut);
   }
-  trouble_until_undone([this, first, end = next_number_] {
+  return [this, first, end = next_number_] {
     timeline_.log("nemesis", "cuts {} to {} are mended", first, end - 1);
     for (uint64_t number = first; number < end; ++number) farm_.network.cuts.erase(number);
-  });
+  };
 }
 
 void Nemesis::put_back_old_disk(Machine& machine) {
@@ -192,6 +233,12 @@ void Nemesis::corrupt(Machine& machine) {
   if (timeline_.random().chance(0.5f)) return crash(machine, damage);
   damage();
   corrupted_.push_back(&machine);
+}
+
+Network::Hosts Nemesis::hosts_of(Machine::Role role) {
+  Network::Hosts hosts;
+  for (const Machine* machine : farm_.remaining(role)) hosts.insert(machine->name);
+  return hosts;
 }
 
 // Often the leader alone, or one other.
@@ -213,7 +260,9 @@ Network::Hosts Nemesis::all_but(const Network::Hosts& hosts) {
   return rest;
 }
 
-Duration Nemesis::a_while() { return timeline_.spread(100ms, 50s); }
+Duration Nemesis::a_while() {
+  return timeline_.spread(100ms, std::max<Duration>(50s, scenario_.storm));
+}
 
 void Nemesis::undo_after(Duration delay, Task undo) {
   const uint64_t number = next_number_++;

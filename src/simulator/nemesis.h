@@ -14,11 +14,13 @@ class Nemesis {
   void begin();
   // A promise has just been made, which is the worst time for a fault.
   void tempt();
-  // Undoes all that can be undone, and does no more.
+  // Does no more, and undoes all that can be undone but the outcast's trouble.
   void heal();
-  // A worker finds damage that nothing has read only when it starts.
-  void restart_corrupted();
+  // Ends that too, and restarts corrupted workers: only then do they look at what nobody reads.
+  void make_amends();
 
+  // Whether any more than one worker, or one coordinator, has ever come to harm.
+  bool has_struck_twice() const { return victims_ > 1; }
   // For how long no node has started or stopped, and all that run have been in good health.
   Duration calm() const { return troubles_ > 0 ? Duration{} : timeline_.now() - last_upset_; }
 
@@ -27,6 +29,8 @@ class Nemesis {
 
   void strike_again();
   void strike();
+  void inflict(Fault fault, Machine& worker, Machine& leader);
+  void cast_out(Machine& worker);
   void crash(Machine& machine, Task meanwhile = nullptr);
   void crash_in_write(Machine& machine);
   void lose_worker(Machine& machine);
@@ -34,10 +38,13 @@ class Nemesis {
   void black_out();
   void pause(Machine& machine);
   void partition();
-  void cut(std::vector<Network::Cut> cuts);
+  void cut(std::vector<Network::Cut> cuts) { trouble_until_undone(make_cuts(std::move(cuts))); }
+  // Returns what mends them.
+  Task make_cuts(std::vector<Network::Cut> cuts);
   void put_back_old_disk(Machine& machine);
   void corrupt(Machine& machine);
 
+  Network::Hosts hosts_of(Machine::Role role);
   Network::Hosts some_hosts();
   Network::Hosts all_but(const Network::Hosts& hosts);
   Duration a_while();
@@ -54,6 +61,8 @@ class Nemesis {
   uint64_t next_number_ = 0;
   std::map<uint64_t, Task> undos_;
   std::vector<Machine*> corrupted_;
+  Task take_back_outcast_;
+  int victims_ = 0;
   int troubles_ = 0;
   Time last_upset_{};
 };

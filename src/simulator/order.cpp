@@ -4,10 +4,11 @@
 
 namespace ferry::simulator {
 
-Order::Order(std::string request_key, const ToyScene& of, Random& random, uint32_t tiles)
+Order::Order(std::string request_key, const ToyScene& of, uint32_t tiles, uint32_t rows,
+             Random& random)
     : key(std::move(request_key)),
       scene(of),
-      shot(draw_shot(random, tiles, files)),
+      shot(draw_shot(scene, tiles, rows, random, files)),
       json(shot_to_json(shot)),
       reference(scene.index, scene.blobs, shot, files) {
   files.put(bytes_of(json));

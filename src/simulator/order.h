@@ -9,7 +9,7 @@ namespace ferry::simulator {
 
 // A frame that an artist wants.
 struct Order {
-  Order(std::string request_key, const ToyScene& of, Random& random, uint32_t tiles);
+  Order(std::string request_key, const ToyScene& of, uint32_t tiles, uint32_t rows, Random& random);
 
   // All that the farm must have to render it.
   std::vector<BlobId> blobs() const;

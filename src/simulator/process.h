@@ -9,6 +9,8 @@ namespace ferry::simulator {
 
 // What a process gets from the machine that it runs on. Faults change it as the process runs.
 struct Hardware {
+  static constexpr uint32_t kMaxThreads = 3;
+
   uint32_t threads = 1;
   Duration compute_time = 2ms;  // Of a typical task.
   Duration disk_time = 1ms;

@@ -17,7 +17,8 @@ Scenario Scenario::draw(uint64_t seed) {
       .workers = pick({1U, 2U, 3U, 3U, 4U, 4U, 5U, 6U, 7U, 9U, 12U, 20U}),
       .workers_per_domain = pick({1U, 1U, 2U}),
       .coordinators = pick({2U, 2U, 3U}),
-      .memory = pick({2 * kMegabyte, 8 * kMegabyte, 64 * kMegabyte, 512 * kMegabyte}),
+      .memory = pick({kMegabyte / 2, kMegabyte / 2, 2 * kMegabyte, 8 * kMegabyte, 64 * kMegabyte,
+                      512 * kMegabyte}),
       .compute_time = pick({2ms, 20ms, 60ms, 150ms}),
       .disk_time = pick({200us, 2000us, 10'000us}),
       .latency = pick({50us, 300us, 3000us}),
@@ -26,9 +27,13 @@ Scenario Scenario::draw(uint64_t seed) {
       .artists = 1 + random.below(4),
       .orders_per_artist = 1 + random.below(3),
       .most_tiles = pick({3U, 6U, 12U}),
-      .storm = pick({10s, 25s, 60s}),
-      .fault_gap = pick({1s, 3s, 10s}),
+      .most_rows = pick({2U, 3U, 3U, 8U}),
+      .generates_harbor = random.chance(0.02f),
+      .storm = pick({10s, 10s, 25s, 25s, 60s, 60s, 180s}),
+      .fault_gap = pick({500ms, 1500ms, 4000ms, 10'000ms}),
+      .strikes_once = random.chance(0.15f),
   };
+  if (scenario.generates_harbor) scenario.memory = 512 * kMegabyte;
   const float share = pick({0.1f, 0.2f, 0.4f, 1.0f});
   for (size_t fault = 0; fault < kFaultNames.size(); ++fault)
     scenario.faults[fault] = random.chance(share);

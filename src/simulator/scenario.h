@@ -29,13 +29,16 @@ enum class Fault {
   kEmptyDisk,
   kFullDisk,
   kCorruptDisk,
+  kFailingDisk,
+  kOutcast,
   kFickleClient,
 };
 inline constexpr auto kFaultNames = std::to_array<std::string_view>(
-    {"kill-worker", "kill-leader",  "crash-in-write", "lose-worker",  "lose-leader", "lose-region",
-     "blackout",    "pause-worker", "pause-leader",   "partition",    "one-way-cut", "hermit",
-     "packet-loss", "slow-worker",  "clock-skew",     "etcd-outage",  "etcd-doubt",  "old-disk",
-     "empty-disk",  "full-disk",    "corrupt-disk",   "fickle-client"});
+    {"kill-worker",  "kill-leader",  "crash-in-write", "lose-worker",  "lose-leader",
+     "lose-region",  "blackout",     "pause-worker",   "pause-leader", "partition",
+     "one-way-cut",  "hermit",       "packet-loss",    "slow-worker",  "clock-skew",
+     "etcd-outage",  "etcd-doubt",   "old-disk",       "empty-disk",   "full-disk",
+     "corrupt-disk", "failing-disk", "outcast",        "fickle-client"});
 
 // The size of a world, its work, and what goes wrong in it. Every seed turns on different faults,
 // because a bug that needs a few of them is hidden by the noise of the rest.
@@ -62,10 +65,13 @@ struct Scenario {
   uint32_t artists = 1;
   uint32_t orders_per_artist = 1;
   uint32_t most_tiles = 1;
+  uint32_t most_rows = 1;  // Of pixels in a frame.
+  bool generates_harbor = false;
 
   std::bitset<kFaultNames.size()> faults;
   Duration storm{};      // How long faults keep coming,
   Duration fault_gap{};  // and about how often.
+  bool strikes_once = false;
 };
 
 }  // namespace ferry::simulator

@@ -26,12 +26,29 @@ enum class Sighting {
   kShortOfCopies,
   kDamageFound,
   kCrashInWrite,
+  kBench,
+  kHarbor,
 };
-inline constexpr auto kSightingNames = std::to_array<std::string_view>(
-    {"a whole frame", "a preview", "a cancelled job", "a refused submit", "a repeated submit",
-     "a new leader", "a forwarded ray", "a page from a peer", "a retried attempt",
-     "an attempt's deadline", "shedding", "a lost tile", "a paused job", "a pause held to the rule",
-     "a resumed job", "a region short of copies", "damage found on a disk", "a crash in a write"});
+inline constexpr auto kSightingNames = std::to_array<std::string_view>({"a whole frame",
+                                                                        "a preview",
+                                                                        "a cancelled job",
+                                                                        "a refused submit",
+                                                                        "a repeated submit",
+                                                                        "a new leader",
+                                                                        "a forwarded ray",
+                                                                        "a page from a peer",
+                                                                        "a retried attempt",
+                                                                        "an attempt's deadline",
+                                                                        "shedding",
+                                                                        "a lost tile",
+                                                                        "a paused job",
+                                                                        "a pause held to the rule",
+                                                                        "a resumed job",
+                                                                        "a region short of copies",
+                                                                        "damage found on a disk",
+                                                                        "a crash in a write",
+                                                                        "a worker sitting out",
+                                                                        "a generated harbor"});
 
 struct Sightings {
   void note(Sighting sighting, bool seen = true) { counts[static_cast<size_t>(sighting)] += seen; }

@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "protocol/terms.h"
+#include "protocol/memory_budget.h"
 #include "simulator/artist.h"
 #include "simulator/promises/promise.h"
 
@@ -55,7 +55,7 @@ class Simulation {
     for (Artist& artist : artists_) artist.settle_down();
     await(kTimeToFinish * orders_.size(), [this] { return unsatisfied_artist(); });
 
-    nemesis_.restart_corrupted();
+    nemesis_.make_amends();
     await(kTimeToRepair, [this] { return missing_workers() + missing_copy(); });
   }
 
@@ -77,14 +77,14 @@ class Simulation {
 
   void place_orders() {
     Random& random = timeline_.random();
-    const std::span<const ToyScene> scenes = toy_scenes();
     for (uint32_t artist = 0; artist < scenario_.artists; ++artist) {
-      const ToyScene& scene = timeline_.one_of(scenes);
+      const ToyScene& scene = choose_scene(artist);
       for (uint32_t i = 0; i < scenario_.orders_per_artist; ++i) {
         const uint32_t tiles =
             scenario_.most_tiles - random.below(scenario_.most_tiles * 3 / 4 + 1);
+        const uint32_t rows = 1 + random.below(scenario_.most_rows);
         Order& order =
-            orders_.emplace_back(fmt::format("artist{}/{}", artist, i), scene, random, tiles);
+            orders_.emplace_back(fmt::format("artist{}/{}", artist, i), scene, tiles, rows, random);
         Artist& placed =
             artists_.emplace_back(timeline_, farm_, order, scenario_.has(Fault::kFickleClient),
                                   [this](const Exchange& seen) { witness(seen); });
@@ -92,6 +92,19 @@ class Simulation {
                         [&placed] { placed.step(); });
       }
     }
+  }
+
+  // One that any worker could hold alone.
+  const ToyScene& choose_scene(uint32_t artist) {
+    if (artist == 0 && scenario_.generates_harbor) return toy_harbor();
+    std::vector<const ToyScene*> fitting;
+    for (const ToyScene& scene : toy_scenes()) {
+      const uint64_t bytes = scene.index->geometry_bytes() + scene.index->blob().size();
+      if (bytes <= MemoryBudget(scenario_.memory, Hardware::kMaxThreads).scene)
+        fitting.push_back(&scene);
+    }
+    FERRY_ASSERT(!fitting.empty());
+    return *timeline_.one_of(fitting);
   }
 
   void watch_farm() {
@@ -118,6 +131,8 @@ class Simulation {
         (job != nullptr && (exchange.request.has_submit() || has_ended(*job)))) {
       nemesis_.tempt();
     }
+    sightings_.note(Sighting::kHarbor,
+                    exchange.request.has_generate() && exchange.response.scene().held());
     if (job == nullptr) return;
     sightings_.note(Sighting::kHop, job->counters().hops() > 0);
     sightings_.note(Sighting::kFetchedPage, job->counters().texture_bytes() > 0);

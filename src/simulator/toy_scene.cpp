@@ -15,6 +15,7 @@ constexpr AssetKey kSmallPrototype = 2;
 constexpr AssetKey kCutPrototype = 3;
 constexpr AssetKey kFirstTexture = 10;
 constexpr uint32_t kTextures = 5;
+constexpr uint64_t kRegionSize = 3 * kKilobyte;
 constexpr float kYardRadius = 8;
 
 TexelImage noise(Random& random, uint32_t side, TexelFormat format) {
@@ -76,10 +77,10 @@ std::vector<Instance> scatter(AssetKey prototype, const Box& bounds, Random& ran
   return instances;
 }
 
-void add_cut_prototype(ScenePart& whole, uint64_t region_size, Random& random, BlobSink& blobs) {
+void add_cut_prototype(ScenePart& whole, Random& random, BlobSink& blobs) {
   Box bounds;
   for (RegionSummary& region :
-       bake_part(crates(6, 1.5f, random), {}, {}, region_size, blobs).regions) {
+       bake_part(crates(6, 1.5f, random), {}, {}, kRegionSize, blobs).regions) {
     for (const Box& box : region.boxes) bounds.add(box);
     region.prototype = kCutPrototype;
     whole.regions.push_back(std::move(region));
@@ -87,7 +88,13 @@ void add_cut_prototype(ScenePart& whole, uint64_t region_size, Random& random, B
   whole.cut_instances = scatter(kCutPrototype, bounds, random);
 }
 
-ToyScene bake_yard(std::string name, uint32_t crate_count, uint64_t region_size) {
+void add_index(ToyScene& scene, SceneDescription description) {
+  Bytes index = encode_index(std::move(description));
+  scene.blobs.put(index);
+  scene.index = std::make_shared<SceneIndex>(std::move(index), scene.name);
+}
+
+ToyScene bake_yard(std::string name, uint32_t crate_count, uint32_t mural_side) {
   ToyScene scene{std::move(name)};
   Random random(crate_count);
   std::vector<Mesh> meshes = crates(crate_count, kYardRadius, random);
@@ -96,19 +103,28 @@ ToyScene bake_yard(std::string name, uint32_t crate_count, uint64_t region_size)
 
   const BakedPrototype small = bake_prototype(kSmallPrototype, crates(2, 1, random), scene.blobs);
   ScenePart whole = bake_part(meshes, scatter(kSmallPrototype, small.bounds, random), {&small, 1},
-                              region_size, scene.blobs);
-  add_cut_prototype(whole, region_size, random, scene.blobs);
+                              kRegionSize, scene.blobs);
+  add_cut_prototype(whole, random, scene.blobs);
 
   Random paint(0);
   whole.assets = {small.asset,
                   bake_mask(kMask, noise(paint, 8, TexelFormat::kLinear8), scene.blobs)};
   for (uint32_t i = 0; i < kTextures; ++i) {
-    const TexelImage image = noise(i < 2 ? paint : random, 16 + 16 * i, TexelFormat::kSrgb8);
+    const uint32_t side = i + 1 == kTextures ? mural_side : 16 + 16 * i;
+    const TexelImage image = noise(i < 2 ? paint : random, side, TexelFormat::kSrgb8);
     whole.assets.push_back(bake_texture(kFirstTexture + i, image, scene.blobs));
   }
-  Bytes index = encode_index({std::move(whole), {}, {{"default", shot_to_json({})}}});
-  scene.blobs.put(index);
-  scene.index = std::make_shared<SceneIndex>(std::move(index), scene.name);
+  add_index(scene, {std::move(whole), {}, {{"default", shot_to_json({})}}});
+  return scene;
+}
+
+ToyScene bake_harbor() {
+  ToyScene scene{.name = "harbor", .recipe = HarborOptions{.size = 10 * kMegabyte}};
+  const Harbor harbor(*scene.recipe);
+  ScenePart whole;
+  for (uint32_t part = 0; part < harbor.part_count(); ++part)
+    whole.join(harbor.make_part(part, scene.blobs));
+  add_index(scene, harbor.describe(std::move(whole)));
   return scene;
 }
 
@@ -134,22 +150,29 @@ BlobId BlobShelf::put(ByteView blob) {
 }
 
 std::span<const ToyScene> toy_scenes() {
-  static const std::array scenes = {bake_yard("alley", 10, 3 * kKilobyte),
-                                    bake_yard("yard", 40, 3 * kKilobyte),
-                                    bake_yard("depot", 120, 4 * kKilobyte)};
+  // The depot's mural is a blob of several chunks.
+  static const std::array scenes = {bake_yard("alley", 8, 64), bake_yard("lane", 14, 64),
+                                    bake_yard("yard", 40, 128), bake_yard("depot", 100, 460)};
   return scenes;
 }
 
-Shot draw_shot(Random& random, uint32_t tiles, BlobShelf& images) {
+const ToyScene& toy_harbor() {
+  static const ToyScene harbor = bake_harbor();
+  return harbor;
+}
+
+Shot draw_shot(const ToyScene& scene, uint32_t tiles, uint32_t rows, Random& random,
+               BlobShelf& images) {
   Shot shot;
   shot.camera.position = {random.uniform(-6, 6), random.uniform(2, 8), 11};
   shot.camera.look_at = to_double(draw_spot(random, 2));
-  shot.camera.fov = random.chance(0.2f) ? 2 : 70;  // A narrow view makes one region hot.
+  if (scene.recipe) shot.camera = parse_shot(scene.index->shots()[0].json, scene.name).camera;
+  shot.camera.fov = random.chance(0.3f) ? 2 : 70;  // A narrow view makes one region hot.
   shot.camera.fov_axis = CameraSettings::FovAxis::kHorizontal;
   shot.lights = draw_lights(random, images);
   shot.width = kTileSide * tiles + 8;
   shot.height = 16;
-  shot.crop = PixelRect{8, 7, shot.width - random.below(kTileSide), 8 + random.below(3)};
+  shot.crop = PixelRect{8, 4, shot.width - random.below(kTileSide), 4 + rows};
   shot.samples = std::array{1U, 3U, 4U, 8U, 11U, 16U, 16U, 36U}[random.below(8)];
   shot.bounces = random.chance(0.1f) ? 20 : random.below(5);
   shot.seed = random.below(1 << 30);

@@ -3,7 +3,7 @@
 #include <map>
 
 #include "base/random.h"
-#include "scene/blobs.h"
+#include "harbor/harbor.h"
 #include "scene/scene_index.h"
 #include "shading/shot.h"
 
@@ -29,13 +29,17 @@ struct ToyScene {
   std::string name;
   BlobShelf blobs;  // The index too.
   std::shared_ptr<const SceneIndex> index;
+  std::optional<HarborOptions> recipe;  // For one that is generated on the farm, and not pushed.
 };
 
 // A few, baked once. Some of their blobs are the same.
 std::span<const ToyScene> toy_scenes();
+// The smallest harbor, which is a hundred times their cost.
+const ToyScene& toy_harbor();
 
-// A shot of about this many tiles. They are only a few pixels tall, which makes them cheap. Any
-// image that it names is put on the shelf.
-Shot draw_shot(Random& random, uint32_t tiles, BlobShelf& images);
+// A shot of one row of tiles. They are only a few pixels tall, which makes them cheap. Any image
+// that it names is put on the shelf.
+Shot draw_shot(const ToyScene& scene, uint32_t tiles, uint32_t rows, Random& random,
+               BlobShelf& images);
 
 }  // namespace ferry::simulator

@@ -10,7 +10,7 @@ class Durability final : public Promise {
   void witness(const Exchange& exchange) override {
     const Order* order = exchange.order;
     if (order == nullptr) return;
-    if (exchange.request.has_push() && exchange.response.scene().held())
+    if (exchange.response.scene().held())
       check_copies(order->scene.blobs, "the held scene " + order->scene.name);
 
     const bool names_job =

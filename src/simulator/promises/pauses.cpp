@@ -38,6 +38,10 @@ class Pauses final : public Promise {
     watch.was_paused |= paused;
     if (paused && job->reason().empty())
       throw Violation("job {} is paused for no reason", job->job());
+    if (truth_.scenario.workers > 1 && !truth_.nemesis.has_struck_twice() &&
+        (paused || !job->lost_tiles().empty())) {
+      throw Violation("a single failure has stopped job {}: {}", job->job(), job->reason());
+    }
     if (has_ended(*job)) return void(watched_.erase(exchange.order->key));
     if (truth_.nemesis.calm() < kGrace + (now - exchange.asked)) return;
 
