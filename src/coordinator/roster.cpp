@@ -6,6 +6,8 @@ namespace {
 const std::string kPrefix = "workers/";
 
 constexpr Duration kSilenceLimit = 3s;
+// Longer, because plans can be big and wait their turn.
+constexpr Duration kDeafnessLimit = 6s;
 // Reports of broken links are gathered for this long, so that the worker at fault stands out.
 constexpr Duration kBlameWindow = 1s;
 constexpr Duration kBenchTime = 20s;
@@ -56,6 +58,8 @@ Roster::Member* Roster::hear(const pb::Heartbeat& heartbeat) {
     admit(member, claimed);
   }
   member.last_heard = now;
+  if (heartbeat.hears_leader() && heartbeat.term() == context_.election.term())
+    member.last_in_touch = now;
   member.free_bytes = heartbeat.free_bytes();
   member.volume = heartbeat.volume();
   member.cannot_write = heartbeat.cannot_write();
@@ -102,10 +106,12 @@ void Roster::review() {
   std::vector<WorkerNumber> writable;
   std::vector<WorkerNumber> slow;
   for (Member& member : members_) {
-    if (member.up && gap > kSilenceLimit / 4)
+    if (member.up && gap > kSilenceLimit / 4) {
       member.last_heard = std::min(now, member.last_heard + gap);
-    const bool is_up =
-        member.recorded && now - member.last_heard < kSilenceLimit && now >= member.benched_until;
+      member.last_in_touch = std::min(now, member.last_in_touch + gap);
+    }
+    const bool is_up = member.recorded && now - member.last_heard < kSilenceLimit &&
+                       now - member.last_in_touch < kDeafnessLimit && now >= member.benched_until;
     if (is_up != member.up)
       context_.runtime.info("worker {} is {}", member.record.name(), is_up ? "up" : "down");
     if (member.up && !is_up) member.down_since = now;

@@ -17,6 +17,7 @@ class Roster {
     bool recorded = false;  // etcd has this session.
     bool up = false;
     Instant last_heard;
+    Instant last_in_touch;  // When it last said that it hears this leader.
     Instant down_since;
     std::vector<uint64_t> former_incarnations;
 

@@ -82,6 +82,7 @@ void LeaderLink::beat() {
 
   last_beat_ = context_.runtime.now();
   const bool led = last_beat_ - last_plan_ < kLeaderSilence;
+  heartbeat.set_hears_leader(led);
   for (const Address& to : led ? std::vector{context_.standing.leader} : options.coordinators) {
     if (context_.endpoint.transport().backlog(to) < kMegabyte)
       context_.endpoint.notify(to, envelope);
