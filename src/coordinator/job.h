@@ -38,7 +38,6 @@ class Job {
   const pb::JobRecord& record() const { return record_; }
   const FilmLedger& film() const { return film_; }
   bool is_tracing() const { return tracing_; }
-  bool is_paused() const;
   bool is_missing_a_blob() const { return missing_blob_.has_value(); }
   bool has_ended() const { return record_.ending() != pb::JobRecord::NONE; }
   pb::JobInfo info(bool in_detail) const;
@@ -49,6 +48,7 @@ class Job {
  private:
   void record_counts();
   void save(std::optional<std::vector<uint32_t>> counts);
+  bool is_paused() const;
   void notice_missing_blobs();
   std::string describe_missing_blob() const;
   void add_counters(pb::JobInfo& info) const;

@@ -114,8 +114,6 @@ void Leader::tick() {
   for (auto& entry : library_.scenes()) entry.second.review();
   board_.review(builder_.wants_the_farm());
   builder_.review(board_.is_idle());
-  if (std::ranges::any_of(board_.jobs(), [](const auto& job) { return job.second.is_paused(); }))
-    roster_.shorten_benches();
   for (const WorkerNumber worker : roster_.up()) {
     if (roster_[worker].sent < context_.urgent_revision) send_plan(roster_[worker]);
   }
@@ -141,6 +139,7 @@ void Leader::send_plan(Roster::Member& member) {
   plan.set_term(context_.election.term());
   plan.set_incarnation(member.record.incarnation());
   plan.set_acknowledged(member.reported);
+  if (!member.up) plan.mutable_accusers()->Add(member.accusers.begin(), member.accusers.end());
   if (settled_ && member.recorded && member.sent < context_.revision) {
     const auto worker = static_cast<WorkerNumber>(member.record.number());
     const uint64_t since = std::exchange(member.sent, context_.revision);

@@ -10,8 +10,9 @@ constexpr Duration kSilenceLimit = 3s;
 constexpr Duration kDeafnessLimit = 6s;
 // Reports of broken links are gathered for this long, so that the worker at fault stands out.
 constexpr Duration kBlameWindow = 1s;
-constexpr Duration kBenchTime = 20s;
-constexpr Duration kShortBenchTime = 4s;
+// Long enough for it to try its accusers. It then sits out for as long as any of them is silent.
+constexpr Duration kBenchTime = 4s;
+constexpr size_t kMaxAccusers = 4;
 constexpr size_t kRememberedIncarnations = 8;
 constexpr size_t kMaxRecordBytes = 1024;
 
@@ -136,33 +137,40 @@ void Roster::review() {
 }
 
 // Rays need a way between every two workers. When two that the leader hears cannot reach each
-// other, the one with more broken links sits out for a while.
+// other, the one with more broken links sits out until it can reach the crew again.
 void Roster::bench_a_cut_off_worker() {
   const Instant now = context_.runtime.now();
-  std::map<WorkerNumber, uint32_t> broken;
-  for (const WorkerNumber worker : up_) {
-    for (const uint32_t peer : members_[worker].unreachable) {
-      if (!is_up(peer) || now - members_[peer].last_heard > kSilenceLimit / 2) continue;
-      broken[worker] += 2;
-      broken[static_cast<WorkerNumber>(peer)] += 3;
+  const auto is_heard = [&](uint32_t worker) {
+    return now - members_[worker].last_heard < kSilenceLimit / 2;
+  };
+  std::map<uint32_t, uint32_t> blame;
+  std::map<uint32_t, std::vector<uint32_t>> broken;  // Between workers that are up.
+  for (uint32_t worker = 0; worker < members_.size(); ++worker) {
+    Member& member = members_[worker];
+    for (const uint32_t peer : member.unreachable) {
+      if (!is_up(peer) || !is_heard(peer) || !is_heard(worker)) continue;
+      blame[worker] += 2;
+      blame[peer] += 3;
+      if (member.up) {
+        broken[worker].push_back(peer);
+        broken[peer].push_back(worker);
+      } else if (now < member.benched_until) {
+        member.benched_until = std::max(member.benched_until, now + kBlameWindow);
+      }
     }
   }
   if (broken.empty()) return links_broken_since_.reset();
   if (!links_broken_since_) links_broken_since_ = now;
   if (now - *links_broken_since_ < kBlameWindow) return;
 
-  for (const auto& [worker, links] : broken) members_[worker].blame += links;
-  Member& worst = members_[std::ranges::max_element(broken, {}, [&](const auto& entry) {
-                             return uint64_t{entry.second} + members_[entry.first].blame;
-                           })->first];
+  auto& [number, peers] =
+      *std::ranges::max_element(broken, {}, [&](const auto& entry) { return blame[entry.first]; });
+  Member& worst = members_[number];
   context_.runtime.warn("worker {} and its peers cannot reach each other", worst.record.name());
   worst.benched_until = now + kBenchTime;
+  peers.resize(min(peers.size(), kMaxAccusers));
+  worst.accusers = peers;
   links_broken_since_.reset();
-}
-
-void Roster::shorten_benches() {
-  const Instant latest = context_.runtime.now() + kShortBenchTime;
-  for (Member& member : members_) member.benched_until = std::min(member.benched_until, latest);
 }
 
 bool Roster::is_briefly_down(WorkerNumber worker) const {

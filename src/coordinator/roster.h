@@ -25,7 +25,7 @@ class Roster {
     uint64_t volume = 0;
     bool cannot_write = false;
     std::vector<uint32_t> unreachable;
-    uint32_t blame = 0;  // For broken links, over the whole term.
+    std::vector<uint32_t> accusers;  // The other ends of the links for which it was last benched.
     Instant benched_until;
 
     // Its talk with this leader.
@@ -44,10 +44,6 @@ class Roster {
   Member* hear(const pb::Heartbeat& heartbeat);
   // Settles who is up. The accessors below change only here.
   void review();
-
-  // A job is paused, perhaps for want of a worker that sits out: it is worth trying that one
-  // sooner.
-  void shorten_benches();
 
   size_t size() const { return members_.size(); }
   Member& operator[](WorkerNumber worker) { return members_[worker]; }

@@ -1,28 +1,57 @@
 #include "worker/health.h"
 
+#include <algorithm>
+
 namespace ferry {
 namespace {
 
 constexpr uint64_t kLeastFreeBytes = 8 * kMegabyte;
 constexpr Duration kWriteFailureMemory = 15s;
-// Failures closer together than this are one outage. It must outlast a connection's timeout and an
-// attempt's deadline together, since nothing may be sent to the peer in between.
-constexpr Duration kOutageGap = 15s;
-// An outage is reported once it has lasted this long, and for this long after its last failure.
-constexpr Duration kOutageNotice = 2s;
+constexpr Duration kPingPeriod = 250ms;
+constexpr Duration kPingPatience = 2s;
+constexpr size_t kWitnesses = 3;
 
 }  // namespace
 
 Health::Health(WorkerContext& context, const Disk& disk, const TileStore& tiles, const Pace& pace)
     : context_(context), disk_(disk), tiles_(tiles), pace_(pace), space_(disk.space()) {
   lifetime_.every(context.runtime, 1s, [this] { measure_disk(); });
+  lifetime_.every(context.runtime, kPingPeriod, [this] { ping_suspects(); });
 }
 
 void Health::note_broken(const Address& peer) {
-  const Instant now = context_.runtime.now();
-  Outage& outage = outages_[peer];
-  if (now - outage.last > kOutageGap) outage.first = now;
-  outage.last = now;
+  const auto& crew = context_.standing.crew;
+  const auto broken =
+      std::ranges::find(crew, peer, [](const auto& entry) { return entry.second.address; });
+  if (broken == crew.end() || suspects_.contains(broken->first)) return;
+  suspect(broken->first);
+  const uint64_t start = context_.runtime.random() >> 1;
+  for (size_t i = 0; i < crew.size() && suspects_.size() <= kWitnesses; ++i)
+    suspect(std::next(crew.begin(), static_cast<int>((start + i) % crew.size()))->first);
+}
+
+void Health::suspect(WorkerNumber peer) {
+  const auto found = context_.standing.crew.find(peer);
+  if (found != context_.standing.crew.end() && peer != context_.standing.number)
+    suspects_.try_emplace(peer, Suspect{found->second, context_.runtime.now()});
+}
+
+void Health::ping_suspects() {
+  std::erase_if(suspects_, [&crew = context_.standing.crew](const auto& entry) {
+    return !crew.contains(entry.first) || crew.at(entry.first) != entry.second.peer;
+  });
+  pb::Request request;
+  request.mutable_ping();
+  for (auto& [number, suspect] : suspects_) {
+    if (std::exchange(suspect.is_asked, true)) continue;
+    context_.endpoint.call(suspect.peer.address, request, kPingPatience,
+                           [this, asked = number](const pb::Response& response) {
+                             const auto found = suspects_.find(asked);
+                             if (found == suspects_.end()) return;
+                             found->second.is_asked = false;
+                             if (response.error().empty()) suspects_.erase(found);
+                           });
+  }
 }
 
 void Health::describe(pb::Heartbeat& heartbeat) {
@@ -36,14 +65,8 @@ void Health::describe(pb::Heartbeat& heartbeat) {
   heartbeat.set_cannot_write(space_.free_bytes < kLeastFreeBytes ||
                              now - last_write_failure_ < kWriteFailureMemory);
 
-  std::erase_if(outages_, [&](const auto& entry) { return now - entry.second.last > kOutageGap; });
-  if (outages_.empty()) return;
-  for (const auto& [number, peer] : context_.standing.crew) {
-    const auto outage = outages_.find(peer.address);
-    if (outage != outages_.end() && outage->second.last - outage->second.first >= kOutageNotice &&
-        now - outage->second.last < kOutageNotice) {
-      heartbeat.add_unreachable(number);
-    }
+  for (const auto& [number, suspect] : suspects_) {
+    if (now - suspect.since > kPingPatience) heartbeat.add_unreachable(number);
   }
 }
 

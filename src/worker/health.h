@@ -6,22 +6,25 @@
 
 namespace ferry {
 
-// What a worker can tell the leader of its own troubles: its disk, its pace, and the peers it
-// cannot reach.
+// What a worker can tell the leader of its own troubles: its disk, and the peers it cannot reach.
+// A broken connection does not say which end is at fault, so it pings that peer and a few others,
+// and goes on pinging each until it answers.
 class Health {
  public:
   Health(WorkerContext& context, const Disk& disk, const TileStore& tiles, const Pace& pace);
 
   void note_broken(const Address& peer);
+  void suspect(WorkerNumber peer);
   void describe(pb::Heartbeat& heartbeat);
 
  private:
-  // A run of failed connections to one peer.
-  struct Outage {
-    Instant first;
-    Instant last;
+  struct Suspect {
+    Standing::Peer peer;
+    Instant since;
+    bool is_asked = false;
   };
 
+  void ping_suspects();
   void measure_disk();
 
   WorkerContext& context_;
@@ -31,7 +34,7 @@ class Health {
   Disk::Space space_;
   uint64_t write_failures_ = 0;
   Instant last_write_failure_;
-  std::map<Address, Outage> outages_;
+  std::map<WorkerNumber, Suspect> suspects_;
   Lifetime lifetime_;
 };
 

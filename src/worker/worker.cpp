@@ -52,12 +52,15 @@ class Worker::Parts {
         return blob_service_.serve(std::move(request), std::move(respond));
       case pb::Request::kReadTiles: return keeper_.serve(request.read_tiles(), respond);
       case pb::Request::kMakePart: return part_maker_.serve(request.make_part(), respond);
+      case pb::Request::kPing: return respond({});
       default: throw BadInput("a worker does not answer such a call");
     }
   }
 
   void receive(const pb::Envelope& notice) {
     if (notice.has_plan()) link_.receive(notice.from(), notice.plan());
+    for (const uint32_t peer : notice.plan().accusers())
+      health_.suspect(static_cast<WorkerNumber>(peer));
     if (notice.has_tile_state()) keeper_.receive(bytes_of(notice.tile_state()));
   }
 
