@@ -11,7 +11,7 @@ namespace {
 
 constexpr Duration kInspectionPeriod = 250ms;
 constexpr Duration kTimeToForm = 20s;
-constexpr Duration kTimeToFinish = 120s;  // For each order.
+constexpr Duration kLongestStall = 120s;  // With no count rising, and no artist finishing.
 constexpr Duration kTimeToRepair = 180s;
 
 class Simulation {
@@ -53,7 +53,11 @@ class Simulation {
 
     nemesis_.heal();
     for (Artist& artist : artists_) artist.settle_down();
-    await(kTimeToFinish * orders_.size(), [this] { return unsatisfied_artist(); });
+    while (!unsatisfied_artist().empty()) {
+      await(kLongestStall, [this, before = progress()] {
+        return progress() > before ? "" : unsatisfied_artist();
+      });
+    }
 
     nemesis_.make_amends();
     await(kTimeToRepair, [this] { return missing_workers() + missing_copy(); });
@@ -144,6 +148,12 @@ class Simulation {
     const size_t up = std::ranges::count_if(status_.workers(), &pb::WorkerInfo::up);
     const size_t all = farm_.remaining(Machine::Role::kWorker).size();
     return up == all ? "" : fmt::format("{} of {} workers are up. ", up, all);
+  }
+
+  double progress() const {
+    double sum = static_cast<double>(std::ranges::count_if(artists_, &Artist::is_satisfied));
+    for (const pb::JobInfo& job : status_.jobs()) sum += job.progress();
+    return sum;
   }
 
   std::string unsatisfied_artist() const {
