@@ -19,16 +19,18 @@ constexpr auto kConnectTimeout = 2s;
 constexpr auto kAnswerTimeout = 40s;  // A leader answers within half a minute.
 constexpr auto kProbeInterval = 1s;
 constexpr auto kProbeTimeout = 2s;
+constexpr auto kGlanceTimeout = 200ms;
 constexpr auto kRetryPause = 50ms;
 constexpr auto kSilentTrouble = 2s;
 constexpr auto kReportInterval = 30s;
 
-std::unique_ptr<httplib::Client> connect(const std::string& url, std::chrono::seconds timeout) {
+std::unique_ptr<httplib::Client> connect(const std::string& url,
+                                         std::chrono::milliseconds timeout) {
   auto connection = std::make_unique<httplib::Client>(url);
   connection->set_keep_alive(true);
   connection->set_tcp_nodelay(true);
   connection->set_url_encode(false);
-  connection->set_connection_timeout(kConnectTimeout);
+  connection->set_connection_timeout(std::min<std::chrono::milliseconds>(timeout, kConnectTimeout));
   connection->set_read_timeout(timeout);
   connection->set_write_timeout(timeout);
   return connection;
@@ -46,10 +48,10 @@ pb::ApiResponse exchange(httplib::Client& connection, const pb::ApiRequest& requ
                                                        : "it does not answer");
 }
 
-bool leads(const std::string& url) {
+bool leads(const std::string& url, std::chrono::milliseconds timeout) {
   pb::ApiRequest request;
   request.mutable_farm();
-  return exchange(*connect(url, kProbeTimeout), request).status() != pb::ApiResponse::UNAVAILABLE;
+  return exchange(*connect(url, timeout), request).status() != pb::ApiResponse::UNAVAILABLE;
 }
 
 // No one timeout tells a frozen coordinator from a slow disk, so a late answer is awaited only
@@ -58,7 +60,7 @@ pb::ApiResponse exchange_while_leading(httplib::Client& connection, const std::s
                                        const pb::ApiRequest& request) {
   auto answer = std::async(std::launch::async, [&] { return exchange(connection, request); });
   while (answer.wait_for(kProbeInterval) != std::future_status::ready) {
-    if (leads(url)) continue;
+    if (leads(url, kProbeTimeout)) continue;
     // The library would reconnect if stopped before it had sent.
     do connection.stop();
     while (answer.wait_for(kRetryPause) != std::future_status::ready);
@@ -68,8 +70,9 @@ pb::ApiResponse exchange_while_leading(httplib::Client& connection, const std::s
 
 }  // namespace
 
-FarmClient::FarmClient(Options options)
-    : options_(std::move(options)), leader_(options_.coordinators.at(0)) {}
+FarmClient::FarmClient(Options options) : options_(std::move(options)) {
+  FERRY_ASSERT(!options_.coordinators.empty());
+}
 
 FarmClient::~FarmClient() = default;
 
@@ -118,8 +121,13 @@ pb::ApiResponse FarmClient::accepted(pb::ApiResponse response) {
   }
 }
 
+// At first it glances at each, or a frozen one that is listed first would hold up every command.
 std::string FarmClient::presumed_leader() {
   const std::lock_guard lock(mutex_);
+  if (!leader_.empty()) return leader_;
+  const std::vector<std::string>& listed = options_.coordinators;
+  while (turn_ + 1 < listed.size() && !leads(listed[turn_], kGlanceTimeout)) ++turn_;
+  leader_ = listed[turn_];
   return leader_;
 }
 

@@ -56,8 +56,8 @@ class FarmClient {
   const Options options_;
 
   std::mutex mutex_;
-  std::string leader_;
-  size_t turn_ = 0;  // Which of the coordinators to try when nothing better is known.
+  std::string leader_;  // Presumed; empty until the first request.
+  size_t turn_ = 0;     // Which of the coordinators to try when nothing better is known.
   std::multimap<std::string, Connection> idle_;
   Clock::time_point next_report_;
 };

@@ -51,10 +51,20 @@ TEST(FarmClient, IsNotTrappedByAStaleHint) {
   EXPECT_EQ(ask_for_job(farm), 7);
 }
 
-TEST(FarmClient, LeavesAFrozenCoordinatorLongBeforeItsTimeout) {
+TEST(FarmClient, DoesNotStartWithAFrozenCoordinator) {
   FakeCoordinator frozen([](const pb::ApiRequest&) { return std::nullopt; });
   FakeCoordinator leader(lead);
   FarmClient farm({{frozen.url(), leader.url()}});
+  EXPECT_EQ(ask_for_job(farm), 7);
+  for (const pb::ApiRequest& request : frozen.requests()) EXPECT_TRUE(request.has_farm());
+}
+
+TEST(FarmClient, LeavesALeaderThatFreezesOnceAProbeFails) {
+  FakeCoordinator frozen([](const pb::ApiRequest&) { return std::nullopt; });
+  FakeCoordinator successor([&](const pb::ApiRequest& request) {
+    return frozen.requests().empty() ? point_to(frozen.url())(request) : lead(request);
+  });
+  FarmClient farm({{successor.url()}});
   EXPECT_EQ(ask_for_job(farm), 7);
   EXPECT_EQ(frozen.requests().size(), 2) << "the request, and one probe";
 }
