@@ -6,7 +6,7 @@
 
 namespace ferry {
 
-// "node7:7400", "10.0.0.7:7400" or "[::1]:7400".
+// "render7:7400", "10.0.0.7:7400" or "[::1]:7400".
 struct HostPort {
   std::string host;
   uint16_t port = 0;

@@ -193,11 +193,11 @@ TEST_F(TcpTransportTest, RefusesAPortThatIsTaken) {
 }
 
 TEST(HostPort, ReadsWhatItWritesAndNothingElse) {
-  for (const char* text : {"node7:7400", "[::1]:65535"}) {
+  for (const char* text : {"render7:7400", "[::1]:65535"}) {
     EXPECT_EQ(HostPort::parse(text).text(), text);
   }
   EXPECT_EQ(HostPort::parse("[::1]:1").host, "::1");
-  for (const char* text : {"", "node7", ":1", "a:", "a:65536", "a:-1", "a:1/"}) {
+  for (const char* text : {"", "render7", ":1", "a:", "a:65536", "a:-1", "a:1/"}) {
     EXPECT_THROW(HostPort::parse(text), BadInput) << text;
   }
 }
