@@ -25,14 +25,19 @@ float axis_of_roughness(float roughness) {
 float roughness_of_axis(float x) { return square(mix(kLeastRootRoughness, 1.0f, x)); }
 
 float axis_of_eta(float eta) { return std::sqrt((eta - 1) / ((eta + 1) * kMostAmplitude)); }
-float eta_of_axis(float x) {
-  const float amplitude = square(x) * kMostAmplitude;
-  return (1 + amplitude) / (1 - amplitude);
-}
 
-float node(int index, int nodes) {
+constexpr float node(int index, int nodes) {
   return static_cast<float>(index) / static_cast<float>(nodes - 1);
 }
+
+constexpr auto kEtaNodes = [] {
+  std::array<float, kEtas> etas{};
+  for (int e = 0; e < kEtas; ++e) {
+    const float amplitude = square(node(e, kEtas)) * kMostAmplitude;
+    etas[e] = (1 + amplitude) / (1 - amplitude);
+  }
+  return etas;
+}();
 
 struct Interval {
   int first;
@@ -57,9 +62,40 @@ float hemispherical_average(const Curve& curve) {
   return sum;
 }
 
+// Calls `visit(facets, m, share)` over a Fibonacci lattice of visible normals, crowded toward the
+// distribution's long tail. The half of them on one side of the plane of incidence is enough.
+template <typename Visit>
+void for_each_facet(int r, int c, Visit visit) {
+  constexpr int kPoints = 144;
+  constexpr int kStride = 89;
+  const float cosine = max(square(node(c, kCosines)), 1e-5f);
+  const Vec3f wo = {safe_sqrt(1 - square(cosine)), 0, cosine};
+  const VisibleFacets facets(wo, square(roughness_of_axis(node(r, kRoughnesses))));
+  for (int i = 0; i < kPoints; ++i) {
+    const float from_tail = (static_cast<float>(i) + 0.5f) / kPoints;
+    const float turns = (static_cast<float>(i * kStride % kPoints) + 0.5f) / (2 * kPoints);
+    visit(facets, facets.sample({1 - square(from_tail), turns}), 2 * from_tail / kPoints);
+  }
+}
+
+// The share of what the facet m reflects that gets away from the surface.
+float escaping_reflection(const VisibleFacets& facets, Vec3f m) {
+  const Vec3f wi = reflect(facets.wo(), m);
+  return wi.z > 0 ? facets.unshadowed(wi) : 0;
+}
+
+// A curve for each roughness and eta.
+using CurveGrid = std::array<Curve, size_t{kRoughnesses} * kEtas>;
+
+// Between the four curves of a grid that start at `corner`.
+float blend_curves(const Curve* corner, float along_roughness, float along_eta, int entry) {
+  return mix(mix(corner[0][entry], corner[1][entry], along_eta),
+             mix(corner[kEtas][entry], corner[kEtas + 1][entry], along_eta), along_roughness);
+}
+
 struct Tables {
   std::array<Curve, kRoughnesses> mirror{};
-  std::array<Curve, size_t{kRoughnesses} * kEtas> dielectric{};
+  CurveGrid dielectric{};
 
   Tables() {
     for (int r = 0; r < kRoughnesses; ++r) {
@@ -68,29 +104,42 @@ struct Tables {
     for (Curve& curve : dielectric) curve[kCosines] = hemispherical_average(curve);
   }
 
-  // Over a Fibonacci lattice of visible normals, crowded toward the distribution's long tail. The
-  // half of them on one side of the plane of incidence is enough.
   void integrate(int r, int c) {
-    constexpr int kPoints = 144;
-    constexpr int kStride = 89;
-    const float cosine = max(square(node(c, kCosines)), 1e-5f);
-    const Vec3f wo = {safe_sqrt(1 - square(cosine)), 0, cosine};
-    const VisibleFacets facets(wo, square(roughness_of_axis(node(r, kRoughnesses))));
-    std::array<float, kEtas> etas{};
-    for (int e = 0; e < kEtas; ++e) etas[e] = eta_of_axis(node(e, kEtas));
-
-    std::array<float, kEtas> sums{};
-    for (int i = 0; i < kPoints; ++i) {
-      const float from_tail = (static_cast<float>(i) + 0.5f) / kPoints;
-      const float turns = (static_cast<float>(i * kStride % kPoints) + 0.5f) / (2 * kPoints);
-      const Vec3f m = facets.sample({1 - square(from_tail), turns});
-      const Vec3f wi = reflect(wo, m);
-      if (wi.z <= 0) continue;
-      const float weight = facets.unshadowed(wi) * 2 * from_tail / kPoints;
+    for_each_facet(r, c, [&](const VisibleFacets& facets, Vec3f m, float share) {
+      const float weight = escaping_reflection(facets, m) * share;
       mirror[r][c] += weight;
-      for (int e = 0; e < kEtas; ++e) sums[e] += weight * fresnel_dielectric(dot(wo, m), etas[e]);
+      for (int e = 0; e < kEtas; ++e) {
+        dielectric[r * kEtas + e][c] +=
+            weight * fresnel_dielectric(dot(facets.wo(), m), kEtaNodes[e]);
+      }
+    });
+  }
+};
+
+// Apart from the others, as few scenes have rough solid glass.
+struct GlassTables {
+  CurveGrid from_thinner{};
+  CurveGrid from_denser{};
+
+  GlassTables() {
+    for (int r = 0; r < kRoughnesses; ++r) {
+      for (int c = 0; c < kCosines; ++c) integrate(r, c);
     }
-    for (int e = 0; e < kEtas; ++e) dielectric[r * kEtas + e][c] = sums[e];
+  }
+
+  void integrate(int r, int c) {
+    for_each_facet(r, c, [&](const VisibleFacets& facets, Vec3f m, float share) {
+      const float reflection = escaping_reflection(facets, m);
+      const auto escaping = [&](float eta) {
+        const Vec3f wi = refract(facets.wo(), m, eta);
+        return mix(wi.z < 0 ? facets.unshadowed(wi) : 0, reflection,
+                   fresnel_dielectric(dot(facets.wo(), m), eta));
+      };
+      for (int e = 0; e < kEtas; ++e) {
+        from_thinner[r * kEtas + e][c] += share * escaping(kEtaNodes[e]);
+        from_denser[r * kEtas + e][c] += share * escaping(1 / kEtaNodes[e]);
+      }
+    });
   }
 };
 
@@ -111,6 +160,18 @@ float mirror_albedo(float cosine, float roughness) {
   return min(mix(at(curves[r.first]), at(curves[r.first + 1]), r.along), 1.0f);
 }
 
+float glass_albedo(float cosine, float roughness, float eta) {
+  static const GlassTables kTables;
+  const Interval c = locate(std::sqrt(cosine), kCosines);
+  const Interval r = locate(axis_of_roughness(roughness), kRoughnesses);
+  const Interval e = locate(axis_of_eta(max(eta, 1 / eta)), kEtas);
+  const CurveGrid& grid = eta < 1 ? kTables.from_denser : kTables.from_thinner;
+  const auto at = [&](int entry) {
+    return blend_curves(&grid[r.first * kEtas + e.first], r.along, e.along, entry);
+  };
+  return min(mix(at(c.first), at(c.first + 1), c.along), 1.0f);
+}
+
 DielectricAlbedo::DielectricAlbedo(float roughness, float eta)
     : eta_(eta), smooth_(square(roughness) < VisibleFacets::kLeastAlpha) {
   const Interval r = locate(axis_of_roughness(roughness), kRoughnesses);
@@ -127,8 +188,7 @@ float DielectricAlbedo::operator()(float cosine) const {
 }
 
 float DielectricAlbedo::blend(int entry) const {
-  return mix(mix(corner_[0][entry], corner_[1][entry], along_eta_),
-             mix(corner_[kEtas][entry], corner_[kEtas + 1][entry], along_eta_), along_roughness_);
+  return blend_curves(corner_, along_roughness_, along_eta_, entry);
 }
 
 }  // namespace ferry

@@ -9,6 +9,10 @@ namespace ferry {
 // Of facets that are perfect mirrors. What it lacks of one is the light that met a second facet.
 float mirror_albedo(float cosine, float roughness);
 
+// Of a solid's boundary, with what it lets through. Eta is the far side's index over the near
+// one's.
+float glass_albedo(float cosine, float roughness, float eta);
+
 // Of a dielectric, from its thinner side.
 class DielectricAlbedo {
  public:

@@ -126,10 +126,12 @@ GlassLobe make_glass(const SurfaceParameters& surface, Vec3f wo, bool from_outsi
     return {facets, layer_eta(surface.ior), true, weight / single, color};
   }
   const float ior = clamp(surface.ior, 1 / kMostGlassIor, kMostGlassIor);
-  const float alpha = std::abs(ior - 1) < kLeastIndexContrast ? 0 : square(roughness);
+  const float eta = from_outside ? ior : 1 / ior;
+  const VisibleFacets facets(wo, std::abs(ior - 1) < kLeastIndexContrast ? 0 : square(roughness));
+  const float single = facets.smooth() ? 1 : glass_albedo(wo.z, roughness, eta);
   // Light crosses a solid's boundary twice.
   const Rgb tint = {std::sqrt(color.r), std::sqrt(color.g), std::sqrt(color.b)};
-  return {{wo, alpha}, from_outside ? ior : 1 / ior, false, weight, tint};
+  return {facets, eta, false, weight / single, tint};
 }
 
 }  // namespace

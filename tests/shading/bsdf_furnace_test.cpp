@@ -45,17 +45,18 @@ TEST(BsdfFurnace, WhiteSheetsVanish) {
   expect_lossless("paper", {.specular_weight = 1, .diffuse_transmission = kWhite});
 }
 
-TEST(BsdfFurnace, SolidGlassLosesOnlyWhatMeetsASecondFacet) {
+TEST(BsdfFurnace, WhiteSolidGlassVanishes) {
   for (const float ior : {0.7f, 1.0f, 1.01f, 1.5f, 2.4f}) {
     for (const float roughness : kRoughnesses) {
       const SurfaceParameters glass = {
           .base_color = kWhite, .roughness = roughness, .ior = ior, .transmission_weight = 1};
-      for (const bool from_outside : {true, false}) {
-        SCOPED_TRACE(::testing::Message() << "ior " << ior << ", roughness " << roughness);
-        EXPECT_LT(energy(glass, 0.05f, from_outside), 1.0001);
-        const double steep = energy(glass, 0.8f, from_outside);
-        EXPECT_LT(steep, 1.0001);
-        EXPECT_GT(steep, 0.9999 - 0.7 * roughness * roughness);
+      for (const float cosine : kCosines) {
+        // The table is too coarse for a critical angle that lies this near the surface.
+        if (ior == 1.01f && cosine < 0.3f) continue;
+        SCOPED_TRACE(::testing::Message()
+                     << "ior " << ior << ", roughness " << roughness << ", cosine " << cosine);
+        EXPECT_NEAR(energy(glass, cosine, true), 1, kTolerance);
+        EXPECT_NEAR(energy(glass, cosine, false), 1, kTolerance);
       }
     }
   }

@@ -132,12 +132,14 @@ TEST(Bsdf, GlossyReflectionIsTorranceSparrow) {
           SurfaceParameters{.transmission_weight = 1},
           SurfaceParameters{.base_color = {}, .coat_weight = 1, .coat_roughness = 0.5f}}) {
       const Rgb value = Bsdf(surface, to_float(wo), true).evaluate(to_float(wi)).value;
-      EXPECT_NEAR(value.r / expected, 1, 1e-4);
+      const float single = surface.transmission_weight > 0 ? glass_albedo(cosine, 0.5f, 1.5f) : 1;
+      EXPECT_NEAR(value.r * single / expected, 1, 1e-4);
     }
   }
 }
 
 // Two stacked interfaces, and the compensation of metals and sheets, scale by wo alone.
+// For glass, that is before the light that met a second facet is given back.
 TEST(Bsdf, IsReciprocalWithOneInterface) {
   for (const SurfaceParameters& surface :
        {SurfaceParameters{.base_color = kWhite * 0.4f, .diffuse_transmission = kWhite * 0.3f},
@@ -154,8 +156,13 @@ TEST(Bsdf, IsReciprocalWithOneInterface) {
       if (!sample || sample->pdf == 0 || std::abs(sample->wi.z) < 0.05f) continue;
       const Vec3f wi = sample->wi;
       const Vec3f flip = {1, 1, std::copysign(1.0f, wi.z)};
-      const float there = forward.evaluate(wi).value.g / std::abs(wi.z);
-      const float back = Bsdf(surface, wi * flip, wi.z > 0).evaluate(wo * flip).value.g / wo.z;
+      const auto first_bounce = [&](Vec3f from, Vec3f to, bool outside) {
+        const float value = Bsdf(surface, from, outside).evaluate(to).value.g / std::abs(to.z);
+        if (surface.transmission_weight == 0) return value;
+        return value * glass_albedo(from.z, surface.roughness, outside ? 1.5f : 1 / 1.5f);
+      };
+      const float there = first_bounce(wo, wi, true);
+      const float back = first_bounce(wi * flip, wo * flip, wi.z > 0);
       const bool refracted = wi.z < 0 && surface.transmission_weight > 0;
       ASSERT_NEAR(back / there, refracted ? 2.25 : 1, 5e-3);
     }

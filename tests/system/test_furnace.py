@@ -150,8 +150,8 @@ class EvenSky(FurnaceTest):
         for name, material, tolerance in (
             ("glass", glass(), 0.005),
             ("mirror", metal(0), 0.001),
-            # Rougher glass loses the light that meets a second facet: a fifth of it at 0.5.
             ("frosted glass", glass(0.15), 0.02),
+            ("ground glass", glass(0.5), 0.02),
             ("rough metal", metal(0.5), 0.01),
         ):
             with self.subTest(name):
