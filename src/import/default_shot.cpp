@@ -1,6 +1,7 @@
 #include "import/default_shot.h"
 
 #include "base/elementary.h"
+#include "geometry/slab.h"
 
 namespace ferry {
 namespace {
@@ -45,6 +46,21 @@ void frame(Shot& shot, const SceneDescription& scene) {
                  .exposure = shot.camera.exposure};
 }
 
+// Files give a camera only a direction. A point in the midst of what it sees keeps that in view
+// when a shot moves the camera and says no more.
+void move_look_at_into_scene(CameraSettings& camera, const SceneDescription& scene) {
+  const Box bounds = world_bounds(scene.whole);
+  const Vec3d forward = normalize(camera.look_at - camera.position);
+  const Ray axis{to_float(camera.position - scene.origin), to_float(forward)};
+  const Interval inside = SlabRay(axis).cross(bounds);
+  const double distance = inside.empty() ? length(to_double(bounds.center() - axis.origin))
+                                         : (double{inside.near} + inside.far) / 2;
+  // Any nearer, and rounding would turn the camera.
+  if (distance > 0x1p-24 * length(camera.position)) {
+    camera.look_at = camera.position + forward * distance;
+  }
+}
+
 // The lights follow the camera, so that what is seen is lit whichever way is up. They are broad,
 // which gives metal something to reflect and makes no fireflies, and all are out of view.
 std::vector<Light> studio_lights(const CameraSettings& camera) {
@@ -85,7 +101,9 @@ Shot complete_shot(ImportedShot imported, const SceneDescription& scene, const s
                    Warnings& warnings) {
   const bool is_lit = !imported.shot.lights.empty() || is_lit_by_emitters(imported, scene.whole);
   Shot shot = std::move(imported.shot);
-  if (!imported.has_camera) {
+  if (imported.has_camera) {
+    move_look_at_into_scene(shot.camera, scene);
+  } else {
     frame(shot, scene);
     warnings.warn(file, "there is no camera, so a default one looks at the whole scene");
   }

@@ -6,7 +6,8 @@
 namespace ferry {
 
 // Gives a shot that has no camera one that sees the whole scene, and a scene with no light to
-// see by a sky and two soft lamps, each with a warning. Up is taken to be +y.
+// see by a sky and two soft lamps, each with a warning. Up is taken to be +y. A camera that
+// was imported keeps its direction, and gets a `look_at` within the scene.
 Shot complete_shot(ImportedShot imported, const SceneDescription& scene, const std::string& file,
                    Warnings& warnings);
 

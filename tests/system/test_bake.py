@@ -120,6 +120,13 @@ class Defaults(BakeTest):
         self.assertEqual(covered.sum(), covered[1:-1, 1:-1].sum())
         self.assertTrue(0.2 < image.luminance[covered].mean() < 0.9)
 
+    def test_a_camera_that_is_only_moved_still_faces_the_scene(self):
+        self.scene("a.pbrt")
+        self.write("moved.json", json.dumps({"camera": {"position": [7, 4, 0]}}))
+        options = ("--shot", "moved.json", "--resolution", "9x9", "--spp", 4)
+        self.ferry("render", "a.pbrt", "-o", "a.exr", *options)
+        self.assertEqual(read_exr(self.folder / "a.exr")["A"][4, 4], 1)
+
     def test_a_baked_emitter_counts_as_a_light(self):
         self.scene("a.pbrt", 'AreaLightSource "diffuse"')
         self.assertNotIn("no light", self.ferry("bake", "a.pbrt", "-o", "out").stderr)
