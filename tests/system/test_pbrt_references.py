@@ -5,6 +5,7 @@ from made_scenes import MadeSceneTest
 
 LUMINANCE = (0.2126, 0.7152, 0.0722)
 BLOCK = 16
+BOUNCES = 8  # The references were made with this many, whatever the scenes ask for.
 
 
 def read_pfm(path):
@@ -37,7 +38,8 @@ class References(MadeSceneTest):
         reference = read_pfm(self.sample_scene(f"{name}/pbrt-reference.pfm"))
         height, width, _ = reference.shape
         scene = self.sample_scene(f"{name}/scene-v4.pbrt")
-        image = self.render(scene, "--resolution", f"{width}x{height}", "--spp", samples)
+        options = ("--resolution", f"{width}x{height}", "--spp", samples, "--bounces", BOUNCES)
+        image = self.render(scene, *options)
 
         ratio = image.luminance.mean() / (reference @ LUMINANCE).mean()
         differences = block_differences(image.rgb, reference)
