@@ -194,8 +194,7 @@ std::optional<Scatter> shade_triangle(const Frame& frame, const PathRay& path, c
   // The side of a square as large as the cone's ellipse on the surface.
   const float width = (path.cone_width.value() + path.cone_spread.value() * hit.distance) /
                       std::sqrt(max(std::abs(facing), 0x1p-8f));
-  // Light sampling reads emission at its finest, so a ray that competes with it must too.
-  const bool competes = path.pdf.value() > 0;
+  const bool competes = path.pdf.value() > 0;  // With light sampling.
   const std::optional<TexturedSurface> textured =
       apply_textures(*frame.scene, surface, width, !competes, texels);
   if (!textured) return std::nullopt;

@@ -28,6 +28,18 @@ Vec3f normal_mapped(Vec3f normal, const ImageGradients& image, Rgb texel, float 
   return normalize_or(normal * (2 * texel.b - 1) + tilt, normal);
 }
 
+// How much of the ray's footprint one lookup averages.
+float footprint_share(TextureTarget target, bool is_sharp) {
+  switch (target) {
+    // Light sampling reads emission at its finest, so a ray that competes with it must too.
+    case TextureTarget::kEmission: return is_sharp ? 1 : 0;
+    // The mean of many slopes is flat, and does not shade as they do. See journal/textures.md.
+    case TextureTarget::kNormal:
+    case TextureTarget::kBump: return is_sharp ? 0.25f : 1;
+    default: return 1;
+  }
+}
+
 void apply(const TextureBinding& binding, const TexelPatch& patch, const Surface& surface,
            TexturedSurface& result) {
   SurfaceParameters& p = result.parameters;
@@ -72,15 +84,14 @@ std::optional<TexelPatch> look_up(const SceneIndex& scene, const TextureBinding&
 }
 
 std::optional<TexturedSurface> apply_textures(const SceneIndex& scene, const Surface& surface,
-                                              float width, bool blur_emission,
-                                              TexelSource& source) {
+                                              float width, bool is_sharp, TexelSource& source) {
   TexturedSurface result{*surface.parameters, surface.smooth_normal};
   if (surface.bindings.empty()) return result;
   const float footprint = width * std::sqrt(length(cross(surface.u_gradient, surface.v_gradient)));
   bool complete = true;
   for (const TextureBinding& binding : surface.bindings) {
-    const bool sharp = binding.target == TextureTarget::kEmission && !blur_emission;
-    if (const auto patch = look_up(scene, binding, surface.uv, sharp ? 0 : footprint, source)) {
+    const float covered = footprint * footprint_share(binding.target, is_sharp);
+    if (const auto patch = look_up(scene, binding, surface.uv, covered, source)) {
       apply(binding, *patch, surface, result);
     } else {
       complete = false;

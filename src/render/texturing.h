@@ -25,9 +25,10 @@ struct TexturedSurface {
   Vec3f normal;  // For shading; outside.
 };
 
-// `width` is how much of the surface the ray's cone covers. If a page is missing, the result is
-// nothing, but every other page has still been asked for.
+// `width` is how much of the surface the ray's cone covers. A sharp ray comes straight from the
+// camera or a mirror. If a page is missing, the result is nothing, but every other page has still
+// been asked for.
 std::optional<TexturedSurface> apply_textures(const SceneIndex& scene, const Surface& surface,
-                                              float width, bool blur_emission, TexelSource& source);
+                                              float width, bool is_sharp, TexelSource& source);
 
 }  // namespace ferry

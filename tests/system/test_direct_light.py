@@ -196,10 +196,9 @@ class ShadingNormals(FloorTest):
                 scene = Gltf().add(shape, lambert(ALBEDO), scale(-2, 1, 3), instanced=instanced)
                 self.assert_normal(scene, numpy.array([-0.2, 1, 0.3]))
 
-    def test_a_bump_map_leans_downhill(self):
-        u, v = numpy.meshgrid(*2 * [(numpy.arange(64) + 0.5) / 64])
-        # In pbrt, v runs up the image. Here u runs along 4 units of +x, and v along 8 of +z.
-        heights = (0.8 * u + 2.4 * (1 - v)).astype(numpy.float32)[:, :, None]
+    def bumpy_floor(self, heights):
+        """In pbrt, v runs up the image. Here u runs along 4 units of +x, and v along 8 of +z."""
+        heights = heights.astype(numpy.float32)[:, :, None]
         self.assertTrue(OpenImageIO.ImageBuf(heights).write(str(self.folder / "heights.exr")))
         scene = f"""WorldBegin
             Texture "heights" "float" "imagemap" "string filename" "heights.exr"
@@ -207,4 +206,15 @@ class ShadingNormals(FloorTest):
                 "texture displacement" "heights"
             Shape "trianglemesh" "point3 P" [-2 0 -4  2 0 -4  2 0 4  -2 0 4]
                 "point2 uv" [0 0  1 0  1 1  0 1] "integer indices" [0 2 1  0 3 2]"""
-        self.assert_normal(self.write("bump.pbrt", scene), numpy.array([-0.2, 1, -0.3]))
+        return self.write("bump.pbrt", scene)
+
+    def test_a_bump_map_leans_downhill(self):
+        u, v = numpy.meshgrid(*2 * [(numpy.arange(64) + 0.5) / 64])
+        self.assert_normal(self.bumpy_floor(0.8 * u + 2.4 * (1 - v)), numpy.array([-0.2, 1, -0.3]))
+
+    def test_ridges_as_fine_as_the_pixels_keep_their_slopes(self):
+        # Each flank is at 45 degrees, and three quarters of a pixel wide.
+        ridges = numpy.tile(abs((numpy.arange(512) + 0.5) % 16 - 8) * 4 / 512, (1024, 1))
+        sun = {"type": "distant", "direction": -UP, "irradiance": 1}
+        irradiance = self.irradiance(self.bumpy_floor(ridges), sun)
+        self.assertAlmostEqual(irradiance.mean(), math.sqrt(0.5), delta=0.1)
