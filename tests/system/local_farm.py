@@ -1,6 +1,7 @@
 """A farm of real processes on this machine, for tests and benchmarks. It needs only the standard
 library."""
 
+import contextlib
 import json
 import os
 import pathlib
@@ -98,12 +99,27 @@ class LocalFarm:
         wait_until(is_dead, f"the death of {process['name']}")
 
     def restart(self, process):
+        """In its cgroup, if it has one."""
+
+        def join_cgroup():
+            if process.get("cgroup"):
+                pathlib.Path(process["cgroup"], "cgroup.procs").write_text("0")
+
         with open(process["log"], "a") as log:
-            started = subprocess.Popen(
-                process["command"], stdin=subprocess.DEVNULL, stdout=log, stderr=log
-            )
+            streams = {"stdin": subprocess.DEVNULL, "stdout": log, "stderr": log}
+            started = subprocess.Popen(process["command"], preexec_fn=join_cgroup, **streams)
         self.restarted.append(started)
         process["pid"] = started.pid
+
+    def cpu_seconds(self):
+        """For each worker that is alive, what it has used since it started."""
+        used = {}
+        for worker in self.processes("worker"):
+            with contextlib.suppress(OSError):
+                stat = pathlib.Path(f"/proc/{worker['pid']}/stat").read_text()
+                user, system = stat.rpartition(")")[2].split()[11:13]
+                used[worker["name"]] = (int(user) + int(system)) / os.sysconf("SC_CLK_TCK")
+        return used
 
     def cgroup_figures(self):
         """For each worker of a farm with --cgroup: its peak in bytes, and its OOM kills."""

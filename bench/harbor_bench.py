@@ -1,0 +1,225 @@
+"""What the farm's benchmarks share: the named sizes, the reference images, and a farm that holds
+the harbor."""
+
+import argparse
+import contextlib
+import dataclasses
+import json
+import pathlib
+import random
+import shutil
+import signal
+import subprocess
+import sys
+import tempfile
+import time
+
+ROOT = pathlib.Path(__file__).resolve().parents[1]
+sys.path.append(str(ROOT / "tests/system"))
+
+from local_farm import LocalFarm, wait_until  # noqa: E402
+
+SETTINGS = ("harbor", "triangles", "workers", "worker_threads", "worker_memory", "resolution", "spp")
+SIZES = {
+    "small": ("2GB", "20M", 16, 1, "192MB", "960x540", 64),
+    "standard": ("20GB", "100M", 32, 1, "512MB", "1920x1080", 64),
+    "thousand": ("20GB", "100M", 1000, 1, "96MB", "1920x1080", 16),
+    "large": ("100GB", "500M", 400, 1, "1GB", "3840x2160", 256),
+    "studio": ("1.5TB", "2G", 400, 4, "16GB", "3840x2160", 256),
+}
+SHOTS = ("waterfront", "aerial", "street", "market")
+SHOT_HELP = f"one of {', '.join(SHOTS)}, then any of ,resolution=WxH ,spp=N ,bounces=N ,fov=DEGREES"
+CROP_SIDE = 48
+# A worker that uses less of a core than this is neither copying nor checking its disk.
+IDLE_LOAD = 0.04
+
+
+def make_parser(description):
+    parser = argparse.ArgumentParser(description=description)
+    add = parser.add_argument
+    add("size", choices=SIZES)
+    for setting in SETTINGS:
+        add("--" + setting.replace("_", "-"), help="in place of the size's own")
+    add("--bounces", type=int, default=8)
+    add("--replicas", choices=("on", "off"), default="on")
+    add("--no-cgroup", action="store_true", help="do not have the kernel enforce the caps")
+    add("--crops", type=int, default=0, help="check this many random crops, not the whole frame")
+    add("--threads", help="for the reference (default: one a core)")
+    add("--json", type=pathlib.Path, help="write all the figures here")
+    add("--work", help="where the temporary folder goes; it needs twice the harbor's size")
+    add("--keep", type=pathlib.Path, help="work here, reusing and leaving the references and farm")
+    add("--logs", type=pathlib.Path, help="keep the farm's logs here")
+    add("--ferry", type=pathlib.Path, default=ROOT / "build/ferry")
+    return parser
+
+
+def parse_options(parser):
+    options = parser.parse_args()
+    for setting, value in zip(SETTINGS, SIZES[options.size]):
+        setattr(options, setting, getattr(options, setting) or value)
+    return options
+
+
+@dataclasses.dataclass(frozen=True)
+class Frame:
+    shot: str
+    resolution: str
+    spp: int
+    bounces: int
+    fov: float | None = None
+
+    @staticmethod
+    def parse(text, options):
+        shot, *changes = text.split(",")
+        frame = Frame(shot, options.resolution, options.spp, options.bounces)
+        with contextlib.suppress(TypeError, ValueError):
+            if shot in SHOTS:
+                return dataclasses.replace(frame, **dict(change.split("=") for change in changes))
+        raise RuntimeError(f"'{text}' is not {SHOT_HELP}")
+
+    def __str__(self):
+        fov = f"-fov{self.fov}" if self.fov else ""
+        return f"{self.shot}{fov}-{self.resolution}x{self.spp}-b{self.bounces}"
+
+
+class Bench:
+    def __init__(self, options, folder):
+        self.options = options
+        self.folder = folder
+        self.scene = f"bench-{options.size}"
+        self.recipe = ("harbor", "--size", options.harbor, "--triangles", options.triangles)
+        self.threads = ("--threads", options.threads) if options.threads else ()
+        self.settings = {key: getattr(options, key) for key in ("size", *SETTINGS, "replicas")}
+
+    def ferry(self, *arguments):
+        """Returns the standard output."""
+        command = [self.options.ferry.resolve(), *map(str, arguments)]
+        return subprocess.run(command, stdout=subprocess.PIPE, text=True, check=True).stdout
+
+    def status(self, farm, *job):
+        return json.loads(self.ferry("status", *job, "--json", "--farm", farm))
+
+    def shot_options(self, frame):
+        shot = self.folder / f"{frame}.shot.json" if frame.fov else frame.shot
+        size = ("--resolution", frame.resolution, "--spp", frame.spp, "--bounces", frame.bounces)
+        return ("--shot", shot, *size)
+
+    def deliver(self, image, *arguments):
+        """Runs a command that writes an image, and returns its --stats."""
+        stats = self.folder / "stats.json"
+        self.ferry(*arguments, "-o", self.folder / image, "--stats", stats)
+        return json.loads(stats.read_text())
+
+    def take_references(self, frames):
+        """Returns the --stats of each frame. The scene is generated only if one is not there."""
+        records = {frame: self.folder / f"{frame}.crops{self.options.crops}.json" for frame in frames}
+        if missing := [frame for frame, record in records.items() if not record.exists()]:
+            scene = self.folder / "harbor"
+            try:
+                self.ferry("generate", *self.recipe, "-o", scene, *self.threads)
+                for frame in missing:
+                    records[frame].write_text(json.dumps(self.take_reference(scene, frame)))
+            finally:
+                shutil.rmtree(scene, ignore_errors=True)
+        self.references = {frame: json.loads(file.read_text()) for frame, file in records.items()}
+        return {str(frame): record["stats"] for frame, record in self.references.items()}
+
+    def take_reference(self, scene, frame):
+        if frame.fov:
+            shot = json.loads(self.ferry("info", scene, "--shot", frame.shot))
+            shot["camera"]["fov"] = float(frame.fov)
+            (self.folder / f"{frame}.shot.json").write_text(json.dumps(shot))
+        render = ("render", scene, *self.shot_options(frame), *self.threads)
+        crops = [random_crop(frame) for _ in range(self.options.crops)]
+        for index, crop in enumerate(crops):
+            self.deliver(f"{frame}-{index}.exr", *render, "--crop", ",".join(map(str, crop)))
+        return {"crops": crops, "stats": {} if crops else self.deliver(f"{frame}.exr", *render)}
+
+    def receive(self, frame, *command):
+        """Returns the --stats of a `submit` or `wait`, and whether its image is the reference's."""
+        return self.deliver("farm.exr", *command) | {"same_bits": self.equals_reference(frame)}
+
+    def equals_reference(self, frame):
+        image, crops = self.folder / "farm.exr", self.references[frame]["crops"]
+        if not crops:
+            diff = [self.options.ferry.resolve(), "diff", self.folder / f"{frame}.exr", image]
+            return subprocess.run(diff, stdout=sys.stderr).returncode == 0
+        from harness import read_exr  # Only this needs numpy and OpenImageIO.
+
+        whole = read_exr(image)
+        return all(
+            whole[name][y0:y1, x0:x1].tobytes() == values.tobytes()
+            for index, (x0, y0, x1, y1) in enumerate(crops)
+            for name, values in read_exr(self.folder / f"{frame}-{index}.exr").channels.items()
+        )
+
+    def generate_on(self, farm):
+        """Returns the seconds that it took, or None if a kept farm has all of it already."""
+        scenes = self.status(farm)["scenes"] if self.options.keep else []
+        if any(s["name"] == self.scene and s["held"] and not s["lost_regions"] for s in scenes):
+            return None
+        start = time.monotonic()
+        self.ferry("generate", *self.recipe, "--farm", farm, "--name", self.scene)
+        return time.monotonic() - start
+
+    @contextlib.contextmanager
+    def local_farm(self):
+        options = self.options
+        with LocalFarm(options.ferry.resolve(), self.folder / "farm") as farm:
+            try:
+                farm.up(
+                    *("--workers", options.workers, "--worker-threads", options.worker_threads),
+                    *("--worker-memory", options.worker_memory, "--replicas", options.replicas),
+                    *(() if options.no_cgroup else ("--cgroup",)),
+                )
+                for job in self.status(farm.file)["jobs"]:
+                    if job["state"] in ("queued", "running", "paused"):
+                        self.ferry("cancel", job["job"], "--farm", farm.file)
+                self.settle(farm)
+                yield farm
+            finally:
+                if options.logs:
+                    with contextlib.suppress(FileNotFoundError):
+                        shutil.copytree(farm.folder / "logs", options.logs, dirs_exist_ok=True)
+
+    def settle(self, farm):
+        """Waits until a local farm has every worker and every copy, and is doing nothing."""
+
+        def is_whole_and_quiet():
+            before = farm.cpu_seconds()
+            time.sleep(2)
+            busiest = max(used - before[name] for name, used in farm.cpu_seconds().items())
+            status = self.status(farm.file)
+            return (
+                busiest < 2 * IDLE_LOAD
+                and all(worker["up"] and not worker["trouble"] for worker in status["workers"])
+                and not any(s["held"] and s["regions_short_of_copies"] for s in status["scenes"])
+            )
+
+        wait_until(is_whole_and_quiet, "the farm to be whole and quiet", seconds=900)
+
+
+def random_crop(frame):
+    width, height = map(int, frame.resolution.split("x"))
+    x, y = (random.randint(0, max(0, side - CROP_SIDE)) for side in (width, height))
+    return x, y, min(x + CROP_SIDE, width), min(y + CROP_SIDE, height)
+
+
+def run(options, measure, report):
+    """`measure(bench)` returns the figures, and `report(figures)` prints them and says if they pass."""
+    signal.signal(signal.SIGTERM, lambda *_: sys.exit(1))
+    if options.keep:
+        options.keep.mkdir(parents=True, exist_ok=True)
+        place = contextlib.nullcontext(options.keep.resolve())
+    else:
+        place = tempfile.TemporaryDirectory(prefix="ferry-bench-", dir=options.work)
+    try:
+        with place as folder:
+            bench = Bench(options, pathlib.Path(folder))
+            figures = {"settings": bench.settings} | measure(bench)
+    except (subprocess.CalledProcessError, RuntimeError) as error:
+        sys.exit(str(error))
+    if options.json:
+        options.json.write_text(json.dumps(figures, indent=2) + "\n")
+    print("\n" + ", ".join(f"{key} {value}" for key, value in figures["settings"].items()))
+    sys.exit(0 if report(figures) else 1)
