@@ -116,7 +116,7 @@ class Refusals(FarmTest, MadeSceneTest):
         self.assert_fails([*submit, "--resolution", "64x36", "--crop", "0,0,65,1"], "crop", "64")
         self.assert_fails([*submit, "--shot", self.write_shot(spp=0)], "shot.json", "spp")
         self.assert_fails(["submit", "castle", "-o", "out.exr"], "castle")
-        self.assert_fails(["submit", "harbor", "-o", "nowhere/out.exr"], "nowhere")
+        self.assert_fails(["submit", "harbor", "-o", "nowhere/out.exr"], "nowhere", expect=1)
 
         write_exr(self.folder / "sky.exr", {name: numpy.ones((2048, 4096)) for name in "RGB"})
         shot = self.write_shot(lights=[{"type": "environment", "image": "sky.exr"}])
