@@ -118,7 +118,6 @@ void Artist::hear(const Exchange& exchange) {
   } else {
     wanted_.clear();
     if (phase_ > Phase::kWatch) phase_ = Phase::kWatch;
-    if (phase_ == Phase::kSubmit && order_.job == 0 && has_lost_blobs()) phase_ = Phase::kPush;
   }
   const bool hurries = exchange.is_ok() && (was_upload || phase_ != Phase::kWatch) &&
                        !(phase_ == Phase::kPush && wanted_.empty());

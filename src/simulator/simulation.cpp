@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "protocol/memory_budget.h"
+#include "protocol/ray_batch.h"
 #include "simulator/artist.h"
 #include "simulator/promises/promise.h"
 
@@ -11,7 +12,7 @@ namespace {
 
 constexpr Duration kInspectionPeriod = 250ms;
 constexpr Duration kTimeToForm = 20s;
-constexpr Duration kLongestStall = 120s;  // With no count rising, and no artist finishing.
+constexpr Duration kLongestStall = 120s;
 constexpr Duration kTimeToRepair = 180s;
 
 class Simulation {
@@ -52,6 +53,7 @@ class Simulation {
     pass(scenario_.storm);
 
     nemesis_.heal();
+    useful_rays_.clear();
     for (Artist& artist : artists_) artist.settle_down();
     while (!unsatisfied_artist().empty()) {
       await(kLongestStall, [this, before = progress()] {
@@ -138,10 +140,19 @@ class Simulation {
     sightings_.note(Sighting::kHarbor,
                     exchange.request.has_generate() && exchange.response.scene().held());
     if (job == nullptr) return;
+    note_useful_rays(*job, exchange.order->shot);
     sightings_.note(Sighting::kHop, job->counters().hops() > 0);
     sightings_.note(Sighting::kFetchedPage, job->counters().texture_bytes() > 0);
     sightings_.note(Sighting::kRetry, job->counters().retried_paths() > 0);
     sightings_.note(Sighting::kShedding, job->counters().shed_paths() > 0);
+  }
+
+  void note_useful_rays(const pb::JobInfo& job, const Shot& shot) {
+    const pb::JobCounters& counters = job.counters();
+    const auto rays = static_cast<int64_t>(counters.rays() -
+                                           counters.retried_paths() * path_credit(0, shot.bounces));
+    int64_t& most = useful_rays_.try_emplace(job.job(), rays).first->second;
+    if (rays > std::exchange(most, max(most, rays))) ++new_highs_;
   }
 
   std::string missing_workers() {
@@ -150,8 +161,11 @@ class Simulation {
     return up == all ? "" : fmt::format("{} of {} workers are up. ", up, all);
   }
 
+  // It rises when an artist finishes, a count rises, or rays are traced that have not been thrown
+  // away. So it cannot rise for ever.
   double progress() const {
     double sum = static_cast<double>(std::ranges::count_if(artists_, &Artist::is_satisfied));
+    sum += static_cast<double>(new_highs_);
     for (const pb::JobInfo& job : status_.jobs()) sum += job.progress();
     return sum;
   }
@@ -185,7 +199,9 @@ class Simulation {
   Farm farm_;
   Nemesis nemesis_;
   Client operator_;
-  pb::FarmInfo status_;  // As the operator last saw it.
+  pb::FarmInfo status_;                      // As the operator last saw it.
+  std::map<uint32_t, int64_t> useful_rays_;  // The most that each job has shown since the healing.
+  uint64_t new_highs_ = 0;
   std::deque<Order> orders_;
   std::deque<Artist> artists_;
   std::vector<std::unique_ptr<Promise>> promises_;

@@ -28,6 +28,7 @@ class RayPlane {
   void on_worker_lost();
 
   const Pace& pace() const { return pace_; }
+  uint64_t queued_bytes() const { return inbox_.memory(); }
 
  private:
   void deliver(const Run& run);

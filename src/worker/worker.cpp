@@ -42,6 +42,8 @@ class Worker::Parts {
     });
   }
 
+  const RayPlane& rays() const { return rays_; }
+
  private:
   void serve(pb::Request request, Endpoint::Respond respond) {
     switch (request.call_case()) {
@@ -193,5 +195,7 @@ Worker::Worker(WorkerOptions options, Runtime& runtime, Transport& transport, Di
     : parts_(std::make_unique<Parts>(std::move(options), runtime, transport, disk)) {}
 
 Worker::~Worker() = default;
+
+uint64_t Worker::queued_ray_bytes() const { return parts_->rays().queued_bytes(); }
 
 }  // namespace ferry

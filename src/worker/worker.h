@@ -26,6 +26,9 @@ class Worker {
   Worker(WorkerOptions options, Runtime& runtime, Transport& transport, Disk& disk);
   ~Worker();
 
+  // What the rays that wait for a thread take. It is never more than MemoryBudget::rays.
+  uint64_t queued_ray_bytes() const;
+
  private:
   class Parts;
   std::unique_ptr<Parts> parts_;

@@ -1,5 +1,6 @@
 #include <algorithm>
 
+#include "protocol/memory_budget.h"
 #include "simulator/promises/promise.h"
 
 namespace ferry::simulator {
@@ -21,6 +22,15 @@ class Admission final : public Promise {
         Sighting::kRefusal,
         exchange.request.has_submit() && response.status() == pb::ApiResponse::REFUSED_FOR_NOW);
     if (const pb::JobInfo* job = exchange.job()) check_state(exchange, *job);
+  }
+
+  void inspect() override {
+    for (const Machine& machine : truth_.farm.machines()) {
+      if (!machine.running || !machine.running->worker) continue;
+      const uint64_t queued = machine.running->worker->queued_ray_bytes();
+      if (queued > MemoryBudget(truth_.scenario.memory, machine.hardware.threads).rays)
+        throw Violation("{} has {} of rays waiting", machine.name, format_size(queued));
+    }
   }
 
  private:

@@ -13,16 +13,9 @@ class Pauses final : public Promise {
   using Promise::Promise;
 
   void inspect() override {
-    const Farm& farm = truth_.farm;
     for (const Order& order : truth_.orders) {
-      const auto watched = watched_.find(order.key);
-      if (watched == watched_.end()) continue;
-      const auto is_at_hand = [&](const BlobId& id) { return farm.is_at_hand(Ledger::blob(id)); };
-      const auto seems_so = [&](const auto& region) { return farm.seems_at_hand(region.blob); };
-      if (!std::ranges::all_of(order.blobs(), is_at_hand))
-        watched->second.last_lacked_a_blob = truth_.timeline.now();
-      if (std::ranges::all_of(order.scene.index->regions(), seems_so))
-        watched->second.last_had_regions = truth_.timeline.now();
+      if (const auto watched = watched_.find(order.key); watched != watched_.end())
+        look_for_copies(order, watched->second);
     }
   }
 
@@ -31,6 +24,7 @@ class Pauses final : public Promise {
     if (job == nullptr) return;
     const Time now = truth_.timeline.now();
     Watch& watch = watched_.try_emplace(exchange.order->key, Watch{now, now}).first->second;
+    look_for_copies(*exchange.order, watch);
     const bool paused = job->state() == pb::JobInfo::PAUSED;
     truth_.sightings.note(Sighting::kPause, paused);
     truth_.sightings.note(Sighting::kResumption,
@@ -59,6 +53,16 @@ class Pauses final : public Promise {
     Time last_had_regions;
     bool was_paused = false;
   };
+
+  void look_for_copies(const Order& order, Watch& watch) const {
+    const Farm& farm = truth_.farm;
+    const auto is_at_hand = [&](const BlobId& id) { return farm.is_at_hand(Ledger::blob(id)); };
+    const auto seems_so = [&](const auto& region) { return farm.seems_at_hand(region.blob); };
+    if (!std::ranges::all_of(order.blobs(), is_at_hand))
+      watch.last_lacked_a_blob = truth_.timeline.now();
+    if (std::ranges::all_of(order.scene.index->regions(), seems_so))
+      watch.last_had_regions = truth_.timeline.now();
+  }
 
   std::map<std::string, Watch> watched_;  // By the key of each job that has not ended.
 };
