@@ -123,6 +123,9 @@ void BlobStore::doubt(const BlobId& id) const {
   if (auto entry = listed_.extract(id)) {
     doubted_.insert(std::move(entry));
     ++changes_;
+    // Damage comes in clusters. Found only by rays, it would pause a job once for each blob.
+    if (!unread_.empty()) return;
+    for (const auto& other : listed_) unread_.insert(other.first);
   }
 }
 

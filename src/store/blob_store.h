@@ -32,7 +32,8 @@ class BlobStore final : public BlobSource, public BlobSink {
   // Chunks must come in order. The last one checks the whole, and commits it.
   void write_chunk(const BlobId& id, uint64_t size, uint64_t offset, ByteView chunk);
 
-  // Stops listing a blob that looks damaged, until `scrub` has read all of it.
+  // Stops listing a blob that looks damaged, until `scrub` has read all of it. The rest are then
+  // scrubbed too.
   void doubt(const BlobId& id) const;
   // Checks one blob that is in doubt, or has not been read since the start: it lists it or deletes
   // it. False if there was none.

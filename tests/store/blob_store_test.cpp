@@ -75,6 +75,17 @@ TEST_F(BlobStoreTest, UnlistsADamagedBlobAtOnceAndTakesANewCopy) {
   EXPECT_EQ(store.read(id), blob);
 }
 
+TEST_F(BlobStoreTest, LooksAtEveryBlobOnceOneIsFoundDamaged) {
+  const BlobId other = store.put(noise(100, 1));
+  store.put(blob);
+  disk.flip_bit(file_of(id), 1234);
+  disk.flip_bit(file_of(other), 12);
+  EXPECT_FALSE(store.scrub());
+  EXPECT_THROW(store.read(id), Failure);
+  while (store.scrub()) continue;
+  EXPECT_FALSE(store.has(other));
+}
+
 TEST_F(BlobStoreTest, ScrubsAwayWhatWasDamagedWhileItWasDown) {
   const BlobId sound = store.put(noise(10));
   store.put(blob);
