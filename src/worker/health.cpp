@@ -7,13 +7,14 @@ namespace {
 
 constexpr uint64_t kLeastFreeBytes = 8 * kMegabyte;
 constexpr Duration kWriteFailureMemory = 15s;
+constexpr size_t kTrialBytes = 4 * kKilobyte;
 constexpr Duration kPingPeriod = 250ms;
 constexpr Duration kPingPatience = 2s;
 constexpr size_t kWitnesses = 3;
 
 }  // namespace
 
-Health::Health(WorkerContext& context, const Disk& disk, const TileStore& tiles, const Pace& pace)
+Health::Health(WorkerContext& context, Disk& disk, const TileStore& tiles, const Pace& pace)
     : context_(context), disk_(disk), tiles_(tiles), pace_(pace), space_(disk.space()) {
   lifetime_.every(context.runtime, 1s, [this] { measure_disk(); });
   lifetime_.every(context.runtime, kPingPeriod, [this] { ping_suspects(); });
@@ -70,10 +71,25 @@ void Health::describe(pb::Heartbeat& heartbeat) {
   }
 }
 
+// A disk that has failed a write is tried with scraps, not with tiles, until it has stopped
+// failing.
 void Health::measure_disk() {
+  if (std::exchange(measuring_, true)) return;
+  const bool on_trial = context_.runtime.now() - last_write_failure_ < kWriteFailureMemory;
   context_.runtime.offload(
-      Runtime::Pool::kDisk, [&disk = disk_] { return disk.space(); },
-      [this](const Result<Disk::Space>& result) { space_ = result.value.value_or(space_); });
+      Runtime::Pool::kDisk,
+      [&disk = disk_, on_trial] {
+        if (on_trial) {
+          disk.write_at("trial/draft", 0, Bytes(kTrialBytes));
+          disk.commit("trial/draft", "trial/synced");
+        }
+        return disk.space();
+      },
+      [this, on_trial](const Result<Disk::Space>& result) {
+        measuring_ = false;
+        space_ = result.value.value_or(space_);
+        if (on_trial && !result.value) last_write_failure_ = context_.runtime.now();
+      });
 }
 
 }  // namespace ferry

@@ -11,7 +11,7 @@ namespace ferry {
 // and goes on pinging each until it answers.
 class Health {
  public:
-  Health(WorkerContext& context, const Disk& disk, const TileStore& tiles, const Pace& pace);
+  Health(WorkerContext& context, Disk& disk, const TileStore& tiles, const Pace& pace);
 
   void note_broken(const Address& peer);
   void suspect(WorkerNumber peer);
@@ -28,10 +28,11 @@ class Health {
   void measure_disk();
 
   WorkerContext& context_;
-  const Disk& disk_;
+  Disk& disk_;
   const TileStore& tiles_;
   const Pace& pace_;
   Disk::Space space_;
+  bool measuring_ = false;
   uint64_t write_failures_ = 0;
   Instant last_write_failure_;
   std::map<WorkerNumber, Suspect> suspects_;
