@@ -49,6 +49,8 @@ class TestRoster {
       const std::string name = fmt::format("worker-{}", heartbeats_.size());
       pb::Heartbeat& heartbeat = heartbeats_[static_cast<WorkerNumber>(heartbeats_.size())];
       heartbeat.set_free_bytes(kGigabyte);
+      heartbeat.set_term(1);
+      heartbeat.set_hears_leader(true);
       pb::WorkerRecord& worker = *heartbeat.mutable_worker();
       worker.set_name(name);
       worker.set_address(name);
