@@ -34,6 +34,9 @@ Scenario Scenario::draw(uint64_t seed) {
       .strikes_once = random.chance(0.15f),
   };
   if (scenario.generates_harbor) scenario.memory = 512 * kMegabyte;
+  // A turn takes as long however few its rays, and tiny windows make turns of one or two.
+  if (scenario.memory < kMegabyte)
+    scenario.compute_time = std::min<Duration>(scenario.compute_time, 20ms);
   const float share = pick({0.1f, 0.2f, 0.4f, 1.0f});
   for (size_t fault = 0; fault < kFaultNames.size(); ++fault)
     scenario.faults[fault] = random.chance(share);

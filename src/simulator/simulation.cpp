@@ -175,9 +175,11 @@ class Simulation {
     return artist == artists_.end() ? "" : artist->describe();
   }
 
-  // A blob with no copy at all is for an artist to push again, and so is a tile that needs it.
+  // A blob with no copy at all is for an artist to push again, and so is what needs it: the tiles
+  // traced from it, or all that an index names.
   std::string missing_copy() const {
     for (const Order& order : orders_) {
+      if (!farm_.survives(Ledger::blob(order.scene.index->id()))) continue;
       bool can_trace = true;
       for (const BlobId& id : order.blobs()) {
         can_trace = can_trace && farm_.survives(Ledger::blob(id));
