@@ -1,0 +1,243 @@
+"""The history checker can fail: each of its rules is shown a record that breaks it."""
+
+import hashlib
+import sys
+import unittest
+
+import numpy
+
+from harness import ROOT, FerryTest, read_exr
+
+sys.path.append(str(ROOT / "tools/history"))
+from rules import History, judge
+from tile_digests import digest_image
+
+ORDER = {"scene": "quay", "shot": "draft", "spp": 8}
+PAUSED = {"reason": "no copy of region 3, which was on w1", "lost_regions": [3]}
+
+
+def image(*counts):
+    tiles = [[count, f"{tile}/{count}" if count else ""] for tile, count in enumerate(counts)]
+    return {"window": [0, 0, 64, 32], "channels": ["R", "samples"], "tiles": tiles}
+
+
+class StatedReferences:
+    def scene_id(self, scene):
+        return f"id of {scene}"
+
+    def image(self, order):
+        return image(order["spp"], order["spp"])
+
+
+def event(kind, start, **fields):
+    return {"kind": kind, "start": start, "end": start + 0.5} | fields
+
+
+def call(verb, start, **fields):
+    outcome = {"ending": "exited", "exit": 0, "stdout": "", "stderr": ""}
+    return event("call", start, verb=verb, **outcome | fields)
+
+
+def submit(start, key, **fields):
+    return call("submit", start, key=key, artist="ann", order=ORDER, **{"detach": True} | fields)
+
+
+def status(start, job, state, *counts, **fields):
+    shown = {"state": state, "counts": list(counts), "least_samples": min(counts), "reason": ""}
+    shown |= {"artist": "ann", "scene": "id of quay", "samples": 8, "lost_regions": []}
+    return call("status", start, job=job, status=shown | fields)
+
+
+def listing(start, *jobs):
+    scene = {"name": "quay", "id": "id of quay", "held": True}
+    scene |= {"lost_regions": 0, "regions_short_of_copies": 0}
+    names = ("job", "state", "least_samples")
+    jobs = [dict(zip(names, job), artist="ann") for job in jobs]
+    return call("status", start, farm={"scenes": [scene], "jobs": jobs})
+
+
+def good_record():
+    """Job 1 lives through an outage. Job 2 is refused, then taken, then cancelled."""
+    return {
+        "push": call("push", 0, scene="quay"),
+        "killed": submit(1, "a", ending="killed", exit=-9),
+        "submit": submit(2, "a", job=1),
+        "repeat": submit(3, "a", job=1),
+        "refusal": submit(4, "b", exit=75, stderr="ferry: the queue is full"),
+        "other": submit(5, "b", job=2),
+        "preview": call("preview", 6, job=1, image=image(4, 0)),
+        "status": status(7, 1, "running", 4, 1),
+        "early listing": listing(8, (1, "running", 1)),
+        "cancel": call("cancel", 9, job=2, stderr="Job 2 is cancelled."),
+        "no image": call("wait", 10, job=2, exit=1, stderr="ferry: job 2 was cancelled"),
+        "outage": event("outage", 20, end=40, scene="quay", machines=["w1"]),
+        "unaware": status(34, 1, "running", 4, 4),
+        "paused": status(36, 1, "paused", 4, 4, **PAUSED),
+        "restored": event("restored", 41, end=80, scene="quay"),
+        "resumed": status(75, 1, "running", 4, 4),
+        "healed": event("healed", 90),
+        "done": status(91, 1, "done", 8, 8),
+        "wait": call("wait", 92, job=1, image=image(8, 8)),
+        "cancelled": status(93, 2, "cancelled", 0, 0),
+        "listing": listing(94, (1, "done", 8), (2, "cancelled", 0)),
+        "census": event("census", 95, short={}),
+        "end": event("end", 96),
+    }
+
+
+class Rules(unittest.TestCase):
+    processors = 1
+
+    def broken(self, edits):
+        """Edits map a path such as "status/status/state" to a new value, or to None to delete."""
+        record = good_record()
+        for path, value in edits.items():
+            *steps, last = [int(step) if step.isdigit() else step for step in path.split("/")]
+            place = record
+            for step in steps:
+                place = place[step]
+            if value is None:
+                del place[last]
+            else:
+                place[last] = value
+        events = [one | {"line": line} for line, one in enumerate(record.values(), 1)]
+        return {rule for rule, found in judge(History(events), StatedReferences()).items() if found}
+
+    def assert_breaks(self, rule, *doctorings):
+        for edits in doctorings:
+            with self.subTest(edits=edits):
+                self.assertIn(rule, self.broken(edits))
+
+    def test_what_the_promises_allow(self):
+        for edits in (
+            {},
+            {"overlapping": status(6.2, 1, "running", 1, 0)},
+            {"final": submit(92, "a", detach=False, image=image(8, 8))},
+            {"again": call("push", 35, scene="quay"), "paused": status(36, 1, "running", 4, 4)},
+            {"rescue": event("rescue", 91, scene="quay"), "loss": event("second loss", 50)},
+        ):
+            with self.subTest(edits=edits):
+                self.assertEqual(self.broken(edits), set())
+
+    def test_jobs_survive(self):
+        self.assert_breaks(
+            "jobs_survive",
+            {"status": call("status", 7, job=1, exit=2, stderr="ferry: the farm has no job 1")},
+            {"status/status/state": "failed"},
+            {"cancel": None},
+            {"status/status/artist": "bob"},
+            {"status/status/scene": "id of another"},
+        )
+
+    def test_jobs_complete(self):
+        stuck = {"wait": None, "loss": event("second loss", 50)}
+        self.assert_breaks(
+            "jobs_complete",
+            {"wait": None},
+            {"wait/start": 85},
+            {"end": None},
+            {"never": submit(91, "c", exit=75, stderr="ferry: the queue is full")},
+            stuck | {"done": status(91, 1, "running", 4, 4)},
+            stuck | {"done": status(91, 1, "paused", 4, 4, **PAUSED)},
+        )
+
+    def test_images_are_exact(self):
+        self.assert_breaks(
+            "images_are_exact",
+            {"wait/image/tiles/1/1": "other bits"},
+            {"wait/image": image(8, 4)},
+            {"wait/image/channels": ["samples"]},
+            {"preview/image/tiles/0/0": 1},
+            {"preview/image/tiles/0": [None, "mixed counts"]},
+            {"preview/image/tiles/1/1": "light"},
+            {"preview/image": image(9, 0)},
+            {"preview/image": {"error": "row 3 is damaged"}, "preview/ending": "killed"},
+            {"final": submit(92, "a", detach=False, image=image(8, 4))},
+        )
+
+    def test_counts_never_fall(self):
+        self.assert_breaks(
+            "counts_never_fall",
+            {"status": status(7, 1, "running", 1, 4)},
+            {"preview/image": image(4, 4)},
+            {"early listing": listing(8, (1, "running", 0))},
+            {"resumed": status(75, 1, "running", 4, 1)},
+            {"late": call("preview", 93, job=1, image=image(8, 4))},
+        )
+
+    def test_states_are_true(self):
+        self.assert_breaks(
+            "states_are_true",
+            {"status/status/state": "dozing"},
+            {"done": status(91, 1, "done", 8, 4)},
+            {"done": status(91, 1, "done", 8, 9)},
+            {"late": status(93, 1, "running", 8, 8)},
+            {"revived": status(11, 2, "running", 0, 0)},
+        )
+
+    def test_one_key_one_job(self):
+        self.assert_breaks(
+            "one_key_one_job",
+            {"repeat/job": 3},
+            {"third": submit(6, "c", job=1)},
+            {"early listing": listing(8, (1, "running", 1), (3, "running", 0))},
+        )
+
+    def test_commands_end_cleanly(self):
+        self.assert_breaks(
+            "commands_end_cleanly",
+            {"killed/ending": "hung"},
+            {"killed/ending": "exited"},
+            {"refusal/exit": 1},
+            {"refusal/stderr": ""},
+            {"refusal/stdout": "7"},
+            {"preview/exit": 75, "preview/stderr": "ferry: a tile is lost"},
+            {"preview/image": None},
+            {"repeat/job": None},
+            {"status/status": None},
+            {"no image/job": 1},
+        )
+
+    def test_lost_regions_pause(self):
+        self.assert_breaks(
+            "lost_regions_pause",
+            {"paused/status/state": "running"},
+            {"paused/status/lost_regions": []},
+            {"paused/status/reason": "something is missing"},
+            {"status/status/state": "paused"},
+            {"resumed": status(75, 1, "paused", 4, 4, **PAUSED)},
+        )
+
+    def test_saved_data_stays(self):
+        self.assert_breaks(
+            "saved_data_stays",
+            {"early listing/farm/scenes": []},
+            {"early listing/farm/scenes/0/id": "id of another"},
+            {"rescue": event("rescue", 91, scene="quay")},
+            {"listing/farm/scenes/0/regions_short_of_copies": 1},
+            {"listing": None},
+            {"census/short": {"quay": 1}},
+        )
+
+    def test_nodes_recover(self):
+        self.assert_breaks(
+            "nodes_recover",
+            {"death": event("died", 50, node="w1", exit=-6, log="")},
+            {"absence": event("absent", 95, node="etcd-0", log="")},
+        )
+
+
+class TileDigests(FerryTest):
+    def test_they_agree_with_another_reader(self):
+        self.ferry("generate", "harbor", "--size", "10MB", "--threads", 2, "-o", "scene")
+        shot = ["--resolution", "100x60", "--spp", 3, "--crop", "5,7,75,47", "--threads", 2]
+        self.ferry("render", "scene", *shot, "-o", "a.exr")
+        data, other = (self.folder / "a.exr").read_bytes(), read_exr(self.folder / "a.exr")
+        ours = digest_image(data)
+        self.assertEqual(tuple(ours["window"]), other.window)
+        planes = numpy.stack([other[name] for name in ours["channels"]])
+        tiles = [planes[:, y : y + 32, x : x + 32] for y in (0, 32) for x in (0, 32, 64)]
+        digests = [hashlib.sha256(tile.tobytes()).hexdigest()[:16] for tile in tiles]
+        self.assertEqual(ours["tiles"], [[3, digest] for digest in digests])
+        for length in (0, 100, len(data) // 2, len(data) - 1):
+            self.assertIn("error", digest_image(data[:length]))

@@ -1,0 +1,88 @@
+"""Judges a record against the promises. Exits 0 only if it keeps them all."""
+
+import argparse
+import collections
+import os
+import pathlib
+import sys
+import tempfile
+
+from record import REFUSED, read_record
+from references import References
+from rules import History, judge
+from workload import MAIN_SCENE, Materials
+
+SHOWN_VIOLATIONS = 5
+
+
+def check(ferry, events, threads, cache=None):
+    """Returns whether the promises were kept, and a report."""
+    history = History(events)
+    with tempfile.TemporaryDirectory(prefix="ferry-history-") as scratch:
+        materials = Materials(ferry, scratch, events[0]["scale"])
+        references = References(materials, cache or pathlib.Path(scratch, "references"))
+        references.prepare(history.wanted_references(), threads)
+        verdicts = judge(history, references)
+    lines = [", ".join(f"{count} {what}" for what, count in coverage(history).items())]
+    for name, violations in verdicts.items():
+        lines.append(f"{name}: {f'BROKEN, {len(violations)} times' if violations else 'kept'}")
+        for event, message in violations[:SHOWN_VIOLATIONS]:
+            place = f"line {event['line']}, at {event['start'] - events[0]['start']:.1f} s"
+            lines.append(f"  {place}, {event.get('verb', event['kind'])}: {message.strip()}")
+    return not any(verdicts.values()), "\n".join(lines)
+
+
+def coverage(history):
+    """How much there was to judge."""
+    counts = collections.Counter(
+        {
+            "faults": len(history.of_kind("fault")),
+            "commands": len(history.calls),
+            "jobs": len(history.acknowledgements),
+        }
+    )
+    for call in history.calls:
+        counts["killed clients"] += call["ending"] == "killed"
+        counts["refusals"] += call["exit"] == REFUSED
+        counts["paused statuses"] += call.get("status", {}).get("state") == "paused"
+    for call in history.images():
+        spp = history.order(call)["spp"]
+        counts["images"] += 1
+        counts["partial tiles"] += sum(0 < (n or 0) < spp for n, _ in call["image"]["tiles"])
+    return counts
+
+
+def main():
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("folder", help="the record's")
+    parser.add_argument("--ferry", default="build/ferry")
+    parser.add_argument("--threads", type=int, default=len(os.sched_getaffinity(0)))
+    parser.add_argument("--cache", help="a folder in which to keep references between runs")
+    parser.add_argument(
+        "--outage",
+        nargs=2,
+        type=float,
+        action="append",
+        default=[],
+        metavar=("START", "END"),
+        help=f"Unix times between which a region of {MAIN_SCENE} had no copy that was up",
+    )
+    parser.add_argument(
+        "--second-loss",
+        action="store_true",
+        help="a disk was destroyed before the last one's copies had been repaired",
+    )
+    arguments = parser.parse_args()
+    events = read_record(arguments.folder)
+    for start, end in arguments.outage:
+        outage = {"start": start, "end": end, "scene": MAIN_SCENE, "machines": []}
+        events.insert(1, {"kind": "outage"} | outage)
+    if arguments.second_loss:
+        events.insert(1, {"kind": "second loss"})
+    kept, report = check(arguments.ferry, events, arguments.threads, arguments.cache)
+    print(report)
+    return 0 if kept else 1
+
+
+if __name__ == "__main__":
+    sys.exit(main())

@@ -1,0 +1,290 @@
+"""Each fault is a generator: it does its harm, yields while that lasts, and undoes what it can.
+
+Its arguments are the nemesis and the node that was chosen.
+"""
+
+import collections
+import contextlib
+import os
+import pathlib
+import shutil
+import signal
+import subprocess
+import threading
+import time
+
+from network import CLIENTS
+from nodes import corrupt, holders, replace_contents
+from rules import PAUSE_SECONDS, RESUME_SECONDS
+from workload import MAIN_SCENE, thumbnail
+
+Fault = collections.namedtuple("Fault", "act victims traits")
+FAULTS = {}
+ANYONE = ("worker", "worker", "worker", "leader", "leader", "etcd")
+
+# Traits.
+ALONE = "no other fault overlaps it"
+ISOLATED = "needs namespaces of our own"
+DESTROYS = "may destroy a worker's copies"
+BY_NAME = "runs only when it is named"
+
+
+def fault(victims, *traits):
+    def register(act):
+        name = act.__name__.replace("_", "-")
+        FAULTS[name] = Fault(contextlib.contextmanager(act), victims, traits)
+        return act
+
+    return register
+
+
+@fault(ANYONE)
+def kill(nemesis, node):
+    nemesis.nodes.kill_all([node])
+    yield
+    nemesis.nodes.restart(node)
+
+
+@fault(ANYONE, DESTROYS)
+def gone(nemesis, node):
+    """For good, as long as the farm can spare it."""
+    nemesis.nodes.kill_all([node])
+    left = [one for one in nemesis.present(node["role"]) if one is not node]
+    if len(left) >= {"worker": 3, "coordinator": 1, "etcd": 2}[node["role"]]:
+        nemesis.gone.add(node["name"])
+    yield
+    if node["name"] not in nemesis.gone:
+        nemesis.nodes.restart(node)
+
+
+@fault(ANYONE)
+def pause(nemesis, node):
+    nemesis.nodes.signal(node, signal.SIGSTOP)
+    yield
+    nemesis.nodes.signal(node, signal.SIGCONT)
+
+
+@fault(ANYONE, BY_NAME)
+def long_pause(nemesis, node):
+    """Longer than etcd keeps its history."""
+    with FAULTS["pause"].act(nemesis, node):
+        time.sleep(75)
+        yield
+
+
+@fault(("worker", "worker", "leader"))
+def slow(nemesis, node):
+    over = threading.Event()
+
+    def throttle():
+        while not over.wait(0.02):
+            with FAULTS["pause"].act(nemesis, node):
+                over.wait(0.18)
+
+    thread = threading.Thread(target=throttle, daemon=True)
+    thread.start()
+    yield
+    over.set()
+    thread.join()
+
+
+@fault(("worker",), ALONE)
+def whole_farm(nemesis, _):
+    nodes = nemesis.nodes
+    nodes.kill_all(nodes.all)
+    yield
+    try:
+        nodes.up_again()
+        nemesis.gone.clear()
+    except RuntimeError as error:
+        nemesis.record.add("absent", node="the farm", log=str(error))
+    # A second time, during the recovery, which also gives the nodes their groups back.
+    time.sleep(nemesis.dice.uniform(0, 3))
+    nodes.kill_all(nodes.all)
+    for node in nemesis.present():
+        nodes.restart(node)
+
+
+@fault(("worker",), DESTROYS)
+def empty_disk(nemesis, node):
+    with FAULTS["kill"].act(nemesis, node):
+        replace_contents(node["data_dir"])
+        yield
+
+
+@fault(("worker",), DESTROYS)
+def old_disk(nemesis, node):
+    """It comes back with the disk that it had some seconds ago, or the last time this was done."""
+    old = nemesis.scratch / f"old-{node['name']}"
+    if not old.exists():
+        with FAULTS["pause"].act(nemesis, node):
+            time.sleep(0.1)
+            shutil.copytree(node["data_dir"], old)
+        time.sleep(5)
+    with FAULTS["kill"].act(nemesis, node):
+        replace_contents(node["data_dir"], old)
+        yield
+
+
+@fault(("worker",), DESTROYS)
+def corrupt_disk(nemesis, node):
+    with FAULTS["kill"].act(nemesis, node):
+        corrupt(node["data_dir"], nemesis.dice)
+        yield
+
+
+@fault(("worker",), DESTROYS)
+def rotting_disk(nemesis, node):
+    corrupt(node["data_dir"], nemesis.dice)
+    yield
+
+
+@fault(("worker",), ISOLATED)
+def full_disk(nemesis, node):
+    """The worker moves to a small disk, which fills before it starts, or while it runs."""
+    folder = pathlib.Path(node["data_dir"])
+
+    def mount(*arguments):
+        subprocess.run(["mount", *arguments, folder], check=True)
+
+    def fill():
+        used = shutil.disk_usage(folder).used
+        mount("-o", f"remount,size={used + (32 << 20)}")
+        with contextlib.suppress(OSError), open(folder / "ballast", "wb", buffering=0) as ballast:
+            while ballast.write(bytes(1 << 20)):
+                continue
+
+    early = nemesis.dice.random() < 0.5
+    with FAULTS["kill"].act(nemesis, node):
+        if not os.path.ismount(folder):
+            aside = shutil.copytree(folder, nemesis.scratch / f"moved-{node['name']}")
+            mount("-t", "tmpfs", "-o", "size=2g", "small")
+            replace_contents(folder, aside)
+        if early:
+            fill()
+    if not early:
+        time.sleep(2)
+        fill()
+    time.sleep(4)
+    yield
+    (folder / "ballast").unlink()
+    mount("-o", "remount,size=2g")
+
+
+@fault(ANYONE, ISOLATED)
+def power_cut(nemesis, node):
+    """No connection is reset. Unsynced writes do survive."""
+    with nemesis.nodes.network.cut([node], nemesis.nodes.all + [CLIENTS]):
+        nemesis.nodes.kill_all([node])
+        yield
+    nemesis.nodes.restart(node)
+
+
+@fault(ANYONE, ISOLATED)
+def cut_off(nemesis, node):
+    """Clients may still reach it, as a deposed leader would like."""
+    others = nemesis.nodes.all + [CLIENTS] * nemesis.dice.randrange(2)
+    with nemesis.nodes.network.cut([node], others):
+        yield
+
+
+@fault(ANYONE, ISOLATED)
+def one_way(nemesis, node):
+    sides = nemesis.dice.sample([[node], nemesis.nodes.all + [CLIENTS]], 2)
+    with nemesis.nodes.network.cut(*sides, both_ways=False):
+        yield
+
+
+@fault(("worker", "worker", "leader"), ISOLATED)
+def partial_cut(nemesis, node):
+    """From some or all nodes of one role, while the others reach it."""
+    dice = nemesis.dice
+    other = "etcd" if node["role"] == "coordinator" else "coordinator"
+    role = dice.choice(("worker", "worker", other))
+    peers = [one for one in nemesis.present(role) if one is not node]
+    with nemesis.nodes.network.cut([node], dice.sample(peers, dice.choice((1, len(peers))))):
+        yield
+
+
+@fault(("worker",), ISOLATED)
+def split(nemesis, _):
+    nodes = nemesis.dice.sample(nemesis.nodes.all, len(nemesis.nodes.all))
+    with nemesis.nodes.network.cut(nodes[::2], nodes[1::2]):
+        yield
+
+
+@fault(("worker",), ISOLATED)
+def packet_loss(nemesis, _):
+    everyone, percent = nemesis.nodes.all + [CLIENTS], nemesis.dice.choice((2, 10, 30))
+    with nemesis.nodes.network.cut(everyone, everyone, both_ways=False, percent=percent):
+        yield
+
+
+def outage(nemesis, end_it):
+    """Stops every holder of some regions, for longer than the farm may take to say so."""
+    studio, workers = nemesis.studio, nemesis.present("worker")
+    scene = studio.materials.baked(MAIN_SCENE)
+    nemesis.await_service()
+    studio.may_push = False
+    nemesis.await_copies()
+    groups = collections.Counter(holders(scene, workers))
+    names = min(groups, key=lambda group: (len(group) != 2, -groups[group], sorted(group)))
+    victims = [worker for worker in workers if worker["name"] in names]
+    with contextlib.ExitStack() as others, contextlib.ExitStack() as first:
+        how = FAULTS[nemesis.dice.choice(("kill", "pause"))]
+        for victim in victims:
+            (first if victim is victims[0] else others).enter_context(how.act(nemesis, victim))
+        start = nemesis.record.now()
+        studio.submit(studio.new_key("auditor", thumbnail(MAIN_SCENE)))
+        nemesis.watch_paused(PAUSE_SECONDS + 3, until_none=False)
+        survivors = [worker for worker in workers if worker not in victims]
+        if not all(holders(scene, survivors)):
+            nemesis.record.add("outage", start=start, scene=MAIN_SCENE, machines=sorted(names))
+        if len(survivors) >= 2 and end_it(first):
+            start = nemesis.record.now()
+            nemesis.watch_paused(RESUME_SECONDS + 3, until_none=True)
+            nemesis.record.add("restored", start=start, scene=MAIN_SCENE)
+    studio.may_push = True
+    yield
+
+
+@fault(("worker",), ALONE)
+def outage_until_return(nemesis, _):
+    def bring_one_back(first):
+        first.close()
+        return nemesis.is_whole()
+
+    return outage(nemesis, bring_one_back)
+
+
+@fault(("worker",), ALONE)
+def outage_until_push(nemesis, _):
+    return outage(nemesis, lambda _: nemesis.studio.push(MAIN_SCENE, patience=30)["exit"] == 0)
+
+
+@fault(("etcd",), BY_NAME)
+def etcd_empty_disk(nemesis, node):
+    return empty_disk(nemesis, node)
+
+
+@fault(("etcd",), BY_NAME)
+def etcd_old_disk(nemesis, node):
+    return old_disk(nemesis, node)
+
+
+@fault(("etcd",), BY_NAME, ALONE)
+def etcd_amnesia(nemesis, node):
+    """Two members take jobs while a third is away. One of them loses its disk, the other stops,
+    and the third returns. If the first votes before it has caught up, those jobs are lost."""
+    others = [one for one in nemesis.present("etcd") if one is not node]
+    nodes, (laggard, witness) = nemesis.nodes, others
+    nodes.kill_all([laggard])
+    time.sleep(10)
+    nodes.kill_all([node, witness])
+    replace_contents(node["data_dir"])
+    nodes.restart(node)
+    time.sleep(2)
+    nodes.restart(laggard)
+    time.sleep(20)
+    yield
+    nodes.restart(witness)

@@ -1,0 +1,181 @@
+"""The artists, and the settling of accounts once the faults are over."""
+
+import concurrent.futures
+import contextlib
+import random
+import threading
+import time
+
+from record import REFUSED
+from workload import MAIN_SCENE, SCENES, choose_order, thumbnail
+
+RESCUE_SECONDS = 45  # With no progress, after which scenes are pushed again.
+STALL_SECONDS = 120  # With no progress, after which the farm has hung.
+
+
+class Load:
+    """Within `running`, the artists work."""
+
+    def __init__(self, studio, seed, artists, burst):
+        self.studio, self.seed, self.artists, self.burst = studio, seed, artists, burst
+        self.over = threading.Event()
+
+    @contextlib.contextmanager
+    def running(self):
+        deadline = time.monotonic() + STALL_SECONDS
+        while self.studio.push(MAIN_SCENE)["exit"] != 0:
+            if time.monotonic() > deadline:
+                raise RuntimeError("the farm will not take a first scene; see the record")
+            time.sleep(1)
+        habits = [self.render] * self.artists + [self.watch, self.watch, self.publish, self.flood]
+        with concurrent.futures.ThreadPoolExecutor(len(habits)) as pool:
+            people = [pool.submit(self.live, *person) for person in enumerate(habits)]
+            try:
+                yield
+            finally:
+                self.over.set()
+        for person in people:
+            person.result()
+
+    def live(self, number, habit):
+        dice = random.Random(f"{self.seed} person {number}")
+        while not self.over.is_set():
+            habit(f"artist-{number}", dice)
+
+    def manner(self, dice, usual_seconds):
+        """One command in six is killed somewhere in its course."""
+        how = {"patience": dice.choice((2, 10, 30))}
+        if dice.random() < 1 / 6:
+            how["kill_after"] = dice.uniform(0.005, usual_seconds)
+        return how
+
+    def render(self, artist, dice):
+        studio = self.studio
+        scene = MAIN_SCENE if dice.random() < 0.75 else dice.choice(sorted(studio.scenes))
+        key = studio.new_key(artist, choose_order(dice, scene))
+        if dice.random() < 0.25:
+            studio.submit(key, detach=False, kill_after=dice.uniform(0.01, 15))
+        while key not in studio.jobs or dice.random() < 0.3:
+            if self.over.is_set():
+                return
+            if studio.submit(key, **self.manner(dice, 0.1))["exit"] != 0:
+                self.over.wait(0.2)
+        job = studio.jobs[key]
+        cancel_at = time.monotonic() + (dice.uniform(0, 6) if dice.random() < 0.15 else 1e9)
+        pace = dice.choice((0.1, 0.5, 2))
+        while job in studio.open_jobs() and not self.over.wait(dice.expovariate(1 / pace)):
+            if time.monotonic() > cancel_at:
+                studio.cancel(job, **self.manner(dice, 0.05))
+            if dice.random() < 0.2:
+                studio.wait(job, kill_after=dice.uniform(0.01, 8))
+            else:
+                dice.choice((studio.status, studio.preview))(job, **self.manner(dice, 0.05))
+        studio.wait(job, kill_after=dice.uniform(0.01, 5))
+
+    def watch(self, _, dice):
+        """Looks at other people's jobs, old ones too."""
+        studio, luck = self.studio, dice.random()
+        jobs = list(studio.jobs.values()) if luck < 0.3 else studio.open_jobs()
+        if luck > 0.93 or not jobs:
+            studio.farm_status(patience=3)
+        else:
+            look = dice.choice((studio.status, studio.status, studio.preview))
+            look(dice.choice(jobs), patience=3)
+        self.over.wait(dice.uniform(0, 0.3))
+
+    def publish(self, artist, dice):
+        """Sends the next scene until it is held, or an old one again."""
+        studio = self.studio
+        if self.over.wait(dice.uniform(1, 8)) or not studio.may_push:
+            return
+        new = [scene for scene in SCENES if scene not in studio.scenes]
+        scene = new[0] if new and dice.random() < 0.9 else dice.choice(sorted(studio.scenes))
+        send = studio.generate if dice.random() < 0.25 else studio.push
+        if send(scene, **self.manner(dice, 1))["exit"] == 0:
+            studio.submit(studio.new_key(artist, choose_order(dice, scene)))
+
+    def flood(self, artist, dice):
+        """Many jobs at once, each from two racing clients, until the farm refuses one."""
+        if self.over.wait(dice.uniform(10, 40)):
+            return
+        refused = threading.Event()
+
+        def submit(key):
+            if not refused.is_set() and self.studio.submit(key)["exit"] == REFUSED:
+                refused.set()
+
+        with concurrent.futures.ThreadPoolExecutor(8) as pool:
+            for first in range(0, self.burst, 16):
+                if refused.is_set() or self.over.is_set():
+                    break
+                count = min(16, self.burst - first)
+                keys = [self.studio.new_key(artist, thumbnail(MAIN_SCENE)) for _ in range(count)]
+                list(pool.map(submit, sorted(keys * 2)))
+
+
+def settle(studio):
+    """Learns every key's job, and asks for every image, and for a frame of every scene.
+
+    It sends no scene again unless a job stays paused, and the record says so if it does.
+    """
+    studio.record.add("healed")
+    for scene in sorted(studio.scenes):
+        studio.new_key("auditor", thumbnail(scene))
+    closed, rescued = set(), False
+
+    def follow(key):
+        if key not in studio.jobs and "job" not in studio.submit(key):
+            return None
+        job = studio.jobs[key]
+        status = studio.status(job).get("status", {})
+        state = status.get("state")
+        if state in ("cancelled", "failed"):
+            closed.add(key)
+        elif state == "done" and studio.wait(job, kill_after=20)["exit"] == 0:
+            closed.add(key)
+        return status.get("progress")
+
+    best, last_progress = {}, time.monotonic()
+    with concurrent.futures.ThreadPoolExecutor(4) as pool:
+        while keys := [key for key in studio.submissions if key not in closed]:
+            for key, progress in zip(keys, pool.map(follow, keys)):
+                if key in closed or (progress or 0) > best.get(key, 0):
+                    best[key], last_progress = progress, time.monotonic()
+            stalled = time.monotonic() - last_progress
+            if stalled > RESCUE_SECONDS and not rescued and rescue(studio, keys):
+                rescued, last_progress = True, time.monotonic()
+            elif stalled > STALL_SECONDS:
+                break
+            time.sleep(0.5)
+    await_repair(studio)
+
+
+def rescue(studio, keys):
+    """Returns whether any job was paused."""
+    paused = [key for key in keys if studio.state(studio.jobs.get(key)) == "paused"]
+    for scene in sorted({studio.submissions[key][1]["scene"] for key in paused}):
+        studio.record.add("rescue", scene=scene)
+        studio.push(scene, patience=30)
+    for key in paused:
+        studio.submit(key)
+    return bool(paused)
+
+
+def await_repair(studio):
+    """Returns whether the farm came to say that every acknowledged scene has all its copies."""
+    deadline = time.monotonic() + STALL_SECONDS
+    while time.monotonic() < deadline:
+        farm = studio.farm_status().get("farm")
+        if farm and not scenes_short_of_copies(farm, studio.scenes.copy()):
+            return True
+        time.sleep(1)
+    return False
+
+
+def scenes_short_of_copies(farm, names):
+    whole = {
+        scene["name"]
+        for scene in farm["scenes"]
+        if scene["held"] and not scene["lost_regions"] and not scene["regions_short_of_copies"]
+    }
+    return sorted(set(names) - whole)

@@ -1,0 +1,127 @@
+"""The processes and disks of a local farm, for the nemesis to harm."""
+
+import os
+import pathlib
+import shutil
+import signal
+import subprocess
+import sys
+import urllib.parse
+
+sys.path.append(str(pathlib.Path(__file__).resolve().parents[2] / "tests/system"))
+from local_farm import HTTP, LocalFarm
+from network import Network
+
+PORT_OPTIONS = ("--listen", "--http", "--listen-client-urls", "--listen-peer-urls")
+FIRST_GROUP = 61000
+
+
+def option(node, name):
+    return node["command"][node["command"].index(name) + 1]
+
+
+class Nodes(LocalFarm):
+    """A node is its entry in farm.json. Those in `stopped` were killed on purpose."""
+
+    network = None
+
+    def start(self, workers, isolated):
+        self.up("--workers", workers, "--worker-memory", "128MB")
+        self.all = self.record["processes"]
+        self.stopped = set()
+        if isolated:
+            for group, node in enumerate(self.all, FIRST_GROUP):
+                addresses = [option(node, name) for name in PORT_OPTIONS if name in node["command"]]
+                node |= {"group": group, "ports": [one.rpartition(":")[2] for one in addresses]}
+            self.network = Network(self.all)
+            self.kill_all(self.all)
+            for node in self.all:
+                self.restart(node)
+
+    def up_again(self):
+        """`ferry farm up` starts every node, under no group of its own."""
+        self.up()
+        for node, fresh in zip(self.all, self.record["processes"]):
+            node |= fresh | {"child": None}
+        self.record["processes"] = self.all
+        self.stopped.clear()
+
+    def is_running(self, node):
+        try:
+            return bool(os.listdir(f"/proc/{node['pid']}/fd"))
+        except OSError:
+            return False
+
+    def signal(self, node, number):
+        if self.is_running(node):
+            super().signal(node, number)
+
+    def kill_all(self, nodes):
+        for node in nodes:
+            self.stopped.add(node["name"])
+            self.signal(node, signal.SIGSTOP)
+        for node in nodes:
+            self.kill(node)
+
+    def restart(self, node):
+        with open(node["log"], "a") as log:
+            how = {"stdin": subprocess.DEVNULL, "stdout": log, "stderr": log}
+            node["child"] = subprocess.Popen(node["command"], group=node.get("group"), **how)
+        self.restarted.append(node["child"])
+        node["pid"] = node["child"].pid
+        self.stopped.discard(node["name"])
+
+    def answers(self, node):
+        """Whether it is the leader, or an etcd member that can serve a linearizable read."""
+        if node["role"] == "etcd":
+            url = urllib.parse.urljoin(option(node, "--listen-client-urls"), "/health")
+        else:
+            url = f"http://{option(node, '--http')}/v1/farm"
+        try:
+            with HTTP.open(url, timeout=2):
+                return True
+        except OSError:
+            return False
+
+    def last_words(self, node):
+        lines = pathlib.Path(node["log"]).read_text(errors="replace").splitlines()[-200:]
+        grave = [line for line in lines if '"fatal"' in line or line.startswith("panic")]
+        return "\n".join(line[:300] for line in grave[-1:] or lines[-3:])
+
+
+def replace_contents(folder, source=None):
+    """The folder itself stays, as it may be a mount point."""
+    for path in pathlib.Path(folder).iterdir():
+        shutil.rmtree(path) if path.is_dir() else path.unlink()
+    if source:
+        shutil.copytree(source, folder, dirs_exist_ok=True)
+
+
+def corrupt(folder, dice):
+    """Flips a bit in some files, or cuts them short, even while they are in use."""
+    share = dice.choice((0.02, 0.3, 1))
+    for path in sorted(pathlib.Path(folder).glob("*/*")):
+        if dice.random() < share:
+            try:
+                with open(path, "r+b") as file:
+                    place = dice.randrange(max(1, os.fstat(file.fileno()).st_size))
+                    if dice.random() < 0.1:
+                        file.truncate(place)
+                    elif old := os.pread(file.fileno(), 1, place):
+                        os.pwrite(file.fileno(), bytes([old[0] ^ 1 << dice.randrange(8)]), place)
+            except FileNotFoundError:
+                continue
+
+
+def holders(scene_folder, workers):
+    """For each blob of a baked scene, the names of the workers whose disks have it intact."""
+
+    def has(worker, name, content):
+        try:
+            return pathlib.Path(worker["data_dir"], "blobs", name).read_bytes() == content
+        except FileNotFoundError:
+            return False
+
+    for path in sorted(scene_folder.glob("blobs/*/*")):
+        content = path.read_bytes()
+        yield frozenset(worker["name"] for worker in workers if has(worker, path.name, content))

@@ -1,0 +1,60 @@
+"""Loads a farm whose faults someone else injects, and records what its clients see."""
+
+import argparse
+import contextlib
+import json
+import pathlib
+import tempfile
+import time
+
+from load import Load, settle
+from record import RecordWriter
+from studio import Studio
+from workload import Materials
+
+
+def add_load_options(parser):
+    parser.add_argument("--ferry", default="build/ferry")
+    parser.add_argument("--out", required=True, help="a folder for the record")
+    parser.add_argument("--seed", type=int, default=0)
+    parser.add_argument("--seconds", type=float, default=60, help="of load, with faults")
+    parser.add_argument("--artists", type=int, default=4)
+    parser.add_argument("--burst", type=int, default=16, help="jobs to submit at once, at times")
+    parser.add_argument("--scale", type=int, default=1, help="of scenes, and of frames' sides")
+    parser.add_argument("--keep-images", action="store_true", help="as well as their digests")
+
+
+@contextlib.contextmanager
+def open_studio(options, urls):
+    record = RecordWriter(options.out)
+    record.add("settings", **vars(options))
+    with tempfile.TemporaryDirectory(prefix="ferry-history-") as scratch, record.file:
+        materials = Materials(options.ferry, scratch, options.scale)
+        studio = Studio(record, materials, urls, options.keep_images)
+        yield studio
+        studio.close()
+        record.add("end")
+
+
+def main():
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--farm", required=True, help="a farm.json, or URLs with commas between")
+    add_load_options(parser)
+    options = parser.parse_args()
+    if options.farm.startswith("http"):
+        urls = options.farm.split(",")
+    else:
+        urls = json.loads(pathlib.Path(options.farm).read_text())["coordinators"]
+    with open_studio(options, urls) as studio:
+        with Load(studio, options.seed, options.artists, options.burst).running():
+            print("The load has started.", flush=True)
+            deadline = time.monotonic() + options.seconds
+            while time.monotonic() < deadline and not pathlib.Path(options.out, "healed").exists():
+                time.sleep(0.2)
+        print("The load is over, and so should the faults be.", flush=True)
+        settle(studio)
+    print("The record is whole.")
+
+
+if __name__ == "__main__":
+    main()

@@ -1,0 +1,47 @@
+"""What `ferry render` makes of an order, as tile digests."""
+
+import concurrent.futures
+import functools
+import hashlib
+import json
+import os
+import pathlib
+
+from tile_digests import digest_image
+
+
+class References:
+    """They are kept in `cache`, under the kernel's probe, the scene's id and the options."""
+
+    def __init__(self, materials, cache):
+        self.materials, self.cache = materials, pathlib.Path(cache)
+        self.cache.mkdir(parents=True, exist_ok=True)
+        self.kernel = materials.run("doctor").splitlines()[-1]
+        self.scene_id = functools.cache(self.read_scene_id)
+        self.load = functools.cache(self.render)
+
+    def prepare(self, orders, threads):
+        distinct = {(order["scene"], order["shot"], order["spp"]) for order in orders}
+        with concurrent.futures.ThreadPoolExecutor(threads) as pool:
+            list(pool.map(lambda order: self.load(*order), sorted(distinct, key=lambda o: -o[2])))
+
+    def image(self, order):
+        return self.load(order["scene"], order["shot"], order["spp"])
+
+    def read_scene_id(self, scene):
+        return json.loads(self.materials.run("info", self.materials.baked(scene), "--json"))["id"]
+
+    def render(self, scene, shot, spp):
+        options = self.materials.shot_options({"shot": shot, "spp": spp})
+        identity = str([self.kernel, self.scene_id(scene), options])
+        identity = identity.replace(str(self.materials.folder), "")
+        name = hashlib.sha256(identity.encode()).hexdigest()[:24]
+        kept = self.cache / f"{name}.json"
+        if not kept.exists():
+            image, draft = (self.cache / f"{name}.{os.getpid()}.{end}" for end in ("exr", "part"))
+            folder = self.materials.baked(scene)
+            self.materials.run("render", folder, *options, "--threads", 1, "-o", image)
+            draft.write_text(json.dumps(digest_image(image.read_bytes())))
+            draft.replace(kept)
+            image.unlink()
+        return json.loads(kept.read_text())

@@ -1,0 +1,305 @@
+"""One function a promise. Each yields (event, what is wrong), and README.md says why."""
+
+import collections
+import math
+
+from load import scenes_short_of_copies
+from record import REFUSED
+from studio import ENDED
+
+PAUSE_SECONDS = 15
+RESUME_SECONDS = 30
+STATES = ("queued", "running", "paused", *ENDED)
+
+Sighting = collections.namedtuple("Sighting", "call state least counts")
+
+
+class History:
+    """A record, indexed."""
+
+    def __init__(self, events):
+        self.events = events
+        self.calls = self.of_kind("call")
+        self.submits = [call for call in self.calls if call["verb"] == "submit"]
+        self.acknowledgements = {}  # Job to the first submit that returned it.
+        self.job_of_key = {}
+        for call in sorted(self.submits, key=lambda call: call["end"]):
+            if "job" in call:
+                self.acknowledgements.setdefault(call["job"], call)
+                self.job_of_key.setdefault(call["key"], call["job"])
+        self.sightings = collections.defaultdict(list)
+        self.cancelled_from = collections.defaultdict(lambda: math.inf)
+        for call in self.calls:
+            for job, *seen in self.shown_by(call):
+                self.sightings[job].append(Sighting(call, *seen))
+            if call["verb"] == "cancel":
+                job = call["job"]
+                self.cancelled_from[job] = min(self.cancelled_from[job], call["start"])
+        self.healed = min((event["start"] for event in self.of_kind("healed")), default=math.inf)
+        self.lost_last_copies = bool(self.of_kind("second loss"))
+
+    def of_kind(self, kind):
+        return [event for event in self.events if event["kind"] == kind]
+
+    def job(self, call):
+        return call.get("job", self.job_of_key.get(call.get("key")))
+
+    def order(self, call):
+        return call.get("order") or self.acknowledgements[call["job"]]["order"]
+
+    def images(self):
+        return [call for call in self.calls if "tiles" in call.get("image", {})]
+
+    def shown_by(self, call):
+        """Yields job, state, least count and every count, with None for what is not shown."""
+        job = self.job(call)
+        if status := call.get("status"):
+            yield job, status["state"], status["least_samples"], status["counts"] or None
+        elif "farm" in call:
+            for listed in call["farm"]["jobs"]:
+                if listed["job"] in self.acknowledgements:
+                    yield listed["job"], listed["state"], listed["least_samples"], None
+        elif job is not None and "tiles" in call.get("image", {}):
+            counts = [count or 0 for count, _ in call["image"]["tiles"]]
+            yield job, None if call["verb"] == "preview" else "done", min(counts), counts
+        elif call["verb"] == "cancel" and call["exit"] == 0:
+            if "is cancelled" in call["stderr"] + call["stdout"]:
+                yield job, "cancelled", None, None
+
+    def wanted_references(self):
+        for call in self.images():
+            order = self.order(call)
+            for count in {count for count, _ in call["image"]["tiles"]}:
+                if count and 0 < count <= order["spp"]:
+                    yield order | {"spp": count}
+
+
+def in_real_time(sightings):
+    """Yields each sighting, with those that have newly ended before it starts."""
+    unended = collections.deque(sorted(sightings, key=lambda seen: seen.call["end"]))
+    for seen in sorted(sightings, key=lambda seen: seen.call["start"]):
+        ended = []
+        while unended and unended[0].call["end"] < seen.call["start"]:
+            ended.append(unended.popleft())
+        yield seen, ended
+
+
+def jobs_survive(history, references):
+    for job, acknowledgement in history.acknowledgements.items():
+        order = acknowledgement["order"]
+        asked = (acknowledgement["artist"], references.scene_id(order["scene"]), order["spp"])
+        for seen in history.sightings[job]:
+            if seen.state == "failed":
+                yield seen.call, f"job {job} failed"
+            if seen.state == "cancelled" and seen.call["end"] < history.cancelled_from[job]:
+                yield seen.call, f"job {job} is cancelled, and nobody asked for that"
+            if status := seen.call.get("status"):
+                shown = (status["artist"], status["scene"], status["samples"])
+                if shown != asked:
+                    yield seen.call, f"job {job} was {asked}, and is now {shown}"
+    for call in history.calls:
+        if call["exit"] == 2 and call["verb"] != "submit" and "job" in call:
+            yield call, f"job {call['job']} is unknown: {call['stderr']}"
+
+
+def jobs_complete(history, _):
+    if not history.of_kind("healed") or not history.of_kind("end"):
+        yield history.events[-1], "the record stops short"
+    for job, acknowledgement in history.acknowledgements.items():
+        late = [seen for seen in history.sightings[job] if seen.call["start"] > history.healed]
+        if any(seen.state == "cancelled" or seen.call["verb"] == "wait" for seen in late):
+            continue
+        status = next((s.call["status"] for s in reversed(late) if "status" in s.call), {})
+        # No push can bring back a shot's own files.
+        if history.lost_last_copies and status.get("state") == "paused":
+            if not status["lost_regions"]:
+                continue
+        last = {name: status.get(name) for name in ("state", "reason", "progress", "lost_tiles")}
+        yield acknowledgement, f"job {job} gave no image after the healing; at the last, {last}"
+    for call in {call["key"]: call for call in history.submits}.values():
+        if call["key"] not in history.job_of_key:
+            yield call, f"the healed farm never took this job: {call['stderr']}"
+
+
+def images_are_exact(history, references):
+    for call in history.calls:
+        if "error" in call.get("image", {}):
+            yield call, f"the file is not a whole image: {call['image']['error']}"
+    for call in history.images():
+        order, image = history.order(call), call["image"]
+        least = 0 if call["verb"] == "preview" else order["spp"]
+        for tile, (count, digest) in enumerate(image["tiles"]):
+            if count is None or not least <= count <= order["spp"]:
+                yield call, f"tile {tile} has {count} samples of {order['spp']}"
+            elif count == 0:
+                if digest:
+                    yield call, f"tile {tile} has light, and no samples"
+            else:
+                reference = references.image(order | {"spp": count})
+                if any(image[name] != reference[name] for name in ("window", "channels")):
+                    yield call, f"the image has the shape {image['window']} {image['channels']}"
+                    break
+                if reference["tiles"][tile] != [count, digest]:
+                    yield call, f"tile {tile} is not the reference's at {count} samples"
+
+
+def counts_never_fall(history, _):
+    for job, sightings in history.sightings.items():
+        highest = {}  # For a tile, or "least": the count and the line that showed it.
+
+        def figures(seen):
+            least = [] if seen.least is None else [("the least", seen.least)]
+            return least + [(f"tile {tile}'s", n) for tile, n in enumerate(seen.counts or [])]
+
+        for seen, ended in in_real_time(sightings):
+            for earlier in ended:
+                for name, count in figures(earlier):
+                    highest[name] = max(highest.get(name, (0, 0)), (count, earlier.call["line"]))
+            for name, count in figures(seen):
+                before, line = highest.get(name, (0, 0))
+                if count < before:
+                    yield seen.call, f"job {job}: {name} count is {count}; line {line} had {before}"
+                    break
+
+
+def states_are_true(history, _):
+    for job, sightings in history.sightings.items():
+        spp, final = history.acknowledgements[job]["order"]["spp"], None
+        for seen, ended in in_real_time([seen for seen in sightings if seen.state]):
+            final = final or next((one for one in ended if one.state in ENDED), None)
+            counts = seen.counts or [seen.least or 0]
+            if seen.state not in STATES:
+                yield seen.call, f"job {job} is {seen.state}"
+            elif final and seen.state != final.state:
+                line = final.call["line"]
+                yield seen.call, f"job {job} is {seen.state}; line {line} had {final.state}"
+            elif max(counts) > spp or (seen.state == "done" and min(counts) < spp):
+                yield seen.call, f"job {job} of {spp} samples is {seen.state} with {counts}"
+
+
+def one_key_one_job(history, _):
+    for call in history.submits:
+        if "job" in call:
+            first = history.acknowledgements[call["job"]]
+            if call["job"] != history.job_of_key[call["key"]]:
+                yield call, f"one key is jobs {history.job_of_key[call['key']]} and {call['job']}"
+            elif call["key"] != first["key"]:
+                yield call, f"job {call['job']} was given to another key on line {first['line']}"
+    # A key that never learnt its job may account for one.
+    unanswered = {call["key"]: call["artist"] for call in history.submits}
+    spare = collections.Counter(a for key, a in unanswered.items() if key not in history.job_of_key)
+    artists, strays = set(unanswered.values()), set()
+    for call in history.calls:
+        for listed in call.get("farm", {}).get("jobs", []):
+            job, artist = listed["job"], listed["artist"]
+            if artist in artists and job not in history.acknowledgements and job not in strays:
+                strays.add(job)
+                spare[artist] -= 1
+                if spare[artist] < 0:
+                    yield call, f"no key of {artist}'s leads to job {job}"
+
+
+def commands_end_cleanly(history, _):
+    for call in history.calls:
+        makes_image = call["verb"] in ("preview", "wait") or call.get("detach") is False
+        must_print = call["verb"] == "status" or call.get("detach")
+        answers = {"job"} if call["verb"] == "submit" else {"status", "farm"}
+        if call["ending"] == "hung":
+            yield call, f"it hung for {call['end'] - call['start']:.0f} s"
+        elif call["ending"] == "killed":
+            continue
+        elif call["exit"] == 0:
+            if makes_image and "image" not in call:
+                yield call, "it succeeded, and wrote no image"
+            if must_print and not answers & set(call):
+                yield call, f"it succeeded, and printed {call['stdout']!r}"
+        elif "image" in call or call["stdout"] or "ferry: " not in call["stderr"]:
+            yield call, f"exit {call['exit']} came with output, or without a reason"
+        elif call["exit"] != REFUSED:
+            cancelled = history.cancelled_from[history.job(call)] < call["end"]
+            if not (call["exit"] == 1 and makes_image and cancelled):
+                yield call, f"exit {call['exit']}: {call['stderr']}"
+
+
+def lost_regions_pause(history, _):
+    for call in history.calls:
+        status = call.get("status", {})
+        if status.get("state") == "paused" and not status["reason"]:
+            yield call, f"job {call['job']} is paused for no reason"
+    for outage in history.of_kind("outage"):
+        end = outage["end"]
+        for call in history.calls:
+            if call.get("scene") == outage["scene"] and call["end"] > outage["start"]:
+                end = min(end, call["start"])
+        for call in statuses_within(history, outage["scene"], outage["start"] + PAUSE_SECONDS, end):
+            status, job = call["status"], call["job"]
+            if status["state"] in ENDED:
+                continue
+            named = [name for name in outage["machines"] if name in status["reason"]]
+            if status["state"] != "paused":
+                late = call["start"] - outage["start"]
+                yield call, f"job {job} is {status['state']}, {late:.0f} s after the last copy went"
+            elif not status["lost_regions"] or (outage["machines"] and not named):
+                yield call, f"job {job} does not name its regions and machines: {status['reason']}"
+    for calm in history.of_kind("restored"):
+        start = calm["start"] + RESUME_SECONDS
+        for call in statuses_within(history, calm["scene"], start, calm["end"]):
+            if call["status"]["state"] == "paused" and call["status"]["lost_regions"]:
+                yield call, f"job {call['job']} has not resumed: {call['status']['reason']}"
+
+
+def statuses_within(history, scene, start, end):
+    for call in history.calls:
+        if "status" in call and start <= call["start"] and call["end"] <= end:
+            if history.order(call)["scene"] == scene:
+                yield call
+
+
+def saved_data_stays(history, references):
+    held = {}  # Scene to when it was acknowledged.
+    for call in history.calls:
+        if "scene" in call and call["exit"] == 0:
+            held[call["scene"]] = min(held.get(call["scene"], math.inf), call["end"])
+    listings = [call for call in history.calls if "farm" in call]
+    for call in listings:
+        listed = {scene["name"]: scene["id"] for scene in call["farm"]["scenes"]}
+        for scene, since in held.items():
+            if since < call["start"] and listed.get(scene) != references.scene_id(scene):
+                yield call, f"scene {scene} was acknowledged, and is now {listed.get(scene)}"
+    if not history.lost_last_copies:
+        for event in history.of_kind("rescue"):
+            yield event, f"jobs on {event['scene']} stayed paused, with no second loss"
+    if listings and listings[-1]["start"] > history.healed:
+        if short := scenes_short_of_copies(listings[-1]["farm"], held):
+            yield listings[-1], f"copies of {short} were never repaired"
+    elif history.of_kind("end"):
+        yield history.events[-1], "the healed farm never gave its status"
+    for census in history.of_kind("census"):
+        if census["short"]:
+            yield census, f"blobs that are not intact on two disks, by scene: {census['short']}"
+
+
+def nodes_recover(history, _):
+    for event in history.of_kind("died"):
+        yield event, f"{event['node']} ended by itself, with {event['exit']}: {event['log']}"
+    for event in history.of_kind("absent"):
+        yield event, f"{event['node']} is not back in service: {event['log']}"
+
+
+RULES = [
+    jobs_survive,
+    jobs_complete,
+    images_are_exact,
+    counts_never_fall,
+    states_are_true,
+    one_key_one_job,
+    commands_end_cleanly,
+    lost_regions_pause,
+    saved_data_stays,
+    nodes_recover,
+]
+
+
+def judge(history, references):
+    """Returns each rule's name, with its violations."""
+    return {rule.__name__: list(rule(history, references)) for rule in RULES}

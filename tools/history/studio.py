@@ -1,0 +1,154 @@
+"""Runs the real `ferry` commands, records each, and remembers what the farm has acknowledged."""
+
+import collections
+import itertools
+import json
+import random
+import shutil
+import subprocess
+import threading
+
+from tile_digests import digest_image
+
+# Commands are given at most 30 s of patience, and an answer may take 30 s more.
+HANG_SECONDS = 150
+ENDED = ("done", "cancelled", "failed")
+UNUSED_FIELDS = ("bare_shot", "counters")
+
+
+class Studio:
+    """Any thread may call it. `kill_after` is the seconds after which a client is sent SIGKILL."""
+
+    def __init__(self, record, materials, urls, keep_images):
+        self.record, self.materials, self.urls = record, materials, urls
+        self.keep_images = keep_images
+        self.tag = f"{int(record.now() * 1000) % 36**6:x}"  # Runs may share a farm.
+        self.serial = itertools.count(1)
+        self.outputs = record.folder / "images"
+        self.outputs.mkdir()
+        self.submissions = {}  # Request key to artist and order.
+        self.jobs = {}  # Request key to job.
+        self.statuses = {}  # Job to the last one seen.
+        self.scenes = set()  # Those acknowledged as held.
+        self.may_push = True
+        self.moments = collections.defaultdict(threading.Condition)
+
+    def close(self):
+        if not self.keep_images:
+            shutil.rmtree(self.outputs)
+
+    def await_moment(self, moment, seconds):
+        """Returns when a command of this name starts, or at a job's "last percent"."""
+        with self.moments[moment]:
+            self.moments[moment].wait(seconds)
+
+    def announce(self, moment):
+        with self.moments[moment]:
+            self.moments[moment].notify_all()
+
+    def state(self, job):
+        return self.statuses.get(job, {}).get("state")
+
+    def open_jobs(self):
+        return [job for job in list(self.jobs.values()) if self.state(job) not in ENDED]
+
+    def push(self, scene, **how):
+        arguments = [self.materials.baked(scene), "--name", scene]
+        return self.send_scene("push", arguments, scene, how)
+
+    def generate(self, scene, **how):
+        arguments = [*self.materials.recipe(scene), "--name", scene]
+        return self.send_scene("generate", arguments, scene, how)
+
+    def send_scene(self, verb, arguments, scene, how):
+        call = self.call(verb, arguments, {"scene": scene}, **how)
+        if call["exit"] == 0:
+            self.scenes.add(scene)
+        return call
+
+    def new_key(self, artist, order):
+        key = f"{self.tag}-{next(self.serial)}"
+        self.submissions[key] = (f"{self.tag}-{artist}", order)
+        return key
+
+    def submit(self, key, detach=True, **how):
+        artist, order = self.submissions[key]
+        arguments = [order["scene"], *self.materials.shot_options(order), "--artist", artist]
+        arguments += ["--request-key", key, *(["--detach"] if detach else [])]
+        facts = {"key": key, "artist": artist, "order": order, "detach": detach}
+        call = self.call("submit", arguments, facts, makes_image=not detach, **how)
+        if "job" in call:
+            self.jobs.setdefault(key, call["job"])
+        return call
+
+    def status(self, job, **how):
+        call = self.call("status", [job, "--json"], {"job": job}, **how)
+        if status := call.get("status"):
+            self.statuses[job] = status
+            if status["state"] == "running" and status["progress"] > 0.7:
+                self.announce("last percent")
+        return call
+
+    def farm_status(self, **how):
+        return self.call("status", ["--json"], {}, **how)
+
+    def preview(self, job, **how):
+        return self.call("preview", [job], {"job": job}, makes_image=True, **how)
+
+    def wait(self, job, **how):
+        return self.call("wait", [job], {"job": job}, makes_image=True, **how)
+
+    def cancel(self, job, **how):
+        return self.call("cancel", [job], {"job": job}, **how)
+
+    def call(self, verb, arguments, facts, makes_image=False, kill_after=None, patience=10):
+        """Starts with any coordinator, and sometimes knows of no other."""
+        urls = random.sample(self.urls, 1 if random.random() < 0.05 else len(self.urls))
+        command = [self.materials.ferry, verb, *map(str, arguments)]
+        command += ["--farm", ",".join(urls), "--patience", str(patience)]
+        output = self.outputs / f"{next(self.serial)}.exr"
+        if makes_image:
+            command += ["-o", str(output)]
+        self.announce(verb)
+        start = self.record.now()
+        call = run_client(command, kill_after)
+        call |= facts | {"verb": verb, "command": command[1:]}
+        call |= {"start": start, "end": self.record.now()}
+        if output.exists():
+            call["image"] = digest_image(output.read_bytes())
+            if not self.keep_images:
+                output.unlink()
+        return self.record.add("call", **read_answer(call))
+
+
+def run_client(command, kill_after):
+    pipes = {"stdin": subprocess.DEVNULL, "stdout": subprocess.PIPE, "stderr": subprocess.PIPE}
+    ending = "exited"
+    with subprocess.Popen(command, text=True, errors="replace", **pipes) as client:
+        try:
+            stdout, stderr = client.communicate(timeout=kill_after or HANG_SECONDS)
+        except subprocess.TimeoutExpired:
+            client.kill()
+            stdout, stderr = client.communicate()
+            if client.returncode < 0:
+                ending = "killed" if kill_after else "hung"
+    return {"ending": ending, "exit": client.returncode, "stdout": stdout, "stderr": stderr[-800:]}
+
+
+def read_answer(call):
+    """A job's number acknowledges it, even if the client is killed just after printing it."""
+    if call["verb"] == "submit" and call["stdout"].endswith("\n") and call["stdout"][:-1].isdigit():
+        call["job"] = int(call["stdout"])
+    elif call["verb"] == "status" and call["exit"] == 0:
+        try:
+            answer = json.loads(call["stdout"])
+        except ValueError:
+            return call
+        call["stdout"] = ""
+        if "job" in call:
+            call["status"] = {name: answer[name] for name in answer if name not in UNUSED_FIELDS}
+        else:
+            kept = ("job", "artist", "state", "least_samples")
+            jobs = [{name: job[name] for name in kept} for job in answer["jobs"]]
+            call["farm"] = answer | {"jobs": jobs}
+    return call

@@ -1,0 +1,99 @@
+"""Reduces an EXR file to a count and a digest for each tile, with only the standard library.
+
+It reads what Ferry writes: scan lines of 32-bit floats, run-length coded. It shares no code with
+Ferry's own reader.
+"""
+
+import hashlib
+import io
+import itertools
+import struct
+
+TILE = 32
+MAGIC = struct.pack("<i", 20000630)
+FLOAT, RUN_LENGTH = 2, b"\1"
+
+
+def digest_image(data):
+    """Returns {window, channels, tiles}, or {error} if `data` is not a whole image.
+
+    The tiles are in rows, each as [count, digest]. The count is None unless all its pixels have the
+    same whole number of samples, and the digest is "" if every bit of the tile is zero.
+    """
+    try:
+        window, channels, rows = read_rows(io.BytesIO(data))
+        samples = channels.index("samples")
+    except (ValueError, KeyError, IndexError, struct.error) as error:
+        return {"error": f"{type(error).__name__}: {error}"}
+    width = window[2] - window[0]
+    tiles = []
+    for top, left in itertools.product(range(0, len(rows), TILE), range(0, width, TILE)):
+        planes = [
+            b"".join(
+                row[4 * (channel * width + left) : 4 * (channel * width + min(left + TILE, width))]
+                for row in rows[top : top + TILE]
+            )
+            for channel in range(len(channels))
+        ]
+        bits = b"".join(planes)
+        digest = hashlib.sha256(bits).hexdigest()[:16] if any(bits) else ""
+        tiles.append([uniform_count(planes[samples]), digest])
+    return {"window": window, "channels": channels, "tiles": tiles}
+
+
+def uniform_count(plane):
+    (first,) = struct.unpack_from("<f", plane)
+    return int(first) if first.is_integer() and plane == plane[:4] * (len(plane) // 4) else None
+
+
+def read_rows(file):
+    if file.read(8)[:4] != MAGIC:
+        raise ValueError("not an EXR file")
+    header = {}
+    while name := read_name(file):
+        read_name(file)
+        header[name] = file.read(unpack(file, "<i")[0])
+    if header["compression"] != RUN_LENGTH:
+        raise ValueError("not run-length coded")
+    channels, listing = [], io.BytesIO(header["channels"])
+    while name := read_name(listing):
+        if unpack(listing, "<4i")[0] != FLOAT:
+            raise ValueError(f"{name} is not of 32-bit floats")
+        channels.append(name)
+
+    x0, y0, x1, y1 = struct.unpack("<4i", header["dataWindow"])
+    row_bytes = 4 * len(channels) * (x1 + 1 - x0)
+    rows = []
+    for y, offset in enumerate(unpack(file, f"<{y1 + 1 - y0}Q"), y0):
+        file.seek(offset)
+        stated_y, size = unpack(file, "<2i")
+        row = file.read(size) if size == row_bytes else decode(file.read(size))
+        if stated_y != y or len(row) != row_bytes:
+            raise ValueError(f"row {y} is damaged")
+        rows.append(row)
+    return [x0, y0, x1 + 1, y1 + 1], channels, rows
+
+
+def decode(coded):
+    """Runs of bytes, which are differences, of a row's even bytes and then its odd ones."""
+    deltas, at = bytearray(), 0
+    while at < len(coded):
+        if coded[at] < 128:
+            deltas += coded[at + 1 : at + 2] * (coded[at] + 1)
+            at += 2
+        else:
+            literal = 256 - coded[at]
+            deltas += coded[at + 1 : at + 1 + literal]
+            at += 1 + literal
+    halves = bytes(itertools.accumulate(deltas, lambda last, delta: (last + delta - 128) & 255))
+    row, middle = bytearray(len(halves)), (len(halves) + 1) // 2
+    row[0::2], row[1::2] = halves[:middle], halves[middle:]
+    return bytes(row)
+
+
+def read_name(file):
+    return b"".join(itertools.takewhile(bool, iter(lambda: file.read(1), b"\0"))).decode()
+
+
+def unpack(file, layout):
+    return struct.unpack(layout, file.read(struct.calcsize(layout)))

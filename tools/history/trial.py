@@ -1,0 +1,86 @@
+"""Starts a farm on this machine, loads it, harms it, heals it, and checks the record."""
+
+import argparse
+import os
+import pathlib
+import shutil
+import subprocess
+import sys
+import tempfile
+
+from check import check
+from faults import BY_NAME, FAULTS, ISOLATED
+from load import Load, settle
+from nemesis import Nemesis
+from nodes import Nodes
+from record import read_record
+from recorder import add_load_options, open_studio
+
+# Whatever is started in them ends with the trial.
+UNSHARE = ["unshare", "--net", "--mount", "--pid", "--fork", "--kill-child", "--mount-proc"]
+
+
+def can_isolate():
+    probe = "ip link set lo up && nft list tables && setpriv --regid 61000 --clear-groups true"
+    if not shutil.which(UNSHARE[0]):
+        return False
+    return subprocess.run([*UNSHARE, "sh", "-c", probe], capture_output=True).returncode == 0
+
+
+def parse_options():
+    parser = argparse.ArgumentParser(description=__doc__)
+    add_load_options(parser)
+    parser.add_argument("--workers", type=int, default=5)
+    parser.add_argument(
+        "--faults",
+        type=lambda text: text.split(","),
+        default=[name for name, fault in FAULTS.items() if BY_NAME not in fault.traits],
+        help=f"of {', '.join(FAULTS)}; each may end with :worker, :leader or :etcd",
+    )
+    parser.add_argument("--once", action="store_true", help="each fault once, ignoring --seconds")
+    parser.add_argument("--overlap", type=float, default=0.3, help="the chance of a second fault")
+    parser.add_argument("--second-loss", action="store_true", help="destroy last copies too")
+    parser.add_argument("--threads", type=int, default=4, help="for the references")
+    parser.add_argument("--cache", help="a folder in which to keep references between runs")
+    parser.add_argument("--isolated", action="store_true", help=argparse.SUPPRESS)
+    options = parser.parse_args()
+    if unknown := {name.split(":")[0] for name in options.faults} - set(FAULTS):
+        parser.error(f"there is no fault named {unknown.pop()}")
+    return options
+
+
+def make_history(options, faults):
+    with Nodes(options.ferry, pathlib.Path(options.out, "farm").resolve()) as nodes:
+        nodes.start(options.workers, options.isolated)
+        with open_studio(options, nodes.record["coordinators"]) as studio:
+            with tempfile.TemporaryDirectory(prefix="ferry-history-") as scratch:
+                nemesis = Nemesis(nodes, studio, pathlib.Path(scratch), options)
+                with Load(studio, options.seed, options.artists, options.burst).running():
+                    nemesis.run(faults, None if options.once else options.seconds)
+                settle(studio)
+                nemesis.audit()
+
+
+def main():
+    options = parse_options()
+    faults = options.faults
+    if options.isolated:
+        if os.getpid() != 1:
+            sys.exit("--isolated is only for the trial's own use")
+        subprocess.run(["ip", "link", "set", "lo", "up"], check=True)
+    elif can_isolate():
+        os.execvp(UNSHARE[0], [*UNSHARE, sys.executable, "-B", *sys.argv, "--isolated"])
+    else:
+        faults = [name for name in faults if ISOLATED not in FAULTS[name.split(":")[0]].traits]
+        print("Without namespaces and nftables, skipping:", *sorted({*options.faults} - {*faults}))
+        if not faults:
+            return 1
+    make_history(options, faults)
+    kept, report = check(options.ferry, read_record(options.out), options.threads, options.cache)
+    pathlib.Path(options.out, "report.txt").write_text(report + "\n")
+    print(report)
+    return 0 if kept else 1
+
+
+if __name__ == "__main__":
+    sys.exit(main())
