@@ -129,6 +129,15 @@ class Rules(unittest.TestCase):
             {"status/status/scene": "id of another"},
         )
 
+    def test_only_old_jobs_expire(self):
+        def forgotten(after_seconds, newer):
+            edits = {f"job {n}": submit(100, f"key {n}", job=n) for n in range(3, 3 + newer)}
+            edits["late"] = call("status", 100 + after_seconds, job=1, exit=2, stderr="ferry: no")
+            return "jobs_survive" in self.broken(edits)
+
+        cases = [(9, 1023), (9, 1024), (3600, 127), (3600, 128)]
+        self.assertEqual([forgotten(*case) for case in cases], [True, False, True, False])
+
     def test_jobs_complete(self):
         stuck = {"wait": None, "loss": event("second loss", 50)}
         self.assert_breaks(

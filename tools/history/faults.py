@@ -105,6 +105,15 @@ def whole_farm(nemesis, _):
         nodes.restart(node)
 
 
+@fault(("etcd",), ALONE)
+def whole_farm_and_etcd_disk(nemesis, node):
+    """`ferry farm up` is to replace a member whose folder is empty."""
+    with FAULTS["whole-farm"].act(nemesis, node):
+        if len(nemesis.present("etcd")) == 3:
+            replace_contents(node["data_dir"])
+        yield
+
+
 @fault(("worker",), DESTROYS)
 def empty_disk(nemesis, node):
     with FAULTS["kill"].act(nemesis, node):
@@ -275,16 +284,19 @@ def etcd_old_disk(nemesis, node):
 @fault(("etcd",), BY_NAME, ALONE)
 def etcd_amnesia(nemesis, node):
     """Two members take jobs while a third is away. One of them loses its disk, the other stops,
-    and the third returns. If the first votes before it has caught up, those jobs are lost."""
+    and the third returns. If the first votes before it has caught up, those jobs are lost. The
+    coordinators restart too, or their memory would hide it."""
     others = [one for one in nemesis.present("etcd") if one is not node]
     nodes, (laggard, witness) = nemesis.nodes, others
     nodes.kill_all([laggard])
     time.sleep(10)
-    nodes.kill_all([node, witness])
+    coordinators = nemesis.present("coordinator")
+    nodes.kill_all([node, witness, *coordinators])
     replace_contents(node["data_dir"])
     nodes.restart(node)
     time.sleep(2)
-    nodes.restart(laggard)
+    for one in (laggard, *coordinators):
+        nodes.restart(one)
     time.sleep(20)
     yield
     nodes.restart(witness)

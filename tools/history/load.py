@@ -7,6 +7,7 @@ import threading
 import time
 
 from record import REFUSED
+from studio import UNKNOWN
 from workload import MAIN_SCENE, SCENES, choose_order, thumbnail
 
 RESCUE_SECONDS = 45  # With no progress, after which scenes are pushed again.
@@ -128,8 +129,8 @@ def settle(studio):
             return None
         job = studio.jobs[key]
         status = studio.status(job).get("status", {})
-        state = status.get("state")
-        if state in ("cancelled", "failed"):
+        state = studio.state(job)
+        if state in ("cancelled", "failed", UNKNOWN):
             closed.add(key)
         elif state == "done" and studio.wait(job, kill_after=20)["exit"] == 0:
             closed.add(key)

@@ -9,6 +9,8 @@ from studio import ENDED
 
 PAUSE_SECONDS = 15
 RESUME_SECONDS = 30
+# An ended job is kept among the latest 128, and for an hour unless 1,024 newer ones have ended.
+KEPT_JOBS, KEPT_SECONDS, MOST_KEPT_JOBS = 128, 3600, 1024
 STATES = ("queued", "running", "paused", *ENDED)
 
 Sighting = collections.namedtuple("Sighting", "call state least counts")
@@ -37,6 +39,25 @@ class History:
                 self.cancelled_from[job] = min(self.cancelled_from[job], call["start"])
         self.healed = min((event["start"] for event in self.of_kind("healed")), default=math.inf)
         self.lost_last_copies = bool(self.of_kind("second loss"))
+        self.endings = {job: self.ending(job) for job in self.acknowledgements}
+
+    def ending(self, job):
+        """The earliest and the latest time at which it can have ended."""
+        earliest, latest = self.acknowledgements[job]["start"], math.inf
+        for seen in self.sightings[job]:
+            if seen.state in ENDED:
+                latest = min(latest, seen.call["end"])
+            elif seen.state:
+                earliest = max(earliest, seen.call["start"])
+        return earliest, latest
+
+    def finds_expired(self, call):
+        """Whether it finds no job, where the farm had the right to forget one."""
+        if call["exit"] != 2 or call.get("job") not in self.endings:
+            return False
+        ended, now = self.endings[call["job"]][0], call["end"]
+        newer = sum(first < now and last > ended for first, last in self.endings.values()) - 1
+        return newer >= (KEPT_JOBS if now - ended > KEPT_SECONDS else MOST_KEPT_JOBS)
 
     def of_kind(self, kind):
         return [event for event in self.events if event["kind"] == kind]
@@ -98,14 +119,17 @@ def jobs_survive(history, references):
                 if shown != asked:
                     yield seen.call, f"job {job} was {asked}, and is now {shown}"
     for call in history.calls:
-        if call["exit"] == 2 and call["verb"] != "submit" and "job" in call:
+        if call["exit"] == 2 and "job" in call and not history.finds_expired(call):
             yield call, f"job {call['job']} is unknown: {call['stderr']}"
 
 
 def jobs_complete(history, _):
     if not history.of_kind("healed") or not history.of_kind("end"):
         yield history.events[-1], "the record stops short"
+    expired = {call["job"] for call in history.calls if history.finds_expired(call)}
     for job, acknowledgement in history.acknowledgements.items():
+        if job in expired:
+            continue
         late = [seen for seen in history.sightings[job] if seen.call["start"] > history.healed]
         if any(seen.state == "cancelled" or seen.call["verb"] == "wait" for seen in late):
             continue
@@ -215,7 +239,7 @@ def commands_end_cleanly(history, _):
                 yield call, f"it succeeded, and printed {call['stdout']!r}"
         elif "image" in call or call["stdout"] or "ferry: " not in call["stderr"]:
             yield call, f"exit {call['exit']} came with output, or without a reason"
-        elif call["exit"] != REFUSED:
+        elif call["exit"] != REFUSED and not history.finds_expired(call):
             cancelled = history.cancelled_from[history.job(call)] < call["end"]
             if not (call["exit"] == 1 and makes_image and cancelled):
                 yield call, f"exit {call['exit']}: {call['stderr']}"

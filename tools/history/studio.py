@@ -13,6 +13,7 @@ from tile_digests import digest_image
 # Commands are given at most 30 s of patience, and an answer may take 30 s more.
 HANG_SECONDS = 150
 ENDED = ("done", "cancelled", "failed")
+UNKNOWN = "unknown"
 UNUSED_FIELDS = ("bare_shot", "counters")
 
 
@@ -50,7 +51,8 @@ class Studio:
         return self.statuses.get(job, {}).get("state")
 
     def open_jobs(self):
-        return [job for job in list(self.jobs.values()) if self.state(job) not in ENDED]
+        jobs = list(self.jobs.values())
+        return [job for job in jobs if self.state(job) not in (*ENDED, UNKNOWN)]
 
     def push(self, scene, **how):
         arguments = [self.materials.baked(scene), "--name", scene]
@@ -87,6 +89,8 @@ class Studio:
             self.statuses[job] = status
             if status["state"] == "running" and status["progress"] > 0.7:
                 self.announce("last percent")
+        elif call["exit"] == 2:
+            self.statuses[job] = {"state": UNKNOWN}
         return call
 
     def farm_status(self, **how):
