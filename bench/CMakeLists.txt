@@ -10,3 +10,6 @@ foreach(source ${sources})
   add_executable(${name} ${source})
   target_link_libraries(${name} PRIVATE ${libraries} benchmark::benchmark_main)
 endforeach()
+
+add_executable(hop_replay hop_replay.cpp)
+target_link_libraries(hop_replay PRIVATE ${libraries})
