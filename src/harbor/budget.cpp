@@ -3,6 +3,7 @@
 #include "bake/part_baker.h"
 #include "base/elementary.h"
 #include "base/error.h"
+#include "harbor/hall.h"
 #include "harbor/shots.h"
 
 namespace ferry::harbor {
@@ -42,12 +43,16 @@ uint64_t usual_triangles(uint64_t bytes) {
       a.triangles * elementary::exp2(t * log_ratio(b.triangles, a.triangles)) + 0.5);
 }
 
+uint64_t parts_of(int side) {
+  return square<uint64_t>(side) + Hall(CityPlan(side, 0)).section_count();
+}
+
 int side_for(uint64_t bytes, uint64_t triangles) {
-  // A small harbor is given a few more cells than it needs, to spread over a small farm.
-  const uint64_t cells = max(max(triangles / kMaxPartTriangles, bytes / kMaxPartBytes),
+  // A small harbor is given a few more parts than it needs, to spread over a small farm.
+  const uint64_t parts = max(max(triangles / kMaxPartTriangles, bytes / kMaxPartBytes),
                              min<uint64_t>(64, triangles / 20'000));
   int side = CityPlan::kMinSide;
-  while (square<uint64_t>(side) < cells) side += 2;
+  while (parts_of(side) < parts) side += 2;
   return side;
 }
 
@@ -60,7 +65,7 @@ Budget Budget::of(const HarborOptions& options) {
                    format_size(kMaxSize), format_size(size));
   }
   const uint64_t triangles = options.triangles != 0 ? options.triangles : usual_triangles(size);
-  const uint64_t least = square<uint64_t>(side_for(size, 0)) * kMinPartTriangles;
+  const uint64_t least = parts_of(side_for(size, 0)) * kMinPartTriangles;
   const uint64_t most = size / kMinBytesPerTriangle;
   if (triangles < least || triangles > most) {
     throw BadInput("a harbor of {} has from {} to {} triangles, not {}", format_size(size),
@@ -69,7 +74,7 @@ Budget Budget::of(const HarborOptions& options) {
 
   Budget budget;
   budget.side = side_for(size, triangles);
-  const auto parts = square<uint64_t>(budget.side);
+  const uint64_t parts = parts_of(budget.side);
   budget.sky_width = size < 40 * kMegabyte ? 256 : size < kGigabyte ? 512 : 1024;
   budget.prop_detail = triangles < 500'000 ? 0 : triangles < 5'000'000 ? 2 : 4;
   budget.shared_bytes = kHourCount * square<uint64_t>(budget.sky_width) * 2 +

@@ -9,7 +9,7 @@ struct Budget {
   // Throws BadInput if the options make no harbor.
   static Budget of(const HarborOptions& options);
 
-  int side;  // Of the city, in cells. A cell is a part.
+  int side;  // Of the city, in cells. A cell is a part, and so is a section of the market hall.
   uint64_t part_triangles;
   uint64_t part_bytes;
   uint64_t shared_bytes;  // About what the first part stores for all.

@@ -25,7 +25,8 @@ CityPlan::CityPlan(int side, uint64_t seed) : seed_(seed) {
   FERRY_ASSERT(side >= kMinSide && side % 2 == 0);
   const int sea_rows = clamp(side / 6, 3, 12);
   limits_ = {{-side / 2, sea_rows - side}, {side / 2, sea_rows}};
-  market_ = {{max(-side / 2, -2 - clamp(side / 4, 1, 8)), 0}, {-2, clamp(side / 8, 1, 3)}};
+  const int market_rows = side < 12 ? 1 : side < 64 ? 2 : 3;
+  market_ = {{max(-side / 2, -2 - 2 * market_rows), 0}, {-2, market_rows}};
 }
 
 uint64_t CityPlan::seed_of(Cell cell) const { return hash_of(seed_, cell.column, cell.row); }
@@ -33,7 +34,7 @@ uint64_t CityPlan::seed_of(Cell cell) const { return hash_of(seed_, cell.column,
 Vec3f CityPlan::center() const { return mix(corner(limits_.first), corner(limits_.end), 0.5f); }
 
 std::vector<Cell> CityPlan::cells() const {
-  const int side = limits_.end.column - limits_.first.column;
+  const int side = limits_.columns();
   std::vector<Cell> cells;
   for (const uint32_t place : hilbert_order(side, side)) {
     const auto offset = static_cast<int>(place);

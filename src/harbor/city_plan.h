@@ -37,6 +37,8 @@ struct District {
   Cell first;
   Cell end;
 
+  int columns() const { return end.column - first.column; }
+  int rows() const { return end.row - first.row; }
   bool contains(Cell cell) const {
     return cell.column >= first.column && cell.column < end.column && cell.row >= first.row &&
            cell.row < end.row;
@@ -58,7 +60,7 @@ class CityPlan {
   uint64_t seed_of(Cell cell) const;
   const District& limits() const { return limits_; }
   const District& market() const { return market_; }
-  float width() const { return (limits_.end.column - limits_.first.column) * kCellSide; }
+  float width() const { return limits_.columns() * kCellSide; }
   float town_depth() const { return -limits_.first.row * kCellSide; }
   Vec3f center() const;
 

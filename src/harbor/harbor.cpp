@@ -2,10 +2,12 @@
 
 #include <algorithm>
 #include <mutex>
+#include <variant>
 
 #include "bake/part_baker.h"
 #include "base/error.h"
 #include "harbor/budget.h"
+#include "harbor/hall.h"
 #include "harbor/lots.h"
 #include "harbor/props.h"
 #include "harbor/shots.h"
@@ -50,13 +52,12 @@ void store_shared(const Budget& budget, uint64_t seed, ScenePart& part, BlobSink
   }
 }
 
-std::vector<Instance> place_props(const Model& model, uint64_t lot_id,
-                                  std::span<const BakedPrototype> props) {
+std::vector<Instance> place_props(const Model& model, std::span<const BakedPrototype> props) {
   std::vector<Instance> instances;
   for (const auto& [prop, frame] : model.placements()) {
     const BakedPrototype& prototype = props[static_cast<size_t>(prop)];
-    instances.push_back(Instance::place(hash_of(lot_id, instances.size()) | 1, prototype.asset.key,
-                                        prototype.bounds,
+    instances.push_back(Instance::place(hash_of(model.id(), instances.size()) | 1,
+                                        prototype.asset.key, prototype.bounds,
                                         {to_double(frame.axes), to_double(frame.origin)})
                             .value());
   }
@@ -98,11 +99,32 @@ void store_textures(std::vector<Swatch> swatches, double bytes, ScenePart& part,
   }
 }
 
+using Plot = std::variant<Cell, Hall::Section>;
+
+// The cells along their curve, with the hall's sections where that first reaches the market.
+std::vector<Plot> lay_out_parts(const CityPlan& plan) {
+  const std::vector<Cell> cells = plan.cells();
+  const std::vector<Hall::Section> sections = Hall(plan).sections();
+  const auto market =
+      std::ranges::find_if(cells, [&](Cell c) { return plan.market().contains(c); });
+  std::vector<Plot> plots(cells.begin(), cells.end());
+  plots.insert(plots.begin() + (market - cells.begin()), sections.begin(), sections.end());
+  return plots;
+}
+
+Model model_plot(const CityPlan& plan, const Plot& plot, const Budget& budget) {
+  if (const Cell* cell = std::get_if<Cell>(&plot))
+    return model_lot({plan, *cell, budget.part_triangles}, budget.texture_variants);
+  const auto& section = std::get<Hall::Section>(plot);
+  return Model::within(budget.part_triangles, section.seed, budget.texture_variants,
+                       [&](Model& model) { add_hall_section(model, Hall(plan), section); });
+}
+
 }  // namespace
 
 struct Harbor::State {
   explicit State(const HarborOptions& options)
-      : budget(Budget::of(options)), plan(budget.side, options.seed), cells(plan.cells()) {}
+      : budget(Budget::of(options)), plan(budget.side, options.seed), plots(lay_out_parts(plan)) {}
 
   // Every part needs their bounds.
   std::span<const BakedPrototype> props() const {
@@ -115,7 +137,7 @@ struct Harbor::State {
 
   const Budget budget;
   const CityPlan plan;
-  const std::vector<Cell> cells;
+  const std::vector<Plot> plots;
 
  private:
   mutable std::once_flag props_once_;
@@ -124,7 +146,7 @@ struct Harbor::State {
 
 Harbor::Harbor(const HarborOptions& options) : state_(std::make_shared<State>(options)) {}
 
-uint32_t Harbor::part_count() const { return static_cast<uint32_t>(state_->cells.size()); }
+uint32_t Harbor::part_count() const { return static_cast<uint32_t>(state_->plots.size()); }
 
 uint64_t Harbor::triangles() const {
   return uint64_t{part_count()} * state_->budget.part_triangles;
@@ -137,16 +159,15 @@ uint64_t Harbor::estimate_part_bytes(uint32_t index) const {
 ScenePart Harbor::make_part(uint32_t index, BlobSink& blobs) const {
   FERRY_ASSERT(index < part_count());
   const Budget& budget = state_->budget;
-  const Lot lot = {state_->plan, state_->cells[index], budget.part_triangles};
 
   ScenePart part;
   std::vector<Swatch> swatches;
   double bytes_left = budget.part_bytes;
   {  // The meshes go before the textures come.
-    Model model = model_lot(lot, budget.texture_variants);
-    model.spend(lot.triangles);
-    part = bake_part(model.meshes(), place_props(model, lot.seed(), state_->props()),
-                     state_->props(), budget.region_size, blobs);
+    Model model = model_plot(state_->plan, state_->plots[index], budget);
+    model.spend(budget.part_triangles);
+    part = bake_part(model.meshes(), place_props(model, state_->props()), state_->props(),
+                     budget.region_size, blobs);
     swatches.assign(model.swatches().begin(), model.swatches().end());
     bytes_left -= estimate_geometry_bytes(model);
   }

@@ -18,11 +18,8 @@ void add_lot(Model& model, const Lot& lot) {
 }
 
 Model model_lot(const Lot& lot, uint32_t texture_variants) {
-  for (int detail = Model::kMaxDetail;; --detail) {
-    Model model(lot.seed(), detail, texture_variants);
-    add_lot(model, lot);
-    if (detail == 0 || model.triangle_count() <= lot.triangles * 15 / 16) return model;
-  }
+  return Model::within(lot.triangles, lot.seed(), texture_variants,
+                       [&](Model& model) { add_lot(model, lot); });
 }
 
 }  // namespace ferry::harbor

@@ -22,7 +22,7 @@ inline constexpr float kLotSide = CityPlan::kCellSide;
 
 // What the plan puts there, and the surroundings.
 void add_lot(Model& model, const Lot& lot);
-// The same, at the most detail that leaves some of the lot's triangles for its reliefs.
+// The same, at the most detail that fits the lot's triangles.
 Model model_lot(const Lot& lot, uint32_t texture_variants);
 
 void add_houses(Model& model, const Lot& lot);
@@ -37,6 +37,10 @@ void add_anchorage(Model& model, const Lot& lot);
 
 // The sea over the lot, from `from_z` metres south of its northern edge.
 void add_water(Model& model, const Lot& lot, float from_z = 0);
+// Worn paving at the level of the frame, between two corners given as (x, z).
+void add_paving(Model& model, const Look& paving, const Frame& top, Vec2f lower, Vec2f upper);
+// The masonry under a mole.
+void add_footing(Model& model, const Lot& lot, float depth);
 // A paved platform at the level of the quays, from the lot's northern edge to `depth`.
 void add_mole(Model& model, const Lot& lot, const Look& paving, float depth);
 // The hills and open sea out to the horizon, beyond any edge of the lot that is the city's too.

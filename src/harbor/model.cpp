@@ -34,6 +34,15 @@ void smooth(Mesh& mesh, size_t first_triangle) {
 
 }  // namespace
 
+Model Model::within(uint64_t triangles, uint64_t id, uint32_t variants,
+                    const std::function<void(Model&)>& build) {
+  for (int detail = kMaxDetail;; --detail) {
+    Model model(id, detail, variants);
+    build(model);
+    if (detail == 0 || model.triangle_count() <= triangles * 15 / 16) return model;
+  }
+}
+
 Mesh& Model::mesh_for(const Look& look, Shading shading) {
   const AssetKey texture = hash_of(id_, look.finish, look.variant % variants_);
   const auto bits = std::bit_cast<std::array<uint32_t, 3>>(look.tint);

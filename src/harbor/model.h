@@ -51,6 +51,11 @@ class Model {
   Model(uint64_t id, int detail, uint32_t variants)
       : id_(id), detail_(detail), variants_(variants) {}
 
+  // What `build` makes at the most detail that leaves some of `triangles` for its reliefs.
+  static Model within(uint64_t triangles, uint64_t id, uint32_t variants,
+                      const std::function<void(Model&)>& build);
+
+  uint64_t id() const { return id_; }
   int detail() const { return detail_; }
   int by_detail(const std::array<int, kMaxDetail + 1>& choices) const { return choices[detail_]; }
 

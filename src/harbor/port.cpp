@@ -98,20 +98,30 @@ void add_gulls(Model& model, const Lot& lot) {
 
 }  // namespace
 
-void add_mole(Model& model, const Lot& lot, const Look& paving, float depth) {
-  const Frame top = lot.frame(kLevel);
-  const uint64_t seed = lot.seed();
-  model.relief(paving, top, {kLotSide, depth}, [=](float s, float t) {
-    const Vec2f at = {s * kLotSide, (1 - t) * depth};
-    const float edge = min(min(at.x, kLotSide - at.x), min(at.y, depth - at.y));
+void add_paving(Model& model, const Look& paving, const Frame& top, Vec2f lower, Vec2f upper) {
+  const uint64_t seed = model.id();
+  model.relief(paving, top, {upper.x - lower.x, upper.y - lower.y}, [=](float s, float t) {
+    const Vec2f at = {mix(lower.x, upper.x, s), mix(upper.y, lower.y, t)};
+    const float edge =
+        min(min(at.x - lower.x, upper.x - at.x), min(at.y - lower.y, upper.y - at.y));
     const float settled =
         (fractal_noise(at.x * 0.9f, at.y * 0.9f, 3, seed) - 0.5f) * ramp(0, 0.5f, edge);
     return SheetPoint{{at.x, 0.05f * settled, at.y}, at};
   });
+}
+
+void add_footing(Model& model, const Lot& lot, float depth) {
+  const Frame top = lot.frame(kLevel);
   model.box({Finish::kAshlar, {0.66f, 0.6f, 0.5f}}, top, {0, -1.3f, 0}, {kLotSide, -0.04f, depth});
   model.box({Finish::kAshlar, {0.13f, 0.15f, 0.08f}}, top, {0, -3, 0},
             {kLotSide, -1.3f, depth + 0.05f});
-  model.box(kLimestone, top, {0, -0.3f, depth - 0.3f}, {kLotSide, 0.05f, depth + 0.15f});
+}
+
+void add_mole(Model& model, const Lot& lot, const Look& paving, float depth) {
+  add_paving(model, paving, lot.frame(kLevel), {0, 0}, {kLotSide, depth});
+  add_footing(model, lot, depth);
+  model.box(kLimestone, lot.frame(kLevel), {0, -0.3f, depth - 0.3f},
+            {kLotSide, 0.05f, depth + 0.15f});
 }
 
 void add_quay(Model& model, const Lot& lot) {

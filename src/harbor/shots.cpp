@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "harbor/hall.h"
 #include "harbor/lots.h"
 #include "harbor/noise.h"
 #include "scene/image_blob.h"
@@ -130,15 +131,11 @@ Shot street(const CityPlan& plan, uint64_t lot_triangles, const BlobId& sky) {
 }
 
 Shot market(const CityPlan& plan, const BlobId& sky) {
-  const District& hall = plan.market();
-  const Vec3f east_end = plan.corner({hall.end.column, hall.end.row - 1});
-  const Vec3f position = east_end + Vec3f{-2, 4.8f, 25.5f};
-  Shot shot = outdoors(kNoon, sky, position, position + Vec3f{-40, 5, -12}, 75);
-  for (const Cell cell : plan.cells()) {
-    if (!hall.contains(cell)) continue;
-    for (const Bulb& bulb : bulbs_in(plan, cell))
-      shot.lights.push_back(lamp("lamps", bulb, {27, 22, 16}));
-  }
+  const Hall hall(plan);
+  const Vec3f position = hall.floor().point({hall.length() - 2, 6.5f, hall.span() / 2 + 1.5f});
+  Shot shot = outdoors(kNoon, sky, position, position + Vec3f{-40, 6, -7}, 80);
+  for (const Vec2f hook : hall.hooks())
+    shot.lights.push_back(lamp("lamps", hall.bulb_under(hook), {30, 25, 18}));
   return shot;
 }
 
