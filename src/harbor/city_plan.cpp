@@ -26,7 +26,7 @@ CityPlan::CityPlan(int side, uint64_t seed) : seed_(seed) {
   const int sea_rows = clamp(side / 6, 3, 12);
   limits_ = {{-side / 2, sea_rows - side}, {side / 2, sea_rows}};
   const int market_rows = side < 12 ? 1 : side < 64 ? 2 : 3;
-  market_ = {{max(-side / 2, -2 - 2 * market_rows), 0}, {-2, market_rows}};
+  market_ = {{max(-side / 2, -3 - market_rows), 0}, {-2, market_rows}};
 }
 
 uint64_t CityPlan::seed_of(Cell cell) const { return hash_of(seed_, cell.column, cell.row); }

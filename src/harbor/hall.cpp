@@ -7,7 +7,7 @@ namespace ferry::harbor {
 namespace {
 
 constexpr float kCellsPerSection = 7.6f;  // Of the whole city.
-constexpr float kRise = 0.38f;            // Of the span.
+constexpr float kRise = 0.44f;            // Of the span.
 
 }  // namespace
 

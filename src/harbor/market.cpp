@@ -14,10 +14,13 @@ constexpr float kSpring = Hall::kSpring;
 constexpr float kCoffer = 4;
 constexpr float kRibDepth = 2.2f;
 
-constexpr Look kWhitewash = {Finish::kLimewash, {0.96f, 0.95f, 0.92f}};
+constexpr Look kWhitewash = {Finish::kLimewash, {0.98f, 0.97f, 0.94f}};
+constexpr Look kGilding = {Finish::kGloss, {0.95f, 0.62f, 0.14f}};
 constexpr Look kFloor = {Finish::kFlagstones, {0.97f, 0.93f, 0.88f}};
 constexpr auto kBanners =
     std::to_array<Rgb>({{0.85f, 0.12f, 0.08f}, {0.95f, 0.68f, 0.12f}, {0.12f, 0.36f, 0.8f}});
+
+float coffers_to_skylight(const Hall& hall) { return std::floor(hall.arc() / 2 / kCoffer); }
 
 // How deep the vault is cut: a panel in two steps, with a rosette. Coffers are 1 apart.
 float coffer_depth(float u, float v) {
@@ -34,7 +37,7 @@ void add_shell(Model& model, const Hall& hall, Vec2f lower, Vec2f upper, uint32_
   add_paving(model, {kFloor.finish, kFloor.tint, variant}, hall.floor(),
              {lower.x * hall.length(), (1 - upper.y) * hall.span()},
              {upper.x * hall.length(), (1 - lower.y) * hall.span()});
-  const float coffers = std::floor(hall.arc() / 2 / kCoffer);
+  const float coffers = coffers_to_skylight(hall);
   for (const Vec2f range : Hall::roofed_ranges(lower.y, upper.y)) {
     const Vec2f size = {(upper.x - lower.x) * hall.length(), (range.y - range.x) * hall.arc()};
     model.relief(
@@ -48,10 +51,24 @@ void add_shell(Model& model, const Hall& hall, Vec2f lower, Vec2f upper, uint32_
   }
 }
 
+// One in the middle of each coffer. The light here is too even to show the relief alone.
+void add_bosses(Model& model, const Hall& hall, const Section& section) {
+  const float coffers = coffers_to_skylight(hall);
+  for (float x = kCoffer; x < hall.length(); x += kCoffer) {
+    for (float row = 0.5f; row < coffers; ++row) {
+      const float up = row / coffers * (0.5f - Hall::kSkylight);
+      for (const float over : {up, 1 - up}) {
+        if (section.contains({x / hall.length(), over}))
+          model.ball(kGilding, hall.floor(), hall.on_vault(x, over, -0.35f), 0.45f);
+      }
+    }
+  }
+}
+
 // Closes the end of the vault, but for a fanlight.
 void add_tympanum(Model& model, const Hall& hall, const Section& section, float x) {
   constexpr int kSpokes = 24;
-  constexpr float kFanlight = 0.45f;
+  constexpr float kFanlight = 0.36f;
   const auto on_fan = [=](float over, float out) {
     return mix(Vec3f{x, kSpring, hall.span() / 2}, hall.on_vault(x, over, -1), out);
   };
@@ -64,7 +81,7 @@ void add_tympanum(Model& model, const Hall& hall, const Section& section, float 
     const float over = static_cast<float>(i) / kSpokes;
     if (!section.contains({x / hall.length(), over})) continue;
     model.rope(kIronwork, hall.floor(), on_fan(over, 0.1f), on_fan(over, 0.97f), 0.25f);
-    for (const float out : {0.1f, 0.28f, kFanlight}) {
+    for (const float out : {0.1f, 0.24f, kFanlight}) {
       model.rope(kIronwork, hall.floor(), on_fan(over, out), on_fan((i + 1.0f) / kSpokes, out),
                  0.25f);
     }
@@ -82,7 +99,7 @@ void add_rib(Model& model, const Hall& hall, const Section& section, float x) {
     const auto at = static_cast<float>(panel);
     if (!section.contains({x / hall.length(), (at + 0.5f) / panels})) continue;
     for (const float drop : {0.15f, kRibDepth}) {
-      bar({at, drop}, {at + 1, drop}, 0.3f);
+      bar({at, drop}, {at + 1, drop}, 0.25f);
       if (model.detail() > 0) bar({at, drop}, {at + 1, kRibDepth + 0.15f - drop}, 0.1f);
     }
   }
@@ -157,7 +174,7 @@ void add_walls(Model& model, const Hall& hall, const Section& section) {
 
 // Aisles along the hall, with stalls on both sides.
 void add_trade(Model& model, const Hall& hall, const Section& section) {
-  constexpr float kAisle = 16;
+  constexpr float kAisle = 19;
   Random random(hall.seed());
   const auto is_here = [&](Vec3f spot) {
     return section.contains({spot.x / hall.length(), 1 - spot.z / hall.span()});
@@ -192,6 +209,7 @@ void add_hall_section(Model& model, const Hall& hall, const Section& section) {
   if (section.upper.x == 1) add_tympanum(model, hall, section, hall.length());
   for (int bay = 0; bay < hall.bays(); ++bay)
     add_rib(model, hall, section, (bay + 0.5f) * Hall::kBay);
+  if (model.detail() > 0) add_bosses(model, hall, section);
   add_glazing_bars(model, hall, section);
   add_hangings(model, hall, section);
   add_walls(model, hall, section);
