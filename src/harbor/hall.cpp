@@ -6,8 +6,8 @@
 namespace ferry::harbor {
 namespace {
 
-constexpr float kCellsPerSection = 7.6f;  // Of the whole city.
-constexpr float kRise = 0.44f;            // Of the span.
+constexpr float kCellsPerSection = 7.1f;  // Of the whole city.
+constexpr float kRise = 0.52f;            // Of the span.
 
 }  // namespace
 

@@ -5,19 +5,19 @@
 
 namespace ferry::harbor {
 
-inline constexpr Look kIronwork = {Finish::kGloss, {0.3f, 0.72f, 0.66f}};
+inline constexpr Look kIronwork = {Finish::kGloss, {0.34f, 0.8f, 0.72f}};
 
-// The shape of the market hall, which is there to defeat locality. It is one barrel vault, half as
-// high as it is wide, so that a bounce may land anywhere in it. And it holds about a ninth of the
-// harbor, far more than a worker can copy: its lots have only the footing and the outer roof, and
-// what is within is cut into sections, each of them a part.
+// The shape of the market hall, which is there to defeat locality. It is one barrel vault, over
+// half as high as it is wide, so that a bounce may land anywhere in it. And it holds about an
+// eighth of the harbor, far more than a worker can copy: its lots have only the footing and the
+// outer roof, and what is within is cut into sections, each of them a part.
 //
 // Points are relative to `floor()`, the north-west corner, and the vault runs along x.
 class Hall {
  public:
   static constexpr float kSpring = 11;        // The height at which the vault starts.
   static constexpr float kBay = 12;           // From one rib to the next.
-  static constexpr float kSkylight = 0.022f;  // Half its width, as a share of the way over.
+  static constexpr float kSkylight = 0.018f;  // Half its width, as a share of the way over.
 
   // A rectangle of the unit square, whose x goes along the hall and y over it, from south to north.
   // It has that piece of the floor and of the vault, and whatever is anchored in it.
@@ -36,7 +36,7 @@ class Hall {
   const Frame& floor() const { return floor_; }
   float length() const { return length_; }
   float span() const { return span_; }
-  float arc() const { return 1.42f * span_; }  // About how far it is over the vault.
+  float arc() const { return 1.56f * span_; }  // About how far it is over the vault.
   int bays() const { return static_cast<int>(length_ / kBay); }
 
   // `over` goes from 0 on the south side to 1 on the north, and `drop` is inward from the shell.

@@ -16,7 +16,7 @@ constexpr float kRibDepth = 2.2f;
 
 constexpr Look kWhitewash = {Finish::kLimewash, {0.98f, 0.97f, 0.94f}};
 constexpr Look kGilding = {Finish::kGloss, {0.95f, 0.62f, 0.14f}};
-constexpr Look kFloor = {Finish::kFlagstones, {0.97f, 0.93f, 0.88f}};
+constexpr Look kFloor = {Finish::kFlagstones, {0.99f, 0.96f, 0.92f}};
 constexpr auto kBanners =
     std::to_array<Rgb>({{0.85f, 0.12f, 0.08f}, {0.95f, 0.68f, 0.12f}, {0.12f, 0.36f, 0.8f}});
 
@@ -182,7 +182,7 @@ void add_trade(Model& model, const Hall& hall, const Section& section) {
   const int aisles = static_cast<int>(hall.span() / kAisle - 1) / 2;  // Beside the middle one.
   for (int aisle = -aisles; aisle <= aisles; ++aisle) {
     const float z = hall.span() / 2 + aisle * kAisle;
-    for (float x = 3.5f; x < hall.length(); x += 6) {
+    for (float x = 3.5f; x < hall.length() - 3; x += 7) {
       for (const float side : {-1.0f, 1.0f}) {
         const Vec3f spot = {x, 0, z + 5.5f * side};
         const uint64_t seed = random.bits();

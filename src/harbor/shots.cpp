@@ -133,9 +133,9 @@ Shot street(const CityPlan& plan, uint64_t lot_triangles, const BlobId& sky) {
 Shot market(const CityPlan& plan, const BlobId& sky) {
   const Hall hall(plan);
   const Vec3f position = hall.floor().point({hall.length() - 2, 4.6f, hall.span() / 2 + 1.5f});
-  Shot shot = outdoors(kNoon, sky, position, position + Vec3f{-40, 7, -8}, 76);
+  Shot shot = outdoors(kNoon, sky, position, position + Vec3f{-40, 8, -8}, 76);
   for (const Vec2f hook : hall.hooks())
-    shot.lights.push_back(lamp("lamps", hall.bulb_under(hook), {38, 34, 29}));
+    shot.lights.push_back(lamp("lamps", hall.bulb_under(hook), {38, 32, 25}));
   return shot;
 }
 

@@ -35,7 +35,7 @@ void add_tray(Model& model, const Frame& frame, Random& random) {
 void add_stall(Model& model, const Frame& frame, uint64_t seed) {
   Random random(seed);
   const Look cloth = {Finish::kCanvas, pick(kAwnings, random)};
-  model.box({Finish::kPlanks, {0.8f, 0.68f, 0.5f}, random.below(3)}, frame, {-2, 0, 0.3f},
+  model.box({Finish::kPlanks, {0.96f, 0.86f, 0.7f}, random.below(3)}, frame, {-2, 0, 0.3f},
             {2, 0.8f, 1.3f});
   const int stripes = model.by_detail({1, 3, 9, 9, 9});
   for (int stripe = 0; stripe < stripes; ++stripe) {

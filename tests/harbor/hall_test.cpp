@@ -8,10 +8,10 @@ namespace ferry::harbor {
 namespace {
 
 // With less, a worker's replicas would hold most of it.
-TEST(Hall, HasAboutANinthOfTheParts) {
+TEST(Hall, HasAboutAnEighthOfTheParts) {
   for (int side = CityPlan::kMinSide; side <= 300; side += 2) {
     const double sections = Hall(CityPlan(side, 0)).section_count();
-    EXPECT_NEAR(sections / (sections + square(side)), 0.1, 0.02) << side;
+    EXPECT_NEAR(sections / (sections + square(side)), 0.11, 0.02) << side;
   }
 }
 
