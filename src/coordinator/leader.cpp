@@ -105,7 +105,7 @@ bool Leader::settle() {
 
 void Leader::tick() {
   roster_.review();
-  context_.election.set_workers(roster_.up().size());
+  context_.election.set_workers(roster_.count_heard());
   if (std::exchange(roster_revision_, roster_.revision()) != roster_.revision())
     hang_up_on_the_lost();
   settled_ = settled_ || settle();

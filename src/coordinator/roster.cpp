@@ -173,6 +173,12 @@ void Roster::bench_a_cut_off_worker() {
   links_broken_since_.reset();
 }
 
+size_t Roster::count_heard() const {
+  return std::ranges::count_if(members_, [&](const Member& member) {
+    return last_review_ - member.last_heard < kSilenceLimit;
+  });
+}
+
 bool Roster::is_briefly_down(WorkerNumber worker) const {
   return !members_[worker].up &&
          context_.runtime.now() - members_[worker].down_since < kRepairDelay;

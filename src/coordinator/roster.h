@@ -50,6 +50,8 @@ class Roster {
   const Member& operator[](WorkerNumber worker) const { return members_[worker]; }
   bool is_up(uint32_t worker) const { return worker < members_.size() && members_[worker].up; }
   bool can_write(uint32_t worker) const { return std::ranges::binary_search(writable_, worker); }
+  // Those whose heartbeats arrive, up or not.
+  size_t count_heard() const;
   bool is_briefly_down(WorkerNumber worker) const;
   const std::vector<WorkerNumber>& up() const { return up_; }
   const std::vector<WorkerNumber>& writable() const { return writable_; }
