@@ -111,6 +111,9 @@ void check_capacity(const std::map<WorkerNumber, Burden>& burdens, const Roster&
   }
   for (const auto& [worker, burden] : burdens) {
     const Roster::Member& member = roster[worker];
+    // The roster has yet to leave it out.
+    if (member.cannot_write)
+      throw RefusedForNow("the disk of {} has just filled or failed", member.record.name());
     if (burden.memory > member.budget().scene) {
       throw BadInput(
           "the farm cannot hold the scene: its geometry needs {} of memory over {} workers, and {} "
