@@ -132,7 +132,8 @@ bool Farm::is_safe(Ledger::Item item) const { return are_enough(ledger_.holders(
 // Of two workers that cannot reach each other, no leader can tell which is the outcast.
 bool Farm::is_recoverable(Ledger::Item item) const {
   const auto is_left = [](const Machine& m) { return m.role == Machine::Role::kWorker && !m.gone; };
-  if (outcast != nullptr && std::ranges::count_if(machines_, is_left) == 2) return is_safe(item);
+  if (outcast != nullptr && std::ranges::count_if(machines_, is_left) == 2)
+    return ledger_.holders(item).size() == 2;
   return std::ranges::any_of(ledger_.holders(item),
                              [&](uint32_t disk) { return &machines_[disk] != outcast; });
 }

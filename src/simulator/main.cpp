@@ -15,11 +15,9 @@ namespace ferry::simulator {
 namespace {
 
 struct Options {
-  uint64_t seed = 1;
+  Variation first;
   uint64_t seeds = 1;
   uint32_t jobs = 1;
-  uint32_t workers = 0;
-  std::string faults;
   bool verbose = false;
 };
 
@@ -30,54 +28,47 @@ struct Totals {
   std::array<std::atomic<uint64_t>, kSightingNames.size()> seeds_that_saw;
 };
 
-Scenario scenario_for(const Options& options, uint64_t seed) {
-  Scenario scenario = Scenario::draw(seed);
-  if (options.workers > 0) scenario.workers = options.workers;
-  if (!options.faults.empty()) scenario.set_faults(options.faults);
-  return scenario;
-}
-
-bool run_seed(const Options& options, uint64_t seed, Totals& totals) {
-  const Scenario scenario = scenario_for(options, seed);
+bool run_seed(const Variation& variation, const Options& options, Totals& totals) {
+  const Scenario scenario = variation.scenario();
   const Outcome outcome = simulate(scenario, options.verbose);
   totals.events += outcome.events;
   totals.microseconds += outcome.length.count();
   for (size_t i = 0; i < kSightingNames.size(); ++i)
     totals.seeds_that_saw[i] += outcome.sightings.counts[i] > 0 ? 1 : 0;
   if (options.seeds == 1) fmt::print("{}\ntrace {:016x}\n", scenario.describe(), outcome.trace);
-  if (!outcome.violation.empty()) fmt::print("seed {}: {}\n", seed, outcome.violation);
+  if (!outcome.violation.empty()) fmt::print("seed {}: {}\n", scenario.seed, outcome.violation);
   return outcome.violation.empty();
 }
 
-void explain_failure(const Options& options, uint64_t seed, int status) {
-  if (WIFSIGNALED(status)) fmt::print("seed {}: {}\n", seed, strsignal(WTERMSIG(status)));
-  fmt::print("  replay it: ferry_simulator --verbose --seed {}{}{}\n", seed,
-             options.workers > 0 ? fmt::format(" --workers {}", options.workers) : "",
-             options.faults.empty() ? "" : " --faults " + options.faults);
+void explain_failure(const Variation& variation, int status) {
+  if (WIFSIGNALED(status)) fmt::print("seed {}: {}\n", variation.seed, strsignal(WTERMSIG(status)));
+  fmt::print("  replay it: {}\n", variation.replay_command());
 }
 
 // Each seed has a process of its own, so a role's failed assertion costs only that seed.
 uint64_t count_failures(const Options& options, Totals& totals) {
-  std::map<pid_t, uint64_t> running;
+  std::map<pid_t, Variation> running;
   uint64_t failures = 0;
   for (uint64_t started = 0; started < options.seeds || !running.empty();) {
     if (started < options.seeds && running.size() < options.jobs) {
-      const uint64_t seed = options.seed + started++;
+      Variation variation = options.first;
+      variation.seed += started++;
       const pid_t child = fork();
       if (child < 0) throw Failure("cannot start a process: {}", std::strerror(errno));
-      if (child == 0) std::exit(run_seed(options, seed, totals) ? EXIT_SUCCESS : EXIT_FAILURE);
-      running[child] = seed;
+      if (child == 0) std::exit(run_seed(variation, options, totals) ? EXIT_SUCCESS : EXIT_FAILURE);
+      running[child] = variation;
     } else if (int status = 0; const auto ended = running.extract(wait(&status))) {
       if (status == 0) continue;
       ++failures;
-      explain_failure(options, ended.mapped(), status);
+      explain_failure(ended.mapped(), status);
     }
   }
   return failures;
 }
 
 int run(const Options& options) {
-  scenario_for(options, options.seed);
+  // Once, before the processes part: bad options are refused, and the scenes are baked.
+  options.first.scenario();
   toy_scenes();
   void* shared =
       mmap(nullptr, sizeof(Totals), PROT_READ | PROT_WRITE, MAP_SHARED | MAP_ANONYMOUS, -1, 0);
@@ -99,12 +90,12 @@ int run(const Options& options) {
 int main(int argc, char** argv) try {
   ferry::simulator::Options options;
   CLI::App app("Runs Ferry's real roles in a seeded world of faults, and checks the promises.");
-  app.add_option("--seed", options.seed, "The first seed");
+  app.add_option("--seed", options.first.seed, "The first seed");
   app.add_option("--seeds", options.seeds, "How many to run");
   app.add_option("--jobs", options.jobs, "How many at once")->check(CLI::Range(1, 1024));
-  app.add_option("--workers", options.workers, "In place of the seed's own number of them")
+  app.add_option("--workers", options.first.workers, "In place of the seed's own number of them")
       ->check(CLI::Range(1, 4096));
-  app.add_option("--faults", options.faults,
+  app.add_option("--faults", options.first.faults,
                  fmt::format("In place of the seed's own: none, or some of {}",
                              fmt::join(ferry::simulator::kFaultNames, ",")));
   app.add_flag("--verbose", options.verbose, "Print what every node logs, and every fault");

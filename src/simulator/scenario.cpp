@@ -7,6 +7,17 @@
 
 namespace ferry::simulator {
 
+namespace {
+
+// Here a turn takes as long however few its rays. Tiny windows make turns of one or two, and a slow
+// worker's must still be shorter than an attempt's deadline.
+void shorten_turns(Scenario& scenario) {
+  if (scenario.memory < kMegabyte || scenario.has(Fault::kOutcast))
+    scenario.compute_time = std::min<Duration>(scenario.compute_time, 20ms);
+}
+
+}  // namespace
+
 Scenario Scenario::draw(uint64_t seed) {
   Random random(hash_of(seed));
   const auto pick = [&]<typename T>(std::initializer_list<T> choices) {
@@ -34,12 +45,10 @@ Scenario Scenario::draw(uint64_t seed) {
       .strikes_once = random.chance(0.15f),
   };
   if (scenario.generates_harbor) scenario.memory = 512 * kMegabyte;
-  // A turn takes as long however few its rays, and tiny windows make turns of one or two.
-  if (scenario.memory < kMegabyte)
-    scenario.compute_time = std::min<Duration>(scenario.compute_time, 20ms);
   const float share = pick({0.1f, 0.2f, 0.4f, 1.0f});
   for (size_t fault = 0; fault < kFaultNames.size(); ++fault)
     scenario.faults[fault] = random.chance(share);
+  shorten_turns(scenario);
   return scenario;
 }
 
@@ -52,6 +61,7 @@ void Scenario::set_faults(std::string_view names) {
     faults.set(found - kFaultNames.begin());
     names.remove_prefix(min(names.size(), name.size() + 1));
   }
+  shorten_turns(*this);
 }
 
 std::string Scenario::describe() const {
@@ -62,6 +72,19 @@ std::string Scenario::describe() const {
   return fmt::format("{} workers of {}, {} coordinators, {} artists; {:.0f} s of faults: {}",
                      workers, format_size(memory), coordinators, artists, seconds(storm),
                      names.empty() ? "none" : names);
+}
+
+Scenario Variation::scenario() const {
+  Scenario drawn = Scenario::draw(seed);
+  if (workers > 0) drawn.workers = workers;
+  if (!faults.empty()) drawn.set_faults(faults);
+  return drawn;
+}
+
+std::string Variation::replay_command() const {
+  return fmt::format("ferry_simulator --verbose --seed {}{}{}", seed,
+                     workers > 0 ? fmt::format(" --workers {}", workers) : "",
+                     faults.empty() ? "" : " --faults " + faults);
 }
 
 }  // namespace ferry::simulator

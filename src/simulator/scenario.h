@@ -74,4 +74,14 @@ struct Scenario {
   bool strikes_once = false;
 };
 
+// A seed, and what to change in the scenario that it draws.
+struct Variation {
+  Scenario scenario() const;
+  std::string replay_command() const;
+
+  uint64_t seed = 1;
+  uint32_t workers = 0;  // Zero, or empty, leaves the seed's own.
+  std::string faults;
+};
+
 }  // namespace ferry::simulator
