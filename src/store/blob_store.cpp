@@ -45,6 +45,13 @@ std::vector<BlobId> BlobStore::ids() const {
   return ids;
 }
 
+std::optional<std::pair<BlobId, uint64_t>> BlobStore::first_after(const BlobId& id) const {
+  const std::lock_guard lock(mutex_);
+  const auto next = listed_.upper_bound(id);
+  if (next == listed_.end()) return std::nullopt;
+  return *next;
+}
+
 uint64_t BlobStore::size_of(const BlobId& id) const {
   const std::lock_guard lock(mutex_);
   const auto found = listed_.find(id);
@@ -123,10 +130,14 @@ void BlobStore::doubt(const BlobId& id) const {
   if (auto entry = listed_.extract(id)) {
     doubted_.insert(std::move(entry));
     ++changes_;
-    // Damage comes in clusters. Found only by rays, it would pause a job once for each blob.
-    if (!unread_.empty()) return;
-    for (const auto& other : listed_) unread_.insert(other.first);
+    distrust_all();
   }
+}
+
+// Damage comes in clusters. Found only by rays, it would pause a job once for each blob.
+void BlobStore::distrust_all() const {
+  if (!unread_.empty()) return;
+  for (const auto& entry : listed_) unread_.insert(entry.first);
 }
 
 bool BlobStore::scrub() {
@@ -153,10 +164,12 @@ bool BlobStore::scrub() {
   }
   if (!intact) disk_.remove(final_name(id));
   lock.lock();
-  if (intact != listed_.contains(id)) ++changes_;
+  const bool was_listed = listed_.contains(id);
+  if (intact != was_listed) ++changes_;
   doubted_.erase(id);
   listed_.erase(id);
   if (intact) listed_[id] = size;
+  if (!intact && was_listed) distrust_all();
   return true;
 }
 

@@ -13,13 +13,16 @@ namespace ferry {
 
 // A worker's blobs. One is listed only once it has been checked against its id and synced, and it
 // is unlisted the moment a read finds it damaged, so that the farm replaces it. Safe on any thread.
-// `has`, `ids` and the counters never touch the disk; the rest blocks, and throws Errors.
+// `has`, `ids`, `first_after` and the counters never touch the disk; the rest blocks, and throws
+// Errors.
 class BlobStore final : public BlobSource, public BlobSink {
  public:
   explicit BlobStore(Disk& disk);
 
   bool has(const BlobId& id) const;
   std::vector<BlobId> ids() const;
+  // In the order of ids, with its size.
+  std::optional<std::pair<BlobId, uint64_t>> first_after(const BlobId& id) const;
   uint64_t changes() const { return changes_; }
   uint64_t write_failures() const { return write_failures_; }
 
@@ -43,6 +46,7 @@ class BlobStore final : public BlobSource, public BlobSink {
  private:
   bool matches(const std::string& file, const BlobId& id, uint64_t size) const;
   BlobId next_to_scrub();
+  void distrust_all() const;
   uint64_t size_of(const BlobId& id) const;
   std::mutex& writer_of(const BlobId& id) { return writers_[id.low % writers_.size()]; }
 

@@ -46,7 +46,7 @@ TileStore::TileStore(Runtime& runtime, Disk& disk, std::function<void(uint64_t)>
     }
     release(file);
   }
-  if (!entries_.empty()) scrub_after({});
+  scrub(1ms);
 }
 
 void TileStore::recover(uint64_t file, uint64_t bytes) {
@@ -81,12 +81,16 @@ TileStore::State TileStore::read(const Disk& disk, const TileStateName& name, co
   return check_tile_state(*state) == name ? state : nullptr;
 }
 
-// Reads what survived a restart, one state at a time, so that a damaged one is found and replaced.
-void TileStore::scrub_after(const TileStateName& name) {
+void TileStore::scrub(Duration gap) {
+  if (!std::exchange(scrubbing_, true)) scrub_after({}, gap);
+}
+
+void TileStore::scrub_after(const TileStateName& name, Duration gap) {
   const auto next = entries_.upper_bound(name);
-  if (next == entries_.end()) return;
-  get(next->first, [this, checked = next->first](const State&) {
-    runtime_.after(1ms, [this, checked] { scrub_after(checked); });
+  scrubbing_ = next != entries_.end();
+  if (!scrubbing_) return;
+  get(next->first, [this, gap, checked = next->first](const State&) {
+    runtime_.after(gap, [this, gap, checked] { scrub_after(checked, gap); });
   });
 }
 

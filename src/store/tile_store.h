@@ -33,6 +33,9 @@ class TileStore {
 
   void drop_below(const TileStateName& name);
   void drop_job(uint64_t job);
+  // Starts to read every state, one each `gap`, so that a damaged one is found; unless it is
+  // already. It does so by itself after a restart.
+  void scrub(Duration gap);
 
   uint64_t unsynced_bytes() const { return unsynced_bytes_; }
   uint64_t write_failures() const { return write_failures_; }
@@ -54,7 +57,7 @@ class TileStore {
   void finish_write(uint64_t file, const Batch& batch, bool succeeded);
   void drop(Entries::iterator first, Entries::iterator last);
   void release(uint64_t file);
-  void scrub_after(const TileStateName& name);
+  void scrub_after(const TileStateName& name, Duration gap);
 
   Runtime& runtime_;
   Disk& disk_;
@@ -63,6 +66,7 @@ class TileStore {
   std::map<uint64_t, uint32_t> states_in_file_;
   std::deque<std::pair<TileStateName, State>> waiting_;
   bool writing_ = false;
+  bool scrubbing_ = false;
   uint64_t unsynced_bytes_ = 0;
   uint64_t write_failures_ = 0;
 };

@@ -15,6 +15,7 @@ FilmKeeper::FilmKeeper(WorkerContext& context, Disk& disk, std::function<void(Jo
         fetch_wanted();
         on_change(job);
       }) {
+  lifetime_.every(context.runtime, 30s, [this] { store_.scrub(200ms); });
   lifetime_.every(context.runtime, 1s, [this] {
     for (const auto& entry : films_) find_wanted(entry.first);
     fetch_wanted();

@@ -17,7 +17,6 @@ constexpr Duration kPauseAfterFailure = 1s;
 Librarian::Librarian(WorkerContext& context, std::function<void(const std::string&)> on_change)
     : context_(context), on_change_(std::move(on_change)) {
   lifetime_.every(context.runtime, 100ms, [this] { review(); });
-  scrub();
 }
 
 void Librarian::apply(const pb::ScenePlan& plan) {
@@ -225,15 +224,6 @@ void Librarian::load(const pb::BlobRef& blob, const std::function<void(Result<By
                     done(std::move(result));
                   });
   });
-}
-
-void Librarian::scrub() {
-  context_.runtime.offload(
-      Runtime::Pool::kDisk, [&blobs = context_.blobs] { return blobs.scrub(); },
-      [this](const Result<bool>& result) {
-        if (!result.value) context_.runtime.warn("cannot check a blob: {}", result.error);
-        context_.runtime.after(result.value.value_or(false) ? 1ms : 1000ms, [this] { scrub(); });
-      });
 }
 
 }  // namespace ferry

@@ -57,7 +57,6 @@ class Librarian {
   void start_round();
   void fetch_next();
   void locate(const std::vector<pb::BlobRef>& blobs, bool fresh, const Located& done);
-  void scrub();
 
   WorkerContext& context_;
   std::function<void(const std::string&)> on_change_;

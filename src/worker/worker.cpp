@@ -5,6 +5,7 @@
 #include "worker/leader_link.h"
 #include "worker/part_maker.h"
 #include "worker/ray_plane.h"
+#include "worker/scrubber.h"
 
 namespace ferry {
 
@@ -32,6 +33,7 @@ class Worker::Parts {
         stage_(context_, librarian_, [this](JobId job) { on_stage_change(job); }),
         rays_(context_, stage_, keeper_),
         part_maker_(context_, stage_),
+        scrubber_(context_, stage_),
         health_(context_, disk, keeper_.store(), rays_.pace()) {
     for (const JobId job : keeper_.store().jobs()) {
       jobs_.insert(job);
@@ -183,6 +185,7 @@ class Worker::Parts {
   Stage stage_;
   RayPlane rays_;
   PartMaker part_maker_;
+  Scrubber scrubber_;
   Health health_;
 
   std::set<std::string> scenes_;
