@@ -2,6 +2,8 @@
 
 #include <immintrin.h>
 
+#include <array>
+#include <bit>
 #include <cstdint>
 
 // Eight floats at once. The arithmetic operators are the compiler's, and round as scalar ones do.
@@ -33,6 +35,24 @@ inline __m256i load_words(const uint32_t* eight) {
 
 inline __m256i widen_bytes(const uint8_t* eight) {
   return _mm256_cvtepu8_epi32(_mm_loadl_epi64(reinterpret_cast<const __m128i*>(eight)));
+}
+
+// For each mask, the lanes that it has, in order.
+inline constexpr auto kLanesOfMask = [] {
+  std::array<std::array<uint8_t, 8>, 256> lanes{};
+  for (uint32_t mask = 0; mask < 256; ++mask) {
+    for (uint32_t rest = mask, place = 0; rest != 0; rest &= rest - 1) {
+      lanes[mask][place++] = static_cast<uint8_t>(std::countr_zero(rest));
+    }
+  }
+  return lanes;
+}();
+
+// Writes the lanes that `mask` has side by side, and returns how many. It overwrites all eight.
+inline int store_lanes(__m256i words, uint32_t mask, void* eight) {
+  _mm256_storeu_si256(static_cast<__m256i*>(eight),
+                      _mm256_permutevar8x32_epi32(words, widen_bytes(kLanesOfMask[mask].data())));
+  return std::popcount(mask);
 }
 
 }  // namespace ferry

@@ -6,12 +6,13 @@ namespace ferry {
 
 // A child's rounded box may stick out of its parent's, so it is never entered before the parent.
 // Nodes that are entered with their parent, as all are that hold the ray's origin, would be next
-// in any case, and so skip the queue.
+// in any case, and so skip the queue. They go breadth first, so that the work on siblings overlaps.
 void Itinerary::open_in_world(uint32_t node, float entry, float limit) {
-  std::array<uint32_t, kMaxBvhDepth * BvhNode::kWidth> due;
-  due[0] = node;
-  for (int size = 1; size > 0;) {
-    const uint32_t index = due[--size];
+  static_assert(SceneMap::kToWorldNode == 0);
+  due_[0] = node;
+  for (size_t first = 0, end = 1; first < end; ++first) {
+    if (due_.size() < end + BvhNode::kWidth) due_.resize(2 * due_.size());
+    const uint32_t index = due_[first];
     CrossedChildren crossed;
     cross_children(map_->nodes_[index], ray_->slab, limit, crossed);
     const Float8 entries = _mm256_load_ps(crossed.entry.data());
@@ -22,9 +23,7 @@ void Itinerary::open_in_world(uint32_t node, float entry, float limit) {
     const uint32_t at_once =
         less_equal(entries, broadcast(entry)) & _mm256_movemask_ps(_mm256_castsi256_ps(is_node));
     steps_.push(max8(entries, broadcast(entry)), words, crossed.mask & ~at_once);
-    for (crossed.mask &= at_once; crossed.mask != 0;) {
-      due[size++] = targets.of_lane[crossed.pop()] - SceneMap::kToWorldNode;
-    }
+    end += store_lanes(words, crossed.mask & at_once, &due_[end]);
   }
 }
 

@@ -31,6 +31,7 @@ class Itinerary {
   const SceneMap* map_ = nullptr;
   const TriangleRay* ray_ = nullptr;
   StepQueue steps_;
+  std::vector<uint32_t> due_ = std::vector<uint32_t>(64);  // World nodes that skip the queue.
   std::vector<InstanceNode> instance_nodes_;
   std::vector<Site> visited_;
 };

@@ -11,7 +11,7 @@ namespace ferry {
 
 // Gives up the least (distance, target) first. A ray has only a few steps pending, and sorting them
 // mispredicts at every turn, so they lie in no order and each `pop` scans them without a branch.
-// See journal/regions-and-map.md.
+// See journal/kernel-speed.md.
 class StepQueue {
  public:
   struct Step {
@@ -29,36 +29,32 @@ class StepQueue {
     if (keys_.size() < size_ + 8 + kScan) keys_.resize(2 * keys_.size());
     const __m256i packing = widen_bytes(kPackings[mask].data());
     const __m256i low = _mm256_permutevar8x32_epi32(targets, packing);
-    const __m256i high =
-        _mm256_add_epi32(_mm256_permutevar8x32_epi32(_mm256_castps_si256(distances), packing),
-                         _mm256_set1_epi32(kBias));
-    _mm256_storeu_pd(&keys_[size_], _mm256_castsi256_pd(_mm256_unpacklo_epi32(low, high)));
-    _mm256_storeu_pd(&keys_[size_ + 4], _mm256_castsi256_pd(_mm256_unpackhi_epi32(low, high)));
+    const __m256i high = _mm256_permutevar8x32_epi32(_mm256_castps_si256(distances), packing);
+    store(size_, _mm256_unpacklo_epi32(low, high));
+    store(size_ + 4, _mm256_unpackhi_epi32(low, high));
     end_at(size_ + std::popcount(mask));
   }
 
   // It must not be empty.
   Step pop() {
-    __m256d least = least_from(0);
+    Least least = least_from(0);
     for (size_t first = kScan; first < size_; first += kScan) {
-      least = _mm256_min_pd(least, least_from(first));
+      least = lesser(least, least_from(first));
     }
-    least = _mm256_min_pd(least, _mm256_permute2f128_pd(least, least, 1));
-    least = _mm256_min_pd(least, _mm256_permute_pd(least, 5));
-
-    size_t first = 0;
-    uint32_t matches = 0;
-    while ((matches = match_from(first, least)) == 0) first += kScan;
-    keys_[first + std::countr_zero(matches)] = keys_[--size_];
+    keys_[least.place] = keys_[--size_];
     keys_[size_] = kNoKey;
-    return std::bit_cast<Step>(std::bit_cast<uint64_t>(least[0]) - (uint64_t{kBias} << 32));
+    return std::bit_cast<Step>(least.key);
   }
 
  private:
-  static constexpr size_t kScan = 16;
-  // A key is a step's bits read as a double, which orders them rightly. This keeps it normal.
-  static constexpr int kBias = 1 << 20;
-  static constexpr double kNoKey = std::numeric_limits<double>::infinity();
+  static constexpr size_t kScan = 8;
+  // A key is a step's bits read as one number, which orders them rightly.
+  static constexpr uint64_t kNoKey = ~uint64_t{0};
+
+  struct Least {
+    uint64_t key;
+    size_t place;
+  };
 
   // For each mask, its lanes, placed so that the two unpacking instructions leave them at the
   // front.
@@ -74,24 +70,31 @@ class StepQueue {
     return packings;
   }();
 
+  void store(size_t place, __m256i four) {
+    _mm256_storeu_si256(reinterpret_cast<__m256i*>(&keys_[place]), four);
+  }
   void end_at(size_t size) {
-    double* end = &keys_[size];
-    for (size_t i = 0; i < kScan; i += 4) _mm256_storeu_pd(end + i, _mm256_set1_pd(kNoKey));
+    for (size_t i = 0; i < kScan; i += 4) store(size + i, _mm256_set1_epi32(-1));
     size_ = size;
   }
-  __m256d four_from(size_t first) const { return _mm256_loadu_pd(&keys_[first]); }
-  __m256d least_from(size_t first) const {
-    return _mm256_min_pd(_mm256_min_pd(four_from(first), four_from(first + 4)),
-                         _mm256_min_pd(four_from(first + 8), four_from(first + 12)));
+  // gcc makes a branch of every way to say this in C++.
+  static Least lesser(Least a, Least b) {
+    asm("cmp %[key], %[other_key]; cmovb %[other_key], %[key]; cmovb %[other_place], %[place]"
+        : [key] "+&r"(a.key), [place] "+&r"(a.place)
+        : [other_key] "r"(b.key), [other_place] "r"(b.place)
+        : "cc");
+    return a;
   }
-  uint32_t match_from(size_t first, __m256d key) const {
-    const auto match = [&](int i) {
-      return _mm256_movemask_pd(_mm256_cmp_pd(four_from(first + i), key, _CMP_EQ_OQ)) << i;
-    };
-    return match(0) | match(4) | match(8) | match(12);
+  // One key at a time: a wide load would stall on the stores that have just written them.
+  Least least_from(size_t first) const {
+    const uint64_t* keys = &keys_[first];
+    const auto two = [&](size_t i) { return lesser({keys[i], i}, {keys[i + 1], i + 1}); };
+    const Least least = lesser(lesser(two(0), two(2)), lesser(two(4), two(6)));
+    return {least.key, first + least.place};
   }
 
-  std::vector<double> keys_ = std::vector<double>(4 * kScan);  // kScan of kNoKey follow the last.
+  std::vector<uint64_t> keys_ =
+      std::vector<uint64_t>(8 * kScan);  // kScan of kNoKey follow the last.
   size_t size_ = 0;
 };
 
