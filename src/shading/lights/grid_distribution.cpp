@@ -11,6 +11,8 @@ namespace {
 // The share of the probability that is spread evenly, so that float can tell every step apart.
 constexpr double kEvenShare = 0x1p-10;
 constexpr size_t kMaxSteps = 4096;
+constexpr uint32_t kSlices = 32;
+constexpr size_t kGuideSize = kSlices + 1;
 
 // Returns the sum of the weights.
 double append_integral(std::span<const double> weights, std::vector<float>& integral) {
@@ -30,12 +32,23 @@ struct Step {
   float position;  // In [0, 1].
 };
 
-Step invert(std::span<const float> integral, float u) {
-  const auto steps = static_cast<uint32_t>(integral.size() - 1);
-  uint32_t index = 0;
-  for (uint32_t left = steps; left > 1; left -= left / 2) {
-    index += integral[index + left / 2] <= u ? left / 2 : 0;
+// The last step that starts at or before `u`, among `count` from `index` on.
+uint32_t find_step(std::span<const float> integral, float u, uint32_t index, uint32_t count) {
+  for (; count > 1; count -= count / 2) index += integral[index + count / 2] <= u ? count / 2 : 0;
+  return index;
+}
+
+void append_guide(std::span<const float> integral, std::vector<uint16_t>& guides) {
+  for (uint32_t slice = 0; slice <= kSlices; ++slice) {
+    const float u = static_cast<float>(slice) / kSlices;
+    guides.push_back(static_cast<uint16_t>(find_step(integral, u, 0, integral.size() - 1)));
   }
+}
+
+Step invert(std::span<const float> integral, const uint16_t* guide, float u) {
+  const auto steps = static_cast<uint32_t>(integral.size() - 1);
+  const uint32_t slice = min(static_cast<uint32_t>(u * kSlices), kSlices - 1);
+  const uint32_t index = find_step(integral, u, guide[slice], guide[slice + 1] - guide[slice] + 1);
   const float within = (u - integral[index]) / (integral[index + 1] - integral[index]);
   return {index, (static_cast<float>(index) + within) / static_cast<float>(steps)};
 }
@@ -60,11 +73,16 @@ GridDistribution::GridDistribution(std::span<const double> weights, uint32_t col
     row_weights[row] = append_integral(weights.subspan(row * columns, columns), row_integrals_);
   }
   append_integral(row_weights, integral_over_rows_);
+
+  guides_.reserve(kGuideSize * (rows + 1));
+  append_guide(integral_over_rows_, guides_);
+  for (uint32_t row = 0; row < rows; ++row) append_guide(row_integral(row), guides_);
 }
 
 Vec2f GridDistribution::sample(Vec2f u) const {
-  const Step row = invert(integral_over_rows_, u.y);
-  return {invert(row_integral(row.index), u.x).position, row.position};
+  const Step row = invert(integral_over_rows_, guides_.data(), u.y);
+  const uint16_t* guide = &guides_[kGuideSize * (row.index + 1)];
+  return {invert(row_integral(row.index), guide, u.x).position, row.position};
 }
 
 float GridDistribution::density(Vec2f point) const {
@@ -74,7 +92,7 @@ float GridDistribution::density(Vec2f point) const {
 }
 
 size_t GridDistribution::resident_bytes() const {
-  return allocated_bytes(integral_over_rows_, row_integrals_);
+  return allocated_bytes(integral_over_rows_, row_integrals_, guides_);
 }
 
 }  // namespace ferry

@@ -29,6 +29,9 @@ class GridDistribution {
   // Each integral rises strictly, from zero to one.
   std::vector<float> integral_over_rows_;
   std::vector<float> row_integrals_;
+  // For each integral in that order, the steps at evenly spaced values, so that a search touches
+  // few cache lines (Chen and Asau 1974).
+  std::vector<uint16_t> guides_;
 };
 
 }  // namespace ferry
