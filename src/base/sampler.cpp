@@ -1,5 +1,7 @@
 #include "base/sampler.h"
 
+#include <immintrin.h>
+
 #include "base/error.h"
 #include "base/hash.h"
 
@@ -12,13 +14,22 @@ using Point = std::array<uint32_t, 4>;
 constexpr int kIndexBits = 16;
 static_assert(kMaxSamples == 1 << kIndexBits);
 
-template <typename T>
-constexpr T reverse_bits(T x) {
+constexpr uint32_t reverse_bits(uint32_t x) {
   x = (x >> 16) | (x << 16);
   x = ((x >> 8) & 0x00ff00ffU) | ((x & 0x00ff00ffU) << 8);
   x = ((x >> 4) & 0x0f0f0f0fU) | ((x & 0x0f0f0f0fU) << 4);
   x = ((x >> 2) & 0x33333333U) | ((x & 0x33333333U) << 2);
   return ((x >> 1) & 0x55555555U) | ((x & 0x55555555U) << 1);
+}
+
+// Reverses each half of a byte by looking it up, and then the bytes.
+Lanes reverse_bits(Lanes x) {
+  const __m128i table = _mm_setr_epi8(0, 8, 4, 12, 2, 10, 6, 14, 1, 9, 5, 13, 3, 11, 7, 15);
+  const __m128i swap = _mm_setr_epi8(3, 2, 1, 0, 7, 6, 5, 4, 11, 10, 9, 8, 15, 14, 13, 12);
+  const auto low_halves = [&](Lanes y) {
+    return Lanes(_mm_shuffle_epi8(table, __m128i(y & 0x0f0f0f0fU)));
+  };
+  return Lanes(_mm_shuffle_epi8(__m128i(low_halves(x) << 4 | low_halves(x >> 4)), swap));
 }
 
 // Each bit is flipped according to the key and the bits below it alone. On bit-reversed values
@@ -78,12 +89,9 @@ std::array<float, 4> Sampler::draw(uint32_t group) const {
       permute_upward(reversed_sample_ >> kIndexBits, static_cast<uint32_t>(a)) & 0xffff;
   const Lanes point = std::bit_cast<Lanes>(kReversedPoints[0][index & 0xff]) ^
                       std::bit_cast<Lanes>(kReversedPoints[1][index >> 8]);
-  const Lanes keys = std::bit_cast<Lanes>(std::array<uint64_t, 2>{b, c});
+  const Lanes keys = Lanes(_mm_set_epi64x(static_cast<int64_t>(c), static_cast<int64_t>(b)));
   const Lanes bits = reverse_bits(permute_upward(point, keys)) >> 8;
-
-  std::array<float, 4> numbers{};
-  for (int d = 0; d < 4; ++d) numbers[d] = static_cast<float>(static_cast<int>(bits[d])) * 0x1p-24f;
-  return numbers;
+  return std::bit_cast<std::array<float, 4>>(_mm_cvtepi32_ps(__m128i(bits)) * 0x1p-24f);
 }
 
 }  // namespace ferry

@@ -86,6 +86,9 @@ struct FirstHit {
 
 // What came of shading the end of one ray.
 struct Scatter {
+  // Not `= default`, which would have every byte cleared first.
+  Scatter() {}  // NOLINT(modernize-use-equals-default)
+
   Rgb light;  // Emitted along the path, for its pixel.
   std::optional<FirstHit> first_hit;
   std::optional<ShadowRay> shadow;

@@ -82,28 +82,28 @@ class Vertex {
     return true;
   }
 
-  std::optional<PathRay> sample_bsdf() const {
+  void sample_bsdf(std::optional<PathRay>& result) const {
     const std::array<float, 4> u = sampler_.draw(bsdf_numbers(path_));
     const std::optional<BsdfSample> sample = bsdf_.sample({u[0], u[1]}, u[2]);
-    if (!sample) return std::nullopt;
+    if (!sample) return;
     const Vec3f direction = normalize(basis_.to_world(sample->wi));
     Rgb throughput = path_.throughput.value() * sample->weight;
     if (!normals_agree(direction, sample->wi) || is_black(throughput) || !is_finite(throughput)) {
-      return std::nullopt;
+      return;
     }
 
-    PathRay next = next_;
-    if (++next.bounce >= kFirstRouletteBounce) {
+    if (path_.bounce + 1U >= kFirstRouletteBounce) {
       const float survival = min(1.0f, std::sqrt(max_component(throughput)));
-      if (u[3] >= survival) return std::nullopt;
+      if (u[3] >= survival) return;
       throughput = throughput / survival;
     }
+    PathRay& next = result.emplace(next_);
+    ++next.bounce;
     next.ray = point_.spawn(direction);
     next.throughput = Throughput(throughput);
     next.pdf = ShortFloat(sample->pdf);
     next.cone_spread =
         ShortFloat(path_.cone_spread.value() + sample->roughness * kSpreadPerRoughness);
-    return next;
   }
 
  private:
@@ -140,18 +140,21 @@ class Vertex {
 std::optional<Scatter> scatter(const Frame& frame, const PathRay& path, float distance,
                                const SurfacePoint& point, const TexturedSurface& surface,
                                const Emission& emission, TexelSource& texels) {
-  Scatter result;
-  if (!is_black(emission.radiance)) result.light = weighted_emission(frame, path, emission);
+  std::optional<Scatter> result(std::in_place);  // Built where it is returned.
+  if (!is_black(emission.radiance)) result->light = weighted_emission(frame, path, emission);
   if (path.bounce == 0) {
     const bool faces_camera = dot(point.normal, path.ray.direction) <= 0;
-    result.first_hit = {albedo(surface.parameters), faces_camera ? surface.normal : -surface.normal,
-                        distance};
+    result->first_hit = {albedo(surface.parameters),
+                         faces_camera ? surface.normal : -surface.normal, distance};
   }
   if (path.bounce >= frame.shot.bounces) return result;
 
   const Vertex vertex(frame, path, distance, point, surface);
-  if (!vertex.sample_light(texels, result.shadow)) return std::nullopt;
-  result.next = vertex.sample_bsdf();
+  if (vertex.sample_light(texels, result->shadow)) {
+    vertex.sample_bsdf(result->next);
+  } else {
+    result.reset();
+  }
   return result;
 }
 

@@ -21,13 +21,13 @@ Walk AreaLights::visit_hits(const Ray& ray, const float& limit, Visit visit) con
   const SlabRay slab(ray);
   return walk_bvh(bvh_.nodes, slab, limit, [&](uint32_t place, uint32_t /*count*/) {
     const uint32_t emitter = bvh_.order[place];
-    const auto distance = with_shape(emitter, [&](auto& shape) -> std::optional<float> {
+    return with_shape(emitter, [&](auto& shape) {
       // A shadow ray ends inside the tree's rounded box of its light, but mostly outside this one.
       const Interval inside = slab.cross(shape.box());
-      if (inside.empty() || inside.near > limit) return std::nullopt;
-      return shape.intersect(ray);
+      if (inside.empty() || inside.near > limit) return Walk::kContinue;
+      const std::optional<float> distance = shape.intersect(ray);
+      return distance ? visit(AreaLightHit{*distance, emitter}) : Walk::kContinue;
     });
-    return distance ? visit(AreaLightHit{*distance, emitter}) : Walk::kContinue;
   });
 }
 
