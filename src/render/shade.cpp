@@ -10,7 +10,7 @@ namespace {
 // How much a bounce widens the ray cone, in radians for each unit of roughness.
 constexpr float kSpreadPerRoughness = 0.25f;
 // Russian roulette starts with the ray that has scattered this often.
-constexpr uint32_t kFirstRouletteBounce = 3;
+constexpr uint32_t kFirstRouletteBounce = 2;
 
 // Groups of random numbers. The camera has the first.
 uint32_t light_numbers(const PathRay& path) { return 1 + 2 * path.bounce; }
@@ -93,7 +93,7 @@ class Vertex {
     }
 
     if (path_.bounce + 1U >= kFirstRouletteBounce) {
-      const float survival = min(1.0f, std::sqrt(max_component(throughput)));
+      const float survival = min(1.0f, std::sqrt(max_component(throughput)) * ior_along(direction));
       if (u[3] >= survival) return;
       throughput = throughput / survival;
     }
@@ -110,6 +110,12 @@ class Vertex {
   Vec3f local_wo() const {
     const Vec3f wo = basis_.to_local(-path_.ray.direction);
     return {wo.x, wo.y, max(0x1p-20f, wo.z)};
+  }
+
+  // Throughput drops by the square of this inside a solid, but comes back on the way out.
+  float ior_along(Vec3f direction) const {
+    if (dot(direction, point_.normal) >= 0) return 1;
+    return side_ > 0 ? bsdf_.eta() : 1 / bsdf_.eta();
   }
 
   // Light must not leak through a surface that the shading normal takes for a reflection.

@@ -30,6 +30,11 @@ class Bsdf {
   bool spreads() const { return spreads_; }
   bool spreads_through() const { return spreads_through_; }
 
+  // The far side's index of refraction over the viewer's: one, except for solid glass.
+  float eta() const {
+    return layers_ && layers_->glass && !layers_->glass->sheet ? layers_->glass->eta : 1;
+  }
+
  private:
   void add_layers(const SurfaceParameters& surface, Vec3f wo, bool from_outside);
   BsdfValue evaluate_layers(Vec3f wi) const;
