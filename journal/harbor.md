@@ -8,9 +8,9 @@ first picture that anyone sees of Ferry.
 
 ## A part is a city block with a budget
 
-The city is a grid of 48 m cells along a Hilbert curve, and each cell is a part. Every part gets the
-same triangles and bytes, at most 100,000 and 48 MB, so a bigger harbor is a wider city and never a
-heavier part. Nothing is calibrated by size:
+The city is a grid of 48 m cells along a Hilbert curve, and each cell is a part. So is each
+section of the market hall (see below). Every part gets the same triangles and bytes, at most 100,000
+and 48 MB, so a bigger harbor is a wider city and never a heavier part. Nothing is calibrated by size:
 
 1. A cell is modelled at the highest of five levels of detail that fits its triangles.
 2. Its reliefs (waves, worn streets, the market's vault) are tessellated with all that are left.
@@ -54,22 +54,62 @@ first shots missed. Rays a path, at 10 MB unless said:
 | Less sea in the aerial view; clean limewash in the hall, for weathered plaster | 4.02 | 3.99 | 7.90 |
 | A steeper town; paler ironwork and floor, and smaller openings | 4.08 | 3.93 | 8.61 |
 | The sky black below the horizon | 4.32 | 4.12 | 8.80 |
-| As it stands (49bd6c9), at 20 GB | 4.39 | 4.38 | 8.55 |
+| 49bd6c9, at 20 GB | 4.39 | 4.38 | 8.55 |
+| As it stands (d51c44a), at 100 M triangles | 4.41 | 4.38 | 9.49 |
 
 The fourth row was a surprise. The sky's image had carried its horizon colour down to the nadir,
 where nothing sees it, and samples of it that point into the ground cast no shadow ray.
 
-At 20 GB `street` has 5.26. The shots show 7%, 0%, 3% and 1% of sky, and the hottest 5% of regions get
-90% of the visits in `waterfront`. The market is 24 parts, so about 280 of the 11,964 regions.
+There `street` has 5.41. The shots show 7%, 0%, 3% and 1% of sky, and the hottest 5% of regions get
+90% of the visits in `waterfront`. A steeper aerial view gained nothing (4.38).
 
 The hill first levelled off behind the old town. A bigger city pushes the mountains back, so the sky
 grew with the size: 9% at 2 GB, 15% at 20 GB. Now the town is an amphitheatre that keeps climbing. On
 the 1.5 TB street plan, built at the least detail so as to fit a disk, `waterfront` had 13% sky and
 4.08 rays, and `aerial` 4.03. No shot has been rendered on a true 100 GB or 1.5 TB harbor.
 
+## The market must defeat locality
+
+It is to take 2 hops a path even when each worker has replicas of 2% of the geometry. The first hall
+was 24 lots under three vaults 24 m high. The guess was that a roof over 280 regions and 8 rays a
+path would be enough. It was wrong: a farm of 32 workers took 1.59 hops with no replicas at all, and
+its busiest worker had 17 times the mean. A bounce goes about as far as the roof is high, so paths
+stayed near the camera, and 65 regions got 90% of the visits.
+
+More lots would add regions that no path reaches, so the hall became denser and higher instead. It
+is one vault, 144 m long, 96 m wide and 61 m high, whose inside is cut into sections. Each is a part
+with the usual budget, and they are 126 of the 1,026 parts at the standard size.
+
+There are no replicas yet, so `bench/hop_replay.cpp` estimates them. It records the regions that
+paths visit, shadow rays too. Each worker owns a run of regions, is home to a patch of the screen,
+and copies the 2% that the patch's pilot paths visit most. The pilot is 259,000 paths in all, and
+130,000 others are scored.
+
+| Hall | Triangles, workers | Regions with 90% of visits | Hops: no replicas | 2%, miss to any holder | 2%, miss to owner |
+|---|---|---|---|---|---|
+| 24 low lots (18f5a27) | 100 M, 32 | 65 | 1.37 | 0.05 | 0.04 |
+| 192 m long, 47 m high (c171037) | 20 M, 16 | 411 | 3.70 | 1.97 | 1.83 |
+| 144 m long, 53 m high, paler (6f53662) | 100 M, 32 | 1,011 | 5.95 | 2.36 | 2.44 |
+| 61 m high, paler still, 9 more parts (d51c44a) | 100 M, 32 | 1,062 | 6.61 | 2.90 | 2.87 |
+| The same | 20 M, 16 | 457 | 4.75 | 2.97 | 2.78 |
+| The same | 100 M, 400 | 1,062 | 9.15 | 3.90 | 4.36 |
+| The same, on about the 100 GB street plan | 50 M, 400 | 987 | 10.47 | 3.26 | 3.03 |
+
+The scenes of 100 M triangles were made with `--size 6GB`, which has the standard layout and smaller
+textures. The last row had parts of 10,000 triangles, so as to fit a disk.
+
+Without replicas the replay can be checked. A farm of 16 workers on the 2 GB harbor took 5.20 hops
+for `market`, against its 4.75, and 2.07 for `waterfront`. At the standard size it gave the farm's
+1.99 for `waterfront`, and 1.37 against 1.59 for the old hall. So it runs low in the market, for a
+reason that was not found. A cleverer choice of replicas than this one may save more hops.
+
 ## What is still wrong
+
+The hall stops growing at 192 m by 144 m. At 1.5 TB a section is under 3 m wide, and shows only a
+corner of each of its textures.
 
 A path finds the sun's reflection in the water only by chance, so hulls are speckled at 64 samples.
 The sun is 5 degrees wide to soften that. The pictures in docs/images are of the 2 GB harbor. They
-were rendered at twice their size or more, at 48 or 64 samples, and had lone bright pixels clamped
-to their neighbours before they were scaled down.
+were rendered at twice their size or more, at 16 to 64 samples, and had lone bright pixels clamped
+to their neighbours before they were scaled down. The waterfront and the street date from 49bd6c9,
+when the town was two blocks wider, so their far hills differ a little from today's.
