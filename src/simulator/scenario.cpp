@@ -9,16 +9,7 @@ namespace ferry::simulator {
 
 namespace {
 
-// Here a turn takes as long however few its rays. Tiny windows make turns of one or two, and a slow
-// worker's must still be shorter than an attempt's deadline.
-void shorten_turns(Scenario& scenario) {
-  if (scenario.memory < kMegabyte || scenario.has(Fault::kOutcast))
-    scenario.compute_time = std::min<Duration>(scenario.compute_time, 20ms);
-}
-
-}  // namespace
-
-Scenario Scenario::draw(uint64_t seed) {
+Scenario draw(uint64_t seed) {
   Random random(hash_of(seed));
   const auto pick = [&]<typename T>(std::initializer_list<T> choices) {
     return choices.begin()[random.below(choices.size())];
@@ -48,9 +39,10 @@ Scenario Scenario::draw(uint64_t seed) {
   const float share = pick({0.1f, 0.2f, 0.4f, 1.0f});
   for (size_t fault = 0; fault < kFaultNames.size(); ++fault)
     scenario.faults[fault] = random.chance(share);
-  shorten_turns(scenario);
   return scenario;
 }
+
+}  // namespace
 
 void Scenario::set_faults(std::string_view names) {
   faults.reset();
@@ -61,7 +53,6 @@ void Scenario::set_faults(std::string_view names) {
     faults.set(found - kFaultNames.begin());
     names.remove_prefix(min(names.size(), name.size() + 1));
   }
-  shorten_turns(*this);
 }
 
 std::string Scenario::describe() const {
@@ -75,16 +66,25 @@ std::string Scenario::describe() const {
 }
 
 Scenario Variation::scenario() const {
-  Scenario drawn = Scenario::draw(seed);
+  Scenario drawn = draw(seed);
   if (workers > 0) drawn.workers = workers;
   if (!faults.empty()) drawn.set_faults(faults);
+  if (memory > 0) {
+    drawn.memory = memory;
+    drawn.generates_harbor = false;
+  }
+  // Here a turn takes as long however few its rays. Tiny windows make turns of one or two, and a
+  // slow worker's must still be shorter than an attempt's deadline.
+  if (drawn.memory < kMegabyte || drawn.has(Fault::kOutcast))
+    drawn.compute_time = std::min<Duration>(drawn.compute_time, 20ms);
   return drawn;
 }
 
 std::string Variation::replay_command() const {
-  return fmt::format("ferry_simulator --verbose --seed {}{}{}", seed,
+  return fmt::format("ferry_simulator --verbose --seed {}{}{}{}", seed,
                      workers > 0 ? fmt::format(" --workers {}", workers) : "",
-                     faults.empty() ? "" : " --faults " + faults);
+                     faults.empty() ? "" : " --faults " + faults,
+                     memory > 0 ? fmt::format(" --memory {}", memory) : "");
 }
 
 }  // namespace ferry::simulator

@@ -43,8 +43,6 @@ inline constexpr auto kFaultNames = std::to_array<std::string_view>(
 // The size of a world, its work, and what goes wrong in it. Every seed turns on different faults,
 // because a bug that needs a few of them is hidden by the noise of the rest.
 struct Scenario {
-  static Scenario draw(uint64_t seed);
-
   bool has(Fault fault) const { return faults[static_cast<size_t>(fault)]; }
   // "kill-worker,blackout", or "none". Throws BadInput.
   void set_faults(std::string_view names);
@@ -82,6 +80,7 @@ struct Variation {
   uint64_t seed = 1;
   uint32_t workers = 0;  // Zero, or empty, leaves the seed's own.
   std::string faults;
+  uint64_t memory = 0;
 };
 
 }  // namespace ferry::simulator

@@ -9,18 +9,11 @@
 namespace ferry::simulator {
 namespace {
 
-struct Sweep {
-  uint64_t seeds = 1;
-  uint64_t first_seed = 1;
-  std::string faults;    // In place of each seed's own,
-  uint32_t workers = 0;  // and likewise.
-};
-
-// Every promise must hold, and each of `expected` must be seen at least once.
-void expect_promises_kept(const Sweep& sweep, const std::vector<Sighting>& expected) {
+// In `seeds` seeds from this one on, every promise must hold, and each of `expected` must be seen.
+void expect_promises_kept(Variation variation, uint64_t seeds,
+                          const std::vector<Sighting>& expected) {
   Sightings seen;
-  for (uint64_t seed = sweep.first_seed; seed < sweep.first_seed + sweep.seeds; ++seed) {
-    const Variation variation{seed, sweep.workers, sweep.faults};
+  for (; seeds > 0; --seeds, ++variation.seed) {
     // Said beforehand, since a role's failed assertion ends the program.
     fmt::print(stderr, "{}\n", variation.replay_command());
     const Outcome outcome = simulate(variation.scenario());
@@ -34,45 +27,44 @@ void expect_promises_kept(const Sweep& sweep, const std::vector<Sighting>& expec
 using enum Sighting;
 
 TEST(Simulation, RendersWholeFramesWithoutFaults) {
-  expect_promises_kept({.seeds = 30, .faults = "none"},
+  expect_promises_kept({.faults = "none"}, 30,
                        {kFrame, kPreview, kHop, kFetchedPage, kRefusal, kCancel});
 }
 
 TEST(Simulation, SurvivesLostWorkers) {
-  expect_promises_kept({.seeds = 30, .faults = "kill-worker,lose-worker,crash-in-write"},
+  expect_promises_kept({.faults = "kill-worker,lose-worker,crash-in-write"}, 30,
                        {kRetry, kShortOfCopies, kCrashInWrite});
 }
 
 TEST(Simulation, SurvivesLostLeaders) {
-  expect_promises_kept(
-      {.seeds = 30, .faults = "kill-leader,lose-leader,pause-leader,etcd-doubt,fickle-client"},
-      {kTakeover, kRepeatedSubmit});
+  expect_promises_kept({.faults = "kill-leader,lose-leader,pause-leader,etcd-doubt,fickle-client"},
+                       30, {kTakeover, kRepeatedSubmit});
 }
 
 TEST(Simulation, PausesForLostRegionsAndResumes) {
-  expect_promises_kept({.seeds = 40, .faults = "lose-region"},
-                       {kPause, kLongPause, kResumption, kLostTile});
+  expect_promises_kept({.faults = "lose-region"}, 40, {kPause, kLongPause, kResumption, kLostTile});
 }
 
 TEST(Simulation, RepairsBadDisks) {
   expect_promises_kept(
-      {.seeds = 30, .faults = "old-disk,empty-disk,full-disk,corrupt-disk,failing-disk,blackout"},
+      {.faults = "old-disk,empty-disk,full-disk,corrupt-disk,failing-disk,blackout"}, 30,
       {kDamageFound, kShortOfCopies});
 }
 
 TEST(Simulation, GetsRoundAWorkerThatStaysCutOff) {
-  expect_promises_kept({.seeds = 30, .faults = "outcast"}, {kBench, kDeadline});
+  expect_promises_kept({.faults = "outcast"}, 30, {kBench});
 }
 
 TEST(Simulation, ShedsRaysThatASlowWorkerCannotTake) {
-  expect_promises_kept({.seeds = 30, .faults = "slow-worker,pause-worker"}, {kShedding});
+  expect_promises_kept(
+      {.workers = 12, .faults = "slow-worker,pause-worker", .memory = kMegabyte / 2}, 24,
+      {kShedding, kDeadline});
 }
 
 TEST(Simulation, GeneratesTheHarborThroughFaults) {
-  Scenario scenario = Scenario::draw(1);
+  Scenario scenario =
+      Variation{.faults = "kill-worker,kill-leader", .memory = 512 * kMegabyte}.scenario();
   scenario.generates_harbor = true;
-  scenario.memory = 512 * kMegabyte;
-  scenario.set_faults("kill-worker,kill-leader");
   const Outcome outcome = simulate(scenario);
   EXPECT_EQ(outcome.violation, "");
   EXPECT_GT(outcome.sightings[kHarbor], 0U);
@@ -80,15 +72,15 @@ TEST(Simulation, GeneratesTheHarborThroughFaults) {
 
 TEST(Simulation, RunsAThousandWorkers) {
   expect_promises_kept(
-      {.first_seed = 2, .faults = "kill-worker,lose-worker,kill-leader", .workers = 1000},
+      {.seed = 2, .workers = 1000, .faults = "kill-worker,lose-worker,kill-leader"}, 1,
       {kFrame, kHop});
 }
 
 TEST(Simulation, ReplaysASeedExactly) {
   std::set<uint64_t> traces;
   for (uint64_t seed = 1; seed <= 12; ++seed) {
-    const uint64_t trace = simulate(Scenario::draw(seed)).trace;
-    EXPECT_EQ(simulate(Scenario::draw(seed)).trace, trace) << "seed " << seed;
+    const uint64_t trace = simulate(Variation{seed}.scenario()).trace;
+    EXPECT_EQ(simulate(Variation{seed}.scenario()).trace, trace) << "seed " << seed;
     EXPECT_TRUE(traces.insert(trace).second);
   }
 }
@@ -97,7 +89,7 @@ class MixedFaults : public testing::TestWithParam<uint64_t> {};
 
 TEST_P(MixedFaults, KeepThePromises) {
   constexpr uint64_t kSeeds = 40;
-  expect_promises_kept({.seeds = kSeeds, .first_seed = 1000 + GetParam() * kSeeds}, {kFrame});
+  expect_promises_kept({.seed = 1000 + GetParam() * kSeeds}, kSeeds, {kFrame});
 }
 
 INSTANTIATE_TEST_SUITE_P(Simulation, MixedFaults, testing::Range<uint64_t>(0, 8));
