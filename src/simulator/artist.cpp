@@ -30,7 +30,8 @@ Artist::Artist(Timeline& timeline, Farm& farm, Order& order, bool fickle, Client
     : timeline_(timeline),
       farm_(farm),
       order_(order),
-      client_(timeline, farm, order.key, std::move(witness)),
+      client_(timeline, farm, order.key, witness),
+      onlooker_(timeline, farm, order.key, std::move(witness)),
       fickle_(fickle),
       cancels_(timeline.random().chance(0.12f)),
       priority_(static_cast<int32_t>(timeline.random().below(3)) - 1),
@@ -39,6 +40,27 @@ Artist::Artist(Timeline& timeline, Farm& farm, Order& order, bool fickle, Client
 std::string Artist::describe() const {
   return fmt::format("{} is {}, and last heard: {}", order_.key,
                      kPhaseNames.at(static_cast<size_t>(phase_)), last_heard_);
+}
+
+void Artist::begin() {
+  step();
+  look_on();
+}
+
+// A colleague asks any coordinator about the job, without waiting for the last answer. So a deposed
+// leader is asked after its successor has spoken.
+void Artist::look_on() {
+  if (is_satisfied()) return;
+  timeline_.after(timeline_.spread(100ms, 1s), [this] { look_on(); });
+  if (order_.job == 0) return;
+  pb::ApiRequest request;
+  if (timeline_.random().chance(0.7f)) {
+    request.mutable_job()->set_job(order_.job);
+  } else {
+    *request.mutable_tiles() = tiles_from(0);
+  }
+  onlooker_.switch_coordinator();
+  onlooker_.ask(&order_, request, [](const Exchange&) {});
 }
 
 void Artist::step() {
@@ -75,10 +97,16 @@ pb::ApiRequest Artist::next_request() {
         ->set_job(order_.job);
   } else {
     const uint32_t first = phase_ == Phase::kFetch ? fetched_ : timeline_.random().below(tiles);
-    request.mutable_tiles()->set_job(order_.job);
-    for (uint32_t tile = first; tile < min(tiles, first + kMaxTilesPerRequest); ++tile)
-      request.mutable_tiles()->add_tiles(tile);
+    *request.mutable_tiles() = tiles_from(first);
   }
+  return request;
+}
+
+pb::TilesRequest Artist::tiles_from(uint32_t first) const {
+  pb::TilesRequest request;
+  request.set_job(order_.job);
+  const uint32_t end = min(film_tiles(order_.shot).count(), first + kMaxTilesPerRequest);
+  for (uint32_t tile = first; tile < end; ++tile) request.add_tiles(tile);
   return request;
 }
 

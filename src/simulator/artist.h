@@ -11,7 +11,7 @@ class Artist {
  public:
   Artist(Timeline& timeline, Farm& farm, Order& order, bool fickle, Client::Listener witness);
 
-  void step();
+  void begin();
   void settle_down() { fickle_ = false; }
 
   bool is_satisfied() const { return phase_ == Phase::kSatisfied; }
@@ -21,7 +21,10 @@ class Artist {
  private:
   enum class Phase { kPush, kSubmit, kWatch, kPreview, kCancel, kFetch, kSatisfied };
 
+  void step();
+  void look_on();
   pb::ApiRequest next_request();
+  pb::TilesRequest tiles_from(uint32_t first) const;
   pb::UploadRequest upload(const pb::WantedBlob& wanted) const;
   pb::SubmitRequest submission() const;
   void hear(const Exchange& exchange);
@@ -34,6 +37,7 @@ class Artist {
   const Farm& farm_;
   Order& order_;
   Client client_;
+  Client onlooker_;
   bool fickle_;
   const bool cancels_;
   const int32_t priority_;

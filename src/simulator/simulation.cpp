@@ -95,7 +95,7 @@ class Simulation {
             artists_.emplace_back(timeline_, farm_, order, scenario_.has(Fault::kFickleClient),
                                   [this](const Exchange& seen) { witness(seen); });
         timeline_.after(timeline_.between({}, scenario_.storm * 3 / 4),
-                        [&placed] { placed.step(); });
+                        [&placed] { placed.begin(); });
       }
     }
   }
