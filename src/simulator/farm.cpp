@@ -129,6 +129,12 @@ bool Farm::was_made_safe(Ledger::Item item) const {
 
 bool Farm::is_safe(Ledger::Item item) const { return are_enough(ledger_.holders(item)); }
 
+std::vector<std::string> Farm::holders(Ledger::Item item) const {
+  std::vector<std::string> names;
+  for (const uint32_t disk : ledger_.holders(item)) names.push_back(machines_[disk].name);
+  return names;
+}
+
 // Of two workers that cannot reach each other, no leader can tell which is the outcast.
 bool Farm::is_recoverable(Ledger::Item item) const {
   const auto is_left = [](const Machine& m) { return m.role == Machine::Role::kWorker && !m.gone; };

@@ -63,6 +63,7 @@ class Farm {
   // some time since it was made, the farm may have had nowhere to put a second.
   bool was_made_safe(Ledger::Item item) const;
   bool is_safe(Ledger::Item item) const;
+  std::vector<std::string> holders(Ledger::Item item) const;
   // An intact copy: on any disk; on any but the outcast's; on that of a worker that is running.
   bool survives(Ledger::Item item) const { return !ledger_.holders(item).empty(); }
   bool is_recoverable(Ledger::Item item) const;

@@ -1,5 +1,7 @@
 #include "simulator/simulation.h"
 
+#include <fmt/ranges.h>
+
 #include <algorithm>
 
 #include "protocol/memory_budget.h"
@@ -37,6 +39,7 @@ class Simulation {
     } catch (const std::exception& error) {
       violation = fmt::format("at {:.3f} s, {}", seconds(timeline_.now()), error.what());
     }
+    timeline_.log("operator", "last saw: {}", status_.ShortDebugString());
     return {violation, timeline_.trace(), timeline_.events(), timeline_.now(), sightings_};
   }
 
@@ -184,12 +187,14 @@ class Simulation {
       for (const BlobId& id : order.blobs()) {
         can_trace = can_trace && farm_.survives(Ledger::blob(id));
         if (farm_.survives(Ledger::blob(id)) && !farm_.is_safe(Ledger::blob(id)))
-          return fmt::format("blob {} of {} has one copy", id.hex(), order.key);
+          return fmt::format("blob {} of {} is only on {}", id.hex(), order.key,
+                             farm_.holders(Ledger::blob(id)));
       }
       for (uint32_t tile = 0; !order.is_unwanted && tile < film_tiles(order.shot).count(); ++tile) {
         const Ledger::Item state = Ledger::tile_state(order.job, tile, order.shot.samples);
         if ((can_trace || farm_.survives(state)) && !farm_.is_safe(state))
-          return fmt::format("tile {} of job {} is short of copies", tile, order.job);
+          return fmt::format("tile {} of job {} is only on {}", tile, order.job,
+                             farm_.holders(state));
       }
     }
     return {};
