@@ -41,7 +41,8 @@ TileStore::TileStore(Runtime& runtime, Disk& disk, std::function<void(uint64_t)>
     } catch (const BadInput& error) {
       runtime.warn("{} is lost: {}", file_name(file), error.what());
     } catch (const Failure& error) {
-      runtime.warn("{} is left for the next start: {}", file_name(file), error.what());
+      runtime.warn("{} cannot be read: {}", file_name(file), error.what());
+      unreadable_.insert(file);
       continue;
     }
     release(file);
@@ -49,25 +50,66 @@ TileStore::TileStore(Runtime& runtime, Disk& disk, std::function<void(uint64_t)>
   scrub(1ms);
 }
 
-void TileStore::recover(uint64_t file, uint64_t bytes) {
+TileStore::Entries TileStore::read_rows(const Disk& disk, uint64_t file, uint64_t bytes) {
   Bytes head(min<uint64_t>(bytes, head_bytes(kMaxRows)));
-  disk_.read_at(file_name(file), 0, head);
+  disk.read_at(file_name(file), 0, head);
   ByteReader reader(head);
   const size_t count = min<uint64_t>(reader.get<uint64_t>(), kMaxRows);
   ByteReader rows(reader.take(count * sizeof(Row)));
   if (reader.get<uint64_t>() != hash_bytes(rows.rest())) throw BadInput("it fails its checksum");
 
+  Entries entries;
   for (uint64_t offset = head_bytes(count); !rows.empty();) {
     const Row row = rows.get<Row>();
-    if (row.bytes > kMaxStateBytes || offset + row.bytes > bytes) throw BadInput("it is cut short");
-    const Entry entry{nullptr, file, static_cast<uint32_t>(offset),
-                      static_cast<uint32_t>(row.bytes)};
+    if (row.bytes > kMaxStateBytes || offset + row.bytes > bytes) break;
+    entries[row.name] = {nullptr, file, static_cast<uint32_t>(offset),
+                         static_cast<uint32_t>(row.bytes)};
     offset += row.bytes;
+  }
+  return entries;
+}
+
+void TileStore::recover(uint64_t file, uint64_t bytes) {
+  for (const auto& [name, entry] : read_rows(disk_, file, bytes)) {
     // A state is in two files if one copy was found damaged, and replaced.
-    const auto [known, is_new] = entries_.emplace(row.name, entry);
-    if (!is_new && !read(disk_, row.name, entry)) continue;
+    const auto [known, is_new] = entries_.emplace(name, entry);
+    if (!is_new && !read(disk_, name, entry)) continue;
     ++states_in_file_[file];
     if (!is_new) release(std::exchange(known->second, entry).file);
+  }
+}
+
+TileStore::Entries TileStore::read_intact(const Disk& disk, uint64_t file) {
+  for (const Disk::Entry& listed : disk.list("tiles")) {
+    if ("tiles/" + listed.name != file_name(file)) continue;
+    try {
+      Entries entries = read_rows(disk, file, listed.bytes);
+      std::erase_if(entries, [&](const auto& row) { return !read(disk, row.first, row.second); });
+      return entries;
+    } catch (const BadInput&) {
+      break;
+    }
+  }
+  return {};
+}
+
+void TileStore::reread() {
+  if (rereading_ > 0) return;
+  rereading_ = unreadable_.size();
+  for (const uint64_t file : unreadable_) {
+    runtime_.offload(
+        Runtime::Pool::kDisk, [&disk = disk_, file] { return read_intact(disk, file); },
+        [this, file](const Result<Entries>& result) {
+          --rereading_;
+          if (!result.value) return;
+          unreadable_.erase(file);
+          for (const auto& [name, entry] : *result.value) {
+            if (!entries_.emplace(name, entry).second) continue;
+            ++states_in_file_[file];
+            on_change_(name.job);
+          }
+          release(file);
+        });
   }
 }
 
@@ -170,8 +212,8 @@ void TileStore::get(const TileStateName& name, std::function<void(State)> done) 
         if (!state && still != entries_.end() && still->second.file == entry.file) {
           runtime_.warn("a state of tile {} is lost: {}", name.tile,
                         result.value ? "it is damaged" : result.error);
-          // A read that failed says nothing against the file, so it stays for the next start.
-          if (!result.value) ++states_in_file_[entry.file];
+          // A read that failed says nothing against the file, so it stays to be tried again.
+          if (!result.value && unreadable_.insert(entry.file).second) ++states_in_file_[entry.file];
           drop(still, std::next(still));
         }
         done(state);

@@ -2,6 +2,7 @@
 
 #include <deque>
 #include <map>
+#include <set>
 
 #include "net/runtime.h"
 #include "store/disk.h"
@@ -36,6 +37,8 @@ class TileStore {
   // Starts to read every state, one each `gap`, so that a damaged one is found; unless it is
   // already. It does so by itself after a restart.
   void scrub(Duration gap);
+  // Tries again the files that the disk failed to read, and takes back their states.
+  void reread();
 
   uint64_t unsynced_bytes() const { return unsynced_bytes_; }
   uint64_t write_failures() const { return write_failures_; }
@@ -52,6 +55,9 @@ class TileStore {
 
   // Blocks. Nothing if the state is damaged; throws Failure if the disk cannot say.
   static State read(const Disk& disk, const TileStateName& name, const Entry& entry);
+  // These block too. The first throws BadInput if the file's head is damaged.
+  static Entries read_rows(const Disk& disk, uint64_t file, uint64_t bytes);
+  static Entries read_intact(const Disk& disk, uint64_t file);
   void recover(uint64_t file, uint64_t bytes);
   void write_next();
   void finish_write(uint64_t file, const Batch& batch, bool succeeded);
@@ -64,9 +70,11 @@ class TileStore {
   std::function<void(uint64_t)> on_change_;
   Entries entries_;
   std::map<uint64_t, uint32_t> states_in_file_;
+  std::set<uint64_t> unreadable_;  // Each counts as a state in its file, which keeps the file.
   std::deque<std::pair<TileStateName, State>> waiting_;
   bool writing_ = false;
   bool scrubbing_ = false;
+  size_t rereading_ = 0;
   uint64_t unsynced_bytes_ = 0;
   uint64_t write_failures_ = 0;
 };

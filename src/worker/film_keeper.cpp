@@ -17,6 +17,7 @@ FilmKeeper::FilmKeeper(WorkerContext& context, Disk& disk, std::function<void(Jo
       }) {
   lifetime_.every(context.runtime, 30s, [this] { store_.scrub(200ms); });
   lifetime_.every(context.runtime, 1s, [this] {
+    store_.reread();
     for (const auto& entry : films_) find_wanted(entry.first);
     fetch_wanted();
   });

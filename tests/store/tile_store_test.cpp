@@ -148,6 +148,26 @@ TEST_F(TileStoreTest, ARestartPrefersARepairedStateToItsDamagedTwin) {
   }
 }
 
+TEST_F(TileStoreTest, TakesAStateBackOnceTheDiskCanReadItAgain) {
+  const TileStateName name{kJob, 0, 1};
+  keep({name});
+  for (const bool restarts : {false, true}) {
+    disk.unreadable = {biggest_file().first};
+    if (restarts) restart();
+    EXPECT_TRUE(get(name).empty());
+    store->reread();
+    runtime.settle();
+    EXPECT_FALSE(store->has(name));
+    disk.unreadable.clear();
+    store->reread();
+    runtime.settle();
+    EXPECT_EQ(get(name), state_of(name));
+  }
+  store->drop_job(kJob);
+  runtime.settle();
+  EXPECT_TRUE(disk.list("tiles").empty());
+}
+
 TEST_F(TileStoreTest, DoesNotDeleteAFileThatItMerelyFailedToRead) {
   const TileStateName name{kJob, 0, 1};
   keep({name});
