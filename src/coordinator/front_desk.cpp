@@ -38,7 +38,8 @@ pb::JobRecord draft_record(const pb::SubmitRequest& request, const pb::SceneReco
     *record.add_images() = offered[id.hex()];
     image_bytes += min(offered[id.hex()].bytes(), 1024 * kGigabyte);
   }
-  record.set_frame_bytes(MemoryBudget::frame_bytes(shot, scene.table_lights(), image_bytes));
+  record.set_frame_bytes(
+      MemoryBudget::frame_bytes(shot, request.shot().size(), scene.table_lights(), image_bytes));
   shot.lights.clear();
   record.set_bare_shot(shot_to_json(shot));
   // Once it is recorded, every leader to come must be able to read it.
@@ -110,10 +111,16 @@ void FrontDesk::submit(const pb::SubmitRequest& request, const Reply& reply) {
         "a job needs a request key, and that and the artist's name may have {} characters at most",
         kMaxLabelLength);
   }
+  const BlobId shot_id = BlobId::of(bytes_of(request.shot()));
+  const std::optional<uint32_t> number = board_.number_for(request.request_key());
+  if (number && board_.jobs().contains(*number) &&
+      board_.find(*number).record().shot().id() != shot_id.hex()) {
+    throw BadInput("the request key belongs to job {}, which has another shot; use a new key",
+                   *number);
+  }
   // A shot that the farm has lost is taken in even from a repeat, or when the queue is full.
-  if (!board_.awaits_shot(BlobId::of(bytes_of(request.shot())))) {
-    if (const auto number = board_.number_for(request.request_key()))
-      return show_job(*number, reply);
+  if (!board_.awaits_shot(shot_id)) {
+    if (number) return show_job(*number, reply);
     board_.check_room();
   }
   if (request.shot().size() > kMaxSubmittedShotBytes) {
@@ -130,8 +137,7 @@ void FrontDesk::submit(const pb::SubmitRequest& request, const Reply& reply) {
         if (draft.value->frame_bytes() > frame_memory(roster_)) {
           throw BadInput(
               "the shot's lights and images need about {} on every worker, and the smallest has {} "
-              "for them; "
-              "use fewer lights or smaller images, or give the workers more memory",
+              "for them; use fewer lights or smaller images, or give the workers more memory",
               format_size(draft.value->frame_bytes()), format_size(frame_memory(roster_)));
         }
         secure_blobs(*draft.value, shot, false, reply);

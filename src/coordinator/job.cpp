@@ -239,6 +239,7 @@ pb::JobPlan Job::plan_for(WorkerNumber worker) const {
   *plan.mutable_shot() = record_.shot();
   *plan.mutable_images() = record_.images();
   plan.set_tracing(tracing_);
+  plan.set_frame_bytes(record_.frame_bytes());
   film_.plan_for(worker, plan);
   return plan;
 }

@@ -6,13 +6,14 @@ namespace {
 constexpr uint64_t kProgramBytes = 24 * kMegabyte;
 constexpr uint64_t kThreadBytes = kMegabyte;
 constexpr uint64_t kEmitterBytes = 400;
+constexpr uint64_t kParsingFactor = 6;
 
 }  // namespace
 
 MemoryBudget::MemoryBudget(uint64_t cap, uint32_t threads) {
   const uint64_t percent = (cap - min(cap / 4 * 3, kProgramBytes + threads * kThreadBytes)) / 100;
   scene = 58 * percent;
-  frames = 24 * percent;
+  frames = 36 * percent;
   pages = 14 * percent;
   replies = min(2 * percent, 16 * kMegabyte);
   // Longer queues would add delay and no speed.
@@ -21,14 +22,15 @@ MemoryBudget::MemoryBudget(uint64_t cap, uint32_t threads) {
   units = min(3 * percent, 16 * kMegabyte * threads);
 }
 
-uint64_t MemoryBudget::frame_bytes(const Shot& shot, uint64_t table_lights, uint64_t image_bytes) {
+uint64_t MemoryBudget::frame_bytes(const Shot& shot, uint64_t json_bytes, uint64_t table_lights,
+                                   uint64_t image_bytes) {
   uint64_t emitters = table_lights / 2;  // The index has their geometry already.
   for (const Light& light : shot.lights) {
     const auto* area = std::get_if<AreaLight>(&light.source);
     const auto* mesh = area != nullptr ? std::get_if<MeshShape>(&area->shape) : nullptr;
     emitters += mesh != nullptr ? mesh->triangles.size() : 1;
   }
-  return emitters * kEmitterBytes + image_bytes * 2;
+  return max(emitters * kEmitterBytes, json_bytes * kParsingFactor) + image_bytes * 3;
 }
 
 }  // namespace ferry

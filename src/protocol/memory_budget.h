@@ -11,8 +11,9 @@ struct MemoryBudget {
 
   MemoryBudget(uint64_t cap, uint32_t threads);
 
-  // What a shot's lights and images take, once they are made ready.
-  static uint64_t frame_bytes(const Shot& shot, uint64_t table_lights, uint64_t image_bytes);
+  // The most that a shot takes, which is while it is parsed and its lights are made ready.
+  static uint64_t frame_bytes(const Shot& shot, uint64_t json_bytes, uint64_t table_lights,
+                              uint64_t image_bytes);
 
   uint64_t scene;    // The index, the frames and the regions.
   uint64_t frames;   // The most of that which frames may take.

@@ -38,7 +38,7 @@ void Stage::review() {
     const auto scene = scenes_.find(job.plan.scene());
     if (scene == scenes_.end()) continue;
     job.staged.servers = scene->second.servers;
-    taken += job.frame_bytes;
+    taken += job.staged.frame ? job.frame_bytes : job.plan.frame_bytes();
     if (job.staged.frame || loading_ || !job.failure.empty()) continue;
     loading_ = true;
     if (loaded_ && loaded_->index->id().hex() == job.plan.scene()) {

@@ -27,6 +27,15 @@ class SmallCaps(FarmTest, MadeSceneTest):
         stats = self.check(*self.harbor_shot("waterfront", "--spp", 8, "--bounces", 8))
         self.assertIn(stats["hops"], range(1, 3 * stats["paths"]))
 
+    def test_many_lights_fit_or_are_refused(self):
+        def lamps(count):
+            places = ([i % 300 - 150.25, 20.5, i // 300 - 150.25] for i in range(count))
+            return [{"type": "point", "position": p, "intensity": [1.1, 2.2, 3.3]} for p in places]
+
+        self.check(*self.harbor_shot(self.write_shot(lights=lamps(20_000)), "--spp", 2))
+        too_many = ("submit", "baked", "--shot", self.write_shot(lights=lamps(100_000)), "--detach")
+        self.assertIn("fewer lights", self.ferry(*too_many, expect=2).stderr)
+
     def test_every_ray_at_one_triangle(self):
         scene = Gltf().add(square(), lambert(0.5))
         for x in range(16):

@@ -163,6 +163,7 @@ class Jobs(FarmTest, MadeSceneTest):
         jobs.add(int(self.ferry(*submit).stdout))
         self.assertEqual([job["job"] for job in self.status()["jobs"]], list(jobs))
         self.assertNotIn(self.detach("harbor", *DRAFT), jobs)
+        self.assert_fails([*submit, "--seed", 77], "another shot")
 
     def test_interrupting_leaves_the_job_and_cancelling_ends_it(self):
         submit = self.start(
