@@ -10,7 +10,7 @@ namespace {
 // How much a bounce widens the ray cone, in radians for each unit of roughness.
 constexpr float kSpreadPerRoughness = 0.25f;
 // Russian roulette starts with the ray that has scattered this often.
-constexpr uint32_t kFirstRouletteBounce = 2;
+constexpr uint32_t kFirstRouletteBounce = 3;
 
 // Groups of random numbers. The camera has the first.
 uint32_t light_numbers(const PathRay& path) { return 1 + 2 * path.bounce; }
