@@ -104,7 +104,48 @@ class EtcdDisks(LocalFarmTest):
         for member in members[:2]:
             shutil.rmtree(member)
         refusal = self.ferry("farm", "up", "--dir", "farm", expect=1)
-        self.assertIn("both lost their data", refusal.stderr)
+        self.assertIn("have lost their data", refusal.stderr)
+
+
+class EtcdRestarts(LocalFarmTest):
+    def member_id(self, process):
+        """None unless it has caught up."""
+        command = process["command"]
+        url = command[command.index("--advertise-client-urls") + 1] + "/v3/kv/range"
+        try:
+            with urllib.request.urlopen(url, b'{"key": "AA=="}', timeout=5) as answer:
+                return json.load(answer)["header"]["member_id"]
+        except OSError:
+            return None
+
+    def restart(self, process, meanwhile):
+        self.kill(process)
+        meanwhile()
+        process["pid"] = self.run_again(process["command"]).pid
+        cmdline = pathlib.Path(f"/proc/{process['pid']}/cmdline")
+        self.wait_for(lambda: b"--others" not in cmdline.read_bytes() and self.member_id(process))
+        return self.member_id(process)
+
+    def test_a_member_keeps_a_good_disk_and_is_replaced_if_it_is_empty_old_or_damaged(self):
+        farm = self.up("--workers", 1)
+        member = farm["processes"][1]
+        data, old = pathlib.Path(member["data_dir"]), self.folder / "old"
+
+        def go_back():
+            shutil.rmtree(data)
+            shutil.move(old, data)
+
+        def damage():
+            for file in data.glob("member/wal/*.wal"):
+                file.write_bytes(b"rot" * 1000)
+
+        ids = [self.member_id(member)]
+        self.assertEqual(self.restart(member, lambda: shutil.copytree(data, old)), ids[0])
+        for mishap in (lambda: shutil.rmtree(data), go_back, damage):
+            ids.append(self.restart(member, mishap))
+        self.assertEqual(len(set(ids)), 4)
+        self.kill(farm["processes"][0])
+        self.wait_for(lambda: workers_up(farm) == 1)
 
 
 class UpAndDown(LocalFarmTest):

@@ -1,21 +1,26 @@
 #pragma once
 
-#include "cli/local_farm/readiness.h"
+#include "cli/local_farm/farm_record.h"
 
-// Raft assumes that a member never forgets. One whose data is gone must not come back as itself: it
-// would vote as if it had never promised anything. So it is removed, and joins again as a new
-// member.
+// Raft assumes that a member never forgets. One whose data is gone or old must not come back as
+// itself: it would vote as if it had never promised anything. So it leaves, and joins as a new one.
 namespace ferry {
 
-// From then on, a member without data has lost it, and is not just starting for the first time.
-void note_etcd_formed(const FarmRecord& farm);
+// Once this file exists, a member without data has lost it, and is not just new.
+std::filesystem::path etcd_formed_mark(const FarmRecord& farm);
 
-// The member that has lost its data, with its command changed to join the others, or null. Throws
-// Failure if too few are left.
-FarmProcess* plan_etcd_replacement(FarmRecord& farm);
+// Throws Failure if too many members have lost their data for the rest to replace them.
+void check_etcd_data(const FarmRecord& farm);
 
-// Has the other members, which must be running, expect a new one in its place. Returns why they
-// would not, or nothing. It may be repeated until they do.
-std::optional<Holdup> make_room_in_etcd(const FarmRecord& farm, const FarmProcess& member);
+// Turns this process into etcd, after replacing the member if need be. Without data, it waits for
+// as long as the `others`, given by their client URLs, have no quorum.
+[[noreturn]] void become_etcd(const Command& etcd, const std::vector<std::string>& others,
+                              bool is_first_start);
+
+// Whether the member at this client URL has caught up, and has a quorum.
+bool etcd_serves(const std::string& url);
+
+// What follows the option in the command. Throws BadInput if nothing does.
+const std::string& option_of(const Command& command, std::string_view name);
 
 }  // namespace ferry

@@ -6,6 +6,7 @@
 
 #include "base/hash.h"
 #include "cli/installation.h"
+#include "cli/local_farm/etcd_members.h"
 #include "cli/local_farm/memory_cgroup.h"
 
 namespace ferry {
@@ -62,7 +63,12 @@ void add_etcd(FarmRecord& farm, const std::vector<std::string>& client_urls) {
   }
   for (size_t i = 0; i < kEtcdMembers; ++i) {
     FarmProcess& etcd = add_process(farm, "etcd", i);
-    etcd.command = {find_etcd(), "--pre-vote"};
+    std::vector<std::string> others = client_urls;
+    std::erase(others, client_urls[i]);
+    etcd.command = {own_program(), "etcd"};
+    add_options(etcd.command,
+                {{"--others", with_commas(others)}, {"--formed", etcd_formed_mark(farm)}});
+    etcd.command.insert(etcd.command.end(), {"--", find_etcd(), "--pre-vote"});
     add_options(etcd.command, {{"--name", etcd.name},
                                {"--data-dir", etcd.data_dir},
                                {"--listen-client-urls", client_urls[i]},

@@ -1,7 +1,9 @@
 #include "cli/local_farm/local_farm.h"
 
+#include <algorithm>
 #include <atomic>
 #include <csignal>
+#include <fstream>
 #include <future>
 #include <thread>
 
@@ -71,7 +73,11 @@ size_t stop_processes(const FarmRecord& farm, const fs::path& dir) {
   for (const bool etcd : {false, true}) {
     std::vector<Command> commands;
     for (const FarmProcess& process : farm.processes) {
-      if ((process.role == "etcd") == etcd) commands.push_back(process.command);
+      if ((process.role == "etcd") != etcd) continue;
+      commands.push_back(process.command);
+      // `ferry etcd` turns into what follows its "--".
+      const auto dashes = std::ranges::find(process.command, "--");
+      if (dashes != process.command.end()) commands.emplace_back(dashes + 1, process.command.end());
     }
     const std::vector<RunningProcess> running = find_running(commands);
     // etcd has synced all that it acknowledged, and would spend seconds looking for a successor.
@@ -111,23 +117,19 @@ std::string explain(const Holdup& holdup) {
 
 void check_that_all_live(const FarmRecord& farm) {
   for (const FarmProcess& process : farm.processes) {
-    const std::optional<std::string> ending =
-        process.pid != 0 ? ending_of(process.pid) : std::nullopt;
+    const std::optional<std::string> ending = ending_of(process.pid);
     if (!ending) continue;
     const std::string message = explain({process, *ending});
     if (message.find("ddress already in use") != std::string::npos) throw PortTaken("{}", message);
-    if (process.role != "etcd") throw Failure("{}", message);
-    throw Failure("{}\nIf its data is damaged, delete {}, and the other members will replace it.",
-                  message, process.data_dir);
+    throw Failure("{}", message);
   }
 }
 
-void wait_out(const std::function<std::optional<Holdup>()>& look, const FarmRecord& farm,
-              const std::atomic<bool>& interrupted) {
+void wait_until_ready(const FarmRecord& farm, const std::atomic<bool>& interrupted) {
   const auto deadline =
       Clock::now() + kStartTimeout + kStartTimeoutPerWorker * farm.settings.workers;
   for (;; std::this_thread::sleep_for(kPollGap)) {
-    const std::optional<Holdup> holdup = look();
+    const std::optional<Holdup> holdup = find_holdup(farm);
     check_that_all_live(farm);
     if (interrupted) throw Failure("interrupted");
     if (!holdup) return;
@@ -143,28 +145,21 @@ void start_processes(FarmRecord& farm) {
     settled.get_future().wait();
   });
   std::vector<RunningProcess> started;
-  const auto start = [&](FarmProcess& process) {
-    if (!process.cgroup.empty()) make_memory_cgroup(process.cgroup, farm.settings.worker_memory);
-    // etcd takes settings from its environment, and refuses those that a flag repeats.
-    const bool is_etcd = process.role == "etcd";
-    if (!is_etcd) fs::create_directories(process.data_dir);
-    process.pid = start_detached(process, !is_etcd);
-    if (const auto running = RunningProcess::with_pid(process.pid)) started.push_back(*running);
-  };
   try {
-    FarmProcess* const newcomer = plan_etcd_replacement(farm);
     // Before any of them starts, so that `down` can find them even if we are killed.
     farm.write();
     for (FarmProcess& process : farm.processes) {
-      if (&process != newcomer) start(process);
-    }
-    if (newcomer != nullptr) {
-      wait_out([&] { return make_room_in_etcd(farm, *newcomer); }, farm, interrupted);
-      start(*newcomer);
+      if (!process.cgroup.empty()) make_memory_cgroup(process.cgroup, farm.settings.worker_memory);
+      // etcd takes settings from its environment, and refuses those that a flag repeats.
+      const bool is_etcd = process.role == "etcd";
+      if (!is_etcd) fs::create_directories(process.data_dir);
+      process.pid = start_detached(process, !is_etcd);
+      if (const auto running = RunningProcess::with_pid(process.pid)) started.push_back(*running);
     }
     farm.write();
-    wait_out([&] { return find_holdup(farm); }, farm, interrupted);
-    note_etcd_formed(farm);
+    wait_until_ready(farm, interrupted);
+    if (!std::ofstream(etcd_formed_mark(farm)))
+      throw Failure("{}: cannot be written", etcd_formed_mark(farm).string());
   } catch (...) {
     stop_all(started, 0s);
     remove_cgroups(farm);
@@ -194,6 +189,7 @@ FarmRecord start_local_farm(const fs::path& folder, const FarmChanges& changes) 
   for (int start = 1;; ++start) {
     const PortBlocks ports(ports_needed(farm.settings), farm.port_blocks);
     plan_farm(farm, ports);
+    check_etcd_data(farm);
     try {
       start_processes(farm);
       return farm;
