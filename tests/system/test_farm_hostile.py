@@ -1,0 +1,69 @@
+"""No request may harm a coordinator, or leave a record that harms the next one."""
+
+import json
+import urllib.error
+import urllib.request
+
+from farm import FarmTest
+from local_farm import HTTP
+
+DRAFT = ("--resolution", "32x32", "--spp", 1)
+
+
+def field(number, content):
+    """A protobuf field of bytes."""
+    encoded, length = bytes([number << 3 | 2]), len(content)
+    while length >= 128:
+        encoded, length = encoded + bytes([length & 127 | 128]), length >> 7
+    return encoded + bytes([length]) + content
+
+
+class HostileClient(FarmTest):
+    def ask(self, path, body=None):
+        """Returns the status and the answer, which must be JSON."""
+        kind = "application/x-protobuf" if isinstance(body, bytes) else "application/json"
+        data = json.dumps(body).encode() if isinstance(body, dict) else body
+        request = urllib.request.Request(self.url + path, data, {"Content-Type": kind})
+        try:
+            with HTTP.open(request, timeout=60) as answer:
+                return answer.status, json.load(answer)
+        except urllib.error.HTTPError as refusal:
+            return refusal.code, json.load(refusal)
+
+    def test_the_leader_and_its_successor_go_on(self):
+        scene = self.make_harbor()
+        self.start_farm(2)
+        self.ferry("push", scene)
+        self.url = self.farm.leader()[1]
+        index = self.ask("/v1/scenes/harbor")[1]["id"]
+
+        submit = {"request_key": "key", "scene": "harbor"}
+        wild_chunk = {"blob": {"id": "0" * 32, "bytes": 2**64 - 1}, "offset": 2**63, "data": "AA=="}
+        for path, body, status in [
+            ("/v1/scenes/%ff%fe", None, 404),
+            ("/v1/jobs/0/tiles?tiles=4294967295", None, 404),
+            ("/v1/jobs", submit | {"shot": "é"}, 400),
+            ("/v1/jobs", submit | {"shot": "[" * 1_000_000}, 400),
+            ("/v1/jobs", submit | {"shot": '{"resolution": [65535, 65535]}'}, 400),
+            ("/v1/jobs", field(1, b"\xff") + field(2, b"harbor"), 400),
+            ("/v1/scenes", {"name": "x", "index": {"id": index, "bytes": 2**60}}, 400),
+            ("/v1/harbors", {"name": "x", "recipe": {"size": 2**64 - 1}}, 400),
+            ("/v1/blobs", {"chunk": wild_chunk}, 500),
+        ]:
+            with self.subTest(path=path, body=str(body)[:80]):
+                answer = self.ask(path, body)
+                self.assertEqual(answer[0], status, answer)
+                self.assertTrue(answer[1]["message"])
+
+        # Its image is no image, and carries an unknown field that is more than etcd would take.
+        shot = {"resolution": [8, 8], "lights": [{"type": "environment", "image": f"blob:{index}"}]}
+        image = field(1, index.encode()) + field(15, bytes(4 << 20))
+        body = field(1, b"key") + field(2, b"harbor") + field(3, json.dumps(shot).encode())
+        status, answer = self.ask("/v1/jobs", body + field(4, image))
+        self.assertEqual(status, 200, answer)
+        job = answer["job"]["job"]
+        self.await_status(job, lambda status: status["state"] == "failed", "the job's failure")
+
+        self.farm.kill(self.farm.leader()[0])
+        self.assert_farm_renders(("harbor", *DRAFT), self.reference(scene, *DRAFT))
+        self.assertEqual(self.status(job)["state"], "failed")
