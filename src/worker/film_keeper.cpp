@@ -5,6 +5,7 @@ namespace {
 
 constexpr int kMaxFetches = 4;
 constexpr int kTilesPerFetch = 8;
+constexpr size_t kMaxWaitingReads = 1024;
 constexpr Duration kFetchTimeout = 10s;
 
 }  // namespace
@@ -104,16 +105,43 @@ void FilmKeeper::serve(const pb::ReadTiles& request, const Endpoint::Respond& re
   if (count == 0 || count > kMaxTilesPerRequest || count != request.samples_size()) {
     throw BadInput("the list of tiles is malformed");
   }
+  if (waiting_reads_.size() >= kMaxWaitingReads)
+    return respond(error_response("too many reads are waiting"));
+  waiting_reads_.emplace_back(request, respond);
+  start_reads();
+}
+
+// However many clients fetch images at once, only a request or two of states are in memory.
+void FilmKeeper::start_reads() {
+  while (!waiting_reads_.empty() && states_in_hand_ < kMaxTilesPerRequest) {
+    if (context_.endpoint.transport().backlog() > 2 * context_.budget.sending) {
+      if (std::exchange(will_look_again_, true)) return;
+      return context_.runtime.after(2ms, [this] {
+        will_look_again_ = false;
+        start_reads();
+      });
+    }
+    read(waiting_reads_.front().first, waiting_reads_.front().second);
+    waiting_reads_.pop_front();
+  }
+}
+
+void FilmKeeper::read(const pb::ReadTiles& request, const Endpoint::Respond& respond) {
   struct Gathering {
     pb::Response response;
     int left;
   };
+  const int count = request.tiles_size();
+  states_in_hand_ += count;
   const auto gathering = std::make_shared<Gathering>(Gathering{{}, count});
   for (int i = 0; i < count; ++i) {
     store_.get({request.job(), request.tiles(i), request.samples(i)},
-               [gathering, respond](const TileStore::State& state) {
+               [this, count, gathering, respond](const TileStore::State& state) {
                  if (state) gathering->response.add_states(state->data(), state->size());
-                 if (--gathering->left == 0) respond(std::move(gathering->response));
+                 if (--gathering->left > 0) return;
+                 respond(std::move(gathering->response));
+                 states_in_hand_ -= count;
+                 start_reads();
                });
   }
 }

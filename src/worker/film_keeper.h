@@ -43,6 +43,8 @@ class FilmKeeper {
 
   const pb::TilePlan* plan_of(JobId job, uint32_t tile) const;
   void keep(const TileStateName& name, const TileStore::State& state);
+  void start_reads();
+  void read(const pb::ReadTiles& request, const Endpoint::Respond& respond);
   void find_wanted(JobId job);
   void fetch_wanted();
 
@@ -51,6 +53,9 @@ class FilmKeeper {
   std::map<JobId, Film> films_;
   std::set<std::pair<JobId, uint32_t>> wanted_;  // Tiles that may have a better state elsewhere.
   int fetches_ = 0;
+  std::deque<std::pair<pb::ReadTiles, Endpoint::Respond>> waiting_reads_;
+  int states_in_hand_ = 0;
+  bool will_look_again_ = false;
   Lifetime lifetime_;
 };
 
