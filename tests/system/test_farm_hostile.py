@@ -1,6 +1,9 @@
-"""No request may harm a coordinator, or leave a record that harms the next one."""
+"""No request may harm a worker or a coordinator, or leave a record that harms the next one."""
 
+import concurrent.futures
 import json
+import pathlib
+import re
 import urllib.error
 import urllib.request
 
@@ -67,3 +70,21 @@ class HostileClient(FarmTest):
         self.farm.kill(self.farm.leader()[0])
         self.assert_farm_renders(("harbor", *DRAFT), self.reference(scene, *DRAFT))
         self.assertEqual(self.status(job)["state"], "failed")
+
+    def test_a_crowd_fetching_one_image_keeps_its_keeper_under_the_cap(self):
+        self.start_farm(1, threads=2, memory="128MB")
+        self.ferry("push", self.make_harbor())
+        frame = ("--resolution", "256x256", "--spp", 2, "--aovs", "albedo,normal,depth")
+        job = self.detach("harbor", *frame)
+        self.ferry("wait", job, "-o", "out.exr")
+        url = f"{self.farm.leader()[1]}/v1/jobs/{job}/tiles?tiles={','.join(map(str, range(64)))}"
+
+        def fetch(_):
+            request = urllib.request.Request(url, headers={"Accept": "application/x-protobuf"})
+            with HTTP.open(request, timeout=60) as answer:
+                return len(answer.read())
+
+        with concurrent.futures.ThreadPoolExecutor(60) as crowd:
+            self.assertGreater(min(crowd.map(fetch, range(240))), 2 << 20)
+        status = pathlib.Path(f"/proc/{self.farm.processes('worker')[0]['pid']}/status").read_text()
+        self.assertLess(int(re.search(r"VmHWM:\s*(\d+) kB", status)[1]), 128 << 10)
