@@ -147,7 +147,7 @@ void FrontDesk::submit(const pb::SubmitRequest& request, const Reply& reply) {
 // A job is recorded only after all that it needs has been synced on two workers.
 void FrontDesk::secure_blobs(const pb::JobRecord& record, const std::shared_ptr<const Bytes>& shot,
                              bool census_taken, const Reply& reply) {
-  if (roster_.writable().empty()) throw RefusedForNow("no worker is up that can write to its disk");
+  roster_.require_writers();
   const auto& own_images = library_.find(record.scene()).record().images();
   pb::ApiResponse response;
   for (const pb::BlobRef& image : record.images()) {

@@ -53,7 +53,7 @@ std::vector<WorkerNumber> HarborBuilder::able_workers() const {
 void HarborBuilder::start(const pb::GenerateRequest& request) {
   const Harbor harbor(harbor_options(request.recipe()));
   const std::vector<WorkerNumber> workers = able_workers();
-  if (roster_.writable().empty()) throw RefusedForNow("no worker is up that can write to its disk");
+  roster_.require_writers();
   if (workers.empty()) {
     throw BadInput(
         "making a part of the harbor takes {}, more than any worker can spare; give them more "

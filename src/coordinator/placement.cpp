@@ -58,7 +58,7 @@ Placement place_regions(const SceneIndex& scene, const Roster& roster,
         "--region-size",
         scene.regions().size(), kMaxPlacedRegions);
   }
-  if (roster.writable().empty()) throw RefusedForNow("no worker is up that can write to its disk");
+  roster.require_writers();
   const std::vector<WorkerNumber> dealt =
       firsts.empty() ? deal_runs(scene, roster) : std::vector(firsts.begin(), firsts.end());
 

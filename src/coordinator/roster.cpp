@@ -12,6 +12,8 @@ constexpr Duration kDeafnessLimit = 6s;
 constexpr Duration kBlameWindow = 1s;
 // Long enough for it to try its accusers. It then sits out for as long as any of them is silent.
 constexpr Duration kBenchTime = 4s;
+// A lone worker may only be the first to come back after a power loss or a partition.
+constexpr Duration kLoneWorkerPatience = 30s;
 constexpr size_t kMaxAccusers = 4;
 constexpr size_t kRememberedIncarnations = 8;
 constexpr size_t kMaxRecordBytes = 1024;
@@ -20,7 +22,10 @@ constexpr size_t kMaxRecordBytes = 1024;
 
 Roster::Roster(LeaderContext& context, const Election::Entries& entries,
                std::function<void(WorkerNumber)> on_restart)
-    : context_(context), on_restart_(std::move(on_restart)), last_review_(context.runtime.now()) {
+    : context_(context),
+      on_restart_(std::move(on_restart)),
+      last_not_alone_(context.runtime.now()),
+      last_review_(context.runtime.now()) {
   for (const pb::WorkerRecord& record : parse_records<pb::WorkerRecord>(entries, kPrefix)) {
     FERRY_ASSERT(record.number() == members_.size());
     numbers_[record.name()] = static_cast<WorkerNumber>(record.number());
@@ -122,8 +127,13 @@ void Roster::review() {
     if (is_up && !member.cannot_write) writable.push_back(number);
     if (is_up && stragglers_.is_slow(number, now)) slow.push_back(number);
   }
-  if (!std::exchange(restarted_, false) && up == up_ && writable == writable_ && slow == slow_)
-    return;
+  if (writable.size() != 1) last_not_alone_ = now;
+  const bool alone = writable.size() == 1 &&
+                     (members_.size() <= 2 || now - last_not_alone_ >= kLoneWorkerPatience);
+  const uint32_t copies = alone ? 1 : 2;
+  const bool same = up == up_ && writable == writable_ && slow == slow_ && copies == copies_;
+  if (!std::exchange(restarted_, false) && same) return;
+  copies_ = copies;
   up_ = std::move(up);
   writable_ = std::move(writable);
   slow_ = std::move(slow);
@@ -177,6 +187,11 @@ size_t Roster::count_heard() const {
   return std::ranges::count_if(members_, [&](const Member& member) {
     return last_review_ - member.last_heard < kSilenceLimit;
   });
+}
+
+void Roster::require_writers() const {
+  if (writable_.size() < copies_)
+    throw RefusedForNow("too few workers are up that can write to their disks");
 }
 
 bool Roster::is_briefly_down(WorkerNumber worker) const {

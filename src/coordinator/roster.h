@@ -60,9 +60,12 @@ class Roster {
   // The writable workers that are not slow, unless all are.
   const std::vector<WorkerNumber>& homes() const { return homes_; }
 
-  // How many copies of anything the farm can make now: two, unless it has only one place to put
-  // them.
-  uint32_t copies() const { return writable_.size() > 1 ? 2 : 1; }
+  // How many copies anything must have before it counts as saved. It is two, unless the farm has
+  // only one place to put them: because it has two workers at most, or has been down to one for a
+  // while.
+  uint32_t copies() const { return copies_; }
+  // Throws RefusedForNow unless that many workers can write.
+  void require_writers() const;
   // Whether copies on these two count as two: they differ in domain, if the farm has more than one.
   bool are_apart(WorkerNumber a, WorkerNumber b) const;
   // A writable worker that is apart from `other`, which may be kNoWorker. The same `lot` gives the
@@ -87,6 +90,8 @@ class Roster {
   std::vector<WorkerNumber> slow_;
   std::vector<WorkerNumber> homes_;
   Stragglers stragglers_;
+  uint32_t copies_ = 2;
+  Instant last_not_alone_;
   bool has_domains_ = false;
   bool restarted_ = false;
   uint64_t revision_ = 1;

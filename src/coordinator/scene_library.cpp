@@ -58,7 +58,7 @@ void SceneLibrary::push(const pb::PushRequest& request, const Reply& reply) {
       known->second.record().state() != pb::SceneRecord::UPLOADING) {
     return answer_push(known->second, request.name(), {}, reply);
   }
-  if (roster_.writable().empty()) throw RefusedForNow("no worker is up that can write to its disk");
+  roster_.require_writers();
 
   const auto with_index = [this, name = request.name(),
                            reply](const std::shared_ptr<const SceneIndex>& index) {

@@ -50,6 +50,16 @@ TEST_F(FilmLedgerTest, ACountNeedsTheSameStateInTwoDomains) {
   EXPECT_THAT(film.recordable(), ElementsAre(0, 0, 0, 0));
 }
 
+TEST_F(FilmLedgerTest, OneCopyCountsOnlyOnceItsWorkerHasLongBeenAlone) {
+  report(0, {4});
+  for (const WorkerNumber worker : {1, 2, 3}) roster.silence(worker);
+  EXPECT_EQ(film.recordable()[0], 0);
+  EXPECT_THROW(roster.get().require_writers(), RefusedForNow);
+  roster.run_for(30s);
+  EXPECT_EQ(film.recordable()[0], 4);
+  EXPECT_NO_THROW(roster.get().require_writers());
+}
+
 TEST_F(FilmLedgerTest, ACountStandsWhenItsStatesAreLost) {
   report(0, {8});
   report(2, {8});
