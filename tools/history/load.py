@@ -132,8 +132,10 @@ def settle(studio):
         state = studio.state(job)
         if state in ("cancelled", "failed", UNKNOWN):
             closed.add(key)
-        elif state == "done" and studio.wait(job, kill_after=20)["exit"] == 0:
-            closed.add(key)
+        elif state == "done":
+            # Its tiles may have to be traced again, which must not hold up the other jobs.
+            if studio.wait(job, kill_after=1 if status.get("lost_tiles") else 20)["exit"] == 0:
+                closed.add(key)
         return status.get("progress")
 
     best, last_progress = {}, time.monotonic()
@@ -152,8 +154,13 @@ def settle(studio):
 
 
 def rescue(studio, keys):
-    """Returns whether any job was paused."""
-    paused = [key for key in keys if studio.state(studio.jobs.get(key)) == "paused"]
+    """Returns whether any job was waiting for something that has no copy."""
+    statuses = {key: studio.statuses.get(studio.jobs.get(key), {}) for key in keys}
+    paused = [
+        key
+        for key, status in statuses.items()
+        if status.get("state") == "paused" or status.get("lost_regions")
+    ]
     for scene in sorted({studio.submissions[key][1]["scene"] for key in paused}):
         studio.record.add("rescue", scene=scene)
         studio.push(scene, patience=30)

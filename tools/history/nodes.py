@@ -66,7 +66,8 @@ class Nodes(LocalFarm):
     def restart(self, node):
         with open(node["log"], "a") as log:
             how = {"stdin": subprocess.DEVNULL, "stdout": log, "stderr": log}
-            node["child"] = subprocess.Popen(node["command"], group=node.get("group"), **how)
+            how |= {"group": node.get("group"), "start_new_session": True}
+            node["child"] = subprocess.Popen(node["command"], **how)
         self.restarted.append(node["child"])
         node["pid"] = node["child"].pid
         self.stopped.discard(node["name"])

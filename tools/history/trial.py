@@ -1,12 +1,14 @@
 """Starts a farm on this machine, loads it, harms it, heals it, and checks the record."""
 
 import argparse
+import contextlib
 import os
 import pathlib
 import shutil
 import subprocess
 import sys
 import tempfile
+import time
 
 from check import check
 from faults import BY_NAME, FAULTS, ISOLATED
@@ -27,6 +29,10 @@ def can_isolate():
     return subprocess.run([*UNSHARE, "sh", "-c", probe], capture_output=True).returncode == 0
 
 
+def needs_isolation(name):
+    return ISOLATED in FAULTS[name.split(":")[0]].traits
+
+
 def parse_options():
     parser = argparse.ArgumentParser(description=__doc__)
     add_load_options(parser)
@@ -38,13 +44,15 @@ def parse_options():
         help=f"of {', '.join(FAULTS)}; each may end with :worker, :leader or :etcd",
     )
     parser.add_argument("--once", action="store_true", help="each fault once, ignoring --seconds")
+    parser.add_argument("--lasting", help="a last fault, which stays until every job is done")
     parser.add_argument("--overlap", type=float, default=0.3, help="the chance of a second fault")
     parser.add_argument("--second-loss", action="store_true", help="destroy last copies too")
     parser.add_argument("--threads", type=int, default=4, help="for the references")
     parser.add_argument("--cache", help="a folder in which to keep references between runs")
     parser.add_argument("--isolated", action="store_true", help=argparse.SUPPRESS)
     options = parser.parse_args()
-    if unknown := {name.split(":")[0] for name in options.faults} - set(FAULTS):
+    named = options.faults + ([options.lasting] if options.lasting else [])
+    if unknown := {name.split(":")[0] for name in named} - set(FAULTS):
         parser.error(f"there is no fault named {unknown.pop()}")
     return options
 
@@ -55,9 +63,13 @@ def make_history(options, faults):
         with open_studio(options, nodes.record["coordinators"]) as studio:
             with tempfile.TemporaryDirectory(prefix="ferry-history-") as scratch:
                 nemesis = Nemesis(nodes, studio, pathlib.Path(scratch), options)
-                with Load(studio, options.seed, options.artists, options.burst).running():
-                    nemesis.run(faults, None if options.once else options.seconds)
-                settle(studio)
+                with contextlib.ExitStack() as lasting:
+                    with Load(studio, options.seed, options.artists, options.burst).running():
+                        nemesis.run(faults, None if options.once else options.seconds)
+                        if options.lasting:
+                            lasting.enter_context(nemesis.inflict(options.lasting))
+                            time.sleep(20)
+                    settle(studio)
                 nemesis.audit()
 
 
@@ -71,9 +83,9 @@ def main():
     elif can_isolate():
         os.execvp(UNSHARE[0], [*UNSHARE, sys.executable, "-B", *sys.argv, "--isolated"])
     else:
-        faults = [name for name in faults if ISOLATED not in FAULTS[name.split(":")[0]].traits]
+        faults = [name for name in faults if not needs_isolation(name)]
         print("Without namespaces and nftables, skipping:", *sorted({*options.faults} - {*faults}))
-        if not faults:
+        if not faults or (options.lasting and needs_isolation(options.lasting)):
             return 1
     make_history(options, faults)
     kept, report = check(options.ferry, read_record(options.out), options.threads, options.cache)
