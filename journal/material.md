@@ -41,8 +41,14 @@ root (36ad241). The range of a white surface's albedo, over roughness:
 | 0.02 | 0.983 to 1.017 | 0.996 to 1.005 | 0.997 to 1.023 | 0.998 to 1.007 |
 | 1 | 0.997 to 1.003 | 0.998 to 1.002 | 0.999 to 1.000 | 0.999 to 1.000 |
 
-Rough solid glass has no such compensation. At a cosine of 0.8 and roughness 0.3, 0.63 and 1 it
-keeps 0.998, 0.965 and 0.833 of the light from outside, and 0.983, 0.777 and 0.470 from inside.
+At first rough solid glass had no such compensation. At a cosine of 0.8 and roughness 0.3, 0.63 and 1
+it kept 0.998, 0.965 and 0.833 of the light from outside, and 0.983, 0.777 and 0.470 from inside. It
+now has a table for each side (c03d967), is no longer reciprocal, and is within 1% at indices of 0.7,
+1.5 and 2.4. At 1.01 the critical angle lies so near the surface that the table is too coarse: at
+cosines of 0.1 and 0.02 the glass returns from 0.89 to 1.03.
+
+The bottom of coffee's jug was 1.77 times as bright as in pbrt's reference, and glass was not to
+blame. The scene asks for 17 bounces and the reference was made with 8; at 8 the figure is 0.995.
 
 ## Lambert has its own path
 

@@ -1,0 +1,55 @@
+# Textures
+
+Texels are more than half of the harbor's bytes, and a worker that lacks one must fetch it before
+the path can go on. So a frame should read few, and a lookup should need one small thing.
+
+## Pages
+
+A page is 32 x 32 texels of one MIP level. This was reasoned, and no other size was built.
+
+- At 4,360 bytes it is about one read from a disk, and a scattered bounce that wants four texels
+  does not drag in many more. A 64 x 64 page would cost that ray four times the bytes.
+- It repeats a column and a row of its neighbours, so a bilinear lookup needs exactly one page, and
+  a parked hit waits for one reply a texture. That costs 6% here, and would cost 13% at 16 x 16.
+- It ends with its own checksum, which covers its place in the blob. A blob's hash can be checked
+  only by reading all of it, and the point is not to.
+
+## What a frame reads
+
+A 1 GB harbor with 597 MB of textures, at 1920 x 1080 and one sample, as of 160e1bc. The figure is
+`texture_bytes` of `ferry render --stats`, with a cache that evicts nothing.
+
+| Shot | MB | Share |
+|---|---|---|
+| waterfront | 57.8 | 9.7% |
+| aerial | 78.5 | 13.2% |
+| street | 12.1 | 2.0% |
+| market | 10.2 | 1.7% |
+
+More samples find more: at 960 x 540 the street read 9.4 MB with four samples, and about 8 with one.
+
+## Bump maps need a finer level
+
+The kitchen's red cushion was much brighter than in pbrt's reference. Its bump map was averaged over
+a whole pixel, and the mean of many slopes is flat. The mean of their shading is darker.
+
+pbrt shrinks every footprint as the samples grow. We can't: the first n samples must be the same in
+every render. So rays from the camera and from mirrors read bump and normal maps over a fixed share
+of their footprint's width. The kitchen is at the reference's 256 x 144 with 2,048 samples, and the
+harbor at 960 x 540 with one.
+
+| Share | Cushion over pbrt's | Its mean error | Bread bin over pbrt's | Street, MB | Aerial, MB |
+|---|---|---|---|---|---|
+| 1 | 1.45 | 0.50 | 1.07 | 4.6 | 23.9 |
+| 1/2 | 1.19 | 0.26 | 1.14 | 5.7 | 27.1 |
+| **1/4** (37a0d4d) | 1.04 | 0.16 | 1.20 | 8.1 | 34.6 |
+| 1/8 | 1.02 | 0.15 | 1.22 | 10.2 | 59.5 |
+| 1/16 | 1.00 | 0.15 | 1.22 | 10.8 | 125.4 |
+| the finest level | 1.03 | 0.15 | 1.22 | 11.9 | 169.6 |
+
+A quarter gets nearly all there is to get, and beyond it the bytes double with each level.
+
+We expected the bread bin's lettering to come right too, and it moved away from pbrt's. Its map is a
+set of cliffs. A finer level makes their dark flanks thinner, while pbrt's letters are dark right
+across. Our guess, not tested, is that pbrt's finite differences widen the flanks and that it turns
+black the normals that we lean back toward the viewer.
