@@ -7,9 +7,9 @@
 namespace ferry {
 namespace {
 
-// Code, libraries and the stacks of threads.
-constexpr uint64_t kProgramMemory = 16 * kMegabyte;
-constexpr uint64_t kLeastMemory = 2 * kProgramMemory;
+// Code, libraries and the stacks of threads. The program holds 15 MB before it does anything.
+constexpr uint64_t kProgramMemory = 20 * kMegabyte;
+constexpr uint64_t kLeastMemory = 36 * kMegabyte;
 // What stays resident to the end for each material, region, and image or prototype.
 constexpr uint64_t kRecordMemory = 600;
 

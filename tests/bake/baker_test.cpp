@@ -41,7 +41,7 @@ TEST(Baker, CutsOnDiskAsItDoesInMemory) {
   for (const Mesh& mesh : meshes) scene.add(mesh);
   for (const uint64_t size : {8 * kKilobyte, 300 * kKilobyte}) {
     KeptBlobs blobs;
-    EXPECT_EQ(blobs_of(Baked(scene, {32 * kMegabyte, size}).scene.whole),
+    EXPECT_EQ(blobs_of(Baked(scene, {36 * kMegabyte, size}).scene.whole),
               blobs_of(bake_part(meshes, {}, {}, size, blobs)));
   }
 }
@@ -266,8 +266,8 @@ TEST(Baker, GivesTheFiguresWhenMemoryIsShort) {
 
   TestScene land;
   land.add(terrain(1, 180));
-  expect_refusal(land, "--region-size", "--memory 32", {32 * kMegabyte, kGigabyte});
-  expect_refusal(land, "the index", "--memory 32", {32 * kMegabyte, 256});
+  expect_refusal(land, "--region-size", "--memory 36", {36 * kMegabyte, kGigabyte});
+  expect_refusal(land, "the index", "--memory 36", {36 * kMegabyte, 256});
   expect_refusal(land, "--memory", "at least", {.memory = kMegabyte});
 }
 

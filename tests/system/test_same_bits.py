@@ -191,7 +191,7 @@ class Harbor(SameBitsTest):
         coarse = self.generate("coarse", "--region-size", "4MB", "--threads", 2)
         fine = self.generate("fine", "--region-size", "64KB", "--threads", 2)
         self.assertGreater(self.info(fine)["regions"], 2 * self.info(coarse)["regions"])
-        for pair in zip(self.shots(fine, "--memory", "32MB", "--threads", 5), self.shots(coarse)):
+        for pair in zip(self.shots(fine, "--memory", "36MB", "--threads", 5), self.shots(coarse)):
             self.assert_same(*pair)
 
     def test_clang(self):
