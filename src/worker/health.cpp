@@ -6,7 +6,7 @@ namespace ferry {
 namespace {
 
 constexpr uint64_t kLeastFreeBytes = 8 * kMegabyte;
-constexpr Duration kWriteFailureMemory = 15s;
+constexpr Duration kWriteFailureMemory = 8s;
 constexpr size_t kTrialBytes = 4 * kKilobyte;
 constexpr Duration kPingPeriod = 250ms;
 constexpr Duration kPingPatience = 2s;
