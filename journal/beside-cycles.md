@@ -25,6 +25,7 @@ runs took 153 and 171 CPU seconds, so trust the speeds to about 10%.
 The target is a ratio of 0.70. Cycles' noise was 0.198 and 0.357. Between the two rows a ray's visits
 to regions fell from 3.2 to 1.7; a path cast 6.6 rays, then 6.9.
 
-After the work in [kernel-speed.md](kernel-speed.md) (160e1bc), at 960 x 540 on 3 threads of a still
+With the work in [kernel-speed.md](kernel-speed.md), and an earlier roulette that was then undone (160e1bc),
+ at 960 x 540 on 3 threads of a still
 busier machine, Ferry did 168,700 paths/s/core and Cycles 168,000: a draw. Ferry's noise was 0.191
 and 0.352, and Cycles' 0.198 and 0.358.

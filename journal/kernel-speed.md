@@ -18,7 +18,7 @@ walk, copies of the next ray, and every pop of the itinerary's queue. Speeds are
 | The map's nodes breadth first, packed without a branch | 1.00 | 1.02 | 1.02 | 1.02 | 1.02 | 1.01 |
 | No stalls in sampler, shading and lights; a guide to the sky's rows | 1.04 | 1.05 | 1.07 | 1.05 | 1.07 | 1.08 |
 | The queue scanned a key at a time (aa59f55) | 1.07 | 1.07 | 1.10 | 1.07 | 1.09 | 1.10 |
-| Roulette, as below (160e1bc) | 1.19 | 1.10 | 1.20 | 1.24 | 1.24 | 1.14 |
+| Earlier roulette, since undone (160e1bc) | 1.19 | 1.10 | 1.20 | 1.24 | 1.24 | 1.14 |
 
 The queue's scan has three instructions of assembly. gcc turned a masked select into branches, and
 finding the least key first and its place afterwards was 2% slower.
@@ -46,8 +46,8 @@ were compressed by x / (x + median) first, so that fireflies do not decide it. T
 | Survival, from bounce | Kitchen | Coffee | Waterfront | Aerial | Street | Market |
 |---|---|---|---|---|---|---|
 | Root of the throughput, 3 | 1, 1 | 1, 1 | 1, 1 | 1, 1 | 1, 1 | 1, 1 |
-| The same, sparing glass | 1.00, 0.99 | 1.04, 0.82 | 1.00, 1.00 | 1.00, 1.00 | 1.00, 1.00 | 1.00, 1.00 |
-| **Root, 2** | 0.88, 1.06 | 0.99, 0.97 | 0.86, 0.95 | 0.87, 1.03 | 0.86, 1.04 | 0.95, 1.05 |
+| **The same, sparing glass** | 1.00, 0.99 | 1.04, 0.82 | 1.00, 1.00 | 1.00, 1.00 | 1.00, 1.00 | 1.00, 1.00 |
+| Root, 2 | 0.88, 1.06 | 0.99, 0.97 | 0.86, 0.95 | 0.87, 1.03 | 0.86, 1.04 | 0.95, 1.05 |
 | The throughput, 3 | 0.90, 1.11 | 1.02, 0.86 | 0.97, 1.00 | 0.96, 1.02 | 0.93, 1.02 | 0.92, 1.11 |
 | Twice the throughput, 3 | 1.04, 0.98 | 1.05, 0.75 | 0.99, 0.98 | 0.99, 1.00 | 1.00, 1.00 | 1.16, 0.89 |
 
@@ -57,4 +57,6 @@ was killing bright paths there. The last four rows allow for that.
 Starting at the second bounce gave a better picture for equal rays in five scenes, and a worse one in
 coffee than the row above it. An earlier trial ([regions-and-map.md](regions-and-map.md)) called it a
 draw, so the gain is small at best, and much of its rise in paths a second is paid for in noise. It
-won because the rays that it drops are the scattered ones, which on a farm are the ones that travel.
+went in (160e1bc) and came out again (6dfa2da): it took `waterfront` and `aerial` to 3.85 rays a path,
+and the benchmark's shots are defined to have 4 or more. So the last row of the first table is not the
+present speed; the one above it is.

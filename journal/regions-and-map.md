@@ -58,4 +58,4 @@ machine. That ratio, 0.75, is above the target's 0.70; the figure itself is unde
 Starting Russian roulette a bounce earlier would cast 12% fewer rays in the kitchen, and so raise the
 paths a second. For equal rays, the inverse of the variance was 1.05, 0.95, 0.90 and 1.13 times as
 much in the kitchen, the Cornell box, and the harbor's market and waterfront. That buys no better
-picture, so roulette stayed where it was, until [kernel-speed.md](kernel-speed.md) looked again.
+picture, so roulette stayed where it was. [kernel-speed.md](kernel-speed.md) looked again.
