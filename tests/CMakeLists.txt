@@ -19,5 +19,6 @@ foreach(layer ${layers})
       DISCOVERY_TIMEOUT 60 NO_PRETTY_VALUES)
   endif()
 endforeach()
+add_dependencies(store_test ferry)  # Which starts its etcd members.
 
 add_subdirectory(system)

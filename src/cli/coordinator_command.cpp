@@ -1,4 +1,5 @@
 #include "cli/commands.h"
+#include "cli/etcd/member_watch.h"
 #include "cli/node_options.h"
 #include "coordinator/coordinator.h"
 #include "coordinator/http_server.h"
@@ -28,13 +29,16 @@ void run_coordinator(const CoordinatorCommand& command) {
   TcpTransport transport(runtime, node.listen, node.advertised_host(node.listen));
   const uint64_t kernel = kernel_probe();
   Coordinator coordinator({node.name, url, kernel}, runtime, transport, metadata);
-  const HttpServer server(command.http.host, command.http.port,
-                          [&](pb::ApiRequest request, Coordinator::Answer answer) {
-                            runtime.post([&coordinator, request = std::move(request),
-                                          answer = std::move(answer)]() mutable {
-                              coordinator.handle(std::move(request), std::move(answer));
-                            });
-                          });
+  const MemberWatch watch(command.etcd);
+  const auto handle = [&](pb::ApiRequest request, Coordinator::Answer answer) {
+    runtime.post([&, request = std::move(request), answer = std::move(answer)]() mutable {
+      coordinator.handle(std::move(request), [&watch, answer](pb::ApiResponse response) {
+        if (response.has_farm()) watch.report(*response.mutable_farm());
+        answer(std::move(response));
+      });
+    });
+  };
+  const HttpServer server(command.http.host, command.http.port, handle);
   run_until_stopped(runtime,
                     fmt::format("at {} and {}; kernel {:016x}", transport.address(), url, kernel));
 }

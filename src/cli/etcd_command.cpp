@@ -1,33 +1,100 @@
+#include <set>
+
+#include "base/error.h"
 #include "cli/commands.h"
-#include "cli/local_farm/etcd_members.h"
+#include "cli/etcd/gate.h"
+#include "cli/etcd/member_folder.h"
+#include "cli/installation.h"
 
 namespace ferry {
 namespace {
 
 struct EtcdCommand {
-  std::vector<std::string> others;
-  std::filesystem::path formed;
-  Command etcd;
+  std::string name;
+  std::string data_dir;
+  std::vector<std::string> members;
+  std::string listen_peer;
+  std::string listen_client;
+  std::string program;
+  uint32_t grace = 15;
+  bool init = false;
 };
+
+HostPort listening_address(std::string_view url, const HostPort& advertised) {
+  constexpr std::string_view kScheme = "http://";
+  if (url.empty()) return {"0.0.0.0", advertised.port};
+  if (!url.starts_with(kScheme)) throw BadInput("'{}' is not http://ADDRESS:PORT", url);
+  return HostPort::parse(url.substr(kScheme.size()));
+}
+
+MemberSettings settings_of(const EtcdCommand& command) {
+  MemberSettings settings{.data_dir = command.data_dir,
+                          .grace = std::chrono::seconds(command.grace)};
+  std::set<std::string> names;
+  for (const std::string& text : command.members) {
+    const EtcdMember member = EtcdMember::parse(text);
+    names.insert(member.name);
+    (member.name == command.name ? settings.self : settings.others.emplace_back()) = member;
+  }
+  if (command.members.size() != kEtcdMembers || names.size() != kEtcdMembers ||
+      !names.contains(command.name)) {
+    throw BadInput("--members: must name {} different members, of which one is {}", kEtcdMembers,
+                   command.name);
+  }
+  settings.listen_peer = listening_address(command.listen_peer, settings.self.peer);
+  settings.listen_client = listening_address(command.listen_client, settings.self.client);
+  settings.program = command.program.empty() ? find_etcd().string() : command.program;
+  return settings;
+}
+
+void run_etcd(const EtcdCommand& command) {
+  const MemberSettings settings = settings_of(command);
+  if (!command.init) run_etcd_member(settings);
+  MemberFolder(settings.data_dir).allow_founding();
+  fmt::print(stderr, "{} will found a cluster at its next start, without --init.\n", command.name);
+}
 
 }  // namespace
 
 void add_etcd_command(CLI::App& program) {
-  const auto command = std::make_shared<EtcdCommand>();
-  CLI::App& app = *program.add_subcommand(
-      "etcd", "Run an etcd member, replacing it first if its data is gone, old or damaged");
-  app.add_option("--others", command->others, "The other members' client URLs, with commas")
-      ->delimiter(',')
-      ->allow_extra_args(false)
+  const auto options = std::make_shared<EtcdCommand>();
+  CLI::App& command = *program.add_subcommand("etcd", "Run one etcd member, in the foreground");
+  command.add_option("--name", options->name, "Which of the members this is")
+      ->type_name("NAME")
       ->required();
-  app.add_option("--formed", command->formed,
-                 "Until this file exists, the members are starting for the first time");
-  app.add_option("command", command->etcd, "After --: etcd's path, and its options")->required();
-  app.callback([command] {
-    const bool is_first_start =
-        !command->formed.empty() && !std::filesystem::exists(command->formed);
-    become_etcd(command->etcd, command->others, is_first_start);
-  });
+  command.add_option("--data-dir", options->data_dir, "Where it keeps its data")
+      ->type_name("DIR")
+      ->required();
+  command
+      .add_option("--members", options->members,
+                  "All three, each as NAME=HOST:PEERPORT:CLIENTPORT, and the same for ever")
+      ->type_name("MEMBER,")
+      ->delimiter(',')
+      ->required();
+  command.add_flag("--init", options->init,
+                   "Mark the folder as part of a new farm, and exit. Do it once for each member, "
+                   "and never to replace one");
+  command
+      .add_option("--grace", options->grace,
+                  "How long to wait for a silent member before starting without it")
+      ->type_name("SECONDS")
+      ->capture_default_str();
+  command
+      .add_option("--listen-peer-urls", options->listen_peer,
+                  "Where members connect (default: http://0.0.0.0:PEERPORT)")
+      ->type_name("URL");
+  command
+      .add_option("--listen-client-urls", options->listen_client,
+                  "Where coordinators connect (default: http://0.0.0.0:CLIENTPORT)")
+      ->type_name("URL");
+  command
+      .add_option("--program", options->program, "etcd itself (default: beside ferry, or on PATH)")
+      ->type_name("FILE")
+      ->check(CLI::ExistingFile.description(""));
+  command.footer(
+      "It waits until its vote can do no harm, and then becomes etcd. On an empty, old or damaged\n"
+      "disk it catches up from the other two. Nothing is authenticated or encrypted.");
+  command.callback([options] { run_etcd(*options); });
 }
 
 }  // namespace ferry

@@ -53,6 +53,14 @@ std::string scene_state(const pb::SceneInfo& scene) {
   return scene.copies() == 1 ? "held, in one copy only" : "held";
 }
 
+std::string report_etcd(const pb::FarmInfo& farm) {
+  std::string lines;
+  for (const pb::EtcdMemberInfo& member : farm.etcd()) {
+    if (!member.up()) lines += fmt::format("The etcd member at {} is down.\n", member.url());
+  }
+  return lines;
+}
+
 std::string report_workers(const pb::FarmInfo& farm) {
   if (farm.workers().empty()) return "No worker has joined.\n";
   Table table{{"WORKER", "STATE", "ADDRESS", "DOMAIN", "THREADS", "MEMORY", "FREE DISK", ""}};
@@ -99,10 +107,10 @@ std::string state_name(pb::JobInfo::State state) {
 }
 
 std::string report_farm(const pb::FarmInfo& farm) {
-  return fmt::format("{} leads (term {}); {} of {} workers are up.\n\n{}\n{}\n{}", farm.leader(),
+  return fmt::format("{} leads (term {}); {} of {} workers are up.\n{}\n{}\n{}\n{}", farm.leader(),
                      farm.term(), std::ranges::count_if(farm.workers(), &pb::WorkerInfo::up),
-                     farm.workers_size(), report_workers(farm), report_scenes(farm),
-                     report_jobs(farm));
+                     farm.workers_size(), report_etcd(farm), report_workers(farm),
+                     report_scenes(farm), report_jobs(farm));
 }
 
 std::string report_job(const pb::JobInfo& job) {

@@ -6,6 +6,8 @@
 #include <algorithm>
 #include <csignal>
 
+#include "cli/installation.h"
+#include "cli/local_farm/etcd_members.h"
 #include "cli/local_farm/farm_plan.h"
 #include "cli/local_farm/processes.h"
 #include "support/noise.h"
@@ -24,12 +26,13 @@ class EtcdMetadataTest : public ::testing::Test {
  protected:
   void SetUp() override {
     FarmRecord farm{folder.path()};
-    plan_farm(farm, ports);
+    plan_farm(farm, own_program().parent_path() / "ferry", ports);
+    prepare_etcd(farm);
     std::filesystem::create_directory(folder / "logs");
     std::vector<std::string> urls;
     for (const FarmProcess& process : farm.processes) {
       if (process.role != "etcd") continue;
-      members.push_back(start_detached(process, false));
+      members.push_back(start_detached(process));
       urls.push_back(std::ranges::find(process.command, "--listen-client-urls")[1]);
     }
     metadata.emplace(runtime, urls);

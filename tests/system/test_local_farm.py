@@ -111,7 +111,7 @@ class EtcdRestarts(LocalFarmTest):
     def member_id(self, process):
         """None unless it has caught up."""
         command = process["command"]
-        url = command[command.index("--advertise-client-urls") + 1] + "/v3/kv/range"
+        url = command[command.index("--listen-client-urls") + 1] + "/v3/kv/range"
         try:
             with urllib.request.urlopen(url, b'{"key": "AA=="}', timeout=5) as answer:
                 return json.load(answer)["header"]["member_id"]
@@ -123,7 +123,7 @@ class EtcdRestarts(LocalFarmTest):
         meanwhile()
         process["pid"] = self.run_again(process["command"]).pid
         cmdline = pathlib.Path(f"/proc/{process['pid']}/cmdline")
-        self.wait_for(lambda: b"--others" not in cmdline.read_bytes() and self.member_id(process))
+        self.wait_for(lambda: b"--members" not in cmdline.read_bytes() and self.member_id(process))
         return self.member_id(process)
 
     def test_a_member_keeps_a_good_disk_and_is_replaced_if_it_is_empty_old_or_damaged(self):

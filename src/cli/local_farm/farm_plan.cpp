@@ -5,14 +5,13 @@
 #include <random>
 
 #include "base/hash.h"
+#include "cli/etcd/member.h"
 #include "cli/installation.h"
-#include "cli/local_farm/etcd_members.h"
 #include "cli/local_farm/memory_cgroup.h"
 
 namespace ferry {
 namespace {
 
-constexpr size_t kEtcdMembers = 3;
 constexpr size_t kCoordinators = 2;
 
 // Where each kind of port starts among the farm's.
@@ -56,41 +55,29 @@ void add_options(Command& command,
   for (const auto& [name, value] : options) command.insert(command.end(), {name, value});
 }
 
-void add_etcd(FarmRecord& farm, const std::vector<std::string>& client_urls) {
-  std::vector<std::string> cluster;
-  for (size_t i = 0; i < kEtcdMembers; ++i) {
-    cluster.push_back(fmt::format("etcd-{}=http://{}", i, farm.etcd_peers.at(i)));
-  }
-  for (size_t i = 0; i < kEtcdMembers; ++i) {
+void add_etcd(FarmRecord& farm, const std::string& ferry, const std::vector<EtcdMember>& members) {
+  std::vector<std::string> all;
+  for (const EtcdMember& member : members) all.push_back(member.text());
+  for (size_t i = 0; i < members.size(); ++i) {
     FarmProcess& etcd = add_process(farm, "etcd", i);
-    std::vector<std::string> others = client_urls;
-    std::erase(others, client_urls[i]);
-    etcd.command = {own_program(), "etcd"};
-    add_options(etcd.command,
-                {{"--others", with_commas(others)}, {"--formed", etcd_formed_mark(farm)}});
-    etcd.command.insert(etcd.command.end(), {"--", find_etcd(), "--pre-vote"});
+    etcd.command = {ferry, "etcd"};
     add_options(etcd.command, {{"--name", etcd.name},
                                {"--data-dir", etcd.data_dir},
-                               {"--listen-client-urls", client_urls[i]},
-                               {"--advertise-client-urls", client_urls[i]},
-                               {"--listen-peer-urls", "http://" + farm.etcd_peers[i]},
-                               {"--initial-advertise-peer-urls", "http://" + farm.etcd_peers[i]},
-                               {"--initial-cluster", with_commas(cluster)},
-                               {"--auto-compaction-mode", "periodic"},
-                               {"--auto-compaction-retention", "1m"},
-                               // It keeps every write since its last snapshot in memory.
-                               {"--snapshot-count", "5000"},
-                               {"--logger", "zap"}});
+                               {"--members", with_commas(all)},
+                               {"--listen-peer-urls", members[i].peer_url()},
+                               {"--listen-client-urls", members[i].client_url()},
+                               {"--program", find_etcd()}});
   }
 }
 
-void add_workers(FarmRecord& farm, const PortBlocks& ports, const std::string& coordinators) {
+void add_workers(FarmRecord& farm, const std::string& ferry, const PortBlocks& ports,
+                 const std::string& coordinators) {
   const FarmSettings& settings = farm.settings;
   const std::filesystem::path cgroup = settings.cgroups ? own_memory_cgroup() : "";
   const auto listen = addresses("", kLoopback, ports, kWorkerPorts, settings.workers);
   for (size_t i = 0; i < settings.workers; ++i) {
     FarmProcess& worker = add_process(farm, "worker", i);
-    worker.command = {own_program(), "worker"};
+    worker.command = {ferry, "worker"};
     add_options(worker.command, {{"--name", worker.name},
                                  {"--data-dir", worker.data_dir},
                                  {"--listen", listen[i]},
@@ -109,28 +96,34 @@ void add_workers(FarmRecord& farm, const PortBlocks& ports, const std::string& c
 
 size_t ports_needed(const FarmSettings& settings) { return kWorkerPorts + settings.workers; }
 
-void plan_farm(FarmRecord& farm, const PortBlocks& ports) {
+void plan_farm(FarmRecord& farm, const std::string& ferry, const PortBlocks& ports) {
   if (farm.etcd_peers.empty()) {
     farm.etcd_peers = addresses("", own_loopback_host(), ports, kEtcdPeerPorts, kEtcdMembers);
   }
-  const std::string etcd_host = HostPort::parse(farm.etcd_peers.front()).host;
-  const auto etcd_urls = addresses("http://", etcd_host, ports, kEtcdClientPorts, kEtcdMembers);
+  std::vector<EtcdMember> members;
+  std::vector<std::string> etcd_urls;
+  for (size_t i = 0; i < kEtcdMembers; ++i) {
+    const HostPort peer = HostPort::parse(farm.etcd_peers.at(i));
+    members.push_back(
+        {fmt::format("etcd-{}", i), peer, {peer.host, ports.port(kEtcdClientPorts + i)}});
+    etcd_urls.push_back(members.back().client_url());
+  }
   const auto listen = addresses("", kLoopback, ports, kCoordinatorPorts, kCoordinators);
   const auto http = addresses("", kLoopback, ports, kHttpPorts, kCoordinators);
   farm.port_blocks = ports.blocks();
   farm.coordinator_urls = addresses("http://", kLoopback, ports, kHttpPorts, kCoordinators);
 
   farm.processes.clear();
-  add_etcd(farm, etcd_urls);
+  add_etcd(farm, ferry, members);
   for (size_t i = 0; i < kCoordinators; ++i) {
     FarmProcess& coordinator = add_process(farm, "coordinator", i);
-    coordinator.command = {own_program(), "coordinator"};
+    coordinator.command = {ferry, "coordinator"};
     add_options(coordinator.command, {{"--name", coordinator.name},
                                       {"--listen", listen[i]},
                                       {"--http", http[i]},
                                       {"--etcd", with_commas(etcd_urls)}});
   }
-  add_workers(farm, ports, with_commas(listen));
+  add_workers(farm, ferry, ports, with_commas(listen));
 }
 
 }  // namespace ferry

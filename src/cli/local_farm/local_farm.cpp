@@ -3,12 +3,13 @@
 #include <algorithm>
 #include <atomic>
 #include <csignal>
-#include <fstream>
 #include <future>
 #include <thread>
 
 #include "base/error.h"
 #include "base/resources.h"
+#include "cli/etcd/etcd_process.h"
+#include "cli/installation.h"
 #include "cli/local_farm/etcd_members.h"
 #include "cli/local_farm/farm_plan.h"
 #include "cli/local_farm/memory_cgroup.h"
@@ -65,21 +66,25 @@ void remove_cgroups(const FarmRecord& farm) {
   }
 }
 
+// An etcd member starts with its command, and goes on as etcd.
+bool runs_as(const Command& command, const FarmProcess& process) {
+  if (command == process.command) return true;
+  const Command signature = etcd_signature(process.name, process.data_dir);
+  return process.role == "etcd" && command.size() > signature.size() &&
+         std::equal(signature.begin(), signature.end(), command.begin() + 1);
+}
+
 // By their commands, since anyone may have restarted one, and its old pid may be a stranger's now.
 size_t stop_processes(const FarmRecord& farm, const fs::path& dir) {
   const bool is_a_copy = farm.dir != dir && fs::exists(FarmRecord::path_in(farm.dir));
   if (is_a_copy) return 0;
   size_t count = 0;
   for (const bool etcd : {false, true}) {
-    std::vector<Command> commands;
-    for (const FarmProcess& process : farm.processes) {
-      if ((process.role == "etcd") != etcd) continue;
-      commands.push_back(process.command);
-      // `ferry etcd` turns into what follows its "--".
-      const auto dashes = std::ranges::find(process.command, "--");
-      if (dashes != process.command.end()) commands.emplace_back(dashes + 1, process.command.end());
-    }
-    const std::vector<RunningProcess> running = find_running(commands);
+    const std::vector<RunningProcess> running = find_running([&](const Command& command) {
+      return std::ranges::any_of(farm.processes, [&](const FarmProcess& process) {
+        return (process.role == "etcd") == etcd && runs_as(command, process);
+      });
+    });
     // etcd has synced all that it acknowledged, and would spend seconds looking for a successor.
     stop_all(running, etcd ? 0s : kGrace);
     count += running.size();
@@ -117,7 +122,8 @@ std::string explain(const Holdup& holdup) {
 
 void check_that_all_live(const FarmRecord& farm) {
   for (const FarmProcess& process : farm.processes) {
-    const std::optional<std::string> ending = ending_of(process.pid);
+    const std::optional<std::string> ending =
+        process.pid != 0 ? ending_of(process.pid) : std::nullopt;
     if (!ending) continue;
     const std::string message = explain({process, *ending});
     if (message.find("ddress already in use") != std::string::npos) throw PortTaken("{}", message);
@@ -125,11 +131,12 @@ void check_that_all_live(const FarmRecord& farm) {
   }
 }
 
-void wait_until_ready(const FarmRecord& farm, const std::atomic<bool>& interrupted) {
+void wait_out(const std::function<std::optional<Holdup>()>& look, const FarmRecord& farm,
+              const std::atomic<bool>& interrupted) {
   const auto deadline =
       Clock::now() + kStartTimeout + kStartTimeoutPerWorker * farm.settings.workers;
   for (;; std::this_thread::sleep_for(kPollGap)) {
-    const std::optional<Holdup> holdup = find_holdup(farm);
+    const std::optional<Holdup> holdup = look();
     check_that_all_live(farm);
     if (interrupted) throw Failure("interrupted");
     if (!holdup) return;
@@ -145,21 +152,21 @@ void start_processes(FarmRecord& farm) {
     settled.get_future().wait();
   });
   std::vector<RunningProcess> started;
+  const auto start = [&](FarmProcess& process) {
+    if (!process.cgroup.empty()) make_memory_cgroup(process.cgroup, farm.settings.worker_memory);
+    fs::create_directories(process.data_dir);
+    process.pid = start_detached(process);
+    if (const auto running = RunningProcess::with_pid(process.pid)) started.push_back(*running);
+  };
   try {
+    prepare_etcd(farm);
     // Before any of them starts, so that `down` can find them even if we are killed.
     farm.write();
-    for (FarmProcess& process : farm.processes) {
-      if (!process.cgroup.empty()) make_memory_cgroup(process.cgroup, farm.settings.worker_memory);
-      // etcd takes settings from its environment, and refuses those that a flag repeats.
-      const bool is_etcd = process.role == "etcd";
-      if (!is_etcd) fs::create_directories(process.data_dir);
-      process.pid = start_detached(process, !is_etcd);
-      if (const auto running = RunningProcess::with_pid(process.pid)) started.push_back(*running);
-    }
+    for (FarmProcess& process : farm.processes) start(process);
     farm.write();
-    wait_until_ready(farm, interrupted);
-    if (!std::ofstream(etcd_formed_mark(farm)))
-      throw Failure("{}: cannot be written", etcd_formed_mark(farm).string());
+    wait_out([&] { return find_etcd_holdup(farm); }, farm, interrupted);
+    note_etcd_formed(farm);
+    wait_out([&] { return find_holdup(farm); }, farm, interrupted);
   } catch (...) {
     stop_all(started, 0s);
     remove_cgroups(farm);
@@ -188,8 +195,7 @@ FarmRecord start_local_farm(const fs::path& folder, const FarmChanges& changes) 
   std::signal(SIGCHLD, SIG_DFL);  // Were it ignored, we could not learn how a child ended.
   for (int start = 1;; ++start) {
     const PortBlocks ports(ports_needed(farm.settings), farm.port_blocks);
-    plan_farm(farm, ports);
-    check_etcd_data(farm);
+    plan_farm(farm, own_program(), ports);
     try {
       start_processes(farm);
       return farm;

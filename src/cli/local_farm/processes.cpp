@@ -8,7 +8,6 @@
 #include <cstring>
 #include <fstream>
 #include <iterator>
-#include <set>
 #include <sstream>
 #include <thread>
 
@@ -41,8 +40,7 @@ File open_for_child(const fs::path& path, int flags) {
   _exit(kCannotExecute);
 }
 
-[[noreturn]] void become(char* const* arguments, char* const* environment, int input, int log,
-                         int cgroup) {
+[[noreturn]] void become(char* const* arguments, int input, int log, int cgroup) {
   setsid();
   dup2(input, STDIN_FILENO);
   dup2(log, STDOUT_FILENO);
@@ -53,15 +51,8 @@ File open_for_child(const fs::path& path, int flags) {
   for (int number = 1; number < NSIG; ++number) std::signal(number, SIG_DFL);
   const sigset_t none{};
   sigprocmask(SIG_SETMASK, &none, nullptr);
-  execve(arguments[0], arguments, environment);
+  execv(arguments[0], arguments);
   abandon_child("run the program");
-}
-
-Command command_line_of(const fs::path& process) {
-  Command command;
-  std::ifstream file(process / "cmdline");
-  for (std::string argument; std::getline(file, argument, '\0');) command.push_back(argument);
-  return command;
 }
 
 bool wait_for_all(std::span<const RunningProcess> processes, std::chrono::milliseconds limit) {
@@ -76,7 +67,7 @@ bool wait_for_all(std::span<const RunningProcess> processes, std::chrono::millis
 
 }  // namespace
 
-pid_t start_detached(const FarmProcess& process, bool with_our_environment) {
+pid_t start_detached(const FarmProcess& process) {
   const File input = open_for_child("/dev/null", O_RDONLY);
   const File log = open_for_child(process.log, O_WRONLY | O_CREAT | O_APPEND);
   const File cgroup = process.cgroup.empty()
@@ -90,8 +81,7 @@ pid_t start_detached(const FarmProcess& process, bool with_our_environment) {
   const pid_t child = fork();
   if (child < 0) throw Failure("cannot start {}: {}", process.name, std::strerror(errno));
   if (child > 0) return child;
-  become(arguments.data(), with_our_environment ? environ : &arguments.back(), input.descriptor(),
-         log.descriptor(), cgroup.descriptor());
+  become(arguments.data(), input.descriptor(), log.descriptor(), cgroup.descriptor());
 }
 
 std::optional<std::string> ending_of(pid_t child) {
@@ -129,16 +119,20 @@ void RunningProcess::signal(int number) const {
   if (is_there()) kill(pid, number);
 }
 
-std::vector<RunningProcess> find_running(std::span<const Command> commands) {
-  const std::set<Command> wanted(commands.begin(), commands.end());
+Command command_of(pid_t pid) {
+  Command command;
+  std::ifstream file(fmt::format("/proc/{}/cmdline", pid));
+  for (std::string argument; std::getline(file, argument, '\0');) command.push_back(argument);
+  return as_typed(command);
+}
+
+std::vector<RunningProcess> find_running(const std::function<bool(const Command&)>& is_wanted) {
   std::vector<RunningProcess> found;
   for (const fs::directory_entry& entry : fs::directory_iterator("/proc")) {
     const std::string name = entry.path().filename();
     if (name.find_first_not_of("0123456789") != std::string::npos) continue;
     const std::optional<RunningProcess> process = RunningProcess::with_pid(std::stoi(name));
-    if (process && wanted.contains(as_typed(command_line_of(entry.path())))) {
-      found.push_back(*process);
-    }
+    if (process && is_wanted(command_of(process->pid))) found.push_back(*process);
   }
   return found;
 }

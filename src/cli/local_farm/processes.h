@@ -1,6 +1,7 @@
 #pragma once
 
 #include <chrono>
+#include <functional>
 #include <span>
 
 #include "cli/local_farm/farm_record.h"
@@ -9,7 +10,7 @@ namespace ferry {
 
 // Starts a child in a session of its own, in its cgroup if it has one, with its output added to its
 // log and no other descriptor of ours. If the program cannot be run, the child says so and ends.
-pid_t start_detached(const FarmProcess& process, bool with_our_environment);
+pid_t start_detached(const FarmProcess& process);
 
 // How a child ended, or nothing if it has not.
 std::optional<std::string> ending_of(pid_t child);
@@ -26,8 +27,11 @@ struct RunningProcess {
   uint64_t start_time = 0;
 };
 
-// Those that run exactly one of these commands, whoever started them.
-std::vector<RunningProcess> find_running(std::span<const Command> commands);
+// As it was typed. Empty if there is no such process.
+Command command_of(pid_t pid);
+
+// Those whose commands are wanted, whoever started them.
+std::vector<RunningProcess> find_running(const std::function<bool(const Command&)>& is_wanted);
 
 // Asks them to end, even if they are stopped, kills those that take longer than `grace`, and waits
 // for all to go. Throws Failure if one will not.

@@ -6,7 +6,6 @@
 #include <set>
 
 #include "base/error.h"
-#include "cli/local_farm/etcd_members.h"
 
 namespace ferry {
 namespace {
@@ -44,10 +43,6 @@ std::optional<Holdup> find_holdup(const FarmRecord& farm) {
   for (const FarmProcess& process : farm.processes) {
     if (process.role == "worker" && !up->contains(process.name)) {
       return Holdup{process, "has not joined"};
-    }
-    if (process.role == "etcd" &&
-        !etcd_serves(option_of(process.command, "--advertise-client-urls"))) {
-      return Holdup{process, "has not caught up"};
     }
   }
   return std::nullopt;

@@ -10,7 +10,7 @@ struct Holdup {
   std::string what;
 };
 
-// Nothing if every etcd member and coordinator answers, and a leader has heard from every worker.
+// Nothing if every coordinator answers, and one of them leads and has heard from every worker.
 std::optional<Holdup> find_holdup(const FarmRecord& farm);
 
 }  // namespace ferry

@@ -1,0 +1,90 @@
+#include "cli/etcd/etcd_process.h"
+
+#include <sys/prctl.h>
+#include <sys/wait.h>
+#include <unistd.h>
+
+#include <csignal>
+#include <cstring>
+
+#include "base/error.h"
+
+namespace ferry {
+namespace {
+
+std::vector<std::string> command_for(const MemberSettings& settings, Cluster cluster) {
+  const EtcdMember& self = settings.self;
+  std::string members = self.name + "=" + self.peer_url();
+  for (const EtcdMember& other : settings.others) {
+    members += "," + other.name + "=" + other.peer_url();
+  }
+  std::vector<std::string> command = etcd_signature(self.name, settings.data_dir);
+  command.insert(command.begin(), settings.program);
+  command.insert(
+      command.end(),
+      {"--listen-client-urls=http://" + settings.listen_client.text(),
+       "--listen-peer-urls=http://" + settings.listen_peer.text(),
+       "--advertise-client-urls=" + self.client_url(),
+       "--initial-advertise-peer-urls=" + self.peer_url(), "--initial-cluster=" + members,
+       cluster == Cluster::kNew ? "--initial-cluster-state=new"
+                                : "--initial-cluster-state=existing",
+       "--pre-vote", "--logger=zap", "--auto-compaction-mode=periodic",
+       "--auto-compaction-retention=1m",
+       // It keeps every write since its last snapshot in memory.
+       "--snapshot-count=5000",
+       // The gate's check is stricter. This one would let a member be removed and then refuse its
+       // successor for seconds, in which the cluster could spare no other.
+       "--strict-reconfig-check=false"});
+  return command;
+}
+
+// Prepared beforehand, since nothing may be allocated between fork and exec.
+class Invocation {
+ public:
+  explicit Invocation(std::vector<std::string> command) : command_(std::move(command)) {
+    for (std::string& argument : command_) arguments_.push_back(argument.data());
+    arguments_.push_back(nullptr);
+  }
+
+  // With no environment: etcd takes settings from it, and refuses those that a flag repeats.
+  void execute() const { execve(arguments_.front(), arguments_.data(), &arguments_.back()); }
+
+ private:
+  std::vector<std::string> command_;
+  std::vector<char*> arguments_;
+};
+
+}  // namespace
+
+std::vector<std::string> etcd_signature(const std::string& name, const std::string& data_dir) {
+  return {"--name", name, "--data-dir", data_dir};
+}
+
+void become_etcd(const MemberSettings& settings, Cluster cluster) {
+  Invocation(command_for(settings, cluster)).execute();
+  throw Failure("{}: cannot be run: {}", settings.program.string(), std::strerror(errno));
+}
+
+TrialRun::TrialRun(const MemberSettings& settings) {
+  const Invocation etcd(command_for(settings, Cluster::kExisting));
+  const pid_t parent = getpid();
+  child_ = fork();
+  if (child_ < 0) throw Failure("cannot start etcd: {}", std::strerror(errno));
+  if (child_ > 0) return;
+  prctl(PR_SET_PDEATHSIG, SIGKILL);
+  if (getppid() == parent) etcd.execute();
+  _exit(EXIT_FAILURE);
+}
+
+TrialRun::~TrialRun() {
+  if (has_ended()) return;
+  kill(child_, SIGKILL);
+  while (waitpid(child_, nullptr, 0) < 0 && errno == EINTR) continue;
+}
+
+bool TrialRun::has_ended() {
+  if (child_ != 0 && waitpid(child_, nullptr, WNOHANG) != 0) child_ = 0;
+  return child_ == 0;
+}
+
+}  // namespace ferry

@@ -1,0 +1,163 @@
+#include "cli/etcd/gate.h"
+
+#include <algorithm>
+#include <thread>
+
+#include "base/error.h"
+#include "cli/etcd/lobby.h"
+
+namespace ferry {
+namespace {
+
+using namespace std::chrono_literals;
+using Clock = std::chrono::steady_clock;
+
+constexpr auto kPollGap = 50ms;
+constexpr auto kTrialTimeout = 60s;
+constexpr auto kRetrialGap = 30s;
+
+class Gate {
+ public:
+  explicit Gate(const MemberSettings& settings) : settings_(settings), folder_(settings.data_dir) {}
+
+  // Returns when etcd may be started.
+  Cluster pass() {
+    wait_until_free(settings_.listen_peer);
+    if (folder_.take_leave_to_found() && folder_.log_end().is_empty()) {
+      set_aside();
+      say("founding a new cluster");
+      return Cluster::kNew;
+    }
+    for (;;) {
+      const LogEnd end = folder_.log_end();
+      if (!end.is_empty() && passes_trial(await_turn(end))) break;
+      // What stopped etcd may pass, as a full disk does, and the others may need this log.
+      if (rejoin(end.is_empty() ? Clock::time_point::max() : Clock::now() + kRetrialGap)) break;
+    }
+    return Cluster::kExisting;
+  }
+
+ private:
+  enum class Turn { kBehindQuorum, kNeededForQuorum };
+
+  void say(const std::string& news) {
+    if (news != last_said_) fmt::print(stderr, "ferry etcd {}: {}\n", settings_.self.name, news);
+    last_said_ = news;
+  }
+
+  bool others_serve() const {
+    return std::ranges::all_of(settings_.others, &EtcdMember::is_running) &&
+           std::ranges::all_of(settings_.others, [](const EtcdMember& other) {
+             return other.read_revision().has_value();
+           });
+  }
+
+  // Members start in the order of their logs, the best first, and the last only once the other two
+  // serve. So the best log is in every election.
+  Turn await_turn(LogEnd end) {
+    const Lobby lobby(settings_.listen_client, end);
+    std::vector<Clock::time_point> heard(settings_.others.size(), Clock::now());
+    std::optional<Clock::time_point> last_in_line_since;
+    for (;; std::this_thread::sleep_for(kPollGap)) {
+      std::string holdup;
+      size_t running = 0;
+      for (size_t i = 0; i < heard.size(); ++i) {
+        const EtcdMember& other = settings_.others[i];
+        if (other.is_running()) {
+          heard[i] = Clock::now();
+          ++running;
+        } else if (const std::optional<LogEnd> theirs = Lobby::ask(other)) {
+          heard[i] = Clock::now();
+          if (std::tie(*theirs, other.name) > std::tie(end, settings_.self.name)) {
+            holdup = other.name + " to start first";
+          }
+        } else if (Clock::now() - heard[i] < settings_.grace) {
+          holdup = other.name + " to answer";
+        }
+      }
+      if (running == heard.size()) {
+        if (others_serve()) return Turn::kBehindQuorum;
+        if (!last_in_line_since) last_in_line_since = Clock::now();
+        if (Clock::now() - *last_in_line_since < settings_.grace) holdup = "the others' election";
+      }
+      if (holdup.empty()) return Turn::kNeededForQuorum;
+      say(fmt::format("its log ends at {} in term {}; waiting for {}", end.index, end.term,
+                      holdup));
+    }
+  }
+
+  bool passes_trial(Turn turn) {
+    const bool alone = turn == Turn::kNeededForQuorum;
+    say(alone ? "its turn has come; trying its disk" : "the others serve; trying its disk");
+    TrialRun trial(settings_);
+    for (const auto deadline = Clock::now() + kTrialTimeout;
+         !trial.has_ended() && Clock::now() < deadline; std::this_thread::sleep_for(kPollGap)) {
+      if (!settings_.self.is_running()) continue;
+      if (alone) return true;
+      if (const auto revision = settings_.self.read_revision()) return !is_outvoted_at(*revision);
+    }
+    say("etcd cannot work from this disk");
+    return false;
+  }
+
+  // etcd's log has checksums, but its store has none.
+  bool is_outvoted_at(const std::string& revision) {
+    const std::optional<std::string> theirs = settings_.others.front().contents_at(revision);
+    if (!theirs || theirs == settings_.self.contents_at(revision)) return false;
+    if (theirs != settings_.others.back().contents_at(revision)) return false;
+    say("its store differs from the one that the others agree on");
+    return true;
+  }
+
+  // Under a new member id, which has promised nothing. Returns false if the others did not serve
+  // in time.
+  bool rejoin(Clock::time_point deadline) {
+    const Lobby lobby(settings_.listen_client, LogEnd{});
+    for (; Clock::now() < deadline; std::this_thread::sleep_for(kPollGap)) {
+      if (!others_serve()) {
+        say("it has no usable log; waiting for both other members to serve (on a new farm, run "
+            "this command once with --init)");
+        continue;
+      }
+      set_aside();
+      try {
+        make_room();
+      } catch (const Failure& failure) {
+        say(failure.what());
+        continue;
+      }
+      say("joining as a new member");
+      return true;
+    }
+    return false;
+  }
+
+  // Both others are to have applied each change before what follows: a leader ignores the second
+  // while the first is pending, and etcd may ask either for the list of members.
+  void make_room() const {
+    const auto let_both_apply = [&] {
+      for (const EtcdMember& other : settings_.others) other.read_revision();
+    };
+    settings_.others.front().remove_any_at(settings_.self.peer_url());
+    let_both_apply();
+    settings_.others.front().add_at(settings_.self.peer_url());
+    let_both_apply();
+  }
+
+  void set_aside() {
+    if (const auto aside = folder_.set_aside()) say("its old data is now in " + aside->string());
+  }
+
+  const MemberSettings& settings_;
+  const MemberFolder folder_;
+  std::string last_said_;
+};
+
+}  // namespace
+
+void run_etcd_member(const MemberSettings& settings) {
+  FERRY_ASSERT(settings.others.size() == kEtcdMembers - 1);
+  become_etcd(settings, Gate(settings).pass());
+}
+
+}  // namespace ferry

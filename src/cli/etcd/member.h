@@ -1,0 +1,44 @@
+#pragma once
+
+#include <optional>
+#include <string>
+
+#include "net/host_port.h"
+
+namespace ferry {
+
+// With three, the two others are a quorum, and they are all the others. gate.h rests on both.
+constexpr size_t kEtcdMembers = 3;
+
+// An etcd member as others reach it. Each call blocks, for a few seconds at most.
+struct EtcdMember {
+  // "NAME=HOST:PEERPORT:CLIENTPORT". Throws BadInput.
+  static EtcdMember parse(std::string_view text);
+  // One that is known only to its clients, as "http://HOST:PORT".
+  static EtcdMember at(const std::string& client_url);
+  std::string text() const;
+  std::string peer_url() const { return "http://" + peer.text(); }
+  std::string client_url() const { return "http://" + client.text(); }
+
+  // Whether etcd has read its disk and is talking to its peers, with a leader or without.
+  bool is_running() const;
+  // The revision of a linearizable read. A member that gives one is in its leader's term, and has
+  // every write that was committed before the call.
+  std::optional<std::string> read_revision() const;
+  // Every key and value, in a form that is the same for all sound members.
+  std::optional<std::string> contents_at(const std::string& revision) const;
+
+  // These change the list of this member's cluster. They throw Failure, and may have worked even
+  // so.
+  void remove_any_at(const std::string& url) const;
+  void add_at(const std::string& url) const;
+
+  std::string name;
+  HostPort peer;
+  HostPort client;
+};
+
+// The body of a successful answer to a GET, if one comes within a second.
+std::optional<std::string> fetch(const HostPort& address, const std::string& path);
+
+}  // namespace ferry

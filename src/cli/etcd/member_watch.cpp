@@ -1,0 +1,35 @@
+#include "cli/etcd/member_watch.h"
+
+#include "cli/etcd/member.h"
+
+namespace ferry {
+namespace {
+
+constexpr std::chrono::seconds kGap{2};
+
+}  // namespace
+
+MemberWatch::MemberWatch(const std::vector<std::string>& urls) {
+  for (const std::string& url : urls) {
+    Watched& watched = members_.emplace_back();
+    watched.url = url;
+    watched.thread =
+        std::jthread([&watched, member = EtcdMember::at(url)](const std::stop_token& stop) {
+          // Not at once: a whole farm may be starting.
+          while (!stop.stop_requested()) {
+            std::this_thread::sleep_for(kGap);
+            watched.up = member.read_revision().has_value();
+          }
+        });
+  }
+}
+
+void MemberWatch::report(pb::FarmInfo& farm) const {
+  for (const Watched& watched : members_) {
+    pb::EtcdMemberInfo& member = *farm.add_etcd();
+    member.set_url(watched.url);
+    member.set_up(watched.up);
+  }
+}
+
+}  // namespace ferry

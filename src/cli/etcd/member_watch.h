@@ -1,0 +1,33 @@
+#pragma once
+
+#include <atomic>
+#include <list>
+#include <string>
+#include <thread>
+#include <vector>
+
+#include "protocol/api.pb.h"
+
+namespace ferry {
+
+// Asks each etcd member for a read every few seconds, so that an operator can learn that the farm
+// has none to spare. Nothing else depends on what it finds.
+class MemberWatch {
+ public:
+  // Each is "http://HOST:PORT".
+  explicit MemberWatch(const std::vector<std::string>& urls);
+
+  // From any thread.
+  void report(pb::FarmInfo& farm) const;
+
+ private:
+  struct Watched {
+    std::string url;
+    std::atomic<bool> up = true;
+    std::jthread thread;
+  };
+
+  std::list<Watched> members_;
+};
+
+}  // namespace ferry
