@@ -50,6 +50,14 @@ std::vector<WorkerNumber> HarborBuilder::able_workers() const {
   return workers;
 }
 
+const pb::HarborOrigin* HarborBuilder::find_origin(const std::string& recipe) const {
+  for (const auto& [id, scene] : library_.scenes()) {
+    const pb::SceneRecord& record = scene.record();
+    if (record.has_origin() && record.origin().recipe() == recipe) return &record.origin();
+  }
+  return nullptr;
+}
+
 void HarborBuilder::start(const pb::GenerateRequest& request) {
   const Harbor harbor(harbor_options(request.recipe()));
   const std::vector<WorkerNumber> workers = able_workers();
@@ -61,16 +69,28 @@ void HarborBuilder::start(const pb::GenerateRequest& request) {
         "or generate the harbor into a folder and push it",
         format_size(Harbor::kPartMemory));
   }
+  pb::HarborOrigin origin;
+  origin.set_recipe(request.recipe().SerializeAsString());
+  origin.mutable_makers()->Add(workers.begin(), workers.end());
+  uint64_t new_bytes = request.recipe().size();
+  if (const pb::HarborOrigin* known = find_origin(origin.recipe())) {
+    origin = *known;
+    const auto absent = std::ranges::count_if(origin.makers(), [&](uint32_t maker) {
+      return !std::ranges::binary_search(workers, static_cast<WorkerNumber>(maker));
+    });
+    new_bytes = new_bytes * static_cast<uint64_t>(absent) / origin.makers().size();
+  }
   std::map<WorkerNumber, Burden> burdens;
   for (const WorkerNumber worker : workers) {
     burdens[worker] = {harbor.triangles() * kTriangleBytes / workers.size(),
-                       request.recipe().size() * roster_.copies() / workers.size()};
+                       new_bytes * roster_.copies() / workers.size()};
   }
   check_capacity(burdens, roster_);
 
-  build_ = Build{request, harbor, std::vector<Part>(harbor.part_count())};
+  build_ = Build{request, harbor, origin, std::vector<Part>(harbor.part_count())};
   for (size_t index = 0; index < build_->parts.size(); ++index) {
-    build_->parts[index].maker = workers[index * workers.size() / build_->parts.size()];
+    const auto run = static_cast<int>(index * origin.makers().size() / build_->parts.size());
+    build_->parts[index].maker = static_cast<WorkerNumber>(origin.makers(run));
   }
 }
 
@@ -147,7 +167,8 @@ void HarborBuilder::publish(const Joined& joined) {
         if (!error.empty()) return note_failure(error);
         Result<pb::BlobRef> outcome;
         try {
-          library_.adopt(joined.index, build_->request.name(), joined.firsts);
+          library_.adopt(joined.index, build_->request.name(), joined.firsts)
+              .set_origin(build_->origin);
           outcome.value = blob_ref(joined.index->id(), joined.index->blob().size());
         } catch (const Error& refusal) {
           outcome.error = refusal.what();

@@ -6,8 +6,9 @@
 namespace ferry {
 
 // Has the workers make a harbor in place, each a run of neighbouring parts, and joins what they
-// report into its index. None of this is recorded: parts are pure functions of the recipe, so a new
-// leader, or a lost worker's heirs, simply make them again.
+// report into its index. Progress is not recorded: parts are pure functions of the recipe, so a new
+// leader, or a lost worker's heirs, simply make them again. A harbor that the farm already knows is
+// made by the workers that made it before, so only the parts of absent ones take more disk.
 class HarborBuilder {
  public:
   HarborBuilder(LeaderContext& context, const Roster& roster, BlobDirectory& directory,
@@ -29,6 +30,7 @@ class HarborBuilder {
   struct Build {
     pb::GenerateRequest request;
     Harbor harbor;
+    pb::HarborOrigin origin;
     std::vector<Part> parts;
     std::map<WorkerNumber, uint32_t> calls;
     size_t made = 0;
@@ -43,6 +45,7 @@ class HarborBuilder {
   };
 
   std::vector<WorkerNumber> able_workers() const;
+  const pb::HarborOrigin* find_origin(const std::string& recipe) const;
   void start(const pb::GenerateRequest& request);
   void ask(uint32_t index);
   void join();

@@ -115,6 +115,12 @@ void HeldScene::set_name(const std::string& name) {
   save();
 }
 
+void HeldScene::set_origin(const pb::HarborOrigin& origin) {
+  if (record_.has_origin()) return;
+  *record_.mutable_origin() = origin;
+  save();
+}
+
 void HeldScene::set_traced(bool traced) {
   if (std::exchange(traced_, traced) != traced) revision_ = context_.stamp_urgent();
 }

@@ -24,6 +24,8 @@ class HeldScene {
   // Moves to COPYING, from which `review` goes on to HELD.
   void await_copies();
   void set_name(const std::string& name);
+  // Only the first is kept.
+  void set_origin(const pb::HarborOrigin& origin);
   void set_traced(bool traced);
 
   const pb::SceneRecord& record() const { return record_; }

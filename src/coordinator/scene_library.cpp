@@ -129,11 +129,13 @@ void SceneLibrary::answer_push(HeldScene& scene, const std::string& name, pb::Ap
                           [reply, response = std::move(response)] { reply.send(response); });
 }
 
-void SceneLibrary::adopt(const std::shared_ptr<const SceneIndex>& index, const std::string& name,
-                         std::span<const WorkerNumber> firsts) {
+HeldScene& SceneLibrary::adopt(const std::shared_ptr<const SceneIndex>& index,
+                               const std::string& name, std::span<const WorkerNumber> firsts) {
   if (!scenes_.contains(index->id().hex()))
     add(*index, name, place_regions(*index, roster_, firsts));
-  scenes_.at(index->id().hex()).await_copies();
+  HeldScene& scene = scenes_.at(index->id().hex());
+  scene.await_copies();
+  return scene;
 }
 
 HeldScene& SceneLibrary::add(const SceneIndex& index, const std::string& name,

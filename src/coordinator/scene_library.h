@@ -22,8 +22,8 @@ class SceneLibrary {
   void describe(const std::string& scene, const Reply& reply);
   // For a scene whose blobs are on the workers already, each region's on `firsts`. Nothing happens
   // if the farm knows the scene.
-  void adopt(const std::shared_ptr<const SceneIndex>& index, const std::string& name,
-             std::span<const WorkerNumber> firsts);
+  HeldScene& adopt(const std::shared_ptr<const SceneIndex>& index, const std::string& name,
+                   std::span<const WorkerNumber> firsts);
 
   static void check_name(const std::string& name);
 

@@ -40,6 +40,19 @@ class Push(FarmTest):
     def blobs(self, scene):
         return {path.name: path for path in (self.folder / scene).glob("blobs/*/*")}
 
+    def test_a_harbor_that_is_generated_again_takes_no_more_disk(self):
+        def stored():
+            return sum(blob.stat().st_size for blob in self.farm.folder.glob("**/blobs/*"))
+
+        generate = ("generate", "harbor", "--size", "40MB", "--name", "harbor")
+        self.start_farm(3, memory="192MB")
+        self.ferry(*generate)
+        before = stored()
+        self.farm.down()
+        self.farm.up("--workers", 6)
+        self.ferry(*generate)
+        self.assertIn(stored(), range(before, before * 11 // 10))
+
     def test_sends_only_what_is_new(self):
         for name, height in (("first", 0), ("second", 0.1)):
             scene = Gltf()
