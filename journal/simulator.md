@@ -1,0 +1,99 @@
+# The simulator
+
+Faults that matter come in pairs and at bad moments, and real processes show a few of them a minute.
+`ferry_simulator` runs the real worker and coordinator on one thread, with a seeded clock, network, disk
+and etcd. A seed costs about a fifth of a CPU-second, and replays exactly.
+
+    ninja -C build ferry_simulator_program
+    build/ferry_simulator --seeds 1000 --jobs 8
+    build/ferry_simulator --seed 17 --verbose       also --workers, --memory, --faults
+
+A seed draws a farm of 1 to 20 workers, up to 12 orders, and some of 24 faults. The farm forms. Artists
+push, submit, preview, cancel and fetch while faults strike. The faults heal, and every job must end. Last,
+every copy must be repaired. There is a checker for each promise in `src/simulator/promises`. They see
+what clients are told, and a ledger of what is really synced on each disk.
+
+## Choices
+
+- **Frames are one row of tiles, a few pixels tall.** The protocol cares about tiles and units, not pixels.
+- **Workers may have 512 KB.** With 2 MB or more, 2 of 1,500 seeds shed a ray. With 512 KB among the choices
+  and taller frames, 29 of 500 did.
+- **A crash inside a task** needs no threads: the disk stops taking changes after some number of calls, and
+  the process dies when the task returns.
+- **One worker's trouble may outlast the storm.** While every fault healed before progress was demanded,
+  1,500 seeds passed. With an *outcast* that stays cut off, full, failing or slow, and some smaller
+  additions, 23 of 500 failed. A farm that merely sits a fault out had looked the same as one that gets round it.
+- **An onlooker asks every coordinator.** Artists stay with a coordinator that answers, so none ever asked
+  a deposed leader after hearing the new one, and a planted stale read passed 300 seeds.
+- **Liveness is judged by stalls:** 120 s in which no count rises, no artist finishes and no ray is traced
+  that is not later thrown away. The first rule, 120 s for each order, failed farms that were only slow, and
+  let a real stall run for up to 24 minutes.
+- **A turn takes a random time, however few its rays.** So with tiny windows and a worker at a tenth of its
+  speed, two rays could take 6 s, and seeds 269, 296 and 11187 stalled on deadlines. That was the model's
+  fault. Seeds with 512 KB or an outcast now have turns of about 20 ms at most.
+
+## What it found
+
+The first fault-free frame was right, bit for bit, and no seed has yet shown a wrong pixel, a count that
+fell or a lost job. All of these are failures to finish, to repair or to say so.
+
+| Bug | Fix |
+|---|---|
+| A job that had lost its shot stayed paused for ever: a repeated submit, or any submit to a full queue, was answered before the shot was stored. Such jobs also took the head of the line by turns. 44 of 100 seeds that lost workers. | 69c1cd8 |
+| A worker that lacked an image reported it only until the shot itself loaded again, so the job never paused. | a9d7343 |
+| A worker that the leader heard, but that could not hear the leader, stayed up, and stopped every push and frame. | 036d0c7 |
+| That fix let one deaf worker of two depose each leader in turn. | 586e768 |
+| Blame for a broken link fell on its far end, so a worker that could reach nobody had its sound peers benched one by one. | 6c23426 |
+| A job stayed paused for the whole 20 s of a bench, after the link had mended. Shorter benches (78e791a) only hid it; now pings end a bench. | 6c23426 |
+| A failing disk was forgiven every 15 s, and each time the tiles were dealt again, so longer units never ended. | 43755a0 |
+| After that fix, a job stayed paused for over 15 s once its only disk had mended. 1 seed in 10,000. | ecb4c3c |
+| A damaged disk was found out a blob at a time, by rays, and each find paused the job anew. | 4a01d48 |
+| One failed read hid a tile state until the next restart, even if it was the last copy. | a1f4965 |
+| A push was refused for good if a disk had filled in the last 20 ms. | 6314ebc |
+
+## That it can fail
+
+`tests/planted/simulate.sh` plants each of these in turn. At ecb4c3c, in 300 seeds:
+
+| Planted | Seeds that failed | The first was caught by |
+|---|---|---|
+| A double commit: a retry reuses its attempt's name | 41 | The home's own count of credit, whose warning fails a seed |
+| A lost credit | 250 | Liveness |
+| An acknowledgement before etcd has the job | 5 | Admission: a job that was done is queued |
+| An acknowledgement with the shot on one disk | 228 | Durability |
+| A skipped region: one that cannot be read is a miss | 3 | Exactness |
+| A count recorded from one disk | 9 | Counts |
+| A stale read at a deposed leader | 2 | Counts |
+| A lost region that is not reported | 15 | Pauses |
+| No shedding | 4 | Admission: a queue past its budget |
+
+Some are caught by one seed in a hundred, so the 550 seeds of the tests could miss a bug of their kind. Run
+thousands after a change to the protocol.
+
+## Runs
+
+Seeds 100001 to 110000 had one failure at fb78a52, which is in the table above, and none at af03ce1: 500
+million events, 198 simulated hours, 36 CPU-minutes. Of those 10,000 seeds, this many saw:
+
+| | | | |
+|---|---|---|---|
+| A new leader | 5,861 | Shedding | 792 |
+| A refused submit | 4,301 | A worker sitting out | 740 |
+| A retried attempt | 3,318 | Damage found on a disk | 685 |
+| A repeated submit | 2,858 | A tile with no copy | 659 |
+| A paused job | 1,404 | A generated harbor | 197 |
+| A crash in a write | 1,149 | A region lost for 15 s of calm | 122 |
+
+Seeds 200 to 211 passed with 1,000 workers of 8 MB at ecb4c3c, in 25 CPU-seconds each. Their scenes and
+frames are as small as ever, so they test the control plane at that size, and not the rays. At a1f4965, 150
+seeds passed under the address, leak and undefined-behaviour sanitizers.
+
+## What it does not show
+
+- Data races. Offloaded work runs at one moment, on the one thread.
+- Speed, or memory beyond the queue of waiting rays.
+- The real sockets, disk, etcd, HTTP server and client. It has its own, from their contracts.
+- Jobs that expire, and a change of kernel.
+- Two copies while the farm may have had only one place to put them. A farm with one writable worker keeps
+  one copy by design, so the checkers excuse whatever was made within 30 s of a time when the sound workers
+  were not in two failure domains.
