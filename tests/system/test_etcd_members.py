@@ -244,6 +244,25 @@ class WholeFarm(MembersTest):
 
 
 class WholeFarmShort(MembersTest):
+    def test_a_write_that_the_others_went_on_without_is_set_aside(self):
+        """What the gate cannot prevent. Its last holder must neither serve it nor delete it."""
+        self.stop(*self.farm.processes("coordinator"))
+        old, laggard, witness = self.members
+        restore = self.back_up(old)
+        self.stop(laggard)
+        key = encode(b"only on the witness")
+        wait_until(lambda: ask(witness, "kv/put", key=key, value=key), "a put")
+        ask(witness, "maintenance/defragment")  # Which writes the store out.
+        self.stop(old, witness)
+        restore()
+        self.restart(old, laggard)
+        self.await_service(old, laggard)
+        self.restart(witness)
+        self.await_service(witness)
+        self.assertNotIn("kvs", ask(witness, "kv/range", key=key))
+        logs = [path.read_bytes() for path in folder(witness).glob("set-aside-1/wal/*.wal")]
+        self.assertIn(b"only on the witness", b"".join(logs))
+
     def test_two_go_on_when_the_third_is_gone_for_good(self):
         self.submit()
         self.stop(*self.members)

@@ -94,19 +94,26 @@ class Gate {
          !trial.has_ended() && Clock::now() < deadline; std::this_thread::sleep_for(kPollGap)) {
       if (!settings_.self.is_running()) continue;
       if (alone) return true;
-      if (const auto revision = settings_.self.read_revision()) return !is_outvoted_at(*revision);
+      if (const auto revision = settings_.self.read_revision()) {
+        if (!is_outvoted_at(*revision)) return true;
+        say("its store differs from the one that the others agree on");
+        return false;
+      }
     }
     say("etcd cannot work from this disk");
     return false;
   }
 
-  // etcd's log has checksums, but its store has none.
-  bool is_outvoted_at(const std::string& revision) {
+  // etcd's log has checksums, but its store has none. And if the others went on from an old disk,
+  // they may have reused a term, after which Raft takes different logs for the same.
+  bool is_outvoted_at(uint64_t revision) const {
+    const auto is_short = [&](const EtcdMember& other) {
+      return other.read_revision().value_or(revision) < revision;
+    };
+    if (std::ranges::all_of(settings_.others, is_short)) return true;
     const std::optional<std::string> theirs = settings_.others.front().contents_at(revision);
     if (!theirs || theirs == settings_.self.contents_at(revision)) return false;
-    if (theirs != settings_.others.back().contents_at(revision)) return false;
-    say("its store differs from the one that the others agree on");
-    return true;
+    return theirs == settings_.others.back().contents_at(revision);
   }
 
   // Under a new member id, which has promised nothing. Returns false if the others did not serve

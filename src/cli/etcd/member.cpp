@@ -56,13 +56,13 @@ std::string EtcdMember::text() const {
 
 bool EtcdMember::is_running() const { return fetch(peer, "/version").has_value(); }
 
-std::optional<std::string> EtcdMember::read_revision() const try {
-  return ask(*this, "kv/range", {{"key", kNoBound}})["header"].value("revision", "");
+std::optional<uint64_t> EtcdMember::read_revision() const try {
+  return std::stoull(ask(*this, "kv/range", {{"key", kNoBound}})["header"].value("revision", "0"));
 } catch (const Failure&) {
   return std::nullopt;
 }
 
-std::optional<std::string> EtcdMember::contents_at(const std::string& revision) const try {
+std::optional<std::string> EtcdMember::contents_at(uint64_t revision) const try {
   const json everything{{"key", kNoBound}, {"range_end", kNoBound}, {"revision", revision}};
   return ask(*this, "kv/range", everything)["kvs"].dump();
 } catch (const Failure&) {

@@ -24,9 +24,9 @@ struct EtcdMember {
   bool is_running() const;
   // The revision of a linearizable read. A member that gives one is in its leader's term, and has
   // every write that was committed before the call.
-  std::optional<std::string> read_revision() const;
+  std::optional<uint64_t> read_revision() const;
   // Every key and value, in a form that is the same for all sound members.
-  std::optional<std::string> contents_at(const std::string& revision) const;
+  std::optional<std::string> contents_at(uint64_t revision) const;
 
   // These change the list of this member's cluster. They throw Failure, and may have worked even
   // so.

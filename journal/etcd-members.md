@@ -1,0 +1,45 @@
+# An etcd member with an empty, old or damaged disk
+
+**The problem.** The history checker restarted a member on an empty folder. Under a leader it exited for
+ever. With no leader it voted, elected a member that lagged, and three acknowledged jobs vanished
+(`etcd-amnesia`). [protocol.md](../docs/protocol.md#an-etcd-member-that-has-forgotten) has the rules that
+came of this. Here is why they are those.
+
+**A launcher that ends in `exec`**, and no supervisor, so the pid that people kill or pause is the member.
+
+**Two launchers were built.** The first (2220ef3) tried the disk if another member served, and otherwise
+started at once. That leaves an old disk free to vote after a power loss on the whole farm. The second
+(4df0c07) has members tell each other where their logs end, and start best first. That costs a reader for
+etcd's log, of 60 lines. To see what it buys: one member lags, a key is written, all stop, one comes back
+with a disk from before the key, and the key's last holder starts 5 s late. With `--grace 0`, which does
+not wait, the two early members lacked the key in 8 runs of 8. With the default it was kept.
+
+**Not built: always rejoining as a new member.** It has one path, and needs no trial. But from the removal
+until the newcomer starts, the cluster can spare nobody, and every reboot would pass through that. For
+the same reason etcd's `--strict-reconfig-check` is off: it allows the removal, and then refuses the
+addition until the others have been connected for 5 s.
+
+**Founding is a step of its own.** Three empty disks are no evidence of a new farm: three volumes may have
+failed to mount. A flag for the first start would stay in somebody's unit file. So `--init` only leaves a
+mark, which the next start removes.
+
+**What it costs**, in seconds until the members serve: one run each, on one loaded machine, with a nearly
+empty store.
+
+| A good disk | An empty one | All three, cold | Two, with the third gone |
+|---|---|---|---|
+| 0.4 | 0.2 | 1.8 | 17.2 |
+
+## What went wrong
+
+- **etcd's own hash.** The JSON gateway's `maintenance/hash` answered for the present, whatever revision
+  it was asked for. The store is small, so the launcher compares the keys and values themselves.
+- **Members that disagree for good.** In the experiment above the late member went on serving the key,
+  which the other two lacked, in 3 runs of 4. They had presumably reused its term, so Raft saw no
+  difference. The comparison missed it too, since they refused a revision that they had not reached. A
+  store that is ahead of both others now counts as differing, and all three agreed in 4 runs of 4.
+- **An addition that failed just after a removal.** The first guess was a change still pending at the
+  leader, and waiting for that did not cure it. etcd makes an id from the address and the time in seconds,
+  and refuses one that it has removed. A retry gets past it.
+- **A test that started itself without end.** The store's tests take their members' commands from the
+  farm's plan, which named the running program: there, the test. The plan is now told which program.
