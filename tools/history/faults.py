@@ -16,7 +16,7 @@ import time
 from network import CLIENTS
 from nodes import corrupt, holders, replace_contents
 from rules import PAUSE_SECONDS, RESUME_SECONDS
-from workload import MAIN_SCENE, thumbnail
+from workload import MAIN_SCENE, SCENES, thumbnail
 
 Fault = collections.namedtuple("Fault", "act victims traits")
 FAULTS = {}
@@ -226,6 +226,24 @@ def split(nemesis, _):
 def packet_loss(nemesis, _):
     everyone, percent = nemesis.nodes.all + [CLIENTS], nemesis.dice.choice((2, 10, 30))
     with nemesis.nodes.network.cut(everyone, everyone, both_ways=False, percent=percent):
+        yield
+
+
+@fault(("worker",), ALONE, DESTROYS)
+def lone_worker(nemesis, node):
+    """It is the only one up for a while, and loses its disk just as the others return. Whatever the
+    farm acknowledged on its word alone is then gone."""
+    studio = nemesis.studio
+    others = [worker for worker in nemesis.present("worker") if worker is not node]
+    nemesis.nodes.kill_all(others)
+    time.sleep(12)
+    for scene in [scene for scene in SCENES if scene not in studio.scenes][:1]:
+        studio.push(scene, kill_after=10)
+    new_shot = thumbnail(MAIN_SCENE) | {"spp": nemesis.dice.randrange(2, 32)}
+    studio.submit(studio.new_key("auditor", new_shot), kill_after=10)
+    with FAULTS["empty-disk"].act(nemesis, node):
+        for worker in others:
+            nemesis.nodes.restart(worker)
         yield
 
 
