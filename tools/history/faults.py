@@ -5,6 +5,7 @@ Its arguments are the nemesis and the node that was chosen.
 
 import collections
 import contextlib
+import functools
 import os
 import pathlib
 import shutil
@@ -105,15 +106,6 @@ def whole_farm(nemesis, _):
         nodes.restart(node)
 
 
-@fault(("etcd",), ALONE)
-def whole_farm_and_etcd_disk(nemesis, node):
-    """`ferry farm up` is to replace a member whose folder is empty."""
-    with FAULTS["whole-farm"].act(nemesis, node):
-        if len(nemesis.present("etcd")) == 3:
-            replace_contents(node["data_dir"])
-        yield
-
-
 @fault(("worker",), DESTROYS)
 def empty_disk(nemesis, node):
     with FAULTS["kill"].act(nemesis, node):
@@ -121,15 +113,20 @@ def empty_disk(nemesis, node):
         yield
 
 
-@fault(("worker",), DESTROYS)
-def old_disk(nemesis, node):
-    """It comes back with the disk that it had some seconds ago, or the last time this was done."""
+def old_copy(nemesis, node):
+    """The disk that it had some seconds ago, or the first time that this was asked for."""
     old = nemesis.scratch / f"old-{node['name']}"
     if not old.exists():
         with FAULTS["pause"].act(nemesis, node):
             time.sleep(0.1)
             shutil.copytree(node["data_dir"], old)
         time.sleep(5)
+    return old
+
+
+@fault(("worker",), DESTROYS)
+def old_disk(nemesis, node):
+    old = old_copy(nemesis, node)
     with FAULTS["kill"].act(nemesis, node):
         replace_contents(node["data_dir"], old)
         yield
@@ -229,14 +226,14 @@ def packet_loss(nemesis, _):
         yield
 
 
-@fault(("worker",), ALONE, DESTROYS)
+@fault(("worker",), ALONE, DESTROYS, BY_NAME)
 def lone_worker(nemesis, node):
     """It is the only one up for a while, and loses its disk just as the others return. Whatever the
     farm acknowledged on its word alone is then gone."""
     studio = nemesis.studio
     others = [worker for worker in nemesis.present("worker") if worker is not node]
     nemesis.nodes.kill_all(others)
-    time.sleep(12)
+    time.sleep(45)
     for scene in [scene for scene in SCENES if scene not in studio.scenes][:1]:
         studio.push(scene, kill_after=10)
     new_shot = thumbnail(MAIN_SCENE) | {"spp": nemesis.dice.randrange(2, 32)}
@@ -289,32 +286,58 @@ def outage_until_push(nemesis, _):
     return outage(nemesis, lambda _: nemesis.studio.push(MAIN_SCENE, patience=30)["exit"] == 0)
 
 
-@fault(("etcd",), BY_NAME)
+def lose_etcd_disk(nemesis, node, harm):
+    """A member needs both others to catch up, so it is only killed if one of them is gone."""
+    if len(nemesis.present("etcd")) < 3:
+        harm = kill
+    yield from harm(nemesis, node)
+    nemesis.await_service()
+
+
+@fault(("etcd",), ALONE)
 def etcd_empty_disk(nemesis, node):
-    return empty_disk(nemesis, node)
+    return lose_etcd_disk(nemesis, node, empty_disk)
 
 
-@fault(("etcd",), BY_NAME)
+@fault(("etcd",), ALONE)
 def etcd_old_disk(nemesis, node):
-    return old_disk(nemesis, node)
+    return lose_etcd_disk(nemesis, node, old_disk)
 
 
-@fault(("etcd",), BY_NAME, ALONE)
-def etcd_amnesia(nemesis, node):
+@fault(("etcd",), ALONE)
+def whole_farm_and_etcd_disk(nemesis, node):
+    def harm(nemesis, node):
+        with FAULTS["whole-farm"].act(nemesis, node):
+            replace_contents(node["data_dir"])
+            yield
+
+    return lose_etcd_disk(nemesis, node, harm)
+
+
+def amnesia(nemesis, node, old=None):
     """Two members take jobs while a third is away. One of them loses its disk, the other stops,
     and the third returns. If the first votes before it has caught up, those jobs are lost. The
     coordinators restart too, or their memory would hide it."""
-    others = [one for one in nemesis.present("etcd") if one is not node]
-    nodes, (laggard, witness) = nemesis.nodes, others
+    nodes, coordinators = nemesis.nodes, nemesis.present("coordinator")
+    laggard, witness = [one for one in nemesis.present("etcd") if one is not node]
     nodes.kill_all([laggard])
     time.sleep(10)
-    coordinators = nemesis.present("coordinator")
     nodes.kill_all([node, witness, *coordinators])
-    replace_contents(node["data_dir"])
+    replace_contents(node["data_dir"], old)
     nodes.restart(node)
     time.sleep(2)
     for one in (laggard, *coordinators):
         nodes.restart(one)
-    time.sleep(20)
+    time.sleep(25)
     yield
     nodes.restart(witness)
+
+
+@fault(("etcd",), ALONE)
+def etcd_amnesia(nemesis, node):
+    return lose_etcd_disk(nemesis, node, amnesia)
+
+
+@fault(("etcd",), ALONE, BY_NAME)
+def etcd_amnesia_on_old_disk(nemesis, node):
+    return lose_etcd_disk(nemesis, node, functools.partial(amnesia, old=old_copy(nemesis, node)))

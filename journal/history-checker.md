@@ -1,0 +1,41 @@
+# The history checker
+
+The simulator and the model share their authors' idea of Ferry. [tools/history](../tools/history/README.md)
+was written from the promises and the documents, without reading the source, and sees only what a
+client sees.
+
+## Choices
+
+None of these was a close call, so only one way was built.
+
+**No search for a linearization.** Every value that a client reads either only rises (counts, ended
+states) or is a function of the order (pixels). So one sweep in real time decides each rule.
+
+**Digests, not images.** The recorder has its own small EXR reader, and keeps a count and a hash for
+each tile. A record of 517 commands with 192 images took 404 KB, and the recorder runs with only
+the bundle and Python's standard library.
+
+**A short, fixed list of shots.** Each count that a preview shows needs its own reference, which
+cost 44 CPU seconds for a 25 s load. Fixed shots let all seeds share them.
+
+**Cuts by group id.** A local farm's nodes all connect from one address, so addresses cannot tell them
+apart. Each runs under its own group, which nftables copies to the connection's mark.
+
+## What it found
+
+| Fault | Seen | Then |
+|---|---|---|
+| `rotting-disk` | Damaged blobs of an idle scene were still there after 140 s, while `status` counted two copies (2ca3574) | Passes with the patrol (160e1bc) |
+| `rotting-disk`, `outage-until-push` | A worker went on claiming blobs that failed their checksums, and a push of 11 MB was at 91% after 150 s (2ca3574) | By hand, 600 MB with 458 damaged blobs took 7.5 s (2f819a2) |
+| `etcd-empty-disk`, `etcd-old-disk` | The member exited at every restart (2ca3574, 0b08ae7) | Pass with `ferry etcd` (4df0c07) |
+| `etcd-amnesia` | An empty member voted. Jobs vanished, their numbers were reused, and `wait` gave another job's image (0b08ae7) | Passes (4df0c07) |
+| `etcd-amnesia-on-old-disk` | The same, from an old disk, once `--grace` had passed | Fails at 4df0c07 |
+| `lone-worker` | After 30 s with one worker of five, scenes and jobs were acknowledged on one copy, and went with that disk | Fails at 4df0c07 |
+
+The first `etcd-amnesia` passed, wrongly. It left the leader running, and the leader's memory hid what
+etcd had lost. The first `lone-worker` lasted 12 s and passed too, as the farm refuses work for 30.
+
+## What it cannot see
+
+A count shown before its second keeper has it: the tile is traced again, and the client sees only a
+delay. On one machine, writes that were never synced, and clocks that disagree.
