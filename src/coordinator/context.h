@@ -28,6 +28,8 @@ struct LeaderContext {
   uint64_t urgent_revision = 1;  // The last that should not wait for a heartbeat.
   uint64_t catalog_revision = 1;
 
+  uint64_t last_ending_order = 0;
+
   uint64_t stamp() { return ++revision; }
   uint64_t stamp_urgent() { return urgent_revision = ++revision; }
 };

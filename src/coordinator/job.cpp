@@ -23,7 +23,10 @@ Job::Job(LeaderContext& context, const Roster& roster, const BlobDirectory& dire
       intended_(record),
       film_(roster, film_tiles(shot_), shot_.samples,
             {counts.samples().begin(), counts.samples().end()}),
-      revision_(context.stamp_urgent()) {}
+      ended_since_(context.runtime.now()),
+      revision_(context.stamp_urgent()) {
+  context.last_ending_order = max(context.last_ending_order, record.ending_order());
+}
 
 void Job::hear(WorkerNumber worker, const pb::JobReport& report) {
   film_.hear(worker, report);
@@ -86,14 +89,17 @@ void Job::record_counts() {
   if (!previewed && !done && context_.runtime.now() - last_recorded_ < kRecordPeriod) return;
 
   if (previewed) intended_.set_previewed_at(context_.runtime.unix_seconds());
-  if (done && intended_.ending() == pb::JobRecord::NONE) {
-    intended_.set_ending(pb::JobRecord::DONE);
-    intended_.set_ended_at(context_.runtime.unix_seconds());
-  }
+  if (done && intended_.ending() == pb::JobRecord::NONE) intend_ending(pb::JobRecord::DONE);
   unrecorded_ = false;
   recording_ = true;
   last_recorded_ = context_.runtime.now();
   save(std::move(counts));
+}
+
+void Job::intend_ending(pb::JobRecord::Ending ending) {
+  intended_.set_ending(ending);
+  intended_.set_ending_order(++context_.last_ending_order);
+  intended_.set_ended_at(context_.runtime.unix_seconds());
 }
 
 void Job::save(std::optional<std::vector<uint32_t>> counts) {
@@ -105,6 +111,7 @@ void Job::save(std::optional<std::vector<uint32_t>> counts) {
   }
   context_.election.write(std::move(writes),
                           lifetime_.guard([this, record = intended_, counts]() mutable {
+                            if (!has_ended()) ended_since_ = context_.runtime.now();
                             record_ = std::move(record);
                             if (!counts) return;
                             film_.set_recorded(std::move(*counts));
@@ -116,10 +123,10 @@ void Job::save(std::optional<std::vector<uint32_t>> counts) {
 
 void Job::end(pb::JobRecord::Ending ending, const std::string& failure) {
   if (intended_.ending() != pb::JobRecord::NONE) return;
-  intended_.set_ending(ending);
+  intend_ending(ending);
   // Cut between characters: a record that is not UTF-8 could never be read back.
   intended_.set_failure(fmt::format("{:.1000}", failure));
-  intended_.set_ended_at(context_.runtime.unix_seconds());
+
   save(std::nullopt);
 }
 

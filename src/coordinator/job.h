@@ -40,6 +40,8 @@ class Job {
   bool is_tracing() const { return tracing_; }
   bool is_missing_a_blob() const { return missing_blob_.has_value(); }
   bool has_ended() const { return record_.ending() != pb::JobRecord::NONE; }
+  // When this leader first knew that it had.
+  Instant ended_since() const { return ended_since_; }
   pb::JobInfo info(bool in_detail) const;
 
   uint64_t revision() const { return revision_; }
@@ -47,6 +49,7 @@ class Job {
 
  private:
   void record_counts();
+  void intend_ending(pb::JobRecord::Ending ending);
   void save(std::optional<std::vector<uint32_t>> counts);
   bool is_paused() const;
   void notice_missing_blobs();
@@ -62,6 +65,7 @@ class Job {
   pb::JobRecord record_;
   pb::JobRecord intended_;  // The record once all the writes under way have landed.
   FilmLedger film_;
+  Instant ended_since_;
 
   bool tracing_ = false;
   bool lacks_final_states_ = false;

@@ -5,7 +5,7 @@ namespace {
 
 constexpr size_t kMaxTracedJobs = 3;
 // A burst of short jobs must not push an image out before its artist has had time to fetch it.
-constexpr double kLeastKeptSeconds = 3600;
+constexpr Duration kLeastKeptTime = 1h;
 constexpr size_t kBurstFactor = 8;
 
 }  // namespace
@@ -128,14 +128,14 @@ void JobBoard::expire() {
     if (entry.second.has_ended()) ended.push_back(&entry.second);
   }
   if (ended.size() <= context_.options.kept_jobs) return;
-  const pb::JobRecord oldest = (*std::ranges::min_element(ended, {}, [](const Job* job) {
-                                 return job->record().ended_at();
-                               }))->record();
-  const bool recent = context_.runtime.unix_seconds() - oldest.ended_at() < kLeastKeptSeconds;
+  const Job* first =
+      std::ranges::min(ended, {}, [](const Job* job) { return job->record().ending_order(); });
+  const bool recent = context_.runtime.now() - first->ended_since() < kLeastKeptTime;
   if (recent && ended.size() <= kBurstFactor * context_.options.kept_jobs) return;
 
   // Workers drop its tiles when it leaves the catalog. If the erasure is then lost with this term,
   // the next leader finds a job with no tiles, and expires it in the same way.
+  const pb::JobRecord oldest = first->record();
   jobs_.erase(oldest.number());
   numbers_by_key_.erase(oldest.request_key());
   context_.catalog_revision = context_.stamp();
