@@ -5,6 +5,7 @@ namespace {
 
 constexpr Duration kTick = 20ms;
 constexpr Duration kSettlingTime = 3s;
+constexpr uint32_t kMaxForgottenJobs = 1 << 20;
 constexpr uint64_t kMaxPlanBacklog = 16 * kMegabyte;
 
 // A farm takes this program's kernel only while no job is unfinished, so no image mixes two.
@@ -53,6 +54,13 @@ void Leader::hear(const Address& from, const pb::Heartbeat& heartbeat) {
     context_.endpoint.notify(from, std::move(envelope));
   }
   if (member == nullptr) return;
+  // Should etcd ever forget a job, its number must not come to name another artist's image.
+  const uint32_t next_job = context_.farm.next_job();
+  if (heartbeat.next_job() > next_job && heartbeat.next_job() - next_job < kMaxForgottenJobs) {
+    context_.runtime.warn("worker {} knows of job {}, which etcd does not", member->record.name(),
+                          heartbeat.next_job() - 1);
+    context_.farm.set_next_job(heartbeat.next_job());
+  }
 
   // A plan that was sent before the last heartbeat, and has still not been applied, was lost.
   const bool in_term = heartbeat.term() == context_.election.term();

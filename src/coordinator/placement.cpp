@@ -58,7 +58,7 @@ Placement place_regions(const SceneIndex& scene, const Roster& roster,
         "--region-size",
         scene.regions().size(), kMaxPlacedRegions);
   }
-  roster.require_writers();
+  if (roster.writable().empty()) roster.require_writers();
   const std::vector<WorkerNumber> dealt =
       firsts.empty() ? deal_runs(scene, roster) : std::vector(firsts.begin(), firsts.end());
 

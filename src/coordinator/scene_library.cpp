@@ -58,7 +58,8 @@ void SceneLibrary::push(const pb::PushRequest& request, const Reply& reply) {
       known->second.record().state() != pb::SceneRecord::UPLOADING) {
     return answer_push(known->second, request.name(), {}, reply);
   }
-  roster_.require_writers();
+  const bool restores = scenes_.contains(id.hex()) && scenes_.at(id.hex()).record().was_held();
+  if (!restores || roster_.writable().empty()) roster_.require_writers();
 
   const auto with_index = [this, name = request.name(),
                            reply](const std::shared_ptr<const SceneIndex>& index) {

@@ -24,7 +24,10 @@ class Worker::Parts {
                    [this](const Address& peer) { health_.note_broken(peer); }}),
         context_{options_, runtime, endpoint_, blobs_, {options_.memory, options_.threads}},
         link_(context_, {[this](const pb::Plan& plan) { apply(plan); },
-                         [this](pb::Heartbeat& heartbeat) { health_.describe(heartbeat); },
+                         [this](pb::Heartbeat& heartbeat) {
+                           health_.describe(heartbeat);
+                           heartbeat.set_next_job(next_job_);
+                         },
                          [this](const std::string& scene) { return librarian_.report(scene); },
                          [this](JobId job) { return report(job); }}),
         librarian_(context_, [this](const std::string& scene) { link_.touch_scene(scene); }),
@@ -37,6 +40,7 @@ class Worker::Parts {
         health_(context_, disk, keeper_.store(), rays_.pace()) {
     for (const JobId job : keeper_.store().jobs()) {
       jobs_.insert(job);
+      next_job_ = max(next_job_, job_number(job) + 1);
       link_.touch_job(job);
     }
     lifetime_.every(runtime, 1s, [this] {
@@ -109,6 +113,7 @@ class Worker::Parts {
   }
 
   void apply(const pb::Catalog& catalog) {
+    next_job_ = max(next_job_, catalog.next_job());
     const std::set<std::string> scenes(catalog.scenes().begin(), catalog.scenes().end());
     const std::set<JobId> jobs(catalog.jobs().begin(), catalog.jobs().end());
     for (const JobId job : std::set(jobs_)) {
@@ -190,6 +195,7 @@ class Worker::Parts {
 
   std::set<std::string> scenes_;
   std::set<JobId> jobs_;
+  uint32_t next_job_ = 0;
   double cpu_charged_ = 0;
   Lifetime lifetime_;
 };
