@@ -29,3 +29,7 @@ With the work in [kernel-speed.md](kernel-speed.md), and an earlier roulette tha
  at 960 x 540 on 3 threads of a still
 busier machine, Ferry did 168,700 paths/s/core and Cycles 168,000: a draw. Ferry's noise was 0.191
 and 0.352, and Cycles' 0.198 and 0.358.
+
+As it stands (9270383), at 1280 x 720 on 10 threads of a quiet machine, one run: Ferry 153,900
+paths/s/core and Cycles 194,500, a ratio of 0.79. Ferry's noise was 0.181 and 0.335, and Cycles' 0.198
+and 0.357.
