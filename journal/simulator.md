@@ -27,10 +27,10 @@ what clients are told, and a ledger of what is really synced on each disk.
   a deposed leader after hearing the new one, and a planted stale read passed 300 seeds.
 - **Liveness is judged by stalls:** 120 s in which no count rises, no artist finishes and no ray is traced
   that is not later thrown away. The first rule, 120 s for each order, failed farms that were only slow, and
-  let a real stall run for up to 24 minutes.
+  let a real stall run for up to 24 minutes. The whole run has a bound too: see the audit below.
 - **A turn takes a random time, however few its rays.** So with tiny windows and a worker at a tenth of its
-  speed, two rays could take 6 s, and seeds 269, 296 and 11187 stalled on deadlines. That was the model's
-  fault. Seeds with 512 KB or an outcast now have turns of about 20 ms at most.
+  speed, two rays could take 6 s, and seeds 269, 296 and 11187 stalled. A farm with a slow outcast now has turns
+  of about 20 ms at most. The model was only half to blame: see the audit below.
 
 ## What it found
 
@@ -88,12 +88,38 @@ Seeds 200 to 211 passed with 1,000 workers of 8 MB at ecb4c3c, in 25 CPU-seconds
 frames are as small as ever, so they test the control plane at that size, and not the rays. At a1f4965, 150
 seeds passed under the address, leak and undefined-behaviour sanitizers.
 
+## An audit of the tests that were changed
+
+Some tests were changed after they failed. Someone who wrote neither them nor the roles judged each.
+
+| Change | Was the old test wrong? | Was the new one as strict? |
+|---|---|---|
+| Stalls, in place of 120 s an order | Only at 512 KB, where frames that finish took up to 721 s an order. Other farms took 61 s at most. | No. Rays of units that finish and never count were progress, so that livelock would have run for ever. Both rules now hold, with 1,200 s an order at 512 KB. |
+| Short turns at 512 KB, or with any outcast | In part: two rays do not take 6 s. But it hid a crawl, below. | No: it shortened the turns of over a quarter of all seeds. Now only a slow outcast does. Seeds 269 and 296 pass without it. |
+| No repair awaited when an index is lost | Yes: nothing else names the scene's blobs. | No: it also let off the shot's own blobs and the tile states. They are awaited again. |
+| A damaged tile file keeps its intact states | Yes: each state has its own checksum. | Yes. |
+| The pause checker also looks at each answer | Yes: its last look could be 250 ms old. | Yes. |
+| An artist pushes again on two workers with an outcast | Yes, if the outcast is cut off. | No: it did so for a full, failing or slow one too. It no longer does. |
+| The history checker lets ended jobs expire, and pushes again for a finished job that has lost a region | Yes: both are documented. | Yes, and a test pins the limits of expiry. |
+| `lone-worker` is longer, and runs only by name | No. The system fails it. | It is stricter, but CI does not run it. [promises.md](../docs/promises.md) says so. |
+
+No limit, timing, workload or seed of `test_history.py`, `test_farm_faults.py` or `test_etcd_members.py` has
+changed. The excuse for one copy is narrower too: a leader that settles for one at once fails 10 of 150 seeds.
+
+With all that, seeds 1 to 2000 pass on the roles of 9270383. Of seeds 10001 to 13000, two fail, and are left failing:
+
+- **10054.** A blob that failed one read is not tried again until the whole disk has been scrubbed, so a job
+  stays paused for over 15 s after its only disk has mended.
+- **11849.** A deadline halves an attempt's share of the window, as shedding does. After a passing partition, a
+  sound farm shows no new count for 128 s. Without the halving the seed passes, and 11187 with long
+  turns takes 170 s an order in place of 576. That seed's slow worker is never called slow.
+
 ## What it does not show
 
 - Data races. Offloaded work runs at one moment, on the one thread.
 - Speed, or memory beyond the queue of waiting rays.
 - The real sockets, disk, etcd, HTTP server and client. It has its own, from their contracts.
 - Jobs that expire, and a change of kernel.
-- Two copies while the farm may have had only one place to put them. A farm with one writable worker keeps
-  one copy by design, so the checkers excuse whatever was made within 30 s of a time when the sound workers
-  were not in two failure domains.
+- Two copies while the farm may have had only one place to put them. A worker is suspect for 30 s after
+  its trouble ends. The checkers excuse one domain while the others are not in two, and one copy once there
+  has been only one of them for 30 s, or at once on a farm of two.

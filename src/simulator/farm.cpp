@@ -10,6 +10,8 @@ namespace {
 constexpr uint64_t kKernel = 1;
 // A leader may shun a worker for this long after its trouble has ended.
 constexpr Duration kSuspicion = 30s;
+// The promised 30 s, by a clock that runs a tenth fast.
+constexpr Duration kLoneWorkerPatience = 27s;
 
 }  // namespace
 
@@ -113,6 +115,9 @@ void Farm::note_health() {
     if (machine.role == Machine::Role::kWorker && now >= machine.suspect_until) sound.insert(disk);
   }
   if (!are_enough(sound)) last_cramped_ = now + 1s;
+  if (sound.size() >= 2) last_in_company_ = now;
+  if (sound.size() < 2 && (scenario_.workers <= 2 || now - last_in_company_ >= kLoneWorkerPatience))
+    last_alone_ = now + 1s;
 }
 
 bool Farm::are_enough(const Ledger::Disks& disks) const {
@@ -124,7 +129,9 @@ bool Farm::are_enough(const Ledger::Disks& disks) const {
 
 bool Farm::was_made_safe(Ledger::Item item) const {
   const Ledger::Disks disks = ledger_.holders_but_for_faults(item);
-  return are_enough(disks) || (!disks.empty() && ledger_.first_synced(item) <= last_cramped_);
+  if (disks.empty()) return false;
+  return are_enough(disks) ||
+         ledger_.first_synced(item) <= (disks.size() == 1 ? last_alone_ : last_cramped_);
 }
 
 bool Farm::is_safe(Ledger::Item item) const { return are_enough(ledger_.holders(item)); }
@@ -138,7 +145,7 @@ std::vector<std::string> Farm::holders(Ledger::Item item) const {
 // Of two workers that cannot reach each other, no leader can tell which is the outcast.
 bool Farm::is_recoverable(Ledger::Item item) const {
   const auto is_left = [](const Machine& m) { return m.role == Machine::Role::kWorker && !m.gone; };
-  if (outcast != nullptr && std::ranges::count_if(machines_, is_left) == 2)
+  if (outcast != nullptr && !network.cuts.empty() && std::ranges::count_if(machines_, is_left) == 2)
     return ledger_.holders(item).size() == 2;
   return std::ranges::any_of(ledger_.holders(item),
                              [&](uint32_t disk) { return &machines_[disk] != outcast; });

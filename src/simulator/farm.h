@@ -59,8 +59,9 @@ class Farm {
 
   // Call it after each fault, and a few times a second, once the farm has formed.
   void note_health();
-  // Whether two failure domains have it, counting copies that faults took. One copy will do if, at
-  // some time since it was made, the farm may have had nowhere to put a second.
+  // Whether two failure domains have it, counting copies that faults took. One domain will do if,
+  // at some time since it was made, the farm may have had no other. One copy will do if it may have
+  // had one worker: for 30 s on end, unless it began with two at most.
   bool was_made_safe(Ledger::Item item) const;
   bool is_safe(Ledger::Item item) const;
   std::vector<std::string> holders(Ledger::Item item) const;
@@ -84,7 +85,9 @@ class Farm {
   const Scenario& scenario_;
   Sightings& sightings_;
   Ledger ledger_;
-  Time last_cramped_{};
+  Time last_cramped_{};     // The sound workers were not in two domains.
+  Time last_in_company_{};  // Two workers were sound.
+  Time last_alone_{};       // The farm may have had the right to keep one copy.
   uint32_t workers_ = 0;
   std::deque<Machine> machines_;  // By the number of their disks.
 };

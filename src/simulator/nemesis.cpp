@@ -135,6 +135,12 @@ void Nemesis::cast_out(Machine& worker) {
   worker.disk.set_full(kind == 5);
   worker.disk.set_failing(kind == 6);
   worker.hardware.slowness = kind == 7 ? kSlowness : 1;
+  if (kind == 7) {
+    // A turn takes as long however few its rays, and retries make turns of one or two. With turns
+    // of seconds, a frame would take hours.
+    for (Machine* any : workers)
+      any->hardware.compute_time = std::min<Duration>(any->hardware.compute_time, 20ms);
+  }
   take_back_outcast_ = [&worker] {
     worker.disk.set_full(false);
     worker.disk.set_failing(false);

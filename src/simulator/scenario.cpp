@@ -73,10 +73,6 @@ Scenario Variation::scenario() const {
     drawn.memory = memory;
     drawn.generates_harbor = false;
   }
-  // Here a turn takes as long however few its rays. Tiny windows make turns of one or two, and a
-  // slow worker's must still be shorter than an attempt's deadline.
-  if (drawn.memory < kMegabyte || drawn.has(Fault::kOutcast))
-    drawn.compute_time = std::min<Duration>(drawn.compute_time, 20ms);
   return drawn;
 }
 

@@ -15,6 +15,9 @@ namespace {
 constexpr Duration kInspectionPeriod = 250ms;
 constexpr Duration kTimeToForm = 20s;
 constexpr Duration kLongestStall = 120s;
+// For each order. Workers of 512 KB have windows of a few paths, and take more turns.
+constexpr Duration kTimeToFinish = 120s;
+constexpr Duration kTimeToFinishInTinyWindows = 1200s;
 constexpr Duration kTimeToRepair = 180s;
 
 class Simulation {
@@ -58,11 +61,7 @@ class Simulation {
     nemesis_.heal();
     useful_rays_.clear();
     for (Artist& artist : artists_) artist.settle_down();
-    while (!unsatisfied_artist().empty()) {
-      await(kLongestStall, [this, before = progress()] {
-        return progress() > before ? "" : unsatisfied_artist();
-      });
-    }
+    await_artists();
 
     nemesis_.make_amends();
     await(kTimeToRepair, [this] { return missing_workers() + missing_copy(); });
@@ -81,6 +80,21 @@ class Simulation {
   void await(Duration limit, const Awaited& awaited) {
     for (const Time end = timeline_.now() + limit; !awaited().empty(); pass(kInspectionPeriod)) {
       if (timeline_.now() > end) throw Violation("after {:.0f} s, {}", seconds(limit), awaited());
+    }
+  }
+
+  // Work may be slow, but it may neither stall nor go on for ever.
+  void await_artists() {
+    const Time healed = timeline_.now();
+    const Duration each = scenario_.memory < kMegabyte ? kTimeToFinishInTinyWindows : kTimeToFinish;
+    while (!unsatisfied_artist().empty()) {
+      if (timeline_.now() - healed > each * orders_.size()) {
+        throw Violation("after {:.0f} s of work, {}", seconds(timeline_.now() - healed),
+                        unsatisfied_artist());
+      }
+      await(kLongestStall, [this, before = progress()] {
+        return progress() > before ? "" : unsatisfied_artist();
+      });
     }
   }
 
@@ -165,7 +179,7 @@ class Simulation {
   }
 
   // It rises when an artist finishes, a count rises, or rays are traced that have not been thrown
-  // away. So it cannot rise for ever.
+  // away. Rays of units that are finished and never counted also raise it.
   double progress() const {
     double sum = static_cast<double>(std::ranges::count_if(artists_, &Artist::is_satisfied));
     sum += static_cast<double>(new_highs_);
@@ -182,10 +196,11 @@ class Simulation {
   // traced from it, or all that an index names.
   std::string missing_copy() const {
     for (const Order& order : orders_) {
-      if (!farm_.survives(Ledger::blob(order.scene.index->id()))) continue;
+      const bool has_index = farm_.survives(Ledger::blob(order.scene.index->id()));
       bool can_trace = true;
       for (const BlobId& id : order.blobs()) {
         can_trace = can_trace && farm_.survives(Ledger::blob(id));
+        if (!has_index && !order.files.all().contains(id)) continue;
         if (farm_.survives(Ledger::blob(id)) && !farm_.is_safe(Ledger::blob(id)))
           return fmt::format("blob {} of {} is only on {}", id.hex(), order.key,
                              farm_.holders(Ledger::blob(id)));
