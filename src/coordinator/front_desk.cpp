@@ -147,7 +147,7 @@ void FrontDesk::submit(const pb::SubmitRequest& request, const Reply& reply) {
 // A job is recorded only after all that it needs has been synced on two workers.
 void FrontDesk::secure_blobs(const pb::JobRecord& record, const std::shared_ptr<const Bytes>& shot,
                              bool census_taken, const Reply& reply) {
-  roster_.require_writers();
+  if (!board_.number_for(record.request_key())) roster_.require_writers();
   const auto& own_images = library_.find(record.scene()).record().images();
   pb::ApiResponse response;
   for (const pb::BlobRef& image : record.images()) {

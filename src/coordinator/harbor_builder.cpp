@@ -61,7 +61,7 @@ const pb::HarborOrigin* HarborBuilder::find_origin(const std::string& recipe) co
 void HarborBuilder::start(const pb::GenerateRequest& request) {
   const Harbor harbor(harbor_options(request.recipe()));
   const std::vector<WorkerNumber> workers = able_workers();
-  roster_.require_writers();
+  if (roster_.writable().empty()) roster_.require_writers();
   if (workers.empty()) {
     throw BadInput(
         "making a part of the harbor takes {}, more than any worker can spare; give them more "

@@ -51,7 +51,7 @@ void HeldScene::review() {
   if (record_.state() != pb::SceneRecord::UPLOADING) mend(true);
   survey();
   if (record_.state() == pb::SceneRecord::COPYING && short_of_copies_ == 0 &&
-      common_copies_ >= roster_.copies()) {
+      common_copies_ >= roster_.copies() && (record_.was_held() || roster_.can_take_new_data())) {
     record_.set_state(pb::SceneRecord::HELD);
     record_.set_was_held(true);
     save();

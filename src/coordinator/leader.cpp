@@ -4,6 +4,7 @@ namespace ferry {
 namespace {
 
 constexpr Duration kTick = 20ms;
+constexpr Duration kSearchPeriod = 2s;
 constexpr Duration kSettlingTime = 3s;
 constexpr uint32_t kMaxForgottenJobs = 1 << 20;
 constexpr uint64_t kMaxPlanBacklog = 16 * kMegabyte;
@@ -40,6 +41,11 @@ Leader::Leader(const CoordinatorOptions& options, Runtime& runtime, Endpoint& en
   for (size_t worker = 0; worker < roster_.size(); ++worker)
     send_plan(roster_[static_cast<WorkerNumber>(worker)]);
   lifetime_.every(runtime, kTick, [this] { tick(); });
+  // A worker that finds a job's blob on its own disk again has no reason to say so.
+  lifetime_.every(runtime, kSearchPeriod, [this] {
+    const auto is_missing = [](const auto& entry) { return entry.second.is_missing_a_blob(); };
+    if (std::ranges::any_of(board_.jobs(), is_missing)) directory_.take_census([] {});
+  });
 }
 
 void Leader::hear(const Address& from, const pb::Heartbeat& heartbeat) {

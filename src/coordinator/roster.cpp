@@ -190,7 +190,7 @@ size_t Roster::count_heard() const {
 }
 
 void Roster::require_writers() const {
-  if (writable_.size() < copies_)
+  if (!can_take_new_data())
     throw RefusedForNow("too few workers are up that can write to their disks");
 }
 

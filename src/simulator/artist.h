@@ -15,6 +15,7 @@ class Artist {
   void settle_down() { fickle_ = false; }
 
   bool is_satisfied() const { return phase_ == Phase::kSatisfied; }
+  bool is_acknowledged() const { return order_.job != 0; }
   // What it is waiting for, and what it was last told.
   std::string describe() const;
 

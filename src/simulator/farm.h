@@ -57,6 +57,11 @@ class Farm {
   // Or the last to have led.
   Machine& leader();
 
+  // Whether the outcast leaves one worker, of a farm that has had more than two.
+  bool is_down_to_one() {
+    return outcast != nullptr && workers_ > 2 && remaining(Machine::Role::kWorker).size() == 2;
+  }
+
   // Call it after each fault, and a few times a second, once the farm has formed.
   void note_health();
   // Whether two failure domains have it, counting copies that faults took. One domain will do if,

@@ -46,13 +46,16 @@ void Nemesis::heal() {
   for (const auto& entry : std::exchange(undos_, {})) entry.second();
 }
 
+void Nemesis::spare_outcast() {
+  if (farm_.outcast == nullptr) return;
+  take_back_outcast_();
+  farm_.outcast = nullptr;
+  last_upset_ = timeline_.now();
+  --troubles_;
+}
+
 void Nemesis::make_amends() {
-  if (farm_.outcast != nullptr) {
-    take_back_outcast_();
-    farm_.outcast = nullptr;
-    last_upset_ = timeline_.now();
-    --troubles_;
-  }
+  spare_outcast();
   for (Machine* machine : std::exchange(corrupted_, {})) {
     farm_.crash(*machine, Farm::Crash::kKill);
     farm_.start(*machine);

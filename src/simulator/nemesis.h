@@ -16,6 +16,7 @@ class Nemesis {
   void tempt();
   // Does no more, and undoes all that can be undone but the outcast's trouble.
   void heal();
+  void spare_outcast();
   // Ends that too, and restarts corrupted workers: only then do they look at what nobody reads.
   void make_amends();
 

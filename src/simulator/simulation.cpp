@@ -84,6 +84,15 @@ class Simulation {
   }
 
   // Work may be slow, but it may neither stall nor go on for ever.
+  // A lone worker must finish every job that was acknowledged, but may refuse new ones for as long
+  // as it is alone. Those must be taken, and finished within the same limits, once it has company.
+  void relieve_a_lone_worker() {
+    const auto is_owed = [](const Artist& artist) {
+      return artist.is_acknowledged() && !artist.is_satisfied();
+    };
+    if (farm_.is_down_to_one() && std::ranges::none_of(artists_, is_owed)) nemesis_.spare_outcast();
+  }
+
   void await_artists() {
     const Time healed = timeline_.now();
     const Duration each = scenario_.memory < kMegabyte ? kTimeToFinishInTinyWindows : kTimeToFinish;
@@ -93,6 +102,7 @@ class Simulation {
                         unsatisfied_artist());
       }
       await(kLongestStall, [this, before = progress()] {
+        relieve_a_lone_worker();
         return progress() > before ? "" : unsatisfied_artist();
       });
     }

@@ -7,6 +7,8 @@
 namespace ferry {
 namespace {
 
+constexpr uint32_t kScrubsBetweenRetries = 8;
+
 std::string final_name(const BlobId& id) { return "blobs/" + id.hex(); }
 std::string partial_name(const BlobId& id) { return "incoming/" + id.hex(); }
 
@@ -177,9 +179,11 @@ BlobId BlobStore::next_to_scrub() {
   for (const auto& [id, size] : doubted_) {
     if (!unreadable_.contains(id)) return id;
   }
-  if (!unread_.empty()) return *unread_.begin();
-  unreadable_.clear();
-  return doubted_.begin()->first;
+  if (unread_.empty() || ++scrubbed_since_retry_ == kScrubsBetweenRetries) {
+    scrubbed_since_retry_ = 0;
+    unreadable_.clear();
+  }
+  return unread_.empty() ? doubted_.begin()->first : *unread_.begin();
 }
 
 void BlobStore::scrub_again(const BlobId& id) {

@@ -57,7 +57,8 @@ class BlobStore final : public BlobSource, public BlobSink {
   mutable std::map<BlobId, uint64_t> listed_;  // Each with its size.
   mutable std::map<BlobId, uint64_t> doubted_;
   mutable std::set<BlobId> unread_;
-  std::set<BlobId> unreadable_;  // The scrub tries these again only after all the rest.
+  std::set<BlobId> unreadable_;  // The scrub tries these again only after some of the rest.
+  uint32_t scrubbed_since_retry_ = 0;
   mutable std::atomic<uint64_t> changes_ = 0;
   std::atomic<uint64_t> write_failures_ = 0;
 };

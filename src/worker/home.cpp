@@ -110,7 +110,8 @@ Home::Attempt* Home::open_attempt() {
 
   const Standing& standing = context_.standing;
   const PixelRect rect = film_tiles(shot).rect(unit.tile);
-  const auto setback = setbacks_.find({unit.job, unit.tile});
+  const auto found = setbacks_.find({unit.job, unit.tile});
+  const Setback setback = found == setbacks_.end() ? Setback{} : found->second;
   const uint32_t number = next_attempt_++;
   return &(attempts_[number] = {
                .unit = unit,
@@ -121,14 +122,15 @@ Home::Attempt* Home::open_attempt() {
                .paths = static_cast<uint32_t>(rect.area()) * (end - unit.first),
                .credit_per_path = path_credit(0, shot.bounces),
                .sums = std::make_shared<TileSums>(rect, channels),
-               .retries = setback == setbacks_.end() ? 0 : setback->second.retries});
+               .retries = setback.retries,
+               .sheds = setback.sheds});
 }
 
 bool Home::start_paths(Attempt& attempt, RayInbox& inbox) {
   if (attempt.started == attempt.paths) return false;
   const auto room = [](uint64_t limit, uint64_t out) { return limit - min(limit, out); };
-  // Each retry halves the share of the window, until the unit is too small to fill any pool.
-  const uint64_t share = window_.size() >> min(attempt.retries, 16U);
+  // Each shedding halves the share of the window, until the unit is too small to fill any pool.
+  const uint64_t share = window_.size() >> min(attempt.sheds, 16U);
   const uint64_t credit =
       min(room(window_.size(), credit_out_), room(max<uint64_t>(share, 1), attempt.credit_out));
   if (credit == 0) return false;
@@ -156,8 +158,10 @@ void Home::receive(const Run& run) {
   if (run.kind == RunKind::kBusy || !is_live(run.ticket)) return;
   const auto attempt = attempts_.find(run.ticket.attempt);
   if (run.kind == RunKind::kResults) return add_results_to(attempt, run.records);
-  if (run.kind == RunKind::kShed)
+  if (run.kind == RunKind::kShed) {
     context_.tallies[run.ticket.job].shed_paths += attempt->second.started;
+    ++attempt->second.sheds;
+  }
   abandon(attempt, true);
   review();
 }
@@ -201,6 +205,7 @@ void Home::abandon(Attempts::iterator attempt, bool back_off) {
   if (back_off) {
     Setback& setback = setbacks_[{own.unit.job, own.unit.tile}];
     setback.retries = max(setback.retries, own.retries + 1);
+    setback.sheds = max(setback.sheds, own.sheds);
     setback.not_before = context_.runtime.now() + 25ms * (1 << min(own.retries, 6U));
   }
   attempts_.erase(attempt);

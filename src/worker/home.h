@@ -47,6 +47,7 @@ class Home {
     uint32_t credit_per_path = 0;
     std::shared_ptr<TileSums> sums;
     uint32_t retries = 0;
+    uint32_t sheds = 0;
     uint32_t started = 0;
     uint64_t credit_out = 0;
     Instant last_news;
@@ -56,6 +57,7 @@ class Home {
   };
   struct Setback {
     uint32_t retries = 0;
+    uint32_t sheds = 0;  // Those of the retries that were for lack of room.
     Instant not_before;
   };
   using Attempts = std::map<uint32_t, Attempt>;

@@ -57,7 +57,7 @@ TEST_F(FilmLedgerTest, OneCopyCountsOnlyOnceItsWorkerHasLongBeenAlone) {
   EXPECT_THROW(roster.get().require_writers(), RefusedForNow);
   roster.run_for(30s);
   EXPECT_EQ(film.recordable()[0], 4);
-  EXPECT_NO_THROW(roster.get().require_writers());
+  EXPECT_THROW(roster.get().require_writers(), RefusedForNow);
 }
 
 TEST_F(FilmLedgerTest, ACountStandsWhenItsStatesAreLost) {
