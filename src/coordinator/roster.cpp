@@ -155,6 +155,7 @@ void Roster::bench_a_cut_off_worker() {
   };
   std::map<uint32_t, uint32_t> blame;
   std::map<uint32_t, std::vector<uint32_t>> broken;  // Between workers that are up.
+  std::map<uint32_t, std::vector<uint32_t>> kept_out_by;
   for (uint32_t worker = 0; worker < members_.size(); ++worker) {
     Member& member = members_[worker];
     for (const uint32_t peer : member.unreachable) {
@@ -166,8 +167,13 @@ void Roster::bench_a_cut_off_worker() {
         broken[peer].push_back(worker);
       } else if (now < member.benched_until) {
         member.benched_until = std::max(member.benched_until, now + kBlameWindow);
+        kept_out_by[peer].push_back(worker);
       }
     }
+  }
+  // The one at fault may be the last left standing, and keep out more workers than are up.
+  for (const auto& [worker, benched] : kept_out_by) {
+    if (benched.size() > up_.size()) broken.try_emplace(worker, benched);
   }
   if (broken.empty()) return links_broken_since_.reset();
   if (!links_broken_since_) links_broken_since_ = now;
