@@ -3,7 +3,7 @@
 namespace ferry {
 namespace {
 
-constexpr Duration kPartTimeout = 300s;
+constexpr Duration kMostPatience = 640s;
 constexpr uint32_t kMaxFailuresInARow = 200;
 constexpr uint64_t kTriangleBytes = 44;
 
@@ -126,11 +126,14 @@ void HarborBuilder::ask(uint32_t index) {
   pb::Request request;
   *request.mutable_make_part()->mutable_recipe() = build_->request.recipe();
   request.mutable_make_part()->set_part(index);
-  context_.endpoint.call(roster_[part.maker].record.address(), std::move(request), kPartTimeout,
-                         build_->lifetime->guard([this, index](pb::Response response) {
+  context_.endpoint.call(roster_[part.maker].record.address(), std::move(request), part.patience,
+                         build_->lifetime->guard([this, index, asked_at = context_.runtime.now()](
+                                                     pb::Response response) {
                            Part& answered = build_->parts[index];
                            --build_->calls[answered.maker];
                            answered.asked = false;
+                           if (context_.runtime.now() - asked_at >= answered.patience)
+                             answered.patience = std::min(2 * answered.patience, kMostPatience);
                            answered.made = std::move(*response.mutable_data());
                            if (answered.made.empty()) return note_failure(response.error());
                            ++build_->made;

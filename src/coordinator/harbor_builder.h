@@ -25,7 +25,8 @@ class HarborBuilder {
     WorkerNumber maker = kNoWorker;
     uint32_t session = 0;  // The maker's, when it was asked.
     bool asked = false;
-    std::string made;  // Encoded.
+    Duration patience = 20s;  // Its answer may be lost, and meanwhile no job runs.
+    std::string made;         // Encoded.
   };
   struct Build {
     pb::GenerateRequest request;
