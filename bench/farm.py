@@ -65,8 +65,8 @@ def report(figures):
         columns = [with_ratios(stats) for stats in (reference, *runs)]
         titles = ["reference", *(f"farm {number}" for number, _ in enumerate(runs, 1))]
         print(f"\n{frame}\n{'':20}" + "".join(f"{title:>16}" for title in titles))
-        for key in columns[-1]:
-            if key != "job":
+        for key, value in columns[-1].items():
+            if key != "job" and not isinstance(value, dict):
                 print(f"{key:20}" + "".join(f"{shown(key, c.get(key)):>16}" for c in columns))
     peaks = [group["peak_bytes"] for group in figures["cgroups"].values()]
     kills = sum(group["oom_kills"] for group in figures["cgroups"].values())
