@@ -30,10 +30,22 @@ apart. Each runs under its own group, which nftables copies to the connection's 
 | `etcd-empty-disk`, `etcd-old-disk` | The member exited at every restart (2ca3574, 0b08ae7) | Pass with `ferry etcd` (4df0c07) |
 | `etcd-amnesia` | An empty member voted. Jobs vanished, their numbers were reused, and `wait` gave another job's image (0b08ae7) | Passes (4df0c07) |
 | `etcd-amnesia-on-old-disk` | The same, from an old disk, once `--grace` had passed | Fails at 4df0c07 |
-| `lone-worker` | After 30 s with one worker of five, scenes and jobs were acknowledged on one copy, and went with that disk | Fails at 4df0c07 |
+| `lone-worker` | After 30 s with one worker of five, scenes and jobs were acknowledged on one copy, and went with that disk | A farm of more than two now refuses them (0f354d6) |
+| A coordinator's clock set three hours on, on real machines | Finished jobs expired at once, before their artists had the images (af03ce1) | Expiry goes by a steady clock (ab8fb99) |
 
 The first `etcd-amnesia` passed, wrongly. It left the leader running, and the leader's memory hid what
 etcd had lost. The first `lone-worker` lasted 12 s and passed too, as the farm refuses work for 30.
+
+## Planted bugs
+
+One trial each at 9270383, seed 1, 90 s, with the patches of `tests/planted`.
+
+| Planted | Faults | Caught by |
+|---|---|---|
+| A lost credit | kills, packet loss, partial cuts | `jobs_complete` |
+| An early acknowledgement | the leader killed and cut off, the whole farm killed | `jobs_survive`, `one_key_one_job` |
+| A skipped region | rotting and corrupt disks | `images_are_exact` |
+| A double commit | pauses, kills, packet loss | **Not caught** in 10 faults. The simulator and the model catch it |
 
 ## What it cannot see
 

@@ -106,13 +106,24 @@ Some tests were changed after they failed. Someone who wrote neither them nor th
 No limit, timing, workload or seed of `test_history.py`, `test_farm_faults.py` or `test_etcd_members.py` has
 changed. The excuse for one copy is narrower too: a leader that settles for one at once fails 10 of 150 seeds.
 
-With all that, seeds 1 to 2000 pass on the roles of 9270383. Of seeds 10001 to 13000, two fail, and are left failing:
+With all that, seeds 1 to 2000 pass on the roles of 9270383. Of seeds 10001 to 13000, two failed:
 
 - **10054.** A blob that failed one read is not tried again until the whole disk has been scrubbed, so a job
   stays paused for over 15 s after its only disk has mended.
 - **11849.** A deadline halves an attempt's share of the window, as shedding does. After a passing partition, a
   sound farm shows no new count for 128 s. Without the halving the seed passes, and 11187 with long
   turns takes 170 s an order in place of 576. That seed's slow worker is never called slow.
+
+Both pass since 0f354d6. For 10054 the scrub was only half of it: nothing told the leader that the blob was back,
+so it now asks while a job lacks one. Only shedding halves a share now, which departs from the first design.
+
+That commit also stopped a farm of more than two workers from taking new jobs on a lone one, which the liveness
+check had demanded. The check now has the lone worker finish every acknowledged job, and then gives it company
+for the rest. The stricter farm showed two more faults:
+
+- **150, 10383.** When the worker at fault was the last left standing, every sound one sat out for ever because
+  it could not reach that one. Taking work on one copy had hidden it. Fixed in c57fdbf.
+- **1982.** A lost answer about a part of the harbor held all jobs for five minutes. Fixed in d9e121b.
 
 ## What it does not show
 
