@@ -74,4 +74,4 @@ Replicas of hot regions would attack both of the first two, and more than half o
 
 ## On real machines
 
-Not measured yet.
+See [real-machines.md](real-machines.md).

@@ -124,6 +124,11 @@ for the rest. The stricter farm showed two more faults:
 - **150, 10383.** When the worker at fault was the last left standing, every sound one sat out for ever because
   it could not reach that one. Taking work on one copy had hidden it. Fixed in c57fdbf.
 - **1982.** A lost answer about a part of the harbor held all jobs for five minutes. Fixed in d9e121b.
+- **1562.** A push that was under way when the farm fell to one worker waited at 99%, and was never refused.
+
+At d9e121b, seeds 1 to 2000 pass, and so do 10001 to 20000 but for one, which is left failing and is not
+understood. **19942** (12 workers of 2 MB) goes on making progress, and misses the bound on the whole run.
+The simulator does not yet check the new refusal: it still excuses one copy of a new job on a lone worker.
 
 ## What it does not show
 

@@ -53,13 +53,15 @@ void SceneLibrary::push(const pb::PushRequest& request, const Reply& reply) {
   const BlobId id = blob_id(request.index());
   if (request.index().bytes() > kMaxIndexBytes)
     throw BadInput("a scene's index may be {} at most", format_size(kMaxIndexBytes));
+  // A scene that has been held may be restored on whatever workers are left.
+  if (!scenes_.contains(id.hex()) || !scenes_.at(id.hex()).record().was_held())
+    roster_.require_writers();
   if (const auto known = scenes_.find(id.hex());
       known != scenes_.end() && known->second.is_whole() &&
       known->second.record().state() != pb::SceneRecord::UPLOADING) {
     return answer_push(known->second, request.name(), {}, reply);
   }
-  const bool restores = scenes_.contains(id.hex()) && scenes_.at(id.hex()).record().was_held();
-  if (!restores || roster_.writable().empty()) roster_.require_writers();
+  if (roster_.writable().empty()) roster_.require_writers();
 
   const auto with_index = [this, name = request.name(),
                            reply](const std::shared_ptr<const SceneIndex>& index) {

@@ -83,16 +83,20 @@ class Simulation {
     }
   }
 
-  // Work may be slow, but it may neither stall nor go on for ever.
   // A lone worker must finish every job that was acknowledged, but may refuse new ones for as long
   // as it is alone. Those must be taken, and finished within the same limits, once it has company.
   void relieve_a_lone_worker() {
-    const auto is_owed = [](const Artist& artist) {
-      return artist.is_acknowledged() && !artist.is_satisfied();
+    if (!farm_.is_down_to_one() || farm_.outcast->gone || farm_.outcast->hardware.slowness > 1)
+      return;
+    const auto is_owed_nothing = [](const Artist& artist) {
+      return artist.is_satisfied() ||
+             (!artist.is_acknowledged() &&
+              artist.describe().find("too few workers") != std::string::npos);
     };
-    if (farm_.is_down_to_one() && std::ranges::none_of(artists_, is_owed)) nemesis_.spare_outcast();
+    if (std::ranges::all_of(artists_, is_owed_nothing)) nemesis_.spare_outcast();
   }
 
+  // Work may be slow, but it may neither stall nor go on for ever.
   void await_artists() {
     const Time healed = timeline_.now();
     const Duration each = scenario_.memory < kMegabyte ? kTimeToFinishInTinyWindows : kTimeToFinish;
