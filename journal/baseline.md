@@ -1,7 +1,9 @@
 # The baseline
 
-Commit **af372d6**, tagged `baseline`: the farm does its main job, and has not been tuned. It has no
-replicas, so one worker traces all the rays for each region.
+Commit **4df0c07**, tagged `baseline`: the farm does its main job, and has not been tuned. It has no
+replicas, so one worker traces all the rays for each region. The figures were taken at its parent, af372d6,
+which differs only in how etcd's members are started. Do not run that one's tests: its `store_test` starts
+copies of itself without end.
 
 The machine was a virtual one with 32 AMD EPYC cores and Debian 12, running nothing else. The size is
 `standard`: a harbor of 20 GB and 100 M triangles, on 32 workers of one thread, each in a 512 MB memory

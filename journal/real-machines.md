@@ -36,6 +36,7 @@ two behind.
 | af03ce1 | 5,705 | 344 | 1,661 | **Broken:** under the clock that was ahead, finished jobs expired at once. No image was wrong |
 | 9270383 | 5,388 | 330 | 1,649 | All ten rules kept |
 | 0f354d6 | 5,315 | 335 | 1,667 | All ten rules kept |
+| d9e121b | 5,569 | 334 | 1,680 | All ten rules kept |
 
 The simulator has skewed clocks but no expiry, and one machine has expiry but one clock, so only this run
 could find that. The 15 s limit on `paused` was not judged here: the recorder must be told of an outage.
