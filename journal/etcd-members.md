@@ -23,6 +23,20 @@ addition until the others have been connected for 5 s.
 failed to mount. A flag for the first start would stay in somebody's unit file. So `--init` only leaves a
 mark, which the next start removes.
 
+**Going on without the third member** was at first allowed to any two, after `--grace`. The history checker
+then lost jobs (`etcd-amnesia-on-old-disk`): one member lags, a second returns on an old disk, and the only
+one that knows stays away. No message between the two can tell this from a harmless double crash.
+
+| Rule | Why, or why not |
+|---|---|
+| Always wait for the third, or an operator | Safe. But with one member dead, any restart of another stops the farm until somebody comes. |
+| Dynamic voting: go on if the pair recorded being the last quorum | The first plan, and wrong: an old disk can hold an old record. To be safe, leaving the pair's quorum needs both of them, which blocks in other cases. |
+| Workers as witnesses of the last revision | Safe, and needs no operator. But it adds two syncs to each acknowledgement, and makes etcd's start depend on the layers above it. |
+| **Go on only on a sealed disk** | Chosen. An inode's change time cannot be copied, and a mounted disk cannot be rolled back. A killed member goes on by itself; a rebooted or restored one waits. |
+
+Only the last was built. A member that is not sealed must also *stay* in sight of the best log until it has
+caught up, or a crash in the second of the election would reopen the hole.
+
 **What it costs**, in seconds until the members serve: one run each, on one loaded machine, with a nearly
 empty store.
 

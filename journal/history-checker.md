@@ -29,7 +29,7 @@ apart. Each runs under its own group, which nftables copies to the connection's 
 | `rotting-disk`, `outage-until-push` | A worker went on claiming blobs that failed their checksums, and a push of 11 MB was at 91% after 150 s (2ca3574) | By hand, 600 MB with 458 damaged blobs took 7.5 s (2f819a2) |
 | `etcd-empty-disk`, `etcd-old-disk` | The member exited at every restart (2ca3574, 0b08ae7) | Pass with `ferry etcd` (4df0c07) |
 | `etcd-amnesia` | An empty member voted. Jobs vanished, their numbers were reused, and `wait` gave another job's image (0b08ae7) | Passes (4df0c07) |
-| `etcd-amnesia-on-old-disk` | The same, from an old disk, once `--grace` had passed | Still loses jobs and a scene. Since 9270383 no number is reused and no image is wrong |
+| `etcd-amnesia-on-old-disk` | The same, from an old disk, once `--grace` had passed | Since 9270383 no number is reused and no image is wrong. Closed by [the seal](etcd-members.md) |
 | `lone-worker` | After 30 s with one worker of five, scenes and jobs were acknowledged on one copy, and went with that disk | A farm of more than two now refuses them. Passes (0f354d6) |
 | A coordinator's clock set three hours on, on real machines | Finished jobs expired at once, before their artists had the images (af03ce1) | Expiry goes by a steady clock (ab8fb99) |
 

@@ -18,6 +18,7 @@ struct EtcdCommand {
   std::string program;
   uint32_t grace = 15;
   bool init = false;
+  bool vouch = false;
 };
 
 HostPort listening_address(std::string_view url, const HostPort& advertised) {
@@ -49,9 +50,19 @@ MemberSettings settings_of(const EtcdCommand& command) {
 
 void run_etcd(const EtcdCommand& command) {
   const MemberSettings settings = settings_of(command);
-  if (!command.init) run_etcd_member(settings);
-  MemberFolder(settings.data_dir).allow_founding();
-  fmt::print(stderr, "{} will found a cluster at its next start, without --init.\n", command.name);
+  const MemberFolder folder(settings.data_dir);
+  if (command.init) {
+    folder.allow_founding();
+    fmt::print(stderr, "{} will found a cluster at its next start, without --init.\n",
+               command.name);
+  } else if (command.vouch) {
+    if (folder.log_end().is_empty())
+      throw BadInput("{}: has no log to vouch for", command.data_dir);
+    folder.seal().affix();
+    fmt::print(stderr, "{} may now go on without a silent member.\n", command.name);
+  } else {
+    run_etcd_member(settings);
+  }
 }
 
 }  // namespace
@@ -75,8 +86,14 @@ void add_etcd_command(CLI::App& program) {
                    "Mark the folder as part of a new farm, and exit. Do it once for each member, "
                    "and never to replace one");
   command
+      .add_flag("--vouch", options->vouch,
+                "Declare that the folder is not an old copy, and exit. Needed only if a member is "
+                "gone for good, and this one was rebooted or moved")
+      ->excludes("--init");
+  command
       .add_option("--grace", options->grace,
-                  "How long to wait for a silent member before starting without it")
+                  "How long to wait for a silent member before starting without it, on a disk that "
+                  "is known not to be an old copy")
       ->type_name("SECONDS")
       ->capture_default_str();
   command

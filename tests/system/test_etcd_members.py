@@ -44,6 +44,10 @@ def folder(member):
     return pathlib.Path(member["data_dir"])
 
 
+def vouch_for(member):
+    subprocess.run([*member["command"], "--vouch"], check=True, capture_output=True)
+
+
 def log(member):
     return pathlib.Path(member["log"]).read_text(errors="replace")
 
@@ -206,7 +210,12 @@ class MidRejoin(MembersTest):
         self.assert_counts(member)
 
 
-class WholeFarm(MembersTest):
+class Amnesia(MembersTest):
+    def shorten_grace(self):
+        for member in self.members:
+            member["command"] = [*member["command"], "--grace", "1"]
+        self.addCleanup(lambda: [process.kill() for process in self.farm.restarted])
+
     def lose_power_while_one_lags(self, laggard):
         """Only the other two have the job."""
         self.stop(laggard)
@@ -220,6 +229,52 @@ class WholeFarm(MembersTest):
         self.restart(witness)
         self.assert_counts(forgetful)
 
+
+class OldDisk(Amnesia):
+    def test_waits_for_the_witness_long_after_the_grace(self):
+        restore = self.back_up(self.members[0])
+        self.shorten_grace()
+        self.lose_power_while_one_lags(self.members[1])
+        restore()
+        self.check_that_it_waits_for_the_witness(*self.members)
+        self.assertIn("--vouch", log(self.members[0]))
+
+    def test_so_does_one_whose_log_alone_was_put_back(self):
+        """In place and with its old date, as rsync would."""
+        [path] = folder(self.members[0]).glob("member/wal/*.wal")
+        old = shutil.copy2(path, self.folder)
+        self.shorten_grace()
+        self.lose_power_while_one_lags(self.members[1])
+        shutil.copy2(old, path)
+        self.check_that_it_waits_for_the_witness(*self.members)
+
+
+class Rebooted(Amnesia):
+    def reboot(self):
+        self.stop(*self.members)
+        for member in self.members:
+            damage(folder(member) / "member/seal-imprint", b"boot ", b"boot 0")
+
+    def test_three_go_on_by_themselves_and_two_when_vouched_for(self):
+        self.shorten_grace()
+        self.submit()
+        self.reboot()
+        self.restart(*self.members)
+        self.await_service(*self.members)
+        self.assert_nothing_forgotten()
+
+        pair = self.members[:2]
+        self.reboot()
+        self.restart(*pair)
+        time.sleep(ELECTION_SECONDS)
+        self.assertFalse(any(map(serves, pair)))
+        for member in pair:
+            vouch_for(member)
+        self.await_service(*pair)
+        self.assert_nothing_forgotten()
+
+
+class WholeFarm(Amnesia):
     def test_an_old_disk_does_not_elect_a_laggard(self):
         restore = self.back_up(self.members[0])
         for member in self.members:
@@ -230,9 +285,7 @@ class WholeFarm(MembersTest):
         self.check_that_it_waits_for_the_witness(*self.members)
 
     def test_nor_does_an_empty_or_a_damaged_one_however_long_it_waits(self):
-        for member in self.members:
-            member["command"] = [*member["command"], "--grace", "1"]
-        self.addCleanup(lambda: [process.kill() for process in self.farm.restarted])
+        self.shorten_grace()
         self.lose_power_while_one_lags(self.members[1])
         shutil.rmtree(folder(self.members[0]))
         self.check_that_it_waits_for_the_witness(*self.members)
@@ -245,7 +298,7 @@ class WholeFarm(MembersTest):
 
 class WholeFarmShort(MembersTest):
     def test_a_write_that_the_others_went_on_without_is_set_aside(self):
-        """What the gate cannot prevent. Its last holder must neither serve it nor delete it."""
+        """After an operator's mistake. Its last holder must neither serve it nor delete it."""
         self.stop(*self.farm.processes("coordinator"))
         old, laggard, witness = self.members
         restore = self.back_up(old)
@@ -255,6 +308,7 @@ class WholeFarmShort(MembersTest):
         ask(witness, "maintenance/defragment")  # Which writes the store out.
         self.stop(old, witness)
         restore()
+        vouch_for(old)
         self.restart(old, laggard)
         self.await_service(old, laggard)
         self.restart(witness)

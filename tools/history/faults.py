@@ -338,6 +338,6 @@ def etcd_amnesia(nemesis, node):
     return lose_etcd_disk(nemesis, node, amnesia)
 
 
-@fault(("etcd",), ALONE, BY_NAME)
+@fault(("etcd",), ALONE)
 def etcd_amnesia_on_old_disk(nemesis, node):
     return lose_etcd_disk(nemesis, node, functools.partial(amnesia, old=old_copy(nemesis, node)))

@@ -15,12 +15,16 @@ using Clock = std::chrono::steady_clock;
 constexpr auto kPollGap = 50ms;
 constexpr auto kTrialTimeout = 60s;
 constexpr auto kRetrialGap = 30s;
+constexpr auto kOutOfSight = 2s;  // Longer than a restart, and well short of the usual grace.
+constexpr const char* kHowToVouch =
+    ". It cannot tell whether its disk is an old copy. If it is not, run this command once with "
+    "--vouch";
 
 class Gate {
  public:
   explicit Gate(const MemberSettings& settings) : settings_(settings), folder_(settings.data_dir) {}
 
-  // Returns when etcd may be started.
+  // Returns when etcd may be started: the member is new, has forgotten nothing, or has caught up.
   Cluster pass() {
     wait_until_free(settings_.listen_peer);
     if (folder_.take_leave_to_found() && folder_.log_end().is_empty()) {
@@ -30,7 +34,9 @@ class Gate {
     }
     for (;;) {
       const LogEnd end = folder_.log_end();
-      if (!end.is_empty() && passes_trial(await_turn(end))) break;
+      const Verdict verdict = end.is_empty() ? Verdict::kUnfit : try_disk(await_turn(end));
+      if (verdict == Verdict::kFit) break;
+      if (verdict == Verdict::kNotYet) continue;
       // What stopped etcd may pass, as a full disk does, and the others may need this log.
       if (rejoin(end.is_empty() ? Clock::time_point::max() : Clock::now() + kRetrialGap)) break;
     }
@@ -38,7 +44,8 @@ class Gate {
   }
 
  private:
-  enum class Turn { kBehindQuorum, kNeededForQuorum };
+  enum class Turn { kBehindQuorum, kNeededForQuorum, kNeededButUnproven };
+  enum class Verdict { kFit, kUnfit, kNotYet };
 
   void say(const std::string& news) {
     if (news != last_said_) fmt::print(stderr, "ferry etcd {}: {}\n", settings_.self.name, news);
@@ -53,13 +60,22 @@ class Gate {
   }
 
   // Members start in the order of their logs, the best first, and the last only once the other two
-  // serve. So the best log is in every election.
+  // serve. So the best log is in every election. Only a member that can show that it has forgotten
+  // nothing may tire of waiting.
   Turn await_turn(LogEnd end) {
     const Lobby lobby(settings_.listen_client, end);
     std::vector<Clock::time_point> heard(settings_.others.size(), Clock::now());
     std::optional<Clock::time_point> last_in_line_since;
     for (;; std::this_thread::sleep_for(kPollGap)) {
+      const bool sealed = folder_.seal().is_intact();
       std::string holdup;
+      const auto wait_for = [&](const std::string& what, Clock::time_point since) {
+        if (Clock::now() - since < settings_.grace) {
+          holdup = what;
+        } else if (!sealed) {
+          holdup = what + kHowToVouch;
+        }
+      };
       size_t running = 0;
       for (size_t i = 0; i < heard.size(); ++i) {
         const EtcdMember& other = settings_.others[i];
@@ -71,37 +87,50 @@ class Gate {
           if (std::tie(*theirs, other.name) > std::tie(end, settings_.self.name)) {
             holdup = other.name + " to start first";
           }
-        } else if (Clock::now() - heard[i] < settings_.grace) {
-          holdup = other.name + " to answer";
+        } else {
+          wait_for(other.name + " to answer", heard[i]);
         }
       }
       if (running == heard.size()) {
         if (others_serve()) return Turn::kBehindQuorum;
         if (!last_in_line_since) last_in_line_since = Clock::now();
-        if (Clock::now() - *last_in_line_since < settings_.grace) holdup = "the others' election";
+        wait_for("the others' election", *last_in_line_since);
       }
-      if (holdup.empty()) return Turn::kNeededForQuorum;
+      if (holdup.empty()) return sealed ? Turn::kNeededForQuorum : Turn::kNeededButUnproven;
       say(fmt::format("its log ends at {} in term {}; waiting for {}", end.index, end.term,
                       holdup));
     }
   }
 
-  bool passes_trial(Turn turn) {
-    const bool alone = turn == Turn::kNeededForQuorum;
-    say(alone ? "its turn has come; trying its disk" : "the others serve; trying its disk");
+  // A member that may have forgotten runs only while both others are in sight, until it has caught
+  // up. Otherwise the best log could leave the election after all.
+  Verdict try_disk(Turn turn) {
+    say(turn == Turn::kBehindQuorum ? "the others serve; trying its disk"
+                                    : "its turn has come; trying its disk");
     TrialRun trial(settings_);
-    for (const auto deadline = Clock::now() + kTrialTimeout;
-         !trial.has_ended() && Clock::now() < deadline; std::this_thread::sleep_for(kPollGap)) {
+    const bool unproven = turn == Turn::kNeededButUnproven;
+    const Clock::time_point deadline = Clock::now() + kTrialTimeout;
+    for (Clock::time_point all_seen = Clock::now(); !trial.has_ended() && Clock::now() < deadline;
+         std::this_thread::sleep_for(kPollGap)) {
+      if (!unproven || are_others_in_sight()) all_seen = Clock::now();
+      if (Clock::now() - all_seen > kOutOfSight) return Verdict::kNotYet;
       if (!settings_.self.is_running()) continue;
-      if (alone) return true;
+      if (turn == Turn::kNeededForQuorum) return Verdict::kFit;
       if (const auto revision = settings_.self.read_revision()) {
-        if (!is_outvoted_at(*revision)) return true;
+        if (!is_outvoted_at(*revision)) return Verdict::kFit;
         say("its store differs from the one that the others agree on");
-        return false;
+        return Verdict::kUnfit;
       }
     }
+    if (unproven && settings_.self.is_running()) return Verdict::kNotYet;
     say("etcd cannot work from this disk");
-    return false;
+    return Verdict::kUnfit;
+  }
+
+  bool are_others_in_sight() const {
+    return std::ranges::all_of(settings_.others, [](const EtcdMember& other) {
+      return other.is_running() || Lobby::ask(other);
+    });
   }
 
   // etcd's log has checksums, but its store has none. And if the others went on from an old disk,
@@ -164,7 +193,9 @@ class Gate {
 
 void run_etcd_member(const MemberSettings& settings) {
   FERRY_ASSERT(settings.others.size() == kEtcdMembers - 1);
-  become_etcd(settings, Gate(settings).pass());
+  const Cluster cluster = Gate(settings).pass();
+  MemberFolder(settings.data_dir).seal().affix();
+  become_etcd(settings, cluster);
 }
 
 }  // namespace ferry

@@ -93,6 +93,8 @@ LogEnd MemberFolder::log_end() const try {
   return {};
 }
 
+Seal MemberFolder::seal() const { return Seal(path_ / kData); }
+
 void MemberFolder::allow_founding() const {
   if (!log_end().is_empty()) {
     throw BadInput("{}: already belongs to an etcd cluster", path_.string());

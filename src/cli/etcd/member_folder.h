@@ -5,6 +5,8 @@
 #include <filesystem>
 #include <optional>
 
+#include "cli/etcd/seal.h"
+
 namespace ferry {
 
 // Where a Raft log ends. A later end is what Raft calls more up to date.
@@ -24,6 +26,7 @@ class MemberFolder {
 
   // As far as the log can be followed. Whether it is sound is for etcd to say.
   LogEnd log_end() const;
+  Seal seal() const;
 
   // Lets the next start, and only that one, found a cluster. Throws BadInput if there is a log.
   void allow_founding() const;
