@@ -24,14 +24,15 @@ std::string describe_scene(const std::string& name, uint64_t triangles, size_t r
 
 void announce_scene(const pb::SceneInfo& scene) {
   fmt::print("{}\n", describe_scene(scene.name(), scene.triangles(), scene.regions(), scene.id()));
-  warn_of_one_copy(scene);
+  warn_of_one_copy(scene.copies(), "the scene");
 }
 
-void warn_of_one_copy(const pb::SceneInfo& scene) {
-  if (scene.copies() > 1) return;
+void warn_of_one_copy(uint32_t copies, std::string_view what) {
+  if (copies > 1) return;
   fmt::print(stderr,
-             "warning: this farm keeps one copy of the scene, which goes if a disk does; a worker "
-             "in another failure domain would keep a second\n");
+             "warning: this farm keeps one copy of {}, which goes if a disk does; a worker "
+             "in another failure domain would keep a second\n",
+             what);
 }
 
 std::string describe_sent(const UploadProgress& sent) {

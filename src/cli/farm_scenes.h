@@ -21,6 +21,6 @@ std::string describe_sent(const UploadProgress& sent);
 // Prints its description, and the warning below.
 void announce_scene(const pb::SceneInfo& scene);
 // If that is all the farm keeps.
-void warn_of_one_copy(const pb::SceneInfo& scene);
+void warn_of_one_copy(uint32_t copies, std::string_view what);
 
 }  // namespace ferry

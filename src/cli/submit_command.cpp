@@ -58,7 +58,6 @@ Order order_from_disk(FarmClient& farm, const SubmitOptions& options) {
   if (!holds(farm, id)) {
     const PushedScene pushed = push_with_progress(farm, local.folder(), local.folder().name());
     fmt::print(stderr, "{}\n", describe_sent(pushed.sent));
-    warn_of_one_copy(pushed.scene);
   }
   return {id, std::move(shot)};
 }
@@ -93,7 +92,9 @@ uint32_t place_order(FarmClient& farm, const Order& order, const SubmitOptions& 
   const OnInterruption note = say_if_interrupted(
       fmt::format("The farm may have the job. Submit with --request-key {} to get it once only.",
                   request.request_key()));
-  return submit_job(farm, std::move(request), order.shot.files).job();
+  const pb::JobInfo job = submit_job(farm, std::move(request), order.shot.files);
+  warn_of_one_copy(job.copies(), "the job and its scene");
+  return job.job();
 }
 
 void submit(const SubmitOptions& options) {

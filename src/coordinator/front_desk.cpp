@@ -172,6 +172,7 @@ void FrontDesk::show_job(uint32_t number, const Reply& reply) {
   context_.election.confirm(reply.catching([this, number, reply] {
     pb::ApiResponse response;
     *response.mutable_job() = board_.find(number).info(true);
+    response.mutable_job()->set_copies(roster_.copies());
     reply.send(std::move(response));
   }));
 }

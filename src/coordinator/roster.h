@@ -64,9 +64,9 @@ class Roster {
   // only one place to put them: because it has two workers at most, or has been down to one for a
   // while.
   uint32_t copies() const { return copies_; }
-  // What it already has may go on with one copy, but a farm of more than two workers never
+  // What it already has may go on with one copy, but a farm that has known two workers never
   // acknowledges a new job or scene on one. The second throws RefusedForNow.
-  bool can_take_new_data() const { return writable_.size() >= (members_.size() > 2 ? 2 : 1); }
+  bool can_take_new_data() const { return writable_.size() >= (members_.size() > 1 ? 2 : 1); }
   void require_writers() const;
   // Whether copies on these two count as two: they differ in domain, if the farm has more than one.
   bool are_apart(WorkerNumber a, WorkerNumber b) const;

@@ -129,9 +129,12 @@ bool Farm::are_enough(const Ledger::Disks& disks) const {
 
 bool Farm::was_made_safe(Ledger::Item item) const {
   const Ledger::Disks disks = ledger_.holders_but_for_faults(item);
-  if (disks.empty()) return false;
-  return are_enough(disks) ||
-         ledger_.first_synced(item) <= (disks.size() == 1 ? last_alone_ : last_cramped_);
+  return are_enough(disks) || (disks.size() > 1 && ledger_.first_synced(item) <= last_cramped_);
+}
+
+bool Farm::was_made_alone(Ledger::Item item) const {
+  return ledger_.holders_but_for_faults(item).size() == 1 &&
+         ledger_.first_synced(item) <= last_alone_;
 }
 
 bool Farm::is_safe(Ledger::Item item) const { return are_enough(ledger_.holders(item)); }

@@ -57,17 +57,20 @@ class Farm {
   // Or the last to have led.
   Machine& leader();
 
-  // Whether the outcast leaves one worker, of a farm that has had more than two.
+  // Whether the outcast leaves one worker.
   bool is_down_to_one() {
-    return outcast != nullptr && workers_ > 2 && remaining(Machine::Role::kWorker).size() == 2;
+    return outcast != nullptr && remaining(Machine::Role::kWorker).size() == 2;
   }
 
   // Call it after each fault, and a few times a second, once the farm has formed.
   void note_health();
   // Whether two failure domains have it, counting copies that faults took. One domain will do if,
-  // at some time since it was made, the farm may have had no other. One copy will do if it may have
-  // had one worker: for 30 s on end, unless it began with two at most.
+  // at some time since it was made, the farm may have had no other. One copy never will, unless
+  // the farm began with one worker.
   bool was_made_safe(Ledger::Item item) const;
+  // Whether a job may have gone on with one copy of it, because the farm may have had one worker:
+  // for 30 s on end, unless it began with two at most.
+  bool was_made_alone(Ledger::Item item) const;
   bool is_safe(Ledger::Item item) const;
   std::vector<std::string> holders(Ledger::Item item) const;
   // An intact copy: on any disk; on any but the outcast's; on that of a worker that is running.

@@ -108,6 +108,24 @@ class Push(FarmTest):
         self.start_farm(1)
         said = self.ferry("push", self.write("empty.pbrt", "WorldBegin")).stderr
         self.assertIn("one copy", said)
+        self.assertIn("one copy", self.ferry("submit", "empty", *DRAFT, "--detach").stderr)
+
+    def test_one_worker_of_two_takes_nothing_new(self):
+        farm = self.start_farm(2)
+        push = ("push", self.write("empty.pbrt", "WorldBegin"))
+        submit = ("submit", "harbor", *DRAFT, "--detach")
+        self.ferry("push", self.make_harbor())
+        worker = farm.processes("worker")[0]
+        farm.kill(worker)
+        wait_until(lambda: not all(one["up"] for one in self.status()["workers"]), "its loss")
+        for command in (push, submit):
+            self.assert_fails([*command, "--patience", 0], "too few workers", expect=75)
+        self.assertEqual(self.status()["jobs"], [])
+
+        farm.restart(worker)
+        wait_until(lambda: all(one["up"] for one in self.status()["workers"]), "its return")
+        for command in (push, submit):
+            self.assertNotIn("one copy", self.ferry(*command).stderr)
 
 
 class Refusals(FarmTest, MadeSceneTest):

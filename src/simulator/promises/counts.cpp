@@ -43,7 +43,8 @@ class Counts final : public Promise {
   // A later state may have taken its place while the answer was on its way.
   bool is_kept(const Order& order, uint32_t job, uint32_t tile, uint32_t count) const {
     for (;; count = unit_end(count, order.shot.samples)) {
-      if (truth_.farm.was_made_safe(Ledger::tile_state(job, tile, count))) return true;
+      const Ledger::Item state = Ledger::tile_state(job, tile, count);
+      if (truth_.farm.was_made_safe(state) || truth_.farm.was_made_alone(state)) return true;
       if (count >= order.shot.samples) return false;
     }
   }
