@@ -7,7 +7,9 @@ namespace ferry {
 namespace {
 
 constexpr Duration kMeasurement = 1500ms;
+// With fewer, a worker that is mostly idle seems slower than it is.
 constexpr uint64_t kLeastRays = 500;
+constexpr size_t kLeastWitnesses = 3;
 constexpr double kSaturation = 0.8;
 // Some regions cost twice or three times as much to trace as others.
 constexpr double kSlowness = 4;
@@ -22,11 +24,11 @@ void Stragglers::hear(WorkerNumber worker, uint32_t threads, uint64_t rays, Dura
                       Instant now) {
   Gauge& gauge = gauges_[worker];
   if (now - gauge.since < kMeasurement) return;
-  const bool measured =
-      gauge.since != Instant{} && rays >= gauge.rays + kLeastRays && busy > gauge.busy;
-  gauge.speed = measured ? static_cast<double>(rays - gauge.rays) / seconds(busy - gauge.busy) : 0;
-  gauge.saturated =
-      measured && seconds(busy - gauge.busy) >= kSaturation * threads * seconds(now - gauge.since);
+  const double worked = seconds(busy - gauge.busy);
+  gauge.measured = gauge.since != Instant{} && rays >= gauge.rays && worked > 0;
+  gauge.speed = gauge.measured ? static_cast<double>(rays - gauge.rays) / worked : 0;
+  gauge.saturated = gauge.measured && worked >= kSaturation * threads * seconds(now - gauge.since);
+  gauge.reliable = gauge.saturated || rays >= gauge.rays + kLeastRays;
   gauge.judged = false;
   gauge.since = now;
   gauge.rays = rays;
@@ -35,13 +37,18 @@ void Stragglers::hear(WorkerNumber worker, uint32_t threads, uint64_t rays, Dura
 
 WorkerNumber Stragglers::review(Instant now) {
   std::vector<double> speeds;
+  std::vector<double> all_speeds;
   size_t relieved = 0;
   for (const auto& [worker, gauge] : gauges_) {
-    if (gauge.speed > 0 && now - gauge.since < 2 * kMeasurement) speeds.push_back(gauge.speed);
     if (now < gauge.slow_until) ++relieved;
+    if (!gauge.measured || now - gauge.since >= 2 * kMeasurement) continue;
+    all_speeds.push_back(gauge.speed);
+    if (gauge.reliable) speeds.push_back(gauge.speed);
   }
+  // A very slow worker holds everyone's credit, and leaves the others too few rays to measure well.
+  if (speeds.size() < kLeastWitnesses) speeds = std::move(all_speeds);
   // Relieving many would only move the trouble.
-  if (speeds.size() < 3 || relieved > gauges_.size() / 8) return kNoWorker;
+  if (speeds.size() < kLeastWitnesses || relieved > gauges_.size() / 8) return kNoWorker;
   const auto median = speeds.begin() + static_cast<std::ptrdiff_t>(speeds.size() / 2);
   std::ranges::nth_element(speeds, median);
 

@@ -29,7 +29,9 @@ class Stragglers {
     Duration busy{};
 
     // The last complete one.
-    double speed = 0;  // Rays for each second of a thread; zero if it had too little work to tell.
+    bool measured = false;  // It had some work.
+    bool reliable = false;  // It had much.
+    double speed = 0;       // Rays for each second of a thread.
     bool saturated = false;
     bool judged = true;
 

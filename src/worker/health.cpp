@@ -60,7 +60,7 @@ void Health::describe(pb::Heartbeat& heartbeat) {
   const uint64_t failures = context_.blobs.write_failures() + tiles_.write_failures();
   if (std::exchange(write_failures_, failures) != failures) last_write_failure_ = now;
   heartbeat.set_rays_traced(pace_.rays());
-  heartbeat.set_busy_microseconds(pace_.busy().count());
+  heartbeat.set_busy_microseconds(pace_.busy(now).count());
   heartbeat.set_free_bytes(space_.free_bytes);
   heartbeat.set_volume(space_.volume);
   heartbeat.set_cannot_write(space_.free_bytes < kLeastFreeBytes ||

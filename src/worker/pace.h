@@ -28,13 +28,14 @@ class Pace {
   uint32_t turns() const { return turns_; }
   // About how many queued rays it has got through in a period, lately.
   uint64_t taken_in_a_period() const { return max(taken_now_, taken_before_); }
-  // Both since the start. The time is that for which threads had work, summed over them.
+  // Both since the start. The time is that for which threads had work, summed over them, with that
+  // of turns which have not ended.
   uint64_t rays() const { return rays_; }
-  Duration busy() const { return busy_; }
+  Duration busy(Instant now) const { return busy_ + (now - last_change_) * min(turns_, threads_); }
 
  private:
   void advance(Instant now) {
-    busy_ += (now - last_change_) * min(turns_, threads_);
+    busy_ = busy(now);
     last_change_ = now;
     if (now - period_start_ < kPeriod) return;
     period_start_ = now;

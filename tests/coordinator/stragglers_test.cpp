@@ -59,6 +59,32 @@ TEST_F(StragglersTest, RelievesASlowBottleneckAndTriesItAgainLater) {
   EXPECT_FALSE(stragglers_.is_slow(3, now_));
 }
 
+TEST_F(StragglersTest, RelievesAWorkerThatTracesHardlyAnyRays) {
+  habits_[3] = {100, 1};
+  EXPECT_EQ(run(7s), std::set<WorkerNumber>{3});
+  habits_[5] = {0, 1};
+  EXPECT_EQ(run(7s), std::set<WorkerNumber>{5});
+}
+
+TEST_F(StragglersTest, RelievesAWorkerThatStarvesAllTheOthers) {
+  habits_.fill({20'000, 0.005});
+  EXPECT_TRUE(run(10s).empty());
+  habits_[3] = {100, 1};
+  EXPECT_EQ(run(7s), std::set<WorkerNumber>{3});
+}
+
+TEST_F(StragglersTest, IsNotMisledByTheNearlyIdle) {
+  habits_.fill({20'000, 0.005});
+  habits_[0] = habits_[1] = {};
+  habits_[3] = {10'000, 1};
+  EXPECT_EQ(run(7s), std::set<WorkerNumber>{3});
+}
+
+TEST_F(StragglersTest, LeavesAloneAFarmThatIsSlowAllOver) {
+  habits_.fill({100, 1});
+  EXPECT_TRUE(run(60s).empty());
+}
+
 TEST_F(StragglersTest, NeverRelievesMuchOfTheFarm) {
   habits_[0] = habits_[1] = habits_[2] = {5'000, 1};
   EXPECT_EQ(run(30s).size(), 2);
