@@ -8,6 +8,7 @@ BundleTracer::BundleTracer(const StagedJob& job, WorkerNumber self)
       map_(frame_.scene->map()),
       self_(self),
       regions_(job.scene->regions),
+      visits_(job.routes->workers.size()),
       results_(frame_.shot) {}
 
 TraceOutput BundleTracer::trace(std::span<const Bundle> bundles, const PinnedPages* pinned) {
@@ -25,6 +26,7 @@ TraceOutput BundleTracer::trace(std::span<const Bundle> bundles, const PinnedPag
   }
   close_ticket();
   regions_.let_go();
+  output_.visits = visits_.take();
   return std::exchange(output_, {});
 }
 
@@ -51,8 +53,8 @@ void BundleTracer::resume(const TravellingRay& ray) {
 
 void BundleTracer::follow(PathRay path, Hit hit, bool was_parked) {
   for (;; was_parked = false) {
-    if (hit.is_triangle() && server_of(hit.site) != self_) {
-      return TravellingRay::write(leaving_for(server_of(hit.site)), path, hit, kNoSite);
+    if (hit.is_triangle() && route_to(hit.site) != self_) {
+      return TravellingRay::write(leaving_for(route_to(hit.site)), path, hit, kNoSite);
     }
     const std::optional<Scatter> scatter = shade(path, hit);
     if (!scatter) return park(path, hit, was_parked);
@@ -81,7 +83,7 @@ bool BundleTracer::find_hit(const PathRay& path, Hit& hit, Site cursor) {
   const TriangleRay ray(path.ray);
   for (Site site = start_itinerary(ray, hit.distance, cursor); site != kNoSite;
        site = itinerary_.next(hit.distance)) {
-    if (const WorkerNumber server = server_of(site); server != self_) {
+    if (const WorkerNumber server = visit(site); server != self_) {
       TravellingRay::write(leaving_for(server), path, hit, site);
       return false;
     }
@@ -94,7 +96,7 @@ void BundleTracer::follow(const ShadowRay& shadow, Site cursor) {
   const TriangleRay ray(shadow.ray);
   for (Site site = start_itinerary(ray, shadow.distance, cursor); site != kNoSite;
        site = itinerary_.next(shadow.distance)) {
-    if (const WorkerNumber server = server_of(site); server != self_) {
+    if (const WorkerNumber server = visit(site); server != self_) {
       return TravellingRay::write(leaving_for(server), shadow, site);
     }
     if (occludes(geometry_of(site), ray, shadow.distance)) return results_.add_credit(1);
@@ -137,13 +139,22 @@ Site BundleTracer::start_itinerary(const TriangleRay& ray, float limit, Site cur
   return site;
 }
 
-WorkerNumber BundleTracer::server_of(Site site) const {
+uint32_t BundleTracer::region_of(Site site) const {
   if (site >= map_.site_count()) throw Failure("a ray names a region that the scene lacks");
-  return (*job_.servers)[map_.locate(site).region];
+  return map_.locate(site).region;
+}
+
+WorkerNumber BundleTracer::visit(Site site) {
+  const uint32_t region = region_of(site);
+  visits_.count(region);
+  return job_.routes->workers[region];
 }
 
 SiteGeometry BundleTracer::geometry_of(Site site) {
   const SceneMap::Location location = map_.locate(site);
+  if (const ResidentRegion* replica = job_.routes->replicas[location.region].get()) {
+    return {site, location.instance, *replica};
+  }
   regions_.release();
   return {site, location.instance, regions_.get(location.region)};
 }

@@ -4,6 +4,7 @@
 #include "scene/itinerary.h"
 #include "worker/bundle.h"
 #include "worker/stage.h"
+#include "worker/visit_counter.h"
 
 namespace ferry {
 
@@ -17,6 +18,7 @@ struct TraceOutput {
 
   std::vector<Outgoing> runs;
   std::vector<ParkedHits> parked;
+  std::vector<RegionVisits> visits;
   uint64_t rays = 0;  // That were born here.
   uint64_t hops = 0;
   // If the Error was BadInput, the job's own data is wrong and no retry can help.
@@ -34,7 +36,7 @@ class BundleTracer final : private TexelSource {
   uint32_t job() const { return job_number(job_.id); }
   // Whether it can be used again, for this job.
   bool serves(const StagedJob& job) const {
-    return job.frame == job_.frame && job.servers == job_.servers;
+    return job.frame == job_.frame && job.routes == job_.routes;
   }
 
   // `pinned` is null unless these are parked hits whose pages have come.
@@ -53,7 +55,10 @@ class BundleTracer final : private TexelSource {
   void park(const PathRay& path, const Hit& hit, bool again);
 
   Site start_itinerary(const TriangleRay& ray, float limit, Site cursor);
-  WorkerNumber server_of(Site site) const;
+  uint32_t region_of(Site site) const;
+  WorkerNumber route_to(Site site) const { return job_.routes->workers[region_of(site)]; }
+  // The same, and counts a visit.
+  WorkerNumber visit(Site site);
   SiteGeometry geometry_of(Site site);
   Bytes& leaving_for(WorkerNumber worker);
   void close_ticket();
@@ -65,6 +70,7 @@ class BundleTracer final : private TexelSource {
   const WorkerNumber self_;
   RegionCache::Reader regions_;
   Itinerary itinerary_;
+  VisitCounter visits_;
 
   const PinnedPages* pinned_ = nullptr;
   std::vector<std::pair<PageName, bool>>

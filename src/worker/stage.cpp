@@ -37,7 +37,11 @@ void Stage::review() {
   for (auto& [number, job] : jobs_) {
     const auto scene = scenes_.find(job.plan.scene());
     if (scene == scenes_.end()) continue;
-    job.staged.servers = scene->second.servers;
+    if (std::exchange(job.staged.servers, scene->second.servers) != scene->second.servers) {
+      const std::vector<WorkerNumber>& servers = *job.staged.servers;
+      job.staged.routes =
+          std::make_shared<Routes>(Routes{servers, decltype(Routes::replicas)(servers.size())});
+    }
     taken += job.staged.frame ? job.frame_bytes : job.plan.frame_bytes();
     if (job.staged.frame || loading_ || !job.failure.empty()) continue;
     loading_ = true;

@@ -4,6 +4,7 @@
 #include "scene/page_cache.h"
 #include "scene/region_cache.h"
 #include "worker/librarian.h"
+#include "worker/routes.h"
 
 namespace ferry {
 
@@ -23,7 +24,8 @@ struct StagedJob {
   JobId id = 0;
   std::shared_ptr<LoadedScene> scene;
   std::shared_ptr<const Frame> frame;
-  std::shared_ptr<const std::vector<WorkerNumber>> servers;  // Who takes each region's rays.
+  std::shared_ptr<const std::vector<WorkerNumber>> servers;  // Who has each region on disk.
+  std::shared_ptr<const Routes> routes;
 };
 
 // Makes the jobs that the plan says to trace ready to be traced.
