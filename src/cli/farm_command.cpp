@@ -39,7 +39,7 @@ void add_worker_options(CLI::App& command, FarmChanges& changes) {
         if (text != "on" && text != "off") throw BadInput("'{}' is neither on nor off", text);
         changes.replicas = text == "on";
       },
-      "Copies of hot regions (default: on). There are none yet, so both values forward every ray")
+      "Whether workers copy hot regions (default: on)")
       ->type_name("on|off");
   command.add_flag_function(
       "--cgroup,!--no-cgroup", [&changes](int64_t count) { changes.cgroups = count > 0; },

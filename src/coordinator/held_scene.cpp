@@ -179,6 +179,8 @@ pb::ScenePlan HeldScene::plan_for(WorkerNumber worker) const {
   for (uint32_t region = 0; region < placement_.size(); ++region) {
     if (std::ranges::count(placement_[region], worker) > 0) plan.add_regions(region);
   }
+  plan.set_replica_bytes(static_cast<uint64_t>(static_cast<double>(record_.geometry_bytes()) *
+                                               context_.options.replica_percent / 100));
   if (traced_) plan.mutable_servers()->Add(servers_.begin(), servers_.end());
   return plan;
 }

@@ -21,6 +21,7 @@ class AlphaMask {
   AlphaMask(const AlphaMask&) = delete;
   AlphaMask& operator=(const AlphaMask&) = delete;
 
+  ByteView blob() const { return blob_; }
   // Of the nearest texel, in [0, 1].
   float coverage(Vec2f point, Wrap wrap_u, Wrap wrap_v) const;
 

@@ -36,11 +36,7 @@ std::shared_ptr<const ResidentRegion> RegionCache::get(uint32_t region) {
     return entry.region;
   }
 
-  std::vector<std::shared_ptr<const Companion>> companions;
-  for (const uint32_t asset : scene_.companions(region)) companions.push_back(get_companion(asset));
-  const BlobId& id = scene_.regions()[region].blob;
-  auto loaded = std::make_shared<const ResidentRegion>(blobs_.read(id), std::move(companions),
-                                                       blobs_.name_of(id));
+  auto loaded = load(region, [&](const BlobId& id) { return blobs_.read(id); });
   const std::lock_guard lock(mutex_);
   entry.region = loaded;
   entry.last_use = ++uses_;
@@ -49,13 +45,22 @@ std::shared_ptr<const ResidentRegion> RegionCache::get(uint32_t region) {
   return loaded;
 }
 
-std::shared_ptr<const Companion> RegionCache::get_companion(uint32_t asset) {
+std::shared_ptr<const ResidentRegion> RegionCache::load(uint32_t region, const Read& read) {
+  std::vector<std::shared_ptr<const Companion>> companions;
+  for (const uint32_t asset : scene_.companions(region)) {
+    companions.push_back(get_companion(asset, read));
+  }
+  const BlobId& id = scene_.regions()[region].blob;
+  return std::make_shared<const ResidentRegion>(read(id), std::move(companions),
+                                                blobs_.name_of(id));
+}
+
+std::shared_ptr<const Companion> RegionCache::get_companion(uint32_t asset, const Read& read) {
   const std::lock_guard lock(companions_mutex_);
   std::shared_ptr<const Companion> companion = companions_[asset].lock();
   if (!companion) {
     const Asset& record = scene_.assets()[asset].asset;
-    companion =
-        std::make_shared<Companion>(record, blobs_.read(record.blob), blobs_.name_of(record.blob));
+    companion = std::make_shared<Companion>(record, read(record.blob), blobs_.name_of(record.blob));
     companions_[asset] = companion;
   }
   return companion;

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <atomic>
+#include <functional>
 #include <mutex>
 
 #include "scene/blobs.h"
@@ -41,6 +42,11 @@ class RegionCache {
 
   void set_budget(uint64_t budget);
 
+  using Read = std::function<Bytes(const BlobId&)>;
+  // A region that the caller keeps, outside the budget. It shares any companions that are in
+  // memory.
+  std::shared_ptr<const ResidentRegion> load(uint32_t region, const Read& read);
+
  private:
   struct Entry {
     std::mutex loading;
@@ -49,7 +55,7 @@ class RegionCache {
   };
 
   std::shared_ptr<const ResidentRegion> get(uint32_t region);
-  std::shared_ptr<const Companion> get_companion(uint32_t asset);
+  std::shared_ptr<const Companion> get_companion(uint32_t asset, const Read& read);
   void account(uint32_t region, int change);
   void evict();
 

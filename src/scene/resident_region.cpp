@@ -37,6 +37,10 @@ const Companion* ResidentRegion::find(AssetKey key) const {
   return companions_[place - keys_.begin()].get();
 }
 
+std::shared_ptr<const Companion> ResidentRegion::companion(AssetKey key) const {
+  return companions_.at(std::ranges::lower_bound(keys_, key) - keys_.begin());
+}
+
 bool ResidentRegion::has_masks_of(const Region& region) const {
   return std::ranges::all_of(region.surfaces, [&](const RegionSurface& surface) {
     if (surface.cut_out == RegionSurface::kOpaque) return true;

@@ -18,6 +18,8 @@ class Companion {
   const Region* prototype() const { return prototype_.get(); }
   const AlphaMask* mask() const { return mask_.get(); }
 
+  ByteView blob() const { return prototype_ ? prototype_->blob() : mask_->blob(); }
+
  private:
   AssetKey key_;
   std::unique_ptr<const Region> prototype_;
@@ -34,6 +36,9 @@ class ResidentRegion {
   const Region& geometry() const { return geometry_; }
   const Region& prototype(AssetKey key) const { return *find(key)->prototype(); }
   const AlphaMask& mask(AssetKey key) const { return *find(key)->mask(); }
+
+  // Which must be one of its own.
+  std::shared_ptr<const Companion> companion(AssetKey key) const;
 
  private:
   const Companion* find(AssetKey key) const;

@@ -52,9 +52,12 @@ void Farm::start(Machine& machine) {
       [this, &machine](const std::string& line) { hear(machine, line); });
   Machine::Running& node = *machine.running;
   if (machine.role == Machine::Role::kCoordinator) {
-    node.coordinator.emplace(
-        CoordinatorOptions{machine.name, machine.name, kKernel, scenario_.max_waiting_jobs},
-        node.process, node.transport, node.metadata);
+    node.coordinator.emplace(CoordinatorOptions{.name = machine.name,
+                                                .url = machine.name,
+                                                .kernel = kKernel,
+                                                .max_waiting_jobs = scenario_.max_waiting_jobs,
+                                                .replica_percent = scenario_.replica_percent},
+                             node.process, node.transport, node.metadata);
     return;
   }
   WorkerOptions options{machine.name,     machine.domain,           {},

@@ -39,6 +39,7 @@ Scenario draw(uint64_t seed) {
   const float share = pick({0.1f, 0.2f, 0.4f, 1.0f});
   for (size_t fault = 0; fault < kFaultNames.size(); ++fault)
     scenario.faults[fault] = random.chance(share);
+  scenario.replica_percent = pick({0.0, 2.0, 10.0, 30.0});
   return scenario;
 }
 

@@ -59,6 +59,7 @@ struct Scenario {
   Duration latency{};
   uint64_t bytes_per_second = 0;
   uint32_t max_waiting_jobs = 0;
+  double replica_percent = 0;
 
   uint32_t artists = 1;
   uint32_t orders_per_artist = 1;

@@ -173,6 +173,7 @@ class Simulation {
     if (job == nullptr) return;
     note_useful_rays(*job, exchange.order->shot);
     sightings_.note(Sighting::kHop, job->counters().hops() > 0);
+    sightings_.note(Sighting::kReplica, job->counters().replica_bytes() > 0);
     sightings_.note(Sighting::kFetchedPage, job->counters().texture_bytes() > 0);
     sightings_.note(Sighting::kRetry, job->counters().retried_paths() > 0);
     sightings_.note(Sighting::kShedding, job->counters().shed_paths() > 0);

@@ -38,6 +38,7 @@ struct Tally {
   uint64_t messages = 0;
   uint64_t ray_bytes = 0;
   uint64_t result_bytes = 0;
+  uint64_t replica_bytes = 0;
   uint64_t texture_bytes = 0;
   uint64_t retried_paths = 0;
   uint64_t shed_paths = 0;

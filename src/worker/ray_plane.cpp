@@ -21,6 +21,7 @@ RayPlane::RayPlane(WorkerContext& context, Stage& stage, FilmKeeper& keeper)
                 send(ticket.home, {ticket, RunKind::kLost});
               }}),
       home_(context, stage, keeper, [this] { wake(); }),
+      replicator_(context, stage, [this] { drop_stale_tracers(); }),
       pace_(context.options.threads) {
   lifetime_.every(context.runtime, 2s, [this] { drop_strays(); });
 }
@@ -37,11 +38,16 @@ void RayPlane::receive(ByteView batch) {
   wake();
 }
 
-void RayPlane::review() {
+void RayPlane::drop_stale_tracers() {
   std::erase_if(spare_tracers_, [&](const auto& tracer) {
     const StagedJob* job = stage_.ready(tracer->job());
     return job == nullptr || !tracer->serves(*job);
   });
+}
+
+void RayPlane::review() {
+  drop_stale_tracers();
+  replicator_.follow_stage();
   home_.review();
   drop_abandoned();
   wake();
@@ -168,6 +174,7 @@ void RayPlane::finish_turn(const StagedJob& job, TraceOutput output) {
   Tally& tally = context_.tallies[job_number(job.id)];
   tally.rays += output.rays;
   tally.hops += output.hops;
+  replicator_.note(job, output.visits);
   if (output.error_is_final) {
     stage_.fail(job.id, output.error);
   } else if (!output.error.empty()) {

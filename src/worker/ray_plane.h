@@ -5,6 +5,7 @@
 #include "worker/pace.h"
 #include "worker/page_fetcher.h"
 #include "worker/ray_outbox.h"
+#include "worker/replicator.h"
 
 namespace ferry {
 
@@ -27,6 +28,7 @@ class RayPlane {
   // Some worker that was up is not, or has restarted.
   void on_worker_lost();
 
+  Replicator& replicator() { return replicator_; }
   const Pace& pace() const { return pace_; }
   uint64_t queued_bytes() const { return inbox_.memory(); }
 
@@ -40,6 +42,7 @@ class RayPlane {
   void trace(const StagedJob& job, std::vector<Bundle> bundles,
              const std::shared_ptr<PageFetcher::Group>& group);
   void finish_turn(const StagedJob& job, TraceOutput output);
+  void drop_stale_tracers();
   void drop_abandoned();
   void drop_strays();
 
@@ -49,6 +52,7 @@ class RayPlane {
   RayOutbox outbox_;
   PageFetcher pages_;
   Home home_;
+  Replicator replicator_;
 
   std::vector<std::shared_ptr<BundleTracer>> spare_tracers_;
   Pace pace_;

@@ -8,8 +8,11 @@ Stage::Stage(WorkerContext& context, Librarian& librarian, std::function<void(Jo
     : context_(context), librarian_(librarian), on_change_(std::move(on_change)) {}
 
 void Stage::apply(const pb::ScenePlan& plan) {
-  scenes_[plan.index().id()] = {plan.index(), std::make_shared<std::vector<WorkerNumber>>(
-                                                  plan.servers().begin(), plan.servers().end())};
+  scenes_[plan.index().id()] = {
+      plan.index(),
+      std::make_shared<std::vector<WorkerNumber>>(plan.servers().begin(), plan.servers().end()),
+      plan.replica_bytes()};
+  if (loaded_) loaded_->routes.reset();
 }
 
 void Stage::apply(const pb::JobPlan& plan) {
@@ -37,11 +40,7 @@ void Stage::review() {
   for (auto& [number, job] : jobs_) {
     const auto scene = scenes_.find(job.plan.scene());
     if (scene == scenes_.end()) continue;
-    if (std::exchange(job.staged.servers, scene->second.servers) != scene->second.servers) {
-      const std::vector<WorkerNumber>& servers = *job.staged.servers;
-      job.staged.routes =
-          std::make_shared<Routes>(Routes{servers, decltype(Routes::replicas)(servers.size())});
-    }
+    job.staged.servers = scene->second.servers;
     taken += job.staged.frame ? job.frame_bytes : job.plan.frame_bytes();
     if (job.staged.frame || loading_ || !job.failure.empty()) continue;
     loading_ = true;
@@ -52,8 +51,39 @@ void Stage::review() {
       load_scene(job.plan.job(), scene->second.index);
     }
   }
-  if (loaded_)
-    loaded_->regions.set_budget(context_.budget.scene - min(context_.budget.scene, taken));
+  if (!loaded_) return;
+  const uint64_t room = context_.budget.scene - min(context_.budget.scene, taken);
+  const auto scene = scenes_.find(loaded_->index->id().hex());
+  const uint64_t allowed = scene != scenes_.end() ? scene->second.replica_bytes : 0;
+  // The prototypes and masks that replicas share with its own regions need room too.
+  room_for_replicas_ = {allowed, allowed == 0 ? 0 : room / 2};
+  loaded_->regions.set_budget(room - min(room, loaded_->replica_bytes));
+  renew_routes();
+}
+
+void Stage::set_replicas(const ReplicaShelf& shelf) {
+  loaded_->replicas = shelf.replicas();
+  loaded_->replica_bytes = shelf.size().resident;
+  loaded_->routes.reset();
+  review();
+}
+
+void Stage::renew_routes() {
+  for (auto& [number, job] : jobs_) {
+    StagedJob& staged = job.staged;
+    if (staged.scene != loaded_ || staged.servers->size() != loaded_->index->regions().size())
+      continue;
+    if (!loaded_->routes) {
+      Routes routes{*staged.servers, decltype(Routes::replicas)(staged.servers->size())};
+      for (const auto& [region, replica] : loaded_->replicas) {
+        if (!replica) continue;
+        routes.workers[region] = context_.standing.number;
+        routes.replicas[region] = replica;
+      }
+      loaded_->routes = std::make_shared<Routes>(std::move(routes));
+    }
+    staged.routes = loaded_->routes;
+  }
 }
 
 const StagedJob* Stage::ready(uint32_t job) const {

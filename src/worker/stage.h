@@ -4,6 +4,7 @@
 #include "scene/page_cache.h"
 #include "scene/region_cache.h"
 #include "worker/librarian.h"
+#include "worker/replica_shelf.h"
 #include "worker/routes.h"
 
 namespace ferry {
@@ -17,6 +18,10 @@ struct LoadedScene {
   const std::shared_ptr<const SceneIndex> index;
   RegionCache regions;
   PageCache pages;
+  // These are for the loop alone.
+  ReplicaShelf::Replicas replicas;
+  uint64_t replica_bytes = 0;
+  std::shared_ptr<const Routes> routes;  // Null if they are out of date.
 };
 
 // All that tracing a job's rays needs. A copy is a snapshot, which any thread may use.
@@ -48,6 +53,12 @@ class Stage {
   const StagedJob* ready(uint32_t job) const;
   std::vector<JobId> planned() const;
 
+  // Null if there is none.
+  const std::shared_ptr<LoadedScene>& loaded() const { return loaded_; }
+  ReplicaShelf::Size room_for_replicas() const { return room_for_replicas_; }
+  // For the loaded scene.
+  void set_replicas(const ReplicaShelf& shelf);
+
   void fail(JobId job, const std::string& reason);
   void describe(JobId job, pb::JobReport& report) const;
 
@@ -62,6 +73,7 @@ class Stage {
   struct PlannedScene {
     pb::BlobRef index;
     std::shared_ptr<const std::vector<WorkerNumber>> servers;
+    uint64_t replica_bytes = 0;
   };
   using Blobs = std::map<BlobId, Bytes>;
 
@@ -69,6 +81,7 @@ class Stage {
                   const std::function<void()>& then);
   void load_scene(JobId job, const pb::BlobRef& index);
   void load_frame(const pb::JobPlan& plan);
+  void renew_routes();
   Job* find(JobId job);
 
   WorkerContext& context_;
@@ -77,6 +90,7 @@ class Stage {
   std::map<std::string, PlannedScene> scenes_;
   std::map<uint32_t, Job> jobs_;
   std::shared_ptr<LoadedScene> loaded_;
+  ReplicaShelf::Size room_for_replicas_;
   bool loading_ = false;
 };
 

@@ -53,8 +53,12 @@ class Worker::Parts {
  private:
   void serve(pb::Request request, Endpoint::Respond respond) {
     switch (request.call_case()) {
-      case pb::Request::kWriteBlob:
+      case pb::Request::kFindReplica:
+        return rays_.replicator().refer(request.find_replica(), respond);
       case pb::Request::kReadBlob:
+        if (rays_.replicator().serve(request.read_blob(), respond)) return;
+        [[fallthrough]];
+      case pb::Request::kWriteBlob:
       case pb::Request::kListBlobs:
       case pb::Request::kReadPages:
         return blob_service_.serve(std::move(request), std::move(respond));
@@ -171,6 +175,7 @@ class Worker::Parts {
     counters.set_messages(tally.messages);
     counters.set_ray_bytes(tally.ray_bytes);
     counters.set_result_bytes(tally.result_bytes);
+    counters.set_replica_bytes(tally.replica_bytes);
     counters.set_texture_bytes(tally.texture_bytes);
     counters.set_retried_paths(tally.retried_paths);
     counters.set_shed_paths(tally.shed_paths);

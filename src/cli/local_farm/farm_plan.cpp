@@ -121,7 +121,8 @@ void plan_farm(FarmRecord& farm, const std::string& ferry, const PortBlocks& por
     add_options(coordinator.command, {{"--name", coordinator.name},
                                       {"--listen", listen[i]},
                                       {"--http", http[i]},
-                                      {"--etcd", with_commas(etcd_urls)}});
+                                      {"--etcd", with_commas(etcd_urls)},
+                                      {"--replicas", farm.settings.replicas ? "on" : "off"}});
   }
   add_workers(farm, ferry, ports, with_commas(listen));
 }

@@ -1,0 +1,91 @@
+#include "worker/rent_or_buy.h"
+
+#include <algorithm>
+
+namespace ferry {
+namespace {
+
+// A visit elsewhere costs about as much as copying this many bytes.
+constexpr float kRentBytes = 256;
+// Visits count half as much once they could have paid this many times for a full shelf.
+constexpr float kHalfLife = 16;
+constexpr float kLoyalty = 2;
+constexpr size_t kMaxCandidates = 128;
+
+float price(uint64_t bytes) { return static_cast<float>(bytes) / kRentBytes; }
+
+}  // namespace
+
+RentOrBuy::RentOrBuy(const ReplicaShelf& shelf)
+    : shelf_(shelf), visits_(shelf.scene().regions().size()) {}
+
+void RentOrBuy::note(std::span<const RegionVisits> visits) {
+  for (const auto& [region, count] : visits) {
+    visits_[region] += static_cast<float>(count);
+    visits_since_fading_ += count;
+  }
+}
+
+void RentOrBuy::begin_frame() { fade(0.25F); }
+
+void RentOrBuy::fade(float factor) {
+  for (float& visits : visits_) visits = visits < 1 ? 0 : visits * factor;
+  visits_since_fading_ = 0;
+}
+
+float RentOrBuy::worth(uint32_t region) const {
+  return visits_[region] / static_cast<float>(shelf_.scene().regions()[region].bytes);
+}
+
+void RentOrBuy::review(ReplicaShelf::Size limit) {
+  const uint64_t room = min(limit.copied, limit.resident);
+  if (static_cast<float>(visits_since_fading_) > kHalfLife * price(room)) fade(0.5F);
+  candidates_.clear();
+  for (uint32_t region = 0; region < visits_.size(); ++region) {
+    if (worth(region) < price(1) || shelf_.is_served(region)) continue;
+    if (shelf_.replicas().contains(region)) continue;
+    const ReplicaShelf::Size size = shelf_.size_of(region);
+    if (size.fits(limit) && visits_[region] >= price(size.copied)) candidates_.push_back(region);
+  }
+  std::ranges::stable_sort(candidates_, {}, [&](uint32_t region) { return worth(region); });
+  candidates_.erase(
+      candidates_.begin(),
+      candidates_.end() - std::min<ptrdiff_t>(kMaxCandidates, std::ssize(candidates_)));
+}
+
+std::optional<RentOrBuy::Purchase> RentOrBuy::next(ReplicaShelf::Size limit) {
+  std::vector<uint32_t> held;
+  if (!candidates_.empty()) {
+    for (const auto& [region, replica] : shelf_.replicas()) {
+      if (replica) held.push_back(region);
+    }
+    std::ranges::stable_sort(held, {}, [&](uint32_t region) { return worth(region); });
+  }
+  while (!candidates_.empty()) {
+    Purchase purchase{candidates_.back()};
+    candidates_.pop_back();
+    const ReplicaShelf::Size size = shelf_.size_of(purchase.region);
+    ReplicaShelf::Size total{shelf_.size().copied + size.copied,
+                             shelf_.size().resident + size.resident};
+    float gain = visits_[purchase.region] - price(size.copied);
+    for (const uint32_t region : held) {
+      if (total.fits(limit) || gain < 0) break;
+      const uint64_t freed = shelf_.scene().regions()[region].bytes;
+      total = {total.copied - freed, total.resident - freed};
+      gain -= kLoyalty * visits_[region];
+      purchase.displaced.push_back(region);
+    }
+    if (total.fits(limit) && gain >= 0) return purchase;
+  }
+  return std::nullopt;
+}
+
+std::optional<uint32_t> RentOrBuy::cheapest() const {
+  std::optional<uint32_t> least;
+  for (const auto& [region, replica] : shelf_.replicas()) {
+    if (replica && (!least || worth(region) < worth(*least))) least = region;
+  }
+  return least;
+}
+
+}  // namespace ferry

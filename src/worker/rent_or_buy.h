@@ -1,0 +1,45 @@
+#pragma once
+
+#include "worker/replica_shelf.h"
+#include "worker/visit_counter.h"
+
+namespace ferry {
+
+// Chooses a worker's replicas from its own rays alone. Sending a ray away is rent, and copying the
+// region is buying: a region is bought once its recent visits would have paid for the copy, and for
+// twice those of the replicas that it displaces. So copying never costs much more than the
+// forwarding that it replaces, and a steady view settles. Time is counted in visits, so nothing is
+// forgotten between frames.
+class RentOrBuy {
+ public:
+  struct Purchase {
+    uint32_t region = 0;
+    std::vector<uint32_t> displaced;
+  };
+
+  explicit RentOrBuy(const ReplicaShelf& shelf);
+
+  void note(std::span<const RegionVisits> visits);
+  // What the last frame needed becomes a hint, which a different view soon outweighs.
+  void begin_frame();
+  // A copy failed, and has to be earned again.
+  void forget(uint32_t region) { visits_[region] = 0; }
+
+  // Draws up the list from which `next` takes, the most visits for each byte first.
+  void review(ReplicaShelf::Size limit);
+  // After it, the shelf is within the limit. Only replicas that have come are displaced.
+  std::optional<Purchase> next(ReplicaShelf::Size limit);
+  // The replica that is worth least, of those that have come.
+  std::optional<uint32_t> cheapest() const;
+
+ private:
+  float worth(uint32_t region) const;
+  void fade(float factor);
+
+  const ReplicaShelf& shelf_;
+  std::vector<float> visits_;
+  uint64_t visits_since_fading_ = 0;
+  std::vector<uint32_t> candidates_;  // The best last.
+};
+
+}  // namespace ferry

@@ -1,0 +1,79 @@
+#include "worker/replica_shelf.h"
+
+#include "base/error.h"
+
+namespace ferry {
+
+ReplicaShelf::ReplicaShelf(const SceneIndex& scene)
+    : scene_(scene), served_(scene.regions().size()), native_(scene.assets().size()) {}
+
+void ReplicaShelf::set_served(const std::vector<bool>& served) {
+  served_ = served;
+  native_.assign(native_.size(), false);
+  for (uint32_t region = 0; region < served_.size(); ++region) {
+    if (!served_[region]) continue;
+    for (const uint32_t asset : scene_.companions(region)) native_[asset] = true;
+  }
+  size_ = {};
+  for (const auto& entry : replicas_) size_.resident += scene_.regions()[entry.first].bytes;
+  size_.copied = size_.resident;
+  for (const auto& entry : companions_) add(entry.first, size_);
+}
+
+void ReplicaShelf::reserve(uint32_t region) {
+  const Size more = size_of(region);
+  size_ = {size_.copied + more.copied, size_.resident + more.resident};
+  const bool is_new = replicas_.emplace(region, nullptr).second;
+  FERRY_ASSERT(is_new);
+  for (const uint32_t asset : scene_.companions(region)) ++companions_[asset].users;
+}
+
+void ReplicaShelf::fill(uint32_t region, std::shared_ptr<const ResidentRegion> replica) {
+  for (const uint32_t asset : scene_.companions(region)) {
+    companions_.at(asset).companion = replica->companion(scene_.assets()[asset].asset.key);
+  }
+  replicas_.at(region) = std::move(replica);
+}
+
+void ReplicaShelf::drop(uint32_t region) {
+  const size_t dropped = replicas_.erase(region);
+  FERRY_ASSERT(dropped == 1);
+  for (const uint32_t asset : scene_.companions(region)) {
+    if (--companions_.at(asset).users == 0) companions_.erase(asset);
+  }
+  const Size less = size_of(region);
+  size_ = {size_.copied - less.copied, size_.resident - less.resident};
+}
+
+ReplicaShelf::Size ReplicaShelf::size_of(uint32_t region) const {
+  const uint64_t bytes = scene_.regions()[region].bytes;
+  Size size{bytes, bytes};
+  for (const uint32_t asset : scene_.companions(region)) {
+    if (!companions_.contains(asset)) add(asset, size);
+  }
+  return size;
+}
+
+void ReplicaShelf::add(uint32_t asset, Size& size) const {
+  const uint64_t bytes = scene_.assets()[asset].asset.bytes;
+  size.resident += bytes;
+  if (!native_[asset]) size.copied += bytes;
+}
+
+std::shared_ptr<const Companion> ReplicaShelf::companion(uint32_t asset) const {
+  const auto found = companions_.find(asset);
+  return found == companions_.end() ? nullptr : found->second.companion;
+}
+
+std::optional<ByteView> ReplicaShelf::find_blob(const BlobId& id) const {
+  for (const auto& [region, replica] : replicas_) {
+    if (replica && scene_.regions()[region].blob == id) return replica->geometry().blob();
+  }
+  for (const auto& [asset, shared] : companions_) {
+    if (shared.companion && scene_.assets()[asset].asset.blob == id)
+      return shared.companion->blob();
+  }
+  return std::nullopt;
+}
+
+}  // namespace ferry
