@@ -30,7 +30,7 @@ apart. Each runs under its own group, which nftables copies to the connection's 
 | `etcd-empty-disk`, `etcd-old-disk` | The member exited at every restart (2ca3574, 0b08ae7) | Pass with `ferry etcd` (4df0c07) |
 | `etcd-amnesia` | An empty member voted. Jobs vanished, their numbers were reused, and `wait` gave another job's image (0b08ae7) | Passes (4df0c07) |
 | `etcd-amnesia-on-old-disk` | The same, from an old disk, once `--grace` had passed | Since 9270383 no number is reused and no image is wrong. Closed by [the seal](etcd-members.md) |
-| `lone-worker` | After 30 s with one worker of five, scenes and jobs were acknowledged on one copy, and went with that disk | A farm of more than two now refuses them. Passes (0f354d6) |
+| `lone-worker` | After 30 s with one worker of five, scenes and jobs were acknowledged on one copy, and went with that disk | They are refused now. Passes (0f354d6) |
 | A coordinator's clock set three hours on, on real machines | Finished jobs expired at once, before their artists had the images (af03ce1) | Expiry goes by a steady clock (ab8fb99) |
 
 The first `etcd-amnesia` passed, wrongly. It left the leader running, and the leader's memory hid what
@@ -45,7 +45,25 @@ One trial each at 9270383, seed 1, 90 s, with the patches of `tests/planted`.
 | A lost credit | kills, packet loss, partial cuts | `jobs_complete` |
 | An early acknowledgement | the leader killed and cut off, the whole farm killed | `jobs_survive`, `one_key_one_job` |
 | A skipped region | rotting and corrupt disks | `images_are_exact` |
-| A double commit | pauses, kills, packet loss | **Not caught** in 10 faults. The simulator and the model catch it |
+| A double commit | pauses, kills, packet loss | **Not caught** in 10 faults |
+| A double commit, at ae08c2e | `late-rays`, with `--artists 0` | `images_are_exact`, in 2 of 4 trials |
+
+The usual workload does reach the double commit, but Ferry then mends it. In 16 faults, late results met a
+retry of the same name 3 times, as the workers' logs show. Each time the home got more credit than it had
+given out, and traced the unit again. A pixel is wrong only if the credit passes through exactly zero first,
+which takes a frame of a few paths. `late-rays` was added for that, with knowledge of the source: one worker
+sits on the rays of tiny frames while another restarts, 30 times. One trial of each size:
+
+| Frame | Bounces | Late results that the home noticed | Wrong images |
+|---|---|---|---|
+| 3x1 | 1 | 1 | 0 |
+| 3x2 | 1 | 5 | 0 |
+| 3x2 | The shot's own | 7 | 0 |
+| 130x1 | 1 | 30 | 0, in a trial cut short at its last audit |
+| 6x3 | 2 | 6 | 1 |
+
+The last was kept. Seeds 2 to 5 then caught the bug twice, and seeds 1 and 2 passed without it (5608233).
+So one passing trial says little, and CI does not run it; the simulator and the model are the guard here.
 
 ## What it cannot see
 

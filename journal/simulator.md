@@ -126,9 +126,21 @@ for the rest. The stricter farm showed two more faults:
 - **1982.** A lost answer about a part of the harbor held all jobs for five minutes. Fixed in d9e121b.
 - **1562.** A push that was under way when the farm fell to one worker waited at 99%, and was never refused.
 
-At d9e121b, seeds 1 to 2000 pass, and so do 10001 to 20000 but for one, which is left failing and is not
-understood. **19942** (12 workers of 2 MB) goes on making progress, and misses the bound on the whole run.
-The simulator does not yet check the new refusal: it still excuses one copy of a new job on a lone worker.
+At d9e121b, seeds 1 to 2000 pass, and so do 10001 to 20000 but for one.
+
+**19942** (12 workers of 2 MB) misses the bound on the whole run, 960 s, and no fault is to blame. With the
+bound lifted it ends, bit for bit, at 1,084 s; with the same orders and no faults at all, at 1,054 s (6e1ef7b's roles).
+One order has 87,696 paths, and none of them is retried or shed. A worker of 2 MB has 36 KB for rays, so the
+windows settle at 14 to 23 paths and are always full, and the model charges 150 ms or so for a turn however
+few its rays. That is flow control doing its job on a machine that cannot exist. The bound is wrong for this
+seed, but any bound that let it pass would be looser, so the bound stands and the seed still fails.
+
+Since 6e1ef7b a farm of two also refuses new work on one worker, and the liveness check treats it like a larger
+one. One copy of an acknowledged shot or scene is now excused only on a farm that began with one worker.
+With the old rule planted (`job_on_a_lone_worker.patch`), 37 of 100 seeds of two workers fail.
+
+Since 5608233 a worker can be called slow however few rays it traces. It had to trace 500 in 1.5 s, and so
+had two others, which a very slow worker starves. Seeds 1 to 2000 pass with both changes.
 
 ## What it does not show
 
@@ -137,5 +149,6 @@ The simulator does not yet check the new refusal: it still excuses one copy of a
 - The real sockets, disk, etcd, HTTP server and client. It has its own, from their contracts.
 - Jobs that expire, and a change of kernel.
 - Two copies while the farm may have had only one place to put them. A worker is suspect for 30 s after
-  its trouble ends. The checkers excuse one domain while the others are not in two, and one copy once there
-  has been only one of them for 30 s, or at once on a farm of two.
+  its trouble ends. The checkers excuse one domain while the others are not in two, and one copy of a tile
+  state once there has been only one of them for 30 s, or at once on a farm of two. They excuse one copy of
+  anything on a farm that began with one worker, even after it has grown.

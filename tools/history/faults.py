@@ -17,11 +17,12 @@ import time
 from network import CLIENTS
 from nodes import corrupt, holders, replace_contents
 from rules import PAUSE_SECONDS, RESUME_SECONDS
-from workload import MAIN_SCENE, SCENES, thumbnail
+from workload import MAIN_SCENE, SCENES, SPECKS, thumbnail
 
 Fault = collections.namedtuple("Fault", "act victims traits")
 FAULTS = {}
 ANYONE = ("worker", "worker", "worker", "leader", "leader", "etcd")
+LATE_ROUNDS = 30
 
 # Traits.
 ALONE = "no other fault overlaps it"
@@ -242,6 +243,25 @@ def lone_worker(nemesis, node):
         for worker in others:
             nemesis.nodes.restart(worker)
         yield
+
+
+@fault(("worker",), ALONE, BY_NAME)
+def late_rays(nemesis, _):
+    """Again and again, one worker sits on the rays of some tiny frames, too briefly to be missed,
+    while another restarts. So work is begun anew, and then the first try's results come home."""
+    studio, dice = nemesis.studio, nemesis.dice
+    for _ in range(LATE_ROUNDS):
+        for shot in dice.sample(sorted(SPECKS), 6):
+            order = {"scene": MAIN_SCENE, "shot": shot, "spp": 1}
+            studio.submit(studio.new_key("auditor", order))
+        sitter, bystander = dice.sample(nemesis.present("worker"), 2)
+        with FAULTS["pause"].act(nemesis, sitter):
+            time.sleep(0.3)
+            with FAULTS["kill"].act(nemesis, bystander):
+                time.sleep(0.2)
+            time.sleep(1.2)
+        time.sleep(0.3)
+    yield
 
 
 def outage(nemesis, end_it):

@@ -22,6 +22,9 @@ SHOTS = {
     "draft": (70, 40, "--shot aerial", (4, 16)),
     "thumbnail": (16, 16, "--shot waterfront", (1,)),
 }
+# So few paths that each one is a large part of its frame.
+SPECKS = {f"speck-{n}": (6, 3, f"--shot street --bounces 2 --seed {n}", (1,)) for n in range(8)}
+SHOTS |= SPECKS
 MAIN_SHOTS = ["waterfront", "market", "street", "aerial", "own-sky"]
 
 
