@@ -152,10 +152,6 @@ uint64_t Harbor::triangles() const {
   return uint64_t{part_count()} * state_->budget.part_triangles;
 }
 
-uint64_t Harbor::estimate_part_bytes(uint32_t index) const {
-  return state_->budget.part_bytes + (index == 0 ? state_->budget.shared_bytes : 0);
-}
-
 ScenePart Harbor::make_part(uint32_t index, BlobSink& blobs) const {
   FERRY_ASSERT(index < part_count());
   const Budget& budget = state_->budget;

@@ -30,8 +30,6 @@ class Harbor {
   uint32_t part_count() const;
   // About how many unique ones the whole has.
   uint64_t triangles() const;
-  // About how many bytes make_part would store.
-  uint64_t estimate_part_bytes(uint32_t index) const;
   // On the calling thread. What many parts use is stored by the first, and only named by the rest.
   ScenePart make_part(uint32_t index, BlobSink& blobs) const;
   // Adds the shots to `whole`, which is all the parts joined in order.

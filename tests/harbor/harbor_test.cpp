@@ -6,6 +6,7 @@
 
 #include "base/error.h"
 #include "base/resources.h"
+#include "harbor/budget.h"
 #include "shading/shot_json.h"
 
 namespace ferry {
@@ -136,15 +137,15 @@ TEST_P(HarborSize, IsWhatWasAskedFor) {
   EXPECT_GE(parts, expected.least_parts);
 
   const uint32_t samples = expected.sampled_parts != 0 ? expected.sampled_parts : parts;
+  const auto budget = harbor::Budget::of(expected.options);
   ScenePart sample;
   Ledger ledger;
   for (uint32_t i = 0; i < samples; ++i) {
     const uint32_t index = (2 * i + 1) * parts / (2 * samples);
     const uint64_t before = ledger.bytes;
     sample.join(harbor.make_part(index, ledger));
-    const double share =
-        static_cast<double>(ledger.bytes - before) / harbor.estimate_part_bytes(index);
-    EXPECT_NEAR(share, 1, 0.2) << "part " << index;
+    const uint64_t allowed = budget.part_bytes + (index == 0 ? budget.shared_bytes : 0);
+    EXPECT_NEAR(static_cast<double>(ledger.bytes - before) / allowed, 1, 0.2) << "part " << index;
   }
   double geometry_bytes = 0;
   for (const RegionSummary& region : sample.regions) geometry_bytes += region.bytes;
