@@ -65,7 +65,8 @@ FrontDesk::FrontDesk(LeaderContext& context, const Roster& roster, BlobDirectory
       directory_(directory),
       library_(library),
       builder_(builder),
-      board_(board) {}
+      board_(board),
+      tiles_(context.endpoint, kTileTimeout) {}
 
 void FrontDesk::handle(const pb::ApiRequest& request, const Reply& reply) {
   reply.catching([&] { dispatch(request, reply); })();
@@ -194,15 +195,14 @@ void FrontDesk::show_farm(const Reply& reply) {
 void FrontDesk::gather(const std::shared_ptr<Gathering>& gathering) {
   const Job& job = board_.find(gathering->job);
   const std::vector<uint32_t>& recorded = job.film().recorded();
-  std::map<WorkerNumber, pb::Request> requests;
+  std::map<WorkerNumber, pb::ReadTiles> requests;
   for (const uint32_t tile : gathering->tiles) {
     if (tile >= recorded.size()) throw BadInput("the job has no tile {}", tile);
     if (recorded[tile] == 0) continue;
     const std::vector<WorkerNumber> holders = job.film().holders(tile);
     if (holders.empty())
       throw RefusedForNow("tile {} has lost both its copies, and must be traced again", tile);
-    pb::ReadTiles& read =
-        *requests[holders[gathering->round % holders.size()]].mutable_read_tiles();
+    pb::ReadTiles& read = requests[holders[gathering->round % holders.size()]];
     read.set_job(job.id());
     read.add_tiles(tile);
     read.add_samples(recorded[tile]);
@@ -214,21 +214,20 @@ void FrontDesk::gather(const std::shared_ptr<Gathering>& gathering) {
   for (auto& [worker, request] : requests) ask_for_tiles(worker, std::move(request), gathering);
 }
 
-void FrontDesk::ask_for_tiles(WorkerNumber worker, pb::Request request,
+void FrontDesk::ask_for_tiles(WorkerNumber worker, pb::ReadTiles request,
                               const std::shared_ptr<Gathering>& gathering) {
   const auto next_round =
       lifetime_.guard(gathering->reply.catching([this, gathering] { gather(gathering); }));
-  context_.endpoint.call(roster_[worker].record.address(), std::move(request), kTileTimeout,
-                         lifetime_.guard([this, gathering, next_round](pb::Response response) {
-                           for (std::string& state : *response.mutable_states()) {
-                             const std::optional<TileStateName> name =
-                                 check_tile_state(bytes_of(state));
-                             if (name && gathering->tiles.erase(name->tile) > 0)
-                               gathering->response.add_states(std::move(state));
-                           }
-                           if (--gathering->calls == 0)
-                             context_.runtime.after(100ms * (gathering->round - 1), next_round);
-                         }));
+  tiles_.read(roster_[worker].record.address(), std::move(request),
+              lifetime_.guard([this, gathering, next_round](pb::Response response) {
+                for (std::string& state : *response.mutable_states()) {
+                  const std::optional<TileStateName> name = check_tile_state(bytes_of(state));
+                  if (name && gathering->tiles.erase(name->tile) > 0)
+                    gathering->response.add_states(std::move(state));
+                }
+                if (--gathering->calls == 0)
+                  context_.runtime.after(100ms * (gathering->round - 1), next_round);
+              }));
 }
 
 }  // namespace ferry

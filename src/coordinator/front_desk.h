@@ -2,6 +2,7 @@
 
 #include "coordinator/harbor_builder.h"
 #include "coordinator/job_board.h"
+#include "coordinator/tile_reader.h"
 
 namespace ferry {
 
@@ -24,7 +25,7 @@ class FrontDesk {
   void show_job(uint32_t number, const Reply& reply);
   void show_farm(const Reply& reply);
   void gather(const std::shared_ptr<Gathering>& gathering);
-  void ask_for_tiles(WorkerNumber worker, pb::Request request,
+  void ask_for_tiles(WorkerNumber worker, pb::ReadTiles request,
                      const std::shared_ptr<Gathering>& gathering);
 
   LeaderContext& context_;
@@ -33,6 +34,7 @@ class FrontDesk {
   SceneLibrary& library_;
   HarborBuilder& builder_;
   JobBoard& board_;
+  TileReader tiles_;
   Lifetime lifetime_;
 };
 
