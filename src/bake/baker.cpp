@@ -7,30 +7,35 @@
 namespace ferry {
 namespace {
 
-// Code, libraries and the stacks of threads. The program holds 15 MB before it does anything.
-constexpr uint64_t kProgramMemory = 20 * kMegabyte;
+// Code that had not yet run when the bake began, the threads' stacks, and the lists of batches.
+constexpr uint64_t kUncountedMemory = 3 * kMegabyte;
 constexpr uint64_t kLeastMemory = 36 * kMegabyte;
 // What stays resident to the end for each material, region, and image or prototype.
 constexpr uint64_t kRecordMemory = 600;
 
+uint64_t unclaimed_memory(const BakeOptions& options) {
+  return options.memory - min(options.memory, options.already_held + kUncountedMemory);
+}
+
 // An eighth is left for what the allocator wastes.
-uint64_t working_memory(uint64_t limit) {
-  if (limit < kLeastMemory) {
-    throw BadInput("--memory is {}, and baking needs at least {}", format_size(limit),
+uint64_t working_memory(const BakeOptions& options) {
+  if (options.memory < kLeastMemory) {
+    throw BadInput("--memory is {}, and baking needs at least {}", format_size(options.memory),
                    format_size(kLeastMemory));
   }
-  return limit - limit / 8 - kProgramMemory;
+  const uint64_t unclaimed = unclaimed_memory(options);
+  return unclaimed - min(unclaimed, options.memory / 8);
 }
 
 // The index is built in memory, once the baker has given up its own.
-void require_room_for_index(uint64_t regions, const ScenePart& whole, uint64_t limit) {
+void require_room_for_index(uint64_t regions, const ScenePart& whole, const BakeOptions& options) {
   constexpr uint64_t kPerRegion = 3200;
   constexpr uint64_t kPerCutInstance = 600;
   constexpr uint64_t kPerUseOfAsset = 20;
   uint64_t bytes = regions * kPerRegion + whole.cut_instances.size() * kPerCutInstance +
                    whole.lights.size() * 2 * sizeof(EmissiveTriangle);
   for (const RegionSummary& region : whole.regions) bytes += region.assets.size() * kPerUseOfAsset;
-  MemoryBudget(limit, limit - kProgramMemory)
+  MemoryBudget(options.memory, unclaimed_memory(options))
       .set_aside(bytes,
                  fmt::format("the index of about {} regions (see --region-size) and {} lights",
                              regions, whole.lights.size()));
@@ -38,12 +43,18 @@ void require_room_for_index(uint64_t regions, const ScenePart& whole, uint64_t l
 
 }  // namespace
 
+int affordable_threads(const BakeOptions& options) {
+  constexpr uint64_t kPerThread = 2 * kMegabyte;
+  return static_cast<int>(clamp<uint64_t>(working_memory(options) / kPerThread, 1,
+                                          tbb::this_task_arena::max_concurrency()));
+}
+
 struct Baker::State {
   BakeOptions options;
   BlobSink& blobs;
   std::filesystem::path folder;
 
-  MemoryBudget budget{options.memory, working_memory(options.memory)};
+  MemoryBudget budget{options.memory, working_memory(options)};
   Scratch scratch{folder};
   MaterialTable materials;
   ImageBaker images;
@@ -97,7 +108,7 @@ std::string Baker::add_shot_image(const TexelImage& image) {
 }
 
 // The rest is for the piles' buffers, and for the tables of materials and prototypes.
-uint64_t Baker::importer_memory() const { return working_memory(state_->options.memory) * 2 / 3; }
+uint64_t Baker::importer_memory() const { return working_memory(state_->options) * 2 / 3; }
 
 std::filesystem::path Baker::scratch() const { return state_->folder; }
 
@@ -150,11 +161,12 @@ SceneDescription Baker::finish() {
 
   release_free_memory();
   const uint64_t regions = bytes / region_size * 3 / 2;  // They come out about two thirds full.
-  require_room_for_index(regions, whole, state.options.memory);
+  require_room_for_index(regions, whole, state.options);
   budget.set_aside(regions * kRecordMemory, fmt::format("listing about {} regions", regions));
   whole.regions = bake_spilled(std::move(cells), context, state.scratch, budget);
-  require_room_for_index(whole.regions.size(), whole, state.options.memory);
+  require_room_for_index(whole.regions.size(), whole, state.options);
   state.scratch.close();
+  release_free_memory();
   return scene;
 }
 

@@ -43,6 +43,8 @@ void limit_allocator_slack(uint64_t limit) {
   const auto threshold = static_cast<int>(clamp(per_thread, 128 * kKilobyte, 16 * kMegabyte));
   mallopt(M_MMAP_THRESHOLD, threshold);
   mallopt(M_TRIM_THRESHOLD, 2 * threshold);
+  // What is free in one heap is of no use to the threads of another, nor to the next phase.
+  mallopt(M_ARENA_MAX, static_cast<int>(clamp<uint64_t>(limit / (16 * kMegabyte), 1, 1024)));
 }
 
 void release_free_memory() { malloc_trim(0); }

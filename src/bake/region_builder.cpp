@@ -212,6 +212,8 @@ RegionSummary RegionBuilder::store() && {
                         .boxes = std::move(triangles.cover),
                         .assets = assets()};
   summary.boxes.insert(summary.boxes.end(), instances.cover.begin(), instances.cover.end());
+  // It is kept to the end of the bake, and a cover has room for all that it was merged from.
+  summary.boxes.shrink_to_fit();
   return summary;
 }
 

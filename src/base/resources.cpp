@@ -26,6 +26,15 @@ uint64_t tightest_limit(const fs::path& mount, fs::path group, const char* file)
   }
 }
 
+uint64_t bytes_in_status(std::string_view label) {
+  std::ifstream status("/proc/self/status");
+  for (std::string word; status >> word;) {
+    uint64_t kilobytes = 0;
+    if (word == label && status >> kilobytes) return kilobytes * kKilobyte;
+  }
+  return 0;
+}
+
 }  // namespace
 
 std::optional<MemoryCgroup> MemoryCgroup::of_this_process() {
@@ -60,14 +69,9 @@ void raise_open_file_limit() {
 
 double cpu_seconds_used() { return static_cast<double>(std::clock()) / CLOCKS_PER_SEC; }
 
+uint64_t resident_bytes() { return bytes_in_status("VmRSS:"); }
+
 // Not getrusage, whose peak is inherited from the process that started this one.
-uint64_t peak_resident_bytes() {
-  std::ifstream status("/proc/self/status");
-  for (std::string word; status >> word;) {
-    uint64_t kilobytes = 0;
-    if (word == "VmHWM:" && status >> kilobytes) return kilobytes * kKilobyte;
-  }
-  return 0;
-}
+uint64_t peak_resident_bytes() { return bytes_in_status("VmHWM:"); }
 
 }  // namespace ferry

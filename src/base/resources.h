@@ -26,6 +26,8 @@ void raise_open_file_limit();
 
 // On all threads, in user and kernel mode.
 double cpu_seconds_used();
+// Both count the pages of code and libraries that are in use.
+uint64_t resident_bytes();
 uint64_t peak_resident_bytes();
 
 }  // namespace ferry

@@ -49,6 +49,8 @@ class Builder {
  public:
   Builder(std::span<const Box> boxes, uint32_t leaf_items) : leaf_items_(leaf_items) {
     items_.reserve(boxes.size());
+    tree_.order.reserve(boxes.size());
+    tree_.nodes.reserve(2 * divide_up<size_t>(boxes.size(), leaf_items));
     for (const Box& box : boxes) {
       tree_.order.push_back(static_cast<uint32_t>(items_.size()));
       items_.push_back({_mm_setr_ps(box.lower.x, box.lower.y, box.lower.z, 0),

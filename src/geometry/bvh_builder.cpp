@@ -16,9 +16,7 @@ constexpr int kWidth = BvhNode::kWidth;
 class Collapse {
  public:
   explicit Collapse(const BinaryTree& tree) : tree_(tree), plans_(tree.nodes.size() / 2 + 1) {
-    for (size_t index = tree.nodes.size(); index-- > 0;) {
-      if (!tree.nodes[index].is_leaf()) plan(index);
-    }
+    plan(0);
   }
 
   // The binary nodes that are the children of a wide node.
@@ -28,7 +26,7 @@ class Collapse {
     while (!pending.empty()) {
       const auto [node, lanes] = pending.back();
       pending.pop_back();
-      const int on_left = plans_[plan_of(node)].left_lanes[lanes];
+      const int on_left = plans_[plan_of(node)][lanes];
       if (on_left == 0) {
         children.push_back(node);
       } else {
@@ -40,33 +38,37 @@ class Collapse {
   }
 
  private:
-  // Indexed by how many lanes of its parent a subtree may fill.
-  struct Plan {
-    std::array<float, kWidth + 1> cost{};
-    std::array<uint8_t, kWidth + 1> left_lanes{};  // Zero: it stays whole, in one lane.
-  };
+  // Both are indexed by how many lanes of its parent a subtree may fill.
+  using Costs = std::array<float, kWidth + 1>;
+  // How many of them go to its left child. Zero: it stays whole, in one lane.
+  using Plan = std::array<uint8_t, kWidth + 1>;
 
   // Leaves share the first plan, which stays empty. Left children are the odd nodes.
   size_t plan_of(size_t index) const { return (tree_.nodes[index].left + 1) / 2; }
 
-  void plan(size_t index) {
-    const Plan& left = plans_[plan_of(tree_.nodes[index].left)];
-    const Plan& right = plans_[plan_of(tree_.nodes[index].left + 1)];
-    Plan& own = plans_[plan_of(index)];
+  // Only the parent needs the costs, so they are not kept. The depth is under kMaxBvhDepth.
+  Costs plan(size_t index) {
+    const BinaryTree::Node& node = tree_.nodes[index];
+    Costs costs{};
+    if (node.is_leaf()) return costs;
+    const Costs left = plan(node.left);
+    const Costs right = plan(node.left + 1);
+    Plan& left_lanes = plans_[plan_of(index)];
     for (int lanes = 2; lanes <= kWidth; ++lanes) {
       for (int on_left = 1; on_left < lanes; ++on_left) {
-        const float cost = left.cost[on_left] + right.cost[lanes - on_left];
-        if (on_left > 1 && cost >= own.cost[lanes]) continue;
-        own.cost[lanes] = cost;
-        own.left_lanes[lanes] = static_cast<uint8_t>(on_left);
+        const float cost = left[on_left] + right[lanes - on_left];
+        if (on_left > 1 && cost >= costs[lanes]) continue;
+        costs[lanes] = cost;
+        left_lanes[lanes] = static_cast<uint8_t>(on_left);
       }
     }
-    own.cost[1] = own.cost[kWidth] + tree_.nodes[index].box.half_area();
+    costs[1] = costs[kWidth] + node.box.half_area();
     for (int lanes = 2; lanes < kWidth; ++lanes) {
-      if (own.cost[lanes] <= own.cost[1]) continue;
-      own.cost[lanes] = own.cost[1];
-      own.left_lanes[lanes] = 0;
+      if (costs[lanes] <= costs[1]) continue;
+      costs[lanes] = costs[1];
+      left_lanes[lanes] = 0;
     }
+    return costs;
   }
 
   const BinaryTree& tree_;

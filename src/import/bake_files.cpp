@@ -1,8 +1,11 @@
 #include "import/bake_files.h"
 
+#include <tbb/task_arena.h>
+
 #include <algorithm>
 
 #include "base/error.h"
+#include "base/resources.h"
 #include "import/default_shot.h"
 #include "import/gltf/gltf_importer.h"
 #include "import/pbrt/pbrt_importer.h"
@@ -84,18 +87,8 @@ std::vector<ImportedShot> import_all(std::span<const fs::path> files, SceneSink&
   return shots;
 }
 
-}  // namespace
-
-bool is_source_file(const fs::path& path) { return find_format(path) != nullptr; }
-
-BlobId bake_files(std::span<const fs::path> files, const fs::path& folder,
-                  const BakeOptions& options, Warnings& warnings) {
-  FERRY_ASSERT(!files.empty());
-  for (const fs::path& file : files) {
-    if (!is_source_file(file)) {
-      throw BadInput("{}: Ferry can bake only .pbrt, .gltf and .glb files", file.string());
-    }
-  }
+BlobId bake_sources(std::span<const fs::path> files, const fs::path& folder,
+                    const BakeOptions& options, Warnings& warnings) {
   const std::vector<std::string> names = shot_names(files);
 
   SceneFolderWriter writer(folder);
@@ -108,6 +101,24 @@ BlobId bake_files(std::span<const fs::path> files, const fs::path& folder,
     scene.shots.push_back({names[i], shot_to_json(shot)});
   }
   return writer.commit(scene_name(files[0]), std::move(scene));
+}
+
+}  // namespace
+
+bool is_source_file(const fs::path& path) { return find_format(path) != nullptr; }
+
+BlobId bake_files(std::span<const fs::path> files, const fs::path& folder, BakeOptions options,
+                  Warnings& warnings) {
+  FERRY_ASSERT(!files.empty());
+  for (const fs::path& file : files) {
+    if (!is_source_file(file)) {
+      throw BadInput("{}: Ferry can bake only .pbrt, .gltf and .glb files", file.string());
+    }
+  }
+  options.already_held = resident_bytes();
+  return tbb::task_arena(affordable_threads(options)).execute([&] {
+    return bake_sources(files, folder, options, warnings);
+  });
 }
 
 }  // namespace ferry

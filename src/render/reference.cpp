@@ -13,6 +13,8 @@ namespace ferry {
 namespace {
 
 constexpr uint64_t kPathsPerTile = 16384;
+// Code that has not run yet, and the threads' stacks, tiles and heaps.
+constexpr uint64_t kUncountedMemory = 12 * kMegabyte;
 
 struct Budgets {
   uint64_t regions;
@@ -20,10 +22,9 @@ struct Budgets {
 };
 
 // However little is left, the render goes on: a cache that is too small only costs time.
-Budgets share_memory(const Frame& frame, const Image& image, uint64_t memory) {
-  const SceneIndex& scene = *frame.scene;
-  const uint64_t fixed = 24 * kMegabyte + scene.blob().size() + frame.lights.resident_bytes() +
-                         image.window.area() * image.channels.size() * sizeof(float);
+Budgets share_memory(const SceneIndex& scene, uint64_t memory) {
+  // The program, the frame and the image are resident by now.
+  const uint64_t fixed = resident_bytes() + kUncountedMemory;
   // A fifth is slack, for regions that threads still hold and for the allocator.
   const uint64_t caches = max(memory - min(memory, fixed), memory / 8) / 5 * 4;
   // Small pages take whole slots.
@@ -56,7 +57,7 @@ ReferenceResult render_reference(const Frame& frame, const BlobSource& blobs,
                                  const ReferenceOptions& options) {
   const Shot& shot = frame.shot;
   ReferenceResult result{blank_image(shot, frame.scene->id())};
-  const Budgets budgets = share_memory(frame, result.image, options.memory);
+  const Budgets budgets = share_memory(*frame.scene, options.memory);
   RegionCache regions(*frame.scene, blobs, budgets.regions);
   PageCache pages(budgets.pages);
   if (options.preload && budgets.regions == frame.scene->geometry_bytes()) {
