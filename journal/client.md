@@ -34,6 +34,14 @@ the job being recorded as done to the EXR being synced was 0.12 and 0.13 s. Fetc
 after the end (`ferry wait` on the finished job) took 0.22 to 0.26 s. That is a smaller gain than
 was expected, because loopback is fast; it has not been measured over a real network.
 
+## A crowd of readers on a busy machine
+
+The leader sent every read of tiles to its keeper at once, with 3 s to answer. With 60 readers on an
+overloaded machine the keeper's queue grew longer than that, so every answer came too late and was
+asked for again: four runs of four ended in 503. A longer timeout would slow the turn to a second
+keeper. Reads now wait at the leader, and a keeper is asked for three requests' worth at a time. Side
+by side at a load of 115, the old code failed, and the new answered all 240 reads, in 7.3 s at worst.
+
 ## A submit does not push for form's sake
 
 At first, submitting a folder always sent a push request, as that is cheap when the scene is held.

@@ -49,6 +49,30 @@ ten times 128 MB peaked at 151 MB there. The builder now keeps no plan for a lea
 counts the index against `--memory`: by an estimate before it builds regions, and again after. If
 there is no room, the error gives the figures.
 
+## No slack at 40 MB
+
+The test that bakes 18 M triangles in 40 MB failed now and then. Polling `VmHWM` showed that every
+run went over: `getrusage` reported up to 3 MB less. Code and libraries were 14.5 MB, as allowed for.
+The rest had three causes.
+
+- A region's 16 boxes stayed in the vector that they were merged in, with room for 64 or more. The
+  heap crept up by several times the 600 bytes a region that were counted.
+- The map's BVH came on top of that, and kept 48 bytes of costs for each node. Only the parent needs
+  them, so it now keeps 9 bytes of choices. The binary tree's nodes are reserved at once.
+- With 32 threads, each took turns and kept a heap. A bake now has a thread for each 2 MB of working
+  memory and a heap for each 16 MB of `--memory`. The threads' cap alone peaked at 34.2 MB in one
+  run; with two heaps it was 31.0, and with one 31.2, for the same CPU time.
+
+The budget also starts from what the process has resident, and not from a constant, so a larger
+program leaves less to work in. `ferry render` does the same: its test at 48 MB went from 42.2 to
+37.2 MB. Polled peaks, on a machine with a load of 40 to 140; the scene's id is unchanged:
+
+| Threads | Before (2 runs), MB | CPU s | After (6 runs), MB | CPU s |
+|---|---|---|---|---|
+| 2 | 40.4 to 40.7 | 24 to 26 | 31.0 to 32.8 | 23 to 27 |
+| 4 | 40.9 to 41.9 | 25 to 26 | 31.0 to 32.4 | 24 to 26 |
+| 32 | 46.7 to 46.9 | 32 to 35 | 30.9 to 32.6 | 26 to 27 |
+
 ## Lights
 
 The table keeps the brightest 131,072 in bounded memory. Instances could offer far more than there
