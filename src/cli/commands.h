@@ -20,6 +20,7 @@ void add_submit_command(CLI::App& program);
 void add_wait_command(CLI::App& program);
 void add_preview_command(CLI::App& program);
 void add_status_command(CLI::App& program);
+void add_explain_command(CLI::App& program);
 void add_cancel_command(CLI::App& program);
 void add_doctor_command(CLI::App& program);
 

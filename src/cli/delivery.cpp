@@ -108,7 +108,7 @@ void Delivery::await(FarmClient& farm, const FarmOption& option, uint32_t number
 
   if (!stats_.empty()) {
     nlohmann::ordered_json stats = {{"job", number}, {"wall_s", wall_seconds}};
-    stats.update(job_figures(with_latest_counters(farm, job)));
+    stats.update(job_figures(with_latest_counters(farm, job), wall_seconds));
     write_file_atomically(stats_, bytes_of(stats.dump(2) + "\n"));
   }
   const std::string speed =

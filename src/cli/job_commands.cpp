@@ -3,6 +3,7 @@
 #include "base/file.h"
 #include "cli/commands.h"
 #include "cli/delivery.h"
+#include "cli/explanation_report.h"
 #include "cli/job_json.h"
 #include "client/jobs.h"
 #include "protocol/farm_report.h"
@@ -45,6 +46,18 @@ void show_farm(const FarmOption& option, bool json) {
   FarmClient farm = option.connect();
   const pb::FarmInfo info = look_up_farm(farm);
   json ? print_json(info) : fmt::print("{}", report_farm(info));
+}
+
+void explain(const JobOptions& options, bool json) {
+  pb::ApiRequest request;
+  request.mutable_explain()->set_job(options.job);
+  const pb::ApiResponse response = options.farm.connect().call(request);
+  if (!json) return fmt::print("{}", report_explanation(response.job(), response.explanation()));
+  nlohmann::ordered_json all = {{"job", options.job},
+                                {"state", state_name(response.job().state())},
+                                {"findings", findings(response.explanation())}};
+  all.update(plain_json(response.explanation()));
+  fmt::print("{}\n", all.dump(2));
 }
 
 void cancel(const JobOptions& options) {
@@ -99,6 +112,17 @@ void add_status_command(CLI::App& program) {
   command.callback([options, job, json] {
     job->empty() ? show_farm(options->farm, !json->empty()) : show_job(*options, !json->empty());
   });
+}
+
+void add_explain_command(CLI::App& program) {
+  const auto options = std::make_shared<JobOptions>();
+  CLI::App& command = *program.add_subcommand("explain", "Show where a job's time went");
+  add_job_argument(command, options->job)->required();
+  const CLI::Option* json =
+      command.add_flag("--json")->description("Print JSON, with every worker");
+  options->farm.add_to(command);
+  command.footer("For a job that is running, the figures are about a second old.");
+  command.callback([options, json] { explain(*options, !json->empty()); });
 }
 
 void add_cancel_command(CLI::App& program) {

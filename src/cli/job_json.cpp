@@ -41,11 +41,14 @@ Json plain_json(const google::protobuf::Message& message) {
   return json;
 }
 
-Json job_figures(const pb::JobInfo& job) {
+Json job_figures(const pb::JobInfo& job, double wall_seconds) {
   const auto since_submit = [&](double at) { return std::max(0.0, at - job.submitted_at()); };
   const pb::JobCounters& counters = job.counters();
   Json figures = {{"first_preview_s", since_submit(job.previewed_at())},
+                  {"nearly_done_s", since_submit(job.nearly_done_at())},
                   {"done_s", since_submit(job.ended_at())},
+                  // With all that the client waited for besides, such as fetching the image.
+                  {"last_5_percent_share", 1 - since_submit(job.nearly_done_at()) / wall_seconds},
                   {"cpu_s", static_cast<double>(counters.cpu_microseconds()) * 1e-6},
                   {"paths", job.paths()},
                   {"busiest_over_mean", job.busiest_over_mean()},

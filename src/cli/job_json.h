@@ -12,6 +12,6 @@ namespace ferry {
 nlohmann::ordered_json plain_json(const google::protobuf::Message& message);
 
 // For --stats: all but the wall time, which only the client knows.
-nlohmann::ordered_json job_figures(const pb::JobInfo& job);
+nlohmann::ordered_json job_figures(const pb::JobInfo& job, double wall_seconds);
 
 }  // namespace ferry

@@ -55,6 +55,7 @@ void add_commands(CLI::App& program) {
   add_wait_command(program);
   add_preview_command(program);
   add_status_command(program);
+  add_explain_command(program);
   add_cancel_command(program);
   add_doctor_command(program);
 }

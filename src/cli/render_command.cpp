@@ -72,6 +72,7 @@ void write_stats(const ReferenceResult& result, double wall_seconds, const std::
       {"cpu_s", cpu_seconds_used()},
       {"tracing_s", result.tracing_seconds},
       {"tracing_cpu_s", result.tracing_cpu_seconds},
+      {"loading_cpu_s", result.loading_cpu_seconds},
       {"texture_bytes", result.counts.texture_bytes},
       {"peak_bytes", peak_resident_bytes()},
       {"region_visits", describe_visits(result.counts.region_visits)}};

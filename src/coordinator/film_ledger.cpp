@@ -128,11 +128,11 @@ bool FilmLedger::has_every_final_state() const {
   });
 }
 
-double FilmLedger::progress() const {
+double FilmLedger::share_done(const std::vector<uint32_t>& counts) const {
   uint64_t done = 0;
   uint64_t all = 0;
   for (uint32_t tile = 0; tile < tiles_.size(); ++tile) {
-    done += grid_.rect(tile).area() * recorded_[tile];
+    done += grid_.rect(tile).area() * counts[tile];
     all += grid_.rect(tile).area() * samples_;
   }
   return static_cast<double>(done) / static_cast<double>(all);

@@ -30,7 +30,8 @@ class FilmLedger {
   std::vector<uint32_t> lost_tiles() const;
   bool has_every_final_state() const;
   bool is_started() const { return !reports_.empty(); }
-  double progress() const;
+  double progress() const { return share_done(recorded_); }
+  double share_done(const std::vector<uint32_t>& counts) const;
 
   // Takes the picture from which `plan_for` answers.
   void publish();

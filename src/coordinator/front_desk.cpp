@@ -100,6 +100,13 @@ void FrontDesk::dispatch(const pb::ApiRequest& request, const Reply& reply) {
           Gathering{tiles.job(), {tiles.tiles().begin(), tiles.tiles().end()}, reply});
       return once_confirmed([this, gathering] { gather(gathering); });
     }
+    case pb::ApiRequest::kExplain:
+      return once_confirmed([this, number = request.explain().job(), reply] {
+        pb::ApiResponse response;
+        *response.mutable_job() = board_.find(number).info(false);
+        *response.mutable_explanation() = board_.find(number).explain();
+        reply.send(std::move(response));
+      });
     case pb::ApiRequest::kFarm: return once_confirmed([this, reply] { show_farm(reply); });
     default: throw BadInput("the request is empty");
   }

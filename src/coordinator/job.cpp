@@ -8,6 +8,7 @@ namespace {
 constexpr Duration kRecordPeriod = 500ms;
 constexpr Duration kPublishPeriod = 100ms;
 constexpr Duration kBlobPatience = 2s;
+constexpr double kNearlyDone = 0.95;
 
 }  // namespace
 
@@ -31,8 +32,7 @@ Job::Job(LeaderContext& context, const Roster& roster, const BlobDirectory& dire
 void Job::hear(WorkerNumber worker, const pb::JobReport& report) {
   film_.hear(worker, report);
   unpublished_ = unrecorded_ = true;
-  if (report.counters().cpu_microseconds() > 0)
-    counters_[{worker, roster_[worker].record.session()}] = report.counters();
+  accounts_.hear(worker, report);
   if (report.waiting_for().empty()) {
     stuck_.erase(worker);
   } else {
@@ -83,6 +83,8 @@ void Job::record_counts() {
   std::vector<uint32_t> counts = film_.recordable();
   unrecorded_ = counts != film_.recorded();
   if (!unrecorded_) return;
+  if (intended_.nearly_done_at() == 0 && film_.share_done(counts) >= kNearlyDone)
+    intended_.set_nearly_done_at(context_.runtime.unix_seconds());
   const uint32_t least = std::ranges::min(counts);
   const bool previewed = least > 0 && intended_.previewed_at() == 0;
   const bool done = least == shot_.samples;
@@ -163,6 +165,8 @@ std::string Job::obstacle() const {
 
 void Job::set_tracing(bool tracing, std::string waiting_for) {
   waiting_for_ = std::move(waiting_for);
+  if (tracing && intended_.started_at() == 0)
+    intended_.set_started_at(context_.runtime.unix_seconds());
   if (std::exchange(tracing_, tracing) != tracing) revision_ = context_.stamp_urgent();
 }
 
@@ -194,6 +198,7 @@ pb::JobInfo Job::info(bool in_detail) const {
   info.set_paths(shot_.window().area() * shot_.samples);
   info.set_submitted_at(record_.submitted_at());
   info.set_previewed_at(record_.previewed_at());
+  info.set_nearly_done_at(record_.nearly_done_at());
   info.set_ended_at(record_.ended_at());
   if (!in_detail) return info;
 
@@ -206,7 +211,7 @@ pb::JobInfo Job::info(bool in_detail) const {
   }
   if (needs_tracing() && scene_.is_missing_blobs())
     info.mutable_lost_regions()->Add(scene_.lost_regions().begin(), scene_.lost_regions().end());
-  add_counters(info);
+  accounts_.add_counters(info);
   return info;
 }
 
@@ -217,26 +222,8 @@ std::string Job::describe_missing_blob() const {
       missing_blob_->hex());
 }
 
-void Job::add_counters(pb::JobInfo& info) const {
-  pb::JobCounters& total = *info.mutable_counters();
-  const google::protobuf::Reflection& fields = *pb::JobCounters::GetReflection();
-  std::map<WorkerNumber, uint64_t> cpu;
-  uint64_t peak = 0;
-  for (const auto& [life, counters] : counters_) {
-    for (int i = 0; i < pb::JobCounters::descriptor()->field_count(); ++i) {
-      const auto* field = pb::JobCounters::descriptor()->field(i);
-      fields.SetUInt64(&total, field,
-                       fields.GetUInt64(total, field) + fields.GetUInt64(counters, field));
-    }
-    cpu[life.first] += counters.cpu_microseconds();
-    peak = max(peak, counters.peak_bytes());
-  }
-  total.set_peak_bytes(peak);
-  for (const auto& entry : cpu) {
-    const double share = static_cast<double>(entry.second * cpu.size()) /
-                         static_cast<double>(total.cpu_microseconds());
-    info.set_busiest_over_mean(max(info.busiest_over_mean(), share));
-  }
+pb::Explanation Job::explain() const {
+  return accounts_.explain(intended_, shot_.window().area() * shot_.samples, scene_);
 }
 
 pb::JobPlan Job::plan_for(WorkerNumber worker) const {

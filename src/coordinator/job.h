@@ -2,7 +2,7 @@
 
 #include "coordinator/blob_directory.h"
 #include "coordinator/film_ledger.h"
-#include "coordinator/held_scene.h"
+#include "coordinator/job_accounts.h"
 
 namespace ferry {
 
@@ -43,6 +43,7 @@ class Job {
   // When this leader first knew that it had.
   Instant ended_since() const { return ended_since_; }
   pb::JobInfo info(bool in_detail) const;
+  pb::Explanation explain() const;
 
   uint64_t revision() const { return revision_; }
   pb::JobPlan plan_for(WorkerNumber worker) const;
@@ -54,7 +55,6 @@ class Job {
   bool is_paused() const;
   void notice_missing_blobs();
   std::string describe_missing_blob() const;
-  void add_counters(pb::JobInfo& info) const;
 
   LeaderContext& context_;
   const Roster& roster_;
@@ -70,7 +70,7 @@ class Job {
   bool tracing_ = false;
   bool lacks_final_states_ = false;
   std::string waiting_for_;
-  std::map<std::pair<WorkerNumber, uint32_t>, pb::JobCounters> counters_;  // By worker and session.
+  JobAccounts accounts_{roster_};
 
   // Workers that cannot find one of the job's own blobs, and since when.
   std::map<WorkerNumber, std::pair<BlobId, Instant>> stuck_;

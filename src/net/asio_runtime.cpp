@@ -48,6 +48,8 @@ AsioRuntime::AsioRuntime(const std::string& name, uint32_t compute_threads)
 AsioRuntime::~AsioRuntime() { join_pools(); }
 
 void AsioRuntime::run() {
+  sample_this_thread();
+  const Doing doing(Activity::kNetwork);
   const auto even_when_idle = asio::make_work_guard(parts_->loop);
   parts_->loop.run();
   parts_->loop.restart();
@@ -76,7 +78,9 @@ double AsioRuntime::unix_seconds() const {
 
 uint64_t AsioRuntime::random() { return parts_->chance(); }
 
-Runtime::Usage AsioRuntime::usage() const { return {cpu_seconds_used(), peak_resident_bytes()}; }
+Runtime::Usage AsioRuntime::usage() const {
+  return {cpu_seconds_used(), peak_resident_bytes(), sampled_seconds()};
+}
 
 void AsioRuntime::after(Duration delay, Task task) {
   if (delay <= Duration{}) return post(std::move(task));
@@ -102,6 +106,7 @@ void AsioRuntime::run_due_tasks() {
 void AsioRuntime::run_in(Pool pool, Task work, Task done) {
   asio::post(pool == Pool::kCompute ? parts_->compute : parts_->disk,
              [&loop = parts_->loop, work = std::move(work), done = std::move(done)]() mutable {
+               sample_this_thread();
                work();
                asio::post(loop, [work = std::move(work), done = std::move(done)]() mutable {
                  work = nullptr;

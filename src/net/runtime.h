@@ -5,6 +5,7 @@
 #include <memory>
 #include <optional>
 
+#include "base/activity.h"
 #include "base/error.h"
 
 namespace ferry {
@@ -37,6 +38,7 @@ class Runtime {
   struct Usage {
     double cpu_seconds = 0;
     uint64_t peak_bytes = 0;  // The most that the process has had resident.
+    ActivitySeconds activities{};
   };
 
   virtual ~Runtime() = default;

@@ -1,5 +1,6 @@
 #include "protocol/endpoint.h"
 
+#include "base/activity.h"
 #include "base/hash.h"
 #include "store/byte_stream.h"
 
@@ -51,6 +52,7 @@ void Endpoint::call(const Address& to, pb::Request request, Duration timeout, Re
 }
 
 void Endpoint::send_rays(const Address& to, Bytes batch) {
+  const Doing doing(Activity::kNetwork);
   send(to, Kind::kRays, std::move(batch));
 }
 

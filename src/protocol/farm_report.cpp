@@ -6,27 +6,12 @@
 #include <algorithm>
 
 #include "base/units.h"
+#include "protocol/text_table.h"
 
 namespace ferry {
 namespace {
 
-using Table = std::vector<std::vector<std::string>>;
-
 constexpr size_t kMaxListedNumbers = 16;
-
-std::string align(const Table& table) {
-  std::vector<size_t> widths(table.front().size());
-  for (const auto& row : table) {
-    for (size_t i = 0; i < row.size(); ++i) widths[i] = std::max(widths[i], row[i].size());
-  }
-  std::string text;
-  for (const auto& row : table) {
-    for (size_t i = 0; i < row.size(); ++i) text += fmt::format("{:<{}}  ", row[i], widths[i]);
-    text.erase(text.find_last_not_of(' ') + 1);
-    text += '\n';
-  }
-  return text;
-}
 
 std::string count(uint64_t number) { return format_count(static_cast<double>(number)); }
 std::string percent(double fraction) {

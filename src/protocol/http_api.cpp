@@ -31,6 +31,7 @@ constexpr Route kRoutes[] = {
     {"GET", "/v1/jobs/{job}", Request::kJob, Response::kJobFieldNumber, 0},
     {"POST", "/v1/jobs/{job}/cancel", Request::kCancel, Response::kJobFieldNumber, kSmallBody},
     {"GET", "/v1/jobs/{job}/tiles", Request::kTiles, 0, 0},
+    {"GET", "/v1/jobs/{job}/explanation", Request::kExplain, 0, 0},
 };
 
 constexpr int kHttpOk = 200;

@@ -2,6 +2,8 @@
 
 #include <utility>
 
+#include "base/activity.h"
+
 namespace ferry {
 namespace {
 
@@ -44,6 +46,7 @@ Bytes RunWriter::take() {
 }
 
 void TravellingRay::write(Bytes& out, const PathRay& path, const Hit& hit, Site cursor) {
+  const Doing doing(Activity::kForwarding);
   const bool has_hit = hit.site != kNoSite;
   put(out, has_hit ? Tag::kPathWithHit : Tag::kPath);
   put(out, cursor);
@@ -52,12 +55,14 @@ void TravellingRay::write(Bytes& out, const PathRay& path, const Hit& hit, Site 
 }
 
 void TravellingRay::write(Bytes& out, const ShadowRay& shadow, Site cursor) {
+  const Doing doing(Activity::kForwarding);
   put(out, Tag::kShadow);
   put(out, cursor);
   put(out, shadow);
 }
 
 TravellingRay TravellingRay::read(ByteReader& reader) {
+  const Doing doing(Activity::kForwarding);
   TravellingRay ray;
   const Tag tag = reader.get<Tag>();
   if (tag > Tag::kShadow) throw BadInput("a ray is of no known kind");
@@ -100,17 +105,20 @@ uint16_t ResultMerger::touch(Pixel pixel, uint8_t channels) {
 }
 
 void ResultMerger::add_light(Pixel pixel, Rgb light) {
+  const Doing doing(Activity::kFilm);
   if (light == Rgb{}) return;
   const size_t place = touch(pixel, FilmLayout::kLightChannels);
   FilmLayout::add_light(light, &sums_[place * layout_.channel_count()]);
 }
 
 void ResultMerger::add_first_hit(Pixel pixel, const FirstHit& hit) {
+  const Doing doing(Activity::kFilm);
   const size_t place = touch(pixel, static_cast<uint8_t>(layout_.channel_count()));
   layout_.add_first_hit(hit, &sums_[place * layout_.channel_count()]);
 }
 
 Bytes ResultMerger::take() {
+  const Doing doing(Activity::kFilm);
   Bytes records;
   if (credit_ == 0 && touched_.empty()) return records;
   put(records, std::exchange(credit_, 0));
@@ -126,6 +134,7 @@ Bytes ResultMerger::take() {
 }
 
 uint64_t add_results(ByteView records, TileSums& sums) {
+  const Doing doing(Activity::kFilm);
   const PixelRect& rect = sums.rect();
   uint64_t credit = 0;
   for (ByteReader reader(records); !reader.empty();) {

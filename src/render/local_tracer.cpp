@@ -1,5 +1,7 @@
 #include "render/local_tracer.h"
 
+#include "base/activity.h"
+
 namespace ferry {
 
 void TraceCounts::add(const TraceCounts& other) {
@@ -69,6 +71,7 @@ bool LocalTracer::read(uint32_t asset, const TexelQuad& quad, Texels& texels) {
   const BlobId& texture = frame_.scene->assets()[asset].asset.blob;
   if (pages_.read(texture, quad, texels)) return true;
 
+  const Doing doing(Activity::kPaging);
   std::array<uint8_t, kMaxPageBytes> buffer;
   const std::span<uint8_t> page(buffer.data(), quad.page.bytes);
   blobs_.read_part(texture, quad.page.offset, page);

@@ -5,6 +5,7 @@
 
 #include <chrono>
 
+#include "base/activity.h"
 #include "base/resources.h"
 #include "base/units.h"
 #include "render/tile_grid.h"
@@ -31,6 +32,12 @@ Budgets share_memory(const SceneIndex& scene, uint64_t memory) {
   const uint64_t all_pages = scene.texture_bytes() * 2 + scene.assets().size() * 16 * kMaxPageBytes;
   const uint64_t regions = min(scene.geometry_bytes(), caches - min(all_pages, caches / 4));
   return {regions, min(all_pages, caches - regions)};
+}
+
+double loading_seconds() {
+  const ActivitySeconds seconds = sampled_seconds();
+  return seconds[static_cast<size_t>(Activity::kLoading)] +
+         seconds[static_cast<size_t>(Activity::kPaging)];
 }
 
 uint32_t tile_side(uint32_t samples) {
@@ -68,6 +75,7 @@ ReferenceResult render_reference(const Frame& frame, const BlobSource& blobs,
 
   const auto start = std::chrono::steady_clock::now();
   const double cpu_at_start = cpu_seconds_used();
+  const double loading_at_start = loading_seconds();
   const FilmLayout layout(shot.aovs);
   const TileGrid grid(shot.window(), tile_side(shot.samples));
   tbb::enumerable_thread_specific<LocalTracer> tracers(std::cref(frame), std::cref(blobs),
@@ -78,6 +86,8 @@ ReferenceResult render_reference(const Frame& frame, const BlobSource& blobs,
   tbb::parallel_for(
       0U, grid.count(),
       [&](uint32_t) {
+        sample_this_thread();
+        const Doing doing(Activity::kTracing);
         TileSums tile(grid.rect(next_tile++), layout.channel_count());
         trace_tile(tracers.local(), shot.samples, tile);
         develop(layout, tile, shot.samples, result.image);
@@ -90,6 +100,7 @@ ReferenceResult render_reference(const Frame& frame, const BlobSource& blobs,
   result.tracing_seconds =
       std::chrono::duration<double>(std::chrono::steady_clock::now() - start).count();
   result.tracing_cpu_seconds = cpu_seconds_used() - cpu_at_start;
+  result.loading_cpu_seconds = loading_seconds() - loading_at_start;
   return result;
 }
 

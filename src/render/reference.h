@@ -17,6 +17,7 @@ struct ReferenceResult {
   TraceCounts counts;
   double tracing_seconds = 0;
   double tracing_cpu_seconds = 0;
+  double loading_cpu_seconds = 0;  // The part of that which brought regions and pages into memory.
 };
 
 // The image that a farm must equal: a plain loop over pixels and samples, on the threads of the

@@ -1,5 +1,6 @@
 #include "render/shade.h"
 
+#include "base/activity.h"
 #include "base/basis.h"
 #include "base/sampler.h"
 #include "shading/bsdf.h"
@@ -167,6 +168,7 @@ std::optional<Scatter> scatter(const Frame& frame, const PathRay& path, float di
 }  // namespace
 
 PathRay start_path(const Frame& frame, Pixel pixel, uint32_t sample) {
+  const Doing doing(Activity::kShading);
   const std::array<float, 4> u = Sampler(frame.shot.seed, pixel.x, pixel.y, sample).draw(0);
   return {.ray = frame.camera.ray(pixel.x, pixel.y, {u[0], u[1]}, {u[2], u[3]}),
           .pixel = pixel,
@@ -178,6 +180,7 @@ PathRay start_path(const Frame& frame, Pixel pixel, uint32_t sample) {
 
 std::optional<Scatter> shade_without_geometry(const Frame& frame, const PathRay& path,
                                               const Hit& hit, TexelSource& texels) {
+  const Doing doing(Activity::kShading);
   FERRY_ASSERT(!hit.is_triangle());
   const Vec3f direction = path.ray.direction;
   const Receiver from = path.receiver();
@@ -197,6 +200,7 @@ std::optional<Scatter> shade_without_geometry(const Frame& frame, const PathRay&
 
 std::optional<Scatter> shade_triangle(const Frame& frame, const PathRay& path, const Hit& hit,
                                       const SiteGeometry& geometry, TexelSource& texels) {
+  const Doing doing(Activity::kShading);
   const Vec3f direction = path.ray.direction;
   const Surface surface = surface_at(geometry, path.ray, hit);
   const float facing = -dot(direction, surface.point.normal);

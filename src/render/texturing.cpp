@@ -1,5 +1,7 @@
 #include "render/texturing.h"
 
+#include "base/activity.h"
+
 namespace ferry {
 namespace {
 
@@ -72,6 +74,7 @@ void apply(const TextureBinding& binding, const TexelPatch& patch, const Surface
 
 std::optional<TexelPatch> look_up(const SceneIndex& scene, const TextureBinding& binding, Vec2f uv,
                                   float footprint, TexelSource& source) {
+  const Doing doing(Activity::kTextures);
   const uint32_t asset = scene.find_asset(binding.texture, AssetKind::kTexture);
   const TextureShape& shape = scene.assets()[asset].asset.shape;
   const UvTransform& transform = binding.transform;

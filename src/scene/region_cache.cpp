@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "base/activity.h"
+
 namespace ferry {
 
 void RegionCache::Reader::hold(uint32_t region) {
@@ -46,6 +48,7 @@ std::shared_ptr<const ResidentRegion> RegionCache::get(uint32_t region) {
 }
 
 std::shared_ptr<const ResidentRegion> RegionCache::load(uint32_t region, const Read& read) {
+  const Doing doing(Activity::kLoading);
   std::vector<std::shared_ptr<const Companion>> companions;
   for (const uint32_t asset : scene_.companions(region)) {
     companions.push_back(get_companion(asset, read));

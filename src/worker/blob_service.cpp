@@ -1,5 +1,6 @@
 #include "worker/blob_service.h"
 
+#include "base/activity.h"
 #include "scene/texture.h"
 
 namespace ferry {
@@ -27,6 +28,7 @@ uint64_t memory_for(const pb::Request& request) {
 }
 
 std::string read_pages(const BlobStore& blobs, const pb::ReadPages& request) {
+  const Doing doing(Activity::kPaging);
   if (reply_bytes(request) > kMaxPageReplyBytes) throw BadInput("too many pages were asked for");
   std::string data(reply_bytes(request), '\0');
   std::span<uint8_t> rest = writable(data);
@@ -51,6 +53,7 @@ std::string read_pages(const BlobStore& blobs, const pb::ReadPages& request) {
 // Only the reader can check a blob of many chunks, and it would never tell this worker of a
 // failure. So such a blob is scrubbed again once it has been copied.
 std::string read_chunk(BlobStore& blobs, const pb::ReadBlob& request) {
+  const Doing doing(Activity::kLoading);
   const BlobId id = blob_id(request.blob());
   const uint64_t size = request.blob().bytes();
   if (size <= kBlobChunkBytes) return std::string(text_of(blobs.read(id)));

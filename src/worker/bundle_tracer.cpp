@@ -1,5 +1,7 @@
 #include "worker/bundle_tracer.h"
 
+#include "base/activity.h"
+
 namespace ferry {
 
 BundleTracer::BundleTracer(const StagedJob& job, WorkerNumber self)
@@ -12,6 +14,7 @@ BundleTracer::BundleTracer(const StagedJob& job, WorkerNumber self)
       results_(frame_.shot) {}
 
 TraceOutput BundleTracer::trace(std::span<const Bundle> bundles, const PinnedPages* pinned) {
+  const Doing doing(Activity::kTracing);
   pinned_ = pinned;
   for (const Bundle& bundle : bundles) {
     if (bundle.ticket != ticket_) close_ticket();
@@ -117,6 +120,7 @@ std::optional<Scatter> BundleTracer::shade(const PathRay& path, Hit& hit) {
 }
 
 void BundleTracer::park(const PathRay& path, const Hit& hit, bool again) {
+  const Doing doing(Activity::kPaging);
   if (output_.parked.empty() || output_.parked.back().pages.size() >= ParkedHits::kMaxPages) {
     output_.parked.emplace_back();
   }
@@ -166,6 +170,7 @@ Bytes& BundleTracer::leaving_for(WorkerNumber worker) {
 }
 
 void BundleTracer::close_ticket() {
+  const Doing doing(Activity::kForwarding);
   for (auto& [worker, rays] : leaving_)
     output_.runs.push_back({worker, ticket_, RunKind::kRays, std::move(rays)});
   leaving_.clear();

@@ -5,6 +5,7 @@
 #include "protocol/endpoint.h"
 #include "protocol/memory_budget.h"
 #include "store/blob_store.h"
+#include "worker/timesheets.h"
 #include "worker/worker.h"
 
 namespace ferry {
@@ -42,7 +43,6 @@ struct Tally {
   uint64_t texture_bytes = 0;
   uint64_t retried_paths = 0;
   uint64_t shed_paths = 0;
-  double cpu_seconds = 0;
   uint64_t peak_bytes = 0;
 };
 
@@ -55,6 +55,7 @@ struct WorkerContext {
   const MemoryBudget budget;
   Standing standing;
   std::map<uint32_t, Tally> tallies;  // By job number.
+  Timesheets timesheets{options.threads};
 };
 
 }  // namespace ferry

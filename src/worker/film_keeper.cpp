@@ -1,5 +1,7 @@
 #include "worker/film_keeper.h"
 
+#include "base/activity.h"
+
 namespace ferry {
 namespace {
 
@@ -72,6 +74,7 @@ void FilmKeeper::commit(const TileStateName& from, uint32_t end,
     context_.runtime.offload(
         Runtime::Pool::kDisk,
         [name, unit, before] {
+          const Doing doing(Activity::kFilm);
           if (before) add_tile_state(*before, *unit);
           return std::make_shared<const Bytes>(encode_tile_state(name, *unit));
         },
@@ -83,6 +86,7 @@ void FilmKeeper::commit(const TileStateName& from, uint32_t end,
 }
 
 void FilmKeeper::keep(const TileStateName& name, const TileStore::State& state) {
+  const Doing doing(Activity::kFilm);
   const pb::TilePlan* plan = plan_of(name.job, name.tile);
   if (plan == nullptr) return;
   store_.put(name, state);
@@ -94,6 +98,7 @@ void FilmKeeper::keep(const TileStateName& name, const TileStore::State& state) 
 }
 
 void FilmKeeper::receive(ByteView state) {
+  const Doing doing(Activity::kFilm);
   const std::optional<TileStateName> name = check_tile_state(state);
   if (!name || store_.unsynced_bytes() > context_.budget.units / 2) return;
   if (plan_of(name->job, name->tile) == nullptr) return;

@@ -1,5 +1,7 @@
 #include "worker/page_fetcher.h"
 
+#include "base/activity.h"
+
 namespace ferry {
 namespace {
 
@@ -34,6 +36,7 @@ PageFetcher::PageFetcher(WorkerContext& context, const Stage& stage, Handlers ha
     : context_(context), stage_(stage), handlers_(std::move(handlers)) {}
 
 void PageFetcher::park(ParkedHits hits) {
+  const Doing doing(Activity::kPaging);
   if (!waiting_.empty()) {
     ParkedHits& last = waiting_.back();
     if (const size_t memory = memory_of(last);
@@ -76,6 +79,7 @@ void PageFetcher::request_more() {
 }
 
 void PageFetcher::request(const StagedJob& job, const std::shared_ptr<Group>& group) {
+  const Doing doing(Activity::kPaging);
   const SceneIndex& scene = *job.frame->scene;
   std::map<WorkerNumber, std::vector<PageName>> by_server;
   for (const PageName& page : group->hits.pages) {
@@ -114,6 +118,7 @@ void PageFetcher::request(const StagedJob& job, const std::shared_ptr<Group>& gr
 
 bool PageFetcher::accept(const StagedJob& job, Group& group, const std::vector<PageName>& pages,
                          std::string data) {
+  const Doing doing(Activity::kPaging);
   ByteView rest =
       bytes_of(*group.pinned.replies.emplace_back(std::make_unique<std::string>(std::move(data))));
   for (const PageName& name : pages) {

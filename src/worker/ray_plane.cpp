@@ -1,5 +1,7 @@
 #include "worker/ray_plane.h"
 
+#include "base/activity.h"
+
 namespace ferry {
 namespace {
 
@@ -27,6 +29,7 @@ RayPlane::RayPlane(WorkerContext& context, Stage& stage, FilmKeeper& keeper)
 }
 
 void RayPlane::receive(ByteView batch) {
+  const Doing doing(Activity::kForwarding);
   try {
     ByteReader message(batch);
     ByteReader runs(message.take(batch.size() - min(batch.size(), sizeof(uint64_t))));
@@ -108,8 +111,10 @@ void RayPlane::wake() {
 
 // One turn more than there are threads, so that a thread never waits for the loop.
 void RayPlane::pump() {
+  const Doing doing(Activity::kForwarding);
   while (pace_.turns() <= context_.options.threads) {
     if (context_.endpoint.transport().backlog() > context_.budget.sending) {
+      pace_.wait(context_.runtime.now(), Wait::kForNetwork);
       will_pump_ = true;
       return context_.runtime.after(2ms, [this] {
         will_pump_ = false;
@@ -118,7 +123,13 @@ void RayPlane::pump() {
     }
     if (!start_turn()) break;
   }
+  pace_.wait(context_.runtime.now(), cause_of_waiting());
   outbox_.set_idle(pace_.turns() == 0);
+}
+
+Wait RayPlane::cause_of_waiting() const {
+  if (stage_.is_preparing()) return Wait::kForScene;
+  return pages_.waiting_memory() > 0 ? Wait::kForPages : Wait::kForRays;
 }
 
 bool RayPlane::start_turn() {
@@ -171,10 +182,15 @@ void RayPlane::trace(const StagedJob& job, std::vector<Bundle> bundles,
 }
 
 void RayPlane::finish_turn(const StagedJob& job, TraceOutput output) {
+  const Doing doing(Activity::kForwarding);
   Tally& tally = context_.tallies[job_number(job.id)];
   tally.rays += output.rays;
   tally.hops += output.hops;
   replicator_.note(job, output.visits);
+  for (const auto [region, count] : output.visits) {
+    if (job.routes->workers[region] == context_.standing.number)
+      context_.timesheets.count_visits(job_number(job.id), region, count);
+  }
   if (output.error_is_final) {
     stage_.fail(job.id, output.error);
   } else if (!output.error.empty()) {

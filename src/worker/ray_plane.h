@@ -30,6 +30,7 @@ class RayPlane {
 
   Replicator& replicator() { return replicator_; }
   const Pace& pace() const { return pace_; }
+  const WaitSeconds& waits() { return pace_.waits(context_.runtime.now()); }
   uint64_t queued_bytes() const { return inbox_.memory(); }
 
  private:
@@ -38,6 +39,7 @@ class RayPlane {
   void relieve_inbox(const Ticket& arrived);
   void wake();
   void pump();
+  Wait cause_of_waiting() const;
   bool start_turn();
   void trace(const StagedJob& job, std::vector<Bundle> bundles,
              const std::shared_ptr<PageFetcher::Group>& group);

@@ -1,5 +1,6 @@
 #include "worker/stage.h"
 
+#include "base/activity.h"
 #include "shading/shot_json.h"
 
 namespace ferry {
@@ -94,6 +95,11 @@ const StagedJob* Stage::ready(uint32_t job) const {
                                                                                          : nullptr;
 }
 
+bool Stage::is_preparing() const {
+  const auto is_ready = [&](const auto& entry) { return ready(entry.first) != nullptr; };
+  return !jobs_.empty() && std::ranges::none_of(jobs_, is_ready);
+}
+
 std::vector<JobId> Stage::planned() const {
   std::vector<JobId> jobs;
   jobs.reserve(jobs_.size());
@@ -152,6 +158,7 @@ void Stage::load_scene(JobId job, const pb::BlobRef& index) {
     context_.runtime.offload(
         Runtime::Pool::kCompute,
         [blobs, &store = context_.blobs, budget = context_.budget] {
+          const Doing doing(Activity::kLoading);
           auto& [id, bytes] = *blobs->begin();
           return std::make_shared<LoadedScene>(
               std::make_shared<SceneIndex>(std::move(bytes), "scene " + id.hex()), store, budget);
@@ -170,6 +177,7 @@ void Stage::load_frame(const pb::JobPlan& plan) {
   wanted.push_back(plan.shot());
   const auto blobs = std::make_shared<Blobs>();
   const auto build = [blobs, index = loaded_->index, shot = blob_id(plan.shot())] {
+    const Doing doing(Activity::kLoading);
     return std::make_shared<const Frame>(
         index, parse_shot(text_of(blobs->at(shot)), "the shot"), [&](const BlobId& id) {
           if (!blobs->contains(id))

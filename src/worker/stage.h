@@ -52,6 +52,8 @@ class Stage {
   bool is_planned(uint32_t job) const { return jobs_.contains(job); }
   const StagedJob* ready(uint32_t job) const;
   std::vector<JobId> planned() const;
+  // It has jobs, and none is ready.
+  bool is_preparing() const;
 
   // Null if there is none.
   const std::shared_ptr<LoadedScene>& loaded() const { return loaded_; }

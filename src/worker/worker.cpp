@@ -1,5 +1,6 @@
 #include "worker/worker.h"
 
+#include "protocol/time_spent.h"
 #include "worker/blob_service.h"
 #include "worker/health.h"
 #include "worker/leader_link.h"
@@ -129,6 +130,7 @@ class Worker::Parts {
       keeper_.forget_job(job);
       link_.forget_job(job);
       context_.tallies.erase(job_number(job));
+      context_.timesheets.forget(job_number(job));
     }
     for (const std::string& scene : std::set(scenes_)) {
       if (scenes.contains(scene)) continue;
@@ -149,17 +151,15 @@ class Worker::Parts {
     rays_.review();
   }
 
-  // Shares the CPU time since the last call among the jobs being traced. Nothing polls, so all of
-  // it was work.
+  // Nothing polls, so all the CPU time since the last call was work on the jobs being traced.
   void charge_jobs() {
     const Runtime::Usage usage = context_.runtime.usage();
-    const double spent = usage.cpu_seconds - std::exchange(cpu_charged_, usage.cpu_seconds);
-    const std::vector<JobId> jobs = stage_.planned();
-    for (const JobId job : jobs) {
-      Tally& tally = context_.tallies[job_number(job)];
-      tally.cpu_seconds += spent / static_cast<double>(jobs.size());
-      tally.peak_bytes = usage.peak_bytes;
+    std::vector<uint32_t> jobs;
+    for (const JobId job : stage_.planned()) {
+      jobs.push_back(job_number(job));
+      context_.tallies[job_number(job)].peak_bytes = usage.peak_bytes;
     }
+    context_.timesheets.charge(jobs, context_.runtime.now(), usage, rays_.waits());
   }
 
   pb::JobReport report(JobId job) {
@@ -168,6 +168,8 @@ class Worker::Parts {
     report.set_job(job);
     keeper_.describe(job, report);
     stage_.describe(job, report);
+    *report.mutable_timesheet() = context_.timesheets.report(job_number(job));
+    const double cpu_seconds = total_seconds(report.timesheet().time().working());
     const Tally& tally = context_.tallies[job_number(job)];
     pb::JobCounters& counters = *report.mutable_counters();
     counters.set_rays(tally.rays);
@@ -179,7 +181,7 @@ class Worker::Parts {
     counters.set_texture_bytes(tally.texture_bytes);
     counters.set_retried_paths(tally.retried_paths);
     counters.set_shed_paths(tally.shed_paths);
-    counters.set_cpu_microseconds(static_cast<uint64_t>(tally.cpu_seconds * 1e6));
+    counters.set_cpu_microseconds(static_cast<uint64_t>(cpu_seconds * 1e6));
     counters.set_peak_bytes(tally.peak_bytes);
     return report;
   }
@@ -201,7 +203,6 @@ class Worker::Parts {
   std::set<std::string> scenes_;
   std::set<JobId> jobs_;
   uint32_t next_job_ = 0;
-  double cpu_charged_ = 0;
   Lifetime lifetime_;
 };
 

@@ -37,6 +37,7 @@ TEST(HttpServer, EveryRequestAndItsAnswerSurviveTheTrip) {
       {"job { job: 4294967295 }", "job { counts: [1, 2] }"},
       {"cancel { job: 7 }", "job { state: CANCELLED }"},
       {"tiles { job: 7 tiles: [0, 131071, 3] }", R"(states: ["\377", ""])"},
+      {"explain { job: 7 }", "job { job: 7 } explanation { retried_share: 0.5 }"},
       {"farm {}", "farm { workers { up: true } }"},
       {"job { job: 1 }", "status: REFUSED_FOR_NOW message: 'full'"},
   };

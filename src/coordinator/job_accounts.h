@@ -1,0 +1,34 @@
+#pragma once
+
+#include "coordinator/held_scene.h"
+
+namespace ferry {
+
+// What the workers say that they did for one job. It is kept in memory only: a new leader hears it
+// all again, apart from what died with a worker's process.
+class JobAccounts {
+ public:
+  static constexpr size_t kHotRegions = 10;
+
+  explicit JobAccounts(const Roster& roster) : roster_(roster) {}
+
+  void hear(WorkerNumber worker, const pb::JobReport& report);
+
+  void add_counters(pb::JobInfo& info) const;
+  pb::Explanation explain(const pb::JobRecord& record, uint64_t paths,
+                          const HeldScene& scene) const;
+
+ private:
+  struct Account {
+    pb::JobCounters counters;
+    pb::Timesheet timesheet;
+  };
+
+  void add_workers(pb::Explanation& explanation) const;
+  void add_hot_regions(const HeldScene& scene, pb::Explanation& explanation) const;
+
+  const Roster& roster_;
+  std::map<std::pair<WorkerNumber, uint32_t>, Account> accounts_;  // By worker and session.
+};
+
+}  // namespace ferry

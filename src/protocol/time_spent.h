@@ -1,0 +1,14 @@
+#pragma once
+
+#include "protocol/explanation.pb.h"
+
+// Arithmetic on the seconds of explanation.proto.
+namespace ferry {
+
+// The sum of its fields, which are all seconds, or messages of seconds.
+double total_seconds(const google::protobuf::Message& times);
+
+void add_seconds(const google::protobuf::Message& times, double weight,
+                 google::protobuf::Message& sum);
+
+}  // namespace ferry
