@@ -1,10 +1,11 @@
 """What the farm's benchmarks share: the named sizes, the reference images, and a farm that holds
-the harbor."""
+the harbor, or a baked scene in its place."""
 
 import argparse
 import contextlib
 import dataclasses
 import json
+import math
 import pathlib
 import random
 import shutil
@@ -34,14 +35,15 @@ CROP_SIDE = 48
 IDLE_LOAD = 0.04
 
 
-def make_parser(description):
+def make_parser(description, replicas=("on", "off")):
     parser = argparse.ArgumentParser(description=description)
     add = parser.add_argument
     add("size", choices=SIZES)
     for setting in SETTINGS:
         add("--" + setting.replace("_", "-"), help="in place of the size's own")
+    add("--scene", type=pathlib.Path, help="a baked scene in place of the harbor, with its own shots")
     add("--bounces", type=int, default=8)
-    add("--replicas", choices=("on", "off"), default="on")
+    add("--replicas", choices=replicas, default=replicas[0])
     add("--no-cgroup", action="store_true", help="do not have the kernel enforce the caps")
     add("--crops", type=int, default=0, help="check this many random crops, not the whole frame")
     add("--threads", help="for the reference (default: one a core)")
@@ -67,29 +69,34 @@ class Frame:
     spp: int
     bounces: int
     fov: float | None = None
+    relit: bool = False  # As an artist's second try, with new lights and a new seed.
 
     @staticmethod
     def parse(text, options):
         shot, *changes = text.split(",")
         frame = Frame(shot, options.resolution, options.spp, options.bounces)
         with contextlib.suppress(TypeError, ValueError):
-            if shot in SHOTS:
+            if shot in SHOTS or options.scene:
                 return dataclasses.replace(frame, **dict(change.split("=") for change in changes))
         raise RuntimeError(f"'{text}' is not {SHOT_HELP}")
 
     def __str__(self):
         fov = f"-fov{self.fov}" if self.fov else ""
-        return f"{self.shot}{fov}-{self.resolution}x{self.spp}-b{self.bounces}"
+        return f"{self.shot}{fov}{'-relit' * self.relit}-{self.resolution}x{self.spp}-b{self.bounces}"
 
 
 class Bench:
     def __init__(self, options, folder):
         self.options = options
         self.folder = folder
-        self.scene = f"bench-{options.size}"
+        self.pushed = False
+        self.scene = f"bench-{options.scene.name if options.scene else options.size}"
         self.recipe = ("harbor", "--size", options.harbor, "--triangles", options.triangles)
         self.threads = ("--threads", options.threads) if options.threads else ()
         self.settings = {key: getattr(options, key) for key in ("size", *SETTINGS, "replicas")}
+        if options.scene:
+            del self.settings["harbor"], self.settings["triangles"]
+            self.settings["scene"] = options.scene.name
 
     def ferry(self, *arguments):
         """Returns the standard output."""
@@ -100,7 +107,7 @@ class Bench:
         return json.loads(self.ferry("status", *job, "--json", "--farm", farm))
 
     def shot_options(self, frame):
-        shot = self.folder / f"{frame}.shot.json" if frame.fov else frame.shot
+        shot = self.folder / f"{frame}.shot.json" if frame.fov or frame.relit else frame.shot
         size = ("--resolution", frame.resolution, "--spp", frame.spp, "--bounces", frame.bounces)
         return ("--shot", shot, *size)
 
@@ -114,22 +121,36 @@ class Bench:
         """Returns the --stats of each frame. The scene is generated only if one is not there."""
         records = {frame: self.folder / f"{frame}.crops{self.options.crops}.json" for frame in frames}
         if missing := [frame for frame, record in records.items() if not record.exists()]:
-            scene = self.folder / "harbor"
-            try:
-                self.ferry("generate", *self.recipe, "-o", scene, *self.threads)
+            with self.local_scene() as scene:
                 for frame in missing:
                     records[frame].write_text(json.dumps(self.take_reference(scene, frame)))
-            finally:
-                shutil.rmtree(scene, ignore_errors=True)
         self.references = {frame: json.loads(file.read_text()) for frame, file in records.items()}
         return {str(frame): record["stats"] for frame, record in self.references.items()}
 
+    @contextlib.contextmanager
+    def local_scene(self):
+        if self.options.scene:
+            yield self.options.scene
+            return
+        scene = self.folder / "harbor"
+        try:
+            self.ferry("generate", *self.recipe, "-o", scene, *self.threads)
+            yield scene
+        finally:
+            shutil.rmtree(scene, ignore_errors=True)
+
+    def render_command(self, scene, frame):
+        return ("render", scene, *self.shot_options(frame), *self.threads)
+
     def take_reference(self, scene, frame):
-        if frame.fov:
+        if frame.fov or frame.relit:
             shot = json.loads(self.ferry("info", scene, "--shot", frame.shot))
-            shot["camera"]["fov"] = float(frame.fov)
+            if frame.fov:
+                shot["camera"]["fov"] = float(frame.fov)
+            if frame.relit:
+                relight(shot)
             (self.folder / f"{frame}.shot.json").write_text(json.dumps(shot))
-        render = ("render", scene, *self.shot_options(frame), *self.threads)
+        render = self.render_command(scene, frame)
         crops = [random_crop(frame) for _ in range(self.options.crops)]
         for index, crop in enumerate(crops):
             self.deliver(f"{frame}-{index}.exr", *render, "--crop", ",".join(map(str, crop)))
@@ -154,22 +175,25 @@ class Bench:
         )
 
     def generate_on(self, farm):
-        """Returns the seconds that it took, or None if a kept farm has all of it already."""
-        scenes = self.status(farm)["scenes"] if self.options.keep else []
+        """Returns the seconds that it took, or None if the farm has all of it already."""
+        scenes = self.status(farm)["scenes"] if self.options.keep or self.pushed else []
+        self.pushed = True
         if any(s["name"] == self.scene and s["held"] and not s["lost_regions"] for s in scenes):
             return None
         start = time.monotonic()
-        self.ferry("generate", *self.recipe, "--farm", farm, "--name", self.scene)
+        command = ("push", self.options.scene) if self.options.scene else ("generate", *self.recipe)
+        self.ferry(*command, "--farm", farm, "--name", self.scene)
         return time.monotonic() - start
 
     @contextlib.contextmanager
-    def local_farm(self):
+    def local_farm(self, replicas=None):
         options = self.options
         with LocalFarm(options.ferry.resolve(), self.folder / "farm") as farm:
             try:
                 farm.up(
                     *("--workers", options.workers, "--worker-threads", options.worker_threads),
-                    *("--worker-memory", options.worker_memory, "--replicas", options.replicas),
+                    *("--worker-memory", options.worker_memory),
+                    *("--replicas", replicas or options.replicas),
                     *(() if options.no_cgroup else ("--cgroup",)),
                 )
                 for job in self.status(farm.file)["jobs"]:
@@ -199,13 +223,27 @@ class Bench:
         wait_until(is_whole_and_quiet, "the farm to be whole and quiet", seconds=900)
 
 
+def relight(shot):
+    """Turns the sun and the sky by 15 degrees, and tints every light."""
+    shot["seed"] += 1
+    sine, cosine = math.sin(math.radians(15)), math.cos(math.radians(15))
+    for light in shot["lights"]:
+        if light["type"] == "environment":
+            light["rotation"] = light.get("rotation", 0) + 15
+        if light["type"] == "distant":
+            x, y, z = light["direction"]
+            light["direction"] = [x * cosine + z * sine, y, z * cosine - x * sine]
+        for key in light.keys() & {"radiance", "irradiance", "intensity"}:
+            light[key] = [value * gain for value, gain in zip(light[key], (1.2, 1, 0.8))]
+
+
 def random_crop(frame):
     width, height = map(int, frame.resolution.split("x"))
     x, y = (random.randint(0, max(0, side - CROP_SIDE)) for side in (width, height))
     return x, y, min(x + CROP_SIDE, width), min(y + CROP_SIDE, height)
 
 
-def run(options, measure, report):
+def run(options, measure, report, kind=Bench):
     """`measure(bench)` returns the figures, and `report(figures)` prints them and says if they pass."""
     signal.signal(signal.SIGTERM, lambda *_: sys.exit(1))
     if options.keep:
@@ -215,7 +253,7 @@ def run(options, measure, report):
         place = tempfile.TemporaryDirectory(prefix="ferry-bench-", dir=options.work)
     try:
         with place as folder:
-            bench = Bench(options, pathlib.Path(folder))
+            bench = kind(options, pathlib.Path(folder))
             figures = {"settings": bench.settings} | measure(bench)
     except (subprocess.CalledProcessError, RuntimeError) as error:
         sys.exit(str(error))

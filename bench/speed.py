@@ -1,0 +1,191 @@
+"""Times a local farm against one process that has the whole scene in memory, and prints the table of
+Ferry's speed targets. It exits 1 if an image differs or the kernel killed a worker."""
+
+import collections
+import contextlib
+import dataclasses
+import json
+import re
+import shutil
+import statistics
+import subprocess
+
+import harbor_bench
+from harbor_bench import SHOT_HELP, SHOTS, Bench, Frame
+
+Row = collections.namedtuple("Row", "title frame figure form target market_target", defaults=(None,) * 2)
+ROWS = (
+    Row("Second frame / one process", "second", "over_one", "{:.2f}", 1.3, 2),
+    Row("First frame / one process", "first", "over_one", "{:.2f}", 1.6, 2.5),
+    Row("Busiest / mean, second", "second", "busiest_over_mean", "{:.2f}", 1.15, 1.25),
+    Row("Busiest / mean, first", "first", "busiest_over_mean", "{:.2f}", 1.15, 1.25),
+    Row("Off: CPU / one process", "off", "cpu_over_one", "{:.2f}", 1.5, 2),
+    Row("Preview, warm, s", "second", "first_preview_s", "{:.1f}", 3, 5),
+    Row("Preview, cold, s", "first", "first_preview_s", "{:.1f}"),
+    Row("Last 5%, second", "second", "last_5_percent_share", "{:.0%}", 0.1, 0.1),
+    Row("Last 5%, first", "first", "last_5_percent_share", "{:.0%}", 0.1, 0.1),
+    Row("One process, s", "second", "one_process_s", "{:.1f}"),
+    Row("Second frame, s", "second", "wall_s", "{:.1f}"),
+    Row("First frame, s", "first", "wall_s", "{:.1f}"),
+    Row("Second: CPU / one process", "second", "cpu_over_one", "{:.2f}"),
+    Row("Second: hops a path", "second", "hops_a_path", "{:.2f}"),
+    Row("Off: wall / one process", "off", "over_one", "{:.1f}"),
+    Row("Off: hops a path", "off", "hops_a_path", "{:.2f}"),
+)
+
+
+def parse_options():
+    parser = harbor_bench.make_parser(__doc__, replicas=("both", "on", "off"))
+    add = parser.add_argument
+    add("--shot", nargs="+", action="extend", help=SHOT_HELP + " (default: all the scene's)")
+    add("--repeats", type=int, default=3)
+    add("--off-spp", type=int, default=4, help="samples with replicas off")
+    add("--quick", action="store_true", help="the first shot, once, at 16 samples, replicas on")
+    add("--retime", action="store_true", help="with --keep: time one process again")
+    quick = parser.parse_args().quick
+    if quick:
+        parser.set_defaults(repeats=1, spp=16, replicas="on")
+    options = harbor_bench.parse_options(parser)
+    if options.crops:
+        parser.error("one process cannot be timed on --crops")
+    options.threads = options.threads or int(options.workers) * int(options.worker_threads)
+    if not options.shot:
+        options.shot = shots_of(options)[: 1 if quick else None]
+    if options.keep:
+        options.keep = folder_for_these_pixels(options)
+    return options
+
+
+def ask(options, *arguments):
+    return subprocess.run([options.ferry, *arguments], capture_output=True, text=True).stdout
+
+
+def shots_of(options):
+    if not options.scene:
+        return SHOTS
+    return [shot["name"] for shot in json.loads(ask(options, "info", options.scene, "--json"))["shots"]]
+
+
+def folder_for_these_pixels(options):
+    """What was kept from a ferry with other blobs or pixels is of no use, and is deleted."""
+    folder = options.keep / ("probe-" + re.search(r"probe: (\w+)", ask(options, "doctor"))[1])
+    for stale in set(options.keep.glob("probe-*")) - {folder}:
+        shutil.rmtree(stale)
+    if options.retime:
+        for record in folder.glob("*.crops0.json"):
+            record.unlink()
+    return folder
+
+
+class SpeedBench(Bench):
+    oom_kills = 0
+
+    def render_command(self, scene, frame):
+        return (*super().render_command(scene, frame), "--preload")
+
+    def take_reference(self, scene, frame):
+        """Only a second frame is timed several times. The first differs from it too little."""
+        take = super().take_reference
+        records = [take(scene, frame) for _ in range(self.options.repeats if frame.relit else 1)]
+        return sorted(records, key=lambda r: cpu_a_path(r["stats"]))[(len(records) - 1) // 2]
+
+    def time_on_farm(self, farm, frame, like):
+        """Returns its --stats, compared path for path with one process on the frame `like`."""
+        stats = self.receive(frame, "submit", self.scene, *self.shot_options(frame), "--farm", farm.file)
+        one_cpu_s = cpu_a_path(self.references[like]["stats"]) * stats["paths"]
+        one_s = one_cpu_s / int(self.options.threads)
+        explanation = ask(self.options, "explain", str(stats["job"]), "--json", "--farm", farm.file)
+        return stats | {
+            "one_process_s": one_s,
+            "over_one": stats["wall_s"] / one_s,
+            "cpu_over_one": stats["cpu_s"] / one_cpu_s,
+            "hops_a_path": stats["hops"] / stats["paths"],
+            "explanation": json.loads(explanation or "null"),
+        }
+
+    def warm_up(self, farm, frame):
+        shot = ("--shot", frame.shot, "--resolution", frame.resolution, "--spp", 1, "--seed", 99)
+        self.ferry("submit", self.scene, *shot, "--farm", farm.file)
+
+    @contextlib.contextmanager
+    def cold_farm(self, replicas):
+        """Its workers are new processes, and have the scene on their disks."""
+        with self.local_farm(replicas) as farm:
+            if self.generate_on(farm.file):
+                self.settle(farm)
+            yield farm
+            groups = {} if self.options.no_cgroup else farm.cgroup_figures()
+            self.oom_kills += sum(group["oom_kills"] for group in groups.values())
+
+
+def cpu_a_path(stats):
+    return (stats["tracing_cpu_s"] - stats.get("loading_cpu_s", 0)) / stats["paths"]
+
+
+def measure(bench):
+    options = bench.options
+    firsts = [Frame.parse(text, options) for text in options.shot]
+    seconds = [dataclasses.replace(frame, relit=True) for frame in firsts]
+    offs = [dataclasses.replace(frame, spp=min(options.off_spp, int(frame.spp))) for frame in firsts]
+    wanted = {"on": firsts + seconds, "off": firsts + offs, "both": firsts + seconds + offs}
+    figures = {"reference": bench.take_references(dict.fromkeys(wanted[options.replicas]))}
+    runs = {text: collections.defaultdict(list) for text in options.shot}
+    for _ in range(options.repeats if options.replicas != "off" else 0):
+        for text, first, second in zip(options.shot, firsts, seconds):
+            with bench.cold_farm("on") as farm:
+                runs[text]["first"].append(bench.time_on_farm(farm, first, first))
+                runs[text]["second"].append(bench.time_on_farm(farm, second, second))
+    if options.replicas != "on":
+        with bench.cold_farm("off") as farm:
+            for text, first, off in zip(options.shot, firsts, offs):
+                bench.warm_up(farm, off)
+                for _ in range(options.repeats):
+                    runs[text]["off"].append(bench.time_on_farm(farm, off, first))
+    return figures | {"farm": runs, "oom_kills": bench.oom_kills}
+
+
+def cell(row, shot, runs):
+    values = [stats[row.figure] for stats in runs.get(row.frame, []) if row.figure in stats]
+    if not values:
+        return ""
+    median = statistics.median(values)
+    target = row.market_target if shot.startswith("market") else row.target
+    worst = f" ({row.form.format(max(values))})" if len(values) > 1 else ""
+    return "*" * bool(target and median > target) + row.form.format(median) + worst
+
+
+def print_table(titles, rows):
+    table = [titles, *(row for row in rows if any(row[1:]))]
+    widths = [max(map(len, column)) for column in zip(*table)]
+    for name, *cells in table:
+        print(name.ljust(widths[0]), *(text.rjust(width + 1) for text, width in zip(cells, widths[1:])))
+
+
+def print_time_spent(farm):
+    """From `ferry explain`, for the last run of each frame."""
+    columns = {}
+    for shot, runs in farm.items():
+        for frame, repeats in runs.items():
+            if explanation := repeats[-1]["explanation"]:
+                time = explanation["time"]
+                parts = time["working"] | time["waiting"] | {"held_up": time["held_up"]}
+                whole = sum(parts.values())
+                columns[shot[:6], frame] = {name: f"{100 * s / whole:.0f}" for name, s in parts.items()}
+    if columns:
+        rows = [[name, *(column[name] for column in columns.values())] for name in parts]
+        shots, frames = zip(*columns)
+        print_table(["", *shots], [["% of time", *frames], *rows])
+        print()
+
+
+def report(figures):
+    farm = figures["farm"]
+    print_time_spent(farm)
+    print_table(["", *farm], [[row.title, *(cell(row, *shot) for shot in farm.items())] for row in ROWS])
+    same = [stats["same_bits"] for runs in farm.values() for each in runs.values() for stats in each]
+    print(f"{sum(same)} of {len(same)} images equal the reference; {figures['oom_kills']} OOM kills.")
+    return all(same) and figures["oom_kills"] == 0
+
+
+if __name__ == "__main__":
+    harbor_bench.run(parse_options(), measure, report, SpeedBench)
