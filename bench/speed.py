@@ -103,13 +103,19 @@ class SpeedBench(Bench):
             "explanation": json.loads(explanation or "null"),
         }
 
+    def cool_down(self, farm):
+        """A worker has one scene in memory, so a frame of another leaves it nothing of ours."""
+        other = self.folder / "other"
+        if not other.exists():
+            self.ferry("generate", "harbor", "--size", "20MB", "--seed", 99, "-o", other)
+        self.ferry("submit", other, "--resolution", "320x180", "--spp", 1, "--farm", farm.file)
+
     def warm_up(self, farm, frame):
         shot = ("--shot", frame.shot, "--resolution", frame.resolution, "--spp", 1, "--seed", 99)
         self.ferry("submit", self.scene, *shot, "--farm", farm.file)
 
     @contextlib.contextmanager
-    def cold_farm(self, replicas):
-        """Its workers are new processes, and have the scene on their disks."""
+    def farm_with_scene(self, replicas):
         with self.local_farm(replicas) as farm:
             if self.generate_on(farm.file):
                 self.settle(farm)
@@ -130,13 +136,14 @@ def measure(bench):
     wanted = {"on": firsts + seconds, "off": firsts + offs, "both": firsts + seconds + offs}
     figures = {"reference": bench.take_references(dict.fromkeys(wanted[options.replicas]))}
     runs = {text: collections.defaultdict(list) for text in options.shot}
-    for _ in range(options.repeats if options.replicas != "off" else 0):
-        for text, first, second in zip(options.shot, firsts, seconds):
-            with bench.cold_farm("on") as farm:
+    if options.replicas != "off":
+        with bench.farm_with_scene("on") as farm:
+            for text, first, second in [*zip(options.shot, firsts, seconds)] * options.repeats:
+                bench.cool_down(farm)
                 runs[text]["first"].append(bench.time_on_farm(farm, first, first))
                 runs[text]["second"].append(bench.time_on_farm(farm, second, second))
     if options.replicas != "on":
-        with bench.cold_farm("off") as farm:
+        with bench.farm_with_scene("off") as farm:
             for text, first, off in zip(options.shot, firsts, offs):
                 bench.warm_up(farm, off)
                 for _ in range(options.repeats):
