@@ -153,9 +153,34 @@ void FilmLedger::publish() {
     tell(tile.second, pb::TilePlan::SECOND, tile.first);
     for (const Copy& copy : tile.copies) tell(copy.worker, pb::TilePlan::NONE, kNoWorker);
   }
+  lenders_ = suggest_lenders(backlogs());
+}
+
+// In the order of the homes' patches, since `deal` goes by their numbers.
+std::vector<Backlog> FilmLedger::backlogs() const {
+  std::vector<Backlog> backlogs(roster_.size());
+  for (uint32_t index = 0; index < tiles_.size(); ++index) {
+    const Tile& tile = tiles_[index];
+    const uint32_t count = best_copy(tile, [](WorkerNumber) { return true; }).samples;
+    if (tile.first == kNoWorker || count == samples_) continue;
+    Backlog& backlog = backlogs[tile.first];
+    backlog.paths += grid_.rect(index).area() * (samples_ - count);
+    const uint32_t pass = pass_of(count, samples_);
+    if (pass < backlog.pass) backlog = {.pass = pass, .paths = backlog.paths};
+    if (pass == backlog.pass) ++backlog.tiles_in_pass;
+  }
+  std::vector<Backlog> of_those_up;
+  for (const WorkerNumber worker : roster_.up()) {
+    Backlog& backlog = of_those_up.emplace_back(backlogs[worker]);
+    backlog.worker = worker;
+    backlog.may_borrow = !roster_.is_slow(worker);
+  }
+  return of_those_up;
 }
 
 void FilmLedger::plan_for(WorkerNumber worker, pb::JobPlan& plan) const {
+  if (const auto lenders = lenders_.find(worker); lenders != lenders_.end())
+    plan.mutable_lenders()->Add(lenders->second.begin(), lenders->second.end());
   const auto duties = duties_.find(worker);
   if (duties == duties_.end()) return;
   for (const Duty& duty : duties->second) {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "coordinator/lenders.h"
 #include "coordinator/roster.h"
 
 namespace ferry {
@@ -58,6 +59,8 @@ class FilmLedger {
   // The highest state that an accepted worker has, of those that are up.
   Copy best_copy(const Tile& tile, const std::function<bool(WorkerNumber)>& accepts) const;
 
+  std::vector<Backlog> backlogs() const;
+
   const Roster& roster_;
   TileGrid grid_;
   uint32_t samples_;
@@ -67,6 +70,7 @@ class FilmLedger {
   std::map<WorkerNumber, std::vector<uint32_t>>
       reports_;  // The tiles that each worker has states of.
   std::map<WorkerNumber, std::vector<Duty>> duties_;
+  std::map<WorkerNumber, std::vector<WorkerNumber>> lenders_;
 };
 
 }  // namespace ferry

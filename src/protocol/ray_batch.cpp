@@ -133,7 +133,7 @@ Bytes ResultMerger::take() {
   return records;
 }
 
-uint64_t add_results(ByteView records, TileSums& sums) {
+uint64_t add_results(ByteView records, uint32_t top, TileSums& sums) {
   const Doing doing(Activity::kFilm);
   const PixelRect& rect = sums.rect();
   uint64_t credit = 0;
@@ -142,9 +142,9 @@ uint64_t add_results(ByteView records, TileSums& sums) {
     for (uint32_t pixels = reader.get<uint16_t>(); pixels > 0; --pixels) {
       const uint32_t head = reader.get<uint16_t>();
       const uint32_t x = rect.x0 + head % kTileSide;
-      const uint32_t y = rect.y0 + head / kTileSide % kTileSide;
+      const uint32_t y = rect.y0 - top + head / kTileSide % kTileSide;
       const uint32_t channels = head >> kPlaceBits;
-      if (x >= rect.x1 || y >= rect.y1 || channels > sums.channel_count()) {
+      if (x >= rect.x1 || y < rect.y0 || y >= rect.y1 || channels > sums.channel_count()) {
         throw BadInput("a result lies outside its tile");
       }
       Sum* pixel = sums.at({static_cast<uint16_t>(x), static_cast<uint16_t>(y)});

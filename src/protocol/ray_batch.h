@@ -95,7 +95,8 @@ class ResultMerger {
   std::vector<uint16_t> touched_;
 };
 
-// Adds the records of a kResults run to its unit's sums, and returns their credit.
-uint64_t add_results(ByteView records, TileSums& sums);
+// Adds the records of a kResults run to the sums of a tile's rows from `top` on, and returns their
+// credit.
+uint64_t add_results(ByteView records, uint32_t top, TileSums& sums);
 
 }  // namespace ferry

@@ -3,6 +3,7 @@
 #include "base/hash.h"
 #include "base/units.h"
 #include "protocol/records.pb.h"
+#include "protocol/schedule.h"
 #include "render/tile_grid.h"
 
 // The names, sizes and conventions on which all nodes and clients agree.
@@ -25,13 +26,6 @@ inline constexpr int kMaxTilesPerRequest = 64;
 inline constexpr uint32_t kTileSide = 32;
 inline constexpr uint32_t kMaxTiles = 1 << 17;
 inline TileGrid film_tiles(const Shot& shot) { return {shot.window(), kTileSide}; }
-
-// A unit is one tile's samples from `first` up to this. The steps are the same for every tile and
-// every home, so whoever traces a tile again passes through the same counts.
-constexpr uint32_t unit_end(uint32_t first, uint32_t samples) {
-  const uint32_t step = first == 0 ? 1 : first == 1 ? 3 : min(first, 32U);
-  return min(first + step, samples);
-}
 
 // Throw BadInput if the text is not an id.
 BlobId blob_id(const std::string& hex);

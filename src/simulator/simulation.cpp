@@ -177,6 +177,8 @@ class Simulation {
     sightings_.note(Sighting::kFetchedPage, job->counters().texture_bytes() > 0);
     sightings_.note(Sighting::kRetry, job->counters().retried_paths() > 0);
     sightings_.note(Sighting::kShedding, job->counters().shed_paths() > 0);
+    sightings_.note(Sighting::kLoan, job->counters().lent_paths() > 0);
+    sightings_.note(Sighting::kRace, job->counters().raced_paths() > 0);
   }
 
   void note_useful_rays(const pb::JobInfo& job, const Shot& shot) {

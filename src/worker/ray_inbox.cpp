@@ -51,6 +51,15 @@ std::vector<Bundle> RayInbox::take(size_t rays, const std::function<bool(uint32_
   return taken;
 }
 
+bool RayInbox::has_rays(size_t rays, const std::function<bool(uint32_t)>& is_ready) {
+  size_t count = 0;
+  for (auto place = first_ready(bundles_.begin(), is_ready);
+       count < rays && place != bundles_.end(); place = first_ready(std::next(place), is_ready)) {
+    count += place->second.ray_count();
+  }
+  return count >= rays;
+}
+
 Ticket RayInbox::shed_youngest() {
   FERRY_ASSERT(!bundles_.empty());
   const Ticket youngest = bundles_.rbegin()->second.ticket;

@@ -17,6 +17,9 @@ class RayInbox {
   // one turn in four sweeps through the rest, so that no ray waits without limit.
   std::vector<Bundle> take(size_t rays, const std::function<bool(uint32_t job)>& is_ready);
 
+  // Whether `take` could give that many.
+  bool has_rays(size_t rays, const std::function<bool(uint32_t job)>& is_ready);
+
   // Throws away all that it has of the youngest attempt. It must not be empty.
   Ticket shed_youngest();
   void drop_if(const std::function<bool(const Ticket&)>& is_useless);

@@ -57,7 +57,7 @@ void RayPlane::review() {
 }
 
 void RayPlane::on_film_change() {
-  home_.commit_traced();
+  home_.book().commit_traced();
   wake();
 }
 
@@ -141,9 +141,10 @@ bool RayPlane::start_turn() {
   if (pages_.waiting_memory() >
       min(context_.budget.rays / 4, kShortQueueBytes * context_.options.threads))
     return false;
-  home_.feed(inbox_, kRaysPerTurn);
-  std::vector<Bundle> bundles =
-      inbox_.take(kRaysPerTurn, [&](uint32_t job) { return stage_.ready(job) != nullptr; });
+  // Rays that can be traced only here go before new paths, which anyone could borrow.
+  const auto is_ready = [&](uint32_t job) { return stage_.ready(job) != nullptr; };
+  if (!inbox_.has_rays(kRaysPerTurn, is_ready)) home_.feed(inbox_, kRaysPerTurn);
+  std::vector<Bundle> bundles = inbox_.take(kRaysPerTurn, is_ready);
   if (bundles.empty()) return false;
   const StagedJob& job = *stage_.ready(bundles.front().ticket.job);
   trace(job, std::move(bundles), nullptr);

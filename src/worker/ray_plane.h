@@ -29,6 +29,7 @@ class RayPlane {
   void on_worker_lost();
 
   Replicator& replicator() { return replicator_; }
+  Home& home() { return home_; }
   const Pace& pace() const { return pace_; }
   const WaitSeconds& waits() { return pace_.waits(context_.runtime.now()); }
   uint64_t queued_bytes() const { return inbox_.memory(); }

@@ -54,6 +54,10 @@ class Stage {
   std::vector<JobId> planned() const;
   // It has jobs, and none is ready.
   bool is_preparing() const;
+  const StagedJob* ready_by_id(JobId job) const {
+    const StagedJob* staged = ready(job_number(job));
+    return staged != nullptr && staged->id == job ? staged : nullptr;
+  }
 
   // Null if there is none.
   const std::shared_ptr<LoadedScene>& loaded() const { return loaded_; }

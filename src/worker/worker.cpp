@@ -64,6 +64,7 @@ class Worker::Parts {
       case pb::Request::kReadPages:
         return blob_service_.serve(std::move(request), std::move(respond));
       case pb::Request::kReadTiles: return keeper_.serve(request.read_tiles(), respond);
+      case pb::Request::kBorrow: return respond(rays_.home().book().lend(request.borrow()));
       case pb::Request::kMakePart: return part_maker_.serve(request.make_part(), respond);
       case pb::Request::kPing: return respond({});
       default: throw BadInput("a worker does not answer such a call");
@@ -75,6 +76,7 @@ class Worker::Parts {
     for (const uint32_t peer : notice.plan().accusers())
       health_.suspect(static_cast<WorkerNumber>(peer));
     if (notice.has_tile_state()) keeper_.receive(bytes_of(notice.tile_state()));
+    if (notice.has_traced_piece()) rays_.home().book().receive(notice.traced_piece());
   }
 
   void apply(const pb::Plan& plan) {
@@ -98,6 +100,7 @@ class Worker::Parts {
       librarian_.apply(job);
       stage_.apply(job);
       keeper_.apply(job);
+      rays_.home().borrower().apply(job);
     }
     stage_.review();
     rays_.review();
@@ -182,6 +185,8 @@ class Worker::Parts {
     counters.set_retried_paths(tally.retried_paths);
     counters.set_shed_paths(tally.shed_paths);
     counters.set_cpu_microseconds(static_cast<uint64_t>(cpu_seconds * 1e6));
+    counters.set_lent_paths(tally.lent_paths);
+    counters.set_raced_paths(tally.raced_paths);
     counters.set_peak_bytes(tally.peak_bytes);
     return report;
   }

@@ -97,7 +97,7 @@ TEST(ResultMerger, GivesTheSumsOfAddingDirectlyHoweverItIsCut) {
   }
   append(records, merger.take());
   EXPECT_TRUE(merger.take().empty());
-  EXPECT_EQ(add_results(records, merged), 15'000);
+  EXPECT_EQ(add_results(records, 0, merged), 15'000);
   EXPECT_TRUE(std::ranges::equal(merged.sums(), direct.sums()));
 }
 
@@ -115,10 +115,10 @@ TEST(ResultMerger, ResultsOutsideTheirTileAreRefused) {
   TileSums sums({0, 0, 4, 4}, 4);
   for (const Pixel pixel : {Pixel{4, 0}, Pixel{0, 4}}) {
     merger.add_light(pixel, Rgb::gray(1));
-    EXPECT_THROW(add_results(merger.take(), sums), BadInput);
+    EXPECT_THROW(add_results(merger.take(), 0, sums), BadInput);
   }
   merger.add_first_hit({}, {});
-  EXPECT_THROW(add_results(merger.take(), sums), BadInput);
+  EXPECT_THROW(add_results(merger.take(), 0, sums), BadInput);
 }
 
 }  // namespace

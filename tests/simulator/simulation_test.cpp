@@ -28,7 +28,7 @@ using enum Sighting;
 
 TEST(Simulation, RendersWholeFramesWithoutFaults) {
   expect_promises_kept({.faults = "none"}, 30,
-                       {kFrame, kPreview, kHop, kFetchedPage, kRefusal, kCancel});
+                       {kFrame, kPreview, kHop, kFetchedPage, kLoan, kRace, kRefusal, kCancel});
 }
 
 TEST(Simulation, SurvivesLostWorkers) {

@@ -1,0 +1,30 @@
+#pragma once
+
+#include <bit>
+
+#include "base/math.h"
+
+// The order in which a frame's samples are traced, on which the leader and all workers agree.
+namespace ferry {
+
+// A unit is one tile's samples from `first` up to this. The steps are the same for every tile and
+// every home, so whoever traces a tile again passes through the same counts.
+constexpr uint32_t unit_end(uint32_t first, uint32_t samples) {
+  const uint32_t step = first == 0 ? 1 : first == 1 ? 3 : min(first, 32U);
+  return min(first + step, samples);
+}
+
+inline constexpr uint32_t kLastPass = 16;
+inline constexpr uint32_t kNoPass = kLastPass + 1;
+
+// The pass of the unit that starts at `first`; kNoPass if there is none. The farm takes every tile
+// through one pass before the next. Pass 0 is the first sample, and each later one about quadruples
+// the count. So previews refine evenly, and yet tiles become final all through the last three
+// quarters of the frame, to be fetched while the rest is traced.
+constexpr uint32_t pass_of(uint32_t first, uint32_t samples) {
+  if (first >= samples) return kNoPass;
+  if (first == 0) return 0;
+  return kLastPass - static_cast<uint32_t>(std::bit_width((samples - 1) / first) - 1) / 2;
+}
+
+}  // namespace ferry

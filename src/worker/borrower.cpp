@@ -1,0 +1,128 @@
+#include "worker/borrower.h"
+
+#include "store/byte_stream.h"
+
+namespace ferry {
+namespace {
+
+constexpr uint32_t kPathsPerThread = 2048;
+constexpr size_t kMaxPiecesInHand = 256;
+constexpr Duration kCallTimeout = 10s;
+// A keeper that is slow to answer holds up the next question no longer than this.
+constexpr Duration kAnswerPatience = 100ms;
+// A keeper that refused is asked again after the longer, or at once from a later pass. An idle
+// worker starts at the shorter and doubles it.
+constexpr Duration kShortestRest = 25ms;
+constexpr Duration kLongestRest = 800ms;
+
+}  // namespace
+
+Borrower::Borrower(WorkerContext& context, const Stage& stage, std::function<void()> wake)
+    : context_(context), stage_(stage), wake_(std::move(wake)) {}
+
+void Borrower::apply(const pb::JobPlan& plan) {
+  suggested_[plan.job()].assign(plan.lenders().begin(), plan.lenders().end());
+}
+
+void Borrower::review() {
+  std::erase_if(suggested_,
+                [&](const auto& entry) { return !stage_.is_planned(job_number(entry.first)); });
+  std::erase_if(refusals_,
+                [&](const auto& entry) { return !suggested_.contains(entry.first.first); });
+  std::erase_if(in_hand_, [&](const Piece& piece) { return !is_wanted(piece); });
+}
+
+void Borrower::look_for_work(Rank own) {
+  const Instant now = context_.runtime.now();
+  if (!in_hand_.empty()) return;
+  if (!being_asked_.empty() && now < asked_at_ + kAnswerPatience)
+    return wake_at(asked_at_ + kAnswerPatience);
+
+  std::vector<Lender> lenders;
+  for (const auto& [job, workers] : suggested_) {
+    if (Rank{job, 0} >= own || stage_.ready_by_id(job) == nullptr) continue;
+    if (last_lender_ && last_lender_->first == job) lenders.push_back(*last_lender_);
+    for (const WorkerNumber worker : workers) lenders.emplace_back(job, worker);
+  }
+  for (const Lender& lender : lenders) {
+    if (being_asked_.contains(lender) || context_.standing.address_of(lender.second) == nullptr)
+      continue;
+    const auto refusal = refusals_.find(lender);
+    if (refusal == refusals_.end() || refusal->second.own < own ||
+        now >= refusal->second.ask_again_at) {
+      return ask(lender, own);
+    }
+    if (own == Rank{}) wake_at(refusal->second.ask_again_at);
+  }
+}
+
+void Borrower::ask(const Lender& lender, Rank own) {
+  pb::Request request;
+  pb::Borrow& borrow = *request.mutable_borrow();
+  borrow.set_job(lender.first);
+  borrow.set_borrower(context_.standing.number);
+  borrow.set_before_pass(own.job == lender.first ? own.pass : kNoPass);
+  borrow.set_paths(kPathsPerThread * context_.options.threads);
+  being_asked_.insert(lender);
+  asked_at_ = context_.runtime.now();
+  if (Refusal& refusal = refusals_[lender]; refusal.own < own || refusal.times == 0)
+    refusal = {own};
+  context_.endpoint.call(*context_.standing.address_of(lender.second), std::move(request),
+                         kCallTimeout,
+                         [this, lender](const pb::Response& response) { hear(lender, response); });
+}
+
+void Borrower::hear(const Lender& lender, const pb::Response& response) {
+  being_asked_.erase(lender);
+  const StagedJob* job = stage_.ready_by_id(lender.first);
+  if (job == nullptr) return wake_();
+  for (const pb::Piece& lent : response.pieces()) {
+    const Piece piece = Piece::from(lent, lender.second);
+    if (piece.job == job->id && piece.is_part_of(job->frame->shot) &&
+        in_hand_.size() < kMaxPiecesInHand) {
+      in_hand_.push_back(piece);
+    }
+  }
+  if (response.pieces().empty()) {
+    Refusal& refusal = refusals_[lender];
+    const Duration doubled = kShortestRest * (1 << min(refusal.times++, 8U));
+    refusal.ask_again_at = context_.runtime.now() +
+                           (refusal.own == Rank{} ? std::min(doubled, kLongestRest) : kLongestRest);
+    if (last_lender_ == lender) last_lender_.reset();
+  } else {
+    refusals_.erase(lender);
+    last_lender_ = lender;
+  }
+  wake_();
+}
+
+void Borrower::wake_at(Instant time) {
+  const Instant now = context_.runtime.now();
+  if (alarm_ > now && alarm_ <= time) return;
+  alarm_ = time;
+  context_.runtime.after(time - now, wake_);
+}
+
+std::optional<Piece> Borrower::take() {
+  if (in_hand_.empty()) return std::nullopt;
+  const Piece piece = in_hand_.front();
+  in_hand_.pop_front();
+  return piece;
+}
+
+bool Borrower::is_wanted(const Piece& piece) const {
+  return stage_.ready_by_id(piece.job) != nullptr &&
+         context_.standing.address_of(piece.keeper) != nullptr;
+}
+
+void Borrower::give_back(const Piece& piece, const TileSums& sums) {
+  if (!is_wanted(piece)) return;
+  Bytes encoded;
+  for (const Sum sum : sums.sums()) put_sum(encoded, sum);
+  pb::Envelope envelope;
+  piece.write(*envelope.mutable_traced_piece()->mutable_piece());
+  envelope.mutable_traced_piece()->set_sums(encoded.data(), encoded.size());
+  context_.endpoint.notify(*context_.standing.address_of(piece.keeper), std::move(envelope));
+}
+
+}  // namespace ferry

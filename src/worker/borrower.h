@@ -1,0 +1,53 @@
+#pragma once
+
+#include <deque>
+
+#include "render/film.h"
+#include "worker/piece.h"
+#include "worker/stage.h"
+
+namespace ferry {
+
+// Gets a home work from keepers that are in an earlier pass than its own, so that the whole farm
+// finishes each pass together whatever the tiles cost and however fast the machines are. It asks
+// those that the leader suggests, nearest on the screen first, and stays with one while it lends.
+class Borrower {
+ public:
+  // `wake` is called when a piece has come, or it is time to ask again.
+  Borrower(WorkerContext& context, const Stage& stage, std::function<void()> wake);
+
+  void apply(const pb::JobPlan& plan);
+  void review();
+
+  // Asks for work of a lesser rank than the home's own, unless it has some in hand or on its way.
+  void look_for_work(Rank own);
+  std::optional<Piece> take();
+  // Whether its keeper could still have a use for it.
+  bool is_wanted(const Piece& piece) const;
+  void give_back(const Piece& piece, const TileSums& sums);
+
+ private:
+  using Lender = std::pair<JobId, WorkerNumber>;
+  struct Refusal {
+    Rank own;  // When it asked.
+    uint32_t times = 0;
+    Instant ask_again_at;
+  };
+
+  void ask(const Lender& lender, Rank own);
+  void hear(const Lender& lender, const pb::Response& response);
+  void wake_at(Instant time);
+
+  WorkerContext& context_;
+  const Stage& stage_;
+  std::function<void()> wake_;
+  std::map<JobId, std::vector<WorkerNumber>> suggested_;
+  std::optional<Lender> last_lender_;
+  std::map<Lender, Refusal> refusals_;
+  std::set<Lender> being_asked_;
+  Instant asked_at_;
+  Instant alarm_;
+  std::deque<Piece> in_hand_;
+};
+
+}  // namespace ferry

@@ -1,0 +1,58 @@
+#pragma once
+
+#include "protocol/control.pb.h"
+#include "protocol/terms.h"
+
+namespace ferry {
+
+// Some rows of a unit: the work that is traced, lent, raced and retried as one. Its sums are the
+// same whoever traces it.
+struct Piece {
+  JobId job = 0;
+  uint32_t tile = 0;
+  uint32_t first_sample = 0;
+  uint32_t top = 0;  // Within the tile.
+  uint32_t rows = 0;
+  uint16_t age = 0;  // For its tickets.
+  WorkerNumber keeper = kNoWorker;
+
+  static Piece from(const pb::Piece& piece, WorkerNumber keeper) {
+    return {piece.job(), piece.tile(), piece.first_sample(),
+            piece.top(), piece.rows(), static_cast<uint16_t>(piece.age()),
+            keeper};
+  }
+  void write(pb::Piece& piece) const {
+    piece.set_job(job);
+    piece.set_tile(tile);
+    piece.set_first_sample(first_sample);
+    piece.set_top(top);
+    piece.set_rows(rows);
+    piece.set_age(age);
+  }
+
+  // What follows holds only of a piece that is.
+  bool is_part_of(const Shot& shot) const {
+    return tile < film_tiles(shot).count() && first_sample < shot.samples && rows > 0 &&
+           uint64_t{top} + rows <= film_tiles(shot).rect(tile).height();
+  }
+  PixelRect rect(const Shot& shot) const {
+    const PixelRect whole = film_tiles(shot).rect(tile);
+    return {whole.x0, whole.y0 + top, whole.x1, whole.y0 + top + rows};
+  }
+  uint32_t samples(const Shot& shot) const {
+    return unit_end(first_sample, shot.samples) - first_sample;
+  }
+  uint32_t paths(const Shot& shot) const {
+    return static_cast<uint32_t>(rect(shot).area()) * samples(shot);
+  }
+};
+
+// Work of a lesser rank goes first, across the whole farm.
+struct Rank {
+  JobId job = ~JobId{0};
+  uint32_t pass = kNoPass;
+
+  friend auto operator<=>(const Rank&, const Rank&) = default;
+};
+
+}  // namespace ferry

@@ -1,0 +1,262 @@
+#include "worker/unit_book.h"
+
+#include "store/byte_stream.h"
+#include "worker/bundle.h"
+
+namespace ferry {
+namespace {
+
+// Some tens of milliseconds: long enough to be worth a message, and little to lose or to wait for.
+constexpr uint64_t kPathsInAPiece = 4096;
+constexpr uint64_t kRaysInAPath = 16;
+constexpr size_t kUnitsPerThread = 64;
+constexpr int kMaxPiecesInALoan = 64;
+
+// A piece is overdue after this many times as long as loans take. Each race doubles that.
+constexpr int kLateness = 3;
+constexpr Duration kFirstLoanTime = 500ms;
+constexpr Duration kLeastLoanTime = 80ms;
+constexpr Duration kMostLoanTime = 4s;
+constexpr uint32_t kMaxDoublings = 4;
+
+constexpr uint32_t kAgesInAPass = 16;
+
+}  // namespace
+
+UnitBook::UnitBook(WorkerContext& context, const Stage& stage, FilmKeeper& keeper,
+                   std::function<void()> wake)
+    : context_(context),
+      stage_(stage),
+      keeper_(keeper),
+      wake_(std::move(wake)),
+      loan_time_(kFirstLoanTime) {}
+
+void UnitBook::review() {
+  std::erase_if(units_, [&](const auto& entry) {
+    return !entry.second.committing && stage_.ready_by_id(entry.first.job) == nullptr;
+  });
+  next_units_.clear();
+  for (const JobId job : stage_.planned()) {
+    if (const StagedJob* staged = stage_.ready(job_number(job))) plan_units(*staged);
+  }
+  for (auto& entry : units_) {
+    for (Slot& slot : entry.second.slots) {
+      const bool is_lost = context_.standing.address_of(slot.borrower) == nullptr;
+      if (is_lost && !slot.is_here && !slot.is_done) slot = {};
+    }
+  }
+  commit_traced();
+}
+
+void UnitBook::plan_units(const StagedJob& job) {
+  const Shot& shot = job.frame->shot;
+  const std::span<const uint32_t> tiles = keeper_.own_tiles(job.id);
+  std::set<TileStateName> in_line;
+  for (uint32_t position = 0; position < tiles.size(); ++position) {
+    TileStateName next{job.id, tiles[position], keeper_.progress(job.id, tiles[position])};
+    for (; units_.contains(next); next.samples = units_.at(next).end) in_line.insert(next);
+    if (next.samples < shot.samples && next.tile < film_tiles(shot).count()) {
+      next_units_.insert(
+          {{job.id, pass_of(next.samples, shot.samples)}, position, next.tile, next.samples});
+    }
+  }
+  // The others do not follow on from any state here, so they could hold their buffers for ever.
+  std::erase_if(units_, [&](const auto& entry) {
+    return entry.first.job == job.id && !entry.second.committing && !in_line.contains(entry.first);
+  });
+}
+
+void UnitBook::commit_traced() {
+  for (auto& [from, unit] : units_) {
+    if (unit.committing || !std::ranges::all_of(unit.slots, &Slot::is_done) ||
+        !keeper_.can_commit(from)) {
+      continue;
+    }
+    unit.committing = true;
+    keeper_.commit(from, unit.end, unit.sums, [this, done = from] {
+      units_.erase(done);
+      commit_traced();
+      wake_();
+    });
+  }
+}
+
+std::optional<Piece> UnitBook::take() { return give(context_.standing.number, {0, 0}, {}); }
+
+Rank UnitBook::next_rank() const {
+  const std::optional<Choice> choice = choose(context_.standing.number, {0, 0}, {});
+  return choice ? choice->rank : Rank{};
+}
+
+pb::Response UnitBook::lend(const pb::Borrow& request) {
+  pb::Response response;
+  const auto borrower = static_cast<WorkerNumber>(request.borrower());
+  const StagedJob* job = stage_.ready_by_id(request.job());
+  if (job == nullptr || context_.standing.address_of(borrower) == nullptr ||
+      borrower == context_.standing.number) {
+    return response;
+  }
+  for (uint32_t paths = 0; paths < request.paths() && response.pieces_size() < kMaxPiecesInALoan;) {
+    const std::optional<Piece> piece =
+        give(borrower, {job->id, 0}, {job->id, request.before_pass()});
+    if (!piece) break;
+    piece->write(*response.add_pieces());
+    paths += piece->paths(job->frame->shot);
+  }
+  return response;
+}
+
+std::optional<UnitBook::Choice> UnitBook::choose(WorkerNumber taker, Rank least, Rank bound) const {
+  std::optional<Choice> best;
+  const auto consider = [&](const Choice& choice) {
+    if (choice.rank < least || choice.rank >= bound) return;
+    if (!best || std::tie(choice.rank, choice.preference) < std::tie(best->rank, best->preference))
+      best = choice;
+  };
+  for (const auto& [from, unit] : units_) {
+    for (uint32_t index = 0; index < unit.slots.size(); ++index) {
+      if (unit.slots[index].is_done) continue;
+      if (unit.slots[index].times_given == 0) {
+        const bool is_its_own = unit.opened_by == taker;
+        consider({unit.rank, is_its_own ? Preference::kItsOwnUnit : Preference::kAnothersUnit, from,
+                  index});
+        break;
+      }
+      if (is_overdue(unit.slots[index], taker))
+        consider({unit.rank, Preference::kRace, from, index});
+    }
+  }
+  const auto next = next_units_.lower_bound({least});
+  if (next != next_units_.end() && has_room_for(next->rank.job))
+    consider({next->rank, Preference::kNewUnit});
+  return best;
+}
+
+bool UnitBook::is_overdue(const Slot& slot, WorkerNumber taker) const {
+  if (taker == context_.standing.number ? slot.is_here : slot.borrower == taker) return false;
+  const Duration patience =
+      kLateness * loan_time_ * (1 << min(slot.times_given - 1, kMaxDoublings));
+  return context_.runtime.now() - slot.given_at >= patience;
+}
+
+bool UnitBook::has_room_for(JobId job) const {
+  const StagedJob* staged = stage_.ready_by_id(job);
+  if (staged == nullptr || !keeper_.has_room()) return false;
+  const size_t unit_bytes =
+      sizeof(Sum) * FilmLayout(staged->frame->shot.aovs).channel_count() * kTileSide * kTileSide;
+  return units_.size() < clamp<size_t>(context_.budget.units / 4 / unit_bytes, 2,
+                                       kUnitsPerThread * context_.options.threads);
+}
+
+std::optional<Piece> UnitBook::give(WorkerNumber taker, Rank least, Rank bound) {
+  std::optional<Choice> choice = choose(taker, least, bound);
+  if (!choice) return std::nullopt;
+  if (choice->preference == Preference::kNewUnit)
+    choice->unit = open(next_units_.extract(unit_to_open(taker, choice->rank)).value(), taker);
+
+  Unit& unit = units_.at(choice->unit);
+  Slot& slot = unit.slots[choice->slot];
+  const WorkerNumber self = context_.standing.number;
+  if (taker == self) {
+    slot.is_here = true;
+  } else {
+    slot.borrower = taker;
+  }
+  slot.given_at = context_.runtime.now();
+  const uint32_t top = choice->slot * unit.rows_in_a_piece;
+  const uint32_t rows = min(unit.rows_in_a_piece, unit.sums->rect().height() - top);
+  const uint64_t paths =
+      uint64_t{rows} * unit.sums->rect().width() * (unit.end - choice->unit.samples);
+  Tally& tally = context_.tallies[job_number(choice->unit.job)];
+  if (taker != self) tally.lent_paths += paths;
+  if (slot.times_given++ > 0) tally.raced_paths += paths;
+  return Piece{
+      choice->unit.job, choice->unit.tile, choice->unit.samples, top, rows, unit.age, self};
+}
+
+// The home works from the front of its patch and borrowers from the back, so that each traces
+// tiles that lie together.
+std::set<UnitBook::NextUnit>::const_iterator UnitBook::unit_to_open(WorkerNumber taker,
+                                                                    Rank rank) const {
+  const auto front = next_units_.lower_bound({rank});
+  if (taker == context_.standing.number) return front;
+  const auto back = std::prev(next_units_.lower_bound({{rank.job, rank.pass + 1}}));
+  for (auto next = back; next != front; --next) {
+    const auto before = units_.lower_bound({rank.job, next->tile});
+    if (before == units_.end() || before->first.job != rank.job ||
+        before->first.tile != next->tile || before->second.opened_by == taker) {
+      return next;
+    }
+  }
+  return back;
+}
+
+TileStateName UnitBook::open(const NextUnit& next, WorkerNumber taker) {
+  const JobId job = next.rank.job;
+  const Shot& shot = stage_.ready_by_id(job)->frame->shot;
+  const uint32_t end = unit_end(next.first, shot.samples);
+  if (end < shot.samples)
+    next_units_.insert({{job, pass_of(end, shot.samples)}, next.position, next.tile, end});
+
+  // A piece is also no more than a small worker has room for.
+  const PixelRect rect = film_tiles(shot).rect(next.tile);
+  const uint64_t paths =
+      min(kPathsInAPiece, context_.budget.rays / kTypicalRayBytes / kRaysInAPath);
+  const auto rows = static_cast<uint32_t>(
+      clamp<uint64_t>(paths / rect.width() / (end - next.first), 1, rect.height()));
+  const size_t tiles = max<size_t>(keeper_.own_tiles(job).size(), next.position + 1);
+  const TileStateName from{job, next.tile, next.first};
+  units_.try_emplace(
+      from, Unit{.rank = next.rank,
+                 .age = static_cast<uint16_t>(size_t{next.rank.pass} * kAgesInAPass +
+                                              size_t{next.position} * kAgesInAPass / tiles),
+                 .end = end,
+                 .rows_in_a_piece = rows,
+                 .opened_by = taker,
+                 .sums = std::make_shared<TileSums>(rect, FilmLayout(shot.aovs).channel_count()),
+                 .slots = std::vector<Slot>(divide_up(rect.height(), rows))});
+  return from;
+}
+
+// A piece that was cut by another keeper, or in another life, is as good if it is the same rows.
+bool UnitBook::wants(const Piece& piece) const {
+  const auto found = units_.find({piece.job, piece.tile, piece.first_sample});
+  if (found == units_.end()) return false;
+  const Unit& unit = found->second;
+  const uint32_t height = unit.sums->rect().height();
+  return piece.top < height && piece.top % unit.rows_in_a_piece == 0 &&
+         piece.rows == min(unit.rows_in_a_piece, height - piece.top) &&
+         !unit.slots[piece.top / unit.rows_in_a_piece].is_done;
+}
+
+void UnitBook::add(const Piece& piece, const TileSums& sums) {
+  if (!wants(piece)) return;
+  Unit& unit = units_.at({piece.job, piece.tile, piece.first_sample});
+  unit.slots[piece.top / unit.rows_in_a_piece].is_done = true;
+  const PixelRect& rect = sums.rect();
+  Sum* total = unit.sums->at({static_cast<uint16_t>(rect.x0), static_cast<uint16_t>(rect.y0)});
+  for (const Sum sum : sums.sums()) *total++ += sum;
+  commit_traced();
+}
+
+void UnitBook::receive(const pb::TracedPiece& traced) {
+  const Piece piece = Piece::from(traced.piece(), context_.standing.number);
+  const StagedJob* job = stage_.ready_by_id(piece.job);
+  if (job == nullptr || !wants(piece)) return;
+  const Unit& unit = units_.at({piece.job, piece.tile, piece.first_sample});
+  TileSums sums(piece.rect(job->frame->shot), unit.sums->channel_count());
+  ByteReader reader(bytes_of(traced.sums()));
+  for (Sum& sum : sums.sums()) sum = reader.get_sum();
+  if (!reader.empty()) throw BadInput("a piece's sums have the wrong size");
+
+  const Slot& slot = unit.slots[piece.top / unit.rows_in_a_piece];
+  if (slot.times_given > 0) {
+    // Quick to rise, since a race that is run too soon is wasted.
+    const Duration out = context_.runtime.now() - slot.given_at;
+    loan_time_ = std::clamp(loan_time_ + (out - loan_time_) / (out > loan_time_ ? 2 : 4),
+                            kLeastLoanTime, kMostLoanTime);
+  }
+  add(piece, sums);
+}
+
+}  // namespace ferry
