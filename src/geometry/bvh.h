@@ -3,6 +3,7 @@
 #include <bit>
 #include <span>
 
+#include "base/bits.h"
 #include "geometry/simd.h"
 #include "geometry/slab.h"
 
@@ -41,23 +42,18 @@ struct BvhLink {
   uint32_t count() const { return bits & 15; }
 };
 
-// The children of one node that a ray passes.
+// Where a ray enters each child of a node.
 struct CrossedChildren {
-  alignas(32) std::array<float, BvhNode::kWidth> entry;
-  alignas(32) std::array<BvhLink, BvhNode::kWidth> link;
-  uint32_t mask;
+  Float8 entries;
+  __m256i links;
+  __m256i missed;  // All ones if the ray does not pass the child, or there is none.
 
-  // The next child's lane, while `mask` is not zero.
-  int pop() {
-    const int lane = std::countr_zero(mask);
-    mask &= mask - 1;
-    return lane;
-  }
+  uint32_t mask() const { return mask_of(missed) ^ 0xff; }
+  BvhLink link(int lane) const { return std::bit_cast<std::array<BvhLink, 8>>(links)[lane]; }
 };
 
 // SlabRay::cross for eight boxes, keeping those entered at or before `limit`.
-inline void cross_children(const BvhNode& node, const SlabRay& ray, float limit,
-                           CrossedChildren& crossed) {
+inline CrossedChildren cross_children(const BvhNode& node, const SlabRay& ray, float limit) {
   Float8 near = broadcast(0);
   Float8 far = broadcast(limit);
 #pragma GCC unroll 3
@@ -80,20 +76,17 @@ inline void cross_children(const BvhNode& node, const SlabRay& ray, float limit,
   const __m256i link =
       _mm256_or_si256(_mm256_slli_epi32(_mm256_add_epi32(first, offset), 4), count);
   const __m256i absent = _mm256_cmpeq_epi32(offset, _mm256_set1_epi32(BvhNode::kNoChild));
-
-  _mm256_store_ps(crossed.entry.data(), near);
-  _mm256_store_si256(reinterpret_cast<__m256i*>(crossed.link.data()), link);
-  crossed.mask = less_equal(near, far) & ~_mm256_movemask_ps(_mm256_castsi256_ps(absent));
+  return {near, link,
+          _mm256_or_si256(_mm256_castps_si256(_mm256_cmp_ps(near, far, _CMP_NLE_UQ)), absent)};
 }
 
 enum class Walk { kContinue, kStop };
 
 // Calls `visit(first, count)` for every leaf that the ray enters at or before `limit`, near ones
-// first. The visitor may lower `limit` as it goes, and returns a Walk. If the items lie in one
-// array, giving it lets their way into the cache overlap the rest of the walk.
-template <typename Visit, typename Item = char>
-Walk walk_bvh(std::span<const BvhNode> nodes, const SlabRay& ray, const float& limit, Visit visit,
-              const Item* items = nullptr) {
+// first. The visitor may lower `limit` as it goes, and returns a Walk. This is for one ray and a
+// small tree; BvhWalk is for many rays.
+template <typename Visit>
+Walk walk_bvh(std::span<const BvhNode> nodes, const SlabRay& ray, const float& limit, Visit visit) {
   if (nodes.empty()) return Walk::kContinue;
   struct Pending {
     BvhLink link;
@@ -101,24 +94,14 @@ Walk walk_bvh(std::span<const BvhNode> nodes, const SlabRay& ray, const float& l
   };
   std::array<Pending, kMaxBvhDepth * BvhNode::kWidth> stack;
   int size = 0;
-  CrossedChildren crossed;
   for (BvhLink link{0};;) {
     if (link.is_leaf()) {
       if (visit(link.index(), link.count()) == Walk::kStop) return Walk::kStop;
     } else {
-      cross_children(nodes[link.index()], ray, limit, crossed);
-      if (std::has_single_bit(crossed.mask)) {
-        link = crossed.link[crossed.pop()];
-        continue;
-      }
-      for (const int base = size; crossed.mask != 0;) {
-        const int lane = crossed.pop();
-        const Pending child{crossed.link[lane], crossed.entry[lane]};
-        if (!child.link.is_leaf()) {
-          prefetch(&nodes[child.link.index()], 1);
-        } else if (items != nullptr) {
-          prefetch(items + child.link.index(), child.link.count());
-        }
+      const CrossedChildren crossed = cross_children(nodes[link.index()], ray, limit);
+      const int base = size;
+      for (const int lane : Bits(crossed.mask())) {
+        const Pending child{crossed.link(lane), crossed.entries[lane]};
         int place = size++;
         for (; place > base && stack[place - 1].entry < child.entry; --place) {
           stack[place] = stack[place - 1];

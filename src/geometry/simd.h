@@ -6,10 +6,27 @@
 #include <bit>
 #include <cstdint>
 
+#include "base/vector.h"
+
 // Eight floats at once. The arithmetic operators are the compiler's, and round as scalar ones do.
 namespace ferry {
 
 using Float8 = __m256;
+using Float4 = __m128;    // The three axes, and a lane that means nothing.
+using Double4 = __m256d;  // The same.
+
+inline Float4 to_lanes(Vec3f v) { return _mm_setr_ps(v.x, v.y, v.z, 0); }
+inline Float4 abs4(Float4 v) { return _mm_andnot_ps(_mm_set1_ps(-0.0f), v); }
+// (y, z, x)
+inline Float4 turned(Float4 v) { return _mm_permute_ps(v, 0xc9); }
+inline Double4 turned(Double4 v) { return _mm256_permute4x64_pd(v, 0xc9); }
+// Of the three axes, in each of their lanes.
+inline Float4 greatest(Float4 v) {
+  return _mm_max_ps(_mm_max_ps(v, turned(v)), _mm_permute_ps(v, 0xd2));
+}
+inline Float4 least(Float4 v) {
+  return _mm_min_ps(_mm_min_ps(v, turned(v)), _mm_permute_ps(v, 0xd2));
+}
 
 inline Float8 broadcast(float value) { return _mm256_set1_ps(value); }
 inline Float8 min8(Float8 a, Float8 b) { return _mm256_min_ps(a, b); }
@@ -20,13 +37,30 @@ inline uint32_t less_equal(Float8 a, Float8 b) {
   return _mm256_movemask_ps(_mm256_cmp_ps(a, b, _CMP_LE_OQ));
 }
 
-// The first, middle and last of their bytes, which is all of up to two or three cache lines.
-template <typename T>
-void prefetch(const T* items, uint32_t count) {
-  const auto* bytes = reinterpret_cast<const char*>(items);
-  __builtin_prefetch(bytes);
-  __builtin_prefetch(bytes + count * sizeof(T) / 2);
-  __builtin_prefetch(bytes + count * sizeof(T) - 1);
+// One bit for each lane that is all ones.
+inline uint32_t mask_of(__m256i lanes) { return _mm256_movemask_ps(_mm256_castsi256_ps(lanes)); }
+
+// Not the builtin, since gcc drops calls to a function that does nothing else.
+inline void prefetch(const void* address) { asm volatile("prefetcht0 %a0" : : "p"(address)); }
+
+// Greatest first, by a bitonic network.
+inline __m256i sorted_down(__m256i keys) {
+  const auto exchange = [&]<int kLesserLanes>(__m256i partners) {
+    keys = _mm256_blend_epi32(_mm256_max_epi32(keys, partners), _mm256_min_epi32(keys, partners),
+                              kLesserLanes);
+  };
+  exchange.operator()<0xaa>(_mm256_shuffle_epi32(keys, 0xb1));
+  exchange.operator()<0xcc>(_mm256_shuffle_epi32(keys, 0x1b));
+  exchange.operator()<0xaa>(_mm256_shuffle_epi32(keys, 0xb1));
+  exchange.operator()<0xf0>(
+      _mm256_permutevar8x32_epi32(keys, _mm256_setr_epi32(7, 6, 5, 4, 3, 2, 1, 0)));
+  exchange.operator()<0xcc>(_mm256_shuffle_epi32(keys, 0x4e));
+  exchange.operator()<0xaa>(_mm256_shuffle_epi32(keys, 0xb1));
+  return keys;
+}
+
+inline void store_words(__m256i words, void* eight) {
+  _mm256_storeu_si256(static_cast<__m256i*>(eight), words);
 }
 
 inline __m256i load_words(const uint32_t* eight) {
@@ -50,8 +84,7 @@ inline constexpr auto kLanesOfMask = [] {
 
 // Writes the lanes that `mask` has side by side, and returns how many. It overwrites all eight.
 inline int store_lanes(__m256i words, uint32_t mask, void* eight) {
-  _mm256_storeu_si256(static_cast<__m256i*>(eight),
-                      _mm256_permutevar8x32_epi32(words, widen_bytes(kLanesOfMask[mask].data())));
+  store_words(_mm256_permutevar8x32_epi32(words, widen_bytes(kLanesOfMask[mask].data())), eight);
   return std::popcount(mask);
 }
 

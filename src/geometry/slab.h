@@ -4,6 +4,7 @@
 
 #include "base/box.h"
 #include "geometry/ray.h"
+#include "geometry/simd.h"
 
 namespace ferry {
 
@@ -21,38 +22,37 @@ struct Interval {
 // box that contains another gives an interval that contains the other's. That is why culling by
 // any enclosing box, in any tree, can never change a hit.
 struct SlabRay {
-  explicit SlabRay(const Ray& ray) {
-    for (int axis = 0; axis < 3; ++axis) {
-      const float d = ray.direction[axis];
-      const float inverse = 1 / std::copysign(max(0x1p-60f, std::abs(d)), d);
-      origin[axis] = ray.origin[axis];
-      near_scale[axis] = inverse * (1 - 0x1p-20f);
-      far_scale[axis] = inverse * (1 + 0x1p-20f);
-      near_side[axis] = std::signbit(d) ? 1 : 0;
-    }
+  SlabRay() = default;
+  explicit SlabRay(const Ray& ray) : origin(to_lanes(ray.origin)) {
+    const Float4 d = to_lanes(ray.direction);
+    const Float4 sign = _mm_and_ps(d, _mm_set1_ps(-0.0f));
+    const Float4 inverse = 1 / _mm_or_ps(_mm_max_ps(abs4(d), _mm_set1_ps(0x1p-60f)), sign);
+    near_scale = inverse * (1 - 0x1p-20f);
+    far_scale = inverse * (1 + 0x1p-20f);
+    near_side = std::bit_cast<std::array<int, 4>>(_mm_srli_epi32(_mm_castps_si128(d), 31));
   }
 
-  Interval cross(const Box& box) const {
-    Interval interval{0, kInfinity};
-    for (int axis = 0; axis < 3; ++axis) {
-      const std::array<float, 2> planes = {box.lower[axis], box.upper[axis]};
-      const int side = near_side[axis];
-      interval.near = max(interval.near, (planes[side] - origin[axis]) * near_scale[axis]);
-      interval.far = min(interval.far, (planes[1 - side] - origin[axis]) * far_scale[axis]);
-    }
-    return interval;
+  Interval cross(Float4 lower, Float4 upper) const {
+    const Float4 near = (_mm_blendv_ps(lower, upper, near_scale) - origin) * near_scale;
+    const Float4 far = (_mm_blendv_ps(upper, lower, near_scale) - origin) * far_scale;
+    return {greatest(_mm_max_ps(near, _mm_setzero_ps()))[0], least(far)[0]};
   }
+  Interval cross(const Box& box) const { return cross(to_lanes(box.lower), to_lanes(box.upper)); }
 
-  std::array<float, 3> origin;
-  std::array<float, 3> near_scale;
-  std::array<float, 3> far_scale;
-  std::array<int, 3> near_side;  // 0 where the ray meets a box's lower plane first, else 1.
+  Float4 origin;
+  Float4 near_scale;
+  Float4 far_scale;
+  std::array<int, 4> near_side;  // 0 where the ray meets a box's lower plane first, else 1.
 };
 
-// A shape's bounds, grown so that rounding cannot slip a ray between neighbours.
+// How far a shape's bounds are grown, so that rounding cannot slip a ray between neighbours.
+inline Float4 padding(Float4 lower, Float4 upper) {
+  const Float4 by_size = _mm_max_ps(greatest(upper - lower) * 0x1p-20f, _mm_set1_ps(0x1p-40f));
+  return _mm_max_ps(_mm_max_ps(abs4(lower), abs4(upper)) * 0x1p-23f, by_size);
+}
 inline Box padded(const Box& box) {
-  const float least = max(max_component(box.extent()) * 0x1p-20f, 0x1p-40f);
-  const Vec3f pad = max(max(abs(box.lower), abs(box.upper)) * 0x1p-23f, Vec3f{least, least, least});
+  const Float4 lanes = padding(to_lanes(box.lower), to_lanes(box.upper));
+  const Vec3f pad = {lanes[0], lanes[1], lanes[2]};
   return {box.lower - pad, box.upper + pad};
 }
 

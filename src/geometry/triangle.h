@@ -1,7 +1,5 @@
 #pragma once
 
-#include <optional>
-
 #include "geometry/simd.h"
 #include "geometry/slab.h"
 
@@ -22,18 +20,21 @@ inline Box own_box(const Corners& p) {
 
 // A ray, with the shear that makes it the +z axis.
 struct TriangleRay {
-  explicit TriangleRay(const Ray& source)
-      : ray(source),
-        slab(source),
-        z(max_axis(abs(source.direction))),
-        x(z == 2 ? 0 : z + 1),
-        y(x == 2 ? 0 : x + 1),
-        shear_x(source.direction[x] / source.direction[z]),
-        shear_y(source.direction[y] / source.direction[z]) {}
+  TriangleRay() = default;
+  explicit TriangleRay(const Ray& source) : ray(source), slab(source) {
+    direction = to_lanes(source.direction);
+    const Float4 size = abs4(direction);
+    z = std::countr_zero(_mm_movemask_ps(_mm_cmpeq_ps(size, greatest(size))) | 4U);
+    x = (z + 1) % 3;
+    y = (z + 2) % 3;
+    shear_x = direction[x] / direction[z];
+    shear_y = direction[y] / direction[z];
+  }
 
   Ray ray;
   SlabRay slab;
-  int z, x, y;
+  Float4 direction;
+  uint32_t z, x, y;
   float shear_x, shear_y;
 };
 
@@ -48,7 +49,7 @@ inline uint32_t pass_edges(const TriangleRay& ray, const Point8& a, const Point8
     Float8 x, y;
   };
   const auto shear = [&](const Point8& p) {
-    const auto from_origin = [&](int k) { return p.axis[k] - broadcast(ray.slab.origin[k]); };
+    const auto from_origin = [&](uint32_t k) { return p.axis[k] - broadcast(ray.slab.origin[k]); };
     const Float8 z = from_origin(ray.z);
     return Sheared{from_origin(ray.x) - broadcast(ray.shear_x) * z,
                    from_origin(ray.y) - broadcast(ray.shear_y) * z};
@@ -64,17 +65,25 @@ inline uint32_t pass_edges(const TriangleRay& ray, const Point8& a, const Point8
   return less_equal(zero, min8(min8(u, v), w)) ^ less_equal(max8(max8(u, v), w), zero);
 }
 
-// Steps 2 and 3, for a triangle that passed step 1.
-inline std::optional<float> hit_distance(const TriangleRay& ray, const Corners& p) {
-  const Interval inside = ray.slab.cross(own_box(p));
-  if (inside.empty()) return std::nullopt;
-  const Vec3d a = to_double(p[0]);
-  const Vec3d normal = cross(to_double(p[1]) - a, to_double(p[2]) - a);
-  const double to_plane =
-      dot(a - to_double(ray.ray.origin), normal) / dot(to_double(ray.ray.direction), normal);
-  const float t = inside.clamp(static_cast<float>(to_plane));
-  if (t > 0) return t;
-  return std::nullopt;
+// Steps 2 and 3, for a triangle that passed step 1, without a branch. Zero if it is missed.
+inline float hit_distance(const TriangleRay& ray, Float4 a, Float4 b, Float4 c) {
+  const Float4 lower = _mm_min_ps(_mm_min_ps(a, b), c);
+  const Float4 upper = _mm_max_ps(_mm_max_ps(a, b), c);
+  const Float4 pad = padding(lower, upper);
+  const Interval inside = ray.slab.cross(lower - pad, upper + pad);
+
+  const Double4 corner = _mm256_cvtps_pd(a);
+  const Double4 u = _mm256_cvtps_pd(b) - corner;
+  const Double4 v = _mm256_cvtps_pd(c) - corner;
+  const Double4 normal = turned(u * turned(v) - turned(u) * v);
+  const Double4 height = (corner - _mm256_cvtps_pd(ray.slab.origin)) * normal;
+  const Double4 rate = _mm256_cvtps_pd(ray.direction) * normal;
+  const double to_plane = (height[0] + height[1] + height[2]) / (rate[0] + rate[1] + rate[2]);
+
+  const Float4 near = _mm_set1_ps(inside.near);
+  const Float4 far = _mm_set1_ps(inside.far);
+  const Float4 t = _mm_min_ps(_mm_max_ps(_mm_set1_ps(static_cast<float>(to_plane)), near), far);
+  return _mm_and_ps(t, _mm_cmple_ps(near, far))[0];
 }
 
 // Where the ray meets the triangle's plane, moved onto the triangle, as weights of the corners.

@@ -48,15 +48,8 @@ uint64_t hash_of_sums(const Frame& frame, const BlobSource& blobs) {
   RegionCache regions(*frame.scene, blobs, kCacheBytes);
   PageCache pages(kCacheBytes);
   LocalTracer tracer(frame, blobs, regions, pages);
-  const PixelRect window = frame.shot.window();
-  TileSums film(window, FilmLayout(frame.shot.aovs).channel_count());
-  for (uint32_t i = 0; i < window.area(); ++i) {
-    const Pixel pixel{static_cast<uint16_t>(window.x0 + i % window.width()),
-                      static_cast<uint16_t>(window.y0 + i / window.width())};
-    for (uint32_t sample = 0; sample < frame.shot.samples; ++sample) {
-      tracer.add_sample(pixel, sample, film.at(pixel));
-    }
-  }
+  TileSums film(frame.shot.window(), FilmLayout(frame.shot.aovs).channel_count());
+  tracer.add_samples(0, frame.shot.samples, film);
   return hash_bytes(bytes_of<Sum>(film.sums()));
 }
 

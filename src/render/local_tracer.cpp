@@ -3,6 +3,12 @@
 #include "base/activity.h"
 
 namespace ferry {
+namespace {
+
+// Enough to keep the caster full, and few enough that what they hit is still cached for shading.
+constexpr size_t kPathsAtOnce = 256;
+
+}  // namespace
 
 void TraceCounts::add(const TraceCounts& other) {
   paths += other.paths;
@@ -14,51 +20,85 @@ void TraceCounts::add(const TraceCounts& other) {
 
 LocalTracer::LocalTracer(const Frame& frame, const BlobSource& blobs, RegionCache& regions,
                          PageCache& pages)
-    : frame_(frame), layout_(frame.shot.aovs), blobs_(blobs), regions_(regions), pages_(pages) {
+    : frame_(frame),
+      layout_(frame.shot.aovs),
+      blobs_(blobs),
+      regions_(regions),
+      pages_(pages),
+      caster_(frame.scene->map(), regions_, *this) {
   counts_.region_visits.resize(frame.scene->regions().size());
 }
 
-void LocalTracer::add_sample(Pixel pixel, uint32_t sample, Sum* sums) {
-  ++counts_.paths;
-  for (std::optional<PathRay> path = start_path(frame_, pixel, sample); path;) {
-    const Hit hit = closest_hit(path->ray);
-    const std::optional<Scatter> scatter =
-        hit.is_triangle() ? shade_triangle(frame_, *path, hit, geometry_of(hit.site), *this)
-                          : shade_without_geometry(frame_, *path, hit, *this);
-    FERRY_ASSERT(scatter.has_value());
-    FilmLayout::add_light(scatter->light, sums);
-    if (scatter->first_hit) layout_.add_first_hit(*scatter->first_hit, sums);
-    if (scatter->shadow && !is_occluded(scatter->shadow->ray, scatter->shadow->distance)) {
-      FilmLayout::add_light(scatter->shadow->light, sums);
+void LocalTracer::add_samples(uint32_t first, uint32_t end, TileSums& tile) {
+  const PixelRect& rect = tile.rect();
+  paths_.clear();
+  shadows_.clear();
+  for (uint32_t y = rect.y0; y < rect.y1; ++y) {
+    for (uint32_t x = rect.x0; x < rect.x1; ++x) {
+      const Pixel pixel{static_cast<uint16_t>(x), static_cast<uint16_t>(y)};
+      for (uint32_t sample = first; sample < end; ++sample) {
+        while (paths_.size() == kPathsAtOnce) extend_paths(tile);
+        paths_.push_back(start_path(frame_, pixel, sample));
+        ++counts_.paths;
+      }
     }
-    path = scatter->next;
   }
+  while (!paths_.empty()) extend_paths(tile);
+}
+
+// By one bounce each, and drops those that end.
+void LocalTracer::extend_paths(TileSums& tile) {
+  casts_.clear();
+  for (const PathRay& path : paths_)
+    casts_.push_back(Cast::of_path(path.ray, intersect_shot_lights(frame_, path.ray)));
+  counts_.rays += casts_.size();
+  caster_.cast(casts_);
+
+  size_t kept = 0;
+  for (size_t i = 0; i < paths_.size(); ++i) {
+    const PathRay& path = paths_[i];
+    const Hit& hit = casts_[i].hit;
+    const std::optional<Scatter> scatter =
+        hit.is_triangle() ? shade_triangle(frame_, path, hit, geometry_of(hit.site), *this)
+                          : shade_without_geometry(frame_, path, hit, *this);
+    FERRY_ASSERT(scatter.has_value());
+    FilmLayout::add_light(scatter->light, tile.at(path.pixel));
+    if (scatter->first_hit) layout_.add_first_hit(*scatter->first_hit, tile.at(path.pixel));
+    if (scatter->shadow) shadows_.push_back(*scatter->shadow);
+    if (scatter->next) paths_[kept++] = *scatter->next;
+  }
+  paths_.resize(kept);
+  cast_shadows(tile);
+}
+
+void LocalTracer::cast_shadows(TileSums& tile) {
+  casts_.clear();
+  for (const ShadowRay& shadow : shadows_) casts_.push_back(Cast::of_shadow(shadow));
+  counts_.rays += casts_.size();
+  caster_.cast(casts_);
+  for (size_t i = 0; i < shadows_.size(); ++i) {
+    if (!casts_[i].hit.is_triangle())
+      FilmLayout::add_light(shadows_[i].light, tile.at(shadows_[i].pixel));
+  }
+  shadows_.clear();
 }
 
 Hit LocalTracer::closest_hit(const Ray& ray) {
-  ++counts_.rays;
-  const TriangleRay prepared(ray);
-  Hit hit = intersect_shot_lights(frame_, ray);
-  itinerary_.start(frame_.scene->map(), prepared);
-  while (const auto geometry = visit_next(hit.distance)) intersect(*geometry, prepared, hit);
-  return hit;
+  return cast_alone(Cast::of_path(ray, intersect_shot_lights(frame_, ray))).hit;
 }
 
 bool LocalTracer::is_occluded(const Ray& ray, float distance) {
-  ++counts_.rays;
-  const TriangleRay prepared(ray);
-  itinerary_.start(frame_.scene->map(), prepared);
-  while (const auto geometry = visit_next(distance)) {
-    if (occludes(*geometry, prepared, distance)) return true;
-  }
-  return false;
+  return cast_alone(Cast::of_shadow({.ray = ray, .distance = distance})).hit.is_triangle();
 }
 
-std::optional<SiteGeometry> LocalTracer::visit_next(float limit) {
-  const Site site = itinerary_.next(limit);
-  if (site == kNoSite) return std::nullopt;
-  ++counts_.region_visits[frame_.scene->map().locate(site).region];
-  return geometry_of(site);
+Cast LocalTracer::cast_alone(Cast cast) {
+  caster_.cast({&cast, 1});
+  return cast;
+}
+
+bool LocalTracer::admits(uint32_t region) {
+  ++counts_.region_visits[region];
+  return true;
 }
 
 SiteGeometry LocalTracer::geometry_of(Site site) {

@@ -1,8 +1,8 @@
 #pragma once
 
 #include "render/film.h"
+#include "render/ray_caster.h"
 #include "render/shade.h"
-#include "scene/itinerary.h"
 #include "scene/page_cache.h"
 #include "scene/region_cache.h"
 
@@ -18,11 +18,12 @@ struct TraceCounts {
 };
 
 // Follows whole paths on one thread, and waits for whatever they need to be read from disk.
-class LocalTracer final : private TexelSource {
+class LocalTracer final : private TexelSource, private RegionGate {
  public:
   LocalTracer(const Frame& frame, const BlobSource& blobs, RegionCache& regions, PageCache& pages);
 
-  void add_sample(Pixel pixel, uint32_t sample, Sum* sums);
+  // Adds samples [first, end) of each of the tile's pixels.
+  void add_samples(uint32_t first, uint32_t end, TileSums& tile);
 
   Hit closest_hit(const Ray& ray);
   bool is_occluded(const Ray& ray, float distance);
@@ -31,16 +32,21 @@ class LocalTracer final : private TexelSource {
 
  private:
   bool read(uint32_t asset, const TexelQuad& quad, Texels& texels) override;
+  bool admits(uint32_t region) override;
+  void extend_paths(TileSums& tile);
+  void cast_shadows(TileSums& tile);
+  Cast cast_alone(Cast cast);
   SiteGeometry geometry_of(Site site);
-  // The next site on the itinerary, counted as visited.
-  std::optional<SiteGeometry> visit_next(float limit);
 
   const Frame& frame_;
   const FilmLayout layout_;
   const BlobSource& blobs_;
   RegionCache::Reader regions_;
   PageCache& pages_;
-  Itinerary itinerary_;
+  RayCaster caster_;
+  std::vector<PathRay> paths_;
+  std::vector<ShadowRay> shadows_;
+  std::vector<Cast> casts_;
   TraceCounts counts_;
 };
 

@@ -46,18 +46,6 @@ uint32_t tile_side(uint32_t samples) {
   return side;
 }
 
-void trace_tile(LocalTracer& tracer, uint32_t samples, TileSums& tile) {
-  const PixelRect& rect = tile.rect();
-  for (uint32_t y = rect.y0; y < rect.y1; ++y) {
-    for (uint32_t x = rect.x0; x < rect.x1; ++x) {
-      const Pixel pixel{static_cast<uint16_t>(x), static_cast<uint16_t>(y)};
-      for (uint32_t sample = 0; sample < samples; ++sample) {
-        tracer.add_sample(pixel, sample, tile.at(pixel));
-      }
-    }
-  }
-}
-
 }  // namespace
 
 ReferenceResult render_reference(const Frame& frame, const BlobSource& blobs,
@@ -89,7 +77,7 @@ ReferenceResult render_reference(const Frame& frame, const BlobSource& blobs,
         sample_this_thread();
         const Doing doing(Activity::kTracing);
         TileSums tile(grid.rect(next_tile++), layout.channel_count());
-        trace_tile(tracers.local(), shot.samples, tile);
+        tracers.local().add_samples(0, shot.samples, tile);
         develop(layout, tile, shot.samples, result.image);
         const uint64_t done = paths_done += tile.rect().area() * shot.samples;
         if (options.on_progress) options.on_progress(done);

@@ -52,7 +52,7 @@ struct RegionArrays {
   Array<RegionMaterial> materials;
   Array<TextureBinding> bindings;
   Array<BvhNode> instance_nodes;
-  Array<Instance> instances;  // In the order of the leaves.
+  Array<Instance> instances;  // In the order of the leaves, one in each.
 };
 
 template <typename T>

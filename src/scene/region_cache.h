@@ -23,8 +23,12 @@ class RegionCache {
       if (!held_[region]) hold(region);
       return *held_[region];
     }
+    // Whether it may hold regions that the cache has evicted.
+    bool is_stale() const {
+      return evictions_ != cache_.evictions_.load(std::memory_order_relaxed);
+    }
     void release() {
-      if (evictions_ != cache_.evictions_.load(std::memory_order_relaxed)) let_go();
+      if (is_stale()) let_go();
     }
     // For a reader that will now lie idle, and must not keep evicted regions in memory meanwhile.
     void let_go();

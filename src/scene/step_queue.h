@@ -22,7 +22,6 @@ class StepQueue {
   StepQueue() { clear(); }
 
   void clear() { end_at(0); }
-  bool empty() const { return size_ == 0; }
 
   // Adds the lanes that `mask` has.
   void push(Float8 distances, __m256i targets, uint32_t mask) {
@@ -35,13 +34,14 @@ class StepQueue {
     end_at(size_ + std::popcount(mask));
   }
 
-  // It must not be empty.
+  // If there is none, the distance is not a number.
   Step pop() {
     Least least = least_from(0);
     for (size_t first = kScan; first < size_; first += kScan) {
       least = lesser(least, least_from(first));
     }
-    keys_[least.place] = keys_[--size_];
+    size_ -= size_ != 0 ? 1 : 0;
+    keys_[least.place] = keys_[size_];
     keys_[size_] = kNoKey;
     return std::bit_cast<Step>(least.key);
   }

@@ -16,13 +16,7 @@ const TileSums& ReferenceFilm::at(uint32_t tile, uint32_t samples) {
   std::map<uint32_t, TileSums>& states = tiles_[tile];
   states.try_emplace(0, rect, FilmLayout(frame_.shot.aovs).channel_count());
   auto [first, sums] = *std::prev(states.upper_bound(samples));
-  for (uint32_t y = rect.y0; y < rect.y1; ++y) {
-    for (uint32_t x = rect.x0; x < rect.x1; ++x) {
-      const Pixel pixel{static_cast<uint16_t>(x), static_cast<uint16_t>(y)};
-      for (uint32_t sample = first; sample < samples; ++sample)
-        tracer_.add_sample(pixel, sample, sums.at(pixel));
-    }
-  }
+  tracer_.add_samples(first, samples, sums);
   return states.try_emplace(samples, std::move(sums)).first->second;
 }
 

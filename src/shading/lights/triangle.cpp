@@ -104,7 +104,10 @@ std::optional<float> EmitterTriangle::intersect(const Ray& ray) const {
   const TriangleRay sheared(ray);
   const uint32_t passed = pass_edges(sheared, in_every_lane(corners[0]), in_every_lane(corners[1]),
                                      in_every_lane(corners[2]));
-  return passed != 0 ? hit_distance(sheared, corners) : std::nullopt;
+  if (passed == 0) return std::nullopt;
+  const float distance =
+      hit_distance(sheared, to_lanes(corners[0]), to_lanes(corners[1]), to_lanes(corners[2]));
+  return distance > 0 ? std::optional(distance) : std::nullopt;
 }
 
 SurfacePoint EmitterTriangle::surface(const Ray& ray) const {

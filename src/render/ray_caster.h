@@ -1,0 +1,86 @@
+#pragma once
+
+#include "render/site_search.h"
+#include "scene/itinerary.h"
+#include "scene/region_cache.h"
+
+namespace ferry {
+
+// One ray's search of the scene, before and after.
+struct Cast {
+  static Cast of_path(const Ray& ray, const Hit& so_far, Site cursor = kNoSite) {
+    return {ray, so_far, cursor, Goal::kClosestHit};
+  }
+  // It is blocked if its hit becomes a triangle.
+  static Cast of_shadow(const ShadowRay& shadow, Site cursor = kNoSite) {
+    return {shadow.ray, {.distance = shadow.distance}, cursor, Goal::kAnyHit};
+  }
+
+  Ray ray;
+  Hit hit;
+  // Before: the site at which to take the search up, or kNoSite to begin it. After: the site at
+  // which it had to stop, or kNoSite if it is complete.
+  Site cursor;
+  Goal goal;
+};
+
+// Which regions a RayCaster may search. It is asked once for each visit.
+class RegionGate {
+ public:
+  virtual bool admits(uint32_t region) = 0;
+
+ protected:
+  ~RegionGate() = default;
+};
+
+// Takes rays along their itineraries, 64 at a time. One ray alone spends most of its time waiting,
+// on memory and on branches that cannot be predicted. So each kind of step is done for all the rays
+// that need it, in a loop whose turns overlap. A ray's outcome does not depend on the others.
+class RayCaster {
+ public:
+  RayCaster(const SceneMap& map, RegionCache::Reader& regions, RegionGate& gate);
+
+  // Throws Failure if a cursor is not on its ray's way, and whatever reading a region throws. The
+  // casts are then in no useful state, but the caster is.
+  void cast(std::span<Cast> casts);
+
+ private:
+  using Slots = uint64_t;  // A bit for each.
+
+  struct alignas(64) Slot {
+    Cast* cast;
+    Site site;
+    Hit hit;
+    TriangleRay ray;
+    SiteSearch search;
+    Itinerary itinerary;
+  };
+
+  // Every slot that is in use is in one of these.
+  struct Stages {
+    Slots at_map_node = 0;
+    Slots choosing = 0;
+    Slots at_site = 0;
+    Slots at_node = 0;
+    Slots at_leaf = 0;
+    Slots at_turning = 0;
+
+    Slots searching() const { return at_node | at_leaf | at_turning; }
+    Slots in_use() const { return at_map_node | choosing | at_site | searching(); }
+  };
+
+  void start(int place, Cast& cast);
+  void step_through_map();
+  Slots enter_sites();
+  Slots test_leaves();
+  void step_through_sites(Slots entered);
+  static void finish(const Slot& slot, Site cursor);
+
+  const SceneMap& map_;
+  RegionCache::Reader& regions_;
+  RegionGate& gate_;
+  Stages stages_;
+  std::unique_ptr<Slot[]> slots_;
+};
+
+}  // namespace ferry
