@@ -19,7 +19,8 @@ Endpoint::Endpoint(Runtime& runtime, Transport& transport, Handlers handlers)
       next_call_(runtime.random()) {
   transport.listen({[this](ByteView message) { receive(message); },
                     [this](const Address& to) {
-                      fail_calls(to, "cannot be reached");
+                      fail_calls([&](const Call& call) { return call.to == to; },
+                                 "cannot be reached");
                       if (handlers_.on_broken) handlers_.on_broken(to);
                     }});
 }
@@ -35,30 +36,41 @@ void Endpoint::notify(const Address& to, pb::Envelope notice) {
   payload.reserve(notice.ByteSizeLong() + 16);
   payload.resize(notice.GetCachedSize());
   notice.SerializeWithCachedSizesToArray(payload.data());
+  if (notice.in_batch() && handlers_.carry && handlers_.carry(to, payload)) return;
   send(to, Kind::kEnvelope, std::move(payload));
 }
 
 void Endpoint::call(const Address& to, pb::Request request, Duration timeout, Reply reply) {
-  const uint64_t call = next_call_++;
-  calls_[call] = {to, std::move(reply)};
+  start({to, std::move(reply)}, std::move(request), timeout);
+}
+
+void Endpoint::call_in_batch(const Address& to, pb::Request request, Duration timeout,
+                             Reply reply) {
+  start({to, std::move(reply), true}, std::move(request), timeout);
+}
+
+void Endpoint::start(Call call, pb::Request request, Duration timeout) {
+  const uint64_t number = next_call_++;
   pb::Envelope envelope;
-  envelope.set_call(call);
+  envelope.set_call(number);
+  envelope.set_in_batch(call.in_batch);
   *envelope.mutable_request() = std::move(request);
-  notify(to, std::move(envelope));
-  runtime_.after(timeout, [this, call] {
-    if (calls_.contains(call))
-      finish(call, error_response(calls_[call].to + " did not answer in time"));
+  notify((calls_[number] = std::move(call)).to, std::move(envelope));
+  runtime_.after(timeout, [this, number] {
+    if (calls_.contains(number))
+      finish(number, error_response(calls_[number].to + " did not answer in time"));
   });
 }
 
-void Endpoint::send_rays(const Address& to, Bytes batch) {
+void Endpoint::send_batch(const Address& to, Bytes batch) {
   const Doing doing(Activity::kNetwork);
-  send(to, Kind::kRays, std::move(batch));
+  send(to, Kind::kBatch, std::move(batch));
 }
 
 void Endpoint::hang_up(const Address& to) {
   transport_.disconnect(to);
-  fail_calls(to, "is down");
+  fail_calls([&](const Call& call) { return call.to == to; }, "is down");
+  fail_calls([](const Call& call) { return call.in_batch; }, "may have lost its relay");
 }
 
 void Endpoint::send(const Address& to, Kind kind, Bytes payload) {
@@ -79,12 +91,14 @@ void Endpoint::receive(ByteView message) {
     return;
   }
   const ByteView payload = body.first(body.size() - 1);
-  if (static_cast<Kind>(body.back()) == Kind::kRays) {
-    if (handlers_.on_rays) handlers_.on_rays(payload);
-  } else if (pb::Envelope envelope;
-             envelope.ParseFromArray(payload.data(), static_cast<int>(payload.size()))) {
+  if (static_cast<Kind>(body.back()) == Kind::kEnvelope) return open_letter(payload);
+  if (handlers_.on_batch) handlers_.on_batch(payload);
+}
+
+void Endpoint::open_letter(ByteView letter) {
+  if (pb::Envelope envelope;
+      envelope.ParseFromArray(letter.data(), static_cast<int>(letter.size())))
     dispatch(std::move(envelope));
-  }
 }
 
 void Endpoint::dispatch(pb::Envelope envelope) {
@@ -92,10 +106,11 @@ void Endpoint::dispatch(pb::Envelope envelope) {
     finish(envelope.call(), std::move(*envelope.mutable_response()));
     return;
   }
-  const Respond respond = [this, to = envelope.from(),
-                           call = envelope.call()](pb::Response response) {
+  const Respond respond = [this, to = envelope.from(), call = envelope.call(),
+                           in_batch = envelope.in_batch()](pb::Response response) {
     pb::Envelope answer;
     answer.set_call(call);
+    answer.set_in_batch(in_batch);
     *answer.mutable_response() = std::move(response);
     notify(to, std::move(answer));
   };
@@ -116,10 +131,10 @@ void Endpoint::finish(uint64_t call, pb::Response response) {
   if (auto entry = calls_.extract(call)) entry.mapped().reply(std::move(response));
 }
 
-void Endpoint::fail_calls(const Address& to, const char* why) {
+void Endpoint::fail_calls(const std::function<bool(const Call&)>& is_hit, const char* why) {
   for (const auto& [number, call] : calls_) {
-    if (call.to != to) continue;
-    runtime_.after({}, [this, failed = number, error = to + " " + why] {
+    if (!is_hit(call)) continue;
+    runtime_.after({}, [this, failed = number, error = call.to + " " + why] {
       finish(failed, error_response(error));
     });
   }

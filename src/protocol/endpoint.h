@@ -20,8 +20,10 @@ class Endpoint {
   struct Handlers {
     std::function<void(pb::Request, Respond)> on_request;
     std::function<void(const pb::Envelope&)> on_notice;
-    std::function<void(ByteView)> on_rays;
+    std::function<void(ByteView)> on_batch;
     std::function<void(const Address&)> on_broken;
+    // Takes a letter, which is an envelope that is to travel in a batch, unless it cannot.
+    std::function<bool(const Address&, ByteView)> carry;
   };
 
   Endpoint(Runtime& runtime, Transport& transport, Handlers handlers);
@@ -31,22 +33,28 @@ class Endpoint {
   void notify(const Address& to, pb::Envelope notice);
   // `reply` is called exactly once, and never from inside this.
   void call(const Address& to, pb::Request request, Duration timeout, Reply reply);
-  void send_rays(const Address& to, Bytes batch);
-  // For a node that is given up for lost: fails the calls to it, and drops what waits to go.
+  // The same between workers, for many small calls: it and its reply wait to travel in batches.
+  void call_in_batch(const Address& to, pb::Request request, Duration timeout, Reply reply);
+  void send_batch(const Address& to, Bytes batch);
+  void open_letter(ByteView letter);
+  // For a node that is given up for lost: fails the calls to it, and drops what waits to go. Calls
+  // in batches fail too, since it may have been their relay.
   void hang_up(const Address& to);
 
  private:
-  enum class Kind : uint8_t { kEnvelope, kRays };
+  enum class Kind : uint8_t { kEnvelope, kBatch };
   struct Call {
     Address to;
     Reply reply;
+    bool in_batch = false;
   };
 
+  void start(Call call, pb::Request request, Duration timeout);
   void send(const Address& to, Kind kind, Bytes payload);
   void receive(ByteView message);
   void dispatch(pb::Envelope envelope);
   void finish(uint64_t call, pb::Response response);
-  void fail_calls(const Address& to, const char* why);
+  void fail_calls(const std::function<bool(const Call&)>& is_hit, const char* why);
 
   Runtime& runtime_;
   Transport& transport_;

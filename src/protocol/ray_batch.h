@@ -3,8 +3,8 @@
 #include "protocol/terms.h"
 #include "store/byte_stream.h"
 
-// The ray plane's messages. A batch is runs, of any jobs and kinds, and then the farm's id. A run
-// is a header and the records of one attempt. Readers throw BadInput on what is malformed.
+// The ray plane's messages. A batch (worker/courier.h) has runs, of any jobs and kinds. A run is
+// a header and the records of one attempt. Readers throw BadInput on what is malformed.
 namespace ferry {
 
 // Names an attempt, and says where its light must go. Lesser tickets are older work.

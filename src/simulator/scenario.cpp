@@ -40,6 +40,7 @@ Scenario draw(uint64_t seed) {
   for (size_t fault = 0; fault < kFaultNames.size(); ++fault)
     scenario.faults[fault] = random.chance(share);
   scenario.replica_percent = pick({0.0, 2.0, 10.0, 30.0});
+  scenario.relays = random.chance(0.5f);
   return scenario;
 }
 

@@ -60,6 +60,7 @@ struct Scenario {
   uint64_t bytes_per_second = 0;
   uint32_t max_waiting_jobs = 0;
   double replica_percent = 0;
+  bool relays = false;  // Its workers use the relay grid, however few they are.
 
   uint32_t artists = 1;
   uint32_t orders_per_artist = 1;

@@ -13,10 +13,10 @@ constexpr Duration kBusyNoticeSpacing = 50ms;
 
 }  // namespace
 
-RayPlane::RayPlane(WorkerContext& context, Stage& stage, FilmKeeper& keeper)
+RayPlane::RayPlane(WorkerContext& context, Stage& stage, FilmKeeper& keeper, Courier& courier)
     : context_(context),
       stage_(stage),
-      outbox_(context),
+      courier_(courier),
       pages_(context, stage,
              {[this] { wake(); },
               [this](const Ticket& ticket) {
@@ -28,16 +28,9 @@ RayPlane::RayPlane(WorkerContext& context, Stage& stage, FilmKeeper& keeper)
   lifetime_.every(context.runtime, 2s, [this] { drop_strays(); });
 }
 
-void RayPlane::receive(ByteView batch) {
+void RayPlane::receive(const Run& run) {
   const Doing doing(Activity::kForwarding);
-  try {
-    ByteReader message(batch);
-    ByteReader runs(message.take(batch.size() - min(batch.size(), sizeof(uint64_t))));
-    if (message.get<uint64_t>() != context_.standing.farm) return;
-    while (!runs.empty()) deliver(Run::read(runs));
-  } catch (const BadInput& error) {
-    context_.runtime.warn("dropped the rest of a batch of rays: {}", error.what());
-  }
+  deliver(run);
   wake();
 }
 
@@ -82,7 +75,9 @@ void RayPlane::deliver(const Run& run) {
 }
 
 void RayPlane::send(WorkerNumber to, const Run& run) {
-  to == context_.standing.number ? deliver(run) : outbox_.add(to, run);
+  if (to == context_.standing.number) return deliver(run);
+  Tally& tally = context_.tallies[run.ticket.job];
+  (run.kind == RunKind::kRays ? tally.ray_bytes : tally.result_bytes) += courier_.add(to, run);
 }
 
 void RayPlane::relieve_inbox(const Ticket& arrived) {
@@ -124,7 +119,7 @@ void RayPlane::pump() {
     if (!start_turn()) break;
   }
   pace_.wait(context_.runtime.now(), cause_of_waiting());
-  outbox_.set_idle(pace_.turns() == 0);
+  courier_.set_idle(pace_.turns() == 0);
 }
 
 Wait RayPlane::cause_of_waiting() const {

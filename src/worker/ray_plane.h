@@ -1,10 +1,10 @@
 #pragma once
 
 #include "worker/bundle_tracer.h"
+#include "worker/courier.h"
 #include "worker/home.h"
 #include "worker/pace.h"
 #include "worker/page_fetcher.h"
-#include "worker/ray_outbox.h"
 #include "worker/replicator.h"
 
 namespace ferry {
@@ -18,9 +18,9 @@ namespace ferry {
 // that one finishes.
 class RayPlane {
  public:
-  RayPlane(WorkerContext& context, Stage& stage, FilmKeeper& keeper);
+  RayPlane(WorkerContext& context, Stage& stage, FilmKeeper& keeper, Courier& courier);
 
-  void receive(ByteView batch);
+  void receive(const Run& run);
   // The plan or the stage has changed.
   void review();
   // A state has come that a traced unit may have been waiting for, or the disk has caught up.
@@ -51,8 +51,8 @@ class RayPlane {
 
   WorkerContext& context_;
   Stage& stage_;
+  Courier& courier_;
   RayInbox inbox_;
-  RayOutbox outbox_;
   PageFetcher pages_;
   Home home_;
   Replicator replicator_;

@@ -16,14 +16,19 @@ class Worker::Parts {
   Parts(WorkerOptions options, Runtime& runtime, Transport& transport, Disk& disk)
       : options_(std::move(options)),
         blobs_(disk),
-        endpoint_(runtime, transport,
-                  {[this](pb::Request request, Endpoint::Respond respond) {
-                     serve(std::move(request), std::move(respond));
-                   },
-                   [this](const pb::Envelope& notice) { receive(notice); },
-                   [this](ByteView batch) { rays_.receive(batch); },
-                   [this](const Address& peer) { health_.note_broken(peer); }}),
+        endpoint_(
+            runtime, transport,
+            {[this](pb::Request request, Endpoint::Respond respond) {
+               serve(std::move(request), std::move(respond));
+             },
+             [this](const pb::Envelope& notice) { receive(notice); },
+             [this](ByteView batch) { courier_.receive(batch); },
+             [this](const Address& peer) { health_.note_broken(peer); },
+             [this](const Address& to, ByteView letter) { return courier_.add(to, letter); }}),
         context_{options_, runtime, endpoint_, blobs_, {options_.memory, options_.threads}},
+        courier_(runtime, endpoint_, context_.standing,
+                 {context_.budget.sending, options_.threads, options_.most_in_a_mesh},
+                 [this](const Run& run) { rays_.receive(run); }),
         link_(context_, {[this](const pb::Plan& plan) { apply(plan); },
                          [this](pb::Heartbeat& heartbeat) {
                            health_.describe(heartbeat);
@@ -35,7 +40,7 @@ class Worker::Parts {
         blob_service_(context_),
         keeper_(context_, disk, [this](JobId job) { on_film_change(job); }),
         stage_(context_, librarian_, [this](JobId job) { on_stage_change(job); }),
-        rays_(context_, stage_, keeper_),
+        rays_(context_, stage_, keeper_, courier_),
         part_maker_(context_, stage_),
         scrubber_(context_, stage_),
         health_(context_, disk, keeper_.store(), rays_.pace()) {
@@ -117,6 +122,7 @@ class Worker::Parts {
       any_lost = true;
     }
     context_.standing.crew = std::move(peers);
+    courier_.on_crew_change();
     if (any_lost) rays_.on_worker_lost();
   }
 
@@ -162,6 +168,9 @@ class Worker::Parts {
       jobs.push_back(job_number(job));
       context_.tallies[job_number(job)].peak_bytes = usage.peak_bytes;
     }
+    const uint64_t sent = courier_.messages_sent();
+    const uint64_t messages = sent - std::exchange(messages_charged_, sent);
+    for (const uint32_t job : jobs) context_.tallies[job].messages += messages / jobs.size();
     context_.timesheets.charge(jobs, context_.runtime.now(), usage, rays_.waits());
   }
 
@@ -195,6 +204,7 @@ class Worker::Parts {
   BlobStore blobs_;
   Endpoint endpoint_;
   WorkerContext context_;
+  Courier courier_;
   LeaderLink link_;
   Librarian librarian_;
   BlobService blob_service_;
@@ -208,6 +218,7 @@ class Worker::Parts {
   std::set<std::string> scenes_;
   std::set<JobId> jobs_;
   uint32_t next_job_ = 0;
+  uint64_t messages_charged_ = 0;
   Lifetime lifetime_;
 };
 

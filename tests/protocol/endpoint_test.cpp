@@ -93,7 +93,7 @@ TEST_F(EndpointTest, DropsAMessageThatWasDamagedAnywhere) {
     }
     relay.send(server.address(), Bytes(message.begin(), message.end()));
   }});
-  caller.endpoint.send_rays(relay.address(), noise(5));
+  caller.endpoint.send_batch(relay.address(), noise(5));
   caller.endpoint.notify(relay.address(), {});
   ASSERT_TRUE(run_until(runtime, [&] { return !server.notices.empty(); }));
   EXPECT_EQ(server.batches, std::vector<Bytes>{noise(5)});

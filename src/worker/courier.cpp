@@ -1,0 +1,213 @@
+#include "worker/courier.h"
+
+#include <algorithm>
+
+#include "worker/relay_grid.h"
+
+namespace ferry {
+namespace {
+
+constexpr size_t kFullBatchBytes = 56 * kKilobyte;
+// To carry this much a second time costs as much as a message.
+constexpr size_t kHeavyParcelBytes = 16 * kKilobyte;
+constexpr size_t kMaxShortcuts = 32;
+constexpr Duration kShortcutMemory = 5s;
+constexpr Duration kLinkMemory = 500ms;
+// While any link is in use, the spacing is judged afresh this often.
+constexpr Duration kReviewPeriod = 20ms;
+
+// A batch is parcels, and then this. A parcel is its worker's number, then runs and then letters,
+// each after their length.
+struct __attribute__((packed)) Trailer {
+  uint64_t farm = 0;
+  WorkerNumber sender = 0;  // None over a shortcut, which is not paced.
+  uint32_t spacing_microseconds = 0;
+};
+
+void put_with_length(Bytes& out, ByteView bytes) {
+  put(out, static_cast<uint32_t>(bytes.size()));
+  append(out, bytes);
+}
+
+ByteView take_with_length(ByteReader& reader) { return reader.take(reader.get<uint32_t>()); }
+
+// Whether it is worth a message to put the peer right.
+bool are_far_apart(Duration a, Duration b) {
+  return std::max(a, b) > 3 * std::min(a, b) + kReviewPeriod;
+}
+
+}  // namespace
+
+Courier::Courier(Runtime& runtime, Endpoint& endpoint, const Standing& standing,
+                 const Options& options, std::function<void(const Run&)> on_run)
+    : runtime_(runtime),
+      endpoint_(endpoint),
+      standing_(standing),
+      options_(options),
+      on_run_(std::move(on_run)),
+      budget_(options.threads) {}
+
+size_t Courier::add(WorkerNumber to, const Run& run) {
+  Parcel& parcel = open_parcel(to);
+  const size_t before = parcel.size();
+  parcel.runs.add(run);
+  const size_t added = parcel.size() - before;
+  note_added(parcel.link, added);
+  return added;
+}
+
+bool Courier::add(const Address& to, ByteView letter) {
+  const auto number = numbers_.find(to);
+  if (number == numbers_.end()) return false;
+  Parcel& parcel = open_parcel(number->second);
+  put_with_length(parcel.letters, letter);
+  note_added(parcel.link, sizeof(uint32_t) + letter.size());
+  return true;
+}
+
+Courier::Parcel& Courier::open_parcel(WorkerNumber to) {
+  Parcel& parcel = parcels_[to];
+  if (parcel.link == kNoWorker) {
+    const bool relays = standing_.crew.size() > options_.most_in_a_mesh;
+    parcel.link = relays ? next_on_grid(standing_, to) : to;
+    links_[parcel.link].parcels.push_back(to);
+  }
+  return parcel;
+}
+
+void Courier::note_added(WorkerNumber peer, size_t bytes) {
+  Link& link = links_[peer];
+  if (link.bytes == 0) look_by(link.last_sent + std::max(spacing(), link.asked));
+  link.bytes += bytes;
+  bytes_ += bytes;
+  if (link.bytes >= kFullBatchBytes) flush(peer);
+  while (bytes_ > options_.memory / 2)
+    flush(std::ranges::max_element(links_, {}, [](auto& entry) {
+            return entry.second.bytes;
+          })->first);
+}
+
+void Courier::receive(ByteView batch) {
+  try {
+    ByteReader message(batch);
+    ByteReader parcels(message.take(batch.size() - min(batch.size(), sizeof(Trailer))));
+    const auto trailer = message.get<Trailer>();
+    if (trailer.farm != standing_.farm) return;
+    if (const WorkerNumber sender = trailer.sender; standing_.crew.contains(sender)) {
+      Link& link = links_[sender];
+      link.asked = std::min(Duration(uint32_t{trailer.spacing_microseconds}),
+                            MessageBudget::kLongestSpacing);
+      if (!parcels.empty()) link.last_used = runtime_.now();
+      look_by(link.bytes > 0 ? link.last_sent + std::max(spacing(), link.asked)
+                             : runtime_.now() + kReviewPeriod);
+    }
+    while (!parcels.empty()) unpack(parcels);
+  } catch (const BadInput& error) {
+    runtime_.warn("dropped the rest of a batch: {}", error.what());
+  }
+}
+
+void Courier::unpack(ByteReader& parcels) {
+  const ByteView start = parcels.rest();
+  const auto to = parcels.get<WorkerNumber>();
+  ByteReader runs(take_with_length(parcels));
+  ByteReader letters(take_with_length(parcels));
+  if (to != standing_.number) return relay(to, start.first(start.size() - parcels.rest().size()));
+  while (!runs.empty()) on_run_(Run::read(runs));
+  while (!letters.empty()) endpoint_.open_letter(take_with_length(letters));
+}
+
+// A relay cannot hold its senders back, so it drops what a stalled link would pile up.
+void Courier::relay(WorkerNumber to, ByteView parcel) {
+  const Address* address = standing_.address_of(to);
+  if (address == nullptr) return;
+  const Transport& transport = endpoint_.transport();
+  if (transport.backlog() > 2 * options_.memory && transport.backlog(*address) > kFullBatchBytes)
+    return;
+  append(links_[to].relayed, parcel);
+  note_added(to, parcel.size());
+}
+
+void Courier::on_crew_change() {
+  numbers_.clear();
+  for (const auto& [number, peer] : standing_.crew) numbers_[peer.address] = number;
+}
+
+void Courier::set_idle(bool idle) { budget_.set_idle(runtime_.now(), idle); }
+
+void Courier::flush(WorkerNumber peer) {
+  Link& link = links_.at(peer);
+  const bool has_parcels = link.bytes > 0;
+  if (has_parcels) link.last_used = runtime_.now();
+  Bytes batch = std::exchange(link.relayed, {});
+  for (const WorkerNumber to : std::exchange(link.parcels, {})) {
+    if (to != peer && parcels_.at(to).size() >= kHeavyParcelBytes && may_go_direct(to)) {
+      Bytes alone;
+      pack(to, alone);
+      send(to, std::move(alone), kNoWorker);
+    } else {
+      batch.reserve(link.bytes + kKilobyte);
+      pack(to, batch);
+    }
+  }
+  bytes_ -= std::exchange(link.bytes, 0);
+  if (has_parcels && batch.empty()) return;
+  link.last_sent = runtime_.now();
+  link.told = spacing();
+  send(peer, std::move(batch), standing_.number);
+}
+
+bool Courier::may_go_direct(WorkerNumber to) {
+  const Instant now = runtime_.now();
+  std::erase_if(shortcuts_, [&](const auto& link) { return now - link.second > kShortcutMemory; });
+  if (shortcuts_.size() >= kMaxShortcuts && !shortcuts_.contains(to)) return false;
+  shortcuts_[to] = now;
+  return true;
+}
+
+void Courier::pack(WorkerNumber to, Bytes& batch) {
+  Parcel parcel = std::move(parcels_.extract(to).mapped());
+  batch.reserve(batch.size() + parcel.size() + 64);
+  put(batch, to);
+  put_with_length(batch, parcel.runs.take());
+  put_with_length(batch, parcel.letters);
+}
+
+void Courier::send(WorkerNumber peer, Bytes batch, WorkerNumber sender) {
+  const Address* address = standing_.address_of(peer);
+  if (address == nullptr) return;
+  put(batch, Trailer{standing_.farm, sender, static_cast<uint32_t>(spacing().count())});
+  endpoint_.send_batch(*address, std::move(batch));
+  ++messages_sent_;
+}
+
+Duration Courier::spacing() const { return budget_.spacing(runtime_.now(), links_.size()); }
+
+// Looks are some way apart, so that each sends several batches for one waking of the loop.
+void Courier::look_by(Instant due) {
+  const Instant now = runtime_.now();
+  due = std::clamp(std::max(due, last_look_ + spacing() / 8), now, now + kReviewPeriod);
+  if (next_look_ && *next_look_ <= due) return;
+  next_look_ = due;
+  runtime_.after(due - now, [this, due] {
+    if (next_look_ == due) look();
+  });
+}
+
+void Courier::look() {
+  const Instant now = last_look_ = runtime_.now();
+  next_look_.reset();
+  std::erase_if(links_, [&](const auto& entry) {
+    return entry.second.bytes == 0 && now - entry.second.last_used > kLinkMemory;
+  });
+  const Duration own = spacing();
+  Instant next = now + kReviewPeriod;
+  for (const auto& [peer, link] : links_) {
+    if (link.bytes == 0 && !are_far_apart(link.told, own)) continue;
+    const Instant due = link.last_sent + std::max(own, link.asked);
+    due <= now ? flush(peer) : void(next = std::min(next, due));
+  }
+  if (!links_.empty()) look_by(next);
+}
+
+}  // namespace ferry
