@@ -44,7 +44,8 @@ void run_worker(const WorkerCommand& command) {
   const NodeOptions& node = command.node;
   AsioRuntime runtime(node.name, threads);
   LocalDisk disk(command.data_dir);
-  TcpTransport transport(runtime, node.listen, node.advertised_host(node.listen));
+  TcpTransport transport(runtime, node.listen, node.advertised_host(node.listen),
+                         MemoryBudget(command.memory, threads).sockets);
   const uint64_t kernel = kernel_probe();
 
   const auto give_up = [&runtime](const std::string& reason) {

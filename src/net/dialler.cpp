@@ -15,6 +15,7 @@ using asio::ip::tcp;
 // For a connection to be made, and for a peer to take any of what waits for it.
 constexpr std::chrono::milliseconds kPatience = 4s;
 constexpr Duration kRedialPause = 100ms;
+constexpr Duration kSweepPeriod = 1s;
 constexpr size_t kMaxFramesPerWrite = 64;
 
 // Nothing unless the address is in numbers, and so needs no name server.
@@ -27,6 +28,11 @@ std::optional<tcp::endpoint> numeric_endpoint(const HostPort& address) {
 
 }  // namespace
 
+Dialler::Dialler(AsioRuntime& runtime, int buffer_bytes)
+    : runtime_(runtime), buffer_bytes_(buffer_bytes), resolver_(runtime.loop()) {
+  lifetime_.every(runtime, kSweepPeriod, [this] { close_unused(); });
+}
+
 void Dialler::report_to(std::function<void(const Address&)> on_broken) {
   on_broken_ = std::move(on_broken);
 }
@@ -34,6 +40,7 @@ void Dialler::report_to(std::function<void(const Address&)> on_broken) {
 void Dialler::send(const Address& to, Bytes message) {
   const auto found = links_.find(to);
   Link& link = found != links_.end() ? found->second : add_link(to, {});
+  link.idle_sweeps = 0;
   link.backlog += message.size();
   backlog_ += message.size();
   link.frames.push_back({static_cast<FrameLength>(message.size()), std::move(message)});
@@ -96,7 +103,7 @@ void Dialler::connect(Link& link, Endpoints endpoints) {
 void Dialler::greet(Link& link) {
   set_option(link.socket, IPPROTO_TCP, TCP_NODELAY, 1);
   set_option(link.socket, IPPROTO_TCP, TCP_USER_TIMEOUT, static_cast<int>(kPatience.count()));
-  set_option(link.socket, SOL_SOCKET, SO_SNDBUF, kSocketBufferBytes);
+  set_option(link.socket, SOL_SOCKET, SO_SNDBUF, buffer_bytes_);
   if (::send(link.socket.native_handle(), kHello.data(), kHello.size(),
              MSG_DONTWAIT | MSG_NOSIGNAL | MSG_MORE) != std::ssize(kHello)) {
     return fail(link);
@@ -164,6 +171,15 @@ void Dialler::fail(Link& link) {
   disconnect(to);
   add_link(to, kRedialPause);
   if (on_broken_) on_broken_(to);
+}
+
+// A link that had lost anything would have failed by now, so there is nothing to report.
+void Dialler::close_unused() {
+  std::erase_if(links_, [&](auto& entry) {
+    const Link& link = entry.second;
+    return links_.size() > kLinksKeptOpen && link.idle_sweeps * kSweepPeriod > kPatience;
+  });
+  for (auto& [to, link] : links_) link.idle_sweeps += link.state == Link::State::kIdle ? 1 : 0;
 }
 
 }  // namespace ferry

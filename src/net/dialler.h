@@ -12,10 +12,13 @@
 namespace ferry {
 
 // The sending half of TcpTransport. All that one turn of the loop sends to a peer leaves in one
-// system call. A message is dropped only with its link, and that is always reported.
+// system call. A message is dropped only with its link, and that is always reported. A
+// node with many links closes those that it has not used for a while.
 class Dialler {
  public:
-  explicit Dialler(AsioRuntime& runtime) : runtime_(runtime), resolver_(runtime.loop()) {}
+  static constexpr size_t kLinksKeptOpen = 100;
+
+  Dialler(AsioRuntime& runtime, int buffer_bytes);
 
   void report_to(std::function<void(const Address&)> on_broken);
 
@@ -43,6 +46,7 @@ class Dialler {
     std::deque<Frame> frames;
     size_t written = 0;  // Of the first frame.
     size_t backlog = 0;
+    uint32_t idle_sweeps = 0;
     Lifetime lifetime;
   };
   using Endpoints = std::vector<asio::ip::tcp::endpoint>;
@@ -55,13 +59,16 @@ class Dialler {
   void discard_written(Link& link, size_t count);
   void set_deadline(Link& link);
   void fail(Link& link);
+  void close_unused();
 
   AsioRuntime& runtime_;
+  const int buffer_bytes_;
   asio::ip::tcp::resolver resolver_;  // It has a thread of its own, from the first name on.
   std::function<void(const Address&)> on_broken_;
   std::unordered_map<Address, Link> links_;
   size_t backlog_ = 0;
   uint8_t unwanted_ = 0;
+  Lifetime lifetime_;
 };
 
 }  // namespace ferry

@@ -20,8 +20,8 @@ constexpr int kProbes = 6;
 
 }  // namespace
 
-Listener::Listener(AsioRuntime& runtime, const HostPort& bind_to)
-    : runtime_(runtime), acceptor_(runtime.loop()), buffer_(size_t{2} * kSocketBufferBytes) {
+Listener::Listener(AsioRuntime& runtime, const HostPort& bind_to, int buffer_bytes)
+    : runtime_(runtime), acceptor_(runtime.loop()), buffer_(size_t{2} * buffer_bytes) {
   try {
     const tcp::endpoint local =
         *tcp::resolver(runtime.loop())
@@ -30,7 +30,7 @@ Listener::Listener(AsioRuntime& runtime, const HostPort& bind_to)
     acceptor_.open(local.protocol());
     // Connections inherit these.
     set_option(acceptor_, SOL_SOCKET, SO_REUSEADDR, 1);
-    set_option(acceptor_, SOL_SOCKET, SO_RCVBUF, kSocketBufferBytes);
+    set_option(acceptor_, SOL_SOCKET, SO_RCVBUF, buffer_bytes);
     set_option(acceptor_, SOL_SOCKET, SO_KEEPALIVE, 1);
     set_option(acceptor_, IPPROTO_TCP, TCP_KEEPIDLE, kQuietSeconds);
     set_option(acceptor_, IPPROTO_TCP, TCP_KEEPINTVL, kProbeSeconds);

@@ -13,7 +13,7 @@ namespace ferry {
 // takes a few hundred bytes. One that talks nonsense, or says nothing at all, is closed.
 class Listener {
  public:
-  Listener(AsioRuntime& runtime, const HostPort& bind_to);
+  Listener(AsioRuntime& runtime, const HostPort& bind_to, int buffer_bytes);
 
   uint16_t port() const { return acceptor_.local_endpoint().port(); }
   void start(std::function<void(ByteView)> on_message);

@@ -1,15 +1,27 @@
 #include "net/tcp_transport.h"
 
+#include <algorithm>
+
 #include "base/resources.h"
 #include "net/dialler.h"
 #include "net/listener.h"
 
 namespace ferry {
+namespace {
+
+// For one end of one connection. The kernel doubles it for its own records. Left alone it would
+// grow to megabytes, all of which count against a worker.
+int buffer_bytes(uint64_t socket_bytes) {
+  return static_cast<int>(
+      std::clamp(socket_bytes / (2 * 128) / 2, 16 * kKilobyte, 128 * kKilobyte));
+}
+
+}  // namespace
 
 TcpTransport::TcpTransport(AsioRuntime& runtime, const HostPort& bind_to,
-                           const std::string& advertised_host)
-    : listener_(std::make_unique<Listener>(runtime, bind_to)),
-      dialler_(std::make_unique<Dialler>(runtime)),
+                           const std::string& advertised_host, uint64_t socket_bytes)
+    : listener_(std::make_unique<Listener>(runtime, bind_to, buffer_bytes(socket_bytes))),
+      dialler_(std::make_unique<Dialler>(runtime, buffer_bytes(socket_bytes))),
       address_(HostPort{advertised_host, listener_->port()}.text()) {
   raise_open_file_limit();
 }

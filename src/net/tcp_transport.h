@@ -14,8 +14,12 @@ class Listener;
 // Destroy it before its runtime, while the loop is not running.
 class TcpTransport final : public Transport {
  public:
-  // Binds at once, or throws Failure. Port 0 takes any that is free.
-  TcpTransport(AsioRuntime& runtime, const HostPort& bind_to, const std::string& advertised_host);
+  static constexpr uint64_t kAmpleSocketBytes = 64 * kMegabyte;
+
+  // Binds at once, or throws Failure. Port 0 takes any that is free. The kernel's buffers for 128
+  // connections each way take `socket_bytes` at most, and that only if all are stalled at once.
+  TcpTransport(AsioRuntime& runtime, const HostPort& bind_to, const std::string& advertised_host,
+               uint64_t socket_bytes = kAmpleSocketBytes);
   ~TcpTransport() override;
 
   const Address& address() const override { return address_; }

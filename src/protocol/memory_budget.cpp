@@ -19,6 +19,7 @@ MemoryBudget::MemoryBudget(uint64_t cap, uint32_t threads) {
   // Longer queues would add delay and no speed.
   rays = min(7 * percent, 32 * kMegabyte * threads);
   sending = rays / 3;
+  sockets = 12 * percent;
   units = min(3 * percent, 16 * kMegabyte * threads);
 }
 

@@ -5,7 +5,7 @@
 namespace ferry {
 
 // How a worker divides its memory cap. The leader uses the same figures to refuse what cannot fit.
-// What is left over is slack, for socket buffers, the allocator and work in the threads' hands.
+// What is left over is slack, for the allocator and work in the threads' hands.
 struct MemoryBudget {
   static constexpr uint64_t kLeastCap = 48 * kMegabyte;
 
@@ -22,6 +22,7 @@ struct MemoryBudget {
   uint64_t rays;     // Waiting to be traced, or parked.
   uint64_t sending;  // Waiting to leave.
   uint64_t units;    // The sums of units, and tile states on their way to the disk.
+  uint64_t sockets;  // The kernel's buffers, which are nearly always empty.
 };
 
 }  // namespace ferry

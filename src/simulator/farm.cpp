@@ -67,7 +67,7 @@ void Farm::start(Machine& machine) {
   options.on_refused = [&machine](const std::string& why) {
     throw Violation("{} was turned away: {}", machine.name, why);
   };
-  options.most_in_a_mesh = scenario_.relays ? 0 : kMaxWorkers;
+  options.most_in_a_mesh = scenario_.relays ? 0 : scenario_.workers;
   node.worker.emplace(std::move(options), node.process, node.transport, machine.disk);
 }
 

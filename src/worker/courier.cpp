@@ -33,7 +33,7 @@ ByteView take_with_length(ByteReader& reader) { return reader.take(reader.get<ui
 
 // Whether it is worth a message to put the peer right.
 bool are_far_apart(Duration a, Duration b) {
-  return std::max(a, b) > 3 * std::min(a, b) + kReviewPeriod;
+  return std::max(a, b) > 2 * std::min(a, b) + 5ms;
 }
 
 }  // namespace

@@ -6,8 +6,12 @@
 #include <sys/resource.h>
 #include <unistd.h>
 
+#include <deque>
+#include <filesystem>
+
 #include "base/file.h"
 #include "cli/local_farm/port_blocks.h"
+#include "net/dialler.h"
 #include "net/framing.h"
 #include "support/noise.h"
 #include "support/real_loop.h"
@@ -73,6 +77,21 @@ class TcpTransportTest : public ::testing::Test {
   AsioRuntime runtime{"test", 1};
   Node sender{runtime};
 };
+
+TEST_F(TcpTransportTest, QuietlyClosesUnusedLinksBeyondThoseThatItKeeps) {
+  const auto open_files = [] {
+    return static_cast<size_t>(
+        std::distance(std::filesystem::directory_iterator("/proc/self/fd"), {}));
+  };
+  std::deque<Node> peers;
+  while (peers.size() < Dialler::kLinksKeptOpen + 20) peers.emplace_back(runtime).listening();
+  const size_t without_links = open_files();
+  for (Node& peer : peers) ASSERT_TRUE(delivers(peer.address(), peer));
+  EXPECT_TRUE(run_until(
+      runtime, [&] { return open_files() == without_links + 2 * Dialler::kLinksKeptOpen; }));
+  for (Node& peer : peers) EXPECT_TRUE(delivers(peer.address(), peer));
+  EXPECT_THAT(sender.broken, ElementsAre());
+}
 
 TEST_F(TcpTransportTest, DeliversMessagesOfEverySizeInOrderAndCountsItsBacklog) {
   Node receiver(runtime);

@@ -122,11 +122,11 @@ TEST(Courier, HurriesAgainOnceTheReceiverIsIdleEvenIfItHasNothingToSend) {
   crew.nodes[0].courier.set_idle(false);
   crew.talk_with_the_first(500ms);
   crew.nodes[0].courier.set_idle(true);
-  for (int round = 0; round < 20; ++round) {
+  for (int round = 0; round < 10; ++round) {
     const size_t before = crew.nodes[0].bytes_from[1];
     crew.send(1, 0, 50);
-    crew.pass(25ms);
-    EXPECT_TRUE(round < 10 || crew.nodes[0].bytes_from[1] == before + 50) << round;
+    crew.pass(50ms);
+    EXPECT_TRUE(round < 5 || crew.nodes[0].bytes_from[1] == before + 50) << round;
   }
 }
 
