@@ -28,7 +28,12 @@ void HeldScene::hear(WorkerNumber worker, const pb::SceneReport& report) {
   stale_ = true;
 }
 
-void HeldScene::forget_worker(WorkerNumber worker) { hear(worker, {}); }
+void HeldScene::forget_worker(WorkerNumber worker) { hear(worker, pb::SceneReport()); }
+
+uint64_t HeldScene::replica_bytes() const {
+  return static_cast<uint64_t>(static_cast<double>(record_.geometry_bytes()) *
+                               context_.options.replica_percent / 100);
+}
 
 bool HeldScene::is_whole_on(WorkerNumber worker, uint32_t region) const {
   const auto whole = whole_.find(worker);
@@ -46,6 +51,7 @@ uint32_t HeldScene::copies_among(std::span<const WorkerNumber> workers) const {
 void HeldScene::review() {
   const Instant now = context_.runtime.now();
   if (is_whole()) last_whole_ = now;
+  if (planner_.review(roster_, servers_, replica_bytes(), now)) revision_ = context_.stamp_urgent();
   const bool wanting = short_of_copies_ > 0 && now - last_survey_ >= 1s;
   if (!stale_ && !wanting && roster_revision_ == roster_.revision()) return;
   if (record_.state() != pb::SceneRecord::UPLOADING) mend(true);
@@ -179,8 +185,8 @@ pb::ScenePlan HeldScene::plan_for(WorkerNumber worker) const {
   for (uint32_t region = 0; region < placement_.size(); ++region) {
     if (std::ranges::count(placement_[region], worker) > 0) plan.add_regions(region);
   }
-  plan.set_replica_bytes(static_cast<uint64_t>(static_cast<double>(record_.geometry_bytes()) *
-                                               context_.options.replica_percent / 100));
+  plan.set_replica_bytes(replica_bytes());
+  if (context_.options.plans_replicas) planner_.describe(worker, plan);
   if (traced_) plan.mutable_servers()->Add(servers_.begin(), servers_.end());
   return plan;
 }

@@ -3,6 +3,7 @@
 #include <set>
 
 #include "coordinator/placement.h"
+#include "coordinator/replica_planner.h"
 
 namespace ferry {
 
@@ -15,6 +16,7 @@ class HeldScene {
   HeldScene(LeaderContext& context, const Roster& roster, pb::SceneRecord record);
 
   void hear(WorkerNumber worker, const pb::SceneReport& report);
+  void hear(WorkerNumber worker, const pb::Demand& demand) { planner_.hear(worker, demand); }
   void forget_worker(WorkerNumber worker);
   // Chooses servers, replaces lost holders, and notices when the scene has become held.
   void review();
@@ -46,6 +48,7 @@ class HeldScene {
   bool is_whole_on(WorkerNumber worker, uint32_t region) const;
   uint32_t copies_among(std::span<const WorkerNumber> workers) const;
   void mend(bool wait_for_the_absent);
+  uint64_t replica_bytes() const;
   void survey();
   void save();
 
@@ -57,6 +60,7 @@ class HeldScene {
   std::set<WorkerNumber> with_common_;
 
   std::vector<WorkerNumber> servers_;
+  ReplicaPlanner planner_;
   std::vector<uint32_t> lost_;
   uint32_t short_of_copies_ = 0;
   uint32_t common_copies_ = 0;

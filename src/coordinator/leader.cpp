@@ -75,6 +75,10 @@ void Leader::hear(const Address& from, const pb::Heartbeat& heartbeat) {
   member->expected = member->sent;
   if (in_term && heartbeat.since() <= member->reported && heartbeat.sequence() > member->reported)
     take_reports(*member, heartbeat);
+  if (const auto scene = library_.scenes().find(heartbeat.demand().scene());
+      scene != library_.scenes().end()) {
+    scene->second.hear(static_cast<WorkerNumber>(member->record.number()), heartbeat.demand());
+  }
   send_plan(*member);
 }
 

@@ -32,6 +32,8 @@ class RentOrBuy {
   // The replica that is worth least, of those that have come.
   std::optional<uint32_t> cheapest() const;
 
+  float visits(uint32_t region) const { return visits_[region]; }
+
  private:
   float worth(uint32_t region) const;
   void fade(float factor);

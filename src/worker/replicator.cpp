@@ -28,8 +28,10 @@ void Replicator::note(const StagedJob& job, std::span<const RegionVisits> visits
   if (job_number(job.id) > scene_->newest_job) {
     scene_->newest_job = job_number(job.id);
     scene_->policy.begin_frame();
+    scene_->visits = scene_->visits_told = 0;
   }
   scene_->policy.note(visits);
+  for (const RegionVisits& region : visits) scene_->visits += region.count;
   if (std::exchange(scene_->servers, job.servers) != job.servers) {
     std::vector<bool> served;
     for (const WorkerNumber server : *job.servers)
@@ -67,7 +69,10 @@ void Replicator::publish() {
 void Replicator::shed() {
   ReplicaShelf& shelf = scene_->shelf;
   for (const auto& [region, replica] : ReplicaShelf::Replicas(shelf.replicas())) {
-    if (replica && shelf.is_served(region)) drop(region);
+    const std::vector<uint32_t>* planned = stage_.planned_replicas();
+    if (replica && (shelf.is_served(region) ||
+                    (planned != nullptr && std::ranges::count(*planned, region) == 0)))
+      drop(region);
   }
   while (!shelf.size().fits(stage_.room_for_replicas())) {
     const std::optional<uint32_t> region = scene_->policy.cheapest();
@@ -81,9 +86,55 @@ void Replicator::drop(uint32_t region) {
   scene_->changed = true;
 }
 
+void Replicator::describe(pb::Heartbeat& heartbeat) {
+  constexpr uint64_t kPilotVisits = 20'000;
+  constexpr size_t kRegionsTold = 1024;
+  follow_stage();
+  if (!scene_ || stage_.planned_replicas() == nullptr) return;
+  const bool has_learnt = scene_->visits >= max(kPilotVisits, 2 * scene_->visits_told);
+  if (!has_learnt && !(scene_->has_news && fetching_.empty())) return;
+  scene_->has_news = false;
+  if (has_learnt) scene_->visits_told = scene_->visits;
+  std::vector<uint32_t> regions;
+  for (uint32_t region = 0; region < scene_->index->regions().size(); ++region) {
+    if (scene_->policy.visits(region) > 0 && !scene_->shelf.is_served(region))
+      regions.push_back(region);
+  }
+  std::ranges::stable_sort(regions, std::greater(),
+                           [&](uint32_t region) { return scene_->policy.visits(region); });
+  regions.resize(min(regions.size(), kRegionsTold));
+  pb::Demand& demand = *heartbeat.mutable_demand();
+  demand.set_scene(scene_->index->id().hex());
+  for (const uint32_t region : regions) {
+    demand.add_regions(region);
+    demand.add_visits(scene_->policy.visits(region));
+    demand.add_bytes(static_cast<uint32_t>(scene_->shelf.size_of(region).copied));
+  }
+  for (const auto& [region, replica] : scene_->shelf.replicas()) {
+    if (replica) demand.add_held(region);
+  }
+}
+
+std::optional<RentOrBuy::Purchase> Replicator::next_purchase() {
+  const std::vector<uint32_t>* planned = stage_.planned_replicas();
+  if (planned == nullptr) return scene_->policy.next(stage_.room_for_replicas());
+  const ReplicaShelf& shelf = scene_->shelf;
+  for (const uint32_t region : *planned) {
+    if (region >= scene_->index->regions().size() || shelf.is_served(region) ||
+        shelf.replicas().contains(region) || scene_->policy.visits(region) == 0 ||
+        context_.standing.address_of((*scene_->servers)[region]) == nullptr)
+      continue;
+    const ReplicaShelf::Size more = shelf.size_of(region);
+    const ReplicaShelf::Size total{shelf.size().copied + more.copied,
+                                   shelf.size().resident + more.resident};
+    if (total.fits(stage_.room_for_replicas())) return RentOrBuy::Purchase{region};
+  }
+  return std::nullopt;
+}
+
 void Replicator::buy() {
   while (fetching_.size() < kMaxFetches) {
-    const auto purchase = scene_->policy.next(stage_.room_for_replicas());
+    const auto purchase = next_purchase();
     if (!purchase) return;
     const uint32_t region = purchase->region;
     const Address* server = context_.standing.address_of((*scene_->servers)[region]);
@@ -106,6 +157,7 @@ void Replicator::finish(uint32_t region, FetchedReplica fetched) {
     context_.tallies[scene_->newest_job].replica_bytes += fetched.bytes_from_peers;
   }
   if (fetched.region) {
+    scene_->has_news = true;
     scene_->shelf.fill(region, std::move(fetched.region));
     scene_->changed = true;
   } else {

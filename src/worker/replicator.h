@@ -20,6 +20,8 @@ class Replicator {
   void follow_stage();
   void note(const StagedJob& job, std::span<const RegionVisits> visits);
 
+  // Tells the leader, if it chooses the replicas: after the pilot, and ever more rarely.
+  void describe(pb::Heartbeat& heartbeat);
   void refer(const pb::FindReplica& request, const Endpoint::Respond& respond);
   // False, without responding, unless the blob is a replica's.
   bool serve(const pb::ReadBlob& request, const Endpoint::Respond& respond);
@@ -41,6 +43,9 @@ class Replicator {
     std::shared_ptr<const std::vector<WorkerNumber>> servers;
     std::map<uint32_t, std::vector<WorkerNumber>> askers;  // For each region that it serves.
     uint32_t newest_job = 0;
+    uint64_t visits = 0;  // In that job.
+    uint64_t visits_told = 0;
+    bool has_news = false;
 
     bool changed = false;  // Since the stage was last told.
     Lifetime lifetime;
@@ -51,6 +56,7 @@ class Replicator {
   void publish();
   void shed();
   void drop(uint32_t region);
+  std::optional<RentOrBuy::Purchase> next_purchase();
   void buy();
   void finish(uint32_t region, FetchedReplica fetched);
   bool is_fetching(const pb::BlobRef& blob) const;

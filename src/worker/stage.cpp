@@ -13,6 +13,11 @@ void Stage::apply(const pb::ScenePlan& plan) {
       plan.index(),
       std::make_shared<std::vector<WorkerNumber>>(plan.servers().begin(), plan.servers().end()),
       plan.replica_bytes()};
+  PlannedScene& scene = scenes_[plan.index().id()];
+  if (plan.planned_centrally())
+    scene.replicas.emplace(plan.replicas().begin(), plan.replicas().end());
+  for (const auto& [region, holder] : plan.detours())
+    scene.detours[region] = static_cast<WorkerNumber>(holder);
   if (loaded_) loaded_->routes.reset();
 }
 
@@ -69,6 +74,11 @@ void Stage::set_replicas(const ReplicaShelf& shelf) {
   review();
 }
 
+const std::vector<uint32_t>* Stage::planned_replicas() const {
+  const auto scene = scenes_.find(loaded_->index->id().hex());
+  return scene != scenes_.end() && scene->second.replicas ? &*scene->second.replicas : nullptr;
+}
+
 void Stage::renew_routes() {
   for (auto& [number, job] : jobs_) {
     StagedJob& staged = job.staged;
@@ -76,6 +86,10 @@ void Stage::renew_routes() {
       continue;
     if (!loaded_->routes) {
       Routes routes{*staged.servers, decltype(Routes::replicas)(staged.servers->size())};
+      for (const auto& [region, holder] : scenes_[job.plan.scene()].detours) {
+        if (region < routes.workers.size() && routes.workers[region] != context_.standing.number)
+          routes.workers[region] = holder;
+      }
       for (const auto& [region, replica] : loaded_->replicas) {
         if (!replica) continue;
         routes.workers[region] = context_.standing.number;

@@ -62,7 +62,8 @@ class Stage {
   // Null if there is none.
   const std::shared_ptr<LoadedScene>& loaded() const { return loaded_; }
   ReplicaShelf::Size room_for_replicas() const { return room_for_replicas_; }
-  // For the loaded scene.
+  // For the loaded scene. Null unless the leader chooses them.
+  const std::vector<uint32_t>* planned_replicas() const;
   void set_replicas(const ReplicaShelf& shelf);
 
   void fail(JobId job, const std::string& reason);
@@ -80,6 +81,8 @@ class Stage {
     pb::BlobRef index;
     std::shared_ptr<const std::vector<WorkerNumber>> servers;
     uint64_t replica_bytes = 0;
+    std::optional<std::vector<uint32_t>> replicas;
+    std::map<uint32_t, WorkerNumber> detours;
   };
   using Blobs = std::map<BlobId, Bytes>;
 

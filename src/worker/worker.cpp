@@ -32,6 +32,7 @@ class Worker::Parts {
         link_(context_, {[this](const pb::Plan& plan) { apply(plan); },
                          [this](pb::Heartbeat& heartbeat) {
                            health_.describe(heartbeat);
+                           rays_.replicator().describe(heartbeat);
                            heartbeat.set_next_job(next_job_);
                          },
                          [this](const std::string& scene) { return librarian_.report(scene); },
