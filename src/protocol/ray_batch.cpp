@@ -7,11 +7,7 @@
 namespace ferry {
 namespace {
 
-enum class Tag : uint8_t { kPath, kPathWithHit, kShadow };
-
-constexpr size_t kPathBytes = offsetof(PathRay, unused);
-constexpr size_t kHitBytes = offsetof(Hit, triangle);
-constexpr size_t kLengthOffset = Run::kHeaderBytes - sizeof(uint32_t);
+constexpr int kKindBits = 3;
 
 // A pixel's record is its place in the tile, with its number of sums above that, and then the sums.
 constexpr int kPlaceBits = 10;
@@ -19,75 +15,22 @@ static_assert(kTileSide * kTileSide == 1 << kPlaceBits);
 
 }  // namespace
 
+void Run::write(Bytes& out) const {
+  put_varints<6>(out, {static_cast<uint32_t>(records.size() << kKindBits | static_cast<int>(kind)),
+                       ticket.job, ticket.age, ticket.home, ticket.session, ticket.attempt});
+  append(out, records);
+}
+
 Run Run::read(ByteReader& reader) {
-  Run run;
-  run.ticket = reader.get<Ticket>();
-  run.kind = reader.get<RunKind>();
-  run.records = reader.take(reader.get<uint32_t>());
+  const uint32_t head = reader.get_varint();
+  Run run{.kind = static_cast<RunKind>(head % (1 << kKindBits))};
+  run.ticket.job = reader.get_varint();
+  run.ticket.age = static_cast<uint16_t>(reader.get_varint());
+  run.ticket.home = static_cast<WorkerNumber>(reader.get_varint());
+  run.ticket.session = static_cast<uint16_t>(reader.get_varint());
+  run.ticket.attempt = reader.get_varint();
+  run.records = reader.take(head >> kKindBits);
   return run;
-}
-
-void RunWriter::add(const Run& run) {
-  ByteReader last(ByteView(bytes_).subspan(last_header_));
-  if (last.empty() || last.get<Ticket>() != run.ticket || last.get<RunKind>() != run.kind) {
-    last_header_ = bytes_.size();
-    put(bytes_, run.ticket);
-    put(bytes_, run.kind);
-    put(bytes_, uint32_t{0});
-  }
-  append(bytes_, run.records);
-  const auto length = static_cast<uint32_t>(bytes_.size() - last_header_ - Run::kHeaderBytes);
-  std::memcpy(&bytes_[last_header_ + kLengthOffset], &length, sizeof(length));
-}
-
-Bytes RunWriter::take() {
-  last_header_ = 0;
-  return std::exchange(bytes_, {});
-}
-
-void TravellingRay::write(Bytes& out, const PathRay& path, const Hit& hit, Site cursor) {
-  const Doing doing(Activity::kForwarding);
-  const bool has_hit = hit.site != kNoSite;
-  put(out, has_hit ? Tag::kPathWithHit : Tag::kPath);
-  put(out, cursor);
-  put(out, path, kPathBytes);
-  if (has_hit) put(out, hit, kHitBytes);
-}
-
-void TravellingRay::write(Bytes& out, const ShadowRay& shadow, Site cursor) {
-  const Doing doing(Activity::kForwarding);
-  put(out, Tag::kShadow);
-  put(out, cursor);
-  put(out, shadow);
-}
-
-TravellingRay TravellingRay::read(ByteReader& reader) {
-  const Doing doing(Activity::kForwarding);
-  TravellingRay ray;
-  const Tag tag = reader.get<Tag>();
-  if (tag > Tag::kShadow) throw BadInput("a ray is of no known kind");
-  ray.cursor = reader.get<Site>();
-  ray.is_shadow = tag == Tag::kShadow;
-  if (ray.is_shadow) {
-    ray.shadow = reader.get<ShadowRay>();
-  } else {
-    ray.path = reader.get<PathRay>(kPathBytes);
-    if (tag == Tag::kPathWithHit) ray.hit = reader.get<Hit>(kHitBytes);
-  }
-  return ray;
-}
-
-size_t TravellingRay::whole_records(ByteView records, size_t limit) {
-  if (records.size() <= limit) return records.size();
-  for (size_t size = 0;;) {
-    const auto tag = static_cast<Tag>(records[size]);
-    const size_t body = tag == Tag::kShadow
-                            ? sizeof(ShadowRay)
-                            : kPathBytes + (tag == Tag::kPathWithHit ? kHitBytes : 0);
-    const size_t next = size + sizeof(Tag) + sizeof(Site) + body;
-    if (next > limit) return size;
-    size = next;
-  }
 }
 
 ResultMerger::ResultMerger(const Shot& shot)
@@ -117,12 +60,9 @@ void ResultMerger::add_first_hit(Pixel pixel, const FirstHit& hit) {
   layout_.add_first_hit(hit, &sums_[place * layout_.channel_count()]);
 }
 
-Bytes ResultMerger::take() {
-  const Doing doing(Activity::kFilm);
-  Bytes records;
-  if (credit_ == 0 && touched_.empty()) return records;
-  put(records, std::exchange(credit_, 0));
-  put(records, static_cast<uint16_t>(touched_.size()));
+bool ResultMerger::take(Bytes& records) {
+  if (credit_ == 0 && touched_.empty()) return false;
+  put_varints<2>(records, {std::exchange(credit_, 0), static_cast<uint32_t>(touched_.size())});
   for (const size_t place : touched_) {
     const size_t channels = std::exchange(channels_[place], 0);
     put(records, static_cast<uint16_t>(place | channels << kPlaceBits));
@@ -130,7 +70,7 @@ Bytes ResultMerger::take() {
     for (size_t i = 0; i < channels; ++i) put_sum(records, std::exchange(sums[i], 0));
   }
   touched_.clear();
-  return records;
+  return true;
 }
 
 uint64_t add_results(ByteView records, uint32_t top, TileSums& sums) {
@@ -138,8 +78,8 @@ uint64_t add_results(ByteView records, uint32_t top, TileSums& sums) {
   const PixelRect& rect = sums.rect();
   uint64_t credit = 0;
   for (ByteReader reader(records); !reader.empty();) {
-    credit += reader.get<uint32_t>();
-    for (uint32_t pixels = reader.get<uint16_t>(); pixels > 0; --pixels) {
+    credit += reader.get_varint();
+    for (uint32_t pixels = reader.get_varint(); pixels > 0; --pixels) {
       const uint32_t head = reader.get<uint16_t>();
       const uint32_t x = rect.x0 + head % kTileSide;
       const uint32_t y = rect.y0 - top + head / kTileSide % kTileSide;

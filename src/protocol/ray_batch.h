@@ -20,7 +20,7 @@ struct __attribute__((packed)) Ticket {
 };
 
 enum class RunKind : uint8_t {
-  kRays,     // TravellingRays.
+  kRays,     // RayRecords.
   kResults,  // For the home: credit, and the light that goes with it.
   kBusy,     // For the home: its rays have joined a long queue.
   kShed,     // For the home: some of the attempt's rays were thrown away for lack of room,
@@ -28,49 +28,19 @@ enum class RunKind : uint8_t {
 };
 
 struct Run {
-  static constexpr size_t kHeaderBytes = sizeof(Ticket) + sizeof(RunKind) + sizeof(uint32_t);
-
   Ticket ticket;
   RunKind kind = RunKind::kRays;
   ByteView records;
 
+  // The header is varints, about ten bytes in all, since many runs have only one ray.
+  void write(Bytes& out) const;
   static Run read(ByteReader& reader);
-};
-
-// Appends runs to one buffer. Records for the same ticket and kind as the last go on in that run.
-class RunWriter {
- public:
-  void add(const Run& run);
-
-  size_t size() const { return bytes_.size(); }
-  Bytes take();
-
- private:
-  Bytes bytes_;
-  size_t last_header_ = 0;
 };
 
 // A path starts with one credit for every ray that it could cast, and a shadow ray holds one.
 constexpr uint32_t path_credit(uint32_t bounce, uint32_t bounces) {
   return 1 + 2 * (bounces - bounce);
 }
-
-// A ray between two workers: 51 bytes, 16 more once it has hit something, or 49 for a shadow ray.
-struct TravellingRay {
-  bool is_shadow = false;
-  PathRay path;
-  ShadowRay shadow;
-  Hit hit;
-  // The first site of its itinerary that it has not visited. kNoSite when the hit is final, and
-  // only has to be shaded.
-  Site cursor = kNoSite;
-
-  static void write(Bytes& out, const PathRay& path, const Hit& hit, Site cursor);
-  static void write(Bytes& out, const ShadowRay& shadow, Site cursor);
-  static TravellingRay read(ByteReader& reader);
-  // Where to cut records so that the first piece has `limit` bytes or fewer.
-  static size_t whole_records(ByteView records, size_t limit);
-};
 
 // What some rays of one attempt gave, merged by pixel. The credit of dark rays costs no bytes.
 class ResultMerger {
@@ -81,8 +51,8 @@ class ResultMerger {
   void add_light(Pixel pixel, Rgb light);
   void add_first_hit(Pixel pixel, const FirstHit& hit);
 
-  // The records of a kResults run, or nothing if no credit came in. It starts afresh.
-  Bytes take();
+  // Appends the records of a kResults run, and starts afresh. False if there was nothing.
+  bool take(Bytes& records);
 
  private:
   uint16_t touch(Pixel pixel, uint8_t channels);

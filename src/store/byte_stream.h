@@ -17,6 +17,18 @@ void put(Bytes& out, const T& record, size_t size = sizeof(T)) {
 
 inline void append(Bytes& out, ByteView more) { out.insert(out.end(), more.begin(), more.end()); }
 
+// Seven bits a byte, the lowest first; the eighth says that more follow.
+template <size_t kCount>
+void put_varints(Bytes& out, const std::array<uint32_t, kCount>& numbers) {
+  std::array<uint8_t, 5 * kCount> bytes;
+  size_t size = 0;
+  for (uint32_t number : numbers) {
+    for (; number >= 0x80; number >>= 7) bytes[size++] = static_cast<uint8_t>(number | 0x80);
+    bytes[size++] = static_cast<uint8_t>(number);
+  }
+  append(out, {bytes.data(), size});
+}
+
 // One byte for the sign and the span of bytes that are not zero, then those bytes.
 void put_sum(Bytes& out, Sum sum);
 
@@ -39,6 +51,15 @@ class ByteReader {
     T record{};
     std::memcpy(static_cast<void*>(&record), take(size).data(), size);
     return record;
+  }
+  uint32_t get_varint() {
+    uint32_t number = 0;
+    for (int shift = 0; shift < 32; shift += 7) {
+      const auto byte = get<uint8_t>();
+      number |= (byte & 0x7fU) << shift;
+      if (byte < 0x80) return number;
+    }
+    throw BadInput("a number is too long");
   }
   Sum get_sum();
 

@@ -1,9 +1,12 @@
 #pragma once
 
+#include <algorithm>
+#include <functional>
 #include <set>
 #include <unordered_map>
 
 #include "protocol/ray_batch.h"
+#include "protocol/ray_record.h"
 
 namespace ferry {
 
@@ -19,14 +22,44 @@ struct PathRange {
   uint32_t paths = 0;
 };
 
-// Work on one attempt: rays to carry on, or paths to start.
-struct Bundle {
-  Ticket ticket;
-  Bytes rays;  // TravellingRays.
-  PathRange starts;
+// Work on one job: rays of any of its attempts, or paths of one attempt to start.
+class Bundle {
+ public:
+  Bundle() = default;
+  Bundle(const Ticket& ticket, const PathRange& starts)
+      : shares_{{ticket}}, starts_(starts), ray_count_(starts.paths) {}
 
-  size_t ray_count() const { return rays.size() / 48 + starts.paths; }
-  size_t memory() const { return rays.capacity() + 160; }
+  void add(const Ticket& ticket, ByteView records, size_t count);
+  // A hit that is final.
+  void add(const Ticket& ticket, const PathRay& path, const Hit& hit);
+  void add(const Bundle& other);
+  void drop_if(const std::function<bool(const Ticket&)>& is_useless);
+
+  // Calls `visit(ticket, records)`. An attempt may have several shares.
+  template <typename Visit>
+  void for_each_share(Visit visit) const {
+    ByteReader rays(rays_);
+    for (const Share& share : shares_) visit(share.ticket, rays.take(share.bytes));
+  }
+
+  uint32_t job() const { return shares_.front().ticket.job; }
+  const PathRange& starts() const { return starts_; }
+  size_t ray_count() const { return ray_count_; }
+  size_t ray_bytes() const { return rays_.size(); }
+  size_t memory() const { return allocated_bytes(rays_, shares_) + 200; }
+
+ private:
+  struct Share {
+    Ticket ticket;
+    uint32_t bytes = 0;
+  };
+
+  void note_added(const Ticket& ticket, size_t bytes, size_t count);
+
+  Bytes rays_;  // RayRecords.
+  std::vector<Share> shares_;
+  PathRange starts_;
+  size_t ray_count_ = 0;
 };
 
 struct PageName {
@@ -48,7 +81,7 @@ struct PinnedPages {
 struct ParkedHits {
   static constexpr size_t kMaxPages = 96;
 
-  std::vector<Bundle> bundles;
+  Bundle bundle;
   std::set<PageName> pages;
   // Some were parked before, and lost a page from the cache meanwhile. So all the pages are pinned,
   // even those that the cache has now.

@@ -3,20 +3,14 @@
 #include "render/shade.h"
 #include "scene/itinerary.h"
 #include "worker/bundle.h"
+#include "worker/postbag.h"
 #include "worker/stage.h"
 #include "worker/visit_counter.h"
 
 namespace ferry {
 
 struct TraceOutput {
-  struct Outgoing {
-    WorkerNumber to;
-    Ticket ticket;
-    RunKind kind;
-    Bytes records;
-  };
-
-  std::vector<Outgoing> runs;
+  Post post;
   std::vector<ParkedHits> parked;
   std::vector<RegionVisits> visits;
   uint64_t rays = 0;  // That were born here.
@@ -26,58 +20,82 @@ struct TraceOutput {
   bool error_is_final = false;
 };
 
-// Carries rays as far as this worker's regions allow, on a compute thread. Every ray that comes in
-// leaves as exactly one of: a ray for another worker, a parked hit, or credit for its home. If that
-// cannot be done, its attempt is reported lost. An unreachable region is never a miss.
+// Carries rays as far as this worker's regions allow, on a compute thread. They go in waves, of any
+// attempts together: all are cast, then all are shaded. Every ray that comes in leaves as exactly
+// one of: a ray for another worker, a parked hit, or credit for its home. If that cannot be done,
+// its attempt is reported lost. An unreachable region is never a miss.
 class BundleTracer final : private TexelSource {
  public:
   BundleTracer(const StagedJob& job, WorkerNumber self);
 
-  uint32_t job() const { return job_number(job_.id); }
+  uint32_t job() const { return job_; }
   // Whether it can be used again, for this job.
-  bool serves(const StagedJob& job) const {
-    return job.frame == job_.frame && job.routes == job_.routes;
-  }
+  bool serves(const StagedJob& job) const { return job.frame == frame_; }
 
   // `pinned` is null unless these are parked hits whose pages have come.
-  TraceOutput trace(std::span<const Bundle> bundles, const PinnedPages* pinned);
+  TraceOutput trace(std::span<const Bundle> bundles, const Routes& routes,
+                    const PinnedPages* pinned);
 
  private:
-  void trace_bundle(const Bundle& bundle);
-  void resume(const TravellingRay& ray);
-  // With the outcome of `find_hit` or later, until the path ends, leaves or parks.
-  void follow(PathRay path, Hit hit, bool was_parked);
-  // False if the ray had to leave. A cursor of kNoSite starts at the beginning.
-  bool find_hit(const PathRay& path, Hit& hit, Site cursor);
-  bool launch(const PathRay& path, Hit& hit);
-  void follow(const ShadowRay& shadow, Site cursor);
-  std::optional<Scatter> shade(const PathRay& path, Hit& hit);
-  void park(const PathRay& path, const Hit& hit, bool again);
+  using Attempt = Postbag::Attempt;
+  struct Cast {
+    Ray ray;
+    Hit hit;
+    Site cursor;
+  };
+  template <typename Record>
+  struct Wave {
+    std::vector<Record> records;
+    std::vector<Attempt> attempts;
+    std::vector<Cast> casts;
 
-  Site start_itinerary(const TriangleRay& ray, float limit, Site cursor);
-  uint32_t region_of(Site site) const;
-  WorkerNumber route_to(Site site) const { return job_.routes->workers[region_of(site)]; }
-  // The same, and counts a visit.
-  WorkerNumber visit(Site site);
+    size_t size() const { return casts.size(); }
+    void add(Attempt attempt, const Record& record, const Cast& cast) {
+      records.push_back(record);
+      attempts.push_back(attempt);
+      casts.push_back(cast);
+    }
+    void clear() {
+      records.clear();
+      attempts.clear();
+      casts.clear();
+    }
+  };
+
+  void start_paths(Attempt attempt, const PathRange& range);
+  void unpack(Attempt attempt, ByteView records);
+  void launch(Attempt attempt, const PathRay& path);
+  void run_waves_of(size_t least);
+  void extend_paths();
+  void cast_shadows();
+  void cast(std::span<Cast> casts, bool are_shadows);
+  void end_ray(Attempt attempt, const PathRay& path, const Hit& hit, bool was_parked);
+  std::optional<Scatter> shade(const PathRay& path, const Hit& hit);
+  void park(Attempt attempt, const PathRay& path, const Hit& hit, bool again);
+  void give_up(std::span<const Bundle> bundles, const Error& error);
+
+  WorkerNumber route_to(Site site) const;
+  bool admits(uint32_t region);
   SiteGeometry geometry_of(Site site);
-  Bytes& leaving_for(WorkerNumber worker);
-  void close_ticket();
   bool read(uint32_t asset, const TexelQuad& quad, Texels& texels) override;
 
-  const StagedJob job_;
-  const Frame& frame_;
+  const uint32_t job_;
+  const std::shared_ptr<LoadedScene> scene_;
+  const std::shared_ptr<const Frame> frame_;
   const SceneMap& map_;
   const WorkerNumber self_;
   RegionCache::Reader regions_;
   Itinerary itinerary_;
   VisitCounter visits_;
 
+  const Routes* routes_ = nullptr;
   const PinnedPages* pinned_ = nullptr;
   std::vector<std::pair<PageName, bool>>
       pages_read_;  // By this shading, and whether each was there.
-  Ticket ticket_;
-  ResultMerger results_;
-  std::map<WorkerNumber, Bytes> leaving_;
+  Wave<PathRay> paths_;
+  Wave<PathRay> landed_;  // Those that are being shaded.
+  Wave<ShadowRay> shadows_;
+  Postbag postbag_;
   TraceOutput output_;
 };
 

@@ -32,9 +32,7 @@ void put_with_length(Bytes& out, ByteView bytes) {
 ByteView take_with_length(ByteReader& reader) { return reader.take(reader.get<uint32_t>()); }
 
 // Whether it is worth a message to put the peer right.
-bool are_far_apart(Duration a, Duration b) {
-  return std::max(a, b) > 2 * std::min(a, b) + 5ms;
-}
+bool are_far_apart(Duration a, Duration b) { return std::max(a, b) > 2 * std::min(a, b) + 5ms; }
 
 }  // namespace
 
@@ -50,7 +48,7 @@ Courier::Courier(Runtime& runtime, Endpoint& endpoint, const Standing& standing,
 size_t Courier::add(WorkerNumber to, const Run& run) {
   Parcel& parcel = open_parcel(to);
   const size_t before = parcel.size();
-  parcel.runs.add(run);
+  run.write(parcel.runs);
   const size_t added = parcel.size() - before;
   note_added(parcel.link, added);
   return added;
@@ -166,10 +164,10 @@ bool Courier::may_go_direct(WorkerNumber to) {
 }
 
 void Courier::pack(WorkerNumber to, Bytes& batch) {
-  Parcel parcel = std::move(parcels_.extract(to).mapped());
+  const Parcel parcel = std::move(parcels_.extract(to).mapped());
   batch.reserve(batch.size() + parcel.size() + 64);
   put(batch, to);
-  put_with_length(batch, parcel.runs.take());
+  put_with_length(batch, parcel.runs);
   put_with_length(batch, parcel.letters);
 }
 

@@ -39,7 +39,7 @@ class Courier {
 
  private:
   struct Parcel {
-    RunWriter runs;
+    Bytes runs;
     Bytes letters;
     WorkerNumber link = kNoWorker;  // For which it waits.
 

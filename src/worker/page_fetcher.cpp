@@ -10,11 +10,7 @@ constexpr size_t kGroupsPerThread = 12;
 constexpr size_t kMaxGroupBytes = 32 * kKilobyte;
 constexpr Duration kPageTimeout = 20s;
 
-size_t memory_of(const ParkedHits& hits) {
-  size_t bytes = hits.pages.size() * 48;
-  for (const Bundle& bundle : hits.bundles) bytes += bundle.memory();
-  return bytes;
-}
+size_t memory_of(const ParkedHits& hits) { return hits.pages.size() * 48 + hits.bundle.memory(); }
 
 pb::Request request_for(const SceneIndex& scene, const std::vector<PageName>& pages) {
   pb::Request request;
@@ -40,10 +36,10 @@ void PageFetcher::park(ParkedHits hits) {
   if (!waiting_.empty()) {
     ParkedHits& last = waiting_.back();
     if (const size_t memory = memory_of(last);
-        last.bundles[0].ticket.job == hits.bundles[0].ticket.job && memory < kMaxGroupBytes &&
+        last.bundle.job() == hits.bundle.job() && memory < kMaxGroupBytes &&
         last.pages.size() + hits.pages.size() <= ParkedHits::kMaxPages) {
       waiting_memory_ -= memory;
-      std::ranges::move(hits.bundles, std::back_inserter(last.bundles));
+      last.bundle.add(hits.bundle);
       last.pages.merge(hits.pages);
       last.insistent |= hits.insistent;
       hits = std::move(last);
@@ -135,7 +131,8 @@ bool PageFetcher::accept(const StagedJob& job, Group& group, const std::vector<P
 void PageFetcher::finish_call(const std::shared_ptr<Group>& group) {
   if (--group->calls > 0) return;
   if (group->failed) {
-    for (const Bundle& bundle : group->hits.bundles) handlers_.on_lost(bundle.ticket);
+    group->hits.bundle.for_each_share(
+        [&](const Ticket& ticket, ByteView) { handlers_.on_lost(ticket); });
     give_back(*group);
   } else {
     ready_.push_back(group);

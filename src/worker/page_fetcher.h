@@ -20,7 +20,7 @@ class PageFetcher {
     int calls = 0;
     bool failed = false;
 
-    uint32_t job() const { return hits.bundles.front().ticket.job; }
+    uint32_t job() const { return hits.bundle.job(); }
   };
   struct Handlers {
     std::function<void()> on_ready;

@@ -7,40 +7,49 @@
 
 namespace ferry {
 
-// The work that waits for a compute thread, sorted by age, with each attempt's rays together.
+// The work that waits for a compute thread, sorted by job and age, and then in the order that it
+// came. Attempts of one age share their bundles, so a run of one ray costs little more than a copy.
 class RayInbox {
  public:
   void add(const Ticket& ticket, ByteView rays);
   void add(const Ticket& ticket, const PathRange& starts);
 
   // About `rays` rays of one job for which `is_ready` holds, or nothing. Old work goes first, but
-  // one turn in four sweeps through the rest, so that no ray waits without limit.
+  // one turn in four starts with what has waited longest, so that no ray waits without limit.
   std::vector<Bundle> take(size_t rays, const std::function<bool(uint32_t job)>& is_ready);
 
   // Whether `take` could give that many.
   bool has_rays(size_t rays, const std::function<bool(uint32_t job)>& is_ready);
 
-  // Throws away all that it has of the youngest attempt. It must not be empty.
-  Ticket shed_youngest();
+  // Throws away all that it has of the youngest attempts, as few as take about `bytes`, and names
+  // them. It must not be empty.
+  std::vector<Ticket> shed_youngest(size_t bytes);
   void drop_if(const std::function<bool(const Ticket&)>& is_useless);
 
   std::vector<uint32_t> jobs() const;
   size_t memory() const { return memory_; }
+  size_t ray_count() const { return ray_count_; }
   size_t unstarted_paths() const { return unstarted_paths_; }
 
  private:
-  using Key = std::pair<Ticket, uint64_t>;
+  struct Key {
+    uint32_t job;
+    uint16_t age;
+    uint64_t serial;
+
+    friend auto operator<=>(const Key&, const Key&) = default;
+  };
   using Bundles = std::map<Key, Bundle>;
 
   Bundles::iterator first_ready(Bundles::iterator from,
                                 const std::function<bool(uint32_t)>& is_ready);
-  Bundle remove(Bundles::iterator& place);
+  void account(const Bundle& bundle, int sign);
 
   Bundles bundles_;
   uint64_t next_serial_ = 0;
   uint64_t turns_ = 0;
-  Ticket swept_;
   size_t memory_ = 0;
+  size_t ray_count_ = 0;
   size_t unstarted_paths_ = 0;
 };
 

@@ -6,9 +6,13 @@ namespace ferry {
 namespace {
 
 // A turn on a compute thread is a few milliseconds' work.
-constexpr size_t kRaysPerTurn = 1024;
-// A queue of this many bytes for each thread is never called long.
-constexpr uint64_t kShortQueueBytes = 256 * kKilobyte;
+constexpr size_t kRaysPerTurn = 2048;
+constexpr size_t kPathsPerTurn = 1024;
+// A turn costs two wake-ups and starts with cold caches, so a trickle of rays is left to gather.
+constexpr Duration kShortTurnSpacing = 4ms;
+// A queue of this many rays for each thread is never called long.
+constexpr uint64_t kShortQueueRays = 8192;
+constexpr uint64_t kParkedBytesPerThread = 256 * kKilobyte;
 constexpr Duration kBusyNoticeSpacing = 50ms;
 
 }  // namespace
@@ -82,24 +86,27 @@ void RayPlane::send(WorkerNumber to, const Run& run) {
 
 void RayPlane::relieve_inbox(const Ticket& arrived) {
   const uint64_t pool = context_.budget.rays / 4 * 3;
-  const uint64_t period_of_work = max(pace_.taken_in_a_period() * kTypicalRayBytes,
-                                      kShortQueueBytes * context_.options.threads);
-  if (inbox_.memory() < min(pool / 4, period_of_work)) return;
+  const uint64_t period_of_work =
+      max(pace_.taken_in_a_period(), kShortQueueRays * context_.options.threads);
+  if (inbox_.memory() < pool / 4 && inbox_.ray_count() < period_of_work) return;
   const Instant now = context_.runtime.now();
   if (Instant& last = last_told_busy_[arrived.home]; now - last >= kBusyNoticeSpacing) {
     last = now;
     send(arrived.home, {arrived, RunKind::kBusy});
   }
   while (inbox_.memory() > pool) {
-    const Ticket shed = inbox_.shed_youngest();
-    send(shed.home, {shed, RunKind::kShed});
+    for (const Ticket& shed : inbox_.shed_youngest(pool / 16))
+      send(shed.home, {shed, RunKind::kShed});
   }
 }
 
-void RayPlane::wake() {
-  if (std::exchange(will_pump_, true)) return;
-  context_.runtime.after({}, [this] {
-    will_pump_ = false;
+void RayPlane::wake() { pump_after({}); }
+
+void RayPlane::pump_after(Duration delay) {
+  bool& is_due = delay == Duration{} ? will_pump_ : will_pump_later_;
+  if (std::exchange(is_due, true)) return;
+  context_.runtime.after(delay, [this, &is_due] {
+    is_due = false;
     pump();
   });
 }
@@ -110,11 +117,7 @@ void RayPlane::pump() {
   while (pace_.turns() <= context_.options.threads) {
     if (context_.endpoint.transport().backlog() > context_.budget.sending) {
       pace_.wait(context_.runtime.now(), Wait::kForNetwork);
-      will_pump_ = true;
-      return context_.runtime.after(2ms, [this] {
-        will_pump_ = false;
-        pump();
-      });
+      return pump_after(2ms);
     }
     if (!start_turn()) break;
   }
@@ -130,19 +133,31 @@ Wait RayPlane::cause_of_waiting() const {
 bool RayPlane::start_turn() {
   if (const std::shared_ptr<PageFetcher::Group> group = pages_.take_ready()) {
     const StagedJob* job = stage_.ready(group->job());
-    job != nullptr ? trace(*job, std::move(group->hits.bundles), group) : pages_.give_back(*group);
+    job != nullptr ? trace(*job, {group->hits.bundle}, group) : pages_.give_back(*group);
     return true;
   }
   if (pages_.waiting_memory() >
-      min(context_.budget.rays / 4, kShortQueueBytes * context_.options.threads))
+      min(context_.budget.rays / 4, kParkedBytesPerThread * context_.options.threads))
     return false;
   // Rays that can be traced only here go before new paths, which anyone could borrow.
   const auto is_ready = [&](uint32_t job) { return stage_.ready(job) != nullptr; };
-  if (!inbox_.has_rays(kRaysPerTurn, is_ready)) home_.feed(inbox_, kRaysPerTurn);
+  if (!inbox_.has_rays(kPathsPerTurn, is_ready)) home_.feed(inbox_, kPathsPerTurn);
+  if (!inbox_.has_rays(1, is_ready)) return false;
+  if (!inbox_.has_rays(kPathsPerTurn, is_ready) && !may_start_short_turn()) return false;
   std::vector<Bundle> bundles = inbox_.take(kRaysPerTurn, is_ready);
-  if (bundles.empty()) return false;
-  const StagedJob& job = *stage_.ready(bundles.front().ticket.job);
+  const StagedJob& job = *stage_.ready(bundles.front().job());
   trace(job, std::move(bundles), nullptr);
+  return true;
+}
+
+bool RayPlane::may_start_short_turn() {
+  if (pace_.turns() >= context_.options.threads) return false;
+  const Instant now = context_.runtime.now();
+  if (now < next_short_turn_) {
+    pump_after(next_short_turn_ - now);
+    return false;
+  }
+  next_short_turn_ = now + kShortTurnSpacing / context_.options.threads;
   return true;
 }
 
@@ -163,8 +178,8 @@ void RayPlane::trace(const StagedJob& job, std::vector<Bundle> bundles,
   pace_.begin_turn(context_.runtime.now());
   context_.runtime.offload(
       Runtime::Pool::kCompute,
-      [tracer, group, bundles = std::move(bundles)] {
-        return tracer->trace(bundles, group ? &group->pinned : nullptr);
+      [tracer, group, routes = job.routes, bundles = std::move(bundles)] {
+        return tracer->trace(bundles, *routes, group ? &group->pinned : nullptr);
       },
       [this, job, tracer, group, taken](Result<TraceOutput> result) {
         FERRY_ASSERT(result.value.has_value());
@@ -192,8 +207,7 @@ void RayPlane::finish_turn(const StagedJob& job, TraceOutput output) {
   } else if (!output.error.empty()) {
     context_.runtime.warn("some rays of job {} are lost: {}", job_number(job.id), output.error);
   }
-  for (const TraceOutput::Outgoing& run : output.runs)
-    send(run.to, {run.ticket, run.kind, run.records});
+  output.post.for_each_run([this](WorkerNumber to, const Run& run) { send(to, run); });
   for (ParkedHits& hits : output.parked) pages_.park(std::move(hits));
 }
 

@@ -39,9 +39,11 @@ class RayPlane {
   void send(WorkerNumber to, const Run& run);
   void relieve_inbox(const Ticket& arrived);
   void wake();
+  void pump_after(Duration delay);
   void pump();
   Wait cause_of_waiting() const;
   bool start_turn();
+  bool may_start_short_turn();
   void trace(const StagedJob& job, std::vector<Bundle> bundles,
              const std::shared_ptr<PageFetcher::Group>& group);
   void finish_turn(const StagedJob& job, TraceOutput output);
@@ -60,6 +62,8 @@ class RayPlane {
   std::vector<std::shared_ptr<BundleTracer>> spare_tracers_;
   Pace pace_;
   bool will_pump_ = false;
+  bool will_pump_later_ = false;
+  Instant next_short_turn_;
   std::map<WorkerNumber, Instant> last_told_busy_;
   std::set<uint32_t> stray_jobs_;  // Had rays here, and were not in the plan, at the last look.
   Lifetime lifetime_;

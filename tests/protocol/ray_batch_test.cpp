@@ -5,72 +5,34 @@
 #include <algorithm>
 
 #include "base/random.h"
-#include "support/noise.h"
 
 namespace ferry::testing {
 namespace {
 
-template <PlainData T>
-T with_random_bits(uint64_t seed) {
-  return ByteReader(noise(sizeof(T), seed)).get<T>();
+TEST(Run, KeepsItsTicketInAFewBytes) {
+  const ferry::Run usual{{7, 300, 31, 2, 9000}, RunKind::kResults, bytes_of("abc")};
+  const ferry::Run extreme{{~0U, 0xffff, 0xfffe, 0xfffd, ~1U}, RunKind::kLost};
+  Bytes bytes;
+  usual.write(bytes);
+  EXPECT_EQ(bytes.size(), 8 + 3);
+  extreme.write(bytes);
+  ByteReader reader(bytes);
+  for (const ferry::Run& written : {usual, extreme}) {
+    const ferry::Run run = ferry::Run::read(reader);
+    EXPECT_EQ(run.ticket, written.ticket);
+    EXPECT_EQ(run.kind, written.kind);
+    EXPECT_EQ(text_of(run.records), text_of(written.records));
+  }
+
+  const Bytes endless(40, 0x80);
+  reader = ByteReader(endless);
+  EXPECT_THROW(ferry::Run::read(reader), BadInput);
 }
 
-template <PlainData T>
-Bytes bits_of(const T& record) {
-  Bytes bits;
-  put(bits, record);
-  return bits;
-}
-
-TEST(TravellingRay, KeepsEveryBitThatTravelsInTheBytesThatItClaims) {
-  auto path = with_random_bits<PathRay>(1);
-  path.unused = 0;
-  const auto shadow = with_random_bits<ShadowRay>(2);
-  const Hit hit{.id = 0x0123456789abcdef, .distance = 2.5f, .site = 77};
+Bytes take(ResultMerger& merger) {
   Bytes records;
-  TravellingRay::write(records, path, {}, 5);
-  EXPECT_EQ(records.size(), 51);
-  TravellingRay::write(records, path, hit, kNoSite);
-  TravellingRay::write(records, shadow, 6);
-  EXPECT_EQ(records.size(), 51 + 67 + 49);
-
-  ByteReader reader(records);
-  for (const auto& [best, cursor] : {std::pair{Hit{}, Site{5}}, std::pair{hit, kNoSite}}) {
-    const TravellingRay ray = TravellingRay::read(reader);
-    EXPECT_FALSE(ray.is_shadow);
-    EXPECT_EQ(bits_of(ray.path), bits_of(path));
-    EXPECT_EQ(bits_of(ray.hit), bits_of(best));
-    EXPECT_EQ(ray.cursor, cursor);
-  }
-  const TravellingRay ray = TravellingRay::read(reader);
-  EXPECT_TRUE(ray.is_shadow);
-  EXPECT_EQ(bits_of(ray.shadow), bits_of(shadow));
-  EXPECT_EQ(ray.cursor, 6);
-}
-
-TEST(TravellingRay, RefusesARecordThatIsCutShortOrOfNoKind) {
-  for (const Bytes& records : {Bytes(50, 0), Bytes(66, 1), Bytes(48, 2), Bytes(100, 3)}) {
-    ByteReader reader(records);
-    EXPECT_THROW(TravellingRay::read(reader), BadInput);
-  }
-}
-
-TEST(RunWriter, JoinsNeighboursOfOneTicketAndKindOnly) {
-  const Ticket first{.job = 1};
-  const Ticket second{.job = 1, .attempt = 1};
-  RunWriter writer;
-  for (int batch = 0; batch < 2; ++batch) {
-    writer.add({first, RunKind::kRays, bytes_of("ab")});
-    writer.add({first, RunKind::kRays, bytes_of("c")});
-    writer.add({first, RunKind::kShed});
-    writer.add({second, RunKind::kShed, bytes_of("d")});
-    const Bytes bytes = writer.take();
-    EXPECT_EQ(bytes.size(), 3 * ferry::Run::kHeaderBytes + 4);
-    ByteReader reader(bytes);
-    EXPECT_EQ(text_of(ferry::Run::read(reader).records), "abc");
-    EXPECT_EQ(ferry::Run::read(reader).kind, RunKind::kShed);
-    EXPECT_EQ(ferry::Run::read(reader).ticket, second);
-  }
+  EXPECT_TRUE(merger.take(records));
+  return records;
 }
 
 TEST(ResultMerger, GivesTheSumsOfAddingDirectlyHoweverItIsCut) {
@@ -93,10 +55,10 @@ TEST(ResultMerger, GivesTheSumsOfAddingDirectlyHoweverItIsCut) {
       merger.add_first_hit(pixel, {light, {0, -1, 0}, 4});
       layout.add_first_hit({light, {0, -1, 0}, 4}, direct.at(pixel));
     }
-    if (random.chance(0.01f)) append(records, merger.take());
+    if (random.chance(0.01f)) merger.take(records);
   }
-  append(records, merger.take());
-  EXPECT_TRUE(merger.take().empty());
+  merger.take(records);
+  EXPECT_FALSE(merger.take(records));
   EXPECT_EQ(add_results(records, 0, merged), 15'000);
   EXPECT_TRUE(std::ranges::equal(merged.sums(), direct.sums()));
 }
@@ -107,7 +69,7 @@ TEST(ResultMerger, DarkRaysCostNothingButTheirCredit) {
     merger.add_credit(1);
     merger.add_light({x, 0}, {});
   }
-  EXPECT_EQ(merger.take().size(), 6);
+  EXPECT_EQ(take(merger).size(), 2);
 }
 
 TEST(ResultMerger, ResultsOutsideTheirTileAreRefused) {
@@ -115,10 +77,10 @@ TEST(ResultMerger, ResultsOutsideTheirTileAreRefused) {
   TileSums sums({0, 0, 4, 4}, 4);
   for (const Pixel pixel : {Pixel{4, 0}, Pixel{0, 4}}) {
     merger.add_light(pixel, Rgb::gray(1));
-    EXPECT_THROW(add_results(merger.take(), 0, sums), BadInput);
+    EXPECT_THROW(add_results(take(merger), 0, sums), BadInput);
   }
   merger.add_first_hit({}, {});
-  EXPECT_THROW(add_results(merger.take(), 0, sums), BadInput);
+  EXPECT_THROW(add_results(take(merger), 0, sums), BadInput);
 }
 
 }  // namespace

@@ -1,0 +1,167 @@
+#include "protocol/ray_record.h"
+
+namespace ferry {
+namespace {
+
+enum Tag : uint8_t {
+  kWide = 1,
+  kHasEnd = 2,  // A path's hit, or a shadow ray's distance.
+  kFromCamera = 4,
+  kShadow = 8,
+};
+
+// From a path's throughput to its end.
+constexpr size_t kStateOffset = offsetof(PathRay, throughput);
+constexpr size_t kStateBytes = offsetof(PathRay, unused) - kStateOffset;
+static_assert(kMaxBounces <= 0xff);
+
+constexpr size_t size_of(uint8_t tag) {
+  const size_t number = (tag & kWide) != 0 ? 4 : 2;
+  const size_t common = 1 + number + sizeof(Pixel);
+  const bool has_end = (tag & kHasEnd) != 0;
+  if ((tag & kShadow) != 0) return common + sizeof(Ray) + sizeof(Rgb) + (has_end ? 4 : 0);
+  return common + sizeof(PathRay::sample) +
+         ((tag & kFromCamera) != 0 ? 0 : sizeof(Ray) + 1 + kStateBytes) +
+         (has_end ? sizeof(TriangleId) + 4 + 3 * number : 0);
+}
+
+constexpr auto kSizes = [] {
+  std::array<uint8_t, kShadow + kFromCamera> sizes{};
+  for (size_t tag = 0; tag < sizes.size(); ++tag) sizes[tag] = size_of(static_cast<uint8_t>(tag));
+  return sizes;
+}();
+
+size_t checked_size(ByteView records) {
+  if (records.empty() || records[0] >= kSizes.size()) throw BadInput("a ray is of no known kind");
+  if (kSizes[records[0]] > records.size()) throw BadInput("a ray is cut short");
+  return kSizes[records[0]];
+}
+
+// Numbers travel one higher, so that "none" is zero and fits in two bytes.
+template <typename... Numbers>
+uint8_t width_for(Numbers... numbers) {
+  static_assert(kNoSite + 1 == 0 && Hit::kNone + 1 == 0);
+  return ((numbers + 1) | ...) > 0xffff ? kWide : 0;
+}
+
+// These two move through a record whose size has been settled, and so check nothing.
+class Packer {
+ public:
+  Packer(Bytes& out, int tag) : is_wide_((tag & kWide) != 0) {
+    out.resize(out.size() + kSizes[tag]);
+    next_ = out.data() + out.size() - kSizes[tag];
+    put(static_cast<uint8_t>(tag));
+  }
+
+  void put(const void* data, size_t size) {
+    std::memcpy(next_, data, size);
+    next_ += size;
+  }
+  void put(const PlainData auto& field) { put(&field, sizeof(field)); }
+  void put_number(uint32_t number) {
+    is_wide_ ? put(number + 1) : put(static_cast<uint16_t>(number + 1));
+  }
+
+ private:
+  const bool is_wide_;
+  uint8_t* next_;
+};
+
+class Unpacker {
+ public:
+  explicit Unpacker(ByteReader& reader)
+      : next_(reader.take(checked_size(reader.rest())).data()), tag_(*next_++) {}
+
+  bool has(Tag part) const { return (tag_ & part) != 0; }
+  void get(void* data, size_t size) {
+    std::memcpy(data, next_, size);
+    next_ += size;
+  }
+  template <PlainData T>
+  T get() {
+    T field;
+    get(&field, sizeof(field));
+    return field;
+  }
+  uint32_t get_number() { return (has(kWide) ? get<uint32_t>() : get<uint16_t>()) - 1; }
+
+ private:
+  const uint8_t* next_;
+  const uint8_t tag_;
+};
+
+}  // namespace
+
+void RayRecord::write(Bytes& out, const PathRay& path, const Hit& hit, Site cursor) {
+  const bool has_hit = hit.site != kNoSite;
+  Packer record(out, width_for(cursor, hit.site, hit.triangle, hit.instance) |
+                         (has_hit ? kHasEnd : 0) | (path.bounce == 0 ? kFromCamera : 0));
+  record.put_number(cursor);
+  record.put(path.pixel);
+  record.put(path.sample);
+  if (path.bounce > 0) {
+    record.put(path.ray);
+    record.put(static_cast<uint8_t>(path.bounce));
+    record.put(reinterpret_cast<const uint8_t*>(&path) + kStateOffset, kStateBytes);
+  }
+  if (!has_hit) return;
+  record.put(hit.id);
+  record.put(hit.distance);
+  for (const uint32_t number : {hit.site, hit.triangle, hit.instance}) record.put_number(number);
+}
+
+void RayRecord::write(Bytes& out, const ShadowRay& shadow, Site cursor) {
+  const bool ends = shadow.distance != kInfinity;
+  Packer record(out, kShadow | width_for(cursor) | (ends ? kHasEnd : 0));
+  record.put_number(cursor);
+  record.put(shadow.pixel);
+  record.put(shadow.ray);
+  record.put(shadow.light);
+  if (ends) record.put(shadow.distance);
+}
+
+bool RayRecord::is_shadow(const ByteReader& reader) {
+  return !reader.empty() && (reader.rest()[0] & kShadow) != 0;
+}
+
+Site RayRecord::read(ByteReader& reader, PathRay& path, Hit& hit) {
+  FERRY_ASSERT(!is_shadow(reader));
+  Unpacker record(reader);
+  const Site cursor = record.get_number();
+  path = {};
+  path.pixel = record.get<Pixel>();
+  path.sample = record.get<uint16_t>();
+  if (!record.has(kFromCamera)) {
+    path.ray = record.get<Ray>();
+    path.bounce = record.get<uint8_t>();
+    record.get(reinterpret_cast<uint8_t*>(&path) + kStateOffset, kStateBytes);
+  }
+  hit = {};
+  if (record.has(kHasEnd)) {
+    hit.id = record.get<TriangleId>();
+    hit.distance = record.get<float>();
+    for (uint32_t* number : {&hit.site, &hit.triangle, &hit.instance})
+      *number = record.get_number();
+  }
+  return cursor;
+}
+
+Site RayRecord::read(ByteReader& reader, ShadowRay& shadow) {
+  FERRY_ASSERT(is_shadow(reader));
+  Unpacker record(reader);
+  const Site cursor = record.get_number();
+  shadow.pixel = record.get<Pixel>();
+  shadow.ray = record.get<Ray>();
+  shadow.light = record.get<Rgb>();
+  shadow.distance = record.has(kHasEnd) ? record.get<float>() : kInfinity;
+  return cursor;
+}
+
+RayRecord::Extent RayRecord::measure(ByteView records, size_t bytes) {
+  Extent extent;
+  for (; extent.bytes < min(bytes, records.size()); ++extent.rays)
+    extent.bytes += checked_size(records.subspan(extent.bytes));
+  return extent;
+}
+
+}  // namespace ferry

@@ -1,0 +1,77 @@
+#include "protocol/ray_record.h"
+
+#include <gtest/gtest.h>
+
+#include "support/noise.h"
+
+namespace ferry::testing {
+namespace {
+
+template <PlainData T>
+T with_random_bits(uint64_t seed) {
+  return ByteReader(noise(sizeof(T), seed)).get<T>();
+}
+
+template <PlainData T>
+Bytes bits_of(const T& record) {
+  Bytes bits;
+  put(bits, record);
+  return bits;
+}
+
+void expect_round_trip(const PathRay& path, const Hit& hit, Site cursor, size_t bytes) {
+  Bytes records;
+  RayRecord::write(records, path, hit, cursor);
+  EXPECT_EQ(records.size(), bytes);
+  ByteReader reader(records);
+  ASSERT_FALSE(RayRecord::is_shadow(reader));
+  auto path_read = with_random_bits<PathRay>(3);
+  auto hit_read = with_random_bits<Hit>(4);
+  EXPECT_EQ(RayRecord::read(reader, path_read, hit_read), cursor);
+  EXPECT_EQ(bits_of(path_read), bits_of(path));
+  EXPECT_EQ(bits_of(hit_read), bits_of(hit));
+  EXPECT_TRUE(reader.empty());
+}
+
+TEST(RayRecord, KeepsEveryBitOfAPathInTheBytesThatItClaims) {
+  auto path = with_random_bits<PathRay>(1);
+  path.bounce = kMaxBounces;
+  path.unused = 0;
+  const Hit hit{.id = 0x0123456789abcdef, .distance = 2.5f, .site = 77, .triangle = 0xfffe};
+  expect_round_trip(path, {}, 0xfffe, 48);
+  expect_round_trip(path, {}, 0xffff, 50);
+  expect_round_trip(path, hit, kNoSite, 66);
+  expect_round_trip(path, {7, 1, 77, 0xffff, 3}, 5, 74);
+  expect_round_trip(path, {7, 1, Hit::kShotLight}, 5, 74);
+  expect_round_trip({.pixel = {3, 30'000}, .sample = 0xffff}, {}, 0, 9);
+  expect_round_trip({.pixel = {3, 4}}, hit, 0, 27);
+}
+
+TEST(RayRecord, KeepsEveryBitOfAShadowRay) {
+  auto shadow = with_random_bits<ShadowRay>(2);
+  for (const auto& [distance, cursor, bytes] :
+       {std::tuple{kInfinity, 6U, 43}, {2.f, 6U, 47}, {2.f, kMaxSites - 1, 49}}) {
+    shadow.distance = distance;
+    Bytes records;
+    RayRecord::write(records, shadow, cursor);
+    EXPECT_EQ(records.size(), bytes);
+    ByteReader reader(records);
+    ASSERT_TRUE(RayRecord::is_shadow(reader));
+    ShadowRay read;
+    EXPECT_EQ(RayRecord::read(reader, read), cursor);
+    EXPECT_EQ(bits_of(read), bits_of(shadow));
+  }
+}
+
+TEST(RayRecord, RefusesARecordThatIsCutShortOrOfNoKind) {
+  for (const Bytes& records : {Bytes(47, 0), Bytes(65, 2), Bytes(8, 4), Bytes(100, 16)}) {
+    ByteReader reader(records);
+    PathRay path;
+    Hit hit;
+    EXPECT_THROW(RayRecord::read(reader, path, hit), BadInput);
+    EXPECT_THROW(RayRecord::measure(records, 1), BadInput);
+  }
+}
+
+}  // namespace
+}  // namespace ferry::testing
