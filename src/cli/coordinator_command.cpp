@@ -17,7 +17,6 @@ struct CoordinatorCommand {
   HostPort http{"127.0.0.1", 7480};
   std::vector<std::string> etcd;
   std::string replicas = "on";
-  bool plans_replicas = false;
   double replica_percent = CoordinatorOptions().replica_percent;
 };
 
@@ -35,8 +34,7 @@ void run_coordinator(const CoordinatorCommand& command) {
       .name = node.name,
       .url = url,
       .kernel = kernel,
-      .replica_percent = command.replicas == "on" ? command.replica_percent : 0,
-      .plans_replicas = command.plans_replicas};
+      .replica_percent = command.replicas == "on" ? command.replica_percent : 0};
   Coordinator coordinator(options, runtime, transport, metadata);
   const MemberWatch watch(command.etcd);
   const auto handle = [&](pb::ApiRequest request, Coordinator::Answer answer) {
@@ -74,10 +72,6 @@ void add_coordinator_command(CLI::App& program) {
       ->type_name("PERCENT")
       ->check(CLI::Range(0.0, 100.0).description(""))
       ->capture_default_str();
-  command
-      .add_flag("--plan-replicas", options->plans_replicas,
-                "Choose every worker's replicas centrally")
-      ->envname("FERRY_PLAN_REPLICAS");
   command.footer("Run two or more. One is elected to lead, and the others stand by.");
   command.callback([options] { run_coordinator(*options); });
 }

@@ -20,7 +20,6 @@ struct CoordinatorOptions {
   uint32_t max_waiting_jobs = 256;  // Past this many unfinished jobs, a submit is refused for now.
   uint32_t kept_jobs = 128;         // Of the ended jobs, the newest this many keep their images.
   double replica_percent = 2;       // Of a scene's geometry, that each worker may hold in replicas.
-  bool plans_replicas = false;
 };
 
 // Stands for election, and leads the farm while it holds the term. It keeps nothing of its own, so

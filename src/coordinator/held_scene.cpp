@@ -15,6 +15,7 @@ HeldScene::HeldScene(LeaderContext& context, const Roster& roster, pb::SceneReco
       roster_(roster),
       record_(std::move(record)),
       placement_(decode_placement(record_)),
+      relief_(placement_.size()),
       last_whole_(context.runtime.now()),
       revision_(context.stamp_urgent()) {
   survey();
@@ -28,7 +29,10 @@ void HeldScene::hear(WorkerNumber worker, const pb::SceneReport& report) {
   stale_ = true;
 }
 
-void HeldScene::forget_worker(WorkerNumber worker) { hear(worker, pb::SceneReport()); }
+void HeldScene::forget_worker(WorkerNumber worker) {
+  hear(worker, pb::SceneReport());
+  relief_.forget_worker(worker);
+}
 
 uint64_t HeldScene::replica_bytes() const {
   return static_cast<uint64_t>(static_cast<double>(record_.geometry_bytes()) *
@@ -49,9 +53,17 @@ uint32_t HeldScene::copies_among(std::span<const WorkerNumber> workers) const {
 }
 
 void HeldScene::review() {
+  review_copies();
+  if (!traced_ || replica_bytes() == 0) return;
+  const Relief::Farm farm{servers_, roster_.homes(),
+                          record_.geometry_bytes() / max<size_t>(servers_.size(), 1),
+                          replica_bytes()};
+  if (relief_.review(farm, context_.runtime.now())) relief_revision_ = context_.stamp();
+}
+
+void HeldScene::review_copies() {
   const Instant now = context_.runtime.now();
   if (is_whole()) last_whole_ = now;
-  if (planner_.review(roster_, servers_, replica_bytes(), now)) revision_ = context_.stamp_urgent();
   const bool wanting = short_of_copies_ > 0 && now - last_survey_ >= 1s;
   if (!stale_ && !wanting && roster_revision_ == roster_.revision()) return;
   if (record_.state() != pb::SceneRecord::UPLOADING) mend(true);
@@ -177,6 +189,14 @@ pb::SceneInfo HeldScene::info() const {
   return info;
 }
 
+void HeldScene::add_to_plan(WorkerNumber worker, uint64_t since, pb::Plan& plan) const {
+  if (revision_ > since) *plan.add_scenes() = plan_for(worker);
+  if (traced_ && max(revision_, relief_revision_) > since) {
+    *plan.mutable_relief() = relief_.plan();
+    plan.mutable_relief()->set_scene(record_.index().id());
+  }
+}
+
 pb::ScenePlan HeldScene::plan_for(WorkerNumber worker) const {
   pb::ScenePlan plan;
   *plan.mutable_index() = record_.index();
@@ -186,7 +206,6 @@ pb::ScenePlan HeldScene::plan_for(WorkerNumber worker) const {
     if (std::ranges::count(placement_[region], worker) > 0) plan.add_regions(region);
   }
   plan.set_replica_bytes(replica_bytes());
-  if (context_.options.plans_replicas) planner_.describe(worker, plan);
   if (traced_) plan.mutable_servers()->Add(servers_.begin(), servers_.end());
   return plan;
 }

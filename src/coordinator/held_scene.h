@@ -3,7 +3,7 @@
 #include <set>
 
 #include "coordinator/placement.h"
-#include "coordinator/replica_planner.h"
+#include "coordinator/relief.h"
 
 namespace ferry {
 
@@ -16,7 +16,7 @@ class HeldScene {
   HeldScene(LeaderContext& context, const Roster& roster, pb::SceneRecord record);
 
   void hear(WorkerNumber worker, const pb::SceneReport& report);
-  void hear(WorkerNumber worker, const pb::Demand& demand) { planner_.hear(worker, demand); }
+  void hear(WorkerNumber worker, const pb::Traffic& traffic) { relief_.hear(worker, traffic); }
   void forget_worker(WorkerNumber worker);
   // Chooses servers, replaces lost holders, and notices when the scene has become held.
   void review();
@@ -41,16 +41,18 @@ class HeldScene {
   std::string describe_loss() const;
   pb::SceneInfo info() const;
 
-  uint64_t revision() const { return revision_; }
-  pb::ScenePlan plan_for(WorkerNumber worker) const;
+  // Adds whatever has changed since that revision.
+  void add_to_plan(WorkerNumber worker, uint64_t since, pb::Plan& plan) const;
 
  private:
   bool is_whole_on(WorkerNumber worker, uint32_t region) const;
   uint32_t copies_among(std::span<const WorkerNumber> workers) const;
   void mend(bool wait_for_the_absent);
   uint64_t replica_bytes() const;
+  void review_copies();
   void survey();
   void save();
+  pb::ScenePlan plan_for(WorkerNumber worker) const;
 
   LeaderContext& context_;
   const Roster& roster_;
@@ -60,7 +62,8 @@ class HeldScene {
   std::set<WorkerNumber> with_common_;
 
   std::vector<WorkerNumber> servers_;
-  ReplicaPlanner planner_;
+  Relief relief_;
+  uint64_t relief_revision_ = 0;
   std::vector<uint32_t> lost_;
   uint32_t short_of_copies_ = 0;
   uint32_t common_copies_ = 0;

@@ -75,9 +75,9 @@ void Leader::hear(const Address& from, const pb::Heartbeat& heartbeat) {
   member->expected = member->sent;
   if (in_term && heartbeat.since() <= member->reported && heartbeat.sequence() > member->reported)
     take_reports(*member, heartbeat);
-  if (const auto scene = library_.scenes().find(heartbeat.demand().scene());
-      scene != library_.scenes().end()) {
-    scene->second.hear(static_cast<WorkerNumber>(member->record.number()), heartbeat.demand());
+  if (const auto scene = library_.scenes().find(heartbeat.traffic().scene());
+      in_term && scene != library_.scenes().end()) {
+    scene->second.hear(static_cast<WorkerNumber>(member->record.number()), heartbeat.traffic());
   }
   send_plan(*member);
 }
@@ -171,7 +171,7 @@ void Leader::send_plan(Roster::Member& member) {
     catalog.set_next_job(context_.farm.next_job());
     for (const auto& [id, scene] : library_.scenes()) {
       catalog.add_scenes(id);
-      if (scene.revision() > since) *plan.add_scenes() = scene.plan_for(worker);
+      scene.add_to_plan(worker, since, plan);
     }
     for (const auto& [number, job] : board_.jobs()) {
       catalog.add_jobs(job.id());

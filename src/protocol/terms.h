@@ -1,5 +1,7 @@
 #pragma once
 
+#include <chrono>
+
 #include "base/hash.h"
 #include "base/units.h"
 #include "protocol/records.pb.h"
@@ -26,6 +28,13 @@ inline constexpr int kMaxTilesPerRequest = 64;
 inline constexpr uint32_t kTileSide = 32;
 inline constexpr uint32_t kMaxTiles = 1 << 17;
 inline TileGrid film_tiles(const Shot& shot) { return {shot.window(), kTileSide}; }
+
+// Forwarding a ray costs about as much as copying this many bytes of a region.
+inline constexpr uint64_t kRentBytes = 256;
+// How often a worker says where it has been sending rays, and the leader acts on it.
+constexpr std::chrono::milliseconds traffic_period(size_t workers) {
+  return std::chrono::milliseconds(300 + 3 * workers);
+}
 
 // Throw BadInput if the text is not an id.
 BlobId blob_id(const std::string& hex);

@@ -2,14 +2,15 @@
 
 #include <algorithm>
 
+#include "protocol/terms.h"
+
 namespace ferry {
 namespace {
 
-// A visit elsewhere costs about as much as copying this many bytes.
-constexpr float kRentBytes = 256;
 // Visits count half as much once they could have paid this many times for a full shelf.
 constexpr float kHalfLife = 16;
 constexpr float kLoyalty = 2;
+constexpr float kDutyVisits = 1e15F;
 constexpr size_t kMaxCandidates = 128;
 
 float price(uint64_t bytes) { return static_cast<float>(bytes) / kRentBytes; }
@@ -17,7 +18,21 @@ float price(uint64_t bytes) { return static_cast<float>(bytes) / kRentBytes; }
 }  // namespace
 
 RentOrBuy::RentOrBuy(const ReplicaShelf& shelf)
-    : shelf_(shelf), visits_(shelf.scene().regions().size()) {}
+    : shelf_(shelf), visits_(shelf.scene().regions().size()), duties_(visits_.size()) {}
+
+void RentOrBuy::set_duties(std::span<const uint32_t> regions) {
+  duties_.assign(duties_.size(), false);
+  for (const uint32_t region : regions) duties_[region] = true;
+}
+
+void RentOrBuy::forget(uint32_t region) {
+  visits_[region] = 0;
+  duties_[region] = false;
+}
+
+float RentOrBuy::visits(uint32_t region) const {
+  return duties_[region] ? kDutyVisits : visits_[region];
+}
 
 void RentOrBuy::note(std::span<const RegionVisits> visits) {
   for (const auto& [region, count] : visits) {
@@ -34,7 +49,7 @@ void RentOrBuy::fade(float factor) {
 }
 
 float RentOrBuy::worth(uint32_t region) const {
-  return visits_[region] / static_cast<float>(shelf_.scene().regions()[region].bytes);
+  return visits(region) / static_cast<float>(shelf_.scene().regions()[region].bytes);
 }
 
 void RentOrBuy::review(ReplicaShelf::Size limit) {
@@ -45,7 +60,7 @@ void RentOrBuy::review(ReplicaShelf::Size limit) {
     if (worth(region) < price(1) || shelf_.is_served(region)) continue;
     if (shelf_.replicas().contains(region)) continue;
     const ReplicaShelf::Size size = shelf_.size_of(region);
-    if (size.fits(limit) && visits_[region] >= price(size.copied)) candidates_.push_back(region);
+    if (size.fits(limit) && visits(region) >= price(size.copied)) candidates_.push_back(region);
   }
   std::ranges::stable_sort(candidates_, {}, [&](uint32_t region) { return worth(region); });
   candidates_.erase(
@@ -67,12 +82,12 @@ std::optional<RentOrBuy::Purchase> RentOrBuy::next(ReplicaShelf::Size limit) {
     const ReplicaShelf::Size size = shelf_.size_of(purchase.region);
     ReplicaShelf::Size total{shelf_.size().copied + size.copied,
                              shelf_.size().resident + size.resident};
-    float gain = visits_[purchase.region] - price(size.copied);
+    float gain = visits(purchase.region) - price(size.copied);
     for (const uint32_t region : held) {
       if (total.fits(limit) || gain < 0) break;
       const uint64_t freed = shelf_.scene().regions()[region].bytes;
       total = {total.copied - freed, total.resident - freed};
-      gain -= kLoyalty * visits_[region];
+      gain -= kLoyalty * visits(region);
       purchase.displaced.push_back(region);
     }
     if (total.fits(limit) && gain >= 0) return purchase;

@@ -22,8 +22,10 @@ class RentOrBuy {
   void note(std::span<const RegionVisits> visits);
   // What the last frame needed becomes a hint, which a different view soon outweighs.
   void begin_frame();
+  // These come before all others.
+  void set_duties(std::span<const uint32_t> regions);
   // A copy failed, and has to be earned again.
-  void forget(uint32_t region) { visits_[region] = 0; }
+  void forget(uint32_t region);
 
   // Draws up the list from which `next` takes, the most visits for each byte first.
   void review(ReplicaShelf::Size limit);
@@ -32,14 +34,14 @@ class RentOrBuy {
   // The replica that is worth least, of those that have come.
   std::optional<uint32_t> cheapest() const;
 
-  float visits(uint32_t region) const { return visits_[region]; }
-
  private:
+  float visits(uint32_t region) const;
   float worth(uint32_t region) const;
   void fade(float factor);
 
   const ReplicaShelf& shelf_;
   std::vector<float> visits_;
+  std::vector<bool> duties_;
   uint64_t visits_since_fading_ = 0;
   std::vector<uint32_t> candidates_;  // The best last.
 };

@@ -20,6 +20,11 @@ void ReplicaShelf::set_served(const std::vector<bool>& served) {
   for (const auto& entry : companions_) add(entry.first, size_);
 }
 
+bool ReplicaShelf::is_at_hand(uint32_t region) const {
+  const auto found = replicas_.find(region);
+  return served_[region] || (found != replicas_.end() && found->second);
+}
+
 void ReplicaShelf::reserve(uint32_t region) {
   const Size more = size_of(region);
   size_ = {size_.copied + more.copied, size_.resident + more.resident};

@@ -26,6 +26,9 @@ class ReplicaShelf {
   void set_served(const std::vector<bool>& served);
   bool is_served(uint32_t region) const { return served_[region]; }
 
+  // It is served, or its replica has come.
+  bool is_at_hand(uint32_t region) const;
+
   void reserve(uint32_t region);
   void fill(uint32_t region, std::shared_ptr<const ResidentRegion> replica);
   void drop(uint32_t region);

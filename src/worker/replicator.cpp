@@ -19,6 +19,7 @@ void Replicator::follow_stage() {
   if (scene_ ? loaded && scene_->loaded.lock() == loaded : !loaded) return;
   fetching_.clear();
   scene_ = loaded ? std::make_unique<Scene>(loaded) : nullptr;
+  if (scene_) follow_relief();
   answer_waiters();
 }
 
@@ -28,17 +29,68 @@ void Replicator::note(const StagedJob& job, std::span<const RegionVisits> visits
   if (job_number(job.id) > scene_->newest_job) {
     scene_->newest_job = job_number(job.id);
     scene_->policy.begin_frame();
-    scene_->visits = scene_->visits_told = 0;
   }
   scene_->policy.note(visits);
-  for (const RegionVisits& region : visits) scene_->visits += region.count;
-  if (std::exchange(scene_->servers, job.servers) != job.servers) {
-    std::vector<bool> served;
-    for (const WorkerNumber server : *job.servers)
-      served.push_back(server == context_.standing.number);
-    scene_->shelf.set_served(served);
+  for (const auto& [region, count] : visits) {
+    scene_->visits += count;
+    if (job.routes->workers[region] != context_.standing.number)
+      scene_->forwarded.count(region, count);
   }
   review_soon();
+}
+
+void Replicator::apply(const pb::ReliefPlan& plan) {
+  if (plan.regions_size() != plan.deputies_size() || plan.regions_size() != plan.ready_size())
+    return;
+  relief_ = plan;
+  follow_stage();
+  if (!scene_) return;
+  follow_relief();
+  publish();
+}
+
+// Senders share a region's deputies out by their own numbers.
+void Replicator::follow_relief() {
+  if (relief_.scene() != scene_->index->id().hex()) return;
+  const WorkerNumber self = context_.standing.number;
+  Detours detours;
+  scene_->duties.clear();
+  for (int next = 0; next < relief_.regions_size();) {
+    const uint32_t region = relief_.regions(next);
+    std::vector<WorkerNumber> ready;
+    bool is_deputy = false;
+    for (; next < relief_.regions_size() && relief_.regions(next) == region; ++next) {
+      is_deputy |= relief_.deputies(next) == self;
+      if (relief_.ready(next)) ready.push_back(static_cast<WorkerNumber>(relief_.deputies(next)));
+    }
+    if (region >= scene_->index->regions().size()) continue;
+    if (is_deputy) {
+      scene_->duties.push_back(region);
+    } else if (!ready.empty()) {
+      detours.emplace_back(region, ready[self % ready.size()]);
+    }
+  }
+  scene_->policy.set_duties(scene_->duties);
+  scene_->changed |= std::exchange(scene_->detours, detours) != detours;
+  review_soon();
+}
+
+void Replicator::describe(pb::Heartbeat& heartbeat) {
+  const Instant now = context_.runtime.now();
+  if (now - last_told_ < traffic_period(context_.standing.crew.size())) return;
+  follow_stage();
+  if (!scene_ || !stage_.servers() || stage_.room_for_replicas().copied == 0) return;
+  last_told_ = now;
+  pb::Traffic& traffic = *heartbeat.mutable_traffic();
+  traffic.set_scene(scene_->index->id().hex());
+  traffic.set_visits(std::exchange(scene_->visits, 0));
+  for (const auto& [region, count] : scene_->forwarded.take()) {
+    traffic.add_regions(region);
+    traffic.add_forwarded(count);
+  }
+  for (const uint32_t region : scene_->duties) {
+    if (scene_->shelf.is_at_hand(region)) traffic.add_duties_at_hand(region);
+  }
 }
 
 void Replicator::review_soon() {
@@ -52,9 +104,17 @@ void Replicator::review_soon() {
 void Replicator::review() {
   follow_stage();
   if (!scene_) return;
-  shed();
-  scene_->policy.review(stage_.room_for_replicas());
-  buy();
+  if (const auto servers = stage_.servers()) {
+    if (std::exchange(scene_->servers, servers) != servers) {
+      std::vector<bool> served;
+      for (const WorkerNumber server : *servers)
+        served.push_back(server == context_.standing.number);
+      scene_->shelf.set_served(served);
+    }
+    shed();
+    scene_->policy.review(stage_.room_for_replicas());
+    buy();
+  }
   answer_waiters();
   if (!waiters_.empty()) review_soon();
   publish();
@@ -62,17 +122,14 @@ void Replicator::review() {
 
 void Replicator::publish() {
   if (!std::exchange(scene_->changed, false)) return;
-  stage_.set_replicas(scene_->shelf);
+  stage_.set_replicas(scene_->shelf, scene_->detours);
   on_new_routes_();
 }
 
 void Replicator::shed() {
   ReplicaShelf& shelf = scene_->shelf;
   for (const auto& [region, replica] : ReplicaShelf::Replicas(shelf.replicas())) {
-    const std::vector<uint32_t>* planned = stage_.planned_replicas();
-    if (replica && (shelf.is_served(region) ||
-                    (planned != nullptr && std::ranges::count(*planned, region) == 0)))
-      drop(region);
+    if (replica && shelf.is_served(region)) drop(region);
   }
   while (!shelf.size().fits(stage_.room_for_replicas())) {
     const std::optional<uint32_t> region = scene_->policy.cheapest();
@@ -86,55 +143,9 @@ void Replicator::drop(uint32_t region) {
   scene_->changed = true;
 }
 
-void Replicator::describe(pb::Heartbeat& heartbeat) {
-  constexpr uint64_t kPilotVisits = 20'000;
-  constexpr size_t kRegionsTold = 1024;
-  follow_stage();
-  if (!scene_ || stage_.planned_replicas() == nullptr) return;
-  const bool has_learnt = scene_->visits >= max(kPilotVisits, 2 * scene_->visits_told);
-  if (!has_learnt && !(scene_->has_news && fetching_.empty())) return;
-  scene_->has_news = false;
-  if (has_learnt) scene_->visits_told = scene_->visits;
-  std::vector<uint32_t> regions;
-  for (uint32_t region = 0; region < scene_->index->regions().size(); ++region) {
-    if (scene_->policy.visits(region) > 0 && !scene_->shelf.is_served(region))
-      regions.push_back(region);
-  }
-  std::ranges::stable_sort(regions, std::greater(),
-                           [&](uint32_t region) { return scene_->policy.visits(region); });
-  regions.resize(min(regions.size(), kRegionsTold));
-  pb::Demand& demand = *heartbeat.mutable_demand();
-  demand.set_scene(scene_->index->id().hex());
-  for (const uint32_t region : regions) {
-    demand.add_regions(region);
-    demand.add_visits(scene_->policy.visits(region));
-    demand.add_bytes(static_cast<uint32_t>(scene_->shelf.size_of(region).copied));
-  }
-  for (const auto& [region, replica] : scene_->shelf.replicas()) {
-    if (replica) demand.add_held(region);
-  }
-}
-
-std::optional<RentOrBuy::Purchase> Replicator::next_purchase() {
-  const std::vector<uint32_t>* planned = stage_.planned_replicas();
-  if (planned == nullptr) return scene_->policy.next(stage_.room_for_replicas());
-  const ReplicaShelf& shelf = scene_->shelf;
-  for (const uint32_t region : *planned) {
-    if (region >= scene_->index->regions().size() || shelf.is_served(region) ||
-        shelf.replicas().contains(region) || scene_->policy.visits(region) == 0 ||
-        context_.standing.address_of((*scene_->servers)[region]) == nullptr)
-      continue;
-    const ReplicaShelf::Size more = shelf.size_of(region);
-    const ReplicaShelf::Size total{shelf.size().copied + more.copied,
-                                   shelf.size().resident + more.resident};
-    if (total.fits(stage_.room_for_replicas())) return RentOrBuy::Purchase{region};
-  }
-  return std::nullopt;
-}
-
 void Replicator::buy() {
   while (fetching_.size() < kMaxFetches) {
-    const auto purchase = next_purchase();
+    const auto purchase = scene_->policy.next(stage_.room_for_replicas());
     if (!purchase) return;
     const uint32_t region = purchase->region;
     const Address* server = context_.standing.address_of((*scene_->servers)[region]);
@@ -157,7 +168,6 @@ void Replicator::finish(uint32_t region, FetchedReplica fetched) {
     context_.tallies[scene_->newest_job].replica_bytes += fetched.bytes_from_peers;
   }
   if (fetched.region) {
-    scene_->has_news = true;
     scene_->shelf.fill(region, std::move(fetched.region));
     scene_->changed = true;
   } else {

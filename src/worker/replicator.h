@@ -6,9 +6,9 @@
 namespace ferry {
 
 // Keeps copies in memory of the regions that this worker's rays need most, so that they need not
-// leave. Replicas only save time: nobody else's rays are sent here for them, none counts as a copy
-// of anything, and one that cannot be had is done without. They last as long as the scene is
-// loaded.
+// leave. It also copies those that it is deputy for (coordinator/relief.h). Replicas only save
+// time: none counts as a copy of anything, and one that cannot be had is done without. They last as
+// long as the scene is loaded.
 //
 // A region's server refers each asker to a random earlier one. So copies spread along a tree, and
 // of n copies the server sends about ln n.
@@ -20,8 +20,9 @@ class Replicator {
   void follow_stage();
   void note(const StagedJob& job, std::span<const RegionVisits> visits);
 
-  // Tells the leader, if it chooses the replicas: after the pilot, and ever more rarely.
+  void apply(const pb::ReliefPlan& plan);
   void describe(pb::Heartbeat& heartbeat);
+
   void refer(const pb::FindReplica& request, const Endpoint::Respond& respond);
   // False, without responding, unless the blob is a replica's.
   bool serve(const pb::ReadBlob& request, const Endpoint::Respond& respond);
@@ -34,7 +35,11 @@ class Replicator {
   };
   struct Scene {
     explicit Scene(const std::shared_ptr<LoadedScene>& scene)
-        : loaded(scene), index(scene->index), shelf(*index), policy(shelf) {}
+        : loaded(scene),
+          index(scene->index),
+          shelf(*index),
+          policy(shelf),
+          forwarded(index->regions().size()) {}
 
     std::weak_ptr<LoadedScene> loaded;
     std::shared_ptr<const SceneIndex> index;
@@ -42,21 +47,21 @@ class Replicator {
     RentOrBuy policy;
     std::shared_ptr<const std::vector<WorkerNumber>> servers;
     std::map<uint32_t, std::vector<WorkerNumber>> askers;  // For each region that it serves.
+    std::vector<uint32_t> duties;
+    Detours detours;
+    VisitCounter forwarded;  // This and the next are since the leader was last told.
+    uint64_t visits = 0;
     uint32_t newest_job = 0;
-    uint64_t visits = 0;  // In that job.
-    uint64_t visits_told = 0;
-    bool has_news = false;
-
     bool changed = false;  // Since the stage was last told.
     Lifetime lifetime;
   };
 
+  void follow_relief();
   void review_soon();
   void review();
   void publish();
   void shed();
   void drop(uint32_t region);
-  std::optional<RentOrBuy::Purchase> next_purchase();
   void buy();
   void finish(uint32_t region, FetchedReplica fetched);
   bool is_fetching(const pb::BlobRef& blob) const;
@@ -67,6 +72,8 @@ class Replicator {
   Stage& stage_;
   std::function<void()> on_new_routes_;
   std::unique_ptr<Scene> scene_;
+  pb::ReliefPlan relief_;
+  Instant last_told_;
   std::vector<uint32_t> fetching_;
   std::vector<Waiter> waiters_;
   bool will_review_ = false;

@@ -13,11 +13,6 @@ void Stage::apply(const pb::ScenePlan& plan) {
       plan.index(),
       std::make_shared<std::vector<WorkerNumber>>(plan.servers().begin(), plan.servers().end()),
       plan.replica_bytes()};
-  PlannedScene& scene = scenes_[plan.index().id()];
-  if (plan.planned_centrally())
-    scene.replicas.emplace(plan.replicas().begin(), plan.replicas().end());
-  for (const auto& [region, holder] : plan.detours())
-    scene.detours[region] = static_cast<WorkerNumber>(holder);
   if (loaded_) loaded_->routes.reset();
 }
 
@@ -67,16 +62,19 @@ void Stage::review() {
   renew_routes();
 }
 
-void Stage::set_replicas(const ReplicaShelf& shelf) {
+std::shared_ptr<const std::vector<WorkerNumber>> Stage::servers() const {
+  const auto scene = scenes_.find(loaded_->index->id().hex());
+  const bool traced =
+      scene != scenes_.end() && scene->second.servers->size() == loaded_->index->regions().size();
+  return traced ? scene->second.servers : nullptr;
+}
+
+void Stage::set_replicas(const ReplicaShelf& shelf, const Detours& detours) {
+  loaded_->detours = detours;
   loaded_->replicas = shelf.replicas();
   loaded_->replica_bytes = shelf.size().resident;
   loaded_->routes.reset();
   review();
-}
-
-const std::vector<uint32_t>* Stage::planned_replicas() const {
-  const auto scene = scenes_.find(loaded_->index->id().hex());
-  return scene != scenes_.end() && scene->second.replicas ? &*scene->second.replicas : nullptr;
 }
 
 void Stage::renew_routes() {
@@ -86,9 +84,8 @@ void Stage::renew_routes() {
       continue;
     if (!loaded_->routes) {
       Routes routes{*staged.servers, decltype(Routes::replicas)(staged.servers->size())};
-      for (const auto& [region, holder] : scenes_[job.plan.scene()].detours) {
-        if (region < routes.workers.size() && routes.workers[region] != context_.standing.number)
-          routes.workers[region] = holder;
+      for (const auto& [region, deputy] : loaded_->detours) {
+        if (routes.workers[region] != context_.standing.number) routes.workers[region] = deputy;
       }
       for (const auto& [region, replica] : loaded_->replicas) {
         if (!replica) continue;

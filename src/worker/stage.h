@@ -9,6 +9,9 @@
 
 namespace ferry {
 
+// Regions whose rays go to a deputy.
+using Detours = std::vector<std::pair<uint32_t, WorkerNumber>>;
+
 // The one scene that a worker has in memory. It stays when its jobs end, for the next frame.
 struct LoadedScene {
   LoadedScene(std::shared_ptr<const SceneIndex> scene, const BlobStore& blobs,
@@ -21,6 +24,7 @@ struct LoadedScene {
   // These are for the loop alone.
   ReplicaShelf::Replicas replicas;
   uint64_t replica_bytes = 0;
+  Detours detours;
   std::shared_ptr<const Routes> routes;  // Null if they are out of date.
 };
 
@@ -62,9 +66,9 @@ class Stage {
   // Null if there is none.
   const std::shared_ptr<LoadedScene>& loaded() const { return loaded_; }
   ReplicaShelf::Size room_for_replicas() const { return room_for_replicas_; }
-  // For the loaded scene. Null unless the leader chooses them.
-  const std::vector<uint32_t>* planned_replicas() const;
-  void set_replicas(const ReplicaShelf& shelf);
+  // These are for the loaded scene. It has no servers unless it is being traced.
+  std::shared_ptr<const std::vector<WorkerNumber>> servers() const;
+  void set_replicas(const ReplicaShelf& shelf, const Detours& detours);
 
   void fail(JobId job, const std::string& reason);
   void describe(JobId job, pb::JobReport& report) const;
@@ -81,8 +85,6 @@ class Stage {
     pb::BlobRef index;
     std::shared_ptr<const std::vector<WorkerNumber>> servers;
     uint64_t replica_bytes = 0;
-    std::optional<std::vector<uint32_t>> replicas;
-    std::map<uint32_t, WorkerNumber> detours;
   };
   using Blobs = std::map<BlobId, Bytes>;
 

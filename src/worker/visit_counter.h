@@ -17,8 +17,9 @@ class VisitCounter {
  public:
   explicit VisitCounter(size_t regions) : counts_(regions) {}
 
-  void count(uint32_t region) {
-    if (counts_[region]++ == 0) visited_.push_back({region});
+  void count(uint32_t region, uint32_t times = 1) {
+    if (counts_[region] == 0) visited_.push_back({region});
+    counts_[region] += times;
   }
 
   std::vector<RegionVisits> take() {

@@ -109,6 +109,7 @@ class Worker::Parts {
       rays_.home().borrower().apply(job);
     }
     stage_.review();
+    if (plan.has_relief()) rays_.replicator().apply(plan.relief());
     rays_.review();
   }
 

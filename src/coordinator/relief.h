@@ -1,0 +1,64 @@
+#pragma once
+
+#include <map>
+
+#include "net/runtime.h"
+#include "protocol/control.pb.h"
+#include "protocol/terms.h"
+
+namespace ferry {
+
+// Spreads the rays that workers still forward. Left to themselves, workers all copy the same few
+// hottest regions, and the next hottest, which are neighbours, swamp the few that serve them. So
+// runs of those regions are dealt to deputies, which copy them and then take their rays.
+//
+// A worker never sends a region's rays to a deputy if it is one itself, and a deputy is named ready
+// only after it has heard of its duty. So a ray that is passed from deputy to deputy meets a newer
+// plan each time, and cannot go round in a circle.
+class Relief {
+ public:
+  struct Farm {
+    std::span<const WorkerNumber> servers;     // For each region.
+    std::span<const WorkerNumber> candidates;  // Sorted.
+    uint64_t region_bytes = 0;                 // On average.
+    uint64_t replica_bytes = 0;                // For each worker.
+  };
+
+  explicit Relief(size_t regions) : forwarded_(regions) {}
+
+  void hear(WorkerNumber worker, const pb::Traffic& traffic);
+  void forget_worker(WorkerNumber worker);
+  // Whether the plan has changed. What it knows fades only as more is heard, so it outlasts a
+  // frame.
+  bool review(const Farm& farm, Instant now);
+
+  const pb::ReliefPlan& plan() const { return plan_; }
+
+ private:
+  struct Deputy {
+    WorkerNumber worker;
+    bool ready = false;
+  };
+  struct Burden {
+    double rays = 0;
+    uint64_t duties = 0;
+  };
+  using Burdens = std::map<WorkerNumber, Burden>;
+
+  void deal(const Farm& farm);
+  Burdens weigh(const Farm& farm) const;
+  void unburden(const Farm& farm, double fair, Burdens& burdens);
+  void appoint(const Farm& farm, double fair, Burdens& burdens);
+  template <typename Predicate>
+  void dismiss_if(Predicate predicate);
+
+  std::vector<double> forwarded_;  // Recently, for each region.
+  double visits_ = 0;
+  std::map<uint32_t, std::vector<Deputy>> deputies_;
+  pb::ReliefPlan plan_;
+  bool heard_rays_ = false;
+  bool changed_ = false;
+  Instant last_deal_;
+};
+
+}  // namespace ferry
