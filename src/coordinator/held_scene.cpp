@@ -58,7 +58,11 @@ void HeldScene::review() {
   const Relief::Farm farm{servers_, roster_.homes(),
                           record_.geometry_bytes() / max<size_t>(servers_.size(), 1),
                           replica_bytes()};
-  if (relief_.review(farm, context_.runtime.now())) relief_revision_ = context_.stamp();
+  const auto is_in_force = [&] { return std::ranges::count(relief_.plan().ready(), true) > 0; };
+  const bool was_in_force = is_in_force();
+  if (!relief_.review(farm, context_.runtime.now())) return;
+  relief_revision_ = context_.stamp();
+  if (!was_in_force && is_in_force()) context_.runtime.info("deputies take some of the rays of scene {}", record_.name());
 }
 
 void HeldScene::review_copies() {

@@ -175,6 +175,7 @@ void Farm::hear(const Machine& machine, const std::string& line) {
   const auto says = [&](const char* words) { return line.find(words) != std::string::npos; };
   timeline_.log(machine.name, "{}", line);
   sightings_.note(Sighting::kBench, says("cannot reach each other"));
+  sightings_.note(Sighting::kDeputy, says("deputies take"));
   sightings_.note(Sighting::kDeadline, says("heard nothing"));
   sightings_.note(Sighting::kDamageFound,
                   (says("damaged") || says("checksum")) && !says("a message"));
