@@ -96,9 +96,9 @@ Cast LocalTracer::cast_alone(Cast cast) {
   return cast;
 }
 
-bool LocalTracer::admits(uint32_t region) {
+const ResidentRegion* LocalTracer::enter(uint32_t region) {
   ++counts_.region_visits[region];
-  return true;
+  return &regions_.get(region);
 }
 
 SiteGeometry LocalTracer::geometry_of(Site site) {

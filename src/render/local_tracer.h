@@ -32,7 +32,7 @@ class LocalTracer final : private TexelSource, private RegionGate {
 
  private:
   bool read(uint32_t asset, const TexelQuad& quad, Texels& texels) override;
-  bool admits(uint32_t region) override;
+  const ResidentRegion* enter(uint32_t region) override;
   void extend_paths(TileSums& tile);
   void cast_shadows(TileSums& tile);
   Cast cast_alone(Cast cast);

@@ -73,12 +73,12 @@ RayCaster::Slots RayCaster::enter_sites() {
     stages_.at_site &= ~bit(place);
     Slot& slot = slots_[place];
     const SceneMap::Location location = map_.locate(slot.site);
-    if (!gate_.admits(location.region)) {
+    const ResidentRegion* region = gate_.enter(location.region);
+    if (region == nullptr) {
       finish(slot, slot.site);
       continue;
     }
-    slot.search.start({slot.site, location.instance, regions_.get(location.region)}, slot.ray,
-                      slot.cast->goal, slot.hit);
+    slot.search.start({slot.site, location.instance, *region}, slot.ray, slot.cast->goal, slot.hit);
     entered |= bit(place);
   }
   return entered;

@@ -24,10 +24,11 @@ struct Cast {
   Goal goal;
 };
 
-// Which regions a RayCaster may search. It is asked once for each visit.
+// Gives a RayCaster the regions that it may search. It is asked once for each visit.
 class RegionGate {
  public:
-  virtual bool admits(uint32_t region) = 0;
+  // Null if the ray must stop. The region must last as long as one from the caster's reader would.
+  virtual const ResidentRegion* enter(uint32_t region) = 0;
 
  protected:
   ~RegionGate() = default;

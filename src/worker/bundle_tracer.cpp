@@ -25,6 +25,7 @@ BundleTracer::BundleTracer(const StagedJob& job, WorkerNumber self)
       map_(frame_->scene->map()),
       self_(self),
       regions_(scene_->regions),
+      caster_(map_, regions_, *this),
       visits_(job.routes->workers.size()),
       postbag_(frame_->shot) {}
 
@@ -69,7 +70,7 @@ void BundleTracer::unpack(Attempt attempt, ByteView records) {
   for (ByteReader reader(records); !reader.empty(); run_waves_of(kRaysPerWave)) {
     if (RayRecord::is_shadow(reader)) {
       const Site cursor = RayRecord::read(reader, shadow);
-      shadows_.add(attempt, shadow, {shadow.ray, {.distance = shadow.distance}, cursor});
+      shadows_.add(attempt, shadow, Cast::of_shadow(shadow, cursor));
       continue;
     }
     const Site cursor = RayRecord::read(reader, path, hit);
@@ -78,14 +79,14 @@ void BundleTracer::unpack(Attempt attempt, ByteView records) {
     if (cursor == kNoSite) {
       end_ray(attempt, path, hit, pinned_ != nullptr);
     } else {
-      paths_.add(attempt, path, {path.ray, hit, cursor});
+      paths_.add(attempt, path, Cast::of_path(path.ray, hit, cursor));
     }
   }
 }
 
 void BundleTracer::launch(Attempt attempt, const PathRay& path) {
   ++output_.rays;
-  paths_.add(attempt, path, {path.ray, intersect_shot_lights(*frame_, path.ray), kNoSite});
+  paths_.add(attempt, path, Cast::of_path(path.ray, intersect_shot_lights(*frame_, path.ray)));
 }
 
 // Until there are fewer rays than that of either kind.
@@ -98,7 +99,7 @@ void BundleTracer::extend_paths() {
   const Doing doing(Activity::kTracing);
   std::swap(paths_, landed_);
   paths_.clear();
-  cast(landed_.casts, false);
+  caster_.cast(landed_.casts);
   for (size_t i = 0; i < landed_.size(); ++i) {
     const Cast& cast = landed_.casts[i];
     if (cast.cursor == kNoSite) {
@@ -112,7 +113,7 @@ void BundleTracer::extend_paths() {
 
 void BundleTracer::cast_shadows() {
   const Doing doing(Activity::kTracing);
-  cast(shadows_.casts, true);
+  caster_.cast(shadows_.casts);
   for (size_t i = 0; i < shadows_.size(); ++i) {
     const Attempt attempt = shadows_.attempts[i];
     const ShadowRay& shadow = shadows_.records[i];
@@ -127,27 +128,6 @@ void BundleTracer::cast_shadows() {
   shadows_.clear();
 }
 
-void BundleTracer::cast(std::span<Cast> casts, bool are_shadows) {
-  for (auto& [plain_ray, hit, cursor] : casts) {
-    const TriangleRay ray(plain_ray);
-    itinerary_.start(map_, ray);
-    Site site = itinerary_.next(hit.distance);
-    for (; cursor != kNoSite && site != cursor; site = itinerary_.next(hit.distance)) {
-      if (site == kNoSite) throw Failure("a ray names a region that is not on its way");
-    }
-    for (; site != kNoSite && admits(map_.locate(site).region);
-         site = itinerary_.next(hit.distance)) {
-      if (!are_shadows) {
-        intersect(geometry_of(site), ray, hit);
-      } else if (occludes(geometry_of(site), ray, hit.distance)) {
-        hit.site = std::exchange(site, kNoSite);
-        break;
-      }
-    }
-    cursor = site;
-  }
-}
-
 void BundleTracer::end_ray(Attempt attempt, const PathRay& path, const Hit& hit, bool was_parked) {
   if (hit.is_triangle() && route_to(hit.site) != self_)
     return postbag_.forward(attempt, route_to(hit.site), path, hit, kNoSite);
@@ -160,7 +140,7 @@ void BundleTracer::end_ray(Attempt attempt, const PathRay& path, const Hit& hit,
   if (scatter->first_hit) postbag_.add_first_hit(attempt, path.pixel, *scatter->first_hit);
   if (const std::optional<ShadowRay>& shadow = scatter->shadow) {
     ++output_.rays;
-    shadows_.add(attempt, *shadow, {shadow->ray, {.distance = shadow->distance}, kNoSite});
+    shadows_.add(attempt, *shadow, Cast::of_shadow(*shadow));
   }
   if (scatter->next) launch(attempt, *scatter->next);
 }
@@ -203,18 +183,21 @@ WorkerNumber BundleTracer::route_to(Site site) const {
   return routes_->workers[map_.locate(site).region];
 }
 
-bool BundleTracer::admits(uint32_t region) {
+const ResidentRegion* BundleTracer::enter(uint32_t region) {
   visits_.count(region);
-  return routes_->workers[region] == self_;
+  if (routes_->workers[region] != self_) return nullptr;
+  return &resident(region);
+}
+
+const ResidentRegion& BundleTracer::resident(uint32_t region) {
+  const ResidentRegion* replica = routes_->replicas[region].get();
+  return replica != nullptr ? *replica : regions_.get(region);
 }
 
 SiteGeometry BundleTracer::geometry_of(Site site) {
   const SceneMap::Location location = map_.locate(site);
-  if (const ResidentRegion* replica = routes_->replicas[location.region].get()) {
-    return {site, location.instance, *replica};
-  }
   regions_.release();
-  return {site, location.instance, regions_.get(location.region)};
+  return {site, location.instance, resident(location.region)};
 }
 
 bool BundleTracer::read(uint32_t asset, const TexelQuad& quad, Texels& texels) {

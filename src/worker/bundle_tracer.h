@@ -1,7 +1,7 @@
 #pragma once
 
+#include "render/ray_caster.h"
 #include "render/shade.h"
-#include "scene/itinerary.h"
 #include "worker/bundle.h"
 #include "worker/postbag.h"
 #include "worker/stage.h"
@@ -24,7 +24,7 @@ struct TraceOutput {
 // attempts together: all are cast, then all are shaded. Every ray that comes in leaves as exactly
 // one of: a ray for another worker, a parked hit, or credit for its home. If that cannot be done,
 // its attempt is reported lost. An unreachable region is never a miss.
-class BundleTracer final : private TexelSource {
+class BundleTracer final : private TexelSource, private RegionGate {
  public:
   BundleTracer(const StagedJob& job, WorkerNumber self);
 
@@ -38,11 +38,6 @@ class BundleTracer final : private TexelSource {
 
  private:
   using Attempt = Postbag::Attempt;
-  struct Cast {
-    Ray ray;
-    Hit hit;
-    Site cursor;
-  };
   template <typename Record>
   struct Wave {
     std::vector<Record> records;
@@ -68,14 +63,14 @@ class BundleTracer final : private TexelSource {
   void run_waves_of(size_t least);
   void extend_paths();
   void cast_shadows();
-  void cast(std::span<Cast> casts, bool are_shadows);
   void end_ray(Attempt attempt, const PathRay& path, const Hit& hit, bool was_parked);
   std::optional<Scatter> shade(const PathRay& path, const Hit& hit);
   void park(Attempt attempt, const PathRay& path, const Hit& hit, bool again);
   void give_up(std::span<const Bundle> bundles, const Error& error);
 
   WorkerNumber route_to(Site site) const;
-  bool admits(uint32_t region);
+  const ResidentRegion* enter(uint32_t region) override;
+  const ResidentRegion& resident(uint32_t region);
   SiteGeometry geometry_of(Site site);
   bool read(uint32_t asset, const TexelQuad& quad, Texels& texels) override;
 
@@ -85,7 +80,7 @@ class BundleTracer final : private TexelSource {
   const SceneMap& map_;
   const WorkerNumber self_;
   RegionCache::Reader regions_;
-  Itinerary itinerary_;
+  RayCaster caster_;
   VisitCounter visits_;
 
   const Routes* routes_ = nullptr;
