@@ -1,5 +1,6 @@
 #include "base/resources.h"
 
+#include <malloc.h>
 #include <sys/resource.h>
 #include <unistd.h>
 
@@ -66,6 +67,8 @@ void raise_open_file_limit() {
   limit.rlim_cur = limit.rlim_max;
   setrlimit(RLIMIT_NOFILE, &limit);
 }
+
+void give_back_free_memory() { malloc_trim(0); }
 
 double cpu_seconds_used() { return static_cast<double>(std::clock()) / CLOCKS_PER_SEC; }
 

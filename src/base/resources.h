@@ -24,6 +24,9 @@ uint64_t memory_limit();
 // To the most that is allowed. The usual 1,024 is too few for a node with hundreds of peers.
 void raise_open_file_limit();
 
+// Returns to the system what the allocator holds unused. It may take many milliseconds.
+void give_back_free_memory();
+
 // On all threads, in user and kernel mode.
 double cpu_seconds_used();
 // Both count the pages of code and libraries that are in use.

@@ -14,8 +14,7 @@ MemoryBudget::MemoryBudget(uint64_t cap, uint32_t threads) {
   const uint64_t percent = (cap - min(cap / 4 * 3, kProgramBytes + threads * kThreadBytes)) / 100;
   scene = 58 * percent;
   frames = 36 * percent;
-  pages = 14 * percent;
-  replies = min(2 * percent, 16 * kMegabyte);
+  pages = 16 * percent;
   // Longer queues would add delay and no speed.
   rays = min(7 * percent, 32 * kMegabyte * threads);
   sending = rays / 3;

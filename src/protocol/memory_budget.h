@@ -17,8 +17,7 @@ struct MemoryBudget {
 
   uint64_t scene;    // The index, the frames and the regions.
   uint64_t frames;   // The most of that which frames may take.
-  uint64_t pages;    // The texture cache.
-  uint64_t replies;  // Pages on their way to parked hits.
+  uint64_t pages;    // The least that the texture cache has. It also has what the scene never uses.
   uint64_t rays;     // Waiting to be traced, or parked.
   uint64_t sending;  // Waiting to leave.
   uint64_t units;    // The sums of units, and tile states on their way to the disk.

@@ -1,67 +1,73 @@
 #pragma once
 
 #include <atomic>
-#include <memory>
 #include <mutex>
 
 #include "base/hash.h"
+#include "base/reserved_array.h"
 #include "scene/texture.h"
 
 namespace ferry {
 
-// Texture pages in a fixed amount of memory, shared by all threads. A read takes no lock and, for a
-// page in steady use, writes nothing: each slot is a sequence lock, and a read that races with an
-// eviction reports a miss. Pages are named by content, so they stay valid from scene to scene.
+// Texture pages in a bounded amount of memory, shared by all threads. Any page may take any slot,
+// so nothing is evicted until all are full. A read takes no lock and, for a page in steady use,
+// writes nothing: the index is under a sequence lock that only an eviction disturbs. Pages are
+// named by content.
 class PageCache {
  public:
+  // Memory is touched only as pages arrive.
   explicit PageCache(uint64_t bytes);
 
-  // False if the page is not here.
+  // These two are false if the page is not here.
   bool read(const BlobId& texture, const TexelQuad& quad, Texels& texels) const;
-  bool contains(const BlobId& texture, uint32_t offset) const {
-    Texels ignored;
-    return read(texture, {.page = {offset}}, ignored);
-  }
+  bool copy(const BlobId& texture, uint32_t offset, std::span<uint8_t> page) const;
+
   // The page must have passed is_intact_page.
   void insert(const BlobId& texture, uint32_t offset, ByteView page);
+  // For good. It gives the memory back at once, and does nothing if it is smaller already.
+  void shrink_to(uint64_t bytes);
 
-  // Memory is touched only as pages arrive.
-  uint64_t resident_bytes() const {
-    return filled_.load(std::memory_order_relaxed) * kMaxPageBytes;
-  }
+  uint64_t resident_bytes() const;
 
  private:
-  static constexpr int kWays = 8;
   static constexpr size_t kPageWords = kMaxPageBytes / 4;
+  static constexpr uint32_t kNoSlot = ~0U;
 
-  struct Slot {
-    std::atomic<uint64_t> key_high;
-    std::atomic<uint32_t> version;  // Odd while the slot is being written; zero if it never was.
-    mutable std::atomic<bool> used;
-  };
-  struct alignas(64) Set {
-    std::array<std::atomic<uint64_t>, kWays> keys_low;
-    std::array<Slot, kWays> slots;
-    std::mutex writer;
-    int hand = 0;
-  };
   struct Key {
-    uint64_t low;
-    uint64_t high;
+    uint64_t low = 0;  // Never zero, but in an empty entry.
+    uint32_t high = 0;
 
-    Key(const BlobId& texture, uint32_t offset)
-        : low(scramble(texture.low + offset)), high(texture.high) {}
+    static Key of(const BlobId& texture, uint32_t offset);
+  };
+  // Of the index, which is probed linearly and is at most half full.
+  struct Entry {
+    uint64_t key_low;
+    uint32_t key_high;
+    uint32_t slot;
   };
 
-  size_t set_of(const Key& key) const { return (key.low >> 32) * set_count_ >> 32; }
-  uint32_t* words_of(size_t set, int way) const {
-    return &words_[(set * kWays + way) * kPageWords];
-  }
+  static uint32_t slots_in(uint64_t bytes);
 
-  size_t set_count_;
-  std::unique_ptr<Set[]> sets_;
-  std::unique_ptr<uint32_t[]> words_;
-  std::atomic<uint64_t> filled_ = 0;
+  uint32_t find(const Key& key) const;
+  bool read_unlocked(const Key& key, const TexelQuad& quad, Texels& texels) const;
+  uint32_t take_slot();
+  void evict(uint32_t slot);
+  void enter(uint32_t slot);
+  void set_entry(uint64_t place, const Entry& entry);
+  void grow_index();
+
+  uint32_t capacity_;
+  ReservedArray<Entry> index_;
+  ReservedArray<Key> keys_;  // This and the next two are by slot.
+  ReservedArray<bool> used_;
+  ReservedArray<std::array<uint32_t, kPageWords>> pages_;
+  std::atomic<uint64_t> index_mask_ = 1;
+  std::atomic<uint64_t> version_ = 0;  // Odd while entries are being moved or removed.
+
+  // On a cache line that readers do not share.
+  alignas(64) mutable std::mutex writer_;
+  uint32_t filled_ = 0;
+  uint32_t hand_ = 0;
 };
 
 }  // namespace ferry

@@ -17,9 +17,11 @@ void RegionCache::Reader::let_go() {
   held_regions_.clear();
 }
 
-RegionCache::RegionCache(const SceneIndex& scene, const BlobSource& blobs, uint64_t budget)
+RegionCache::RegionCache(const SceneIndex& scene, const BlobSource& blobs, uint64_t budget,
+                         OnSpare on_spare)
     : scene_(scene),
       blobs_(blobs),
+      on_spare_(std::move(on_spare)),
       entries_(scene.regions().size()),
       companion_users_(scene.assets().size()),
       budget_(budget) {}
@@ -27,7 +29,7 @@ RegionCache::RegionCache(const SceneIndex& scene, const BlobSource& blobs, uint6
 void RegionCache::set_budget(uint64_t budget) {
   const std::lock_guard lock(mutex_);
   budget_ = budget;
-  if (bytes_ > budget_) evict();
+  keep_to_budget();
 }
 
 std::shared_ptr<const ResidentRegion> RegionCache::get(uint32_t region) {
@@ -43,7 +45,7 @@ std::shared_ptr<const ResidentRegion> RegionCache::get(uint32_t region) {
   entry.region = loaded;
   entry.last_use = ++uses_;
   account(region, 1);
-  if (bytes_ > budget_) evict();
+  keep_to_budget();
   return loaded;
 }
 
@@ -77,6 +79,11 @@ void RegionCache::account(uint32_t region, int change) {
     if (was_used != (companion_users_[asset] > 0))
       bytes_ += change * scene_.assets()[asset].asset.bytes;
   }
+}
+
+void RegionCache::keep_to_budget() {
+  if (on_spare_) on_spare_(budget_ - min(budget_, bytes_));
+  if (bytes_ > budget_) evict();
 }
 
 // Many at a time, because every eviction makes each reader look its regions up again. That is also

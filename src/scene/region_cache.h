@@ -42,7 +42,11 @@ class RegionCache {
     uint64_t evictions_ = 0;
   };
 
-  RegionCache(const SceneIndex& scene, const BlobSource& blobs, uint64_t budget);
+  // It is told how much of the budget is unused whenever that changes, on any thread.
+  using OnSpare = std::function<void(uint64_t bytes)>;
+
+  RegionCache(const SceneIndex& scene, const BlobSource& blobs, uint64_t budget,
+              OnSpare on_spare = {});
 
   void set_budget(uint64_t budget);
 
@@ -61,10 +65,12 @@ class RegionCache {
   std::shared_ptr<const ResidentRegion> get(uint32_t region);
   std::shared_ptr<const Companion> get_companion(uint32_t asset, const Read& read);
   void account(uint32_t region, int change);
+  void keep_to_budget();
   void evict();
 
   const SceneIndex& scene_;
   const BlobSource& blobs_;
+  const OnSpare on_spare_;
 
   std::mutex mutex_;
   std::vector<Entry> entries_;

@@ -23,15 +23,14 @@ std::vector<Disk::Entry> SimulatedDisk::list(const std::string& folder) const {
   return entries;
 }
 
-void SimulatedDisk::read(const std::string& name, std::span<const Range> ranges) const {
+void SimulatedDisk::read_at(const std::string& name, uint64_t offset,
+                            std::span<uint8_t> into) const {
   if (failing_) throw Failure("{}: input/output error", name);
   const auto file = files_.find(name);
   if (file == files_.end()) throw BadInput("{} is missing", name);
   const ByteView content = *file->second.content;
-  for (const Range& range : ranges) {
-    if (range.offset + range.into.size() > content.size()) throw BadInput("{} is too short", name);
-    std::ranges::copy(content.subspan(range.offset, range.into.size()), range.into.begin());
-  }
+  if (offset + into.size() > content.size()) throw BadInput("{} is too short", name);
+  std::ranges::copy(content.subspan(offset, into.size()), into.begin());
 }
 
 void SimulatedDisk::write_at(const std::string& name, uint64_t offset, ByteView bytes) {

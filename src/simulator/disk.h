@@ -23,7 +23,7 @@ class SimulatedDisk final : public Disk {
       : timeline_(timeline), ledger_(ledger), number_(number) {}
 
   std::vector<Entry> list(const std::string& folder) const override;
-  void read(const std::string& name, std::span<const Range> ranges) const override;
+  void read_at(const std::string& name, uint64_t offset, std::span<uint8_t> into) const override;
   void write_at(const std::string& name, uint64_t offset, ByteView bytes) override;
   void commit(const std::string& from, const std::string& to) override;
   void remove(const std::string& name) override;

@@ -74,17 +74,26 @@ Bytes BlobStore::read(const BlobId& id) const {
 }
 
 void BlobStore::read_part(const BlobId& id, uint64_t offset, std::span<uint8_t> into) const {
-  const Disk::Range range{offset, into};
-  read_parts(id, {&range, 1});
-}
-
-void BlobStore::read_parts(const BlobId& id, std::span<const Disk::Range> ranges) const {
   size_of(id);
   try {
-    disk_.read(final_name(id), ranges);
+    disk_.read_at(final_name(id), offset, into);
   } catch (const Error& error) {
     doubt(id);
     throw Failure("{}", error.what());
+  }
+}
+
+void BlobStore::read_parts(std::span<Part> parts) const {
+  std::vector<Disk::Piece> pieces;
+  for (const Part& part : parts) pieces.push_back({final_name(part.id), part.offset, part.into});
+  disk_.try_reading(pieces);
+  for (size_t i = 0; i < parts.size(); ++i) {
+    Part& part = parts[i];
+    try {
+      if (!pieces[i].was_read || !has(part.id)) read_part(part.id, part.offset, part.into);
+    } catch (const Error& error) {
+      part.error = error.what();
+    }
   }
 }
 

@@ -17,6 +17,13 @@ namespace ferry {
 // Errors.
 class BlobStore final : public BlobSource, public BlobSink {
  public:
+  struct Part {
+    BlobId id;
+    uint64_t offset = 0;
+    std::span<uint8_t> into;
+    std::string error;  // Empty if it was read.
+  };
+
   explicit BlobStore(Disk& disk);
 
   bool has(const BlobId& id) const;
@@ -28,7 +35,8 @@ class BlobStore final : public BlobSource, public BlobSink {
 
   Bytes read(const BlobId& id) const override;
   void read_part(const BlobId& id, uint64_t offset, std::span<uint8_t> into) const override;
-  void read_parts(const BlobId& id, std::span<const Disk::Range> ranges) const;
+  // Many small ones, faster than one by one. It never throws.
+  void read_parts(std::span<Part> parts) const;
   std::string name_of(const BlobId& id) const override { return "blob " + id.hex(); }
 
   BlobId put(ByteView blob) override;

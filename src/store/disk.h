@@ -20,20 +20,20 @@ class Disk {
     uint64_t free_bytes = 0;
     uint64_t volume = 0;  // Equal on nodes that share a file system, and so share the free bytes.
   };
-  struct Range {
+  struct Piece {
+    std::string name;
     uint64_t offset = 0;
     std::span<uint8_t> into;
+    bool was_read = false;
   };
 
   virtual ~Disk() = default;
 
   // Sorted by name; nothing for a folder that is not there.
   virtual std::vector<Entry> list(const std::string& folder) const = 0;
-  virtual void read(const std::string& name, std::span<const Range> ranges) const = 0;
-  void read_at(const std::string& name, uint64_t offset, std::span<uint8_t> into) const {
-    const Range range{offset, into};
-    read(name, {&range, 1});
-  }
+  virtual void read_at(const std::string& name, uint64_t offset, std::span<uint8_t> into) const = 0;
+  // A faster way to read many small pieces. It never throws, and may leave any of them to read_at.
+  virtual void try_reading(std::span<Piece> /*pieces*/) const {}
 
   // Makes the file and its folder if need be. A power loss may undo any part of it.
   virtual void write_at(const std::string& name, uint64_t offset, ByteView bytes) = 0;

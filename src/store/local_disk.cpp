@@ -63,54 +63,23 @@ uint64_t volume_of(const File& file) {
   return hash_of(hash_text(boot), status.st_dev);
 }
 
-void advise(const File& file, uint64_t offset, size_t size, int advice) {
-  posix_fadvise(file.descriptor(), static_cast<off_t>(offset), static_cast<off_t>(size), advice);
-}
-
-// Asks for the first ranges together, so that the device works on them at once. Says how many.
-size_t prefetch(const File& file, std::span<const Disk::Range> ranges) {
-  size_t count = 0;
-  for (size_t bytes = 0; count < ranges.size(); ++count) {
-    const Disk::Range& range = ranges[count];
-    bytes += range.into.size();
-    if (bytes > kPieceBytes) break;
-    if (!range.into.empty()) advise(file, range.offset, range.into.size(), POSIX_FADV_WILLNEED);
-  }
-  return count;
-}
-
-void read_ranges(const File& file, std::span<const Disk::Range> ranges) {
-  while (!ranges.empty()) {
-    const size_t count = ranges.size() > 1 ? std::max<size_t>(prefetch(file, ranges), 1) : 1;
-    for (const auto& [offset, into] : ranges.first(count)) {
-      for (size_t done = 0; done < into.size(); done += kPieceBytes) {
-        if (done > 0) file.drop_cache();
-        file.read_at(offset + done, into.subspan(done, std::min(kPieceBytes, into.size() - done)));
-      }
-    }
-    file.drop_cache();
-    ranges = ranges.subspan(count);
-  }
-}
-
-// Reads all but the last blocks of a big range past the page cache, and returns what is left to
-// read. Whole blocks are read to an aligned place within the range, and then moved down. If the
+// Reads all but the last blocks of a big range past the page cache, and says how many bytes
+// that was. Whole blocks are read to an aligned place within the range, and then moved down. If the
 // file system will not do it, or anything else is wrong, all is left.
-Disk::Range read_bulk_directly(const fs::path& path, const Disk::Range& range) {
-  if (range.into.size() < kLeastDirectBytes) return range;
-  void* place = range.into.data();
-  size_t room = range.into.size();
+size_t read_bulk_directly(const fs::path& path, uint64_t offset, std::span<uint8_t> into) {
+  if (into.size() < kLeastDirectBytes) return 0;
+  void* place = into.data();
+  size_t room = into.size();
   std::align(kBlockBytes, kBlockBytes, place, room);
   const size_t size = room / kBlockBytes * kBlockBytes;
-  const size_t unwanted = range.offset % kBlockBytes;
+  const size_t unwanted = offset % kBlockBytes;
   const File file(path, open(path.c_str(), O_RDONLY | O_DIRECT | O_CLOEXEC));
-  if (pread(file.descriptor(), place, size, static_cast<off_t>(range.offset - unwanted)) !=
+  if (pread(file.descriptor(), place, size, static_cast<off_t>(offset - unwanted)) !=
       static_cast<ssize_t>(size)) {
-    return range;
+    return 0;
   }
-  const size_t done = size - unwanted;
-  std::memmove(range.into.data(), static_cast<uint8_t*>(place) + unwanted, done);
-  return {range.offset + done, range.into.subspan(done)};
+  std::memmove(into.data(), static_cast<uint8_t*>(place) + unwanted, size - unwanted);
+  return size - unwanted;
 }
 
 // Dirty pages cannot be dropped. This promises nothing about a power loss.
@@ -148,12 +117,14 @@ std::vector<Disk::Entry> LocalDisk::list(const std::string& folder) const {
   return entries;
 }
 
-void LocalDisk::read(const std::string& name, std::span<const Range> ranges) const {
+void LocalDisk::read_at(const std::string& name, uint64_t offset, std::span<uint8_t> into) const {
   const File file = open_file(root_ / name, O_RDONLY);
-  advise(file, 0, 0, POSIX_FADV_RANDOM);
-  if (ranges.size() != 1) return read_ranges(file, ranges);
-  const Range rest = read_bulk_directly(file.path(), ranges.front());
-  read_ranges(file, {&rest, 1});
+  posix_fadvise(file.descriptor(), 0, 0, POSIX_FADV_RANDOM);
+  for (size_t done = read_bulk_directly(file.path(), offset, into); done < into.size();
+       done += kPieceBytes) {
+    file.read_at(offset + done, into.subspan(done, std::min(kPieceBytes, into.size() - done)));
+    file.drop_cache();
+  }
 }
 
 void LocalDisk::write_at(const std::string& name, uint64_t offset, ByteView bytes) {

@@ -4,20 +4,21 @@
 #include <set>
 
 #include "base/file.h"
-#include "store/disk.h"
+#include "store/direct_reader.h"
 
 namespace ferry {
 
-// The Disk of a real process: a folder that it has to itself. Big reads bypass the page cache where
-// the file system allows it. All else passes through it a megabyte at a time, and is dropped at
-// once.
+// The Disk of a real process: a folder that it has to itself. Big and scattered reads bypass the
+// page cache where the file system allows it. All else passes through it a megabyte at a time, and
+// is dropped at once.
 class LocalDisk final : public Disk {
  public:
   // Makes the folder if need be. Throws Failure if another LocalDisk has it, in any process.
   explicit LocalDisk(const std::filesystem::path& root);
 
   std::vector<Entry> list(const std::string& folder) const override;
-  void read(const std::string& name, std::span<const Range> ranges) const override;
+  void read_at(const std::string& name, uint64_t offset, std::span<uint8_t> into) const override;
+  void try_reading(std::span<Piece> pieces) const override { direct_.read(root_, pieces); }
   void write_at(const std::string& name, uint64_t offset, ByteView bytes) override;
   void commit(const std::string& from, const std::string& to) override;
   void remove(const std::string& name) override;
@@ -30,6 +31,7 @@ class LocalDisk final : public Disk {
   std::filesystem::path root_;
   File lock_;
   uint64_t volume_;
+  mutable DirectReader direct_;
   std::mutex mutex_;
   std::set<std::filesystem::path> durable_folders_;
 };

@@ -1,53 +1,19 @@
 #include "worker/blob_service.h"
 
 #include "base/activity.h"
-#include "scene/texture.h"
 
 namespace ferry {
 namespace {
 
 constexpr size_t kMaxWaitingCalls = 4096;
-constexpr uint64_t kMaxPageReplyBytes = 4 * kMegabyte;
 
 std::span<uint8_t> writable(std::string& text) {
   return {reinterpret_cast<uint8_t*>(text.data()), text.size()};
 }
 
-uint64_t reply_bytes(const pb::ReadPages& request) {
-  uint64_t bytes = 0;
-  for (const pb::ReadPages::Texture& texture : request.textures()) {
-    for (const uint32_t size : texture.sizes()) bytes += size;
-  }
-  return bytes;
-}
-
 uint64_t memory_for(const pb::Request& request) {
-  if (request.has_read_pages()) return reply_bytes(request.read_pages());
   if (request.has_read_blob()) return min(kBlobChunkBytes, request.read_blob().blob().bytes());
   return request.write_blob().data().size();
-}
-
-std::string read_pages(const BlobStore& blobs, const pb::ReadPages& request) {
-  const Doing doing(Activity::kPaging);
-  if (reply_bytes(request) > kMaxPageReplyBytes) throw BadInput("too many pages were asked for");
-  std::string data(reply_bytes(request), '\0');
-  std::span<uint8_t> rest = writable(data);
-  for (const pb::ReadPages::Texture& texture : request.textures()) {
-    if (texture.offsets_size() != texture.sizes_size()) throw BadInput("a page has no size");
-    std::vector<Disk::Range> ranges;
-    for (int i = 0; i < texture.sizes_size(); ++i) {
-      ranges.push_back({texture.offsets(i), rest.first(texture.sizes(i))});
-      rest = rest.subspan(texture.sizes(i));
-    }
-    const BlobId id = blob_id(texture.blob());
-    blobs.read_parts(id, ranges);
-    for (const Disk::Range& range : ranges) {
-      if (is_intact_page(range.into, static_cast<uint32_t>(range.offset))) continue;
-      blobs.doubt(id);
-      throw Failure("{} has a page that fails its checksum", blobs.name_of(id));
-    }
-  }
-  return data;
 }
 
 // Only the reader can check a blob of many chunks, and it would never tell this worker of a
@@ -64,7 +30,6 @@ std::string read_chunk(BlobStore& blobs, const pb::ReadBlob& request) {
 }
 
 std::string carry_out(BlobStore& blobs, const pb::Request& request) {
-  if (request.has_read_pages()) return read_pages(blobs, request.read_pages());
   if (request.has_read_blob()) return read_chunk(blobs, request.read_blob());
   if (request.has_list_blobs()) return std::string(text_of(bytes_of(blobs.ids())));
   const pb::BlobChunk& chunk = request.write_blob();
@@ -76,11 +41,10 @@ std::string carry_out(BlobStore& blobs, const pb::Request& request) {
 }  // namespace
 
 void BlobService::serve(pb::Request request, Endpoint::Respond respond) {
-  if (request.has_read_pages() || request.has_read_blob()) {
-    std::deque<Call>& queue = request.has_read_pages() ? page_reads_ : chunk_reads_;
-    if (queue.size() >= kMaxWaitingCalls)
+  if (request.has_read_blob()) {
+    if (chunk_reads_.size() >= kMaxWaitingCalls)
       return respond(error_response("too many reads are waiting"));
-    queue.push_back({std::move(request), std::move(respond)});
+    chunk_reads_.push_back({std::move(request), std::move(respond)});
     start_waiting();
   } else if (request.has_write_blob() &&
              bytes_in_hand_ > context_.budget.sending + 8 * kBlobChunkBytes) {
@@ -108,15 +72,13 @@ void BlobService::start(Call call) {
 }
 
 void BlobService::start_waiting() {
-  while (!page_reads_.empty() || !chunk_reads_.empty()) {
+  while (!chunk_reads_.empty()) {
     if (bytes_in_hand_ > context_.budget.sending / 2) return;
     if (context_.endpoint.transport().backlog() > context_.budget.sending) break;
-    std::deque<Call>& queue = page_reads_.empty() ? chunk_reads_ : page_reads_;
-    start(std::move(queue.front()));
-    queue.pop_front();
+    start(std::move(chunk_reads_.front()));
+    chunk_reads_.pop_front();
   }
-  if ((page_reads_.empty() && chunk_reads_.empty()) || std::exchange(will_look_again_, true))
-    return;
+  if (chunk_reads_.empty() || std::exchange(will_look_again_, true)) return;
   context_.runtime.after(2ms, [this] {
     will_look_again_ = false;
     start_waiting();

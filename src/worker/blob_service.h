@@ -7,13 +7,12 @@
 namespace ferry {
 
 // Answers the calls that read or write a worker's blobs. However many peers ask at once, it has
-// only a few answers in memory: the other calls wait, texture pages first, since rays are waiting
-// on them.
+// only a few answers in memory: the other calls wait.
 class BlobService {
  public:
   explicit BlobService(WorkerContext& context) : context_(context) {}
 
-  // For write_blob, read_blob, list_blobs and read_pages.
+  // For write_blob, read_blob and list_blobs.
   void serve(pb::Request request, Endpoint::Respond respond);
 
  private:
@@ -26,7 +25,6 @@ class BlobService {
   void start_waiting();
 
   WorkerContext& context_;
-  std::deque<Call> page_reads_;
   std::deque<Call> chunk_reads_;
   uint64_t bytes_in_hand_ = 0;
   bool will_look_again_ = false;

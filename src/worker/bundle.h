@@ -2,8 +2,6 @@
 
 #include <algorithm>
 #include <functional>
-#include <set>
-#include <unordered_map>
 
 #include "protocol/ray_batch.h"
 #include "protocol/ray_record.h"
@@ -60,32 +58,6 @@ class Bundle {
   std::vector<Share> shares_;
   PathRange starts_;
   size_t ray_count_ = 0;
-};
-
-struct PageName {
-  uint32_t asset = 0;
-  uint32_t offset = 0;
-  uint32_t bytes = 0;
-
-  uint64_t key() const { return uint64_t{asset} << 32 | offset; }
-  friend auto operator<=>(const PageName&, const PageName&) = default;
-};
-
-// Pages that cannot be evicted, because the hits that waited for them hold them.
-struct PinnedPages {
-  std::vector<std::unique_ptr<std::string>> replies;
-  std::unordered_map<uint64_t, ByteView> pages;  // By key.
-};
-
-// Hits of one job that cannot be shaded until these pages are at hand.
-struct ParkedHits {
-  static constexpr size_t kMaxPages = 96;
-
-  Bundle bundle;
-  std::set<PageName> pages;
-  // Some were parked before, and lost a page from the cache meanwhile. So all the pages are pinned,
-  // even those that the cache has now.
-  bool insistent = false;
 };
 
 }  // namespace ferry

@@ -30,10 +30,10 @@ BundleTracer::BundleTracer(const StagedJob& job, WorkerNumber self)
       postbag_(frame_->shot) {}
 
 TraceOutput BundleTracer::trace(std::span<const Bundle> bundles, const Routes& routes,
-                                const PinnedPages* pinned) {
+                                const HeldTexels* held) {
   const Doing doing(Activity::kForwarding);
   routes_ = &routes;
-  pinned_ = pinned;
+  held_ = held;
   try {
     for (const Bundle& bundle : bundles) {
       bundle.for_each_share([&](const Ticket& ticket, ByteView records) {
@@ -77,7 +77,7 @@ void BundleTracer::unpack(Attempt attempt, ByteView records) {
     if (path.bounce > frame_->shot.bounces) throw Failure("a ray has bounced too often");
     if (path.bounce == 0) path = start_path(*frame_, path.pixel, path.sample);
     if (cursor == kNoSite) {
-      end_ray(attempt, path, hit, pinned_ != nullptr);
+      end_ray(attempt, path, hit);
     } else {
       paths_.add(attempt, path, Cast::of_path(path.ray, hit, cursor));
     }
@@ -103,7 +103,7 @@ void BundleTracer::extend_paths() {
   for (size_t i = 0; i < landed_.size(); ++i) {
     const Cast& cast = landed_.casts[i];
     if (cast.cursor == kNoSite) {
-      end_ray(landed_.attempts[i], landed_.records[i], cast.hit, false);
+      end_ray(landed_.attempts[i], landed_.records[i], cast.hit);
     } else {
       postbag_.forward(landed_.attempts[i], route_to(cast.cursor), landed_.records[i], cast.hit,
                        cast.cursor);
@@ -128,11 +128,11 @@ void BundleTracer::cast_shadows() {
   shadows_.clear();
 }
 
-void BundleTracer::end_ray(Attempt attempt, const PathRay& path, const Hit& hit, bool was_parked) {
+void BundleTracer::end_ray(Attempt attempt, const PathRay& path, const Hit& hit) {
   if (hit.is_triangle() && route_to(hit.site) != self_)
     return postbag_.forward(attempt, route_to(hit.site), path, hit, kNoSite);
   const std::optional<Scatter> scatter = shade(path, hit);
-  if (!scatter) return park(attempt, path, hit, was_parked);
+  if (!scatter) return output_.parked.push_back({postbag_.ticket(attempt), path, hit, reads_});
 
   const uint32_t held = path_credit(path.bounce, frame_->shot.bounces);
   postbag_.add_credit(attempt, held - (scatter->shadow ? 1 : 0) - (scatter->next ? held - 2 : 0));
@@ -146,24 +146,11 @@ void BundleTracer::end_ray(Attempt attempt, const PathRay& path, const Hit& hit,
 }
 
 std::optional<Scatter> BundleTracer::shade(const PathRay& path, const Hit& hit) {
-  pages_read_.clear();
+  reads_.clear();
   if (!hit.is_triangle()) return shade_without_geometry(*frame_, path, hit, *this);
   const SiteGeometry geometry = geometry_of(hit.site);
   if (!has_hit(geometry, hit)) throw Failure("a ray's hit is not in the region that it names");
   return shade_triangle(*frame_, path, hit, geometry, *this);
-}
-
-void BundleTracer::park(Attempt attempt, const PathRay& path, const Hit& hit, bool again) {
-  const Doing doing(Activity::kPaging);
-  if (output_.parked.empty() || output_.parked.back().pages.size() >= ParkedHits::kMaxPages) {
-    output_.parked.emplace_back();
-  }
-  ParkedHits& parked = output_.parked.back();
-  parked.bundle.add(postbag_.ticket(attempt), path, hit);
-  parked.insistent |= again;
-  for (const auto& [page, was_there] : pages_read_) {
-    if (again || !was_there) parked.pages.insert(page);
-  }
 }
 
 // A wave that fails half way leaves no telling which rays were done, so the whole turn is lost.
@@ -201,15 +188,9 @@ SiteGeometry BundleTracer::geometry_of(Site site) {
 }
 
 bool BundleTracer::read(uint32_t asset, const TexelQuad& quad, Texels& texels) {
-  const PageName page{asset, quad.page.offset, quad.page.bytes};
-  bool found = scene_->pages.read(frame_->scene->assets()[asset].asset.blob, quad, texels);
-  if (!found && pinned_ != nullptr) {
-    if (const auto pin = pinned_->pages.find(page.key()); pin != pinned_->pages.end()) {
-      texels = quad.read(pin->second);
-      found = true;
-    }
-  }
-  pages_read_.emplace_back(page, found);
+  const bool found = scene_->pages.read(frame_->scene->assets()[asset].asset.blob, quad, texels) ||
+                     (held_ != nullptr && held_->read(asset, quad, texels));
+  reads_.push_back({asset, quad, found ? std::optional(texels) : std::nullopt});
   return found;
 }
 

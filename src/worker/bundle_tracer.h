@@ -3,6 +3,7 @@
 #include "render/ray_caster.h"
 #include "render/shade.h"
 #include "worker/bundle.h"
+#include "worker/parked_hit.h"
 #include "worker/postbag.h"
 #include "worker/stage.h"
 #include "worker/visit_counter.h"
@@ -11,7 +12,7 @@ namespace ferry {
 
 struct TraceOutput {
   Post post;
-  std::vector<ParkedHits> parked;
+  std::vector<ParkedHit> parked;
   std::vector<RegionVisits> visits;
   uint64_t rays = 0;  // That were born here.
   uint64_t hops = 0;
@@ -32,9 +33,8 @@ class BundleTracer final : private TexelSource, private RegionGate {
   // Whether it can be used again, for this job.
   bool serves(const StagedJob& job) const { return job.frame == frame_; }
 
-  // `pinned` is null unless these are parked hits whose pages have come.
-  TraceOutput trace(std::span<const Bundle> bundles, const Routes& routes,
-                    const PinnedPages* pinned);
+  // `held` is null unless some are parked hits whose pages have come.
+  TraceOutput trace(std::span<const Bundle> bundles, const Routes& routes, const HeldTexels* held);
 
  private:
   using Attempt = Postbag::Attempt;
@@ -63,9 +63,8 @@ class BundleTracer final : private TexelSource, private RegionGate {
   void run_waves_of(size_t least);
   void extend_paths();
   void cast_shadows();
-  void end_ray(Attempt attempt, const PathRay& path, const Hit& hit, bool was_parked);
+  void end_ray(Attempt attempt, const PathRay& path, const Hit& hit);
   std::optional<Scatter> shade(const PathRay& path, const Hit& hit);
-  void park(Attempt attempt, const PathRay& path, const Hit& hit, bool again);
   void give_up(std::span<const Bundle> bundles, const Error& error);
 
   WorkerNumber route_to(Site site) const;
@@ -84,9 +83,8 @@ class BundleTracer final : private TexelSource, private RegionGate {
   VisitCounter visits_;
 
   const Routes* routes_ = nullptr;
-  const PinnedPages* pinned_ = nullptr;
-  std::vector<std::pair<PageName, bool>>
-      pages_read_;  // By this shading, and whether each was there.
+  const HeldTexels* held_ = nullptr;
+  std::vector<TexelRead> reads_;  // By this shading.
   Wave<PathRay> paths_;
   Wave<PathRay> landed_;  // Those that are being shaded.
   Wave<ShadowRay> shadows_;

@@ -1,143 +1,149 @@
 #include "worker/page_fetcher.h"
 
+#include <algorithm>
+#include <set>
+
 #include "base/activity.h"
 
 namespace ferry {
 namespace {
 
-// Few enough that hits gather into large groups while these are out.
-constexpr size_t kGroupsPerThread = 12;
-constexpr size_t kMaxGroupBytes = 32 * kKilobyte;
-constexpr Duration kPageTimeout = 20s;
-
-size_t memory_of(const ParkedHits& hits) { return hits.pages.size() * 48 + hits.bundle.memory(); }
-
-pb::Request request_for(const SceneIndex& scene, const std::vector<PageName>& pages) {
-  pb::Request request;
-  pb::ReadPages::Texture* texture = nullptr;
-  for (size_t i = 0; i < pages.size(); ++i) {
-    if (i == 0 || pages[i].asset != pages[i - 1].asset) {
-      texture = request.mutable_read_pages()->add_textures();
-      texture->set_blob(scene.assets()[pages[i].asset].asset.blob.hex());
-    }
-    texture->add_offsets(pages[i].offset);
-    texture->add_sizes(pages[i].bytes);
-  }
-  return request;
-}
+// Enough to keep disks and links busy through a round trip in batches.
+constexpr size_t kPagesOutPerThread = 2048;
+// Each failure doubles it. The first is well under the silence after which a home gives up.
+constexpr Duration kFirstTimeout = 2s;
+constexpr int kMaxFailures = 4;
 
 }  // namespace
 
 PageFetcher::PageFetcher(WorkerContext& context, const Stage& stage, Handlers handlers)
     : context_(context), stage_(stage), handlers_(std::move(handlers)) {}
 
-void PageFetcher::park(ParkedHits hits) {
+void PageFetcher::park(std::vector<ParkedHit> hits) {
   const Doing doing(Activity::kPaging);
-  if (!waiting_.empty()) {
-    ParkedHits& last = waiting_.back();
-    if (const size_t memory = memory_of(last);
-        last.bundle.job() == hits.bundle.job() && memory < kMaxGroupBytes &&
-        last.pages.size() + hits.pages.size() <= ParkedHits::kMaxPages) {
-      waiting_memory_ -= memory;
-      last.bundle.add(hits.bundle);
-      last.pages.merge(hits.pages);
-      last.insistent |= hits.insistent;
-      hits = std::move(last);
-      waiting_.pop_back();
-    }
+  for (ParkedHit& hit : hits) {
+    memory_ += hit.memory();
+    place(std::move(hit));
   }
-  waiting_memory_ += memory_of(hits);
-  waiting_.push_back(std::move(hits));
-  request_more();
+  ask_more();
 }
 
-std::shared_ptr<PageFetcher::Group> PageFetcher::take_ready() {
-  if (ready_.empty()) return nullptr;
-  std::shared_ptr<Group> group = std::move(ready_.front());
-  ready_.pop_front();
-  return group;
-}
-
-void PageFetcher::give_back(const Group& group) {
-  --groups_out_;
-  reply_bytes_ -= group.page_bytes;
-  request_more();
-}
-
-void PageFetcher::request_more() {
-  while (!waiting_.empty() && groups_out_ < kGroupsPerThread * context_.options.threads &&
-         reply_bytes_ < context_.budget.replies) {
-    const auto group = std::make_shared<Group>(Group{std::move(waiting_.front())});
-    waiting_.pop_front();
-    waiting_memory_ -= memory_of(group->hits);
-    if (const StagedJob* job = stage_.ready(group->job())) request(*job, group);
+// All the pages that a hit lacks are wanted at once, and it waits with one of them.
+void PageFetcher::place(ParkedHit hit) {
+  const StagedJob* job = stage_.ready(hit.ticket.job);
+  if (job == nullptr) {
+    memory_ -= hit.memory();
+    return;
   }
-}
-
-void PageFetcher::request(const StagedJob& job, const std::shared_ptr<Group>& group) {
-  const Doing doing(Activity::kPaging);
-  const SceneIndex& scene = *job.frame->scene;
-  std::map<WorkerNumber, std::vector<PageName>> by_server;
-  for (const PageName& page : group->hits.pages) {
-    const SceneIndex::AssetRecord& record = scene.assets()[page.asset];
-    if (!group->hits.insistent && job.scene->pages.contains(record.asset.blob, page.offset))
+  Wanted* awaited = nullptr;
+  for (TexelRead& read : hit.reads) {
+    if (read.texels) continue;
+    const BlobId& texture = job->frame->scene->assets()[read.asset].asset.blob;
+    if (Texels texels; job->scene->pages.read(texture, read.quad, texels)) {
+      read.texels = texels;
       continue;
-    by_server[(*job.servers)[record.home]].push_back(page);
-    group->page_bytes += page.bytes;
+    }
+    const auto [entry, is_new] =
+        wanted_.try_emplace({texture, read.quad.page.offset, read.quad.page.bytes});
+    if (is_new) unasked_.push_back(entry->first);
+    awaited = &entry->second;
+    awaited->job = hit.ticket.job;
+    awaited->asset = read.asset;
   }
-  ++groups_out_;
-  reply_bytes_ += group->page_bytes;
-
-  group->calls = 1;
-  for (const auto& [server, pages] : by_server) {
-    const Address* address = context_.standing.address_of(server);
-    group->failed |= address == nullptr;
-    if (group->failed) break;
-    ++group->calls;
-    const bool remote = server != context_.standing.number;
-    context_.endpoint.call(*address, request_for(scene, pages), kPageTimeout,
-                           [this, job, group, asked = pages, remote](pb::Response response) {
-                             if (Tally& tally = context_.tallies[group->job()]; remote) {
-                               tally.texture_bytes += response.data().size();
-                               tally.messages += 2;
-                             }
-                             if (!accept(job, *group, asked, std::move(*response.mutable_data()))) {
-                               context_.runtime.warn("cannot get texture pages: {}",
-                                                     response.error());
-                               group->failed = true;
-                             }
-                             finish_call(group);
-                           });
-  }
-  context_.runtime.after({}, [this, group] { finish_call(group); });
+  awaited != nullptr ? awaited->hits.push_back(std::move(hit)) : ready_.push_back(std::move(hit));
 }
 
-bool PageFetcher::accept(const StagedJob& job, Group& group, const std::vector<PageName>& pages,
-                         std::string data) {
+std::shared_ptr<PageFetcher::Ready> PageFetcher::take_ready(size_t most) {
   const Doing doing(Activity::kPaging);
-  ByteView rest =
-      bytes_of(*group.pinned.replies.emplace_back(std::make_unique<std::string>(std::move(data))));
-  for (const PageName& name : pages) {
-    if (rest.size() < name.bytes || !is_intact_page(rest.first(name.bytes), name.offset))
-      return false;
-    group.pinned.pages[name.key()] = rest.first(name.bytes);
-    job.scene->pages.insert(job.frame->scene->assets()[name.asset].asset.blob, name.offset,
-                            rest.first(name.bytes));
-    rest = rest.subspan(name.bytes);
+  std::vector<ParkedHit> hits;
+  for (; !ready_.empty() && hits.size() < most; ready_.pop_front()) {
+    const uint32_t job = ready_.front().ticket.job;
+    if (!hits.empty() && job != hits.front().ticket.job) break;
+    memory_ -= ready_.front().memory();
+    if (stage_.ready(job) != nullptr) hits.push_back(std::move(ready_.front()));
   }
-  return true;
+  if (hits.empty()) return nullptr;
+
+  std::ranges::stable_sort(hits, {}, &ParkedHit::ticket);
+  const auto ready = std::make_shared<Ready>();
+  for (const ParkedHit& hit : hits) {
+    ready->hits.add(hit.ticket, hit.path, hit.hit);
+    for (const TexelRead& read : hit.reads) ready->texels.add(read);
+  }
+  return ready;
 }
 
-void PageFetcher::finish_call(const std::shared_ptr<Group>& group) {
-  if (--group->calls > 0) return;
-  if (group->failed) {
-    group->hits.bundle.for_each_share(
-        [&](const Ticket& ticket, ByteView) { handlers_.on_lost(ticket); });
-    give_back(*group);
-  } else {
-    ready_.push_back(group);
+void PageFetcher::ask_more() {
+  std::map<WorkerNumber, std::vector<PageName>> calls;
+  const size_t most_out = kPagesOutPerThread * context_.options.threads;
+  while (!unasked_.empty() && wanted_.size() - unasked_.size() < most_out) {
+    const PageName name = unasked_.front();
+    unasked_.pop_front();
+    const WorkerNumber source = source_of(wanted_.at(name));
+    if (context_.standing.address_of(source) == nullptr) {
+      fail(name);
+      continue;
+    }
+    std::vector<PageName>& pages = calls[source];
+    pages.push_back(name);
+    if (pages.size() == kMaxPagesInACall) call(source, calls.extract(source).mapped());
   }
-  handlers_.on_ready();
+  for (const auto& [source, pages] : calls) call(source, pages);
+}
+
+WorkerNumber PageFetcher::source_of(const Wanted& wanted) const {
+  const StagedJob* job = stage_.ready(wanted.job);
+  return job == nullptr ? kNoWorker
+                        : (*job->servers)[job->frame->scene->assets()[wanted.asset].home];
+}
+
+void PageFetcher::call(WorkerNumber source, const std::vector<PageName>& pages) {
+  const Wanted& first = wanted_.at(pages.front());
+  pb::Request request;
+  request.mutable_read_pages()->set_names(std::string(text_of(bytes_of(pages))));
+  const auto on_reply = [this, source, pages, job = first.job](const pb::Response& response) {
+    const Doing doing(Activity::kPaging);
+    ByteView rest = bytes_of(response.data());
+    if (source != context_.standing.number && stage_.is_planned(job))
+      context_.tallies[job].texture_bytes += rest.size();
+    if (rest.empty()) context_.runtime.warn("cannot get texture pages: {}", response.error());
+    for (const PageName& name : pages) {
+      const ByteView page = rest.first(min<size_t>(name.bytes, rest.size()));
+      rest = rest.subspan(page.size());
+      page.size() == name.bytes&& is_intact_page(page, name.offset) ? accept(name, page)
+                                                                    : fail(name);
+    }
+    ask_more();
+    handlers_.on_change();
+  };
+  context_.endpoint.call_in_batch(*context_.standing.address_of(source), std::move(request),
+                                  kFirstTimeout * (1 << first.failures), on_reply);
+}
+
+void PageFetcher::accept(const PageName& name, ByteView page) {
+  if (stage_.loaded()) stage_.loaded()->pages.insert(name.texture, name.offset, page);
+  Wanted wanted = std::move(wanted_.extract(name).mapped());
+  for (ParkedHit& hit : wanted.hits) {
+    const StagedJob* job = stage_.ready(hit.ticket.job);
+    for (TexelRead& read : hit.reads) {
+      if (job == nullptr) break;
+      const BlobId& texture = job->frame->scene->assets()[read.asset].asset.blob;
+      if (name == PageName{texture, read.quad.page.offset, read.quad.page.bytes})
+        read.texels = read.quad.read(page);
+    }
+    place(std::move(hit));
+  }
+}
+
+void PageFetcher::fail(const PageName& name) {
+  if (++wanted_.at(name).failures < kMaxFailures) return unasked_.push_back(name);
+  const Wanted wanted = std::move(wanted_.extract(name).mapped());
+  std::set<Ticket> lost;
+  for (const ParkedHit& hit : wanted.hits) {
+    memory_ -= hit.memory();
+    lost.insert(hit.ticket);
+  }
+  for (const Ticket& ticket : lost) handlers_.on_lost(ticket);
 }
 
 }  // namespace ferry

@@ -2,55 +2,59 @@
 
 #include <deque>
 
+#include "protocol/page_name.h"
 #include "worker/bundle.h"
+#include "worker/parked_hit.h"
 #include "worker/stage.h"
 
 namespace ferry {
 
 // Gets the texture pages that parked hits are waiting for, from the workers that serve the regions
-// they are stored with, this one included. The oldest hits are served first, and replies have a
-// pool of their own. A group holds on to its pages until it has been shaded, so it cannot lose them
-// to the cache, however small that is.
+// they are stored with, this one included. A page is asked for once however many hits want it, and
+// a hit waits for its own pages only. Every hit comes back ready or is reported lost, unless its
+// job stops.
 class PageFetcher {
  public:
-  struct Group {
-    ParkedHits hits;
-    PinnedPages pinned;
-    uint64_t page_bytes = 0;
-    int calls = 0;
-    bool failed = false;
-
-    uint32_t job() const { return hits.bundle.job(); }
+  // Hits of one job that can now be shaded.
+  struct Ready {
+    Bundle hits;
+    HeldTexels texels;
   };
   struct Handlers {
-    std::function<void()> on_ready;
+    std::function<void()> on_change;
     std::function<void(const Ticket&)> on_lost;
   };
 
   PageFetcher(WorkerContext& context, const Stage& stage, Handlers handlers);
 
-  void park(ParkedHits hits);
-  // A group whose pages have all come, or null. Its memory stays counted until it is given back.
-  std::shared_ptr<Group> take_ready();
-  void give_back(const Group& group);
+  void park(std::vector<ParkedHit> hits);
+  // Up to `most` hits, or null. Their job is ready.
+  std::shared_ptr<Ready> take_ready(size_t most);
 
-  size_t waiting_memory() const { return waiting_memory_; }
+  size_t waiting_memory() const { return memory_; }
 
  private:
-  void request_more();
-  void request(const StagedJob& job, const std::shared_ptr<Group>& group);
-  bool accept(const StagedJob& job, Group& group, const std::vector<PageName>& pages,
-              std::string data);
-  void finish_call(const std::shared_ptr<Group>& group);
+  struct Wanted {
+    uint32_t job = 0;    // For which it is fetched,
+    uint32_t asset = 0;  // and of that job's scene.
+    int failures = 0;
+    std::vector<ParkedHit> hits;
+  };
+
+  void place(ParkedHit hit);
+  void ask_more();
+  WorkerNumber source_of(const Wanted& wanted) const;
+  void call(WorkerNumber source, const std::vector<PageName>& pages);
+  void accept(const PageName& name, ByteView page);
+  void fail(const PageName& name);
 
   WorkerContext& context_;
   const Stage& stage_;
   Handlers handlers_;
-  std::deque<ParkedHits> waiting_;
-  std::deque<std::shared_ptr<Group>> ready_;
-  size_t waiting_memory_ = 0;
-  size_t groups_out_ = 0;
-  uint64_t reply_bytes_ = 0;
+  std::map<PageName, Wanted> wanted_;  // Each is either in `unasked_` or in a call.
+  std::deque<PageName> unasked_;
+  std::deque<ParkedHit> ready_;
+  size_t memory_ = 0;  // Of all the hits here.
 };
 
 }  // namespace ferry

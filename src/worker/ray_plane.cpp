@@ -12,7 +12,6 @@ constexpr size_t kPathsPerTurn = 1024;
 constexpr Duration kShortTurnSpacing = 4ms;
 // A queue of this many rays for each thread is never called long.
 constexpr uint64_t kShortQueueRays = 8192;
-constexpr uint64_t kParkedBytesPerThread = 256 * kKilobyte;
 constexpr Duration kBusyNoticeSpacing = 50ms;
 
 }  // namespace
@@ -131,18 +130,18 @@ Wait RayPlane::cause_of_waiting() const {
 }
 
 bool RayPlane::start_turn() {
-  if (const std::shared_ptr<PageFetcher::Group> group = pages_.take_ready()) {
-    const StagedJob* job = stage_.ready(group->job());
-    job != nullptr ? trace(*job, {group->hits.bundle}, group) : pages_.give_back(*group);
-    return true;
-  }
-  if (pages_.waiting_memory() >
-      min(context_.budget.rays / 4, kParkedBytesPerThread * context_.options.threads))
-    return false;
+  const bool may_park = pages_.waiting_memory() <= context_.budget.rays / 4;
   // Rays that can be traced only here go before new paths, which anyone could borrow.
   const auto is_ready = [&](uint32_t job) { return stage_.ready(job) != nullptr; };
-  if (!inbox_.has_rays(kPathsPerTurn, is_ready)) home_.feed(inbox_, kPathsPerTurn);
-  if (!inbox_.has_rays(1, is_ready)) return false;
+  if (may_park && !inbox_.has_rays(kPathsPerTurn, is_ready)) home_.feed(inbox_, kPathsPerTurn);
+  if (const std::shared_ptr<PageFetcher::Ready> parked = pages_.take_ready(kRaysPerTurn)) {
+    const uint32_t job = parked->hits.job();
+    trace(*stage_.ready(job),
+          inbox_.take(kRaysPerTurn, [&](uint32_t other) { return may_park && other == job; }),
+          parked);
+    return true;
+  }
+  if (!may_park || !inbox_.has_rays(1, is_ready)) return false;
   if (!inbox_.has_rays(kPathsPerTurn, is_ready) && !may_start_short_turn()) return false;
   std::vector<Bundle> bundles = inbox_.take(kRaysPerTurn, is_ready);
   const StagedJob& job = *stage_.ready(bundles.front().job());
@@ -162,7 +161,7 @@ bool RayPlane::may_start_short_turn() {
 }
 
 void RayPlane::trace(const StagedJob& job, std::vector<Bundle> bundles,
-                     const std::shared_ptr<PageFetcher::Group>& group) {
+                     const std::shared_ptr<PageFetcher::Ready>& parked) {
   std::shared_ptr<BundleTracer> tracer;
   const auto spare =
       std::ranges::find_if(spare_tracers_, [&](const auto& t) { return t->serves(job); });
@@ -174,19 +173,19 @@ void RayPlane::trace(const StagedJob& job, std::vector<Bundle> bundles,
   }
 
   size_t taken = 0;
-  for (const Bundle& bundle : bundles) taken += group ? 0 : bundle.ray_count();
+  for (const Bundle& bundle : bundles) taken += bundle.ray_count();
+  if (parked) bundles.insert(bundles.begin(), std::move(parked->hits));
   pace_.begin_turn(context_.runtime.now());
   context_.runtime.offload(
       Runtime::Pool::kCompute,
-      [tracer, group, routes = job.routes, bundles = std::move(bundles)] {
-        return tracer->trace(bundles, *routes, group ? &group->pinned : nullptr);
+      [tracer, parked, routes = job.routes, bundles = std::move(bundles)] {
+        return tracer->trace(bundles, *routes, parked ? &parked->texels : nullptr);
       },
-      [this, job, tracer, group, taken](Result<TraceOutput> result) {
+      [this, job, tracer, taken](Result<TraceOutput> result) {
         FERRY_ASSERT(result.value.has_value());
         pace_.end_turn(context_.runtime.now(), taken, result.value->rays);
         const StagedJob* current = stage_.ready(tracer->job());
         if (current != nullptr && tracer->serves(*current)) spare_tracers_.push_back(tracer);
-        if (group) pages_.give_back(*group);
         finish_turn(job, std::move(*result.value));
         if (!will_pump_) pump();
       });
@@ -208,7 +207,7 @@ void RayPlane::finish_turn(const StagedJob& job, TraceOutput output) {
     context_.runtime.warn("some rays of job {} are lost: {}", job_number(job.id), output.error);
   }
   output.post.for_each_run([this](WorkerNumber to, const Run& run) { send(to, run); });
-  for (ParkedHits& hits : output.parked) pages_.park(std::move(hits));
+  pages_.park(std::move(output.parked));
 }
 
 // Rays can come before the plan that announces their job, so they are given a while.

@@ -45,7 +45,7 @@ class RayPlane {
   bool start_turn();
   bool may_start_short_turn();
   void trace(const StagedJob& job, std::vector<Bundle> bundles,
-             const std::shared_ptr<PageFetcher::Group>& group);
+             const std::shared_ptr<PageFetcher::Ready>& parked);
   void finish_turn(const StagedJob& job, TraceOutput output);
   void drop_stale_tracers();
   void drop_abandoned();

@@ -1,9 +1,19 @@
 #include "worker/stage.h"
 
 #include "base/activity.h"
+#include "base/resources.h"
 #include "shading/shot_json.h"
 
 namespace ferry {
+
+// Pages borrow most of the memory that the rest of the scene has not needed. They never get back
+// what it has once used, because the allocator may keep that.
+LoadedScene::LoadedScene(std::shared_ptr<const SceneIndex> scene, const BlobStore& blobs,
+                         const MemoryBudget& budget)
+    : index(std::move(scene)),
+      regions(*index, blobs, 0,
+              [this, own = budget.pages](uint64_t spare) { pages.shrink_to(own + spare / 4 * 3); }),
+      pages(budget.pages + budget.scene / 4 * 3) {}
 
 Stage::Stage(WorkerContext& context, Librarian& librarian, std::function<void(JobId)> on_change)
     : context_(context), librarian_(librarian), on_change_(std::move(on_change)) {}
@@ -170,6 +180,7 @@ void Stage::load_scene(JobId job, const pb::BlobRef& index) {
         Runtime::Pool::kCompute,
         [blobs, &store = context_.blobs, budget = context_.budget] {
           const Doing doing(Activity::kLoading);
+          give_back_free_memory();  // The last scene's, which pages could not use.
           auto& [id, bytes] = *blobs->begin();
           return std::make_shared<LoadedScene>(
               std::make_shared<SceneIndex>(std::move(bytes), "scene " + id.hex()), store, budget);

@@ -15,8 +15,7 @@ using Detours = std::vector<std::pair<uint32_t, WorkerNumber>>;
 // The one scene that a worker has in memory. It stays when its jobs end, for the next frame.
 struct LoadedScene {
   LoadedScene(std::shared_ptr<const SceneIndex> scene, const BlobStore& blobs,
-              const MemoryBudget& budget)
-      : index(std::move(scene)), regions(*index, blobs, 0), pages(budget.pages) {}
+              const MemoryBudget& budget);
 
   const std::shared_ptr<const SceneIndex> index;
   RegionCache regions;

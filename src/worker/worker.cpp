@@ -4,6 +4,7 @@
 #include "worker/blob_service.h"
 #include "worker/health.h"
 #include "worker/leader_link.h"
+#include "worker/page_server.h"
 #include "worker/part_maker.h"
 #include "worker/ray_plane.h"
 #include "worker/scrubber.h"
@@ -42,6 +43,7 @@ class Worker::Parts {
         keeper_(context_, disk, [this](JobId job) { on_film_change(job); }),
         stage_(context_, librarian_, [this](JobId job) { on_stage_change(job); }),
         rays_(context_, stage_, keeper_, courier_),
+        page_server_(context_, stage_),
         part_maker_(context_, stage_),
         scrubber_(context_, stage_),
         health_(context_, disk, keeper_.store(), rays_.pace()) {
@@ -67,8 +69,8 @@ class Worker::Parts {
         [[fallthrough]];
       case pb::Request::kWriteBlob:
       case pb::Request::kListBlobs:
-      case pb::Request::kReadPages:
         return blob_service_.serve(std::move(request), std::move(respond));
+      case pb::Request::kReadPages: return page_server_.serve(request.read_pages(), respond);
       case pb::Request::kReadTiles: return keeper_.serve(request.read_tiles(), respond);
       case pb::Request::kBorrow: return respond(rays_.home().book().lend(request.borrow()));
       case pb::Request::kMakePart: return part_maker_.serve(request.make_part(), respond);
@@ -213,6 +215,7 @@ class Worker::Parts {
   FilmKeeper keeper_;
   Stage stage_;
   RayPlane rays_;
+  PageServer page_server_;
   PartMaker part_maker_;
   Scrubber scrubber_;
   Health health_;

@@ -188,6 +188,38 @@ TEST(PageCache, MissesEachPageOnceIfAllFit) {
   EXPECT_EQ(cache.resident_bytes(), 32 * kMaxPageBytes);
 }
 
+TEST(PageCache, KeepsAPageThatIsInUseWhileOthersPassThrough) {
+  PageCache cache(20 * kMaxPageBytes);
+  Bytes page(kMaxPageBytes, 1);
+  cache.insert({1, 1}, 0, page);
+  for (uint32_t offset = 0; offset < 1000; ++offset) {
+    ASSERT_TRUE(cache.copy({1, 1}, 0, page));
+    cache.insert({2, 2}, offset, page);
+  }
+}
+
+TEST(PageCache, FindsAllThatItHoldsAfterEvictingAndShrinking) {
+  PageCache cache(500 * kMaxPageBytes);
+  const auto count_held = [&] {
+    uint64_t held = 0;
+    for (uint32_t offset = 0; offset < 5000; ++offset) {
+      Bytes page(4);
+      if (!cache.copy({1, 1}, offset, page)) continue;
+      EXPECT_EQ(page[0], offset % 251);
+      ++held;
+    }
+    return held;
+  };
+  for (const uint64_t slots : {500, 100, 300}) {
+    cache.shrink_to(slots * kMaxPageBytes);
+    EXPECT_EQ(count_held() * kMaxPageBytes, cache.resident_bytes());
+    for (uint32_t offset = 0; offset < 5000; ++offset)
+      cache.insert({1, 1}, offset, Bytes(4, offset % 251));
+    EXPECT_EQ(count_held() * kMaxPageBytes, cache.resident_bytes());
+    EXPECT_NEAR(count_held(), slots == 500 ? 490 : 95, 5);
+  }
+}
+
 TEST(PageCache, NeverGivesWrongTexelsWhileThreadsEvictEachOthersPages) {
   PageCache cache(9 * kMaxPageBytes);
   Lookups lookups;

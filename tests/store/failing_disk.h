@@ -20,9 +20,9 @@ class FailingDisk final : public Disk {
   }
 
   std::vector<Entry> list(const std::string& folder) const override { return disk_.list(folder); }
-  void read(const std::string& name, std::span<const Range> ranges) const override {
+  void read_at(const std::string& name, uint64_t offset, std::span<uint8_t> into) const override {
     if (unreadable.contains(name)) throw Failure("{}: input/output error", name);
-    disk_.read(name, ranges);
+    disk_.read_at(name, offset, into);
   }
   void write_at(const std::string& name, uint64_t offset, ByteView bytes) override {
     disk_.write_at(name, offset, bytes);

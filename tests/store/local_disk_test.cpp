@@ -9,6 +9,7 @@
 #include <algorithm>
 
 #include "base/error.h"
+#include "base/random.h"
 #include "base/units.h"
 #include "support/noise.h"
 #include "support/temporary_folder.h"
@@ -46,11 +47,7 @@ TEST_F(LocalDiskTest, WritesCommitsListsReadsAndRemoves) {
   EXPECT_EQ(entries[1].bytes, content.size());
 
   Bytes read(content.size());
-  const std::span into(read);
-  disk.read("out/b", std::array<Disk::Range, 4>{{{10, into.subspan(10, 20)},
-                                                 {0, into.first(10)},
-                                                 {40, into.subspan(40)},
-                                                 {30, into.subspan(30, 10)}}});
+  disk.read_at("out/b", 0, read);
   EXPECT_TRUE(read == content);
   EXPECT_THROW(disk.read_at("out/b", 1, read), BadInput);
   disk.remove("out/b");
@@ -70,6 +67,30 @@ TEST_F(LocalDiskTest, ReadsABigRangeAtAnyAlignmentAndTouchesNothingElse) {
       disk.read_at("in/x", offset, std::span(read).subspan(margin, wanted.size()));
       EXPECT_TRUE(read == expected) << offset << " " << margin;
     }
+  }
+}
+
+TEST_F(LocalDiskTest, ReadsScatteredPiecesTogetherAndLeavesThoseThatAreNotThere) {
+  const std::array contents = {noise(1'000'003), noise(5000)};
+  for (size_t file = 0; file < 2; ++file)
+    disk.write_at(fmt::format("in/{}", file), 0, contents[file]);
+  Random random(1);
+  std::vector<Bytes> buffers(300);
+  std::vector<Disk::Piece> pieces;
+  for (Bytes& buffer : buffers) {
+    const uint32_t file = random.below(3);
+    buffer.resize(1 + random.below(4400));
+    pieces.push_back(
+        {fmt::format("in/{}", file), random.below(file == 0 ? 1'010'000 : 6000), buffer});
+  }
+  disk.try_reading(pieces);
+  if (std::ranges::none_of(pieces, &Disk::Piece::was_read))
+    GTEST_SKIP() << root << " cannot be read directly";
+  for (const Disk::Piece& piece : pieces) {
+    const ByteView content = piece.name == "in/2" ? ByteView{} : contents[piece.name == "in/1"];
+    ASSERT_EQ(piece.was_read, piece.offset + piece.into.size() <= content.size());
+    ASSERT_TRUE(!piece.was_read ||
+                std::ranges::equal(piece.into, content.subspan(piece.offset, piece.into.size())));
   }
 }
 

@@ -1,0 +1,115 @@
+#include "worker/page_server.h"
+
+#include "base/activity.h"
+#include "store/byte_stream.h"
+
+namespace ferry {
+namespace {
+
+constexpr size_t kMaxWaitingCalls = 4096;
+constexpr size_t kMaxPagesRead = 256;
+// A read that has the disk's thread to itself costs five times as much, so each waits for company.
+constexpr Duration kGathering = 4ms;
+
+std::vector<PageName> names_in(const pb::ReadPages& request) {
+  std::vector<PageName> names;
+  for (ByteReader reader(bytes_of(request.names())); !reader.empty();) {
+    names.push_back(reader.get<PageName>());
+    if (names.size() > kMaxPagesInACall || names.back().bytes > kMaxPageBytes)
+      throw BadInput("too much was asked for");
+  }
+  return names;
+}
+
+}  // namespace
+
+std::span<uint8_t> PageServer::Call::room_for(const PageName& name, size_t place) {
+  return {reinterpret_cast<uint8_t*>(&pages[place]), name.bytes};
+}
+
+void PageServer::serve(const pb::ReadPages& request, Endpoint::Respond respond) {
+  const Doing doing(Activity::kPaging);
+  Call call{names_in(request), std::move(respond)};
+  if (!is_link_full()) {
+    Call at_once = call;
+    fill_from_cache(at_once);
+    if (at_once.lacking.empty()) return answer(at_once);
+  }
+  if (waiting_.size() >= kMaxWaitingCalls)
+    return call.respond(error_response("too many reads are waiting"));
+  waiting_.push_back(std::move(call));
+  if (!std::exchange(is_under_way_, true))
+    context_.runtime.after(kGathering, [this] { start_reading(); });
+}
+
+void PageServer::fill_from_cache(Call& call) const {
+  size_t bytes = 0;
+  for (const PageName& name : call.names) bytes += name.bytes;
+  call.pages.resize(bytes);
+  const std::shared_ptr<LoadedScene>& scene = stage_.loaded();
+  size_t place = 0;
+  for (const PageName& name : call.names) {
+    if (!scene || !scene->pages.copy(name.texture, name.offset, call.room_for(name, place)))
+      call.lacking.emplace_back(name, place);
+    place += name.bytes;
+  }
+}
+
+bool PageServer::is_link_full() const {
+  return context_.endpoint.transport().backlog() > context_.budget.sending;
+}
+
+void PageServer::start_reading() {
+  const Doing doing(Activity::kPaging);
+  if (is_link_full()) return context_.runtime.after(kGathering, [this] { start_reading(); });
+  const auto calls = std::make_shared<std::vector<Call>>();
+  const size_t most = min(kMaxPagesRead, context_.budget.sending / 2 / kMaxPageBytes);
+  for (size_t pages = 0; pages <= most && !waiting_.empty(); waiting_.pop_front()) {
+    Call& call = calls->emplace_back(std::move(waiting_.front()));
+    pages += call.names.size();
+    fill_from_cache(call);
+  }
+  context_.runtime.run_in(
+      Runtime::Pool::kDisk, [&blobs = context_.blobs, calls] { read_lacking(blobs, *calls); },
+      [this, calls] {
+        const Doing answering(Activity::kPaging);
+        for (Call& call : *calls) {
+          for (const auto& [name, place] : call.lacking) {
+            if (stage_.loaded() && call.error.empty())
+              stage_.loaded()->pages.insert(name.texture, name.offset, call.room_for(name, place));
+          }
+          answer(call);
+        }
+        waiting_.empty() ? void(is_under_way_ = false) : start_reading();
+      });
+}
+
+void PageServer::read_lacking(const BlobStore& blobs, std::vector<Call>& calls) {
+  const Doing doing(Activity::kPaging);
+  std::vector<BlobStore::Part> parts;
+  for (Call& call : calls) {
+    for (const auto& [name, place] : call.lacking)
+      parts.push_back({name.texture, name.offset, call.room_for(name, place)});
+  }
+  blobs.read_parts(parts);
+  auto part = parts.begin();
+  for (Call& call : calls) {
+    for (const auto& [name, place] : call.lacking) {
+      if (!part->error.empty()) {
+        call.error = part->error;
+      } else if (!is_intact_page(part->into, name.offset)) {
+        blobs.doubt(name.texture);
+        call.error = blobs.name_of(name.texture) + " has a page that fails its checksum";
+      }
+      ++part;
+    }
+  }
+}
+
+void PageServer::answer(Call& call) {
+  pb::Response response = error_response(call.error);
+  if (call.error.empty()) response.set_data(std::move(call.pages));
+  call.respond(std::move(response));
+}
+
+}  // namespace ferry

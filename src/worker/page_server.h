@@ -1,0 +1,43 @@
+#pragma once
+
+#include <deque>
+
+#include "protocol/page_name.h"
+#include "worker/stage.h"
+
+namespace ferry {
+
+// Answers calls for texture pages, from the cache if it can. What several calls need from the disk
+// is read together, and kept for the next worker that asks. However many ask at once, it has only a
+// few answers in memory.
+class PageServer {
+ public:
+  PageServer(WorkerContext& context, const Stage& stage) : context_(context), stage_(stage) {}
+
+  void serve(const pb::ReadPages& request, Endpoint::Respond respond);
+
+ private:
+  struct Call {
+    std::vector<PageName> names;
+    Endpoint::Respond respond;
+    std::string pages;
+    std::vector<std::pair<PageName, size_t>> lacking;  // Each with its place in `pages`.
+    std::string error;
+
+    std::span<uint8_t> room_for(const PageName& name, size_t place);
+  };
+
+  static void read_lacking(const BlobStore& blobs, std::vector<Call>& calls);
+  static void answer(Call& call);
+
+  void fill_from_cache(Call& call) const;
+  bool is_link_full() const;
+  void start_reading();
+
+  WorkerContext& context_;
+  const Stage& stage_;
+  std::deque<Call> waiting_;
+  bool is_under_way_ = false;  // The disk is reading, or a timer is set.
+};
+
+}  // namespace ferry
