@@ -5,6 +5,8 @@
 namespace ferry {
 namespace {
 
+constexpr float kMaxAnisotropy = 8;
+
 // How the image's own coordinates change over the surface, flattened against the shading normal.
 struct ImageGradients {
   Vec3f x;
@@ -72,6 +74,11 @@ void apply(const TextureBinding& binding, const TexelPatch& patch, const Surface
 
 }  // namespace
 
+float uv_density(Vec3f u_gradient, Vec3f v_gradient) {
+  const float steepest = max(length_squared(u_gradient), length_squared(v_gradient));
+  return std::sqrt(max(length(cross(u_gradient, v_gradient)), steepest / kMaxAnisotropy));
+}
+
 std::optional<TexelPatch> look_up(const SceneIndex& scene, const TextureBinding& binding, Vec2f uv,
                                   float footprint, TexelSource& source) {
   const Doing doing(Activity::kTextures);
@@ -90,7 +97,7 @@ std::optional<TexturedSurface> apply_textures(const SceneIndex& scene, const Sur
                                               float width, bool is_sharp, TexelSource& source) {
   TexturedSurface result{*surface.parameters, surface.smooth_normal};
   if (surface.bindings.empty()) return result;
-  const float footprint = width * std::sqrt(length(cross(surface.u_gradient, surface.v_gradient)));
+  const float footprint = width * uv_density(surface.u_gradient, surface.v_gradient);
   bool complete = true;
   for (const TextureBinding& binding : surface.bindings) {
     const float covered = footprint * footprint_share(binding.target, is_sharp);

@@ -14,6 +14,11 @@ class TexelSource {
   virtual bool read(uint32_t asset, const TexelQuad& quad, Texels& texels) = 0;
 };
 
+// Texture coordinates for each unit of length, as the side of a square of the same area. A mapping
+// that is stretched far, or collapses to a line, has next to no area, and would read the finest
+// level from any distance. So the steeper coordinate sets a least value.
+float uv_density(Vec3f u_gradient, Vec3f v_gradient);
+
 // One bilinear lookup. `footprint` is in the mesh's texture coordinates; zero reads the finest
 // level.
 std::optional<TexelPatch> look_up(const SceneIndex& scene, const TextureBinding& binding, Vec2f uv,
