@@ -16,10 +16,13 @@ namespace fs = std::filesystem;
 
 constexpr const char* kWax = "seal";
 constexpr const char* kImprint = "seal-imprint";
+// STATX_MNT_ID_UNIQUE. Before Linux 6.8 there is only the plain id, which the next mount may reuse.
+constexpr unsigned kUniqueMountId = 0x4000;
 
 struct statx status_of(const fs::path& path) {
   struct statx status {};
-  if (statx(AT_FDCWD, path.c_str(), 0, STATX_BASIC_STATS | STATX_MNT_ID, &status) != 0) {
+  if (statx(AT_FDCWD, path.c_str(), 0, STATX_BASIC_STATS | STATX_MNT_ID | kUniqueMountId,
+            &status) != 0) {
     throw Failure("{}: {}", path.string(), std::strerror(errno));
   }
   return status;
@@ -31,8 +34,9 @@ std::string imprint_of(const fs::path& wax) {
   std::string boot;
   std::ifstream("/proc/sys/kernel/random/boot_id") >> boot;
   const struct statx status = status_of(wax);
-  return fmt::format("boot {} mount {} inode {} changed {}.{:09}\n", boot, status.stx_mnt_id,
-                     status.stx_ino, status.stx_ctime.tv_sec, status.stx_ctime.tv_nsec);
+  return fmt::format("boot {} mount {} device {}:{} inode {} changed {}.{:09}\n", boot,
+                     status.stx_mnt_id, status.stx_dev_major, status.stx_dev_minor, status.stx_ino,
+                     status.stx_ctime.tv_sec, status.stx_ctime.tv_nsec);
 }
 
 // A tool that restores only what differs leaves the wax alone, but backdates what it writes.
