@@ -37,6 +37,12 @@ one that knows stays away. No message between the two can tell this from a harml
 Only the last was built. A member that is not sealed must also *stay* in sight of the best log until it has
 caught up, or a crash in the second of the election would reopen the hole.
 
+A review found that being in sight was not enough, and was also too much to ask. A sealed laggard tired of
+waiting for a witness that ran but was stalled, and elected the old disk. And etcd answers nothing while it
+loads, so after a power loss two members that took over 2 s to load stopped each other's trials for ever. Now
+the lobby stays open through such a trial, and says that it is one. The seal had also trusted a mount's id,
+which the next mount reuses; it takes the unique one where the kernel has it.
+
 **What it costs**, in seconds until the members serve: one run each, on one loaded machine, with a nearly
 empty store.
 

@@ -1,10 +1,13 @@
 """An etcd member that comes back with an empty, old or damaged disk forgets no job."""
 
 import base64
+import contextlib
+import http.server
 import json
 import pathlib
 import shutil
 import subprocess
+import threading
 import time
 
 from farm import FarmTest
@@ -56,6 +59,33 @@ def damage(path, old, new):
     content = path.read_bytes()
     assert old in content
     path.write_bytes(content.replace(old, new))
+
+
+@contextlib.contextmanager
+def stalled(member):
+    """In its place, what looks like an etcd that runs, and takes no part in elections."""
+
+    class Handler(http.server.BaseHTTPRequestHandler):
+        def do_GET(self):
+            self.send_response(200 if self.path == "/version" else 503)
+            self.send_header("Content-Length", "0")
+            self.end_headers()
+
+        def log_message(self, *_):
+            pass
+
+    host, port = option(member, "--listen-peer-urls").removeprefix("http://").split(":")
+
+    def listen():
+        with contextlib.suppress(OSError):
+            return http.server.ThreadingHTTPServer((host, int(port)), Handler)
+
+    with wait_until(listen, "a killed member to let go of its port") as server:
+        threading.Thread(target=server.serve_forever).start()
+        try:
+            yield
+        finally:
+            server.shutdown()
 
 
 class MembersTest(FarmTest):
@@ -248,6 +278,22 @@ class OldDisk(Amnesia):
         shutil.copy2(old, path)
         self.check_that_it_waits_for_the_witness(*self.members)
 
+    def test_a_sealed_laggard_does_not_elect_it_while_the_witness_is_stalled(self):
+        old, laggard, witness = self.members
+        self.shorten_grace()
+        self.stop(laggard)
+        self.submit()
+        restore = self.back_up(old)
+        self.submit()
+        self.stop(old, witness)
+        restore()
+        with stalled(witness):
+            self.restart(old, laggard)
+            time.sleep(3 * ELECTION_SECONDS)  # The gate's own questions time out first.
+            self.assertFalse(is_etcd(old) or is_etcd(laggard))
+        self.restart(witness)
+        self.assert_counts(old)
+
 
 class Rebooted(Amnesia):
     def reboot(self):
@@ -271,6 +317,20 @@ class Rebooted(Amnesia):
         for member in pair:
             vouch_for(member)
         self.await_service(*pair)
+        self.assert_nothing_forgotten()
+
+    def test_three_go_on_though_etcd_is_slow_to_load(self):
+        slow = self.folder / "slow-etcd"
+        etcd = option(self.members[0], "--program")
+        slow.write_text(f'#!/bin/sh\n{shutil.which("sleep")} 4\nexec "{etcd}" "$@"\n')
+        slow.chmod(0o755)
+        self.shorten_grace()
+        self.submit()
+        self.reboot()
+        for member in self.members:
+            member["command"][member["command"].index("--program") + 1] = str(slow)
+        self.restart(*self.members)
+        self.await_service(*self.members)
         self.assert_nothing_forgotten()
 
 

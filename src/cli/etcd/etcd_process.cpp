@@ -65,7 +65,8 @@ void become_etcd(const MemberSettings& settings, Cluster cluster) {
   throw Failure("{}: cannot be run: {}", settings.program.string(), std::strerror(errno));
 }
 
-TrialRun::TrialRun(const MemberSettings& settings) {
+TrialRun::TrialRun(MemberSettings settings, const HostPort& listen_client) {
+  settings.listen_client = listen_client;
   const Invocation etcd(command_for(settings, Cluster::kExisting));
   const pid_t parent = getpid();
   child_ = fork();
@@ -83,8 +84,12 @@ TrialRun::~TrialRun() {
 }
 
 bool TrialRun::has_ended() {
-  if (child_ != 0 && waitpid(child_, nullptr, WNOHANG) != 0) child_ = 0;
+  if (child_ != 0 && waitpid(child_, &status_, WNOHANG) != 0) child_ = 0;
   return child_ == 0;
+}
+
+bool TrialRun::was_killed() const {
+  return WIFSIGNALED(status_) && (WTERMSIG(status_) == SIGKILL || WTERMSIG(status_) == SIGTERM);
 }
 
 }  // namespace ferry

@@ -32,15 +32,18 @@ std::vector<std::string> etcd_signature(const std::string& name, const std::stri
 // etcd as a child, to see what it makes of its disk. It is killed with this object or this process.
 class TrialRun {
  public:
-  explicit TrialRun(const MemberSettings& settings);
+  TrialRun(MemberSettings settings, const HostPort& listen_client);
   ~TrialRun();
   TrialRun(const TrialRun&) = delete;
   TrialRun& operator=(const TrialRun&) = delete;
 
   bool has_ended();
+  // By someone else, which says nothing about the disk.
+  bool was_killed() const;
 
  private:
   pid_t child_ = 0;  // Zero once it is reaped.
+  int status_ = 0;
 };
 
 }  // namespace ferry

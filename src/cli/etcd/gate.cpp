@@ -5,6 +5,7 @@
 
 #include "base/error.h"
 #include "cli/etcd/lobby.h"
+#include "cli/local_farm/port_blocks.h"
 
 namespace ferry {
 namespace {
@@ -34,7 +35,7 @@ class Gate {
     }
     for (;;) {
       const LogEnd end = folder_.log_end();
-      const Verdict verdict = end.is_empty() ? Verdict::kUnfit : try_disk(await_turn(end));
+      const Verdict verdict = end.is_empty() ? Verdict::kUnfit : try_disk(await_turn(end), end);
       if (verdict == Verdict::kFit) break;
       if (verdict == Verdict::kNotYet) continue;
       // What stopped etcd may pass, as a full disk does, and the others may need this log.
@@ -46,6 +47,13 @@ class Gate {
  private:
   enum class Turn { kBehindQuorum, kNeededForQuorum, kNeededButUnproven };
   enum class Verdict { kFit, kUnfit, kNotYet };
+
+  struct Sight {
+    bool is_on_probation() const { return notice && notice->on_probation; }
+
+    bool runs = false;
+    std::optional<Lobby::Notice> notice;
+  };
 
   void say(const std::string& news) {
     if (news != last_said_) fmt::print(stderr, "ferry etcd {}: {}\n", settings_.self.name, news);
@@ -59,18 +67,30 @@ class Gate {
            });
   }
 
+  // In this order, since a member gives notice of its probation before its etcd starts.
+  std::vector<Sight> look_at_others() const {
+    std::vector<Sight> sights;
+    for (const EtcdMember& other : settings_.others) {
+      sights.push_back({other.is_running(), Lobby::ask(other)});
+    }
+    return sights;
+  }
+
   // Members start in the order of their logs, the best first, and the last only once the other two
   // serve. So the best log is in every election. Only a member that can show that it has forgotten
-  // nothing may tire of waiting.
+  // nothing may tire of waiting, and not while it might elect one that cannot.
   Turn await_turn(LogEnd end) {
-    const Lobby lobby(settings_.listen_client, end);
+    const Lobby lobby(settings_.listen_client, {end});
     std::vector<Clock::time_point> heard(settings_.others.size(), Clock::now());
     std::optional<Clock::time_point> last_in_line_since;
+    Clock::time_point probation_seen = Clock::now();
     for (;; std::this_thread::sleep_for(kPollGap)) {
+      const std::vector<Sight> sights = look_at_others();
+      if (std::ranges::any_of(sights, &Sight::is_on_probation)) probation_seen = Clock::now();
       const bool sealed = folder_.seal().is_intact();
       std::string holdup;
       const auto wait_for = [&](const std::string& what, Clock::time_point since) {
-        if (Clock::now() - since < settings_.grace) {
+        if (Clock::now() - std::max(since, probation_seen) < settings_.grace) {
           holdup = what;
         } else if (!sealed) {
           holdup = what + kHowToVouch;
@@ -79,12 +99,12 @@ class Gate {
       size_t running = 0;
       for (size_t i = 0; i < heard.size(); ++i) {
         const EtcdMember& other = settings_.others[i];
-        if (other.is_running()) {
+        if (sights[i].runs || sights[i].is_on_probation()) {
           heard[i] = Clock::now();
           ++running;
-        } else if (const std::optional<LogEnd> theirs = Lobby::ask(other)) {
+        } else if (const std::optional<Lobby::Notice>& theirs = sights[i].notice) {
           heard[i] = Clock::now();
-          if (std::tie(*theirs, other.name) > std::tie(end, settings_.self.name)) {
+          if (std::tie(theirs->end, other.name) > std::tie(end, settings_.self.name)) {
             holdup = other.name + " to start first";
           }
         } else {
@@ -103,26 +123,33 @@ class Gate {
   }
 
   // A member that may have forgotten runs only while both others are in sight, until it has caught
-  // up. Otherwise the best log could leave the election after all.
-  Verdict try_disk(Turn turn) {
+  // up. Otherwise the best log could leave the election after all. Its lobby stays open, so that
+  // the others see it however long etcd takes to load, and its etcd answers no client but the gate.
+  Verdict try_disk(Turn turn, LogEnd end) {
     say(turn == Turn::kBehindQuorum ? "the others serve; trying its disk"
                                     : "its turn has come; trying its disk");
-    TrialRun trial(settings_);
     const bool unproven = turn == Turn::kNeededButUnproven;
+    std::optional<Lobby> lobby;
+    EtcdMember self = settings_.self;
+    if (unproven) {
+      lobby.emplace(settings_.listen_client, Lobby::Notice{end, true});
+      self.client = spare_address();
+    }
+    TrialRun trial(settings_, unproven ? self.client : settings_.listen_client);
     const Clock::time_point deadline = Clock::now() + kTrialTimeout;
     for (Clock::time_point all_seen = Clock::now(); !trial.has_ended() && Clock::now() < deadline;
          std::this_thread::sleep_for(kPollGap)) {
       if (!unproven || are_others_in_sight()) all_seen = Clock::now();
       if (Clock::now() - all_seen > kOutOfSight) return Verdict::kNotYet;
-      if (!settings_.self.is_running()) continue;
+      if (!self.is_running()) continue;
       if (turn == Turn::kNeededForQuorum) return Verdict::kFit;
-      if (const auto revision = settings_.self.read_revision()) {
-        if (!is_outvoted_at(*revision)) return Verdict::kFit;
+      if (const auto revision = self.read_revision()) {
+        if (!is_outvoted_at(self, *revision)) return Verdict::kFit;
         say("its store differs from the one that the others agree on");
         return Verdict::kUnfit;
       }
     }
-    if (unproven && settings_.self.is_running()) return Verdict::kNotYet;
+    if (trial.was_killed() || (unproven && self.is_running())) return Verdict::kNotYet;
     say("etcd cannot work from this disk");
     return Verdict::kUnfit;
   }
@@ -135,20 +162,20 @@ class Gate {
 
   // etcd's log has checksums, but its store has none. And if the others went on from an old disk,
   // they may have reused a term, after which Raft takes different logs for the same.
-  bool is_outvoted_at(uint64_t revision) const {
+  bool is_outvoted_at(const EtcdMember& self, uint64_t revision) const {
     const auto is_short = [&](const EtcdMember& other) {
       return other.read_revision().value_or(revision) < revision;
     };
     if (std::ranges::all_of(settings_.others, is_short)) return true;
     const std::optional<std::string> theirs = settings_.others.front().contents_at(revision);
-    if (!theirs || theirs == settings_.self.contents_at(revision)) return false;
+    if (!theirs || theirs == self.contents_at(revision)) return false;
     return theirs == settings_.others.back().contents_at(revision);
   }
 
   // Under a new member id, which has promised nothing. Returns false if the others did not serve
   // in time.
   bool rejoin(Clock::time_point deadline) {
-    const Lobby lobby(settings_.listen_client, LogEnd{});
+    const Lobby lobby(settings_.listen_client, {});
     for (; Clock::now() < deadline; std::this_thread::sleep_for(kPollGap)) {
       if (!others_serve()) {
         say("it has no usable log; waiting for both other members to serve (on a new farm, run "
@@ -194,7 +221,13 @@ class Gate {
 void run_etcd_member(const MemberSettings& settings) {
   FERRY_ASSERT(settings.others.size() == kEtcdMembers - 1);
   const Cluster cluster = Gate(settings).pass();
-  MemberFolder(settings.data_dir).seal().affix();
+  try {
+    MemberFolder(settings.data_dir).seal().affix();
+  } catch (const std::runtime_error& error) {
+    // The disk may be full, and the others may need this log all the same.
+    fmt::print(stderr, "ferry etcd {}: cannot seal its disk: {}\n", settings.self.name,
+               error.what());
+  }
   become_etcd(settings, cluster);
 }
 

@@ -21,7 +21,7 @@ Failure taken(const HostPort& listen) {
 
 }  // namespace
 
-Lobby::Lobby(const HostPort& listen, LogEnd end) : server_(std::make_unique<httplib::Server>()) {
+Lobby::Lobby(const HostPort& listen, Notice notice) : server_(std::make_unique<httplib::Server>()) {
   server_->new_task_queue = [] { return new httplib::ThreadPool(kEtcdMembers); };
   // An idle connection would hold up the destructor.
   server_->set_keep_alive_max_count(1).set_keep_alive_timeout(1).set_read_timeout(1s);
@@ -30,8 +30,10 @@ Lobby::Lobby(const HostPort& listen, LogEnd end) : server_(std::make_unique<http
     const int yes = 1;
     setsockopt(socket, SOL_SOCKET, SO_REUSEADDR, &yes, sizeof(yes));
   });
-  server_->Get(kPath, [end](const httplib::Request&, httplib::Response& response) {
-    response.set_content(fmt::format("{} {}\n", end.term, end.index), "text/plain");
+  server_->Get(kPath, [notice](const httplib::Request&, httplib::Response& response) {
+    response.set_content(
+        fmt::format("{} {} {:d}\n", notice.end.term, notice.end.index, notice.on_probation),
+        "text/plain");
   });
   wait_until_free(listen);
   if (!server_->bind_to_port(listen.host, listen.port)) throw taken(listen);
@@ -44,10 +46,11 @@ Lobby::~Lobby() {
   server_->stop();
 }
 
-std::optional<LogEnd> Lobby::ask(const EtcdMember& member) {
+std::optional<Lobby::Notice> Lobby::ask(const EtcdMember& member) {
   std::istringstream answer(fetch(member.client, kPath).value_or(""));
-  LogEnd end;
-  return answer >> end.term >> end.index ? std::optional(end) : std::nullopt;
+  Notice notice;
+  answer >> notice.end.term >> notice.end.index >> notice.on_probation;
+  return answer ? std::optional(notice) : std::nullopt;
 }
 
 void wait_until_free(const HostPort& listen) {

@@ -12,16 +12,21 @@ class Server;
 
 namespace ferry {
 
-// While a member waits to start etcd, this holds its client port and tells the other members where
-// its log ends. Holding the port also shows that no etcd is running as this member.
+// While a member waits to start etcd, or tries a disk that may be old, this holds its client port
+// and tells the other members so. Holding the port also shows that no other process is this member.
 class Lobby {
  public:
+  struct Notice {
+    LogEnd end;
+    bool on_probation = false;  // Its etcd has been started, and may have forgotten.
+  };
+
   // Throws Failure if the port stays taken.
-  Lobby(const HostPort& listen, LogEnd end);
+  Lobby(const HostPort& listen, Notice notice);
   ~Lobby();
 
   // Nothing unless that member is in its lobby.
-  static std::optional<LogEnd> ask(const EtcdMember& member);
+  static std::optional<Notice> ask(const EtcdMember& member);
 
  private:
   std::unique_ptr<httplib::Server> server_;

@@ -47,6 +47,17 @@ bool can_listen_on(const HostPort& address) {
                  sockaddr_in{AF_INET, htons(address.port), {inet_addr(address.host.c_str())}});
 }
 
+HostPort spare_address() {
+  const File probe = open_socket(AF_INET);
+  sockaddr_in address{AF_INET, 0, {htonl(INADDR_LOOPBACK)}};
+  socklen_t size = sizeof(address);
+  if (!bind_to(probe, address) ||
+      getsockname(probe.descriptor(), reinterpret_cast<sockaddr*>(&address), &size) != 0) {
+    throw Failure("no loopback port is free: {}", std::generic_category().message(errno));
+  }
+  return {"127.0.0.1", ntohs(address.sin_port)};
+}
+
 PortBlocks::PortBlocks(size_t port_count, const std::vector<uint16_t>& preferred) {
   const std::vector<uint16_t> others = all_blocks_shuffled();
   for (auto next = others.begin(); blocks_.size() * kBlockPorts < port_count;) {

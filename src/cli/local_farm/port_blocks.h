@@ -9,6 +9,8 @@ namespace ferry {
 
 // Whether a server could start there now.
 bool can_listen_on(const HostPort& address);
+// A loopback port in the ephemeral range that was free a moment ago. Throws Failure.
+HostPort spare_address();
 
 // Loopback ports below the ephemeral range, in aligned blocks. While this lives, no other
 // PortBlocks on the machine gets the same. After that, a block is passed over as long as any of its
