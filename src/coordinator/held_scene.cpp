@@ -62,7 +62,8 @@ void HeldScene::review() {
   const bool was_in_force = is_in_force();
   if (!relief_.review(farm, context_.runtime.now())) return;
   relief_revision_ = context_.stamp();
-  if (!was_in_force && is_in_force()) context_.runtime.info("deputies take some of the rays of scene {}", record_.name());
+  if (!was_in_force && is_in_force())
+    context_.runtime.info("deputies take some of the rays of scene {}", record_.name());
 }
 
 void HeldScene::review_copies() {
