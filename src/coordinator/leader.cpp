@@ -166,7 +166,7 @@ void Leader::send_plan(Roster::Member& member) {
     plan.set_farm(context_.farm.id());
     plan.set_number(worker);
     plan.set_session(member.record.session());
-    if (roster_.revision() > since) *plan.mutable_crew() = roster_.crew();
+    if (roster_.revision() > since) *plan.mutable_crew() = roster_.crew(since);
     pb::Catalog catalog;
     catalog.set_next_job(context_.farm.next_job());
     for (const auto& [id, scene] : library_.scenes()) {

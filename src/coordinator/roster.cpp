@@ -144,6 +144,21 @@ void Roster::review() {
     return members_[worker].record.domain() != members_[writable_[0]].record.domain();
   });
   revision_ = context_.stamp_urgent();
+  list_crew();
+}
+
+void Roster::list_crew() {
+  for (Member& member : members_) {
+    const pb::WorkerRecord& record = member.record;
+    std::optional<pb::Peer>& listing = member.listing;
+    if (member.up ? listing && listing->session() == record.session() : !listing) continue;
+    member.listing_revision = revision_;
+    listing.reset();
+    if (!member.up) continue;
+    listing.emplace().set_number(record.number());
+    listing->set_address(record.address());
+    listing->set_session(record.session());
+  }
 }
 
 // Rays need a way between every two workers. When two that the leader hears cannot reach each
@@ -218,14 +233,12 @@ WorkerNumber Roster::pick(uint64_t lot, WorkerNumber other) const {
   return apart.empty() ? kNoWorker : apart[hash_of(lot) % apart.size()];
 }
 
-pb::Crew Roster::crew() const {
+pb::Crew Roster::crew(uint64_t since) const {
   pb::Crew crew;
-  for (const WorkerNumber worker : up_) {
-    if (!members_[worker].recorded) continue;
-    pb::Peer& peer = *crew.add_peers();
-    peer.set_number(worker);
-    peer.set_address(members_[worker].record.address());
-    peer.set_session(members_[worker].record.session());
+  for (const Member& member : members_) {
+    if (member.listing_revision <= since) continue;
+    member.listing ? void(*crew.add_peers() = *member.listing)
+                   : crew.add_gone(member.record.number());
   }
   return crew;
 }

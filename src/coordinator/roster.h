@@ -28,6 +28,9 @@ class Roster {
     std::vector<uint32_t> accusers;  // The other ends of the links for which it was last benched.
     Instant benched_until;
 
+    std::optional<pb::Peer> listing;  // In the crew,
+    uint64_t listing_revision = 0;    // and when that last changed.
+
     // Its talk with this leader.
     uint64_t reported = 0;  // The sequence number of its reports.
     uint64_t sent = 0;      // The revision that it was last sent,
@@ -76,11 +79,12 @@ class Roster {
 
   // Changes whenever `up`, `writable` or `homes` does.
   uint64_t revision() const { return revision_; }
-  pb::Crew crew() const;
+  pb::Crew crew(uint64_t since) const;
   pb::WorkerInfo info(WorkerNumber worker) const;
 
  private:
   void admit(Member& member, const pb::WorkerRecord& claimed);
+  void list_crew();
   void bench_a_cut_off_worker();
 
   LeaderContext& context_;

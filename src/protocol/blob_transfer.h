@@ -8,6 +8,8 @@
 namespace ferry {
 
 inline constexpr Duration kChunkTimeout = 20s;
+// The error of a source that has a crowd waiting for the blob. Some of them will soon have it too.
+inline constexpr const char* kCrowdedSource = "many others are waiting for that blob";
 
 // Called once. The text is empty if all went well.
 using TransferDone = std::function<void(const std::string& error)>;

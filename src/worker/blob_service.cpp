@@ -1,11 +1,14 @@
 #include "worker/blob_service.h"
 
 #include "base/activity.h"
+#include "protocol/blob_transfer.h"
 
 namespace ferry {
 namespace {
 
 constexpr size_t kMaxWaitingCalls = 4096;
+constexpr size_t kCrowd = 4;
+constexpr uint64_t kLongQueueBytes = 16 * kMegabyte;
 
 std::span<uint8_t> writable(std::string& text) {
   return {reinterpret_cast<uint8_t*>(text.data()), text.size()};
@@ -44,6 +47,7 @@ void BlobService::serve(pb::Request request, Endpoint::Respond respond) {
   if (request.has_read_blob()) {
     if (chunk_reads_.size() >= kMaxWaitingCalls)
       return respond(error_response("too many reads are waiting"));
+    if (is_crowded(request.read_blob())) return respond(error_response(kCrowdedSource));
     chunk_reads_.push_back({std::move(request), std::move(respond)});
     start_waiting();
   } else if (request.has_write_blob() &&
@@ -52,6 +56,18 @@ void BlobService::serve(pb::Request request, Endpoint::Respond respond) {
   } else {
     start({std::move(request), std::move(respond)});
   }
+}
+
+bool BlobService::is_crowded(const pb::ReadBlob& read) const {
+  if (read.offset() > 0) return false;
+  size_t alike = 0;
+  uint64_t bytes = 0;
+  for (const Call& call : chunk_reads_) {
+    const pb::BlobRef& blob = call.request.read_blob().blob();
+    alike += blob.id() == read.blob().id() ? 1 : 0;
+    bytes += blob.bytes();
+  }
+  return alike >= kCrowd && bytes > kLongQueueBytes;
 }
 
 void BlobService::start(Call call) {

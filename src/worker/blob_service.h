@@ -7,7 +7,8 @@
 namespace ferry {
 
 // Answers the calls that read or write a worker's blobs. However many peers ask at once, it has
-// only a few answers in memory: the other calls wait.
+// only a few answers in memory: the other calls wait. It turns away a crowd that wants one blob, so
+// that the blob spreads from peer to peer.
 class BlobService {
  public:
   explicit BlobService(WorkerContext& context) : context_(context) {}
@@ -21,6 +22,7 @@ class BlobService {
     Endpoint::Respond respond;
   };
 
+  bool is_crowded(const pb::ReadBlob& read) const;
   void start(Call call);
   void start_waiting();
 

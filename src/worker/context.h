@@ -30,6 +30,12 @@ struct Standing {
     const auto found = crew.find(static_cast<WorkerNumber>(worker));
     return found == crew.end() ? nullptr : &found->second.address;
   }
+
+  // A timeout that suits a small farm, made to suit this one. On a big farm messages wait longer
+  // for each other, some link is always slow, and a false alarm costs every worker its attempts.
+  Duration stretched(Duration timeout) const {
+    return timeout * static_cast<int>(clamp<size_t>(crew.size(), 40, 200)) / 40;
+  }
 };
 
 // What a worker did for one job.

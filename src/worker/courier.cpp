@@ -12,17 +12,11 @@ constexpr size_t kFullBatchBytes = 56 * kKilobyte;
 constexpr size_t kHeavyParcelBytes = 16 * kKilobyte;
 constexpr size_t kMaxShortcuts = 32;
 constexpr Duration kShortcutMemory = 5s;
-constexpr Duration kLinkMemory = 500ms;
+constexpr int kRoundTripsApart = 4;
+constexpr Duration kCongestedSpacing = 500ms;
+constexpr Duration kLinkMemory = 750ms;
 // While any link is in use, the spacing is judged afresh this often.
 constexpr Duration kReviewPeriod = 20ms;
-
-// A batch is parcels, and then this. A parcel is its worker's number, then runs and then letters,
-// each after their length.
-struct __attribute__((packed)) Trailer {
-  uint64_t farm = 0;
-  WorkerNumber sender = 0;  // None over a shortcut, which is not paced.
-  uint32_t spacing_microseconds = 0;
-};
 
 void put_with_length(Bytes& out, ByteView bytes) {
   put(out, static_cast<uint32_t>(bytes.size()));
@@ -35,6 +29,16 @@ ByteView take_with_length(ByteReader& reader) { return reader.take(reader.get<ui
 bool are_far_apart(Duration a, Duration b) { return std::max(a, b) > 2 * std::min(a, b) + 5ms; }
 
 }  // namespace
+
+// A batch is parcels, and then this. A parcel is its worker's number, then runs and then letters,
+// each after their length. Times are in microseconds.
+struct __attribute__((packed)) Courier::Trailer {
+  uint64_t farm = 0;
+  WorkerNumber sender = kNoWorker;  // None over a shortcut, which is not paced.
+  uint32_t spacing = 0;
+  uint32_t stamp = 0;
+  uint32_t echo = 0;  // The receiver's last stamp, plus the time since that came. Zero if none.
+};
 
 Courier::Courier(Runtime& runtime, Endpoint& endpoint, const Standing& standing,
                  const Options& options, std::function<void(const Run&)> on_run)
@@ -91,18 +95,24 @@ void Courier::receive(ByteView batch) {
     ByteReader parcels(message.take(batch.size() - min(batch.size(), sizeof(Trailer))));
     const auto trailer = message.get<Trailer>();
     if (trailer.farm != standing_.farm) return;
-    if (const WorkerNumber sender = trailer.sender; standing_.crew.contains(sender)) {
-      Link& link = links_[sender];
-      link.asked = std::min(Duration(uint32_t{trailer.spacing_microseconds}),
-                            MessageBudget::kLongestSpacing);
-      if (!parcels.empty()) link.last_used = runtime_.now();
-      look_by(link.bytes > 0 ? link.last_sent + std::max(spacing(), link.asked)
-                             : runtime_.now() + kReviewPeriod);
-    }
+    if (standing_.crew.contains(WorkerNumber{trailer.sender})) hear(trailer, !parcels.empty());
     while (!parcels.empty()) unpack(parcels);
   } catch (const BadInput& error) {
     runtime_.warn("dropped the rest of a batch: {}", error.what());
   }
+}
+
+void Courier::hear(const Trailer& trailer, bool has_parcels) {
+  Link& link = links_[WorkerNumber{trailer.sender}];
+  link.asked = std::min(Duration(uint32_t{trailer.spacing}), kCongestedSpacing);
+  link.clock_offset = trailer.stamp - stamp();
+  if (trailer.echo != 0) {
+    const Duration taken(static_cast<int32_t>(stamp() - trailer.echo));
+    round_trip_ += (std::clamp<Duration>(taken, 0us, kCongestedSpacing) - round_trip_) / 16;
+  }
+  if (has_parcels) link.last_used = runtime_.now();
+  look_by(link.bytes > 0 ? link.last_sent + std::max(spacing(), link.asked)
+                         : runtime_.now() + kReviewPeriod);
 }
 
 void Courier::unpack(ByteReader& parcels) {
@@ -142,7 +152,7 @@ void Courier::flush(WorkerNumber peer) {
     if (to != peer && parcels_.at(to).size() >= kHeavyParcelBytes && may_go_direct(to)) {
       Bytes alone;
       pack(to, alone);
-      send(to, std::move(alone), kNoWorker);
+      send(to, std::move(alone), nullptr);
     } else {
       batch.reserve(link.bytes + kKilobyte);
       pack(to, batch);
@@ -152,7 +162,7 @@ void Courier::flush(WorkerNumber peer) {
   if (has_parcels && batch.empty()) return;
   link.last_sent = runtime_.now();
   link.told = spacing();
-  send(peer, std::move(batch), standing_.number);
+  send(peer, std::move(batch), &link);
 }
 
 bool Courier::may_go_direct(WorkerNumber to) {
@@ -171,15 +181,29 @@ void Courier::pack(WorkerNumber to, Bytes& batch) {
   put_with_length(batch, parcel.letters);
 }
 
-void Courier::send(WorkerNumber peer, Bytes batch, WorkerNumber sender) {
+void Courier::send(WorkerNumber peer, Bytes batch, const Link* link) {
   const Address* address = standing_.address_of(peer);
   if (address == nullptr) return;
-  put(batch, Trailer{standing_.farm, sender, static_cast<uint32_t>(spacing().count())});
+  Trailer trailer{standing_.farm};
+  if (link != nullptr) {
+    trailer.sender = standing_.number;
+    trailer.spacing = static_cast<uint32_t>(link->told.count());
+    trailer.stamp = stamp();
+    if (link->clock_offset) trailer.echo = trailer.stamp + *link->clock_offset;
+  }
+  put(batch, trailer);
   endpoint_.send_batch(*address, std::move(batch));
   ++messages_sent_;
 }
 
-Duration Courier::spacing() const { return budget_.spacing(runtime_.now(), links_.size()); }
+uint32_t Courier::stamp() const {
+  return static_cast<uint32_t>(runtime_.now().time_since_epoch().count());
+}
+
+Duration Courier::spacing() const {
+  return std::max(budget_.spacing(runtime_.now(), links_.size()),
+                  std::min(kRoundTripsApart * round_trip_, kCongestedSpacing));
+}
 
 // Looks are some way apart, so that each sends several batches for one waking of the loop.
 void Courier::look_by(Instant due) {
@@ -198,6 +222,7 @@ void Courier::look() {
   std::erase_if(links_, [&](const auto& entry) {
     return entry.second.bytes == 0 && now - entry.second.last_used > kLinkMemory;
   });
+  if (links_.empty()) round_trip_ = {};
   const Duration own = spacing();
   Instant next = now + kReviewPeriod;
   for (const auto& [peer, link] : links_) {

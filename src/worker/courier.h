@@ -11,7 +11,8 @@ namespace ferry {
 // Carries runs and letters (small envelopes) between workers in as few messages as will do. All
 // that is for one worker is a parcel, and all the parcels that take one link are a batch. A batch
 // leaves when it is full, or when both ends of its link can afford another message: each batch says
-// how often its sender can.
+// how often its sender can. Batches also time the round trip, and grow rarer when that is long,
+// as it is when the network or the machines are overloaded.
 //
 // On a big farm a parcel goes by way of the relay grid, unless it is heavy enough to pay for a
 // message of its own. It is relayed once at most. Anything may be lost, like any message.
@@ -38,6 +39,7 @@ class Courier {
   uint64_t messages_sent() const { return messages_sent_; }
 
  private:
+  struct Trailer;
   struct Parcel {
     Bytes runs;
     Bytes letters;
@@ -50,21 +52,24 @@ class Courier {
     Bytes relayed;  // Other workers' parcels, as they came.
     size_t bytes = 0;
     Instant last_sent;
-    Instant last_used;  // For a parcel, either way.
-    Duration asked{};   // The spacing that the peer can afford,
-    Duration told{};    // and that it believes this worker can.
+    Instant last_used;                     // For a parcel, either way.
+    Duration asked{};                      // The spacing that the peer can afford,
+    Duration told{};                       // and that it believes this worker can.
+    std::optional<uint32_t> clock_offset;  // The peer's last stamp, less this worker's on arrival.
   };
 
   Parcel& open_parcel(WorkerNumber to);
   void note_added(WorkerNumber peer, size_t bytes);
+  void hear(const Trailer& trailer, bool has_parcels);
   void unpack(ByteReader& parcels);
   void relay(WorkerNumber to, ByteView parcel);
 
   void flush(WorkerNumber peer);
   bool may_go_direct(WorkerNumber to);
   void pack(WorkerNumber to, Bytes& batch);
-  void send(WorkerNumber peer, Bytes batch, WorkerNumber sender);
+  void send(WorkerNumber peer, Bytes batch, const Link* link);
 
+  uint32_t stamp() const;
   Duration spacing() const;
   void look_by(Instant due);
   void look();
@@ -81,6 +86,7 @@ class Courier {
   std::map<WorkerNumber, Link> links_;         // Those in use lately.
   std::map<WorkerNumber, Instant> shortcuts_;  // Links off the grid, and when each was last taken.
   size_t bytes_ = 0;
+  Duration round_trip_{};
   Instant last_look_;
   std::optional<Instant> next_look_;
   uint64_t messages_sent_ = 0;

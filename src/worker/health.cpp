@@ -45,7 +45,8 @@ void Health::ping_suspects() {
   request.mutable_ping();
   for (auto& [number, suspect] : suspects_) {
     if (std::exchange(suspect.is_asked, true)) continue;
-    context_.endpoint.call(suspect.peer.address, request, kPingPatience,
+    context_.endpoint.call(suspect.peer.address, request,
+                           context_.standing.stretched(kPingPatience),
                            [this, asked = number](const pb::Response& response) {
                              const auto found = suspects_.find(asked);
                              if (found == suspects_.end()) return;
@@ -67,7 +68,8 @@ void Health::describe(pb::Heartbeat& heartbeat) {
                              now - last_write_failure_ < kWriteFailureMemory);
 
   for (const auto& [number, suspect] : suspects_) {
-    if (now - suspect.since > kPingPatience) heartbeat.add_unreachable(number);
+    if (now - suspect.since > context_.standing.stretched(kPingPatience))
+      heartbeat.add_unreachable(number);
   }
 }
 

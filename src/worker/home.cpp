@@ -197,7 +197,8 @@ void Home::check_deadlines() {
     const auto attempt = next++;
     const Attempt& own = attempt->second;
     const Duration silence = context_.runtime.now() - own.last_news;
-    if (own.credit_out == 0 || silence < kPatience * (1 << min(own.task.retries, kMaxDoublings)))
+    const Duration patience = context_.standing.stretched(kPatience);
+    if (own.credit_out == 0 || silence < patience * (1 << min(own.task.retries, kMaxDoublings)))
       continue;
     context_.runtime.warn("tile {} of job {} heard nothing for {:.1f} s, and starts again",
                           own.task.piece.tile, own.ticket.job, seconds(silence));

@@ -180,11 +180,11 @@ void Librarian::fetch_next() {
   };
   stream_blob(context_.endpoint, fetch.blob, fetch.sources, store,
               [this](const std::string& error) {
-                if (!error.empty()) {
+                had_failure_ |= !error.empty();
+                if (!error.empty() && error != kCrowdedSource) {
                   // The cause is likely to last: a source is down, or this disk is full. Ask again
                   // later.
                   context_.runtime.warn("cannot fetch a blob: {}", error);
-                  had_failure_ = true;
                   round_.clear();
                 }
                 fetch_next();

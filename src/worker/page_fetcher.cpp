@@ -136,8 +136,9 @@ void PageFetcher::call(WorkerNumber source, const std::vector<PageName>& pages) 
     ask_more();
     handlers_.on_change();
   };
-  context_.endpoint.call_in_batch(*context_.standing.address_of(source), std::move(request),
-                                  kFirstTimeout * (1 << first.failures), on_reply);
+  context_.endpoint.call_in_batch(
+      *context_.standing.address_of(source), std::move(request),
+      context_.standing.stretched(kFirstTimeout) * (1 << first.failures), on_reply);
 }
 
 void PageFetcher::accept(const PageName& name, ByteView page) {

@@ -93,7 +93,7 @@ class Worker::Parts {
     standing.farm = plan.farm();
     standing.number = static_cast<WorkerNumber>(plan.number());
     standing.session = static_cast<uint16_t>(plan.session());
-    if (plan.has_crew()) apply(plan.crew());
+    if (plan.has_crew()) apply(plan.crew(), plan.since() == 0);
     if (plan.has_catalog()) apply(plan.catalog());
     for (const pb::ScenePlan& scene : plan.scenes()) {
       scenes_.insert(scene.index().id());
@@ -115,8 +115,10 @@ class Worker::Parts {
     rays_.review();
   }
 
-  void apply(const pb::Crew& crew) {
+  void apply(const pb::Crew& crew, bool is_whole) {
     std::map<WorkerNumber, Standing::Peer> peers;
+    if (!is_whole) peers = context_.standing.crew;
+    for (const uint32_t gone : crew.gone()) peers.erase(static_cast<WorkerNumber>(gone));
     for (const pb::Peer& peer : crew.peers())
       peers[static_cast<WorkerNumber>(peer.number())] = {peer.address(), peer.session()};
     bool any_lost = false;

@@ -69,6 +69,7 @@ class Crew {
       pass(2ms);
     }
   }
+  void set_latency(Duration latency) { network_.latency = latency; }
   void lose(WorkerNumber lost) {
     network_.powered_off.insert(std::to_string(lost));
     for (Node& node : nodes) {
@@ -128,6 +129,19 @@ TEST(Courier, HurriesAgainOnceTheReceiverIsIdleEvenIfItHasNothingToSend) {
     crew.pass(50ms);
     EXPECT_TRUE(round < 5 || crew.nodes[0].bytes_from[1] == before + 50) << round;
   }
+}
+
+TEST(Courier, SendsLessOftenWhileRoundTripsAreLongEvenIfAllAreIdle) {
+  Crew crew(4, kMesh);
+  const auto messages_a_second = [&](Duration latency) {
+    crew.set_latency(latency);
+    crew.talk_with_the_first(10s);
+    crew.nodes[0].messages = 0;
+    crew.talk_with_the_first(1s);
+    return crew.nodes[0].messages;
+  };
+  EXPECT_LT(messages_a_second(20ms), 30);
+  EXPECT_GT(messages_a_second(100us), 600);
 }
 
 TEST(Courier, AHeavyParcelSkipsItsRelay) {
