@@ -58,14 +58,14 @@ inline CrossedChildren cross_children(const BvhNode& node, const SlabRay& ray, f
   Float8 far = broadcast(limit);
 #pragma GCC unroll 3
   for (int axis = 0; axis < 3; ++axis) {
-    const auto distance_to = [&](int side) {
+    const auto distance_to = [&](size_t side) {
       const Float8 steps = _mm256_cvtepi32_ps(widen_bytes(node.planes[axis][side].data()));
       const Float8 plane =
           _mm256_fmadd_ps(steps, broadcast(node.step[axis]), broadcast(node.corner[axis]));
       return plane - broadcast(ray.origin[axis]);
     };
     near = max8(distance_to(ray.near_side[axis]) * broadcast(ray.near_scale[axis]), near);
-    far = min8(distance_to(1 - ray.near_side[axis]) * broadcast(ray.far_scale[axis]), far);
+    far = min8(distance_to(size_t{ray.near_side[axis]} ^ 1) * broadcast(ray.far_scale[axis]), far);
   }
 
   const __m256i offset = widen_bytes(node.offset.data());

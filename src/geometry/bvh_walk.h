@@ -4,7 +4,7 @@
 
 namespace ferry {
 
-// What a ray has still to visit in one tree, nearest first. No step branches on what the ray meets,
+// What a ray has still to visit in a tree, nearest first. No step branches on what the ray meets,
 // so that a CPU can overlap the steps of different rays. See journal/many-rays-at-once.md.
 class BvhWalk {
  public:
@@ -14,28 +14,28 @@ class BvhWalk {
   // Not `= default`, which would have the stack cleared.
   BvhWalk() {}  // NOLINT(modernize-use-equals-default)
 
-  // The first `pop` gives the root.
-  void start(std::span<const BvhNode> nodes) {
-    nodes_ = nodes.data();
-    keys_[0] = keys_[1] = 0;
-    links_[0] = kEnd.bits;
-    links_[1] = 0;
-    size_ = nodes.empty() ? 1 : 2;
+  void clear() { size_ = 0; }
+
+  // `pop` will give the tree's root, and kEnd once the tree is done. Then it goes on with what was
+  // there before, which may be part of one other tree.
+  void begin_tree(bool is_empty) {
+    const size_t size = size_;
+    keys_[size] = keys_[size + 1] = 0;
+    links_[size] = kEnd.bits;
+    links_[size + 1] = 0;
+    size_ = size + (is_empty ? 1 : 2);
   }
 
-  // Must not be called again after kEnd.
   BvhLink pop() { return {links_[--size_]}; }
 
-  const BvhNode& node(BvhLink link) const { return nodes_[link.index()]; }
-
   // Adds the children that the ray enters at or before `limit`.
-  void open(BvhLink link, const SlabRay& ray, float limit) {
-    const CrossedChildren crossed = cross_children(node(link), ray, limit);
+  void open(const BvhNode& node, const SlabRay& ray, float limit) {
+    const CrossedChildren crossed = cross_children(node, ray, limit);
     const __m256i entries =
         _mm256_andnot_si256(_mm256_set1_epi32(kLaneBits), _mm256_castps_si256(crossed.entries));
     const __m256i keys =
         sorted_down(entries | _mm256_setr_epi32(0, 1, 2, 3, 4, 5, 6, 7) | crossed.missed);
-    const uint32_t size = size_;
+    const size_t size = size_;
     store_words(keys, &keys_[size]);
     store_words(_mm256_permutevar8x32_epi32(crossed.links, keys), &links_[size]);
     size_ = size + std::popcount(crossed.mask());
@@ -44,13 +44,13 @@ class BvhWalk {
   // Forgets what the ray enters only after `limit`, which is not negative.
   void cut_at(float limit) {
     const __m256i last_key = _mm256_set1_epi32(std::bit_cast<int32_t>(limit) | kLaneBits);
-    const uint32_t size = size_;
-    uint32_t kept = 0;
-    for (uint32_t first = 0; first < size; first += 8) {
+    const size_t size = size_;
+    size_t kept = 0;
+    for (size_t first = 0; first < size; first += 8) {
       const __m256i keys = load_words(&keys_[first]);
       const __m256i links = load_words(&links_[first]);
       const uint32_t mask =
-          _bzhi_u32(~mask_of(_mm256_cmpgt_epi32(keys, last_key)), min(size - first, 8U));
+          _bzhi_u32(~mask_of(_mm256_cmpgt_epi32(keys, last_key)), min<uint32_t>(size - first, 8));
       store_lanes(keys, mask, &keys_[kept]);
       kept += store_lanes(links, mask, &links_[kept]);
     }
@@ -60,10 +60,10 @@ class BvhWalk {
  private:
   // A key is the bits of an entry distance, with the child's lane in place of the last three.
   static constexpr int kLaneBits = 7;
-  static constexpr size_t kCapacity = kMaxBvhDepth * (BvhNode::kWidth - 1) + 2 * BvhNode::kWidth;
+  static constexpr size_t kCapacity =
+      2 * kMaxBvhDepth * (BvhNode::kWidth - 1) + 2 * BvhNode::kWidth;
 
-  const BvhNode* nodes_;
-  uint32_t size_;
+  size_t size_;
   std::array<uint32_t, kCapacity> keys_;
   std::array<uint32_t, kCapacity> links_;
 };

@@ -43,6 +43,16 @@ inline uint32_t mask_of(__m256i lanes) { return _mm256_movemask_ps(_mm256_castsi
 // Not the builtin, since gcc drops calls to a function that does nothing else.
 inline void prefetch(const void* address) { asm volatile("prefetcht0 %a0" : : "p"(address)); }
 
+// Every cache line of these bytes, however they are aligned.
+template <size_t kBytes>
+void prefetch_all(const void* first) {
+#pragma GCC unroll 4
+  for (size_t offset = 0; offset < kBytes; offset += 64) {
+    prefetch(static_cast<const char*>(first) + offset);
+  }
+  prefetch(static_cast<const char*>(first) + kBytes - 1);
+}
+
 // Greatest first, by a bitonic network.
 inline __m256i sorted_down(__m256i keys) {
   const auto exchange = [&]<int kLesserLanes>(__m256i partners) {

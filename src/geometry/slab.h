@@ -29,7 +29,7 @@ struct SlabRay {
     const Float4 inverse = 1 / _mm_or_ps(_mm_max_ps(abs4(d), _mm_set1_ps(0x1p-60f)), sign);
     near_scale = inverse * (1 - 0x1p-20f);
     far_scale = inverse * (1 + 0x1p-20f);
-    near_side = std::bit_cast<std::array<int, 4>>(_mm_srli_epi32(_mm_castps_si128(d), 31));
+    near_side = std::bit_cast<std::array<uint32_t, 4>>(_mm_srli_epi32(_mm_castps_si128(d), 31));
   }
 
   Interval cross(Float4 lower, Float4 upper) const {
@@ -42,7 +42,7 @@ struct SlabRay {
   Float4 origin;
   Float4 near_scale;
   Float4 far_scale;
-  std::array<int, 4> near_side;  // 0 where the ray meets a box's lower plane first, else 1.
+  std::array<uint32_t, 4> near_side;  // 0 where the ray meets a box's lower plane first, else 1.
 };
 
 // How far a shape's bounds are grown, so that rounding cannot slip a ray between neighbours.

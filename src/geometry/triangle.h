@@ -65,25 +65,29 @@ inline uint32_t pass_edges(const TriangleRay& ray, const Point8& a, const Point8
   return less_equal(zero, min8(min8(u, v), w)) ^ less_equal(max8(max8(u, v), w), zero);
 }
 
-// Steps 2 and 3, for a triangle that passed step 1, without a branch. Zero if it is missed.
-inline float hit_distance(const TriangleRay& ray, Float4 a, Float4 b, Float4 c) {
-  const Float4 lower = _mm_min_ps(_mm_min_ps(a, b), c);
-  const Float4 upper = _mm_max_ps(_mm_max_ps(a, b), c);
+// The corners again, each in the lanes of one vector.
+struct CornerLanes {
+  Float4 a, b, c;
+};
+
+// Step 2.
+inline Interval cross_own_box(const TriangleRay& ray, const CornerLanes& p) {
+  const Float4 lower = _mm_min_ps(_mm_min_ps(p.a, p.b), p.c);
+  const Float4 upper = _mm_max_ps(_mm_max_ps(p.a, p.b), p.c);
   const Float4 pad = padding(lower, upper);
-  const Interval inside = ray.slab.cross(lower - pad, upper + pad);
+  return ray.slab.cross(lower - pad, upper + pad);
+}
 
-  const Double4 corner = _mm256_cvtps_pd(a);
-  const Double4 u = _mm256_cvtps_pd(b) - corner;
-  const Double4 v = _mm256_cvtps_pd(c) - corner;
+// Step 3, given the outcome of step 2. It is a hit if this is positive.
+inline float hit_distance(const TriangleRay& ray, const CornerLanes& p, Interval own_box) {
+  const Double4 a = _mm256_cvtps_pd(p.a);
+  const Double4 u = _mm256_cvtps_pd(p.b) - a;
+  const Double4 v = _mm256_cvtps_pd(p.c) - a;
   const Double4 normal = turned(u * turned(v) - turned(u) * v);
-  const Double4 height = (corner - _mm256_cvtps_pd(ray.slab.origin)) * normal;
+  const Double4 height = (a - _mm256_cvtps_pd(ray.slab.origin)) * normal;
   const Double4 rate = _mm256_cvtps_pd(ray.direction) * normal;
-  const double to_plane = (height[0] + height[1] + height[2]) / (rate[0] + rate[1] + rate[2]);
-
-  const Float4 near = _mm_set1_ps(inside.near);
-  const Float4 far = _mm_set1_ps(inside.far);
-  const Float4 t = _mm_min_ps(_mm_max_ps(_mm_set1_ps(static_cast<float>(to_plane)), near), far);
-  return _mm_and_ps(t, _mm_cmple_ps(near, far))[0];
+  return own_box.clamp(
+      static_cast<float>((height[0] + height[1] + height[2]) / (rate[0] + rate[1] + rate[2])));
 }
 
 // Where the ray meets the triangle's plane, moved onto the triangle, as weights of the corners.

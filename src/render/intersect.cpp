@@ -13,8 +13,11 @@ void search_site(const SiteGeometry& geometry, const TriangleRay& ray, Goal goal
     if (search.is_at_node()) {
       search.open_node();
     } else if (search.is_at_leaf()) {
-      for (search.test_edges(); search.has_candidates();) {
-        if (search.measure_candidate() && search.offer_candidate()) return;
+      for (const int lane : Bits(search.test_edges())) {
+        SiteSearch::Candidate candidate;
+        if (search.test_box(lane, candidate) && search.test_plane(candidate) &&
+            search.offer(candidate))
+          return;
       }
     } else if (search.turn()) {
       return;

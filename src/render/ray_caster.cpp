@@ -1,5 +1,7 @@
 #include "render/ray_caster.h"
 
+#include <utility>
+
 namespace ferry {
 namespace {
 
@@ -10,7 +12,11 @@ constexpr uint64_t bit(int place) { return uint64_t{1} << place; }
 }  // namespace
 
 RayCaster::RayCaster(const SceneMap& map, RegionCache::Reader& regions, RegionGate& gate)
-    : map_(map), regions_(regions), gate_(gate), slots_(new Slot[kSlots]) {}
+    : map_(map),
+      regions_(regions),
+      gate_(gate),
+      slots_(new Slot[kSlots]),
+      candidates_(new Candidate[kSlots * kMaxLeafItems]) {}
 
 void RayCaster::cast(std::span<Cast> casts) {
   stages_ = {};
@@ -27,6 +33,7 @@ void RayCaster::cast(std::span<Cast> casts) {
 void RayCaster::start(int place, Cast& cast) {
   Slot& slot = slots_[place];
   slot.cast = &cast;
+  slot.cursor = cast.cursor;
   slot.hit = cast.hit;
   slot.ray = TriangleRay(cast.ray);
   slot.itinerary.start(map_, slot.ray);
@@ -36,32 +43,32 @@ void RayCaster::start(int place, Cast& cast) {
 void RayCaster::step_through_map() {
   Slot* const slots = slots_.get();
   const Slots still_due = bits_where(stages_.at_map_node, [&](int place) {
-    slots[place].itinerary.open(slots[place].hit.distance);
+    slots[place].itinerary.open_node(slots[place].hit.distance);
     return slots[place].itinerary.is_node_due();
   });
-  const Slots choosing = stages_.choosing | (stages_.at_map_node & ~still_due);
+  const Slots choosing = std::exchange(stages_.choosing, 0) | (stages_.at_map_node & ~still_due);
+  Slots going_on = 0;
   const Slots chose_node = bits_where(choosing, [&](int place) {
-    slots[place].itinerary.choose(slots[place].hit.distance);
+    going_on |= Slots{slots[place].itinerary.choose(slots[place].hit.distance)} << place;
     return slots[place].itinerary.is_node_due();
   });
   stages_.at_map_node = still_due | chose_node;
-  stages_.choosing = 0;
+  for (const int place : Bits(stages_.at_map_node)) slots[place].itinerary.fetch_node();
 
-  for (const int place : Bits(choosing & ~chose_node)) {
-    Slot& slot = slots[place];
-    Site& cursor = slot.cast->cursor;
-    if (!slot.itinerary.arrive(slot.hit.distance, slot.site)) {
-      stages_.choosing |= bit(place);
-    } else if (slot.site == kNoSite) {
-      if (cursor != kNoSite) throw Failure("a ray names a region that is not on its way");
-      finish(slot, kNoSite);
-    } else if (cursor != kNoSite && cursor != slot.site) {
-      stages_.choosing |= bit(place);
-    } else {
-      cursor = kNoSite;
-      stages_.at_site |= bit(place);
-    }
+  for (const int place : Bits(choosing & ~going_on)) {
+    if (slots[place].cursor != kNoSite)
+      throw Failure("a ray names a region that is not on its way");
+    finish(slots[place], kNoSite);
   }
+  for (const int place : Bits(going_on & ~chose_node)) arrive(place);
+}
+
+inline void RayCaster::arrive(int place) {
+  Slot& slot = slots_[place];
+  slot.site = slot.itinerary.arrive(slot.hit.distance);
+  if (slot.cursor == slot.site) slot.cursor = kNoSite;
+  (slot.site != kNoSite && slot.cursor == kNoSite ? stages_.at_site : stages_.choosing) |=
+      bit(place);
 }
 
 // Evicted regions can be let go only while no ray is inside any, so until then none may enter.
@@ -73,36 +80,19 @@ RayCaster::Slots RayCaster::enter_sites() {
     stages_.at_site &= ~bit(place);
     Slot& slot = slots_[place];
     const SceneMap::Location location = map_.locate(slot.site);
-    const ResidentRegion* region = gate_.enter(location.region);
-    if (region == nullptr) {
+    slot.instance = location.instance;
+    slot.region = gate_.enter(location.region);
+    if (slot.region == nullptr) {
       finish(slot, slot.site);
-      continue;
+    } else {
+      prefetch_all<sizeof(RegionArrays<ViewedArray>)>(slot.region);
+      entered |= bit(place);
     }
-    slot.search.start({slot.site, location.instance, *region}, slot.ray, slot.cast->goal, slot.hit);
-    entered |= bit(place);
   }
   return entered;
 }
 
-// Returns those that are still searching.
-RayCaster::Slots RayCaster::test_leaves() {
-  Slot* const slots = slots_.get();
-  Slots measuring = bits_where(stages_.at_leaf, [&](int place) {
-    slots[place].search.test_edges();
-    return slots[place].search.has_candidates();
-  });
-  Slots blocked = 0;
-  while (measuring != 0) {
-    const Slots near =
-        bits_where(measuring, [&](int place) { return slots[place].search.measure_candidate(); });
-    blocked |= bits_where(near, [&](int place) { return slots[place].search.offer_candidate(); });
-    measuring = bits_where(measuring & ~blocked,
-                           [&](int place) { return slots[place].search.has_candidates(); });
-  }
-  for (const int place : Bits(blocked)) finish(slots[place], kNoSite);
-  return stages_.at_leaf & ~blocked;
-}
-
+// Each fetch comes as long as it can before its use.
 void RayCaster::step_through_sites(Slots entered) {
   Slot* const slots = slots_.get();
   for (const int place : Bits(stages_.at_leaf)) slots[place].search.fetch_vertices();
@@ -110,19 +100,62 @@ void RayCaster::step_through_sites(Slots entered) {
   const Slots ended =
       bits_where(stages_.at_turning, [&](int place) { return slots[place].search.turn(); });
   stages_.choosing |= ended;
+  const Slots blocked = test_leaves();
+  for (const int place : Bits(blocked)) finish(slots[place], kNoSite);
+  for (const int place : Bits(entered)) {
+    Slot& slot = slots[place];
+    slot.search.start({slot.site, slot.instance, *slot.region}, slot.ray, slot.cast->goal,
+                      slot.hit);
+  }
+  advance(entered | (stages_.searching() & ~ended & ~blocked));
+}
 
-  const Slots moving = entered | stages_.at_node | (stages_.at_turning & ~ended) | test_leaves();
+// Returns those whose search that ends. Each test passes a shorter list on to the next.
+RayCaster::Slots RayCaster::test_leaves() {
+  static_assert(kMaxLeafItems == 8);
+  Slot* const slots = slots_.get();
+  std::array<uint32_t, kSlots * 8> lanes;
+  size_t lane_count = 0;
+  for (const int place : Bits(stages_.at_leaf)) {
+    const __m256i all = _mm256_set1_epi32(place * 8) | _mm256_setr_epi32(0, 1, 2, 3, 4, 5, 6, 7);
+    lane_count += store_lanes(all, slots[place].search.test_edges(), &lanes[lane_count]);
+  }
+
+  std::array<Candidate*, kSlots * 8> left;
+  size_t in_box = 0;
+  for (size_t i = 0; i < lane_count; ++i) {
+    Candidate& candidate = candidates_[i];
+    candidate.place = lanes[i] / 8;
+    left[in_box] = &candidate;
+    in_box += slots[lanes[i] / 8].search.test_box(lanes[i] % 8, candidate) ? 1 : 0;
+  }
+  std::array<Candidate*, kSlots * 8> hits;
+  size_t in_reach = 0;
+  for (Candidate* candidate : std::span(left.data(), in_box)) {
+    hits[in_reach] = candidate;
+    in_reach += slots[candidate->place].search.test_plane(*candidate) ? 1 : 0;
+  }
+  Slots ended = 0;
+  for (const Candidate* candidate : std::span(hits.data(), in_reach)) {
+    ended |= Slots{slots[candidate->place].search.offer(*candidate)} << candidate->place;
+  }
+  return ended;
+}
+
+void RayCaster::advance(Slots moving) {
+  Slot* const slots = slots_.get();
   Slots at_node = 0;
-  Slots at_leaf = 0;
-  for (const int place : Bits(moving)) {
+  const Slots at_leaf = bits_where(moving, [&](int place) {
     SiteSearch& search = slots[place].search;
     search.advance();
     at_node |= Slots{search.is_at_node()} << place;
-    at_leaf |= Slots{search.is_at_leaf()} << place;
-  }
+    return search.is_at_leaf();
+  });
   stages_.at_node = at_node;
   stages_.at_leaf = at_leaf;
   stages_.at_turning = moving & ~at_node & ~at_leaf;
+  for (const int place : Bits(at_leaf)) slots[place].search.fetch_leaf();
+  for (const int place : Bits(at_node)) slots[place].search.fetch_node();
 }
 
 void RayCaster::finish(const Slot& slot, Site cursor) {

@@ -24,10 +24,10 @@ struct Cast {
   Goal goal;
 };
 
-// Gives a RayCaster the regions that it may search. It is asked once for each visit.
+// Gives a RayCaster its regions. It is asked once for each visit.
 class RegionGate {
  public:
-  // Null if the ray must stop. The region must last as long as one from the caster's reader would.
+  // Null if the ray must stop here. It must stay valid until the caster's Reader is released.
   virtual const ResidentRegion* enter(uint32_t region) = 0;
 
  protected:
@@ -50,11 +50,18 @@ class RayCaster {
 
   struct alignas(64) Slot {
     Cast* cast;
+    Site cursor;  // Until it has been reached.
     Site site;
+    const Instance* instance;
+    const ResidentRegion* region;
     Hit hit;
     TriangleRay ray;
-    SiteSearch search;
     Itinerary itinerary;
+    SiteSearch search;
+  };
+
+  struct Candidate : SiteSearch::Candidate {
+    uint32_t place;
   };
 
   // Every slot that is in use is in one of these.
@@ -72,9 +79,11 @@ class RayCaster {
 
   void start(int place, Cast& cast);
   void step_through_map();
+  void arrive(int place);
   Slots enter_sites();
-  Slots test_leaves();
   void step_through_sites(Slots entered);
+  Slots test_leaves();
+  void advance(Slots moving);
   static void finish(const Slot& slot, Site cursor);
 
   const SceneMap& map_;
@@ -82,6 +91,7 @@ class RayCaster {
   RegionGate& gate_;
   Stages stages_;
   std::unique_ptr<Slot[]> slots_;
+  std::unique_ptr<Candidate[]> candidates_;
 };
 
 }  // namespace ferry

@@ -9,23 +9,28 @@ void SiteSearch::start(const SiteGeometry& geometry, const TriangleRay& ray, Goa
   resident_ = &geometry.region;
   world_ray_ = &ray;
   hit_ = &hit;
-  has_instances_ = geometry.instance == nullptr && !region.instances.empty();
+  has_instances_ = geometry.instance == nullptr && !region.instance_nodes.empty();
+  walk_.clear();
   if (geometry.instance != nullptr) return enter_instance(*geometry.instance, region, Hit::kNone);
 
-  if (has_instances_) instance_walk_.start(region.instance_nodes);
+  walk_.begin_tree(!has_instances_);
   inside_ = {0, kInfinity};
   instance_id_ = 0;
   instance_place_ = Hit::kNone;
-  enter_triangles(region, ray);
+  enter_triangles(region, ray, false);
 }
 
-bool SiteSearch::turn() {
-  if (walk_ == &triangle_walk_) {
-    if (has_instances_) enter_instances();
-    return !has_instances_;
+bool SiteSearch::turn_among_instances() {
+  const Region& region = resident_->geometry();
+  if (leaf_limit_ != 0) {
+    ray_ = world_ray_;
+    nodes_ = region.instance_nodes.data();
+    leaf_limit_ = 0;
+    limit_ = hit_->distance;
+    return false;
   }
   if (at_.bits == BvhWalk::kEnd.bits) return true;
-  const Instance& instance = resident_->geometry().instances[at_.index()];
+  const Instance& instance = region.instances[at_.index()];
   enter_instance(instance, resident_->prototype(instance.prototype), at_.index());
   return false;
 }
@@ -35,44 +40,39 @@ void SiteSearch::enter_instance(const Instance& instance, const Region& prototyp
   instance_id_ = instance.id;
   instance_place_ = place;
   object_ray_ = TriangleRay(instance.in_object_space(world_ray_->ray));
-  enter_triangles(prototype, object_ray_);
-  if (inside_.empty() || inside_.near > hit_->distance) triangle_walk_.start({});
+  enter_triangles(prototype, object_ray_, inside_.near > min(inside_.far, hit_->distance));
 }
 
-void SiteSearch::enter_triangles(const Region& region, const TriangleRay& ray) {
-  triangle_walk_.start(region.triangle_nodes);
-  walk_ = &triangle_walk_;
+void SiteSearch::enter_triangles(const Region& region, const TriangleRay& ray, bool is_missed) {
+  region_ = &region;
   ray_ = &ray;
+  nodes_ = region.triangle_nodes.data();
   triangles_ = region.triangles.data();
   vertices_ = region.vertices.data();
   leaf_limit_ = kMaxLeafItems;
   limit_ = inside_.unclamped_limit(hit_->distance);
-  region_ = &region;
+  walk_.begin_tree(is_missed || region.triangle_nodes.empty());
 }
 
-void SiteSearch::enter_instances() {
-  walk_ = &instance_walk_;
-  ray_ = world_ray_;
-  leaf_limit_ = 0;
-  limit_ = hit_->distance;
-}
-
-bool SiteSearch::offer_candidate() {
-  const RegionTriangle& triangle = triangles_[candidate_];
+bool SiteSearch::offer(const Candidate& candidate) {
+  const float distance = inside_.clamp(candidate.distance);
+  const RegionTriangle& triangle = triangles_[candidate.triangle];
   const RegionSurface& surface = region_->surfaces[triangle.surface];
   const TriangleId id = triangle_id(instance_id_, surface.mesh, triangle.index);
-  if (candidate_distance_ == hit_->distance && (goal_ == Goal::kAnyHit || id > hit_->id))
+  if (distance >= hit_->distance &&
+      (distance > hit_->distance || goal_ == Goal::kAnyHit || id > hit_->id)) {
     return false;
+  }
   if (surface.cut_out != RegionSurface::kOpaque &&
       is_cut_out(triangle, region_->bindings[surface.cut_out], id)) {
     return false;
   }
-  *hit_ = {id, candidate_distance_, site_, candidate_, instance_place_};
+  *hit_ = {id, distance, site_, candidate.triangle, instance_place_};
   if (goal_ == Goal::kAnyHit) return true;
 
-  limit_ = inside_.unclamped_limit(candidate_distance_);
-  triangle_walk_.cut_at(limit_);
-  if (has_instances_) instance_walk_.cut_at(candidate_distance_);
+  // The limit is never less than the distance, so it serves for the tree of instances as well.
+  limit_ = inside_.unclamped_limit(distance);
+  walk_.cut_at(limit_);
   return false;
 }
 

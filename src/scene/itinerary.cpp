@@ -1,10 +1,11 @@
 #include "scene/itinerary.h"
 
-#include <algorithm>
-
 namespace ferry {
 
-void Itinerary::open_in_instance(InstanceNode place, float limit) {
+void Itinerary::open_in_instance(uint32_t target, float limit) {
+  const InstanceNode place = target < SceneMap::kToInstanceNode
+                                 ? InstanceNode{target - SceneMap::kToInstance, 0}
+                                 : instance_nodes_[target - SceneMap::kToInstanceNode];
   const SceneMap::PlacedTree& placed = map_->instances_[place.instance];
   const SceneMap::Tree& tree = map_->trees_[placed.tree];
   const Interval inside = ray_->slab.cross(placed.instance.bounds);
@@ -26,33 +27,15 @@ void Itinerary::open_in_instance(InstanceNode place, float limit) {
       instance_nodes_.push_back({place.instance, link.index()});
     }
   }
-  steps_.push(crossed.entries, load_words(targets.of_lane.data()), crossed.mask());
-}
-
-bool Itinerary::arrive(float limit, Site& site) {
-  const uint32_t target = due_[0];
-  if (!(entry_ <= limit)) {
-    site = kNoSite;
-    return true;
-  }
-  if (target >= SceneMap::kToSite) {
-    site = target - SceneMap::kToSite;
-    if (std::ranges::find(visited_, site) != visited_.end()) return false;
-    visited_.push_back(site);
-    return true;
-  }
-  open_in_instance(target < SceneMap::kToInstanceNode
-                       ? InstanceNode{target - SceneMap::kToInstance, 0}
-                       : instance_nodes_[target - SceneMap::kToInstanceNode],
-                   limit);
-  return false;
+  steps_.push(crossed.entries, load_words(targets.of_lane.data()), crossed.missed);
 }
 
 Site Itinerary::next(float limit) {
-  for (Site site;;) {
-    while (is_node_due()) open(limit);
-    choose(limit);
-    if (!is_node_due() && arrive(limit, site)) return site;
+  for (;;) {
+    while (is_node_due()) open_node(limit);
+    if (!choose(limit)) return kNoSite;
+    if (is_node_due()) continue;
+    if (const Site site = arrive(limit); site != kNoSite) return site;
   }
 }
 

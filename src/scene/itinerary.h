@@ -16,6 +16,8 @@ class Itinerary {
   // The map and the ray must outlive the walk.
   void start(const SceneMap& map, const TriangleRay& ray) {
     map_ = &map;
+    nodes_ = map.nodes_.data();
+    targets_ = map.world_targets_.data();
     ray_ = &ray;
     steps_.clear();
     instance_nodes_.clear();
@@ -28,13 +30,14 @@ class Itinerary {
   // The next site that the ray enters at or before `limit`, or kNoSite. The limit may only fall.
   Site next(float limit);
 
-  // The rest is `next` in steps, for a caller that interleaves rays. `open` while a node is due,
-  // and then `choose`; if no node is due after that either, `arrive`. Only `arrive` branches.
+  // The rest is `next` in steps, for a caller that interleaves rays. Only `arrive` branches.
   bool is_node_due() const { return due_count_ != 0; }
-  void open(float limit);
-  void choose(float limit);
-  // False if the steps must go on.
-  bool arrive(float limit, Site& site);
+  void fetch_node() const;
+  void open_node(float limit);
+  // For when no node is due. False if the itinerary is over.
+  bool choose(float limit);
+  // For when no node is due after that either. kNoSite means that it must choose again.
+  Site arrive(float limit);
 
  private:
   struct InstanceNode {
@@ -42,41 +45,65 @@ class Itinerary {
     uint32_t node;
   };
 
-  void open_in_instance(InstanceNode place, float limit);
+  void open_in_instance(uint32_t target, float limit);
 
   const SceneMap* map_ = nullptr;
+  std::vector<InstanceNode> instance_nodes_;
+  std::vector<Site> visited_;
+  const BvhNode* nodes_ = nullptr;
+  const SceneMap::Targets* targets_ = nullptr;
   const TriangleRay* ray_ = nullptr;
+  StepQueue steps_;
   float entry_ = 0;  // Of the step last chosen.
   uint32_t due_count_ = 0;
-  StepQueue steps_;
-  std::vector<Site> visited_;
-  std::vector<InstanceNode> instance_nodes_;
   // Nodes of the world that the ray enters at `entry_`. The first is the target last chosen.
   std::array<uint32_t, kMaxBvhDepth * BvhNode::kWidth> due_;
 };
 
+inline void Itinerary::fetch_node() const {
+  const uint32_t index = due_[due_count_ - 1];
+  prefetch_all<sizeof(BvhNode)>(nodes_ + index);
+  prefetch(targets_ + index);
+}
+
 // A child's rounded box may stick out of its parent's, so it is never entered before the parent.
 // Nodes that are entered with their parent, as all are that hold the ray's origin, would be next
 // in any case, and so skip the queue.
-inline void Itinerary::open(float limit) {
+inline void Itinerary::open_node(float limit) {
   static_assert(SceneMap::kToWorldNode == 0);
   const uint32_t others = due_count_ - 1;
   const uint32_t index = due_[others];
-  const CrossedChildren crossed = cross_children(map_->nodes_[index], ray_->slab, limit);
-  const __m256i targets = load_words(map_->world_targets_[index].of_lane.data());
+  const CrossedChildren crossed = cross_children(nodes_[index], ray_->slab, limit);
+  const __m256i targets = load_words(targets_[index].of_lane.data());
   const __m256i is_node = _mm256_cmpeq_epi32(
       _mm256_min_epu32(targets, _mm256_set1_epi32(SceneMap::kToInstance - 1)), targets);
   const Float8 entry = broadcast(entry_);
-  const uint32_t at_once = less_equal(crossed.entries, entry) & mask_of(is_node);
-  steps_.push(max8(crossed.entries, entry), targets, crossed.mask() & ~at_once);
-  due_count_ = others + store_lanes(targets, crossed.mask() & at_once, &due_[others]);
+  const __m256i at_once =
+      _mm256_castps_si256(_mm256_cmp_ps(crossed.entries, entry, _CMP_LE_OQ)) & is_node;
+  due_count_ = others + store_lanes(targets, mask_of(at_once & ~crossed.missed), &due_[others]);
+  steps_.push(max8(crossed.entries, entry), targets, crossed.missed | at_once);
 }
 
-inline void Itinerary::choose(float limit) {
+inline bool Itinerary::choose(float limit) {
   const auto [target, entry] = steps_.pop();
+  const bool is_in_reach = entry <= limit;
   entry_ = entry;
   due_[0] = target;
-  due_count_ = uint32_t{target < SceneMap::kToInstance} & uint32_t{entry <= limit};
+  due_count_ = uint32_t{target < SceneMap::kToInstance} & uint32_t{is_in_reach};
+  return is_in_reach;
+}
+
+inline Site Itinerary::arrive(float limit) {
+  if (due_[0] < SceneMap::kToSite) {
+    open_in_instance(due_[0], limit);
+    return kNoSite;
+  }
+  const Site site = due_[0] - SceneMap::kToSite;
+  for (const Site visited : visited_) {
+    if (visited == site) return kNoSite;
+  }
+  visited_.push_back(site);
+  return site;
 }
 
 }  // namespace ferry

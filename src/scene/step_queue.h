@@ -1,10 +1,8 @@
 #pragma once
 
-#include <array>
-#include <bit>
+#include <algorithm>
 #include <vector>
 
-#include "base/math.h"
 #include "geometry/simd.h"
 
 namespace ferry {
@@ -19,49 +17,63 @@ class StepQueue {
     float distance;  // Positive, or a zero without its sign.
   };
 
-  StepQueue() { clear(); }
+  void clear() {
+    for (size_t first = 0; first == 0 || first < size_; first += kScan) {
+      store_eight(first, _mm256_set1_epi32(kNoDistance), _mm256_set1_epi32(kNoDistance));
+    }
+    size_ = 0;
+  }
 
-  void clear() { end_at(0); }
-
-  // Adds the lanes that `mask` has.
-  void push(Float8 distances, __m256i targets, uint32_t mask) {
-    if (keys_.size() < size_ + 8 + kScan) keys_.resize(2 * keys_.size());
+  // Adds the lanes that are not all ones in `left_out`.
+  void push(Float8 distances, __m256i targets, __m256i left_out) {
+    const size_t size = size_;
+    if (size > room_) [[unlikely]]
+      grow();
+    const uint32_t mask = mask_of(left_out);
     const __m256i packing = widen_bytes(kPackings[mask].data());
+    const __m256i marked = _mm256_blendv_epi8(_mm256_castps_si256(distances),
+                                              _mm256_set1_epi32(kNoDistance), left_out);
     const __m256i low = _mm256_permutevar8x32_epi32(targets, packing);
-    const __m256i high = _mm256_permutevar8x32_epi32(_mm256_castps_si256(distances), packing);
-    store(size_, _mm256_unpacklo_epi32(low, high));
-    store(size_ + 4, _mm256_unpackhi_epi32(low, high));
-    end_at(size_ + std::popcount(mask));
+    const __m256i high = _mm256_permutevar8x32_epi32(marked, packing);
+    store_eight(size, _mm256_unpacklo_epi32(low, high), _mm256_unpackhi_epi32(low, high));
+    size_ = size + 8 - std::popcount(mask);
   }
 
   // If there is none, the distance is not a number.
   Step pop() {
-    Least least = least_from(0);
-    for (size_t first = kScan; first < size_; first += kScan) {
-      least = lesser(least, least_from(first));
+    Key* const keys = keys_.data();
+    const size_t size = size_;
+    Least least = least_of_eight(keys);
+    for (size_t first = kScan; first < size; first += kScan) {
+      const Least other = least_of_eight(keys + first);
+      if (other.key < least.key) least = {other.key, first + other.place};
     }
-    size_ -= size_ != 0 ? 1 : 0;
-    keys_[least.place] = keys_[size_];
-    keys_[size_] = kNoKey;
+    const size_t last = size - (size != 0 ? 1 : 0);
+    keys[least.place] = keys[last];
+    keys[last] = kNoKey;
+    size_ = last;
     return std::bit_cast<Step>(least.key);
   }
 
  private:
-  static constexpr size_t kScan = 8;
-  // A key is a step's bits read as one number, which orders them rightly.
-  static constexpr uint64_t kNoKey = ~uint64_t{0};
-
+  // A step's bits. They are in the right order as an integer, and also as a double, for which AVX2
+  // has a minimum.
+  using Key = uint64_t;
   struct Least {
-    uint64_t key;
+    Key key;
     size_t place;
   };
 
-  // For each mask, its lanes, placed so that the two unpacking instructions leave them at the
-  // front.
+  static constexpr size_t kScan = 8;
+  static constexpr int32_t kNoDistance = 0x7fc00000;
+  static constexpr Key kNoKey = Key{kNoDistance} << 32;
+
+  // For each mask, the lanes that it lacks and then the rest, placed so that the two unpacking
+  // instructions leave them in that order.
   static constexpr auto kPackings = [] {
     std::array<std::array<uint8_t, 8>, 256> packings{};
     for (uint32_t mask = 0; mask < 256; ++mask) {
-      uint32_t rest = mask;
+      uint32_t rest = (mask ^ 0xff) | mask << 8;
       for (const int place : {0, 1, 4, 5, 2, 3, 6, 7}) {
         packings[mask][place] = static_cast<uint8_t>(std::countr_zero(rest) % 8);
         rest &= rest - 1;
@@ -70,32 +82,34 @@ class StepQueue {
     return packings;
   }();
 
-  void store(size_t place, __m256i four) {
-    _mm256_storeu_si256(reinterpret_cast<__m256i*>(&keys_[place]), four);
-  }
-  void end_at(size_t size) {
-    for (size_t i = 0; i < kScan; i += 4) store(size + i, _mm256_set1_epi32(-1));
-    size_ = size;
-  }
-  // gcc makes a branch of every way to say this in C++.
-  static Least lesser(Least a, Least b) {
-    asm("cmp %[key], %[other_key]; cmovb %[other_key], %[key]; cmovb %[other_place], %[place]"
-        : [key] "+&r"(a.key), [place] "+&r"(a.place)
-        : [other_key] "r"(b.key), [other_place] "r"(b.place)
-        : "cc");
-    return a;
-  }
-  // One key at a time: a wide load would stall on the stores that have just written them.
-  Least least_from(size_t first) const {
-    const uint64_t* keys = &keys_[first];
-    const auto two = [&](size_t i) { return lesser({keys[i], i}, {keys[i + 1], i + 1}); };
-    const Least least = lesser(lesser(two(0), two(2)), lesser(two(4), two(6)));
-    return {least.key, first + least.place};
+  static Least least_of_eight(const Key* keys) {
+    const __m256d first = _mm256_loadu_pd(reinterpret_cast<const double*>(keys));
+    const __m256d second = _mm256_loadu_pd(reinterpret_cast<const double*>(keys + 4));
+    __m256d least = _mm256_min_pd(first, second);
+    least = _mm256_min_pd(least, _mm256_permute_pd(least, 5));
+    least = _mm256_min_pd(least, _mm256_permute2f128_pd(least, least, 1));
+    const auto places_in = [&](__m256d four) -> uint32_t {
+      return _mm256_movemask_pd(_mm256_cmp_pd(four, least, _CMP_EQ_OQ));
+    };
+    const size_t place = std::countr_zero(places_in(first) | places_in(second) << 4);
+    return {std::bit_cast<Key>(least[0]), place};
   }
 
-  std::vector<uint64_t> keys_ =
-      std::vector<uint64_t>(8 * kScan);  // kScan of kNoKey follow the last.
+  void store_eight(size_t place, __m256i first, __m256i second) {
+    Key* const keys = &keys_[place];
+    store_words(first, keys);
+    store_words(second, keys + 4);
+  }
+
+  [[gnu::noinline]] void grow() {
+    keys_.resize(2 * keys_.size(), kNoKey);
+    room_ = keys_.size() - kScan;
+  }
+
   size_t size_ = 0;
+  size_t room_ = 3 * kScan;  // The greatest size that another eight fit after.
+  // Those past the size have kNoDistance.
+  std::vector<Key> keys_ = std::vector<Key>(room_ + kScan, kNoKey);
 };
 
 }  // namespace ferry

@@ -105,8 +105,10 @@ std::optional<float> EmitterTriangle::intersect(const Ray& ray) const {
   const uint32_t passed = pass_edges(sheared, in_every_lane(corners[0]), in_every_lane(corners[1]),
                                      in_every_lane(corners[2]));
   if (passed == 0) return std::nullopt;
-  const float distance =
-      hit_distance(sheared, to_lanes(corners[0]), to_lanes(corners[1]), to_lanes(corners[2]));
+  const CornerLanes lanes = {to_lanes(corners[0]), to_lanes(corners[1]), to_lanes(corners[2])};
+  const Interval inside = cross_own_box(sheared, lanes);
+  if (inside.empty()) return std::nullopt;
+  const float distance = hit_distance(sheared, lanes, inside);
   return distance > 0 ? std::optional(distance) : std::nullopt;
 }
 

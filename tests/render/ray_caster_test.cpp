@@ -1,0 +1,117 @@
+#include "render/ray_caster.h"
+
+#include <gtest/gtest.h>
+
+#include "base/units.h"
+#include "brute_force.h"
+#include "support/hostile_scene.h"
+
+namespace ferry::testing {
+namespace {
+
+// Holds the regions whose number leaves one remainder, or all of them.
+class Machine final : private RegionGate {
+ public:
+  Machine(const BakedScene& scene, uint64_t budget, uint32_t number = 0, uint32_t machines = 1)
+      : cache_(*scene.index(), scene, budget),
+        reader_(cache_),
+        caster_(scene.index()->map(), reader_, *this),
+        number_(number),
+        machines_(machines) {}
+
+  void cast(std::span<Cast> casts) { caster_.cast(casts); }
+  size_t visits() const { return visits_; }
+
+ private:
+  const ResidentRegion* enter(uint32_t region) override {
+    if (region % machines_ != number_) return nullptr;
+    ++visits_;
+    return &reader_.get(region);
+  }
+
+  RegionCache cache_;
+  RegionCache::Reader reader_;
+  RayCaster caster_;
+  uint32_t number_;
+  uint32_t machines_;
+  size_t visits_ = 0;
+};
+
+// Path rays, and shadow rays that end at their closest hit or just beyond it, all mixed.
+class RaysTogether : public ::testing::TestWithParam<Cut> {
+ protected:
+  RaysTogether() {
+    const auto triangles = world_triangles(source_);
+    const BruteForce brute_force(source_);
+    Random random(4);
+    for (int number = 0; number < 3000; ++number) {
+      const Ray ray = aimed_ray(static_cast<Aim>(number % kAimCount),
+                                triangles[random.below(triangles.size())], 3, random);
+      const float distance = closest_.emplace_back(brute_force.closest(ray)).distance;
+      const float length = random.chance(0.5f) ? distance : std::nextafter(distance, kInfinity);
+      casts_.push_back(random.chance(0.5f) ? Cast::of_path(ray, {})
+                                           : Cast::of_shadow({.ray = ray, .distance = length}));
+    }
+  }
+
+  void check(std::span<const Cast> outcomes) const {
+    for (size_t i = 0; i < casts_.size(); ++i) {
+      const Hit& hit = outcomes[i].hit;
+      ASSERT_EQ(outcomes[i].cursor, kNoSite) << "ray " << i;
+      if (casts_[i].goal == Goal::kAnyHit) {
+        ASSERT_EQ(hit.is_triangle(), closest_[i].distance < casts_[i].hit.distance) << "ray " << i;
+      } else {
+        ASSERT_EQ(std::pair(hit.distance, hit.id), std::pair(closest_[i].distance, closest_[i].id))
+            << "ray " << i;
+      }
+    }
+  }
+
+  const SourceScene source_ = hostile_scene({});
+  const BakedScene scene_{source_, GetParam()};
+  std::vector<Cast> casts_;
+  std::vector<BruteForce::Closest> closest_;
+};
+
+TEST_P(RaysTogether, EqualBruteForceEvenWhileRegionsAreEvicted) {
+  for (const uint64_t budget : {kGigabyte, 8 * kKilobyte}) {
+    std::vector<Cast> outcomes = casts_;
+    Machine(scene_, budget).cast(outcomes);
+    check(outcomes);
+  }
+}
+
+TEST_P(RaysTogether, PassBetweenMachinesAndVisitNoSiteTwice) {
+  Machine whole(scene_, kGigabyte);
+  std::vector<Cast> outcomes = casts_;
+  whole.cast(outcomes);
+
+  std::array<Machine, 2> halves = {Machine(scene_, kGigabyte, 0, 2),
+                                   Machine(scene_, kGigabyte, 1, 2)};
+  outcomes = casts_;
+  halves[0].cast(outcomes);
+  for (Cast& cast : outcomes) {
+    for (uint32_t hops = 1; cast.cursor != kNoSite && hops < 1000; ++hops) {
+      halves[hops % 2].cast({&cast, 1});
+    }
+  }
+  check(outcomes);
+  EXPECT_EQ(halves[0].visits() + halves[1].visits(), whole.visits());
+}
+
+TEST_P(RaysTogether, SurviveACursorThatIsNotOnItsWay) {
+  Machine machine(scene_, kGigabyte);
+  std::vector<Cast> outcomes = casts_;
+  outcomes[100].cursor = scene_.index()->map().site_count();
+  EXPECT_THROW(machine.cast(outcomes), Failure);
+  outcomes = casts_;
+  machine.cast(outcomes);
+  check(outcomes);
+}
+
+INSTANTIATE_TEST_SUITE_P(, RaysTogether,
+                         ::testing::Values(Cut{16 * kKilobyte}, Cut{kKilobyte, true}),
+                         [](const auto& cut) { return cut.index == 0 ? "Coarse" : "Fine"; });
+
+}  // namespace
+}  // namespace ferry::testing
