@@ -56,6 +56,7 @@ void LocalTracer::extend_paths(TileSums& tile) {
 
   size_t kept = 0;
   for (size_t i = 0; i < paths_.size(); ++i) {
+    caster_.fetch_surfaces_after(i);
     const PathRay& path = paths_[i];
     const Hit& hit = casts_[i].hit;
     const std::optional<Scatter> scatter =

@@ -101,6 +101,7 @@ void BundleTracer::extend_paths() {
   paths_.clear();
   caster_.cast(landed_.casts);
   for (size_t i = 0; i < landed_.size(); ++i) {
+    caster_.fetch_surfaces_after(i);
     const Cast& cast = landed_.casts[i];
     if (cast.cursor == kNoSite) {
       end_ray(landed_.attempts[i], landed_.records[i], cast.hit);
