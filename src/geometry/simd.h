@@ -40,8 +40,11 @@ inline uint32_t less_equal(Float8 a, Float8 b) {
 // One bit for each lane that is all ones.
 inline uint32_t mask_of(__m256i lanes) { return _mm256_movemask_ps(_mm256_castsi256_ps(lanes)); }
 
-// Not the builtin, since gcc drops calls to a function that does nothing else.
-inline void prefetch(const void* address) { asm volatile("prefetcht0 %a0" : : "p"(address)); }
+// Without the empty assembly, gcc drops calls to a function that does nothing but prefetch.
+inline void prefetch(const void* address) {
+  __builtin_prefetch(address);
+  asm volatile("");
+}
 
 // Every cache line of these bytes, however they are aligned.
 template <size_t kBytes>
