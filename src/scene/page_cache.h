@@ -18,8 +18,12 @@ class PageCache {
   // Memory is touched only as pages arrive.
   explicit PageCache(uint64_t bytes);
 
-  // These two are false if the page is not here.
+  // These are false if the page is not here.
   bool read(const BlobId& texture, const TexelQuad& quad, Texels& texels) const;
+  bool contains(const BlobId& texture, uint32_t offset) const {
+    Texels ignored;
+    return read(texture, {.page = {offset}}, ignored);
+  }
   bool copy(const BlobId& texture, uint32_t offset, std::span<uint8_t> page) const;
 
   // The page must have passed is_intact_page.

@@ -176,6 +176,7 @@ void Farm::hear(const Machine& machine, const std::string& line) {
   timeline_.log(machine.name, "{}", line);
   sightings_.note(Sighting::kBench, says("cannot reach each other"));
   sightings_.note(Sighting::kDeputy, says("deputies take"));
+  sightings_.note(Sighting::kPageReferral, says("want its textures"));
   sightings_.note(Sighting::kDeadline, says("heard nothing"));
   sightings_.note(Sighting::kDamageFound,
                   (says("damaged") || says("checksum")) && !says("a message"));

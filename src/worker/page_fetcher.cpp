@@ -94,24 +94,27 @@ std::shared_ptr<PageFetcher::Ready> PageFetcher::take_ready(size_t most) {
 }
 
 void PageFetcher::ask_more() {
-  std::map<WorkerNumber, std::vector<PageName>> calls;
+  std::map<std::pair<WorkerNumber, pb::ReadPages::Mode>, std::vector<PageName>> calls;
   const size_t most_out = kPagesOutPerThread * context_.options.threads;
   while (!unasked_.empty() && wanted_.size() - unasked_.size() < most_out) {
     const PageName name = unasked_.front();
     unasked_.pop_front();
-    const WorkerNumber source = source_of(wanted_.at(name));
+    const Wanted& wanted = wanted_.at(name);
+    const WorkerNumber source = source_of(wanted);
     if (context_.standing.address_of(source) == nullptr) {
       fail(name);
       continue;
     }
-    std::vector<PageName>& pages = calls[source];
+    std::vector<PageName>& pages = calls[{source, wanted.mode}];
     pages.push_back(name);
-    if (pages.size() == kMaxPagesInACall) call(source, calls.extract(source).mapped());
+    if (pages.size() == kMaxPagesInACall)
+      call(source, calls.extract({source, wanted.mode}).mapped());
   }
-  for (const auto& [source, pages] : calls) call(source, pages);
+  for (const auto& [key, pages] : calls) call(key.first, pages);
 }
 
 WorkerNumber PageFetcher::source_of(const Wanted& wanted) const {
+  if (wanted.mode == pb::ReadPages::IF_CACHED) return wanted.referral;
   const StagedJob* job = stage_.ready(wanted.job);
   return job == nullptr ? kNoWorker
                         : (*job->servers)[job->frame->scene->assets()[wanted.asset].home];
@@ -121,24 +124,45 @@ void PageFetcher::call(WorkerNumber source, const std::vector<PageName>& pages) 
   const Wanted& first = wanted_.at(pages.front());
   pb::Request request;
   request.mutable_read_pages()->set_names(std::string(text_of(bytes_of(pages))));
+  request.mutable_read_pages()->set_asker(context_.standing.number);
+  request.mutable_read_pages()->set_mode(first.mode);
   const auto on_reply = [this, source, pages, job = first.job](const pb::Response& response) {
     const Doing doing(Activity::kPaging);
-    ByteView rest = bytes_of(response.data());
     if (source != context_.standing.number && stage_.is_planned(job))
-      context_.tallies[job].texture_bytes += rest.size();
-    if (rest.empty()) context_.runtime.warn("cannot get texture pages: {}", response.error());
-    for (const PageName& name : pages) {
-      const ByteView page = rest.first(min<size_t>(name.bytes, rest.size()));
-      rest = rest.subspan(page.size());
-      page.size() == name.bytes&& is_intact_page(page, name.offset) ? accept(name, page)
-                                                                    : fail(name);
-    }
+      context_.tallies[job].texture_bytes += response.data().size();
+    take_reply(pages, response);
     ask_more();
     handlers_.on_change();
   };
   context_.endpoint.call_in_batch(
       *context_.standing.address_of(source), std::move(request),
       context_.standing.stretched(kFirstTimeout) * (1 << first.failures), on_reply);
+}
+
+void PageFetcher::take_reply(const std::vector<PageName>& pages, const pb::Response& response) {
+  if (!response.error().empty())
+    context_.runtime.warn("cannot get texture pages: {}", response.error());
+  ByteView rest = bytes_of(response.data());
+  auto referral = response.referrals().begin();
+  for (size_t i = 0; i < pages.size(); ++i) {
+    const PageName& name = pages[i];
+    if (referral != response.referrals().end() && referral->page() == i) {
+      follow_referral(name, static_cast<WorkerNumber>(referral++->worker()));
+      continue;
+    }
+    const ByteView page = rest.first(min<size_t>(name.bytes, rest.size()));
+    rest = rest.subspan(page.size());
+    page.size() == name.bytes&& is_intact_page(page, name.offset) ? accept(name, page) : fail(name);
+  }
+}
+
+// Only one is followed for a page.
+void PageFetcher::follow_referral(const PageName& name, WorkerNumber peer) {
+  Wanted& wanted = wanted_.at(name);
+  if (wanted.mode != pb::ReadPages::MAY_REFER) return fail(name);
+  wanted.mode = pb::ReadPages::IF_CACHED;
+  wanted.referral = peer;
+  unasked_.push_front(name);
 }
 
 void PageFetcher::accept(const PageName& name, ByteView page) {
@@ -157,13 +181,16 @@ void PageFetcher::accept(const PageName& name, ByteView page) {
 }
 
 void PageFetcher::fail(const PageName& name) {
-  if (++wanted_.at(name).failures < kMaxFailures) return unasked_.push_back(name);
-  const Wanted wanted = std::move(wanted_.extract(name).mapped());
+  Wanted& wanted = wanted_.at(name);
+  if (std::exchange(wanted.mode, pb::ReadPages::MUST_SERVE) != pb::ReadPages::IF_CACHED)
+    ++wanted.failures;
+  if (wanted.failures < kMaxFailures) return unasked_.push_back(name);
   std::set<Ticket> lost;
   for (const ParkedHit& hit : wanted.hits) {
     memory_ -= hit.memory();
     lost.insert(hit.ticket);
   }
+  wanted_.erase(name);
   for (const Ticket& ticket : lost) handlers_.on_lost(ticket);
 }
 

@@ -10,9 +10,9 @@
 namespace ferry {
 
 // Gets the texture pages that parked hits are waiting for, from the workers that serve the regions
-// they are stored with, this one included. A page is asked for once however many hits want it, and
-// a hit waits for its own pages only. Every hit comes back ready or is reported lost, unless its
-// job stops.
+// they are stored with, this one included, or from a peer that such a worker names. A page is asked
+// for once however many hits want it, and a hit waits for its own pages only. Every hit comes back
+// ready or is reported lost, unless its job stops.
 class PageFetcher {
  public:
   // Hits of one job that can now be shaded.
@@ -39,6 +39,8 @@ class PageFetcher {
     uint32_t job = 0;    // For which it is fetched,
     uint32_t asset = 0;  // and of that job's scene.
     int failures = 0;
+    pb::ReadPages::Mode mode = pb::ReadPages::MAY_REFER;
+    WorkerNumber referral = kNoWorker;  // Who to ask, in the mode IF_CACHED.
     std::vector<ParkedHit> hits;
   };
 
@@ -47,6 +49,8 @@ class PageFetcher {
   void ask_more();
   WorkerNumber source_of(const Wanted& wanted) const;
   void call(WorkerNumber source, const std::vector<PageName>& pages);
+  void take_reply(const std::vector<PageName>& pages, const pb::Response& response);
+  void follow_referral(const PageName& name, WorkerNumber peer);
   void accept(const PageName& name, ByteView page);
   void fail(const PageName& name);
 

@@ -29,8 +29,19 @@ std::span<uint8_t> PageServer::Call::room_for(const PageName& name, size_t place
 
 void PageServer::serve(const pb::ReadPages& request, Endpoint::Respond respond) {
   const Doing doing(Activity::kPaging);
-  Call call{names_in(request), std::move(respond)};
-  if (!is_link_full()) {
+  Call call{.respond = std::move(respond)};
+  uint32_t place = 0;
+  for (const PageName& name : names_in(request)) {
+    if (const std::optional<WorkerNumber> source = refer(request, name)) {
+      pb::PageReferral& referral = *call.response.add_referrals();
+      referral.set_page(place);
+      referral.set_worker(*source);
+    } else {
+      call.names.push_back(name);
+    }
+    ++place;
+  }
+  if (call.names.empty() || !is_link_full()) {
     Call at_once = call;
     fill_from_cache(at_once);
     if (at_once.lacking.empty()) return answer(at_once);
@@ -40,6 +51,26 @@ void PageServer::serve(const pb::ReadPages& request, Endpoint::Respond respond) 
   waiting_.push_back(std::move(call));
   if (!std::exchange(is_under_way_, true))
     context_.runtime.after(kGathering, [this] { start_reading(); });
+}
+
+// Nothing, if this worker is to serve the page.
+std::optional<WorkerNumber> PageServer::refer(const pb::ReadPages& request, const PageName& name) {
+  const auto asker = static_cast<WorkerNumber>(request.asker());
+  if (asker == context_.standing.number) return std::nullopt;
+  if (request.mode() == pb::ReadPages::IF_CACHED) {
+    const bool has = stage_.loaded() && stage_.loaded()->pages.contains(name.texture, name.offset);
+    return has && !is_link_full() ? std::nullopt : std::optional(kNoWorker);
+  }
+  const Instant now = context_.runtime.now();
+  const WorkerNumber peer =
+      request.mode() == pb::ReadPages::MAY_REFER ? referrals_.refer(name, asker, now) : kNoWorker;
+  if (context_.standing.address_of(peer) == nullptr) {
+    referrals_.note_served(name, asker, now);
+    return std::nullopt;
+  }
+  if (now - std::exchange(last_referral_, now) > 1min)
+    context_.runtime.info("many workers want its textures, so it refers them to each other");
+  return peer;
 }
 
 void PageServer::fill_from_cache(Call& call) const {
@@ -107,9 +138,8 @@ void PageServer::read_lacking(const BlobStore& blobs, std::vector<Call>& calls) 
 }
 
 void PageServer::answer(Call& call) {
-  pb::Response response = error_response(call.error);
-  if (call.error.empty()) response.set_data(std::move(call.pages));
-  call.respond(std::move(response));
+  call.response.set_data(std::move(call.pages));
+  call.respond(call.error.empty() ? std::move(call.response) : error_response(call.error));
 }
 
 }  // namespace ferry

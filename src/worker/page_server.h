@@ -2,7 +2,7 @@
 
 #include <deque>
 
-#include "protocol/page_name.h"
+#include "worker/page_referrals.h"
 #include "worker/stage.h"
 
 namespace ferry {
@@ -12,7 +12,8 @@ namespace ferry {
 // few answers in memory.
 class PageServer {
  public:
-  PageServer(WorkerContext& context, const Stage& stage) : context_(context), stage_(stage) {}
+  PageServer(WorkerContext& context, const Stage& stage)
+      : context_(context), stage_(stage), referrals_(context.budget.sending) {}
 
   void serve(const pb::ReadPages& request, Endpoint::Respond respond);
 
@@ -20,6 +21,7 @@ class PageServer {
   struct Call {
     std::vector<PageName> names;
     Endpoint::Respond respond;
+    pb::Response response;  // With its referrals, whose pages are not among `names`.
     std::string pages;
     std::vector<std::pair<PageName, size_t>> lacking;  // Each with its place in `pages`.
     std::string error;
@@ -30,12 +32,15 @@ class PageServer {
   static void read_lacking(const BlobStore& blobs, std::vector<Call>& calls);
   static void answer(Call& call);
 
+  std::optional<WorkerNumber> refer(const pb::ReadPages& request, const PageName& name);
   void fill_from_cache(Call& call) const;
   bool is_link_full() const;
   void start_reading();
 
   WorkerContext& context_;
   const Stage& stage_;
+  PageReferrals referrals_;
+  Instant last_referral_;
   std::deque<Call> waiting_;
   bool is_under_way_ = false;  // The disk is reading, or a timer is set.
 };

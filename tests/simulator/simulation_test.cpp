@@ -27,8 +27,9 @@ void expect_promises_kept(Variation variation, uint64_t seeds,
 using enum Sighting;
 
 TEST(Simulation, RendersWholeFramesWithoutFaults) {
-  expect_promises_kept({.faults = "none"}, 30,
-                       {kFrame, kPreview, kHop, kFetchedPage, kLoan, kRace, kRefusal, kCancel});
+  expect_promises_kept(
+      {.faults = "none"}, 30,
+      {kFrame, kPreview, kHop, kFetchedPage, kPageReferral, kLoan, kRace, kRefusal, kCancel});
 }
 
 TEST(Simulation, SurvivesLostWorkers) {
