@@ -16,6 +16,8 @@ constexpr uint32_t unit_end(uint32_t first, uint32_t samples) {
 
 inline constexpr uint32_t kLastPass = 16;
 inline constexpr uint32_t kNoPass = kLastPass + 1;
+// A ticket's age is its pass, and then which part of its keeper's tiles it is in.
+inline constexpr uint32_t kAgesInAPass = 16;
 
 // The pass of the unit that starts at `first`; kNoPass if there is none. The farm takes every tile
 // through one pass before the next. Pass 0 is the first sample, and each later one about quadruples

@@ -41,6 +41,7 @@ class Bundle {
   }
 
   uint32_t job() const { return shares_.front().ticket.job; }
+  uint16_t age() const { return shares_.front().ticket.age; }
   const PathRange& starts() const { return starts_; }
   size_t ray_count() const { return ray_count_; }
   size_t ray_bytes() const { return rays_.size(); }

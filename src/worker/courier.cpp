@@ -15,8 +15,6 @@ constexpr Duration kShortcutMemory = 5s;
 constexpr int kRoundTripsApart = 4;
 constexpr Duration kCongestedSpacing = 500ms;
 constexpr Duration kLinkMemory = 750ms;
-// While any link is in use, the spacing is judged afresh this often.
-constexpr Duration kReviewPeriod = 20ms;
 
 void put_with_length(Bytes& out, ByteView bytes) {
   put(out, static_cast<uint32_t>(bytes.size()));
@@ -63,6 +61,7 @@ bool Courier::add(const Address& to, ByteView letter) {
   if (number == numbers_.end()) return false;
   Parcel& parcel = open_parcel(number->second);
   put_with_length(parcel.letters, letter);
+  if (Link& link = links_[parcel.link]; !std::exchange(link.has_letters, true)) look_by(due(link));
   note_added(parcel.link, sizeof(uint32_t) + letter.size());
   return true;
 }
@@ -79,7 +78,7 @@ Courier::Parcel& Courier::open_parcel(WorkerNumber to) {
 
 void Courier::note_added(WorkerNumber peer, size_t bytes) {
   Link& link = links_[peer];
-  if (link.bytes == 0) look_by(link.last_sent + std::max(spacing(), link.asked));
+  if (link.bytes == 0) look_by(due(link));
   link.bytes += bytes;
   bytes_ += bytes;
   if (link.bytes >= kFullBatchBytes) flush(peer);
@@ -111,8 +110,7 @@ void Courier::hear(const Trailer& trailer, bool has_parcels) {
     round_trip_ += (std::clamp<Duration>(taken, 0us, kCongestedSpacing) - round_trip_) / 16;
   }
   if (has_parcels) link.last_used = runtime_.now();
-  look_by(link.bytes > 0 ? link.last_sent + std::max(spacing(), link.asked)
-                         : runtime_.now() + kReviewPeriod);
+  look_by(link.bytes > 0 ? due(link) : runtime_.now() + review_period());
 }
 
 void Courier::unpack(ByteReader& parcels) {
@@ -159,6 +157,7 @@ void Courier::flush(WorkerNumber peer) {
     }
   }
   bytes_ -= std::exchange(link.bytes, 0);
+  link.has_letters = false;
   if (has_parcels && batch.empty()) return;
   link.last_sent = runtime_.now();
   link.told = spacing();
@@ -205,14 +204,29 @@ Duration Courier::spacing() const {
                   std::min(kRoundTripsApart * round_trip_, kCongestedSpacing));
 }
 
+// Zero if the spacing is about as long already.
+Duration Courier::hold() const {
+  const Duration hold = std::min(slack_, budget_.thrifty_spacing(runtime_.now(), links_.size()));
+  return hold > spacing() * 3 / 2 ? hold : Duration{};
+}
+
+Instant Courier::due(const Link& link) const {
+  const Instant affordable = link.last_sent + std::max(spacing(), link.asked);
+  if (link.has_letters || !link.relayed.empty()) return affordable;
+  return std::max(affordable, last_release_ + hold());
+}
+
+// While any link is in use, the spacing is judged afresh this often.
+Duration Courier::review_period() const { return std::max<Duration>(20ms, hold() / 4); }
+
 // Looks are some way apart, so that each sends several batches for one waking of the loop.
-void Courier::look_by(Instant due) {
+void Courier::look_by(Instant time) {
   const Instant now = runtime_.now();
-  due = std::clamp(std::max(due, last_look_ + spacing() / 8), now, now + kReviewPeriod);
-  if (next_look_ && *next_look_ <= due) return;
-  next_look_ = due;
-  runtime_.after(due - now, [this, due] {
-    if (next_look_ == due) look();
+  time = std::clamp(std::max(time, last_look_ + spacing() / 8), now, now + review_period());
+  if (next_look_ && *next_look_ <= time) return;
+  next_look_ = time;
+  runtime_.after(time - now, [this, time] {
+    if (next_look_ == time) look();
   });
 }
 
@@ -224,12 +238,13 @@ void Courier::look() {
   });
   if (links_.empty()) round_trip_ = {};
   const Duration own = spacing();
-  Instant next = now + kReviewPeriod;
+  Instant next = now + review_period();
   for (const auto& [peer, link] : links_) {
     if (link.bytes == 0 && !are_far_apart(link.told, own)) continue;
-    const Instant due = link.last_sent + std::max(own, link.asked);
-    due <= now ? flush(peer) : void(next = std::min(next, due));
+    const Instant time = due(link);
+    time <= now ? flush(peer) : void(next = std::min(next, time));
   }
+  if (last_release_ + hold() <= now) last_release_ = now;
   if (!links_.empty()) look_by(next);
 }
 

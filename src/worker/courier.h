@@ -35,6 +35,8 @@ class Courier {
 
   void on_crew_change();
   void set_idle(bool idle);
+  // Runs may be held for this long at no cost to the frame. Letters are never held.
+  void set_slack(Duration slack) { slack_ = slack; }
 
   uint64_t messages_sent() const { return messages_sent_; }
 
@@ -51,6 +53,7 @@ class Courier {
     std::vector<WorkerNumber> parcels;
     Bytes relayed;  // Other workers' parcels, as they came.
     size_t bytes = 0;
+    bool has_letters = false;
     Instant last_sent;
     Instant last_used;                     // For a parcel, either way.
     Duration asked{};                      // The spacing that the peer can afford,
@@ -71,7 +74,10 @@ class Courier {
 
   uint32_t stamp() const;
   Duration spacing() const;
-  void look_by(Instant due);
+  Duration hold() const;
+  Instant due(const Link& link) const;
+  Duration review_period() const;
+  void look_by(Instant time);
   void look();
 
   Runtime& runtime_;
@@ -87,6 +93,8 @@ class Courier {
   std::map<WorkerNumber, Instant> shortcuts_;  // Links off the grid, and when each was last taken.
   size_t bytes_ = 0;
   Duration round_trip_{};
+  Duration slack_{};
+  Instant last_release_;  // Held batches all leave together.
   Instant last_look_;
   std::optional<Instant> next_look_;
   uint64_t messages_sent_ = 0;

@@ -60,7 +60,8 @@ void Home::feed(RayInbox& inbox, size_t paths) {
     if (next != attempts_.end()) continue;
     if (credit_out_ >= window_.size()) return window_.note_full();
     Attempt* opened = open_attempt();
-    if (opened == nullptr) return;
+    is_out_of_paths_ = opened == nullptr;
+    if (is_out_of_paths_) return;
     next = attempts_.find(opened->ticket.attempt);
   }
 }
@@ -131,8 +132,13 @@ bool Home::is_live(const Ticket& ticket) const {
   return attempt != attempts_.end() && attempt->second.ticket == ticket;
 }
 
+Duration Home::slack() const {
+  return is_out_of_paths_ ? Duration{} : window_.slack(context_.runtime.now());
+}
+
 void Home::receive(const Run& run) {
-  if (run.kind == RunKind::kBusy || run.kind == RunKind::kShed) window_.note_busy(credit_out_);
+  if (run.kind == RunKind::kBusy || run.kind == RunKind::kShed)
+    window_.note_busy(context_.runtime.now());
   if (run.kind == RunKind::kBusy || !is_live(run.ticket)) return;
   const auto attempt = attempts_.find(run.ticket.attempt);
   if (run.kind == RunKind::kResults) return add_results_to(attempt, run.records);

@@ -29,6 +29,8 @@ class Home {
   void abandon_all();
 
   bool is_live(const Ticket& ticket) const;
+  // The window's, unless it has no paths to start while it waits for those that are out.
+  Duration slack() const;
 
  private:
   struct Task {
@@ -71,6 +73,7 @@ class Home {
   uint32_t next_attempt_ = 0;
   Window window_;
   uint64_t credit_out_ = 0;
+  bool is_out_of_paths_ = true;
   Lifetime lifetime_;
 };
 

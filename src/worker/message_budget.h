@@ -24,9 +24,11 @@ class MessageBudget {
   }
 
   Duration spacing(Instant now, size_t links) const {
-    const double rate = busy_rate_ + idleness(now) * (kIdleRate - busy_rate_);
-    return std::min(kLongestSpacing,
-                    Duration(static_cast<int64_t>(1e6 * static_cast<double>(links) / rate)));
+    return spacing_at(busy_rate_ + idleness(now) * (kIdleRate - busy_rate_), links);
+  }
+  // If its idle time is to buy none.
+  Duration thrifty_spacing(Instant now, size_t links) const {
+    return spacing_at(std::max(1.0, busy_rate_ * (1 - idleness(now))), links);
   }
 
  private:
@@ -34,6 +36,11 @@ class MessageBudget {
   static constexpr double kBusyRate = 400;
   static constexpr double kIdleRate = 4000;
   static constexpr Duration kMemory = 50ms;
+
+  static Duration spacing_at(double rate, size_t links) {
+    return std::min(kLongestSpacing,
+                    Duration(static_cast<int64_t>(1e6 * static_cast<double>(links) / rate)));
+  }
 
   // The share of its recent time in which it had nothing to trace.
   double idleness(Instant now) const {

@@ -13,6 +13,8 @@ constexpr Duration kShortTurnSpacing = 4ms;
 // A queue of this many rays for each thread is never called long.
 constexpr uint64_t kShortQueueRays = 8192;
 constexpr Duration kBusyNoticeSpacing = 50ms;
+// An artist waits for the first pass, so its rays take away the slack for this long.
+constexpr Duration kPreviewHaste = 500ms;
 
 }  // namespace
 
@@ -122,7 +124,12 @@ void RayPlane::pump() {
     if (!start_turn()) break;
   }
   pace_.wait(context_.runtime.now(), cause_of_waiting());
+  courier_.set_slack(slack());
   courier_.set_idle(pace_.turns() == 0);
+}
+
+Duration RayPlane::slack() const {
+  return context_.runtime.now() - last_preview_turn_ < kPreviewHaste ? Duration{} : home_.slack();
 }
 
 Wait RayPlane::cause_of_waiting() const {
@@ -145,6 +152,7 @@ bool RayPlane::start_turn() {
   if (!may_park || !inbox_.has_rays(1, is_ready)) return false;
   if (!inbox_.has_rays(kPathsPerTurn, is_ready) && !may_start_short_turn()) return false;
   std::vector<Bundle> bundles = inbox_.take(kRaysPerTurn, is_ready);
+  if (bundles.front().age() < kAgesInAPass) last_preview_turn_ = context_.runtime.now();
   const StagedJob& job = *stage_.ready(bundles.front().job());
   trace(job, std::move(bundles), nullptr);
   return true;
@@ -157,7 +165,7 @@ bool RayPlane::may_start_short_turn() {
     pump_after(next_short_turn_ - now);
     return false;
   }
-  next_short_turn_ = now + kShortTurnSpacing / context_.options.threads;
+  next_short_turn_ = now + std::max(kShortTurnSpacing, slack() / 8) / context_.options.threads;
   return true;
 }
 

@@ -41,6 +41,7 @@ class RayPlane {
   void wake();
   void pump_after(Duration delay);
   void pump();
+  Duration slack() const;
   Wait cause_of_waiting() const;
   bool start_turn();
   bool may_start_short_turn();
@@ -64,6 +65,7 @@ class RayPlane {
   bool will_pump_ = false;
   bool will_pump_later_ = false;
   Instant next_short_turn_;
+  Instant last_preview_turn_;
   std::map<WorkerNumber, Instant> last_told_busy_;
   std::set<uint32_t> stray_jobs_;  // Had rays here, and were not in the plan, at the last look.
   Lifetime lifetime_;

@@ -19,8 +19,6 @@ constexpr Duration kLeastLoanTime = 80ms;
 constexpr Duration kMostLoanTime = 4s;
 constexpr uint32_t kMaxDoublings = 4;
 
-constexpr uint32_t kAgesInAPass = 16;
-
 }  // namespace
 
 UnitBook::UnitBook(WorkerContext& context, const Stage& stage, FilmKeeper& keeper,

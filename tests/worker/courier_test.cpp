@@ -144,6 +144,17 @@ TEST(Courier, SendsLessOftenWhileRoundTripsAreLongEvenIfAllAreIdle) {
   EXPECT_GT(messages_a_second(100us), 600);
 }
 
+TEST(Courier, AnIdleWorkerWithSlackKeepsItsBatchesLarge) {
+  Crew crew(2, kMesh);
+  crew.nodes[0].courier.set_slack(200ms);
+  for (int round = 0; round < 100; ++round) {
+    crew.send(0, 1, 50);
+    crew.pass(10ms);
+  }
+  EXPECT_LE(crew.nodes[0].courier.messages_sent(), 6);
+  EXPECT_GE(crew.nodes[1].bytes_from[0], 70 * 50);
+}
+
 TEST(Courier, AHeavyParcelSkipsItsRelay) {
   Crew crew(9, kGrid);
   crew.send(0, 4, 20'000);
