@@ -1,7 +1,5 @@
 #include "coordinator/film_ledger.h"
 
-#include "base/hilbert.h"
-
 namespace ferry {
 
 FilmLedger::FilmLedger(const Roster& roster, const TileGrid& grid, uint32_t samples,
@@ -9,7 +7,7 @@ FilmLedger::FilmLedger(const Roster& roster, const TileGrid& grid, uint32_t samp
     : roster_(roster),
       grid_(grid),
       samples_(samples),
-      order_(hilbert_order(grid.columns(), grid.rows())),
+      patches_(grid),
       tiles_(grid.count()),
       recorded_(std::move(recorded)) {
   FERRY_ASSERT(recorded_.empty() || recorded_.size() == tiles_.size());
@@ -17,6 +15,7 @@ FilmLedger::FilmLedger(const Roster& roster, const TileGrid& grid, uint32_t samp
 }
 
 void FilmLedger::hear(WorkerNumber worker, const pb::JobReport& report) {
+  patches_.hear(worker, report);
   if (auto former = reports_.extract(worker)) {
     for (const uint32_t tile : former.mapped()) {
       std::erase_if(tiles_[tile].copies, [&](const Copy& copy) { return copy.worker == worker; });
@@ -40,15 +39,16 @@ FilmLedger::Copy FilmLedger::best_copy(const Tile& tile,
 }
 
 void FilmLedger::deal() {
-  std::vector<WorkerNumber> threads;
+  std::vector<Patches::Home> homes;
   for (const WorkerNumber worker : roster_.homes())
-    threads.insert(threads.end(), min(roster_[worker].record.threads(), 1024U), worker);
-  if (threads.empty()) return;
-  for (size_t place = 0; place < order_.size(); ++place) {
-    Tile& tile = tiles_[order_[place]];
+    homes.push_back({worker, min(roster_[worker].record.threads(), 1024U)});
+  if (homes.empty()) return;
+  const std::vector<WorkerNumber> dealt = patches_.deal(homes);
+  for (size_t place = 0; place < dealt.size(); ++place) {
+    Tile& tile = tiles_[patches_.order()[place]];
     const bool finished = best_copy(tile, [](WorkerNumber) { return true; }).samples == samples_;
     if (finished) continue;
-    const WorkerNumber home = threads[place * threads.size() / order_.size()];
+    const WorkerNumber home = dealt[place];
     if (tile.second == home) tile.second = tile.first;
     tile.first = home;
   }
@@ -60,8 +60,8 @@ bool FilmLedger::mend(bool wait_for_the_absent) {
            (roster_.can_write(worker) || (wait_for_the_absent && roster_.is_briefly_down(worker)));
   };
   bool changed = false;
-  for (uint32_t place = 0; place < order_.size(); ++place) {
-    Tile& tile = tiles_[order_[place]];
+  for (uint32_t place = 0; place < tiles_.size(); ++place) {
+    Tile& tile = tiles_[patches_.order()[place]];
     const Tile before{tile.first, tile.second};
     const auto choose = [&](WorkerNumber other) {
       const Copy best = best_copy(tile, [&](WorkerNumber worker) {
@@ -140,7 +140,7 @@ double FilmLedger::share_done(const std::vector<uint32_t>& counts) const {
 
 void FilmLedger::publish() {
   duties_.clear();
-  for (const uint32_t index : order_) {
+  for (const uint32_t index : patches_.order()) {
     const Tile& tile = tiles_[index];
     const auto tell = [&](WorkerNumber worker, pb::TilePlan::Duty duty, WorkerNumber partner) {
       if (worker == kNoWorker) return;

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "coordinator/lenders.h"
+#include "coordinator/patches.h"
 #include "coordinator/roster.h"
 
 namespace ferry {
@@ -16,8 +17,10 @@ class FilmLedger {
 
   void hear(WorkerNumber worker, const pb::JobReport& report);
 
-  // Gives each home a compact patch of the screen, in proportion to its threads.
+  // Gives each home a compact patch of the screen.
   void deal();
+  Patches& patches() { return patches_; }
+  const Patches& patches() const { return patches_; }
   // Replaces keepers that cannot serve, preferring workers that have the tile. True if any changed.
   bool mend(bool wait_for_the_absent);
 
@@ -64,7 +67,7 @@ class FilmLedger {
   const Roster& roster_;
   TileGrid grid_;
   uint32_t samples_;
-  std::vector<uint32_t> order_;  // The tiles along a Hilbert curve.
+  Patches patches_;
   std::vector<Tile> tiles_;
   std::vector<uint32_t> recorded_;
   std::map<WorkerNumber, std::vector<uint32_t>>

@@ -9,6 +9,15 @@ constexpr Duration kRecordPeriod = 500ms;
 constexpr Duration kPublishPeriod = 100ms;
 constexpr Duration kBlobPatience = 2s;
 constexpr double kNearlyDone = 0.95;
+// A frame with less left than this, or fewer tiles for each home, is left to borrowing.
+constexpr double kLeastSecondsToDealFor = 4;
+constexpr size_t kLeastTilesToDealAgain = 4;
+
+std::string view_of(const pb::JobRecord& record, const Shot& shot) {
+  const PixelRect window = shot.window();
+  return fmt::format("{} {} {} {} {} {} {} {}", record.scene(), camera_to_json(shot.camera),
+                     shot.width, shot.height, window.x0, window.y0, window.x1, window.y1);
+}
 
 }  // namespace
 
@@ -20,6 +29,7 @@ Job::Job(LeaderContext& context, const Roster& roster, const BlobDirectory& dire
       scene_(scene),
       id_(job_id(record)),
       shot_(parse_shot(record.bare_shot(), "a job's record")),
+      view_(view_of(record, shot_)),
       record_(record),
       intended_(record),
       film_(roster, film_tiles(shot_), shot_.samples,
@@ -54,7 +64,8 @@ void Job::review() {
     unpublished_ = unrecorded_ = urgent = true;
   }
   // A worker that has come gets a patch. When one goes, only its own tiles move.
-  if (tracing_ && !std::ranges::includes(dealt_to_, roster_.homes())) {
+  if (tracing_ && (should_deal_again() || !std::ranges::includes(dealt_to_, roster_.homes()))) {
+    if (!was_ever_dealt()) dealt_at_ = now;
     film_.deal();
     last_mend_ = {};
     unpublished_ = urgent = true;
@@ -75,6 +86,20 @@ void Job::review() {
   }
   notice_missing_blobs();
   if (unrecorded_ && !recording_) record_counts();
+}
+
+// Between passes, while most of the work is still to come. The first pass is too full of starting
+// up to measure the homes by.
+bool Job::should_deal_again() {
+  const uint32_t least = std::ranges::min(film_.recorded());
+  const uint32_t pass = pass_of(least, shot_.samples);
+  if (pass <= pass_ || pass == kNoPass) return false;
+  pass_ = pass;
+  film_.patches().restart();
+  const double done = film_.progress();
+  const double seconds_left = seconds(context_.runtime.now() - dealt_at_) * (1 - done) / done;
+  return done < 0.5 && seconds_left >= kLeastSecondsToDealFor &&
+         film_.recorded().size() >= kLeastTilesToDealAgain * roster_.homes().size();
 }
 
 // The first preview and the last count are what an artist waits for, so they do not wait their

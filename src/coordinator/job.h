@@ -31,6 +31,11 @@ class Job {
   std::string obstacle() const;
   // `waiting_for` is why a job that needs tracing is not being traced.
   void set_tracing(bool tracing, std::string waiting_for);
+  // Of the same scene, through the same camera and pixels.
+  bool has_the_view_of(const Job& other) const { return view_ == other.view_; }
+  // Before it is first traced, takes over what that job learned of the view.
+  void learn_from(const Job& earlier) { film_.patches().inherit(earlier.film_.patches()); }
+  bool was_ever_dealt() const { return dealt_at_ != Instant{}; }
   // The first ending stands.
   void end(pb::JobRecord::Ending ending, const std::string& failure);
 
@@ -49,6 +54,7 @@ class Job {
   pb::JobPlan plan_for(WorkerNumber worker) const;
 
  private:
+  bool should_deal_again();
   void record_counts();
   void intend_ending(pb::JobRecord::Ending ending);
   void save(std::optional<std::vector<uint32_t>> counts);
@@ -62,6 +68,7 @@ class Job {
   const HeldScene& scene_;
   const JobId id_;
   const Shot shot_;  // Without its lights.
+  const std::string view_;
   pb::JobRecord record_;
   pb::JobRecord intended_;  // The record once all the writes under way have landed.
   FilmLedger film_;
@@ -77,6 +84,8 @@ class Job {
   std::optional<BlobId> missing_blob_;
 
   std::vector<WorkerNumber> dealt_to_;
+  Instant dealt_at_;  // For the first time.
+  uint32_t pass_ = 0;
   uint64_t roster_revision_ = 0;
   Instant mend_until_;
   Instant last_mend_;

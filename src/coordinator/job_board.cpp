@@ -110,6 +110,7 @@ void JobBoard::schedule(bool hold_new) {
                                      job.record().scene() == line[0]->record().scene() &&
                                      frame_bytes <= frame_memory(roster_));
     if (job.is_tracing() || (fits && !hold_new && traced == place)) {
+      if (!job.was_ever_dealt()) teach(job);
       job.set_tracing(true, "");
       ++traced;
     } else {
@@ -120,6 +121,13 @@ void JobBoard::schedule(bool hold_new) {
   }
   for (auto& [id, scene] : library_.scenes())
     scene.set_traced(traced > 0 && id == line[0]->record().scene());
+}
+
+void JobBoard::teach(Job& job) const {
+  const auto teacher = std::find_if(jobs_.rbegin(), jobs_.rend(), [&](const auto& entry) {
+    return entry.second.was_ever_dealt() && entry.second.has_the_view_of(job);
+  });
+  if (teacher != jobs_.rend()) job.learn_from(teacher->second);
 }
 
 void JobBoard::expire() {

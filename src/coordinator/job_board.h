@@ -35,6 +35,7 @@ class JobBoard {
  private:
   void put_on_board(const pb::JobRecord& record, const pb::CountsRecord& counts);
   void schedule(bool hold_new);
+  void teach(Job& job) const;
   void expire();
 
   LeaderContext& context_;

@@ -62,7 +62,8 @@ void ResultMerger::add_first_hit(Pixel pixel, const FirstHit& hit) {
 
 bool ResultMerger::take(Bytes& records) {
   if (credit_ == 0 && touched_.empty()) return false;
-  put_varints<2>(records, {std::exchange(credit_, 0), static_cast<uint32_t>(touched_.size())});
+  put_varints<3>(records, {std::exchange(credit_, 0), std::exchange(rays_, 0),
+                           static_cast<uint32_t>(touched_.size())});
   for (const size_t place : touched_) {
     const size_t channels = std::exchange(channels_[place], 0);
     put(records, static_cast<uint16_t>(place | channels << kPlaceBits));
@@ -73,12 +74,13 @@ bool ResultMerger::take(Bytes& records) {
   return true;
 }
 
-uint64_t add_results(ByteView records, uint32_t top, TileSums& sums) {
+Returned add_results(ByteView records, uint32_t top, TileSums& sums) {
   const Doing doing(Activity::kFilm);
   const PixelRect& rect = sums.rect();
-  uint64_t credit = 0;
+  Returned returned;
   for (ByteReader reader(records); !reader.empty();) {
-    credit += reader.get_varint();
+    returned.credit += reader.get_varint();
+    returned.rays += reader.get_varint();
     for (uint32_t pixels = reader.get_varint(); pixels > 0; --pixels) {
       const uint32_t head = reader.get<uint16_t>();
       const uint32_t x = rect.x0 + head % kTileSide;
@@ -91,7 +93,7 @@ uint64_t add_results(ByteView records, uint32_t top, TileSums& sums) {
       for (uint32_t i = 0; i < channels; ++i) pixel[i] += reader.get_sum();
     }
   }
-  return credit;
+  return returned;
 }
 
 }  // namespace ferry

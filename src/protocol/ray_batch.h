@@ -48,6 +48,7 @@ class ResultMerger {
   explicit ResultMerger(const Shot& shot);
 
   void add_credit(uint32_t credit) { credit_ += credit; }
+  void count_rays(uint32_t rays) { rays_ += rays; }
   void add_light(Pixel pixel, Rgb light);
   void add_first_hit(Pixel pixel, const FirstHit& hit);
 
@@ -60,13 +61,18 @@ class ResultMerger {
   PixelRect window_;
   FilmLayout layout_;
   uint32_t credit_ = 0;
+  uint32_t rays_ = 0;
   std::vector<Sum> sums_;
   std::vector<uint8_t> channels_;  // How many of each pixel's are in use.
   std::vector<uint16_t> touched_;
 };
 
-// Adds the records of a kResults run to the sums of a tile's rows from `top` on, and returns their
-// credit.
-uint64_t add_results(ByteView records, uint32_t top, TileSums& sums);
+struct Returned {
+  uint64_t credit = 0;
+  uint64_t rays = 0;  // That ended, which tells the home what its work costs.
+};
+
+// Adds the records of a kResults run to the sums of a tile's rows from `top` on.
+Returned add_results(ByteView records, uint32_t top, TileSums& sums);
 
 }  // namespace ferry

@@ -115,13 +115,14 @@ bool Borrower::is_wanted(const Piece& piece) const {
          context_.standing.address_of(piece.keeper) != nullptr;
 }
 
-void Borrower::give_back(const Piece& piece, const TileSums& sums) {
+void Borrower::give_back(const Piece& piece, const TileSums& sums, uint64_t rays) {
   if (!is_wanted(piece)) return;
   Bytes encoded;
   for (const Sum sum : sums.sums()) put_sum(encoded, sum);
   pb::Envelope envelope;
   piece.write(*envelope.mutable_traced_piece()->mutable_piece());
   envelope.mutable_traced_piece()->set_sums(encoded.data(), encoded.size());
+  envelope.mutable_traced_piece()->set_rays(rays);
   context_.endpoint.notify(*context_.standing.address_of(piece.keeper), std::move(envelope));
 }
 

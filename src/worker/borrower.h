@@ -24,7 +24,7 @@ class Borrower {
   std::optional<Piece> take();
   // Whether its keeper could still have a use for it.
   bool is_wanted(const Piece& piece) const;
-  void give_back(const Piece& piece, const TileSums& sums);
+  void give_back(const Piece& piece, const TileSums& sums, uint64_t rays);
 
  private:
   using Lender = std::pair<JobId, WorkerNumber>;

@@ -49,6 +49,7 @@ struct Tally {
   uint64_t texture_bytes = 0;
   uint64_t retried_paths = 0;
   uint64_t shed_paths = 0;
+  uint64_t home_rays = 0;
   uint64_t lent_paths = 0;
   uint64_t raced_paths = 0;
   uint64_t peak_bytes = 0;

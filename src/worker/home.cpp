@@ -152,8 +152,9 @@ void Home::receive(const Run& run) {
 void Home::add_results_to(Attempts::iterator attempt, ByteView records) {
   Attempt& own = attempt->second;
   try {
-    const uint64_t credit = add_results(records, own.task.piece.top, own.sums);
+    const auto [credit, rays] = add_results(records, own.task.piece.top, own.sums);
     if (credit > own.credit_out) throw BadInput("more credit came home than went out");
+    own.rays += rays;
     own.credit_out -= credit;
     credit_out_ -= credit;
     window_.note_returned(credit);
@@ -165,8 +166,9 @@ void Home::add_results_to(Attempts::iterator attempt, ByteView records) {
   own.last_news = context_.runtime.now();
   if (own.started < own.paths || own.credit_out > 0) return;
   const Piece& piece = own.task.piece;
-  piece.keeper == context_.standing.number ? book_.add(piece, own.sums)
-                                           : borrower_.give_back(piece, own.sums);
+  piece.keeper == context_.standing.number ? book_.add(piece, own.sums, own.rays)
+                                           : borrower_.give_back(piece, own.sums, own.rays);
+  context_.tallies[own.ticket.job].home_rays += own.rays;
   close(attempt);
 }
 

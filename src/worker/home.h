@@ -47,6 +47,7 @@ class Home {
     uint32_t credit_per_path = 0;
     TileSums sums;
     uint32_t started = 0;
+    uint64_t rays = 0;
     uint64_t credit_out = 0;
     Instant last_news;
   };

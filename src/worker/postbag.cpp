@@ -45,6 +45,7 @@ void Postbag::post_rays(Post& post) {
 void Postbag::post_results(const Account& account, Post& post) {
   if (account.is_lost) return post.end_run(account.ticket.home, account.ticket, RunKind::kLost);
   merger_.add_credit(account.credit);
+  merger_.count_rays(account.rays);
   for (uint32_t i = account.last_light; i != kNoEntry; i = lights_[i].previous)
     merger_.add_light(lights_[i].pixel, lights_[i].value);
   for (uint32_t i = account.last_first_hit; i != kNoEntry; i = first_hits_[i].previous)

@@ -48,7 +48,11 @@ class Postbag {
   Attempt enter(const Ticket& ticket);
   const Ticket& ticket(Attempt attempt) const { return accounts_[attempt].ticket; }
 
-  void add_credit(Attempt attempt, uint32_t credit) { accounts_[attempt].credit += credit; }
+  // For one ray that has ended.
+  void add_credit(Attempt attempt, uint32_t credit) {
+    accounts_[attempt].credit += credit;
+    ++accounts_[attempt].rays;
+  }
   void add_light(Attempt attempt, Pixel pixel, Rgb light) {
     if (light != Rgb{}) link(lights_, accounts_[attempt].last_light, pixel, light);
   }
@@ -77,6 +81,7 @@ class Postbag {
     Ticket ticket;
     bool is_lost = false;
     uint32_t credit = 0;
+    uint32_t rays = 0;
     uint32_t last_light = kNoEntry;
     uint32_t last_first_hit = kNoEntry;
   };

@@ -19,6 +19,8 @@ constexpr Duration kLeastLoanTime = 80ms;
 constexpr Duration kMostLoanTime = 4s;
 constexpr uint32_t kMaxDoublings = 4;
 
+constexpr uint64_t kPathsInACost = 16;
+
 }  // namespace
 
 UnitBook::UnitBook(WorkerContext& context, const Stage& stage, FilmKeeper& keeper,
@@ -33,6 +35,8 @@ void UnitBook::review() {
   std::erase_if(units_, [&](const auto& entry) {
     return !entry.second.committing && stage_.ready_by_id(entry.first.job) == nullptr;
   });
+  std::erase_if(costs_,
+                [&](const auto& entry) { return stage_.ready_by_id(entry.first) == nullptr; });
   next_units_.clear();
   for (const JobId job : stage_.planned()) {
     if (const StagedJob* staged = stage_.ready(job_number(job))) plan_units(*staged);
@@ -71,6 +75,8 @@ void UnitBook::commit_traced() {
       continue;
     }
     unit.committing = true;
+    const uint64_t paths = unit.sums->rect().area() * (unit.end - from.samples);
+    costs_[from.job][from.tile] = static_cast<uint32_t>(kPathsInACost * unit.rays / paths);
     keeper_.commit(from, unit.end, unit.sums, [this, done = from] {
       units_.erase(done);
       commit_traced();
@@ -227,10 +233,11 @@ bool UnitBook::wants(const Piece& piece) const {
          !unit.slots[piece.top / unit.rows_in_a_piece].is_done;
 }
 
-void UnitBook::add(const Piece& piece, const TileSums& sums) {
+void UnitBook::add(const Piece& piece, const TileSums& sums, uint64_t rays) {
   if (!wants(piece)) return;
   Unit& unit = units_.at({piece.job, piece.tile, piece.first_sample});
   unit.slots[piece.top / unit.rows_in_a_piece].is_done = true;
+  unit.rays += rays;
   const PixelRect& rect = sums.rect();
   Sum* total = unit.sums->at({static_cast<uint16_t>(rect.x0), static_cast<uint16_t>(rect.y0)});
   for (const Sum sum : sums.sums()) *total++ += sum;
@@ -254,7 +261,16 @@ void UnitBook::receive(const pb::TracedPiece& traced) {
     loan_time_ = std::clamp(loan_time_ + (out - loan_time_) / (out > loan_time_ ? 2 : 4),
                             kLeastLoanTime, kMostLoanTime);
   }
-  add(piece, sums);
+  add(piece, sums, traced.rays());
+}
+
+void UnitBook::describe(JobId job, pb::JobReport& report) const {
+  const auto costs = costs_.find(job);
+  if (costs == costs_.end()) return;
+  for (const auto& [tile, cost] : costs->second) {
+    report.add_costed_tiles(tile);
+    report.add_costs(cost);
+  }
 }
 
 }  // namespace ferry

@@ -27,11 +27,13 @@ class UnitBook {
   // The rank of what `take` would give; the greatest if nothing.
   Rank next_rank() const;
   bool wants(const Piece& piece) const;
-  void add(const Piece& piece, const TileSums& sums);
+  void add(const Piece& piece, const TileSums& sums, uint64_t rays);
 
   pb::Response lend(const pb::Borrow& request);
   // Throws BadInput.
   void receive(const pb::TracedPiece& traced);
+
+  void describe(JobId job, pb::JobReport& report) const;
 
  private:
   // One that has not been opened.
@@ -58,6 +60,7 @@ class UnitBook {
     WorkerNumber opened_by = kNoWorker;
     std::shared_ptr<TileSums> sums;
     std::vector<Slot> slots;
+    uint64_t rays = 0;
     bool committing = false;
   };
   // Within a pass, a taker keeps to tiles that nobody else is tracing for as long as there are any.
@@ -82,9 +85,10 @@ class UnitBook {
   const Stage& stage_;
   FilmKeeper& keeper_;
   std::function<void()> wake_;
-  std::set<NextUnit> next_units_;        // One for each unfinished tile.
-  std::map<TileStateName, Unit> units_;  // By the state that each adds to.
-  Duration loan_time_;                   // How long loans have lately been out.
+  std::set<NextUnit> next_units_;                        // One for each unfinished tile.
+  std::map<TileStateName, Unit> units_;                  // By the state that each adds to.
+  std::map<JobId, std::map<uint32_t, uint32_t>> costs_;  // Of tiles, as they are reported.
+  Duration loan_time_;                                   // How long loans have lately been out.
 };
 
 }  // namespace ferry

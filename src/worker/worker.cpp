@@ -186,9 +186,11 @@ class Worker::Parts {
     report.set_job(job);
     keeper_.describe(job, report);
     stage_.describe(job, report);
+    rays_.home().book().describe(job, report);
     *report.mutable_timesheet() = context_.timesheets.report(job_number(job));
     const double cpu_seconds = total_seconds(report.timesheet().time().working());
     const Tally& tally = context_.tallies[job_number(job)];
+    report.set_home_rays(tally.home_rays);
     pb::JobCounters& counters = *report.mutable_counters();
     counters.set_rays(tally.rays);
     counters.set_hops(tally.hops);

@@ -59,7 +59,7 @@ TEST(ResultMerger, GivesTheSumsOfAddingDirectlyHoweverItIsCut) {
   }
   merger.take(records);
   EXPECT_FALSE(merger.take(records));
-  EXPECT_EQ(add_results(records, 0, merged), 15'000);
+  EXPECT_EQ(add_results(records, 0, merged).credit, 15'000);
   EXPECT_TRUE(std::ranges::equal(merged.sums(), direct.sums()));
 }
 
@@ -69,7 +69,7 @@ TEST(ResultMerger, DarkRaysCostNothingButTheirCredit) {
     merger.add_credit(1);
     merger.add_light({x, 0}, {});
   }
-  EXPECT_EQ(take(merger).size(), 2);
+  EXPECT_EQ(take(merger).size(), 3);
 }
 
 TEST(ResultMerger, ResultsOutsideTheirTileAreRefused) {

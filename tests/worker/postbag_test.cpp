@@ -40,7 +40,7 @@ TEST(Postbag, GivesEveryRayAndResultToItsOwnAttemptAndWorker) {
       const uint32_t number = run.ticket.attempt;
       if (run.kind == RunKind::kResults) {
         EXPECT_EQ(to, number % 7);
-        credit += add_results(run.records, 0, got[number]);
+        credit += add_results(run.records, 0, got[number]).credit;
         return;
       }
       ShadowRay shadow;
