@@ -40,7 +40,27 @@ const SrgbTable kSrgb;
 uint32_t encode_linear(float value) {
   return static_cast<uint32_t>(clamp(value, 0.0f, 1.0f) * 255 + 0.5f);
 }
-float decode_linear(uint32_t code) { return static_cast<float>(code & 0xff) / 255; }
+
+constexpr auto kLinearValues = [] {
+  std::array<float, 256> values{};
+  for (size_t code = 0; code < values.size(); ++code) values[code] = static_cast<float>(code) / 255;
+  return values;
+}();
+float decode_linear(uint32_t code) { return kLinearValues[code & 0xff]; }
+
+[[gnu::always_inline]] inline Rgba decode(TexelFormat format, uint32_t texel) {
+  switch (format) {
+    case TexelFormat::kSrgb8:
+      return {{kSrgb.decode(texel), kSrgb.decode(texel >> 8), kSrgb.decode(texel >> 16)},
+              decode_linear(texel >> 24)};
+    case TexelFormat::kLinear8:
+      return {{decode_linear(texel), decode_linear(texel >> 8), decode_linear(texel >> 16)},
+              decode_linear(texel >> 24)};
+    case TexelFormat::kRgbe: return {SharedExponent<8>::decode(texel), 1};
+    case TexelFormat::kFloat: return {Rgb::gray(std::bit_cast<float>(texel)), 1};
+  }
+  return {};
+}
 
 }  // namespace
 
@@ -69,18 +89,11 @@ uint32_t encode_texel(TexelFormat format, Rgba value) {
   return 0;
 }
 
-Rgba decode_texel(TexelFormat format, uint32_t texel) {
-  switch (format) {
-    case TexelFormat::kSrgb8:
-      return {{kSrgb.decode(texel), kSrgb.decode(texel >> 8), kSrgb.decode(texel >> 16)},
-              decode_linear(texel >> 24)};
-    case TexelFormat::kLinear8:
-      return {{decode_linear(texel), decode_linear(texel >> 8), decode_linear(texel >> 16)},
-              decode_linear(texel >> 24)};
-    case TexelFormat::kRgbe: return {SharedExponent<8>::decode(texel), 1};
-    case TexelFormat::kFloat: return {Rgb::gray(std::bit_cast<float>(texel)), 1};
-  }
-  return {};
+Rgba decode_texel(TexelFormat format, uint32_t texel) { return decode(format, texel); }
+
+std::array<Rgba, 4> decode_texels(TexelFormat format, const std::array<uint32_t, 4>& texels) {
+  return {decode(format, texels[0]), decode(format, texels[1]), decode(format, texels[2]),
+          decode(format, texels[3])};
 }
 
 }  // namespace ferry

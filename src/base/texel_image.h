@@ -30,6 +30,8 @@ float linear_to_srgb(float linear);
 // To and from linear values. Encoding clamps to what the format holds, and rounds to nearest.
 uint32_t encode_texel(TexelFormat format, Rgba value);
 Rgba decode_texel(TexelFormat format, uint32_t texel);
+// The same, for the corners of a lookup.
+std::array<Rgba, 4> decode_texels(TexelFormat format, const std::array<uint32_t, 4>& texels);
 
 // Rows from the top. Texture coordinate (0, 0) is the top left corner, as in glTF.
 struct TexelImage {

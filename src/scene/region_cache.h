@@ -3,6 +3,7 @@
 #include <atomic>
 #include <functional>
 #include <mutex>
+#include <unordered_map>
 
 #include "scene/blobs.h"
 #include "scene/resident_region.h"

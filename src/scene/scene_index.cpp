@@ -115,21 +115,30 @@ SceneIndex::SceneIndex(Bytes blob, const std::string& name)
     reader.require(companion < assets_.size() && is_geometry(assets_[companion].asset.kind),
                    "a region's companion is not geometry");
   }
+  assets_by_key_.resize(std::bit_ceil(assets_.size() * 4 + 1));
   for (uint32_t index = 0; index < assets_.size(); ++index) {
     const Asset& asset = assets_[index].asset;
-    reader.require(assets_by_key_.emplace(asset.key, index).second &&
+    reader.require(std::exchange(assets_by_key_[place_of(asset.key)], index + 1) == 0 &&
                        assets_[index].home < max<size_t>(regions_.size(), 1) &&
                        (asset.kind != AssetKind::kTexture || is_sound_texture(asset)),
                    "an asset's record makes no sense");
   }
 }
 
+size_t SceneIndex::place_of(AssetKey key) const {
+  const size_t mask = assets_by_key_.size() - 1;
+  size_t place = scramble(key) & mask;
+  while (assets_by_key_[place] != 0 && assets_[assets_by_key_[place] - 1].asset.key != key)
+    place = (place + 1) & mask;
+  return place;
+}
+
 uint32_t SceneIndex::find_asset(AssetKey key, AssetKind kind) const {
-  const auto found = assets_by_key_.find(key);
-  if (found == assets_by_key_.end() || assets_[found->second].asset.kind != kind) {
+  const uint32_t entry = assets_by_key_[place_of(key)];
+  if (entry == 0 || assets_[entry - 1].asset.kind != kind) {
     throw BadInput("{}: is damaged: it lacks the asset {:016x}, which the scene uses", name_, key);
   }
-  return found->second;
+  return entry - 1;
 }
 
 uint64_t SceneIndex::geometry_bytes() const {

@@ -1,7 +1,5 @@
 #pragma once
 
-#include <unordered_map>
-
 #include "scene/scene_map.h"
 #include "scene/scene_part.h"
 
@@ -66,6 +64,9 @@ class SceneIndex {
   uint64_t texture_bytes() const;
 
  private:
+  // Where the key is in `assets_by_key_`, or else would go.
+  size_t place_of(AssetKey key) const;
+
   Bytes blob_;
   std::string name_;
   BlobId id_;
@@ -78,7 +79,9 @@ class SceneIndex {
   std::span<const uint32_t> companions_;
   std::span<const EmissiveTriangle> lights_;
   std::vector<NamedShot> shots_;
-  std::unordered_map<AssetKey, uint32_t> assets_by_key_;
+  // A hash table of indices into `assets_`, each plus one, probed linearly. Every lookup of a texel
+  // starts here, and so it is small.
+  std::vector<uint32_t> assets_by_key_;
 };
 
 }  // namespace ferry

@@ -31,6 +31,27 @@ struct Level {
   }
 };
 
+// Where a level starts. All the levels are sized at once, since a loop of unforeseeable length
+// would cost more than the rest of a lookup.
+uint32_t words_before(const TextureShape& shape, uint32_t depth) {
+  using Words = uint32_t __attribute__((vector_size(32)));
+  static_assert(std::bit_width(kMaxTextureSide) <= 16);
+  Words sums{};
+  for (const uint32_t first : {0, 8}) {
+    const Words levels = Words{0, 1, 2, 3, 4, 5, 6, 7} + first;
+    const auto shrunk = [&](uint32_t side) -> Words {
+      return side >> levels > 0 ? side >> levels : 1;
+    };
+    const Words width = shrunk(shape.width);
+    const Words height = shrunk(shape.height);
+    const Words columns = (width + (kPageSide - 1)) / kPageSide;
+    const Words rows = (height + (kPageSide - 1)) / kPageSide;
+    sums += levels < depth ? (width + columns) * (height + rows) + columns * rows : 0;
+  }
+  sums += __builtin_shufflevector(sums, sums, 4, 5, 6, 7, 0, 1, 2, 3);
+  return sums[0] + sums[1] + sums[2] + sums[3];
+}
+
 uint32_t page_checksum(ByteView page, uint32_t offset) {
   return static_cast<uint32_t>(hash_bytes(page.first(page.size() - 4), offset));
 }
@@ -41,7 +62,8 @@ struct AxisLookup {
   float texels_per_unit;
 };
 
-AxisLookup locate_on_axis(float coordinate, uint32_t size, Wrap wrap) {
+[[gnu::always_inline]] inline AxisLookup locate_on_axis(float coordinate, uint32_t size,
+                                                        Wrap wrap) {
   const Wrapped wrapped = wrap_coordinate(coordinate, wrap);
   const auto texels = static_cast<float>(size);
   const float place = wrapped.value * texels - 0.5f;
@@ -127,11 +149,9 @@ TexelQuad locate_texels(const TextureShape& shape, Vec2f point, float footprint,
   const float texels_across = footprint * std::sqrt(static_cast<float>(shape.width * shape.height));
   const uint32_t wanted =
       std::bit_width(static_cast<uint32_t>(clamp(texels_across, 1.0f, 0x1p20f)));
-  Level level{shape.width, shape.height};
-  uint32_t level_start = 0;
-  for (uint32_t i = 1; i < min(wanted, shape.level_count()); ++i, level = level.next()) {
-    level_start += level.words();
-  }
+  const uint32_t depth = min(wanted, shape.level_count()) - 1;
+  const Level level{max(shape.width >> depth, 1U), max(shape.height >> depth, 1U)};
+  const uint32_t level_start = words_before(shape, depth);
 
   const AxisLookup x = locate_on_axis(point.x, level.width, wrap_u);
   const AxisLookup y = locate_on_axis(point.y, level.height, wrap_v);
@@ -151,15 +171,13 @@ Texels TexelQuad::read(ByteView page_bytes) const {
 }
 
 TexelPatch TexelPatch::decode(TexelFormat format, const TexelQuad& quad, const Texels& texels) {
-  return {{decode_texel(format, texels[0]), decode_texel(format, texels[1]),
-           decode_texel(format, texels[2]), decode_texel(format, texels[3])},
-          quad.fraction,
-          quad.texels_per_unit};
+  return {decode_texels(format, texels), quad.fraction, quad.texels_per_unit};
 }
 
 Rgba TexelPatch::value() const {
-  return mix(mix(corners[0], corners[1], fraction.x), mix(corners[2], corners[3], fraction.x),
-             fraction.y);
+  using Channels = float __attribute__((vector_size(sizeof(Rgba))));
+  const auto [a, b, c, d] = std::bit_cast<std::array<Channels, 4>>(corners);
+  return std::bit_cast<Rgba>(mix(mix(a, b, fraction.x), mix(c, d, fraction.x), fraction.y));
 }
 
 Vec2f TexelPatch::gradient(int channel) const {
