@@ -18,7 +18,6 @@ struct WorkerCommand {
   std::string data_dir;
   std::vector<std::string> coordinators;
   uint64_t memory = 512 * kMegabyte;
-  uint32_t hits_sent_per_page = 0;
   ThreadsOption threads;
   std::string domain = own_host_name();
   size_t most_in_a_mesh = WorkerOptions().most_in_a_mesh;
@@ -53,7 +52,7 @@ void run_worker(const WorkerCommand& command) {
     runtime.post([reason] { throw Failure("the farm refuses this worker: {}", reason); });
   };
   const Worker worker({node.name, command.domain, command.coordinators, command.memory, threads,
-                       kernel, give_up, command.most_in_a_mesh, command.hits_sent_per_page},
+                       kernel, give_up, command.most_in_a_mesh},
                       runtime, transport, disk);
   run_until_stopped(
       runtime, fmt::format("at {}, with {} and {} thread(s); kernel {:016x}", transport.address(),
@@ -76,11 +75,6 @@ void add_worker_command(CLI::App& program) {
   add_size_option(command, "--memory", options->memory,
                   "A cap on all that it keeps resident, page cache and socket buffers too");
   options->threads.add_to(command);
-  command
-      .add_option("--hits-sent-per-page", options->hits_sent_per_page,
-                  "Hits that go to a texture page's holder before the page is fetched")
-      ->envname("FERRY_HITS_SENT_PER_PAGE")
-      ->group("");
   command
       .add_option("--domain", options->domain,
                   "Workers with one label may fail together, so copies go to different ones "

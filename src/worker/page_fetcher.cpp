@@ -22,30 +22,10 @@ PageFetcher::PageFetcher(WorkerContext& context, const Stage& stage, Handlers ha
 void PageFetcher::park(std::vector<ParkedHit> hits) {
   const Doing doing(Activity::kPaging);
   for (ParkedHit& hit : hits) {
-    if (send_away(hit)) continue;
     memory_ += hit.memory();
     place(std::move(hit));
   }
   ask_more();
-}
-
-bool PageFetcher::send_away(const ParkedHit& hit) {
-  const StagedJob* job = stage_.ready(hit.ticket.job);
-  const uint32_t most = context_.options.hits_sent_per_page;
-  if (most == 0 || job == nullptr || !hit.hit.is_triangle()) return false;
-  const WorkerNumber server = (*job->servers)[job->frame->scene->map().locate(hit.hit.site).region];
-  if (server == context_.standing.number || server == kNoWorker) return false;
-  const TexelRead& lacking =
-      *std::ranges::find_if(hit.reads, [](const TexelRead& read) { return !read.texels; });
-  hits_sent_.resize(1 << 18);
-  uint32_t& sent = hits_sent_[hash_of(lacking.asset, lacking.quad.page.offset) % hits_sent_.size()];
-  if (sent >= most) return false;
-  ++sent;
-  Bytes record;
-  RayRecord::write(record, hit.path, hit.hit, kNoSite);
-  ++context_.tallies[hit.ticket.job].hops;
-  handlers_.send(server, {hit.ticket, RunKind::kRays, record});
-  return true;
 }
 
 // All the pages that a hit lacks are wanted at once, and it waits with one of them.

@@ -23,7 +23,6 @@ class PageFetcher {
   struct Handlers {
     std::function<void()> on_change;
     std::function<void(const Ticket&)> on_lost;
-    std::function<void(WorkerNumber, const Run&)> send;
   };
 
   PageFetcher(WorkerContext& context, const Stage& stage, Handlers handlers);
@@ -44,7 +43,6 @@ class PageFetcher {
     std::vector<ParkedHit> hits;
   };
 
-  bool send_away(const ParkedHit& hit);
   void place(ParkedHit hit);
   void ask_more();
   WorkerNumber source_of(const Wanted& wanted) const;
@@ -60,7 +58,6 @@ class PageFetcher {
   std::map<PageName, Wanted> wanted_;  // Each is either in `unasked_` or in a call.
   std::deque<PageName> unasked_;
   std::deque<ParkedHit> ready_;
-  std::vector<uint32_t> hits_sent_;  // By a hash of the page.
   size_t memory_ = 0;  // Of all the hits here.
 };
 

@@ -26,8 +26,7 @@ RayPlane::RayPlane(WorkerContext& context, Stage& stage, FilmKeeper& keeper, Cou
              {[this] { wake(); },
               [this](const Ticket& ticket) {
                 send(ticket.home, {ticket, RunKind::kLost});
-              },
-              [this](WorkerNumber to, const Run& run) { send(to, run); }}),
+              }}),
       home_(context, stage, keeper, [this] { wake(); }),
       replicator_(context, stage, [this] { drop_stale_tracers(); }),
       pace_(context.options.threads) {

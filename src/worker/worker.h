@@ -19,9 +19,6 @@ struct WorkerOptions {
   std::function<void(const std::string&)> on_refused;
   // On a farm of more workers than this, it sends by way of the relay grid.
   size_t most_in_a_mesh = 100;
-  // A hit on a replica that lacks a page is sent to the region's server, until this many have
-  // lacked that page. Then the page is fetched.
-  uint32_t hits_sent_per_page = 0;
 };
 
 // Holds regions and tiles, and traces rays. It starts at once, and works for as long as the loop
