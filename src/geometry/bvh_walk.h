@@ -1,5 +1,7 @@
 #pragma once
 
+#include <vector>
+
 #include "geometry/bvh.h"
 
 namespace ferry {
@@ -11,15 +13,12 @@ class BvhWalk {
   // Neither a node nor a leaf: its count is more than any leaf's.
   static constexpr BvhLink kEnd = {15};
 
-  // Not `= default`, which would have the stack cleared.
-  BvhWalk() {}  // NOLINT(modernize-use-equals-default)
-
   void clear() { size_ = 0; }
 
   // `pop` will give the tree's root, and kEnd once the tree is done. Then it goes on with what was
   // there before, which may be part of one other tree.
   void begin_tree(bool is_empty) {
-    const size_t size = size_;
+    const size_t size = make_room();
     keys_[size] = keys_[size + 1] = 0;
     links_[size] = kEnd.bits;
     links_[size + 1] = 0;
@@ -30,14 +29,15 @@ class BvhWalk {
 
   // Adds the children that the ray enters at or before `limit`.
   void open(const BvhNode& node, const SlabRay& ray, float limit) {
+    const size_t size = make_room();
     const CrossedChildren crossed = cross_children(node, ray, limit);
     const __m256i entries =
         _mm256_andnot_si256(_mm256_set1_epi32(kLaneBits), _mm256_castps_si256(crossed.entries));
     const __m256i keys =
         sorted_down(entries | _mm256_setr_epi32(0, 1, 2, 3, 4, 5, 6, 7) | crossed.missed);
-    const size_t size = size_;
+    uint32_t* const top_link = &links_[size];
     store_words(keys, &keys_[size]);
-    store_words(_mm256_permutevar8x32_epi32(crossed.links, keys), &links_[size]);
+    store_words(_mm256_permutevar8x32_epi32(crossed.links, keys), top_link);
     size_ = size + std::popcount(crossed.mask());
   }
 
@@ -60,12 +60,22 @@ class BvhWalk {
  private:
   // A key is the bits of an entry distance, with the child's lane in place of the last three.
   static constexpr int kLaneBits = 7;
-  static constexpr size_t kCapacity =
-      2 * kMaxBvhDepth * (BvhNode::kWidth - 1) + 2 * BvhNode::kWidth;
 
-  size_t size_;
-  std::array<uint32_t, kCapacity> keys_;
-  std::array<uint32_t, kCapacity> links_;
+  // For eight more. Returns the size, which the depth of the trees bounds.
+  size_t make_room() {
+    if (size_ > room_) [[unlikely]] grow();
+    return size_;
+  }
+  [[gnu::noinline]] void grow() {
+    room_ *= 2;
+    keys_.resize(room_ + 8);
+    links_.resize(room_ + 8);
+  }
+
+  size_t size_ = 0;
+  size_t room_ = 32;
+  std::vector<uint32_t> keys_ = std::vector<uint32_t>(room_ + 8);
+  std::vector<uint32_t> links_ = std::vector<uint32_t>(room_ + 8);
 };
 
 }  // namespace ferry
