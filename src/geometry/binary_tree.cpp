@@ -9,7 +9,6 @@
 namespace ferry {
 namespace {
 
-constexpr int kMaxBins = 16;
 // Below this depth every split is by count, which needs at most 28 more levels.
 constexpr int kHeuristicDepth = kMaxBvhDepth - 30;
 
@@ -45,6 +44,7 @@ struct Split {
   int bin = 0;  // The first on the right.
 };
 
+template <Heuristic kHeuristic>
 class Builder {
  public:
   Builder(std::span<const Box> boxes, uint32_t leaf_items) : leaf_items_(leaf_items) {
@@ -73,6 +73,8 @@ class Builder {
   }
 
  private:
+  static constexpr int kMaxBins = kHeuristic == Heuristic::kUneven ? 64 : 16;
+
   // Bounds a node and gives it children, unless it is a leaf.
   uint32_t divide(uint32_t index, int depth) {
     const uint32_t first = tree_.nodes[index].first_item;
@@ -136,14 +138,17 @@ class Builder {
         on_left += counts[axis][bin - 1];
         const auto on_right = static_cast<uint32_t>(items.size() - on_left);
         if (on_right == 0) break;
-        const float cost = left.half_area() * leaves(on_left) + right_areas[bin] * leaves(on_right);
+        const float cost = left.half_area() * weight(on_left) + right_areas[bin] * weight(on_right);
         if (cost < best.cost) best = {cost, axis, bin};
       }
     }
     return best;
   }
 
-  float leaves(uint32_t count) const { return static_cast<float>(divide_up(count, leaf_items_)); }
+  float weight(uint32_t count) const {
+    const auto leaves = static_cast<float>(divide_up(count, leaf_items_));
+    return kHeuristic == Heuristic::kUneven ? std::sqrt(leaves) : leaves;
+  }
 
   uint32_t partition(uint32_t first, uint32_t count, const Binning& binning, const Split& split) {
     uint32_t boundary = first;
@@ -163,10 +168,11 @@ class Builder {
 
 }  // namespace
 
-BinaryTree BinaryTree::build(std::span<const Box> boxes, uint32_t leaf_items) {
+BinaryTree BinaryTree::build(std::span<const Box> boxes, uint32_t leaf_items, Heuristic heuristic) {
   FERRY_ASSERT(!boxes.empty() && boxes.size() < kMaxBvhItems);
   FERRY_ASSERT(leaf_items >= 1 && leaf_items <= kMaxLeafItems);
-  return Builder(boxes, leaf_items).run();
+  return heuristic == Heuristic::kUneven ? Builder<Heuristic::kUneven>(boxes, leaf_items).run()
+                                         : Builder<Heuristic::kPlain>(boxes, leaf_items).run();
 }
 
 }  // namespace ferry

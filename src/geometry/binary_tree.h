@@ -7,6 +7,15 @@
 
 namespace ferry {
 
+// How a build chooses its splits.
+enum class Heuristic : uint8_t {
+  kPlain,
+  // For boxes of very different sizes, crowded into a small part of their bounds, as a map's are.
+  // It looks at four times as many planes, and a side costs the root of its leaves, which parts a
+  // few large boxes from many small ones sooner. See journal/many-rays-at-once.md.
+  kUneven,
+};
+
 // The first half of a BVH build: boxes split in two by the binned surface-area heuristic.
 struct BinaryTree {
   struct Node {
@@ -19,7 +28,8 @@ struct BinaryTree {
   };
 
   // There must be at least one box. The depth stays under kMaxBvhDepth whatever the boxes are.
-  static BinaryTree build(std::span<const Box> boxes, uint32_t leaf_items);
+  static BinaryTree build(std::span<const Box> boxes, uint32_t leaf_items,
+                          Heuristic heuristic = Heuristic::kPlain);
 
   std::vector<Node> nodes;  // The root is first, and children come after their parent.
   std::vector<uint32_t> order;

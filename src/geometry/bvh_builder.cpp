@@ -139,7 +139,7 @@ void add_wide_nodes(const BinaryTree& tree, Bvh& bvh) {
 Bvh build_bvh(std::span<const Box> boxes, const BvhOptions& options) {
   Bvh bvh;
   if (boxes.empty()) return bvh;
-  const BinaryTree tree = BinaryTree::build(boxes, options.leaf_items);
+  const BinaryTree tree = BinaryTree::build(boxes, options.leaf_items, options.heuristic);
   add_wide_nodes(tree, bvh);
   bvh.cover = make_cover(tree, boxes, options.cover_boxes);
   return bvh;

@@ -2,6 +2,7 @@
 
 #include <vector>
 
+#include "geometry/binary_tree.h"
 #include "geometry/bvh.h"
 
 namespace ferry {
@@ -11,6 +12,7 @@ struct BvhOptions {
   uint32_t leaf_items = kMaxLeafItems;
   // How many boxes `Bvh::cover` may have.
   uint32_t cover_boxes = 0;
+  Heuristic heuristic = Heuristic::kPlain;
 };
 
 struct Bvh {

@@ -63,7 +63,8 @@ class BvhWalk {
 
   // For eight more. Returns the size, which the depth of the trees bounds.
   size_t make_room() {
-    if (size_ > room_) [[unlikely]] grow();
+    if (size_ > room_) [[unlikely]]
+      grow();
     return size_;
   }
   [[gnu::noinline]] void grow() {

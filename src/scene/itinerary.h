@@ -78,8 +78,11 @@ inline void Itinerary::open_node(float limit) {
   const __m256i is_node = _mm256_cmpeq_epi32(
       _mm256_min_epu32(targets, _mm256_set1_epi32(SceneMap::kToInstance - 1)), targets);
   const Float8 entry = broadcast(entry_);
-  __m256i at_once = _mm256_castps_si256(_mm256_cmp_ps(crossed.entries, entry, _CMP_LE_OQ)) & is_node;
-  if (others > due_.size() - 2 * BvhNode::kWidth) [[unlikely]] at_once = _mm256_setzero_si256();
+  __m256i at_once =
+      _mm256_castps_si256(_mm256_cmp_ps(crossed.entries, entry, _CMP_LE_OQ)) & is_node;
+  // The queue gives the same order, so it takes what there is no room for.
+  if (others > due_.size() - 2 * BvhNode::kWidth) [[unlikely]]
+    at_once = _mm256_setzero_si256();
   due_count_ = others + store_lanes(targets, mask_of(at_once & ~crossed.missed), &due_[others]);
   steps_.push(max8(crossed.entries, entry), targets, crossed.missed | at_once);
 }

@@ -20,7 +20,7 @@ struct SceneMap::Encoder {
   };
 
   void add_tree(const Entries& entries) {
-    const Bvh bvh = build_bvh(entries.boxes, {.leaf_items = 1});
+    const Bvh bvh = build_bvh(entries.boxes, {.leaf_items = 1, .heuristic = Heuristic::kUneven});
     const auto size = [](const auto& array) { return static_cast<uint32_t>(array.size()); };
     trees.push_back({size(nodes), size(bvh.nodes), size(items), size(bvh.order), size(regions),
                      size(entries.regions)});

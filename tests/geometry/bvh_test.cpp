@@ -3,6 +3,7 @@
 #include <numeric>
 
 #include "geometry/bvh_builder.h"
+#include "geometry/bvh_walk.h"
 #include "support/hostile_scene.h"
 
 namespace ferry::testing {
@@ -27,10 +28,12 @@ std::vector<Box> make_boxes(Layout layout, size_t count) {
   return boxes;
 }
 
-class Trees : public ::testing::TestWithParam<std::tuple<Layout, size_t, uint32_t>> {
+class Trees : public ::testing::TestWithParam<std::tuple<Layout, size_t, uint32_t, Heuristic>> {
  protected:
   const std::vector<Box> boxes_ = make_boxes(std::get<0>(GetParam()), std::get<1>(GetParam()));
-  const Bvh bvh_ = build_bvh(boxes_, {.leaf_items = std::get<2>(GetParam()), .cover_boxes = 16});
+  const Bvh bvh_ = build_bvh(boxes_, {.leaf_items = std::get<2>(GetParam()),
+                                      .cover_boxes = 16,
+                                      .heuristic = std::get<3>(GetParam())});
 };
 
 TEST_P(Trees, HoldEveryBoxOnceAndLeadEveryRayToIt) {
@@ -65,11 +68,35 @@ TEST_P(Trees, HoldEveryBoxOnceAndLeadEveryRayToIt) {
   }
 }
 
+TEST_P(Trees, LeadASteppedWalkToEveryBoxWithinAFallingLimit) {
+  Random random(2);
+  BvhWalk walk;
+  for (int number = 0; number < 100; ++number) {
+    const Box& target = boxes_[random.below(boxes_.size())];
+    const SlabRay ray(ray_through(random_direction(random) * 20.0, to_double(target.center())));
+    const float last_limit = ray.cross(target).near;
+    float limit = kInfinity;
+    std::vector<int> visits(boxes_.size());
+    walk.begin_tree(false);
+    for (BvhLink link = walk.pop(); link.bits != BvhWalk::kEnd.bits; link = walk.pop()) {
+      if (!link.is_leaf()) walk.open(bvh_.nodes[link.index()], ray, limit);
+      for (uint32_t i = 0; i < link.count(); ++i) ++visits[bvh_.order[link.index() + i]];
+      if (random.chance(0.2f)) walk.cut_at(limit = last_limit);
+    }
+    for (size_t i = 0; i < boxes_.size(); ++i) {
+      const Interval inside = ray.cross(boxes_[i]);
+      ASSERT_LE(visits[i], 1);
+      ASSERT_TRUE(visits[i] == 1 || inside.empty() || inside.near > limit) << "ray " << number;
+    }
+  }
+}
+
 INSTANTIATE_TEST_SUITE_P(
     , Trees,
     ::testing::Combine(::testing::Values(Layout::kScattered, Layout::kIdentical, Layout::kFlat,
                                          Layout::kFarAway, Layout::kExponential),
-                       ::testing::Values(1, 9, 3000), ::testing::Values(1, kMaxLeafItems)));
+                       ::testing::Values(1, 9, 3000), ::testing::Values(1, kMaxLeafItems),
+                       ::testing::Values(Heuristic::kPlain, Heuristic::kUneven)));
 
 TEST(Bvh, ARayVisitsFewLeaves) {
   const Bvh bvh = build_bvh(make_boxes(Layout::kScattered, 3000), {.leaf_items = 1});
@@ -80,6 +107,18 @@ TEST(Bvh, ARayVisitsFewLeaves) {
              [&](uint32_t, uint32_t) { return ++visits, Walk::kContinue; });
   }
   EXPECT_THAT(visits, ::testing::AllOf(::testing::Gt(50), ::testing::Lt(500)));
+}
+
+TEST(BvhWalk, GoesFrontToBackAndForgetsWhatLiesBeyondACut) {
+  std::vector<Box> row;
+  for (const float x : {3, 7, 1, 5, 8, 2, 6, 4}) row.push_back({{x, -1, -1}, {x + 0.5f, 1, 1}});
+  const Bvh bvh = build_bvh(row, {.leaf_items = 1});
+  BvhWalk walk;
+  walk.begin_tree(false);
+  walk.open(bvh.nodes[walk.pop().index()], SlabRay(Ray{{0, 0, 0}, {1, 0, 0}}), 7.5f);
+  walk.cut_at(5.5f);
+  for (const float x : {1, 2, 3, 4, 5}) EXPECT_EQ(row[bvh.order[walk.pop().index()]].lower.x, x);
+  EXPECT_EQ(walk.pop().bits, BvhWalk::kEnd.bits);
 }
 
 TEST(Bvh, TheCoverOfAFloorAndAWallLeavesOutTheAirBetween) {

@@ -94,6 +94,18 @@ TEST(Itinerary, GoesFrontToBackAndBreaksTiesByNumber) {
     EXPECT_EQ(itinerary.next(kInfinity), site);
 }
 
+TEST(Itinerary, OrdersThousandsOfSitesThatAllHoldTheOrigin) {
+  constexpr Site kSites = 40'000;
+  ScenePart heap;
+  heap.regions.assign(kSites, {.boxes = {{{-1, -1, -1}, {1, 1, 1}}}});
+  const SceneIndex index(encode_index({heap, {}, {{}}}), "heap");
+  const TriangleRay ray(Ray{{0, 0, 0}, {1, 0, 0}});
+  Itinerary itinerary;
+  itinerary.start(index.map(), ray);
+  for (Site site = 0; site < kSites; ++site) ASSERT_EQ(itinerary.next(kInfinity), site);
+  EXPECT_EQ(itinerary.next(kInfinity), kNoSite);
+}
+
 TEST(Itinerary, OfAnEmptySceneIsEmpty) {
   const BakedScene empty({}, {});
   const TriangleRay ray(Ray{{0, 0, 0}, {1, 0, 0}});
