@@ -11,6 +11,8 @@ namespace {
 
 // Below this depth every split is by count, which needs at most 28 more levels.
 constexpr int kHeuristicDepth = kMaxBvhDepth - 30;
+// What a split may cost, as a share of leaving the node whole.
+constexpr float kWorthwhile = 0.9f;
 
 struct Bounds {
   __m128 lower = _mm_set1_ps(kInfinity);
@@ -90,7 +92,8 @@ class Builder {
     if (count <= leaf_items_) return 0;
 
     const Binning binning = make_binning(centers, count);
-    const Split split = depth < kHeuristicDepth ? best_split(items, binning) : Split{};
+    const Split split =
+        depth < kHeuristicDepth ? choose_split(items, binning, bounds.half_area()) : Split{};
     const uint32_t on_left = split.cost < kInfinity
                                  ? partition(first, count, binning, split)
                                  : divide_up(count / 2, leaf_items_) * leaf_items_;
@@ -112,7 +115,19 @@ class Builder {
     return binning;
   }
 
-  Split best_split(std::span<const Bounds> items, const Binning& binning) const {
+  Split choose_split(std::span<const Bounds> items, const Binning& binning, float area) const {
+    if constexpr (kHeuristic == Heuristic::kUneven) {
+      // Among boxes that overlap much, this weight would peel off a few at a time and gain nothing.
+      const auto weight = [&](uint32_t count) { return std::sqrt(leaves(count)); };
+      const Split split = best_split(items, binning, weight);
+      if (split.cost < kWorthwhile * area * weight(static_cast<uint32_t>(items.size())))
+        return split;
+    }
+    return best_split(items, binning, [&](uint32_t count) { return leaves(count); });
+  }
+
+  template <typename Weight>
+  static Split best_split(std::span<const Bounds> items, const Binning& binning, Weight weight) {
     std::array<std::array<Bounds, kMaxBins>, 3> bounds;
     std::array<std::array<uint32_t, kMaxBins>, 3> counts{};
     for (const Bounds& item : items) {
@@ -145,10 +160,7 @@ class Builder {
     return best;
   }
 
-  float weight(uint32_t count) const {
-    const auto leaves = static_cast<float>(divide_up(count, leaf_items_));
-    return kHeuristic == Heuristic::kUneven ? std::sqrt(leaves) : leaves;
-  }
+  float leaves(uint32_t count) const { return static_cast<float>(divide_up(count, leaf_items_)); }
 
   uint32_t partition(uint32_t first, uint32_t count, const Binning& binning, const Split& split) {
     uint32_t boundary = first;

@@ -109,6 +109,30 @@ TEST(Bvh, ARayVisitsFewLeaves) {
   EXPECT_THAT(visits, ::testing::AllOf(::testing::Gt(50), ::testing::Lt(500)));
 }
 
+TEST(Bvh, TheUnevenHeuristicDoesNoHarmAmongBoxesThatOverlap) {
+  Random random(1);
+  std::vector<Box> boxes;
+  for (int i = 0; i < 10'000; ++i) {
+    const Vec3f corner = {random.uniform(0, 1), random.uniform(0, 1), random.uniform(0, 1)};
+    boxes.push_back({corner, corner + abs(to_float(random_direction(random))) * 0.3f});
+  }
+  const auto nodes_opened = [&](Heuristic heuristic) {
+    const Bvh bvh = build_bvh(boxes, {.leaf_items = 1, .heuristic = heuristic});
+    BvhWalk walk;
+    int opened = 0;
+    for (const Box& start : std::span(boxes).first(100)) {
+      walk.begin_tree(false);
+      for (BvhLink link = walk.pop(); link.bits != BvhWalk::kEnd.bits; link = walk.pop()) {
+        if (link.is_leaf()) continue;
+        walk.open(bvh.nodes[link.index()], SlabRay(Ray{start.center(), {1, 1, 1}}), 0.1f);
+        ++opened;
+      }
+    }
+    return opened;
+  };
+  EXPECT_LT(nodes_opened(Heuristic::kUneven), nodes_opened(Heuristic::kPlain) * 5 / 4);
+}
+
 TEST(BvhWalk, GoesFrontToBackAndForgetsWhatLiesBeyondACut) {
   std::vector<Box> row;
   for (const float x : {3, 7, 1, 5, 8, 2, 6, 4}) row.push_back({{x, -1, -1}, {x + 0.5f, 1, 1}});
