@@ -23,7 +23,8 @@ struct RayRecord {
 
   static bool is_shadow(const ByteReader& reader);
   // Both return the cursor: the first site of the ray's itinerary that it has not visited, or
-  // kNoSite when its hit is final. Of a camera ray, only the pixel and the sample are filled in.
+  // kNoSite when its hit is final. With no hit either, it has yet to be cast. Of a camera ray, only
+  // the pixel and the sample are filled in.
   static Site read(ByteReader& reader, PathRay& path, Hit& hit);
   static Site read(ByteReader& reader, ShadowRay& shadow);
 

@@ -52,15 +52,38 @@ TraceOutput BundleTracer::trace(std::span<const Bundle> bundles, const Routes& r
   return std::exchange(output_, {});
 }
 
+// A pixel's samples nearly all start in one region. If the first starts on another worker they are
+// all sent there unborn, so that only that worker makes them and reads the map for them. Once a
+// pixel starts here its neighbours are taken to, which makes this free for paths that stay.
 void BundleTracer::start_paths(Attempt attempt, const PathRange& range) {
   const Doing doing(Activity::kTracing);
+  std::optional<uint32_t> abroad;
   for (uint32_t index = range.first_path; index < range.first_path + range.paths; ++index) {
     const uint32_t place = index / range.samples;
     const Pixel pixel{static_cast<uint16_t>(range.tile.x0 + place % range.tile.width()),
                       static_cast<uint16_t>(range.tile.y0 + place / range.tile.width())};
-    launch(attempt, start_path(*frame_, pixel, range.first_sample + index % range.samples));
-    run_waves_of(kRaysPerWave);
+    const auto sample = static_cast<uint16_t>(range.first_sample + index % range.samples);
+    if (range.samples > 1 &&
+        (index == range.first_path || (abroad && sample == range.first_sample)))
+      abroad = first_region_if_abroad(start_path(*frame_, pixel, sample).ray);
+    if (abroad) {
+      visits_.count(*abroad);
+      postbag_.forward(attempt, routes_->workers[*abroad],
+                       PathRay{.pixel = pixel, .sample = sample}, Hit{}, kNoSite);
+    } else {
+      launch(attempt, start_path(*frame_, pixel, sample));
+      run_waves_of(kRaysPerWave);
+    }
   }
+}
+
+std::optional<uint32_t> BundleTracer::first_region_if_abroad(const Ray& ray) {
+  const TriangleRay prepared(ray);
+  scout_.start(map_, prepared);
+  const Site site = scout_.next(kInfinity);
+  if (site == kNoSite || route_to(site) == self_ || route_to(site) == kNoWorker)
+    return std::nullopt;
+  return map_.locate(site).region;
 }
 
 void BundleTracer::unpack(Attempt attempt, ByteView records) {
@@ -77,7 +100,7 @@ void BundleTracer::unpack(Attempt attempt, ByteView records) {
     if (path.bounce > frame_->shot.bounces) throw Failure("a ray has bounced too often");
     if (path.bounce == 0) path = start_path(*frame_, path.pixel, path.sample);
     if (cursor == kNoSite) {
-      end_ray(attempt, path, hit);
+      hit.site == kNoSite ? launch(attempt, path) : end_ray(attempt, path, hit);
     } else {
       paths_.add(attempt, path, Cast::of_path(path.ray, hit, cursor));
     }
@@ -91,8 +114,10 @@ void BundleTracer::launch(Attempt attempt, const PathRay& path) {
 
 // Until there are fewer rays than that of either kind.
 void BundleTracer::run_waves_of(size_t least) {
-  while (paths_.size() >= least || shadows_.size() >= least)
-    paths_.size() >= least&& shadows_.size() < kRaysPerWave ? extend_paths() : cast_shadows();
+  while (paths_.size() >= least || shadows_.size() >= least) {
+    const bool shadows_first = shadows_.size() >= kRaysPerWave || paths_.size() < least;
+    shadows_first ? cast_shadows() : extend_paths();
+  }
 }
 
 void BundleTracer::extend_paths() {

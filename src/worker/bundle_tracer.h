@@ -58,6 +58,7 @@ class BundleTracer final : private TexelSource, private RegionGate {
   };
 
   void start_paths(Attempt attempt, const PathRange& range);
+  std::optional<uint32_t> first_region_if_abroad(const Ray& ray);
   void unpack(Attempt attempt, ByteView records);
   void launch(Attempt attempt, const PathRay& path);
   void run_waves_of(size_t least);
@@ -80,6 +81,7 @@ class BundleTracer final : private TexelSource, private RegionGate {
   const WorkerNumber self_;
   RegionCache::Reader regions_;
   RayCaster caster_;
+  Itinerary scout_;
   VisitCounter visits_;
 
   const Routes* routes_ = nullptr;

@@ -13,7 +13,7 @@ constexpr Duration kShortTurnSpacing = 4ms;
 // A queue of this many rays for each thread is never called long.
 constexpr uint64_t kShortQueueRays = 8192;
 constexpr Duration kBusyNoticeSpacing = 50ms;
-// An artist waits for the first pass, so its rays take away the slack for this long.
+// An artist waits for the first pass, so its rays take away most slack for this long.
 constexpr Duration kPreviewHaste = 500ms;
 
 }  // namespace
@@ -128,7 +128,7 @@ void RayPlane::pump() {
 }
 
 Duration RayPlane::slack() const {
-  return context_.runtime.now() - last_preview_turn_ < kPreviewHaste ? Duration{} : home_.slack();
+  return home_.slack() / (context_.runtime.now() - last_preview_turn_ < kPreviewHaste ? 8 : 1);
 }
 
 Wait RayPlane::cause_of_waiting() const {
