@@ -28,6 +28,26 @@ A 1 GB harbor with 597 MB of textures, at 1920 x 1080 and one sample, as of 160e
 
 More samples find more: at 960 x 540 the street read 9.4 MB with four samples, and about 8 with one.
 
+## Collapsed mappings read the finest level
+
+On `aerial`, most pages were first wanted by diffuse bounces, and little of each was used. We guessed that
+a bounce widens the ray cone too little. **Wrong:** four times the spread saved under 1%. The footprint was
+an area in texture coordinates, and where a mapping collapses to a line, as on top of the harbor's boxes,
+that area is zero from any distance. Since 3cfbd56 the steeper coordinate sets a least footprint.
+
+A 4 GB harbor at 960 x 540 with 8 samples. MB that the frame reads:
+
+| Most anisotropy | waterfront | aerial |
+|---|---|---|
+| No limit | 81.4 | 139.9 |
+| No limit, and four times the spread | 80.9 | 139.7 |
+| 64 | 52.0 | 58.2 |
+| **8** | 46.7 | 37.8 |
+| 8, and four times the spread | 45.9 | 37.4 |
+
+The pictures' means moved by 0.04%, and the median block of 20 x 20 pixels by 0.02%. The kitchen still passes
+against pbrt's. The spread was left alone. The figures elsewhere on this page are from before this change.
+
 ## Bump maps need a finer level
 
 The kitchen's red cushion was much brighter than in pbrt's reference. Its bump map was averaged over
