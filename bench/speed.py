@@ -136,19 +136,30 @@ def measure(bench):
     wanted = {"on": firsts + seconds, "off": firsts + offs, "both": firsts + seconds + offs}
     figures = {"reference": bench.take_references(dict.fromkeys(wanted[options.replicas]))}
     runs = {text: collections.defaultdict(list) for text in options.shot}
-    if options.replicas != "off":
-        with bench.farm_with_scene("on") as farm:
-            for text, first, second in [*zip(options.shot, firsts, seconds)] * options.repeats:
-                bench.cool_down(farm)
-                runs[text]["first"].append(bench.time_on_farm(farm, first, first))
-                runs[text]["second"].append(bench.time_on_farm(farm, second, second))
-    if options.replicas != "on":
-        with bench.farm_with_scene("off") as farm:
-            for text, first, off in zip(options.shot, firsts, offs):
-                bench.warm_up(farm, off)
-                for _ in range(options.repeats):
-                    runs[text]["off"].append(bench.time_on_farm(farm, off, first))
+    try:
+        if options.replicas != "off":
+            time_with_replicas(bench, zip(runs.values(), firsts, seconds))
+        if options.replicas != "on":
+            time_without_replicas(bench, zip(runs.values(), firsts, offs))
+    except (KeyboardInterrupt, subprocess.CalledProcessError) as error:
+        figures["cut_short_by"] = str(error) or "an interrupt"
     return figures | {"farm": runs, "oom_kills": bench.oom_kills}
+
+
+def time_with_replicas(bench, shots):
+    with bench.farm_with_scene("on") as farm:
+        for runs, first, second in list(shots) * bench.options.repeats:
+            bench.cool_down(farm)
+            for name, frame in (("first", first), ("second", second)):
+                runs[name] += [bench.time_on_farm(farm, frame, frame)]
+
+
+def time_without_replicas(bench, shots):
+    with bench.farm_with_scene("off") as farm:
+        for runs, first, off in shots:
+            bench.warm_up(farm, off)
+            for _ in range(bench.options.repeats):
+                runs["off"] += [bench.time_on_farm(farm, off, first)]
 
 
 def cell(row, shot, runs):
@@ -173,7 +184,7 @@ def print_time_spent(farm):
     columns = {}
     for shot, runs in farm.items():
         for frame, repeats in runs.items():
-            if explanation := repeats[-1]["explanation"]:
+            if explanation := repeats and repeats[-1]["explanation"]:
                 time = explanation["time"]
                 parts = time["working"] | time["waiting"] | {"held_up": time["held_up"]}
                 whole = sum(parts.values())
@@ -191,7 +202,9 @@ def report(figures):
     print_table(["", *farm], [[row.title, *(cell(row, *shot) for shot in farm.items())] for row in ROWS])
     same = [stats["same_bits"] for runs in farm.values() for each in runs.values() for stats in each]
     print(f"{sum(same)} of {len(same)} images equal the reference; {figures['oom_kills']} OOM kills.")
-    return all(same) and figures["oom_kills"] == 0
+    if "cut_short_by" in figures:
+        print("Cut short by:", figures["cut_short_by"])
+    return all(same) and figures["oom_kills"] == 0 and "cut_short_by" not in figures
 
 
 if __name__ == "__main__":
