@@ -67,7 +67,7 @@ Each cell is cold / warm.
 
 Sending undoes the replicas: nearly every hit has a texture, so the work goes back to the hot region's server,
 and it does so in every frame. It moves fewer bytes only on `market`, where it costs most in balance. The mix
-saves up to a fifth of a cold frame's page bytes, but at most 6% of all that is sent, and its CPU time is within
+saves up to a fifth of a cold frame's page bytes, but about 6% at most of all that is sent, and its CPU time is within
 the noise. That does not pay for a second mechanism.
 
 On that farm at 2b49ea4, `ferry explain` charges fetching and serving with 1.3 to 1.9% of a cold frame's CPU
@@ -82,6 +82,6 @@ which is why a holder within its allowance makes none.
 
 ## Not built
 
-- **Fetching a texture's small levels as one page.** About a third of a patch's pages are under 2,000 bytes,
+- **Fetching a texture's small levels as one page.** A quarter to a third of a patch's pages are under 2,000 bytes,
   and each takes a whole slot. It needs a new blob format.
 - **Asking for four texels instead of a page** that is seldom used. It could save what the mix saved.
