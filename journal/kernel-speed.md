@@ -21,7 +21,8 @@ walk, copies of the next ray, and every pop of the itinerary's queue. Speeds are
 | Earlier roulette, since undone (160e1bc) | 1.19 | 1.10 | 1.20 | 1.24 | 1.24 | 1.14 |
 
 The queue's scan has three instructions of assembly. gcc turned a masked select into branches, and
-finding the least key first and its place afterwards was 2% slower.
+finding the least key first and its place afterwards was 2% slower. It went when the kernel came to
+trace [many rays at once](many-rays-at-once.md).
 
 ## What lost
 

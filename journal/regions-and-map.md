@@ -50,7 +50,7 @@ The itinerary took 26% of the time and, under callgrind, 61% of the mispredicted
 
 The first was a wrong guess. It halved the whole program's simulated mispredictions, and we expected
 15%. But each step then waited on a chain of vector operations, and the kernel is bound by latency, not
-by instructions. What is left to try is tracing several rays at once, so that their waits overlap.
+by instructions. What was left was to trace [many rays at once](many-rays-at-once.md).
 
 After all this (bbd2ac4) `./run bench` gave 146,500 paths/s/core beside Cycles' 194,100, on a busy
 machine. That ratio, 0.75, is above the target's 0.70; the figure itself is under 150,000.
