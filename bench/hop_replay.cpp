@@ -35,28 +35,28 @@ struct Trace {
   std::vector<Visit> visits;
 };
 
-class Recorder final : private TexelSource {
+class Recorder final : private ShadingSource {
  public:
   Recorder(const Frame& frame, const BlobSource& blobs)
       : frame_(frame),
         blobs_(blobs),
         cache_(*frame.scene, blobs, kRegionMemory),
-        regions_(cache_) {}
+        regions_(cache_),
+        shader_(frame, *this) {}
 
   std::vector<Visit> record(Pixel pixel, uint32_t sample) {
     visits_.clear();
     for (std::optional<PathRay> path = start_path(frame_, pixel, sample); path;) {
       const TriangleRay ray(path->ray);
-      Hit hit = intersect_shot_lights(frame_, path->ray);
+      Hit hit;
       itinerary_.start(frame_.scene->map(), ray);
       for (Site site; (site = itinerary_.next(hit.distance)) != kNoSite;)
         intersect(visit(site, Traveller::kPath), ray, hit);
-      const std::optional<Scatter> scatter =
-          hit.is_triangle()
-              ? shade_triangle(frame_, *path, hit, visit(hit.site, Traveller::kPath), *this)
-              : shade_without_geometry(frame_, *path, hit, *this);
-      if (scatter->shadow) follow(*scatter->shadow);
-      path = scatter->next;
+      if (hit.is_triangle()) visit(hit.site, Traveller::kPath);
+      Landing landing(*path, hit);
+      shader_.shade({&landing, 1});
+      if (landing.scatter.shadow) follow(*landing.scatter.shadow);
+      path = landing.scatter.next;
     }
     return visits_;
   }
@@ -79,17 +79,25 @@ class Recorder final : private TexelSource {
     return {site, location.instance, regions_.get(location.region)};
   }
 
-  bool read(uint32_t asset, const TexelQuad& quad, Texels& texels) override {
-    page_.resize(quad.page.bytes);
-    blobs_.read_part(frame_.scene->assets()[asset].asset.blob, quad.page.offset, page_);
-    texels = quad.read(page_);
-    return true;
+  SiteGeometry geometry_of(const Hit& hit) override {
+    const SceneMap::Location location = frame_.scene->map().locate(hit.site);
+    return {hit.site, location.instance, regions_.get(location.region)};
+  }
+  void release_geometry() override { regions_.release(); }
+
+  void read(std::span<TexelRead> reads) override {
+    for (auto& [asset, quad, texels] : reads) {
+      page_.resize(quad.page.bytes);
+      blobs_.read_part(frame_.scene->assets()[asset].asset.blob, quad.page.offset, page_);
+      texels = quad.read(page_);
+    }
   }
 
   const Frame& frame_;
   const BlobSource& blobs_;
   RegionCache cache_;
   RegionCache::Reader regions_;
+  Shader shader_;
   Itinerary itinerary_;
   std::vector<Visit> visits_;
   std::vector<uint8_t> page_;

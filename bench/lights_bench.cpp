@@ -85,11 +85,15 @@ float direct_light(const Lights& lights, const Receiver& at, bool roofed, const 
   const auto weight = [](float pdf, float other) { return 1 / (1 + square(other / pdf)); };
   float sum = 0;
   const std::array<float, 4> u = sampler.draw(0);
-  const auto light = lights.sample(at, {u[0], u[1]}, u[2]);
-  if (light && !(roofed && light->distance == kInfinity) &&
-      !lights.occludes({at.position, light->direction}, light->distance)) {
-    const float pdf = max(0.0f, dot(light->direction, at.normal)) * kInversePi;
-    sum += light->radiance.r * pdf / light->pdf * (light->is_delta ? 1 : weight(light->pdf, pdf));
+  PerLane<EmitterTexel> texels;
+  const LightSamples light =
+      lights.sample(Mask::first(1), widen(at), {u[0], u[1]}, {u[2], u[3]}, texels);
+  const Ray shadow{at.position, in_lane(light.direction, 0)};
+  if (light.pdf[0] > 0 && !(roofed && light.distance[0] == kInfinity) &&
+      !lights.occludes(shadow, light.distance[0])) {
+    const float pdf = max(0.0f, dot(shadow.direction, at.normal)) * kInversePi;
+    sum += light.radiance.r[0] * pdf / light.pdf[0] *
+           (light.is_delta[0] ? 1 : weight(light.pdf[0], pdf));
   }
 
   const std::array<float, 4> v = sampler.draw(1);
@@ -101,9 +105,9 @@ float direct_light(const Lights& lights, const Receiver& at, bool roofed, const 
   if (const auto hit = lights.intersect({at.position, direction})) {
     add(lights.surface(at, direction, *hit).emission);
   } else if (!roofed) {
-    for (size_t i = 0; i < lights.infinite_count(); ++i) {
-      add(lights.infinite_emission(i, at, direction));
-    }
+    lights.look_at_sky(Mask::first(1), widen(at), widen(direction), [&](const Emissions& seen) {
+      add({in_lane(seen.radiance, 0), seen.pdf[0]});
+    });
   }
   return sum;
 }
@@ -136,9 +140,14 @@ double noise(const Lights& lights, const Rig& rig) {
 void sample(benchmark::State& state, const Rig& rig) {
   const Lights lights = rig.build();
   Random random(3);
-  for (uint32_t i = 0; [[maybe_unused]] auto iteration : state) {
-    const Vec2f u{random.uniform(), random.uniform()};
-    benchmark::DoNotOptimize(lights.sample(rig.receivers[i++ % kReceivers], u, random.uniform()));
+  PerLane<EmitterTexel> texels;
+  const auto numbers = [&] { return gather([&](int) { return random.uniform(); }); };
+  for (uint32_t i = 0; state.KeepRunningBatch(kLaneCount); i += kLaneCount) {
+    const auto at = [&](int lane) { return rig.receivers[(i + lane) % kReceivers]; };
+    const Receivers receivers{gather([&](int lane) { return at(lane).position; }),
+                              gather([&](int lane) { return at(lane).normal; })};
+    benchmark::DoNotOptimize(
+        lights.sample(true, receivers, {numbers(), numbers()}, {numbers()}, texels));
   }
   state.counters["noise"] = noise(lights, rig);
   state.counters["bytes"] = static_cast<double>(lights.resident_bytes());

@@ -15,10 +15,11 @@ namespace detail {
 // Sums coefficient(i) x^i over as many terms as T's precision needs.
 template <typename T, int kFloatTerms, int kDoubleTerms, double (*kCoefficient)(int)>
 T series(T x) {
-  constexpr int kTerms = sizeof(T) == sizeof(float) ? kFloatTerms : kDoubleTerms;
-  constexpr std::array<T, kTerms> kTable = [] {
-    std::array<T, kTerms> table{};
-    for (int i = 0; i < kTerms; ++i) table[i] = static_cast<T>(kCoefficient(i));
+  using Lane = LaneOf<T>;
+  constexpr int kTerms = sizeof(Lane) == sizeof(float) ? kFloatTerms : kDoubleTerms;
+  constexpr std::array<Lane, kTerms> kTable = [] {
+    std::array<Lane, kTerms> table{};
+    for (int i = 0; i < kTerms; ++i) table[i] = static_cast<Lane>(kCoefficient(i));
     return table;
   }();
   T sum = kTable[kTerms - 1];
@@ -37,31 +38,31 @@ constexpr double inverse_odd(int i) { return 1.0 / (2 * i + 1); }
 
 }  // namespace detail
 
-template <std::floating_point T>
+template <Real T>
 struct SinCos {
   T sin;
   T cos;
 };
 
 // Of an angle given in whole turns, so that multiples of a right angle are exact.
-template <std::floating_point T>
+template <Real T>
 SinCos<T> sin_cos_turns(T turns) {
-  const T quarters = (turns - std::floor(turns)) * 4;
-  const T quadrant = std::floor(quarters + T(0.5));
-  const T x = (quarters - quadrant) * (std::numbers::pi_v<T> / 2);
+  const T quarters = (turns - floor(turns)) * 4;
+  const T quadrant = floor(quarters + T(0.5));
+  const T x = (quarters - quadrant) * (std::numbers::pi_v<LaneOf<T>> / 2);
   const T s = x * detail::series<T, 5, 9, detail::inverse_odd_factorial>(-x * x);
   const T c = detail::series<T, 5, 9, detail::inverse_even_factorial>(-x * x);
-  const bool swapped = quadrant == 1 || quadrant == 3;
-  const T sine = swapped ? c : s;
-  const T cosine = swapped ? s : c;
-  return {quadrant == 2 || quadrant == 3 ? -sine : sine,
-          quadrant == 1 || quadrant == 2 ? -cosine : cosine};
+  const auto swapped = quadrant == 1 || quadrant == 3;
+  const T sine = select(swapped, c, s);
+  const T cosine = select(swapped, s, c);
+  return {select(quadrant == 2 || quadrant == 3, -sine, sine),
+          select(quadrant == 1 || quadrant == 2, -cosine, cosine)};
 }
 
-template <std::floating_point T>
+template <Real T>
 SinCos<T> sin_cos(T angle) {
-  const SinCos<T> result = sin_cos_turns(std::abs(angle) * (std::numbers::inv_pi_v<T> / 2));
-  return {angle < 0 ? -result.sin : result.sin, result.cos};
+  const SinCos<T> result = sin_cos_turns(abs(angle) * (std::numbers::inv_pi_v<LaneOf<T>> / 2));
+  return {select(angle < 0, -result.sin, result.sin), result.cos};
 }
 
 template <std::floating_point T>
@@ -80,20 +81,20 @@ T tan(T angle) {
   return both.sin / both.cos;
 }
 
-template <std::floating_point T>
+template <Real T>
 T atan2(T y, T x) {
-  constexpr T kHalfTurn = std::numbers::pi_v<T>;
-  const T small = min(std::abs(x), std::abs(y));
-  const T large = max(std::abs(x), std::abs(y));
-  if (large == 0) return 0;
+  constexpr auto kHalfTurn = std::numbers::pi_v<LaneOf<T>>;
+  const T small = min(abs(x), abs(y));
+  const T large = max(abs(x), abs(y));
   // Past tan(pi/8) the series converges slowly, so measure from the diagonal.
-  const bool from_diagonal = small > large * (std::numbers::sqrt2_v<T> - 1);
-  const T z = from_diagonal ? (small - large) / (small + large) : small / large;
+  const auto from_diagonal = small > large * (std::numbers::sqrt2_v<LaneOf<T>> - 1);
+  const T z =
+      select(from_diagonal, small - large, small) / select(from_diagonal, small + large, large);
   T angle = z * detail::series<T, 8, 20, detail::inverse_odd>(-z * z);
-  if (from_diagonal) angle += kHalfTurn / 4;
-  if (std::abs(y) > std::abs(x)) angle = kHalfTurn / 2 - angle;
-  if (x < 0) angle = kHalfTurn - angle;
-  return y < 0 ? -angle : angle;
+  angle = select(from_diagonal, angle + kHalfTurn / 4, angle);
+  angle = select(abs(y) > abs(x), kHalfTurn / 2 - angle, angle);
+  angle = select(x < 0, kHalfTurn - angle, angle);
+  return select(large == 0, T(0), select(y < 0, -angle, angle));
 }
 
 // Arguments outside [-1, 1] count as the nearer end.
@@ -107,13 +108,26 @@ T asin(T x) {
   return elementary::atan2(x, std::sqrt(max(T(0), (1 - x) * (1 + x))));
 }
 
-template <std::floating_point T>
+// A float is scaled in two steps, so that neither factor overflows.
+template <Real T>
+T times_power_of_two(T x, T whole) {
+  if constexpr (sizeof(LaneOf<T>) == sizeof(double)) {
+    return x * std::bit_cast<double>((static_cast<int64_t>(whole) + 1023) << 52);
+  } else {
+    const auto power = [](T n) {
+      return float_of_bits(whole_part(clamp(n, T(-126), T(127)) + 127) << 23);
+    };
+    const T half = floor(whole / 2);
+    return x * power(half) * power(whole - half);
+  }
+}
+
+template <Real T>
 T exp2(T x) {
   x = clamp(x, T(-1022), T(1023));
-  const T whole = std::floor(x + T(0.5));
-  const T fraction = (x - whole) * std::numbers::ln2_v<T>;
-  const auto power = std::bit_cast<double>((static_cast<int64_t>(whole) + 1023) << 52);
-  return static_cast<T>(power * detail::series<T, 8, 14, detail::inverse_factorial>(fraction));
+  const T whole = floor(x + T(0.5));
+  const T fraction = (x - whole) * std::numbers::ln2_v<LaneOf<T>>;
+  return times_power_of_two(detail::series<T, 8, 14, detail::inverse_factorial>(fraction), whole);
 }
 
 // For x > 0.
@@ -127,9 +141,9 @@ T log2(T x) {
   return static_cast<T>(exponent) + half_log * (2 * std::numbers::log2e_v<T>);
 }
 
-template <std::floating_point T>
+template <Real T>
 T exp(T x) {
-  return elementary::exp2(x * std::numbers::log2e_v<T>);
+  return elementary::exp2(x * std::numbers::log2e_v<LaneOf<T>>);
 }
 
 template <std::floating_point T>

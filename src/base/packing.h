@@ -1,6 +1,6 @@
 #pragma once
 
-#include <bit>
+#include <array>
 
 #include "base/rgb.h"
 #include "base/vector.h"
@@ -12,12 +12,21 @@ namespace ferry {
 class ShortFloat {
  public:
   ShortFloat() = default;
-  explicit ShortFloat(float value)
-      : bits_(static_cast<uint16_t>(
-            (std::bit_cast<uint32_t>(clamp(value, 0.0f, 0x1p127f)) + 0x4000) >> 15)) {}
-  float value() const { return std::bit_cast<float>(uint32_t{bits_} << 15); }
+  explicit ShortFloat(float value) : bits_(static_cast<uint16_t>(encode(value))) {}
+  float value() const { return float_of_bits(uint32_t{bits_} << 15); }
+
+  // What would be left of `value`.
+  template <Real T>
+  static T rounded(T value) {
+    return float_of_bits(encode(value) << 15);
+  }
 
  private:
+  template <Real T>
+  static auto encode(T value) -> decltype(bits_of(value)) {
+    return (bits_of(clamp(value, T(0), T(0x1p127f))) + 0x4000) >> 15;
+  }
+
   uint16_t bits_ = 0;
 };
 
@@ -26,26 +35,35 @@ class ShortFloat {
 template <int kBits>
 struct SharedExponent {
   static uint64_t encode(Rgb color) {
+    const auto [r, g, b, exponent] = fields(color);
+    return r | uint64_t{g} << kBits | uint64_t{b} << 2 * kBits | uint64_t{exponent} << 3 * kBits;
+  }
+
+  // The three mantissas, and the exponent.
+  template <Real T>
+  static auto fields(RgbOf<T> color) {
     // Adding half a step first keeps the largest mantissa from rounding up out of its field.
     constexpr uint32_t kHalfStep = 1 << (23 - kBits);
-    const Rgb c = {clamp(color.r, 0.0f, 0x1p100f), clamp(color.g, 0.0f, 0x1p100f),
-                   clamp(color.b, 0.0f, 0x1p100f)};
-    const float largest = max(max_component(c), 0x1p-100f);
-    const uint32_t exponent = ((std::bit_cast<uint32_t>(largest) + kHalfStep) >> 23) - (kBits - 1);
-    const auto scale = std::bit_cast<float>((254 - exponent) << 23);
-    const auto mantissa = [&](float v) {
-      return uint64_t{static_cast<uint32_t>(v * scale + 0.5f)};
-    };
-    return mantissa(c.r) | mantissa(c.g) << kBits | mantissa(c.b) << 2 * kBits |
-           uint64_t{exponent} << 3 * kBits;
+    const auto in_range = [](T v) { return clamp(v, T(0), T(0x1p100f)); };
+    const RgbOf<T> c = {in_range(color.r), in_range(color.g), in_range(color.b)};
+    const T largest = max(max_component(c), T(0x1p-100f));
+    const auto exponent = ((bits_of(largest) + kHalfStep) >> 23) - (kBits - 1);
+    const T scale = float_of_bits((254 - exponent) << 23);
+    const auto mantissa = [&](T v) { return whole_part(v * scale + 0.5f); };
+    return std::array{mantissa(c.r), mantissa(c.g), mantissa(c.b), exponent};
   }
 
   static Rgb decode(uint64_t bits) {
-    const auto scale = std::bit_cast<float>(static_cast<uint32_t>(bits >> 3 * kBits & 0xff) << 23);
-    const auto channel = [&](int i) {
-      return static_cast<float>(static_cast<int>(bits >> i * kBits & ((1 << kBits) - 1))) * scale;
-    };
-    return {channel(0), channel(1), channel(2)};
+    const auto field = [&](int i) { return static_cast<uint32_t>(bits >> i * kBits); };
+    return decode(field(0), field(1), field(2), field(3));
+  }
+
+  // From words whose low bits are the fields.
+  template <typename Word>
+  static auto decode(Word r, Word g, Word b, Word exponent) {
+    const auto scale = float_of_bits((exponent & 0xff) << 23);
+    const auto channel = [&](Word word) { return to_float(word & ((1U << kBits) - 1)) * scale; };
+    return RgbOf<decltype(channel(r))>{channel(r), channel(g), channel(b)};
   }
 };
 
@@ -55,28 +73,34 @@ template <int kBits>
 struct Octahedral {
   static constexpr int kHalf = 1 << (kBits - 1);
 
-  static uint32_t encode(Vec3f v) {
-    const Vec3f p = v / (std::abs(v.x) + std::abs(v.y) + std::abs(v.z));
-    const Vec2f folded = p.z < 0 ? fold({p.x, p.y}) : Vec2f{p.x, p.y};
-    const auto quantize = [](float c) {
-      return static_cast<uint32_t>(std::floor(clamp(c, -1.0f, 1.0f) * (kHalf - 1) + 0.5f) + kHalf);
+  template <Real T = float>
+  static auto encode(Vec3<T> v) {
+    const Vec3<T> p = v / (abs(v.x) + abs(v.y) + abs(v.z));
+    const Vec2<T> folded = fold_below(p);
+    const auto quantize = [](T c) {
+      return whole_part(floor(clamp(c, T(-1), T(1)) * (kHalf - 1) + 0.5f) + kHalf);
     };
     return quantize(folded.x) | quantize(folded.y) << kBits;
   }
 
-  static Vec3f decode(uint32_t bits) {
-    const auto restore = [](uint32_t q) {
-      return static_cast<float>(static_cast<int>(q & (2 * kHalf - 1)) - kHalf) / (kHalf - 1);
+  template <typename Word>
+  static auto decode(Word bits) {
+    const auto restore = [](auto q) {
+      return (to_float(q & (2U * kHalf - 1)) - kHalf) / (kHalf - 1);
     };
-    const Vec2f p = {restore(bits), restore(bits >> kBits)};
-    const float z = 1 - std::abs(p.x) - std::abs(p.y);
-    const Vec2f unfolded = z < 0 ? fold(p) : p;
-    return normalize(Vec3f{unfolded.x, unfolded.y, z});
+    using T = decltype(restore(bits));
+    const T x = restore(bits);
+    const T y = restore(bits >> kBits);
+    const T z = 1 - abs(x) - abs(y);
+    const Vec2<T> unfolded = fold_below<T>({x, y, z});
+    return normalize(Vec3<T>{unfolded.x, unfolded.y, z});
   }
 
  private:
-  static Vec2f fold(Vec2f p) {
-    return {std::copysign(1 - std::abs(p.y), p.x), std::copysign(1 - std::abs(p.x), p.y)};
+  template <Real T>
+  static Vec2<T> fold_below(Vec3<T> p) {
+    return select(p.z < 0, Vec2<T>{copysign(1 - abs(p.y), p.x), copysign(1 - abs(p.x), p.y)},
+                  Vec2<T>{p.x, p.y});
   }
 };
 

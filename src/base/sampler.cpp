@@ -1,14 +1,12 @@
 #include "base/sampler.h"
 
-#include <immintrin.h>
-
 #include "base/error.h"
 #include "base/hash.h"
+#include "base/lanes.h"
 
 namespace ferry {
 namespace {
 
-using Lanes = uint32_t __attribute__((vector_size(16)));
 using Point = std::array<uint32_t, 4>;
 
 constexpr int kIndexBits = 16;
@@ -23,25 +21,51 @@ constexpr uint32_t reverse_bits(uint32_t x) {
 }
 
 // Reverses each half of a byte by looking it up, and then the bytes.
-Lanes reverse_bits(Lanes x) {
-  const __m128i table = _mm_setr_epi8(0, 8, 4, 12, 2, 10, 6, 14, 1, 9, 5, 13, 3, 11, 7, 15);
-  const __m128i swap = _mm_setr_epi8(3, 2, 1, 0, 7, 6, 5, 4, 11, 10, 9, 8, 15, 14, 13, 12);
-  const auto low_halves = [&](Lanes y) {
-    return Lanes(_mm_shuffle_epi8(table, __m128i(y & 0x0f0f0f0fU)));
+Words reverse_bits(Words x) {
+  const auto twice = [](__m128i half) { return _mm256_broadcastsi128_si256(half); };
+  const __m256i table = twice(_mm_setr_epi8(0, 8, 4, 12, 2, 10, 6, 14, 1, 9, 5, 13, 3, 11, 7, 15));
+  const __m256i swap = twice(_mm_setr_epi8(3, 2, 1, 0, 7, 6, 5, 4, 11, 10, 9, 8, 15, 14, 13, 12));
+  const auto low_halves = [&](Words y) {
+    return Words(_mm256_shuffle_epi8(table, (y & 0x0f0f0f0fU).native()));
   };
-  return Lanes(_mm_shuffle_epi8(__m128i(low_halves(x) << 4 | low_halves(x >> 4)), swap));
+  return Words(_mm256_shuffle_epi8((low_halves(x) << 4 | low_halves(x >> 4)).native(), swap));
+}
+
+// One to one, with the multipliers that Wellons (2018) found to have the least bias.
+template <typename Word>
+Word stir(Word x) {
+  x = (x ^ x >> 16) * 0x7feb352dU;
+  x = (x ^ x >> 15) * 0x846ca68bU;
+  return x ^ x >> 16;
+}
+
+// No two pixels of a frame have the same.
+template <typename Word>
+Word key_of_pixel(uint64_t seed, Word x, Word y) {
+  const uint64_t salt = hash_of(seed);
+  return stir(stir((y << 16 | x) + static_cast<uint32_t>(salt)) ^
+              static_cast<uint32_t>(salt >> 32));
+}
+
+// A group has a key for each dimension, and then one for the order of its samples.
+constexpr uint32_t kOrderKey = 4;
+template <typename Word>
+Word key_of(Word pixel_key, Word group, Word which) {
+  return stir(pixel_key + ((group << 3) + which) * 0x9e3779b9U);
 }
 
 // Each bit is flipped according to the key and the bits below it alone. On bit-reversed values
 // that is Owen's nested scrambling.
-template <typename T>
-constexpr T permute_upward(T x, T key) {
-  x ^= x * 0x9e3779b8U;
-  x += key;
-  x *= (key >> 15) | 1U;
-  x ^= x * 0x7f4a7c16U;
-  x ^= x * 0x1ce4e5baU;
-  return x;
+template <typename Word>
+Word permute_upward(Word x, Word key) {
+  x = x ^ x * 0x9e3779b8U;
+  x = (x + key) * (key >> 15 | 1U);
+  x = x ^ x * 0x7f4a7c16U;
+  return x ^ x * 0x1ce4e5baU;
+}
+
+Floats scrambled(Words reversed_point, Words key) {
+  return to_float(reverse_bits(permute_upward(reversed_point, key)) >> 8) * 0x1p-24f;
 }
 
 // Sobol's direction numbers, from the first three primitive polynomials.
@@ -60,38 +84,59 @@ constexpr std::array<Point, kIndexBits> kDirections = [] {
 }();
 
 // The bit-reversed Sobol point is the xor of one entry for each byte of the bit-reversed index.
-constexpr std::array<std::array<Point, 256>, 2> kReversedPoints = [] {
-  std::array<std::array<Point, 256>, 2> table{};
+// Its four dimensions have 16 bits each.
+constexpr std::array<std::array<uint64_t, 256>, 2> kReversedPoints = [] {
+  std::array<std::array<uint64_t, 256>, 2> table{};
   for (int bit = 0; bit < kIndexBits; ++bit) {
     for (int byte = 0; byte < 256; ++byte) {
       if ((byte >> (bit % 8) & 1) == 0) continue;
       for (int d = 0; d < 4; ++d) {
-        table[bit / 8][byte][d] ^= reverse_bits(kDirections[kIndexBits - 1 - bit][d]);
+        table[bit / 8][byte] ^= uint64_t{reverse_bits(kDirections[kIndexBits - 1 - bit][d])}
+                                << kIndexBits * d;
       }
     }
   }
   return table;
 }();
 
+uint64_t reversed_point(uint32_t index) {
+  return kReversedPoints[0][index & 0xff] ^ kReversedPoints[1][index >> 8 & 0xff];
+}
+
 }  // namespace
 
 Sampler::Sampler(uint64_t seed, uint32_t pixel_x, uint32_t pixel_y, uint32_t sample)
-    : pixel_key_(hash_of(seed, uint64_t{pixel_y} << 32 | pixel_x)),
-      reversed_sample_(reverse_bits(sample)) {
+    : pixel_key_(key_of_pixel(seed, pixel_x, pixel_y)),
+      reversed_sample_(reverse_bits(sample) >> kIndexBits) {
   FERRY_ASSERT(sample < kMaxSamples);
 }
 
+// Here the lanes are the dimensions.
 std::array<float, 4> Sampler::draw(uint32_t group) const {
-  const uint64_t a = scramble(pixel_key_ + group);
-  const uint64_t b = scramble(a);
-  const uint64_t c = scramble(b);
-  const uint32_t index =
-      permute_upward(reversed_sample_ >> kIndexBits, static_cast<uint32_t>(a)) & 0xffff;
-  const Lanes point = std::bit_cast<Lanes>(kReversedPoints[0][index & 0xff]) ^
-                      std::bit_cast<Lanes>(kReversedPoints[1][index >> 8]);
-  const Lanes keys = Lanes(_mm_set_epi64x(static_cast<int64_t>(c), static_cast<int64_t>(b)));
-  const Lanes bits = reverse_bits(permute_upward(point, keys)) >> 8;
-  return std::bit_cast<std::array<float, 4>>(_mm_cvtepi32_ps(__m128i(bits)) * 0x1p-24f);
+  const uint64_t point =
+      reversed_point(permute_upward(reversed_sample_, key_of(pixel_key_, group, kOrderKey)));
+  const Floats u =
+      scrambled(Words(_mm256_cvtepu16_epi32(_mm_cvtsi64_si128(static_cast<int64_t>(point)))),
+                key_of<Words>(pixel_key_, group, Words(Words::Native{0, 1, 2, 3})));
+  return {u[0], u[1], u[2], u[3]};
+}
+
+WideSampler::WideSampler(uint64_t seed, Words pixel_x, Words pixel_y, Words sample)
+    : pixel_key_(key_of_pixel(seed, pixel_x, pixel_y)),
+      reversed_sample_(reverse_bits(sample) >> kIndexBits) {}
+
+[[gnu::flatten]] std::array<Floats, 4> WideSampler::draw(Words group) const {
+  const Words index = permute_upward(reversed_sample_, key_of<Words>(pixel_key_, group, kOrderKey));
+  const auto two_dimensions = [&](int shift) {
+    return gather(
+        [&](int lane) { return static_cast<uint32_t>(reversed_point(index[lane]) >> shift); });
+  };
+  const std::array pairs = {two_dimensions(0), two_dimensions(32)};
+  const auto dimension = [&](uint32_t d) {
+    return scrambled(d % 2 == 0 ? pairs[d / 2] & 0xffff : pairs[d / 2] >> 16,
+                     key_of<Words>(pixel_key_, group, d));
+  };
+  return {dimension(0), dimension(1), dimension(2), dimension(3)};
 }
 
 }  // namespace ferry

@@ -3,6 +3,8 @@
 #include <array>
 #include <cstdint>
 
+#include "base/wide.h"
+
 namespace ferry {
 
 inline constexpr uint32_t kMaxSamples = 65536;
@@ -19,8 +21,20 @@ class Sampler {
   std::array<float, 4> draw(uint32_t group) const;
 
  private:
-  uint64_t pixel_key_;
+  uint32_t pixel_key_;
   uint32_t reversed_sample_;
+};
+
+// A Sampler in each lane.
+class WideSampler {
+ public:
+  WideSampler(uint64_t seed, Words pixel_x, Words pixel_y, Words sample);
+
+  std::array<Floats, 4> draw(Words group) const;
+
+ private:
+  Words pixel_key_;
+  Words reversed_sample_;
 };
 
 }  // namespace ferry

@@ -29,13 +29,14 @@ struct Matrix3 {
     return {{a.x, b.x, c.x}, {a.y, b.y, c.y}, {a.z, b.z, c.z}};
   }
 
-  friend constexpr bool operator==(const Matrix3&, const Matrix3&) = default;
+  friend bool operator==(const Matrix3&, const Matrix3&) = default;
 };
 
 using Matrix3f = Matrix3<float>;
 using Matrix3d = Matrix3<double>;
 
-constexpr Matrix3d to_double(const Matrix3f& m) {
+template <typename T>
+constexpr Matrix3<DoubleOf<T>> to_double(const Matrix3<T>& m) {
   return {to_double(m.x), to_double(m.y), to_double(m.z)};
 }
 constexpr Matrix3f to_float(const Matrix3d& m) {

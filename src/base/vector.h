@@ -4,17 +4,23 @@
 
 namespace ferry {
 
-struct Vec2f {
-  float x = 0;
-  float y = 0;
+template <typename T>
+struct Vec2 {
+  T x = 0;
+  T y = 0;
 
-  friend constexpr Vec2f operator+(Vec2f a, Vec2f b) { return {a.x + b.x, a.y + b.y}; }
-  friend constexpr Vec2f operator-(Vec2f a, Vec2f b) { return {a.x - b.x, a.y - b.y}; }
-  friend constexpr Vec2f operator*(Vec2f a, float s) { return {a.x * s, a.y * s}; }
-  friend constexpr bool operator==(Vec2f, Vec2f) = default;
+  friend constexpr Vec2 operator+(Vec2 a, Vec2 b) { return {a.x + b.x, a.y + b.y}; }
+  friend constexpr Vec2 operator-(Vec2 a, Vec2 b) { return {a.x - b.x, a.y - b.y}; }
+  friend constexpr Vec2 operator*(Vec2 a, T s) { return {a.x * s, a.y * s}; }
+  friend bool operator==(Vec2, Vec2) = default;
 };
 
-constexpr float cross(Vec2f a, Vec2f b) { return a.x * b.y - a.y * b.x; }
+using Vec2f = Vec2<float>;
+
+template <typename T = float>
+constexpr T cross(Vec2<T> a, Vec2<T> b) {
+  return a.x * b.y - a.y * b.x;
+}
 
 template <typename T>
 struct Vec3 {
@@ -35,15 +41,20 @@ struct Vec3 {
   friend constexpr Vec3 operator*(Vec3 a, T s) { return {a.x * s, a.y * s, a.z * s}; }
   friend constexpr Vec3 operator*(T s, Vec3 a) { return a * s; }
   friend constexpr Vec3 operator/(Vec3 a, T s) { return a * (1 / s); }
-  friend constexpr bool operator==(Vec3, Vec3) = default;
+  friend bool operator==(Vec3, Vec3) = default;
 };
 
 using Vec3f = Vec3<float>;
 using Vec3d = Vec3<double>;
 
-constexpr Vec3d to_double(Vec3f v) { return {v.x, v.y, v.z}; }
-constexpr Vec3f to_float(Vec3d v) {
-  return {static_cast<float>(v.x), static_cast<float>(v.y), static_cast<float>(v.z)};
+template <typename T = float>
+constexpr Vec3<DoubleOf<T>> to_double(Vec3<T> v) {
+  return {to_double(v.x), to_double(v.y), to_double(v.z)};
+}
+
+template <typename T = double>
+constexpr auto to_float(Vec3<T> v) {
+  return Vec3<decltype(to_float(v.x))>{to_float(v.x), to_float(v.y), to_float(v.z)};
 }
 
 template <typename T>
@@ -63,7 +74,7 @@ constexpr T length_squared(Vec3<T> v) {
 
 template <typename T>
 T length(Vec3<T> v) {
-  return std::sqrt(dot(v, v));
+  return sqrt(dot(v, v));
 }
 
 template <typename T>
@@ -75,7 +86,7 @@ Vec3<T> normalize(Vec3<T> v) {
 template <typename T>
 Vec3<T> normalize_or(Vec3<T> v, Vec3<T> fallback) {
   const T squared = dot(v, v);
-  return std::isnormal(squared) ? v / std::sqrt(squared) : fallback;
+  return select(isnormal(squared), v / sqrt(squared), fallback);
 }
 
 template <typename T>
@@ -90,7 +101,7 @@ constexpr Vec3<T> max(Vec3<T> a, Vec3<T> b) {
 
 template <typename T>
 Vec3<T> abs(Vec3<T> v) {
-  return {std::abs(v.x), std::abs(v.y), std::abs(v.z)};
+  return {abs(v.x), abs(v.y), abs(v.z)};
 }
 
 template <typename T>
@@ -104,8 +115,8 @@ constexpr int max_axis(Vec3<T> v) {
 }
 
 template <typename T>
-bool is_finite(Vec3<T> v) {
-  return std::isfinite(v.x) && std::isfinite(v.y) && std::isfinite(v.z);
+auto is_finite(Vec3<T> v) {
+  return isfinite(v.x) && isfinite(v.y) && isfinite(v.z);
 }
 
 }  // namespace ferry

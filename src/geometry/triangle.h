@@ -10,7 +10,9 @@
 // The closest hit is the least (t, triangle id). See journal/exact-hits.md.
 namespace ferry {
 
-using Corners = std::array<Vec3f, 3>;
+template <Real T>
+using CornersOf = std::array<Vec3<T>, 3>;
+using Corners = CornersOf<float>;
 
 // What every tree, region and map box that leads to the triangle must contain. A box may be cut
 // into closed pieces, provided that every piece is kept.
@@ -91,16 +93,20 @@ inline float hit_distance(const TriangleRay& ray, const CornerLanes& p, Interval
 }
 
 // Where the ray meets the triangle's plane, moved onto the triangle, as weights of the corners.
-inline Vec3d barycentric_weights(const Ray& ray, const Corners& p) {
-  const Vec3d origin = to_double(ray.origin);
-  const Vec3d d = to_double(ray.direction);
-  const Vec3d a = to_double(p[0]) - origin;
-  const Vec3d b = to_double(p[1]) - origin;
-  const Vec3d c = to_double(p[2]) - origin;
-  const Vec3d volumes = {dot(d, cross(b, c - b)), dot(d, cross(c, a - c)), dot(d, cross(a, b - a))};
-  const Vec3d weights = max(Vec3d{}, volumes.x + volumes.y + volumes.z < 0 ? -volumes : volumes);
-  const double sum = weights.x + weights.y + weights.z;
-  return std::isnormal(sum) ? weights / sum : Vec3d{1.0 / 3, 1.0 / 3, 1.0 / 3};
+template <Real T>
+Vec3<DoubleOf<T>> barycentric_weights(const RayOf<T>& ray, const CornersOf<T>& p) {
+  using Vector = Vec3<DoubleOf<T>>;
+  const Vector origin = to_double(ray.origin);
+  const Vector d = to_double(ray.direction);
+  const Vector a = to_double(p[0]) - origin;
+  const Vector b = to_double(p[1]) - origin;
+  const Vector c = to_double(p[2]) - origin;
+  const Vector volumes = {dot(d, cross(b, c - b)), dot(d, cross(c, a - c)),
+                          dot(d, cross(a, b - a))};
+  const Vector weights =
+      max(Vector{}, select(volumes.x + volumes.y + volumes.z < 0, -volumes, volumes));
+  const auto sum = weights.x + weights.y + weights.z;
+  return select(isnormal(sum), weights / sum, Vector{1.0 / 3, 1.0 / 3, 1.0 / 3});
 }
 
 template <typename T, typename Weight>

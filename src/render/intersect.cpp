@@ -27,9 +27,9 @@ void search_site(const SiteGeometry& geometry, const TriangleRay& ray, Goal goal
 
 }  // namespace
 
-Hit intersect_shot_lights(const Frame& frame, const Ray& ray) {
-  const std::optional<AreaLightHit> light = frame.lights.intersect(ray);
-  if (!light) return {};
+Hit with_shot_lights(const Frame& frame, const Ray& ray, const Hit& hit) {
+  const std::optional<AreaLightHit> light = frame.lights.intersect(ray, hit.distance);
+  if (!light) return hit;
   return {light->emitter, light->distance, Hit::kShotLight};
 }
 

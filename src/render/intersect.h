@@ -8,8 +8,14 @@
 // again, without changing the outcome.
 namespace ferry {
 
-// The shot's own lights. Every ray starts with this.
-Hit intersect_shot_lights(const Frame& frame, const Ray& ray);
+// The shot's own lights come last, when the scene has cut a ray short or stopped it. A light that
+// is no farther than `hit` replaces it.
+Hit with_shot_lights(const Frame& frame, const Ray& ray, const Hit& hit);
+
+// Whether a shadow ray that met `hit` in the scene brings its light.
+inline bool arrives(const Frame& frame, const ShadowRay& shadow, const Hit& hit) {
+  return !hit.is_triangle() && !frame.lights.occludes(shadow.ray, shadow.distance);
+}
 
 // One site, with its region in memory.
 struct SiteGeometry {

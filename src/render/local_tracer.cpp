@@ -25,7 +25,8 @@ LocalTracer::LocalTracer(const Frame& frame, const BlobSource& blobs, RegionCach
       blobs_(blobs),
       regions_(regions),
       pages_(pages),
-      caster_(frame.scene->map(), regions_, *this) {
+      caster_(frame.scene->map(), regions_, *this),
+      shader_(frame, *this) {
   counts_.region_visits.resize(frame.scene->regions().size());
 }
 
@@ -49,24 +50,23 @@ void LocalTracer::add_samples(uint32_t first, uint32_t end, TileSums& tile) {
 // By one bounce each, and drops those that end.
 void LocalTracer::extend_paths(TileSums& tile) {
   casts_.clear();
-  for (const PathRay& path : paths_)
-    casts_.push_back(Cast::of_path(path.ray, intersect_shot_lights(frame_, path.ray)));
+  for (const PathRay& path : paths_) casts_.push_back(Cast::of_path(path.ray, {}));
   counts_.rays += casts_.size();
   caster_.cast(casts_);
 
+  landings_.clear();
+  for (size_t i = 0; i < paths_.size(); ++i) landings_.emplace_back(paths_[i], casts_[i].hit);
+  shader_.shade(landings_);
+
   size_t kept = 0;
-  for (size_t i = 0; i < paths_.size(); ++i) {
-    caster_.fetch_surfaces_after(i);
-    const PathRay& path = paths_[i];
-    const Hit& hit = casts_[i].hit;
-    const std::optional<Scatter> scatter =
-        hit.is_triangle() ? shade_triangle(frame_, path, hit, geometry_of(hit.site), *this)
-                          : shade_without_geometry(frame_, path, hit, *this);
-    FERRY_ASSERT(scatter.has_value());
-    FilmLayout::add_light(scatter->light, tile.at(path.pixel));
-    if (scatter->first_hit) layout_.add_first_hit(*scatter->first_hit, tile.at(path.pixel));
-    if (scatter->shadow) shadows_.push_back(*scatter->shadow);
-    if (scatter->next) paths_[kept++] = *scatter->next;
+  for (const Landing& landing : landings_) {
+    FERRY_ASSERT(!landing.lacks_page());
+    const Scatter& scatter = landing.scatter;
+    Sum* pixel = tile.at(landing.path->pixel);
+    FilmLayout::add_light(scatter.light, pixel);
+    if (scatter.first_hit) layout_.add_first_hit(*scatter.first_hit, pixel);
+    if (scatter.shadow) shadows_.push_back(*scatter.shadow);
+    if (scatter.next) paths_[kept++] = *scatter.next;
   }
   paths_.resize(kept);
   cast_shadows(tile);
@@ -78,14 +78,14 @@ void LocalTracer::cast_shadows(TileSums& tile) {
   counts_.rays += casts_.size();
   caster_.cast(casts_);
   for (size_t i = 0; i < shadows_.size(); ++i) {
-    if (!casts_[i].hit.is_triangle())
+    if (arrives(frame_, shadows_[i], casts_[i].hit))
       FilmLayout::add_light(shadows_[i].light, tile.at(shadows_[i].pixel));
   }
   shadows_.clear();
 }
 
 Hit LocalTracer::closest_hit(const Ray& ray) {
-  return cast_alone(Cast::of_path(ray, intersect_shot_lights(frame_, ray))).hit;
+  return with_shot_lights(frame_, ray, cast_alone(Cast::of_path(ray, {})).hit);
 }
 
 bool LocalTracer::is_occluded(const Ray& ray, float distance) {
@@ -102,16 +102,21 @@ const ResidentRegion* LocalTracer::enter(uint32_t region) {
   return &regions_.get(region);
 }
 
-SiteGeometry LocalTracer::geometry_of(Site site) {
-  const SceneMap::Location location = frame_.scene->map().locate(site);
-  regions_.release();
-  return {site, location.instance, regions_.get(location.region)};
+SiteGeometry LocalTracer::geometry_of(const Hit& hit) {
+  const SceneMap::Location location = frame_.scene->map().locate(hit.site);
+  return {hit.site, location.instance, regions_.get(location.region)};
 }
 
-bool LocalTracer::read(uint32_t asset, const TexelQuad& quad, Texels& texels) {
-  const BlobId& texture = frame_.scene->assets()[asset].asset.blob;
-  if (pages_.read(texture, quad, texels)) return true;
+void LocalTracer::read(std::span<TexelRead> reads) {
+  for (TexelRead& read : reads) {
+    const BlobId& texture = frame_.scene->assets()[read.asset].asset.blob;
+    if (!pages_.read(texture, read.quad, read.texels.emplace())) read.texels = read_from_disk(read);
+  }
+}
 
+Texels LocalTracer::read_from_disk(const TexelRead& read) {
+  const BlobId& texture = frame_.scene->assets()[read.asset].asset.blob;
+  const TexelQuad& quad = read.quad;
   const Doing doing(Activity::kPaging);
   std::array<uint8_t, kMaxPageBytes> buffer;
   const std::span<uint8_t> page(buffer.data(), quad.page.bytes);
@@ -122,8 +127,7 @@ bool LocalTracer::read(uint32_t asset, const TexelQuad& quad, Texels& texels) {
   }
   counts_.texture_bytes += page.size();
   pages_.insert(texture, quad.page.offset, page);
-  texels = quad.read(page);
-  return true;
+  return quad.read(page);
 }
 
 }  // namespace ferry

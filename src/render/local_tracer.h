@@ -18,7 +18,7 @@ struct TraceCounts {
 };
 
 // Follows whole paths on one thread, and waits for whatever they need to be read from disk.
-class LocalTracer final : private TexelSource, private RegionGate {
+class LocalTracer final : private ShadingSource, private RegionGate {
  public:
   LocalTracer(const Frame& frame, const BlobSource& blobs, RegionCache& regions, PageCache& pages);
 
@@ -31,12 +31,14 @@ class LocalTracer final : private TexelSource, private RegionGate {
   const TraceCounts& counts() const { return counts_; }
 
  private:
-  bool read(uint32_t asset, const TexelQuad& quad, Texels& texels) override;
+  SiteGeometry geometry_of(const Hit& hit) override;
+  void release_geometry() override { regions_.release(); }
+  void read(std::span<TexelRead> reads) override;
+  Texels read_from_disk(const TexelRead& read);
   const ResidentRegion* enter(uint32_t region) override;
   void extend_paths(TileSums& tile);
   void cast_shadows(TileSums& tile);
   Cast cast_alone(Cast cast);
-  SiteGeometry geometry_of(Site site);
 
   const Frame& frame_;
   const FilmLayout layout_;
@@ -44,9 +46,11 @@ class LocalTracer final : private TexelSource, private RegionGate {
   RegionCache::Reader regions_;
   PageCache& pages_;
   RayCaster caster_;
+  Shader shader_;
   std::vector<PathRay> paths_;
   std::vector<ShadowRay> shadows_;
   std::vector<Cast> casts_;
+  std::vector<Landing> landings_;
   TraceCounts counts_;
 };
 

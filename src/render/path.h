@@ -1,6 +1,5 @@
 #pragma once
 
-#include <cstring>
 #include <optional>
 
 #include "base/packing.h"
@@ -20,18 +19,32 @@ struct Pixel {
 class Throughput {
  public:
   Throughput() = default;
-  explicit Throughput(Rgb color) {
-    const uint64_t bits = SharedExponent<13>::encode(color);
-    std::memcpy(bytes_.data(), &bits, sizeof(bytes_));
+  explicit Throughput(Rgb color) : Throughput(each_of(widen(color))[0]) {}
+
+  static PerLane<Throughput> each_of(const WideRgb& color) {
+    const auto [r, g, b, exponent] = SharedExponent<13>::fields(color);
+    const Words low = r | g << 13 | b << 26;
+    const Words high = b >> 6 | exponent << 7;
+    PerLane<Throughput> each;
+    for (int lane = 0; lane < kLaneCount; ++lane) {
+      each[lane].low_ = std::bit_cast<Halves>(low[lane]);
+      each[lane].high_ = static_cast<uint16_t>(high[lane]);
+    }
+    return each;
   }
-  Rgb value() const {
-    uint64_t bits = 0;
-    std::memcpy(&bits, bytes_.data(), sizeof(bytes_));
-    return SharedExponent<13>::decode(bits);
+
+  // Of `at(lane)`.
+  static WideRgb values(auto at) {
+    const Words low = gather([&](int lane) { return std::bit_cast<uint32_t>(at(lane).low_); });
+    const Words high = gather([&](int lane) { return at(lane).high_; });
+    return SharedExponent<13>::decode(low, low >> 13, low >> 26 | high << 6, high >> 7);
   }
 
  private:
-  std::array<uint8_t, 6> bytes_{};
+  using Halves = std::array<uint16_t, 2>;
+
+  Halves low_{};
+  uint16_t high_ = 0;
 };
 
 struct PathRay {
@@ -47,8 +60,11 @@ struct PathRay {
   uint16_t unused = 0;
 
   // The point that it left, as light sampling saw it.
-  Receiver receiver() const {
-    return {ray.origin, receiver_normal == 0 ? Vec3f{} : Octahedral<8>::decode(receiver_normal)};
+  Receiver receiver() const { return receiver_at(ray.origin, uint32_t{receiver_normal}); }
+
+  template <Real T>
+  static ReceiverOf<T> receiver_at(Vec3<T> origin, auto packed_normal) {
+    return {origin, select(packed_normal == 0, Vec3<T>{}, Octahedral<8>::decode(packed_normal))};
   }
 };
 static_assert(sizeof(PathRay) == 48);

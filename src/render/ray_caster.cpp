@@ -6,7 +6,6 @@ namespace ferry {
 namespace {
 
 constexpr int kSlots = 64;
-constexpr size_t kFetchedTogether = 4;
 
 constexpr uint64_t bit(int place) { return uint64_t{1} << place; }
 
@@ -21,8 +20,6 @@ RayCaster::RayCaster(const SceneMap& map, RegionCache::Reader& regions, RegionGa
 
 void RayCaster::cast(std::span<Cast> casts) {
   stages_ = {};
-  first_cast_ = casts.data();
-  footprints_.resize(max(footprints_.size(), casts.size() + 2 * kFetchedTogether));
   for (size_t next = 0; next < casts.size() || stages_.in_use() != 0;) {
     for (const int place : Bits(~stages_.in_use())) {
       if (next == casts.size()) break;
@@ -30,15 +27,6 @@ void RayCaster::cast(std::span<Cast> casts) {
     }
     step_through_map();
     step_through_sites(enter_sites());
-  }
-}
-
-void RayCaster::fetch_surfaces_after(size_t cast) const {
-  if (cast % kFetchedTogether != 0) return;
-  for (const auto& footprint :
-       std::span(footprints_).subspan(cast + kFetchedTogether, kFetchedTogether)) {
-#pragma GCC unroll 12
-    for (const void* address : footprint) prefetch(address);
   }
 }
 
@@ -171,8 +159,6 @@ void RayCaster::advance(Slots moving) {
 }
 
 void RayCaster::finish(const Slot& slot, Site cursor) {
-  if (slot.cast->goal == Goal::kClosestHit)
-    footprints_[slot.cast - first_cast_] = slot.search.footprint();
   slot.cast->hit = slot.hit;
   slot.cast->cursor = cursor;
 }

@@ -45,10 +45,6 @@ class RayCaster {
   // casts are then in no useful state, but the caster is.
   void cast(std::span<Cast> casts);
 
-  // For a caller that shades those casts in order: call it before each, and the surfaces of the
-  // ones that follow will be in the CPU's cache by their turn.
-  void fetch_surfaces_after(size_t cast) const;
-
  private:
   using Slots = uint64_t;  // A bit for each.
 
@@ -88,14 +84,12 @@ class RayCaster {
   void step_through_sites(Slots entered);
   Slots test_leaves();
   void advance(Slots moving);
-  void finish(const Slot& slot, Site cursor);
+  static void finish(const Slot& slot, Site cursor);
 
   const SceneMap& map_;
   RegionCache::Reader& regions_;
   RegionGate& gate_;
   Stages stages_;
-  const Cast* first_cast_ = nullptr;
-  std::vector<SiteSearch::Footprint> footprints_;  // For each cast.
   std::unique_ptr<Slot[]> slots_;
   std::unique_ptr<Candidate[]> candidates_;
 };

@@ -1,168 +1,18 @@
 #include "render/shade.h"
 
 #include "base/activity.h"
-#include "base/basis.h"
-#include "base/sampler.h"
-#include "shading/bsdf.h"
+#include "render/vertices.h"
 
 namespace ferry {
 namespace {
 
-// How much a bounce widens the ray cone, in radians for each unit of roughness.
-constexpr float kSpreadPerRoughness = 0.25f;
-// Russian roulette starts with the ray that has scattered this often.
-constexpr uint32_t kFirstRouletteBounce = 3;
-
-// Groups of random numbers. The camera has the first.
-uint32_t light_numbers(const PathRay& path) { return 1 + 2 * path.bounce; }
-uint32_t bsdf_numbers(const PathRay& path) { return 2 + 2 * path.bounce; }
-
-// The power heuristic, for the strategy that has the density `own`.
-float mis_weight(float own, float other) { return 1 / (1 + square(other / own)); }
-
-Rgb weighted_emission(const Frame& frame, const PathRay& path, const Emission& emission) {
-  const float pdf = path.pdf.value();
-  const float weight = pdf > 0 ? mis_weight(pdf, emission.pdf) : 1;
-  return path.throughput.value() * emission.radiance *
-         (weight * static_cast<float>(frame.shot.camera.exposure));
+WideRgb weighted_emission(const Frame& frame, const Packet& packet, const Emissions& emission) {
+  const Floats weight = select(packet.competes(), mis_weight(packet.pdf, emission.pdf), 1);
+  return packet.throughput * emission.radiance * (weight * to_float(frame.shot.camera.exposure));
 }
 
-// Leans a shading normal back until the mirror direction clears the true surface.
-Vec3f keep_reflection_above(Vec3f shading, Vec3f geometric, Vec3f wo) {
-  const Vec3f mirror = shading * (2 * dot(shading, wo)) - wo;
-  const float least = min(0.01f, 0.9f * dot(geometric, wo));
-  const float height = dot(mirror, geometric);
-  if (height >= least && dot(shading, wo) > 0) return shading;
-  const Vec3f along = normalize_or(mirror - geometric * height, Vec3f{});
-  return normalize_or(wo + along + geometric * least, geometric);
-}
-
-// One scattering event of a path.
-class Vertex {
- public:
-  Vertex(const Frame& frame, const PathRay& path, float distance, const SurfacePoint& point,
-         const TexturedSurface& surface)
-      : frame_(frame),
-        path_(path),
-        point_(point),
-        side_(dot(path.ray.direction, point.normal) <= 0 ? 1.0f : -1.0f),
-        basis_(Basis::around(keep_reflection_above(surface.normal * side_, point.normal * side_,
-                                                   -path.ray.direction))),
-        bsdf_(surface.parameters, local_wo(), side_ > 0),
-        sampler_(frame.shot.seed, path.pixel.x, path.pixel.y, path.sample),
-        next_(path) {
-    next_.cone_width = ShortFloat(path.cone_width.value() + path.cone_spread.value() * distance);
-    next_.receiver_normal = bsdf_.spreads_through() ? 0 : Octahedral<8>::encode(basis_.normal);
-    next_.ray = point.spawn(point.normal * side_);
-  }
-
-  // Next-event estimation. False if a texture page is missing.
-  bool sample_light(TexelSource& texels, std::optional<ShadowRay>& shadow) const {
-    if (!bsdf_.spreads()) return true;
-    const std::array<float, 4> u = sampler_.draw(light_numbers(path_));
-    const std::optional<LightSample> light =
-        frame_.lights.sample(next_.receiver(), {u[0], u[1]}, u[2]);
-    if (!light) return true;
-    const Vec3f wi = basis_.to_local(light->direction);
-    if (!normals_agree(light->direction, wi)) return true;
-
-    const BsdfValue bsdf = bsdf_.evaluate(wi);
-    // Rounded as the ray's record would round it, so that the two weights add up to one.
-    const float weight = light->is_delta ? 1 : mis_weight(light->pdf, ShortFloat(bsdf.pdf).value());
-    Rgb arriving = path_.throughput.value() * bsdf.value * light->radiance *
-                   (weight / light->pdf * static_cast<float>(frame_.shot.camera.exposure));
-    if (!is_black(arriving) && light->texture != nullptr) {
-      const auto patch = look_up(*frame_.scene, *light->texture, light->uv, 0, texels);
-      if (!patch) return false;
-      arriving *= patch->value().color;
-    }
-    if (is_black(arriving)) return true;
-
-    const auto [ray, distance] = aim_at(*light, wi.z < 0);
-    if (!frame_.lights.occludes(ray, distance)) shadow = {ray, path_.pixel, distance, arriving};
-    return true;
-  }
-
-  void sample_bsdf(std::optional<PathRay>& result) const {
-    const std::array<float, 4> u = sampler_.draw(bsdf_numbers(path_));
-    const std::optional<BsdfSample> sample = bsdf_.sample({u[0], u[1]}, u[2]);
-    if (!sample) return;
-    const Vec3f direction = normalize(basis_.to_world(sample->wi));
-    Rgb throughput = path_.throughput.value() * sample->weight;
-    if (!normals_agree(direction, sample->wi) || is_black(throughput) || !is_finite(throughput)) {
-      return;
-    }
-
-    if (path_.bounce + 1U >= kFirstRouletteBounce) {
-      const float survival = min(1.0f, std::sqrt(max_component(throughput)) * ior_along(direction));
-      if (u[3] >= survival) return;
-      throughput = throughput / survival;
-    }
-    PathRay& next = result.emplace(next_);
-    ++next.bounce;
-    next.ray = point_.spawn(direction);
-    next.throughput = Throughput(throughput);
-    next.pdf = ShortFloat(sample->pdf);
-    next.cone_spread =
-        ShortFloat(path_.cone_spread.value() + sample->roughness * kSpreadPerRoughness);
-  }
-
- private:
-  Vec3f local_wo() const {
-    const Vec3f wo = basis_.to_local(-path_.ray.direction);
-    return {wo.x, wo.y, max(0x1p-20f, wo.z)};
-  }
-
-  // Throughput drops by the square of this inside a solid, but comes back on the way out.
-  float ior_along(Vec3f direction) const {
-    if (dot(direction, point_.normal) >= 0) return 1;
-    return side_ > 0 ? bsdf_.eta() : 1 / bsdf_.eta();
-  }
-
-  // Light must not leak through a surface that the shading normal takes for a reflection.
-  bool normals_agree(Vec3f world, Vec3f local) const {
-    return dot(world, point_.normal) * side_ * local.z > 0;
-  }
-
-  // Lights are sampled from the near side of the surface; a ray through it starts on the far side.
-  std::pair<Ray, float> aim_at(const LightSample& light, bool through) const {
-    const Ray ray = point_.spawn(light.direction);
-    if (!through || light.distance == kInfinity) return {ray, light.distance};
-    const Vec3d to_light = to_double(next_.ray.origin) - to_double(ray.origin) +
-                           to_double(light.direction) * static_cast<double>(light.distance);
-    return {{ray.origin, to_float(normalize_or(to_light, to_double(light.direction)))},
-            static_cast<float>(length(to_light) * (1 - 0x1p-20))};
-  }
-
-  const Frame& frame_;
-  const PathRay& path_;
-  const SurfacePoint& point_;
-  const float side_;  // One if the path came from outside, else minus one.
-  const Basis basis_;
-  const Bsdf bsdf_;
-  const Sampler sampler_;
-  PathRay next_;  // What the shadow ray and the next ray have in common.
-};
-
-std::optional<Scatter> scatter(const Frame& frame, const PathRay& path, float distance,
-                               const SurfacePoint& point, const TexturedSurface& surface,
-                               const Emission& emission, TexelSource& texels) {
-  std::optional<Scatter> result(std::in_place);  // Built where it is returned.
-  if (!is_black(emission.radiance)) result->light = weighted_emission(frame, path, emission);
-  if (path.bounce == 0) {
-    const bool faces_camera = dot(point.normal, path.ray.direction) <= 0;
-    result->first_hit = {albedo(surface.parameters),
-                         faces_camera ? surface.normal : -surface.normal, distance};
-  }
-  if (path.bounce >= frame.shot.bounces) return result;
-
-  const Vertex vertex(frame, path, distance, point, surface);
-  if (vertex.sample_light(texels, result->shadow)) {
-    vertex.sample_bsdf(result->next);
-  } else {
-    result.reset();
-  }
-  return result;
+Emissions side_by_side(const PerLane<Emission>& each) {
+  return {gather(each, &Emission::radiance), gather(each, &Emission::pdf)};
 }
 
 }  // namespace
@@ -178,48 +28,113 @@ PathRay start_path(const Frame& frame, Pixel pixel, uint32_t sample) {
           .cone_spread = ShortFloat(frame.camera.pixel_spread())};
 }
 
-std::optional<Scatter> shade_without_geometry(const Frame& frame, const PathRay& path,
-                                              const Hit& hit, TexelSource& texels) {
+void Shader::shade(std::span<Landing> landings) {
   const Doing doing(Activity::kShading);
-  FERRY_ASSERT(!hit.is_triangle());
-  const Vec3f direction = path.ray.direction;
-  const Receiver from = path.receiver();
-  if (hit.site == Hit::kShotLight) {
-    const AreaLightSurface light =
-        frame.lights.surface(from, direction, {hit.distance, static_cast<uint32_t>(hit.id)});
-    return scatter(frame, path, hit.distance, light.point,
-                   {{.base_color = light.reflectance}, light.point.normal}, light.emission, texels);
+  for (std::vector<Landing*>& list : by_kind_) list.clear();
+  for (Landing& landing : landings) {
+    const Hit& hit = landing.hit = with_shot_lights(frame_, landing.path->ray, landing.hit);
+    const Kind triangle = hit.instance == Hit::kNone ? kTriangle : kInstanced;
+    const Kind other = hit.site == Hit::kShotLight ? kShotLight : kSky;
+    by_kind_[hit.is_triangle() ? triangle : other].push_back(&landing);
   }
-  Scatter result;
-  for (size_t i = 0; i < frame.lights.infinite_count(); ++i) {
-    result.light +=
-        weighted_emission(frame, path, frame.lights.infinite_emission(i, from, direction));
-  }
-  return result;
+  // Instances cost more, so they come together, but they need no packets of their own.
+  by_kind_[kTriangle].insert(by_kind_[kTriangle].end(), by_kind_[kInstanced].begin(),
+                             by_kind_[kInstanced].end());
+
+  const auto in_packets = [&](std::span<Landing* const> list,
+                              void (Shader::*shade_packet)(const Packet&)) {
+    for (size_t first = 0; first < list.size(); first += kLaneCount) {
+      texturing_.clear();
+      (this->*shade_packet)(
+          Packet(list.subspan(first, min<size_t>(list.size() - first, kLaneCount))));
+    }
+  };
+  in_packets(by_kind_[kTriangle], &Shader::shade_triangles);
+  in_packets(by_kind_[kShotLight], &Shader::shade_shot_lights);
+  in_packets(by_kind_[kSky], &Shader::shade_sky);
 }
 
-std::optional<Scatter> shade_triangle(const Frame& frame, const PathRay& path, const Hit& hit,
-                                      const SiteGeometry& geometry, TexelSource& texels) {
-  const Doing doing(Activity::kShading);
-  const Vec3f direction = path.ray.direction;
-  const Surface surface = surface_at(geometry, path.ray, hit);
-  const float facing = -dot(direction, surface.point.normal);
-  // The side of a square as large as the cone's ellipse on the surface.
-  const float width = (path.cone_width.value() + path.cone_spread.value() * hit.distance) /
-                      std::sqrt(max(std::abs(facing), 0x1p-8f));
-  const bool competes = path.pdf.value() > 0;  // With light sampling.
-  const std::optional<TexturedSurface> textured =
-      apply_textures(*frame.scene, surface, width, !competes, texels);
-  if (!textured) return std::nullopt;
+void Shader::shade_sky(const Packet& packet) {
+  const Receivers from =
+      PathRay::receiver_at(packet.ray.origin, gather(packet.paths, &PathRay::receiver_normal));
+  WideRgb light;
+  frame_.lights.look_at_sky(
+      packet.live && packet.competes(), from, packet.ray.direction,
+      [&, this](const Emissions& seen) { light += weighted_emission(frame_, packet, seen); });
+  for (const int lane : packet.live) packet.result(lane).light = in_lane(light, lane);
+}
 
-  Emission emission;
-  const SurfaceParameters& parameters = textured->parameters;
-  if (!is_black(parameters.emission) && (facing > 0 || parameters.emits_both_sides != 0)) {
-    emission.radiance = parameters.emission;
-    if (competes)
-      emission.pdf = frame.lights.triangle_pdf(path.receiver(), direction, hit.distance, hit.id);
+void Shader::shade_shot_lights(const Packet& packet) {
+  PerLane<SurfacePoint> points;
+  PerLane<Emission> emissions;
+  for (const int lane : packet.live) {
+    const PathRay& path = *packet.paths[lane];
+    const Hit& hit = packet.landings[lane]->hit;
+    const AreaLightSurface light = frame_.lights.surface(
+        path.receiver(), path.ray.direction, {hit.distance, static_cast<uint32_t>(hit.id)});
+    points[lane] = light.point;
+    emissions[lane] = light.emission;
+    surfaces_.parameters[lane] = {.base_color = light.reflectance};
   }
-  return scatter(frame, path, hit.distance, surface.point, *textured, emission, texels);
+  surfaces_.normal = gather(points, &SurfacePoint::normal);
+  scatter(packet, false,
+          {gather(points, &SurfacePoint::position), surfaces_.normal,
+           gather(points, &SurfacePoint::clearance)},
+          side_by_side(emissions));
+}
+
+void Shader::shade_triangles(const Packet& packet) {
+  source_.release_geometry();
+  PerLane<HitTriangle> triangles;
+  for (int lane = 0; lane < kLaneCount; ++lane) {
+    const Hit& hit = packet.landings[lane]->hit;
+    triangles[lane] = HitTriangle(source_.geometry_of(hit), hit);
+  }
+  const Surfaces surfaces(triangles, packet.ray);
+  const Floats facing = -dot(packet.ray.direction, surfaces.point.normal);
+  // The side of a square as large as the cone's ellipse on the surface.
+  const Floats width = packet.cone_width / sqrt(max(abs(facing), 0x1p-8f));
+  const Mask lacking =
+      texturing_.apply(packet.live, surfaces, width, !packet.competes(), surfaces_);
+
+  PerLane<Emission> emissions;
+  const Mask glowing = !is_black(gather(surfaces_.parameters, &SurfaceParameters::emission));
+  for (const int lane : packet.live&& glowing) {
+    const SurfaceParameters& parameters = surfaces_.parameters[lane];
+    if (!(facing[lane] > 0) && parameters.emits_both_sides == 0) continue;
+    emissions[lane].radiance = parameters.emission;
+    if (!packet.competes()[lane]) continue;
+    const PathRay& path = *packet.paths[lane];
+    const Hit& hit = packet.landings[lane]->hit;
+    emissions[lane].pdf =
+        frame_.lights.triangle_pdf(path.receiver(), path.ray.direction, hit.distance, hit.id);
+  }
+  scatter(packet, lacking, surfaces.point, side_by_side(emissions));
+}
+
+void Shader::scatter(const Packet& packet, Mask lacking, const SurfacePoints& point,
+                     const Emissions& emission) {
+  if (const Mask emitting = packet.live && !is_black(emission.radiance); any(emitting)) {
+    const WideRgb light = weighted_emission(frame_, packet, emission);
+    for (const int lane : emitting) packet.result(lane).light = in_lane(light, lane);
+  }
+  if (const Mask first = packet.live && packet.bounce == 0; any(first)) {
+    const WideRgb color = albedo(surfaces_.parameters);
+    const WideVec3 normal =
+        select(dot(point.normal, packet.ray.direction) <= 0, surfaces_.normal, -surfaces_.normal);
+    for (const int lane : first) {
+      packet.result(lane).first_hit = {in_lane(color, lane), in_lane(normal, lane),
+                                       packet.distance[lane]};
+    }
+  }
+
+  if (const Mask bouncing = packet.live && !lacking && packet.bounce < frame_.shot.bounces;
+      any(bouncing)) {
+    const Vertices vertices(frame_, packet, bouncing, point, surfaces_);
+    lacking = lacking || vertices.sample_lights(texturing_);
+    vertices.sample_bsdfs();
+  }
+  for (const int lane : lacking) packet.landings[lane]->reads = texturing_.reads_of(lane);
 }
 
 }  // namespace ferry

@@ -3,16 +3,58 @@
 #include "render/texturing.h"
 
 // The stages that start a path and carry it on. Each is a pure function of the frame and the ray.
-// Those that return nothing lacked a texture page: call them again when it has come.
 namespace ferry {
 
 PathRay start_path(const Frame& frame, Pixel pixel, uint32_t sample);
 
-// For a ray that met no triangle: it hit one of the shot's lights, or left the scene.
-std::optional<Scatter> shade_without_geometry(const Frame& frame, const PathRay& path,
-                                              const Hit& hit, TexelSource& texels);
+// A ray that has come to its end in the scene, on a triangle or in the sky. Shading finds out
+// whether one of the shot's lights was in the way.
+struct Landing {
+  Landing(const PathRay& landed, const Hit& nearest) : path(&landed), hit(nearest) {}
 
-std::optional<Scatter> shade_triangle(const Frame& frame, const PathRay& path, const Hit& hit,
-                                      const SiteGeometry& geometry, TexelSource& texels);
+  const PathRay* path;
+  Hit hit;
+  // What came of it. If a texture page was lacking, `reads` has all the lookups that were tried
+  // instead: shade it again when their pages have come.
+  Scatter scatter;
+  std::vector<TexelRead> reads;
+
+  bool lacks_page() const { return !reads.empty(); }
+};
+
+struct Packet;
+
+// What shading needs from its tracer.
+class ShadingSource : public TexelSource {
+ public:
+  // It must stay valid until the next `release_geometry`, which comes every few hits.
+  virtual SiteGeometry geometry_of(const Hit& hit) = 0;
+  virtual void release_geometry() = 0;
+};
+
+// Shades eight landings of a kind at once, so it is best given hundreds. What comes of each does
+// not depend on the others. Each thread has its own.
+class Shader {
+ public:
+  Shader(const Frame& frame, ShadingSource& source)
+      : frame_(frame), source_(source), texturing_(*frame.scene, source) {}
+
+  void shade(std::span<Landing> landings);
+
+ private:
+  enum Kind : uint8_t { kSky, kShotLight, kTriangle, kInstanced, kKindCount };
+
+  void shade_sky(const Packet& packet);
+  void shade_shot_lights(const Packet& packet);
+  void shade_triangles(const Packet& packet);
+  void scatter(const Packet& packet, Mask lacking, const SurfacePoints& point,
+               const Emissions& emission);
+
+  const Frame& frame_;
+  ShadingSource& source_;
+  Texturing texturing_;
+  TexturedSurfaces surfaces_;
+  std::array<std::vector<Landing*>, kKindCount> by_kind_;
+};
 
 }  // namespace ferry

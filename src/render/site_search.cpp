@@ -1,31 +1,6 @@
 #include "render/site_search.h"
 
 namespace ferry {
-namespace {
-
-SiteSearch::Footprint footprint_of(const Region& region, const RegionTriangle& triangle,
-                                   const RegionSurface& surface) {
-  const RegionMaterial* material = &region.materials[surface.material];
-  const auto vertex = [&](int k) { return &region.vertices[triangle.vertices[k]]; };
-  const auto uv = [&](int k) -> const void* {
-    if (region.uvs.empty()) return vertex(k);
-    return &region.uvs[triangle.vertices[k]];
-  };
-  return {&region.vertices,
-          &triangle,
-          vertex(0),
-          vertex(1),
-          vertex(2),
-          uv(0),
-          uv(1),
-          uv(2),
-          &surface,
-          material,
-          reinterpret_cast<const char*>(material + 1) - 1,
-          region.bindings.data()};
-}
-
-}  // namespace
 
 void SiteSearch::start(const SiteGeometry& geometry, const TriangleRay& ray, Goal goal, Hit& hit) {
   const Region& region = geometry.region.geometry();
@@ -94,7 +69,6 @@ bool SiteSearch::offer(const Candidate& candidate) {
   }
   *hit_ = {id, distance, site_, candidate.triangle, instance_place_};
   if (goal_ == Goal::kAnyHit) return true;
-  footprint_ = footprint_of(*region_, triangle, surface);
 
   // The limit is never less than the distance, so it serves for the tree of instances as well.
   limit_ = inside_.unclamped_limit(distance);

@@ -22,9 +22,6 @@ class SiteSearch {
     Interval own_box;
   };
 
-  // Where the parts of a triangle's surface lie in memory.
-  using Footprint = std::array<const void*, 12>;
-
   // Not `= default`, which would have the stack cleared.
   SiteSearch() {}  // NOLINT(modernize-use-equals-default)
 
@@ -49,9 +46,6 @@ class SiteSearch {
   // True if that ends the search.
   bool offer(const Candidate& candidate);
 
-  // Of the last closest hit that it accepted, for any ray. Fit only for prefetching.
-  const Footprint& footprint() const { return footprint_; }
-
   // Goes into an instance or out of a tree. True if that ends the search.
   bool turn() { return has_instances_ ? turn_among_instances() : true; }
 
@@ -63,8 +57,6 @@ class SiteSearch {
   void enter_triangles(const Region& region, const TriangleRay& ray, bool is_missed);
   bool is_cut_out(const RegionTriangle& triangle, const TextureBinding& cut_out,
                   TriangleId id) const;
-
-  Footprint footprint_{};
 
   // Whose triangles are being searched.
   TriangleRay object_ray_;

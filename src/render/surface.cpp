@@ -3,86 +3,154 @@
 namespace ferry {
 namespace {
 
-Vec3f smooth_normal(const Region& region, const RegionTriangle& triangle, Vec3f weights,
-                    Vec3f flat) {
-  std::array<Vec3f, 3> normals;
+// The instances of some lanes.
+struct Placements {
+  Matrix3<Floats> to_object;
+  WideVec3 position;
+
+  explicit Placements(const PerLane<HitTriangle>& triangles) {
+    static constexpr Instance kNone{};
+    PerLane<const Instance*> instances;
+    for (int lane = 0; lane < kLaneCount; ++lane) {
+      instances[lane] = triangles[lane].instance != nullptr ? triangles[lane].instance : &kNone;
+    }
+    to_object = {gather([&](int lane) { return instances[lane]->to_object.x; }),
+                 gather([&](int lane) { return instances[lane]->to_object.y; }),
+                 gather([&](int lane) { return instances[lane]->to_object.z; })};
+    position = gather(instances, &Instance::position);
+  }
+
+  // As Instance::in_object_space does, in `lanes`.
+  WideRay in_object_space(Mask lanes, const WideRay& rays) const {
+    return {select(lanes, to_object * (rays.origin - position), rays.origin),
+            select(lanes, to_object * rays.direction, rays.direction)};
+  }
+};
+
+// Returns the lanes that have textures.
+Mask find_materials(const PerLane<HitTriangle>& triangles, Surfaces& surfaces) {
+  uint32_t textured = 0;
+  for (int lane = 0; lane < kLaneCount; ++lane) {
+    const Region& region = *triangles[lane].region;
+    const RegionMaterial& material =
+        region.materials[region.surfaces[triangles[lane].triangle->surface].material];
+    surfaces.parameters[lane] = &material.parameters;
+    surfaces.bindings[lane] =
+        region.bindings.subspan(material.first_binding, material.binding_count);
+    prefetch(&material.parameters.emission);
+    prefetch(surfaces.bindings[lane].data());
+    textured |= uint32_t{material.binding_count > 0} << lane;
+  }
+  return Mask::of_bits(textured);
+}
+
+WideVec2 corner_uvs(const PerLane<HitTriangle>& triangles, int corner) {
+  return gather([&](int lane) {
+    static constexpr Vec2f kNone;
+    const std::span<const Vec2f> uvs = triangles[lane].region->uvs;
+    return *(uvs.empty() ? &kNone : &uvs[triangles[lane].triangle->vertices[corner]]);
+  });
+}
+
+// In the space of the regions' own vertices.
+[[gnu::flatten]] void find_local(const PerLane<HitTriangle>& triangles, const WideRay& rays,
+                                 Mask textured, Surfaces& surfaces) {
+  CornersOf<Floats> corners;
+  std::array<Words, 3> packed_normals;
   for (int corner = 0; corner < 3; ++corner) {
-    const uint32_t packed = region.vertices[triangle.vertices[corner]].normal;
-    normals[corner] = packed == 0 ? flat : Octahedral<16>::decode(packed);
+    PerLane<const RegionVertex*> vertices;
+    for (int lane = 0; lane < kLaneCount; ++lane) {
+      vertices[lane] =
+          &triangles[lane].region->vertices[triangles[lane].triangle->vertices[corner]];
+    }
+    corners[corner] = gather(vertices, &RegionVertex::position);
+    packed_normals[corner] = gather(vertices, &RegionVertex::normal);
   }
-  return normalize_or(interpolate(normals, weights), flat);
+  const Vec3<Doubles> weights = barycentric_weights(rays, corners);
+  const Vec3<Doubles> edge1 = to_double(corners[1]) - to_double(corners[0]);
+  const Vec3<Doubles> edge2 = to_double(corners[2]) - to_double(corners[0]);
+  const Vec3<Doubles> area = cross(edge1, edge2);
+
+  SurfacePoints& point = surfaces.point;
+  point.position = to_double(corners[0]) + edge1 * weights.y + edge2 * weights.z;
+  point.normal = to_float(normalize_or(area, {0, 0, 1}));
+  point.clearance =
+      clearance_at(point.position, point.normal, max_component(max(abs(edge1), abs(edge2))));
+
+  const auto normal_at = [&](int corner) {
+    return select(packed_normals[corner] == 0, point.normal,
+                  Octahedral<16>::decode(packed_normals[corner]));
+  };
+  surfaces.smooth_normal = normalize_or(
+      interpolate(std::array{normal_at(0), normal_at(1), normal_at(2)}, to_float(weights)),
+      point.normal);
+
+  if (!any(textured)) return;
+  const std::array uvs = {corner_uvs(triangles, 0), corner_uvs(triangles, 1),
+                          corner_uvs(triangles, 2)};
+  surfaces.uv = interpolate(uvs, to_float(weights));
+  const Doubles squared = length_squared(area);
+  const WideVec3 toward1 =
+      select(isnormal(squared), to_float(cross(edge2, area) / squared), WideVec3{});
+  const WideVec3 toward2 =
+      select(isnormal(squared), to_float(cross(area, edge1) / squared), WideVec3{});
+  surfaces.u_gradient = toward1 * (uvs[1].x - uvs[0].x) + toward2 * (uvs[2].x - uvs[0].x);
+  surfaces.v_gradient = toward1 * (uvs[1].y - uvs[0].y) + toward2 * (uvs[2].y - uvs[0].y);
 }
 
-// In the space of the region's own vertices.
-Surface local_surface(const Region& region, const RegionTriangle& triangle, const Ray& ray) {
-  const Corners rounded = region.corners(triangle);
-  const std::array<Vec3d, 3> p = {to_double(rounded[0]), to_double(rounded[1]),
-                                  to_double(rounded[2])};
-  const Vec3d weights = barycentric_weights(ray, rounded);
-  const Vec3d edge1 = p[1] - p[0];
-  const Vec3d edge2 = p[2] - p[0];
-  const Vec3d area = cross(edge1, edge2);
-  const RegionMaterial& material = region.materials[region.surfaces[triangle.surface].material];
-
-  Surface surface{};
-  surface.point.position = p[0] + edge1 * weights.y + edge2 * weights.z;
-  surface.point.normal = to_float(normalize_or(area, Vec3d{0, 0, 1}));
-  surface.point.clearance = clearance_at(surface.point.position, surface.point.normal,
-                                         max_component(max(abs(edge1), abs(edge2))));
-  surface.smooth_normal = smooth_normal(region, triangle, to_float(weights), surface.point.normal);
-  surface.parameters = &material.parameters;
-  surface.bindings = region.bindings.subspan(material.first_binding, material.binding_count);
-
-  if (surface.bindings.empty()) return surface;
-  const std::array<Vec2f, 3> uvs = region.corner_uvs(triangle);
-  surface.uv = interpolate(uvs, to_float(weights));
-  if (const double squared = length_squared(area); std::isnormal(squared)) {
-    const Vec3f toward1 = to_float(cross(edge2, area) / squared);
-    const Vec3f toward2 = to_float(cross(area, edge1) / squared);
-    surface.u_gradient = toward1 * (uvs[1].x - uvs[0].x) + toward2 * (uvs[2].x - uvs[0].x);
-    surface.v_gradient = toward1 * (uvs[1].y - uvs[0].y) + toward2 * (uvs[2].y - uvs[0].y);
-  }
-  return surface;
-}
-
-Surface place_in_world(Surface surface, const Instance& instance) {
-  const Matrix3f& m = instance.to_object;
-  const SurfacePoint local = surface.point;
-  const Vec3d position = instance.to_world().point(local.position);
-  const Vec3d stretched = to_double(m).transposed_times(to_double(local.normal));
-  const Vec3f normal = to_float(normalize(stretched));
+[[gnu::flatten]] void place_in_world(Mask lanes, const Placements& placements, Surfaces& surfaces) {
+  const Matrix3<Floats>& m = placements.to_object;
+  SurfacePoints& point = surfaces.point;
+  const Vec3<Doubles> position =
+      to_double(m).inverse() * point.position + to_double(placements.position);
+  const Vec3<Doubles> stretched = to_double(m).transposed_times(to_double(point.normal));
+  const WideVec3 normal = to_float(normalize(stretched));
   // The next ray's origin is rounded in the world, and then again on its way into object space.
-  const Vec3f reach = abs(to_float(position) - instance.position);
-  const Vec3f rounding = Matrix3f{abs(m.x), abs(m.y), abs(m.z)} * reach * 0x1p-22f;
-  const double in_object = local.clearance + dot(abs(local.normal), rounding);
-  surface.point = {
-      position, normal,
-      clearance_at(position, normal, 0) + static_cast<float>(in_object / length(stretched))};
-  surface.smooth_normal = normalize_or(m.transposed_times(surface.smooth_normal), normal);
-  surface.u_gradient = m.transposed_times(surface.u_gradient);
-  surface.v_gradient = m.transposed_times(surface.v_gradient);
-  return surface;
+  const WideVec3 reach = abs(to_float(position) - placements.position);
+  const WideVec3 rounding = Matrix3<Floats>{abs(m.x), abs(m.y), abs(m.z)} * reach * 0x1p-22f;
+  const Doubles in_object = to_double(point.clearance + dot(abs(point.normal), rounding));
+  const Floats clearance =
+      clearance_at(position, normal, 0) + to_float(in_object / length(stretched));
+  point = {select(lanes, position, point.position), select(lanes, normal, point.normal),
+           select(lanes, clearance, point.clearance)};
+  surfaces.smooth_normal =
+      select(lanes, normalize_or(m.transposed_times(surfaces.smooth_normal), normal),
+             surfaces.smooth_normal);
+  for (WideVec3* gradient : {&surfaces.u_gradient, &surfaces.v_gradient}) {
+    *gradient = select(lanes, m.transposed_times(*gradient), *gradient);
+  }
 }
 
 }  // namespace
 
-Surface surface_at(const SiteGeometry& geometry, const Ray& ray, const Hit& hit) {
+HitTriangle::HitTriangle(const SiteGeometry& geometry, const Hit& hit)
+    : region(&geometry.region.geometry()), instance(geometry.instance) {
   FERRY_ASSERT(hit.site == geometry.site && hit.triangle != Hit::kNone);
-  const Region* region = &geometry.region.geometry();
-  const Instance* instance = geometry.instance;
   if (hit.instance != Hit::kNone) {
     instance = &region->instances[hit.instance];
     region = &geometry.region.prototype(instance->prototype);
   }
-  const RegionTriangle& triangle = region->triangles[hit.triangle];
-  Surface surface =
-      instance == nullptr
-          ? local_surface(*region, triangle, ray)
-          : place_in_world(local_surface(*region, triangle, instance->in_object_space(ray)),
-                           *instance);
-  if (dot(surface.smooth_normal, surface.point.normal) < 0)
-    surface.smooth_normal = -surface.smooth_normal;
-  return surface;
+  triangle = &region->triangles[hit.triangle];
+  prefetch(triangle);
+}
+
+Surfaces::Surfaces(const PerLane<HitTriangle>& triangles, const WideRay& rays) {
+  for (const HitTriangle& hit : triangles) {
+    for (const uint32_t vertex : hit.triangle->vertices) {
+      prefetch(&hit.region->vertices[vertex]);
+      prefetch(hit.region->uvs.data() + (hit.region->uvs.empty() ? 0 : vertex));
+    }
+  }
+  const Mask textured = find_materials(triangles, *this);
+  const Mask placed = gather([&](int lane) { return triangles[lane].instance != nullptr; });
+  if (any(placed)) {
+    const Placements placements(triangles);
+    find_local(triangles, placements.in_object_space(placed, rays), textured, *this);
+    place_in_world(placed, placements, *this);
+  } else {
+    find_local(triangles, rays, textured, *this);
+  }
+  smooth_normal = select(dot(smooth_normal, point.normal) < 0, -smooth_normal, smooth_normal);
 }
 
 }  // namespace ferry

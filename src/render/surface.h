@@ -1,22 +1,37 @@
 #pragma once
 
+#include "base/lanes.h"
 #include "render/intersect.h"
 
 namespace ferry {
 
-// A hit triangle, brought into the world. It is worked out afresh from the ray and the triangle, so
-// it does not depend on which region found the hit.
-struct Surface {
-  SurfacePoint point;   // Its normal faces outside.
-  Vec3f smooth_normal;  // Also outside.
-  Vec2f uv;
-  Vec3f u_gradient;  // How u and v change over the surface; zero without textures.
-  Vec3f v_gradient;
-  const SurfaceParameters* parameters;
-  std::span<const TextureBinding> bindings;
+using WideRay = RayOf<Floats>;
+using SurfacePoints = SurfacePointOf<Floats>;
+
+// Where the triangle of a hit lies in memory.
+struct HitTriangle {
+  HitTriangle() = default;
+  // `hit` must have been found in this geometry.
+  HitTriangle(const SiteGeometry& geometry, const Hit& hit);
+
+  const Region* region;
+  const RegionTriangle* triangle;
+  const Instance* instance;  // Or null.
 };
 
-// `hit` must come from `intersect` on this geometry.
-Surface surface_at(const SiteGeometry& geometry, const Ray& ray, const Hit& hit);
+// Eight hit triangles, brought into the world. Each is worked out afresh from the ray and the
+// triangle, so it does not depend on which region found the hit.
+struct Surfaces {
+  Surfaces(const PerLane<HitTriangle>& triangles, const WideRay& rays);
+
+  SurfacePoints point;     // Its normal faces outside.
+  WideVec3 smooth_normal;  // Also outside.
+  // These three are worked out only for surfaces that have textures.
+  WideVec2 uv;
+  WideVec3 u_gradient;  // How u and v change over the surface.
+  WideVec3 v_gradient;
+  PerLane<const SurfaceParameters*> parameters;
+  PerLane<std::span<const TextureBinding>> bindings;
+};
 
 }  // namespace ferry

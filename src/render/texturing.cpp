@@ -12,10 +12,12 @@ struct ImageGradients {
   Vec3f x;
   Vec3f y;
 
-  ImageGradients(const Surface& surface, const UvTransform& transform, Vec3f normal) {
-    const auto flatten = [&](Vec3f v) { return v - normal * dot(v, normal); };
-    x = flatten(surface.u_gradient * transform.u_axis.x + surface.v_gradient * transform.v_axis.x);
-    y = flatten(surface.u_gradient * transform.u_axis.y + surface.v_gradient * transform.v_axis.y);
+  ImageGradients(const Surfaces& surfaces, int lane, const UvTransform& transform, Vec3f normal) {
+    const Vec3f u = in_lane(surfaces.u_gradient, lane);
+    const Vec3f v = in_lane(surfaces.v_gradient, lane);
+    const auto flatten = [&](Vec3f w) { return w - normal * dot(w, normal); };
+    x = flatten(u * transform.u_axis.x + v * transform.v_axis.x);
+    y = flatten(u * transform.u_axis.y + v * transform.v_axis.y);
   }
 };
 
@@ -44,9 +46,8 @@ float footprint_share(TextureTarget target, bool is_sharp) {
   }
 }
 
-void apply(const TextureBinding& binding, const TexelPatch& patch, const Surface& surface,
-           TexturedSurface& result) {
-  SurfaceParameters& p = result.parameters;
+void apply_patch(const TextureBinding& binding, const TexelPatch& patch, const Surfaces& surfaces,
+                 int lane, SurfaceParameters& p, Vec3f& normal) {
   const Rgba texel = patch.value();
   const float number = texel[binding.channel];
   switch (binding.target) {
@@ -61,12 +62,12 @@ void apply(const TextureBinding& binding, const TexelPatch& patch, const Surface
     case TextureTarget::kCoatRoughness: p.coat_roughness *= number; break;
     case TextureTarget::kEmission: p.emission *= texel.color; break;
     case TextureTarget::kNormal:
-      result.normal = normal_mapped(result.normal, {surface, binding.transform, result.normal},
-                                    texel.color, binding.strength);
+      normal = normal_mapped(normal, {surfaces, lane, binding.transform, normal}, texel.color,
+                             binding.strength);
       break;
     case TextureTarget::kBump:
-      result.normal = bumped(result.normal, {surface, binding.transform, result.normal},
-                             patch.gradient(binding.channel) * binding.strength);
+      normal = bumped(normal, {surfaces, lane, binding.transform, normal},
+                      patch.gradient(binding.channel) * binding.strength);
       break;
     case TextureTarget::kAlpha: break;
   }
@@ -74,41 +75,92 @@ void apply(const TextureBinding& binding, const TexelPatch& patch, const Surface
 
 }  // namespace
 
-float uv_density(Vec3f u_gradient, Vec3f v_gradient) {
-  const float steepest = max(length_squared(u_gradient), length_squared(v_gradient));
-  return std::sqrt(max(length(cross(u_gradient, v_gradient)), steepest / kMaxAnisotropy));
+Floats uv_density(const WideVec3& u_gradient, const WideVec3& v_gradient) {
+  const Floats steepest = max(length_squared(u_gradient), length_squared(v_gradient));
+  return sqrt(max(length(cross(u_gradient, v_gradient)), steepest / kMaxAnisotropy));
 }
 
-std::optional<TexelPatch> look_up(const SceneIndex& scene, const TextureBinding& binding, Vec2f uv,
-                                  float footprint, TexelSource& source) {
+void Texturing::clear() {
+  reads_.clear();
+  purposes_.clear();
+}
+
+Mask Texturing::apply(Mask lanes, const Surfaces& surfaces, Floats width, Mask is_sharp,
+                      TexturedSurfaces& result) {
   const Doing doing(Activity::kTextures);
-  const uint32_t asset = scene.find_asset(binding.texture, AssetKind::kTexture);
-  const TextureShape& shape = scene.assets()[asset].asset.shape;
-  const UvTransform& transform = binding.transform;
-  const float stretch = std::sqrt(std::abs(cross(transform.u_axis, transform.v_axis)));
-  const TexelQuad quad = locate_texels(shape, transform.point(uv), footprint * stretch,
-                                       binding.wrap_u, binding.wrap_v);
-  Texels texels{};
-  if (!source.read(asset, quad, texels)) return std::nullopt;
-  return TexelPatch::decode(shape.format, quad, texels);
-}
-
-std::optional<TexturedSurface> apply_textures(const SceneIndex& scene, const Surface& surface,
-                                              float width, bool is_sharp, TexelSource& source) {
-  TexturedSurface result{*surface.parameters, surface.smooth_normal};
-  if (surface.bindings.empty()) return result;
-  const float footprint = width * uv_density(surface.u_gradient, surface.v_gradient);
-  bool complete = true;
-  for (const TextureBinding& binding : surface.bindings) {
-    const float covered = footprint * footprint_share(binding.target, is_sharp);
-    if (const auto patch = look_up(scene, binding, surface.uv, covered, source)) {
-      apply(binding, *patch, surface, result);
-    } else {
-      complete = false;
+  FERRY_ASSERT(reads_.empty());
+  const Floats footprint = width * uv_density(surfaces.u_gradient, surfaces.v_gradient);
+  for (const int lane : lanes) {
+    result.parameters[lane] = *surfaces.parameters[lane];
+    for (const TextureBinding& binding : surfaces.bindings[lane]) {
+      purposes_.push_back({&binding, lane, in_lane(surfaces.uv, lane),
+                           footprint[lane] * footprint_share(binding.target, is_sharp[lane])});
     }
   }
-  if (!complete) return std::nullopt;
-  return result;
+  result.normal = surfaces.smooth_normal;
+  if (purposes_.empty()) return false;
+
+  read_the_rest();
+  uint32_t lacking = 0;
+  PerLane<Vec3f> normals;
+  for (int lane = 0; lane < kLaneCount; ++lane)
+    normals[lane] = in_lane(surfaces.smooth_normal, lane);
+  for (size_t i = 0; i < reads_.size(); ++i) {
+    const int lane = purposes_[i].lane;
+    if (reads_[i].texels) {
+      apply_patch(*purposes_[i].binding, decode(reads_[i]), surfaces, lane, result.parameters[lane],
+                  normals[lane]);
+    } else {
+      lacking |= 1U << lane;
+    }
+  }
+  result.normal = gather([&](int lane) { return normals[lane]; });
+  return Mask::of_bits(lacking);
+}
+
+std::optional<Rgb> Texturing::look_up(int lane, const EmitterTexel& place) {
+  const Doing doing(Activity::kTextures);
+  purposes_.push_back({place.texture, lane, place.uv, 0});
+  read_the_rest();
+  if (!reads_.back().texels) return std::nullopt;
+  return decode(reads_.back()).value().color;
+}
+
+std::vector<TexelRead> Texturing::reads_of(int lane) const {
+  std::vector<TexelRead> reads;
+  for (size_t i = 0; i < reads_.size(); ++i) {
+    if (purposes_[i].lane == lane) reads.push_back(reads_[i]);
+  }
+  return reads;
+}
+
+void Texturing::read_the_rest() {
+  const size_t known = reads_.size();
+  reads_.resize(purposes_.size());
+  for (size_t i = known; i < reads_.size(); ++i) {
+    reads_[i].asset = scene_.find_asset(purposes_[i].binding->texture, AssetKind::kTexture);
+  }
+  for (size_t first = known; first < reads_.size(); first += kLaneCount) {
+    const size_t count = min<size_t>(reads_.size() - first, kLaneCount);
+    PerLane<const Purpose*> purposes;
+    PerLane<const TextureBinding*> bindings;
+    PerLane<const TextureShape*> shapes;
+    for (size_t lane = 0; lane < kLaneCount; ++lane) {
+      const size_t i = first + min(lane, count - 1);
+      purposes[lane] = &purposes_[i];
+      bindings[lane] = purposes_[i].binding;
+      shapes[lane] = &scene_.assets()[reads_[i].asset].asset.shape;
+    }
+    const PerLane<TexelQuad> quads = locate_texels(shapes, bindings, gather(purposes, &Purpose::uv),
+                                                   gather(purposes, &Purpose::footprint));
+    for (size_t lane = 0; lane < count; ++lane) reads_[first + lane].quad = quads[lane];
+  }
+  source_.read(std::span(reads_).subspan(known));
+}
+
+TexelPatch Texturing::decode(const TexelRead& read) const {
+  return TexelPatch::decode(scene_.assets()[read.asset].asset.shape.format, read.quad,
+                            *read.texels);
 }
 
 }  // namespace ferry

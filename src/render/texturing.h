@@ -4,36 +4,67 @@
 
 namespace ferry {
 
+// One bilinear lookup.
+struct TexelRead {
+  uint32_t asset = 0;  // An index into the scene's assets.
+  TexelQuad quad;
+  std::optional<Texels> texels;  // Nothing until its page has been at hand.
+};
+
 // Where a path's texels come from. Each thread has its own.
 class TexelSource {
  public:
   virtual ~TexelSource() = default;
 
-  // False if the page is not at hand, and then the source should get it: no other level will do.
-  // `asset` is an index into the scene's assets.
-  virtual bool read(uint32_t asset, const TexelQuad& quad, Texels& texels) = 0;
+  // Fills in those whose page is at hand. No other level will do for the rest.
+  virtual void read(std::span<TexelRead> reads) = 0;
 };
 
 // Texture coordinates for each unit of length, as the side of a square of the same area. A mapping
 // that is stretched far, or collapses to a line, has next to no area, and would read the finest
 // level from any distance. So the steeper coordinate sets a least value.
-float uv_density(Vec3f u_gradient, Vec3f v_gradient);
+Floats uv_density(const WideVec3& u_gradient, const WideVec3& v_gradient);
 
-// One bilinear lookup. `footprint` is in the mesh's texture coordinates; zero reads the finest
-// level.
-std::optional<TexelPatch> look_up(const SceneIndex& scene, const TextureBinding& binding, Vec2f uv,
-                                  float footprint, TexelSource& source);
-
-// A surface after its textures.
-struct TexturedSurface {
-  SurfaceParameters parameters;
-  Vec3f normal;  // For shading; outside.
+// Eight surfaces after their textures.
+struct TexturedSurfaces {
+  PerLane<SurfaceParameters> parameters;
+  WideVec3 normal;  // For shading; outside.
 };
 
-// `width` is how much of the surface the ray's cone covers. A sharp ray comes straight from the
-// camera or a mirror. If a page is missing, the result is nothing, but every other page has still
-// been asked for.
-std::optional<TexturedSurface> apply_textures(const SceneIndex& scene, const Surface& surface,
-                                              float width, bool is_sharp, TexelSource& source);
+// Makes the lookups of eight hits together, and remembers them for any hit that lacks a page.
+class Texturing {
+ public:
+  Texturing(const SceneIndex& scene, TexelSource& source) : scene_(scene), source_(source) {}
+
+  // Forgets the last eight hits.
+  void clear();
+
+  // `width` is how much of the surface the ray's cone covers. A sharp ray comes straight from the
+  // camera or a mirror. Returns the lanes that lacked a page; all their other lookups were made.
+  Mask apply(Mask lanes, const Surfaces& surfaces, Floats width, Mask is_sharp,
+             TexturedSurfaces& result);
+
+  // At the finest level. Nothing if the page is lacking.
+  std::optional<Rgb> look_up(int lane, const EmitterTexel& place);
+
+  std::vector<TexelRead> reads_of(int lane) const;
+
+ private:
+  struct Purpose {
+    const TextureBinding* binding;
+    int lane;
+    Vec2f uv;
+    float footprint;  // In the mesh's texture coordinates; zero reads the finest level.
+  };
+
+  // Makes a read for each purpose that has none yet.
+  void read_the_rest();
+  TexelPatch decode(const TexelRead& read) const;
+
+  const SceneIndex& scene_;
+  TexelSource& source_;
+  std::vector<TexelRead> reads_;
+  std::vector<Purpose> purposes_;  // Of each read.
+};
 
 }  // namespace ferry

@@ -46,7 +46,9 @@ AlphaMask::AlphaMask(Bytes blob, const std::string& name) : blob_(std::move(blob
 
 float AlphaMask::coverage(Vec2f point, Wrap wrap_u, Wrap wrap_v) const {
   const auto nearest = [](float coordinate, uint32_t size, Wrap wrap) {
-    const float place = wrap_coordinate(coordinate, wrap).value * static_cast<float>(size);
+    const float place =
+        wrap_coordinate(coordinate, wrap == Wrap::kRepeat, wrap == Wrap::kMirror).value *
+        static_cast<float>(size);
     return min<size_t>(static_cast<size_t>(place), size - 1);
   };
   const size_t row = nearest(point.y, height_, wrap_v);

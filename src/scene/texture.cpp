@@ -10,76 +10,70 @@ namespace ferry {
 namespace {
 
 // The sizes of one MIP level. Places are counted in four-byte words.
-struct Level {
-  uint32_t width;
-  uint32_t height;
+template <typename Word>
+struct LevelOf {
+  static constexpr int kPageShift = std::countr_zero(kPageSide);
 
-  Level next() const { return {max(width / 2, 1U), max(height / 2, 1U)}; }
-  uint32_t columns() const { return divide_up(width, kPageSide); }
-  uint32_t rows() const { return divide_up(height, kPageSide); }
-  uint32_t page_width(uint32_t column) const {
-    return min(kPageSide, width - column * kPageSide) + 1;
+  Word width;
+  Word height;
+
+  LevelOf next() const { return {max(width >> 1, Word(1)), max(height >> 1, Word(1))}; }
+  Word columns() const { return (width + (kPageSide - 1)) >> kPageShift; }
+  Word rows() const { return (height + (kPageSide - 1)) >> kPageShift; }
+  Word page_width(Word column) const {
+    return min(Word(kPageSide), width - (column << kPageShift)) + 1;
   }
-  uint32_t page_height(uint32_t row) const { return min(kPageSide, height - row * kPageSide) + 1; }
-  uint32_t words() const { return (width + columns()) * (height + rows()) + columns() * rows(); }
+  Word page_height(Word row) const {
+    return min(Word(kPageSide), height - (row << kPageShift)) + 1;
+  }
+  Word words() const { return (width + columns()) * (height + rows()) + columns() * rows(); }
 
-  PageExtent page(uint32_t level_start, uint32_t column, uint32_t row) const {
-    const uint32_t full_row = (kPageSide + 1) * (width + columns()) + columns();
-    const uint32_t full_page = (kPageSide + 1) * page_height(row) + 1;
-    return {(level_start + row * full_row + column * full_page) * 4,
-            (page_width(column) * page_height(row) + 1) * 4};
+  // These two are in bytes.
+  Word page_offset(Word level_start, Word column, Word row) const {
+    const Word full_row = (kPageSide + 1) * (width + columns()) + columns();
+    const Word full_page = (kPageSide + 1) * page_height(row) + 1;
+    return (level_start + row * full_row + column * full_page) << 2;
+  }
+  Word page_bytes(Word column, Word row) const {
+    return (page_width(column) * page_height(row) + 1) << 2;
   }
 };
-
-// Where a level starts. All the levels are sized at once, since a loop of unforeseeable length
-// would cost more than the rest of a lookup.
-uint32_t words_before(const TextureShape& shape, uint32_t depth) {
-  using Words = uint32_t __attribute__((vector_size(32)));
-  static_assert(std::bit_width(kMaxTextureSide) <= 16);
-  Words sums{};
-  for (const uint32_t first : {0, 8}) {
-    const Words levels = Words{0, 1, 2, 3, 4, 5, 6, 7} + first;
-    const auto shrunk = [&](uint32_t side) -> Words {
-      return side >> levels > 0 ? side >> levels : 1;
-    };
-    const Words width = shrunk(shape.width);
-    const Words height = shrunk(shape.height);
-    const Words columns = (width + (kPageSide - 1)) / kPageSide;
-    const Words rows = (height + (kPageSide - 1)) / kPageSide;
-    sums += levels < depth ? (width + columns) * (height + rows) + columns * rows : 0;
-  }
-  sums += __builtin_shufflevector(sums, sums, 4, 5, 6, 7, 0, 1, 2, 3);
-  return sums[0] + sums[1] + sums[2] + sums[3];
-}
+using Level = LevelOf<uint32_t>;
 
 uint32_t page_checksum(ByteView page, uint32_t offset) {
   return static_cast<uint32_t>(hash_bytes(page.first(page.size() - 4), offset));
 }
 
-struct AxisLookup {
-  uint32_t texel;
-  float fraction;
-  float texels_per_unit;
+struct AxisLookups {
+  Words page;
+  Words texel;  // Within it.
+  Floats fraction;
+  Floats texels_per_unit;
 };
 
-[[gnu::always_inline]] inline AxisLookup locate_on_axis(float coordinate, uint32_t size,
-                                                        Wrap wrap) {
-  const Wrapped wrapped = wrap_coordinate(coordinate, wrap);
-  const auto texels = static_cast<float>(size);
-  const float place = wrapped.value * texels - 0.5f;
-  if (wrap != Wrap::kRepeat && !(place >= 0 && place < texels - 1)) {
-    return {place < 0 ? 0 : size - 1, 0, 0};
-  }
-  const float whole = std::floor(place);
-  return {whole < 0 ? size - 1 : static_cast<uint32_t>(whole), place - whole,
-          wrapped.slope * texels};
+AxisLookups locate_on_axis(Floats coordinate, Words size,
+                           const PerLane<const TextureBinding*>& bindings,
+                           Wrap TextureBinding::*wrap) {
+  const Words wraps =
+      gather([&](int lane) { return static_cast<uint32_t>(bindings[lane]->*wrap); });
+  const Mask repeats = wraps == static_cast<uint32_t>(Wrap::kRepeat);
+  const Wrapped<Floats> wrapped =
+      wrap_coordinate(coordinate, repeats, wraps == static_cast<uint32_t>(Wrap::kMirror));
+  const Floats texels = to_float(size);
+  const Floats place = wrapped.value * texels - 0.5f;
+  const Mask blends = repeats || (place >= 0 && place < texels - 1);
+  const Floats whole = floor(place);
+  const Words texel = select(whole < 0, select(repeats, size - 1, 0), whole_part(whole));
+  return {texel >> Level::kPageShift, texel & (kPageSide - 1), select(blends, place - whole, 0),
+          select(blends, wrapped.slope * texels, 0)};
 }
 
 void write_pages(const TexelImage& image, uint32_t level_start, Bytes& blob) {
   const Level level{image.width, image.height};
   for (uint32_t row = 0; row < level.rows(); ++row) {
     for (uint32_t column = 0; column < level.columns(); ++column) {
-      const PageExtent extent = level.page(level_start, column, row);
+      const PageExtent extent = {level.page_offset(level_start, column, row),
+                                 level.page_bytes(column, row)};
       const uint32_t left = column * kPageSide;
       const uint32_t own = level.page_width(column) - 1;
       uint8_t* out = blob.data() + extent.offset;
@@ -143,24 +137,36 @@ uint64_t TextureShape::blob_bytes() const {
   return words * 4;
 }
 
-TexelQuad locate_texels(const TextureShape& shape, Vec2f point, float footprint, Wrap wrap_u,
-                        Wrap wrap_v) {
-  // The coarsest level whose texels are no bigger than the footprint.
-  const float texels_across = footprint * std::sqrt(static_cast<float>(shape.width * shape.height));
-  const uint32_t wanted =
-      std::bit_width(static_cast<uint32_t>(clamp(texels_across, 1.0f, 0x1p20f)));
-  const uint32_t depth = min(wanted, shape.level_count()) - 1;
-  const Level level{max(shape.width >> depth, 1U), max(shape.height >> depth, 1U)};
-  const uint32_t level_start = words_before(shape, depth);
+[[gnu::flatten]] PerLane<TexelQuad> locate_texels(const PerLane<const TextureShape*>& shapes,
+                                                  const PerLane<const TextureBinding*>& bindings,
+                                                  WideVec2 uv, Floats footprint) {
+  const WideVec2 u_axis = gather([&](int lane) { return bindings[lane]->transform.u_axis; });
+  const WideVec2 v_axis = gather([&](int lane) { return bindings[lane]->transform.v_axis; });
+  const WideVec2 point = u_axis * uv.x + v_axis * uv.y +
+                         gather([&](int lane) { return bindings[lane]->transform.offset; });
+  const Floats stretch = sqrt(abs(cross(u_axis, v_axis)));
 
-  const AxisLookup x = locate_on_axis(point.x, level.width, wrap_u);
-  const AxisLookup y = locate_on_axis(point.y, level.height, wrap_v);
-  const uint32_t stride = level.page_width(x.texel / kPageSide);
-  return {level.page(level_start, x.texel / kPageSide, y.texel / kPageSide),
-          y.texel % kPageSide * stride + x.texel % kPageSide,
-          stride,
-          {x.fraction, y.fraction},
-          {x.texels_per_unit, y.texels_per_unit}};
+  // The coarsest level whose texels are no bigger than the footprint.
+  LevelOf<Words> level{gather(shapes, &TextureShape::width), gather(shapes, &TextureShape::height)};
+  const Floats texels_across = footprint * stretch * sqrt(to_float(level.width * level.height));
+  Words level_start = 0;
+  for (Words across =
+           min(whole_part(clamp(texels_across, 1, 0x1p20f)), max(level.width, level.height));
+       any(1 < across); across = across >> 1) {
+    const Mask coarser = 1 < across;
+    level_start = select(coarser, level_start + level.words(), level_start);
+    level = {select(coarser, level.next().width, level.width),
+             select(coarser, level.next().height, level.height)};
+  }
+
+  const AxisLookups x = locate_on_axis(point.x, level.width, bindings, &TextureBinding::wrap_u);
+  const AxisLookups y = locate_on_axis(point.y, level.height, bindings, &TextureBinding::wrap_v);
+  const Words stride = level.page_width(x.page);
+  // A TexelQuad's eight words, in order.
+  return std::bit_cast<PerLane<TexelQuad>>(transposed(
+      {float_of_bits(level.page_offset(level_start, x.page, y.page)),
+       float_of_bits(level.page_bytes(x.page, y.page)), float_of_bits(y.texel * stride + x.texel),
+       float_of_bits(stride), x.fraction, y.fraction, x.texels_per_unit, y.texels_per_unit}));
 }
 
 Texels TexelQuad::read(ByteView page_bytes) const {

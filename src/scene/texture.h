@@ -1,6 +1,7 @@
 #pragma once
 
 #include "base/bytes.h"
+#include "base/lanes.h"
 #include "base/texel_image.h"
 #include "shading/texture_binding.h"
 
@@ -46,9 +47,11 @@ struct TexelQuad {
   Texels read(ByteView page_bytes) const;
 };
 
-// `point` is in the image's coordinates, and `footprint` is how much of them the lookup covers.
-TexelQuad locate_texels(const TextureShape& shape, Vec2f point, float footprint, Wrap wrap_u,
-                        Wrap wrap_v);
+// Eight lookups, each in a texture of its own. `uv` is in the mesh's coordinates, and `footprint`
+// is how much of them the lookup covers.
+PerLane<TexelQuad> locate_texels(const PerLane<const TextureShape*>& shapes,
+                                 const PerLane<const TextureBinding*>& bindings, WideVec2 uv,
+                                 Floats footprint);
 
 // The values of a TexelQuad.
 struct TexelPatch {

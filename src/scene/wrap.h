@@ -4,23 +4,20 @@
 
 namespace ferry {
 
+template <Real T>
 struct Wrapped {
-  float value;  // In [0, 1], whatever came in.
-  float slope;  // How it changes with the coordinate: 1, -1 or 0.
+  T value;  // In [0, 1], whatever came in.
+  T slope;  // How it changes with the coordinate: 1, -1 or 0.
 };
 
-inline Wrapped wrap_coordinate(float coordinate, Wrap wrap) {
-  float value = coordinate;
-  float slope = 1;
-  if (wrap == Wrap::kRepeat) {
-    value -= std::floor(value);
-  } else if (wrap == Wrap::kMirror) {
-    value -= 2 * std::floor(value / 2 + 0.5f);
-    slope = std::copysign(1.0f, value);
-    value = std::abs(value);
-  }
-  const float inside = clamp(value, 0.0f, 1.0f);
-  return {inside, inside == value ? slope : 0};
+// It is clamped if it neither repeats nor mirrors.
+template <Real T, typename Truth>
+Wrapped<T> wrap_coordinate(T coordinate, Truth repeats, Truth mirrors) {
+  const T from_even = coordinate - 2 * floor(coordinate / 2 + 0.5f);
+  const T value =
+      select(repeats, coordinate - floor(coordinate), select(mirrors, abs(from_even), coordinate));
+  const T inside = clamp(value, T(0), T(1));
+  return {inside, select(inside == value, select(mirrors, copysign(T(1), from_even), T(1)), T(0))};
 }
 
 }  // namespace ferry

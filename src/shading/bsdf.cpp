@@ -8,69 +8,75 @@ constexpr float kLeastCosine = 1e-5f;
 // Below this total a surface is black, and its lobes' chances would overflow.
 constexpr float kLeastTotal = 1e-20f;
 
+Mask spreading(const auto& lobe) { return lobe.importance() > 0 && lobe.alpha() > 0; }
+
 }  // namespace
 
 template <typename Visit>
 void Bsdf::for_each_lobe(Visit visit) const {
-  const auto if_lit = [&](const auto& lobe) {
-    const float importance = lobe.importance();
-    if (importance > 0) visit(lobe, importance * per_importance_);
-  };
-  if_lit(layers_->diffuse);
-  if (layers_->specular) if_lit(*layers_->specular);
-  if (layers_->glass) if_lit(*layers_->glass);
-  if (layers_->coat) if_lit(*layers_->coat);
+  visit(layers_.diffuse);
+  if (layers_.specular) visit(*layers_.specular);
+  if (layers_.glass) visit(*layers_.glass);
+  if (layers_.coat) visit(*layers_.coat);
 }
 
-void Bsdf::add_layers(const SurfaceParameters& surface, Vec3f wo, bool from_outside) {
-  layers_.emplace(surface, Vec3f{wo.x, wo.y, clamp(wo.z, kLeastCosine, 1.0f)}, from_outside);
-  spreads_through_ =
-      !is_black(layers_->diffuse.transmitted) || (layers_->glass && layers_->glass->alpha() > 0);
-  float total = 0;
-  for_each_lobe([&](const auto& lobe, float importance) {
-    total += importance;
-    spreads_ = spreads_ || lobe.alpha() > 0;
+Bsdf::Bsdf(Mask lanes, const PerLane<SurfaceParameters>& surfaces, const WideVec3& wo,
+           Mask from_outside)
+    : layers_(lanes, surfaces, {wo.x, wo.y, clamp(wo.z, kLeastCosine, 1)}, from_outside),
+      spreads_through_(!is_black(layers_.diffuse.transmitted)) {
+  if (layers_.glass) spreads_through_ = spreads_through_ || spreading(*layers_.glass);
+  for_each_lobe([&](const auto& lobe) {
+    total_importance_ = total_importance_ + lobe.importance();
+    spreads_ = spreads_ || spreading(lobe);
   });
-  per_importance_ = 1 / max(total, kLeastTotal);
+  total_importance_ = max(total_importance_, kLeastTotal);
 }
 
-BsdfValue Bsdf::evaluate_layers(Vec3f wi) const {
-  BsdfValue sum;
-  for_each_lobe([&](const auto& lobe, float chance) {
-    if (lobe.alpha() == 0) return;
-    const BsdfValue term = lobe.evaluate(wi);
-    sum.value += term.value;
-    sum.pdf += chance * term.pdf;
+[[gnu::flatten]] BsdfValues Bsdf::evaluate(const WideVec3& wi) const {
+  BsdfValues sum;
+  for_each_lobe([&](const auto& lobe) {
+    const Mask lanes = spreading(lobe);
+    if (!any(lanes)) return;
+    const BsdfValues term = select(lanes, lobe.evaluate(wi), BsdfValues{});
+    sum = {sum.value + term.value, sum.pdf + lobe.importance() / total_importance_ * term.pdf};
   });
   return sum;
 }
 
-std::optional<BsdfSample> Bsdf::sample_layers(Vec2f u_direction, float u_lobe) const {
-  std::optional<LobeSample> chosen;
-  float chosen_chance = 0;
-  float alpha = 0;
-  for_each_lobe([&](const auto& lobe, float chance) {
-    if (u_lobe >= 0 && u_lobe < chance) {
-      chosen = lobe.sample(u_direction, min(u_lobe / chance, kOneMinusEpsilon));
-      chosen_chance = chance;
-      alpha = lobe.alpha();
+BsdfSamples Bsdf::sample(WideVec2 u_direction, Floats u_lobe) const {
+  Mask found;
+  WideVec3 wi = shading_normal();
+  BsdfValues all;
+  Floats alpha;
+  for_each_lobe([&](const auto& lobe) __attribute__((flatten)) {
+    const Floats chance = lobe.importance() / total_importance_;
+    if (const Mask drawn = u_lobe >= 0 && u_lobe < chance; any(drawn)) {
+      const LobeSamples sample = lobe.sample(u_direction, min(u_lobe / chance, kOneMinusEpsilon));
+      found = found || (drawn && sample.found);
+      wi = select(drawn, sample.wi, wi);
+      all = select(drawn, {sample.delta_weight, chance}, all);
+      alpha = select(drawn, lobe.alpha(), alpha);
     }
-    u_lobe -= chance;
+    u_lobe = u_lobe - chance;
   });
-  if (!chosen) return std::nullopt;
 
   // Any lobe that spreads could have drawn this direction, so they weigh it together.
-  const BsdfValue all =
-      alpha > 0 ? evaluate_layers(chosen->wi) : BsdfValue{chosen->delta_weight, chosen_chance};
-  const Rgb weight = all.value / all.pdf;
-  if (!is_finite(weight) || is_black(weight)) return std::nullopt;
-  return BsdfSample{chosen->wi, weight, alpha > 0 ? all.pdf : 0, alpha};
+  all = select(alpha > 0, evaluate(wi), all);
+  const WideRgb weight = all.value / WideRgb::gray(all.pdf);
+  return {wi, select(found && is_finite(weight), weight, WideRgb{}), select(alpha > 0, all.pdf, 0),
+          alpha};
 }
 
-Rgb albedo(const SurfaceParameters& surface) {
-  const float diffuse =
-      (1 - saturate(surface.metalness)) * (1 - saturate(surface.transmission_weight));
-  return saturate(saturate(surface.base_color) + saturate(surface.diffuse_transmission) * diffuse);
+Floats Bsdf::eta() const {
+  const std::optional<GlassLobe>& glass = layers_.glass;
+  return glass ? select(glass->importance() > 0 && !glass->sheet, glass->eta, 1) : 1;
+}
+
+WideRgb albedo(const PerLane<SurfaceParameters>& surfaces) {
+  using P = SurfaceParameters;
+  const auto unit = [&](auto member) { return saturate(gather(surfaces, member)); };
+  const Floats diffuse = (1 - unit(&P::metalness)) * (1 - unit(&P::transmission_weight));
+  return saturate(unit(&P::base_color) + unit(&P::diffuse_transmission) * diffuse);
 }
 
 }  // namespace ferry

@@ -1,16 +1,20 @@
 #include "shading/directional_albedo.h"
 
+#include <cstring>
+
 #include "shading/fresnel.h"
 #include "shading/microfacet.h"
 
 namespace ferry {
 namespace {
 
-using Curve = DielectricAlbedo::Curve;
-
-constexpr int kCosines = DielectricAlbedo::kCosines;
+constexpr int kCosines = 32;
 constexpr int kRoughnesses = 24;
 constexpr int kEtas = 16;
+
+// A value for each cosine, and then the average.
+using Curve = std::array<float, kCosines + 1>;
+using Cell = DielectricAlbedo::Cell;
 
 // Each axis runs over [0, 1] as a square root, to be finest where albedo changes fastest: at
 // grazing angles, at low roughness, and near eta = 1.
@@ -19,12 +23,12 @@ static_assert(square(square(kLeastRootRoughness)) < VisibleFacets::kLeastAlpha);
 constexpr float kMostAmplitude =
     (DielectricAlbedo::kMostEta - 1) / (DielectricAlbedo::kMostEta + 1);
 
-float axis_of_roughness(float roughness) {
-  return (std::sqrt(roughness) - kLeastRootRoughness) * (1 / (1 - kLeastRootRoughness));
+Floats axis_of_roughness(Floats roughness) {
+  return (sqrt(roughness) - kLeastRootRoughness) * (1 / (1 - kLeastRootRoughness));
 }
 float roughness_of_axis(float x) { return square(mix(kLeastRootRoughness, 1.0f, x)); }
 
-float axis_of_eta(float eta) { return std::sqrt((eta - 1) / ((eta + 1) * kMostAmplitude)); }
+Floats axis_of_eta(Floats eta) { return sqrt((eta - 1) / ((eta + 1) * kMostAmplitude)); }
 
 constexpr float node(int index, int nodes) {
   return static_cast<float>(index) / static_cast<float>(nodes - 1);
@@ -40,14 +44,14 @@ constexpr auto kEtaNodes = [] {
 }();
 
 struct Interval {
-  int first;
-  float along;
+  Words first;
+  Floats along;
 };
 
-Interval locate(float x, int nodes) {
-  const float position = clamp(x, 0.0f, 1.0f) * static_cast<float>(nodes - 1);
-  const int first = min(static_cast<int>(position), nodes - 2);
-  return {first, position - static_cast<float>(first)};
+Interval locate(Floats x, uint32_t nodes) {
+  const Floats position = saturate(x) * to_float(nodes - 1);
+  const Words first = min(whole_part(position), nodes - 2);
+  return {first, position - to_float(first)};
 }
 
 // The integral of 2 cos E(cos) over the cosine, exact for a curve that is linear between nodes.
@@ -63,13 +67,15 @@ float hemispherical_average(const Curve& curve) {
 }
 
 // Calls `visit(facets, m, share)` over a Fibonacci lattice of visible normals, crowded toward the
-// distribution's long tail. The half of them on one side of the plane of incidence is enough.
+// distribution's long tail. The half of them on one side of the plane of incidence is enough. The
+// lanes are the cosines from `c` on.
 template <typename Visit>
 void for_each_facet(int r, int c, Visit visit) {
   constexpr int kPoints = 144;
   constexpr int kStride = 89;
-  const float cosine = max(square(node(c, kCosines)), 1e-5f);
-  const Vec3f wo = {safe_sqrt(1 - square(cosine)), 0, cosine};
+  const Floats cosine =
+      max(square(gather([&](int lane) { return node(c + lane, kCosines); })), 1e-5f);
+  const WideVec3 wo = {safe_sqrt(1 - square(cosine)), 0, cosine};
   const VisibleFacets facets(wo, square(roughness_of_axis(node(r, kRoughnesses))));
   for (int i = 0; i < kPoints; ++i) {
     const float from_tail = (static_cast<float>(i) + 0.5f) / kPoints;
@@ -78,39 +84,62 @@ void for_each_facet(int r, int c, Visit visit) {
   }
 }
 
+void add(Floats values, Curve& curve, int c) {
+  _mm256_storeu_ps(&curve[c], _mm256_loadu_ps(&curve[c]) + values.native());
+}
+
 // The share of what the facet m reflects that gets away from the surface.
-float escaping_reflection(const VisibleFacets& facets, Vec3f m) {
-  const Vec3f wi = reflect(facets.wo(), m);
-  return wi.z > 0 ? facets.unshadowed(wi) : 0;
+Floats escaping_reflection(const VisibleFacets& facets, const WideVec3& m) {
+  const WideVec3 wi = reflect(facets.wo(), m);
+  return select(wi.z > 0, facets.unshadowed(wi), 0);
 }
 
 // A curve for each roughness and eta.
-using CurveGrid = std::array<Curve, size_t{kRoughnesses} * kEtas>;
+constexpr uint32_t kGridCurves = kRoughnesses * kEtas;
 
-// Between the four curves of a grid that start at `corner`.
-float blend_curves(const Curve* corner, float along_roughness, float along_eta, int entry) {
-  return mix(mix(corner[0][entry], corner[1][entry], along_eta),
-             mix(corner[kEtas][entry], corner[kEtas + 1][entry], along_eta), along_roughness);
+// Two entries, from `entry` on, between the four curves round each lane's cell.
+std::array<Floats, 2> blend_curves(const Curve* grid, const Cell& cell, Words entry) {
+  PerLane<Floats> of_lane;
+  for (int lane = 0; lane < kLaneCount; ++lane) {
+    const auto pair = [&](int curve) {
+      double two = 0;
+      std::memcpy(&two, &grid[cell.corner[lane] + curve][entry[lane]], sizeof(two));
+      return two;
+    };
+    of_lane[lane] = Floats(__m256(__m256d{pair(0), pair(1), pair(kEtas), pair(kEtas + 1)}));
+  }
+  const PerLane<Floats> v = transposed(of_lane);
+  const auto blend = [&](int i) {
+    return mix(mix(v[i], v[i + 2], cell.along_eta), mix(v[i + 4], v[i + 6], cell.along_eta),
+               cell.along_roughness);
+  };
+  return {blend(0), blend(1)};
+}
+
+Floats look_up(const Curve* grid, const Cell& cell, Floats cosine) {
+  const Interval c = locate(sqrt(cosine), kCosines);
+  const std::array<Floats, 2> ends = blend_curves(grid, cell, c.first);
+  return min(mix(ends[0], ends[1], c.along), 1);
 }
 
 struct Tables {
   std::array<Curve, kRoughnesses> mirror{};
-  CurveGrid dielectric{};
+  std::array<Curve, kGridCurves> dielectric{};
 
   Tables() {
     for (int r = 0; r < kRoughnesses; ++r) {
-      for (int c = 0; c < kCosines; ++c) integrate(r, c);
+      for (int c = 0; c < kCosines; c += kLaneCount) integrate(r, c);
     }
     for (Curve& curve : dielectric) curve[kCosines] = hemispherical_average(curve);
   }
 
   void integrate(int r, int c) {
-    for_each_facet(r, c, [&](const VisibleFacets& facets, Vec3f m, float share) {
-      const float weight = escaping_reflection(facets, m) * share;
-      mirror[r][c] += weight;
+    for_each_facet(r, c, [&](const VisibleFacets& facets, const WideVec3& m, float share) {
+      const Floats weight = escaping_reflection(facets, m) * share;
+      add(weight, mirror[r], c);
       for (int e = 0; e < kEtas; ++e) {
-        dielectric[r * kEtas + e][c] +=
-            weight * fresnel_dielectric(dot(facets.wo(), m), kEtaNodes[e]);
+        add(weight * fresnel_dielectric(dot(facets.wo(), m), kEtaNodes[e]),
+            dielectric[r * kEtas + e], c);
       }
     });
   }
@@ -118,77 +147,74 @@ struct Tables {
 
 // Apart from the others, as few scenes have rough solid glass.
 struct GlassTables {
-  CurveGrid from_thinner{};
-  CurveGrid from_denser{};
+  std::array<Curve, size_t{2} * kGridCurves>
+      grids{};  // From the thinner side, then from the denser.
 
   GlassTables() {
     for (int r = 0; r < kRoughnesses; ++r) {
-      for (int c = 0; c < kCosines; ++c) integrate(r, c);
+      for (int c = 0; c < kCosines; c += kLaneCount) integrate(r, c);
     }
   }
 
   void integrate(int r, int c) {
-    for_each_facet(r, c, [&](const VisibleFacets& facets, Vec3f m, float share) {
-      const float reflection = escaping_reflection(facets, m);
+    for_each_facet(r, c, [&](const VisibleFacets& facets, const WideVec3& m, float share) {
+      const Floats reflection = escaping_reflection(facets, m);
       const auto escaping = [&](float eta) {
-        const Vec3f wi = refract(facets.wo(), m, eta);
-        return mix(wi.z < 0 ? facets.unshadowed(wi) : 0, reflection,
+        const WideVec3 wi = refract(facets.wo(), m, eta);
+        return mix(select(wi.z < 0, facets.unshadowed(wi), 0), reflection,
                    fresnel_dielectric(dot(facets.wo(), m), eta));
       };
       for (int e = 0; e < kEtas; ++e) {
-        from_thinner[r * kEtas + e][c] += share * escaping(kEtaNodes[e]);
-        from_denser[r * kEtas + e][c] += share * escaping(1 / kEtaNodes[e]);
+        add(share * escaping(kEtaNodes[e]), grids[r * kEtas + e], c);
+        add(share * escaping(1 / kEtaNodes[e]), grids[kGridCurves + r * kEtas + e], c);
       }
     });
   }
 };
 
-const Tables& tables() {
+[[gnu::noinline]] const Tables& tables() {
   static const Tables kTables;
   return kTables;
 }
 
 }  // namespace
 
-float mirror_albedo(float cosine, float roughness) {
-  const Interval c = locate(std::sqrt(cosine), kCosines);
+Floats mirror_albedo(Floats cosine, Floats roughness) {
+  const Interval c = locate(sqrt(cosine), kCosines);
   const Interval r = locate(axis_of_roughness(roughness), kRoughnesses);
-  const auto at = [&](const Curve& curve) {
-    return mix(curve[c.first], curve[c.first + 1], c.along);
-  };
   const auto& curves = tables().mirror;
-  return min(mix(at(curves[r.first]), at(curves[r.first + 1]), r.along), 1.0f);
-}
-
-float glass_albedo(float cosine, float roughness, float eta) {
-  static const GlassTables kTables;
-  const Interval c = locate(std::sqrt(cosine), kCosines);
-  const Interval r = locate(axis_of_roughness(roughness), kRoughnesses);
-  const Interval e = locate(axis_of_eta(max(eta, 1 / eta)), kEtas);
-  const CurveGrid& grid = eta < 1 ? kTables.from_denser : kTables.from_thinner;
-  const auto at = [&](int entry) {
-    return blend_curves(&grid[r.first * kEtas + e.first], r.along, e.along, entry);
+  const auto at = [&](Words curve) {
+    return mix(gather([&](int lane) { return curves[curve[lane]][c.first[lane]]; }),
+               gather([&](int lane) { return curves[curve[lane]][c.first[lane] + 1]; }), c.along);
   };
-  return min(mix(at(c.first), at(c.first + 1), c.along), 1.0f);
+  return min(mix(at(r.first), at(r.first + 1), r.along), 1);
 }
 
-DielectricAlbedo::DielectricAlbedo(float roughness, float eta)
-    : eta_(eta), smooth_(square(roughness) < VisibleFacets::kLeastAlpha) {
+Floats glass_albedo(Floats cosine, Floats roughness, Floats eta) {
+  static const GlassTables kTables;
+  Cell cell(roughness, max(eta, 1 / eta));
+  cell.corner = select(eta < 1, cell.corner + kGridCurves, cell.corner);
+  return look_up(kTables.grids.data(), cell, cosine);
+}
+
+DielectricAlbedo::Cell::Cell(Floats roughness, Floats eta) {
   const Interval r = locate(axis_of_roughness(roughness), kRoughnesses);
   const Interval e = locate(axis_of_eta(eta), kEtas);
-  corner_ = &tables().dielectric[r.first * kEtas + e.first];
-  along_roughness_ = r.along;
-  along_eta_ = e.along;
+  corner = r.first * kEtas + e.first;
+  along_roughness = r.along;
+  along_eta = e.along;
 }
 
-float DielectricAlbedo::operator()(float cosine) const {
-  if (smooth_) return fresnel_dielectric(cosine, eta_);
-  const Interval c = locate(std::sqrt(cosine), kCosines);
-  return min(mix(blend(c.first), blend(c.first + 1), c.along), 1.0f);
+DielectricAlbedo::DielectricAlbedo(Floats roughness, Floats eta)
+    : cell_(roughness, eta), eta_(eta), smooth_(square(roughness) < VisibleFacets::kLeastAlpha) {}
+
+[[gnu::flatten]] Floats DielectricAlbedo::operator()(Floats cosine) const {
+  const Floats rough = look_up(tables().dielectric.data(), cell_, cosine);
+  return any(smooth_) ? select(smooth_, fresnel_dielectric(cosine, eta_), rough) : rough;
 }
 
-float DielectricAlbedo::blend(int entry) const {
-  return blend_curves(corner_, along_roughness_, along_eta_, entry);
+[[gnu::flatten]] Floats DielectricAlbedo::average() const {
+  return blend_curves(tables().dielectric.data(), cell_, kCosines - 1)[1];
 }
 
 }  // namespace ferry

@@ -1,42 +1,43 @@
 #pragma once
 
-#include <array>
+#include "base/lanes.h"
 
 // How much a GGX surface reflects in all, by the cosine of the direction that lights it. The tables
 // are integrated at first use, to the same bits everywhere. Roughness is perceptual, in [0, 1].
 namespace ferry {
 
 // Of facets that are perfect mirrors. What it lacks of one is the light that met a second facet.
-float mirror_albedo(float cosine, float roughness);
+Floats mirror_albedo(Floats cosine, Floats roughness);
 
 // Of a solid's boundary, with what it lets through. Eta is the far side's index over the near
 // one's.
-float glass_albedo(float cosine, float roughness, float eta);
+Floats glass_albedo(Floats cosine, Floats roughness, Floats eta);
 
 // Of a dielectric, from its thinner side.
 class DielectricAlbedo {
  public:
   static constexpr float kMostEta = 4;
 
+  // Where a roughness and an eta lie among a table's curves.
+  struct Cell {
+    Cell(Floats roughness, Floats eta);
+
+    Words corner;  // The first of the four curves that surround it.
+    Floats along_roughness;
+    Floats along_eta;
+  };
+
   // For eta in [1, kMostEta].
-  DielectricAlbedo(float roughness, float eta);
+  DielectricAlbedo(Floats roughness, Floats eta);
 
-  float operator()(float cosine) const;
+  Floats operator()(Floats cosine) const;
   // Under light that comes evenly from the whole hemisphere.
-  float average() const { return blend(kCosines); }
-
-  static constexpr int kCosines = 32;
-  // A value for each cosine, and then the average.
-  using Curve = std::array<float, kCosines + 1>;
+  Floats average() const;
 
  private:
-  float blend(int entry) const;
-
-  const Curve* corner_;  // The first of the four curves that surround this roughness and eta.
-  float along_roughness_;
-  float along_eta_;
-  float eta_;
-  bool smooth_;
+  Cell cell_;
+  Floats eta_;
+  Mask smooth_;
 };
 
 }  // namespace ferry

@@ -1,46 +1,45 @@
 #pragma once
 
-#include "base/rgb.h"
+#include "base/lanes.h"
 
 // The share of unpolarised light that a smooth boundary reflects. Cosines are in [0, 1], and eta is
 // the far side's index of refraction over the near side's.
 namespace ferry {
 
-inline float fresnel_dielectric(float cosine, float eta) {
-  const float g_squared = (square(eta) - 1) + square(cosine);
-  const float g = safe_sqrt(g_squared);
-  const float p = square(eta) * cosine;
-  const float both = square((cosine - g) / (cosine + g)) + square((p - g) / (p + g));
-  return g_squared > 0 ? both / 2 : 1;
+inline Floats fresnel_dielectric(Floats cosine, Floats eta) {
+  const Floats g_squared = (square(eta) - 1) + square(cosine);
+  const Floats g = safe_sqrt(g_squared);
+  const Floats p = square(eta) * cosine;
+  const Floats both = square((cosine - g) / (cosine + g)) + square((p - g) / (p + g));
+  return select(g_squared > 0, both / 2, 1);
 }
 
-// Of both faces of a sheet, with all the bounces between them.
-inline float fresnel_sheet(float cosine, float eta) {
-  const float face = fresnel_dielectric(cosine, eta);
-  return 2 * face / (1 + face);
-}
+// Of both faces of a sheet, with all the bounces between them, given that of one face.
+inline Floats fresnel_sheet(Floats face) { return 2 * face / (1 + face); }
 
 // A metal, by Kutz, Hasan and Edmondson's F82-tint model (2021): Schlick's curve from `face_on`,
 // pulled down near the edge so that at 82 degrees it is multiplied by `edge_tint`.
 class MetalFresnel {
  public:
   MetalFresnel() = default;
-  MetalFresnel(Rgb face_on, Rgb edge_tint) : face_on_(face_on) {
+  MetalFresnel(WideRgb face_on, WideRgb edge_tint) : face_on_(face_on) {
     constexpr float kCos82 = 1.0f / 7;
-    dip_ = schlick(kCos82) * (Rgb::gray(1) - edge_tint) / dip_shape(kCos82);
+    dip_ = schlick(kCos82) * (WideRgb::gray(1) - edge_tint) / dip_shape(kCos82);
   }
 
-  Rgb operator()(float cosine) const {
+  WideRgb operator()(Floats cosine) const {
     return saturate(schlick(cosine) - dip_ * dip_shape(cosine));
   }
 
  private:
-  static float fifth_power(float x) { return square(square(x)) * x; }
-  static float dip_shape(float cosine) { return cosine * fifth_power(1 - cosine) * (1 - cosine); }
-  Rgb schlick(float cosine) const { return mix(face_on_, Rgb::gray(1), fifth_power(1 - cosine)); }
+  static Floats fifth_power(Floats x) { return square(square(x)) * x; }
+  static Floats dip_shape(Floats cosine) { return cosine * fifth_power(1 - cosine) * (1 - cosine); }
+  WideRgb schlick(Floats cosine) const {
+    return mix(face_on_, WideRgb::gray(1), fifth_power(1 - cosine));
+  }
 
-  Rgb face_on_;
-  Rgb dip_;
+  WideRgb face_on_;
+  WideRgb dip_;
 };
 
 }  // namespace ferry

@@ -10,66 +10,61 @@ namespace ferry {
 // transmission is the mirror image of its reflection.
 struct GlassLobe {
   VisibleFacets facets;
-  float eta = 1;
-  bool sheet = false;
-  float weight = 0;
-  Rgb tint;  // Of transmitted light.
+  Floats eta = 1;
+  Mask sheet = false;
+  Floats weight = 0;
+  WideRgb tint;  // Of transmitted light.
 
-  float importance() const { return weight; }
-  float alpha() const { return facets.smooth() ? 0 : facets.alpha(); }
-  BsdfValue evaluate(Vec3f wi) const;
-  std::optional<LobeSample> sample(Vec2f u, float u_side) const;
+  Floats importance() const { return weight; }
+  Floats alpha() const { return facets.alpha(); }
+  BsdfValues evaluate(const WideVec3& wi) const;
+  LobeSamples sample(WideVec2 u, Floats u_side) const;
 
  private:
-  float reflectance(float cosine) const;
-  Rgb transmitted_radiance() const;
-  float transmission_pdf(Vec3f wi) const;
+  Floats reflectance(Floats cosine) const;
+  WideRgb transmitted_radiance() const;
+  Floats refraction_pdf(const WideVec3& wi) const;
 };
 
-inline float GlassLobe::reflectance(float cosine) const {
-  return sheet ? fresnel_sheet(cosine, eta) : fresnel_dielectric(cosine, eta);
+inline Floats GlassLobe::reflectance(Floats cosine) const {
+  const Floats face = fresnel_dielectric(cosine, eta);
+  return select(sheet, fresnel_sheet(face), face);
 }
 
 // Radiance is denser by eta^2 inside a solid, as refraction packs it into a narrower cone.
-inline Rgb GlassLobe::transmitted_radiance() const {
-  return tint * (sheet ? weight : weight / square(eta));
+inline WideRgb GlassLobe::transmitted_radiance() const {
+  return tint * select(sheet, weight, weight / square(eta));
 }
 
-inline float GlassLobe::transmission_pdf(Vec3f wi) const {
-  const Vec3f wo = facets.wo();
-  if (sheet) {
-    const Halfway half(wo, other_side(wi));
-    return (1 - reflectance(half.cosine)) * facets.reflection_pdf(half.m);
-  }
-  const Vec3f sum = wo + wi * eta;
-  const Vec3f m = normalize(sum.z < 0 ? -sum : sum);
-  const float cos_o = dot(wo, m);
-  const float cos_i = -dot(wi, m);
-  if (!(cos_o > 0 && cos_i > 0)) return 0;
-  return (1 - reflectance(cos_o)) * facets.pdf(m) * square(eta) * cos_i / length_squared(sum);
+inline Floats GlassLobe::refraction_pdf(const WideVec3& wi) const {
+  const WideVec3 sum = facets.wo() + wi * eta;
+  const WideVec3 m = normalize(select(sum.z < 0, -sum, sum));
+  const Floats cos_o = dot(facets.wo(), m);
+  const Floats cos_i = -dot(wi, m);
+  return select(
+      cos_o > 0 && cos_i > 0,
+      (1 - reflectance(cos_o)) * facets.pdf(m) * square(eta) * cos_i / length_squared(sum), 0);
 }
 
-inline BsdfValue GlassLobe::evaluate(Vec3f wi) const {
-  if (wi.z < 0) {
-    const float pdf = transmission_pdf(wi);
-    return {transmitted_radiance() * (pdf * facets.unshadowed(wi)), pdf};
-  }
-  const Halfway half(facets.wo(), wi);
-  const float pdf = reflectance(half.cosine) * facets.reflection_pdf(half.m);
-  return {Rgb::gray(weight * pdf * facets.unshadowed(wi)), pdf};
+inline BsdfValues GlassLobe::evaluate(const WideVec3& wi) const {
+  const Mask through = wi.z < 0;
+  const Halfway half(facets.wo(), select(through, other_side(wi), wi));
+  const Floats reflected = reflectance(half.cosine);
+  Floats pdf = select(through, 1 - reflected, reflected) * facets.reflection_pdf(half.m);
+  if (any(through && !sheet)) pdf = select(through && !sheet, refraction_pdf(wi), pdf);
+  return {select(through, transmitted_radiance(), WideRgb::gray(weight)) *
+              (pdf * facets.unshadowed(wi)),
+          pdf};
 }
 
-inline std::optional<LobeSample> GlassLobe::sample(Vec2f u, float u_side) const {
-  const Vec3f wo = facets.wo();
-  const Vec3f m = facets.smooth() ? kShadingNormal : facets.sample(u);
-  const Vec3f mirrored = reflect(wo, m);
-  if (u_side < reflectance(max(dot(wo, m), 0.0f))) {
-    if (mirrored.z <= 0) return std::nullopt;
-    return LobeSample{mirrored, Rgb::gray(weight)};
-  }
-  const Vec3f wi = sheet ? other_side(mirrored) : normalize(refract(wo, m, eta));
-  if (wi.z >= 0) return std::nullopt;
-  return LobeSample{wi, transmitted_radiance()};
+inline LobeSamples GlassLobe::sample(WideVec2 u, Floats u_side) const {
+  const WideVec3& wo = facets.wo();
+  const WideVec3 m = facets.sample_unless_smooth(u);
+  const WideVec3 mirrored = reflect(wo, m);
+  const WideVec3 through = select(sheet, other_side(mirrored), normalize(refract(wo, m, eta)));
+  const Mask reflects = u_side < reflectance(max(dot(wo, m), 0));
+  return {select(reflects, mirrored.z, -through.z) > 0, select(reflects, mirrored, through),
+          select(reflects, WideRgb::gray(weight), transmitted_radiance())};
 }
 
 }  // namespace ferry

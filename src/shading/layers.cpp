@@ -11,151 +11,171 @@ constexpr float kLeastIndexContrast = 2e-3f;
 constexpr float kMostGlassIor = 16;
 constexpr float kMostCoatAbsorption = 100;
 
+using P = SurfaceParameters;
+using Surfaces = PerLane<SurfaceParameters>;
+
+// A parameter that lies in [0, 1].
+template <typename Member>
+auto unit(const Surfaces& surfaces, Member P::*member) {
+  return saturate(gather(surfaces, member));
+}
+
 // An opaque layer has no inside to look out from, so an index below one acts as its inverse, which
 // reflects as much face on.
-float layer_eta(float ior) {
+Floats layer_eta(Floats ior) {
   constexpr float kMost = DielectricAlbedo::kMostEta;
-  return clamp(ior < 1 ? 1 / max(ior, 1 / kMost) : ior, 1.0f, kMost);
+  return clamp(select(ior < 1, 1 / max(ior, 1 / kMost), ior), 1, kMost);
 }
 
 // Light that has entered the coat bounces between the base and the coat's underside until it
 // escapes. Each round is the last one times a constant, so the sum is a geometric series.
 class CoatInterior {
  public:
-  CoatInterior(const SurfaceParameters& surface, float eta, float mean_reflected)
-      : darkening_(saturate(surface.coat_darkening)) {
+  CoatInterior(const Surfaces& surfaces, Floats eta, Floats mean_reflected)
+      : darkening_(unit(surfaces, &P::coat_darkening)) {
     // Diffuse light within the critical angle sees, by reciprocity, what light from outside does.
-    const float within_critical = 1 / square(eta);
-    float totally_reflected = 1 - within_critical;
-    const float depth = clamp(surface.coat_absorption, 0.0f, kMostCoatAbsorption);
-    if (depth > 0) {
-      there_and_back_ = elementary::exp(-2 * depth / std::sqrt(1 - within_critical / 2));
+    const Floats within_critical = 1 / square(eta);
+    Floats totally_reflected = 1 - within_critical;
+    const Floats depth = clamp(gather(surfaces, &P::coat_absorption), 0, kMostCoatAbsorption);
+    if (any(depth > 0)) {
+      there_and_back_ = elementary::exp(-2 * depth / sqrt(1 - within_critical / 2));
       // Flatter rays travel farther. This is close to their mean transmittance, 2 E3(2 depth /
       // cos).
-      const float cos_critical = std::sqrt(totally_reflected);
-      totally_reflected *= cos_critical / (cos_critical + 4 * depth);
+      const Floats cos_critical = sqrt(totally_reflected);
+      totally_reflected =
+          totally_reflected * select(depth > 0, cos_critical / (cos_critical + 4 * depth), 1);
     }
     escapes_ = within_critical * (1 - mean_reflected);
     returns_ = totally_reflected + within_critical * mean_reflected * there_and_back_;
   }
 
-  float there_and_back() const { return there_and_back_; }
+  Floats there_and_back() const { return there_and_back_; }
 
   // The factor on a base of this albedo. Only the `spread` of its light that it scatters widely is
   // trapped; the rest leaves at the angle at which it came.
-  Rgb darkening(Rgb albedo, float spread) const {
-    const Rgb series = Rgb::gray(escapes_) / (Rgb::gray(1) - albedo * returns_);
-    return mix(Rgb::gray(1), series, darkening_ * spread);
+  WideRgb darkening(const WideRgb& albedo, Floats spread) const {
+    const WideRgb series = WideRgb::gray(escapes_) / (WideRgb::gray(1) - albedo * returns_);
+    return mix(WideRgb::gray(1), series, darkening_ * spread);
   }
 
  private:
-  float darkening_;
-  float there_and_back_ = 1;
-  float escapes_;
-  float returns_;
+  Floats darkening_;
+  Floats there_and_back_ = 1;
+  Floats escapes_;
+  Floats returns_;
 };
 
 // Where reflection and transmission add up to more than all the light, they share it.
-void add_transmission(DiffuseLobe& lobe, const SurfaceParameters& surface) {
-  lobe.transmitted = saturate(surface.diffuse_transmission);
-  for (int channel = 0; channel < 3; ++channel) {
-    const float total = max(lobe.bare[channel] + lobe.transmitted[channel], 1.0f);
-    lobe.bare[channel] /= total;
-    lobe.transmitted[channel] /= total;
-  }
+void add_transmission(DiffuseLobe& lobe, const WideRgb& transmitted) {
+  const WideRgb sum = lobe.bare + transmitted;
+  const WideRgb total = {max(sum.r, 1), max(sum.g, 1), max(sum.b, 1)};
+  lobe.bare = lobe.bare / total;
+  lobe.transmitted = transmitted / total;
 }
 
 // What reaches the layers under the coat and gets out again, for each kind of base.
 struct UnderCoat {
-  Rgb metal = Rgb::gray(1);
-  float dielectric = 1;
+  WideRgb metal = WideRgb::gray(1);
+  Floats dielectric = 1;
 };
 
-UnderCoat add_coat(Layers& layers, const SurfaceParameters& surface, Vec3f wo, Rgb color) {
-  const Rgb diffuse = layers.diffuse.bare;
-  const float weight = saturate(surface.coat_weight);
-  const float roughness = saturate(surface.coat_roughness);
-  const float eta = layer_eta(surface.coat_ior);
+UnderCoat add_coat(Layers& layers, const Surfaces& surfaces, const WideVec3& wo,
+                   const WideRgb& color, Floats weight) {
+  const WideRgb diffuse = layers.diffuse.bare;
+  const Floats roughness = unit(surfaces, &P::coat_roughness);
+  const Floats eta = layer_eta(gather(surfaces, &P::coat_ior));
   const Interface& top = layers.diffuse.coat.emplace(roughness, eta, 1.0f);
-  const float reflected = top.reflected(wo.z);
+  const Floats reflected = top.reflected(wo.z);
   layers.coat = ReflectionLobe{.facets = {wo, square(roughness)},
-                               .dielectric = Rgb::gray(weight),
+                               .dielectric = WideRgb::gray(weight),
                                .eta = eta,
                                .albedo = weight * max(reflected, kLeastImportance)};
 
-  const CoatInterior interior(surface, eta, top.mean_reflected());
-  const float bare = 1 - weight;
-  const float coated = weight * (1 - reflected) * interior.there_and_back();
+  const CoatInterior interior(surfaces, eta, top.mean_reflected());
+  const Floats bare = 1 - weight;
+  const Floats coated = weight * (1 - reflected) * interior.there_and_back();
   layers.diffuse.bare = diffuse * bare;
   layers.diffuse.coated = diffuse * interior.darkening(diffuse, 1) * coated;
   layers.diffuse.transmitted *= bare + coated;
-  return {Rgb::gray(bare) + interior.darkening(color, saturate(surface.roughness)) * coated,
+  return {WideRgb::gray(bare) + interior.darkening(color, unit(surfaces, &P::roughness)) * coated,
           bare + coated};
 }
 
 // Returns the share of light that passes on to the diffuse base.
-float add_dielectric(Layers& layers, const SurfaceParameters& surface, float weight) {
+Floats add_dielectric(Layers& layers, const Surfaces& surfaces, Floats roughness,
+                      const WideRgb& tint, Floats weight) {
   ReflectionLobe& lobe = *layers.specular;
-  const Rgb tint = saturate(surface.specular_color) * saturate(surface.specular_weight);
-  lobe.eta = layer_eta(surface.ior);
+  lobe.eta = layer_eta(gather(surfaces, &P::ior));
   lobe.dielectric = tint * weight;
-  const Interface& top =
-      layers.diffuse.specular.emplace(saturate(surface.roughness), lobe.eta, max_component(tint));
-  const float reflected = top.reflected(lobe.facets.wo().z);
-  lobe.albedo += weight * max(reflected, kLeastImportance * max_component(tint));
+  const Interface& top = layers.diffuse.specular.emplace(roughness, lobe.eta, max_component(tint));
+  const Floats reflected = top.reflected(lobe.facets.wo().z);
+  lobe.albedo = lobe.albedo + weight * max(reflected, kLeastImportance * max_component(tint));
   return 1 - reflected;
 }
 
 // Light that meets several facets is given back in the shape of the first bounce, tinted once more
 // (Turquin 2019).
-void add_metal(ReflectionLobe& lobe, const SurfaceParameters& surface, Rgb color, Rgb weight) {
-  const float cosine = lobe.facets.wo().z;
-  const float single =
-      lobe.facets.smooth() ? 1 : mirror_albedo(cosine, saturate(surface.roughness));
-  lobe.metal = weight * (Rgb::gray(1) + color * (1 / single - 1));
-  lobe.metal_fresnel = MetalFresnel(color, saturate(surface.specular_color));
-  lobe.albedo += average(weight) * max(average(lobe.metal_fresnel(cosine)), kLeastImportance);
+void add_metal(ReflectionLobe& lobe, Floats roughness, const WideRgb& color,
+               const WideRgb& edge_tint, const WideRgb& weight) {
+  const Floats cosine = lobe.facets.wo().z;
+  const Floats single = select(lobe.facets.smooth(), 1, mirror_albedo(cosine, roughness));
+  lobe.metal = weight * (WideRgb::gray(1) + color * (1 / single - 1));
+  lobe.metal_fresnel = MetalFresnel(color, edge_tint);
+  lobe.albedo =
+      lobe.albedo + average(weight) * max(average(lobe.metal_fresnel(cosine)), kLeastImportance);
 }
 
-GlassLobe make_glass(const SurfaceParameters& surface, Vec3f wo, bool from_outside, float weight) {
-  const Rgb color = saturate(surface.base_color);
-  const float roughness = saturate(surface.roughness);
-  if (surface.thin_walled != 0) {
-    const VisibleFacets facets(wo, square(roughness));
-    const float single = facets.smooth() ? 1 : mirror_albedo(wo.z, roughness);
-    return {facets, layer_eta(surface.ior), true, weight / single, color};
-  }
-  const float ior = clamp(surface.ior, 1 / kMostGlassIor, kMostGlassIor);
-  const float eta = from_outside ? ior : 1 / ior;
-  const VisibleFacets facets(wo, std::abs(ior - 1) < kLeastIndexContrast ? 0 : square(roughness));
-  const float single = facets.smooth() ? 1 : glass_albedo(wo.z, roughness, eta);
+GlassLobe make_glass(const Surfaces& surfaces, const WideVec3& wo, Mask from_outside,
+                     Floats weight) {
+  const WideRgb color = unit(surfaces, &P::base_color);
+  const Floats roughness = unit(surfaces, &P::roughness);
+  const Mask solid = gather(surfaces, &P::thin_walled) == 0;
+  const Floats stated_ior = gather(surfaces, &P::ior);
+  const Floats ior = clamp(stated_ior, 1 / kMostGlassIor, kMostGlassIor);
+  const Floats eta = select(solid, select(from_outside, ior, 1 / ior), layer_eta(stated_ior));
+  const VisibleFacets facets(
+      wo, select(solid && abs(ior - 1) < kLeastIndexContrast, 0, square(roughness)));
+
+  const Mask rough = weight > 0 && !facets.smooth();
+  Floats single = 1;
+  if (any(rough && solid))
+    single = select(rough && solid, glass_albedo(wo.z, roughness, eta), single);
+  if (any(rough && !solid))
+    single = select(rough && !solid, mirror_albedo(wo.z, roughness), single);
   // Light crosses a solid's boundary twice.
-  const Rgb tint = {std::sqrt(color.r), std::sqrt(color.g), std::sqrt(color.b)};
-  return {facets, eta, false, weight / single, tint};
+  const WideRgb tint = select(solid, {sqrt(color.r), sqrt(color.g), sqrt(color.b)}, color);
+  return {facets, eta, !solid, weight / single, tint};
 }
 
 }  // namespace
 
-Layers::Layers(const SurfaceParameters& surface, Vec3f wo, bool from_outside) {
-  const Rgb color = saturate(surface.base_color);
+// A layer whose weight is zero in some lane multiplies that lane by one, or adds zero to it.
+[[gnu::flatten]] Layers::Layers(Mask lanes, const Surfaces& surfaces, const WideVec3& wo,
+                                Mask from_outside) {
+  const auto weight = [&](float P::*member) { return select(lanes, unit(surfaces, member), 0); };
+  const WideRgb color = select(lanes, unit(surfaces, &P::base_color), WideRgb{});
   diffuse.bare = color;
-  if (!is_black(surface.diffuse_transmission)) add_transmission(diffuse, surface);
+  const WideRgb transmitted = select(lanes, unit(surfaces, &P::diffuse_transmission), WideRgb{});
+  if (any(!is_black(transmitted))) add_transmission(diffuse, transmitted);
+  const Floats coating = weight(&P::coat_weight);
   const UnderCoat under =
-      surface.coat_weight > 0 ? add_coat(*this, surface, wo, color) : UnderCoat{};
+      any(coating > 0) ? add_coat(*this, surfaces, wo, color, coating) : UnderCoat{};
 
-  const float metalness = saturate(surface.metalness);
-  const float transmission = saturate(surface.transmission_weight);
-  float opaque = (1 - metalness) * (1 - transmission);
-  const bool glossy = opaque > 0 && surface.specular_weight > 0;
-  if (glossy || metalness > 0) {
-    specular = ReflectionLobe{.facets = {wo, square(saturate(surface.roughness))}};
-    if (metalness > 0) add_metal(*specular, surface, color, under.metal * metalness);
-    if (glossy) opaque *= add_dielectric(*this, surface, under.dielectric * opaque);
+  const Floats metalness = weight(&P::metalness);
+  const Floats transmission = weight(&P::transmission_weight);
+  Floats opaque = (1 - metalness) * (1 - transmission);
+  const Floats gloss = select(opaque > 0, weight(&P::specular_weight), 0);
+  if (any(gloss > 0 || metalness > 0)) {
+    const Floats roughness = unit(surfaces, &P::roughness);
+    const WideRgb tint = unit(surfaces, &P::specular_color);
+    specular = ReflectionLobe{.facets = {wo, square(roughness)}};
+    if (any(metalness > 0)) add_metal(*specular, roughness, color, tint, under.metal * metalness);
+    if (any(gloss > 0))
+      opaque = opaque *
+               add_dielectric(*this, surfaces, roughness, tint * gloss, under.dielectric * opaque);
   }
-  if (metalness < 1 && transmission > 0) {
-    glass =
-        make_glass(surface, wo, from_outside, under.dielectric * (1 - metalness) * transmission);
-  }
+  const Floats clear = under.dielectric * (1 - metalness) * transmission;
+  if (any(clear > 0)) glass = make_glass(surfaces, wo, from_outside, clear);
   diffuse.bare *= opaque;
   diffuse.coated *= opaque;
   diffuse.transmitted *= opaque;

@@ -7,11 +7,13 @@
 
 namespace ferry {
 
-// The material's layers, flattened into lobes for one wo. Each layer is lit by what those above it
-// do not reflect, so together they never give out more than came in.
+// The material's layers, flattened into lobes for one wo in each lane. Each layer is lit by what
+// those above it do not reflect, so together they never give out more than came in.
 struct Layers {
   // Any parameters will do: each is clamped to its range, and a NaN counts as the low end.
-  Layers(const SurfaceParameters& surface, Vec3f wo, bool from_outside);
+  // A lobe is there if any of `lanes` has it.
+  Layers(Mask lanes, const PerLane<SurfaceParameters>& surfaces, const WideVec3& wo,
+         Mask from_outside);
 
   DiffuseLobe diffuse;
   std::optional<ReflectionLobe> specular;  // The metal, and the dielectric over the diffuse.

@@ -7,32 +7,9 @@
 namespace ferry {
 namespace {
 
-// Fills the bits below a float's last with noise. Among 100,000 lights a choice can be less likely
-// than one step of a float, and would otherwise be drawn too often or never.
-double with_more_bits(float u_choice, Vec2f u_point) {
-  const uint64_t noise =
-      scramble(std::bit_cast<uint64_t>(u_point) + std::bit_cast<uint32_t>(u_choice));
-  const auto steps = static_cast<int64_t>(u_choice * 0x1p24f);
-  return static_cast<double>(steps << 29 | static_cast<int64_t>(noise >> 35)) * 0x1p-53;
-}
-
 // Always finite, though a speck's density may not be.
-float joint_pdf(float pdf, double probability) {
-  return static_cast<float>(min(pdf, std::numeric_limits<float>::max()) * probability);
-}
-
-std::optional<LightSample> sample_row(const EmissiveTriangle& row, const Receiver& receiver,
-                                      Vec2f u) {
-  const auto point = EmitterTriangle{row.corners}.sample(receiver, u, row.both_sides != 0);
-  if (!point) return std::nullopt;
-  LightSample sample{point->direction, point->distance, row.emission, point->pdf, false};
-  if (row.texture.texture != 0) {
-    const Vec3f weights =
-        to_float(barycentric_weights({receiver.position, point->direction}, row.corners));
-    sample.texture = &row.texture;
-    sample.uv = row.uvs[0] * weights.x + row.uvs[1] * weights.y + row.uvs[2] * weights.z;
-  }
-  return sample;
+Floats joint_pdf(Floats pdf, Doubles probability) {
+  return to_float(to_double(min(pdf, std::numeric_limits<float>::max())) * probability);
 }
 
 EmitterBounds bounds_of(const EmissiveTriangle& row) {
@@ -52,39 +29,45 @@ EmitterBounds bounds_of(const EmissiveTriangle& row) {
 // roots of the guesses. See journal/light-tree.md.
 class Lights::Odds {
  public:
-  Odds(const Lights& lights, const Receiver& receiver)
-      : survey_(lights.tree_.survey(receiver)), tree_(lights.infinite_.size()) {
+  Odds(const Lights& lights, Mask lanes, const Receivers& receivers)
+      : survey_(lights.tree_.survey(lanes, receivers)), tree_(lights.infinite_.size()) {
     for (size_t i = 0; i < tree_; ++i) {
       weights_[i] =
-          std::sqrt(std::visit([&](const auto& light) { return light.irradiance_guess(receiver); },
-                               lights.infinite_[i]));
-      total_ += weights_[i];
+          sqrt(std::visit([&](const auto& light) { return light.irradiance_guess(receivers); },
+                          lights.infinite_[i]));
+      total_ = total_ + weights_[i];
     }
-    weights_[tree_] = tree_ == 0 ? 1 : std::sqrt(survey_.irradiance);
-    total_ += weights_[tree_];
+    weights_[tree_] = tree_ == 0 ? 1 : sqrt(survey_.irradiance);
+    total_ = total_ + weights_[tree_];
   }
 
   const LightTree::Survey& survey() const { return survey_; }
   // The tree's index follows those of the infinite lights.
   size_t tree() const { return tree_; }
-  double probability(size_t index) const { return total_ > 0 ? weights_[index] / total_ : 0; }
+  Doubles probability(size_t index) const {
+    return select(total_ > 0, weights_[index] / total_, 0);
+  }
 
-  // If the tree is drawn, leaves in `u` a new uniform number for it.
-  size_t draw(double& u) const {
-    if (tree_ == 0) return tree_;
-    u *= total_;
-    for (size_t i = 0; i < tree_; u -= weights_[i++]) {
-      if (u < weights_[i]) return i;
+  // Calls `drawn(index, lanes)` for each infinite light that some lanes draw. Returns the lanes
+  // that draw the tree, and leaves in `u` a new uniform number for them.
+  template <typename Drawn>
+  Mask draw(Mask lanes, Doubles& u, Drawn drawn) const {
+    if (tree_ == 0) return lanes;
+    u = u * total_;
+    for (size_t i = 0; i < tree_; u = u - weights_[i++]) {
+      const Mask winners = lanes && u < weights_[i];
+      if (any(winners)) drawn(i, winners);
+      lanes = lanes && !winners;
     }
-    u = weights_[tree_] > 0 ? u / weights_[tree_] : 0;
-    return tree_;
+    u = select(weights_[tree_] > 0, u / weights_[tree_], 0);
+    return lanes;
   }
 
  private:
   LightTree::Survey survey_;
   size_t tree_;
-  std::array<double, kMaxInfiniteLights + 1> weights_;
-  double total_ = 0;
+  std::array<Doubles, kMaxInfiniteLights + 1> weights_;
+  Doubles total_ = 0;
 };
 
 Lights::Lights(std::span<const Light> shot_lights, std::span<const EmissiveTriangle> table,
@@ -117,39 +100,73 @@ Lights::Lights(std::span<const Light> shot_lights, std::span<const EmissiveTrian
   tree_ = LightTree(emitters);
 }
 
-std::optional<LightSample> Lights::sample(const Receiver& receiver, Vec2f u_point,
-                                          float u_choice) const {
-  const Odds odds(*this, receiver);
-  double u = with_more_bits(u_choice, u_point);
-  const size_t drawn = odds.draw(u);
-  double probability = odds.probability(drawn);
-  std::optional<LightSample> sample;
-  if (drawn != odds.tree()) {
-    sample = std::visit([&](const auto& light) { return light.sample(receiver, u_point); },
-                        infinite_[drawn]);
-  } else if (const auto choice = tree_.choose(receiver, odds.survey(), u)) {
-    sample = sample_emitter(choice->emitter, receiver, u_point);
-    probability *= choice->probability;
+LightSamples Lights::sample(Mask lanes, const Receivers& receivers, WideVec2 u_point,
+                            WideVec2 u_choice, PerLane<EmitterTexel>& texels) const {
+  const Odds odds(*this, lanes, receivers);
+  Doubles u = to_double(u_choice.x) + to_double(u_choice.y) * 0x1p-24;
+  LightSamples samples;
+  const auto keep = [&](Mask kept, LightSamples found, Doubles probability) {
+    found.pdf = joint_pdf(found.pdf, probability);
+    samples = select(kept && found.pdf > 0, found, samples);
+  };
+  const Mask of_tree = odds.draw(lanes, u, [&](size_t index, Mask drawn) {
+    // The other lanes all ask for one place, and so wait for no memory.
+    const WideVec2 own = select(drawn, u_point, WideVec2{0.5f, 0.5f});
+    keep(drawn,
+         std::visit([&](const auto& light) { return light.sample(receivers, own); },
+                    infinite_[index]),
+         odds.probability(index));
+  });
+  if (!any(of_tree)) return samples;
+  const LightTree::Choices choices = tree_.choose(of_tree, receivers, odds.survey(), u);
+  keep(choices.found, sample_emitters(choices.found, choices.emitter, receivers, u_point, texels),
+       odds.probability(odds.tree()) * choices.probability);
+  return samples;
+}
+
+LightSamples Lights::sample_emitters(Mask lanes, Words emitters, const Receivers& receivers,
+                                     WideVec2 u, PerLane<EmitterTexel>& texels) const {
+  const Mask areas = lanes && emitters < first_lamp();
+  const Mask lamps = lanes && !areas && emitters < first_row();
+  const Mask rows = lanes && !areas && !lamps;
+  LightSamples samples = any(areas) ? areas_.sample(areas, emitters, receivers, u) : LightSamples{};
+  if (any(lamps)) {
+    const auto sample_lamp = [&](int lane) {
+      return lamps_[emitters[lane] - first_lamp()].sample(in_lane(receivers, lane));
+    };
+    samples = select(lamps, sample_each(lamps, sample_lamp), samples);
   }
-  if (!sample) return std::nullopt;
-  sample->pdf = joint_pdf(sample->pdf, probability);
-  if (!(sample->pdf > 0)) return std::nullopt;
-  return sample;
+  if (!any(rows)) return samples;
+  return select(rows,
+                sample_rows(rows, select(rows, emitters - first_row(), 0), receivers, u, texels),
+                samples);
 }
 
-std::optional<LightSample> Lights::sample_emitter(uint32_t emitter, const Receiver& receiver,
-                                                  Vec2f u) const {
-  if (emitter < first_lamp()) return areas_.sample(emitter, receiver, u);
-  if (emitter < first_row()) return lamps_[emitter - first_lamp()].sample(receiver);
-  return sample_row(table_[emitter - first_row()], receiver, u);
+LightSamples Lights::sample_rows(Mask lanes, Words rows, const Receivers& receivers, WideVec2 u,
+                                 PerLane<EmitterTexel>& texels) const {
+  PerLane<const Corners*> corners;
+  for (int lane = 0; lane < kLaneCount; ++lane) corners[lane] = &table_[rows[lane]].corners;
+  const Mask two_sided = gather([&](int lane) { return table_[rows[lane]].both_sides != 0; });
+  const auto points = EmitterTriangle::sample(lanes, corners, receivers, u, two_sided);
+  for (const int lane : points.pdf > 0) {
+    const EmissiveTriangle& row = table_[rows[lane]];
+    if (row.texture.texture == 0) continue;
+    const Ray ray{in_lane(receivers.position, lane), in_lane(points.direction, lane)};
+    texels[lane] = {&row.texture,
+                    interpolate(row.uvs, to_float(barycentric_weights(ray, row.corners)))};
+  }
+  return {points.direction, points.distance,
+          gather([&](int lane) { return table_[rows[lane]].emission; }), points.pdf};
 }
 
+// Few rays meet an emitter, so this has one lane to itself.
 float Lights::pdf_with_choice(float pdf, uint32_t emitter, const Receiver& receiver) const {
   if (pdf == 0) return 0;
-  const Odds odds(*this, receiver);
-  const double probability =
-      odds.probability(odds.tree()) * tree_.probability(receiver, odds.survey(), emitter);
-  return joint_pdf(pdf, probability);
+  const Mask lane = Mask::first(1);
+  const Receivers receivers = widen(receiver);
+  const Odds odds(*this, lane, receivers);
+  return joint_pdf(pdf, odds.probability(odds.tree()) *
+                            tree_.probability(lane, receivers, odds.survey(), emitter))[0];
 }
 
 AreaLightSurface Lights::surface(const Receiver& from, Vec3f direction,
@@ -167,12 +184,16 @@ float Lights::triangle_pdf(const Receiver& from, Vec3f direction, float distance
                          first_row() + static_cast<uint32_t>(row - table_.begin()), from);
 }
 
-Emission Lights::infinite_emission(size_t index, const Receiver& from, Vec3f direction) const {
-  Emission emission = std::visit([&](const auto& light) { return light.emission(from, direction); },
-                                 infinite_[index]);
-  if (emission.pdf > 0)
-    emission.pdf = joint_pdf(emission.pdf, Odds(*this, from).probability(index));
-  return emission;
+void Lights::look_at_sky(Mask with_pdf, const Receivers& from, const WideVec3& direction,
+                         const std::function<void(const Emissions&)>& see) const {
+  if (visible_infinite_count_ == 0) return;
+  const Odds odds(*this, with_pdf, from);
+  for (size_t i = 0; i < visible_infinite_count_; ++i) {
+    Emissions found = std::visit([&](const auto& light) { return light.emission(from, direction); },
+                                 infinite_[i]);
+    found.pdf = select(with_pdf, joint_pdf(found.pdf, odds.probability(i)), 0);
+    see(found);
+  }
 }
 
 size_t Lights::resident_bytes() const {

@@ -22,19 +22,26 @@ class Lights {
   Lights(std::span<const Light> shot_lights, std::span<const EmissiveTriangle> table,
          Vec3d scene_origin, const ImageLoader& load_image);
 
-  std::optional<LightSample> sample(const Receiver& receiver, Vec2f u_point, float u_choice) const;
+  // For each of `lanes`. A sample of an emitter that has a texture also sets its place in `texels`.
+  // Among 100,000 lights a choice can be less likely than one step of a float, and would be drawn
+  // too often or never. So `u_choice` is two numbers, whose bits are put end to end.
+  LightSamples sample(Mask lanes, const Receivers& receivers, WideVec2 u_point, WideVec2 u_choice,
+                      PerLane<EmitterTexel>& texels) const;
 
   // The shot's area lights, as geometry. Rays have unit directions.
-  std::optional<AreaLightHit> intersect(const Ray& ray) const { return areas_.intersect(ray); }
+  std::optional<AreaLightHit> intersect(const Ray& ray, float limit = kInfinity) const {
+    return areas_.intersect(ray, limit);
+  }
   bool occludes(const Ray& ray, float distance) const { return areas_.occludes(ray, distance); }
   AreaLightSurface surface(const Receiver& from, Vec3f direction, const AreaLightHit& hit) const;
 
   // For a ray that hit a baked triangle that emits. Zero if the table does not have it.
   float triangle_pdf(const Receiver& from, Vec3f direction, float distance, TriangleId id) const;
 
-  // For a ray that left the scene: the environments, and the distant lights that have a size.
-  size_t infinite_count() const { return visible_infinite_count_; }
-  Emission infinite_emission(size_t index, const Receiver& from, Vec3f direction) const;
+  // For rays that left the scene: calls `see` with each environment, and each distant light that
+  // has a size. Only the lanes in `with_pdf` are given a pdf.
+  void look_at_sky(Mask with_pdf, const Receivers& from, const WideVec3& direction,
+                   const std::function<void(const Emissions&)>& see) const;
 
   // The table is not counted: it is the caller's.
   size_t resident_bytes() const;
@@ -46,8 +53,10 @@ class Lights {
   uint32_t first_lamp() const { return areas_.size(); }
   uint32_t first_row() const { return first_lamp() + static_cast<uint32_t>(lamps_.size()); }
 
-  std::optional<LightSample> sample_emitter(uint32_t emitter, const Receiver& receiver,
-                                            Vec2f u) const;
+  LightSamples sample_emitters(Mask lanes, Words emitters, const Receivers& receivers, WideVec2 u,
+                               PerLane<EmitterTexel>& texels) const;
+  LightSamples sample_rows(Mask lanes, Words rows, const Receivers& receivers, WideVec2 u,
+                           PerLane<EmitterTexel>& texels) const;
   float pdf_with_choice(float pdf, uint32_t emitter, const Receiver& receiver) const;
 
   AreaLights areas_;

@@ -1,6 +1,7 @@
 #include "shading/pixel_filter.h"
 
 #include "base/elementary.h"
+#include "base/wide.h"
 
 namespace ferry {
 namespace {
@@ -28,9 +29,9 @@ PixelFilterSampler::PixelFilterSampler(const PixelFilter& filter)
 
 float PixelFilterSampler::along_axis(float u) const {
   const float share = std::abs(2 * u - 1);
-  int step = 0;
-  for (int stride = kSteps / 2; stride > 0; stride /= 2) {
-    step += integral_[step + stride] <= share ? stride : 0;
+  int step = -1;
+  for (int first = 0; first < kSteps; first += kLaneCount) {
+    step += std::popcount((Floats(_mm256_loadu_ps(&integral_[first])) <= share).bits());
   }
   const float within = (share - integral_[step]) / (integral_[step + 1] - integral_[step]);
   return std::copysign((static_cast<float>(step) + within) * (radius_ / kSteps), u - 0.5f);

@@ -9,41 +9,39 @@ namespace ferry {
 // Reflection from facets that are part metal and part dielectric.
 struct ReflectionLobe {
   VisibleFacets facets;
-  Rgb dielectric;  // Multiplies the Fresnel term of `eta`.
-  float eta = 1;
-  Rgb metal;  // Multiplies `metal_fresnel`.
+  WideRgb dielectric;  // Multiplies the Fresnel term of `eta`.
+  Floats eta = 1;
+  WideRgb metal;  // Multiplies `metal_fresnel`.
   MetalFresnel metal_fresnel;
-  float albedo = 0;
+  Floats albedo = 0;
 
-  float importance() const { return albedo; }
-  float alpha() const { return facets.smooth() ? 0 : facets.alpha(); }
-  BsdfValue evaluate(Vec3f wi) const;
-  std::optional<LobeSample> sample(Vec2f u, float u_side) const;
+  Floats importance() const { return albedo; }
+  Floats alpha() const { return facets.alpha(); }
+  BsdfValues evaluate(const WideVec3& wi) const;
+  LobeSamples sample(WideVec2 u, Floats u_side) const;
 
  private:
-  Rgb reflectance(float cosine) const;
+  WideRgb reflectance(Floats cosine) const;
 };
 
-inline Rgb ReflectionLobe::reflectance(float cosine) const {
-  Rgb sum;
-  if (!is_black(dielectric)) sum += dielectric * fresnel_dielectric(cosine, eta);
-  if (!is_black(metal)) sum += metal * metal_fresnel(cosine);
+inline WideRgb ReflectionLobe::reflectance(Floats cosine) const {
+  WideRgb sum;
+  if (any(!is_black(dielectric))) sum += dielectric * fresnel_dielectric(cosine, eta);
+  if (any(!is_black(metal))) sum += metal * metal_fresnel(cosine);
   return sum;
 }
 
-inline BsdfValue ReflectionLobe::evaluate(Vec3f wi) const {
-  if (wi.z <= 0) return {};
+inline BsdfValues ReflectionLobe::evaluate(const WideVec3& wi) const {
   const Halfway half(facets.wo(), wi);
-  const float pdf = facets.reflection_pdf(half.m);
-  return {reflectance(half.cosine) * (pdf * facets.unshadowed(wi)), pdf};
+  const Floats pdf = facets.reflection_pdf(half.m);
+  return select(wi.z > 0, {reflectance(half.cosine) * (pdf * facets.unshadowed(wi)), pdf},
+                BsdfValues{});
 }
 
-inline std::optional<LobeSample> ReflectionLobe::sample(Vec2f u, float /*u_side*/) const {
-  const Vec3f wo = facets.wo();
-  if (facets.smooth()) return LobeSample{reflect(wo, kShadingNormal), reflectance(wo.z)};
-  const Vec3f wi = reflect(wo, facets.sample(u));
-  if (wi.z <= 0) return std::nullopt;
-  return LobeSample{wi};
+inline LobeSamples ReflectionLobe::sample(WideVec2 u, Floats /*u_side*/) const {
+  const WideVec3 wo = facets.wo();
+  const WideVec3 wi = reflect(wo, facets.sample_unless_smooth(u));
+  return {wi.z > 0, wi, any(facets.smooth()) ? reflectance(wo.z) : WideRgb{}};
 }
 
 }  // namespace ferry

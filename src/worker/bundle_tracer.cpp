@@ -26,6 +26,7 @@ BundleTracer::BundleTracer(const StagedJob& job, WorkerNumber self)
       self_(self),
       regions_(scene_->regions),
       caster_(map_, regions_, *this),
+      shader_(*frame_, *this),
       visits_(job.routes->workers.size()),
       postbag_(frame_->shot) {}
 
@@ -100,7 +101,7 @@ void BundleTracer::unpack(Attempt attempt, ByteView records) {
     if (path.bounce > frame_->shot.bounces) throw Failure("a ray has bounced too often");
     if (path.bounce == 0) path = start_path(*frame_, path.pixel, path.sample);
     if (cursor == kNoSite) {
-      hit.site == kNoSite ? launch(attempt, path) : end_ray(attempt, path, hit);
+      hit.site == kNoSite ? launch(attempt, path) : land(attempt, path, hit);
     } else {
       paths_.add(attempt, path, Cast::of_path(path.ray, hit, cursor));
     }
@@ -109,32 +110,32 @@ void BundleTracer::unpack(Attempt attempt, ByteView records) {
 
 void BundleTracer::launch(Attempt attempt, const PathRay& path) {
   ++output_.rays;
-  paths_.add(attempt, path, Cast::of_path(path.ray, intersect_shot_lights(*frame_, path.ray)));
+  paths_.add(attempt, path, Cast::of_path(path.ray, {}));
 }
 
 // Until there are fewer rays than that of either kind.
 void BundleTracer::run_waves_of(size_t least) {
-  while (paths_.size() >= least || shadows_.size() >= least) {
-    const bool shadows_first = shadows_.size() >= kRaysPerWave || paths_.size() < least;
+  const auto has_paths = [&] { return paths_.size() + landed_.size() >= least; };
+  while (has_paths() || shadows_.size() >= least) {
+    const bool shadows_first = shadows_.size() >= kRaysPerWave || !has_paths();
     shadows_first ? cast_shadows() : extend_paths();
   }
 }
 
 void BundleTracer::extend_paths() {
   const Doing doing(Activity::kTracing);
-  std::swap(paths_, landed_);
-  paths_.clear();
-  caster_.cast(landed_.casts);
-  for (size_t i = 0; i < landed_.size(); ++i) {
-    caster_.fetch_surfaces_after(i);
-    const Cast& cast = landed_.casts[i];
+  caster_.cast(paths_.casts);
+  for (size_t i = 0; i < paths_.size(); ++i) {
+    const Cast& cast = paths_.casts[i];
     if (cast.cursor == kNoSite) {
-      end_ray(landed_.attempts[i], landed_.records[i], cast.hit);
+      land(paths_.attempts[i], paths_.records[i], cast.hit);
     } else {
-      postbag_.forward(landed_.attempts[i], route_to(cast.cursor), landed_.records[i], cast.hit,
+      postbag_.forward(paths_.attempts[i], route_to(cast.cursor), paths_.records[i], cast.hit,
                        cast.cursor);
     }
   }
+  paths_.clear();
+  shade_landed();
 }
 
 void BundleTracer::cast_shadows() {
@@ -149,40 +150,53 @@ void BundleTracer::cast_shadows() {
       continue;
     }
     postbag_.add_credit(attempt, 1);
-    if (!cast.hit.is_triangle()) postbag_.add_light(attempt, shadow.pixel, shadow.light);
+    if (arrives(*frame_, shadow, cast.hit)) postbag_.add_light(attempt, shadow.pixel, shadow.light);
   }
   shadows_.clear();
 }
 
-void BundleTracer::end_ray(Attempt attempt, const PathRay& path, const Hit& hit) {
+void BundleTracer::land(Attempt attempt, const PathRay& path, const Hit& hit) {
   if (hit.is_triangle() && route_to(hit.site) != self_)
     return postbag_.forward(attempt, route_to(hit.site), path, hit, kNoSite);
-  const std::optional<Scatter> scatter = shade(path, hit);
-  if (!scatter) return output_.parked.push_back({postbag_.ticket(attempt), path, hit, reads_});
+  landed_.add(attempt, path, Cast::of_path(path.ray, hit));
+}
 
+void BundleTracer::shade_landed() {
+  landings_.clear();
+  for (size_t i = 0; i < landed_.size(); ++i)
+    landings_.emplace_back(landed_.records[i], landed_.casts[i].hit);
+  shader_.shade(landings_);
+  for (size_t i = 0; i < landed_.size(); ++i) {
+    Landing& landing = landings_[i];
+    if (landing.lacks_page()) {
+      output_.parked.push_back({postbag_.ticket(landed_.attempts[i]), *landing.path, landing.hit,
+                                std::move(landing.reads)});
+    } else {
+      carry_on(landed_.attempts[i], landing);
+    }
+  }
+  landed_.clear();
+}
+
+void BundleTracer::carry_on(Attempt attempt, const Landing& landing) {
+  const PathRay& path = *landing.path;
+  const Scatter& scatter = landing.scatter;
   const uint32_t held = path_credit(path.bounce, frame_->shot.bounces);
-  postbag_.add_credit(attempt, held - (scatter->shadow ? 1 : 0) - (scatter->next ? held - 2 : 0));
-  postbag_.add_light(attempt, path.pixel, scatter->light);
-  if (scatter->first_hit) postbag_.add_first_hit(attempt, path.pixel, *scatter->first_hit);
-  if (const std::optional<ShadowRay>& shadow = scatter->shadow) {
+  postbag_.add_credit(attempt, held - (scatter.shadow ? 1 : 0) - (scatter.next ? held - 2 : 0));
+  postbag_.add_light(attempt, path.pixel, scatter.light);
+  if (scatter.first_hit) postbag_.add_first_hit(attempt, path.pixel, *scatter.first_hit);
+  if (const std::optional<ShadowRay>& shadow = scatter.shadow) {
     ++output_.rays;
     shadows_.add(attempt, *shadow, Cast::of_shadow(*shadow));
   }
-  if (scatter->next) launch(attempt, *scatter->next);
-}
-
-std::optional<Scatter> BundleTracer::shade(const PathRay& path, const Hit& hit) {
-  reads_.clear();
-  if (!hit.is_triangle()) return shade_without_geometry(*frame_, path, hit, *this);
-  const SiteGeometry geometry = geometry_of(hit.site);
-  if (!has_hit(geometry, hit)) throw Failure("a ray's hit is not in the region that it names");
-  return shade_triangle(*frame_, path, hit, geometry, *this);
+  if (scatter.next) launch(attempt, *scatter.next);
 }
 
 // A wave that fails half way leaves no telling which rays were done, so the whole turn is lost.
 void BundleTracer::give_up(std::span<const Bundle> bundles, const Error& error) {
   output_ = {.error = error.what(), .error_is_final = error.exit_code() == BadInput::kExitCode};
   paths_.clear();
+  landed_.clear();
   shadows_.clear();
   postbag_.clear();
   for (const Bundle& bundle : bundles) {
@@ -207,17 +221,20 @@ const ResidentRegion& BundleTracer::resident(uint32_t region) {
   return replica != nullptr ? *replica : regions_.get(region);
 }
 
-SiteGeometry BundleTracer::geometry_of(Site site) {
-  const SceneMap::Location location = map_.locate(site);
-  regions_.release();
-  return {site, location.instance, resident(location.region)};
+SiteGeometry BundleTracer::geometry_of(const Hit& hit) {
+  const SceneMap::Location location = map_.locate(hit.site);
+  const SiteGeometry geometry{hit.site, location.instance, resident(location.region)};
+  if (!has_hit(geometry, hit)) throw Failure("a ray's hit is not in the region that it names");
+  return geometry;
 }
 
-bool BundleTracer::read(uint32_t asset, const TexelQuad& quad, Texels& texels) {
-  const bool found = scene_->pages.read(frame_->scene->assets()[asset].asset.blob, quad, texels) ||
-                     (held_ != nullptr && held_->read(asset, quad, texels));
-  reads_.push_back({asset, quad, found ? std::optional(texels) : std::nullopt});
-  return found;
+void BundleTracer::read(std::span<TexelRead> reads) {
+  for (auto& [asset, quad, texels] : reads) {
+    const bool found =
+        scene_->pages.read(frame_->scene->assets()[asset].asset.blob, quad, texels.emplace()) ||
+        (held_ != nullptr && held_->read(asset, quad, *texels));
+    if (!found) texels.reset();
+  }
 }
 
 }  // namespace ferry

@@ -25,7 +25,7 @@ struct TraceOutput {
 // attempts together: all are cast, then all are shaded. Every ray that comes in leaves as exactly
 // one of: a ray for another worker, a parked hit, or credit for its home. If that cannot be done,
 // its attempt is reported lost. An unreachable region is never a miss.
-class BundleTracer final : private TexelSource, private RegionGate {
+class BundleTracer final : private ShadingSource, private RegionGate {
  public:
   BundleTracer(const StagedJob& job, WorkerNumber self);
 
@@ -64,15 +64,17 @@ class BundleTracer final : private TexelSource, private RegionGate {
   void run_waves_of(size_t least);
   void extend_paths();
   void cast_shadows();
-  void end_ray(Attempt attempt, const PathRay& path, const Hit& hit);
-  std::optional<Scatter> shade(const PathRay& path, const Hit& hit);
+  void land(Attempt attempt, const PathRay& path, const Hit& hit);
+  void shade_landed();
+  void carry_on(Attempt attempt, const Landing& landing);
   void give_up(std::span<const Bundle> bundles, const Error& error);
 
   WorkerNumber route_to(Site site) const;
   const ResidentRegion* enter(uint32_t region) override;
   const ResidentRegion& resident(uint32_t region);
-  SiteGeometry geometry_of(Site site);
-  bool read(uint32_t asset, const TexelQuad& quad, Texels& texels) override;
+  SiteGeometry geometry_of(const Hit& hit) override;
+  void release_geometry() override { regions_.release(); }
+  void read(std::span<TexelRead> reads) override;
 
   const uint32_t job_;
   const std::shared_ptr<LoadedScene> scene_;
@@ -82,13 +84,14 @@ class BundleTracer final : private TexelSource, private RegionGate {
   RegionCache::Reader regions_;
   RayCaster caster_;
   Itinerary scout_;
+  Shader shader_;
   VisitCounter visits_;
 
   const Routes* routes_ = nullptr;
   const HeldTexels* held_ = nullptr;
-  std::vector<TexelRead> reads_;  // By this shading.
   Wave<PathRay> paths_;
-  Wave<PathRay> landed_;  // Those that are being shaded.
+  Wave<PathRay> landed_;  // Those that wait to be shaded.
+  std::vector<Landing> landings_;
   Wave<ShadowRay> shadows_;
   Postbag postbag_;
   TraceOutput output_;

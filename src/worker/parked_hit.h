@@ -3,17 +3,9 @@
 #include <map>
 
 #include "protocol/ray_batch.h"
-#include "render/path.h"
-#include "scene/texture.h"
+#include "render/texturing.h"
 
 namespace ferry {
-
-// One lookup of a hit's shading.
-struct TexelRead {
-  uint32_t asset = 0;
-  TexelQuad quad;
-  std::optional<Texels> texels;  // Nothing until its page has been at hand.
-};
 
 // A hit that lacked a texture page. It keeps the texels of each lookup as soon as it has seen their
 // page, so no page has to stay for it, and it gets shaded however small the cache is.

@@ -1,5 +1,6 @@
 #include "base/sampler.h"
 
+#include "base/lanes.h"
 #include "base/random.h"
 #include "support/chi_square.h"
 
@@ -50,6 +51,22 @@ TEST(Sampler, EveryPowerOfTwoPrefixIsStratified) {
       // All four together are a (3, 4)-sequence: boxes that should hold eight points do.
       const int n = std::max(bits - 3, 0);
       ASSERT_TRUE(balanced(points, bits, {n / 4, (n + 1) / 4, (n + 2) / 4, (n + 3) / 4}));
+    }
+  }
+}
+
+TEST(WideSampler, EachLaneIsASampler) {
+  Random random(1);
+  for (uint64_t seed = 0; seed < 1000; ++seed) {
+    const auto below = [&](uint32_t end) {
+      return gather([&](int) { return static_cast<uint32_t>(random.below(end)); });
+    };
+    const std::array words = {below(1 << 16), below(1 << 16), below(kMaxSamples), below(100)};
+    const auto& [x, y, sample, group] = words;
+    const std::array<Floats, 4> u = WideSampler(seed, x, y, sample).draw(group);
+    for (int i = 0; i < kLaneCount; ++i) {
+      ASSERT_EQ(Sampler(seed, x[i], y[i], sample[i]).draw(group[i]),
+                (Point{u[0][i], u[1][i], u[2][i], u[3][i]}));
     }
   }
 }

@@ -23,7 +23,10 @@ class Traced {
   Hit closest(const Ray& ray) { return tracer_.closest_hit(ray); }
   bool is_occluded(const Ray& ray, float distance) { return tracer_.is_occluded(ray, distance); }
   SurfacePoint point(const Ray& ray, const Hit& hit) {
-    return surface_at(site(hit.site), ray, hit).point;
+    PerLane<HitTriangle> triangles;
+    triangles.fill(HitTriangle(site(hit.site), hit));
+    const SurfacePoints all = Surfaces(triangles, {widen(ray.origin), widen(ray.direction)}).point;
+    return {in_lane(all.position, 0), in_lane(all.normal, 0), all.clearance[0]};
   }
 
   // Without the map: every site, from the last to the first.

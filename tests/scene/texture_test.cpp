@@ -12,6 +12,16 @@
 namespace ferry {
 namespace {
 
+TexelQuad locate(const TextureShape& shape, Vec2f point, float footprint, Wrap u, Wrap v) {
+  const TextureBinding binding{.wrap_u = u, .wrap_v = v};
+  const TextureShape neighbour{kMaxTextureSide, 3};
+  PerLane<const TextureShape*> shapes = {&neighbour, &shape, &shape, &shape,
+                                         &shape,     &shape, &shape, &shape};
+  PerLane<const TextureBinding*> bindings;
+  bindings.fill(&binding);
+  return locate_texels(shapes, bindings, widen(point), footprint).back();
+}
+
 struct Texture {
   Texture(uint32_t width, uint32_t height, uint64_t seed = 1)
       : shape{width, height, TexelFormat::kFloat}, image{width, height, shape.format} {
@@ -26,7 +36,7 @@ struct Texture {
     return ByteView(blob).subspan(quad.page.offset, quad.page.bytes);
   }
   TexelPatch patch(Vec2f point, float footprint, Wrap u, Wrap v) const {
-    const TexelQuad quad = locate_texels(shape, point, footprint, u, v);
+    const TexelQuad quad = locate(shape, point, footprint, u, v);
     return TexelPatch::decode(shape.format, quad, quad.read(page(quad)));
   }
 
@@ -107,8 +117,7 @@ TEST_P(Textures, KeepTheirMeanAtEveryLevelInPagesThatFillTheBlob) {
           return static_cast<float>((i + 0.75) / n);
         };
         const Vec2f point = {across(x, width), across(y, height)};
-        const TexelQuad quad =
-            locate_texels(shape_, point, footprint, Wrap::kRepeat, Wrap::kRepeat);
+        const TexelQuad quad = locate(shape_, point, footprint, Wrap::kRepeat, Wrap::kRepeat);
         ASSERT_TRUE(is_intact_page(texture_.page(quad), quad.page.offset));
         pages[quad.page.offset] = quad.page.bytes;
         sum += texture_.patch(point, footprint, Wrap::kRepeat, Wrap::kRepeat).value()[0];
@@ -126,8 +135,7 @@ TEST_P(Textures, StayInsideTheBlobForAnyCoordinate) {
   for (const Wrap wrap : {Wrap::kRepeat, Wrap::kClamp, Wrap::kMirror}) {
     for (const float coordinate : wild) {
       for (const float footprint : wild) {
-        const TexelQuad quad =
-            locate_texels(shape_, {coordinate, coordinate}, footprint, wrap, wrap);
+        const TexelQuad quad = locate(shape_, {coordinate, coordinate}, footprint, wrap, wrap);
         ASSERT_LE(quad.page.offset + quad.page.bytes, texture_.blob.size());
         ASSERT_LT(quad.places()[3] * 4, quad.page.bytes - 4);
         ASSERT_TRUE(std::isfinite(quad.fraction.x + quad.fraction.y));
@@ -142,8 +150,7 @@ INSTANTIATE_TEST_SUITE_P(, Textures,
 
 TEST(TexturePage, FailsItsChecksumIfChangedCutShortOrMoved) {
   const Texture texture(64, 64);
-  const TexelQuad quad =
-      locate_texels(texture.shape, {0.7f, 0.7f}, 0, Wrap::kRepeat, Wrap::kRepeat);
+  const TexelQuad quad = locate(texture.shape, {0.7f, 0.7f}, 0, Wrap::kRepeat, Wrap::kRepeat);
   const ByteView page = texture.page(quad);
   EXPECT_FALSE(is_intact_page(page, 0));
   EXPECT_FALSE(is_intact_page(page.first(page.size() - 4), quad.page.offset));
@@ -166,9 +173,8 @@ void look_up_at_random(PageCache& cache, int count, uint64_t seed, Lookups& look
   for (int number = 0; number < count; ++number) {
     const uint32_t which = random.below(2);
     const BlobId id{which, 7};
-    const TexelQuad quad =
-        locate_texels(textures[which].shape, {random.uniform(), random.uniform()}, 0, Wrap::kRepeat,
-                      Wrap::kRepeat);
+    const TexelQuad quad = locate(textures[which].shape, {random.uniform(), random.uniform()}, 0,
+                                  Wrap::kRepeat, Wrap::kRepeat);
     const ByteView page = textures[which].page(quad);
     if (Texels texels; cache.read(id, quad, texels)) {
       ++lookups.hits;

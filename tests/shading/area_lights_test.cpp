@@ -134,7 +134,7 @@ TEST(AreaLights, ShadowRaysReachAlmostAllTheWay) {
                                  AreaLight{DiskShape{far_away + Vec3d{0, 3, 0}}, kWhite},
                                  AreaLight{RectangleShape{far_away + Vec3d{0, 3, 0}}, kWhite}}) {
     const Lights lights = make_lights({light}, {}, {}, far_away);
-    const LightSample sample = lights.sample(kFloor, {0.3f, 0.6f}, 0.2f).value();
+    const LightSample sample = draw(lights, kFloor, {0.3f, 0.6f}, {0.2f}).value();
     EXPECT_TRUE(lights.occludes({{}, sample.direction}, sample.distance + 1e-4f));
   }
 }
@@ -216,7 +216,7 @@ TEST(LightTable, RowsAreSampledWithTheirTextureAndFoundByTheirId) {
   Uniform uniform;
   std::array<int, 3> drawn{};
   for (int i = 0; i < 10'000; ++i) {
-    const LightSample sample = draw(lights, receiver, uniform).value();
+    const DrawnLight sample = draw(lights, receiver, uniform).value();
     if (sample.is_delta) continue;
     const int index = static_cast<int>(sample.radiance.r) / 4;
     const EmissiveTriangle& row = table[index];

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <optional>
 #include <ostream>
 #include <vector>
 
@@ -16,13 +17,48 @@ inline Vec3f direction_at(float cosine) {
   return {0.6f * sine, -0.8f * sine, cosine};
 }
 
+struct BsdfValue {
+  Rgb value;
+  float pdf;
+};
+
+struct BsdfSample {
+  Vec3f wi;
+  Rgb weight;
+  float pdf;
+  float roughness;
+};
+
+// A Bsdf with one surface, in its first lane.
+class LoneBsdf {
+ public:
+  LoneBsdf(const SurfaceParameters& surface, Vec3f wo, bool from_outside)
+      : bsdf_(Mask::first(1), {surface}, widen(wo), from_outside) {}
+
+  BsdfValue evaluate(Vec3f wi) const {
+    const BsdfValues all = bsdf_.evaluate(widen(wi));
+    return {in_lane(all.value, 0), all.pdf[0]};
+  }
+  std::optional<BsdfSample> sample(Vec2f u_direction, float u_lobe) const {
+    const BsdfSamples all = bsdf_.sample(widen(u_direction), u_lobe);
+    if (in_lane(all.weight, 0) == Rgb{}) return std::nullopt;
+    return BsdfSample{in_lane(all.wi, 0), in_lane(all.weight, 0), all.pdf[0], all.roughness[0]};
+  }
+  bool spreads() const { return bsdf_.spreads()[0]; }
+  bool spreads_through() const { return bsdf_.spreads_through()[0]; }
+  float eta() const { return bsdf_.eta()[0]; }
+
+ private:
+  Bsdf bsdf_;
+};
+
 struct Scattered {
   Vec3d reflected;
   Vec3d transmitted;
 };
 
 // The mean sample weight on each side, a channel an axis.
-inline Scattered measure_albedo(const Bsdf& bsdf, int samples = 100'000) {
+inline Scattered measure_albedo(const LoneBsdf& bsdf, int samples = 100'000) {
   Scattered sum;
   Uniform uniform;
   for (int i = 0; i < samples; ++i) {

@@ -11,7 +11,7 @@ constexpr double kTolerance = 0.01;
 
 // Of the brightest channel. Refraction changes radiance by eta^2 without changing the energy.
 double energy(const SurfaceParameters& surface, float cosine, bool from_outside = true) {
-  const Scattered scattered = measure_albedo(Bsdf(surface, direction_at(cosine), from_outside));
+  const Scattered scattered = measure_albedo(LoneBsdf(surface, direction_at(cosine), from_outside));
   const bool refracts = surface.transmission_weight > 0 && surface.thin_walled == 0;
   const double eta = !refracts ? 1 : from_outside ? surface.ior : 1 / surface.ior;
   return max_component(scattered.reflected + scattered.transmitted * (eta * eta));

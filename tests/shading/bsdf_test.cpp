@@ -7,7 +7,7 @@ namespace {
 
 class EveryBsdf : public ::testing::TestWithParam<BsdfCase> {
  protected:
-  static Bsdf seen_at(float cosine) {
+  static LoneBsdf seen_at(float cosine) {
     return {GetParam().surface, direction_at(cosine), GetParam().from_outside};
   }
 };
@@ -17,7 +17,7 @@ INSTANTIATE_TEST_SUITE_P(Cases, EveryBsdf, ::testing::ValuesIn(bsdf_cases()),
 
 TEST_P(EveryBsdf, SamplesFollowThePdf) {
   for (const float cosine : {1.0f, 0.6f, 0.15f}) {
-    const Bsdf bsdf = seen_at(cosine);
+    const LoneBsdf bsdf = seen_at(cosine);
     const auto sample = [&](Uniform& uniform) -> std::optional<Vec3f> {
       const Vec2f u = uniform.pair();
       const auto drawn = bsdf.sample(u, uniform());
@@ -32,7 +32,7 @@ TEST_P(EveryBsdf, SamplesFollowThePdf) {
 TEST_P(EveryBsdf, WeightIsValueOverPdf) {
   Uniform uniform;
   for (int i = 0; i < 10'000; ++i) {
-    const Bsdf bsdf = seen_at(uniform());
+    const LoneBsdf bsdf = seen_at(uniform());
     const Vec2f u = uniform.pair();
     const auto sample = bsdf.sample(u, uniform());
     if (!sample || sample->pdf == 0) continue;
@@ -47,7 +47,7 @@ TEST_P(EveryBsdf, WeightIsValueOverPdf) {
 TEST_P(EveryBsdf, CanSampleWhereverItScatters) {
   Uniform uniform;
   for (int i = 0; i < 10'000; ++i) {
-    const Bsdf bsdf = seen_at(uniform());
+    const LoneBsdf bsdf = seen_at(uniform());
     const Vec3f wi = direction_at(2 * uniform() - 1) * (i % 2 == 0 ? 1.0f : -1.0f);
     const BsdfValue evaluated = bsdf.evaluate(wi);
     if (is_black(evaluated.value)) continue;
@@ -58,7 +58,7 @@ TEST_P(EveryBsdf, CanSampleWhereverItScatters) {
 
 TEST(Bsdf, WithNoLayersIsExactlyLambert) {
   const Rgb color = {0.2f, 0.5f, 0.9f};
-  const Bsdf bsdf({.base_color = color}, direction_at(0.8f), false);
+  const LoneBsdf bsdf({.base_color = color}, direction_at(0.8f), false);
   EXPECT_EQ(bsdf.evaluate(direction_at(0.6f)).value, color * (0.6f * kInversePi));
   EXPECT_TRUE(is_black(bsdf.evaluate(direction_at(-0.6f)).value));
   EXPECT_FALSE(bsdf.spreads_through());
@@ -68,7 +68,7 @@ TEST(Bsdf, SmoothGlassObeysSnellAndFresnel) {
   const SurfaceParameters glass = {.base_color = kWhite, .roughness = 0, .transmission_weight = 1};
   // At Brewster's angle one polarisation passes whole, and the other reflects (5/13)^2.
   const float brewster = std::cos(std::atan(1.5f));
-  const Bsdf entering(glass, direction_at(brewster), true);
+  const LoneBsdf entering(glass, direction_at(brewster), true);
   EXPECT_FALSE(entering.spreads());
   const double reflected = 25.0 / 169 / 2;
   const Scattered scattered = measure_albedo(entering);
@@ -77,9 +77,9 @@ TEST(Bsdf, SmoothGlassObeysSnellAndFresnel) {
   const Vec3f refracted = entering.sample({}, 0.9f)->wi;
   EXPECT_LT(length(refracted + direction_at(std::sqrt(1 - brewster * brewster))), 1e-6);
 
-  const Scattered face_on = measure_albedo(Bsdf(glass, direction_at(1), false));
+  const Scattered face_on = measure_albedo(LoneBsdf(glass, direction_at(1), false));
   EXPECT_NEAR(face_on.transmitted.x, 0.96 * 2.25, 1e-4);
-  const Scattered trapped = measure_albedo(Bsdf(glass, direction_at(0.74f), false));
+  const Scattered trapped = measure_albedo(LoneBsdf(glass, direction_at(0.74f), false));
   EXPECT_NEAR(trapped.reflected.x, 1, 1e-6);
 }
 
@@ -88,7 +88,7 @@ TEST(Bsdf, SheetsAndMatchedGlassDoNotBendRays) {
   for (const SurfaceParameters& surface :
        {SurfaceParameters{.roughness = 0, .transmission_weight = 1, .thin_walled = 1},
         SurfaceParameters{.roughness = 0.7f, .ior = 1, .transmission_weight = 1}}) {
-    const auto sample = Bsdf(surface, wo, true).sample({0.2f, 0.7f}, 0.9f);
+    const auto sample = LoneBsdf(surface, wo, true).sample({0.2f, 0.7f}, 0.9f);
     EXPECT_EQ(sample->pdf, 0);
     EXPECT_LT(length(sample->wi + wo), 1e-6);
   }
@@ -99,8 +99,8 @@ TEST(Bsdf, MetalHasItsColourFaceOnAndItsTintAt82Degrees) {
                                    .metalness = 1,
                                    .roughness = 0,
                                    .specular_color = {1, 0.8f, 0.5f}};
-  const Rgb face_on = Bsdf(metal, direction_at(1), true).sample({}, 0.5f)->weight;
-  const Rgb edge = Bsdf(metal, direction_at(1.0f / 7), true).sample({}, 0.5f)->weight;
+  const Rgb face_on = LoneBsdf(metal, direction_at(1), true).sample({}, 0.5f)->weight;
+  const Rgb edge = LoneBsdf(metal, direction_at(1.0f / 7), true).sample({}, 0.5f)->weight;
   for (int c = 0; c < 3; ++c) {
     const double f0 = metal.base_color[c];
     EXPECT_NEAR(face_on[c], f0, 1e-6);
@@ -131,8 +131,9 @@ TEST(Bsdf, GlossyReflectionIsTorranceSparrow) {
          {SurfaceParameters{.base_color = {}, .specular_weight = 1},
           SurfaceParameters{.transmission_weight = 1},
           SurfaceParameters{.base_color = {}, .coat_weight = 1, .coat_roughness = 0.5f}}) {
-      const Rgb value = Bsdf(surface, to_float(wo), true).evaluate(to_float(wi)).value;
-      const float single = surface.transmission_weight > 0 ? glass_albedo(cosine, 0.5f, 1.5f) : 1;
+      const Rgb value = LoneBsdf(surface, to_float(wo), true).evaluate(to_float(wi)).value;
+      const float single =
+          surface.transmission_weight > 0 ? glass_albedo(cosine, 0.5f, 1.5f)[0] : 1;
       EXPECT_NEAR(value.r * single / expected, 1, 1e-4);
     }
   }
@@ -150,16 +151,16 @@ TEST(Bsdf, IsReciprocalWithOneInterface) {
     Uniform uniform;
     for (int i = 0; i < 2000; ++i) {
       const Vec3f wo = direction_at(0.05f + 0.95f * uniform());
-      const Bsdf forward(surface, wo, true);
+      const LoneBsdf forward(surface, wo, true);
       const Vec2f u = uniform.pair();
       const auto sample = forward.sample(u, uniform());
       if (!sample || sample->pdf == 0 || std::abs(sample->wi.z) < 0.05f) continue;
       const Vec3f wi = sample->wi;
       const Vec3f flip = {1, 1, std::copysign(1.0f, wi.z)};
       const auto first_bounce = [&](Vec3f from, Vec3f to, bool outside) {
-        const float value = Bsdf(surface, from, outside).evaluate(to).value.g / std::abs(to.z);
+        const float value = LoneBsdf(surface, from, outside).evaluate(to).value.g / std::abs(to.z);
         if (surface.transmission_weight == 0) return value;
-        return value * glass_albedo(from.z, surface.roughness, outside ? 1.5f : 1 / 1.5f);
+        return value * glass_albedo(from.z, surface.roughness, outside ? 1.5f : 1 / 1.5f)[0];
       };
       const float there = first_bounce(wo, wi, true);
       const float back = first_bounce(wi * flip, wo * flip, wi.z > 0);
@@ -202,8 +203,8 @@ TEST(Bsdf, HostileInputGivesNothingNegativeOrInfinite) {
   for (int i = 0; i < 1'000'000; ++i) {
     const SurfaceParameters surface = hostile.surface();
     const Vec3f wo = direction_at(hostile.cosine());
-    const Bsdf bsdf(surface, wo, hostile.flag());
-    ASSERT_TRUE(is_sound(albedo(surface))) << i;
+    const LoneBsdf bsdf(surface, wo, hostile.flag());
+    ASSERT_TRUE(is_sound(in_lane(albedo({surface}), 0))) << i;
     const Vec3f other = direction_at(hostile.cosine());
     for (const Vec3f wi : {wo, -wo, Vec3f{-wo.x, -wo.y, wo.z}, other, -other}) {
       const BsdfValue evaluated = bsdf.evaluate(wi);
@@ -214,6 +215,43 @@ TEST(Bsdf, HostileInputGivesNothingNegativeOrInfinite) {
     if (!sample) continue;
     ASSERT_TRUE(is_sound(sample->weight) && is_sound(Rgb::gray(sample->pdf))) << i;
     ASSERT_NEAR(length(sample->wi), 1, 1e-4) << i;
+  }
+}
+
+// A lobe that only its neighbours have must change no bit of a lane.
+TEST(Bsdf, NoLaneDependsOnItsNeighbours) {
+  Hostile hostile;
+  const std::vector<BsdfCase> cases = bsdf_cases();
+  const auto directions = [&] {
+    return gather([&](int) { return direction_at(hostile.cosine()); });
+  };
+  const auto numbers = [&] { return gather([&](int) { return hostile.unit(); }); };
+  for (size_t i = 0; i < 20'000; ++i) {
+    PerLane<SurfaceParameters> surfaces;
+    for (size_t lane = 0; lane < kLaneCount; ++lane) {
+      surfaces[lane] =
+          hostile.flag() ? hostile.surface() : cases[(i + lane) % cases.size()].surface;
+    }
+    const WideVec3 wo = directions();
+    const WideVec3 wi = directions() * Floats(i % 2 == 0 ? 1 : -1);
+    const Mask outside = numbers() < 0.5f;
+    const std::array u = {numbers(), numbers(), numbers()};
+    const Bsdf together(true, surfaces, wo, outside);
+    const BsdfValues values = together.evaluate(wi);
+    const BsdfSamples samples = together.sample({u[0], u[1]}, u[2]);
+    for (int lane = 0; lane < kLaneCount; ++lane) {
+      const LoneBsdf alone(surfaces[lane], in_lane(wo, lane), outside[lane]);
+      const BsdfValue value = alone.evaluate(in_lane(wi, lane));
+      ASSERT_EQ(
+          std::tuple(value.value, value.pdf, alone.spreads(), alone.spreads_through(), alone.eta()),
+          std::tuple(in_lane(values.value, lane), values.pdf[lane], together.spreads()[lane],
+                     together.spreads_through()[lane], together.eta()[lane]));
+      const auto sample = alone.sample({u[0][lane], u[1][lane]}, u[2][lane]);
+      ASSERT_EQ(sample ? sample->weight : Rgb{}, in_lane(samples.weight, lane));
+      if (!sample) continue;
+      ASSERT_EQ(std::tuple(sample->wi, sample->pdf, sample->roughness),
+                std::tuple(in_lane(samples.wi, lane), samples.pdf[lane], samples.roughness[lane]));
+    }
   }
 }
 

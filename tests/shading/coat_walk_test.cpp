@@ -82,7 +82,7 @@ class Slab {
   Uniform uniform_;
 };
 
-Bands reflect_by_bsdf(const Bsdf& bsdf) {
+Bands reflect_by_bsdf(const LoneBsdf& bsdf) {
   Bands bands{};
   Uniform uniform;
   for (int i = 0; i < kPhotons; ++i) {
@@ -103,7 +103,7 @@ void expect_like_walk(float alpha, float eta, float depth, double tolerance) {
                                          .coat_absorption = depth};
       const Vec3f wo = direction_at(cosine);
       const Bands walked = Slab(albedo, alpha, eta, depth).reflect(to_double(wo));
-      const Bands closed = reflect_by_bsdf(Bsdf(surface, wo, true));
+      const Bands closed = reflect_by_bsdf(LoneBsdf(surface, wo, true));
       for (size_t band = 0; band < walked.size(); ++band) {
         const double noise = 4 * std::sqrt(walked[band] / kPhotons);
         EXPECT_NEAR(closed[band], walked[band], tolerance * walked[band] + noise)

@@ -39,7 +39,7 @@ TEST(InfiniteLights, ShedTheirClosedFormIrradiance) {
   for (const double angle : {0.0, 0.001, 0.53, 60.0}) {
     const Lights lights = make_lights({DistantLight{{3, -4, 0}, Rgb::gray(10), angle}});
     EXPECT_NEAR(irradiance(lights, kFloor), 8, 0.02) << angle;
-    EXPECT_EQ(lights.infinite_count(), angle > 0.01 ? 1 : 0);
+    EXPECT_EQ(look(lights, kFloor, {-0.6f, 0.8f, 0}).pdf > 0, angle > 0.01);
   }
 }
 
@@ -60,7 +60,7 @@ TEST(InfiniteLights, NeitherALampNorTheSunStarvesTheOther) {
         {DistantLight{{0, -1, 0}, Rgb::gray(sun)}, PointLight{{0, 1, 0}, Rgb::gray(lamp)}});
     int to_lamp = 0;
     for (int i = 0; i < 1000; ++i) {
-      to_lamp += lights.sample(kFloor, {}, i / 1000.0f).value().distance < kInfinity;
+      to_lamp += draw(lights, kFloor, {}, {i / 1000.0f}).value().distance < kInfinity;
     }
     return to_lamp / 1000.0;
   };

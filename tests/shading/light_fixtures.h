@@ -5,6 +5,7 @@
 
 namespace ferry::testing {
 
+using ferry::in_lane;
 using LightSource = decltype(Light::source);
 
 inline Lights make_lights(const std::vector<LightSource>& sources,
@@ -15,10 +16,29 @@ inline Lights make_lights(const std::vector<LightSource>& sources,
   return {lights, table, scene_origin, [&](const std::string& /*name*/) { return image; }};
 }
 
-inline std::optional<LightSample> draw(const Lights& lights, const Receiver& receiver,
-                                       Uniform& uniform) {
+struct DrawnLight : LightSample, EmitterTexel {};
+
+inline std::optional<DrawnLight> in_lane(const LightSamples& all,
+                                         const PerLane<EmitterTexel>& texels, int lane) {
+  if (all.pdf[lane] == 0) return std::nullopt;
+  return DrawnLight{{in_lane(all.direction, lane), all.distance[lane], in_lane(all.radiance, lane),
+                     all.pdf[lane], all.is_delta[lane]},
+                    texels[lane]};
+}
+
+// For one receiver.
+inline std::optional<DrawnLight> draw(const Lights& lights, const Receiver& receiver, Vec2f u_point,
+                                      Vec2f u_choice) {
+  PerLane<EmitterTexel> texels;
+  const LightSamples all =
+      lights.sample(Mask::first(1), widen(receiver), widen(u_point), widen(u_choice), texels);
+  return in_lane(all, texels, 0);
+}
+
+inline std::optional<DrawnLight> draw(const Lights& lights, const Receiver& receiver,
+                                      Uniform& uniform) {
   const Vec2f u_point = uniform.pair();
-  return lights.sample(receiver, u_point, uniform());
+  return draw(lights, receiver, u_point, uniform.pair());
 }
 
 inline Vec3d any_direction(Uniform& uniform) {
@@ -34,10 +54,9 @@ inline Emission look(const Lights& lights, const Receiver& receiver, Vec3f direc
   if (const auto hit = lights.intersect({receiver.position, direction})) {
     sum = lights.surface(receiver, direction, *hit).emission;
   }
-  for (size_t i = 0; i < lights.infinite_count(); ++i) {
-    const Emission emission = lights.infinite_emission(i, receiver, direction);
-    sum = {sum.radiance + emission.radiance, sum.pdf + emission.pdf};
-  }
+  lights.look_at_sky(Mask::first(1), widen(receiver), widen(direction), [&](const Emissions& seen) {
+    sum = {sum.radiance + in_lane(seen.radiance, 0), sum.pdf + seen.pdf[0]};
+  });
   return sum;
 }
 

@@ -38,9 +38,20 @@ TEST(Lamps, ShedTheirClosedFormIrradiance) {
   }
 }
 
+const Mask kOne = Mask::first(1);
+
+std::optional<ShapeSample> sample_alone(const EmitterTriangle& triangle, const Receiver& receiver,
+                                        Vec2f u) {
+  PerLane<const Corners*> corners;
+  corners.fill(&triangle.corners);
+  const auto all = EmitterTriangle::sample(kOne, corners, widen(receiver), widen(u), false);
+  if (all.pdf[0] == 0) return std::nullopt;
+  return ShapeSample{in_lane(all.direction, 0), all.distance[0], all.pdf[0]};
+}
+
 TEST(LightTree, NoLightsGiveNoSample) {
-  EXPECT_FALSE(make_lights({}).sample(kFloor, {}, 0.5f));
-  EXPECT_FALSE(make_lights({PointLight{{0, 1, 0}}, EnvironmentLight{Rgb{}}}).sample(kFloor, {}, 0));
+  EXPECT_FALSE(draw(make_lights({}), kFloor, {}, {0.5f}));
+  EXPECT_FALSE(draw(make_lights({PointLight{{0, 1, 0}}, EnvironmentLight{Rgb{}}}), kFloor, {}, {}));
 }
 
 TEST(LightTree, ManyLampsAddUp) {
@@ -65,20 +76,22 @@ TEST(LightTree, ChoicesFollowTheirProbabilities) {
   const LightTree tree(emitters);
   for (const Receiver& receiver : {kFloor, Receiver{{25, 3, 0}, {}}}) {
     constexpr int kDraws = 500'000;
-    const LightTree::Survey survey = tree.survey(receiver);
+    const LightTree::Survey survey = tree.survey(kOne, widen(receiver));
     std::vector<double> expected;
     double nothing = kDraws;
     for (uint32_t i = 0; i < emitters.size(); ++i) {
-      nothing -= expected.emplace_back(kDraws * tree.probability(receiver, survey, i));
+      nothing -=
+          expected.emplace_back(kDraws * tree.probability(kOne, widen(receiver), survey, i)[0]);
     }
     expected.push_back(max(0.0, nothing));
     std::vector<double> observed(expected.size());
     for (int i = 0; i < kDraws; ++i) {
       const double high_bits = uniform();
-      const auto choice = tree.choose(receiver, survey, high_bits + uniform() * 0x1p-24);
-      ++observed[choice ? choice->emitter : emitters.size()];
-      if (!choice) continue;
-      ASSERT_NEAR(kDraws * choice->probability / expected[choice->emitter], 1, 1e-12);
+      const auto choice =
+          tree.choose(kOne, widen(receiver), survey, high_bits + uniform() * 0x1p-24);
+      ++observed[choice.found[0] ? choice.emitter[0] : emitters.size()];
+      if (!choice.found[0]) continue;
+      ASSERT_NEAR(kDraws * choice.probability[0] / expected[choice.emitter[0]], 1, 1e-12);
     }
     EXPECT_TRUE(counts_match(observed, expected));
   }
@@ -100,14 +113,14 @@ TEST(LightTree, EveryEmitterThatCanLightAReceiverHasAChance) {
   for (int trial = 0; trial < 500; ++trial) {
     const Receiver receiver{to_float(within_cube(uniform, trial % 2 == 0 ? 20 : 20'000)),
                             to_float(any_direction(uniform))};
-    const LightTree::Survey survey = tree.survey(receiver);
+    const LightTree::Survey survey = tree.survey(kOne, widen(receiver));
     const auto can_light = [&](const auto& sample) {
       return sample && dot(sample->direction, receiver.normal) > -Receiver::kNormalError;
     };
     for (uint32_t i = 0; i < emitters.size(); ++i) {
       if (i % 2 == 0 ? can_light(lamps[i / 2].sample(receiver))
-                     : can_light(triangles[i / 2].sample(receiver, uniform.pair(), false))) {
-        ASSERT_GT(tree.probability(receiver, survey, i), 0) << trial << " " << i;
+                     : can_light(sample_alone(triangles[i / 2], receiver, uniform.pair()))) {
+        ASSERT_GT(tree.probability(kOne, widen(receiver), survey, i)[0], 0) << trial << " " << i;
       }
     }
   }
@@ -123,10 +136,54 @@ TEST(LightTree, ChoicesFinerThanAFloatAreStillEven) {
   std::array<int, kDim> drawn{};
   for (int i = 0; i < 200'000; ++i) {
     const float u_choice = i % 2 == 0 ? 0 : kOneMinusEpsilon;
-    const Vec3f direction = lights.sample(kFloor, uniform.pair(), u_choice).value().direction;
+    const Vec3f direction = draw(lights, kFloor, {}, {u_choice, uniform()}).value().direction;
     if (direction.z > 0) ++drawn[std::lround(direction.x / direction.y) + 3];
   }
   for (const int count : drawn) EXPECT_GT(count, 0);
+}
+
+// The other tests give each receiver the first lane, alone.
+TEST(Lights, NoLaneDependsOnItsNeighbours) {
+  Uniform uniform;
+  std::vector<LightSource> sources = {DistantLight{{3, -4, 0}, Rgb::gray(0.1f), 2},
+                                      EnvironmentLight{Rgb::gray(0.01f)}};
+  std::vector<EmissiveTriangle> table;
+  for (const SpotLight& spot : scattered_spots(40, uniform)) {
+    const auto near = [&] { return spot.position + any_direction(uniform) * 3; };
+    sources.insert(sources.end(), {spot, AreaLight{SphereShape{near(), 1}},
+                                   AreaLight{DiskShape{near(), {0, 1, 0}, 1}},
+                                   AreaLight{RectangleShape{near(), {9, 0, 0}, {0, 0, 9}}}});
+    table.push_back({.id = table.size(),
+                     .corners = {to_float(near()), to_float(near()), to_float(near())},
+                     .emission = Rgb::gray(1),
+                     .texture = {.texture = table.size() % 2}});
+  }
+  const Lights lights = make_lights(sources, table);
+  for (int trial = 0; trial < 2000; ++trial) {
+    PerLane<Receiver> receivers;
+    for (Receiver& receiver : receivers) {
+      receiver = {to_float(within_cube(uniform, 20)),
+                  to_float(any_direction(uniform) * (uniform() < 0.9f))};
+    }
+    const auto any_pairs = [&] { return gather([&](int) { return uniform.pair(); }); };
+    const WideVec2 u_point = any_pairs();
+    const WideVec2 u_choice = any_pairs();
+    const Mask lanes = Mask::of_bits(~(1U << trial % 16));
+    PerLane<EmitterTexel> texels;
+    const LightSamples all = lights.sample(
+        lanes, {gather(receivers, &Receiver::position), gather(receivers, &Receiver::normal)},
+        u_point, u_choice, texels);
+    for (int lane = 0; lane < kLaneCount; ++lane) {
+      const auto together = in_lane(all, texels, lane);
+      const auto alone =
+          draw(lights, receivers[lane], in_lane(u_point, lane), in_lane(u_choice, lane));
+      ASSERT_EQ(together.has_value(), lanes[lane] && alone.has_value());
+      const auto fields = [](const DrawnLight& s) {
+        return std::tie(s.direction, s.distance, s.radiance, s.pdf, s.is_delta, s.texture, s.uv);
+      };
+      ASSERT_TRUE(!together || fields(*together) == fields(*alone));
+    }
+  }
 }
 
 TEST(LightTree, CopesWithLampsInOnePlaceOrAtEveryScale) {

@@ -87,22 +87,49 @@ EmitterBounds AreaLights::bounds(uint32_t emitter) const {
   return bounds;
 }
 
-std::optional<LightSample> AreaLights::sample(uint32_t emitter, const Receiver& receiver,
-                                              Vec2f u) const {
-  const Finish& finish = finishes_[finish_of_[emitter]];
-  const std::optional<ShapeSample> point =
-      with_shape(emitter, [&](auto& shape) { return shape.sample(receiver, u, finish.two_sided); });
-  if (!point) return std::nullopt;
-  return LightSample{point->direction, point->distance, finish.radiance, point->pdf, false};
+LightSamples AreaLights::sample(Mask lanes, Words emitters, const Receivers& receivers,
+                                WideVec2 u) const {
+  const Mask round = lanes && emitters < first_triangle();
+  if (!any(round)) return sample_triangles(lanes, emitters, receivers, u);
+  const LightSamples samples = sample_each(round, [&](int lane) {
+    return sample_round(emitters[lane], in_lane(receivers, lane), in_lane(u, lane));
+  });
+  if (!any(lanes && !round)) return samples;
+  return select(round, samples, sample_triangles(lanes && !round, emitters, receivers, u));
 }
 
-std::optional<AreaLightHit> AreaLights::intersect(const Ray& ray) const {
-  AreaLightHit best{kInfinity, 0};
+std::optional<LightSample> AreaLights::sample_round(uint32_t emitter, const Receiver& receiver,
+                                                    Vec2f u) const {
+  const Finish& finish = finishes_[finish_of_[emitter]];
+  const std::optional<ShapeSample> point =
+      emitter < spheres_.size()
+          ? spheres_[emitter].sample(receiver, u, finish.two_sided)
+          : disks_[emitter - spheres_.size()].sample(receiver, u, finish.two_sided);
+  if (!point) return std::nullopt;
+  return LightSample{point->direction, point->distance, finish.radiance, point->pdf};
+}
+
+LightSamples AreaLights::sample_triangles(Mask lanes, Words emitters, const Receivers& receivers,
+                                          WideVec2 u) const {
+  emitters = select(lanes, emitters, first_triangle());
+  PerLane<const Corners*> corners;
+  PerLane<const Finish*> finishes;
+  for (int lane = 0; lane < kLaneCount; ++lane) {
+    corners[lane] = &triangles_[emitters[lane] - first_triangle()].corners;
+    finishes[lane] = &finishes_[finish_of_[emitters[lane]]];
+  }
+  const auto points =
+      EmitterTriangle::sample(lanes, corners, receivers, u, gather(finishes, &Finish::two_sided));
+  return {points.direction, points.distance, gather(finishes, &Finish::radiance), points.pdf};
+}
+
+std::optional<AreaLightHit> AreaLights::intersect(const Ray& ray, float limit) const {
+  AreaLightHit best{limit, size()};
   visit_hits(ray, best.distance, [&](AreaLightHit hit) {
     if (std::pair(hit.distance, hit.emitter) < std::pair(best.distance, best.emitter)) best = hit;
     return Walk::kContinue;
   });
-  if (best.distance == kInfinity) return std::nullopt;
+  if (best.emitter == size() || best.distance == kInfinity) return std::nullopt;
   return best;
 }
 

@@ -29,10 +29,10 @@ class AreaLights {
 
   uint32_t size() const { return static_cast<uint32_t>(finish_of_.size()); }
   EmitterBounds bounds(uint32_t emitter) const;
-  std::optional<LightSample> sample(uint32_t emitter, const Receiver& receiver, Vec2f u) const;
+  LightSamples sample(Mask lanes, Words emitters, const Receivers& receivers, WideVec2 u) const;
 
-  // The hit is the least (distance, emitter).
-  std::optional<AreaLightHit> intersect(const Ray& ray) const;
+  // The hit is the least (distance, emitter), at or before `limit`.
+  std::optional<AreaLightHit> intersect(const Ray& ray, float limit) const;
   bool occludes(const Ray& ray, float distance) const;
   AreaLightSurface surface(const Receiver& from, Vec3f direction, const AreaLightHit& hit) const;
 
@@ -51,6 +51,12 @@ class AreaLights {
   void add(const DiskShape& disk, Vec3d scene_origin);
   void add(const RectangleShape& rectangle, Vec3d scene_origin);
   void add(const MeshShape& mesh, Vec3d scene_origin);
+
+  uint32_t first_triangle() const { return static_cast<uint32_t>(spheres_.size() + disks_.size()); }
+  std::optional<LightSample> sample_round(uint32_t emitter, const Receiver& receiver,
+                                          Vec2f u) const;
+  LightSamples sample_triangles(Mask lanes, Words emitters, const Receivers& receivers,
+                                WideVec2 u) const;
 
   template <typename Use>
   auto with_shape(uint32_t emitter, Use use) const;

@@ -7,7 +7,7 @@ namespace {
 
 double area_of(const EmitterDisk& disk) { return std::numbers::pi * square(double{disk.radius}); }
 
-FlatView view_of(const EmitterDisk& disk, Vec3f eye) {
+FlatView<float> view_of(const EmitterDisk& disk, Vec3f eye) {
   const Vec3d from_center = to_double(eye) - disk.center;
   return {dot(from_center, to_double(disk.normal)),
           shadow_margin(abs(disk.center) + Vec3d{3.0 * disk.radius, 0, 0}, from_center),
@@ -31,7 +31,7 @@ PlaneCrossing cross_plane(const EmitterDisk& disk, const Ray& ray) {
 
 std::optional<ShapeSample> EmitterDisk::sample(const Receiver& receiver, Vec2f u,
                                                bool two_sided) const {
-  const FlatView view = view_of(*this, receiver.position);
+  const FlatView<float> view = view_of(*this, receiver.position);
   if (!view.is_lit(two_sided)) return std::nullopt;
   const Vec2f on_disk = sample_disk(u) * radius;
   const Vec3f from_center = Basis::around(normal).to_world({on_disk.x, on_disk.y, 0});
@@ -39,7 +39,7 @@ std::optional<ShapeSample> EmitterDisk::sample(const Receiver& receiver, Vec2f u
 }
 
 float EmitterDisk::pdf(const Receiver& receiver, Vec3f /*direction*/, float distance) const {
-  const FlatView view = view_of(*this, receiver.position);
+  const FlatView<float> view = view_of(*this, receiver.position);
   return view.is_clear() ? view.area_pdf(distance) : 0;
 }
 

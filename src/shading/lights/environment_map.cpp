@@ -2,6 +2,7 @@
 
 #include "base/bytes.h"
 #include "base/error.h"
+#include "base/packing.h"
 
 namespace ferry {
 namespace {
@@ -10,27 +11,11 @@ constexpr uint32_t kMaxCells = 1 << 18;
 constexpr uint32_t kMaxCellsAcross = 2048;
 constexpr uint32_t kLeastCellsAcross = 32;
 
-// The texels along one axis that bilinear filtering blends into one cell of the grid.
-struct Footprint {
-  Footprint(uint32_t cell, uint32_t cells, uint32_t texels)
-      : start(static_cast<double>(cell) * texels / cells - 0.5),
-        end(static_cast<double>(cell + 1) * texels / cells - 0.5),
-        first(static_cast<int>(std::floor(start))),
-        last(static_cast<int>(std::ceil(end))) {}
-
-  // The integral of a texel's tent over the cell.
-  double weight(int texel) const { return tent_up_to(end - texel) - tent_up_to(start - texel); }
-
-  static double tent_up_to(double x) {
-    x = clamp(x, -1.0, 1.0);
-    return x - x * std::abs(x) / 2;
-  }
-
-  double start;
-  double end;
-  int first;
-  int last;
-};
+// The integral of a tent that spans [-1, 1], from zero.
+double tent_up_to(double x) {
+  x = clamp(x, -1.0, 1.0);
+  return x - x * std::abs(x) / 2;
+}
 
 Matrix3d without_scale(const Matrix3d& m) {
   const double longest = max(max(length(m.x), length(m.y)), length(m.z));
@@ -40,6 +25,21 @@ Matrix3d without_scale(const Matrix3d& m) {
 }
 
 }  // namespace
+
+// The texels along one axis that bilinear filtering blends into one cell of the grid.
+struct EnvironmentMap::Footprint {
+  Footprint(uint32_t cell, uint32_t cells, uint32_t texels) {
+    const double start = static_cast<double>(cell) * texels / cells - 0.5;
+    const double end = static_cast<double>(cell + 1) * texels / cells - 0.5;
+    first = static_cast<int>(std::floor(start));
+    for (int texel = first; texel <= std::ceil(end); ++texel) {
+      shares.push_back((tent_up_to(end - texel) - tent_up_to(start - texel)) / (end - start));
+    }
+  }
+
+  int first;  // At least -1.
+  std::vector<double> shares;
+};
 
 EnvironmentMap::EnvironmentMap(const EnvironmentLight& light, TexelImage image)
     : image_(std::move(image)),
@@ -57,80 +57,106 @@ EnvironmentMap::EnvironmentMap(const EnvironmentLight& light, TexelImage image)
   const uint32_t columns = cells_across(image_.width);
   const uint32_t rows = cells_across(image_.height);
 
+  std::vector<Footprint> across;
+  for (uint32_t column = 0; column < columns; ++column)
+    across.emplace_back(column, columns, image_.width);
   std::vector<double> weights;
   weights.reserve(size_t{columns} * rows);
   for (uint32_t row = 0; row < rows; ++row) {
-    for (uint32_t column = 0; column < columns; ++column) {
-      const Vec3f direction = mapping_.direction(
-          {static_cast<float>((column + 0.5) / columns), static_cast<float>((row + 0.5) / rows)});
-      const double solid_angle = double{mapping_.stretch(direction)} / (columns * rows);
-      weights.push_back(mean_brightness(column, columns, row, rows) * solid_angle);
-      total_ += weights.back();
-      moment_ += to_double(normalize(to_world_ * direction)) * weights.back();
+    const std::vector<double> brightness = mean_brightness(row, rows, across);
+    for (uint32_t first = 0; first < columns; first += kLaneCount) {
+      const WideVec3 local = mapping_.direction(
+          {gather([&](int lane) { return to_float((first + lane + 0.5) / columns); }),
+           to_float((row + 0.5) / rows)});
+      const Doubles solid_angle = to_double(mapping_.stretch(local)) / (columns * rows);
+      const WideVec3 direction = normalize(widen(to_world_) * local);
+      for (const int lane : Mask::first(min<size_t>(columns - first, kLaneCount))) {
+        weights.push_back(brightness[first + lane] * solid_angle[lane]);
+        total_ += weights.back();
+        moment_ += to_double(in_lane(direction, lane)) * weights.back();
+      }
     }
   }
   distribution_ = GridDistribution(weights, columns, rows);
 }
 
-Rgb EnvironmentMap::texel(int x, int y) const {
-  const size_t index =
-      mapping_.texel_index(x, y, static_cast<int>(image_.width), static_cast<int>(image_.height));
-  const Rgb color = decode_texel(image_.format, image_.texels[index]).color;
+Words EnvironmentMap::texels_at(Floats x, Floats y) const {
+  const Words index = mapping_.texel_index(x, y, image_.width, image_.height);
+  return gather([&](int lane) { return image_.texels[index[lane]]; });
+}
+
+WideRgb EnvironmentMap::colors_of(Words texels) const {
+  if (image_.format == TexelFormat::kRgbe)
+    return SharedExponent<8>::decode(texels, texels >> 8, texels >> 16, texels >> 24);
   // A float image may hold anything.
-  return image_.format == TexelFormat::kFloat ? Rgb::gray(clamp(color.r, 0.0f, 0x1p100f)) : color;
+  if (image_.format == TexelFormat::kFloat)
+    return WideRgb::gray(clamp(float_of_bits(texels), 0, 0x1p100f));
+  return gather([&](int lane) { return decode_texel(image_.format, texels[lane]).color; });
 }
 
-Rgb EnvironmentMap::filtered(Vec2f point) const {
-  const float x = clamp(point.x, 0.0f, 1.0f) * static_cast<float>(image_.width) - 0.5f;
-  const float y = clamp(point.y, 0.0f, 1.0f) * static_cast<float>(image_.height) - 0.5f;
-  const auto left = static_cast<int>(std::floor(x));
-  const auto top = static_cast<int>(std::floor(y));
-  const auto along = [&](int row) {
-    return mix(texel(left, row), texel(left + 1, row), x - std::floor(x));
+[[gnu::flatten]] WideRgb EnvironmentMap::filtered(WideVec2 point) const {
+  const Floats x = clamp(point.x, 0, 1) * to_float(image_.width) - 0.5f;
+  const Floats y = clamp(point.y, 0, 1) * to_float(image_.height) - 0.5f;
+  const Floats left = floor(x);
+  const Floats top = floor(y);
+  const std::array texels = {texels_at(left, top), texels_at(left + 1, top),
+                             texels_at(left, top + 1), texels_at(left + 1, top + 1)};
+  const auto along = [&](int first) {
+    return mix(colors_of(texels[first]), colors_of(texels[first + 1]), x - left);
   };
-  return mix(along(top), along(top + 1), y - std::floor(y)) * scale_;
+  return mix(along(0), along(2), y - top) * widen(scale_);
 }
 
-double EnvironmentMap::mean_brightness(uint32_t column, uint32_t columns, uint32_t row,
-                                       uint32_t rows) const {
-  const Footprint across(column, columns, image_.width);
+std::vector<double> EnvironmentMap::mean_brightness(uint32_t row, uint32_t rows,
+                                                    std::span<const Footprint> across) const {
   const Footprint down(row, rows, image_.height);
-  const Vec3d scale{scale_.r, scale_.g, scale_.b};
-  double sum = 0;
-  for (int y = down.first; y <= down.last; ++y) {
-    double along_row = 0;
-    for (int x = across.first; x <= across.last; ++x) {
-      const Rgb color = texel(x, y);
-      along_row += dot(scale, Vec3d{color.r, color.g, color.b}) * across.weight(x);
+  const Vec3<Doubles> scale = widen(Vec3d{scale_.r, scale_.g, scale_.b} / 3.0);
+  // Of each column of texels, from the one before the first to the one after the last.
+  std::vector<Doubles> columns(divide_up<uint32_t>(image_.width + 2, kLaneCount));
+  for (size_t i = 0; i < down.shares.size(); ++i) {
+    const Floats y = static_cast<float>(down.first + static_cast<int>(i));
+    Floats x = gather([](int lane) { return static_cast<float>(lane - 1); });
+    for (Doubles& sum : columns) {
+      const WideRgb color = colors_of(texels_at(x, y));
+      sum = sum + dot(scale, to_double(WideVec3{color.r, color.g, color.b})) * down.shares[i];
+      x = x + kLaneCount;
     }
-    sum += along_row * down.weight(y);
   }
-  return sum / (3 * (across.end - across.start) * (down.end - down.start));
+  std::vector<double> means;
+  for (const Footprint& cell : across) {
+    double& mean = means.emplace_back();
+    for (uint32_t x = cell.first + 1; const double share : cell.shares) {
+      mean += columns[x / kLaneCount][static_cast<int>(x % kLaneCount)] * share;
+      ++x;
+    }
+  }
+  return means;
 }
 
-std::optional<LightSample> EnvironmentMap::sample(const Receiver& receiver, Vec2f u) const {
-  const Vec3f direction = normalize(to_world_ * mapping_.direction(distribution_.sample(u)));
-  if (dot(direction, receiver.normal) < -Receiver::kHorizonSlack) return std::nullopt;
+LightSamples EnvironmentMap::sample(const Receivers& receivers, WideVec2 u) const {
+  const WideVec3 direction =
+      normalize(widen(to_world_) * mapping_.direction(distribution_.sample(u)));
   // Looking the direction up again gives just what a ray that escapes along it will find.
-  const Emission found = emission(receiver, direction);
-  return LightSample{direction, kInfinity, found.radiance, found.pdf, false};
+  const Emissions found = emission(receivers, direction);
+  return {direction, kInfinity, found.radiance, found.pdf};
 }
 
-Emission EnvironmentMap::emission(const Receiver& receiver, Vec3f direction) const {
-  const Vec3f turned = to_image_ * direction;
-  const float shrink = 1 / length(turned);
-  const Vec3f local = turned * shrink;
-  const Vec2f point = mapping_.point(local);
-  if (dot(direction, receiver.normal) < -Receiver::kHorizonSlack) return {filtered(point), 0};
+Emissions EnvironmentMap::emission(const Receivers& receivers, const WideVec3& direction) const {
+  const WideVec3 turned = widen(to_image_) * direction;
+  const Floats shrink = 1 / length(turned);
+  const WideVec3 local = turned * shrink;
+  const WideVec2 point = mapping_.point(local);
   // A matrix that is not a rotation changes solid angles by the cube of its change in length.
-  const float pdf = distribution_.density(point) / mapping_.stretch(local);
-  return {filtered(point), pdf * (shrink * shrink * shrink)};
+  const Floats pdf =
+      distribution_.density(point) / mapping_.stretch(local) * (shrink * shrink * shrink);
+  return {filtered(point),
+          select(dot(direction, receivers.normal) < -Receiver::kHorizonSlack, 0, pdf)};
 }
 
 // The first two spherical harmonics of the clamped cosine.
-double EnvironmentMap::irradiance_guess(const Receiver& receiver) const {
-  if (receiver.is_lit_from_both_sides()) return total_ / 2;
-  return max(total_ / 4 + dot(moment_, to_double(receiver.normal)) / 2, total_ / 32);
+Doubles EnvironmentMap::irradiance_guess(const Receivers& receivers) const {
+  const Doubles facing = total_ / 4 + dot(widen(moment_), to_double(receivers.normal)) / 2;
+  return select(receivers.is_lit_from_both_sides(), total_ / 2, max(facing, total_ / 32));
 }
 
 size_t EnvironmentMap::resident_bytes() const {

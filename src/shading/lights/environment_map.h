@@ -13,16 +13,21 @@ class EnvironmentMap {
  public:
   EnvironmentMap(const EnvironmentLight& light, TexelImage image);
 
-  std::optional<LightSample> sample(const Receiver& receiver, Vec2f u) const;
-  Emission emission(const Receiver& receiver, Vec3f direction) const;
-  double irradiance_guess(const Receiver& receiver) const;
+  LightSamples sample(const Receivers& receivers, WideVec2 u) const;
+  Emissions emission(const Receivers& receivers, const WideVec3& direction) const;
+  Doubles irradiance_guess(const Receivers& receivers) const;
 
   size_t resident_bytes() const;
 
  private:
-  Rgb texel(int x, int y) const;
-  Rgb filtered(Vec2f point) const;
-  double mean_brightness(uint32_t column, uint32_t columns, uint32_t row, uint32_t rows) const;
+  struct Footprint;
+
+  Words texels_at(Floats x, Floats y) const;
+  WideRgb colors_of(Words texels) const;
+  WideRgb filtered(WideVec2 point) const;
+  // Of each cell in one row of the grid.
+  std::vector<double> mean_brightness(uint32_t row, uint32_t rows,
+                                      std::span<const Footprint> across) const;
 
   TexelImage image_;
   Rgb scale_;

@@ -8,16 +8,19 @@
 // to its normal, raised by the horizon's slack, or is uniform if both of its sides take light.
 namespace ferry {
 
-inline Vec3f sample_facing_lobe(const Receiver& receiver, Vec2f u) {
-  if (receiver.is_lit_from_both_sides()) return sample_cone(u, 2);
-  const float one_minus_cos = (1 + Receiver::kHorizonSlack) * (1 - std::sqrt(1 - u.x));
-  return Basis::around(receiver.normal).to_world(sample_cone({1, u.y}, one_minus_cos));
+template <Real T>
+Vec3<T> sample_facing_lobe(const ReceiverOf<T>& receiver, Vec2<T> u) {
+  const auto uniform = receiver.is_lit_from_both_sides();
+  const T one_minus_cos = (1 + Receiver::kHorizonSlack) * (1 - sqrt(1 - u.x));
+  const Vec3<T> local = sample_cone<T>({1, u.y}, select(uniform, 2 * u.x, one_minus_cos));
+  return select(uniform, local, BasisOf<T>::around(receiver.normal).to_world(local));
 }
 
-inline float facing_lobe_pdf(const Receiver& receiver, Vec3f direction) {
-  if (receiver.is_lit_from_both_sides()) return kInversePi / 4;
-  return max(0.0f, dot(receiver.normal, direction) + Receiver::kHorizonSlack) *
-         (kInversePi / square(1 + Receiver::kHorizonSlack));
+template <Real T>
+T facing_lobe_pdf(const ReceiverOf<T>& receiver, Vec3<T> direction) {
+  return select(receiver.is_lit_from_both_sides(), T(kInversePi / 4),
+                max(T(0), dot(receiver.normal, direction) + Receiver::kHorizonSlack) *
+                    (kInversePi / square(1 + Receiver::kHorizonSlack)));
 }
 
 }  // namespace ferry

@@ -5,26 +5,29 @@
 namespace ferry {
 
 // A flat emitter as one receiver sees it.
+template <Real T>
 struct FlatView {
-  double height;  // Of the receiver, above the side that emits.
-  double margin;
-  double area;
+  using Double = DoubleOf<T>;
+
+  Double height;  // Of the receiver, above the side that emits.
+  Double margin;
+  Double area;
 
   // Not if the receiver lies in the emitter's plane, or the emitter has no area.
-  bool is_clear() const { return std::abs(height) > 2 * margin; }
-  bool is_lit(bool two_sided) const { return is_clear() && (two_sided || height > 0); }
+  auto is_clear() const { return abs(height) > 2 * margin; }
+  auto is_lit(auto two_sided) const { return is_clear() && (two_sided || height > 0); }
 
   // Of a point that was chosen uniformly by area. The cosine there is height / distance.
-  float area_pdf(double distance) const {
-    return static_cast<float>(distance * distance * distance / (std::abs(height) * area));
+  T area_pdf(Double distance) const {
+    return to_float(distance * distance * distance / (abs(height) * area));
   }
 
-  float shadow_distance(double distance) const {
-    return static_cast<float>(distance * (1 - margin / std::abs(height)));
+  T shadow_distance(Double distance) const {
+    return to_float(distance * (1 - margin / abs(height)));
   }
 
-  ShapeSample area_sample(Vec3d to_point) const {
-    const double distance = length(to_point);
+  ShapeSampleOf<T> area_sample(Vec3<Double> to_point) const {
+    const Double distance = length(to_point);
     return {to_float(to_point / distance), shadow_distance(distance), area_pdf(distance)};
   }
 };

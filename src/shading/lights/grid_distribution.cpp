@@ -1,5 +1,6 @@
 #include "shading/lights/grid_distribution.h"
 
+#include <algorithm>
 #include <numeric>
 
 #include "base/bytes.h"
@@ -12,7 +13,7 @@ namespace {
 constexpr double kEvenShare = 0x1p-10;
 constexpr size_t kMaxSteps = 4096;
 constexpr uint32_t kSlices = 32;
-constexpr size_t kGuideSize = kSlices + 1;
+constexpr uint32_t kGuideSize = kSlices + 1;
 
 // Returns the sum of the weights.
 double append_integral(std::span<const double> weights, std::vector<float>& integral) {
@@ -27,40 +28,58 @@ double append_integral(std::span<const double> weights, std::vector<float>& inte
   return total;
 }
 
-struct Step {
-  uint32_t index;
-  float position;  // In [0, 1].
-};
-
-// The last step that starts at or before `u`, among `count` from `index` on.
-uint32_t find_step(std::span<const float> integral, float u, uint32_t index, uint32_t count) {
-  for (; count > 1; count -= count / 2) index += integral[index + count / 2] <= u ? count / 2 : 0;
-  return index;
-}
-
 void append_guide(std::span<const float> integral, std::vector<uint16_t>& guides) {
   for (uint32_t slice = 0; slice <= kSlices; ++slice) {
     const float u = static_cast<float>(slice) / kSlices;
-    guides.push_back(static_cast<uint16_t>(find_step(integral, u, 0, integral.size() - 1)));
+    const auto beyond = std::upper_bound(integral.begin(), integral.end() - 1, u);
+    guides.push_back(static_cast<uint16_t>(beyond - integral.begin() - 1));
   }
 }
 
-Step invert(std::span<const float> integral, const uint16_t* guide, float u) {
-  const auto steps = static_cast<uint32_t>(integral.size() - 1);
-  const uint32_t slice = min(static_cast<uint32_t>(u * kSlices), kSlices - 1);
-  const uint32_t index = find_step(integral, u, guide[slice], guide[slice + 1] - guide[slice] + 1);
-  const float within = (u - integral[index]) / (integral[index + 1] - integral[index]);
-  return {index, (static_cast<float>(index) + within) / static_cast<float>(steps)};
-}
+// One integral for each lane, from among several of equal length that lie end to end.
+class Integrals {
+ public:
+  struct Steps {
+    Words index;
+    Floats position;  // In [0, 1].
+  };
 
-uint32_t step_at(std::span<const float> integral, float position) {
-  const auto steps = static_cast<float>(integral.size() - 1);
-  return static_cast<uint32_t>(clamp(position * steps, 0.0f, steps - 1));
-}
+  Integrals(const std::vector<float>& all, size_t steps, Words which)
+      : all_(all.data()),
+        steps_(static_cast<uint32_t>(steps)),
+        which_(which),
+        start_(which * (steps_ + 1)) {}
 
-float slope(std::span<const float> integral, uint32_t step) {
-  return (integral[step + 1] - integral[step]) * static_cast<float>(integral.size() - 1);
-}
+  // The lanes search in step, so that they wait for memory together.
+  Steps invert(const uint16_t* guides, Floats u) const {
+    const Words slice = which_ * kGuideSize + min(whole_part(u * kSlices), kSlices - 1);
+    Words index = gather([&](int lane) { return guides[slice[lane]]; });
+    Words count = gather([&](int lane) { return guides[slice[lane] + 1]; }) - index + 1;
+    while (any(1 < count)) {
+      const Words half = count >> 1;
+      index = select(at(index + half) <= u, index + half, index);
+      count = count - half;
+    }
+    const Floats low = at(index);
+    return {index, (to_float(index) + (u - low) / (at(index + 1) - low)) / to_float(steps_)};
+  }
+
+  Words step_at(Floats position) const {
+    return whole_part(clamp(position * to_float(steps_), 0, to_float(steps_ - 1)));
+  }
+  Floats slope(Words step) const { return (at(step + 1) - at(step)) * to_float(steps_); }
+
+ private:
+  Floats at(Words index) const {
+    const Words place = start_ + index;
+    return gather([&](int lane) { return all_[place[lane]]; });
+  }
+
+  const float* all_;
+  uint32_t steps_;
+  Words which_;
+  Words start_;
+};
 
 }  // namespace
 
@@ -74,21 +93,23 @@ GridDistribution::GridDistribution(std::span<const double> weights, uint32_t col
   }
   append_integral(row_weights, integral_over_rows_);
 
-  guides_.reserve(kGuideSize * (rows + 1));
+  guides_.reserve(size_t{kGuideSize} * (rows + 1));
   append_guide(integral_over_rows_, guides_);
   for (uint32_t row = 0; row < rows; ++row) append_guide(row_integral(row), guides_);
 }
 
-Vec2f GridDistribution::sample(Vec2f u) const {
-  const Step row = invert(integral_over_rows_, guides_.data(), u.y);
-  const uint16_t* guide = &guides_[kGuideSize * (row.index + 1)];
-  return {invert(row_integral(row.index), guide, u.x).position, row.position};
+[[gnu::flatten]] WideVec2 GridDistribution::sample(WideVec2 u) const {
+  const Integrals over_rows(integral_over_rows_, integral_over_rows_.size() - 1, 0);
+  const Integrals::Steps row = over_rows.invert(guides_.data(), u.y);
+  const Integrals along_row(row_integrals_, columns_, row.index);
+  return {along_row.invert(&guides_[kGuideSize], u.x).position, row.position};
 }
 
-float GridDistribution::density(Vec2f point) const {
-  const uint32_t row = step_at(integral_over_rows_, point.y);
-  const std::span<const float> along_row = row_integral(row);
-  return slope(integral_over_rows_, row) * slope(along_row, step_at(along_row, point.x));
+[[gnu::flatten]] Floats GridDistribution::density(WideVec2 point) const {
+  const Integrals over_rows(integral_over_rows_, integral_over_rows_.size() - 1, 0);
+  const Words row = over_rows.step_at(point.y);
+  const Integrals along_row(row_integrals_, columns_, row);
+  return over_rows.slope(row) * along_row.slope(along_row.step_at(point.x));
 }
 
 size_t GridDistribution::resident_bytes() const {

@@ -3,7 +3,7 @@
 #include <span>
 #include <vector>
 
-#include "base/vector.h"
+#include "base/lanes.h"
 
 namespace ferry {
 
@@ -15,8 +15,8 @@ class GridDistribution {
   // Row by row.
   GridDistribution(std::span<const double> weights, uint32_t columns, uint32_t rows);
 
-  Vec2f sample(Vec2f u) const;
-  float density(Vec2f point) const;
+  WideVec2 sample(WideVec2 u) const;
+  Floats density(WideVec2 point) const;
 
   size_t resident_bytes() const;
 

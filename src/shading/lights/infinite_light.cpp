@@ -11,17 +11,18 @@ constexpr double kLeastSunAngle = 0.01;
 
 }  // namespace
 
-std::optional<LightSample> UniformSky::sample(const Receiver& receiver, Vec2f u) const {
-  const Vec3f direction = sample_facing_lobe(receiver, u);
-  return LightSample{direction, kInfinity, radiance_, facing_lobe_pdf(receiver, direction), false};
+LightSamples UniformSky::sample(const Receivers& receivers, WideVec2 u) const {
+  const WideVec3 direction = sample_facing_lobe(receivers, u);
+  return {direction, kInfinity, widen(radiance_), facing_lobe_pdf(receivers, direction)};
 }
 
-Emission UniformSky::emission(const Receiver& receiver, Vec3f direction) const {
-  return {radiance_, facing_lobe_pdf(receiver, direction)};
+Emissions UniformSky::emission(const Receivers& receivers, const WideVec3& direction) const {
+  return {widen(radiance_), facing_lobe_pdf(receivers, direction)};
 }
 
-double UniformSky::irradiance_guess(const Receiver& receiver) const {
-  return (receiver.is_lit_from_both_sides() ? 2 : 1) * std::numbers::pi * average(radiance_);
+Doubles UniformSky::irradiance_guess(const Receivers& receivers) const {
+  const Doubles on_one_side = std::numbers::pi * average(radiance_);
+  return select(receivers.is_lit_from_both_sides(), 2 * on_one_side, on_one_side);
 }
 
 Sun::Sun(const DistantLight& light)
@@ -30,25 +31,27 @@ Sun::Sun(const DistantLight& light)
       versine_(light.angle < kLeastSunAngle ? 0 : versine_of_degrees(light.angle / 2)),
       sine_(std::sqrt(versine_ * (2 - versine_))) {}
 
-Emission Sun::within_disk() const {
-  return {irradiance_ / (kPi * sine_ * sine_), 1 / (2 * kPi * versine_)};
+Emissions Sun::within_disk() const {
+  return {widen(irradiance_ / (kPi * sine_ * sine_)), 1 / (2 * kPi * versine_)};
 }
 
-std::optional<LightSample> Sun::sample(const Receiver& /*receiver*/, Vec2f u) const {
-  if (is_delta()) return LightSample{toward_, kInfinity, irradiance_, 1, true};
-  const Vec3f direction = Basis::around(toward_).to_world(sample_cone(u, versine_));
-  const Emission disk = within_disk();
-  return LightSample{direction, kInfinity, disk.radiance, disk.pdf, false};
+LightSamples Sun::sample(const Receivers& /*receivers*/, WideVec2 u) const {
+  if (is_delta()) return {widen(toward_), kInfinity, widen(irradiance_), 1, true};
+  const Emissions disk = within_disk();
+  return {BasisOf<Floats>::around(widen(toward_)).to_world(sample_cone(u, versine_)), kInfinity,
+          disk.radiance, disk.pdf};
 }
 
-Emission Sun::emission(const Receiver& /*receiver*/, Vec3f direction) const {
-  return versine_between(toward_, direction) < versine_ ? within_disk() : Emission{};
+Emissions Sun::emission(const Receivers& /*receivers*/, const WideVec3& direction) const {
+  const Mask within = versine_between(widen(toward_), direction) < versine_;
+  const Emissions disk = within_disk();
+  return {select(within, disk.radiance, WideRgb{}), select(within, disk.pdf, 0)};
 }
 
-double Sun::irradiance_guess(const Receiver& receiver) const {
-  if (receiver.is_lit_from_both_sides()) return average(irradiance_);
-  const float cosine = dot(receiver.normal, toward_) + sine_ + Receiver::kHorizonSlack;
-  return double{average(irradiance_)} * clamp(cosine, 0.0f, 1.0f);
+Doubles Sun::irradiance_guess(const Receivers& receivers) const {
+  const Floats cosine = dot(receivers.normal, widen(toward_)) + sine_ + Receiver::kHorizonSlack;
+  return average(irradiance_) *
+         to_double(select(receivers.is_lit_from_both_sides(), 1, clamp(cosine, 0, 1)));
 }
 
 }  // namespace ferry

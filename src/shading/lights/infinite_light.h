@@ -12,9 +12,9 @@ class UniformSky {
  public:
   explicit UniformSky(Rgb radiance) : radiance_(radiance) {}
 
-  std::optional<LightSample> sample(const Receiver& receiver, Vec2f u) const;
-  Emission emission(const Receiver& receiver, Vec3f direction) const;
-  double irradiance_guess(const Receiver& receiver) const;
+  LightSamples sample(const Receivers& receivers, WideVec2 u) const;
+  Emissions emission(const Receivers& receivers, const WideVec3& direction) const;
+  Doubles irradiance_guess(const Receivers& receivers) const;
 
  private:
   Rgb radiance_;
@@ -27,12 +27,12 @@ class Sun {
 
   bool is_delta() const { return versine_ == 0; }
 
-  std::optional<LightSample> sample(const Receiver& receiver, Vec2f u) const;
-  Emission emission(const Receiver& receiver, Vec3f direction) const;
-  double irradiance_guess(const Receiver& receiver) const;
+  LightSamples sample(const Receivers& receivers, WideVec2 u) const;
+  Emissions emission(const Receivers& receivers, const WideVec3& direction) const;
+  Doubles irradiance_guess(const Receivers& receivers) const;
 
  private:
-  Emission within_disk() const;
+  Emissions within_disk() const;
 
   Vec3f toward_;
   Rgb irradiance_;

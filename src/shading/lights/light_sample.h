@@ -1,38 +1,77 @@
 #pragma once
 
-#include "base/rgb.h"
+#include <optional>
+
+#include "base/lanes.h"
 #include "shading/texture_binding.h"
 
 namespace ferry {
 
 // The point that is being lit. It holds only what a path's record does, so that whoever finishes
 // the next ray can work out the same pdf.
-struct Receiver {
-  Vec3f position;
+template <Real T>
+struct ReceiverOf {
+  Vec3<T> position;
   // The side that takes light, or zero for both. It is rounded to within kNormalError radians, so
   // a light that far under its horizon must still have a chance.
-  Vec3f normal;
+  Vec3<T> normal;
 
   static constexpr float kNormalError = 0.02f;
   // Added to a cosine, it leaves a light at that limit a fair chance and not a vanishing one.
   static constexpr float kHorizonSlack = 1.5f * kNormalError;
 
-  bool is_lit_from_both_sides() const { return normal == Vec3f{}; }
+  auto is_lit_from_both_sides() const { return normal.x == 0 && normal.y == 0 && normal.z == 0; }
 };
+using Receiver = ReceiverOf<float>;
+using Receivers = ReceiverOf<Floats>;
 
-struct LightSample {
-  Vec3f direction;  // Of unit length.
-  float distance;   // Where a shadow ray ends, clear of the light's own surface; may be infinite.
-  Rgb radiance;     // Incident; for a delta light, the irradiance on a surface that faces it.
-  float pdf;  // Over solid angle, the choice of light included; for a delta light, that alone.
-  bool is_delta;
-  const TextureBinding* texture = nullptr;  // If set, its value at `uv` multiplies `radiance`.
+inline Receivers widen(const Receiver& one) { return {widen(one.position), widen(one.normal)}; }
+inline Receiver in_lane(const Receivers& all, int lane) {
+  return {in_lane(all.position, lane), in_lane(all.normal, lane)};
+}
+
+template <Real T>
+struct LightSampleOf {
+  Vec3<T> direction;  // Of unit length.
+  T distance = 0;     // Where a shadow ray ends, clear of the light's own surface; may be infinite.
+  RgbOf<T> radiance;  // Incident; for a delta light, the irradiance on a surface that faces it.
+  // Over solid angle, the choice of light included; for a delta light, that choice's alone.
+  T pdf = 0;
+  decltype(pdf > 0) is_delta = false;
+};
+using LightSample = LightSampleOf<float>;
+using LightSamples = LightSampleOf<Floats>;  // A lane without a sample has a pdf of zero.
+
+inline LightSamples select(Mask mask, const LightSamples& a, const LightSamples& b) {
+  return {select(mask, a.direction, b.direction), select(mask, a.distance, b.distance),
+          select(mask, a.radiance, b.radiance), select(mask, a.pdf, b.pdf),
+          (mask && a.is_delta) || (!mask && b.is_delta)};
+}
+
+// For lights that are sampled a lane at a time. `sample(lane)` gives an optional LightSample.
+template <typename Sample>
+LightSamples sample_each(Mask lanes, Sample sample) {
+  PerLane<LightSample> each;
+  for (const int lane : lanes) {
+    if (const std::optional<LightSample> found = sample(lane)) each[lane] = *found;
+  }
+  return {gather(each, &LightSample::direction), gather(each, &LightSample::distance),
+          gather(each, &LightSample::radiance), gather(each, &LightSample::pdf),
+          gather(each, &LightSample::is_delta)};
+}
+
+// Where a sample lies on an emitter's texture, whose value there multiplies its radiance.
+struct EmitterTexel {
+  const TextureBinding* texture = nullptr;
   Vec2f uv;
 };
 
-struct Emission {
-  Rgb radiance;
-  float pdf = 0;  // With which `Lights::sample` would have chosen this direction and light.
+template <Real T>
+struct EmissionOf {
+  RgbOf<T> radiance;
+  T pdf = 0;  // With which `Lights::sample` would have chosen this direction and light.
 };
+using Emission = EmissionOf<float>;
+using Emissions = EmissionOf<Floats>;
 
 }  // namespace ferry

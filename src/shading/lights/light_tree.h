@@ -1,12 +1,10 @@
 #pragma once
 
 #include <array>
-#include <optional>
 #include <span>
 #include <vector>
 
 #include "base/packing.h"
-#include "geometry/simd.h"
 #include "shading/lights/emitter_bounds.h"
 #include "shading/lights/light_sample.h"
 
@@ -14,7 +12,7 @@ namespace ferry {
 
 // The EmitterBounds of up to eight children, rounded outward.
 struct alignas(32) LightNode {
-  static constexpr uint32_t kWidth = 8;
+  static constexpr uint32_t kWidth = kLaneCount;
   static constexpr float kUnit = 32767;           // One, in a 16-bit field.
   static constexpr uint32_t kEmitter = 1u << 31;  // Marks a child that is not a node.
   // A slot is one lane of one node: node * kWidth + lane.
@@ -39,29 +37,35 @@ static_assert(sizeof(LightNode) == 288);
 // wide, because weighing eight children takes no longer than weighing two.
 class LightTree {
  public:
-  struct Choice {
-    uint32_t emitter;
-    double probability;
+  struct Choices {
+    Mask found;
+    Words emitter;
+    Doubles probability;
   };
 
-  // What a receiver makes of the root's children. Every query starts from it.
+  // What receivers make of the root's children. Every query starts from it.
   struct Survey {
-    Float8 importance;
-    double irradiance;  // A guess at that from all emitters, with nothing in the way.
+    PerLane<Floats> importance;  // Of each child in turn.
+    Doubles irradiance;          // A guess at that from all emitters, with nothing in the way.
   };
 
   LightTree() = default;
   // The tree depends on the emitters and their order alone.
   explicit LightTree(std::span<const EmitterBounds> emitters);
 
-  Survey survey(const Receiver& receiver) const;
+  // Lanes that are left out find nothing.
+  Survey survey(Mask lanes, const Receivers& receivers) const;
   // Each level uses up some of the bits of `u`, so it needs more than a float has.
-  std::optional<Choice> choose(const Receiver& receiver, const Survey& survey, double u) const;
-  double probability(const Receiver& receiver, const Survey& survey, uint32_t emitter) const;
+  Choices choose(Mask lanes, const Receivers& receivers, const Survey& survey, Doubles u) const;
+  Doubles probability(Mask lanes, const Receivers& receivers, const Survey& survey,
+                      uint32_t emitter) const;
 
   size_t resident_bytes() const;
 
  private:
+  // Of the children of one node for each lane.
+  PerLane<Floats> importances(Mask lanes, Words nodes, const Receivers& receivers) const;
+
   std::vector<LightNode> nodes_;  // The root is first.
   std::vector<uint32_t> slots_;   // Of each emitter. A dark one has none.
   double intensity_ = 0;

@@ -11,11 +11,13 @@
 // no sample and a pdf of zero, which leaves that light to BSDF rays.
 namespace ferry {
 
-struct ShapeSample {
-  Vec3f direction;
-  float distance;  // Short of the surface.
-  float pdf;       // Over solid angle.
+template <Real T>
+struct ShapeSampleOf {
+  Vec3<T> direction;
+  T distance;  // Short of the surface.
+  T pdf;       // Over solid angle.
 };
+using ShapeSample = ShapeSampleOf<float>;
 
 // Seen from outside it is sampled by its cone, and from inside by the receiver's facing lobe.
 struct EmitterSphere {
@@ -50,7 +52,9 @@ struct EmitterDisk {
 struct EmitterTriangle {
   Corners corners;
 
-  std::optional<ShapeSample> sample(const Receiver& receiver, Vec2f u, bool two_sided) const;
+  // Of a triangle in each of `lanes`. Where there is no sample the pdf is zero.
+  static ShapeSampleOf<Floats> sample(Mask lanes, const PerLane<const Corners*>& triangles,
+                                      const Receivers& receivers, WideVec2 u, Mask two_sided);
   float pdf(const Receiver& receiver, Vec3f direction, float distance) const;
   EmitterBounds bounds(bool two_sided) const;
 
@@ -62,8 +66,10 @@ struct EmitterTriangle {
 // `reach` bounds the size of each coordinate of the shape, and `offset` leads to it from the
 // receiver. The margin is the same in all directions because a baked triangle may really be an
 // instance, which is hit in its own turned and rounded space.
-inline double shadow_margin(Vec3d reach, Vec3d offset) {
-  return dot(reach, Vec3d{1, 1, 1}) * 0x1p-22 + dot(abs(offset), Vec3d{1, 1, 1}) * 0x1p-20;
+template <Real T>
+T shadow_margin(Vec3<T> reach, Vec3<T> offset) {
+  const auto sum = [](Vec3<T> v) { return v.x + v.y + v.z; };
+  return sum(reach) * 0x1p-22 + sum(abs(offset)) * 0x1p-20;
 }
 
 }  // namespace ferry

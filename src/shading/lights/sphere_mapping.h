@@ -1,7 +1,7 @@
 #pragma once
 
 #include "base/elementary.h"
-#include "base/vector.h"
+#include "base/lanes.h"
 #include "shading/shot.h"
 
 namespace ferry {
@@ -13,21 +13,24 @@ class SphereMapping {
       : equal_area_(kind == EnvironmentLight::Mapping::kEqualArea) {}
 
   // Directions have unit length.
-  Vec3f direction(Vec2f point) const;
-  Vec2f point(Vec3f direction) const;
+  WideVec3 direction(WideVec2 point) const;
+  WideVec2 point(const WideVec3& direction) const;
   // The solid angle that a unit of the image's area covers there. It is above zero.
-  float stretch(Vec3f direction) const;
+  Floats stretch(const WideVec3& direction) const;
 
-  // The index of the texel that lies at (x, y), which may be one step over an edge of the image.
-  size_t texel_index(int x, int y, int width, int height) const {
-    const bool over_side = x < 0 || x >= width;
-    const bool over_end = y < 0 || y >= height;
-    x = equal_area_ || !over_side ? clamp(x, 0, width - 1) : x < 0 ? width - 1 : 0;
-    y = clamp(y, 0, height - 1);
+  // The index of the texel at whole numbers (x, y), which may be one step over an edge of the
+  // image.
+  Words texel_index(Floats x, Floats y, uint32_t width, uint32_t height) const {
+    const Floats last_x = to_float(width - 1);
+    const Floats last_y = to_float(height - 1);
+    const Mask over_side = x < 0 || x > last_x;
+    const Mask over_end = y < 0 || y > last_y;
+    x = clamp(x, 0, last_x);
+    y = clamp(y, 0, last_y);
     // Each edge of the octahedral square is folded onto itself about its middle.
-    if (equal_area_ && over_side) y = height - 1 - y;
-    if (equal_area_ && over_end) x = width - 1 - x;
-    return static_cast<size_t>(y) * width + x;
+    if (equal_area_) y = select(over_side, last_y - y, y);
+    x = select(equal_area_ ? over_end : over_side, last_x - x, x);
+    return whole_part(y) * width + whole_part(x);
   }
 
  private:

@@ -11,6 +11,9 @@ inline float versine_of_degrees(double degrees) {
 }
 
 // Of unit vectors.
-inline float versine_between(Vec3f a, Vec3f b) { return min(2.0f, length_squared(a - b) / 2); }
+template <Real T>
+T versine_between(Vec3<T> a, Vec3<T> b) {
+  return min(T(2), length_squared(a - b) / 2);
+}
 
 }  // namespace ferry

@@ -1,0 +1,136 @@
+#include "render/vertices.h"
+
+namespace ferry {
+namespace {
+
+// How much a bounce widens the ray cone, in radians for each unit of roughness.
+constexpr float kSpreadPerRoughness = 0.25f;
+// Russian roulette starts with the ray that has scattered this often.
+constexpr uint32_t kFirstRouletteBounce = 3;
+
+// The first bounce's groups of random numbers. The camera has group zero.
+constexpr uint32_t kLightNumbers = 1;
+constexpr uint32_t kBsdfNumbers = 2;
+
+// Leans a shading normal back until the mirror direction clears the true surface.
+WideVec3 keep_reflection_above(const WideVec3& shading, const WideVec3& geometric,
+                               const WideVec3& wo) {
+  const WideVec3 mirror = shading * (2 * dot(shading, wo)) - wo;
+  const Floats least = min(0.01f, 0.9f * dot(geometric, wo));
+  const Floats height = dot(mirror, geometric);
+  const Mask clears = height >= least && dot(shading, wo) > 0;
+  if (!any(!clears)) return shading;
+  const WideVec3 along = normalize_or(mirror - geometric * height, WideVec3{});
+  return select(clears, shading, normalize_or(wo + along + geometric * least, geometric));
+}
+
+// Lights are sampled from the near side of the surface; a ray through it starts on the far side.
+void aim_through(ShadowRay& shadow, Vec3f near_side) {
+  const Vec3d direction = to_double(shadow.ray.direction);
+  const Vec3d to_light =
+      to_double(near_side) - to_double(shadow.ray.origin) + direction * to_double(shadow.distance);
+  shadow.ray.direction = to_float(normalize_or(to_light, direction));
+  shadow.distance = to_float(length(to_light) * (1 - 0x1p-20));
+}
+
+}  // namespace
+
+Vertices::Vertices(const Frame& frame, const Packet& packet, Mask lanes, const SurfacePoints& point,
+                   const TexturedSurfaces& surfaces)
+    : frame_(frame),
+      packet_(packet),
+      point_(point),
+      side_(select(dot(packet.ray.direction, point.normal) <= 0, Floats(1), Floats(-1))),
+      basis_(BasisOf<Floats>::around(keep_reflection_above(
+          surfaces.normal * side_, point.normal * side_, -packet.ray.direction))),
+      bsdf_(lanes, surfaces.parameters, local_wo(), side_ > 0),
+      receiver_normal_(select(bsdf_.spreads_through(), 0, Octahedral<8>::encode(basis_.normal))),
+      sampler_(frame.shot.seed, gather([&](int lane) { return packet.paths[lane]->pixel.x; }),
+               gather([&](int lane) { return packet.paths[lane]->pixel.y; }),
+               gather(packet.paths, &PathRay::sample)) {}
+
+Mask Vertices::sample_lights(Texturing& texturing) const {
+  if (!any(bsdf_.spreads())) return false;
+  const std::array<Floats, 4> u = draw(kLightNumbers);
+  const Receivers receivers =
+      PathRay::receiver_at(point_.spawn(point_.normal * side_).origin, receiver_normal_);
+  PerLane<EmitterTexel> texels;
+  const LightSamples light =
+      frame_.lights.sample(bsdf_.spreads(), receivers, {u[0], u[1]}, {u[2], u[3]}, texels);
+  const WideVec3 wi = basis_.to_local(light.direction);
+  const Mask lit = light.pdf > 0 && normals_agree(light.direction, wi);
+
+  const BsdfValues bsdf = bsdf_.evaluate(wi);
+  // Rounded as the ray's record would round it, so that the two weights add up to one.
+  const Floats weight =
+      select(light.is_delta, 1, mis_weight(light.pdf, ShortFloat::rounded(bsdf.pdf)));
+  const WideRgb arriving = packet_.throughput * bsdf.value * light.radiance *
+                           (weight / light.pdf * to_float(frame_.shot.camera.exposure));
+  const WideRay rays = point_.spawn(light.direction);
+  const Mask through = wi.z < 0 && light.distance < kInfinity;
+  uint32_t lacking = 0;
+  for (const int lane : lit && !is_black(arriving)) {
+    ShadowRay shadow{{in_lane(rays.origin, lane), in_lane(rays.direction, lane)},
+                     packet_.paths[lane]->pixel,
+                     light.distance[lane],
+                     in_lane(arriving, lane)};
+    if (texels[lane].texture != nullptr) {
+      const std::optional<Rgb> color = texturing.look_up(lane, texels[lane]);
+      if (!color) lacking |= 1U << lane;
+      shadow.light *= color.value_or(Rgb{});
+      if (is_black(shadow.light)) continue;
+    }
+    if (through[lane]) aim_through(shadow, in_lane(receivers.position, lane));
+    packet_.result(lane).shadow = shadow;
+  }
+  return Mask::of_bits(lacking);
+}
+
+void Vertices::sample_bsdfs() const {
+  const std::array<Floats, 4> u = draw(kBsdfNumbers);
+  const BsdfSamples sample = bsdf_.sample({u[0], u[1]}, u[2]);
+  const WideVec3 direction = normalize(basis_.to_world(sample.wi));
+  const WideRgb carried = packet_.throughput * sample.weight;
+  const Floats survival = select(packet_.bounce + 1 < kFirstRouletteBounce, 1,
+                                 min(1, sqrt(max_component(carried)) * ior_along(direction)));
+  const PerLane<Throughput> throughput = Throughput::each_of(carried / survival);
+  const WideRay rays = point_.spawn(direction);
+  const Floats cone_spread = packet_.cone_spread + sample.roughness * kSpreadPerRoughness;
+
+  const Mask goes_on = normals_agree(direction, sample.wi) && !is_black(carried) &&
+                       is_finite(carried) && u[3] < survival;
+  for (const int lane : goes_on) {
+    const PathRay& path = *packet_.paths[lane];
+    packet_.result(lane).next = {.ray = {in_lane(rays.origin, lane), in_lane(direction, lane)},
+                                 .pixel = path.pixel,
+                                 .sample = path.sample,
+                                 .bounce = static_cast<uint16_t>(path.bounce + 1),
+                                 .throughput = throughput[lane],
+                                 .pdf = ShortFloat(sample.pdf[lane]),
+                                 .cone_width = ShortFloat(packet_.cone_width[lane]),
+                                 .cone_spread = ShortFloat(cone_spread[lane]),
+                                 .receiver_normal = static_cast<uint16_t>(receiver_normal_[lane])};
+  }
+}
+
+WideVec3 Vertices::local_wo() const {
+  const WideVec3 wo = basis_.to_local(-packet_.ray.direction);
+  return {wo.x, wo.y, max(0x1p-20f, wo.z)};
+}
+
+std::array<Floats, 4> Vertices::draw(uint32_t first_group) const {
+  return sampler_.draw(first_group + (packet_.bounce << 1));
+}
+
+// Throughput drops by the square of this inside a solid, but comes back on the way out.
+Floats Vertices::ior_along(const WideVec3& direction) const {
+  return select(dot(direction, point_.normal) >= 0, 1,
+                select(side_ > 0, bsdf_.eta(), 1 / bsdf_.eta()));
+}
+
+// Light must not leak through a surface that the shading normal takes for a reflection.
+Mask Vertices::normals_agree(const WideVec3& world, const WideVec3& local) const {
+  return dot(world, point_.normal) * side_ * local.z > 0;
+}
+
+}  // namespace ferry

@@ -1,0 +1,36 @@
+#pragma once
+
+#include "base/basis.h"
+#include "base/sampler.h"
+#include "render/packet.h"
+#include "shading/bsdf.h"
+
+namespace ferry {
+
+// The scattering events of a packet's paths. The rays that they cast go to its landings.
+class Vertices {
+ public:
+  Vertices(const Frame& frame, const Packet& packet, Mask lanes, const SurfacePoints& point,
+           const TexturedSurfaces& surfaces);
+
+  // Next-event estimation. Returns the lanes that lacked a texture page.
+  Mask sample_lights(Texturing& texturing) const;
+  void sample_bsdfs() const;
+
+ private:
+  WideVec3 local_wo() const;
+  std::array<Floats, 4> draw(uint32_t first_group) const;
+  Floats ior_along(const WideVec3& direction) const;
+  Mask normals_agree(const WideVec3& world, const WideVec3& local) const;
+
+  const Frame& frame_;
+  const Packet& packet_;
+  const SurfacePoints& point_;
+  const Floats side_;  // One if the path came from outside, else minus one.
+  const BasisOf<Floats> basis_;
+  const Bsdf bsdf_;
+  const Words receiver_normal_;  // As the next ray will record it.
+  const WideSampler sampler_;
+};
+
+}  // namespace ferry
