@@ -1,6 +1,7 @@
 #include "cli/commands.h"
 #include "cli/etcd/member_watch.h"
 #include "cli/node_options.h"
+#include "cli/options.h"
 #include "coordinator/coordinator.h"
 #include "coordinator/http_server.h"
 #include "net/tcp_transport.h"
@@ -16,8 +17,7 @@ struct CoordinatorCommand {
   NodeOptions node{.listen = {"127.0.0.1", 7400}};
   HostPort http{"127.0.0.1", 7480};
   std::vector<std::string> etcd;
-  std::string replicas = "on";
-  double replica_percent = CoordinatorOptions().replica_percent;
+  ReplicaAllowance replicas;
 };
 
 void run_coordinator(const CoordinatorCommand& command) {
@@ -31,10 +31,7 @@ void run_coordinator(const CoordinatorCommand& command) {
   TcpTransport transport(runtime, node.listen, node.advertised_host(node.listen));
   const uint64_t kernel = kernel_probe();
   const CoordinatorOptions options{
-      .name = node.name,
-      .url = url,
-      .kernel = kernel,
-      .replica_percent = command.replicas == "on" ? command.replica_percent : 0};
+      .name = node.name, .url = url, .kernel = kernel, .replicas = command.replicas};
   Coordinator coordinator(options, runtime, transport, metadata);
   const MemberWatch watch(command.etcd);
   const auto handle = [&](pb::ApiRequest request, Coordinator::Answer answer) {
@@ -62,16 +59,9 @@ void add_coordinator_command(CLI::App& program) {
       ->type_name("URL,")
       ->delimiter(',')
       ->required();
-  command.add_option("--replicas", options->replicas, "Whether workers copy hot regions")
-      ->type_name("on|off")
-      ->check(CLI::IsMember({"on", "off"}).description(""))
-      ->capture_default_str();
-  command
-      .add_option("--replica-percent", options->replica_percent,
-                  "How much of a scene's geometry each worker may copy, if it has the memory")
-      ->type_name("PERCENT")
-      ->check(CLI::Range(0.0, 100.0).description(""))
-      ->capture_default_str();
+  add_replicas_option(command, [options](const std::string& text) {
+    options->replicas = ReplicaAllowance::parse(text);
+  });
   command.footer("Run two or more. One is elected to lead, and the others stand by.");
   command.callback([options] { run_coordinator(*options); });
 }

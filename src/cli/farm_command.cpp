@@ -33,14 +33,7 @@ void add_worker_options(CLI::App& command, FarmChanges& changes) {
       "Each worker's cap (default: 512MB)")
       ->type_name("SIZE");
   add_number("--worker-threads", changes.worker_threads, kMaxThreads, "For each (default: 1)");
-  add_parsed_option(
-      command, "--replicas",
-      [&changes](const std::string& text) {
-        if (text != "on" && text != "off") throw BadInput("'{}' is neither on nor off", text);
-        changes.replicas = text == "on";
-      },
-      "Whether workers copy hot regions (default: on)")
-      ->type_name("on|off");
+  add_replicas_option(command, [&changes](const std::string& text) { changes.replicas = text; });
   command.add_flag_function(
       "--cgroup,!--no-cgroup", [&changes](int64_t count) { changes.cgroups = count > 0; },
       "Have the kernel enforce each worker's cap, with a memory cgroup inside the caller's own");

@@ -8,6 +8,7 @@
 
 #include "base/error.h"
 #include "base/units.h"
+#include "coordinator/replica_allowance.h"
 #include "protocol/memory_budget.h"
 
 namespace ferry {
@@ -39,6 +40,17 @@ CLI::Option* add_count_option(CLI::App& command, const std::string& name, uint64
   return add_parsed_option(command, name, take, description)
       ->type_name("N")
       ->default_str(count > 0 ? format_count(static_cast<double>(count)) : "");
+}
+
+void add_replicas_option(CLI::App& command, std::function<void(const std::string&)> take) {
+  const auto check = [take = std::move(take)](const std::string& text) {
+    ReplicaAllowance::parse(text);
+    take(text);
+  };
+  add_parsed_option(command, "--replicas", check,
+                    "Whether workers copy hot regions, or what share of the geometry each may "
+                    "(default: on, which is 2%, or a sixteenth of its memory if that is more)")
+      ->type_name("on|off|N%");
 }
 
 uint64_t parse_whole_number(std::string_view text, uint64_t least, uint64_t most) {

@@ -19,6 +19,9 @@ CLI::Option* add_size_option(CLI::App& command, const std::string& name, uint64_
 CLI::Option* add_count_option(CLI::App& command, const std::string& name, uint64_t& count,
                               const std::string& description);
 
+// --replicas. `take` gets a text that ReplicaAllowance can parse.
+void add_replicas_option(CLI::App& command, std::function<void(const std::string&)> take);
+
 // Decimal digits alone, from `least` to `most`. Throws BadInput.
 uint64_t parse_whole_number(std::string_view text, uint64_t least, uint64_t most);
 

@@ -2,6 +2,7 @@
 
 #include <memory>
 
+#include "coordinator/replica_allowance.h"
 #include "net/runtime.h"
 #include "net/transport.h"
 #include "protocol/api.pb.h"
@@ -19,7 +20,7 @@ struct CoordinatorOptions {
   uint64_t kernel = 0;              // kernel_probe()
   uint32_t max_waiting_jobs = 256;  // Past this many unfinished jobs, a submit is refused for now.
   uint32_t kept_jobs = 128;         // Of the ended jobs, the newest this many keep their images.
-  double replica_percent = 2;       // Of a scene's geometry, that each worker may hold in replicas.
+  ReplicaAllowance replicas;
 };
 
 // Stands for election, and leads the farm while it holds the term. It keeps nothing of its own, so

@@ -34,9 +34,8 @@ void HeldScene::forget_worker(WorkerNumber worker) {
   relief_.forget_worker(worker);
 }
 
-uint64_t HeldScene::replica_bytes() const {
-  return static_cast<uint64_t>(static_cast<double>(record_.geometry_bytes()) *
-                               context_.options.replica_percent / 100);
+uint64_t HeldScene::replica_bytes(WorkerNumber worker) const {
+  return context_.options.replicas.bytes(record_.geometry_bytes(), roster_[worker].record.memory());
 }
 
 bool HeldScene::is_whole_on(WorkerNumber worker, uint32_t region) const {
@@ -54,10 +53,11 @@ uint32_t HeldScene::copies_among(std::span<const WorkerNumber> workers) const {
 
 void HeldScene::review() {
   review_copies();
-  if (!traced_ || replica_bytes() == 0) return;
+  if (!traced_) return;
+  uint64_t least_room = ~uint64_t{0};
+  for (const WorkerNumber home : roster_.homes()) least_room = min(least_room, replica_bytes(home));
   const Relief::Farm farm{servers_, roster_.homes(),
-                          record_.geometry_bytes() / max<size_t>(servers_.size(), 1),
-                          replica_bytes()};
+                          record_.geometry_bytes() / max<size_t>(servers_.size(), 1), least_room};
   const auto is_in_force = [&] { return std::ranges::count(relief_.plan().ready(), true) > 0; };
   const bool was_in_force = is_in_force();
   if (!relief_.review(farm, context_.runtime.now())) return;
@@ -210,7 +210,7 @@ pb::ScenePlan HeldScene::plan_for(WorkerNumber worker) const {
   for (uint32_t region = 0; region < placement_.size(); ++region) {
     if (std::ranges::count(placement_[region], worker) > 0) plan.add_regions(region);
   }
-  plan.set_replica_bytes(replica_bytes());
+  plan.set_replica_bytes(replica_bytes(worker));
   if (traced_) plan.mutable_servers()->Add(servers_.begin(), servers_.end());
   return plan;
 }

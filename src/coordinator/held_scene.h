@@ -48,7 +48,7 @@ class HeldScene {
   bool is_whole_on(WorkerNumber worker, uint32_t region) const;
   uint32_t copies_among(std::span<const WorkerNumber> workers) const;
   void mend(bool wait_for_the_absent);
-  uint64_t replica_bytes() const;
+  uint64_t replica_bytes(WorkerNumber worker) const;
   void review_copies();
   void survey();
   void save();

@@ -56,7 +56,7 @@ void Farm::start(Machine& machine) {
                                                 .url = machine.name,
                                                 .kernel = kKernel,
                                                 .max_waiting_jobs = scenario_.max_waiting_jobs,
-                                                .replica_percent = scenario_.replica_percent},
+                                                .replicas = {scenario_.replica_percent / 100, 0}},
                              node.process, node.transport, node.metadata);
     return;
   }

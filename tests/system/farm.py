@@ -15,12 +15,14 @@ class FarmTest(FerryTest):
 
     farm = None
 
-    def start_farm(self, workers, threads=1, memory="128MB"):
+    def start_farm(self, workers, threads=1, memory="128MB", replicas="2%"):
+        """By default the tests' small scenes are copied no more freely than a big one would be."""
         if self.farm:
             self.farm.down()
         folder = self.folder / f"farm-{len(list(self.folder.glob('farm-*')))}"
         self.farm = self.enterContext(LocalFarm(FERRY, folder))
-        self.farm.up("--workers", workers, "--worker-threads", threads, "--worker-memory", memory)
+        size = ("--workers", workers, "--worker-threads", threads, "--worker-memory", memory)
+        self.farm.up(*size, "--replicas", replicas)
         self.addCleanup(self.show_logs_if_failed, self.farm)
         return self.farm
 

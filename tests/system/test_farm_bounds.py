@@ -10,10 +10,13 @@ class SmallCaps(FarmTest, MadeSceneTest):
     processors = 4
 
     def check(self, *frame):
-        self.start_farm(7, memory=CAP)
+        self.start_farm(7, memory=CAP, replicas="off")
         stats = self.assert_farm_renders(frame, self.reference(*frame))
         self.assertIn(stats["peak_worker_bytes"], range(1, CAP))
         self.assertLessEqual(stats["ray_bytes"], 64 * stats["hops"])
+        self.farm.up("--replicas", "on")
+        copying = self.assert_farm_renders(frame, "reference.exr")
+        self.assertIn(copying["peak_worker_bytes"], range(1, CAP))
         return stats
 
     def harbor_shot(self, shot, *options):

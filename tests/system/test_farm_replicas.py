@@ -9,8 +9,7 @@ class Replicas(FarmTest):
     def test_they_save_hops_and_may_be_lost(self):
         frame = (self.make_harbor("baked", "100MB"), "--shot", "street", "--resolution", "128x96", "--spp", 24)
         reference = self.reference(*frame)
-        self.start_farm(6)
-        self.farm.up("--replicas", "off")
+        self.start_farm(6, replicas="off")
         without = self.assert_farm_renders(frame, reference)
         self.assertEqual(without["replica_bytes"], 0)
 

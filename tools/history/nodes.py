@@ -26,7 +26,8 @@ class Nodes(LocalFarm):
     network = None
 
     def start(self, workers, isolated):
-        self.up("--workers", workers, "--worker-memory", "128MB")
+        # With more replicas than a big scene would get, few rays would travel.
+        self.up("--workers", workers, "--worker-memory", "128MB", "--replicas", "2%")
         self.all = self.record["processes"]
         self.stopped = set()
         if isolated:

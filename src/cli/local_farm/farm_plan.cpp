@@ -122,7 +122,7 @@ void plan_farm(FarmRecord& farm, const std::string& ferry, const PortBlocks& por
                                       {"--listen", listen[i]},
                                       {"--http", http[i]},
                                       {"--etcd", with_commas(etcd_urls)},
-                                      {"--replicas", farm.settings.replicas ? "on" : "off"}});
+                                      {"--replicas", farm.settings.replicas}});
   }
   add_workers(farm, ferry, ports, with_commas(listen));
 }

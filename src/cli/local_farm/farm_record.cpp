@@ -31,7 +31,7 @@ std::optional<FarmRecord> FarmRecord::read(const std::filesystem::path& dir) {
     const Json json = Json::parse(read_file(path));
     FarmRecord farm{json.at("dir"),
                     {json.at("workers"), json.at("worker_memory"), json.at("worker_threads"),
-                     json.at("replicas") == "on", json.at("cgroups")},
+                     json.at("replicas"), json.at("cgroups")},
                     json.at("port_blocks"),
                     json.at("etcd_peers"),
                     json.at("coordinators")};
@@ -50,7 +50,7 @@ void FarmRecord::write() const {
             {"workers", settings.workers},
             {"worker_memory", settings.worker_memory},
             {"worker_threads", settings.worker_threads},
-            {"replicas", settings.replicas ? "on" : "off"},
+            {"replicas", settings.replicas},
             {"cgroups", settings.cgroups},
             {"port_blocks", port_blocks},
             {"etcd_peers", etcd_peers}};

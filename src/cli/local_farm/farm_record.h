@@ -17,7 +17,7 @@ struct FarmSettings {
   uint32_t workers = 0;
   uint64_t worker_memory = 512 * kMegabyte;
   uint32_t worker_threads = 1;
-  bool replicas = true;
+  std::string replicas = "on";
   bool cgroups = false;
 };
 

@@ -10,7 +10,7 @@ struct FarmChanges {
   std::optional<uint32_t> workers;
   std::optional<uint64_t> worker_memory;
   std::optional<uint32_t> worker_threads;
-  std::optional<bool> replicas;
+  std::optional<std::string> replicas;
   std::optional<bool> cgroups;
 };
 
