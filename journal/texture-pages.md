@@ -80,6 +80,25 @@ median worker 4. Since 0fe1c7e a holder that is over its allowance refers askers
 the page. The holder then sent 70 MB, the next busiest 20 and the median 8. A referral costs a round trip,
 which is why a holder within its allowance makes none.
 
+## Under a tight cap
+
+Three workers of 96 MB in cgroups rendered `aerial` and `waterfront` of a 1.5 GB harbor at 1920 x 1080, which
+read 100 and 89 MB of pages. The cgroups peaked at 71 MB, nothing was retried, and both images equalled the
+reference's.
+
+## A lookup that hits
+
+Shares of `ferry render`'s CPU time on `market`, by `perf`. 47415fc changed no bits: it decodes four texels at
+once, sizes the levels without a loop, and finds an asset in a flat table.
+
+| | Before | 47415fc | 59f9b25, which shades eight hits at once |
+|---|---|---|---|
+| All of texturing | 10.7% | 7.9% | 7.0% |
+| Of that, the page cache | 2.5% | 2.7% | 1.5% |
+
+A hit in the cache takes no lock. Three quarters of its time is two waits for memory, for the index and for the
+texels. Prefetching them could save 1% at most, and was not tried.
+
 ## Not built
 
 - **Fetching a texture's small levels as one page.** A quarter to a third of a patch's pages are under 2,000 bytes,
