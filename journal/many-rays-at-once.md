@@ -36,6 +36,10 @@ steps were bound by their instructions, and the prefetches by misses in the TLB.
 Waves of 64 to 512 paths ran within 3% of each other. With 16 they ran at 0.83 to 0.87, and with 4,096
 at 0.91 to 0.99. With 32 rays in flight the speed was 0.99, and with 16 it was 0.92 to 0.95.
 
+Waves hurt when regions must be paged. The kitchen under `--memory 50MB` took 8.1 CPU seconds where it
+had taken 2.9, since a wave needs more regions than the cache holds. The reference now halves its waves
+after an eviction, and takes 2.7. A worker that pages its regions does not yet.
+
 ## The map's tree
 
 Nodes opened by a ray. The last column is 50,000 random boxes, up to 0.3 as wide as their bounds.

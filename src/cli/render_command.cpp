@@ -1,3 +1,5 @@
+#include <malloc.h>
+
 #include <algorithm>
 #include <memory>
 #include <nlohmann/json.hpp>
@@ -86,6 +88,8 @@ void render(const RenderOptions& options) {
   const uint64_t memory = options.memory > 0 ? options.memory : memory_limit() / 4 * 3;
 
   const LocalScene scene(options.scene, memory);
+  // The room that an evicted region leaves in one arena is of no use to the threads of another.
+  mallopt(M_ARENA_MAX, 1);
   const SceneFolder& folder = scene.folder();
   const ChosenShot chosen = options.shot.choose(folder.index()->shots());
   const Frame frame(folder.index(), chosen.shot,

@@ -26,7 +26,8 @@ LocalTracer::LocalTracer(const Frame& frame, const BlobSource& blobs, RegionCach
       regions_(regions),
       pages_(pages),
       caster_(frame.scene->map(), regions_, *this),
-      shader_(frame, *this) {
+      shader_(frame, *this),
+      paths_at_once_(kPathsAtOnce) {
   counts_.region_visits.resize(frame.scene->regions().size());
 }
 
@@ -38,13 +39,22 @@ void LocalTracer::add_samples(uint32_t first, uint32_t end, TileSums& tile) {
     for (uint32_t x = rect.x0; x < rect.x1; ++x) {
       const Pixel pixel{static_cast<uint16_t>(x), static_cast<uint16_t>(y)};
       for (uint32_t sample = first; sample < end; ++sample) {
-        while (paths_.size() == kPathsAtOnce) extend_paths(tile);
+        while (paths_.size() >= paths_at_once_) run_wave(tile);
         paths_.push_back(start_path(frame_, pixel, sample));
         ++counts_.paths;
       }
     }
   }
   while (!paths_.empty()) extend_paths(tile);
+}
+
+// A wave needs a region three times: to hit, to shade and to leave it. If the cache cannot keep a
+// wave's regions for that long, smaller waves read less.
+void LocalTracer::run_wave(TileSums& tile) {
+  const uint64_t evictions = regions_.evictions();
+  extend_paths(tile);
+  paths_at_once_ = regions_.evictions() != evictions ? divide_up<size_t>(paths_at_once_, 2)
+                                                     : min(paths_at_once_ + 1, kPathsAtOnce);
 }
 
 // By one bounce each, and drops those that end.

@@ -36,6 +36,7 @@ class LocalTracer final : private ShadingSource, private RegionGate {
   void read(std::span<TexelRead> reads) override;
   Texels read_from_disk(const TexelRead& read);
   const ResidentRegion* enter(uint32_t region) override;
+  void run_wave(TileSums& tile);
   void extend_paths(TileSums& tile);
   void cast_shadows(TileSums& tile);
   Cast cast_alone(Cast cast);
@@ -52,6 +53,7 @@ class LocalTracer final : private ShadingSource, private RegionGate {
   std::vector<Cast> casts_;
   std::vector<Landing> landings_;
   TraceCounts counts_;
+  size_t paths_at_once_;
 };
 
 }  // namespace ferry

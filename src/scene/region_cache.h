@@ -24,10 +24,10 @@ class RegionCache {
       if (!held_[region]) hold(region);
       return *held_[region];
     }
+    // How often the cache has evicted, for any reader.
+    uint64_t evictions() const { return cache_.evictions_.load(std::memory_order_relaxed); }
     // Whether it may hold regions that the cache has evicted.
-    bool is_stale() const {
-      return evictions_ != cache_.evictions_.load(std::memory_order_relaxed);
-    }
+    bool is_stale() const { return evictions_ != evictions(); }
     void release() {
       if (is_stale()) let_go();
     }
