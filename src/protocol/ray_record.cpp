@@ -6,8 +6,9 @@ namespace {
 enum Tag : uint8_t {
   kWide = 1,
   kHasEnd = 2,  // A path's hit, or a shadow ray's distance.
-  kFromCamera = 4,
-  kShadow = 8,
+  kHasClear = 4,
+  kFromCamera = 8,
+  kShadow = 16,
 };
 
 // From a path's throughput to its end.
@@ -17,7 +18,7 @@ static_assert(kMaxBounces <= 0xff);
 
 constexpr size_t size_of(uint8_t tag) {
   const size_t number = (tag & kWide) != 0 ? 4 : 2;
-  const size_t common = 1 + number + sizeof(Pixel);
+  const size_t common = 1 + number + ((tag & kHasClear) != 0 ? 2 : 0) + sizeof(Pixel);
   const bool has_end = (tag & kHasEnd) != 0;
   if ((tag & kShadow) != 0) return common + sizeof(Ray) + sizeof(Rgb) + (has_end ? 4 : 0);
   return common + sizeof(PathRay::sample) +
@@ -44,6 +45,10 @@ uint8_t width_for(Numbers... numbers) {
   return ((numbers + 1) | ...) > 0xffff ? kWide : 0;
 }
 
+uint8_t tag_for(Cursor cursor) {
+  return cursor.site != kNoSite && cursor.clear != kInfinity ? kHasClear : 0;
+}
+
 // These two move through a record whose size has been settled, and so check nothing.
 class Packer {
  public:
@@ -60,6 +65,11 @@ class Packer {
   void put(const PlainData auto& field) { put(&field, sizeof(field)); }
   void put_number(uint32_t number) {
     is_wide_ ? put(number + 1) : put(static_cast<uint16_t>(number + 1));
+  }
+  void put_cursor(Cursor cursor) {
+    put_number(cursor.site);
+    if (tag_for(cursor) != 0)
+      put(static_cast<uint16_t>(std::bit_cast<uint32_t>(cursor.clear) >> 16));
   }
 
  private:
@@ -84,6 +94,11 @@ class Unpacker {
     return field;
   }
   uint32_t get_number() { return (has(kWide) ? get<uint32_t>() : get<uint16_t>()) - 1; }
+  Cursor get_cursor() {
+    const Site site = get_number();
+    return {site,
+            has(kHasClear) ? std::bit_cast<float>(uint32_t{get<uint16_t>()} << 16) : kInfinity};
+  }
 
  private:
   const uint8_t* next_;
@@ -92,11 +107,12 @@ class Unpacker {
 
 }  // namespace
 
-void RayRecord::write(Bytes& out, const PathRay& path, const Hit& hit, Site cursor) {
+void RayRecord::write(Bytes& out, const PathRay& path, const Hit& hit, Cursor cursor) {
   const bool has_hit = hit.site != kNoSite;
-  Packer record(out, width_for(cursor, hit.site, hit.triangle, hit.instance) |
+  Packer record(out, tag_for(cursor) |
+                         width_for(cursor.site, hit.site, hit.triangle, hit.instance) |
                          (has_hit ? kHasEnd : 0) | (path.bounce == 0 ? kFromCamera : 0));
-  record.put_number(cursor);
+  record.put_cursor(cursor);
   record.put(path.pixel);
   record.put(path.sample);
   if (path.bounce > 0) {
@@ -110,10 +126,10 @@ void RayRecord::write(Bytes& out, const PathRay& path, const Hit& hit, Site curs
   for (const uint32_t number : {hit.site, hit.triangle, hit.instance}) record.put_number(number);
 }
 
-void RayRecord::write(Bytes& out, const ShadowRay& shadow, Site cursor) {
+void RayRecord::write(Bytes& out, const ShadowRay& shadow, Cursor cursor) {
   const bool ends = shadow.distance != kInfinity;
-  Packer record(out, kShadow | width_for(cursor) | (ends ? kHasEnd : 0));
-  record.put_number(cursor);
+  Packer record(out, kShadow | tag_for(cursor) | width_for(cursor.site) | (ends ? kHasEnd : 0));
+  record.put_cursor(cursor);
   record.put(shadow.pixel);
   record.put(shadow.ray);
   record.put(shadow.light);
@@ -124,10 +140,10 @@ bool RayRecord::is_shadow(const ByteReader& reader) {
   return !reader.empty() && (reader.rest()[0] & kShadow) != 0;
 }
 
-Site RayRecord::read(ByteReader& reader, PathRay& path, Hit& hit) {
+Cursor RayRecord::read(ByteReader& reader, PathRay& path, Hit& hit) {
   FERRY_ASSERT(!is_shadow(reader));
   Unpacker record(reader);
-  const Site cursor = record.get_number();
+  const Cursor cursor = record.get_cursor();
   path = {};
   path.pixel = record.get<Pixel>();
   path.sample = record.get<uint16_t>();
@@ -146,10 +162,10 @@ Site RayRecord::read(ByteReader& reader, PathRay& path, Hit& hit) {
   return cursor;
 }
 
-Site RayRecord::read(ByteReader& reader, ShadowRay& shadow) {
+Cursor RayRecord::read(ByteReader& reader, ShadowRay& shadow) {
   FERRY_ASSERT(is_shadow(reader));
   Unpacker record(reader);
-  const Site cursor = record.get_number();
+  const Cursor cursor = record.get_cursor();
   shadow.pixel = record.get<Pixel>();
   shadow.ray = record.get<Ray>();
   shadow.light = record.get<Rgb>();

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "scene/itinerary.h"
 #include "store/byte_stream.h"
 
 namespace ferry {
@@ -10,23 +11,23 @@ namespace ferry {
 //   a shadow ray   43, and 4 more if it ends
 //   any other      48
 //
-// A path's best hit so far adds 18. Sites and places take two bytes each, or four if any needs it.
-// Readers throw BadInput on what is malformed.
+// A path's best hit so far adds 18, and a cursor's `clear` adds 2 unless it is infinite; it is
+// rounded down. Sites and places take two bytes each, or four if any needs it. Readers throw
+// BadInput on what is malformed.
 struct RayRecord {
   struct Extent {
     size_t bytes = 0;
     size_t rays = 0;
   };
 
-  static void write(Bytes& out, const PathRay& path, const Hit& hit, Site cursor);
-  static void write(Bytes& out, const ShadowRay& shadow, Site cursor);
+  static void write(Bytes& out, const PathRay& path, const Hit& hit, Cursor cursor);
+  static void write(Bytes& out, const ShadowRay& shadow, Cursor cursor);
 
   static bool is_shadow(const ByteReader& reader);
-  // Both return the cursor: the first site of the ray's itinerary that it has not visited, or
-  // kNoSite when its hit is final. With no hit either, it has yet to be cast. Of a camera ray, only
-  // the pixel and the sample are filled in.
-  static Site read(ByteReader& reader, PathRay& path, Hit& hit);
-  static Site read(ByteReader& reader, ShadowRay& shadow);
+  // A cursor that names no site means that the hit is final or, if there is none, that the ray has
+  // yet to be cast. Of a camera ray, only the pixel and the sample are filled in.
+  static Cursor read(ByteReader& reader, PathRay& path, Hit& hit);
+  static Cursor read(ByteReader& reader, ShadowRay& shadow);
 
   // The fewest whole records that have `bytes` between them, or else all.
   static Extent measure(ByteView records, size_t bytes);

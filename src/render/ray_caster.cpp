@@ -33,11 +33,18 @@ void RayCaster::cast(std::span<Cast> casts) {
 void RayCaster::start(int place, Cast& cast) {
   Slot& slot = slots_[place];
   slot.cast = &cast;
-  slot.cursor = cast.cursor;
+  slot.cursor = slot.site = cast.cursor.site;
   slot.hit = cast.hit;
   slot.ray = TriangleRay(cast.ray);
   slot.itinerary.start(map_, slot.ray);
-  (slot.itinerary.is_node_due() ? stages_.at_map_node : stages_.choosing) |= bit(place);
+  if (slot.cursor == kNoSite) return take_to_map(place);
+  if (slot.cursor >= map_.site_count()) throw Failure("a ray names a region that the scene lacks");
+  stages_.at_site |= bit(place);
+  stages_.resuming |= bit(place);
+}
+
+inline void RayCaster::take_to_map(int place) {
+  (slots_[place].itinerary.is_node_due() ? stages_.at_map_node : stages_.choosing) |= bit(place);
 }
 
 void RayCaster::step_through_map() {
@@ -58,17 +65,24 @@ void RayCaster::step_through_map() {
   for (const int place : Bits(choosing & ~going_on)) {
     if (slots[place].cursor != kNoSite)
       throw Failure("a ray names a region that is not on its way");
-    finish(slots[place], kNoSite);
+    const bool leaves = (stages_.leaving & bit(place)) != 0;
+    finish(slots[place], leaves ? Cursor{slots[place].site, kInfinity} : Cursor{});
   }
+  stages_.leaving &= ~choosing | going_on;
   for (const int place : Bits(going_on & ~chose_node)) arrive(place);
 }
 
 inline void RayCaster::arrive(int place) {
   Slot& slot = slots_[place];
-  slot.site = slot.itinerary.arrive(slot.hit.distance);
-  if (slot.cursor == slot.site) slot.cursor = kNoSite;
-  (slot.site != kNoSite && slot.cursor == kNoSite ? stages_.at_site : stages_.choosing) |=
-      bit(place);
+  const Site site = slot.itinerary.arrive(slot.hit.distance);
+  if ((stages_.leaving & bit(place)) != 0) {
+    if (site == kNoSite) return void(stages_.choosing |= bit(place));
+    stages_.leaving &= ~bit(place);
+    return finish(slot, {slot.site, slot.itinerary.entry()});
+  }
+  slot.site = site;
+  (site != kNoSite && slot.cursor == kNoSite ? stages_.at_site : stages_.choosing) |= bit(place);
+  if (slot.cursor == site) slot.cursor = kNoSite;
 }
 
 // Evicted regions can be let go only while no ray is inside any, so until then none may enter.
@@ -82,11 +96,15 @@ RayCaster::Slots RayCaster::enter_sites() {
     const SceneMap::Location location = map_.locate(slot.site);
     slot.instance = location.instance;
     slot.region = gate_.enter(location.region);
-    if (slot.region == nullptr) {
-      finish(slot, slot.site);
-    } else {
+    if (slot.region != nullptr) {
       prefetch_all<sizeof(RegionArrays<ViewedArray>)>(slot.region);
       entered |= bit(place);
+    } else if ((stages_.resuming & bit(place)) != 0) {
+      stages_.resuming &= ~bit(place);
+      finish(slot, slot.cast->cursor);
+    } else {
+      stages_.leaving |= bit(place);
+      stages_.choosing |= bit(place);
     }
   }
   return entered;
@@ -99,9 +117,14 @@ void RayCaster::step_through_sites(Slots entered) {
   for (const int place : Bits(stages_.at_node)) slots[place].search.open_node();
   const Slots ended =
       bits_where(stages_.at_turning, [&](int place) { return slots[place].search.turn(); });
-  stages_.choosing |= ended;
+  stages_.choosing |= ended & ~stages_.resuming;
+  for (const int place : Bits(ended & stages_.resuming)) {
+    const Slot& slot = slots[place];
+    slot.cast->cursor.settles(slot.hit.distance) ? finish(slot, {}) : take_to_map(place);
+  }
   const Slots blocked = test_leaves();
-  for (const int place : Bits(blocked)) finish(slots[place], kNoSite);
+  for (const int place : Bits(blocked)) finish(slots[place], {});
+  stages_.resuming &= ~(ended | blocked);
   for (const int place : Bits(entered)) {
     Slot& slot = slots[place];
     slot.search.start({slot.site, slot.instance, *slot.region}, slot.ray, slot.cast->goal,
@@ -158,7 +181,7 @@ void RayCaster::advance(Slots moving) {
   for (const int place : Bits(at_node)) slots[place].search.fetch_node();
 }
 
-void RayCaster::finish(const Slot& slot, Site cursor) {
+void RayCaster::finish(const Slot& slot, Cursor cursor) {
   slot.cast->hit = slot.hit;
   slot.cast->cursor = cursor;
 }

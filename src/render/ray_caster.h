@@ -8,19 +8,19 @@ namespace ferry {
 
 // One ray's search of the scene, before and after.
 struct Cast {
-  static Cast of_path(const Ray& ray, const Hit& so_far, Site cursor = kNoSite) {
+  static Cast of_path(const Ray& ray, const Hit& so_far, Cursor cursor = {}) {
     return {ray, so_far, cursor, Goal::kClosestHit};
   }
   // It is blocked if its hit becomes a triangle.
-  static Cast of_shadow(const ShadowRay& shadow, Site cursor = kNoSite) {
+  static Cast of_shadow(const ShadowRay& shadow, Cursor cursor = {}) {
     return {shadow.ray, {.distance = shadow.distance}, cursor, Goal::kAnyHit};
   }
 
   Ray ray;
   Hit hit;
-  // Before: the site at which to take the search up, or kNoSite to begin it. After: the site at
-  // which it had to stop, or kNoSite if it is complete.
-  Site cursor;
+  // Before: where to take the search up, or nowhere to begin it. After: where it had to stop, or
+  // nowhere if it is complete.
+  Cursor cursor;
   Goal goal;
 };
 
@@ -50,7 +50,7 @@ class RayCaster {
 
   struct alignas(64) Slot {
     Cast* cast;
-    Site cursor;  // Until it has been reached.
+    Site cursor;  // Until the itinerary has caught up with it.
     Site site;
     const Instance* instance;
     const ResidentRegion* region;
@@ -72,19 +72,24 @@ class RayCaster {
     Slots at_node = 0;
     Slots at_leaf = 0;
     Slots at_turning = 0;
+    // Some are also in one of these: searching the cursor's site ahead of the itinerary, or
+    // stopped, and only looking for the site after.
+    Slots resuming = 0;
+    Slots leaving = 0;
 
     Slots searching() const { return at_node | at_leaf | at_turning; }
     Slots in_use() const { return at_map_node | choosing | at_site | searching(); }
   };
 
   void start(int place, Cast& cast);
+  void take_to_map(int place);
   void step_through_map();
   void arrive(int place);
   Slots enter_sites();
   void step_through_sites(Slots entered);
   Slots test_leaves();
   void advance(Slots moving);
-  static void finish(const Slot& slot, Site cursor);
+  static void finish(const Slot& slot, Cursor cursor);
 
   const SceneMap& map_;
   RegionCache::Reader& regions_;

@@ -8,6 +8,16 @@
 
 namespace ferry {
 
+// Where a ray stopped on its itinerary.
+struct Cursor {
+  Site site = kNoSite;  // The first that it has not visited.
+  // No later site starts before this, so a nearer hit is final and the map need not be read again.
+  float clear = 0;
+
+  bool settles(float distance) const { return distance < clear || clear == kInfinity; }
+  friend bool operator==(const Cursor&, const Cursor&) = default;
+};
+
 // The sites that a ray crosses, each once, in the order of (entry distance, site). That order is a
 // pure function of the ray and the map, so a ray in flight needs no stack: the next machine works
 // it out again, and skips to the site that the ray names. Reuse one for many rays.
@@ -38,6 +48,7 @@ class Itinerary {
   bool choose(float limit);
   // For when no node is due after that either. kNoSite means that it must choose again.
   Site arrive(float limit);
+  float entry() const { return entry_; }
 
  private:
   struct InstanceNode {

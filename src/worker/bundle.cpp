@@ -9,7 +9,7 @@ void Bundle::add(const Ticket& ticket, ByteView records, size_t count) {
 
 void Bundle::add(const Ticket& ticket, const PathRay& path, const Hit& hit) {
   const size_t before = rays_.size();
-  RayRecord::write(rays_, path, hit, kNoSite);
+  RayRecord::write(rays_, path, hit, {});
   note_added(ticket, rays_.size() - before, 1);
 }
 

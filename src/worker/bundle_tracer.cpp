@@ -70,7 +70,7 @@ void BundleTracer::start_paths(Attempt attempt, const PathRange& range) {
     if (abroad) {
       visits_.count(*abroad);
       postbag_.forward(attempt, routes_->workers[*abroad],
-                       PathRay{.pixel = pixel, .sample = sample}, Hit{}, kNoSite);
+                       PathRay{.pixel = pixel, .sample = sample}, Hit{}, Cursor{});
     } else {
       launch(attempt, start_path(*frame_, pixel, sample));
       run_waves_of(kRaysPerWave);
@@ -93,14 +93,14 @@ void BundleTracer::unpack(Attempt attempt, ByteView records) {
   Hit hit;
   for (ByteReader reader(records); !reader.empty(); run_waves_of(kRaysPerWave)) {
     if (RayRecord::is_shadow(reader)) {
-      const Site cursor = RayRecord::read(reader, shadow);
+      const Cursor cursor = RayRecord::read(reader, shadow);
       shadows_.add(attempt, shadow, Cast::of_shadow(shadow, cursor));
       continue;
     }
-    const Site cursor = RayRecord::read(reader, path, hit);
+    const Cursor cursor = RayRecord::read(reader, path, hit);
     if (path.bounce > frame_->shot.bounces) throw Failure("a ray has bounced too often");
     if (path.bounce == 0) path = start_path(*frame_, path.pixel, path.sample);
-    if (cursor == kNoSite) {
+    if (cursor.site == kNoSite) {
       hit.site == kNoSite ? launch(attempt, path) : land(attempt, path, hit);
     } else {
       paths_.add(attempt, path, Cast::of_path(path.ray, hit, cursor));
@@ -127,10 +127,10 @@ void BundleTracer::extend_paths() {
   caster_.cast(paths_.casts);
   for (size_t i = 0; i < paths_.size(); ++i) {
     const Cast& cast = paths_.casts[i];
-    if (cast.cursor == kNoSite) {
+    if (cast.cursor.site == kNoSite) {
       land(paths_.attempts[i], paths_.records[i], cast.hit);
     } else {
-      postbag_.forward(paths_.attempts[i], route_to(cast.cursor), paths_.records[i], cast.hit,
+      postbag_.forward(paths_.attempts[i], route_to(cast.cursor.site), paths_.records[i], cast.hit,
                        cast.cursor);
     }
   }
@@ -145,8 +145,8 @@ void BundleTracer::cast_shadows() {
     const Attempt attempt = shadows_.attempts[i];
     const ShadowRay& shadow = shadows_.records[i];
     const Cast& cast = shadows_.casts[i];
-    if (cast.cursor != kNoSite) {
-      postbag_.forward(attempt, route_to(cast.cursor), shadow, cast.cursor);
+    if (cast.cursor.site != kNoSite) {
+      postbag_.forward(attempt, route_to(cast.cursor.site), shadow, cast.cursor);
       continue;
     }
     postbag_.add_credit(attempt, 1);
@@ -157,7 +157,7 @@ void BundleTracer::cast_shadows() {
 
 void BundleTracer::land(Attempt attempt, const PathRay& path, const Hit& hit) {
   if (hit.is_triangle() && route_to(hit.site) != self_)
-    return postbag_.forward(attempt, route_to(hit.site), path, hit, kNoSite);
+    return postbag_.forward(attempt, route_to(hit.site), path, hit, Cursor{});
   landed_.add(attempt, path, Cast::of_path(path.ray, hit));
 }
 

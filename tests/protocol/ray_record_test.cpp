@@ -19,7 +19,8 @@ Bytes bits_of(const T& record) {
   return bits;
 }
 
-void expect_round_trip(const PathRay& path, const Hit& hit, Site cursor, size_t bytes) {
+void expect_round_trip(const PathRay& path, const Hit& hit, Site site, size_t bytes) {
+  const Cursor cursor{site, kInfinity};
   Bytes records;
   RayRecord::write(records, path, hit, cursor);
   EXPECT_EQ(records.size(), bytes);
@@ -53,18 +54,31 @@ TEST(RayRecord, KeepsEveryBitOfAShadowRay) {
        {std::tuple{kInfinity, 6U, 43}, {2.f, 6U, 47}, {2.f, kMaxSites - 1, 49}}) {
     shadow.distance = distance;
     Bytes records;
-    RayRecord::write(records, shadow, cursor);
+    RayRecord::write(records, shadow, {cursor, kInfinity});
     EXPECT_EQ(records.size(), bytes);
     ByteReader reader(records);
     ASSERT_TRUE(RayRecord::is_shadow(reader));
     ShadowRay read;
-    EXPECT_EQ(RayRecord::read(reader, read), cursor);
+    EXPECT_EQ(RayRecord::read(reader, read).site, cursor);
     EXPECT_EQ(bits_of(read), bits_of(shadow));
   }
 }
 
+TEST(RayRecord, NeverRoundsACursorUp) {
+  for (const float clear : {0.f, 1.f, 1.9999f, 3e38f}) {
+    Bytes records;
+    RayRecord::write(records, ShadowRay{}, {5, clear});
+    ByteReader reader(records);
+    ShadowRay shadow;
+    const Cursor cursor = RayRecord::read(reader, shadow);
+    EXPECT_LE(cursor.clear, clear);
+    EXPECT_GE(cursor.clear, clear * 0.99f);
+    EXPECT_TRUE(reader.empty());
+  }
+}
+
 TEST(RayRecord, RefusesARecordThatIsCutShortOrOfNoKind) {
-  for (const Bytes& records : {Bytes(47, 0), Bytes(65, 2), Bytes(8, 4), Bytes(100, 16)}) {
+  for (const Bytes& records : {Bytes(47, 0), Bytes(65, 2), Bytes(8, 8), Bytes(100, 32)}) {
     ByteReader reader(records);
     PathRay path;
     Hit hit;

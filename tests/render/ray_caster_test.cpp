@@ -57,7 +57,7 @@ class RaysTogether : public ::testing::TestWithParam<Cut> {
   void check(std::span<const Cast> outcomes) const {
     for (size_t i = 0; i < casts_.size(); ++i) {
       const Hit& hit = outcomes[i].hit;
-      ASSERT_EQ(outcomes[i].cursor, kNoSite) << "ray " << i;
+      ASSERT_EQ(outcomes[i].cursor.site, kNoSite) << "ray " << i;
       if (casts_[i].goal == Goal::kAnyHit) {
         ASSERT_EQ(hit.is_triangle(), closest_[i].distance < casts_[i].hit.distance) << "ray " << i;
       } else {
@@ -91,7 +91,7 @@ TEST_P(RaysTogether, PassBetweenMachinesAndVisitNoSiteTwice) {
   outcomes = casts_;
   halves[0].cast(outcomes);
   for (Cast& cast : outcomes) {
-    for (uint32_t hops = 1; cast.cursor != kNoSite && hops < 1000; ++hops) {
+    for (uint32_t hops = 1; cast.cursor.site != kNoSite && hops < 1000; ++hops) {
       halves[hops % 2].cast({&cast, 1});
     }
   }
@@ -102,7 +102,7 @@ TEST_P(RaysTogether, PassBetweenMachinesAndVisitNoSiteTwice) {
 TEST_P(RaysTogether, SurviveACursorThatIsNotOnItsWay) {
   Machine machine(scene_, kGigabyte);
   std::vector<Cast> outcomes = casts_;
-  outcomes[100].cursor = scene_.index()->map().site_count();
+  outcomes[100].cursor.site = scene_.index()->map().site_count();
   EXPECT_THROW(machine.cast(outcomes), Failure);
   outcomes = casts_;
   machine.cast(outcomes);

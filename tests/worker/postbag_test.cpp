@@ -26,7 +26,7 @@ TEST(Postbag, GivesEveryRayAndResultToItsOwnAttemptAndWorker) {
       const auto to = static_cast<WorkerNumber>(random.below(3));
       const Pixel pixel{static_cast<uint16_t>(i % 2), 0};
       const Rgb light = Rgb::gray(random.uniform());
-      bag.forward(attempt, to, ShadowRay{}, number);
+      bag.forward(attempt, to, ShadowRay{}, Cursor{number});
       bag.add_credit(attempt, 2);
       bag.add_light(attempt, pixel, light);
       bag.add_first_hit(attempt, pixel, {});
@@ -45,7 +45,7 @@ TEST(Postbag, GivesEveryRayAndResultToItsOwnAttemptAndWorker) {
       }
       ShadowRay shadow;
       for (ByteReader reader(run.records); !reader.empty(); --rays[{number, to}])
-        EXPECT_EQ(RayRecord::read(reader, shadow), number);
+        EXPECT_EQ(RayRecord::read(reader, shadow).site, number);
     });
     EXPECT_EQ(credit, 40'000);
     for (const auto& [run, missing] : rays) EXPECT_EQ(missing, 0);
@@ -58,7 +58,7 @@ TEST(Postbag, MakesOneRunForEachAttemptAndWorker) {
   Postbag bag({});
   for (uint32_t i = 0; i < 600; ++i) {
     const Postbag::Attempt attempt = bag.enter(ticket(i % 2));
-    bag.forward(attempt, static_cast<WorkerNumber>(i % 3), ShadowRay{}, Site{0});
+    bag.forward(attempt, static_cast<WorkerNumber>(i % 3), ShadowRay{}, Cursor{0});
     bag.add_credit(attempt, 1);
   }
   int runs = 0;
@@ -69,7 +69,7 @@ TEST(Postbag, MakesOneRunForEachAttemptAndWorker) {
 TEST(Postbag, ARayForNoWorkerLosesItsAttemptAndNoOther) {
   Postbag bag({});
   for (const uint32_t number : {1, 2}) bag.add_credit(bag.enter(ticket(number)), 1);
-  bag.forward(bag.enter(ticket(1)), kNoWorker, ShadowRay{}, Site{0});
+  bag.forward(bag.enter(ticket(1)), kNoWorker, ShadowRay{}, Cursor{0});
   std::vector<RunKind> kinds;
   bag.take().for_each_run([&](WorkerNumber, const ferry::Run& run) { kinds.push_back(run.kind); });
   EXPECT_EQ(kinds, (std::vector{RunKind::kLost, RunKind::kResults}));

@@ -11,8 +11,8 @@ Bytes rays(uint32_t first, uint32_t count) {
   for (Site number = first; number < first + count; ++number) {
     Hit hit;
     if (number % 3 == 1) hit.site = 0;
-    number % 3 == 0 ? RayRecord::write(records, ShadowRay{}, number)
-                    : RayRecord::write(records, PathRay{}, hit, number);
+    number % 3 == 0 ? RayRecord::write(records, ShadowRay{}, {number})
+                    : RayRecord::write(records, PathRay{}, hit, {number});
   }
   return records;
 }
@@ -28,10 +28,10 @@ Ticket first_ticket(const std::vector<Bundle>& turn) {
 }
 
 Site read_cursor(ByteReader& reader) {
-  if (ShadowRay shadow; RayRecord::is_shadow(reader)) return RayRecord::read(reader, shadow);
+  if (ShadowRay shadow; RayRecord::is_shadow(reader)) return RayRecord::read(reader, shadow).site;
   PathRay path;
   Hit hit;
-  return RayRecord::read(reader, path, hit);
+  return RayRecord::read(reader, path, hit).site;
 }
 
 bool any_job(uint32_t) { return true; }
