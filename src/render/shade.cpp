@@ -6,6 +6,14 @@
 namespace ferry {
 namespace {
 
+// Whose surfaces are fetched from memory together.
+constexpr size_t kPacketsAtOnce = 4;
+
+void in_batches(std::span<Landing* const> list, size_t size, auto use) {
+  for (size_t first = 0; first < list.size(); first += size)
+    use(list.subspan(first, min(list.size() - first, size)));
+}
+
 WideRgb weighted_emission(const Frame& frame, const Packet& packet, const Emissions& emission) {
   const Floats weight = select(packet.competes(), mis_weight(packet.pdf, emission.pdf), 1);
   return packet.throughput * emission.radiance * (weight * to_float(frame.shot.camera.exposure));
@@ -41,17 +49,30 @@ void Shader::shade(std::span<Landing> landings) {
   by_kind_[kTriangle].insert(by_kind_[kTriangle].end(), by_kind_[kInstanced].begin(),
                              by_kind_[kInstanced].end());
 
-  const auto in_packets = [&](std::span<Landing* const> list,
-                              void (Shader::*shade_packet)(const Packet&)) {
-    for (size_t first = 0; first < list.size(); first += kLaneCount) {
-      texturing_.clear();
-      (this->*shade_packet)(
-          Packet(list.subspan(first, min<size_t>(list.size() - first, kLaneCount))));
-    }
-  };
-  in_packets(by_kind_[kTriangle], &Shader::shade_triangles);
-  in_packets(by_kind_[kShotLight], &Shader::shade_shot_lights);
-  in_packets(by_kind_[kSky], &Shader::shade_sky);
+  in_batches(by_kind_[kTriangle], kPacketsAtOnce * kLaneCount,
+             [&](auto batch) { shade_triangles(batch); });
+  in_batches(by_kind_[kShotLight], kLaneCount, [&](auto batch) {
+    texturing_.clear();
+    shade_shot_lights(Packet(batch));
+  });
+  in_batches(by_kind_[kSky], kLaneCount, [&](auto batch) { shade_sky(Packet(batch)); });
+}
+
+void Shader::shade_triangles(std::span<Landing* const> batch) {
+  source_.release_geometry();
+  std::array<HitTriangle, kPacketsAtOnce * kLaneCount> triangles;
+  for (size_t i = 0; i < batch.size(); ++i)
+    triangles[i] = HitTriangle(source_.geometry_of(batch[i]->hit), batch[i]->hit);
+  prefetch_surfaces(std::span(triangles).first(batch.size()));
+  const HitTriangle* next = triangles.data();
+  in_batches(batch, kLaneCount, [&](auto some) {
+    PerLane<HitTriangle> own;
+    for (size_t lane = 0; lane < kLaneCount; ++lane)
+      own[lane] = next[lane < some.size() ? lane : 0];
+    next += kLaneCount;
+    texturing_.clear();
+    shade_triangles(Packet(some), own);
+  });
 }
 
 void Shader::shade_sky(const Packet& packet) {
@@ -83,13 +104,7 @@ void Shader::shade_shot_lights(const Packet& packet) {
           side_by_side(emissions));
 }
 
-void Shader::shade_triangles(const Packet& packet) {
-  source_.release_geometry();
-  PerLane<HitTriangle> triangles;
-  for (int lane = 0; lane < kLaneCount; ++lane) {
-    const Hit& hit = packet.landings[lane]->hit;
-    triangles[lane] = HitTriangle(source_.geometry_of(hit), hit);
-  }
+void Shader::shade_triangles(const Packet& packet, const PerLane<HitTriangle>& triangles) {
   const Surfaces surfaces(triangles, packet.ray);
   const Floats facing = -dot(packet.ray.direction, surfaces.point.normal);
   // The side of a square as large as the cone's ellipse on the surface.

@@ -46,7 +46,8 @@ class Shader {
 
   void shade_sky(const Packet& packet);
   void shade_shot_lights(const Packet& packet);
-  void shade_triangles(const Packet& packet);
+  void shade_triangles(std::span<Landing* const> batch);
+  void shade_triangles(const Packet& packet, const PerLane<HitTriangle>& triangles);
   void scatter(const Packet& packet, Mask lacking, const SurfacePoints& point,
                const Emissions& emission);
 

@@ -37,8 +37,6 @@ Mask find_materials(const PerLane<HitTriangle>& triangles, Surfaces& surfaces) {
     surfaces.parameters[lane] = &material.parameters;
     surfaces.bindings[lane] =
         region.bindings.subspan(material.first_binding, material.binding_count);
-    prefetch(&material.parameters.emission);
-    prefetch(surfaces.bindings[lane].data());
     textured |= uint32_t{material.binding_count > 0} << lane;
   }
   return Mask::of_bits(textured);
@@ -134,13 +132,33 @@ HitTriangle::HitTriangle(const SiteGeometry& geometry, const Hit& hit)
   prefetch(triangle);
 }
 
-Surfaces::Surfaces(const PerLane<HitTriangle>& triangles, const WideRay& rays) {
-  for (const HitTriangle& hit : triangles) {
-    for (const uint32_t vertex : hit.triangle->vertices) {
-      prefetch(&hit.region->vertices[vertex]);
-      prefetch(hit.region->uvs.data() + (hit.region->uvs.empty() ? 0 : vertex));
+void prefetch_surfaces(std::span<const HitTriangle> hits) {
+  for (const auto& [region, triangle, instance] : hits) {
+    prefetch(&region->surfaces[triangle->surface]);
+    for (const uint32_t vertex : triangle->vertices) {
+      prefetch(&region->vertices[vertex]);
+      prefetch(region->uvs.data() + (region->uvs.empty() ? 0 : vertex));
     }
   }
+  const auto material_of = [](const HitTriangle& hit) -> const RegionMaterial& {
+    return hit.region->materials[hit.region->surfaces[hit.triangle->surface].material];
+  };
+  for (const HitTriangle& hit : hits) {
+    const RegionMaterial& material = material_of(hit);
+    prefetch(&material);
+    prefetch(&material.parameters.transmission_weight);
+    prefetch(&material.parameters.emits_both_sides);
+  }
+  for (const HitTriangle& hit : hits) {
+    const RegionMaterial& material = material_of(hit);
+    const TextureBinding* first = hit.region->bindings.data() + material.first_binding;
+    prefetch(first);
+    prefetch(first + material.binding_count / 2);
+    prefetch(first + material.binding_count);
+  }
+}
+
+Surfaces::Surfaces(const PerLane<HitTriangle>& triangles, const WideRay& rays) {
   const Mask textured = find_materials(triangles, *this);
   const Mask placed = gather([&](int lane) { return triangles[lane].instance != nullptr; });
   if (any(placed)) {

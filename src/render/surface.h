@@ -19,6 +19,9 @@ struct HitTriangle {
   const Instance* instance;  // Or null.
 };
 
+// Starts all that Surfaces will read of these on its way from memory.
+void prefetch_surfaces(std::span<const HitTriangle> hits);
+
 // Eight hit triangles, brought into the world. Each is worked out afresh from the ray and the
 // triangle, so it does not depend on which region found the hit.
 struct Surfaces {
