@@ -15,6 +15,11 @@ PLANTS = {
         "SKIPPED_REGION": "exactly_once",
         "REUSED_TICKET": "exactly_once",
     },
+    "pieces": {
+        "RACE_WON_TWICE": "exactly_once",
+        "ANY_CUT": "exactly_once",
+        "NO_RACE": "finishes",
+    },
     "film": {
         "EARLY_REPORT": "survives_a_loss",
         "ONE_KEEPER": "survives_a_loss",
