@@ -12,7 +12,6 @@ constexpr size_t kPathsPerTurn = 1024;
 constexpr Duration kShortTurnSpacing = 4ms;
 // A queue of this many rays for each thread is never called long.
 constexpr uint64_t kShortQueueRays = 8192;
-constexpr Duration kBusyNoticeSpacing = 50ms;
 // An artist waits for the first pass, so its rays take away most slack for this long.
 constexpr Duration kPreviewHaste = 500ms;
 
@@ -76,6 +75,7 @@ void RayPlane::drop_abandoned() {
 void RayPlane::deliver(const Run& run) {
   if (run.kind != RunKind::kRays) return home_.receive(run);
   inbox_.add(run.ticket, run.records);
+  blame_.note_arrival(run.ticket.home, run.records.size(), context_.runtime.now());
   relieve_inbox(run.ticket);
 }
 
@@ -89,12 +89,11 @@ void RayPlane::relieve_inbox(const Ticket& arrived) {
   const uint64_t pool = context_.budget.rays / 4 * 3;
   const uint64_t period_of_work =
       max(pace_.taken_in_a_period(), kShortQueueRays * context_.options.threads);
-  if (inbox_.memory() < pool / 4 && inbox_.ray_count() < period_of_work) return;
-  const Instant now = context_.runtime.now();
-  if (Instant& last = last_told_busy_[arrived.home]; now - last >= kBusyNoticeSpacing) {
-    last = now;
+  const double length =
+      max(4 * static_cast<double>(inbox_.memory()) / static_cast<double>(pool),
+          static_cast<double>(inbox_.ray_count()) / static_cast<double>(period_of_work));
+  if (blame_.should_tell(arrived.home, length, context_.runtime.now()))
     send(arrived.home, {arrived, RunKind::kBusy});
-  }
   while (inbox_.memory() > pool) {
     for (const Ticket& shed : inbox_.shed_youngest(pool / 16))
       send(shed.home, {shed, RunKind::kShed});

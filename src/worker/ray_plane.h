@@ -1,5 +1,6 @@
 #pragma once
 
+#include "worker/blame.h"
 #include "worker/bundle_tracer.h"
 #include "worker/courier.h"
 #include "worker/home.h"
@@ -66,7 +67,7 @@ class RayPlane {
   bool will_pump_later_ = false;
   Instant next_short_turn_;
   Instant last_preview_turn_;
-  std::map<WorkerNumber, Instant> last_told_busy_;
+  Blame blame_;
   std::set<uint32_t> stray_jobs_;  // Had rays here, and were not in the plan, at the last look.
   Lifetime lifetime_;
 };
