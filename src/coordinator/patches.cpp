@@ -11,8 +11,9 @@ namespace {
 
 // A patch may cost this much more or less than its home's share. Borrowing makes up for it.
 constexpr double kTolerance = 0.08;
-// With fewer rays for each home than this, their shares are mostly luck.
-constexpr uint64_t kLeastRays = 100'000;
+// A measurement of this many rays a home, some ten seconds' worth, counts as much as all that was
+// believed before. A short one shows mostly which caches were cold.
+constexpr double kTellingRays = 4e6;
 
 }  // namespace
 
@@ -42,15 +43,20 @@ void Patches::inherit(const Patches& earlier) {
 }
 
 std::map<WorkerNumber, double> Patches::measured_worth() const {
-  std::map<WorkerNumber, double> worth;
-  double total = 0;
-  for (const auto& entry : ends_) {
-    const auto meter = meters_.find(entry.first);
-    if (meter == meters_.end() || meter->second.rays == 0) continue;
-    total += worth[entry.first] =
-        static_cast<double>(meter->second.rays - meter->second.rays_at_restart);
+  std::map<WorkerNumber, double> measured;
+  double rays = 0;
+  double believed = 0;
+  for (const auto& [worker, meter] : meters_) {
+    if (meter.rays == 0 || !worth_.contains(worker)) continue;
+    rays += measured[worker] = static_cast<double>(meter.rays - meter.rays_at_restart);
+    believed += worth_.at(worker);
   }
-  return is_measuring_ && total > static_cast<double>(kLeastRays * worth.size()) ? worth : worth_;
+  if (!is_measuring_ || rays == 0) return worth_;
+  const double weight = rays / (rays + kTellingRays * static_cast<double>(measured.size()));
+  std::map<WorkerNumber, double> worth = worth_;
+  for (const auto& [worker, own_rays] : measured)
+    worth[worker] += weight * (own_rays / rays * believed - worth[worker]);
+  return worth;
 }
 
 // A home that has not been measured is worth as much a thread as the others.
@@ -109,6 +115,7 @@ std::vector<WorkerNumber> Patches::deal(std::span<const Home> homes) {
     const bool is_last = i + 1 == homes.size();
     dealt.resize(is_last ? order_.size() : max(dealt.size(), nearest_boundary(mark)), worker);
     ends[worker] = dealt.size();
+    worth_[worker] = worth[i];
   }
   ends_ = std::move(ends);
   return dealt;

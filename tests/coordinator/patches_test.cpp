@@ -64,7 +64,7 @@ TEST_F(PatchesTest, CheapTilesMakeABiggerPatch) {
 
 TEST_F(PatchesTest, AHomeThatGetsThroughLittleIsGivenLittle) {
   patches.deal(homes);
-  measure({2, 0.001, 1, 1});
+  measure({2000, 1, 1000, 1000});
   const std::vector<WorkerNumber> dealt = patches.deal(homes);
   EXPECT_THAT(tiles_of(dealt, 0), AllOf(Ge(180), Le(220)));
   EXPECT_LE(tiles_of(dealt, 1), 1);
@@ -72,7 +72,13 @@ TEST_F(PatchesTest, AHomeThatGetsThroughLittleIsGivenLittle) {
 
 TEST_F(PatchesTest, NoiseMovesNothing) {
   const std::vector<WorkerNumber> before = patches.deal(homes);
-  measure({1.05, 1.04, 0.96, 0.95});
+  measure({1050, 1040, 960, 950});
+  EXPECT_EQ(patches.deal(homes), before);
+}
+
+TEST_F(PatchesTest, AShortMeasurementIsNotBelieved) {
+  const std::vector<WorkerNumber> before = patches.deal(homes);
+  measure({0.4, 0.1, 0.2, 0.1});
   EXPECT_EQ(patches.deal(homes), before);
 }
 
@@ -80,7 +86,7 @@ TEST_F(PatchesTest, TheNextFrameStartsWhereThisOneEnded) {
   patches.deal(homes);
   set_cost(0, 100, 5);
   set_cost(100, kTiles, 40);
-  measure({1, 2, 1, 3});
+  measure({10, 20, 10, 30});
   Patches next(grid);
   const std::vector<WorkerNumber> last = patches.deal(homes);
   next.inherit(patches);
