@@ -53,21 +53,21 @@ bool Home::is_wanted(const Piece& piece) const {
              : borrower_.is_wanted(piece);
 }
 
-void Home::feed(RayInbox& inbox, size_t paths) {
+void Home::feed(RayInbox& inbox, size_t paths, bool has_rays) {
   auto next = attempts_.begin();
   while (inbox.unstarted_paths() < paths) {
     while (next != attempts_.end() && !start_paths(next->second, inbox)) ++next;
     if (next != attempts_.end()) continue;
     if (credit_out_ >= window_.size()) return window_.note_full();
-    Attempt* opened = open_attempt();
-    is_out_of_paths_ = opened == nullptr;
-    if (is_out_of_paths_) return;
+    Attempt* opened = open_attempt(has_rays);
+    if (!has_rays) is_out_of_paths_ = opened == nullptr;
+    if (opened == nullptr) return;
     next = attempts_.find(opened->ticket.attempt);
   }
 }
 
 // Retries go first, the oldest of them first, and then what is borrowed, since others wait for it.
-std::optional<Home::Task> Home::next_task() {
+std::optional<Home::Task> Home::next_task(bool has_rays) {
   const Instant now = context_.runtime.now();
   const auto retry = std::ranges::min_element(retries_, {}, [&](const Task& task) {
     return std::tuple(now < task.not_before, task.piece.job, task.piece.age);
@@ -80,15 +80,15 @@ std::optional<Home::Task> Home::next_task() {
   if (attempts_.size() + retries_.size() >= kAttemptsPerThread * context_.options.threads)
     return std::nullopt;
   std::optional<Piece> piece = borrower_.take();
-  if (!piece) piece = book_.take();
-  borrower_.look_for_work(book_.next_rank());
+  if (!piece && (!has_rays || book_.next_rank().pass == 0)) piece = book_.take();
+  if (!has_rays) borrower_.look_for_work(book_.next_rank());
   return piece ? std::optional(Task{*piece}) : std::nullopt;
 }
 
-Home::Attempt* Home::open_attempt() {
+Home::Attempt* Home::open_attempt(bool has_rays) {
   if (attempts_.size() >= 2 && sums_bytes_ >= context_.budget.units / 4) return nullptr;
-  std::optional<Task> task = next_task();
-  while (task && !is_wanted(task->piece)) task = next_task();
+  std::optional<Task> task = next_task(has_rays);
+  while (task && !is_wanted(task->piece)) task = next_task(has_rays);
   if (!task) return nullptr;
 
   const Piece& piece = task->piece;

@@ -21,8 +21,10 @@ class Home {
 
   // Drops the work that the plan or the keeper's states have made needless, and looks for more.
   void review();
-  // Starts paths until the inbox has `paths` of them waiting, or the window is full.
-  void feed(RayInbox& inbox, size_t paths);
+  // Starts paths until the inbox has `paths` of them waiting, or the window is full. Rays that can
+  // be traced only here go before pieces that anyone could borrow. So a worker that `has_rays`
+  // takes on no more, except for the first preview, but does not sit on those that it has taken.
+  void feed(RayInbox& inbox, size_t paths, bool has_rays);
   // Any run but kRays.
   void receive(const Run& run);
   // A worker has gone, and any attempt may have had rays there.
@@ -54,8 +56,8 @@ class Home {
   using Attempts = std::map<uint32_t, Attempt>;
 
   bool is_wanted(const Piece& piece) const;
-  std::optional<Task> next_task();
-  Attempt* open_attempt();
+  std::optional<Task> next_task(bool has_rays);
+  Attempt* open_attempt(bool has_rays);
   bool start_paths(Attempt& attempt, RayInbox& inbox);
   void add_results_to(Attempts::iterator attempt, ByteView records);
   void abandon(Attempts::iterator attempt, bool back_off);

@@ -137,9 +137,8 @@ Wait RayPlane::cause_of_waiting() const {
 
 bool RayPlane::start_turn() {
   const bool may_park = pages_.waiting_memory() <= context_.budget.rays / 4;
-  // Rays that can be traced only here go before new paths, which anyone could borrow.
   const auto is_ready = [&](uint32_t job) { return stage_.ready(job) != nullptr; };
-  if (may_park && !inbox_.has_rays(kPathsPerTurn, is_ready)) home_.feed(inbox_, kPathsPerTurn);
+  if (may_park) home_.feed(inbox_, kPathsPerTurn, inbox_.has_rays(kPathsPerTurn, is_ready));
   if (const std::shared_ptr<PageFetcher::Ready> parked = pages_.take_ready(kRaysPerTurn)) {
     const uint32_t job = parked->hits.job();
     trace(*stage_.ready(job),
