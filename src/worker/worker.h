@@ -18,7 +18,7 @@ struct WorkerOptions {
   // It may not join this farm, for the reason given.
   std::function<void(const std::string&)> on_refused;
   // On a farm of more workers than this, it sends by way of the relay grid.
-  size_t most_in_a_mesh = 100;
+  size_t most_in_a_mesh = 32;
 };
 
 // Holds regions and tiles, and traces rays. It starts at once, and works for as long as the loop
