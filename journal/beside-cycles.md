@@ -30,6 +30,10 @@ With the work in [kernel-speed.md](kernel-speed.md), and an earlier roulette tha
 busier machine, Ferry did 168,700 paths/s/core and Cycles 168,000: a draw. Ferry's noise was 0.191
 and 0.352, and Cycles' 0.198 and 0.358.
 
-As it stands (9270383), at 1280 x 720 on 10 threads of a quiet machine, one run: Ferry 153,900
+Then (9270383), at 1280 x 720 on 10 threads of a quiet machine, one run: Ferry 153,900
 paths/s/core and Cycles 194,500, a ratio of 0.79. Ferry's noise was 0.181 and 0.335, and Cycles' 0.198
 and 0.357.
+
+As it stands (8eff6fe), with [many rays](many-rays-at-once.md) and [eight hits](eight-hits-at-once.md)
+at once, at 1280 x 720 on 16 cores of its own, one run: Ferry 210,500 and Cycles 191,700, a ratio of
+1.10. At 960 x 540 on 6 threads of a busy machine it was 1.08. The noise was as before.

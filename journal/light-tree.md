@@ -82,7 +82,7 @@ whole document was held as JSON, and at 88 MB once lights were read one at a tim
 ## Exactness
 
 A node's weights are rounded up to whole tickets, so their sums are exact and no child is rounded
-out. The choice has 24 bits, too few for 100,000 lights; the 29 below them are filled from a hash of
+out. The choice has 24 bits, too few for 100,000 lights; 24 more below them come from another of
 the sample's numbers, which keeps its strata.
 
 ## Known weakness

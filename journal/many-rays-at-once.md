@@ -30,7 +30,8 @@ steps were bound by their instructions, and the prefetches by misses in the TLB.
   also ends its assembly. Triangles that pass the edge test go into one list for all the rays, and the
   own box thins it before the plane is computed.
 - **Fetching a hit's surface** four hits before it is shaded (a2da2c8), 1.00 to 1.04 in the kitchen and
-  1.10 in the market. Waves had made shading miss the cache where it used to hit.
+  1.10 in the market. Waves had made shading miss the cache where it used to hit. The shader now
+  [does this itself](eight-hits-at-once.md).
 - **The map's tree** (afe42d4), 1.03 to 1.07 in the harbor and nothing in the kitchen.
 
 Waves of 64 to 512 paths ran within 3% of each other. With 16 they ran at 0.83 to 0.87, and with 4,096

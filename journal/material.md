@@ -50,13 +50,14 @@ cosines of 0.1 and 0.02 the glass returns from 0.89 to 1.03.
 The bottom of coffee's jug was 1.77 times as bright as in pbrt's reference, and glass was not to
 blame. The scene asks for 17 bounces and the reference was made with 8; at 8 the figure is 0.995.
 
-## Lambert has its own path
+## Lambert had its own path
 
 At first a plain diffuse surface went through the general lobes. Building one, evaluating it and
 sampling it took 122 ns, of which the cosine warp was 24. The profile showed stalls where small
 structs were stored a float at a time and loaded whole. A short inline path takes 40 ns (36ad241).
 In the same run plastic took 262 ns and metal 225, on a busy machine. The layered code is about 3%
-of the kitchen's time.
+of the kitchen's time. The short path went again when the lobes came to take
+[eight hits at once](eight-hits-at-once.md).
 
 ## Against pbrt's pictures
 
