@@ -7,7 +7,7 @@
 namespace ferry {
 namespace {
 
-constexpr double kFading = 0.8;  // At each deal.
+constexpr double kFading = 0.88;  // At each deal.
 // A worker is relieved if it is sent this many times its fair share,
 constexpr double kUnfair = 1.5;
 // unless that is so little of a worker's visits that lending units will even it out.

@@ -33,7 +33,7 @@ inline TileGrid film_tiles(const Shot& shot) { return {shot.window(), kTileSide}
 inline constexpr uint64_t kRentBytes = 256;
 // How often a worker says where it has been sending rays, and the leader acts on it.
 constexpr std::chrono::milliseconds traffic_period(size_t workers) {
-  return std::chrono::milliseconds(300 + 3 * workers);
+  return std::chrono::milliseconds(100 + 3 * workers);
 }
 
 // Throw BadInput if the text is not an id.

@@ -8,12 +8,13 @@ namespace ferry {
 namespace {
 
 // Visits count half as much once they could have paid this many times for a full shelf.
-constexpr float kHalfLife = 16;
+constexpr uint64_t kHalfLife = 16;
 constexpr float kLoyalty = 2;
 constexpr float kDutyVisits = 1e15F;
 constexpr size_t kMaxCandidates = 128;
 
-float price(uint64_t bytes) { return static_cast<float>(bytes) / kRentBytes; }
+constexpr uint64_t kLeastVisitsInAPath = 4;
+constexpr float kMostForesight = 8;
 
 }  // namespace
 
@@ -38,10 +39,19 @@ void RentOrBuy::note(std::span<const RegionVisits> visits) {
   for (const auto& [region, count] : visits) {
     visits_[region] += static_cast<float>(count);
     visits_since_fading_ += count;
+    visits_in_frame_ += count;
   }
 }
 
-void RentOrBuy::begin_frame() { fade(0.25F); }
+void RentOrBuy::begin_frame(uint64_t paths) {
+  fade(0.25F);
+  visits_in_frame_ = 0;
+  visits_expected_ = paths * kLeastVisitsInAPath;
+}
+
+float RentOrBuy::price(uint64_t bytes) const {
+  return static_cast<float>(bytes) / kRentBytes / foresight_;
+}
 
 void RentOrBuy::fade(float factor) {
   for (float& visits : visits_) visits = visits < 1 ? 0 : visits * factor;
@@ -54,7 +64,11 @@ float RentOrBuy::worth(uint32_t region) const {
 
 void RentOrBuy::review(ReplicaShelf::Size limit) {
   const uint64_t room = min(limit.copied, limit.resident);
-  if (static_cast<float>(visits_since_fading_) > kHalfLife * price(room)) fade(0.5F);
+  if (visits_since_fading_ > kHalfLife * room / kRentBytes) fade(0.5F);
+  // It is only for filling the shelf: what it suggests is too uncertain to displace anything.
+  const bool has_space = shelf_.size().copied < room - room / 8;
+  const auto times_over = static_cast<float>(visits_expected_ / (visits_in_frame_ + 1));
+  foresight_ = has_space ? clamp(times_over - 1, 1.0F, kMostForesight) : 1;
   candidates_.clear();
   for (uint32_t region = 0; region < visits_.size(); ++region) {
     if (worth(region) < price(1) || shelf_.is_served(region)) continue;

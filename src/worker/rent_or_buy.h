@@ -20,8 +20,10 @@ class RentOrBuy {
   explicit RentOrBuy(const ReplicaShelf& shelf);
 
   void note(std::span<const RegionVisits> visits);
-  // What the last frame needed becomes a hint, which a different view soon outweighs.
-  void begin_frame();
+  // What the last frame needed becomes a hint, which a different view soon outweighs. This
+  // worker can expect about that many paths, and early in a long frame it buys sooner, because each
+  // visit foretells many more.
+  void begin_frame(uint64_t paths);
   // These come before all others.
   void set_duties(std::span<const uint32_t> regions);
   // A copy failed, and has to be earned again.
@@ -36,6 +38,7 @@ class RentOrBuy {
 
  private:
   float visits(uint32_t region) const;
+  float price(uint64_t bytes) const;
   float worth(uint32_t region) const;
   void fade(float factor);
 
@@ -43,6 +46,9 @@ class RentOrBuy {
   std::vector<float> visits_;
   std::vector<bool> duties_;
   uint64_t visits_since_fading_ = 0;
+  uint64_t visits_in_frame_ = 0;
+  uint64_t visits_expected_ = 0;
+  float foresight_ = 1;
   std::vector<uint32_t> candidates_;  // The best last.
 };
 

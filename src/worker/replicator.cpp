@@ -28,7 +28,9 @@ void Replicator::note(const StagedJob& job, std::span<const RegionVisits> visits
   if (job.scene != stage_.loaded()) return;
   if (job_number(job.id) > scene_->newest_job) {
     scene_->newest_job = job_number(job.id);
-    scene_->policy.begin_frame();
+    const Shot& shot = job.frame->shot;
+    scene_->policy.begin_frame(shot.window().area() * shot.samples /
+                               max<size_t>(context_.standing.crew.size(), 1));
   }
   scene_->policy.note(visits);
   for (const auto& [region, count] : visits) {

@@ -109,7 +109,7 @@ TEST_F(ReliefTest, ALostOrRestartedDeputyIsDismissedAtOnce) {
 TEST_F(ReliefTest, DutiesOutlastAPauseButNotAChangeOfView) {
   forward(0, 80, 10'000);
   for (int period = 0; period < 100; ++period) EXPECT_FALSE(review());
-  for (int period = 0; period < 50; ++period) forward(300, 380, 10'000);
+  for (int period = 0; period < 80; ++period) forward(300, 380, 10'000);
   ASSERT_FALSE(duties().empty());
   for (const auto& entry : duties()) EXPECT_GE(entry.second.front(), 300U);
 }

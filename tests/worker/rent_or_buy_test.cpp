@@ -78,6 +78,16 @@ TEST_F(RentOrBuyTest, BuysOnceTheRentWouldHavePaidForTheCopy) {
   }
 }
 
+TEST_F(RentOrBuyTest, BuysSoonerAtTheStartOfALongFrame) {
+  const uint32_t region = sharing_.at(0);
+  policy_.begin_frame(1);
+  visit(region, price(region) / 2);
+  EXPECT_EQ(shop(kGigabyte), 0);
+  policy_.begin_frame(1'000'000);
+  visit(region, price(region) / 4);
+  EXPECT_EQ(shop(kGigabyte), 1);
+}
+
 TEST_F(RentOrBuyTest, NeitherCopiesNorChargesForWhatTheWorkerServes) {
   const uint32_t region = sharing_.at(0);
   std::vector<bool> served(scene_.regions().size());
