@@ -127,6 +127,11 @@ bool Home::start_paths(Attempt& attempt, RayInbox& inbox) {
   return true;
 }
 
+uint64_t Home::paths_out() const {
+  if (attempts_.empty()) return 0;
+  return credit_out_ / attempts_.begin()->second.credit_per_path;
+}
+
 bool Home::is_live(const Ticket& ticket) const {
   const auto attempt = attempts_.find(ticket.attempt);
   return attempt != attempts_.end() && attempt->second.ticket == ticket;

@@ -31,6 +31,8 @@ class Home {
   void abandon_all();
 
   bool is_live(const Ticket& ticket) const;
+  // Roughly: it counts whole paths' worth of credit.
+  uint64_t paths_out() const;
   // The window's, unless it has no paths to start while it waits for those that are out.
   Duration slack() const;
 

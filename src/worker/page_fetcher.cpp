@@ -23,6 +23,7 @@ void PageFetcher::park(std::vector<ParkedHit> hits) {
   const Doing doing(Activity::kPaging);
   for (ParkedHit& hit : hits) {
     memory_ += hit.memory();
+    ++hits_;
     place(std::move(hit));
   }
   ask_more();
@@ -33,6 +34,7 @@ void PageFetcher::place(ParkedHit hit) {
   const StagedJob* job = stage_.ready(hit.ticket.job);
   if (job == nullptr) {
     memory_ -= hit.memory();
+    --hits_;
     return;
   }
   Wanted* awaited = nullptr;
@@ -60,6 +62,7 @@ std::shared_ptr<PageFetcher::Ready> PageFetcher::take_ready(size_t most) {
     const uint32_t job = ready_.front().ticket.job;
     if (!hits.empty() && job != hits.front().ticket.job) break;
     memory_ -= ready_.front().memory();
+    --hits_;
     if (stage_.ready(job) != nullptr) hits.push_back(std::move(ready_.front()));
   }
   if (hits.empty()) return nullptr;
@@ -168,6 +171,7 @@ void PageFetcher::fail(const PageName& name) {
   std::set<Ticket> lost;
   for (const ParkedHit& hit : wanted.hits) {
     memory_ -= hit.memory();
+    --hits_;
     lost.insert(hit.ticket);
   }
   wanted_.erase(name);

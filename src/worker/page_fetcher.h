@@ -32,6 +32,7 @@ class PageFetcher {
   std::shared_ptr<Ready> take_ready(size_t most);
 
   size_t waiting_memory() const { return memory_; }
+  size_t waiting_hits() const { return hits_; }
 
  private:
   struct Wanted {
@@ -58,6 +59,7 @@ class PageFetcher {
   std::map<PageName, Wanted> wanted_;  // Each is either in `unasked_` or in a call.
   std::deque<PageName> unasked_;
   std::deque<ParkedHit> ready_;
+  size_t hits_ = 0;
   size_t memory_ = 0;  // Of all the hits here.
 };
 

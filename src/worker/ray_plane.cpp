@@ -132,11 +132,17 @@ Duration RayPlane::slack() const {
 
 Wait RayPlane::cause_of_waiting() const {
   if (stage_.is_preparing()) return Wait::kForScene;
-  return pages_.waiting_memory() > 0 ? Wait::kForPages : Wait::kForRays;
+  // A few hits are nearly always parked. They are to blame only if they hold up the home.
+  const bool are_many = !has_room_to_park() || pages_.waiting_hits() * 2 > home_.paths_out();
+  return are_many ? Wait::kForPages : Wait::kForRays;
+}
+
+bool RayPlane::has_room_to_park() const {
+  return pages_.waiting_memory() <= context_.budget.rays / 4;
 }
 
 bool RayPlane::start_turn() {
-  const bool may_park = pages_.waiting_memory() <= context_.budget.rays / 4;
+  const bool may_park = has_room_to_park();
   const auto is_ready = [&](uint32_t job) { return stage_.ready(job) != nullptr; };
   if (may_park) home_.feed(inbox_, kPathsPerTurn, inbox_.has_rays(kPathsPerTurn, is_ready));
   if (const std::shared_ptr<PageFetcher::Ready> parked = pages_.take_ready(kRaysPerTurn)) {

@@ -44,6 +44,7 @@ class RayPlane {
   void pump();
   Duration slack() const;
   Wait cause_of_waiting() const;
+  bool has_room_to_park() const;
   bool start_turn();
   bool may_start_short_turn();
   void trace(const StagedJob& job, std::vector<Bundle> bundles,
