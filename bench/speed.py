@@ -5,6 +5,7 @@ import collections
 import contextlib
 import dataclasses
 import json
+import os
 import re
 import shutil
 import statistics
@@ -35,7 +36,7 @@ ROWS = (
 
 
 def parse_options():
-    parser = harbor_bench.make_parser(__doc__, replicas=("both", "on", "off"))
+    parser = harbor_bench.make_parser(__doc__, replicas=("both", "on", "off", "2%"))
     add = parser.add_argument
     add("--shot", nargs="+", action="extend", help=SHOT_HELP + " (default: all the scene's)")
     add("--repeats", type=int, default=3)
@@ -83,19 +84,30 @@ class SpeedBench(Bench):
     def render_command(self, scene, frame):
         return (*super().render_command(scene, frame), "--preload")
 
-    def take_reference(self, scene, frame):
-        """Only a second frame is timed several times. The first differs from it too little."""
-        take = super().take_reference
-        records = [take(scene, frame) for _ in range(self.options.repeats if frame.relit else 1)]
-        return sorted(records, key=lambda r: cpu_a_path(r["stats"]))[(len(records) - 1) // 2]
+    @contextlib.contextmanager
+    def one_process(self, frames):
+        """A machine's speed drifts, so unless its times are kept, one process runs just before the
+        farm does."""
+        if self.options.keep:
+            self.take_references(frames)
+            yield
+            return
+        self.references = {}
+        with self.local_scene() as self.baked:
+            os.sync()
+            yield
 
-    def time_on_farm(self, farm, frame, like):
-        """Returns its --stats, compared path for path with one process on the frame `like`."""
+    def time_on_farm(self, farm, frame):
+        """Returns its --stats, and how they compare with those of one process."""
+        if not self.options.keep:
+            self.references[frame] = self.take_reference(self.baked, frame)
         stats = self.receive(frame, "submit", self.scene, *self.shot_options(frame), "--farm", farm.file)
-        one_cpu_s = cpu_a_path(self.references[like]["stats"]) * stats["paths"]
+        one = self.references[frame]["stats"]
+        one_cpu_s = one["tracing_cpu_s"] - one.get("loading_cpu_s", 0)
         one_s = one_cpu_s / int(self.options.threads)
         explanation = ask(self.options, "explain", str(stats["job"]), "--json", "--farm", farm.file)
         return stats | {
+            "one_process": one,
             "one_process_s": one_s,
             "over_one": stats["wall_s"] / one_s,
             "cpu_over_one": stats["cpu_s"] / one_cpu_s,
@@ -124,42 +136,39 @@ class SpeedBench(Bench):
             self.oom_kills += sum(group["oom_kills"] for group in groups.values())
 
 
-def cpu_a_path(stats):
-    return (stats["tracing_cpu_s"] - stats.get("loading_cpu_s", 0)) / stats["paths"]
-
-
 def measure(bench):
     options = bench.options
-    firsts = [Frame.parse(text, options) for text in options.shot]
-    seconds = [dataclasses.replace(frame, relit=True) for frame in firsts]
-    offs = [dataclasses.replace(frame, spp=min(options.off_spp, int(frame.spp))) for frame in firsts]
-    wanted = {"on": firsts + seconds, "off": firsts + offs, "both": firsts + seconds + offs}
-    figures = {"reference": bench.take_references(dict.fromkeys(wanted[options.replicas]))}
-    runs = {text: collections.defaultdict(list) for text in options.shot}
-    try:
+    plan = {}  # For each setting of --replicas, the frames of each shot.
+    for text in options.shot:
+        first = Frame.parse(text, options)
         if options.replicas != "off":
-            time_with_replicas(bench, zip(runs.values(), firsts, seconds))
-        if options.replicas != "on":
-            time_without_replicas(bench, zip(runs.values(), firsts, offs))
+            frames = {"first": first, "second": dataclasses.replace(first, relit=True)}
+            plan.setdefault(options.replicas.replace("both", "on"), {})[text] = frames
+        if options.replicas in ("both", "off"):
+            off = dataclasses.replace(first, spp=min(options.off_spp, int(first.spp)))
+            plan.setdefault("off", {})[text] = {"off": off}
+    every_frame = [frame for shots in plan.values() for each in shots.values() for frame in each.values()]
+
+    figures = {"farm": {text: {} for text in options.shot}}
+    try:
+        with bench.one_process(every_frame):
+            for replicas, shots in plan.items():
+                with bench.farm_with_scene(replicas) as farm:
+                    time_shots(bench, farm, shots, figures["farm"])
     except (KeyboardInterrupt, subprocess.CalledProcessError) as error:
         figures["cut_short_by"] = str(error) or "an interrupt"
-    return figures | {"farm": runs, "oom_kills": bench.oom_kills}
+    return figures | {"oom_kills": bench.oom_kills}
 
 
-def time_with_replicas(bench, shots):
-    with bench.farm_with_scene("on") as farm:
-        for runs, first, second in list(shots) * bench.options.repeats:
-            bench.cool_down(farm)
-            for name, frame in (("first", first), ("second", second)):
-                runs[name] += [bench.time_on_farm(farm, frame, frame)]
-
-
-def time_without_replicas(bench, shots):
-    with bench.farm_with_scene("off") as farm:
-        for runs, first, off in shots:
-            bench.warm_up(farm, off)
-            for _ in range(bench.options.repeats):
-                runs["off"] += [bench.time_on_farm(farm, off, first)]
+def time_shots(bench, farm, shots, runs):
+    for text, frames in list(shots.items()) * bench.options.repeats:
+        for name, frame in frames.items():
+            if name == "first":
+                bench.cool_down(farm)
+            elif name == "off":
+                bench.warm_up(farm, frame)
+            stats = bench.time_on_farm(farm, frame)
+            runs[text].setdefault(name, []).append(stats)
 
 
 def cell(row, shot, runs):
@@ -184,7 +193,7 @@ def print_time_spent(farm):
     columns = {}
     for shot, runs in farm.items():
         for frame, repeats in runs.items():
-            if explanation := repeats and repeats[-1]["explanation"]:
+            if explanation := repeats[-1]["explanation"]:
                 time = explanation["time"]
                 parts = time["working"] | time["waiting"] | {"held_up": time["held_up"]}
                 whole = sum(parts.values())
