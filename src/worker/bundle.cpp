@@ -13,13 +13,6 @@ void Bundle::add(const Ticket& ticket, const PathRay& path, const Hit& hit) {
   note_added(ticket, rays_.size() - before, 1);
 }
 
-void Bundle::add(const Bundle& other) {
-  FERRY_ASSERT(other.starts_.paths == 0);
-  append(rays_, other.rays_);
-  shares_.insert(shares_.end(), other.shares_.begin(), other.shares_.end());
-  ray_count_ += other.ray_count_;
-}
-
 void Bundle::note_added(const Ticket& ticket, size_t bytes, size_t count) {
   FERRY_ASSERT(starts_.paths == 0);
   if (shares_.empty() || shares_.back().ticket != ticket) shares_.push_back({ticket});

@@ -30,7 +30,6 @@ class Bundle {
   void add(const Ticket& ticket, ByteView records, size_t count);
   // A hit that is final.
   void add(const Ticket& ticket, const PathRay& path, const Hit& hit);
-  void add(const Bundle& other);
   void drop_if(const std::function<bool(const Ticket&)>& is_useless);
 
   // Calls `visit(ticket, records)`. An attempt may have several shares.

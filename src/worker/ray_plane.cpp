@@ -27,7 +27,7 @@ RayPlane::RayPlane(WorkerContext& context, Stage& stage, FilmKeeper& keeper, Cou
                 send(ticket.home, {ticket, RunKind::kLost});
               }}),
       home_(context, stage, keeper, [this] { wake(); }),
-      replicator_(context, stage, [this] { drop_stale_tracers(); }),
+      replicator_(context, stage),
       pace_(context.options.threads) {
   lifetime_.every(context.runtime, 2s, [this] { drop_strays(); });
 }
@@ -38,15 +38,11 @@ void RayPlane::receive(const Run& run) {
   wake();
 }
 
-void RayPlane::drop_stale_tracers() {
+void RayPlane::review() {
   std::erase_if(spare_tracers_, [&](const auto& tracer) {
     const StagedJob* job = stage_.ready(tracer->job());
     return job == nullptr || !tracer->serves(*job);
   });
-}
-
-void RayPlane::review() {
-  drop_stale_tracers();
   replicator_.follow_stage();
   home_.review();
   drop_abandoned();

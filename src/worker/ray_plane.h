@@ -50,7 +50,6 @@ class RayPlane {
   void trace(const StagedJob& job, std::vector<Bundle> bundles,
              const std::shared_ptr<PageFetcher::Ready>& parked);
   void finish_turn(const StagedJob& job, TraceOutput output);
-  void drop_stale_tracers();
   void drop_abandoned();
   void drop_strays();
 

@@ -11,8 +11,7 @@ constexpr Duration kLongestWait = 1s;
 
 }  // namespace
 
-Replicator::Replicator(WorkerContext& context, Stage& stage, std::function<void()> on_new_routes)
-    : context_(context), stage_(stage), on_new_routes_(std::move(on_new_routes)) {}
+Replicator::Replicator(WorkerContext& context, Stage& stage) : context_(context), stage_(stage) {}
 
 void Replicator::follow_stage() {
   const std::shared_ptr<LoadedScene>& loaded = stage_.loaded();
@@ -125,7 +124,6 @@ void Replicator::review() {
 void Replicator::publish() {
   if (!std::exchange(scene_->changed, false)) return;
   stage_.set_replicas(scene_->shelf, scene_->detours);
-  on_new_routes_();
 }
 
 void Replicator::shed() {

@@ -14,7 +14,7 @@ namespace ferry {
 // of n copies the server sends about ln n.
 class Replicator {
  public:
-  Replicator(WorkerContext& context, Stage& stage, std::function<void()> on_new_routes);
+  Replicator(WorkerContext& context, Stage& stage);
 
   // Lets go of a scene that the stage has let go of.
   void follow_stage();
@@ -70,7 +70,6 @@ class Replicator {
 
   WorkerContext& context_;
   Stage& stage_;
-  std::function<void()> on_new_routes_;
   std::unique_ptr<Scene> scene_;
   pb::ReliefPlan relief_;
   Instant last_told_;
