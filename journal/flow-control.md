@@ -27,7 +27,7 @@ also long when it holds more than the worker got through in the last 200 ms, and
 | aerial | 0 | 0 |
 
 **Old work first, but not only.** Strictly by age, a home that is ahead could wait without limit at a hot
-worker, and could not tell that from loss. One turn in four therefore sweeps through all the attempts.
+worker, and could not tell that from loss. One turn in four therefore takes what has waited longest.
 
 **A slow worker** is not down, so no timeout finds it, and every path that crosses its regions goes at its
 pace. CPU time hides it too. So workers report rays traced and time with work in hand, by the wall clock,
@@ -38,3 +38,4 @@ take its rays. Four is a judgement: regions differ in cost, and a mistake only s
 **Left for the speed work.** An idle worker sends small batches every few milliseconds, also to a peer that
 is the bottleneck. On 32 one-core machines waterfront's messages held 15 rays each, and the frame ran at
 71,000 paths a second against aerial's 365,000.
+[hop-cost.md](hop-cost.md) has what came of that, and how the window has changed since.
