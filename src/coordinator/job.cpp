@@ -6,6 +6,9 @@ namespace ferry {
 namespace {
 
 constexpr Duration kRecordPeriod = 500ms;
+// Near the end, so that the client has few tiles left to fetch after the last.
+constexpr Duration kLastRecordPeriod = 100ms;
+constexpr double kLastSeconds = 2;
 constexpr Duration kPublishPeriod = 100ms;
 constexpr Duration kBlobPatience = 2s;
 constexpr double kNearlyDone = 0.95;
@@ -96,10 +99,15 @@ bool Job::should_deal_again() {
   if (pass <= pass_ || pass == kNoPass) return false;
   pass_ = pass;
   film_.patches().restart();
-  const double done = film_.progress();
-  const double seconds_left = seconds(context_.runtime.now() - dealt_at_) * (1 - done) / done;
-  return done < 0.5 && seconds_left >= kLeastSecondsToDealFor &&
+  return film_.progress() < 0.5 && seconds_left() >= kLeastSecondsToDealFor &&
          film_.recorded().size() >= kLeastTilesToDealAgain * roster_.homes().size();
+}
+
+// At the pace so far.
+double Job::seconds_left() const {
+  const double done = film_.progress();
+  if (done == 0 || !was_ever_dealt()) return std::numeric_limits<double>::infinity();
+  return seconds(context_.runtime.now() - dealt_at_) * (1 - done) / done;
 }
 
 // The first preview and the last count are what an artist waits for, so they do not wait their
@@ -113,7 +121,8 @@ void Job::record_counts() {
   const uint32_t least = std::ranges::min(counts);
   const bool previewed = least > 0 && intended_.previewed_at() == 0;
   const bool done = least == shot_.samples;
-  if (!previewed && !done && context_.runtime.now() - last_recorded_ < kRecordPeriod) return;
+  const Duration period = seconds_left() < kLastSeconds ? kLastRecordPeriod : kRecordPeriod;
+  if (!previewed && !done && context_.runtime.now() - last_recorded_ < period) return;
 
   if (previewed) intended_.set_previewed_at(context_.runtime.unix_seconds());
   if (done && intended_.ending() == pb::JobRecord::NONE) intend_ending(pb::JobRecord::DONE);

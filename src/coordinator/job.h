@@ -55,6 +55,7 @@ class Job {
 
  private:
   bool should_deal_again();
+  double seconds_left() const;
   void record_counts();
   void intend_ending(pb::JobRecord::Ending ending);
   void save(std::optional<std::vector<uint32_t>> counts);
