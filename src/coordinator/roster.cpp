@@ -6,6 +6,9 @@ namespace {
 const std::string kPrefix = "workers/";
 
 constexpr Duration kSilenceLimit = 3s;
+// Most of what the farm traces while a worker is dead and not known to be must be traced again. So
+// one that misses a heartbeat is called, and is down at once if its machine refuses the call.
+constexpr Duration kProbeAfter = 800ms;
 // Longer, because plans can be big and wait their turn.
 constexpr Duration kDeafnessLimit = 6s;
 // Reports of broken links are gathered for this long, so that the worker at fault stands out.
@@ -64,6 +67,7 @@ Roster::Member* Roster::hear(const pb::Heartbeat& heartbeat) {
     admit(member, claimed);
   }
   member.last_heard = now;
+  member.probed = member.refused = false;
   if (heartbeat.hears_leader() && heartbeat.term() == context_.election.term())
     member.last_in_touch = now;
   member.free_bytes = heartbeat.free_bytes();
@@ -116,7 +120,9 @@ void Roster::review() {
       member.last_heard = std::min(now, member.last_heard + gap);
       member.last_in_touch = std::min(now, member.last_in_touch + gap);
     }
-    const bool is_up = member.recorded && now - member.last_heard < kSilenceLimit &&
+    if (member.up && now - member.last_heard >= kProbeAfter) probe(member);
+    const bool is_up = member.recorded && !member.refused &&
+                       now - member.last_heard < kSilenceLimit &&
                        now - member.last_in_touch < kDeafnessLimit && now >= member.benched_until;
     if (is_up != member.up)
       context_.runtime.info("worker {} is {}", member.record.name(), is_up ? "up" : "down");
@@ -159,6 +165,19 @@ void Roster::list_crew() {
     listing->set_address(record.address());
     listing->set_session(record.session());
   }
+}
+
+void Roster::probe(Member& member) {
+  if (std::exchange(member.probed, true)) return;
+  pb::Request request;
+  request.mutable_ping();
+  const auto judge = [this, number = member.record.number(),
+                      heard = member.last_heard](const pb::Response& response) {
+    if (!response.error().empty() && members_[number].last_heard == heard)
+      members_[number].refused = true;
+  };
+  context_.endpoint.call(member.record.address(), std::move(request), kSilenceLimit,
+                         lifetime_.guard(judge));
 }
 
 // Rays need a way between every two workers. When two that the leader hears cannot reach each

@@ -19,6 +19,8 @@ class Roster {
     Instant last_heard;
     Instant last_in_touch;  // When it last said that it hears this leader.
     Instant down_since;
+    bool probed = false;   // Both since it was last heard.
+    bool refused = false;  // The probe could not be delivered.
     std::vector<uint64_t> former_incarnations;
 
     uint64_t free_bytes = 0;
@@ -85,6 +87,7 @@ class Roster {
  private:
   void admit(Member& member, const pb::WorkerRecord& claimed);
   void list_crew();
+  void probe(Member& member);
   void bench_a_cut_off_worker();
 
   LeaderContext& context_;
@@ -103,6 +106,7 @@ class Roster {
   uint64_t revision_ = 1;
   Instant last_review_;
   std::optional<Instant> links_broken_since_;
+  Lifetime lifetime_;
 };
 
 }  // namespace ferry

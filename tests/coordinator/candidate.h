@@ -64,10 +64,10 @@ class TestRoster {
 
   const Roster& get() const { return roster_; }
 
-  // For just long enough to be called down.
-  void silence(WorkerNumber worker) {
+  // By default, for long enough to be called down.
+  void silence(WorkerNumber worker, Duration duration = 4s) {
     heartbeats_.erase(worker);
-    run_for(4s);
+    run_for(duration);
   }
 
   void run_for(Duration duration) {

@@ -74,6 +74,16 @@ TEST_F(FilmLedgerTest, ACountStandsWhenItsStatesAreLost) {
   EXPECT_EQ(film.recordable()[0], 8);
 }
 
+TEST_F(FilmLedgerTest, AKeeperThatRefusesACallIsReplacedBeforeItsSilenceWouldTell) {
+  report(0, {8});
+  report(2, {8});
+  film.set_recorded(film.recordable());
+  roster.silence(2, 400ms);
+  EXPECT_THAT(film.holders(0), ElementsAre(0, 2));
+  roster.run_for(1400ms);
+  EXPECT_THAT(film.holders(0), ElementsAre(0));
+}
+
 TEST_F(FilmLedgerTest, IgnoresStatesThatTheJobCannotHave) {
   pb::JobReport wild;
   for (const uint32_t tile : {0, 4}) wild.add_tiles(tile);
