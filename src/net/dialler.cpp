@@ -17,6 +17,7 @@ constexpr std::chrono::milliseconds kPatience = 4s;
 constexpr Duration kRedialPause = 100ms;
 constexpr Duration kSweepPeriod = 1s;
 constexpr size_t kMaxFramesPerWrite = 64;
+constexpr int kLargestSegment = 65535;
 
 // Nothing unless the address is in numbers, and so needs no name server.
 std::optional<tcp::endpoint> numeric_endpoint(const HostPort& address) {
@@ -94,6 +95,12 @@ void Dialler::connect(Link& link, Endpoints endpoints) {
   const tcp::endpoint first = endpoints.front();
   endpoints.erase(endpoints.begin());
   link.socket = tcp::socket(runtime_.loop());
+  // A peer may delay its acknowledgement until it has two segments. With jumbo frames or on
+  // loopback, a small buffer would not hold that many, and would empty 25 times a second.
+  if (std::error_code error; buffer_bytes_ < kLargestSegment) {
+    std::ignore = link.socket.open(first.protocol(), error);
+    set_option(link.socket, IPPROTO_TCP, TCP_MAXSEG, buffer_bytes_ / 2);
+  }
   link.socket.async_connect(
       first, link.lifetime.guard([this, &link, rest = std::move(endpoints)](std::error_code error) {
         error ? connect(link, rest) : greet(link);
