@@ -6,6 +6,8 @@ namespace {
 constexpr Duration kBeatPeriod = 400ms;
 // After this long without a plan, heartbeats go to every coordinator.
 constexpr Duration kLeaderSilence = 1s;
+// Several chunks, so that a leader that is reading a blob from here still hears heartbeats.
+constexpr uint64_t kMaxBacklog = 4 * kBlobChunkBytes;
 
 }  // namespace
 
@@ -84,7 +86,7 @@ void LeaderLink::beat() {
   const bool led = last_beat_ - last_plan_ < kLeaderSilence;
   heartbeat.set_hears_leader(led);
   for (const Address& to : led ? std::vector{context_.standing.leader} : options.coordinators) {
-    if (context_.endpoint.transport().backlog(to) < kMegabyte)
+    if (context_.endpoint.transport().backlog(to) < kMaxBacklog)
       context_.endpoint.notify(to, envelope);
   }
 }
