@@ -8,6 +8,7 @@
 #include <cstring>
 #include <fstream>
 #include <memory>
+#include <thread>
 
 #include "base/error.h"
 #include "base/hash.h"
@@ -19,6 +20,8 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr size_t kPieceBytes = kMegabyte;
+constexpr int kLockTries = 60;
+constexpr std::chrono::milliseconds kLockPause{50};
 constexpr size_t kBlockBytes = 4 * kKilobyte;
 constexpr size_t kLeastDirectBytes = 128 * kKilobyte;
 // A smaller write waits in the page cache for the commit, which saves it a trip to the disk.
@@ -50,6 +53,11 @@ void make_durable_folder(const fs::path& folder) {
 File claim(const fs::path& root) {
   make_durable_folder(root);
   std::optional<File> lock = try_lock_folder(root);
+  // A worker that was killed keeps its lock until the kernel has ended its reads.
+  for (int tries = 0; !lock && tries < kLockTries; ++tries) {
+    std::this_thread::sleep_for(kLockPause);
+    lock = try_lock_folder(root);
+  }
   if (!lock) throw Failure("{}: another worker is using this folder", root.string());
   return std::move(*lock);
 }
