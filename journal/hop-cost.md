@@ -41,8 +41,8 @@ once. That gained nothing, since the rays then waited in the hot worker's queue.
 
 **Slack** (7c7c0af) was the largest gain: from 2.7 times to 1.6, in the same wall time. A home that hears of a
 long queue lets its worker hold runs for up to 250 ms, and its window opens to cover that. An idle worker then
-sends 60 messages a second, against 900 in haste. Held always, aerial's first preview once took 6.1 s against
-2.2, so a first pass gets an eighth. Calls for pages are never held: a worker that waits for them would look
+sends 60 messages a second, against 900 in haste. A first pass gets only an eighth of that, since an artist waits
+for it; previews varied too much here (1.8 to 6.7 s on aerial) to show the effect. Calls for pages are never held: a worker that waits for them would look
 busy, and so be made to wait longer.
 
 **Windows collapsed.** Paths that stay at home make a round last milliseconds, so one long queue cut a window
