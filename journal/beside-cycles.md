@@ -1,7 +1,7 @@
 # Beside Cycles
 
-The target is 150,000 paths/s/core on the kitchen at 8 bounces, on a core where Cycles does about
-215,000. bench/README.md has the method.
+The first target was 150,000 paths/s/core on the kitchen at 8 bounces, on a core where Cycles does about
+215,000. It is now to do as many as Cycles, with no more noise. bench/README.md has the method.
 
 ## Is it the same scene?
 
@@ -34,6 +34,29 @@ Then (9270383), at 1280 x 720 on 10 threads of a quiet machine, one run: Ferry 1
 paths/s/core and Cycles 194,500, a ratio of 0.79. Ferry's noise was 0.181 and 0.335, and Cycles' 0.198
 and 0.357.
 
-As it stands (8eff6fe), with [many rays](many-rays-at-once.md) and [eight hits](eight-hits-at-once.md)
-at once, at 1280 x 720 on 16 cores of its own, one run: Ferry 210,500 and Cycles 191,700, a ratio of
+## As it stands
+
+With [many rays](many-rays-at-once.md) and [eight hits](eight-hits-at-once.md) at once
+(8eff6fe), at 1280 x 720 on 16 cores of its own, one run: Ferry 210,500 and Cycles 191,700, a ratio of
 1.10. At 960 x 540 on 6 threads of a busy machine it was 1.08. The noise was as before.
+
+Six more runs (f85f8f0) show how much that varies. The first three
+rows are `bench/cycles.py` at 1280 x 720, on 16 cores of their own while the other 16 were overloaded. In
+the rest, both renderers ran at the same time, at 800 x 450 on 5 threads each, amid that load.
+
+| | Ferry, paths/s/core | Cycles 3.4 | Ratio |
+|---|---|---|---|
+| In turn | 176,300 | 187,800 | 0.94 |
+| | 208,000 | 189,400 | 1.10 |
+| | 202,000 | 197,100 | 1.02 |
+| Together | 203,200 | 197,300 | 1.03 |
+| | 207,500 | 207,800 | 1.00 |
+| | 216,600 | 212,900 | 1.02 |
+
+Ferry's noise was 0.181 and 0.335, and Cycles' 0.198 and 0.357. So Ferry is a few percent ahead, by less
+than the runs differ, and the worst run misses. Busy neighbours seem to cost Ferry more than
+Cycles: amid the same load the old program (6e1ef7b) did 138,000 beside the new one's 215,000, where
+9270383 had done 154,000 on a quiet machine. This commit has not been timed on a quiet one.
+
+Two thirds of Ferry's time is now traversal: the map 24%, the leaves 14%, and the regions' nodes with
+their prefetches 19%. Regions of 1 or 4 MB, in place of 256 KB, gain only 2%.

@@ -22,6 +22,8 @@ The median of three rounds. For the last row, a change to texture levels that ca
 | 64 at once (65db133) | 1.11 | 1.03 | 1.06 | 1.08 | 1.03 | 1.22 |
 | **With all that follows** (afe42d4) | 1.25 | 1.07 | 1.28 | 1.28 | 1.23 | 1.58 |
 
+On `bench/awkward.py`'s instances, slivers and uneven scenes, one round gave 1.89, 1.34 and 2.44.
+
 The guess was that traversal would become two or three times as fast. The first version gained nothing
 at all: gcc had deleted the function that prefetched vertices, as having no effect. After that, the
 steps were bound by their instructions, and the prefetches by misses in the TLB.
@@ -69,6 +71,7 @@ None was committed. Each is against the code before it.
 |---|---|
 | Crossing a node's children and queueing them in two passes | 0.96 to 0.98 |
 | The map's nodes as floats | 0.98 to 1.02 |
+| Two steps through the map for each one in the sites | 0.99 to 1.02 |
 | Compiling the caster for AVX-512 | 1.00 to 1.04 |
 | Prefetching instances, and finding their prototypes without a branch | 0.98 to 1.02 |
 | Regions on huge pages | 0.98 to 1.05; 1.11 in the market |
