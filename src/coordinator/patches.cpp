@@ -11,6 +11,8 @@ namespace {
 
 // A patch may cost this much more or less than its home's share. Borrowing makes up for it.
 constexpr double kTolerance = 0.08;
+// Errors add up along the curve, so on a big farm one deal could move every home off its patch.
+constexpr size_t kMovesToCrossAPatch = 8;
 // A measurement of this many rays a home, some ten seconds' worth, counts as much as all that was
 // believed before. A short one shows mostly which caches were cold.
 constexpr double kTellingRays = 4e6;
@@ -100,6 +102,10 @@ std::vector<WorkerNumber> Patches::deal(std::span<const Home> homes) {
     return sums[above] - mark <= mark - sums[above - 1] ? above : above - 1;
   };
 
+  const bool has_the_same_homes = std::ranges::equal(homes, ends_, {}, &Home::worker,
+                                                     [](const auto& entry) { return entry.first; });
+  const size_t furthest_move = divide_up(order_.size(), homes.size() * kMovesToCrossAPatch);
+
   std::vector<WorkerNumber> dealt;
   std::map<WorkerNumber, size_t> ends;
   double mark = 0;
@@ -112,8 +118,12 @@ std::vector<WorkerNumber> Patches::deal(std::span<const Home> homes) {
     mark = clamp(wish, mark + due * (1 - kTolerance), mark + due * (1 + kTolerance));
     mark = clamp(mark, sums.back() - due_to_the_rest * (1 + kTolerance),
                  sums.back() - due_to_the_rest * (1 - kTolerance));
-    const bool is_last = i + 1 == homes.size();
-    dealt.resize(is_last ? order_.size() : max(dealt.size(), nearest_boundary(mark)), worker);
+    size_t end = nearest_boundary(mark);
+    if (has_the_same_homes) {
+      const size_t was = ends_.at(worker);
+      end = clamp(end, was - min(was, furthest_move), min(was + furthest_move, order_.size()));
+    }
+    dealt.resize(i + 1 == homes.size() ? order_.size() : max(dealt.size(), end), worker);
     ends[worker] = dealt.size();
     worth_[worker] = worth[i];
   }

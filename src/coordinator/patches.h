@@ -15,7 +15,8 @@ namespace ferry {
 // speed of its machine and the rays that others send it.
 //
 // A home's replicas and textures suit the patch that it has. So a boundary stays where it was, in
-// this frame or the last of the same view, unless a patch would be clearly too big or too small.
+// this frame or the last of the same view, unless a patch would be clearly too big or too small,
+// and then it moves by a small step.
 class Patches {
  public:
   struct Home {

@@ -34,6 +34,10 @@ class PatchesTest : public ::testing::Test {
     }
     patches.hear(9, report);
   }
+  std::vector<WorkerNumber> deal_often() {
+    for (int i = 0; i < 20; ++i) patches.deal(homes);
+    return patches.deal(homes);
+  }
   static auto tiles_of(const std::vector<WorkerNumber>& dealt, WorkerNumber worker) {
     return std::ranges::count(dealt, worker);
   }
@@ -57,7 +61,7 @@ TEST_F(PatchesTest, CheapTilesMakeABiggerPatch) {
   patches.deal(homes);
   set_cost(0, 200, 10);
   set_cost(200, kTiles, 30);
-  const std::vector<WorkerNumber> dealt = patches.deal(homes);
+  const std::vector<WorkerNumber> dealt = deal_often();
   EXPECT_THAT(tiles_of(dealt, 0), AllOf(Ge(180), Le(220)));
   EXPECT_THAT(tiles_of(dealt, 3), AllOf(Ge(60), Le(74)));
 }
@@ -65,9 +69,20 @@ TEST_F(PatchesTest, CheapTilesMakeABiggerPatch) {
 TEST_F(PatchesTest, AHomeThatGetsThroughLittleIsGivenLittle) {
   patches.deal(homes);
   measure({2000, 1, 1000, 1000});
-  const std::vector<WorkerNumber> dealt = patches.deal(homes);
+  const std::vector<WorkerNumber> dealt = deal_often();
   EXPECT_THAT(tiles_of(dealt, 0), AllOf(Ge(180), Le(220)));
   EXPECT_LE(tiles_of(dealt, 1), 1);
+}
+
+TEST_F(PatchesTest, OneDealLeavesEachHomeMostOfItsPatch) {
+  const std::vector<WorkerNumber> before = patches.deal(homes);
+  measure({5000, 1000, 1000, 1000});
+  const std::vector<WorkerNumber> after = patches.deal(homes);
+  EXPECT_NE(after, before);
+  std::map<WorkerNumber, int> kept;
+  for (size_t place = 0; place < kTiles; ++place)
+    kept[before[place]] += before[place] == after[place];
+  for (const auto& entry : kept) EXPECT_GE(entry.second, 74);
 }
 
 TEST_F(PatchesTest, NoiseMovesNothing) {
@@ -88,7 +103,7 @@ TEST_F(PatchesTest, TheNextFrameStartsWhereThisOneEnded) {
   set_cost(100, kTiles, 40);
   measure({10, 20, 10, 30});
   Patches next(grid);
-  const std::vector<WorkerNumber> last = patches.deal(homes);
+  const std::vector<WorkerNumber> last = deal_often();
   next.inherit(patches);
   EXPECT_EQ(next.deal(homes), last);
   EXPECT_NE(Patches(grid).deal(homes), last);
