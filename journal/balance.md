@@ -89,7 +89,8 @@ not measured.
 | Killed at 61%, known after 3 s of silence | 11.1 s | 7.2 s | 31% |
 | Killed at 53%, known by a refused call (d539848) | 6.8 s | 6.3 s | 18% |
 | Killed at 98%, the same | 6.9 s | 6.3 s | 0.8% |
-| Stopped at 50% | 10.3 s | 7.2 s | |
+| The leader killed at 53% | 6.9 s | 6.3 s | 0 |
+| Stopped at 56% | 9.8 s | 6.3 s | 22% |
 | At a tenth of its speed from 10% | 11.8 s | 7.2 s | |
 
 Small pieces did not make a loss cheap. Nearly every piece sends some ray to the dead worker, so all that the
