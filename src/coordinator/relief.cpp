@@ -8,10 +8,12 @@ namespace ferry {
 namespace {
 
 constexpr double kFading = 0.88;  // At each deal.
-// A worker is relieved if it is sent this many times its fair share,
-constexpr double kUnfair = 1.5;
-// unless that is so little of a worker's visits that lending units will even it out.
-constexpr double kTrifle = 0.015;
+// Lending units evens out any burden up to this share of a worker's time, and deputies cost hops.
+constexpr double kBearable = 0.55;
+// A worker is relieved at this many times its fair burden, and gets its regions back below the
+// other.
+constexpr double kUnfair = 1.2;
+constexpr double kEasy = 0.7;
 // The rest of a worker's replicas are its own choice.
 constexpr uint64_t kDutyShare = 3;
 // A duty begins when the region's rays would pay for this much of a copy, and ends at an eighth.
@@ -25,11 +27,11 @@ double warm_rays(const Relief::Farm& farm) {
 
 void Relief::hear(WorkerNumber worker, const pb::Traffic& traffic) {
   for (int i = 0; i < min(traffic.regions_size(), traffic.forwarded_size()); ++i) {
-    if (traffic.regions(i) < forwarded_.size())
-      forwarded_[traffic.regions(i)] += traffic.forwarded(i);
+    if (traffic.regions(i) < forwarded_.size()) fresh_[traffic.regions(i)] += traffic.forwarded(i);
   }
-  visits_ += static_cast<double>(traffic.visits());
-  heard_rays_ |= traffic.visits() > 0;
+  hosts_[worker].busy += static_cast<double>(traffic.busy_microseconds());
+  hosts_[worker].guest_time += static_cast<double>(traffic.guest_microseconds());
+  heard_rays_ |= traffic.busy_microseconds() > 0;
   for (auto& [region, deputies] : deputies_) {
     const auto deputy = std::ranges::find(deputies, worker, &Deputy::worker);
     if (deputy == deputies.end()) continue;
@@ -74,54 +76,105 @@ bool Relief::review(const Farm& farm, Instant now) {
 }
 
 void Relief::deal(const Farm& farm) {
+  price_regions(farm);
   dismiss_if(
       [&](uint32_t region, WorkerNumber) { return forwarded_[region] < warm_rays(farm) / 8; });
-  const auto workers = static_cast<double>(max<size_t>(farm.candidates.size(), 1));
-  const double all = std::accumulate(forwarded_.begin(), forwarded_.end(), 0.0);
-  const double fair = max(1.0, max(all, kTrifle * visits_) / workers);
+  double busy = 0;
+  for (const auto& entry : hosts_) busy += entry.second.busy;
+  const double all = max(std::accumulate(time_.begin(), time_.end(), 0.0), kBearable * busy);
+  const double fair = max(1.0, all / static_cast<double>(max<size_t>(farm.candidates.size(), 1)));
   Burdens burdens = weigh(farm);
+  hand_back(farm, fair, burdens);
   unburden(farm, fair, burdens);
   appoint(farm, fair, burdens);
 
-  for (double& rays : forwarded_) rays = rays < 1 ? 0 : rays * kFading;
-  visits_ *= kFading;
+  const auto fade = [](double& figure) { figure = figure < 1 ? 0 : figure * kFading; };
+  std::ranges::for_each(forwarded_, fade);
+  for (auto& [worker, host] : hosts_) {
+    for (double* figure : {&host.busy, &host.guest_time, &host.guests}) fade(*figure);
+  }
+}
+
+std::vector<WorkerNumber> Relief::takers_of(uint32_t region, const Farm& farm) const {
+  std::vector<WorkerNumber> takers;
+  if (const auto found = deputies_.find(region); found != deputies_.end()) {
+    for (const Deputy& deputy : found->second) {
+      if (deputy.ready) takers.push_back(deputy.worker);
+    }
+  }
+  if (takers.empty()) takers.push_back(farm.servers[region]);
+  return takers;
+}
+
+// A ray is taken to cost what the average one does on the worker that it goes to.
+void Relief::price_regions(const Farm& farm) {
+  for (uint32_t region = 0; region < fresh_.size(); ++region) {
+    if (fresh_[region] == 0) continue;
+    const std::vector<WorkerNumber> takers = takers_of(region, farm);
+    for (const WorkerNumber taker : takers)
+      hosts_[taker].guests += fresh_[region] / static_cast<double>(takers.size());
+    forwarded_[region] += std::exchange(fresh_[region], 0);
+  }
+  for (uint32_t region = 0; region < time_.size(); ++region) {
+    time_[region] = 0;
+    if (forwarded_[region] == 0) continue;
+    const std::vector<WorkerNumber> takers = takers_of(region, farm);
+    const double rays = forwarded_[region] / static_cast<double>(takers.size());
+    for (const WorkerNumber taker : takers) {
+      time_[region] += rays * hosts_[taker].guest_time / max(hosts_[taker].guests, rays);
+    }
+  }
 }
 
 Relief::Burdens Relief::weigh(const Farm& farm) const {
   Burdens burdens;
   for (const WorkerNumber worker : farm.candidates) burdens[worker] = {};
-  for (uint32_t region = 0; region < forwarded_.size(); ++region) {
+  for (uint32_t region = 0; region < time_.size(); ++region) {
     if (const auto found = deputies_.find(region); found != deputies_.end()) {
       for (const Deputy& deputy : found->second) {
-        burdens[deputy.worker].rays +=
-            forwarded_[region] / static_cast<double>(found->second.size());
+        burdens[deputy.worker].time += time_[region] / static_cast<double>(found->second.size());
         ++burdens[deputy.worker].duties;
       }
     } else if (const auto server = burdens.find(farm.servers[region]); server != burdens.end()) {
-      server->second.rays += forwarded_[region];
+      server->second.time += time_[region];
     }
   }
   return burdens;
+}
+
+void Relief::hand_back(const Farm& farm, double fair, Burdens& burdens) {
+  changed_ |= 0 < std::erase_if(deputies_, [&](const auto& entry) {
+                const double time = time_[entry.first];
+                const auto server = burdens.find(farm.servers[entry.first]);
+                if (server == burdens.end() || server->second.time + time > kEasy * fair)
+                  return false;
+                server->second.time += time;
+                for (const Deputy& deputy : entry.second) {
+                  burdens[deputy.worker].time -= time / static_cast<double>(entry.second.size());
+                  --burdens[deputy.worker].duties;
+                }
+                return true;
+              });
 }
 
 // Takes warm regions from each swamped worker until it has a fair share, and leaves them vacant.
 void Relief::unburden(const Farm& farm, double fair, Burdens& burdens) {
   std::set<WorkerNumber> swamped;
   for (const auto& [worker, burden] : burdens) {
-    if (burden.rays > kUnfair * fair) swamped.insert(worker);
+    if (burden.time > kUnfair * fair) swamped.insert(worker);
   }
-  const auto gives_up = [&](WorkerNumber worker, double rays) {
-    if (!swamped.contains(worker) || burdens[worker].rays <= fair) return false;
-    burdens[worker].rays -= rays;
+  const auto gives_up = [&](WorkerNumber worker, double time) {
+    if (!swamped.contains(worker) || burdens[worker].time <= fair) return false;
+    burdens[worker].time -= time;
     return true;
   };
   for (uint32_t region = 0; region < forwarded_.size(); ++region) {
     if (forwarded_[region] < warm_rays(farm)) continue;
     if (const auto found = deputies_.find(region); found != deputies_.end()) {
-      const double rays = forwarded_[region] / static_cast<double>(found->second.size());
+      const double time = time_[region] / static_cast<double>(found->second.size());
       changed_ |=
-          std::erase_if(found->second, [&](Deputy one) { return gives_up(one.worker, rays); }) > 0;
-    } else if (gives_up(farm.servers[region], forwarded_[region])) {
+          std::erase_if(found->second, [&](Deputy one) { return gives_up(one.worker, time); }) > 0;
+    } else if (gives_up(farm.servers[region], time_[region])) {
       deputies_[region] = {};
     }
   }
@@ -136,12 +189,12 @@ void Relief::appoint(const Farm& farm, double fair, Burdens& burdens) {
   for (auto& entry : deputies_) {
     const uint32_t region = entry.first;
     std::vector<Deputy>& deputies = entry.second;
-    const size_t wanted = 1 + static_cast<size_t>(forwarded_[region] / (fair / 2));
+    const size_t wanted = 1 + static_cast<size_t>(time_[region] / (fair / 2));
     const auto burden_of = [&](const Burdens::value_type& one) {
       const bool fit = one.second.duties < max<uint64_t>(most_duties, 1) &&
                        one.first != farm.servers[region] &&
                        std::ranges::count(deputies, one.first, &Deputy::worker) == 0;
-      return fit ? one.second.rays : fair;
+      return fit ? one.second.time : fair;
     };
     while (deputies.size() < wanted) {
       if (chosen == burdens.end() || burden_of(*chosen) >= fair) {
@@ -149,7 +202,7 @@ void Relief::appoint(const Farm& farm, double fair, Burdens& burdens) {
       }
       if (chosen == burdens.end() || burden_of(*chosen) >= fair) break;
       deputies.push_back({chosen->first});
-      chosen->second.rays += forwarded_[region] / static_cast<double>(wanted);
+      chosen->second.time += time_[region] / static_cast<double>(wanted);
       ++chosen->second.duties;
       changed_ = true;
     }

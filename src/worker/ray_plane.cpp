@@ -181,7 +181,14 @@ void RayPlane::trace(const StagedJob& job, std::vector<Bundle> bundles,
   }
 
   size_t taken = 0;
-  for (const Bundle& bundle : bundles) taken += bundle.ray_count();
+  size_t started = 0;
+  for (const Bundle& bundle : bundles) {
+    taken += bundle.ray_count();
+    started += bundle.starts().paths;
+  }
+  // A whole path is about twice the work of the rest of one.
+  const double guest_share =
+      static_cast<double>(taken - started) / static_cast<double>(max<size_t>(taken + started, 1));
   if (parked) bundles.insert(bundles.begin(), std::move(parked->hits));
   pace_.begin_turn(context_.runtime.now());
   context_.runtime.offload(
@@ -189,9 +196,12 @@ void RayPlane::trace(const StagedJob& job, std::vector<Bundle> bundles,
       [tracer, parked, routes = job.routes, bundles = std::move(bundles)] {
         return tracer->trace(bundles, *routes, parked ? &parked->texels : nullptr);
       },
-      [this, job, tracer, taken](Result<TraceOutput> result) {
+      [this, job, tracer, taken, guest_share](Result<TraceOutput> result) {
         FERRY_ASSERT(result.value.has_value());
         pace_.end_turn(context_.runtime.now(), taken, result.value->rays);
+        const Duration busy = pace_.busy(context_.runtime.now());
+        replicator_.note(job, result.value->visits, busy - std::exchange(busy_noted_, busy),
+                         guest_share);
         const StagedJob* current = stage_.ready(tracer->job());
         if (current != nullptr && tracer->serves(*current)) spare_tracers_.push_back(tracer);
         finish_turn(job, std::move(*result.value));
@@ -204,7 +214,6 @@ void RayPlane::finish_turn(const StagedJob& job, TraceOutput output) {
   Tally& tally = context_.tallies[job_number(job.id)];
   tally.rays += output.rays;
   tally.hops += output.hops;
-  replicator_.note(job, output.visits);
   for (const auto [region, count] : output.visits) {
     if (job.routes->workers[region] == context_.standing.number)
       context_.timesheets.count_visits(job_number(job.id), region, count);

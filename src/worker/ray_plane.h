@@ -63,6 +63,7 @@ class RayPlane {
 
   std::vector<std::shared_ptr<BundleTracer>> spare_tracers_;
   Pace pace_;
+  Duration busy_noted_{};
   bool will_pump_ = false;
   bool will_pump_later_ = false;
   Instant next_short_turn_;

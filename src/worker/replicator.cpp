@@ -22,7 +22,8 @@ void Replicator::follow_stage() {
   answer_waiters();
 }
 
-void Replicator::note(const StagedJob& job, std::span<const RegionVisits> visits) {
+void Replicator::note(const StagedJob& job, std::span<const RegionVisits> visits, Duration time,
+                      double guest_share) {
   follow_stage();
   if (job.scene != stage_.loaded()) return;
   if (job_number(job.id) > scene_->newest_job) {
@@ -32,8 +33,9 @@ void Replicator::note(const StagedJob& job, std::span<const RegionVisits> visits
                                max<size_t>(context_.standing.crew.size(), 1));
   }
   scene_->policy.note(visits);
+  scene_->busy += time;
+  scene_->guest_time += std::chrono::duration_cast<Duration>(time * guest_share);
   for (const auto& [region, count] : visits) {
-    scene_->visits += count;
     if (job.routes->workers[region] != context_.standing.number)
       scene_->forwarded.count(region, count);
   }
@@ -84,7 +86,8 @@ void Replicator::describe(pb::Heartbeat& heartbeat) {
   last_told_ = now;
   pb::Traffic& traffic = *heartbeat.mutable_traffic();
   traffic.set_scene(scene_->index->id().hex());
-  traffic.set_visits(std::exchange(scene_->visits, 0));
+  traffic.set_busy_microseconds(std::exchange(scene_->busy, {}).count());
+  traffic.set_guest_microseconds(std::exchange(scene_->guest_time, {}).count());
   for (const auto& [region, count] : scene_->forwarded.take()) {
     traffic.add_regions(region);
     traffic.add_forwarded(count);

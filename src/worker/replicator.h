@@ -18,7 +18,9 @@ class Replicator {
 
   // Lets go of a scene that the stage has let go of.
   void follow_stage();
-  void note(const StagedJob& job, std::span<const RegionVisits> visits);
+  // A turn took so long, and that share of it was for rays that were sent here.
+  void note(const StagedJob& job, std::span<const RegionVisits> visits, Duration time,
+            double guest_share);
 
   void apply(const pb::ReliefPlan& plan);
   void describe(pb::Heartbeat& heartbeat);
@@ -49,8 +51,9 @@ class Replicator {
     std::map<uint32_t, std::vector<WorkerNumber>> askers;  // For each region that it serves.
     std::vector<uint32_t> duties;
     Detours detours;
-    VisitCounter forwarded;  // This and the next are since the leader was last told.
-    uint64_t visits = 0;
+    VisitCounter forwarded;  // This and the next two are since the leader was last told.
+    Duration busy{};
+    Duration guest_time{};
     uint32_t newest_job = 0;
     bool changed = false;  // Since the stage was last told.
     Lifetime lifetime;

@@ -20,15 +20,24 @@ class ReliefTest : public ::testing::Test {
     std::iota(candidates_.begin(), candidates_.end(), 0);
   }
 
-  // A period in which so many rays are forwarded for each of the regions [first, end).
-  bool forward(uint32_t first, uint32_t end, uint32_t rays, uint64_t visits_a_ray = 4) {
-    pb::Traffic traffic;
+  // A period in which so many rays are forwarded for each of the regions [first, end), and take
+  // that share of the farm's time. The rays of the first hundred regions are `dearer` than the
+  // rest.
+  bool forward(uint32_t first, uint32_t end, uint32_t rays, double share = 1, uint32_t dearer = 1) {
+    std::vector<pb::Traffic> traffic(kWorkers);
+    double all = 0;
     for (uint32_t region = first; region < end; ++region) {
-      traffic.add_regions(region);
-      traffic.add_forwarded(rays);
+      traffic[0].add_regions(region);
+      traffic[0].add_forwarded(rays);
+      const uint64_t time = rays * (region < 100 ? dearer : 1);
+      pb::Traffic& server = traffic[servers_[region]];
+      server.set_guest_microseconds(server.guest_microseconds() + time);
+      all += static_cast<double>(time);
     }
-    traffic.set_visits(visits_a_ray * rays * (end - first));
-    relief_.hear(0, traffic);
+    for (WorkerNumber worker = 0; worker < kWorkers; ++worker) {
+      traffic[worker].set_busy_microseconds(static_cast<uint64_t>(all / share / kWorkers));
+      relief_.hear(worker, traffic[worker]);
+    }
     return review();
   }
 
@@ -55,7 +64,14 @@ class ReliefTest : public ::testing::Test {
 TEST_F(ReliefTest, EvenOrTriflingTrafficNeedsNoDeputy) {
   EXPECT_FALSE(forward(0, kRegions, 10'000));
   relief_ = Relief(kRegions);
-  EXPECT_FALSE(forward(0, 80, 10'000, 10'000));
+  EXPECT_FALSE(forward(0, 80, 10'000, 0.05));
+}
+
+TEST_F(ReliefTest, DearRaysWeighMoreAndAServerWithTimeToSpareGetsItsRegionsBack) {
+  EXPECT_TRUE(forward(0, kRegions, 10'000, 1, 3));
+  for (const auto& entry : duties()) EXPECT_LT(entry.second.back(), 100U);
+  for (int period = 0; period < 20; ++period) forward(0, kRegions, 10'000, 0.1, 3);
+  EXPECT_TRUE(duties().empty());
 }
 
 TEST_F(ReliefTest, ASwampedServersRegionsAreDealtOutInEqualRunsAndThenStay) {
