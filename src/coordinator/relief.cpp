@@ -7,13 +7,13 @@
 namespace ferry {
 namespace {
 
-constexpr double kFading = 0.88;  // At each deal.
+constexpr double kFading = 0.95;  // At each deal.
 // Lending units evens out any burden up to this share of a worker's time, and deputies cost hops.
-constexpr double kBearable = 0.55;
+constexpr double kBearable = 0.7;
 // A worker is relieved at this many times its fair burden, and gets its regions back below the
 // other.
 constexpr double kUnfair = 1.2;
-constexpr double kEasy = 0.7;
+constexpr double kEasy = 0.6;
 // The rest of a worker's replicas are its own choice.
 constexpr uint64_t kDutyShare = 3;
 // A duty begins when the region's rays would pay for this much of a copy, and ends at an eighth.

@@ -8,7 +8,7 @@ namespace ferry {
 namespace {
 
 // Visits count half as much once they could have paid this many times for a full shelf.
-constexpr uint64_t kHalfLife = 16;
+constexpr uint64_t kHalfLife = 64;
 constexpr float kLoyalty = 2;
 constexpr float kDutyVisits = 1e15F;
 constexpr size_t kMaxCandidates = 128;

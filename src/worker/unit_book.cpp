@@ -21,6 +21,15 @@ constexpr uint32_t kMaxDoublings = 4;
 
 constexpr uint64_t kPathsInACost = 16;
 
+// A home that swept across its patch would swamp one server after another, faster than replicas and
+// deputies can follow. In this order its rays go to the same places all through a pass.
+std::vector<uint32_t> scattered(std::span<const uint32_t> patch) {
+  constexpr uint32_t kGoldenTurn = 0x9e3779b1;
+  std::vector<uint32_t> tiles(patch.begin(), patch.end());
+  std::ranges::sort(tiles, {}, [](uint32_t tile) { return tile * kGoldenTurn; });
+  return tiles;
+}
+
 }  // namespace
 
 UnitBook::UnitBook(WorkerContext& context, const Stage& stage, FilmKeeper& keeper,
@@ -52,7 +61,7 @@ void UnitBook::review() {
 
 void UnitBook::plan_units(const StagedJob& job) {
   const Shot& shot = job.frame->shot;
-  const std::span<const uint32_t> tiles = keeper_.own_tiles(job.id);
+  const std::vector<uint32_t> tiles = scattered(keeper_.own_tiles(job.id));
   std::set<TileStateName> in_line;
   for (uint32_t position = 0; position < tiles.size(); ++position) {
     TileStateName next{job.id, tiles[position], keeper_.progress(job.id, tiles[position])};
@@ -178,8 +187,8 @@ std::optional<Piece> UnitBook::give(WorkerNumber taker, Rank least, Rank bound) 
       choice->unit.job, choice->unit.tile, choice->unit.samples, top, rows, unit.age, self};
 }
 
-// The home works from the front of its patch and borrowers from the back, so that each traces
-// tiles that lie together.
+// The home works from the front of its tiles and borrowers from the back, each keeping to the tiles
+// that it has begun.
 std::set<UnitBook::NextUnit>::const_iterator UnitBook::unit_to_open(WorkerNumber taker,
                                                                     Rank rank) const {
   const auto front = next_units_.lower_bound({rank});

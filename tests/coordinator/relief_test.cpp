@@ -70,7 +70,7 @@ TEST_F(ReliefTest, EvenOrTriflingTrafficNeedsNoDeputy) {
 TEST_F(ReliefTest, DearRaysWeighMoreAndAServerWithTimeToSpareGetsItsRegionsBack) {
   EXPECT_TRUE(forward(0, kRegions, 10'000, 1, 3));
   for (const auto& entry : duties()) EXPECT_LT(entry.second.back(), 100U);
-  for (int period = 0; period < 20; ++period) forward(0, kRegions, 10'000, 0.1, 3);
+  for (int period = 0; period < 40; ++period) forward(0, kRegions, 10'000, 0.1, 3);
   EXPECT_TRUE(duties().empty());
 }
 
@@ -125,7 +125,7 @@ TEST_F(ReliefTest, ALostOrRestartedDeputyIsDismissedAtOnce) {
 TEST_F(ReliefTest, DutiesOutlastAPauseButNotAChangeOfView) {
   forward(0, 80, 10'000);
   for (int period = 0; period < 100; ++period) EXPECT_FALSE(review());
-  for (int period = 0; period < 80; ++period) forward(300, 380, 10'000);
+  for (int period = 0; period < 200; ++period) forward(300, 380, 10'000);
   ASSERT_FALSE(duties().empty());
   for (const auto& entry : duties()) EXPECT_GE(entry.second.front(), 300U);
 }
