@@ -29,7 +29,7 @@ TEST(Activity, TheOuterOneResumesWhenTheInnerEnds) {
 TEST(Activity, WorkIsChargedAndSleepIsNot) {
   const double film = charged(Activity::kFilm);
   const double cpu_at_start = cpu_seconds_used();
-  std::jthread([film] {
+  std::thread([film] {
     sample_this_thread();
     {
       const Doing doing(Activity::kPaging);
@@ -37,7 +37,7 @@ TEST(Activity, WorkIsChargedAndSleepIsNot) {
     }
     const Doing doing(Activity::kFilm);
     for (int i = 0; i < 1000 && charged(Activity::kFilm) < film + 0.1; ++i) work_for(0.01);
-  });
+  }).join();
   EXPECT_GE(charged(Activity::kFilm) - film, 0.1);
   EXPECT_LE(charged(Activity::kFilm) - film, cpu_seconds_used() - cpu_at_start);
   EXPECT_LT(charged(Activity::kPaging), 0.05);

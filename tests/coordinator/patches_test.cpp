@@ -19,7 +19,7 @@ class PatchesTest : public ::testing::Test {
   // A pass in which the homes trace so many millions of rays.
   void measure(const std::vector<double>& millions) {
     patches.restart();
-    for (WorkerNumber worker = 0; worker < millions.size(); ++worker) {
+    for (WorkerNumber worker = 0; worker < static_cast<WorkerNumber>(millions.size()); ++worker) {
       pb::JobReport report;
       report.set_home_rays(rays[worker] += static_cast<uint64_t>(millions[worker] * kMillion));
       patches.hear(worker, report);

@@ -62,7 +62,7 @@ class Crew {
   // Worker 0 and each of the others send one another a ray every 2 ms.
   void talk_with_the_first(Duration time) {
     for (; time > 0ms; time -= 2ms) {
-      for (WorkerNumber peer = 1; peer < nodes.size(); ++peer) {
+      for (WorkerNumber peer = 1; peer < static_cast<WorkerNumber>(nodes.size()); ++peer) {
         send(peer, 0, 50);
         send(0, peer, 50);
       }
