@@ -24,6 +24,33 @@ They equal the farm's `aerial` in every bit, and the kernel probe is the same th
 **Speeds vary.** An earlier set of these machines took 116 s for the same `waterfront` on slightly older code,
 with 15 hops a message.
 
+## From 16 machines to 64 (74ff850)
+
+Two farms of one-core workers with 1 GB each, side by side, on the standard harbor at 1920 x 1080. Each frame had a new
+seed, and the shots ran in this order. The aim is 3.4 times faster.
+
+| | 16: first | later frames | 64: first | later frames | Faster: first | later |
+|---|---|---|---|---|---|---|
+| `waterfront`, 64 samples | 95.3 s | 83.8, 84.9, 85.5 | 29.2 s | 22.1, 22.7, 22.2 | **3.3** | 3.8 |
+| `market`, 8 samples | 50.8 s | 49.6, 45.7, 53.6 | 23.1 s | 12.7, 11.4, 11.6 | **2.2** | 4.2 |
+| `aerial`, 64 samples | 161 s | 152 | 52.0 s | 45.3, 37.8, 39.3 | **3.1** | **3.36**, second against second |
+
+The bold figures miss. The farms' files had the same checksums, and 11 of the 12 from 64 machines were compared with
+`ferry render`'s, and equal it; time ran out for the last. No path was retried or shed.
+
+Where the machines' time went in the later frames, by their kernels' count:
+
+| | Ferry itself | Kernel, tunnel and host | Idle | Busiest / mean |
+|---|---|---|---|---|
+| `waterfront`, 16 and 64 | 66%, 63% | 30%, 31% | 4%, 6% | 1.1, 1.1 |
+| `market` | 48%, 46% | 22%, 31% | 30%, 22% | 1.5, 1.2 |
+| `aerial` | 48%, 41% | 27%, 27% | 25%, 32% | 1.45, 1.5 |
+
+Messages cost about the same share at both sizes ([transport.md](transport.md)). What misses is balance. `market`'s
+first frame on 64 was idle for 39% while its busiest machine was for 2%; its later frames look good partly because
+16 workers share it badly. `aerial` on 64 grew idler through its whole second half, and each of its frames copied
+5 to 8 GB of replicas, on either farm.
+
 ## The history checker
 
 Eight artists for 290 s, through a fixed list of faults: power loss on workers, on either coordinator with its
