@@ -62,9 +62,10 @@ std::string Scenario::describe() const {
   for (size_t fault = 0; fault < kFaultNames.size(); ++fault) {
     if (faults[fault]) names += fmt::format("{}{}", names.empty() ? "" : ",", kFaultNames[fault]);
   }
-  return fmt::format("{} workers of {}, {} coordinators, {} artists; {:.0f} s of faults: {}",
-                     workers, format_size(memory), coordinators, artists, seconds(storm),
-                     names.empty() ? "none" : names);
+  return fmt::format(
+      "{} workers of {} on a {}, {}% replicas, {} coordinators, {} artists; {:.0f} s of faults: {}",
+      workers, format_size(memory), relays ? "grid" : "mesh", replica_percent, coordinators,
+      artists, seconds(storm), names.empty() ? "none" : names);
 }
 
 Scenario Variation::scenario() const {

@@ -34,7 +34,7 @@ TEST(Simulation, RendersWholeFramesWithoutFaults) {
 
 TEST(Simulation, SurvivesLostWorkers) {
   expect_promises_kept({.faults = "kill-worker,lose-worker,crash-in-write"}, 30,
-                       {kRetry, kShortOfCopies, kCrashInWrite});
+                       {kRetry, kShortOfCopies, kCrashInWrite, kReplica, kDeputy});
 }
 
 TEST(Simulation, SurvivesLostLeaders) {

@@ -398,6 +398,16 @@ class WholeFarmShort(MembersTest):
         self.stop(*self.members)
         for one in self.members:
             subprocess.run([*one["command"], "--init"], check=True, capture_output=True)
+        marked = shutil.copytree(folder(member), self.folder / "marked")
         self.restart(*self.members)
         self.await_service(*self.members)
         self.assertEqual([path.name for path in folder(member).iterdir()], ["member"])
+
+        # A backup from between --init and the first start must not found the cluster again.
+        self.stop(*self.members)
+        shutil.rmtree(folder(member))
+        shutil.move(marked, folder(member))
+        self.restart(member)
+        wait_until(lambda: not list(folder(member).glob("may-found")), "the mark to be read")
+        time.sleep(1)
+        self.assertEqual(list(folder(member).iterdir()), [])

@@ -99,13 +99,20 @@ void MemberFolder::allow_founding() const {
   if (!log_end().is_empty()) {
     throw BadInput("{}: already belongs to an etcd cluster", path_.string());
   }
-  write_file_atomically(path_ / kLeaveToFound, {});
+  fs::remove(path_ / kLeaveToFound);
+  File leave = File::create(path_ / kLeaveToFound);
+  leave.append(bytes_of(birthmark_of(leave.path())));
+  leave.sync();
+  sync_folder(path_);
 }
 
 bool MemberFolder::take_leave_to_found() const {
-  if (!fs::remove(path_ / kLeaveToFound)) return false;
+  const fs::path leave = path_ / kLeaveToFound;
+  if (!fs::exists(leave)) return false;
+  const bool is_original = text_of(read_file(leave)) == birthmark_of(leave);
+  fs::remove(leave);
   sync_folder(path_);
-  return true;
+  return is_original;
 }
 
 std::optional<fs::path> MemberFolder::set_aside() const {

@@ -30,7 +30,7 @@ class MemberFolder {
 
   // Lets the next start, and only that one, found a cluster. Throws BadInput if there is a log.
   void allow_founding() const;
-  // Whether that was allowed. It no longer is, even after a power loss.
+  // Whether that was allowed. It no longer is, even after a power loss, or in a restored copy.
   bool take_leave_to_found() const;
 
   // Moves etcd's data, if there is any, to the sub-folder that it returns. Nothing is deleted.

@@ -21,8 +21,8 @@ constexpr unsigned kUniqueMountId = 0x4000;
 
 struct statx status_of(const fs::path& path) {
   struct statx status {};
-  if (statx(AT_FDCWD, path.c_str(), 0, STATX_BASIC_STATS | STATX_MNT_ID | kUniqueMountId,
-            &status) != 0) {
+  if (statx(AT_FDCWD, path.c_str(), 0,
+            STATX_BASIC_STATS | STATX_BTIME | STATX_MNT_ID | kUniqueMountId, &status) != 0) {
     throw Failure("{}: {}", path.string(), std::strerror(errno));
   }
   return status;
@@ -51,6 +51,12 @@ bool was_backdated_since(const fs::path& log, const fs::path& wax) {
 }
 
 }  // namespace
+
+std::string birthmark_of(const fs::path& file) {
+  const struct statx status = status_of(file);
+  return fmt::format("inode {} born {}.{:09}\n", status.stx_ino, status.stx_btime.tv_sec,
+                     status.stx_btime.tv_nsec);
+}
 
 void Seal::affix() const {
   fs::create_directories(data_);

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <filesystem>
+#include <string>
 
 namespace ferry {
 
@@ -20,5 +21,8 @@ class Seal {
  private:
   std::filesystem::path data_;
 };
+
+// Tells a file from a copy of it, even after a reboot. Throws Failure.
+std::string birthmark_of(const std::filesystem::path& file);
 
 }  // namespace ferry
