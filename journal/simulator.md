@@ -142,6 +142,10 @@ With the old rule planted (`job_on_a_lone_worker.patch`), 37 of 100 seeds of two
 Since 5608233 a worker can be called slow however few rays it traces. It had to trace 500 in 1.5 s, and so
 had two others, which a very slow worker starves. Seeds 1 to 2000 pass with both changes.
 
+At 912c52b, with replicas, deputies, pieces and relays, all of seeds 10001 to 20000 pass, under the same bound.
+That includes 19942, but the roles now draw their random numbers differently, so its orders may not be the
+same: the bound still takes no account of an order's size.
+
 ## What it does not show
 
 - Data races. Offloaded work runs at one moment, on the one thread.
