@@ -61,9 +61,38 @@ two behind.
 | Commit | Commands | Jobs | Images | Outcome |
 |---|---|---|---|---|
 | af03ce1 | 5,705 | 344 | 1,661 | **Broken:** under the clock that was ahead, finished jobs expired at once. No image was wrong |
-| 9270383 | 5,388 | 330 | 1,649 | All ten rules kept |
-| 0f354d6 | 5,315 | 335 | 1,667 | All ten rules kept |
-| d9e121b | 5,569 | 334 | 1,680 | All ten rules kept |
+| 9270383 | 5,388 | 330 | 1,649 | Nothing broken, of what could be judged |
+| 0f354d6 | 5,315 | 335 | 1,667 | Nothing broken, of what could be judged |
+| d9e121b | 5,569 | 334 | 1,680 | Nothing broken, of what could be judged |
 
 The simulator has skewed clocks but no expiry, and one machine has expiry but one clock, so only this run
-could find that. The 15 s limit on `paused` was not judged here: the recorder must be told of an outage.
+could find that.
+
+**What can be judged here.** `check.py` prints "kept" for all ten rules, but the recorder sees only clients, so three
+checks have nothing to look at and cannot fail: all of `nodes_recover`, the census of disks in `saved_data_stays`, and
+the 30 s limit on resuming in `lost_regions_pause`. That copies were repaired is therefore the farm's own word, though
+every scene did render afterwards with no new push. The first seven rules are judged in full. The 15 s limit on
+`paused` is judged only if `check.py` is told of an outage, and for the four runs above it was not.
+
+### After the data path was rewritten (912c52b)
+
+18 workers, with `--most-in-a-mesh 8` so that they relay over the grid. The same load and kinds of fault, and also: a
+worker and an etcd member back with old disks, a worker that nobody can hear, reordered and duplicated packets, a
+worker destroyed for good, and nine workers cut off for 28 s as the outage. One run for each setting, and no others.
+
+| Replicas | Commands | Jobs | Images | Clients killed | First `paused` | Outcome |
+|---|---|---|---|---|---|---|
+| `2%` | 5,214 | 314 | 1,687 | 441 | 4.8 s | Nothing broken, of what could be judged |
+| Default | 5,509 | 421 | 1,824 | 374 | 5.2 s | Nothing broken, of what could be judged |
+
+The 15 s limit was judged this time, on 62 and 84 statuses of unfinished jobs. The coordinators' logs show deputies at
+work in both runs. Read by hand, in place of the checks that cannot see:
+
+- No process ended by itself on the machines that were left; the destroyed one took its log with it. In the end the other
+  17 workers and all three etcd members were up.
+- The first `paused` reason named the nine workers. No job was seen `paused` from 2 s after the outage until the next
+  partition, 28 s after it.
+- Jobs also paused, and went on by themselves, in that partition, and when a worker was frozen 8 s after the other holder
+  of two of a scene's regions had been destroyed.
+
+Nobody read the disks.
