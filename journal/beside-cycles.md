@@ -56,7 +56,11 @@ the rest, both renderers ran at the same time, at 800 x 450 on 5 threads each, a
 Ferry's noise was 0.181 and 0.335, and Cycles' 0.198 and 0.357. So Ferry is a few percent ahead, by less
 than the runs differ, and the worst run misses. Busy neighbours seem to cost Ferry more than
 Cycles: amid the same load the old program (6e1ef7b) did 138,000 beside the new one's 215,000, where
-9270383 had done 154,000 on a quiet machine. This commit has not been timed on a quiet one.
+9270383 had done 154,000 on a quiet machine.
+
+On all 32 cores of an otherwise idle machine (912c52b), three runs in turn gave Ferry 176,600, 168,200 and
+168,600, and Cycles 188,800, 183,400 and 182,700. That is 0.92 to 0.94, so **with every core busy the target is
+missed.** The noise was as before.
 
 Two thirds of Ferry's time is now traversal: the map 24%, the leaves 14%, and the regions' nodes with
 their prefetches 19%. Regions of 1 or 4 MB, in place of 256 KB, gain only 2%.

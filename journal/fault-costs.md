@@ -45,12 +45,31 @@ record of which part has which regions.
 
 ## What these figures do not show
 
-- **The limits are easy while the farm is this uneven.** Without a fault the busiest worker used 130 s of
+- **The limits were easy while the farm was this uneven.** Without a fault the busiest worker used 130 s of
   CPU and the mean was 62 s, so the heirs of a lost worker have time to spare. The last tenth of the
-  paths took a third of T. Measure again once the load is balanced and T is shorter.
+  paths took a third of T.
 - The busiest worker in the first half (worker-30) is not the one that ends the frame (worker-3), so only
   the kill at 98% struck the latter. That frame beat T, probably because the second copies of its
   regions are spread over many workers.
 - A kill on one machine resets connections at once. The stopped worker is the nearer model of a machine
   that loses power, and cost 6 s more.
 - Pushing a baked folder again was not measured at this size, for want of disk for a third copy.
+
+## On a balanced farm
+
+The same benchmark at 912c52b, with replicas, deputies and borrowing. Each row is a single run, and every image
+equalled the reference's. T was the farm's first long frame, and later ones had its replicas and patches, so T
+flatters them. They also meet the limits in brackets, which take the quickest frame for T.
+
+| Fault | At | Frame | Limit | Paths retried |
+|---|---|---|---|---|
+| None | | T = 50.3 s | | 0 |
+| Worker killed | 51% | 46.7 s | 65.3 (56.3) s | 2.6% |
+| Worker killed | 98% | 42.1 s | 65.3 (56.3) s | 0.7% |
+| Leader killed | 51% | 44.1 s | 60.3 (52.1) s | 0 |
+| Worker stopped | 51% | 47.4 s | 72.8 (62.6) s | 7.8% |
+| Worker runs 10 ms in every 100 | 10% | 49.0 s | 72.8 (62.6) s | 0 |
+
+With both holders of some regions killed, the job paused in 2.8 and 2.9 s. It ran again 0.4 s after one of them
+restarted, and 20.8 s after the harbor was asked for again, with its counts both times. `aerial` still leaves a
+fifth of the cores' time idle, which a loss can hide in.
