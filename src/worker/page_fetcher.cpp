@@ -14,6 +14,11 @@ constexpr size_t kPagesOutPerThread = 2048;
 constexpr Duration kFirstTimeout = 2s;
 constexpr int kMaxFailures = 4;
 
+PageName page_of(const StagedJob& job, const TexelRead& read) {
+  return {job.frame->scene->assets()[read.asset].asset.blob, read.quad.page.offset,
+          read.quad.page.bytes};
+}
+
 }  // namespace
 
 PageFetcher::PageFetcher(WorkerContext& context, const Stage& stage, Handlers handlers)
@@ -29,24 +34,24 @@ void PageFetcher::park(std::vector<ParkedHit> hits) {
   ask_more();
 }
 
+void PageFetcher::release(const ParkedHit& hit) {
+  memory_ -= hit.memory();
+  --hits_;
+}
+
 // All the pages that a hit lacks are wanted at once, and it waits with one of them.
 void PageFetcher::place(ParkedHit hit) {
   const StagedJob* job = stage_.ready(hit.ticket.job);
-  if (job == nullptr) {
-    memory_ -= hit.memory();
-    --hits_;
-    return;
-  }
+  if (job == nullptr) return release(hit);
   Wanted* awaited = nullptr;
   for (TexelRead& read : hit.reads) {
     if (read.texels) continue;
-    const BlobId& texture = job->frame->scene->assets()[read.asset].asset.blob;
-    if (Texels texels; job->scene->pages.read(texture, read.quad, texels)) {
+    const PageName page = page_of(*job, read);
+    if (Texels texels; job->scene->pages.read(page.texture, read.quad, texels)) {
       read.texels = texels;
       continue;
     }
-    const auto [entry, is_new] =
-        wanted_.try_emplace({texture, read.quad.page.offset, read.quad.page.bytes});
+    const auto [entry, is_new] = wanted_.try_emplace(page);
     if (is_new) unasked_.push_back(entry->first);
     awaited = &entry->second;
     awaited->job = hit.ticket.job;
@@ -61,8 +66,7 @@ std::shared_ptr<PageFetcher::Ready> PageFetcher::take_ready(size_t most) {
   for (; !ready_.empty() && hits.size() < most; ready_.pop_front()) {
     const uint32_t job = ready_.front().ticket.job;
     if (!hits.empty() && job != hits.front().ticket.job) break;
-    memory_ -= ready_.front().memory();
-    --hits_;
+    release(ready_.front());
     if (stage_.ready(job) != nullptr) hits.push_back(std::move(ready_.front()));
   }
   if (hits.empty()) return nullptr;
@@ -155,9 +159,7 @@ void PageFetcher::accept(const PageName& name, ByteView page) {
     const StagedJob* job = stage_.ready(hit.ticket.job);
     for (TexelRead& read : hit.reads) {
       if (job == nullptr) break;
-      const BlobId& texture = job->frame->scene->assets()[read.asset].asset.blob;
-      if (name == PageName{texture, read.quad.page.offset, read.quad.page.bytes})
-        read.texels = read.quad.read(page);
+      if (name == page_of(*job, read)) read.texels = read.quad.read(page);
     }
     place(std::move(hit));
   }
@@ -170,8 +172,7 @@ void PageFetcher::fail(const PageName& name) {
   if (wanted.failures < kMaxFailures) return unasked_.push_back(name);
   std::set<Ticket> lost;
   for (const ParkedHit& hit : wanted.hits) {
-    memory_ -= hit.memory();
-    --hits_;
+    release(hit);
     lost.insert(hit.ticket);
   }
   wanted_.erase(name);

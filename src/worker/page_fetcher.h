@@ -44,6 +44,7 @@ class PageFetcher {
     std::vector<ParkedHit> hits;
   };
 
+  void release(const ParkedHit& hit);
   void place(ParkedHit hit);
   void ask_more();
   WorkerNumber source_of(const Wanted& wanted) const;

@@ -94,13 +94,11 @@ std::optional<RentOrBuy::Purchase> RentOrBuy::next(ReplicaShelf::Size limit) {
     Purchase purchase{candidates_.back()};
     candidates_.pop_back();
     const ReplicaShelf::Size size = shelf_.size_of(purchase.region);
-    ReplicaShelf::Size total{shelf_.size().copied + size.copied,
-                             shelf_.size().resident + size.resident};
+    ReplicaShelf::Size total = shelf_.size() + size;
     float gain = visits(purchase.region) - price(size.copied);
     for (const uint32_t region : held) {
       if (total.fits(limit) || gain < 0) break;
-      const uint64_t freed = shelf_.scene().regions()[region].bytes;
-      total = {total.copied - freed, total.resident - freed};
+      total = total - shelf_.bare_size_of(region);
       gain -= kLoyalty * visits(region);
       purchase.displaced.push_back(region);
     }

@@ -15,9 +15,8 @@ void ReplicaShelf::set_served(const std::vector<bool>& served) {
     for (const uint32_t asset : scene_.companions(region)) native_[asset] = true;
   }
   size_ = {};
-  for (const auto& entry : replicas_) size_.resident += scene_.regions()[entry.first].bytes;
-  size_.copied = size_.resident;
-  for (const auto& entry : companions_) add(entry.first, size_);
+  for (const auto& entry : replicas_) size_ = size_ + bare_size_of(entry.first);
+  for (const auto& entry : companions_) size_ = size_ + size_of_companion(entry.first);
 }
 
 bool ReplicaShelf::is_at_hand(uint32_t region) const {
@@ -26,8 +25,7 @@ bool ReplicaShelf::is_at_hand(uint32_t region) const {
 }
 
 void ReplicaShelf::reserve(uint32_t region) {
-  const Size more = size_of(region);
-  size_ = {size_.copied + more.copied, size_.resident + more.resident};
+  size_ = size_ + size_of(region);
   const bool is_new = replicas_.emplace(region, nullptr).second;
   FERRY_ASSERT(is_new);
   for (const uint32_t asset : scene_.companions(region)) ++companions_[asset].users;
@@ -46,23 +44,25 @@ void ReplicaShelf::drop(uint32_t region) {
   for (const uint32_t asset : scene_.companions(region)) {
     if (--companions_.at(asset).users == 0) companions_.erase(asset);
   }
-  const Size less = size_of(region);
-  size_ = {size_.copied - less.copied, size_.resident - less.resident};
+  size_ = size_ - size_of(region);
+}
+
+ReplicaShelf::Size ReplicaShelf::bare_size_of(uint32_t region) const {
+  const uint64_t bytes = scene_.regions()[region].bytes;
+  return {bytes, bytes};
 }
 
 ReplicaShelf::Size ReplicaShelf::size_of(uint32_t region) const {
-  const uint64_t bytes = scene_.regions()[region].bytes;
-  Size size{bytes, bytes};
+  Size size = bare_size_of(region);
   for (const uint32_t asset : scene_.companions(region)) {
-    if (!companions_.contains(asset)) add(asset, size);
+    if (!companions_.contains(asset)) size = size + size_of_companion(asset);
   }
   return size;
 }
 
-void ReplicaShelf::add(uint32_t asset, Size& size) const {
+ReplicaShelf::Size ReplicaShelf::size_of_companion(uint32_t asset) const {
   const uint64_t bytes = scene_.assets()[asset].asset.bytes;
-  size.resident += bytes;
-  if (!native_[asset]) size.copied += bytes;
+  return {native_[asset] ? 0 : bytes, bytes};
 }
 
 std::shared_ptr<const Companion> ReplicaShelf::companion(uint32_t asset) const {

@@ -16,6 +16,8 @@ class ReplicaShelf {
     uint64_t resident = 0;  // All that they keep in memory.
 
     bool fits(Size limit) const { return copied <= limit.copied && resident <= limit.resident; }
+    Size operator+(Size more) const { return {copied + more.copied, resident + more.resident}; }
+    Size operator-(Size less) const { return {copied - less.copied, resident - less.resident}; }
   };
   // A replica is null until it has come.
   using Replicas = std::map<uint32_t, std::shared_ptr<const ResidentRegion>>;
@@ -36,6 +38,8 @@ class ReplicaShelf {
   const SceneIndex& scene() const { return scene_; }
   const Replicas& replicas() const { return replicas_; }
   Size size() const { return size_; }
+  // Without its companions.
+  Size bare_size_of(uint32_t region) const;
   // What reserving the region would add.
   Size size_of(uint32_t region) const;
   // Null unless a replica that has come uses it.
@@ -49,7 +53,7 @@ class ReplicaShelf {
     std::shared_ptr<const Companion> companion;
   };
 
-  void add(uint32_t asset, Size& size) const;
+  Size size_of_companion(uint32_t asset) const;
 
   const SceneIndex& scene_;
   std::vector<bool> served_;
