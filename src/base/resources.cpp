@@ -27,6 +27,10 @@ uint64_t tightest_limit(const fs::path& mount, fs::path group, const char* file)
   }
 }
 
+uint64_t machine_memory() {
+  return static_cast<uint64_t>(sysconf(_SC_PHYS_PAGES)) * sysconf(_SC_PAGESIZE);
+}
+
 uint64_t bytes_in_status(std::string_view label) {
   std::ifstream status("/proc/self/status");
   for (std::string word; status >> word;) {
@@ -53,13 +57,15 @@ std::optional<MemoryCgroup> MemoryCgroup::of_this_process() {
   return unified;
 }
 
-uint64_t memory_limit() {
-  const uint64_t machine = static_cast<uint64_t>(sysconf(_SC_PHYS_PAGES)) * sysconf(_SC_PAGESIZE);
+std::optional<uint64_t> cgroup_memory_limit() {
   const std::optional<MemoryCgroup> group = MemoryCgroup::of_this_process();
-  if (!group) return machine;
+  if (!group) return std::nullopt;
   const char* const file = group->is_version_2 ? "memory.max" : "memory.limit_in_bytes";
-  return std::min(machine, tightest_limit(group->mount, group->name, file));
+  const uint64_t limit = tightest_limit(group->mount, group->name, file);
+  return limit < machine_memory() ? std::optional(limit) : std::nullopt;
 }
+
+uint64_t memory_limit() { return cgroup_memory_limit().value_or(machine_memory()); }
 
 void raise_open_file_limit() {
   rlimit limit{};

@@ -18,7 +18,9 @@ struct MemoryCgroup {
   bool is_version_2 = false;
 };
 
-// The machine's memory, or the tightest limit of the control groups that the process is in.
+// The tightest limit of the control groups that the process is in, if the machine has more.
+std::optional<uint64_t> cgroup_memory_limit();
+// That, or the machine's memory.
 uint64_t memory_limit();
 
 // To the most that is allowed. The usual 1,024 is too few for a node with hundreds of peers.

@@ -1,5 +1,6 @@
 #include "cli/commands.h"
 #include "cli/etcd/member_watch.h"
+#include "cli/log_rotation.h"
 #include "cli/node_options.h"
 #include "cli/options.h"
 #include "coordinator/coordinator.h"
@@ -18,6 +19,7 @@ struct CoordinatorCommand {
   HostPort http{"127.0.0.1", 7480};
   std::vector<std::string> etcd;
   ReplicaAllowance replicas;
+  std::string logs;
 };
 
 void run_coordinator(const CoordinatorCommand& command) {
@@ -26,7 +28,7 @@ void run_coordinator(const CoordinatorCommand& command) {
   const std::string url =
       "http://" + HostPort{node.advertised_host(command.http), command.http.port}.text();
 
-  AsioRuntime runtime(node.name, kComputeThreads);
+  AsioRuntime runtime(node.name, kComputeThreads, node.log);
   EtcdMetadata metadata(runtime, command.etcd);
   TcpTransport transport(runtime, node.listen, node.advertised_host(node.listen));
   const uint64_t kernel = kernel_probe();
@@ -43,6 +45,8 @@ void run_coordinator(const CoordinatorCommand& command) {
     });
   };
   const HttpServer server(command.http.host, command.http.port, handle);
+  const std::jthread rotation =
+      command.logs.empty() ? std::jthread() : keep_rotating_logs(command.logs);
   run_until_stopped(runtime,
                     fmt::format("at {} and {}; kernel {:016x}", transport.address(), url, kernel));
 }
@@ -62,6 +66,13 @@ void add_coordinator_command(CLI::App& program) {
   add_replicas_option(command, [options](const std::string& text) {
     options->replicas = ReplicaAllowance::parse(text);
   });
+  command
+      .add_option(
+          "--rotate-logs", options->logs,
+          fmt::format(
+              "Keep each NAME.log in this folder under {}, with what came before in NAME.log.1",
+              format_size(kMaxLogBytes)))
+      ->type_name("DIR");
   command.footer("Run two or more. One is elected to lead, and the others stand by.");
   command.callback([options] { run_coordinator(*options); });
 }

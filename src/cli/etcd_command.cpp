@@ -5,12 +5,13 @@
 #include "cli/etcd/gate.h"
 #include "cli/etcd/member_folder.h"
 #include "cli/installation.h"
+#include "cli/node_options.h"
 
 namespace ferry {
 namespace {
 
 struct EtcdCommand {
-  std::string name;
+  std::string name = own_host_name();
   std::string data_dir;
   std::vector<std::string> members;
   std::string listen_peer;
@@ -19,6 +20,7 @@ struct EtcdCommand {
   uint32_t grace = 15;
   bool init = false;
   bool vouch = false;
+  LogStyle log;
 };
 
 HostPort listening_address(std::string_view url, const HostPort& advertised) {
@@ -61,7 +63,8 @@ void run_etcd(const EtcdCommand& command) {
     folder.seal().affix();
     fmt::print(stderr, "{} may now go on without a silent member.\n", command.name);
   } else {
-    run_etcd_member(settings);
+    Log log(command.name, command.log);
+    run_etcd_member(settings, log);
   }
 }
 
@@ -70,9 +73,10 @@ void run_etcd(const EtcdCommand& command) {
 void add_etcd_command(CLI::App& program) {
   const auto options = std::make_shared<EtcdCommand>();
   CLI::App& command = *program.add_subcommand("etcd", "Run one etcd member, in the foreground");
-  command.add_option("--name", options->name, "Which of the members this is")
-      ->type_name("NAME")
-      ->required();
+  add_role_options(command, options->log);
+  command
+      .add_option("--name", options->name, "Which of the members this is (default: the host name)")
+      ->type_name("NAME");
   command.add_option("--data-dir", options->data_dir, "Where it keeps its data")
       ->type_name("DIR")
       ->required();
@@ -82,14 +86,17 @@ void add_etcd_command(CLI::App& program) {
       ->type_name("MEMBER,")
       ->delimiter(',')
       ->required();
-  command.add_flag("--init", options->init,
-                   "Mark the folder as part of a new farm, and exit. Do it once for each member, "
-                   "and never to replace one");
+  command
+      .add_flag("--init", options->init,
+                "Mark the folder as part of a new farm, and exit. Do it once for each member, "
+                "and never to replace one")
+      ->configurable(false);
   command
       .add_flag("--vouch", options->vouch,
                 "Declare that the folder is not an old copy, and exit. Needed only if a member is "
                 "gone for good, and this one was rebooted or moved")
-      ->excludes("--init");
+      ->excludes("--init")
+      ->configurable(false);
   command
       .add_option("--grace", options->grace,
                   "How long to wait for a silent member before starting without it, on a disk that "

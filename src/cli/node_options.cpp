@@ -1,5 +1,6 @@
 #include "cli/node_options.h"
 
+#include "cli/config_file.h"
 #include "cli/options.h"
 #include "cli/signals.h"
 
@@ -15,10 +16,25 @@ CLI::Option* add_address_option(CLI::App& command, const std::string& name, Host
       ->default_str(address.text());
 }
 
+void add_role_options(CLI::App& command, LogStyle& log) {
+  add_config_option(command);
+  log.role = command.get_name();
+  const auto take = [&log](const std::string& text) {
+    if (text != "text" && text != "json") throw BadInput("'{}' is not text or json", text);
+    log.json = text == "json";
+  };
+  add_parsed_option(command, "--log-format", take, "Of the log, which goes to standard error")
+      ->type_name("text|json")
+      ->default_str("text");
+}
+
 void NodeOptions::add_to(CLI::App& command) {
-  command.add_option("--name", name, "Unique in the farm, and the same after a restart")
-      ->type_name("NAME")
-      ->required();
+  add_role_options(command, log);
+  command
+      .add_option("--name", name,
+                  "Unique among the farm's nodes of this role, and the same after a restart "
+                  "(default: the host name)")
+      ->type_name("NAME");
   add_address_option(command, "--listen", listen,
                      "Where other nodes connect. Nothing is authenticated or encrypted, so leave "
                      "loopback only on a network that you trust");
@@ -34,12 +50,12 @@ std::string NodeOptions::advertised_host(const HostPort& bound) const {
   return bound.host == "0.0.0.0" || bound.host == "::" ? own_host_name() : bound.host;
 }
 
-void run_until_stopped(AsioRuntime& runtime, const std::string& first_log_line) {
+void run_until_stopped(AsioRuntime& runtime, const std::string& description) {
   const OnInterruption stop([&runtime] {
     runtime.info("stopping, as asked");
     std::_Exit(EXIT_SUCCESS);
   });
-  runtime.info("{}", first_log_line);
+  runtime.info("started {}", description);
   try {
     runtime.run();
   } catch (const std::exception& error) {

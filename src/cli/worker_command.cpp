@@ -42,7 +42,7 @@ void run_worker(const WorkerCommand& command) {
   tune_allocator(command.threads.count());
 
   const NodeOptions& node = command.node;
-  AsioRuntime runtime(node.name, threads);
+  AsioRuntime runtime(node.name, threads, node.log);
   LocalDisk disk(command.data_dir);
   TcpTransport transport(runtime, node.listen, node.advertised_host(node.listen),
                          MemoryBudget(command.memory, threads).sockets);
@@ -72,8 +72,13 @@ void add_worker_command(CLI::App& program) {
       ->type_name("HOST:PORT,")
       ->delimiter(',')
       ->required();
-  add_size_option(command, "--memory", options->memory,
-                  "A cap on all that it keeps resident, page cache and socket buffers too");
+  add_parsed_option(
+      command, "--memory",
+      [options](const std::string& text) { options->memory = parse_worker_memory(text); },
+      "A cap on all that it keeps resident, page cache and socket buffers too. `cgroup` takes the "
+      "limit that systemd, Slurm or a container enforces")
+      ->type_name("SIZE|cgroup")
+      ->default_str(format_size(options->memory));
   options->threads.add_to(command);
   command
       .add_option("--domain", options->domain,

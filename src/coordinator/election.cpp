@@ -110,7 +110,7 @@ void Election::claim(const std::optional<std::string>& held) {
       [this, term](const std::optional<TransactionOutcome>& outcome) {
         in_flight_ = false;
         if (!outcome || !outcome->succeeded) return;
-        runtime_.info("leading, in term {}", term);
+        runtime_.info("leading, in term {}", LogField("term", term));
         term_ = term;
         sequence_ = 0;
         leader_url_.clear();
@@ -129,7 +129,7 @@ void Election::write(Writes writes, std::function<void()> done) {
 
 void Election::resign() {
   if (term_ == 0) return;
-  runtime_.warn("no longer leading: term {} is over", term_);
+  runtime_.warn("no longer leading: term {} is over", LogField("term", term_));
   term_ = 0;
   seen_since_ = runtime_.now();
   seen_ = "";

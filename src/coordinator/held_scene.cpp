@@ -63,7 +63,8 @@ void HeldScene::review() {
   if (!relief_.review(farm, context_.runtime.now())) return;
   relief_revision_ = context_.stamp();
   if (!was_in_force && is_in_force())
-    context_.runtime.info("deputies take some of the rays of scene {}", record_.name());
+    context_.runtime.info("deputies take some of the rays of scene {}",
+                          LogField("scene", record_.name()));
 }
 
 void HeldScene::review_copies() {

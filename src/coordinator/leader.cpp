@@ -63,8 +63,9 @@ void Leader::hear(const Address& from, const pb::Heartbeat& heartbeat) {
   // Should etcd ever forget a job, its number must not come to name another artist's image.
   const uint32_t next_job = context_.farm.next_job();
   if (heartbeat.next_job() > next_job && heartbeat.next_job() - next_job < kMaxForgottenJobs) {
-    context_.runtime.warn("worker {} knows of job {}, which etcd does not", member->record.name(),
-                          heartbeat.next_job() - 1);
+    context_.runtime.warn("worker {} knows of job {}, which etcd does not",
+                          LogField("worker", member->record.name()),
+                          LogField("job", heartbeat.next_job() - 1));
     context_.farm.set_next_job(heartbeat.next_job());
   }
 

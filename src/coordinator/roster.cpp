@@ -109,7 +109,7 @@ void Roster::review() {
 
   if (const WorkerNumber worker = stragglers_.review(now); worker != kNoWorker) {
     context_.runtime.warn("worker {} is slow, and is relieved of its work",
-                          members_[worker].record.name());
+                          LogField("worker", members_[worker].record.name()));
   }
 
   std::vector<WorkerNumber> up;
@@ -125,7 +125,8 @@ void Roster::review() {
                        now - member.last_heard < kSilenceLimit &&
                        now - member.last_in_touch < kDeafnessLimit && now >= member.benched_until;
     if (is_up != member.up)
-      context_.runtime.info("worker {} is {}", member.record.name(), is_up ? "up" : "down");
+      context_.runtime.info("worker {} is {}", LogField("worker", member.record.name()),
+                            LogField("state", is_up ? "up" : "down"));
     if (member.up && !is_up) member.down_since = now;
     member.up = is_up;
     const auto number = static_cast<WorkerNumber>(member.record.number());
@@ -216,7 +217,8 @@ void Roster::bench_a_cut_off_worker() {
   auto& [number, peers] =
       *std::ranges::max_element(broken, {}, [&](const auto& entry) { return blame[entry.first]; });
   Member& worst = members_[number];
-  context_.runtime.warn("worker {} and its peers cannot reach each other", worst.record.name());
+  context_.runtime.warn("worker {} and its peers cannot reach each other",
+                        LogField("worker", worst.record.name()));
   worst.benched_until = now + kBenchTime;
   peers.resize(min(peers.size(), kMaxAccusers));
   worst.accusers = peers;

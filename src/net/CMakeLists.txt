@@ -1,1 +1,1 @@
-ferry_layer(net USES base PRIVATE spdlog::spdlog Threads::Threads)
+ferry_layer(net USES base PRIVATE nlohmann_json::nlohmann_json spdlog::spdlog Threads::Threads)

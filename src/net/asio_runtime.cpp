@@ -1,8 +1,5 @@
 #include "net/asio_runtime.h"
 
-#include <spdlog/logger.h>
-#include <spdlog/sinks/stdout_sinks.h>
-
 #include <asio/io_context.hpp>
 #include <asio/post.hpp>
 #include <asio/steady_timer.hpp>
@@ -27,12 +24,10 @@ std::mt19937_64 seeded_by_the_system() {
 }  // namespace
 
 struct AsioRuntime::Parts {
-  Parts(const std::string& name, uint32_t compute_threads)
-      : log(name, std::make_shared<spdlog::sinks::stderr_sink_mt>()), compute(compute_threads) {
-    log.set_pattern("%Y-%m-%d %H:%M:%S.%e %n %l: %v");
-  }
+  Parts(const std::string& name, uint32_t compute_threads, const LogStyle& style)
+      : log(name, style), compute(compute_threads) {}
 
-  spdlog::logger log;
+  Log log;
   std::mt19937_64 chance = seeded_by_the_system();
   asio::io_context loop{1};
   // One alarm serves all the timers, so that one which is not the earliest costs no system call.
@@ -42,8 +37,8 @@ struct AsioRuntime::Parts {
   asio::thread_pool disk{kDiskThreads};
 };
 
-AsioRuntime::AsioRuntime(const std::string& name, uint32_t compute_threads)
-    : parts_(std::make_unique<Parts>(name, compute_threads)) {}
+AsioRuntime::AsioRuntime(const std::string& name, uint32_t compute_threads, const LogStyle& style)
+    : parts_(std::make_unique<Parts>(name, compute_threads, style)) {}
 
 AsioRuntime::~AsioRuntime() { join_pools(); }
 
@@ -79,7 +74,7 @@ double AsioRuntime::unix_seconds() const {
 uint64_t AsioRuntime::random() { return parts_->chance(); }
 
 Runtime::Usage AsioRuntime::usage() const {
-  return {cpu_seconds_used(), peak_resident_bytes(), sampled_seconds()};
+  return {cpu_seconds_used(), peak_resident_bytes(), sampled_seconds(), resident_bytes()};
 }
 
 void AsioRuntime::after(Duration delay, Task task) {
@@ -115,8 +110,6 @@ void AsioRuntime::run_in(Pool pool, Task work, Task done) {
              });
 }
 
-void AsioRuntime::write_log(Level level, const std::string& line) {
-  parts_->log.log(level == Level::kInfo ? spdlog::level::info : spdlog::level::warn, line);
-}
+void AsioRuntime::write_log(const LogEntry& entry) { parts_->log.write(entry); }
 
 }  // namespace ferry

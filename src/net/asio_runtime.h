@@ -1,5 +1,6 @@
 #pragma once
 
+#include "net/log.h"
 #include "net/runtime.h"
 
 namespace asio {
@@ -16,7 +17,7 @@ class AsioRuntime final : public Runtime {
   static constexpr uint32_t kDiskThreads = 4;
 
   // The log goes to standard error, with `name` on each line.
-  AsioRuntime(const std::string& name, uint32_t compute_threads);
+  AsioRuntime(const std::string& name, uint32_t compute_threads, const LogStyle& style = {});
   ~AsioRuntime() override;
 
   // Makes the calling thread the loop, until `stop`.
@@ -36,7 +37,7 @@ class AsioRuntime final : public Runtime {
   Usage usage() const override;
   void after(Duration delay, Task task) override;
   void run_in(Pool pool, Task work, Task done) override;
-  void write_log(Level level, const std::string& line) override;
+  void write_log(const LogEntry& entry) override;
 
  private:
   struct Parts;

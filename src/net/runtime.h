@@ -7,6 +7,7 @@
 
 #include "base/activity.h"
 #include "base/error.h"
+#include "net/log_entry.h"
 
 namespace ferry {
 
@@ -33,12 +34,12 @@ class Runtime {
  public:
   using Task = std::function<void()>;
   enum class Pool { kCompute, kDisk };
-  enum class Level { kInfo, kWarning };
 
   struct Usage {
     double cpu_seconds = 0;
     uint64_t peak_bytes = 0;  // The most that the process has had resident.
     ActivitySeconds activities{};
+    uint64_t resident_bytes = 0;
   };
 
   virtual ~Runtime() = default;
@@ -51,7 +52,7 @@ class Runtime {
   virtual void after(Duration delay, Task task) = 0;
   // Runs `work` on another thread, in no promised order, and then `done` on the loop.
   virtual void run_in(Pool pool, Task work, Task done) = 0;
-  virtual void write_log(Level level, const std::string& line) = 0;
+  virtual void write_log(const LogEntry& entry) = 0;
 
   // As run_in, handing `done` the Result of `work`.
   template <typename Work, typename Done>
@@ -71,11 +72,11 @@ class Runtime {
 
   template <typename... Args>
   void info(fmt::format_string<Args...> format, Args&&... args) {
-    write_log(Level::kInfo, fmt::format(format, std::forward<Args>(args)...));
+    write_log(LogEntry::of(LogEntry::Level::kInfo, format, std::forward<Args>(args)...));
   }
   template <typename... Args>
   void warn(fmt::format_string<Args...> format, Args&&... args) {
-    write_log(Level::kWarning, fmt::format(format, std::forward<Args>(args)...));
+    write_log(LogEntry::of(LogEntry::Level::kWarning, format, std::forward<Args>(args)...));
   }
 };
 

@@ -122,7 +122,8 @@ void Endpoint::dispatch(pb::Envelope envelope) {
       handlers_.on_notice(envelope);
     }
   } catch (const Error& error) {
-    runtime_.warn("a message from {} makes no sense: {}", envelope.from(), error.what());
+    runtime_.warn("a message from {} makes no sense: {}", LogField("peer", envelope.from()),
+                  error.what());
     if (is_request) respond(error_response(error.what()));
   }
 }

@@ -33,7 +33,7 @@ class Process final : public Runtime {
   Usage usage() const override { return {seconds(computed_)}; }
   void after(Duration delay, Task task) override;
   void run_in(Pool pool, Task work, Task done) override;
-  void write_log(Level, const std::string& line) override { logger_(line); }
+  void write_log(const LogEntry& entry) override { logger_(entry.message); }
 
   // As `after`, in true time.
   void post(Duration delay, Task task);

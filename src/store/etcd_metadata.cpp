@@ -150,12 +150,13 @@ Duration EtcdMetadata::patience_for(const std::vector<std::string>& prefixes) co
 void EtcdMetadata::note_outcome(size_t member, const std::string& error) {
   if (member != current_) return;
   if (error.empty()) {
-    if (failures_in_a_row_ > 0) runtime_.info("etcd at {} answers", members_[member]);
+    if (failures_in_a_row_ > 0)
+      runtime_.info("etcd at {} answers", LogField("peer", members_[member]));
     failures_in_a_row_ = 0;
     return;
   }
   if (++failures_in_a_row_ <= members_.size()) {
-    runtime_.warn("etcd at {}: {}", members_[member], error);
+    runtime_.warn("etcd at {}: {}", LogField("peer", members_[member]), error);
   }
   current_ = (current_ + 1) % members_.size();
 }

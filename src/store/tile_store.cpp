@@ -213,7 +213,7 @@ void TileStore::get(const TileStateName& name, std::function<void(State)> done) 
         const State state = result.value.value_or(nullptr);
         const auto still = entries_.find(name);
         if (!state && still != entries_.end() && still->second.file == entry.file) {
-          runtime_.warn("a state of tile {} is lost: {}", name.tile,
+          runtime_.warn("a state of tile {} is lost: {}", LogField("tile", name.tile),
                         result.value ? "it is damaged" : result.error);
           // A read that failed says nothing against the file, so it stays to be tried again.
           if (!result.value && unreadable_.insert(entry.file).second) ++states_in_file_[entry.file];

@@ -164,8 +164,8 @@ void Home::add_results_to(Attempts::iterator attempt, ByteView records) {
     credit_out_ -= credit;
     window_.note_returned(credit);
   } catch (const BadInput& error) {
-    context_.runtime.warn("abandoning an attempt at tile {}: {}", own.task.piece.tile,
-                          error.what());
+    context_.runtime.warn("abandoning an attempt at tile {}: {}",
+                          LogField("tile", own.task.piece.tile), error.what());
     return abandon(attempt, true);
   }
   own.last_news = context_.runtime.now();
@@ -214,7 +214,8 @@ void Home::check_deadlines() {
     if (own.credit_out == 0 || silence < patience * (1 << min(own.task.retries, kMaxDoublings)))
       continue;
     context_.runtime.warn("tile {} of job {} heard nothing for {:.1f} s, and starts again",
-                          own.task.piece.tile, own.ticket.job, seconds(silence));
+                          LogField("tile", own.task.piece.tile), LogField("job", own.ticket.job),
+                          seconds(silence));
     abandon(attempt, true);
   }
 }

@@ -23,7 +23,8 @@ void LeaderLink::receive(const Address& from, const pb::Plan& plan) {
   if (plan.incarnation() != incarnation_ || plan.term() < term_) return;
   if (!plan.refusal().empty()) return context_.options.on_refused(plan.refusal());
   if (plan.term() > term_) {
-    context_.runtime.info("following the leader of term {} at {}", plan.term(), from);
+    context_.runtime.info("following the leader of term {} at {}", LogField("term", plan.term()),
+                          LogField("peer", from));
     term_ = plan.term();
     revision_ = 0;
     beat_soon();

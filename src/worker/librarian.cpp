@@ -91,7 +91,8 @@ void Librarian::list_next_scene() {
        planned = next->second.planned](Result<std::vector<RegionBlobs>> result) {
         listing_ = false;
         if (!result.value)
-          return context_.runtime.warn("cannot read scene {}: {}", id, result.error);
+          return context_.runtime.warn("cannot read scene {}: {}", LogField("scene", id),
+                                       result.error);
         if (const auto scene = scenes_.find(id); scene != scenes_.end()) {
           scene->second.regions = std::move(*result.value);
           scene->second.listed = scene->second.planned == planned;

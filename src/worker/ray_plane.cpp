@@ -221,7 +221,8 @@ void RayPlane::finish_turn(const StagedJob& job, TraceOutput output) {
   if (output.error_is_final) {
     stage_.fail(job.id, output.error);
   } else if (!output.error.empty()) {
-    context_.runtime.warn("some rays of job {} are lost: {}", job_number(job.id), output.error);
+    context_.runtime.warn("some rays of job {} are lost: {}", LogField("job", job_number(job.id)),
+                          output.error);
   }
   output.post.for_each_run([this](WorkerNumber to, const Run& run) { send(to, run); });
   pages_.park(std::move(output.parked));

@@ -130,7 +130,8 @@ std::vector<JobId> Stage::planned() const {
 
 void Stage::fail(JobId job, const std::string& reason) {
   if (Job* found = find(job)) {
-    context_.runtime.warn("job {} cannot be rendered: {}", job_number(job), reason);
+    context_.runtime.warn("job {} cannot be rendered: {}", LogField("job", job_number(job)),
+                          reason);
     found->failure = reason;
     on_change_(job);
   }
@@ -158,7 +159,8 @@ void Stage::load_blobs(JobId job, std::vector<pb::BlobRef> wanted,
     if (Job* found = find(job);
         found != nullptr && (found->waiting_for == blob.id()) == result.value.has_value()) {
       if (!result.value)
-        context_.runtime.warn("job {} is waiting: {}", job_number(job), result.error);
+        context_.runtime.warn("job {} is waiting: {}", LogField("job", job_number(job)),
+                              result.error);
       found->waiting_for = result.value ? "" : blob.id();
       on_change_(job);
     }

@@ -33,7 +33,7 @@ class OneThread final : public Runtime {
   Usage usage() const override { return {}; }
   void after(Duration, Task task) override { tasks_.push_back(std::move(task)); }
   void run_in(Pool, Task work, Task done) override { tasks_.insert(tasks_.end(), {work, done}); }
-  void write_log(Level, const std::string&) override {}
+  void write_log(const LogEntry&) override {}
 
  private:
   std::deque<Task> tasks_;

@@ -23,7 +23,8 @@ constexpr const char* kHowToVouch =
 
 class Gate {
  public:
-  explicit Gate(const MemberSettings& settings) : settings_(settings), folder_(settings.data_dir) {}
+  Gate(const MemberSettings& settings, Log& log)
+      : settings_(settings), log_(log), folder_(settings.data_dir) {}
 
   // Returns when etcd may be started: the member is new, has forgotten nothing, or has caught up.
   Cluster pass() {
@@ -56,7 +57,8 @@ class Gate {
   };
 
   void say(const std::string& news) {
-    if (news != last_said_) fmt::print(stderr, "ferry etcd {}: {}\n", settings_.self.name, news);
+    if (news != last_said_)
+      log_.write(LogEntry::of(LogEntry::Level::kInfo, "at the gate: {}", news));
     last_said_ = news;
   }
 
@@ -212,21 +214,21 @@ class Gate {
   }
 
   const MemberSettings& settings_;
+  Log& log_;
   const MemberFolder folder_;
   std::string last_said_;
 };
 
 }  // namespace
 
-void run_etcd_member(const MemberSettings& settings) {
+void run_etcd_member(const MemberSettings& settings, Log& log) {
   FERRY_ASSERT(settings.others.size() == kEtcdMembers - 1);
-  const Cluster cluster = Gate(settings).pass();
+  const Cluster cluster = Gate(settings, log).pass();
   try {
     MemberFolder(settings.data_dir).seal().affix();
   } catch (const std::runtime_error& error) {
     // The disk may be full, and the others may need this log all the same.
-    fmt::print(stderr, "ferry etcd {}: cannot seal its disk: {}\n", settings.self.name,
-               error.what());
+    log.write(LogEntry::of(LogEntry::Level::kWarning, "cannot seal its disk: {}", error.what()));
   }
   become_etcd(settings, cluster);
 }

@@ -122,7 +122,8 @@ void plan_farm(FarmRecord& farm, const std::string& ferry, const PortBlocks& por
                                       {"--listen", listen[i]},
                                       {"--http", http[i]},
                                       {"--etcd", with_commas(etcd_urls)},
-                                      {"--replicas", farm.settings.replicas}});
+                                      {"--replicas", farm.settings.replicas},
+                                      {"--rotate-logs", farm.dir + "/logs"}});
   }
   add_workers(farm, ferry, ports, with_commas(listen));
 }

@@ -1,0 +1,33 @@
+#pragma once
+
+#include <CLI/CLI.hpp>
+#include <array>
+#include <string>
+
+namespace ferry {
+
+// The commands that run a node, and so the sections of a config file.
+inline constexpr std::array<const char*, 3> kRoles{"etcd", "coordinator", "worker"};
+
+// One TOML file for every role. Its keys are the roles' options, whatever those are, so it needs no
+// list of its own. A key under [ROLE] is for that role, and one before any section is for each role
+// that has such an option.
+class ConfigFile {
+ public:
+  // Throws BadInput for a key that no role would take, whichever role is about to run.
+  ConfigFile(std::string path, const CLI::App& program);
+
+  // Sets those of the role's options that its command line did not. Throws BadInput.
+  void apply_to(CLI::App& role) const;
+
+ private:
+  void check(const CLI::ConfigItem& item, const CLI::App& program) const;
+
+  std::string path_;
+  std::vector<CLI::ConfigItem> items_;  // Those in sections first, since they win.
+};
+
+// --config, for a role.
+void add_config_option(CLI::App& role);
+
+}  // namespace ferry

@@ -1,0 +1,19 @@
+#pragma once
+
+#include <filesystem>
+#include <thread>
+
+#include "base/units.h"
+
+namespace ferry {
+
+inline constexpr uint64_t kMaxLogBytes = 4 * kMegabyte;
+
+// Empties each NAME.log that is over the limit, and leaves its end in NAME.log.1. The writers,
+// which may be etcd, need not know, so long as they append. A line written meanwhile may be lost.
+void rotate_logs(const std::filesystem::path& folder);
+
+// Does so every few seconds, until the thread is destroyed. Several may tend one folder.
+std::jthread keep_rotating_logs(const std::filesystem::path& folder);
+
+}  // namespace ferry
