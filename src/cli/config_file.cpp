@@ -1,8 +1,9 @@
 #include "cli/config_file.h"
 
+#include <fmt/format.h>
+#include <toml++/toml.h>
+
 #include <algorithm>
-#include <set>
-#include <sstream>
 
 #include "base/error.h"
 #include "base/file.h"
@@ -10,57 +11,80 @@
 namespace ferry {
 namespace {
 
-// CLI11 lists the start and the end of each section among the keys.
-bool is_section_mark(const CLI::ConfigItem& item) { return item.name == "++" || item.name == "--"; }
+using Setting = ConfigFile::Setting;
 
-bool is_for(const CLI::ConfigItem& item, const CLI::App& role) {
-  const CLI::Option* option = role.get_option_no_throw("--" + item.name);
+// As it would be typed after its option.
+std::string word_for(const toml::node& value, const std::string& place) {
+  if (value.is_string()) return value.as_string()->get();
+  if (value.is_integer()) return fmt::to_string(value.as_integer()->get());
+  if (value.is_floating_point()) return fmt::to_string(value.as_floating_point()->get());
+  if (value.is_boolean()) return fmt::to_string(value.as_boolean()->get());
+  throw BadInput("{}: a setting is a text, a number, true or false, or a list of those", place);
+}
+
+Setting setting_of(const std::string& path, std::string_view role, const toml::key& key,
+                   const toml::node& value) {
+  Setting setting{fmt::format("{}:{}", path, key.source().begin.line), std::string(role),
+                  std::string(key.str())};
+  if (const toml::array* list = value.as_array()) {
+    for (const toml::node& item : *list) setting.words.push_back(word_for(item, setting.place));
+  } else {
+    setting.words = {word_for(value, setting.place)};
+  }
+  return setting;
+}
+
+std::vector<Setting> read_settings(const std::string& path) try {
+  const toml::table file = toml::parse(text_of(read_file(path)));
+  std::vector<Setting> settings;
+  for (const auto& [name, entry] : file) {
+    if (!entry.is_table()) {
+      settings.push_back(setting_of(path, "", name, entry));
+    } else if (std::ranges::count(kRoles, name.str()) > 0) {
+      for (const auto& [key, value] : *entry.as_table())
+        settings.insert(settings.begin(), setting_of(path, name.str(), key, value));
+    } else {
+      throw BadInput("{}:{}: [{}] is not [etcd], [coordinator] or [worker]", path,
+                     name.source().begin.line, name.str());
+    }
+  }
+  return settings;
+} catch (const toml::parse_error& error) {
+  throw BadInput("{}:{}: {}", path, error.source().begin.line, error.description());
+}
+
+bool is_for(const Setting& setting, const CLI::App& role) {
+  const CLI::Option* option = role.get_option_no_throw("--" + setting.key);
   return option != nullptr && option->get_configurable() &&
-         (item.parents.empty() || item.parents == std::vector{role.get_name()});
+         (setting.role.empty() || setting.role == role.get_name());
 }
 
 }  // namespace
 
-ConfigFile::ConfigFile(std::string path, const CLI::App& program) : path_(std::move(path)) {
-  std::istringstream text(std::string(text_of(read_file(path_))));
-  items_ = CLI::ConfigTOML().from_config(text);
-  std::erase_if(items_, is_section_mark);
-  std::set<std::string> keys;
-  for (const CLI::ConfigItem& item : items_) {
-    check(item, program);
-    if (!keys.insert(item.fullname()).second)
-      throw BadInput("{}: '{}' is given twice", path_, item.fullname());
+ConfigFile::ConfigFile(const std::string& path, const CLI::App& program)
+    : settings_(read_settings(path)) {
+  for (const Setting& setting : settings_) {
+    const auto takes_it = [&](const char* role) {
+      return is_for(setting, *program.get_subcommand(role));
+    };
+    if (std::ranges::any_of(kRoles, takes_it)) continue;
+    throw BadInput("{}: there is no setting '{}'; see `ferry {} --help`", setting.place,
+                   setting.key, setting.role.empty() ? "ROLE" : setting.role);
   }
-  std::ranges::stable_partition(items_, [](const auto& item) { return !item.parents.empty(); });
-}
-
-void ConfigFile::check(const CLI::ConfigItem& item, const CLI::App& program) const {
-  const auto takes_it = [&](const char* role) {
-    return is_for(item, *program.get_subcommand(role));
-  };
-  if (std::ranges::any_of(kRoles, takes_it)) return;
-  if (item.parents.empty()) {
-    throw BadInput("{}: no role has the setting '{}'; see `ferry ROLE --help`", path_, item.name);
-  }
-  const std::string section = CLI::detail::join(item.parents, ".");
-  if (std::ranges::count(kRoles, section) == 0)
-    throw BadInput("{}: [{}] is not [etcd], [coordinator] or [worker]", path_, section);
-  throw BadInput("{0}: [{1}] has no setting '{2}'; see `ferry {1} --help`", path_, section,
-                 item.name);
 }
 
 void ConfigFile::apply_to(CLI::App& role) const {
-  for (const CLI::ConfigItem& item : items_) {
-    if (!is_for(item, role)) continue;
-    CLI::Option& option = *role.get_option("--" + item.name);
+  for (const Setting& setting : settings_) {
+    if (!is_for(setting, role)) continue;
+    CLI::Option& option = *role.get_option("--" + setting.key);
     if (!option.empty()) continue;
     try {
       const bool is_flag = option.get_expected_min() == 0;
-      is_flag ? option.add_result(option.get_flag_value(item.name, CLI::ConfigTOML().to_flag(item)))
-              : option.add_result(item.inputs);
-      option.run_callback();
+      for (const std::string& word : setting.words)
+        option.add_result(is_flag ? option.get_flag_value(setting.key, word) : word);
+      if (!option.empty()) option.run_callback();
     } catch (const std::runtime_error& error) {
-      throw BadInput("{}: {}", path_, error.what());
+      throw BadInput("{}: {}", setting.place, error.what());
     }
   }
 }

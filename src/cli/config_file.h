@@ -14,17 +14,21 @@ inline constexpr std::array<const char*, 3> kRoles{"etcd", "coordinator", "worke
 // that has such an option.
 class ConfigFile {
  public:
+  struct Setting {
+    std::string place;  // "FILE:LINE"
+    std::string role;   // Empty for all.
+    std::string key;
+    std::vector<std::string> words;
+  };
+
   // Throws BadInput for a key that no role would take, whichever role is about to run.
-  ConfigFile(std::string path, const CLI::App& program);
+  ConfigFile(const std::string& path, const CLI::App& program);
 
   // Sets those of the role's options that its command line did not. Throws BadInput.
   void apply_to(CLI::App& role) const;
 
  private:
-  void check(const CLI::ConfigItem& item, const CLI::App& program) const;
-
-  std::string path_;
-  std::vector<CLI::ConfigItem> items_;  // Those in sections first, since they win.
+  std::vector<Setting> settings_;  // Those in sections first, since they win.
 };
 
 // --config, for a role.

@@ -48,17 +48,18 @@ class ConfigFile(FerryTest):
 
     def test_a_mistake_anywhere_in_the_file_is_refused(self):
         for right, wrong, mention in [
-            ("log-format", "log-formats", "no role has the setting 'log-formats'"),
-            ("etcd =", "memory =", "[coordinator] has no setting 'memory'"),
-            ("[coordinator]", "[leader]", "[leader] is not"),
-            ("[coordinator]", "[etcd]\ninit = true\n[coordinator]", "no setting 'init'"),
-            ("threads = 1", 'threads = 1\ndata-dir = "b"', "'worker.data-dir' is given twice"),
-            ("threads = 1", "threads = 1\nthreads = 2", "--threads"),
-            ('"100MB"', '"plenty"', "--memory"),
+            ("log-format", "log-formats", ":3: there is no setting 'log-formats'"),
+            ("etcd =", "memory =", ":7: there is no setting 'memory'; see `ferry coordinator"),
+            ("[coordinator]", "[leader]", ":6: [leader] is not"),
+            ("[coordinator]", "[etcd]\ninit = true\n[coordinator]", ":7: there is no setting 'init'"),
+            ("threads = 1", "threads = 1\nthreads = 2", ":18: "),
+            ("threads = 1", "threads = [1, 2]", ":17: --threads"),
+            ('"100MB"', "100MB", ":16: "),
+            ('"100MB"', '"plenty"', ":16: --memory"),
         ]:
             with self.subTest(wrong):
                 self.write("ferry.toml", CONFIG.replace(right, wrong))
-                self.assert_fails(["worker", "--config", "ferry.toml"], "ferry.toml: ", mention)
+                self.assert_fails(["worker", "--config", "ferry.toml"], "ferry.toml" + mention)
         self.assert_fails(["worker", "--config", "absent.toml"], "absent.toml")
 
 
