@@ -162,11 +162,13 @@ std::vector<Backlog> FilmLedger::backlogs() const {
   for (uint32_t index = 0; index < tiles_.size(); ++index) {
     const Tile& tile = tiles_[index];
     const uint32_t count = best_copy(tile, [](WorkerNumber) { return true; }).samples;
-    if (tile.first == kNoWorker || count == samples_) continue;
+    if (tile.first == kNoWorker) continue;
     Backlog& backlog = backlogs[tile.first];
+    backlog.patch_paths += grid_.rect(index).area() * samples_;
+    if (count == samples_) continue;
     backlog.paths += grid_.rect(index).area() * (samples_ - count);
     const uint32_t pass = pass_of(count, samples_);
-    if (pass < backlog.pass) backlog = {.pass = pass, .paths = backlog.paths};
+    if (pass < backlog.pass) std::tie(backlog.pass, backlog.tiles_in_pass) = std::pair(pass, 0);
     if (pass == backlog.pass) ++backlog.tiles_in_pass;
   }
   std::vector<Backlog> of_those_up;

@@ -8,6 +8,19 @@ namespace {
 // A keeper is suggested to one more worker for each so many paths that it has left.
 constexpr uint64_t kPathsPerBorrower = 1024;
 
+// A keeper is behind by what it has beyond this much of the farm's average.
+constexpr double kLead = 0.9;
+
+double share_left(std::span<const Backlog> backlogs) {
+  uint64_t left = 0;
+  uint64_t all = 1;
+  for (const Backlog& backlog : backlogs) {
+    left += backlog.paths;
+    all += backlog.patch_paths;
+  }
+  return static_cast<double>(left) / static_cast<double>(all);
+}
+
 // Lays the keepers' weights end to end, and finds who is at a share of the way along.
 class Lottery {
  public:
@@ -35,7 +48,11 @@ std::map<WorkerNumber, std::vector<WorkerNumber>> suggest_lenders(
   const Lottery by_pass(backlogs, [&](const Backlog& backlog) {
     return backlog.pass == earliest ? backlog.tiles_in_pass : 0;
   });
-  const Lottery by_paths(backlogs, [](const Backlog& backlog) { return backlog.paths; });
+  const double leading_share = kLead * share_left(backlogs);
+  const Lottery by_paths(backlogs, [&](const Backlog& backlog) {
+    const double on_time = leading_share * static_cast<double>(backlog.patch_paths);
+    return backlog.paths - min(backlog.paths, static_cast<uint64_t>(on_time));
+  });
 
   std::map<WorkerNumber, std::vector<WorkerNumber>> lenders;
   std::vector<uint64_t> borrowers(backlogs.size());

@@ -17,8 +17,9 @@ constexpr Duration kLongestRest = 800ms;
 
 }  // namespace
 
-Borrower::Borrower(WorkerContext& context, const Stage& stage, std::function<void()> wake)
-    : context_(context), stage_(stage), wake_(std::move(wake)) {}
+Borrower::Borrower(WorkerContext& context, const Stage& stage, const UnitBook& book,
+                   std::function<void()> wake)
+    : context_(context), stage_(stage), book_(book), wake_(std::move(wake)) {}
 
 void Borrower::apply(const pb::JobPlan& plan) {
   suggested_[plan.job()].assign(plan.lenders().begin(), plan.lenders().end());
@@ -62,6 +63,7 @@ void Borrower::ask(const Lender& lender, Rank own) {
   borrow.set_job(lender.first);
   borrow.set_borrower(context_.standing.number);
   borrow.set_before_pass(own.job == lender.first ? own.pass : kNoPass);
+  borrow.set_share_left(book_.share_left(lender.first));
   borrow.set_paths(kPathsPerThread * context_.options.threads);
   being_asked_.insert(lender);
   asked_at_ = context_.runtime.now();

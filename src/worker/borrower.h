@@ -3,23 +3,23 @@
 #include <deque>
 
 #include "render/film.h"
-#include "worker/piece.h"
-#include "worker/stage.h"
+#include "worker/unit_book.h"
 
 namespace ferry {
 
-// Gets a home work from keepers that are in an earlier pass than its own, so that the whole farm
-// finishes each pass together whatever the tiles cost and however fast the machines are. It asks
+// Gets a home work from keepers that are behind its own, so that the whole farm finishes each pass
+// together whatever the tiles cost and however fast the machines are. It asks
 // those that the leader suggests, nearest on the screen first, and stays with one while it lends.
 class Borrower {
  public:
   // `wake` is called when a piece has come, or it is time to ask again.
-  Borrower(WorkerContext& context, const Stage& stage, std::function<void()> wake);
+  Borrower(WorkerContext& context, const Stage& stage, const UnitBook& book,
+           std::function<void()> wake);
 
   void apply(const pb::JobPlan& plan);
   void review();
 
-  // Asks for work of a lesser rank than the home's own, unless it has some in hand or on its way.
+  // Asks for work, unless it has some in hand or on its way. `own` is the rank of its keeper's.
   void look_for_work(Rank own);
   std::optional<Piece> take();
   // Whether its keeper could still have a use for it.
@@ -40,6 +40,7 @@ class Borrower {
 
   WorkerContext& context_;
   const Stage& stage_;
+  const UnitBook& book_;
   std::function<void()> wake_;
   std::map<JobId, std::vector<WorkerNumber>> suggested_;
   std::optional<Lender> last_lender_;

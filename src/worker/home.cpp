@@ -19,7 +19,7 @@ Home::Home(WorkerContext& context, const Stage& stage, FilmKeeper& keeper,
       stage_(stage),
       wake_(std::move(wake)),
       book_(context, stage, keeper, wake_),
-      borrower_(context, stage, wake_),
+      borrower_(context, stage, book_, wake_),
       window_(new_window()) {
   lifetime_.every(context.runtime, 250ms, [this] {
     check_deadlines();

@@ -11,6 +11,9 @@ constexpr uint64_t kPathsInAPiece = 4096;
 constexpr uint64_t kRaysInAPath = 16;
 constexpr size_t kUnitsPerThread = 64;
 constexpr int kMaxPiecesInALoan = 64;
+// A keeper is behind a borrower if it has this many times as much of its patch left. So early in a
+// frame chance moves no work, and yet all patches end together.
+constexpr float kBehind = 1.15F;
 
 // A piece is overdue after this many times as long as loans take. Each race doubles that.
 constexpr int kLateness = 3;
@@ -101,6 +104,16 @@ Rank UnitBook::next_rank() const {
   return choice ? choice->rank : Rank{};
 }
 
+float UnitBook::share_left(JobId job) const {
+  const StagedJob* staged = stage_.ready_by_id(job);
+  if (staged == nullptr) return 0;
+  const uint32_t samples = staged->frame->shot.samples;
+  uint64_t left = 0;
+  for (const NextUnit& next : next_units_) left += next.rank.job == job ? samples - next.first : 0;
+  const uint64_t all = max<uint64_t>(keeper_.own_tiles(job).size() * samples, 1);
+  return static_cast<float>(left) / static_cast<float>(all);
+}
+
 pb::Response UnitBook::lend(const pb::Borrow& request) {
   pb::Response response;
   const auto borrower = static_cast<WorkerNumber>(request.borrower());
@@ -109,9 +122,10 @@ pb::Response UnitBook::lend(const pb::Borrow& request) {
       borrower == context_.standing.number) {
     return response;
   }
+  const bool is_behind = share_left(job->id) > kBehind * request.share_left();
+  const Rank bound{job->id, is_behind ? kNoPass : request.before_pass()};
   for (uint32_t paths = 0; paths < request.paths() && response.pieces_size() < kMaxPiecesInALoan;) {
-    const std::optional<Piece> piece =
-        give(borrower, {job->id, 0}, {job->id, request.before_pass()});
+    const std::optional<Piece> piece = give(borrower, {job->id, 0}, bound);
     if (!piece) break;
     piece->write(*response.add_pieces());
     paths += piece->paths(job->frame->shot);

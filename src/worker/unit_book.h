@@ -26,9 +26,12 @@ class UnitBook {
   std::optional<Piece> take();
   // The rank of what `take` would give; the greatest if nothing.
   Rank next_rank() const;
+  // Of the samples of this keeper's tiles, those that nobody has begun.
+  float share_left(JobId job) const;
   bool wants(const Piece& piece) const;
   void add(const Piece& piece, const TileSums& sums, uint64_t rays);
 
+  // To a borrower that is in a later pass, or clearly further through its own patch.
   pb::Response lend(const pb::Borrow& request);
   // Throws BadInput.
   void receive(const pb::TracedPiece& traced);

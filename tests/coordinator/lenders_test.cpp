@@ -56,6 +56,13 @@ TEST(Lenders, AKeeperInAnEarlierPassIsSuggestedThoughOthersHaveMoreLeft) {
   EXPECT_GE(borrowers_of(10, backlogs), 50);
 }
 
+TEST(Lenders, AKeeperThatIsBehindIsSuggestedWhileAllHaveMuchLeft) {
+  std::vector<Backlog> backlogs = idle_farm(100);
+  for (Backlog& backlog : backlogs) backlog = {backlog.worker, true, 16, 30, 2'000'000, 4'000'000};
+  for (const size_t behind : {10, 11, 12, 13}) backlogs[behind].paths = 3'000'000;
+  EXPECT_GE(borrowers_of(10, backlogs), 2 * borrowers_of(50, backlogs));
+}
+
 TEST(Lenders, ASlowWorkerBorrowsNothing) {
   std::vector<Backlog> backlogs = idle_farm(3);
   backlogs[1] = {1, true, 16, 1, 100'000};
