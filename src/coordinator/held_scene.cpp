@@ -198,8 +198,8 @@ pb::SceneInfo HeldScene::info() const {
 void HeldScene::add_to_plan(WorkerNumber worker, uint64_t since, pb::Plan& plan) const {
   if (revision_ > since) *plan.add_scenes() = plan_for(worker);
   if (traced_ && max(revision_, relief_revision_) > since) {
-    *plan.mutable_relief() = relief_.plan();
-    plan.mutable_relief()->set_scene(record_.index().id());
+    pb::ReliefPlan& relief = *plan.add_relief() = relief_.plan();
+    relief.set_scene(record_.index().id());
   }
 }
 

@@ -182,6 +182,12 @@ bool Job::needs_tracing() const {
   return !has_ended() || (record_.ending() == pb::JobRecord::DONE && lacks_final_states_);
 }
 
+uint64_t Job::paths_awaited() const {
+  const auto pixels = static_cast<double>(shot_.window().area());
+  const double samples = record_.previewed_at() == 0 ? 1 : shot_.samples * (1 - film_.progress());
+  return static_cast<uint64_t>(pixels * samples);
+}
+
 bool Job::is_paused() const {
   return !has_ended() && (scene_.is_missing_blobs() || missing_blob_ ||
                           (scene_.is_whole() && roster_.writable().empty()));

@@ -27,6 +27,8 @@ class Job {
 
   // It is unfinished, or is done and has lost tiles that must be traced again.
   bool needs_tracing() const;
+  // Still to be traced for its first preview, or after that for the whole image.
+  uint64_t paths_awaited() const;
   // Why it could not be traced even on an idle farm, or nothing.
   std::string obstacle() const;
   // `waiting_for` is why a job that needs tracing is not being traced.

@@ -4,6 +4,8 @@ namespace ferry {
 namespace {
 
 constexpr size_t kMaxTracedJobs = 3;
+// A second or two of the farm's work.
+constexpr uint64_t kSmallJobPathsPerThread = 250'000;
 // A burst of short jobs must not push an image out before its artist has had time to fetch it.
 constexpr Duration kLeastKeptTime = 1h;
 constexpr size_t kBurstFactor = 8;
@@ -100,15 +102,20 @@ void JobBoard::schedule(bool hold_new) {
                       job->record().number());
   });
 
-  // Nothing overtakes a job that has to wait, so a job on another scene is never starved.
+  const std::map<uint32_t, std::string> waits = waits_for_memory(line);
+  std::erase_if(line, [&](Job* job) {
+    const auto wait = waits.find(job->record().number());
+    if (wait != waits.end()) job->set_tracing(false, wait->second);
+    return wait != waits.end();
+  });
+
   size_t traced = 0;
   uint64_t frame_bytes = 0;
   for (size_t place = 0; place < line.size(); ++place) {
     Job& job = *line[place];
     frame_bytes += job.record().frame_bytes();
-    const bool fits = place == 0 || (place < kMaxTracedJobs &&
-                                     job.record().scene() == line[0]->record().scene() &&
-                                     frame_bytes <= frame_memory(roster_));
+    const bool fits =
+        place == 0 || (place < kMaxTracedJobs && frame_bytes <= frame_memory(roster_));
     if (job.is_tracing() || (fits && !hold_new && traced == place)) {
       if (!job.was_ever_dealt()) teach(job);
       job.set_tracing(true, "");
@@ -119,8 +126,42 @@ void JobBoard::schedule(bool hold_new) {
                                                       place == 1 ? " is" : "s are"));
     }
   }
-  for (auto& [id, scene] : library_.scenes())
-    scene.set_traced(traced > 0 && id == line[0]->record().scene());
+  mark_traced_scenes();
+}
+
+std::map<uint32_t, std::string> JobBoard::waits_for_memory(std::span<Job* const> line) {
+  std::vector<SceneTurns::Claim> claims;
+  if (line.empty()) return turns_.review(claims, {}, context_.runtime.now());
+  // Workers serve regions in proportion to their memory, so the smallest stands for all.
+  MemoryBudget least = roster_[roster_.up().front()].budget();
+  uint64_t memory = 0;
+  uint64_t threads = 0;
+  for (const WorkerNumber worker : roster_.up()) {
+    const MemoryBudget budget = roster_[worker].budget();
+    if (budget.scene < least.scene) least = budget;
+    memory += budget.scene;
+    threads += roster_[worker].record.threads();
+  }
+  const double share = static_cast<double>(least.scene) / static_cast<double>(memory);
+  for (const Job* job : line) {
+    const pb::SceneRecord& scene = library_.scenes().at(job->record().scene()).record();
+    const auto served = static_cast<uint64_t>(share * static_cast<double>(scene.memory_bytes()));
+    claims.push_back({job->record().number(),
+                      scene.index().id(),
+                      scene.name(),
+                      {served + scene.index().bytes(), scene.index().bytes()},
+                      job->paths_awaited() <= kSmallJobPathsPerThread * threads,
+                      job->is_tracing()});
+  }
+  return turns_.review(claims, {least.scene, least.scene - least.frames}, context_.runtime.now());
+}
+
+void JobBoard::mark_traced_scenes() {
+  std::set<std::string> traced;
+  for (const auto& [number, job] : jobs_) {
+    if (job.is_tracing()) traced.insert(job.record().scene());
+  }
+  for (auto& [id, scene] : library_.scenes()) scene.set_traced(traced.contains(id));
 }
 
 void JobBoard::teach(Job& job) const {

@@ -2,12 +2,13 @@
 
 #include "coordinator/job.h"
 #include "coordinator/scene_library.h"
+#include "coordinator/scene_turns.h"
 
 namespace ferry {
 
 // Every job that the farm remembers, and which of them are being traced. A job enters only once
 // etcd has it, and leaves only long after it has ended. Jobs start by priority and then in order. A
-// few run together if they share a scene, so that one's tail is filled by the next.
+// few run together, so that one's tail is filled by the next.
 class JobBoard {
  public:
   JobBoard(LeaderContext& context, const Roster& roster, const BlobDirectory& directory,
@@ -35,6 +36,10 @@ class JobBoard {
  private:
   void put_on_board(const pb::JobRecord& record, const pb::CountsRecord& counts);
   void schedule(bool hold_new);
+  // For each of these that may not be traced now because of its scene, why. The best claim is
+  // first.
+  std::map<uint32_t, std::string> waits_for_memory(std::span<Job* const> line);
+  void mark_traced_scenes();
   void teach(Job& job) const;
   void expire();
 
@@ -44,6 +49,7 @@ class JobBoard {
   SceneLibrary& library_;
   std::map<uint32_t, Job> jobs_;
   std::map<std::string, uint32_t> numbers_by_key_;
+  SceneTurns turns_;
   size_t being_recorded_ = 0;
 };
 

@@ -76,9 +76,10 @@ void Leader::hear(const Address& from, const pb::Heartbeat& heartbeat) {
   member->expected = member->sent;
   if (in_term && heartbeat.since() <= member->reported && heartbeat.sequence() > member->reported)
     take_reports(*member, heartbeat);
-  if (const auto scene = library_.scenes().find(heartbeat.traffic().scene());
-      in_term && scene != library_.scenes().end()) {
-    scene->second.hear(static_cast<WorkerNumber>(member->record.number()), heartbeat.traffic());
+  for (const pb::Traffic& traffic : heartbeat.traffic()) {
+    const auto scene = library_.scenes().find(traffic.scene());
+    if (in_term && scene != library_.scenes().end())
+      scene->second.hear(static_cast<WorkerNumber>(member->record.number()), traffic);
   }
   send_plan(*member);
 }

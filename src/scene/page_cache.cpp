@@ -30,7 +30,8 @@ uint32_t PageCache::slots_in(uint64_t bytes) {
 }
 
 PageCache::PageCache(uint64_t bytes)
-    : capacity_(slots_in(bytes)),
+    : slots_(slots_in(bytes)),
+      capacity_(slots_),
       index_(std::bit_ceil(size_t{capacity_} * 2)),
       keys_(capacity_),
       used_(capacity_),
@@ -92,6 +93,7 @@ void PageCache::insert(const BlobId& texture, uint32_t offset, ByteView page) {
   }
   keys_[slot] = key;
   enter(slot);
+  ++arrivals_;
 }
 
 void PageCache::shrink_to(uint64_t bytes) {
@@ -102,9 +104,24 @@ void PageCache::shrink_to(uint64_t bytes) {
   pages_.release_from(capacity_);
 }
 
+void PageCache::grow_back() {
+  const std::lock_guard lock(writer_);
+  capacity_ = slots_;
+}
+
 uint64_t PageCache::resident_bytes() const {
   const std::lock_guard lock(writer_);
   return uint64_t{filled_} * kMaxPageBytes;
+}
+
+uint64_t PageCache::arrivals() const {
+  const std::lock_guard lock(writer_);
+  return arrivals_;
+}
+
+bool PageCache::has_turned_over_since(uint64_t arrivals) const {
+  const std::lock_guard lock(writer_);
+  return arrivals_ - arrivals >= capacity_;
 }
 
 uint32_t PageCache::take_slot() {

@@ -28,10 +28,15 @@ class PageCache {
 
   // The page must have passed is_intact_page.
   void insert(const BlobId& texture, uint32_t offset, ByteView page);
-  // For good. It gives the memory back at once, and does nothing if it is smaller already.
+  // It gives the memory back at once, and does nothing if it is smaller already.
   void shrink_to(uint64_t bytes);
+  // To the size that it was made with.
+  void grow_back();
 
   uint64_t resident_bytes() const;
+  // How many pages have ever come, and whether those since an earlier count would fill it.
+  uint64_t arrivals() const;
+  bool has_turned_over_since(uint64_t arrivals) const;
 
  private:
   static constexpr size_t kPageWords = kMaxPageBytes / 4;
@@ -60,6 +65,7 @@ class PageCache {
   void set_entry(uint64_t place, const Entry& entry);
   void grow_index();
 
+  const uint32_t slots_;
   uint32_t capacity_;
   ReservedArray<Entry> index_;
   ReservedArray<Key> keys_;  // This and the next two are by slot.
@@ -72,6 +78,7 @@ class PageCache {
   alignas(64) mutable std::mutex writer_;
   uint32_t filled_ = 0;
   uint32_t hand_ = 0;
+  uint64_t arrivals_ = 0;
 };
 
 }  // namespace ferry

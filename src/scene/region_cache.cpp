@@ -3,8 +3,47 @@
 #include <algorithm>
 
 #include "base/activity.h"
+#include "base/resources.h"
 
 namespace ferry {
+
+void RegionPool::set_budget(uint64_t budget) {
+  const std::lock_guard lock(mutex_);
+  budget_ = budget;
+  keep_to_budget();
+}
+
+void RegionPool::keep_to_budget() {
+  if (on_spare_) on_spare_(budget_ - min(budget_, bytes_));
+  if (bytes_ > budget_) evict();
+}
+
+// Many at a time, because every eviction makes each reader look its regions up again. That is also
+// how the pool learns which are still in use.
+void RegionPool::evict() {
+  struct Resident {
+    uint64_t last_use;
+    RegionCache* cache;
+    uint32_t region;
+  };
+  std::vector<Resident> residents;
+  for (RegionCache* cache : caches_) {
+    for (uint32_t region = 0; region < cache->entries_.size(); ++region) {
+      if (const RegionCache::Entry& entry = cache->entries_[region]; entry.region)
+        residents.push_back({entry.last_use, cache, region});
+    }
+  }
+  std::ranges::sort(residents, {}, &Resident::last_use);
+  for (const Resident& resident : residents) {
+    if (bytes_ <= budget_ - budget_ / 8) break;
+    resident.cache->entries_[resident.region].region.reset();
+    resident.cache->account(resident.region, -1);
+    evicted_through_ = resident.last_use;
+  }
+  for (RegionCache* cache : caches_) ++cache->evictions_;
+  // Another scene's regions may be of a size that cannot use the holes that these leave.
+  if (caches_.size() > 1) give_back_free_memory();
+}
 
 void RegionCache::Reader::hold(uint32_t region) {
   held_[region] = cache_.get(region);
@@ -17,35 +56,45 @@ void RegionCache::Reader::let_go() {
   held_regions_.clear();
 }
 
-RegionCache::RegionCache(const SceneIndex& scene, const BlobSource& blobs, uint64_t budget,
-                         OnSpare on_spare)
+RegionCache::RegionCache(const SceneIndex& scene, const BlobSource& blobs,
+                         std::shared_ptr<RegionPool> pool)
     : scene_(scene),
       blobs_(blobs),
-      on_spare_(std::move(on_spare)),
+      pool_(std::move(pool)),
       entries_(scene.regions().size()),
-      companion_users_(scene.assets().size()),
-      budget_(budget) {}
+      companion_users_(scene.assets().size()) {
+  const std::lock_guard lock(pool_->mutex_);
+  pool_->caches_.push_back(this);
+  last_use_ = ++pool_->uses_;
+}
 
-void RegionCache::set_budget(uint64_t budget) {
-  const std::lock_guard lock(mutex_);
-  budget_ = budget;
-  keep_to_budget();
+RegionCache::~RegionCache() {
+  const std::lock_guard lock(pool_->mutex_);
+  std::erase(pool_->caches_, this);
+  for (uint32_t region = 0; region < entries_.size(); ++region) {
+    if (std::exchange(entries_[region].region, nullptr)) account(region, -1);
+  }
+}
+
+bool RegionCache::is_cold() const {
+  const std::lock_guard lock(pool_->mutex_);
+  return last_use_ <= pool_->evicted_through_;
 }
 
 std::shared_ptr<const ResidentRegion> RegionCache::get(uint32_t region) {
   Entry& entry = entries_[region];
   const std::lock_guard one_loader(entry.loading);
-  if (const std::lock_guard lock(mutex_); entry.region) {
-    entry.last_use = ++uses_;
+  if (const std::lock_guard lock(pool_->mutex_); entry.region) {
+    entry.last_use = last_use_ = ++pool_->uses_;
     return entry.region;
   }
 
   auto loaded = load(region, [&](const BlobId& id) { return blobs_.read(id); });
-  const std::lock_guard lock(mutex_);
+  const std::lock_guard lock(pool_->mutex_);
   entry.region = loaded;
-  entry.last_use = ++uses_;
+  entry.last_use = last_use_ = ++pool_->uses_;
   account(region, 1);
-  keep_to_budget();
+  pool_->keep_to_budget();
   return loaded;
 }
 
@@ -72,34 +121,13 @@ std::shared_ptr<const Companion> RegionCache::get_companion(uint32_t asset, cons
 }
 
 void RegionCache::account(uint32_t region, int change) {
-  bytes_ += change * scene_.regions()[region].bytes;
+  pool_->bytes_ += change * scene_.regions()[region].bytes;
   for (const uint32_t asset : scene_.companions(region)) {
     const bool was_used = companion_users_[asset] > 0;
     companion_users_[asset] += change;
     if (was_used != (companion_users_[asset] > 0))
-      bytes_ += change * scene_.assets()[asset].asset.bytes;
+      pool_->bytes_ += change * scene_.assets()[asset].asset.bytes;
   }
-}
-
-void RegionCache::keep_to_budget() {
-  if (on_spare_) on_spare_(budget_ - min(budget_, bytes_));
-  if (bytes_ > budget_) evict();
-}
-
-// Many at a time, because every eviction makes each reader look its regions up again. That is also
-// how the cache learns which are still in use.
-void RegionCache::evict() {
-  std::vector<uint32_t> resident;
-  for (uint32_t region = 0; region < entries_.size(); ++region) {
-    if (entries_[region].region) resident.push_back(region);
-  }
-  std::ranges::sort(resident, {}, [&](uint32_t region) { return entries_[region].last_use; });
-  for (const uint32_t region : resident) {
-    if (bytes_ <= budget_ - budget_ / 8) break;
-    entries_[region].region.reset();
-    account(region, -1);
-  }
-  ++evictions_;
 }
 
 }  // namespace ferry

@@ -11,6 +11,36 @@
 
 namespace ferry {
 
+class RegionCache;
+
+// One budget for the regions of any number of scenes. The least recently used go first, whichever
+// scene they are of. Safe on any thread.
+class RegionPool {
+ public:
+  // It is told how much of the budget is unused whenever that changes, on any thread.
+  using OnSpare = std::function<void(uint64_t bytes)>;
+
+  explicit RegionPool(uint64_t budget, OnSpare on_spare = {})
+      : on_spare_(std::move(on_spare)), budget_(budget) {}
+
+  void set_budget(uint64_t budget);
+
+ private:
+  friend class RegionCache;
+
+  void keep_to_budget();
+  void evict();
+
+  const OnSpare on_spare_;
+
+  std::mutex mutex_;
+  std::vector<RegionCache*> caches_;
+  uint64_t budget_;
+  uint64_t bytes_ = 0;
+  uint64_t uses_ = 0;
+  uint64_t evicted_through_ = 0;  // The latest use of any region that has been evicted.
+};
+
 // Pages a scene's regions in from its blobs, and keeps the most recently used within a budget.
 class RegionCache {
  public:
@@ -43,13 +73,13 @@ class RegionCache {
     uint64_t evictions_ = 0;
   };
 
-  // It is told how much of the budget is unused whenever that changes, on any thread.
-  using OnSpare = std::function<void(uint64_t bytes)>;
+  RegionCache(const SceneIndex& scene, const BlobSource& blobs, std::shared_ptr<RegionPool> pool);
+  RegionCache(const SceneIndex& scene, const BlobSource& blobs, uint64_t budget)
+      : RegionCache(scene, blobs, std::make_shared<RegionPool>(budget)) {}
+  ~RegionCache();
 
-  RegionCache(const SceneIndex& scene, const BlobSource& blobs, uint64_t budget,
-              OnSpare on_spare = {});
-
-  void set_budget(uint64_t budget);
+  // The pool has evicted everything that is as old as this cache's last use.
+  bool is_cold() const;
 
   using Read = std::function<Bytes(const BlobId&)>;
   // A region that the caller keeps, outside the budget. It shares any companions that are in
@@ -57,28 +87,25 @@ class RegionCache {
   std::shared_ptr<const ResidentRegion> load(uint32_t region, const Read& read);
 
  private:
+  friend class RegionPool;
+
   struct Entry {
     std::mutex loading;
-    std::shared_ptr<const ResidentRegion> region;  // This and the next are guarded by mutex_.
+    std::shared_ptr<const ResidentRegion> region;  // This and the next are guarded by the pool.
     uint64_t last_use = 0;
   };
 
   std::shared_ptr<const ResidentRegion> get(uint32_t region);
   std::shared_ptr<const Companion> get_companion(uint32_t asset, const Read& read);
   void account(uint32_t region, int change);
-  void keep_to_budget();
-  void evict();
 
   const SceneIndex& scene_;
   const BlobSource& blobs_;
-  const OnSpare on_spare_;
+  const std::shared_ptr<RegionPool> pool_;
 
-  std::mutex mutex_;
   std::vector<Entry> entries_;
   std::vector<uint32_t> companion_users_;
-  uint64_t budget_;
-  uint64_t bytes_ = 0;
-  uint64_t uses_ = 0;
+  uint64_t last_use_ = 0;
   std::atomic<uint64_t> evictions_ = 0;
 
   std::mutex companions_mutex_;

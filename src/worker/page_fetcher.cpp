@@ -21,7 +21,7 @@ PageName page_of(const StagedJob& job, const TexelRead& read) {
 
 }  // namespace
 
-PageFetcher::PageFetcher(WorkerContext& context, const Stage& stage, Handlers handlers)
+PageFetcher::PageFetcher(WorkerContext& context, Stage& stage, Handlers handlers)
     : context_(context), stage_(stage), handlers_(std::move(handlers)) {}
 
 void PageFetcher::park(std::vector<ParkedHit> hits) {
@@ -153,7 +153,7 @@ void PageFetcher::follow_referral(const PageName& name, WorkerNumber peer) {
 }
 
 void PageFetcher::accept(const PageName& name, ByteView page) {
-  if (stage_.loaded()) stage_.loaded()->pages.insert(name.texture, name.offset, page);
+  stage_.pages().insert(name.texture, name.offset, page);
   Wanted wanted = std::move(wanted_.extract(name).mapped());
   for (ParkedHit& hit : wanted.hits) {
     const StagedJob* job = stage_.ready(hit.ticket.job);

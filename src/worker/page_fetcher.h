@@ -25,7 +25,7 @@ class PageFetcher {
     std::function<void(const Ticket&)> on_lost;
   };
 
-  PageFetcher(WorkerContext& context, const Stage& stage, Handlers handlers);
+  PageFetcher(WorkerContext& context, Stage& stage, Handlers handlers);
 
   void park(std::vector<ParkedHit> hits);
   // Up to `most` hits, or null. Their job is ready.
@@ -55,7 +55,7 @@ class PageFetcher {
   void fail(const PageName& name);
 
   WorkerContext& context_;
-  const Stage& stage_;
+  Stage& stage_;
   Handlers handlers_;
   std::map<PageName, Wanted> wanted_;  // Each is either in `unasked_` or in a call.
   std::deque<PageName> unasked_;

@@ -58,7 +58,7 @@ std::optional<WorkerNumber> PageServer::refer(const pb::ReadPages& request, cons
   const auto asker = static_cast<WorkerNumber>(request.asker());
   if (asker == context_.standing.number) return std::nullopt;
   if (request.mode() == pb::ReadPages::IF_CACHED) {
-    const bool has = stage_.loaded() && stage_.loaded()->pages.contains(name.texture, name.offset);
+    const bool has = stage_.pages().contains(name.texture, name.offset);
     return has && !is_link_full() ? std::nullopt : std::optional(kNoWorker);
   }
   const Instant now = context_.runtime.now();
@@ -77,10 +77,9 @@ void PageServer::fill_from_cache(Call& call) const {
   size_t bytes = 0;
   for (const PageName& name : call.names) bytes += name.bytes;
   call.pages.resize(bytes);
-  const std::shared_ptr<LoadedScene>& scene = stage_.loaded();
   size_t place = 0;
   for (const PageName& name : call.names) {
-    if (!scene || !scene->pages.copy(name.texture, name.offset, call.room_for(name, place)))
+    if (!stage_.pages().copy(name.texture, name.offset, call.room_for(name, place)))
       call.lacking.emplace_back(name, place);
     place += name.bytes;
   }
@@ -106,8 +105,8 @@ void PageServer::start_reading() {
         const Doing answering(Activity::kPaging);
         for (Call& call : *calls) {
           for (const auto& [name, place] : call.lacking) {
-            if (stage_.loaded() && call.error.empty())
-              stage_.loaded()->pages.insert(name.texture, name.offset, call.room_for(name, place));
+            if (call.error.empty())
+              stage_.pages().insert(name.texture, name.offset, call.room_for(name, place));
           }
           answer(call);
         }

@@ -12,7 +12,7 @@ namespace ferry {
 // few answers in memory.
 class PageServer {
  public:
-  PageServer(WorkerContext& context, const Stage& stage)
+  PageServer(WorkerContext& context, Stage& stage)
       : context_(context), stage_(stage), referrals_(context.budget.sending) {}
 
   void serve(const pb::ReadPages& request, Endpoint::Respond respond);
@@ -38,7 +38,7 @@ class PageServer {
   void start_reading();
 
   WorkerContext& context_;
-  const Stage& stage_;
+  Stage& stage_;
   PageReferrals referrals_;
   Instant last_referral_;
   std::deque<Call> waiting_;

@@ -27,7 +27,7 @@ RayPlane::RayPlane(WorkerContext& context, Stage& stage, FilmKeeper& keeper, Cou
                 send(ticket.home, {ticket, RunKind::kLost});
               }}),
       home_(context, stage, keeper, [this] { wake(); }),
-      replicator_(context, stage),
+      replicators_(context, stage),
       pace_(context.options.threads) {
   lifetime_.every(context.runtime, 2s, [this] { drop_strays(); });
 }
@@ -43,7 +43,7 @@ void RayPlane::review() {
     const StagedJob* job = stage_.ready(tracer->job());
     return job == nullptr || !tracer->serves(*job);
   });
-  replicator_.follow_stage();
+  replicators_.follow_stage();
   home_.review();
   drop_abandoned();
   wake();
@@ -200,8 +200,9 @@ void RayPlane::trace(const StagedJob& job, std::vector<Bundle> bundles,
         FERRY_ASSERT(result.value.has_value());
         pace_.end_turn(context_.runtime.now(), taken, result.value->rays);
         const Duration busy = pace_.busy(context_.runtime.now());
-        replicator_.note(job, result.value->visits, busy - std::exchange(busy_noted_, busy),
-                         guest_share);
+        const Duration time = busy - std::exchange(busy_noted_, busy);
+        if (Replicator* replicator = replicators_.find(job.scene->index->id().hex()))
+          replicator->note(job, result.value->visits, time, guest_share);
         const StagedJob* current = stage_.ready(tracer->job());
         if (current != nullptr && tracer->serves(*current)) spare_tracers_.push_back(tracer);
         finish_turn(job, std::move(*result.value));

@@ -6,7 +6,7 @@
 #include "worker/home.h"
 #include "worker/pace.h"
 #include "worker/page_fetcher.h"
-#include "worker/replicator.h"
+#include "worker/replicators.h"
 
 namespace ferry {
 
@@ -29,7 +29,7 @@ class RayPlane {
   // Some worker that was up is not, or has restarted.
   void on_worker_lost();
 
-  Replicator& replicator() { return replicator_; }
+  Replicators& replicators() { return replicators_; }
   Home& home() { return home_; }
   const Pace& pace() const { return pace_; }
   const WaitSeconds& waits() { return pace_.waits(context_.runtime.now()); }
@@ -59,7 +59,7 @@ class RayPlane {
   RayInbox inbox_;
   PageFetcher pages_;
   Home home_;
-  Replicator replicator_;
+  Replicators replicators_;
 
   std::vector<std::shared_ptr<BundleTracer>> spare_tracers_;
   Pace pace_;

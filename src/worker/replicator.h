@@ -7,17 +7,16 @@ namespace ferry {
 
 // Keeps copies in memory of the regions that this worker's rays need most, so that they need not
 // leave. It also copies those that it is deputy for (coordinator/relief.h). Replicas only save
-// time: none counts as a copy of anything, and one that cannot be had is done without. They last as
-// long as the scene is loaded.
+// time: none counts as a copy of anything, and one that cannot be had is done without. There is
+// one of these for each scene that is loaded.
 //
 // A region's server refers each asker to a random earlier one. So copies spread along a tree, and
 // of n copies the server sends about ln n.
 class Replicator {
  public:
-  Replicator(WorkerContext& context, Stage& stage);
+  Replicator(WorkerContext& context, Stage& stage, std::shared_ptr<LoadedScene> scene);
 
-  // Lets go of a scene that the stage has let go of.
-  void follow_stage();
+  const std::shared_ptr<LoadedScene>& scene() const { return scene_; }
   // A turn took so long, and that share of it was for rays that were sent here.
   void note(const StagedJob& job, std::span<const RegionVisits> visits, Duration time,
             double guest_share);
@@ -25,9 +24,12 @@ class Replicator {
   void apply(const pb::ReliefPlan& plan);
   void describe(pb::Heartbeat& heartbeat);
 
-  void refer(const pb::FindReplica& request, const Endpoint::Respond& respond);
+  pb::Response refer(const pb::FindReplica& request);
   // False, without responding, unless the blob is a replica's.
   bool serve(const pb::ReadBlob& request, const Endpoint::Respond& respond);
+
+  // Those who wait for a replica are told that it will not come.
+  void turn_away_waiters();
 
  private:
   struct Waiter {
@@ -35,31 +37,7 @@ class Replicator {
     Endpoint::Respond respond;
     Instant until;
   };
-  struct Scene {
-    explicit Scene(const std::shared_ptr<LoadedScene>& scene)
-        : loaded(scene),
-          index(scene->index),
-          shelf(*index),
-          policy(shelf),
-          forwarded(index->regions().size()) {}
 
-    std::weak_ptr<LoadedScene> loaded;
-    std::shared_ptr<const SceneIndex> index;
-    ReplicaShelf shelf;
-    RentOrBuy policy;
-    std::shared_ptr<const std::vector<WorkerNumber>> servers;
-    std::map<uint32_t, std::vector<WorkerNumber>> askers;  // For each region that it serves.
-    std::vector<uint32_t> duties;
-    Detours detours;
-    VisitCounter forwarded;  // This and the next two are since the leader was last told.
-    Duration busy{};
-    Duration guest_time{};
-    uint32_t newest_job = 0;
-    bool changed = false;  // Since the stage was last told.
-    Lifetime lifetime;
-  };
-
-  void follow_relief();
   void review_soon();
   void review();
   void publish();
@@ -73,12 +51,24 @@ class Replicator {
 
   WorkerContext& context_;
   Stage& stage_;
-  std::unique_ptr<Scene> scene_;
-  pb::ReliefPlan relief_;
+  const std::shared_ptr<LoadedScene> scene_;
+  const SceneIndex& index_;
+  ReplicaShelf shelf_;
+  RentOrBuy policy_;
+  std::shared_ptr<const std::vector<WorkerNumber>> servers_;
+  std::map<uint32_t, std::vector<WorkerNumber>> askers_;  // For each region that it serves.
+  std::vector<uint32_t> duties_;
+  Detours detours_;
+  VisitCounter forwarded_;  // This and the next two are since the leader was last told.
+  Duration busy_{};
+  Duration guest_time_{};
+  uint32_t newest_job_ = 0;
+  bool changed_ = false;  // Since the stage was last told.
   Instant last_told_;
   std::vector<uint32_t> fetching_;
   std::vector<Waiter> waiters_;
   bool will_review_ = false;
+  Lifetime lifetime_;
 };
 
 }  // namespace ferry

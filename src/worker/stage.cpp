@@ -5,25 +5,29 @@
 #include "shading/shot_json.h"
 
 namespace ferry {
+namespace {
 
-// Pages borrow most of the memory that the rest of the scene has not needed. They never get back
-// what it has once used, because the allocator may keep that.
-LoadedScene::LoadedScene(std::shared_ptr<const SceneIndex> scene, const BlobStore& blobs,
-                         const MemoryBudget& budget)
-    : index(std::move(scene)),
-      regions(*index, blobs, 0,
-              [this, own = budget.pages](uint64_t spare) { pages.shrink_to(own + spare / 4 * 3); }),
-      pages(budget.pages + budget.scene / 4 * 3) {}
+// Regions and pages are evicted without a word to the stage.
+constexpr Duration kIdleReviewPeriod = 100ms;
 
-Stage::Stage(WorkerContext& context, Librarian& librarian, std::function<void(JobId)> on_change)
-    : context_(context), librarian_(librarian), on_change_(std::move(on_change)) {}
+}  // namespace
+
+Stage::Stage(WorkerContext& context, Librarian& librarian, Handlers handlers)
+    : context_(context),
+      librarian_(librarian),
+      handlers_(std::move(handlers)),
+      memory_(context.blobs, context.budget) {
+  lifetime_.every(context.runtime, kIdleReviewPeriod, [this] {
+    if (memory_.drop_least_useful()) reclaim_memory();
+  });
+}
 
 void Stage::apply(const pb::ScenePlan& plan) {
   scenes_[plan.index().id()] = {
       plan.index(),
       std::make_shared<std::vector<WorkerNumber>>(plan.servers().begin(), plan.servers().end()),
       plan.replica_bytes()};
-  if (loaded_) loaded_->routes.reset();
+  if (const auto scene = loaded(plan.index().id())) scene->routes.reset();
 }
 
 void Stage::apply(const pb::JobPlan& plan) {
@@ -39,72 +43,95 @@ void Stage::forget_job(JobId job) {
 
 void Stage::forget_scene(const std::string& scene) {
   scenes_.erase(scene);
-  if (loaded_ && loaded_->index->id().hex() == scene) unload();
+  divide_memory();
+  if (memory_.drop(scene)) reclaim_memory();
 }
 
 void Stage::unload() {
-  if (jobs_.empty()) loaded_.reset();
+  if (memory_.drop_all()) reclaim_memory();
 }
 
 void Stage::review() {
-  uint64_t taken = loaded_ ? loaded_->index->blob().size() : 0;
-  for (auto& [number, job] : jobs_) {
-    const auto scene = scenes_.find(job.plan.scene());
-    if (scene == scenes_.end()) continue;
-    job.staged.servers = scene->second.servers;
-    taken += job.staged.frame ? job.frame_bytes : job.plan.frame_bytes();
-    if (job.staged.frame || loading_ || !job.failure.empty()) continue;
-    loading_ = true;
-    if (loaded_ && loaded_->index->id().hex() == job.plan.scene()) {
-      load_frame(job.plan);
-    } else {
-      loaded_.reset();
-      load_scene(job.plan.job(), scene->second.index);
-    }
-  }
-  if (!loaded_) return;
-  const uint64_t room = context_.budget.scene - min(context_.budget.scene, taken);
-  const auto scene = scenes_.find(loaded_->index->id().hex());
-  const uint64_t allowed = scene != scenes_.end() ? scene->second.replica_bytes : 0;
-  // The prototypes and masks that replicas share with its own regions need room too.
-  room_for_replicas_ = {allowed, allowed == 0 ? 0 : room / 2};
-  loaded_->regions.set_budget(room - min(room, loaded_->replica_bytes));
+  divide_memory();
+  if (memory_.drop_least_useful()) reclaim_memory();
+  load_next();
   renew_routes();
 }
 
-std::shared_ptr<const std::vector<WorkerNumber>> Stage::servers() const {
-  const auto scene = scenes_.find(loaded_->index->id().hex());
-  const bool traced =
-      scene != scenes_.end() && scene->second.servers->size() == loaded_->index->regions().size();
-  return traced ? scene->second.servers : nullptr;
+void Stage::divide_memory() {
+  SceneMemory::Demand demand;
+  for (const auto& [number, job] : jobs_) {
+    const auto scene = scenes_.find(job.plan.scene());
+    if (scene == scenes_.end()) continue;
+    demand.bytes += job.staged.frame ? job.frame_bytes : job.plan.frame_bytes();
+    if (demand.scenes.insert(scene->first).second) demand.bytes += scene->second.index.bytes();
+  }
+  memory_.divide(std::move(demand));
 }
 
-void Stage::set_replicas(const ReplicaShelf& shelf, const Detours& detours) {
-  loaded_->detours = detours;
-  loaded_->replicas = shelf.replicas();
-  loaded_->replica_bytes = shelf.size().resident;
-  loaded_->routes.reset();
-  review();
+void Stage::reclaim_memory() {
+  handlers_.on_unload();
+  context_.runtime.run_in(Runtime::Pool::kCompute, give_back_free_memory,
+                          [this] { memory_.lend_to_pages(); });
+}
+
+// One at a time, since each takes more memory while it is made ready than afterwards.
+void Stage::load_next() {
+  for (const auto& [number, job] : jobs_) {
+    const auto scene = scenes_.find(job.plan.scene());
+    if (loading_ || scene == scenes_.end() || job.staged.frame || !job.failure.empty()) continue;
+    loading_ = true;
+    if (const std::shared_ptr<LoadedScene> in_memory = loaded(scene->first)) {
+      load_frame(job.plan, in_memory);
+    } else {
+      load_scene(job.plan.job(), scene->second.index);
+    }
+  }
+}
+
+ReplicaShelf::Size Stage::room_for_replicas(const LoadedScene& scene) const {
+  const auto planned = scenes_.find(scene.index->id().hex());
+  const uint64_t allowed = planned != scenes_.end() ? planned->second.replica_bytes : 0;
+  // The prototypes and masks that replicas share with its own regions need room too.
+  return {allowed, allowed == 0 ? 0 : memory_.room_for_replicas(scene)};
+}
+
+std::shared_ptr<const std::vector<WorkerNumber>> Stage::servers(const LoadedScene& scene) const {
+  const auto planned = scenes_.find(scene.index->id().hex());
+  const bool traced =
+      planned != scenes_.end() && planned->second.servers->size() == scene.index->regions().size();
+  return traced ? planned->second.servers : nullptr;
+}
+
+void Stage::set_replicas(LoadedScene& scene, const ReplicaShelf& shelf, const Detours& detours) {
+  scene.detours = detours;
+  scene.replicas = shelf.replicas();
+  scene.replica_bytes = shelf.size().resident;
+  scene.routes.reset();
+  divide_memory();
+  renew_routes();
 }
 
 void Stage::renew_routes() {
   for (auto& [number, job] : jobs_) {
     StagedJob& staged = job.staged;
-    if (staged.scene != loaded_ || staged.servers->size() != loaded_->index->regions().size())
-      continue;
-    if (!loaded_->routes) {
+    if (const auto planned = scenes_.find(job.plan.scene()); planned != scenes_.end())
+      staged.servers = planned->second.servers;
+    if (!staged.scene || staged.servers->size() != staged.scene->index->regions().size()) continue;
+    LoadedScene& scene = *staged.scene;
+    if (!scene.routes) {
       Routes routes{*staged.servers, decltype(Routes::replicas)(staged.servers->size())};
-      for (const auto& [region, deputy] : loaded_->detours) {
+      for (const auto& [region, deputy] : scene.detours) {
         if (routes.workers[region] != context_.standing.number) routes.workers[region] = deputy;
       }
-      for (const auto& [region, replica] : loaded_->replicas) {
+      for (const auto& [region, replica] : scene.replicas) {
         if (!replica) continue;
         routes.workers[region] = context_.standing.number;
         routes.replicas[region] = replica;
       }
-      loaded_->routes = std::make_shared<Routes>(std::move(routes));
+      scene.routes = std::make_shared<Routes>(std::move(routes));
     }
-    staged.routes = loaded_->routes;
+    staged.routes = scene.routes;
   }
 }
 
@@ -133,7 +160,7 @@ void Stage::fail(JobId job, const std::string& reason) {
     context_.runtime.warn("job {} cannot be rendered: {}", LogField("job", job_number(job)),
                           reason);
     found->failure = reason;
-    on_change_(job);
+    handlers_.on_change(job);
   }
 }
 
@@ -162,7 +189,7 @@ void Stage::load_blobs(JobId job, std::vector<pb::BlobRef> wanted,
         context_.runtime.warn("job {} is waiting: {}", LogField("job", job_number(job)),
                               result.error);
       found->waiting_for = result.value ? "" : blob.id();
-      on_change_(job);
+      handlers_.on_change(job);
     }
     if (!result.value) {
       return context_.runtime.after(500ms, [this] {
@@ -180,27 +207,26 @@ void Stage::load_scene(JobId job, const pb::BlobRef& index) {
   load_blobs(job, {index}, blobs, [this, job, blobs] {
     context_.runtime.offload(
         Runtime::Pool::kCompute,
-        [blobs, &store = context_.blobs, budget = context_.budget] {
+        [blobs, &memory = memory_] {
           const Doing doing(Activity::kLoading);
-          give_back_free_memory();  // The last scene's, which pages could not use.
+          give_back_free_memory();  // Of regions that made way, which pages could not use.
           auto& [id, bytes] = *blobs->begin();
-          return std::make_shared<LoadedScene>(
-              std::make_shared<SceneIndex>(std::move(bytes), "scene " + id.hex()), store, budget);
+          return memory.load(std::make_shared<SceneIndex>(std::move(bytes), "scene " + id.hex()));
         },
         [this, job](const Result<std::shared_ptr<LoadedScene>>& result) {
           loading_ = false;
-          loaded_ = result.value.value_or(nullptr);
-          if (!result.value) fail(job, result.error);
+          result.value ? memory_.add(*result.value) : fail(job, result.error);
+          memory_.lend_to_pages();
           review();
         });
   });
 }
 
-void Stage::load_frame(const pb::JobPlan& plan) {
+void Stage::load_frame(const pb::JobPlan& plan, const std::shared_ptr<LoadedScene>& scene) {
   std::vector<pb::BlobRef> wanted(plan.images().begin(), plan.images().end());
   wanted.push_back(plan.shot());
   const auto blobs = std::make_shared<Blobs>();
-  const auto build = [blobs, index = loaded_->index, shot = blob_id(plan.shot())] {
+  const auto build = [blobs, index = scene->index, shot = blob_id(plan.shot())] {
     const Doing doing(Activity::kLoading);
     return std::make_shared<const Frame>(
         index, parse_shot(text_of(blobs->at(shot)), "the shot"), [&](const BlobId& id) {
@@ -210,9 +236,9 @@ void Stage::load_frame(const pb::JobPlan& plan) {
         });
   };
   const auto finish = [this, id = plan.job(),
-                       scene = loaded_](const Result<std::shared_ptr<const Frame>>& result) {
+                       scene](const Result<std::shared_ptr<const Frame>>& result) {
     loading_ = false;
-    if (Job* job = find(id); job != nullptr && result.value) {
+    if (Job* job = find(id); job != nullptr && result.value && loaded(job->plan.scene()) == scene) {
       job->staged.scene = scene;
       job->staged.frame = *result.value;
       job->frame_bytes = job->staged.frame->lights.resident_bytes() +
@@ -221,7 +247,7 @@ void Stage::load_frame(const pb::JobPlan& plan) {
       fail(id, result.error);
     }
     review();
-    on_change_(id);
+    handlers_.on_change(id);
   };
   load_blobs(plan.job(), wanted, blobs, [this, build, finish] {
     context_.runtime.offload(Runtime::Pool::kCompute, build, finish);

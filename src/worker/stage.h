@@ -1,31 +1,10 @@
 #pragma once
 
 #include "render/frame.h"
-#include "scene/page_cache.h"
-#include "scene/region_cache.h"
 #include "worker/librarian.h"
-#include "worker/replica_shelf.h"
-#include "worker/routes.h"
+#include "worker/scene_memory.h"
 
 namespace ferry {
-
-// Regions whose rays go to a deputy.
-using Detours = std::vector<std::pair<uint32_t, WorkerNumber>>;
-
-// The one scene that a worker has in memory. It stays when its jobs end, for the next frame.
-struct LoadedScene {
-  LoadedScene(std::shared_ptr<const SceneIndex> scene, const BlobStore& blobs,
-              const MemoryBudget& budget);
-
-  const std::shared_ptr<const SceneIndex> index;
-  RegionCache regions;
-  PageCache pages;
-  // These are for the loop alone.
-  ReplicaShelf::Replicas replicas;
-  uint64_t replica_bytes = 0;
-  Detours detours;
-  std::shared_ptr<const Routes> routes;  // Null if they are out of date.
-};
 
 // All that tracing a job's rays needs. A copy is a snapshot, which any thread may use.
 struct StagedJob {
@@ -39,8 +18,12 @@ struct StagedJob {
 // Makes the jobs that the plan says to trace ready to be traced.
 class Stage {
  public:
-  // `on_change` is told of a job that became ready, or whose report changed.
-  Stage(WorkerContext& context, Librarian& librarian, std::function<void(JobId)> on_change);
+  struct Handlers {
+    std::function<void(JobId)> on_change;  // A job became ready, or its report changed.
+    std::function<void()> on_unload;       // Whoever holds part of a dropped scene must let go.
+  };
+
+  Stage(WorkerContext& context, Librarian& librarian, Handlers handlers);
 
   void apply(const pb::ScenePlan& plan);
   void apply(const pb::JobPlan& plan);
@@ -48,7 +31,7 @@ class Stage {
   void forget_job(JobId job);
   // After a plan has been applied whole.
   void review();
-  // Frees the scene's memory, unless a job needs it.
+  // Frees the memory of all scenes, unless a job needs one.
   void unload();
 
   // By job number.
@@ -62,12 +45,15 @@ class Stage {
     return staged != nullptr && staged->id == job ? staged : nullptr;
   }
 
-  // Null if there is none.
-  const std::shared_ptr<LoadedScene>& loaded() const { return loaded_; }
-  ReplicaShelf::Size room_for_replicas() const { return room_for_replicas_; }
-  // These are for the loaded scene. It has no servers unless it is being traced.
-  std::shared_ptr<const std::vector<WorkerNumber>> servers() const;
-  void set_replicas(const ReplicaShelf& shelf, const Detours& detours);
+  // Null if it is not in memory.
+  std::shared_ptr<LoadedScene> loaded(const std::string& scene) const {
+    return memory_.find(scene);
+  }
+  PageCache& pages() { return memory_.pages(); }
+  ReplicaShelf::Size room_for_replicas(const LoadedScene& scene) const;
+  // Null unless it is being traced.
+  std::shared_ptr<const std::vector<WorkerNumber>> servers(const LoadedScene& scene) const;
+  void set_replicas(LoadedScene& scene, const ReplicaShelf& shelf, const Detours& detours);
 
   void fail(JobId job, const std::string& reason);
   void describe(JobId job, pb::JobReport& report) const;
@@ -90,18 +76,21 @@ class Stage {
   void load_blobs(JobId job, std::vector<pb::BlobRef> wanted, const std::shared_ptr<Blobs>& loaded,
                   const std::function<void()>& then);
   void load_scene(JobId job, const pb::BlobRef& index);
-  void load_frame(const pb::JobPlan& plan);
+  void load_frame(const pb::JobPlan& plan, const std::shared_ptr<LoadedScene>& scene);
+  void load_next();
+  void divide_memory();
+  void reclaim_memory();
   void renew_routes();
   Job* find(JobId job);
 
   WorkerContext& context_;
   Librarian& librarian_;
-  std::function<void(JobId)> on_change_;
+  Handlers handlers_;
+  SceneMemory memory_;
   std::map<std::string, PlannedScene> scenes_;
   std::map<uint32_t, Job> jobs_;
-  std::shared_ptr<LoadedScene> loaded_;
-  ReplicaShelf::Size room_for_replicas_;
   bool loading_ = false;
+  Lifetime lifetime_;
 };
 
 }  // namespace ferry

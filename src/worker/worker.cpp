@@ -33,7 +33,7 @@ class Worker::Parts {
         link_(context_, {[this](const pb::Plan& plan) { apply(plan); },
                          [this](pb::Heartbeat& heartbeat) {
                            health_.describe(heartbeat);
-                           rays_.replicator().describe(heartbeat);
+                           rays_.replicators().describe(heartbeat);
                            heartbeat.set_next_job(next_job_);
                          },
                          [this](const std::string& scene) { return librarian_.report(scene); },
@@ -41,7 +41,9 @@ class Worker::Parts {
         librarian_(context_, [this](const std::string& scene) { link_.touch_scene(scene); }),
         blob_service_(context_),
         keeper_(context_, disk, [this](JobId job) { on_film_change(job); }),
-        stage_(context_, librarian_, [this](JobId job) { on_stage_change(job); }),
+        stage_(context_, librarian_,
+               {[this](JobId job) { on_stage_change(job); },
+                [this] { rays_.replicators().follow_stage(); }}),
         rays_(context_, stage_, keeper_, courier_),
         page_server_(context_, stage_),
         part_maker_(context_, stage_),
@@ -63,9 +65,9 @@ class Worker::Parts {
   void serve(pb::Request request, Endpoint::Respond respond) {
     switch (request.call_case()) {
       case pb::Request::kFindReplica:
-        return rays_.replicator().refer(request.find_replica(), respond);
+        return respond(rays_.replicators().refer(request.find_replica()));
       case pb::Request::kReadBlob:
-        if (rays_.replicator().serve(request.read_blob(), respond)) return;
+        if (rays_.replicators().serve(request.read_blob(), respond)) return;
         [[fallthrough]];
       case pb::Request::kWriteBlob:
       case pb::Request::kListBlobs:
@@ -111,7 +113,7 @@ class Worker::Parts {
       rays_.home().borrower().apply(job);
     }
     stage_.review();
-    if (plan.has_relief()) rays_.replicator().apply(plan.relief());
+    for (const pb::ReliefPlan& relief : plan.relief()) rays_.replicators().apply(relief);
     rays_.review();
   }
 
@@ -152,6 +154,7 @@ class Worker::Parts {
       scenes_.erase(scene);
       librarian_.forget_scene(scene);
       stage_.forget_scene(scene);
+      rays_.replicators().forget_scene(scene);
       link_.forget_scene(scene);
     }
   }
