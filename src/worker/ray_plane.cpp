@@ -12,6 +12,9 @@ constexpr size_t kPathsPerTurn = 1024;
 constexpr Duration kShortTurnSpacing = 4ms;
 // A queue of this many rays for each thread is never called long.
 constexpr uint64_t kShortQueueRays = 8192;
+// Past the first pass a queue is long at this many periods of work. All the rays of one tile may
+// come to one server, and to slow their home for such a burst only idles it.
+constexpr uint64_t kLongQueuePeriods = 4;
 // An artist waits for the first pass, so its rays take away most slack for this long.
 constexpr Duration kPreviewHaste = 500ms;
 
@@ -83,11 +86,12 @@ void RayPlane::send(WorkerNumber to, const Run& run) {
 
 void RayPlane::relieve_inbox(const Ticket& arrived) {
   const uint64_t pool = context_.budget.rays / 4 * 3;
-  const uint64_t period_of_work =
-      max(pace_.taken_in_a_period(), kShortQueueRays * context_.options.threads);
+  const uint64_t periods = arrived.age < kAgesInAPass ? 1 : kLongQueuePeriods;
+  const uint64_t long_queue =
+      max(periods * pace_.taken_in_a_period(), kShortQueueRays * context_.options.threads);
   const double length =
       max(4 * static_cast<double>(inbox_.memory()) / static_cast<double>(pool),
-          static_cast<double>(inbox_.ray_count()) / static_cast<double>(period_of_work));
+          static_cast<double>(inbox_.ray_count()) / static_cast<double>(long_queue));
   if (blame_.should_tell(arrived.home, length, context_.runtime.now()))
     send(arrived.home, {arrived, RunKind::kBusy});
   while (inbox_.memory() > pool) {
