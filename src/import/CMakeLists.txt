@@ -1,3 +1,5 @@
+find_package(JPEG REQUIRED)
 find_package(ZLIB REQUIRED)
 
-ferry_layer(import USES bake PRIVATE nlohmann_json::nlohmann_json PkgConfig::OpenEXR ZLIB::ZLIB)
+ferry_layer(import USES bake
+  PRIVATE JPEG::JPEG nlohmann_json::nlohmann_json PkgConfig::OpenEXR ZLIB::ZLIB)

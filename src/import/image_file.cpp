@@ -13,6 +13,7 @@ const ImageDecoder& decoder_for(const ByteSource& file) {
   const Bytes start = file.read(0, min<uint64_t>(file.size(), 4));
   const std::string_view magic = text_of(start);
   if (magic == "v/1\x01") return kExrDecoder;
+  if (magic.starts_with("\xff\xd8")) return kJpegDecoder;
   if (magic.starts_with("PF") || magic.starts_with("Pf")) return kPfmDecoder;
   return kStbDecoder;
 }

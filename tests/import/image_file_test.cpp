@@ -84,6 +84,12 @@ TEST(ImageFile, JpegIsCloseAndOpaque) {
   EXPECT_EQ(texel.alpha, 1);
 }
 
+TEST(ImageFile, AJpegsHuffmanTableMayNotOverflow) {
+  Bytes file = jpeg();
+  std::fill_n(&file[text_of(file).find("\xff\xc4") + 5], 16, 0xff);
+  EXPECT_THAT([&] { decode(file); }, ThrowsMessage<BadInput>(HasSubstr("Huffman")));
+}
+
 TEST(ImageFile, HdrKeepsBrightValues) {
   EXPECT_EQ(decode(hdr()).at(30, 5).color, (Rgb{180, 50, 77}));
 }

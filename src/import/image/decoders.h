@@ -12,7 +12,8 @@ struct ImageDecoder {
 };
 
 extern const ImageDecoder kExrDecoder;
+extern const ImageDecoder kJpegDecoder;
 extern const ImageDecoder kPfmDecoder;
-extern const ImageDecoder kStbDecoder;  // PNG, JPEG, TGA and Radiance HDR.
+extern const ImageDecoder kStbDecoder;  // PNG, TGA and Radiance HDR.
 
 }  // namespace ferry
