@@ -102,7 +102,8 @@ bool SceneTurns::seat(Scene& next, Size room, Instant now) {
 // A scene that fits in what is left is traced at once, but has no turn to hold up the queue with.
 void SceneTurns::take_riders(Size room, Instant now) {
   std::vector<Scene*> waiting = queue(now);
-  std::ranges::stable_partition(waiting, [](const Scene* s) { return s->place == Place::kRiding; });
+  std::stable_partition(waiting.begin(), waiting.end(),
+                        [](const Scene* s) { return s->place == Place::kRiding; });
   Size size = size_of(Place::kSeated);
   for (Scene* scene : waiting) {
     const bool fits = (size + scene->size).fits(room);

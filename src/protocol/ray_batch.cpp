@@ -90,7 +90,7 @@ Returned add_results(ByteView records, uint32_t top, TileSums& sums) {
         throw BadInput("a result lies outside its tile");
       }
       Sum* pixel = sums.at({static_cast<uint16_t>(x), static_cast<uint16_t>(y)});
-      for (uint32_t i = 0; i < channels; ++i) pixel[i] += reader.get_sum();
+      for (uint32_t i = 0; i < channels; ++i) reader.add_sum_to(pixel[i]);
     }
   }
   return returned;

@@ -8,7 +8,7 @@
 namespace ferry {
 
 // Names an attempt, and says where its light must go. Lesser tickets are older work.
-struct __attribute__((packed)) Ticket {
+struct Ticket {
   uint32_t job = 0;  // Its number.
   // The unit's place in its home's order, which needs no clock and is kept across retries.
   uint16_t age = 0;

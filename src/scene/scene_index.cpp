@@ -101,6 +101,8 @@ SceneIndex::SceneIndex(Bytes blob, const std::string& name)
   origin_ = header.origin;
   bounds_ = header.bounds;
   counts_ = header.counts;
+  reader.require(is_finite(origin_) && max_component(abs(origin_)) <= 2 * kMaxCoordinate,
+                 "its origin is out of range");
   reader.require(header.shot_count > 0, "it has no shot");
   for (uint64_t i = 0; i < header.shot_count; ++i) {
     shots_.push_back(

@@ -97,6 +97,21 @@ void BlobStore::read_parts(std::span<Part> parts) const {
   }
 }
 
+bool BlobStore::is_as_made(const Part& part) const {
+  std::unique_lock lock(mutex_);
+  const auto& sizes = listed_.contains(part.id) ? listed_ : doubted_;
+  if (!sizes.contains(part.id)) return false;
+  const uint64_t size = sizes.at(part.id);
+  lock.unlock();
+  try {
+    if (part.offset + part.into.size() > size)
+      return matches(final_name(part.id), part.id, size, {});
+    return part.error.empty() && matches(final_name(part.id), part.id, size, part);
+  } catch (const Failure&) {
+    return false;
+  }
+}
+
 BlobId BlobStore::put(ByteView blob) {
   const BlobId id = BlobId::of(blob);
   write_chunk(id, blob.size(), 0, blob);
@@ -118,8 +133,9 @@ void BlobStore::write_chunk(const BlobId& id, uint64_t size, uint64_t offset, By
     if (chunk.size() == size) disk_.remove(partial);
     disk_.write_at(partial, offset, chunk);
     if (offset + chunk.size() < size) return;
-    const bool whole = offset == 0 ? BlobId::of(chunk) == id
-                                   : matches(partial, id, size) && !has_byte(disk_, partial, size);
+    const bool whole = offset == 0
+                           ? BlobId::of(chunk) == id
+                           : matches(partial, id, size, {}) && !has_byte(disk_, partial, size);
     if (!whole) {
       disk_.remove(partial);
       throw BadInput("{} arrived damaged or incomplete", name_of(id));
@@ -166,7 +182,7 @@ bool BlobStore::scrub() {
   // A disk that fails to read at all throws. Its blob may yet be the last copy, so it stays.
   bool intact = false;
   try {
-    intact = matches(final_name(id), id, size);
+    intact = matches(final_name(id), id, size, {});
   } catch (const Failure&) {
     doubt(id);
     lock.lock();
@@ -200,13 +216,18 @@ void BlobStore::scrub_again(const BlobId& id) {
   if (listed_.contains(id)) unread_.insert(id);
 }
 
-bool BlobStore::matches(const std::string& file, const BlobId& id, uint64_t size) const {
+// With the bytes of `in_place` for those of the file, since a second read might give others.
+bool BlobStore::matches(const std::string& file, const BlobId& id, uint64_t size,
+                        const Part& in_place) const {
   BlobHasher hasher;
   Bytes piece;
   try {
     for (uint64_t offset = 0; offset < size; offset += piece.size()) {
       piece.resize(min(kMegabyte, size - offset));
       disk_.read_at(file, offset, piece);
+      const uint64_t end = min(offset + piece.size(), in_place.offset + in_place.into.size());
+      for (uint64_t place = max(offset, in_place.offset); place < end; ++place)
+        piece[place - offset] = in_place.into[place - in_place.offset];
       hasher.add(piece);
     }
   } catch (const BadInput&) {

@@ -37,6 +37,9 @@ class BlobStore final : public BlobSource, public BlobSink {
   void read_part(const BlobId& id, uint64_t offset, std::span<uint8_t> into) const override;
   // Many small ones, faster than one by one. It never throws.
   void read_parts(std::span<Part> parts) const;
+  // For a part that could not be read, or makes no sense. True if no damage is to blame: the blob
+  // is intact, and has just those bytes there, or ends sooner. It reads all of the blob.
+  bool is_as_made(const Part& part) const;
   std::string name_of(const BlobId& id) const override { return "blob " + id.hex(); }
 
   BlobId put(ByteView blob) override;
@@ -52,7 +55,8 @@ class BlobStore final : public BlobSource, public BlobSink {
   void scrub_again(const BlobId& id);
 
  private:
-  bool matches(const std::string& file, const BlobId& id, uint64_t size) const;
+  bool matches(const std::string& file, const BlobId& id, uint64_t size,
+               const Part& in_place) const;
   BlobId next_to_scrub();
   void distrust_all() const;
   uint64_t size_of(const BlobId& id) const;

@@ -32,4 +32,11 @@ Sum ByteReader::get_sum() {
   return (head & kNegative) != 0 ? -magnitude : magnitude;
 }
 
+void ByteReader::add_sum_to(Sum& total) {
+  constexpr Sum kLimit = Sum{1} << 8 * kMaxMagnitudeBytes;
+  const Sum sum = total + get_sum();
+  if (sum <= -kLimit || sum >= kLimit) throw BadInput("a sum is out of range");
+  total = sum;
+}
+
 }  // namespace ferry

@@ -62,6 +62,8 @@ class ByteReader {
     throw BadInput("a number is too long");
   }
   Sum get_sum();
+  // Throws BadInput, and leaves the total alone, if it would become too big to be written.
+  void add_sum_to(Sum& total);
 
  private:
   ByteView rest_;

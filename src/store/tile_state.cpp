@@ -30,7 +30,7 @@ std::optional<TileStateName> check_tile_state(ByteView state) {
 void add_tile_state(ByteView state, TileSums& sums) {
   ByteReader reader(state);
   reader.take(sizeof(TileStateName));
-  for (Sum& sum : sums.sums()) sum += reader.get_sum();
+  for (Sum& sum : sums.sums()) reader.add_sum_to(sum);
   if (reader.rest().size() != kChecksumBytes) throw BadInput("a tile's state has the wrong size");
 }
 

@@ -20,10 +20,10 @@ Librarian::Librarian(WorkerContext& context, std::function<void(const std::strin
 }
 
 void Librarian::apply(const pb::ScenePlan& plan) {
+  std::vector<Blob> common{{blob_id(plan.index()), plan.index().bytes()}};
+  for (const pb::BlobRef& image : plan.images()) common.push_back({blob_id(image), image.bytes()});
   Scene& scene = scenes_[plan.index().id()];
-  scene.common = {{blob_id(plan.index()), plan.index().bytes()}};
-  for (const pb::BlobRef& image : plan.images())
-    scene.common.push_back({blob_id(image), image.bytes()});
+  scene.common = std::move(common);
   scene.repair = plan.repair();
   if (!std::ranges::equal(scene.planned, plan.regions())) {
     scene.planned.assign(plan.regions().begin(), plan.regions().end());

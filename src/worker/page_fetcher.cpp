@@ -133,6 +133,7 @@ void PageFetcher::take_reply(const std::vector<PageName>& pages, const pb::Respo
   auto referral = response.referrals().begin();
   for (size_t i = 0; i < pages.size(); ++i) {
     const PageName& name = pages[i];
+    if (response.malformed_page() == text_of(bytes_of(std::span(&name, 1)))) condemn(name);
     if (referral != response.referrals().end() && referral->page() == i) {
       follow_referral(name, static_cast<WorkerNumber>(referral++->worker()));
       continue;
@@ -140,6 +141,13 @@ void PageFetcher::take_reply(const std::vector<PageName>& pages, const pb::Respo
     const ByteView page = rest.first(min<size_t>(name.bytes, rest.size()));
     rest = rest.subspan(page.size());
     page.size() == name.bytes&& is_intact_page(page, name.offset) ? accept(name, page) : fail(name);
+  }
+}
+
+void PageFetcher::condemn(const PageName& name) {
+  if (const StagedJob* job = stage_.ready(wanted_.at(name).job)) {
+    handlers_.on_malformed(job->id, fmt::format("the texture {} is malformed; bake the scene again",
+                                                name.texture.hex()));
   }
 }
 

@@ -23,6 +23,8 @@ class PageFetcher {
   struct Handlers {
     std::function<void()> on_change;
     std::function<void(const Ticket&)> on_lost;
+    // The job needs a page that was pushed wrong, so that no asking can help.
+    std::function<void(JobId, const std::string& reason)> on_malformed;
   };
 
   PageFetcher(WorkerContext& context, Stage& stage, Handlers handlers);
@@ -50,6 +52,7 @@ class PageFetcher {
   WorkerNumber source_of(const Wanted& wanted) const;
   void call(WorkerNumber source, const std::vector<PageName>& pages);
   void take_reply(const std::vector<PageName>& pages, const pb::Response& response);
+  void condemn(const PageName& name);
   void follow_referral(const PageName& name, WorkerNumber peer);
   void accept(const PageName& name, ByteView page);
   void fail(const PageName& name);

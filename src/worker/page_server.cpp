@@ -1,5 +1,7 @@
 #include "worker/page_server.h"
 
+#include <set>
+
 #include "base/activity.h"
 #include "store/byte_stream.h"
 
@@ -122,23 +124,33 @@ void PageServer::read_lacking(const BlobStore& blobs, std::vector<Call>& calls) 
       parts.push_back({name.texture, name.offset, call.room_for(name, place)});
   }
   blobs.read_parts(parts);
-  auto part = parts.begin();
+  std::set<BlobId> examined;
+  auto next = parts.begin();
   for (Call& call : calls) {
     for (const auto& [name, place] : call.lacking) {
-      if (!part->error.empty()) {
-        call.error = part->error;
-      } else if (!is_intact_page(part->into, name.offset)) {
+      const BlobStore::Part& part = *next++;
+      if (part.error.empty() && is_intact_page(part.into, name.offset)) continue;
+      call.error = part.error.empty()
+                       ? blobs.name_of(name.texture) + " has a page that fails its checksum"
+                       : part.error;
+      if (!examined.insert(name.texture).second) continue;
+      if (blobs.is_as_made(part)) {
+        call.malformed = text_of(bytes_of(std::span(&name, 1)));
+      } else if (part.error.empty()) {
         blobs.doubt(name.texture);
-        call.error = blobs.name_of(name.texture) + " has a page that fails its checksum";
       }
-      ++part;
     }
   }
 }
 
 void PageServer::answer(Call& call) {
-  call.response.set_data(std::move(call.pages));
-  call.respond(call.error.empty() ? std::move(call.response) : error_response(call.error));
+  if (call.error.empty()) {
+    call.response.set_data(std::move(call.pages));
+  } else {
+    call.response = error_response(call.error);
+    call.response.set_malformed_page(call.malformed);
+  }
+  call.respond(std::move(call.response));
 }
 
 }  // namespace ferry

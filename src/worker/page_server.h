@@ -25,6 +25,7 @@ class PageServer {
     std::string pages;
     std::vector<std::pair<PageName, size_t>> lacking;  // Each with its place in `pages`.
     std::string error;
+    std::string malformed;
 
     std::span<uint8_t> room_for(const PageName& name, size_t place);
   };

@@ -28,7 +28,8 @@ RayPlane::RayPlane(WorkerContext& context, Stage& stage, FilmKeeper& keeper, Cou
              {[this] { wake(); },
               [this](const Ticket& ticket) {
                 send(ticket.home, {ticket, RunKind::kLost});
-              }}),
+              },
+              [this](JobId job, const std::string& reason) { stage_.fail(job, reason); }}),
       home_(context, stage, keeper, [this] { wake(); }),
       replicators_(context, stage),
       pace_(context.options.threads) {

@@ -35,6 +35,21 @@ TEST_F(BlobStoreTest, ListsABlobOnlyOnceItIsWholeAndKeepsItOverARestart) {
   EXPECT_EQ(restarted.read(id), blob);
 }
 
+TEST_F(BlobStoreTest, TellsABlobThatWasMadeWrongFromOneThatIsDamaged) {
+  store.put(blob);
+  Bytes page(100);
+  std::array<BlobStore::Part, 2> parts{{{id, 50, page}, {id, 2950, page}}};
+  store.read_parts(std::span(parts).first(1));
+  EXPECT_TRUE(store.is_as_made(parts[0]));
+  page[7] ^= 1;
+  EXPECT_FALSE(store.is_as_made(parts[0]));
+
+  store.read_parts(std::span(parts).last(1));
+  EXPECT_TRUE(store.is_as_made(parts[1]));
+  disk.write_at(file_of(id), 9, Bytes{static_cast<uint8_t>(~blob[9])});
+  EXPECT_FALSE(store.is_as_made(parts[1]));
+}
+
 TEST_F(BlobStoreTest, RefusesWhatIsNotTheBlobAndLeavesNothingOfIt) {
   write_third(0);
   EXPECT_THROW(write_third(2), BadInput);

@@ -39,6 +39,18 @@ TEST(ByteStream, RefusesASumThatIsCutShortOrTooBig) {
   EXPECT_THROW(ByteReader(Bytes(20, 0x1f)).get_sum(), BadInput);
 }
 
+TEST(ByteStream, RefusesATotalThatCouldNotBeWritten) {
+  constexpr Sum kHuge = Sum{1} << 119;
+  for (const Sum sum : {kHuge, -kHuge}) {
+    Bytes stream;
+    put_sum(stream, sum);
+    Sum total = 0;
+    ByteReader(stream).add_sum_to(total);
+    EXPECT_THROW(ByteReader(stream).add_sum_to(total), BadInput);
+    EXPECT_TRUE(total == sum);
+  }
+}
+
 TileSums some_sums() {
   TileSums sums({32, 64, 35, 66}, 4);
   float value = 1e-6f;

@@ -194,7 +194,8 @@ LightTree::Choices LightTree::choose(Mask lanes, const Receivers& receivers, con
         gather([&](int lane) { return nodes_[nodes[lane]].child[winners.child[lane]]; });
     probability = select(descending, probability * winners.probability, probability);
     reached = select(descending, children, reached);
-    descending = descending && reached < LightNode::kEmitter;
+    // A receiver that is not a number can draw an empty lane, which leads back to the root.
+    descending = descending && 0 < reached && reached < LightNode::kEmitter;
     if (!any(descending)) break;
     for (const int lane : descending) prefetch_node(nodes_[reached[lane]]);
   }
