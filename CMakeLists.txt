@@ -4,6 +4,7 @@ project(Ferry VERSION 0.1.0 LANGUAGES CXX)
 option(FERRY_TESTS "Build the tests and benchmarks" ON)
 
 include(cmake/compiler.cmake)
+include(cmake/sanitizers.cmake)
 include(cmake/dependencies.cmake)
 include(cmake/layers.cmake)
 

@@ -21,4 +21,6 @@ foreach(layer ${layers})
 endforeach()
 add_dependencies(store_test ferry)  # Which starts its etcd members.
 
+add_subdirectory(fuzz)
+add_subdirectory(sanitizers)
 add_subdirectory(system)

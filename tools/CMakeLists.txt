@@ -1,5 +1,5 @@
 # A sanitizer's runtime cannot be linked statically.
-if(NOT CMAKE_CXX_FLAGS MATCHES -fsanitize)
+if(NOT FERRY_SANITIZER)
   add_executable(launcher launcher.cpp)
   target_compile_options(launcher PRIVATE -march=x86-64)
   target_link_options(launcher PRIVATE -static -s)

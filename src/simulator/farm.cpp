@@ -64,8 +64,8 @@ void Farm::start(Machine& machine) {
                         scenario_.memory, machine.hardware.threads, kKernel};
   for (uint32_t i = 0; i < scenario_.coordinators; ++i)
     options.coordinators.push_back(machines_[i].name);
-  options.on_refused = [&machine](const std::string& why) {
-    throw Violation("{} was turned away: {}", machine.name, why);
+  options.on_refused = [this, &machine](const std::string& why) {
+    if (!hears_lies) throw Violation("{} was turned away: {}", machine.name, why);
   };
   options.most_in_a_mesh = scenario_.relays ? 0 : scenario_.workers;
   node.worker.emplace(std::move(options), node.process, node.transport, machine.disk);
@@ -180,6 +180,7 @@ void Farm::hear(const Machine& machine, const std::string& line) {
   sightings_.note(Sighting::kDeadline, says("heard nothing"));
   sightings_.note(Sighting::kDamageFound,
                   (says("damaged") || says("checksum")) && !says("a message"));
+  if (hears_lies) return;
   // Checksums keep damage from getting this far, so only a role's own bug can.
   if (says("makes no sense") || says("abandoning an attempt") || says("the rest of a batch"))
     throw Violation("{} says: {}", machine.name, line);

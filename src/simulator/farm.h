@@ -83,6 +83,7 @@ class Farm {
   Network network;
   MetadataCluster etcd;
   const Machine* outcast = nullptr;  // A worker that the jobs must finish without.
+  bool hears_lies = false;  // So a role that finds nonsense, or is turned away, has no bug.
 
  private:
   bool is_ailing(const Machine& machine) const;

@@ -117,6 +117,7 @@ class SimulatedTransport::Link : public std::enable_shared_from_this<Link> {
     unread_ += message.size();
     stalled_since_.reset();
     if (!messages_.empty()) carry_at(messages_.front().due);
+    if (network_.meddler) network_.meddler(message);
     timeline_.add_to_trace(hash_bytes(message));
     receiver.process_.run(
         [&receiver, message = std::move(message)] { receiver.handlers_.on_message(message); });

@@ -13,6 +13,7 @@ class SimulatedTransport;
 // What lies between the nodes. Faults change it as they talk.
 struct Network {
   using Hosts = std::set<Address>;
+  using Meddler = std::function<void(Bytes& message)>;
   // No connection can be made or used from one side to the other. The way back may be open.
   struct Cut {
     Hosts from;
@@ -27,6 +28,7 @@ struct Network {
   // The chance that a message needs a packet sent again. Some of those break their connection, and
   // some arrive garbled.
   float loss = 0;
+  Meddler meddler;  // If there is one, it may change each message as it arrives.
   std::map<uint64_t, Cut> cuts;
   Hosts powered_off;
   std::map<Address, SimulatedTransport*> listeners;

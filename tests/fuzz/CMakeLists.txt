@@ -1,0 +1,33 @@
+# The fuzzers link only where there is libFuzzer. Other builds compile none of this unless asked,
+# but list it, so that clang-tidy reads it.
+add_library(fuzz_support STATIC EXCLUDE_FROM_ALL
+  fuzzer.cpp small_farm.cpp source_file.cpp specimen.cpp tampering.cpp
+  ../support/baked_scene.cpp ../support/temporary_folder.cpp)
+target_include_directories(fuzz_support PUBLIC ..)
+target_compile_definitions(fuzz_support PRIVATE FERRY_SEEDS="${CMAKE_CURRENT_SOURCE_DIR}/seeds")
+target_link_libraries(fuzz_support PUBLIC ferry_simulator ferry_import nlohmann_json::nlohmann_json)
+add_custom_target(fuzzers)
+
+# Makes NAME_fuzzer, and the test fuzz.NAME, which tries the same RUNS inputs every time. For that it
+# learns nothing from comparisons, since some are of addresses, and it has no limit on time.
+function(ferry_fuzzer name runs)
+  add_executable(${name}_fuzzer EXCLUDE_FROM_ALL ${name}_fuzzer.cpp)
+  target_link_libraries(${name}_fuzzer PRIVATE fuzz_support)
+  if(FERRY_SANITIZER STREQUAL address)
+    target_link_options(${name}_fuzzer PRIVATE -fsanitize=fuzzer)
+    add_dependencies(fuzzers ${name}_fuzzer)
+    add_test(NAME fuzz.${name} COMMAND ${name}_fuzzer -seed=1 -runs=${runs} -use_cmp=0 -timeout=0)
+  endif()
+endfunction()
+
+ferry_fuzzer(api 60)
+ferry_fuzzer(blob 1000)
+ferry_fuzzer(framing 20000)
+ferry_fuzzer(gltf 1000)
+ferry_fuzzer(image 3000)
+ferry_fuzzer(pbrt 500)
+ferry_fuzzer(ply 3000)
+ferry_fuzzer(push 60)
+ferry_fuzzer(record 5000)
+ferry_fuzzer(shot 2000)
+ferry_fuzzer(wire 40)

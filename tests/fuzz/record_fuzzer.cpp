@@ -1,0 +1,98 @@
+// The small binary formats, each read alone: far faster than the wire's fuzzer can reach them.
+
+#include "fuzz/fuzzer.h"
+#include "fuzz/specimen.h"
+#include "protocol/ray_batch.h"
+#include "protocol/ray_record.h"
+#include "store/tile_state.h"
+
+namespace ferry::fuzz {
+namespace {
+
+enum Kind : uint32_t { kTileState, kRuns, kPart, kKinds };
+
+TileSums small_tile() { return {{0, 0, 3, 2}, FilmLayout({}).channel_count()}; }
+
+// It is added to itself, as a keeper adds a unit to a state.
+void read_tile_state(ByteView body) {
+  Bytes state = copy_of(body);
+  put(state, hash_bytes(body));
+  if (!check_tile_state(state)) return;
+  TileSums sums = small_tile();
+  add_tile_state(state, sums);
+  add_tile_state(state, sums);
+  encode_tile_state({}, sums);
+  std::array<float, FilmLayout::kMaxChannels> pixel{};
+  FilmLayout({}).develop(sums.sums().data(), 1, pixel);
+}
+
+// The inbox measures what a tracer will read, so the two must agree.
+void read_rays(ByteView records) {
+  const RayRecord::Extent extent = RayRecord::measure(records, records.size());
+  size_t rays = 0;
+  for (ByteReader reader(records); !reader.empty(); ++rays) {
+    PathRay path;
+    ShadowRay shadow;
+    Hit hit;
+    RayRecord::is_shadow(reader) ? RayRecord::read(reader, shadow)
+                                 : RayRecord::read(reader, path, hit);
+  }
+  FERRY_ASSERT(extent.bytes == records.size() && extent.rays == rays);
+}
+
+void read_runs(ByteView runs) {
+  TileSums sums = small_tile();
+  for (ByteReader reader(runs); !reader.empty();) {
+    const Run run = Run::read(reader);
+    run.kind == RunKind::kRays ? read_rays(run.records) : void(add_results(run.records, 0, sums));
+  }
+}
+
+void attempt(ByteView input) {
+  ByteReader reader(input);
+  switch (reader.get<uint32_t>() % kKinds) {
+    case kTileState: return read_tile_state(reader.rest());
+    case kRuns: return read_runs(reader.rest());
+    default: decode_part(copy_of(reader.rest()), "the part");
+  }
+}
+
+Bytes sound_tile_state() {
+  TileSums sums = small_tile();
+  FilmLayout::add_light({1, -2, 1e20f}, sums.at({1, 1}));
+  Bytes state = encode_tile_state({1, 2, 3}, sums);
+  state.resize(state.size() - sizeof(uint64_t));
+  return state;
+}
+
+Bytes sound_runs() {
+  Bytes rays;
+  RayRecord::write(rays, PathRay{}, Hit{}, Cursor{1, 2});
+  RayRecord::write(rays, PathRay{.bounce = 1}, Hit{.distance = 1, .site = 70'000}, Cursor{});
+  RayRecord::write(rays, ShadowRay{.distance = 1}, Cursor{3});
+  ResultMerger merger(Shot{});
+  merger.add_light({1, 1}, {1, 2, 3});
+  Bytes results;
+  merger.take(results);
+  Bytes runs;
+  Run{{}, RunKind::kRays, rays}.write(runs);
+  Run{{}, RunKind::kResults, results}.write(runs);
+  return runs;
+}
+
+std::vector<Bytes> seeds() {
+  const ScenePart part{{{.boxes = {Box{}}, .assets = {1}}}, {Asset{}}, {Instance{}}, {{}}};
+  const std::array<Bytes, kKinds> records{sound_tile_state(), sound_runs(), encode_part(part)};
+  std::vector<Bytes> all(kKinds);
+  for (uint32_t kind = 0; kind < kKinds; ++kind) {
+    put(all[kind], kind);
+    append(all[kind], records[kind]);
+  }
+  return all;
+}
+
+}  // namespace
+
+const Target kTarget{attempt, seeds};
+
+}  // namespace ferry::fuzz

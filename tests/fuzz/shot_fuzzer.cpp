@@ -1,0 +1,38 @@
+// Any shot is refused, or can be written, read back the same, and traced.
+
+#include "base/error.h"
+#include "fuzz/fuzzer.h"
+#include "fuzz/specimen.h"
+#include "protocol/probe_scene.h"
+#include "shading/shot_json.h"
+
+namespace ferry::fuzz {
+namespace {
+
+// So that a refusal is a finding.
+Shot parse_own(const std::string& json) noexcept { return parse_shot(json, "Ferry's own"); }
+
+void attempt(ByteView input) {
+  const Shot shot = parse_shot(text_of(input), "the shot");
+  const std::string json = shot_to_json(shot);
+  FERRY_ASSERT(shot_to_json(parse_own(json)) == json);
+  Specimen{sound_specimen().blobs, sound_specimen().index, shot}.trace();
+}
+
+std::vector<Bytes> seeds() {
+  std::vector<Bytes> all{copy_of(R"({"spp": 2, "aovs": ["depth"], "crop": null})")};
+  for (Shot shot : ProbeScene().shots) {
+    all.push_back(copy_of(shot_to_json(shot)));
+    for (const Light& light : std::exchange(shot.lights, {})) {
+      shot.lights = {light};
+      all.push_back(copy_of(shot_to_json(shot)));
+    }
+  }
+  return all;
+}
+
+}  // namespace
+
+const Target kTarget{attempt, seeds, mutate_number};
+
+}  // namespace ferry::fuzz

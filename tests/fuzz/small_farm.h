@@ -1,0 +1,42 @@
+#pragma once
+
+#include "fuzz/specimen.h"
+#include "protocol/api.pb.h"
+#include "simulator/client.h"
+#include "simulator/farm.h"
+
+namespace ferry::fuzz {
+
+// A real coordinator and three real workers in the simulator, with no faults. Every one does just
+// the same until it is told something different. Time passes only within these calls.
+class SmallFarm {
+ public:
+  explicit SmallFarm(simulator::Network::Meddler meddler = {});
+
+  // An answer that does not come is UNAVAILABLE.
+  pb::ApiResponse ask(const pb::ApiRequest& request);
+  void pass(Duration length);
+
+  // Each does as a client would, but soon gives up, and returns the last answer.
+  pb::ApiResponse push(const Specimen& specimen);
+  pb::ApiResponse submit(const Specimen& specimen);
+  pb::ApiResponse await_end(uint32_t job, Duration patience);
+  // Asks all that there is to ask about it.
+  void inspect(uint32_t job);
+
+  static pb::ApiRequest push_request(const Specimen& specimen);
+  static pb::ApiRequest submit_request(const Specimen& specimen);
+  static pb::ApiRequest upload_request(ByteView blob);
+
+ private:
+  pb::ApiResponse insist(const pb::ApiRequest& request, const Blobs& blobs,
+                         bool (*is_enough)(const pb::ApiResponse&));
+
+  simulator::Scenario scenario_;
+  simulator::Sightings sightings_;
+  simulator::Timeline timeline_;
+  simulator::Farm farm_;
+  simulator::Client client_;
+};
+
+}  // namespace ferry::fuzz
