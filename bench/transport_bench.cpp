@@ -13,12 +13,14 @@ namespace {
 // One node, and peers to each of which it sends a message a round.
 class Fan {
  public:
-  explicit Fan(int64_t peers) {
+  Fan(int64_t peers, bool keyed)
+      : options_{.key = keyed ? std::optional(draw_secret()) : std::nullopt} {
     hub_.listen({[](ByteView) {}, [](const Address&) { FERRY_ASSERT(false); }});
     while (std::ssize(peers_) < peers) {
-      peers_.emplace_back(runtime_, HostPort{"127.0.0.1"}, "127.0.0.1").listen({[this](ByteView) {
-        if (--awaited_ == 0) runtime_.stop();
-      }});
+      peers_.emplace_back(runtime_, HostPort{"127.0.0.1"}, "127.0.0.1", options_)
+          .listen({[this](ByteView) {
+            if (--awaited_ == 0) runtime_.stop();
+          }});
     }
   }
 
@@ -28,15 +30,20 @@ class Fan {
     runtime_.run();
   }
 
+  void hang_up() {
+    for (const TcpTransport& peer : peers_) hub_.disconnect(peer.address());
+  }
+
  private:
   AsioRuntime runtime_{"bench", 1};
-  TcpTransport hub_{runtime_, {"127.0.0.1"}, "127.0.0.1"};
+  const LinkOptions options_;
+  TcpTransport hub_{runtime_, {"127.0.0.1"}, "127.0.0.1", options_};
   std::deque<TcpTransport> peers_;
   size_t awaited_ = 0;
 };
 
 void send_to_peers(benchmark::State& state) {
-  Fan fan(state.range(0));
+  Fan fan(state.range(0), state.range(2) != 0);
   const size_t heap_before = mallinfo2().uordblks;
   fan.run_round(0);
   state.counters["heap_per_link"] =
@@ -46,9 +53,19 @@ void send_to_peers(benchmark::State& state) {
   state.SetBytesProcessed(state.iterations() * state.range(0) * state.range(1));
 }
 BENCHMARK(send_to_peers)
-    ->ArgNames({"peers", "bytes"})
-    ->ArgsProduct({{1, 400}, {64, 4 << 10, 64 << 10}})
-    ->Args({1, 1 << 20});
+    ->ArgNames({"peers", "bytes", "keyed"})
+    ->ArgsProduct({{1, 400}, {64, 4 << 10, 64 << 10}, {0, 1}})
+    ->ArgsProduct({{1}, {1 << 20}, {0, 1}});
+
+void make_links(benchmark::State& state) {
+  Fan fan(400, state.range(0) != 0);
+  for ([[maybe_unused]] const auto round : state) {
+    fan.run_round(0);
+    fan.hang_up();
+  }
+  state.SetItemsProcessed(state.iterations() * 400);
+}
+BENCHMARK(make_links)->ArgName("keyed")->DenseRange(0, 1);
 
 }  // namespace
 }  // namespace ferry

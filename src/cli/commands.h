@@ -12,6 +12,8 @@ void add_info_command(CLI::App& program);
 void add_render_command(CLI::App& program);
 void add_diff_command(CLI::App& program);
 void add_farm_command(CLI::App& program);
+void add_secrets_command(CLI::App& program);
+void add_token_command(CLI::App& program);
 void add_etcd_command(CLI::App& program);
 void add_coordinator_command(CLI::App& program);
 void add_worker_command(CLI::App& program);

@@ -6,6 +6,7 @@
 #include "coordinator/coordinator.h"
 #include "coordinator/http_server.h"
 #include "net/tcp_transport.h"
+#include "net/web/client.h"
 #include "protocol/kernel_probe.h"
 #include "store/etcd_metadata.h"
 
@@ -25,17 +26,26 @@ struct CoordinatorCommand {
 void run_coordinator(const CoordinatorCommand& command) {
   if (command.http.port == 0) throw BadInput("--http: clients need a fixed port, not 0");
   const NodeOptions& node = command.node;
-  const std::string url =
-      "http://" + HostPort{node.advertised_host(command.http), command.http.port}.text();
+  check_exposure("--http", command.http, node.secrets);
+  const std::optional<Bits256> key = node.farm_key();
+  const HostPort advertised{node.advertised_host(command.http), command.http.port};
+  std::optional<Tls> tls;
+  std::optional<HttpServer::Security> security;
+  if (node.secrets) {
+    tls = node.secrets->tls_for(advertised.host);
+    security = {*tls, node.secrets->tokens()};
+    security->tokens.entries();  // Better to fail now than at every request.
+  }
+  const std::string url = url_of(advertised, tls);
 
   AsioRuntime runtime(node.name, kComputeThreads, node.log);
-  EtcdMetadata metadata(runtime, command.etcd);
-  TcpTransport transport(runtime, node.listen, node.advertised_host(node.listen));
+  EtcdMetadata metadata(runtime, command.etcd, tls);
+  TcpTransport transport(runtime, node.listen, node.advertised_host(node.listen), {.key = key});
   const uint64_t kernel = kernel_probe();
   const CoordinatorOptions options{
       .name = node.name, .url = url, .kernel = kernel, .replicas = command.replicas};
   Coordinator coordinator(options, runtime, transport, metadata);
-  const MemberWatch watch(command.etcd);
+  const MemberWatch watch(command.etcd, tls);
   const auto handle = [&](pb::ApiRequest request, Coordinator::Answer answer) {
     runtime.post([&, request = std::move(request), answer = std::move(answer)]() mutable {
       coordinator.handle(std::move(request), [&watch, answer](pb::ApiResponse response) {
@@ -44,7 +54,7 @@ void run_coordinator(const CoordinatorCommand& command) {
       });
     });
   };
-  const HttpServer server(command.http.host, command.http.port, handle);
+  const HttpServer server(command.http, security, handle);
   const std::jthread rotation =
       command.logs.empty() ? std::jthread() : keep_rotating_logs(command.logs);
   run_until_stopped(runtime,
@@ -58,8 +68,11 @@ void add_coordinator_command(CLI::App& program) {
   CLI::App& command =
       *program.add_subcommand("coordinator", "Run one coordinator, in the foreground");
   options->node.add_to(command);
-  add_address_option(command, "--http", options->http, "Where clients connect");
-  command.add_option("--etcd", options->etcd, "Each etcd member, as http://HOST:PORT")
+  add_address_option(command, "--http", options->http,
+                     "Where clients connect. With --secrets they need TLS and a token");
+  command
+      .add_option("--etcd", options->etcd,
+                  "Each etcd member, as https://HOST:PORT, or http:// without secrets")
       ->type_name("URL,")
       ->delimiter(',')
       ->required();

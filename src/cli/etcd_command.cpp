@@ -17,21 +17,24 @@ struct EtcdCommand {
   std::string listen_peer;
   std::string listen_client;
   std::string program;
+  std::optional<Secrets> secrets;
   uint32_t grace = 15;
   bool init = false;
   bool vouch = false;
   LogStyle log;
 };
 
-HostPort listening_address(std::string_view url, const HostPort& advertised) {
-  constexpr std::string_view kScheme = "http://";
-  if (url.empty()) return {"0.0.0.0", advertised.port};
-  if (!url.starts_with(kScheme)) throw BadInput("'{}' is not http://ADDRESS:PORT", url);
-  return HostPort::parse(url.substr(kScheme.size()));
+HostPort listening_address(const std::string& option, std::string_view url,
+                           const HostPort& advertised, const MemberSettings& settings) {
+  const HostPort usual{settings.secrets ? "0.0.0.0" : advertised.host, advertised.port};
+  HostPort address = url.empty() ? usual : address_in(url, settings.self.tls);
+  check_exposure(url.empty() ? "--members" : option, address, settings.secrets);
+  return address;
 }
 
 MemberSettings settings_of(const EtcdCommand& command) {
   MemberSettings settings{.data_dir = command.data_dir,
+                          .secrets = command.secrets,
                           .grace = std::chrono::seconds(command.grace)};
   std::set<std::string> names;
   for (const std::string& text : command.members) {
@@ -44,8 +47,14 @@ MemberSettings settings_of(const EtcdCommand& command) {
     throw BadInput("--members: must name {} different members, of which one is {}", kEtcdMembers,
                    command.name);
   }
-  settings.listen_peer = listening_address(command.listen_peer, settings.self.peer);
-  settings.listen_client = listening_address(command.listen_client, settings.self.client);
+  if (command.secrets) {
+    settings.self.tls = command.secrets->tls_for(settings.self.peer.host);
+    for (EtcdMember& other : settings.others) other.tls = settings.self.tls;
+  }
+  settings.listen_peer =
+      listening_address("--listen-peer-urls", command.listen_peer, settings.self.peer, settings);
+  settings.listen_client = listening_address("--listen-client-urls", command.listen_client,
+                                             settings.self.client, settings);
   settings.program = command.program.empty() ? find_etcd().string() : command.program;
   return settings;
 }
@@ -86,6 +95,7 @@ void add_etcd_command(CLI::App& program) {
       ->type_name("MEMBER,")
       ->delimiter(',')
       ->required();
+  add_secrets_option(command, options->secrets);
   command
       .add_flag("--init", options->init,
                 "Mark the folder as part of a new farm, and exit. Do it once for each member, "
@@ -105,11 +115,12 @@ void add_etcd_command(CLI::App& program) {
       ->capture_default_str();
   command
       .add_option("--listen-peer-urls", options->listen_peer,
-                  "Where members connect (default: http://0.0.0.0:PEERPORT)")
+                  "Where members connect (default: https://0.0.0.0:PEERPORT, or without secrets "
+                  "http://HOST:PEERPORT)")
       ->type_name("URL");
   command
       .add_option("--listen-client-urls", options->listen_client,
-                  "Where coordinators connect (default: http://0.0.0.0:CLIENTPORT)")
+                  "Where coordinators connect (default: likewise, at CLIENTPORT)")
       ->type_name("URL");
   command
       .add_option("--program", options->program, "etcd itself (default: beside ferry, or on PATH)")
@@ -117,7 +128,8 @@ void add_etcd_command(CLI::App& program) {
       ->check(CLI::ExistingFile.description(""));
   command.footer(
       "It waits until its vote can do no harm, and then becomes etcd. On an empty, old or damaged\n"
-      "disk it catches up from the other two. Nothing is authenticated or encrypted.");
+      "disk it catches up from the other two. Off loopback it needs --secrets, from its first "
+      "start on.");
   command.callback([options] { run_etcd(*options); });
 }
 

@@ -45,7 +45,7 @@ void bring_up(const FarmCommand& options) {
   }
   const FarmRecord farm = start_local_farm(options.dir, options.changes);
   fmt::print("The farm is up at {}, with {} worker(s) of {}. To use it:\n  export FERRY_FARM={}\n",
-             farm.coordinator_urls.front(), farm.settings.workers,
+             farm.address.coordinators.front(), farm.settings.workers,
              format_size(farm.settings.worker_memory), FarmRecord::path_in(farm.dir).string());
 }
 
@@ -59,6 +59,10 @@ void add_farm_command(CLI::App& program) {
   CLI::App& up = *farm.add_subcommand("up", "Start etcd, two coordinators and the workers");
   add_dir_option(up, options->dir);
   add_worker_options(up, options->changes);
+  up.add_flag(
+      "--secure", options->changes.secure,
+      "Make secrets in DIR/secrets, and run as a farm of many machines does, with a key, TLS "
+      "and tokens. farm.json is then an operator's; see `ferry token` for others");
   up.footer(
       "Returns once the farm is ready. If DIR has a farm already, that one is restarted with its\n"
       "scenes and jobs: options that are left out keep their values, and workers may be added.");

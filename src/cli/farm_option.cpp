@@ -2,7 +2,6 @@
 
 #include "base/error.h"
 #include "cli/options.h"
-#include "client/farm_address.h"
 
 namespace ferry {
 namespace {
@@ -17,7 +16,7 @@ CLI::Option* FarmOption::add_to(CLI::App& command) {
       command
           .add_option(
               "--farm", farm_,
-              "A farm.json, or its coordinators' URLs with commas between (default: $FERRY_FARM)")
+              "A farm file, or the coordinators' URLs with commas between (default: $FERRY_FARM)")
           ->type_name("FILE");
   const auto take = [this](const std::string& text) {
     patience_ = FarmClient::Seconds(parse_whole_number(text, 0, UINT32_MAX));
@@ -37,7 +36,7 @@ FarmClient FarmOption::connect(Waiting waiting) const {
                    kFarmVariable);
   }
   return FarmClient(
-      {.coordinators = find_coordinators(farm),
+      {.farm = FarmAddress::find(farm),
        .patience = patience_ || waiting == Waiting::kForEver ? patience_ : kUsualPatience,
        .on_trouble = [](const std::string& trouble) {
          fmt::print(stderr, "Still trying: {}.\n", trouble);

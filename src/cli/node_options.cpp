@@ -36,8 +36,8 @@ void NodeOptions::add_to(CLI::App& command) {
                   "(default: the host name)")
       ->type_name("NAME");
   add_address_option(command, "--listen", listen,
-                     "Where other nodes connect. Nothing is authenticated or encrypted, so leave "
-                     "loopback only on a network that you trust");
+                     "Where other nodes connect. Anywhere but on loopback, that needs --secrets");
+  add_secrets_option(command, secrets);
   command
       .add_option("--advertise", advertise,
                   "How others reach this machine (default: the host that it listens on, or its "
@@ -48,6 +48,11 @@ void NodeOptions::add_to(CLI::App& command) {
 std::string NodeOptions::advertised_host(const HostPort& bound) const {
   if (!advertise.empty()) return advertise;
   return bound.host == "0.0.0.0" || bound.host == "::" ? own_host_name() : bound.host;
+}
+
+std::optional<Bits256> NodeOptions::farm_key() const {
+  check_exposure("--listen", listen, secrets);
+  return secrets ? std::optional(secrets->farm_key()) : std::nullopt;
 }
 
 void run_until_stopped(AsioRuntime& runtime, const std::string& description) {

@@ -2,6 +2,7 @@
 
 #include <CLI/CLI.hpp>
 
+#include "cli/secrets.h"
 #include "net/asio_runtime.h"
 #include "net/host_port.h"
 
@@ -20,9 +21,13 @@ struct NodeOptions {
   // By which other machines reach a socket that is bound there.
   std::string advertised_host(const HostPort& bound) const;
 
+  // Nothing on a farm without secrets. Throws BadInput if that would be open to other machines.
+  std::optional<Bits256> farm_key() const;
+
   std::string name = own_host_name();
   HostPort listen;
   std::string advertise;
+  std::optional<Secrets> secrets;
   LogStyle log;
 };
 

@@ -47,6 +47,8 @@ void add_commands(CLI::App& program) {
   add_render_command(program);
   add_diff_command(program);
   add_farm_command(program);
+  add_secrets_command(program);
+  add_token_command(program);
   add_etcd_command(program);
   add_coordinator_command(program);
   add_worker_command(program);

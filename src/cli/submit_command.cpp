@@ -128,7 +128,10 @@ void add_submit_command(CLI::App& program) {
       .add_flag("--detach", options->detach, "Print the job's number and return; see `ferry wait`")
       ->excludes("--output", "--stats");
   options->shot.add_to(command);
-  command.add_option("--artist", options->artist, "Whose job it is (default: your user name)")
+  command
+      .add_option(
+          "--artist", options->artist,
+          "Whose job it is (default: your user name). With a token, it is always the token's")
       ->type_name("NAME");
   command.add_option("--priority", options->priority, "Higher goes first (default: 0)")
       ->type_name("N");

@@ -42,10 +42,12 @@ void run_worker(const WorkerCommand& command) {
   tune_allocator(command.threads.count());
 
   const NodeOptions& node = command.node;
+  const std::optional<Bits256> key = node.farm_key();
   AsioRuntime runtime(node.name, threads, node.log);
   LocalDisk disk(command.data_dir);
-  TcpTransport transport(runtime, node.listen, node.advertised_host(node.listen),
-                         MemoryBudget(command.memory, threads).sockets);
+  TcpTransport transport(
+      runtime, node.listen, node.advertised_host(node.listen),
+      {MemoryBudget(command.memory, threads).sockets, key, command.coordinators});
   const uint64_t kernel = kernel_probe();
 
   const auto give_up = [&runtime](const std::string& reason) {

@@ -19,11 +19,12 @@ std::vector<std::string> listed_in_text(const std::string& list) {
   return urls;
 }
 
-std::vector<std::string> listed_in_file(std::filesystem::path path) {
+FarmAddress read_farm_file(std::filesystem::path path) {
   if (std::filesystem::is_directory(path)) path /= "farm.json";
   const Bytes text = read_file(path);
   try {
-    return nlohmann::json::parse(text).at("coordinators").get<std::vector<std::string>>();
+    const nlohmann::json file = nlohmann::json::parse(text);
+    return {file.at("coordinators"), file.value("ca", ""), file.value("token", "")};
   } catch (const nlohmann::json::exception&) {
     throw BadInput("{}: is not a farm.json: it has no list of `coordinators`", path.string());
   }
@@ -31,22 +32,44 @@ std::vector<std::string> listed_in_file(std::filesystem::path path) {
 
 }  // namespace
 
-std::vector<std::string> find_coordinators(const std::string& farm) {
+FarmAddress FarmAddress::find(const std::string& farm) {
   const bool is_list = farm.find("://") != std::string::npos;
-  std::vector<std::string> urls = is_list ? listed_in_text(farm) : listed_in_file(farm);
-  if (urls.empty()) throw BadInput("{}: names no coordinator", farm);
-  for (std::string& url : urls) {
+  FarmAddress found = is_list ? FarmAddress{listed_in_text(farm)} : read_farm_file(farm);
+  if (found.coordinators.empty()) throw BadInput("{}: names no coordinator", farm);
+  for (std::string& url : found.coordinators) {
     if (url.ends_with('/')) url.pop_back();
     if (!is_coordinator_url(url)) {
-      throw BadInput("{}: '{}' is not of the form http://HOST:PORT", farm, url);
+      throw BadInput("{}: '{}' is not of the form http://HOST:PORT or https://HOST:PORT", farm,
+                     url);
     }
   }
-  return urls;
+  return found;
+}
+
+void FarmAddress::write_to(nlohmann::ordered_json& file) const {
+  file["url"] = coordinators.front();
+  file["coordinators"] = coordinators;
+  if (authority.empty()) return;
+  file["token"] = token;
+  file["ca"] = authority;
+}
+
+std::optional<Tls> FarmAddress::tls() const {
+  const bool secured = !authority.empty() || !token.empty();
+  for (const std::string& url : coordinators) {
+    if (url.starts_with("https") == secured) continue;
+    if (secured)
+      throw BadInput("{}: a token is never sent without TLS; the URL must be https", url);
+    throw BadInput("{}: a farm with TLS is reached through a farm file from `ferry token issue`",
+                   url);
+  }
+  return secured ? std::optional(Tls(authority)) : std::nullopt;
 }
 
 bool is_coordinator_url(const std::string& url) {
-  static const std::regex form(R"(http://([\w.-]+|\[[\da-fA-F:]+\])(:\d{1,5})?)");
-  return url.size() <= kMaxUrlBytes && std::regex_match(url, form);
+  static const std::regex form(R"(https?://([\w.-]+|\[[\da-fA-F:]+\]):\d{1,5})");
+  return url.size() <= kMaxUrlBytes && std::regex_match(url, form) &&
+         std::stoi(url.substr(url.rfind(':') + 1)) <= UINT16_MAX;
 }
 
 }  // namespace ferry

@@ -1,15 +1,32 @@
 #pragma once
 
+#include <nlohmann/json_fwd.hpp>
+#include <optional>
 #include <string>
 #include <vector>
 
+#include "net/tls.h"
+
 namespace ferry {
 
-// The URLs of a farm's coordinators, at least one. `farm` is the path of a farm.json or of its
-// folder, or URLs separated by commas. Throws BadInput.
-std::vector<std::string> find_coordinators(const std::string& farm);
+// Where a farm is, and what gets a client in: what a farm file holds.
+struct FarmAddress {
+  // `farm` is the path of a farm file or of a farm.json's folder, or URLs separated by commas.
+  // Throws BadInput.
+  static FarmAddress find(const std::string& farm);
 
-// "http://HOST:PORT", and nothing after it.
+  // Adds its fields to a farm file's.
+  void write_to(nlohmann::ordered_json& file) const;
+  // Nothing for a farm without secrets. Throws BadInput if the URLs say otherwise.
+  std::optional<Tls> tls() const;
+
+  std::vector<std::string> coordinators;  // URLs, at least one.
+  // A farm with secrets takes both.
+  std::string authority;  // Its certificate, in PEM.
+  std::string token;
+};
+
+// "http://HOST:PORT" or "https://HOST:PORT", and nothing after it.
 bool is_coordinator_url(const std::string& url);
 
 }  // namespace ferry

@@ -7,7 +7,7 @@
 
 #include "base/error.h"
 #include "base/units.h"
-#include "client/farm_address.h"
+#include "net/web/client.h"
 #include "protocol/http_api.h"
 
 namespace ferry {
@@ -24,16 +24,10 @@ constexpr auto kRetryPause = 50ms;
 constexpr auto kSilentTrouble = 2s;
 constexpr auto kReportInterval = 30s;
 
-std::unique_ptr<httplib::Client> connect(const std::string& url,
-                                         std::chrono::milliseconds timeout) {
-  auto connection = std::make_unique<httplib::Client>(url);
-  connection->set_keep_alive(true);
-  connection->set_tcp_nodelay(true);
-  connection->set_url_encode(false);
-  connection->set_connection_timeout(std::min<std::chrono::milliseconds>(timeout, kConnectTimeout));
-  connection->set_read_timeout(timeout);
-  connection->set_write_timeout(timeout);
-  return connection;
+const char* describe(httplib::Error error) {
+  if (error == httplib::Error::Connection) return "cannot connect";
+  if (error != httplib::Error::SSLConnection) return "it does not answer";
+  return "it does not show a certificate for that host from this farm's authority";
 }
 
 pb::ApiResponse exchange(httplib::Client& connection, const pb::ApiRequest& request) {
@@ -43,35 +37,13 @@ pb::ApiResponse exchange(httplib::Client& connection, const pb::ApiRequest& requ
       http.method == "GET" ? connection.Get(http.target, headers)
                            : connection.Post(http.target, headers, http.body, kProtobufMediaType);
   if (result) return decode_response(route_of(request), {result->status, std::move(result->body)});
-  return api_refusal(pb::ApiResponse::UNAVAILABLE, result.error() == httplib::Error::Connection
-                                                       ? "cannot connect"
-                                                       : "it does not answer");
-}
-
-bool leads(const std::string& url, std::chrono::milliseconds timeout) {
-  pb::ApiRequest request;
-  request.mutable_farm();
-  return exchange(*connect(url, timeout), request).status() != pb::ApiResponse::UNAVAILABLE;
-}
-
-// No one timeout tells a frozen coordinator from a slow disk, so a late answer is awaited only
-// while its coordinator can show, on another connection, that it still leads.
-pb::ApiResponse exchange_while_leading(httplib::Client& connection, const std::string& url,
-                                       const pb::ApiRequest& request) {
-  auto answer = std::async(std::launch::async, [&] { return exchange(connection, request); });
-  while (answer.wait_for(kProbeInterval) != std::future_status::ready) {
-    if (leads(url, kProbeTimeout)) continue;
-    // The library would reconnect if stopped before it had sent.
-    do connection.stop();
-    while (answer.wait_for(kRetryPause) != std::future_status::ready);
-  }
-  return answer.get();
+  return api_refusal(pb::ApiResponse::UNAVAILABLE, describe(result.error()));
 }
 
 }  // namespace
 
-FarmClient::FarmClient(Options options) : options_(std::move(options)) {
-  FERRY_ASSERT(!options_.coordinators.empty());
+FarmClient::FarmClient(Options options) : options_(std::move(options)), tls_(options_.farm.tls()) {
+  FERRY_ASSERT(!options_.farm.coordinators.empty());
 }
 
 FarmClient::~FarmClient() = default;
@@ -82,9 +54,9 @@ pb::ApiResponse FarmClient::ask(const pb::ApiRequest& request) {
   for (size_t tries = 1;; ++tries) {
     pb::ApiResponse response = ask_once(request);
     if (response.status() != pb::ApiResponse::UNAVAILABLE) return response;
-    if (troubles.size() > 2 * options_.coordinators.size()) troubles.clear();
+    if (troubles.size() > 2 * options_.farm.coordinators.size()) troubles.clear();
     troubles.insert(response.message());
-    if (tries <= options_.coordinators.size()) continue;
+    if (tries <= options_.farm.coordinators.size()) continue;
 
     const Seconds waited = Clock::now() - start;
     const std::string trouble =
@@ -94,6 +66,39 @@ pb::ApiResponse FarmClient::ask(const pb::ApiRequest& request) {
     if (waited > kSilentTrouble) report_trouble(trouble);
     std::this_thread::sleep_for(kRetryPause + std::min<Seconds>(waited / 50, 1s));
   }
+}
+
+FarmClient::Connection FarmClient::connect(const std::string& url,
+                                           std::chrono::milliseconds timeout) const {
+  Connection connection = web_client(address_in(url, tls_), tls_);
+  if (tls_) connection->set_bearer_token_auth(options_.farm.token);
+  connection->set_keep_alive(true);
+  connection->set_url_encode(false);
+  connection->set_connection_timeout(std::min<std::chrono::milliseconds>(timeout, kConnectTimeout));
+  connection->set_read_timeout(timeout);
+  connection->set_write_timeout(timeout);
+  return connection;
+}
+
+bool FarmClient::leads(const std::string& url, std::chrono::milliseconds timeout) const {
+  pb::ApiRequest request;
+  request.mutable_farm();
+  return exchange(*connect(url, timeout), request).status() != pb::ApiResponse::UNAVAILABLE;
+}
+
+// No one timeout tells a frozen coordinator from a slow disk, so a late answer is awaited only
+// while its coordinator can show, on another connection, that it still leads.
+pb::ApiResponse FarmClient::exchange_while_leading(httplib::Client& connection,
+                                                   const std::string& url,
+                                                   const pb::ApiRequest& request) const {
+  auto answer = std::async(std::launch::async, [&] { return exchange(connection, request); });
+  while (answer.wait_for(kProbeInterval) != std::future_status::ready) {
+    if (leads(url, kProbeTimeout)) continue;
+    // The library would reconnect if stopped before it had sent.
+    do connection.stop();
+    while (answer.wait_for(kRetryPause) != std::future_status::ready);
+  }
+  return answer.get();
 }
 
 pb::ApiResponse FarmClient::ask_once(const pb::ApiRequest& request) {
@@ -114,6 +119,8 @@ pb::ApiResponse FarmClient::accepted(pb::ApiResponse response) {
   switch (response.status()) {
     case pb::ApiResponse::OK: return response;
     case pb::ApiResponse::BAD_INPUT:
+    case pb::ApiResponse::UNAUTHENTICATED:
+    case pb::ApiResponse::FORBIDDEN:
     case pb::ApiResponse::NOT_FOUND: throw BadInput("{}", response.message());
     case pb::ApiResponse::REFUSED_FOR_NOW:
     case pb::ApiResponse::UNAVAILABLE: throw RefusedForNow("{}", response.message());
@@ -125,7 +132,7 @@ pb::ApiResponse FarmClient::accepted(pb::ApiResponse response) {
 std::string FarmClient::presumed_leader() {
   const std::lock_guard lock(mutex_);
   if (!leader_.empty()) return leader_;
-  const std::vector<std::string>& listed = options_.coordinators;
+  const std::vector<std::string>& listed = options_.farm.coordinators;
   while (turn_ + 1 < listed.size() && !leads(listed[turn_], kGlanceTimeout)) ++turn_;
   leader_ = listed[turn_];
   return leader_;
@@ -133,11 +140,12 @@ std::string FarmClient::presumed_leader() {
 
 // The turn moves only along the list, so hints that lead nowhere cannot keep any from being tried.
 void FarmClient::pass_over(const std::string& url, const std::string& hint) {
-  const std::vector<std::string>& listed = options_.coordinators;
+  const std::vector<std::string>& listed = options_.farm.coordinators;
   const std::lock_guard lock(mutex_);
   idle_.erase(url);
   if (leader_ != url) return;  // Another thread has moved on already.
-  if (url == listed[turn_] && hint != url && is_coordinator_url(hint)) {
+  if (url == listed[turn_] && hint != url && is_coordinator_url(hint) &&
+      hint.starts_with("https") == tls_.has_value()) {
     leader_ = hint;
     return;
   }

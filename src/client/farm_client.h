@@ -9,6 +9,7 @@
 #include <string>
 #include <vector>
 
+#include "client/farm_address.h"
 #include "protocol/api.pb.h"
 
 namespace httplib {
@@ -25,12 +26,13 @@ class FarmClient {
   using Seconds = std::chrono::duration<double>;
 
   struct Options {
-    std::vector<std::string> coordinators;  // At least one.
-    std::optional<Seconds> patience;        // How long a call goes on trying; by default, for ever.
+    FarmAddress farm;
+    std::optional<Seconds> patience;  // How long a call goes on trying; by default, for ever.
     // Told now and then why a call is taking long.
     std::function<void(const std::string&)> on_trouble = [](const std::string&) {};
   };
 
+  // Throws BadInput if the farm's address makes no sense.
   explicit FarmClient(Options options);
   ~FarmClient();
 
@@ -48,12 +50,17 @@ class FarmClient {
  private:
   using Connection = std::unique_ptr<httplib::Client>;
 
+  Connection connect(const std::string& url, std::chrono::milliseconds timeout) const;
+  bool leads(const std::string& url, std::chrono::milliseconds timeout) const;
+  pb::ApiResponse exchange_while_leading(httplib::Client& connection, const std::string& url,
+                                         const pb::ApiRequest& request) const;
   std::string presumed_leader();
   void pass_over(const std::string& url, const std::string& hint);
   Connection take_connection(const std::string& url);
   void report_trouble(const std::string& trouble);
 
   const Options options_;
+  const std::optional<Tls> tls_;
 
   std::mutex mutex_;
   std::string leader_;  // Presumed; empty until the first request.

@@ -1,1 +1,1 @@
-ferry_layer(coordinator USES protocol PRIVATE PkgConfig::httplib)
+ferry_layer(coordinator USES protocol)

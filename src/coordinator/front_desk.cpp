@@ -1,5 +1,6 @@
 #include "coordinator/front_desk.h"
 
+#include "coordinator/access.h"
 #include "render/frame.h"
 #include "shading/shot_json.h"
 #include "store/tile_state.h"
@@ -69,7 +70,22 @@ FrontDesk::FrontDesk(LeaderContext& context, const Roster& roster, BlobDirectory
       tiles_(context.endpoint, kTileTimeout) {}
 
 void FrontDesk::handle(const pb::ApiRequest& request, const Reply& reply) {
-  reply.catching([&] { dispatch(request, reply); })();
+  const std::optional<uint32_t> number = job_to_own(request);
+  if (!number) return reply.catching([&] { dispatch(request, reply); })();
+  context_.election.confirm(reply.catching([this, request, reply, number = *number] {
+    const std::string& artist = board_.find(number).record().artist();
+    if (artist == request.caller().name()) return dispatch(request, reply);
+    reply.fail(
+        pb::ApiResponse::FORBIDDEN,
+        fmt::format("job {} is {}'s, and only they or an operator may change it", number, artist));
+  }));
+}
+
+// A caller's own scene hides the farm's of the same name, but never an id.
+std::string FrontDesk::scene_meant(const pb::ApiRequest& request, const std::string& scene) const {
+  if (!request.has_caller() || library_.scenes().contains(scene)) return scene;
+  const std::string own = own_scene_name(request.caller(), scene);
+  return library_.has_name(own) ? own : scene;
 }
 
 void FrontDesk::dispatch(const pb::ApiRequest& request, const Reply& reply) {
@@ -83,9 +99,14 @@ void FrontDesk::dispatch(const pb::ApiRequest& request, const Reply& reply) {
       });
     case pb::ApiRequest::kPush: return library_.push(request.push(), reply);
     case pb::ApiRequest::kGenerate: return builder_.generate(request.generate(), reply);
-    case pb::ApiRequest::kScene: return library_.describe(request.scene().scene(), reply);
+    case pb::ApiRequest::kScene:
+      return library_.describe(scene_meant(request, request.scene().scene()), reply);
     case pb::ApiRequest::kSubmit:
-      return once_confirmed([this, request, reply] { submit(request.submit(), reply); });
+      return once_confirmed([this, signed_request = request, reply]() mutable {
+        pb::SubmitRequest& order = *signed_request.mutable_submit();
+        order.set_scene(scene_meant(signed_request, order.scene()));
+        submit(order, reply);
+      });
     case pb::ApiRequest::kJob: return show_job(request.job().job(), reply);
     case pb::ApiRequest::kCancel:
       return once_confirmed([this, number = request.cancel().job(), reply] {

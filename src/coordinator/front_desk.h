@@ -18,6 +18,7 @@ class FrontDesk {
  private:
   struct Gathering;
 
+  std::string scene_meant(const pb::ApiRequest& request, const std::string& scene) const;
   void dispatch(const pb::ApiRequest& request, const Reply& reply);
   void submit(const pb::SubmitRequest& request, const Reply& reply);
   void secure_blobs(const pb::JobRecord& record, const std::shared_ptr<const Bytes>& shot,

@@ -17,6 +17,7 @@ class SceneLibrary {
   std::map<std::string, HeldScene>& scenes() { return scenes_; }
   // By name or id, of those that have ever been held. Throws NotFound.
   HeldScene& find(const std::string& scene);
+  bool has_name(const std::string& name) const { return ids_by_name_.contains(name); }
 
   void push(const pb::PushRequest& request, const Reply& reply);
   void describe(const std::string& scene, const Reply& reply);

@@ -1,1 +1,3 @@
-ferry_layer(net USES base PRIVATE nlohmann_json::nlohmann_json spdlog::spdlog Threads::Threads)
+ferry_layer(net USES base
+  PRIVATE Boost::headers nlohmann_json::nlohmann_json PkgConfig::httplib PkgConfig::openssl
+          spdlog::spdlog Threads::Threads)

@@ -17,6 +17,7 @@ constexpr std::chrono::milliseconds kPatience = 4s;
 constexpr Duration kRedialPause = 100ms;
 constexpr Duration kSweepPeriod = 1s;
 constexpr size_t kMaxFramesPerWrite = 64;
+constexpr size_t kPiecesPerFrame = 4;
 constexpr int kLargestSegment = 65535;
 
 // Nothing unless the address is in numbers, and so needs no name server.
@@ -29,8 +30,11 @@ std::optional<tcp::endpoint> numeric_endpoint(const HostPort& address) {
 
 }  // namespace
 
-Dialler::Dialler(AsioRuntime& runtime, int buffer_bytes)
-    : runtime_(runtime), buffer_bytes_(buffer_bytes), resolver_(runtime.loop()) {
+Dialler::Dialler(AsioRuntime& runtime, int buffer_bytes, std::optional<Handshake> handshake)
+    : runtime_(runtime),
+      buffer_bytes_(buffer_bytes),
+      handshake_(std::move(handshake)),
+      resolver_(runtime.loop()) {
   lifetime_.every(runtime, kSweepPeriod, [this] { close_unused(); });
 }
 
@@ -111,11 +115,35 @@ void Dialler::greet(Link& link) {
   set_option(link.socket, IPPROTO_TCP, TCP_NODELAY, 1);
   set_option(link.socket, IPPROTO_TCP, TCP_USER_TIMEOUT, static_cast<int>(kPatience.count()));
   set_option(link.socket, SOL_SOCKET, SO_SNDBUF, buffer_bytes_);
-  if (::send(link.socket.native_handle(), kHello.data(), kHello.size(),
-             MSG_DONTWAIT | MSG_NOSIGNAL | MSG_MORE) != std::ssize(kHello)) {
-    return fail(link);
-  }
-  // The peer never writes, so anything to read is the end of the connection.
+  const auto say = [&](const auto& words, size_t size, int flags) {
+    return ::send(link.socket.native_handle(), &words, size, MSG_DONTWAIT | MSG_NOSIGNAL | flags) ==
+           static_cast<ssize_t>(size);
+  };
+  if (!handshake_) return say(kHello.front(), kHello.size(), MSG_MORE) ? begin(link) : fail(link);
+  const Greeting greeting = handshake_->greet();
+  say(greeting, sizeof(greeting), 0) ? await_challenge(link, greeting) : fail(link);
+}
+
+void Dialler::await_challenge(Link& link, const Greeting& sent) {
+  const auto judge = [this, &link, sent](std::error_code) {
+    Challenge challenge{};
+    const ssize_t count =
+        recv(link.socket.native_handle(), &challenge, sizeof(challenge), MSG_DONTWAIT);
+    if (count < 0 && errno == EAGAIN) return await_challenge(link, sent);
+    if (count == sizeof(challenge)) link.cipher = handshake_->conclude(sent, challenge, link.to);
+    if (link.cipher) return begin(link);
+    runtime_.warn(
+        "{} did not prove that it is that node of this farm; have both the same farm.key?",
+        LogField("peer", link.to));
+    fail(link);
+  };
+  // The socket is not readable until all of it has come.
+  set_option(link.socket, SOL_SOCKET, SO_RCVLOWAT, static_cast<int>(sizeof(Challenge)));
+  link.socket.async_wait(tcp::socket::wait_read, link.lifetime.guard(judge));
+}
+
+void Dialler::begin(Link& link) {
+  // The peer writes nothing more, so anything to read is the end of the connection.
   link.socket.async_read_some(
       asio::buffer(&unwanted_, 1),
       link.lifetime.guard([this, &link](std::error_code, size_t) { fail(link); }));
@@ -124,18 +152,28 @@ void Dialler::greet(Link& link) {
 }
 
 void Dialler::write(Link& link) {
-  std::array<iovec, 2 * kMaxFramesPerWrite> pieces;
+  std::array<iovec, kPiecesPerFrame * kMaxFramesPerWrite> pieces;
   msghdr gathered{.msg_iov = pieces.data()};
   size_t skipped = link.written;
+  size_t offered = 0;
   const auto gather = [&](void* data, size_t size) {
     const size_t skip = std::min(skipped, size);
     skipped -= skip;
+    offered += size - skip;
     pieces[gathered.msg_iovlen++] = {static_cast<uint8_t*>(data) + skip, size - skip};
   };
   for (Frame& frame : link.frames) {
-    if (gathered.msg_iovlen == pieces.size()) break;
+    // No more is sealed in one turn than the kernel could take.
+    if (gathered.msg_iovlen == pieces.size() || offered > size_t{2} * buffer_bytes_) break;
+    if (link.cipher && !frame.tags) {
+      frame.tags = {
+          link.cipher->seal({reinterpret_cast<uint8_t*>(&frame.length), sizeof(frame.length)}),
+          link.cipher->seal(frame.message)};
+    }
     gather(&frame.length, sizeof(frame.length));
+    if (frame.tags) gather(frame.tags->front().data(), sizeof(LinkCipher::Tag));
     gather(frame.message.data(), frame.message.size());
+    if (frame.tags) gather(frame.tags->back().data(), sizeof(LinkCipher::Tag));
   }
 
   const ssize_t count =
@@ -153,11 +191,12 @@ void Dialler::write(Link& link) {
 }
 
 void Dialler::discard_written(Link& link, size_t count) {
+  const size_t framing = sizeof(FrameLength) + (link.cipher ? 2 * sizeof(LinkCipher::Tag) : 0);
   link.written += count;
   while (!link.frames.empty()) {
-    const size_t length = link.frames.front().length;
-    if (link.written < sizeof(FrameLength) + length) return;
-    link.written -= sizeof(FrameLength) + length;
+    const size_t length = link.frames.front().message.size();
+    if (link.written < framing + length) return;
+    link.written -= framing + length;
     link.backlog -= length;
     backlog_ -= length;
     link.frames.pop_front();

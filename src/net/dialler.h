@@ -7,7 +7,7 @@
 
 #include "net/asio_runtime.h"
 #include "net/framing.h"
-#include "net/transport.h"
+#include "net/handshake.h"
 
 namespace ferry {
 
@@ -18,7 +18,7 @@ class Dialler {
  public:
   static constexpr size_t kLinksKeptOpen = 100;
 
-  Dialler(AsioRuntime& runtime, int buffer_bytes);
+  Dialler(AsioRuntime& runtime, int buffer_bytes, std::optional<Handshake> handshake);
 
   void report_to(std::function<void(const Address&)> on_broken);
 
@@ -32,6 +32,7 @@ class Dialler {
   struct Frame {
     FrameLength length = 0;
     Bytes message;
+    std::optional<std::array<LinkCipher::Tag, 2>> tags;  // Once those two have been sealed.
   };
   struct Link {
     enum class State { kDialling, kIdle, kWriting };
@@ -43,6 +44,7 @@ class Dialler {
     asio::ip::tcp::socket socket;
     asio::steady_timer deadline;
     State state = State::kDialling;
+    std::optional<LinkCipher> cipher;
     std::deque<Frame> frames;
     size_t written = 0;  // Of the first frame.
     size_t backlog = 0;
@@ -55,6 +57,8 @@ class Dialler {
   void dial(Link& link);
   void connect(Link& link, Endpoints endpoints);
   void greet(Link& link);
+  void await_challenge(Link& link, const Greeting& sent);
+  void begin(Link& link);
   void write(Link& link);
   void discard_written(Link& link, size_t count);
   void set_deadline(Link& link);
@@ -63,6 +67,7 @@ class Dialler {
 
   AsioRuntime& runtime_;
   const int buffer_bytes_;
+  const std::optional<Handshake> handshake_;
   asio::ip::tcp::resolver resolver_;  // It has a thread of its own, from the first name on.
   std::function<void(const Address&)> on_broken_;
   std::unordered_map<Address, Link> links_;

@@ -2,9 +2,11 @@
 
 #include <functional>
 
-#include "base/bytes.h"
+#include "net/link_cipher.h"
 
 // A connection carries a hello, and then frames: each is a length and a message of that length.
+// On a farm with a key, a handshake takes the hello's place, and the length and the message are
+// each sealed and followed by their tag. So not even a length is believed before it is proven.
 namespace ferry {
 
 // Its digit is the version of this framing. What messages mean is versioned by the kernel
@@ -17,16 +19,25 @@ using FrameLength = uint32_t;
 // as has arrived, whatever length it claims.
 class FrameReader {
  public:
+  FrameReader() = default;
+  explicit FrameReader(LinkCipher cipher) : cipher_(std::move(cipher)) {}
+
   // False if the stream is not Ferry's, after which it must not be fed again.
   bool feed(ByteView bytes, const std::function<void(ByteView)>& on_message);
 
-  bool greeted() const { return greeted_bytes_ == kHello.size(); }
+  // Whether it has had the length of a first frame.
+  bool has_begun() const { return has_begun_; }
   size_t held_bytes() const { return partial_.capacity(); }
 
  private:
+  bool feed_plain(ByteView bytes, const std::function<void(ByteView)>& on_message);
+  bool feed_sealed(ByteView bytes, const std::function<void(ByteView)>& on_message);
   void keep(ByteView bytes, size_t frame_bytes);
 
+  std::optional<LinkCipher> cipher_;
+  std::optional<FrameLength> sealed_length_;  // Of the message that comes next.
   size_t greeted_bytes_ = 0;
+  bool has_begun_ = false;
   Bytes partial_;
 };
 

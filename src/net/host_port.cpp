@@ -3,6 +3,7 @@
 #include <unistd.h>
 
 #include <array>
+#include <asio/ip/address.hpp>
 #include <charconv>
 #include <climits>
 
@@ -33,6 +34,11 @@ std::string own_host_name() {
   std::array<char, HOST_NAME_MAX + 1> name{};
   gethostname(name.data(), HOST_NAME_MAX);
   return name.data();
+}
+
+bool is_loopback(const std::string& host) {
+  std::error_code not_numeric;
+  return host == "localhost" || asio::ip::make_address(host, not_numeric).is_loopback();
 }
 
 }  // namespace ferry

@@ -1,101 +1,98 @@
 #include "net/listener.h"
 
-#include <netinet/tcp.h>
-
-#include "net/socket_options.h"
+#include <cstring>
 
 namespace ferry {
 namespace {
 
 using asio::ip::tcp;
 
-constexpr Duration kHelloTimeout = 10s;
-constexpr Duration kAcceptPause = 100ms;
-constexpr Duration kComplaintGap = 5s;
-
-// A peer that lost its power is forgotten after a minute.
-constexpr int kQuietSeconds = 30;
-constexpr int kProbeSeconds = 5;
-constexpr int kProbes = 6;
+constexpr Duration kTimeToProve = 7s;
 
 }  // namespace
 
-Listener::Listener(AsioRuntime& runtime, const HostPort& bind_to, int buffer_bytes)
-    : runtime_(runtime), acceptor_(runtime.loop()), buffer_(size_t{2} * buffer_bytes) {
-  try {
-    const tcp::endpoint local =
-        *tcp::resolver(runtime.loop())
-             .resolve(bind_to.host, std::to_string(bind_to.port), tcp::resolver::numeric_service)
-             .begin();
-    acceptor_.open(local.protocol());
-    // Connections inherit these.
-    set_option(acceptor_, SOL_SOCKET, SO_REUSEADDR, 1);
-    set_option(acceptor_, SOL_SOCKET, SO_RCVBUF, buffer_bytes);
-    set_option(acceptor_, SOL_SOCKET, SO_KEEPALIVE, 1);
-    set_option(acceptor_, IPPROTO_TCP, TCP_KEEPIDLE, kQuietSeconds);
-    set_option(acceptor_, IPPROTO_TCP, TCP_KEEPINTVL, kProbeSeconds);
-    set_option(acceptor_, IPPROTO_TCP, TCP_KEEPCNT, kProbes);
-    acceptor_.bind(local);
-    acceptor_.listen();
-  } catch (const std::system_error& error) {
-    throw Failure("cannot listen on {}: {}", bind_to.text(), error.code().message());
-  }
-}
+Listener::Listener(AsioRuntime& runtime, const HostPort& bind_to, const Limits& limits)
+    : runtime_(runtime),
+      doorway_(runtime.loop(), bind_to, limits.buffer_bytes),
+      strangers_(kMostStrangers, 0),
+      challenged_(limits.peers / 2, 0),
+      peers_(limits.peers, limits.unfinished_bytes),
+      buffer_(size_t{2} * limits.buffer_bytes) {}
 
-void Listener::start(std::function<void(ByteView)> on_message) {
-  FERRY_ASSERT(!on_message_);
+void Listener::start(std::optional<Handshake> handshake, std::function<void(ByteView)> on_message) {
+  handshake_ = std::move(handshake);
   on_message_ = std::move(on_message);
-  accept_next();
+  doorway_.open({std::bind_front(&Listener::admit, this), [this](const std::string& why) {
+                   runtime_.warn("cannot accept a connection: {}", why);
+                 }});
 }
 
-void Listener::accept_next() {
-  acceptor_.async_accept(lifetime_.guard([this](std::error_code error, tcp::socket socket) {
-    if (error) {
-      // Out of descriptors or memory. The connection stays queued, so trying at once would spin.
-      complain("cannot accept a connection: " + error.message());
-      runtime_.after(kAcceptPause, lifetime_.guard([this] { accept_next(); }));
-      return;
-    }
-    admit(std::move(socket));
-    accept_next();
-  }));
-}
-
-void Listener::admit(tcp::socket socket) {
-  const auto connection = connections_.emplace(connections_.end(), std::move(socket));
-  runtime_.after(kHelloTimeout, connection->lifetime.guard([this, connection] {
-    if (!connection->frames.greeted()) connections_.erase(connection);
-  }));
-  read_when_ready(connection);
-}
-
-void Listener::read_when_ready(Place connection) {
-  connection->socket.async_wait(
-      tcp::socket::wait_read,
-      connection->lifetime.guard([this, connection](std::error_code) { read(connection); }));
+void Listener::admit(tcp::socket socket, const std::string& from) {
+  const auto connection = connections_.emplace(connections_.end(), std::move(socket), from);
+  if (!handshake_) connection->frames.emplace();
+  connection->seat.emplace([this, connection] {
+    runtime_.warn("closed a connection from {} to make room for others",
+                  LogField("peer", connection->from));
+    connections_.erase(connection);
+  });
+  connection->seat->enter(strangers_, from);
+  connection->time_to_prove = std::make_unique<asio::steady_timer>(runtime_.loop(), kTimeToProve);
+  connection->time_to_prove->async_wait(
+      connection->lifetime.guard([this, connection](std::error_code) {
+        if (connection->time_to_prove) connections_.erase(connection);
+      }));
+  read(connection);
 }
 
 // One buffer a turn, so that no peer can keep the others waiting.
 void Listener::read(Place connection) {
-  const ssize_t count =
-      recv(connection->socket.native_handle(), buffer_.data(), buffer_.size(), MSG_DONTWAIT);
-  if (count < 0 && (errno == EAGAIN || errno == EINTR)) return read_when_ready(connection);
-  if (count > 0) {
-    if (connection->frames.feed(ByteView(buffer_).first(count), on_message_)) {
-      return read_when_ready(connection);
-    }
-    std::error_code gone;
-    complain(fmt::format("closed a connection from {}, which does not speak Ferry's protocol",
-                         connection->socket.remote_endpoint(gone).address().to_string()));
+  const ssize_t count = recv(connection->socket.native_handle(), buffer_.data(), buffer_.size(), 0);
+  if (count == 0 || (count < 0 && errno != EAGAIN && errno != EINTR)) {
+    connections_.erase(connection);
+    return;
   }
-  connections_.erase(connection);
+  const ByteView bytes = ByteView(buffer_).first(std::max<ssize_t>(count, 0));
+  if (!(connection->frames ? hear_frames(*connection, bytes) : hear_greeting(*connection, bytes))) {
+    runtime_.warn("closed a connection from {}, which {}", LogField("peer", connection->from),
+                  handshake_ ? "did not prove that it has the farm's key"
+                             : "does not speak Ferry's protocol, or has --secrets");
+    connections_.erase(connection);
+    return;
+  }
+  connection->socket.async_wait(
+      tcp::socket::wait_read,
+      connection->lifetime.guard([this, connection](std::error_code) { read(connection); }));
+  if (connection->seat->is_in(peers_)) connection->seat->hold(connection->frames->held_bytes());
 }
 
-// Strangers must not be able to fill the log.
-void Listener::complain(const std::string& line) {
-  if (runtime_.now() - last_complaint_ < kComplaintGap) return;
-  last_complaint_ = runtime_.now();
-  runtime_.warn("{}", line);
+// An honest dialler says no more until it is answered.
+bool Listener::hear_greeting(Connection& connection, ByteView bytes) {
+  Greeting greeting{};
+  Bytes& heard = connection.greeting;
+  if (heard.size() + bytes.size() > sizeof(greeting)) return false;
+  heard.insert(heard.end(), bytes.begin(), bytes.end());
+  if (!kKeyedHello.starts_with(text_of(heard).substr(0, kKeyedHello.size()))) return false;
+  if (heard.size() < sizeof(greeting)) return true;
+
+  std::memcpy(&greeting, std::exchange(heard, {}).data(), sizeof(greeting));
+  std::optional<Handshake::Answer> answer = handshake_->answer(greeting);
+  if (!answer) return false;
+  connection.frames.emplace(std::move(answer->cipher));
+  connection.seat->enter(challenged_, connection.from);
+  return send(connection.socket.native_handle(), &answer->challenge, sizeof(Challenge),
+              MSG_NOSIGNAL) == sizeof(Challenge);
+}
+
+bool Listener::hear_frames(Connection& connection, ByteView bytes) {
+  const bool sound = connection.frames->feed(bytes, [&](ByteView message) {
+    connection.seat->hold(0);
+    on_message_(message);
+  });
+  if (sound && connection.time_to_prove && connection.frames->has_begun()) {
+    connection.time_to_prove.reset();
+    connection.seat->enter(peers_, connection.from);
+  }
+  return sound;
 }
 
 }  // namespace ferry

@@ -1,46 +1,61 @@
 #pragma once
 
-#include <asio/ip/tcp.hpp>
-#include <list>
-
 #include "net/asio_runtime.h"
+#include "net/doorway.h"
 #include "net/framing.h"
-#include "net/host_port.h"
+#include "net/handshake.h"
+#include "net/room.h"
 
 namespace ferry {
 
 // The receiving half of TcpTransport. All connections are read through one buffer, so an idle one
-// takes a few hundred bytes. One that talks nonsense, or says nothing at all, is closed.
+// takes little. One that talks nonsense, or is slow to prove itself, is closed. Until it has, it
+// holds a hundred bytes of what it sent, and can take the place of no connection that has.
 class Listener {
  public:
-  Listener(AsioRuntime& runtime, const HostPort& bind_to, int buffer_bytes);
+  static constexpr size_t kMostStrangers = 128;
 
-  uint16_t port() const { return acceptor_.local_endpoint().port(); }
-  void start(std::function<void(ByteView)> on_message);
+  struct Limits {
+    int buffer_bytes = 0;  // The kernel's, for each connection.
+    size_t peers = 0;
+    uint64_t unfinished_bytes = 0;  // Of all the messages that are on their way in.
+  };
+
+  Listener(AsioRuntime& runtime, const HostPort& bind_to, const Limits& limits);
+
+  uint16_t port() const { return doorway_.port(); }
+  // Without a handshake, whoever says hello is a peer.
+  void start(std::optional<Handshake> handshake, std::function<void(ByteView)> on_message);
 
  private:
   struct Connection {
-    explicit Connection(asio::ip::tcp::socket accepted) : socket(std::move(accepted)) {}
+    Connection(asio::ip::tcp::socket accepted, std::string address)
+        : socket(std::move(accepted)), from(std::move(address)) {}
 
     asio::ip::tcp::socket socket;
-    FrameReader frames;
+    std::string from;
+    Bytes greeting;
+    std::optional<FrameReader> frames;  // Once it has been challenged, if it needs to be.
+    std::optional<Room::Seat> seat;
+    std::unique_ptr<asio::steady_timer> time_to_prove;
     Lifetime lifetime;
   };
   using Place = std::list<Connection>::iterator;
 
-  void accept_next();
-  void admit(asio::ip::tcp::socket socket);
-  void read_when_ready(Place connection);
+  void admit(asio::ip::tcp::socket socket, const std::string& from);
   void read(Place connection);
-  void complain(const std::string& line);
+  bool hear_greeting(Connection& connection, ByteView bytes);
+  bool hear_frames(Connection& connection, ByteView bytes);
 
   AsioRuntime& runtime_;
-  asio::ip::tcp::acceptor acceptor_;
+  Doorway doorway_;
+  std::optional<Handshake> handshake_;
   std::function<void(ByteView)> on_message_;
+  Room strangers_;
+  Room challenged_;
+  Room peers_;
   std::list<Connection> connections_;
   Bytes buffer_;
-  Instant last_complaint_;
-  Lifetime lifetime_;
 };
 
 }  // namespace ferry

@@ -16,20 +16,29 @@ int buffer_bytes(uint64_t socket_bytes) {
       std::clamp(socket_bytes / (2 * 128) / 2, 16 * kKilobyte, 128 * kKilobyte));
 }
 
+Listener::Limits listener_limits(uint64_t socket_bytes) {
+  constexpr uint64_t kIdleLinkBytes = 4 * kKilobyte;  // Most of it is the kernel's.
+  return {.buffer_bytes = buffer_bytes(socket_bytes),
+          .peers = std::clamp<size_t>(socket_bytes / kIdleLinkBytes, 2048, 16384),
+          .unfinished_bytes = std::clamp(socket_bytes, 16 * kMegabyte, 256 * kMegabyte)};
+}
+
 }  // namespace
 
 TcpTransport::TcpTransport(AsioRuntime& runtime, const HostPort& bind_to,
-                           const std::string& advertised_host, uint64_t socket_bytes)
-    : listener_(std::make_unique<Listener>(runtime, bind_to, buffer_bytes(socket_bytes))),
-      dialler_(std::make_unique<Dialler>(runtime, buffer_bytes(socket_bytes))),
+                           const std::string& advertised_host, const LinkOptions& options)
+    : listener_(
+          std::make_unique<Listener>(runtime, bind_to, listener_limits(options.socket_bytes))),
       address_(HostPort{advertised_host, listener_->port()}.text()) {
+  if (options.key) handshake_.emplace(*options.key, address_, options.aliases);
+  dialler_ = std::make_unique<Dialler>(runtime, buffer_bytes(options.socket_bytes), handshake_);
   raise_open_file_limit();
 }
 
 TcpTransport::~TcpTransport() = default;
 
 void TcpTransport::listen(Handlers handlers) {
-  listener_->start(std::move(handlers.on_message));
+  listener_->start(handshake_, std::move(handlers.on_message));
   dialler_->report_to(std::move(handlers.on_broken));
 }
 

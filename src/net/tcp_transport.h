@@ -1,6 +1,7 @@
 #pragma once
 
 #include "net/asio_runtime.h"
+#include "net/handshake.h"
 #include "net/host_port.h"
 #include "net/transport.h"
 
@@ -9,17 +10,23 @@ namespace ferry {
 class Dialler;
 class Listener;
 
+struct LinkOptions {
+  // The kernel's buffers for 128 connections each way take this at most, and that only if all are
+  // stalled at once. The limits on peers and on unfinished messages follow from it.
+  uint64_t socket_bytes = 64 * kMegabyte;
+  // With the farm's key, it talks only to nodes that prove theirs, and seals all that it sends.
+  std::optional<Bits256> key;
+  std::vector<Address> aliases;  // See Handshake.
+};
+
 // The Transport of a real process. A connection carries messages one way, from the node that
 // dialled it. Its sender hears of every one that ends, since it cannot know what the peer had read.
 // Destroy it before its runtime, while the loop is not running.
 class TcpTransport final : public Transport {
  public:
-  static constexpr uint64_t kAmpleSocketBytes = 64 * kMegabyte;
-
-  // Binds at once, or throws Failure. Port 0 takes any that is free. The kernel's buffers for 128
-  // connections each way take `socket_bytes` at most, and that only if all are stalled at once.
+  // Binds at once, or throws Failure. Port 0 takes any that is free.
   TcpTransport(AsioRuntime& runtime, const HostPort& bind_to, const std::string& advertised_host,
-               uint64_t socket_bytes = kAmpleSocketBytes);
+               const LinkOptions& options = {});
   ~TcpTransport() override;
 
   const Address& address() const override { return address_; }
@@ -31,8 +38,9 @@ class TcpTransport final : public Transport {
 
  private:
   std::unique_ptr<Listener> listener_;
-  std::unique_ptr<Dialler> dialler_;
   Address address_;
+  std::optional<Handshake> handshake_;
+  std::unique_ptr<Dialler> dialler_;
 };
 
 }  // namespace ferry

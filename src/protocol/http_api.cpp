@@ -17,29 +17,31 @@ using google::protobuf::FieldDescriptor;
 using google::protobuf::Message;
 using Request = pb::ApiRequest;
 using Response = pb::ApiResponse;
+using enum Access;
 
 constexpr size_t kSmallBody = 64 * kKilobyte;
 
 // The big bodies have room for JSON's base 64 and escapes.
 constexpr Route kRoutes[] = {
-    {"GET", "/v1/farm", Request::kFarm, Response::kFarmFieldNumber, 0},
-    {"POST", "/v1/blobs", Request::kUpload, 0, 2 * kBlobChunkBytes},
-    {"POST", "/v1/scenes", Request::kPush, 0, kSmallBody},
-    {"POST", "/v1/harbors", Request::kGenerate, Response::kSceneFieldNumber, kSmallBody},
-    {"GET", "/v1/scenes/{scene}", Request::kScene, Response::kSceneFieldNumber, 0},
-    {"POST", "/v1/jobs", Request::kSubmit, 0, 2 * kMaxSubmittedShotBytes},
-    {"GET", "/v1/jobs/{job}", Request::kJob, Response::kJobFieldNumber, 0},
-    {"POST", "/v1/jobs/{job}/cancel", Request::kCancel, Response::kJobFieldNumber, kSmallBody},
-    {"GET", "/v1/jobs/{job}/tiles", Request::kTiles, 0, 0},
-    {"GET", "/v1/jobs/{job}/explanation", Request::kExplain, 0, 0},
+    {"GET", "/v1/farm", Request::kFarm, Response::kFarmFieldNumber, 0, kAnyToken},
+    {"POST", "/v1/blobs", Request::kUpload, 0, 2 * kBlobChunkBytes, kArtist},
+    {"POST", "/v1/scenes", Request::kPush, 0, kSmallBody, kOwnSceneName},
+    {"POST", "/v1/harbors", Request::kGenerate, Response::kSceneFieldNumber, kSmallBody, kOperator},
+    {"GET", "/v1/scenes/{scene}", Request::kScene, Response::kSceneFieldNumber, 0, kAnyToken},
+    {"POST", "/v1/jobs", Request::kSubmit, 0, 2 * kMaxSubmittedShotBytes, kArtist},
+    {"GET", "/v1/jobs/{job}", Request::kJob, Response::kJobFieldNumber, 0, kAnyToken},
+    {"POST", "/v1/jobs/{job}/cancel", Request::kCancel, Response::kJobFieldNumber, kSmallBody,
+     kOwnJob},
+    {"GET", "/v1/jobs/{job}/tiles", Request::kTiles, 0, 0, kAnyToken},
+    {"GET", "/v1/jobs/{job}/explanation", Request::kExplain, 0, 0, kAnyToken},
 };
-
-constexpr int kHttpOk = 200;
 
 int http_status(Response::Status status) {
   switch (status) {
     case Response::OK: return kHttpOk;
     case Response::BAD_INPUT: return 400;
+    case Response::UNAUTHENTICATED: return 401;
+    case Response::FORBIDDEN: return 403;
     case Response::NOT_FOUND: return 404;
     case Response::REFUSED_FOR_NOW: return 429;
     case Response::UNAVAILABLE: return 503;
@@ -149,6 +151,8 @@ void decode_body(const std::string& body, Encoding encoding, Message& message) {
 }
 
 }  // namespace
+
+std::span<const Route> all_routes() { return kRoutes; }
 
 const Route* find_route(std::string_view method, std::string_view target) {
   const std::vector<std::string_view> segments = split(cut(target, '?').first, '/');

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <span>
 #include <string>
 #include <string_view>
 
@@ -16,6 +17,15 @@ inline const char* media_type(Encoding encoding) {
   return encoding == Encoding::kJson ? "application/json" : kProtobufMediaType;
 }
 
+// Who may use a route, on a farm that has tokens. An operator may use all.
+enum class Access {
+  kOperator,
+  kOwnJob,        // The artist of the request's `job`.
+  kOwnSceneName,  // An artist, whose own name is put before the request's `name`.
+  kArtist,
+  kAnyToken,
+};
+
 struct Route {
   std::string_view method;
   // A {field} in it is a field of the request. The others are a GET's query, or a POST's body.
@@ -24,6 +34,7 @@ struct Route {
   // The one field of ApiResponse that a success consists of; zero if it may have several.
   int answer_field;
   size_t max_body_bytes;
+  Access access = Access::kOperator;
 };
 
 struct HttpRequest {
@@ -32,11 +43,14 @@ struct HttpRequest {
   std::string body;
 };
 
+inline constexpr int kHttpOk = 200;
+
 struct HttpResponse {
   int status = 0;
   std::string body;
 };
 
+std::span<const Route> all_routes();
 // Null if there is none.
 const Route* find_route(std::string_view method, std::string_view target);
 const Route& route_of(const pb::ApiRequest& request);

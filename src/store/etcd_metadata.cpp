@@ -1,37 +1,26 @@
 #include "store/etcd_metadata.h"
 
 #include <httplib.h>
-#include <openssl/evp.h>
 
 #include <nlohmann/json.hpp>
 
-#include "base/bytes.h"
-#include "net/host_port.h"
+#include "net/crypto.h"
+#include "net/web/client.h"
 
 namespace ferry {
 namespace {
 
 using nlohmann::json;
 
-constexpr std::string_view kScheme = "http://";
 // For a thread to be free, for a connection, and for each silence on it.
 constexpr Duration kPatience = 1500ms;
 constexpr size_t kMaxPatienceFactor = 6;
 constexpr size_t kMaxQuotedBytes = 200;
 
-std::string to_base64(std::string_view plain) {
-  Bytes text((plain.size() + 2) / 3 * 4 + 1);
-  text.resize(EVP_EncodeBlock(text.data(), bytes_of(plain).data(), static_cast<int>(plain.size())));
-  return std::string(text_of(text));
-}
-
-std::string from_base64(std::string_view text) {
-  Bytes plain(text.size());
-  const int padded =
-      EVP_DecodeBlock(plain.data(), bytes_of(text).data(), static_cast<int>(text.size()));
-  const int padding = text.ends_with("==") ? 2 : text.ends_with('=') ? 1 : 0;
-  if (padded < padding) throw Failure("its answer is not in base64");
-  return std::string(text_of(plain).substr(0, padded - padding));
+std::string field_of(const json& entry, const char* name) {
+  std::optional<std::string> plain = from_base64(entry.value(name, ""));
+  if (!plain) throw Failure("its answer is not in base64");
+  return std::move(*plain);
 }
 
 // To etcd, a zero byte means no bound.
@@ -81,7 +70,7 @@ TransactionOutcome decode(const std::string& body) try {
   TransactionOutcome outcome{answer.value("succeeded", false)};
   for (json& response : answer["responses"]) {
     for (const json& entry : response["response_range"]["kvs"]) {
-      outcome.entries[from_base64(entry.value("key", ""))] = from_base64(entry.value("value", ""));
+      outcome.entries[field_of(entry, "key")] = field_of(entry, "value");
     }
   }
   return outcome;
@@ -90,15 +79,14 @@ TransactionOutcome decode(const std::string& body) try {
 }
 
 // Each on a connection of its own: there are a few a second, and a kept one may have gone stale.
-TransactionOutcome ask(const std::string& member, const Transaction& transaction,
-                       Duration patience) {
-  const HostPort address = HostPort::parse(member.substr(kScheme.size()));
-  httplib::Client client(address.host, address.port);
-  client.set_tcp_nodelay(true);
-  client.set_connection_timeout(kPatience);
-  client.set_write_timeout(kPatience);
-  client.set_read_timeout(patience);
-  const httplib::Result result = client.Post("/v3/kv/txn", encode(transaction), "application/json");
+TransactionOutcome ask(const std::string& member, const std::optional<Tls>& tls,
+                       const Transaction& transaction, Duration patience) {
+  const auto client = web_client(address_in(member, tls), tls);
+  client->set_connection_timeout(kPatience);
+  client->set_write_timeout(kPatience);
+  client->set_read_timeout(patience);
+  const httplib::Result result =
+      client->Post("/v3/kv/txn", encode(transaction), "application/json");
   if (!result) throw Failure("no answer ({})", httplib::to_string(result.error()));
   if (result->status != 200) {
     throw Failure("status {}: {}", result->status, result->body.substr(0, kMaxQuotedBytes));
@@ -108,13 +96,11 @@ TransactionOutcome ask(const std::string& member, const Transaction& transaction
 
 }  // namespace
 
-EtcdMetadata::EtcdMetadata(Runtime& runtime, std::vector<std::string> members)
-    : runtime_(runtime), members_(std::move(members)) {
+EtcdMetadata::EtcdMetadata(Runtime& runtime, std::vector<std::string> members,
+                           std::optional<Tls> tls)
+    : runtime_(runtime), members_(std::move(members)), tls_(std::move(tls)) {
   FERRY_ASSERT(!members_.empty());
-  for (const std::string& member : members_) {
-    if (!member.starts_with(kScheme)) throw BadInput("'{}' is not http://HOST:PORT", member);
-    HostPort::parse(member.substr(kScheme.size()));
-  }
+  for (const std::string& member : members_) address_in(member, tls_);
 }
 
 void EtcdMetadata::transact(Transaction transaction, Done done) {
@@ -122,10 +108,10 @@ void EtcdMetadata::transact(Transaction transaction, Done done) {
   const std::vector<std::string> prefixes = transaction.read_prefixes;
   runtime_.offload(
       Runtime::Pool::kDisk,
-      [member = members_[current_], transaction = std::move(transaction),
+      [member = members_[current_], tls = tls_, transaction = std::move(transaction),
        patience = patience_for(prefixes), asked = Clock::now()] {
         if (Clock::now() - asked > kPatience) throw Failure("earlier calls took too long");
-        return ask(member, transaction, patience);
+        return ask(member, tls, transaction, patience);
       },
       lifetime_.guard([this, member = current_, prefixes,
                        done = std::move(done)](Result<TransactionOutcome> result) {

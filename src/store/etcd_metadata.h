@@ -1,6 +1,7 @@
 #pragma once
 
 #include "net/runtime.h"
+#include "net/tls.h"
 #include "store/metadata.h"
 
 namespace ferry {
@@ -10,8 +11,8 @@ namespace ferry {
 // that fails or is silent, the next transaction goes to the next member.
 class EtcdMetadata final : public Metadata {
  public:
-  // Each is "http://HOST:PORT". Throws BadInput if not.
-  EtcdMetadata(Runtime& runtime, std::vector<std::string> members);
+  // Each is "http://HOST:PORT", or "https://HOST:PORT" with TLS. Throws BadInput if not.
+  EtcdMetadata(Runtime& runtime, std::vector<std::string> members, std::optional<Tls> tls = {});
 
   void transact(Transaction transaction, Done done) override;
 
@@ -21,6 +22,7 @@ class EtcdMetadata final : public Metadata {
 
   Runtime& runtime_;
   std::vector<std::string> members_;
+  std::optional<Tls> tls_;
   size_t current_ = 0;
   size_t failures_in_a_row_ = 0;
   std::map<std::vector<std::string>, size_t> failed_reads_;  // In a row, by their prefixes.

@@ -39,7 +39,7 @@ uint32_t ask_for_job(FarmClient& farm) {
 TEST(FarmClient, FollowsAHintAndStaysWithTheLeader) {
   FakeCoordinator unlisted(lead);
   FakeCoordinator standby(point_to(unlisted.url()));
-  FarmClient farm({{kNobody, standby.url()}});
+  FarmClient farm({{{kNobody, standby.url()}}});
   for (int i = 0; i < 3; ++i) EXPECT_EQ(ask_for_job(farm), 7);
   EXPECT_EQ(standby.requests().size(), 1);
 }
@@ -47,14 +47,14 @@ TEST(FarmClient, FollowsAHintAndStaysWithTheLeader) {
 TEST(FarmClient, IsNotTrappedByAStaleHint) {
   FakeCoordinator leader(lead);
   FakeCoordinator standby(point_to(kNobody));
-  FarmClient farm({{kNobody, standby.url(), leader.url()}, FarmClient::Seconds(60)});
+  FarmClient farm({{{kNobody, standby.url(), leader.url()}}, FarmClient::Seconds(60)});
   EXPECT_EQ(ask_for_job(farm), 7);
 }
 
 TEST(FarmClient, DoesNotStartWithAFrozenCoordinator) {
   FakeCoordinator frozen([](const pb::ApiRequest&) { return std::nullopt; });
   FakeCoordinator leader(lead);
-  FarmClient farm({{frozen.url(), leader.url()}});
+  FarmClient farm({{{frozen.url(), leader.url()}}});
   EXPECT_EQ(ask_for_job(farm), 7);
   for (const pb::ApiRequest& request : frozen.requests()) EXPECT_TRUE(request.has_farm());
 }
@@ -64,14 +64,14 @@ TEST(FarmClient, LeavesALeaderThatFreezesOnceAProbeFails) {
   FakeCoordinator successor([&](const pb::ApiRequest& request) {
     return frozen.requests().empty() ? point_to(frozen.url())(request) : lead(request);
   });
-  FarmClient farm({{successor.url()}});
+  FarmClient farm({{{successor.url()}}});
   EXPECT_EQ(ask_for_job(farm), 7);
   EXPECT_EQ(frozen.requests().size(), 2) << "the request, and one probe";
 }
 
 TEST(FarmClient, GivesUpWithWhatEachCoordinatorSaid) {
   FakeCoordinator standby(point_to(""));
-  FarmClient farm({{standby.url(), kNobody}, FarmClient::Seconds(0)});
+  FarmClient farm({{{standby.url(), kNobody}}, FarmClient::Seconds(0)});
   EXPECT_THAT(
       [&] { ask_for_job(farm); },
       ThrowsMessage<RefusedForNow>(AllOf(HasSubstr("stands by"), HasSubstr("cannot connect"))));
@@ -81,16 +81,16 @@ TEST(FarmClient, TheLeadersRefusalIsNotRetried) {
   FakeCoordinator leader([](const pb::ApiRequest&) {
     return api_refusal(pb::ApiResponse::REFUSED_FOR_NOW, "the queue is full");
   });
-  FarmClient farm({{leader.url()}});
+  FarmClient farm({{{leader.url()}}});
   EXPECT_THROW(ask_for_job(farm), RefusedForNow);
   EXPECT_EQ(leader.requests().size(), 1);
 }
 
 TEST(FarmAddress, TakesAListOfUrls) {
-  EXPECT_THAT(find_coordinators("http://a:1/,http://[::1]:2"),
+  EXPECT_THAT(FarmAddress::find("http://a:1/,http://[::1]:2").coordinators,
               ElementsAre("http://a:1", "http://[::1]:2"));
   for (const char* bad : {"ftp://a:1", "http://a:1/v1", "http://a:1,b", "no/such/farm.json"}) {
-    EXPECT_THROW(find_coordinators(bad), BadInput) << bad;
+    EXPECT_THROW(FarmAddress::find(bad), BadInput) << bad;
   }
 }
 

@@ -62,7 +62,7 @@ FakeCoordinator::Script in_turn(std::vector<pb::ApiResponse> responses) {
 
 TEST(Darkroom, ATileHasTheCountThatItsStateNames) {
   FakeCoordinator leader(in_turn({with_states({state_of(0, 4)})}));
-  FarmClient farm({{leader.url()}});
+  FarmClient farm({{{leader.url()}}});
   Darkroom darkroom(farm, job_at(1, 0));
   EXPECT_EQ(darkroom.fetch(job_at(1, 0), 1), std::nullopt);
   const auto& channels = darkroom.image().channels;
@@ -78,7 +78,7 @@ TEST(Darkroom, TakesNoStateThatIsDamagedOrMisnamed) {
   for (const std::string& state :
        {damaged, state_of(1, 4), state_of(0, 4, kJob + 1), state_of(0, 9)}) {
     FakeCoordinator leader(in_turn({with_states({state})}));
-    FarmClient farm({{leader.url()}});
+    FarmClient farm({{{leader.url()}}});
     Darkroom darkroom(farm, job_at(4, 0));
     EXPECT_THAT(darkroom.fetch(job_at(4, 0), 1), Optional(HasSubstr("tile 0")));
     EXPECT_EQ(darkroom.most_samples(), 0);
@@ -95,7 +95,7 @@ TEST(AwaitJob, FetchesEachTileOnceFinalAndOutlastsALostOne) {
       with_job(job_at(kSamples, kSamples)),
       with_states({state_of(1, kSamples)}),
   }));
-  FarmClient farm({{leader.url()}});
+  FarmClient farm({{{leader.url()}}});
   Darkroom darkroom(farm, job_at(kSamples, 4));
   std::vector<std::string> reasons;
   await_job(farm, job_at(kSamples, 4), &darkroom,
@@ -113,7 +113,7 @@ TEST(SubmitJob, StartsABlobAgainAfterAFailedChunk) {
   const pb::ApiResponse ok;
   const pb::ApiResponse down = api_refusal(pb::ApiResponse::UNAVAILABLE, "the worker is down");
   FakeCoordinator leader(in_turn({wanted, ok, down, wanted, ok, ok, down, with_job(job_at(0, 0))}));
-  FarmClient farm({{leader.url()}});
+  FarmClient farm({{{leader.url()}}});
   pb::SubmitRequest submit;
   submit.set_request_key("key");
   EXPECT_EQ(submit_job(farm, submit, images).job(), kJob);

@@ -45,12 +45,12 @@ TEST(HttpServer, EveryRequestAndItsAnswerSurviveTheTrip) {
   for (const auto& [request_text, response_text] : exchanges) {
     FakeCoordinator server(always(response_text));
     const auto request = parsed<pb::ApiRequest>(request_text);
-    EXPECT_EQ(FarmClient({{server.url()}}).ask(request).DebugString(),
+    EXPECT_EQ(FarmClient({{{server.url()}}}).ask(request).DebugString(),
               parsed<pb::ApiResponse>(response_text).DebugString());
     EXPECT_EQ(server.requests().at(0).DebugString(), request.DebugString());
     cases.insert(request.request_case());
   }
-  EXPECT_EQ(cases.size(), pb::ApiRequest::descriptor()->field_count());
+  EXPECT_EQ(cases.size(), pb::ApiRequest::descriptor()->oneof_decl(0)->field_count());
 }
 
 TEST(HttpServer, SpeaksJsonByDefault) {
@@ -92,9 +92,10 @@ TEST(HttpServer, WhatIsMalformedNeverReachesTheLeader) {
   EXPECT_EQ(http.Post("/v1/jobs", R"({"colour": 1})", "application/json")->status, 400);
   EXPECT_EQ(http.Post("/v1/jobs", "\xff\xff", kProtobufMediaType)->status, 400);
 
-  http.set_compress(true);
   const std::string bomb = R"({"name": ")" + std::string(kMegabyte, 'a') + R"("})";
   EXPECT_THAT(http.Post("/v1/scenes", bomb, "application/json")->body, HasSubstr("limit"));
+  http.set_compress(true);  // Nothing is ever inflated.
+  EXPECT_EQ(http.Post("/v1/scenes", bomb, "application/json")->status, 400);
   EXPECT_TRUE(server.requests().empty());
 }
 
@@ -105,7 +106,7 @@ TEST(HttpServer, ThePageShowsNamesAsText) {
 
 TEST(HttpServer, DoesNotShareAPort) {
   const FakeCoordinator first(always(""));
-  EXPECT_THROW(HttpServer("127.0.0.1", first.port(), {}), Failure);
+  EXPECT_THROW(HttpServer({"127.0.0.1", static_cast<uint16_t>(first.port())}, {}, {}), Failure);
 }
 
 }  // namespace

@@ -8,13 +8,17 @@
 
 #include <deque>
 #include <filesystem>
+#include <future>
 
 #include "base/file.h"
 #include "cli/local_farm/port_blocks.h"
 #include "net/dialler.h"
 #include "net/framing.h"
+#include "net/listener.h"
+#include "store/byte_stream.h"
 #include "support/noise.h"
 #include "support/real_loop.h"
+#include "support/stranger.h"
 
 namespace ferry::testing {
 namespace {
@@ -22,8 +26,8 @@ namespace {
 using ::testing::ElementsAre;
 
 struct Node {
-  explicit Node(AsioRuntime& runtime, uint16_t port = 0)
-      : transport(runtime, {"127.0.0.1", port}, "127.0.0.1") {}
+  explicit Node(AsioRuntime& runtime, uint16_t port = 0, const LinkOptions& options = {})
+      : transport(runtime, {"127.0.0.1", port}, "127.0.0.1", options) {}
 
   Node& listening() {
     transport.listen({[this](ByteView got) { received.emplace_back(got.begin(), got.end()); },
@@ -37,21 +41,6 @@ struct Node {
   std::vector<Bytes> received;
   std::vector<Address> broken;
 };
-
-File connect_and_say(const Node& node, std::string_view text) {
-  File stranger("a socket", socket(AF_INET, SOCK_STREAM, 0));
-  const sockaddr_in address{AF_INET, htons(node.port()), {htonl(INADDR_LOOPBACK)}};
-  EXPECT_EQ(
-      connect(stranger.descriptor(), reinterpret_cast<const sockaddr*>(&address), sizeof(address)),
-      0);
-  EXPECT_EQ(write(stranger.descriptor(), text.data(), text.size()), std::ssize(text));
-  return stranger;
-}
-
-bool was_closed(const File& stranger) {
-  char byte = 0;
-  return recv(stranger.descriptor(), &byte, 1, MSG_DONTWAIT) == 0 || errno == ECONNRESET;
-}
 
 // As if its machine had lost power: every packet for it is dropped, and nothing is reset.
 void deafen(const File& socket) {
@@ -186,7 +175,7 @@ TEST_F(TcpTransportTest, GarbageAndSilenceCloseOnlyTheirOwnConnections) {
   ASSERT_TRUE(delivers(receiver.address(), receiver.listening()));
   for (const std::string& text :
        {std::string("GET / HTTP/1.1\r\n"), std::string(kHello) + "\xff\xff\xff\xff", {}}) {
-    const File stranger = connect_and_say(receiver, text);
+    const File stranger = connect_and_say(receiver.port(), text);
     EXPECT_TRUE(run_until(runtime, [&] { return was_closed(stranger); }));
   }
   EXPECT_TRUE(delivers(receiver.address(), receiver));
@@ -195,7 +184,8 @@ TEST_F(TcpTransportTest, GarbageAndSilenceCloseOnlyTheirOwnConnections) {
 
 TEST_F(TcpTransportTest, AcceptsAgainAfterRunningOutOfDescriptors) {
   Node receiver(runtime);
-  const File stranger = connect_and_say(receiver, std::string(kHello) + std::string(4, '\0'));
+  const File stranger =
+      connect_and_say(receiver.port(), std::string(kHello) + std::string(4, '\0'));
   rlimit usual{};
   ASSERT_EQ(getrlimit(RLIMIT_NOFILE, &usual), 0);
   const rlimit none{0, usual.rlim_max};
@@ -209,6 +199,87 @@ TEST_F(TcpTransportTest, AcceptsAgainAfterRunningOutOfDescriptors) {
 
 TEST_F(TcpTransportTest, RefusesAPortThatIsTaken) {
   EXPECT_THROW(Node(runtime, sender.port()), Failure);
+}
+
+TEST_F(TcpTransportTest, UnfinishedMessagesTakeOnlySoMuchMemory) {
+  Node receiver(runtime, 0, {.socket_bytes = 16 * kMegabyte});
+  ASSERT_TRUE(delivers(receiver.address(), receiver.listening()));
+  Bytes start(kHello.begin(), kHello.end());
+  put(start, static_cast<FrameLength>(kMegabyte));
+  start.resize(kMegabyte);
+  std::deque<File> hoarders;
+  while (hoarders.size() < 40) {
+    auto said = std::async(std::launch::async, connect_and_say, receiver.port(), text_of(start));
+    ASSERT_TRUE(run_until(runtime, [&] { return said.wait_for(0s) == std::future_status::ready; }));
+    hoarders.push_back(said.get());
+  }
+  EXPECT_TRUE(
+      run_until(runtime, [&] { return std::ranges::count_if(hoarders, was_closed) >= 24; }));
+  EXPECT_TRUE(delivers(receiver.address(), receiver));
+  EXPECT_TRUE(sender.broken.empty());
+}
+
+class KeyedTransportTest : public ::testing::Test {
+ protected:
+  KeyedTransportTest() {
+    sender.listening();
+    receiver.listening();
+  }
+
+  // If not, the sender has been told.
+  bool arrives(Node& from, Node& at, const Address& dialled) {
+    const size_t before = at.received.size();
+    from.broken.clear();
+    from.transport.send(dialled, noise(10));
+    EXPECT_TRUE(
+        run_until(runtime, [&] { return at.received.size() > before || !from.broken.empty(); }));
+    return at.received.size() > before;
+  }
+
+  AsioRuntime runtime{"test", 1};
+  const LinkOptions farm{.key = draw_secret()};
+  Node sender{runtime, 0, farm};
+  Node receiver{runtime, 0, farm};
+};
+
+TEST_F(KeyedTransportTest, DeliversMessagesOfEverySizeInOrder) {
+  std::vector<Bytes> messages{{}, noise(Transport::kMaxMessageBytes)};
+  for (size_t i = 0; i < 1000; ++i) messages.push_back(noise(hash_of(~i) % (2 << i % 18), i));
+  for (const Bytes& message : messages) sender.transport.send(receiver.address(), message);
+  ASSERT_TRUE(run_until(runtime, [&] { return receiver.received.size() == messages.size(); }));
+  EXPECT_TRUE(receiver.received == messages);
+  EXPECT_EQ(sender.transport.backlog(), 0);
+}
+
+TEST_F(KeyedTransportTest, NeitherHearsNorTellsANodeWithAnotherKeyOrNone) {
+  for (const LinkOptions& other : {LinkOptions{.key = draw_secret()}, LinkOptions{}}) {
+    Node outsider(runtime, 0, other);
+    EXPECT_FALSE(arrives(outsider.listening(), receiver, receiver.address()));
+    EXPECT_FALSE(arrives(sender, outsider, outsider.address()));
+  }
+  EXPECT_TRUE(arrives(sender, receiver, receiver.address()));
+}
+
+TEST_F(KeyedTransportTest, TakesANodeUnderAnotherNameOnlyIfThatIsAnAlias) {
+  const Address alias = fmt::format("localhost:{}", receiver.port());
+  EXPECT_FALSE(arrives(sender, receiver, alias));
+  Node told(runtime, 0, {.key = farm.key, .aliases = {alias}});
+  EXPECT_TRUE(arrives(told.listening(), receiver, alias));
+}
+
+TEST_F(KeyedTransportTest, AFloodOfStrangersDisplacesOnlyStrangers) {
+  ASSERT_TRUE(arrives(sender, receiver, receiver.address()));
+  std::deque<File> flood;
+  while (flood.size() < 4 * Listener::kMostStrangers) {
+    flood.push_back(connect_and_say(receiver.port(), kKeyedHello));
+  }
+  Node newcomer(runtime, 0, farm);
+  ASSERT_TRUE(arrives(newcomer.listening(), receiver, receiver.address()));
+  // It was accepted after all of them.
+  EXPECT_GE(std::ranges::count_if(flood, was_closed), 3 * Listener::kMostStrangers);
+  EXPECT_TRUE(sender.broken.empty());
+  EXPECT_TRUE(run_until(runtime, [&] { return std::ranges::all_of(flood, was_closed); }));
+  EXPECT_TRUE(sender.broken.empty());
 }
 
 TEST(HostPort, ReadsWhatItWritesAndNothingElse) {

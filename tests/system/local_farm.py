@@ -6,6 +6,7 @@ import json
 import os
 import pathlib
 import signal
+import ssl
 import subprocess
 import time
 import urllib.request
@@ -70,13 +71,21 @@ class LocalFarm:
         """Their entries in farm.json, with each `pid` kept up to date."""
         return [process for process in self.record["processes"] if process["role"] == role]
 
+    def open(self, url, data=None, timeout=None):
+        """As urlopen, with the farm's authority and token if it has them."""
+        if "token" not in self.record:
+            return HTTP.open(url, data, timeout)
+        tls = urllib.request.HTTPSHandler(context=ssl.create_default_context(cadata=self.record["ca"]))
+        request = urllib.request.Request(url, data, {"Authorization": "Bearer " + self.record["token"]})
+        return urllib.request.build_opener(urllib.request.ProxyHandler({}), tls).open(request, timeout=timeout)
+
     def leader(self):
         """Waits until there is one, and returns its process and its URL."""
 
         def find():
             for process, url in zip(self.processes("coordinator"), self.record["coordinators"]):
                 try:
-                    with HTTP.open(url + "/v1/farm", timeout=2):
+                    with self.open(url + "/v1/farm", timeout=2):
                         return process, url
                 except OSError:
                     continue

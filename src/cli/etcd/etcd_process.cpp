@@ -12,6 +12,24 @@
 namespace ferry {
 namespace {
 
+// Both ports then serve only those who show a certificate from the farm's authority.
+void require_tls(const Secrets& secrets, std::vector<std::string>& command) {
+  for (const std::string port : {"--", "--peer-"}) {
+    command.insert(command.end(), {port + "cert-file=" + secrets.certificate_file().string(),
+                                   port + "key-file=" + secrets.key_file().string(),
+                                   port + "trusted-ca-file=" + secrets.authority_file().string(),
+                                   port + "client-cert-auth"});
+  }
+  // All members show the same certificate, so the address that one dials from would prove nothing.
+  command.emplace_back("--experimental-peer-skip-client-san-verification");
+}
+
+// It would otherwise let any site's page read it, under any name that was made to lead here.
+void shut_out_browsers(const HostPort& client, std::vector<std::string>& command) {
+  command.insert(command.end(), {"--cors=http://nowhere.invalid:1",
+                                 "--host-whitelist=127.0.0.1,localhost," + client.host});
+}
+
 std::vector<std::string> command_for(const MemberSettings& settings, Cluster cluster) {
   const EtcdMember& self = settings.self;
   std::string members = self.name + "=" + self.peer_url();
@@ -22,8 +40,8 @@ std::vector<std::string> command_for(const MemberSettings& settings, Cluster clu
   command.insert(command.begin(), settings.program);
   command.insert(
       command.end(),
-      {"--listen-client-urls=http://" + settings.listen_client.text(),
-       "--listen-peer-urls=http://" + settings.listen_peer.text(),
+      {"--listen-client-urls=" + url_of(settings.listen_client, self.tls),
+       "--listen-peer-urls=" + url_of(settings.listen_peer, self.tls),
        "--advertise-client-urls=" + self.client_url(),
        "--initial-advertise-peer-urls=" + self.peer_url(), "--initial-cluster=" + members,
        cluster == Cluster::kNew ? "--initial-cluster-state=new"
@@ -35,6 +53,8 @@ std::vector<std::string> command_for(const MemberSettings& settings, Cluster clu
        // The gate's check is stricter. This one would let a member be removed and then refuse its
        // successor for seconds, in which the cluster could spare no other.
        "--strict-reconfig-check=false"});
+  settings.secrets ? require_tls(*settings.secrets, command)
+                   : shut_out_browsers(self.client, command);
   return command;
 }
 

@@ -7,12 +7,14 @@
 #include <vector>
 
 #include "cli/etcd/member.h"
+#include "cli/secrets.h"
 
 namespace ferry {
 
 struct MemberSettings {
   std::filesystem::path program;
   std::filesystem::path data_dir;
+  std::optional<Secrets> secrets;
   EtcdMember self;
   std::vector<EtcdMember> others;
   HostPort listen_peer;

@@ -82,7 +82,7 @@ class Gate {
   // serve. So the best log is in every election. Only a member that can show that it has forgotten
   // nothing may tire of waiting, and not while it might elect one that cannot.
   Turn await_turn(LogEnd end) {
-    const Lobby lobby(settings_.listen_client, {end});
+    const Lobby lobby(settings_, {end});
     std::vector<Clock::time_point> heard(settings_.others.size(), Clock::now());
     std::optional<Clock::time_point> last_in_line_since;
     Clock::time_point probation_seen = Clock::now();
@@ -134,7 +134,7 @@ class Gate {
     std::optional<Lobby> lobby;
     EtcdMember self = settings_.self;
     if (unproven) {
-      lobby.emplace(settings_.listen_client, Lobby::Notice{end, true});
+      lobby.emplace(settings_, Lobby::Notice{end, true});
       self.client = spare_address();
     }
     TrialRun trial(settings_, unproven ? self.client : settings_.listen_client);
@@ -177,7 +177,7 @@ class Gate {
   // Under a new member id, which has promised nothing. Returns false if the others did not serve
   // in time.
   bool rejoin(Clock::time_point deadline) {
-    const Lobby lobby(settings_.listen_client, {});
+    const Lobby lobby(settings_, {});
     for (; Clock::now() < deadline; std::this_thread::sleep_for(kPollGap)) {
       if (!others_serve()) {
         say("it has no usable log; waiting for both other members to serve (on a new farm, run "

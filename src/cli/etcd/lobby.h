@@ -1,14 +1,8 @@
 #pragma once
 
-#include <future>
-#include <memory>
-
-#include "cli/etcd/member.h"
+#include "cli/etcd/etcd_process.h"
 #include "cli/etcd/member_folder.h"
-
-namespace httplib {
-class Server;
-}
+#include "net/web/server.h"
 
 namespace ferry {
 
@@ -21,16 +15,14 @@ class Lobby {
     bool on_probation = false;  // Its etcd has been started, and may have forgotten.
   };
 
-  // Throws Failure if the port stays taken.
-  Lobby(const HostPort& listen, Notice notice);
-  ~Lobby();
+  // It asks for the same certificate as etcd would. Throws Failure if the port stays taken.
+  Lobby(const MemberSettings& settings, Notice notice);
 
   // Nothing unless that member is in its lobby.
   static std::optional<Notice> ask(const EtcdMember& member);
 
  private:
-  std::unique_ptr<httplib::Server> server_;
-  std::future<void> serving_;
+  std::optional<WebServer> server_;
 };
 
 // Gives a process that was killed a moment ago time to let go. Throws Failure.

@@ -14,16 +14,17 @@ using nlohmann::json;
 
 constexpr const char* kNoBound = "AA==";  // A zero byte, in base64.
 
-httplib::Client connect(const HostPort& address, std::chrono::seconds patience) {
-  httplib::Client client(address.host, address.port);
-  client.set_connection_timeout(1s);
-  client.set_read_timeout(patience);
+std::unique_ptr<httplib::Client> connect(const HostPort& address, const std::optional<Tls>& tls,
+                                         std::chrono::seconds patience) {
+  auto client = web_client(address, tls);
+  client->set_connection_timeout(1s);
+  client->set_read_timeout(patience);
   return client;
 }
 
 json ask(const EtcdMember& member, const std::string& verb, const json& request) {
-  const httplib::Result result =
-      connect(member.client, 3s).Post("/v3/" + verb, request.dump(), "application/json");
+  const httplib::Result result = connect(member.client, member.tls, 3s)
+                                     ->Post("/v3/" + verb, request.dump(), "application/json");
   if (!result) throw Failure("{} does not answer", member.name);
   json answer = json::parse(result->body, nullptr, false);
   if (result->status != 200 || !answer.contains("header")) {
@@ -45,9 +46,8 @@ EtcdMember EtcdMember::parse(std::string_view text) {
   return {std::string(text.substr(0, equals)), peer, {peer.host, client_port}};
 }
 
-EtcdMember EtcdMember::at(const std::string& client_url) {
-  return {.name = client_url,
-          .client = HostPort::parse(client_url.substr(client_url.rfind('/') + 1))};
+EtcdMember EtcdMember::at(const std::string& client_url, const std::optional<Tls>& tls) {
+  return {.name = client_url, .client = address_in(client_url, tls), .tls = tls};
 }
 
 std::string EtcdMember::text() const {
@@ -81,8 +81,8 @@ void EtcdMember::add_at(const std::string& url) const {
   ask(*this, "cluster/member/add", {{"peerURLs", json::array({url})}});
 }
 
-std::optional<std::string> fetch(const HostPort& address, const std::string& path) {
-  const httplib::Result result = connect(address, 1s).Get(path);
+std::optional<std::string> EtcdMember::fetch(const HostPort& port, const std::string& path) const {
+  const httplib::Result result = connect(port, tls, 1s)->Get(path);
   if (!result || result->status != 200) return std::nullopt;
   return result->body;
 }

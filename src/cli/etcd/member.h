@@ -3,7 +3,7 @@
 #include <optional>
 #include <string>
 
-#include "net/host_port.h"
+#include "net/web/client.h"
 
 namespace ferry {
 
@@ -14,11 +14,11 @@ constexpr size_t kEtcdMembers = 3;
 struct EtcdMember {
   // "NAME=HOST:PEERPORT:CLIENTPORT". Throws BadInput.
   static EtcdMember parse(std::string_view text);
-  // One that is known only to its clients, as "http://HOST:PORT".
-  static EtcdMember at(const std::string& client_url);
+  // One that is known only to its clients, by its URL.
+  static EtcdMember at(const std::string& client_url, const std::optional<Tls>& tls);
   std::string text() const;
-  std::string peer_url() const { return "http://" + peer.text(); }
-  std::string client_url() const { return "http://" + client.text(); }
+  std::string peer_url() const { return url_of(peer, tls); }
+  std::string client_url() const { return url_of(client, tls); }
 
   // Whether etcd has read its disk and is talking to its peers, with a leader or without.
   bool is_running() const;
@@ -33,12 +33,13 @@ struct EtcdMember {
   void remove_any_at(const std::string& url) const;
   void add_at(const std::string& url) const;
 
+  // The body of a successful answer to a GET at either port, if one comes within a second.
+  std::optional<std::string> fetch(const HostPort& port, const std::string& path) const;
+
   std::string name;
   HostPort peer;
   HostPort client;
+  std::optional<Tls> tls;  // Both ports then ask for a certificate.
 };
-
-// The body of a successful answer to a GET, if one comes within a second.
-std::optional<std::string> fetch(const HostPort& address, const std::string& path);
 
 }  // namespace ferry

@@ -9,12 +9,12 @@ constexpr std::chrono::seconds kGap{2};
 
 }  // namespace
 
-MemberWatch::MemberWatch(const std::vector<std::string>& urls) {
+MemberWatch::MemberWatch(const std::vector<std::string>& urls, const std::optional<Tls>& tls) {
   for (const std::string& url : urls) {
     Watched& watched = members_.emplace_back();
     watched.url = url;
     watched.thread =
-        std::jthread([&watched, member = EtcdMember::at(url)](const std::stop_token& stop) {
+        std::jthread([&watched, member = EtcdMember::at(url, tls)](const std::stop_token& stop) {
           // Not at once: a whole farm may be starting.
           while (!stop.stop_requested()) {
             std::this_thread::sleep_for(kGap);

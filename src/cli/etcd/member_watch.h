@@ -2,10 +2,12 @@
 
 #include <atomic>
 #include <list>
+#include <optional>
 #include <string>
 #include <thread>
 #include <vector>
 
+#include "net/tls.h"
 #include "protocol/api.pb.h"
 
 namespace ferry {
@@ -15,7 +17,7 @@ namespace ferry {
 class MemberWatch {
  public:
   // Each is "http://HOST:PORT".
-  explicit MemberWatch(const std::vector<std::string>& urls);
+  MemberWatch(const std::vector<std::string>& urls, const std::optional<Tls>& tls);
 
   // From any thread.
   void report(pb::FarmInfo& farm) const;

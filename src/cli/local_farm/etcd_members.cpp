@@ -15,10 +15,10 @@ namespace fs = std::filesystem;
 
 fs::path formed_mark(const FarmRecord& farm) { return fs::path(farm.dir) / "etcd-formed"; }
 
-EtcdMember member_of(const FarmProcess& process) {
+EtcdMember member_of(const FarmRecord& farm, const FarmProcess& process) {
   const auto option = std::ranges::find(process.command, "--listen-client-urls");
   FERRY_ASSERT(process.command.end() - option > 1);
-  return EtcdMember::at(*std::next(option));
+  return EtcdMember::at(*std::next(option), farm.tls());
 }
 
 }  // namespace
@@ -46,7 +46,7 @@ std::optional<Holdup> find_etcd_holdup(const FarmRecord& farm) {
   for (const FarmProcess& process : farm.processes) {
     if (process.role != "etcd") continue;
     if (command_of(process.pid) == process.command) return Holdup{process, "has not started etcd"};
-    if (!member_of(process).read_revision()) return Holdup{process, "does not serve"};
+    if (!member_of(farm, process).read_revision()) return Holdup{process, "does not serve"};
   }
   return std::nullopt;
 }

@@ -92,6 +92,17 @@ void add_workers(FarmRecord& farm, const std::string& ferry, const PortBlocks& p
   }
 }
 
+// The farm's own token is issued anew if it has been revoked, or `up` could not see the farm.
+void secure(FarmRecord& farm) {
+  const Secrets secrets = farm.secrets();
+  if (!farm.address.token.empty() && secrets.tokens().bearer_of(farm.address.token)) return;
+  secrets.make({"localhost", HostPort::parse(farm.etcd_peers.front()).host});
+  pb::Caller owner;
+  owner.set_name("operator");
+  owner.set_role(pb::Caller::OPERATOR);
+  farm.address = secrets.admit(owner, farm.address.coordinators);
+}
+
 }  // namespace
 
 size_t ports_needed(const FarmSettings& settings) { return kWorkerPorts + settings.workers; }
@@ -100,18 +111,22 @@ void plan_farm(FarmRecord& farm, const std::string& ferry, const PortBlocks& por
   if (farm.etcd_peers.empty()) {
     farm.etcd_peers = addresses("", own_loopback_host(), ports, kEtcdPeerPorts, kEtcdMembers);
   }
+  farm.address.coordinators = addresses(farm.settings.secure ? "https://" : "http://", kLoopback,
+                                        ports, kHttpPorts, kCoordinators);
+  if (farm.settings.secure) secure(farm);
   std::vector<EtcdMember> members;
   std::vector<std::string> etcd_urls;
   for (size_t i = 0; i < kEtcdMembers; ++i) {
     const HostPort peer = HostPort::parse(farm.etcd_peers.at(i));
-    members.push_back(
-        {fmt::format("etcd-{}", i), peer, {peer.host, ports.port(kEtcdClientPorts + i)}});
+    members.push_back({fmt::format("etcd-{}", i),
+                       peer,
+                       {peer.host, ports.port(kEtcdClientPorts + i)},
+                       farm.tls()});
     etcd_urls.push_back(members.back().client_url());
   }
   const auto listen = addresses("", kLoopback, ports, kCoordinatorPorts, kCoordinators);
   const auto http = addresses("", kLoopback, ports, kHttpPorts, kCoordinators);
   farm.port_blocks = ports.blocks();
-  farm.coordinator_urls = addresses("http://", kLoopback, ports, kHttpPorts, kCoordinators);
 
   farm.processes.clear();
   add_etcd(farm, ferry, members);
@@ -126,6 +141,10 @@ void plan_farm(FarmRecord& farm, const std::string& ferry, const PortBlocks& por
                                       {"--rotate-logs", farm.dir + "/logs"}});
   }
   add_workers(farm, ferry, ports, with_commas(listen));
+  if (!farm.settings.secure) return;
+  for (FarmProcess& process : farm.processes) {
+    add_options(process.command, {{"--secrets", farm.secrets().folder()}});
+  }
 }
 
 }  // namespace ferry

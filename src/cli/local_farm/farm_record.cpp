@@ -31,10 +31,10 @@ std::optional<FarmRecord> FarmRecord::read(const std::filesystem::path& dir) {
     const Json json = Json::parse(read_file(path));
     FarmRecord farm{json.at("dir"),
                     {json.at("workers"), json.at("worker_memory"), json.at("worker_threads"),
-                     json.at("replicas"), json.at("cgroups")},
+                     json.at("replicas"), json.at("cgroups"), json.contains("token")},
                     json.at("port_blocks"),
                     json.at("etcd_peers"),
-                    json.at("coordinators")};
+                    {json.at("coordinators"), json.value("ca", ""), json.value("token", "")}};
     for (const Json& process : json.at("processes"))
       farm.processes.push_back(process_from(process));
     return farm;
@@ -44,18 +44,24 @@ std::optional<FarmRecord> FarmRecord::read(const std::filesystem::path& dir) {
 }
 
 void FarmRecord::write() const {
-  Json json{{"url", coordinator_urls.front()},
-            {"coordinators", coordinator_urls},
-            {"dir", dir},
-            {"workers", settings.workers},
-            {"worker_memory", settings.worker_memory},
-            {"worker_threads", settings.worker_threads},
-            {"replicas", settings.replicas},
-            {"cgroups", settings.cgroups},
-            {"port_blocks", port_blocks},
-            {"etcd_peers", etcd_peers}};
+  Json json;
+  address.write_to(json);
+  json.update(Json{{"dir", dir},
+                   {"workers", settings.workers},
+                   {"worker_memory", settings.worker_memory},
+                   {"worker_threads", settings.worker_threads},
+                   {"replicas", settings.replicas},
+                   {"cgroups", settings.cgroups},
+                   {"port_blocks", port_blocks},
+                   {"etcd_peers", etcd_peers}});
   for (const FarmProcess& process : processes) json["processes"].push_back(json_of(process));
-  write_file_atomically(path_in(dir), bytes_of(json.dump(2) + "\n"));
+  const std::string text = json.dump(2) + "\n";
+  settings.secure ? write_secret_file(path_in(dir), text)
+                  : write_file_atomically(path_in(dir), bytes_of(text));
+}
+
+std::optional<Tls> FarmRecord::tls() const {
+  return settings.secure ? std::optional(secrets().tls()) : std::nullopt;
 }
 
 }  // namespace ferry

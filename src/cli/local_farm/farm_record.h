@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "base/units.h"
+#include "cli/secrets.h"
 
 namespace ferry {
 
@@ -19,6 +20,7 @@ struct FarmSettings {
   uint32_t worker_threads = 1;
   std::string replicas = "on";
   bool cgroups = false;
+  bool secure = false;
 };
 
 struct FarmProcess {
@@ -40,11 +42,14 @@ struct FarmRecord {
   static std::optional<FarmRecord> read(const std::filesystem::path& dir);
   void write() const;
 
+  Secrets secrets() const { return Secrets(std::filesystem::path(dir) / "secrets"); }
+  std::optional<Tls> tls() const;
+
   std::string dir;  // Absolute.
   FarmSettings settings;
   std::vector<uint16_t> port_blocks;
   std::vector<std::string> etcd_peers;  // HOST:PORT. They are in etcd's data, so they never change.
-  std::vector<std::string> coordinator_urls;
+  FarmAddress address;                  // If the farm is secure, with an operator's token.
   std::vector<FarmProcess> processes;
 };
 

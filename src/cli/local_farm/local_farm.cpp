@@ -50,7 +50,11 @@ FarmSettings changed(const FarmSettings& before, const FarmChanges& changes) {
                            changes.worker_memory.value_or(before.worker_memory),
                            changes.worker_threads.value_or(before.worker_threads),
                            changes.replicas.value_or(before.replicas),
-                           changes.cgroups.value_or(before.cgroups)};
+                           changes.cgroups.value_or(before.cgroups),
+                           changes.secure || before.secure};
+  if (after.secure != before.secure && before.workers > 0) {
+    throw BadInput("--secure: this farm's etcd was founded without TLS; use another folder");
+  }
   if (after.workers < before.workers) {
     throw BadInput(
         "--workers: this farm has {}, and its data is spread over all of them; use "

@@ -12,6 +12,7 @@ struct FarmChanges {
   std::optional<uint32_t> worker_threads;
   std::optional<std::string> replicas;
   std::optional<bool> cgroups;
+  bool secure = false;  // Only for a new farm.
 };
 
 // Returns once the farm is ready. If it throws or is interrupted, it leaves nothing that it started

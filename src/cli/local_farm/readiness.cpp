@@ -6,6 +6,7 @@
 #include <set>
 
 #include "base/error.h"
+#include "net/web/client.h"
 
 namespace ferry {
 namespace {
@@ -27,14 +28,16 @@ std::set<std::string> workers_that_are_up(const std::string& body) {
 std::optional<Holdup> find_holdup(const FarmRecord& farm) {
   const FarmProcess* coordinator = nullptr;
   std::optional<std::set<std::string>> up;
-  auto url = farm.coordinator_urls.begin();
+  auto url = farm.address.coordinators.begin();
+  const std::optional<Tls> tls = farm.address.tls();
   for (const FarmProcess& process : farm.processes) {
     if (process.role != "coordinator") continue;
     coordinator = &process;
-    httplib::Client client(*url++);
-    client.set_connection_timeout(kPatience);
-    client.set_read_timeout(kPatience);
-    const httplib::Result answer = client.Get("/v1/farm");
+    const auto client = web_client(address_in(*url++, tls), tls);
+    if (tls) client->set_bearer_token_auth(farm.address.token);
+    client->set_connection_timeout(kPatience);
+    client->set_read_timeout(kPatience);
+    const httplib::Result answer = client->Get("/v1/farm");
     if (!answer) return Holdup{process, "does not answer"};
     if (answer->status == 200) up = workers_that_are_up(answer->body);
   }

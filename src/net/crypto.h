@@ -1,0 +1,27 @@
+#pragma once
+
+#include <array>
+#include <optional>
+#include <string>
+
+#include "base/bytes.h"
+
+// OpenSSL's primitives, on Ferry's types.
+namespace ferry {
+
+using Bits256 = std::array<uint8_t, 32>;
+
+// Fit for a key.
+Bits256 draw_secret();
+Bits256 sha256(ByteView bytes);
+Bits256 hmac_sha256(const Bits256& key, ByteView bytes);
+// Takes the same time wherever they differ.
+bool same_secret(const Bits256& a, const Bits256& b);
+
+std::string to_base64(std::string_view plain);
+std::optional<std::string> from_base64(std::string_view text);
+
+std::string to_hex(const Bits256& bits);
+std::optional<Bits256> from_hex(std::string_view text);
+
+}  // namespace ferry

@@ -1,0 +1,50 @@
+#include "net/web/channel.h"
+
+#include <openssl/ssl.h>
+
+#include "net/openssl.h"
+
+namespace ferry {
+namespace {
+
+using Socket = asio::ip::tcp::socket;
+
+Channel::Progress plain_progress(ssize_t outcome, Socket::wait_type wait) {
+  if (outcome >= 0) return {static_cast<size_t>(outcome)};
+  if (errno == EAGAIN || errno == EINTR) return {0, wait};
+  return {};
+}
+
+}  // namespace
+
+Channel::Channel(Socket socket, SSL_CTX* tls) : socket_(std::move(socket)) {
+  if (tls == nullptr) return;
+  tls_ = owned(SSL_new(tls), SSL_free);
+  checked(SSL_set_fd(tls_.get(), socket_.native_handle()));
+  SSL_set_accept_state(tls_.get());
+}
+
+Channel::Progress Channel::read(std::span<char> into) {
+  if (tls_) return tls_progress(SSL_read(tls_.get(), into.data(), static_cast<int>(into.size())));
+  return plain_progress(recv(socket_.native_handle(), into.data(), into.size(), 0),
+                        Socket::wait_read);
+}
+
+Channel::Progress Channel::write(std::string_view bytes) {
+  if (tls_) {
+    return tls_progress(SSL_write(tls_.get(), bytes.data(), static_cast<int>(bytes.size())));
+  }
+  return plain_progress(send(socket_.native_handle(), bytes.data(), bytes.size(), MSG_NOSIGNAL),
+                        Socket::wait_write);
+}
+
+Channel::Progress Channel::tls_progress(int outcome) const {
+  if (outcome > 0) return {static_cast<size_t>(outcome)};
+  const int error = SSL_get_error(tls_.get(), outcome);
+  ERR_clear_error();  // Or it would be taken for the next connection's.
+  if (error == SSL_ERROR_WANT_READ) return {0, Socket::wait_read};
+  if (error == SSL_ERROR_WANT_WRITE) return {0, Socket::wait_write};
+  return {};
+}
+
+}  // namespace ferry
