@@ -18,6 +18,8 @@ void add_etcd_command(CLI::App& program);
 void add_coordinator_command(CLI::App& program);
 void add_worker_command(CLI::App& program);
 void add_push_command(CLI::App& program);
+void add_scenes_command(CLI::App& program);
+void add_remove_command(CLI::App& program);
 void add_submit_command(CLI::App& program);
 void add_wait_command(CLI::App& program);
 void add_preview_command(CLI::App& program);

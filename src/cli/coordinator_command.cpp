@@ -21,6 +21,7 @@ struct CoordinatorCommand {
   std::vector<std::string> etcd;
   ReplicaAllowance replicas;
   std::string logs;
+  Duration keep_unused = CoordinatorOptions().keep_unused;
 };
 
 void run_coordinator(const CoordinatorCommand& command) {
@@ -42,8 +43,11 @@ void run_coordinator(const CoordinatorCommand& command) {
   EtcdMetadata metadata(runtime, command.etcd, tls);
   TcpTransport transport(runtime, node.listen, node.advertised_host(node.listen), {.key = key});
   const uint64_t kernel = kernel_probe();
-  const CoordinatorOptions options{
-      .name = node.name, .url = url, .kernel = kernel, .replicas = command.replicas};
+  const CoordinatorOptions options{.name = node.name,
+                                   .url = url,
+                                   .kernel = kernel,
+                                   .replicas = command.replicas,
+                                   .keep_unused = command.keep_unused};
   Coordinator coordinator(options, runtime, transport, metadata);
   const MemberWatch watch(command.etcd, tls);
   const auto handle = [&](pb::ApiRequest request, Coordinator::Answer answer) {
@@ -86,6 +90,14 @@ void add_coordinator_command(CLI::App& program) {
               "Keep each NAME.log in this folder under {}, with what came before in NAME.log.1",
               format_size(kMaxLogBytes)))
       ->type_name("DIR");
+  const auto take_time = [options](const std::string& text) {
+    options->keep_unused = std::chrono::seconds(parse_whole_number(text, 60, UINT32_MAX));
+  };
+  add_parsed_option(
+      command, "--keep-unused", take_time,
+      "Keep older versions of scenes, abandoned pushes and blobs of no scene this long")
+      ->type_name("SECONDS")
+      ->default_str(fmt::format("{:.0f}", seconds(options->keep_unused)));
   command.footer("Run two or more. One is elected to lead, and the others stand by.");
   command.callback([options] { run_coordinator(*options); });
 }

@@ -53,6 +53,8 @@ void add_commands(CLI::App& program) {
   add_coordinator_command(program);
   add_worker_command(program);
   add_push_command(program);
+  add_scenes_command(program);
+  add_remove_command(program);
   add_submit_command(program);
   add_wait_command(program);
   add_preview_command(program);

@@ -1,7 +1,5 @@
 #include "coordinator/blob_directory.h"
 
-#include "store/byte_stream.h"
-
 namespace ferry {
 namespace {
 
@@ -32,28 +30,28 @@ void BlobDirectory::start_census() {
     for (const auto& done : census->waiting) done();
   };
 
+  ++censuses_;
   pb::Request request;
   request.mutable_list_blobs();
   for (const WorkerNumber worker : roster_.up()) {
     const pb::WorkerRecord& record = roster_[worker].record;
-    context_.endpoint.call(
-        record.address(), request, kListTimeout,
-        lifetime_.guard(
-            [this, worker, session = record.session(), count_one](const pb::Response& response) {
-              if (response.error().empty() && roster_[worker].record.session() == session) {
-                replace(worker, bytes_of(response.data()));
-              }
-              count_one();
-            }));
+    const auto hear = [this, worker, session = record.session(), number = censuses_,
+                       count_one](const pb::Response& response) {
+      if (response.error().empty() && roster_[worker].record.session() == session) {
+        replace(worker, unpack_ids(response.data()));
+        if (doubted_since_[worker] < number) doubted_since_.erase(worker);
+      }
+      count_one();
+    };
+    context_.endpoint.call(record.address(), request, kListTimeout, lifetime_.guard(hear));
   }
   count_one();
 }
 
-void BlobDirectory::replace(WorkerNumber worker, ByteView ids) {
-  if (text_of(ids) == text_of(bytes_of(blobs_[worker]))) return;
+void BlobDirectory::replace(WorkerNumber worker, const std::vector<BlobId>& ids) {
+  if (ids == blobs_[worker]) return;
   forget_worker(worker);
-  for (ByteReader reader(ids); reader.rest().size() >= sizeof(BlobId);)
-    note(reader.get<BlobId>(), worker);
+  for (const BlobId& id : ids) note(id, worker);
 }
 
 void BlobDirectory::note(const BlobId& id, WorkerNumber worker) {
@@ -89,7 +87,8 @@ std::vector<Address> BlobDirectory::sources(const BlobId& id) const {
 }
 
 bool BlobDirectory::has_enough_copies(const BlobId& id) const {
-  const std::vector<WorkerNumber> workers = holders(id);
+  std::vector<WorkerNumber> workers = holders(id);
+  std::erase_if(workers, [&](WorkerNumber worker) { return doubted_since_.contains(worker); });
   return std::ranges::any_of(workers, [&](WorkerNumber other) {
     return roster_.copies() == 1 || roster_.are_apart(workers[0], other);
   });

@@ -18,6 +18,8 @@ class BlobDirectory {
   void take_census(std::function<void()> done);
   void note(const BlobId& id, WorkerNumber worker);
   void forget_worker(WorkerNumber worker);
+  // It has been told to delete some, so until a later census its copies count for nothing.
+  void doubt(WorkerNumber worker) { doubted_since_[worker] = censuses_; }
 
   // Those that are up.
   std::vector<WorkerNumber> holders(const BlobId& id) const;
@@ -37,7 +39,7 @@ class BlobDirectory {
   using Send = std::function<void(const Address&, TransferDone)>;
 
   void start_census();
-  void replace(WorkerNumber worker, ByteView ids);
+  void replace(WorkerNumber worker, const std::vector<BlobId>& ids);
   std::vector<WorkerNumber> common_targets(const BlobId& id) const;
   void send_to(const std::vector<WorkerNumber>& workers, std::optional<BlobId> completes,
                const Send& send, const TransferDone& done);
@@ -47,6 +49,8 @@ class BlobDirectory {
   std::unordered_map<BlobId, std::vector<WorkerNumber>> holders_;
   std::map<WorkerNumber, std::vector<BlobId>> blobs_;
   std::vector<std::function<void()>> waiting_;
+  uint64_t censuses_ = 0;  // That have been started.
+  std::map<WorkerNumber, uint64_t> doubted_since_;
   bool counting_ = false;
   Instant next_census_;
   Lifetime lifetime_;

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "coordinator/blob_holds.h"
 #include "coordinator/election.h"
 #include "protocol/endpoint.h"
 #include "protocol/terms.h"
@@ -22,6 +23,7 @@ struct LeaderContext {
   Endpoint& endpoint;
   Election& election;
   pb::FarmRecord farm;
+  BlobHolds holds{[this] { return runtime.now(); }, options.keep_unused};
 
   // Each part of the plan carries the revision at which it last changed.
   uint64_t revision = 1;

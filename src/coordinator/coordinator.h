@@ -21,6 +21,7 @@ struct CoordinatorOptions {
   uint32_t max_waiting_jobs = 256;  // Past this many unfinished jobs, a submit is refused for now.
   uint32_t kept_jobs = 128;         // Of the ended jobs, the newest this many keep their images.
   ReplicaAllowance replicas;
+  Duration keep_unused = 24h;  // For scenes that have no name, and blobs that belong to none.
 };
 
 // Stands for election, and leads the farm while it holds the term. It keeps nothing of its own, so

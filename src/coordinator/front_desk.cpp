@@ -11,6 +11,7 @@ namespace {
 constexpr size_t kMaxLabelLength = 200;
 constexpr Duration kTileTimeout = 3s;
 constexpr uint32_t kTileRounds = 6;
+constexpr Duration kUploadTime = 5min;
 
 // All of a job's record that follows from the request. Throws BadInput.
 pb::JobRecord draft_record(const pb::SubmitRequest& request, const pb::SceneRecord& scene) {
@@ -101,6 +102,12 @@ void FrontDesk::dispatch(const pb::ApiRequest& request, const Reply& reply) {
     case pb::ApiRequest::kGenerate: return builder_.generate(request.generate(), reply);
     case pb::ApiRequest::kScene:
       return library_.describe(scene_meant(request, request.scene().scene()), reply);
+    case pb::ApiRequest::kRemove:
+      return once_confirmed([this, request, reply] { remove(request, reply); });
+    case pb::ApiRequest::kTidy:
+      library_.remove_nameless();
+      context_.holds.give_up_strays();
+      return once_confirmed([this, reply] { show_farm(reply); });
     case pb::ApiRequest::kSubmit:
       return once_confirmed([this, signed_request = request, reply]() mutable {
         pb::SubmitRequest& order = *signed_request.mutable_submit();
@@ -169,8 +176,28 @@ void FrontDesk::submit(const pb::SubmitRequest& request, const Reply& reply) {
               "for them; use fewer lights or smaller images, or give the workers more memory",
               format_size(draft.value->frame_bytes()), format_size(frame_memory(roster_)));
         }
-        secure_blobs(*draft.value, shot, false, reply);
+        secure_blobs(*draft.value, shot, false, holding_blobs(*draft.value, reply));
       })));
+}
+
+// Until the answer, by when the job holds them. If some are wanted, until the client has had time
+// to send them and ask again.
+Reply FrontDesk::holding_blobs(const pb::JobRecord& record, const Reply& reply) {
+  return Reply(
+      lifetime_.guard([this, key = record.request_key(), reply,
+                       hold = context_.holds.hold(job_blobs(record))](pb::ApiResponse response) {
+        if (response.has_job()) uploads_.erase(key);
+        if (!response.wanted().empty()) {
+          const Duration time = std::min(kUploadTime, context_.options.keep_unused);
+          uploads_[key] = {hold, context_.runtime.now() + time};
+          context_.runtime.after(time, lifetime_.guard([this] {
+            std::erase_if(uploads_, [&](const auto& entry) {
+              return entry.second.until <= context_.runtime.now();
+            });
+          }));
+        }
+        reply.send(std::move(response));
+      }));
 }
 
 // A job is recorded only after all that it needs has been synced on two workers.
@@ -197,6 +224,33 @@ void FrontDesk::secure_blobs(const pb::JobRecord& record, const std::shared_ptr<
   }));
 }
 
+// An artist may take away a name of their own, and the images of their own jobs.
+void FrontDesk::remove(const pb::ApiRequest& request, const Reply& reply) {
+  const pb::RemoveRequest& removal = request.remove();
+  const std::string id = blob_id(removal.scene()).hex();
+  const bool is_artist = request.has_caller() && request.caller().role() != pb::Caller::OPERATOR;
+  if (const auto scene = library_.scenes().find(id); scene != library_.scenes().end()) {
+    if (!is_artist || std::ranges::count(library_.names_of(id), removal.name()) > 0) {
+      library_.remove(scene->second, removal.name());
+    } else if (!scene->second.record().removed()) {
+      throw BadInput("an artist can remove a scene only by a name of their own; ask an operator");
+    }
+  }
+  for (const uint32_t number : removal.jobs()) {
+    const auto job = board_.jobs().find(number);
+    if (job == board_.jobs().end() || !job->second.has_ended()) continue;
+    const pb::JobRecord& record = job->second.record();
+    if (record.scene() == id && (!is_artist || record.artist() == request.caller().name()))
+      board_.forget(number);
+  }
+  context_.election.confirm([this, id, reply] {
+    pb::ApiResponse response;
+    if (const auto scene = library_.scenes().find(id); scene != library_.scenes().end())
+      *response.mutable_scene() = library_.info(scene->second);
+    reply.send(std::move(response));
+  });
+}
+
 void FrontDesk::show_job(uint32_t number, const Reply& reply) {
   context_.election.confirm(reply.catching([this, number, reply] {
     pb::ApiResponse response;
@@ -213,7 +267,7 @@ void FrontDesk::show_farm(const Reply& reply) {
   farm.set_term(context_.election.term());
   for (size_t worker = 0; worker < roster_.size(); ++worker)
     *farm.add_workers() = roster_.info(static_cast<WorkerNumber>(worker));
-  for (const auto& entry : library_.scenes()) *farm.add_scenes() = entry.second.info();
+  for (const auto& entry : library_.scenes()) *farm.add_scenes() = library_.info(entry.second);
   for (const auto& entry : board_.jobs()) *farm.add_jobs() = entry.second.info(false);
   reply.send(std::move(response));
 }

@@ -17,12 +17,18 @@ class FrontDesk {
 
  private:
   struct Gathering;
+  struct Upload {
+    BlobHold hold;
+    Instant until;
+  };
 
   std::string scene_meant(const pb::ApiRequest& request, const std::string& scene) const;
   void dispatch(const pb::ApiRequest& request, const Reply& reply);
   void submit(const pb::SubmitRequest& request, const Reply& reply);
   void secure_blobs(const pb::JobRecord& record, const std::shared_ptr<const Bytes>& shot,
                     bool census_taken, const Reply& reply);
+  Reply holding_blobs(const pb::JobRecord& record, const Reply& reply);
+  void remove(const pb::ApiRequest& request, const Reply& reply);
   void show_job(uint32_t number, const Reply& reply);
   void show_farm(const Reply& reply);
   void gather(const std::shared_ptr<Gathering>& gathering);
@@ -36,6 +42,7 @@ class FrontDesk {
   HarborBuilder& builder_;
   JobBoard& board_;
   TileReader tiles_;
+  std::map<std::string, Upload> uploads_;  // By request key.
   Lifetime lifetime_;
 };
 

@@ -16,6 +16,9 @@ HarborBuilder::HarborBuilder(LeaderContext& context, const Roster& roster, BlobD
 void HarborBuilder::generate(const pb::GenerateRequest& request, const Reply& reply) {
   SceneLibrary::check_name(request.name());
   const std::string recipe = request.recipe().SerializeAsString();
+  std::erase_if(outcomes_, [&](const auto& entry) {
+    return entry.second.value && !library_.scenes().contains(entry.second.value->id());
+  });
   if (const auto outcome = outcomes_.find(recipe); outcome != outcomes_.end()) {
     if (!outcome->second.value) throw Failure("{}", outcomes_.extract(outcome).mapped().error);
     // From here on it is a push, but one that makes the harbor again if any blob is wanted.
@@ -87,7 +90,8 @@ void HarborBuilder::start(const pb::GenerateRequest& request) {
   }
   check_capacity(burdens, roster_);
 
-  build_ = Build{request, harbor, origin, std::vector<Part>(harbor.part_count())};
+  build_ = Build{request, harbor, origin, std::vector<Part>(harbor.part_count()),
+                 context_.holds.hold_everything()};
   for (size_t index = 0; index < build_->parts.size(); ++index) {
     const auto run = static_cast<int>(index * origin.makers().size() / build_->parts.size());
     build_->parts[index].maker = static_cast<WorkerNumber>(origin.makers(run));

@@ -33,6 +33,7 @@ class HarborBuilder {
     Harbor harbor;
     pb::HarborOrigin origin;
     std::vector<Part> parts;
+    BlobHold hold;
     std::map<WorkerNumber, uint32_t> calls;
     size_t made = 0;
     uint32_t failures = 0;

@@ -6,17 +6,23 @@ namespace ferry {
 namespace {
 
 constexpr Duration kReportingTime = 2s;
+constexpr Duration kUseRecordPeriod = 10min;
 constexpr size_t kRegionsNamed = 12;
 
 }  // namespace
 
-HeldScene::HeldScene(LeaderContext& context, const Roster& roster, pb::SceneRecord record)
+HeldScene::HeldScene(LeaderContext& context, const Roster& roster, pb::SceneRecord record,
+                     uint64_t first_revision)
     : context_(context),
       roster_(roster),
       record_(std::move(record)),
       placement_(decode_placement(record_)),
       relief_(placement_.size()),
       last_whole_(context.runtime.now()),
+      blobs_(context.holds.hold_everything()),
+      last_use_(context.runtime.now()),
+      last_save_(context.runtime.now()),
+      first_revision_(first_revision),
       revision_(context.stamp_urgent()) {
   survey();
 }
@@ -146,10 +152,32 @@ void HeldScene::set_origin(const pb::HarborOrigin& origin) {
 }
 
 void HeldScene::set_traced(bool traced) {
+  if (traced) note_use();
   if (std::exchange(traced_, traced) != traced) revision_ = context_.stamp_urgent();
 }
 
+void HeldScene::hold_blobs(const SceneIndex& index) {
+  if (std::exchange(knows_its_blobs_, true)) return;
+  std::vector<BlobId> ids = {index.id()};
+  for (const auto& region : index.regions()) ids.push_back(region.blob);
+  for (const SceneIndex::AssetRecord& record : index.assets()) ids.push_back(record.asset.blob);
+  blobs_ = context_.holds.hold(std::move(ids));
+}
+
+void HeldScene::note_use() {
+  last_use_ = context_.runtime.now();
+  record_.set_used_at(context_.runtime.unix_seconds());
+  if (last_use_ - last_save_ >= kUseRecordPeriod) save();
+}
+
+void HeldScene::set_removed(bool removed) {
+  if (removed == record_.removed()) return;
+  record_.set_removed(removed);
+  save();
+}
+
 void HeldScene::save() {
+  last_save_ = context_.runtime.now();
   context_.election.write({{kPrefix + record_.index().id(), record_.SerializeAsString()}}, [] {});
 }
 
@@ -192,6 +220,9 @@ pb::SceneInfo HeldScene::info() const {
   info.set_triangles(record_.triangles());
   info.set_geometry_bytes(record_.geometry_bytes());
   info.set_texture_bytes(record_.texture_bytes());
+  info.set_removed(record_.removed());
+  info.set_used_at(record_.used_at());
+  info.mutable_jobs()->Add(pins_.begin(), pins_.end());
   return info;
 }
 

@@ -13,7 +13,8 @@ class HeldScene {
  public:
   static constexpr const char* kPrefix = "scenes/";
 
-  HeldScene(LeaderContext& context, const Roster& roster, pb::SceneRecord record);
+  HeldScene(LeaderContext& context, const Roster& roster, pb::SceneRecord record,
+            uint64_t first_revision);
 
   void hear(WorkerNumber worker, const pb::SceneReport& report);
   void hear(WorkerNumber worker, const pb::Traffic& traffic) { relief_.hear(worker, traffic); }
@@ -29,11 +30,26 @@ class HeldScene {
   // Only the first is kept.
   void set_origin(const pb::HarborOrigin& origin);
   void set_traced(bool traced);
+  // Until this, its blobs cannot be told from garbage, so none is collected.
+  void hold_blobs(const SceneIndex& index);
+  void note_use();
+  void set_removed(bool removed);
+
+  // A job keeps its scene on the farm, from before it is recorded until it expires.
+  void pin(uint32_t job) { pins_.insert(job); }
+  void unpin(uint32_t job) { pins_.erase(job); }
+  bool is_pinned() const { return !pins_.empty(); }
+  bool knows_its_blobs() const { return knows_its_blobs_; }
+  // By this leader's clock, and so no earlier than its election.
+  Instant last_use() const { return last_use_; }
+  // A worker with an older plan may be reporting blobs that it has deleted since.
+  uint64_t first_revision() const { return first_revision_; }
 
   const pb::SceneRecord& record() const { return record_; }
   const Holders& holders(uint32_t region) const { return placement_[region]; }
   // Every blob has a copy that is up.
   bool is_whole() const { return lost_.empty() && common_copies_ > 0; }
+  bool has_its_index() const { return common_copies_ > 0; }
   bool is_held() const { return record_.state() == pb::SceneRecord::HELD && is_whole(); }
   // Not whole, and for longer than workers take to report.
   bool is_missing_blobs() const;
@@ -69,6 +85,13 @@ class HeldScene {
   uint32_t common_copies_ = 0;
   Instant last_whole_;
   bool traced_ = false;
+
+  BlobHold blobs_;
+  bool knows_its_blobs_ = false;
+  std::set<uint32_t> pins_;
+  Instant last_use_;
+  Instant last_save_;
+  const uint64_t first_revision_;
 
   bool stale_ = true;
   uint64_t roster_revision_ = 0;

@@ -31,6 +31,7 @@ Job::Job(LeaderContext& context, const Roster& roster, const BlobDirectory& dire
       directory_(directory),
       scene_(scene),
       id_(job_id(record)),
+      blobs_(context.holds.hold(job_blobs(record))),
       shot_(parse_shot(record.bare_shot(), "a job's record")),
       view_(view_of(record, shot_)),
       record_(record),

@@ -70,6 +70,7 @@ class Job {
   const BlobDirectory& directory_;
   const HeldScene& scene_;
   const JobId id_;
+  const BlobHold blobs_;
   const Shot shot_;  // Without its lights.
   const std::string view_;
   pb::JobRecord record_;

@@ -29,6 +29,7 @@ JobBoard::JobBoard(LeaderContext& context, const Roster& roster, const BlobDirec
 }
 
 void JobBoard::put_on_board(const pb::JobRecord& record, const pb::CountsRecord& counts) {
+  library_.scenes().at(record.scene()).pin(record.number());
   jobs_.try_emplace(record.number(), context_, roster_, directory_,
                     library_.scenes().at(record.scene()), record, counts);
   context_.catalog_revision = context_.stamp_urgent();
@@ -66,6 +67,7 @@ void JobBoard::check_room() const {
 uint32_t JobBoard::add(pb::JobRecord record) {
   check_room();
   record.set_number(context_.farm.next_job());
+  library_.find(record.scene()).pin(record.number());
   record.set_kernel(context_.farm.kernel());
   record.set_submitted_at(context_.runtime.unix_seconds());
   context_.farm.set_next_job(record.number() + 1);
@@ -182,15 +184,19 @@ void JobBoard::expire() {
   const bool recent = context_.runtime.now() - first->ended_since() < kLeastKeptTime;
   if (recent && ended.size() <= kBurstFactor * context_.options.kept_jobs) return;
 
-  // Workers drop its tiles when it leaves the catalog. If the erasure is then lost with this term,
-  // the next leader finds a job with no tiles, and expires it in the same way.
-  const pb::JobRecord oldest = first->record();
-  jobs_.erase(oldest.number());
-  numbers_by_key_.erase(oldest.request_key());
+  forget(first->record().number());
+}
+
+// Workers drop its tiles when it leaves the catalog. If the erasure is then lost with this term,
+// the next leader finds a job with no tiles.
+void JobBoard::forget(uint32_t number) {
+  const pb::JobRecord& record = jobs_.at(number).record();
+  library_.scenes().at(record.scene()).unpin(number);
+  numbers_by_key_.erase(record.request_key());
+  jobs_.erase(number);
   context_.catalog_revision = context_.stamp();
-  context_.election.write({{Job::record_key(oldest.number()), std::nullopt},
-                           {Job::counts_key(oldest.number()), std::nullopt}},
-                          [] {});
+  context_.election.write(
+      {{Job::record_key(number), std::nullopt}, {Job::counts_key(number), std::nullopt}}, [] {});
 }
 
 }  // namespace ferry

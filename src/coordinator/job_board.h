@@ -28,6 +28,8 @@ class JobBoard {
   // Numbers the job and starts to record it. It is on the board by the time a later write has
   // landed.
   uint32_t add(pb::JobRecord record);
+  // Expires a job that has ended.
+  void forget(uint32_t number);
 
   // While `hold_new` is set, no further job starts.
   void review(bool hold_new);

@@ -30,6 +30,7 @@ Leader::Leader(const CoordinatorOptions& options, Runtime& runtime, Endpoint& en
     : context_{options, runtime, endpoint, election, farm_record(options, runtime, entries)},
       roster_(context_, entries, [this](WorkerNumber worker) { forget_worker(worker); }),
       directory_(context_, roster_),
+      collector_(context_, roster_, directory_),
       library_(context_, roster_, directory_, entries),
       builder_(context_, roster_, directory_, library_),
       board_(context_, roster_, directory_, library_, entries),
@@ -89,7 +90,8 @@ void Leader::take_reports(Roster::Member& member, const pb::Heartbeat& heartbeat
   member.reported = heartbeat.sequence();
   for (const pb::SceneReport& report : heartbeat.scenes()) {
     const auto scene = library_.scenes().find(report.scene());
-    if (scene != library_.scenes().end()) scene->second.hear(worker, report);
+    if (scene != library_.scenes().end() && heartbeat.revision() >= scene->second.first_revision())
+      scene->second.hear(worker, report);
   }
   for (const pb::JobReport& report : heartbeat.jobs()) {
     const auto job = board_.jobs().find(job_number(report.job()));
@@ -131,7 +133,8 @@ void Leader::tick() {
   settled_ = settled_ || settle();
   if (!settled_) return;
 
-  for (auto& entry : library_.scenes()) entry.second.review();
+  library_.review();
+  collector_.review();
   board_.review(builder_.wants_the_farm());
   builder_.review(board_.is_idle());
   for (const WorkerNumber worker : roster_.up()) {

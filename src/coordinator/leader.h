@@ -1,5 +1,6 @@
 #pragma once
 
+#include "coordinator/collector.h"
 #include "coordinator/front_desk.h"
 
 namespace ferry {
@@ -27,6 +28,7 @@ class Leader {
   LeaderContext context_;
   Roster roster_;
   BlobDirectory directory_;
+  Collector collector_;
   SceneLibrary library_;
   HarborBuilder builder_;
   JobBoard board_;

@@ -13,6 +13,11 @@ constexpr size_t kMaxNameLength = 200;
 constexpr uint64_t kMaxIndexBytes = 512 * kMegabyte;
 constexpr size_t kIndicesKept = 4;
 constexpr int kMaxWanted = 8192;
+constexpr Duration kDropPeriod = 250ms;
+constexpr Duration kPauseAfterLostIndex = 2s;
+constexpr Duration kReadingTime = 1min;
+// A push that is under way asks again well within this.
+constexpr Duration kMomentAgo = 5min;
 
 }  // namespace
 
@@ -21,7 +26,7 @@ SceneLibrary::SceneLibrary(LeaderContext& context, const Roster& roster, BlobDir
     : context_(context), roster_(roster), directory_(directory) {
   for (const pb::SceneRecord& record :
        parse_records<pb::SceneRecord>(entries, HeldScene::kPrefix)) {
-    scenes_.try_emplace(record.index().id(), context, roster, record);
+    scenes_.try_emplace(record.index().id(), context, roster, record, 0);
   }
   for (const auto& [key, id] : entries) {
     if (key.starts_with(kNamePrefix)) ids_by_name_[key.substr(kNamePrefix.size())] = id;
@@ -38,12 +43,96 @@ void SceneLibrary::check_name(const std::string& name) {
 HeldScene& SceneLibrary::find(const std::string& scene) {
   const bool by_name = !scenes_.contains(scene) && ids_by_name_.contains(scene);
   const auto found = scenes_.find(by_name ? ids_by_name_[scene] : scene);
-  if (found != scenes_.end() && found->second.record().was_held()) return found->second;
+  if (found != scenes_.end() && found->second.record().was_held() &&
+      !found->second.record().removed())
+    return found->second;
   std::vector<std::string> names;
   for (const auto& entry : ids_by_name_) names.push_back(entry.first);
   if (names.empty())
     throw NotFound("the farm holds no scene '{:.200}', nor any other; push one first", scene);
   throw NotFound("the farm holds no scene '{:.200}'; it has {}", scene, fmt::join(names, ", "));
+}
+
+std::vector<std::string> SceneLibrary::names_of(const std::string& id) const {
+  std::vector<std::string> names;
+  for (const auto& [name, named] : ids_by_name_) {
+    if (named == id) names.push_back(name);
+  }
+  return names;
+}
+
+pb::SceneInfo SceneLibrary::info(const HeldScene& scene) const {
+  pb::SceneInfo info = scene.info();
+  for (std::string& name : names_of(info.id())) info.add_names(std::move(name));
+  return info;
+}
+
+void SceneLibrary::review() {
+  for (auto& entry : scenes_) entry.second.review();
+  if (context_.runtime.now() >= next_lesson_) learn_blobs();
+  if (context_.runtime.now() >= next_drop_) drop_unwanted();
+}
+
+// A new leader reads each scene's index once, in turn, so that one that is lost holds up no other.
+void SceneLibrary::learn_blobs() {
+  const auto is_unknown = [](const auto& entry) { return !entry.second.knows_its_blobs(); };
+  const auto next = std::find_if(scenes_.upper_bound(last_learned_), scenes_.end(), is_unknown);
+  last_learned_ = next == scenes_.end() ? "" : next->first;
+  next_lesson_ = context_.runtime.now() + kPauseAfterLostIndex;
+  if (next == scenes_.end() || !next->second.has_its_index()) return;
+  next_lesson_ = Instant::max();
+  const Reply on_failure([this](const pb::ApiResponse&) {
+    next_lesson_ = context_.runtime.now() + kPauseAfterLostIndex;
+  });
+  load_index(next->second.record().index(), on_failure,
+             [this](const std::shared_ptr<const SceneIndex>& index) {
+               next_lesson_ = {};
+               if (const auto scene = scenes_.find(index->id().hex()); scene != scenes_.end())
+                 scene->second.hold_blobs(*index);
+             });
+}
+
+void SceneLibrary::drop_unwanted() {
+  const Instant now = context_.runtime.now();
+  next_drop_ = now + kDropPeriod;
+  std::set<std::string_view> named;
+  for (const auto& entry : ids_by_name_) named.insert(entry.second);
+  std::erase_if(scenes_, [&](const auto& entry) {
+    const auto& [id, scene] = entry;
+    const bool is_stale =
+        !named.contains(id) && now - scene.last_use() >= context_.options.keep_unused;
+    // Its blobs would be left behind as strays.
+    const bool is_being_read =
+        !scene.knows_its_blobs() && scene.has_its_index() && now - scene.last_use() < kReadingTime;
+    if (scene.is_pinned() || is_being_read || !(scene.record().removed() || is_stale)) return false;
+    context_.runtime.info("scene {} ({}) leaves the farm", scene.record().name(), id);
+    context_.election.write({{HeldScene::kPrefix + id, std::nullopt}}, [] {});
+    context_.catalog_revision = context_.stamp_urgent();
+    return true;
+  });
+}
+
+void SceneLibrary::remove(HeldScene& scene, const std::string& name) {
+  bool is_still_named = false;
+  for (const std::string& own : names_of(scene.record().index().id())) {
+    if (!name.empty() && own != name) {
+      is_still_named = true;
+      scene.set_name(own);
+      continue;
+    }
+    ids_by_name_.erase(own);
+    context_.election.write({{kNamePrefix + own, std::nullopt}}, [] {});
+  }
+  if (!is_still_named) scene.set_removed(true);
+}
+
+void SceneLibrary::remove_nameless() {
+  const Duration moment = std::min(kMomentAgo, context_.options.keep_unused);
+  for (auto& [id, scene] : scenes_) {
+    const bool is_being_pushed =
+        !scene.record().was_held() && context_.runtime.now() - scene.last_use() < moment;
+    if (names_of(id).empty() && !is_being_pushed) scene.set_removed(true);
+  }
 }
 
 void SceneLibrary::push(const pb::PushRequest& request, const Reply& reply) {
@@ -75,6 +164,7 @@ void SceneLibrary::push(const pb::PushRequest& request, const Reply& reply) {
       add(*index, name, placement);
     }
     HeldScene& scene = scenes_.at(index->id().hex());
+    scene.hold_blobs(*index);
     scene.replace_absent_holders();
     pb::ApiResponse response = list_wanted(*index, scene);
     const bool uploading = scene.record().state() == pb::SceneRecord::UPLOADING;
@@ -122,11 +212,13 @@ void SceneLibrary::answer_push(HeldScene& scene, const std::string& name, pb::Ap
                                const Reply& reply) {
   Election::Writes writes;
   const std::string& id = scene.record().index().id();
+  scene.note_use();
+  scene.set_removed(false);
   if (scene.is_held() && response.wanted().empty()) {
     scene.set_name(name);
     if (std::exchange(ids_by_name_[name], id) != id) writes[kNamePrefix + name] = id;
   }
-  *response.mutable_scene() = scene.info();
+  *response.mutable_scene() = info(scene);
   if (!response.wanted().empty()) response.mutable_scene()->set_held(false);
   context_.election.write(std::move(writes),
                           [reply, response = std::move(response)] { reply.send(response); });
@@ -137,6 +229,9 @@ HeldScene& SceneLibrary::adopt(const std::shared_ptr<const SceneIndex>& index,
   if (!scenes_.contains(index->id().hex()))
     add(*index, name, place_regions(*index, roster_, firsts));
   HeldScene& scene = scenes_.at(index->id().hex());
+  scene.hold_blobs(*index);
+  scene.note_use();
+  scene.set_removed(false);
   scene.await_copies();
   return scene;
 }
@@ -148,6 +243,7 @@ HeldScene& SceneLibrary::add(const SceneIndex& index, const std::string& name,
   pb::SceneRecord record;
   *record.mutable_index() = blob_ref(index.id(), index.blob().size());
   record.set_name(name);
+  record.set_used_at(context_.runtime.unix_seconds());
   for (const SceneIndex::AssetRecord& asset : index.assets()) {
     if (asset.asset.kind == AssetKind::kShotImage)
       *record.add_images() = blob_ref(asset.asset.blob, asset.asset.bytes);
@@ -167,7 +263,10 @@ HeldScene& SceneLibrary::add(const SceneIndex& index, const std::string& name,
   context_.election.write({{HeldScene::kPrefix + index.id().hex(), record.SerializeAsString()}},
                           [] {});
   context_.catalog_revision = context_.stamp_urgent();
-  return scenes_.try_emplace(index.id().hex(), context_, roster_, std::move(record)).first->second;
+  return scenes_
+      .try_emplace(index.id().hex(), context_, roster_, std::move(record),
+                   context_.catalog_revision)
+      .first->second;
 }
 
 void SceneLibrary::describe(const std::string& scene, const Reply& reply) {
@@ -175,7 +274,7 @@ void SceneLibrary::describe(const std::string& scene, const Reply& reply) {
     load_index(find(scene).record().index(), reply,
                [this, reply](const std::shared_ptr<const SceneIndex>& index) {
                  pb::ApiResponse response;
-                 *response.mutable_scene() = scenes_.at(index->id().hex()).info();
+                 *response.mutable_scene() = info(find(index->id().hex()));
                  for (const NamedShot& shot : index->shots()) {
                    pb::SceneInfo::Shot& listed = *response.mutable_scene()->add_shots();
                    listed.set_name(shot.name);

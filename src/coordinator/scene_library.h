@@ -9,15 +9,23 @@ namespace ferry {
 // The scenes of the farm, their names, and the pushing of new ones. A push keeps no state: each
 // request is answered from what the workers have at that moment, so it can be resumed by any client
 // with any leader.
+//
+// A scene leaves when no job pins it, if it has been removed, or has had no name and no use for a
+// long while. That is how older versions and abandoned pushes go.
 class SceneLibrary {
  public:
   SceneLibrary(LeaderContext& context, const Roster& roster, BlobDirectory& directory,
                const Election::Entries& entries);
 
   std::map<std::string, HeldScene>& scenes() { return scenes_; }
-  // By name or id, of those that have ever been held. Throws NotFound.
+  // By name or id, of those that have ever been held and are not removed. Throws NotFound.
   HeldScene& find(const std::string& scene);
   bool has_name(const std::string& name) const { return ids_by_name_.contains(name); }
+  std::vector<std::string> names_of(const std::string& id) const;
+  pb::SceneInfo info(const HeldScene& scene) const;
+
+  // Reviews each scene, and lets go of those whose time has come.
+  void review();
 
   void push(const pb::PushRequest& request, const Reply& reply);
   void describe(const std::string& scene, const Reply& reply);
@@ -26,12 +34,19 @@ class SceneLibrary {
   HeldScene& adopt(const std::shared_ptr<const SceneIndex>& index, const std::string& name,
                    std::span<const WorkerNumber> firsts);
 
+  // Takes that name from it, or all if none is given. With its last name it is removed.
+  void remove(HeldScene& scene, const std::string& name);
+  // Those with no name, apart from any that were in use a moment ago.
+  void remove_nameless();
+
   static void check_name(const std::string& name);
 
  private:
   using WithIndex = std::function<void(const std::shared_ptr<const SceneIndex>&)>;
 
   void load_index(const pb::BlobRef& blob, const Reply& reply, const WithIndex& then);
+  void learn_blobs();
+  void drop_unwanted();
   HeldScene& add(const SceneIndex& index, const std::string& name, const Placement& placement);
   pb::ApiResponse list_wanted(const SceneIndex& index, const HeldScene& scene) const;
   void answer_push(HeldScene& scene, const std::string& name, pb::ApiResponse response,
@@ -43,6 +58,9 @@ class SceneLibrary {
   std::map<std::string, HeldScene> scenes_;
   std::map<std::string, std::string> ids_by_name_;
   std::deque<std::shared_ptr<const SceneIndex>> recent_indices_;
+  std::string last_learned_;
+  Instant next_lesson_;
+  Instant next_drop_;
   Lifetime lifetime_;
 };
 

@@ -96,4 +96,12 @@ void upload_blob(Endpoint& endpoint, const Address& to, const std::shared_ptr<co
   upload_from(endpoint, to, blob_ref(BlobId::of(*blob), blob->size()), blob, 0, done);
 }
 
+std::string pack_ids(const std::vector<BlobId>& ids) { return std::string(text_of(bytes_of(ids))); }
+
+std::vector<BlobId> unpack_ids(const std::string& packed) {
+  std::vector<BlobId> ids(packed.size() / sizeof(BlobId));
+  std::copy_n(packed.data(), ids.size() * sizeof(BlobId), reinterpret_cast<char*>(ids.data()));
+  return ids;
+}
+
 }  // namespace ferry

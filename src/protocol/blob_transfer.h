@@ -28,4 +28,8 @@ void download_blob(Endpoint& endpoint, const pb::BlobRef& blob, std::vector<Addr
 void upload_blob(Endpoint& endpoint, const Address& to, const std::shared_ptr<const Bytes>& blob,
                  const TransferDone& done);
 
+// Ids end to end, as calls carry them. Unpacking ignores a part of one at the end.
+std::string pack_ids(const std::vector<BlobId>& ids);
+std::vector<BlobId> unpack_ids(const std::string& packed);
+
 }  // namespace ferry

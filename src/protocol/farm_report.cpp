@@ -12,6 +12,7 @@ namespace ferry {
 namespace {
 
 constexpr size_t kMaxListedNumbers = 16;
+constexpr size_t kMaxListedPins = 3;
 
 std::string count(uint64_t number) { return format_count(static_cast<double>(number)); }
 std::string percent(double fraction) {
@@ -22,14 +23,21 @@ std::string local_time(double unix_seconds) {
   return fmt::format("{:%F %T}", fmt::localtime(static_cast<std::time_t>(unix_seconds)));
 }
 
-std::string abridge(const google::protobuf::RepeatedField<uint32_t>& numbers) {
-  const size_t shown = std::min<size_t>(numbers.size(), kMaxListedNumbers);
+std::string abridge(const google::protobuf::RepeatedField<uint32_t>& numbers,
+                    size_t most = kMaxListedNumbers) {
+  const size_t shown = std::min<size_t>(numbers.size(), most);
   const size_t rest = numbers.size() - shown;
   return fmt::format("{}{}", fmt::join(numbers.data(), numbers.data() + shown, ", "),
                      rest > 0 ? fmt::format(" and {} more", rest) : "");
 }
 
+std::string scene_name(const pb::SceneInfo& scene) {
+  if (!scene.names().empty()) return fmt::format("{}", fmt::join(scene.names(), ", "));
+  return scene.name() + (scene.held() && !scene.removed() ? " (older)" : "");
+}
+
 std::string scene_state(const pb::SceneInfo& scene) {
+  if (scene.removed()) return "removed";
   if (scene.lost_regions() > 0) return fmt::format("{} regions lost", scene.lost_regions());
   if (!scene.held()) return percent(scene.progress()) + " there";
   if (scene.regions_short_of_copies() > 0) {
@@ -60,17 +68,6 @@ std::string report_workers(const pb::FarmInfo& farm) {
   return align(table);
 }
 
-std::string report_scenes(const pb::FarmInfo& farm) {
-  if (farm.scenes().empty()) return "No scenes.\n";
-  Table table{{"SCENE", "ID", "TRIANGLES", "REGIONS", "GEOMETRY", "TEXTURES", "STATE"}};
-  for (const pb::SceneInfo& scene : farm.scenes()) {
-    table.push_back({scene.name(), scene.id(), count(scene.triangles()),
-                     std::to_string(scene.regions()), format_size(scene.geometry_bytes()),
-                     format_size(scene.texture_bytes()), scene_state(scene)});
-  }
-  return align(table);
-}
-
 std::string report_jobs(const pb::FarmInfo& farm) {
   if (farm.jobs().empty()) return "No jobs.\n";
   Table table{{"JOB", "STATE", "DONE", "SPP", "SCENE", "ARTIST", "PRIORITY", "SUBMITTED", ""}};
@@ -89,6 +86,19 @@ std::string state_name(pb::JobInfo::State state) {
   std::string name = pb::JobInfo::State_Name(state);
   for (char& letter : name) letter = static_cast<char>(std::tolower(letter));
   return name;
+}
+
+std::string report_scenes(const pb::FarmInfo& farm) {
+  if (farm.scenes().empty()) return "No scenes.\n";
+  Table table{{"SCENE", "ID", "TRIANGLES", "GEOMETRY", "TEXTURES", "STATE", "LAST USED", "JOBS"}};
+  for (const pb::SceneInfo& scene : farm.scenes()) {
+    table.push_back({scene_name(scene), scene.id(), count(scene.triangles()),
+                     format_size(scene.geometry_bytes()), format_size(scene.texture_bytes()),
+                     scene_state(scene), local_time(scene.used_at()),
+                     abridge(scene.jobs(), kMaxListedPins)});
+  }
+  std::sort(table.begin() + 1, table.end());
+  return align(table);
 }
 
 std::string report_farm(const pb::FarmInfo& farm) {

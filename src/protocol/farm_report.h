@@ -11,6 +11,7 @@ std::string state_name(pb::JobInfo::State state);  // "running"
 
 // Tables of the workers, the scenes and the jobs.
 std::string report_farm(const pb::FarmInfo& farm);
+std::string report_scenes(const pb::FarmInfo& farm);
 std::string report_job(const pb::JobInfo& job);
 
 }  // namespace ferry

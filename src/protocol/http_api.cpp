@@ -28,6 +28,8 @@ constexpr Route kRoutes[] = {
     {"POST", "/v1/scenes", Request::kPush, 0, kSmallBody, kOwnSceneName},
     {"POST", "/v1/harbors", Request::kGenerate, Response::kSceneFieldNumber, kSmallBody, kOperator},
     {"GET", "/v1/scenes/{scene}", Request::kScene, Response::kSceneFieldNumber, 0, kAnyToken},
+    {"POST", "/v1/scenes/{scene}/remove", Request::kRemove, 0, kSmallBody, kOwnSceneName},
+    {"POST", "/v1/farm/tidy", Request::kTidy, Response::kFarmFieldNumber, kSmallBody, kOperator},
     {"POST", "/v1/jobs", Request::kSubmit, 0, 2 * kMaxSubmittedShotBytes, kArtist},
     {"GET", "/v1/jobs/{job}", Request::kJob, Response::kJobFieldNumber, 0, kAnyToken},
     {"POST", "/v1/jobs/{job}/cancel", Request::kCancel, Response::kJobFieldNumber, kSmallBody,

@@ -14,6 +14,12 @@ BlobId blob_id(const std::string& hex) {
   throw BadInput("'{:.40}' is not a blob's id", hex);
 }
 
+std::vector<BlobId> job_blobs(const pb::JobRecord& job) {
+  std::vector<BlobId> ids = {blob_id(job.shot())};
+  for (const pb::BlobRef& image : job.images()) ids.push_back(blob_id(image));
+  return ids;
+}
+
 pb::BlobRef blob_ref(const BlobId& id, uint64_t bytes) {
   pb::BlobRef blob;
   blob.set_id(id.hex());

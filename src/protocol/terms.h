@@ -39,6 +39,8 @@ constexpr std::chrono::milliseconds traffic_period(size_t workers) {
 // Throw BadInput if the text is not an id.
 BlobId blob_id(const std::string& hex);
 inline BlobId blob_id(const pb::BlobRef& blob) { return blob_id(blob.id()); }
+// Its shot, and the images that it names.
+std::vector<BlobId> job_blobs(const pb::JobRecord& job);
 pb::BlobRef blob_ref(const BlobId& id, uint64_t bytes);
 
 }  // namespace ferry

@@ -146,7 +146,10 @@ void Artist::hear(const Exchange& exchange) {
   } else {
     wanted_.clear();
     if (phase_ > Phase::kWatch) phase_ = Phase::kWatch;
+    if (phase_ == Phase::kSubmit && exchange.response.status() == pb::ApiResponse::NOT_FOUND)
+      phase_ = Phase::kPush;
   }
+  order_.is_delivered = is_satisfied();
   const bool hurries = exchange.is_ok() && (was_upload || phase_ != Phase::kWatch) &&
                        !(phase_ == Phase::kPush && wanted_.empty());
   timeline_.after(hurries ? 100us : timeline_.spread(30ms, 600ms), [this] { step(); });

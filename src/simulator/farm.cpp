@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/math.h"
+#include "simulator/janitor.h"
 
 namespace ferry::simulator {
 namespace {
@@ -52,12 +53,14 @@ void Farm::start(Machine& machine) {
       [this, &machine](const std::string& line) { hear(machine, line); });
   Machine::Running& node = *machine.running;
   if (machine.role == Machine::Role::kCoordinator) {
-    node.coordinator.emplace(CoordinatorOptions{.name = machine.name,
-                                                .url = machine.name,
-                                                .kernel = kKernel,
-                                                .max_waiting_jobs = scenario_.max_waiting_jobs,
-                                                .replicas = {scenario_.replica_percent / 100, 0}},
-                             node.process, node.transport, node.metadata);
+    node.coordinator.emplace(
+        CoordinatorOptions{.name = machine.name,
+                           .url = machine.name,
+                           .kernel = kKernel,
+                           .max_waiting_jobs = scenario_.max_waiting_jobs,
+                           .replicas = {scenario_.replica_percent / 100, 0},
+                           .keep_unused = scenario_.has_janitor ? Janitor::kKeepUnused : 24h},
+        node.process, node.transport, node.metadata);
     return;
   }
   WorkerOptions options{machine.name,     machine.domain,           {},
@@ -143,6 +146,14 @@ bool Farm::was_made_alone(Ledger::Item item) const {
 
 bool Farm::is_safe(Ledger::Item item) const { return are_enough(ledger_.holders(item)); }
 
+bool Farm::has_suffered(const BlobId& blob, Time since) const {
+  if (ledger_.last_robbery(Ledger::blob(blob)) >= since) return true;
+  return std::ranges::any_of(machines_, [name = "blobs/" + blob.hex()](const Machine& machine) {
+    const auto file = machine.disk.files().find(name);
+    return file != machine.disk.files().end() && file->second.items.empty();
+  });
+}
+
 std::vector<std::string> Farm::holders(Ledger::Item item) const {
   std::vector<std::string> names;
   for (const uint32_t disk : ledger_.holders(item)) names.push_back(machines_[disk].name);
@@ -175,6 +186,8 @@ void Farm::hear(const Machine& machine, const std::string& line) {
   const auto says = [&](const char* words) { return line.find(words) != std::string::npos; };
   timeline_.log(machine.name, "{}", line);
   sightings_.note(Sighting::kBench, says("cannot reach each other"));
+  sightings_.note(Sighting::kSceneGone, says("leaves the farm"));
+  sightings_.note(Sighting::kCollection, says("collecting"));
   sightings_.note(Sighting::kDeputy, says("deputies take"));
   sightings_.note(Sighting::kPageReferral, says("want its textures"));
   sightings_.note(Sighting::kDeadline, says("heard nothing"));

@@ -72,6 +72,8 @@ class Farm {
   // for 30 s on end, unless it began with two at most.
   bool was_made_alone(Ledger::Item item) const;
   bool is_safe(Ledger::Item item) const;
+  // Whether a fault may explain a missing copy: it took one since then, or has damaged one.
+  bool has_suffered(const BlobId& blob, Time since) const;
   std::vector<std::string> holders(Ledger::Item item) const;
   // An intact copy: on any disk; on any but the outcast's; on that of a worker that is running.
   bool survives(Ledger::Item item) const { return !ledger_.holders(item).empty(); }
@@ -84,6 +86,7 @@ class Farm {
   MetadataCluster etcd;
   const Machine* outcast = nullptr;  // A worker that the jobs must finish without.
   bool hears_lies = false;  // So a role that finds nonsense, or is turned away, has no bug.
+  std::optional<Time> last_removal;  // When the janitor last asked for one.
 
  private:
   bool is_ailing(const Machine& machine) const;

@@ -40,7 +40,10 @@ void Ledger::remove(uint32_t disk, std::span<const Item> items) {
 }
 
 void Ledger::note_robbery(uint32_t disk, std::span<const Item> items) {
-  for (const Item item : items) copies_.at(item).robbed.insert(disk);
+  for (const Item item : items) {
+    copies_.at(item).robbed.insert(disk);
+    copies_.at(item).last_robbery = timeline_.now();
+  }
 }
 
 Ledger::Disks Ledger::holders(Item item) const {

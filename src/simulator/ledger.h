@@ -32,14 +32,16 @@ class Ledger {
   Disks holders(Item item) const;
   // With the disks that lost it through no fault of Ferry's.
   Disks holders_but_for_faults(Item item) const;
-  // It must have had a holder.
+  // For these two, it must have had a holder.
   Time first_synced(Item item) const { return copies_.at(item).first_synced; }
+  Time last_robbery(Item item) const { return copies_.at(item).last_robbery; }
 
  private:
   struct Copies {
     Time first_synced;
     std::map<uint32_t, uint32_t> files;  // How many on each disk have it.
     Disks robbed;
+    Time last_robbery = Time::min();
   };
 
   const Timeline& timeline_;

@@ -14,6 +14,14 @@ Order::Order(std::string request_key, const ToyScene& of, uint32_t tiles, uint32
   files.put(bytes_of(json));
 }
 
+Order::Order(std::string request_key, const Order& earlier)
+    : key(std::move(request_key)),
+      scene(earlier.scene),
+      files(earlier.files),
+      shot(earlier.shot),
+      json(earlier.json),
+      reference(scene.index, scene.blobs, shot, files) {}
+
 std::vector<BlobId> Order::blobs() const {
   std::vector<BlobId> ids;
   for (const BlobShelf* shelf : {&scene.blobs, &files}) {

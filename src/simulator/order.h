@@ -10,6 +10,8 @@ namespace ferry::simulator {
 // A frame that an artist wants.
 struct Order {
   Order(std::string request_key, const ToyScene& of, uint32_t tiles, uint32_t rows, Random& random);
+  // The same frame, as another job.
+  Order(std::string request_key, const Order& earlier);
 
   // All that the farm must have to render it.
   std::vector<BlobId> blobs() const;
@@ -20,8 +22,10 @@ struct Order {
   const Shot shot;
   const std::string json;
   ReferenceFilm reference;
-  uint32_t job = 0;          // Once the artist knows.
-  bool is_unwanted = false;  // The artist has tried to cancel it.
+  uint32_t job = 0;           // Once the artist knows.
+  bool is_unwanted = false;   // The artist has tried to cancel it.
+  bool is_delivered = false;  // The artist wants nothing more of it.
+  bool is_discarded = false;  // The janitor has tried to have its job expire.
 };
 
 // A request, and the answer that a client got.

@@ -76,11 +76,14 @@ Scenario Variation::scenario() const {
     drawn.memory = memory;
     drawn.generates_harbor = false;
   }
+  drawn.has_janitor = janitor;
+  if (janitor) drawn.storm = std::max<Duration>(drawn.storm, 60s);
   return drawn;
 }
 
 std::string Variation::replay_command() const {
-  return fmt::format("ferry_simulator --verbose --seed {}{}{}{}", seed,
+  return fmt::format("ferry_simulator --verbose --seed {}{}{}{}{}", seed,
+                     janitor ? " --janitor" : "",
                      workers > 0 ? fmt::format(" --workers {}", workers) : "",
                      faults.empty() ? "" : " --faults " + faults,
                      memory > 0 ? fmt::format(" --memory {}", memory) : "");

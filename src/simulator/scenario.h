@@ -67,6 +67,7 @@ struct Scenario {
   uint32_t most_tiles = 1;
   uint32_t most_rows = 1;  // Of pixels in a frame.
   bool generates_harbor = false;
+  bool has_janitor = false;
 
   std::bitset<kFaultNames.size()> faults;
   Duration storm{};      // How long faults keep coming,
@@ -83,6 +84,7 @@ struct Variation {
   uint32_t workers = 0;  // Zero, or empty, leaves the seed's own.
   std::string faults;
   uint64_t memory = 0;
+  bool janitor = false;
 };
 
 }  // namespace ferry::simulator

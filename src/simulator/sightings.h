@@ -33,6 +33,8 @@ enum class Sighting {
   kCrashInWrite,
   kBench,
   kHarbor,
+  kSceneGone,
+  kCollection,
 };
 inline constexpr auto kSightingNames = std::to_array<std::string_view>({"a whole frame",
                                                                         "a preview",
@@ -58,7 +60,9 @@ inline constexpr auto kSightingNames = std::to_array<std::string_view>({"a whole
                                                                         "damage found on a disk",
                                                                         "a crash in a write",
                                                                         "a worker sitting out",
-                                                                        "a generated harbor"});
+                                                                        "a generated harbor",
+                                                                        "a scene leaving",
+                                                                        "blobs being collected"});
 
 struct Sightings {
   void note(Sighting sighting, bool seen = true) { counts[static_cast<size_t>(sighting)] += seen; }

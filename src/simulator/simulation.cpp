@@ -7,6 +7,7 @@
 #include "protocol/memory_budget.h"
 #include "protocol/ray_batch.h"
 #include "simulator/artist.h"
+#include "simulator/janitor.h"
 #include "simulator/promises/promise.h"
 
 namespace ferry::simulator {
@@ -27,7 +28,10 @@ class Simulation {
         timeline_(scenario.seed, verbose),
         farm_(timeline_, scenario, sightings_),
         nemesis_(timeline_, scenario, farm_, sightings_),
-        operator_(timeline_, farm_, "operator", [this](const Exchange& seen) { witness(seen); }) {
+        operator_(timeline_, farm_, "operator", [this](const Exchange& seen) { witness(seen); }),
+        janitor_(timeline_, farm_, orders_, status_, [this](const Order& order, Duration delay) {
+          place(orders_.emplace_back(order.key + "+", order), delay);
+        }) {
     const Truth truth{timeline_, scenario_, farm_, nemesis_, orders_, sightings_};
     for (const auto check :
          {check_durability, check_exactness, check_counts, check_pauses, check_admission}) {
@@ -56,8 +60,10 @@ class Simulation {
 
     nemesis_.begin();
     place_orders();
+    if (scenario_.has_janitor) janitor_.begin();
     pass(scenario_.storm);
 
+    janitor_.rest();
     nemesis_.heal();
     useful_rays_.clear();
     for (Artist& artist : artists_) artist.settle_down();
@@ -65,6 +71,9 @@ class Simulation {
 
     nemesis_.make_amends();
     await(kTimeToRepair, [this] { return missing_workers() + missing_copy(); });
+    if (!scenario_.has_janitor) return;
+    janitor_.clear_out();
+    await(kTimeToRepair, [this] { return janitor_.leftover(); });
   }
 
   void pass(Duration length) {
@@ -122,13 +131,18 @@ class Simulation {
         const uint32_t rows = 1 + random.below(scenario_.most_rows);
         Order& order =
             orders_.emplace_back(fmt::format("artist{}/{}", artist, i), scene, tiles, rows, random);
-        Artist& placed =
-            artists_.emplace_back(timeline_, farm_, order, scenario_.has(Fault::kFickleClient),
-                                  [this](const Exchange& seen) { witness(seen); });
-        timeline_.after(timeline_.between({}, scenario_.storm * 3 / 4),
-                        [&placed] { placed.begin(); });
+        place(order, std::nullopt);
       }
     }
+  }
+
+  // By default, at any time in the first three quarters of the storm.
+  void place(Order& order, std::optional<Duration> delay) {
+    Artist& placed =
+        artists_.emplace_back(timeline_, farm_, order, scenario_.has(Fault::kFickleClient),
+                              [this](const Exchange& seen) { witness(seen); });
+    timeline_.after(delay ? *delay : timeline_.between({}, scenario_.storm * 3 / 4),
+                    [&placed] { placed.begin(); });
   }
 
   // One that any worker could hold alone.
@@ -162,6 +176,7 @@ class Simulation {
   }
 
   void witness(const Exchange& exchange) {
+    if (exchange.order != nullptr && exchange.order->is_discarded) return;
     for (const auto& promise : promises_) promise->witness(exchange);
     const pb::JobInfo* job = exchange.job();
     if (exchange.response.scene().held() ||
@@ -213,6 +228,7 @@ class Simulation {
   // traced from it, or all that an index names.
   std::string missing_copy() const {
     for (const Order& order : orders_) {
+      if (order.is_discarded) continue;
       const bool has_index = farm_.survives(Ledger::blob(order.scene.index->id()));
       bool can_trace = true;
       for (const BlobId& id : order.blobs()) {
@@ -243,6 +259,7 @@ class Simulation {
   uint64_t new_highs_ = 0;
   std::deque<Order> orders_;
   std::deque<Artist> artists_;
+  Janitor janitor_;
   std::vector<std::unique_ptr<Promise>> promises_;
 };
 

@@ -39,12 +39,19 @@ bool BlobStore::has(const BlobId& id) const {
   return listed_.contains(id);
 }
 
-std::vector<BlobId> BlobStore::ids() const {
+std::vector<BlobId> BlobStore::vouch_for_all() {
   const std::lock_guard lock(mutex_);
+  offered_.clear();
   std::vector<BlobId> ids;
   ids.reserve(listed_.size());
   for (const auto& entry : listed_) ids.push_back(entry.first);
   return ids;
+}
+
+bool BlobStore::vouch_for(const BlobId& id) {
+  const std::lock_guard lock(mutex_);
+  offered_.erase(id);
+  return listed_.contains(id);
 }
 
 std::optional<std::pair<BlobId, uint64_t>> BlobStore::first_after(const BlobId& id) const {
@@ -122,7 +129,11 @@ void BlobStore::write_chunk(const BlobId& id, uint64_t size, uint64_t offset, By
   if (offset > size || chunk.size() > size - offset)
     throw BadInput("{} has no such chunk", name_of(id));
   const std::lock_guard one_writer(writer_of(id));
-  if (has(id)) return;
+  if (vouch_for(id)) return;
+  if (chunk.size() < size) {
+    const std::lock_guard lock(mutex_);
+    arriving_.insert(id);
+  }
   const std::string partial = partial_name(id);
   try {
     // A write at a wild offset would fail, and so make the disk look broken.
@@ -214,6 +225,52 @@ BlobId BlobStore::next_to_scrub() {
 void BlobStore::scrub_again(const BlobId& id) {
   const std::lock_guard lock(mutex_);
   if (listed_.contains(id)) unread_.insert(id);
+}
+
+BlobStore::Stock BlobStore::offer_spare(const std::set<BlobId>& wanted, uint64_t offer) {
+  const std::lock_guard lock(mutex_);
+  Stock stock;
+  for (const auto& [id, size] : listed_) {
+    if (!wanted.contains(id)) {
+      stock.spare.push_back(id);
+    } else if (!unread_.contains(id)) {
+      stock.kept.push_back(id);
+    }
+  }
+  offer_ = offer;
+  offered_ = {stock.spare.begin(), stock.spare.end()};
+  return stock;
+}
+
+bool BlobStore::discard(const BlobId& id, uint64_t offer) {
+  const std::lock_guard one_writer(writer_of(id));
+  std::unique_lock lock(mutex_);
+  if (offer != offer_ || offered_.erase(id) == 0 || !listed_.contains(id)) return false;
+  const uint64_t size = listed_.extract(id).mapped();
+  unread_.erase(id);
+  ++changes_;
+  lock.unlock();
+  disk_.remove(final_name(id));
+  try {
+    if (!has_byte(disk_, final_name(id), 0)) return true;
+  } catch (const Failure&) {
+    // The disk is failing, so it may well have kept the file.
+  }
+  lock.lock();
+  doubted_[id] = size;
+  return false;
+}
+
+void BlobStore::drop_stalled_uploads() {
+  for (const Disk::Entry& entry : disk_.list("incoming")) {
+    const std::optional<BlobId> id = BlobId::parse(entry.name);
+    if (!id) continue;
+    const std::lock_guard one_writer(writer_of(*id));
+    if (const std::lock_guard lock(mutex_); arriving_.contains(*id)) continue;
+    disk_.remove(partial_name(*id));
+  }
+  const std::lock_guard lock(mutex_);
+  arriving_.clear();
 }
 
 // With the bytes of `in_place` for those of the file, since a second read might give others.

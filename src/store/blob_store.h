@@ -13,8 +13,8 @@ namespace ferry {
 
 // A worker's blobs. One is listed only once it has been checked against its id and synced, and it
 // is unlisted the moment a read finds it damaged, so that the farm replaces it. Safe on any thread.
-// `has`, `ids`, `first_after` and the counters never touch the disk; the rest blocks, and throws
-// Errors.
+// What reads, writes, scrubs or discards blocks, and throws Errors; the rest never touches the
+// disk.
 class BlobStore final : public BlobSource, public BlobSink {
  public:
   struct Part {
@@ -24,10 +24,18 @@ class BlobStore final : public BlobSource, public BlobSink {
     std::string error;  // Empty if it was read.
   };
 
+  struct Stock {
+    std::vector<BlobId> kept;  // Wanted, and read whole since the last reason for doubt.
+    std::vector<BlobId> spare;
+  };
+
   explicit BlobStore(Disk& disk);
 
   bool has(const BlobId& id) const;
-  std::vector<BlobId> ids() const;
+  // For someone who may rely on them, so it withdraws any offer.
+  std::vector<BlobId> vouch_for_all();
+  // The same for one. False if it is not here.
+  bool vouch_for(const BlobId& id);
   // In the order of ids, with its size.
   std::optional<std::pair<BlobId, uint64_t>> first_after(const BlobId& id) const;
   uint64_t changes() const { return changes_; }
@@ -54,6 +62,14 @@ class BlobStore final : public BlobSource, public BlobSink {
   bool scrub();
   void scrub_again(const BlobId& id);
 
+  // Offers to discard all that is not wanted, in place of any earlier offer. A blob leaves the
+  // offer when it is written again or vouched for.
+  Stock offer_spare(const std::set<BlobId>& wanted, uint64_t offer);
+  // Deletes a blob if it is still in that offer. False if it stays.
+  bool discard(const BlobId& id, uint64_t offer);
+  // Deletes the unfinished uploads that have had no chunk since the last call.
+  void drop_stalled_uploads();
+
  private:
   bool matches(const std::string& file, const BlobId& id, uint64_t size,
                const Part& in_place) const;
@@ -70,6 +86,9 @@ class BlobStore final : public BlobSource, public BlobSink {
   mutable std::map<BlobId, uint64_t> doubted_;
   mutable std::set<BlobId> unread_;
   std::set<BlobId> unreadable_;  // The scrub tries these again only after some of the rest.
+  uint64_t offer_ = 0;
+  std::set<BlobId> offered_;
+  std::set<BlobId> arriving_;
   uint32_t scrubbed_since_retry_ = 0;
   mutable std::atomic<uint64_t> changes_ = 0;
   std::atomic<uint64_t> write_failures_ = 0;

@@ -34,7 +34,7 @@ std::string read_chunk(BlobStore& blobs, const pb::ReadBlob& request) {
 
 std::string carry_out(BlobStore& blobs, const pb::Request& request) {
   if (request.has_read_blob()) return read_chunk(blobs, request.read_blob());
-  if (request.has_list_blobs()) return std::string(text_of(bytes_of(blobs.ids())));
+  if (request.has_list_blobs()) return pack_ids(blobs.vouch_for_all());
   const pb::BlobChunk& chunk = request.write_blob();
   blobs.write_chunk(blob_id(chunk.blob()), chunk.blob().bytes(), chunk.offset(),
                     bytes_of(chunk.data()));

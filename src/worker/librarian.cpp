@@ -44,6 +44,20 @@ pb::SceneReport Librarian::report(const std::string& scene) const {
   return scenes_.at(scene).report;
 }
 
+std::optional<std::set<BlobId>> Librarian::wanted() const {
+  std::set<BlobId> ids;
+  const auto add = [&](const std::vector<Blob>& blobs) {
+    for (const Blob& blob : blobs) ids.insert(blob.id);
+  };
+  for (const auto& entry : job_blobs_) add(entry.second);
+  for (const auto& [id, scene] : scenes_) {
+    if (!scene.listed && context_.blobs.has(scene.common[0].id)) return std::nullopt;
+    add(scene.common);
+    for (const RegionBlobs& region : scene.regions) add(region.blobs);
+  }
+  return ids;
+}
+
 void Librarian::review() {
   if (const uint64_t changes = context_.blobs.changes(); stale_ || changes != changes_seen_) {
     stale_ = satisfied_ = false;
@@ -104,8 +118,8 @@ void Librarian::list_next_scene() {
 
 void Librarian::update_reports() {
   const auto has_all = [&](const std::vector<Blob>& blobs) {
-    return std::ranges::all_of(blobs,
-                               [&](const Blob& blob) { return context_.blobs.has(blob.id); });
+    const auto vouch = [&](const Blob& blob) { return context_.blobs.vouch_for(blob.id); };
+    return std::ranges::count_if(blobs, vouch) == std::ssize(blobs);
   };
   for (auto& [id, scene] : scenes_) {
     pb::SceneReport report;

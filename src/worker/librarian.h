@@ -1,6 +1,7 @@
 #pragma once
 
 #include <deque>
+#include <set>
 
 #include "scene/scene_index.h"
 #include "worker/context.h"
@@ -20,6 +21,8 @@ class Librarian {
   void forget_job(JobId job) { job_blobs_.erase(job); }
 
   pb::SceneReport report(const std::string& scene) const;
+  // All that the plan wants on this disk, or nothing while that is being worked out.
+  std::optional<std::set<BlobId>> wanted() const;
 
   // A whole blob, from this disk or else from a peer's.
   void load(const pb::BlobRef& blob, const std::function<void(Result<Bytes>)>& done);

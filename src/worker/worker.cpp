@@ -8,6 +8,7 @@
 #include "worker/part_maker.h"
 #include "worker/ray_plane.h"
 #include "worker/scrubber.h"
+#include "worker/sweeper.h"
 
 namespace ferry {
 
@@ -48,6 +49,7 @@ class Worker::Parts {
         page_server_(context_, stage_),
         part_maker_(context_, stage_),
         scrubber_(context_, stage_),
+        sweeper_(context_, librarian_),
         health_(context_, disk, keeper_.store(), rays_.pace()) {
     for (const JobId job : keeper_.store().jobs()) {
       jobs_.insert(job);
@@ -76,6 +78,8 @@ class Worker::Parts {
       case pb::Request::kReadTiles: return keeper_.serve(request.read_tiles(), respond);
       case pb::Request::kBorrow: return respond(rays_.home().book().lend(request.borrow()));
       case pb::Request::kMakePart: return part_maker_.serve(request.make_part(), respond);
+      case pb::Request::kTakeStock: return respond(sweeper_.take_stock());
+      case pb::Request::kDiscard: return sweeper_.discard(request.discard(), respond);
       case pb::Request::kPing: return respond({});
       default: throw BadInput("a worker does not answer such a call");
     }
@@ -225,6 +229,7 @@ class Worker::Parts {
   PageServer page_server_;
   PartMaker part_maker_;
   Scrubber scrubber_;
+  Sweeper sweeper_;
   Health health_;
 
   std::set<std::string> scenes_;

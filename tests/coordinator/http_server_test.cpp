@@ -38,6 +38,8 @@ TEST(HttpServer, EveryRequestAndItsAnswerSurviveTheTrip) {
       {"cancel { job: 7 }", "job { state: CANCELLED }"},
       {"tiles { job: 7 tiles: [0, 131071, 3] }", R"(states: ["\377", ""])"},
       {"explain { job: 7 }", "job { job: 7 } explanation { retried_share: 0.5 }"},
+      {"remove { scene: 'ab' name: 'x' jobs: [1, 2] }", "scene { removed: true }"},
+      {"tidy {}", "farm { term: 2 }"},
       {"farm {}", "farm { workers { up: true } }"},
       {"job { job: 1 }", "status: REFUSED_FOR_NOW message: 'full'"},
   };

@@ -24,7 +24,8 @@ class SceneTurnsTest : public ::testing::Test {
     std::erase_if(claims_, [&](const auto& claim) { return claim.job == job; });
   }
   void put_first(uint32_t job) {
-    std::ranges::stable_partition(claims_, [&](const auto& claim) { return claim.job == job; });
+    std::stable_partition(claims_.begin(), claims_.end(),
+                          [&](const auto& claim) { return claim.job == job; });
   }
 
   // The jobs that are traced at the end of it.

@@ -52,6 +52,10 @@ TEST(Simulation, RepairsBadDisks) {
       {kDamageFound, kShortOfCopies});
 }
 
+TEST(Simulation, CollectsWhatIsRemovedAndNothingElse) {
+  expect_promises_kept({.janitor = true}, 30, {kSceneGone, kCollection, kTakeover, kFrame});
+}
+
 TEST(Simulation, GetsRoundAWorkerThatStaysCutOff) {
   expect_promises_kept({.faults = "outcast"}, 30, {kBench});
 }

@@ -1,6 +1,12 @@
 """Several scenes on one farm: traced together, in turns, listed and removed."""
 
+import collections
+import json
+import pathlib
+import shutil
+
 from farm import FarmTest
+from local_farm import wait_until
 
 DRAFT = ("--resolution", "96x54", "--spp", 2)
 ENDLESS = ("--resolution", "1920x1080", "--spp", 4096)
@@ -16,3 +22,90 @@ class Together(FarmTest):
         self.await_status(final, lambda status: status["state"] == "running", "the final to start")
         self.assert_farm_renders((second, *DRAFT), self.reference(second, *DRAFT))
         self.assertEqual(self.status(final)["state"], "running")
+
+
+class Removal(FarmTest):
+    processors = 4
+
+    def scenes(self):
+        return json.loads(self.ferry("scenes", "--json").stdout)
+
+    def copies(self):
+        """How many workers have each blob on disk."""
+        folders = [pathlib.Path(w["data_dir"], "blobs") for w in self.farm.processes("worker")]
+        return collections.Counter(file.name for folder in folders for file in folder.glob("*"))
+
+    def push(self, folder, name):
+        self.ferry("push", folder, "--name", name)
+        return next(scene["id"] for scene in self.scenes() if name in scene["names"])
+
+    def test_removing_a_scene_frees_its_blobs_and_leaves_those_that_another_shares(self):
+        farm = self.start_farm(4)
+        kept = self.make_harbor("kept")
+        self.push(kept, "kept")
+        needed = set(self.copies())
+        self.push(self.make_harbor("recut", "20MB", "--triangles", "300k"), "gone")
+        self.assertGreater(set(self.copies()), needed)
+        self.assertTrue(needed & {file.name for file in (self.folder / "recut").rglob("*")})
+        self.assert_farm_renders(("gone", *DRAFT), self.reference("recut", *DRAFT))
+
+        self.assertIn("job 1", self.ferry("remove", "gone").stderr)
+        self.assert_fails(["submit", "gone", "--detach"], "a scene on the farm")
+        self.assertEqual([scene["jobs"] for scene in self.scenes() if scene["removed"]], [[1]])
+        self.ferry("wait", 1, "-o", "late.exr")
+        self.assert_same_image("late.exr", "reference.exr")
+
+        # The next leader must work out for itself what is needed.
+        farm.kill(farm.leader()[0])
+        self.ferry("remove", "gone", "--images")
+        wait_until(lambda: set(self.copies()) == needed, "the blobs to be collected")
+        self.assertGreaterEqual(min(self.copies().values()), 2)
+        self.assertEqual([scene["names"] for scene in self.scenes()], [["kept"]])
+        self.assertIn("expired", self.ferry("status", 1, expect=2).stderr)
+
+        farm.kill(farm.processes("worker")[0])
+        self.assert_farm_renders(("kept", *DRAFT), self.reference(kept, *DRAFT))
+        self.assert_farm_renders(("recut", *DRAFT), self.reference("recut", *DRAFT))
+
+    def test_a_name_goes_alone_and_an_older_version_and_strays_stay_until_asked_for(self):
+        farm = self.start_farm(2)
+        older = self.push(self.make_harbor("older", "10MB", "--seed", 1), "harbor")
+        strays = set(self.copies())
+        farm.down()
+        for member in farm.processes("etcd"):
+            shutil.rmtree(member["data_dir"])
+        (farm.folder / "etcd-formed").unlink()
+        farm.up()
+        self.assertEqual(self.scenes(), [])
+
+        old = self.push(self.make_harbor("old", "10MB", "--seed", 2), "harbor")
+        new = self.push(self.make_harbor("new", "10MB", "--seed", 3), "harbor")
+        self.push("new", "alias")
+        self.assertIn("stays, as harbor", self.ferry("remove", "alias").stderr)
+        self.assertEqual({s["id"]: s["names"] for s in self.scenes()}, {old: [], new: ["harbor"]})
+        self.assertIn("harbor (older)", self.ferry("scenes").stdout)
+        self.ferry("remove", "nothing", expect=2)
+
+        self.ferry("remove", old)
+        wait_until(lambda: old not in self.copies(), "the old version to be collected")
+        self.assertIn(older, self.copies())
+        self.assertTrue(strays - {file.name for file in (self.folder / "old").rglob("*")} <= set(self.copies()))
+        self.ferry("remove", "--unused")
+        wait_until(lambda: older not in self.copies(), "the strays to be collected")
+        self.assert_farm_renders(("harbor", *DRAFT), self.reference("new", *DRAFT))
+
+    def test_the_copies_of_a_repair_go_when_the_worker_is_back(self):
+        farm = self.start_farm(4)
+        self.push(self.make_harbor(), "harbor")
+        before = sum(self.copies().values())
+        worker = farm.processes("worker")[1]
+        farm.kill(worker)
+        wait_until(lambda: self.scenes()[0]["regions_short_of_copies"] > 0, "the loss to show")
+        wait_until(lambda: self.scenes()[0]["regions_short_of_copies"] == 0, "the repair")
+        repaired = sum(self.copies().values())
+        self.assertGreater(repaired, before)
+        farm.restart(worker)
+        wait_until(lambda: sum(self.copies().values()) < (before + repaired) / 2, "the surplus to go")
+        self.assertGreaterEqual(min(self.copies().values()), 2)
+        farm.kill(farm.processes("worker")[2])
+        self.assert_farm_renders(("harbor", *DRAFT), self.reference("baked", *DRAFT))

@@ -102,6 +102,16 @@ class Tokens(FarmTest):
         token = json.loads((self.folder / "ann.json").read_text())["token"]
         self.assertEqual(subprocess.run(["grep", "-rq", token[6:], self.farm.folder]).returncode, 1)
 
+    def test_artists_remove_only_their_own_scenes_and_images(self):
+        self.ferry("push", self.make_harbor("other", "10MB", "--seed", 2), "--name", "mine", *self.bob)
+        anns = self.detach("bob/mine", *DRAFT, *self.ann)
+        self.ferry("wait", anns, "-o", "ann.exr")
+        for scene in ("harbor", "bob/mine", self.status(anns)["scene"]):
+            self.assert_fails(["remove", scene, *self.ann], "operator")
+        self.assert_fails(["remove", "--unused", *self.bob], "role artist")
+        self.assertIn(f"job {anns}", self.ferry("remove", "mine", "--images", *self.bob).stderr)
+        self.assertEqual(self.status(anns)["state"], "done")
+
     def test_etcd_and_its_lobby_answer_only_the_farms_certificate(self):
         def answers(url, certified):
             context = ssl.create_default_context(cafile=self.secrets / "ca.pem")

@@ -1,7 +1,11 @@
+#include "coordinator/blob_holds.h"
 #include "simulator/promises/promise.h"
 
 namespace ferry::simulator {
 namespace {
+
+// How long a removal, or a worker's word that it has a copy, may be on its way.
+constexpr Duration kLongestDelay = 60s;
 
 class Durability final : public Promise {
  public:
@@ -10,8 +14,14 @@ class Durability final : public Promise {
   void witness(const Exchange& exchange) override {
     const Order* order = exchange.order;
     if (order == nullptr) return;
-    if (exchange.response.scene().held())
+    // A removal may have taken effect, and the blobs gone, while the answer was held up.
+    const bool may_be_removed =
+        truth_.farm.last_removal && truth_.timeline.now() - exchange.asked >= BlobHolds::kGrace;
+    if (exchange.response.scene().held() && !may_be_removed)
       check_copies(order->scene.blobs, "the held scene " + order->scene.name);
+    if (exchange.request.has_submit() && !truth_.farm.last_removal &&
+        exchange.response.status() == pb::ApiResponse::NOT_FOUND)
+      throw Violation("the scene of {} was held, and is forgotten", order->key);
 
     const bool names_job =
         exchange.request.has_job() || exchange.request.has_cancel() || exchange.request.has_tiles();
@@ -23,6 +33,24 @@ class Durability final : public Promise {
       check_copies(order->scene.blobs, "the scene of " + order->key);
       check_identity(*order, job->job());
     }
+  }
+
+  // Only a fault may take a blob that a job needs from two failure domains to fewer.
+  void inspect() override {
+    const Farm& farm = truth_.farm;
+    std::set<BlobId> safe;
+    for (const Order& order : truth_.orders) {
+      if (order.job == 0 || order.is_discarded) continue;
+      for (const BlobId& id : order.blobs()) {
+        if (farm.is_safe(Ledger::blob(id))) {
+          safe.insert(id);
+        } else if (safe_.contains(id) &&
+                   !farm.has_suffered(id, truth_.timeline.now() - kLongestDelay)) {
+          throw Violation("a needed copy of blob {} of {} was deleted", id.hex(), order.key);
+        }
+      }
+    }
+    safe_ = std::move(safe);
   }
 
  private:
@@ -42,6 +70,7 @@ class Durability final : public Promise {
       throw Violation("job {} is both {} and {}", number, key, order.key);
   }
 
+  std::set<BlobId> safe_;  // At the last inspection.
   std::map<std::string, uint32_t> jobs_;
   std::map<uint32_t, std::string> keys_;
 };
