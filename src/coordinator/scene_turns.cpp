@@ -24,12 +24,16 @@ Duration SceneTurns::turn_for(Size scene) {
 
 std::map<uint32_t, std::string> SceneTurns::review(std::span<const Claim> claims, Size room,
                                                    Instant now) {
+  // For bench/scenes.py to compare: "off" traces every scene at once, and "strict" has no guests.
+  static const char* const kMode = std::getenv("FERRY_TURNS");
+  const std::string_view mode = kMode != nullptr ? kMode : "";
+  if (mode == "off") return {};
   take_claims(claims, now);
   for (Scene* next : queue(now)) {
     if (!seat(*next, room, now)) break;
   }
   take_riders(room, now);
-  choose_guest(room, now);
+  if (mode != "strict") choose_guest(room, now);
   std::map<uint32_t, std::string> reasons;
   for (const Claim& claim : claims) {
     if (!admits(claim, now)) reasons[claim.job] = explain(claim);
