@@ -72,12 +72,15 @@ class LocalFarm:
         return [process for process in self.record["processes"] if process["role"] == role]
 
     def open(self, url, data=None, timeout=None):
-        """As urlopen, with the farm's authority and token if it has them."""
+        """As urlopen. A secure farm is shown its token, and the certificate that etcd asks for."""
         if "token" not in self.record:
             return HTTP.open(url, data, timeout)
-        tls = urllib.request.HTTPSHandler(context=ssl.create_default_context(cadata=self.record["ca"]))
-        request = urllib.request.Request(url, data, {"Authorization": "Bearer " + self.record["token"]})
-        return urllib.request.build_opener(urllib.request.ProxyHandler({}), tls).open(request, timeout=timeout)
+        context = ssl.create_default_context(cadata=self.record["ca"])
+        context.load_cert_chain(*(self.folder / f"secrets/server.{kind}" for kind in ("pem", "key")))
+        handlers = urllib.request.ProxyHandler({}), urllib.request.HTTPSHandler(context=context)
+        headers = {"Authorization": "Bearer " + self.record["token"]}
+        request = urllib.request.Request(url, data, headers)
+        return urllib.request.build_opener(*handlers).open(request, timeout=timeout)
 
     def leader(self):
         """Waits until there is one, and returns its process and its URL."""

@@ -14,6 +14,11 @@ RESCUE_SECONDS = 45  # With no progress, after which scenes are pushed again.
 STALL_SECONDS = 120  # With no progress, after which the farm has hung.
 
 
+def names_of(artists):
+    """Everyone who calls, with that many who render: two watch, one publishes and one floods."""
+    return [f"artist-{number}" for number in range(artists + 4)] + ["auditor"]
+
+
 class Load:
     """Within `running`, the artists work."""
 

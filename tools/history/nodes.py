@@ -9,7 +9,7 @@ import sys
 import urllib.parse
 
 sys.path.append(str(pathlib.Path(__file__).resolve().parents[2] / "tests/system"))
-from local_farm import HTTP, LocalFarm
+from local_farm import LocalFarm
 from network import Network
 
 PORT_OPTIONS = ("--listen", "--http", "--listen-client-urls", "--listen-peer-urls")
@@ -25,9 +25,10 @@ class Nodes(LocalFarm):
 
     network = None
 
-    def start(self, workers, isolated):
+    def start(self, workers, isolated, secure):
         # With more replicas than a big scene would get, few rays would travel.
-        self.up("--workers", workers, "--worker-memory", "128MB", "--replicas", "2%")
+        options = ("--workers", workers, "--worker-memory", "128MB", "--replicas", "2%")
+        self.up(*options, *(["--secure"] if secure else []))
         self.all = self.record["processes"]
         self.stopped = set()
         if isolated:
@@ -38,6 +39,14 @@ class Nodes(LocalFarm):
             self.kill_all(self.all)
             for node in self.all:
                 self.restart(node)
+
+    def admit(self, names):
+        """Returns a folder with a farm file for each."""
+        for name in names:
+            issue = [self.ferry, "token", "issue", name, "--role", "operator", "--farm", self.file]
+            issue += ["--secrets", self.folder / "secrets", "-o", self.folder / f"{name}.json"]
+            subprocess.run(issue, check=True, stdout=subprocess.DEVNULL)
+        return self.folder
 
     def up_again(self):
         """`ferry farm up` starts every node, under no group of its own."""
@@ -78,9 +87,9 @@ class Nodes(LocalFarm):
         if node["role"] == "etcd":
             url = urllib.parse.urljoin(option(node, "--listen-client-urls"), "/health")
         else:
-            url = f"http://{option(node, '--http')}/v1/farm"
+            url = f"{self.record['url'].partition(':')[0]}://{option(node, '--http')}/v1/farm"
         try:
-            with HTTP.open(url, timeout=2):
+            with self.open(url, timeout=2):
                 return True
         except OSError:
             return False

@@ -25,12 +25,12 @@ def add_load_options(parser):
 
 
 @contextlib.contextmanager
-def open_studio(options, urls):
+def open_studio(options, urls, farm_files):
     record = RecordWriter(options.out)
     record.add("settings", **vars(options))
     with tempfile.TemporaryDirectory(prefix="ferry-history-") as scratch, record.file:
         materials = Materials(options.ferry, scratch, options.scale)
-        studio = Studio(record, materials, urls, options.keep_images)
+        studio = Studio(record, materials, urls, options.keep_images, farm_files)
         yield studio
         studio.close()
         record.add("end")
@@ -39,13 +39,15 @@ def open_studio(options, urls):
 def main():
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--farm", required=True, help="a farm.json, or URLs with commas between")
+    parser.add_argument("--farm-files", help="for a farm with secrets: see README.md")
     add_load_options(parser)
     options = parser.parse_args()
     if options.farm.startswith("http"):
         urls = options.farm.split(",")
     else:
         urls = json.loads(pathlib.Path(options.farm).read_text())["coordinators"]
-    with open_studio(options, urls) as studio:
+    farm_files = options.farm_files and pathlib.Path(options.farm_files)
+    with open_studio(options, urls, farm_files) as studio:
         with Load(studio, options.seed, options.artists, options.burst).running():
             print("The load has started.", flush=True)
             deadline = time.monotonic() + options.seconds

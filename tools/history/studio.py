@@ -18,11 +18,14 @@ UNUSED_FIELDS = ("bare_shot", "counters")
 
 
 class Studio:
-    """Any thread may call it. `kill_after` is the seconds after which a client is sent SIGKILL."""
+    """Any thread may call it. `kill_after` is the seconds after which a client is sent SIGKILL.
 
-    def __init__(self, record, materials, urls, keep_images):
+    On a farm with secrets, `farm_files` is a folder with an operator's for each artist's name.
+    """
+
+    def __init__(self, record, materials, urls, keep_images, farm_files):
         self.record, self.materials, self.urls = record, materials, urls
-        self.keep_images = keep_images
+        self.keep_images, self.farm_files = keep_images, farm_files
         self.tag = f"{int(record.now() * 1000) % 36**6:x}"  # Runs may share a farm.
         self.serial = itertools.count(1)
         self.outputs = record.folder / "images"
@@ -70,7 +73,7 @@ class Studio:
 
     def new_key(self, artist, order):
         key = f"{self.tag}-{next(self.serial)}"
-        self.submissions[key] = (f"{self.tag}-{artist}", order)
+        self.submissions[key] = (artist if self.farm_files else f"{self.tag}-{artist}", order)
         return key
 
     def submit(self, key, detach=True, **how):
@@ -105,11 +108,19 @@ class Studio:
     def cancel(self, job, **how):
         return self.call("cancel", [job], {"job": job}, **how)
 
+    def farm_option(self, urls, facts):
+        if not self.farm_files:
+            return ",".join(urls)
+        issued = json.loads((self.farm_files / f"{facts.get('artist', 'auditor')}.json").read_text())
+        path = self.materials.folder / f"farm-{next(self.serial)}.json"
+        path.write_text(json.dumps(issued | {"coordinators": urls}))
+        return str(path)
+
     def call(self, verb, arguments, facts, makes_image=False, kill_after=None, patience=10):
         """Starts with any coordinator, and sometimes knows of no other."""
         urls = random.sample(self.urls, 1 if random.random() < 0.05 else len(self.urls))
         command = [self.materials.ferry, verb, *map(str, arguments)]
-        command += ["--farm", ",".join(urls), "--patience", str(patience)]
+        command += ["--farm", self.farm_option(urls, facts), "--patience", str(patience)]
         output = self.outputs / f"{next(self.serial)}.exr"
         if makes_image:
             command += ["-o", str(output)]

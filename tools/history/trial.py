@@ -12,7 +12,7 @@ import time
 
 from check import check
 from faults import BY_NAME, FAULTS, ISOLATED
-from load import Load, settle
+from load import Load, names_of, settle
 from nemesis import Nemesis
 from nodes import Nodes
 from record import read_record
@@ -47,6 +47,7 @@ def parse_options():
     parser.add_argument("--lasting", help="a last fault, which stays until every job is done")
     parser.add_argument("--overlap", type=float, default=0.3, help="the chance of a second fault")
     parser.add_argument("--second-loss", action="store_true", help="destroy last copies too")
+    parser.add_argument("--secure", action="store_true", help="with a key, TLS and tokens")
     parser.add_argument("--threads", type=int, default=4, help="for the references")
     parser.add_argument("--cache", help="a folder in which to keep references between runs")
     parser.add_argument("--isolated", action="store_true", help=argparse.SUPPRESS)
@@ -59,8 +60,9 @@ def parse_options():
 
 def make_history(options, faults):
     with Nodes(options.ferry, pathlib.Path(options.out, "farm").resolve()) as nodes:
-        nodes.start(options.workers, options.isolated)
-        with open_studio(options, nodes.record["coordinators"]) as studio:
+        nodes.start(options.workers, options.isolated, options.secure)
+        farm_files = nodes.admit(names_of(options.artists)) if options.secure else None
+        with open_studio(options, nodes.record["coordinators"], farm_files) as studio:
             with tempfile.TemporaryDirectory(prefix="ferry-history-") as scratch:
                 nemesis = Nemesis(nodes, studio, pathlib.Path(scratch), options)
                 with contextlib.ExitStack() as lasting:
