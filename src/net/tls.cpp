@@ -11,6 +11,8 @@ namespace {
 
 // For TLS 1.2, which is the newest that etcd 3.4 speaks.
 constexpr const char* kCiphers = "ECDHE+AESGCM:ECDHE+CHACHA20";
+// Left to choose, a stranger could have each handshake cost many times as much.
+constexpr const char* kKeyExchanges = "X25519:P-256";
 
 template <typename Read, typename Free>
 auto parse_pem(std::string_view pem, const char* what, Read read, Free free) {
@@ -45,6 +47,7 @@ Tls::Tls(std::string_view authority, std::string_view certificate, std::string_v
 void Tls::set_up(SSL_CTX& context) const {
   checked(SSL_CTX_set_min_proto_version(&context, TLS1_2_VERSION));
   checked(SSL_CTX_set_cipher_list(&context, kCiphers));
+  checked(SSL_CTX_set1_groups_list(&context, kKeyExchanges));
   SSL_CTX_set_options(&context, SSL_OP_NO_RENEGOTIATION | SSL_OP_NO_TICKET);
   checked(X509_STORE_add_cert(SSL_CTX_get_cert_store(&context), authority_.get()));
   if (!certificate_) return;

@@ -5,7 +5,6 @@
 #include <nlohmann/json.hpp>
 
 #include "net/crypto.h"
-#include "net/web/client.h"
 
 namespace ferry {
 namespace {
@@ -14,6 +13,7 @@ using nlohmann::json;
 
 // For a thread to be free, for a connection, and for each silence on it.
 constexpr Duration kPatience = 1500ms;
+constexpr Duration kLongestRest = 1s;
 constexpr size_t kMaxPatienceFactor = 6;
 constexpr size_t kMaxQuotedBytes = 200;
 
@@ -78,15 +78,12 @@ TransactionOutcome decode(const std::string& body) try {
   throw Failure("its answer makes no sense: {}", error.what());
 }
 
-// Each on a connection of its own: there are a few a second, and a kept one may have gone stale.
-TransactionOutcome ask(const std::string& member, const std::optional<Tls>& tls,
-                       const Transaction& transaction, Duration patience) {
-  const auto client = web_client(address_in(member, tls), tls);
-  client->set_connection_timeout(kPatience);
-  client->set_write_timeout(kPatience);
-  client->set_read_timeout(patience);
-  const httplib::Result result =
-      client->Post("/v3/kv/txn", encode(transaction), "application/json");
+TransactionOutcome ask(httplib::Client& member, const Transaction& transaction, Duration patience) {
+  member.set_keep_alive(true);
+  member.set_connection_timeout(kPatience);
+  member.set_write_timeout(kPatience);
+  member.set_read_timeout(patience);
+  const httplib::Result result = member.Post("/v3/kv/txn", encode(transaction), "application/json");
   if (!result) throw Failure("no answer ({})", httplib::to_string(result.error()));
   if (result->status != 200) {
     throw Failure("status {}: {}", result->status, result->body.substr(0, kMaxQuotedBytes));
@@ -106,23 +103,37 @@ EtcdMetadata::EtcdMetadata(Runtime& runtime, std::vector<std::string> members,
 void EtcdMetadata::transact(Transaction transaction, Done done) {
   using Clock = std::chrono::steady_clock;
   const std::vector<std::string> prefixes = transaction.read_prefixes;
+  const Connection connection = take_connection();
   runtime_.offload(
       Runtime::Pool::kDisk,
-      [member = members_[current_], tls = tls_, transaction = std::move(transaction),
-       patience = patience_for(prefixes), asked = Clock::now()] {
+      [connection, transaction = std::move(transaction), patience = patience_for(prefixes),
+       asked = Clock::now()] {
         if (Clock::now() - asked > kPatience) throw Failure("earlier calls took too long");
-        return ask(member, tls, transaction, patience);
+        return ask(*connection, transaction, patience);
       },
-      lifetime_.guard([this, member = current_, prefixes,
+      lifetime_.guard([this, member = current_, connection, prefixes,
                        done = std::move(done)](Result<TransactionOutcome> result) {
         if (result.value) {
           failed_reads_.erase(prefixes);
+          idle_.push_back({connection, member, runtime_.now()});
         } else if (!prefixes.empty()) {
           ++failed_reads_[prefixes];
         }
         note_outcome(member, result.error);
         done(std::move(result.value));
       }));
+}
+
+// A handshake costs more than the transaction, but a connection that has rested may have gone
+// stale.
+EtcdMetadata::Connection EtcdMetadata::take_connection() {
+  std::erase_if(idle_, [this](const Idle& idle) {
+    return idle.member != current_ || runtime_.now() - idle.since > kLongestRest;
+  });
+  if (idle_.empty()) return web_client(address_in(members_[current_], tls_), tls_);
+  Connection connection = std::move(idle_.back().connection);
+  idle_.pop_back();
+  return connection;
 }
 
 // etcd is silent until it has a whole answer ready, so a read that no member gave in time may just

@@ -1,7 +1,7 @@
 #pragma once
 
 #include "net/runtime.h"
-#include "net/tls.h"
+#include "net/web/client.h"
 #include "store/metadata.h"
 
 namespace ferry {
@@ -17,12 +17,21 @@ class EtcdMetadata final : public Metadata {
   void transact(Transaction transaction, Done done) override;
 
  private:
+  using Connection = std::shared_ptr<httplib::Client>;
+  struct Idle {
+    Connection connection;
+    size_t member;
+    Instant since;
+  };
+
+  Connection take_connection();
   Duration patience_for(const std::vector<std::string>& prefixes) const;
   void note_outcome(size_t member, const std::string& error);
 
   Runtime& runtime_;
   std::vector<std::string> members_;
   std::optional<Tls> tls_;
+  std::vector<Idle> idle_;
   size_t current_ = 0;
   size_t failures_in_a_row_ = 0;
   std::map<std::vector<std::string>, size_t> failed_reads_;  // In a row, by their prefixes.
