@@ -1,70 +1,53 @@
 #include "bake/baker.h"
 
-#include "bake/world.h"
+#include "bake/inventory.h"
+#include "bake/spilled_partition.h"
 #include "base/error.h"
-#include "scene/image_blob.h"
 
 namespace ferry {
 namespace {
 
-// Code that had not yet run when the bake began, the threads' stacks, and the lists of batches.
-constexpr uint64_t kUncountedMemory = 3 * kMegabyte;
-constexpr uint64_t kLeastMemory = 36 * kMegabyte;
-// What stays resident to the end for each material, region, and image or prototype.
-constexpr uint64_t kRecordMemory = 600;
-
-uint64_t unclaimed_memory(const BakeOptions& options) {
-  return options.memory - min(options.memory, options.already_held + kUncountedMemory);
-}
-
-// An eighth is left for what the allocator wastes.
-uint64_t working_memory(const BakeOptions& options) {
-  if (options.memory < kLeastMemory) {
-    throw BadInput("--memory is {}, and baking needs at least {}", format_size(options.memory),
-                   format_size(kLeastMemory));
-  }
-  const uint64_t unclaimed = unclaimed_memory(options);
-  return unclaimed - min(unclaimed, options.memory / 8);
-}
-
-// The index is built in memory, once the baker has given up its own.
-void require_room_for_index(uint64_t regions, const ScenePart& whole, const BakeOptions& options) {
-  constexpr uint64_t kPerRegion = 3200;
-  constexpr uint64_t kPerCutInstance = 600;
-  constexpr uint64_t kPerUseOfAsset = 20;
-  uint64_t bytes = regions * kPerRegion + whole.cut_instances.size() * kPerCutInstance +
-                   whole.lights.size() * 2 * sizeof(EmissiveTriangle);
-  for (const RegionSummary& region : whole.regions) bytes += region.assets.size() * kPerUseOfAsset;
-  MemoryBudget(options.memory, unclaimed_memory(options))
-      .set_aside(bytes,
-                 fmt::format("the index of about {} regions (see --region-size) and {} lights",
-                             regions, whole.lights.size()));
-}
+// A prototype of many small meshes gets a write buffer, but only so many can.
+constexpr uint64_t kManyMeshes = 256;
+constexpr size_t kMostBuffered = 32;
 
 }  // namespace
 
-int affordable_threads(const BakeOptions& options) {
-  constexpr uint64_t kPerThread = 2 * kMegabyte;
-  return static_cast<int>(clamp<uint64_t>(working_memory(options) / kPerThread, 1,
-                                          tbb::this_task_arena::max_concurrency()));
-}
-
+// The scene waits on disk while it is surveyed. The world's triangles do so in double precision,
+// until the origin is known.
 struct Baker::State {
+  // What one thread is adding to the world.
+  struct Intake {
+    PileWriter<UnroundedTriangle> triangles;
+    PileWriter<UnplacedInstance> instances;
+  };
+  struct SpilledPrototype {
+    std::unique_ptr<SpilledCell> cell;
+    uint64_t meshes = 0;
+  };
+
+  Pile<LooseTriangle>& pile_for_mesh_of(AssetKey prototype);
+  void seal();
+  // Stores the whole prototypes, adding them to `assets` and the context, and returns the others.
+  SpilledCells bake_prototypes(BakeContext& context, std::vector<Asset>& assets);
+  // Moves the world into a cell in scene space.
+  std::unique_ptr<SpilledCell> settle(Inventory& inventory);
+
   BakeOptions options;
   BlobSink& blobs;
   std::filesystem::path folder;
 
-  MemoryBudget budget{options.memory, working_memory(options)};
+  MemoryBudget budget{options.memory, options.working_memory()};
   Scratch scratch{folder};
-  MaterialTable materials;
-  ImageBaker images;
-  PrototypeSet prototypes{scratch};
-  World world{scratch};
-  std::mutex mutex;
-  std::map<AssetKey, Asset> shot_images;
-
-  // Moves the world into a cell in scene space, and fills in all that is learnt on the way.
-  std::unique_ptr<SpilledCell> settle(SceneDescription& scene, uint64_t light_count);
+  Survey survey;
+  Pile<UnroundedTriangle> triangles{scratch};
+  Pile<UnplacedInstance> instances{scratch};
+  tbb::enumerable_thread_specific<Intake> intakes{[this] {
+    return Intake{PileWriter(triangles), PileWriter(instances)};
+  }};
+  tbb::mutex mutex;
+  std::map<AssetKey, SpilledPrototype> prototypes;
+  size_t buffered = 0;
 };
 
 Baker::Baker(const BakeOptions& options, BlobSink& blobs, std::filesystem::path scratch)
@@ -74,97 +57,149 @@ Baker::Baker(const BakeOptions& options, BlobSink& blobs, std::filesystem::path 
 
 Baker::~Baker() = default;
 
+Pile<LooseTriangle>& Baker::State::pile_for_mesh_of(AssetKey prototype) {
+  const std::lock_guard lock(mutex);
+  auto& [cell, meshes] = prototypes[prototype];
+  if (!cell) {
+    cell = std::make_unique<SpilledCell>(scratch);
+    cell->prototype = prototype;
+  }
+  if (++meshes == kManyMeshes && buffered++ < kMostBuffered) cell->triangles.start_buffering();
+  return cell->triangles;
+}
+
 void Baker::add_mesh(Mesh mesh, const Transform& transform, AssetKey prototype,
                      const std::string& place) {
-  const PlacedMesh placed(mesh, transform, state_->materials, place);
+  const PlacedMesh placed(mesh, transform, state_->survey.materials, place);
+  state_->survey.add_mesh(placed, prototype, place);
   if (prototype == 0) {
-    state_->world.add_mesh(placed);
+    PileWriter<UnroundedTriangle>& writer = state_->intakes.local().triangles;
+    for (size_t index = 0; index < placed.size(); ++index) writer.add(placed.triangle(index));
   } else {
-    state_->prototypes.add_mesh(prototype, placed, place);
+    Pile<LooseTriangle>& pile = state_->pile_for_mesh_of(prototype);
+    placed.settle({}, [&](std::span<const LooseTriangle> batch) { pile.append(batch); });
   }
 }
 
 void Baker::add_instance(uint64_t id, AssetKey prototype, const Transform& to_world,
                          const std::string& place) {
-  FERRY_ASSERT(id != 0 && prototype != 0);
-  state_->world.add_instance(id, prototype, to_world, place);
+  if (const auto instance = UnplacedInstance::of(id, prototype, to_world, place)) {
+    state_->survey.add_instance(*instance);
+    state_->intakes.local().instances.add(*instance);
+  }
 }
 
 void Baker::add_texture(ImageSource source) {
-  state_->images.add(std::move(source), AssetKind::kTexture);
+  state_->survey.images.add(std::move(source), AssetKind::kTexture);
 }
 
 void Baker::add_mask(ImageSource source) {
-  state_->images.add(std::move(source), AssetKind::kMask);
+  state_->survey.images.add(std::move(source), AssetKind::kMask);
 }
 
 std::string Baker::add_shot_image(const TexelImage& image) {
-  const Bytes blob = encode_image_blob(image);
-  const BlobId id = state_->blobs.put(blob);
-  const AssetKey key = id.low | 1;
-  const std::lock_guard lock(state_->mutex);
-  state_->shot_images[key] = {key, id, blob.size(), AssetKind::kShotImage};
-  return blob_reference(id);
+  return state_->survey.add_shot_image(image, state_->blobs);
 }
 
-// The rest is for the piles' buffers, and for the tables of materials and prototypes.
-uint64_t Baker::importer_memory() const { return working_memory(state_->options) * 2 / 3; }
+uint64_t Baker::importer_memory() const { return state_->options.importer_memory(); }
 
 std::filesystem::path Baker::scratch() const { return state_->folder; }
 
-std::unique_ptr<SpilledCell> Baker::State::settle(SceneDescription& scene, uint64_t light_count) {
-  const uint64_t table_size = min(light_count, kMaxTableLights);
-  budget.set_aside(LightTable::memory(table_size), "the table of lights");
-  LightTable lights(table_size);
+void Baker::State::seal() {
+  for (Intake& intake : intakes) {
+    intake.triangles.flush();
+    intake.instances.flush();
+  }
+  intakes.clear();
+  triangles.seal();
+  instances.seal();
+  for (const auto& [key, prototype] : prototypes) prototype.cell->triangles.seal();
+  survey.seal(options.region_size, budget);
+}
+
+SpilledCells Baker::State::bake_prototypes(BakeContext& context, std::vector<Asset>& assets) {
+  SpilledCells cut;
+  std::vector<std::pair<AssetKey, Survey::Prototype*>> whole;
+  for (auto& [key, prototype] : survey.prototypes()) {
+    if (prototype.is_cut) {
+      cut.push_back(std::move(prototypes.at(key).cell));
+    } else {
+      whole.emplace_back(key, &prototype);
+      context.prototypes[key] = &prototype.baked;
+    }
+  }
+  const auto describe = [&](size_t index) {
+    const Survey::Prototype& prototype = *whole[index].second;
+    return BudgetedTask{memory_to_bake_whole(prototype.baked.triangles), prototype.baking_whole()};
+  };
+  run_within(budget, whole.size(), describe, [&](size_t index) {
+    const auto [key, prototype] = whole[index];
+    BakedPrototype baked = bake_whole(key, prototypes.at(key).cell->take_items(), context);
+    prototype->baked.asset = baked.asset;
+    prototype->baked.assets = std::move(baked.assets);
+  });
+  for (const auto& [key, prototype] : whole) assets.push_back(prototype->baked.asset);
+  prototypes.clear();
+  return cut;
+}
+
+std::unique_ptr<SpilledCell> Baker::State::settle(Inventory& inventory) {
   auto root = std::make_unique<SpilledCell>(scratch);
-  scene.whole.counts +=
-      world.settle_triangles(scene.origin, materials, images, budget, *root, lights);
-  scene.whole.cut_instances =
-      world.settle_instances(scene.origin, prototypes, budget, *root, lights);
-  budget.set_aside(scene.whole.cut_instances.size() * sizeof(Instance), "the map's instances");
-  scene.whole.lights = lights.take();
+  root->triangles.start_buffering();
+  scan(triangles, Scan::kConsume, budget, [&](std::span<const UnroundedTriangle> batch) {
+    std::vector<LooseTriangle> settled;
+    settled.reserve(batch.size());
+    for (const UnroundedTriangle& triangle : batch) {
+      settled.push_back(rounded(triangle, survey.origin()));
+    }
+    std::erase_if(settled, is_collapsed);
+    inventory.add(settled);
+    root->triangles.append(settled);
+  });
+  root->triangles.seal();
+
+  root->instances.start_buffering();
+  scan(instances, Scan::kConsume, budget, [&](std::span<const UnplacedInstance> batch) {
+    PileWriter writer(root->instances);
+    for (const UnplacedInstance& unplaced : batch) {
+      const std::optional<Instance> instance = survey.settle(unplaced);
+      if (!instance) continue;
+      inventory.add(*instance);
+      if (!survey.find(instance->prototype)->is_cut) writer.add(*instance);
+    }
+    writer.flush();
+  });
+  root->instances.seal();
   return root;
 }
 
 SceneDescription Baker::finish() {
   State& state = *state_;
+  Survey& survey = state.survey;
   MemoryBudget& budget = state.budget;
-  for (const BakedMaterial& material : state.materials.all()) {
-    state.images.require_images_of(material);
+  state.seal();
+  std::vector<Asset> assets = survey.images.bake(state.blobs, budget);
+
+  Inventory inventory(survey, budget);
+  for (const auto& [key, prototype] : state.prototypes) {
+    if (!inventory.has_lights(key)) continue;
+    scan(prototype.cell->triangles, Scan::kKeep, budget,
+         [&, key = key](std::span<const LooseTriangle> batch) { inventory.add(key, batch); });
   }
-  SceneDescription scene;
+  BakeContext context{survey.materials, state.blobs, survey.region_size()};
+  SpilledCells cells = state.bake_prototypes(context, assets);
+  inventory.close_prototypes();
+  cells.insert(cells.begin(), state.settle(inventory));
+  SceneDescription scene{inventory.finish(), survey.origin()};
   ScenePart& whole = scene.whole;
-  SceneCounts expected = state.world.seal();
-  scene.origin = state.world.survey(state.prototypes, budget);
-  whole.counts = state.prototypes.seal();
-  expected += whole.counts;
+  whole.join({.assets = std::move(assets)});
 
   release_free_memory();
-  const uint64_t records =
-      state.materials.all().size() + state.images.size() + state.prototypes.size();
-  budget.set_aside(records * kRecordMemory,
-                   fmt::format("listing {} materials, images and prototypes", records));
-  whole.assets = state.images.bake(state.blobs, budget);
-  for (const auto& [key, asset] : state.shot_images) whole.assets.push_back(asset);
-
-  const uint64_t bytes =
-      expected.triangles * kTypicalTriangleBytes + expected.instances * kTypicalInstanceBytes;
-  const uint64_t region_size =
-      state.options.region_size != 0 ? state.options.region_size : default_region_size(bytes);
-  BakeContext context{state.materials, state.blobs, region_size};
-  const uint64_t light_memory =
-      state.prototypes.choose_lights(state.materials, state.images, budget);
-  SpilledCells cells = state.prototypes.bake(context, budget, whole.assets);
-  cells.insert(cells.begin(), state.settle(scene, expected.emissive_triangles));
-  state.prototypes.drop_lights();
-  budget.give_back(light_memory);
-
-  release_free_memory();
-  const uint64_t regions = bytes / region_size * 3 / 2;  // They come out about two thirds full.
-  require_room_for_index(regions, whole, state.options);
+  const uint64_t regions = survey.expected_regions();
+  state.options.require_room_for_index(regions, whole);
   budget.set_aside(regions * kRecordMemory, fmt::format("listing about {} regions", regions));
   whole.regions = bake_spilled(std::move(cells), context, state.scratch, budget);
-  require_room_for_index(whole.regions.size(), whole, state.options);
+  state.options.require_room_for_index(whole.regions.size(), whole);
   state.scratch.close();
   release_free_memory();
   return scene;

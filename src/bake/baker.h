@@ -1,21 +1,11 @@
 #pragma once
 
+#include "bake/bake_options.h"
 #include "bake/scene_sink.h"
-#include "base/units.h"
 #include "scene/blobs.h"
 #include "scene/scene_index.h"
 
 namespace ferry {
-
-struct BakeOptions {
-  uint64_t memory = 2 * kGigabyte;  // For the whole process, the importer included.
-  uint64_t region_size = 0;         // Zero: default_region_size of the scene's geometry.
-  uint64_t already_held = 0;        // The part of `memory` that the process had before the bake.
-};
-
-// No more than the calling TBB arena has. Every thread that takes a turn keeps a stack and a heap,
-// so a small memory affords only a few.
-int affordable_threads(const BakeOptions& options);
 
 // Bakes a scene of any size within a fixed memory, on the threads of the calling TBB arena. The
 // blobs depend on the scene and the region size alone: not on memory, threads or order of arrival.

@@ -8,13 +8,11 @@ namespace ferry {
 namespace {
 
 uint64_t memory_to_bake(const ImageSource& source, AssetKind kind) {
-  // The image, its blob and one smaller level; or the image and its coverage.
-  const uint64_t per_texel = kind == AssetKind::kTexture ? 11 : 7;
   const uint64_t texels = source.texels != 0 ? source.texels : source.memory / sizeof(uint32_t);
-  return max(source.memory, texels * per_texel);
+  return max(source.memory, memory_to_bake_image(texels, kind));
 }
 
-TexelImage load(const ImageSource& source) {
+TexelImage decode(const ImageSource& source) {
   TexelImage image = source.load();
   if (min(image.width, image.height) == 0 || max(image.width, image.height) > kMaxTextureSide) {
     throw BadInput("{}: is {} x {} texels, and a side must be from 1 to {}", source.name,
@@ -37,6 +35,11 @@ float estimate_mean(const TexelImage& image) {
 }
 
 }  // namespace
+
+// The image, its blob and one smaller level; or the image and its coverage.
+uint64_t memory_to_bake_image(uint64_t texels, AssetKind kind) {
+  return texels * (kind == AssetKind::kTexture ? 11 : 7);
+}
 
 void ImageBaker::add(ImageSource source, AssetKind kind) {
   const AssetKey key = source.key;
@@ -63,22 +66,34 @@ void ImageBaker::require_images_of(const BakedMaterial& material) const {
   }
 }
 
-std::vector<Asset> ImageBaker::bake(BlobSink& blobs, MemoryBudget& budget) {
-  std::vector<Image*> queue;
-  for (auto& [key, image] : images_) queue.push_back(&image);
-  std::vector<Asset> assets(queue.size());
+std::vector<AssetKey> ImageBaker::keys() const {
+  std::vector<AssetKey> keys;
+  keys.reserve(images_.size());
+  for (const auto& [key, image] : images_) keys.push_back(key);
+  return keys;
+}
+
+void ImageBaker::load(std::span<const AssetKey> keys, MemoryBudget& budget,
+                      const std::function<void(size_t, AssetKind, const TexelImage&)>& visit) {
   const auto describe = [&](size_t index) {
-    const Image& image = *queue[index];
-    return BudgetedTask{memory_to_bake(image.source, image.kind),
-                        image.source.name + ": baking this image"};
+    const Image& image = images_.at(keys[index]);
+    return BudgetedTask{memory_to_bake(image.source, image.kind), baking(keys[index])};
   };
-  run_within(budget, queue.size(), describe, [&](size_t index) {
-    Image& image = *queue[index];
-    const ImageSource source = std::move(image.source);
-    const TexelImage texels = load(source);
+  run_within(budget, keys.size(), describe, [&](size_t index) {
+    Image& image = images_.at(keys[index]);
+    const TexelImage texels = decode(image.source);
     image.mean = estimate_mean(texels);
-    assets[index] = image.kind == AssetKind::kMask ? bake_mask(source.key, texels, blobs)
-                                                   : bake_texture(source.key, texels, blobs);
+    visit(index, image.kind, texels);
+  });
+}
+
+std::vector<Asset> ImageBaker::bake(BlobSink& blobs, MemoryBudget& budget) {
+  const std::vector<AssetKey> all = keys();
+  std::vector<Asset> assets(all.size());
+  load(all, budget, [&](size_t index, AssetKind kind, const TexelImage& texels) {
+    images_.at(all[index]).source.load = nullptr;
+    assets[index] = kind == AssetKind::kMask ? bake_mask(all[index], texels, blobs)
+                                             : bake_texture(all[index], texels, blobs);
   });
   return assets;
 }

@@ -9,6 +9,8 @@
 
 namespace ferry {
 
+uint64_t memory_to_bake_image(uint64_t texels, AssetKind kind);
+
 // A scene's textures and masks. They wait undecoded until the importer has given up its memory.
 class ImageBaker {
  public:
@@ -18,9 +20,19 @@ class ImageBaker {
 
   // Throws BadInput if the material names an image that was not added as that kind.
   void require_images_of(const BakedMaterial& material) const;
-  // In the order of their keys.
+  // Sorted.
+  std::vector<AssetKey> keys() const;
+  // For a message that says there is no room to.
+  std::string baking(AssetKey key) const {
+    return images_.at(key).source.name + ": baking this image";
+  }
+
+  // Decodes them in parallel, with room for baking them, and gives each one's place among `keys`.
+  void load(std::span<const AssetKey> keys, MemoryBudget& budget,
+            const std::function<void(size_t, AssetKind, const TexelImage&)>& visit);
+  // In the order of their keys. None can be loaded afterwards.
   std::vector<Asset> bake(BlobSink& blobs, MemoryBudget& budget);
-  // After baking: roughly the mean of a texture's colour, and above zero.
+  // After loading: roughly the mean of a texture's colour, and above zero.
   float mean_of(AssetKey texture) const { return images_.at(texture).mean; }
 
  private:

@@ -1,12 +1,19 @@
 #pragma once
 
+#include <algorithm>
+#include <functional>
 #include <vector>
 
+#include "base/bytes.h"
+#include "base/error.h"
 #include "geometry/instance.h"
 #include "geometry/triangle.h"
 
 // The two things that the baker deals into regions.
 namespace ferry {
+
+// The index of a triangle that is named by its content. Its `mesh` is then a hash of that.
+inline constexpr uint32_t kUnnumbered = ~0U;
 
 // A triangle that needs nothing of its mesh, so that it can go to any region alone.
 template <typename Real>
@@ -22,6 +29,12 @@ struct BasicLooseTriangle {
 using LooseTriangle = BasicLooseTriangle<float>;
 // Before the scene's origin is known.
 using UnroundedTriangle = BasicLooseTriangle<double>;
+
+// The bytes of its corners, normals and texture coordinates.
+template <typename Real>
+ByteView shape_of(const BasicLooseTriangle<Real>& triangle) {
+  return bytes_of(std::span(&triangle, 1)).first(offsetof(BasicLooseTriangle<Real>, index));
+}
 
 inline LooseTriangle rounded(const UnroundedTriangle& triangle, Vec3d origin) {
   const auto corner = [&](int i) { return to_float(triangle.corners[i] - origin); };
@@ -49,6 +62,33 @@ inline uint64_t rank_of(const LooseTriangle& triangle) {
   return hash_of(triangle_id(0, triangle.mesh, triangle.index));
 }
 inline uint64_t rank_of(const Instance& instance) { return hash_of(instance.id, 0); }
+
+// Things with one name are one thing, however often the source gives it. This sorts them by name.
+template <typename T, typename Name>
+void drop_copies(std::vector<T>& things, Name name) {
+  std::ranges::sort(things, {}, name);
+  const auto are_copies = [&](const T& a, const T& b) {
+    return std::invoke(name, a) == std::invoke(name, b);
+  };
+  things.erase(std::unique(things.begin(), things.end(), are_copies), things.end());
+}
+
+// Adds to a cell's items within the room that was reserved for them, which copies do not use up.
+template <typename T>
+void collect(std::vector<T>& items, std::span<const T> more) {
+  for (const T& item : more) {
+    if (items.size() == items.capacity()) {
+      drop_copies(items, [](const T& each) { return rank_of(each); });
+      if (items.size() >= items.capacity() - items.capacity() / 16)
+        throw BadInput("a cell has more in it than there was said to be");
+    }
+    items.push_back(item);
+  }
+}
+// The room that `collect` needs for `count` items, of which only so many are not copies.
+inline uint64_t room_to_collect(uint64_t count, uint64_t most_distinct) {
+  return min(count, most_distinct + most_distinct / 8 + 1);
+}
 
 struct Items {
   std::vector<LooseTriangle> triangles;

@@ -33,6 +33,7 @@ void LightTable::offer(const EmissiveTriangle& light) {
 }
 
 void LightTable::trim() {
+  drop_copies(lights_, &EmissiveTriangle::id);
   if (lights_.size() <= limit_) return;
   const auto end = lights_.begin() + static_cast<ptrdiff_t>(limit_);
   std::ranges::nth_element(lights_, end, {}, precedence_of);

@@ -19,40 +19,55 @@ bool is_finite(const TextureBinding& binding) {
   return is_finite(Vec3f{corner.x, corner.y, binding.strength});
 }
 
-BlobId fingerprint(const Material& material) {
-  const uint64_t parameters = hash_bytes(bytes_of(std::span(&material.parameters, 1)));
-  return {hash_bytes(bytes_of(material.name), parameters),
-          hash_bytes(bytes_of(material.bindings), parameters)};
-}
-
-BakedMaterial bake_material(const Material& material, const std::string& place) {
-  BakedMaterial baked{.name = hash_text(material.name),
-                      .parameters = material.parameters,
-                      .place = fmt::format("{}: material \"{}\"", place, material.name)};
-  bool finite = is_finite(material.parameters);
-  for (const TextureBinding& binding : material.bindings) {
-    finite = finite && is_finite(binding);
-    if (binding.target == TextureTarget::kAlpha) {
-      baked.cut_out = binding;
-    } else {
-      baked.bindings.push_back(binding);
-    }
-  }
-  if (!finite) throw BadInput("{} has a number that is not finite", baked.place);
-  return baked;
+BlobId fingerprint_of(uint64_t name, const SurfaceParameters& parameters,
+                      const std::vector<TextureBinding>& bindings) {
+  const uint64_t hash = hash_bytes(bytes_of(std::span(&parameters, 1)), name);
+  return {hash, hash_bytes(bytes_of(bindings), hash)};
 }
 
 }  // namespace
 
+BakedMaterial::BakedMaterial(uint64_t name_hash, const SurfaceParameters& surface,
+                             std::span<const TextureBinding> all, std::string where)
+    : name(name_hash), parameters(surface), place(std::move(where)) {
+  for (const TextureBinding& binding : all) {
+    if (binding.target == TextureTarget::kAlpha) {
+      cut_out = binding;
+    } else {
+      bindings.push_back(binding);
+    }
+  }
+  fingerprint = fingerprint_of(name, parameters, all_bindings());
+}
+
+std::vector<TextureBinding> BakedMaterial::all_bindings() const {
+  std::vector<TextureBinding> all = bindings;
+  if (cut_out) all.push_back(*cut_out);
+  return all;
+}
+
 MaterialTable::Entry MaterialTable::intern(const Material& material, const std::string& place) {
-  const BlobId key = fingerprint(material);
+  const uint64_t name = hash_text(material.name);
+  const BlobId key = fingerprint_of(name, material.parameters, material.bindings);
   if (const auto found = entries_.find(key); found != entries_.end()) return found->second;
+  const Entry entry = intern({name, material.parameters, material.bindings,
+                              fmt::format("{}: material \"{}\"", place, material.name)});
+  return entries_.emplace(key, entry).first->second;
+}
+
+MaterialTable::Entry MaterialTable::intern(BakedMaterial material) {
+  const std::vector<TextureBinding> bindings = material.all_bindings();
+  if (!is_finite(material.parameters) ||
+      !std::ranges::all_of(bindings, [](const TextureBinding& b) { return is_finite(b); })) {
+    throw BadInput("{} has a number that is not finite", material.place);
+  }
+  const BlobId key = material.fingerprint;
   const std::lock_guard lock(mutex_);
   if (const auto found = entries_.find(key); found != entries_.end()) return found->second;
-  materials_.push_back(bake_material(material, place));
+  if (is_sealed_) throw BadInput("{} changed while it was being read", material.place);
+  materials_.push_back(std::move(material));
   const Entry entry{static_cast<uint32_t>(materials_.size() - 1), materials_.back()};
-  entries_.emplace(key, entry);
-  return entry;
+  return entries_.emplace(key, entry).first->second;
 }
 
 }  // namespace ferry

@@ -13,12 +13,18 @@ namespace ferry {
 
 // A material as regions store it.
 struct BakedMaterial {
+  BakedMaterial(uint64_t name_hash, const SurfaceParameters& surface,
+                std::span<const TextureBinding> all, std::string where);
+
   uint64_t name = 0;
   SurfaceParameters parameters;
   std::vector<TextureBinding> bindings;  // Without the cut-out.
   std::optional<TextureBinding> cut_out;
-  std::string place;  // Of a mesh that uses it, for messages.
+  BlobId fingerprint;  // Of all the above.
+  std::string place;   // Of a mesh that uses it, for messages.
 
+  // With the cut-out last.
+  std::vector<TextureBinding> all_bindings() const;
   bool needs_uvs() const { return !bindings.empty() || (cut_out && cut_out->texture != 0); }
 };
 
@@ -33,6 +39,9 @@ class MaterialTable {
 
   // Safe from many threads, while none uses the other members. Throws BadInput.
   Entry intern(const Material& material, const std::string& place);
+  Entry intern(BakedMaterial material);
+  // From now on a new material is BadInput, so the table may be read while materials are looked up.
+  void seal() { is_sealed_ = true; }
 
   const BakedMaterial& operator[](uint32_t number) const { return materials_[number]; }
   const std::deque<BakedMaterial>& all() const { return materials_; }
@@ -40,7 +49,8 @@ class MaterialTable {
  private:
   std::mutex mutex_;
   std::deque<BakedMaterial> materials_;
-  tbb::concurrent_unordered_map<BlobId, Entry> entries_;
+  tbb::concurrent_unordered_map<BlobId, Entry> entries_;  // By either form's fingerprint.
+  bool is_sealed_ = false;
 };
 
 }  // namespace ferry

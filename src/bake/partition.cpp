@@ -3,14 +3,13 @@
 #include <unordered_set>
 
 #include "base/error.h"
+#include "base/units.h"
 
 namespace ferry {
 namespace {
 
 // A triangle of a closed mesh, with half a vertex and its share of the BVH.
 constexpr uint64_t kLeastItemBytes = 31;
-// Only two items with the same centre and the same lot get this deep.
-constexpr uint32_t kMaxDepth = 200;
 
 // A region's prototypes may weigh this many times as much as a full region.
 constexpr uint64_t kCompanionAllowance = 16;
@@ -28,7 +27,8 @@ bool has_too_many_prototypes(const Items& items, std::span<const Piece> pieces,
   for (const Piece& piece : pieces) {
     if (piece.item < items.triangles.size()) continue;
     const AssetKey key = items.instances[piece.item - items.triangles.size()].prototype;
-    if (seen.insert(key).second) bytes += context.prototypes.at(key)->asset.bytes;
+    if (seen.insert(key).second)
+      bytes += context.prototypes.at(key)->triangles * kTypicalTriangleBytes;
     if (++instances <= kFewInstances) bytes_of_few = bytes;
   }
   return bytes / kCompanionAllowance > context.region_size && bytes > 2 * bytes_of_few;
@@ -38,7 +38,7 @@ bool has_too_many_prototypes(const Items& items, std::span<const Piece> pieces,
 std::optional<RegionSummary> bake_region(const Items& items, const Cell& cell,
                                          std::span<const Piece> pieces,
                                          const BakeContext& context) {
-  if (pieces.size() == 1 || cell.depth >= kMaxDepth) {
+  if (pieces.size() == 1 || cell.depth >= Cell::kMaxDepth) {
     return RegionBuilder(items, pieces, context).store();
   }
   if (pieces.size() > most_region_items(context.region_size)) return std::nullopt;
@@ -46,6 +46,15 @@ std::optional<RegionSummary> bake_region(const Items& items, const Cell& cell,
   RegionBuilder builder(items, pieces, context);
   if (builder.expected_bytes() > context.region_size) return std::nullopt;
   return std::move(builder).store();
+}
+
+using Pending = std::vector<std::pair<Cell, std::vector<Piece>>>;
+
+// Only ranks that were picked to mislead the sample can multiply the pieces like this.
+void require_few_copies(const Pending& pending, size_t items) {
+  size_t pieces = 0;
+  for (const auto& entry : pending) pieces += entry.second.size();
+  if (pieces > 4 * items + 4096) throw BadInput("a cell's items are copied without end");
 }
 
 }  // namespace
@@ -57,7 +66,7 @@ uint64_t most_region_items(uint64_t region_size) {
 std::vector<RegionSummary> bake_cell(const Items& items, const Cell& cell,
                                      const BakeContext& context) {
   std::vector<RegionSummary> regions;
-  std::vector<std::pair<Cell, std::vector<Piece>>> pending;
+  Pending pending;
   pending.emplace_back(cell, pieces_of(items, cell));
   while (!pending.empty()) {
     const auto [next, pieces] = std::move(pending.back());
@@ -71,6 +80,7 @@ std::vector<RegionSummary> bake_cell(const Items& items, const Cell& cell,
     for (const int side : {1, 0}) {
       pending.emplace_back(split.child(next, side), split.child(pieces, side));
     }
+    require_few_copies(pending, items.size());
   }
   return regions;
 }
@@ -80,6 +90,10 @@ uint64_t memory_to_bake(uint64_t items, uint64_t region_size) {
   constexpr uint64_t kPerItem = sizeof(LooseTriangle) + sizeof(Piece) * 5 / 2;
   return items * kPerItem +
          min(items, most_region_items(region_size)) * RegionBuilder::kMemoryPerItem;
+}
+
+std::string building_regions(uint64_t region_size) {
+  return fmt::format("building regions of {} (--region-size)", format_size(region_size));
 }
 
 BakedPrototype bake_whole(AssetKey key, const Items& items, const BakeContext& context) {

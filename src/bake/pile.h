@@ -105,14 +105,6 @@ class Pile {
     scratch_.discard(extents_[batch]);
   }
 
-  std::vector<T> take_all() {
-    std::vector<T> records;
-    records.reserve(size_);
-    for (size_t batch = 0; batch < batch_count(); ++batch) take(batch, records);
-    extents_ = std::vector<Scratch::Extent>();
-    return records;
-  }
-
  private:
   void write(std::span<const T> records) {
     if (records.empty()) return;

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "bake/pile.h"
 #include "base/error.h"
 #include "base/packing.h"
 
@@ -55,20 +56,47 @@ uint32_t PlacedMesh::normal(uint32_t vertex) const {
   return Octahedral<16>::encode(to_float(direction / (mirrors_ ? -size : size)));
 }
 
+std::array<uint32_t, 3> PlacedMesh::vertices(size_t index) const {
+  const auto [a, b, c] = mesh_.triangles[index];
+  return {a, mirrors_ ? c : b, mirrors_ ? b : c};
+}
+
+std::array<Vec3d, 3> PlacedMesh::corners(size_t index) const {
+  const auto at = [&](uint32_t v) { return transform_.point(to_double(mesh_.positions[v])); };
+  const auto [a, b, c] = vertices(index);
+  return {at(a), at(b), at(c)};
+}
+
 UnroundedTriangle PlacedMesh::triangle(size_t index) const {
-  std::array<uint32_t, 3> vertices = mesh_.triangles[index];
-  if (mirrors_) std::swap(vertices[1], vertices[2]);
-  UnroundedTriangle result{.index = static_cast<uint32_t>(mesh_.first_index + index),
+  UnroundedTriangle result{.corners = corners(index),
+                           .index = static_cast<uint32_t>(mesh_.first_index + index),
                            .material = material_.number,
                            .mesh = mesh_.id};
-  for (int corner = 0; corner < 3; ++corner) {
-    const uint32_t vertex = vertices[corner];
-    result.corners[corner] = transform_.point(to_double(mesh_.positions[vertex]));
+  for (int corner = 0; const uint32_t vertex : vertices(index)) {
     if (!mesh_.normals.empty()) result.normals[corner] = normal(vertex);
     if (keeps_uvs_) result.uvs[corner] = mesh_.uvs[vertex];
+    ++corner;
   }
   if (std::ranges::min(result.normals) == 0) result.normals = {};
+  if (mesh_.id == 0) {
+    result.index = kUnnumbered;
+    result.mesh = hash_bytes(shape_of(result), material().fingerprint.low);
+  }
   return result;
+}
+
+void PlacedMesh::settle(Vec3d origin,
+                        const std::function<void(std::span<const LooseTriangle>)>& take) const {
+  constexpr size_t kBatch = Pile<LooseTriangle>::kBatchRecords;
+  std::vector<LooseTriangle> batch;
+  batch.reserve(min(size(), kBatch));
+  for (size_t index = 0; index < size(); ++index) {
+    batch.push_back(rounded(triangle(index), origin));
+    if (is_collapsed(batch.back())) batch.pop_back();
+    if (batch.size() < kBatch && index + 1 < size()) continue;
+    take(batch);
+    batch.clear();
+  }
 }
 
 }  // namespace ferry

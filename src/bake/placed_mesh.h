@@ -14,10 +14,14 @@ class PlacedMesh {
 
   size_t size() const { return mesh_.triangles.size(); }
   const BakedMaterial& material() const { return material_.material; }
+  std::array<Vec3d, 3> corners(size_t index) const;
   UnroundedTriangle triangle(size_t index) const;
+  // Rounds the triangles about `origin`, and hands over in batches those that do not collapse.
+  void settle(Vec3d origin, const std::function<void(std::span<const LooseTriangle>)>& take) const;
 
  private:
   void check(const std::string& place) const;
+  std::array<uint32_t, 3> vertices(size_t index) const;
   uint32_t normal(uint32_t vertex) const;
 
   const Mesh& mesh_;

@@ -1,9 +1,10 @@
 #include "bake/region_builder.h"
 
 #include <algorithm>
-#include <cstring>
 #include <utility>
 
+#include "bake/emitters.h"
+#include "bake/numbering.h"
 #include "base/error.h"
 #include "geometry/bvh_builder.h"
 
@@ -13,55 +14,18 @@ namespace {
 constexpr uint32_t kMapBoxes = 16;
 constexpr uint32_t kNone = ~0U;
 
-// Numbers distinct records in the order that they are first seen. They are compared as bytes.
-template <PlainData T>
-class Numbering {
- public:
-  explicit Numbering(size_t expected) : slots_(std::bit_ceil(2 * expected + 2), kNone) {
-    records_.reserve(expected);
-  }
-
-  uint32_t operator()(const T& record) {
-    uint32_t& slot = find(record);
-    if (slot != kNone) return slot;
-    slot = static_cast<uint32_t>(records_.size());
-    records_.push_back(record);
-    if (2 * records_.size() > slots_.size()) grow();
-    return static_cast<uint32_t>(records_.size() - 1);
-  }
-
-  const std::vector<T>& records() const { return records_; }
-
- private:
-  uint32_t& find(const T& record) {
-    uint64_t sum = 0;
-    for (const uint64_t word : std::bit_cast<std::array<uint64_t, sizeof(T) / 8>>(record)) {
-      sum = std::rotl(sum, 23) + word * 0x9e3779b97f4a7c15;
-    }
-    for (uint64_t hash = scramble(sum);; ++hash) {
-      uint32_t& slot = slots_[hash & (slots_.size() - 1)];
-      if (slot == kNone || std::memcmp(&records_[slot], &record, sizeof(T)) == 0) return slot;
-    }
-  }
-
-  void grow() {
-    slots_.assign(2 * slots_.size(), kNone);
-    for (uint32_t number = 0; number < records_.size(); ++number) find(records_[number]) = number;
-  }
-
-  std::vector<uint32_t> slots_;
-  std::vector<T> records_;
-};
-
-struct WholeVertex {
-  RegionVertex vertex;
-  Vec2f uv;
-};
-
 struct MeshAndMaterial {
   uint64_t mesh;
   uint64_t material;
 };
+
+// A whole name from content would cost each triangle a surface. Only a light needs it, to find its
+// row in the table. For the rest an id just settles ties, and the material and 32 bits do that.
+std::pair<uint64_t, uint32_t> stored_name(const LooseTriangle& triangle,
+                                          const BakedMaterial& material) {
+  if (triangle.index != kUnnumbered || emits(material)) return {triangle.mesh, triangle.index};
+  return {material.fingerprint.low, static_cast<uint32_t>(triangle.mesh)};
+}
 
 template <typename T>
 std::vector<T> permuted(const std::vector<T>& records, std::span<const uint32_t> order) {
@@ -114,8 +78,9 @@ void RegionBuilder::add_triangles(std::span<const LooseTriangle> triangles,
     const auto vertex = [&](int k) {
       return vertices({{loose.corners[k], loose.normals[k]}, loose.uvs[k]});
     };
+    const auto [mesh, index] = stored_name(loose, context_.materials[loose.material]);
     contents_.triangles.push_back(
-        {{vertex(0), vertex(1), vertex(2)}, surfaces({loose.mesh, loose.material}), loose.index});
+        {{vertex(0), vertex(1), vertex(2)}, surfaces({mesh, loose.material}), index});
     triangle_boxes_.push_back(pieces[i].box);
   }
 

@@ -20,8 +20,8 @@ class SceneSink {
   // that mirrors keeps the outside outside.
   virtual void add_mesh(Mesh mesh, const Transform& transform, AssetKey prototype,
                         const std::string& place) = 0;
-  // `id` is unique, stable as a mesh's is, and not zero. A prototype with no triangles draws
-  // nothing.
+  // `id` is not zero, and is the same only for copies: see `instance_id`. A prototype with no
+  // triangles draws nothing.
   virtual void add_instance(uint64_t id, AssetKey prototype, const Transform& to_world,
                             const std::string& place) = 0;
 

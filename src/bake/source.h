@@ -5,6 +5,7 @@
 #include <string>
 #include <vector>
 
+#include "base/hash.h"
 #include "base/texel_image.h"
 #include "base/transform.h"
 #include "shading/surface_parameters.h"
@@ -21,7 +22,8 @@ struct Material {
 
 // A mesh, or a run of the triangles of one that is too big to hold at once.
 struct Mesh {
-  // Unique among the meshes of the world, or of its prototype, and not changed by edits elsewhere.
+  // Unique among the meshes of the world, or of its prototype. With zero, as from an importer, each
+  // triangle is named by its own content, so that no edit renames another.
   uint64_t id = 0;
   uint32_t first_index = 0;  // Of triangles[0] within the whole mesh.
   std::shared_ptr<const Material> material;
@@ -30,6 +32,12 @@ struct Mesh {
   std::vector<Vec2f> uvs;      // One for each position, or none.
   std::vector<std::array<uint32_t, 3>> triangles;  // Counter-clockwise from outside.
 };
+
+// Of all that an instance is, so that no edit renames another.
+inline uint64_t instance_id(AssetKey prototype, const Transform& to_world) {
+  static_assert(sizeof(Transform) == 12 * sizeof(double));
+  return hash_bytes(bytes_of(std::span(&to_world, 1)), prototype) | 1;
+}
 
 // An image that is decoded only when its turn comes, perhaps on another thread.
 struct ImageSource {

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "bake/cell_tree.h"
 #include "base/error.h"
 
 namespace ferry {
@@ -10,7 +11,9 @@ namespace {
 constexpr uint32_t kLevelsPerPass = 6;
 // The cells of a pass's last level need a whole sample each, although splits are uneven.
 constexpr uint64_t kPassSample = Split::kSampleSize << kLevelsPerPass;
-// The write buffers of those cells. The sample takes less, and is gone by then.
+// Enough to tell a cell that must be split from one that is a tenth smaller.
+constexpr uint64_t kLeastSample = 8192;
+// The write buffers of a pass's cells. The sample takes less, and is gone by then.
 constexpr uint64_t kPassMemory = kBatchBytes << kLevelsPerPass;
 
 template <typename T>
@@ -35,130 +38,92 @@ uint64_t loadable_items(uint64_t total, uint64_t region_size, uint64_t memory) {
   return items;
 }
 
-// The pieces of about `count` of a cell's items: all those below some rank.
-std::vector<Piece> sample_of(SpilledCell& spilled, uint64_t count, MemoryBudget& budget) {
-  const uint64_t last_rank = ~uint64_t{0} / max(spilled.size(), count) * count;
-  // Only repeated ids can stray this far from the count, and sorting reports those.
-  const uint64_t most = 2 * count;
-  RankedPieces sample(most);
-  tbb::mutex mutex;
-  const auto gather = [&]<typename T>(std::span<const T> items) {
-    std::vector<const T*> chosen;
-    for (const T& item : items) {
-      if (rank_of(item) <= last_rank) chosen.push_back(&item);
-    }
-    const std::lock_guard lock(mutex);
-    for (const T* item : chosen) {
-      if (sample.size() == most) break;
-      sample.add(intersection(box_of(*item), spilled.cell.bounds), rank_of(*item));
-    }
-  };
-  scan(spilled.triangles, Scan::kKeep, budget, gather);
-  scan(spilled.instances, Scan::kKeep, budget, gather);
-  if (sample.size() < Split::kSampleSize) throw RankedPieces::repeated_id();
-  return std::move(sample).sorted();
+template <typename T>
+std::vector<T> take_all(Pile<T>& pile, uint64_t most_distinct) {
+  std::vector<T> items;
+  items.reserve(room_to_collect(pile.size(), most_distinct));
+  std::vector<T> records;
+  for (size_t batch = 0; batch < pile.batch_count(); ++batch) {
+    records.clear();
+    pile.take(batch, records);
+    collect<T>(items, records);
+  }
+  return items;
 }
 
-// One pass over a cell, which deals its items into the cells a few levels below it.
-class Division {
- public:
-  // Below the first level, a cell is split only if the sample shows about `ample_items` in it.
-  Division(SpilledCell& parent, uint64_t ample_items, Scratch& scratch, MemoryBudget& budget)
-      : parent_(parent), scratch_(scratch), budget_(budget) {
-    const uint64_t count = 2 * Split::kSampleSize * divide_up(parent.size(), ample_items);
-    const std::vector<Piece> sample = sample_of(parent, min(count, kPassSample), budget);
-    least_sample_ = max(Split::kSampleSize, ample_items * sample.size() / parent.size());
-    grow(parent.cell, sample);
+CellTree grow_tree(SpilledCell& spilled, uint64_t ample, uint64_t region_size,
+                   MemoryBudget& budget) {
+  for (uint64_t items = spilled.size();;) {
+    const uint64_t count =
+        clamp(2 * Split::kSampleSize * divide_up(items, ample), kLeastSample, kPassSample);
+    RankSample sample(spilled.cell, items, count, items);
+    const auto offer = [&](auto batch) { sample.offer(batch); };
+    scan(spilled.triangles, Scan::kKeep, budget, offer);
+    scan(spilled.instances, Scan::kKeep, budget, offer);
+    CellTree tree(sample, ample, region_size, kLevelsPerPass);
+    // Where most items are copies, the sample was too thin to tell.
+    if (tree.leaves().size() > 1 || tree.leaves()[0].most_items >= items / 2) return tree;
+    items = tree.leaves()[0].most_items;
   }
+}
 
-  // In k-d order.
-  SpilledCells deal() && {
-    deal(&SpilledCell::triangles);
-    deal(&SpilledCell::instances);
-    return std::move(children_);
-  }
-
- private:
-  struct Node {
-    std::optional<Split> split;
-    std::array<size_t, 2> next;  // Nodes; or in a leaf, first its child.
-  };
-
-  size_t grow(const Cell& cell, std::span<const Piece> sample) {
-    const size_t node = nodes_.size();
-    const uint32_t level = cell.depth - parent_.cell.depth;
-    if (level == kLevelsPerPass || (level > 0 && sample.size() < least_sample_)) {
-      nodes_.push_back({std::nullopt, {children_.size()}});
-      children_.push_back(std::make_unique<SpilledCell>(scratch_));
-      children_.back()->cell = cell;
-      children_.back()->prototype = parent_.prototype;
-      return node;
+template <typename T>
+void deal(Pile<T> SpilledCell::*pile, SpilledCell& parent, const CellTree& tree,
+          const SpilledCells& children, MemoryBudget& budget) {
+  for (const auto& child : children) ((*child).*pile).start_buffering();
+  scan(parent.*pile, Scan::kConsume, budget, [&](std::span<const T> items) {
+    std::vector<std::vector<uint16_t>> hands(children.size());
+    for (size_t index = 0; index < items.size(); ++index) {
+      tree.route(items[index], [&](size_t child) { hands[child].push_back(index); });
     }
-    const Split split = Split::choose(cell, sample);
-    nodes_.push_back({split, {}});
-    for (const int side : {0, 1}) {
-      const size_t below = grow(split.child(cell, side), split.child(sample, side));
-      nodes_[node].next[side] = below;
+    std::vector<T> hand;
+    hand.reserve(items.size());
+    for (size_t child = 0; child < hands.size(); ++child) {
+      hand.clear();
+      for (const uint16_t index : hands[child]) hand.push_back(items[index]);
+      ((*children[child]).*pile).append(hand);
     }
-    return node;
-  }
+  });
+  for (const auto& child : children) ((*child).*pile).seal();
+}
 
-  // Calls `reach(child)` for each child that gets some of the piece.
-  template <typename Reach>
-  void route(Piece piece, size_t node, const Reach& reach) const {
-    while (const std::optional<Split>& split = nodes_[node].split) {
-      const int side = split->sends(piece, 1) ? 1 : 0;
-      if (side == 1 && split->sends(piece, 0)) {
-        route({split->clip(piece.box, 0), piece.item, piece.lot}, nodes_[node].next[0], reach);
-      }
-      piece.box = split->clip(piece.box, side);
-      node = nodes_[node].next[side];
-    }
-    reach(nodes_[node].next[0]);
+// Deals a cell's items into the cells a few levels below it, and returns them in k-d order.
+SpilledCells divide(std::unique_ptr<SpilledCell> parent, uint64_t ample, uint64_t region_size,
+                    Scratch& scratch, MemoryBudget& budget) {
+  const CellTree tree = grow_tree(*parent, ample, region_size, budget);
+  SpilledCells children;
+  if (tree.leaves().size() == 1) {
+    parent->most_distinct = tree.leaves()[0].most_items;
+    children.push_back(std::move(parent));
+    return children;
   }
-
-  template <typename T>
-  void deal(Pile<T> SpilledCell::*pile) {
-    for (const auto& child : children_) ((*child).*pile).start_buffering();
-    scan(parent_.*pile, Scan::kConsume, budget_, [&](std::span<const T> items) {
-      std::vector<std::vector<uint16_t>> hands(children_.size());
-      for (size_t index = 0; index < items.size(); ++index) {
-        const Piece piece{intersection(box_of(items[index]), parent_.cell.bounds), 0,
-                          static_cast<uint32_t>(rank_of(items[index]))};
-        route(piece, 0, [&](size_t child) { hands[child].push_back(index); });
-      }
-      std::vector<T> hand;
-      hand.reserve(items.size());
-      for (size_t child = 0; child < hands.size(); ++child) {
-        hand.clear();
-        for (const uint16_t index : hands[child]) hand.push_back(items[index]);
-        ((*children_[child]).*pile).append(hand);
-      }
-    });
-    for (const auto& child : children_) ((*child).*pile).seal();
+  for (const CellTree::Leaf& leaf : tree.leaves()) {
+    children.push_back(std::make_unique<SpilledCell>(scratch));
+    children.back()->cell = leaf.cell;
+    children.back()->prototype = parent->prototype;
   }
+  deal(&SpilledCell::triangles, *parent, tree, children, budget);
+  deal(&SpilledCell::instances, *parent, tree, children, budget);
+  return children;
+}
 
-  SpilledCell& parent_;
-  Scratch& scratch_;
-  MemoryBudget& budget_;
-  uint64_t least_sample_ = 0;
-  std::vector<Node> nodes_;
-  SpilledCells children_;
-};
+bool is_settled(const SpilledCell& cell, uint64_t loadable) {
+  return cell.size() <= loadable || cell.most_distinct;
+}
 
 // Replaces each cell of more than `loadable` items by smaller ones, several at a time.
-SpilledCells divide_once(SpilledCells cells, uint64_t loadable, uint64_t ample, Scratch& scratch,
-                         MemoryBudget& budget) {
+SpilledCells divide_once(SpilledCells cells, uint64_t loadable, uint64_t region_size,
+                         Scratch& scratch, MemoryBudget& budget) {
   // A third of the memory is left for the batches that they read.
   const size_t lanes = budget.lanes_for(kPassMemory * 3 / 2);
   budget.set_aside(lanes * kPassMemory, "sorting the scene on disk");
   std::vector<SpilledCells> replacements(cells.size());
   for_each_index(cells.size(), lanes, [&](size_t index) {
     std::unique_ptr<SpilledCell> cell = std::move(cells[index]);
-    if (cell->size() <= loadable) {
+    if (is_settled(*cell, loadable)) {
       replacements[index].push_back(std::move(cell));
     } else {
-      replacements[index] = Division(*cell, ample, scratch, budget).deal();
+      replacements[index] = divide(std::move(cell), loadable * 7 / 8, region_size, scratch, budget);
     }
   });
   release_free_memory();
@@ -171,30 +136,35 @@ SpilledCells divide_until_loadable(SpilledCells cells, uint64_t region_size, Scr
   uint64_t total = 0;
   for (const auto& cell : cells) total += cell->size();
   const uint64_t loadable = loadable_items(total, region_size, budget.available());
-  // A cell that bake_cell would leave whole must not be split. The chance that a whole sample
-  // doubles a count is below 1e-40.
-  const uint64_t ample = max(loadable * 7 / 8, 2 * most_region_items(region_size));
-  while (std::ranges::any_of(cells, [&](const auto& cell) { return cell->size() > loadable; })) {
-    cells = divide_once(std::move(cells), loadable, ample, scratch, budget);
+  while (!std::ranges::all_of(cells, [&](const auto& c) { return is_settled(*c, loadable); })) {
+    cells = divide_once(std::move(cells), loadable, region_size, scratch, budget);
   }
   return cells;
 }
 
 }  // namespace
 
+uint64_t SpilledCell::room() const {
+  const uint64_t most = most_distinct.value_or(size());
+  return room_to_collect(triangles.size(), most) + room_to_collect(instances.size(), most);
+}
+
+Items SpilledCell::take_items() {
+  const uint64_t most = most_distinct.value_or(size());
+  return {take_all(triangles, most), take_all(instances, most)};
+}
+
 std::vector<RegionSummary> bake_spilled(SpilledCells cells, const BakeContext& context,
                                         Scratch& scratch, MemoryBudget& budget) {
   cells = divide_until_loadable(std::move(cells), context.region_size, scratch, budget);
-  const std::string what =
-      fmt::format("building regions of {} (--region-size)", format_size(context.region_size));
+  const std::string what = building_regions(context.region_size);
   std::vector<std::vector<RegionSummary>> baked(cells.size());
   const auto describe = [&](size_t index) {
-    return BudgetedTask{memory_to_bake(cells[index]->size(), context.region_size), what};
+    return BudgetedTask{memory_to_bake(cells[index]->room(), context.region_size), what};
   };
   run_within(budget, cells.size(), describe, [&](size_t index) {
     SpilledCell& spilled = *cells[index];
-    const Items items{spilled.triangles.take_all(), spilled.instances.take_all()};
-    baked[index] = bake_cell(items, spilled.cell, context);
+    baked[index] = bake_cell(spilled.take_items(), spilled.cell, context);
     for (RegionSummary& region : baked[index]) region.prototype = spilled.prototype;
   });
   return concatenated(std::move(baked));

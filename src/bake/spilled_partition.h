@@ -12,9 +12,13 @@ struct SpilledCell {
   explicit SpilledCell(Scratch& scratch) : triangles(scratch), instances(scratch) {}
 
   uint64_t size() const { return triangles.size() + instances.size(); }
+  // How many `take_items` may hold at once.
+  uint64_t room() const;
+  Items take_items();
 
   Cell cell;
-  AssetKey prototype = 0;  // As in RegionSummary.
+  AssetKey prototype = 0;                 // As in RegionSummary.
+  std::optional<uint64_t> most_distinct;  // Known once it has proved too small to divide.
   Pile<LooseTriangle> triangles;
   Pile<Instance> instances;
 };

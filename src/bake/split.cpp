@@ -50,12 +50,25 @@ Candidate candidate_on(int axis, std::span<const Piece> sample) {
 
 }  // namespace
 
+void RankedPieces::drop_copies() {
+  std::ranges::sort(entries_, {}, &Entry::rank);
+  const auto are_copies = [](const Entry& a, const Entry& b) {
+    if (a.rank == b.rank && a.box != b.box)
+      throw BadInput("the scene gives one id to two meshes, or to two instances");
+    return a.rank == b.rank;
+  };
+  entries_.erase(std::unique(entries_.begin(), entries_.end(), are_copies), entries_.end());
+}
+
+void RankedPieces::make_room() {
+  if (entries_.size() < entries_.capacity()) return;
+  drop_copies();
+  entries_.reserve(entries_.size() + entries_.size() / 4 + 1);
+}
+
 std::vector<Piece> RankedPieces::sorted() && {
-  std::vector<Entry> entries = std::move(entries_);
-  std::ranges::sort(entries, {}, &Entry::rank);
-  if (std::ranges::adjacent_find(entries, {}, &Entry::rank) != entries.end()) {
-    throw repeated_id();
-  }
+  drop_copies();
+  const std::vector<Entry> entries = std::move(entries_);
   std::vector<Piece> pieces;
   pieces.reserve(entries.size());
   for (const Entry& entry : entries) {

@@ -20,6 +20,9 @@ struct Piece {
 };
 
 struct Cell {
+  // Only two items with the same centre and the same lot get this deep.
+  static constexpr uint32_t kMaxDepth = 200;
+
   Box bounds = Box::everything();
   uint32_t depth = 0;
 };
@@ -32,13 +35,11 @@ class RankedPieces {
   void add(const Box& box, uint64_t rank) {
     entries_.push_back({rank, box, static_cast<uint32_t>(entries_.size())});
   }
-  size_t size() const { return entries_.size(); }
-  // Items are numbered in the order of adding. Throws BadInput if two have one rank, and so one id.
+  // If as many have come as were expected, it drops the copies before it takes more memory.
+  void make_room();
+  // Items are numbered in the order of adding, unless room was made. Of copies, only one is kept.
+  // Throws BadInput if two that differ have one rank, and so one id.
   std::vector<Piece> sorted() &&;
-
-  static BadInput repeated_id() {
-    return BadInput("the scene gives one id to two meshes, or to two instances");
-  }
 
  private:
   struct Entry {
@@ -46,6 +47,9 @@ class RankedPieces {
     Box box;
     uint32_t item;
   };
+
+  void drop_copies();
+
   std::vector<Entry> entries_;
 };
 

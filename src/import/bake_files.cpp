@@ -46,12 +46,6 @@ std::string folder_name_of(const fs::path& file) {
   return name.empty() ? "scene" : name;
 }
 
-std::string scene_name(const fs::path& file) {
-  constexpr std::string_view kGeneric[] = {"", "scene", "scene-v4", "scene_v4", "main", "model"};
-  const std::string stem = stem_of(file);
-  return std::ranges::count(kGeneric, stem) > 0 ? folder_name_of(file) : stem;
-}
-
 // Files that have the same stem go by their folders.
 std::vector<std::string> shot_names(std::span<const fs::path> files) {
   if (files.size() == 1) return {"default"};
@@ -87,37 +81,51 @@ std::vector<ImportedShot> import_all(std::span<const fs::path> files, SceneSink&
   return shots;
 }
 
-BlobId bake_sources(std::span<const fs::path> files, const fs::path& folder,
-                    const BakeOptions& options, Warnings& warnings) {
-  const std::vector<std::string> names = shot_names(files);
-
-  SceneFolderWriter writer(folder);
-  Baker baker(options, writer, writer.scratch());
-  std::vector<ImportedShot> imported = import_all(files, baker, warnings);
-  SceneDescription scene = baker.finish();
-  for (size_t i = 0; i < files.size(); ++i) {
-    const Shot shot = complete_shot(std::move(imported[i]), scene, files[i].string(), warnings);
-    check_shot(shot, files[i].string());
-    scene.shots.push_back({names[i], shot_to_json(shot)});
-  }
-  return writer.commit(scene_name(files[0]), std::move(scene));
-}
-
 }  // namespace
 
 bool is_source_file(const fs::path& path) { return find_format(path) != nullptr; }
 
-BlobId bake_files(std::span<const fs::path> files, const fs::path& folder, BakeOptions options,
-                  Warnings& warnings) {
+SourceFiles::SourceFiles(std::span<const fs::path> files, Warnings& warnings)
+    : files_(files.begin(), files.end()), warnings_(warnings) {
   FERRY_ASSERT(!files.empty());
   for (const fs::path& file : files) {
     if (!is_source_file(file)) {
       throw BadInput("{}: Ferry can bake only .pbrt, .gltf and .glb files", file.string());
     }
   }
+  shot_names_ = shot_names(files);
+}
+
+std::string SourceFiles::scene_name() const {
+  constexpr std::string_view kGeneric[] = {"", "scene", "scene-v4", "scene_v4", "main", "model"};
+  const std::string stem = stem_of(files_[0]);
+  return std::ranges::count(kGeneric, stem) > 0 ? folder_name_of(files_[0]) : stem;
+}
+
+void SourceFiles::pour(SceneSink& sink) {
+  std::vector<ImportedShot> shots = import_all(files_, sink, warnings_);
+  if (shots_.empty()) shots_ = std::move(shots);
+}
+
+void SourceFiles::add_shots(SceneDescription& scene) const {
+  for (size_t i = 0; i < files_.size(); ++i) {
+    const Shot shot = complete_shot(shots_.at(i), scene, files_[i].string(), warnings_);
+    check_shot(shot, files_[i].string());
+    scene.shots.push_back({shot_names_[i], shot_to_json(shot)});
+  }
+}
+
+BlobId bake_files(std::span<const fs::path> files, const fs::path& folder, BakeOptions options,
+                  Warnings& warnings) {
+  SourceFiles source(files, warnings);
   options.already_held = resident_bytes();
-  return tbb::task_arena(affordable_threads(options)).execute([&] {
-    return bake_sources(files, folder, options, warnings);
+  return tbb::task_arena(options.affordable_threads()).execute([&] {
+    SceneFolderWriter writer(folder);
+    Baker baker(options, writer, writer.scratch());
+    source.pour(baker);
+    SceneDescription scene = baker.finish();
+    source.add_shots(scene);
+    return writer.commit(source.scene_name(), std::move(scene));
   });
 }
 

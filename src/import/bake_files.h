@@ -10,11 +10,27 @@ namespace ferry {
 // Whether its name ends as a format's that Ferry reads: .pbrt, .pbrt.gz, .gltf or .glb.
 bool is_source_file(const std::filesystem::path& path);
 
+// The files of one scene. One gives the shot "default". Several must differ only in camera and
+// lights, and each gives a shot that is named after it. The scene is named after the first.
+class SourceFiles {
+ public:
+  // Throws BadInput unless they are all source files.
+  SourceFiles(std::span<const std::filesystem::path> files, Warnings& warnings);
+
+  std::string scene_name() const;
+  // It may be done again and again. The shots are those of the first time.
+  void pour(SceneSink& sink);
+  void add_shots(SceneDescription& scene) const;
+
+ private:
+  std::vector<std::filesystem::path> files_;
+  Warnings& warnings_;
+  std::vector<std::string> shot_names_;
+  std::vector<ImportedShot> shots_;
+};
+
 // Bakes source files into a scene folder, and returns the scene's id. The folder appears whole or
 // not at all. It measures `already_held` itself, and uses as many threads as the rest affords.
-//
-// One file gives the shot "default". Several must differ only in camera and lights, and each gives
-// a shot that is named after it. The scene is named after the first.
 BlobId bake_files(std::span<const std::filesystem::path> files, const std::filesystem::path& folder,
                   BakeOptions options, Warnings& warnings);
 

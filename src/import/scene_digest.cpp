@@ -23,7 +23,7 @@ uint64_t hash_material(const Material& material) {
 
 void SceneDigest::add_mesh(Mesh mesh, const Transform& transform, AssetKey prototype,
                            const std::string& place) {
-  sum_ += hash_of(mesh.id, mesh.first_index, prototype, hash_record(transform),
+  sum_ += hash_of(mesh.first_index, prototype, hash_record(transform),
                   hash_material(*mesh.material), hash_records(mesh.positions),
                   hash_records(mesh.normals), hash_records(mesh.uvs), hash_records(mesh.triangles));
   if (mode_ == Mode::kPassEverything)

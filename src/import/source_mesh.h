@@ -15,14 +15,10 @@ struct SourceMesh {
   explicit SourceMesh(const std::filesystem::path& scratch)
       : positions(scratch), normals(scratch), uvs(scratch), triangles(scratch) {}
 
-  uint64_t content_hash() const {
-    return hash_of(positions.content_hash(), triangles.content_hash());
-  }
-
   size_t run_count() const {
     return divide_up<uint64_t>(triangles.size(), SceneSink::kMaxMeshTriangles);
   }
-  // Some of the triangles and the vertices that they use. The id and material are left unset.
+  // Some of the triangles and the vertices that they use. The material is left unset.
   Mesh run(size_t index) const;
 
   SpillArray<Vec3f> positions;

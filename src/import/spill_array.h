@@ -6,7 +6,6 @@
 
 #include "base/error.h"
 #include "base/file.h"
-#include "base/hash.h"
 #include "base/units.h"
 
 namespace ferry {
@@ -26,7 +25,6 @@ class SpillArray {
 
   uint64_t size() const { return spilled_ + tail_.size(); }
   bool empty() const { return size() == 0; }
-  uint64_t content_hash() const { return hash_bytes(bytes_of(tail_), spilled_hash_); }
 
   void push_back(const T& item) {
     if (tail_.size() == kResidentItems) spill();
@@ -78,7 +76,6 @@ class SpillArray {
   void spill() {
     if (!file_) file_ = create_scratch_file(*scratch_);
     file_->append(bytes_of(tail_));
-    spilled_hash_ = content_hash();
     spilled_ += tail_.size();
     tail_.clear();
   }
@@ -86,7 +83,6 @@ class SpillArray {
   const std::filesystem::path* scratch_;
   std::optional<File> file_;
   uint64_t spilled_ = 0;
-  uint64_t spilled_hash_ = 0;
   std::vector<T> tail_;
 };
 

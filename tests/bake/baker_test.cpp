@@ -2,6 +2,7 @@
 
 #include <set>
 
+#include "bake/bake_task.h"
 #include "bake/part_baker.h"
 #include "base/error.h"
 #include "base/packing.h"
@@ -19,12 +20,6 @@ constexpr BakeOptions kSmallRegions{.region_size = 64 * kKilobyte};
 constexpr float kNan = std::numeric_limits<float>::quiet_NaN();
 
 Vec3f facing(const Corners& p) { return normalize(cross(p[1] - p[0], p[2] - p[0])); }
-
-std::vector<BlobId> blobs_of(const ScenePart& part) {
-  std::vector<BlobId> ids;
-  for (const RegionSummary& region : part.regions) ids.push_back(region.blob);
-  return ids;
-}
 
 void expect_refusal(const TestScene& scene, const char* place, const char* reason,
                     const BakeOptions& options = {}) {
@@ -255,8 +250,44 @@ TEST(Baker, NamesThePlaceOfABadInstance) {
 
 TEST(Baker, RefusesRepeatedIdsOnDiskToo) {
   TestScene scene;
-  for (int copy = 0; copy < 50'000; ++copy) scene.add(quad(1, 1));
+  for (int copy = 0; copy < 50'000; ++copy) scene.add(quad(1, 1, static_cast<float>(copy)));
   expect_refusal(scene, "one id", "two meshes", kSmallRegions);
+}
+
+// A million triangles would not fit in this memory.
+TEST(Baker, TakesCopiesForOneThing) {
+  const auto bake_copies = [](int of_the_lamp, int of_the_land) {
+    TestScene scene;
+    scene.add(quad(0, 1), {}, 5);
+    scene.add(terrain(0, 100), {}, 6);
+    Mesh lamp = with_material(quad(0, 1), glowing(1));
+    for (int copy = 1; copy < of_the_lamp; ++copy) lamp.triangles.push_back(lamp.triangles[0]);
+    for (int copy = 0; copy < of_the_land; ++copy) {
+      scene.add(lamp);
+      scene.add(terrain(0, 90));
+      for (const AssetKey key : {5, 6}) scene.place(instance_id(key, {}), key, {});
+    }
+    ScenePart whole = Baked(scene, {36 * kMegabyte, 64 * kKilobyte}).scene.whole;
+    whole.counts = {};
+    return BlobId::of(encode_part(whole));
+  };
+  EXPECT_EQ(bake_copies(30'000, 30), bake_copies(1, 1));
+}
+
+TEST(Baker, RenamesNoTriangleWhenOthersLeaveItsMesh) {
+  Mesh land = terrain(0, 150);
+  const auto regions_of = [](const Mesh& mesh) {
+    TestScene scene;
+    scene.add(mesh);
+    const std::vector<BlobId> ids = blobs_of(Baked(scene, {kGigabyte, 8 * kKilobyte}).scene.whole);
+    return std::set(ids.begin(), ids.end());
+  };
+  const std::set<BlobId> before = regions_of(land);
+  land.triangles.erase(land.triangles.begin(), land.triangles.begin() + 10);
+  std::ranges::reverse(land.triangles);
+  const auto is_new = [&](const BlobId& id) { return !before.contains(id); };
+  EXPECT_THAT(std::ranges::count_if(regions_of(land), is_new),
+              AllOf(::testing::Gt(0), ::testing::Lt(before.size() / 20)));
 }
 
 TEST(Baker, GivesTheFiguresWhenMemoryIsShort) {

@@ -11,14 +11,7 @@ using ::testing::HasSubstr;
 using PlacedMesh = RecordingSink::PlacedMesh;
 using std::numbers::pi;
 
-class PbrtGeometry : public PbrtTest {
- protected:
-  std::set<uint64_t> mesh_ids() const {
-    std::set<uint64_t> ids;
-    for (const PlacedMesh& placed : sink->meshes) ids.insert(placed.mesh.id);
-    return ids;
-  }
-};
+using PbrtGeometry = PbrtTest;
 
 Vec3d area_vector(const PlacedMesh& placed, size_t t) {
   const Vec3d a = placed.corner(t, 0);
@@ -163,26 +156,12 @@ TEST_F(PbrtGeometry, SubdivisionStaysClosedAndEndsOnTheLimitSurface) {
 }
 
 TEST_F(PbrtGeometry, ObjectsMayBeUsedBeforeTheyAreDefined) {
-  load_world(R"(ObjectInstance "a" ObjectInstance "a" Translate 0 4 0 ObjectBegin "a" )" +
+  load_world(R"(ObjectInstance "a" Translate 0 4 0 ObjectInstance "a" ObjectBegin "a" )" +
              kTriangle + "ObjectEnd");
   EXPECT_THAT(only_mesh().corner(0, 0), is_at(0, 4, 0));
   ASSERT_EQ(sink->instances.size(), 2);
   EXPECT_NE(sink->instances.begin()->first, sink->instances.rbegin()->first);
   EXPECT_EQ(sink->instances.begin()->second.prototype, only_mesh().prototype);
-}
-
-TEST_F(PbrtGeometry, IdsAreUniqueAndSurviveEditsElsewhere) {
-  load_world(kTriangle + kTriangle);
-  const std::set<uint64_t> before = mesh_ids();
-  EXPECT_EQ(before.size(), 2);
-  load_world("\n\nShape \"disk\" AttributeBegin AreaLightSource \"diffuse\" " + kTriangle +
-             "AttributeEnd " + kTriangle + kTriangle);
-  EXPECT_THAT(mesh_ids(), ::testing::IsSupersetOf(before));
-
-  std::string copies;
-  for (int i = 0; i < 100; ++i) copies += kTriangle;
-  load_world(copies);
-  EXPECT_EQ(mesh_ids().size(), 100);
 }
 
 // Vertex i is at (i, 0, 0). The first run's are close together, and the others' are scattered.
@@ -200,7 +179,6 @@ TEST_F(PbrtGeometry, AMeshThatSpillsComesInRuns) {
   for (uint64_t i = 0; i < kVertices; ++i) text += fmt::format("{} 0 0\n", i);
   load_world(text + "]");
 
-  EXPECT_EQ(mesh_ids().size(), 1);
   uint64_t next = 0;
   for (const PlacedMesh& run : sink->meshes) {
     ASSERT_EQ(run.mesh.first_index, next);

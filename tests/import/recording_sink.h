@@ -29,7 +29,7 @@ class RecordingSink final : public SceneSink {
     Transform to_world;
   };
 
-  std::vector<PlacedMesh> meshes;  // By prototype, id and first index.
+  std::vector<PlacedMesh> meshes;  // By prototype, first index and content.
   std::multimap<uint64_t, PlacedInstance> instances;
   std::map<AssetKey, ImageSource> textures;
   std::map<AssetKey, ImageSource> masks;
@@ -39,7 +39,8 @@ class RecordingSink final : public SceneSink {
   void add_mesh(Mesh mesh, const Transform& transform, AssetKey prototype,
                 const std::string&) override {
     const auto order = [](const PlacedMesh& placed) {
-      return std::tuple(placed.prototype, placed.mesh.id, placed.mesh.first_index);
+      return std::tuple(placed.prototype, placed.mesh.first_index,
+                        instance_id(hash_bytes(bytes_of(placed.mesh.positions)), placed.transform));
     };
     PlacedMesh placed{std::move(mesh), transform, prototype};
     const std::lock_guard lock(mutex_);

@@ -102,7 +102,9 @@ class AnyCut(SameBitsTest):
         whole = self.bake(source, "1GB")
         self.assertEqual(self.info(whole)["regions"], 1)
         reference = self.render(whole, **shot)
-        self.assertGreater(len(numpy.unique(reference["G"])), reference["G"].size / 2)
+        # Any one of the three coincident floors may be the one that shows.
+        shades = reference["R"] + reference["G"] + reference["B"]
+        self.assertGreater(len(numpy.unique(shades)), shades.size / 2)
         for size, least in (("1MB", 2), ("64KB", 30), ("4KB", 500)):
             with self.subTest(region_size=size):
                 cut = self.bake(source, size)

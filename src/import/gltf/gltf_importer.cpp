@@ -1,6 +1,5 @@
 #include "import/gltf/gltf_importer.h"
 
-#include "base/hash.h"
 #include "base/units.h"
 #include "import/bounded_tasks.h"
 #include "import/gltf/extensions.h"
@@ -42,18 +41,16 @@ uint32_t length_of(const PlannedInstances& instances) {
 void pour_run(const PlannedMesh& planned, uint32_t first, uint32_t count, SceneSink& sink) {
   const std::optional<Transform> transform = invertible(planned.transform);
   if (!transform) return;
-  Mesh mesh = planned.primitive.read(first, count);
-  mesh.id = planned.id;
-  sink.add_mesh(std::move(mesh), *transform, planned.prototype, planned.primitive.place());
+  sink.add_mesh(planned.primitive.read(first, count), *transform, planned.prototype,
+                planned.primitive.place());
 }
 
 void pour_run(const PlannedInstances& planned, uint32_t first, uint32_t count, SceneSink& sink) {
-  uint32_t index = first;
   for (const Transform& local :
        planned.array ? planned.array->read(first, count) : std::vector<Transform>(1)) {
-    const uint64_t id = hash_of(planned.id, index++) | 1;
     if (const std::optional<Transform> to_world = invertible(planned.to_world * local)) {
-      sink.add_instance(id, planned.prototype, *to_world, planned.place);
+      sink.add_instance(instance_id(planned.prototype, *to_world), planned.prototype, *to_world,
+                        planned.place);
     }
   }
 }

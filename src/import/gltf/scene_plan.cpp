@@ -18,11 +18,6 @@ struct Shape {
   friend auto operator<=>(const Shape&, const Shape&) = default;
 };
 
-uint64_t hash_transform(const Transform& transform) {
-  static_assert(sizeof(Transform) == 12 * sizeof(double));
-  return hash_bytes(bytes_of(std::span(&transform, 1)));
-}
-
 class Planner {
  public:
   Planner(const Document& document, const NodeTree& nodes, Textures& textures, Warnings& warnings)
@@ -69,26 +64,23 @@ class Planner {
 
   void add_shape(const Shape& shape, const std::vector<size_t>& users) {
     const Json mesh = document_["meshes"].at(shape.mesh);
-    const uint64_t description = hash_bytes(bytes_of(shape.morph_weights), describe(mesh));
     Pose pose{shape.morph_weights};
     if (shape.skin) pose.skin = skin_at(*shape.skin);
     // A skinned mesh follows its joints, and not its own node.
     const auto to_world = [&](size_t node) {
       return pose.skin ? Transform::translate(pose.skin->origin()) : nodes_.to_world(node);
     };
-    const auto key_at = [&](size_t node) {
-      return keys_.next(hash_of(description, hash_transform(to_world(node))));
-    };
 
     if (users.size() == 1 && !node_at(users[0]).extension(kInstancing)) {
-      add_primitives(mesh, pose, key_at(users[0]), 0, to_world(users[0]));
+      add_primitives(mesh, pose, 0, to_world(users[0]));
       return;
     }
-    const AssetKey prototype = keys_.next(description);
-    add_primitives(mesh, pose, prototype, prototype, {});
+    const AssetKey prototype =
+        keys_.next(hash_bytes(bytes_of(shape.morph_weights), describe(mesh)));
+    add_primitives(mesh, pose, prototype, {});
     for (const size_t user : users) {
       const Json node = node_at(user);
-      PlannedInstances instances{key_at(user), prototype, to_world(user), node.place()};
+      PlannedInstances instances{prototype, to_world(user), node.place()};
       if (const Json extension = node.extension(kInstancing)) {
         instances.array = std::make_shared<const InstanceArray>(document_, extension);
       }
@@ -96,12 +88,11 @@ class Planner {
     }
   }
 
-  void add_primitives(const Json& mesh, const Pose& pose, uint64_t key, AssetKey prototype,
+  void add_primitives(const Json& mesh, const Pose& pose, AssetKey prototype,
                       const Transform& transform) {
-    uint64_t ordinal = 0;
     for (const Json& json : mesh["primitives"].elements()) {
       Primitive primitive(document_, json, material_of(json), pose, warnings_);
-      plan_.meshes.push_back({hash_of(key, ordinal++), prototype, transform, std::move(primitive)});
+      plan_.meshes.push_back({prototype, transform, std::move(primitive)});
     }
   }
 

@@ -6,22 +6,20 @@
 namespace ferry::gltf {
 
 struct PlannedMesh {
-  uint64_t id;
   AssetKey prototype;  // Zero for the world.
   Transform transform;
   Primitive primitive;
 };
 
 struct PlannedInstances {
-  uint64_t id;
   AssetKey prototype;
   Transform to_world;
   std::string place;
   std::shared_ptr<const InstanceArray> array;  // Null for a single instance.
 };
 
-// What is to be read from the buffers, and under which keys. The keys depend on no index, so a file
-// that gains a camera, a light or another mesh keeps those that it had.
+// What is to be read from the buffers, and under which keys. A prototype's depends on no index, so
+// a file that gains a camera, a light or another mesh keeps those that it had.
 struct ScenePlan {
   std::vector<PlannedMesh> meshes;
   std::vector<PlannedInstances> instances;

@@ -87,7 +87,7 @@ MeshRecipe ply_recipe(Statement& shape, const Context& context) {
         [&] { return std::make_shared<const SourceMesh>(read_ply(path, context.scratch)); });
   };
   const auto count = [path, place] { return place.blame([&] { return count_ply_faces(path); }); };
-  return {hash_text(path.filename().string()), place.text() + ": " + path.string(), make, count};
+  return {place.text() + ": " + path.string(), make, count};
 }
 
 }  // namespace
@@ -105,8 +105,8 @@ MeshRecipe read_mesh_shape(Statement& shape, ShapeArrays arrays, const Context& 
       : type == "bilinearmesh" ? split_patches(shape, arrays, context)
                                : subdivide_within_memory(shape, arrays.mesh, context));
   const uint64_t faces = mesh->triangles.size();
-  return {mesh->content_hash(), shape.place().text(), [mesh] { return mesh; },
-          [faces] { return faces; }, faces < kQuickTriangles};
+  return {shape.place().text(), [mesh] { return mesh; }, [faces] { return faces; },
+          faces < kQuickTriangles};
 }
 
 void orient(Mesh& mesh, bool reversed) {

@@ -6,7 +6,6 @@ namespace ferry::pbrt {
 
 // Triangles that are made on demand, by any thread.
 struct MeshRecipe {
-  uint64_t identity = 0;  // Does not depend on where the scene is, or on the rest of it.
   std::string place;
   std::function<std::shared_ptr<const SourceMesh>()> make;
   std::function<uint64_t()> count_faces;  // Cheaply.

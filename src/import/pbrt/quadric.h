@@ -21,7 +21,6 @@ struct Quadric {
   bool is_whole_sphere() const;
   bool is_whole_disk() const;
   double area() const;
-  uint64_t hash() const { return hash_bytes(bytes_of(std::span(this, 1))); }
 
   // With pbrt's uv and smooth normals. A whole sphere is closed. `segments` make a full turn.
   SourceMesh tessellate(uint32_t segments, const std::filesystem::path& scratch) const;

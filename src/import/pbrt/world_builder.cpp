@@ -26,10 +26,6 @@ size_t task_limit(const SceneSink& sink) {
   return min(useful, max<uint64_t>(affordable, 1) - 1);  // The parser has a mesh too.
 }
 
-uint64_t hash_transform(const Transform& transform) {
-  return hash_bytes(bytes_of(std::span(&transform, 1)));
-}
-
 AssetKey object_key(const std::string& name) {
   return hash_of(hash_text("object"), hash_text(name)) | 1;
 }
@@ -151,7 +147,7 @@ MeshRecipe WorldBuilder::recipe_for(const Quadric& quadric, uint32_t segments,
   const auto make = [quadric, segments, this] {
     return std::make_shared<const SourceMesh>(quadric.tessellate(segments, context_.scratch));
   };
-  return {quadric.hash(), place.text(), make, [make] { return make()->triangles.size(); }};
+  return {place.text(), make, [make] { return make()->triangles.size(); }};
 }
 
 bool WorldBuilder::add_quadric_light(const Quadric& quadric, const ShapeSetting& setting) {
@@ -217,21 +213,17 @@ void WorldBuilder::add_light(Light light, const Place& place) {
 void WorldBuilder::add_mesh(MeshRecipe recipe, const ShapeSetting& setting) {
   struct Job {
     MeshRecipe recipe;
-    uint64_t id;
     std::shared_ptr<const Material> material;
     Transform to_world;
     AssetKey prototype;
     bool reversed;
   };
-  const uint64_t id =
-      ids_.claim(hash_of(recipe.identity, hash_transform(setting.to_world), setting.prototype));
-  const auto job = std::make_shared<const Job>(
-      Job{std::move(recipe), id, setting.surface.to_material(context_.sink), setting.to_world,
-          setting.prototype, setting.reversed});
+  const auto job =
+      std::make_shared<const Job>(Job{std::move(recipe), setting.surface.to_material(context_.sink),
+                                      setting.to_world, setting.prototype, setting.reversed});
 
   const auto send_run = [this, job](const SourceMesh& source, size_t run) {
     Mesh mesh = source.run(run);
-    mesh.id = job->id;
     mesh.material = job->material;
     if (mesh.uvs.empty() && needs_uvs(*mesh.material)) add_default_uvs(mesh);
     orient(mesh, job->reversed);
@@ -264,8 +256,7 @@ void WorldBuilder::add_instance(const std::string& name, const Transform& to_wor
 
 void WorldBuilder::instantiate(AssetKey prototype, const Transform& to_world,
                                const std::string& place) {
-  const uint64_t id = ids_.claim(hash_of(prototype, hash_transform(to_world)));
-  context_.sink.add_instance(id, prototype, to_world, place);
+  context_.sink.add_instance(instance_id(prototype, to_world), prototype, to_world, place);
 }
 
 std::vector<Light> WorldBuilder::finish() {

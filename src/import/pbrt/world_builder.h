@@ -7,7 +7,6 @@
 #include "import/pbrt/mesh_shape.h"
 #include "import/pbrt/quadric.h"
 #include "import/pbrt/surface.h"
-#include "import/stable_ids.h"
 
 namespace ferry::pbrt {
 
@@ -22,8 +21,7 @@ struct ShapeSetting {
 };
 
 // Sends shapes and instances to the sink, and keeps back the area lights that can go in the shot.
-// One thread calls it, in the order of the file, and so decides every id; meshes are read and cut
-// up on the others.
+// One thread calls it, in the order of the file; meshes are read and cut up on the others.
 class WorldBuilder {
  public:
   static constexpr uint64_t kMaxLightFaces = 1024;        // For one mesh,
@@ -53,7 +51,6 @@ class WorldBuilder {
   MeshRecipe recipe_for(const Quadric& quadric, uint32_t segments, const Place& place) const;
 
   const Context& context_;
-  StableIds ids_;
   std::vector<Light> lights_;
   uint64_t shot_triangles_ = 0;
   uint64_t shot_quadrics_ = 0;

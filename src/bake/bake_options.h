@@ -1,0 +1,28 @@
+#pragma once
+
+#include "base/units.h"
+#include "scene/scene_part.h"
+
+// What a bake may use, and how that is shared out.
+namespace ferry {
+
+struct BakeOptions {
+  uint64_t memory = 2 * kGigabyte;  // For the whole process, the importer included.
+  uint64_t region_size = 0;         // Zero: default_region_size of the scene's geometry.
+  uint64_t already_held = 0;        // The part of `memory` that the process had before the bake.
+
+  // Throws BadInput if there is too little.
+  uint64_t working_memory() const;
+  // The rest is for buffers, and for the tables of materials and prototypes.
+  uint64_t importer_memory() const { return working_memory() * 2 / 3; }
+  // No more than the calling TBB arena has. Every thread that takes a turn keeps a stack and a
+  // heap, so a small memory affords only a few.
+  int affordable_threads() const;
+  // The index is built in memory, once the bake has given up its own. Throws BadInput.
+  void require_room_for_index(uint64_t regions, const ScenePart& whole) const;
+};
+
+// What stays resident to the end of a bake for each material, region, and image or prototype.
+inline constexpr uint64_t kRecordMemory = 600;
+
+}  // namespace ferry

@@ -1,0 +1,135 @@
+#include "bake/bake_task.h"
+
+#include <cstring>
+
+#include "bake/bake_options.h"
+#include "bake/image_baker.h"
+#include "bake/partition.h"
+#include "bake/source_chunk.h"
+
+namespace ferry {
+namespace {
+
+using ChunkReader = std::function<Bytes(size_t)>;
+
+// A chunk, and the same as items.
+constexpr uint64_t kChunkMemory = 2 * kMaxChunkBytes;
+// Far beyond any memory, and far from overflowing.
+constexpr uint64_t kMaxCount = uint64_t{1} << 40;
+
+uint64_t texels_of(const BakeTask& task) { return uint64_t{task.shape.width} * task.shape.height; }
+
+uint64_t room_of(const BakeTask& task) {
+  return room_to_collect(task.triangles, task.most_distinct) +
+         room_to_collect(task.instances, task.most_distinct);
+}
+
+bool makes_sense(const BakeTask& task) {
+  if (task.is_image()) {
+    return texels_of(task) > 0 && max(task.shape.width, task.shape.height) <= kMaxTextureSide &&
+           task.shape.format <= TexelFormat::kFloat;
+  }
+  if (max(max(task.triangles, task.instances), task.most_distinct) > kMaxCount ||
+      room_of(task) >= kMaxBvhItems) {
+    return false;
+  }
+  if (task.kind == BakeTask::Kind::kPrototype) return task.triangles > 0 && task.instances == 0;
+  return task.kind == BakeTask::Kind::kCell && task.region_size > 0 && !task.cell.bounds.empty() &&
+         task.cell.depth <= Cell::kMaxDepth;
+}
+
+void require_match(bool matches) {
+  if (!matches) throw BadInput("a part of it changed while it was being read");
+}
+
+ScenePart bake_image(const BakeTask& task, size_t chunks, const ChunkReader& read,
+                     BlobSink& blobs) {
+  TexelImage image{task.shape.width, task.shape.height, task.shape.format};
+  image.texels.reserve(texels_of(task));
+  for (size_t index = 0; index < chunks; ++index) {
+    const Bytes chunk = read(index);
+    const size_t known = image.texels.size();
+    const size_t count = chunk.size() / sizeof(uint32_t);
+    require_match(count > 0 && known + count <= texels_of(task));
+    image.texels.resize(known + count);
+    std::memcpy(&image.texels[known], chunk.data(), count * sizeof(uint32_t));
+  }
+  require_match(image.texels.size() == texels_of(task) &&
+                BlobId::of(bytes_of(image.texels)) == task.digest);
+  return {.assets = {task.kind == BakeTask::Kind::kMask ? bake_mask(0, image, blobs)
+                                                        : bake_texture(0, image, blobs)}};
+}
+
+ScenePart bake_items(const BakeTask& task, size_t chunks, const ChunkReader& read,
+                     BlobSink& blobs) {
+  ChunkDecoder decoder(task.most_records);
+  Items items;
+  items.triangles.reserve(room_to_collect(task.triangles, task.most_distinct));
+  items.instances.reserve(room_to_collect(task.instances, task.most_distinct));
+  const Box bounds = task.kind == BakeTask::Kind::kCell ? task.cell.bounds : Box::everything();
+  const auto is_outside = [&](const auto& item) {
+    return intersection(box_of(item), bounds).empty();
+  };
+  for (size_t index = 0; index < chunks; ++index) {
+    const Items more = decoder.decode(read(index));
+    require_match(std::ranges::none_of(more.triangles, is_outside) &&
+                  std::ranges::none_of(more.instances, is_outside));
+    collect<LooseTriangle>(items.triangles, more.triangles);
+    collect<Instance>(items.instances, more.instances);
+  }
+  const ItemDigest& seen = decoder.digest();
+  require_match(seen.sum == task.digest && seen.triangles == task.triangles &&
+                seen.instances == task.instances);
+
+  BakeContext context{decoder.materials(), blobs, task.region_size};
+  for (const auto& [key, prototype] : decoder.prototypes()) context.prototypes[key] = &prototype;
+  if (task.kind == BakeTask::Kind::kCell) return {bake_cell(items, task.cell, context)};
+  return {{RegionBuilder(items, pieces_of(items, {}), context).store()}};
+}
+
+}  // namespace
+
+BakeTask BakeTask::decode(ByteView bytes) {
+  BakeTask task;
+  if (bytes.size() == sizeof(task)) std::memcpy(&task, bytes.data(), sizeof(task));
+  if (!makes_sense(task)) throw BadInput("that is no task of a bake");
+  return task;
+}
+
+BlobId BakeTask::key() const {
+  return BlobId::of(encoded().first(offsetof(BakeTask, most_records)));
+}
+
+uint64_t BakeTask::memory() const {
+  if (is_image()) {
+    return kChunkMemory + memory_to_bake_image(texels_of(*this), kind == Kind::kMask
+                                                                     ? AssetKind::kMask
+                                                                     : AssetKind::kTexture);
+  }
+  const uint64_t items = room_of(*this);
+  const uint64_t beside = kChunkMemory + most_records * kRecordMemory;
+  if (kind == Kind::kPrototype) return beside + memory_to_bake_whole(items);
+  // Triangles that share nothing, in regions that are half full.
+  constexpr uint64_t kMostItemBytes = 256;
+  const uint64_t regions = min(items, items * kMostItemBytes / region_size) + 1;
+  return beside + memory_to_bake(items, region_size) + 2 * regions * kRecordMemory;
+}
+
+uint64_t BakeTask::weight() const {
+  if (is_image()) return shape.blob_bytes();
+  return triangles * kTypicalTriangleBytes + instances * kTypicalInstanceBytes;
+}
+
+ScenePart run_task(const BakeTask& task, size_t chunks, const ChunkReader& read, BlobSink& blobs) {
+  return task.is_image() ? bake_image(task, chunks, read, blobs)
+                         : bake_items(task, chunks, read, blobs);
+}
+
+std::vector<BlobId> blobs_of(const ScenePart& part) {
+  std::vector<BlobId> ids;
+  for (const RegionSummary& region : part.regions) ids.push_back(region.blob);
+  for (const Asset& asset : part.assets) ids.push_back(asset.blob);
+  return ids;
+}
+
+}  // namespace ferry

@@ -1,0 +1,57 @@
+#pragma once
+
+#include <functional>
+
+#include "bake/split.h"
+#include "scene/blobs.h"
+#include "scene/scene_part.h"
+
+namespace ferry {
+
+// A share of a bake that needs nothing but its own chunks of the source, so that any machine can do
+// it. What it gives follows from its key, so it need never be done twice. It travels as it lies.
+struct BakeTask {
+  enum class Kind : uint32_t {
+    kCell,       // Gives its regions.
+    kPrototype,  // Gives one region, however large.
+    kTexture,    // These two give one asset, without a key.
+    kMask,
+  };
+
+  // Throws BadInput unless the bytes are a task that makes sense.
+  static BakeTask decode(ByteView bytes);
+  ByteView encoded() const { return bytes_of(std::span(this, 1)); }
+
+  BlobId key() const;
+  bool is_image() const { return kind == Kind::kTexture || kind == Kind::kMask; }
+  // A bound on what running it takes.
+  uint64_t memory() const;
+  // About how many bytes of blobs it gives.
+  uint64_t weight() const;
+
+  BlobId digest;  // Of all that is in its chunks, however that is divided among them.
+  uint64_t region_size = 0;
+  Cell cell;
+  Kind kind = Kind::kCell;
+  TextureShape shape;
+
+  // These only say how much room it needs, and are no part of the key.
+  uint32_t most_records = 0;  // Materials and prototypes.
+  uint64_t triangles = 0;
+  uint64_t instances = 0;
+  uint64_t most_distinct = 0;  // Of either, without their copies.
+};
+static_assert(sizeof(BakeTask) == 96);
+
+// An image's chunks are its texels, in order. Any other task's are as in source_chunk.h.
+inline constexpr size_t kMaxChunkBytes = 1 << 20;
+
+// Runs a task on the calling thread. Nothing is trusted: it throws BadInput unless the chunks are
+// sound, and are what the task says.
+ScenePart run_task(const BakeTask& task, size_t chunks, const std::function<Bytes(size_t)>& read,
+                   BlobSink& blobs);
+
+// All that a part has stored.
+std::vector<BlobId> blobs_of(const ScenePart& part);
+
+}  // namespace ferry

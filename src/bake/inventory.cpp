@@ -1,0 +1,89 @@
+#include "bake/inventory.h"
+
+#include "bake/emitters.h"
+
+namespace ferry {
+namespace {
+
+// Both halves of a quad, however many instances there are.
+constexpr uint64_t kLeastLights = 2;
+
+}  // namespace
+
+Inventory::Inventory(Survey& survey, MemoryBudget& budget) : survey_(survey), budget_(budget) {
+  const uint64_t share = light_share();
+  for (const auto& [key, prototype] : survey.prototypes()) {
+    const uint64_t quota =
+        min(prototype.baked.emissive_triangles, max(kLeastLights, share / prototype.instances));
+    if (quota == 0) continue;
+    prototype_lights_.try_emplace(key, quota);
+    prototype_light_memory_ += LightTable::memory(quota);
+  }
+  budget.set_aside(prototype_light_memory_, "choosing the lights of instances");
+}
+
+// The most rows that the instances of any one prototype may offer, so that together they offer no
+// more than a table. It keeps the work in proportion to the instances, not to all that they show.
+uint64_t Inventory::light_share() const {
+  const auto rows_with = [&](uint64_t share) {
+    uint64_t rows = 0;
+    for (const auto& [key, prototype] : survey_.prototypes()) {
+      rows += min(share, prototype.instances * prototype.baked.emissive_triangles);
+    }
+    return rows;
+  };
+  uint64_t share = 0;
+  for (uint64_t step = std::bit_floor(kMaxTableLights); step > 0; step /= 2) {
+    if (rows_with(share + step) <= kMaxTableLights) share += step;
+  }
+  return share;
+}
+
+void Inventory::add(AssetKey prototype, std::span<const LooseTriangle> triangles) {
+  if (const auto table = prototype_lights_.find(prototype); table != prototype_lights_.end()) {
+    table->second.add(triangles, survey_.materials, survey_.images);
+  }
+}
+
+void Inventory::close_prototypes() {
+  for (auto& [key, table] : prototype_lights_) {
+    survey_.prototypes().at(key).baked.lights = table.take();
+  }
+  prototype_lights_.clear();
+  const uint64_t size = min(survey_.counts().emissive_triangles, kMaxTableLights);
+  budget_.set_aside(LightTable::memory(size), "the table of lights");
+  lights_.emplace(size);
+}
+
+void Inventory::add(std::span<const LooseTriangle> triangles) {
+  triangles_ += triangles.size();
+  if (survey_.counts().emissive_triangles == 0) return;
+  emissive_triangles_ += std::ranges::count_if(
+      triangles, [&](const LooseTriangle& t) { return emits(survey_.materials[t.material]); });
+  lights_->add(triangles, survey_.materials, survey_.images);
+}
+
+void Inventory::add(const Instance& instance) {
+  const Survey::Prototype& prototype = *survey_.find(instance.prototype);
+  lights_->add(prototype.baked.lights, instance);
+  if (!prototype.is_cut) return;
+  const std::lock_guard lock(mutex_);
+  cut_instances_.push_back(instance);
+}
+
+ScenePart Inventory::finish() {
+  drop_copies(cut_instances_, &Instance::id);
+  budget_.set_aside(cut_instances_.size() * sizeof(Instance), "the map's instances");
+  ScenePart part{.cut_instances = std::move(cut_instances_),
+                 .lights = lights_->take(),
+                 .counts = {.triangles = triangles_, .emissive_triangles = emissive_triangles_}};
+  for (auto& [key, prototype] : survey_.prototypes()) {
+    part.counts += prototype.counts();
+    prototype.baked.lights = std::vector<EmissiveTriangle>();
+  }
+  budget_.give_back(prototype_light_memory_);
+  for (const auto& [key, asset] : survey_.shot_images()) part.assets.push_back(asset);
+  return part;
+}
+
+}  // namespace ferry

@@ -1,0 +1,41 @@
+#pragma once
+
+#include "bake/light_table.h"
+#include "bake/survey.h"
+
+namespace ferry {
+
+// Gathers what a scene's index has beside regions and textures: the counts, the light table, and
+// the instances of cut prototypes. It is shown the prototypes' triangles, and then the world, each
+// once, in any order and from many threads. The images must have been loaded.
+class Inventory {
+ public:
+  Inventory(Survey& survey, MemoryBudget& budget);
+
+  // It need not be shown the others.
+  bool has_lights(AssetKey prototype) const { return prototype_lights_.contains(prototype); }
+  void add(AssetKey prototype, std::span<const LooseTriangle> triangles);
+  void close_prototypes();
+
+  // In scene space, and not collapsed.
+  void add(std::span<const LooseTriangle> triangles);
+  void add(const Instance& instance);
+
+  // Its only assets are the shots' images.
+  ScenePart finish();
+
+ private:
+  uint64_t light_share() const;
+
+  Survey& survey_;
+  MemoryBudget& budget_;
+  std::map<AssetKey, LightTable> prototype_lights_;
+  uint64_t prototype_light_memory_ = 0;
+  std::optional<LightTable> lights_;
+  std::atomic<uint64_t> triangles_ = 0;
+  std::atomic<uint64_t> emissive_triangles_ = 0;
+  tbb::mutex mutex_;
+  std::vector<Instance> cut_instances_;
+};
+
+}  // namespace ferry

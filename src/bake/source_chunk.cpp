@@ -1,0 +1,169 @@
+#include "bake/source_chunk.h"
+
+#include "bake/numbering.h"
+
+namespace ferry {
+namespace {
+
+constexpr std::string_view kTag = "FerrySc1";
+constexpr uint32_t kMaxBindings = static_cast<uint32_t>(TextureTarget::kAlpha) + 1;
+
+struct ChunkTriangle {
+  std::array<uint16_t, 3> vertices;
+  uint16_t material;
+  uint64_t mesh;
+};
+static_assert(3 * kMaxChunkItems <= 1 << 16);
+
+struct ChunkInstance {
+  Instance instance;
+  uint64_t prototype_triangles;
+};
+
+template <PlainData T>
+void add_to(BlobId& sum, const T& record, const BlobId& salt) {
+  const BlobId id = BlobId::of(bytes_of(std::span(&record, 1)));
+  sum = {sum.high + scramble(id.high + salt.high), sum.low + scramble(id.low + salt.low)};
+}
+
+// Moving the origin, or padding a box, may take a coordinate a little further than a source may.
+bool is_near(Vec3f point) {
+  return is_finite(point) && max_component(abs(point)) <= 4 * kMaxCoordinate;
+}
+
+bool is_sound(const WholeVertex& whole) {
+  return is_near(whole.vertex.position) && is_finite(Vec3f{whole.uv.x, whole.uv.y, 0});
+}
+
+bool is_sound(const Instance& instance) {
+  return instance.id != 0 && instance.prototype != 0 && is_near(instance.bounds.lower) &&
+         is_near(instance.bounds.upper) && is_finite(instance.to_object) &&
+         is_finite(instance.position);
+}
+
+void add_materials(std::span<const uint64_t> numbers, const MaterialTable& table,
+                   SectionWriter& writer) {
+  std::vector<RegionMaterial> materials;
+  std::vector<TextureBinding> bindings;
+  for (const uint64_t number : numbers) {
+    const BakedMaterial& material = table[static_cast<uint32_t>(number)];
+    const std::vector<TextureBinding> own = material.all_bindings();
+    materials.push_back({material.name, static_cast<uint32_t>(bindings.size()),
+                         static_cast<uint32_t>(own.size()), material.parameters});
+    bindings.insert(bindings.end(), own.begin(), own.end());
+  }
+  writer.add(materials);
+  writer.add(bindings);
+}
+
+}  // namespace
+
+void ItemDigest::add(const LooseTriangle& triangle, const BakedMaterial& material) {
+  LooseTriangle unnumbered = triangle;
+  unnumbered.material = 0;
+  add_to(sum, unnumbered, material.fingerprint);
+  ++triangles;
+}
+
+void ItemDigest::add(const Instance& instance, const BakedPrototype& prototype) {
+  add_to(sum, ChunkInstance{instance, prototype.triangles}, {});
+  ++instances;
+}
+
+Bytes encode_chunk(const Items& items, const Survey& survey) {
+  FERRY_ASSERT(items.size() <= kMaxChunkItems);
+  Numbering<WholeVertex> vertices(items.triangles.size());
+  Numbering<uint64_t> materials(0);
+  std::vector<ChunkTriangle> triangles;
+  std::vector<uint32_t> indices;
+  for (const LooseTriangle& loose : items.triangles) {
+    const auto vertex = [&](int k) {
+      return static_cast<uint16_t>(vertices({{loose.corners[k], loose.normals[k]}, loose.uvs[k]}));
+    };
+    triangles.push_back({{vertex(0), vertex(1), vertex(2)},
+                         static_cast<uint16_t>(materials(loose.material)),
+                         loose.mesh});
+    indices.push_back(loose.index);
+  }
+  if (std::ranges::all_of(indices, [](uint32_t i) { return i == kUnnumbered; })) indices.clear();
+  std::vector<ChunkInstance> instances;
+  for (const Instance& instance : items.instances) {
+    instances.push_back({instance, survey.find(instance.prototype)->baked.triangles});
+  }
+
+  SectionWriter writer(kTag);
+  add_materials(materials.records(), survey.materials, writer);
+  writer.add(vertices.records());
+  writer.add(triangles);
+  writer.add(indices);
+  writer.add(instances);
+  return std::move(writer).finish();
+}
+
+Items ChunkDecoder::decode(ByteView chunk) {
+  SectionReader reader(chunk, kTag, "a chunk of the source");
+  return {read_triangles(reader), read_instances(reader)};
+}
+
+std::vector<uint32_t> ChunkDecoder::read_materials(SectionReader& reader) {
+  const auto materials = reader.next<RegionMaterial>();
+  const auto bindings = reader.next<TextureBinding>();
+  std::vector<uint32_t> numbers;
+  for (const RegionMaterial& material : materials) {
+    reader.require(material.binding_count <= kMaxBindings &&
+                       size_t{material.first_binding} + material.binding_count <= bindings.size(),
+                   "a material's textures are not there");
+    const auto own = bindings.subspan(material.first_binding, material.binding_count);
+    numbers.push_back(
+        materials_.intern({material.name, material.parameters, own, "a material"}).number);
+    reader.require(has_room(), "it has too many materials");
+  }
+  return numbers;
+}
+
+std::vector<LooseTriangle> ChunkDecoder::read_triangles(SectionReader& reader) {
+  const std::vector<uint32_t> materials = read_materials(reader);
+  const auto vertices = reader.next<WholeVertex>();
+  const auto records = reader.next<ChunkTriangle>();
+  const auto indices = reader.next<uint32_t>();
+  reader.require(
+      records.size() <= kMaxChunkItems && (indices.empty() || indices.size() == records.size()),
+      "it has too many triangles");
+  for (const WholeVertex& whole : vertices) reader.require(is_sound(whole), "a vertex is wild");
+
+  std::vector<LooseTriangle> triangles(records.size());
+  for (size_t i = 0; i < records.size(); ++i) {
+    const ChunkTriangle& record = records[i];
+    reader.require(
+        std::ranges::max(record.vertices) < vertices.size() && record.material < materials.size(),
+        "a triangle names what is not there");
+    LooseTriangle& triangle = triangles[i];
+    for (int corner = 0; corner < 3; ++corner) {
+      const WholeVertex& whole = vertices[record.vertices[corner]];
+      triangle.corners[corner] = whole.vertex.position;
+      triangle.normals[corner] = whole.vertex.normal;
+      triangle.uvs[corner] = whole.uv;
+    }
+    triangle.index = indices.empty() ? kUnnumbered : indices[i];
+    triangle.material = materials[record.material];
+    triangle.mesh = record.mesh;
+    digest_.add(triangle, materials_[triangle.material]);
+  }
+  return triangles;
+}
+
+std::vector<Instance> ChunkDecoder::read_instances(SectionReader& reader) {
+  std::vector<Instance> instances;
+  for (const auto& [instance, triangles] : reader.next<ChunkInstance>()) {
+    const BakedPrototype& prototype =
+        prototypes_.try_emplace(instance.prototype, BakedPrototype{.triangles = triangles})
+            .first->second;
+    reader.require(is_sound(instance) && has_room() && instances.size() < kMaxChunkItems,
+                   "an instance makes no sense");
+    instances.push_back(instance);
+    digest_.add(instance, prototype);
+  }
+  return instances;
+}
+
+}  // namespace ferry

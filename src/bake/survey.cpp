@@ -1,0 +1,181 @@
+#include "bake/survey.h"
+
+#include "bake/bake_options.h"
+#include "bake/emitters.h"
+#include "bake/partition.h"
+#include "base/error.h"
+#include "scene/image_blob.h"
+
+namespace ferry {
+namespace {
+
+// Zero on any axis where that costs at most a few bits. Elsewhere it is near the middle, on a grid
+// so coarse that an edit seldom moves it.
+Vec3d origin_for(Vec3d lower, Vec3d upper) {
+  const double size = max_component(upper - lower);
+  Vec3d origin;
+  if (!std::isnormal(size)) return origin;
+  const double step = std::ldexp(1.0, std::ilogb(size) - 1);
+  for (int axis = 0; axis < 3; ++axis) {
+    const double center = (lower[axis] + upper[axis]) / 2;
+    if (std::abs(center) > 4 * size) origin[axis] = std::floor(center / step + 0.5) * step;
+  }
+  return origin;
+}
+
+// A whole prototype is resident wherever an instance of it is; a cut one puts every instance in the
+// map, on every node. See journal/partition.md.
+bool is_worth_cutting(uint64_t bytes, uint64_t instances, uint64_t region_size) {
+  constexpr double kMapBytesPerInstance = 130;
+  // The map may grow by a share of the prototype's size, and by more the bigger it is.
+  constexpr double kLeastShare = 1.0 / 128;
+  constexpr double kSizeOfWholeShare = 256 * kMegabyte;
+  const auto size = static_cast<double>(bytes);
+  return bytes > region_size && static_cast<double>(instances) * kMapBytesPerInstance <=
+                                    size * max(kLeastShare, size / kSizeOfWholeShare);
+}
+
+}  // namespace
+
+std::optional<UnplacedInstance> UnplacedInstance::of(uint64_t id, AssetKey prototype,
+                                                     const Transform& to_world,
+                                                     const std::string& place) {
+  FERRY_ASSERT(id != 0 && prototype != 0);
+  if (!is_finite(to_world.linear) || !is_finite(to_world.translation)) {
+    throw BadInput("{}: the instance's transform has a number that is not finite", place);
+  }
+  if (cofactors(to_world.linear) == Matrix3d{{}, {}, {}}) return std::nullopt;
+  if (!is_finite(to_float(to_world.linear.inverse()))) {
+    throw BadInput("{}: the instance's transform is singular: it flattens its object", place);
+  }
+  UnplacedInstance instance{id, prototype, to_world, {}};
+  const size_t kept = min(place.size(), instance.place.size() - 1);
+  place.copy(instance.place.data(), kept, place.size() - kept);
+  if (kept < place.size()) std::fill_n(instance.place.begin(), 3, '.');
+  return instance;
+}
+
+void Survey::Placings::add(const Transform& transform) {
+  axes[0].add(transform.linear.x);
+  axes[1].add(transform.linear.y);
+  axes[2].add(transform.linear.z);
+  translations.add(transform.translation);
+}
+
+Survey::Bounds Survey::Placings::bounds_of(const Box& box) const {
+  Bounds sum = translations;
+  for (int axis = 0; axis < 3; ++axis) {
+    Bounds term;
+    for (const double coordinate : {box.lower[axis], box.upper[axis]}) {
+      term.add(axes[axis].lower * coordinate);
+      term.add(axes[axis].upper * coordinate);
+    }
+    sum = {sum.lower + term.lower, sum.upper + term.upper};
+  }
+  return sum;
+}
+
+void Survey::add_mesh(const PlacedMesh& mesh, AssetKey key, const std::string& place) {
+  if (key == 0) {
+    Intake& intake = intakes_.local();
+    for (size_t index = 0; index < mesh.size(); ++index) {
+      for (const Vec3d& corner : mesh.corners(index)) intake.bounds.add(corner);
+    }
+    intake.counts.triangles += mesh.size();
+    if (emits(mesh.material())) intake.counts.emissive_triangles += mesh.size();
+    return;
+  }
+
+  Box bounds;
+  uint64_t count = 0;
+  for (size_t index = 0; index < mesh.size(); ++index) {
+    const LooseTriangle triangle = rounded({.corners = mesh.corners(index)}, {});
+    if (is_collapsed(triangle)) continue;
+    bounds.add(box_of(triangle));
+    ++count;
+  }
+  const std::lock_guard lock(mutex_);
+  Prototype& prototype = prototypes_[key];
+  if (prototype.place.empty()) prototype.place = place;
+  prototype.baked.bounds.add(bounds);
+  prototype.baked.triangles += count;
+  if (emits(mesh.material())) prototype.baked.emissive_triangles += count;
+}
+
+void Survey::add_instance(const UnplacedInstance& instance) {
+  const std::lock_guard lock(mutex_);
+  ++prototypes_[instance.prototype].instances;
+  placings_[instance.prototype].add(instance.to_world);
+}
+
+std::string Survey::add_shot_image(const TexelImage& image, BlobSink& blobs) {
+  const Bytes blob = encode_image_blob(image);
+  const BlobId id = blobs.put(blob);
+  const AssetKey key = id.low | 1;
+  const std::lock_guard lock(mutex_);
+  shot_images_[key] = {key, id, blob.size(), AssetKind::kShotImage};
+  return blob_reference(id);
+}
+
+void Survey::seal(uint64_t region_size, MemoryBudget& budget) {
+  materials.seal();
+  for (const BakedMaterial& material : materials.all()) images.require_images_of(material);
+
+  Bounds bounds;
+  for (const Intake& intake : intakes_) {
+    bounds.add(intake.bounds);
+    counts_ += intake.counts;
+  }
+  std::erase_if(prototypes_, [](const auto& entry) {
+    return entry.second.instances == 0 || entry.second.baked.triangles == 0;
+  });
+  for (const auto& [key, prototype] : prototypes_) {
+    bounds.add(placings_.at(key).bounds_of(prototype.baked.bounds));
+    counts_ += prototype.counts();
+  }
+  placings_.clear();
+  origin_ = origin_for(bounds.lower, bounds.upper);
+  region_size_ = region_size != 0 ? region_size : default_region_size(geometry_bytes());
+  for (auto& [key, prototype] : prototypes_) {
+    prototype.is_cut = is_worth_cutting(prototype.baked.triangles * kTypicalTriangleBytes,
+                                        prototype.instances, region_size_);
+  }
+
+  release_free_memory();
+  const uint64_t records = materials.all().size() + images.size() + prototypes_.size();
+  budget.set_aside(records * kRecordMemory,
+                   fmt::format("listing {} materials, images and prototypes", records));
+}
+
+uint64_t Survey::geometry_bytes() const {
+  return counts_.triangles * kTypicalTriangleBytes + counts_.instances * kTypicalInstanceBytes;
+}
+
+// They come out about two thirds full.
+uint64_t Survey::expected_regions() const { return geometry_bytes() / region_size_ * 3 / 2; }
+
+const Survey::Prototype* Survey::find(AssetKey key) const {
+  const auto found = prototypes_.find(key);
+  return found == prototypes_.end() ? nullptr : &found->second;
+}
+
+std::optional<Instance> Survey::settle(const UnplacedInstance& unplaced) const {
+  const Prototype* prototype = find(unplaced.prototype);
+  if (prototype == nullptr) return std::nullopt;
+  Placings alone;
+  alone.add(unplaced.to_world);
+  if (const Bounds bounds = alone.bounds_of(prototype->baked.bounds);
+      !is_in_range(bounds.lower) || !is_in_range(bounds.upper)) {
+    throw BadInput("{}: the instance reaches beyond {:g}", unplaced.place.data(), kMaxCoordinate);
+  }
+  const std::optional<Instance> instance =
+      Instance::place(unplaced.id, unplaced.prototype, prototype->baked.bounds,
+                      {unplaced.to_world.linear, unplaced.to_world.translation - origin_});
+  if (!instance) {
+    throw BadInput("{}: the instance's transform is singular in single precision",
+                   unplaced.place.data());
+  }
+  return instance;
+}
+
+}  // namespace ferry

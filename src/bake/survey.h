@@ -1,0 +1,114 @@
+#pragma once
+
+#include <oneapi/tbb/mutex.h>
+#include <tbb/enumerable_thread_specific.h>
+
+#include <map>
+
+#include "bake/image_baker.h"
+#include "bake/part_baker.h"
+#include "bake/placed_mesh.h"
+
+namespace ferry {
+
+// An instance before its prototype's bounds and the scene's origin are known.
+struct UnplacedInstance {
+  // Nothing if it draws nothing. Throws BadInput that starts with `place`.
+  static std::optional<UnplacedInstance> of(uint64_t id, AssetKey prototype,
+                                            const Transform& to_world, const std::string& place);
+
+  uint64_t id;
+  AssetKey prototype;
+  Transform to_world;
+  std::array<char, 64> place;  // The end of it, padded with zeros.
+};
+
+// What must be known of a whole scene before any of it can be baked. It keeps no triangle and no
+// instance, and the order of the additions makes no difference.
+class Survey {
+ public:
+  struct Prototype {
+    SceneCounts counts() const {
+      return {baked.triangles, instances, instances * baked.triangles,
+              instances * baked.emissive_triangles};
+    }
+    // For a message that says there is no room to.
+    std::string baking_whole() const {
+      return fmt::format("{}: baking this prototype whole, for its {} instances,", place,
+                         instances);
+    }
+
+    // The survey gives its bounds and counts. The rest is for the later steps of a bake to fill in.
+    BakedPrototype baked;
+    uint64_t instances = 0;
+    bool is_cut = false;
+    std::string place;  // Of one of its meshes.
+  };
+
+  // These three are safe from many threads.
+  void add_mesh(const PlacedMesh& mesh, AssetKey prototype, const std::string& place);
+  void add_instance(const UnplacedInstance& instance);
+  // Stores it, and returns the name by which a shot refers to it.
+  std::string add_shot_image(const TexelImage& image, BlobSink& blobs);
+
+  // Ends the additions, and forgets the prototypes that draw nothing. Zero asks for the default.
+  void seal(uint64_t region_size, MemoryBudget& budget);
+
+  Vec3d origin() const { return origin_; }
+  uint64_t region_size() const { return region_size_; }
+  // They include the world's collapsed triangles, and any copies.
+  const SceneCounts& counts() const { return counts_; }
+  uint64_t expected_regions() const;
+  std::map<AssetKey, Prototype>& prototypes() { return prototypes_; }
+  const std::map<AssetKey, Prototype>& prototypes() const { return prototypes_; }
+  // Null if it draws nothing.
+  const Prototype* find(AssetKey key) const;
+  const std::map<AssetKey, Asset>& shot_images() const { return shot_images_; }
+
+  // In scene space, or nothing if it draws nothing. Throws BadInput with its place.
+  std::optional<Instance> settle(const UnplacedInstance& instance) const;
+
+  MaterialTable materials;
+  ImageBaker images;
+
+ private:
+  struct Bounds {
+    Vec3d lower{kInfinity, kInfinity, kInfinity};
+    Vec3d upper{-kInfinity, -kInfinity, -kInfinity};
+
+    void add(Vec3d point) { add({point, point}); }
+    void add(const Bounds& other) {
+      lower = min(lower, other.lower);
+      upper = max(upper, other.upper);
+    }
+  };
+
+  // The ranges of the four columns of some transforms.
+  struct Placings {
+    void add(const Transform& transform);
+    // Holds the box under every one of them, and no more if there is only one.
+    Bounds bounds_of(const Box& box) const;
+
+    std::array<Bounds, 3> axes;
+    Bounds translations;
+  };
+
+  // What one thread has added to the world.
+  struct Intake {
+    Bounds bounds;
+    SceneCounts counts;
+  };
+
+  uint64_t geometry_bytes() const;
+
+  tbb::enumerable_thread_specific<Intake> intakes_;
+  tbb::mutex mutex_;
+  std::map<AssetKey, Prototype> prototypes_;
+  std::map<AssetKey, Placings> placings_;
+  std::map<AssetKey, Asset> shot_images_;
+  Vec3d origin_;
+  uint64_t region_size_ = 0;
+  SceneCounts counts_;
+};
+
+}  // namespace ferry

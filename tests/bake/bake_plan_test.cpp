@@ -1,0 +1,185 @@
+#include "bake/bake_plan.h"
+
+#include <gmock/gmock.h>
+#include <tbb/parallel_for_each.h>
+
+#include <numeric>
+
+#include "base/random.h"
+#include "test_scene.h"
+
+namespace ferry::testing {
+namespace {
+
+using ::testing::HasSubstr;
+using ::testing::ThrowsMessage;
+
+constexpr BakeOptions kSmallRegions{.region_size = 16 * kKilobyte};
+
+struct Planned {
+  Planned(const TestScene& scene, const BakeOptions& options, uint64_t task_memory = kGigabyte)
+      : plan({"scene.pbrt",
+              [&scene](SceneSink& sink) {
+                tbb::parallel_for_each(scene.calls, [&](const auto& call) { call(sink); });
+              }},
+             options, task_memory, blobs) {}
+
+  void send() {
+    std::vector<size_t> all(plan.tasks().size());
+    std::iota(all.begin(), all.end(), 0);
+    chunks.assign(all.size(), {});
+    std::vector<size_t> told(all.size());
+    std::mutex mutex;
+    plan.send(
+        all,
+        [&](size_t task, Bytes chunk) {
+          EXPECT_LE(chunk.size(), kMaxChunkBytes);
+          const std::lock_guard lock(mutex);
+          chunks[task].push_back(std::move(chunk));
+        },
+        [&](size_t task) {
+          const std::lock_guard lock(mutex);
+          told[task] = chunks[task].size();
+        });
+    for (const size_t task : all) EXPECT_EQ(told[task], chunks[task].size());
+  }
+
+  ScenePart run(const BakeTask& task, const std::vector<Bytes>& own) {
+    return run_task(
+        BakeTask::decode(task.encoded()), own.size(), [&](size_t i) { return own[i]; }, blobs);
+  }
+
+  SceneDescription bake() {
+    send();
+    std::vector<ScenePart> parts;
+    for (size_t task = 0; task < chunks.size(); ++task)
+      parts.push_back(run(plan.tasks()[task], chunks[task]));
+    return plan.join(parts);
+  }
+
+  KeptBlobs blobs;
+  BakePlan plan;
+  std::vector<std::vector<Bytes>> chunks;
+};
+
+BlobId id_of(SceneDescription scene) {
+  scene.shots = {{"default", "{}"}};
+  return BlobId::of(encode_index(std::move(scene)));
+}
+
+TestScene everything() {
+  const Transform far = Transform::translate({70'000.3, 0, 0});
+  Material leaf = textured(11);
+  leaf.bindings.insert(leaf.bindings.begin(), {.texture = 12, .target = TextureTarget::kAlpha});
+  Material screen = textured(13, TextureTarget::kEmission);
+  screen.parameters.emission = Rgb::gray(1);
+  TestScene scene;
+  scene.add(with_material(terrain(0, 200), textured(11)), far);
+  scene.add(with_material(soup(7, 3000, 10), screen), far);
+  for (int copy = 0; copy < 40; ++copy) scene.add(terrain(0, 20, {0, 5, 0}, 3), far);
+  scene.add(with_material(terrain(0, 3, {}, 1), leaf), {}, 50);
+  scene.add(with_material(quad(0, 0.1f), screen), {}, 51);
+  scene.add(with_material(terrain(0, 90), glowing(1)), {}, 52);
+  scene.add(quad(0, 1), {}, 53);
+  Random random(1);
+  for (int i = 0; i < 4002; ++i) {
+    const AssetKey key = i < 4000 ? 50 + i % 2 : 52;
+    const Transform to_world =
+        far * Transform::translate({random.uniform(0, 100), 0, random.uniform(0, 100)});
+    scene.place(instance_id(key, to_world), key, to_world);
+  }
+  scene.calls.emplace_back([](SceneSink& sink) {
+    sink.add_texture(plain_image(11, {Rgb::gray(1)}, 700));
+    sink.add_mask(plain_image(12, {{}, 0.5f}));
+    sink.add_texture(plain_image(13, {Rgb::gray(0.2f)}));
+    sink.add_shot_image(plain_image(14, {Rgb::gray(0.3f)}).load());
+  });
+  return scene;
+}
+
+TEST(BakePlan, GivesTheBakersScene) {
+  const TestScene scene = everything();
+  for (const uint64_t size : {uint64_t{0}, 8 * kKilobyte, 100 * kKilobyte}) {
+    const BlobId expected = id_of(Baked(scene, {.region_size = size}).scene);
+    EXPECT_EQ(id_of(Planned(scene, {kGigabyte, size}).bake()), expected) << size;
+    EXPECT_EQ(id_of(Planned(scene, {40 * kMegabyte, size}).bake()), expected) << size;
+  }
+  EXPECT_EQ(id_of(Planned({}, {}).bake()), id_of(Baked({}, {}).scene));
+}
+
+TEST(BakePlan, HalvesAChunkOfTooManyMaterials) {
+  TestScene scene;
+  for (int i = 0; i < 8000; ++i) {
+    Mesh mesh = with_material(quad(0, 1, static_cast<float>(i)), glowing(static_cast<float>(i)));
+    mesh.triangles.pop_back();
+    scene.add(mesh);
+  }
+  Planned planned(scene, {.region_size = 4 * kMegabyte});
+  EXPECT_EQ(id_of(planned.bake()), id_of(Baked(scene, {.region_size = 4 * kMegabyte}).scene));
+  EXPECT_GT(planned.chunks.at(0).size(), 1);
+}
+
+TEST(BakePlan, ATasksKeyCoversItsMaterials) {
+  const auto key_with = [](const Material& material) {
+    TestScene scene;
+    scene.add(with_material(quad(1, 1), material));
+    return Planned(scene, {}).plan.tasks().at(0).key();
+  };
+  EXPECT_EQ(key_with(glowing(1)), key_with(glowing(1)));
+  EXPECT_NE(key_with(glowing(1)), key_with(glowing(2)));
+}
+
+TEST(BakePlan, NoticesASourceThatChanges) {
+  const auto expect_noticed = [](const Mesh& later) {
+    TestScene scene;
+    scene.add(terrain(0, 10));
+    Planned planned(scene, {});
+    scene.calls.clear();
+    scene.add(later);
+    EXPECT_THAT([&] { planned.bake(); }, ThrowsMessage<BadInput>(HasSubstr("changed while")));
+  };
+  expect_noticed(terrain(0, 9));
+  expect_noticed(terrain(0, 11));
+  expect_noticed(terrain(0, 10, {0, 1, 0}));
+  expect_noticed(with_material(terrain(0, 10), glowing(1)));
+}
+
+TEST(BakeTask, RefusesADamagedChunkOrBakesWhatWasMeant) {
+  TestScene scene;
+  scene.add(with_material(terrain(0, 3), textured(11)));
+  scene.add(quad(0, 1), {}, 5);
+  scene.scatter(5, 1, 3);
+  scene.calls.emplace_back([](SceneSink& sink) { sink.add_texture(plain_image(11, {}, 2)); });
+  Planned planned(scene, kSmallRegions);
+  planned.send();
+  for (size_t index = 0; index < planned.chunks.size(); ++index) {
+    const BakeTask& task = planned.plan.tasks()[index];
+    const Bytes meant = encode_part(planned.run(task, planned.chunks[index]));
+    EXPECT_THROW(planned.run(task, {}), BadInput);
+    for (size_t place = 0; place < planned.chunks[index].at(0).size(); ++place) {
+      std::vector<Bytes> damaged = planned.chunks[index];
+      damaged[0][place] ^= 0x7f;
+      try {
+        EXPECT_EQ(encode_part(planned.run(task, damaged)), meant) << place;
+      } catch (const BadInput&) {
+      }
+    }
+  }
+}
+
+TEST(BakeTask, MustMakeSense) {
+  const auto expect_refused = [](const BakeTask& task) {
+    EXPECT_THROW(BakeTask::decode(task.encoded()), BadInput);
+  };
+  EXPECT_THROW(BakeTask::decode({}), BadInput);
+  expect_refused({.region_size = 0});
+  expect_refused({.region_size = 1, .cell = {Box{}}});
+  expect_refused({.region_size = 1, .kind = static_cast<BakeTask::Kind>(4)});
+  expect_refused({.region_size = 1, .triangles = ~uint64_t{0}, .most_distinct = ~uint64_t{0}});
+  expect_refused({.kind = BakeTask::Kind::kPrototype});
+  expect_refused({.kind = BakeTask::Kind::kTexture, .shape = {1, kMaxTextureSide + 1}});
+  expect_refused({.kind = BakeTask::Kind::kMask, .shape = {1, 0}});
+}
+
+}  // namespace
+}  // namespace ferry::testing
