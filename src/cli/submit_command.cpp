@@ -133,7 +133,9 @@ void add_submit_command(CLI::App& program) {
           "--artist", options->artist,
           "Whose job it is (default: your user name). With a token, it is always the token's")
       ->type_name("NAME");
-  command.add_option("--priority", options->priority, "Higher goes first (default: 0)")
+  command
+      .add_option("--priority", options->priority,
+                  "Among your own jobs, higher goes first (default: 0)")
       ->type_name("N");
   command
       .add_option("--request-key", options->request_key,

@@ -12,6 +12,7 @@ FilmLedger::FilmLedger(const Roster& roster, const TileGrid& grid, uint32_t samp
       recorded_(std::move(recorded)) {
   FERRY_ASSERT(recorded_.empty() || recorded_.size() == tiles_.size());
   recorded_.resize(tiles_.size());
+  count_what_is_left();
 }
 
 void FilmLedger::hear(WorkerNumber worker, const pb::JobReport& report) {
@@ -154,6 +155,17 @@ void FilmLedger::publish() {
     for (const Copy& copy : tile.copies) tell(copy.worker, pb::TilePlan::NONE, kNoWorker);
   }
   lenders_ = suggest_lenders(backlogs());
+  count_what_is_left();
+}
+
+void FilmLedger::count_what_is_left() {
+  paths_left_ = pixels_without_a_sample_ = 0;
+  for (uint32_t index = 0; index < tiles_.size(); ++index) {
+    const uint32_t count = best_copy(tiles_[index], [](WorkerNumber) { return true; }).samples;
+    const uint64_t pixels = grid_.rect(index).area();
+    paths_left_ += pixels * (samples_ - count);
+    if (count == 0) pixels_without_a_sample_ += pixels;
+  }
 }
 
 // In the order of the homes' patches, since `deal` goes by their numbers.

@@ -39,6 +39,9 @@ class FilmLedger {
 
   // Takes the picture from which `plan_for` answers.
   void publish();
+  // These two are as of then, and count the samples that are on any disk.
+  uint64_t paths_left() const { return paths_left_; }
+  uint64_t pixels_without_a_sample() const { return pixels_without_a_sample_; }
   void plan_for(WorkerNumber worker, pb::JobPlan& plan) const;
 
  private:
@@ -63,6 +66,7 @@ class FilmLedger {
   Copy best_copy(const Tile& tile, const std::function<bool(WorkerNumber)>& accepts) const;
 
   std::vector<Backlog> backlogs() const;
+  void count_what_is_left();
 
   const Roster& roster_;
   TileGrid grid_;
@@ -74,6 +78,8 @@ class FilmLedger {
       reports_;  // The tiles that each worker has states of.
   std::map<WorkerNumber, std::vector<Duty>> duties_;
   std::map<WorkerNumber, std::vector<WorkerNumber>> lenders_;
+  uint64_t paths_left_ = 0;
+  uint64_t pixels_without_a_sample_ = 0;
 };
 
 }  // namespace ferry

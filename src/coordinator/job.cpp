@@ -241,6 +241,10 @@ pb::JobInfo Job::info(bool in_detail) const {
   info.set_previewed_at(record_.previewed_at());
   info.set_nearly_done_at(record_.nearly_done_at());
   info.set_ended_at(record_.ended_at());
+  if (estimate_ && !has_ended()) {
+    info.set_starts_in_s(tracing_ ? 0 : estimate_->start);
+    info.set_ends_in_s(estimate_->end);
+  }
   if (!in_detail) return info;
 
   info.set_bare_shot(record_.bare_shot());

@@ -10,6 +10,12 @@ namespace ferry {
 // the ending change here when their write has landed, and not before.
 class Job {
  public:
+  // In seconds from now.
+  struct Estimate {
+    double start = 0;
+    double end = 0;
+  };
+
   static constexpr const char* kPrefix = "jobs/";
   static std::string record_key(uint32_t number) {
     return fmt::format("{}{:010}", kPrefix, number);
@@ -33,6 +39,7 @@ class Job {
   std::string obstacle() const;
   // `waiting_for` is why a job that needs tracing is not being traced.
   void set_tracing(bool tracing, std::string waiting_for);
+  void set_estimate(std::optional<Estimate> estimate) { estimate_ = estimate; }
   // Of the same scene, through the same camera and pixels.
   bool has_the_view_of(const Job& other) const { return view_ == other.view_; }
   // Before it is first traced, takes over what that job learned of the view.
@@ -44,6 +51,10 @@ class Job {
   JobId id() const { return id_; }
   const pb::JobRecord& record() const { return record_; }
   const FilmLedger& film() const { return film_; }
+  const Effort& effort() const { return accounts_.effort(); }
+  double take_unpaid_seconds() { return accounts_.take_unpaid_seconds(); }
+  // It has none while it has an obstacle.
+  const std::optional<Estimate>& estimate() const { return estimate_; }
   bool is_tracing() const { return tracing_; }
   bool is_missing_a_blob() const { return missing_blob_.has_value(); }
   bool has_ended() const { return record_.ending() != pb::JobRecord::NONE; }
@@ -81,6 +92,7 @@ class Job {
   bool tracing_ = false;
   bool lacks_final_states_ = false;
   std::string waiting_for_;
+  std::optional<Estimate> estimate_;
   JobAccounts accounts_{roster_};
 
   // Workers that cannot find one of the job's own blobs, and since when.

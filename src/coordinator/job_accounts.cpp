@@ -26,7 +26,16 @@ void add_timeline(const pb::JobRecord& record, std::vector<double> staging_secon
 
 void JobAccounts::hear(WorkerNumber worker, const pb::JobReport& report) {
   if (report.counters().cpu_microseconds() == 0) return;
-  accounts_[{worker, roster_[worker].record.session()}] = {report.counters(), report.timesheet()};
+  const auto [entry, is_new] = accounts_.try_emplace({worker, roster_[worker].record.session()});
+  const auto rise = [&, &before = entry->second.counters](auto counter) {
+    const uint64_t now = (report.counters().*counter)();
+    return static_cast<double>(now - min(now, (before.*counter)()));
+  };
+  const Effort added{1e-6 * rise(&pb::JobCounters::busy_microseconds),
+                     rise(&pb::JobCounters::finished_paths)};
+  effort_ += added;
+  if (!is_new) unpaid_seconds_ += added.thread_seconds;
+  entry->second = {report.counters(), report.timesheet()};
 }
 
 void JobAccounts::add_counters(pb::JobInfo& info) const {

@@ -3,20 +3,11 @@
 namespace ferry {
 namespace {
 
-constexpr size_t kMaxTracedJobs = 3;
-// A second or two of the farm's work.
-constexpr uint64_t kSmallJobPathsPerThread = 250'000;
 // A burst of short jobs must not push an image out before its artist has had time to fetch it.
 constexpr Duration kLeastKeptTime = 1h;
 constexpr size_t kBurstFactor = 8;
 
 }  // namespace
-
-uint64_t frame_memory(const Roster& roster) {
-  uint64_t least = std::numeric_limits<uint64_t>::max();
-  for (const WorkerNumber worker : roster.up()) least = min(least, roster[worker].budget().frames);
-  return least;
-}
 
 JobBoard::JobBoard(LeaderContext& context, const Roster& roster, const BlobDirectory& directory,
                    SceneLibrary& library, const Election::Entries& entries)
@@ -84,86 +75,23 @@ uint32_t JobBoard::add(pb::JobRecord record) {
 
 void JobBoard::review(bool hold_new) {
   expire();
-  schedule(hold_new);
-  for (auto& entry : jobs_) entry.second.review();
+  scheduler_.review(jobs_, hold_new);
+  for (auto& [number, job] : jobs_) {
+    if (job.is_tracing() && !job.was_ever_dealt()) teach(job);
+    job.review();
+  }
 }
 
 bool JobBoard::is_idle() const {
   return std::ranges::none_of(jobs_, [](const auto& entry) { return entry.second.is_tracing(); });
 }
 
-void JobBoard::schedule(bool hold_new) {
-  std::vector<Job*> line;
-  for (auto& [number, job] : jobs_) {
-    const std::string obstacle = job.needs_tracing() ? job.obstacle() : "";
-    job.needs_tracing() && obstacle.empty() ? line.push_back(&job)
-                                            : job.set_tracing(false, obstacle);
-  }
-  std::ranges::sort(line, {}, [](const Job* job) {
-    return std::tuple(!job->is_tracing(), -int64_t{job->record().priority()},
-                      job->record().number());
-  });
-
-  const std::map<uint32_t, std::string> waits = waits_for_memory(line);
-  std::erase_if(line, [&](Job* job) {
-    const auto wait = waits.find(job->record().number());
-    if (wait != waits.end()) job->set_tracing(false, wait->second);
-    return wait != waits.end();
-  });
-
-  size_t traced = 0;
-  uint64_t frame_bytes = 0;
-  for (size_t place = 0; place < line.size(); ++place) {
-    Job& job = *line[place];
-    frame_bytes += job.record().frame_bytes();
-    const bool fits =
-        place == 0 || (place < kMaxTracedJobs && frame_bytes <= frame_memory(roster_));
-    if (job.is_tracing() || (fits && !hold_new && traced == place)) {
-      if (!job.was_ever_dealt()) teach(job);
-      job.set_tracing(true, "");
-      ++traced;
-    } else {
-      job.set_tracing(false, place == 0 ? "the workers are generating a scene"
-                                        : fmt::format("{} job{} ahead of it", place,
-                                                      place == 1 ? " is" : "s are"));
-    }
-  }
-  mark_traced_scenes();
-}
-
-std::map<uint32_t, std::string> JobBoard::waits_for_memory(std::span<Job* const> line) {
-  std::vector<SceneTurns::Claim> claims;
-  if (line.empty()) return turns_.review(claims, {}, context_.runtime.now());
-  // Workers serve regions in proportion to their memory, so the smallest stands for all.
-  MemoryBudget least = roster_[roster_.up().front()].budget();
-  uint64_t memory = 0;
-  uint64_t threads = 0;
-  for (const WorkerNumber worker : roster_.up()) {
-    const MemoryBudget budget = roster_[worker].budget();
-    if (budget.scene < least.scene) least = budget;
-    memory += budget.scene;
-    threads += roster_[worker].record.threads();
-  }
-  const double share = static_cast<double>(least.scene) / static_cast<double>(memory);
-  for (const Job* job : line) {
-    const pb::SceneRecord& scene = library_.scenes().at(job->record().scene()).record();
-    const auto served = static_cast<uint64_t>(share * static_cast<double>(scene.memory_bytes()));
-    claims.push_back({job->record().number(),
-                      scene.index().id(),
-                      scene.name(),
-                      {served + scene.index().bytes(), scene.index().bytes()},
-                      job->paths_awaited() <= kSmallJobPathsPerThread * threads,
-                      job->is_tracing()});
-  }
-  return turns_.review(claims, {least.scene, least.scene - least.frames}, context_.runtime.now());
-}
-
-void JobBoard::mark_traced_scenes() {
-  std::set<std::string> traced;
+double JobBoard::seconds_until_room() const {
+  double soonest = std::numeric_limits<double>::infinity();
   for (const auto& [number, job] : jobs_) {
-    if (job.is_tracing()) traced.insert(job.record().scene());
+    if (!job.has_ended() && job.estimate()) soonest = min(soonest, job.estimate()->end);
   }
-  for (auto& [id, scene] : library_.scenes()) scene.set_traced(traced.contains(id));
+  return soonest;
 }
 
 void JobBoard::teach(Job& job) const {

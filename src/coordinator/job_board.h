@@ -1,14 +1,11 @@
 #pragma once
 
-#include "coordinator/job.h"
-#include "coordinator/scene_library.h"
-#include "coordinator/scene_turns.h"
+#include "coordinator/scheduler.h"
 
 namespace ferry {
 
 // Every job that the farm remembers, and which of them are being traced. A job enters only once
-// etcd has it, and leaves only long after it has ended. Jobs start by priority and then in order. A
-// few run together, so that one's tail is filled by the next.
+// etcd has it, and leaves only long after it has ended.
 class JobBoard {
  public:
   JobBoard(LeaderContext& context, const Roster& roster, const BlobDirectory& directory,
@@ -34,14 +31,12 @@ class JobBoard {
   // While `hold_new` is set, no further job starts.
   void review(bool hold_new);
   bool is_idle() const;
+  // Until the first unfinished job is expected to end; infinite if none is.
+  double seconds_until_room() const;
+  void add_to_plan(uint64_t since, pb::Plan& plan) const { scheduler_.add_to_plan(since, plan); }
 
  private:
   void put_on_board(const pb::JobRecord& record, const pb::CountsRecord& counts);
-  void schedule(bool hold_new);
-  // For each of these that may not be traced now because of its scene, why. The best claim is
-  // first.
-  std::map<uint32_t, std::string> waits_for_memory(std::span<Job* const> line);
-  void mark_traced_scenes();
   void teach(Job& job) const;
   void expire();
 
@@ -51,11 +46,8 @@ class JobBoard {
   SceneLibrary& library_;
   std::map<uint32_t, Job> jobs_;
   std::map<std::string, uint32_t> numbers_by_key_;
-  SceneTurns turns_;
   size_t being_recorded_ = 0;
+  Scheduler scheduler_{context_, roster_, library_};
 };
-
-// The most that the frames being traced may take together, on the smallest worker that is up.
-uint64_t frame_memory(const Roster& roster);
 
 }  // namespace ferry

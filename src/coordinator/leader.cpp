@@ -182,6 +182,7 @@ void Leader::send_plan(Roster::Member& member) {
       catalog.add_jobs(job.id());
       if (job.revision() > since) *plan.add_jobs() = job.plan_for(worker);
     }
+    board_.add_to_plan(since, plan);
     if (context_.catalog_revision > since) *plan.mutable_catalog() = std::move(catalog);
   }
   context_.endpoint.notify(address, std::move(envelope));

@@ -23,6 +23,10 @@ std::string local_time(double unix_seconds) {
   return fmt::format("{:%F %T}", fmt::localtime(static_cast<std::time_t>(unix_seconds)));
 }
 
+std::string estimate(double seconds) {
+  return seconds > 0 ? "about " + format_duration(std::ceil(seconds)) : "";
+}
+
 std::string abridge(const google::protobuf::RepeatedField<uint32_t>& numbers,
                     size_t most = kMaxListedNumbers) {
   const size_t shown = std::min<size_t>(numbers.size(), most);
@@ -70,12 +74,13 @@ std::string report_workers(const pb::FarmInfo& farm) {
 
 std::string report_jobs(const pb::FarmInfo& farm) {
   if (farm.jobs().empty()) return "No jobs.\n";
-  Table table{{"JOB", "STATE", "DONE", "SPP", "SCENE", "ARTIST", "PRIORITY", "SUBMITTED", ""}};
+  Table table{
+      {"JOB", "STATE", "DONE", "SPP", "SCENE", "ARTIST", "PRIORITY", "SUBMITTED", "ENDS IN", ""}};
   for (const pb::JobInfo& job : farm.jobs()) {
     table.push_back({std::to_string(job.job()), state_name(job.state()), percent(job.progress()),
                      fmt::format("{}/{}", job.least_samples(), job.samples()), job.scene_name(),
                      job.artist(), std::to_string(job.priority()), local_time(job.submitted_at()),
-                     job.reason()});
+                     estimate(job.ends_in_s()), job.reason()});
   }
   return align(table);
 }
@@ -121,6 +126,8 @@ std::string report_job(const pb::JobInfo& job) {
   const auto add_time = [&](const char* name, double at) {
     if (at > 0) table.push_back({name, "after " + format_duration(at - job.submitted_at())});
   };
+  if (job.starts_in_s() > 0) table.push_back({"Starts in", estimate(job.starts_in_s())});
+  if (job.ends_in_s() > 0) table.push_back({"Ends in", estimate(job.ends_in_s())});
   add_time("First preview", job.previewed_at());
   add_time("Ended", job.ended_at());
   if (!job.lost_regions().empty()) table.push_back({"Lost regions", abridge(job.lost_regions())});

@@ -10,8 +10,8 @@ constexpr size_t kMaxPiecesInHand = 256;
 constexpr Duration kCallTimeout = 10s;
 // A keeper that is slow to answer holds up the next question no longer than this.
 constexpr Duration kAnswerPatience = 100ms;
-// A keeper that refused is asked again after the longer, or at once from a later pass. An idle
-// worker starts at the shorter and doubles it.
+// A keeper that refused is asked again after the longer, or at once from a later pass. A worker
+// with none of that job's work starts at the shorter and doubles it.
 constexpr Duration kShortestRest = 25ms;
 constexpr Duration kLongestRest = 800ms;
 
@@ -33,42 +33,43 @@ void Borrower::review() {
   std::erase_if(in_hand_, [&](const Piece& piece) { return !is_wanted(piece); });
 }
 
-void Borrower::look_for_work(Rank own) {
+void Borrower::look_for_work(std::span<const Rank> wishes) {
   const Instant now = context_.runtime.now();
-  if (!in_hand_.empty()) return;
+  if (!in_hand_.empty() || wishes.empty()) return;
   if (!being_asked_.empty() && now < asked_at_ + kAnswerPatience)
     return wake_at(asked_at_ + kAnswerPatience);
 
-  std::vector<Lender> lenders;
-  for (const auto& [job, workers] : suggested_) {
-    if (Rank{job, 0} >= own || stage_.ready_by_id(job) == nullptr) continue;
-    if (last_lender_ && last_lender_->first == job) lenders.push_back(*last_lender_);
-    for (const WorkerNumber worker : workers) lenders.emplace_back(job, worker);
-  }
-  for (const Lender& lender : lenders) {
-    if (being_asked_.contains(lender) || context_.standing.address_of(lender.second) == nullptr)
-      continue;
-    const auto refusal = refusals_.find(lender);
-    if (refusal == refusals_.end() || refusal->second.own < own ||
-        now >= refusal->second.ask_again_at) {
-      return ask(lender, own);
+  for (const auto [job, own_pass] : wishes) {
+    if (own_pass == 0) continue;
+    std::vector<WorkerNumber> workers = suggested_[job];
+    if (last_lender_ && last_lender_->first == job)
+      workers.insert(workers.begin(), last_lender_->second);
+    for (const WorkerNumber worker : workers) {
+      const Lender lender{job, worker};
+      if (being_asked_.contains(lender) || context_.standing.address_of(worker) == nullptr)
+        continue;
+      const auto refusal = refusals_.find(lender);
+      if (refusal == refusals_.end() || refusal->second.own_pass < own_pass ||
+          now >= refusal->second.ask_again_at) {
+        return ask(lender, own_pass);
+      }
+      if (own_pass == kNoPass) wake_at(refusal->second.ask_again_at);
     }
-    if (own == Rank{}) wake_at(refusal->second.ask_again_at);
   }
 }
 
-void Borrower::ask(const Lender& lender, Rank own) {
+void Borrower::ask(const Lender& lender, uint32_t own_pass) {
   pb::Request request;
   pb::Borrow& borrow = *request.mutable_borrow();
   borrow.set_job(lender.first);
   borrow.set_borrower(context_.standing.number);
-  borrow.set_before_pass(own.job == lender.first ? own.pass : kNoPass);
+  borrow.set_before_pass(own_pass);
   borrow.set_share_left(book_.share_left(lender.first));
   borrow.set_paths(kPathsPerThread * context_.options.threads);
   being_asked_.insert(lender);
   asked_at_ = context_.runtime.now();
-  if (Refusal& refusal = refusals_[lender]; refusal.own < own || refusal.times == 0)
-    refusal = {own};
+  if (Refusal& refusal = refusals_[lender]; refusal.own_pass < own_pass || refusal.times == 0)
+    refusal = {own_pass};
   context_.endpoint.call(*context_.standing.address_of(lender.second), std::move(request),
                          kCallTimeout,
                          [this, lender](const pb::Response& response) { hear(lender, response); });
@@ -88,8 +89,9 @@ void Borrower::hear(const Lender& lender, const pb::Response& response) {
   if (response.pieces().empty()) {
     Refusal& refusal = refusals_[lender];
     const Duration doubled = kShortestRest * (1 << min(refusal.times++, 8U));
-    refusal.ask_again_at = context_.runtime.now() +
-                           (refusal.own == Rank{} ? std::min(doubled, kLongestRest) : kLongestRest);
+    refusal.ask_again_at =
+        context_.runtime.now() +
+        (refusal.own_pass == kNoPass ? std::min(doubled, kLongestRest) : kLongestRest);
     if (last_lender_ == lender) last_lender_.reset();
   } else {
     refusals_.erase(lender);

@@ -19,8 +19,9 @@ class Borrower {
   void apply(const pb::JobPlan& plan);
   void review();
 
-  // Asks for work, unless it has some in hand or on its way. `own` is the rank of its keeper's.
-  void look_for_work(Rank own);
+  // Asks for work, unless it has some in hand or on its way. `wishes` are the jobs to ask for, in
+  // order, each with the pass that the home's own keeper is in.
+  void look_for_work(std::span<const Rank> wishes);
   std::optional<Piece> take();
   // Whether its keeper could still have a use for it.
   bool is_wanted(const Piece& piece) const;
@@ -29,12 +30,12 @@ class Borrower {
  private:
   using Lender = std::pair<JobId, WorkerNumber>;
   struct Refusal {
-    Rank own;  // When it asked.
+    uint32_t own_pass = 0;  // When it asked.
     uint32_t times = 0;
     Instant ask_again_at;
   };
 
-  void ask(const Lender& lender, Rank own);
+  void ask(const Lender& lender, uint32_t own_pass);
   void hear(const Lender& lender, const pb::Response& response);
   void wake_at(Instant time);
 

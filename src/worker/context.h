@@ -24,6 +24,7 @@ struct Standing {
   WorkerNumber number = kNoWorker;
   uint16_t session = 0;
   std::map<WorkerNumber, Peer> crew;  // The workers that are up.
+  std::vector<uint32_t> lineup;       // The numbers of the jobs being traced, the preferred first.
 
   // Null if it is not up.
   const Address* address_of(uint32_t worker) const {
@@ -52,7 +53,9 @@ struct Tally {
   uint64_t home_rays = 0;
   uint64_t lent_paths = 0;
   uint64_t raced_paths = 0;
+  uint64_t finished_paths = 0;
   uint64_t peak_bytes = 0;
+  Duration busy{};
 };
 
 // What all the parts of a worker share. It outlives them.

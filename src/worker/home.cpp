@@ -1,10 +1,14 @@
 #include "worker/home.h"
 
+#include "worker/pool_share.h"
+
 namespace ferry {
 namespace {
 
 constexpr size_t kAttemptsPerThread = 128;
 constexpr uint64_t kPathsPerBundle = 128;
+// One piece in so many is of the job that has gone longest without, so that none stands still.
+constexpr uint64_t kPiecesInARound = 16;
 
 // An attempt that has credit out, and hears nothing for this long, has lost some. Retries double
 // it.
@@ -39,6 +43,9 @@ void Home::review() {
     if (!is_wanted(attempt->second.task.piece)) close(attempt);
   }
   std::erase_if(retries_, [&](const Task& task) { return !is_wanted(task.piece); });
+  std::erase_if(holdings_, [&](const auto& entry) {
+    return entry.second.attempts == 0 && !stage_.is_planned(entry.first);
+  });
   // What the last job taught the window says nothing of the next.
   if (stage_.planned().empty()) {
     window_ = new_window();
@@ -53,24 +60,27 @@ bool Home::is_wanted(const Piece& piece) const {
              : borrower_.is_wanted(piece);
 }
 
-void Home::feed(RayInbox& inbox, size_t paths, bool has_rays) {
+void Home::feed(RayInbox& inbox, size_t paths, std::span<const uint32_t> lineup) {
+  const Menu menu{lineup, inbox.jobs_with_fewer(paths, lineup)};
   auto next = attempts_.begin();
   while (inbox.unstarted_paths() < paths) {
-    while (next != attempts_.end() && !start_paths(next->second, inbox)) ++next;
+    while (next != attempts_.end() && !start_paths(next->second, inbox, lineup.size())) ++next;
     if (next != attempts_.end()) continue;
     if (credit_out_ >= window_.size()) return window_.note_full();
-    Attempt* opened = open_attempt(has_rays);
-    if (!has_rays) is_out_of_paths_ = opened == nullptr;
+    Attempt* opened = open_attempt(menu);
+    if (menu.unswamped > 0 || lineup.empty())
+      is_out_of_paths_ = opened == nullptr || opened->ticket.job != lineup.front();
     if (opened == nullptr) return;
     next = attempts_.find(opened->ticket.attempt);
   }
 }
 
-// Retries go first, the oldest of them first, and then what is borrowed, since others wait for it.
-std::optional<Home::Task> Home::next_task(bool has_rays) {
+// Retries go first, by their jobs' places and then the oldest.
+std::optional<Home::Task> Home::next_task(const Menu& menu) {
   const Instant now = context_.runtime.now();
   const auto retry = std::ranges::min_element(retries_, {}, [&](const Task& task) {
-    return std::tuple(now < task.not_before, task.piece.job, task.piece.age);
+    return std::tuple(now < task.not_before,
+                      std::ranges::find(menu.lineup, job_number(task.piece.job)), task.piece.age);
   });
   if (retry != retries_.end() && now >= retry->not_before) {
     const Task task = *retry;
@@ -79,16 +89,60 @@ std::optional<Home::Task> Home::next_task(bool has_rays) {
   }
   if (attempts_.size() + retries_.size() >= kAttemptsPerThread * context_.options.threads)
     return std::nullopt;
-  std::optional<Piece> piece = borrower_.take();
-  if (!piece && (!has_rays || book_.next_rank().pass == 0)) piece = book_.take();
-  if (!has_rays) borrower_.look_for_work(book_.next_rank());
-  return piece ? std::optional(Task{*piece}) : std::nullopt;
+  const std::optional<Piece> piece = next_piece(menu);
+  if (!piece) return std::nullopt;
+  holdings_[job_number(piece->job)].last_served = ++pieces_taken_;
+  return Task{*piece};
 }
 
-Home::Attempt* Home::open_attempt(bool has_rays) {
+// What is borrowed goes first, since others wait for it. It asks for more of any job up to the
+// first that its own keeper has work for.
+std::optional<Piece> Home::next_piece(const Menu& menu) {
+  std::optional<Piece> piece = take_from_the_neglected(menu);
+  if (!piece) piece = borrower_.take();
+  std::vector<Rank> wishes;
+  for (size_t place = 0; place < menu.lineup.size(); ++place) {
+    if (!has_room_for(menu.lineup[place], menu.lineup.size())) continue;
+    const JobId job = stage_.ready(menu.lineup[place])->id;
+    const bool is_swamped = place >= menu.unswamped;
+    if (!piece && (!is_swamped || book_.next_pass(job) == 0)) piece = book_.take(job);
+    if (is_swamped) continue;
+    if (wishes.emplace_back(Rank{job, book_.next_pass(job)}).pass != kNoPass && piece) break;
+  }
+  borrower_.look_for_work(wishes);
+  return piece;
+}
+
+std::optional<Piece> Home::take_from_the_neglected(const Menu& menu) {
+  if (menu.unswamped < 2 || pieces_taken_ % kPiecesInARound != kPiecesInARound - 1) return {};
+  std::vector<uint32_t> jobs(menu.lineup.begin(), menu.lineup.begin() + menu.unswamped);
+  std::ranges::stable_sort(jobs, {}, [&](uint32_t job) { return holdings_[job].last_served; });
+  for (const uint32_t job : jobs) {
+    if (!has_room_for(job, menu.lineup.size())) continue;
+    if (const std::optional<Piece> piece = book_.take(stage_.ready(job)->id)) return piece;
+  }
+  return std::nullopt;
+}
+
+bool Home::has_room_for(uint32_t job, size_t jobs) {
+  const Holding& own = holdings_[job];
+  const uint64_t most_attempts = kAttemptsPerThread * context_.options.threads;
+  return room_in_window(job, jobs) > 0 &&
+         (attempts_.size() < 2 ||
+          (room_in_pool(most_attempts, {own.attempts, attempts_.size()}, jobs) > 0 &&
+           room_in_pool(context_.budget.units / 4, {own.sums_bytes, sums_bytes_}, jobs) > 0));
+}
+
+uint64_t Home::room_in_window(uint32_t job, size_t jobs) {
+  const uint64_t room = room_in_pool(window_.size(), {holdings_[job].credit, credit_out_}, jobs);
+  if (room == 0) window_.note_full();
+  return room;
+}
+
+Home::Attempt* Home::open_attempt(const Menu& menu) {
   if (attempts_.size() >= 2 && sums_bytes_ >= context_.budget.units / 4) return nullptr;
-  std::optional<Task> task = next_task(has_rays);
-  while (task && !is_wanted(task->piece)) task = next_task(has_rays);
+  std::optional<Task> task = next_task(menu);
+  while (task && !is_wanted(task->piece)) task = next_task(menu);
   if (!task) return nullptr;
 
   const Piece& piece = task->piece;
@@ -102,17 +156,19 @@ Home::Attempt* Home::open_attempt(bool has_rays) {
       .paths = piece.paths(shot),
       .credit_per_path = path_credit(0, shot.bounces),
       .sums = {piece.rect(shot), FilmLayout(shot.aovs).channel_count()}};
+  Holding& holding = holdings_[attempt.ticket.job];
+  ++holding.attempts;
+  holding.sums_bytes += attempt.sums.sums().size_bytes();
   sums_bytes_ += attempt.sums.sums().size_bytes();
   return &attempts_.emplace(number, std::move(attempt)).first->second;
 }
 
-bool Home::start_paths(Attempt& attempt, RayInbox& inbox) {
+bool Home::start_paths(Attempt& attempt, RayInbox& inbox, size_t jobs) {
   if (attempt.started == attempt.paths) return false;
-  const auto room = [](uint64_t limit, uint64_t out) { return limit - min(limit, out); };
   // Each shedding halves the share of the window, until the piece is too small to fill any pool.
-  const uint64_t share = window_.size() >> min(attempt.task.sheds, 16U);
+  const uint64_t share = max<uint64_t>(window_.size() >> min(attempt.task.sheds, 16U), 1);
   const uint64_t credit =
-      min(room(window_.size(), credit_out_), room(max<uint64_t>(share, 1), attempt.credit_out));
+      min(room_in_window(attempt.ticket.job, jobs), share - min(share, attempt.credit_out));
   if (credit == 0) return false;
 
   const auto paths = static_cast<uint32_t>(
@@ -122,8 +178,10 @@ bool Home::start_paths(Attempt& attempt, RayInbox& inbox) {
                              attempt.started, paths});
   if (attempt.credit_out == 0) attempt.last_news = context_.runtime.now();
   attempt.started += paths;
-  attempt.credit_out += uint64_t{paths} * attempt.credit_per_path;
-  credit_out_ += uint64_t{paths} * attempt.credit_per_path;
+  const uint64_t given = uint64_t{paths} * attempt.credit_per_path;
+  attempt.credit_out += given;
+  holdings_[attempt.ticket.job].credit += given;
+  credit_out_ += given;
   return true;
 }
 
@@ -161,6 +219,7 @@ void Home::add_results_to(Attempts::iterator attempt, ByteView records) {
     if (credit > own.credit_out) throw BadInput("more credit came home than went out");
     own.rays += rays;
     own.credit_out -= credit;
+    holdings_[own.ticket.job].credit -= credit;
     credit_out_ -= credit;
     window_.note_returned(credit);
   } catch (const BadInput& error) {
@@ -174,6 +233,7 @@ void Home::add_results_to(Attempts::iterator attempt, ByteView records) {
   piece.keeper == context_.standing.number ? book_.add(piece, own.sums, own.rays)
                                            : borrower_.give_back(piece, own.sums, own.rays);
   context_.tallies[own.ticket.job].home_rays += own.rays;
+  context_.tallies[own.ticket.job].finished_paths += own.paths;
   close(attempt);
 }
 
@@ -190,8 +250,13 @@ void Home::abandon(Attempts::iterator attempt, bool back_off) {
 }
 
 void Home::close(Attempts::iterator attempt) {
-  credit_out_ -= attempt->second.credit_out;
-  sums_bytes_ -= attempt->second.sums.sums().size_bytes();
+  const Attempt& own = attempt->second;
+  Holding& holding = holdings_[own.ticket.job];
+  --holding.attempts;
+  holding.credit -= own.credit_out;
+  holding.sums_bytes -= own.sums.sums().size_bytes();
+  credit_out_ -= own.credit_out;
+  sums_bytes_ -= own.sums.sums().size_bytes();
   attempts_.erase(attempt);
 }
 

@@ -21,10 +21,11 @@ class Home {
 
   // Drops the work that the plan or the keeper's states have made needless, and looks for more.
   void review();
-  // Starts paths until the inbox has `paths` of them waiting, or the window is full. Rays that can
-  // be traced only here go before pieces that anyone could borrow. So a worker that `has_rays`
-  // takes on no more, except for the first preview, but does not sit on those that it has taken.
-  void feed(RayInbox& inbox, size_t paths, bool has_rays);
+  // Starts paths until the inbox has `paths` of them waiting, or the window is full. It takes its
+  // pieces from the first job in `lineup` that has any. Rays that can be traced only here go before
+  // pieces that anyone could borrow. So if that many wait, of a job and those before it, it takes
+  // on no more of that job, except for the first preview, but does not sit on what it has taken.
+  void feed(RayInbox& inbox, size_t paths, std::span<const uint32_t> lineup);
   // Any run but kRays.
   void receive(const Run& run);
   // A worker has gone, and any attempt may have had rays there.
@@ -33,7 +34,7 @@ class Home {
   bool is_live(const Ticket& ticket) const;
   // Roughly: it counts whole paths' worth of credit.
   uint64_t paths_out() const;
-  // The window's, unless it has no paths to start while it waits for those that are out.
+  // The window's, unless it has no paths of the first job to start while it waits for the others.
   Duration slack() const;
 
  private:
@@ -56,11 +57,26 @@ class Home {
     Instant last_news;
   };
   using Attempts = std::map<uint32_t, Attempt>;
+  // What a job's attempts take of the pools.
+  struct Holding {
+    uint64_t credit = 0;
+    uint64_t sums_bytes = 0;
+    uint64_t attempts = 0;
+    uint64_t last_served = 0;  // When it last had one, by the count of pieces taken.
+  };
+  struct Menu {
+    std::span<const uint32_t> lineup;
+    size_t unswamped = 0;  // So many of the first jobs have less than a turn of rays waiting.
+  };
 
   bool is_wanted(const Piece& piece) const;
-  std::optional<Task> next_task(bool has_rays);
-  Attempt* open_attempt(bool has_rays);
-  bool start_paths(Attempt& attempt, RayInbox& inbox);
+  std::optional<Task> next_task(const Menu& menu);
+  std::optional<Piece> next_piece(const Menu& menu);
+  std::optional<Piece> take_from_the_neglected(const Menu& menu);
+  bool has_room_for(uint32_t job, size_t jobs);
+  uint64_t room_in_window(uint32_t job, size_t jobs);
+  Attempt* open_attempt(const Menu& menu);
+  bool start_paths(Attempt& attempt, RayInbox& inbox, size_t jobs);
   void add_results_to(Attempts::iterator attempt, ByteView records);
   void abandon(Attempts::iterator attempt, bool back_off);
   void close(Attempts::iterator attempt);
@@ -74,6 +90,8 @@ class Home {
   Borrower borrower_;
   Attempts attempts_;
   std::vector<Task> retries_;
+  std::map<uint32_t, Holding> holdings_;  // By job number.
+  uint64_t pieces_taken_ = 0;
   uint64_t sums_bytes_ = 0;
   uint32_t next_attempt_ = 0;
   Window window_;

@@ -47,9 +47,9 @@ struct Piece {
   }
 };
 
-// Work of a lesser rank goes first, across the whole farm.
+// Within a job, work of a lesser rank goes first, across the whole farm.
 struct Rank {
-  JobId job = ~JobId{0};
+  JobId job = 0;
   uint32_t pass = kNoPass;
 
   friend auto operator<=>(const Rank&, const Rank&) = default;

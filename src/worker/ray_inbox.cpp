@@ -34,12 +34,14 @@ void RayInbox::add(const Ticket& ticket, const PathRange& starts) {
   account(bundles_[{ticket.job, ticket.age, next_serial_++}] = Bundle(ticket, starts), 1);
 }
 
-std::vector<Bundle> RayInbox::take(size_t rays, const std::function<bool(uint32_t)>& is_ready) {
-  auto place = first_ready(bundles_.begin(), is_ready);
-  if (place == bundles_.end()) return {};
+std::vector<Bundle> RayInbox::take(size_t rays, std::span<const uint32_t> jobs) {
+  const size_t first = jobs_with_fewer(1, jobs);
+  if (first == jobs.size()) return {};
+  auto place = bundles_.lower_bound({jobs[first], 0, 0});
   if (++turns_ % 4 == 0) {
-    for (auto other = place; other != bundles_.end(); ++other) {
-      if (other->first.serial < place->first.serial && is_ready(other->first.job)) place = other;
+    for (auto other = bundles_.begin(); other != bundles_.end(); ++other) {
+      if (other->first.serial < place->first.serial && std::ranges::count(jobs, other->first.job))
+        place = other;
     }
   }
 
@@ -52,25 +54,26 @@ std::vector<Bundle> RayInbox::take(size_t rays, const std::function<bool(uint32_
   return taken;
 }
 
-bool RayInbox::has_rays(size_t rays, const std::function<bool(uint32_t)>& is_ready) {
-  if (ray_count_ < rays) return false;
+size_t RayInbox::jobs_with_fewer(size_t rays, std::span<const uint32_t> jobs) const {
   size_t count = 0;
-  for (auto place = first_ready(bundles_.begin(), is_ready);
-       count < rays && place != bundles_.end(); place = first_ready(std::next(place), is_ready)) {
-    count += place->second.ray_count();
+  for (size_t place = 0; place < jobs.size(); ++place) {
+    if (const auto held = holdings_.find(jobs[place]); held != holdings_.end())
+      count += held->second.rays;
+    if (count >= rays) return place;
   }
-  return count >= rays;
+  return jobs.size();
 }
 
 std::vector<Ticket> RayInbox::shed_youngest(size_t bytes) {
   FERRY_ASSERT(!bundles_.empty() && bytes > 0);
+  const uint32_t job =
+      std::ranges::max_element(holdings_, {}, [](auto& held) { return held.second.memory; })->first;
   std::map<Ticket, size_t, std::greater<>> young;
   size_t found = 0;
-  for (auto place = bundles_.rbegin(); place != bundles_.rend(); ++place) {
+  for (auto place = std::reverse_iterator(bundles_.upper_bound({job, 0xffff, next_serial_}));
+       place != bundles_.rend() && place->first.job == job; ++place) {
     // No attempt has two ages, so those that were found are whole.
-    if (found >= bytes && (young.rbegin()->first.job != place->first.job ||
-                           young.rbegin()->first.age != place->first.age))
-      break;
+    if (found >= bytes && young.rbegin()->first.age != place->first.age) break;
     const Bundle& bundle = place->second;
     bundle.for_each_share([&](const Ticket& ticket, ByteView rays) {
       young[ticket] += bundle.memory() * (rays.size() + 1) / (bundle.ray_bytes() + 1);
@@ -84,7 +87,7 @@ std::vector<Ticket> RayInbox::shed_youngest(size_t bytes) {
     shed.push_back(attempt->first);
     freed += attempt->second;
   }
-  drop_if([&](const Ticket& ticket) { return ticket >= shed.back(); });
+  drop_if([&](const Ticket& ticket) { return ticket.job == job && ticket >= shed.back(); });
   return shed;
 }
 
@@ -104,20 +107,16 @@ void RayInbox::drop_if(const std::function<bool(const Ticket&)>& is_useless) {
 
 std::vector<uint32_t> RayInbox::jobs() const {
   std::vector<uint32_t> jobs;
-  for (const auto& [key, bundle] : bundles_) {
-    if (jobs.empty() || jobs.back() != key.job) jobs.push_back(key.job);
-  }
+  jobs.reserve(holdings_.size());
+  for (const auto& entry : holdings_) jobs.push_back(entry.first);
   return jobs;
 }
 
-RayInbox::Bundles::iterator RayInbox::first_ready(Bundles::iterator from,
-                                                  const std::function<bool(uint32_t)>& is_ready) {
-  while (from != bundles_.end() && !is_ready(from->first.job))
-    from = bundles_.upper_bound({from->first.job, 0xffff, next_serial_});
-  return from;
-}
-
 void RayInbox::account(const Bundle& bundle, int sign) {
+  Holding& holding = holdings_[bundle.job()];
+  holding.memory += sign * bundle.memory();
+  holding.rays += sign * bundle.ray_count();
+  if (holding.memory == 0) holdings_.erase(bundle.job());
   memory_ += sign * bundle.memory();
   ray_count_ += sign * bundle.ray_count();
   unstarted_paths_ += sign * size_t{bundle.starts().paths};

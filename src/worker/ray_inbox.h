@@ -2,6 +2,7 @@
 
 #include <functional>
 #include <map>
+#include <span>
 
 #include "worker/bundle.h"
 
@@ -14,15 +15,19 @@ class RayInbox {
   void add(const Ticket& ticket, ByteView rays);
   void add(const Ticket& ticket, const PathRange& starts);
 
-  // About `rays` rays of one job for which `is_ready` holds, or nothing. Old work goes first, but
-  // one turn in four starts with what has waited longest, so that no ray waits without limit.
-  std::vector<Bundle> take(size_t rays, const std::function<bool(uint32_t job)>& is_ready);
+  // About `rays` rays of the first of `jobs` that has any, or nothing. Old work goes first. But one
+  // turn in four starts with whatever of theirs has waited longest, so that no ray waits without
+  // limit.
+  std::vector<Bundle> take(size_t rays, std::span<const uint32_t> jobs);
 
-  // Whether `take` could give that many.
-  bool has_rays(size_t rays, const std::function<bool(uint32_t job)>& is_ready);
+  // How many of the first `jobs` have fewer than `rays` rays here between them.
+  size_t jobs_with_fewer(size_t rays, std::span<const uint32_t> jobs) const;
+  bool has_rays(size_t rays, std::span<const uint32_t> jobs) const {
+    return jobs_with_fewer(rays, jobs) < jobs.size();
+  }
 
-  // Throws away all that it has of the youngest attempts, as few as take about `bytes`, and names
-  // them. It must not be empty.
+  // Throws away all that it has of the youngest attempts of the job that takes most room, as few as
+  // take about `bytes`, and names them. It must not be empty.
   std::vector<Ticket> shed_youngest(size_t bytes);
   void drop_if(const std::function<bool(const Ticket&)>& is_useless);
 
@@ -41,11 +46,15 @@ class RayInbox {
   };
   using Bundles = std::map<Key, Bundle>;
 
-  Bundles::iterator first_ready(Bundles::iterator from,
-                                const std::function<bool(uint32_t)>& is_ready);
+  struct Holding {
+    size_t memory = 0;
+    size_t rays = 0;
+  };
+
   void account(const Bundle& bundle, int sign);
 
   Bundles bundles_;
+  std::map<uint32_t, Holding> holdings_;  // Of the jobs that have any.
   uint64_t next_serial_ = 0;
   uint64_t turns_ = 0;
   size_t memory_ = 0;

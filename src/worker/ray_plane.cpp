@@ -144,18 +144,17 @@ bool RayPlane::has_room_to_park() const {
 
 bool RayPlane::start_turn() {
   const bool may_park = has_room_to_park();
-  const auto is_ready = [&](uint32_t job) { return stage_.ready(job) != nullptr; };
-  if (may_park) home_.feed(inbox_, kPathsPerTurn, inbox_.has_rays(kPathsPerTurn, is_ready));
+  const std::vector<uint32_t> lineup = stage_.lineup();
+  if (may_park) home_.feed(inbox_, kPathsPerTurn, lineup);
   if (const std::shared_ptr<PageFetcher::Ready> parked = pages_.take_ready(kRaysPerTurn)) {
     const uint32_t job = parked->hits.job();
     trace(*stage_.ready(job),
-          inbox_.take(kRaysPerTurn, [&](uint32_t other) { return may_park && other == job; }),
-          parked);
+          may_park ? inbox_.take(kRaysPerTurn, std::array{job}) : std::vector<Bundle>(), parked);
     return true;
   }
-  if (!may_park || !inbox_.has_rays(1, is_ready)) return false;
-  if (!inbox_.has_rays(kPathsPerTurn, is_ready) && !may_start_short_turn()) return false;
-  std::vector<Bundle> bundles = inbox_.take(kRaysPerTurn, is_ready);
+  if (!may_park || !inbox_.has_rays(1, lineup)) return false;
+  if (!inbox_.has_rays(kPathsPerTurn, lineup) && !may_start_short_turn()) return false;
+  std::vector<Bundle> bundles = inbox_.take(kRaysPerTurn, lineup);
   if (bundles.front().age() < kAgesInAPass) last_preview_turn_ = context_.runtime.now();
   const StagedJob& job = *stage_.ready(bundles.front().job());
   trace(job, std::move(bundles), nullptr);
@@ -210,16 +209,18 @@ void RayPlane::trace(const StagedJob& job, std::vector<Bundle> bundles,
           replicator->note(job, result.value->visits, time, guest_share);
         const StagedJob* current = stage_.ready(tracer->job());
         if (current != nullptr && tracer->serves(*current)) spare_tracers_.push_back(tracer);
-        finish_turn(job, std::move(*result.value));
+        finish_turn(job, std::move(*result.value), time);
         if (!will_pump_) pump();
       });
 }
 
-void RayPlane::finish_turn(const StagedJob& job, TraceOutput output) {
+void RayPlane::finish_turn(const StagedJob& job, TraceOutput output, Duration length) {
   const Doing doing(Activity::kForwarding);
   Tally& tally = context_.tallies[job_number(job.id)];
   tally.rays += output.rays;
   tally.hops += output.hops;
+  tally.busy += length;
+  context_.timesheets.count_turn(job_number(job.id), length);
   for (const auto [region, count] : output.visits) {
     if (job.routes->workers[region] == context_.standing.number)
       context_.timesheets.count_visits(job_number(job.id), region, count);

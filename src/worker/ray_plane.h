@@ -49,7 +49,7 @@ class RayPlane {
   bool may_start_short_turn();
   void trace(const StagedJob& job, std::vector<Bundle> bundles,
              const std::shared_ptr<PageFetcher::Ready>& parked);
-  void finish_turn(const StagedJob& job, TraceOutput output);
+  void finish_turn(const StagedJob& job, TraceOutput output, Duration length);
   void drop_abandoned();
   void drop_strays();
 

@@ -77,7 +77,9 @@ void Stage::reclaim_memory() {
 
 // One at a time, since each takes more memory while it is made ready than afterwards.
 void Stage::load_next() {
-  for (const auto& [number, job] : jobs_) {
+  for (const uint32_t number : context_.standing.lineup) {
+    if (!is_planned(number)) continue;
+    const Job& job = jobs_.at(number);
     const auto scene = scenes_.find(job.plan.scene());
     if (loading_ || scene == scenes_.end() || job.staged.frame || !job.failure.empty()) continue;
     loading_ = true;
@@ -146,6 +148,12 @@ const StagedJob* Stage::ready(uint32_t job) const {
 bool Stage::is_preparing() const {
   const auto is_ready = [&](const auto& entry) { return ready(entry.first) != nullptr; };
   return !jobs_.empty() && std::ranges::none_of(jobs_, is_ready);
+}
+
+std::vector<uint32_t> Stage::lineup() const {
+  std::vector<uint32_t> jobs = context_.standing.lineup;
+  std::erase_if(jobs, [&](uint32_t job) { return ready(job) == nullptr; });
+  return jobs;
 }
 
 std::vector<JobId> Stage::planned() const {

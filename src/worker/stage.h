@@ -38,6 +38,8 @@ class Stage {
   bool is_planned(uint32_t job) const { return jobs_.contains(job); }
   const StagedJob* ready(uint32_t job) const;
   std::vector<JobId> planned() const;
+  // The numbers of the jobs that are ready, the preferred first.
+  std::vector<uint32_t> lineup() const;
   // It has jobs, and none is ready.
   bool is_preparing() const;
   const StagedJob* ready_by_id(JobId job) const {

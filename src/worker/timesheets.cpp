@@ -32,9 +32,12 @@ void Timesheets::charge(std::span<const uint32_t> jobs, Instant now, const Runti
   pb::TimeSpent spent;
   set_differences(usage.activities, last_usage_.activities, *spent.mutable_working());
   set_differences(waits, last_waits_, *spent.mutable_waiting());
+  // With a moment more each, they share equally a time in which none had a turn.
+  Duration turns{};
+  for (const uint32_t job : jobs) turns += sheets_[job].unshared += 1us;
   for (const uint32_t job : jobs) {
-    const double share = 1 / static_cast<double>(jobs.size());
     Sheet& sheet = sheets_[job];
+    const double share = seconds(std::exchange(sheet.unshared, {})) / seconds(turns);
     add_seconds(spent, share, sheet.sampled);
     sheet.cpu_seconds += share * (usage.cpu_seconds - last_usage_.cpu_seconds);
     sheet.thread_seconds += share * threads_ * seconds(now - last_charged_);

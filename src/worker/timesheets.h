@@ -10,7 +10,7 @@
 namespace ferry {
 
 // Where this worker's time went for each job, and which regions its rays visited most. The clocks
-// cannot tell jobs apart, so those that are traced together share the time equally.
+// cannot tell jobs apart, so those that are traced together share the time as they did the turns.
 class Timesheets {
  public:
   static constexpr size_t kHotRegions = 16;
@@ -21,6 +21,7 @@ class Timesheets {
   // the hottest regions are kept, so a finished one takes a few hundred bytes.
   void charge(std::span<const uint32_t> jobs, Instant now, const Runtime::Usage& usage,
               const WaitSeconds& waits);
+  void count_turn(uint32_t job, Duration length) { sheets_[job].unshared += length; }
   void count_visits(uint32_t job, uint32_t region, uint64_t visits);
   void forget(uint32_t job) { sheets_.erase(job); }
 
@@ -32,6 +33,7 @@ class Timesheets {
     pb::TimeSpent sampled;
     double cpu_seconds = 0;
     double thread_seconds = 0;  // What the compute threads could have done.
+    Duration unshared{};        // Its turns since the last charge.
     uint64_t all_visits = 0;
     Visits visits;
   };

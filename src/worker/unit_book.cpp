@@ -2,6 +2,7 @@
 
 #include "store/byte_stream.h"
 #include "worker/bundle.h"
+#include "worker/pool_share.h"
 
 namespace ferry {
 namespace {
@@ -31,6 +32,11 @@ std::vector<uint32_t> scattered(std::span<const uint32_t> patch) {
   std::vector<uint32_t> tiles(patch.begin(), patch.end());
   std::ranges::sort(tiles, {}, [](uint32_t tile) { return tile * kGoldenTurn; });
   return tiles;
+}
+
+// What a unit counts for in the pool: its sums, if it is a whole tile.
+uint64_t unit_bytes(const Shot& shot) {
+  return sizeof(Sum) * FilmLayout(shot.aovs).channel_count() * kTileSide * kTileSide;
 }
 
 }  // namespace
@@ -97,11 +103,11 @@ void UnitBook::commit_traced() {
   }
 }
 
-std::optional<Piece> UnitBook::take() { return give(context_.standing.number, {0, 0}, {}); }
+std::optional<Piece> UnitBook::take(JobId job) { return give(context_.standing.number, {job}); }
 
-Rank UnitBook::next_rank() const {
-  const std::optional<Choice> choice = choose(context_.standing.number, {0, 0}, {});
-  return choice ? choice->rank : Rank{};
+uint32_t UnitBook::next_pass(JobId job) const {
+  const std::optional<Choice> choice = choose(context_.standing.number, {job});
+  return choice ? choice->rank.pass : kNoPass;
 }
 
 float UnitBook::share_left(JobId job) const {
@@ -125,7 +131,7 @@ pb::Response UnitBook::lend(const pb::Borrow& request) {
   const bool is_behind = share_left(job->id) > kBehind * request.share_left();
   const Rank bound{job->id, is_behind ? kNoPass : request.before_pass()};
   for (uint32_t paths = 0; paths < request.paths() && response.pieces_size() < kMaxPiecesInALoan;) {
-    const std::optional<Piece> piece = give(borrower, {job->id, 0}, bound);
+    const std::optional<Piece> piece = give(borrower, bound);
     if (!piece) break;
     piece->write(*response.add_pieces());
     paths += piece->paths(job->frame->shot);
@@ -133,14 +139,15 @@ pb::Response UnitBook::lend(const pb::Borrow& request) {
   return response;
 }
 
-std::optional<UnitBook::Choice> UnitBook::choose(WorkerNumber taker, Rank least, Rank bound) const {
+std::optional<UnitBook::Choice> UnitBook::choose(WorkerNumber taker, Rank bound) const {
   std::optional<Choice> best;
   const auto consider = [&](const Choice& choice) {
-    if (choice.rank < least || choice.rank >= bound) return;
+    if (choice.rank >= bound) return;
     if (!best || std::tie(choice.rank, choice.preference) < std::tie(best->rank, best->preference))
       best = choice;
   };
   for (const auto& [from, unit] : units_) {
+    if (from.job != bound.job) continue;
     for (uint32_t index = 0; index < unit.slots.size(); ++index) {
       if (unit.slots[index].is_done) continue;
       if (unit.slots[index].times_given == 0) {
@@ -153,8 +160,8 @@ std::optional<UnitBook::Choice> UnitBook::choose(WorkerNumber taker, Rank least,
         consider({unit.rank, Preference::kRace, from, index});
     }
   }
-  const auto next = next_units_.lower_bound({least});
-  if (next != next_units_.end() && has_room_for(next->rank.job))
+  const auto next = next_units_.lower_bound({{bound.job, 0}});
+  if (next != next_units_.end() && next->rank < bound && has_room_for(bound.job))
     consider({next->rank, Preference::kNewUnit});
   return best;
 }
@@ -167,16 +174,23 @@ bool UnitBook::is_overdue(const Slot& slot, WorkerNumber taker) const {
 }
 
 bool UnitBook::has_room_for(JobId job) const {
-  const StagedJob* staged = stage_.ready_by_id(job);
-  if (staged == nullptr || !keeper_.has_room()) return false;
-  const size_t unit_bytes =
-      sizeof(Sum) * FilmLayout(staged->frame->shot.aovs).channel_count() * kTileSide * kTileSide;
-  return units_.size() < clamp<size_t>(context_.budget.units / 4 / unit_bytes, 2,
-                                       kUnitsPerThread * context_.options.threads);
+  if (stage_.ready_by_id(job) == nullptr || !keeper_.has_room()) return false;
+  PoolUse count{0, units_.size()};
+  PoolUse bytes;
+  for (const auto& [from, unit] : units_) {
+    bytes.all += unit.bytes;
+    if (from.job != job) continue;
+    bytes.own += unit.bytes;
+    ++count.own;
+  }
+  const size_t jobs = context_.standing.lineup.size();
+  return units_.size() < 2 ||
+         (room_in_pool(kUnitsPerThread * context_.options.threads, count, jobs) > 0 &&
+          room_in_pool(context_.budget.units / 4, bytes, jobs) > 0);
 }
 
-std::optional<Piece> UnitBook::give(WorkerNumber taker, Rank least, Rank bound) {
-  std::optional<Choice> choice = choose(taker, least, bound);
+std::optional<Piece> UnitBook::give(WorkerNumber taker, Rank bound) {
+  std::optional<Choice> choice = choose(taker, bound);
   if (!choice) return std::nullopt;
   if (choice->preference == Preference::kNewUnit)
     choice->unit = open(next_units_.extract(unit_to_open(taker, choice->rank)).value(), taker);
@@ -235,6 +249,7 @@ TileStateName UnitBook::open(const NextUnit& next, WorkerNumber taker) {
   const TileStateName from{job, next.tile, next.first};
   units_.try_emplace(
       from, Unit{.rank = next.rank,
+                 .bytes = unit_bytes(shot),
                  .age = static_cast<uint16_t>(size_t{next.rank.pass} * kAgesInAPass +
                                               size_t{next.position} * kAgesInAPass / tiles),
                  .end = end,

@@ -23,9 +23,9 @@ class UnitBook {
   void commit_traced();
 
   // For this worker's own home, which must see it through unless it stops being wanted.
-  std::optional<Piece> take();
-  // The rank of what `take` would give; the greatest if nothing.
-  Rank next_rank() const;
+  std::optional<Piece> take(JobId job);
+  // The pass of what `take` would give; kNoPass if nothing.
+  uint32_t next_pass(JobId job) const;
   // Of the samples of this keeper's tiles, those that nobody has begun.
   float share_left(JobId job) const;
   bool wants(const Piece& piece) const;
@@ -57,6 +57,7 @@ class UnitBook {
   };
   struct Unit {
     Rank rank;
+    uint64_t bytes = 0;
     uint16_t age = 0;
     uint32_t end = 0;  // Sample.
     uint32_t rows_in_a_piece = 0;
@@ -76,11 +77,11 @@ class UnitBook {
   };
 
   void plan_units(const StagedJob& job);
-  // Of ranks in [least, bound).
-  std::optional<Choice> choose(WorkerNumber taker, Rank least, Rank bound) const;
+  // Of the bound's job, in an earlier pass.
+  std::optional<Choice> choose(WorkerNumber taker, Rank bound) const;
   bool is_overdue(const Slot& slot, WorkerNumber taker) const;
   bool has_room_for(JobId job) const;
-  std::optional<Piece> give(WorkerNumber taker, Rank least, Rank bound);
+  std::optional<Piece> give(WorkerNumber taker, Rank bound);
   std::set<NextUnit>::const_iterator unit_to_open(WorkerNumber taker, Rank rank) const;
   TileStateName open(const NextUnit& next, WorkerNumber taker);
 

@@ -100,6 +100,8 @@ class Worker::Parts {
     standing.number = static_cast<WorkerNumber>(plan.number());
     standing.session = static_cast<uint16_t>(plan.session());
     if (plan.has_crew()) apply(plan.crew(), plan.since() == 0);
+    if (plan.has_lineup())
+      standing.lineup.assign(plan.lineup().jobs().begin(), plan.lineup().jobs().end());
     if (plan.has_catalog()) apply(plan.catalog());
     for (const pb::ScenePlan& scene : plan.scenes()) {
       scenes_.insert(scene.index().id());
@@ -211,6 +213,8 @@ class Worker::Parts {
     counters.set_cpu_microseconds(static_cast<uint64_t>(cpu_seconds * 1e6));
     counters.set_lent_paths(tally.lent_paths);
     counters.set_raced_paths(tally.raced_paths);
+    counters.set_busy_microseconds(static_cast<uint64_t>(tally.busy.count()));
+    counters.set_finished_paths(tally.finished_paths);
     counters.set_peak_bytes(tally.peak_bytes);
     return report;
   }

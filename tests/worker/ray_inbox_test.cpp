@@ -34,7 +34,7 @@ Site read_cursor(ByteReader& reader) {
   return RayRecord::read(reader, path, hit).site;
 }
 
-bool any_job(uint32_t) { return true; }
+using Jobs = std::vector<uint32_t>;
 
 TEST(RayInbox, GivesBackEveryRayWholeAndOnceUnderItsOwnTicket) {
   RayInbox inbox;
@@ -46,7 +46,7 @@ TEST(RayInbox, GivesBackEveryRayWholeAndOnceUnderItsOwnTicket) {
   }
   EXPECT_EQ(inbox.ray_count(), added);
   std::vector<int> times_seen(added);
-  for (std::vector<Bundle> turn; !(turn = inbox.take(300, any_job)).empty();) {
+  for (std::vector<Bundle> turn; !(turn = inbox.take(300, Jobs{1})).empty();) {
     for (const Bundle& bundle : turn) {
       bundle.for_each_share([&](const Ticket& own, ByteView records) {
         for (ByteReader reader(records); !reader.empty();) {
@@ -67,7 +67,7 @@ TEST(RayInbox, OldWorkGoesFirstButCannotStarveTheYoung) {
   std::vector<uint16_t> ages;
   for (int turn = 0; turn < 8; ++turn) {
     inbox.add(ticket(1, 2), rays(0, 10));
-    ages.push_back(uint16_t{first_ticket(inbox.take(1, any_job)).age});
+    ages.push_back(uint16_t{first_ticket(inbox.take(1, Jobs{1})).age});
   }
   EXPECT_EQ(ages[0], 2);
   EXPECT_EQ(std::ranges::count(ages, 9), 1);
@@ -76,10 +76,39 @@ TEST(RayInbox, OldWorkGoesFirstButCannotStarveTheYoung) {
 TEST(RayInbox, ATurnIsOfOneJobThatIsReady) {
   RayInbox inbox;
   for (const uint32_t job : {1, 2, 3}) inbox.add(ticket(job, 0), rays(0, 5));
-  const std::vector<Bundle> turn = inbox.take(100, [](uint32_t job) { return job != 1; });
+  const std::vector<Bundle> turn = inbox.take(100, Jobs{2, 3});
   ASSERT_EQ(turn.size(), 1);
   EXPECT_TRUE(first_ticket(turn) == ticket(2, 0));
-  EXPECT_TRUE(inbox.take(100, [](uint32_t) { return false; }).empty());
+  EXPECT_TRUE(inbox.take(100, Jobs{4}).empty());
+}
+
+TEST(RayInbox, ThePreferredJobGoesFirstButCannotStarveAnother) {
+  RayInbox inbox;
+  inbox.add(ticket(1, 0), rays(0, 1));
+  Jobs served;
+  for (int turn = 0; turn < 8; ++turn) {
+    inbox.add(ticket(2, 9), rays(0, 10));
+    served.push_back(inbox.take(1, Jobs{2, 1}).at(0).job());
+  }
+  EXPECT_EQ(served, (Jobs{2, 2, 2, 1, 2, 2, 2, 2}));
+}
+
+TEST(RayInbox, CountsTheRaysOfJobsInTheirOrder) {
+  RayInbox inbox;
+  inbox.add(ticket(1, 0), rays(0, 90));
+  inbox.add(ticket(3, 0), rays(0, 20));
+  EXPECT_EQ(inbox.jobs_with_fewer(100, Jobs{3, 2, 1}), 2);
+  EXPECT_EQ(inbox.jobs_with_fewer(20, Jobs{3, 2, 1}), 0);
+  EXPECT_FALSE(inbox.has_rays(100, Jobs{1, 2}));
+}
+
+TEST(RayInbox, ShedsFromTheJobThatTakesMostRoom) {
+  RayInbox inbox;
+  inbox.add(ticket(1, 0), rays(0, 100));
+  inbox.add(ticket(2, 0), rays(0, 900));
+  inbox.add(ticket(3, 9), rays(0, 100));
+  EXPECT_EQ(inbox.shed_youngest(inbox.memory()), std::vector{ticket(2, 0)});
+  EXPECT_EQ(inbox.jobs(), (Jobs{1, 3}));
 }
 
 TEST(RayInbox, ShedsAllOfTheYoungestAttemptAndNothingElse) {
@@ -87,11 +116,11 @@ TEST(RayInbox, ShedsAllOfTheYoungestAttemptAndNothingElse) {
   inbox.add(ticket(1, 5), rays(0, 500));
   inbox.add(ticket(1, 5), PathRange{.paths = 7});
   const size_t memory_of_oldest = inbox.memory();
-  inbox.add(ticket(2, 0), rays(0, 500));
+  inbox.add(ticket(1, 7), rays(0, 500));
   inbox.add(ticket(1, 6), rays(0, 500));
   inbox.add(ticket(1, 6), PathRange{.paths = 100});
 
-  EXPECT_EQ(inbox.shed_youngest(1), std::vector{ticket(2, 0)});
+  EXPECT_EQ(inbox.shed_youngest(1), std::vector{ticket(1, 7)});
   EXPECT_EQ(inbox.shed_youngest(1), std::vector{ticket(1, 6)});
   EXPECT_EQ(inbox.memory(), memory_of_oldest);
   EXPECT_EQ(inbox.unstarted_paths(), 7);

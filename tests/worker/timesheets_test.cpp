@@ -44,6 +44,15 @@ TEST(Timesheets, JobsShareOnlyTheTimeForWhichTheyRunTogether) {
   EXPECT_EQ(total_seconds(sheets.report(2).time()), 3);
 }
 
+TEST(Timesheets, JobsShareTheTimeAsTheyDidTheTurns) {
+  Timesheets sheets(1);
+  sheets.count_turn(1, 6s);
+  sheets.count_turn(2, 2s);
+  sheets.charge(Jobs{1, 2}, at(12), used(12, 12), {});
+  EXPECT_NEAR(total_seconds(sheets.report(1).time()), 9, 1e-3);
+  EXPECT_NEAR(total_seconds(sheets.report(2).time()), 3, 1e-3);
+}
+
 TEST(Timesheets, OnlyTheHottestRegionsAreReportedOrOutliveTheJob) {
   Timesheets sheets(1);
   for (uint32_t region = 1; region <= 1000; ++region) sheets.count_visits(1, region, region);

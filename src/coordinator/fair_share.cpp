@@ -1,0 +1,123 @@
+#include "coordinator/fair_share.h"
+
+#include <algorithm>
+
+#include "base/math.h"
+
+namespace ferry {
+namespace {
+
+constexpr double kHorizon = FairShare::kHorizon;
+// Whoever is first stays so until this far past the next, since every change cools the caches.
+constexpr double kSlice = 0.5;
+// Nobody saves up or owes more than this, as they would beside a job that cannot fill the farm.
+constexpr double kMostLead = 2 * kHorizon;
+
+double work_to_goal(const Claim& claim) {
+  return claim.work_to_preview > 0 ? claim.work_to_preview : claim.work_left;
+}
+
+// By priority, and then as they are, except that a job overtakes those of more than twice its work.
+// A smaller difference could be an error of the estimates.
+template <typename Work>
+void put_in_order(std::span<const Claim*> claims, Work work) {
+  std::ranges::stable_sort(claims, std::greater(), &Claim::priority);
+  for (auto next = claims.begin(); next != claims.end(); ++next) {
+    auto place = next;
+    while (place != claims.begin() && place[-1]->priority == (*next)->priority &&
+           work(*place[-1]) > 2 * work(**next)) {
+      --place;
+    }
+    std::rotate(place, next, next + 1);
+  }
+}
+
+// One artist's jobs. The oldest of the most urgent stays in hand however many overtake it.
+void arrange(std::vector<const Claim*>& queue) {
+  const Claim* eldest = std::ranges::max(queue, {}, &Claim::priority);
+  put_in_order(queue, [](const Claim& claim) { return claim.work_left; });
+  const size_t hand = min(queue.size(), FairShare::kJobsInHand);
+  if (const auto place = std::ranges::find(queue, eldest); place >= queue.begin() + hand)
+    std::rotate(queue.begin() + hand - 1, place, place + 1);
+  put_in_order(std::span(queue).first(hand), work_to_goal);
+}
+
+// How the line will move if no other job comes. Jobs end in the order of the lead that each takes
+// its artist to, so the time until one ends is all the work that is done below that level.
+class Forecast {
+ public:
+  void add_artist(double lead) { levels_.push_back({lead}); }
+  // For the last artist. Returns the level at which it ends.
+  double add_job(double work) { return levels_.back().emplace_back(levels_.back().back() + work); }
+
+  double work_below(double level) const {
+    double work = 0;
+    for (const std::vector<double>& levels : levels_) {
+      const auto unfinished = std::upper_bound(levels.begin() + 1, levels.end(), level);
+      const double reached =
+          unfinished == levels.end() ? levels.back() : max(unfinished[-1], level - kHorizon);
+      work += reached - levels.front();
+    }
+    return work;
+  }
+
+ private:
+  std::vector<std::vector<double>> levels_;  // For each artist: now, and after each job.
+};
+
+}  // namespace
+
+std::vector<Place> FairShare::line_up(std::span<const Claim> claims) {
+  Queues queues;
+  for (const Claim& claim : claims) queues[claim.artist].push_back(&claim);
+  settle(queues);
+
+  struct Entry {
+    const Claim* claim;
+    Place place;
+    double start_level;
+    double end_level;
+  };
+  std::vector<Entry> entries;
+  Forecast forecast;
+  for (auto& [artist, queue] : queues) {
+    arrange(queue);
+    double level = leads_.at(artist);
+    double mark = level - (artist == first_artist_ ? kSlice : 0);
+    forecast.add_artist(level);
+    for (size_t ahead = 0; ahead < queue.size(); ++ahead) {
+      const Claim& claim = *queue[ahead];
+      mark += min(work_to_goal(claim), kHorizon);
+      const double start = ahead < kJobsInHand ? leads_.at(artist) + work_to_goal(claim)
+                                               : entries.end()[-kJobsInHand].end_level;
+      level = forecast.add_job(claim.work_left);
+      entries.push_back({&claim, {claim.job, mark, ahead}, start, level});
+    }
+  }
+  std::ranges::stable_sort(entries, {}, [](const Entry& entry) {
+    return std::pair(entry.place.mark, -int64_t{entry.claim->priority});
+  });
+  first_artist_ = entries.empty() ? "" : entries.front().claim->artist;
+
+  std::vector<Place> line;
+  for (Entry& entry : entries) {
+    entry.place.starts_after = forecast.work_below(entry.start_level);
+    entry.place.ends_after = forecast.work_below(entry.end_level);
+    line.push_back(entry.place);
+  }
+  return line;
+}
+
+// Leads are measured from their mean, which is what a fair share would have given each artist.
+void FairShare::settle(const Queues& queues) {
+  double sum = 0;
+  for (const auto& entry : leads_) sum += entry.second;
+  for (auto& [artist, lead] : leads_)
+    lead = clamp(lead - sum / static_cast<double>(leads_.size()), -kMostLead, kMostLead);
+  std::erase_if(leads_, [&](const auto& entry) {
+    return queues.empty() || (entry.second <= 0 && !queues.contains(entry.first));
+  });
+  for (const auto& entry : queues) leads_.try_emplace(entry.first);
+}
+
+}  // namespace ferry
