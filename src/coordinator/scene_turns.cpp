@@ -24,7 +24,8 @@ Duration SceneTurns::turn_for(Size scene) {
 
 std::map<uint32_t, std::string> SceneTurns::review(std::span<const Claim> claims, Size room,
                                                    Instant now) {
-  // For bench/scenes.py to compare: "off" traces every scene at once, and "strict" has no guests.
+  // For bench/scenes.py to compare: "off" traces every scene at once, "strict" has no guests, and
+  // "beside" has guests that displace nobody.
   static const char* const kMode = std::getenv("FERRY_TURNS");
   const std::string_view mode = kMode != nullptr ? kMode : "";
   if (mode == "off") return {};
@@ -32,8 +33,10 @@ std::map<uint32_t, std::string> SceneTurns::review(std::span<const Claim> claims
   for (Scene* next : queue(now)) {
     if (!seat(*next, room, now)) break;
   }
-  take_riders(room, now);
-  if (mode != "strict") choose_guest(room, now);
+  open_what_fits(nullptr, room);
+  if (Scene* guest = mode == "strict" ? nullptr : choose_guest(now)) {
+    mode == "beside" ? void(guest->is_open = true) : open_what_fits(guest, room);
+  }
   std::map<uint32_t, std::string> reasons;
   for (const Claim& claim : claims) {
     if (!admits(claim, now)) reasons[claim.job] = explain(claim);
@@ -66,7 +69,7 @@ bool SceneTurns::is_overdue(const Scene& scene, Instant now) const {
 std::vector<SceneTurns::Scene*> SceneTurns::queue(Instant now) {
   std::vector<Scene*> queue;
   for (auto& [id, scene] : scenes_) {
-    if (scene.place != Place::kSeated) queue.push_back(&scene);
+    if (!scene.is_seated) queue.push_back(&scene);
   }
   std::ranges::sort(queue, {}, [&](const Scene* scene) {
     return std::pair(is_overdue(*scene, now) ? scene->since : Instant::max(), scene->rank);
@@ -79,7 +82,7 @@ bool SceneTurns::seat(Scene& next, Size room, Instant now) {
   std::vector<Scene*> yielding;
   std::optional<Size> kept;
   for (auto& [id, scene] : scenes_) {
-    if (scene.place != Place::kSeated) continue;
+    if (!scene.is_seated) continue;
     if (now - scene.since >= turn_for(scene.size) &&
         (next.rank < scene.rank || is_overdue(next, now))) {
       yielding.push_back(&scene);
@@ -94,79 +97,68 @@ bool SceneTurns::seat(Scene& next, Size room, Instant now) {
     if ((size + scene->size).fits(room)) {
       size = size + scene->size;
     } else {
-      scene->place = Place::kWaiting;
+      scene->is_seated = false;
       scene->since = now;
     }
   }
-  next.place = Place::kSeated;
+  next.is_seated = true;
   next.since = now;
   return true;
 }
 
-// A scene that fits in what is left is traced at once, but has no turn to hold up the queue with.
-void SceneTurns::take_riders(Size room, Instant now) {
-  std::vector<Scene*> waiting = queue(now);
-  std::stable_partition(waiting.begin(), waiting.end(),
-                        [](const Scene* s) { return s->place == Place::kRiding; });
-  Size size = size_of(Place::kSeated);
-  for (Scene* scene : waiting) {
-    const bool fits = (size + scene->size).fits(room);
-    scene->place = fits ? Place::kRiding : Place::kWaiting;
-    if (fits) size = size + scene->size;
+// A scene that fits in what is left is traced too, but has no turn to hold up the queue with.
+void SceneTurns::open_what_fits(Scene* guest, Size room) {
+  std::vector<Scene*> order;
+  for (auto& entry : scenes_) order.push_back(&entry.second);
+  std::ranges::sort(order, {}, [&](const Scene* scene) {
+    return std::tuple(scene != guest, !scene->is_seated, scene->since, scene->rank);
+  });
+  Size size;
+  for (Scene* scene : order) {
+    scene->is_open = scene == order.front() || (size + scene->size).fits(room);
+    if (scene->is_open) size = size + scene->size;
   }
 }
 
-void SceneTurns::choose_guest(Size room, Instant now) {
-  const Size traced = size_of(Place::kSeated) + size_of(Place::kRiding);
-  const auto would_visit = [&](const Scene& scene) {
-    return scene.place == Place::kWaiting && scene.has_small_job &&
-           (traced + scene.size).index_bytes <= room.index_bytes;
-  };
+// Each visits once in a round, and stays until the jobs that it has started are done.
+SceneTurns::Scene* SceneTurns::choose_guest(Instant now) {
+  const auto would_visit = [](const Scene& scene) { return !scene.is_open && scene.has_small_job; };
   if (const auto guest = scenes_.find(guest_); guest != scenes_.end()) {
-    const Scene& scene = guest->second;
+    Scene& scene = guest->second;
     const Duration stay = scene.traces_small_job ? turn_for(scene.size) : kVisit;
-    if (would_visit(scene) && now - scene.last_visit < stay) return;
+    if (would_visit(scene) && now - scene.last_visit < stay) return &scene;
   }
-  guest_.clear();
+  const bool in_round = !std::exchange(guest_, "").empty();
+  if (!in_round && now < next_round_) return nullptr;
+  if (!in_round) round_start_ = now;
   Scene* next = nullptr;
-  const auto precedence = [](const Scene& scene) {
-    return std::tuple(std::max(scene.last_visit, scene.since), scene.last_visit, scene.rank);
-  };
   for (auto& [id, scene] : scenes_) {
-    if (!would_visit(scene) || (next != nullptr && precedence(*next) < precedence(scene))) continue;
+    // One whose jobs come and go must not keep a round from ending.
+    const bool has_had_its_visit = scene.last_visit >= round_start_ || scene.since > round_start_;
+    if (!would_visit(scene) || has_had_its_visit || (next != nullptr && next->rank < scene.rank))
+      continue;
     next = &scene;
     guest_ = id;
   }
   if (next != nullptr) next->last_visit = now;
+  if (next == nullptr) next_round_ = now + (now - round_start_);
+  return next;
 }
 
 bool SceneTurns::admits(const Claim& claim, Instant now) const {
   const Scene& scene = scenes_.at(claim.scene);
-  if (scene.place != Place::kWaiting) return true;
-  if (claim.scene != guest_ || !claim.is_small) return false;
-  return claim.is_tracing || now - scene.last_visit < kVisit ||
-         std::ranges::none_of(scenes_, [&](const auto& other) {
-           return other.first != guest_ && other.second.place == Place::kWaiting &&
-                  other.second.has_small_job;
-         });
+  if (claim.scene != guest_) return scene.is_open;
+  return claim.is_small && (claim.is_tracing || now - scene.last_visit < kVisit);
 }
 
 std::string SceneTurns::explain(const Claim& claim) const {
   std::set<std::string> names;
   for (const auto& [id, scene] : scenes_) {
-    if (scene.place != Place::kWaiting) names.insert(scene.name);
+    if (id != claim.scene && (scene.is_open || scene.is_seated)) names.insert(scene.name);
   }
   return fmt::format(
       "scene {} waits for its turn: it does not fit in the workers' memory beside {}",
       claim.scene_name, fmt::join(names, ", "));
-}
-
-SceneTurns::Size SceneTurns::size_of(Place place) const {
-  Size size;
-  for (const auto& entry : scenes_) {
-    if (entry.second.place == place) size = size + entry.second.size;
-  }
-  return size;
 }
 
 }  // namespace ferry

@@ -16,17 +16,18 @@ namespace ferry {
 //
 // A scene keeps its seat past its turn while it has the better claim, but not against one that is
 // overdue, and those that are overdue are seated in the order that they came. So no scene waits
-// for more than kPatience turns, and one for each other scene.
+// for a seat for more than kPatience turns, and one for each other scene.
 //
-// A small job would wait far longer than it works. So one more scene at a time is a guest, for its
-// small jobs alone, and the seated scenes lose only their coldest regions to it.
+// A small job would wait far longer than it works. So the scenes that have one are guests, one
+// after another, for their small jobs alone. A seated scene that does not fit beside the guest
+// stands still meanwhile, and after such a round is left in peace for as long as the round took.
 class SceneTurns {
  public:
   static constexpr int kPatience = 3;
   static constexpr Duration kLeastTurn = 5s;
   static constexpr Duration kLongestTurn = 5min;
-  // If another wants its place, a guest starts no job after this long.
-  static constexpr Duration kVisit = 1s;
+  // A guest starts no job after this long.
+  static constexpr Duration kVisit = 500ms;
 
   // What a scene takes on a worker, or what a worker has for that.
   struct Size {
@@ -59,24 +60,25 @@ class SceneTurns {
     bool has_small_job = false;
     bool traces_small_job = false;
 
-    enum class Place { kWaiting, kRiding, kSeated } place = Place::kWaiting;
+    bool is_seated = false;
     Instant since;       // It was seated, or began to wait for that.
     Instant last_visit;  // As a guest.
+    bool is_open = false;
   };
-  using Place = Scene::Place;
 
   void take_claims(std::span<const Claim> claims, Instant now);
   std::vector<Scene*> queue(Instant now);
   bool is_overdue(const Scene& scene, Instant now) const;
   bool seat(Scene& next, Size room, Instant now);
-  void take_riders(Size room, Instant now);
-  void choose_guest(Size room, Instant now);
+  void open_what_fits(Scene* guest, Size room);
+  Scene* choose_guest(Instant now);
   bool admits(const Claim& claim, Instant now) const;
   std::string explain(const Claim& claim) const;
-  Size size_of(Place place) const;
 
   std::map<std::string, Scene> scenes_;  // Those that have claims.
   std::string guest_;
+  Instant round_start_;
+  Instant next_round_;
 };
 
 }  // namespace ferry

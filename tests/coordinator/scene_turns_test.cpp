@@ -104,24 +104,39 @@ TEST_F(SceneTurnsTest, ASceneThatFitsInTheGapIsTracedButHoldsNobodyUp) {
   EXPECT_EQ(pass(), Jobs{2});
 }
 
-TEST_F(SceneTurnsTest, SmallJobsVisitOneSceneAtATime) {
-  claim(1, "a", 90);
+TEST_F(SceneTurnsTest, SmallJobsVisitInRoundsAndThenLeaveTheSeatedInPeace) {
+  claim(1, "a", 80);
+  claim(9, "tiny", 10);
   claim(2, "b", 90);
   claim(3, "b", 90, true);
   claim(4, "c", 90, true);
-  EXPECT_EQ(pass(), (Jobs{1, 3}));
-  pass(SceneTurns::kVisit);
+  EXPECT_EQ(pass(1s), (Jobs{3, 9}));
   claim(5, "b", 90, true);
-  EXPECT_EQ(pass(), (Jobs{1, 3}));
+  EXPECT_EQ(pass(), (Jobs{3, 9}));
   finish(3);
-  EXPECT_EQ(pass(), (Jobs{1, 4}));
+  EXPECT_EQ(pass(900ms), (Jobs{4, 9}));
   finish(4);
-  EXPECT_EQ(pass(), (Jobs{1, 5}));
+  EXPECT_EQ(pass(), (Jobs{1, 9}));
+  EXPECT_EQ(pass(2s - kTick), (Jobs{1, 9}));
+  EXPECT_EQ(pass(), (Jobs{5, 9}));
 }
 
-TEST_F(SceneTurnsTest, IndicesMustFitEvenForAGuest) {
+TEST_F(SceneTurnsTest, AFloodOfSmallJobsLeavesTheSeatedHalfTheTime) {
+  claim(0, "a", 90);
+  int ticks = 0;
+  for (uint32_t job = 1; job <= 600; ++job) {
+    if (claims_.size() < 3) claim(job, std::to_string(job), 90, true);
+    const Jobs traced = pass();
+    ticks += traced.contains(0) ? 1 : 0;
+    if (job % 4 == 0 && !traced.contains(0)) finish(*traced.begin());
+  }
+  EXPECT_GE(ticks, 290);
+  EXPECT_LE(ticks, 400);
+}
+
+TEST_F(SceneTurnsTest, IndicesMustFitTogetherToo) {
   claim(1, "a", 20, false, 6);
-  claim(2, "b", 20, true, 6);
+  claim(2, "b", 20, false, 6);
   EXPECT_EQ(pass(), Jobs{1});
 }
 
