@@ -53,7 +53,9 @@ void run_coordinator(const CoordinatorCommand& command) {
   const auto handle = [&](pb::ApiRequest request, Coordinator::Answer answer) {
     runtime.post([&, request = std::move(request), answer = std::move(answer)]() mutable {
       coordinator.handle(std::move(request), [&watch, answer](pb::ApiResponse response) {
-        if (response.has_farm()) watch.report(*response.mutable_farm());
+        if (response.has_farm()) *response.mutable_farm()->mutable_etcd() = watch.report();
+        if (response.has_coordinator())
+          *response.mutable_coordinator()->mutable_etcd() = watch.report();
         answer(std::move(response));
       });
     });

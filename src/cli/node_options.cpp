@@ -6,11 +6,13 @@
 
 namespace ferry {
 
+HostPort parse_address(const std::string& text) {
+  return HostPort::parse(text.find(':') == std::string::npos ? "127.0.0.1:" + text : text);
+}
+
 CLI::Option* add_address_option(CLI::App& command, const std::string& name, HostPort& address,
                                 const std::string& description) {
-  const auto take = [&address](const std::string& text) {
-    address = HostPort::parse(text.find(':') == std::string::npos ? "127.0.0.1:" + text : text);
-  };
+  const auto take = [&address](const std::string& text) { address = parse_address(text); };
   return add_parsed_option(command, name, take, description)
       ->type_name("[HOST:]PORT")
       ->default_str(address.text());

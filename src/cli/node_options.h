@@ -9,6 +9,8 @@
 // What `ferry worker` and `ferry coordinator` share.
 namespace ferry {
 
+// A port alone is on loopback. Throws BadInput.
+HostPort parse_address(const std::string& text);
 CLI::Option* add_address_option(CLI::App& command, const std::string& name, HostPort& address,
                                 const std::string& description);
 

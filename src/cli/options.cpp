@@ -7,7 +7,6 @@
 #include <charconv>
 
 #include "base/error.h"
-#include "base/resources.h"
 #include "base/units.h"
 #include "coordinator/replica_allowance.h"
 #include "protocol/memory_budget.h"
@@ -63,11 +62,8 @@ uint64_t parse_whole_number(std::string_view text, uint64_t least, uint64_t most
   return number;
 }
 
-uint64_t parse_worker_memory(const std::string& text) {
-  if (text != "cgroup") return parse_size(text);
-  if (const std::optional<uint64_t> limit = cgroup_memory_limit()) return *limit;
-  throw BadInput(
-      "no cgroup limits this process's memory; set MemoryMax in its unit, or give a size");
+std::optional<uint64_t> parse_worker_memory(const std::string& text) {
+  return text == "cgroup" ? std::nullopt : std::optional(parse_size(text));
 }
 
 void check_worker_memory(const std::string& option, uint64_t bytes) {

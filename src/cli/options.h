@@ -3,6 +3,7 @@
 #include <CLI/CLI.hpp>
 #include <cstdint>
 #include <functional>
+#include <optional>
 #include <string>
 
 // Options that several commands share. What they write to must outlive the parse.
@@ -25,8 +26,8 @@ void add_replicas_option(CLI::App& command, std::function<void(const std::string
 // Decimal digits alone, from `least` to `most`. Throws BadInput.
 uint64_t parse_whole_number(std::string_view text, uint64_t least, uint64_t most);
 
-// A size, or "cgroup" for the limit of this process's. Throws BadInput.
-uint64_t parse_worker_memory(const std::string& text);
+// A size, or nothing for "cgroup". Throws BadInput.
+std::optional<uint64_t> parse_worker_memory(const std::string& text);
 // Throws BadInput if no worker can run under that cap.
 void check_worker_memory(const std::string& option, uint64_t bytes);
 

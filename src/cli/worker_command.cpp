@@ -1,6 +1,7 @@
 #include <malloc.h>
 #include <sys/prctl.h>
 
+#include "base/resources.h"
 #include "cli/commands.h"
 #include "cli/node_options.h"
 #include "cli/options.h"
@@ -17,7 +18,7 @@ struct WorkerCommand {
   NodeOptions node{.listen = {"127.0.0.1", 7410}};
   std::string data_dir;
   std::vector<std::string> coordinators;
-  uint64_t memory = 512 * kMegabyte;
+  std::optional<uint64_t> memory = 512 * kMegabyte;  // Or else the cgroup's limit.
   ThreadsOption threads;
   std::string domain = own_host_name();
   size_t most_in_a_mesh = WorkerOptions().most_in_a_mesh;
@@ -35,8 +36,16 @@ void tune_allocator(int threads) {
   prctl(PR_SET_THP_DISABLE, 1, 0, 0, 0);
 }
 
+uint64_t memory_cap(const WorkerCommand& command) {
+  if (const std::optional<uint64_t> cap = command.memory ? command.memory : cgroup_memory_limit())
+    return *cap;
+  throw BadInput(
+      "--memory: no cgroup limits this process; set MemoryMax in its unit, or give a size");
+}
+
 void run_worker(const WorkerCommand& command) {
-  check_worker_memory("--memory", command.memory);
+  const uint64_t memory = memory_cap(command);
+  check_worker_memory("--memory", memory);
   for (const std::string& coordinator : command.coordinators) HostPort::parse(coordinator);
   const auto threads = static_cast<uint32_t>(command.threads.count());
   tune_allocator(command.threads.count());
@@ -45,20 +54,19 @@ void run_worker(const WorkerCommand& command) {
   const std::optional<Bits256> key = node.farm_key();
   AsioRuntime runtime(node.name, threads, node.log);
   LocalDisk disk(command.data_dir);
-  TcpTransport transport(
-      runtime, node.listen, node.advertised_host(node.listen),
-      {MemoryBudget(command.memory, threads).sockets, key, command.coordinators});
+  TcpTransport transport(runtime, node.listen, node.advertised_host(node.listen),
+                         {MemoryBudget(memory, threads).sockets, key, command.coordinators});
   const uint64_t kernel = kernel_probe();
 
   const auto give_up = [&runtime](const std::string& reason) {
     runtime.post([reason] { throw Failure("the farm refuses this worker: {}", reason); });
   };
-  const Worker worker({node.name, command.domain, command.coordinators, command.memory, threads,
-                       kernel, give_up, command.most_in_a_mesh},
+  const Worker worker({node.name, command.domain, command.coordinators, memory, threads, kernel,
+                       give_up, command.most_in_a_mesh},
                       runtime, transport, disk);
   run_until_stopped(
       runtime, fmt::format("at {}, with {} and {} thread(s); kernel {:016x}", transport.address(),
-                           format_size(command.memory), threads, kernel));
+                           format_size(memory), threads, kernel));
 }
 
 }  // namespace
@@ -80,7 +88,7 @@ void add_worker_command(CLI::App& program) {
       "A cap on all that it keeps resident, page cache and socket buffers too. `cgroup` takes the "
       "limit that systemd, Slurm or a container enforces")
       ->type_name("SIZE|cgroup")
-      ->default_str(format_size(options->memory));
+      ->default_str(format_size(*options->memory));
   options->threads.add_to(command);
   command
       .add_option("--domain", options->domain,

@@ -1,1 +1,1 @@
-ferry_layer(coordinator USES protocol)
+ferry_layer(coordinator USES protocol PRIVATE PkgConfig::prometheus)

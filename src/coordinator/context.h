@@ -2,6 +2,7 @@
 
 #include "coordinator/blob_holds.h"
 #include "coordinator/election.h"
+#include "coordinator/logbook.h"
 #include "protocol/endpoint.h"
 #include "protocol/terms.h"
 
@@ -31,6 +32,8 @@ struct LeaderContext {
   uint64_t catalog_revision = 1;
 
   uint64_t last_ending_order = 0;
+
+  Logbook logbook{runtime};
 
   uint64_t stamp() { return ++revision; }
   uint64_t stamp_urgent() { return urgent_revision = ++revision; }

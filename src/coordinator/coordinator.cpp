@@ -28,6 +28,7 @@ Coordinator::Coordinator(CoordinatorOptions options, Runtime& runtime, Transport
 
   Election::Handlers on_vote;
   on_vote.on_elected = [this](const Election::Entries& entries) {
+    ++elections_won_;
     leader_ = std::make_unique<Leader>(options_, runtime_, *endpoint_, *election_, entries);
   };
   on_vote.on_deposed = [this] {
@@ -41,8 +42,9 @@ Coordinator::Coordinator(CoordinatorOptions options, Runtime& runtime, Transport
 Coordinator::~Coordinator() = default;
 
 void Coordinator::handle(pb::ApiRequest request, Answer answer) {
+  if (request.has_coordinator()) return answer(describe_self());
   const uint64_t number = next_request_++;
-  unanswered_[number] = std::move(answer);
+  unanswered_[number] = {request.request_case(), std::move(answer)};
   if (!leader_) return turn_away(number, "this coordinator does not lead");
   runtime_.after(kAnswerTimeout, [this, number] {
     turn_away(number, "the leader could not get an answer in time");
@@ -50,19 +52,42 @@ void Coordinator::handle(pb::ApiRequest request, Answer answer) {
   // They could be of any size, and parts of a request are copied into etcd.
   request.DiscardUnknownFields();
   leader_->handle(request, Reply([this, number](pb::ApiResponse response) {
-                    if (auto entry = unanswered_.extract(number))
-                      entry.mapped()(std::move(response));
+                    respond(number, std::move(response));
                   }));
 }
 
-void Coordinator::turn_away(uint64_t request, const std::string& why) {
-  auto entry = unanswered_.extract(request);
+void Coordinator::respond(uint64_t request, pb::ApiResponse response) {
+  const auto entry = unanswered_.extract(request);
   if (!entry) return;
+  ++answered_[{entry.mapped().kind, response.status()}];
+  entry.mapped().answer(std::move(response));
+}
+
+void Coordinator::turn_away(uint64_t request, const std::string& why) {
   pb::ApiResponse response;
   response.set_status(pb::ApiResponse::UNAVAILABLE);
   response.set_message(why);
   if (election_->leader_url() != options_.url) response.set_leader_url(election_->leader_url());
-  entry.mapped()(std::move(response));
+  respond(request, std::move(response));
+}
+
+pb::ApiResponse Coordinator::describe_self() const {
+  pb::ApiResponse response;
+  pb::CoordinatorInfo& info = *response.mutable_coordinator();
+  info.set_name(options_.name);
+  info.set_kernel(options_.kernel);
+  info.set_unix_seconds(runtime_.unix_seconds());
+  info.set_term(election_->term());
+  info.set_elections_won(elections_won_);
+  for (const auto& [outcome, count] : answered_) {
+    const auto* request = pb::ApiRequest::descriptor()->FindFieldByNumber(outcome.first);
+    pb::CoordinatorInfo::Answers& answers = *info.add_answers();
+    answers.set_request(request != nullptr ? request->name() : "empty");
+    answers.set_status(pb::ApiResponse::Status_Name(outcome.second));
+    answers.set_count(count);
+  }
+  if (leader_) leader_->describe(info);
+  return response;
 }
 
 }  // namespace ferry

@@ -38,15 +38,27 @@ class Coordinator {
   void handle(pb::ApiRequest request, Answer answer);
 
  private:
+  struct Question {
+    pb::ApiRequest::RequestCase kind;
+    Answer answer;
+  };
+
+  void respond(uint64_t request, pb::ApiResponse response);
   void turn_away(uint64_t request, const std::string& why);
+  pb::ApiResponse describe_self() const;
 
   CoordinatorOptions options_;
   Runtime& runtime_;
   std::unique_ptr<Endpoint> endpoint_;
   std::unique_ptr<Election> election_;
   std::unique_ptr<Leader> leader_;
-  std::map<uint64_t, Answer> unanswered_;
+  std::map<uint64_t, Question> unanswered_;
   uint64_t next_request_ = 0;
+  uint64_t elections_won_ = 0;
+  // Refusals of a submit are listed from the start, or Prometheus would not see the first as a
+  // rise.
+  std::map<std::pair<pb::ApiRequest::RequestCase, pb::ApiResponse::Status>, uint64_t> answered_{
+      {{pb::ApiRequest::kSubmit, pb::ApiResponse::REFUSED_FOR_NOW}, 0}};
 };
 
 }  // namespace ferry

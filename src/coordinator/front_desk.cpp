@@ -262,14 +262,19 @@ void FrontDesk::show_job(uint32_t number, const Reply& reply) {
 
 void FrontDesk::show_farm(const Reply& reply) {
   pb::ApiResponse response;
-  pb::FarmInfo& farm = *response.mutable_farm();
+  *response.mutable_farm() = describe_farm();
+  reply.send(std::move(response));
+}
+
+pb::FarmInfo FrontDesk::describe_farm() const {
+  pb::FarmInfo farm;
   farm.set_leader(context_.options.name);
   farm.set_term(context_.election.term());
   for (size_t worker = 0; worker < roster_.size(); ++worker)
     *farm.add_workers() = roster_.info(static_cast<WorkerNumber>(worker));
   for (const auto& entry : library_.scenes()) *farm.add_scenes() = library_.info(entry.second);
   for (const auto& entry : board_.jobs()) *farm.add_jobs() = entry.second.info(false);
-  reply.send(std::move(response));
+  return farm;
 }
 
 // A keeper may drop a state just as it is asked for, once a later one is recorded. The next round

@@ -14,6 +14,7 @@ class FrontDesk {
             SceneLibrary& library, HarborBuilder& builder, JobBoard& board);
 
   void handle(const pb::ApiRequest& request, const Reply& reply);
+  pb::FarmInfo describe_farm() const;
 
  private:
   struct Gathering;

@@ -2,6 +2,7 @@
 
 #include "coordinator/access.h"
 #include "coordinator/credentials.h"
+#include "coordinator/metrics.h"
 #include "coordinator/status_page.h"
 
 namespace ferry {
@@ -14,15 +15,17 @@ constexpr uint64_t kBufferedBytes = 256 * kMegabyte;
 constexpr uint32_t kHelpers = 4;
 constexpr int kMethodNotAllowed = 405;
 
-// Other views of GET /v1/farm, for whoever may see that.
+// Another view of what a route answers, for whoever may see that.
 struct Page {
   std::string_view path;
+  std::string_view route;
   const char* media_type;
-  std::string (*write)(const pb::ApiResponse& farm);
+  std::string (*write)(const pb::ApiResponse& answer);
 };
 
 constexpr Page kPages[] = {
-    {"/", "text/html; charset=utf-8", status_page},
+    {"/", "/v1/farm", "text/html; charset=utf-8", status_page},
+    {"/metrics", "/v1/coordinator", "text/plain; version=0.0.4; charset=utf-8", metrics_page},
 };
 
 const Page* find_page(const RequestHead& head) {
@@ -99,8 +102,8 @@ WebServer::Verdict HttpServer::judge(const RequestHead& head) const {
                   "`ferry token issue`");
   }
   if (head.method != "GET" && head.method != "POST") return WebResponse{kMethodNotAllowed};
-  const Route* route =
-      find_route(head.method, find_page(head) != nullptr ? "/v1/farm" : head.target);
+  const Page* page = find_page(head);
+  const Route* route = find_route(head.method, page != nullptr ? page->route : head.target);
   if (route == nullptr) return refuse(Status::NOT_FOUND, "there is no such route; see docs/api.md");
   if (caller && !may_use(*caller, route->access)) {
     return refuse(Status::FORBIDDEN,

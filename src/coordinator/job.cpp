@@ -149,6 +149,7 @@ void Job::save(std::optional<std::vector<uint32_t>> counts) {
   context_.election.write(std::move(writes),
                           lifetime_.guard([this, record = intended_, counts]() mutable {
                             if (!has_ended()) ended_since_ = context_.runtime.now();
+                            context_.logbook.note_job(record_, record);
                             record_ = std::move(record);
                             if (!counts) return;
                             film_.set_recorded(std::move(*counts));

@@ -54,6 +54,7 @@ void Leader::hear(const Address& from, const pb::Heartbeat& heartbeat) {
   try {
     member = roster_.hear(heartbeat);
   } catch (const BadInput& refusal) {
+    context_.logbook.note_refusal(heartbeat.worker().name(), refusal.what());
     pb::Envelope envelope;
     envelope.mutable_plan()->set_term(context_.election.term());
     envelope.mutable_plan()->set_incarnation(heartbeat.worker().incarnation());
@@ -114,6 +115,13 @@ void Leader::serve(const pb::Request& request, const Endpoint::Respond& respond)
 void Leader::handle(const pb::ApiRequest& request, const Reply& reply) {
   settled_ ? desk_.handle(request, reply)
            : reply.try_again("the new leader is waiting for the workers to report");
+}
+
+void Leader::describe(pb::CoordinatorInfo& info) const {
+  if (!settled_) return;
+  *info.mutable_farm() = desk_.describe_farm();
+  info.set_farm_kernel(context_.farm.kernel());
+  *info.mutable_logbook() = context_.logbook.pages();
 }
 
 bool Leader::settle() {

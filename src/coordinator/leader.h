@@ -16,6 +16,7 @@ class Leader {
   void hear(const Address& from, const pb::Heartbeat& heartbeat);
   void serve(const pb::Request& request, const Endpoint::Respond& respond);
   void handle(const pb::ApiRequest& request, const Reply& reply);
+  void describe(pb::CoordinatorInfo& info) const;
 
  private:
   void take_reports(Roster::Member& member, const pb::Heartbeat& heartbeat);

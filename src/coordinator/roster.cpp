@@ -73,6 +73,8 @@ Roster::Member* Roster::hear(const pb::Heartbeat& heartbeat) {
   member.free_bytes = heartbeat.free_bytes();
   member.volume = heartbeat.volume();
   member.cannot_write = heartbeat.cannot_write();
+  member.vitals = heartbeat.vitals();
+  member.clock_offset = heartbeat.unix_seconds() - context_.runtime.unix_seconds();
   member.unreachable.assign(heartbeat.unreachable().begin(), heartbeat.unreachable().end());
   stragglers_.hear(numbers_[claimed.name()], claimed.threads(), heartbeat.rays_traced(),
                    Duration(heartbeat.busy_microseconds()), now);
@@ -274,6 +276,10 @@ pb::WorkerInfo Roster::info(WorkerNumber worker) const {
   info.set_memory(member.record.memory());
   info.set_threads(member.record.threads());
   info.set_free_bytes(member.free_bytes);
+  info.set_slow(is_slow(worker));
+  info.set_cannot_write(member.cannot_write);
+  info.set_clock_offset(member.clock_offset);
+  *info.mutable_vitals() = member.vitals;
   if (context_.runtime.now() < member.benched_until) {
     info.set_trouble("it and its peers cannot reach each other");
   } else if (member.up && member.cannot_write) {

@@ -26,6 +26,8 @@ class Roster {
     uint64_t free_bytes = 0;
     uint64_t volume = 0;
     bool cannot_write = false;
+    pb::Vitals vitals;
+    double clock_offset = 0;
     std::vector<uint32_t> unreachable;
     std::vector<uint32_t> accusers;  // The other ends of the links for which it was last benched.
     Instant benched_until;

@@ -24,6 +24,8 @@ constexpr size_t kSmallBody = 64 * kKilobyte;
 // The big bodies have room for JSON's base 64 and escapes.
 constexpr Route kRoutes[] = {
     {"GET", "/v1/farm", Request::kFarm, Response::kFarmFieldNumber, 0, kAnyToken},
+    {"GET", "/v1/coordinator", Request::kCoordinator, Response::kCoordinatorFieldNumber, 0,
+     kAnyToken},
     {"POST", "/v1/blobs", Request::kUpload, 0, 2 * kBlobChunkBytes, kArtist},
     {"POST", "/v1/scenes", Request::kPush, 0, kSmallBody, kOwnSceneName},
     {"POST", "/v1/harbors", Request::kGenerate, Response::kSceneFieldNumber, kSmallBody, kOperator},

@@ -9,6 +9,7 @@
 #include "worker/ray_plane.h"
 #include "worker/scrubber.h"
 #include "worker/sweeper.h"
+#include "worker/vitals.h"
 
 namespace ferry {
 
@@ -35,6 +36,7 @@ class Worker::Parts {
                          [this](pb::Heartbeat& heartbeat) {
                            health_.describe(heartbeat);
                            rays_.replicators().describe(heartbeat);
+                           vitals_.describe(heartbeat);
                            heartbeat.set_next_job(next_job_);
                          },
                          [this](const std::string& scene) { return librarian_.report(scene); },
@@ -152,6 +154,7 @@ class Worker::Parts {
       librarian_.forget_job(job);
       keeper_.forget_job(job);
       link_.forget_job(job);
+      vitals_.retire(context_.tallies[job_number(job)]);
       context_.tallies.erase(job_number(job));
       context_.timesheets.forget(job_number(job));
     }
@@ -235,6 +238,7 @@ class Worker::Parts {
   Scrubber scrubber_;
   Sweeper sweeper_;
   Health health_;
+  Vitals vitals_{context_};
 
   std::set<std::string> scenes_;
   std::set<JobId> jobs_;

@@ -24,12 +24,14 @@ MemberWatch::MemberWatch(const std::vector<std::string>& urls, const std::option
   }
 }
 
-void MemberWatch::report(pb::FarmInfo& farm) const {
+google::protobuf::RepeatedPtrField<pb::EtcdMemberInfo> MemberWatch::report() const {
+  google::protobuf::RepeatedPtrField<pb::EtcdMemberInfo> members;
   for (const Watched& watched : members_) {
-    pb::EtcdMemberInfo& member = *farm.add_etcd();
+    pb::EtcdMemberInfo& member = *members.Add();
     member.set_url(watched.url);
     member.set_up(watched.up);
   }
+  return members;
 }
 
 }  // namespace ferry

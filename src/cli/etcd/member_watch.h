@@ -20,7 +20,7 @@ class MemberWatch {
   MemberWatch(const std::vector<std::string>& urls, const std::optional<Tls>& tls);
 
   // From any thread.
-  void report(pb::FarmInfo& farm) const;
+  google::protobuf::RepeatedPtrField<pb::EtcdMemberInfo> report() const;
 
  private:
   struct Watched {

@@ -1,0 +1,234 @@
+#include "cli/doctor/farm_checks.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "base/units.h"
+
+namespace ferry {
+namespace {
+
+// More than a heartbeat of a worker that is up can be late.
+constexpr double kMaxClockOffset = 5;
+constexpr uint64_t kLowDisk = kGigabyte;
+constexpr size_t kMaxListedNames = 8;
+
+double unix_seconds() {
+  return std::chrono::duration<double>(std::chrono::system_clock::now().time_since_epoch()).count();
+}
+
+// Of the workers that match, or nothing.
+template <typename Predicate>
+std::string names_of(const pb::FarmInfo& farm, Predicate matches) {
+  std::vector<std::string> names;
+  for (const pb::WorkerInfo& worker : farm.workers()) {
+    if (matches(worker)) names.push_back(worker.name());
+  }
+  const size_t rest = names.size() - std::min(names.size(), kMaxListedNames);
+  names.resize(names.size() - rest);
+  return fmt::format("{}{}", fmt::join(names, ", "),
+                     rest > 0 ? fmt::format(" and {} more", rest) : "");
+}
+
+void check_coordinators(const std::vector<Visit>& visits, const pb::CoordinatorInfo* leader,
+                        Findings& findings) {
+  const auto answering =
+      std::ranges::count_if(visits, [](const Visit& visit) { return visit.info.has_value(); });
+  for (const Visit& visit : visits) {
+    if (!visit.info)
+      findings.warning("coordinators", visit.error, "Start it, or see why in its log");
+  }
+  if (leader == nullptr) {
+    findings.problem("coordinators", answering == 0 ? "none answers" : "none leads",
+                     answering == 0 ? "Check the farm's address, and start them"
+                                    : "An election takes seconds, and two etcd members: try again");
+  } else if (answering == 1) {
+    findings.problem("coordinators", leader->name() + " leads, and no standby answers",
+                     "Run a second on another machine, and list it for workers and clients");
+  } else {
+    findings.fine("coordinators", fmt::format("{} leads in term {}, with {} standing by",
+                                              leader->name(), leader->term(), answering - 1));
+  }
+}
+
+void check_etcd(const pb::CoordinatorInfo& witness, Findings& findings) {
+  const auto up = std::ranges::count_if(witness.etcd(), &pb::EtcdMemberInfo::up);
+  if (up == 0) {
+    return findings.problem(
+        "etcd", fmt::format("no member serves {}, so there is no quorum", witness.name()),
+        "Start the members again with their usual commands. Their logs say what each waits for");
+  }
+  for (const pb::EtcdMemberInfo& member : witness.etcd()) {
+    if (member.up()) continue;
+    findings.problem(
+        "etcd",
+        fmt::format("the member at {} is down, and the farm can spare no other", member.url()),
+        "Start it again with its usual command, never with --init");
+  }
+  if (up == witness.etcd_size()) findings.fine("etcd", fmt::format("all {} members serve", up));
+}
+
+void check_workers(const pb::FarmInfo& farm, Findings& findings) {
+  using Worker = pb::WorkerInfo;
+  const auto up = std::ranges::count_if(farm.workers(), &Worker::up);
+  const auto writers = std::ranges::count_if(
+      farm.workers(), [](const Worker& worker) { return worker.up() && !worker.cannot_write(); });
+  const std::string summary =
+      fmt::format("{} of {} are up, and {} can write", up, farm.workers_size(), writers);
+  if (writers < std::clamp(farm.workers_size(), 1, 2)) {
+    findings.problem("workers", summary + ", so new jobs are refused",
+                     "Start workers, or free their disks");
+  } else {
+    findings.fine("workers", summary);
+  }
+  const auto warn_of = [&](const char* what, const char* advice, auto matches) {
+    if (const std::string names = names_of(farm, matches); !names.empty())
+      findings.warning("workers", fmt::format("{}: {}", what, names), advice);
+  };
+  warn_of("down", "Start them again",
+          [](const Worker& worker) { return !worker.up() && worker.trouble().empty(); });
+  warn_of("cut off from their peers",
+          "Every worker must reach every other: check firewalls and --advertise",
+          [](const Worker& worker) { return !worker.up() && !worker.trouble().empty(); });
+  warn_of("slow", "Look for another load on their machines, or lower their --threads",
+          [](const Worker& worker) { return worker.slow(); });
+  warn_of("disk full or failing",
+          "Free it or replace it; an empty --data-dir fills again by itself",
+          [](const Worker& worker) { return worker.up() && worker.cannot_write(); });
+  warn_of("under 1 GB of disk left", "Remove scenes, or add workers", [](const Worker& worker) {
+    return worker.up() && !worker.cannot_write() && worker.free_bytes() < kLowDisk;
+  });
+}
+
+// Two copies never share a domain, so one that has most of the workers can use only some of them.
+void check_domains(const pb::FarmInfo& farm, Findings& findings) {
+  std::map<std::string, size_t> sizes;
+  size_t up = 0;
+  for (const pb::WorkerInfo& worker : farm.workers()) {
+    if (!worker.up()) continue;
+    ++sizes[worker.domain()];
+    ++up;
+  }
+  if (up == 0) return;
+  const auto& [largest, size] =
+      *std::ranges::max_element(sizes, {}, [](const auto& entry) { return entry.second; });
+  if (sizes.size() == 1) {
+    findings.warning(
+        "domains",
+        fmt::format("all workers are in '{}', and every copy could fail with it", largest),
+        "Run workers on a second machine or rack, under another --domain");
+  } else if (3 * size > 2 * up) {
+    findings.warning(
+        "domains",
+        fmt::format("'{}' has {} of {} workers, so the few others hold a copy of everything",
+                    largest, size, up),
+        "Even out the --domain labels");
+  } else {
+    findings.fine("domains", fmt::format("{} failure domains", sizes.size()));
+  }
+}
+
+void check_copies(const pb::FarmInfo& farm, Findings& findings) {
+  const size_t before = findings.all().size();
+  for (const pb::SceneInfo& scene : farm.scenes()) {
+    const std::string name = scene.name().empty() ? scene.id() : scene.name();
+    if (scene.lost_regions() > 0) {
+      findings.problem(
+          "copies", fmt::format("{} regions of {} have none", scene.lost_regions(), name),
+          "Its jobs wait. Bring back the workers that are down, or push the scene again");
+    } else if (scene.regions_short_of_copies() > 0 || scene.copies() < 2) {
+      findings.warning("copies", fmt::format("some regions of {} have only one", name),
+                       "They are copied by themselves, if a worker in another domain has room");
+    }
+  }
+  if (findings.all().size() == before)
+    findings.fine("copies", fmt::format("two of everything, in {} scene(s)", farm.scenes_size()));
+}
+
+void check_versions(const std::vector<Visit>& visits, const pb::CoordinatorInfo& leader,
+                    Findings& findings) {
+  const size_t before = findings.all().size();
+  for (const Visit& visit : visits) {
+    if (!visit.info || visit.info->kernel() == leader.farm_kernel()) continue;
+    findings.problem("versions",
+                     fmt::format("{} has the kernel {:016x}, and the farm {:016x}",
+                                 visit.info->name(), visit.info->kernel(), leader.farm_kernel()),
+                     "If it is elected on an idle farm, it will refuse every worker. Finish the "
+                     "upgrade, as docs/operations.md says");
+  }
+  for (const pb::RefusedWorker& worker : leader.logbook().refused_workers()) {
+    const auto has_joined = [&](const pb::WorkerInfo& member) {
+      return member.name() == worker.name() && member.up();
+    };
+    if (std::ranges::any_of(leader.farm().workers(), has_joined)) continue;
+    findings.warning(
+        "versions", fmt::format("worker {} was refused: {}", worker.name(), worker.reason()),
+        "Compare `ferry doctor` there and here. If the versions agree, suspect its CPU");
+  }
+  if (findings.all().size() == before)
+    findings.fine("versions",
+                  fmt::format("every node has the kernel {:016x}", leader.farm_kernel()));
+}
+
+void check_clocks(const std::vector<Visit>& visits, const pb::FarmInfo& farm, Findings& findings) {
+  constexpr const char* kAdvice =
+      "Run NTP. No image depends on clocks, but logs, jobs' times and certificates do";
+  const size_t before = findings.all().size();
+  for (const Visit& visit : visits) {
+    if (std::abs(visit.clock_offset) <= kMaxClockOffset) continue;
+    findings.warning(
+        "clocks",
+        fmt::format("{} differs from this machine by {:+.0f} s", visit.url, visit.clock_offset),
+        kAdvice);
+  }
+  const std::string astray = names_of(farm, [](const pb::WorkerInfo& worker) {
+    return worker.up() && std::abs(worker.clock_offset()) > kMaxClockOffset;
+  });
+  if (!astray.empty())
+    findings.warning("clocks", "these differ from the leader: " + astray, kAdvice);
+  if (findings.all().size() == before)
+    findings.fine("clocks", fmt::format("all agree within {} s", kMaxClockOffset));
+}
+
+}  // namespace
+
+std::vector<Visit> visit_coordinators(const FarmAddress& farm) {
+  pb::ApiRequest request;
+  request.mutable_coordinator();
+  std::vector<Visit> visits;
+  for (const std::string& url : farm.coordinators) {
+    FarmAddress one = farm;
+    one.coordinators = {url};
+    const double asked = unix_seconds();
+    const pb::ApiResponse response = FarmClient({one}).ask_once(request);
+    Visit& visit = visits.emplace_back(Visit{url, {}, response.message()});
+    if (response.status() == pb::ApiResponse::UNAVAILABLE) continue;
+    visit.info = FarmClient::accepted(response).coordinator();
+    const double theirs = visit.info->unix_seconds();
+    visit.clock_offset = theirs - std::min(std::max(theirs, asked), unix_seconds());
+  }
+  return visits;
+}
+
+Findings check_farm(const std::vector<Visit>& visits) {
+  // One that was deposed a moment ago may not know yet.
+  const pb::CoordinatorInfo* newest = nullptr;
+  for (const Visit& visit : visits) {
+    if (visit.info && (newest == nullptr || visit.info->term() > newest->term()))
+      newest = &*visit.info;
+  }
+  const pb::CoordinatorInfo* leader = newest != nullptr && newest->has_farm() ? newest : nullptr;
+  Findings findings;
+  check_coordinators(visits, leader, findings);
+  if (newest != nullptr) check_etcd(*newest, findings);
+  if (leader == nullptr) return findings;
+  check_workers(leader->farm(), findings);
+  check_domains(leader->farm(), findings);
+  check_copies(leader->farm(), findings);
+  check_versions(visits, *leader, findings);
+  check_clocks(visits, leader->farm(), findings);
+  return findings;
+}
+
+}  // namespace ferry

@@ -1,0 +1,97 @@
+#include "cli/doctor/node_checks.h"
+
+#include <tbb/info.h>
+
+#include "base/error.h"
+#include "cli/doctor/machine_checks.h"
+#include "cli/etcd/member.h"
+#include "cli/local_farm/processes.h"
+#include "cli/node_options.h"
+#include "cli/options.h"
+
+namespace ferry {
+namespace {
+
+// As given, or else the default that --help shows.
+std::string setting(const CLI::App& role, const char* name) {
+  const CLI::Option& option = *role.get_option(name);
+  return option.empty() ? option.get_default_str() : option.results().back();
+}
+
+const std::vector<std::string>& list(const CLI::App& role, const char* name) {
+  return role.get_option(name)->results();
+}
+
+HostPort address_in(const std::string& url) {
+  return HostPort::parse(url.substr(url.rfind('/') + 1));
+}
+
+// An etcd member goes on as etcd, with its name first. Debian's own has no arguments.
+bool is_running(const std::string& role) {
+  return !find_running([&](const Command& command) {
+            if (command.size() < 2) return false;
+            return command[0].ends_with("ferry")
+                       ? command[1] == role
+                       : role == "etcd" && command[0].ends_with("etcd") && command[1] == "--name";
+          }).empty();
+}
+
+void check_worker(const CLI::App& role, Findings& findings) {
+  const std::string chosen = setting(role, "--threads");
+  const auto threads =
+      static_cast<uint32_t>(chosen.empty() ? tbb::info::default_concurrency() : std::stoi(chosen));
+  check_cores(threads, findings);
+  check_memory(parse_worker_memory(setting(role, "--memory")), threads, findings);
+  check_disk(setting(role, "--data-dir"), findings);
+  check_port(parse_address(setting(role, "--listen")), is_running("worker"), findings);
+  for (const std::string& coordinator : list(role, "--coordinators"))
+    check_peer("coordinator", HostPort::parse(coordinator), findings);
+}
+
+void check_coordinator(const CLI::App& role, Findings& findings) {
+  for (const char* option : {"--listen", "--http"})
+    check_port(parse_address(setting(role, option)), is_running("coordinator"), findings);
+  for (const std::string& url : list(role, "--etcd"))
+    check_peer("etcd member", address_in(url), findings);
+}
+
+void check_etcd_member(const CLI::App& role, Findings& findings) {
+  const std::string name =
+      role.get_option("--name")->empty() ? own_host_name() : setting(role, "--name");
+  check_disk(setting(role, "--data-dir"), findings);
+  bool is_listed = false;
+  for (const std::string& text : list(role, "--members")) {
+    const EtcdMember member = EtcdMember::parse(text);
+    if (member.name != name) {
+      check_peer("etcd member", member.peer, findings);
+      continue;
+    }
+    is_listed = true;
+    for (const HostPort& address : {member.peer, member.client})
+      check_port(address, is_running("etcd"), findings);
+  }
+  if (!is_listed || list(role, "--members").size() != kEtcdMembers) {
+    findings.problem("config",
+                     fmt::format("`members` must list {}, of which one is {}", kEtcdMembers, name),
+                     "Name each member after its host, or set `name`");
+  }
+}
+
+}  // namespace
+
+Findings check_node(const CLI::App& role) {
+  Findings findings;
+  for (const CLI::Option* option : role.get_options()) {
+    if (!option->get_required() || !option->empty()) continue;
+    findings.problem("config", fmt::format("`{}` is not set", option->get_single_name()),
+                     fmt::format("Set it under [{0}]; see `ferry {0} --help`", role.get_name()));
+  }
+  if (!findings.all().empty()) return findings;
+  check_open_files(findings);
+  if (role.get_name() == "worker") check_worker(role, findings);
+  if (role.get_name() == "coordinator") check_coordinator(role, findings);
+  if (role.get_name() == "etcd") check_etcd_member(role, findings);
+  return findings;
+}
+
+}  // namespace ferry
