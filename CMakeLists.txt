@@ -16,6 +16,7 @@ foreach(layer base geometry shading scene render bake import harbor
   endif()
 endforeach()
 add_subdirectory(tools)
+include(cmake/package.cmake)
 
 if(FERRY_TESTS)
   enable_testing()

@@ -47,9 +47,14 @@ echo "Installing ${missing[*]}"
 apt_get update
 apt_get install --no-install-recommends "${missing[@]}"
 
-# Debian starts an etcd of its own, now and at every boot. Ferry needs only the program. An etcd
-# that was there before is someone else's, and is left alone.
-if [[ " ${missing[*]} " == *" etcd-server "* ]]; then
-  as_root /usr/sbin/invoke-rc.d --quiet etcd stop || true  # It fails where there is no init.
-  as_root /usr/sbin/update-rc.d etcd disable
-fi
+# Debian starts these daemons, now and at every boot. Ferry needs only the programs. One that was
+# there before is someone else's, and is left alone.
+for package in "${missing[@]}"; do
+  case $package in
+    etcd-server | munge | prometheus | slurmctld | slurmd)
+      service=${package%-server}
+      as_root /usr/sbin/invoke-rc.d --quiet "$service" stop || true  # It fails with no init.
+      as_root /usr/sbin/update-rc.d "$service" disable
+      ;;
+  esac
+done

@@ -1,0 +1,30 @@
+# What is installed, and the Debian package of it that `./run package` makes.
+set(deploy ${PROJECT_SOURCE_DIR}/deploy)
+set(doc share/doc/ferry)
+
+install(TARGETS ferry)
+install(FILES ${deploy}/ferry.toml DESTINATION /etc/ferry)
+install(DIRECTORY ${deploy}/systemd/ DESTINATION /lib/systemd/system)
+install(DIRECTORY ${deploy}/prometheus DESTINATION share/ferry)
+install(PROGRAMS ${deploy}/slurm-farm.sh DESTINATION share/ferry)
+install(DIRECTORY ${PROJECT_SOURCE_DIR}/docs/ DESTINATION ${doc})
+install(FILES ${deploy}/debian/copyright DESTINATION ${doc})
+
+set(CPACK_GENERATOR DEB)
+set(CPACK_PACKAGE_NAME ferry)
+set(CPACK_PACKAGE_CONTACT "The Ferry authors")
+set(CPACK_PACKAGE_DESCRIPTION_SUMMARY "path tracer for scenes that fit on no one machine")
+set(CPACK_DEBIAN_PACKAGE_DESCRIPTION
+  "Ferry renders one frame on many machines by sending rays to the geometry.
+The image is the same, bit for bit, whatever fails on the way.")
+set(CPACK_DEBIAN_FILE_NAME DEB-DEFAULT)
+set(CPACK_DEBIAN_PACKAGE_SECTION graphics)
+set(CPACK_DEBIAN_PACKAGE_SHLIBDEPS ON)
+set(CPACK_DEBIAN_PACKAGE_DEPENDS adduser)
+# Only three machines need it, and Debian starts an etcd wherever it is installed.
+set(CPACK_DEBIAN_PACKAGE_SUGGESTS "etcd-server, etcd-client")
+set(CPACK_DEBIAN_PACKAGE_CONTROL_EXTRA conffiles postinst prerm postrm)
+list(TRANSFORM CPACK_DEBIAN_PACKAGE_CONTROL_EXTRA PREPEND ${deploy}/debian/)
+set(CPACK_DEBIAN_PACKAGE_CONTROL_STRICT_PERMISSION ON)
+set(CPACK_STRIP_FILES ON)
+include(CPack)

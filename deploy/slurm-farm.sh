@@ -1,0 +1,126 @@
+#!/usr/bin/env bash
+#SBATCH --job-name=ferry --ntasks-per-node=1 --no-kill
+#
+# A farm for the length of a Slurm job:
+#
+#   sbatch --nodes=16 --cpus-per-task=8 --mem=16G --time=4:00:00 slurm-farm.sh DIR [COMMAND...]
+#
+# DIR is a folder that every node sees. DIR/farm.json appears once the farm is ready, and the logs
+# are in DIR/logs. With a COMMAND, the job runs it with FERRY_FARM set and ends as it does; without
+# one, the farm serves until the job is cancelled. Its scenes and images end with it.
+#
+#   FERRY          the program, at the same path on every node (default: ferry, on PATH)
+#   FERRY_SCRATCH  a folder on each node's own disk (default: /var/tmp)
+#   FERRY_CONFIG   a config file with any further settings
+#
+# Every node has a worker, and the first three an etcd member. The second and third have a
+# coordinator. A process that dies is started again, and the farm does without a lost task or node.
+set -euo pipefail
+
+readonly ferry=${FERRY:-ferry}
+readonly scratch=${FERRY_SCRATCH:-/var/tmp}/ferry-${SLURM_JOB_ID:?run this with sbatch}
+readonly mem=${SLURM_MEM_PER_NODE:?give sbatch --mem}
+readonly control_megabytes=512  # Kept from the worker, for each etcd member or coordinator.
+readonly port=$((20000 + SLURM_JOB_ID % 500 * 20))  # Jobs may share a node.
+mapfile -t hosts < <(scontrol show hostnames "$SLURM_JOB_NODELIST")
+
+# With fewer than three nodes, some have several of a role.
+host_of() { echo "${hosts[$1 % ${#hosts[@]}]}"; }
+
+for i in 0 1 2; do
+  members+=${members:+,}etcd-$i=$(host_of $i):$((port + i)):$((port + 3 + i))
+  etcd_urls+=${etcd_urls:+,}https://$(host_of $i):$((port + 3 + i))
+done
+for i in 1 2; do
+  coordinators+=${coordinators:+,}$(host_of $i):$((port + 6 + i))
+  urls+=${urls:+,}https://$(host_of $i):$((port + 9 + i))
+done
+
+# supervise ROLE NAME OPTION...
+supervise() {
+  while true; do
+    "$ferry" "$1" --name "$2" "${@:3}" --secrets "$dir/secrets" \
+      ${FERRY_CONFIG:+--config "$FERRY_CONFIG"} >>"$dir/logs/$1-${2#"$1"-}.log" 2>&1 || true
+    sleep 1
+  done &
+}
+
+# One on each node. It has a process group of its own, so that it can end all that it started.
+run_task() {
+  local host=$SLURMD_NODENAME megabytes=$((mem - 32))
+  trap 'trap "" TERM; kill -TERM 0; wait; clear_scratch' EXIT
+  trap exit TERM
+  mkdir -m 700 "$scratch"
+  for i in 0 1 2; do
+    [[ $(host_of $i) == "$host" ]] || continue
+    local member=(--data-dir "$scratch/etcd-$i" --members "$members")
+    "$ferry" etcd --name "etcd-$i" "${member[@]}" --secrets "$dir/secrets" --init
+    supervise etcd "etcd-$i" "${member[@]}"
+    megabytes=$((megabytes - control_megabytes))
+    ((i > 0)) || continue
+    supervise coordinator "coordinator-$i" --advertise "$host" --etcd "$etcd_urls" \
+      --listen "0.0.0.0:$((port + 6 + i))" --http "0.0.0.0:$((port + 9 + i))" \
+      --rotate-logs "$dir/logs"
+    megabytes=$((megabytes - control_megabytes))
+  done
+  supervise worker "$host" --advertise "$host" --domain "$host" --coordinators "$coordinators" \
+    --listen "0.0.0.0:$((port + 12))" --data-dir "$scratch/worker" \
+    --memory "${megabytes}MB" --threads "${SLURM_CPUS_PER_TASK:-$SLURM_CPUS_ON_NODE}"
+  wait
+}
+
+# etcd may write for a moment yet.
+clear_scratch() {
+  for _ in {1..10}; do
+    rm -rf "$scratch" && sleep 0.5 && [[ ! -e $scratch ]] && return
+  done
+}
+
+# A scene is dealt out to the workers that are there, so it is worth waiting a while for all.
+await_farm() {
+  local deadline=$((SECONDS + 120))
+  until [[ $("$ferry" status --farm "$1" --patience 5 2>&1) == *" ${#hosts[@]} of "* ]]; do
+    ((SECONDS < deadline)) || break
+    sleep 1
+  done
+  "$ferry" doctor farm --farm "$1"
+}
+
+take_down() {
+  rm -rf "$dir/farm.json" "$dir/secrets"
+  kill -TERM "$tasks" 2>/dev/null || true
+  wait "$tasks" || true
+  # For the tasks that could not do it themselves. A cancelled job may start no further step.
+  on_every_node rm -rf "$scratch" || true
+}
+
+on_every_node() {
+  srun --overlap --no-kill --kill-on-bad-exit=0 --wait=0 --ntasks-per-node=1 \
+    ${SLURM_CPUS_PER_TASK:+--cpus-per-task="$SLURM_CPUS_PER_TASK"} "$@"
+}
+
+run_job() {
+  mkdir -p "$dir/logs"
+  if [[ -e $dir/secrets ]]; then
+    echo "$dir has another farm. If that one has ended, remove $dir/secrets." >&2
+    exit 2
+  fi
+  "$ferry" secrets "$dir/secrets" --hosts "$(host_of 0),$(host_of 1),$(host_of 2)"
+  "$ferry" token issue "$SLURM_JOB_USER" --role operator --secrets "$dir/secrets" --farm "$urls" \
+    -o "$dir/secrets/farm.json"
+  install "$0" "$dir/slurm-farm.sh"  # Slurm has this copy on one node only.
+  on_every_node "$dir/slurm-farm.sh" --task "$dir" &
+  tasks=$!
+  trap take_down EXIT
+  await_farm "$dir/secrets/farm.json"
+  mv "$dir/secrets/farm.json" "$dir/farm.json"
+  if (($# > 0)); then FERRY_FARM=$dir/farm.json "$@"; else wait "$tasks"; fi
+}
+
+if [[ ${1:?name a folder that every node sees} == --task ]]; then
+  dir=$2
+  run_task
+else
+  dir=$(realpath -m "$1")
+  run_job "${@:2}"
+fi

@@ -1,0 +1,75 @@
+#include "cli/doctor/farm_checks.h"
+
+#include <gmock/gmock.h>
+
+#include "base/units.h"
+
+namespace ferry {
+namespace {
+
+using ::testing::HasSubstr;
+using Verdict = Findings::Verdict;
+
+// What tests/system/test_doctor.py cannot easily do to a real farm.
+class FarmChecks : public testing::Test {
+ protected:
+  FarmChecks() {
+    for (Visit& visit : visits_) visit.info.emplace().add_etcd()->set_up(true);
+    visits_[1].info->set_term(7);
+    for (int i = 0; i < 12; ++i) {
+      pb::WorkerInfo& worker = *farm().add_workers();
+      worker.set_name(fmt::format("w{}", i));
+      worker.set_domain(fmt::format("rack{}", i % 2));
+      worker.set_up(true);
+      worker.set_free_bytes(100 * kGigabyte);
+    }
+    EXPECT_EQ(check_farm(visits_).worst(), Verdict::kFine);
+  }
+
+  pb::FarmInfo& farm() { return *visits_[1].info->mutable_farm(); }
+
+  void expect(Verdict verdict, const std::string& words) {
+    const Findings findings = check_farm(visits_);
+    EXPECT_EQ(findings.worst(), verdict);
+    EXPECT_THAT(findings.text(), HasSubstr(words));
+  }
+
+  std::vector<Visit> visits_{{"http://a"}, {"http://b"}};
+};
+
+TEST_F(FarmChecks, AStandbyOfAnotherVersionIsAProblem) {
+  visits_[0].info->set_kernel(0xabc);
+  expect(Verdict::kProblem, "has the kernel 0000000000000abc");
+}
+
+TEST_F(FarmChecks, ADeposedLeaderIsNotBelieved) {
+  visits_[0].info->set_term(6);
+  visits_[0].info->mutable_farm()->add_workers();
+  expect(Verdict::kFine, "12 of 12 are up");
+}
+
+TEST_F(FarmChecks, Clocks) {
+  farm().mutable_workers(3)->set_clock_offset(-60);
+  expect(Verdict::kWarning, "differ from the leader: w3.");
+  visits_[0].clock_offset = 90;
+  expect(Verdict::kWarning, "http://a differs from this machine by +90 s");
+}
+
+TEST_F(FarmChecks, LopsidedDomains) {
+  for (int i = 2; i < 12; ++i) farm().mutable_workers(i)->set_domain("rack0");
+  expect(Verdict::kWarning, "'rack0' has 11 of 12 workers");
+  farm().mutable_workers(1)->set_domain("rack0");
+  expect(Verdict::kWarning, "all workers are in 'rack0'");
+}
+
+TEST_F(FarmChecks, SlowAndFullWorkersAreNamedUpToAFew) {
+  for (int i = 0; i < 10; ++i) farm().mutable_workers(i)->set_slow(true);
+  farm().mutable_workers(10)->set_cannot_write(true);
+  farm().mutable_workers(11)->set_free_bytes(kMegabyte);
+  expect(Verdict::kWarning, "slow: w0, w1, w2, w3, w4, w5, w6, w7 and 2 more.");
+  expect(Verdict::kWarning, "disk full or failing: w10.");
+  expect(Verdict::kWarning, "of disk left: w11.");
+}
+
+}  // namespace
+}  // namespace ferry
