@@ -210,6 +210,7 @@ pb::SceneInfo HeldScene::info() const {
   info.set_id(record_.index().id());
   info.set_name(record_.name());
   info.set_held(is_held());
+  info.set_was_held(record_.was_held());
   const double missing = static_cast<double>(lost_.size() + short_of_copies_) /
                          static_cast<double>(2 * placement_.size() + 1);
   info.set_progress(is_held() ? 1 : min(0.99, 1 - missing));

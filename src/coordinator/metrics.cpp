@@ -98,6 +98,7 @@ void add_scene(const pb::SceneInfo& scene, Page& page) {
   page.gauge("ferry_scene_held", name, scene.held(), "Whether the farm has all of it.");
   page.gauge("ferry_scene_bytes", name, scene.geometry_bytes() + scene.texture_bytes(),
              "Of one copy.");
+  if (!scene.was_held()) return;
   page.gauge("ferry_scene_copies", name, scene.copies(), "That the farm can keep of it.");
   page.gauge("ferry_scene_regions_short_of_copies", name, scene.regions_short_of_copies(),
              "That have fewer.");

@@ -82,7 +82,7 @@ class Farm(FarmTest):
         self.await_finding("leads, and no standby answers", expect=1)
         for worker in workers[1:]:
             farm.kill(worker)
-        self.assertIn("new jobs are refused", self.await_finding("of baked have none", expect=1))
+        self.assertIn("new jobs are refused", self.await_finding("of harbor have none", expect=1))
         farm.kill(farm.processes("etcd")[1])
         self.await_finding("there is no quorum", expect=1)
         farm.down()

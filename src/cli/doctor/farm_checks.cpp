@@ -133,7 +133,10 @@ void check_copies(const pb::FarmInfo& farm, Findings& findings) {
   const size_t before = findings.all().size();
   for (const pb::SceneInfo& scene : farm.scenes()) {
     const std::string name = scene.name().empty() ? scene.id() : scene.name();
-    if (scene.lost_regions() > 0) {
+    if (!scene.was_held()) {
+      findings.warning("copies", name + " has not all arrived",
+                       "If nobody is pushing it, push it again or remove it");
+    } else if (scene.lost_regions() > 0) {
       findings.problem(
           "copies", fmt::format("{} regions of {} have none", scene.lost_regions(), name),
           "Its jobs wait. Bring back the workers that are down, or push the scene again");
