@@ -66,7 +66,7 @@ def check_libm(root):
 
 def check_scripts(root):
     shell = [path for path in ("run", ".ci/run") if (root / path).exists()]
-    commands = [["shellcheck", path] for path in shell + code_files(root, ".sh")]
+    commands = [["shellcheck", "-x", path] for path in shell + code_files(root, ".sh")]
     commands += [["pyflakes3", path] for path in code_files(root, ".py")]
     return complaints(root, commands)
 

@@ -37,10 +37,12 @@ class Node(FerryTest):
             ({"memory": "500TB"}, "memory: the cap is 500"),
             ({"memory": "1MB"}, "memory: 1.* is too little"),
             ({"listen": "192.0.2.1:7410"}, "ports: 192.0.2.1:7410: Cannot assign"),
+            ({"listen": "0.0.0.0:0"}, "secrets: there are none"),
+            ({"secrets": "absent"}, "secrets: absent/farm.key"),
         ]:
             with self.subTest(finding):
                 report = self.doctor("worker", expect=1, settings=settings).stdout
-                self.assertRegex(report, f"PROBLEM +{finding}.*\n +[A-Z]")
+                self.assertRegex(report, f"PROBLEM +{finding}.*\n +\\w")
 
     def test_warnings(self):
         def few_files():
@@ -61,7 +63,7 @@ class Farm(FarmTest):
         return wait_until(look, f"'{finding}', and exit code {expect}", seconds=120)
 
     def test_it_names_each_loss(self):
-        farm = self.start_farm(workers=3)
+        farm = self.start_farm(workers=3, secure=True)
         self.ferry("push", self.make_harbor(size="10MB"))
         report = self.await_finding("two of everything, in 1 scene", expect=0)
         for subject in ["coordinators", "etcd", "workers", "domains", "versions", "clocks"]:

@@ -1,4 +1,4 @@
-"""A real Prometheus scrapes a real farm, with the rules that Ferry ships."""
+"""A real Prometheus scrapes a real farm, with the config and the rules that Ferry ships."""
 
 import json
 import re
@@ -10,25 +10,24 @@ from harness import ROOT, FerryTest
 from local_farm import HTTP, wait_until
 
 ALERTS = ROOT / "deploy/prometheus/alerts.yml"
+CONFIG = ROOT / "deploy/prometheus/prometheus.yml"
 ARTIST = 'Ann "the\\artist"'
 
 
 class Rules(FerryTest):
     def test_each_alert_fires_when_it_should(self):
         self.ferry("test", "rules", ROOT / "tests/prometheus/alerts_test.yml", program="promtool")
-        config = ROOT / "deploy/prometheus/prometheus.yml"
-        self.ferry("check", "config", "--syntax-only", config, program="promtool")
 
 
 class Scraping(FarmTest):
     def start_prometheus(self):
         targets = [url.partition("://")[2] for url in self.farm.record["coordinators"]]
-        config = {
-            "global": {"scrape_interval": "1s", "evaluation_interval": "1s"},
-            "rule_files": [str(ALERTS)],
-            "scrape_configs": [{"job_name": "ferry", "static_configs": [{"targets": targets}]}],
-        }
-        self.write("prometheus.yml", json.dumps(config))
+        config = CONFIG.read_text().replace("15s", "1s").replace("alerts.yml", str(ALERTS))
+        self.write("prometheus.yml", re.sub("targets: .*", f"targets: {targets}", config))
+        self.write("ferry-ca.pem", self.farm.record["ca"])
+        viewer = ["--role", "viewer", "--secrets", self.farm.folder / "secrets", "-o", "viewer.json"]
+        self.ferry("token", "issue", "prometheus", "--farm", self.farm.record["url"], *viewer)
+        self.write("ferry-token", json.loads((self.folder / "viewer.json").read_text())["token"])
         log = self.folder / "prometheus.log"
         options = ["--config.file=prometheus.yml", "--storage.tsdb.path=series"]
         with log.open("w") as file:
@@ -46,11 +45,11 @@ class Scraping(FarmTest):
             wait_until(lambda: self.query(expression), expression, seconds=120)
 
     def page(self):
-        with HTTP.open(self.farm.leader()[1] + "/metrics") as answer:
+        with self.farm.open(self.farm.leader()[1] + "/metrics") as answer:
             return answer.read().decode()
 
     def test_it_sees_the_work_the_queue_a_lost_worker_and_a_new_leader(self):
-        farm = self.start_farm(workers=3)
+        farm = self.start_farm(workers=3, secure=True)
         self.start_prometheus()
         frame = (self.make_harbor(size="10MB"), "--resolution", "64x36")
         self.ferry("submit", *frame, "--spp", 2, "-o", "a.exr", "--stats", "stats.json")

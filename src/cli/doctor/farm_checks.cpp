@@ -204,7 +204,7 @@ std::vector<Visit> visit_coordinators(const FarmAddress& farm) {
     FarmAddress one = farm;
     one.coordinators = {url};
     const double asked = unix_seconds();
-    const pb::ApiResponse response = FarmClient({one}).ask_once(request);
+    const pb::ApiResponse response = FarmClient({.farm = one}).ask_once(request);
     Visit& visit = visits.emplace_back(Visit{url, {}, response.message()});
     if (response.status() == pb::ApiResponse::UNAVAILABLE) continue;
     visit.info = FarmClient::accepted(response).coordinator();

@@ -8,6 +8,7 @@
 #include "cli/local_farm/processes.h"
 #include "cli/node_options.h"
 #include "cli/options.h"
+#include "cli/secrets.h"
 
 namespace ferry {
 namespace {
@@ -36,6 +37,23 @@ bool is_running(const std::string& role) {
           }).empty();
 }
 
+// `read` asks for those files that the role will.
+void check_secrets(const CLI::App& role, const std::vector<HostPort>& listening,
+                   const std::function<void(const Secrets&)>& read, Findings& findings) try {
+  if (const std::string folder = setting(role, "--secrets"); !folder.empty()) {
+    read(Secrets(folder));
+    return findings.fine("secrets", folder + " has what this node needs");
+  }
+  for (const HostPort& address : listening) {
+    if (!is_loopback(address.host))
+      throw BadInput("there are none, and {} is not loopback", address.text());
+  }
+  findings.fine("secrets", "none, which will do on loopback");
+} catch (const Error& error) {
+  findings.problem("secrets", error.what(),
+                   "docs/security.md says how to make them, and which files each node needs");
+}
+
 void check_worker(const CLI::App& role, Findings& findings) {
   const std::string chosen = setting(role, "--threads");
   const auto threads =
@@ -43,14 +61,25 @@ void check_worker(const CLI::App& role, Findings& findings) {
   check_cores(threads, findings);
   check_memory(parse_worker_memory(setting(role, "--memory")), threads, findings);
   check_disk(setting(role, "--data-dir"), findings);
-  check_port(parse_address(setting(role, "--listen")), is_running("worker"), findings);
+  const HostPort listen = parse_address(setting(role, "--listen"));
+  check_port(listen, is_running("worker"), findings);
+  check_secrets(role, {listen}, &Secrets::farm_key, findings);
   for (const std::string& coordinator : list(role, "--coordinators"))
     check_peer("coordinator", HostPort::parse(coordinator), findings);
 }
 
 void check_coordinator(const CLI::App& role, Findings& findings) {
-  for (const char* option : {"--listen", "--http"})
-    check_port(parse_address(setting(role, option)), is_running("coordinator"), findings);
+  const NodeOptions node{.listen = parse_address(setting(role, "--listen")),
+                         .advertise = setting(role, "--advertise")};
+  const HostPort http = parse_address(setting(role, "--http"));
+  for (const HostPort& address : {node.listen, http})
+    check_port(address, is_running("coordinator"), findings);
+  const auto read = [&](const Secrets& secrets) {
+    secrets.farm_key();
+    secrets.tls_for(node.advertised_host(http));
+    secrets.tokens().entries();
+  };
+  check_secrets(role, {node.listen, http}, read, findings);
   for (const std::string& url : list(role, "--etcd"))
     check_peer("etcd member", address_in(url), findings);
 }
@@ -69,6 +98,8 @@ void check_etcd_member(const CLI::App& role, Findings& findings) {
     is_listed = true;
     for (const HostPort& address : {member.peer, member.client})
       check_port(address, is_running("etcd"), findings);
+    const auto read = [&](const Secrets& secrets) { secrets.tls_for(member.peer.host); };
+    check_secrets(role, {member.peer}, read, findings);
   }
   if (!is_listed || list(role, "--members").size() != kEtcdMembers) {
     findings.problem("config",
