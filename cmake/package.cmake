@@ -12,7 +12,7 @@ install(FILES ${deploy}/debian/copyright DESTINATION ${doc})
 
 set(CPACK_GENERATOR DEB)
 set(CPACK_PACKAGE_NAME ferry)
-set(CPACK_PACKAGE_CONTACT "The Ferry authors")
+set(CPACK_PACKAGE_CONTACT "The Ferry authors <root@localhost>")
 set(CPACK_PACKAGE_DESCRIPTION_SUMMARY "path tracer for scenes that fit on no one machine")
 set(CPACK_DEBIAN_PACKAGE_DESCRIPTION
   "Ferry renders one frame on many machines by sending rays to the geometry.

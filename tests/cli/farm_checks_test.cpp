@@ -1,5 +1,6 @@
 #include "cli/doctor/farm_checks.h"
 
+#include <fmt/core.h>
 #include <gmock/gmock.h>
 
 #include "base/units.h"

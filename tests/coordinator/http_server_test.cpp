@@ -41,6 +41,7 @@ TEST(HttpServer, EveryRequestAndItsAnswerSurviveTheTrip) {
       {"remove { scene: 'ab' name: 'x' jobs: [1, 2] }", "scene { removed: true }"},
       {"tidy {}", "farm { term: 2 }"},
       {"farm {}", "farm { workers { up: true } }"},
+      {"coordinator {}", "coordinator { term: 3 }"},
       {"job { job: 1 }", "status: REFUSED_FOR_NOW message: 'full'"},
   };
   std::set<int> cases;

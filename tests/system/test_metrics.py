@@ -11,7 +11,6 @@ from local_farm import HTTP, wait_until
 
 ALERTS = ROOT / "deploy/prometheus/alerts.yml"
 CONFIG = ROOT / "deploy/prometheus/prometheus.yml"
-ARTIST = 'Ann "the\\artist"'
 
 
 class Rules(FerryTest):
@@ -20,14 +19,19 @@ class Rules(FerryTest):
 
 
 class Scraping(FarmTest):
+    def admit(self, name, role):
+        where = ("--secrets", self.farm.folder / "secrets", "-o", f"{name}.json")
+        urls = ",".join(self.farm.record["coordinators"])
+        self.ferry("token", "issue", name, "--role", role, "--farm", urls, *where)
+        return f"{name}.json"
+
     def start_prometheus(self):
         targets = [url.partition("://")[2] for url in self.farm.record["coordinators"]]
         config = CONFIG.read_text().replace("15s", "1s").replace("alerts.yml", str(ALERTS))
         self.write("prometheus.yml", re.sub("targets: .*", f"targets: {targets}", config))
         self.write("ferry-ca.pem", self.farm.record["ca"])
-        viewer = ["--role", "viewer", "--secrets", self.farm.folder / "secrets", "-o", "viewer.json"]
-        self.ferry("token", "issue", "prometheus", "--farm", self.farm.record["url"], *viewer)
-        self.write("ferry-token", json.loads((self.folder / "viewer.json").read_text())["token"])
+        viewer = self.folder / self.admit("prometheus", "viewer")
+        self.write("ferry-token", json.loads(viewer.read_text())["token"])
         log = self.folder / "prometheus.log"
         options = ["--config.file=prometheus.yml", "--storage.tsdb.path=series"]
         with log.open("w") as file:
@@ -67,8 +71,8 @@ class Scraping(FarmTest):
             'ferry_requests_total{request="job", status="NOT_FOUND"} == 1',
         )
 
-        job = self.detach(*frame, "--spp", 60000, "--artist", ARTIST)
-        running = f'ferry_artist_jobs{{artist={json.dumps(ARTIST)}, state="running"}} == 1'
+        job = self.detach("harbor", *frame[1:], "--spp", 60000, "--farm", self.admit("ann", "artist"))
+        running = 'ferry_artist_jobs{artist="ann", state="running"} == 1'
         self.await_true(running, "ferry_backlog_paths > 0")
         page = self.page()
         lint = subprocess.run(["promtool", "check", "metrics"], input=page, text=True)

@@ -10,7 +10,7 @@ isolate "$@"
 FERRY=$(realpath "$1")
 work=$(mktemp -d)
 chmod 755 "$work"
-trap 'status=$?; ((status == 0)) || tail -n 15 ./*.out farm*/logs/[cw]*; rm -rf "$work"' EXIT
+trap 'status=$?; ((status == 0)) || tail -n 15 ./*.log ./*.out farm*/logs/[cw]* || true; rm -rf "$work"' EXIT
 cd "$work"
 export FERRY FERRY_SCRATCH=$work/scratch SLURM_CONF=$work/slurm.conf
 
@@ -30,14 +30,15 @@ SelectTypeParameters=CR_CPU_Memory
 NodeName=ferry[1-4] CPUs=1 RealMemory=2000
 PartitionName=all Nodes=ALL Default=YES
 END
+  echo CgroupPlugin=cgroup/v1 >cgroup.conf  # Nothing here uses one, and this one needs no systemd.
   mkdir /run/munge scratch
   mungekey --create --keyfile munge.key
   munged --foreground --force --key-file munge.key --seed-file munge.seed &>munged.log &
   await munge munge --no-input
   slurmctld -D &>slurmctld.log &
   for node in ferry{1..4}; do
-    mkdir "disk-$node"
-    ip netns exec "$node" unshare --uts --mount sh -c \
+    mkdir "disk-$node" "spool-$node"
+    nsenter --net="/run/netns/$node" unshare --uts --mount sh -c \
       "hostname $node && mount --bind disk-$node scratch && exec slurmd -D" &>"$node.log" &
   done
   await "four idle nodes" slurm_is_idle
