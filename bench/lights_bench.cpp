@@ -85,7 +85,7 @@ float direct_light(const Lights& lights, const Receiver& at, bool roofed, const 
   const auto weight = [](float pdf, float other) { return 1 / (1 + square(other / pdf)); };
   float sum = 0;
   const std::array<float, 4> u = sampler.draw(0);
-  PerLane<EmitterTexel> texels;
+  PerLane<LightOrigin> texels;
   const LightSamples light =
       lights.sample(Mask::first(1), widen(at), {u[0], u[1]}, {u[2], u[3]}, texels);
   const Ray shadow{at.position, in_lane(light.direction, 0)};
@@ -105,9 +105,10 @@ float direct_light(const Lights& lights, const Receiver& at, bool roofed, const 
   if (const auto hit = lights.intersect({at.position, direction})) {
     add(lights.surface(at, direction, *hit).emission);
   } else if (!roofed) {
-    lights.look_at_sky(Mask::first(1), widen(at), widen(direction), [&](const Emissions& seen) {
-      add({in_lane(seen.radiance, 0), seen.pdf[0]});
-    });
+    lights.look_at_sky(Mask::first(1), widen(at), widen(direction),
+                       [&](const Emissions& seen, LightGroup) {
+                         add({in_lane(seen.radiance, 0), seen.pdf[0]});
+                       });
   }
   return sum;
 }
@@ -140,7 +141,7 @@ double noise(const Lights& lights, const Rig& rig) {
 void sample(benchmark::State& state, const Rig& rig) {
   const Lights lights = rig.build();
   Random random(3);
-  PerLane<EmitterTexel> texels;
+  PerLane<LightOrigin> texels;
   const auto numbers = [&] { return gather([&](int) { return random.uniform(); }); };
   for (uint32_t i = 0; state.KeepRunningBatch(kLaneCount); i += kLaneCount) {
     const auto at = [&](int lane) { return rig.receivers[(i + lane) % kReceivers]; };

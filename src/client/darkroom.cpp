@@ -20,7 +20,7 @@ Darkroom::Darkroom(FarmClient& farm, const pb::JobInfo& job)
       job_(job),
       shot_(parse_shot(job.bare_shot(), fmt::format("the shot of job {}", job.job()))),
       tiles_(film_tiles(shot_)),
-      layout_(shot_.aovs),
+      layout_(shot_),
       image_(blank_image(shot_, blob_id(job.scene()))),
       samples_(tiles_.count()) {}
 

@@ -42,8 +42,7 @@ pb::JobRecord draft_record(const pb::SubmitRequest& request, const pb::SceneReco
   }
   record.set_frame_bytes(
       MemoryBudget::frame_bytes(shot, request.shot().size(), scene.table_lights(), image_bytes));
-  shot.lights.clear();
-  record.set_bare_shot(shot_to_json(shot));
+  record.set_bare_shot(shot_to_json(bare_shot(shot)));
   // Once it is recorded, every leader to come must be able to read it.
   parse_shot(record.bare_shot(), "the shot, as the farm would record it");
   return record;

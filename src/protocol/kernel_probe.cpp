@@ -48,7 +48,7 @@ uint64_t hash_of_sums(const Frame& frame, const BlobSource& blobs) {
   RegionCache regions(*frame.scene, blobs, kCacheBytes);
   PageCache pages(kCacheBytes);
   LocalTracer tracer(frame, blobs, regions, pages);
-  TileSums film(frame.shot.window(), FilmLayout(frame.shot.aovs).channel_count());
+  TileSums film(frame.shot.window(), frame.film.channel_count());
   tracer.add_samples(0, frame.shot.samples, film);
   return hash_bytes(bytes_of<Sum>(film.sums()));
 }

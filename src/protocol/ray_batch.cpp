@@ -12,6 +12,7 @@ constexpr int kKindBits = 3;
 // A pixel's record is its place in the tile, with its number of sums above that, and then the sums.
 constexpr int kPlaceBits = 10;
 static_assert(kTileSide * kTileSide == 1 << kPlaceBits);
+static_assert(FilmLayout::kMaxChannels < 1 << (16 - kPlaceBits));
 
 }  // namespace
 
@@ -35,35 +36,34 @@ Run Run::read(ByteReader& reader) {
 
 ResultMerger::ResultMerger(const Shot& shot)
     : window_(shot.window()),
-      layout_(shot.aovs),
+      layout_(shot),
       sums_(size_t{layout_.channel_count()} << kPlaceBits),
       channels_(1 << kPlaceBits) {}
 
-uint16_t ResultMerger::touch(Pixel pixel, uint8_t channels) {
+void ResultMerger::add_to(Pixel pixel, auto add) {
+  const Doing doing(Activity::kFilm);
   const auto place = static_cast<uint16_t>((pixel.y - window_.y0) % kTileSide * kTileSide +
                                            (pixel.x - window_.x0) % kTileSide);
   if (channels_[place] == 0) touched_.push_back(place);
-  channels_[place] = max(channels_[place], channels);
-  return place;
+  const auto spanned = static_cast<uint8_t>(add(&sums_[size_t{place} * layout_.channel_count()]));
+  channels_[place] = max(channels_[place], spanned);
 }
 
-void ResultMerger::add_light(Pixel pixel, Rgb light) {
-  const Doing doing(Activity::kFilm);
-  if (light == Rgb{}) return;
-  const size_t place = touch(pixel, FilmLayout::kLightChannels);
-  FilmLayout::add_light(light, &sums_[place * layout_.channel_count()]);
+void ResultMerger::add_light(Pixel pixel, const Contribution& light) {
+  if (light.color == Rgb{}) return;
+  add_to(pixel, [&](Sum* sums) { return layout_.add_light(light, sums); });
 }
 
 void ResultMerger::add_first_hit(Pixel pixel, const FirstHit& hit) {
-  const Doing doing(Activity::kFilm);
-  const size_t place = touch(pixel, static_cast<uint8_t>(layout_.channel_count()));
-  layout_.add_first_hit(hit, &sums_[place * layout_.channel_count()]);
+  add_to(pixel, [&](Sum* sums) { return layout_.add_first_hit(hit, sums); });
+  if (layout_.has_mattes()) mattes_.add({pixel, hit.object, 1});
 }
 
 bool ResultMerger::take(Bytes& records) {
   if (credit_ == 0 && touched_.empty()) return false;
+  const bool has_mattes = !mattes_.empty();
   put_varints<3>(records, {std::exchange(credit_, 0), std::exchange(rays_, 0),
-                           static_cast<uint32_t>(touched_.size())});
+                           static_cast<uint32_t>(touched_.size() << 1 | size_t{has_mattes})});
   for (const size_t place : touched_) {
     const size_t channels = std::exchange(channels_[place], 0);
     put(records, static_cast<uint16_t>(place | channels << kPlaceBits));
@@ -71,6 +71,7 @@ bool ResultMerger::take(Bytes& records) {
     for (size_t i = 0; i < channels; ++i) put_sum(records, std::exchange(sums[i], 0));
   }
   touched_.clear();
+  if (has_mattes) put_mattes(records, std::exchange(mattes_, {}));
   return true;
 }
 
@@ -81,7 +82,8 @@ Returned add_results(ByteView records, uint32_t top, TileSums& sums) {
   for (ByteReader reader(records); !reader.empty();) {
     returned.credit += reader.get_varint();
     returned.rays += reader.get_varint();
-    for (uint32_t pixels = reader.get_varint(); pixels > 0; --pixels) {
+    const uint32_t contents = reader.get_varint();
+    for (uint32_t pixels = contents >> 1; pixels > 0; --pixels) {
       const uint32_t head = reader.get<uint16_t>();
       const uint32_t x = rect.x0 + head % kTileSide;
       const uint32_t y = rect.y0 - top + head / kTileSide % kTileSide;
@@ -92,6 +94,7 @@ Returned add_results(ByteView records, uint32_t top, TileSums& sums) {
       Sum* pixel = sums.at({static_cast<uint16_t>(x), static_cast<uint16_t>(y)});
       for (uint32_t i = 0; i < channels; ++i) reader.add_sum_to(pixel[i]);
     }
+    if ((contents & 1) != 0) reader.add_mattes(sums);
   }
   return returned;
 }

@@ -49,14 +49,15 @@ class ResultMerger {
 
   void add_credit(uint32_t credit) { credit_ += credit; }
   void count_rays(uint32_t rays) { rays_ += rays; }
-  void add_light(Pixel pixel, Rgb light);
+  void add_light(Pixel pixel, const Contribution& light);
   void add_first_hit(Pixel pixel, const FirstHit& hit);
 
   // Appends the records of a kResults run, and starts afresh. False if there was nothing.
   bool take(Bytes& records);
 
  private:
-  uint16_t touch(Pixel pixel, uint8_t channels);
+  // `add(sums)` returns how many of the pixel's it spans.
+  void add_to(Pixel pixel, auto add);
 
   PixelRect window_;
   FilmLayout layout_;
@@ -65,6 +66,7 @@ class ResultMerger {
   std::vector<Sum> sums_;
   std::vector<uint8_t> channels_;  // How many of each pixel's are in use.
   std::vector<uint16_t> touched_;
+  Mattes mattes_;
 };
 
 struct Returned {

@@ -8,6 +8,7 @@ enum Tag : uint8_t {
   kHasEnd = 2,  // A path's hit, or a shadow ray's distance.
   kHasClear = 4,
   kFromCamera = 8,
+  kHasGroup = 8,  // Of a shadow ray.
   kShadow = 16,
 };
 
@@ -20,14 +21,16 @@ constexpr size_t size_of(uint8_t tag) {
   const size_t number = (tag & kWide) != 0 ? 4 : 2;
   const size_t common = 1 + number + ((tag & kHasClear) != 0 ? 2 : 0) + sizeof(Pixel);
   const bool has_end = (tag & kHasEnd) != 0;
-  if ((tag & kShadow) != 0) return common + sizeof(Ray) + sizeof(Rgb) + (has_end ? 4 : 0);
+  if ((tag & kShadow) != 0)
+    return common + sizeof(Ray) + sizeof(Rgb) + (has_end ? 4 : 0) +
+           ((tag & kHasGroup) != 0 ? 1 : 0);
   return common + sizeof(PathRay::sample) +
          ((tag & kFromCamera) != 0 ? 0 : sizeof(Ray) + 1 + kStateBytes) +
          (has_end ? sizeof(TriangleId) + 4 + 3 * number : 0);
 }
 
 constexpr auto kSizes = [] {
-  std::array<uint8_t, kShadow + kFromCamera> sizes{};
+  std::array<uint8_t, size_t{2} * kShadow> sizes{};
   for (size_t tag = 0; tag < sizes.size(); ++tag) sizes[tag] = size_of(static_cast<uint8_t>(tag));
   return sizes;
 }();
@@ -128,11 +131,13 @@ void RayRecord::write(Bytes& out, const PathRay& path, const Hit& hit, Cursor cu
 
 void RayRecord::write(Bytes& out, const ShadowRay& shadow, Cursor cursor) {
   const bool ends = shadow.distance != kInfinity;
-  Packer record(out, kShadow | tag_for(cursor) | width_for(cursor.site) | (ends ? kHasEnd : 0));
+  Packer record(out, kShadow | tag_for(cursor) | width_for(cursor.site) | (ends ? kHasEnd : 0) |
+                         (shadow.light.group != 0 ? kHasGroup : 0));
   record.put_cursor(cursor);
   record.put(shadow.pixel);
   record.put(shadow.ray);
-  record.put(shadow.light);
+  record.put(shadow.light.color);
+  if (shadow.light.group != 0) record.put(shadow.light.group);
   if (ends) record.put(shadow.distance);
 }
 
@@ -168,7 +173,8 @@ Cursor RayRecord::read(ByteReader& reader, ShadowRay& shadow) {
   const Cursor cursor = record.get_cursor();
   shadow.pixel = record.get<Pixel>();
   shadow.ray = record.get<Ray>();
-  shadow.light = record.get<Rgb>();
+  shadow.light.color = record.get<Rgb>();
+  shadow.light.group = record.has(kHasGroup) ? record.get<LightGroup>() : 0;
   shadow.distance = record.has(kHasEnd) ? record.get<float>() : kInfinity;
   return cursor;
 }

@@ -8,7 +8,7 @@ namespace ferry {
 // A ray between two workers. Its first byte says which parts follow, and so how long it is:
 //
 //   a camera ray    9 bytes, since its pixel and sample are enough to make it again
-//   a shadow ray   43, and 4 more if it ends
+//   a shadow ray   43, 4 more if it ends, and 1 more if its light has a group
 //   any other      48
 //
 // A path's best hit so far adds 18, and a cursor's `clear` adds 2 unless it is infinite; it is

@@ -2,16 +2,18 @@
 
 #include <bit>
 
-#include "base/math.h"
+#include "render/mattes.h"
 
 // The order in which a frame's samples are traced, on which the leader and all workers agree.
 namespace ferry {
 
-// A unit is one tile's samples from `first` up to this. The steps are the same for every tile and
-// every home, so whoever traces a tile again passes through the same counts.
+// A unit is one tile's samples from `first` up to this: 1, 4, 8, 16, 32, and then every 32. The
+// steps are the same for every tile and every home, so whoever traces a tile again passes through
+// the same counts.
 constexpr uint32_t unit_end(uint32_t first, uint32_t samples) {
-  const uint32_t step = first == 0 ? 1 : first == 1 ? 3 : min(first, 32U);
-  return min(first + step, samples);
+  constexpr uint32_t kRound = Mattes::kSamplesInARound;
+  if (first >= kRound) return min((first / kRound + 1) * kRound, samples);
+  return min(first == 0 ? 1 : max(4U, std::bit_ceil(first + 1)), samples);
 }
 
 inline constexpr uint32_t kLastPass = 16;

@@ -3,7 +3,7 @@
 #include <vector>
 
 #include "render/image.h"
-#include "render/path.h"
+#include "render/mattes.h"
 
 namespace ferry {
 
@@ -19,29 +19,44 @@ inline Sum to_sum(float value) {
   return std::isnan(scaled) ? 0 : static_cast<Sum>(clamp(scaled, -0x1p90f, 0x1p90f));
 }
 
-// Which sums a pixel has: R, G, B and A, then those of each AOV that the shot asks for.
+// Which sums a pixel has: R, G, B and A, then those of each AOV that the shot asks for. Light goes
+// to the sums of its group alone, and the first three are the default group's. The beauty is their
+// total, so the groups add up to it exactly.
 class FilmLayout {
  public:
-  static constexpr uint32_t kLightChannels = 3;
-  static constexpr uint32_t kMaxChannels = 11;
+  static constexpr uint32_t kMaxChannels = 8 + 3 * LightGroups::kMost;
 
-  explicit FilmLayout(const Aovs& aovs);
+  explicit FilmLayout(const Shot& shot);
 
-  uint32_t channel_count() const { return static_cast<uint32_t>(names_.size()); }
-  const std::vector<std::string>& names() const { return names_; }
+  const LightGroups& groups() const { return groups_; }
+  bool has_mattes() const { return aovs_.cryptomatte; }
+  uint32_t channel_count() const { return channel_count_; }
+  // The most memory that a pixel of a unit takes.
+  size_t pixel_bytes() const;
 
-  // Each of these adds to one pixel's sums.
-  static void add_light(Rgb light, Sum* pixel) {
-    for (int channel = 0; channel < 3; ++channel) pixel[channel] += to_sum(light[channel]);
+  // Each of these adds to one pixel's sums, and returns how many of them, from the first, it spans.
+  uint32_t add_light(const Contribution& light, Sum* pixel) const {
+    const uint32_t first = first_of(light.group);
+    for (int i = 0; i < 3; ++i) pixel[first + i] += to_sum(light.color[i]);
+    return first + 3;
   }
-  void add_first_hit(const FirstHit& hit, Sum* pixel) const;
+  uint32_t add_first_hit(const FirstHit& hit, Sum* pixel) const;
 
-  // The mean of each channel. Depth is the mean over the samples that hit something.
+  // Of the image's channels that are developed from sums.
+  const std::vector<std::string>& names() const { return names_; }
+  // The mean of each of those. Depth is the mean over the samples that hit something.
   void develop(const Sum* pixel, uint32_t samples, std::span<float> values) const;
 
  private:
+  uint32_t first_of(LightGroup group) const {
+    return group == 0 ? 0 : ungrouped_ + 3 * (group - 1);
+  }
+
   Aovs aovs_;
+  LightGroups groups_;
   std::vector<std::string> names_;
+  uint32_t ungrouped_;  // The sums before those of the second group.
+  uint32_t channel_count_;
 };
 
 // The sums of a rectangle of pixels, in rows, over some samples of each.
@@ -55,6 +70,12 @@ class TileSums {
   std::span<Sum> sums() { return sums_; }
   std::span<const Sum> sums() const { return sums_; }
 
+  Mattes& mattes() { return mattes_; }
+  const Mattes& mattes() const { return mattes_; }
+
+  // Some whole rows of the same rectangle, over other samples.
+  void add(const TileSums& rows);
+
   Sum* at(Pixel pixel) {
     return &sums_[(size_t{pixel.y - rect_.y0} * rect_.width() + (pixel.x - rect_.x0)) *
                   channel_count_];
@@ -64,6 +85,7 @@ class TileSums {
   PixelRect rect_;
   uint32_t channel_count_;
   std::vector<Sum> sums_;
+  Mattes mattes_;
 };
 
 // Black, with no samples, and with the header that says how to render it again.

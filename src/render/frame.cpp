@@ -17,10 +17,15 @@ BlobId blob_named(const std::string& image) {
 Frame::Frame(std::shared_ptr<const SceneIndex> index, Shot settings, const BlobLoader& load_blob)
     : scene(std::move(index)),
       shot(std::move(settings)),
+      film(shot),
       camera(shot, scene->origin()),
-      lights(shot.lights, scene->lights(), scene->origin(), [&](const std::string& image) {
-        return decode_image_blob(load_blob(blob_named(image)), image);
-      }) {}
+      lights(
+          shot.lights, scene->lights(), scene->origin(),
+          [&](const std::string& image) {
+            return decode_image_blob(load_blob(blob_named(image)), image);
+          },
+          film.groups()),
+      materials(shot.materials) {}
 
 std::vector<BlobId> shot_blobs(const Shot& shot) {
   std::vector<BlobId> blobs;

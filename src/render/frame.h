@@ -2,9 +2,11 @@
 
 #include <memory>
 
+#include "render/film.h"
 #include "scene/scene_index.h"
 #include "shading/camera.h"
 #include "shading/lights.h"
+#include "shading/material_overrides.h"
 
 namespace ferry {
 
@@ -18,8 +20,10 @@ struct Frame {
 
   std::shared_ptr<const SceneIndex> scene;
   Shot shot;
+  FilmLayout film;
   Camera camera;
   Lights lights;
+  MaterialOverrides materials;
 };
 
 // The blobs that a shot's lights name, each once. Throws BadInput if one still names a file.

@@ -1,6 +1,7 @@
 #include "render/local_tracer.h"
 
 #include "base/activity.h"
+#include "base/sampler.h"
 
 namespace ferry {
 namespace {
@@ -21,7 +22,7 @@ void TraceCounts::add(const TraceCounts& other) {
 LocalTracer::LocalTracer(const Frame& frame, const BlobSource& blobs, RegionCache& regions,
                          PageCache& pages)
     : frame_(frame),
-      layout_(frame.shot.aovs),
+
       blobs_(blobs),
       regions_(regions),
       pages_(pages),
@@ -32,6 +33,15 @@ LocalTracer::LocalTracer(const Frame& frame, const BlobSource& blobs, RegionCach
 }
 
 void LocalTracer::add_samples(uint32_t first, uint32_t end, TileSums& tile) {
+  const uint32_t round = frame_.film.has_mattes() ? Mattes::kSamplesInARound : kMaxSamples;
+  while (first < end) {
+    const uint32_t next = min(end, (first / round + 1) * round);
+    trace(std::exchange(first, next), next, tile);
+    tile.mattes().settle(next);
+  }
+}
+
+void LocalTracer::trace(uint32_t first, uint32_t end, TileSums& tile) {
   const PixelRect& rect = tile.rect();
   paths_.clear();
   shadows_.clear();
@@ -68,13 +78,18 @@ void LocalTracer::extend_paths(TileSums& tile) {
   for (size_t i = 0; i < paths_.size(); ++i) landings_.emplace_back(paths_[i], casts_[i].hit);
   shader_.shade(landings_);
 
+  const FilmLayout& film = frame_.film;
   size_t kept = 0;
   for (const Landing& landing : landings_) {
     FERRY_ASSERT(!landing.lacks_page());
     const Scatter& scatter = landing.scatter;
     Sum* pixel = tile.at(landing.path->pixel);
-    FilmLayout::add_light(scatter.light, pixel);
-    if (scatter.first_hit) layout_.add_first_hit(*scatter.first_hit, pixel);
+    film.add_light(scatter.light, pixel);
+    for (const Contribution& light : scatter.more_light) film.add_light(light, pixel);
+    if (const std::optional<FirstHit>& hit = scatter.first_hit) {
+      film.add_first_hit(*hit, pixel);
+      if (film.has_mattes()) tile.mattes().add({landing.path->pixel, hit->object, 1});
+    }
     if (scatter.shadow) shadows_.push_back(*scatter.shadow);
     if (scatter.next) paths_[kept++] = *scatter.next;
   }
@@ -89,7 +104,7 @@ void LocalTracer::cast_shadows(TileSums& tile) {
   caster_.cast(casts_);
   for (size_t i = 0; i < shadows_.size(); ++i) {
     if (arrives(frame_, shadows_[i], casts_[i].hit))
-      FilmLayout::add_light(shadows_[i].light, tile.at(shadows_[i].pixel));
+      frame_.film.add_light(shadows_[i].light, tile.at(shadows_[i].pixel));
   }
   shadows_.clear();
 }

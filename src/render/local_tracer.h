@@ -22,7 +22,7 @@ class LocalTracer final : private ShadingSource, private RegionGate {
  public:
   LocalTracer(const Frame& frame, const BlobSource& blobs, RegionCache& regions, PageCache& pages);
 
-  // Adds samples [first, end) of each of the tile's pixels.
+  // Adds samples [first, end) of each of the tile's pixels, to those before them.
   void add_samples(uint32_t first, uint32_t end, TileSums& tile);
 
   Hit closest_hit(const Ray& ray);
@@ -36,13 +36,14 @@ class LocalTracer final : private ShadingSource, private RegionGate {
   void read(std::span<TexelRead> reads) override;
   Texels read_from_disk(const TexelRead& read);
   const ResidentRegion* enter(uint32_t region) override;
+  void trace(uint32_t first, uint32_t end, TileSums& tile);
   void run_wave(TileSums& tile);
   void extend_paths(TileSums& tile);
   void cast_shadows(TileSums& tile);
   Cast cast_alone(Cast cast);
 
   const Frame& frame_;
-  const FilmLayout layout_;
+
   const BlobSource& blobs_;
   RegionCache::Reader regions_;
   PageCache& pages_;

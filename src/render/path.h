@@ -3,6 +3,7 @@
 #include <optional>
 
 #include "base/packing.h"
+#include "scene/object_id.h"
 #include "scene/scene_map.h"
 #include "shading/lights.h"
 
@@ -13,6 +14,8 @@ namespace ferry {
 struct Pixel {
   uint16_t x = 0;
   uint16_t y = 0;
+
+  friend bool operator==(Pixel, Pixel) = default;
 };
 
 // A colour in six bytes, good to one part in 8,000 of its largest channel.
@@ -69,14 +72,20 @@ struct PathRay {
 };
 static_assert(sizeof(PathRay) == 48);
 
+// Light for a pixel.
+struct Contribution {
+  Rgb color;
+  LightGroup group = 0;
+};
+
 // It carries its own light, and never reports back to the path that cast it.
 struct ShadowRay {
   Ray ray;
   Pixel pixel;
   float distance = 0;
-  Rgb light;  // Added to the pixel unless something lies before `distance`.
+  Contribution light;  // Added to the pixel unless something lies before `distance`.
 };
-static_assert(sizeof(ShadowRay) == 44);
+static_assert(sizeof(ShadowRay) == 48);
 
 // The best hit so far: the least (distance, id).
 struct Hit {
@@ -98,6 +107,7 @@ struct FirstHit {
   Rgb albedo;
   Vec3f normal;
   float depth = 0;
+  ObjectId object = 0;
 };
 
 // What came of shading the end of one ray.
@@ -105,7 +115,14 @@ struct Scatter {
   // Not `= default`, which would have every byte cleared first.
   Scatter() {}  // NOLINT(modernize-use-equals-default)
 
-  Rgb light;  // Emitted along the path, for its pixel.
+  // Each is rounded by itself, so that the beauty does not depend on how the lights are grouped.
+  void add_light(const Contribution& emitted) {
+    if (emitted.color == Rgb{}) return;
+    light.color == Rgb{} ? void(light = emitted) : more_light.push_back(emitted);
+  }
+
+  Contribution light;                    // Emitted along the path, for its pixel.
+  std::vector<Contribution> more_light;  // If it sees several lights in the sky.
   std::optional<FirstHit> first_hit;
   std::optional<ShadowRay> shadow;
   std::optional<PathRay> next;

@@ -64,7 +64,7 @@ ReferenceResult render_reference(const Frame& frame, const BlobSource& blobs,
   const auto start = std::chrono::steady_clock::now();
   const double cpu_at_start = cpu_seconds_used();
   const double loading_at_start = loading_seconds();
-  const FilmLayout layout(shot.aovs);
+
   const TileGrid grid(shot.window(), tile_side(shot.samples));
   tbb::enumerable_thread_specific<LocalTracer> tracers(std::cref(frame), std::cref(blobs),
                                                        std::ref(regions), std::ref(pages));
@@ -76,9 +76,9 @@ ReferenceResult render_reference(const Frame& frame, const BlobSource& blobs,
       [&](uint32_t) {
         sample_this_thread();
         const Doing doing(Activity::kTracing);
-        TileSums tile(grid.rect(next_tile++), layout.channel_count());
+        TileSums tile(grid.rect(next_tile++), frame.film.channel_count());
         tracers.local().add_samples(0, shot.samples, tile);
-        develop(layout, tile, shot.samples, result.image);
+        develop(frame.film, tile, shot.samples, result.image);
         const uint64_t done = paths_done += tile.rect().area() * shot.samples;
         if (options.on_progress) options.on_progress(done);
       },

@@ -78,11 +78,12 @@ void Shader::shade_triangles(std::span<Landing* const> batch) {
 void Shader::shade_sky(const Packet& packet) {
   const Receivers from =
       PathRay::receiver_at(packet.ray.origin, gather(packet.paths, &PathRay::receiver_normal));
-  WideRgb light;
-  frame_.lights.look_at_sky(
-      packet.live && packet.competes(), from, packet.ray.direction,
-      [&, this](const Emissions& seen) { light += weighted_emission(frame_, packet, seen); });
-  for (const int lane : packet.live) packet.result(lane).light = in_lane(light, lane);
+  frame_.lights.look_at_sky(packet.live && packet.competes(), from, packet.ray.direction,
+                            [&, this](const Emissions& seen, LightGroup group) {
+                              const WideRgb light = weighted_emission(frame_, packet, seen);
+                              for (const int lane : packet.live && !is_black(light))
+                                packet.result(lane).add_light({in_lane(light, lane), group});
+                            });
 }
 
 void Shader::shade_shot_lights(const Packet& packet) {
@@ -98,10 +99,13 @@ void Shader::shade_shot_lights(const Packet& packet) {
     surfaces_.parameters[lane] = {.base_color = light.reflectance};
   }
   surfaces_.normal = gather(points, &SurfacePoint::normal);
+  static const ObjectId kLights = object_id(kNameOfShotLights);
+  PerLane<ObjectId> objects;
+  objects.fill(kLights);
   scatter(packet, false,
           {gather(points, &SurfacePoint::position), surfaces_.normal,
            gather(points, &SurfacePoint::clearance)},
-          side_by_side(emissions));
+          side_by_side(emissions), objects);
 }
 
 void Shader::shade_triangles(const Packet& packet, const PerLane<HitTriangle>& triangles) {
@@ -111,6 +115,10 @@ void Shader::shade_triangles(const Packet& packet, const PerLane<HitTriangle>& t
   const Floats width = packet.cone_width / sqrt(max(abs(facing), 0x1p-8f));
   const Mask lacking =
       texturing_.apply(packet.live, surfaces, width, !packet.competes(), surfaces_);
+  if (!frame_.materials.empty()) {
+    for (const int lane : packet.live)
+      frame_.materials.apply(surfaces.materials[lane]->name, surfaces_.parameters[lane]);
+  }
 
   PerLane<Emission> emissions;
   const Mask glowing = !is_black(gather(surfaces_.parameters, &SurfaceParameters::emission));
@@ -124,14 +132,19 @@ void Shader::shade_triangles(const Packet& packet, const PerLane<HitTriangle>& t
     emissions[lane].pdf =
         frame_.lights.triangle_pdf(path.receiver(), path.ray.direction, hit.distance, hit.id);
   }
-  scatter(packet, lacking, surfaces.point, side_by_side(emissions));
+  scatter(packet, lacking, surfaces.point, side_by_side(emissions), surfaces.objects);
+}
+
+LightGroup Shader::group_of(const Hit& hit) const {
+  return hit.is_triangle() ? 0 : frame_.lights.group_of(static_cast<uint32_t>(hit.id));
 }
 
 void Shader::scatter(const Packet& packet, Mask lacking, const SurfacePoints& point,
-                     const Emissions& emission) {
+                     const Emissions& emission, const PerLane<ObjectId>& objects) {
   if (const Mask emitting = packet.live && !is_black(emission.radiance); any(emitting)) {
     const WideRgb light = weighted_emission(frame_, packet, emission);
-    for (const int lane : emitting) packet.result(lane).light = in_lane(light, lane);
+    for (const int lane : emitting)
+      packet.result(lane).add_light({in_lane(light, lane), group_of(packet.landings[lane]->hit)});
   }
   if (const Mask first = packet.live && packet.bounce == 0; any(first)) {
     const WideRgb color = albedo(surfaces_.parameters);
@@ -139,7 +152,7 @@ void Shader::scatter(const Packet& packet, Mask lacking, const SurfacePoints& po
         select(dot(point.normal, packet.ray.direction) <= 0, surfaces_.normal, -surfaces_.normal);
     for (const int lane : first) {
       packet.result(lane).first_hit = {in_lane(color, lane), in_lane(normal, lane),
-                                       packet.distance[lane]};
+                                       packet.distance[lane], objects[lane]};
     }
   }
 

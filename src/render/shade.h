@@ -49,7 +49,8 @@ class Shader {
   void shade_triangles(std::span<Landing* const> batch);
   void shade_triangles(const Packet& packet, const PerLane<HitTriangle>& triangles);
   void scatter(const Packet& packet, Mask lacking, const SurfacePoints& point,
-               const Emissions& emission);
+               const Emissions& emission, const PerLane<ObjectId>& objects);
+  LightGroup group_of(const Hit& hit) const;
 
   const Frame& frame_;
   ShadingSource& source_;

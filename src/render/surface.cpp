@@ -34,7 +34,8 @@ Mask find_materials(const PerLane<HitTriangle>& triangles, Surfaces& surfaces) {
     const Region& region = *triangles[lane].region;
     const RegionMaterial& material =
         region.materials[region.surfaces[triangles[lane].triangle->surface].material];
-    surfaces.parameters[lane] = &material.parameters;
+    surfaces.materials[lane] = &material;
+    surfaces.objects[lane] = static_cast<ObjectId>(material.name);
     surfaces.bindings[lane] =
         region.bindings.subspan(material.first_binding, material.binding_count);
     textured |= uint32_t{material.binding_count > 0} << lane;

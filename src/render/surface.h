@@ -33,7 +33,8 @@ struct Surfaces {
   WideVec2 uv;
   WideVec3 u_gradient;  // How u and v change over the surface.
   WideVec3 v_gradient;
-  PerLane<const SurfaceParameters*> parameters;
+  PerLane<const RegionMaterial*> materials;
+  PerLane<ObjectId> objects;
   PerLane<std::span<const TextureBinding>> bindings;
 };
 

@@ -91,7 +91,7 @@ Mask Texturing::apply(Mask lanes, const Surfaces& surfaces, Floats width, Mask i
   FERRY_ASSERT(reads_.empty());
   const Floats footprint = width * uv_density(surfaces.u_gradient, surfaces.v_gradient);
   for (const int lane : lanes) {
-    result.parameters[lane] = *surfaces.parameters[lane];
+    result.parameters[lane] = surfaces.materials[lane]->parameters;
     for (const TextureBinding& binding : surfaces.bindings[lane]) {
       purposes_.push_back({&binding, lane, in_lane(surfaces.uv, lane),
                            footprint[lane] * footprint_share(binding.target, is_sharp[lane])});
@@ -118,7 +118,7 @@ Mask Texturing::apply(Mask lanes, const Surfaces& surfaces, Floats width, Mask i
   return Mask::of_bits(lacking);
 }
 
-std::optional<Rgb> Texturing::look_up(int lane, const EmitterTexel& place) {
+std::optional<Rgb> Texturing::look_up(int lane, const LightOrigin& place) {
   const Doing doing(Activity::kTextures);
   purposes_.push_back({place.texture, lane, place.uv, 0});
   read_the_rest();

@@ -45,7 +45,7 @@ class Texturing {
              TexturedSurfaces& result);
 
   // At the finest level. Nothing if the page is lacking.
-  std::optional<Rgb> look_up(int lane, const EmitterTexel& place);
+  std::optional<Rgb> look_up(int lane, const LightOrigin& place);
 
   std::vector<TexelRead> reads_of(int lane) const;
 

@@ -54,9 +54,9 @@ Mask Vertices::sample_lights(Texturing& texturing) const {
   const std::array<Floats, 4> u = draw(kLightNumbers);
   const Receivers receivers =
       PathRay::receiver_at(point_.spawn(point_.normal * side_).origin, receiver_normal_);
-  PerLane<EmitterTexel> texels;
+  PerLane<LightOrigin> origins;
   const LightSamples light =
-      frame_.lights.sample(bsdf_.spreads(), receivers, {u[0], u[1]}, {u[2], u[3]}, texels);
+      frame_.lights.sample(bsdf_.spreads(), receivers, {u[0], u[1]}, {u[2], u[3]}, origins);
   const WideVec3 wi = basis_.to_local(light.direction);
   const Mask lit = light.pdf > 0 && normals_agree(light.direction, wi);
 
@@ -73,12 +73,12 @@ Mask Vertices::sample_lights(Texturing& texturing) const {
     ShadowRay shadow{{in_lane(rays.origin, lane), in_lane(rays.direction, lane)},
                      packet_.paths[lane]->pixel,
                      light.distance[lane],
-                     in_lane(arriving, lane)};
-    if (texels[lane].texture != nullptr) {
-      const std::optional<Rgb> color = texturing.look_up(lane, texels[lane]);
+                     {in_lane(arriving, lane), origins[lane].group}};
+    if (origins[lane].texture != nullptr) {
+      const std::optional<Rgb> color = texturing.look_up(lane, origins[lane]);
       if (!color) lacking |= 1U << lane;
-      shadow.light *= color.value_or(Rgb{});
-      if (is_black(shadow.light)) continue;
+      shadow.light.color *= color.value_or(Rgb{});
+      if (is_black(shadow.light.color)) continue;
     }
     if (through[lane]) aim_through(shadow, in_lane(receivers.position, lane));
     packet_.result(lane).shadow = shadow;

@@ -34,7 +34,7 @@ class Lights::Odds {
     for (size_t i = 0; i < tree_; ++i) {
       weights_[i] =
           sqrt(std::visit([&](const auto& light) { return light.irradiance_guess(receivers); },
-                          lights.infinite_[i]));
+                          lights.infinite_[i].light));
       total_ = total_ + weights_[i];
     }
     weights_[tree_] = tree_ == 0 ? 1 : sqrt(survey_.irradiance);
@@ -71,24 +71,27 @@ class Lights::Odds {
 };
 
 Lights::Lights(std::span<const Light> shot_lights, std::span<const EmissiveTriangle> table,
-               Vec3d scene_origin, const ImageLoader& load_image)
-    : areas_(shot_lights, scene_origin), table_(table) {
+               Vec3d scene_origin, const ImageLoader& load_image, const LightGroups& groups)
+    : areas_(shot_lights, groups, scene_origin), table_(table) {
   for (const Light& light : shot_lights) {
+    const LightGroup group = groups.of(light);
     if (const auto* point = std::get_if<PointLight>(&light.source)) {
       lamps_.emplace_back(*point, scene_origin);
     } else if (const auto* spot = std::get_if<SpotLight>(&light.source)) {
       lamps_.emplace_back(*spot, scene_origin);
     } else if (const auto* distant = std::get_if<DistantLight>(&light.source)) {
-      infinite_.emplace_back(Sun(*distant));
+      infinite_.emplace_back(Sun(*distant), group);
     } else if (const auto* sky = std::get_if<EnvironmentLight>(&light.source)) {
-      infinite_.push_back(sky->image.empty() ? InfiniteLight(UniformSky(sky->radiance))
-                                             : EnvironmentMap(*sky, load_image(sky->image)));
+      sky->image.empty()
+          ? infinite_.emplace_back(UniformSky(sky->radiance), group)
+          : infinite_.emplace_back(EnvironmentMap(*sky, load_image(sky->image)), group);
     }
+    lamp_groups_.resize(lamps_.size(), group);
   }
   FERRY_ASSERT(infinite_.size() <= kMaxInfiniteLights);
   lamps_.shrink_to_fit();
-  const auto unseen = std::stable_partition(infinite_.begin(), infinite_.end(), [](auto& light) {
-    return !std::holds_alternative<Sun>(light) || !std::get<Sun>(light).is_delta();
+  const auto unseen = std::stable_partition(infinite_.begin(), infinite_.end(), [](auto& one) {
+    return !std::holds_alternative<Sun>(one.light) || !std::get<Sun>(one.light).is_delta();
   });
   visible_infinite_count_ = unseen - infinite_.begin();
 
@@ -101,7 +104,7 @@ Lights::Lights(std::span<const Light> shot_lights, std::span<const EmissiveTrian
 }
 
 LightSamples Lights::sample(Mask lanes, const Receivers& receivers, WideVec2 u_point,
-                            WideVec2 u_choice, PerLane<EmitterTexel>& texels) const {
+                            WideVec2 u_choice, PerLane<LightOrigin>& origins) const {
   const Odds odds(*this, lanes, receivers);
   Doubles u = to_double(u_choice.x) + to_double(u_choice.y) * 0x1p-24;
   LightSamples samples;
@@ -114,18 +117,20 @@ LightSamples Lights::sample(Mask lanes, const Receivers& receivers, WideVec2 u_p
     const WideVec2 own = select(drawn, u_point, WideVec2{0.5f, 0.5f});
     keep(drawn,
          std::visit([&](const auto& light) { return light.sample(receivers, own); },
-                    infinite_[index]),
+                    infinite_[index].light),
          odds.probability(index));
+    for (const int lane : drawn) origins[lane].group = infinite_[index].group;
   });
   if (!any(of_tree)) return samples;
   const LightTree::Choices choices = tree_.choose(of_tree, receivers, odds.survey(), u);
-  keep(choices.found, sample_emitters(choices.found, choices.emitter, receivers, u_point, texels),
+  keep(choices.found, sample_emitters(choices.found, choices.emitter, receivers, u_point, origins),
        odds.probability(odds.tree()) * choices.probability);
+  for (const int lane : choices.found) origins[lane].group = group_of(choices.emitter[lane]);
   return samples;
 }
 
 LightSamples Lights::sample_emitters(Mask lanes, Words emitters, const Receivers& receivers,
-                                     WideVec2 u, PerLane<EmitterTexel>& texels) const {
+                                     WideVec2 u, PerLane<LightOrigin>& origins) const {
   const Mask areas = lanes && emitters < first_lamp();
   const Mask lamps = lanes && !areas && emitters < first_row();
   const Mask rows = lanes && !areas && !lamps;
@@ -138,12 +143,12 @@ LightSamples Lights::sample_emitters(Mask lanes, Words emitters, const Receivers
   }
   if (!any(rows)) return samples;
   return select(rows,
-                sample_rows(rows, select(rows, emitters - first_row(), 0), receivers, u, texels),
+                sample_rows(rows, select(rows, emitters - first_row(), 0), receivers, u, origins),
                 samples);
 }
 
 LightSamples Lights::sample_rows(Mask lanes, Words rows, const Receivers& receivers, WideVec2 u,
-                                 PerLane<EmitterTexel>& texels) const {
+                                 PerLane<LightOrigin>& origins) const {
   PerLane<const Corners*> corners;
   for (int lane = 0; lane < kLaneCount; ++lane) corners[lane] = &table_[rows[lane]].corners;
   const Mask two_sided = gather([&](int lane) { return table_[rows[lane]].both_sides != 0; });
@@ -152,8 +157,8 @@ LightSamples Lights::sample_rows(Mask lanes, Words rows, const Receivers& receiv
     const EmissiveTriangle& row = table_[rows[lane]];
     if (row.texture.texture == 0) continue;
     const Ray ray{in_lane(receivers.position, lane), in_lane(points.direction, lane)};
-    texels[lane] = {&row.texture,
-                    interpolate(row.uvs, to_float(barycentric_weights(ray, row.corners)))};
+    origins[lane] = {0, &row.texture,
+                     interpolate(row.uvs, to_float(barycentric_weights(ray, row.corners)))};
   }
   return {points.direction, points.distance,
           gather([&](int lane) { return table_[rows[lane]].emission; }), points.pdf};
@@ -176,6 +181,11 @@ AreaLightSurface Lights::surface(const Receiver& from, Vec3f direction,
   return surface;
 }
 
+LightGroup Lights::group_of(uint32_t emitter) const {
+  if (emitter < first_lamp()) return areas_.group(emitter);
+  return emitter < first_row() ? lamp_groups_[emitter - first_lamp()] : 0;
+}
+
 float Lights::triangle_pdf(const Receiver& from, Vec3f direction, float distance,
                            TriangleId id) const {
   const auto row = std::ranges::lower_bound(table_, id, {}, &EmissiveTriangle::id);
@@ -185,22 +195,22 @@ float Lights::triangle_pdf(const Receiver& from, Vec3f direction, float distance
 }
 
 void Lights::look_at_sky(Mask with_pdf, const Receivers& from, const WideVec3& direction,
-                         const std::function<void(const Emissions&)>& see) const {
+                         const std::function<void(const Emissions&, LightGroup)>& see) const {
   if (visible_infinite_count_ == 0) return;
   const Odds odds(*this, with_pdf, from);
   for (size_t i = 0; i < visible_infinite_count_; ++i) {
     Emissions found = std::visit([&](const auto& light) { return light.emission(from, direction); },
-                                 infinite_[i]);
+                                 infinite_[i].light);
     found.pdf = select(with_pdf, joint_pdf(found.pdf, odds.probability(i)), 0);
-    see(found);
+    see(found, infinite_[i].group);
   }
 }
 
 size_t Lights::resident_bytes() const {
-  size_t bytes =
-      areas_.resident_bytes() + tree_.resident_bytes() + allocated_bytes(lamps_, infinite_);
-  for (const InfiniteLight& light : infinite_) {
-    if (const auto* map = std::get_if<EnvironmentMap>(&light)) bytes += map->resident_bytes();
+  size_t bytes = areas_.resident_bytes() + tree_.resident_bytes() +
+                 allocated_bytes(lamps_, lamp_groups_, infinite_);
+  for (const Infinite& one : infinite_) {
+    if (const auto* map = std::get_if<EnvironmentMap>(&one.light)) bytes += map->resident_bytes();
   }
   return bytes;
 }

@@ -20,13 +20,13 @@ class Lights {
 
   // `table` is sorted by id, and must outlive this.
   Lights(std::span<const Light> shot_lights, std::span<const EmissiveTriangle> table,
-         Vec3d scene_origin, const ImageLoader& load_image);
+         Vec3d scene_origin, const ImageLoader& load_image, const LightGroups& groups = {});
 
-  // For each of `lanes`. A sample of an emitter that has a texture also sets its place in `texels`.
+  // For each of `lanes`. It also fills in their `origins`.
   // Among 100,000 lights a choice can be less likely than one step of a float, and would be drawn
   // too often or never. So `u_choice` is two numbers, whose bits are put end to end.
   LightSamples sample(Mask lanes, const Receivers& receivers, WideVec2 u_point, WideVec2 u_choice,
-                      PerLane<EmitterTexel>& texels) const;
+                      PerLane<LightOrigin>& origins) const;
 
   // The shot's area lights, as geometry. Rays have unit directions.
   std::optional<AreaLightHit> intersect(const Ray& ray, float limit = kInfinity) const {
@@ -34,6 +34,7 @@ class Lights {
   }
   bool occludes(const Ray& ray, float distance) const { return areas_.occludes(ray, distance); }
   AreaLightSurface surface(const Receiver& from, Vec3f direction, const AreaLightHit& hit) const;
+  LightGroup group_of(uint32_t emitter) const;
 
   // For a ray that hit a baked triangle that emits. Zero if the table does not have it.
   float triangle_pdf(const Receiver& from, Vec3f direction, float distance, TriangleId id) const;
@@ -41,29 +42,36 @@ class Lights {
   // For rays that left the scene: calls `see` with each environment, and each distant light that
   // has a size. Only the lanes in `with_pdf` are given a pdf.
   void look_at_sky(Mask with_pdf, const Receivers& from, const WideVec3& direction,
-                   const std::function<void(const Emissions&)>& see) const;
+                   const std::function<void(const Emissions&, LightGroup)>& see) const;
 
   // The table is not counted: it is the caller's.
   size_t resident_bytes() const;
 
  private:
   class Odds;
+  struct Infinite {
+    Infinite(auto source, LightGroup its_group) : light(std::move(source)), group(its_group) {}
+
+    InfiniteLight light;
+    LightGroup group;
+  };
 
   // The tree's emitters are numbered: those of `areas_`, then the lamps, then the table's rows.
   uint32_t first_lamp() const { return areas_.size(); }
   uint32_t first_row() const { return first_lamp() + static_cast<uint32_t>(lamps_.size()); }
 
   LightSamples sample_emitters(Mask lanes, Words emitters, const Receivers& receivers, WideVec2 u,
-                               PerLane<EmitterTexel>& texels) const;
+                               PerLane<LightOrigin>& origins) const;
   LightSamples sample_rows(Mask lanes, Words rows, const Receivers& receivers, WideVec2 u,
-                           PerLane<EmitterTexel>& texels) const;
+                           PerLane<LightOrigin>& origins) const;
   float pdf_with_choice(float pdf, uint32_t emitter, const Receiver& receiver) const;
 
   AreaLights areas_;
   std::vector<Lamp> lamps_;
+  std::vector<LightGroup> lamp_groups_;
   std::span<const EmissiveTriangle> table_;
   LightTree tree_;
-  std::vector<InfiniteLight> infinite_;  // Those that a ray can see come first.
+  std::vector<Infinite> infinite_;  // Those that a ray can see come first.
   size_t visible_infinite_count_ = 0;
 };
 

@@ -100,6 +100,22 @@ struct AreaLight {
 struct Light {
   std::string name;
   std::variant<PointLight, SpotLight, DistantLight, EnvironmentLight, AreaLight> source;
+  std::string group;  // Empty for the default.
+};
+
+// Each value that is given replaces the baked one, and any texture on it.
+struct MaterialOverride {
+  static constexpr std::string_view kEvery = "*";
+
+  std::string name;
+  std::optional<Rgb> base_color;
+  std::optional<float> metalness;
+  std::optional<float> roughness;
+  std::optional<float> specular_weight;
+  std::optional<float> ior;
+  std::optional<float> transmission_weight;
+  std::optional<float> coat_weight;
+  std::optional<float> coat_roughness;
 };
 
 // Pixels, from the top left, ends excluded.
@@ -119,12 +135,15 @@ struct Aovs {
   bool albedo = false;
   bool normal = false;
   bool depth = false;
+  bool light_groups = false;
+  bool cryptomatte = false;
 };
 
 inline constexpr uint32_t kMaxResolution = 32768;
 inline constexpr uint32_t kMaxBounces = 255;
 inline constexpr size_t kMaxEmitters = 1'000'000;  // Each triangle of a mesh light is one.
 inline constexpr size_t kMaxInfiniteLights = 32;   // Distant lights and environments together.
+inline constexpr size_t kMaxMaterialOverrides = 1024;
 
 struct Shot {
   CameraSettings camera;
@@ -137,6 +156,7 @@ struct Shot {
   uint64_t seed = 0;
   std::optional<PixelRect> crop;
   Aovs aovs;
+  std::vector<MaterialOverride> materials;
 
   PixelRect window() const { return crop.value_or(PixelRect{0, 0, width, height}); }
 };

@@ -1,3 +1,4 @@
+#include "shading/light_groups.h"
 #include "shading/shot_fields.h"
 #include "shading/shot_json.h"
 
@@ -76,6 +77,10 @@ void check_relations(const AreaLight& light, const Place& place) {
 }
 
 void check_relations(const Light& light, const Place& place) {
+  if (!LightGroups::is_a_name(light.group)) {
+    (place / "group")
+        .fail("must be at most {} letters, digits, '_' and '-'", LightGroups::kLongestName);
+  }
   std::visit([&](const auto& source) { check_relations(source, place); }, light.source);
 }
 
@@ -107,6 +112,13 @@ void check_relations(const Shot& shot, const Place& place) {
               x1, y1, shot.width, shot.height);
   }
   check_counts(shot.lights, place / "lights");
+  if (LightGroups(shot).names().size() > LightGroups::kMost) {
+    (place / "lights")
+        .fail("there may be at most {} groups beside the default", LightGroups::kMost - 1);
+  }
+  if (shot.materials.size() > kMaxMaterialOverrides) {
+    (place / "materials").fail("there may be at most {}", kMaxMaterialOverrides);
+  }
 }
 
 // Holds every number under each key that it is shown to that key's rule.
@@ -140,11 +152,14 @@ class Checker {
       for (const Vec3d& column : {value.x, value.y, value.z}) check(column, place, rule);
     } else if constexpr (Is<Value, std::optional<PixelRect>>) {
       if (value) check(std::array{value->x0, value->y0, value->x1, value->y1}, place, rule);
+    } else if constexpr (Is<Value, std::optional<float>> || Is<Value, std::optional<Rgb>>) {
+      if (value) check(*value, place, rule);
     } else if constexpr (Is<Value, std::string>) {
       if (value.size() > kMaxShotText) place.fail("may be at most {} bytes long", kMaxShotText);
     } else if constexpr (std::ranges::range<Value>) {
       for (size_t i = 0; i < value.size(); ++i) check(value[i], place[i], rule);
-    } else if constexpr (Is<Value, CameraSettings> || Is<Value, PixelFilter> || Is<Value, Light>) {
+    } else if constexpr (Is<Value, CameraSettings> || Is<Value, PixelFilter> || Is<Value, Light> ||
+                         Is<Value, MaterialOverride>) {
       check_record(value, place);
     }
   }

@@ -54,6 +54,7 @@ constexpr Rule required(Rule rule = {}) { return {rule.least, rule.most, true}; 
 
 inline constexpr Rule kLength{1e-12};
 inline constexpr Rule kBrightness{0, 1e24};
+inline constexpr Rule kShare{0, 1};
 
 // The names of an enumeration's values, or of a variant's alternatives, in order.
 using Names = std::span<const std::string_view>;
@@ -75,8 +76,10 @@ inline Names names_of(EnvironmentLight::Mapping) {
 inline constexpr std::string_view kLightTypes[] = {"point",  "spot", "distant",   "environment",
                                                    "sphere", "disk", "rectangle", "mesh"};
 
-inline constexpr std::string_view kAovNames[] = {"albedo", "normal", "depth"};
-inline constexpr bool Aovs::*kAovFlags[] = {&Aovs::albedo, &Aovs::normal, &Aovs::depth};
+inline constexpr std::string_view kAovNames[] = {"albedo", "normal", "depth", "light_groups",
+                                                 "cryptomatte"};
+inline constexpr bool Aovs::*kAovFlags[] = {&Aovs::albedo, &Aovs::normal, &Aovs::depth,
+                                            &Aovs::light_groups, &Aovs::cryptomatte};
 
 template <typename T, typename Record>
 concept Is = std::is_same_v<std::remove_const_t<T>, Record>;
@@ -152,14 +155,27 @@ void describe(Is<MeshShape> auto& mesh, auto& field) {
 void describe(Is<AreaLight> auto& light, auto& field) {
   std::visit([&](auto& shape) { describe(shape, field); }, light.shape);
   field("radiance", light.radiance, required(kBrightness));
-  field("reflectance", light.reflectance, {0, 1});
+  field("reflectance", light.reflectance, kShare);
   field("two_sided", light.two_sided, {});
 }
 
 // All but its "type".
 void describe(Is<Light> auto& light, auto& field) {
   field("name", light.name, {});
+  field("group", light.group, {});
   std::visit([&](auto& source) { describe(source, field); }, light.source);
+}
+
+void describe(Is<MaterialOverride> auto& material, auto& field) {
+  field("name", material.name, required());
+  field("base_color", material.base_color, kShare);
+  field("metalness", material.metalness, kShare);
+  field("roughness", material.roughness, kShare);
+  field("specular_weight", material.specular_weight, kShare);
+  field("ior", material.ior, {1, 4});
+  field("transmission_weight", material.transmission_weight, kShare);
+  field("coat_weight", material.coat_weight, kShare);
+  field("coat_roughness", material.coat_roughness, kShare);
 }
 
 void describe(Is<Shot> auto& shot, auto& field) {
@@ -177,6 +193,7 @@ void describe(Is<Shot> auto& shot, auto& field) {
   field("filter", shot.filter, {});
   field("camera", shot.camera, {});
   field("lights", shot.lights, {});
+  field("materials", shot.materials, {});
 }
 
 }  // namespace ferry::shot_fields

@@ -42,6 +42,12 @@ void read(const Json& json, const Place& place, double& value) {
   value = json;
 }
 
+void read(const Json& json, const Place& place, float& value) {
+  double exact = 0;
+  read(json, place, exact);
+  value = static_cast<float>(clamp(exact, -1e38, 1e38));
+}
+
 template <std::unsigned_integral Whole>
 void read(const Json& json, const Place& place, Whole& value) {
   if (!json.is_number_unsigned()) wrong_kind(json, place, "a whole number, zero or more");
@@ -104,6 +110,11 @@ void read(const Json& json, const Place& place, std::optional<PixelRect>& crop) 
   crop = {ends[0], ends[1], ends[2], ends[3]};
 }
 
+template <typename Value>
+void read(const Json& json, const Place& place, std::optional<Value>& value) {
+  read(json, place, value.emplace());
+}
+
 void read(const Json& json, const Place& place, Aovs& aovs) {
   if (!json.is_array()) wrong_kind(json, place, "a list of names");
   aovs = {};
@@ -115,6 +126,7 @@ void read(const Json& json, const Place& place, Aovs& aovs) {
 void read(const Json& json, const Place& place, CameraSettings& camera);
 void read(const Json& json, const Place& place, PixelFilter& filter);
 void read(const Json& json, const Place& place, Light& light);
+void read(const Json& json, const Place& place, MaterialOverride& material);
 
 template <typename Item>
 void read(const Json& json, const Place& place, std::vector<Item>& items) {
@@ -172,6 +184,10 @@ void read(const Json& json, const Place& place, CameraSettings& camera) {
 
 void read(const Json& json, const Place& place, PixelFilter& filter) {
   read_record(json, place, filter);
+}
+
+void read(const Json& json, const Place& place, MaterialOverride& material) {
+  read_record(json, place, material);
 }
 
 void read(const Json& json, const Place& place, Light& light) {

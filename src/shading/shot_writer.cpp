@@ -21,6 +21,13 @@ class Writer {
     write(value);
   }
 
+  template <typename Value>
+  requires(!std::is_same_v<Value, PixelRect>) void operator()(std::string_view key,
+                                                              const std::optional<Value>& value,
+                                                              shot_fields::Rule rule) {
+    if (value) (*this)(key, *value, rule);
+  }
+
   void write(const Shot& shot) {
     indented_ = true;
     write_object([&] {
@@ -61,13 +68,20 @@ class Writer {
     });
   }
 
-  void write(const std::vector<Light>& lights) {
+  void write(const MaterialOverride& material) {
+    write_object([&] { shot_fields::describe(material, *this); });
+  }
+
+  void write(const std::vector<Light>& lights) { write_lines(lights); }
+  void write(const std::vector<MaterialOverride>& materials) { write_lines(materials); }
+
+  void write_lines(const auto& records) {
     text_ += '[';
-    for (const Light& light : lights) {
-      text_ += &light == lights.data() ? "\n    " : ",\n    ";
-      write(light);
+    for (const auto& record : records) {
+      text_ += &record == records.data() ? "\n    " : ",\n    ";
+      write(record);
     }
-    text_ += lights.empty() ? "]" : "\n  ]";
+    text_ += records.empty() ? "]" : "\n  ]";
   }
 
   void write(std::integral auto value) { print("{}", value); }

@@ -23,6 +23,37 @@ void put_sum(Bytes& out, Sum sum) {
   put(out, (magnitude >> 8 * skipped) << 8 | head, 1 + end - skipped);
 }
 
+void put_mattes(Bytes& out, const Mattes& mattes) {
+  const std::vector<Mattes::Cover> covers = mattes.ranked();
+  put_varints<1>(out, {static_cast<uint32_t>(covers.size())});
+  for (const Mattes::Cover& cover : covers) {
+    put(out, cover.pixel);
+    put(out, cover.object);
+    put_varints<1>(out, {cover.samples});
+  }
+}
+
+void put_tile(Bytes& out, const TileSums& tile) {
+  for (const Sum sum : tile.sums()) put_sum(out, sum);
+  put_mattes(out, tile.mattes());
+}
+
+void ByteReader::add_mattes(TileSums& tile) {
+  const PixelRect& rect = tile.rect();
+  for (uint32_t covers = get_varint(); covers > 0; --covers) {
+    const Mattes::Cover cover{get<Pixel>(), get<ObjectId>(), get_varint()};
+    const auto [x, y] = cover.pixel;
+    if (x < rect.x0 || x >= rect.x1 || y < rect.y0 || y >= rect.y1)
+      throw BadInput("a matte lies outside its tile");
+    tile.mattes().add(cover);
+  }
+}
+
+void ByteReader::add_tile(TileSums& tile) {
+  for (Sum& sum : tile.sums()) add_sum_to(sum);
+  add_mattes(tile);
+}
+
 Sum ByteReader::get_sum() {
   const auto head = get<uint8_t>();
   const int skipped = head >> 4 & kMaxSkipped;

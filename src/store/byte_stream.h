@@ -32,6 +32,10 @@ void put_varints(Bytes& out, const std::array<uint32_t, kCount>& numbers) {
 // One byte for the sign and the span of bytes that are not zero, then those bytes.
 void put_sum(Bytes& out, Sum sum);
 
+void put_mattes(Bytes& out, const Mattes& mattes);
+// All of its sums, and then its mattes.
+void put_tile(Bytes& out, const TileSums& tile);
+
 // Throws BadInput rather than read past the end.
 class ByteReader {
  public:
@@ -62,6 +66,9 @@ class ByteReader {
     throw BadInput("a number is too long");
   }
   Sum get_sum();
+  // These two add what they read to `tile`.
+  void add_mattes(TileSums& tile);
+  void add_tile(TileSums& tile);
   // Throws BadInput, and leaves the total alone, if it would become too big to be written.
   void add_sum_to(Sum& total);
 

@@ -14,7 +14,7 @@ Bytes encode_tile_state(const TileStateName& name, const TileSums& sums) {
   Bytes state;
   state.reserve(sums.sums().size() * 6);
   put(state, name);
-  for (const Sum sum : sums.sums()) put_sum(state, sum);
+  put_tile(state, sums);
   put(state, hash_bytes(state));
   return state;
 }
@@ -30,7 +30,7 @@ std::optional<TileStateName> check_tile_state(ByteView state) {
 void add_tile_state(ByteView state, TileSums& sums) {
   ByteReader reader(state);
   reader.take(sizeof(TileStateName));
-  for (Sum& sum : sums.sums()) reader.add_sum_to(sum);
+  reader.add_tile(sums);
   if (reader.rest().size() != kChecksumBytes) throw BadInput("a tile's state has the wrong size");
 }
 

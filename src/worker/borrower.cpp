@@ -122,7 +122,7 @@ bool Borrower::is_wanted(const Piece& piece) const {
 void Borrower::give_back(const Piece& piece, const TileSums& sums, uint64_t rays) {
   if (!is_wanted(piece)) return;
   Bytes encoded;
-  for (const Sum sum : sums.sums()) put_sum(encoded, sum);
+  put_tile(encoded, sums);
   pb::Envelope envelope;
   piece.write(*envelope.mutable_traced_piece()->mutable_piece());
   envelope.mutable_traced_piece()->set_sums(encoded.data(), encoded.size());

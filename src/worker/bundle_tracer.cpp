@@ -94,6 +94,8 @@ void BundleTracer::unpack(Attempt attempt, ByteView records) {
   for (ByteReader reader(records); !reader.empty(); run_waves_of(kRaysPerWave)) {
     if (RayRecord::is_shadow(reader)) {
       const Cursor cursor = RayRecord::read(reader, shadow);
+      if (shadow.light.group >= frame_->film.groups().names().size())
+        throw Failure("a ray's light is of no group that the shot has");
       shadows_.add(attempt, shadow, Cast::of_shadow(shadow, cursor));
       continue;
     }
@@ -184,6 +186,8 @@ void BundleTracer::carry_on(Attempt attempt, const Landing& landing) {
   const uint32_t held = path_credit(path.bounce, frame_->shot.bounces);
   postbag_.add_credit(attempt, held - (scatter.shadow ? 1 : 0) - (scatter.next ? held - 2 : 0));
   postbag_.add_light(attempt, path.pixel, scatter.light);
+  for (const Contribution& light : scatter.more_light)
+    postbag_.add_light(attempt, path.pixel, light);
   if (scatter.first_hit) postbag_.add_first_hit(attempt, path.pixel, *scatter.first_hit);
   if (const std::optional<ShadowRay>& shadow = scatter.shadow) {
     ++output_.rays;

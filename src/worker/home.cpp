@@ -146,7 +146,8 @@ Home::Attempt* Home::open_attempt(const Menu& menu) {
   if (!task) return nullptr;
 
   const Piece& piece = task->piece;
-  const Shot& shot = stage_.ready_by_id(piece.job)->frame->shot;
+  const Frame& frame = *stage_.ready_by_id(piece.job)->frame;
+  const Shot& shot = frame.shot;
   const Standing& standing = context_.standing;
   const uint32_t number = next_attempt_++;
   Attempt attempt{
@@ -155,7 +156,7 @@ Home::Attempt* Home::open_attempt(const Menu& menu) {
       .samples = piece.samples(shot),
       .paths = piece.paths(shot),
       .credit_per_path = path_credit(0, shot.bounces),
-      .sums = {piece.rect(shot), FilmLayout(shot.aovs).channel_count()}};
+      .sums = {piece.rect(shot), frame.film.channel_count()}};
   Holding& holding = holdings_[attempt.ticket.job];
   ++holding.attempts;
   holding.sums_bytes += attempt.sums.sums().size_bytes();

@@ -53,8 +53,8 @@ class Postbag {
     accounts_[attempt].credit += credit;
     ++accounts_[attempt].rays;
   }
-  void add_light(Attempt attempt, Pixel pixel, Rgb light) {
-    if (light != Rgb{}) link(lights_, accounts_[attempt].last_light, pixel, light);
+  void add_light(Attempt attempt, Pixel pixel, const Contribution& light) {
+    if (light.color != Rgb{}) link(lights_, accounts_[attempt].last_light, pixel, light);
   }
   void add_first_hit(Attempt attempt, Pixel pixel, const FirstHit& hit) {
     link(first_hits_, accounts_[attempt].last_first_hit, pixel, hit);
@@ -108,7 +108,7 @@ class Postbag {
   std::vector<Account> accounts_;
   // By a hash of the ticket. A collision only opens a second account.
   std::array<Attempt, 4096> recent_{};
-  std::vector<Entry<Rgb>> lights_;
+  std::vector<Entry<Contribution>> lights_;
   std::vector<Entry<FirstHit>> first_hits_;
   Bytes leaving_;
   std::vector<Departure> departures_;

@@ -35,10 +35,6 @@ std::vector<uint32_t> scattered(std::span<const uint32_t> patch) {
 }
 
 // What a unit counts for in the pool: its sums, if it is a whole tile.
-uint64_t unit_bytes(const Shot& shot) {
-  return sizeof(Sum) * FilmLayout(shot.aovs).channel_count() * kTileSide * kTileSide;
-}
-
 }  // namespace
 
 UnitBook::UnitBook(WorkerContext& context, const Stage& stage, FilmKeeper& keeper,
@@ -234,7 +230,8 @@ std::set<UnitBook::NextUnit>::const_iterator UnitBook::unit_to_open(WorkerNumber
 
 TileStateName UnitBook::open(const NextUnit& next, WorkerNumber taker) {
   const JobId job = next.rank.job;
-  const Shot& shot = stage_.ready_by_id(job)->frame->shot;
+  const Frame& frame = *stage_.ready_by_id(job)->frame;
+  const Shot& shot = frame.shot;
   const uint32_t end = unit_end(next.first, shot.samples);
   if (end < shot.samples)
     next_units_.insert({{job, pass_of(end, shot.samples)}, next.position, next.tile, end});
@@ -249,13 +246,13 @@ TileStateName UnitBook::open(const NextUnit& next, WorkerNumber taker) {
   const TileStateName from{job, next.tile, next.first};
   units_.try_emplace(
       from, Unit{.rank = next.rank,
-                 .bytes = unit_bytes(shot),
+                 .bytes = frame.film.pixel_bytes() * kTileSide * kTileSide,
                  .age = static_cast<uint16_t>(size_t{next.rank.pass} * kAgesInAPass +
                                               size_t{next.position} * kAgesInAPass / tiles),
                  .end = end,
                  .rows_in_a_piece = rows,
                  .opened_by = taker,
-                 .sums = std::make_shared<TileSums>(rect, FilmLayout(shot.aovs).channel_count()),
+                 .sums = std::make_shared<TileSums>(rect, frame.film.channel_count()),
                  .slots = std::vector<Slot>(divide_up(rect.height(), rows))});
   return from;
 }
@@ -276,9 +273,7 @@ void UnitBook::add(const Piece& piece, const TileSums& sums, uint64_t rays) {
   Unit& unit = units_.at({piece.job, piece.tile, piece.first_sample});
   unit.slots[piece.top / unit.rows_in_a_piece].is_done = true;
   unit.rays += rays;
-  const PixelRect& rect = sums.rect();
-  Sum* total = unit.sums->at({static_cast<uint16_t>(rect.x0), static_cast<uint16_t>(rect.y0)});
-  for (const Sum sum : sums.sums()) *total++ += sum;
+  unit.sums->add(sums);
   commit_traced();
 }
 
@@ -289,7 +284,7 @@ void UnitBook::receive(const pb::TracedPiece& traced) {
   const Unit& unit = units_.at({piece.job, piece.tile, piece.first_sample});
   TileSums sums(piece.rect(job->frame->shot), unit.sums->channel_count());
   ByteReader reader(bytes_of(traced.sums()));
-  for (Sum& sum : sums.sums()) sum = reader.get_sum();
+  reader.add_tile(sums);
   if (!reader.empty()) throw BadInput("a piece's sums have the wrong size");
 
   const Slot& slot = unit.slots[piece.top / unit.rows_in_a_piece];

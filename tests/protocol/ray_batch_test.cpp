@@ -36,9 +36,11 @@ Bytes take(ResultMerger& merger) {
 }
 
 TEST(ResultMerger, GivesTheSumsOfAddingDirectlyHoweverItIsCut) {
-  const Shot shot{.crop = {{5, 3, 90, 60}}, .aovs = {true, true, true}};
+  const Shot shot{.lights = {{.group = "key"}, {.group = "fill"}},
+                  .crop = {{5, 3, 90, 60}},
+                  .aovs = {true, true, true, true, true}};
   const PixelRect rect = film_tiles(shot).rect(film_tiles(shot).count() - 1);
-  const FilmLayout layout(shot.aovs);
+  const FilmLayout layout(shot);
   TileSums direct(rect, layout.channel_count());
   TileSums merged = direct;
   ResultMerger merger(shot);
@@ -47,13 +49,16 @@ TEST(ResultMerger, GivesTheSumsOfAddingDirectlyHoweverItIsCut) {
   for (int i = 0; i < 5000; ++i) {
     const Pixel pixel{static_cast<uint16_t>(rect.x0 + random.below(rect.width())),
                       static_cast<uint16_t>(rect.y0 + random.below(rect.height()))};
-    const Rgb light{random.uniform(), 0, random.uniform() * 1e9f};
+    const Contribution light{{random.uniform(), 0, random.uniform() * 1e9f},
+                             static_cast<LightGroup>(random.below(3))};
     merger.add_credit(3);
     merger.add_light(pixel, light);
-    FilmLayout::add_light(light, direct.at(pixel));
+    layout.add_light(light, direct.at(pixel));
     if (random.chance(0.2f)) {
-      merger.add_first_hit(pixel, {light, {0, -1, 0}, 4});
-      layout.add_first_hit({light, {0, -1, 0}, 4}, direct.at(pixel));
+      const FirstHit hit{light.color, {0, -1, 0}, 4, 1 + random.below(3)};
+      merger.add_first_hit(pixel, hit);
+      layout.add_first_hit(hit, direct.at(pixel));
+      direct.mattes().add({pixel, hit.object, 1});
     }
     if (random.chance(0.01f)) merger.take(records);
   }
@@ -61,6 +66,7 @@ TEST(ResultMerger, GivesTheSumsOfAddingDirectlyHoweverItIsCut) {
   EXPECT_FALSE(merger.take(records));
   EXPECT_EQ(add_results(records, 0, merged).credit, 15'000);
   EXPECT_TRUE(std::ranges::equal(merged.sums(), direct.sums()));
+  EXPECT_EQ(merged.mattes().ranked(), direct.mattes().ranked());
 }
 
 TEST(ResultMerger, DarkRaysCostNothingButTheirCredit) {
@@ -76,7 +82,7 @@ TEST(ResultMerger, ResultsOutsideTheirTileAreRefused) {
   ResultMerger merger({.aovs = {.albedo = true}});
   TileSums sums({0, 0, 4, 4}, 4);
   for (const Pixel pixel : {Pixel{4, 0}, Pixel{0, 4}}) {
-    merger.add_light(pixel, Rgb::gray(1));
+    merger.add_light(pixel, {Rgb::gray(1)});
     EXPECT_THROW(add_results(take(merger), 0, sums), BadInput);
   }
   merger.add_first_hit({}, {});

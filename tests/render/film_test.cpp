@@ -6,10 +6,11 @@ namespace ferry {
 namespace {
 
 float mean_of_copies(float value, uint32_t samples) {
+  const FilmLayout layout({});
   std::array<Sum, 4> pixel{};
-  for (uint32_t i = 0; i < samples; ++i) FilmLayout::add_light(Rgb::gray(value), pixel.data());
+  for (uint32_t i = 0; i < samples; ++i) layout.add_light({Rgb::gray(value)}, pixel.data());
   std::array<float, 4> values{};
-  FilmLayout({}).develop(pixel.data(), samples, values);
+  layout.develop(pixel.data(), samples, values);
   return values[0];
 }
 

@@ -16,10 +16,10 @@ inline Lights make_lights(const std::vector<LightSource>& sources,
   return {lights, table, scene_origin, [&](const std::string& /*name*/) { return image; }};
 }
 
-struct DrawnLight : LightSample, EmitterTexel {};
+struct DrawnLight : LightSample, LightOrigin {};
 
 inline std::optional<DrawnLight> in_lane(const LightSamples& all,
-                                         const PerLane<EmitterTexel>& texels, int lane) {
+                                         const PerLane<LightOrigin>& texels, int lane) {
   if (all.pdf[lane] == 0) return std::nullopt;
   return DrawnLight{{in_lane(all.direction, lane), all.distance[lane], in_lane(all.radiance, lane),
                      all.pdf[lane], all.is_delta[lane]},
@@ -29,7 +29,7 @@ inline std::optional<DrawnLight> in_lane(const LightSamples& all,
 // For one receiver.
 inline std::optional<DrawnLight> draw(const Lights& lights, const Receiver& receiver, Vec2f u_point,
                                       Vec2f u_choice) {
-  PerLane<EmitterTexel> texels;
+  PerLane<LightOrigin> texels;
   const LightSamples all =
       lights.sample(Mask::first(1), widen(receiver), widen(u_point), widen(u_choice), texels);
   return in_lane(all, texels, 0);
@@ -54,9 +54,10 @@ inline Emission look(const Lights& lights, const Receiver& receiver, Vec3f direc
   if (const auto hit = lights.intersect({receiver.position, direction})) {
     sum = lights.surface(receiver, direction, *hit).emission;
   }
-  lights.look_at_sky(Mask::first(1), widen(receiver), widen(direction), [&](const Emissions& seen) {
-    sum = {sum.radiance + in_lane(seen.radiance, 0), sum.pdf + seen.pdf[0]};
-  });
+  lights.look_at_sky(Mask::first(1), widen(receiver), widen(direction),
+                     [&](const Emissions& seen, LightGroup) {
+                       sum = {sum.radiance + in_lane(seen.radiance, 0), sum.pdf + seen.pdf[0]};
+                     });
   return sum;
 }
 

@@ -169,7 +169,7 @@ TEST(Lights, NoLaneDependsOnItsNeighbours) {
     const WideVec2 u_point = any_pairs();
     const WideVec2 u_choice = any_pairs();
     const Mask lanes = Mask::of_bits(~(1U << trial % 16));
-    PerLane<EmitterTexel> texels;
+    PerLane<LightOrigin> texels;
     const LightSamples all = lights.sample(
         lanes, {gather(receivers, &Receiver::position), gather(receivers, &Receiver::normal)},
         u_point, u_choice, texels);

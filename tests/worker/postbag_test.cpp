@@ -16,6 +16,7 @@ TEST(Postbag, GivesEveryRayAndResultToItsOwnAttemptAndWorker) {
   constexpr uint32_t kAttempts = 5000;
   const PixelRect rect{0, 0, 2, 1};
   Postbag bag({});
+  const FilmLayout layout({});
   Random random(1);
   for (int turn = 0; turn < 2; ++turn) {
     std::vector<TileSums> wanted(kAttempts, {rect, 4}), got = wanted;
@@ -25,14 +26,14 @@ TEST(Postbag, GivesEveryRayAndResultToItsOwnAttemptAndWorker) {
       const Postbag::Attempt attempt = bag.enter(ticket(number));
       const auto to = static_cast<WorkerNumber>(random.below(3));
       const Pixel pixel{static_cast<uint16_t>(i % 2), 0};
-      const Rgb light = Rgb::gray(random.uniform());
+      const Contribution light{Rgb::gray(random.uniform())};
       bag.forward(attempt, to, ShadowRay{}, Cursor{number});
       bag.add_credit(attempt, 2);
       bag.add_light(attempt, pixel, light);
       bag.add_first_hit(attempt, pixel, {});
       ++rays[{number, to}];
-      FilmLayout::add_light(light, wanted[number].at(pixel));
-      FilmLayout({}).add_first_hit({}, wanted[number].at(pixel));
+      layout.add_light(light, wanted[number].at(pixel));
+      layout.add_first_hit({}, wanted[number].at(pixel));
     }
 
     uint64_t credit = 0;

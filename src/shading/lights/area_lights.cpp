@@ -31,15 +31,17 @@ Walk AreaLights::visit_hits(const Ray& ray, const float& limit, Visit visit) con
   });
 }
 
-AreaLights::AreaLights(std::span<const Light> lights, Vec3d scene_origin) {
-  std::vector<const AreaLight*> by_shape;
+AreaLights::AreaLights(std::span<const Light> lights, const LightGroups& groups,
+                       Vec3d scene_origin) {
+  std::vector<std::pair<const AreaLight*, LightGroup>> by_shape;
   for (const Light& light : lights) {
-    if (const auto* area = std::get_if<AreaLight>(&light.source)) by_shape.push_back(area);
+    if (const auto* area = std::get_if<AreaLight>(&light.source))
+      by_shape.emplace_back(area, groups.of(light));
   }
-  std::ranges::stable_sort(by_shape, {}, [](const AreaLight* area) { return area->shape.index(); });
+  std::ranges::stable_sort(by_shape, {}, [](const auto& one) { return one.first->shape.index(); });
 
-  for (const AreaLight* area : by_shape) {
-    const Finish finish{area->radiance, area->reflectance, area->two_sided};
+  for (const auto& [area, group] : by_shape) {
+    const Finish finish{area->radiance, area->reflectance, area->two_sided, group};
     if (finishes_.empty() || finishes_.back() != finish) finishes_.push_back(finish);
     std::visit([&](const auto& shape) { add(shape, scene_origin); }, area->shape);
     finish_of_.resize(spheres_.size() + disks_.size() + triangles_.size(),

@@ -4,8 +4,8 @@
 #include <vector>
 
 #include "geometry/bvh_builder.h"
+#include "shading/light_groups.h"
 #include "shading/lights/shapes.h"
-#include "shading/shot.h"
 
 namespace ferry {
 
@@ -25,10 +25,11 @@ struct AreaLightSurface {
 class AreaLights {
  public:
   // Takes the area lights from among `lights`.
-  AreaLights(std::span<const Light> lights, Vec3d scene_origin);
+  AreaLights(std::span<const Light> lights, const LightGroups& groups, Vec3d scene_origin);
 
   uint32_t size() const { return static_cast<uint32_t>(finish_of_.size()); }
   EmitterBounds bounds(uint32_t emitter) const;
+  LightGroup group(uint32_t emitter) const { return finishes_[finish_of_[emitter]].group; }
   LightSamples sample(Mask lanes, Words emitters, const Receivers& receivers, WideVec2 u) const;
 
   // The hit is the least (distance, emitter), at or before `limit`.
@@ -43,6 +44,7 @@ class AreaLights {
     Rgb radiance;
     Rgb reflectance;
     bool two_sided;
+    LightGroup group;
 
     friend bool operator==(const Finish&, const Finish&) = default;
   };

@@ -3,6 +3,7 @@
 #include <optional>
 
 #include "base/lanes.h"
+#include "shading/light_groups.h"
 #include "shading/texture_binding.h"
 
 namespace ferry {
@@ -60,8 +61,10 @@ LightSamples sample_each(Mask lanes, Sample sample) {
           gather(each, &LightSample::is_delta)};
 }
 
-// Where a sample lies on an emitter's texture, whose value there multiplies its radiance.
-struct EmitterTexel {
+// Whose light a sample is, and where it lies on the emitter's texture, if there is one. The value
+// there multiplies its radiance.
+struct LightOrigin {
+  LightGroup group = 0;
   const TextureBinding* texture = nullptr;
   Vec2f uv;
 };

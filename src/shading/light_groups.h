@@ -1,0 +1,34 @@
+#pragma once
+
+#include "shading/shot.h"
+
+namespace ferry {
+
+// A place among a shot's groups. Zero is the default, which also has all that was baked to glow.
+using LightGroup = uint8_t;
+
+// The groups whose light a shot's film keeps apart. Unless it asks for that, there is only the
+// default. Groups change nothing in how a path is sampled.
+class LightGroups {
+ public:
+  static constexpr size_t kMost = 17;
+  static constexpr size_t kLongestName = 48;
+  static bool is_a_name(std::string_view text);
+
+  LightGroups() = default;
+  // Stops at one more than `kMost`.
+  explicit LightGroups(const Shot& shot);
+
+  // "default", and then the others in order.
+  const std::vector<std::string>& names() const { return names_; }
+  LightGroup of(const Light& light) const;
+
+ private:
+  std::vector<std::string> names_ = {"default"};
+};
+
+// All of a shot that shapes its image's header and channels, and none of its bulk. One dark lamp
+// stands for each group of lights.
+Shot bare_shot(const Shot& shot);
+
+}  // namespace ferry

@@ -1,0 +1,28 @@
+#pragma once
+
+#include <map>
+#include <span>
+
+#include "shading/shot.h"
+#include "shading/surface_parameters.h"
+
+namespace ferry {
+
+// A shot's changes to the scene's materials. They leave emission and cut-outs alone, because the
+// light table and the shadow rays depend on those.
+class MaterialOverrides {
+ public:
+  // Where two give the same value, the later wins.
+  explicit MaterialOverrides(std::span<const MaterialOverride> overrides);
+
+  bool empty() const { return is_empty_; }
+  // `name` is the hash_text of the material's, and `parameters` are after its textures.
+  void apply(uint64_t name, SurfaceParameters& parameters) const;
+
+ private:
+  bool is_empty_;
+  MaterialOverride of_the_rest_;
+  std::map<uint64_t, MaterialOverride> by_name_;
+};
+
+}  // namespace ferry
