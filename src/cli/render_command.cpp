@@ -26,6 +26,7 @@ struct RenderOptions {
   std::string output;
   std::string stats;
   ShotOptions shot;
+  FramesOption frames;
   ThreadsOption threads;
   uint64_t memory = 0;
   bool preload = false;
@@ -42,18 +43,17 @@ Bytes load_shot_blob(const ChosenShot& chosen, const SceneFolder& scene, const B
   return scene.read(id);
 }
 
-ReferenceResult trace(const Frame& frame, const BlobSource& blobs, ReferenceOptions options) {
+ReferenceResult trace(const Frame& frame, Reference& reference) {
   const uint32_t samples = frame.shot.samples;
   const auto paths = static_cast<double>(frame.shot.window().area() * samples);
   const Clock::time_point start = Clock::now();
   ProgressBar bar("Rendering");
-  options.on_progress = [&](uint64_t paths_done) {
+  return reference.render(frame, [&](uint64_t paths_done) {
     const auto done = static_cast<double>(paths_done);
     bar.update(done / paths,
                fmt::format("{} of {} samples, {}/s", format_count(done), format_count(paths),
                            format_count(done / seconds_since(start))));
-  };
-  return render_reference(frame, blobs, options);
+  });
 }
 
 nlohmann::ordered_json describe_visits(std::vector<uint64_t> visits) {
@@ -81,28 +81,37 @@ void write_stats(const ReferenceResult& result, double wall_seconds, const std::
   write_file_atomically(path, bytes_of(stats.dump(2) + "\n"));
 }
 
+void render_frame(const RenderOptions& options, const SceneFolder& folder, Reference& reference,
+                  FrameNumber number, Clock::time_point start) {
+  const ChosenShot chosen = options.shot.choose(folder.index()->shots(), number);
+  const Frame frame(folder.index(), chosen.shot,
+                    [&](const BlobId& id) { return load_shot_blob(chosen, folder, id); });
+  const ReferenceResult result = trace(frame, reference);
+
+  const std::string output = numbered(options.output, number);
+  write_exr(result.image, output);
+  if (!options.stats.empty())
+    write_stats(result, seconds_since(start), numbered(options.stats, number));
+  const PixelRect window = frame.shot.window();
+  fmt::print(stderr, "Wrote {}: {}x{} at {} spp in {}, {} paths/s.\n", output, window.width(),
+             window.height(), frame.shot.samples, format_duration(seconds_since(start)),
+             format_count(static_cast<double>(result.counts.paths) / result.tracing_seconds));
+}
+
 void render(const RenderOptions& options) {
-  const Clock::time_point start = Clock::now();
-  check_writable(options.output);
-  if (!options.stats.empty()) check_writable(options.stats);
+  Clock::time_point start = Clock::now();
+  options.frames.check_output(options.output);
+  if (!options.stats.empty()) options.frames.check_output(options.stats);
   const uint64_t memory = options.memory > 0 ? options.memory : memory_limit() / 4 * 3;
 
   const LocalScene scene(options.scene, memory);
   // The room that an evicted region leaves in one arena is of no use to the threads of another.
   mallopt(M_ARENA_MAX, 1);
-  const SceneFolder& folder = scene.folder();
-  const ChosenShot chosen = options.shot.choose(folder.index()->shots());
-  const Frame frame(folder.index(), chosen.shot,
-                    [&](const BlobId& id) { return load_shot_blob(chosen, folder, id); });
-  const ReferenceResult result = trace(frame, folder, {memory, options.preload});
-
-  write_exr(result.image, options.output);
-  if (!options.stats.empty()) write_stats(result, seconds_since(start), options.stats);
-  const PixelRect window = frame.shot.window();
-  fmt::print(stderr, "Wrote {}: {}x{} at {} spp in {}, {} paths/s.\n", options.output,
-             window.width(), window.height(), frame.shot.samples,
-             format_duration(seconds_since(start)),
-             format_count(static_cast<double>(result.counts.paths) / result.tracing_seconds));
+  Reference reference(scene.folder(), {memory, options.preload});
+  for (const FrameNumber number : options.frames.frames()) {
+    render_frame(options, scene.folder(), reference, number, start);
+    start = Clock::now();
+  }
 }
 
 }  // namespace
@@ -117,6 +126,7 @@ void add_render_command(CLI::App& program) {
       ->type_name("FILE")
       ->required();
   options->shot.add_to(command);
+  options->frames.add_to(command);
   options->threads.add_to(command);
   add_size_option(command, "--memory", options->memory,
                   "Stay within this, reading the scene from disk as needed (default: three "

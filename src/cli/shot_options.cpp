@@ -41,7 +41,8 @@ ChosenShot from_scene(const NamedShot& named) {
   return {named.name, parse_shot(named.json, fmt::format("the scene's shot '{}'", named.name))};
 }
 
-ChosenShot find_shot(const std::string& choice, std::span<const NamedShot> scene_shots) {
+ChosenShot find_shot(const std::string& choice, std::span<const NamedShot> scene_shots,
+                     FrameNumber frame) {
   std::vector<std::string_view> names;
   for (const NamedShot& named : scene_shots) {
     if (named.name == choice) return from_scene(named);
@@ -52,7 +53,8 @@ ChosenShot find_shot(const std::string& choice, std::span<const NamedShot> scene
                    fmt::join(names, ", "));
   }
   const Shot defaults = from_scene(scene_shots.front()).shot;
-  return {choice, parse_shot(text_of(read_file(choice)), choice, defaults)};
+  return {choice, parse_shot(text_of(read_file(choice)), choice, defaults,
+                             frame.value_or(std::numeric_limits<int>::min()))};
 }
 
 }  // namespace
@@ -87,9 +89,10 @@ void ShotOptions::add_to(CLI::App& command) {
       [this](Text text) { aovs_ = parse_aovs(text); });
 }
 
-ChosenShot ShotOptions::choose(std::span<const NamedShot> scene_shots) const {
+ChosenShot ShotOptions::choose(std::span<const NamedShot> scene_shots, FrameNumber frame) const {
   FERRY_ASSERT(!scene_shots.empty());
-  ChosenShot chosen = shot_ ? find_shot(*shot_, scene_shots) : from_scene(scene_shots.front());
+  ChosenShot chosen =
+      shot_ ? find_shot(*shot_, scene_shots, frame) : from_scene(scene_shots.front());
   override_settings(chosen.shot);
   check_shot(chosen.shot, "the shot options");
   chosen.files = load_shot_files(chosen.shot, std::filesystem::path(chosen.name).parent_path());

@@ -6,6 +6,7 @@
 #include <string>
 #include <vector>
 
+#include "cli/frames_option.h"
 #include "scene/scene_index.h"
 #include "shading/shot.h"
 
@@ -25,8 +26,8 @@ class ShotOptions {
   // This must outlive the parse.
   void add_to(CLI::App& command);
 
-  // Throws BadInput.
-  ChosenShot choose(std::span<const NamedShot> scene_shots) const;
+  // A still is at the shot's first keys. Throws BadInput.
+  ChosenShot choose(std::span<const NamedShot> scene_shots, FrameNumber frame = {}) const;
 
  private:
   struct Resolution {

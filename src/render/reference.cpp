@@ -48,26 +48,29 @@ uint32_t tile_side(uint32_t samples) {
 
 }  // namespace
 
-ReferenceResult render_reference(const Frame& frame, const BlobSource& blobs,
-                                 const ReferenceOptions& options) {
+void Reference::make_caches(const SceneIndex& scene) {
+  const Budgets budgets = share_memory(scene, options_.memory);
+  regions_.emplace(scene, blobs_, budgets.regions);
+  pages_.emplace(budgets.pages);
+  if (!options_.preload || budgets.regions != scene.geometry_bytes()) return;
+  tbb::enumerable_thread_specific<RegionCache::Reader> readers(std::ref(*regions_));
+  tbb::parallel_for(size_t{0}, scene.regions().size(),
+                    [&](size_t region) { readers.local().get(region); });
+}
+
+ReferenceResult Reference::render(const Frame& frame,
+                                  const std::function<void(uint64_t)>& on_progress) {
   const Shot& shot = frame.shot;
   ReferenceResult result{blank_image(shot, frame.scene->id())};
-  const Budgets budgets = share_memory(*frame.scene, options.memory);
-  RegionCache regions(*frame.scene, blobs, budgets.regions);
-  PageCache pages(budgets.pages);
-  if (options.preload && budgets.regions == frame.scene->geometry_bytes()) {
-    tbb::enumerable_thread_specific<RegionCache::Reader> readers(std::ref(regions));
-    tbb::parallel_for(size_t{0}, frame.scene->regions().size(),
-                      [&](size_t region) { readers.local().get(region); });
-  }
+  if (!regions_) make_caches(*frame.scene);
 
   const auto start = std::chrono::steady_clock::now();
   const double cpu_at_start = cpu_seconds_used();
   const double loading_at_start = loading_seconds();
 
   const TileGrid grid(shot.window(), tile_side(shot.samples));
-  tbb::enumerable_thread_specific<LocalTracer> tracers(std::cref(frame), std::cref(blobs),
-                                                       std::ref(regions), std::ref(pages));
+  tbb::enumerable_thread_specific<LocalTracer> tracers(std::cref(frame), std::cref(blobs_),
+                                                       std::ref(*regions_), std::ref(*pages_));
   // Tiles are taken in order, so that the threads work near each other and want the same regions.
   std::atomic<uint32_t> next_tile = 0;
   std::atomic<uint64_t> paths_done = 0;
@@ -80,7 +83,7 @@ ReferenceResult render_reference(const Frame& frame, const BlobSource& blobs,
         tracers.local().add_samples(0, shot.samples, tile);
         develop(frame.film, tile, shot.samples, result.image);
         const uint64_t done = paths_done += tile.rect().area() * shot.samples;
-        if (options.on_progress) options.on_progress(done);
+        if (on_progress) on_progress(done);
       },
       tbb::simple_partitioner());
 

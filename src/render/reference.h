@@ -9,7 +9,6 @@ namespace ferry {
 struct ReferenceOptions {
   uint64_t memory = 0;   // For the frame, the image, and the regions and pages that are paged in.
   bool preload = false;  // Read all the geometry before the clock starts, if it fits.
-  std::function<void(uint64_t paths_done)> on_progress;  // From any thread.
 };
 
 struct ReferenceResult {
@@ -20,9 +19,24 @@ struct ReferenceResult {
   double loading_cpu_seconds = 0;  // The part of that which brought regions and pages into memory.
 };
 
-// The image that a farm must equal: a plain loop over pixels and samples, on the threads of the
-// calling TBB arena. It shares the stages with the workers, and none of their routing or queues.
-ReferenceResult render_reference(const Frame& frame, const BlobSource& blobs,
-                                 const ReferenceOptions& options);
+// Makes the images that a farm must equal: a plain loop over pixels and samples, on the threads of
+// the calling TBB arena. It shares the stages with the workers, and none of their routing or
+// queues. What it reads of its scene stays for the next frame.
+class Reference {
+ public:
+  Reference(const BlobSource& blobs, ReferenceOptions options) : blobs_(blobs), options_(options) {}
+
+  // `on_progress` is called from any thread.
+  ReferenceResult render(const Frame& frame,
+                         const std::function<void(uint64_t paths_done)>& on_progress = {});
+
+ private:
+  void make_caches(const SceneIndex& scene);
+
+  const BlobSource& blobs_;
+  const ReferenceOptions options_;
+  std::optional<RegionCache> regions_;
+  std::optional<PageCache> pages_;
+};
 
 }  // namespace ferry

@@ -12,8 +12,10 @@ inline constexpr size_t kMaxShotText = 4096;  // Bytes in a name or a path.
 
 // Whatever the text leaves out is taken from `defaults`; a list of lights replaces the whole list.
 // Throws BadInput with `source` and the place: a line and column, or a path such as
-// lights[3].radius. Unknown keys are errors. The result has passed `check_shot`.
-Shot parse_shot(std::string_view json, const std::string& source, const Shot& defaults = {});
+// lights[3].radius. Unknown keys are errors. The result has passed `check_shot`. Values may have
+// keys (keyframes.h) only if a frame is given.
+Shot parse_shot(std::string_view json, const std::string& source, const Shot& defaults = {},
+                std::optional<int> frame = {});
 
 // Complete and exact: parsing it gives back the same numbers, and equal shots give equal text.
 std::string shot_to_json(const Shot& shot);

@@ -3,7 +3,7 @@
 #include <algorithm>
 
 #include "base/units.h"
-#include "shading/shot_fields.h"
+#include "shading/keyframes.h"
 #include "shading/shot_json.h"
 #include "shading/strict_json.h"
 
@@ -219,7 +219,8 @@ void read(const Json& json, const Place& place, Light& light) {
 
 }  // namespace
 
-Shot parse_shot(std::string_view json, const std::string& source, const Shot& defaults) {
+Shot parse_shot(std::string_view json, const std::string& source, const Shot& defaults,
+                std::optional<int> frame) {
   if (json.size() > kMaxShotBytes) {
     throw BadInput("{}: a shot may be at most {}", source, format_size(kMaxShotBytes));
   }
@@ -228,9 +229,16 @@ Shot parse_shot(std::string_view json, const std::string& source, const Shot& de
   const auto take_light = [&](const Json& item) {
     const size_t index = lights.size();
     if (index == kMaxEmitters) (place / "lights").fail("there may be at most {}", kMaxEmitters);
-    read(item, (place / "lights")[index], lights.emplace_back());
+    const Place list = place / "lights";
+    Light& light = lights.emplace_back();
+    frame ? read(at_frame(item, *frame, list[index]), list[index], light)
+          : read(item, list[index], light);
   };
-  const Json document = parse_strict_json(json, source, {"lights", take_light});
+  Json document = parse_strict_json(json, source, {"lights", take_light});
+  // Those of the lights have been taken, so a list here would be one that was keyed whole.
+  if (document.is_object() && document.contains("lights") && !document["lights"].is_array())
+    wrong_kind(document["lights"], place / "lights", "a list");
+  if (frame) document = at_frame(document, *frame, place);
   Shot shot = defaults;
   ObjectReader object(document, place);
   std::string schema;  // For editors, which then check and complete the file.

@@ -177,6 +177,9 @@ Shot draw_shot(const ToyScene& scene, uint32_t tiles, uint32_t rows, Random& ran
   shot.bounces = random.chance(0.1f) ? 20 : random.below(5);
   shot.seed = random.below(1 << 30);
   shot.aovs = {random.chance(0.2f), random.chance(0.2f), random.chance(0.2f)};
+  shot.aovs.light_groups = shot.seed % 5 == 0;
+  shot.aovs.cryptomatte = shot.seed % 4 == 0;
+  for (size_t i = 1; i < shot.lights.size(); ++i) shot.lights[i].group = std::to_string(i % 3);
   return shot;
 }
 

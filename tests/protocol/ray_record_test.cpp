@@ -50,9 +50,12 @@ TEST(RayRecord, KeepsEveryBitOfAPathInTheBytesThatItClaims) {
 
 TEST(RayRecord, KeepsEveryBitOfAShadowRay) {
   auto shadow = with_random_bits<ShadowRay>(2);
-  for (const auto& [distance, cursor, bytes] :
-       {std::tuple{kInfinity, 6U, 43}, {2.f, 6U, 47}, {2.f, kMaxSites - 1, 49}}) {
+  for (const auto& [distance, cursor, group, bytes] : {std::tuple{kInfinity, 6U, 0, 43},
+                                                       {2.f, 6U, 0, 47},
+                                                       {2.f, 6U, 9, 48},
+                                                       {2.f, kMaxSites - 1, 0, 49}}) {
     shadow.distance = distance;
+    shadow.light.group = static_cast<LightGroup>(group);
     Bytes records;
     RayRecord::write(records, shadow, {cursor, kInfinity});
     EXPECT_EQ(records.size(), bytes);
@@ -60,7 +63,8 @@ TEST(RayRecord, KeepsEveryBitOfAShadowRay) {
     ASSERT_TRUE(RayRecord::is_shadow(reader));
     ShadowRay read;
     EXPECT_EQ(RayRecord::read(reader, read).site, cursor);
-    EXPECT_EQ(bits_of(read), bits_of(shadow));
+    const size_t unpadded = offsetof(ShadowRay, light.group) + sizeof(LightGroup);
+    EXPECT_EQ(std::memcmp(&read, &shadow, unpadded), 0);
   }
 }
 

@@ -15,7 +15,7 @@ TEST(ReferenceFilm, IsTheReferenceImageAtEveryCountInAnyOrder) {
     shot.samples = samples;
     const Frame frame(order.scene.index, shot,
                       [&](const BlobId& id) { return order.files.read(id); });
-    const Image expected = render_reference(frame, order.scene.blobs, {.memory = kGigabyte}).image;
+    const Image expected = Reference(order.scene.blobs, {.memory = kGigabyte}).render(frame).image;
 
     Image image = blank_image(shot, order.scene.index->id());
     EXPECT_NE(image.channels.at("R"), expected.channels.at("R"));

@@ -1,0 +1,33 @@
+#pragma once
+
+#include <CLI/CLI.hpp>
+#include <optional>
+#include <string>
+#include <vector>
+
+namespace ferry {
+
+// A frame of a sequence; or nothing, for a still.
+using FrameNumber = std::optional<int>;
+
+// --frames 1-24
+class FramesOption {
+ public:
+  // This must outlive the parse.
+  void add_to(CLI::App& command);
+
+  // One still, if the option was not given.
+  const std::vector<FrameNumber>& frames() const { return frames_; }
+  // Throws now what would otherwise be found only after a frame is rendered.
+  void check_output(const std::string& path) const;
+
+ private:
+  std::vector<FrameNumber> frames_ = {std::nullopt};
+};
+
+// "1-24", "1-99x2" or "1,5,9-12". Throws BadInput.
+std::vector<FrameNumber> parse_frames(std::string_view text);
+// With the frame's number for the last run of '#', padded with zeros to its length.
+std::string numbered(std::string path, FrameNumber frame);
+
+}  // namespace ferry
