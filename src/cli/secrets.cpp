@@ -1,5 +1,7 @@
 #include "cli/secrets.h"
 
+#include <CLI/CLI.hpp>
+
 #include <sys/stat.h>
 
 #include "base/error.h"

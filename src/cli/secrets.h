@@ -1,12 +1,16 @@
 #pragma once
 
-#include <CLI/CLI.hpp>
 #include <filesystem>
 
 #include "client/farm_address.h"
 #include "coordinator/token_book.h"
 #include "net/host_port.h"
 #include "net/tls.h"
+
+namespace CLI {
+class App;
+class Option;
+}  // namespace CLI
 
 namespace ferry {
 
