@@ -110,8 +110,8 @@ class LocalFarm:
         self.signal(process, signal.SIGKILL)
         wait_until(is_dead, f"the death of {process['name']}")
 
-    def restart(self, process):
-        """In its cgroup, if it has one."""
+    def restart(self, process, program=None):
+        """In its cgroup, if it has one. Another program runs under the usual one's name."""
 
         def join_cgroup():
             if process.get("cgroup"):
@@ -119,7 +119,9 @@ class LocalFarm:
 
         with open(process["log"], "a") as log:
             streams = {"stdin": subprocess.DEVNULL, "stdout": log, "stderr": log}
-            started = subprocess.Popen(process["command"], preexec_fn=join_cgroup, **streams)
+            started = subprocess.Popen(
+                process["command"], executable=program, preexec_fn=join_cgroup, **streams
+            )
         self.restarted.append(started)
         process["pid"] = started.pid
 

@@ -16,7 +16,7 @@ step() { printf '\n== %s\n' "$*"; }
 
 # await WHAT COMMAND...
 await() {
-  local deadline=$((SECONDS + ${FERRY_PATIENCE:-120}))
+  local deadline=$((SECONDS + 120))
   until "${@:2}" &>/dev/null; do
     ((SECONDS < deadline)) || { "${@:2}" || fail "waited in vain for $1"; }
     sleep 0.5

@@ -20,12 +20,14 @@ install_package() {
   mkdir "$work"
   cp -a "$base" "$work/ferry1"
   cp "$deb" "$work/ferry1/ferry.deb"
-  systemd-nspawn --quiet --register=no --keep-unit --pipe --directory "$work/ferry1" sh -ec '
+  DEBIAN_FRONTEND=noninteractive chroot "$work/ferry1" sh -ec '
+    echo "exit 101" >/usr/sbin/policy-rc.d && chmod +x /usr/sbin/policy-rc.d  # Start nothing yet.
     apt-get -qq update
-    DEBIAN_FRONTEND=noninteractive apt-get -qq install --no-install-recommends /ferry.deb
+    apt-get -qq install --no-install-recommends /ferry.deb
     ferry generate harbor --size 20MB --region-size 256KB --threads 2 -o /srv/harbor
     apt-get -qq install --no-install-recommends etcd-server
-    systemctl disable etcd' >"$work/install.log"
+    systemctl disable etcd
+    rm /usr/sbin/policy-rc.d' >/dev/null
 }
 
 # Each machine gets cgroups inside this script's own, in whichever hierarchies there are.
@@ -46,7 +48,7 @@ boot() {
     exec systemd-nspawn --quiet --register=no --keep-unit --console=passive --link-journal=no \
       --directory "$work/$1" --network-namespace-path "/run/netns/$1" \
       sh -c 'mount -o remount,bind,rw /sys/fs/cgroup/memory; exec /lib/systemd/systemd'
-  ) &
+  ) &>"$work/$1.console" &
   await "$1 to start" pgrep --parent $! --exact systemd
   inits[$1]=$(pgrep --parent $! --exact systemd)
   await "$1 to boot" on "$1" systemctl is-active multi-user.target

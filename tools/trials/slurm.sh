@@ -10,7 +10,7 @@ isolate "$@"
 FERRY=$(realpath "$1")
 work=$(mktemp -d)
 chmod 755 "$work"
-trap 'status=$?; ((status == 0)) || tail -n 15 ./*.log ./*.out farm*/logs/[cw]* || true; rm -rf "$work"' EXIT
+trap 'status=$?; ((status == 0)) || tail ./*.out farm*/logs/[cw]* || true; rm -rf "$work"' EXIT
 cd "$work"
 export FERRY FERRY_SCRATCH=$work/scratch SLURM_CONF=$work/slurm.conf
 
