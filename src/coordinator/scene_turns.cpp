@@ -47,22 +47,41 @@ std::map<uint32_t, std::string> SceneTurns::review(std::span<const Claim> claims
 void SceneTurns::take_claims(std::span<const Claim> claims, Instant now) {
   std::map<std::string, Scene> earlier = std::exchange(scenes_, {});
   for (const Claim& claim : claims) {
-    const auto [entry, is_first] = scenes_.try_emplace(claim.scene, Scene{.since = now});
+    const auto [entry, is_first] =
+        scenes_.try_emplace(claim.scene, Scene{.since = now, .last_still = now});
     Scene& scene = entry->second;
+    Scene& before = earlier.try_emplace(claim.scene, scene).first->second;
     if (is_first) {
-      if (earlier.contains(claim.scene)) scene = earlier.at(claim.scene);
+      scene = before;
       scene.name = claim.scene_name;
       scene.size = claim.size;
       scene.rank = scenes_.size();
       scene.has_small_job = scene.traces_small_job = false;
+      scene.traced_jobs.clear();
     }
+    before.traced_jobs.erase(claim.job);
     scene.has_small_job |= claim.is_small;
-    scene.traces_small_job |= claim.is_small && claim.is_tracing;
+    if (!claim.is_tracing) continue;
+    scene.traced_jobs.insert(claim.job);
+    scene.traces_small_job |= claim.is_small;
+    scene.has_progress |= claim.has_progress;
   }
+  for (auto& [id, scene] : scenes_) {
+    const bool has_ended_a_job = !earlier.at(id).traced_jobs.empty();
+    scene.has_progress = !scene.traced_jobs.empty() && (scene.has_progress || has_ended_a_job);
+    if (scene.traced_jobs.empty()) scene.last_still = now;
+    // The time that it stands still for a guest is not taken from its turn.
+    if (scene.is_seated && !scene.is_open) scene.since += now - last_review_;
+  }
+  last_review_ = now;
 }
 
-bool SceneTurns::is_overdue(const Scene& scene, Instant now) const {
+bool SceneTurns::is_overdue(const Scene& scene, Instant now) {
   return now - scene.since >= kPatience * turn_for(scene.size);
+}
+
+bool SceneTurns::may_stop(const Scene& scene, Instant now) {
+  return scene.traced_jobs.empty() || scene.has_progress || now - scene.last_still >= kLongestTurn;
 }
 
 // Those without a seat: the overdue in the order that they came, and then the rest by their claims.
@@ -83,7 +102,7 @@ bool SceneTurns::seat(Scene& next, Size room, Instant now) {
   std::optional<Size> kept;
   for (auto& [id, scene] : scenes_) {
     if (!scene.is_seated) continue;
-    if (now - scene.since >= turn_for(scene.size) &&
+    if (now - scene.since >= turn_for(scene.size) && may_stop(scene, now) &&
         (next.rank < scene.rank || is_overdue(next, now))) {
       yielding.push_back(&scene);
     } else {
@@ -126,10 +145,15 @@ SceneTurns::Scene* SceneTurns::choose_guest(Instant now) {
   if (const auto guest = scenes_.find(guest_); guest != scenes_.end()) {
     Scene& scene = guest->second;
     const Duration stay = scene.traces_small_job ? turn_for(scene.size) : kVisit;
-    if (would_visit(scene) && now - scene.last_visit < stay) return &scene;
+    if (would_visit(scene) && (now - scene.last_visit < stay || !may_stop(scene, now)))
+      return &scene;
   }
   const bool in_round = !std::exchange(guest_, "").empty();
-  if (!in_round && now < next_round_) return nullptr;
+  const auto is_in_mid_stride = [&](const auto& entry) {
+    return entry.second.is_seated && !may_stop(entry.second, now);
+  };
+  if (!in_round && (now < next_round_ || std::ranges::any_of(scenes_, is_in_mid_stride)))
+    return nullptr;
   if (!in_round) round_start_ = now;
   Scene* next = nullptr;
   for (auto& [id, scene] : scenes_) {

@@ -16,11 +16,14 @@ namespace ferry {
 //
 // A scene keeps its seat past its turn while it has the better claim, but not against one that is
 // overdue, and those that are overdue are seated in the order that they came. So no scene waits
-// for a seat for more than kPatience turns, and one for each other scene.
+// for a seat for more than kPatience turns, and one for each other scene. Guests can double that.
 //
 // A small job would wait far longer than it works. So the scenes that have one are guests, one
 // after another, for their small jobs alone. A seated scene that does not fit beside the guest
 // stands still meanwhile, and after such a round is left in peace for as long as the round took.
+//
+// To stop a job wastes its open units. So whatever the time, a scene is not stopped before it has
+// something to show, or has had kLongestTurn for that.
 class SceneTurns {
  public:
   static constexpr int kPatience = 3;
@@ -44,6 +47,7 @@ class SceneTurns {
     Size size;
     bool is_small = false;
     bool is_tracing = false;
+    bool has_progress = false;  // Since it was last started.
   };
 
   // `claims` has every job that could be traced, the best first. Gives the reason for each that
@@ -64,11 +68,16 @@ class SceneTurns {
     Instant since;       // It was seated, or began to wait for that.
     Instant last_visit;  // As a guest.
     bool is_open = false;
+
+    std::set<uint32_t> traced_jobs;
+    Instant last_still;         // When none was.
+    bool has_progress = false;  // Since then.
   };
 
   void take_claims(std::span<const Claim> claims, Instant now);
   std::vector<Scene*> queue(Instant now);
-  bool is_overdue(const Scene& scene, Instant now) const;
+  static bool is_overdue(const Scene& scene, Instant now);
+  static bool may_stop(const Scene& scene, Instant now);
   bool seat(Scene& next, Size room, Instant now);
   void open_what_fits(Scene* guest, Size room);
   Scene* choose_guest(Instant now);
@@ -77,6 +86,7 @@ class SceneTurns {
 
   std::map<std::string, Scene> scenes_;  // Those that have claims.
   std::string guest_;
+  Instant last_review_;
   Instant round_start_;
   Instant next_round_;
 };

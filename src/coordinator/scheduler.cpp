@@ -140,7 +140,8 @@ Scheduler::Waits Scheduler::waits_for_memory() {
                       scene.name(),
                       {served + scene.index().bytes(), scene.index().bytes()},
                       job->paths_awaited() <= small_job_paths,
-                      job->is_tracing()});
+                      job->is_tracing(),
+                      job->is_tracing() && has_progress(*job)});
   }
   return turns_.review(claims, {least.scene, least.scene - least.frames}, context_.runtime.now());
 }
@@ -199,7 +200,11 @@ void Scheduler::follow(const Cast& cast, const Waits& waits) {
 bool Scheduler::may_stop(const Job& job) const {
   const Start& start = starts_.at(job.record().number());
   return job.effort().thread_seconds - start.thread_seconds < kSlightSeconds * threads() ||
-         job.film().progress() > start.progress;
+         has_progress(job);
+}
+
+bool Scheduler::has_progress(const Job& job) const {
+  return job.film().progress() > starts_.at(job.record().number()).progress;
 }
 
 // Adds the job to the cast, in place of the last in line if need be. False if it cannot.

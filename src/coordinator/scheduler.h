@@ -40,6 +40,7 @@ class Scheduler {
   Cast choose_cast(const Waits& waits) const;
   void follow(const Cast& cast, const Waits& waits);
   bool may_stop(const Job& job) const;
+  bool has_progress(const Job& job) const;
   bool make_room(size_t place, Cast& cast) const;
 
   LeaderContext& context_;

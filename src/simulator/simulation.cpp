@@ -187,6 +187,7 @@ class Simulation {
                     exchange.request.has_generate() && exchange.response.scene().held());
     if (job == nullptr) return;
     note_useful_rays(*job, exchange.order->shot);
+    sightings_.note(Sighting::kTurn, job->reason().find("its turn") != std::string::npos);
     sightings_.note(Sighting::kHop, job->counters().hops() > 0);
     sightings_.note(Sighting::kReplica, job->counters().replica_bytes() > 0);
     sightings_.note(Sighting::kFetchedPage, job->counters().texture_bytes() > 0);

@@ -37,12 +37,14 @@ class SceneTurnsTest : public ::testing::Test {
       traced.clear();
       for (SceneTurns::Claim& claim : claims_) {
         claim.is_tracing = !reasons_.contains(claim.job);
+        claim.has_progress = claim.is_tracing && !is_slow_;
         if (claim.is_tracing) traced.insert(claim.job);
       }
     }
     return traced;
   }
 
+  bool is_slow_ = false;
   SceneTurns turns_;
   std::vector<SceneTurns::Claim> claims_;
   std::map<uint32_t, std::string> reasons_;
@@ -132,6 +134,20 @@ TEST_F(SceneTurnsTest, AFloodOfSmallJobsLeavesTheSeatedHalfTheTime) {
   }
   EXPECT_GE(ticks, 290);
   EXPECT_LE(ticks, 400);
+}
+
+TEST_F(SceneTurnsTest, ASceneIsNotStoppedBeforeItHasSomethingToShow) {
+  is_slow_ = true;
+  claim(1, "a", 60);
+  pass();
+  claim(2, "b", 60, true);
+  put_first(2);
+  EXPECT_EQ(pass(kTick), Jobs{1});
+  EXPECT_EQ(pass(SceneTurns::kLongestTurn - 2 * kTick), Jobs{1});
+  EXPECT_EQ(pass(), Jobs{2});
+  EXPECT_EQ(pass(10 * kTurn), Jobs{2});
+  is_slow_ = claims_[0].is_small = false;
+  EXPECT_EQ(pass(2 * kTick), Jobs{1});
 }
 
 TEST_F(SceneTurnsTest, IndicesMustFitTogetherToo) {

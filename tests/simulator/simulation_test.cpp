@@ -56,6 +56,10 @@ TEST(Simulation, CollectsWhatIsRemovedAndNothingElse) {
   expect_promises_kept({.janitor = true}, 30, {kSceneGone, kCollection, kTakeover, kFrame});
 }
 
+TEST(Simulation, TakesScenesInTurnsWhenTheyDoNotFit) {
+  expect_promises_kept({.workers = 1, .memory = kMegabyte / 2}, 20, {kTurn});
+}
+
 TEST(Simulation, GetsRoundAWorkerThatStaysCutOff) {
   expect_promises_kept({.faults = "outcast"}, 30, {kBench});
 }
