@@ -26,6 +26,8 @@ void add_preview_command(CLI::App& program);
 void add_status_command(CLI::App& program);
 void add_explain_command(CLI::App& program);
 void add_cancel_command(CLI::App& program);
+void add_pause_commands(CLI::App& program);
+void add_priority_command(CLI::App& program);
 void add_doctor_command(CLI::App& program);
 
 }  // namespace ferry

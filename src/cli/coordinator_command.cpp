@@ -22,7 +22,34 @@ struct CoordinatorCommand {
   ReplicaAllowance replicas;
   std::string logs;
   Duration keep_unused = CoordinatorOptions().keep_unused;
+  JobLimits limits;
 };
+
+void add_limit_options(CLI::App& command, JobLimits& limits) {
+  const auto add_count = [&](const char* name, uint32_t& count, const char* description) {
+    const auto take = [&count](const std::string& text) {
+      count = static_cast<uint32_t>(parse_whole_number(text, 1, JobLimits::kMostJobs));
+    };
+    add_parsed_option(command, name, take, description)
+        ->type_name("N")
+        ->default_str(std::to_string(count));
+  };
+  add_count(
+      "--queue", limits.unfinished_jobs,
+      "Refuse jobs past this many unfinished ones. Of this and the next two, an artist may take "
+      "more only while holding less than is left");
+  add_count("--kept-jobs", limits.jobs, "The most jobs to have, with those that have ended");
+  add_size_option(command, "--image-space", limits.image_bytes,
+                  "The most for one copy of all images. The workers' disks may allow less");
+  const auto take_time = [&limits](const std::string& text) {
+    limits.keep_images = std::chrono::seconds(parse_whole_number(text, 1, UINT32_MAX));
+  };
+  add_parsed_option(
+      command, "--keep-images", take_time,
+      "Keep a finished image this long whatever happens, and then until the farm is half full")
+      ->type_name("SECONDS")
+      ->default_str(fmt::format("{:.0f}", seconds(limits.keep_images)));
+}
 
 void run_coordinator(const CoordinatorCommand& command) {
   if (command.http.port == 0) throw BadInput("--http: clients need a fixed port, not 0");
@@ -46,6 +73,7 @@ void run_coordinator(const CoordinatorCommand& command) {
   const CoordinatorOptions options{.name = node.name,
                                    .url = url,
                                    .kernel = kernel,
+                                   .limits = command.limits,
                                    .replicas = command.replicas,
                                    .keep_unused = command.keep_unused};
   Coordinator coordinator(options, runtime, transport, metadata);
@@ -100,6 +128,7 @@ void add_coordinator_command(CLI::App& program) {
       "Keep older versions of scenes, abandoned pushes and blobs of no scene this long")
       ->type_name("SECONDS")
       ->default_str(fmt::format("{:.0f}", seconds(options->keep_unused)));
+  add_limit_options(command, options->limits);
   command.footer("Run two or more. One is elected to lead, and the others stand by.");
   command.callback([options] { run_coordinator(*options); });
 }

@@ -69,6 +69,15 @@ void cancel(const JobOptions& options) {
       state == pb::JobInfo::CANCELLED ? "is cancelled" : "had ended already: " + state_name(state));
 }
 
+void change(const JobOptions& options, pb::JobChange change, const std::string& outcome) {
+  FarmClient farm = options.farm.connect();
+  change.set_job(options.job);
+  const pb::JobInfo job = change_job(farm, std::move(change));
+  fmt::print(
+      stderr, "Job {} {}.\n", options.job,
+      job.state() >= pb::JobInfo::DONE ? "had ended already: " + state_name(job.state()) : outcome);
+}
+
 }  // namespace
 
 void add_wait_command(CLI::App& program) {
@@ -131,6 +140,40 @@ void add_cancel_command(CLI::App& program) {
   add_job_argument(command, options->job)->required();
   options->farm.add_to(command);
   command.callback([options] { cancel(*options); });
+}
+
+void add_pause_commands(CLI::App& program) {
+  const auto add = [&](const char* name, const char* description, bool paused) -> CLI::App& {
+    const auto options = std::make_shared<JobOptions>();
+    CLI::App& command = *program.add_subcommand(name, description);
+    add_job_argument(command, options->job)->required();
+    options->farm.add_to(command);
+    return *command.callback([options, paused] {
+      pb::JobChange request;
+      request.set_paused(paused);
+      change(*options, request, paused ? "is paused" : "may go on");
+    });
+  };
+  add("pause", "Stop tracing a job, and keep what it has", true)
+      .footer(
+          "It keeps its place in the queue, and can be previewed. `ferry resume` lets it go on.");
+  add("resume", "Let a job go on after `ferry pause`", false);
+}
+
+void add_priority_command(CLI::App& program) {
+  const auto options = std::make_shared<JobOptions>();
+  const auto priority = std::make_shared<int32_t>();
+  CLI::App& command = *program.add_subcommand("priority", "Change the priority of a job");
+  add_job_argument(command, options->job)->required();
+  command.add_option("PRIORITY", *priority, "As for `ferry submit --priority`")
+      ->type_name("N")
+      ->required();
+  options->farm.add_to(command);
+  command.callback([options, priority] {
+    pb::JobChange request;
+    request.set_priority(*priority);
+    change(*options, request, fmt::format("has priority {}", *priority));
+  });
 }
 
 }  // namespace ferry

@@ -61,6 +61,8 @@ void add_commands(CLI::App& program) {
   add_status_command(program);
   add_explain_command(program);
   add_cancel_command(program);
+  add_pause_commands(program);
+  add_priority_command(program);
   add_doctor_command(program);
 }
 

@@ -53,8 +53,11 @@ ChosenShot find_shot(const std::string& choice, std::span<const NamedShot> scene
                    fmt::join(names, ", "));
   }
   const Shot defaults = from_scene(scene_shots.front()).shot;
-  return {choice, parse_shot(text_of(read_file(choice)), choice, defaults,
-                             frame.value_or(std::numeric_limits<int>::min()))};
+  return {choice,
+          parse_shot(text_of(read_file(choice)), choice, defaults,
+                     frame.value_or(std::numeric_limits<int>::min())),
+          {},
+          true};
 }
 
 }  // namespace

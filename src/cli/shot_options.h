@@ -17,6 +17,7 @@ struct ChosenShot {
   Shot shot;         // It has passed `check_shot`, and names every image by its blob.
   // The blobs of the images that it named by path. Its other images are the scene's.
   std::vector<Bytes> files;
+  bool is_from_file = false;
 };
 
 // --shot, --resolution, --spp, --bounces, --seed, --crop and --aovs. Options override a shot file,

@@ -22,6 +22,7 @@ struct SubmitOptions {
   ShotOptions shot;
   Delivery delivery;
   bool detach = false;
+  bool supersede = false;
   std::string artist;
   int32_t priority = 0;
   std::string request_key;
@@ -89,6 +90,8 @@ uint32_t place_order(FarmClient& farm, const Order& order, const SubmitOptions& 
   request.set_shot(shot_to_json(order.shot.shot));
   request.set_artist(options.artist.empty() ? user_name() : options.artist);
   request.set_priority(options.priority);
+  if (!order.shot.is_from_file) request.set_shot_name(order.shot.name);
+  if (options.supersede) request.set_supersedes(previous_try(look_up_farm(farm), request));
   const OnInterruption note = say_if_interrupted(
       fmt::format("The farm may have the job. Submit with --request-key {} to get it once only.",
                   request.request_key()));
@@ -137,6 +140,10 @@ void add_submit_command(CLI::App& program) {
       .add_option("--priority", options->priority,
                   "Among your own jobs, higher goes first (default: 0)")
       ->type_name("N");
+  command.add_flag(
+      "--supersede", options->supersede,
+      "Cancel your previous try, if this one is accepted: your latest job on a scene of this "
+      "name with the same --shot. All shot files count as the same");
   command
       .add_option("--request-key", options->request_key,
                   "Submits with the same key are one job, so that a script may safely try again")

@@ -122,6 +122,7 @@ pb::ApiResponse FarmClient::accepted(pb::ApiResponse response) {
     case pb::ApiResponse::UNAUTHENTICATED:
     case pb::ApiResponse::FORBIDDEN:
     case pb::ApiResponse::NOT_FOUND: throw BadInput("{}", response.message());
+    case pb::ApiResponse::CONFLICT:
     case pb::ApiResponse::REFUSED_FOR_NOW:
     case pb::ApiResponse::UNAVAILABLE: throw RefusedForNow("{}", response.message());
     default: throw Failure("{}", response.message());

@@ -29,6 +29,26 @@ pb::JobInfo look_up_job(FarmClient& farm, uint32_t job) {
   return farm.call(request).job();
 }
 
+pb::JobInfo change_job(FarmClient& farm, pb::JobChange change) {
+  change.set_version(look_up_job(farm, change.job()).version());
+  pb::ApiRequest request;
+  *request.mutable_change() = std::move(change);
+  return farm.call(request).job();
+}
+
+uint32_t previous_try(const pb::FarmInfo& farm, const pb::SubmitRequest& request) {
+  const auto scene = std::ranges::find(farm.scenes(), request.scene(), &pb::SceneInfo::id);
+  if (scene == farm.scenes().end()) return 0;
+  uint32_t latest = 0;
+  for (const pb::JobInfo& job : farm.jobs()) {
+    if (job.artist() == request.artist() && job.scene_name() == scene->name() &&
+        job.shot_name() == request.shot_name()) {
+      latest = std::max(latest, job.job());
+    }
+  }
+  return latest;
+}
+
 void check_not_abandoned(const pb::JobInfo& job) {
   const std::string reason = job.reason().empty() ? "" : ": " + job.reason();
   if (job.state() == pb::JobInfo::CANCELLED) {

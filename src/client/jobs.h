@@ -7,6 +7,13 @@ namespace ferry {
 pb::FarmInfo look_up_farm(FarmClient& farm);
 pb::JobInfo look_up_job(FarmClient& farm, uint32_t job);
 
+// Makes the change once, against the job as it is now. Throws RefusedForNow if another comes first.
+pb::JobInfo change_job(FarmClient& farm, pb::JobChange change);
+
+// What a submit would supersede, or zero: its artist's latest job with the same shot's name, on the
+// same scene or on another that was pushed under that one's name.
+uint32_t previous_try(const pb::FarmInfo& farm, const pb::SubmitRequest& request);
+
 // Throws Failure, with the reason, if it was cancelled or has failed.
 void check_not_abandoned(const pb::JobInfo& job);
 

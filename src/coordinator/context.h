@@ -17,6 +17,11 @@ struct NotFound : BadInput {
   using BadInput::BadInput;
 };
 
+// Asks for a change to something that has been changed since the client looked.
+struct Conflict : RefusedForNow {
+  using RefusedForNow::RefusedForNow;
+};
+
 // What all the parts of a leader share, for one term.
 struct LeaderContext {
   const CoordinatorOptions& options;
@@ -31,7 +36,7 @@ struct LeaderContext {
   uint64_t urgent_revision = 1;  // The last that should not wait for a heartbeat.
   uint64_t catalog_revision = 1;
 
-  uint64_t last_ending_order = 0;
+  uint64_t last_ending_order = farm.kept_long_enough();
 
   Logbook logbook{runtime};
 

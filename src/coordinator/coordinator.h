@@ -2,6 +2,7 @@
 
 #include <memory>
 
+#include "coordinator/job_limits.h"
 #include "coordinator/replica_allowance.h"
 #include "net/runtime.h"
 #include "net/transport.h"
@@ -15,11 +16,10 @@ class Endpoint;
 class Leader;
 
 struct CoordinatorOptions {
-  std::string name;                 // Unique in the farm.
-  std::string url;                  // Of its HTTP API.
-  uint64_t kernel = 0;              // kernel_probe()
-  uint32_t max_waiting_jobs = 256;  // Past this many unfinished jobs, a submit is refused for now.
-  uint32_t kept_jobs = 128;         // Of the ended jobs, the newest this many keep their images.
+  std::string name;     // Unique in the farm.
+  std::string url;      // Of its HTTP API.
+  uint64_t kernel = 0;  // kernel_probe()
+  JobLimits limits;
   ReplicaAllowance replicas;
   Duration keep_unused = 24h;  // For scenes that have no name, and blobs that belong to none.
 };

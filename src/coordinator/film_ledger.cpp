@@ -13,6 +13,7 @@ FilmLedger::FilmLedger(const Roster& roster, const TileGrid& grid, uint32_t samp
   FERRY_ASSERT(recorded_.empty() || recorded_.size() == tiles_.size());
   recorded_.resize(tiles_.size());
   count_what_is_left();
+  progress_ = share_done(recorded_);
 }
 
 void FilmLedger::hear(WorkerNumber worker, const pb::JobReport& report) {
@@ -104,6 +105,7 @@ std::vector<uint32_t> FilmLedger::recordable() const {
 void FilmLedger::set_recorded(std::vector<uint32_t> counts) {
   FERRY_ASSERT(std::ranges::equal(recorded_, counts, std::less_equal()));
   recorded_ = std::move(counts);
+  progress_ = share_done(recorded_);
 }
 
 std::vector<WorkerNumber> FilmLedger::holders(uint32_t tile) const {

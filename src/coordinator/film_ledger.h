@@ -34,7 +34,7 @@ class FilmLedger {
   std::vector<uint32_t> lost_tiles() const;
   bool has_every_final_state() const;
   bool is_started() const { return !reports_.empty(); }
-  double progress() const { return share_done(recorded_); }
+  double progress() const { return progress_; }
   double share_done(const std::vector<uint32_t>& counts) const;
 
   // Takes the picture from which `plan_for` answers.
@@ -74,6 +74,7 @@ class FilmLedger {
   Patches patches_;
   std::vector<Tile> tiles_;
   std::vector<uint32_t> recorded_;
+  double progress_ = 0;
   std::map<WorkerNumber, std::vector<uint32_t>>
       reports_;  // The tiles that each worker has states of.
   std::map<WorkerNumber, std::vector<Duty>> duties_;

@@ -9,6 +9,7 @@ namespace ferry {
 namespace {
 
 constexpr size_t kMaxLabelLength = 200;
+constexpr uint64_t kUsualSumBytes = 8;
 constexpr Duration kTileTimeout = 3s;
 constexpr uint32_t kTileRounds = 6;
 constexpr Duration kUploadTime = 5min;
@@ -26,6 +27,9 @@ pb::JobRecord draft_record(const pb::SubmitRequest& request, const pb::SceneReco
   record.set_request_key(request.request_key());
   record.set_artist(request.artist());
   record.set_priority(request.priority());
+  record.set_shot_name(request.shot_name());
+  record.set_film_bytes(shot.window().area() * FilmLayout(shot.aovs).channel_count() *
+                        kUsualSumBytes);
   record.set_scene(scene.index().id());
   *record.mutable_shot() = blob_ref(BlobId::of(bytes_of(request.shot())), request.shot().size());
 
@@ -49,6 +53,12 @@ pb::JobRecord draft_record(const pb::SubmitRequest& request, const pb::SceneReco
 }
 
 }  // namespace
+
+struct FrontDesk::Submission {
+  pb::JobRecord record;
+  std::shared_ptr<const Bytes> shot;
+  uint32_t superseded;
+};
 
 struct FrontDesk::Gathering {
   uint32_t job;
@@ -119,6 +129,11 @@ void FrontDesk::dispatch(const pb::ApiRequest& request, const Reply& reply) {
         board_.find(number).end(pb::JobRecord::CANCELLED, "");
         show_job(number, reply);
       });
+    case pb::ApiRequest::kChange:
+      return once_confirmed([this, change = request.change(), reply] {
+        board_.find(change.job()).change(change);
+        show_job(change.job(), reply);
+      });
     case pb::ApiRequest::kTiles: {
       const pb::TilesRequest& tiles = request.tiles();
       if (tiles.tiles_size() > kMaxTilesPerRequest)
@@ -141,9 +156,11 @@ void FrontDesk::dispatch(const pb::ApiRequest& request, const Reply& reply) {
 
 void FrontDesk::submit(const pb::SubmitRequest& request, const Reply& reply) {
   if (request.request_key().empty() ||
-      max(request.request_key().size(), request.artist().size()) > kMaxLabelLength) {
+      std::max({request.request_key().size(), request.artist().size(),
+                request.shot_name().size()}) > kMaxLabelLength) {
     throw BadInput(
-        "a job needs a request key, and that and the artist's name may have {} characters at most",
+        "a job needs a request key, and that and the names of its artist and shot may have {} "
+        "characters at most",
         kMaxLabelLength);
   }
   const BlobId shot_id = BlobId::of(bytes_of(request.shot()));
@@ -156,7 +173,9 @@ void FrontDesk::submit(const pb::SubmitRequest& request, const Reply& reply) {
   // A shot that the farm has lost is taken in even from a repeat, or when the queue is full.
   if (!board_.awaits_shot(shot_id)) {
     if (number) return show_job(*number, reply);
-    board_.check_room();
+    pb::JobRecord least;
+    least.set_artist(request.artist());
+    board_.check_room(least, request.supersedes());
   }
   if (request.shot().size() > kMaxSubmittedShotBytes) {
     throw BadInput("the shot is {}, and a farm takes {} at most",
@@ -167,7 +186,8 @@ void FrontDesk::submit(const pb::SubmitRequest& request, const Reply& reply) {
   const auto shot = std::make_shared<const Bytes>(request.shot().begin(), request.shot().end());
   context_.runtime.offload(
       Runtime::Pool::kCompute, [request, scene] { return draft_record(request, scene); },
-      lifetime_.guard(reply.catching([this, shot, reply](const Result<pb::JobRecord>& draft) {
+      lifetime_.guard(reply.catching([this, shot, superseded = request.supersedes(),
+                                      reply](const Result<pb::JobRecord>& draft) {
         if (!draft.value) throw BadInput("{}", draft.error);
         if (draft.value->frame_bytes() > frame_memory(roster_)) {
           throw BadInput(
@@ -175,7 +195,7 @@ void FrontDesk::submit(const pb::SubmitRequest& request, const Reply& reply) {
               "for them; use fewer lights or smaller images, or give the workers more memory",
               format_size(draft.value->frame_bytes()), format_size(frame_memory(roster_)));
         }
-        secure_blobs(*draft.value, shot, false, holding_blobs(*draft.value, reply));
+        secure_blobs({*draft.value, shot, superseded}, false, holding_blobs(*draft.value, reply));
       })));
 }
 
@@ -200,8 +220,8 @@ Reply FrontDesk::holding_blobs(const pb::JobRecord& record, const Reply& reply) 
 }
 
 // A job is recorded only after all that it needs has been synced on two workers.
-void FrontDesk::secure_blobs(const pb::JobRecord& record, const std::shared_ptr<const Bytes>& shot,
-                             bool census_taken, const Reply& reply) {
+void FrontDesk::secure_blobs(const Submission& submission, bool census_taken, const Reply& reply) {
+  const pb::JobRecord& record = submission.record;
   if (!board_.number_for(record.request_key())) roster_.require_writers();
   const auto& own_images = library_.find(record.scene()).record().images();
   pb::ApiResponse response;
@@ -209,18 +229,19 @@ void FrontDesk::secure_blobs(const pb::JobRecord& record, const std::shared_ptr<
     if (std::ranges::count(own_images, image.id(), &pb::BlobRef::id) > 0) continue;
     if (!census_taken) {
       return directory_.take_census(
-          reply.catching([this, record, shot, reply] { secure_blobs(record, shot, true, reply); }));
+          reply.catching([this, submission, reply] { secure_blobs(submission, true, reply); }));
     }
     if (!directory_.has_enough_copies(blob_id(image)))
       *response.add_wanted()->mutable_blob() = image;
   }
   if (!response.wanted().empty()) return reply.send(std::move(response));
 
-  directory_.store_common(shot, reply.catching([this, record, reply](const std::string& error) {
-    if (!error.empty()) return reply.try_again(error);
-    const std::optional<uint32_t> twin = board_.number_for(record.request_key());
-    show_job(twin ? *twin : board_.add(record), reply);
-  }));
+  directory_.store_common(
+      submission.shot, reply.catching([this, submission, reply](const std::string& error) {
+        if (!error.empty()) return reply.try_again(error);
+        const std::optional<uint32_t> twin = board_.number_for(submission.record.request_key());
+        show_job(twin ? *twin : board_.add(submission.record, submission.superseded), reply);
+      }));
 }
 
 // An artist may take away a name of their own, and the images of their own jobs.
@@ -253,7 +274,7 @@ void FrontDesk::remove(const pb::ApiRequest& request, const Reply& reply) {
 void FrontDesk::show_job(uint32_t number, const Reply& reply) {
   context_.election.confirm(reply.catching([this, number, reply] {
     pb::ApiResponse response;
-    *response.mutable_job() = board_.find(number).info(true);
+    *response.mutable_job() = board_.info(board_.find(number), true);
     response.mutable_job()->set_copies(roster_.copies());
     reply.send(std::move(response));
   }));
@@ -272,7 +293,8 @@ pb::FarmInfo FrontDesk::describe_farm() const {
   for (size_t worker = 0; worker < roster_.size(); ++worker)
     *farm.add_workers() = roster_.info(static_cast<WorkerNumber>(worker));
   for (const auto& entry : library_.scenes()) *farm.add_scenes() = library_.info(entry.second);
-  for (const auto& entry : board_.jobs()) *farm.add_jobs() = entry.second.info(false);
+  for (const auto& entry : board_.jobs()) *farm.add_jobs() = board_.info(entry.second, false);
+  *farm.mutable_room() = board_.room();
   return farm;
 }
 

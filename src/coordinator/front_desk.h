@@ -17,6 +17,7 @@ class FrontDesk {
   pb::FarmInfo describe_farm() const;
 
  private:
+  struct Submission;
   struct Gathering;
   struct Upload {
     BlobHold hold;
@@ -26,8 +27,7 @@ class FrontDesk {
   std::string scene_meant(const pb::ApiRequest& request, const std::string& scene) const;
   void dispatch(const pb::ApiRequest& request, const Reply& reply);
   void submit(const pb::SubmitRequest& request, const Reply& reply);
-  void secure_blobs(const pb::JobRecord& record, const std::shared_ptr<const Bytes>& shot,
-                    bool census_taken, const Reply& reply);
+  void secure_blobs(const Submission& submission, bool census_taken, const Reply& reply);
   Reply holding_blobs(const pb::JobRecord& record, const Reply& reply);
   void remove(const pb::ApiRequest& request, const Reply& reply);
   void show_job(uint32_t number, const Reply& reply);

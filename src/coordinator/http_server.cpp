@@ -61,7 +61,10 @@ WebResponse refusal(Encoding encoding, Status::Status status, const std::string&
 WebResponse answer_to(const Route& route, const Page* page, Encoding encoding,
                       const pb::ApiResponse& answer) try {
   if (page != nullptr) return labelled({kHttpOk, page->write(answer)}, page->media_type);
-  return labelled(encode_response(route, answer, encoding), media_type(encoding));
+  WebResponse response = labelled(encode_response(route, answer, encoding), media_type(encoding));
+  if (answer.retry_after_seconds() > 0)
+    response.headers["Retry-After"] = std::to_string(answer.retry_after_seconds());
+  return response;
 } catch (const std::exception& error) {
   return refusal(encoding, Status::FAILED, error.what());
 }

@@ -126,7 +126,7 @@ void Job::record_counts() {
   if (!previewed && !done && context_.runtime.now() - last_recorded_ < period) return;
 
   if (previewed) intended_.set_previewed_at(context_.runtime.unix_seconds());
-  if (done && intended_.ending() == pb::JobRecord::NONE) intend_ending(pb::JobRecord::DONE);
+  if (done && !is_ending()) intend_ending(pb::JobRecord::DONE);
   unrecorded_ = false;
   recording_ = true;
   last_recorded_ = context_.runtime.now();
@@ -139,32 +139,61 @@ void Job::intend_ending(pb::JobRecord::Ending ending) {
   intended_.set_ended_at(context_.runtime.unix_seconds());
 }
 
+std::function<void()> Job::add_record_to(Election::Writes& writes) {
+  writes[record_key(record_.number())] = intended_.SerializeAsString();
+  return lifetime_.guard([this, record = intended_] {
+    if (!has_ended()) ended_since_ = context_.runtime.now();
+    if (record_.paused() && !record.paused()) waiting_for_.clear();
+    context_.logbook.note_job(record_, record);
+    record_ = record;
+  });
+}
+
 void Job::save(std::optional<std::vector<uint32_t>> counts) {
-  Election::Writes writes = {{record_key(record_.number()), intended_.SerializeAsString()}};
-  if (counts) {
-    pb::CountsRecord recorded;
-    recorded.mutable_samples()->Add(counts->begin(), counts->end());
-    writes[counts_key(record_.number())] = recorded.SerializeAsString();
-  }
-  context_.election.write(std::move(writes),
-                          lifetime_.guard([this, record = intended_, counts]() mutable {
-                            if (!has_ended()) ended_since_ = context_.runtime.now();
-                            context_.logbook.note_job(record_, record);
-                            record_ = std::move(record);
-                            if (!counts) return;
-                            film_.set_recorded(std::move(*counts));
-                            lacks_final_states_ = !film_.has_every_final_state();
-                            recording_ = false;
-                            unpublished_ = true;
-                          }));
+  Election::Writes writes;
+  const std::function<void()> take_record = add_record_to(writes);
+  if (!counts) return context_.election.write(std::move(writes), take_record);
+  pb::CountsRecord recorded;
+  recorded.mutable_samples()->Add(counts->begin(), counts->end());
+  writes[counts_key(record_.number())] = recorded.SerializeAsString();
+  context_.election.write(std::move(writes), lifetime_.guard([this, take_record, counts]() mutable {
+    take_record();
+    film_.set_recorded(std::move(*counts));
+    lacks_final_states_ = !film_.has_every_final_state();
+    recording_ = false;
+    unpublished_ = true;
+  }));
 }
 
 void Job::end(pb::JobRecord::Ending ending, const std::string& failure) {
-  if (intended_.ending() != pb::JobRecord::NONE) return;
+  if (is_ending()) return;
   intend_ending(ending);
   // Cut between characters: a record that is not UTF-8 could never be read back.
   intended_.set_failure(fmt::format("{:.1000}", failure));
 
+  save(std::nullopt);
+}
+
+std::function<void()> Job::supersede(uint32_t successor, Election::Writes& writes) {
+  if (is_ending()) return [] {};
+  intend_ending(pb::JobRecord::CANCELLED);
+  intended_.set_superseded_by(successor);
+  return add_record_to(writes);
+}
+
+// Even a change that alters nothing raises the version, and so shuts out those still on their way.
+void Job::change(const pb::JobChange& change) {
+  if (is_ending()) return;
+  const bool paused = change.has_paused() ? change.paused() : intended_.paused();
+  const int32_t priority = change.has_priority() ? change.priority() : intended_.priority();
+  if (change.has_version() && change.version() != intended_.version()) {
+    if (paused == intended_.paused() && priority == intended_.priority()) return;
+    throw Conflict("job {} has been changed meanwhile; look at it, and ask again",
+                   record_.number());
+  }
+  intended_.set_paused(paused);
+  intended_.set_priority(priority);
+  intended_.set_version(intended_.version() + 1);
   save(std::nullopt);
 }
 
@@ -191,11 +220,14 @@ uint64_t Job::paths_awaited() const {
 }
 
 bool Job::is_paused() const {
-  return !has_ended() && (scene_.is_missing_blobs() || missing_blob_ ||
+  return !has_ended() && (record_.paused() || scene_.is_missing_blobs() || missing_blob_ ||
                           (scene_.is_whole() && roster_.writable().empty()));
 }
 
 std::string Job::obstacle() const {
+  if (record_.paused() && !has_ended())
+    return fmt::format("it was paused by request; `ferry resume {}` lets it go on",
+                       record_.number());
   if (record_.kernel() != context_.farm.kernel())
     return "it has lost tiles that only the version of Ferry that rendered it could trace again";
   if (!scene_.is_whole())
@@ -212,24 +244,28 @@ void Job::set_tracing(bool tracing, std::string waiting_for) {
   if (std::exchange(tracing_, tracing) != tracing) revision_ = context_.stamp_urgent();
 }
 
+std::string Job::reason() const {
+  if (record_.ending() == pb::JobRecord::FAILED) return record_.failure();
+  if (record_.superseded_by() != 0)
+    return fmt::format("superseded by job {}", record_.superseded_by());
+  if (is_paused()) return obstacle();
+  return needs_tracing() ? waiting_for_ : "";
+}
+
 pb::JobInfo Job::info(bool in_detail) const {
   pb::JobInfo info;
   info.set_job(record_.number());
-  info.set_reason(record_.ending() == pb::JobRecord::FAILED ? record_.failure()
-                  : needs_tracing()                         ? waiting_for_
-                                                            : "");
+  info.set_reason(reason());
   info.set_progress(film_.progress());
-  const bool paused = is_paused();
   switch (record_.ending()) {
     case pb::JobRecord::DONE: info.set_state(pb::JobInfo::DONE); break;
     case pb::JobRecord::CANCELLED: info.set_state(pb::JobInfo::CANCELLED); break;
     case pb::JobRecord::FAILED: info.set_state(pb::JobInfo::FAILED); break;
     default:
-      info.set_state(paused ? pb::JobInfo::PAUSED
+      info.set_state(is_paused() ? pb::JobInfo::PAUSED
                      : tracing_ || (!scene_.is_whole() && film_.is_started())
                          ? pb::JobInfo::RUNNING
                          : pb::JobInfo::QUEUED);
-      if (paused) info.set_reason(obstacle());
   }
   info.set_artist(record_.artist());
   info.set_priority(record_.priority());
@@ -246,6 +282,10 @@ pb::JobInfo Job::info(bool in_detail) const {
     info.set_starts_in_s(tracing_ ? 0 : estimate_->start);
     info.set_ends_in_s(estimate_->end);
   }
+  info.set_shot_name(record_.shot_name());
+  info.set_version(record_.version());
+  info.set_paused_by_request(record_.paused() && !has_ended());
+  info.set_superseded_by(record_.superseded_by());
   if (!in_detail) return info;
 
   info.set_bare_shot(record_.bare_shot());

@@ -47,6 +47,10 @@ class Job {
   bool was_ever_dealt() const { return dealt_at_ != Instant{}; }
   // The first ending stands.
   void end(pb::JobRecord::Ending ending, const std::string& failure);
+  // Cancels it as part of another write. Call what it returns when that has landed.
+  std::function<void()> supersede(uint32_t successor, Election::Writes& writes);
+  // Throws Conflict.
+  void change(const pb::JobChange& change);
 
   JobId id() const { return id_; }
   const pb::JobRecord& record() const { return record_; }
@@ -58,6 +62,7 @@ class Job {
   bool is_tracing() const { return tracing_; }
   bool is_missing_a_blob() const { return missing_blob_.has_value(); }
   bool has_ended() const { return record_.ending() != pb::JobRecord::NONE; }
+  bool is_ending() const { return intended_.ending() != pb::JobRecord::NONE; }
   // When this leader first knew that it had.
   Instant ended_since() const { return ended_since_; }
   pb::JobInfo info(bool in_detail) const;
@@ -72,7 +77,9 @@ class Job {
   void record_counts();
   void intend_ending(pb::JobRecord::Ending ending);
   void save(std::optional<std::vector<uint32_t>> counts);
+  std::function<void()> add_record_to(Election::Writes& writes);
   bool is_paused() const;
+  std::string reason() const;
   void notice_missing_blobs();
   std::string describe_missing_blob() const;
 

@@ -3,9 +3,7 @@
 namespace ferry {
 namespace {
 
-// A burst of short jobs must not push an image out before its artist has had time to fetch it.
-constexpr Duration kLeastKeptTime = 1h;
-constexpr size_t kBurstFactor = 8;
+constexpr Duration kExpiryPeriod = 500ms;
 
 }  // namespace
 
@@ -29,7 +27,7 @@ void JobBoard::put_on_board(const pb::JobRecord& record, const pb::CountsRecord&
 Job& JobBoard::find(uint32_t number) {
   if (const auto found = jobs_.find(number); found != jobs_.end()) return found->second;
   if (number > 0 && number < context_.farm.next_job())
-    throw NotFound("job {} has expired: the farm keeps only the latest images", number);
+    throw NotFound("job {} has expired; `ferry status` says how long images are kept", number);
   throw NotFound("the farm has no job {}", number);
 }
 
@@ -44,33 +42,43 @@ bool JobBoard::awaits_shot(const BlobId& shot) const {
   });
 }
 
-void JobBoard::check_room() const {
-  const size_t unfinished = being_recorded_ + std::ranges::count_if(jobs_, [](const auto& entry) {
-                              return !entry.second.has_ended();
-                            });
-  if (unfinished >= context_.options.max_waiting_jobs) {
-    throw RefusedForNow(
-        "the farm has {} unfinished jobs, which is its limit; try again when some have ended",
-        unfinished);
+void JobBoard::check_room(const pb::JobRecord& record, uint32_t superseded) const {
+  if (superseded >= context_.farm.next_job())
+    throw BadInput("the farm has no job {} to supersede", superseded);
+  if (const auto old = jobs_.find(superseded);
+      old != jobs_.end() && old->second.record().artist() != record.artist()) {
+    throw BadInput("job {} is {}'s, and only its own artist may supersede it", superseded,
+                   old->second.record().artist());
   }
+  retention_.check_room_for(record, superseded, being_recorded_);
 }
 
-uint32_t JobBoard::add(pb::JobRecord record) {
-  check_room();
-  record.set_number(context_.farm.next_job());
-  library_.find(record.scene()).pin(record.number());
+uint32_t JobBoard::add(pb::JobRecord record, uint32_t superseded) {
+  check_room(record, superseded);
+  const uint32_t number = context_.farm.next_job();
+  record.set_number(number);
+  library_.find(record.scene()).pin(number);
   record.set_kernel(context_.farm.kernel());
   record.set_submitted_at(context_.runtime.unix_seconds());
-  context_.farm.set_next_job(record.number() + 1);
-  numbers_by_key_[record.request_key()] = record.number();
-  ++being_recorded_;
-  context_.election.write({{kFarmKey, context_.farm.SerializeAsString()},
-                           {Job::record_key(record.number()), record.SerializeAsString()}},
-                          [this, record] {
-                            --being_recorded_;
-                            put_on_board(record, {});
-                          });
-  return record.number();
+  context_.farm.set_next_job(number + 1);
+  numbers_by_key_[record.request_key()] = number;
+  Election::Writes writes = {{kFarmKey, context_.farm.SerializeAsString()},
+                             {Job::record_key(number), record.SerializeAsString()}};
+  being_recorded_[number] = std::move(record);
+  std::function<void()> retire = [] {};
+  if (const auto old = jobs_.find(superseded); old != jobs_.end())
+    retire = old->second.supersede(number, writes);
+  context_.election.write(std::move(writes), [this, number, retire] {
+    retire();
+    put_on_board(being_recorded_.extract(number).mapped(), {});
+  });
+  return number;
+}
+
+pb::JobInfo JobBoard::info(const Job& job, bool in_detail) const {
+  pb::JobInfo info = job.info(in_detail);
+  if (job.has_ended()) info.set_kept_seconds(seconds(retention_.kept_for(job)));
+  return info;
 }
 
 void JobBoard::review(bool hold_new) {
@@ -86,14 +94,6 @@ bool JobBoard::is_idle() const {
   return std::ranges::none_of(jobs_, [](const auto& entry) { return entry.second.is_tracing(); });
 }
 
-double JobBoard::seconds_until_room() const {
-  double soonest = std::numeric_limits<double>::infinity();
-  for (const auto& [number, job] : jobs_) {
-    if (!job.has_ended() && job.estimate()) soonest = min(soonest, job.estimate()->end);
-  }
-  return soonest;
-}
-
 void JobBoard::teach(Job& job) const {
   const auto teacher = std::find_if(jobs_.rbegin(), jobs_.rend(), [&](const auto& entry) {
     return entry.second.was_ever_dealt() && entry.second.has_the_view_of(job);
@@ -102,17 +102,9 @@ void JobBoard::teach(Job& job) const {
 }
 
 void JobBoard::expire() {
-  std::vector<const Job*> ended;
-  for (const auto& entry : jobs_) {
-    if (entry.second.has_ended()) ended.push_back(&entry.second);
-  }
-  if (ended.size() <= context_.options.kept_jobs) return;
-  const Job* first =
-      std::ranges::min(ended, {}, [](const Job* job) { return job->record().ending_order(); });
-  const bool recent = context_.runtime.now() - first->ended_since() < kLeastKeptTime;
-  if (recent && ended.size() <= kBurstFactor * context_.options.kept_jobs) return;
-
-  forget(first->record().number());
+  if (context_.runtime.now() - last_expiry_ < kExpiryPeriod) return;
+  last_expiry_ = context_.runtime.now();
+  for (const uint32_t number : retention_.review()) forget(number);
 }
 
 // Workers drop its tiles when it leaves the catalog. If the erasure is then lost with this term,

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "coordinator/retention.h"
 #include "coordinator/scheduler.h"
 
 namespace ferry {
@@ -20,19 +21,20 @@ class JobBoard {
   // Whether some job is paused for want of this shot, or of an image that it names.
   bool awaits_shot(const BlobId& shot) const;
 
-  // Throws RefusedForNow if the queue is full.
-  void check_room() const;
-  // Numbers the job and starts to record it. It is on the board by the time a later write has
-  // landed.
-  uint32_t add(pb::JobRecord record);
+  // Throws NoRoom, or BadInput. `superseded` is a job whose place it takes, or zero.
+  void check_room(const pb::JobRecord& record, uint32_t superseded) const;
+  // Numbers the job and starts to record it, in one write with the end of the job that it
+  // supersedes. It is on the board by the time a later write has landed.
+  uint32_t add(pb::JobRecord record, uint32_t superseded);
   // Expires a job that has ended.
   void forget(uint32_t number);
+
+  pb::JobInfo info(const Job& job, bool in_detail) const;
+  pb::RoomInfo room() const { return retention_.info(); }
 
   // While `hold_new` is set, no further job starts.
   void review(bool hold_new);
   bool is_idle() const;
-  // Until the first unfinished job is expected to end; infinite if none is.
-  double seconds_until_room() const;
   void add_to_plan(uint64_t since, pb::Plan& plan) const { scheduler_.add_to_plan(since, plan); }
 
  private:
@@ -46,7 +48,9 @@ class JobBoard {
   SceneLibrary& library_;
   std::map<uint32_t, Job> jobs_;
   std::map<std::string, uint32_t> numbers_by_key_;
-  size_t being_recorded_ = 0;
+  std::map<uint32_t, pb::JobRecord> being_recorded_;
+  Retention retention_{context_, roster_, jobs_};
+  Instant last_expiry_;
   Scheduler scheduler_{context_, roster_, library_};
 };
 

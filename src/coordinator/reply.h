@@ -1,6 +1,8 @@
 #pragma once
 
+#include "coordinator/admission.h"
 #include "coordinator/context.h"
+#include "protocol/http_api.h"
 
 namespace ferry {
 
@@ -11,9 +13,11 @@ class Reply {
 
   void send(pb::ApiResponse response) const { answer_(std::move(response)); }
   void fail(pb::ApiResponse::Status status, const std::string& message) const {
-    pb::ApiResponse response;
-    response.set_status(status);
-    response.set_message(message);
+    send(api_refusal(status, message));
+  }
+  void refuse(const std::string& message, std::chrono::seconds retry_after) const {
+    pb::ApiResponse response = api_refusal(pb::ApiResponse::REFUSED_FOR_NOW, message);
+    response.set_retry_after_seconds(static_cast<uint32_t>(retry_after.count()));
     send(std::move(response));
   }
   // For a step that went wrong through no fault of the request. The client will repeat it.
@@ -29,8 +33,12 @@ class Reply {
         reply.fail(pb::ApiResponse::NOT_FOUND, error.what());
       } catch (const BadInput& error) {
         reply.fail(pb::ApiResponse::BAD_INPUT, error.what());
+      } catch (const Conflict& error) {
+        reply.fail(pb::ApiResponse::CONFLICT, error.what());
+      } catch (const NoRoom& error) {
+        reply.refuse(error.what(), error.retry_after);
       } catch (const RefusedForNow& error) {
-        reply.fail(pb::ApiResponse::REFUSED_FOR_NOW, error.what());
+        reply.refuse(error.what(), std::chrono::ceil<std::chrono::seconds>(kRepairDelay));
       } catch (const Error& error) {
         reply.fail(pb::ApiResponse::FAILED, error.what());
       }

@@ -13,6 +13,7 @@ namespace {
 
 constexpr size_t kMaxListedNumbers = 16;
 constexpr size_t kMaxListedPins = 3;
+constexpr int kMaxListedEndedJobs = 20;
 
 std::string count(uint64_t number) { return format_count(static_cast<double>(number)); }
 std::string percent(double fraction) {
@@ -76,13 +77,28 @@ std::string report_jobs(const pb::FarmInfo& farm) {
   if (farm.jobs().empty()) return "No jobs.\n";
   Table table{
       {"JOB", "STATE", "DONE", "SPP", "SCENE", "ARTIST", "PRIORITY", "SUBMITTED", "ENDS IN", ""}};
+  const auto has_ended = [](const pb::JobInfo& job) { return job.state() >= pb::JobInfo::DONE; };
+  const int64_t unlisted = std::ranges::count_if(farm.jobs(), has_ended) - kMaxListedEndedJobs;
+  int64_t ended = 0;
   for (const pb::JobInfo& job : farm.jobs()) {
+    if (has_ended(job) && ended++ < unlisted) continue;
     table.push_back({std::to_string(job.job()), state_name(job.state()), percent(job.progress()),
                      fmt::format("{}/{}", job.least_samples(), job.samples()), job.scene_name(),
                      job.artist(), std::to_string(job.priority()), local_time(job.submitted_at()),
                      estimate(job.ends_in_s()), job.reason()});
   }
-  return align(table);
+  return align(table) +
+         (unlisted > 0 ? fmt::format("{} older jobs have ended; --json lists them.\n", unlisted)
+                       : "");
+}
+
+std::string report_room(const pb::RoomInfo& room) {
+  return fmt::format(
+      "The queue has {} of {} jobs. The farm keeps {} of {} jobs, and {} of {} of images.\n"
+      "A finished image is kept for {}, and then until the farm is half full.\n",
+      room.unfinished_jobs(), room.most_unfinished_jobs(), room.jobs(), room.most_jobs(),
+      format_size(room.image_bytes()), format_size(room.most_image_bytes()),
+      format_duration(room.keep_images_seconds()));
 }
 
 }  // namespace
@@ -107,10 +123,11 @@ std::string report_scenes(const pb::FarmInfo& farm) {
 }
 
 std::string report_farm(const pb::FarmInfo& farm) {
-  return fmt::format("{} leads (term {}); {} of {} workers are up.\n{}\n{}\n{}\n{}", farm.leader(),
-                     farm.term(), std::ranges::count_if(farm.workers(), &pb::WorkerInfo::up),
+  return fmt::format("{} leads (term {}); {} of {} workers are up.\n{}\n{}\n{}\n{}\n{}",
+                     farm.leader(), farm.term(),
+                     std::ranges::count_if(farm.workers(), &pb::WorkerInfo::up),
                      farm.workers_size(), report_etcd(farm), report_workers(farm),
-                     report_scenes(farm), report_jobs(farm));
+                     report_scenes(farm), report_jobs(farm), report_room(farm.room()));
 }
 
 std::string report_job(const pb::JobInfo& job) {
@@ -130,6 +147,12 @@ std::string report_job(const pb::JobInfo& job) {
   if (job.ends_in_s() > 0) table.push_back({"Ends in", estimate(job.ends_in_s())});
   add_time("First preview", job.previewed_at());
   add_time("Ended", job.ended_at());
+  if (job.state() == pb::JobInfo::DONE) {
+    table.push_back(
+        {"Image kept", job.kept_seconds() > 0
+                           ? fmt::format("for {} at least", format_duration(job.kept_seconds()))
+                           : "until its room is wanted"});
+  }
   if (!job.lost_regions().empty()) table.push_back({"Lost regions", abridge(job.lost_regions())});
   if (!job.lost_tiles().empty()) table.push_back({"Lost tiles", abridge(job.lost_tiles())});
   if (const pb::JobCounters& counters = job.counters(); counters.rays() > 0) {

@@ -34,6 +34,8 @@ constexpr Route kRoutes[] = {
     {"POST", "/v1/farm/tidy", Request::kTidy, Response::kFarmFieldNumber, kSmallBody, kOperator},
     {"POST", "/v1/jobs", Request::kSubmit, 0, 2 * kMaxSubmittedShotBytes, kArtist},
     {"GET", "/v1/jobs/{job}", Request::kJob, Response::kJobFieldNumber, 0, kAnyToken},
+    {"POST", "/v1/jobs/{job}", Request::kChange, Response::kJobFieldNumber, kSmallBody, kOwnJob},
+    {"POST", "/v1/workers/{worker}", Request::kChangeWorker, 0, kSmallBody, kOperator},
     {"POST", "/v1/jobs/{job}/cancel", Request::kCancel, Response::kJobFieldNumber, kSmallBody,
      kOwnJob},
     {"GET", "/v1/jobs/{job}/tiles", Request::kTiles, 0, 0, kAnyToken},
@@ -47,6 +49,7 @@ int http_status(Response::Status status) {
     case Response::UNAUTHENTICATED: return 401;
     case Response::FORBIDDEN: return 403;
     case Response::NOT_FOUND: return 404;
+    case Response::CONFLICT: return 409;
     case Response::REFUSED_FOR_NOW: return 429;
     case Response::UNAVAILABLE: return 503;
     default: return 500;

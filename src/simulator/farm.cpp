@@ -57,7 +57,7 @@ void Farm::start(Machine& machine) {
         CoordinatorOptions{.name = machine.name,
                            .url = machine.name,
                            .kernel = kKernel,
-                           .max_waiting_jobs = scenario_.max_waiting_jobs,
+                           .limits = {.unfinished_jobs = scenario_.max_waiting_jobs},
                            .replicas = {scenario_.replica_percent / 100, 0},
                            .keep_unused = scenario_.has_janitor ? Janitor::kKeepUnused : 24h},
         node.process, node.transport, node.metadata);

@@ -36,6 +36,8 @@ TEST(HttpServer, EveryRequestAndItsAnswerSurviveTheTrip) {
       {"submit { priority: -1 shot: '{}' }", "job { job: 1 }"},
       {"job { job: 4294967295 }", "job { counts: [1, 2] }"},
       {"cancel { job: 7 }", "job { state: CANCELLED }"},
+      {"change { job: 7 paused: false version: 0 }", "job { version: 1 }"},
+      {"change_worker { worker: 'a b' action: DRAIN }", "status: CONFLICT"},
       {"tiles { job: 7 tiles: [0, 131071, 3] }", R"(states: ["\377", ""])"},
       {"explain { job: 7 }", "job { job: 7 } explanation { retried_share: 0.5 }"},
       {"remove { scene: 'ab' name: 'x' jobs: [1, 2] }", "scene { removed: true }"},
