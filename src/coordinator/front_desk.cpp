@@ -28,8 +28,7 @@ pb::JobRecord draft_record(const pb::SubmitRequest& request, const pb::SceneReco
   record.set_artist(request.artist());
   record.set_priority(request.priority());
   record.set_shot_name(request.shot_name());
-  record.set_film_bytes(shot.window().area() * FilmLayout(shot.aovs).channel_count() *
-                        kUsualSumBytes);
+  record.set_film_bytes(shot.window().area() * FilmLayout(shot).channel_count() * kUsualSumBytes);
   record.set_scene(scene.index().id());
   *record.mutable_shot() = blob_ref(BlobId::of(bytes_of(request.shot())), request.shot().size());
 
