@@ -55,4 +55,5 @@ Each of these had to be turned off or worked round. It sets `SO_REUSEPORT`, so t
 could share a port in silence. Its listen queue is five long. Its body limit passes over chunked
 and compressed bodies. It waits for the connection to close before it serves a POST that has no
 length, which is what `curl -X POST` sends. And it keeps a thread for each open connection, so the
-server has 256: enough for 30 artists, and no defence against someone who means harm.
+server has 256: enough for 30 artists, and no defence against someone who means harm. Its server has since
+been replaced ([security.md](security.md)).

@@ -1,0 +1,78 @@
+# Security: what to seal, how to serve HTTP, and whom to turn away
+
+Figures are from one machine with a load of 20 or more on 32 cores, so times are CPU times unless they say not.
+
+## Links between nodes
+
+Nodes had to prove the farm's key. The question was what follows. With nothing, whoever can inject a packet can
+change an image in silence, and anyone can read the scene. Three ways were built: bare frames, TLS 1.3 with the key as
+its pre-shared key (819dd44, in memory only), and a handshake of two HMACs followed by AES-GCM (9efc7b8).
+
+| Both ends together, with no socket | TLS 1.3, AES-128 | Handshake and AES-256 |
+|---|---|---|
+| Heap for an idle link | 29 KB | 2.5 KB |
+| Opening a link | 375 µs | 18 µs |
+| A message of 64 bytes | 1.2 µs | 1.5 µs |
+| Of 4 KB | 4.5 µs | 5.1 µs |
+| Of 64 KB | 50 µs | 60 µs |
+
+A byte costs the same either way, under a nanosecond. The difference is memory. A worker of 96 MB among a thousand may
+hear from all of them: about 14 MB with TLS, and 1.2 MB without. And TLS has OpenSSL parse a stranger's handshake and do a
+key exchange for it, on the worker's loop, where ours checks one HMAC of 72 bytes. So the handshake won. Its price is a
+protocol that is ours to get wrong, though made of standard parts, and no forward secrecy.
+
+Against bare frames, over loopback to 400 peers (`transport_bench`):
+
+| | Bare | Sealed |
+|---|---|---|
+| Heap for a link | 2.4 KB | 4.9 KB |
+| Making a link | 103 µs | 115 µs |
+| A message of 4 KB | 19 µs | 19 µs |
+| Of 64 KB | 70 µs | 135 µs |
+
+That doubling looked dear, and is not: a ray is 48 bytes, so it adds 0.05 µs to a hop. On six workers with no replicas, the
+market at 320 x 180 x 16 makes 7.5 million hops and sends 360 MB. It took 19.5, 19.7, 21.6 and 20.1 s open, and 18.5, 21.1, 21.7 and
+17.4 s sealed. The 0.3 s that it should cost is lost in the noise. A worker's peak rose by 0.5 MB. So there is no switch.
+
+## cpp-httplib's server had to go
+
+It keeps a thread for each connection and has no deadline for a request, only for each read. So 256 slow connections
+were enough to take all its threads, token or no token. Its client is still used. The server is now one Asio thread with
+OpenSSL and Boost.Beast's parser. Beast's limit on a head starts again with each piece that it is fed, so we count too.
+
+## A full port
+
+Refusing the newcomer gives the port to whoever fills it first. Dropping the oldest lets a fast flood push out an honest
+peer in mid-handshake. So strangers have seats of their own, the address with the most loses one, and the kernel holds a
+connection back until it has spoken (`TCP_DEFER_ACCEPT`). A greeting carries a code under the farm's key, so an honest node
+leaves the strangers' seats in the turn in which it is accepted, even if the flood comes from its own address.
+
+The same frame, with `tests/system/strangers.py` at every port from the farm's own address, 90,000 to 105,000 connections in 13 s:
+
+| | Secure, quiet | Flooded | Open, quiet | Flooded |
+|---|---|---|---|---|
+| The frame, wall | 9.1 s | 8.6 s | 9.5 s | 8.5 s |
+| Paths traced again | 0 | 0 | 0 | 0 |
+| Slowest of 20 `ferry status`, wall | 0.05 s | 0.07 s | 0.08 s | 0.05 s |
+| Peak of a worker's cgroup | 27 MB | 30 MB | 26 MB | 46 MB |
+| Peak of a coordinator | 24 MB | 40 MB | 22 MB | 63 MB |
+
+On an open farm a stranger who says hello is a peer, and only the limit on unfinished messages holds it.
+
+## Three surprises with TLS
+
+- A handshake took 4.4 ms, not 0.4. The machine's OpenSSL preferred P-384, which has no fast code there. A stranger could
+  have asked for that anywhere, so only X25519 and P-256 are offered.
+- The leader made a connection to etcd for each transaction. It now keeps one that was used in the last second. With both
+  changes, `ferry status` went from 58 to 36 ms of wall time, against 27 on an open farm.
+- With `--client-cert-auth`, etcd logs a warning for every request through its gateway. Naming an authority demands the
+  certificate just as well, and a test shows that it does.
+
+## Tokens in a file
+
+They could have been in etcd, and then a revocation would reach both coordinators by itself. But a standby reads nothing
+there, a request has to be judged before its body is read, and the first operator would need another way in. A file of
+digests works before the farm is up. Its cost is a copy to each coordinator. Only this was built.
+
+Scenes' names could have had owners. Then the second artist to submit a folder called `harbor` would be refused. Putting the
+artist's name in front needs no record and refuses nobody.
