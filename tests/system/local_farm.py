@@ -76,7 +76,9 @@ class LocalFarm:
         if "token" not in self.record:
             return HTTP.open(url, data, timeout)
         context = ssl.create_default_context(cadata=self.record["ca"])
-        context.load_cert_chain(*(self.folder / f"secrets/server.{kind}" for kind in ("pem", "key")))
+        context.load_cert_chain(
+            *(self.folder / f"secrets/server.{kind}" for kind in ("pem", "key"))
+        )
         handlers = urllib.request.ProxyHandler({}), urllib.request.HTTPSHandler(context=context)
         headers = {"Authorization": "Bearer " + self.record["token"]}
         request = urllib.request.Request(url, data, headers)

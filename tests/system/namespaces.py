@@ -15,10 +15,18 @@ class Namespace:
         if not holder.stdout.readline():
             test.skipTest("this user may not make network namespaces")
         self.pid = holder.pid
-        self.prefix = ["nsenter", f"--target={self.pid}", "--user", "--net", "--preserve-credentials"]
+        self.prefix = [
+            "nsenter",
+            f"--target={self.pid}",
+            "--user",
+            "--net",
+            "--preserve-credentials",
+        ]
 
     def ip(self, *commands):
-        subprocess.run([*self.prefix, "ip", "-batch", "-"], input="\n".join(commands), text=True, check=True)
+        subprocess.run(
+            [*self.prefix, "ip", "-batch", "-"], input="\n".join(commands), text=True, check=True
+        )
 
 
 def cabled_pair(test):

@@ -47,9 +47,19 @@ class Refusals(FerryTest):
         self.ferry(*issue, "https://c1:7480")
         for name in ("s", "s/farm.key", "s/ca.key", "s/server.key", "ann.json"):
             self.assertEqual((self.folder / name).stat().st_mode & 0o077, 0, name)
-        self.assertEqual(self.ferry("token", "list", "--secrets", "s").stdout.split(), ["artist", "ann"])
+        self.assertEqual(
+            self.ferry("token", "list", "--secrets", "s").stdout.split(), ["artist", "ann"]
+        )
 
-        coordinator = ["coordinator", "--secrets", "s", "--etcd", "https://c1:1", "--advertise", "c2"]
+        coordinator = [
+            "coordinator",
+            "--secrets",
+            "s",
+            "--etcd",
+            "https://c1:1",
+            "--advertise",
+            "c2",
+        ]
         self.assert_fails(coordinator, "server.pem", "c2", "--hosts")
         before = contents()
         self.ferry("secrets", "s", "--hosts", "c1,c2")
@@ -70,13 +80,17 @@ class Tokens(FarmTest):
         self.ferry("push", self.make_harbor("baked", "10MB"))
 
     def admit(self, name, *options):
-        self.ferry("token", "issue", name, "--secrets", self.secrets, "-o", f"{name}.json", *options)
+        self.ferry(
+            "token", "issue", name, "--secrets", self.secrets, "-o", f"{name}.json", *options
+        )
         return ("--farm", f"{name}.json")
 
     def test_artists_change_only_what_is_their_own_under_any_leader(self):
         order = ("harbor", *ENDLESS, "--request-key", "same", "--artist", "ann")
         anns, bobs = self.detach(*order, *self.ann), self.detach(*order, *self.bob)
-        self.assertEqual([self.status(job, *self.ann)["artist"] for job in (anns, bobs)], ["ann", "bob"])
+        self.assertEqual(
+            [self.status(job, *self.ann)["artist"] for job in (anns, bobs)], ["ann", "bob"]
+        )
         viewer = self.admit("eve", "--role", "viewer")
         self.assert_fails(["submit", "harbor", *DRAFT, "--detach", *viewer], "viewer")
         self.assert_fails(["cancel", anns, *self.bob], "ann's")
@@ -88,8 +102,13 @@ class Tokens(FarmTest):
         self.ferry("cancel", anns, *self.ann)
         self.ferry("cancel", bobs)
 
-        self.ferry("push", self.make_harbor("other", "10MB", "--seed", 2), "--name", "harbor", *self.bob)
-        farms, own = (self.status(self.detach("harbor", *DRAFT, *who))["scene"] for who in (self.ann, self.bob))
+        self.ferry(
+            "push", self.make_harbor("other", "10MB", "--seed", 2), "--name", "harbor", *self.bob
+        )
+        farms, own = (
+            self.status(self.detach("harbor", *DRAFT, *who))["scene"]
+            for who in (self.ann, self.bob)
+        )
         self.assertEqual(farms, self.status(anns)["scene"])
         self.assertNotEqual(own, farms)
         self.assertEqual(self.status(self.detach("bob/harbor", *DRAFT, *self.ann))["scene"], own)
@@ -103,7 +122,9 @@ class Tokens(FarmTest):
         self.assertEqual(subprocess.run(["grep", "-rq", token[6:], self.farm.folder]).returncode, 1)
 
     def test_artists_remove_only_their_own_scenes_and_images(self):
-        self.ferry("push", self.make_harbor("other", "10MB", "--seed", 2), "--name", "mine", *self.bob)
+        self.ferry(
+            "push", self.make_harbor("other", "10MB", "--seed", 2), "--name", "mine", *self.bob
+        )
         anns = self.detach("bob/mine", *DRAFT, *self.ann)
         self.ferry("wait", anns, "-o", "ann.exr")
         for scene in ("harbor", "bob/mine", self.status(anns)["scene"]):
@@ -140,7 +161,10 @@ class Tokens(FarmTest):
         check("--listen-client-urls", "/ferry/log-end")
         for other in others:
             self.farm.restart(other)
-        wait_until(lambda: answers(self.status("--patience", 300)["etcd"][0]["url"] + "/health", True), "its return")
+        wait_until(
+            lambda: answers(self.status("--patience", 300)["etcd"][0]["url"] + "/health", True),
+            "its return",
+        )
 
 
 class Paths(FarmTest):
@@ -162,11 +186,19 @@ class Paths(FarmTest):
             except urllib.error.HTTPError as refusal:
                 return json.load(refusal)
 
-        shot = json.loads(ask("/v1/scenes/harbor")["shots"][0]["json"]) | {"spp": 1, "resolution": [32, 18]}
+        shot = json.loads(ask("/v1/scenes/harbor")["shots"][0]["json"]) | {
+            "spp": 1,
+            "resolution": [32, 18],
+        }
         index = {"id": ask("/v1/scenes/harbor")["id"]}
         for path in (str(bait), "../" * 20 + str(bait)):
             blob = {"id": path, "bytes": 1}
-            order = {"request_key": path, "artist": path, "scene": "harbor", "shot": json.dumps(shot)}
+            order = {
+                "request_key": path,
+                "artist": path,
+                "scene": "harbor",
+                "shot": json.dumps(shot),
+            }
             lit = json.dumps(shot | {"lights": [{"type": "environment", "image": path}]})
             for route, body, complaint in (
                 ("/v1/jobs", order | {"shot": lit, "images": [blob]}, "sky.exr"),
@@ -179,7 +211,9 @@ class Paths(FarmTest):
             ):
                 self.assertIn(complaint, ask(route, body)["message"], body)
             self.assertTrue(ask("/v1/scenes", {"name": path, "index": index})["scene"]["held"])
-            self.ferry("wait", ask("/v1/jobs", order | {"scene": path})["job"]["job"], "-o", "out.exr")
+            self.ferry(
+                "wait", ask("/v1/jobs", order | {"scene": path})["job"]["job"], "-o", "out.exr"
+            )
         self.assertIsNone(opened.read(4096))
         bait.read_bytes()
         self.assertTrue(opened.read(4096), "the trap does not work")
@@ -195,48 +229,85 @@ class OffLoopback(FarmTest):
     def start(self, *arguments, within=None, program=FERRY, **options):
         first, *prefix = (within or self.outside).prefix
         environment = os.environ | {"FERRY_FARM": "ann.json"}
-        return super().start(*prefix, program, *arguments, program=first, env=environment, **options)
+        return super().start(
+            *prefix, program, *arguments, program=first, env=environment, **options
+        )
 
     def start_node(self, name, *arguments, within=None, secrets="secrets"):
         log = self.enterContext(open(self.folder / f"{name}.log", "w"))
         options = ("--name", name, "--secrets", secrets)
-        return self.start(*arguments, *options, within=within or self.inside, stdout=log, stderr=log)
+        return self.start(
+            *arguments, *options, within=within or self.inside, stdout=log, stderr=log
+        )
 
     def start_worker(self, name, address, **how):
         options = ("--listen", address, "--coordinators", ",".join(self.nodes), "--domain", name)
-        return self.start_node(name, "worker", *options, "--data-dir", name, "--memory", "96MB", "--threads", 1, **how)
+        return self.start_node(
+            name, "worker", *options, "--data-dir", name, "--memory", "96MB", "--threads", 1, **how
+        )
 
     def start_control(self):
         members = ",".join(f"e{i}={host}:2380:2379" for i, host in enumerate(INSIDE))
         for i, host in enumerate(INSIDE):
             etcd = ["etcd", "--data-dir", f"e{i}", "--members", members]
-            etcd += ["--listen-peer-urls", f"https://{host}:2380", "--listen-client-urls", f"https://{host}:2379"]
+            etcd += [
+                "--listen-peer-urls",
+                f"https://{host}:2380",
+                "--listen-client-urls",
+                f"https://{host}:2379",
+            ]
             self.assertEqual(self.start_node(f"e{i}", *etcd, "--init").wait(), 0)
             self.start_node(f"e{i}", *etcd)
         etcd = ("--etcd", ",".join(f"https://{host}:2379" for host in INSIDE))
         for i, node in enumerate(self.nodes):
-            self.start_node(f"c{i}", "coordinator", "--listen", node, "--http", f"{INSIDE[i]}:7480", *etcd, "--replicas", "off")
+            self.start_node(
+                f"c{i}",
+                "coordinator",
+                "--listen",
+                node,
+                "--http",
+                f"{INSIDE[i]}:7480",
+                *etcd,
+                "--replicas",
+                "off",
+            )
 
     def test_a_frame_is_exact_among_strangers_and_a_worker_with_another_key_never_joins(self):
         self.inside, self.outside = cabled_pair(self)
         self.ferry("secrets", "secrets", "--hosts", ",".join(INSIDE))
         self.ferry("secrets", "others", "--hosts", "elsewhere")
-        self.ferry("token", "issue", "ann", "--secrets", "secrets", "--farm", ",".join(self.urls), "-o", "ann.json")
+        self.ferry(
+            "token",
+            "issue",
+            "ann",
+            "--secrets",
+            "secrets",
+            "--farm",
+            ",".join(self.urls),
+            "-o",
+            "ann.json",
+        )
         (self.folder / "key").mkdir()
         shutil.copy(self.folder / "secrets/farm.key", self.folder / "key")
         self.start_control()
         self.start_worker("intruder", f"{OUTSIDE[0]}:7411", within=self.outside, secrets="others")
         addresses = [f"{host}:7410" for host in INSIDE[:2]]
-        workers = [self.start_worker(f"w{i}", one, secrets="key") for i, one in enumerate(addresses)]
+        workers = [
+            self.start_worker(f"w{i}", one, secrets="key") for i, one in enumerate(addresses)
+        ]
         self.status("--patience", 300)
 
         targets = addresses + self.nodes + [f"{host}:7480" for host in INSIDE[:2]]
         targets += [f"{host}:{port}" for host in INSIDE for port in (2379, 2380)]
         script = pathlib.Path(__file__).with_name("strangers.py")
-        strangers = self.start(script, OUTSIDE[1], *targets, program=sys.executable, stdin=subprocess.PIPE)
+        strangers = self.start(
+            script, OUTSIDE[1], *targets, program=sys.executable, stdin=subprocess.PIPE
+        )
         self.assertEqual(strangers.stdout.readline(), "full\n")
         self.start_worker("w2", f"{OUTSIDE[0]}:7410", within=self.outside, secrets="key")
-        wait_until(lambda: sum(worker["up"] for worker in self.status()["workers"]) >= 3, "the workers")
+        wait_until(
+            lambda: sum(worker["up"] for worker in self.status()["workers"]) >= 3, "the workers"
+        )
 
         scene = self.make_harbor()
         stats = self.assert_farm_renders((scene, *FRAME), self.reference(scene, *FRAME))
@@ -245,5 +316,7 @@ class OffLoopback(FarmTest):
         self.assertIsNone(strangers.poll())
         for worker in workers:
             self.assertLess(len(os.listdir(f"/proc/{worker.pid}/fd")), 200)
-        self.assertEqual(sorted(worker["name"] for worker in self.status()["workers"]), ["w0", "w1", "w2"])
+        self.assertEqual(
+            sorted(worker["name"] for worker in self.status()["workers"]), ["w0", "w1", "w2"]
+        )
         self.assertIn("farm.key", (self.folder / "intruder.log").read_text())

@@ -111,7 +111,9 @@ class Studio:
     def farm_option(self, urls, facts):
         if not self.farm_files:
             return ",".join(urls)
-        issued = json.loads((self.farm_files / f"{facts.get('artist', 'auditor')}.json").read_text())
+        issued = json.loads(
+            (self.farm_files / f"{facts.get('artist', 'auditor')}.json").read_text()
+        )
         path = self.materials.folder / f"farm-{next(self.serial)}.json"
         path.write_text(json.dumps(issued | {"coordinators": urls}))
         return str(path)
