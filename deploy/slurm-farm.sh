@@ -20,7 +20,7 @@ set -euo pipefail
 readonly ferry=${FERRY:-ferry}
 readonly scratch=${FERRY_SCRATCH:-/var/tmp}/ferry-${SLURM_JOB_ID:?run this with sbatch}
 readonly mem=${SLURM_MEM_PER_NODE:?give sbatch --mem}
-readonly control_megabytes=512  # Kept from the worker, for each etcd member or coordinator.
+readonly control_megabytes=256  # Kept from the worker, for each etcd member or coordinator.
 readonly port=$((20000 + SLURM_JOB_ID % 500 * 20))  # Jobs may share a node.
 mapfile -t hosts < <(scontrol show hostnames "$SLURM_JOB_NODELIST")
 
@@ -36,20 +36,16 @@ for i in 1 2; do
   urls+=${urls:+,}https://$(host_of $i):$((port + 9 + i))
 done
 
-# supervise ROLE NAME OPTION...
+# supervise ROLE NAME OPTION...: each process dies with its parent, so a task leaves none behind.
 supervise() {
-  while true; do
+  setpriv --pdeathsig KILL sh -c 'while :; do setpriv --pdeathsig KILL "$@"; sleep 1; done' sh \
     "$ferry" "$1" --name "$2" "${@:3}" --secrets "$dir/secrets" \
-      ${FERRY_CONFIG:+--config "$FERRY_CONFIG"} >>"$dir/logs/$1-${2#"$1"-}.log" 2>&1 || true
-    sleep 1
-  done &
+    ${FERRY_CONFIG:+--config "$FERRY_CONFIG"} >>"$dir/logs/$1-${2#"$1"-}.log" 2>&1 &
 }
 
-# One on each node. It has a process group of its own, so that it can end all that it started.
+# One on each node.
 run_task() {
   local host=$SLURMD_NODENAME megabytes=$((mem - 32))
-  trap 'trap "" TERM; kill -TERM 0; wait; clear_scratch' EXIT
-  trap exit TERM
   mkdir -m 700 "$scratch"
   for i in 0 1 2; do
     [[ $(host_of $i) == "$host" ]] || continue
@@ -69,8 +65,11 @@ run_task() {
   wait
 }
 
-# etcd may write for a moment yet.
-clear_scratch() {
+# Beside each task, since that may be lost, and a cancelled job can start nothing more.
+run_sweeper() {
+  trap : TERM
+  while [[ -e $dir/secrets ]]; do sleep 1 || break; done
+  trap '' TERM
   for _ in {1..10}; do
     rm -rf "$scratch" && sleep 0.5 && [[ ! -e $scratch ]] && return
   done
@@ -87,29 +86,33 @@ await_farm() {
 }
 
 take_down() {
-  rm -rf "$dir/farm.json" "$dir/secrets"
+  trap '' TERM
   kill -TERM "$tasks" 2>/dev/null || true
-  wait "$tasks" || true
-  # For the tasks that could not do it themselves. A cancelled job may start no further step.
-  on_every_node rm -rf "$scratch" || true
+  rm -rf "$dir/farm.json" "$dir/secrets"
+  wait
 }
 
 on_every_node() {
-  srun --overlap --no-kill --kill-on-bad-exit=0 --wait=0 --ntasks-per-node=1 \
-    ${SLURM_CPUS_PER_TASK:+--cpus-per-task="$SLURM_CPUS_PER_TASK"} "$@"
+  exec srun --overlap --no-kill --kill-on-bad-exit=0 --wait=0 --ntasks-per-node=1 \
+    ${SLURM_CPUS_PER_TASK:+--cpus-per-task="$SLURM_CPUS_PER_TASK"} "$dir/slurm-farm.sh" "$1" "$dir"
+}
+
+refuse() {
+  echo "slurm-farm.sh: $1" >&2
+  exit 2
 }
 
 run_job() {
+  local least=$((128 + control_megabytes * (${#hosts[@]} == 1 ? 5 : ${#hosts[@]} == 2 ? 3 : 2)))
+  ((mem >= least)) || refuse "--mem: on ${#hosts[@]} node(s) a farm needs at least ${least}M"
+  [[ ! -e $dir/secrets ]] || refuse "$dir has another farm; if that has ended, remove $dir/secrets"
   mkdir -p "$dir/logs"
-  if [[ -e $dir/secrets ]]; then
-    echo "$dir has another farm. If that one has ended, remove $dir/secrets." >&2
-    exit 2
-  fi
-  "$ferry" secrets "$dir/secrets" --hosts "$(host_of 0),$(host_of 1),$(host_of 2)"
+  "$ferry" secrets "$dir/secrets" --hosts "$(host_of 0),$(host_of 1),$(host_of 2)" >/dev/null
   "$ferry" token issue "$SLURM_JOB_USER" --role operator --secrets "$dir/secrets" --farm "$urls" \
-    -o "$dir/secrets/farm.json"
+    -o "$dir/secrets/farm.json" >/dev/null
   install "$0" "$dir/slurm-farm.sh"  # Slurm has this copy on one node only.
-  on_every_node "$dir/slurm-farm.sh" --task "$dir" &
+  on_every_node --sweeper &
+  on_every_node --task &
   tasks=$!
   trap take_down EXIT
   await_farm "$dir/secrets/farm.json"
@@ -117,10 +120,13 @@ run_job() {
   if (($# > 0)); then FERRY_FARM=$dir/farm.json "$@"; else wait "$tasks"; fi
 }
 
-if [[ ${1:?name a folder that every node sees} == --task ]]; then
-  dir=$2
-  run_task
-else
-  dir=$(realpath -m "$1")
-  run_job "${@:2}"
-fi
+case ${1:?name a folder that every node sees} in
+  --task | --sweeper)
+    dir=$2
+    "run_${1#--}"
+    ;;
+  *)
+    dir=$(realpath -m "$1")
+    run_job "${@:2}"
+    ;;
+esac

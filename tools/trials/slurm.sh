@@ -10,7 +10,7 @@ isolate "$@"
 FERRY=$(realpath "$1")
 work=$(mktemp -d)
 chmod 755 "$work"
-trap 'status=$?; ((status == 0)) || tail ./*.out farm*/logs/[cw]* || true; rm -rf "$work"' EXIT
+trap 'status=$?; ((status == 0)) || tail ./*.out farm*/logs/c* || true; rm -rf "$work"' EXIT
 cd "$work"
 export FERRY FERRY_SCRATCH=$work/scratch SLURM_CONF=$work/slurm.conf
 
@@ -82,7 +82,7 @@ export FERRY_FARM=$work/farm/farm.json
 "$FERRY" push harbor
 
 step "A worker that is killed is started again"
-worker=$(pids_on ferry4 "ferry worker")
+worker=$(pids_on ferry4 "ferry worker" | tail -n 1)  # After its supervisor.
 kill -KILL "$worker"
 await "the worker's return" grep -Pzq '(?s)started.*started.*following' farm/logs/worker-ferry4.log
 await "a sound farm" "$FERRY" doctor farm --strict
@@ -90,8 +90,7 @@ await "a sound farm" "$FERRY" doctor farm --strict
 step "A whole task is lost in mid-frame: a worker, a coordinator and an etcd member"
 frame=$("$FERRY" submit harbor "${shot[@]}" --detach)
 await "a tenth of the frame" is_under_way "$frame"
-mapfile -t task < <(pids_on ferry2 "$work/farm")
-kill -KILL "${task[@]}"
+kill -KILL "$(pids_on ferry2 "slurm-farm.sh --task")"
 "$FERRY" wait "$frame" -o farm.exr
 "$FERRY" diff farm.exr reference.exr
 await "the loss to be seen" says "3 of 4 workers" status
