@@ -105,7 +105,8 @@ void SceneLibrary::drop_unwanted() {
     const bool is_being_read =
         !scene.knows_its_blobs() && scene.has_its_index() && now - scene.last_use() < kReadingTime;
     if (scene.is_pinned() || is_being_read || !(scene.record().removed() || is_stale)) return false;
-    context_.runtime.info("scene {} ({}) leaves the farm", scene.record().name(), id);
+    context_.runtime.info("scene {} ({}) leaves the farm", LogField("scene", scene.record().name()),
+                          id);
     context_.election.write({{HeldScene::kPrefix + id, std::nullopt}}, [] {});
     context_.catalog_revision = context_.stamp_urgent();
     return true;

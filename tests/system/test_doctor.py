@@ -97,3 +97,7 @@ class Deployment(FerryTest):
             copy = self.write(unit.name, unit.read_text().replace("/usr/bin/ferry", str(FERRY)))
             verdict = self.ferry("verify", copy, program="systemd-analyze")
             self.assertNotIn("ferry", verdict.stderr)
+
+    def test_the_shipped_config_has_no_unknown_key(self):
+        worker = ["worker", "--config", ROOT / "deploy/ferry.toml", "--memory", "1MB"]
+        self.assert_fails(worker, "at least 48")
