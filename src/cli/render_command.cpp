@@ -7,6 +7,7 @@
 
 #include "base/file.h"
 #include "base/resources.h"
+#include "base/settled_bytes.h"
 #include "base/units.h"
 #include "cli/commands.h"
 #include "cli/local_scene.h"
@@ -107,6 +108,7 @@ void render(const RenderOptions& options) {
   const LocalScene scene(options.scene, memory);
   // The room that an evicted region leaves in one arena is of no use to the threads of another.
   mallopt(M_ARENA_MAX, 1);
+  SettledBytes::allow_huge_pages(memory);
   Reference reference(scene.folder(), {memory, options.preload});
   for (const FrameNumber number : options.frames.frames()) {
     render_frame(options, scene.folder(), reference, number, start);

@@ -1,7 +1,10 @@
 #include <malloc.h>
 #include <sys/prctl.h>
 
+#include <fstream>
+
 #include "base/resources.h"
+#include "base/settled_bytes.h"
 #include "cli/commands.h"
 #include "cli/node_options.h"
 #include "cli/options.h"
@@ -25,15 +28,22 @@ struct WorkerCommand {
 };
 
 // Under a hard cap, memory that is freed must be usable again, by any thread and for any purpose.
-void tune_allocator(int threads) {
+void tune_allocator(int threads, uint64_t memory) {
   // Free space in one arena is of no use to the threads of another.
   mallopt(M_ARENA_MAX, 1 + threads / 4);
   // Batches of rays stay below this, and regions above. Left alone, it rises to the largest block
   // that was ever freed, and regions then leave holes in the heap.
   mallopt(M_MMAP_THRESHOLD, 256 * kKilobyte);
   mallopt(M_TRIM_THRESHOLD, 2 * kMegabyte);
-  // A huge page makes 2 MB resident for the first byte that is touched.
-  prctl(PR_SET_THP_DISABLE, 1, 0, 0, 0);
+  // A huge page makes 2 MB resident for the first byte that is touched, so only what asks for
+  // them may have them. Before Linux 6.18 a process cannot say that, and may have to go without.
+  constexpr unsigned long kExceptAdvised = 2;
+  std::string setting;
+  std::getline(std::ifstream("/sys/kernel/mm/transparent_hugepage/enabled"), setting);
+  if (setting.find("[madvise]") == std::string::npos &&
+      prctl(PR_SET_THP_DISABLE, 1, kExceptAdvised, 0, 0) != 0)
+    prctl(PR_SET_THP_DISABLE, 1, 0, 0, 0);
+  SettledBytes::allow_huge_pages(memory);
 }
 
 uint64_t memory_cap(const WorkerCommand& command) {
@@ -48,7 +58,7 @@ void run_worker(const WorkerCommand& command) {
   check_worker_memory("--memory", memory);
   for (const std::string& coordinator : command.coordinators) HostPort::parse(coordinator);
   const auto threads = static_cast<uint32_t>(command.threads.count());
-  tune_allocator(command.threads.count());
+  tune_allocator(command.threads.count(), memory);
 
   const NodeOptions& node = command.node;
   const std::optional<Bits256> key = node.farm_key();

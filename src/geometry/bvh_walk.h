@@ -1,7 +1,6 @@
 #pragma once
 
-#include <vector>
-
+#include "base/scratch.h"
 #include "geometry/bvh.h"
 
 namespace ferry {
@@ -63,20 +62,16 @@ class BvhWalk {
 
   // For eight more. Returns the size, which the depth of the trees bounds.
   size_t make_room() {
-    if (size_ > room_) [[unlikely]]
-      grow();
+    if (size_ + 8 > links_.size()) [[unlikely]] {
+      links_.grow();
+      keys_.grow();
+    }
     return size_;
-  }
-  [[gnu::noinline]] void grow() {
-    room_ *= 2;
-    keys_.resize(room_ + 8);
-    links_.resize(room_ + 8);
   }
 
   size_t size_ = 0;
-  size_t room_ = 32;
-  std::vector<uint32_t> keys_ = std::vector<uint32_t>(room_ + 8);
-  std::vector<uint32_t> links_ = std::vector<uint32_t>(room_ + 8);
+  Scratch<uint32_t, 32> links_;
+  Scratch<uint32_t, 32> keys_;
 };
 
 }  // namespace ferry

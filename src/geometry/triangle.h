@@ -23,14 +23,26 @@ inline Box own_box(const Corners& p) {
 // A ray, with the shear that makes it the +z axis.
 struct TriangleRay {
   TriangleRay() = default;
-  explicit TriangleRay(const Ray& source) : ray(source), slab(source) {
-    direction = to_lanes(source.direction);
-    const Float4 size = abs4(direction);
-    z = std::countr_zero(_mm_movemask_ps(_mm_cmpeq_ps(size, greatest(size))) | 4U);
-    x = (z + 1) % 3;
-    y = (z + 2) % 3;
-    shear_x = direction[x] / direction[z];
-    shear_y = direction[y] / direction[z];
+  explicit TriangleRay(const Ray& source) { aim(source); }
+
+  // In place, and in registers: a vector that is read back from narrower stores has to wait for
+  // them.
+  void aim(const Ray& source) {
+    const Float4 d = to_lanes(source.direction);
+    ray = source;
+    slab = SlabRay(source);
+    direction = d;
+    const Float4 size = abs4(d);
+    const uint32_t longest =
+        std::countr_zero(_mm_movemask_ps(_mm_cmpeq_ps(size, greatest(size))) | 4U);
+    z = longest;
+    x = (1 << longest) & 3;  // The next axis, and the one after.
+    y = (1 << x) & 3;
+    const Float4 along = _mm_permutevar_ps(d, _mm_set1_epi32(static_cast<int>(longest)));
+    const Float4 across = _mm_permutevar_ps(d, _mm_setr_epi32(x, y, x, y));
+    const Float4 shear = across / along;
+    shear_x = shear[0];
+    shear_y = shear[1];
   }
 
   Ray ray;

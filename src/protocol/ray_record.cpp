@@ -10,6 +10,7 @@ enum Tag : uint8_t {
   kFromCamera = 8,
   kHasGroup = 8,  // Of a shadow ray.
   kShadow = 16,
+  kHasPassed = 32,
 };
 
 // From a path's throughput to its end.
@@ -17,9 +18,12 @@ constexpr size_t kStateOffset = offsetof(PathRay, throughput);
 constexpr size_t kStateBytes = offsetof(PathRay, unused) - kStateOffset;
 static_assert(kMaxBounces <= 0xff);
 
+// Zero if no record has such a tag.
 constexpr size_t size_of(uint8_t tag) {
+  if (tag >= 2 * kHasPassed || (tag & (kHasPassed | kHasClear)) == kHasPassed) return 0;
   const size_t number = (tag & kWide) != 0 ? 4 : 2;
-  const size_t common = 1 + number + ((tag & kHasClear) != 0 ? 2 : 0) + sizeof(Pixel);
+  const size_t common = 1 + number + ((tag & kHasClear) != 0 ? 2 : 0) +
+                        ((tag & kHasPassed) != 0 ? 4 : 0) + sizeof(Pixel);
   const bool has_end = (tag & kHasEnd) != 0;
   if ((tag & kShadow) != 0)
     return common + sizeof(Ray) + sizeof(Rgb) + (has_end ? 4 : 0) +
@@ -30,13 +34,13 @@ constexpr size_t size_of(uint8_t tag) {
 }
 
 constexpr auto kSizes = [] {
-  std::array<uint8_t, size_t{2} * kShadow> sizes{};
+  std::array<uint8_t, 256> sizes{};
   for (size_t tag = 0; tag < sizes.size(); ++tag) sizes[tag] = size_of(static_cast<uint8_t>(tag));
   return sizes;
 }();
 
 size_t checked_size(ByteView records) {
-  if (records.empty() || records[0] >= kSizes.size()) throw BadInput("a ray is of no known kind");
+  if (records.empty() || kSizes[records[0]] == 0) throw BadInput("a ray is of no known kind");
   if (kSizes[records[0]] > records.size()) throw BadInput("a ray is cut short");
   return kSizes[records[0]];
 }
@@ -49,7 +53,8 @@ uint8_t width_for(Numbers... numbers) {
 }
 
 uint8_t tag_for(Cursor cursor) {
-  return cursor.site != kNoSite && cursor.clear != kInfinity ? kHasClear : 0;
+  if (cursor.site == kNoSite || cursor.clear == kInfinity) return 0;
+  return kHasClear | (cursor.passed > 0 ? kHasPassed : 0);
 }
 
 // These two move through a record whose size has been settled, and so check nothing.
@@ -73,6 +78,7 @@ class Packer {
     put_number(cursor.site);
     if (tag_for(cursor) != 0)
       put(static_cast<uint16_t>(std::bit_cast<uint32_t>(cursor.clear) >> 16));
+    if ((tag_for(cursor) & kHasPassed) != 0) put(cursor.passed);
   }
 
  private:
@@ -100,7 +106,8 @@ class Unpacker {
   Cursor get_cursor() {
     const Site site = get_number();
     return {site,
-            has(kHasClear) ? std::bit_cast<float>(uint32_t{get<uint16_t>()} << 16) : kInfinity};
+            has(kHasClear) ? std::bit_cast<float>(uint32_t{get<uint16_t>()} << 16) : kInfinity,
+            has(kHasPassed) ? get<float>() : 0};
   }
 
  private:

@@ -12,8 +12,8 @@ namespace ferry {
 //   any other      48
 //
 // A path's best hit so far adds 18, and a cursor's `clear` adds 2 unless it is infinite; it is
-// rounded down. Sites and places take two bytes each, or four if any needs it. Readers throw
-// BadInput on what is malformed.
+// rounded down. Its `passed` adds 4 unless it is zero. Sites and places take two bytes each, or
+// four if any needs it. Readers throw BadInput on what is malformed.
 struct RayRecord {
   struct Extent {
     size_t bytes = 0;

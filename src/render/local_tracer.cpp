@@ -55,7 +55,7 @@ void LocalTracer::trace(uint32_t first, uint32_t end, TileSums& tile) {
       }
     }
   }
-  while (!paths_.empty()) extend_paths(tile);
+  while (!paths_.empty() || !shadows_.empty()) extend_paths(tile);
 }
 
 // A wave needs a region three times: to hit, to shade and to leave it. If the cache cannot keep a
@@ -67,12 +67,15 @@ void LocalTracer::run_wave(TileSums& tile) {
                                                      : min(paths_at_once_ + 1, kPathsAtOnce);
 }
 
-// By one bounce each, and drops those that end.
+// By one bounce each, and drops those that end. The last bounce's shadow rays are cast with them.
 void LocalTracer::extend_paths(TileSums& tile) {
   casts_.clear();
   for (const PathRay& path : paths_) casts_.push_back(Cast::of_path(path.ray, {}));
-  counts_.rays += casts_.size();
-  caster_.cast(casts_);
+  shadow_casts_.clear();
+  for (const ShadowRay& shadow : shadows_) shadow_casts_.push_back(Cast::of_shadow(shadow));
+  counts_.rays += casts_.size() + shadow_casts_.size();
+  caster_.cast(shadow_casts_, casts_);
+  settle_shadows(tile);
 
   landings_.clear();
   for (size_t i = 0; i < paths_.size(); ++i) landings_.emplace_back(paths_[i], casts_[i].hit);
@@ -94,16 +97,11 @@ void LocalTracer::extend_paths(TileSums& tile) {
     if (scatter.next) paths_[kept++] = *scatter.next;
   }
   paths_.resize(kept);
-  cast_shadows(tile);
 }
 
-void LocalTracer::cast_shadows(TileSums& tile) {
-  casts_.clear();
-  for (const ShadowRay& shadow : shadows_) casts_.push_back(Cast::of_shadow(shadow));
-  counts_.rays += casts_.size();
-  caster_.cast(casts_);
+void LocalTracer::settle_shadows(TileSums& tile) {
   for (size_t i = 0; i < shadows_.size(); ++i) {
-    if (arrives(frame_, shadows_[i], casts_[i].hit))
+    if (arrives(frame_, shadows_[i], shadow_casts_[i].hit))
       frame_.film.add_light(shadows_[i].light, tile.at(shadows_[i].pixel));
   }
   shadows_.clear();

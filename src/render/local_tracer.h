@@ -39,7 +39,7 @@ class LocalTracer final : private ShadingSource, private RegionGate {
   void trace(uint32_t first, uint32_t end, TileSums& tile);
   void run_wave(TileSums& tile);
   void extend_paths(TileSums& tile);
-  void cast_shadows(TileSums& tile);
+  void settle_shadows(TileSums& tile);
   Cast cast_alone(Cast cast);
 
   const Frame& frame_;
@@ -52,6 +52,7 @@ class LocalTracer final : private ShadingSource, private RegionGate {
   std::vector<PathRay> paths_;
   std::vector<ShadowRay> shadows_;
   std::vector<Cast> casts_;
+  std::vector<Cast> shadow_casts_;
   std::vector<Landing> landings_;
   TraceCounts counts_;
   size_t paths_at_once_;

@@ -6,6 +6,8 @@ namespace ferry {
 namespace {
 
 constexpr int kSlots = 64;
+// An itinerary this short is cheaper to go through again than to skip, and its cursor is smaller.
+constexpr size_t kSitesToReplay = 3;
 
 constexpr uint64_t bit(int place) { return uint64_t{1} << place; }
 
@@ -18,12 +20,14 @@ RayCaster::RayCaster(const SceneMap& map, RegionCache::Reader& regions, RegionGa
       slots_(new Slot[kSlots]),
       candidates_(new Candidate[kSlots * kMaxLeafItems]) {}
 
-void RayCaster::cast(std::span<Cast> casts) {
+[[gnu::flatten]] void RayCaster::cast(std::span<Cast> casts, std::span<Cast> more) {
   stages_ = {};
-  for (size_t next = 0; next < casts.size() || stages_.in_use() != 0;) {
+  const size_t count = casts.size() + more.size();
+  for (size_t next = 0; next < count || stages_.in_use() != 0;) {
     for (const int place : Bits(~stages_.in_use())) {
-      if (next == casts.size()) break;
-      start(place, casts[next++]);
+      if (next == count) break;
+      start(place, next < casts.size() ? casts[next] : more[next - casts.size()]);
+      ++next;
     }
     step_through_map();
     step_through_sites(enter_sites());
@@ -35,7 +39,7 @@ void RayCaster::start(int place, Cast& cast) {
   slot.cast = &cast;
   slot.cursor = slot.site = cast.cursor.site;
   slot.hit = cast.hit;
-  slot.ray = TriangleRay(cast.ray);
+  slot.ray.aim(cast.ray);
   slot.itinerary.start(map_, slot.ray);
   if (slot.cursor == kNoSite) return take_to_map(place);
   if (slot.cursor >= map_.site_count()) throw Failure("a ray names a region that the scene lacks");
@@ -45,6 +49,23 @@ void RayCaster::start(int place, Cast& cast) {
 
 inline void RayCaster::take_to_map(int place) {
   (slots_[place].itinerary.is_node_due() ? stages_.at_map_node : stages_.choosing) |= bit(place);
+}
+
+// The cursor's site has been searched.
+void RayCaster::resume(int place) {
+  Slot& slot = slots_[place];
+  const Cursor& cursor = slot.cast->cursor;
+  if (cursor.settles(slot.hit.distance)) return finish(slot, {});
+  if (cursor.passed > 0) slot.itinerary.skip_to(cursor.passed, slot.hit.distance);
+  take_to_map(place);
+}
+
+void RayCaster::leave(int place) {
+  Slot& slot = slots_[place];
+  const bool is_far = slot.cast->cursor.passed > 0 || slot.itinerary.sites_met() > kSitesToReplay;
+  slot.passed = is_far ? slot.itinerary.entry() : 0;
+  stages_.leaving |= bit(place);
+  stages_.choosing |= bit(place);
 }
 
 void RayCaster::step_through_map() {
@@ -78,7 +99,7 @@ inline void RayCaster::arrive(int place) {
   if ((stages_.leaving & bit(place)) != 0) {
     if (site == kNoSite) return void(stages_.choosing |= bit(place));
     stages_.leaving &= ~bit(place);
-    return finish(slot, {slot.site, slot.itinerary.entry()});
+    return finish(slot, {slot.site, slot.itinerary.entry(), slot.passed});
   }
   slot.site = site;
   (site != kNoSite && slot.cursor == kNoSite ? stages_.at_site : stages_.choosing) |= bit(place);
@@ -103,8 +124,7 @@ RayCaster::Slots RayCaster::enter_sites() {
       stages_.resuming &= ~bit(place);
       finish(slot, slot.cast->cursor);
     } else {
-      stages_.leaving |= bit(place);
-      stages_.choosing |= bit(place);
+      leave(place);
     }
   }
   return entered;
@@ -118,10 +138,7 @@ void RayCaster::step_through_sites(Slots entered) {
   const Slots ended =
       bits_where(stages_.at_turning, [&](int place) { return slots[place].search.turn(); });
   stages_.choosing |= ended & ~stages_.resuming;
-  for (const int place : Bits(ended & stages_.resuming)) {
-    const Slot& slot = slots[place];
-    slot.cast->cursor.settles(slot.hit.distance) ? finish(slot, {}) : take_to_map(place);
-  }
+  for (const int place : Bits(ended & stages_.resuming)) resume(place);
   const Slots blocked = test_leaves();
   for (const int place : Bits(blocked)) finish(slots[place], {});
   stages_.resuming &= ~(ended | blocked);

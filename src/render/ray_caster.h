@@ -43,7 +43,8 @@ class RayCaster {
 
   // Throws Failure if a cursor is not on its ray's way, and whatever reading a region throws. The
   // casts are then in no useful state, but the caster is.
-  void cast(std::span<Cast> casts);
+  // The last few rays of a call are the dearest, so give it all that there are.
+  void cast(std::span<Cast> casts, std::span<Cast> more = {});
 
  private:
   using Slots = uint64_t;  // A bit for each.
@@ -52,6 +53,7 @@ class RayCaster {
     Cast* cast;
     Site cursor;  // Until the itinerary has caught up with it.
     Site site;
+    float passed;  // For the cursor of a ray that is leaving.
     const Instance* instance;
     const ResidentRegion* region;
     Hit hit;
@@ -83,6 +85,8 @@ class RayCaster {
 
   void start(int place, Cast& cast);
   void take_to_map(int place);
+  void resume(int place);
+  void leave(int place);
   void step_through_map();
   void arrive(int place);
   Slots enter_sites();

@@ -83,6 +83,59 @@ class SiteSearch {
   BvhWalk walk_;
 };
 
+inline void SiteSearch::start(const SiteGeometry& geometry, const TriangleRay& ray, Goal goal,
+                              Hit& hit) {
+  const Region& region = geometry.region.geometry();
+  site_ = geometry.site;
+  goal_ = goal;
+  resident_ = &geometry.region;
+  world_ray_ = &ray;
+  hit_ = &hit;
+  has_instances_ = geometry.instance == nullptr && !region.instance_nodes.empty();
+  walk_.clear();
+  if (geometry.instance != nullptr) return enter_instance(*geometry.instance, region, Hit::kNone);
+
+  walk_.begin_tree(!has_instances_);
+  inside_ = {0, kInfinity};
+  instance_id_ = 0;
+  instance_place_ = Hit::kNone;
+  enter_triangles(region, ray, false);
+}
+
+inline void SiteSearch::enter_triangles(const Region& region, const TriangleRay& ray,
+                                        bool is_missed) {
+  region_ = &region;
+  ray_ = &ray;
+  nodes_ = region.triangle_nodes.data();
+  triangles_ = region.triangles.data();
+  vertices_ = region.vertices.data();
+  leaf_limit_ = kMaxLeafItems;
+  limit_ = inside_.unclamped_limit(hit_->distance);
+  walk_.begin_tree(is_missed || region.triangle_nodes.empty());
+}
+
+inline bool SiteSearch::offer(const Candidate& candidate) {
+  const float distance = inside_.clamp(candidate.distance);
+  const RegionTriangle& triangle = triangles_[candidate.triangle];
+  const RegionSurface& surface = region_->surfaces[triangle.surface];
+  const TriangleId id = triangle_id(instance_id_, surface.mesh, triangle.index);
+  if (distance >= hit_->distance &&
+      (distance > hit_->distance || goal_ == Goal::kAnyHit || id > hit_->id)) {
+    return false;
+  }
+  if (surface.cut_out != RegionSurface::kOpaque &&
+      is_cut_out(triangle, region_->bindings[surface.cut_out], id)) {
+    return false;
+  }
+  *hit_ = {id, distance, site_, candidate.triangle, instance_place_};
+  if (goal_ == Goal::kAnyHit) return true;
+
+  // The limit is never less than the distance, so it serves for the tree of instances as well.
+  limit_ = inside_.unclamped_limit(distance);
+  walk_.cut_at(limit_);
+  return false;
+}
+
 // For each size of leaf, the byte at which each lane's triangle starts. Spare lanes repeat the
 // last.
 inline constexpr auto kLeafLanes = [] {

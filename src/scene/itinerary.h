@@ -4,6 +4,7 @@
 
 #include "geometry/triangle.h"
 #include "scene/scene_map.h"
+#include "scene/site_set.h"
 #include "scene/step_queue.h"
 
 namespace ferry {
@@ -13,6 +14,8 @@ struct Cursor {
   Site site = kNoSite;  // The first that it has not visited.
   // No later site starts before this, so a nearer hit is final and the map need not be read again.
   float clear = 0;
+  // It has visited every site that starts before this, so the map is read only from here on.
+  float passed = 0;
 
   bool settles(float distance) const { return distance < clear || clear == kInfinity; }
   friend bool operator==(const Cursor&, const Cursor&) = default;
@@ -20,22 +23,27 @@ struct Cursor {
 
 // The sites that a ray crosses, each once, in the order of (entry distance, site). That order is a
 // pure function of the ray and the map, so a ray in flight needs no stack: the next machine works
-// it out again, and skips to the site that the ray names. Reuse one for many rays.
+// it out again around where the ray has got to. Reuse one for many rays.
 class Itinerary {
  public:
   // The map and the ray must outlive the walk.
   void start(const SceneMap& map, const TriangleRay& ray) {
     map_ = &map;
     nodes_ = map.nodes_.data();
-    targets_ = map.world_targets_.data();
+    targets_ = map.targets_.data();
     ray_ = &ray;
     steps_.clear();
+    crossings_.clear();
     instance_nodes_.clear();
     visited_.clear();
     entry_ = 0;
     due_[0] = 0;
-    due_count_ = map.world_targets_.empty() ? 0 : 1;
+    due_count_ = map.trees_[0].node_count == 0 ? 0 : 1;
   }
+
+  // Straight after `start`: leaves out the sites that start before `distance`, in a time that does
+  // not grow with their number. See journal/long-itineraries.md.
+  void skip_to(float distance, float limit);
 
   // The next site that the ray enters at or before `limit`, or kNoSite. The limit may only fall.
   Site next(float limit);
@@ -49,18 +57,31 @@ class Itinerary {
   // For when no node is due after that either. kNoSite means that it must choose again.
   Site arrive(float limit);
   float entry() const { return entry_; }
+  size_t sites_met() const { return visited_.size(); }
 
  private:
+  // The ray in an instance's own space.
+  struct Crossing {
+    SlabRay slab;
+    Interval inside;
+    Site first_site;
+  };
   struct InstanceNode {
-    uint32_t instance;
+    uint32_t crossing;
     uint32_t node;
   };
 
+  // These give targets in place of links, or nothing if the node's hull ends before `from`.
+  std::optional<CrossedChildren> cross_in_world(uint32_t node, float from, float limit) const;
+  std::optional<CrossedChildren> cross_in_instance(uint32_t target, float from, float limit);
   void open_in_instance(uint32_t target, float limit);
 
   const SceneMap* map_ = nullptr;
+  std::vector<Crossing> crossings_;
+  // Those that have been opened. A step to a child names its parent's place here, and its lane.
   std::vector<InstanceNode> instance_nodes_;
-  std::vector<Site> visited_;
+  std::vector<uint32_t> behind_;  // The targets that `skip_to` has still to open.
+  SiteSet visited_;
   const BvhNode* nodes_ = nullptr;
   const SceneMap::Targets* targets_ = nullptr;
   const TriangleRay* ray_ = nullptr;
@@ -81,7 +102,7 @@ inline void Itinerary::fetch_node() const {
 // Nodes that are entered with their parent, as all are that hold the ray's origin, would be next
 // in any case, and so skip the queue.
 inline void Itinerary::open_node(float limit) {
-  static_assert(SceneMap::kToWorldNode == 0);
+  static_assert(SceneMap::kToNode == 0);
   const uint32_t others = due_count_ - 1;
   const uint32_t index = due_[others];
   const CrossedChildren crossed = cross_children(nodes_[index], ray_->slab, limit);
@@ -113,11 +134,7 @@ inline Site Itinerary::arrive(float limit) {
     return kNoSite;
   }
   const Site site = due_[0] - SceneMap::kToSite;
-  for (const Site visited : visited_) {
-    if (visited == site) return kNoSite;
-  }
-  visited_.push_back(site);
-  return site;
+  return visited_.insert(site) ? site : kNoSite;
 }
 
 }  // namespace ferry

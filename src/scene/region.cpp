@@ -58,8 +58,8 @@ Bytes encode_region(const RegionContents& contents) {
   return std::move(writer).finish();
 }
 
-Region::Region(Bytes blob, const std::string& name) : blob_(std::move(blob)) {
-  SectionReader reader(blob_, kTag, name);
+Region::Region(SettledBytes blob, const std::string& name) : blob_(std::move(blob)) {
+  SectionReader reader(blob_.view(), kTag, name);
   for_each_array(*this, [&]<typename T>(std::span<const T>& array) { array = reader.next<T>(); });
   check(*this, reader);
 }

@@ -2,7 +2,7 @@
 
 #include <vector>
 
-#include "base/bytes.h"
+#include "base/settled_bytes.h"
 #include "geometry/bvh.h"
 #include "geometry/instance.h"
 #include "geometry/triangle.h"
@@ -68,11 +68,11 @@ Bytes encode_region(const RegionContents& contents);
 // lead a ray outside it; it throws BadInput with `name` otherwise.
 class Region : public RegionArrays<ViewedArray> {
  public:
-  Region(Bytes blob, const std::string& name);
+  Region(SettledBytes blob, const std::string& name);
   Region(const Region&) = delete;
   Region& operator=(const Region&) = delete;
 
-  ByteView blob() const { return blob_; }
+  ByteView blob() const { return blob_.view(); }
 
   Corners corners(const RegionTriangle& triangle) const {
     return {vertices[triangle.vertices[0]].position, vertices[triangle.vertices[1]].position,
@@ -84,7 +84,7 @@ class Region : public RegionArrays<ViewedArray> {
   }
 
  private:
-  Bytes blob_;
+  SettledBytes blob_;
 };
 
 }  // namespace ferry

@@ -45,9 +45,11 @@ void RegionPool::evict() {
   if (caches_.size() > 1) give_back_free_memory();
 }
 
-void RegionCache::Reader::hold(uint32_t region) {
-  held_[region] = cache_.get(region);
+bool RegionCache::Reader::hold(uint32_t region, std::shared_ptr<const ResidentRegion> resident) {
+  if (!resident) return false;
+  held_[region] = std::move(resident);
   held_regions_.push_back(region);
+  return true;
 }
 
 void RegionCache::Reader::let_go() {
@@ -81,13 +83,17 @@ bool RegionCache::is_cold() const {
   return last_use_ <= pool_->evicted_through_;
 }
 
+std::shared_ptr<const ResidentRegion> RegionCache::find(uint32_t region) {
+  Entry& entry = entries_[region];
+  const std::lock_guard lock(pool_->mutex_);
+  if (entry.region) entry.last_use = last_use_ = ++pool_->uses_;
+  return entry.region;
+}
+
 std::shared_ptr<const ResidentRegion> RegionCache::get(uint32_t region) {
   Entry& entry = entries_[region];
   const std::lock_guard one_loader(entry.loading);
-  if (const std::lock_guard lock(pool_->mutex_); entry.region) {
-    entry.last_use = last_use_ = ++pool_->uses_;
-    return entry.region;
-  }
+  if (auto resident = find(region)) return resident;
 
   auto loaded = load(region, [&](const BlobId& id) { return blobs_.read(id); });
   const std::lock_guard lock(pool_->mutex_);
@@ -105,7 +111,7 @@ std::shared_ptr<const ResidentRegion> RegionCache::load(uint32_t region, const R
     companions.push_back(get_companion(asset, read));
   }
   const BlobId& id = scene_.regions()[region].blob;
-  return std::make_shared<const ResidentRegion>(read(id), std::move(companions),
+  return std::make_shared<const ResidentRegion>(settling()(read(id)), std::move(companions),
                                                 blobs_.name_of(id));
 }
 
@@ -114,10 +120,17 @@ std::shared_ptr<const Companion> RegionCache::get_companion(uint32_t asset, cons
   std::shared_ptr<const Companion> companion = companions_[asset].lock();
   if (!companion) {
     const Asset& record = scene_.assets()[asset].asset;
-    companion = std::make_shared<Companion>(record, read(record.blob), blobs_.name_of(record.blob));
+    companion = std::make_shared<Companion>(record, read(record.blob), blobs_.name_of(record.blob),
+                                            settling());
     companions_[asset] = companion;
   }
   return companion;
+}
+
+// Fresh huge pages cost more than a region that will soon be evicted can repay. And from the first
+// eviction on, the heap has holes that must be used again.
+Companion::Settle RegionCache::settling() const {
+  return evictions_ == 0 ? SettledBytes::in_huge_pages : Companion::leave_in_place;
 }
 
 void RegionCache::account(uint32_t region, int change) {

@@ -51,8 +51,12 @@ class RegionCache {
     explicit Reader(RegionCache& cache) : cache_(cache), held_(cache.entries_.size()) {}
 
     const ResidentRegion& get(uint32_t region) {
-      if (!held_[region]) hold(region);
+      if (!held_[region]) hold(region, cache_.get(region));
       return *held_[region];
+    }
+    // If so, `get` will not read the disk before the next `release`.
+    bool hold_if_resident(uint32_t region) {
+      return held_[region] || hold(region, cache_.find(region));
     }
     // How often the cache has evicted, for any reader.
     uint64_t evictions() const { return cache_.evictions_.load(std::memory_order_relaxed); }
@@ -65,7 +69,7 @@ class RegionCache {
     void let_go();
 
    private:
-    void hold(uint32_t region);
+    bool hold(uint32_t region, std::shared_ptr<const ResidentRegion> resident);
 
     RegionCache& cache_;
     std::vector<std::shared_ptr<const ResidentRegion>> held_;
@@ -95,8 +99,11 @@ class RegionCache {
     uint64_t last_use = 0;
   };
 
+  // Null if it is not in memory.
+  std::shared_ptr<const ResidentRegion> find(uint32_t region);
   std::shared_ptr<const ResidentRegion> get(uint32_t region);
   std::shared_ptr<const Companion> get_companion(uint32_t asset, const Read& read);
+  Companion::Settle settling() const;
   void account(uint32_t region, int change);
 
   const SceneIndex& scene_;

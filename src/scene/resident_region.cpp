@@ -6,15 +6,17 @@
 
 namespace ferry {
 
-Companion::Companion(const Asset& asset, Bytes blob, const std::string& name) : key_(asset.key) {
+Companion::Companion(const Asset& asset, Bytes blob, const std::string& name, Settle settle)
+    : key_(asset.key) {
   if (asset.kind == AssetKind::kPrototype) {
-    prototype_ = std::make_unique<Region>(std::move(blob), name);
+    prototype_ = std::make_unique<Region>(settle(std::move(blob)), name);
   } else {
     mask_ = std::make_unique<AlphaMask>(std::move(blob), name);
   }
 }
 
-ResidentRegion::ResidentRegion(Bytes blob, std::vector<std::shared_ptr<const Companion>> companions,
+ResidentRegion::ResidentRegion(SettledBytes blob,
+                               std::vector<std::shared_ptr<const Companion>> companions,
                                const std::string& name)
     : geometry_(std::move(blob), name), companions_(std::move(companions)) {
   std::ranges::sort(companions_, {}, &Companion::key);

@@ -11,8 +11,12 @@ namespace ferry {
 // A prototype or a mask in memory, shared by the regions that use it.
 class Companion {
  public:
+  using Settle = SettledBytes (*)(Bytes);
+  static SettledBytes leave_in_place(Bytes blob) { return blob; }
+
   // Throws BadInput with `name` if the blob is not what the asset says.
-  Companion(const Asset& asset, Bytes blob, const std::string& name);
+  Companion(const Asset& asset, Bytes blob, const std::string& name,
+            Settle settle = leave_in_place);
 
   AssetKey key() const { return key_; }
   const Region* prototype() const { return prototype_.get(); }
@@ -30,7 +34,7 @@ class Companion {
 class ResidentRegion {
  public:
   // Throws BadInput with `name` if the region needs a companion that is not given.
-  ResidentRegion(Bytes blob, std::vector<std::shared_ptr<const Companion>> companions,
+  ResidentRegion(SettledBytes blob, std::vector<std::shared_ptr<const Companion>> companions,
                  const std::string& name);
 
   const Region& geometry() const { return geometry_; }

@@ -91,9 +91,12 @@ SceneMap::SceneMap(SectionReader& reader, uint32_t region_count)
       regions_(reader.next<uint32_t>()),
       instances_(reader.next<PlacedTree>()) {
   const auto require = [&](bool condition) { reader.require(condition, "its map leads nowhere"); };
-  require(!trees_.empty() && trees_[0].first_node == 0 && trees_[0].first_item == 0);
+  require(!trees_.empty() && nodes_.size() <= kMaxBvhItems);
+  size_t node_count = 0;
   for (const Tree& tree : trees_) {
-    require(size_t{tree.first_node} + tree.node_count <= nodes_.size() &&
+    require(tree.first_node == node_count);
+    node_count += tree.node_count;
+    require(node_count <= nodes_.size() &&
             size_t{tree.first_item} + tree.item_count <= items_.size() &&
             size_t{tree.first_region} + tree.region_count <= regions_.size());
     require(is_sound_bvh(nodes_.subspan(tree.first_node, tree.node_count), tree.item_count));
@@ -108,44 +111,68 @@ SceneMap::SceneMap(SectionReader& reader, uint32_t region_count)
   for (const PlacedTree& placed : instances_) {
     require(placed.tree > 0 && placed.tree < trees_.size() && placed.first_site == sites &&
             trees_[placed.tree].node_count > 0);
+    first_sites_.push_back(placed.first_site);
     sites += trees_[placed.tree].region_count;
   }
   require(sites <= kMaxSites && instances_.size() <= kMaxBvhItems);
   site_count_ = static_cast<uint32_t>(sites);
 
-  world_targets_.reserve(trees_[0].node_count);
-  for (const BvhNode& node : nodes_.first(trees_[0].node_count)) {
-    world_targets_.push_back(targets_in_world(node));
+  targets_.reserve(node_count);
+  hulls_.resize(node_count);
+  for (const Tree& tree : trees_) {
+    for (const BvhNode& node : nodes_.subspan(tree.first_node, tree.node_count))
+      targets_.push_back(targets_of(tree, node));
+    add_hulls(tree);
   }
 }
 
-SceneMap::Targets SceneMap::targets_in_world(const BvhNode& node) const {
+SceneMap::Targets SceneMap::targets_of(const Tree& tree, const BvhNode& node) const {
   Targets targets;
-  for (int lane = 0; lane < BvhNode::kWidth; ++lane) {
+  for (const int lane : node.lanes()) {
     const uint32_t offset = node.offset[lane];
-    if (offset == BvhNode::kNoChild) continue;
     if (node.count[lane] == 0) {
-      targets.of_lane[lane] = kToWorldNode + node.first_node + offset;
-    } else if (const uint32_t item = items_[node.first_item + offset]; item < region_count_) {
-      targets.of_lane[lane] = kToSite + item;
+      targets.of_lane[lane] = kToNode + tree.first_node + node.first_node + offset;
     } else {
-      targets.of_lane[lane] = kToInstance + (item - region_count_);
+      const uint32_t item = items_[tree.first_item + node.first_item + offset];
+      const bool is_instance = &tree == trees_.data() && item >= region_count_;
+      targets.of_lane[lane] = is_instance ? kToInstance + (item - region_count_) : kToSite + item;
     }
   }
   return targets;
 }
 
+void SceneMap::add_hulls(const Tree& tree) {
+  const uint32_t end = tree.first_node + tree.node_count;
+  std::vector<Box> sites(&tree == trees_.data() ? region_count_ : tree.region_count);
+  for (uint32_t place = tree.first_node; place < end; ++place) {
+    for (const int lane : nodes_[place].lanes()) {
+      if (const uint32_t target = targets_[place].of_lane[lane]; target >= kToSite)
+        sites[target - kToSite].add(nodes_[place].box(lane));
+    }
+  }
+  for (uint32_t place = end; place-- > tree.first_node;) {
+    for (const int lane : nodes_[place].lanes()) {
+      const uint32_t target = targets_[place].of_lane[lane];
+      hulls_[place].add(target >= kToSite ? sites[target - kToSite] : nodes_[place].box(lane));
+      if (target < kToInstance) hulls_[place].add(hulls_[target]);
+    }
+  }
+}
+
 SceneMap::Location SceneMap::locate_in_instance(Site site) const {
   FERRY_ASSERT(site < site_count_);
-  const PlacedTree& placed =
-      *--std::ranges::upper_bound(instances_, site, {}, &PlacedTree::first_site);
+  // The library's search branches, and would be wrong at every other step.
+  size_t place = 0;
+  for (size_t left = first_sites_.size(); left > 1; left -= left / 2)
+    place += (left / 2) * size_t{first_sites_[place + left / 2] <= site};
+  const PlacedTree& placed = instances_[place];
   return {regions_[trees_[placed.tree].first_region + (site - placed.first_site)],
           &placed.instance};
 }
 
 size_t SceneMap::bytes() const {
   return trees_.size_bytes() + nodes_.size_bytes() + items_.size_bytes() + regions_.size_bytes() +
-         instances_.size_bytes() + world_targets_.size() * sizeof(Targets);
+         instances_.size_bytes() + allocated_bytes(first_sites_, targets_, hulls_);
 }
 
 }  // namespace ferry

@@ -56,7 +56,7 @@ class SceneMap {
 
   // Where a lane of a node leads: one of these, plus a number. At one distance an itinerary takes
   // them in this order, so that every site at that distance is known before the least is chosen.
-  static constexpr uint32_t kToWorldNode = 0;
+  static constexpr uint32_t kToNode = 0;
   static constexpr uint32_t kToInstance = 1U << 29;
   static constexpr uint32_t kToInstanceNode = 1U << 30;
   static constexpr uint32_t kToSite = kMaxSites;
@@ -65,7 +65,8 @@ class SceneMap {
   };
 
   Location locate_in_instance(Site site) const;
-  Targets targets_in_world(const BvhNode& node) const;
+  Targets targets_of(const Tree& tree, const BvhNode& node) const;
+  void add_hulls(const Tree& tree);
 
   uint32_t region_count_ = 0;
   uint32_t site_count_ = 0;
@@ -74,7 +75,11 @@ class SceneMap {
   std::span<const uint32_t> items_;
   std::span<const uint32_t> regions_;
   std::span<const PlacedTree> instances_;
-  std::vector<Targets> world_targets_;  // For each node of the world's tree.
+  std::vector<Site> first_sites_;  // Of the instances, side by side.
+  // These are for each node. In a prototype's tree, sites count from an instance's first.
+  std::vector<Targets> targets_;
+  // A box around all that is under the node, and around every other box of the same sites.
+  std::vector<Box> hulls_;
 };
 
 }  // namespace ferry

@@ -1,8 +1,6 @@
 #pragma once
 
-#include <algorithm>
-#include <vector>
-
+#include "base/scratch.h"
 #include "geometry/simd.h"
 
 namespace ferry {
@@ -27,8 +25,8 @@ class StepQueue {
   // Adds the lanes that are not all ones in `left_out`.
   void push(Float8 distances, __m256i targets, __m256i left_out) {
     const size_t size = size_;
-    if (size > room_) [[unlikely]]
-      grow();
+    if (size + kScan > keys_.size()) [[unlikely]]
+      keys_.grow(kNoKey);
     const uint32_t mask = mask_of(left_out);
     const __m256i packing = widen_bytes(kPackings[mask].data());
     const __m256i marked = _mm256_blendv_epi8(_mm256_castps_si256(distances),
@@ -101,15 +99,8 @@ class StepQueue {
     store_words(second, keys + 4);
   }
 
-  [[gnu::noinline]] void grow() {
-    keys_.resize(2 * keys_.size(), kNoKey);
-    room_ = keys_.size() - kScan;
-  }
-
   size_t size_ = 0;
-  size_t room_ = 3 * kScan;  // The greatest size that another eight fit after.
-  // Those past the size have kNoDistance.
-  std::vector<Key> keys_ = std::vector<Key>(room_ + kScan, kNoKey);
+  Scratch<Key, 4 * kScan> keys_{kNoKey};  // Those past the size have kNoDistance.
 };
 
 }  // namespace ferry

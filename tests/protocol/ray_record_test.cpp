@@ -81,6 +81,16 @@ TEST(RayRecord, NeverRoundsACursorUp) {
   }
 }
 
+TEST(RayRecord, SaysExactlyHowFarALongItineraryHasGot) {
+  const Cursor cursor{5, 2, 1.2345678f};
+  Bytes records;
+  RayRecord::write(records, ShadowRay{.distance = kInfinity}, cursor);
+  EXPECT_EQ(records.size(), 49);
+  ByteReader reader(records);
+  ShadowRay shadow;
+  EXPECT_EQ(RayRecord::read(reader, shadow), cursor);
+}
+
 TEST(RayRecord, RefusesARecordThatIsCutShortOrOfNoKind) {
   for (const Bytes& records : {Bytes(47, 0), Bytes(65, 2), Bytes(8, 8), Bytes(100, 32)}) {
     ByteReader reader(records);

@@ -81,6 +81,33 @@ TEST_F(Itineraries, CanBeTakenUpAtAnySiteWhileTheLimitFalls) {
   }
 }
 
+TEST_F(Itineraries, SkipToAnySiteWithoutMeetingAllThatCameBefore) {
+  size_t passed = 0;
+  size_t met_again = 0;
+  for (int number = 0; number < 2000; ++number) {
+    const TriangleRay ray = next_ray(number);
+    const float limit = random_.chance(0.5f) ? kInfinity : random_.uniform(0, 20);
+    std::vector<std::pair<float, Site>> all;
+    reused_.start(map_, ray);
+    for (Site site; (site = reused_.next(limit)) != kNoSite;)
+      all.emplace_back(reused_.entry(), site);
+
+    for (const auto& [distance, ignored] : all) {
+      auto expected = std::ranges::lower_bound(all, std::pair(distance, Site{0}));
+      reused_.start(map_, ray);
+      reused_.skip_to(distance, limit);
+      passed += expected - all.begin();
+      met_again += reused_.sites_met();
+      for (; expected != all.end(); ++expected) {
+        ASSERT_EQ(reused_.next(limit), expected->second);
+        ASSERT_EQ(reused_.entry(), expected->first);
+      }
+      ASSERT_EQ(reused_.next(limit), kNoSite);
+    }
+  }
+  EXPECT_LT(met_again, passed / 4 * 3) << passed;
+}
+
 TEST(Itinerary, GoesFrontToBackAndBreaksTiesByNumber) {
   ScenePart row;
   for (const float x : {7.0f, 1.0f, 4.0f, -3.0f, 4.0f, -0.5f, -0.75f}) {
