@@ -6,6 +6,8 @@ namespace ferry {
 namespace {
 
 constexpr size_t kRaysPerWave = 256;
+// Beyond this, a ray has its region read at once.
+constexpr size_t kMostWaiting = 4096;
 
 // A hit may have come from another worker.
 bool has_hit(const SiteGeometry& geometry, const Hit& hit) {
@@ -43,6 +45,7 @@ TraceOutput BundleTracer::trace(std::span<const Bundle> bundles, const Routes& r
       });
     }
     run_waves_of(1);
+    while (waiting_.size() > 0) admit_waiting();
   } catch (const Error& error) {
     give_up(bundles, error);
   }
@@ -117,42 +120,55 @@ void BundleTracer::launch(Attempt attempt, const PathRay& path) {
 
 // Until there are fewer rays than that of either kind.
 void BundleTracer::run_waves_of(size_t least) {
-  const auto has_paths = [&] { return paths_.size() + landed_.size() >= least; };
-  while (has_paths() || shadows_.size() >= least) {
-    const bool shadows_first = shadows_.size() >= kRaysPerWave || !has_paths();
-    shadows_first ? cast_shadows() : extend_paths();
+  while (paths_.size() + landed_.size() >= least || shadows_.size() >= least) {
+    const Doing doing(Activity::kTracing);
+    caster_.cast(shadows_.casts, paths_.casts);
+    settle_shadows();
+    settle_paths();
+    shade_landed();
   }
 }
 
-void BundleTracer::extend_paths() {
-  const Doing doing(Activity::kTracing);
-  caster_.cast(paths_.casts);
+void BundleTracer::admit_waiting() {
+  const auto [region, group] = waiting_.take_largest();
+  paths_.add(group.paths);
+  landed_.add(group.landed);
+  shadows_.add(group.shadows);
+  admitted_ = region;
+  run_waves_of(1);
+  admitted_.reset();
+}
+
+void BundleTracer::settle_paths() {
   for (size_t i = 0; i < paths_.size(); ++i) {
     const Cast& cast = paths_.casts[i];
     if (cast.cursor.site == kNoSite) {
       land(paths_.attempts[i], paths_.records[i], cast.hit);
+    } else if (route_to(cast.cursor.site) == self_) {
+      waiting_.seat(region_of(cast.cursor.site))
+          .paths.add(paths_.attempts[i], paths_.records[i], cast);
     } else {
       postbag_.forward(paths_.attempts[i], route_to(cast.cursor.site), paths_.records[i], cast.hit,
                        cast.cursor);
     }
   }
   paths_.clear();
-  shade_landed();
 }
 
-void BundleTracer::cast_shadows() {
-  const Doing doing(Activity::kTracing);
-  caster_.cast(shadows_.casts);
+void BundleTracer::settle_shadows() {
   for (size_t i = 0; i < shadows_.size(); ++i) {
     const Attempt attempt = shadows_.attempts[i];
     const ShadowRay& shadow = shadows_.records[i];
     const Cast& cast = shadows_.casts[i];
-    if (cast.cursor.site != kNoSite) {
+    if (cast.cursor.site == kNoSite) {
+      postbag_.add_credit(attempt, 1);
+      if (arrives(*frame_, shadow, cast.hit))
+        postbag_.add_light(attempt, shadow.pixel, shadow.light);
+    } else if (route_to(cast.cursor.site) == self_) {
+      waiting_.seat(region_of(cast.cursor.site)).shadows.add(attempt, shadow, cast);
+    } else {
       postbag_.forward(attempt, route_to(cast.cursor.site), shadow, cast.cursor);
-      continue;
     }
-    postbag_.add_credit(attempt, 1);
-    if (arrives(*frame_, shadow, cast.hit)) postbag_.add_light(attempt, shadow.pixel, shadow.light);
   }
   shadows_.clear();
 }
@@ -160,7 +176,9 @@ void BundleTracer::cast_shadows() {
 void BundleTracer::land(Attempt attempt, const PathRay& path, const Hit& hit) {
   if (hit.is_triangle() && route_to(hit.site) != self_)
     return postbag_.forward(attempt, route_to(hit.site), path, hit, Cursor{});
-  landed_.add(attempt, path, Cast::of_path(path.ray, hit));
+  const bool waits = hit.is_triangle() && must_wait_for(region_of(hit.site));
+  (waits ? waiting_.seat(region_of(hit.site)).landed : landed_)
+      .add(attempt, path, Cast::of_path(path.ray, hit));
 }
 
 void BundleTracer::shade_landed() {
@@ -202,6 +220,8 @@ void BundleTracer::give_up(std::span<const Bundle> bundles, const Error& error) 
   paths_.clear();
   landed_.clear();
   shadows_.clear();
+  waiting_ = {};
+  admitted_.reset();
   postbag_.clear();
   for (const Bundle& bundle : bundles) {
     bundle.for_each_share(
@@ -209,15 +229,24 @@ void BundleTracer::give_up(std::span<const Bundle> bundles, const Error& error) 
   }
 }
 
-WorkerNumber BundleTracer::route_to(Site site) const {
+WorkerNumber BundleTracer::route_to(Site site) const { return routes_->workers[region_of(site)]; }
+
+uint32_t BundleTracer::region_of(Site site) const {
   if (site >= map_.site_count()) throw Failure("a ray names a region that the scene lacks");
-  return routes_->workers[map_.locate(site).region];
+  return map_.locate(site).region;
+}
+
+// Of one that this worker traces.
+bool BundleTracer::must_wait_for(uint32_t region) {
+  return !routes_->replicas[region] && !regions_.hold_if_resident(region) && region != admitted_ &&
+         waiting_.size() < kMostWaiting;
 }
 
 const ResidentRegion* BundleTracer::enter(uint32_t region) {
+  const bool is_here = routes_->workers[region] == self_;
+  if (is_here && must_wait_for(region)) return nullptr;
   visits_.count(region);
-  if (routes_->workers[region] != self_) return nullptr;
-  return &resident(region);
+  return is_here ? &resident(region) : nullptr;
 }
 
 const ResidentRegion& BundleTracer::resident(uint32_t region) {

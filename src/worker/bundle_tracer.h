@@ -7,6 +7,7 @@
 #include "worker/postbag.h"
 #include "worker/stage.h"
 #include "worker/visit_counter.h"
+#include "worker/waves.h"
 
 namespace ferry {
 
@@ -22,9 +23,10 @@ struct TraceOutput {
 };
 
 // Carries rays as far as this worker's regions allow, on a compute thread. They go in waves, of any
-// attempts together: all are cast, then all are shaded. Every ray that comes in leaves as exactly
-// one of: a ray for another worker, a parked hit, or credit for its home. If that cannot be done,
-// its attempt is reported lost. An unreachable region is never a miss.
+// attempts together: all are cast, then all are shaded. Those that need a region from disk come
+// last, region by region. Every ray that comes in leaves as exactly one of: a ray for another
+// worker, a parked hit, or credit for its home. If that cannot be done, its attempt is reported
+// lost. An unreachable region is never a miss.
 class BundleTracer final : private ShadingSource, private RegionGate {
  public:
   BundleTracer(const StagedJob& job, WorkerNumber self);
@@ -38,38 +40,23 @@ class BundleTracer final : private ShadingSource, private RegionGate {
 
  private:
   using Attempt = Postbag::Attempt;
-  template <typename Record>
-  struct Wave {
-    std::vector<Record> records;
-    std::vector<Attempt> attempts;
-    std::vector<Cast> casts;
-
-    size_t size() const { return casts.size(); }
-    void add(Attempt attempt, const Record& record, const Cast& cast) {
-      records.push_back(record);
-      attempts.push_back(attempt);
-      casts.push_back(cast);
-    }
-    void clear() {
-      records.clear();
-      attempts.clear();
-      casts.clear();
-    }
-  };
 
   void start_paths(Attempt attempt, const PathRange& range);
   std::optional<uint32_t> first_region_if_abroad(const Ray& ray);
   void unpack(Attempt attempt, ByteView records);
   void launch(Attempt attempt, const PathRay& path);
   void run_waves_of(size_t least);
-  void extend_paths();
-  void cast_shadows();
+  void admit_waiting();
+  void settle_paths();
+  void settle_shadows();
   void land(Attempt attempt, const PathRay& path, const Hit& hit);
   void shade_landed();
   void carry_on(Attempt attempt, const Landing& landing);
   void give_up(std::span<const Bundle> bundles, const Error& error);
 
   WorkerNumber route_to(Site site) const;
+  uint32_t region_of(Site site) const;
+  bool must_wait_for(uint32_t region);
   const ResidentRegion* enter(uint32_t region) override;
   const ResidentRegion& resident(uint32_t region);
   SiteGeometry geometry_of(const Hit& hit) override;
@@ -93,6 +80,8 @@ class BundleTracer final : private ShadingSource, private RegionGate {
   Wave<PathRay> landed_;  // Those that wait to be shaded.
   std::vector<Landing> landings_;
   Wave<ShadowRay> shadows_;
+  WaitingRoom waiting_;
+  std::optional<uint32_t> admitted_;  // The region that is read when it is needed.
   Postbag postbag_;
   TraceOutput output_;
 };
