@@ -122,13 +122,9 @@ void BundleTracer::launch(Attempt attempt, const PathRay& path) {
 void BundleTracer::run_waves_of(size_t least) {
   while (paths_.size() + landed_.size() >= least || shadows_.size() >= least) {
     const Doing doing(Activity::kTracing);
-    // Rays that were born here have no cursor, and stay in the order of the hits that they left.
-    shadows_.sort([](const Cast& cast) { return cast.cursor.site; });
-    paths_.sort([](const Cast& cast) { return cast.cursor.site; });
     caster_.cast(shadows_.casts, paths_.casts);
     settle_shadows();
     settle_paths();
-    landed_.sort([](const Cast& cast) { return cast.hit.site; });
     shade_landed();
   }
 }

@@ -25,20 +25,6 @@ struct Wave {
     for (size_t i = 0; i < other.size(); ++i)
       add(other.attempts[i], other.records[i], other.casts[i]);
   }
-  // By `site_of(cast)`, and otherwise as they were.
-  void sort(auto site_of) {
-    std::vector<uint64_t> keys(size());
-    for (size_t i = 0; i < size(); ++i) keys[i] = uint64_t{site_of(casts[i])} << 32 | i;
-    if (std::ranges::is_sorted(keys)) return;
-    std::ranges::sort(keys);
-    const auto arrange = [&]<typename T>(std::vector<T>& items) {
-      const std::vector<T> unsorted = items;
-      for (size_t i = 0; i < keys.size(); ++i) items[i] = unsorted[static_cast<uint32_t>(keys[i])];
-    };
-    arrange(records);
-    arrange(attempts);
-    arrange(casts);
-  }
   void clear() {
     records.clear();
     attempts.clear();
