@@ -53,8 +53,9 @@ class BakePlan::Pass final : public SceneSink {
     take_mesh_(PlacedMesh(mesh, transform, plan_.survey_.materials, place), prototype, place);
   }
   void add_instance(uint64_t id, AssetKey prototype, const Transform& to_world,
-                    const std::string& place) override {
-    if (const auto instance = UnplacedInstance::of(id, prototype, to_world, place)) {
+                    const std::string& place, std::string_view object) override {
+    if (const auto instance = UnplacedInstance::of(id, prototype, to_world, place, object)) {
+      plan_.survey_.materials.note_object(object);
       take_instance_(*instance);
     }
   }

@@ -82,8 +82,9 @@ void Baker::add_mesh(Mesh mesh, const Transform& transform, AssetKey prototype,
 }
 
 void Baker::add_instance(uint64_t id, AssetKey prototype, const Transform& to_world,
-                         const std::string& place) {
-  if (const auto instance = UnplacedInstance::of(id, prototype, to_world, place)) {
+                         const std::string& place, std::string_view object) {
+  if (const auto instance = UnplacedInstance::of(id, prototype, to_world, place, object)) {
+    state_->survey.materials.note_object(object);
     state_->survey.add_instance(*instance);
     state_->intakes.local().instances.add(*instance);
   }

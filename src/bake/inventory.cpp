@@ -76,7 +76,8 @@ ScenePart Inventory::finish() {
   budget_.set_aside(cut_instances_.size() * sizeof(Instance), "the map's instances");
   ScenePart part{.cut_instances = std::move(cut_instances_),
                  .lights = lights_->take(),
-                 .counts = {.triangles = triangles_, .emissive_triangles = emissive_triangles_}};
+                 .counts = {.triangles = triangles_, .emissive_triangles = emissive_triangles_},
+                 .names = survey_.materials.names()};
   for (auto& [key, prototype] : survey_.prototypes()) {
     part.counts += prototype.counts();
     prototype.baked.lights = std::vector<EmissiveTriangle>();

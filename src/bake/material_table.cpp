@@ -19,17 +19,17 @@ bool is_finite(const TextureBinding& binding) {
   return is_finite(Vec3f{corner.x, corner.y, binding.strength});
 }
 
-BlobId fingerprint_of(uint64_t name, const SurfaceParameters& parameters,
+BlobId fingerprint_of(NameId name, NameId object, const SurfaceParameters& parameters,
                       const std::vector<TextureBinding>& bindings) {
-  const uint64_t hash = hash_bytes(bytes_of(std::span(&parameters, 1)), name);
+  const uint64_t hash = hash_bytes(bytes_of(std::span(&parameters, 1)), hash_of(name, object));
   return {hash, hash_bytes(bytes_of(bindings), hash)};
 }
 
 }  // namespace
 
-BakedMaterial::BakedMaterial(uint64_t name_hash, const SurfaceParameters& surface,
+BakedMaterial::BakedMaterial(NameId material, NameId its_object, const SurfaceParameters& surface,
                              std::span<const TextureBinding> all, std::string where)
-    : name(name_hash), parameters(surface), place(std::move(where)) {
+    : name(material), object(its_object), parameters(surface), place(std::move(where)) {
   for (const TextureBinding& binding : all) {
     if (binding.target == TextureTarget::kAlpha) {
       cut_out = binding;
@@ -37,7 +37,7 @@ BakedMaterial::BakedMaterial(uint64_t name_hash, const SurfaceParameters& surfac
       bindings.push_back(binding);
     }
   }
-  fingerprint = fingerprint_of(name, parameters, all_bindings());
+  fingerprint = fingerprint_of(name, object, parameters, all_bindings());
 }
 
 std::vector<TextureBinding> BakedMaterial::all_bindings() const {
@@ -46,13 +46,23 @@ std::vector<TextureBinding> BakedMaterial::all_bindings() const {
   return all;
 }
 
-MaterialTable::Entry MaterialTable::intern(const Material& material, const std::string& place) {
-  const uint64_t name = hash_text(material.name);
-  const BlobId key = fingerprint_of(name, material.parameters, material.bindings);
+MaterialTable::Entry MaterialTable::intern(const Material& material, std::string_view object,
+                                           const std::string& place) {
+  if (object.empty()) object = material.name;
+  const NameId name = name_id(material.name);
+  const BlobId key = fingerprint_of(name, name_id(object), material.parameters, material.bindings);
   if (const auto found = entries_.find(key); found != entries_.end()) return found->second;
-  const Entry entry = intern({name, material.parameters, material.bindings,
+  const Entry entry = intern({name, name_id(object), material.parameters, material.bindings,
                               fmt::format("{}: material \"{}\"", place, material.name)});
+  const std::lock_guard lock(mutex_);
+  names_.materials.add(material.name);
+  names_.objects.add(object);
   return entries_.emplace(key, entry).first->second;
+}
+
+void MaterialTable::note_object(std::string_view object) {
+  const std::lock_guard lock(mutex_);
+  if (!is_sealed_) names_.objects.add(object);
 }
 
 MaterialTable::Entry MaterialTable::intern(BakedMaterial material) {

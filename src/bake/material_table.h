@@ -7,16 +7,17 @@
 #include <optional>
 
 #include "bake/source.h"
-#include "base/hash.h"
+#include "scene/scene_names.h"
 
 namespace ferry {
 
-// A material as regions store it.
+// A material on one object, as regions store it.
 struct BakedMaterial {
-  BakedMaterial(uint64_t name_hash, const SurfaceParameters& surface,
+  BakedMaterial(NameId material, NameId its_object, const SurfaceParameters& surface,
                 std::span<const TextureBinding> all, std::string where);
 
-  uint64_t name = 0;
+  NameId name = 0;
+  NameId object = 0;
   SurfaceParameters parameters;
   std::vector<TextureBinding> bindings;  // Without the cut-out.
   std::optional<TextureBinding> cut_out;
@@ -38,18 +39,22 @@ class MaterialTable {
   };
 
   // Safe from many threads, while none uses the other members. Throws BadInput.
-  Entry intern(const Material& material, const std::string& place);
+  Entry intern(const Material& material, std::string_view object, const std::string& place);
   Entry intern(BakedMaterial material);
+  // For one that no mesh is a part of. Also safe from many threads.
+  void note_object(std::string_view object);
   // From now on a new material is BadInput, so the table may be read while materials are looked up.
   void seal() { is_sealed_ = true; }
 
   const BakedMaterial& operator[](uint32_t number) const { return materials_[number]; }
   const std::deque<BakedMaterial>& all() const { return materials_; }
+  const SceneNames& names() const { return names_; }
 
  private:
   std::mutex mutex_;
   std::deque<BakedMaterial> materials_;
   tbb::concurrent_unordered_map<BlobId, Entry> entries_;  // By either form's fingerprint.
+  SceneNames names_;
   bool is_sealed_ = false;
 };
 

@@ -93,7 +93,8 @@ ScenePart bake_part(std::span<const Mesh> meshes, std::span<const Instance> inst
   }
   ScenePart part{.lights = std::move(loose.lights),
                  .counts = {.triangles = loose.items.triangles.size(),
-                            .emissive_triangles = loose.emissive_triangles}};
+                            .emissive_triangles = loose.emissive_triangles},
+                 .names = loose.materials.names()};
   for (const Instance& instance : instances) {
     const auto prototype = context.prototypes.find(instance.prototype);
     FERRY_ASSERT(prototype != context.prototypes.end());

@@ -17,7 +17,7 @@ PlacedMesh::PlacedMesh(const Mesh& mesh, const Transform& transform, MaterialTab
                        const std::string& place)
     : mesh_(mesh),
       transform_(transform),
-      material_(materials.intern(mesh.material ? *mesh.material : kPlain, place)),
+      material_(materials.intern(mesh.material ? *mesh.material : kPlain, mesh.object, place)),
       mirrors_(transform.mirrors()),
       keeps_uvs_(!mesh.uvs.empty() && material().needs_uvs()),
       normal_transform_(cofactors(transform.linear)) {

@@ -104,9 +104,9 @@ RegionSurface RegionBuilder::surface_of(uint64_t mesh, uint32_t material_number)
     const BakedMaterial& material = context_.materials[material_number];
     std::vector<TextureBinding>& bindings = contents_.bindings;
     surface.material = static_cast<uint32_t>(contents_.materials.size());
-    contents_.materials.push_back({material.name, static_cast<uint32_t>(bindings.size()),
-                                   static_cast<uint32_t>(material.bindings.size()),
-                                   material.parameters});
+    contents_.materials.push_back(
+        {material.name, material.object, static_cast<uint32_t>(bindings.size()),
+         static_cast<uint32_t>(material.bindings.size()), material.parameters});
     bindings.insert(bindings.end(), material.bindings.begin(), material.bindings.end());
     surface.cut_out =
         material.cut_out ? static_cast<uint32_t>(bindings.size()) : RegionSurface::kOpaque;

@@ -21,9 +21,9 @@ class SceneSink {
   virtual void add_mesh(Mesh mesh, const Transform& transform, AssetKey prototype,
                         const std::string& place) = 0;
   // `id` is not zero, and is the same only for copies: see `instance_id`. A prototype with no
-  // triangles draws nothing.
+  // triangles draws nothing. Without an `object`, its meshes keep their own.
   virtual void add_instance(uint64_t id, AssetKey prototype, const Transform& to_world,
-                            const std::string& place) = 0;
+                            const std::string& place, std::string_view object = {}) = 0;
 
   // Adding a key again does nothing. A mask's coverage is the image's alpha.
   virtual void add_texture(ImageSource source) = 0;

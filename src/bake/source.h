@@ -31,12 +31,14 @@ struct Mesh {
   std::vector<Vec3f> normals;  // One for each position, of any length; or none, for flat shading.
   std::vector<Vec2f> uvs;      // One for each position, or none.
   std::vector<std::array<uint32_t, 3>> triangles;  // Counter-clockwise from outside.
+  std::string object;  // What it is a part of. If empty, that is named after the material.
 };
 
 // Of all that an instance is, so that no edit renames another.
-inline uint64_t instance_id(AssetKey prototype, const Transform& to_world) {
+inline uint64_t instance_id(AssetKey prototype, const Transform& to_world,
+                            std::string_view object = {}) {
   static_assert(sizeof(Transform) == 12 * sizeof(double));
-  return hash_bytes(bytes_of(std::span(&to_world, 1)), prototype) | 1;
+  return hash_bytes(bytes_of(std::span(&to_world, 1)), prototype ^ hash_text(object)) | 1;
 }
 
 // An image that is decoded only when its turn comes, perhaps on another thread.

@@ -48,7 +48,7 @@ void add_materials(std::span<const uint64_t> numbers, const MaterialTable& table
   for (const uint64_t number : numbers) {
     const BakedMaterial& material = table[static_cast<uint32_t>(number)];
     const std::vector<TextureBinding> own = material.all_bindings();
-    materials.push_back({material.name, static_cast<uint32_t>(bindings.size()),
+    materials.push_back({material.name, material.object, static_cast<uint32_t>(bindings.size()),
                          static_cast<uint32_t>(own.size()), material.parameters});
     bindings.insert(bindings.end(), own.begin(), own.end());
   }
@@ -115,7 +115,8 @@ std::vector<uint32_t> ChunkDecoder::read_materials(SectionReader& reader) {
                    "a material's textures are not there");
     const auto own = bindings.subspan(material.first_binding, material.binding_count);
     numbers.push_back(
-        materials_.intern({material.name, material.parameters, own, "a material"}).number);
+        materials_.intern({material.name, material.object, material.parameters, own, "a material"})
+            .number);
     reader.require(has_room(), "it has too many materials");
   }
   return numbers;

@@ -39,7 +39,8 @@ bool is_worth_cutting(uint64_t bytes, uint64_t instances, uint64_t region_size) 
 
 std::optional<UnplacedInstance> UnplacedInstance::of(uint64_t id, AssetKey prototype,
                                                      const Transform& to_world,
-                                                     const std::string& place) {
+                                                     const std::string& place,
+                                                     std::string_view object) {
   FERRY_ASSERT(id != 0 && prototype != 0);
   if (!is_finite(to_world.linear) || !is_finite(to_world.translation)) {
     throw BadInput("{}: the instance's transform has a number that is not finite", place);
@@ -48,7 +49,7 @@ std::optional<UnplacedInstance> UnplacedInstance::of(uint64_t id, AssetKey proto
   if (!is_finite(to_float(to_world.linear.inverse()))) {
     throw BadInput("{}: the instance's transform is singular: it flattens its object", place);
   }
-  UnplacedInstance instance{id, prototype, to_world, {}};
+  UnplacedInstance instance{id, prototype, to_world, object.empty() ? 0 : name_id(object), {}};
   const size_t kept = min(place.size(), instance.place.size() - 1);
   place.copy(instance.place.data(), kept, place.size() - kept);
   if (kept < place.size()) std::fill_n(instance.place.begin(), 3, '.');
@@ -168,13 +169,14 @@ std::optional<Instance> Survey::settle(const UnplacedInstance& unplaced) const {
       !is_in_range(bounds.lower) || !is_in_range(bounds.upper)) {
     throw BadInput("{}: the instance reaches beyond {:g}", unplaced.place.data(), kMaxCoordinate);
   }
-  const std::optional<Instance> instance =
+  std::optional<Instance> instance =
       Instance::place(unplaced.id, unplaced.prototype, prototype->baked.bounds,
                       {unplaced.to_world.linear, unplaced.to_world.translation - origin_});
   if (!instance) {
     throw BadInput("{}: the instance's transform is singular in single precision",
                    unplaced.place.data());
   }
+  instance->object = unplaced.object;
   return instance;
 }
 

@@ -15,12 +15,14 @@ namespace ferry {
 struct UnplacedInstance {
   // Nothing if it draws nothing. Throws BadInput that starts with `place`.
   static std::optional<UnplacedInstance> of(uint64_t id, AssetKey prototype,
-                                            const Transform& to_world, const std::string& place);
+                                            const Transform& to_world, const std::string& place,
+                                            std::string_view object);
 
   uint64_t id;
   AssetKey prototype;
   Transform to_world;
-  std::array<char, 64> place;  // The end of it, padded with zeros.
+  NameId object;
+  std::array<char, 60> place;  // The end of it, padded with zeros.
 };
 
 // What must be known of a whole scene before any of it can be baked. It keeps no triangle and no

@@ -19,6 +19,13 @@ constexpr Duration kReadingTime = 1min;
 // A push that is under way asks again well within this.
 constexpr Duration kMomentAgo = 5min;
 
+// A message cannot carry a name that is not UTF-8, nor could a shot or a manifest.
+void list(const NameList& names, google::protobuf::RepeatedPtrField<std::string>& listed) {
+  for (const std::string& name : names.all()) {
+    if (google::protobuf::internal::IsStructurallyValidUTF8(name)) *listed.Add() = name;
+  }
+}
+
 }  // namespace
 
 SceneLibrary::SceneLibrary(LeaderContext& context, const Roster& roster, BlobDirectory& directory,
@@ -281,6 +288,8 @@ void SceneLibrary::describe(const std::string& scene, const Reply& reply) {
                    listed.set_name(shot.name);
                    listed.set_json(shot.json);
                  }
+                 list(index->names().materials, *response.mutable_scene()->mutable_materials());
+                 list(index->names().objects, *response.mutable_scene()->mutable_objects());
                  reply.send(std::move(response));
                });
   }));

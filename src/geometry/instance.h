@@ -2,6 +2,7 @@
 
 #include <optional>
 
+#include "base/name_id.h"
 #include "base/transform.h"
 #include "geometry/slab.h"
 
@@ -16,6 +17,8 @@ struct Instance {
   Box bounds;          // In the world, padded.
   Matrix3f to_object;
   Vec3f position;
+  NameId object = 0;  // If zero, its triangles are of the objects that they are in the prototype.
+  uint32_t unused = 0;
 
   // Nothing if `to_world` is singular, or puts the prototype out of range. `object_bounds` is the
   // union of the own boxes of the prototype's triangles.
@@ -30,6 +33,6 @@ struct Instance {
   // The inverse of the rounded matrix that rays really go through.
   Transform to_world() const { return {to_double(to_object).inverse(), to_double(position)}; }
 };
-static_assert(sizeof(Instance) == 88);
+static_assert(sizeof(Instance) == 96);
 
 }  // namespace ferry

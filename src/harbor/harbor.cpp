@@ -33,7 +33,8 @@ class DiscardedBlobs final : public BlobSink {
 std::vector<BakedPrototype> bake_props(const Budget& budget, BlobSink& blobs) {
   std::vector<BakedPrototype> props;
   for (uint32_t prop = 0; prop < kPropCount; ++prop) {
-    const Model model = model_prop(static_cast<Prop>(prop), budget.prop_detail);
+    Model model = model_prop(static_cast<Prop>(prop), budget.prop_detail);
+    model.name(name_of(static_cast<Prop>(prop)));
     props.push_back(bake_prototype(prop_key(prop), model.meshes(), blobs));
   }
   return props;
@@ -41,6 +42,11 @@ std::vector<BakedPrototype> bake_props(const Budget& budget, BlobSink& blobs) {
 
 void store_shared(const Budget& budget, uint64_t seed, ScenePart& part, BlobSink& blobs) {
   part.assets.push_back(bake_mask(kLeafMaskKey, paint_leaf_mask(), blobs));
+  for (uint32_t prop = 0; prop < kPropCount; ++prop) {
+    part.names.objects.add(name_of(static_cast<Prop>(prop)));
+    const Model model = model_prop(static_cast<Prop>(prop), budget.prop_detail);
+    for (const Mesh& mesh : model.meshes()) part.names.materials.add(mesh.material->name);
+  }
   for (const BakedPrototype& prop : bake_props(budget, blobs)) {
     part.assets.push_back(prop.asset);
     part.counts.triangles += prop.triangles;
@@ -162,6 +168,7 @@ ScenePart Harbor::make_part(uint32_t index, BlobSink& blobs) const {
   {  // The meshes go before the textures come.
     Model model = model_plot(state_->plan, state_->plots[index], budget);
     model.spend(budget.part_triangles);
+    model.name(fmt::format("plot {}", index));
     part = bake_part(model.meshes(), place_props(model, state_->props()), state_->props(),
                      budget.region_size, blobs);
     swatches.assign(model.swatches().begin(), model.swatches().end());

@@ -14,6 +14,12 @@ enum class Prop : uint8_t { kPlaneTree, kPine, kCypress, kLampPost, kGull, kFirs
 inline constexpr uint32_t kPersonCount = 6;
 inline constexpr uint32_t kPropCount = static_cast<uint32_t>(Prop::kFirstPerson) + kPersonCount;
 
+inline std::string name_of(Prop prop) {
+  static constexpr std::array kNames = {"plane trees", "pines", "cypresses",
+                                        "lamp posts",  "gulls", "people"};
+  return kNames[static_cast<size_t>(std::min(prop, Prop::kFirstPerson))];
+}
+
 struct Placement {
   Prop prop;
   Frame frame;
@@ -85,6 +91,11 @@ class Model {
 
   // Tessellates the reliefs so finely that the model has about `triangles` in all.
   void spend(uint64_t triangles);
+
+  // All its meshes are one object.
+  void name(const std::string& object) {
+    for (Mesh& mesh : meshes_) mesh.object = object;
+  }
 
   uint64_t triangle_count() const;
   std::span<const Mesh> meshes() const { return meshes_; }

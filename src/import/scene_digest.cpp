@@ -23,17 +23,18 @@ uint64_t hash_material(const Material& material) {
 
 void SceneDigest::add_mesh(Mesh mesh, const Transform& transform, AssetKey prototype,
                            const std::string& place) {
-  sum_ += hash_of(mesh.first_index, prototype, hash_record(transform),
-                  hash_material(*mesh.material), hash_records(mesh.positions),
-                  hash_records(mesh.normals), hash_records(mesh.uvs), hash_records(mesh.triangles));
+  sum_ +=
+      hash_of(mesh.first_index, prototype, hash_record(transform), hash_material(*mesh.material),
+              hash_text(mesh.object), hash_records(mesh.positions), hash_records(mesh.normals),
+              hash_records(mesh.uvs), hash_records(mesh.triangles));
   if (mode_ == Mode::kPassEverything)
     behind_.add_mesh(std::move(mesh), transform, prototype, place);
 }
 
 void SceneDigest::add_instance(uint64_t id, AssetKey prototype, const Transform& to_world,
-                               const std::string& place) {
+                               const std::string& place, std::string_view object) {
   sum_ += hash_of(id, prototype, hash_record(to_world));
-  if (mode_ == Mode::kPassEverything) behind_.add_instance(id, prototype, to_world, place);
+  if (mode_ == Mode::kPassEverything) behind_.add_instance(id, prototype, to_world, place, object);
 }
 
 void SceneDigest::add_texture(ImageSource source) {

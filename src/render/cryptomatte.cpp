@@ -16,7 +16,7 @@ std::string channel_name(size_t index) {
 }
 
 std::string attribute_name(std::string_view key) {
-  return fmt::format("cryptomatte/{:07x}/{}", object_id(kName) >> 4, key);
+  return fmt::format("cryptomatte/{:07x}/{}", name_id(kName) >> 4, key);
 }
 
 }  // namespace
@@ -29,13 +29,13 @@ void add_cryptomatte_layers(Image& image) {
   image.attributes[attribute_name("conversion")] = "uint32_to_float32";
 }
 
-void add_cryptomatte_manifest(std::span<const std::string> names, Image& image) {
+void add_cryptomatte_manifest(const NameList& objects, Image& image) {
   nlohmann::json manifest;
   const auto add = [&](std::string_view name) {
-    manifest[std::string(name)] = fmt::format("{:08x}", object_id(name));
+    manifest[std::string(name)] = fmt::format("{:08x}", name_id(name));
   };
   add(kNameOfShotLights);
-  for (const std::string& name : names) add(name);
+  for (const std::string& name : objects.all()) add(name);
   image.attributes[attribute_name("manifest")] =
       manifest.dump(-1, ' ', false, nlohmann::json::error_handler_t::replace);
 }

@@ -19,7 +19,7 @@ class Mattes {
 
   struct Cover {
     Pixel pixel;
-    ObjectId object = 0;
+    NameId object = 0;
     uint32_t samples = 0;
 
     friend bool operator==(const Cover&, const Cover&) = default;

@@ -2,8 +2,8 @@
 
 #include <optional>
 
+#include "base/name_id.h"
 #include "base/packing.h"
-#include "scene/object_id.h"
 #include "scene/scene_map.h"
 #include "shading/lights.h"
 
@@ -107,7 +107,7 @@ struct FirstHit {
   Rgb albedo;
   Vec3f normal;
   float depth = 0;
-  ObjectId object = 0;
+  NameId object = 0;
 };
 
 // What came of shading the end of one ray.

@@ -8,6 +8,7 @@
 #include "base/activity.h"
 #include "base/resources.h"
 #include "base/units.h"
+#include "render/cryptomatte.h"
 #include "render/tile_grid.h"
 
 namespace ferry {
@@ -62,6 +63,7 @@ ReferenceResult Reference::render(const Frame& frame,
                                   const std::function<void(uint64_t)>& on_progress) {
   const Shot& shot = frame.shot;
   ReferenceResult result{blank_image(shot, frame.scene->id())};
+  if (frame.film.has_mattes()) add_cryptomatte_manifest(frame.scene->names().objects, result.image);
   if (!regions_) make_caches(*frame.scene);
 
   const auto start = std::chrono::steady_clock::now();

@@ -99,8 +99,8 @@ void Shader::shade_shot_lights(const Packet& packet) {
     surfaces_.parameters[lane] = {.base_color = light.reflectance};
   }
   surfaces_.normal = gather(points, &SurfacePoint::normal);
-  static const ObjectId kLights = object_id(kNameOfShotLights);
-  PerLane<ObjectId> objects;
+  static const NameId kLights = name_id(kNameOfShotLights);
+  PerLane<NameId> objects;
   objects.fill(kLights);
   scatter(packet, false,
           {gather(points, &SurfacePoint::position), surfaces_.normal,
@@ -140,7 +140,7 @@ LightGroup Shader::group_of(const Hit& hit) const {
 }
 
 void Shader::scatter(const Packet& packet, Mask lacking, const SurfacePoints& point,
-                     const Emissions& emission, const PerLane<ObjectId>& objects) {
+                     const Emissions& emission, const PerLane<NameId>& objects) {
   if (const Mask emitting = packet.live && !is_black(emission.radiance); any(emitting)) {
     const WideRgb light = weighted_emission(frame_, packet, emission);
     for (const int lane : emitting)

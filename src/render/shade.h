@@ -49,7 +49,7 @@ class Shader {
   void shade_triangles(std::span<Landing* const> batch);
   void shade_triangles(const Packet& packet, const PerLane<HitTriangle>& triangles);
   void scatter(const Packet& packet, Mask lacking, const SurfacePoints& point,
-               const Emissions& emission, const PerLane<ObjectId>& objects);
+               const Emissions& emission, const PerLane<NameId>& objects);
   LightGroup group_of(const Hit& hit) const;
 
   const Frame& frame_;

@@ -35,7 +35,9 @@ Mask find_materials(const PerLane<HitTriangle>& triangles, Surfaces& surfaces) {
     const RegionMaterial& material =
         region.materials[region.surfaces[triangles[lane].triangle->surface].material];
     surfaces.materials[lane] = &material;
-    surfaces.objects[lane] = static_cast<ObjectId>(material.name);
+    const Instance* instance = triangles[lane].instance;
+    surfaces.objects[lane] =
+        instance != nullptr && instance->object != 0 ? instance->object : material.object;
     surfaces.bindings[lane] =
         region.bindings.subspan(material.first_binding, material.binding_count);
     textured |= uint32_t{material.binding_count > 0} << lane;

@@ -34,7 +34,7 @@ struct Surfaces {
   WideVec3 u_gradient;  // How u and v change over the surface.
   WideVec3 v_gradient;
   PerLane<const RegionMaterial*> materials;
-  PerLane<ObjectId> objects;
+  PerLane<NameId> objects;
   PerLane<std::span<const TextureBinding>> bindings;
 };
 

@@ -33,8 +33,10 @@ struct RegionSurface {
   static constexpr uint32_t kOpaque = ~0U;
 };
 
+// A material as one object wears it.
 struct RegionMaterial {
-  uint64_t name;  // hash_text of it.
+  NameId name;
+  NameId object;
   uint32_t first_binding;
   uint32_t binding_count;  // The cut-out is not among these.
   SurfaceParameters parameters;

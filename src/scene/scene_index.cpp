@@ -6,7 +6,7 @@
 namespace ferry {
 namespace {
 
-constexpr std::string_view kTag = "FerryIx1";
+constexpr std::string_view kTag = "FerryIx2";
 
 struct Header {
   Vec3d origin;
@@ -81,6 +81,8 @@ Bytes encode_index(SceneDescription scene) {
   writer.add(tables.companions);
   writer.add(std::exchange(whole.lights, {}));
   const Box bounds = SceneMap::encode(whole, writer);
+  whole.names.materials.write(writer);
+  whole.names.objects.write(writer);
   writer.add_one(Header{scene.origin, bounds, whole.counts, scene.shots.size()});
   for (const NamedShot& shot : scene.shots) {
     writer.add_bytes(bytes_of(shot.name));
@@ -97,6 +99,7 @@ SceneIndex::SceneIndex(Bytes blob, const std::string& name)
   companions_ = reader.next<uint32_t>();
   lights_ = reader.next<EmissiveTriangle>();
   map_ = SceneMap(reader, static_cast<uint32_t>(regions_.size()));
+  names_ = {NameList(reader), NameList(reader)};
   const Header header = reader.next_one<Header>();
   origin_ = header.origin;
   bounds_ = header.bounds;

@@ -49,6 +49,7 @@ class SceneIndex {
   const SceneMap& map() const { return map_; }
   std::span<const EmissiveTriangle> lights() const { return lights_; }  // Sorted by id.
   std::span<const NamedShot> shots() const { return shots_; }
+  const SceneNames& names() const { return names_; }
 
   std::span<const RegionRecord> regions() const { return regions_; }
   std::span<const AssetRecord> assets() const { return assets_; }
@@ -79,6 +80,7 @@ class SceneIndex {
   std::span<const uint32_t> companions_;
   std::span<const EmissiveTriangle> lights_;
   std::vector<NamedShot> shots_;
+  SceneNames names_;
   // A hash table of indices into `assets_`, each plus one, probed linearly. Every lookup of a texel
   // starts here, and so it is small.
   std::vector<uint32_t> assets_by_key_;

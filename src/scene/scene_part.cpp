@@ -7,7 +7,7 @@
 namespace ferry {
 namespace {
 
-constexpr std::string_view kTag = "FerryPt1";
+constexpr std::string_view kTag = "FerryPt2";
 
 struct RegionHeader {
   BlobId blob;
@@ -44,6 +44,8 @@ void ScenePart::join(ScenePart other) {
   append(cut_instances, other.cut_instances);
   append(lights, other.lights);
   counts += other.counts;
+  names.materials.join(other.names.materials);
+  names.objects.join(other.names.objects);
   if (lights.size() > kMaxTableLights + kMaxTableLights / 4) trim_lights();
 }
 
@@ -59,6 +61,8 @@ Bytes encode_part(const ScenePart& part) {
   writer.add(part.assets);
   writer.add(part.cut_instances);
   writer.add(part.lights);
+  part.names.materials.write(writer);
+  part.names.objects.write(writer);
   writer.add_one(uint64_t{part.regions.size()});
   for (const RegionSummary& region : part.regions) {
     writer.add_one(RegionHeader{region.blob, region.bytes, region.prototype});
@@ -75,6 +79,7 @@ ScenePart decode_part(ByteView blob, const std::string& name) {
   part.assets = reader.next_copy<Asset>();
   part.cut_instances = reader.next_copy<Instance>();
   part.lights = reader.next_copy<EmissiveTriangle>();
+  part.names = {NameList(reader), NameList(reader)};
   for (uint64_t left = reader.next_one<uint64_t>(); left > 0; --left) {
     const RegionHeader header = reader.next_one<RegionHeader>();
     part.regions.push_back({header.blob, header.bytes, header.prototype, reader.next_copy<Box>(),

@@ -5,6 +5,7 @@
 
 #include "base/hash.h"
 #include "geometry/instance.h"
+#include "scene/scene_names.h"
 #include "scene/texture.h"
 #include "shading/emissive_triangle.h"
 
@@ -52,6 +53,7 @@ struct ScenePart {
   std::vector<Instance> cut_instances;  // Of the prototypes that were cut into regions.
   std::vector<EmissiveTriangle> lights;
   SceneCounts counts;
+  SceneNames names;
 
   // Keeps only the brightest kMaxTableLights lights, whatever the order of joining.
   void join(ScenePart other);

@@ -1,7 +1,5 @@
 #include "shading/material_overrides.h"
 
-#include "base/hash.h"
-
 namespace ferry {
 namespace {
 
@@ -29,12 +27,12 @@ MaterialOverrides::MaterialOverrides(std::span<const MaterialOverride> overrides
       lay_over(one, of_the_rest_);
       for (auto& entry : by_name_) lay_over(one, entry.second);
     } else {
-      lay_over(one, by_name_.try_emplace(hash_text(one.name), of_the_rest_).first->second);
+      lay_over(one, by_name_.try_emplace(name_id(one.name), of_the_rest_).first->second);
     }
   }
 }
 
-void MaterialOverrides::apply(uint64_t name, SurfaceParameters& parameters) const {
+void MaterialOverrides::apply(NameId name, SurfaceParameters& parameters) const {
   const auto found = by_name_.find(name);
   lay_over(found == by_name_.end() ? of_the_rest_ : found->second, parameters);
 }

@@ -3,6 +3,7 @@
 #include <map>
 #include <span>
 
+#include "base/name_id.h"
 #include "shading/shot.h"
 #include "shading/surface_parameters.h"
 
@@ -16,13 +17,13 @@ class MaterialOverrides {
   explicit MaterialOverrides(std::span<const MaterialOverride> overrides);
 
   bool empty() const { return is_empty_; }
-  // `name` is the hash_text of the material's, and `parameters` are after its textures.
-  void apply(uint64_t name, SurfaceParameters& parameters) const;
+  // `parameters` are the material's, after its textures.
+  void apply(NameId name, SurfaceParameters& parameters) const;
 
  private:
   bool is_empty_;
   MaterialOverride of_the_rest_;
-  std::map<uint64_t, MaterialOverride> by_name_;
+  std::map<NameId, MaterialOverride> by_name_;
 };
 
 }  // namespace ferry

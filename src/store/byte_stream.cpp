@@ -41,7 +41,7 @@ void put_tile(Bytes& out, const TileSums& tile) {
 void ByteReader::add_mattes(TileSums& tile) {
   const PixelRect& rect = tile.rect();
   for (uint32_t covers = get_varint(); covers > 0; --covers) {
-    const Mattes::Cover cover{get<Pixel>(), get<ObjectId>(), get_varint()};
+    const Mattes::Cover cover{get<Pixel>(), get<NameId>(), get_varint()};
     const auto [x, y] = cover.pixel;
     if (x < rect.x0 || x >= rect.x1 || y < rect.y0 || y >= rect.y1)
       throw BadInput("a matte lies outside its tile");

@@ -47,8 +47,8 @@ class RecordingSink final : public SceneSink {
     const auto after = std::ranges::upper_bound(meshes, order(placed), {}, order);
     meshes.insert(after, std::move(placed));
   }
-  void add_instance(uint64_t id, AssetKey prototype, const Transform& to_world,
-                    const std::string&) override {
+  void add_instance(uint64_t id, AssetKey prototype, const Transform& to_world, const std::string&,
+                    std::string_view /*object*/) override {
     const std::lock_guard lock(mutex_);
     instances.emplace(id, PlacedInstance{prototype, to_world});
   }

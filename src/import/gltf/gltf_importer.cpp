@@ -41,16 +41,17 @@ uint32_t length_of(const PlannedInstances& instances) {
 void pour_run(const PlannedMesh& planned, uint32_t first, uint32_t count, SceneSink& sink) {
   const std::optional<Transform> transform = invertible(planned.transform);
   if (!transform) return;
-  sink.add_mesh(planned.primitive.read(first, count), *transform, planned.prototype,
-                planned.primitive.place());
+  Mesh mesh = planned.primitive.read(first, count);
+  mesh.object = planned.object;
+  sink.add_mesh(std::move(mesh), *transform, planned.prototype, planned.primitive.place());
 }
 
 void pour_run(const PlannedInstances& planned, uint32_t first, uint32_t count, SceneSink& sink) {
   for (const Transform& local :
        planned.array ? planned.array->read(first, count) : std::vector<Transform>(1)) {
     if (const std::optional<Transform> to_world = invertible(planned.to_world * local)) {
-      sink.add_instance(instance_id(planned.prototype, *to_world), planned.prototype, *to_world,
-                        planned.place);
+      sink.add_instance(instance_id(planned.prototype, *to_world, planned.object),
+                        planned.prototype, *to_world, planned.place, planned.object);
     }
   }
 }

@@ -62,6 +62,12 @@ class Planner {
     return hash;
   }
 
+  // Never by an index, which an edit elsewhere could change.
+  std::string object_name(size_t node, const Json& mesh) const {
+    const std::string own(node_at(node)["name"].text_or(""));
+    return own.empty() ? std::string(mesh["name"].text_or("")) : own;
+  }
+
   void add_shape(const Shape& shape, const std::vector<size_t>& users) {
     const Json mesh = document_["meshes"].at(shape.mesh);
     Pose pose{shape.morph_weights};
@@ -72,15 +78,16 @@ class Planner {
     };
 
     if (users.size() == 1 && !node_at(users[0]).extension(kInstancing)) {
-      add_primitives(mesh, pose, 0, to_world(users[0]));
+      add_primitives(mesh, pose, 0, to_world(users[0]), object_name(users[0], mesh));
       return;
     }
     const AssetKey prototype =
         keys_.next(hash_bytes(bytes_of(shape.morph_weights), describe(mesh)));
-    add_primitives(mesh, pose, prototype, {});
+    add_primitives(mesh, pose, prototype, {}, "");
     for (const size_t user : users) {
       const Json node = node_at(user);
-      PlannedInstances instances{prototype, to_world(user), node.place()};
+      PlannedInstances instances{prototype, to_world(user), node.place(), nullptr,
+                                 object_name(user, mesh)};
       if (const Json extension = node.extension(kInstancing)) {
         instances.array = std::make_shared<const InstanceArray>(document_, extension);
       }
@@ -89,10 +96,10 @@ class Planner {
   }
 
   void add_primitives(const Json& mesh, const Pose& pose, AssetKey prototype,
-                      const Transform& transform) {
+                      const Transform& transform, const std::string& object) {
     for (const Json& json : mesh["primitives"].elements()) {
       Primitive primitive(document_, json, material_of(json), pose, warnings_);
-      plan_.meshes.push_back({prototype, transform, std::move(primitive)});
+      plan_.meshes.push_back({prototype, transform, std::move(primitive), object});
     }
   }
 

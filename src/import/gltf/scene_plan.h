@@ -9,6 +9,7 @@ struct PlannedMesh {
   AssetKey prototype;  // Zero for the world.
   Transform transform;
   Primitive primitive;
+  std::string object;
 };
 
 struct PlannedInstances {
@@ -16,6 +17,7 @@ struct PlannedInstances {
   Transform to_world;
   std::string place;
   std::shared_ptr<const InstanceArray> array;  // Null for a single instance.
+  std::string object;
 };
 
 // What is to be read from the buffers, and under which keys. A prototype's depends on no index, so

@@ -10,6 +10,7 @@ struct MeshRecipe {
   std::function<std::shared_ptr<const SourceMesh>()> make;
   std::function<uint64_t()> count_faces;  // Cheaply.
   bool is_quick = false;                  // Too little work to be worth a task.
+  std::string object;                     // As a Mesh has it.
 };
 
 // For every shape but the quadrics. Throws BadInput for one that Ferry cannot read.

@@ -128,11 +128,11 @@ bool WorldBuilder::add_sphere_instance(double radius, ShapeSetting setting) {
     return false;
   }
   const uint64_t material = hash_material(*setting.surface.to_material(context_.sink));
-  const AssetKey key = hash_of(material, setting.reversed) | 1;
+  const AssetKey key = hash_of(material, hash_text(setting.surface.name), setting.reversed) | 1;
   const uint32_t uses = ++sphere_uses_[key];
   if (uses <= kMaxSphereCopies) return false;
   instantiate(key, setting.to_world * Transform::scale({radius, radius, radius}),
-              setting.place.text());
+              setting.place.text(), setting.surface.name);
   if (uses == kMaxSphereCopies + 1) {
     const Quadric unit{.z_min = -1, .z_max = 1};
     setting.to_world = {};
@@ -225,6 +225,7 @@ void WorldBuilder::add_mesh(MeshRecipe recipe, const ShapeSetting& setting) {
   const auto send_run = [this, job](const SourceMesh& source, size_t run) {
     Mesh mesh = source.run(run);
     mesh.material = job->material;
+    mesh.object = job->recipe.object;
     if (mesh.uvs.empty() && needs_uvs(*mesh.material)) add_default_uvs(mesh);
     orient(mesh, job->reversed);
     context_.sink.add_mesh(std::move(mesh), job->to_world, job->prototype, job->recipe.place);
@@ -251,12 +252,13 @@ void WorldBuilder::add_instance(const std::string& name, const Transform& to_wor
                                 const Place& place) {
   const AssetKey key = object_key(name);
   if (!objects_.contains(key)) awaited_objects_.try_emplace(name, place);
-  instantiate(key, to_world, place.text());
+  instantiate(key, to_world, place.text(), name);
 }
 
 void WorldBuilder::instantiate(AssetKey prototype, const Transform& to_world,
-                               const std::string& place) {
-  context_.sink.add_instance(instance_id(prototype, to_world), prototype, to_world, place);
+                               const std::string& place, std::string_view object) {
+  context_.sink.add_instance(instance_id(prototype, to_world, object), prototype, to_world, place,
+                             object);
 }
 
 std::vector<Light> WorldBuilder::finish() {

@@ -47,7 +47,8 @@ class WorldBuilder {
   bool add_mesh_light(const MeshRecipe& recipe, const ShapeSetting& setting);
   void add_area_light(decltype(AreaLight::shape) shape, const ShapeSetting& setting);
   void add_mesh(MeshRecipe recipe, const ShapeSetting& setting);
-  void instantiate(AssetKey prototype, const Transform& to_world, const std::string& place);
+  void instantiate(AssetKey prototype, const Transform& to_world, const std::string& place,
+                   std::string_view object);
   MeshRecipe recipe_for(const Quadric& quadric, uint32_t segments, const Place& place) const;
 
   const Context& context_;

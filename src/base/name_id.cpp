@@ -1,9 +1,10 @@
-#include "scene/object_id.h"
+#include "base/name_id.h"
 
 #include <bit>
 #include <cstring>
 
 namespace ferry {
+namespace {
 
 uint32_t murmur_hash3(std::string_view text) {
   const auto length = static_cast<uint32_t>(text.size());
@@ -22,7 +23,9 @@ uint32_t murmur_hash3(std::string_view text) {
   return hash ^ hash >> 16;
 }
 
-ObjectId object_id(std::string_view name) {
+}  // namespace
+
+NameId name_id(std::string_view name) {
   const uint32_t hash = murmur_hash3(name);
   const uint32_t exponent = hash >> 23 & 0xff;
   return exponent == 0 || exponent == 0xff ? hash ^ 1 << 23 : hash;

@@ -1,0 +1,42 @@
+#pragma once
+
+#include <set>
+#include <string>
+
+#include "base/name_id.h"
+#include "base/sections.h"
+
+namespace ferry {
+
+// The names of a scene's materials, or of its objects. Regions hold only their NameIds, so this
+// list is just for people. Every node has it, so it leaves out long names and all past a limit;
+// which those are does not depend on the order of adding.
+class NameList {
+ public:
+  static constexpr size_t kMost = 8192;
+  static constexpr size_t kLongest = 127;
+
+  NameList() = default;
+  explicit NameList(SectionReader& reader);
+  void write(SectionWriter& writer) const;
+
+  void add(std::string_view name);
+  void join(const NameList& other);
+
+  const std::set<std::string, std::less<>>& all() const { return names_; }
+  // False only if the scene surely has no such name.
+  bool may_have(std::string_view name) const;
+
+ private:
+  std::set<std::string, std::less<>> names_;
+};
+
+struct SceneNames {
+  NameList materials;
+  NameList objects;
+};
+
+// All of a shot's area lights are one object.
+inline constexpr std::string_view kNameOfShotLights = "lights";
+
+}  // namespace ferry
