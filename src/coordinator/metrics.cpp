@@ -69,6 +69,7 @@ void add_worker(const pb::WorkerInfo& worker, Page& page) {
   page.gauge("ferry_worker_up", {{"worker", worker.name()}, {"domain", worker.domain()}},
              worker.up(), "Whether the leader counts on it.");
   if (!worker.up()) return;
+  page.gauge("ferry_worker_draining", name, worker.draining(), "Whether it is being emptied.");
   page.gauge("ferry_worker_slow", name, worker.slow(), "Whether it is relieved for being slow.");
   page.gauge("ferry_worker_cannot_write", name, worker.cannot_write(),
              "Whether its disk is full or failing.");
@@ -125,6 +126,14 @@ void add_queue(const pb::FarmInfo& farm, double now, Page& page) {
   page.gauge("ferry_oldest_queued_job_seconds", {}, longest_wait, "Since it was submitted.");
 }
 
+void add_room(const pb::RoomInfo& room, Page& page) {
+  page.gauge("ferry_jobs_limit", {}, room.most_unfinished_jobs(),
+             "The most unfinished jobs that it takes.");
+  page.gauge("ferry_image_bytes", {}, room.image_bytes(),
+             "Of one copy, with what unfinished jobs will take.");
+  page.gauge("ferry_image_limit_bytes", {}, room.most_image_bytes(), "The most that it keeps.");
+}
+
 void add_logbook(const pb::Logbook& logbook, Page& page) {
   for (const auto& [ending, count] : {std::pair("done", logbook.done()),
                                       {"cancelled", logbook.cancelled()},
@@ -151,6 +160,7 @@ std::string metrics_page(const pb::ApiResponse& answer) {
   for (const pb::WorkerInfo& worker : farm.workers()) add_worker(worker, page);
   for (const pb::SceneInfo& scene : farm.scenes()) add_scene(scene, page);
   add_queue(farm, coordinator.unix_seconds(), page);
+  add_room(farm.room(), page);
   add_logbook(coordinator.logbook(), page);
   return page.text();
 }

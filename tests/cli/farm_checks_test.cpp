@@ -49,6 +49,14 @@ TEST_F(FarmChecks, ADeposedLeaderIsNotBelieved) {
   expect(Verdict::kFine, "12 of 12 are up");
 }
 
+TEST_F(FarmChecks, AQueueThatIsNearlyFull) {
+  farm().mutable_room()->set_most_unfinished_jobs(100);
+  farm().mutable_room()->set_unfinished_jobs(90);
+  expect(Verdict::kFine, "90 of 100 unfinished");
+  farm().mutable_room()->set_unfinished_jobs(91);
+  expect(Verdict::kWarning, "Submits will be refused");
+}
+
 TEST_F(FarmChecks, Clocks) {
   farm().mutable_workers(3)->set_clock_offset(-60);
   expect(Verdict::kWarning, "differ from the leader: w3.");

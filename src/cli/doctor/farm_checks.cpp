@@ -86,7 +86,7 @@ void check_workers(const pb::FarmInfo& farm, Findings& findings) {
     if (const std::string names = names_of(farm, matches); !names.empty())
       findings.warning("workers", fmt::format("{}: {}", what, names), advice);
   };
-  warn_of("down", "Start them again",
+  warn_of("down", "Start them again, or `ferry forget` those that have left for good",
           [](const Worker& worker) { return !worker.up() && worker.trouble().empty(); });
   warn_of("cut off from their peers",
           "Every worker must reach every other: check firewalls and --advertise",
@@ -147,6 +147,24 @@ void check_copies(const pb::FarmInfo& farm, Findings& findings) {
   }
   if (findings.all().size() == before)
     findings.fine("copies", fmt::format("two of everything, in {} scene(s)", farm.scenes_size()));
+}
+
+void check_room(const pb::RoomInfo& room, Findings& findings) {
+  const auto is_tight = [](uint64_t taken, uint64_t most) { return taken > most / 10 * 9; };
+  const std::string what = fmt::format(
+      "{} of {} unfinished jobs, {} of {} in all, and {} of {} of images", room.unfinished_jobs(),
+      room.most_unfinished_jobs(), room.jobs(), room.most_jobs(), format_size(room.image_bytes()),
+      format_size(room.most_image_bytes()));
+  if (is_tight(room.unfinished_jobs(), room.most_unfinished_jobs())) {
+    findings.warning("room", what, "Submits will be refused: cancel jobs, or add workers");
+  } else if (is_tight(room.jobs(), room.most_jobs()) ||
+             is_tight(room.image_bytes(), room.most_image_bytes())) {
+    findings.warning("room", what,
+                     "Submits may be refused: keep images for less time, or allow more; see `ferry "
+                     "coordinator --help`");
+  } else {
+    findings.fine("room", what);
+  }
 }
 
 void check_versions(const std::vector<Visit>& visits, const pb::CoordinatorInfo& leader,
@@ -229,6 +247,7 @@ Findings check_farm(const std::vector<Visit>& visits) {
   check_workers(leader->farm(), findings);
   check_domains(leader->farm(), findings);
   check_copies(leader->farm(), findings);
+  check_room(leader->farm().room(), findings);
   check_versions(visits, *leader, findings);
   check_clocks(visits, leader->farm(), findings);
   return findings;
