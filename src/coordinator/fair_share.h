@@ -42,7 +42,10 @@ class FairShare {
   // So many of one artist's jobs may be traced together: those with less `own_ahead`.
   static constexpr size_t kJobsInHand = 4;
 
-  void charge(const std::string& artist, double work) { leads_[artist] += work; }
+  void charge(const std::string& artist, double work) {
+    leads_[artist] += work;
+    charged_ += work;
+  }
   // `claims` are in the order of submission.
   std::vector<Place> line_up(std::span<const Claim> claims);
 
@@ -56,6 +59,7 @@ class FairShare {
   // paid back.
   std::map<std::string, double> leads_;
   std::string first_artist_;
+  double charged_ = 0;
 };
 
 }  // namespace ferry
