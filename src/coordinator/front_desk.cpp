@@ -115,7 +115,7 @@ void FrontDesk::dispatch(const pb::ApiRequest& request, const Reply& reply) {
     case pb::ApiRequest::kTidy:
       library_.remove_nameless();
       context_.holds.give_up_strays();
-      return once_confirmed([this, reply] { show_farm(reply); });
+      return once_confirmed([this, request, reply] { show_farm(request.caller(), reply); });
     case pb::ApiRequest::kSubmit:
       return once_confirmed([this, signed_request = request, reply]() mutable {
         pb::SubmitRequest& order = *signed_request.mutable_submit();
@@ -148,7 +148,8 @@ void FrontDesk::dispatch(const pb::ApiRequest& request, const Reply& reply) {
         *response.mutable_explanation() = board_.find(number).explain();
         reply.send(std::move(response));
       });
-    case pb::ApiRequest::kFarm: return once_confirmed([this, reply] { show_farm(reply); });
+    case pb::ApiRequest::kFarm:
+      return once_confirmed([this, request, reply] { show_farm(request.caller(), reply); });
     default: throw BadInput("the request is empty");
   }
 }
@@ -279,9 +280,10 @@ void FrontDesk::show_job(uint32_t number, const Reply& reply) {
   }));
 }
 
-void FrontDesk::show_farm(const Reply& reply) {
+void FrontDesk::show_farm(const pb::Caller& caller, const Reply& reply) {
   pb::ApiResponse response;
   *response.mutable_farm() = describe_farm();
+  response.mutable_farm()->set_caller(caller.name());
   reply.send(std::move(response));
 }
 

@@ -31,7 +31,7 @@ class FrontDesk {
   Reply holding_blobs(const pb::JobRecord& record, const Reply& reply);
   void remove(const pb::ApiRequest& request, const Reply& reply);
   void show_job(uint32_t number, const Reply& reply);
-  void show_farm(const Reply& reply);
+  void show_farm(const pb::Caller& caller, const Reply& reply);
   void gather(const std::shared_ptr<Gathering>& gathering);
   void ask_for_tiles(WorkerNumber worker, pb::ReadTiles request,
                      const std::shared_ptr<Gathering>& gathering);

@@ -121,6 +121,26 @@ class Tokens(FarmTest):
         token = json.loads((self.folder / "ann.json").read_text())["token"]
         self.assertEqual(subprocess.run(["grep", "-rq", token[6:], self.farm.folder]).returncode, 1)
 
+    def test_artists_pause_reprioritise_and_supersede_only_their_own_jobs(self):
+        job = self.detach("harbor", *ENDLESS, *self.ann)
+        for change in (["pause", job], ["resume", job], ["priority", job, 3]):
+            before = self.status(job)
+            self.assert_fails([*change, *self.bob], "ann's")
+            after = self.status(job)
+            for field in ("version", "priority", "paused_by_request"):
+                self.assertEqual(after[field], before[field])
+            self.ferry(*change, *self.ann)
+
+        self.detach("harbor", *DRAFT, "--supersede", "--artist", "ann", *self.bob)
+        order = {"request_key": "k", "artist": "ann", "scene": "harbor", "supersedes": job}
+        with self.assertRaises(urllib.error.HTTPError) as refused:
+            self.farm.open(self.farm.leader()[1] + "/v1/jobs", json.dumps(order).encode())
+        with refused.exception as answer:
+            self.assertIn("ann's", json.load(answer)["message"])
+        self.assertEqual(self.status(job)["superseded_by"], 0)
+        successor = self.detach("harbor", *DRAFT, "--supersede", *self.ann)
+        self.assertEqual(self.status(job)["superseded_by"], successor)
+
     def test_artists_remove_only_their_own_scenes_and_images(self):
         self.ferry(
             "push", self.make_harbor("other", "10MB", "--seed", 2), "--name", "mine", *self.bob
