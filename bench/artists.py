@@ -96,10 +96,15 @@ class Studio(harbor_bench.Bench):
 
     @contextlib.contextmanager
     def farm_with_scenes(self):
-        with contextlib.nullcontext() if self.farm else self.local_farm() as self.local:
-            if self.local:
+        with contextlib.ExitStack() as stack:
+            if not self.farm:
+                self.local = stack.enter_context(self.local_farm())
                 self.farm = self.local.file
-                self.limit_queue()
+                for coordinator in self.local.processes("coordinator") if self.options.queue else ():
+                    self.local.kill(coordinator)
+                    coordinator["command"] += ["--queue", str(self.options.queue)]
+                    self.local.restart(coordinator)
+                    stack.callback(self.local.kill, coordinator)  # `farm down` would not know it.
             held = {scene["name"] for scene in self.status(self.farm)["scenes"] if scene["held"]}
             for scene, seed in self.scenes.items():
                 if scene not in held:
@@ -107,12 +112,6 @@ class Studio(harbor_bench.Bench):
                     self.ferry("generate", *self.recipe, "--seed", seed, *there)
             self.await_quiet()
             yield
-
-    def limit_queue(self):
-        for coordinator in self.local.processes("coordinator") if self.options.queue else ():
-            self.local.kill(coordinator)
-            coordinator["command"] += ["--queue", str(self.options.queue)]
-            self.local.restart(coordinator)
 
     def await_quiet(self):
         def is_whole():
