@@ -32,7 +32,8 @@ Tables make_tables(ScenePart& whole) {
     if (tables.assets.empty() || tables.assets.back().asset.key != asset.key) {
       tables.assets.push_back({asset, 0});
     }
-    FERRY_ASSERT(tables.assets.back().asset.blob == asset.blob);
+    if (tables.assets.back().asset.blob != asset.blob)
+      throw BadInput("the scene's parts have two assets with the key {:016x}", asset.key);
   }
 
   // Of the regions that use an asset, its home is drawn by lot, so that shared ones spread out.
@@ -45,7 +46,8 @@ Tables make_tables(ScenePart& whole) {
     for (const AssetKey key : region.assets) {
       const auto record = std::ranges::lower_bound(
           tables.assets, key, {}, [](const SceneIndex::AssetRecord& r) { return r.asset.key; });
-      FERRY_ASSERT(record != tables.assets.end() && record->asset.key == key);
+      if (record == tables.assets.end() || record->asset.key != key)
+        throw BadInput("the scene's parts lack the asset {:016x}, which a region uses", key);
       const auto index = static_cast<uint32_t>(record - tables.assets.begin());
       if (is_geometry(record->asset.kind)) tables.companions.push_back(index);
       if (const uint64_t draw = hash_of(key, region.blob.low); draw >= best_draws[index]) {

@@ -62,6 +62,8 @@ Box SceneMap::encode(const ScenePart& whole, SectionWriter& writer) {
   }
   uint64_t sites = whole.regions.size();
   for (const Instance& instance : whole.cut_instances) {
+    if (!tree_of.contains(instance.prototype))
+      throw BadInput("the scene's parts lack the prototype {:016x}", instance.prototype);
     const uint32_t tree = tree_of.at(instance.prototype);
     encoder.instances.push_back({instance, tree, static_cast<Site>(sites)});
     sites += encoder.trees[tree].region_count;

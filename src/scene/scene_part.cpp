@@ -15,6 +15,16 @@ struct RegionHeader {
   AssetKey prototype;
 };
 
+bool is_sound(const Box& box) {
+  constexpr float kReach = 4 * kMaxCoordinate;  // From an origin at the far side, with padding.
+  for (int axis = 0; axis < 3; ++axis) {
+    if (!(-kReach <= box.lower[axis] && box.lower[axis] <= box.upper[axis] &&
+          box.upper[axis] <= kReach))
+      return false;
+  }
+  return true;
+}
+
 template <typename T>
 void append(std::vector<T>& to, std::vector<T>& from) {
   to.insert(to.end(), std::make_move_iterator(from.begin()), std::make_move_iterator(from.end()));
@@ -85,6 +95,12 @@ ScenePart decode_part(ByteView blob, const std::string& name) {
     part.regions.push_back({header.blob, header.bytes, header.prototype, reader.next_copy<Box>(),
                             reader.next_copy<AssetKey>()});
   }
+  const auto has_sound_boxes = [](const RegionSummary& region) {
+    return std::ranges::all_of(region.boxes, is_sound);
+  };
+  reader.require(std::ranges::all_of(part.regions, has_sound_boxes) &&
+                     std::ranges::all_of(part.cut_instances, is_sound, &Instance::bounds),
+                 "a box is empty or out of range");
   return part;
 }
 

@@ -147,6 +147,14 @@ TEST(ImageFile, APngChunksLengthIsNotBelieved) {
   EXPECT_THAT([&] { decode(file); }, ThrowsMessage<BadInput>(HasSubstr("outofmem")));
 }
 
+TEST(ImageFile, APngMayStartWithAnEmptyChunk) {
+  Bytes file = png(4);
+  const Bytes empty{0, 0, 0, 0, 'I', 'D', 'A', 'T', 0x35, 0xaf, 0x06, 0x1e};
+  const auto first = static_cast<ptrdiff_t>(text_of(file).find("IDAT")) - 4;
+  file.insert(file.begin() + first, empty.begin(), empty.end());
+  EXPECT_TRUE(std::ranges::equal(bytes_of(decode(file).texels), ramp(4)));
+}
+
 TEST(ImageFile, AMissingFileIsNamed) {
   EXPECT_THAT([] { ByteSource::of_file("no/such.png"); },
               ThrowsMessage<BadInput>(HasSubstr("no/such.png")));

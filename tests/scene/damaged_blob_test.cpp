@@ -60,5 +60,22 @@ TEST(DamagedBlob, OfTheIndexIsRefusedOrHarmless) {
   });
 }
 
+TEST(DamagedBlob, AnIndexWhoseOriginIsOutOfRangeIsRefused) {
+  for (const double far : {1e200, std::nan("")})
+    EXPECT_THROW(SceneIndex(encode_index({{}, {0, far, 0}, {{"a", "{}"}}}), "index"), BadInput);
+}
+
+TEST(DamagedBlob, PartsThatDoNotAddUpMakeNoIndex) {
+  const auto index_of = [](const ScenePart& part) {
+    encode_index({decode_part(encode_part(part), "part"), {}, {{"a", "{}"}}});
+  };
+  const Box box{{0, 0, 0}, {1, 1, 1}};
+  EXPECT_NO_THROW(index_of({.regions = {{.boxes = {box}}}}));
+  EXPECT_THROW(index_of({.regions = {{.boxes = {{{0, std::nanf(""), 0}, {}}}}}}), BadInput);
+  EXPECT_THROW(index_of({.regions = {{.boxes = {box}, .assets = {1}}}}), BadInput);
+  EXPECT_THROW(index_of({.assets = {{1, {1, 1}}, {1, {2, 2}}}}), BadInput);
+  EXPECT_THROW(index_of({.cut_instances = {{1, 2, box}}}), BadInput);
+}
+
 }  // namespace
 }  // namespace ferry::testing

@@ -54,6 +54,20 @@ TEST(LightTree, NoLightsGiveNoSample) {
   EXPECT_FALSE(draw(make_lights({PointLight{{0, 1, 0}}, EnvironmentLight{Rgb{}}}), kFloor, {}, {}));
 }
 
+// A forged region can put a hit anywhere.
+TEST(LightTree, AChoiceEndsWhereverTheReceiverIs) {
+  const Lights lights =
+      make_lights({PointLight{{0, 1, 0}, Rgb::gray(1)}, PointLight{{1, 1, 0}, Rgb::gray(1)}});
+  for (const float wild : {std::nanf(""), kInfinity, 3e38f}) {
+    for (const Receiver& receiver :
+         {Receiver{{wild, 0, 0}, {0, 1, 0}}, Receiver{{}, {0, wild, 0}}}) {
+      for (const float u : {0.1f, 0.9f, wild}) {
+        if (const auto drawn = draw(lights, receiver, {}, {u, 0})) EXPECT_GT(drawn->pdf, 0);
+      }
+    }
+  }
+}
+
 TEST(LightTree, ManyLampsAddUp) {
   Uniform uniform;
   const std::vector<SpotLight> spots = scattered_spots(100'000, uniform);
