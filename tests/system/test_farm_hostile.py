@@ -1,9 +1,14 @@
-"""No request may harm a worker or a coordinator, or leave a record that harms the next one."""
+"""No request or connection may harm a node, or leave a record that harms the next one."""
 
 import concurrent.futures
+import contextlib
 import json
+import os
 import pathlib
 import re
+import socket
+import subprocess
+import sys
 import urllib.error
 import urllib.request
 
@@ -11,6 +16,7 @@ from farm import FarmTest
 from local_farm import HTTP
 
 DRAFT = ("--resolution", "32x32", "--spp", 1)
+FRAME = ("--shot", "waterfront", "--resolution", "160x90", "--spp", 256)
 
 
 def field(number, content):
@@ -19,6 +25,26 @@ def field(number, content):
     while length >= 128:
         encoded, length = encoded + bytes([length & 127 | 128]), length >> 7
     return encoded + bytes([length]) + content
+
+
+def peak_bytes(process):
+    status = pathlib.Path(f"/proc/{process['pid']}/status").read_text()
+    return int(re.search(r"VmHWM:\s*(\d+) kB", status)[1]) << 10
+
+
+def listening_ports(process):
+    """Each HOST:PORT as the kernel has it, so that no port can be left out."""
+    folder = pathlib.Path(f"/proc/{process['pid']}")
+    files = set()
+    for descriptor in (folder / "fd").iterdir():
+        with contextlib.suppress(FileNotFoundError):
+            files.add(os.readlink(descriptor))
+    addresses = set()
+    for row in map(str.split, (folder / "net/tcp").read_text().splitlines()):
+        if row[3] == "0A" and f"socket:[{row[9]}]" in files:
+            host, port = row[1].split(":")
+            addresses.add(f"{socket.inet_ntoa(bytes.fromhex(host)[::-1])}:{int(port, 16)}")
+    return addresses
 
 
 class HostileClient(FarmTest):
@@ -86,5 +112,51 @@ class HostileClient(FarmTest):
 
         with concurrent.futures.ThreadPoolExecutor(60) as crowd:
             self.assertGreater(min(crowd.map(fetch, range(240))), 2 << 20)
-        status = pathlib.Path(f"/proc/{self.farm.processes('worker')[0]['pid']}/status").read_text()
-        self.assertLess(int(re.search(r"VmHWM:\s*(\d+) kB", status)[1]), 128 << 10)
+        self.assertLess(peak_bytes(self.farm.processes("worker")[0]), 128 << 20)
+
+
+class Siege(FarmTest):
+    """Garbage, oversized, slow and very many connections to every port of every node. They begin
+    before the frame is submitted and end after it is fetched, so the nodes must also reach each
+    other, and the artist the farm, through the crowd."""
+
+    def check(self, secure):
+        scene = self.make_harbor()
+        reference = self.reference(scene, *FRAME)
+        farm = self.start_farm(3, secure=secure)
+        self.ferry("push", scene)
+        nodes = farm.record["processes"]
+        ports = {node["name"]: listening_ports(node) for node in nodes}
+        self.assertTrue(all(ports.values()), ports)
+        term = self.status()["term"]
+
+        script = pathlib.Path(__file__).with_name("siege.py")
+        every_port = set().union(*ports.values())
+        siege = self.start(script, *every_port, program=sys.executable, stdin=subprocess.PIPE)
+        self.assertRegex(siege.stdout.readline(), r"\d+ connections")
+        stats = self.assert_farm_renders(("harbor", *FRAME), reference)
+        self.assertEqual((siege.communicate()[1], siege.returncode), ("", 0))
+
+        self.assertEqual(stats["retried_paths"], 0)
+        self.assertEqual(self.status()["term"], term)
+        self.assertEqual({node["name"]: listening_ports(node) for node in nodes}, ports)
+        for coordinator in farm.processes("coordinator"):
+            log = pathlib.Path(coordinator["log"]).read_text()
+            self.assertNotRegex(log, "is down|cannot reach each other")
+            self.assertLess(peak_bytes(coordinator), 256 << 20)
+        for worker in farm.processes("worker"):
+            self.assertLess(peak_bytes(worker), 128 << 20)
+
+
+class OpenFarmUnderSiege(Siege):
+    processors = 8
+
+    def test(self):
+        self.check(secure=False)
+
+
+class SecureFarmUnderSiege(Siege):
+    processors = 8
+
+    def test(self):
+        self.check(secure=True)
