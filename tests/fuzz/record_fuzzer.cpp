@@ -48,12 +48,18 @@ void read_runs(ByteView runs) {
   }
 }
 
+// A coordinator makes an index of what its workers send.
+void read_part(ByteView part) {
+  const SceneIndex index(encode_index({decode_part(copy_of(part), "the part"), {}, {{"a", "{}"}}}),
+                         "the index");
+}
+
 void attempt(ByteView input) {
   ByteReader reader(input);
   switch (reader.get<uint32_t>() % kKinds) {
     case kTileState: return read_tile_state(reader.rest());
     case kRuns: return read_runs(reader.rest());
-    default: decode_part(copy_of(reader.rest()), "the part");
+    default: return read_part(reader.rest());
   }
 }
 
@@ -80,9 +86,17 @@ Bytes sound_runs() {
   return runs;
 }
 
+Bytes sound_part() {
+  const Box box{{0, 0, 0}, {1, 1, 1}};
+  const Box another{{2, 0, 0}, {3, 1, 1}};
+  return encode_part({{{.boxes = {box, another}, .assets = {1}}, {.prototype = 2, .boxes = {box}}},
+                      {{.key = 1, .kind = AssetKind::kMask}},
+                      {Instance::place(1, 2, box, {}).value()},
+                      {EmissiveTriangle{}}});
+}
+
 std::vector<Bytes> seeds() {
-  const ScenePart part{{{.boxes = {Box{}}, .assets = {1}}}, {Asset{}}, {Instance{}}, {{}}};
-  const std::array<Bytes, kKinds> records{sound_tile_state(), sound_runs(), encode_part(part)};
+  const std::array<Bytes, kKinds> records{sound_tile_state(), sound_runs(), sound_part()};
   std::vector<Bytes> all(kKinds);
   for (uint32_t kind = 0; kind < kKinds; ++kind) {
     put(all[kind], kind);
@@ -93,6 +107,6 @@ std::vector<Bytes> seeds() {
 
 }  // namespace
 
-const Target kTarget{attempt, seeds};
+const Target kTarget{attempt, seeds, mutate_word};
 
 }  // namespace ferry::fuzz

@@ -15,8 +15,8 @@ constexpr int kMostPolls = 25;
 simulator::Scenario calm_scenario() {
   return {.workers = 3,
           .coordinators = 1,
-          .memory = 8 * kMegabyte,
-          .compute_time = 5ms,
+          .memory = 512 * kKilobyte,
+          .compute_time = 25ms,
           .disk_time = 1ms,
           .latency = 1ms,
           .bytes_per_second = 100 * kMegabyte,
@@ -33,6 +33,7 @@ SmallFarm::SmallFarm(simulator::Network::Meddler meddler)
       client_(timeline_, farm_, "artist", [](const simulator::Exchange&) {}) {
   farm_.network.meddler = std::move(meddler);
   farm_.hears_lies = true;
+  farm_.remaining(simulator::Machine::Role::kWorker).front()->hardware.slowness = 3;  // It lends.
   pb::ApiRequest request;
   request.mutable_farm();
   for (int poll = 0; poll < kMostPolls; ++poll) {
@@ -89,6 +90,13 @@ pb::ApiResponse SmallFarm::await_end(uint32_t job, Duration patience) {
   }
 }
 
+void SmallFarm::wipe_a_worker() {
+  simulator::Machine& machine = farm_.machines().back();
+  farm_.crash(machine, simulator::Farm::Crash::kKill);
+  machine.disk.replace_with({});
+  farm_.start(machine);
+}
+
 void SmallFarm::inspect(uint32_t job) {
   std::array<pb::ApiRequest, 4> requests;
   requests[0].mutable_farm();
@@ -112,7 +120,8 @@ pb::ApiRequest SmallFarm::submit_request(const Specimen& specimen) {
   Shot shot = specimen.shot;
   shot.width = kTileSide + 4;
   shot.crop = PixelRect{0, shot.height / 2, shot.width, shot.height / 2 + 1};
-  shot.bounces = 2;
+  shot.samples = 5;
+  shot.bounces = 20;
   pb::ApiRequest request;
   pb::SubmitRequest& submit = *request.mutable_submit();
   submit.set_request_key("key");

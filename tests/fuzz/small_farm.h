@@ -7,7 +7,7 @@
 
 namespace ferry::fuzz {
 
-// A real coordinator and three real workers in the simulator, with no faults. Every one does just
+// A real coordinator and three real workers in the simulator. Every one does just
 // the same until it is told something different. Time passes only within these calls.
 class SmallFarm {
  public:
@@ -16,6 +16,8 @@ class SmallFarm {
   // An answer that does not come is UNAVAILABLE.
   pb::ApiResponse ask(const pb::ApiRequest& request);
   void pass(Duration length);
+  // It starts again at once, and must be given its blobs and tiles anew.
+  void wipe_a_worker();
 
   // Each does as a client would, but soon gives up, and returns the last answer.
   pb::ApiResponse push(const Specimen& specimen);

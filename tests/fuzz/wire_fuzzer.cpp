@@ -13,6 +13,8 @@
 namespace ferry::fuzz {
 namespace {
 
+constexpr uint8_t kBatchTopics = 64;  // A batch holds many kinds of thing.
+
 struct Lie {
   uint8_t topic;
   uint8_t repeats;  // It is told in this many more of the topic's messages.
@@ -31,10 +33,11 @@ struct Opened {
   std::string topic() const {
     if (!is_envelope) return "batch";
     const pb::Response& response = envelope.response();
-    return fmt::format("{} {} {}{}{}{}", envelope.body_case(), envelope.request().call_case(),
+    return fmt::format("{} {} {}{}{}{}{}", envelope.body_case(), envelope.request().call_case(),
                        envelope.plan().jobs().empty() && envelope.heartbeat().jobs().empty(),
                        envelope.plan().scenes().empty() && envelope.heartbeat().scenes().empty(),
-                       response.data().empty(), response.sources().empty());
+                       response.data().empty(), response.sources().empty(),
+                       response.pieces().empty());
   }
 
   void tamper(const Tampering& tampering) {
@@ -62,11 +65,13 @@ struct Opened {
 
 using Census = std::map<std::string, uint32_t>;
 
-pb::JobInfo render(const simulator::Network::Meddler& meddler) {
+pb::JobInfo render(const simulator::Network::Meddler& meddler, Duration patience) {
   SmallFarm farm(meddler);
   farm.push(sound_specimen());
   const uint32_t job = farm.submit(sound_specimen()).job().job();
-  pb::JobInfo info = farm.await_end(job, 6s).job();
+  pb::JobInfo info = farm.await_end(job, patience).job();
+  farm.wipe_a_worker();
+  farm.pass(1s);
   farm.inspect(job);
   return info;
 }
@@ -75,7 +80,8 @@ pb::JobInfo render(const simulator::Network::Meddler& meddler) {
 const Census& honest_census() {
   static const Census census = [] {
     Census counts;
-    const pb::JobInfo job = render([&](Bytes& message) { ++counts[Opened(message).topic()]; });
+    const pb::JobInfo job =
+        render([&](Bytes& message) { ++counts[Opened(message).topic()]; }, 10min);
     FERRY_ASSERT(job.state() == pb::JobInfo::DONE && counts.contains("batch"));
     return counts;
   }();
@@ -87,12 +93,14 @@ void attempt(ByteView input) {
   std::multimap<std::string, Lie> lies;
   for (ByteReader reader(input); reader.rest().size() >= sizeof(Lie);) {
     Lie lie = reader.get<Lie>();
-    const auto& [topic, count] = *std::next(honest.begin(), lie.topic % std::ssize(honest));
+    const auto& [topic, count] = lie.topic < kBatchTopics
+                                     ? *honest.find("batch")
+                                     : *std::next(honest.begin(), lie.topic % std::ssize(honest));
     lie.first %= count;
     lies.emplace(topic, lie);
   }
   Census seen;
-  render([&](Bytes& message) {
+  const auto meddle = [&](Bytes& message) {
     Opened opened(message);
     const std::string topic = opened.topic();
     const uint32_t number = seen[topic]++;
@@ -101,18 +109,18 @@ void attempt(ByteView input) {
       opened.tamper(lie->second.tampering);
       message = opened.sealed();
     }
-  });
+  };
+  render(meddle, 4s);
 }
 
-// A run is slow, so each tries several new lies, and drops an old one.
+// A run is slow, and most lies are harmless, so each run tries several. But they must not pile up,
+// or no run would get as far as the frame.
 void mutate(Bytes& input, Random& random) {
-  const size_t count = input.size() / sizeof(Lie);
-  input.resize(count * sizeof(Lie));
-  if (count > 0) {
-    const auto dropped = input.begin() + static_cast<ptrdiff_t>(random.below(count) * sizeof(Lie));
-    input.erase(dropped, dropped + sizeof(Lie));
+  const Bytes old = std::exchange(input, {});
+  for (ByteReader reader(old); reader.rest().size() >= sizeof(Lie);) {
+    if (const Lie lie = reader.get<Lie>(); random.chance(0.3f)) put(input, lie);
   }
-  for (uint32_t left = 1 + random.below(3); left > 0; --left) {
+  for (uint32_t left = 1 + random.below(12); left > 0; --left) {
     put(input, Lie{static_cast<uint8_t>(random.bits()),
                    static_cast<uint8_t>(random.chance(0.7f) ? 0 : random.bits()),
                    static_cast<uint16_t>(random.bits()), Tampering::draw(random)});
