@@ -28,12 +28,38 @@ constexpr auto kAwkwardNumbers = std::to_array<std::string_view>(
 
 auto one_of(const auto& choices, Random& random) { return choices[random.below(choices.size())]; }
 
-// As libFuzzer's option. A list, unlike a folder, is read in the same order everywhere.
-std::string write_seeds() {
+void attempt_or_refuse(ByteView input) {
+  try {
+    kTarget.attempt(input);
+  } catch (const Error&) {
+    return;
+  }
+}
+
+void mutate_blindly(Bytes& input, Random& random) {
+  if (input.empty()) return;
+  if (kTarget.mutate != nullptr && random.chance(0.75f)) return kTarget.mutate(input, random);
+  const size_t place = random.below(input.size());
+  random.chance(0.1f) ? input.resize(place) : void(input[place] = random.bits());
+}
+
+// Coverage varies a little with addresses, so libFuzzer's choices differ even under one seed. These
+// depend on nothing but the seeds.
+void try_fixed_inputs(const std::vector<Bytes>& seeds, uint32_t count) {
+  Random random(1);
+  while (count-- > 0) {
+    Bytes input = one_of(seeds, random);
+    do mutate_blindly(input, random);
+    while (random.chance(0.5f));
+    attempt_or_refuse(input);
+  }
+}
+
+// As libFuzzer's option.
+std::string write_seeds(const std::vector<Bytes>& seeds) {
   static const testing::TemporaryFolder folder;
   std::vector<std::string> paths;
-  for (const Bytes& seed : kTarget.seeds()) {
-    kTarget.attempt(seed);
+  for (const Bytes& seed : seeds) {
     paths.push_back(folder / std::to_string(paths.size()));
     File::create(paths.back()).append(seed);
   }
@@ -91,7 +117,13 @@ int LLVMFuzzerInitialize(int* count, char*** arguments) {
   // With one thread, an input's coverage is the same every time.
   static const tbb::global_control one_thread(tbb::global_control::max_allowed_parallelism, 1);
   google::protobuf::SetLogHandler(nullptr);
-  static std::string seeds = ferry::fuzz::write_seeds();
+  const std::vector<ferry::Bytes> sound = ferry::fuzz::kTarget.seeds();
+  for (const ferry::Bytes& seed : sound) ferry::fuzz::kTarget.attempt(seed);
+  if (*count == 3 && (*arguments)[1] == std::string_view("--fixed")) {
+    ferry::fuzz::try_fixed_inputs(sound, std::stoul((*arguments)[2]));
+    std::exit(EXIT_SUCCESS);
+  }
+  static std::string seeds = ferry::fuzz::write_seeds(sound);
   // With the coverage of a whole farm, that schedule takes three times as long as the runs.
   static std::string schedule = "-entropic=0";
   static std::vector<char*> all(*arguments, *arguments + *count);
@@ -102,11 +134,7 @@ int LLVMFuzzerInitialize(int* count, char*** arguments) {
 }
 
 int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
-  try {
-    ferry::fuzz::kTarget.attempt({data, size});
-  } catch (const ferry::Error&) {
-    return 0;
-  }
+  ferry::fuzz::attempt_or_refuse({data, size});
   return 0;
 }
 

@@ -7,6 +7,7 @@
 #include <stb/stb_image_write.h>
 
 #include "base/error.h"
+#include "render/exr.h"
 
 namespace ferry {
 namespace {
@@ -153,6 +154,19 @@ TEST(ImageFile, APngMayStartWithAnEmptyChunk) {
   const auto first = static_cast<ptrdiff_t>(text_of(file).find("IDAT")) - 4;
   file.insert(file.begin() + first, empty.begin(), empty.end());
   EXPECT_TRUE(std::ranges::equal(bytes_of(decode(file).texels), ramp(4)));
+}
+
+TEST(ImageFile, AnExrsTilesMayNotDwarfIt) {
+  const auto probe_with_tiles = [](uint32_t rows) {
+    Bytes file = encode_exr({1, 1, {0, 0, 1, 1}, {{"Y", {1}}}});
+    const std::array<uint32_t, 3> size_and_sides{9, 4, rows};
+    const std::string attribute = std::string("tiles\0tiledesc\0", 15) +
+                                  std::string(text_of(bytes_of<uint32_t>(size_and_sides))) + '\0';
+    file.insert(file.begin() + 8, attribute.begin(), attribute.end());
+    return probe_image(ByteSource::of_memory(file, "picture"));
+  };
+  EXPECT_GT(probe_with_tiles(1024).memory, 4 * 1024 * sizeof(float));
+  EXPECT_THAT([&] { probe_with_tiles(1 << 27); }, ThrowsMessage<BadInput>(HasSubstr("tiles")));
 }
 
 TEST(ImageFile, AMissingFileIsNamed) {

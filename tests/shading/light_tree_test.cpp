@@ -62,7 +62,8 @@ TEST(LightTree, AChoiceEndsWhereverTheReceiverIs) {
     for (const Receiver& receiver :
          {Receiver{{wild, 0, 0}, {0, 1, 0}}, Receiver{{}, {0, wild, 0}}}) {
       for (const float u : {0.1f, 0.9f, wild}) {
-        if (const auto drawn = draw(lights, receiver, {}, {u, 0})) EXPECT_GT(drawn->pdf, 0);
+        const std::optional<DrawnLight> drawn = draw(lights, receiver, {}, {u, 0});
+        EXPECT_TRUE(!drawn || drawn->pdf > 0);
       }
     }
   }

@@ -13,6 +13,7 @@ namespace {
 
 constexpr uint32_t kStripRows = 64;
 constexpr uint32_t kMaxChunkRows = 256;
+constexpr uint32_t kMaxSpareTileSide = 1024;
 
 class ExrStream : public Imf::IStream {
  public:
@@ -71,6 +72,22 @@ void check_attribute_sizes(ExrStream& stream) {
   stream.seekg(start);
 }
 
+// OpenEXR makes room for whole tiles, of all channels, however little of them the image covers.
+uint64_t decoding_memory(const Imf::Header& header, uint32_t width, uint32_t height) {
+  uint64_t texel_bytes = 0;
+  for (auto next = header.channels().begin(); next != header.channels().end(); ++next)
+    texel_bytes += sizeof(float);
+  uint64_t chunk_rows = min(kMaxChunkRows, height);
+  if (header.hasTileDescription()) {
+    const Imf::TileDescription& tile = header.tileDescription();
+    if (tile.xSize > max(width, kMaxSpareTileSide) || tile.ySize > max(height, kMaxSpareTileSide))
+      throw Iex::InputExc("Its tiles are far larger than it is.");
+    chunk_rows = tile.ySize;
+    width = max(width, tile.xSize);
+  }
+  return (min(kStripRows, height) + 3 * chunk_rows) * width * max(texel_bytes, sizeof(Rgba));
+}
+
 // Opening the file proper allocates by the header's word, so this reads the header alone.
 ImageHeader probe(const ByteSource& file) {
   return with_stream(file, [](ExrStream& stream) {
@@ -84,10 +101,7 @@ ImageHeader probe(const ByteSource& file) {
     const Imath::V2i last = header.dataWindow().size();
     const uint32_t width = last.x + 1U;
     const uint32_t height = last.y + 1U;
-    const uint32_t chunk_rows =
-        header.hasTileDescription() ? header.tileDescription().ySize : kMaxChunkRows;
-    const uint64_t rows = min<uint64_t>(kStripRows + uint64_t{3} * chunk_rows, height * 4ULL);
-    return ImageHeader{width, height, rows * width * sizeof(Rgba)};
+    return ImageHeader{width, height, decoding_memory(header, width, height)};
   });
 }
 
