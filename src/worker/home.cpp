@@ -69,7 +69,8 @@ void Home::feed(RayInbox& inbox, size_t paths, std::span<const uint32_t> lineup)
     if (credit_out_ >= window_.size()) return window_.note_full();
     Attempt* opened = open_attempt(menu);
     if (menu.unswamped > 0 || lineup.empty())
-      is_out_of_paths_ = opened == nullptr || opened->ticket.job != lineup.front();
+      is_out_of_paths_ =
+          opened == nullptr || lineup.empty() || opened->ticket.job != lineup.front();
     if (opened == nullptr) return;
     next = attempts_.find(opened->ticket.attempt);
   }

@@ -108,10 +108,13 @@ Bytes seed_file(std::string_view name) {
 
 }  // namespace ferry::fuzz
 
-// NOLINTBEGIN(readability-identifier-naming): libFuzzer chose these.
+// NOLINTBEGIN(readability-identifier-naming): the libraries chose these.
 extern "C" {
 
 size_t LLVMFuzzerMutate(uint8_t* data, size_t size, size_t max_size);
+
+// For the stack of a failed assertion, when libFuzzer is not in charge.
+const char* __asan_default_options() { return "handle_abort=1"; }
 
 int LLVMFuzzerInitialize(int* count, char*** arguments) {
   // With one thread, an input's coverage is the same every time.

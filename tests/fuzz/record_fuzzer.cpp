@@ -11,7 +11,7 @@ namespace {
 
 enum Kind : uint32_t { kTileState, kRuns, kPart, kKinds };
 
-TileSums small_tile() { return {{0, 0, 3, 2}, FilmLayout({}).channel_count()}; }
+TileSums small_tile() { return {{0, 0, 3, 2}, FilmLayout(Shot{}).channel_count()}; }
 
 // It is added to itself, as a keeper adds a unit to a state.
 void read_tile_state(ByteView body) {
@@ -23,7 +23,7 @@ void read_tile_state(ByteView body) {
   add_tile_state(state, sums);
   encode_tile_state({}, sums);
   std::array<float, FilmLayout::kMaxChannels> pixel{};
-  FilmLayout({}).develop(sums.sums().data(), 1, pixel);
+  FilmLayout(Shot{}).develop(sums.sums().data(), 1, pixel);
 }
 
 // The inbox measures what a tracer will read, so the two must agree.
@@ -65,7 +65,8 @@ void attempt(ByteView input) {
 
 Bytes sound_tile_state() {
   TileSums sums = small_tile();
-  FilmLayout::add_light({1, -2, 1e20f}, sums.at({1, 1}));
+  FilmLayout(Shot{}).add_light({{1, -2, 1e20f}}, sums.at({1, 1}));
+  sums.mattes().add({{1, 1}, 7, 1});
   Bytes state = encode_tile_state({1, 2, 3}, sums);
   state.resize(state.size() - sizeof(uint64_t));
   return state;
@@ -77,7 +78,7 @@ Bytes sound_runs() {
   RayRecord::write(rays, PathRay{.bounce = 1}, Hit{.distance = 1, .site = 70'000}, Cursor{});
   RayRecord::write(rays, ShadowRay{.distance = 1}, Cursor{3});
   ResultMerger merger(Shot{});
-  merger.add_light({1, 1}, {1, 2, 3});
+  merger.add_light({1, 1}, {{1, 2, 3}});
   Bytes results;
   merger.take(results);
   Bytes runs;

@@ -13,14 +13,17 @@ namespace {
 Shot parse_own(const std::string& json) noexcept { return parse_shot(json, "Ferry's own"); }
 
 void attempt(ByteView input) {
-  const Shot shot = parse_shot(text_of(input), "the shot");
+  const Shot shot = parse_shot(text_of(input), "the shot", {}, 3);
   const std::string json = shot_to_json(shot);
   FERRY_ASSERT(shot_to_json(parse_own(json)) == json);
   Specimen{sound_specimen().blobs, sound_specimen().index, shot}.trace();
 }
 
 std::vector<Bytes> seeds() {
-  std::vector<Bytes> all{copy_of(R"({"spp": 2, "aovs": ["depth"], "crop": null})")};
+  std::vector<Bytes> all{
+      copy_of(R"({"spp": 2, "aovs": ["depth"], "crop": null})"),
+      copy_of(
+          R"({"aovs": ["cryptomatte"], "spp": {"keys": {"1": 2, "9": 8}}, "camera": {"position": {"keys": {"2": [0, 9, 3], "4": [1, 9, 3]}}}})")};
   for (Shot shot : ProbeScene().shots) {
     all.push_back(copy_of(shot_to_json(shot)));
     for (const Light& light : std::exchange(shot.lights, {})) {

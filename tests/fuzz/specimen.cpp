@@ -96,7 +96,7 @@ void Specimen::trace() const {
                     [this](const BlobId& id) { return blobs.read(id); });
   RegionCache regions(*frame.scene, blobs, kCacheBytes);
   PageCache pages(kCacheBytes);
-  TileSums film(small.window(), FilmLayout(small.aovs).channel_count());
+  TileSums film(small.window(), FilmLayout(small).channel_count());
   LocalTracer(frame, blobs, regions, pages).add_samples(small.samples - 1, small.samples, film);
 }
 
