@@ -23,7 +23,8 @@ std::vector<Bytes> seeds() {
   std::vector<Bytes> all{
       copy_of(R"({"spp": 2, "aovs": ["depth"], "crop": null})"),
       copy_of(
-          R"({"aovs": ["cryptomatte"], "spp": {"keys": {"1": 2, "9": 8}}, "camera": {"position": {"keys": {"2": [0, 9, 3], "4": [1, 9, 3]}}}})")};
+          R"({"aovs": ["cryptomatte", "light_groups"], "materials": [{"name": "metal", "ior": 2}],
+          "camera": {"position": {"keys": {"2": [0, 9, 3], "4": [1, 9, 3]}}}})")};
   for (Shot shot : ProbeScene().shots) {
     all.push_back(copy_of(shot_to_json(shot)));
     for (const Light& light : std::exchange(shot.lights, {})) {
