@@ -14,7 +14,8 @@ import tempfile
 import time
 
 ROOT = pathlib.Path(__file__).resolve().parents[1]
-sys.path.insert(0, str(ROOT / "tests/system"))
+sys.path.append(str(ROOT / "tests/system"))
+
 from local_farm import LocalFarm  # noqa: E402
 
 MEGABYTE = 1 << 20
@@ -30,8 +31,8 @@ def parse_options():
     add("--triangles", default="3M", help="of each harbor")
     add("--workers", type=int, default=4)
     add("--memory", default="96MB", help="of each worker")
-    add("--spp", type=int, default=32, help="of the finals")
-    add("--draft-gap", type=float, default=2, help="seconds between drafts; 0 for none")
+    add("--spp", type=int, default=16, help="of the finals")
+    add("--drafts", type=int, default=9, help="of each scene in turn, 2 s apart")
     add("--no-cgroup", action="store_true")
     return parser.parse_args()
 
@@ -100,13 +101,12 @@ class Bench:
 
     def measure(self):
         read, cpu = self.bytes_read(), sum(self.farm.cpu_seconds().values())
-        with concurrent.futures.ThreadPoolExecutor(256) as pool:
+        with concurrent.futures.ThreadPoolExecutor(len(self.scenes) + self.options.drafts + 1) as pool:
             finals = [pool.submit(self.render, scene, self.final, scene) for scene in self.scenes]
             stall = pool.submit(self.longest_stall, finals)
             drafts = []
-            for scene in itertools.cycle(self.scenes):
-                if not concurrent.futures.wait(finals, self.options.draft_gap or None).not_done:
-                    break
+            for scene in itertools.islice(itertools.cycle(self.scenes), self.options.drafts):
+                time.sleep(2)
                 drafts.append(pool.submit(self.render, scene, self.draft, f"drafter{len(drafts)}"))
         finals, drafts = ([job.result() for job in jobs] for jobs in (finals, drafts))
         draft_times = [stats["wall_s"] for stats in drafts] or [0]
@@ -117,7 +117,6 @@ class Bench:
             "mean_final_s": statistics.mean(stats["wall_s"] for stats in finals),
             "worst_first_preview_s": max(stats["first_preview_s"] for stats in finals),
             "worst_stall_s": stall.result(),
-            "drafts": len(drafts),
             "median_draft_s": statistics.median(draft_times),
             "worst_draft_s": max(draft_times),
             "peak_worker_mb": max(stats["peak_worker_bytes"] for stats in finals) / MEGABYTE,
