@@ -134,7 +134,8 @@ Scheduler::Waits Scheduler::waits_for_memory() {
   const auto small_job_paths = static_cast<uint64_t>(kSmallJobPathsPerThread * threads());
   for (const Job* job : line_) {
     const pb::SceneRecord& scene = library_.scenes().at(job->record().scene()).record();
-    const auto served = static_cast<uint64_t>(share * static_cast<double>(scene.memory_bytes()));
+    const uint64_t bytes = max(scene.memory_bytes(), scene.geometry_bytes());
+    const auto served = static_cast<uint64_t>(share * static_cast<double>(bytes));
     claims.push_back({job->record().number(),
                       scene.index().id(),
                       scene.name(),

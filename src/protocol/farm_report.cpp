@@ -115,7 +115,7 @@ std::string report_scenes(const pb::FarmInfo& farm) {
   for (const pb::SceneInfo& scene : farm.scenes()) {
     table.push_back({scene_name(scene), scene.id(), count(scene.triangles()),
                      format_size(scene.geometry_bytes()), format_size(scene.texture_bytes()),
-                     scene_state(scene), local_time(scene.used_at()),
+                     scene_state(scene), scene.used_at() > 0 ? local_time(scene.used_at()) : "",
                      abridge(scene.jobs(), kMaxListedPins)});
   }
   std::sort(table.begin() + 1, table.end());

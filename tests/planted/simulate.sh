@@ -14,7 +14,8 @@ is_caught() (
   git apply "$1" || exit 2
   trap 'git apply --reverse "$1"' EXIT
   cmake --build build --parallel "$jobs" --target ferry_simulator_program >/dev/null || exit 2
-  report=$(build/ferry_simulator --seeds "$seeds" --jobs "$jobs") && exit 1
+  read -ra options <<<"$(sed -n 's/^Options: //p' "$1")"
+  report=$(build/ferry_simulator --seeds "$seeds" --jobs "$jobs" "${options[@]}") && exit 1
   grep -m 1 '^seed' <<<"$report"
   tail -n 1 <<<"$report"
 )

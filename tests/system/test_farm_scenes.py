@@ -24,6 +24,28 @@ class Together(FarmTest):
         self.assertEqual(self.status(final)["state"], "running")
 
 
+class MoreThanFit(FarmTest):
+    processors = 4
+
+    def test_they_take_turns_under_the_cap_and_drafts_get_through(self):
+        cap = 80 << 20
+        self.start_farm(2, memory=cap, replicas="on")
+        # Small regions leave holes in the heap that big ones cannot use.
+        scenes = {"small": "64KB", "big": "2MB"}
+        for seed, (scene, region_size) in enumerate(scenes.items()):
+            recipe = ("--size", "80MB", "--triangles", "1.2M", "--region-size", region_size)
+            self.ferry("generate", "harbor", *recipe, "--seed", seed, "--threads", 2, "-o", scene)
+            self.reference(scene, "--shot", "aerial", *DRAFT, name=f"{scene}.exr")
+        endless = ("--shot", "aerial", "--resolution", "160x90", "--spp", 60000)
+        finals = [self.detach(scene, *endless, "--artist", scene) for scene in scenes]
+        for job in finals:
+            waiting = self.await_status(job, lambda s: "its turn" in s["reason"] and s["progress"] > 0, "a wait")
+            self.await_status(job, lambda s: s["progress"] > waiting["progress"], "its next turn")
+        for scene in scenes:
+            stats = self.assert_farm_renders((scene, "--shot", "aerial", *DRAFT), f"{scene}.exr")
+            self.assertIn(stats["peak_worker_bytes"], range(1, cap))
+
+
 class Removal(FarmTest):
     processors = 4
 
