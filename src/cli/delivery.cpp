@@ -5,11 +5,12 @@
 #include "base/file.h"
 #include "base/units.h"
 #include "cli/job_json.h"
+#include "cli/options.h"
 #include "cli/progress_bar.h"
 #include "cli/signals.h"
 #include "client/jobs.h"
 #include "protocol/farm_report.h"
-#include "render/exr.h"
+#include "render/image_output.h"
 
 namespace ferry {
 namespace {
@@ -72,7 +73,7 @@ pb::JobInfo with_latest_counters(FarmClient& farm, const pb::JobInfo& job) {
 }  // namespace
 
 void Delivery::add_to(CLI::App& command) {
-  command.add_option("-o,--output", output_, "The EXR file to write")->type_name("FILE");
+  add_image_option(command, output_);
   command.add_option("--stats", stats_, "Write counts and times here, as JSON")->type_name("FILE");
 }
 
@@ -101,7 +102,7 @@ void Delivery::await(FarmClient& farm, const FarmOption& option, uint32_t number
       progress.show(news);
     });
   }
-  if (darkroom) write_exr(darkroom->image(), output_);
+  if (darkroom) write_image(darkroom->image(), output_);
   const double wall_seconds =
       submitted ? seconds_since(*submitted)
                 : job.ended_at() - job.submitted_at() + seconds_since(last_seen_unfinished);

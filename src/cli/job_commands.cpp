@@ -5,9 +5,10 @@
 #include "cli/delivery.h"
 #include "cli/explanation_report.h"
 #include "cli/job_json.h"
+#include "cli/options.h"
 #include "client/jobs.h"
 #include "protocol/farm_report.h"
-#include "render/exr.h"
+#include "render/image_output.h"
 
 // The commands that look at jobs, and at the farm, after a submit.
 namespace ferry {
@@ -27,7 +28,7 @@ void preview(const JobOptions& options, const std::string& output) {
   if (const std::optional<std::string> trouble = darkroom.fetch(job, 1)) {
     throw RefusedForNow("job {} has no preview for now: {}", options.job, *trouble);
   }
-  write_exr(darkroom.image(), output);
+  write_image(darkroom.image(), output);
   fmt::print(stderr, "Wrote {}: its tiles have from {} to {} of {} spp.\n", output,
              darkroom.least_samples(), darkroom.most_samples(), job.samples());
 }
@@ -101,9 +102,7 @@ void add_preview_command(CLI::App& program) {
   const auto output = std::make_shared<std::string>();
   CLI::App& command = *program.add_subcommand("preview", "Fetch a job's image as it is so far");
   add_job_argument(command, options->job)->required();
-  command.add_option("-o,--output", *output, "The EXR file to write")
-      ->type_name("FILE")
-      ->required();
+  add_image_option(command, *output)->required();
   options->farm.add_to(command);
   command.footer(
       "The channel `samples` has each pixel's count. Where that is N, the pixel equals that of\n"

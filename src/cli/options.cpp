@@ -10,6 +10,7 @@
 #include "base/units.h"
 #include "coordinator/replica_allowance.h"
 #include "protocol/memory_budget.h"
+#include "render/image_output.h"
 
 namespace ferry {
 
@@ -40,6 +41,18 @@ CLI::Option* add_count_option(CLI::App& command, const std::string& name, uint64
   return add_parsed_option(command, name, take, description)
       ->type_name("N")
       ->default_str(count > 0 ? format_count(static_cast<double>(count)) : "");
+}
+
+CLI::Option* add_image_option(CLI::App& command, std::string& path) {
+  const auto take = [&path](const std::string& text) {
+    check_image_name(text);
+    path = text;
+  };
+  return command
+      .add_option_function<std::string>(
+          "-o,--output", take,
+          "The image to write: .exr, with every channel in full, or .png, tone mapped")
+      ->type_name("FILE");
 }
 
 void add_replicas_option(CLI::App& command, std::function<void(const std::string&)> take) {

@@ -20,6 +20,9 @@ CLI::Option* add_size_option(CLI::App& command, const std::string& name, uint64_
 CLI::Option* add_count_option(CLI::App& command, const std::string& name, uint64_t& count,
                               const std::string& description);
 
+// -o, for a name that `write_image` takes.
+CLI::Option* add_image_option(CLI::App& command, std::string& path);
+
 // --replicas. `take` gets a text that ReplicaAllowance can parse.
 void add_replicas_option(CLI::App& command, std::function<void(const std::string&)> take);
 

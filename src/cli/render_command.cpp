@@ -14,7 +14,7 @@
 #include "cli/options.h"
 #include "cli/progress_bar.h"
 #include "cli/shot_options.h"
-#include "render/exr.h"
+#include "render/image_output.h"
 #include "render/reference.h"
 
 namespace ferry {
@@ -90,7 +90,7 @@ void render_frame(const RenderOptions& options, const SceneFolder& folder, Refer
   const ReferenceResult result = trace(frame, reference);
 
   const std::string output = numbered(options.output, number);
-  write_exr(result.image, output);
+  write_image(result.image, output);
   if (!options.stats.empty())
     write_stats(result, seconds_since(start), numbered(options.stats, number));
   const PixelRect window = frame.shot.window();
@@ -124,9 +124,7 @@ void add_render_command(CLI::App& program) {
   command.add_option("SCENE", options->scene, "A baked folder, or a .pbrt, .gltf or .glb file")
       ->type_name("PATH")
       ->required();
-  command.add_option("-o,--output", options->output, "The EXR file to write")
-      ->type_name("FILE")
-      ->required();
+  add_image_option(command, options->output)->required();
   options->shot.add_to(command);
   options->frames.add_to(command);
   options->threads.add_to(command);

@@ -138,10 +138,6 @@ Bytes encode_exr(const Image& image) {
   return bytes;
 }
 
-void write_exr(const Image& image, const std::filesystem::path& path) {
-  write_file_atomically(path, encode_exr(image));
-}
-
 Image read_exr(const std::filesystem::path& path) {
   require_exr(File::open(path));
   start_threads();

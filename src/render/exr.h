@@ -8,10 +8,7 @@
 // 32-bit float, lossless, with Rec. 709 chromaticities. A crop is the data window.
 namespace ferry {
 
-// The file appears whole or not at all. Throws an Error that names it.
-void write_exr(const Image& image, const std::filesystem::path& path);
 Bytes encode_exr(const Image& image);
-
 Image read_exr(const std::filesystem::path& path);
 
 }  // namespace ferry

@@ -8,6 +8,7 @@
 #include "base/error.h"
 #include "base/hash.h"
 #include "render/image_difference.h"
+#include "render/image_output.h"
 #include "support/temporary_folder.h"
 
 namespace ferry {
@@ -29,7 +30,7 @@ Image cropped_noise() {
 TEST(Exr, KeepsEveryBitTheWindowsAndTheAttributes) {
   const testing::TemporaryFolder folder;
   const Image image = cropped_noise();
-  write_exr(image, folder / "a.exr");
+  write_image(image, folder / "a.exr");
   const Image again = read_exr(folder / "a.exr");
   EXPECT_THAT(describe_differences(image, again), ::testing::IsEmpty());
   EXPECT_THAT(again.attributes, ::testing::IsSupersetOf(image.attributes));
@@ -38,14 +39,14 @@ TEST(Exr, KeepsEveryBitTheWindowsAndTheAttributes) {
 TEST(Exr, ADiskThatIsOneByteTooSmallIsAnErrorAndKeepsTheOldFile) {
   const testing::TemporaryFolder folder;
   const Image old{.width = 1, .height = 1, .window = {0, 0, 1, 1}, .channels = {{"R", {2}}}};
-  write_exr(old, folder / "a.exr");
+  write_image(old, folder / "a.exr");
 
   rlimit usual{};
   getrlimit(RLIMIT_FSIZE, &usual);
   const rlimit tight{encode_exr(cropped_noise()).size() - 1, usual.rlim_max};
   std::signal(SIGXFSZ, SIG_IGN);
   setrlimit(RLIMIT_FSIZE, &tight);
-  EXPECT_THROW(write_exr(cropped_noise(), folder / "a.exr"), Failure);
+  EXPECT_THROW(write_image(cropped_noise(), folder / "a.exr"), Failure);
   setrlimit(RLIMIT_FSIZE, &usual);
 
   EXPECT_EQ(read_exr(folder / "a.exr").channels, old.channels);

@@ -102,7 +102,9 @@ class Errors(RenderTest):
     def test_an_output_that_cannot_be_written_is_reported_before_rendering(self):
         days = ["render", "baked", "--spp", 65536, "--resolution", "4000x4000", "--threads", 1]
         self.assert_fails([*days, "-o", "absent/out.exr"], "absent/out.exr", expect=1)
-        self.assert_fails([*days, "-o", "baked"], "baked", "folder")
+        (self.folder / "taken.exr").mkdir()
+        self.assert_fails([*days, "-o", "taken.exr"], "taken.exr", "folder")
+        self.assert_fails([*days, "-o", "out.jpg"], "out.jpg", ".exr", ".png")
         self.assert_fails([*days, "-o", "out.exr", "--stats", "absent/s"], "absent/s", expect=1)
 
     def test_a_disk_that_fills_keeps_the_older_image(self):

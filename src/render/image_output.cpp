@@ -1,0 +1,31 @@
+#include "render/image_output.h"
+
+#include <strings.h>
+
+#include "base/error.h"
+#include "base/file.h"
+#include "render/exr.h"
+#include "render/png.h"
+
+namespace ferry {
+namespace {
+
+using Encoder = Bytes (*)(const Image&);
+
+Encoder encoder_for(const std::filesystem::path& path) {
+  const std::string extension = path.extension();
+  if (::strcasecmp(extension.c_str(), ".exr") == 0) return encode_exr;
+  if (::strcasecmp(extension.c_str(), ".png") == 0) return encode_png;
+  throw BadInput("{}: the name must end in .exr, for every channel in full, or .png, for a picture",
+                 path.string());
+}
+
+}  // namespace
+
+void check_image_name(const std::filesystem::path& path) { encoder_for(path); }
+
+void write_image(const Image& image, const std::filesystem::path& path) {
+  write_file_atomically(path, encoder_for(path)(image));
+}
+
+}  // namespace ferry
