@@ -13,7 +13,10 @@ namespace ferry {
 template <PlainData T, size_t kFirstSize>
 class Scratch {
  public:
-  explicit Scratch(T blank = {}) { first_.fill(blank); }
+  explicit Scratch(T blank = {}) {
+    first_.fill(blank);
+    data_ = first_.data();
+  }
   Scratch(const Scratch&) = delete;
   Scratch& operator=(const Scratch&) = delete;
 
@@ -31,7 +34,7 @@ class Scratch {
   }
 
  private:
-  T* data_ = first_.data();
+  T* data_;
   size_t size_ = kFirstSize;
   std::array<T, kFirstSize> first_;
   std::unique_ptr<T[]> grown_;

@@ -113,11 +113,11 @@ SceneMap::SceneMap(SectionReader& reader, uint32_t region_count)
   for (const PlacedTree& placed : instances_) {
     require(placed.tree > 0 && placed.tree < trees_.size() && placed.first_site == sites &&
             trees_[placed.tree].node_count > 0);
-    first_sites_.push_back(placed.first_site);
     sites += trees_[placed.tree].region_count;
   }
   require(sites <= kMaxSites && instances_.size() <= kMaxBvhItems);
   site_count_ = static_cast<uint32_t>(sites);
+  if (!instances_.empty()) make_guide();
 
   targets_.reserve(node_count);
   hulls_.resize(node_count);
@@ -126,6 +126,17 @@ SceneMap::SceneMap(SectionReader& reader, uint32_t region_count)
       targets_.push_back(targets_of(tree, node));
     add_hulls(tree);
   }
+}
+
+void SceneMap::make_guide() {
+  guide_shift_ =
+      static_cast<int>(std::bit_width((site_count_ - region_count_) / instances_.size() / 8));
+  uint32_t place = 0;
+  for (uint64_t site = region_count_; site < site_count_; site += uint64_t{1} << guide_shift_) {
+    while (place + 1 < instances_.size() && instances_[place + 1].first_site <= site) ++place;
+    guide_.push_back(place);
+  }
+  guide_.push_back(static_cast<uint32_t>(instances_.size() - 1));
 }
 
 SceneMap::Targets SceneMap::targets_of(const Tree& tree, const BvhNode& node) const {
@@ -163,18 +174,17 @@ void SceneMap::add_hulls(const Tree& tree) {
 
 SceneMap::Location SceneMap::locate_in_instance(Site site) const {
   FERRY_ASSERT(site < site_count_);
-  // The library's search branches, and would be wrong at every other step.
-  size_t place = 0;
-  for (size_t left = first_sites_.size(); left > 1; left -= left / 2)
-    place += (left / 2) * size_t{first_sites_[place + left / 2] <= site};
-  const PlacedTree& placed = instances_[place];
+  const uint32_t* const bounds = &guide_[(site - region_count_) >> guide_shift_];
+  const auto first = instances_.begin() + 1;
+  const PlacedTree& placed = *--std::ranges::upper_bound(first + bounds[0], first + bounds[1], site,
+                                                         {}, &PlacedTree::first_site);
   return {regions_[trees_[placed.tree].first_region + (site - placed.first_site)],
           &placed.instance};
 }
 
 size_t SceneMap::bytes() const {
   return trees_.size_bytes() + nodes_.size_bytes() + items_.size_bytes() + regions_.size_bytes() +
-         instances_.size_bytes() + allocated_bytes(first_sites_, targets_, hulls_);
+         instances_.size_bytes() + allocated_bytes(guide_, targets_, hulls_);
 }
 
 }  // namespace ferry

@@ -66,6 +66,7 @@ class SceneMap {
 
   Location locate_in_instance(Site site) const;
   Targets targets_of(const Tree& tree, const BvhNode& node) const;
+  void make_guide();
   void add_hulls(const Tree& tree);
 
   uint32_t region_count_ = 0;
@@ -75,7 +76,9 @@ class SceneMap {
   std::span<const uint32_t> items_;
   std::span<const uint32_t> regions_;
   std::span<const PlacedTree> instances_;
-  std::vector<Site> first_sites_;  // Of the instances, side by side.
+  // The instance that has every so many sites, after the regions; and then the last instance.
+  std::vector<uint32_t> guide_;
+  int guide_shift_ = 0;
   // These are for each node. In a prototype's tree, sites count from an instance's first.
   std::vector<Targets> targets_;
   // A box around all that is under the node, and around every other box of the same sites.
