@@ -64,3 +64,5 @@ missed.** The noise was as before.
 
 Two thirds of Ferry's time is now traversal: the map 24%, the leaves 14%, and the regions' nodes with
 their prefetches 19%. Regions of 1 or 4 MB, in place of 256 KB, gain only 2%.
+
+The kernel has since become 1.11 times as fast on 16 threads ([huge-pages.md](huge-pages.md)).

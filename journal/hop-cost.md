@@ -81,6 +81,7 @@ With no hops at all, one worker took 1.10 times the reference's CPU time at 7c7c
 - Turns of 4,096 paths in place of 1,024 saved 1.2 and 1.8% on one worker, with both programs sharing a core.
   Every ray from a peer would wait up to four times as long, so it was not committed.
 - A ray's cost is still quadratic in its hops when it replays, which shows where many instances of a cut
-  prototype overlap. Carrying a list of sites would mend that, for more bytes on every hop. Not built.
-- Nor were these: visiting all local sites before leaving, sorting a turn by region, and merging results across
-  turns. Results are 6% of market's bytes.
+  prototype overlap. Carrying a list of sites would mend that, for more bytes on every hop. It was mended
+  [another way](long-itineraries.md).
+- Not built: visiting all local sites before leaving, and merging results across turns. Sorting by region
+  [came later](rays-by-region.md). Results are 6% of market's bytes.

@@ -41,7 +41,7 @@ at 0.91 to 0.99. With 32 rays in flight the speed was 0.99, and with 16 it was 0
 
 Waves hurt when regions must be paged. The kitchen under `--memory 50MB` took 8.1 CPU seconds where it
 had taken 2.9, since a wave needs more regions than the cache holds. The reference now halves its waves
-after an eviction, and takes 2.7. A worker that pages its regions does not yet.
+after an eviction, and takes 2.7. A worker [sets rays aside](rays-by-region.md) instead.
 
 ## The map's tree
 
@@ -78,6 +78,7 @@ None was committed. Each is against the code before it.
 
 Huge pages are a real gain. But a huge page that is partly freed stays in memory until the kernel is
 pressed, and regions come and go, so a worker's memory would no longer be bounded by construction.
+That was [solved later](huge-pages.md).
 
 A shadow ray could try a likely site before the map. The site that it leaves blocks 13% of them in the
 kitchen and 20 to 30% in the harbor, and the last site to block one does so for 2 to 14%. That would spare

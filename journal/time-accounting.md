@@ -78,5 +78,6 @@ Two per cent of such a scene is a few regions, which is why a worker may now cop
 (ff3e874). Two things are not solved:
 
 - On `instances`, most of the extra CPU time is tracing itself. A ray works out its
-  itinerary again after most hops, and among 300 overlapping copies of a big prototype that is long.
+  itinerary again after most hops, and among 300 overlapping copies of a big prototype that is long
+  ([long-itineraries.md](long-itineraries.md)).
 - On `uneven` and `slivers` the workers are idle for a quarter of the time, or half with 2%.
