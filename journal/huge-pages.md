@@ -19,6 +19,12 @@ pixel changed, so neither did the time to bake or the bytes a triangle. All of i
 |---|---|---|---|---|---|---|---|
 | Speed | 1.07 | 1.11 | 1.06 | 1.10 to 1.14 | 1.54 | 1.22 | 1.18 |
 
+`aerial` gained nothing that could be measured: three rounds gave 0.96, 1.00 and 1.16.
+
+A farm gains less than one process does. With a 1 GB harbor on four workers of 272 MB, old and new at the same time and
+once, `market`'s first and second frames took 9 and 5% less CPU time, and one process 14% less. `aerial`'s took 4 and 1%
+more. The fullest cgroup peaked at 162.0 MB, against 159.5.
+
 The stacks were small blocks on the heap, which threads take from one arena at the same moment. Starting a search, which
 writes to them, took 1.4% of the time on 2 threads and 2.4% on 16, so they seem to have shared cache lines.
 
