@@ -12,26 +12,21 @@ constexpr double kHorizon = FairShare::kHorizon;
 constexpr double kSlice = 0.5;
 // Nobody saves up or owes more than this, as they would beside a job that cannot fill the farm.
 constexpr double kMostLead = 2 * kHorizon;
-
-// For bench/artists.py to compare: "equal" shares with no credit, or the least "recent" use first.
-const std::string kPolicy =
-    std::getenv("FERRY_POLICY") != nullptr ? std::getenv("FERRY_POLICY") : "";
-const bool kGivesCredit = kPolicy != "equal" && kPolicy != "recent";
-constexpr double kRecentSeconds = 30;
+// A lesser ratio between two jobs' work could be an error of the estimates.
+constexpr double kClearlyMore = 1.5;
 
 double work_to_goal(const Claim& claim) {
   return claim.work_to_preview > 0 ? claim.work_to_preview : claim.work_left;
 }
 
-// By priority, and then as they are, except that a job overtakes those of more than twice its work.
-// A smaller difference could be an error of the estimates.
+// By priority, and then as they are, except that a job overtakes those with clearly more work.
 template <typename Work>
 void put_in_order(std::span<const Claim*> claims, Work work) {
   std::ranges::stable_sort(claims, std::greater(), &Claim::priority);
   for (auto next = claims.begin(); next != claims.end(); ++next) {
     auto place = next;
     while (place != claims.begin() && place[-1]->priority == (*next)->priority &&
-           work(*place[-1]) > 2 * work(**next)) {
+           work(*place[-1]) > kClearlyMore * work(**next)) {
       --place;
     }
     std::rotate(place, next, next + 1);
@@ -93,7 +88,7 @@ std::vector<Place> FairShare::line_up(std::span<const Claim> claims) {
     forecast.add_artist(level);
     for (size_t ahead = 0; ahead < queue.size(); ++ahead) {
       const Claim& claim = *queue[ahead];
-      mark += kGivesCredit ? min(work_to_goal(claim), kHorizon) : ahead == 0 ? 0 : 1000;
+      mark += min(work_to_goal(claim), kHorizon);
       const double start = ahead < kJobsInHand ? leads_.at(artist) + work_to_goal(claim)
                                                : entries.end()[-kJobsInHand].end_level;
       level = forecast.add_job(claim.work_left);
@@ -116,12 +111,6 @@ std::vector<Place> FairShare::line_up(std::span<const Claim> claims) {
 
 // Leads are measured from their mean, which is what a fair share would have given each artist.
 void FairShare::settle(const Queues& queues) {
-  if (kPolicy == "recent") {
-    for (auto& entry : leads_) entry.second /= 1 + charged_ / kRecentSeconds;
-    charged_ = 0;
-    for (const auto& entry : queues) leads_.try_emplace(entry.first);
-    return;
-  }
   double sum = 0;
   for (const auto& entry : leads_) sum += entry.second;
   for (auto& [artist, lead] : leads_)

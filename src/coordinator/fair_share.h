@@ -38,14 +38,11 @@ struct Place {
 class FairShare {
  public:
   // A goal that is further off than this counts as no nearer than any other.
-  static constexpr double kHorizon = 8;
+  static constexpr double kHorizon = 12;
   // So many of one artist's jobs may be traced together: those with less `own_ahead`.
   static constexpr size_t kJobsInHand = 4;
 
-  void charge(const std::string& artist, double work) {
-    leads_[artist] += work;
-    charged_ += work;
-  }
+  void charge(const std::string& artist, double work) { leads_[artist] += work; }
   // `claims` are in the order of submission.
   std::vector<Place> line_up(std::span<const Claim> claims);
 
@@ -59,7 +56,6 @@ class FairShare {
   // paid back.
   std::map<std::string, double> leads_;
   std::string first_artist_;
-  double charged_ = 0;
 };
 
 }  // namespace ferry

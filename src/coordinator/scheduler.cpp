@@ -5,7 +5,7 @@ namespace {
 
 constexpr size_t kMaxTracedJobs = 16;
 // To stop a job wastes its open units, so another must deserve its room by this much more.
-constexpr double kClearlyAhead = FairShare::kHorizon / 2;
+constexpr double kClearlyAhead = FairShare::kHorizon / 3;
 // Of each thread's time: too little to mind losing.
 constexpr double kSlightSeconds = 0.1;
 // A second or two of the farm's work.

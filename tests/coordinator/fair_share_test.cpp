@@ -106,7 +106,7 @@ TEST(FairShare, TimeOnAnIdleFarmIsNeitherOwedNorSaved) {
 
 TEST(FairShare, OneArtistsJobsGoByPriorityAndThenInOrder) {
   IdealFarm farm;
-  const std::vector<uint32_t> jobs = {farm.submit("ann", 30), farm.submit("ann", 20),
+  const std::vector<uint32_t> jobs = {farm.submit("ann", 25), farm.submit("ann", 20),
                                       farm.submit("ann", 1, -1), farm.submit("ann", 60, 1)};
   farm.run(200);
   EXPECT_LT(farm.ended_at[jobs[3]], 61);
