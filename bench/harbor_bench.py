@@ -144,7 +144,7 @@ class Bench:
 
     def take_reference(self, scene, frame):
         if frame.fov or frame.relit:
-            shot = json.loads(self.ferry("info", scene, "--shot", frame.shot))
+            shot = json.loads(self.ferry("shot", scene, "--shot", frame.shot))
             if frame.fov:
                 shot["camera"]["fov"] = float(frame.fov)
             if frame.relit:

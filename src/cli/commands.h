@@ -9,6 +9,7 @@ namespace ferry {
 void add_bake_command(CLI::App& program);
 void add_generate_command(CLI::App& program);
 void add_info_command(CLI::App& program);
+void add_shot_command(CLI::App& program);
 void add_render_command(CLI::App& program);
 void add_diff_command(CLI::App& program);
 void add_farm_command(CLI::App& program);
@@ -21,6 +22,7 @@ void add_push_command(CLI::App& program);
 void add_scenes_command(CLI::App& program);
 void add_remove_command(CLI::App& program);
 void add_submit_command(CLI::App& program);
+void add_refine_command(CLI::App& program);
 void add_wait_command(CLI::App& program);
 void add_preview_command(CLI::App& program);
 void add_status_command(CLI::App& program);

@@ -77,9 +77,16 @@ void Delivery::add_to(CLI::App& command) {
   command.add_option("--stats", stats_, "Write counts and times here, as JSON")->type_name("FILE");
 }
 
-void Delivery::check_outputs() const {
-  if (!output_.empty()) check_writable(output_);
-  if (!stats_.empty()) check_writable(stats_);
+void Delivery::check_outputs(const FramesOption& frames) const {
+  if (!output_.empty()) frames.check_output(output_);
+  if (!stats_.empty()) frames.check_output(stats_);
+}
+
+Delivery Delivery::of(FrameNumber frame) const {
+  Delivery own = *this;
+  own.output_ = numbered(output_, frame);
+  own.stats_ = numbered(stats_, frame);
+  return own;
 }
 
 void Delivery::await(FarmClient& farm, const FarmOption& option, uint32_t number,

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "cli/farm_option.h"
+#include "cli/frames_option.h"
 
 namespace ferry {
 
@@ -11,7 +12,9 @@ class Delivery {
   void add_to(CLI::App& command);
 
   // Throws now what would otherwise be found only after the render.
-  void check_outputs() const;
+  void check_outputs(const FramesOption& frames = {}) const;
+  // With that frame's number in the names of its files.
+  Delivery of(FrameNumber frame) const;
 
   // Shows the job's progress until it is done, then writes what was asked for. `submitted` is when
   // this process began to submit it, if it did.

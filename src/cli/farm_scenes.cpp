@@ -2,6 +2,7 @@
 
 #include "base/units.h"
 #include "cli/progress_bar.h"
+#include "import/bake_files.h"
 
 namespace ferry {
 
@@ -14,6 +15,19 @@ PushedScene push_with_progress(FarmClient& farm, const SceneFolder& folder,
     bar.update(progress.fraction, format_size(progress.sent_bytes) + " sent");
   });
   return pushed;
+}
+
+bool is_local_scene(const std::string& scene) {
+  return SceneFolder::exists_at(scene) || (is_source_file(scene) && std::filesystem::exists(scene));
+}
+
+SceneOutline find_on_farm(FarmClient& farm, const FarmOption& option, const std::string& scene) {
+  if (std::optional<SceneOutline> found = SceneOutline::look_up(farm, scene))
+    return std::move(*found);
+  throw BadInput(
+      "{}: is not a baked folder, a .pbrt, .gltf or .glb file, or a scene on the farm; {} lists "
+      "those",
+      scene, option.suggest("scenes"));
 }
 
 std::string describe_scene(const std::string& name, uint64_t triangles, size_t regions,

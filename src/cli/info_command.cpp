@@ -24,7 +24,6 @@ constexpr size_t kMaxFaultsShown = 20;
 
 struct InfoOptions {
   std::string scene;
-  std::string shot;
   bool json = false;
   bool verify = false;
   ThreadsOption threads;
@@ -146,19 +145,9 @@ void print_for_people(const Json& info) {
   if (info.contains("verified_blobs")) row("Verified", count("verified_blobs") + " blobs");
 }
 
-void print_shot(const SceneIndex& index, const std::string& name) {
-  std::vector<std::string_view> names;
-  for (const NamedShot& named : index.shots()) {
-    if (named.name == name) return fmt::print("{}\n", named.json);
-    names.push_back(named.name);
-  }
-  throw BadInput("--shot: the scene has no shot '{}', only: {}", name, fmt::join(names, ", "));
-}
-
 void show_info(const InfoOptions& options) {
   const LocalScene local(options.scene, memory_limit() / 2);
   const SceneFolder& scene = local.folder();
-  if (!options.shot.empty()) return print_shot(*scene.index(), options.shot);
   Json info = describe(scene);
   if (options.verify) info["verified_blobs"] = verify_blobs(scene);
   if (options.json) {
@@ -178,9 +167,6 @@ void add_info_command(CLI::App& program) {
       ->required();
   command.add_flag("--json", options->json, "Print JSON, with exact figures");
   command.add_flag("--verify", options->verify, "Read every blob and check it against its id");
-  command.add_option("--shot", options->shot, "Print only that shot, as a JSON file to edit")
-      ->type_name("NAME")
-      ->excludes("--verify");
   options->threads.add_to(command);
   command.callback([options] { options->threads.run([&] { show_info(*options); }); });
 }

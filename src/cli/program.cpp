@@ -44,6 +44,7 @@ void add_commands(CLI::App& program) {
   add_bake_command(program);
   add_generate_command(program);
   add_info_command(program);
+  add_shot_command(program);
   add_render_command(program);
   add_diff_command(program);
   add_farm_command(program);
@@ -56,6 +57,7 @@ void add_commands(CLI::App& program) {
   add_scenes_command(program);
   add_remove_command(program);
   add_submit_command(program);
+  add_refine_command(program);
   add_wait_command(program);
   add_preview_command(program);
   add_status_command(program);

@@ -15,6 +15,7 @@
 #include "cli/progress_bar.h"
 #include "cli/shot_options.h"
 #include "render/image_output.h"
+#include "client/scene_outline.h"
 #include "render/reference.h"
 
 namespace ferry {
@@ -84,7 +85,9 @@ void write_stats(const ReferenceResult& result, double wall_seconds, const std::
 
 void render_frame(const RenderOptions& options, const SceneFolder& folder, Reference& reference,
                   FrameNumber number, Clock::time_point start) {
-  const ChosenShot chosen = options.shot.choose(folder.index()->shots(), number);
+  const SceneOutline scene = SceneOutline::of(*folder.index());
+  const ChosenShot chosen = options.shot.choose(scene.shots, number);
+  scene.check_materials(chosen.shot, chosen.name);
   const Frame frame(folder.index(), chosen.shot,
                     [&](const BlobId& id) { return load_shot_blob(chosen, folder, id); });
   const ReferenceResult result = trace(frame, reference);

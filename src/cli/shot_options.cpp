@@ -37,30 +37,28 @@ PixelRect scale_crop(const Shot& shot, const PixelRect& crop, uint32_t width, ui
           (crop.y1 * height + shot.height - 1) / shot.height};
 }
 
-ChosenShot from_scene(const NamedShot& named) {
-  return {named.name, parse_shot(named.json, fmt::format("the scene's shot '{}'", named.name))};
-}
-
 ChosenShot find_shot(const std::string& choice, std::span<const NamedShot> scene_shots,
                      FrameNumber frame) {
-  std::vector<std::string_view> names;
-  for (const NamedShot& named : scene_shots) {
-    if (named.name == choice) return from_scene(named);
-    names.push_back(named.name);
-  }
-  if (!choice.ends_with(".json") && choice.find('/') == std::string::npos) {
-    throw BadInput("--shot: the scene has no shot '{}'; choose a .json file or one of: {}", choice,
-                   fmt::join(names, ", "));
-  }
-  const Shot defaults = from_scene(scene_shots.front()).shot;
-  return {choice,
-          parse_shot(text_of(read_file(choice)), choice, defaults,
-                     frame.value_or(std::numeric_limits<int>::min())),
-          {},
-          true};
+  const bool is_file = (choice.ends_with(".json") || choice.find('/') != std::string::npos) &&
+                       std::ranges::count(scene_shots, choice, &NamedShot::name) == 0;
+  if (!is_file) return {choice, named_shot(scene_shots, choice)};
+  const Shot defaults = named_shot(scene_shots, scene_shots.front().name);
+  const int at = frame.value_or(std::numeric_limits<int>::min());
+  return {choice, parse_shot(text_of(read_file(choice)), choice, defaults, at), {}, true};
 }
 
 }  // namespace
+
+Shot named_shot(std::span<const NamedShot> scene_shots, const std::string& name) {
+  std::vector<std::string_view> names;
+  for (const NamedShot& named : scene_shots) {
+    if (named.name == name)
+      return parse_shot(named.json, fmt::format("the scene's shot '{}'", name));
+    names.push_back(named.name);
+  }
+  throw BadInput("--shot: the scene has no shot '{}'; choose a .json file or one of: {}", name,
+                 fmt::join(names, ", "));
+}
 
 void ShotOptions::add_to(CLI::App& command) {
   using Text = const std::string&;
@@ -94,8 +92,7 @@ void ShotOptions::add_to(CLI::App& command) {
 
 ChosenShot ShotOptions::choose(std::span<const NamedShot> scene_shots, FrameNumber frame) const {
   FERRY_ASSERT(!scene_shots.empty());
-  ChosenShot chosen =
-      shot_ ? find_shot(*shot_, scene_shots, frame) : from_scene(scene_shots.front());
+  ChosenShot chosen = find_shot(shot_.value_or(scene_shots.front().name), scene_shots, frame);
   override_settings(chosen.shot);
   check_shot(chosen.shot, "the shot options");
   chosen.files = load_shot_files(chosen.shot, std::filesystem::path(chosen.name).parent_path());

@@ -20,6 +20,9 @@ struct ChosenShot {
   bool is_from_file = false;
 };
 
+// Throws BadInput, with the names that there are.
+Shot named_shot(std::span<const NamedShot> scene_shots, const std::string& name);
+
 // --shot, --resolution, --spp, --bounces, --seed, --crop and --aovs. Options override a shot file,
 // which overrides the scene's default shot.
 class ShotOptions {

@@ -2,8 +2,10 @@
 
 #include <algorithm>
 
+#include "client/scene_outline.h"
 #include "client/side_by_side.h"
 #include "protocol/terms.h"
+#include "render/cryptomatte.h"
 #include "shading/shot_json.h"
 #include "store/tile_state.h"
 
@@ -22,7 +24,11 @@ Darkroom::Darkroom(FarmClient& farm, const pb::JobInfo& job)
       tiles_(film_tiles(shot_)),
       layout_(shot_),
       image_(blank_image(shot_, blob_id(job.scene()))),
-      samples_(tiles_.count()) {}
+      samples_(tiles_.count()) {
+  if (!layout_.has_mattes()) return;
+  if (const auto scene = SceneOutline::look_up(farm, job.scene()))
+    add_cryptomatte_manifest(scene->names.objects, image_);
+}
 
 std::optional<std::string> Darkroom::fetch(const pb::JobInfo& job, uint32_t least_samples) {
   if (job.submitted_at() != job_.submitted_at() || job.bare_shot() != job_.bare_shot()) {

@@ -141,16 +141,26 @@ double FilmLedger::share_done(const std::vector<uint32_t>& counts) const {
   return static_cast<double>(done) / static_cast<double>(all);
 }
 
-void FilmLedger::publish() {
+FilmLedger::Copy FilmLedger::inheritance(const FilmLedger* refined, uint32_t tile) const {
+  if (refined == nullptr) return {};
+  const auto anyone = [](WorkerNumber) { return true; };
+  const Copy theirs = refined->best_copy(refined->tiles_.at(tile), anyone);
+  return theirs.samples > best_copy(tiles_[tile], anyone).samples ? theirs : Copy{};
+}
+
+void FilmLedger::publish(const FilmLedger* refined) {
   duties_.clear();
   for (const uint32_t index : patches_.order()) {
     const Tile& tile = tiles_[index];
+    const Copy inherited = inheritance(refined, index);
     const auto tell = [&](WorkerNumber worker, pb::TilePlan::Duty duty, WorkerNumber partner) {
       if (worker == kNoWorker) return;
       std::vector<Duty>& duties = duties_[worker];
       if (!duties.empty() && duties.back().tile == index) return;
+      const auto others = [&](WorkerNumber other) { return other != worker; };
+      const bool inherits = inherited.samples > 0;
       duties.push_back({index, duty, partner, recorded_[index],
-                        best_copy(tile, [&](WorkerNumber other) { return other != worker; })});
+                        inherits ? inherited : best_copy(tile, others), inherits});
     };
     tell(tile.first, pb::TilePlan::FIRST, tile.second);
     tell(tile.second, pb::TilePlan::SECOND, tile.first);
@@ -207,6 +217,7 @@ void FilmLedger::plan_for(WorkerNumber worker, pb::JobPlan& plan) const {
     tile.set_recorded(duty.recorded);
     tile.set_best(duty.best.samples);
     tile.set_source(duty.best.worker);
+    tile.set_inherited(duty.inherited);
   }
 }
 

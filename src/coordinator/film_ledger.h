@@ -37,8 +37,9 @@ class FilmLedger {
   double progress() const { return progress_; }
   double share_done(const std::vector<uint32_t>& counts) const;
 
-  // Takes the picture from which `plan_for` answers.
-  void publish();
+  // Takes the picture from which `plan_for` answers. A tile that is behind the same tile of
+  // `refined`, if that is not null, is to start from there.
+  void publish(const FilmLedger* refined);
   // These two are as of then, and count the samples that are on any disk.
   uint64_t paths_left() const { return paths_left_; }
   uint64_t pixels_without_a_sample() const { return pixels_without_a_sample_; }
@@ -60,11 +61,14 @@ class FilmLedger {
     WorkerNumber partner;
     uint32_t recorded;
     Copy best;
+    bool inherited;
   };
 
   // The highest state that an accepted worker has, of those that are up.
   Copy best_copy(const Tile& tile, const std::function<bool(WorkerNumber)>& accepts) const;
 
+  // Nothing, unless it is better than any of `tile`'s own.
+  Copy inheritance(const FilmLedger* refined, uint32_t tile) const;
   std::vector<Backlog> backlogs() const;
   void count_what_is_left();
 

@@ -1,55 +1,16 @@
 #include "coordinator/front_desk.h"
 
 #include "coordinator/access.h"
-#include "render/frame.h"
-#include "shading/shot_json.h"
+#include "coordinator/job_drafts.h"
 #include "store/tile_state.h"
 
 namespace ferry {
 namespace {
 
 constexpr size_t kMaxLabelLength = 200;
-constexpr uint64_t kUsualSumBytes = 8;
 constexpr Duration kTileTimeout = 3s;
 constexpr uint32_t kTileRounds = 6;
 constexpr Duration kUploadTime = 5min;
-
-// All of a job's record that follows from the request. Throws BadInput.
-pb::JobRecord draft_record(const pb::SubmitRequest& request, const pb::SceneRecord& scene) {
-  Shot shot = parse_shot(request.shot(), "the shot");
-  if (const TileGrid tiles = film_tiles(shot); tiles.count() > kMaxTiles) {
-    throw BadInput(
-        "the frame has {} tiles of {} pixels a side, and a farm takes {} at most; render it in "
-        "crops",
-        tiles.count(), kTileSide, kMaxTiles);
-  }
-  pb::JobRecord record;
-  record.set_request_key(request.request_key());
-  record.set_artist(request.artist());
-  record.set_priority(request.priority());
-  record.set_shot_name(request.shot_name());
-  record.set_film_bytes(shot.window().area() * FilmLayout(shot).channel_count() * kUsualSumBytes);
-  record.set_scene(scene.index().id());
-  *record.mutable_shot() = blob_ref(BlobId::of(bytes_of(request.shot())), request.shot().size());
-
-  std::map<std::string, pb::BlobRef> offered;
-  for (const pb::BlobRef& image : request.images()) offered[image.id()] = image;
-  for (const pb::BlobRef& image : scene.images()) offered[image.id()] = image;
-  uint64_t image_bytes = 0;
-  for (const BlobId& id : shot_blobs(shot)) {
-    if (!offered.contains(id.hex()))
-      throw BadInput("the shot names the image {}, which neither it nor the scene brings",
-                     id.hex());
-    *record.add_images() = offered[id.hex()];
-    image_bytes += min(offered[id.hex()].bytes(), 1024 * kGigabyte);
-  }
-  record.set_frame_bytes(
-      MemoryBudget::frame_bytes(shot, request.shot().size(), scene.table_lights(), image_bytes));
-  record.set_bare_shot(shot_to_json(bare_shot(shot)));
-  // Once it is recorded, every leader to come must be able to read it.
-  parse_shot(record.bare_shot(), "the shot, as the farm would record it");
-  return record;
-}
 
 }  // namespace
 
@@ -163,10 +124,12 @@ void FrontDesk::submit(const pb::SubmitRequest& request, const Reply& reply) {
         "characters at most",
         kMaxLabelLength);
   }
+  if (request.refines() != 0) return refine(request, reply);
   const BlobId shot_id = BlobId::of(bytes_of(request.shot()));
   const std::optional<uint32_t> number = board_.number_for(request.request_key());
   if (number && board_.jobs().contains(*number) &&
-      board_.find(*number).record().shot().id() != shot_id.hex()) {
+      (board_.find(*number).record().shot().id() != shot_id.hex() ||
+       board_.find(*number).record().refines() != 0)) {
     throw BadInput("the request key belongs to job {}, which has another shot; use a new key",
                    *number);
   }
@@ -197,6 +160,25 @@ void FrontDesk::submit(const pb::SubmitRequest& request, const Reply& reply) {
         }
         secure_blobs({*draft.value, shot, superseded}, false, holding_blobs(*draft.value, reply));
       })));
+}
+
+// The finished job has kept all the blobs that the new one needs.
+void FrontDesk::refine(const pb::SubmitRequest& request, const Reply& reply) {
+  if (const std::optional<uint32_t> number = board_.number_for(request.request_key())) {
+    const auto twin = board_.jobs().find(*number);
+    if (twin != board_.jobs().end() && (twin->second.record().refines() != request.refines() ||
+                                        twin->second.shot().samples != request.samples())) {
+      throw BadInput("the request key belongs to job {}, which is another frame; use a new key",
+                     *number);
+    }
+    return show_job(*number, reply);
+  }
+  roster_.require_writers();
+  const Job& finished = board_.find(request.refines());
+  if (finished.record().kernel() != context_.farm.kernel())
+    throw BadInput("job {} was rendered by another version of Ferry; submit its shot again",
+                   request.refines());
+  show_job(board_.add(draft_refinement(request, finished), request.supersedes()), reply);
 }
 
 // Until the answer, by when the job holds them. If some are wanted, until the client has had time

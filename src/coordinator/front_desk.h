@@ -27,6 +27,7 @@ class FrontDesk {
   std::string scene_meant(const pb::ApiRequest& request, const std::string& scene) const;
   void dispatch(const pb::ApiRequest& request, const Reply& reply);
   void submit(const pb::SubmitRequest& request, const Reply& reply);
+  void refine(const pb::SubmitRequest& request, const Reply& reply);
   void secure_blobs(const Submission& submission, bool census_taken, const Reply& reply);
   Reply holding_blobs(const pb::JobRecord& record, const Reply& reply);
   void remove(const pb::ApiRequest& request, const Reply& reply);

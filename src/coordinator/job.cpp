@@ -58,7 +58,7 @@ void Job::hear(WorkerNumber worker, const pb::JobReport& report) {
 
 void Job::forget_worker(WorkerNumber worker) { hear(worker, {}); }
 
-void Job::review() {
+void Job::review(const Job* refined) {
   const Instant now = context_.runtime.now();
   bool urgent = false;
   if (std::exchange(roster_revision_, roster_.revision()) != roster_.revision()) {
@@ -82,7 +82,8 @@ void Job::review() {
   }
 
   if (unpublished_ && (urgent || now - last_published_ >= kPublishPeriod)) {
-    film_.publish();
+    refined_ = refined != nullptr ? refined->id_ : 0;
+    film_.publish(refined != nullptr ? &refined->film_ : nullptr);
     lacks_final_states_ = !film_.has_every_final_state();
     unpublished_ = false;
     last_published_ = now;
@@ -318,6 +319,8 @@ pb::JobPlan Job::plan_for(WorkerNumber worker) const {
   plan.set_scene(record_.scene());
   *plan.mutable_shot() = record_.shot();
   *plan.mutable_images() = record_.images();
+  plan.set_samples(shot_.samples);
+  plan.set_refines(refined_);
   plan.set_tracing(tracing_);
   plan.set_frame_bytes(record_.frame_bytes());
   film_.plan_for(worker, plan);

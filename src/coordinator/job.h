@@ -28,8 +28,8 @@ class Job {
   void hear(WorkerNumber worker, const pb::JobReport& report);
   void forget_worker(WorkerNumber worker);
   // Keeps the tiles with keepers that can serve, records new counts, and ends the job when they are
-  // final.
-  void review();
+  // final. `refined` is the job that its record names, while the farm has that.
+  void review(const Job* refined);
 
   // It is unfinished, or is done and has lost tiles that must be traced again.
   bool needs_tracing() const;
@@ -54,6 +54,7 @@ class Job {
 
   JobId id() const { return id_; }
   const pb::JobRecord& record() const { return record_; }
+  const Shot& shot() const { return shot_; }  // Bare.
   const FilmLedger& film() const { return film_; }
   const Effort& effort() const { return accounts_.effort(); }
   double take_unpaid_seconds() { return accounts_.take_unpaid_seconds(); }
@@ -91,6 +92,7 @@ class Job {
   const BlobHold blobs_;
   const Shot shot_;  // Without its lights.
   const std::string view_;
+  JobId refined_ = 0;
   pb::JobRecord record_;
   pb::JobRecord intended_;  // The record once all the writes under way have landed.
   FilmLedger film_;

@@ -86,7 +86,8 @@ void JobBoard::review(bool hold_new) {
   scheduler_.review(jobs_, hold_new);
   for (auto& [number, job] : jobs_) {
     if (job.is_tracing() && !job.was_ever_dealt()) teach(job);
-    job.review();
+    const auto refined = jobs_.find(job.record().refines());
+    job.review(refined == jobs_.end() ? nullptr : &refined->second);
   }
 }
 

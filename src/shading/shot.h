@@ -143,7 +143,7 @@ inline constexpr uint32_t kMaxResolution = 32768;
 inline constexpr uint32_t kMaxBounces = 255;
 inline constexpr size_t kMaxEmitters = 1'000'000;  // Each triangle of a mesh light is one.
 inline constexpr size_t kMaxInfiniteLights = 32;   // Distant lights and environments together.
-inline constexpr size_t kMaxMaterialOverrides = 1024;
+inline constexpr size_t kMaxMaterialOverrides = 8192;
 
 struct Shot {
   CameraSettings camera;

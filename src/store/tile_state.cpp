@@ -27,6 +27,15 @@ std::optional<TileStateName> check_tile_state(ByteView state) {
   return ByteReader(body).get<TileStateName>();
 }
 
+Bytes rename_tile_state(ByteView state, uint64_t job) {
+  static_assert(offsetof(TileStateName, job) == 0);
+  Bytes renamed;
+  put(renamed, job);
+  append(renamed, state.first(state.size() - kChecksumBytes).subspan(sizeof(job)));
+  put(renamed, hash_bytes(renamed));
+  return renamed;
+}
+
 void add_tile_state(ByteView state, TileSums& sums) {
   ByteReader reader(state);
   reader.take(sizeof(TileStateName));

@@ -27,7 +27,7 @@ FilmKeeper::FilmKeeper(WorkerContext& context, Disk& disk, std::function<void(Jo
 }
 
 void FilmKeeper::apply(const pb::JobPlan& plan) {
-  Film film;
+  Film film{.refines = plan.refines()};
   for (const pb::TilePlan& tile : plan.tiles()) {
     film.tiles[tile.tile()] = tile;
     if (tile.duty() == pb::TilePlan::FIRST) film.own.push_back(tile.tile());
@@ -168,18 +168,20 @@ void FilmKeeper::find_wanted(JobId job) {
 
 void FilmKeeper::fetch_wanted() {
   while (!wanted_.empty() && fetches_ < kMaxFetches && has_room()) {
+    const JobId job = wanted_.begin()->first;
     pb::Request request;
     pb::ReadTiles& read = *request.mutable_read_tiles();
-    read.set_job(wanted_.begin()->first);
     const Address* source = nullptr;
-    for (auto next = wanted_.begin(); next != wanted_.end() && next->first == read.job() &&
-                                      read.tiles_size() < kTilesPerFetch;) {
-      const pb::TilePlan* plan = plan_of(next->first, next->second);
+    for (auto next = wanted_.begin();
+         next != wanted_.end() && next->first == job && read.tiles_size() < kTilesPerFetch;) {
+      const pb::TilePlan* plan = plan_of(job, next->second);
       const Address* holder =
           plan != nullptr ? context_.standing.address_of(plan->source()) : nullptr;
-      if (holder != nullptr && plan->best() > store_.highest(next->first, next->second)) {
-        if (source != nullptr && source != holder) break;
+      if (holder != nullptr && plan->best() > store_.highest(job, next->second)) {
+        const JobId owner = plan->inherited() ? films_.at(job).refines : job;
+        if (source != nullptr && (source != holder || read.job() != owner)) break;
         source = holder;
+        read.set_job(owner);
         read.add_tiles(plan->tile());
         read.add_samples(plan->best());
       }
@@ -187,14 +189,19 @@ void FilmKeeper::fetch_wanted() {
     }
     if (source == nullptr) continue;
     ++fetches_;
-    context_.endpoint.call(*source, std::move(request), kFetchTimeout,
-                           [this](const pb::Response& response) {
-                             --fetches_;
-                             for (const std::string& state : response.states())
-                               receive(bytes_of(state));
-                             fetch_wanted();
-                           });
+    const auto take = [this, job, owner = read.job()](const pb::Response& response) {
+      --fetches_;
+      for (const std::string& state : response.states()) receive_for(job, owner, bytes_of(state));
+      fetch_wanted();
+    };
+    context_.endpoint.call(*source, std::move(request), kFetchTimeout, take);
   }
+}
+
+void FilmKeeper::receive_for(JobId job, JobId asked_for, ByteView state) {
+  if (asked_for == job) return receive(state);
+  const std::optional<TileStateName> name = check_tile_state(state);
+  if (name && name->job == asked_for) receive(rename_tile_state(state, job));
 }
 
 }  // namespace ferry

@@ -9,7 +9,8 @@ namespace ferry {
 
 // Keeps a worker's tiles. A first keeper adds each finished unit [a, b) to the state at a, and to
 // no other, and sends the new state to the second. Either fetches any state that the leader says is
-// better than its own, and neither drops the recorded one until a later one is recorded.
+// better than its own, and neither drops the recorded one until a later one is recorded. A job
+// that refines another starts each tile in that way, from the other's last state.
 class FilmKeeper {
  public:
   FilmKeeper(WorkerContext& context, Disk& disk, std::function<void(JobId)> on_change);
@@ -39,6 +40,7 @@ class FilmKeeper {
   struct Film {
     std::map<uint32_t, pb::TilePlan> tiles;
     std::vector<uint32_t> own;
+    JobId refines = 0;
   };
 
   const pb::TilePlan* plan_of(JobId job, uint32_t tile) const;
@@ -47,6 +49,7 @@ class FilmKeeper {
   void read(const pb::ReadTiles& request, const Endpoint::Respond& respond);
   void find_wanted(JobId job);
   void fetch_wanted();
+  void receive_for(JobId job, JobId asked_for, ByteView state);
 
   WorkerContext& context_;
   TileStore store_;

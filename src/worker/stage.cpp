@@ -2,6 +2,7 @@
 
 #include "base/activity.h"
 #include "base/resources.h"
+#include "base/sampler.h"
 #include "shading/shot_json.h"
 
 namespace ferry {
@@ -234,14 +235,16 @@ void Stage::load_frame(const pb::JobPlan& plan, const std::shared_ptr<LoadedScen
   std::vector<pb::BlobRef> wanted(plan.images().begin(), plan.images().end());
   wanted.push_back(plan.shot());
   const auto blobs = std::make_shared<Blobs>();
-  const auto build = [blobs, index = scene->index, shot = blob_id(plan.shot())] {
+  const auto build = [blobs, index = scene->index, json = blob_id(plan.shot()),
+                      samples = plan.samples()] {
     const Doing doing(Activity::kLoading);
-    return std::make_shared<const Frame>(
-        index, parse_shot(text_of(blobs->at(shot)), "the shot"), [&](const BlobId& id) {
-          if (!blobs->contains(id))
-            throw BadInput("the shot's image {} did not come with it", id.hex());
-          return blobs->at(id);
-        });
+    Shot shot = parse_shot(text_of(blobs->at(json)), "the shot");
+    shot.samples = clamp(samples, shot.samples, kMaxSamples);
+    return std::make_shared<const Frame>(index, std::move(shot), [&](const BlobId& id) {
+      if (!blobs->contains(id))
+        throw BadInput("the shot's image {} did not come with it", id.hex());
+      return blobs->at(id);
+    });
   };
   const auto finish = [this, id = plan.job(),
                        scene](const Result<std::shared_ptr<const Frame>>& result) {

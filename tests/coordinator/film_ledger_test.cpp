@@ -23,7 +23,7 @@ class FilmLedgerTest : public ::testing::Test {
   }
 
   std::map<WorkerNumber, pb::TilePlan> keepers_of(uint32_t tile) {
-    film.publish();
+    film.publish(nullptr);
     std::map<WorkerNumber, pb::TilePlan> keepers;
     for (const WorkerNumber worker : roster.get().up()) {
       pb::JobPlan plan;

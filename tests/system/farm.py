@@ -7,7 +7,7 @@ import sys
 from harness import FERRY, FerryTest
 from local_farm import LocalFarm, wait_until
 
-ALL_AOVS = ("--aovs", "albedo,normal,depth")
+ALL_AOVS = ("--aovs", "albedo,normal,depth,light_groups,cryptomatte")
 
 
 class FarmTest(FerryTest):

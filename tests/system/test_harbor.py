@@ -37,7 +37,7 @@ class Shots(FerryTest):
 class Usage(FerryTest):
     def test_an_artist_can_turn_the_street_lamps_off(self):
         self.ferry("generate", "harbor", "--size", "10MB", "-o", "harbor")
-        shot = json.loads(self.ferry("info", "harbor", "--shot", "street").stdout)
+        shot = json.loads(self.ferry("shot", "harbor", "--shot", "street").stdout)
         self.write("same.json", json.dumps(shot))
         shot["lights"] = [light for light in shot["lights"] if light["name"] != "lamps"]
         self.write("dark.json", json.dumps(shot))
@@ -49,7 +49,7 @@ class Usage(FerryTest):
         lit = render("street")
         numpy.testing.assert_array_equal(render("same.json"), lit)
         self.assertLess(numpy.median(render("dark.json")), numpy.median(lit) / 2)
-        self.assert_fails(["info", "harbor", "--shot", "beach"], "beach", "waterfront")
+        self.assert_fails(["shot", "harbor", "--shot", "beach"], "beach", "waterfront")
 
     def test_an_impossible_harbor_is_refused_with_what_would_do(self):
         self.assert_fails(["generate", "harbor", "--size", "1MB", "-o", "harbor"], "10.0 MB")

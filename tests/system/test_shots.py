@@ -31,6 +31,7 @@ def records():
     yield SCHEMA, {}, lambda record: record
     for key in ("camera", "filter"):
         yield SCHEMA["properties"][key], {}, lambda record, key=key: {key: record}
+    yield SCHEMA["$defs"]["material"], {"name": "*"}, lambda record: {"materials": [record]}
     lights = {light["type"]: light for light in EXAMPLES[2]["lights"]}
     lights["spot"] = lights["spot"] | {"inner_angle": 0, "outer_angle": 180}
     for rule in map(resolved, SCHEMA["properties"]["lights"]["items"]["oneOf"]):
@@ -88,7 +89,7 @@ class Shots(FerryTest):
             for name in names:
                 self.assertRegex(GUIDE, f'[`"]{re.escape(name)}[`"]')
 
-        types = [record["type"] for _, record, _ in records() if record]
+        types = [record["type"] for _, record, _ in records() if "type" in record]
         assert_listed({"lights": [{"type": "?"}]}, "one of ", types)
         assert_listed({"aovs": ["?"]}, "one of ", SCHEMA["properties"]["aovs"]["items"]["enum"])
         for rule, record, shot_of in records():

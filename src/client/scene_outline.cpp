@@ -1,0 +1,33 @@
+#include "client/scene_outline.h"
+
+namespace ferry {
+
+std::optional<SceneOutline> SceneOutline::look_up(FarmClient& farm, const std::string& scene) {
+  pb::ApiRequest request;
+  request.mutable_scene()->set_scene(scene);
+  pb::ApiResponse response = farm.ask(request);
+  if (response.status() == pb::ApiResponse::NOT_FOUND) return std::nullopt;
+  const pb::SceneInfo info = FarmClient::accepted(std::move(response)).scene();
+  if (info.shots().empty()) {
+    throw RefusedForNow("the farm cannot read scene '{}' for now; pushing it again will mend that",
+                        scene);
+  }
+  SceneOutline outline{info.id()};
+  for (const pb::SceneInfo::Shot& shot : info.shots())
+    outline.shots.push_back({shot.name(), shot.json()});
+  for (const std::string& name : info.materials()) outline.names.materials.add(name);
+  for (const std::string& name : info.objects()) outline.names.objects.add(name);
+  return outline;
+}
+
+void SceneOutline::check_materials(const Shot& shot, const std::string& source) const {
+  for (const MaterialOverride& material : shot.materials) {
+    if (material.name == MaterialOverride::kEvery || names.materials.may_have(material.name))
+      continue;
+    throw BadInput(
+        "{}: the scene has no material \"{:.80}\"; `ferry shot SCENE --materials` lists them",
+        source, material.name);
+  }
+}
+
+}  // namespace ferry

@@ -1,0 +1,25 @@
+#pragma once
+
+#include "client/farm_client.h"
+#include "scene/scene_index.h"
+#include "shading/shot.h"
+
+namespace ferry {
+
+// What a client needs to know of a scene in order to set up a shot of it.
+struct SceneOutline {
+  static SceneOutline of(const SceneIndex& index) {
+    return {index.id().hex(), {index.shots().begin(), index.shots().end()}, index.names()};
+  }
+  // By name or id. Nothing if the farm has no such scene.
+  static std::optional<SceneOutline> look_up(FarmClient& farm, const std::string& scene);
+
+  // Throws BadInput if the shot overrides a material that the scene lacks.
+  void check_materials(const Shot& shot, const std::string& source) const;
+
+  std::string id;
+  std::vector<NamedShot> shots;
+  SceneNames names;
+};
+
+}  // namespace ferry
