@@ -123,6 +123,7 @@ void HeldScene::survey() {
   std::erase_if(good, [&](WorkerNumber worker) { return !roster_.is_up(worker); });
   common_copies_ = copies_among(good);
   if (traced_ && servers != servers_) revision_ = context_.stamp_urgent();
+  if (servers != servers_) fullness_.reset();
   servers_ = std::move(servers);
 }
 
@@ -157,11 +158,29 @@ void HeldScene::set_traced(bool traced) {
 }
 
 void HeldScene::hold_blobs(const SceneIndex& index) {
-  if (std::exchange(knows_its_blobs_, true)) return;
+  if (footprint_) return;
+  footprint_.emplace(index);
   std::vector<BlobId> ids = {index.id()};
   for (const auto& region : index.regions()) ids.push_back(region.blob);
   for (const SceneIndex::AssetRecord& record : index.assets()) ids.push_back(record.asset.blob);
   blobs_ = context_.holds.hold(std::move(ids));
+}
+
+// Until the index has been read, it is taken to fill them.
+double HeldScene::fullness() {
+  if (!footprint_) return 1;
+  if (fullness_) return *fullness_;
+  fullness_ = 0;
+  for (const auto& [worker, share] : footprint_->shares(servers_)) {
+    const uint64_t abroad = record_.geometry_bytes() - min(record_.geometry_bytes(), share.regions);
+    // A worker counts a companion again for the replicas that use it.
+    const uint64_t copied = min(replica_bytes(worker), abroad);
+    const uint64_t replicas = copied == 0 ? 0 : copied + share.companions;
+    const uint64_t bytes = record_.index().bytes() + share.regions + share.companions + replicas;
+    fullness_ = max(*fullness_, static_cast<double>(bytes) /
+                                    static_cast<double>(roster_[worker].budget().scene));
+  }
+  return *fullness_;
 }
 
 void HeldScene::note_use() {

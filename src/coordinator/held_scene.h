@@ -2,6 +2,7 @@
 
 #include <set>
 
+#include "coordinator/footprint.h"
 #include "coordinator/placement.h"
 #include "coordinator/relief.h"
 
@@ -39,7 +40,9 @@ class HeldScene {
   void pin(uint32_t job) { pins_.insert(job); }
   void unpin(uint32_t job) { pins_.erase(job); }
   bool is_pinned() const { return !pins_.empty(); }
-  bool knows_its_blobs() const { return knows_its_blobs_; }
+  bool knows_its_blobs() const { return footprint_.has_value(); }
+  // How much of its memory for scenes this one can take, on the worker where that is most.
+  double fullness();
   // By this leader's clock, and so no earlier than its election.
   Instant last_use() const { return last_use_; }
   // A worker with an older plan may be reporting blobs that it has deleted since.
@@ -87,7 +90,8 @@ class HeldScene {
   bool traced_ = false;
 
   BlobHold blobs_;
-  bool knows_its_blobs_ = false;
+  std::optional<Footprint> footprint_;
+  std::optional<double> fullness_;
   std::set<uint32_t> pins_;
   Instant last_use_;
   Instant last_save_;

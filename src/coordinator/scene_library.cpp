@@ -261,10 +261,6 @@ HeldScene& SceneLibrary::add(const SceneIndex& index, const std::string& name,
   record.set_geometry_bytes(index.geometry_bytes());
   record.set_texture_bytes(index.texture_bytes());
   record.set_table_lights(index.lights().size());
-  for (const auto& entry : burdens_of(index, placement, [](const auto&...) { return true; })) {
-    if (entry.second.memory > index.blob().size())
-      record.set_memory_bytes(record.memory_bytes() + entry.second.memory - index.blob().size());
-  }
   encode_placement(placement, record);
   if (record.ByteSizeLong() > Transaction::kMaxBytes / 2)
     throw BadInput("the scene has too many regions and shot images to record");

@@ -24,19 +24,12 @@ Duration SceneTurns::turn_for(Size scene) {
 
 std::map<uint32_t, std::string> SceneTurns::review(std::span<const Claim> claims, Size room,
                                                    Instant now) {
-  // For bench/scenes.py to compare: "off" traces every scene at once, "strict" has no guests, and
-  // "beside" has guests that displace nobody.
-  static const char* const kMode = std::getenv("FERRY_TURNS");
-  const std::string_view mode = kMode != nullptr ? kMode : "";
-  if (mode == "off") return {};
   take_claims(claims, now);
   for (Scene* next : queue(now)) {
     if (!seat(*next, room, now)) break;
   }
   open_what_fits(nullptr, room);
-  if (Scene* guest = mode == "strict" ? nullptr : choose_guest(now)) {
-    mode == "beside" ? void(guest->is_open = true) : open_what_fits(guest, room);
-  }
+  if (Scene* guest = choose_guest(now)) open_what_fits(guest, room);
   std::map<uint32_t, std::string> reasons;
   for (const Claim& claim : claims) {
     if (!admits(claim, now)) reasons[claim.job] = explain(claim);

@@ -122,24 +122,19 @@ double Scheduler::threads() const {
 Scheduler::Waits Scheduler::waits_for_memory() {
   std::vector<SceneTurns::Claim> claims;
   if (line_.empty()) return turns_.review(claims, {}, context_.runtime.now());
-  // Workers serve regions in proportion to their memory, so the smallest stands for all.
-  MemoryBudget least = roster_[roster_.up().front()].budget();
-  uint64_t memory = 0;
-  for (const WorkerNumber worker : roster_.up()) {
-    const MemoryBudget budget = roster_[worker].budget();
-    if (budget.scene < least.scene) least = budget;
-    memory += budget.scene;
-  }
-  const double share = static_cast<double>(least.scene) / static_cast<double>(memory);
+  // The smallest worker stands for all.
+  const MemoryBudget least = roster_[std::ranges::min(roster_.up(), {}, [&](WorkerNumber worker) {
+                               return roster_[worker].record.memory();
+                             })].budget();
   const auto small_job_paths = static_cast<uint64_t>(kSmallJobPathsPerThread * threads());
   for (const Job* job : line_) {
-    const pb::SceneRecord& scene = library_.scenes().at(job->record().scene()).record();
-    const uint64_t bytes = max(scene.memory_bytes(), scene.geometry_bytes());
-    const auto served = static_cast<uint64_t>(share * static_cast<double>(bytes));
+    HeldScene& held = library_.scenes().at(job->record().scene());
+    const pb::SceneRecord& scene = held.record();
+    const auto bytes = static_cast<uint64_t>(held.fullness() * static_cast<double>(least.scene));
     claims.push_back({job->record().number(),
                       scene.index().id(),
                       scene.name(),
-                      {served + scene.index().bytes(), scene.index().bytes()},
+                      {bytes, scene.index().bytes()},
                       job->paths_awaited() <= small_job_paths,
                       job->is_tracing(),
                       job->is_tracing() && has_progress(*job)});

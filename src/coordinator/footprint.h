@@ -1,0 +1,33 @@
+#pragma once
+
+#include <map>
+
+#include "protocol/terms.h"
+#include "scene/scene_index.h"
+
+namespace ferry {
+
+// The little of a scene's index that says how much memory the scene takes on each worker.
+class Footprint {
+ public:
+  struct Share {
+    uint64_t regions = 0;
+    uint64_t companions = 0;  // The prototypes and masks of those, once each.
+  };
+
+  explicit Footprint(const SceneIndex& scene);
+
+  // For each worker that serves any region, when all of them are in memory.
+  std::map<WorkerNumber, Share> shares(std::span<const WorkerNumber> servers) const;
+
+ private:
+  struct Region {
+    uint64_t bytes;
+    std::vector<uint32_t> companions;
+  };
+
+  std::vector<Region> regions_;
+  std::map<uint32_t, uint64_t> companion_bytes_;
+};
+
+}  // namespace ferry
