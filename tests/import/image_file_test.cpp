@@ -169,6 +169,26 @@ TEST(ImageFile, AnExrsTilesMayNotDwarfIt) {
   EXPECT_THAT([&] { probe_with_tiles(1 << 27); }, ThrowsMessage<BadInput>(HasSubstr("tiles")));
 }
 
+TEST(ImageFile, AnExrsAttributeMayNotHideAnother) {
+  using namespace std::string_literals;
+  Bytes file = encode_exr({1, 1, {0, 0, 1, 1}, {{"Y", {1}}}});
+  const std::string hidden = "b\0odd\0\0\0\0\x70"s;
+  const std::string attribute = "a\0int\0\x0e\0\0\0\0\0\0\0"s + hidden;
+  file.insert(file.begin() + 8, attribute.begin(), attribute.end());
+  EXPECT_THAT([&] { decode(file); }, ThrowsMessage<BadInput>(HasSubstr("wrong size")));
+}
+
+TEST(ImageFile, TheSizesInEveryPartOfAnExrAreChecked) {
+  using namespace std::string_literals;
+  const std::string file =
+      "v/1\x01\x02\x10\0\0"s + "a\0int\0\x04\0\0\0\0\0\0\0\0"s + "b\0odd\0\0\0\0\x70"s;
+  EXPECT_THAT(
+      [&] {
+        probe_image(ByteSource::of_memory({file.begin(), file.end()}, "picture"));
+      },
+      ThrowsMessage<BadInput>(HasSubstr("cut short")));
+}
+
 TEST(ImageFile, AMissingFileIsNamed) {
   EXPECT_THAT([] { ByteSource::of_file("no/such.png"); },
               ThrowsMessage<BadInput>(HasSubstr("no/such.png")));

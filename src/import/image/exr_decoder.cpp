@@ -4,6 +4,7 @@
 #include <ImfHeader.h>
 #include <ImfIO.h>
 #include <ImfInputFile.h>
+#include <ImfVersion.h>
 
 #include "base/error.h"
 #include "import/image/decoders.h"
@@ -53,23 +54,31 @@ std::vector<std::string> color_channels(const Imf::ChannelList& channels) {
   throw Iex::InputExc("Ferry needs the channels R, G and B, or a single one.");
 }
 
-// OpenEXR allocates an attribute at its stated size before it finds that the file is shorter.
-void check_attribute_sizes(ExrStream& stream) {
+std::string read_name(ExrStream& stream) {
+  std::string name;
+  for (char letter = 0; stream.read(&letter, 1), letter != 0;) name += letter;
+  return name;
+}
+
+// OpenEXR allocates an attribute at its stated size before it finds that the file is shorter. And
+// it reads one of a type that it knows at that type's size, so the two must agree.
+// False if the header is empty, which ends those of a file of several parts.
+bool check_attribute_sizes(ExrStream& stream, uint64_t file_bytes, int version) {
   const uint64_t start = stream.tellg();
-  char byte = 0;
-  const auto skip_name = [&] {
-    const uint64_t first = stream.tellg();
-    do stream.read(&byte, 1);
-    while (byte != 0);
-    return stream.tellg() - first > 1;
-  };
-  while (skip_name()) {
-    skip_name();  // Of its type.
+  while (!read_name(stream).empty()) {
+    const std::string type = read_name(stream);
     uint32_t size = 0;
     stream.read(reinterpret_cast<char*>(&size), sizeof size);
-    stream.seekg(stream.tellg() + size);
+    const uint64_t end = stream.tellg() + size;
+    if (end > file_bytes || size > INT32_MAX) throw Iex::InputExc("It is cut short.");
+    if (Imf::Attribute::knownType(type.c_str())) {
+      const std::unique_ptr<Imf::Attribute> value(Imf::Attribute::newAttribute(type.c_str()));
+      value->readValueFrom(stream, static_cast<int>(size), version);
+      if (stream.tellg() != end) throw Iex::InputExc("An attribute has the wrong size.");
+    }
+    stream.seekg(end);
   }
-  stream.seekg(start);
+  return stream.tellg() > start + 1;
 }
 
 // OpenEXR makes room for whole tiles, of all channels, however little of them the image covers.
@@ -90,12 +99,15 @@ uint64_t decoding_memory(const Imf::Header& header, uint32_t width, uint32_t hei
 
 // Opening the file proper allocates by the header's word, so this reads the header alone.
 ImageHeader probe(const ByteSource& file) {
-  return with_stream(file, [](ExrStream& stream) {
+  return with_stream(file, [&](ExrStream& stream) {
     std::array<int, 2> magic_and_version{};
     stream.read(reinterpret_cast<char*>(magic_and_version.data()), sizeof magic_and_version);
-    check_attribute_sizes(stream);
-    Imf::Header header;
-    header.readFrom(stream, magic_and_version[1]);
+    Imf::Header header;  // The first also makes the types known.
+    int version = magic_and_version[1];
+    while (check_attribute_sizes(stream, file.size(), version) && Imf::isMultiPart(version))
+      continue;
+    stream.seekg(sizeof magic_and_version);
+    header.readFrom(stream, version);
     header.sanityCheck(header.hasTileDescription());
 
     const Imath::V2i last = header.dataWindow().size();
