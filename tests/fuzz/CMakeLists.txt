@@ -1,17 +1,23 @@
-# The fuzzers link only where there is libFuzzer. Other builds compile none of this unless asked,
-# but list it, so that clang-tidy reads it.
-add_library(fuzz_support STATIC EXCLUDE_FROM_ALL
-  fuzzer.cpp small_farm.cpp source_file.cpp specimen.cpp tampering.cpp
+# The fuzzers link only where there is libFuzzer. Other builds list them all the same, so that
+# clang-tidy reads them.
+add_library(fuzz_support STATIC
+  small_farm.cpp specimen.cpp
   ../support/baked_scene.cpp ../support/temporary_folder.cpp)
 target_include_directories(fuzz_support PUBLIC ..)
-target_compile_definitions(fuzz_support PRIVATE FERRY_SEEDS="${CMAKE_CURRENT_SOURCE_DIR}/seeds")
 target_link_libraries(fuzz_support PUBLIC ferry_simulator ferry_import nlohmann_json::nlohmann_json)
+add_library(fuzz_entry OBJECT fuzzer.cpp source_file.cpp tampering.cpp)
+target_compile_definitions(fuzz_entry PRIVATE FERRY_SEEDS="${CMAKE_CURRENT_SOURCE_DIR}/seeds")
+target_link_libraries(fuzz_entry PUBLIC fuzz_support)
 add_custom_target(fuzzers)
+
+add_executable(findings_test findings_test.cpp)
+target_link_libraries(findings_test PRIVATE fuzz_support GTest::gmock GTest::gtest_main)
+gtest_discover_tests(findings_test TEST_PREFIX findings. DISCOVERY_MODE PRE_TEST DISCOVERY_TIMEOUT 60)
 
 # Makes NAME_fuzzer, and the test fuzz.NAME, which tries the same RUNS inputs every time.
 function(ferry_fuzzer name runs)
   add_executable(${name}_fuzzer EXCLUDE_FROM_ALL ${name}_fuzzer.cpp)
-  target_link_libraries(${name}_fuzzer PRIVATE fuzz_support)
+  target_link_libraries(${name}_fuzzer PRIVATE fuzz_entry)
   if(FERRY_SANITIZER STREQUAL address)
     target_link_options(${name}_fuzzer PRIVATE -fsanitize=fuzzer)
     add_dependencies(fuzzers ${name}_fuzzer)

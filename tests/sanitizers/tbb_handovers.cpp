@@ -19,13 +19,16 @@ class Escort final : public task {
  public:
   explicit Escort(task& charge) : charge_(&charge) { __tsan_release(this); }
 
-  task* execute(execution_data& data) override { return arrive()->execute(data); }
-  task* cancel(execution_data& data) override { return arrive()->cancel(data); }
+  task* execute(execution_data& data) override { return deliver(&task::execute, data); }
+  task* cancel(execution_data& data) override { return deliver(&task::cancel, data); }
 
  private:
-  task* arrive() {
+  // If the task throws, the library comes back to cancel it.
+  task* deliver(task* (task::*step)(execution_data&), execution_data& data) {
     __tsan_acquire(this);
-    return std::unique_ptr<Escort>(this)->charge_;
+    task* next = (charge_->*step)(data);
+    delete this;
+    return next;
   }
 
   task* charge_;
