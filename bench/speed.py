@@ -80,6 +80,7 @@ def folder_for_these_pixels(options):
 
 class SpeedBench(Bench):
     oom_kills = 0
+    coolings = 98
 
     def render_command(self, scene, frame):
         return (*super().render_command(scene, frame), "--preload")
@@ -116,11 +117,12 @@ class SpeedBench(Bench):
         }
 
     def cool_down(self, farm):
-        """A worker has one scene in memory, so a frame of another leaves it nothing of ours."""
-        other = self.folder / "other"
-        if not other.exists():
-            self.ferry("generate", "harbor", "--size", "20MB", "--seed", 99, "-o", other)
-        self.ferry("submit", other, "--resolution", "320x180", "--spp", 1, "--farm", farm.file)
+        """A worker drops every scene from memory before it makes its part of a new harbor."""
+        self.coolings += 1
+        where = ("--name", "other", "--farm", farm.file)
+        size = f"{4 * int(self.options.workers) + 20}MB"
+        self.ferry("generate", "harbor", "--size", size, "--seed", self.coolings, *where)
+        self.ferry("submit", "other", "--resolution", "320x180", "--spp", 1, "--farm", farm.file)
 
     def warm_up(self, farm, frame):
         shot = ("--shot", frame.shot, "--resolution", frame.resolution, "--spp", 1, "--seed", 99)

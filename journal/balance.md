@@ -104,9 +104,35 @@ loopback segments, so each waited for a delayed acknowledgement: 2.3 MB/s in a t
 347 MB/s with smaller segments (3a397d6). Behind a chunk of a megabyte the worker also skipped its
 heartbeats, was called down, and the read began again (7240727).
 
+## Why it still did
+
+Each worker logged why it had no turn, a hundred times a second. These are second frames of `aerial` at 32 spp, with
+100 M triangles and 32 workers. They are single runs, and the machine grew busier from row to row, so read the shares and not the seconds.
+
+| | Workers with a turn, in mid-frame | In the last 5 s | Frame |
+|---|---|---|---|
+| Lending at the end of a pass; queues of 200 ms | 83 to 95% | 5 to 31% | 26.7 s |
+| Lending to whoever is ahead, from the patch's nearer end; 200 ms | 66 to 90% | 34 to 77% | 29.4 s |
+| **Lending to whoever is ahead (56a45b5); queues of 800 ms (7857aa0)** | 90 to 98% | 92%, until the last 2 s | 23.6 s |
+| The same, from the patch's nearer end | 86 to 94% | 86%, until the last 2 s | 23.5 s |
+| Lending at the end of a pass; 800 ms | 91 to 97% | 2 to 43% | 30.0 s |
+
+There were two causes, and to mend either alone gained nothing.
+
+- **The dear patches were left for last.** Then 32 workers borrowed from three or four, had none of their replicas, and waited on the same few
+  servers. Now a keeper lends once it has 15% more of its patch left than the borrower. So the mix of rays stays the same all through the
+  frame, which is what deputies can follow.
+- **One tile was enough to make a queue long.** Its 24,000 rays are a third of a second on the server of a forest. The homes were cut back for a
+  burst that had already passed.
+
+Longer queues cost about 3% more CPU time with replicas off, since fewer homes are told to hold their messages. In a first pass
+they also let windows overshoot, and 13% of the paths were raced, so there the limit stays at 200 ms.
+
+These showed no gain, and were never committed: lending from the end of the patch nearest the borrower; fewer races while queues are
+long; slack that rises sooner; and naming deputies at 45% of a worker's time, which gave a third more hops.
+
 ## Left
 
-- `aerial` misses its targets. Its homes wait on a few servers, and borrowed pieces wait on the same ones.
 - A patch is not given to the worker that serves the regions in it. On `aerial` that should save hops.
 - The film takes 2 to 4% of the workers' time, and was not tuned. The image is on disk 0.1 to 0.3 s after
   the job ends.

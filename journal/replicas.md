@@ -57,9 +57,9 @@ Each of these is one run unless it says otherwise.
 - **Small scenes** (ff3e874). 2% of a small scene is less than one region, so one worker traced a whole floor.
   The allowance is now a sixteenth of a worker's memory if that is more. That is under 2% at every named size.
 
-## What is left: `aerial`
+## Tuning did not help `aerial`
 
-Its workers are idle for about a fifth of the frame. Each patch sees more regions than 2% holds, so some 0.7
+Its workers were idle for about a fifth of the frame. Each patch sees more regions than 2% holds, so some 0.7
 hops a path remain. A few servers of dear regions stay busy, and those that serve regions out of view wait for
 rays that they have sent away. Second frames of 32 samples, on 100 M triangles and 32 idle cores, where the CPU
 time spread evenly would be 18 to 20 s:
@@ -72,5 +72,4 @@ time spread evenly would be 18 to 20 s:
 | 0.7 | four fifths | 23.8 | 1.24 | 0.66 |
 | 0.5 | four fifths | 22.6 | 1.17 | 1.12 |
 
-None stands out from the noise, so the cure is not in these constants. Untried: giving each patch to the worker
-that serves what it sees, which would put its own 3% of the geometry to use beside its replicas.
+None stands out from the noise, so the cure was not in these constants. [balance.md](balance.md) has what it was.
