@@ -30,6 +30,8 @@ void add_explain_command(CLI::App& program);
 void add_cancel_command(CLI::App& program);
 void add_pause_commands(CLI::App& program);
 void add_priority_command(CLI::App& program);
+void add_drain_command(CLI::App& program);
+void add_forget_command(CLI::App& program);
 void add_doctor_command(CLI::App& program);
 
 }  // namespace ferry

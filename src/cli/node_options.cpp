@@ -1,10 +1,17 @@
 #include "cli/node_options.h"
 
+#include <thread>
+
 #include "cli/config_file.h"
 #include "cli/options.h"
 #include "cli/signals.h"
 
 namespace ferry {
+namespace {
+
+constexpr auto kLastWordsTime = 500ms;
+
+}  // namespace
 
 HostPort parse_address(const std::string& text) {
   return HostPort::parse(text.find(':') == std::string::npos ? "127.0.0.1:" + text : text);
@@ -57,9 +64,14 @@ std::optional<Bits256> NodeOptions::farm_key() const {
   return secrets ? std::optional(secrets->farm_key()) : std::nullopt;
 }
 
-void run_until_stopped(AsioRuntime& runtime, const std::string& description) {
-  const OnInterruption stop([&runtime] {
+void run_until_stopped(AsioRuntime& runtime, const std::string& description,
+                       const std::function<void()>& last_words) {
+  const OnInterruption stop([&] {
     runtime.info("stopping, as asked");
+    if (last_words) {
+      runtime.post(last_words);
+      std::this_thread::sleep_for(kLastWordsTime);
+    }
     std::_Exit(EXIT_SUCCESS);
   });
   runtime.info("started {}", description);

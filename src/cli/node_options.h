@@ -35,6 +35,8 @@ struct NodeOptions {
 
 // A node may be killed at any moment, and so has nothing to put in order. It does not even wait for
 // its threads: SIGTERM and SIGINT end it at once, with exit code 0.
-void run_until_stopped(AsioRuntime& runtime, const std::string& description);
+// After a signal `last_words` runs on the loop, and has half a second.
+void run_until_stopped(AsioRuntime& runtime, const std::string& description,
+                       const std::function<void()>& last_words = nullptr);
 
 }  // namespace ferry

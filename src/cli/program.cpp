@@ -65,6 +65,8 @@ void add_commands(CLI::App& program) {
   add_cancel_command(program);
   add_pause_commands(program);
   add_priority_command(program);
+  add_drain_command(program);
+  add_forget_command(program);
   add_doctor_command(program);
 }
 

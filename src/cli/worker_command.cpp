@@ -71,12 +71,13 @@ void run_worker(const WorkerCommand& command) {
   const auto give_up = [&runtime](const std::string& reason) {
     runtime.post([reason] { throw Failure("the farm refuses this worker: {}", reason); });
   };
-  const Worker worker({node.name, command.domain, command.coordinators, memory, threads, kernel,
-                       give_up, command.most_in_a_mesh},
-                      runtime, transport, disk);
-  run_until_stopped(
-      runtime, fmt::format("at {}, with {} and {} thread(s); kernel {:016x}", transport.address(),
-                           format_size(memory), threads, kernel));
+  Worker worker({node.name, command.domain, command.coordinators, memory, threads, kernel, give_up,
+                 command.most_in_a_mesh},
+                runtime, transport, disk);
+  run_until_stopped(runtime,
+                    fmt::format("at {}, with {} and {} thread(s); kernel {:016x}",
+                                transport.address(), format_size(memory), threads, kernel),
+                    [&worker] { worker.say_goodbye([] { std::_Exit(EXIT_SUCCESS); }); });
 }
 
 }  // namespace

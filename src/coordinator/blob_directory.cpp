@@ -1,5 +1,7 @@
 #include "coordinator/blob_directory.h"
 
+#include <set>
+
 namespace ferry {
 namespace {
 
@@ -39,6 +41,7 @@ void BlobDirectory::start_census() {
                        count_one](const pb::Response& response) {
       if (response.error().empty() && roster_[worker].record.session() == session) {
         replace(worker, unpack_ids(response.data()));
+        unreadable_[worker] = unpack_ids(response.doubted());
         if (doubted_since_[worker] < number) doubted_since_.erase(worker);
       }
       count_one();
@@ -88,10 +91,19 @@ std::vector<Address> BlobDirectory::sources(const BlobId& id) const {
 
 bool BlobDirectory::has_enough_copies(const BlobId& id) const {
   std::vector<WorkerNumber> workers = holders(id);
-  std::erase_if(workers, [&](WorkerNumber worker) { return doubted_since_.contains(worker); });
-  return std::ranges::any_of(workers, [&](WorkerNumber other) {
-    return roster_.copies() == 1 || roster_.are_apart(workers[0], other);
-  });
+  std::erase_if(workers, [&](WorkerNumber worker) { return !roster_.is_staying(worker); });
+  return roster_.copies_among(workers) >= roster_.copies();
+}
+
+size_t BlobDirectory::count_relying_on(WorkerNumber worker) const {
+  std::set<BlobId> relying;
+  for (const auto* lists : {&blobs_, &unreadable_}) {
+    if (!lists->contains(worker)) continue;
+    for (const BlobId& id : lists->at(worker)) {
+      if (context_.holds.is_held(id) && !has_enough_copies(id)) relying.insert(id);
+    }
+  }
+  return relying.size();
 }
 
 void BlobDirectory::serve(const pb::LocateBlobs& request, const Endpoint::Respond& respond) {

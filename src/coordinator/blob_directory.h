@@ -26,6 +26,8 @@ class BlobDirectory {
   // A few of them, in an order that spreads the load.
   std::vector<Address> sources(const BlobId& id) const;
   bool has_enough_copies(const BlobId& id) const;
+  // The blobs that are needed, and would be short of copies without a worker that is leaving.
+  size_t count_relying_on(WorkerNumber worker) const;
 
   void serve(const pb::LocateBlobs& request, const Endpoint::Respond& respond);
 
@@ -48,6 +50,7 @@ class BlobDirectory {
   const Roster& roster_;
   std::unordered_map<BlobId, std::vector<WorkerNumber>> holders_;
   std::map<WorkerNumber, std::vector<BlobId>> blobs_;
+  std::map<WorkerNumber, std::vector<BlobId>> unreadable_;  // They may yet turn out to be whole.
   std::vector<std::function<void()>> waiting_;
   uint64_t censuses_ = 0;  // That have been started.
   std::map<WorkerNumber, uint64_t> doubted_since_;

@@ -29,6 +29,11 @@ class BlobHolds {
   // Those that are asked about in the next minute are garbage at once.
   void give_up_strays();
 
+  // By its id.
+  bool is_held(const BlobId& id) const {
+    const auto entry = table_->entries.find(id);
+    return entry != table_->entries.end() && entry->second.holds > 0;
+  }
   // A stray's time starts when it is first asked about.
   bool is_garbage(const BlobId& id);
   // When the last blob to be let go became garbage, or will.

@@ -1,5 +1,7 @@
 #include "coordinator/film_ledger.h"
 
+#include <set>
+
 namespace ferry {
 
 FilmLedger::FilmLedger(const Roster& roster, const TileGrid& grid, uint32_t samples,
@@ -90,9 +92,9 @@ std::vector<uint32_t> FilmLedger::recordable() const {
   std::vector<uint32_t> counts = recorded_;
   for (size_t index = 0; index < tiles_.size(); ++index) {
     for (const Copy& one : tiles_[index].copies) {
-      if (one.samples <= counts[index] || !roster_.is_up(one.worker)) continue;
+      if (one.samples <= counts[index] || !roster_.is_staying(one.worker)) continue;
       const auto is_twin = [&](const Copy& other) {
-        return other.samples == one.samples && roster_.is_up(other.worker) &&
+        return other.samples == one.samples && roster_.is_staying(other.worker) &&
                roster_.are_apart(one.worker, other.worker);
       };
       if (roster_.copies() == 1 || std::ranges::any_of(tiles_[index].copies, is_twin))
@@ -123,6 +125,19 @@ std::vector<uint32_t> FilmLedger::lost_tiles() const {
     if (recorded_[tile] > 0 && holders(tile).empty()) lost.push_back(tile);
   }
   return lost;
+}
+
+size_t FilmLedger::count_relying_on(WorkerNumber worker) const {
+  const auto reported = reports_.find(worker);
+  if (reported == reports_.end()) return 0;
+  const std::set tiles(reported->second.begin(), reported->second.end());
+  return std::ranges::count_if(tiles, [&](uint32_t tile) {
+    const auto is_own = [&](WorkerNumber other) { return other == worker; };
+    const uint32_t own = best_copy(tiles_[tile], is_own).samples;
+    std::vector<WorkerNumber> others = holders(tile);
+    std::erase_if(others, [&](WorkerNumber other) { return !roster_.is_staying(other); });
+    return own > recorded_[tile] || (own == recorded_[tile] && roster_.copies_among(others) < 2);
+  });
 }
 
 bool FilmLedger::has_every_final_state() const {
@@ -199,7 +214,7 @@ std::vector<Backlog> FilmLedger::backlogs() const {
   for (const WorkerNumber worker : roster_.up()) {
     Backlog& backlog = of_those_up.emplace_back(backlogs[worker]);
     backlog.worker = worker;
-    backlog.may_borrow = !roster_.is_slow(worker);
+    backlog.may_borrow = roster_.is_staying(worker) && !roster_.is_slow(worker);
   }
   return of_those_up;
 }

@@ -32,6 +32,8 @@ class FilmLedger {
   // The workers that are up and have the tile's recorded state.
   std::vector<WorkerNumber> holders(uint32_t tile) const;
   std::vector<uint32_t> lost_tiles() const;
+  // The tiles that would lose samples or a copy with a worker that is leaving.
+  size_t count_relying_on(WorkerNumber worker) const;
   bool has_every_final_state() const;
   bool is_started() const { return !reports_.empty(); }
   double progress() const { return progress_; }

@@ -30,13 +30,15 @@ struct FrontDesk::Gathering {
 };
 
 FrontDesk::FrontDesk(LeaderContext& context, const Roster& roster, BlobDirectory& directory,
-                     SceneLibrary& library, HarborBuilder& builder, JobBoard& board)
+                     SceneLibrary& library, HarborBuilder& builder, JobBoard& board,
+                     Departures& departures)
     : context_(context),
       roster_(roster),
       directory_(directory),
       library_(library),
       builder_(builder),
       board_(board),
+      departures_(departures),
       tiles_(context.endpoint, kTileTimeout) {}
 
 void FrontDesk::handle(const pb::ApiRequest& request, const Reply& reply) {
@@ -94,6 +96,9 @@ void FrontDesk::dispatch(const pb::ApiRequest& request, const Reply& reply) {
         board_.find(change.job()).change(change);
         show_job(change.job(), reply);
       });
+    case pb::ApiRequest::kChangeWorker:
+      return once_confirmed(
+          [this, change = request.change_worker(), reply] { departures_.change(change, reply); });
     case pb::ApiRequest::kTiles: {
       const pb::TilesRequest& tiles = request.tiles();
       if (tiles.tiles_size() > kMaxTilesPerRequest)
@@ -273,8 +278,9 @@ pb::FarmInfo FrontDesk::describe_farm() const {
   pb::FarmInfo farm;
   farm.set_leader(context_.options.name);
   farm.set_term(context_.election.term());
-  for (size_t worker = 0; worker < roster_.size(); ++worker)
-    *farm.add_workers() = roster_.info(static_cast<WorkerNumber>(worker));
+  for (WorkerNumber worker = 0; worker < roster_.size(); ++worker) {
+    if (!roster_[worker].record.forgotten()) *farm.add_workers() = roster_.info(worker);
+  }
   for (const auto& entry : library_.scenes()) *farm.add_scenes() = library_.info(entry.second);
   for (const auto& entry : board_.jobs()) *farm.add_jobs() = board_.info(entry.second, false);
   *farm.mutable_room() = board_.room();

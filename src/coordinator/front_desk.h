@@ -1,5 +1,6 @@
 #pragma once
 
+#include "coordinator/departures.h"
 #include "coordinator/harbor_builder.h"
 #include "coordinator/job_board.h"
 #include "coordinator/tile_reader.h"
@@ -11,7 +12,7 @@ namespace ferry {
 class FrontDesk {
  public:
   FrontDesk(LeaderContext& context, const Roster& roster, BlobDirectory& directory,
-            SceneLibrary& library, HarborBuilder& builder, JobBoard& board);
+            SceneLibrary& library, HarborBuilder& builder, JobBoard& board, Departures& departures);
 
   void handle(const pb::ApiRequest& request, const Reply& reply);
   pb::FarmInfo describe_farm() const;
@@ -43,6 +44,7 @@ class FrontDesk {
   SceneLibrary& library_;
   HarborBuilder& builder_;
   JobBoard& board_;
+  Departures& departures_;
   TileReader tiles_;
   std::map<std::string, Upload> uploads_;  // By request key.
   Lifetime lifetime_;

@@ -7,6 +7,19 @@ constexpr Duration kMostPatience = 640s;
 constexpr uint32_t kMaxFailuresInARow = 200;
 constexpr uint64_t kTriangleBytes = 44;
 
+// A worker holds what it makes, so one with twice the memory of the smallest is listed twice.
+std::vector<WorkerNumber> repeat_by_size(const std::vector<WorkerNumber>& workers,
+                                         const Roster& roster) {
+  constexpr uint64_t kMostRepeats = 8;
+  uint64_t least = ~uint64_t{0};
+  for (const WorkerNumber worker : workers) least = min(least, roster[worker].budget().scene);
+  std::vector<WorkerNumber> repeated;
+  for (const WorkerNumber worker : workers)
+    repeated.insert(repeated.end(), min(roster[worker].budget().scene / least, kMostRepeats),
+                    worker);
+  return repeated;
+}
+
 }  // namespace
 
 HarborBuilder::HarborBuilder(LeaderContext& context, const Roster& roster, BlobDirectory& directory,
@@ -74,7 +87,8 @@ void HarborBuilder::start(const pb::GenerateRequest& request) {
   }
   pb::HarborOrigin origin;
   origin.set_recipe(request.recipe().SerializeAsString());
-  origin.mutable_makers()->Add(workers.begin(), workers.end());
+  const std::vector<WorkerNumber> makers = repeat_by_size(workers, roster_);
+  origin.mutable_makers()->Add(makers.begin(), makers.end());
   uint64_t new_bytes = request.recipe().size();
   if (const pb::HarborOrigin* known = find_origin(origin.recipe())) {
     origin = *known;
@@ -84,9 +98,9 @@ void HarborBuilder::start(const pb::GenerateRequest& request) {
     new_bytes = new_bytes * static_cast<uint64_t>(absent) / origin.makers().size();
   }
   std::map<WorkerNumber, Burden> burdens;
-  for (const WorkerNumber worker : workers) {
-    burdens[worker] = {harbor.triangles() * kTriangleBytes / workers.size(),
-                       new_bytes * roster_.copies() / workers.size()};
+  for (const WorkerNumber maker : makers) {
+    burdens[maker].memory += harbor.triangles() * kTriangleBytes / makers.size();
+    burdens[maker].disk += new_bytes * roster_.copies() / makers.size();
   }
   check_capacity(burdens, roster_);
 

@@ -2,11 +2,14 @@
 
 #include <fmt/format.h>
 
+#include "coordinator/shares.h"
+
 namespace ferry {
 namespace {
 
 constexpr Duration kReportingTime = 2s;
 constexpr Duration kUseRecordPeriod = 10min;
+constexpr Duration kSharingPeriod = 1s;
 constexpr size_t kRegionsNamed = 12;
 
 }  // namespace
@@ -19,6 +22,7 @@ HeldScene::HeldScene(LeaderContext& context, const Roster& roster, pb::SceneReco
       placement_(decode_placement(record_)),
       relief_(placement_.size()),
       last_whole_(context.runtime.now()),
+      shared_at_revision_(roster.revision()),
       blobs_(context.holds.hold_everything()),
       last_use_(context.runtime.now()),
       last_save_(context.runtime.now()),
@@ -49,16 +53,22 @@ bool HeldScene::is_whole_on(WorkerNumber worker, uint32_t region) const {
   return whole != whole_.end() && std::ranges::binary_search(whole->second, region);
 }
 
-uint32_t HeldScene::copies_among(std::span<const WorkerNumber> workers) const {
-  if (workers.empty()) return 0;
-  return std::ranges::any_of(
-             workers, [&](WorkerNumber other) { return roster_.are_apart(workers[0], other); })
-             ? 2
-             : 1;
+size_t HeldScene::count_relying_on(WorkerNumber worker) const {
+  const auto whole = whole_.find(worker);
+  if (whole == whole_.end()) return 0;
+  return std::ranges::count_if(whole->second, [&](uint32_t region) {
+    if (region >= placement_.size()) return false;
+    Holders others = placement_[region];
+    std::erase_if(others, [&](WorkerNumber other) {
+      return !roster_.is_staying(other) || !is_whole_on(other, region);
+    });
+    return roster_.copies_among(others) < 2;
+  });
 }
 
 void HeldScene::review() {
   review_copies();
+  review_shares();
   if (!traced_) return;
   uint64_t least_room = ~uint64_t{0};
   for (const WorkerNumber home : roster_.homes()) least_room = min(least_room, replica_bytes(home));
@@ -76,7 +86,8 @@ void HeldScene::review() {
 void HeldScene::review_copies() {
   const Instant now = context_.runtime.now();
   if (is_whole()) last_whole_ = now;
-  const bool wanting = short_of_copies_ > 0 && now - last_survey_ >= 1s;
+  const bool wanting =
+      (short_of_copies_ > 0 || !roster_.leaving().empty()) && now - last_survey_ >= 1s;
   if (!stale_ && !wanting && roster_revision_ == roster_.revision()) return;
   if (record_.state() != pb::SceneRecord::UPLOADING) mend(true);
   survey();
@@ -94,7 +105,33 @@ void HeldScene::mend(bool wait_for_the_absent) {
     changed |= mend_holders(placement_[region], region, roster_, wait_for_the_absent,
                             [&](WorkerNumber worker) { return is_whole_on(worker, region); });
   }
-  if (!changed) return;
+  if (changed) publish_placement();
+}
+
+// One round of moves at a time, and only while every copy is where it should be.
+void HeldScene::review_shares() {
+  const Instant now = context_.runtime.now();
+  if (shared_at_revision_ == roster_.revision() || !is_held() || now < next_sharing_) return;
+  next_sharing_ = now + kSharingPeriod;
+  // Workers that join together are given their parts together.
+  if (std::exchange(steady_revision_, roster_.revision()) != roster_.revision()) return;
+  for (uint32_t region = 0; region < placement_.size(); ++region) {
+    const auto is_awaited = [&](WorkerNumber worker) {
+      return roster_.can_write(worker) ? !is_whole_on(worker, region)
+                                       : roster_.is_briefly_down(worker);
+    };
+    if (std::ranges::any_of(placement_[region], is_awaited)) return;
+  }
+  const size_t moves =
+      level_shares(placement_, record_.geometry_bytes() + record_.texture_bytes(), roster_);
+  if (moves == 0) return void(shared_at_revision_ = roster_.revision());
+  context_.runtime.info("moving {} regions of scene {} to workers that have too few",
+                        LogField("regions", moves), LogField("scene", record_.name()));
+  stale_ = true;
+  publish_placement();
+}
+
+void HeldScene::publish_placement() {
   encode_placement(placement_, record_);
   revision_ = context_.stamp_urgent();
   save();
@@ -113,15 +150,16 @@ void HeldScene::survey() {
     std::erase_if(good, [&](WorkerNumber worker) {
       return !roster_.is_up(worker) || !is_whole_on(worker, region);
     });
-    const auto quick =
-        std::ranges::find_if(good, [&](WorkerNumber worker) { return !roster_.is_slow(worker); });
+    const auto quick = std::ranges::find_if(good, [&](WorkerNumber worker) {
+      return roster_.is_staying(worker) && !roster_.is_slow(worker);
+    });
     servers.push_back(quick != good.end() ? *quick : good.empty() ? kNoWorker : good[0]);
     if (good.empty()) lost_.push_back(region);
-    if (copies_among(good) < roster_.copies()) ++short_of_copies_;
+    if (roster_.copies_among(good) < roster_.copies()) ++short_of_copies_;
   }
   good.assign(with_common_.begin(), with_common_.end());
   std::erase_if(good, [&](WorkerNumber worker) { return !roster_.is_up(worker); });
-  common_copies_ = copies_among(good);
+  common_copies_ = roster_.copies_among(good);
   if (traced_ && servers != servers_) revision_ = context_.stamp_urgent();
   if (servers != servers_) fullness_.reset();
   servers_ = std::move(servers);

@@ -20,7 +20,8 @@ class HeldScene {
   void hear(WorkerNumber worker, const pb::SceneReport& report);
   void hear(WorkerNumber worker, const pb::Traffic& traffic) { relief_.hear(worker, traffic); }
   void forget_worker(WorkerNumber worker);
-  // Chooses servers, replaces lost holders, and notices when the scene has become held.
+  // Chooses servers, replaces lost holders, gives newcomers their part, and notices when the scene
+  // has become held.
   void review();
 
   // A client has the blobs at hand, so there is no reason to wait for holders that are down.
@@ -57,6 +58,8 @@ class HeldScene {
   // Not whole, and for longer than workers take to report.
   bool is_missing_blobs() const;
   const std::vector<uint32_t>& lost_regions() const { return lost_; }
+  // The regions that would be short of copies without a worker that is leaving.
+  size_t count_relying_on(WorkerNumber worker) const;
   std::string describe_loss() const;
   pb::SceneInfo info() const;
 
@@ -65,10 +68,11 @@ class HeldScene {
 
  private:
   bool is_whole_on(WorkerNumber worker, uint32_t region) const;
-  uint32_t copies_among(std::span<const WorkerNumber> workers) const;
   void mend(bool wait_for_the_absent);
   uint64_t replica_bytes(WorkerNumber worker) const;
   void review_copies();
+  void review_shares();
+  void publish_placement();
   void survey();
   void save();
   pb::ScenePlan plan_for(WorkerNumber worker) const;
@@ -87,6 +91,9 @@ class HeldScene {
   uint32_t short_of_copies_ = 0;
   uint32_t common_copies_ = 0;
   Instant last_whole_;
+  uint64_t shared_at_revision_;  // Of the roster, when every worker last had its part.
+  uint64_t steady_revision_ = 0;
+  Instant next_sharing_;
   bool traced_ = false;
 
   BlobHold blobs_;

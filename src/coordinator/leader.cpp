@@ -34,13 +34,13 @@ Leader::Leader(const CoordinatorOptions& options, Runtime& runtime, Endpoint& en
       library_(context_, roster_, directory_, entries),
       builder_(context_, roster_, directory_, library_),
       board_(context_, roster_, directory_, library_, entries),
-      desk_(context_, roster_, directory_, library_, builder_, board_),
+      departures_(context_, roster_, directory_, library_, board_),
+      desk_(context_, roster_, directory_, library_, builder_, board_, departures_),
       elected_at_(runtime.now()) {
   election.write({{kFarmKey, context_.farm.SerializeAsString()}},
                  [this] { farm_recorded_ = true; });
   // Workers that are still answered by the last leader would not look for another.
-  for (size_t worker = 0; worker < roster_.size(); ++worker)
-    send_plan(roster_[static_cast<WorkerNumber>(worker)]);
+  for (const auto& entry : roster_.known()) send_plan(roster_[entry.second]);
   lifetime_.every(runtime, kTick, [this] { tick(); });
   // A worker that finds a job's blob on its own disk again has no reason to say so.
   lifetime_.every(runtime, kSearchPeriod, [this] {
@@ -126,8 +126,8 @@ void Leader::describe(pb::CoordinatorInfo& info) const {
 
 bool Leader::settle() {
   bool all_reported = true;
-  for (size_t worker = 0; worker < roster_.size(); ++worker) {
-    const Roster::Member& member = roster_[static_cast<WorkerNumber>(worker)];
+  for (const auto& entry : roster_.known()) {
+    const Roster::Member& member = roster_[entry.second];
     all_reported = all_reported && member.up && member.reported > 0;
   }
   return farm_recorded_ && (all_reported || context_.runtime.now() - elected_at_ >= kSettlingTime);
@@ -145,6 +145,7 @@ void Leader::tick() {
   collector_.review();
   board_.review(builder_.wants_the_farm());
   builder_.review(board_.is_idle());
+  departures_.review();
   for (const WorkerNumber worker : roster_.up()) {
     if (roster_[worker].sent < context_.urgent_revision) send_plan(roster_[worker]);
   }
@@ -170,6 +171,7 @@ void Leader::send_plan(Roster::Member& member) {
   plan.set_term(context_.election.term());
   plan.set_incarnation(member.record.incarnation());
   plan.set_acknowledged(member.reported);
+  plan.set_farewell(member.said_goodbye);
   if (!member.up) plan.mutable_accusers()->Add(member.accusers.begin(), member.accusers.end());
   if (settled_ && member.recorded && member.sent < context_.revision) {
     const auto worker = static_cast<WorkerNumber>(member.record.number());

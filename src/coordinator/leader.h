@@ -33,6 +33,7 @@ class Leader {
   SceneLibrary library_;
   HarborBuilder builder_;
   JobBoard board_;
+  Departures departures_;
   FrontDesk desk_;
 
   // Until the workers have had time to report, it neither plans nor answers.

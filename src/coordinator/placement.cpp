@@ -1,39 +1,67 @@
 #include "coordinator/placement.h"
 
+#include <numeric>
 #include <set>
+
+#include "coordinator/shares.h"
 
 namespace ferry {
 namespace {
 
-constexpr size_t kMaxHolders = 4;
-// A worker's regions go to their second holders in this many runs, if it has that many peers.
+// A worker's regions go to their second holders in this many runs at most.
 constexpr size_t kSecondRuns = 32;
-// Left free on every disk, for tiles and repairs.
-constexpr uint64_t kDiskReserve = 64 * kMegabyte;
 
-std::vector<WorkerNumber> deal_runs(const SceneIndex& scene, const Roster& roster) {
-  const std::vector<WorkerNumber>& workers = roster.writable();
-  const auto weight = [&](WorkerNumber worker) {
-    return static_cast<double>(roster[worker].budget().scene);
-  };
-  double total_weight = 0;
+// The writable workers, each with an arc of a circle as long as its share of a scene.
+class Ring {
+ public:
+  Ring(const SceneIndex& scene, const Roster& roster)
+      : workers_(roster.writable()),
+        ends_(fair_shares(roster, scene.geometry_bytes() + scene.texture_bytes())) {
+    std::partial_sum(ends_.begin(), ends_.end(), ends_.begin());
+  }
+
+  WorkerNumber at(double turn) const {
+    return workers_[std::lower_bound(ends_.begin(), ends_.end() - 1, turn) - ends_.begin()];
+  }
+
+  // Who is that part of the way from the end of the worker's arc round to its start.
+  WorkerNumber beyond(WorkerNumber worker, double part) const {
+    const size_t place =
+        std::lower_bound(workers_.begin(), workers_.end() - 1, worker) - workers_.begin();
+    const double share = ends_[place] - (place == 0 ? 0 : ends_[place - 1]);
+    const double turn = ends_[place] + part * (1 - share);
+    return at(turn - std::floor(turn));
+  }
+
+ private:
+  const std::vector<WorkerNumber>& workers_;
+  std::vector<double> ends_;
+};
+
+std::vector<WorkerNumber> deal_runs(const SceneIndex& scene, const Ring& ring) {
   double total_bytes = 0;
-  for (const WorkerNumber worker : workers) total_weight += weight(worker);
   for (const auto& region : scene.regions()) total_bytes += static_cast<double>(region.bytes);
-
   std::vector<WorkerNumber> firsts;
-  size_t turn = 0;
   double dealt = 0;
-  double reach = weight(workers[0]);
   for (const auto& region : scene.regions()) {
     const auto bytes = static_cast<double>(region.bytes);
-    while (turn + 1 < workers.size() && (dealt + bytes / 2) / total_bytes > reach / total_weight) {
-      reach += weight(workers[++turn]);
-    }
-    firsts.push_back(workers[turn]);
+    firsts.push_back(ring.at((dealt + bytes / 2) / total_bytes));
     dealt += bytes;
   }
   return firsts;
+}
+
+// As Roster::pick, but with odds in proportion to memory.
+WorkerNumber pick_by_size(const Roster& roster, uint64_t lot, WorkerNumber other) {
+  WorkerNumber chosen = kNoWorker;
+  uint64_t total = 0;
+  for (const WorkerNumber worker : roster.writable()) {
+    if (other != kNoWorker && !roster.are_apart(worker, other)) continue;
+    const uint64_t weight = min(roster[worker].budget().scene, 1024 * kGigabyte) + 1;
+    total += weight;
+    if (hash_of(lot, worker) % total < weight) chosen = worker;
+  }
+  return chosen;
 }
 
 // How many of these count as separate copies, up to two, and the place of the last that counts.
@@ -59,19 +87,20 @@ Placement place_regions(const SceneIndex& scene, const Roster& roster,
         scene.regions().size(), kMaxPlacedRegions);
   }
   if (roster.writable().empty()) roster.require_writers();
+  const Ring ring(scene, roster);
   const std::vector<WorkerNumber> dealt =
-      firsts.empty() ? deal_runs(scene, roster) : std::vector(firsts.begin(), firsts.end());
+      firsts.empty() ? deal_runs(scene, ring) : std::vector(firsts.begin(), firsts.end());
 
   std::map<WorkerNumber, size_t> totals;
   std::map<WorkerNumber, size_t> seen;
   for (const WorkerNumber first : dealt) ++totals[first];
-  const size_t runs = clamp<size_t>(roster.writable().size() - 1, 1, kSecondRuns);
   Placement placement;
   for (const WorkerNumber first : dealt) {
-    const size_t own_place =
-        std::ranges::lower_bound(roster.writable(), first) - roster.writable().begin();
-    const WorkerNumber second =
-        roster.pick(own_place + 1 + seen[first]++ * runs / totals[first], first);
+    const size_t runs = min(totals[first], kSecondRuns);
+    const size_t run = seen[first]++ * runs / totals[first];
+    WorkerNumber second =
+        ring.beyond(first, (static_cast<double>(run) + 0.5) / static_cast<double>(runs));
+    if (!roster.are_apart(first, second)) second = pick_by_size(roster, hash_of(first, run), first);
     placement.push_back(second == kNoWorker ? Holders{first} : Holders{first, second});
   }
   return placement;
@@ -137,13 +166,22 @@ void check_capacity(const std::map<WorkerNumber, Burden>& burdens, const Roster&
 
 bool mend_holders(Holders& holders, uint32_t region, const Roster& roster, bool wait_for_the_absent,
                   const std::function<bool(WorkerNumber)>& is_whole) {
-  const auto is_good = [&](WorkerNumber worker) {
+  const Holders before = holders;
+  const auto is_forgotten = [&](WorkerNumber worker) { return roster[worker].record.forgotten(); };
+  if (!std::ranges::all_of(holders, is_forgotten)) std::erase_if(holders, is_forgotten);
+
+  const auto is_at_hand = [&](WorkerNumber worker) {
     return roster.is_up(worker) && is_whole(worker);
   };
+  const auto is_good = [&](WorkerNumber worker) {
+    return roster.is_staying(worker) && is_whole(worker);
+  };
   if (const auto [copies, last] = count_copies(holders, roster, is_good); copies == 2) {
-    if (last + 1 == holders.size()) return false;
     holders.resize(last + 1);
-    return true;
+    // A good holder between the two is in the domain of the first.
+    const auto first = std::ranges::find_if(holders, is_good);
+    holders.erase(std::remove_if(first + 1, holders.end() - 1, is_good), holders.end() - 1);
+    return holders != before;
   }
 
   const auto is_promising = [&](WorkerNumber worker) {
@@ -151,12 +189,18 @@ bool mend_holders(Holders& holders, uint32_t region, const Roster& roster, bool 
            (wait_for_the_absent && roster.is_briefly_down(worker));
   };
   const auto [copies, last] = count_copies(holders, roster, is_promising);
-  if (copies >= roster.copies()) return false;
-  const WorkerNumber stand_in =
-      roster.pick(hash_of(region, holders.back()), copies == 0 ? kNoWorker : holders[last]);
-  if (stand_in == kNoWorker) return false;
-  if (holders.size() == kMaxHolders)
-    holders.erase(holders.end() - (copies == 1 && last + 1 == holders.size() ? 2 : 1));
+  const WorkerNumber kept = copies == 0 ? kNoWorker : holders[last];
+  const WorkerNumber stand_in = copies >= roster.copies()
+                                    ? kNoWorker
+                                    : pick_by_size(roster, hash_of(region, holders.back()), kept);
+  if (stand_in == kNoWorker) return holders != before;
+  if (holders.size() == kMaxHolders) {
+    const auto worth = [&](WorkerNumber worker) {
+      return std::pair(worker == kept, is_at_hand(worker));
+    };
+    const auto least = std::ranges::min_element(holders.rbegin(), holders.rend(), {}, worth);
+    holders.erase(std::next(least).base());
+  }
   holders.push_back(stand_in);
   return true;
 }

@@ -5,16 +5,19 @@
 
 namespace ferry {
 
-// The workers that are to hold one region with its assets, best first. The first two are chosen
-// with the scene and never change, so one that comes back finds its place. Any more stand in for
-// them.
+// The workers that are to hold one region with its assets, best first. The first two keep their
+// places while they are down, so that one that comes back finds its own. Any more stand in for
+// them, or are handing the region over.
 using Holders = std::vector<WorkerNumber>;
 using Placement = std::vector<Holders>;
 
+inline constexpr size_t kMaxHolders = 4;
+// Left free on every disk, for tiles and repairs.
+inline constexpr uint64_t kDiskReserve = 64 * kMegabyte;
 // Keeps a scene's record within what etcd takes at once.
 inline constexpr size_t kMaxPlacedRegions = 100'000;
 
-// Gives each worker a run of neighbouring regions, in proportion to its memory, unless `firsts`
+// Gives each worker a run of neighbouring regions, in proportion to its size, unless `firsts`
 // names each region's first holder. A worker's second copies are spread over many peers, so that
 // its loss burdens none of them much.
 Placement place_regions(const SceneIndex& scene, const Roster& roster,
@@ -32,8 +35,8 @@ std::map<WorkerNumber, Burden> burdens_of(
 // Throws BadInput, with the figures and what to do, unless the workers can bear them.
 void check_capacity(const std::map<WorkerNumber, Burden>& burdens, const Roster& roster);
 
-// Adds stand-ins for holders that are lost, and lets go of those that are no longer needed.
-// `is_whole` says whether a worker has all of the region. True if anything changed.
+// Adds stand-ins for holders that are lost or leaving, and lets go of those that are no longer
+// needed. `is_whole` says whether a worker has all of the region. True if anything changed.
 bool mend_holders(Holders& holders, uint32_t region, const Roster& roster, bool wait_for_the_absent,
                   const std::function<bool(WorkerNumber)>& is_whole);
 

@@ -31,7 +31,7 @@ Roster::Roster(LeaderContext& context, const Election::Entries& entries,
       last_review_(context.runtime.now()) {
   for (const pb::WorkerRecord& record : parse_records<pb::WorkerRecord>(entries, kPrefix)) {
     FERRY_ASSERT(record.number() == members_.size());
-    numbers_[record.name()] = static_cast<WorkerNumber>(record.number());
+    if (!record.forgotten()) numbers_[record.name()] = static_cast<WorkerNumber>(record.number());
     members_.push_back({.record = record, .recorded = true, .down_since = last_review_});
   }
 }
@@ -47,27 +47,21 @@ Roster::Member* Roster::hear(const pb::Heartbeat& heartbeat) {
   if (claimed.threads() == 0) throw BadInput("it has no threads");
   if (claimed.incarnation() == 0) throw BadInput("it has drawn no incarnation");
   if (claimed.ByteSizeLong() > kMaxRecordBytes) throw BadInput("its name or domain is too long");
-  if (!numbers_.contains(claimed.name())) {
-    if (members_.size() >= kMaxWorkers)
-      throw BadInput("the farm already knows {} workers", kMaxWorkers);
-    numbers_[claimed.name()] = static_cast<WorkerNumber>(members_.size());
-    members_.emplace_back().record.set_number(numbers_[claimed.name()]);
-  }
+  const auto known = numbers_.find(claimed.name());
+  const WorkerNumber number = known != numbers_.end() ? known->second : enroll(claimed.name());
 
-  Member& member = members_[numbers_[claimed.name()]];
+  Member& member = members_[number];
   const Instant now = context_.runtime.now();
   if (claimed.incarnation() != member.record.incarnation()) {
-    if (std::ranges::count(member.former_incarnations, claimed.incarnation()) > 0 &&
-        now - member.last_heard < kSilenceLimit) {
-      return nullptr;
-    }
     // Of two that run under one name, the first keeps it.
-    if (claimed.address() != member.record.address() && now - member.last_heard < kSilenceLimit)
-      return nullptr;
+    const bool is_rival = claimed.address() != member.record.address() && !member.said_goodbye;
+    const bool is_over = std::ranges::count(member.former_incarnations, claimed.incarnation()) > 0;
+    if ((is_rival || is_over) && now - member.last_heard < kSilenceLimit) return nullptr;
     admit(member, claimed);
   }
   member.last_heard = now;
   member.probed = member.refused = false;
+  member.said_goodbye |= heartbeat.goodbye();
   if (heartbeat.hears_leader() && heartbeat.term() == context_.election.term())
     member.last_in_touch = now;
   member.free_bytes = heartbeat.free_bytes();
@@ -76,31 +70,109 @@ Roster::Member* Roster::hear(const pb::Heartbeat& heartbeat) {
   member.vitals = heartbeat.vitals();
   member.clock_offset = heartbeat.unix_seconds() - context_.runtime.unix_seconds();
   member.unreachable.assign(heartbeat.unreachable().begin(), heartbeat.unreachable().end());
-  stragglers_.hear(numbers_[claimed.name()], claimed.threads(), heartbeat.rays_traced(),
+  stragglers_.hear(number, claimed.threads(), heartbeat.rays_traced(),
                    Duration(heartbeat.busy_microseconds()), now);
   return &member;
 }
 
+WorkerNumber Roster::enroll(const std::string& name) {
+  const auto vacant = std::ranges::find_if(
+      members_, [](const Member& member) { return member.record.forgotten(); });
+  const auto number = static_cast<WorkerNumber>(vacant - members_.begin());
+  if (number >= kMaxWorkers)
+    throw BadInput("the farm already knows {} workers; `ferry forget` those that have left",
+                   kMaxWorkers);
+  if (number == members_.size()) members_.emplace_back().record.set_number(number);
+  members_[number].record.set_version(next_version());
+  return numbers_[name] = number;
+}
+
+uint32_t Roster::next_version() const {
+  uint32_t highest = 0;
+  for (const Member& member : members_) highest = max(highest, member.record.version());
+  return highest + 1;
+}
+
 void Roster::admit(Member& member, const pb::WorkerRecord& claimed) {
+  pb::WorkerRecord& record = member.record;
   if (member.former_incarnations.size() == kRememberedIncarnations)
     member.former_incarnations.clear();
-  member.former_incarnations.push_back(member.record.incarnation());
-  const auto number = static_cast<WorkerNumber>(member.record.number());
-  const uint32_t session = member.record.session() + 1;
-  member.record = claimed;
-  member.record.set_number(number);
-  member.record.set_session(session);
-  member.recorded = false;
+  member.former_incarnations.push_back(record.incarnation());
+  record.set_name(claimed.name());
+  record.set_domain(claimed.domain());
+  record.set_address(claimed.address());
+  record.set_memory(claimed.memory());
+  record.set_threads(claimed.threads());
+  record.set_incarnation(claimed.incarnation());
+  record.set_session(record.session() + 1);
+  record.set_forgotten(false);
+  member.recorded = member.said_goodbye = false;
   member.reported = member.sent = member.expected = 0;
   member.benched_until = {};
-  restarted_ = true;
+  member.needed_for.reset();
+  crew_changed_ = true;
+  const auto number = static_cast<WorkerNumber>(record.number());
   stragglers_.forget(number);
   on_restart_(number);
+  save(member);
+}
+
+void Roster::save(const Member& member) {
+  const pb::WorkerRecord& record = member.record;
   context_.election.write(
-      {{fmt::format("{}{:05}", kPrefix, number), member.record.SerializeAsString()}},
-      [this, number, session] {
+      {{fmt::format("{}{:05}", kPrefix, record.number()), record.SerializeAsString()}},
+      [this, number = record.number(), session = record.session()] {
         members_[number].recorded = members_[number].record.session() == session;
       });
+}
+
+void Roster::set_draining(WorkerNumber worker, bool draining) {
+  Member& member = members_[worker];
+  member.record.set_draining(draining);
+  member.record.set_version(next_version());
+  save(member);
+  review();
+}
+
+void Roster::forget(WorkerNumber worker) {
+  Member& member = members_[worker];
+  FERRY_ASSERT(!seems_to_run(worker));
+  numbers_.erase(member.record.name());
+  member.record.set_forgotten(true);
+  member.record.set_draining(false);
+  member.record.clear_incarnation();
+  member.last_heard = member.last_in_touch = {};
+  member.former_incarnations.clear();
+  member.unreachable.clear();
+  crew_changed_ = true;
+  stragglers_.forget(worker);
+  save(member);
+}
+
+void Roster::set_needed_for(WorkerNumber worker, std::string need) {
+  Member& member = members_[worker];
+  if (member.is_drained() != need.empty()) {
+    crew_changed_ = true;
+    context_.runtime.info("worker {} is {}", LogField("worker", member.record.name()),
+                          LogField("state", need.empty() ? "drained" : "draining"));
+  }
+  member.needed_for = std::move(need);
+}
+
+void Roster::review_member(Member& member, Instant now, Duration gap) {
+  if (member.up && gap > kSilenceLimit / 4) {
+    member.last_heard = std::min(now, member.last_heard + gap);
+    member.last_in_touch = std::min(now, member.last_in_touch + gap);
+  }
+  if (member.up && now - member.last_heard >= kProbeAfter) probe(member);
+  const bool is_up = member.recorded && !member.refused && !member.said_goodbye &&
+                     now - member.last_heard < kSilenceLimit &&
+                     now - member.last_in_touch < kDeafnessLimit && now >= member.benched_until;
+  if (is_up == member.up) return;
+  context_.runtime.info("worker {} is {}", LogField("worker", member.record.name()),
+                        LogField("state", is_up ? "up" : "down"));
+  if (!is_up) member.down_since = now;
+  member.up = is_up;
 }
 
 void Roster::review() {
@@ -114,59 +186,76 @@ void Roster::review() {
                           LogField("worker", members_[worker].record.name()));
   }
 
+  for (Member& member : members_) review_member(member, now, gap);
+  const auto is_draining = [&](WorkerNumber worker) { return members_[worker].record.draining(); };
+  const bool drains =
+      std::ranges::any_of(members_,
+                          [](const Member& member) { return member.record.draining(); }) &&
+      can_spare(is_draining);
   std::vector<WorkerNumber> up;
   std::vector<WorkerNumber> writable;
+  std::vector<WorkerNumber> leaving;
   std::vector<WorkerNumber> slow;
   for (Member& member : members_) {
-    if (member.up && gap > kSilenceLimit / 4) {
-      member.last_heard = std::min(now, member.last_heard + gap);
-      member.last_in_touch = std::min(now, member.last_in_touch + gap);
-    }
-    if (member.up && now - member.last_heard >= kProbeAfter) probe(member);
-    const bool is_up = member.recorded && !member.refused &&
-                       now - member.last_heard < kSilenceLimit &&
-                       now - member.last_in_touch < kDeafnessLimit && now >= member.benched_until;
-    if (is_up != member.up)
-      context_.runtime.info("worker {} is {}", LogField("worker", member.record.name()),
-                            LogField("state", is_up ? "up" : "down"));
-    if (member.up && !is_up) member.down_since = now;
-    member.up = is_up;
     const auto number = static_cast<WorkerNumber>(member.record.number());
-    if (is_up) up.push_back(number);
-    if (is_up && !member.cannot_write) writable.push_back(number);
-    if (is_up && stragglers_.is_slow(number, now)) slow.push_back(number);
+    const bool leaves = member.up && drains && is_draining(number);
+    leaves ? leaving.push_back(number) : member.needed_for.reset();
+    if (!member.up) continue;
+    up.push_back(number);
+    if (!leaves && !member.cannot_write) writable.push_back(number);
+    if (stragglers_.is_slow(number, now)) slow.push_back(number);
   }
   if (writable.size() != 1) last_not_alone_ = now;
   const bool alone = writable.size() == 1 &&
-                     (members_.size() <= 2 || now - last_not_alone_ >= kLoneWorkerPatience);
+                     (numbers_.size() <= 2 || now - last_not_alone_ >= kLoneWorkerPatience);
   const uint32_t copies = alone ? 1 : 2;
-  const bool same = up == up_ && writable == writable_ && slow == slow_ && copies == copies_;
-  if (!std::exchange(restarted_, false) && same) return;
+  const bool same = up == up_ && writable == writable_ && leaving == leaving_ && slow == slow_ &&
+                    copies == copies_;
+  if (!std::exchange(crew_changed_, false) && same) return;
   copies_ = copies;
   up_ = std::move(up);
   writable_ = std::move(writable);
+  leaving_ = std::move(leaving);
   slow_ = std::move(slow);
   homes_.clear();
   std::ranges::set_difference(writable_, slow_, std::back_inserter(homes_));
   if (homes_.empty()) homes_ = writable_;
-  has_domains_ = std::ranges::any_of(writable_, [&](WorkerNumber worker) {
-    return members_[worker].record.domain() != members_[writable_[0]].record.domain();
-  });
+  has_domains_ = spans_domains(writable_);
   revision_ = context_.stamp_urgent();
   list_crew();
+}
+
+bool Roster::spans_domains(std::span<const WorkerNumber> workers) const {
+  return std::ranges::any_of(workers, [&](WorkerNumber worker) {
+    return members_[worker].record.domain() != members_[workers[0]].record.domain();
+  });
+}
+
+bool Roster::can_spare(const std::function<bool(WorkerNumber)>& is_spared) const {
+  std::vector<WorkerNumber> all;
+  for (const Member& member : members_) {
+    if (member.up && !member.cannot_write)
+      all.push_back(static_cast<WorkerNumber>(member.record.number()));
+  }
+  std::vector<WorkerNumber> rest = all;
+  std::erase_if(rest, is_spared);
+  return rest.size() >= 2 && spans_domains(rest) == spans_domains(all);
 }
 
 void Roster::list_crew() {
   for (Member& member : members_) {
     const pb::WorkerRecord& record = member.record;
     std::optional<pb::Peer>& listing = member.listing;
-    if (member.up ? listing && listing->session() == record.session() : !listing) continue;
+    const bool is_current = listing && listing->session() == record.session() &&
+                            listing->drained() == member.is_drained();
+    if (member.up ? is_current : !listing) continue;
     member.listing_revision = revision_;
     listing.reset();
     if (!member.up) continue;
     listing.emplace().set_number(record.number());
     listing->set_address(record.address());
     listing->set_session(record.session());
+    listing->set_drained(member.is_drained());
   }
 }
 
@@ -238,9 +327,22 @@ void Roster::require_writers() const {
     throw RefusedForNow("too few workers are up that can write to their disks");
 }
 
+bool Roster::seems_to_run(WorkerNumber worker) const {
+  const Member& member = members_[worker];
+  return member.up || (!member.refused && !member.said_goodbye &&
+                       context_.runtime.now() - member.last_heard < kSilenceLimit);
+}
+
 bool Roster::is_briefly_down(WorkerNumber worker) const {
-  return !members_[worker].up &&
-         context_.runtime.now() - members_[worker].down_since < kRepairDelay;
+  const Member& member = members_[worker];
+  return !member.up && !member.record.draining() && !member.record.forgotten() &&
+         context_.runtime.now() - member.down_since < kRepairDelay;
+}
+
+uint32_t Roster::copies_among(std::span<const WorkerNumber> workers) const {
+  if (workers.empty()) return 0;
+  const auto is_apart = [&](WorkerNumber other) { return are_apart(workers[0], other); };
+  return std::ranges::any_of(workers, is_apart) ? 2 : 1;
 }
 
 bool Roster::are_apart(WorkerNumber a, WorkerNumber b) const {
@@ -280,7 +382,17 @@ pb::WorkerInfo Roster::info(WorkerNumber worker) const {
   info.set_cannot_write(member.cannot_write);
   info.set_clock_offset(member.clock_offset);
   *info.mutable_vitals() = member.vitals;
-  if (context_.runtime.now() < member.benched_until) {
+  info.set_version(member.record.version());
+  info.set_draining(member.record.draining());
+  info.set_drained(member.is_drained());
+  if (member.up && member.record.draining()) {
+    info.set_still_needed(is_staying(worker)
+                              ? "too few other workers are up"
+                              : member.needed_for.value_or("its drain has just begun"));
+  }
+  if (member.said_goodbye) {
+    info.set_trouble("it was stopped");
+  } else if (context_.runtime.now() < member.benched_until) {
     info.set_trouble("it and its peers cannot reach each other");
   } else if (member.up && member.cannot_write) {
     info.set_trouble("its disk is full or failing");

@@ -51,6 +51,17 @@ std::string scene_state(const pb::SceneInfo& scene) {
   return scene.copies() == 1 ? "held, in one copy only" : "held";
 }
 
+const char* worker_state(const pb::WorkerInfo& worker) {
+  if (!worker.up()) return "down";
+  if (worker.draining()) return worker.drained() ? "drained" : "draining";
+  return worker.slow() ? "slow" : "up";
+}
+
+std::string worker_remark(const pb::WorkerInfo& worker) {
+  if (worker.drained()) return "it is safe to stop";
+  return worker.trouble().empty() ? worker.still_needed() : worker.trouble();
+}
+
 std::string report_etcd(const pb::FarmInfo& farm) {
   std::string lines;
   for (const pb::EtcdMemberInfo& member : farm.etcd()) {
@@ -63,9 +74,9 @@ std::string report_workers(const pb::FarmInfo& farm) {
   if (farm.workers().empty()) return "No worker has joined.\n";
   Table table{{"WORKER", "STATE", "ADDRESS", "DOMAIN", "THREADS", "MEMORY", "FREE DISK", ""}};
   for (const pb::WorkerInfo& worker : farm.workers()) {
-    table.push_back({worker.name(), worker.up() ? "up" : "down", worker.address(), worker.domain(),
+    table.push_back({worker.name(), worker_state(worker), worker.address(), worker.domain(),
                      std::to_string(worker.threads()), format_size(worker.memory()),
-                     format_size(worker.free_bytes()), worker.trouble()});
+                     format_size(worker.free_bytes()), worker_remark(worker)});
   }
   // Shorter names first, so that worker-9 comes before worker-10.
   std::ranges::sort(table.begin() + 1, table.end(), {},

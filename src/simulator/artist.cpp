@@ -130,8 +130,9 @@ pb::SubmitRequest Artist::submission() const {
   request.set_shot(order_.json);
   for (const BlobId& image : shot_blobs(order_.shot))
     *request.add_images() = blob_ref(image, order_.files.all().at(image).size());
-  request.set_artist(order_.key.substr(0, order_.key.find('/')));
+  request.set_artist(order_.artist());
   request.set_priority(priority_);
+  request.set_supersedes(order_.supersedes);
   return request;
 }
 

@@ -41,6 +41,7 @@ Machine& Farm::add(Machine::Role role) {
        static_cast<int>(random.below(2 * most_drift + 1)) - most_drift,
        {1 + random.below(Hardware::kMaxThreads), scenario_.compute_time, scenario_.disk_time},
        {timeline_, ledger_, number}});
+  machines_.back().memory = scenario_.memory;
   return machines_.back();
 }
 
@@ -63,8 +64,8 @@ void Farm::start(Machine& machine) {
         node.process, node.transport, node.metadata);
     return;
   }
-  WorkerOptions options{machine.name,     machine.domain,           {},
-                        scenario_.memory, machine.hardware.threads, kKernel};
+  WorkerOptions options{machine.name,   machine.domain,           {},
+                        machine.memory, machine.hardware.threads, kKernel};
   for (uint32_t i = 0; i < scenario_.coordinators; ++i)
     options.coordinators.push_back(machines_[i].name);
   options.on_refused = [this, &machine](const std::string& why) {
@@ -139,6 +140,13 @@ bool Farm::was_made_safe(Ledger::Item item) const {
   return are_enough(disks) || (disks.size() > 1 && ledger_.first_synced(item) <= last_cramped_);
 }
 
+bool Farm::is_safe_without(uint32_t disk, Ledger::Item item) const {
+  Ledger::Disks disks = ledger_.holders_but_for_faults(item);
+  std::erase_if(disks,
+                [&](uint32_t other) { return other == disk || machines_[other].is_retired; });
+  return are_enough(disks) || (disks.size() > 1 && ledger_.first_synced(item) <= last_cramped_);
+}
+
 bool Farm::was_made_alone(Ledger::Item item) const {
   return ledger_.holders_but_for_faults(item).size() == 1 &&
          ledger_.first_synced(item) <= last_alone_;
@@ -188,6 +196,7 @@ void Farm::hear(const Machine& machine, const std::string& line) {
   sightings_.note(Sighting::kBench, says("cannot reach each other"));
   sightings_.note(Sighting::kSceneGone, says("leaves the farm"));
   sightings_.note(Sighting::kCollection, says("collecting"));
+  sightings_.note(Sighting::kMove, says("that have too few"));
   sightings_.note(Sighting::kDeputy, says("deputies take"));
   sightings_.note(Sighting::kPageReferral, says("want its textures"));
   sightings_.note(Sighting::kDeadline, says("heard nothing"));

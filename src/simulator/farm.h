@@ -34,8 +34,10 @@ struct Machine {
   Hardware hardware;
   SimulatedDisk disk;
   std::unique_ptr<Running> running;
-  bool gone = false;     // For good.
-  Time suspect_until{};  // Till then, a leader may be right to do without it.
+  uint64_t memory = 0;
+  bool is_retired = false;  // It was drained, and then stopped for good.
+  bool gone = false;        // For good.
+  Time suspect_until{};     // Till then, a leader may be right to do without it.
 };
 
 // The machines, what joins them, and the truth about them.
@@ -74,6 +76,9 @@ class Farm {
   bool is_safe(Ledger::Item item) const;
   // Whether a fault may explain a missing copy: it took one since then, or has damaged one.
   bool has_suffered(const BlobId& blob, Time since) const;
+  bool has(uint32_t disk, Ledger::Item item) const { return ledger_.holders(item).contains(disk); }
+  // As `was_made_safe`, but neither that disk nor a retired one counts.
+  bool is_safe_without(uint32_t disk, Ledger::Item item) const;
   std::vector<std::string> holders(Ledger::Item item) const;
   // An intact copy: on any disk; on any but the outcast's; on that of a worker that is running.
   bool survives(Ledger::Item item) const { return !ledger_.holders(item).empty(); }

@@ -101,6 +101,8 @@ int main(int argc, char** argv) try {
   app.add_option("--memory", options.first.memory, "A worker's, in place of the seed's own")
       ->transform(CLI::AsSizeValue(false))
       ->check(CLI::Range(ferry::kMegabyte / 2, ferry::kGigabyte));
+  app.add_flag("--wrangler", options.first.wrangler,
+               "Keep changing and superseding jobs, and adding, draining and forgetting workers");
   app.add_flag("--janitor", options.first.janitor,
                "Keep removing scenes and images while the artists work");
   app.add_flag("--verbose", options.verbose, "Print what every node logs, and every fault");

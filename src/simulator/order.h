@@ -13,6 +13,7 @@ struct Order {
   // The same frame, as another job.
   Order(std::string request_key, const Order& earlier);
 
+  std::string artist() const { return key.substr(0, key.find('/')); }
   // All that the farm must have to render it.
   std::vector<BlobId> blobs() const;
 
@@ -22,10 +23,12 @@ struct Order {
   const Shot shot;
   const std::string json;
   ReferenceFilm reference;
-  uint32_t job = 0;           // Once the artist knows.
-  bool is_unwanted = false;   // The artist has tried to cancel it.
-  bool is_delivered = false;  // The artist wants nothing more of it.
-  bool is_discarded = false;  // The janitor has tried to have its job expire.
+  uint32_t job = 0;  // Once the artist knows.
+  uint32_t supersedes = 0;
+  std::vector<pb::JobChange> changes;  // All that have been asked for.
+  bool is_unwanted = false;            // The artist has tried to cancel it.
+  bool is_delivered = false;           // The artist wants nothing more of it.
+  bool is_discarded = false;           // The janitor has tried to have its job expire.
 };
 
 // A request, and the answer that a client got.

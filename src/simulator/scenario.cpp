@@ -77,13 +77,15 @@ Scenario Variation::scenario() const {
     drawn.generates_harbor = false;
   }
   drawn.has_janitor = janitor;
-  if (janitor) drawn.storm = std::max<Duration>(drawn.storm, 60s);
+  drawn.has_wrangler = wrangler;
+  if (wrangler) drawn.workers = max(drawn.workers, 3U);
+  if (janitor || wrangler) drawn.storm = std::max<Duration>(drawn.storm, 60s);
   return drawn;
 }
 
 std::string Variation::replay_command() const {
-  return fmt::format("ferry_simulator --verbose --seed {}{}{}{}{}", seed,
-                     janitor ? " --janitor" : "",
+  return fmt::format("ferry_simulator --verbose --seed {}{}{}{}{}{}", seed,
+                     janitor ? " --janitor" : "", wrangler ? " --wrangler" : "",
                      workers > 0 ? fmt::format(" --workers {}", workers) : "",
                      faults.empty() ? "" : " --faults " + faults,
                      memory > 0 ? fmt::format(" --memory {}", memory) : "");

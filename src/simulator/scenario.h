@@ -68,6 +68,7 @@ struct Scenario {
   uint32_t most_rows = 1;  // Of pixels in a frame.
   bool generates_harbor = false;
   bool has_janitor = false;
+  bool has_wrangler = false;
 
   std::bitset<kFaultNames.size()> faults;
   Duration storm{};      // How long faults keep coming,
@@ -85,6 +86,7 @@ struct Variation {
   std::string faults;
   uint64_t memory = 0;
   bool janitor = false;
+  bool wrangler = false;
 };
 
 }  // namespace ferry::simulator

@@ -9,6 +9,12 @@ namespace ferry::simulator {
 // Rare turns of events. Seeds that pass mean little unless some of them come this way.
 enum class Sighting {
   kFrame,
+  kPauseByRequest,
+  kConflict,
+  kSuccession,
+  kDrain,
+  kRetirement,
+  kMove,
   kPreview,
   kCancel,
   kRefusal,
@@ -39,6 +45,12 @@ enum class Sighting {
 };
 inline constexpr auto kSightingNames =
     std::to_array<std::string_view>({"a whole frame",
+                                     "a pause by request",
+                                     "a change that came late",
+                                     "a superseded job",
+                                     "a drained worker",
+                                     "a retired worker",
+                                     "regions for a newcomer",
                                      "a preview",
                                      "a cancelled job",
                                      "a refused submit",

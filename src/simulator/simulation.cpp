@@ -9,6 +9,7 @@
 #include "simulator/artist.h"
 #include "simulator/janitor.h"
 #include "simulator/promises/promise.h"
+#include "simulator/wrangler.h"
 
 namespace ferry::simulator {
 namespace {
@@ -29,12 +30,14 @@ class Simulation {
         farm_(timeline_, scenario, sightings_),
         nemesis_(timeline_, scenario, farm_, sightings_),
         operator_(timeline_, farm_, "operator", [this](const Exchange& seen) { witness(seen); }),
+        wrangler_(timeline_, scenario, farm_, orders_, sightings_,
+                  [this](const Exchange& seen) { witness(seen); }),
         janitor_(timeline_, farm_, orders_, status_, [this](const Order& order, Duration delay) {
           place(orders_.emplace_back(order.key + "+", order), delay);
         }) {
     const Truth truth{timeline_, scenario_, farm_, nemesis_, orders_, sightings_};
-    for (const auto check :
-         {check_durability, check_exactness, check_counts, check_pauses, check_admission}) {
+    for (const auto check : {check_durability, check_exactness, check_counts, check_pauses,
+                             check_admission, check_changes, check_drains}) {
       promises_.push_back(check(truth));
     }
   }
@@ -61,16 +64,19 @@ class Simulation {
     nemesis_.begin();
     place_orders();
     if (scenario_.has_janitor) janitor_.begin();
+    if (scenario_.has_wrangler) wrangler_.begin();
     pass(scenario_.storm);
 
     janitor_.rest();
+    wrangler_.settle_down();
     nemesis_.heal();
     useful_rays_.clear();
     for (Artist& artist : artists_) artist.settle_down();
     await_artists();
 
     nemesis_.make_amends();
-    await(kTimeToRepair, [this] { return missing_workers() + missing_copy(); });
+    await(kTimeToRepair,
+          [this] { return missing_workers() + missing_copy() + wrangler_.unfinished_drain(); });
     if (!scenario_.has_janitor) return;
     janitor_.clear_out();
     await(kTimeToRepair, [this] { return janitor_.leftover(); });
@@ -142,7 +148,21 @@ class Simulation {
         artists_.emplace_back(timeline_, farm_, order, scenario_.has(Fault::kFickleClient),
                               [this](const Exchange& seen) { witness(seen); });
     timeline_.after(delay ? *delay : timeline_.between({}, scenario_.storm * 3 / 4),
-                    [&placed] { placed.begin(); });
+                    [this, &order, &placed] {
+                      if (scenario_.has_wrangler && timeline_.random().chance(0.5f))
+                        make_it_a_next_try(order);
+                      placed.begin();
+                    });
+  }
+
+  void make_it_a_next_try(Order& order) {
+    const auto previous = std::ranges::find_if(orders_, [&](const Order& other) {
+      return other.job != 0 && !other.is_delivered && !other.is_unwanted &&
+             other.artist() == order.artist();
+    });
+    if (previous == orders_.end()) return;
+    order.supersedes = previous->job;
+    previous->is_unwanted = true;
   }
 
   // One that any worker could hold alone.
@@ -260,6 +280,7 @@ class Simulation {
   uint64_t new_highs_ = 0;
   std::deque<Order> orders_;
   std::deque<Artist> artists_;
+  Wrangler wrangler_;
   Janitor janitor_;
   std::vector<std::unique_ptr<Promise>> promises_;
 };

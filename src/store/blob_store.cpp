@@ -172,6 +172,14 @@ void BlobStore::doubt(const BlobId& id) const {
   }
 }
 
+std::vector<BlobId> BlobStore::in_doubt() const {
+  const std::lock_guard lock(mutex_);
+  std::vector<BlobId> ids;
+  ids.reserve(doubted_.size());
+  for (const auto& entry : doubted_) ids.push_back(entry.first);
+  return ids;
+}
+
 // Damage comes in clusters. Found only by rays, it would pause a job once for each blob.
 void BlobStore::distrust_all() const {
   if (!unread_.empty()) return;

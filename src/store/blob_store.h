@@ -57,6 +57,7 @@ class BlobStore final : public BlobSource, public BlobSink {
   // Stops listing a blob that looks damaged, until `scrub` has read all of it. The rest are then
   // scrubbed too.
   void doubt(const BlobId& id) const;
+  std::vector<BlobId> in_doubt() const;
   // Checks one blob that is in doubt, or has not been read since the start: it lists it or deletes
   // it. False if there was none.
   bool scrub();

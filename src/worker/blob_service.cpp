@@ -32,13 +32,21 @@ std::string read_chunk(BlobStore& blobs, const pb::ReadBlob& request) {
   return data;
 }
 
-std::string carry_out(BlobStore& blobs, const pb::Request& request) {
-  if (request.has_read_blob()) return read_chunk(blobs, request.read_blob());
-  if (request.has_list_blobs()) return pack_ids(blobs.vouch_for_all());
-  const pb::BlobChunk& chunk = request.write_blob();
-  blobs.write_chunk(blob_id(chunk.blob()), chunk.blob().bytes(), chunk.offset(),
-                    bytes_of(chunk.data()));
-  return {};
+pb::Response carry_out(BlobStore& blobs, const pb::Request& request) {
+  pb::Response response;
+  if (request.has_read_blob()) {
+    response.set_data(read_chunk(blobs, request.read_blob()));
+  } else if (request.has_list_blobs()) {
+    // Before and after, since a blob may pass from either list to the other meanwhile.
+    const std::string doubted = pack_ids(blobs.in_doubt());
+    response.set_data(pack_ids(blobs.vouch_for_all()));
+    response.set_doubted(doubted + pack_ids(blobs.in_doubt()));
+  } else {
+    const pb::BlobChunk& chunk = request.write_blob();
+    blobs.write_chunk(blob_id(chunk.blob()), chunk.blob().bytes(), chunk.offset(),
+                      bytes_of(chunk.data()));
+  }
+  return response;
 }
 
 }  // namespace
@@ -78,11 +86,9 @@ void BlobService::start(Call call) {
       [&blobs = context_.blobs, request = std::move(call.request)] {
         return carry_out(blobs, request);
       },
-      [this, bytes, respond = std::move(call.respond)](Result<std::string> result) {
+      [this, bytes, respond = std::move(call.respond)](Result<pb::Response> result) {
         bytes_in_hand_ -= bytes;
-        pb::Response response = error_response(result.error);
-        if (result.value) response.set_data(std::move(*result.value));
-        respond(std::move(response));
+        respond(result.value ? std::move(*result.value) : error_response(result.error));
         start_waiting();
       });
 }

@@ -15,6 +15,7 @@ struct Standing {
   struct Peer {
     Address address;
     uint32_t session = 0;
+    bool drained = false;
 
     friend bool operator==(const Peer&, const Peer&) = default;
   };

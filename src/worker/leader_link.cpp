@@ -22,6 +22,7 @@ LeaderLink::LeaderLink(WorkerContext& context, Handlers handlers)
 void LeaderLink::receive(const Address& from, const pb::Plan& plan) {
   if (plan.incarnation() != incarnation_ || plan.term() < term_) return;
   if (!plan.refusal().empty()) return context_.options.on_refused(plan.refusal());
+  if (plan.farewell() && on_farewell_) return on_farewell_();
   if (plan.term() > term_) {
     context_.runtime.info("following the leader of term {} at {}", LogField("term", plan.term()),
                           LogField("peer", from));
@@ -45,6 +46,11 @@ void LeaderLink::touch_scene(const std::string& scene) {
 void LeaderLink::touch_job(JobId job) {
   jobs_[job] = ++sequence_;
   beat_soon();
+}
+
+void LeaderLink::say_goodbye(std::function<void()> on_heard) {
+  on_farewell_ = std::move(on_heard);
+  beat();
 }
 
 // News travels at once on a small farm. On a big one, the leader gets 2,000 heartbeats a second.
@@ -72,6 +78,7 @@ void LeaderLink::beat() {
   self.set_threads(options.threads);
   self.set_incarnation(incarnation_);
   heartbeat.set_kernel(options.kernel);
+  heartbeat.set_goodbye(on_farewell_ != nullptr);
   heartbeat.set_term(term_);
   heartbeat.set_revision(revision_);
   heartbeat.set_since(acknowledged_);

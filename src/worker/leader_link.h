@@ -26,6 +26,8 @@ class LeaderLink {
   void forget_scene(const std::string& scene) { scenes_.erase(scene); }
   void forget_job(JobId job) { jobs_.erase(job); }
 
+  void say_goodbye(std::function<void()> on_heard);
+
  private:
   void beat_soon();
   void beat();
@@ -42,6 +44,7 @@ class LeaderLink {
   Instant last_beat_;
   Instant last_plan_;
   bool beat_due_ = false;
+  std::function<void()> on_farewell_;  // Once it has said goodbye.
   Lifetime lifetime_;
 };
 

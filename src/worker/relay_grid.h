@@ -8,7 +8,8 @@ namespace ferry {
 // 2 sqrt(N) in all, and reaches any other through the corner at which their lines cross. A worker
 // that goes moves no other, so only the routes through it change.
 //
-// Gives the worker to which to hand what is for `to`: a corner that is up, or else `to` itself.
+// Gives the worker to which to hand what is for `to`: a corner that is up and not drained, or else
+// `to` itself.
 inline WorkerNumber next_on_grid(const Standing& standing, WorkerNumber to) {
   if (standing.crew.empty()) return to;
   uint32_t side = 1;
@@ -17,7 +18,9 @@ inline WorkerNumber next_on_grid(const Standing& standing, WorkerNumber to) {
     return static_cast<WorkerNumber>(row_of - row_of % side + column_of % side);
   };
   for (const WorkerNumber relay : {corner(standing.number, to), corner(to, standing.number)}) {
-    if (relay != standing.number && standing.crew.contains(relay)) return relay;
+    const auto peer = standing.crew.find(relay);
+    if (relay != standing.number && peer != standing.crew.end() && !peer->second.drained)
+      return relay;
   }
   return to;
 }

@@ -64,6 +64,7 @@ class Worker::Parts {
   }
 
   const RayPlane& rays() const { return rays_; }
+  LeaderLink& link() { return link_; }
 
  private:
   void serve(pb::Request request, Endpoint::Respond respond) {
@@ -130,12 +131,16 @@ class Worker::Parts {
     if (!is_whole) peers = context_.standing.crew;
     for (const uint32_t gone : crew.gone()) peers.erase(static_cast<WorkerNumber>(gone));
     for (const pb::Peer& peer : crew.peers())
-      peers[static_cast<WorkerNumber>(peer.number())] = {peer.address(), peer.session()};
+      peers[static_cast<WorkerNumber>(peer.number())] = {peer.address(), peer.session(),
+                                                         peer.drained()};
     bool any_lost = false;
     for (const auto& [number, peer] : context_.standing.crew) {
-      if (peers.contains(number) && peers[number] == peer) continue;
+      const auto now = peers.find(number);
+      if (now != peers.end() && now->second.session == peer.session &&
+          now->second.address == peer.address)
+        continue;
       endpoint_.hang_up(peer.address);
-      any_lost = true;
+      any_lost = any_lost || !peer.drained;
     }
     context_.standing.crew = std::move(peers);
     courier_.on_crew_change();
@@ -251,6 +256,10 @@ Worker::Worker(WorkerOptions options, Runtime& runtime, Transport& transport, Di
     : parts_(std::make_unique<Parts>(std::move(options), runtime, transport, disk)) {}
 
 Worker::~Worker() = default;
+
+void Worker::say_goodbye(std::function<void()> on_heard) {
+  parts_->link().say_goodbye(std::move(on_heard));
+}
 
 uint64_t Worker::queued_ray_bytes() const { return parts_->rays().queued_bytes(); }
 

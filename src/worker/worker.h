@@ -28,6 +28,9 @@ class Worker {
   Worker(WorkerOptions options, Runtime& runtime, Transport& transport, Disk& disk);
   ~Worker();
 
+  // Tells the leader that it is about to stop, so that nobody waits for it. There may be no answer.
+  void say_goodbye(std::function<void()> on_heard);
+
   // What the rays that wait for a thread take. It is never more than MemoryBudget::rays.
   uint64_t queued_ray_bytes() const;
 

@@ -63,6 +63,14 @@ class TestRoster {
   }
 
   const Roster& get() const { return roster_; }
+  Roster& get() { return roster_; }
+  pb::Heartbeat& heartbeat(WorkerNumber worker) { return heartbeats_[worker]; }
+
+  void restart(WorkerNumber worker) {
+    pb::WorkerRecord& record = *heartbeat(worker).mutable_worker();
+    record.set_incarnation(record.incarnation() + 1);
+    run_for(1s);
+  }
 
   // By default, for long enough to be called down.
   void silence(WorkerNumber worker, Duration duration = 4s) {

@@ -56,6 +56,16 @@ TEST(Simulation, CollectsWhatIsRemovedAndNothingElse) {
   expect_promises_kept({.janitor = true}, 30, {kSceneGone, kCollection, kTakeover, kFrame});
 }
 
+TEST(Simulation, ChangesJobsAndWorkersWithNoFaultToBlame) {
+  expect_promises_kept({.faults = "none", .wrangler = true}, 20,
+                       {kPauseByRequest, kConflict, kSuccession, kDrain, kRetirement, kMove});
+}
+
+TEST(Simulation, ChangesJobsAndWorkersThroughFaults) {
+  expect_promises_kept({.wrangler = true}, 40,
+                       {kPauseByRequest, kConflict, kDrain, kRetirement, kMove, kTakeover});
+}
+
 TEST(Simulation, TakesScenesInTurnsWhenTheyDoNotFit) {
   expect_promises_kept({.workers = 1, .memory = kMegabyte / 2}, 20, {kTurn});
 }

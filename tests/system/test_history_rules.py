@@ -135,8 +135,8 @@ class Rules(unittest.TestCase):
             edits["late"] = call("status", 100 + after_seconds, job=1, exit=2, stderr="ferry: no")
             return "jobs_survive" in self.broken(edits)
 
-        cases = [(9, 1023), (9, 1024), (3600, 127), (3600, 128)]
-        self.assertEqual([forgotten(*case) for case in cases], [True, False, True, False])
+        cases = [(9, 1024), (3000, 4000), (3600, 2046), (3600, 2047)]
+        self.assertEqual([forgotten(*case) for case in cases], [True, True, True, False])
 
     def test_jobs_complete(self):
         stuck = {"wait": None, "loss": event("second loss", 50)}

@@ -9,8 +9,9 @@ from studio import ENDED
 
 PAUSE_SECONDS = 15
 RESUME_SECONDS = 30
-# An ended job is kept among the latest 128, and for an hour unless 1,024 newer ones have ended.
-KEPT_JOBS, KEPT_SECONDS, MOST_KEPT_JOBS = 128, 3600, 1024
+# A job that has ended is kept for an hour, or five minutes if it has no image; and then until the
+# farm has more jobs than this. No trial fills half of a disk with images.
+KEPT_SECONDS, KEPT_SECONDS_WITHOUT_IMAGE, KEPT_JOBS = 3600, 300, 2048
 STATES = ("queued", "running", "paused", *ENDED)
 
 Sighting = collections.namedtuple("Sighting", "call state least counts")
@@ -55,9 +56,11 @@ class History:
         """Whether it finds no job, where the farm had the right to forget one."""
         if call["exit"] != 2 or call.get("job") not in self.endings:
             return False
-        ended, now = self.endings[call["job"]][0], call["end"]
-        newer = sum(first < now and last > ended for first, last in self.endings.values()) - 1
-        return newer >= (KEPT_JOBS if now - ended > KEPT_SECONDS else MOST_KEPT_JOBS)
+        age = call["end"] - self.endings[call["job"]][0]
+        has_image = self.cancelled_from[call["job"]] > call["end"]
+        kept = KEPT_SECONDS if has_image else KEPT_SECONDS_WITHOUT_IMAGE
+        jobs = sum(submit["start"] < call["end"] for submit in self.acknowledgements.values())
+        return age > kept and jobs > KEPT_JOBS
 
     def of_kind(self, kind):
         return [event for event in self.events if event["kind"] == kind]

@@ -28,7 +28,7 @@ class Admission final : public Promise {
     for (const Machine& machine : truth_.farm.machines()) {
       if (!machine.running || !machine.running->worker) continue;
       const uint64_t queued = machine.running->worker->queued_ray_bytes();
-      if (queued > MemoryBudget(truth_.scenario.memory, machine.hardware.threads).rays)
+      if (queued > MemoryBudget(machine.memory, machine.hardware.threads).rays)
         throw Violation("{} has {} of rays waiting", machine.name, format_size(queued));
     }
   }

@@ -25,7 +25,7 @@ class Pauses final : public Promise {
     const Time now = truth_.timeline.now();
     Watch& watch = watched_.try_emplace(exchange.order->key, Watch{now, now}).first->second;
     look_for_copies(*exchange.order, watch);
-    const bool paused = job->state() == pb::JobInfo::PAUSED;
+    const bool paused = job->state() == pb::JobInfo::PAUSED && !job->paused_by_request();
     truth_.sightings.note(Sighting::kPause, paused);
     truth_.sightings.note(Sighting::kResumption,
                           watch.was_paused && job->state() == pb::JobInfo::DONE);
@@ -42,7 +42,8 @@ class Pauses final : public Promise {
     if (paused && exchange.asked - watch.last_lacked_a_blob > kGrace)
       throw Violation("job {} is paused, and lacks nothing: {}", job->job(), job->reason());
     if (exchange.asked - watch.last_had_regions > kGrace && exchange.request.has_job()) {
-      if (!paused) throw Violation("job {} has lost a region, and is not paused", job->job());
+      if (job->state() != pb::JobInfo::PAUSED)
+        throw Violation("job {} has lost a region, and is not paused", job->job());
       truth_.sightings.note(Sighting::kLongPause);
     }
   }

@@ -1,0 +1,37 @@
+# Workers that come and go
+
+A worker that joined got a patch of the frame, but no region until some other worker was lost. Second copies and
+stand-ins were dealt evenly, whatever a worker's size, and so were a generated harbor's parts. Nothing could leave the roster.
+
+**A newcomer's part.** Cutting the runs afresh would keep each worker's regions together, but shifts every boundary. Taking
+a run from the end of each worker's regions moves only what the newcomer gets. Only that was built. The leader has no
+regions' sizes at hand, so it counts them, and acts only for a worker with under half its share.
+
+Three workers of 1 thread and 128 MB were tracing a 63 MB harbor, on one busy machine, when one of 3 threads and 384 MB joined:
+
+| | The newcomer | The others |
+|---|---|---|
+| On disk after 4 s | 63.5 MB | 43 to 44 MB, as before; their spare copies wait for the collector |
+| Rays in 10 s | 13.0 M | 4.1, 4.2 and 6.1 M |
+
+None was called slow. One that was then stopped for 90 ms in every 100 was named after 3.9 s.
+
+**A drain** moves nothing itself. The worker's copies stop counting, and the repairs that exist do the rest. On that farm
+it took 0.9 s, and SIGTERM showed in `status` after 42 ms. Every worker abandons its attempts when any other goes, so
+the crew now says who is drained. Stopping the drained worker retried no path; stopping it undrained retried 125,440.
+
+**What the simulator found** (`--wrangler`; 5 of 500 seeds failed, and then 2 of 600):
+
+- A drain that never ended. Repairs were looked at again only for a region short of copies. With a draining holder and another
+  that had just gone down, it was not short.
+- Another: the reports of workers that were down counted as regions still to copy.
+- "Safe to stop" with the last copy of a blob. Workers report whole regions, and this one had part of one. The last word now
+  goes to a census of blobs.
+- The same, twice, on failing disks. A worker stops listing a blob that it cannot read, though it may read it again later. The
+  census now has those too.
+
+After that, seeds 1 to 800 passed.
+
+**Numbers.** Never reusing one is plainly safe, but a farm of changing names would run out at 8,192, and the relay grid
+would fill with holes. A forgotten worker leaves its record behind, and the heir counts sessions on from it. Nobody can tell
+that from a restart with an empty disk, which was already tested.
