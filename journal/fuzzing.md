@@ -36,7 +36,7 @@ On a machine loaded to twice its cores, under `nice`, most from the corpus of ea
 | pbrt | 32,984 | 13,491 | |
 | gltf | 69,750 | 11,948 | |
 | ply | 991,672 | 1,170 | |
-| image | 762,000 in four runs | 1,445 | 8 to 11; each run ended at a finding |
+| image | 523,857 in 330 s | 1,490 | 8 to 11, each of which ended an earlier run |
 
 1. Two sums that could each be written added up to one that could not, and failed an assertion.
 2. `Ticket` was packed, and references were bound to its unaligned members.
@@ -62,7 +62,10 @@ leader. The wire's fuzzer has had far too few runs to call the wire clean, and i
 oneTBB's library is not instrumented, so the thread sanitizer called every handover of a task a race.
 Suppressing the library's frames would hide all races in tasks. Instead six of its functions are wrapped
 at link time to declare the handovers, and a planted race between two tasks is still reported. Three
-suppressions remain. No race was found in Ferry.
+suppressions remain. No race was reported in 411 tests, nor anything by the address and undefined-behaviour
+sanitizers in 541: those of the layers that have threads or read input, and some on real farms. The rest
+are untried. `HttpServer.ThePageShowsNamesAsText` fails under the thread sanitizer alone, with its
+matcher's text overwritten and no report. The cause is not known.
 
 ## The siege
 
