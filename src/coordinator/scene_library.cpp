@@ -247,7 +247,8 @@ HeldScene& SceneLibrary::adopt(const std::shared_ptr<const SceneIndex>& index,
 HeldScene& SceneLibrary::add(const SceneIndex& index, const std::string& name,
                              const Placement& placement) {
   if (scenes_.size() >= kMaxScenes)
-    throw BadInput("the farm already holds {} scenes, which is its limit", kMaxScenes);
+    throw BadInput("the farm already holds {} scenes, which is its limit; see `ferry remove`",
+                   kMaxScenes);
   pb::SceneRecord record;
   *record.mutable_index() = blob_ref(index.id(), index.blob().size());
   record.set_name(name);
