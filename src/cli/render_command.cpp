@@ -14,8 +14,8 @@
 #include "cli/options.h"
 #include "cli/progress_bar.h"
 #include "cli/shot_options.h"
-#include "render/image_output.h"
 #include "client/scene_outline.h"
+#include "render/image_output.h"
 #include "render/reference.h"
 
 namespace ferry {
