@@ -1,5 +1,6 @@
 find_package(JPEG REQUIRED)
+find_package(TIFF REQUIRED)
 find_package(ZLIB REQUIRED)
 
 ferry_layer(import USES bake
-  PRIVATE JPEG::JPEG nlohmann_json::nlohmann_json PkgConfig::OpenEXR ZLIB::ZLIB)
+  PRIVATE JPEG::JPEG nlohmann_json::nlohmann_json PkgConfig::OpenEXR TIFF::TIFF ZLIB::ZLIB)

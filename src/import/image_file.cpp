@@ -15,6 +15,7 @@ const ImageDecoder& decoder_for(const ByteSource& file) {
   if (magic == "v/1\x01") return kExrDecoder;
   if (magic.starts_with("\xff\xd8")) return kJpegDecoder;
   if (magic.starts_with("PF") || magic.starts_with("Pf")) return kPfmDecoder;
+  if (magic.starts_with("II") || magic.starts_with("MM")) return kTiffDecoder;
   return kStbDecoder;
 }
 

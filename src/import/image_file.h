@@ -3,9 +3,9 @@
 #include "bake/source.h"
 #include "import/byte_source.h"
 
-// PNG, JPEG, TGA, Radiance HDR, EXR and PFM, told apart by their content. Decoding gives the same
-// bits on every CPU. An image that is missing, cut short, too large or not finite is a BadInput
-// that names it.
+// PNG, JPEG, TGA, Radiance HDR, EXR, PFM and TIFF, told apart by their content. Decoding gives the
+// same bits on every CPU. An image that is missing, cut short, too large or not finite is a
+// BadInput that names it.
 namespace ferry {
 
 inline constexpr uint32_t kMaxImageSide = 32768;
@@ -14,6 +14,7 @@ inline constexpr uint64_t kMaxImageTexels = uint64_t{1} << 29;
 struct ImageUse {
   enum class Kind {
     kColor,     // kSrgb8 or kLinear8 from a file of integers, kRgbe from a file of floats.
+    kBytes,     // kSrgb8 or kLinear8 from any file, and so with its alpha.
     kScalar,    // kFloat: the mean of red, green and blue, at the file's full precision.
     kCoverage,  // kLinear8, whose alpha is the file's; if that is all ones, the scalar above.
   };
@@ -23,7 +24,6 @@ struct ImageUse {
 };
 
 inline constexpr ImageUse kColorImage{ImageUse::Kind::kColor, true};
-inline constexpr ImageUse kDataImage{ImageUse::Kind::kColor, false};
 
 struct ImageHeader {
   uint32_t width = 0;

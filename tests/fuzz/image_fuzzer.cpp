@@ -21,7 +21,7 @@ void attempt(ByteView input) {
   const ImageHeader header = probe_image(file);
   if (uint64_t{header.width} * header.height > kMostTexels) return;
   using enum ImageUse::Kind;
-  for (const ImageUse::Kind kind : {kColor, kScalar, kCoverage}) decode_image(file, {kind});
+  for (const ImageUse::Kind kind : {kColor, kBytes, kScalar, kCoverage}) decode_image(file, {kind});
 }
 
 std::vector<Bytes> seeds() {
@@ -45,7 +45,8 @@ std::vector<Bytes> seeds() {
   const std::vector<float> plane(values.begin(), values.begin() + ptrdiff_t{kWidth} * kHeight);
   all.push_back(encode_exr(
       {kWidth, kHeight, {0, 0, kWidth, kHeight}, {{"R", plane}, {"G", plane}, {"B", plane}}}));
-  all.push_back(seed_file("tiled.exr"));
+  for (const char* name : {"tiled.exr", "bytes.tx", "planar_half.tx", "strips.tif"})
+    all.push_back(seed_file(name));
   return all;
 }
 

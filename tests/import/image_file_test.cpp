@@ -79,7 +79,7 @@ TEST(ImageFile, LosslessFormatsKeepEveryCode) {
 }
 
 TEST(ImageFile, JpegIsCloseAndOpaque) {
-  const Rgba texel = decode(jpeg(), kDataImage).at(30, 5);
+  const Rgba texel = decode(jpeg(), {.srgb = false}).at(30, 5);
   EXPECT_NEAR(texel.color.r * 255, 180, 3);
   EXPECT_NEAR(texel.color.g * 255, 50, 3);
   EXPECT_EQ(texel.alpha, 1);

@@ -136,7 +136,10 @@ class Gltf:
     def texture(self, pixels):
         """From bytes [row, column, channel]. It is clamped at its edges."""
         self.images.append(numpy.asarray(pixels, numpy.uint8))
-        source = self._append("images", {"uri": f"image{len(self.images) - 1}.png"})
+        return self.texture_file(f"image{len(self.images) - 1}.png")
+
+    def texture_file(self, uri):
+        source = self._append("images", {"uri": uri})
         sampler = self._append("samplers", {"wrapS": 33071, "wrapT": 33071})
         return {"index": self._append("textures", {"source": source, "sampler": sampler})}
 

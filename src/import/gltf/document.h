@@ -17,6 +17,7 @@ class Document {
 
   ByteSource bytes_of_view(const Json& buffer_view) const;
   ByteSource bytes_of_image(const Json& image) const;
+  const UriResolver& uris() const { return uris_; }
 
   uint64_t buffer_bytes() const { return buffer_bytes_; }
   // About how much the parsed JSON occupies.

@@ -84,13 +84,14 @@ ImportedShot import_gltf(const std::filesystem::path& path, SceneSink& sink, War
 
   const gltf::NodeTree nodes(document);
   ImportedShot shot = gltf::import_shot(document, nodes, warnings);
-  gltf::Textures textures(document, sink, warnings);
+  UdimSink tiled(sink);
+  gltf::Textures textures(document, tiled, warnings);
   const gltf::ScenePlan plan = gltf::plan_scene(document, nodes, textures, warnings);
 
   const uint64_t spare = memory - min(memory, document.memory());
   // This thread reads a run too.
   BoundedTasks tasks(max<uint64_t>(spare / gltf::kRunMemory, 1) - 1);
-  gltf::pour(plan.meshes, sink, tasks);
+  gltf::pour(plan.meshes, tiled, tasks);
   gltf::pour(plan.instances, sink, tasks);
   tasks.finish();
   return shot;

@@ -40,9 +40,8 @@ bool is_color(TextureTarget target) {
 
 ImageSource recoded(ImageSource source, const Textures::Recoding& recoding) {
   if (!recoding.apply) return source;
-  source.load = [load = source.load, apply = recoding.apply, name = source.name] {
+  source.load = [load = source.load, apply = recoding.apply] {
     TexelImage image = load();
-    if (image.format == TexelFormat::kRgbe) throw BadInput("{}: must be a PNG or JPEG", name);
     for (uint32_t& texel : image.texels) texel = apply(texel);
     return image;
   };
@@ -51,7 +50,7 @@ ImageSource recoded(ImageSource source, const Textures::Recoding& recoding) {
 
 }  // namespace
 
-Textures::Textures(const Document& document, SceneSink& sink, Warnings& warnings)
+Textures::Textures(const Document& document, UdimSink& sink, Warnings& warnings)
     : document_(document), sink_(sink), warnings_(warnings) {
   UniqueKeys keys;
   for (const Json& image : document["images"].elements()) {
@@ -75,16 +74,7 @@ std::optional<TextureBinding> Textures::bind(const Json& info, TextureTarget tar
   const size_t image = texture["source"].index_into(document_["images"]);
   const bool is_mask = target == TextureTarget::kAlpha;
   const AssetKey key = hash_of(image_keys_[image], is_color(target), is_mask, recoding.id) | 1;
-  if (added_.insert(key).second) {
-    const ByteSource file = document_.bytes_of_image(document_["images"].at(image));
-    const ImageUse use = is_color(target) ? kColorImage : kDataImage;
-    ImageSource source = recoded(image_source(key, file, use), recoding);
-    if (is_mask) {
-      sink_.add_mask(std::move(source));
-    } else {
-      sink_.add_texture(std::move(source));
-    }
-  }
+  if (added_.insert(key).second) add_image(key, document_["images"].at(image), target, recoding);
 
   TextureBinding binding{.texture = key, .target = target, .channel = channel};
   if (const Json transform = info.extension("KHR_texture_transform")) {
@@ -99,6 +89,29 @@ std::optional<TextureBinding> Textures::bind(const Json& info, TextureTarget tar
     }
   }
   return binding;
+}
+
+void Textures::add_image(AssetKey key, const Json& image, TextureTarget target,
+                         const Recoding& recoding) {
+  const auto add = [&](const ImageSource& source) {
+    target == TextureTarget::kAlpha ? sink_.add_mask(source) : sink_.add_texture(source);
+  };
+  const bool keeps_range = is_color(target) && !recoding.apply;
+  const ImageUse use{keeps_range ? ImageUse::Kind::kColor : ImageUse::Kind::kBytes,
+                     is_color(target)};
+  const auto read = [&](AssetKey its_key, const ByteSource& file) {
+    return recoded(image_source(its_key, file, use), recoding);
+  };
+  const std::string name = UriResolver::file_name(image["uri"]);
+  if (!names_udim_set(name)) return add(read(key, document_.bytes_of_image(image)));
+
+  UdimSink::Tiles tiles;
+  for (const auto& [number, file] : document_.uris().resolve_set(image["uri"])) {
+    tiles[number] = hash_of(key, number) | 1;
+    add(read(tiles[number], file));
+  }
+  add(udim_gap(key, name, target == TextureTarget::kNormal ? kFlatNormal : Rgba{}));
+  sink_.add_set(key, std::move(tiles));
 }
 
 TextureBinding Textures::bind_palette(TextureTarget target) {

@@ -5,6 +5,7 @@
 #include "import/gltf/document.h"
 #include "import/image_file.h"
 #include "import/importer.h"
+#include "import/udim_sink.h"
 
 namespace ferry::gltf {
 
@@ -17,7 +18,7 @@ class Textures {
     std::function<uint32_t(uint32_t texel)> apply;
   };
 
-  Textures(const Document& document, SceneSink& sink, Warnings& warnings);
+  Textures(const Document& document, UdimSink& sink, Warnings& warnings);
 
   // Which TEXCOORD set a textureInfo reads.
   static uint64_t uv_set(const Json& info);
@@ -30,8 +31,10 @@ class Textures {
   TextureBinding bind_palette(TextureTarget target);
 
  private:
+  void add_image(AssetKey key, const Json& image, TextureTarget target, const Recoding& recoding);
+
   const Document& document_;
-  SceneSink& sink_;
+  UdimSink& sink_;
   Warnings& warnings_;
   std::vector<AssetKey> image_keys_;
   std::unordered_set<AssetKey> added_;

@@ -140,6 +140,17 @@ ByteSource UriResolver::resolve(const Json& uri) const {
   }
 }
 
+std::map<UdimNumber, ByteSource> UriResolver::resolve_set(const Json& uri) const {
+  try {
+    std::map<UdimNumber, ByteSource> files;
+    for (const auto& [number, path] : find_udim_tiles(folder_ / percent_decoded(uri.text())))
+      files.emplace(number, ByteSource::of_file(path));
+    return files;
+  } catch (const BadInput& error) {
+    uri.fail("{}", error.what());
+  }
+}
+
 std::string UriResolver::file_name(const Json& uri) {
   if (!uri || uri.text().starts_with(kDataNote) || uri.text().starts_with(kDataScheme)) return "";
   return std::filesystem::path(percent_decoded(uri.text())).filename();

@@ -2,6 +2,7 @@
 
 #include "import/byte_source.h"
 #include "import/gltf/json.h"
+#include "import/udim.h"
 
 namespace ferry::gltf {
 
@@ -16,6 +17,8 @@ class UriResolver {
   std::string text_without_data(uint64_t max_bytes) const;
 
   ByteSource resolve(const Json& uri) const;
+  // For one whose `file_name` names a UDIM set.
+  std::map<UdimNumber, ByteSource> resolve_set(const Json& uri) const;
 
   // The last part of a URI's path; empty for a data URI.
   static std::string file_name(const Json& uri);

@@ -15,5 +15,6 @@ extern const ImageDecoder kExrDecoder;
 extern const ImageDecoder kJpegDecoder;
 extern const ImageDecoder kPfmDecoder;
 extern const ImageDecoder kStbDecoder;  // PNG, TGA and Radiance HDR.
+extern const ImageDecoder kTiffDecoder;
 
 }  // namespace ferry

@@ -123,7 +123,7 @@ void decode(const ByteSource& file, TexelWriter& writer) {
   const ImageHeader header = reader.read_header();
   if (header.width != writer.width() || header.height != writer.height())
     throw BadInput("{}: changed while it was read", file.name());
-  writer.write_integers(reader.read_samples());
+  writer.write_integers(0, reader.read_samples());
 }
 
 }  // namespace

@@ -12,23 +12,26 @@ class TexelWriter {
   uint32_t width() const { return image_.width; }
   uint32_t height() const { return image_.height; }
 
-  // The whole image, four samples a texel.
-  void write_integers(std::span<const uint8_t> samples);
-  void write_integers(std::span<const uint16_t> samples);
-  // Whole rows, from row `y` down. Throws BadInput if a value is not finite.
+  // Each takes whole rows, from row `y` down. These have four samples a texel.
+  void write_integers(uint32_t y, std::span<const uint8_t> samples);
+  void write_integers(uint32_t y, std::span<const uint16_t> samples);
+  // Throws BadInput if a value is not finite.
   void write_floats(uint32_t y, std::span<const Rgba> values);
 
   TexelImage finish() &&;
 
  private:
   template <typename Sample>
-  void convert_integers(std::span<const Sample> samples);
-  void begin(TexelFormat color_format);
+  void convert_integers(uint32_t y, std::span<const Sample> samples);
+  // Returns the texels of those rows.
+  std::span<uint32_t> begin(bool from_floats, uint32_t y, size_t count);
+  bool keeps_color() const;
   uint32_t encode(Rgba value) const;
 
   std::string name_;
   ImageUse use_;
   TexelImage image_;
+  std::vector<float> linear_;  // Of each integer sample.
 };
 
 }  // namespace ferry

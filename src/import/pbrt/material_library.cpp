@@ -69,7 +69,8 @@ Surface MaterialLibrary::build(Statement& statement) {
   Surface surface{statement.type()};
   surface.bump = textures_.get(statement, "displacement", TextureUse::kNumber, 0);
   if (const std::string file = statement.string("normalmap"); !file.empty()) {
-    surface.normal = textures_.image(file, statement.place(), TextureUse::kColor, false);
+    surface.normal =
+        textures_.image(file, statement.place(), TextureUse::kColor, false, kFlatNormal);
   }
   if (build_exactly(statement, surface)) {
     statement.warn_of_unused(context_);

@@ -334,7 +334,8 @@ class Interpreter {
 namespace ferry {
 
 ImportedShot import_pbrt(const std::filesystem::path& path, SceneSink& sink, Warnings& warnings) {
-  const pbrt::Context context{path.parent_path(), sink.scratch(), sink, warnings};
+  UdimSink tiled(sink);
+  const pbrt::Context context{path.parent_path(), sink.scratch(), tiled, warnings};
   pbrt::Definitions definitions(
       [&] { pbrt::Interpreter(context, definitions, nullptr).run(path); });
   pbrt::Builders builders(context, definitions);

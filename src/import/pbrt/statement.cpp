@@ -114,11 +114,14 @@ bool read_array(Lexer& lexer, const Parameter& parameter, std::string_view shape
 }  // namespace
 
 std::filesystem::path Context::resolve(const std::string& name, const Place& place) const {
+  const auto exists = [](const std::filesystem::path& path) {
+    std::error_code ignored;
+    return names_udim_set(path) ? has_udim_tiles(path) : std::filesystem::exists(path, ignored);
+  };
   const std::filesystem::path beside_main = folder / name;
-  std::error_code ignored;
-  if (std::filesystem::exists(beside_main, ignored)) return beside_main;
+  if (exists(beside_main)) return beside_main;
   const std::filesystem::path beside_user = std::filesystem::path(*place.file).parent_path() / name;
-  return std::filesystem::exists(beside_user, ignored) ? beside_user : beside_main;
+  return exists(beside_user) ? beside_user : beside_main;
 }
 
 void Context::warn(const Place& place, const std::string& text) const {

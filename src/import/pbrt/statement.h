@@ -5,6 +5,7 @@
 #include "import/importer.h"
 #include "import/pbrt/lexer.h"
 #include "import/source_mesh.h"
+#include "import/udim_sink.h"
 
 namespace ferry::pbrt {
 
@@ -12,7 +13,7 @@ namespace ferry::pbrt {
 struct Context {
   std::filesystem::path folder;  // Of the main file.
   std::filesystem::path scratch;
-  SceneSink& sink;
+  UdimSink& sink;
   Warnings& warnings;
 
   // A file's name is relative to the main file or, failing that, to the file that has the name.

@@ -35,6 +35,17 @@ Texture within_one(const Texture& texture, TextureUse use) {
       "saturate", use, [](Rgb c, Rgb, Rgb) { return saturate(c); }, texture);
 }
 
+void add_images(const Pattern& pattern, void (SceneSink::*add)(ImageSource), UdimSink& sink) {
+  (sink.*add)(pattern.source);
+  if (pattern.tiles.empty()) return;
+  UdimSink::Tiles keys;
+  for (const auto& [number, tile] : pattern.tiles) {
+    (sink.*add)(tile->source);
+    keys[number] = tile->source.key;
+  }
+  sink.add_set(pattern.source.key, std::move(keys));
+}
+
 // Fresnel's equations for unpolarised light, where a + ib is the index times cos(theta_t).
 float conductor_reflectance(double eta, double k, double cosine) {
   const double sine2 = 1 - square(cosine);
@@ -72,11 +83,11 @@ bool Surface::is_plain() const {
                              is_zero);
 }
 
-std::shared_ptr<const Material> Surface::to_material(SceneSink& sink) const {
+std::shared_ptr<const Material> Surface::to_material(UdimSink& sink) const {
   Material material{name};
   const auto bind = [&](const Texture& texture, TextureTarget target, float strength = 1) {
     if (!texture.pattern) return;
-    sink.add_texture(texture.pattern->source);
+    add_images(*texture.pattern, &SceneSink::add_texture, sink);
     material.bindings.emplace_back(texture.binding(target)).strength = strength;
   };
   SurfaceParameters& parameters = material.parameters;
@@ -102,7 +113,7 @@ std::shared_ptr<const Material> Surface::to_material(SceneSink& sink) const {
 
   if (const Texture alpha = within_one(coverage, TextureUse::kCoverage);
       alpha.pattern || alpha.number() < 1) {
-    if (alpha.pattern) sink.add_mask(alpha.pattern->source);
+    if (alpha.pattern) add_images(*alpha.pattern, &SceneSink::add_mask, sink);
     material.bindings.emplace_back(alpha.binding(kAlpha)).strength = alpha.number();
   }
   return std::make_shared<Material>(std::move(material));

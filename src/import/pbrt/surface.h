@@ -1,7 +1,7 @@
 #pragma once
 
-#include "bake/scene_sink.h"
 #include "import/pbrt/texture.h"
+#include "import/udim_sink.h"
 
 namespace ferry::pbrt {
 
@@ -31,7 +31,7 @@ struct Surface {
   // Whether all that it does is to reflect one colour diffusely.
   bool is_plain() const;
   // Gives the sink the images that the material names.
-  std::shared_ptr<const Material> to_material(SceneSink& sink) const;
+  std::shared_ptr<const Material> to_material(UdimSink& sink) const;
 };
 
 // Input by input. What cannot be mixed comes from the one that has the greater share.

@@ -1,7 +1,9 @@
 #include "import/pbrt/texture.h"
 
 #include <algorithm>
+#include <set>
 
+#include "base/error.h"
 #include "base/hash.h"
 
 namespace ferry::pbrt {
@@ -80,6 +82,32 @@ uint32_t resampled_size(uint32_t size, float repeats) {
       clamp(static_cast<float>(size) * std::abs(repeats), 1.0f, kMaxResampledSize));
 }
 
+Texture tile_of(Texture set, UdimNumber number) {
+  if (!set.pattern) return set;
+  const auto tile = set.pattern->tiles.find(number);
+  set.pattern = tile != set.pattern->tiles.end()
+                    ? tile->second
+                    : std::make_shared<Pattern>(Pattern{set.pattern->source, 1, 1});
+  return set;
+}
+
+// None, unless some of the inputs are sets.
+std::set<UdimNumber> tiles_to_combine(const Inputs& inputs) {
+  const auto is_image = [](const Texture& t) { return t.pattern && t.pattern->tiles.empty(); };
+  std::set<UdimNumber> numbers;
+  for (const Texture& input : inputs) {
+    if (!input.pattern || is_image(input)) continue;
+    if (std::ranges::any_of(inputs, is_image) || !aligned(inputs[0], inputs[1], inputs[2])) {
+      throw BadInput(
+          "{}: a UDIM set can be mixed or multiplied only with constants, and with other sets "
+          "that are mapped the same way",
+          input.pattern->source.name);
+    }
+    for (const auto& [number, tile] : input.pattern->tiles) numbers.insert(number);
+  }
+  return numbers;
+}
+
 }  // namespace
 
 uint64_t Texture::hash() const {
@@ -122,6 +150,11 @@ Texture combine(std::string_view operation, TextureUse use, const TexelFunction&
         max(result.height, in_place ? from.height : resampled_size(from.height, to.v_axis.y));
     result.source.memory += from.source.memory;
     result.steps += from.steps;
+  }
+  for (const UdimNumber number : tiles_to_combine(inputs)) {
+    result.tiles[number] = combine(operation, use, function, tile_of(a, number), tile_of(b, number),
+                                   tile_of(c, number))
+                               .pattern;
   }
   result.source.texels = uint64_t{result.width} * result.height;
   result.source.memory += sizeof(uint32_t) * result.source.texels;

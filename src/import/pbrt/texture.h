@@ -1,6 +1,6 @@
 #pragma once
 
-#include "bake/source.h"
+#include "import/udim.h"
 
 namespace ferry::pbrt {
 
@@ -10,6 +10,8 @@ struct Pattern {
   uint32_t width = 0;
   uint32_t height = 0;
   uint64_t steps = 1;  // How many images must be made on the way to this one, itself included.
+  // Of a UDIM set. The image above then shows only where there is no tile.
+  std::map<UdimNumber, std::shared_ptr<const Pattern>> tiles;
 };
 
 // All that Ferry's material can take for one input: a constant, or a constant times an image.
@@ -37,6 +39,7 @@ using TexelFunction = std::function<Rgb(Rgb, Rgb, Rgb)>;
 
 // A function of up to three textures, texel by texel. `operation` names it, for the result's key.
 // It is exact if the inputs are `aligned`; otherwise it holds the unit square of uv, and repeats.
+// UDIM sets are combined tile by tile. Throws BadInput if one meets any image but an aligned set.
 Texture combine(std::string_view operation, TextureUse use, const TexelFunction& function,
                 const Texture& a, const Texture& b = {}, const Texture& c = {});
 bool aligned(const Texture& a, const Texture& b, const Texture& c = {});

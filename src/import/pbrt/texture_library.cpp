@@ -26,6 +26,23 @@ TexelImage spread_alpha(TexelImage image) {
   return image;
 }
 
+std::shared_ptr<const Pattern> read_pattern(AssetKey key, const std::filesystem::path& path,
+                                            const Place& place, TextureUse use, bool srgb) {
+  constexpr ImageUse::Kind kKinds[] = {ImageUse::Kind::kColor, ImageUse::Kind::kScalar,
+                                       ImageUse::Kind::kCoverage};
+  const ByteSource file = place.blame([&] { return ByteSource::of_file(path); });
+  const ImageHeader header = place.blame([&] { return probe_image(file); });
+  const auto load = [=] {
+    TexelImage image = place.blame([&] {
+      return decode_image(file, {kKinds[static_cast<int>(use)], srgb});
+    });
+    return use == TextureUse::kCoverage ? spread_alpha(std::move(image)) : std::move(image);
+  };
+  const ImageSource source{key, file.name(), header.memory, load,
+                           uint64_t{header.width} * header.height};
+  return std::make_shared<Pattern>(Pattern{source, header.width, header.height});
+}
+
 Texture raise(const Texture& texture, TextureUse use, float gamma) {
   const auto curve = [gamma](Rgb c, Rgb, Rgb) {
     return Rgb{elementary::pow(c.r, gamma), elementary::pow(c.g, gamma),
@@ -128,7 +145,8 @@ Texture TextureLibrary::image_map(Statement& statement, TextureUse use) {
   texture.transform = {kFlipV.vector(to_st.u_axis), kFlipV.vector(to_st.v_axis),
                        kFlipV.point(to_st.offset)};
   const std::string wrap = statement.string("wrap", "repeat");
-  texture.wrap = wrap == "repeat" ? Wrap::kRepeat : Wrap::kClamp;
+  // A set's tiles are always clamped, and sets must be `aligned` whatever this says.
+  if (wrap != "repeat" && texture.pattern->tiles.empty()) texture.wrap = Wrap::kClamp;
   if (wrap != "repeat" && wrap != "clamp") {
     statement.warn(context_, fmt::format(": wrap \"{}\" is read as \"clamp\"", printable(wrap)));
   }
@@ -161,22 +179,16 @@ UvTransform TextureLibrary::mapping(Statement& statement) const {
 }
 
 Texture TextureLibrary::image(const std::string& file_name, const Place& place, TextureUse use,
-                              bool srgb) {
-  constexpr ImageUse::Kind kKinds[] = {ImageUse::Kind::kColor, ImageUse::Kind::kScalar,
-                                       ImageUse::Kind::kCoverage};
+                              bool srgb, Rgba gap) {
   const std::filesystem::path path = context_.resolve(file_name, place);
-  const ByteSource file = place.blame([&] { return ByteSource::of_file(path); });
-  const ImageHeader header = place.blame([&] { return probe_image(file); });
-  const auto load = [=] {
-    TexelImage image = place.blame([&] {
-      return decode_image(file, {kKinds[static_cast<int>(use)], srgb});
-    });
-    return use == TextureUse::kCoverage ? spread_alpha(std::move(image)) : std::move(image);
-  };
-  const ImageSource source{hash_of(file_key(path), use, srgb) | 1, file.name(), header.memory, load,
-                           uint64_t{header.width} * header.height};
-  return {Rgb::gray(1), std::make_shared<Pattern>(Pattern{source, header.width, header.height}),
-          kFlipV};
+  const AssetKey key = hash_of(file_key(path), use, srgb) | 1;
+  if (!names_udim_set(path))
+    return {Rgb::gray(1), read_pattern(key, path, place, use, srgb), kFlipV};
+
+  Pattern set{udim_gap(key, path, use == TextureUse::kCoverage ? Rgba{Rgb::gray(1)} : gap), 1, 1};
+  for (const auto& [number, file] : place.blame([&] { return find_udim_tiles(path); }))
+    set.tiles[number] = read_pattern(hash_of(key, number) | 1, file, place, use, srgb);
+  return {Rgb::gray(1), std::make_shared<Pattern>(std::move(set)), kFlipV};
 }
 
 // From the file's own name and not its folder's, so that it is the same wherever the scene is.

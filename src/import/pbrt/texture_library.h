@@ -19,7 +19,9 @@ class TextureLibrary {
     return find(statement, name, use).value_or(Texture::constant(fallback));
   }
 
-  Texture image(const std::string& file_name, const Place& place, TextureUse use, bool srgb);
+  // `gap` is what a UDIM set shows where it has no tile, unless it is a cut-out.
+  Texture image(const std::string& file_name, const Place& place, TextureUse use, bool srgb,
+                Rgba gap = {});
 
  private:
   Texture named(const std::string& name, const Place& place, TextureUse use);

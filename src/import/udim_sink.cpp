@@ -1,0 +1,203 @@
+#include "import/udim_sink.h"
+
+#include <algorithm>
+#include <mutex>
+
+#include "base/error.h"
+
+namespace ferry {
+namespace {
+
+// A corner this near a border is on it. That is half a texel of a tile 8,192 wide.
+constexpr double kOnBorder = 0x1p-14;
+constexpr size_t kMostWaitingTriangles = 4096;
+
+struct Corner {
+  Vec3f position;
+  Vec3f normal;
+  Vec2f uv;
+};
+using Polygon = std::vector<Corner>;  // Convex.
+
+// One direction of a set, in which its borders lie at the whole numbers from 0 to `tiles`.
+struct Axis {
+  Vec3d coefficients;
+  int tiles;
+
+  double at(const Corner& corner) const { return dot(coefficients, {corner.uv.x, corner.uv.y, 1}); }
+  int side(const Corner& corner, int border) const {
+    const double beyond = at(corner) - border;
+    return beyond > kOnBorder ? 1 : beyond < -kOnBorder ? -1 : 0;
+  }
+  // From -1 to `tiles`, which are both outside the set.
+  int tile_at(double place) const {
+    return static_cast<int>(std::floor(clamp<double>(place, -1, tiles)));
+  }
+  int tile_of(const Polygon& polygon) const {
+    double sum = 0;
+    for (const Corner& corner : polygon) sum += at(corner);
+    return tile_at(sum / static_cast<double>(polygon.size()));
+  }
+};
+
+// Both triangles along an edge find the same point, so no crack opens between them.
+Corner crossing(const Corner& below, const Corner& above, const Axis& axis, int border) {
+  const auto t = static_cast<float>((border - axis.at(below)) / (axis.at(above) - axis.at(below)));
+  return {mix(below.position, above.position, t),
+          mix(normalize_or(below.normal, Vec3f{}), normalize_or(above.normal, Vec3f{}), t),
+          mix(below.uv, above.uv, t)};
+}
+
+// Returns what is below the border, and leaves the rest.
+Polygon cut_off(Polygon& polygon, const Axis& axis, int border) {
+  Polygon below;
+  Polygon above;
+  for (size_t i = 0; i < polygon.size(); ++i) {
+    const Corner& from = polygon[i];
+    const Corner& to = polygon[(i + 1) % polygon.size()];
+    const int side = axis.side(from, border);
+    if (side <= 0) below.push_back(from);
+    if (side >= 0) above.push_back(from);
+    if (side * axis.side(to, border) >= 0) continue;
+    below.push_back(side < 0 ? crossing(from, to, axis, border) : crossing(to, from, axis, border));
+    above.push_back(below.back());
+  }
+  polygon = std::move(above);
+  return below;
+}
+
+// Deals one mesh's triangles into a mesh for each combination of tiles.
+class Dealer {
+ public:
+  Dealer(const Mesh& mesh, std::vector<const UdimSink::Tiles*> sets, std::function<void(Mesh)> take)
+      : mesh_(mesh), sets_(std::move(sets)), take_(std::move(take)) {
+    for (size_t i = 0; i < sets_.size(); ++i) {
+      if (sets_[i] == nullptr) continue;
+      const auto& [u, v, offset] = mesh.material->bindings[i].transform;
+      const int rows = (sets_[i]->rbegin()->first - kFirstUdim) / kUdimColumns + 1;
+      axes_.push_back({{u.x, v.x, offset.x}, kUdimColumns});
+      // An image's y runs down, and the rows of a set run up from the bottom of the first.
+      axes_.push_back({{-u.y, -v.y, 1.0 - offset.y}, rows});
+    }
+  }
+
+  void deal() && {
+    for (const auto& [a, b, c] : mesh_.triangles) divide({corner(a), corner(b), corner(c)}, 0);
+    flush();
+  }
+
+ private:
+  Corner corner(uint32_t vertex) const {
+    return {mesh_.positions[vertex], mesh_.normals.empty() ? Vec3f{} : mesh_.normals[vertex],
+            mesh_.uvs.empty() ? Vec2f{} : mesh_.uvs[vertex]};
+  }
+
+  void divide(Polygon polygon, size_t depth) {
+    if (depth == axes_.size()) return add(polygon);
+    const Axis& axis = axes_[depth];
+    const auto [low, high] = std::ranges::minmax(polygon, {}, std::bind_front(&Axis::at, axis));
+    for (int border = axis.tile_at(axis.at(low)) + 1;
+         border <= axis.tiles && axis.side(high, border) > 0; ++border) {
+      if (axis.side(low, border) < 0) divide(cut_off(polygon, axis, border), depth + 1);
+    }
+    divide(std::move(polygon), depth + 1);
+  }
+
+  void add(const Polygon& polygon) {
+    place_.clear();
+    for (const Axis& axis : axes_) place_.push_back(axis.tile_of(polygon));
+    Mesh& part = waiting_[place_];
+    const auto first = static_cast<uint32_t>(part.positions.size());
+    for (const Corner& corner : polygon) {
+      part.positions.push_back(corner.position);
+      if (!mesh_.normals.empty()) part.normals.push_back(corner.normal);
+      part.uvs.push_back(corner.uv);
+    }
+    for (uint32_t last = first + 2; last < part.positions.size(); ++last, ++waiting_triangles_)
+      part.triangles.push_back({first, last - 1, last});
+    if (waiting_triangles_ >= kMostWaitingTriangles) flush();
+  }
+
+  Material material_at(std::span<const int> place) const {
+    Material material = *mesh_.material;
+    for (size_t i = 0; i < sets_.size(); ++i) {
+      if (sets_[i] == nullptr) continue;
+      const int column = place[0];
+      const int row = place[1];
+      place = place.subspan(2);
+      if (min(column, row) < 0 || column >= kUdimColumns) continue;
+      const auto tile =
+          sets_[i]->find(static_cast<UdimNumber>(kFirstUdim + column + row * kUdimColumns));
+      if (tile == sets_[i]->end()) continue;
+      TextureBinding& binding = material.bindings[i];
+      binding.texture = tile->second;
+      binding.transform.offset =
+          binding.transform.offset + Vec2f{static_cast<float>(-column), static_cast<float>(row)};
+      binding.wrap_u = binding.wrap_v = Wrap::kClamp;
+    }
+    return material;
+  }
+
+  void flush() {
+    for (auto& [place, part] : std::exchange(waiting_, {})) {
+      part.material = std::make_shared<const Material>(material_at(place));
+      part.object = mesh_.object;
+      take_(std::move(part));
+    }
+    waiting_triangles_ = 0;
+  }
+
+  const Mesh& mesh_;
+  const std::vector<const UdimSink::Tiles*> sets_;
+  const std::function<void(Mesh)> take_;
+  std::vector<Axis> axes_;  // Two for each binding of a set.
+  std::vector<int> place_;  // A tile on each axis.
+  std::map<std::vector<int>, Mesh> waiting_;
+  size_t waiting_triangles_ = 0;
+};
+
+// The sink behind refuses any other, and says why.
+bool is_sound(const Mesh& mesh) {
+  const size_t vertices = mesh.positions.size();
+  const auto fits = [&](const auto& array) { return array.empty() || array.size() == vertices; };
+  const auto is_usable = [](Vec2f uv) { return is_finite(Vec3f{uv.x, uv.y, 0}); };
+  return fits(mesh.normals) && fits(mesh.uvs) && std::ranges::all_of(mesh.uvs, is_usable) &&
+         std::ranges::all_of(
+             mesh.triangles,
+             [&](const auto& triangle) { return std::ranges::max(triangle) < vertices; }) &&
+         std::ranges::all_of(mesh.material->bindings, [&](const TextureBinding& binding) {
+           return is_usable(binding.transform.point({1, 1}));
+         });
+}
+
+}  // namespace
+
+void UdimSink::add_set(AssetKey set, Tiles tiles) {
+  FERRY_ASSERT(!tiles.empty());
+  const std::lock_guard lock(mutex_);
+  sets_.try_emplace(set, std::move(tiles));
+}
+
+std::vector<const UdimSink::Tiles*> UdimSink::sets_of(const Material& material) {
+  const std::shared_lock lock(mutex_);
+  std::vector<const Tiles*> sets;
+  for (const TextureBinding& binding : material.bindings) {
+    const auto found = sets_.find(binding.texture);
+    sets.push_back(found == sets_.end() ? nullptr : &found->second);
+  }
+  return sets;
+}
+
+void UdimSink::add_mesh(Mesh mesh, const Transform& transform, AssetKey prototype,
+                        const std::string& place) {
+  const auto pass_on = [&](Mesh part) {
+    behind_.add_mesh(std::move(part), transform, prototype, place);
+  };
+  std::vector<const Tiles*> sets = sets_of(*mesh.material);
+  if (std::ranges::none_of(sets, std::identity()) || !is_sound(mesh))
+    return pass_on(std::move(mesh));
+  FERRY_ASSERT(mesh.id == 0);
+  Dealer(mesh, std::move(sets), pass_on).deal();
+}
+
+}  // namespace ferry
