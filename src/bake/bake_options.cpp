@@ -1,6 +1,6 @@
 #include "bake/bake_options.h"
 
-#include "bake/memory_budget.h"
+#include "bake/bake_budget.h"
 #include "base/error.h"
 
 namespace ferry {
@@ -39,7 +39,7 @@ void BakeOptions::require_room_for_index(uint64_t regions, const ScenePart& whol
   uint64_t bytes = regions * kPerRegion + whole.cut_instances.size() * kPerCutInstance +
                    whole.lights.size() * 2 * sizeof(EmissiveTriangle);
   for (const RegionSummary& region : whole.regions) bytes += region.assets.size() * kPerUseOfAsset;
-  MemoryBudget(memory, unclaimed_memory(*this))
+  BakeBudget(memory, unclaimed_memory(*this))
       .set_aside(bytes,
                  fmt::format("the index of about {} regions (see --region-size) and {} lights",
                              regions, whole.lights.size()));

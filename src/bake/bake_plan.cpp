@@ -295,7 +295,7 @@ void BakePlan::send_images(std::span<const size_t> wanted, const TakeChunk& take
   for (const size_t task : wanted) keys.push_back(subjects_[task]);
   survey_.images.load(keys, budget_, [&](size_t index, AssetKind, const TexelImage& image) {
     for (ByteView rest = bytes_of(image.texels); !rest.empty();) {
-      const ByteView chunk = rest.first(min(rest.size(), kMaxChunkBytes));
+      const ByteView chunk = rest.first(min(rest.size(), kMaxChunkBytes / 4));
       take(wanted[index], {chunk.begin(), chunk.end()});
       rest = rest.subspan(chunk.size());
     }

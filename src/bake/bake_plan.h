@@ -34,6 +34,7 @@ class BakePlan {
 
   // Neighbours in space are neighbours here. Some cells may be empty.
   const std::vector<BakeTask>& tasks() const { return tasks_; }
+  const std::string& source_name() const { return source_.name; }
   // For a message about a task that is too large.
   std::string describe(size_t task) const;
 
@@ -69,7 +70,7 @@ class BakePlan {
 
   Source source_;
   BakeOptions options_;
-  MemoryBudget budget_;
+  BakeBudget budget_;
   Survey survey_;
   std::map<AssetKey, Space> spaces_;
   std::vector<BakeTask> tasks_;

@@ -37,7 +37,7 @@ struct Baker::State {
   BlobSink& blobs;
   std::filesystem::path folder;
 
-  MemoryBudget budget{options.memory, options.working_memory()};
+  BakeBudget budget{options.memory, options.working_memory()};
   Scratch scratch{folder};
   Survey survey;
   Pile<UnroundedTriangle> triangles{scratch};
@@ -177,7 +177,7 @@ std::unique_ptr<SpilledCell> Baker::State::settle(Inventory& inventory) {
 SceneDescription Baker::finish() {
   State& state = *state_;
   Survey& survey = state.survey;
-  MemoryBudget& budget = state.budget;
+  BakeBudget& budget = state.budget;
   state.seal();
   std::vector<Asset> assets = survey.images.bake(state.blobs, budget);
 

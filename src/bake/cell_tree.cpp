@@ -29,7 +29,7 @@ CellTree::CellTree(RankSample& sample, uint64_t ample_items, uint64_t region_siz
   grow(root_, std::move(sample.pieces_).sorted());
 }
 
-size_t CellTree::grow(const Cell& cell, std::span<const Piece> sample) {
+size_t CellTree::grow(const Cell& cell, std::span<const ItemPiece> sample) {
   const size_t node = nodes_.size();
   const auto count = static_cast<double>(sample.size());
   if (count < least_sample_ || cell.depth == min(root_.depth + most_levels_, Cell::kMaxDepth)) {

@@ -70,10 +70,10 @@ class CellTree {
     std::array<size_t, 2> next;  // Nodes; or in a leaf, first its number.
   };
 
-  size_t grow(const Cell& cell, std::span<const Piece> sample);
+  size_t grow(const Cell& cell, std::span<const ItemPiece> sample);
 
   template <typename Reach>
-  void descend(Piece piece, size_t node, const Reach& reach) const {
+  void descend(ItemPiece piece, size_t node, const Reach& reach) const {
     while (const std::optional<Split>& split = nodes_[node].split) {
       const int side = split->sends(piece, 1) ? 1 : 0;
       if (side == 1 && split->sends(piece, 0)) {

@@ -73,7 +73,7 @@ std::vector<AssetKey> ImageBaker::keys() const {
   return keys;
 }
 
-void ImageBaker::load(std::span<const AssetKey> keys, MemoryBudget& budget,
+void ImageBaker::load(std::span<const AssetKey> keys, BakeBudget& budget,
                       const std::function<void(size_t, AssetKind, const TexelImage&)>& visit) {
   const auto describe = [&](size_t index) {
     const Image& image = images_.at(keys[index]);
@@ -87,7 +87,7 @@ void ImageBaker::load(std::span<const AssetKey> keys, MemoryBudget& budget,
   });
 }
 
-std::vector<Asset> ImageBaker::bake(BlobSink& blobs, MemoryBudget& budget) {
+std::vector<Asset> ImageBaker::bake(BlobSink& blobs, BakeBudget& budget) {
   const std::vector<AssetKey> all = keys();
   std::vector<Asset> assets(all.size());
   load(all, budget, [&](size_t index, AssetKind kind, const TexelImage& texels) {

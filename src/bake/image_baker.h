@@ -2,8 +2,8 @@
 
 #include <map>
 
+#include "bake/bake_budget.h"
 #include "bake/material_table.h"
-#include "bake/memory_budget.h"
 #include "scene/blobs.h"
 #include "scene/scene_part.h"
 
@@ -28,10 +28,10 @@ class ImageBaker {
   }
 
   // Decodes them in parallel, with room for baking them, and gives each one's place among `keys`.
-  void load(std::span<const AssetKey> keys, MemoryBudget& budget,
+  void load(std::span<const AssetKey> keys, BakeBudget& budget,
             const std::function<void(size_t, AssetKind, const TexelImage&)>& visit);
   // In the order of their keys. None can be loaded afterwards.
-  std::vector<Asset> bake(BlobSink& blobs, MemoryBudget& budget);
+  std::vector<Asset> bake(BlobSink& blobs, BakeBudget& budget);
   // After loading: roughly the mean of a texture's colour, and above zero.
   float mean_of(AssetKey texture) const { return images_.at(texture).mean; }
 

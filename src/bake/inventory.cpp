@@ -10,7 +10,7 @@ constexpr uint64_t kLeastLights = 2;
 
 }  // namespace
 
-Inventory::Inventory(Survey& survey, MemoryBudget& budget) : survey_(survey), budget_(budget) {
+Inventory::Inventory(Survey& survey, BakeBudget& budget) : survey_(survey), budget_(budget) {
   const uint64_t share = light_share();
   for (const auto& [key, prototype] : survey.prototypes()) {
     const uint64_t quota =

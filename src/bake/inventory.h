@@ -10,7 +10,7 @@ namespace ferry {
 // once, in any order and from many threads. The images must have been loaded.
 class Inventory {
  public:
-  Inventory(Survey& survey, MemoryBudget& budget);
+  Inventory(Survey& survey, BakeBudget& budget);
 
   // It need not be shown the others.
   bool has_lights(AssetKey prototype) const { return prototype_lights_.contains(prototype); }
@@ -28,7 +28,7 @@ class Inventory {
   uint64_t light_share() const;
 
   Survey& survey_;
-  MemoryBudget& budget_;
+  BakeBudget& budget_;
   std::map<AssetKey, LightTable> prototype_lights_;
   uint64_t prototype_light_memory_ = 0;
   std::optional<LightTable> lights_;

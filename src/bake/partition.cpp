@@ -18,13 +18,13 @@ constexpr size_t kFewInstances = 32;
 
 // Whether the cell needs too many prototypes, and smaller cells would need far fewer. They would
 // not in a forest of a few species, however big the trees.
-bool has_too_many_prototypes(const Items& items, std::span<const Piece> pieces,
+bool has_too_many_prototypes(const Items& items, std::span<const ItemPiece> pieces,
                              const BakeContext& context) {
   std::unordered_set<AssetKey> seen;
   size_t instances = 0;
   uint64_t bytes = 0;
   uint64_t bytes_of_few = 0;
-  for (const Piece& piece : pieces) {
+  for (const ItemPiece& piece : pieces) {
     if (piece.item < items.triangles.size()) continue;
     const AssetKey key = items.instances[piece.item - items.triangles.size()].prototype;
     if (seen.insert(key).second)
@@ -36,7 +36,7 @@ bool has_too_many_prototypes(const Items& items, std::span<const Piece> pieces,
 
 // Nothing if the cell should be split.
 std::optional<RegionSummary> bake_region(const Items& items, const Cell& cell,
-                                         std::span<const Piece> pieces,
+                                         std::span<const ItemPiece> pieces,
                                          const BakeContext& context) {
   if (pieces.size() == 1 || cell.depth >= Cell::kMaxDepth) {
     return RegionBuilder(items, pieces, context).store();
@@ -48,7 +48,7 @@ std::optional<RegionSummary> bake_region(const Items& items, const Cell& cell,
   return std::move(builder).store();
 }
 
-using Pending = std::vector<std::pair<Cell, std::vector<Piece>>>;
+using Pending = std::vector<std::pair<Cell, std::vector<ItemPiece>>>;
 
 // Only ranks that were picked to mislead the sample can multiply the pieces like this.
 void require_few_copies(const Pending& pending, size_t items) {
@@ -87,7 +87,7 @@ std::vector<RegionSummary> bake_cell(const Items& items, const Cell& cell,
 
 uint64_t memory_to_bake(uint64_t items, uint64_t region_size) {
   // A cell's pieces and those of its two sides, or the pieces and their ranks.
-  constexpr uint64_t kPerItem = sizeof(LooseTriangle) + sizeof(Piece) * 5 / 2;
+  constexpr uint64_t kPerItem = sizeof(LooseTriangle) + sizeof(ItemPiece) * 5 / 2;
   return items * kPerItem +
          min(items, most_region_items(region_size)) * RegionBuilder::kMemoryPerItem;
 }
@@ -106,7 +106,7 @@ BakedPrototype bake_whole(AssetKey key, const Items& items, const BakeContext& c
 }
 
 uint64_t memory_to_bake_whole(uint64_t triangles) {
-  return triangles * (sizeof(LooseTriangle) + sizeof(Piece) + RegionBuilder::kMemoryPerItem);
+  return triangles * (sizeof(LooseTriangle) + sizeof(ItemPiece) + RegionBuilder::kMemoryPerItem);
 }
 
 }  // namespace ferry

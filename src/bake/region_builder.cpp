@@ -37,7 +37,7 @@ std::vector<T> permuted(const std::vector<T>& records, std::span<const uint32_t>
 
 }  // namespace
 
-std::vector<Piece> pieces_of(const Items& items, const Cell& cell) {
+std::vector<ItemPiece> pieces_of(const Items& items, const Cell& cell) {
   RankedPieces pieces(items.size());
   const auto add = [&](const auto& item) {
     pieces.add(intersection(box_of(item), cell.bounds), rank_of(item));
@@ -47,10 +47,10 @@ std::vector<Piece> pieces_of(const Items& items, const Cell& cell) {
   return std::move(pieces).sorted();
 }
 
-RegionBuilder::RegionBuilder(const Items& items, std::span<const Piece> pieces,
+RegionBuilder::RegionBuilder(const Items& items, std::span<const ItemPiece> pieces,
                              const BakeContext& context)
     : context_(context) {
-  for (const Piece& piece : pieces) {
+  for (const ItemPiece& piece : pieces) {
     if (piece.item < items.triangles.size()) continue;
     contents_.instances.push_back(items.instances[piece.item - items.triangles.size()]);
     instance_boxes_.push_back(piece.box);
@@ -59,7 +59,7 @@ RegionBuilder::RegionBuilder(const Items& items, std::span<const Piece> pieces,
 }
 
 void RegionBuilder::add_triangles(std::span<const LooseTriangle> triangles,
-                                  std::span<const Piece> pieces) {
+                                  std::span<const ItemPiece> pieces) {
   constexpr size_t kLookAhead = 8;
   const size_t count = pieces.size() - contents_.instances.size();
   contents_.triangles.reserve(count);

@@ -19,7 +19,7 @@ struct BakeContext {
 };
 
 // The pieces of the items that reach a cell, by rank. Instances are numbered on from the triangles.
-std::vector<Piece> pieces_of(const Items& items, const Cell& cell);
+std::vector<ItemPiece> pieces_of(const Items& items, const Cell& cell);
 
 // Makes one region's blob. It welds first, so that the size is known before the cost of a BVH.
 class RegionBuilder {
@@ -27,14 +27,14 @@ class RegionBuilder {
   // A bound on what building takes for each item, beside the item and its piece.
   static constexpr uint64_t kMemoryPerItem = 320;
 
-  RegionBuilder(const Items& items, std::span<const Piece> pieces, const BakeContext& context);
+  RegionBuilder(const Items& items, std::span<const ItemPiece> pieces, const BakeContext& context);
 
   // Exact, but for a guess at the BVH.
   uint64_t expected_bytes() const;
   RegionSummary store() &&;
 
  private:
-  void add_triangles(std::span<const LooseTriangle> triangles, std::span<const Piece> pieces);
+  void add_triangles(std::span<const LooseTriangle> triangles, std::span<const ItemPiece> pieces);
   RegionSurface surface_of(uint64_t mesh, uint32_t material_number);
   void order_triangles(std::span<const uint32_t> order);
   std::vector<AssetKey> assets() const;

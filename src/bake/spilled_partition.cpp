@@ -51,8 +51,7 @@ std::vector<T> take_all(Pile<T>& pile, uint64_t most_distinct) {
   return items;
 }
 
-CellTree grow_tree(SpilledCell& spilled, uint64_t ample, uint64_t region_size,
-                   MemoryBudget& budget) {
+CellTree grow_tree(SpilledCell& spilled, uint64_t ample, uint64_t region_size, BakeBudget& budget) {
   for (uint64_t items = spilled.size();;) {
     const uint64_t count =
         clamp(2 * Split::kSampleSize * divide_up(items, ample), kLeastSample, kPassSample);
@@ -69,7 +68,7 @@ CellTree grow_tree(SpilledCell& spilled, uint64_t ample, uint64_t region_size,
 
 template <typename T>
 void deal(Pile<T> SpilledCell::*pile, SpilledCell& parent, const CellTree& tree,
-          const SpilledCells& children, MemoryBudget& budget) {
+          const SpilledCells& children, BakeBudget& budget) {
   for (const auto& child : children) ((*child).*pile).start_buffering();
   scan(parent.*pile, Scan::kConsume, budget, [&](std::span<const T> items) {
     std::vector<std::vector<uint16_t>> hands(children.size());
@@ -89,7 +88,7 @@ void deal(Pile<T> SpilledCell::*pile, SpilledCell& parent, const CellTree& tree,
 
 // Deals a cell's items into the cells a few levels below it, and returns them in k-d order.
 SpilledCells divide(std::unique_ptr<SpilledCell> parent, uint64_t ample, uint64_t region_size,
-                    Scratch& scratch, MemoryBudget& budget) {
+                    Scratch& scratch, BakeBudget& budget) {
   const CellTree tree = grow_tree(*parent, ample, region_size, budget);
   SpilledCells children;
   if (tree.leaves().size() == 1) {
@@ -113,7 +112,7 @@ bool is_settled(const SpilledCell& cell, uint64_t loadable) {
 
 // Replaces each cell of more than `loadable` items by smaller ones, several at a time.
 SpilledCells divide_once(SpilledCells cells, uint64_t loadable, uint64_t region_size,
-                         Scratch& scratch, MemoryBudget& budget) {
+                         Scratch& scratch, BakeBudget& budget) {
   // A third of the memory is left for the batches that they read.
   const size_t lanes = budget.lanes_for(kPassMemory * 3 / 2);
   budget.set_aside(lanes * kPassMemory, "sorting the scene on disk");
@@ -132,7 +131,7 @@ SpilledCells divide_once(SpilledCells cells, uint64_t loadable, uint64_t region_
 }
 
 SpilledCells divide_until_loadable(SpilledCells cells, uint64_t region_size, Scratch& scratch,
-                                   MemoryBudget& budget) {
+                                   BakeBudget& budget) {
   uint64_t total = 0;
   for (const auto& cell : cells) total += cell->size();
   const uint64_t loadable = loadable_items(total, region_size, budget.available());
@@ -155,7 +154,7 @@ Items SpilledCell::take_items() {
 }
 
 std::vector<RegionSummary> bake_spilled(SpilledCells cells, const BakeContext& context,
-                                        Scratch& scratch, MemoryBudget& budget) {
+                                        Scratch& scratch, BakeBudget& budget) {
   cells = divide_until_loadable(std::move(cells), context.region_size, scratch, budget);
   const std::string what = building_regions(context.region_size);
   std::vector<std::vector<RegionSummary>> baked(cells.size());

@@ -2,7 +2,7 @@
 
 #include <memory>
 
-#include "bake/memory_budget.h"
+#include "bake/bake_budget.h"
 #include "bake/partition.h"
 
 namespace ferry {
@@ -28,6 +28,6 @@ using SpilledCells = std::vector<std::unique_ptr<SpilledCell>>;
 // Gives the regions that bake_cell would give for each of these sealed cells in turn, on all
 // threads and within the budget. Cells are divided on disk until they fit.
 std::vector<RegionSummary> bake_spilled(SpilledCells cells, const BakeContext& context,
-                                        Scratch& scratch, MemoryBudget& budget);
+                                        Scratch& scratch, BakeBudget& budget);
 
 }  // namespace ferry

@@ -31,11 +31,11 @@ struct Candidate {
   int width;  // Its exponent alone, so that a small edit seldom changes which axis is widest.
 };
 
-Candidate candidate_on(int axis, std::span<const Piece> sample) {
+Candidate candidate_on(int axis, std::span<const ItemPiece> sample) {
   std::array<float, Split::kSampleSize> storage;
   const std::span<float> centers(storage.data(), sample.size());
   std::ranges::transform(sample, centers.begin(),
-                         [&](const Piece& piece) { return piece.box.center()[axis]; });
+                         [&](const ItemPiece& piece) { return piece.box.center()[axis]; });
   const auto without_ends = [&](double share) {
     const auto count = static_cast<ptrdiff_t>(share * static_cast<double>(centers.size()));
     std::ranges::nth_element(centers, centers.begin() + count);
@@ -66,10 +66,10 @@ void RankedPieces::make_room() {
   entries_.reserve(entries_.size() + entries_.size() / 4 + 1);
 }
 
-std::vector<Piece> RankedPieces::sorted() && {
+std::vector<ItemPiece> RankedPieces::sorted() && {
   drop_copies();
   const std::vector<Entry> entries = std::move(entries_);
-  std::vector<Piece> pieces;
+  std::vector<ItemPiece> pieces;
   pieces.reserve(entries.size());
   for (const Entry& entry : entries) {
     pieces.push_back({entry.box, entry.item, static_cast<uint32_t>(entry.rank)});
@@ -77,9 +77,9 @@ std::vector<Piece> RankedPieces::sorted() && {
   return pieces;
 }
 
-Split Split::choose(const Cell& cell, std::span<const Piece> pieces) {
+Split Split::choose(const Cell& cell, std::span<const ItemPiece> pieces) {
   FERRY_ASSERT(pieces.size() >= 2);
-  const std::span<const Piece> sample = pieces.first(min(pieces.size(), kSampleSize));
+  const std::span<const ItemPiece> sample = pieces.first(min(pieces.size(), kSampleSize));
   std::array candidates = {candidate_on(0, sample), candidate_on(1, sample),
                            candidate_on(2, sample)};
   std::ranges::sort(candidates, {}, [](const Candidate& c) { return std::pair(-c.width, c.axis); });
@@ -90,9 +90,9 @@ Split Split::choose(const Cell& cell, std::span<const Piece> pieces) {
   return {candidates[0].axis, candidates[0].plane, false, cell.depth};
 }
 
-bool Split::separates(std::span<const Piece> sample) const {
+bool Split::separates(std::span<const ItemPiece> sample) const {
   std::array<size_t, 2> counts{};
-  for (const Piece& piece : sample) {
+  for (const ItemPiece& piece : sample) {
     for (const int side : {0, 1}) counts[side] += sends(piece, side) ? 1 : 0;
   }
   const auto straddling = static_cast<double>(counts[0] + counts[1] - sample.size());
@@ -100,16 +100,16 @@ bool Split::separates(std::span<const Piece> sample) const {
          straddling <= kMostStraddling * static_cast<double>(sample.size());
 }
 
-std::vector<Piece> Split::child(std::span<const Piece> pieces, int side) const {
+std::vector<ItemPiece> Split::child(std::span<const ItemPiece> pieces, int side) const {
   const auto count = static_cast<size_t>(
-      std::ranges::count_if(pieces, [&](const Piece& piece) { return sends(piece, side); }));
-  std::vector<Piece> kept(count);
+      std::ranges::count_if(pieces, [&](const ItemPiece& piece) { return sends(piece, side); }));
+  std::vector<ItemPiece> kept(count);
   // The order is random, so a branch here would be mispredicted half the time.
   for (size_t from = 0, to = 0; to < count; ++from) {
     kept[to] = pieces[from];
     to += sends(pieces[from], side) ? 1 : 0;
   }
-  for (Piece& piece : kept) piece.box = clip(piece.box, side);
+  for (ItemPiece& piece : kept) piece.box = clip(piece.box, side);
   return kept;
 }
 

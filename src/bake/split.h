@@ -13,7 +13,7 @@
 namespace ferry {
 
 // The part of an item's box that lies in one cell.
-struct Piece {
+struct ItemPiece {
   Box box;
   uint32_t item;  // The caller's.
   uint32_t lot;   // The low bits of the item's rank, which break ties.
@@ -39,7 +39,7 @@ class RankedPieces {
   void make_room();
   // Items are numbered in the order of adding, unless room was made. Of copies, only one is kept.
   // Throws BadInput if two that differ have one rank, and so one id.
-  std::vector<Piece> sorted() &&;
+  std::vector<ItemPiece> sorted() &&;
 
  private:
   struct Entry {
@@ -60,10 +60,10 @@ class Split {
 
   // `pieces` are by rank: all of the cell's, which are at least two, or the first kSampleSize or
   // more of them.
-  static Split choose(const Cell& cell, std::span<const Piece> pieces);
+  static Split choose(const Cell& cell, std::span<const ItemPiece> pieces);
 
   // True for one side, or for both.
-  bool sends(const Piece& piece, int side) const {
+  bool sends(const ItemPiece& piece, int side) const {
     if (clips_) {
       const bool above = piece.box.upper[axis_] > plane_;
       return side == 1 ? above : !above || piece.box.lower[axis_] < plane_;
@@ -81,13 +81,13 @@ class Split {
 
   Cell child(const Cell& cell, int side) const { return {clip(cell.bounds, side), cell.depth + 1}; }
   // Keeps their order.
-  std::vector<Piece> child(std::span<const Piece> pieces, int side) const;
+  std::vector<ItemPiece> child(std::span<const ItemPiece> pieces, int side) const;
 
  private:
   Split(int axis, float plane, bool clips, uint32_t depth)
       : axis_(axis), plane_(plane), clips_(clips), depth_(depth) {}
 
-  bool separates(std::span<const Piece> sample) const;
+  bool separates(std::span<const ItemPiece> sample) const;
 
   int axis_;
   float plane_;

@@ -118,7 +118,7 @@ std::string Survey::add_shot_image(const TexelImage& image, BlobSink& blobs) {
   return blob_reference(id);
 }
 
-void Survey::seal(uint64_t region_size, MemoryBudget& budget) {
+void Survey::seal(uint64_t region_size, BakeBudget& budget) {
   materials.seal();
   for (const BakedMaterial& material : materials.all()) images.require_images_of(material);
 

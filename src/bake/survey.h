@@ -54,7 +54,7 @@ class Survey {
   std::string add_shot_image(const TexelImage& image, BlobSink& blobs);
 
   // Ends the additions, and forgets the prototypes that draw nothing. Zero asks for the default.
-  void seal(uint64_t region_size, MemoryBudget& budget);
+  void seal(uint64_t region_size, BakeBudget& budget);
 
   Vec3d origin() const { return origin_; }
   uint64_t region_size() const { return region_size_; }

@@ -2,6 +2,7 @@
 #include <memory>
 
 #include "cli/commands.h"
+#include "cli/local_scene.h"
 #include "cli/options.h"
 #include "import/bake_files.h"
 #include "scene/scene_folder.h"
@@ -22,9 +23,7 @@ void bake(const BakeCommandOptions& options) {
   Warnings warnings;
   const BlobId id = bake_files(files, options.output, options.bake, warnings);
   const std::chrono::duration<double> elapsed = std::chrono::steady_clock::now() - start;
-  for (const std::string& message : warnings.messages()) {
-    fmt::print(stderr, "warning: {}\n", message);
-  }
+  print_warnings(warnings);
 
   const SceneFolder scene(options.output);
   const SceneIndex& index = *scene.index();
@@ -47,11 +46,7 @@ void add_bake_command(CLI::App& program) {
       .add_option("-o,--output", options->output, "The scene's folder; an old scene is replaced")
       ->type_name("DIR")
       ->required();
-  add_size_option(command, "--memory", options->bake.memory,
-                  "Stay within this, however large the scene is");
-  add_size_option(
-      command, "--region-size", options->bake.region_size,
-      "Cut the geometry into pieces of this size (default: 256KB to 4MB, by the scene)");
+  add_bake_options(command, options->bake);
   options->threads.add_to(command);
   command.footer(
       "Several files must differ only in camera and lights. They become one scene, with a shot\n"

@@ -146,7 +146,7 @@ void print_for_people(const Json& info) {
 }
 
 void show_info(const InfoOptions& options) {
-  const LocalScene local(options.scene, memory_limit() / 2);
+  const LocalScene local(options.scene, {memory_limit() / 2});
   const SceneFolder& scene = local.folder();
   Json info = describe(scene);
   if (options.verify) info["verified_blobs"] = verify_blobs(scene);

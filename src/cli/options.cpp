@@ -6,6 +6,7 @@
 
 #include <charconv>
 
+#include "bake/bake_options.h"
 #include "base/error.h"
 #include "base/units.h"
 #include "coordinator/replica_allowance.h"
@@ -53,6 +54,14 @@ CLI::Option* add_image_option(CLI::App& command, std::string& path) {
           "-o,--output", take,
           "The image to write: .exr, with every channel in full, or .png, tone mapped")
       ->type_name("FILE");
+}
+
+void add_bake_options(CLI::App& command, BakeOptions& options) {
+  add_size_option(command, "--memory", options.memory,
+                  "Stay within this, however large the source is");
+  add_size_option(
+      command, "--region-size", options.region_size,
+      "Cut the geometry into pieces of this size (default: 256KB to 4MB, by the scene)");
 }
 
 void add_replicas_option(CLI::App& command, std::function<void(const std::string&)> take) {

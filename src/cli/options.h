@@ -9,6 +9,8 @@
 // Options that several commands share. What they write to must outlive the parse.
 namespace ferry {
 
+struct BakeOptions;
+
 // `take` gets the option's text. If it throws BadInput, the message gains the option's name.
 CLI::Option* add_parsed_option(CLI::App& command, const std::string& name,
                                std::function<void(const std::string&)> take,
@@ -22,6 +24,9 @@ CLI::Option* add_count_option(CLI::App& command, const std::string& name, uint64
 
 // -o, for a name that `write_image` takes.
 CLI::Option* add_image_option(CLI::App& command, std::string& path);
+
+// --memory and --region-size.
+void add_bake_options(CLI::App& command, BakeOptions& options);
 
 // --replicas. `take` gets a text that ReplicaAllowance can parse.
 void add_replicas_option(CLI::App& command, std::function<void(const std::string&)> take);

@@ -1,10 +1,8 @@
 #include <deque>
 #include <memory>
 
-#include "base/resources.h"
 #include "cli/commands.h"
 #include "cli/farm_scenes.h"
-#include "cli/local_scene.h"
 #include "cli/order_options.h"
 #include "cli/shot_options.h"
 #include "client/jobs.h"
@@ -26,23 +24,10 @@ struct SubmitOptions {
   bool supersede = false;
 };
 
-bool holds(FarmClient& farm, const std::string& id) {
-  return std::ranges::any_of(look_up_farm(farm).scenes(), [&](const pb::SceneInfo& scene) {
-    return scene.id() == id && scene.held();
-  });
-}
-
-// Returns the scene's id. The shot is checked first, so that a slip costs no upload. A scene that
-// is held is not pushed even for form's sake, since a push takes over a name.
+// Returns the scene's id.
 std::string push_if_needed(FarmClient& farm, const SubmitOptions& options) {
-  const LocalScene local(options.scene, memory_limit() / 2);
-  options.shot.choose(local.folder().index()->shots());
-  std::string id = local.folder().index()->id().hex();
-  if (!holds(farm, id)) {
-    const PushedScene pushed = push_with_progress(farm, local.folder(), local.folder().name());
-    fmt::print(stderr, "{}\n", describe_sent(pushed.sent));
-  }
-  return id;
+  const auto check = [&](std::span<const NamedShot> shots) { options.shot.choose(shots); };
+  return push_from_disk(farm, {.path = options.scene, .even_if_held = false, .check_shots = check}).id();
 }
 
 // It names the scene by its id, as a name could come to mean another scene between two tries.
@@ -106,7 +91,7 @@ void add_submit_command(CLI::App& program) {
   command
       .add_option("SCENE", options->scene,
                   "The name or id of a scene on the farm; or a baked folder, or a .pbrt, .gltf or "
-                  ".glb file, which is pushed as needed")
+                  ".glb file, which is baked and pushed as needed")
       ->type_name("NAME|PATH")
       ->required();
   options->order.add_to(command);

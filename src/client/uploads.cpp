@@ -54,10 +54,14 @@ class Uploader {
         on_progress_(std::move(on_progress)),
         progress_a_byte_(scene_bytes > 0 ? kSendingShare / static_cast<double>(scene_bytes) : 0) {}
 
-  pb::ApiResponse repeat_until_content(const pb::ApiRequest& request) {
+  // It gives up, with the answer, if that wants a blob of which `lacks` is true.
+  pb::ApiResponse repeat_until_content(
+      const pb::ApiRequest& request, const std::function<bool(const pb::WantedBlob&)>& lacks = {}) {
     for (Clock::time_point last_headway = Clock::now();;) {
       pb::ApiResponse response = farm_.call(request);
+      progress_.copied_bytes = max(progress_.copied_bytes, response.bytes_to_copy());
       if (response.has_job() || response.scene().held()) return response;
+      if (lacks && std::ranges::any_of(response.wanted(), lacks)) return response;
 
       const UploadProgress before = progress_;
       progress_.fraction = response.scene().progress();
@@ -144,6 +148,19 @@ pb::SceneInfo push_scene(FarmClient& farm, const SceneFolder& folder, const std:
   request.mutable_push()->set_name(name);
   const uint64_t bytes = index.blob().size() + index.geometry_bytes() + index.texture_bytes();
   return Uploader(farm, folder, on_progress, bytes).repeat_until_content(request).scene();
+}
+
+pb::ApiResponse push_index(FarmClient& farm, std::span<const Bytes> blobs, const std::string& name,
+                           const OnUploadProgress& on_progress) {
+  pb::ApiRequest request;
+  *request.mutable_push()->mutable_index() =
+      blob_ref(BlobId::of(blobs.back()), blobs.back().size());
+  request.mutable_push()->set_name(name);
+  const BlobsInMemory own(blobs);
+  return Uploader(farm, own, on_progress)
+      .repeat_until_content(request, [&](const pb::WantedBlob& wanted) {
+        return !own.all().contains(blob_id(wanted.blob()));
+      });
 }
 
 pb::SceneInfo generate_harbor(FarmClient& farm, const pb::HarborRecipe& recipe,

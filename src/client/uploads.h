@@ -13,6 +13,7 @@ struct UploadProgress {
   double fraction = 0;  // Of the way to the scene being held.
   uint64_t sent_blobs = 0;
   uint64_t sent_bytes = 0;
+  uint64_t copied_bytes = 0;  // Between workers, once the scene is held.
 };
 // Called from several threads, one at a time.
 using OnUploadProgress = std::function<void(const UploadProgress&)>;
@@ -22,6 +23,11 @@ pb::SceneInfo push_scene(FarmClient& farm, const SceneFolder& folder, const std:
                          const OnUploadProgress& on_progress);
 pb::SceneInfo generate_harbor(FarmClient& farm, const pb::HarborRecipe& recipe,
                               const std::string& name, const OnUploadProgress& on_progress);
+
+// For a scene that is on the workers already, but for `blobs`, of which its index is the last. It
+// returns the answer that has the scene held, or that wants some other blob.
+pb::ApiResponse push_index(FarmClient& farm, std::span<const Bytes> blobs, const std::string& name,
+                           const OnUploadProgress& on_progress);
 
 // Returns once the job is acknowledged. `images` are the shot's own; they are added to the request.
 pb::JobInfo submit_job(FarmClient& farm, pb::SubmitRequest submit, std::span<const Bytes> images);

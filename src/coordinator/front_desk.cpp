@@ -39,6 +39,7 @@ FrontDesk::FrontDesk(LeaderContext& context, const Roster& roster, BlobDirectory
       builder_(builder),
       board_(board),
       departures_(departures),
+      bakes_(context, roster, directory),
       tiles_(context.endpoint, kTileTimeout) {}
 
 void FrontDesk::handle(const pb::ApiRequest& request, const Reply& reply) {
@@ -70,6 +71,8 @@ void FrontDesk::dispatch(const pb::ApiRequest& request, const Reply& reply) {
         error.empty() ? reply.send({}) : reply.fail(pb::ApiResponse::FAILED, error);
       });
     case pb::ApiRequest::kPush: return library_.push(request.push(), reply);
+    case pb::ApiRequest::kFindBaked: return bakes_.find_baked(request.find_baked(), reply);
+    case pb::ApiRequest::kBake: return bakes_.relay(request.bake(), reply);
     case pb::ApiRequest::kGenerate: return builder_.generate(request.generate(), reply);
     case pb::ApiRequest::kScene:
       return library_.describe(scene_meant(request, request.scene().scene()), reply);

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "coordinator/bake_desk.h"
 #include "coordinator/departures.h"
 #include "coordinator/harbor_builder.h"
 #include "coordinator/job_board.h"
@@ -45,6 +46,7 @@ class FrontDesk {
   HarborBuilder& builder_;
   JobBoard& board_;
   Departures& departures_;
+  BakeDesk bakes_;
   TileReader tiles_;
   std::map<std::string, Upload> uploads_;  // By request key.
   Lifetime lifetime_;

@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include "coordinator/incumbents.h"
+
 namespace ferry {
 namespace {
 
@@ -162,22 +164,16 @@ void SceneLibrary::push(const pb::PushRequest& request, const Reply& reply) {
 
   const auto with_index = [this, name = request.name(),
                            reply](const std::shared_ptr<const SceneIndex>& index) {
-    if (!scenes_.contains(index->id().hex())) {
-      const Placement placement = place_regions(*index, roster_, {});
-      check_capacity(burdens_of(*index, placement,
-                                [&](const BlobId& blob, WorkerNumber worker) {
-                                  return std::ranges::count(directory_.holders(blob), worker) > 0;
-                                }),
-                     roster_);
-      add(*index, name, placement);
+    const auto named = ids_by_name_.find(name);
+    const auto earlier = named == ids_by_name_.end() ? scenes_.end() : scenes_.find(named->second);
+    if (scenes_.contains(index->id().hex()) || earlier == scenes_.end() ||
+        directory_.holders(blob_id(earlier->first)).empty()) {
+      return take_push(*index, name, nullptr, reply);
     }
-    HeldScene& scene = scenes_.at(index->id().hex());
-    scene.hold_blobs(*index);
-    scene.replace_absent_holders();
-    pb::ApiResponse response = list_wanted(*index, scene);
-    const bool uploading = scene.record().state() == pb::SceneRecord::UPLOADING;
-    if (uploading == response.wanted().empty()) scene.await_copies();
-    answer_push(scene, name, std::move(response), reply);
+    load_index(earlier->second.record().index(), reply,
+               [this, index, name, reply](const std::shared_ptr<const SceneIndex>& last_version) {
+                 take_push(*index, name, last_version.get(), reply);
+               });
   };
   directory_.take_census(reply.catching([this, id, request, reply, with_index] {
     if (!directory_.holders(id).empty()) return load_index(request.index(), reply, with_index);
@@ -185,6 +181,43 @@ void SceneLibrary::push(const pb::PushRequest& request, const Reply& reply) {
     *response.add_wanted()->mutable_blob() = request.index();
     reply.send(std::move(response));
   }));
+}
+
+void SceneLibrary::take_push(const SceneIndex& index, const std::string& name,
+                             const SceneIndex* last_version, const Reply& reply) {
+  if (!scenes_.contains(index.id().hex())) add(index, name, place(index, last_version));
+  HeldScene& scene = scenes_.at(index.id().hex());
+  scene.hold_blobs(index);
+  scene.replace_absent_holders();
+  pb::ApiResponse response = list_wanted(index, scene);
+  response.set_bytes_to_copy(bytes_to_copy(index, scene, roster_, directory_));
+  const bool uploading = scene.record().state() == pb::SceneRecord::UPLOADING;
+  if (uploading == response.wanted().empty()) scene.await_copies();
+  answer_push(scene, name, std::move(response), reply);
+}
+
+Placement SceneLibrary::place(const SceneIndex& index, const SceneIndex* last_version) const {
+  const auto check = [&](const Placement& placement) {
+    const auto has = [&](const BlobId& blob, WorkerNumber worker) {
+      return std::ranges::count(directory_.holders(blob), worker) > 0;
+    };
+    check_capacity(burdens_of(index, placement, has), roster_);
+    return placement;
+  };
+  std::map<BlobId, Holders> before;
+  if (last_version != nullptr && scenes_.contains(last_version->id().hex())) {
+    const HeldScene& earlier = scenes_.at(last_version->id().hex());
+    for (uint32_t region = 0; region < last_version->regions().size(); ++region)
+      before[last_version->regions()[region].blob] = earlier.holders(region);
+  }
+  const Placement fresh = place_regions(index, roster_, {});
+  const Placement incumbents = find_incumbents(index, fresh, before, roster_, directory_);
+  try {
+    return check(
+        keep_incumbents(index, fresh, incumbents, std::bind_front(&Roster::are_apart, &roster_)));
+  } catch (const BadInput& too_uneven) {
+    return check(fresh);
+  }
 }
 
 // Each blob is uploaded once, to one holder. The others fetch it from there.

@@ -45,6 +45,10 @@ class SceneLibrary {
   using WithIndex = std::function<void(const std::shared_ptr<const SceneIndex>&)>;
 
   void load_index(const pb::BlobRef& blob, const Reply& reply, const WithIndex& then);
+  // `last_version` is the scene that has the name now, or null.
+  void take_push(const SceneIndex& index, const std::string& name, const SceneIndex* last_version,
+                 const Reply& reply);
+  Placement place(const SceneIndex& index, const SceneIndex* last_version) const;
   void learn_blobs();
   void drop_unwanted();
   HeldScene& add(const SceneIndex& index, const std::string& name, const Placement& placement);

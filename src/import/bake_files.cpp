@@ -107,9 +107,16 @@ void SourceFiles::pour(SceneSink& sink) {
   if (shots_.empty()) shots_ = std::move(shots);
 }
 
-void SourceFiles::add_shots(SceneDescription& scene) const {
+std::vector<NamedShot> SourceFiles::draft_shots() const {
+  SceneDescription empty;
+  Warnings untrue;
+  add_shots(empty, untrue);
+  return std::move(empty.shots);
+}
+
+void SourceFiles::add_shots(SceneDescription& scene, Warnings& warnings) const {
   for (size_t i = 0; i < files_.size(); ++i) {
-    const Shot shot = complete_shot(shots_.at(i), scene, files_[i].string(), warnings_);
+    const Shot shot = complete_shot(shots_.at(i), scene, files_[i].string(), warnings);
     check_shot(shot, files_[i].string());
     scene.shots.push_back({shot_names_[i], shot_to_json(shot)});
   }

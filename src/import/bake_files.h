@@ -20,9 +20,13 @@ class SourceFiles {
   std::string scene_name() const;
   // It may be done again and again. The shots are those of the first time.
   void pour(SceneSink& sink);
-  void add_shots(SceneDescription& scene) const;
+  void add_shots(SceneDescription& scene) const { add_shots(scene, warnings_); }
+  // As they would be in an empty scene: for checking a command's options before the bake.
+  std::vector<NamedShot> draft_shots() const;
 
  private:
+  void add_shots(SceneDescription& scene, Warnings& warnings) const;
+
   std::vector<std::filesystem::path> files_;
   Warnings& warnings_;
   std::vector<std::string> shot_names_;

@@ -28,6 +28,8 @@ constexpr Route kRoutes[] = {
      kAnyToken},
     {"POST", "/v1/blobs", Request::kUpload, 0, 2 * kBlobChunkBytes, kArtist},
     {"POST", "/v1/scenes", Request::kPush, 0, kSmallBody, kOwnSceneName},
+    {"POST", "/v1/bakes", Request::kFindBaked, 0, kSmallBody, kArtist},
+    {"POST", "/v1/bakes/work", Request::kBake, 0, 2 * kBlobChunkBytes, kArtist},
     {"POST", "/v1/harbors", Request::kGenerate, Response::kSceneFieldNumber, kSmallBody, kOperator},
     {"GET", "/v1/scenes/{scene}", Request::kScene, Response::kSceneFieldNumber, 0, kAnyToken},
     {"POST", "/v1/scenes/{scene}/remove", Request::kRemove, 0, kSmallBody, kOwnSceneName},

@@ -66,6 +66,12 @@ uint64_t SceneMemory::room_for_replicas(const LoadedScene& scene) const {
   return max(half - min(half, others), half / max<size_t>(demand_.scenes.size(), 1));
 }
 
+uint64_t SceneMemory::room_to_lend() const {
+  uint64_t taken = budget_.scene / 8;  // So that some regions can still be traced.
+  for (const auto& [id, entry] : scenes_) taken += is_idle(id) ? 0 : entry.scene->replica_bytes;
+  return room() - min(room(), taken);
+}
+
 bool SceneMemory::drop(const std::string& scene) {
   if (!is_idle(scene) || scenes_.erase(scene) == 0) return false;
   budget_regions();

@@ -44,7 +44,8 @@ class SceneMemory {
   // What the jobs that are being traced need.
   struct Demand {
     std::set<std::string> scenes;
-    uint64_t bytes = 0;  // Their frames, and their scenes' indices, whether loaded yet or not.
+    uint64_t bytes =
+        0;  // Their frames, and their scenes' indices, whether loaded yet or not; and loans.
   };
 
   SceneMemory(const BlobSource& blobs, const MemoryBudget& budget);
@@ -60,6 +61,9 @@ class SceneMemory {
   void divide(Demand demand);
   // The most that this scene's replicas may keep in memory.
   uint64_t room_for_replicas(const LoadedScene& scene) const;
+
+  // How much the demand could rise, at the cost of regions, pages and idle scenes alone.
+  uint64_t room_to_lend() const;
 
   // These drop only idle scenes, and are true if they dropped any.
   bool drop(const std::string& scene);

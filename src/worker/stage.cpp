@@ -52,6 +52,20 @@ void Stage::unload() {
   if (memory_.drop_all()) reclaim_memory();
 }
 
+bool Stage::lend(uint64_t bytes) {
+  if (bytes > memory_.room_to_lend()) return false;
+  lent_ += bytes;
+  divide_memory();
+  if (memory_.drop_least_useful()) reclaim_memory();
+  return true;
+}
+
+void Stage::take_back(uint64_t bytes) {
+  lent_ -= bytes;
+  divide_memory();
+  memory_.lend_to_pages();
+}
+
 void Stage::review() {
   divide_memory();
   if (memory_.drop_least_useful()) reclaim_memory();
@@ -60,7 +74,7 @@ void Stage::review() {
 }
 
 void Stage::divide_memory() {
-  SceneMemory::Demand demand;
+  SceneMemory::Demand demand{.bytes = lent_};
   for (const auto& [number, job] : jobs_) {
     const auto scene = scenes_.find(job.plan.scene());
     if (scene == scenes_.end()) continue;

@@ -33,6 +33,10 @@ class Stage {
   void review();
   // Frees the memory of all scenes, unless a job needs one.
   void unload();
+  // Takes memory from the regions and pages, for other work. False if the frames leave too little.
+  bool lend(uint64_t bytes);
+  // The allocator must have given it up.
+  void take_back(uint64_t bytes);
 
   // By job number.
   bool is_planned(uint32_t job) const { return jobs_.contains(job); }
@@ -92,6 +96,7 @@ class Stage {
   std::map<std::string, PlannedScene> scenes_;
   std::map<uint32_t, Job> jobs_;
   bool loading_ = false;
+  uint64_t lent_ = 0;
   Lifetime lifetime_;
 };
 

@@ -1,6 +1,7 @@
 #include "worker/worker.h"
 
 #include "protocol/time_spent.h"
+#include "worker/bake_service.h"
 #include "worker/blob_service.h"
 #include "worker/health.h"
 #include "worker/leader_link.h"
@@ -50,6 +51,7 @@ class Worker::Parts {
         rays_(context_, stage_, keeper_, courier_),
         page_server_(context_, stage_),
         part_maker_(context_, stage_),
+        bakes_(context_, disk, stage_),
         scrubber_(context_, stage_),
         sweeper_(context_, librarian_),
         health_(context_, disk, keeper_.store(), rays_.pace()) {
@@ -83,6 +85,9 @@ class Worker::Parts {
       case pb::Request::kMakePart: return part_maker_.serve(request.make_part(), respond);
       case pb::Request::kTakeStock: return respond(sweeper_.take_stock());
       case pb::Request::kDiscard: return sweeper_.discard(request.discard(), respond);
+      case pb::Request::kBake: return bakes_.serve(std::move(*request.mutable_bake()), respond);
+      case pb::Request::kFindReceipts:
+        return bakes_.receipts().serve(request.find_receipts(), respond);
       case pb::Request::kPing: return respond({});
       default: throw BadInput("a worker does not answer such a call");
     }
@@ -240,6 +245,7 @@ class Worker::Parts {
   RayPlane rays_;
   PageServer page_server_;
   PartMaker part_maker_;
+  BakeService bakes_;
   Scrubber scrubber_;
   Sweeper sweeper_;
   Health health_;

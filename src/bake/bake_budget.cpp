@@ -1,4 +1,4 @@
-#include "bake/memory_budget.h"
+#include "bake/bake_budget.h"
 
 #include <malloc.h>
 #include <tbb/parallel_for.h>
@@ -7,23 +7,23 @@
 
 namespace ferry {
 
-void MemoryBudget::require(uint64_t bytes, const std::string& what) const {
+void BakeBudget::require(uint64_t bytes, const std::string& what) const {
   if (bytes <= available_) return;
   throw BadInput("{} needs {} of memory, and --memory {} leaves {} for it", what,
                  format_size(bytes), format_size(limit_), format_size(available_));
 }
 
-size_t MemoryBudget::lanes_for(uint64_t bytes) const {
+size_t BakeBudget::lanes_for(uint64_t bytes) const {
   return clamp<size_t>(available_ / max<uint64_t>(bytes, 1), 1,
                        tbb::this_task_arena::max_concurrency());
 }
 
-void MemoryBudget::set_aside(uint64_t bytes, const std::string& what) {
+void BakeBudget::set_aside(uint64_t bytes, const std::string& what) {
   require(bytes, what);
   available_ -= bytes;
 }
 
-MemoryBudget::Reservation::Reservation(MemoryBudget& budget, uint64_t bytes,
+BakeBudget::Reservation::Reservation(BakeBudget& budget, uint64_t bytes,
                                        const std::string& what)
     : budget_(budget), bytes_(bytes) {
   budget.require(bytes, what);
@@ -32,7 +32,7 @@ MemoryBudget::Reservation::Reservation(MemoryBudget& budget, uint64_t bytes,
   budget.in_use_ += bytes;
 }
 
-MemoryBudget::Reservation::~Reservation() {
+BakeBudget::Reservation::~Reservation() {
   const std::lock_guard lock(budget_.mutex_);
   budget_.in_use_ -= bytes_;
   budget_.freed_.notify_all();
@@ -62,7 +62,7 @@ void for_each_index(size_t count, size_t lanes, const std::function<void(size_t)
   tbb::parallel_for(size_t{0}, min(lanes, count), lane, tbb::simple_partitioner(), context);
 }
 
-void run_within(MemoryBudget& budget, size_t count,
+void run_within(BakeBudget& budget, size_t count,
                 const std::function<BudgetedTask(size_t)>& describe,
                 const std::function<void(size_t)>& body) {
   if (count == 0) return;

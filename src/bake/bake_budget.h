@@ -12,10 +12,10 @@
 namespace ferry {
 
 // Memory that tasks take turns to use. It, and not the number of threads, limits how many run.
-class MemoryBudget {
+class BakeBudget {
  public:
   // `limit` is the whole process's, and `available` what tasks may use of it.
-  MemoryBudget(uint64_t limit, uint64_t available) : limit_(limit), available_(available) {}
+  BakeBudget(uint64_t limit, uint64_t available) : limit_(limit), available_(available) {}
 
   uint64_t available() const { return available_; }
 
@@ -38,13 +38,13 @@ class MemoryBudget {
  private:
   class Reservation {
    public:
-    Reservation(MemoryBudget& budget, uint64_t bytes, const std::string& what);
+    Reservation(BakeBudget& budget, uint64_t bytes, const std::string& what);
     ~Reservation();
     Reservation(const Reservation&) = delete;
     Reservation& operator=(const Reservation&) = delete;
 
    private:
-    MemoryBudget& budget_;
+    BakeBudget& budget_;
     uint64_t bytes_;
   };
 
@@ -69,11 +69,11 @@ void for_each_index(size_t count, size_t lanes, const std::function<void(size_t)
 
 struct BudgetedTask {
   uint64_t memory;
-  std::string what;  // As for MemoryBudget::run.
+  std::string what;  // As for BakeBudget::run.
 };
 
 // Runs each `body(index)`, in parallel, within the memory that `describe(index)` asks for.
-void run_within(MemoryBudget& budget, size_t count,
+void run_within(BakeBudget& budget, size_t count,
                 const std::function<BudgetedTask(size_t)>& describe,
                 const std::function<void(size_t)>& body);
 
@@ -82,7 +82,7 @@ enum class Scan { kKeep, kConsume };
 // Calls `visit(records)` for each batch, in parallel. A visit may use a few batches' worth of
 // memory.
 template <typename T, typename Visit>
-void scan(Pile<T>& pile, Scan mode, MemoryBudget& budget, Visit visit) {
+void scan(Pile<T>& pile, Scan mode, BakeBudget& budget, Visit visit) {
   const std::string what = "reading temporary files";
   constexpr uint64_t kMemory = 6 * kBatchBytes;
   for_each_index(pile.batch_count(), budget.lanes_for(kMemory), [&](size_t batch) {

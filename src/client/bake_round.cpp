@@ -1,0 +1,174 @@
+#include "client/bake_round.h"
+
+#include <random>
+#include <thread>
+
+#include "client/side_by_side.h"
+#include "protocol/bake_terms.h"
+
+namespace ferry {
+namespace {
+
+using namespace std::chrono_literals;
+using Clock = FarmClient::Clock;
+
+constexpr size_t kSendingLanes = 6;
+constexpr size_t kAskingLanes = 2;
+constexpr auto kAskingPause = 20ms;
+constexpr auto kKeepAlive = kRoundSilence / 6;
+// A worker that is up may be busy, or be about to be called down.
+constexpr auto kWorkerPatience = 10s;
+constexpr auto kRetryPause = 50ms;
+
+}  // namespace
+
+uint64_t draw_number() {
+  std::random_device random;
+  const uint64_t high = random();
+  return high << 32 | random();
+}
+
+BakeRound::BakeRound(FarmClient& farm, uint64_t bake, BakePlan& plan,
+                     const std::map<size_t, uint32_t>& workers, Handlers handlers)
+    : farm_(farm), plan_(plan), handlers_(std::move(handlers)), bake_(bake) {
+  chunks_.set_capacity(2);
+  for (const auto& [task, worker] : workers) {
+    tasks_[task] = {worker};
+    workers_[worker].last_asked = Clock::now();
+  }
+}
+
+void BakeRound::run() {
+  std::vector<size_t> wanted;
+  wanted.reserve(tasks_.size());
+  for (const auto& entry : tasks_) wanted.push_back(entry.first);
+
+  std::jthread follower([this] { guarded([this] { follow_workers(); }); });
+  std::vector<std::jthread> lanes;
+  while (lanes.size() < kSendingLanes) lanes.emplace_back([this] { send_chunks(); });
+  guarded([&] {
+    plan_.send(wanted, std::bind_front(&BakeRound::take, this),
+               std::bind_front(&BakeRound::count_down, this));
+  });
+  for (size_t lane = 0; lane < kSendingLanes; ++lane) chunks_.push({});
+  lanes.clear();
+  std::unique_lock lock(mutex_);
+  all_sent_ = true;
+  lock.unlock();
+  follower.join();
+  end();
+  if (error_) std::rethrow_exception(error_);
+}
+
+void BakeRound::guarded(const std::function<void()>& step) try { step(); } catch (...) {
+  const std::lock_guard lock(mutex_);
+  if (!error_) error_ = std::current_exception();
+}
+
+void BakeRound::take(size_t task, Bytes chunk) {
+  const BlobId id = BlobId::of(chunk);
+  std::unique_lock lock(mutex_);
+  if (error_) std::rethrow_exception(error_);
+  tasks_.at(task).chunks.push_back(id);
+  ++tasks_.at(task).outstanding;
+  lock.unlock();
+  chunks_.push({task, std::move(chunk)});
+}
+
+void BakeRound::count_down(size_t number) {
+  const std::lock_guard lock(mutex_);
+  Task& task = tasks_.at(number);
+  if (--task.outstanding == 0) workers_.at(task.worker).ready.insert(number);
+}
+
+void BakeRound::send_chunks() {
+  for (Chunk chunk; chunks_.pop(chunk), !chunk.bytes.empty();) {
+    guarded([&] {
+      pb::BakeWork work;
+      work.set_task(static_cast<uint32_t>(chunk.task));
+      work.set_chunk(chunk.bytes.data(), chunk.bytes.size());
+      if (!ask(tasks_.at(chunk.task).worker, std::move(work))) return;
+      count_down(chunk.task);
+      const std::lock_guard lock(mutex_);
+      handlers_.on_sent(chunk.bytes.size());
+    });
+  }
+}
+
+void BakeRound::follow_workers() {
+  for (;; std::this_thread::sleep_for(kAskingPause)) {
+    std::vector<uint32_t> due;
+    std::unique_lock lock(mutex_);
+    for (const auto& [number, worker] : workers_) {
+      const bool has_waited = !all_sent_ && Clock::now() - worker.last_asked > kKeepAlive;
+      if (!worker.has_failed && (!worker.ready.empty() || has_waited)) due.push_back(number);
+    }
+    if (error_ || (all_sent_ && due.empty())) return;
+    lock.unlock();
+    side_by_side(due.size(), kAskingLanes, [&](size_t index) { ask_for_outcomes(due[index]); });
+  }
+}
+
+void BakeRound::ask_for_outcomes(uint32_t worker) {
+  pb::BakeWork work;
+  std::unique_lock lock(mutex_);
+  workers_.at(worker).last_asked = Clock::now();
+  for (const size_t task : workers_.at(worker).ready) {
+    if (work.orders_size() == kMaxOrdersPerRequest || work.ByteSizeLong() > kMaxChunkBytes / 2)
+      break;
+    pb::BakeOrder& order = *work.add_orders();
+    order.set_task(static_cast<uint32_t>(task));
+    order.set_definition(std::string(text_of(plan_.tasks()[task].encoded())));
+    order.set_chunks(pack_ids(tasks_.at(task).chunks));
+  }
+  lock.unlock();
+  if (const std::optional<pb::ApiResponse> response = ask(worker, std::move(work))) {
+    for (const pb::BakeOutcome& outcome : response->outcomes()) hear(worker, outcome);
+  }
+}
+
+void BakeRound::hear(uint32_t worker, const pb::BakeOutcome& outcome) {
+  const std::lock_guard lock(mutex_);
+  if (workers_.at(worker).ready.erase(outcome.task()) == 0) return;
+  if (outcome.has_bad_input()) throw BadInput("{}: {}", plan_.source_name(), outcome.bad_input());
+  outcome.has_part() ? handlers_.on_baked(outcome.task(), outcome.part())
+                     : handlers_.on_trouble(worker, outcome.failure());
+}
+
+pb::ApiRequest BakeRound::request_for(uint32_t worker, pb::BakeWork work) const {
+  pb::ApiRequest request;
+  request.mutable_bake()->set_bake(bake_);
+  request.mutable_bake()->set_worker(worker);
+  work.set_round(round_);
+  *request.mutable_bake()->mutable_work() = std::move(work);
+  return request;
+}
+
+// Nothing if the worker has failed, now or before.
+std::optional<pb::ApiResponse> BakeRound::ask(uint32_t worker, pb::BakeWork work) {
+  const pb::ApiRequest request = request_for(worker, std::move(work));
+  for (std::optional<Clock::time_point> deadline;; std::this_thread::sleep_for(kRetryPause)) {
+    if (const std::lock_guard lock(mutex_); error_ || workers_.at(worker).has_failed)
+      return std::nullopt;
+    pb::ApiResponse response = farm_.ask(request);
+    const bool is_down = response.status() == pb::ApiResponse::NOT_FOUND;
+    if (!is_down && response.status() != pb::ApiResponse::FAILED)
+      return FarmClient::accepted(std::move(response));
+    if (!deadline) deadline = Clock::now() + kWorkerPatience;
+    if (!is_down && Clock::now() < *deadline) continue;
+    const std::lock_guard lock(mutex_);
+    workers_.at(worker).has_failed = true;
+    handlers_.on_trouble(worker, response.message());
+  }
+}
+
+// A worker that does not hear this cleans up when the round has been silent for long enough.
+void BakeRound::end() {
+  pb::BakeWork work;
+  work.set_ends(true);
+  for (const auto& [number, worker] : workers_) {
+    if (farm_.ask_once(request_for(number, work)).status() == pb::ApiResponse::UNAVAILABLE) return;
+  }
+}
+
+}  // namespace ferry
