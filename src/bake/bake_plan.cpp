@@ -13,6 +13,7 @@ using Kind = BakeTask::Kind;
 constexpr uint64_t kLeastCells = 512;
 // A fraction of a second's work.
 constexpr uint64_t kAmpleItems = 1 << 18;
+constexpr uint32_t kMostLevels = 200;
 // For each sampled item: while the tree grows, or beside the importer.
 constexpr uint64_t kSampleMemory = 160;
 // For the items that wait until they fill a chunk.
@@ -21,6 +22,15 @@ constexpr uint64_t kLeastChunkItems = 64;
 
 void add_item(Items& items, const LooseTriangle& triangle) { items.triangles.push_back(triangle); }
 void add_item(Items& items, const Instance& instance) { items.instances.push_back(instance); }
+
+// A plane that clips nothing changes no region, so it must not change a task's key.
+Box without_idle_planes(Box cell, const Box& items) {
+  for (int axis = 0; axis < 3; ++axis) {
+    if (cell.lower[axis] < items.lower[axis]) cell.lower[axis] = -kInfinity;
+    if (cell.upper[axis] > items.upper[axis]) cell.upper[axis] = kInfinity;
+  }
+  return cell;
+}
 
 // In one chunk, unless they have very many materials.
 void encode_chunks(Items items, const Survey& survey, const std::function<void(Bytes)>& take) {
@@ -147,7 +157,7 @@ void BakePlan::add_image_tasks() {
   survey_.images.load(subjects_, budget_, [&](size_t i, AssetKind kind, const TexelImage& image) {
     tasks_[i] = {.digest = BlobId::of(bytes_of(image.texels)),
                  .kind = kind == AssetKind::kMask ? Kind::kMask : Kind::kTexture,
-                 .shape = {image.width, image.height, image.format}};
+                 .shape = shape_of(image)};
   });
 }
 
@@ -186,7 +196,7 @@ void BakePlan::divide(uint64_t task_memory, Inventory& inventory) {
       });
 
   for (auto& [key, sample] : samples) {
-    add_space(key, CellTree(sample, ample, survey_.region_size(), Cell::kMaxDepth));
+    add_space(key, CellTree(sample, ample, survey_.region_size(), kMostLevels));
   }
   for (const auto& [key, prototype] : survey_.prototypes()) {
     if (!prototype.is_cut) add_space(key, std::nullopt);
@@ -228,6 +238,7 @@ void BakePlan::sum_up(Inventory& inventory) {
     if (task.is_image()) continue;
     const ItemDigest& digest = sums[index].digest;
     task.digest = digest.sum;
+    task.cell.bounds = without_idle_planes(task.cell.bounds, digest.bounds);
     task.triangles = digest.triangles;
     task.instances = digest.instances;
     task.most_records =

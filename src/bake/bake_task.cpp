@@ -3,7 +3,6 @@
 #include <cstring>
 
 #include "bake/bake_options.h"
-#include "bake/image_baker.h"
 #include "bake/partition.h"
 #include "bake/source_chunk.h"
 
@@ -35,7 +34,7 @@ bool makes_sense(const BakeTask& task) {
   }
   if (task.kind == BakeTask::Kind::kPrototype) return task.triangles > 0 && task.instances == 0;
   return task.kind == BakeTask::Kind::kCell && task.region_size > 0 && !task.cell.bounds.empty() &&
-         task.cell.depth <= Cell::kMaxDepth;
+         task.cell.overlaps <= Cell::kMaxOverlaps;
 }
 
 void require_match(bool matches) {
@@ -44,20 +43,23 @@ void require_match(bool matches) {
 
 ScenePart bake_image(const BakeTask& task, size_t chunks, const ChunkReader& read,
                      BlobSink& blobs) {
-  TexelImage image{task.shape.width, task.shape.height, task.shape.format};
-  image.texels.reserve(texels_of(task));
-  for (size_t index = 0; index < chunks; ++index) {
-    const Bytes chunk = read(index);
-    const size_t known = image.texels.size();
-    const size_t count = chunk.size() / sizeof(uint32_t);
-    require_match(count > 0 && known + count <= texels_of(task));
-    image.texels.resize(known + count);
-    std::memcpy(&image.texels[known], chunk.data(), count * sizeof(uint32_t));
-  }
-  require_match(image.texels.size() == texels_of(task) &&
-                BlobId::of(bytes_of(image.texels)) == task.digest);
-  return {.assets = {task.kind == BakeTask::Kind::kMask ? bake_mask(0, image, blobs)
-                                                        : bake_texture(0, image, blobs)}};
+  const auto pour = [&](const std::function<void(std::span<const uint32_t>)>& take) {
+    BlobHasher hasher;
+    uint64_t left = texels_of(task);
+    for (size_t index = 0; index < chunks; ++index) {
+      const Bytes chunk = read(index);
+      std::vector<uint32_t> texels(chunk.size() / sizeof(uint32_t));
+      require_match(!texels.empty() && texels.size() <= left);
+      std::memcpy(texels.data(), chunk.data(), bytes_of(texels).size());
+      hasher.add(bytes_of(texels));
+      left -= texels.size();
+      take(texels);
+    }
+    require_match(left == 0 && hasher.id() == task.digest);
+  };
+  return {.assets = {task.kind == BakeTask::Kind::kMask
+                         ? bake_mask(0, task.shape, pour, blobs)
+                         : bake_texture(0, task.shape, pour, blobs)}};
 }
 
 ScenePart bake_items(const BakeTask& task, size_t chunks, const ChunkReader& read,
@@ -101,11 +103,9 @@ BlobId BakeTask::key() const {
 }
 
 uint64_t BakeTask::memory() const {
-  if (is_image()) {
-    return kChunkMemory + memory_to_bake_image(texels_of(*this), kind == Kind::kMask
-                                                                     ? AssetKind::kMask
-                                                                     : AssetKind::kTexture);
-  }
+  if (kind == Kind::kTexture) return kChunkMemory + TextureEncoder::memory(shape);
+  // Its coverage and the halves of that, or else its blob.
+  if (kind == Kind::kMask) return kChunkMemory + 2 * texels_of(*this);
   const uint64_t items = room_of(*this);
   const uint64_t beside = kChunkMemory + most_records * kRecordMemory;
   if (kind == Kind::kPrototype) return beside + memory_to_bake_whole(items);

@@ -24,7 +24,7 @@ struct BakeTask {
 
   BlobId key() const;
   bool is_image() const { return kind == Kind::kTexture || kind == Kind::kMask; }
-  // A bound on what running it takes.
+  // A bound on what running it takes, if the sink assembles a texture on its disk.
   uint64_t memory() const;
   // About how many bytes of blobs it gives.
   uint64_t weight() const;

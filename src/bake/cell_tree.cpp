@@ -21,18 +21,18 @@ RankSample::RankSample(const Cell& cell, uint64_t items, uint64_t count, uint64_
 
 CellTree::CellTree(RankSample& sample, uint64_t ample_items, uint64_t region_size,
                    uint32_t most_levels)
-    : root_(sample.cell_), share_(sample.share_), most_levels_(most_levels) {
+    : root_(sample.cell_), share_(sample.share_) {
   const double of_a_region = static_cast<double>(most_region_items(region_size)) * share_;
   least_sample_ =
       max(surely_above(of_a_region, share_) + 1, static_cast<double>(ample_items) * share_);
   if (share_ < 1) least_sample_ = max<double>(least_sample_, Split::kSampleSize);
-  grow(root_, std::move(sample.pieces_).sorted());
+  grow(root_, std::move(sample.pieces_).sorted(), most_levels);
 }
 
-size_t CellTree::grow(const Cell& cell, std::span<const ItemPiece> sample) {
+size_t CellTree::grow(const Cell& cell, std::span<const ItemPiece> sample, uint32_t levels) {
   const size_t node = nodes_.size();
   const auto count = static_cast<double>(sample.size());
-  if (count < least_sample_ || cell.depth == min(root_.depth + most_levels_, Cell::kMaxDepth)) {
+  if (count < least_sample_ || levels == 0 || cell.overlaps >= Cell::kMaxOverlaps) {
     nodes_.push_back({std::nullopt, {leaves_.size()}});
     leaves_.push_back({cell, static_cast<uint64_t>(surely_above(count, share_) / share_)});
     return node;
@@ -40,7 +40,7 @@ size_t CellTree::grow(const Cell& cell, std::span<const ItemPiece> sample) {
   const Split split = Split::choose(cell, sample);
   nodes_.push_back({split, {}});
   for (const int side : {0, 1}) {
-    const size_t below = grow(split.child(cell, side), split.child(sample, side));
+    const size_t below = grow(split.child(cell, side), split.child(sample, side), levels - 1);
     nodes_[node].next[side] = below;
   }
   return node;

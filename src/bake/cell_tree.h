@@ -70,7 +70,7 @@ class CellTree {
     std::array<size_t, 2> next;  // Nodes; or in a leaf, first its number.
   };
 
-  size_t grow(const Cell& cell, std::span<const ItemPiece> sample);
+  size_t grow(const Cell& cell, std::span<const ItemPiece> sample, uint32_t levels);
 
   template <typename Reach>
   void descend(ItemPiece piece, size_t node, const Reach& reach) const {
@@ -87,7 +87,6 @@ class CellTree {
 
   Cell root_;
   double share_;
-  uint32_t most_levels_;
   double least_sample_ = 0;
   std::vector<Node> nodes_;
   std::vector<Leaf> leaves_;

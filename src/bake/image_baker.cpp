@@ -8,8 +8,10 @@ namespace ferry {
 namespace {
 
 uint64_t memory_to_bake(const ImageSource& source, AssetKind kind) {
+  // The image, its blob and some rows; or the image and its coverage.
+  const uint64_t per_texel = kind == AssetKind::kTexture ? 11 : 7;
   const uint64_t texels = source.texels != 0 ? source.texels : source.memory / sizeof(uint32_t);
-  return max(source.memory, memory_to_bake_image(texels, kind));
+  return max(source.memory, texels * per_texel);
 }
 
 TexelImage decode(const ImageSource& source) {
@@ -35,11 +37,6 @@ float estimate_mean(const TexelImage& image) {
 }
 
 }  // namespace
-
-// The image, its blob and one smaller level; or the image and its coverage.
-uint64_t memory_to_bake_image(uint64_t texels, AssetKind kind) {
-  return texels * (kind == AssetKind::kTexture ? 11 : 7);
-}
 
 void ImageBaker::add(ImageSource source, AssetKind kind) {
   const AssetKey key = source.key;

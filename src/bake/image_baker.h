@@ -9,8 +9,6 @@
 
 namespace ferry {
 
-uint64_t memory_to_bake_image(uint64_t texels, AssetKind kind);
-
 // A scene's textures and masks. They wait undecoded until the importer has given up its memory.
 class ImageBaker {
  public:

@@ -55,24 +55,36 @@ uint64_t default_region_size(uint64_t geometry_bytes) {
   return std::bit_ceil(clamp(geometry_bytes / 16'000, 256 * kKilobyte, 4 * kMegabyte));
 }
 
+Asset bake_texture(AssetKey key, const TextureShape& shape, const PourTexels& pour,
+                   BlobSink& blobs) {
+  const BlobId id = blobs.put_in_pieces(shape.blob_bytes(), [&](const WriteAt& write) {
+    TextureEncoder encoder(shape, write);
+    pour([&](std::span<const uint32_t> texels) { encoder.add(texels); });
+  });
+  return {key, id, shape.blob_bytes(), AssetKind::kTexture, shape};
+}
+
+Asset bake_mask(AssetKey key, const TextureShape& shape, const PourTexels& pour, BlobSink& blobs) {
+  Bytes coverage;
+  coverage.reserve(size_t{shape.width} * shape.height);
+  pour([&](std::span<const uint32_t> texels) {
+    for (const uint32_t texel : texels) {
+      const float alpha = decode_texel(shape.format, texel).alpha;
+      coverage.push_back(static_cast<uint8_t>(std::floor(alpha * 255 + 0.5f)));
+    }
+  });
+  const Bytes blob = AlphaMask::encode(shape.width, shape.height, std::move(coverage));
+  return {key, blobs.put(blob), blob.size(), AssetKind::kMask};
+}
+
 Asset bake_texture(AssetKey key, const TexelImage& image, BlobSink& blobs) {
-  const Bytes blob = encode_texture(image);
-  return {key,
-          blobs.put(blob),
-          blob.size(),
-          AssetKind::kTexture,
-          {image.width, image.height, image.format}};
+  return bake_texture(
+      key, shape_of(image), [&](const auto& take) { take(image.texels); }, blobs);
 }
 
 Asset bake_mask(AssetKey key, const TexelImage& image, BlobSink& blobs) {
-  Bytes coverage;
-  coverage.reserve(image.texels.size());
-  for (const uint32_t texel : image.texels) {
-    const float alpha = decode_texel(image.format, texel).alpha;
-    coverage.push_back(static_cast<uint8_t>(std::floor(alpha * 255 + 0.5f)));
-  }
-  const Bytes blob = AlphaMask::encode(image.width, image.height, std::move(coverage));
-  return {key, blobs.put(blob), blob.size(), AssetKind::kMask};
+  return bake_mask(
+      key, shape_of(image), [&](const auto& take) { take(image.texels); }, blobs);
 }
 
 BakedPrototype bake_prototype(AssetKey key, std::span<const Mesh> meshes, BlobSink& blobs) {

@@ -16,6 +16,12 @@ Asset bake_texture(AssetKey key, const TexelImage& image, BlobSink& blobs);
 // The coverage is the image's alpha.
 Asset bake_mask(AssetKey key, const TexelImage& image, BlobSink& blobs);
 
+// The same, for an image that is never in memory whole. Its texels come in order, in any runs.
+using PourTexels = std::function<void(const std::function<void(std::span<const uint32_t>)>&)>;
+Asset bake_texture(AssetKey key, const TextureShape& shape, const PourTexels& pour,
+                   BlobSink& blobs);
+Asset bake_mask(AssetKey key, const TextureShape& shape, const PourTexels& pour, BlobSink& blobs);
+
 // A prototype that is small enough to live with the regions that use it.
 struct BakedPrototype {
   Asset asset;

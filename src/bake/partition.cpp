@@ -38,7 +38,7 @@ bool has_too_many_prototypes(const Items& items, std::span<const ItemPiece> piec
 std::optional<RegionSummary> bake_region(const Items& items, const Cell& cell,
                                          std::span<const ItemPiece> pieces,
                                          const BakeContext& context) {
-  if (pieces.size() == 1 || cell.depth >= Cell::kMaxDepth) {
+  if (pieces.size() == 1 || cell.overlaps >= Cell::kMaxOverlaps) {
     return RegionBuilder(items, pieces, context).store();
   }
   if (pieces.size() > most_region_items(context.region_size)) return std::nullopt;

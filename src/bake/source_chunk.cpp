@@ -62,11 +62,13 @@ void ItemDigest::add(const LooseTriangle& triangle, const BakedMaterial& materia
   LooseTriangle unnumbered = triangle;
   unnumbered.material = 0;
   add_to(sum, unnumbered, material.fingerprint);
+  bounds.add(box_of(triangle));
   ++triangles;
 }
 
 void ItemDigest::add(const Instance& instance, const BakedPrototype& prototype) {
   add_to(sum, ChunkInstance{instance, prototype.triangles}, {});
+  bounds.add(box_of(instance));
   ++instances;
 }
 

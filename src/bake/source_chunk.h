@@ -15,6 +15,7 @@ struct ItemDigest {
   void add(const Instance& instance, const BakedPrototype& prototype);
 
   BlobId sum;
+  Box bounds;
   uint64_t triangles = 0;
   uint64_t instances = 0;
 };

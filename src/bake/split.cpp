@@ -6,21 +6,22 @@
 namespace ferry {
 namespace {
 
-// A plane may leave this share of the centres on its lighter side. The more room, the coarser the
-// grid that it snaps to, and the bigger the edit that it takes to move it.
-constexpr double kLeastShare = 0.25;
-// The share of the centres at each end that does not count toward a cell's width.
-constexpr double kOutlierShare = 0.1;
+// The share of the centres at each end that a plane may not pass, and that does not count toward a
+// cell's width. The more room, the coarser the grid that a plane snaps to, and the bigger the edit
+// that it takes to move it.
+constexpr double kLeastShare = 0.1;
 // A plane may cut this share of the boxes. Copies compound from level to level.
 constexpr double kMostStraddling = 0.1;
 
 // The point in [low, high] of the coarsest power-of-two grid that has one. The grids are shifted by
-// a third of a step, because modellers put floors and walls at round numbers.
+// a third of a step, because modellers put floors and walls at round numbers. They are shifted up
+// and down in turn, so that each holds the coarser ones and halves their cells.
 float snap(float low, float high) {
   if (low == high) return low;
-  const int coarsest = std::ilogb(max(std::abs(low), std::abs(high))) + 2;
-  for (double step = std::ldexp(1.0, coarsest);; step /= 2) {
-    const double point = (std::ceil(low / step - 1.0 / 3) + 1.0 / 3) * step;
+  for (int exponent = std::ilogb(max(std::abs(low), std::abs(high))) + 2;; --exponent) {
+    const double step = std::ldexp(1.0, exponent);
+    const double shift = exponent % 2 != 0 ? 1.0 / 3 : -1.0 / 3;
+    const double point = (std::ceil(low / step - shift) + shift) * step;
     if (point <= high) return static_cast<float>(point);
   }
 }
@@ -36,16 +37,12 @@ Candidate candidate_on(int axis, std::span<const ItemPiece> sample) {
   const std::span<float> centers(storage.data(), sample.size());
   std::ranges::transform(sample, centers.begin(),
                          [&](const ItemPiece& piece) { return piece.box.center()[axis]; });
-  const auto without_ends = [&](double share) {
-    const auto count = static_cast<ptrdiff_t>(share * static_cast<double>(centers.size()));
-    std::ranges::nth_element(centers, centers.begin() + count);
-    const float low = centers[count];
-    std::nth_element(centers.begin() + count, centers.end() - 1 - count, centers.end());
-    return std::pair(low, *(centers.end() - 1 - count));
-  };
-  const auto [first, last] = without_ends(kOutlierShare);
-  const auto [low, high] = without_ends(kLeastShare);
-  return {axis, snap(low, high), std::ilogb(max(last - first, 0x1p-126f))};
+  const auto count = static_cast<ptrdiff_t>(kLeastShare * static_cast<double>(centers.size()));
+  std::ranges::nth_element(centers, centers.begin() + count);
+  const float low = centers[count];
+  std::nth_element(centers.begin() + count, centers.end() - 1 - count, centers.end());
+  const float high = *(centers.end() - 1 - count);
+  return {axis, snap(low, high), std::ilogb(max(high - low, 0x1p-126f))};
 }
 
 }  // namespace
@@ -84,10 +81,10 @@ Split Split::choose(const Cell& cell, std::span<const ItemPiece> pieces) {
                            candidate_on(2, sample)};
   std::ranges::sort(candidates, {}, [](const Candidate& c) { return std::pair(-c.width, c.axis); });
   for (const Candidate& candidate : candidates) {
-    const Split split(candidate.axis, candidate.plane, true, cell.depth);
+    const Split split(candidate.axis, candidate.plane, true, cell.overlaps);
     if (split.separates(sample)) return split;
   }
-  return {candidates[0].axis, candidates[0].plane, false, cell.depth};
+  return {candidates[0].axis, candidates[0].plane, false, cell.overlaps};
 }
 
 bool Split::separates(std::span<const ItemPiece> sample) const {

@@ -20,11 +20,13 @@ struct ItemPiece {
 };
 
 struct Cell {
-  // Only two items with the same centre and the same lot get this deep.
-  static constexpr uint32_t kMaxDepth = 200;
+  // Only two items with the same centre and the same lot need this many.
+  static constexpr uint32_t kMaxOverlaps = 200;
 
   Box bounds = Box::everything();
-  uint32_t depth = 0;
+  // The splits above it that did not clip. The others are not counted, so that a cell is the same
+  // whichever way its planes were come by.
+  uint32_t overlaps = 0;
 };
 
 // Gathers a cell's pieces in any order, and hands them over by rank.
@@ -69,7 +71,8 @@ class Split {
       return side == 1 ? above : !above || piece.box.lower[axis_] < plane_;
     }
     const float center = piece.box.center()[axis_];
-    const bool above = center == plane_ ? (hash_of(piece.lot, depth_) & 1) != 0 : center > plane_;
+    const bool above =
+        center == plane_ ? (hash_of(piece.lot, overlaps_) & 1) != 0 : center > plane_;
     return above == (side == 1);
   }
 
@@ -79,13 +82,15 @@ class Split {
     return box;
   }
 
-  Cell child(const Cell& cell, int side) const { return {clip(cell.bounds, side), cell.depth + 1}; }
+  Cell child(const Cell& cell, int side) const {
+    return {clip(cell.bounds, side), cell.overlaps + (clips_ ? 0 : 1)};
+  }
   // Keeps their order.
   std::vector<ItemPiece> child(std::span<const ItemPiece> pieces, int side) const;
 
  private:
-  Split(int axis, float plane, bool clips, uint32_t depth)
-      : axis_(axis), plane_(plane), clips_(clips), depth_(depth) {}
+  Split(int axis, float plane, bool clips, uint32_t overlaps)
+      : axis_(axis), plane_(plane), clips_(clips), overlaps_(overlaps) {}
 
   bool separates(std::span<const ItemPiece> sample) const;
 
@@ -94,7 +99,7 @@ class Split {
   // Where any plane would cut too many boxes, items go whole to the side of their centre instead,
   // and the two sides overlap.
   bool clips_;
-  uint32_t depth_;
+  uint32_t overlaps_;
 };
 
 }  // namespace ferry

@@ -152,7 +152,7 @@ std::optional<pb::ApiResponse> BakeRound::ask(uint32_t worker, pb::BakeWork work
       return std::nullopt;
     pb::ApiResponse response = farm_.ask(request);
     const bool is_down = response.status() == pb::ApiResponse::NOT_FOUND;
-    if (!is_down && response.status() != pb::ApiResponse::FAILED)
+    if (!is_down && response.status() != pb::ApiResponse::REFUSED_FOR_NOW)
       return FarmClient::accepted(std::move(response));
     if (!deadline) deadline = Clock::now() + kWorkerPatience;
     if (!is_down && Clock::now() < *deadline) continue;

@@ -96,7 +96,7 @@ void FarmBake::show(const std::function<void(BakeProgress&)>& change) {
   on_progress_(progress_);
 }
 
-pb::ApiResponse FarmBake::find_baked(std::span<const BlobId> keys) {
+pb::ApiResponse FarmBake::find_baked(const std::vector<BlobId>& keys) {
   pb::ApiRequest request;
   request.mutable_find_baked()->set_bake(number_);
   request.mutable_find_baked()->set_keys(pack_ids(keys));

@@ -57,7 +57,7 @@ class FarmBake {
 
   BakePlan::Source watched(BakePlan::Source source);
   uint64_t least_task_memory();
-  pb::ApiResponse find_baked(std::span<const BlobId> keys);
+  pb::ApiResponse find_baked(const std::vector<BlobId>& keys);
   std::vector<size_t> unmade() const;
   void look_for_receipts();
   std::map<size_t, uint32_t> deal(std::span<const size_t> wanted) const;

@@ -107,7 +107,7 @@ void BakeDesk::relay(const pb::BakeRequest& request, const Reply& reply) {
   const auto hear = [this, bake = request.bake(), reply,
                      name = worker.name()](pb::Response answer) {
     if (!answer.error().empty())
-      return reply.fail(pb::ApiResponse::FAILED,
+      return reply.fail(pb::ApiResponse::REFUSED_FOR_NOW,
                         fmt::format("worker {}: {}", name, answer.error()));
     for (const pb::BakeOutcome& outcome : answer.outcomes()) hold(bake, outcome.part());
     pb::ApiResponse response;

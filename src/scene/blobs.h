@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <string>
 
 #include "base/hash.h"
@@ -20,12 +21,26 @@ class BlobSource {
   virtual std::string name_of(const BlobId& id) const = 0;
 };
 
+using WriteAt = std::function<void(uint64_t offset, ByteView bytes)>;
+// Writes every byte of a blob, in any order.
+using FillBlob = std::function<void(const WriteAt&)>;
+
+inline Bytes assemble(uint64_t size, const FillBlob& fill) {
+  Bytes blob(size);
+  fill([&](uint64_t offset, ByteView bytes) { std::ranges::copy(bytes, blob.data() + offset); });
+  return blob;
+}
+
 // Where a scene's blobs are written to. It is safe to share between threads.
 class BlobSink {
  public:
   virtual ~BlobSink() = default;
 
   virtual BlobId put(ByteView blob) = 0;
+  // A sink that has a disk to assemble it on needs no memory for it.
+  virtual BlobId put_in_pieces(uint64_t size, const FillBlob& fill) {
+    return put(assemble(size, fill));
+  }
 };
 
 }  // namespace ferry

@@ -68,26 +68,25 @@ AxisLookups locate_on_axis(Floats coordinate, Words size,
           select(blends, wrapped.slope * texels, 0)};
 }
 
-void write_pages(const TexelImage& image, uint32_t level_start, Bytes& blob) {
-  const Level level{image.width, image.height};
-  for (uint32_t row = 0; row < level.rows(); ++row) {
-    for (uint32_t column = 0; column < level.columns(); ++column) {
-      const PageExtent extent = {level.page_offset(level_start, column, row),
-                                 level.page_bytes(column, row)};
-      const uint32_t left = column * kPageSide;
-      const uint32_t own = level.page_width(column) - 1;
-      uint8_t* out = blob.data() + extent.offset;
-      for (uint32_t y = 0; y < level.page_height(row); ++y, out += size_t{own + 1} * 4) {
-        const uint32_t* line =
-            &image.texels[size_t{(row * kPageSide + y) % image.height} * image.width];
-        std::memcpy(out, line + left, size_t{own} * 4);
-        std::memcpy(out + size_t{own} * 4, line + (left + own) % image.width, 4);
-      }
-      const uint32_t checksum =
-          page_checksum(ByteView(blob).subspan(extent.offset, extent.bytes), extent.offset);
-      std::memcpy(out, &checksum, 4);
+// One row of pages. `band` has their texels, and then the row below.
+Bytes encode_pages(const TexelImage& band, const Level& level, uint32_t level_start, uint32_t row) {
+  Bytes pages;
+  for (uint32_t column = 0; column < level.columns(); ++column) {
+    const size_t start = pages.size();
+    pages.resize(start + level.page_bytes(column, row));
+    const uint32_t left = column * kPageSide;
+    const uint32_t own = level.page_width(column) - 1;
+    uint8_t* out = pages.data() + start;
+    for (uint32_t y = 0; y < level.page_height(row); ++y, out += size_t{own + 1} * 4) {
+      const uint32_t* line = &band.texels[size_t{y} * band.width];
+      std::memcpy(out, line + left, size_t{own} * 4);
+      std::memcpy(out + size_t{own} * 4, line + (left + own) % band.width, 4);
     }
+    const uint32_t checksum =
+        page_checksum(ByteView(pages).subspan(start), level.page_offset(level_start, column, row));
+    std::memcpy(out, &checksum, 4);
   }
+  return pages;
 }
 
 // The box filter of one coarser texel along one axis. An odd size gives it three taps.
@@ -106,24 +105,25 @@ struct Taps {
   }
 };
 
-TexelImage halve(const TexelImage& fine) {
-  const Level level = Level{fine.width, fine.height}.next();
-  TexelImage coarse{level.width, level.height, fine.format, {}};
-  coarse.texels.reserve(size_t{level.width} * level.height);
-  for (uint32_t y = 0; y < level.height; ++y) {
+// The texels of the next level that lie under that row of pages.
+std::vector<uint32_t> halve(const TexelImage& band, const Level& fine, uint32_t row) {
+  const Level coarse = fine.next();
+  const uint32_t top = row * kPageSide / 2;
+  std::vector<uint32_t> texels;
+  for (uint32_t y = top; y < min(top + kPageSide / 2, coarse.height); ++y) {
     const Taps down = Taps::of(y, fine.height);
-    for (uint32_t x = 0; x < level.width; ++x) {
+    for (uint32_t x = 0; x < coarse.width; ++x) {
       const Taps across = Taps::of(x, fine.width);
       Rgba sum{{}, 0};
       for (uint32_t j = 0; j < down.count; ++j) {
         for (uint32_t i = 0; i < across.count; ++i) {
-          sum = sum + fine.at(2 * x + i, 2 * y + j) * (across.weights[i] * down.weights[j]);
+          sum = sum + band.at(2 * x + i, 2 * (y - top) + j) * (across.weights[i] * down.weights[j]);
         }
       }
-      coarse.texels.push_back(encode_texel(fine.format, sum));
+      texels.push_back(encode_texel(band.format, sum));
     }
   }
-  return coarse;
+  return texels;
 }
 
 }  // namespace
@@ -199,21 +199,45 @@ bool is_intact_page(ByteView page, uint32_t offset) {
   return stored == page_checksum(page, offset);
 }
 
-Bytes encode_texture(const TexelImage& image) {
-  FERRY_ASSERT(min(image.width, image.height) > 0);
-  FERRY_ASSERT(max(image.width, image.height) <= kMaxTextureSide);
-  FERRY_ASSERT(image.texels.size() == size_t{image.width} * image.height);
-  Bytes blob(TextureShape{image.width, image.height, image.format}.blob_bytes());
-  TexelImage coarser;
-  uint32_t level_start = 0;
-  for (const TexelImage* level = &image;; level = &coarser) {
-    write_pages(*level, level_start, blob);
-    level_start += Level{level->width, level->height}.words();
-    if (level->texels.size() == 1) break;
-    coarser = halve(*level);
+TextureEncoder::TextureEncoder(const TextureShape& shape, WriteAt write)
+    : write_(std::move(write)) {
+  FERRY_ASSERT(min(shape.width, shape.height) > 0);
+  FERRY_ASSERT(max(shape.width, shape.height) <= kMaxTextureSide);
+  Level level{shape.width, shape.height};
+  for (uint32_t start = 0; stages_.size() < shape.level_count(); level = level.next()) {
+    stages_.push_back({{level.width, level.height, shape.format}, start});
+    stages_.back().band.texels.reserve(size_t{level.width} * (min(level.height, kPageSide) + 1));
+    start += level.words();
   }
-  FERRY_ASSERT(size_t{level_start} * 4 == blob.size());
-  return blob;
+}
+
+void TextureEncoder::add(size_t stage, std::span<const uint32_t> texels) {
+  auto& [band, start, row, top] = stages_[stage];
+  const Level level{band.width, band.height};
+  while (row < level.rows()) {
+    // The last row of pages wraps round to the top, and waits for nothing below.
+    const bool is_last = row + 1 == level.rows();
+    const size_t wanted = size_t{band.width} * (level.page_height(row) - (is_last ? 1 : 0));
+    const size_t taken = min(texels.size(), wanted - band.texels.size());
+    band.texels.insert(band.texels.end(), texels.begin(), texels.begin() + taken);
+    texels = texels.subspan(taken);
+    if (band.texels.size() < wanted) return;
+
+    if (row == 0) top.assign(band.texels.begin(), band.texels.begin() + band.width);
+    if (is_last) band.texels.insert(band.texels.end(), top.begin(), top.end());
+    write_(level.page_offset(start, 0, row), encode_pages(band, level, start, row));
+    if (stage + 1 < stages_.size()) add(stage + 1, halve(band, level, row));
+    band.texels.erase(band.texels.begin(), band.texels.end() - band.width);
+    ++row;
+  }
+  FERRY_ASSERT(texels.empty());
+}
+
+Bytes encode_texture(const TexelImage& image) {
+  FERRY_ASSERT(image.texels.size() == size_t{image.width} * image.height);
+  const TextureShape shape = shape_of(image);
+  return assemble(shape.blob_bytes(),
+                  [&](const WriteAt& write) { TextureEncoder(shape, write).add(image.texels); });
 }
 
 }  // namespace ferry

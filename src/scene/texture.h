@@ -3,6 +3,7 @@
 #include "base/bytes.h"
 #include "base/lanes.h"
 #include "base/texel_image.h"
+#include "scene/blobs.h"
 #include "shading/texture_binding.h"
 
 // A texture's blob is its MIP levels, finest first, each cut into pages. A page repeats the first
@@ -22,6 +23,10 @@ struct TextureShape {
   uint32_t level_count() const;
   uint64_t blob_bytes() const;
 };
+
+inline TextureShape shape_of(const TexelImage& image) {
+  return {image.width, image.height, image.format};
+}
 
 // Where a page lies in its texture's blob.
 struct PageExtent {
@@ -69,8 +74,33 @@ struct TexelPatch {
 // The checksum covers the page's place too, so that a page from elsewhere in the blob fails it.
 bool is_intact_page(ByteView page, uint32_t offset);
 
-// Builds the MIP levels. Neither side may be zero or above kMaxTextureSide. Beside the image, it
-// needs memory for the blob and a quarter of the image.
+// Builds the MIP levels from an image's texels as they come, and holds only a row of pages of each.
+// Neither side may be zero or above kMaxTextureSide.
+class TextureEncoder {
+ public:
+  static uint64_t memory(const TextureShape& shape) {
+    return uint64_t{shape.width} * 24 * kPageSide;
+  }
+
+  TextureEncoder(const TextureShape& shape, WriteAt write);
+
+  // The next ones, however many. With the last, the whole blob has been written.
+  void add(std::span<const uint32_t> texels) { add(0, texels); }
+
+ private:
+  struct Stage {
+    TexelImage band;  // Of the level's size, but with only the texels of one row of pages.
+    uint32_t start;
+    uint32_t row = 0;
+    std::vector<uint32_t> top;
+  };
+
+  void add(size_t stage, std::span<const uint32_t> texels);
+
+  WriteAt write_;
+  std::vector<Stage> stages_;
+};
+
 Bytes encode_texture(const TexelImage& image);
 
 }  // namespace ferry

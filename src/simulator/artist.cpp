@@ -73,6 +73,7 @@ void Artist::step() {
     client_.switch_coordinator();
     phase_ = random.chance(0.5f) ? Phase::kPush : std::min(phase_, Phase::kSubmit);
     wanted_.clear();
+    bake_.restart();
     return timeline_.after(timeline_.spread(100us, 2s), [this] { step(); });
   }
   client_.ask(&order_, request, [this](const Exchange& exchange) { hear(exchange); });
@@ -83,6 +84,8 @@ pb::ApiRequest Artist::next_request() {
   const uint32_t tiles = film_tiles(order_.shot).count();
   if (!wanted_.empty()) {
     *request.mutable_upload() = upload(wanted_.back());
+  } else if (phase_ == Phase::kPush && !bake_.is_done()) {
+    request = bake_.next_request();
   } else if (phase_ == Phase::kPush && order_.scene.recipe) {
     *request.mutable_generate()->mutable_recipe() = harbor_recipe(*order_.scene.recipe);
     request.mutable_generate()->set_name(order_.scene.name);
@@ -142,6 +145,10 @@ void Artist::hear(const Exchange& exchange) {
     last_heard_ = std::move(heard);
     timeline_.log("artist", "{}", describe());
   }
+  if (exchange.request.has_find_baked() || exchange.request.has_bake()) {
+    const Duration pause = bake_.hear(exchange.response) ? 100us : timeline_.spread(10ms, 300ms);
+    return timeline_.after(pause, [this] { step(); });
+  }
   if (exchange.is_ok()) {
     was_upload ? advance_upload() : advance(exchange.response);
   } else {
@@ -166,6 +173,14 @@ void Artist::advance_upload() {
 void Artist::advance(const pb::ApiResponse& response) {
   uploaded_ = 0;
   wanted_.assign(response.wanted().begin(), response.wanted().end());
+  const auto must_be_baked = [&](const pb::WantedBlob& wanted) {
+    return blob_id(wanted.blob()) != order_.scene.index->id();
+  };
+  if (phase_ == Phase::kPush && !order_.scene.tasks.empty() &&
+      std::ranges::any_of(wanted_, must_be_baked)) {
+    wanted_.clear();
+    bake_.restart();
+  }
   if (response.has_job()) return consider(response.job());
   if (phase_ == Phase::kPush && response.scene().held()) phase_ = Phase::kSubmit;
   if (phase_ == Phase::kPreview) phase_ = Phase::kWatch;

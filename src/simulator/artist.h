@@ -1,6 +1,7 @@
 #pragma once
 
 #include "simulator/client.h"
+#include "simulator/remote_bake.h"
 
 namespace ferry::simulator {
 
@@ -45,6 +46,7 @@ class Artist {
   const Duration patience_;  // With a job that is paused.
 
   Phase phase_ = Phase::kPush;
+  RemoteBake bake_{timeline_, order_.scene.tasks};
   std::vector<pb::WantedBlob> wanted_;
   uint64_t uploaded_ = 0;  // Of the last of those.
   uint32_t fetched_ = 0;   // Tiles.

@@ -77,6 +77,8 @@ Scenario Variation::scenario() const {
     drawn.generates_harbor = false;
   }
   drawn.has_janitor = janitor;
+  drawn.bakes = bakes;
+  if (bakes) drawn.memory = max(drawn.memory, 64 * kMegabyte);
   drawn.has_wrangler = wrangler;
   if (wrangler) drawn.workers = max(drawn.workers, 3U);
   if (janitor || wrangler) drawn.storm = std::max<Duration>(drawn.storm, 60s);
@@ -84,8 +86,9 @@ Scenario Variation::scenario() const {
 }
 
 std::string Variation::replay_command() const {
-  return fmt::format("ferry_simulator --verbose --seed {}{}{}{}{}{}", seed,
+  return fmt::format("ferry_simulator --verbose --seed {}{}{}{}{}{}{}", seed,
                      janitor ? " --janitor" : "", wrangler ? " --wrangler" : "",
+                     bakes ? " --bakes" : "",
                      workers > 0 ? fmt::format(" --workers {}", workers) : "",
                      faults.empty() ? "" : " --faults " + faults,
                      memory > 0 ? fmt::format(" --memory {}", memory) : "");

@@ -69,6 +69,7 @@ struct Scenario {
   bool generates_harbor = false;
   bool has_janitor = false;
   bool has_wrangler = false;
+  bool bakes = false;  // Every other artist has the farm bake a source.
 
   std::bitset<kFaultNames.size()> faults;
   Duration storm{};      // How long faults keep coming,
@@ -87,6 +88,7 @@ struct Variation {
   uint64_t memory = 0;
   bool janitor = false;
   bool wrangler = false;
+  bool bakes = false;
 };
 
 }  // namespace ferry::simulator

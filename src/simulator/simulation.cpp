@@ -75,8 +75,9 @@ class Simulation {
     await_artists();
 
     nemesis_.make_amends();
-    await(kTimeToRepair,
-          [this] { return missing_workers() + missing_copy() + wrangler_.unfinished_drain(); });
+    await(kTimeToRepair, [this] {
+      return missing_workers() + missing_copy() + wrangler_.unfinished_drain() + stray_chunk();
+    });
     if (!scenario_.has_janitor) return;
     janitor_.clear_out();
     await(kTimeToRepair, [this] { return janitor_.leftover(); });
@@ -168,6 +169,7 @@ class Simulation {
   // One that any worker could hold alone.
   const ToyScene& choose_scene(uint32_t artist) {
     if (artist == 0 && scenario_.generates_harbor) return toy_harbor();
+    if (artist % 2 == 0 && scenario_.bakes) return toy_source();
     std::vector<const ToyScene*> fitting;
     for (const ToyScene& scene : toy_scenes()) {
       const uint64_t bytes = scene.index->geometry_bytes() + scene.index->blob().size();
@@ -205,6 +207,11 @@ class Simulation {
     }
     sightings_.note(Sighting::kHarbor,
                     exchange.request.has_generate() && exchange.response.scene().held());
+    for (const pb::BakeOutcome& outcome : exchange.response.outcomes()) {
+      sightings_.note(exchange.request.has_find_baked() ? Sighting::kReceipt
+                      : outcome.has_part()              ? Sighting::kBakedTask
+                                                        : Sighting::kFailedTask);
+    }
     if (job == nullptr) return;
     note_useful_rays(*job, exchange.order->shot);
     sightings_.note(Sighting::kTurn, job->reason().find("its turn") != std::string::npos);
@@ -229,6 +236,13 @@ class Simulation {
     const size_t up = std::ranges::count_if(status_.workers(), &pb::WorkerInfo::up);
     const size_t all = farm_.remaining(Machine::Role::kWorker).size();
     return up == all ? "" : fmt::format("{} of {} workers are up. ", up, all);
+  }
+
+  std::string stray_chunk() {
+    for (const Machine* worker : farm_.remaining(Machine::Role::kWorker)) {
+      if (!worker->disk.list("chunks").empty()) return worker->name + " keeps chunks of a source. ";
+    }
+    return {};
   }
 
   // It rises when an artist finishes, a count rises, or rays are traced that have not been thrown

@@ -1,7 +1,9 @@
 #include "simulator/toy_scene.h"
 
 #include <algorithm>
+#include <numeric>
 
+#include "bake/bake_plan.h"
 #include "bake/part_baker.h"
 #include "protocol/terms.h"
 #include "scene/image_blob.h"
@@ -118,6 +120,47 @@ ToyScene bake_yard(std::string name, uint32_t crate_count, uint32_t mural_side) 
   return scene;
 }
 
+void pour_yard(SceneSink& sink) {
+  Random random(1);
+  for (Mesh& mesh : crates(20, kYardRadius, random)) {
+    mesh.id = 0;
+    sink.add_mesh(std::move(mesh), {}, 0, "a crate");
+  }
+  sink.add_mesh(crate(1, {0, -0.5f, 0}, {12, 0.5f, 12}, random), {}, 0, "the ground");
+  for (const auto& [key, count] : {std::pair(kSmallPrototype, 2), std::pair(kCutPrototype, 7)}) {
+    for (Mesh& mesh : crates(count, 1, random)) sink.add_mesh(std::move(mesh), {}, key, "a stack");
+    const Transform place = Transform::translate(to_double(draw_spot(random, kYardRadius)));
+    sink.add_instance(instance_id(key, place), key, place, "a stack");
+  }
+  const auto painted = [&](AssetKey key, uint32_t side, TexelFormat format) {
+    return ImageSource{key, "paint", 0, [image = noise(random, side, format)] { return image; }};
+  };
+  sink.add_mask(painted(kMask, 8, TexelFormat::kLinear8));
+  for (uint32_t i = 0; i < kTextures; ++i)
+    sink.add_texture(painted(kFirstTexture + i, 3 + 11 * i, static_cast<TexelFormat>(i % 3)));
+}
+
+ToyScene plan_yard() {
+  ToyScene scene{"source"};
+  BakePlan plan({scene.name, pour_yard}, {.region_size = kRegionSize}, kGigabyte, scene.blobs);
+  for (const BakeTask& task : plan.tasks()) scene.tasks.push_back({task});
+  std::vector<size_t> all(scene.tasks.size());
+  std::iota(all.begin(), all.end(), 0);
+  plan.send(
+      all, [&](size_t task, Bytes chunk) { scene.tasks[task].chunks.push_back(std::move(chunk)); },
+      [](size_t) {});
+  std::vector<ScenePart> parts;
+  for (ToyTask& toy : scene.tasks) {
+    const auto read = [&](size_t chunk) { return toy.chunks[chunk]; };
+    toy.part =
+        encode_part(parts.emplace_back(run_task(toy.task, toy.chunks.size(), read, scene.blobs)));
+  }
+  SceneDescription description = plan.join(parts);
+  description.shots = {{"default", shot_to_json({})}};
+  add_index(scene, std::move(description));
+  return scene;
+}
+
 ToyScene bake_harbor() {
   ToyScene scene{.name = "harbor", .recipe = HarborOptions{.size = 10 * kMegabyte}};
   const Harbor harbor(*scene.recipe);
@@ -154,6 +197,11 @@ std::span<const ToyScene> toy_scenes() {
   static const std::array scenes = {bake_yard("alley", 8, 64), bake_yard("lane", 14, 64),
                                     bake_yard("yard", 40, 128), bake_yard("depot", 100, 460)};
   return scenes;
+}
+
+const ToyScene& toy_source() {
+  static const ToyScene source = tbb::task_arena(1).execute(plan_yard);
+  return source;
 }
 
 const ToyScene& toy_harbor() {

@@ -2,6 +2,7 @@
 
 #include <map>
 
+#include "bake/bake_task.h"
 #include "base/random.h"
 #include "harbor/harbor.h"
 #include "scene/scene_index.h"
@@ -23,6 +24,12 @@ class BlobShelf final : public BlobSource, public BlobSink {
   std::map<BlobId, Bytes> blobs_;
 };
 
+struct ToyTask {
+  BakeTask task;
+  std::vector<Bytes> chunks;
+  Bytes part;  // What it must give.
+};
+
 // A walled yard of crates, in dozens of regions of a few triangles each, with textures, cut-outs,
 // instances and lamps. Nearly every ray of it hops, and many hits park.
 struct ToyScene {
@@ -30,10 +37,13 @@ struct ToyScene {
   BlobShelf blobs;  // The index too.
   std::shared_ptr<const SceneIndex> index;
   std::optional<HarborOptions> recipe;  // For one that is generated on the farm, and not pushed.
+  std::vector<ToyTask> tasks;           // For one that is baked there.
 };
 
 // A few, baked once. Some of their blobs are the same.
 std::span<const ToyScene> toy_scenes();
+// A yard that is baked on the farm.
+const ToyScene& toy_source();
 // The smallest harbor, which is a hundred times their cost.
 const ToyScene& toy_harbor();
 

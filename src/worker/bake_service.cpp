@@ -35,10 +35,16 @@ Bytes read_chunk(const Disk& disk, const std::string& file, const BlobId& id) {
   throw Failure("a chunk of the source was lost");
 }
 
-// So that what a task cannot store is never taken for a fault in its input.
+void require_room(const Disk& disk, uint64_t bytes) {
+  if (disk.space().free_bytes < bytes + kDiskReserve) throw Failure("its disk is full");
+}
+
+// Where a task's blobs go. What cannot be stored is never taken for a fault in the input.
 class Output final : public BlobSink {
  public:
-  Output(BlobStore& blobs, const Disk& disk) : blobs_(blobs), disk_(disk) {}
+  Output(BlobStore& blobs, Disk& disk, std::string scratch)
+      : blobs_(blobs), disk_(disk), scratch_(std::move(scratch)) {}
+  ~Output() override { disk_.remove(scratch_); }
 
   BlobId put(ByteView blob) override try {
     require_room(disk_, blob.size());
@@ -47,20 +53,46 @@ class Output final : public BlobSink {
     throw Failure("{}", error.what());
   }
 
-  static void require_room(const Disk& disk, uint64_t bytes) {
-    if (disk.space().free_bytes < bytes + kDiskReserve) throw Failure("its disk is full");
+  BlobId put_in_pieces(uint64_t size, const FillBlob& fill) override {
+    if (size <= kBlobChunkBytes) return BlobSink::put_in_pieces(size, fill);
+    require_room(disk_, 2 * size);
+    // Each has a hash, so that the disk cannot change the blob before it has an id.
+    std::map<uint64_t, std::pair<size_t, BlobId>> pieces;
+    fill([&](uint64_t offset, ByteView bytes) {
+      disk_.write_at(scratch_, offset, bytes);
+      pieces[offset] = {bytes.size(), BlobId::of(bytes)};
+    });
+    const auto read_back = [&](const WriteAt& take) {
+      for (const auto& [offset, piece] : pieces) {
+        Bytes bytes(piece.first);
+        disk_.read_at(scratch_, offset, bytes);
+        if (BlobId::of(bytes) != piece.second) throw Failure("its disk has damaged a texture");
+        take(offset, bytes);
+      }
+    };
+    try {
+      BlobHasher hasher;
+      read_back([&](uint64_t, ByteView bytes) { hasher.add(bytes); });
+      read_back([&](uint64_t offset, ByteView bytes) {
+        blobs_.write_chunk(hasher.id(), size, offset, bytes);
+      });
+      return hasher.id();
+    } catch (const BadInput& error) {
+      throw Failure("{}", error.what());
+    }
   }
 
  private:
   BlobStore& blobs_;
-  const Disk& disk_;
+  Disk& disk_;
+  std::string scratch_;
 };
 
 }  // namespace
 
 BakeService::BakeService(WorkerContext& context, Disk& disk, Stage& stage)
     : context_(context), disk_(disk), stage_(stage), receipts_(context, disk) {
-  for (const Disk::Entry& entry : disk.list(kFolder)) disk.remove(kFolder + "/" + entry.name);
+  has_strays_ = !disk.list(kFolder).empty();
   lifetime_.every(context.runtime, 1s, [this] { review(); });
 }
 
@@ -87,7 +119,7 @@ void BakeService::store(const Name& name, std::string chunk, const Endpoint::Res
   context_.runtime.offload(
       Runtime::Pool::kDisk,
       [&disk = disk_, name, chunk = std::move(chunk)] {
-        Output::require_room(disk, chunk.size());
+        require_room(disk, chunk.size());
         Bytes file;
         put(file, static_cast<uint32_t>(chunk.size()));
         append(file, bytes_of(chunk));
@@ -165,7 +197,7 @@ pb::BakeOutcome BakeService::run(const Order& order) {
     const auto read = [&](size_t index) {
       return read_chunk(disk_, file_of(order.name, order.chunks[index]), order.chunks[index]);
     };
-    Output output(context_.blobs, disk_);
+    Output output(context_.blobs, disk_, file_of(order.name, {}));
     const Bytes part = encode_part(run_task(order.task, order.chunks.size(), read, output));
     if (part.size() > kMaxPartBytes) throw BadInput("its regions are too many; make them larger");
     receipts_.write(order.task.key(), part);
@@ -207,12 +239,13 @@ void BakeService::remove_stray_chunks() {
       std::erase_if(*listed.value,
                     [&](const Disk::Entry& e) { return e.name.starts_with(prefix); });
     }
+    const bool any = !listed.value->empty();
     context_.runtime.run_in(
         Runtime::Pool::kDisk,
         [&disk = disk_, strays = std::move(*listed.value)] {
           for (const Disk::Entry& entry : strays) disk.remove(kFolder + "/" + entry.name);
         },
-        [] {});
+        [this, any] { has_strays_ |= any; });  // A disk may fail to remove them.
   };
   context_.runtime.offload(
       Runtime::Pool::kDisk, [&disk = disk_] { return disk.list(kFolder); }, remove);

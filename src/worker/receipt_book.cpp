@@ -122,9 +122,12 @@ void ReceiptBook::sweep() {
       });
 }
 
-// The blob may only have moved to another worker.
+// The blob may only have moved to another worker. The leader need not ask them all again unless
+// something has changed here.
 void ReceiptBook::settle(std::vector<Doubt> doubts) {
   pb::Request request;
+  const uint64_t changes = context_.blobs.changes();
+  request.mutable_locate_blobs()->set_fresh(std::exchange(changes_seen_, changes) != changes);
   for (const auto& [key, blob] : doubts) request.mutable_locate_blobs()->add_ids(blob.hex());
   const auto forget_the_lost = [this, doubts = std::move(doubts)](const pb::Response& response) {
     std::vector<BlobId> lost;

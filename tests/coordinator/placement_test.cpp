@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 
 #include "coordinator/candidate.h"
+#include "coordinator/incumbents.h"
 #include "support/baked_scene.h"
 
 namespace ferry::testing {
@@ -78,6 +79,44 @@ TEST(Placement, NeverDropsTheLastCopyToMakeRoomForAStandIn) {
   Holders holders = {0, 1, 2, 3};
   EXPECT_TRUE(mend_holders(holders, 0, roster.get(), false, always));
   EXPECT_THAT(holders, ElementsAre(0, 1, 3, 4));
+}
+
+class Incumbents : public ::testing::Test {
+ protected:
+  Placement keep(const Placement& incumbents) const {
+    return keep_incumbents(*scene.index(), fresh, incumbents,
+                           std::bind_front(&Roster::are_apart, &roster.get()));
+  }
+
+  const TestRoster roster{{"a", "a", "b", "c"}};
+  const BakedScene scene = long_scene();
+  const Placement fresh = place_regions(*scene.index(), roster.get(), {});
+};
+
+TEST_F(Incumbents, KeepTheirRegionsWhereAFreshDealWouldShiftThem) {
+  Placement before = fresh;
+  std::rotate(before.begin(), before.begin() + 5, before.end());
+  Placement incumbents = before;
+  incumbents[7] = {before[7][0]};
+  incumbents[8] = {};
+  const Placement kept = keep(incumbents);
+  for (size_t region = 0; region < kept.size(); ++region) {
+    ASSERT_EQ(kept[region].size(), 2);
+    EXPECT_TRUE(roster.get().are_apart(kept[region][0], kept[region][1]));
+    EXPECT_TRUE(
+        std::equal(incumbents[region].begin(), incumbents[region].end(), kept[region].begin()));
+  }
+  EXPECT_EQ(keep(Placement(fresh.size())), fresh);
+}
+
+TEST_F(Incumbents, GiveUpWhatIsFarOverTheirShare) {
+  std::map<WorkerNumber, uint64_t> bytes;
+  const Placement kept = keep(Placement(fresh.size(), {0, 1}));
+  for (size_t region = 0; region < kept.size(); ++region) {
+    bytes[kept[region][0]] += scene.index()->regions()[region].bytes;
+    EXPECT_TRUE(roster.get().are_apart(kept[region][0], kept[region].at(1)));
+  }
+  for (const auto& [worker, held] : bytes) EXPECT_LT(held, scene.index()->geometry_bytes() / 3);
 }
 
 }  // namespace

@@ -89,6 +89,11 @@ TEST(Simulation, GeneratesTheHarborThroughFaults) {
   EXPECT_GT(outcome.sightings[kHarbor], 0U);
 }
 
+TEST(Simulation, BakesASourceThroughFaults) {
+  expect_promises_kept({.bakes = true}, 30, {kBakedTask, kFailedTask, kReceipt, kTakeover, kFrame});
+  expect_promises_kept({.janitor = true, .bakes = true}, 10, {kBakedTask, kCollection});
+}
+
 TEST(Simulation, RunsAThousandWorkers) {
   expect_promises_kept(
       {.seed = 2, .workers = 1000, .faults = "kill-worker,lose-worker,kill-leader"}, 1,

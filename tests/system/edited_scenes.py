@@ -157,7 +157,7 @@ def pbrt_sample(sample, region_size):
 
         present = {mesh.name for mesh in meshes}
         text = (sample / "scene-v4.pbrt").read_text()
-        (folder / "scene.pbrt").write_text(re.sub(r'Shape "plymesh".*models/(.*)\.ply.*', shapes, text))
+        (folder / "scene.pbrt").write_text(re.sub(r'Shape "plymesh"\s.*models/(.*)\.ply.*', shapes, text))
         return folder / "scene.pbrt"
 
     return Scene(list(map(read_ply, sorted(sample.glob("models/*.ply")))), write, region_size)
@@ -184,16 +184,16 @@ def gltf_sample(path, region_size):
 
 MADE = {
     "one PLY": lambda: Scene([terrain("land", 450)], as_plys, "32KB"),
-    "one PLY, shuffled": lambda: Scene([shuffled(terrain("land", 450))], as_plys, "32KB"),
+    "one PLY, shuffled": lambda: Scene([shuffled(terrain("land", 440))], as_plys, "32KB"),
     "one mesh as text": lambda: Scene([terrain("land", 300)], as_text, "32KB"),
     "one glTF mesh": lambda: Scene([terrain("land", 450)], as_gltf, "32KB"),
     "6,000 meshes": lambda: Scene(scattered_tiles(6000), as_text, "32KB"),
-    "instances": lambda: Scene([terrain("land", 200)], as_instances, "32KB"),
+    "instances": lambda: Scene([terrain("land", 280)], as_instances, "32KB"),
 }
 SAMPLES = {
     "kitchen": lambda folder: pbrt_sample(folder, "64KB"),
     "coffee": lambda folder: pbrt_sample(folder, "32KB"),
-    "ToyCar": lambda folder: gltf_sample(folder / "ToyCar.gltf", "16KB"),
+    "ToyCar": lambda folder: gltf_sample(folder / "ToyCar.gltf", "32KB"),
 }
 
 

@@ -8,6 +8,7 @@ import re
 import signal
 import subprocess
 
+import numpy
 from edited_scenes import EDITS, MADE, SAMPLES, Cost, as_plys, edited, stored_blobs, terrain
 from farm import FarmTest
 from harness import FERRY
@@ -27,6 +28,11 @@ class FarmBakeTest(FarmTest):
         """The files in one of the workers' folders."""
         folders = (pathlib.Path(w["data_dir"], kind) for w in workers or self.farm.processes("worker"))
         return [name for folder in folders if folder.exists() for name in os.listdir(folder)]
+
+    def assert_workers_stayed_under(self, cap):
+        for worker in self.farm.processes("worker"):
+            status = pathlib.Path(f"/proc/{worker['pid']}/status").read_text()
+            self.assertLess(int(re.search(r"VmHWM:\s*(\d+)", status)[1]) * 1024, cap)
 
     def assert_is_the_scene(self, said, source, *options):
         self.assertIn(self.baked_id(source, *options), said)
@@ -53,7 +59,7 @@ class OneBaker(FarmBakeTest):
         self.assertNotIn("Sent", self.ferry("submit", source, *DRAFT, "-o", "second.exr").stderr)
         self.assertEqual(self.kept("chunks"), [])
 
-        self.ferry("remove", "spanning", "--with-images")
+        self.ferry("remove", "spanning", "--images")
         wait_until(lambda: not self.kept("blobs") + self.kept("receipts"), "the disks to be empty")
         self.assert_is_the_scene(self.ferry("push", source).stdout, source)
 
@@ -71,6 +77,20 @@ class OneBaker(FarmBakeTest):
             self.assertIn("scene.pbrt:6", said)
             self.assertEqual(said, self.ferry("bake", source, "-o", "baked", expect=2).stderr)
         self.assertEqual(self.kept("blobs") + self.kept("chunks"), [])
+
+    def test_a_texture_larger_than_a_workers_memory(self):
+        self.start_farm(2, memory="64MB")
+        texels = numpy.random.default_rng(0).random((3001, 4500), "f4")
+        self.write("wall.pfm", b"Pf\n4500 3001\n-1\n" + texels.tobytes())
+        source = self.write(
+            "wall.pbrt",
+            """WorldBegin Texture "wall" "spectrum" "imagemap" "string filename" "wall.pfm"
+            Material "diffuse" "texture reflectance" "wall" Translate 0 0 2 Shape "disk" """,
+        )
+        pushed = self.ferry("push", source)
+        self.assertGreater(Cost.of(pushed.stderr).baked, 64 * MEGABYTE)
+        self.assert_workers_stayed_under(64 * MEGABYTE)
+        self.assert_is_the_scene(pushed.stdout, source)
 
     def test_what_no_worker_has_room_for_is_baked_here(self):
         self.start_farm(2, memory="64MB")
@@ -106,14 +126,14 @@ class EditTest(FarmBakeTest):
 
 class Edits(EditTest):
     def test_made_scenes(self):
-        self.start_farm(4)
+        self.start_farm(3)
         for turn, (name, make) in enumerate(MADE.items()):
             self.check_edits(name, make(), (EDITS[turn % 4], EDITS[(turn + 1) % 4]))
 
 
 class EditsToSamples(EditTest):
     def test_sample_scenes(self):
-        self.start_farm(4, memory="256MB")
+        self.start_farm(3, memory="256MB")
         for name, make in SAMPLES.items():
             self.check_edits(name, make(self.sample_scene(name)), EDITS)
 
@@ -184,9 +204,7 @@ class Bounded(FarmBakeTest):
         self.assertEqual(pushed.returncode, 0, pushed.stderr)
         self.assertGreater(Cost.of(pushed.stderr).baked, 2.5 * 96 * MEGABYTE)
         self.assertLess(int(pushed.stderr.split()[-1]) * 1024, 64 * MEGABYTE)
-        for worker in self.farm.processes("worker"):
-            status = pathlib.Path(f"/proc/{worker['pid']}/status").read_text()
-            self.assertLess(int(re.search(r"VmHWM:\s*(\d+)", status)[1]) * 1024, 96 * MEGABYTE)
+        self.assert_workers_stayed_under(96 * MEGABYTE)
         status = self.status(job)
         self.assertEqual(status["state"], "running")
         self.assertGreater(status["counters"]["rays"], rays)
