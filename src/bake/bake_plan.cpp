@@ -19,6 +19,7 @@ constexpr uint64_t kSampleMemory = 160;
 // For the items that wait until they fill a chunk.
 constexpr uint64_t kMostWaitingBytes = 256 * kMegabyte;
 constexpr uint64_t kLeastChunkItems = 64;
+constexpr uint64_t kAmpleChunks = 4096;  // Of one task.
 
 void add_item(Items& items, const LooseTriangle& triangle) { items.triangles.push_back(triangle); }
 void add_item(Items& items, const Instance& instance) { items.instances.push_back(instance); }
@@ -51,9 +52,10 @@ class BakePlan::Pass final : public SceneSink {
   using TakeMesh = std::function<void(const PlacedMesh&, AssetKey, const std::string& place)>;
 
   // Only the first has somewhere to store the shots' images, and takes note of any image.
-  Pass(BakePlan& plan, BlobSink* shot_images, TakeMesh mesh,
+  Pass(BakePlan& plan, Step step, BlobSink* shot_images, TakeMesh mesh,
        std::function<void(const UnplacedInstance&)> instance)
       : plan_(plan),
+        step_(step),
         shot_images_(shot_images),
         take_mesh_(std::move(mesh)),
         take_instance_(std::move(instance)) {}
@@ -61,6 +63,7 @@ class BakePlan::Pass final : public SceneSink {
   void add_mesh(Mesh mesh, const Transform& transform, AssetKey prototype,
                 const std::string& place) override {
     take_mesh_(PlacedMesh(mesh, transform, plan_.survey_.materials, place), prototype, place);
+    count(mesh.triangles.size());
   }
   void add_instance(uint64_t id, AssetKey prototype, const Transform& to_world,
                     const std::string& place, std::string_view object) override {
@@ -68,6 +71,7 @@ class BakePlan::Pass final : public SceneSink {
       plan_.survey_.materials.note_object(object);
       take_instance_(*instance);
     }
+    count(1);
   }
   void add_texture(ImageSource source) override { add(std::move(source), AssetKind::kTexture); }
   void add_mask(ImageSource source) override { add(std::move(source), AssetKind::kMask); }
@@ -79,11 +83,21 @@ class BakePlan::Pass final : public SceneSink {
   std::filesystem::path scratch() const override { return plan_.source_.scratch; }
 
  private:
+  void count(uint64_t items) {
+    constexpr uint64_t kStride = 1 << 14;
+    const uint64_t before = seen_.fetch_add(items);
+    if (before % kStride + items < kStride) return;
+    const uint64_t total = plan_.survey_.counts().triangles + plan_.survey_.counts().instances;
+    plan_.source_.on_progress(
+        step_, total == 0 ? 0 : min(1.0, static_cast<double>(before) / static_cast<double>(total)));
+  }
   void add(ImageSource source, AssetKind kind) {
     if (shot_images_ != nullptr) plan_.survey_.images.add(std::move(source), kind);
   }
 
   BakePlan& plan_;
+  Step step_;
+  std::atomic<uint64_t> seen_ = 0;
   BlobSink* shot_images_;
   TakeMesh take_mesh_;
   std::function<void(const UnplacedInstance&)> take_instance_;
@@ -95,7 +109,7 @@ BakePlan::BakePlan(Source source, const BakeOptions& options, uint64_t task_memo
       options_(options),
       budget_(options.memory, options.working_memory()) {
   source_.on_progress(Step::kSurveying, 0);
-  Pass first(*this, &shot_images, std::bind_front(&Survey::add_mesh, &survey_),
+  Pass first(*this, Step::kSurveying, &shot_images, std::bind_front(&Survey::add_mesh, &survey_),
              std::bind_front(&Survey::add_instance, &survey_));
   source_.pour(first);
   survey_.seal(options.region_size, budget_);
@@ -110,24 +124,15 @@ BakePlan::BakePlan(Source source, const BakeOptions& options, uint64_t task_memo
 }
 
 void BakePlan::read(Step step, const TakeTriangles& triangles, const TakeInstance& instance) {
-  constexpr uint64_t kStride = 1 << 14;
-  const uint64_t total = survey_.counts().triangles + survey_.counts().instances + 1;
-  std::atomic<uint64_t> seen = 0;
-  const auto count = [&](uint64_t items) {
-    if (const uint64_t before = seen.fetch_add(items); before % kStride + items >= kStride)
-      source_.on_progress(step, min(1.0, static_cast<double>(before) / static_cast<double>(total)));
-  };
   const auto take_mesh = [&](const PlacedMesh& mesh, AssetKey key, const std::string&) {
     if (key != 0 && survey_.find(key) == nullptr) return;
     mesh.settle(key == 0 ? survey_.origin() : Vec3d{},
                 [&](std::span<const LooseTriangle> batch) { triangles(key, batch); });
-    count(mesh.size());
   };
   const auto take_instance = [&](const UnplacedInstance& unplaced) {
     if (const std::optional<Instance> placed = survey_.settle(unplaced)) instance(*placed);
-    count(1);
   };
-  Pass pass(*this, nullptr, take_mesh, take_instance);
+  Pass pass(*this, step, nullptr, take_mesh, take_instance);
   source_.pour(pass);
   release_free_memory();
 }
@@ -268,18 +273,19 @@ void BakePlan::send_items(std::span<const size_t> wanted, const TakeChunk& take,
     bool is_wanted = false;
     tbb::mutex mutex;
     Items waiting;
+    uint64_t full = 0;
     uint64_t unseen = 0;
     std::atomic<uint64_t> untaken = 0;
   };
   std::vector<Outbox> outboxes(tasks_.size());
+  const uint64_t room = min(options_.working_memory() / 4, kMostWaitingBytes) / wanted.size();
   for (const size_t task : wanted) {
-    outboxes[task].is_wanted = true;
-    outboxes[task].untaken = outboxes[task].unseen =
-        tasks_[task].triangles + tasks_[task].instances;
+    Outbox& outbox = outboxes[task];
+    outbox.is_wanted = true;
+    outbox.untaken = outbox.unseen = tasks_[task].triangles + tasks_[task].instances;
+    const uint64_t items = max(room / sizeof(Instance), outbox.unseen / kAmpleChunks);
+    outbox.full = std::bit_floor(clamp<uint64_t>(items, kLeastChunkItems, kMaxChunkItems));
   }
-  const uint64_t room = min(options_.working_memory() / 4, kMostWaitingBytes);
-  const uint64_t full = std::bit_floor(clamp<uint64_t>(room / wanted.size() / sizeof(LooseTriangle),
-                                                       kLeastChunkItems, kMaxChunkItems));
   const auto require_same = [&](bool is_same) {
     if (!is_same) throw BadInput("{}: changed while it was being read", source_.name);
   };
@@ -290,7 +296,7 @@ void BakePlan::send_items(std::span<const size_t> wanted, const TakeChunk& take,
     std::unique_lock lock(outbox.mutex);
     require_same(outbox.unseen > 0);
     add_item(outbox.waiting, item);
-    if (--outbox.unseen > 0 && outbox.waiting.size() < full) return;
+    if (--outbox.unseen > 0 && outbox.waiting.size() < outbox.full) return;
     Items items = std::exchange(outbox.waiting, {});
     lock.unlock();
     const size_t count = items.size();
