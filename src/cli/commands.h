@@ -4,6 +4,7 @@
 
 // Each adds a subcommand whose callback does the work, and fails by throwing an
 // Error. A command whose output has already said all there is throws CLI::RuntimeError(exit_code).
+// Its examples are in help.cpp, and completion.h says how to name the types of its options.
 namespace ferry {
 
 void add_bake_command(CLI::App& program);
@@ -33,5 +34,6 @@ void add_priority_command(CLI::App& program);
 void add_drain_command(CLI::App& program);
 void add_forget_command(CLI::App& program);
 void add_doctor_command(CLI::App& program);
+void add_completion_command(CLI::App& program);
 
 }  // namespace ferry

@@ -75,11 +75,10 @@ void add_doctor_command(CLI::App& program) {
       "doctor", "Check this installation, a node's config, or a running farm");
   CLI::Option* subjects =
       command
-          .add_option(
-              "WHAT", options->subjects,
-              "Any of etcd, coordinator and worker, for that node on this machine; or farm. With "
-              "none, it checks that ferry and etcd run, and shows the kernel probe")
-          ->type_name("")
+          .add_option("WHAT", options->subjects,
+                      "That node on this machine, or the whole farm. With "
+                      "none, it checks that ferry and etcd run, and shows the kernel probe")
+          ->type_name("etcd|coordinator|worker|farm")
           ->check(CLI::IsMember({"etcd", "coordinator", "worker", "farm"}).description(""));
   command.add_option("--config", options->config, "The nodes' config file")
       ->type_name("FILE")

@@ -82,7 +82,8 @@ void add_generate_command(CLI::App& program) {
   HarborOptions& harbor = options->harbor;
   CLI::App& command = *program.add_subcommand("generate", "Make a baked scene of any size");
   command.add_option("SCENE", options->scene, "What to make")
-      ->check(CLI::IsMember({"harbor"}))
+      ->type_name("harbor")
+      ->check(CLI::IsMember({"harbor"}).description(""))
       ->required();
   CLI::Option* name =
       command

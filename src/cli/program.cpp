@@ -7,67 +7,18 @@
 
 #include "base/error.h"
 #include "cli/commands.h"
+#include "cli/help.h"
 #include "cli/signals.h"
 
 namespace ferry {
 namespace {
 
-constexpr const char* kFooter = R"(Examples:
-  ferry generate harbor --size 200MB -o harbor
-  ferry render harbor --shot waterfront --spp 16 -o waterfront.exr
-  ferry bake kitchen.pbrt -o kitchen && ferry info kitchen
-  ferry diff a.exr b.exr
-
-`ferry COMMAND --help` describes a command.
-Exit codes: 0 done, 1 failed, 2 bad usage or bad input, 75 refused for now.)";
-
-constexpr size_t kHelpColumns = 100;
-
-// CLI11 indents each line of an option's description, but breaks none.
-class WrappingFormatter final : public CLI::Formatter {
- public:
-  std::string make_option_desc(const CLI::Option* option) const override {
-    std::string text = option->get_description();
-    const size_t width = kHelpColumns - get_column_width();
-    for (size_t start = 0; text.size() - start > width;) {
-      const size_t end = text.find_last_of(" \n", start + width);
-      if (end == std::string::npos || end < start) break;
-      text[end] = '\n';
-      start = end + 1;
-    }
-    return text;
+void add_group(CLI::App& program, const std::string& heading,
+               std::initializer_list<void (*)(CLI::App&)> adders) {
+  for (const auto add : adders) add(program);
+  for (CLI::App* command : program.get_subcommands(nullptr)) {
+    if (command->get_group() == program.get_group()) command->group(heading);
   }
-};
-
-// In the order that --help lists them.
-void add_commands(CLI::App& program) {
-  add_bake_command(program);
-  add_generate_command(program);
-  add_info_command(program);
-  add_shot_command(program);
-  add_render_command(program);
-  add_diff_command(program);
-  add_farm_command(program);
-  add_secrets_command(program);
-  add_token_command(program);
-  add_etcd_command(program);
-  add_coordinator_command(program);
-  add_worker_command(program);
-  add_push_command(program);
-  add_scenes_command(program);
-  add_remove_command(program);
-  add_submit_command(program);
-  add_refine_command(program);
-  add_wait_command(program);
-  add_preview_command(program);
-  add_status_command(program);
-  add_explain_command(program);
-  add_cancel_command(program);
-  add_pause_commands(program);
-  add_priority_command(program);
-  add_drain_command(program);
-  add_forget_command(program);
-  add_doctor_command(program);
 }
 
 [[noreturn]] void reject_usage(const CLI::App& program, const CLI::ParseError& error) {
@@ -81,12 +32,8 @@ void add_commands(CLI::App& program) {
 }
 
 int run_command(int argc, char** argv) {
-  CLI::App program("Ferry: a path tracer for scenes that fit on no one machine.", "ferry");
-  program.set_version_flag("--version", "ferry " FERRY_VERSION, "Print the version and exit");
-  program.require_subcommand(1);
-  program.formatter(std::make_shared<WrappingFormatter>());
-  add_commands(program);
-  program.footer(kFooter);  // Only now, or each command would inherit it.
+  CLI::App program;
+  define_program(program);
   try {
     program.parse(argc, argv);
     return 0;
@@ -111,6 +58,26 @@ int report(int exit_code, const char* message) {
 }
 
 }  // namespace
+
+void define_program(CLI::App& program) {
+  program.name("ferry");
+  program.description("Ferry: a path tracer for scenes that fit on no one machine.");
+  program.set_version_flag("--version", "ferry " FERRY_VERSION, "Print the version and exit");
+  program.require_subcommand(1);
+  set_up_help(program);
+  add_group(program, "For artists, on one machine",
+            {add_bake_command, add_generate_command, add_info_command, add_shot_command,
+             add_render_command, add_diff_command});
+  add_group(program, "For artists, on a farm",
+            {add_submit_command, add_status_command, add_preview_command, add_wait_command,
+             add_refine_command, add_explain_command, add_cancel_command, add_pause_commands,
+             add_priority_command, add_push_command, add_scenes_command, add_remove_command});
+  add_group(program, "For those who run a farm",
+            {add_farm_command, add_secrets_command, add_token_command, add_etcd_command,
+             add_coordinator_command, add_worker_command, add_drain_command, add_forget_command,
+             add_doctor_command});
+  add_group(program, "For everyone", {add_completion_command});
+}
 
 int run_program(int argc, char** argv) {
   try {

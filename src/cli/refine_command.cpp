@@ -38,8 +38,7 @@ void add_refine_command(CLI::App& program) {
   options->order.add_to(command);
   command.footer(
       "It makes a new job, which traces only the new samples. The image equals that of a frame\n"
-      "rendered with them all at once, bit for bit.\n\n"
-      "Example:\n  ferry refine 17 --spp 1024 -o clean.exr");
+      "rendered with them all at once, bit for bit.");
   command.callback([options] { refine(*options); });
 }
 

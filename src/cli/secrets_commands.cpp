@@ -71,7 +71,7 @@ void add_secrets_command(CLI::App& program) {
   const auto options = std::make_shared<SecretsCommand>();
   CLI::App& command = *program.add_subcommand(
       "secrets", "Make the key and certificates that a farm of several machines needs");
-  command.add_option("DIR", options->folder, "Where they go")->type_name("PATH")->required();
+  command.add_option("DIR", options->folder, "Where they go")->type_name("DIR")->required();
   command
       .add_option("--hosts", options->hosts,
                   "Every name or address by which a coordinator or an etcd member is reached")

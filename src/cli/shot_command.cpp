@@ -47,9 +47,7 @@ void add_shot_command(CLI::App& program) {
   command.add_flag("--materials", options->materials,
                    "List the scene's materials, each as an override that changes nothing yet");
   options->farm.add_to(command);
-  command.footer(
-      "Example:\n  ferry shot harbor --shot street > night.json\n  ferry submit harbor --shot "
-      "night.json -o night.exr");
+  command.footer("Edit it, and give the file to `ferry render` or `ferry submit` as --shot.");
   command.callback([options] { print_shot(*options); });
 }
 

@@ -86,8 +86,8 @@ void ShotOptions::add_to(CLI::App& command) {
         const std::vector<uint32_t> ends = parse_pixels(text, "X0,Y0,X1,Y1", ',', 0);
         crop_ = {ends[0], ends[1], ends[2], ends[3]};
       });
-  add("--aovs", "LIST", "Extra channels, from albedo,normal,depth,light_groups,cryptomatte",
-      [this](Text text) { aovs_ = parse_aovs(text); });
+  add("--aovs", "albedo|normal|depth|light_groups|cryptomatte,",
+      "Extra channels, with commas between", [this](Text text) { aovs_ = parse_aovs(text); });
 }
 
 ChosenShot ShotOptions::choose(std::span<const NamedShot> scene_shots, FrameNumber frame) const {

@@ -1,4 +1,5 @@
 import os
+import re
 import shutil
 import signal
 import time
@@ -15,9 +16,8 @@ class Usage(FerryTest):
     def test_every_command_has_help_that_fits_a_terminal(self):
         overview = self.ferry("--help").stdout
         self.assertIn("Examples:", overview)
-        listing = overview.split("Subcommands:\n")[1].split("\n\n")[0]
-        commands = [line.split()[0] for line in listing.splitlines() if line[2] != " "]
-        self.assertIn("diff", commands)
+        commands = re.findall(r"^  ([a-z]+)  ", overview, re.MULTILINE)
+        self.assertLessEqual({"diff", "submit", "worker"}, set(commands))
         for command in commands:
             with self.subTest(command):
                 text = self.ferry(command, "--help").stdout
