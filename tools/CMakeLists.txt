@@ -4,3 +4,17 @@ if(NOT FERRY_SANITIZER)
   target_compile_options(launcher PRIVATE -march=x86-64)
   target_link_options(launcher PRIVATE -static -s)
 endif()
+
+# docs/openapi.json as it should be, in the build folder. `./run openapi` copies it.
+add_executable(openapi_writer EXCLUDE_FROM_ALL openapi.cpp)
+target_link_libraries(openapi_writer PRIVATE ferry_protocol nlohmann_json::nlohmann_json)
+target_compile_definitions(openapi_writer PRIVATE FERRY_VERSION="${PROJECT_VERSION}")
+target_compile_options(openapi_writer PRIVATE -O1)
+file(GLOB schemas CONFIGURE_DEPENDS ${PROJECT_SOURCE_DIR}/src/protocol/*.proto)
+add_custom_command(
+  OUTPUT ${PROJECT_BINARY_DIR}/openapi.json
+  COMMAND protobuf::protoc -I${PROJECT_SOURCE_DIR}/src --include_imports --include_source_info
+          --descriptor_set_out=api.descriptors protocol/api.proto
+  COMMAND openapi_writer api.descriptors ${PROJECT_BINARY_DIR}/openapi.json
+  DEPENDS ${schemas} openapi_writer)
+add_custom_target(openapi ALL DEPENDS ${PROJECT_BINARY_DIR}/openapi.json)
