@@ -13,7 +13,7 @@ import time
 from check_layers import check_layers
 
 MAX_LINES = 600
-CODE_FOLDERS = ("src", "tests", "bench", "tools", "deploy")
+CODE_FOLDERS = ("src", "tests", "bench", "tools", "deploy", "python", "examples")
 JOBS = int(os.environ.get("FERRY_JOBS", len(os.sched_getaffinity(0))))
 
 # glibc picks these by CPU, and changes them between versions, so their last bits vary.

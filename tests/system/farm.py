@@ -26,6 +26,13 @@ class FarmTest(FerryTest):
         self.addCleanup(self.show_logs_if_failed, self.farm)
         return self.farm
 
+    def give_coordinators(self, *options):
+        for coordinator in self.farm.processes("coordinator"):
+            self.farm.kill(coordinator)
+            coordinator["command"] += map(str, options)
+            self.farm.restart(coordinator)
+            self.addCleanup(self.farm.kill, coordinator)  # `farm down` goes by the old command.
+
     def run(self, result=None):
         self.result, self.earlier_troubles = result, len(result.errors + result.failures)
         return super().run(result)

@@ -18,11 +18,8 @@ class JobControlTest(FarmTest):
     def start_with_harbor(self, *limits):
         self.scene = self.make_harbor()
         self.start_farm(3)
-        for coordinator in self.farm.processes("coordinator") if limits else ():
-            self.farm.kill(coordinator)
-            coordinator["command"] += map(str, limits)
-            self.farm.restart(coordinator)
-            self.addCleanup(self.farm.kill, coordinator)  # `farm down` goes by the old command.
+        if limits:
+            self.give_coordinators(*limits)
         self.ferry("push", self.scene)
 
     def change_leader(self):

@@ -1,0 +1,57 @@
+#!/usr/bin/env python3
+"""Launches an OpenCue job in which each frame is rendered by a Ferry farm.
+
+    FERRY_FARM=/show/ann.json launch.py harbor /show/pan.json 1-24 /show/pan.####.exr --show demo
+
+OpenCue's hosts only wait and fetch. They need `ferry` on their PATH, and must see this folder, the
+farm file, the shot and the output's folder where this machine does.
+"""
+
+import argparse
+import getpass
+import os
+import pathlib
+import shlex
+
+import ferry
+
+TASK = pathlib.Path(__file__).resolve().with_name("task.sh")
+
+
+def task_command(scene, shot_file, output):
+    """Quoted, as OpenCue joins the words and gives them to a shell. The scene goes by its id, or a
+    push in mid-sequence would change the later frames."""
+    farm = ferry.Farm()
+    words = [str(TASK), farm.scene(scene)["id"], "--farm", farm.file]
+    words += ["--shot", os.path.abspath(shot_file), "--output", os.path.abspath(output)]
+    return [shlex.quote(word) for word in words]
+
+
+def launch(show, name, frames, command):
+    import outline
+    import outline.cuerun
+    import outline.modules.shell
+
+    job = outline.Outline(name, shot=name, show=show, user=getpass.getuser())
+    job.add_layer(
+        outline.modules.shell.Shell("ferry", command=command, range=frames, chunk=1, cores=1)
+    )
+    outline.cuerun.launch(job, use_pycuerun=False)
+
+
+def main():
+    parser = argparse.ArgumentParser(description=__doc__.splitlines()[0])
+    parser.add_argument("scene", help="one that the Ferry farm holds")
+    parser.add_argument("shot", type=pathlib.Path, help="a shot file, with keys")
+    parser.add_argument("frames", help="such as 1-24")
+    parser.add_argument("output", help="with #### for the frame's number")
+    parser.add_argument("--show", required=True, help="OpenCue's")
+    arguments = parser.parse_args()
+    if "#" not in arguments.output:
+        parser.error("every frame would be written to one file; put #### in its name")
+    command = task_command(arguments.scene, arguments.shot, arguments.output)
+    launch(arguments.show, arguments.shot.stem, arguments.frames, command)
+
+
+if __name__ == "__main__":
+    main()

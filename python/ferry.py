@@ -1,0 +1,248 @@
+"""A client for a Ferry farm, for pipeline scripts. It needs only the standard library.
+
+    farm = ferry.Farm("ann.json")
+    job = farm.submit("harbor", "street", {"spp": 256}, key="sq10-sh40-v3")
+    job.wait(lambda info: print(info["progress"]))
+    job.save("street.exr")
+
+What the farm says comes as dictionaries, which docs/openapi.json describes. A call outlasts the
+death of the leader, and takes effect once however often it had to be sent.
+"""
+
+import getpass
+import http.client
+import itertools
+import json
+import math
+import os
+import ssl
+import subprocess
+import time
+import urllib.parse
+import uuid
+
+# A frozen coordinator is soon passed over, and yet a leader with a slow disk is heard in the end.
+_FIRST_TIMEOUT = 2
+_LAST_TIMEOUT = 40
+_RETRY_SECONDS = 0.25
+_POLL_SECONDS = 0.5
+_LONGEST_ABSENCE = 60  # Retry-After is a guess, and a job that is cancelled makes room at once.
+
+
+class Error(Exception):
+    """`status` is the API's, such as "FORBIDDEN", and `exit_code` what `ferry` would exit with."""
+
+    exit_code = 1
+
+    def __init__(self, message, status="FAILED"):
+        super().__init__(message)
+        self.status = status
+
+
+class BadInput(Error):
+    """Asking again will not help."""
+
+    exit_code = 2
+
+
+class RefusedForNow(Error):
+    """The farm is full or silent, or another change came first. Ask again in `retry_after` s."""
+
+    exit_code = 75
+
+    def __init__(self, message, status="REFUSED_FOR_NOW", retry_after=1):
+        super().__init__(message, status)
+        self.retry_after = retry_after
+
+
+def _error_from(refusal):
+    message, status = refusal.get("message", ""), refusal["status"]
+    if status in ("REFUSED_FOR_NOW", "CONFLICT"):
+        return RefusedForNow(message, status, refusal.get("retry_after_seconds", 1))
+    return (Error if status == "FAILED" else BadInput)(message, status)
+
+
+class Farm:
+    """`file` is a farm file, by default $FERRY_FARM. A call gives up once no leader has answered
+    for `patience` seconds. `program` is the ferry that `Job.save` runs. Threads may share it."""
+
+    def __init__(self, file=None, patience=30, program="ferry"):
+        file = file or os.environ.get("FERRY_FARM")
+        if not file:
+            raise BadInput("which farm? Name its farm file, or set FERRY_FARM", "BAD_INPUT")
+        self.file = os.path.abspath(
+            os.path.join(file, "farm.json") if os.path.isdir(file) else file
+        )
+        self.patience = patience
+        self.program = program
+        try:
+            with open(self.file) as text:
+                record = json.load(text)
+            self._coordinators = record["coordinators"]
+            self._leader = self._coordinators[0]
+            self._token = record.get("token")
+            # The farm's own authority is the only one trusted, and a token never goes without TLS.
+            self._tls = ssl.create_default_context(cadata=record["ca"]) if self._token else None
+        except (OSError, ValueError, LookupError) as error:
+            raise BadInput(f"{file}: is not a farm file: {error!r}", "BAD_INPUT") from error
+
+    def status(self):
+        """FarmInfo: the workers, scenes and jobs."""
+        return self.call("GET", "/v1/farm")
+
+    def scene(self, name):
+        """SceneInfo, with its shots."""
+        return self.call("GET", "/v1/scenes/" + urllib.parse.quote(name, safe=""))
+
+    def job(self, number):
+        return Job(self, number)
+
+    def submit(self, scene, shot=None, changes=None, **order):
+        """Returns the Job, once it is acknowledged.
+
+        `scene` is the name or id of one that the farm holds, and `shot` the name of one of its
+        shots, by default the first. `changes` is laid over that as a shot file is (docs/shots.md),
+        but can bring no new image, and has no frames: `ferry submit` does those. `order` may have:
+
+        key            Submits with the same key are one job, so a script may safely be run again.
+        artist         By default the user's name. With a token, it is always the token's.
+        priority       Among the artist's own jobs, higher goes first.
+        supersedes     The number of an earlier job, to be cancelled if this one is accepted.
+        wait_for_room  For how many seconds to go on asking a full farm.
+        """
+        held = self.scene(scene)
+        shots = {named["name"]: named["json"] for named in held["shots"]}
+        name = shot or next(iter(shots), None)
+        if name not in shots:
+            raise BadInput(f"{scene} has no shot {name}; it has {', '.join(shots)}", "BAD_INPUT")
+        whole = json.loads(shots[name])
+        for key, value in (changes or {}).items():
+            whole[key] = {**whole[key], **value} if key in ("camera", "filter") else value
+        text = json.dumps(whole, sort_keys=True)
+        return self._order({"scene": held["id"], "shot": text, "shot_name": name}, **order)
+
+    def call(self, method, path, body=None, patience=None):
+        """The leader's answer to any request of the API. A refusal is raised as an Error."""
+        deadline = time.monotonic() + (self.patience if patience is None else patience)
+        timeouts, troubles = {}, {}
+        for tries, url in enumerate(self._candidates(troubles), 1):
+            timeout, asked = timeouts.get(url, _FIRST_TIMEOUT), time.monotonic()
+            code, answer = self._exchange(url, method, path, body, timeout)
+            if code != http.HTTPStatus.SERVICE_UNAVAILABLE:
+                self._leader = url
+                if code != http.HTTPStatus.OK:
+                    raise _error_from(answer)
+                return answer
+            troubles[url] = answer
+            if time.monotonic() - asked >= timeout:
+                timeouts[url] = min(2 * timeout, _LAST_TIMEOUT)
+            if tries <= len(self._coordinators):
+                continue
+            if time.monotonic() > deadline:
+                why = "; ".join(f"{url}: {said.get('message')}" for url, said in troubles.items())
+                raise RefusedForNow(f"the farm does not answer ({why})", "UNAVAILABLE")
+            time.sleep(_RETRY_SECONDS)
+
+    def _candidates(self, troubles):
+        """The last leader, then each in turn for ever, and any other to which one of them points."""
+        yield self._leader
+        for url in itertools.cycle(self._coordinators):
+            yield url
+            hint = troubles[url].get("leader_url")
+            if hint and hint not in self._coordinators:
+                yield hint
+
+    def _exchange(self, url, method, path, body, timeout):
+        """The HTTP status and the answer. All that is not a coordinator's answer counts as 503."""
+        host = urllib.parse.urlsplit(url).netloc
+        headers = {"Content-Type": "application/json"}
+        if self._tls:
+            connection = http.client.HTTPSConnection(host, timeout=timeout, context=self._tls)
+            headers["Authorization"] = "Bearer " + self._token
+        else:
+            connection = http.client.HTTPConnection(host, timeout=timeout)
+        text = None if body is None else json.dumps(body)
+        try:
+            connection.request(method, path, text, headers)
+            response = connection.getresponse()
+            return response.status, json.load(response)
+        except (OSError, ValueError, http.client.HTTPException) as error:
+            return http.HTTPStatus.SERVICE_UNAVAILABLE, {"message": repr(error)}
+        finally:
+            connection.close()
+
+    def _order(self, frame, key=None, artist=None, priority=0, supersedes=0, wait_for_room=0):
+        request = dict(frame, request_key=key or uuid.uuid4().hex, priority=priority)
+        request.update(artist=artist or getpass.getuser(), supersedes=supersedes)
+        deadline = time.monotonic() + wait_for_room
+        while True:
+            try:
+                return Job(self, self.call("POST", "/v1/jobs", request)["job"]["job"])
+            except RefusedForNow as refusal:
+                left = deadline - time.monotonic()
+                if left <= 0:
+                    raise
+                time.sleep(min(refusal.retry_after, left, _LONGEST_ABSENCE))
+
+
+class Job:
+    """Each method but `refine` and `save` returns the job's JobInfo."""
+
+    def __init__(self, farm, number):
+        self.farm = farm
+        self.number = number
+        self._path = f"/v1/jobs/{number}"
+
+    def info(self):
+        return self.farm.call("GET", self._path)
+
+    def wait(self, on_progress=None, timeout=math.inf):
+        """Waits through pauses and outages until it is done, giving each JobInfo to `on_progress`.
+        Raises Error if it is cancelled or fails, and RefusedForNow after `timeout` seconds."""
+        deadline = time.monotonic() + timeout
+        while True:
+            info = self.farm.call("GET", self._path, patience=deadline - time.monotonic())
+            if on_progress:
+                on_progress(info)
+            if info["state"] == "DONE":
+                return info
+            news = f"job {self.number}: {info['state'].lower()}: {info['reason']}".rstrip(": ")
+            if info["state"] in ("CANCELLED", "FAILED"):
+                raise Error(news)
+            if time.monotonic() > deadline:
+                raise RefusedForNow(news)
+            time.sleep(_POLL_SECONDS)
+
+    def cancel(self):
+        return self.farm.call("POST", self._path + "/cancel", {})
+
+    def pause(self):
+        return self._change(paused=True)
+
+    def resume(self):
+        return self._change(paused=False)
+
+    def set_priority(self, priority):
+        return self._change(priority=priority)
+
+    def refine(self, spp, **order):
+        """A new Job that takes this finished one on to `spp` samples. `order` is as for submit."""
+        return self.farm._order({"refines": self.number, "samples": spp}, **order)
+
+    def save(self, path, so_far=False):
+        """Writes an .exr or a .png, once the job is done or else as it is `so_far`.
+
+        The farm keeps sums. It takes `ferry` to develop them into the very bits of a render."""
+        command = [self.farm.program, "preview" if so_far else "wait", str(self.number)]
+        command += ["--farm", self.farm.file, "--output", os.fspath(path)]
+        result = subprocess.run(command, stderr=subprocess.PIPE, text=True, errors="replace")
+        if result.returncode == 0:
+            return
+        message = result.stderr.rpartition("ferry: ")[2].strip()
+        if result.returncode == BadInput.exit_code:
+            raise BadInput(message, "BAD_INPUT")
+        raise (RefusedForNow if result.returncode == RefusedForNow.exit_code else Error)(message)
+
+    def _change(self, **change):
+        """With the version, a try that was held up on the way cannot undo a later change."""
+        return self.farm.call("POST", self._path, dict(change, version=self.info()["version"]))

@@ -1,0 +1,233 @@
+"""The Python client and the examples, on real farms."""
+
+import concurrent.futures
+import itertools
+import json
+import os
+import signal
+import sys
+import threading
+import unittest.mock
+
+from farm import FarmTest
+from harness import FERRY, ROOT, read_exr
+from local_farm import wait_until
+
+sys.path += [str(ROOT / "python"), str(ROOT / "examples/opencue")]
+import ferry
+import launch
+
+DRAFT = {"resolution": [64, 36], "spp": 2}
+FRAME = {"resolution": [160, 90], "spp": 128}
+ENDLESS = {"resolution": [160, 90], "spp": 65536}
+
+
+class PipelineTest(FarmTest):
+    processors = 3
+
+    def start_with_harbor(self, queue=None, secure=False):
+        self.scene = self.make_harbor()
+        self.start_farm(3, secure=secure)
+        if queue:
+            self.give_coordinators("--queue", queue)
+        self.ferry("push", self.scene)
+        return self.connect(self.farm.file)
+
+    def connect(self, file, patience=FarmTest.timeout):
+        return ferry.Farm(file, patience, program=str(FERRY))
+
+    def assert_is_render(self, path, shot, settings):
+        options = "--resolution", "{}x{}".format(*settings["resolution"]), "--spp", settings["spp"]
+        self.assert_same_image(path, self.reference(self.scene, "--shot", shot, *options))
+
+    def assert_saves(self, job, shot, settings):
+        job.save(self.folder / "saved.exr")
+        self.assert_is_render("saved.exr", shot, settings)
+
+    def run_example(self, *command, **variables):
+        variables |= {"FERRY_FARM": str(self.farm.file), "PYTHONPATH": str(ROOT / "python")}
+        variables |= {"PATH": f"{FERRY.parent}:{os.environ['PATH']}"}
+        return self.start(*command[1:], program=command[0], env=variables, start_new_session=True)
+
+
+class Client(PipelineTest):
+    def test_a_jobs_life(self):
+        farm = self.start_with_harbor()
+        endless = farm.submit("harbor", "waterfront", ENDLESS, artist="ann")
+        wait_until(lambda: endless.info()["least_samples"] > 0, "a preview")
+        self.assertEqual(endless.pause()["state"], "PAUSED")
+        self.assertEqual(endless.set_priority(-3)["priority"], -3)
+        self.assertRaisesRegex(ferry.RefusedForNow, "paused", endless.wait, timeout=0)
+        endless.save(self.folder / "so-far.exr", so_far=True)
+        self.assertGreater(read_exr(self.folder / "so-far.exr")["samples"].min(), 0)
+        self.assertFalse(endless.resume()["paused_by_request"])
+
+        changes = DRAFT | {"camera": {"fov": 25}}
+        draft = farm.submit("harbor", None, changes, artist="ann", supersedes=endless.number)
+        self.assertRaisesRegex(ferry.Error, "cancelled", endless.wait)
+        self.assertRaisesRegex(ferry.Error, "cancelled", endless.save, self.folder / "no.exr")
+        draft.wait()
+        draft.refine(5).save(self.folder / "refined.exr")
+        shot = self.write("shot.json", json.dumps(changes))
+        self.assert_is_render("refined.exr", shot, DRAFT | {"spp": 5})
+
+        self.assertRaisesRegex(ferry.BadInput, "waterfront", farm.submit, "harbor", "moon")
+        self.assertRaisesRegex(ferry.BadInput, "sp", farm.submit, "harbor", None, {"sp": 1})
+        self.assertRaisesRegex(ferry.BadInput, "no job 99", farm.job(99).cancel)
+        self.assertRaisesRegex(
+            ferry.BadInput, "no job 99", farm.job(99).save, self.folder / "no.exr"
+        )
+        self.assertRaisesRegex(ferry.BadInput, "farm file", ferry.Farm, shot)
+
+    def test_a_full_farm_says_when_to_ask_again(self):
+        farm = self.start_with_harbor(queue=1)
+        endless = farm.submit("harbor", None, ENDLESS)
+        with self.assertRaises(ferry.RefusedForNow) as refusal:
+            farm.submit("harbor", "street", DRAFT)
+        self.assertGreater(refusal.exception.retry_after, 1)
+
+        with unittest.mock.patch.object(ferry, "time", wraps=ferry.time) as clock:
+            clock.sleep = unittest.mock.Mock(side_effect=lambda _: endless.cancel())
+            job = farm.submit("harbor", "street", DRAFT, wait_for_room=float("inf"))
+        self.assertGreater(clock.sleep.call_args_list[0].args[0], 1)
+        self.assert_saves(job, "street", DRAFT)
+
+    def test_tokens_and_certificates(self):
+        operator = self.start_with_harbor(secure=True)
+        secrets = self.farm.folder / "secrets"
+        self.ferry("token", "issue", "ann", "--secrets", secrets, "-o", "ann.json")
+        ann = self.connect(self.folder / "ann.json")
+        job = ann.submit("harbor", "street", DRAFT, artist="bob")
+        self.assertEqual(job.wait()["artist"], "ann")
+        self.assert_saves(job, "street", DRAFT)
+        with self.assertRaises(ferry.BadInput) as refusal:
+            ann.job(operator.submit("harbor", None, DRAFT).number).cancel()
+        self.assertEqual(refusal.exception.status, "FORBIDDEN")
+
+        self.ferry("secrets", "other", "--hosts", "127.0.0.1")
+        misled = self.farm.record | {"ca": (self.folder / "other/ca.pem").read_text()}
+        misled = self.connect(self.write("misled.json", json.dumps(misled)), patience=0)
+        self.assertRaisesRegex(ferry.RefusedForNow, "CERTIFICATE_VERIFY_FAILED", misled.status)
+        self.ferry("token", "revoke", "ann", "--secrets", secrets)
+        self.assertRaisesRegex(ferry.BadInput, "revoked", ann.status)
+
+
+class ClientUnderFaults(PipelineTest):
+    def test_leaders_die_and_freeze_among_submits(self):
+        """Every submit that returns is one job, and there are no others."""
+        farm = self.start_with_harbor(secure=True)
+        frame = farm.submit("harbor", "waterfront", FRAME)
+        frame.pause()
+        jobs, enough = [], threading.Event()
+
+        def keep_submitting():
+            while not enough.is_set():
+                jobs.append(job := farm.submit("harbor", None, DRAFT | {"spp": 1}))
+                self.assertEqual(job.wait()["state"], "DONE")
+
+        def await_more_jobs():
+            count = len(jobs) + 6
+            wait_until(lambda: len(jobs) > count or any(task.done() for task in tasks), "jobs")
+
+        with concurrent.futures.ThreadPoolExecutor(5) as pool:
+            seen = []
+            tasks = [pool.submit(keep_submitting) for _ in range(4)]
+            tasks.append(pool.submit(frame.wait, lambda info: seen.append(info["progress"])))
+            try:
+                await_more_jobs()
+                self.farm.kill(dead := self.farm.leader()[0])
+                await_more_jobs()
+                self.farm.restart(dead)
+                self.farm.signal(frozen := self.farm.leader()[0], signal.SIGSTOP)
+                await_more_jobs()
+                self.farm.signal(frozen, signal.SIGCONT)
+            finally:
+                enough.set()
+                frame.resume()
+            for task in tasks:
+                task.result()
+        numbers = sorted(job.number for job in [frame, *jobs])
+        self.assertEqual([job["job"] for job in farm.status()["jobs"]], numbers)
+        self.assertEqual((seen[0] < 1, seen[-1]), (True, 1))
+        self.assert_saves(frame, "waterfront", FRAME)
+
+    def test_a_lost_answer_makes_no_second_job_or_change(self):
+        farm = self.start_with_harbor()
+        exchange, sent = farm._exchange, []
+
+        def lose_first_answers(url, method, path, body, timeout):
+            answer = exchange(url, method, path, body, timeout)
+            if method == "GET" or answer[0] != 200 or body in sent:
+                return answer
+            sent.append(body)
+            return 503, {}
+
+        farm._exchange = lose_first_answers
+        job = farm.submit("harbor", None, ENDLESS)
+        self.assertEqual(len(farm.status()["jobs"]), 1)
+        job.pause()
+        job.resume()
+        late_pause = sent[1]
+        self.assertRaises(ferry.RefusedForNow, farm.call, "POST", "/v1/jobs/1", late_pause)
+        self.assertFalse(job.info()["paused_by_request"])
+
+    def test_it_follows_a_standby_to_the_leader_and_gives_up_on_silence(self):
+        self.start_farm(1)
+        standbys = set(self.farm.record["coordinators"]) - {self.farm.leader()[1]}
+        file = self.write("standby.json", json.dumps({"coordinators": list(standbys)}))
+        self.assertEqual(len(self.connect(file).status()["workers"]), 1)
+        self.farm.down()
+        self.assertRaisesRegex(ferry.RefusedForNow, "refused", self.connect(file, 0).status)
+
+
+class Examples(PipelineTest):
+    def test_dailies_may_be_run_again(self):
+        farm = self.start_with_harbor()
+        script = sys.executable, "-B", ROOT / "examples/dailies.py"
+        for _ in range(2):
+            run = self.run_example(*script, "harbor", "out", "--resolution", 64, 36, "--spp", 6)
+            stderr = run.communicate()[1]
+            self.assertEqual(run.returncode, 0, stderr)
+            self.assertEqual(len(farm.status()["jobs"]), 8)
+        self.assertEqual(len(list(self.folder.glob("out/*"))), 8)
+        self.assert_is_render("out/market.exr", "market", DRAFT | {"spp": 6})
+
+    def test_an_opencue_task_outlasts_a_full_farm_and_its_own_death(self):
+        farm = self.start_with_harbor(queue=1)
+        pan = self.write("a pan.json", json.dumps(FRAME | {"seed": {"keys": {"1": 1, "9": 9}}}))
+        with unittest.mock.patch.dict(os.environ, FERRY_FARM=str(self.farm.file)):
+            words = launch.task_command("harbor", pan, self.folder / "pan.####.exr")
+
+        def run_frame():
+            cue = {"CUE_IFRAME": "7", "CUE_LAYER_ID": "3f2a-91", "CUE_USER": "ann"}
+            return self.run_example("sh", "-c", " ".join(words), FERRY_RETRY_SECONDS="0.1", **cue)
+
+        endless = farm.submit("harbor", None, ENDLESS)
+        task = run_frame()
+        self.addCleanup(lambda: task.poll() is None and os.killpg(task.pid, signal.SIGKILL))
+        refusals = (line for line in task.stderr if "try again" in line)
+        self.assertEqual(len(list(itertools.islice(refusals, 2))), 2)
+        endless.cancel()
+        self.assertIn("Submitted job 2, frame 7.\n", task.stderr)
+        os.killpg(task.pid, signal.SIGKILL)
+        task.wait()
+
+        task = run_frame()
+        self.assertIn("Submitted job 2,", task.communicate()[1])
+        self.assertEqual(task.returncode, 0)
+        self.assertEqual([job["artist"] for job in farm.status()["jobs"][1:]], ["ann"])
+        reference = self.reference(self.scene, "--shot", pan, "--frames", 7)
+        self.assert_same_image("pan.0007.exr", reference)
+
+        pan.write_text(json.dumps(DRAFT))
+        task = run_frame()
+        self.assertIn("another shot", task.communicate()[1])
+        self.assertEqual(task.returncode, 2)
+
+    def test_the_documents_script(self):
+        self.start_with_harbor()
+        script = (ROOT / "docs/pipeline.md").read_text().split("```python")[1].split("```")[0]
+        run = self.run_example(sys.executable, "-B", "-c", script)
+        stderr = run.communicate()[1]
+        self.assertEqual(run.returncode, 0, stderr)
+        self.assert_is_render("street.exr", "street", FRAME | {"spp": 16})
