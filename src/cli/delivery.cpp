@@ -75,6 +75,7 @@ pb::JobInfo with_latest_counters(FarmClient& farm, const pb::JobInfo& job) {
 void Delivery::add_to(CLI::App& command) {
   add_image_option(command, output_);
   command.add_option("--stats", stats_, "Write counts and times here, as JSON")->type_name("FILE");
+  display_.add_to(command);
 }
 
 void Delivery::check_outputs(const FramesOption& frames) const {
@@ -99,7 +100,10 @@ void Delivery::await(FarmClient& farm, const FarmOption& option, uint32_t number
   pb::JobInfo job = look_up_job(farm, number);
   check_not_abandoned(job);
   std::optional<Darkroom> darkroom;
-  if (!output_.empty()) darkroom.emplace(farm, job);
+  Viewer* viewer = display_.viewer();
+  if (!output_.empty() || viewer != nullptr) darkroom.emplace(farm, job, viewer);
+  if (viewer != nullptr)
+    viewer->begin(output_.empty() ? fmt::format("job {}", number) : output_, darkroom->image());
 
   Clock::time_point last_seen_unfinished = Clock::now();
   {
@@ -109,7 +113,7 @@ void Delivery::await(FarmClient& farm, const FarmOption& option, uint32_t number
       progress.show(news);
     });
   }
-  if (darkroom) write_image(darkroom->image(), output_);
+  if (!output_.empty()) write_image(darkroom->image(), output_);
   const double wall_seconds =
       submitted ? seconds_since(*submitted)
                 : job.ended_at() - job.submitted_at() + seconds_since(last_seen_unfinished);
@@ -122,7 +126,7 @@ void Delivery::await(FarmClient& farm, const FarmOption& option, uint32_t number
   const std::string speed =
       fmt::format("{} spp in {}, {} paths/s", job.samples(), format_duration(wall_seconds),
                   format_count(static_cast<double>(job.paths()) / wall_seconds));
-  if (darkroom) {
+  if (!output_.empty()) {
     const PixelRect window = darkroom->shot().window();
     fmt::print(stderr, "Wrote {}: {}x{} at {}.\n", output_, window.width(), window.height(), speed);
   } else {

@@ -1,11 +1,12 @@
 #pragma once
 
+#include "cli/display_option.h"
 #include "cli/farm_option.h"
 #include "cli/frames_option.h"
 
 namespace ferry {
 
-// -o and --stats, and the waiting that `submit` and `wait` share.
+// -o, --stats and --display, and the waiting that `submit` and `wait` share.
 class Delivery {
  public:
   // This must outlive the parse.
@@ -24,6 +25,7 @@ class Delivery {
  private:
   std::string output_;
   std::string stats_;
+  DisplayOption display_;
 };
 
 }  // namespace ferry

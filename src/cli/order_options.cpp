@@ -19,7 +19,7 @@ std::string user_name() {
 void OrderOptions::add_to(CLI::App& command) {
   delivery_.add_to(command);
   command.add_flag("--detach", detach_, "Print the job's number and return; see `ferry wait`")
-      ->excludes("--output", "--stats");
+      ->excludes("--output", "--stats", "--display");
   command
       .add_option(
           "--artist", artist_,

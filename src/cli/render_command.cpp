@@ -10,6 +10,7 @@
 #include "base/settled_bytes.h"
 #include "base/units.h"
 #include "cli/commands.h"
+#include "cli/display_option.h"
 #include "cli/local_scene.h"
 #include "cli/options.h"
 #include "cli/progress_bar.h"
@@ -29,6 +30,7 @@ struct RenderOptions {
   std::string stats;
   ShotOptions shot;
   FramesOption frames;
+  DisplayOption display;
   ThreadsOption threads;
   uint64_t memory = 0;
   bool preload = false;
@@ -45,17 +47,19 @@ Bytes load_shot_blob(const ChosenShot& chosen, const SceneFolder& scene, const B
   return scene.read(id);
 }
 
-ReferenceResult trace(const Frame& frame, Reference& reference) {
+ReferenceResult trace(const Frame& frame, Reference& reference, Viewer* viewer) {
   const uint32_t samples = frame.shot.samples;
   const auto paths = static_cast<double>(frame.shot.window().area() * samples);
   const Clock::time_point start = Clock::now();
   ProgressBar bar("Rendering");
-  return reference.render(frame, [&](uint64_t paths_done) {
-    const auto done = static_cast<double>(paths_done);
-    bar.update(done / paths,
-               fmt::format("{} of {} samples, {}/s", format_count(done), format_count(paths),
-                           format_count(done / seconds_since(start))));
-  });
+  return reference.render(
+      frame, [&](const Image& image, const PixelRect& tile, uint64_t paths_done) {
+        if (viewer != nullptr) viewer->show(image, tile);
+        const auto done = static_cast<double>(paths_done);
+        bar.update(done / paths,
+                   fmt::format("{} of {} samples, {}/s", format_count(done), format_count(paths),
+                               format_count(done / seconds_since(start))));
+      });
 }
 
 nlohmann::ordered_json describe_visits(std::vector<uint64_t> visits) {
@@ -90,9 +94,11 @@ void render_frame(const RenderOptions& options, const SceneFolder& folder, Refer
   scene.check_materials(chosen.shot, chosen.name);
   const Frame frame(folder.index(), chosen.shot,
                     [&](const BlobId& id) { return load_shot_blob(chosen, folder, id); });
-  const ReferenceResult result = trace(frame, reference);
-
   const std::string output = numbered(options.output, number);
+  Viewer* viewer = options.display.viewer();
+  if (viewer != nullptr) viewer->begin(output, blank_image(frame.shot, frame.scene->id()));
+  const ReferenceResult result = trace(frame, reference, viewer);
+
   write_image(result.image, output);
   if (!options.stats.empty())
     write_stats(result, seconds_since(start), numbered(options.stats, number));
@@ -130,6 +136,7 @@ void add_render_command(CLI::App& program) {
   add_image_option(command, options->output)->required();
   options->shot.add_to(command);
   options->frames.add_to(command);
+  options->display.add_to(command);
   options->threads.add_to(command);
   add_size_option(command, "--memory", options->memory,
                   "Stay within this, reading the scene from disk as needed (default: three "

@@ -17,8 +17,9 @@ constexpr size_t kLeastBatch = 8;
 
 }  // namespace
 
-Darkroom::Darkroom(FarmClient& farm, const pb::JobInfo& job)
+Darkroom::Darkroom(FarmClient& farm, const pb::JobInfo& job, Viewer* viewer)
     : farm_(farm),
+      viewer_(viewer),
       job_(job),
       shot_(parse_shot(job.bare_shot(), fmt::format("the shot of job {}", job.job()))),
       tiles_(film_tiles(shot_)),
@@ -78,6 +79,13 @@ std::optional<std::string> Darkroom::fetch(const pb::JobInfo& job, uint32_t leas
   return std::nullopt;
 }
 
+void Darkroom::refresh_viewer(const pb::JobInfo& job) {
+  const auto start = FarmClient::Clock::now();
+  if (viewer_ == nullptr || start < next_refresh_ || !viewer_->has_caught_up()) return;
+  fetch(job, 1);
+  next_refresh_ = start + 10 * (FarmClient::Clock::now() - start);
+}
+
 void Darkroom::develop_state(ByteView state, std::span<const uint32_t> asked) {
   const std::optional<TileStateName> name = check_tile_state(state);
   if (!name || job_number(name->job) != job_.job() ||
@@ -89,6 +97,7 @@ void Darkroom::develop_state(ByteView state, std::span<const uint32_t> asked) {
   add_tile_state(state, sums);
   develop(layout_, sums, name->samples, image_);
   samples_[name->tile] = name->samples;
+  if (viewer_ != nullptr) viewer_->show(image_, sums.rect());
 }
 
 uint32_t Darkroom::least_samples() const { return std::ranges::min(samples_); }

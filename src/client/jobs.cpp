@@ -68,6 +68,7 @@ pb::JobInfo await_job(FarmClient& farm, pb::JobInfo job, Darkroom* darkroom,
       const uint32_t samples = darkroom->shot().samples;
       const std::optional<std::string> trouble = darkroom->fetch(job, samples);
       if (trouble && job.reason().empty()) job.set_reason(*trouble);
+      darkroom->refresh_viewer(job);
       whole = darkroom->least_samples() == samples;
     }
     if (job.state() == pb::JobInfo::DONE && whole) return job;

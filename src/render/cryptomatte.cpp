@@ -42,21 +42,18 @@ void add_cryptomatte_manifest(const NameList& objects, Image& image) {
 
 void develop_cryptomatte(const Mattes& mattes, const PixelRect& rect, uint32_t samples,
                          Image& image) {
-  const auto place_of = [&window = image.window](uint32_t x, uint32_t y) {
-    return size_t{y - window.y0} * window.width() + (x - window.x0);
-  };
   std::array<float*, 2 * kRanks> planes{};
   for (size_t index = 0; index < planes.size(); ++index) {
     planes[index] = image.channels.at(channel_name(index)).data();
     for (uint32_t y = rect.y0; y < rect.y1; ++y)
-      std::fill_n(planes[index] + place_of(rect.x0, y), rect.width(), 0.0F);
+      std::fill_n(planes[index] + image.place_of(rect.x0, y), rect.width(), 0.0F);
   }
   std::optional<Pixel> last;
   size_t rank = 0;
   for (const Mattes::Cover& cover : mattes.ranked()) {
     rank = std::exchange(last, cover.pixel) == cover.pixel ? rank + 1 : 0;
     if (rank >= kRanks) continue;
-    const size_t place = place_of(cover.pixel.x, cover.pixel.y);
+    const size_t place = image.place_of(cover.pixel.x, cover.pixel.y);
     planes[2 * rank][place] = std::bit_cast<float>(cover.object);
     planes[2 * rank + 1][place] = static_cast<float>(cover.samples) / static_cast<float>(samples);
   }

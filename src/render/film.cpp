@@ -97,7 +97,7 @@ void develop(const FilmLayout& layout, const TileSums& tile, uint32_t samples, I
   std::vector<float> values(planes.size());
   for (uint32_t y = rect.y0; y < rect.y1; ++y) {
     for (uint32_t x = rect.x0; x < rect.x1; ++x, pixel += tile.channel_count()) {
-      const size_t place = size_t{y - window.y0} * window.width() + (x - window.x0);
+      const size_t place = image.place_of(x, y);
       layout.develop(pixel, samples, values);
       for (size_t channel = 0; channel < planes.size(); ++channel)
         planes[channel][place] = values[channel];

@@ -17,6 +17,11 @@ struct Image {
   std::map<std::string, std::vector<float>>
       channels;  // Each covers the window, in rows from the top.
   std::map<std::string, std::variant<int, std::string>> attributes;
+
+  // Of a pixel of the frame, in any channel.
+  size_t place_of(uint32_t x, uint32_t y) const {
+    return size_t{y - window.y0} * window.width() + (x - window.x0);
+  }
 };
 
 }  // namespace ferry

@@ -59,8 +59,7 @@ void Reference::make_caches(const SceneIndex& scene) {
                     [&](size_t region) { readers.local().get(region); });
 }
 
-ReferenceResult Reference::render(const Frame& frame,
-                                  const std::function<void(uint64_t)>& on_progress) {
+ReferenceResult Reference::render(const Frame& frame, const OnTile& on_tile) {
   const Shot& shot = frame.shot;
   ReferenceResult result{blank_image(shot, frame.scene->id())};
   if (frame.film.has_mattes()) add_cryptomatte_manifest(frame.scene->names().objects, result.image);
@@ -85,7 +84,7 @@ ReferenceResult Reference::render(const Frame& frame,
         tracers.local().add_samples(0, shot.samples, tile);
         develop(frame.film, tile, shot.samples, result.image);
         const uint64_t done = paths_done += tile.rect().area() * shot.samples;
-        if (on_progress) on_progress(done);
+        if (on_tile) on_tile(result.image, tile.rect(), done);
       },
       tbb::simple_partitioner());
 

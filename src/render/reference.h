@@ -26,9 +26,10 @@ class Reference {
  public:
   Reference(const BlobSource& blobs, ReferenceOptions options) : blobs_(blobs), options_(options) {}
 
-  // `on_progress` is called from any thread.
-  ReferenceResult render(const Frame& frame,
-                         const std::function<void(uint64_t paths_done)>& on_progress = {});
+  // Called from any thread, as each tile is finished. It may read only that part of the image.
+  using OnTile = std::function<void(const Image&, const PixelRect& tile, uint64_t paths_done)>;
+
+  ReferenceResult render(const Frame& frame, const OnTile& on_tile = {});
 
  private:
   void make_caches(const SceneIndex& scene);

@@ -1,10 +1,13 @@
 """What other programs make of Ferry's images."""
 
+import pathlib
+import shutil
 import subprocess
 
 import numpy
 from harness import read_exr
 from made_scenes import Gltf, MadeSceneTest, camera, lambert, scale, square, translate
+from test_layers import LIGHTS, VIEW, layer, matte, still_life
 
 FROM_ABOVE = {
     "camera": camera((0, 3, 0), (0, 0, 0), (0, 0, -1), orthographic_height=2),
@@ -45,3 +48,43 @@ class Formats(PictureTest):
         numbers = self.oiiotool("out.exr", "--echo", "{TOP.chromaticities}").split(",")
         primaries_and_white = [0.64, 0.33, 0.3, 0.6, 0.15, 0.06, 0.3127, 0.329]
         numpy.testing.assert_allclose(list(map(float, numbers)), primaries_and_white, atol=1e-6)
+
+
+class LayerTest(PictureTest):
+    COLORS = ("albedo", "light_default", "light_lamps", "light_sky", "light_sun")
+
+    def setUp(self):
+        super().setUp()
+        aovs = ("--aovs", "albedo,normal,depth,light_groups,cryptomatte")
+        self.image = self.render(still_life(), *aovs, **VIEW, spp=16, lights=LIGHTS)
+
+
+class InOiiotool(LayerTest):
+    def test_it_finds_the_layers(self):
+        self.assertIn("CryptoObject", self.oiiotool("--info", "-v", "out.exr"))
+        for name in self.COLORS:
+            channels = ",".join(f"{channel}={name}.{channel}" for channel in "RGB")
+            self.oiiotool("out.exr", "--ch", channels, "-o", "layer.exr")
+            found = read_exr(self.folder / "layer.exr").rgb
+            numpy.testing.assert_array_equal(found, layer(self.image, name))
+
+
+class InBlender(LayerTest):
+    def test_it_offers_the_layers_as_sockets_and_picks_an_object_by_name(self):
+        if not shutil.which("blender"):
+            self.skipTest("Blender is not installed")
+        script = pathlib.Path(__file__).with_name("blender_layers.py")
+        command = ["blender", "--background", "--factory-startup", "--python-exit-code", "1"]
+        command += ["--threads", "2", "--python", script, "--", self.folder / "out.exr", "left ball"]
+        subprocess.run(command, check=True, stdout=subprocess.DEVNULL)
+
+        image = self.image
+        expected = {name: layer(image, name) for name in self.COLORS}
+        expected["Combined"] = image.rgb
+        expected["normal"] = numpy.stack([image[f"normal.{axis}"] for axis in "XYZ"], -1)
+        grays = {"Alpha": image["A"], "depth": image["depth.Z"], "matte": matte(image, "left ball")}
+        expected |= {name: numpy.stack([values] * 3, -1) for name, values in grays.items()}
+        for name, values in expected.items():
+            self.assertGreater(values.std(), 0, name)
+            found = read_exr(self.folder / f"sockets/{name}.1.exr").rgb
+            numpy.testing.assert_allclose(found, values, atol=1e-6, err_msg=name)

@@ -73,7 +73,7 @@ class TextureTest(MadeSceneTest):
 
 class Tx(TextureTest):
     def test_every_kind_gives_the_picture_of_its_source(self):
-        """Its sides are no multiple of a tile's, and the picture needs a coarser level."""
+        # Its sides are no multiple of a tile's, and the picture needs a coarser level.
         y, x = numpy.mgrid[:150, :200]
         waves = [numpy.sin(x / 9), numpy.cos(y / 7), numpy.sin((x + y) / 20)]
         write_png(self.folder / "a.png", 128 + 127 * numpy.stack(waves, -1))
