@@ -111,8 +111,16 @@ std::shared_ptr<const ResidentRegion> RegionCache::load(uint32_t region, const R
     companions.push_back(get_companion(asset, read));
   }
   const BlobId& id = scene_.regions()[region].blob;
-  return std::make_shared<const ResidentRegion>(settling()(read(id)), std::move(companions),
-                                                blobs_.name_of(id));
+  return std::make_shared<const ResidentRegion>(
+      settling()(read_sized(id, scene_.regions()[region].bytes, read)), std::move(companions),
+      blobs_.name_of(id));
+}
+
+// The budget is kept by the sizes in the index, which came from a client.
+Bytes RegionCache::read_sized(const BlobId& id, uint64_t bytes, const Read& read) const {
+  Bytes blob = read(id);
+  if (blob.size() > bytes) throw BadInput("{}: is bigger than the index says", blobs_.name_of(id));
+  return blob;
 }
 
 std::shared_ptr<const Companion> RegionCache::get_companion(uint32_t asset, const Read& read) {
@@ -120,8 +128,8 @@ std::shared_ptr<const Companion> RegionCache::get_companion(uint32_t asset, cons
   std::shared_ptr<const Companion> companion = companions_[asset].lock();
   if (!companion) {
     const Asset& record = scene_.assets()[asset].asset;
-    companion = std::make_shared<Companion>(record, read(record.blob), blobs_.name_of(record.blob),
-                                            settling());
+    companion = std::make_shared<Companion>(record, read_sized(record.blob, record.bytes, read),
+                                            blobs_.name_of(record.blob), settling());
     companions_[asset] = companion;
   }
   return companion;

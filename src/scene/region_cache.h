@@ -102,6 +102,7 @@ class RegionCache {
   // Null if it is not in memory.
   std::shared_ptr<const ResidentRegion> find(uint32_t region);
   std::shared_ptr<const ResidentRegion> get(uint32_t region);
+  Bytes read_sized(const BlobId& id, uint64_t bytes, const Read& read) const;
   std::shared_ptr<const Companion> get_companion(uint32_t asset, const Read& read);
   Companion::Settle settling() const;
   void account(uint32_t region, int change);

@@ -1,7 +1,9 @@
 #include <gmock/gmock.h>
 
+#include "base/units.h"
 #include "render/intersect.h"
 #include "scene/itinerary.h"
+#include "scene/region_cache.h"
 #include "support/hostile_scene.h"
 
 // A checksum catches damage first. These are for a blob that is wrong under a right checksum.
@@ -41,6 +43,16 @@ TEST(DamagedBlob, OfARegionIsRefusedOrHarmless) {
       intersect({0, nullptr, region}, TriangleRay(ray_through({}, random_direction(random))), hit);
     }
   });
+}
+
+TEST(DamagedBlob, ThatIsBiggerThanTheIndexSaysIsRefused) {
+  const BakedScene scene({{lumpy_ball(1, 8)}}, {});
+  const BakedScene bigger({{lumpy_ball(1, 16)}}, {});
+  RegionCache cache(*scene.index(), scene, kMegabyte);
+  const auto swapped = [&](const BlobId&) {
+    return bigger.read(bigger.index()->regions()[0].blob);
+  };
+  EXPECT_THROW(cache.load(0, swapped), BadInput);
 }
 
 TEST(DamagedBlob, OfTheIndexIsRefusedOrHarmless) {
