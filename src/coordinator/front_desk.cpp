@@ -281,7 +281,8 @@ pb::FarmInfo FrontDesk::describe_farm() const {
   pb::FarmInfo farm;
   farm.set_leader(context_.options.name);
   farm.set_term(context_.election.term());
-  for (WorkerNumber worker = 0; worker < roster_.size(); ++worker) {
+  for (size_t place = 0; place < roster_.size(); ++place) {
+    const auto worker = static_cast<WorkerNumber>(place);
     if (!roster_[worker].record.forgotten()) *farm.add_workers() = roster_.info(worker);
   }
   for (const auto& entry : library_.scenes()) *farm.add_scenes() = library_.info(entry.second);

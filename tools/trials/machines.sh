@@ -28,15 +28,15 @@ make_network() {
   mount -t tmpfs tmpfs /run
   ip link set lo up
   ip link add switch type bridge
-  ip address add 10.77.0.254/24 dev switch
+  ip address add 192.0.2.254/24 dev switch
   ip link set switch up
   hostname office
-  printf '127.0.0.1 localhost\n10.77.0.254 office\n' >"$2/hosts"
+  printf '127.0.0.1 localhost\n192.0.2.254 office\n' >"$2/hosts"
   for i in $(seq "$1"); do
-    echo "10.77.0.$i ferry$i" >>"$2/hosts"
+    echo "192.0.2.$i ferry$i" >>"$2/hosts"
     ip netns add "ferry$i"
     ip link add "port$i" master switch up type veth peer name eth0 netns "ferry$i"
-    ip -n "ferry$i" address add "10.77.0.$i/24" dev eth0
+    ip -n "ferry$i" address add "192.0.2.$i/24" dev eth0
     ip -n "ferry$i" link set eth0 up
     ip -n "ferry$i" link set lo up
   done
