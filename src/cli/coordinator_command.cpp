@@ -3,6 +3,7 @@
 #include "cli/log_rotation.h"
 #include "cli/node_options.h"
 #include "cli/options.h"
+#include "coordinator/colleagues.h"
 #include "coordinator/coordinator.h"
 #include "coordinator/http_server.h"
 #include "net/tcp_transport.h"
@@ -77,11 +78,16 @@ void run_coordinator(const CoordinatorCommand& command) {
                                    .replicas = command.replicas,
                                    .keep_unused = command.keep_unused};
   Coordinator coordinator(options, runtime, transport, metadata);
+  Colleagues colleagues(options, runtime, metadata);
   const MemberWatch watch(command.etcd, tls);
   const auto handle = [&](pb::ApiRequest request, Coordinator::Answer answer) {
     runtime.post([&, request = std::move(request), answer = std::move(answer)]() mutable {
-      coordinator.handle(std::move(request), [&watch, answer](pb::ApiResponse response) {
-        if (response.has_farm()) *response.mutable_farm()->mutable_etcd() = watch.report();
+      coordinator.handle(std::move(request), [&, answer](pb::ApiResponse response) {
+        if (response.has_farm()) {
+          *response.mutable_farm()->mutable_etcd() = watch.report();
+          for (const std::string& known : colleagues.urls())
+            response.mutable_farm()->add_coordinators(known);
+        }
         if (response.has_coordinator())
           *response.mutable_coordinator()->mutable_etcd() = watch.report();
         answer(std::move(response));

@@ -2,14 +2,11 @@
 
 #include "coordinator/access.h"
 #include "coordinator/job_drafts.h"
-#include "store/tile_state.h"
 
 namespace ferry {
 namespace {
 
 constexpr size_t kMaxLabelLength = 200;
-constexpr Duration kTileTimeout = 3s;
-constexpr uint32_t kTileRounds = 6;
 constexpr Duration kUploadTime = 5min;
 
 }  // namespace
@@ -18,15 +15,6 @@ struct FrontDesk::Submission {
   pb::JobRecord record;
   std::shared_ptr<const Bytes> shot;
   uint32_t superseded;
-};
-
-struct FrontDesk::Gathering {
-  uint32_t job;
-  std::set<uint32_t> tiles;  // Still to get.
-  Reply reply;
-  pb::ApiResponse response;
-  uint32_t round = 0;
-  size_t calls = 0;
 };
 
 FrontDesk::FrontDesk(LeaderContext& context, const Roster& roster, BlobDirectory& directory,
@@ -40,7 +28,8 @@ FrontDesk::FrontDesk(LeaderContext& context, const Roster& roster, BlobDirectory
       board_(board),
       departures_(departures),
       bakes_(context, roster, directory),
-      tiles_(context.endpoint, kTileTimeout) {}
+      film_(context, roster, library, board),
+      atlases_(context, roster, library) {}
 
 void FrontDesk::handle(const pb::ApiRequest& request, const Reply& reply) {
   const std::optional<uint32_t> number = job_to_own(request);
@@ -102,14 +91,14 @@ void FrontDesk::dispatch(const pb::ApiRequest& request, const Reply& reply) {
     case pb::ApiRequest::kChangeWorker:
       return once_confirmed(
           [this, change = request.change_worker(), reply] { departures_.change(change, reply); });
-    case pb::ApiRequest::kTiles: {
-      const pb::TilesRequest& tiles = request.tiles();
-      if (tiles.tiles_size() > kMaxTilesPerRequest)
-        throw BadInput("ask for {} tiles at most", kMaxTilesPerRequest);
-      const auto gathering = std::make_shared<Gathering>(
-          Gathering{tiles.job(), {tiles.tiles().begin(), tiles.tiles().end()}, reply});
-      return once_confirmed([this, gathering] { gather(gathering); });
-    }
+    case pb::ApiRequest::kTiles:
+      return once_confirmed([this, request, reply] { film_.send_states(request.tiles(), reply); });
+    case pb::ApiRequest::kProofs:
+      return once_confirmed([this, request, reply] { film_.send_proofs(request.proofs(), reply); });
+    case pb::ApiRequest::kBand:
+      return once_confirmed([this, request, reply] { film_.send_band(request.band(), reply); });
+    case pb::ApiRequest::kRegions:
+      return atlases_.send(scene_meant(request, request.regions().scene()), reply);
     case pb::ApiRequest::kExplain:
       return once_confirmed([this, number = request.explain().job(), reply] {
         pb::ApiResponse response;
@@ -289,46 +278,6 @@ pb::FarmInfo FrontDesk::describe_farm() const {
   for (const auto& entry : board_.jobs()) *farm.add_jobs() = board_.info(entry.second, false);
   *farm.mutable_room() = board_.room();
   return farm;
-}
-
-// A keeper may drop a state just as it is asked for, once a later one is recorded. The next round
-// then asks for that one.
-void FrontDesk::gather(const std::shared_ptr<Gathering>& gathering) {
-  const Job& job = board_.find(gathering->job);
-  const std::vector<uint32_t>& recorded = job.film().recorded();
-  std::map<WorkerNumber, pb::ReadTiles> requests;
-  for (const uint32_t tile : gathering->tiles) {
-    if (tile >= recorded.size()) throw BadInput("the job has no tile {}", tile);
-    if (recorded[tile] == 0) continue;
-    const std::vector<WorkerNumber> holders = job.film().holders(tile);
-    if (holders.empty())
-      throw RefusedForNow("tile {} has lost both its copies, and must be traced again", tile);
-    pb::ReadTiles& read = requests[holders[gathering->round % holders.size()]];
-    read.set_job(job.id());
-    read.add_tiles(tile);
-    read.add_samples(recorded[tile]);
-  }
-  if (requests.empty()) return gathering->reply.send(std::move(gathering->response));
-  if (gathering->round++ == kTileRounds)
-    return gathering->reply.try_again("the keepers of some tiles do not answer");
-  gathering->calls = requests.size();
-  for (auto& [worker, request] : requests) ask_for_tiles(worker, std::move(request), gathering);
-}
-
-void FrontDesk::ask_for_tiles(WorkerNumber worker, pb::ReadTiles request,
-                              const std::shared_ptr<Gathering>& gathering) {
-  const auto next_round =
-      lifetime_.guard(gathering->reply.catching([this, gathering] { gather(gathering); }));
-  tiles_.read(roster_[worker].record.address(), std::move(request),
-              lifetime_.guard([this, gathering, next_round](pb::Response response) {
-                for (std::string& state : *response.mutable_states()) {
-                  const std::optional<TileStateName> name = check_tile_state(bytes_of(state));
-                  if (name && gathering->tiles.erase(name->tile) > 0)
-                    gathering->response.add_states(std::move(state));
-                }
-                if (--gathering->calls == 0)
-                  context_.runtime.after(100ms * (gathering->round - 1), next_round);
-              }));
 }
 
 }  // namespace ferry

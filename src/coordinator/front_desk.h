@@ -1,10 +1,10 @@
 #pragma once
 
+#include "coordinator/atlas_maker.h"
 #include "coordinator/bake_desk.h"
 #include "coordinator/departures.h"
+#include "coordinator/film_desk.h"
 #include "coordinator/harbor_builder.h"
-#include "coordinator/job_board.h"
-#include "coordinator/tile_reader.h"
 
 namespace ferry {
 
@@ -20,7 +20,6 @@ class FrontDesk {
 
  private:
   struct Submission;
-  struct Gathering;
   struct Upload {
     BlobHold hold;
     Instant until;
@@ -35,9 +34,6 @@ class FrontDesk {
   void remove(const pb::ApiRequest& request, const Reply& reply);
   void show_job(uint32_t number, const Reply& reply);
   void show_farm(const pb::Caller& caller, const Reply& reply);
-  void gather(const std::shared_ptr<Gathering>& gathering);
-  void ask_for_tiles(WorkerNumber worker, pb::ReadTiles request,
-                     const std::shared_ptr<Gathering>& gathering);
 
   LeaderContext& context_;
   const Roster& roster_;
@@ -47,7 +43,8 @@ class FrontDesk {
   JobBoard& board_;
   Departures& departures_;
   BakeDesk bakes_;
-  TileReader tiles_;
+  FilmDesk film_;
+  AtlasMaker atlases_;
   std::map<std::string, Upload> uploads_;  // By request key.
   Lifetime lifetime_;
 };

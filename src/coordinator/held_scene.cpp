@@ -137,6 +137,14 @@ void HeldScene::publish_placement() {
   save();
 }
 
+Holders HeldScene::sound_holders(uint32_t region) const {
+  Holders sound = placement_[region];
+  std::erase_if(sound, [&](WorkerNumber worker) {
+    return !roster_.is_up(worker) || !is_whole_on(worker, region);
+  });
+  return sound;
+}
+
 void HeldScene::survey() {
   stale_ = false;
   roster_revision_ = roster_.revision();
@@ -146,10 +154,7 @@ void HeldScene::survey() {
   std::vector<WorkerNumber> servers;
   Holders good;
   for (uint32_t region = 0; region < placement_.size(); ++region) {
-    good = placement_[region];
-    std::erase_if(good, [&](WorkerNumber worker) {
-      return !roster_.is_up(worker) || !is_whole_on(worker, region);
-    });
+    good = sound_holders(region);
     const auto quick = std::ranges::find_if(good, [&](WorkerNumber worker) {
       return roster_.is_staying(worker) && !roster_.is_slow(worker);
     });

@@ -51,6 +51,8 @@ class HeldScene {
 
   const pb::SceneRecord& record() const { return record_; }
   const Holders& holders(uint32_t region) const { return placement_[region]; }
+  // Those of them that are up, and have all of it.
+  Holders sound_holders(uint32_t region) const;
   // Every blob has a copy that is up.
   bool is_whole() const { return lost_.empty() && common_copies_ > 0; }
   bool has_its_index() const { return common_copies_ > 0; }

@@ -3,7 +3,7 @@
 #include "coordinator/access.h"
 #include "coordinator/credentials.h"
 #include "coordinator/metrics.h"
-#include "coordinator/status_page.h"
+#include "coordinator/page_files.h"
 
 namespace ferry {
 namespace {
@@ -14,6 +14,11 @@ constexpr size_t kSeats = 1024;  // An artist has up to eight.
 constexpr uint64_t kBufferedBytes = 256 * kMegabyte;
 constexpr uint32_t kHelpers = 4;
 constexpr int kMethodNotAllowed = 405;
+// The page's own files, and nothing inline. A script may not turn a string into markup either.
+constexpr const char* kContentPolicy =
+    "default-src 'none'; script-src 'self'; style-src 'self'; img-src 'self'; connect-src 'self'; "
+    "base-uri 'none'; form-action 'none'; frame-ancestors 'none'; "
+    "require-trusted-types-for 'script'; trusted-types 'none'";
 
 // Another view of what a route answers, for whoever may see that.
 struct Page {
@@ -24,13 +29,29 @@ struct Page {
 };
 
 constexpr Page kPages[] = {
-    {"/", "/v1/farm", "text/html; charset=utf-8", status_page},
     {"/metrics", "/v1/coordinator", "text/plain; version=0.0.4; charset=utf-8", metrics_page},
 };
 
 const Page* find_page(const RequestHead& head) {
   const Page* page = std::ranges::find(kPages, head.target, &Page::path);
   return head.method == "GET" && page != std::end(kPages) ? page : nullptr;
+}
+
+// A file of the web page. Any coordinator serves them, whether or not it leads.
+const PageFile* find_file(const RequestHead& head) {
+  const std::string path = head.target.substr(0, head.target.find('?'));
+  for (const PageFile& file : page_files()) {
+    const std::string name(file.name);
+    if (head.method == "GET" && path == (name == "index.html" ? "/" : "/page/" + name))
+      return &file;
+  }
+  return nullptr;
+}
+
+const char* media_type_of(const PageFile& file) {
+  if (file.name.ends_with(".js")) return "text/javascript; charset=utf-8";
+  if (file.name.ends_with(".css")) return "text/css; charset=utf-8";
+  return file.name.ends_with(".svg") ? "image/svg+xml" : "text/html; charset=utf-8";
 }
 
 Encoding encoding_named_by(const RequestHead& head, const std::string& header) {
@@ -44,7 +65,7 @@ WebResponse labelled(HttpResponse response, const char* type) {
           std::move(response.body),
           {{"Content-Type", type},
            {"Cache-Control", "no-store"},
-           {"Content-Security-Policy", "default-src 'self'; frame-ancestors 'none'"},
+           {"Content-Security-Policy", kContentPolicy},
            {"Cross-Origin-Resource-Policy", "same-origin"},
            {"X-Content-Type-Options", "nosniff"}}};
 }
@@ -67,6 +88,13 @@ WebResponse answer_to(const Route& route, const Page* page, Encoding encoding,
   return response;
 } catch (const std::exception& error) {
   return refusal(encoding, Status::FAILED, error.what());
+}
+
+WebServer::Admission admit_to(const PageFile& file, const std::optional<pb::Caller>& caller) {
+  const auto serve = [&file](const std::string&, const WebServer::Respond& respond) {
+    respond([&file] { return labelled({kHttpOk, std::string(file.text)}, media_type_of(file)); });
+  };
+  return {serve, 0, caller ? caller->name() : ""};
 }
 
 }  // namespace
@@ -105,6 +133,7 @@ WebServer::Verdict HttpServer::judge(const RequestHead& head) const {
                   "`ferry token issue`");
   }
   if (head.method != "GET" && head.method != "POST") return WebResponse{kMethodNotAllowed};
+  if (const PageFile* file = find_file(head)) return admit_to(*file, caller);
   const Page* page = find_page(head);
   const Route* route = find_route(head.method, page != nullptr ? page->route : head.target);
   if (route == nullptr) return refuse(Status::NOT_FOUND, "there is no such route; see docs/api.md");

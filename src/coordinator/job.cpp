@@ -1,5 +1,6 @@
 #include "coordinator/job.h"
 
+#include "render/proof.h"
 #include "shading/shot_json.h"
 
 namespace ferry {
@@ -290,6 +291,7 @@ pb::JobInfo Job::info(bool in_detail) const {
   if (!in_detail) return info;
 
   info.set_bare_shot(record_.bare_shot());
+  for (const std::string& layer : layers_of(shot_)) info.add_layers(layer);
   info.mutable_counts()->Add(film_.recorded().begin(), film_.recorded().end());
   for (const uint32_t tile : film_.lost_tiles()) info.add_lost_tiles(tile);
   if (info.reason().empty() && !info.lost_tiles().empty()) {

@@ -55,6 +55,7 @@ class Job {
   JobId id() const { return id_; }
   const pb::JobRecord& record() const { return record_; }
   const Shot& shot() const { return shot_; }  // Bare.
+  const HeldScene& scene() const { return scene_; }
   const FilmLedger& film() const { return film_; }
   const Effort& effort() const { return accounts_.effort(); }
   double take_unpaid_seconds() { return accounts_.take_unpaid_seconds(); }

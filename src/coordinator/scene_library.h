@@ -14,6 +14,8 @@ namespace ferry {
 // long while. That is how older versions and abandoned pushes go.
 class SceneLibrary {
  public:
+  using WithIndex = std::function<void(const std::shared_ptr<const SceneIndex>&)>;
+
   SceneLibrary(LeaderContext& context, const Roster& roster, BlobDirectory& directory,
                const Election::Entries& entries);
 
@@ -29,6 +31,8 @@ class SceneLibrary {
 
   void push(const pb::PushRequest& request, const Reply& reply);
   void describe(const std::string& scene, const Reply& reply);
+  // From the workers, unless it was used lately. If it cannot be had, `reply` is told instead.
+  void load_index(const pb::BlobRef& blob, const Reply& reply, const WithIndex& then);
   // For a scene whose blobs are on the workers already, each region's on `firsts`. Nothing happens
   // if the farm knows the scene.
   HeldScene& adopt(const std::shared_ptr<const SceneIndex>& index, const std::string& name,
@@ -42,9 +46,6 @@ class SceneLibrary {
   static void check_name(const std::string& name);
 
  private:
-  using WithIndex = std::function<void(const std::shared_ptr<const SceneIndex>&)>;
-
-  void load_index(const pb::BlobRef& blob, const Reply& reply, const WithIndex& then);
   // `last_version` is the scene that has the name now, or null.
   void take_push(const SceneIndex& index, const std::string& name, const SceneIndex* last_version,
                  const Reply& reply);

@@ -32,6 +32,8 @@ constexpr Route kRoutes[] = {
     {"POST", "/v1/bakes/work", Request::kBake, 0, 2 * kBlobChunkBytes, kArtist},
     {"POST", "/v1/harbors", Request::kGenerate, Response::kSceneFieldNumber, kSmallBody, kOperator},
     {"GET", "/v1/scenes/{scene}", Request::kScene, Response::kSceneFieldNumber, 0, kAnyToken},
+    {"GET", "/v1/scenes/{scene}/regions", Request::kRegions, Response::kAtlasFieldNumber, 0,
+     kAnyToken},
     {"POST", "/v1/scenes/{scene}/remove", Request::kRemove, 0, kSmallBody, kOwnSceneName},
     {"POST", "/v1/farm/tidy", Request::kTidy, Response::kFarmFieldNumber, kSmallBody, kOperator},
     {"POST", "/v1/jobs", Request::kSubmit, 0, 2 * kMaxSubmittedShotBytes, kArtist},
@@ -41,6 +43,8 @@ constexpr Route kRoutes[] = {
     {"POST", "/v1/jobs/{job}/cancel", Request::kCancel, Response::kJobFieldNumber, kSmallBody,
      kOwnJob},
     {"GET", "/v1/jobs/{job}/tiles", Request::kTiles, 0, 0, kAnyToken},
+    {"GET", "/v1/jobs/{job}/proofs", Request::kProofs, 0, 0, kAnyToken},
+    {"GET", "/v1/jobs/{job}/bands/{band}", Request::kBand, 0, 0, kAnyToken},
     {"GET", "/v1/jobs/{job}/explanation", Request::kExplain, 0, 0, kAnyToken},
 };
 

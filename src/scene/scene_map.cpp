@@ -154,7 +154,7 @@ SceneMap::Targets SceneMap::targets_of(const Tree& tree, const BvhNode& node) co
   return targets;
 }
 
-void SceneMap::add_hulls(const Tree& tree) {
+std::vector<Box> SceneMap::site_boxes(const Tree& tree) const {
   const uint32_t end = tree.first_node + tree.node_count;
   std::vector<Box> sites(&tree == trees_.data() ? region_count_ : tree.region_count);
   for (uint32_t place = tree.first_node; place < end; ++place) {
@@ -163,6 +163,12 @@ void SceneMap::add_hulls(const Tree& tree) {
         sites[target - kToSite].add(nodes_[place].box(lane));
     }
   }
+  return sites;
+}
+
+void SceneMap::add_hulls(const Tree& tree) {
+  const uint32_t end = tree.first_node + tree.node_count;
+  const std::vector<Box> sites = site_boxes(tree);
   for (uint32_t place = end; place-- > tree.first_node;) {
     for (const int lane : nodes_[place].lanes()) {
       const uint32_t target = targets_[place].of_lane[lane];
@@ -180,6 +186,24 @@ SceneMap::Location SceneMap::locate_in_instance(Site site) const {
                                                          {}, &PlacedTree::first_site);
   return {regions_[trees_[placed.tree].first_region + (site - placed.first_site)],
           &placed.instance};
+}
+
+std::vector<Vec3f> SceneMap::region_centres() const {
+  std::vector<Vec3f> centres;
+  for (const Box& box : site_boxes(trees_[0]))
+    centres.push_back(box.empty() ? Vec3f{} : box.center());
+  std::vector<bool> is_placed(trees_.size());
+  for (const PlacedTree& placed : instances_) {
+    if (is_placed[placed.tree]) continue;
+    is_placed[placed.tree] = true;
+    const Tree& tree = trees_[placed.tree];
+    const Transform to_world = placed.instance.to_world();
+    const std::vector<Box> boxes = site_boxes(tree);
+    for (uint32_t i = 0; i < tree.region_count; ++i)
+      centres[regions_[tree.first_region + i]] =
+          to_float(to_world.point(to_double(boxes[i].center())));
+  }
+  return centres;
 }
 
 size_t SceneMap::bytes() const {

@@ -35,6 +35,8 @@ class SceneMap {
   Location locate(Site site) const {
     return site < region_count_ ? Location{site, nullptr} : locate_in_instance(site);
   }
+  // In scene space. A piece of a prototype is where its first instance puts it.
+  std::vector<Vec3f> region_centres() const;
   size_t bytes() const;
 
  private:
@@ -67,6 +69,7 @@ class SceneMap {
   Location locate_in_instance(Site site) const;
   Targets targets_of(const Tree& tree, const BvhNode& node) const;
   void make_guide();
+  std::vector<Box> site_boxes(const Tree& tree) const;
   void add_hulls(const Tree& tree);
 
   uint32_t region_count_ = 0;

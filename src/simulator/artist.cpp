@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "protocol/harbor_recipe.h"
+#include "render/proof.h"
 
 namespace ferry::simulator {
 namespace {
@@ -61,6 +62,26 @@ void Artist::look_on() {
   }
   onlooker_.switch_coordinator();
   onlooker_.ask(&order_, request, [](const Exchange&) {});
+  if (timeline_.random().chance(0.2f))
+    onlooker_.ask(&order_, web_page_request(), [](const Exchange&) {});
+}
+
+pb::ApiRequest Artist::web_page_request() const {
+  Random& random = timeline_.random();
+  pb::ApiRequest request;
+  if (random.chance(0.2f)) {
+    request.mutable_regions()->set_scene(order_.scene.name);
+  } else if (random.chance(0.2f)) {
+    request.mutable_band()->set_job(order_.job);
+  } else {
+    pb::ProofsRequest& proofs = *request.mutable_proofs();
+    proofs.set_job(order_.job);
+    *proofs.mutable_tiles() = tiles_from(0).tiles();
+    const std::vector<std::string> layers = layers_of(order_.shot);
+    proofs.set_layer(timeline_.one_of(layers));
+    proofs.set_step(1 << random.below(4));
+  }
+  return request;
 }
 
 void Artist::step() {

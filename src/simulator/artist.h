@@ -26,6 +26,7 @@ class Artist {
   void step();
   void look_on();
   pb::ApiRequest next_request();
+  pb::ApiRequest web_page_request() const;
   pb::TilesRequest tiles_from(uint32_t first) const;
   pb::UploadRequest upload(const pb::WantedBlob& wanted) const;
   pb::SubmitRequest submission() const;

@@ -24,8 +24,10 @@ std::optional<TileStateName> check_tile_state(ByteView state) {
   const ByteView body = state.first(state.size() - kChecksumBytes);
   if (ByteReader(state.last(kChecksumBytes)).get<uint64_t>() != hash_bytes(body))
     return std::nullopt;
-  return ByteReader(body).get<TileStateName>();
+  return name_of_tile_state(state);
 }
+
+TileStateName name_of_tile_state(ByteView state) { return ByteReader(state).get<TileStateName>(); }
 
 Bytes rename_tile_state(ByteView state, uint64_t job) {
   static_assert(offsetof(TileStateName, job) == 0);

@@ -21,10 +21,13 @@ Bytes encode_tile_state(const TileStateName& name, const TileSums& sums);
 // Nothing if the state fails its checksum.
 std::optional<TileStateName> check_tile_state(ByteView state);
 
-// The same sums, as another job's. The state must have passed the check.
+// The rest take a state that has passed the check.
+TileStateName name_of_tile_state(ByteView state);
+
+// The same sums, as another job's.
 Bytes rename_tile_state(ByteView state, uint64_t job);
 
-// The state must have passed the check. Throws BadInput if it is not of the tile's shape.
+// Throws BadInput if it is not of the tile's shape.
 void add_tile_state(ByteView state, TileSums& sums);
 
 }  // namespace ferry

@@ -1,6 +1,8 @@
 #include "worker/film_keeper.h"
 
 #include "base/activity.h"
+#include "render/proof.h"
+#include "shading/shot_json.h"
 
 namespace ferry {
 namespace {
@@ -9,6 +11,32 @@ constexpr int kMaxFetches = 4;
 constexpr int kTilesPerFetch = 8;
 constexpr size_t kMaxWaitingReads = 1024;
 constexpr Duration kFetchTimeout = 10s;
+
+pb::Response as_they_are(std::span<const TileStore::State> states) {
+  pb::Response response;
+  for (const TileStore::State& state : states) response.add_states(state->data(), state->size());
+  return response;
+}
+
+pb::Response as_proofs(std::span<const TileStore::State> states, const pb::ProofOrder& order) {
+  const Doing doing(Activity::kFilm);
+  const Shot shot = parse_shot(order.bare_shot(), "the shot of a proof");
+  const ProofPress press(shot, order.layer(), order.step());
+  const TileGrid tiles = film_tiles(shot);
+  pb::Response response;
+  for (const TileStore::State& state : states) {
+    const TileStateName name = name_of_tile_state(*state);
+    if (name.tile >= tiles.count()) throw BadInput("the shot has no tile {}", name.tile);
+    TileSums sums(tiles.rect(name.tile), press.layout().channel_count());
+    add_tile_state(*state, sums);
+    const std::vector<uint16_t> values = press.print(sums, name.samples);
+    pb::Proof& proof = *response.add_proofs();
+    proof.set_tile(name.tile);
+    proof.set_samples(name.samples);
+    proof.set_values(values.data(), values.size() * sizeof(uint16_t));
+  }
+  return response;
+}
 
 }  // namespace
 
@@ -134,22 +162,31 @@ void FilmKeeper::start_reads() {
 
 void FilmKeeper::read(const pb::ReadTiles& request, const Endpoint::Respond& respond) {
   struct Gathering {
-    pb::Response response;
+    pb::ReadTiles request;
+    std::vector<TileStore::State> states;
     int left;
   };
   const int count = request.tiles_size();
   states_in_hand_ += count;
-  const auto gathering = std::make_shared<Gathering>(Gathering{{}, count});
-  for (int i = 0; i < count; ++i) {
-    store_.get({request.job(), request.tiles(i), request.samples(i)},
-               [this, count, gathering, respond](const TileStore::State& state) {
-                 if (state) gathering->response.add_states(state->data(), state->size());
-                 if (--gathering->left > 0) return;
-                 respond(std::move(gathering->response));
-                 states_in_hand_ -= count;
-                 start_reads();
-               });
-  }
+  const auto finish = [this, count, respond](pb::Response response) {
+    respond(std::move(response));
+    states_in_hand_ -= count;
+    start_reads();
+  };
+  const auto gathering = std::make_shared<Gathering>(Gathering{request, {}, count});
+  const auto take = [this, gathering, finish](const TileStore::State& state) {
+    if (state) gathering->states.push_back(state);
+    if (--gathering->left > 0) return;
+    if (!gathering->request.has_proof()) return finish(as_they_are(gathering->states));
+    context_.runtime.offload(
+        Runtime::Pool::kDisk,
+        [gathering] { return as_proofs(gathering->states, gathering->request.proof()); },
+        [finish](Result<pb::Response> result) {
+          finish(result.value ? std::move(*result.value) : error_response(result.error));
+        });
+  };
+  for (int i = 0; i < count; ++i)
+    store_.get({request.job(), request.tiles(i), request.samples(i)}, take);
 }
 
 void FilmKeeper::describe(JobId job, pb::JobReport& report) const {

@@ -31,6 +31,7 @@ class FilmKeeper {
               const std::function<void()>& done);
   // A state from a peer. One that is damaged, or not wanted here, is ignored.
   void receive(ByteView state);
+  // Answers with the states that it has, or with proofs of them.
   void serve(const pb::ReadTiles& request, const Endpoint::Respond& respond);
 
   void describe(JobId job, pb::JobReport& report) const;

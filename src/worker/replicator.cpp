@@ -18,6 +18,7 @@ Replicator::Replicator(WorkerContext& context, Stage& stage, std::shared_ptr<Loa
       index_(*scene_->index),
       shelf_(index_),
       policy_(shelf_),
+      traced_(index_.regions().size()),
       forwarded_(index_.regions().size()) {}
 
 void Replicator::note(const StagedJob& job, std::span<const RegionVisits> visits, Duration time,
@@ -32,7 +33,11 @@ void Replicator::note(const StagedJob& job, std::span<const RegionVisits> visits
   busy_ += time;
   guest_time_ += std::chrono::duration_cast<Duration>(time * guest_share);
   for (const auto& [region, count] : visits) {
-    if (job.routes->workers[region] != context_.standing.number) forwarded_.count(region, count);
+    if (job.routes->workers[region] == context_.standing.number) {
+      traced_[region] += count;
+    } else {
+      forwarded_.count(region, count);
+    }
   }
   review_soon();
 }
@@ -81,6 +86,19 @@ void Replicator::describe(pb::Heartbeat& heartbeat) {
   for (const uint32_t region : duties_) {
     if (shelf_.is_at_hand(region)) traffic.add_duties_at_hand(region);
   }
+}
+
+pb::RegionSurvey Replicator::survey() const {
+  pb::RegionSurvey survey;
+  for (uint32_t region = 0; region < traced_.size(); ++region) {
+    if (traced_[region] == 0) continue;
+    survey.add_regions(region);
+    survey.add_visits(traced_[region]);
+  }
+  for (const auto& [region, replica] : shelf_.replicas()) {
+    if (replica) survey.add_replicas(region);
+  }
+  return survey;
 }
 
 void Replicator::review_soon() {

@@ -23,6 +23,7 @@ class Replicator {
 
   void apply(const pb::ReliefPlan& plan);
   void describe(pb::Heartbeat& heartbeat);
+  pb::RegionSurvey survey() const;
 
   pb::Response refer(const pb::FindReplica& request);
   // False, without responding, unless the blob is a replica's.
@@ -59,7 +60,8 @@ class Replicator {
   std::map<uint32_t, std::vector<WorkerNumber>> askers_;  // For each region that it serves.
   std::vector<uint32_t> duties_;
   Detours detours_;
-  VisitCounter forwarded_;  // This and the next two are since the leader was last told.
+  std::vector<uint64_t> traced_;  // The rays in each region, on this worker.
+  VisitCounter forwarded_;        // This and the next two are since the leader was last told.
   Duration busy_{};
   Duration guest_time_{};
   uint32_t newest_job_ = 0;

@@ -33,6 +33,13 @@ pb::Response Replicators::refer(const pb::FindReplica& request) {
   return replicator != nullptr ? replicator->refer(request) : pb::Response();
 }
 
+pb::Response Replicators::survey(const pb::SurveyRegions& request) {
+  pb::Response response;
+  if (const Replicator* replicator = find(request.scene()))
+    *response.mutable_survey() = replicator->survey();
+  return response;
+}
+
 bool Replicators::serve(const pb::ReadBlob& request, const Endpoint::Respond& respond) {
   // Whoever has it on disk may be asked by one who has nowhere else to turn.
   if (context_.blobs.has(blob_id(request.blob()))) return false;

@@ -19,6 +19,7 @@ class Replicators {
   void describe(pb::Heartbeat& heartbeat);
 
   pb::Response refer(const pb::FindReplica& request);
+  pb::Response survey(const pb::SurveyRegions& request);
   // False, without responding, unless the blob is a replica's.
   bool serve(const pb::ReadBlob& request, const Endpoint::Respond& respond);
 

@@ -22,11 +22,15 @@ Vitals::Vitals(WorkerContext& context) : context_(context) {
 void Vitals::retire(const Tally& tally) { add(tally, retired_); }
 
 void Vitals::measure() {
+  const double cpu_before = latest_.cpu_seconds();
   latest_ = retired_;
   for (const auto& entry : context_.tallies) add(entry.second, latest_);
   const Runtime::Usage usage = context_.runtime.usage();
   latest_.set_resident_bytes(usage.resident_bytes);
   latest_.set_cpu_seconds(usage.cpu_seconds);
+  const Instant now = context_.runtime.now();
+  const Duration since = now - std::exchange(measured_at_, now);
+  latest_.set_busy_cores((usage.cpu_seconds - cpu_before) / seconds(since));
 }
 
 void Vitals::describe(pb::Heartbeat& heartbeat) const {

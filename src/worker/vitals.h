@@ -20,6 +20,7 @@ class Vitals {
   WorkerContext& context_;
   pb::Vitals retired_;
   pb::Vitals latest_;
+  Instant measured_at_;
   Lifetime lifetime_;
 };
 

@@ -73,6 +73,8 @@ class Worker::Parts {
     switch (request.call_case()) {
       case pb::Request::kFindReplica:
         return respond(rays_.replicators().refer(request.find_replica()));
+      case pb::Request::kSurveyRegions:
+        return respond(rays_.replicators().survey(request.survey_regions()));
       case pb::Request::kReadBlob:
         if (rays_.replicators().serve(request.read_blob(), respond)) return;
         [[fallthrough]];

@@ -39,6 +39,9 @@ TEST(HttpServer, EveryRequestAndItsAnswerSurviveTheTrip) {
       {"change { job: 7 paused: false version: 0 }", "job { version: 1 }"},
       {"change_worker { worker: 'a b' action: DRAIN }", "status: CONFLICT"},
       {"tiles { job: 7 tiles: [0, 131071, 3] }", R"(states: ["\377", ""])"},
+      {"proofs { job: 7 tiles: 3 layer: 'light_key' step: 2 }", "proofs { samples: 4 }"},
+      {"band { job: 7 band: 2 }", "exr: 'v/1'"},
+      {"regions { scene: 'a/b' }", "atlas { visits: [0, 9] }"},
       {"explain { job: 7 }", "job { job: 7 } explanation { retried_share: 0.5 }"},
       {"remove { scene: 'ab' name: 'x' jobs: [1, 2] }", "scene { removed: true }"},
       {"tidy {}", "farm { term: 2 }"},
@@ -104,9 +107,15 @@ TEST(HttpServer, WhatIsMalformedNeverReachesTheLeader) {
   EXPECT_TRUE(server.requests().empty());
 }
 
-TEST(HttpServer, ThePageShowsNamesAsText) {
-  FakeCoordinator server(always("farm { jobs { artist: '<script>' } }"));
-  EXPECT_THAT(httplib::Client(server.url()).Get("/")->body, HasSubstr("&#60;script&#62;"));
+TEST(HttpServer, ServesThePageWithoutALeader) {
+  FakeCoordinator server(always("status: UNAVAILABLE"));
+  httplib::Client http(server.url());
+  EXPECT_THAT(http.Get("/?left=x")->body, HasSubstr("/page/main.js"));
+  const auto script = http.Get("/page/main.js");
+  EXPECT_THAT(script->get_header_value("Content-Type"), HasSubstr("text/javascript"));
+  EXPECT_THAT(script->get_header_value("Content-Security-Policy"), HasSubstr("default-src 'none'"));
+  EXPECT_EQ(http.Get("/page/../CMakeLists.txt")->status, 404);
+  EXPECT_TRUE(server.requests().empty());
 }
 
 TEST(HttpServer, DoesNotShareAPort) {

@@ -5,7 +5,6 @@
 
 #include <sstream>
 
-#include "coordinator/status_page.h"
 #include "fuzz/fuzzer.h"
 #include "fuzz/small_farm.h"
 #include "fuzz/tampering.h"
@@ -59,7 +58,6 @@ void attempt(ByteView input) {
   for (const pb::ApiRequest& request : requests) {
     const pb::ApiResponse answer = farm.ask(request);
     encode_response(route_of(request), answer, Encoding::kJson);
-    if (request.has_farm()) status_page(answer);
   }
   farm.pass(500ms);
 }
@@ -72,6 +70,8 @@ std::vector<Bytes> seeds() {
                   encode(SmallFarm::push_request(sound_specimen())) + "\n" + encode(second_job) +
                   "\nGET /v1/farm\nGET /v1/scenes/specim%65n\nGET /v1/jobs/1\n"
                   "GET /v1/jobs/1/tiles?tiles=0,1\nGET /v1/jobs/1/explanation\n"
+                  "GET /v1/jobs/1/proofs?tiles=0&layer=beauty&step=2\nGET /v1/jobs/1/bands/0\n"
+                  "GET /v1/scenes/specimen/regions\n"
                   "POST /v1/jobs/1/cancel\n"
                   R"(POST /v1/harbors {"name": "harbor", "recipe": {"size": 1}})")};
 }

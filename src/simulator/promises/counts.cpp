@@ -20,6 +20,10 @@ class Counts final : public Promise {
     for (const std::string& state : exchange.response.states()) {
       if (const auto name = check_tile_state(bytes_of(state))) counts[name->tile] = name->samples;
     }
+    for (const pb::Proof& proof : exchange.response.proofs())
+      counts[proof.tile()] = proof.samples();
+    for (const uint32_t tile : exchange.request.proofs().tiles())
+      check_count(exchange, exchange.request.proofs().job(), tile, counts[tile]);
     for (const uint32_t tile : exchange.request.tiles().tiles())
       check_count(exchange, exchange.request.tiles().job(), tile, counts[tile]);
   }

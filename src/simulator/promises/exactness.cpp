@@ -1,6 +1,7 @@
 #include <algorithm>
 
 #include "protocol/terms.h"
+#include "render/proof.h"
 #include "simulator/promises/promise.h"
 #include "store/tile_state.h"
 
@@ -21,6 +22,7 @@ class Exactness final : public Promise {
       truth_.sightings.note(Sighting::kFrame, done_.insert(job->job()).second);
     }
     for (const std::string& state : exchange.response.states()) check_state(exchange, state);
+    for (const pb::Proof& proof : exchange.response.proofs()) check_proof(exchange, proof);
   }
 
  private:
@@ -38,6 +40,20 @@ class Exactness final : public Promise {
       throw Violation("tile {} of job {} differs from the reference at {} samples", name->tile,
                       asked.job(), name->samples);
     }
+  }
+
+  void check_proof(const Exchange& exchange, const pb::Proof& proof) const {
+    const pb::ProofsRequest& asked = exchange.request.proofs();
+    Order& order = *exchange.order;
+    const std::vector<uint16_t> expected =
+        ProofPress(order.shot, asked.layer(), asked.step())
+            .print(order.reference.at(proof.tile(), proof.samples()), proof.samples());
+    const auto* bytes = reinterpret_cast<const char*>(expected.data());
+    if (proof.values() != std::string_view(bytes, expected.size() * sizeof(uint16_t))) {
+      throw Violation("the proof of tile {} of job {} is not the reference's at {} samples",
+                      proof.tile(), asked.job(), proof.samples());
+    }
+    truth_.sightings.note(Sighting::kProof);
   }
 
   std::set<uint32_t> done_;

@@ -1,0 +1,155 @@
+// The way to the leader. A page may ask only the coordinator that served it, so when another leads,
+// or its own has died, the whole page moves. See docs/web.md.
+
+import {h, show} from './dom.js';
+
+const ANSWER_MS = 30000;
+const PULSE_MS = 3000;
+const RETRY_MS = 1000;
+// An election is over by then.
+const MOURNING_MS = 8000;
+// For this long, a standby that still names the coordinator that the page has left is not believed.
+const DISBELIEF_MS = 30000;
+
+// The farm's own answer, which asking again at once would not change.
+export class Refusal extends Error {
+  constructor({status, message}) {
+    super(message);
+    this.status = status;
+  }
+}
+
+let coordinators = [];
+let unanswered = 0;
+let lastHeard = performance.now();
+
+export function sleep(milliseconds) {
+  return new Promise((wake) => setTimeout(wake, milliseconds));
+}
+
+export async function untilVisible() {
+  while (document.hidden) {
+    await new Promise((wake) => document.addEventListener('visibilitychange', wake, {once: true}));
+  }
+}
+
+// Whoever listens for the event "farm" sees the answer too.
+export async function lookAtFarm(signal) {
+  const farm = await ask('/v1/farm', signal);
+  coordinators = farm.coordinators;
+  document.dispatchEvent(new CustomEvent('farm', {detail: farm}));
+  return farm;
+}
+
+function moveTo(url, query = '') {
+  const {protocol, origin} = new URL(url);
+  if (protocol === location.protocol && origin !== location.origin) {
+    location.replace(`${origin}/${query}${location.hash}`);
+  }
+}
+
+function tellOfLink(...words) {
+  show(document.getElementById('link'), words);
+}
+
+function followLeader({leader_url: leader, message}) {
+  tellOfLink(`Waiting for the farm: ${message}.`);
+  const left = new URLSearchParams(location.search).get('left');
+  if (leader && (leader !== left || performance.now() > DISBELIEF_MS)) moveTo(leader);
+}
+
+// An answer may be slow for good reasons, but a file of the page never is. So while one is awaited,
+// that shows whether the coordinator lives.
+async function keepTakingPulse() {
+  for (;; await sleep(RETRY_MS)) {
+    if (unanswered === 0 || document.hidden || !navigator.onLine) lastHeard = performance.now();
+    if (performance.now() - lastHeard < PULSE_MS) continue;
+    try {
+      await fetch(`${location.origin}/page/icon.svg`, {signal: AbortSignal.timeout(PULSE_MS)});
+      lastHeard = performance.now();
+    } catch {
+      tellOfLink('This coordinator does not answer. What is shown may be out of date.');
+      const others = coordinators.filter((url) => url !== location.origin);
+      if (others.length > 0 && performance.now() - lastHeard > MOURNING_MS) {
+        moveTo(others[Math.floor(Math.random() * others.length)],
+            `?${new URLSearchParams({left: location.origin})}`);
+      }
+    }
+  }
+}
+keepTakingPulse();
+
+// Null if no coordinator answered.
+async function askOnce(path, body) {
+  try {
+    const response = await fetch(location.origin + path, {
+      ...(body && {method: 'POST', body: JSON.stringify(body)}),
+      signal: AbortSignal.timeout(ANSWER_MS),
+    });
+    const answer = await response.json();
+    lastHeard = performance.now();
+    return {ok: response.ok, answer};
+  } catch {
+    return null;
+  }
+}
+
+// Asks until a leader answers, which is safe since every request may be repeated. With a body it is
+// a POST. Throws a Refusal, or the signal's reason once nobody wants the answer.
+export async function ask(path, signal, body) {
+  ++unanswered;
+  try {
+    for (;; await sleep(RETRY_MS), await untilVisible()) {
+      signal.throwIfAborted();
+      const reply = await askOnce(path, body);
+      signal.throwIfAborted();
+      if (reply === null) continue;
+      if (reply.answer.status === 'UNAVAILABLE') {
+        followLeader(reply.answer);
+        continue;
+      }
+      tellOfLink();
+      if (!reply.ok) throw new Refusal(reply.answer);
+      return reply.answer;
+    }
+  } finally {
+    --unanswered;
+  }
+}
+
+// Shows a refusal until it is dismissed. What was abandoned is no fault, and all else is a bug.
+export function complain(error) {
+  if (error.name === 'AbortError') return;
+  if (!(error instanceof Refusal)) throw error;
+  show(document.getElementById('refusal'), `The farm says: ${error.message}.`,
+      h('button', {onclick: dismissComplaint}, 'Dismiss'));
+}
+
+export function dismissComplaint() {
+  show(document.getElementById('refusal'));
+}
+
+// Runs the task again and again with a pause between, but never while the tab is hidden. A slow
+// task lengthens the pause, so a struggling farm is asked less.
+export async function poll(milliseconds, signal, task) {
+  for (await untilVisible(); !signal.aborted; await untilVisible()) {
+    const start = performance.now();
+    await task().catch(complain);
+    await sleep(Math.max(milliseconds, Math.min(performance.now() - start, 4 * milliseconds)));
+  }
+}
+
+// Runs the task for each item, a few at a time.
+export async function inLanes(items, lanes, task) {
+  let next = 0;
+  await Promise.all(Array.from({length: lanes}, async () => {
+    while (next < items.length) await task(items[next++]);
+  }));
+}
+
+export function bytesOf(base64) {
+  const text = atob(base64);
+  const bytes = new Uint8Array(text.length);
+  for (let i = 0; i < text.length; ++i) bytes[i] = text.charCodeAt(i);
+  return bytes;
+}

@@ -1,0 +1,106 @@
+// What the page has of one layer of a job: for each tile a proof (render/proof.h), with the count
+// that came with it.
+
+import {Refusal, ask, bytesOf, inLanes, untilVisible} from './api.js';
+
+export const TILE_SIDE = 32;
+export const MOST_STEP = 8;
+const TILES_PER_REQUEST = 64;
+const LANES = 3;
+// Beyond this, proofs that are out of view are dropped.
+const MOST_VALUES = 32e6;
+
+function floatsOf(base64) {
+  const halves = new Uint16Array(bytesOf(base64).buffer);
+  const words = new Uint32Array(halves.length);
+  for (let i = 0; i < halves.length; ++i) words[i] = halves[i] << 16;
+  return new Float32Array(words.buffer);
+}
+
+// A shot's window, cut into tiles that are numbered in rows.
+export class Grid {
+  constructor({resolution, crop}) {
+    const [x0, y0, x1, y1] = crop ?? [0, 0, ...resolution];
+    Object.assign(this, {x0, y0, width: x1 - x0, height: y1 - y0});
+    this.columns = Math.ceil(this.width / TILE_SIDE);
+    this.rows = Math.ceil(this.height / TILE_SIDE);
+  }
+
+  rect(tile) {
+    const x = tile % this.columns * TILE_SIDE;
+    const y = Math.floor(tile / this.columns) * TILE_SIDE;
+    return {x, y, width: Math.min(TILE_SIDE, this.width - x),
+      height: Math.min(TILE_SIDE, this.height - y)};
+  }
+
+  // Of a rectangle whose edges are those of tiles.
+  tilesIn({x, y, width, height}) {
+    const tiles = [];
+    for (let row = y / TILE_SIDE; row * TILE_SIDE < y + height; ++row) {
+      for (let column = x / TILE_SIDE; column * TILE_SIDE < x + width; ++column) {
+        tiles.push(row * this.columns + column);
+      }
+    }
+    return tiles;
+  }
+}
+
+export class Film {
+  proofs = new Map();
+
+  constructor(layer) {
+    this.layer = layer;
+  }
+
+  samplesOf(tile) {
+    return this.proofs.get(tile)?.samples ?? 0;
+  }
+
+  countsOf(tiles) {
+    let [least, most] = [Infinity, 0];
+    for (const tile of tiles) {
+      least = Math.min(least, this.samplesOf(tile));
+      most = Math.max(most, this.samplesOf(tile));
+    }
+    return {least, most};
+  }
+
+  // Those of the tiles that the job has more samples of, or that are too coarse for this step.
+  behind(job, tiles, step) {
+    const lost = new Set(job.lost_tiles);
+    return tiles.filter((tile) => {
+      const {samples = 0, step: had = step} = this.proofs.get(tile) ?? {};
+      return (job.counts[tile] > samples || had > step) && !lost.has(tile);
+    });
+  }
+
+  // Brings the tiles in view up to date, telling `onProof` of each as it comes.
+  async catchUp(job, inView, step, signal, onProof) {
+    this.#makeRoom(inView);
+    const due = this.behind(job, inView, step);
+    const batches = [];
+    while (due.length > 0) batches.push(due.splice(0, TILES_PER_REQUEST));
+    await inLanes(batches, LANES, async (tiles) => {
+      await untilVisible();
+      const query = `tiles=${tiles}&step=${step}&layer=${encodeURIComponent(this.layer)}`;
+      try {
+        const {proofs} = await ask(`/v1/jobs/${job.job}/proofs?${query}`, signal);
+        for (const {tile, samples, values} of proofs) {
+          this.proofs.set(tile, {samples, step, values: floatsOf(values)});
+          onProof(tile);
+        }
+      } catch (error) {
+        // A tile that has just been lost is asked for again when it has been traced again.
+        if (!(error instanceof Refusal && error.status === 'REFUSED_FOR_NOW')) throw error;
+      }
+    });
+  }
+
+  #makeRoom(inView) {
+    let values = 0;
+    for (const proof of this.proofs.values()) values += proof.values.length;
+    if (values <= MOST_VALUES) return;
+    const kept = new Set(inView);
+    this.proofs = new Map([...this.proofs].filter(([tile]) => kept.has(tile)));
+  }
+}

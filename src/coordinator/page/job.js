@@ -1,0 +1,197 @@
+// One job: its frame as it refines, and beside that its state and what can be done to it.
+
+import {ask, complain, lookAtFarm, poll} from './api.js';
+import {facts, h, meter, show} from './dom.js';
+import {download} from './download.js';
+import {Film, Grid, TILE_SIDE} from './film.js';
+import {count, duration, percent, plural, time} from './format.js';
+import {badge, controls, hasEnded, outlookOf, reasonOf, titleOf} from './job_parts.js';
+import {lookOf} from './looks.js';
+import {Viewer} from './viewer.js';
+
+const JOB_PERIOD_MS = 1000;
+const FILM_PERIOD_MS = 150;
+const FARM_PERIOD_MS = 20000;
+const MOST_STOPS = 8;
+
+const hasImage = (job) => job.state !== 'CANCELLED' && job.state !== 'FAILED';
+
+class JobView {
+  #main;
+  #signal;
+  #job;
+  #shot;
+  #grid;
+  #viewer;
+  #film = new Film('beauty');
+  #fetching = new AbortController();
+  #stops = 0;
+  #pointed = null;
+  #downloaded = null;  // The share, while a download is under way.
+
+  constructor(main, signal, job) {
+    this.#main = main;
+    this.#signal = signal;
+    this.#job = job;
+    this.#shot = JSON.parse(job.bare_shot);
+    this.#grid = new Grid(this.#shot);
+    show(main,
+        h('section', {class: 'stage'},
+            h('div', {class: 'bar'}), h('div', {class: 'frame'}, h('canvas', {})), h('footer', {})),
+        h('aside', {}));
+    this.#viewer = new Viewer(main.querySelector('canvas'), this.#grid, signal, {
+      onMove: () => this.#changeView(),
+      onDrawn: () => this.#showFooter(),
+      onPoint: (pixel) => {
+        this.#pointed = pixel;
+        this.#showFooter();
+      },
+    });
+    this.#changeLook();
+    signal.addEventListener('abort', () => this.#fetching.abort());
+    poll(FILM_PERIOD_MS, signal, () => this.#catchUp());
+  }
+
+  // An answer that was overtaken by a change must not bring back the older version.
+  takeNews(job) {
+    if (job.submitted_at !== this.#job.submitted_at) return location.reload();
+    if (job.version >= this.#job.version) this.#job = job;
+    document.title = `${percent(job.progress)} · Job ${job.job} · Ferry`;
+    this.#showPanel();
+    this.#showFooter();
+  }
+
+  async #catchUp() {
+    if (!hasImage(this.#job)) return;
+    const viewer = this.#viewer;
+    await this.#film.catchUp(this.#job, viewer.tiles, viewer.step, this.#fetching.signal,
+        (tile) => viewer.repaint(tile));
+  }
+
+  // What was still to be fetched for the last view may not be in this one.
+  #changeView() {
+    this.#fetching.abort();
+    this.#fetching = new AbortController();
+    this.#showTools();
+    this.#showFooter();
+  }
+
+  #changeLook() {
+    this.#viewer.show(this.#film, lookOf(this.#film.layer, this.#stops, this.#shot.camera));
+    this.#showTools();
+    this.#showFooter();
+  }
+
+  #showTools() {
+    const viewer = this.#viewer;
+    const chooseLayer = ({target}) => {
+      this.#film = new Film(target.value);
+      this.#changeLook();
+      this.#changeView();
+    };
+    const expose = (stops) => {
+      this.#main.querySelector('input').value = this.#stops = stops;
+      this.#changeLook();
+    };
+    const toggleCounts = () => {
+      viewer.toggleCounts();
+      this.#showTools();
+    };
+    const button = (label, onclick, pressed) =>
+      h('button', {onclick, 'aria-pressed': pressed?.toString()}, label);
+    show(this.#main.querySelector('.bar'),
+        h('select', {'aria-label': 'Layer', onchange: chooseLayer},
+            this.#job.layers.map((layer) => h('option', {}, layer))),
+        h('label', {class: 'exposure', title: 'In stops. Double-click for none.'},
+            h('span', {class: 'dim'}, 'Exposure'),
+            h('input', {type: 'range', min: -MOST_STOPS, max: MOST_STOPS, step: 0.25, value: 0,
+              oninput: ({target}) => expose(target.valueAsNumber), ondblclick: () => expose(0)}),
+            h('output', {}, `${this.#stops > 0 ? '+' : ''}${this.#stops}`)),
+        button('Sample counts', toggleCounts, viewer.showsCounts),
+        h('span', {class: 'choice zoom'},
+            button('Fit', () => viewer.fit(), viewer.fitted),
+            button('1:1', () => viewer.zoomTo(1), !viewer.fitted && viewer.zoom === 1),
+            button('−', () => viewer.zoomTo(viewer.zoom / 2)),
+            h('span', {}, `${Math.round(100 * viewer.zoom)}%`),
+            button('+', () => viewer.zoomTo(viewer.zoom * 2))));
+  }
+
+  #describePixel({x, y}) {
+    const grid = this.#grid;
+    const tile = Math.floor(y / TILE_SIDE) * grid.columns + Math.floor(x / TILE_SIDE);
+    const place = `${grid.x0 + x}, ${grid.y0 + y}`;
+    const proof = this.#film.proofs.get(tile);
+    if (!proof) return `${place} · no samples`;
+    const [column, row] = [x, y].map((at) => Math.floor(at % TILE_SIDE / proof.step));
+    const first = 3 * (row * Math.ceil(grid.rect(tile).width / proof.step) + column);
+    const values = Array.from(proof.values.subarray(first, first + 3), (x) => x.toPrecision(2));
+    return `${place} · ${proof.samples} spp · ${values.join(' ')}`;
+  }
+
+  // The counts are of what is on the screen, which may trail the job's.
+  #showFooter() {
+    const {tiles, step, isPainted} = this.#viewer;
+    const {least, most} = this.#film.countsOf(tiles);
+    const isBehind = hasImage(this.#job) && this.#film.behind(this.#job, tiles, step).length > 0;
+    const footer = this.#main.querySelector('footer');
+    footer.ariaBusy = tiles.length === 0 || isBehind || !isPainted;
+    show(footer,
+        h('span', {}, most > 0 ?
+            `${plural(tiles.length, 'tile')} in view, at ${least < most ? `${least} to ` : ''}` +
+                `${most} spp` :
+            hasImage(this.#job) ? 'No samples to show yet' : 'There is no image'),
+        h('span', {class: 'dim'}, this.#pointed ? this.#describePixel(this.#pointed) :
+            'Scroll to zoom, drag to move'));
+  }
+
+  async #download() {
+    const failed = new AbortController();
+    const tell = (share) => {
+      this.#downloaded = share;
+      this.#showPanel();
+    };
+    tell(0);
+    await download(this.#job, this.#grid, AbortSignal.any([this.#signal, failed.signal]), tell)
+        .catch(complain);
+    failed.abort();
+    tell(null);
+  }
+
+  #showPanel() {
+    const job = this.#job;
+    const isDownloading = this.#downloaded !== null;
+    const rays = Number(job.counters?.rays ?? 0);
+    show(this.#main.querySelector('aside'),
+        h('h1', {}, `Job ${job.job}`, badge(job)),
+        h('p', {class: 'title'}, titleOf(job)),
+        h('p', {class: `reason ${job.state.toLowerCase()}`}, reasonOf(job)),
+        meter(job.progress, job.state.toLowerCase()),
+        h('p', {class: 'apart'}, percent(job.progress), h('span', {class: 'dim'}, outlookOf(job))),
+        h('div', {}, !hasEnded(job) && controls(job, this.#signal, (news) => this.takeNews(news))),
+        h('div', {}, hasImage(job) && job.progress > 0 && h('button',
+            {class: 'primary', disabled: isDownloading, onclick: () => this.#download()},
+            isDownloading ? `Fetching ${percent(this.#downloaded)}` :
+                job.state === 'DONE' ? 'Download EXR' : 'Download EXR so far')),
+        facts([
+          ['Artist', job.artist],
+          ['Frame', `${this.#grid.width} × ${this.#grid.height}`],
+          ['Every tile has', `${job.least_samples} of ${job.samples} spp`],
+          ['Submitted', time(job.submitted_at)],
+          job.previewed_at > 0 && ['First preview', duration(job.previewed_at - job.submitted_at)],
+          rays > 0 && ['Rays', count(rays)],
+          rays > 0 && ['Hops for each ray', (job.counters.hops / rays).toFixed(2)],
+          job.kept_seconds > 0 && ['Kept for', duration(job.kept_seconds)],
+        ]),
+        h('a', {class: 'link', href: `#/regions/${job.scene}`}, 'The scene’s regions'));
+  }
+}
+
+export function jobView(main, signal, number) {
+  let view;
+  poll(FARM_PERIOD_MS, signal, () => lookAtFarm(signal));
+  poll(JOB_PERIOD_MS, signal, async () => {
+    const job = await ask(`/v1/jobs/${number}`, signal);
+    view ??= new JobView(main, signal, job);
+    view.takeNews(job);
+  });
+}

@@ -1,0 +1,49 @@
+// What the queue and a job's own view both show of a job.
+
+import {ask, complain, dismissComplaint} from './api.js';
+import {h} from './dom.js';
+import {duration} from './format.js';
+
+export const hasEnded = (job) => ['DONE', 'CANCELLED', 'FAILED'].includes(job.state);
+
+export const titleOf = (job) =>
+  [job.scene_name || job.scene.slice(0, 8), job.shot_name].filter(Boolean).join(' · ');
+
+export function badge(job) {
+  const state = job.state.toLowerCase();
+  return h('span', {class: `badge ${state}`}, state);
+}
+
+// The farm's own sentence, in which a command is between backquotes.
+export function reasonOf(job) {
+  const sentence = job.reason.replace(/^./, (letter) => letter.toUpperCase());
+  return sentence.split('`').map((part, i) => i % 2 ? h('code', {}, part) : part);
+}
+
+export function outlookOf(job) {
+  if (job.state === 'DONE') return `took ${duration(job.ended_at - job.submitted_at)}`;
+  if (job.starts_in_s > 0) return `starts in ${duration(job.starts_in_s)}`;
+  return job.ends_in_s > 0 ? `${duration(job.ends_in_s)} left` : '';
+}
+
+// Buttons for a job that has not ended. `onChange` gets the job as the farm then has it.
+export function controls(job, signal, onChange) {
+  const post = (path, body) => {
+    dismissComplaint();
+    ask(`/v1/jobs/${job.job}${path}`, signal, body).then(onChange, complain);
+  };
+  const change = (fields) => () => post('', {...fields, version: job.version});
+  const cancel = () => {
+    if (confirm(`Cancel job ${job.job}, ${titleOf(job)}? Its samples will be lost.`)) {
+      post('/cancel', {});
+    }
+  };
+  const paused = job.paused_by_request;
+  return h('span', {class: 'controls'},
+      h('span', {class: 'choice'},
+          h('button', {title: 'Lower priority', onclick: change({priority: job.priority - 1})}, '−'),
+          h('span', {title: 'Its priority among its artist’s jobs'}, job.priority),
+          h('button', {title: 'Raise priority', onclick: change({priority: job.priority + 1})}, '+')),
+      h('button', {class: 'pause', onclick: change({paused: !paused})}, paused ? 'Resume' : 'Pause'),
+      h('button', {class: 'danger', onclick: cancel}, 'Cancel'));
+}

@@ -1,0 +1,100 @@
+#include "render/proof.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <bit>
+
+#include "render/tile_grid.h"
+
+namespace ferry {
+namespace {
+
+std::string layer_of(const std::string& channel) {
+  if (const size_t dot = channel.find('.'); dot != std::string::npos) return channel.substr(0, dot);
+  return channel == "A" ? "alpha" : "beauty";
+}
+
+Rgb colour_of(NameId object) {
+  const auto channel = [&](int shift) {
+    const float lightness = 0.2f + static_cast<float>(object >> shift & 0xff) * (0.8f / 0xff);
+    return lightness * lightness;
+  };
+  return {channel(0), channel(8), channel(16)};
+}
+
+uint16_t upper_half(float value) {
+  return static_cast<uint16_t>((std::bit_cast<uint32_t>(value) + 0x8000) >> 16);
+}
+
+}  // namespace
+
+std::vector<std::string> layers_of(const Shot& shot) {
+  const FilmLayout layout(shot);
+  std::vector<std::string> layers;
+  for (const std::string& channel : layout.names()) {
+    if (layers.empty() || layers.back() != layer_of(channel)) layers.push_back(layer_of(channel));
+  }
+  if (layout.has_mattes()) layers.emplace_back("cryptomatte");
+  return layers;
+}
+
+ProofPress::ProofPress(const Shot& shot, const std::string& layer, uint32_t step)
+    : layout_(shot), step_(step) {
+  if (const auto layers = layers_of(shot); std::ranges::count(layers, layer) == 0)
+    throw BadInput("the shot has no such layer; it has {}", fmt::join(layers, ", "));
+  if (!std::has_single_bit(step) || step > kMostStep)
+    throw BadInput("the step must be a power of two, from 1 to {}", kMostStep);
+  for (size_t channel = 0; channel < layout_.names().size(); ++channel) {
+    if (layer_of(layout_.names()[channel]) == layer) channels_.push_back(channel);
+  }
+  if (channels_.size() == 1) channels_.assign(3, size_t{channels_.front()});
+}
+
+std::vector<uint16_t> ProofPress::print(const TileSums& tile, uint32_t samples) const {
+  const std::vector<Rgb> colours =
+      channels_.empty() ? object_colours(tile, samples) : means(tile, samples);
+  std::vector<uint16_t> values;
+  values.reserve(3 * colours.size());
+  for (const Rgb& colour : colours) {
+    for (int i = 0; i < 3; ++i) values.push_back(upper_half(colour[i]));
+  }
+  return values;
+}
+
+// A square is developed as one pixel that has all their samples.
+std::vector<Rgb> ProofPress::means(const TileSums& tile, uint32_t samples) const {
+  const PixelRect& rect = tile.rect();
+  const TileGrid squares({0, 0, rect.width(), rect.height()}, step_);
+  std::vector<Sum> total(tile.channel_count());
+  std::vector<float> values(layout_.names().size());
+  std::vector<Rgb> colours(squares.count());
+  for (uint32_t place = 0; place < squares.count(); ++place) {
+    const PixelRect square = squares.rect(place);
+    std::ranges::fill(total, 0);
+    for (uint32_t y = square.y0; y < square.y1; ++y) {
+      const Sum* sum = &tile.sums()[(size_t{y} * rect.width() + square.x0) * total.size()];
+      for (uint32_t x = square.x0; x < square.x1; ++x) {
+        for (Sum& channel : total) channel += *sum++;
+      }
+    }
+    layout_.develop(total.data(), samples * static_cast<uint32_t>(square.area()), values);
+    colours[place] = {values[channels_[0]], values[channels_[1]], values[channels_[2]]};
+  }
+  return colours;
+}
+
+std::vector<Rgb> ProofPress::object_colours(const TileSums& tile, uint32_t samples) const {
+  const PixelRect& rect = tile.rect();
+  const TileGrid squares(rect, step_);
+  std::vector<Rgb> colours(squares.count());
+  for (const Mattes::Cover& cover : tile.mattes().ranked()) {
+    const uint32_t place =
+        (cover.pixel.y - rect.y0) / step_ * squares.columns() + (cover.pixel.x - rect.x0) / step_;
+    const auto all = static_cast<float>(samples * squares.rect(place).area());
+    colours[place] += colour_of(cover.object) * (static_cast<float>(cover.samples) / all);
+  }
+  return colours;
+}
+
+}  // namespace ferry
