@@ -66,6 +66,7 @@ class Studio(harbor_bench.Bench):
     def __init__(self, options, folder):
         super().__init__(options, folder)
         self.local = None
+        self.tries_alone = []
         self.farm = options.farm
         views = VIEWS[: options.views]
         self.scenes = {f"{self.scene}-{harbor}": harbor + 1 for harbor, _ in views}
@@ -192,6 +193,7 @@ class Studio(harbor_bench.Bench):
                 if outcome.result != "done":
                     raise RuntimeError(f"{look}, alone: {outcome.result}")
                 alone[look] = outcome.ended - outcome.began
+                self.tries_alone.append({"look": str(look), "stats": outcome.stats})
         return alone
 
     def resident_bytes(self):
@@ -288,7 +290,7 @@ def summarise(outcomes, memory, alone, loss):
         },
         "jobs": [
             {"artist": o.request.artist, "look": str(o.request.look), "result": o.result}
-            | {"job": o.job, "began": o.began, "ended": o.ended}
+            | {"job": o.job, "began": o.began, "ended": o.ended, "stats": o.stats}
             for o in outcomes
         ],
     }
@@ -300,6 +302,7 @@ def measure(studio):
     with studio.farm_with_scenes():
         alone = studio.time_alone()
         figures = {"alone_s": {str(look): took for look, took in alone.items()}, "phases": {}}
+        figures["tries_alone"] = studio.tries_alone
         for name in options.phase:
             print(f"Phase {name}", file=sys.stderr)
             load, loses = PHASES[name]
