@@ -101,7 +101,7 @@ class Job {
 
   bool tracing_ = false;
   bool lacks_final_states_ = false;
-  std::string waiting_for_;
+  std::string waiting_for_ = "it is about to be given its place";
   std::optional<Estimate> estimate_;
   JobAccounts accounts_{roster_};
 

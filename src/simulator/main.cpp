@@ -105,6 +105,8 @@ int main(int argc, char** argv) try {
                "Keep changing and superseding jobs, and adding, draining and forgetting workers");
   app.add_flag("--janitor", options.first.janitor,
                "Keep removing scenes and images while the artists work");
+  app.add_flag("--flood", options.first.flood,
+               "Have one artist flood the farm, and check the shares");
   app.add_flag("--bakes", options.first.bakes, "Have some of the scenes baked on the farm");
   app.add_flag("--verbose", options.verbose, "Print what every node logs, and every fault");
   CLI11_PARSE(app, argc, argv);

@@ -44,6 +44,19 @@ Scenario draw(uint64_t seed) {
   return scenario;
 }
 
+// Big jobs on a small, slow farm, so that they last.
+void make_a_flood(Scenario& scenario) {
+  scenario.has_flood = true;
+  scenario.generates_harbor = false;
+  scenario.workers = scenario.artists = 3;
+  scenario.memory = max(scenario.memory, 8 * kMegabyte);
+  scenario.compute_time = 150ms;
+  scenario.max_waiting_jobs = 256;
+  scenario.most_tiles = 12;
+  scenario.most_rows = 8;
+  scenario.storm = 25s;
+}
+
 }  // namespace
 
 void Scenario::set_faults(std::string_view names) {
@@ -82,13 +95,14 @@ Scenario Variation::scenario() const {
   drawn.has_wrangler = wrangler;
   if (wrangler) drawn.workers = max(drawn.workers, 3U);
   if (janitor || wrangler) drawn.storm = std::max<Duration>(drawn.storm, 60s);
+  if (flood) make_a_flood(drawn);
   return drawn;
 }
 
 std::string Variation::replay_command() const {
-  return fmt::format("ferry_simulator --verbose --seed {}{}{}{}{}{}{}", seed,
+  return fmt::format("ferry_simulator --verbose --seed {}{}{}{}{}{}{}{}", seed,
                      janitor ? " --janitor" : "", wrangler ? " --wrangler" : "",
-                     bakes ? " --bakes" : "",
+                     bakes ? " --bakes" : "", flood ? " --flood" : "",
                      workers > 0 ? fmt::format(" --workers {}", workers) : "",
                      faults.empty() ? "" : " --faults " + faults,
                      memory > 0 ? fmt::format(" --memory {}", memory) : "");

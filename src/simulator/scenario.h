@@ -69,7 +69,8 @@ struct Scenario {
   bool generates_harbor = false;
   bool has_janitor = false;
   bool has_wrangler = false;
-  bool bakes = false;  // Every other artist has the farm bake a source.
+  bool has_flood = false;  // The first artist submits many jobs at once, and all use one scene.
+  bool bakes = false;      // Every other artist has the farm bake a source.
 
   std::bitset<kFaultNames.size()> faults;
   Duration storm{};      // How long faults keep coming,
@@ -89,6 +90,7 @@ struct Variation {
   bool janitor = false;
   bool wrangler = false;
   bool bakes = false;
+  bool flood = false;
 };
 
 }  // namespace ferry::simulator

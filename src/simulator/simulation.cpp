@@ -21,6 +21,7 @@ constexpr Duration kLongestStall = 120s;
 constexpr Duration kTimeToFinish = 120s;
 constexpr Duration kTimeToFinishInTinyWindows = 1200s;
 constexpr Duration kTimeToRepair = 180s;
+constexpr uint32_t kOrdersInAFlood = 20;
 
 class Simulation {
  public:
@@ -37,7 +38,7 @@ class Simulation {
         }) {
     const Truth truth{timeline_, scenario_, farm_, nemesis_, orders_, sightings_};
     for (const auto check : {check_durability, check_exactness, check_counts, check_pauses,
-                             check_admission, check_changes, check_drains}) {
+                             check_admission, check_fairness, check_changes, check_drains}) {
       promises_.push_back(check(truth));
     }
   }
@@ -132,13 +133,14 @@ class Simulation {
     Random& random = timeline_.random();
     for (uint32_t artist = 0; artist < scenario_.artists; ++artist) {
       const ToyScene& scene = choose_scene(artist);
-      for (uint32_t i = 0; i < scenario_.orders_per_artist; ++i) {
+      const bool floods = scenario_.has_flood && artist == 0;
+      for (uint32_t i = 0; i < (floods ? kOrdersInAFlood : scenario_.orders_per_artist); ++i) {
         const uint32_t tiles =
             scenario_.most_tiles - random.below(scenario_.most_tiles * 3 / 4 + 1);
         const uint32_t rows = 1 + random.below(scenario_.most_rows);
         Order& order =
             orders_.emplace_back(fmt::format("artist{}/{}", artist, i), scene, tiles, rows, random);
-        place(order, std::nullopt);
+        place(order, floods ? std::optional(Duration{}) : std::nullopt);
       }
     }
   }
@@ -170,6 +172,7 @@ class Simulation {
   const ToyScene& choose_scene(uint32_t artist) {
     if (artist == 0 && scenario_.generates_harbor) return toy_harbor();
     if (artist % 2 == 0 && scenario_.bakes) return toy_source();
+    if (scenario_.has_flood) return toy_scenes().front();
     std::vector<const ToyScene*> fitting;
     for (const ToyScene& scene : toy_scenes()) {
       const uint64_t bytes = scene.index->geometry_bytes() + scene.index->blob().size();

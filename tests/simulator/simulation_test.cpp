@@ -42,6 +42,11 @@ TEST(Simulation, SurvivesLostLeaders) {
                        30, {kTakeover, kRepeatedSubmit});
 }
 
+TEST(Simulation, SharesTheFarmBesideAFlood) {
+  expect_promises_kept({.faults = "kill-leader,kill-worker", .flood = true}, 8,
+                       {kRivalry, kTakeover});
+}
+
 TEST(Simulation, PausesForLostRegionsAndResumes) {
   expect_promises_kept({.faults = "lose-region"}, 40, {kPause, kLongPause, kResumption, kLostTile});
 }

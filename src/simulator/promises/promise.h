@@ -40,6 +40,8 @@ std::unique_ptr<Promise> check_counts(const Truth& truth);
 std::unique_ptr<Promise> check_pauses(const Truth& truth);
 // 5. Overload refuses new jobs, drops none, and fills no queue past its limit.
 std::unique_ptr<Promise> check_admission(const Truth& truth);
+// A job that waits says why. Beside a flood, no artist gets far more time than one who is waiting.
+std::unique_ptr<Promise> check_fairness(const Truth& truth);
 // A change to a job is made once, and lasts; a try and the end of the one before appear together.
 std::unique_ptr<Promise> check_changes(const Truth& truth);
 // A drain lasts, and a worker that is said to be drained has nothing that two others lack.
