@@ -31,6 +31,8 @@ TEST(HttpServer, EveryRequestAndItsAnswerSurviveTheTrip) {
   const std::pair<const char*, const char*> exchanges[] = {
       {R"(upload { worker: 0 chunk { offset: 5 data: "a\0b" } })", ""},
       {"push { name: 'x' index { bytes: 3 } }", "wanted { worker: 2 } scene { progress: 0.5 }"},
+      {"find_baked { bake: 1 keys: 'k' }", "bakers { worker: 2 } outcomes { part: 'p' }"},
+      {"bake { worker: 2 work { round: 3 ends: true } }", "outcomes { failure: 'f' }"},
       {"generate { recipe { seed: 9 } }", "scene { held: true }"},
       {"scene { scene: 'a/b c?d%+é' }", "scene { shots { name: 's' } }"},
       {"submit { priority: -1 shot: '{}' }", "job { job: 1 }"},

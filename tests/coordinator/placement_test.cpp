@@ -83,35 +83,35 @@ TEST(Placement, NeverDropsTheLastCopyToMakeRoomForAStandIn) {
 
 class Incumbents : public ::testing::Test {
  protected:
-  Placement keep(const Placement& incumbents) const {
+  ferry::Placement keep(const ferry::Placement& incumbents) const {
     return keep_incumbents(*scene.index(), fresh, incumbents,
                            std::bind_front(&Roster::are_apart, &roster.get()));
   }
 
   const TestRoster roster{{"a", "a", "b", "c"}};
   const BakedScene scene = long_scene();
-  const Placement fresh = place_regions(*scene.index(), roster.get(), {});
+  const ferry::Placement fresh = place_regions(*scene.index(), roster.get(), {});
 };
 
 TEST_F(Incumbents, KeepTheirRegionsWhereAFreshDealWouldShiftThem) {
-  Placement before = fresh;
+  ferry::Placement before = fresh;
   std::rotate(before.begin(), before.begin() + 5, before.end());
-  Placement incumbents = before;
+  ferry::Placement incumbents = before;
   incumbents[7] = {before[7][0]};
   incumbents[8] = {};
-  const Placement kept = keep(incumbents);
+  const ferry::Placement kept = keep(incumbents);
   for (size_t region = 0; region < kept.size(); ++region) {
     ASSERT_EQ(kept[region].size(), 2);
     EXPECT_TRUE(roster.get().are_apart(kept[region][0], kept[region][1]));
     EXPECT_TRUE(
         std::equal(incumbents[region].begin(), incumbents[region].end(), kept[region].begin()));
   }
-  EXPECT_EQ(keep(Placement(fresh.size())), fresh);
+  EXPECT_EQ(keep(ferry::Placement(fresh.size())), fresh);
 }
 
 TEST_F(Incumbents, GiveUpWhatIsFarOverTheirShare) {
   std::map<WorkerNumber, uint64_t> bytes;
-  const Placement kept = keep(Placement(fresh.size(), {0, 1}));
+  const ferry::Placement kept = keep(ferry::Placement(fresh.size(), {0, 1}));
   for (size_t region = 0; region < kept.size(); ++region) {
     bytes[kept[region][0]] += scene.index()->regions()[region].bytes;
     EXPECT_TRUE(roster.get().are_apart(kept[region][0], kept[region].at(1)));
