@@ -17,4 +17,6 @@ add_custom_command(
           --descriptor_set_out=api.descriptors protocol/api.proto
   COMMAND openapi_writer api.descriptors ${PROJECT_BINARY_DIR}/openapi.json
   DEPENDS ${schemas} openapi_writer)
-add_custom_target(openapi ALL DEPENDS ${PROJECT_BINARY_DIR}/openapi.json)
+if(NOT FERRY_SANITIZER)
+  add_custom_target(openapi ALL DEPENDS ${PROJECT_BINARY_DIR}/openapi.json)
+endif()
