@@ -23,8 +23,7 @@ void BakeBudget::set_aside(uint64_t bytes, const std::string& what) {
   available_ -= bytes;
 }
 
-BakeBudget::Reservation::Reservation(BakeBudget& budget, uint64_t bytes,
-                                       const std::string& what)
+BakeBudget::Reservation::Reservation(BakeBudget& budget, uint64_t bytes, const std::string& what)
     : budget_(budget), bytes_(bytes) {
   budget.require(bytes, what);
   std::unique_lock lock(budget.mutex_);

@@ -27,7 +27,8 @@ struct SubmitOptions {
 // Returns the scene's id.
 std::string push_if_needed(FarmClient& farm, const SubmitOptions& options) {
   const auto check = [&](std::span<const NamedShot> shots) { options.shot.choose(shots); };
-  return push_from_disk(farm, {.path = options.scene, .even_if_held = false, .check_shots = check}).id();
+  return push_from_disk(farm, {.path = options.scene, .even_if_held = false, .check_shots = check})
+      .id();
 }
 
 // It names the scene by its id, as a name could come to mean another scene between two tries.
