@@ -33,14 +33,14 @@ void put_in_order(std::span<const Claim*> claims, Work work) {
   }
 }
 
-// One artist's jobs. The oldest of the most urgent stays in hand however many overtake it.
+// One artist's jobs, in the order that they are to end. The oldest of the most urgent stays in hand
+// however many overtake it.
 void arrange(std::vector<const Claim*>& queue) {
   const Claim* eldest = std::ranges::max(queue, {}, &Claim::priority);
   put_in_order(queue, [](const Claim& claim) { return claim.work_left; });
   const size_t hand = min(queue.size(), FairShare::kJobsInHand);
   if (const auto place = std::ranges::find(queue, eldest); place >= queue.begin() + hand)
     std::rotate(queue.begin() + hand - 1, place, place + 1);
-  put_in_order(std::span(queue).first(hand), work_to_goal);
 }
 
 // How the line will move if no other job comes. Jobs end in the order of the lead that each takes
@@ -73,38 +73,33 @@ std::vector<Place> FairShare::line_up(std::span<const Claim> claims) {
   for (const Claim& claim : claims) queues[claim.artist].push_back(&claim);
   settle(queues);
 
-  struct Entry {
-    const Claim* claim;
-    Place place;
-    double start_level;
-    double end_level;
-  };
-  std::vector<Entry> entries;
   Forecast forecast;
+  std::map<uint32_t, std::pair<double, double>> levels;  // At which each job starts and ends.
+  std::vector<std::pair<double, const Claim*>> marks;
   for (auto& [artist, queue] : queues) {
     arrange(queue);
-    double level = leads_.at(artist);
-    double mark = level - (artist == first_artist_ ? kSlice : 0);
-    forecast.add_artist(level);
+    const double lead = leads_.at(artist);
+    forecast.add_artist(lead);
     for (size_t ahead = 0; ahead < queue.size(); ++ahead) {
       const Claim& claim = *queue[ahead];
-      mark += min(work_to_goal(claim), kHorizon);
-      const double start = ahead < kJobsInHand ? leads_.at(artist) + work_to_goal(claim)
-                                               : entries.end()[-kJobsInHand].end_level;
-      level = forecast.add_job(claim.work_left);
-      entries.push_back({&claim, {claim.job, mark, ahead}, start, level});
+      const double start = ahead < kJobsInHand ? lead + work_to_goal(claim)
+                                               : levels.at(queue[ahead - kJobsInHand]->job).second;
+      levels[claim.job] = {start, forecast.add_job(claim.work_left)};
     }
+    put_in_order(std::span(queue).first(min(queue.size(), kJobsInHand)), work_to_goal);
+    double mark = lead - (artist == first_artist_ ? kSlice : 0);
+    for (const Claim* claim : queue)
+      marks.emplace_back(mark += min(work_to_goal(*claim), kHorizon), claim);
   }
-  std::ranges::stable_sort(entries, {}, [](const Entry& entry) {
-    return std::pair(entry.place.mark, -int64_t{entry.claim->priority});
+  std::ranges::stable_sort(marks, {}, [](const auto& entry) {
+    return std::pair(entry.first, -int64_t{entry.second->priority});
   });
-  first_artist_ = entries.empty() ? "" : entries.front().claim->artist;
+  first_artist_ = marks.empty() ? "" : marks.front().second->artist;
 
   std::vector<Place> line;
-  for (Entry& entry : entries) {
-    entry.place.starts_after = forecast.work_below(entry.start_level);
-    entry.place.ends_after = forecast.work_below(entry.end_level);
-    line.push_back(entry.place);
+  for (const auto& [mark, claim] : marks) {
+    const auto [start, end] = levels.at(claim->job);
+    line.push_back({claim->job, mark, forecast.work_below(start), forecast.work_below(end)});
   }
   return line;
 }

@@ -22,7 +22,6 @@ struct Place {
   uint32_t job = 0;
   // What its artist will have had, over a fair share, when the job has reached its next goal.
   double mark = 0;
-  size_t own_ahead = 0;  // Of the same artist's jobs.
   // If no other job comes, the work that the farm does before this one's artist gets to it, and
   // before it ends.
   double starts_after = 0;
@@ -39,7 +38,7 @@ class FairShare {
  public:
   // A goal that is further off than this counts as no nearer than any other.
   static constexpr double kHorizon = 12;
-  // So many of one artist's jobs may be traced together: those with less `own_ahead`.
+  // So many of one artist's jobs may be traced together: the first in line.
   static constexpr size_t kJobsInHand = 4;
 
   void charge(const std::string& artist, double work) { leads_[artist] += work; }

@@ -118,8 +118,17 @@ TEST(FairShare, AnArtistsOwnDraftsLeaveTheirFinalInHand) {
   IdealFarm farm;
   const uint32_t final = farm.submit("ann", 100);
   for (int i = 0; i < 20; ++i) farm.submit("ann", 1);
-  const std::vector<Place> line = farm.line();
-  EXPECT_EQ(std::ranges::find(line, final, &Place::job)->own_ahead, FairShare::kJobsInHand - 1);
+  EXPECT_EQ(farm.line().at(FairShare::kJobsInHand - 1).job, final);
+}
+
+TEST(FairShare, AJobThatGoesFirstForItsPreviewIsNotExpectedToEndFirst) {
+  IdealFarm farm;
+  farm.submit("ann", 10);
+  farm.run(1);
+  const uint32_t second = farm.submit("ann", 10);
+  const Place first = farm.line().at(0);
+  EXPECT_EQ(first.job, second);
+  EXPECT_NEAR(first.ends_after, 19, kStep);
 }
 
 TEST(FairShare, EstimatesComeTrueIfNoOtherJobComes) {
@@ -134,7 +143,7 @@ TEST(FairShare, EstimatesComeTrueIfNoOtherJobComes) {
   farm.run(300);
   for (const Place& place : line) {
     EXPECT_NEAR(farm.ended_at.at(place.job), 2 + place.ends_after, 2.5) << place.job;
-    if (place.own_ahead < FairShare::kJobsInHand) continue;
+    if (farm.previewed_at.at(place.job) < 2 + kHorizon) continue;
     EXPECT_NEAR(farm.previewed_at.at(place.job), 2 + place.starts_after, 2.5) << place.job;
   }
 }
