@@ -59,7 +59,8 @@ std::filesystem::path write_source(std::string_view name, ByteView content) {
   static const testing::TemporaryFolder folder;
   if (std::filesystem::is_empty(folder.path())) {
     File::create(folder / "mesh.ply").append(seed_file("mesh.ply"));
-    File::create(folder / "image.jpg").append(seed_file("baseline.jpg"));
+    for (const char* image : {"image.jpg", "1001.jpg", "1012.jpg"})
+      File::create(folder / image).append(seed_file("baseline.jpg"));
   }
   std::filesystem::remove(folder / name);
   File::create(folder / name).append(content);

@@ -202,7 +202,7 @@ bool holds_linear_light(const ByteSource& file, const Layout& layout) {
 void read_band(const Tiff& tiff, const Layout& layout, uint32_t top, Bytes& band) {
   const auto size = static_cast<tmsize_t>(layout.chunk_bytes());
   uint8_t* chunk = band.data();
-  for (uint16_t plane = 0; plane < layout.planes(); ++plane) {
+  for (uint32_t plane = 0; plane < layout.planes(); ++plane) {
     for (uint32_t left = 0; left < layout.width; left += layout.chunk_width, chunk += size) {
       TIFF* file = tiff.get();
       const tmsize_t got =

@@ -1,0 +1,17 @@
+# Showing a render in tev
+
+**The problem.** A viewer may be absent, slow or closed, and the render must not notice. A queue of packets would
+grow without bound behind a slow one, and would have nothing for one that starts late. So a thread keeps its own copy
+of the picture and a set of the tiles that are stale in the viewer. Tracing threads only copy into it. The thread
+uses plain blocking calls and is never joined, since nothing can cancel a name lookup.
+
+**On a farm** the client used to fetch only finished tiles. Now it also fetches unfinished ones, when the viewer
+has caught up, and then rests nine times as long as that took.
+
+`waterfront` at 960 x 540 x 12 on three workers, with a listener that throws the bytes away. The machine was
+three times overloaded, so wall times (16 to 24 s) say nothing.
+
+| | Workers' CPU seconds | Client's | Sent to the viewer |
+|---|---|---|---|
+| Without | 44.2, 47.4, 51.9 | 0.41, 0.38, 0.39 | |
+| With `--display` | 43.6, 50.1 | 0.62, 0.66 | 100 MB, or ten whole pictures |

@@ -1,0 +1,79 @@
+#include "import/udim_sink.h"
+
+#include <gtest/gtest.h>
+
+#include <set>
+
+#include "base/random.h"
+#include "import/recording_sink.h"
+
+namespace ferry {
+namespace {
+
+constexpr AssetKey kSet = 1;
+constexpr AssetKey kOtherSet = 2;
+
+// A closed octahedron, whose triangles each lie over many tiles of two sets that are mapped apart.
+// A tile's key is its number.
+void pour_octahedron(uint64_t seed, SceneSink& behind) {
+  UdimSink sink(behind);
+  UdimSink::Tiles tiles;
+  for (UdimNumber number = kFirstUdim; number < kFirstUdim + 70; ++number) tiles[number] = number;
+  sink.add_set(kSet, tiles);
+  sink.add_set(kOtherSet, tiles);
+
+  const Material material{.bindings = {{kSet}, {kOtherSet, {{0.6f, 0.3f}, {-0.3f, 0.6f}, {1, 0}}}}};
+  Mesh mesh{.material = std::make_shared<Material>(material),
+            .positions = {{1, 0, 0}, {0, 1, 0}, {-1, 0, 0}, {0, -1, 0}, {0, 0, 1}, {0, 0, -1}}};
+  for (uint64_t i = 0; i < mesh.positions.size(); ++i)
+    mesh.uvs.push_back(
+        {12 * unit_float(hash_of(seed, i, 0)) - 1, 2 - 9 * unit_float(hash_of(seed, i, 1))});
+  for (uint32_t i = 0; i < 4; ++i) {
+    mesh.triangles.push_back({i, (i + 1) % 4, 4});
+    mesh.triangles.push_back({(i + 1) % 4, i, 5});
+  }
+  sink.add_mesh(std::move(mesh), {}, 0, "here");
+}
+
+TEST(UdimSink, CuttingLeavesAClosedMeshClosed) {
+  for (uint64_t seed = 0; seed < 20; ++seed) {
+    testing::RecordingSink recorded;
+    pour_octahedron(seed, recorded);
+    using Point = std::array<float, 3>;
+    std::map<std::pair<Point, Point>, int> unmatched;
+    for (const auto& [mesh, transform, prototype] : recorded.meshes) {
+      for (const auto& triangle : mesh.triangles) {
+        for (int i = 0; i < 3; ++i) {
+          const auto from = std::bit_cast<Point>(mesh.positions[triangle[i]]);
+          const auto to = std::bit_cast<Point>(mesh.positions[triangle[(i + 1) % 3]]);
+          ++unmatched[{from, to}];
+          --unmatched[{to, from}];
+        }
+      }
+    }
+    EXPECT_GT(unmatched.size(), 500);
+    EXPECT_EQ(std::ranges::count_if(unmatched, [](const auto& edge) { return edge.second != 0; }),
+              0)
+        << seed;
+  }
+}
+
+TEST(UdimSink, EveryPieceLiesWithinTheTilesThatItNames) {
+  testing::RecordingSink recorded;
+  pour_octahedron(0, recorded);
+  std::set<AssetKey> named;
+  for (const auto& [mesh, transform, prototype] : recorded.meshes) {
+    for (const TextureBinding& binding : mesh.material->bindings) {
+      if (binding.texture < kFirstUdim) continue;
+      named.insert(binding.texture);
+      for (const Vec2f uv : mesh.uvs) {
+        EXPECT_NEAR(binding.transform.point(uv).x, 0.5, 0.5001);
+        EXPECT_NEAR(binding.transform.point(uv).y, 0.5, 0.5001);
+      }
+    }
+  }
+  EXPECT_GT(named.size(), 10);
+}
+
+}  // namespace
+}  // namespace ferry
