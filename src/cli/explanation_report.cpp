@@ -217,7 +217,11 @@ std::vector<std::string> findings(const pb::Explanation& explanation) {
 std::string report_explanation(const pb::JobInfo& job, const pb::Explanation& explanation) {
   std::string text = fmt::format("Job {} is {}{}{}. ", job.job(), state_name(job.state()),
                                  job.reason().empty() ? "" : ": ", job.reason());
-  if (explanation.workers().empty()) return text + "No worker has told of any work on it.\n";
+  if (explanation.workers().empty()) {
+    return text + (job.state() == pb::JobInfo::DONE
+                       ? "Its workers no longer have its figures, as after a restart.\n"
+                       : "No worker has told of any work on it.\n");
+  }
 
   const pb::TimeSpent::Working& working = explanation.time().working();
   const double rendering = working.tracing() + working.shading() + working.textures();

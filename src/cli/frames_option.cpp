@@ -1,5 +1,6 @@
 #include "cli/frames_option.h"
 
+#include <filesystem>
 #include <set>
 
 #include "base/error.h"
@@ -33,7 +34,8 @@ std::vector<FrameNumber> parse_frames(std::string_view text) {
     std::string_view last = take_until(step, 'x');
     const bool is_range = last.find('-') != std::string_view::npos;
     const int first = parse_frame(take_until(last, '-'), 0);
-    const int end = is_range ? parse_frame(last, first) : first;
+    const int end = is_range ? parse_frame(last, 0) : first;
+    if (end < first) throw BadInput("{}-{} runs backward", first, end);
     const int stride = has_step ? parse_frame(step, 1) : 1;
     for (int frame = first; frame <= end; frame += stride) {
       frames.insert(frame);
@@ -62,6 +64,10 @@ void FramesOption::check_output(const std::string& path) const {
   if (frames_.size() > 1 && path.find('#') == std::string::npos) {
     throw BadInput("{}: every frame would be written here; put #### where its number is to go",
                    path);
+  }
+  if (!frames_.front() &&
+      std::filesystem::path(path).filename().string().find("##") != std::string::npos) {
+    throw BadInput("{}: without --frames there is no number to put for the #s", path);
   }
   check_writable(numbered(path, frames_.front()));
 }

@@ -67,11 +67,6 @@ constexpr std::string_view kExamples[] = {
     "ferry completion fish > ~/.config/fish/completions/ferry.fish",
 };
 
-// "ferry farm up ", with a space after it.
-std::string words_of(const CLI::App* command) {
-  return command == nullptr ? "" : words_of(command->get_parent()) + command->get_name() + ' ';
-}
-
 class HelpFormatter final : public CLI::Formatter {
  public:
   // CLI11 indents each line of an option's description, but breaks none.
@@ -100,6 +95,10 @@ class HelpFormatter final : public CLI::Formatter {
 };
 
 }  // namespace
+
+std::string words_of(const CLI::App* command) {
+  return command == nullptr ? "" : words_of(command->get_parent()) + command->get_name() + ' ';
+}
 
 void set_up_help(CLI::App& program) { program.formatter(std::make_shared<HelpFormatter>()); }
 

@@ -22,12 +22,13 @@ void add_group(CLI::App& program, const std::string& heading,
 }
 
 [[noreturn]] void reject_usage(const CLI::App& program, const CLI::ParseError& error) {
-  if (const auto chosen = program.get_subcommands(); !chosen.empty()) {
-    throw BadInput("{}; see `ferry {} --help`", error.what(), chosen.front()->get_name());
-  }
   if (const auto words = program.remaining(); !words.empty()) {
-    throw BadInput("'{}' is not a command; see `ferry --help`", words.front());
+    throw BadInput("'{}' is not a command; see `ferry --help`, or `ferry COMMAND --help`",
+                   words.front());
   }
+  const CLI::App* chosen = &program;
+  while (!chosen->get_subcommands().empty()) chosen = chosen->get_subcommands().front();
+  if (chosen != &program) throw BadInput("{}; see `{}--help`", error.what(), words_of(chosen));
   throw BadInput("a command is needed\n\n{}", program.help());
 }
 

@@ -44,7 +44,8 @@ ChosenShot find_shot(const std::string& choice, std::span<const NamedShot> scene
   if (!is_file) return {choice, named_shot(scene_shots, choice)};
   const Shot defaults = named_shot(scene_shots, scene_shots.front().name);
   const int at = frame.value_or(std::numeric_limits<int>::min());
-  return {choice, parse_shot(text_of(read_file(choice)), choice, defaults, at), {}, true};
+  const std::string source = frame ? fmt::format("{}, at frame {}", choice, *frame) : choice;
+  return {choice, parse_shot(text_of(read_file(choice)), source, defaults, at), {}, true};
 }
 
 }  // namespace
@@ -56,8 +57,8 @@ Shot named_shot(std::span<const NamedShot> scene_shots, const std::string& name)
       return parse_shot(named.json, fmt::format("the scene's shot '{}'", name));
     names.push_back(named.name);
   }
-  throw BadInput("--shot: the scene has no shot '{}'; choose a .json file or one of: {}", name,
-                 fmt::join(names, ", "));
+  throw BadInput("--shot: the scene has no shot '{}'; choose {}one of: {}", name,
+                 name.ends_with(".json") ? "" : "a .json file or ", fmt::join(names, ", "));
 }
 
 void ShotOptions::add_to(CLI::App& command) {

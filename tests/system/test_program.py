@@ -27,6 +27,8 @@ class Usage(FerryTest):
     def test_bad_usage_points_to_the_help(self):
         self.assert_fails([], "a command is needed", "Usage:")
         self.assert_fails(["paint"], "'paint' is not a command")
+        self.assert_fails(["help", "submit"], "'help' is not a command", "COMMAND --help")
+        self.assert_fails(["farm", "down"], "--dir", "ferry farm down --help")
         self.assert_fails(["diff", "a.exr"], "ferry diff --help")
         self.assert_fails(["diff", "a.exr", "b.exr", "--gently"], "--gently")
 

@@ -60,6 +60,9 @@ class Sequences(FarmTest, MadeSceneTest):
     def test_slips_are_explained(self):
         render = ("render", *self.pan, "-o")
         self.assert_fails([*render, "one.exr", *FRAMES], "####")
+        self.assert_fails([*render, "pan.####.exr"], "without --frames")
+        zoom = self.write_shot(camera={"fov": {"keys": {"1": 20, "3": 400}}})
+        self.assert_fails(["render", "still", "--shot", zoom, "--frames", 2, "-o", "#.exr"], "at frame 2: camera.fov")
         for frames in ("", "5-2", "1-", "1-9x0", "a", "0-9999999"):
             self.assert_fails([*render, "#.exr", "--frames", frames], "--frames")
         for keys, mention in (({}, "some frames"), ({"x": 1}, '"x"'), ({"1": 1, "9": [1]}, "kind")):
