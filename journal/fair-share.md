@@ -65,7 +65,8 @@ image was exact, and every accepted job ended as asked. Bold figures miss.
 | Leader, MB | 45, 45 | 45, 46 | 46, 46 | 48, 48 |
 
 The 150% targets hold, though the last only with its 10 s; it is 1.12 without. The queue of 24 never filled, so these runs
-show nothing of refusals. The 70% targets do not hold at this size. They did with drafts of 0.4 to 1.8 s, on a busy machine
+show nothing of refusals; a tiny farm with a queue of 4 refused 11 of 51 submits, all cleanly.
+The 70% targets do not hold at this size. They did with drafts of 0.4 to 1.8 s, on a busy machine
 (`--harbor 400MB --triangles 4M --workers 6 --resolution 480x270 --spp 32 --seconds 90`): previews 1.48 s, drafts 0.79 of
 their limit, the worst 0.89.
 
