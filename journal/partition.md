@@ -35,6 +35,9 @@ The first guess, 0.35, passed a test of the mean, and the worst edit did not. Th
 each edit. This is a likelihood and no bound: an edit that tips a plane near the root moves all that
 lies under it, and so does one that takes the default region size past a power of two.
 
+On more scenes that was not enough. The grids now nest, and the share is 0.1
+([baking-on-the-farm.md](baking-on-the-farm.md#what-an-edit-must-not-move)).
+
 ## When a plane cuts too many boxes
 
 Clipping copies a straddling item to both sides, and copies compound. If every axis would cut more

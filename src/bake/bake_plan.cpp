@@ -17,7 +17,7 @@ constexpr uint32_t kMostLevels = 200;
 // For each sampled item: while the tree grows, or beside the importer.
 constexpr uint64_t kSampleMemory = 160;
 // For the items that wait until they fill a chunk.
-constexpr uint64_t kMostWaitingBytes = 256 * kMegabyte;
+constexpr uint64_t kMostWaitingBytes = kGigabyte;
 constexpr uint64_t kLeastChunkItems = 64;
 constexpr uint64_t kAmpleChunks = 4096;  // Of one task.
 

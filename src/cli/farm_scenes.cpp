@@ -10,7 +10,7 @@ namespace ferry {
 namespace {
 
 // The chunks on their way to the farm.
-constexpr uint64_t kSendingMemory = 8 * kMegabyte;
+constexpr uint64_t kSendingMemory = 12 * kMegabyte;
 
 using Push = std::function<pb::SceneInfo(const OnUploadProgress&)>;
 

@@ -13,6 +13,9 @@ using namespace std::chrono_literals;
 using Clock = FarmClient::Clock;
 
 constexpr size_t kSendingLanes = 6;
+// A request costs as much as some tens of kilobytes, and chunks may be far smaller.
+constexpr uint64_t kAmpleRequestBytes = 256 * kKilobyte;
+constexpr uint64_t kMostGatheredBytes = 4 * kMegabyte;
 constexpr size_t kAskingLanes = 2;
 constexpr auto kAskingPause = 20ms;
 constexpr auto kKeepAlive = kRoundSilence / 6;
@@ -31,7 +34,7 @@ uint64_t draw_number() {
 BakeRound::BakeRound(FarmClient& farm, uint64_t bake, BakePlan& plan,
                      const std::map<size_t, uint32_t>& workers, Handlers handlers)
     : farm_(farm), plan_(plan), handlers_(std::move(handlers)), bake_(bake) {
-  chunks_.set_capacity(2);
+  deliveries_.set_capacity(2);
   for (const auto& [task, worker] : workers) {
     tasks_[task] = {worker};
     workers_[worker].last_asked = Clock::now();
@@ -50,7 +53,10 @@ void BakeRound::run() {
     plan_.send(wanted, std::bind_front(&BakeRound::take, this),
                std::bind_front(&BakeRound::count_down, this));
   });
-  for (size_t lane = 0; lane < kSendingLanes; ++lane) chunks_.push({});
+  for (auto& [number, worker] : workers_) {
+    if (!worker.gathered.chunks().empty()) deliveries_.push({number, std::move(worker.gathered)});
+  }
+  for (size_t lane = 0; lane < kSendingLanes; ++lane) deliveries_.push({});
   lanes.clear();
   std::unique_lock lock(mutex_);
   all_sent_ = true;
@@ -65,14 +71,26 @@ void BakeRound::guarded(const std::function<void()>& step) try { step(); } catch
   if (!error_) error_ = std::current_exception();
 }
 
-void BakeRound::take(size_t task, Bytes chunk) {
+void BakeRound::take(size_t number, const Bytes& chunk) {
   const BlobId id = BlobId::of(chunk);
   std::unique_lock lock(mutex_);
   if (error_) std::rethrow_exception(error_);
-  tasks_.at(task).chunks.push_back(id);
-  ++tasks_.at(task).outstanding;
+  Task& task = tasks_.at(number);
+  task.chunks.push_back(id);
+  ++task.outstanding;
+  Worker& worker = workers_.at(task.worker);
+  pb::SourceChunk& added = *worker.gathered.add_chunks();
+  added.set_task(static_cast<uint32_t>(number));
+  added.set_data(chunk.data(), chunk.size());
+  worker.gathered_bytes += chunk.size();
+  if (worker.gathered_bytes < min(kAmpleRequestBytes, kMostGatheredBytes / workers_.size()) &&
+      worker.gathered.chunks_size() < kMaxChunksPerRequest) {
+    return;
+  }
+  worker.gathered_bytes = 0;
+  Delivery delivery{task.worker, std::exchange(worker.gathered, {})};
   lock.unlock();
-  chunks_.push({task, std::move(chunk)});
+  deliveries_.push(std::move(delivery));
 }
 
 void BakeRound::count_down(size_t number) {
@@ -82,15 +100,14 @@ void BakeRound::count_down(size_t number) {
 }
 
 void BakeRound::send_chunks() {
-  for (Chunk chunk; chunks_.pop(chunk), !chunk.bytes.empty();) {
+  for (Delivery delivery; deliveries_.pop(delivery), !delivery.work.chunks().empty();) {
     guarded([&] {
-      pb::BakeWork work;
-      work.set_task(static_cast<uint32_t>(chunk.task));
-      work.set_chunk(chunk.bytes.data(), chunk.bytes.size());
-      if (!ask(tasks_.at(chunk.task).worker, std::move(work))) return;
-      count_down(chunk.task);
-      const std::lock_guard lock(mutex_);
-      handlers_.on_sent(chunk.bytes.size());
+      if (!ask(delivery.worker, delivery.work)) return;
+      for (const pb::SourceChunk& chunk : delivery.work.chunks()) {
+        count_down(chunk.task());
+        const std::lock_guard lock(mutex_);
+        handlers_.on_sent(chunk.data().size());
+      }
     });
   }
 }

@@ -37,16 +37,18 @@ class BakeRound {
     uint32_t outstanding = 1;  // Chunks on their way, and one until the source has given the last.
   };
   struct Worker {
+    pb::BakeWork gathered;  // Chunks that wait to fill a request.
+    uint64_t gathered_bytes = 0;
     std::set<size_t> ready;  // Whose outcomes have not come.
     bool has_failed = false;
     FarmClient::Clock::time_point last_asked;
   };
-  struct Chunk {
-    size_t task;
-    Bytes bytes;  // None tells a lane to stop.
+  struct Delivery {
+    uint32_t worker;
+    pb::BakeWork work;  // With no chunks, it tells a lane to stop.
   };
 
-  void take(size_t task, Bytes chunk);
+  void take(size_t task, const Bytes& chunk);
   void count_down(size_t task);
   void send_chunks();
   void follow_workers();
@@ -62,7 +64,7 @@ class BakeRound {
   const Handlers handlers_;
   const uint64_t bake_;
   const uint64_t round_ = draw_number();
-  tbb::concurrent_bounded_queue<Chunk> chunks_;
+  tbb::concurrent_bounded_queue<Delivery> deliveries_;
 
   std::mutex mutex_;
   std::map<size_t, Task> tasks_;

@@ -8,6 +8,7 @@ namespace ferry {
 
 inline constexpr size_t kMaxKeysPerRequest = 2048;
 inline constexpr int kMaxOrdersPerRequest = 32;
+inline constexpr int kMaxChunksPerRequest = 256;
 inline constexpr size_t kMaxChunksPerTask = 1 << 15;
 inline constexpr uint64_t kMaxPartBytes = 4 * kMegabyte;
 // A worker that hears nothing of a round for this long deletes its chunks.

@@ -31,8 +31,9 @@ pb::ApiRequest RemoteBake::next_request() const {
   pb::BakeWork& work = *request.mutable_bake()->mutable_work();
   work.set_round(round_);
   if (chunks_sent_ < toy.chunks.size()) {
-    work.set_task(wanted_.back());
-    work.set_chunk(std::string(text_of(toy.chunks[chunks_sent_])));
+    pb::SourceChunk& chunk = *work.add_chunks();
+    chunk.set_task(wanted_.back());
+    chunk.set_data(std::string(text_of(toy.chunks[chunks_sent_])));
     return request;
   }
   for (const Bytes& chunk : toy.chunks) ids.push_back(BlobId::of(chunk));

@@ -21,7 +21,15 @@ std::string file_of(const std::pair<uint64_t, uint32_t>& name, const BlobId& chu
   return fmt::format("{}/{}-{}-{}", kFolder, prefix_of(name.first), name.second, chunk.hex());
 }
 
-// A chunk's file starts with its size. Nothing of it is synced, so any of it may be wrong.
+// The file starts with the chunk's size.
+void write_chunk(Disk& disk, const std::pair<uint64_t, uint32_t>& name, ByteView chunk) {
+  Bytes file;
+  put(file, static_cast<uint32_t>(chunk.size()));
+  append(file, chunk);
+  disk.write_at(file_of(name, BlobId::of(chunk)), 0, file);
+}
+
+// Nothing of it was synced, so any of it may be wrong.
 Bytes read_chunk(const Disk& disk, const std::string& file, const BlobId& id) {
   try {
     uint32_t size = 0;
@@ -106,29 +114,28 @@ void BakeService::serve(pb::BakeWork work, const Endpoint::Respond& respond) {
     return respond(error_response("too many bakes are under way"));
   Round& round = rounds_[work.round()];
   round.last_heard = context_.runtime.now();
-  if (work.chunk().empty()) return respond(take_orders(work, round));
-  store({work.round(), work.task()}, std::move(*work.mutable_chunk()), respond);
+  work.chunks().empty() ? respond(take_orders(work, round)) : store(std::move(work), respond);
 }
 
-void BakeService::store(const Name& name, std::string chunk, const Endpoint::Respond& respond) {
-  const uint64_t bytes = chunk.size();
-  if (bytes > kMaxChunkBytes) throw BadInput("the chunk is too large");
+void BakeService::store(pb::BakeWork work, const Endpoint::Respond& respond) {
+  const uint64_t round = work.round();
+  const uint64_t bytes = work.ByteSizeLong();
+  if (work.chunks_size() > kMaxChunksPerRequest || bytes > 2 * kMaxChunkBytes)
+    throw BadInput("the chunks are too many, or too large");
   if (bytes_in_hand_ > context_.budget.sending + 2 * kMaxChunkBytes)
     return respond(error_response("too many writes are waiting"));
   bytes_in_hand_ += bytes;
   context_.runtime.offload(
       Runtime::Pool::kDisk,
-      [&disk = disk_, name, chunk = std::move(chunk)] {
-        require_room(disk, chunk.size());
-        Bytes file;
-        put(file, static_cast<uint32_t>(chunk.size()));
-        append(file, bytes_of(chunk));
-        disk.write_at(file_of(name, BlobId::of(bytes_of(chunk))), 0, file);
+      [&disk = disk_, bytes, work = std::move(work)] {
+        require_room(disk, bytes);
+        for (const pb::SourceChunk& chunk : work.chunks())
+          write_chunk(disk, {work.round(), chunk.task()}, bytes_of(chunk.data()));
         return true;
       },
-      [this, name, bytes, respond](const Result<bool>& result) {
+      [this, round, bytes, respond](const Result<bool>& result) {
         bytes_in_hand_ -= bytes;
-        has_strays_ |= !rounds_.contains(name.first);
+        has_strays_ |= !rounds_.contains(round);
         respond(error_response(result.error));
       });
 }

@@ -31,7 +31,7 @@ class BakeService {
     std::map<uint32_t, std::optional<pb::BakeOutcome>> outcomes;
   };
 
-  void store(const Name& name, std::string chunk, const Endpoint::Respond& respond);
+  void store(pb::BakeWork work, const Endpoint::Respond& respond);
   pb::Response take_orders(const pb::BakeWork& work, Round& round);
   uint64_t bytes_held() const;
   void start_waiting();
