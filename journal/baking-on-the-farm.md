@@ -101,6 +101,9 @@ With so little memory for 30 M triangles, the client's chunks are a few kilobyte
 | A request for each chunk (c7036df) | 50 + 50 | 80 MB | 109 |
 | **Up to 256 KB of a worker's chunks in each** | 33 + 10 | 107 MB | 80 |
 
+Small chunks pass through the page cache. In memory cgroups, eight workers of 96 MB peaked at 76 MB on a scene of 242 MB.
+Two of 64 MB reached their caps, baked it all, and were not killed.
+
 A texture's pages are made a row at a time, and assembled on the worker's disk, so a 64 MB worker makes one that is larger than that.
 The client decodes images, since some are procedural, and so needs memory for its largest.
 
