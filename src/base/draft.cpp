@@ -1,9 +1,9 @@
 #include "base/draft.h"
 
 #include <fmt/core.h>
-#include <unistd.h>
 
 #include <mutex>
+#include <random>
 #include <set>
 
 namespace ferry {
@@ -14,7 +14,9 @@ namespace fs = std::filesystem;
 struct OpenDrafts {
   std::mutex mutex;
   std::set<fs::path> paths;
-  uint64_t started = 0;
+  // No pid would do: they repeat, in containers every time, and a process that is killed leaves its
+  // drafts behind.
+  std::random_device names;
 };
 
 // Never destroyed: a signal may come while the process exits.
@@ -33,9 +35,8 @@ void remove_quietly(const fs::path& path) {
 Draft::Draft(const fs::path& destination) {
   OpenDrafts& drafts = open_drafts();
   const std::lock_guard lock(drafts.mutex);
-  path_ =
-      destination.parent_path() /
-      fmt::format(".{}.{}-{}.draft", destination.filename().string(), getpid(), drafts.started++);
+  path_ = destination.parent_path() /
+          fmt::format(".{}.{:08x}.draft", destination.filename().string(), drafts.names());
   drafts.paths.insert(path_);
 }
 
