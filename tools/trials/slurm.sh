@@ -55,6 +55,9 @@ pids_on() {
   done 2>/dev/null
 }
 
+# is_gone NODE PATTERN
+is_gone() { [[ -z $(pids_on "$@") ]]; }
+
 # submit_farm NODES DIR [COMMAND...]
 submit_farm() {
   sbatch --parsable --nodes "$1" --cpus-per-task 1 --mem 2000M "$here/../../deploy/slurm-farm.sh" "${@:2}"
@@ -91,6 +94,7 @@ step "A whole task is lost in mid-frame: a worker, a coordinator and an etcd mem
 frame=$("$FERRY" submit harbor "${shot[@]}" --detach)
 await "a tenth of the frame" is_under_way "$frame"
 kill -KILL "$(pids_on ferry2 "slurm-farm.sh --task")"
+for role in worker coordinator etcd; do await "the end of its $role" is_gone ferry2 "$role"; done
 "$FERRY" wait "$frame" -o farm.exr
 "$FERRY" diff farm.exr reference.exr
 await "the loss to be seen" says "3 of 4 workers" status

@@ -23,6 +23,9 @@ class Changes final : public Promise {
     check_version(exchange, *job);
     if (job->paused_by_request() && job->state() != pb::JobInfo::PAUSED)
       throw Violation("job {} was paused by request, and does not say so", job->job());
+    if (job->paused_by_request() &&
+        std::ranges::none_of(exchange.order->changes, &pb::JobChange::paused))
+      throw Violation("job {} is paused by a request that nobody made", job->job());
     truth_.sightings.note(Sighting::kPauseByRequest, job->paused_by_request());
 
     const pb::JobChange& change = exchange.request.change();

@@ -30,7 +30,7 @@ class Pauses final : public Promise {
     truth_.sightings.note(Sighting::kResumption,
                           watch.was_paused && job->state() == pb::JobInfo::DONE);
     watch.was_paused |= paused;
-    if (paused && job->reason().empty())
+    if (job->state() == pb::JobInfo::PAUSED && job->reason().empty())
       throw Violation("job {} is paused for no reason", job->job());
     if (truth_.scenario.workers > 1 && !truth_.nemesis.has_struck_twice() &&
         (paused || !job->lost_tiles().empty())) {
