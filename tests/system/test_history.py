@@ -52,8 +52,8 @@ class Disks(HistoryTest):
 class Partitions(HistoryTest):
     processors = 4
 
-    def test_cuts_power_cuts_and_a_full_disk(self):
+    def test_cuts_power_cuts_a_full_disk_and_a_drain(self):
         if not can_isolate():
             self.skipTest("namespaces and nftables are not available")
         faults = ["cut-off:leader", "one-way:worker", "partial-cut:worker", "one-way:leader"]
-        self.assert_promises_hold(3, [*faults, "split", "power-cut:worker", "full-disk"])
+        self.assert_promises_hold(3, [*faults, "split", "power-cut:worker", "full-disk", "retire"])

@@ -9,10 +9,14 @@ import numpy
 from harness import ROOT, FerryTest, read_exr
 
 sys.path.append(str(ROOT / "tools/history"))
-from rules import History, judge
+from history import History
+from rules import judge
 from tile_digests import digest_image
 
 ORDER = {"scene": "quay", "shot": "draft", "spp": 8}
+FULL = "ferry: the queue is full; try again in 5 s"
+KILLED = {"ending": "killed", "exit": -9}
+UNCHANGED = {"priority": 0, "paused_by_request": False}
 PAUSED = {"reason": "no copy of region 3, which was on w1", "lost_regions": [3]}
 
 
@@ -45,25 +49,43 @@ def submit(start, key, **fields):
 def status(start, job, state, *counts, **fields):
     shown = {"state": state, "counts": list(counts), "least_samples": min(counts), "reason": ""}
     shown |= {"artist": "ann", "scene": "id of quay", "samples": 8, "lost_regions": []}
-    return call("status", start, job=job, status=shown | fields)
+    return call("status", start, job=job, status=shown | UNCHANGED | {"kept_seconds": 0} | fields)
 
 
-def listing(start, *jobs):
-    scene = {"name": "quay", "id": "id of quay", "held": True}
+def unknown(start, job):
+    return call("status", start, job=job, exit=2, stderr="ferry: the farm has no such job")
+
+
+def change(start, outcome=None, **sets):
+    return call("pause", start, job=1, sets=sets, **outcome or {})
+
+
+def removal(start, **fields):
+    return call("remove", start, **{"removes": "quay", "images": False} | fields)
+
+
+def drain(start, draining, **fields):
+    return call("drain", start, worker="w1", draining=draining, **fields)
+
+
+def listing(start, *jobs, draining=False):
+    scene = {"name": "quay", "names": ["quay"], "id": "id of quay", "held": True}
     scene |= {"lost_regions": 0, "regions_short_of_copies": 0}
     names = ("job", "state", "least_samples")
-    jobs = [dict(zip(names, job), artist="ann") for job in jobs]
-    return call("status", start, farm={"scenes": [scene], "jobs": jobs})
+    jobs = [dict(zip(names, job), artist="ann") | UNCHANGED for job in jobs]
+    workers = [{"name": "w1", "draining": draining}]
+    return call("status", start, farm={"scenes": [scene], "jobs": jobs, "workers": workers})
 
 
 def good_record():
     """Job 1 lives through an outage. Job 2 is refused, then taken, then cancelled."""
     return {
+        "settings": event("settings", -1),
         "push": call("push", 0, scene="quay"),
         "killed": submit(1, "a", ending="killed", exit=-9),
         "submit": submit(2, "a", job=1),
         "repeat": submit(3, "a", job=1),
-        "refusal": submit(4, "b", exit=75, stderr="ferry: the queue is full"),
+        "refusal": submit(4, "b", exit=75, stderr=FULL),
         "other": submit(5, "b", job=2),
         "preview": call("preview", 6, job=1, image=image(4, 0)),
         "status": status(7, 1, "running", 4, 1),
@@ -100,7 +122,8 @@ class Rules(unittest.TestCase):
                 del place[last]
             else:
                 place[last] = value
-        events = [one | {"line": line} for line, one in enumerate(record.values(), 1)]
+        events = sorted(record.values(), key=lambda one: one["end"])
+        events = [one | {"line": line} for line, one in enumerate(events, 1)]
         return {rule for rule, found in judge(History(events), StatedReferences()).items() if found}
 
     def assert_breaks(self, rule, *doctorings):
@@ -108,16 +131,19 @@ class Rules(unittest.TestCase):
             with self.subTest(edits=edits):
                 self.assertIn(rule, self.broken(edits))
 
+    def assert_allows(self, *doctorings):
+        for edits in doctorings:
+            with self.subTest(edits=edits):
+                self.assertEqual(self.broken(edits), set())
+
     def test_what_the_promises_allow(self):
-        for edits in (
+        self.assert_allows(
             {},
             {"overlapping": status(6.2, 1, "running", 1, 0)},
             {"final": submit(92, "a", detach=False, image=image(8, 8))},
             {"again": call("push", 35, scene="quay"), "paused": status(36, 1, "running", 4, 4)},
             {"rescue": event("rescue", 91, scene="quay"), "loss": event("second loss", 50)},
-        ):
-            with self.subTest(edits=edits):
-                self.assertEqual(self.broken(edits), set())
+        )
 
     def test_jobs_survive(self):
         self.assert_breaks(
@@ -137,6 +163,39 @@ class Rules(unittest.TestCase):
 
         cases = [(9, 1024), (3000, 4000), (3600, 2046), (3600, 2047)]
         self.assertEqual([forgotten(*case) for case in cases], [True, True, True, False])
+
+    def test_a_job_is_kept_for_its_stated_time(self):
+        small = {"settings/limits": [2, 2, 3600]}
+        self.assert_allows(small | {"late": unknown(3700, 1)}, small | {"late": unknown(320, 2)})
+        self.assert_breaks(
+            "jobs_survive",
+            small | {"late": unknown(290, 2)},
+            small | {"late": unknown(3700, 1), "done/status/kept_seconds": 3650},
+            small | {"late": unknown(500, 1), "in vain": call("cancel", 100, job=1)},
+        )
+
+    def test_a_removal_takes_only_the_images_that_it_was_asked_to(self):
+        gone = {"late": unknown(101, 1)}
+        self.assert_allows(gone | {"removal": removal(100, images=True)})
+        self.assert_breaks(
+            "jobs_survive",
+            gone | {"removal": removal(100)},
+            gone | {"removal": removal(102, images=True)},
+            gone | {"removal": removal(100, images=True, removes="another")},
+            gone | {"removal": removal(50, images=True)},
+        )
+
+    def test_only_what_was_removed_may_be_missing(self):
+        no_scene = {"exit": 2, "stderr": "ferry: no such scene"}
+        no_worker = {"verb": "forget", "exit": 2, "stderr": "ferry: no such worker"}
+        for first, second in (
+            (removal(100), removal(101, **no_scene)),
+            (removal(100), submit(101, "c", **no_scene)),
+            (removal(100), submit(101, "c", refines=1, **no_scene) | {"verb": "refine"}),
+            (drain(100, False) | {"verb": "forget"}, drain(101, False) | no_worker),
+        ):
+            self.assert_allows({"first": first, "second": second})
+            self.assert_breaks("commands_end_cleanly", {"second": second})
 
     def test_jobs_complete(self):
         stuck = {"wait": None, "loss": event("second loss", 50)}
@@ -192,6 +251,12 @@ class Rules(unittest.TestCase):
             {"early listing": listing(8, (1, "running", 1), (3, "running", 0))},
         )
 
+    def test_a_key_lasts_only_as_long_as_its_job(self):
+        stray = {"early listing": listing(8, (1, "running", 1), (3, "running", 0))}
+        stray |= {"unanswered": submit(6, "c", **KILLED), "again": submit(70, "c", job=4)}
+        self.assert_breaks("one_key_one_job", stray)
+        self.assertNotIn("one_key_one_job", self.broken(stray | {"settings/limits": [8, 8, 60]}))
+
     def test_commands_end_cleanly(self):
         self.assert_breaks(
             "commands_end_cleanly",
@@ -227,6 +292,78 @@ class Rules(unittest.TestCase):
             {"listing": None},
             {"census/short": {"quay": 1}},
         )
+
+    def test_a_scene_is_as_its_last_push_or_removal_left_it(self):
+        gone = {"listing/farm/scenes/0/names": []}
+        self.assert_allows(
+            gone | {"removal": removal(80)},
+            gone | {"removal": removal(79, **KILLED), "again": call("push", 80, scene="quay")},
+            {"removal": removal(79), "again": call("push", 80, scene="quay")},
+        )
+        self.assert_breaks(
+            "saved_data_stays",
+            gone,
+            gone | {"removal": removal(79), "again": call("push", 80, scene="quay")},
+            gone | {"removal": removal(12, **KILLED), "again": call("push", 80, scene="quay")},
+            {"removal": removal(80)},
+        )
+
+    def test_changes_last(self):
+        paused = status(12, 1, "paused", 4, 4, paused_by_request=True, reason="by request")
+        pause, resume = (change(time, paused_by_request=time < 13) for time in (11, 13))
+        ended = {"stderr": "Job 1 had ended already: done."}
+        self.assert_allows(
+            {"pause": pause, "seen": paused, "resume": resume},
+            {"pause": pause | KILLED, "seen": paused},
+            {"pause": pause | KILLED},
+            {"raise": change(91, ended, priority=3)},
+        )
+        self.assert_breaks(
+            "changes_last",
+            {"seen": paused},
+            {"pause": pause},
+            {"pause": pause, "resume": resume, "seen": paused | {"start": 14, "end": 15}},
+            {"pause": pause | KILLED, "resume": resume, "seen": paused | {"start": 14, "end": 15}},
+            {"pause": pause, "seen": paused, "seen/status/state": "running", "resume": resume},
+            {"raise": change(93, priority=3)},
+            {"status/status/priority": 3},
+        )
+
+    def test_supersedes_are_whole(self):
+        heir = {"cancel": None, "heir": submit(9, "c", job=3, supersedes=2)}
+        heir |= {"its image": call("wait", 92, job=3, image=image(8, 8))}
+        both = listing(9.1, (2, "running", 0), (3, "running", 0))
+        self.assert_allows(heir | {"cancelled/status/superseded_by": 3})
+        self.assert_breaks(
+            "supersedes_are_whole",
+            heir | {"seen": status(10, 2, "running", 0, 0)},
+            heir | {"seen": both},
+            heir | {"cancelled/status/superseded_by": 1},
+            {"cancelled/status/superseded_by": 3},
+        )
+
+    def test_a_refined_frame_is_held_to_the_same_reference(self):
+        refine = submit(93, "c", job=3, refines=1) | {"verb": "refine"}
+        refined = {"refine": refine, "its image": call("wait", 94, job=3, image=image(8, 8))}
+        self.assert_allows(refined)
+        self.assert_breaks("jobs_complete", {"refine": refine})
+        self.assert_breaks("images_are_exact", refined | {"its image/image/tiles/0/1": "other"})
+
+    def test_drains_hold(self):
+        drained = {"drain": drain(50, True), "seen": listing(51, draining=True)}
+        self.assert_allows(drained | {"undo": drain(52, False)})
+        self.assert_breaks(
+            "drains_hold",
+            drained,
+            drained | {"undo": drain(50.51, False) | {"end": 50.9}},
+            {"seen": listing(51, draining=True)},
+            {"drained": event("drained", 50, node="w1", short={"quay": 1})},
+        )
+
+    def test_refusals_leave_nothing(self):
+        early = {"early": listing(4.4, (2, "queued", 0))}
+        self.assert_allows(early | {"refusal/stderr": "ferry: the farm does not answer"})
+        self.assert_breaks("refusals_leave_nothing", early)
 
     def test_nodes_recover(self):
         self.assert_breaks(

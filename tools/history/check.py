@@ -7,10 +7,11 @@ import pathlib
 import sys
 import tempfile
 
+from history import History
 from record import REFUSED, read_record
 from references import References
-from rules import History, judge
-from workload import MAIN_SCENE, Materials
+from rules import judge
+from workload import MAIN_SCENE, YARDS, Materials
 
 SHOWN_VIOLATIONS = 5
 
@@ -44,7 +45,15 @@ def coverage(history):
     for call in history.calls:
         counts["killed clients"] += call["ending"] == "killed"
         counts["refusals"] += call["exit"] == REFUSED
-        counts["paused statuses"] += call.get("status", {}).get("state") == "paused"
+        status, succeeded = call.get("status", {}), call["exit"] == 0
+        counts["paused statuses"] += status.get("state") == "paused"
+        counts["changes to jobs"] += succeeded and "sets" in call
+        counts["supersedes"] += succeeded and "supersedes" in call
+        counts["refinements"] += succeeded and "refines" in call
+        counts["bakes"] += succeeded and call.get("scene") in YARDS
+        counts["removals"] += succeeded and "removes" in call
+        counts["changes to workers"] += succeeded and "worker" in call
+        counts["looks at expired jobs"] += history.finds_expired(call)
     for call in history.images():
         spp = history.order(call)["spp"]
         counts["images"] += 1

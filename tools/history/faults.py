@@ -14,8 +14,10 @@ import subprocess
 import threading
 import time
 
+from load import eventually
 from network import CLIENTS
 from nodes import corrupt, holders, replace_contents
+from record import REFUSED
 from rules import PAUSE_SECONDS, RESUME_SECONDS
 from workload import MAIN_SCENE, SCENES, SPECKS, thumbnail
 
@@ -262,6 +264,26 @@ def late_rays(nemesis, _):
             time.sleep(1.2)
         time.sleep(0.3)
     yield
+
+
+@fault(("worker",), ALONE)
+def retire(nemesis, node):
+    """It is drained, stopped and forgotten, and then joins as a newcomer with an empty disk."""
+    studio, name = nemesis.studio, node["name"]
+    nemesis.await_service()
+    nemesis.await_copies()
+    with studio.roster_lock:
+        scenes = sorted(studio.scenes)
+        if studio.drain(name, patience=30)["exit"] != 0:
+            yield
+            studio.drain(name, "--undo", patience=30)
+            return
+        with FAULTS["kill"].act(nemesis, node):
+            others = [worker for worker in nemesis.present("worker") if worker is not node]
+            nemesis.record.add("drained", node=name, short=nemesis.short_of_copies(scenes, others))
+            replace_contents(node["data_dir"])
+            eventually(lambda: studio.forget(name)["exit"] != REFUSED)
+            yield
 
 
 def outage(nemesis, end_it):

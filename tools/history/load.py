@@ -2,28 +2,37 @@
 
 import concurrent.futures
 import contextlib
+import functools
 import random
 import threading
 import time
 
-from record import REFUSED
+from record import BAD_INPUT, REFUSED
 from studio import UNKNOWN
-from workload import MAIN_SCENE, SCENES, choose_order, thumbnail
+from workload import MAIN_SCENE, PASSING_HARBORS, SCENES, SHOTS, YARDS
+from workload import choose_order, order_of, thumbnail
 
 RESCUE_SECONDS = 45  # With no progress, after which scenes are pushed again.
 STALL_SECONDS = 120  # With no progress, after which the farm has hung.
 
 
+def eventually(condition, seconds=STALL_SECONDS):
+    deadline = time.monotonic() + seconds
+    while not condition() and time.monotonic() < deadline:
+        time.sleep(0.5)
+
+
 def names_of(artists):
-    """Everyone who calls, with that many who render: two watch, one publishes and one floods."""
-    return [f"artist-{number}" for number in range(artists + 4)] + ["auditor"]
+    """Everyone who calls, with that many who render and those with the other habits."""
+    return [f"artist-{number}" for number in range(artists + 8)] + ["auditor"]
 
 
 class Load:
     """Within `running`, the artists work."""
 
-    def __init__(self, studio, seed, artists, burst):
-        self.studio, self.seed, self.artists, self.burst = studio, seed, artists, burst
+    def __init__(self, studio, options):
+        self.studio, self.seed, self.artists = studio, options.seed, options.artists
+        self.burst, self.drains = options.burst, options.drains
         self.over = threading.Event()
 
     @contextlib.contextmanager
@@ -34,6 +43,8 @@ class Load:
                 raise RuntimeError("the farm will not take a first scene; see the record")
             time.sleep(1)
         habits = [self.render] * self.artists + [self.watch, self.watch, self.publish, self.flood]
+        habits += [functools.partial(self.visit, scenes) for scenes in (PASSING_HARBORS, YARDS)]
+        habits += [self.revise] + [self.wrangle] * self.drains
         with concurrent.futures.ThreadPoolExecutor(len(habits)) as pool:
             people = [pool.submit(self.live, *person) for person in enumerate(habits)]
             try:
@@ -118,6 +129,89 @@ class Load:
                 keys = [self.studio.new_key(artist, thumbnail(MAIN_SCENE)) for _ in range(count)]
                 list(pool.map(submit, sorted(keys * 2)))
 
+    def insist(self, command):
+        """Repeats it until it has a firm answer. Returns whether it succeeded."""
+        while not self.over.is_set():
+            if (code := command()["exit"]) in (0, BAD_INPUT):
+                return code == 0
+            self.over.wait(0.2)
+        return False
+
+    def place(self, dice, artist, order, **lineage):
+        """Returns the job, or None."""
+        key = self.studio.new_key(artist, order, **lineage)
+        self.insist(lambda: self.studio.submit(key, **self.manner(dice, 0.1)))
+        return self.studio.jobs.get(key)
+
+    def see_through(self, job, dice):
+        """Returns whether it gave its image."""
+        studio = self.studio
+        while job in studio.open_jobs() and not self.over.wait(dice.expovariate(2)):
+            dice.choice((studio.status, studio.status, studio.preview))(job)
+        return studio.state(job) == "done" and studio.wait(job, kill_after=20)["exit"] == 0
+
+    def revise(self, artist, dice):
+        """Pauses a frame and reorders it, may try again in its place, and then refines it."""
+        studio, order = self.studio, order_of(dice, MAIN_SCENE, "layers")
+        job = self.place(dice, artist, order)
+        while job in studio.open_jobs() and not self.over.is_set() and dice.random() < 0.85:
+            luck, how = dice.random(), self.manner(dice, 0.05)
+            if luck < 0.65:
+                studio.set_paused(job, luck < 0.5, **how)
+            elif luck < 0.9:
+                studio.set_priority(job, dice.randrange(-9, 10), **how)
+            else:
+                order = order_of(dice, MAIN_SCENE, "layers")
+                job = self.place(dice, artist, order, supersedes=job)
+                continue
+            self.over.wait(dice.expovariate(2))
+            studio.status(job)
+        if job:
+            self.insist(lambda: studio.set_paused(job, False))
+        while job and self.see_through(job, dice):
+            more = [spp for spp in SHOTS[order["shot"]][3] if spp > order["spp"]]
+            order = order | {"spp": dice.choice(more or [None])}
+            job = more and self.place(dice, artist, order, refines=job)
+
+    def visit(self, scenes, artist, dice):
+        """Sends a scene, renders it and removes it: perhaps in mid-frame, or with the frame that is
+        being refined. The next one comes at about the time when the blobs of the last, many of
+        which it needs, are collected."""
+        studio, scene = self.studio, dice.choice(scenes)
+        send = studio.generate if scene not in YARDS and dice.random() < 0.25 else studio.push
+        if studio.may_push and self.insist(lambda: send(scene, **self.manner(dice, 1))):
+            order = choose_order(dice, scene)
+            job = self.place(dice, artist, order)
+            if job and dice.random() < 0.5:
+                studio.remove(scene, by_id=False, images=dice.random() < 0.3)
+            if self.see_through(job, dice) and dice.random() < 0.4:
+                job = self.place(dice, artist, order | {"spp": 32}, refines=job)
+                studio.remove(scene, by_id=True, images=True)
+                self.see_through(job, dice)
+            studio.passing_scenes.discard(scene)
+            self.insist(lambda: studio.remove(scene, by_id=True, images=True))
+            if dice.random() < 0.3:
+                studio.remove_unused()
+        self.over.wait(dice.uniform(0, 7))
+
+    def wrangle(self, _, dice):
+        """Forgets a worker that is down, although it may be back; or drains one for a while."""
+        studio = self.studio
+        if self.over.wait(dice.uniform(0, 4)) or not studio.may_push:
+            return
+        with studio.roster_lock:
+            workers = studio.farm_status().get("farm", {}).get("workers", [])
+            up, down = ([w["name"] for w in workers if w["up"] == is_up] for is_up in (True, False))
+            if len(up) < 4:
+                return
+            if down and dice.random() < 0.7:
+                studio.forget(dice.choice(down), **self.manner(dice, 0.05))
+                return
+            worker = dice.choice(up)
+            studio.drain(worker, kill_after=dice.uniform(0.01, 10))
+            studio.farm_status()
+            self.insist(lambda: studio.drain(worker, "--undo", **self.manner(dice, 0.05)))
+
 
 def settle(studio):
     """Learns every key's job, and asks for every image, and for a frame of every scene.
@@ -130,7 +224,9 @@ def settle(studio):
     closed, rescued = set(), False
 
     def follow(key):
-        if key not in studio.jobs and "job" not in studio.submit(key):
+        if key not in studio.jobs and "job" not in (call := studio.submit(key)):
+            if call["exit"] == BAD_INPUT:
+                closed.add(key)
             return None
         job = studio.jobs[key]
         status = studio.status(job).get("status", {})
@@ -141,6 +237,8 @@ def settle(studio):
             # Its tiles may have to be traced again, which must not hold up the other jobs.
             if studio.wait(job, kill_after=1 if status.get("lost_tiles") else 20)["exit"] == 0:
                 closed.add(key)
+        elif status.get("paused_by_request"):
+            studio.set_paused(job, False)
         return status.get("progress")
 
     best, last_progress = {}, time.monotonic()

@@ -5,19 +5,13 @@ import random
 import time
 
 from faults import ALONE, DESTROYS, FAULTS
-from load import STALL_SECONDS
+from load import eventually
 from nodes import holders
 from workload import MAIN_SCENE
 
 MOMENTS = (None, None, "push", "generate", "submit", "wait", "preview", "last percent")
 # On both sides of the farm's own timeouts, which are 3 s and 10 s.
 DURATIONS = (0.1, 1, 3, 5, 5, 13)
-
-
-def eventually(condition, seconds=STALL_SECONDS):
-    deadline = time.monotonic() + seconds
-    while not condition() and time.monotonic() < deadline:
-        time.sleep(0.5)
 
 
 class Nemesis:
@@ -91,16 +85,17 @@ class Nemesis:
         self.has_destroyed = True
         return True
 
-    def short_of_copies(self):
-        short, workers = {}, self.present("worker")
-        for scene in sorted(self.studio.scenes):
+    def short_of_copies(self, scenes, workers):
+        short = {}
+        for scene in sorted(scenes):
             groups = holders(self.studio.materials.baked(scene), workers)
             if count := sum(len(group) < 2 for group in groups):
                 short[scene] = count
         return short
 
     def is_whole(self):
-        return not self.short_of_copies()
+        scenes = self.studio.scenes | self.studio.passing_scenes
+        return not self.short_of_copies(scenes, self.present("worker"))
 
     def watch_paused(self, seconds, until_none):
         def none_is_paused():
@@ -110,8 +105,11 @@ class Nemesis:
                 for key, job in list(studio.jobs.items())
                 if studio.submissions[key][1]["scene"] == MAIN_SCENE and job in studio.open_jobs()
             ]
-            states = [studio.status(job).get("status", {}).get("state") for job in jobs[:8]]
-            return until_none and "paused" not in states and None not in states
+            statuses = [studio.status(job).get("status") for job in jobs[:8]]
+            return until_none and all(
+                status and (status["state"] != "paused" or status["paused_by_request"])
+                for status in statuses
+            )
 
         eventually(none_is_paused, seconds)
 
@@ -143,4 +141,5 @@ class Nemesis:
         for node in self.out_of_service():
             self.record.add("absent", node=node["name"], log=self.nodes.last_words(node))
         self.await_copies()
-        self.record.add("census", short=self.short_of_copies())
+        short = self.short_of_copies(self.studio.scenes, self.present("worker"))
+        self.record.add("census", short=short)

@@ -13,6 +13,7 @@ from local_farm import LocalFarm
 from network import Network
 
 PORT_OPTIONS = ("--listen", "--http", "--listen-client-urls", "--listen-peer-urls")
+LIMIT_OPTIONS = ("--queue", "--kept-jobs", "--keep-images")
 FIRST_GROUP = 61000
 
 
@@ -24,21 +25,30 @@ class Nodes(LocalFarm):
     """A node is its entry in farm.json. Those in `stopped` were killed on purpose."""
 
     network = None
+    limits = ()
 
-    def start(self, workers, isolated, secure):
+    def start(self, workers, isolated, secure, limits):
         # With more replicas than a big scene would get, few rays would travel.
         options = ("--workers", workers, "--worker-memory", "128MB", "--replicas", "2%")
         self.up(*options, *(["--secure"] if secure else []))
         self.all = self.record["processes"]
         self.stopped = set()
+        self.limits = [f"{name}={value}" for name, value in zip(LIMIT_OPTIONS, limits or ())]
         if isolated:
             for group, node in enumerate(self.all, FIRST_GROUP):
                 addresses = [option(node, name) for name in PORT_OPTIONS if name in node["command"]]
                 node |= {"group": group, "ports": [one.rpartition(":")[2] for one in addresses]}
             self.network = Network(self.all)
-            self.kill_all(self.all)
-            for node in self.all:
-                self.restart(node)
+        restarted = self.all if isolated or limits else []
+        self.kill_all(restarted)
+        for node in restarted:
+            self.restart(node)
+
+    def down(self):
+        """`ferry farm down` would not know the coordinators, by commands that have limits."""
+        if self.limits:
+            self.kill_all(self.processes("coordinator"))
+        super().down()
 
     def admit(self, names):
         """Returns a folder with a farm file for each."""
@@ -49,7 +59,11 @@ class Nodes(LocalFarm):
         return self.folder
 
     def up_again(self):
-        """`ferry farm up` starts every node, under no group of its own."""
+        """`ferry farm up` starts every node, under no group of its own. It knows of no limits."""
+        if self.limits:
+            for node in self.all:
+                self.restart(node)
+            return
         self.up()
         for node, fresh in zip(self.all, self.record["processes"]):
             node |= fresh | {"child": None}
@@ -77,7 +91,8 @@ class Nodes(LocalFarm):
         with open(node["log"], "a") as log:
             how = {"stdin": subprocess.DEVNULL, "stdout": log, "stderr": log}
             how |= {"group": node.get("group"), "start_new_session": True}
-            node["child"] = subprocess.Popen(node["command"], **how)
+            limits = self.limits if node["role"] == "coordinator" else []
+            node["child"] = subprocess.Popen(node["command"] + limits, **how)
         self.restarted.append(node["child"])
         node["pid"] = node["child"].pid
         self.stopped.discard(node["name"])

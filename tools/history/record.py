@@ -6,7 +6,7 @@ import threading
 import time
 
 FILE_NAME = "history.jsonl"
-REFUSED = 75
+BAD_INPUT, REFUSED = 2, 75
 
 
 class RecordWriter:

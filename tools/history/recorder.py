@@ -20,6 +20,14 @@ def add_load_options(parser):
     parser.add_argument("--seconds", type=float, default=60, help="of load, with faults")
     parser.add_argument("--artists", type=int, default=4)
     parser.add_argument("--burst", type=int, default=16, help="jobs to submit at once, at times")
+    parser.add_argument("--drains", action="store_true", help="drain and forget workers too")
+    parser.add_argument(
+        "--limits",
+        nargs=3,
+        type=int,
+        metavar=("QUEUE", "KEPT_JOBS", "KEEP_IMAGES"),
+        help="the coordinators' options of those names, if they are not the defaults",
+    )
     parser.add_argument("--scale", type=int, default=1, help="of scenes, and of frames' sides")
     parser.add_argument("--keep-images", action="store_true", help="as well as their digests")
 
@@ -48,7 +56,7 @@ def main():
         urls = json.loads(pathlib.Path(options.farm).read_text())["coordinators"]
     farm_files = options.farm_files and pathlib.Path(options.farm_files)
     with open_studio(options, urls, farm_files) as studio:
-        with Load(studio, options.seed, options.artists, options.burst).running():
+        with Load(studio, options).running():
             print("The load has started.", flush=True)
             deadline = time.monotonic() + options.seconds
             while time.monotonic() < deadline and not pathlib.Path(options.out, "healed").exists():

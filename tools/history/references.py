@@ -4,8 +4,8 @@ import concurrent.futures
 import functools
 import hashlib
 import json
-import os
 import pathlib
+import uuid
 
 from tile_digests import digest_image
 
@@ -17,7 +17,7 @@ class References:
         self.materials, self.cache = materials, pathlib.Path(cache)
         self.cache.mkdir(parents=True, exist_ok=True)
         self.kernel = materials.run("doctor").splitlines()[-1]
-        self.scene_id = functools.cache(self.read_scene_id)
+        self.scene_id = materials.scene_id
         self.load = functools.cache(self.render)
 
     def prepare(self, orders, threads):
@@ -28,9 +28,6 @@ class References:
     def image(self, order):
         return self.load(order["scene"], order["shot"], order["spp"])
 
-    def read_scene_id(self, scene):
-        return json.loads(self.materials.run("info", self.materials.baked(scene), "--json"))["id"]
-
     def render(self, scene, shot, spp):
         options = self.materials.shot_options({"shot": shot, "spp": spp})
         identity = str([self.kernel, self.scene_id(scene), options])
@@ -38,7 +35,9 @@ class References:
         name = hashlib.sha256(identity.encode()).hexdigest()[:24]
         kept = self.cache / f"{name}.json"
         if not kept.exists():
-            image, draft = (self.cache / f"{name}.{os.getpid()}.{end}" for end in ("exr", "part"))
+            # Trials share a cache, and in their own namespaces they have the same pid.
+            stem = f"{name}.{uuid.uuid4().hex}"
+            image, draft = (self.cache / f"{stem}.{end}" for end in ("exr", "part"))
             folder = self.materials.baked(scene)
             self.materials.run("render", folder, *options, "--threads", 1, "-o", image)
             draft.write_text(json.dumps(digest_image(image.read_bytes())))

@@ -4,98 +4,13 @@ import collections
 import math
 
 from load import scenes_short_of_copies
-from record import REFUSED
-from studio import ENDED
+from record import BAD_INPUT, REFUSED
+from studio import ENDED, SUBMITS
 
 PAUSE_SECONDS = 15
 RESUME_SECONDS = 30
-# A job that has ended is kept for an hour, or five minutes if it has no image; and then until the
-# farm has more jobs than this. No trial fills half of a disk with images.
-KEPT_SECONDS, KEPT_SECONDS_WITHOUT_IMAGE, KEPT_JOBS = 3600, 300, 2048
+NO_ROOM = "try again in"  # What a refusal for want of room says.
 STATES = ("queued", "running", "paused", *ENDED)
-
-Sighting = collections.namedtuple("Sighting", "call state least counts")
-
-
-class History:
-    """A record, indexed."""
-
-    def __init__(self, events):
-        self.events = events
-        self.calls = self.of_kind("call")
-        self.submits = [call for call in self.calls if call["verb"] == "submit"]
-        self.acknowledgements = {}  # Job to the first submit that returned it.
-        self.job_of_key = {}
-        for call in sorted(self.submits, key=lambda call: call["end"]):
-            if "job" in call:
-                self.acknowledgements.setdefault(call["job"], call)
-                self.job_of_key.setdefault(call["key"], call["job"])
-        self.sightings = collections.defaultdict(list)
-        self.cancelled_from = collections.defaultdict(lambda: math.inf)
-        for call in self.calls:
-            for job, *seen in self.shown_by(call):
-                self.sightings[job].append(Sighting(call, *seen))
-            if call["verb"] == "cancel":
-                job = call["job"]
-                self.cancelled_from[job] = min(self.cancelled_from[job], call["start"])
-        self.healed = min((event["start"] for event in self.of_kind("healed")), default=math.inf)
-        self.lost_last_copies = bool(self.of_kind("second loss"))
-        self.endings = {job: self.ending(job) for job in self.acknowledgements}
-
-    def ending(self, job):
-        """The earliest and the latest time at which it can have ended."""
-        earliest, latest = self.acknowledgements[job]["start"], math.inf
-        for seen in self.sightings[job]:
-            if seen.state in ENDED:
-                latest = min(latest, seen.call["end"])
-            elif seen.state:
-                earliest = max(earliest, seen.call["start"])
-        return earliest, latest
-
-    def finds_expired(self, call):
-        """Whether it finds no job, where the farm had the right to forget one."""
-        if call["exit"] != 2 or call.get("job") not in self.endings:
-            return False
-        age = call["end"] - self.endings[call["job"]][0]
-        has_image = self.cancelled_from[call["job"]] > call["end"]
-        kept = KEPT_SECONDS if has_image else KEPT_SECONDS_WITHOUT_IMAGE
-        jobs = sum(submit["start"] < call["end"] for submit in self.acknowledgements.values())
-        return age > kept and jobs > KEPT_JOBS
-
-    def of_kind(self, kind):
-        return [event for event in self.events if event["kind"] == kind]
-
-    def job(self, call):
-        return call.get("job", self.job_of_key.get(call.get("key")))
-
-    def order(self, call):
-        return call.get("order") or self.acknowledgements[call["job"]]["order"]
-
-    def images(self):
-        return [call for call in self.calls if "tiles" in call.get("image", {})]
-
-    def shown_by(self, call):
-        """Yields job, state, least count and every count, with None for what is not shown."""
-        job = self.job(call)
-        if status := call.get("status"):
-            yield job, status["state"], status["least_samples"], status["counts"] or None
-        elif "farm" in call:
-            for listed in call["farm"]["jobs"]:
-                if listed["job"] in self.acknowledgements:
-                    yield listed["job"], listed["state"], listed["least_samples"], None
-        elif job is not None and "tiles" in call.get("image", {}):
-            counts = [count or 0 for count, _ in call["image"]["tiles"]]
-            yield job, None if call["verb"] == "preview" else "done", min(counts), counts
-        elif call["verb"] == "cancel" and call["exit"] == 0:
-            if "is cancelled" in call["stderr"] + call["stdout"]:
-                yield job, "cancelled", None, None
-
-    def wanted_references(self):
-        for call in self.images():
-            order = self.order(call)
-            for count in {count for count, _ in call["image"]["tiles"]}:
-                if count and 0 < count <= order["spp"]:
-                    yield order | {"spp": count}
 
 
 def in_real_time(sightings):
@@ -122,14 +37,14 @@ def jobs_survive(history, references):
                 if shown != asked:
                     yield seen.call, f"job {job} was {asked}, and is now {shown}"
     for call in history.calls:
-        if call["exit"] == 2 and "job" in call and not history.finds_expired(call):
+        if call["exit"] == BAD_INPUT and "job" in call and not history.finds_expired(call):
             yield call, f"job {call['job']} is unknown: {call['stderr']}"
 
 
 def jobs_complete(history, _):
     if not history.of_kind("healed") or not history.of_kind("end"):
         yield history.events[-1], "the record stops short"
-    expired = {call["job"] for call in history.calls if history.finds_expired(call)}
+    expired = {call.get("job") for call in history.calls if history.finds_expired(call)}
     for job, acknowledgement in history.acknowledgements.items():
         if job in expired:
             continue
@@ -144,7 +59,7 @@ def jobs_complete(history, _):
         last = {name: status.get(name) for name in ("state", "reason", "progress", "lost_tiles")}
         yield acknowledgement, f"job {job} gave no image after the healing; at the last, {last}"
     for call in {call["key"]: call for call in history.submits}.values():
-        if call["key"] not in history.job_of_key:
+        if call["key"] not in history.job_of_key and not history.finds_nothing(call):
             yield call, f"the healed farm never took this job: {call['stderr']}"
 
 
@@ -212,10 +127,14 @@ def one_key_one_job(history, _):
                 yield call, f"one key is jobs {history.job_of_key[call['key']]} and {call['job']}"
             elif call["key"] != first["key"]:
                 yield call, f"job {call['job']} was given to another key on line {first['line']}"
-    # A key that never learnt its job may account for one.
-    unanswered = {call["key"]: call["artist"] for call in history.submits}
-    spare = collections.Counter(a for key, a in unanswered.items() if key not in history.job_of_key)
-    artists, strays = set(unanswered.values()), set()
+    # A key may account for a job that it never learnt, or not before that could have expired.
+    unanswered = {}
+    for call in history.submits:
+        learnt = history.acknowledgements.get(history.job(call), {"end": math.inf})["end"]
+        if learnt > call["start"] + history.kept_seconds:
+            unanswered[call["key"]] = call["artist"]
+    spare = collections.Counter(unanswered.values())
+    artists, strays = {call["artist"] for call in history.submits}, set()
     for call in history.calls:
         for listed in call.get("farm", {}).get("jobs", []):
             job, artist = listed["job"], listed["artist"]
@@ -230,7 +149,7 @@ def commands_end_cleanly(history, _):
     for call in history.calls:
         makes_image = call["verb"] in ("preview", "wait") or call.get("detach") is False
         must_print = call["verb"] == "status" or call.get("detach")
-        answers = {"job"} if call["verb"] == "submit" else {"status", "farm"}
+        answers = {"job"} if call["verb"] in SUBMITS else {"status", "farm"}
         if call["ending"] == "hung":
             yield call, f"it hung for {call['end'] - call['start']:.0f} s"
         elif call["ending"] == "killed":
@@ -242,7 +161,7 @@ def commands_end_cleanly(history, _):
                 yield call, f"it succeeded, and printed {call['stdout']!r}"
         elif "image" in call or call["stdout"] or "ferry: " not in call["stderr"]:
             yield call, f"exit {call['exit']} came with output, or without a reason"
-        elif call["exit"] != REFUSED and not history.finds_expired(call):
+        elif call["exit"] != REFUSED and not history.finds_nothing(call):
             cancelled = history.cancelled_from[history.job(call)] < call["end"]
             if not (call["exit"] == 1 and makes_image and cancelled):
                 yield call, f"exit {call['exit']}: {call['stderr']}"
@@ -283,20 +202,21 @@ def statuses_within(history, scene, start, end):
 
 
 def saved_data_stays(history, references):
-    held = {}  # Scene to when it was acknowledged.
-    for call in history.calls:
-        if "scene" in call and call["exit"] == 0:
-            held[call["scene"]] = min(held.get(call["scene"], math.inf), call["end"])
     listings = [call for call in history.calls if "farm" in call]
     for call in listings:
-        listed = {scene["name"]: scene["id"] for scene in call["farm"]["scenes"]}
-        for scene, since in held.items():
-            if since < call["start"] and listed.get(scene) != references.scene_id(scene):
-                yield call, f"scene {scene} was acknowledged, and is now {listed.get(scene)}"
+        listed = {name: scene["id"] for scene in call["farm"]["scenes"] for name in scene["names"]}
+        for scene, is_named in history.is_named.items():
+            if scene in listed and listed[scene] != references.scene_id(scene):
+                yield call, f"scene {scene} is {listed[scene]}, which one machine does not make"
+            elif (scene in listed) not in is_named.values(call):
+                was = "removed, and is back" if scene in listed else "acknowledged, and is gone"
+                yield call, f"scene {scene} was {was}"
     if not history.lost_last_copies:
         for event in history.of_kind("rescue"):
             yield event, f"jobs on {event['scene']} stayed paused, with no second loss"
     if listings and listings[-1]["start"] > history.healed:
+        names = history.is_named.items()
+        held = [name for name, is_named in names if is_named.values(listings[-1]) == {True}]
         if short := scenes_short_of_copies(listings[-1]["farm"], held):
             yield listings[-1], f"copies of {short} were never repaired"
     elif history.of_kind("end"):
@@ -304,6 +224,51 @@ def saved_data_stays(history, references):
     for census in history.of_kind("census"):
         if census["short"]:
             yield census, f"blobs that are not intact on two disks, by scene: {census['short']}"
+
+
+def changes_last(history, _):
+    for call, shown in history.descriptions():
+        job, has_ended = shown["job"], shown["state"] in ENDED
+        for name, register in history.settings[job].items():
+            if shown[name] not in register.values(call) and (name == "priority" or not has_ended):
+                yield call, f"job {job} has {name} {shown[name]}, not {register.values(call)}"
+        if shown["paused_by_request"] and not has_ended and shown["state"] != "paused":
+            yield call, f"job {job} was paused, and is {shown['state']}"
+
+
+def supersedes_are_whole(history, _):
+    tries = [call for call in history.submits if "supersedes" in call]
+    heirs = {call["supersedes"]: history.job(call) for call in tries}
+    for old, heir in heirs.items():
+        for seen in history.sightings[old] if heir else []:
+            listed = [job["job"] for job in seen.call.get("farm", {}).get("jobs", [])]
+            is_after = history.acknowledgements[heir]["end"] < seen.call["start"]
+            if (is_after or heir in listed) and seen.state and seen.state not in ENDED:
+                yield seen.call, f"job {old} is {seen.state}, and job {heir} has superseded it"
+    for call, shown in history.descriptions():
+        job, by = shown["job"], shown.get("superseded_by")
+        if by and by != heirs.get(job):
+            yield call, f"job {job} is superseded by job {by}, not by {heirs.get(job)}"
+
+
+def drains_hold(history, _):
+    for call in history.calls:
+        for worker in call.get("farm", {}).get("workers", []):
+            if worker["draining"] not in history.is_draining[worker["name"]].values(call):
+                yield call, f"{worker['name']} has draining {worker['draining']}, against orders"
+    for event in history.of_kind("drained"):
+        if event["short"]:
+            yield event, f"{event['node']} is drained, and blobs lack two others: {event['short']}"
+
+
+def refusals_leave_nothing(history, _):
+    doubtful_from = {}  # Key to the start of its first submit that was not turned away.
+    for call in sorted(history.submits, key=lambda call: call["start"]):
+        if not (call["exit"] == REFUSED and NO_ROOM in call["stderr"]):
+            doubtful_from.setdefault(call["key"], call["start"])
+    for call, shown in history.descriptions():
+        if call["end"] < doubtful_from[history.acknowledgements[shown["job"]]["key"]]:
+            yield call, f"job {shown['job']} is there, and has only been refused"
 
 
 def nodes_recover(history, _):
@@ -323,6 +288,10 @@ RULES = [
     commands_end_cleanly,
     lost_regions_pause,
     saved_data_stays,
+    changes_last,
+    supersedes_are_whole,
+    drains_hold,
+    refusals_leave_nothing,
     nodes_recover,
 ]
 

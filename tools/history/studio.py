@@ -3,18 +3,22 @@
 import collections
 import itertools
 import json
+import os
 import random
 import shutil
 import subprocess
 import threading
 
 from tile_digests import digest_image
+from workload import SCENES, YARDS
 
 # Commands are given at most 30 s of patience, and an answer may take 30 s more.
 HANG_SECONDS = 150
 ENDED = ("done", "cancelled", "failed")
 UNKNOWN = "unknown"
+SUBMITS = ("submit", "refine")
 UNUSED_FIELDS = ("bare_shot", "counters")
+LISTED_FIELDS = ("job", "artist", "state", "least_samples", "priority", "paused_by_request")
 
 
 class Studio:
@@ -31,10 +35,13 @@ class Studio:
         self.outputs = record.folder / "images"
         self.outputs.mkdir()
         self.submissions = {}  # Request key to artist and order.
+        self.lineage = {}  # Request key to the job that it `supersedes` or `refines`.
         self.jobs = {}  # Request key to job.
         self.statuses = {}  # Job to the last one seen.
-        self.scenes = set()  # Those acknowledged as held.
+        self.scenes = set()  # Those acknowledged as held, and never removed.
+        self.passing_scenes = set()  # Others, while they are needed.
         self.may_push = True
+        self.roster_lock = threading.Lock()  # One drain at a time.
         self.moments = collections.defaultdict(threading.Condition)
 
     def close(self):
@@ -58,8 +65,8 @@ class Studio:
         return [job for job in jobs if self.state(job) not in (*ENDED, UNKNOWN)]
 
     def push(self, scene, **how):
-        arguments = [self.materials.baked(scene), "--name", scene]
-        return self.send_scene("push", arguments, scene, how)
+        what = self.materials.recipe(scene) if scene in YARDS else [self.materials.baked(scene)]
+        return self.send_scene("push", [*what, "--name", scene], scene, how)
 
     def generate(self, scene, **how):
         arguments = [*self.materials.recipe(scene), "--name", scene]
@@ -68,20 +75,39 @@ class Studio:
     def send_scene(self, verb, arguments, scene, how):
         call = self.call(verb, arguments, {"scene": scene}, **how)
         if call["exit"] == 0:
-            self.scenes.add(scene)
+            (self.scenes if scene in SCENES else self.passing_scenes).add(scene)
         return call
 
-    def new_key(self, artist, order):
+    def remove(self, scene, by_id, images, **how):
+        arguments = [self.materials.scene_id(scene) if by_id else scene, *["--images"] * images]
+        return self.call("remove", arguments, {"removes": scene, "images": images}, **how)
+
+    def remove_unused(self, **how):
+        return self.call("remove", ["--unused"], {}, **how)
+
+    def drain(self, worker, *options, **how):
+        facts = {"worker": worker, "draining": "--undo" not in options}
+        return self.call("drain", [worker, *options], facts, **how)
+
+    def forget(self, worker, **how):
+        return self.call("forget", [worker], {"worker": worker, "draining": False}, **how)
+
+    def new_key(self, artist, order, **lineage):
         key = f"{self.tag}-{next(self.serial)}"
+        self.lineage[key] = lineage
         self.submissions[key] = (artist if self.farm_files else f"{self.tag}-{artist}", order)
         return key
 
     def submit(self, key, detach=True, **how):
         artist, order = self.submissions[key]
-        arguments = [order["scene"], *self.materials.shot_options(order), "--artist", artist]
-        arguments += ["--request-key", key, *(["--detach"] if detach else [])]
-        facts = {"key": key, "artist": artist, "order": order, "detach": detach}
-        call = self.call("submit", arguments, facts, makes_image=not detach, **how)
+        facts = {"key": key, "artist": artist, "order": order, "detach": detach} | self.lineage[key]
+        if "refines" in facts:
+            verb, arguments = "refine", [facts["refines"], "--spp", order["spp"]]
+        else:
+            verb, arguments = "submit", [order["scene"], *self.materials.shot_options(order)]
+        arguments += ["--artist", artist, "--request-key", key]
+        arguments += ["--detach"] * detach + ["--supersede"] * ("supersedes" in facts)
+        call = self.call(verb, arguments, facts, makes_image=not detach, **how)
         if "job" in call:
             self.jobs.setdefault(key, call["job"])
         return call
@@ -108,6 +134,14 @@ class Studio:
     def cancel(self, job, **how):
         return self.call("cancel", [job], {"job": job}, **how)
 
+    def set_paused(self, job, paused, **how):
+        facts = {"job": job, "sets": {"paused_by_request": paused}}
+        return self.call("pause" if paused else "resume", [job], facts, **how)
+
+    def set_priority(self, job, priority, **how):
+        facts = {"job": job, "sets": {"priority": priority}}
+        return self.call("priority", [job, priority], facts, **how)
+
     def farm_option(self, urls, facts):
         if not self.farm_files:
             return ",".join(urls)
@@ -128,7 +162,7 @@ class Studio:
             command += ["-o", str(output)]
         self.announce(verb)
         start = self.record.now()
-        call = run_client(command, kill_after)
+        call = run_client(command, kill_after, self.materials.folder)
         call |= facts | {"verb": verb, "command": command[1:]}
         call |= {"start": start, "end": self.record.now()}
         if output.exists():
@@ -138,10 +172,11 @@ class Studio:
         return self.record.add("call", **read_answer(call))
 
 
-def run_client(command, kill_after):
+def run_client(command, kill_after, scratch):
+    environment = os.environ | {"TMPDIR": str(scratch)}  # For what a killed one leaves.
     pipes = {"stdin": subprocess.DEVNULL, "stdout": subprocess.PIPE, "stderr": subprocess.PIPE}
     ending = "exited"
-    with subprocess.Popen(command, text=True, errors="replace", **pipes) as client:
+    with subprocess.Popen(command, text=True, errors="replace", env=environment, **pipes) as client:
         try:
             stdout, stderr = client.communicate(timeout=kill_after or HANG_SECONDS)
         except subprocess.TimeoutExpired:
@@ -154,7 +189,7 @@ def run_client(command, kill_after):
 
 def read_answer(call):
     """A job's number acknowledges it, even if the client is killed just after printing it."""
-    if call["verb"] == "submit" and call["stdout"].endswith("\n") and call["stdout"][:-1].isdigit():
+    if call["verb"] in SUBMITS and call["stdout"].endswith("\n") and call["stdout"][:-1].isdigit():
         call["job"] = int(call["stdout"])
     elif call["verb"] == "status" and call["exit"] == 0:
         try:
@@ -165,7 +200,6 @@ def read_answer(call):
         if "job" in call:
             call["status"] = {name: answer[name] for name in answer if name not in UNUSED_FIELDS}
         else:
-            kept = ("job", "artist", "state", "least_samples")
-            jobs = [{name: job[name] for name in kept} for job in answer["jobs"]]
+            jobs = [{name: job[name] for name in LISTED_FIELDS} for job in answer["jobs"]]
             call["farm"] = answer | {"jobs": jobs}
     return call

@@ -60,13 +60,13 @@ def parse_options():
 
 def make_history(options, faults):
     with Nodes(options.ferry, pathlib.Path(options.out, "farm").resolve()) as nodes:
-        nodes.start(options.workers, options.isolated, options.secure)
+        nodes.start(options.workers, options.isolated, options.secure, options.limits)
         farm_files = nodes.admit(names_of(options.artists)) if options.secure else None
         with open_studio(options, nodes.record["coordinators"], farm_files) as studio:
             with tempfile.TemporaryDirectory(prefix="ferry-history-") as scratch:
                 nemesis = Nemesis(nodes, studio, pathlib.Path(scratch), options)
                 with contextlib.ExitStack() as lasting:
-                    with Load(studio, options.seed, options.artists, options.burst).running():
+                    with Load(studio, options).running():
                         nemesis.run(faults, None if options.once else options.seconds)
                         if options.lasting:
                             lasting.enter_context(nemesis.inflict(options.lasting))

@@ -3,6 +3,8 @@
 The list is the same for every seed, so that runs can share their references.
 """
 
+import functools
+import itertools
 import json
 import pathlib
 import struct
@@ -11,6 +13,10 @@ import threading
 
 MAIN_SCENE = "harbor-0"
 SCENES = [f"harbor-{seed}" for seed in range(10)]
+# These come and go. The first shares blobs with those that stay, and the yards, which are pushed as
+# source, are edits of each other.
+PASSING_HARBORS = ["harbor-10"]
+YARDS = [f"yard-{edit}" for edit in range(3)]
 
 # Name: width, height, options, and sample counts to choose from.
 SHOTS = {
@@ -20,6 +26,8 @@ SHOTS = {
     "aerial": (64, 33, "--shot aerial --seed 9", (64, 170)),
     "own-sky": (96, 70, "--shot {folder}/own-sky.json --bounces 4", (4, 32, 50)),
     "draft": (70, 40, "--shot aerial", (4, 16)),
+    "layers": (64, 40, "--shot {folder}/layers.json --bounces 3", (3, 5, 32, 40, 70)),
+    "yard": (70, 40, "--aovs cryptomatte", (4, 16)),
     "thumbnail": (16, 16, "--shot waterfront", (1,)),
 }
 # So few paths that each one is a large part of its frame.
@@ -27,10 +35,25 @@ SPECKS = {f"speck-{n}": (6, 3, f"--shot street --bounces 2 --seed {n}", (1,)) fo
 SHOTS |= SPECKS
 MAIN_SHOTS = ["waterfront", "market", "street", "aerial", "own-sky"]
 
+LAYERS = {
+    "aovs": ["light_groups", "cryptomatte"],
+    "lights": [
+        {"type": "distant", "group": "sun", "direction": [1, -2, -1], "irradiance": 5, "angle": 2},
+        {"type": "sphere", "group": "lamp", "center": [0, 12, -40], "radiance": 300},
+        {"type": "environment", "radiance": 0.2},
+    ],
+    "materials": [{"name": "*", "roughness": 0.4}],
+}
+
 
 def choose_order(random, scene):
     """Other scenes are there for their pushes, so their frames are small."""
-    shot = random.choice(MAIN_SHOTS) if scene == MAIN_SCENE else "draft"
+    if scene == MAIN_SCENE:
+        return order_of(random, scene, random.choice(MAIN_SHOTS))
+    return order_of(random, scene, "yard" if scene in YARDS else "draft")
+
+
+def order_of(random, scene, shot):
     return {"scene": scene, "shot": shot, "spp": random.choice(SHOTS[shot][3])}
 
 
@@ -38,30 +61,70 @@ def thumbnail(scene):
     return {"scene": scene, "shot": "thumbnail", "spp": 1}
 
 
+def yard_source(edit, scale):
+    """Rough, textured ground with instances on it. Each edit raises another patch."""
+    side = 96 * scale
+    points, uvs, corners = [], [], []
+    for z, x in itertools.product(range(side + 1), repeat=2):
+        raised = edit and (x // 16, z // 16) == (edit, 2)
+        points += [x, (x * x + 3 * z * z + x * z) % 7 / 8 + 3 * raised, z]
+        uvs += [x / 32, z / 32]
+        if x < side and z < side:
+            here, below = z * (side + 1) + x, (z + 1) * (side + 1) + x
+            corners += [here, below, here + 1, here + 1, below, below + 1]
+    points, uvs, corners = (" ".join(map(str, numbers)) for numbers in (points, uvs, corners))
+    tent = 'AttributeBegin Translate {} 1 {} ObjectInstance "tent" AttributeEnd'
+    tents = "\n".join(tent.format(n * 37 % side, n * 59 % side) for n in range(40))
+    return f"""
+LookAt {side // 2} {side // 2} {-side // 4}  {side // 2} 0 {side // 3}  0 1 0
+Camera "perspective" "float fov" 45
+WorldBegin
+LightSource "infinite" "rgb L" [0.4 0.5 0.6]
+LightSource "distant" "point3 from" [1 2 0] "point3 to" [0 0 0] "rgb L" [3 3 2]
+Texture "soil" "spectrum" "imagemap" "string filename" "own-sky.pfm"
+ObjectBegin "tent"
+Shape "trianglemesh" "point3 P" [0 0 0 4 0 0 2 0 4 2 6 2] "integer indices" [0 1 3 1 2 3 2 0 3]
+ObjectEnd
+{tents}
+Material "diffuse" "texture reflectance" "soil"
+Shape "trianglemesh" "point3 P" [{points}] "point2 uv" [{uvs}] "integer indices" [{corners}]
+"""
+
+
 class Materials:
     """Scenes and shot files in a folder, made on first use and the same on any machine."""
 
     def __init__(self, ferry, folder, scale):
         self.ferry, self.folder, self.scale = str(ferry), pathlib.Path(folder), scale
-        self.locks = {scene: threading.Lock() for scene in SCENES}
+        self.locks = {scene: threading.Lock() for scene in SCENES + PASSING_HARBORS + YARDS}
+        self.scene_id = functools.cache(self.read_scene_id)
         self.folder.mkdir(parents=True, exist_ok=True)
         texels = [(index * 7 % 11) / 8 for index in range(16 * 8 * 3)]
         sky = b"PF\n16 8\n-1.0\n" + struct.pack(f"<{len(texels)}f", *texels)
         (self.folder / "own-sky.pfm").write_bytes(sky)
         shot = {"lights": [{"type": "environment", "image": "own-sky.pfm"}]}
         (self.folder / "own-sky.json").write_text(json.dumps(shot))
+        (self.folder / "layers.json").write_text(json.dumps(LAYERS))
+        for edit, yard in enumerate(YARDS):
+            (self.folder / f"{yard}.pbrt").write_text(yard_source(edit, scale))
 
     def recipe(self, scene):
         """Regions are so small that most rays leave the worker that they were born on."""
-        seed = SCENES.index(scene)
+        if scene in YARDS:
+            return [self.folder / f"{scene}.pbrt", "--region-size", "64KB"]
+        seed = (SCENES + PASSING_HARBORS).index(scene)
         return ["harbor", "--size", f"{10 * self.scale}MB", "--region-size", "64KB", "--seed", seed]
 
     def baked(self, scene):
         folder = self.folder / scene
         with self.locks[scene]:
             if not folder.exists():
-                self.run("generate", *self.recipe(scene), "--threads", 2, "-o", folder)
+                verb = "bake" if scene in YARDS else "generate"
+                self.run(verb, *self.recipe(scene), "--threads", 2, "-o", folder)
         return folder
+
+    def read_scene_id(self, scene):
+        return json.loads(self.run("info", self.baked(scene), "--json"))["id"]
 
     def shot_options(self, order):
         width, height, options, _ = SHOTS[order["shot"]]
