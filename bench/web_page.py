@@ -79,15 +79,20 @@ class Bench:
             browser.driver.get("about:blank")
         workers, leader = (cpu_seconds(group) - used for group, used in zip(groups, before))
         status = json.loads(self.ferry("status", job, "--json"))
-        return status["ended_at"] - status["submitted_at"], workers, leader
+        with self.farm.open(f"{self.url}/v1/jobs/{job}/explanation") as answer:
+            working = json.load(answer)["explanation"]["time"]["working"]
+        rendering = sum(working[part] for part in ("tracing", "shading", "textures"))
+        return status["ended_at"] - status["submitted_at"], leader, workers, rendering
 
     def cost(self):
+        """A busy machine slows all alike, so the last column is the steadiest."""
         self.ferry("wait", self.submit(1))
-        print("watchers  wall s  workers' CPU s  leader's CPU s")
+        print("watchers  wall s  leader's CPU s  workers' CPU s  over their rendering")
         for _ in range(self.options.repeats):
             for browsers in [], self.browsers:
-                wall, workers, leader = self.render(browsers)
-                print(f"{len(browsers):8}{wall:8.2f}{workers:16.2f}{leader:16.2f}", flush=True)
+                wall, leader, workers, rendering = self.render(browsers)
+                figures = f"{wall:8.2f}{leader:16.2f}{workers:16.2f}{workers / rendering:22.3f}"
+                print(f"{len(browsers):8}{figures}", flush=True)
 
     def time(self, what, action, is_over):
         browser = self.browsers[0]
