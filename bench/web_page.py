@@ -33,6 +33,7 @@ def parse_options():
     add("--ferry", default=ROOT / "build/ferry")
     add("--work", help="the folder for the farm's disks")
     add("--workers", type=int, default=12)
+    add("--grow-to", type=int, help="for response: add idle workers once the frame is done")
     add("--worker-memory", default="256MB")
     add("--size", default="50MB", help="of the harbor")
     add("--spp", type=int, default=8)
@@ -60,7 +61,10 @@ class Bench:
 
     def ferry(self, *arguments):
         command = [self.options.ferry, *map(str, arguments), "--farm", self.farm.file]
-        return subprocess.run(command, check=True, capture_output=True, text=True).stdout
+        result = subprocess.run(command, capture_output=True, text=True)
+        if result.returncode != 0:
+            sys.exit(result.stderr)
+        return result.stdout
 
     def submit(self, spp):
         frame = ("--shot", "waterfront", "--resolution", "3840x2160", "--spp", spp)
@@ -107,6 +111,9 @@ class Bench:
     def response(self):
         job = self.submit(self.options.spp)
         self.ferry("wait", job)
+        if self.options.grow_to:
+            self.farm.down()
+            self.leader, self.url = self.farm.up("--workers", self.options.grow_to).leader()
         browser = self.browsers[0]
         browser.open(self.url, "queue")
         browser.run(WATCH_FOR_STALLS)

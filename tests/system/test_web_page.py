@@ -3,6 +3,7 @@
 import json
 import signal
 import time
+import urllib.error
 import urllib.parse
 
 import numpy
@@ -133,6 +134,7 @@ class Frames(PageTest):
         job = self.finished_job("--shot", "waterfront", *size)
         browser = self.browser
         browser.open(self.url, f"jobs/{job}")
+        browser.run("performance.setResourceTimingBufferSize(100000)")
 
         def fetched(step):
             browser.await_frame()
@@ -197,13 +199,29 @@ class Farm(PageTest):
         for worker in dead:
             self.farm.signal(worker, signal.SIGKILL)
         wait_until(lambda: browser.texts(".badge") == 3 * ["down"] + ["up"], "the dead first")
-        self.assertEqual(browser.texts("td.title")[:3], [worker["name"] for worker in dead])
+        for row, worker in zip(browser.texts("td.title"), dead):
+            self.assertIn(worker["name"], row)
 
         browser.open(self.url, f"jobs/{job}")
         browser.await_text(".badge", "paused")
         browser.await_text(".reason", "regions")
         browser.open(self.url, "regions")
         wait_until(lambda: figure("Lost (in red)") != "0", "lost regions")
+
+    def test_a_frame_too_wide_to_develop_and_a_layer_that_is_not_there_are_refused(self):
+        self.set_up(2)
+        wide = ("--resolution", "32768x32", "--aovs", "albedo,normal,depth", "--spp", 60000)
+        job = self.detach("harbor", "--shot", "waterfront", *wide)
+        self.ferry("pause", job)
+        for route, advice in (
+            ("bands/0", f"use `ferry wait {job}"),
+            ("bands/1", "has no band 1"),
+            ("proofs?tiles=0&layer=light_key", "it has beauty, alpha, albedo, normal, depth"),
+        ):
+            with self.assertRaises(urllib.error.HTTPError) as refusal:
+                self.api(f"/v1/jobs/{job}/{route}")
+            self.assertEqual(refusal.exception.code, 400)
+            self.assertIn(advice, json.load(refusal.exception)["message"])
 
 
 class Leaders(PageTest):

@@ -78,11 +78,11 @@ export function workersView(main, signal) {
         h('div', {class: workers.length > 100 ? 'squares many' : 'squares'}, workers.map(square)));
   }
 
-  // A long list is cut, so then the busiest or fullest must lead.
+  // A long list is cut, so then the busiest or fullest must lead. Only roughly, or no row would rest.
   function table() {
     const found = workers.filter(({name, domain}) => `${name} ${domain}`.includes(search));
     const isWell = (worker) => worker.health.word === 'up';
-    const weight = (worker) => found.length > ROWS ? worker.shares[measure] : 0;
+    const weight = (worker) => found.length > ROWS ? Math.round(10 * worker.shares[measure]) : 0;
     found.sort((a, b) => isWell(a) - isWell(b) || weight(b) - weight(a));
     const headings = ['Worker', 'Health', 'Load of its threads', 'Memory', 'Free disk', 'Domain'];
     return h('section', {class: 'card'},
