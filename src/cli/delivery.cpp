@@ -30,8 +30,10 @@ class JobProgress {
     const bool running = job.state() == pb::JobInfo::RUNNING;
     if (!running || state_ != job.state()) {
       since_ = Clock::now();
-      progress_since_ = job.progress();
-      bar_.restart(job.progress());
+      const double inherited =
+          static_cast<double>(job.inherited_paths()) / static_cast<double>(job.paths());
+      progress_since_ = max(job.progress(), inherited);
+      bar_.restart(progress_since_);
     }
     announce_pause(job);
     state_ = job.state();
@@ -44,7 +46,7 @@ class JobProgress {
       const double rate = gained * static_cast<double>(job.paths()) / seconds_since(since_);
       detail += fmt::format(", {} samples/s", format_count(rate));
     }
-    bar_.update(job.progress(), detail);
+    bar_.update(max(job.progress(), progress_since_), detail);
   }
 
  private:
@@ -123,9 +125,9 @@ void Delivery::await(FarmClient& farm, const FarmOption& option, uint32_t number
     stats.update(job_figures(with_latest_counters(farm, job), wall_seconds));
     write_file_atomically(stats_, bytes_of(stats.dump(2) + "\n"));
   }
-  const std::string speed =
-      fmt::format("{} spp in {}, {} paths/s", job.samples(), format_duration(wall_seconds),
-                  format_count(static_cast<double>(job.paths()) / wall_seconds));
+  const std::string speed = fmt::format(
+      "{} spp in {}, {} paths/s", job.samples(), format_duration(wall_seconds),
+      format_count(static_cast<double>(job.paths() - job.inherited_paths()) / wall_seconds));
   if (!output_.empty()) {
     const PixelRect window = darkroom->shot().window();
     fmt::print(stderr, "Wrote {}: {}x{} at {}.\n", output_, window.width(), window.height(), speed);

@@ -50,7 +50,7 @@ Json job_figures(const pb::JobInfo& job, double wall_seconds) {
                   // With all that the client waited for besides, such as fetching the image.
                   {"last_5_percent_share", 1 - since_submit(job.nearly_done_at()) / wall_seconds},
                   {"cpu_s", static_cast<double>(counters.cpu_microseconds()) * 1e-6},
-                  {"paths", job.paths()},
+                  {"paths", job.paths() - job.inherited_paths()},
                   {"busiest_over_mean", job.busiest_over_mean()},
                   {"peak_worker_bytes", counters.peak_bytes()}};
   figures.update(plain_json(counters));

@@ -49,6 +49,19 @@ FarmClient::FarmClient(Options options) : options_(std::move(options)), tls_(opt
 FarmClient::~FarmClient() = default;
 
 pb::ApiResponse FarmClient::ask(const pb::ApiRequest& request) {
+  if (!request.has_push() && !request.has_generate() && !request.has_remove())
+    return ask_the_leader(request);
+  for (pb::ApiRequest versioned = request;;) {
+    if (request.has_push()) versioned.mutable_push()->set_version(scenes_version_);
+    if (request.has_generate()) versioned.mutable_generate()->set_version(scenes_version_);
+    if (request.has_remove()) versioned.mutable_remove()->set_version(scenes_version_);
+    pb::ApiResponse response = ask_the_leader(versioned);
+    if (response.status() != pb::ApiResponse::CONFLICT) return response;
+    scenes_version_ = response.scenes_version();
+  }
+}
+
+pb::ApiResponse FarmClient::ask_the_leader(const pb::ApiRequest& request) {
   const Clock::time_point start = Clock::now();
   std::set<std::string> troubles;
   for (size_t tries = 1;; ++tries) {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <chrono>
 #include <functional>
 #include <map>
@@ -38,7 +39,8 @@ class FarmClient {
 
   const Options& options() const { return options_; }
 
-  // The leader's answer, whatever its status. Throws RefusedForNow when patience runs out.
+  // The leader's answer, whatever its status. Throws RefusedForNow when patience runs out. It
+  // gives a push or a removal its `version`.
   pb::ApiResponse ask(const pb::ApiRequest& request);
   // The same, but any status other than OK is thrown as the Error that it stands for.
   pb::ApiResponse call(const pb::ApiRequest& request) { return accepted(ask(request)); }
@@ -50,6 +52,7 @@ class FarmClient {
  private:
   using Connection = std::unique_ptr<httplib::Client>;
 
+  pb::ApiResponse ask_the_leader(const pb::ApiRequest& request);
   Connection connect(const std::string& url, std::chrono::milliseconds timeout) const;
   bool leads(const std::string& url, std::chrono::milliseconds timeout) const;
   pb::ApiResponse exchange_while_leading(httplib::Client& connection, const std::string& url,
@@ -62,6 +65,7 @@ class FarmClient {
   const Options options_;
   const std::optional<Tls> tls_;
 
+  std::atomic<uint64_t> scenes_version_ = 0;
   std::mutex mutex_;
   std::string leader_;  // Presumed; empty until the first request.
   size_t turn_ = 0;     // Which of the coordinators to try when nothing better is known.

@@ -28,6 +28,7 @@ HarborBuilder::HarborBuilder(LeaderContext& context, const Roster& roster, BlobD
 
 void HarborBuilder::generate(const pb::GenerateRequest& request, const Reply& reply) {
   SceneLibrary::check_name(request.name());
+  if (library_.is_late(request, reply)) return;
   const std::string recipe = request.recipe().SerializeAsString();
   std::erase_if(outcomes_, [&](const auto& entry) {
     return entry.second.value && !library_.scenes().contains(entry.second.value->id());
@@ -38,6 +39,7 @@ void HarborBuilder::generate(const pb::GenerateRequest& request, const Reply& re
     pb::PushRequest push;
     *push.mutable_index() = *outcome->second.value;
     push.set_name(request.name());
+    if (request.has_version()) push.set_version(request.version());
     return library_.push(
         push, Reply([this, recipe, reply](pb::ApiResponse response) {
           if (!response.wanted().empty()) outcomes_.erase(recipe);

@@ -276,6 +276,7 @@ pb::JobInfo Job::info(bool in_detail) const {
   info.set_samples(shot_.samples);
   info.set_least_samples(std::ranges::min(film_.recorded()));
   info.set_paths(shot_.window().area() * shot_.samples);
+  info.set_inherited_paths(shot_.window().area() * record_.inherited_samples());
   info.set_submitted_at(record_.submitted_at());
   info.set_previewed_at(record_.previewed_at());
   info.set_nearly_done_at(record_.nearly_done_at());

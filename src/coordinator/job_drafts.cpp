@@ -66,6 +66,7 @@ pb::JobRecord draft_refinement(const pb::SubmitRequest& request, const Job& fini
 
   pb::JobRecord record = signed_record(request);
   record.set_refines(old.number());
+  record.set_inherited_samples(finished.shot().samples);
   record.set_scene(old.scene());
   *record.mutable_shot() = old.shot();
   *record.mutable_images() = old.images();

@@ -123,6 +123,8 @@ void SceneLibrary::drop_unwanted() {
 }
 
 void SceneLibrary::remove(HeldScene& scene, const std::string& name) {
+  Election::Writes writes;
+  raise_version(writes);
   bool is_still_named = false;
   for (const std::string& own : names_of(scene.record().index().id())) {
     if (!name.empty() && own != name) {
@@ -131,8 +133,9 @@ void SceneLibrary::remove(HeldScene& scene, const std::string& name) {
       continue;
     }
     ids_by_name_.erase(own);
-    context_.election.write({{kNamePrefix + own, std::nullopt}}, [] {});
+    writes[kNamePrefix + own] = std::nullopt;
   }
+  context_.election.write(std::move(writes), [] {});
   if (!is_still_named) scene.set_removed(true);
 }
 
@@ -147,6 +150,7 @@ void SceneLibrary::remove_nameless() {
 
 void SceneLibrary::push(const pb::PushRequest& request, const Reply& reply) {
   check_name(request.name());
+  if (is_late(request, reply)) return;
   if (ids_by_name_.size() >= kMaxNames && !ids_by_name_.contains(request.name()))
     throw BadInput("the farm has {} names for scenes, which is its limit; reuse one", kMaxNames);
   const BlobId id = blob_id(request.index());
@@ -158,22 +162,22 @@ void SceneLibrary::push(const pb::PushRequest& request, const Reply& reply) {
   if (const auto known = scenes_.find(id.hex());
       known != scenes_.end() && known->second.is_whole() &&
       known->second.record().state() != pb::SceneRecord::UPLOADING) {
-    return answer_push(known->second, request.name(), {}, reply);
+    return answer_push(known->second, request, {}, reply);
   }
   if (roster_.writable().empty()) roster_.require_writers();
 
-  const auto with_index = [this, name = request.name(),
-                           reply](const std::shared_ptr<const SceneIndex>& index) {
-    const auto named = ids_by_name_.find(name);
+  const auto with_index = [this, request, reply](const std::shared_ptr<const SceneIndex>& index) {
+    const auto named = ids_by_name_.find(request.name());
     const auto earlier = named == ids_by_name_.end() ? scenes_.end() : scenes_.find(named->second);
     if (scenes_.contains(index->id().hex()) || earlier == scenes_.end() ||
         directory_.holders(blob_id(earlier->first)).empty()) {
-      return take_push(*index, name, nullptr, reply);
+      return take_push(*index, request, nullptr, reply);
     }
-    load_index(earlier->second.record().index(), reply,
-               [this, index, name, reply](const std::shared_ptr<const SceneIndex>& last_version) {
-                 take_push(*index, name, last_version.get(), reply);
-               });
+    load_index(
+        earlier->second.record().index(), reply,
+        [this, index, request, reply](const std::shared_ptr<const SceneIndex>& last_version) {
+          take_push(*index, request, last_version.get(), reply);
+        });
   };
   directory_.take_census(reply.catching([this, id, request, reply, with_index] {
     if (!directory_.holders(id).empty()) return load_index(request.index(), reply, with_index);
@@ -183,9 +187,10 @@ void SceneLibrary::push(const pb::PushRequest& request, const Reply& reply) {
   }));
 }
 
-void SceneLibrary::take_push(const SceneIndex& index, const std::string& name,
+void SceneLibrary::take_push(const SceneIndex& index, const pb::PushRequest& request,
                              const SceneIndex* last_version, const Reply& reply) {
-  if (!scenes_.contains(index.id().hex())) add(index, name, place(index, last_version));
+  if (is_late(request, reply)) return;
+  if (!scenes_.contains(index.id().hex())) add(index, request.name(), place(index, last_version));
   HeldScene& scene = scenes_.at(index.id().hex());
   scene.hold_blobs(index);
   scene.replace_absent_holders();
@@ -193,7 +198,7 @@ void SceneLibrary::take_push(const SceneIndex& index, const std::string& name,
   response.set_bytes_to_copy(bytes_to_copy(index, scene, roster_, directory_));
   const bool uploading = scene.record().state() == pb::SceneRecord::UPLOADING;
   if (uploading == response.wanted().empty()) scene.await_copies();
-  answer_push(scene, name, std::move(response), reply);
+  answer_push(scene, request, std::move(response), reply);
 }
 
 Placement SceneLibrary::place(const SceneIndex& index, const SceneIndex* last_version) const {
@@ -249,8 +254,22 @@ pb::ApiResponse SceneLibrary::list_wanted(const SceneIndex& index, const HeldSce
   return response;
 }
 
-void SceneLibrary::answer_push(HeldScene& scene, const std::string& name, pb::ApiResponse response,
-                               const Reply& reply) {
+void SceneLibrary::tell_the_version(const Reply& reply) const {
+  pb::ApiResponse response = api_refusal(
+      pb::ApiResponse::CONFLICT, "the scenes have changed meanwhile; ask again with this version");
+  response.set_scenes_version(context_.farm.scenes_version());
+  context_.election.confirm([reply, response] { reply.send(response); });
+}
+
+// Even for a change that alters nothing, so as to shut out the copies of it that are on their way.
+void SceneLibrary::raise_version(Election::Writes& writes) {
+  context_.farm.set_scenes_version(context_.farm.scenes_version() + 1);
+  writes[kFarmKey] = context_.farm.SerializeAsString();
+}
+
+void SceneLibrary::answer_push(HeldScene& scene, const pb::PushRequest& request,
+                               pb::ApiResponse response, const Reply& reply) {
+  const std::string& name = request.name();
   Election::Writes writes;
   const std::string& id = scene.record().index().id();
   scene.note_use();
@@ -258,6 +277,7 @@ void SceneLibrary::answer_push(HeldScene& scene, const std::string& name, pb::Ap
   if (scene.is_held() && response.wanted().empty()) {
     scene.set_name(name);
     if (std::exchange(ids_by_name_[name], id) != id) writes[kNamePrefix + name] = id;
+    raise_version(writes);
   }
   *response.mutable_scene() = info(scene);
   if (!response.wanted().empty()) response.mutable_scene()->set_held(false);

@@ -43,18 +43,27 @@ class SceneLibrary {
   // Those with no name, apart from any that were in use a moment ago.
   void remove_nameless();
 
+  // If the request was meant for the scenes as they were before, it says so to `reply`.
+  bool is_late(const auto& request, const Reply& reply) const {
+    const bool late = request.has_version() && request.version() != context_.farm.scenes_version();
+    if (late) tell_the_version(reply);
+    return late;
+  }
+
   static void check_name(const std::string& name);
 
  private:
   // `last_version` is the scene that has the name now, or null.
-  void take_push(const SceneIndex& index, const std::string& name, const SceneIndex* last_version,
-                 const Reply& reply);
+  void take_push(const SceneIndex& index, const pb::PushRequest& request,
+                 const SceneIndex* last_version, const Reply& reply);
   Placement place(const SceneIndex& index, const SceneIndex* last_version) const;
   void learn_blobs();
   void drop_unwanted();
   HeldScene& add(const SceneIndex& index, const std::string& name, const Placement& placement);
   pb::ApiResponse list_wanted(const SceneIndex& index, const HeldScene& scene) const;
-  void answer_push(HeldScene& scene, const std::string& name, pb::ApiResponse response,
+  void tell_the_version(const Reply& reply) const;
+  void raise_version(Election::Writes& writes);
+  void answer_push(HeldScene& scene, const pb::PushRequest& request, pb::ApiResponse response,
                    const Reply& reply);
 
   LeaderContext& context_;

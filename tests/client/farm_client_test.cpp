@@ -44,6 +44,21 @@ TEST(FarmClient, FollowsAHintAndStaysWithTheLeader) {
   EXPECT_EQ(standby.requests().size(), 1);
 }
 
+TEST(FarmClient, GivesARemovalTheVersionThatItIsTold) {
+  FakeCoordinator leader([](const pb::ApiRequest& request) {
+    if (!request.remove().has_version() || request.remove().version() == 7)
+      return pb::ApiResponse();
+    pb::ApiResponse response = api_refusal(pb::ApiResponse::CONFLICT, "changed");
+    response.set_scenes_version(7);
+    return response;
+  });
+  FarmClient farm({{{leader.url()}}});
+  pb::ApiRequest request;
+  request.mutable_remove()->set_scene("a");
+  farm.call(request);
+  EXPECT_EQ(leader.requests().back().remove().version(), 7);
+}
+
 TEST(FarmClient, IsNotTrappedByAStaleHint) {
   FakeCoordinator leader(lead);
   FakeCoordinator standby(point_to(kNobody));

@@ -96,8 +96,8 @@ void mutate_number(Bytes& input, Random& random) {
   const auto gap =
       std::adjacent_find(input.begin() + random.below(input.size()), input.end(), follows_gap);
   if (gap == input.end()) return;
-  const std::string number =
-      (random.chance(0.2f) ? "-" : "") + std::string(one_of(kAwkwardNumbers, random));
+  std::string number(random.chance(0.2f) ? 1 : 0, '-');
+  number += one_of(kAwkwardNumbers, random);
   const auto place = input.erase(gap + 1, std::find_if_not(gap + 1, input.end(), is_numeric));
   input.insert(place, number.begin(), number.end());
 }

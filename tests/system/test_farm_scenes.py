@@ -4,6 +4,7 @@ import collections
 import json
 import pathlib
 import shutil
+import urllib.error
 
 from farm import FarmTest
 from local_farm import wait_until
@@ -115,6 +116,34 @@ class Removal(FarmTest):
         self.ferry("remove", "--unused")
         wait_until(lambda: older not in self.copies(), "the strays to be collected")
         self.assert_farm_renders(("harbor", *DRAFT), self.reference("new", *DRAFT))
+
+    def test_a_late_copy_of_a_removal_or_a_push_undoes_nothing(self):
+        self.start_farm(2)
+
+        def post(route, body):
+            try:
+                with self.farm.open(self.farm.leader()[1] + route, json.dumps(body).encode()):
+                    return None
+            except urllib.error.HTTPError as error:
+                self.assertEqual(error.code, 409)
+                return json.load(error)["scenes_version"]
+
+        def answered(route, body):
+            body["version"] = post(route, body | {"version": 10**9})
+            self.assertIsNone(post(route, body))
+            return route, body
+
+        old = self.push(self.make_harbor("old", "10MB", "--seed", 1), "city")
+        size = json.loads(self.ferry("info", "old", "--json").stdout)["map_bytes"]
+        removal = answered(f"/v1/scenes/{old}/remove", {"name": "city"})
+        self.assertEqual(self.push("old", "city"), old)
+        self.assertIsNotNone(post(*removal))
+        push = answered("/v1/scenes", {"name": "city", "index": {"id": old, "bytes": size}})
+        new = self.push(self.make_harbor("new", "10MB", "--seed", 2), "city")
+        self.farm.kill(self.farm.leader()[0])
+        self.assertIsNotNone(post(*push))
+        names = {scene["id"]: (scene["names"], scene["removed"]) for scene in self.scenes()}
+        self.assertEqual(names, {old: ([], False), new: (["city"], False)})
 
     def test_the_copies_of_a_repair_go_when_the_worker_is_back(self):
         farm = self.start_farm(4)

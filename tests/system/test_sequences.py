@@ -86,6 +86,7 @@ class MoreSamples(FarmTest):
         self.ferry("render", *self.FRAME, "--spp", 60, "-o", "all.exr", "--stats", "all.json")
         self.assert_same_image("more.exr", "all.exr")
         more, whole = (json.loads((self.folder / f"{n}.json").read_text()) for n in ("more", "all"))
+        self.assertEqual(more["paths"], 160 * 90 * 10)
         self.assertLess(more["rays"], whole["rays"] * 0.7)  # A sixth, and whatever was raced.
 
         self.ferry("refine", more["job"], "--spp", 70, "-o", "most.exr")
