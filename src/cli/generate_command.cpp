@@ -72,7 +72,7 @@ void generate_on_farm(const GenerateOptions& options) {
 void generate(const GenerateOptions& options) {
   if (!options.output.empty()) return generate_to_folder(options);
   if (options.farm.given() || !options.name.empty()) return generate_on_farm(options);
-  throw BadInput("where to? Give --output DIR, or --name NAME to make it on a farm");
+  throw BadInput("where to? Give --output DIR, or --name NAME with --farm FILE or FERRY_FARM");
 }
 
 }  // namespace

@@ -181,8 +181,8 @@ class Jobs(FarmTest, MadeSceneTest):
         self.assertEqual({key: status[key] for key in expected}, expected)
         self.assertRegex(self.ferry("status").stdout, rf"(?m)^{job} +done +100% .* ann ")
         self.assertRegex(self.ferry("status", job).stdout, "State +done")
-        with HTTP.open(self.farm.leader()[1]) as page:
-            self.assertIn("worker-2", page.read().decode())
+        with HTTP.open(self.farm.leader()[1] + "/v1/farm") as farm:
+            self.assertIn("worker-2", farm.read().decode())
         for command in (["status"], ["cancel"], ["wait", "-o", "x.exr"], ["preview", "-o", "x.exr"]):
             self.assert_fails([*command, 999], "999")
 
