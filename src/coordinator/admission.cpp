@@ -57,16 +57,18 @@ NoRoom::NoRoom(const std::string& why, std::chrono::seconds wait)
     : RefusedForNow("{}; try again in {} s", why, wait.count()), retry_after(wait) {}
 
 void check_room(std::span<const Tenant> tenants, std::string_view artist, uint64_t image_bytes,
-                const JobLimits& limits) {
+                uint64_t tiles, const JobLimits& limits) {
   Resource queue(limits.unfinished_jobs);
   Resource board(limits.jobs);
   Resource disks(limits.image_bytes);
+  Resource memory(std::max(limits.tiles, tiles));
   for (const Tenant& tenant : tenants) {
     const bool is_own = tenant.artist == artist;
     if (tenant.ends_in) queue.lease(1, is_own, *tenant.ends_in);
     const Duration stay = tenant.ends_in.value_or(Duration{}) + tenant.kept_for;
     board.lease(1, is_own, stay);
     disks.lease(tenant.image_bytes, is_own, stay);
+    memory.lease(tenant.tiles, is_own, stay);
   }
 
   std::string why;
@@ -89,6 +91,9 @@ void check_room(std::span<const Tenant> tenants, std::string_view artist, uint64
     note(*lack, format_size(lack->held) + " of images that must be kept",
          format_size(limits.image_bytes));
   }
+  if (const auto lack = std::move(memory).shortage(tiles))
+    note(*lack, fmt::format("{} tiles of images that must be kept", lack->held),
+         std::to_string(limits.tiles));
   if (!why.empty()) throw NoRoom(why, std::chrono::ceil<std::chrono::seconds>(wait));
 }
 

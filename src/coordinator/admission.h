@@ -25,10 +25,11 @@ struct Tenant {
   uint64_t image_bytes = 0;
   std::optional<Duration> ends_in;  // A guess. Nothing if it has ended.
   Duration kept_for{};              // From its end or from now, whichever is later.
+  uint64_t tiles = 0;
 };
 
 // Throws NoRoom, with the time by which enough tenants should have left.
 void check_room(std::span<const Tenant> tenants, std::string_view artist, uint64_t image_bytes,
-                const JobLimits& limits);
+                uint64_t tiles, const JobLimits& limits);
 
 }  // namespace ferry

@@ -30,6 +30,7 @@ pb::JobRecord draft_record(const pb::SubmitRequest& request, const pb::SceneReco
   pb::JobRecord record = signed_record(request);
   record.set_shot_name(request.shot_name());
   record.set_film_bytes(shot.window().area() * FilmLayout(shot).channel_count() * kUsualSumBytes);
+  record.set_tiles(film_tiles(shot).count());
   record.set_scene(scene.index().id());
   *record.mutable_shot() = blob_ref(BlobId::of(bytes_of(request.shot())), request.shot().size());
 
@@ -74,6 +75,7 @@ pb::JobRecord draft_refinement(const pb::SubmitRequest& request, const Job& fini
   record.set_bare_shot(shot_to_json(shot));
   record.set_frame_bytes(old.frame_bytes());
   record.set_film_bytes(old.film_bytes());
+  record.set_tiles(old.tiles());
   return record;
 }
 

@@ -10,9 +10,9 @@ constexpr uint64_t kDiskBytesPerImageByte = 4;
 // A job may be cancelled at any time, so it is worth asking again after this.
 constexpr double kMostSecondsGuessed = 60;
 
-uint64_t image_bytes(const Job& job) {
-  return job.has_ended() && job.record().started_at() == 0 ? 0 : job.record().film_bytes();
-}
+bool never_started(const Job& job) { return job.has_ended() && job.record().started_at() == 0; }
+uint64_t image_bytes(const Job& job) { return never_started(job) ? 0 : job.record().film_bytes(); }
+uint64_t tiles_of(const Job& job) { return never_started(job) ? 0 : job.record().tiles(); }
 
 }  // namespace
 
@@ -36,6 +36,11 @@ JobLimits Retention::limits() const {
   for (const auto& entry : volumes) room += entry.second / kDiskBytesPerImageByte;
   for (const auto& entry : jobs_) room += entry.second.has_ended() ? image_bytes(entry.second) : 0;
   limits.image_bytes = min(limits.image_bytes, room);
+  // Second copies are spread evenly, so the smallest worker stands for all.
+  const std::vector<WorkerNumber>& keepers = roster_.writable();
+  for (const WorkerNumber worker : keepers)
+    limits.tiles =
+        min(limits.tiles, roster_[worker].budget().kept_tiles * keepers.size() / roster_.copies());
   return limits;
 }
 
@@ -51,7 +56,8 @@ void Retention::check_room_for(const pb::JobRecord& record, uint32_t superseded,
   };
   std::vector<Tenant> tenants;
   for (const auto& [number, job] : jobs_) {
-    Tenant tenant{job.record().artist(), image_bytes(job), std::nullopt, stated.keep_images};
+    Tenant tenant{job.record().artist(), image_bytes(job), std::nullopt, stated.keep_images,
+                  tiles_of(job)};
     if (job.has_ended()) {
       tenant.kept_for = kept_for(job);
       if (tenant.kept_for == Duration{}) continue;
@@ -61,10 +67,10 @@ void Retention::check_room_for(const pb::JobRecord& record, uint32_t superseded,
     tenants.push_back(tenant);
   }
   for (const auto& [number, other] : arriving) {
-    tenants.push_back(
-        {other.artist(), other.film_bytes(), guess(kMostSecondsGuessed), stated.keep_images});
+    tenants.push_back({other.artist(), other.film_bytes(), guess(kMostSecondsGuessed),
+                       stated.keep_images, other.tiles()});
   }
-  check_room(tenants, record.artist(), record.film_bytes(), limits());
+  check_room(tenants, record.artist(), record.film_bytes(), record.tiles(), limits());
 }
 
 std::vector<uint32_t> Retention::review() {
@@ -82,13 +88,17 @@ std::vector<uint32_t> Retention::review() {
 
   const pb::RoomInfo room = info();
   uint64_t bytes = room.image_bytes();
+  const uint64_t most_tiles = limits().tiles;
+  uint64_t tiles = 0;
+  for (const auto& entry : jobs_) tiles += tiles_of(entry.second);
   std::vector<uint32_t> expired;
   for (const Job* job : ended) {
     if (room.jobs() - expired.size() <= room.most_jobs() / 2 &&
-        bytes <= room.most_image_bytes() / 2)
+        bytes <= room.most_image_bytes() / 2 && tiles <= most_tiles / 2)
       break;
     if (kept_for(*job) > Duration{}) continue;
     bytes -= image_bytes(*job);
+    tiles -= tiles_of(*job);
     expired.push_back(job->record().number());
   }
   return expired;

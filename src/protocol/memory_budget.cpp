@@ -7,6 +7,10 @@ constexpr uint64_t kProgramBytes = 24 * kMegabyte;
 constexpr uint64_t kThreadBytes = kMegabyte;
 constexpr uint64_t kEmitterBytes = 400;
 constexpr uint64_t kParsingFactor = 6;
+constexpr uint64_t kTileRecordBytes = 160;
+constexpr uint64_t kLeastKeptTiles = 1
+                                     << 13;   // A 4K frame, which the program's share has room for.
+constexpr uint64_t kMostKeptTiles = 1 << 20;  // A whole plan is one message.
 
 }  // namespace
 
@@ -20,6 +24,7 @@ MemoryBudget::MemoryBudget(uint64_t cap, uint32_t threads) {
   sending = rays / 3;
   sockets = 12 * percent;
   units = min(3 * percent, 16 * kMegabyte * threads);
+  kept_tiles = clamp(sockets / 2 / kTileRecordBytes, kLeastKeptTiles, kMostKeptTiles);
 }
 
 uint64_t MemoryBudget::frame_bytes(const Shot& shot, uint64_t json_bytes, uint64_t table_lights,

@@ -22,6 +22,8 @@ struct MemoryBudget {
   uint64_t sending;  // Waiting to leave.
   uint64_t units;    // The sums of units, and tile states on their way to the disk.
   uint64_t sockets;  // The kernel's buffers, which are nearly always empty.
+  uint64_t kept_tiles;  // A count. The states are on disk, and their records take up to half of
+                        // `sockets`.
 };
 
 }  // namespace ferry

@@ -55,9 +55,9 @@ FilmKeeper::FilmKeeper(WorkerContext& context, Disk& disk, std::function<void(Jo
 }
 
 void FilmKeeper::apply(const pb::JobPlan& plan) {
-  Film film{.refines = plan.refines()};
+  Film film{.tiles = {plan.tiles().begin(), plan.tiles().end()}, .refines = plan.refines()};
+  std::ranges::sort(film.tiles, {}, &pb::TilePlan::tile);
   for (const pb::TilePlan& tile : plan.tiles()) {
-    film.tiles[tile.tile()] = tile;
     if (tile.duty() == pb::TilePlan::FIRST) film.own.push_back(tile.tile());
   }
   films_[plan.job()] = std::move(film);
@@ -90,8 +90,8 @@ uint32_t FilmKeeper::progress(JobId job, uint32_t tile) const {
 const pb::TilePlan* FilmKeeper::plan_of(JobId job, uint32_t tile) const {
   const auto film = films_.find(job);
   if (film == films_.end()) return nullptr;
-  const auto plan = film->second.tiles.find(tile);
-  return plan == film->second.tiles.end() ? nullptr : &plan->second;
+  const auto plan = std::ranges::lower_bound(film->second.tiles, tile, {}, &pb::TilePlan::tile);
+  return plan == film->second.tiles.end() || plan->tile() != tile ? nullptr : &*plan;
 }
 
 void FilmKeeper::commit(const TileStateName& from, uint32_t end,
@@ -197,9 +197,9 @@ void FilmKeeper::describe(JobId job, pb::JobReport& report) const {
 }
 
 void FilmKeeper::find_wanted(JobId job) {
-  for (const auto& [tile, plan] : films_.at(job).tiles) {
-    if (plan.duty() != pb::TilePlan::NONE && plan.best() > store_.highest(job, tile))
-      wanted_.emplace(job, tile);
+  for (const pb::TilePlan& plan : films_.at(job).tiles) {
+    if (plan.duty() != pb::TilePlan::NONE && plan.best() > store_.highest(job, plan.tile()))
+      wanted_.emplace(job, plan.tile());
   }
 }
 

@@ -39,7 +39,7 @@ class FilmKeeper {
 
  private:
   struct Film {
-    std::map<uint32_t, pb::TilePlan> tiles;
+    std::vector<pb::TilePlan> tiles;  // Sorted.
     std::vector<uint32_t> own;
     JobId refines = 0;
   };

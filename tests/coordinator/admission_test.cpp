@@ -8,9 +8,10 @@ namespace {
 using ::testing::HasSubstr;
 
 std::optional<NoRoom> refusal(std::span<const Tenant> tenants, std::string_view artist,
-                              const JobLimits& limits, uint64_t image_bytes = 1) {
+                              const JobLimits& limits, uint64_t image_bytes = 1,
+                              uint64_t tiles = 1) {
   try {
-    check_room(tenants, artist, image_bytes, limits);
+    check_room(tenants, artist, image_bytes, tiles, limits);
     return std::nullopt;
   } catch (const NoRoom& error) {
     return error;

@@ -30,10 +30,11 @@ FakeCoordinator::Script always(const std::string& response) {
 TEST(HttpServer, EveryRequestAndItsAnswerSurviveTheTrip) {
   const std::pair<const char*, const char*> exchanges[] = {
       {R"(upload { worker: 0 chunk { offset: 5 data: "a\0b" } })", ""},
-      {"push { name: 'x' index { bytes: 3 } }", "wanted { worker: 2 } scene { progress: 0.5 }"},
+      {"push { name: 'x' version: 0 index { bytes: 3 } }",
+       "wanted { worker: 2 } scene { progress: 0.5 }"},
       {"find_baked { bake: 1 keys: 'k' }", "bakers { worker: 2 } outcomes { part: 'p' }"},
       {"bake { worker: 2 work { round: 3 ends: true } }", "outcomes { failure: 'f' }"},
-      {"generate { recipe { seed: 9 } }", "scene { held: true }"},
+      {"generate { version: 0 recipe { seed: 9 } }", "scene { held: true }"},
       {"scene { scene: 'a/b c?d%+é' }", "scene { shots { name: 's' } }"},
       {"submit { priority: -1 shot: '{}' }", "job { job: 1 }"},
       {"job { job: 4294967295 }", "job { counts: [1, 2] }"},
@@ -45,7 +46,7 @@ TEST(HttpServer, EveryRequestAndItsAnswerSurviveTheTrip) {
       {"band { job: 7 band: 2 }", "exr: 'v/1'"},
       {"regions { scene: 'a/b' }", "atlas { visits: [0, 9] }"},
       {"explain { job: 7 }", "job { job: 7 } explanation { retried_share: 0.5 }"},
-      {"remove { scene: 'ab' name: 'x' jobs: [1, 2] }", "scene { removed: true }"},
+      {"remove { scene: 'ab' name: 'x' jobs: [1, 2] version: 0 }", "scene { removed: true }"},
       {"tidy {}", "farm { term: 2 }"},
       {"farm {}", "farm { workers { up: true } }"},
       {"coordinator {}", "coordinator { term: 3 }"},

@@ -119,6 +119,15 @@ class Limits(JobControlTest):
         self.ferry("wait", 1, "-o", "out.exr")
         self.assert_same_image("out.exr", reference)
 
+    def test_no_more_tiles_are_taken_than_the_workers_can_remember(self):
+        self.start_farm(3, memory="64MB")
+        self.ferry("push", self.make_harbor())
+        huge = ("--resolution", "3840x2160", "--spp", 65536, "--artist")
+        for artist in ("ann", "bob"):
+            self.detach("harbor", *huge, artist)
+        self.assertIn("tiles of images", self.assert_refused(*huge, "eve"))
+        self.detach("harbor", *DRAFT, "--artist", "eve")
+
     def test_images_that_have_had_their_time_go_oldest_first_when_room_is_wanted(self):
         self.start_with_harbor("--kept-jobs", 6, "--keep-images", 1)
         jobs = [self.detach("harbor", *DRAFT, "--artist", name) for name in "abc"]
