@@ -51,6 +51,22 @@ first frame on 64 was idle for 39% while its busiest machine was for 2%; its lat
 16 workers share it badly. `aerial` on 64 grew idler through its whole second half, and each of its frames copied
 5 to 8 GB of replicas, on either farm.
 
+### Again, with earlier lending, longer queues and sealed links (45a38e7)
+
+The same two farms, on another day's machines, with one seed throughout. These took about a quarter more CPU time for a
+path, and a worker could not run for a quarter of its time, so compare ratios with the table above and not seconds. Only `waterfront`'s first frame
+found the workers empty.
+
+| | 16: first | second | 64: first | later frames | Faster: first | later, median and worst |
+|---|---|---|---|---|---|---|
+| `waterfront`, 64 samples | 111 s | 101 | 36.6 s | 29.9, 28.4, 28.7 | **3.0** | 3.5, **3.37** |
+| `market`, 8 samples | 80.8 s | 66.0 | 23.8 s | 12.3, 12.5 | 3.40 | 5.3, 5.3 |
+| `aerial`, 64 samples | 166 s | 152 | 46.5 s | 36.6, 34.5, 34.7 | 3.6 | 4.4, 4.1 |
+
+All 20 images equal `ferry render`'s. `aerial` and `market` gain more than four times because 64 workers hold more replicas between them, and
+each patch sees less. `waterfront`'s first frame spends 7.8 s before its preview, which more machines hardly shorten. On 16 machines `aerial` traced
+0.1% of its paths twice with no fault; why was not looked into.
+
 ## The history checker
 
 Eight artists for 290 s, through a fixed list of faults: power loss on workers, on either coordinator with its
