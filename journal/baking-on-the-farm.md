@@ -107,6 +107,14 @@ Two of 64 MB reached their caps, baked it all, and were not killed.
 A texture's pages are made a row at a time, and assembled on the worker's disk, so a 64 MB worker makes one that is larger than that.
 The client decodes images, since some are procedural, and so needs memory for its largest.
 
+## Orders are asked for oldest first
+
+A request holds 32 orders, and a worker forgets any outcome that it does not name. At 7db40ae the client named its
+lowest-numbered ready tasks, so a late low one could push out a task whose outcome it had not seen. Asked again, the worker
+found the chunks gone and reported a fault. The next round found the receipt, so scenes were right, but on a busy machine two
+or three of 305 tasks went that way in each of two runs, and `ferry push` said that less had been baked than had. Now an order
+keeps its place until it is answered.
+
 ## Not done
 
 - A whole prototype, or one region, is built in memory. If no worker can lend enough, the client bakes the scene itself.

@@ -96,7 +96,7 @@ void BakeRound::take(size_t number, const Bytes& chunk) {
 void BakeRound::count_down(size_t number) {
   const std::lock_guard lock(mutex_);
   Task& task = tasks_.at(number);
-  if (--task.outstanding == 0) workers_.at(task.worker).ready.insert(number);
+  if (--task.outstanding == 0) workers_.at(task.worker).ready.push_back(number);
 }
 
 void BakeRound::send_chunks() {
@@ -146,7 +146,7 @@ void BakeRound::ask_for_outcomes(uint32_t worker) {
 
 void BakeRound::hear(uint32_t worker, const pb::BakeOutcome& outcome) {
   const std::lock_guard lock(mutex_);
-  if (workers_.at(worker).ready.erase(outcome.task()) == 0) return;
+  if (std::erase(workers_.at(worker).ready, outcome.task()) == 0) return;
   if (outcome.has_bad_input()) throw BadInput("{}: {}", plan_.source_name(), outcome.bad_input());
   outcome.has_part() ? handlers_.on_baked(outcome.task(), outcome.part())
                      : handlers_.on_trouble(worker, outcome.failure());

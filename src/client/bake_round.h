@@ -2,8 +2,6 @@
 
 #include <tbb/concurrent_queue.h>
 
-#include <set>
-
 #include "bake/bake_plan.h"
 #include "client/farm_client.h"
 
@@ -39,7 +37,9 @@ class BakeRound {
   struct Worker {
     pb::BakeWork gathered;  // Chunks that wait to fill a request.
     uint64_t gathered_bytes = 0;
-    std::set<size_t> ready;  // Whose outcomes have not come.
+    // Whose outcomes have not come, oldest first. A worker forgets an outcome that a request does
+    // not ask for, so a newer task must never crowd an older one out.
+    std::vector<size_t> ready;
     bool has_failed = false;
     FarmClient::Clock::time_point last_asked;
   };

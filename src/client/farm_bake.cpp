@@ -1,6 +1,7 @@
 #include "client/farm_bake.h"
 
 #include <numeric>
+#include <set>
 #include <thread>
 
 #include "client/bake_round.h"
