@@ -226,8 +226,8 @@ void FrontDesk::secure_blobs(const Submission& submission, bool census_taken, co
 // An artist may take away a name of their own, and the images of their own jobs.
 void FrontDesk::remove(const pb::ApiRequest& request, const Reply& reply) {
   const pb::RemoveRequest& removal = request.remove();
-  if (library_.is_late(removal, reply)) return;
   const std::string id = blob_id(removal.scene()).hex();
+  if (library_.is_late(removal, id, reply)) return;
   const bool is_artist = request.has_caller() && request.caller().role() != pb::Caller::OPERATOR;
   if (const auto scene = library_.scenes().find(id); scene != library_.scenes().end()) {
     if (!is_artist || std::ranges::count(library_.names_of(id), removal.name()) > 0) {

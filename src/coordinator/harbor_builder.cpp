@@ -28,7 +28,7 @@ HarborBuilder::HarborBuilder(LeaderContext& context, const Roster& roster, BlobD
 
 void HarborBuilder::generate(const pb::GenerateRequest& request, const Reply& reply) {
   SceneLibrary::check_name(request.name());
-  if (library_.is_late(request, reply)) return;
+  if (library_.is_late(request, {}, reply)) return;
   const std::string recipe = request.recipe().SerializeAsString();
   std::erase_if(outcomes_, [&](const auto& entry) {
     return entry.second.value && !library_.scenes().contains(entry.second.value->id());

@@ -13,6 +13,7 @@ constexpr size_t kMaxScenes = 1024;
 constexpr size_t kMaxNames = 4 * kMaxScenes;
 constexpr size_t kMaxNameLength = 200;
 constexpr uint64_t kMaxIndexBytes = 512 * kMegabyte;
+constexpr size_t kVersionSlots = 4096;
 constexpr size_t kIndicesKept = 4;
 constexpr int kMaxWanted = 8192;
 constexpr Duration kDropPeriod = 250ms;
@@ -32,7 +33,10 @@ void list(const NameList& names, google::protobuf::RepeatedPtrField<std::string>
 
 SceneLibrary::SceneLibrary(LeaderContext& context, const Roster& roster, BlobDirectory& directory,
                            const Election::Entries& entries)
-    : context_(context), roster_(roster), directory_(directory) {
+    : context_(context),
+      roster_(roster),
+      directory_(directory),
+      changed_at_(kVersionSlots, context.farm.scenes_version()) {
   for (const pb::SceneRecord& record :
        parse_records<pb::SceneRecord>(entries, HeldScene::kPrefix)) {
     scenes_.try_emplace(record.index().id(), context, roster, record, 0);
@@ -123,8 +127,10 @@ void SceneLibrary::drop_unwanted() {
 }
 
 void SceneLibrary::remove(HeldScene& scene, const std::string& name) {
+  std::vector<std::string> changed = names_of(scene.record().index().id());
+  changed.push_back(scene.record().index().id());
   Election::Writes writes;
-  raise_version(writes);
+  raise_version(changed, writes);
   bool is_still_named = false;
   for (const std::string& own : names_of(scene.record().index().id())) {
     if (!name.empty() && own != name) {
@@ -150,10 +156,10 @@ void SceneLibrary::remove_nameless() {
 
 void SceneLibrary::push(const pb::PushRequest& request, const Reply& reply) {
   check_name(request.name());
-  if (is_late(request, reply)) return;
+  const BlobId id = blob_id(request.index());
+  if (is_late(request, id.hex(), reply)) return;
   if (ids_by_name_.size() >= kMaxNames && !ids_by_name_.contains(request.name()))
     throw BadInput("the farm has {} names for scenes, which is its limit; reuse one", kMaxNames);
-  const BlobId id = blob_id(request.index());
   if (request.index().bytes() > kMaxIndexBytes)
     throw BadInput("a scene's index may be {} at most", format_size(kMaxIndexBytes));
   // A scene that has been held may be restored on whatever workers are left.
@@ -189,7 +195,7 @@ void SceneLibrary::push(const pb::PushRequest& request, const Reply& reply) {
 
 void SceneLibrary::take_push(const SceneIndex& index, const pb::PushRequest& request,
                              const SceneIndex* last_version, const Reply& reply) {
-  if (is_late(request, reply)) return;
+  if (is_late(request, index.id().hex(), reply)) return;
   if (!scenes_.contains(index.id().hex())) add(index, request.name(), place(index, last_version));
   HeldScene& scene = scenes_.at(index.id().hex());
   scene.hold_blobs(index);
@@ -261,9 +267,15 @@ void SceneLibrary::tell_the_version(const Reply& reply) const {
   context_.election.confirm([reply, response] { reply.send(response); });
 }
 
+size_t SceneLibrary::slot_of(const std::string& name_or_id) const {
+  return BlobId::of(bytes_of(name_or_id)).low % changed_at_.size();
+}
+
 // Even for a change that alters nothing, so as to shut out the copies of it that are on their way.
-void SceneLibrary::raise_version(Election::Writes& writes) {
+void SceneLibrary::raise_version(const std::vector<std::string>& changed,
+                                 Election::Writes& writes) {
   context_.farm.set_scenes_version(context_.farm.scenes_version() + 1);
+  for (const std::string& one : changed) changed_at_[slot_of(one)] = context_.farm.scenes_version();
   writes[kFarmKey] = context_.farm.SerializeAsString();
 }
 
@@ -277,7 +289,7 @@ void SceneLibrary::answer_push(HeldScene& scene, const pb::PushRequest& request,
   if (scene.is_held() && response.wanted().empty()) {
     scene.set_name(name);
     if (std::exchange(ids_by_name_[name], id) != id) writes[kNamePrefix + name] = id;
-    raise_version(writes);
+    raise_version({name, id}, writes);
   }
   *response.mutable_scene() = info(scene);
   if (!response.wanted().empty()) response.mutable_scene()->set_held(false);

@@ -43,9 +43,12 @@ class SceneLibrary {
   // Those with no name, apart from any that were in use a moment ago.
   void remove_nameless();
 
-  // If the request was meant for the scenes as they were before, it says so to `reply`.
-  bool is_late(const auto& request, const Reply& reply) const {
-    const bool late = request.has_version() && request.version() != context_.farm.scenes_version();
+  // If the request was sent before a change to its name, or to the scene `id`, it says so to
+  // `reply`. Changes to others do not count, or a busy farm would never finish a push.
+  bool is_late(const auto& request, const std::string& id, const Reply& reply) const {
+    const uint64_t least = max(changed_at_[slot_of(request.name())], changed_at_[slot_of(id)]);
+    const bool late = request.has_version() && (request.version() < least ||
+                                                request.version() > context_.farm.scenes_version());
     if (late) tell_the_version(reply);
     return late;
   }
@@ -62,7 +65,8 @@ class SceneLibrary {
   HeldScene& add(const SceneIndex& index, const std::string& name, const Placement& placement);
   pb::ApiResponse list_wanted(const SceneIndex& index, const HeldScene& scene) const;
   void tell_the_version(const Reply& reply) const;
-  void raise_version(Election::Writes& writes);
+  size_t slot_of(const std::string& name_or_id) const;
+  void raise_version(const std::vector<std::string>& changed, Election::Writes& writes);
   void answer_push(HeldScene& scene, const pb::PushRequest& request, pb::ApiResponse response,
                    const Reply& reply);
 
@@ -71,6 +75,8 @@ class SceneLibrary {
   BlobDirectory& directory_;
   std::map<std::string, HeldScene> scenes_;
   std::map<std::string, std::string> ids_by_name_;
+  // The version of the last change to the names and ids of each slot, or else this leader's first.
+  std::vector<uint64_t> changed_at_;
   std::deque<std::shared_ptr<const SceneIndex>> recent_indices_;
   std::string last_learned_;
   Instant next_lesson_;

@@ -145,6 +145,12 @@ class Removal(FarmTest):
         names = {scene["id"]: (scene["names"], scene["removed"]) for scene in self.scenes()}
         self.assertEqual(names, {old: ([], False), new: (["city"], False)})
 
+        # What happens to another scene, under another name, holds up no push.
+        route, body = push
+        body |= {"name": "town", "version": post(route, body)}
+        self.push("new", "city")
+        self.assertIsNone(post(route, body))
+
     def test_the_copies_of_a_repair_go_when_the_worker_is_back(self):
         farm = self.start_farm(4)
         self.push(self.make_harbor(), "harbor")

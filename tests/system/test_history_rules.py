@@ -297,14 +297,14 @@ class Rules(unittest.TestCase):
         gone = {"listing/farm/scenes/0/names": []}
         self.assert_allows(
             gone | {"removal": removal(80)},
-            gone | {"removal": removal(79, **KILLED), "again": call("push", 80, scene="quay")},
+            gone | {"removal": removal(80, **KILLED)},
             {"removal": removal(79), "again": call("push", 80, scene="quay")},
         )
         self.assert_breaks(
             "saved_data_stays",
             gone,
             gone | {"removal": removal(79), "again": call("push", 80, scene="quay")},
-            gone | {"removal": removal(12, **KILLED), "again": call("push", 80, scene="quay")},
+            gone | {"removal": removal(79, **KILLED), "again": call("push", 80, scene="quay")},
             {"removal": removal(80)},
         )
 

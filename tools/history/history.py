@@ -8,7 +8,7 @@ from studio import ENDED, SUBMITS
 
 DEFAULT_LIMITS = (256, 4096, 3600)
 KEPT_SECONDS_WITHOUT_IMAGE = 300
-# A push or a removal has no version. So one that was never answered may land this much later.
+# A removal that was never answered may land this much later, and take the images that are done then.
 LATE_SECONDS = 60
 
 Write = collections.namedtuple("Write", "value start end is_acknowledged")
@@ -22,9 +22,8 @@ class Register:
     def __init__(self, *first_values):
         self.writes = [Write(value, -math.inf, -math.inf, False) for value in first_values]
 
-    def write(self, call, value, is_acknowledged, lateness=0):
-        end = call["end"] + (0 if is_acknowledged else lateness)
-        self.writes.append(Write(value, call["start"], end, is_acknowledged))
+    def write(self, call, value, is_acknowledged):
+        self.writes.append(Write(value, call["start"], call["end"], is_acknowledged))
 
     def values(self, call):
         """Those that it may have had during the call, apart from the call's own doing."""
@@ -72,7 +71,7 @@ class History:
             is_made = succeeded and "had ended already" not in call["stderr"]
             self.settings[call["job"]][name].write(call, value, is_made)
         if scene := call.get("scene") or call.get("removes"):
-            self.is_named[scene].write(call, "scene" in call, succeeded, LATE_SECONDS)
+            self.is_named[scene].write(call, "scene" in call, succeeded)
         if "worker" in call:
             self.is_draining[call["worker"]].write(call, call["draining"], succeeded)
 
