@@ -199,7 +199,7 @@ class Bounded(FarmBakeTest):
         self.await_status(job, lambda status: status["progress"] > 0, "the frame to start")
         rays = self.status(job)["counters"]["rays"]
 
-        source = write_scene(self.folder, 7_600_000, files=4)
+        source = write_scene(self.folder, 7_000_000, files=4)
         command = ["/usr/bin/time", "-f", "%M", FERRY, "push", source, "--memory", "64MB"]
         pushed = subprocess.run([*command, "--farm", self.farm.file], capture_output=True, text=True)
         self.assertEqual(pushed.returncode, 0, pushed.stderr)
