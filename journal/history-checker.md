@@ -9,7 +9,9 @@ client sees.
 None of these was a close call, so only one way was built.
 
 **No search for a linearization.** Every value that a client reads either only rises (counts, ended
-states) or is a function of the order (pixels). So one sweep in real time decides each rule.
+states) or is a function of the order (pixels). So one sweep in real time decides each rule. A pause, a priority, a
+drain and a scene's name are registers with one writer, and a read is checked against the writes that nothing acknowledged
+has overwritten. That misses two reads that disagree on the order of an unanswered write.
 
 **Digests, not images.** The recorder has its own small EXR reader, and keeps a count and a hash for
 each tile. A record of 517 commands with 192 images took 404 KB, and the recorder runs with only
@@ -32,6 +34,9 @@ apart. Each runs under its own group, which nftables copies to the connection's 
 | `etcd-amnesia-on-old-disk` | The same, from an old disk, once `--grace` had passed | Since 9270383 no number is reused and no image is wrong. Closed by [the seal](etcd-members.md) |
 | `lone-worker` | After 30 s with one worker of five, scenes and jobs were acknowledged on one copy, and went with that disk | They are refused now. Passes (0f354d6) |
 | A coordinator's clock set three hours on, on real machines | Finished jobs expired at once, before their artists had the images (af03ce1) | Expiry goes by a steady clock (ab8fb99) |
+| A push of a source, after a killed one with the same pid | It exited 1, since the other's temporary folder had its name (c7036df) | Drafts have random names (f49fa34) |
+| None: the rule for names could not be written from the documents | Replayed by hand, a late removal took a scene that had been pushed again, and a late push gave a name back to its older version (0c321f6) | They carry a version (c8ebee5) |
+| None: a review of that fix | With one version for all scenes, a push of 1.2 s took 7.5 s beside two loops of other pushes | Only its own name and scene count. It took 3.2 s, and 2.1 s alone, on a busier machine (3f831da) |
 
 The first `etcd-amnesia` passed, wrongly. It left the leader running, and the leader's memory hid what
 etcd had lost. The first `lone-worker` lasted 12 s and passed too, as the farm refuses work for 30.
@@ -47,6 +52,8 @@ One trial each at 9270383, seed 1, 90 s, with the patches of `tests/planted`.
 | A skipped region | rotting and corrupt disks | `images_are_exact` |
 | A double commit | pauses, kills, packet loss | **Not caught** in 10 faults |
 | A double commit, at ae08c2e | `late-rays`, with `--artists 0` | `images_are_exact`, in 2 of 4 trials |
+| A worker drained too soon, at 7bd0a47 | `retire` | `drains_hold` |
+| A scene that holds no blobs, at 7bd0a47 | a worker and the leader killed | **Not caught** in 24 s. The simulator catches it |
 
 The usual workload does reach the double commit, but Ferry then mends it. In 16 faults, late results met a
 retry of the same name 3 times, as the workers' logs show. Each time the home got more credit than it had
