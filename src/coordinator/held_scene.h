@@ -32,6 +32,8 @@ class HeldScene {
   // Only the first is kept.
   void set_origin(const pb::HarborOrigin& origin);
   void set_traced(bool traced);
+  // That of its first job in line.
+  void set_view(const std::string& view) { relief_.set_view(view); }
   // Until this, its blobs cannot be told from garbage, so none is collected.
   void hold_blobs(const SceneIndex& index);
   void note_use();

@@ -1,5 +1,6 @@
 #include "coordinator/job.h"
 
+#include "protocol/view.h"
 #include "render/proof.h"
 #include "shading/shot_json.h"
 
@@ -17,12 +18,6 @@ constexpr double kNearlyDone = 0.95;
 constexpr double kLeastSecondsToDealFor = 4;
 constexpr size_t kLeastTilesToDealAgain = 4;
 
-std::string view_of(const pb::JobRecord& record, const Shot& shot) {
-  const PixelRect window = shot.window();
-  return fmt::format("{} {} {} {} {} {} {} {}", record.scene(), camera_to_json(shot.camera),
-                     shot.width, shot.height, window.x0, window.y0, window.x1, window.y1);
-}
-
 }  // namespace
 
 Job::Job(LeaderContext& context, const Roster& roster, const BlobDirectory& directory,
@@ -34,7 +29,7 @@ Job::Job(LeaderContext& context, const Roster& roster, const BlobDirectory& dire
       id_(job_id(record)),
       blobs_(context.holds.hold(job_blobs(record))),
       shot_(parse_shot(record.bare_shot(), "a job's record")),
-      view_(view_of(record, shot_)),
+      view_(record.scene() + view_of(shot_)),
       record_(record),
       intended_(record),
       film_(roster, film_tiles(shot_), shot_.samples,

@@ -41,7 +41,7 @@ class Job {
   void set_tracing(bool tracing, std::string waiting_for);
   void set_estimate(std::optional<Estimate> estimate) { estimate_ = estimate; }
   // Of the same scene, through the same camera and pixels.
-  bool has_the_view_of(const Job& other) const { return view_ == other.view_; }
+  const std::string& view() const { return view_; }
   // Before it is first traced, takes over what that job learned of the view.
   void learn_from(const Job& earlier) { film_.patches().inherit(earlier.film_.patches()); }
   bool was_ever_dealt() const { return dealt_at_ != Instant{}; }

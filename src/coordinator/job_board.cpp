@@ -97,7 +97,7 @@ bool JobBoard::is_idle() const {
 
 void JobBoard::teach(Job& job) const {
   const auto teacher = std::find_if(jobs_.rbegin(), jobs_.rend(), [&](const auto& entry) {
-    return entry.second.was_ever_dealt() && entry.second.has_the_view_of(job);
+    return entry.second.was_ever_dealt() && entry.second.view() == job.view();
   });
   if (teacher != jobs_.rend()) job.learn_from(teacher->second);
 }

@@ -8,6 +8,7 @@ namespace ferry {
 namespace {
 
 constexpr double kFading = 0.95;  // At each deal.
+constexpr double kFadingOfAView = 0.1;
 // Lending units evens out any burden up to this share of a worker's time, and deputies cost hops.
 constexpr double kBearable = 0.7;
 // A worker is relieved at this many times its fair burden, and gets its regions back below the
@@ -54,6 +55,10 @@ void Relief::forget_worker(WorkerNumber worker) {
   dismiss_if([&](uint32_t, WorkerNumber deputy) { return deputy == worker; });
 }
 
+void Relief::set_view(const std::string& view) {
+  if (std::exchange(view_, view) != view) fade(kFadingOfAView);
+}
+
 bool Relief::review(const Farm& farm, Instant now) {
   dismiss_if([&](uint32_t, WorkerNumber deputy) {
     return !std::ranges::binary_search(farm.candidates, deputy);
@@ -87,11 +92,14 @@ void Relief::deal(const Farm& farm) {
   hand_back(farm, fair, burdens);
   unburden(farm, fair, burdens);
   appoint(farm, fair, burdens);
+  fade(kFading);
+}
 
-  const auto fade = [](double& figure) { figure = figure < 1 ? 0 : figure * kFading; };
-  std::ranges::for_each(forwarded_, fade);
+void Relief::fade(double factor) {
+  const auto lower = [&](double& figure) { figure = figure < 1 ? 0 : figure * factor; };
+  std::ranges::for_each(forwarded_, lower);
   for (auto& [worker, host] : hosts_) {
-    for (double* figure : {&host.busy, &host.guest_time, &host.guests}) fade(*figure);
+    for (double* figure : {&host.busy, &host.guest_time, &host.guests}) lower(*figure);
   }
 }
 

@@ -29,6 +29,9 @@ class Relief {
 
   void hear(WorkerNumber worker, const pb::Traffic& traffic);
   void forget_worker(WorkerNumber worker);
+  // Most of what it has heard of another view is forgotten, or a draft would be over before its own
+  // hot regions stood out.
+  void set_view(const std::string& view);
   // Whether the plan has changed. What it knows fades only as more is heard, so it outlasts a
   // frame.
   bool review(const Farm& farm, Instant now);
@@ -53,6 +56,7 @@ class Relief {
   using Burdens = std::map<WorkerNumber, Burden>;
 
   void deal(const Farm& farm);
+  void fade(double factor);
   std::vector<WorkerNumber> takers_of(uint32_t region, const Farm& farm) const;
   void price_regions(const Farm& farm);
   Burdens weigh(const Farm& farm) const;
@@ -69,6 +73,7 @@ class Relief {
   std::map<WorkerNumber, Host> hosts_;
   std::map<uint32_t, std::vector<Deputy>> deputies_;
   pb::ReliefPlan plan_;
+  std::string view_;
   bool heard_rays_ = false;
   bool changed_ = false;
   Instant last_deal_;

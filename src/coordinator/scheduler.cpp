@@ -181,7 +181,8 @@ void Scheduler::follow(const Cast& cast, const Waits& waits) {
     job.set_tracing(true, "");
     starts_.try_emplace(number, Start{job.effort().thread_seconds, job.film().progress()});
     lineup.push_back(number);
-    scenes.insert(job.record().scene());
+    const std::string& scene = job.record().scene();
+    if (scenes.insert(scene).second) library_.scenes().at(scene).set_view(job.view());
   }
   for (auto& [id, scene] : library_.scenes()) scene.set_traced(scenes.contains(id));
   if (lineup == lineup_) return;

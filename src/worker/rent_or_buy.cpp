@@ -1,6 +1,7 @@
 #include "worker/rent_or_buy.h"
 
 #include <algorithm>
+#include <numeric>
 
 #include "protocol/terms.h"
 
@@ -47,6 +48,12 @@ void RentOrBuy::begin_frame(uint64_t paths) {
   fade(0.25F);
   visits_in_frame_ = 0;
   visits_expected_ = paths * kLeastVisitsInAPath;
+}
+
+void RentOrBuy::change_view() {
+  const float all = std::accumulate(visits_.begin(), visits_.end(), 0.0F);
+  const float enough = static_cast<float>(shelf_.size().copied) / kRentBytes;
+  if (all > enough) fade(enough / all);
 }
 
 float RentOrBuy::price(uint64_t bytes) const {

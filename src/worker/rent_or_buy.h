@@ -20,10 +20,12 @@ class RentOrBuy {
   explicit RentOrBuy(const ReplicaShelf& shelf);
 
   void note(std::span<const RegionVisits> visits);
-  // What the last frame needed becomes a hint, which a different view soon outweighs. This
-  // worker can expect about that many paths, and early in a long frame it buys sooner, because each
-  // visit foretells many more.
+  // What the last frame needed becomes a hint. This worker can expect about that many paths, and
+  // early in a long frame it buys sooner, because each visit foretells many more.
   void begin_frame(uint64_t paths);
+  // However long the last view was traced, its visits now count for no more than would have paid
+  // for the shelf once. So even a draft can displace its replicas.
+  void change_view();
   // These come before all others.
   void set_duties(std::span<const uint32_t> regions);
   // A copy failed, and has to be earned again.

@@ -1,5 +1,7 @@
 #include "worker/replicator.h"
 
+#include "protocol/view.h"
+
 namespace ferry {
 namespace {
 
@@ -8,6 +10,8 @@ constexpr size_t kMaxFetches = 8;
 constexpr size_t kMaxWaiters = 64;
 // A stale referral can make two workers wait for each other.
 constexpr Duration kLongestWait = 1s;
+// Of the turns of jobs that are not first, one in so many counts.
+constexpr uint64_t kLaterTurnsForOne = 8;
 
 }  // namespace
 
@@ -23,23 +27,31 @@ Replicator::Replicator(WorkerContext& context, Stage& stage, std::shared_ptr<Loa
 
 void Replicator::note(const StagedJob& job, std::span<const RegionVisits> visits, Duration time,
                       double guest_share) {
-  if (job_number(job.id) > newest_job_) {
-    newest_job_ = job_number(job.id);
-    const Shot& shot = job.frame->shot;
-    policy_.begin_frame(shot.window().area() * shot.samples /
-                        max<size_t>(context_.standing.crew.size(), 1));
+  const auto is_here = [&](uint32_t region) {
+    return job.routes->workers[region] == context_.standing.number;
+  };
+  for (const auto& [region, count] : visits) traced_[region] += is_here(region) ? count : 0;
+  if (stage_.first_job_of(*scene_) == job_number(job.id)) {
+    put_first(job);
+  } else if (++later_turns_ % kLaterTurnsForOne != 0) {
+    return;
   }
   policy_.note(visits);
   busy_ += time;
   guest_time_ += std::chrono::duration_cast<Duration>(time * guest_share);
   for (const auto& [region, count] : visits) {
-    if (job.routes->workers[region] == context_.standing.number) {
-      traced_[region] += count;
-    } else {
-      forwarded_.count(region, count);
-    }
+    if (!is_here(region)) forwarded_.count(region, count);
   }
   review_soon();
+}
+
+void Replicator::put_first(const StagedJob& job) {
+  if (std::exchange(first_job_, job_number(job.id)) == job_number(job.id)) return;
+  const Shot& shot = job.frame->shot;
+  policy_.begin_frame(shot.window().area() * shot.samples /
+                      max<size_t>(context_.standing.crew.size(), 1));
+  const std::string view = view_of(shot);
+  if (std::exchange(view_, view) != view) policy_.change_view();
 }
 
 // Senders share a region's deputies out by their own numbers.
@@ -168,8 +180,8 @@ void Replicator::buy() {
 
 void Replicator::finish(uint32_t region, FetchedReplica fetched) {
   std::erase(fetching_, region);
-  if (stage_.is_planned(newest_job_)) {
-    context_.tallies[newest_job_].replica_bytes += fetched.bytes_from_peers;
+  if (stage_.is_planned(first_job_)) {
+    context_.tallies[first_job_].replica_bytes += fetched.bytes_from_peers;
   }
   if (fetched.region) {
     shelf_.fill(region, std::move(fetched.region));

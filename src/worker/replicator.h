@@ -10,6 +10,10 @@ namespace ferry {
 // time: none counts as a copy of anything, and one that cannot be had is done without. There is
 // one of these for each scene that is loaded.
 //
+// Replicas and deputies are chosen for the scene's first job in line. The others only fill the time
+// that it leaves, and it leaves most when it is stuck at one server. If they counted in full they
+// would then keep the shelf, and make the farm look evenly busy.
+//
 // A region's server refers each asker to a random earlier one. So copies spread along a tree, and
 // of n copies the server sends about ln n.
 class Replicator {
@@ -39,6 +43,7 @@ class Replicator {
     Instant until;
   };
 
+  void put_first(const StagedJob& job);
   void review_soon();
   void review();
   void publish();
@@ -64,7 +69,9 @@ class Replicator {
   VisitCounter forwarded_;        // This and the next two are since the leader was last told.
   Duration busy_{};
   Duration guest_time_{};
-  uint32_t newest_job_ = 0;
+  uint32_t first_job_ = 0;
+  std::string view_;  // That job's.
+  uint64_t later_turns_ = 0;
   bool changed_ = false;  // Since the stage was last told.
   Instant last_told_;
   std::vector<uint32_t> fetching_;

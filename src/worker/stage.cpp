@@ -171,6 +171,13 @@ std::vector<uint32_t> Stage::lineup() const {
   return jobs;
 }
 
+std::optional<uint32_t> Stage::first_job_of(const LoadedScene& scene) const {
+  for (const uint32_t job : lineup()) {
+    if (ready(job)->scene.get() == &scene) return job;
+  }
+  return std::nullopt;
+}
+
 std::vector<JobId> Stage::planned() const {
   std::vector<JobId> jobs;
   jobs.reserve(jobs_.size());

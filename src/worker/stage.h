@@ -44,6 +44,7 @@ class Stage {
   std::vector<JobId> planned() const;
   // The numbers of the jobs that are ready, the preferred first.
   std::vector<uint32_t> lineup() const;
+  std::optional<uint32_t> first_job_of(const LoadedScene& scene) const;
   // It has jobs, and none is ready.
   bool is_preparing() const;
   const StagedJob* ready_by_id(JobId job) const {

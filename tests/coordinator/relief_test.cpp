@@ -85,6 +85,15 @@ TEST_F(ReliefTest, ASwampedServersRegionsAreDealtOutInEqualRunsAndThenStay) {
   for (int period = 0; period < 20; ++period) EXPECT_FALSE(forward(0, 80, 10'000));
 }
 
+TEST_F(ReliefTest, ANewViewsSwampedServerIsRelievedAtOnce) {
+  relief_.set_view("wide");
+  for (int period = 0; period < 60; ++period) forward(0, kRegions, 1000, 0.2);
+  relief_.set_view("wide");
+  EXPECT_FALSE(forward(0, 80, 10'000, 0.5));
+  relief_.set_view("close");
+  EXPECT_TRUE(forward(0, 80, 10'000, 0.5));
+}
+
 TEST_F(ReliefTest, OneVeryHotRegionGetsManyDeputies) {
   forward(5, 6, 1'000'000);
   EXPECT_EQ(duties().size(), kWorkers - 1U);

@@ -119,6 +119,24 @@ TEST_F(RentOrBuyTest, OnlyAFarHotterRegionOrADutyDisplacesAnother) {
   EXPECT_TRUE(shelf_.is_at_hand(first));
 }
 
+TEST_F(RentOrBuyTest, AFewVisitsOfANewViewDisplaceWhatALongFrameBought) {
+  const uint32_t first = plain_.back();
+  const uint32_t second = plain_.at(plain_.size() - 2);
+  const uint32_t rent = price(first);
+  visit(first, 40 * rent);
+  const uint64_t room = shelf_.size_of(first).copied;
+  ASSERT_EQ(shop(room), 1);
+  policy_.begin_frame(1);
+  visit(second, 4 * rent);
+  EXPECT_EQ(shop(room), 0);
+
+  policy_.change_view();
+  EXPECT_EQ(shop(room), 0);
+  visit(second, 4 * rent);
+  EXPECT_EQ(shop(room), 1);
+  EXPECT_TRUE(shelf_.is_at_hand(second));
+}
+
 TEST_F(RentOrBuyTest, FollowsAMovingViewWithinItsLimit) {
   const auto regions = static_cast<uint32_t>(scene_.regions().size());
   int bought = 0;
