@@ -23,7 +23,8 @@ Home::Home(WorkerContext& context, const Stage& stage, FilmKeeper& keeper,
       stage_(stage),
       wake_(std::move(wake)),
       book_(context, stage, keeper, wake_),
-      borrower_(context, stage, book_, wake_) {
+      borrower_(context, stage, book_, wake_),
+      window_(new_window()) {
   lifetime_.every(context.runtime, 250ms, [this] {
     check_deadlines();
     review();
@@ -45,7 +46,12 @@ void Home::review() {
   std::erase_if(holdings_, [&](const auto& entry) {
     return entry.second.attempts == 0 && !stage_.is_planned(entry.first);
   });
-  if (!stage_.planned().empty()) wake_();
+  // What the last job taught the window says nothing of the next.
+  if (stage_.planned().empty()) {
+    window_ = new_window();
+  } else {
+    wake_();
+  }
 }
 
 bool Home::is_wanted(const Piece& piece) const {
@@ -58,10 +64,9 @@ void Home::feed(RayInbox& inbox, size_t paths, std::span<const uint32_t> lineup)
   const Menu menu{lineup, inbox.jobs_with_fewer(paths, lineup)};
   auto next = attempts_.begin();
   while (inbox.unstarted_paths() < paths) {
-    while (next != attempts_.end() && !start_paths(next->second, inbox, menu)) ++next;
+    while (next != attempts_.end() && !start_paths(next->second, inbox, lineup.size())) ++next;
     if (next != attempts_.end()) continue;
-    const auto is_full = [&](uint32_t job) { return room_in_window(job, menu) == 0; };
-    if (!lineup.empty() && std::ranges::all_of(lineup, is_full)) return;
+    if (credit_out_ >= window_.size()) return window_.note_full();
     Attempt* opened = open_attempt(menu);
     if (menu.unswamped > 0 || lineup.empty())
       is_out_of_paths_ =
@@ -87,7 +92,7 @@ std::optional<Home::Task> Home::next_task(const Menu& menu) {
     return std::nullopt;
   const std::optional<Piece> piece = next_piece(menu);
   if (!piece) return std::nullopt;
-  holding_of(job_number(piece->job)).last_served = ++pieces_taken_;
+  holdings_[job_number(piece->job)].last_served = ++pieces_taken_;
   return Task{*piece};
 }
 
@@ -98,7 +103,7 @@ std::optional<Piece> Home::next_piece(const Menu& menu) {
   if (!piece) piece = borrower_.take();
   std::vector<Rank> wishes;
   for (size_t place = 0; place < menu.lineup.size(); ++place) {
-    if (!has_room_for(menu.lineup[place], menu)) continue;
+    if (!has_room_for(menu.lineup[place], menu.lineup.size())) continue;
     const JobId job = stage_.ready(menu.lineup[place])->id;
     const bool is_swamped = place >= menu.unswamped;
     if (!piece && (!is_swamped || book_.next_pass(job) == 0)) piece = book_.take(job);
@@ -112,44 +117,27 @@ std::optional<Piece> Home::next_piece(const Menu& menu) {
 std::optional<Piece> Home::take_from_the_neglected(const Menu& menu) {
   if (menu.unswamped < 2 || pieces_taken_ % kPiecesInARound != kPiecesInARound - 1) return {};
   std::vector<uint32_t> jobs(menu.lineup.begin(), menu.lineup.begin() + menu.unswamped);
-  std::ranges::stable_sort(jobs, {}, [&](uint32_t job) { return holding_of(job).last_served; });
+  std::ranges::stable_sort(jobs, {}, [&](uint32_t job) { return holdings_[job].last_served; });
   for (const uint32_t job : jobs) {
-    if (!has_room_for(job, menu)) continue;
+    if (!has_room_for(job, menu.lineup.size())) continue;
     if (const std::optional<Piece> piece = book_.take(stage_.ready(job)->id)) return piece;
   }
   return std::nullopt;
 }
 
-Home::Holding& Home::holding_of(uint32_t job) {
-  const auto found = holdings_.find(job);
-  return (found != holdings_.end() ? found : holdings_.emplace(job, Holding{new_window()}).first)
-      ->second;
-}
-
-bool Home::has_room_for(uint32_t job, const Menu& menu) {
-  const size_t jobs = menu.lineup.size();
-  const Holding& own = holding_of(job);
+bool Home::has_room_for(uint32_t job, size_t jobs) {
+  const Holding& own = holdings_[job];
   const uint64_t most_attempts = kAttemptsPerThread * context_.options.threads;
-  return room_in_window(job, menu) > 0 &&
+  return room_in_window(job, jobs) > 0 &&
          (attempts_.size() < 2 ||
           (room_in_pool(most_attempts, {own.attempts, attempts_.size()}, jobs) > 0 &&
            room_in_pool(context_.budget.units / 4, {own.sums_bytes, sums_bytes_}, jobs) > 0));
 }
 
-// The jobs ahead of it take from a job's window, as their rays go before its own. But it keeps an
-// equal share, so that one that is held up cannot hold up the others.
-uint64_t Home::room_in_window(uint32_t job, const Menu& menu) {
-  uint64_t ahead = 0;
-  for (const uint32_t other : menu.lineup) {
-    if (other == job) break;
-    ahead += holding_of(other).credit;
-  }
-  Holding& own = holding_of(job);
-  const uint64_t size = own.window.size();
-  const uint64_t limit =
-      max(size - min(size, ahead), divide_up<uint64_t>(size, max<size_t>(menu.lineup.size(), 1)));
-  if (own.credit >= limit) own.window.note_full();
-  return limit - min(limit, own.credit);
+uint64_t Home::room_in_window(uint32_t job, size_t jobs) {
+  const uint64_t room = room_in_pool(window_.size(), {holdings_[job].credit, credit_out_}, jobs);
+  if (room == 0) window_.note_full();
+  return room;
 }
 
 Home::Attempt* Home::open_attempt(const Menu& menu) {
@@ -170,20 +158,19 @@ Home::Attempt* Home::open_attempt(const Menu& menu) {
       .paths = piece.paths(shot),
       .credit_per_path = path_credit(0, shot.bounces),
       .sums = {piece.rect(shot), frame.film.channel_count()}};
-  Holding& holding = holding_of(attempt.ticket.job);
+  Holding& holding = holdings_[attempt.ticket.job];
   ++holding.attempts;
   holding.sums_bytes += attempt.sums.sums().size_bytes();
   sums_bytes_ += attempt.sums.sums().size_bytes();
   return &attempts_.emplace(number, std::move(attempt)).first->second;
 }
 
-bool Home::start_paths(Attempt& attempt, RayInbox& inbox, const Menu& menu) {
+bool Home::start_paths(Attempt& attempt, RayInbox& inbox, size_t jobs) {
   if (attempt.started == attempt.paths) return false;
   // Each shedding halves the share of the window, until the piece is too small to fill any pool.
-  const uint64_t size = holding_of(attempt.ticket.job).window.size();
-  const uint64_t share = max<uint64_t>(size >> min(attempt.task.sheds, 16U), 1);
+  const uint64_t share = max<uint64_t>(window_.size() >> min(attempt.task.sheds, 16U), 1);
   const uint64_t credit =
-      min(room_in_window(attempt.ticket.job, menu), share - min(share, attempt.credit_out));
+      min(room_in_window(attempt.ticket.job, jobs), share - min(share, attempt.credit_out));
   if (credit == 0) return false;
 
   const auto paths = static_cast<uint32_t>(
@@ -195,7 +182,7 @@ bool Home::start_paths(Attempt& attempt, RayInbox& inbox, const Menu& menu) {
   attempt.started += paths;
   const uint64_t given = uint64_t{paths} * attempt.credit_per_path;
   attempt.credit_out += given;
-  holding_of(attempt.ticket.job).credit += given;
+  holdings_[attempt.ticket.job].credit += given;
   credit_out_ += given;
   return true;
 }
@@ -211,16 +198,12 @@ bool Home::is_live(const Ticket& ticket) const {
 }
 
 Duration Home::slack() const {
-  const std::vector<uint32_t> lineup = stage_.lineup();
-  const auto first = lineup.empty() ? holdings_.end() : holdings_.find(lineup.front());
-  if (is_out_of_paths_ || first == holdings_.end()) return {};
-  return first->second.window.slack(context_.runtime.now());
+  return is_out_of_paths_ ? Duration{} : window_.slack(context_.runtime.now());
 }
 
 void Home::receive(const Run& run) {
-  const auto holding = holdings_.find(run.ticket.job);
-  if (holding != holdings_.end() && (run.kind == RunKind::kBusy || run.kind == RunKind::kShed))
-    holding->second.window.note_busy(context_.runtime.now());
+  if (run.kind == RunKind::kBusy || run.kind == RunKind::kShed)
+    window_.note_busy(context_.runtime.now());
   if (run.kind == RunKind::kBusy || !is_live(run.ticket)) return;
   const auto attempt = attempts_.find(run.ticket.attempt);
   if (run.kind == RunKind::kResults) return add_results_to(attempt, run.records);
@@ -238,9 +221,9 @@ void Home::add_results_to(Attempts::iterator attempt, ByteView records) {
     if (credit > own.credit_out) throw BadInput("more credit came home than went out");
     own.rays += rays;
     own.credit_out -= credit;
-    holding_of(own.ticket.job).credit -= credit;
+    holdings_[own.ticket.job].credit -= credit;
     credit_out_ -= credit;
-    holding_of(own.ticket.job).window.note_returned(credit);
+    window_.note_returned(credit);
   } catch (const BadInput& error) {
     context_.runtime.warn("abandoning an attempt at tile {}: {}",
                           LogField("tile", own.task.piece.tile), error.what());
@@ -270,7 +253,7 @@ void Home::abandon(Attempts::iterator attempt, bool back_off) {
 
 void Home::close(Attempts::iterator attempt) {
   const Attempt& own = attempt->second;
-  Holding& holding = holding_of(own.ticket.job);
+  Holding& holding = holdings_[own.ticket.job];
   --holding.attempts;
   holding.credit -= own.credit_out;
   holding.sums_bytes -= own.sums.sums().size_bytes();
@@ -286,7 +269,7 @@ void Home::abandon_all() {
   }
   // The setbacks were most likely that worker's doing.
   for (Task& task : retries_) task = {task.piece};
-  for (auto& entry : holdings_) entry.second.window = new_window();
+  window_ = new_window();
 }
 
 void Home::check_deadlines() {

@@ -7,7 +7,7 @@
 
 namespace ferry {
 
-// Traces pieces, its own keeper's or borrowed ones: it starts their paths within a job's window, sums
+// Traces pieces, its own keeper's or borrowed ones: it starts their paths within its window, sums
 // what comes back, and hands a piece over when all its credit is home. Rays are never sent twice.
 // If any may have been lost the whole attempt is abandoned, its late results find no attempt to add
 // to, and the piece starts afresh under a new ticket.
@@ -34,7 +34,7 @@ class Home {
   bool is_live(const Ticket& ticket) const;
   // Roughly: it counts whole paths' worth of credit.
   uint64_t paths_out() const;
-  // That of the first job's window, unless it has none of that job's paths to start.
+  // The window's, unless it has no paths of the first job to start while it waits for the others.
   Duration slack() const;
 
  private:
@@ -59,7 +59,6 @@ class Home {
   using Attempts = std::map<uint32_t, Attempt>;
   // What a job's attempts take of the pools.
   struct Holding {
-    Window window;
     uint64_t credit = 0;
     uint64_t sums_bytes = 0;
     uint64_t attempts = 0;
@@ -74,11 +73,10 @@ class Home {
   std::optional<Task> next_task(const Menu& menu);
   std::optional<Piece> next_piece(const Menu& menu);
   std::optional<Piece> take_from_the_neglected(const Menu& menu);
-  Holding& holding_of(uint32_t job);
-  bool has_room_for(uint32_t job, const Menu& menu);
-  uint64_t room_in_window(uint32_t job, const Menu& menu);
+  bool has_room_for(uint32_t job, size_t jobs);
+  uint64_t room_in_window(uint32_t job, size_t jobs);
   Attempt* open_attempt(const Menu& menu);
-  bool start_paths(Attempt& attempt, RayInbox& inbox, const Menu& menu);
+  bool start_paths(Attempt& attempt, RayInbox& inbox, size_t jobs);
   void add_results_to(Attempts::iterator attempt, ByteView records);
   void abandon(Attempts::iterator attempt, bool back_off);
   void close(Attempts::iterator attempt);
@@ -96,6 +94,7 @@ class Home {
   uint64_t pieces_taken_ = 0;
   uint64_t sums_bytes_ = 0;
   uint32_t next_attempt_ = 0;
+  Window window_;
   uint64_t credit_out_ = 0;
   bool is_out_of_paths_ = true;
   Lifetime lifetime_;

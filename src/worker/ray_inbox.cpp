@@ -64,15 +64,6 @@ size_t RayInbox::jobs_with_fewer(size_t rays, std::span<const uint32_t> jobs) co
   return jobs.size();
 }
 
-size_t RayInbox::rays_up_to(uint32_t job, std::span<const uint32_t> jobs) const {
-  size_t count = 0;
-  for (const uint32_t next : jobs) {
-    if (const auto held = holdings_.find(next); held != holdings_.end()) count += held->second.rays;
-    if (next == job) return count;
-  }
-  return ray_count_;
-}
-
 std::vector<Ticket> RayInbox::shed_youngest(size_t bytes) {
   FERRY_ASSERT(!bundles_.empty() && bytes > 0);
   const uint32_t job =

@@ -22,8 +22,6 @@ class RayInbox {
 
   // How many of the first `jobs` have fewer than `rays` rays here between them.
   size_t jobs_with_fewer(size_t rays, std::span<const uint32_t> jobs) const;
-  // Those of `job` and the jobs before it; or of all, if it is not among them.
-  size_t rays_up_to(uint32_t job, std::span<const uint32_t> jobs) const;
   bool has_rays(size_t rays, std::span<const uint32_t> jobs) const {
     return jobs_with_fewer(rays, jobs) < jobs.size();
   }

@@ -92,7 +92,7 @@ void RayPlane::relieve_inbox(const Ticket& arrived) {
       max(periods * pace_.taken_in_a_period(), kShortQueueRays * context_.options.threads);
   const double length =
       max(4 * static_cast<double>(inbox_.memory()) / static_cast<double>(pool),
-          static_cast<double>(inbox_.rays_up_to(arrived.job, context_.standing.lineup)) / static_cast<double>(long_queue));
+          static_cast<double>(inbox_.ray_count()) / static_cast<double>(long_queue));
   if (blame_.should_tell(arrived.home, length, context_.runtime.now()))
     send(arrived.home, {arrived, RunKind::kBusy});
   while (inbox_.memory() > pool) {
