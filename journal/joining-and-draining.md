@@ -35,3 +35,9 @@ After that, seeds 1 to 800 passed.
 **Numbers.** Never reusing one is plainly safe, but a farm of changing names would run out at 8,192, and the relay grid
 would fill with holes. A forgotten worker leaves its record behind, and the heir counts sessions on from it. Nobody can tell
 that from a restart with an empty disk, which was already tested.
+
+## Found later
+
+Other seeds, at 29d0e2f, found two more. A draining worker that restarted before it was seen to be down was called drained at once:
+the leader had dropped its list of blobs, and took that for having none. Now it must have answered a census since it started. And a job that
+was resumed was queued for a moment with no reason. Seeds 20001 to 20900 then passed.

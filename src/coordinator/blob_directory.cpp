@@ -1,7 +1,5 @@
 #include "coordinator/blob_directory.h"
 
-#include <set>
-
 namespace ferry {
 namespace {
 
@@ -42,6 +40,7 @@ void BlobDirectory::start_census() {
       if (response.error().empty() && roster_[worker].record.session() == session) {
         replace(worker, unpack_ids(response.data()));
         unreadable_[worker] = unpack_ids(response.doubted());
+        counted_.insert(worker);
         if (doubted_since_[worker] < number) doubted_since_.erase(worker);
       }
       count_one();
@@ -65,6 +64,7 @@ void BlobDirectory::note(const BlobId& id, WorkerNumber worker) {
 }
 
 void BlobDirectory::forget_worker(WorkerNumber worker) {
+  counted_.erase(worker);
   for (const BlobId& id : std::exchange(blobs_[worker], {})) {
     std::erase(holders_[id], worker);
     if (holders_[id].empty()) holders_.erase(id);

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <set>
+
 #include <unordered_map>
 
 #include "coordinator/roster.h"
@@ -28,6 +30,8 @@ class BlobDirectory {
   bool has_enough_copies(const BlobId& id) const;
   // The blobs that are needed, and would be short of copies without a worker that is leaving.
   size_t count_relying_on(WorkerNumber worker) const;
+  // It has answered a census since it last started.
+  bool has_counted(WorkerNumber worker) const { return counted_.contains(worker); }
 
   void serve(const pb::LocateBlobs& request, const Endpoint::Respond& respond);
 
@@ -54,6 +58,7 @@ class BlobDirectory {
   std::vector<std::function<void()>> waiting_;
   uint64_t censuses_ = 0;  // That have been started.
   std::map<WorkerNumber, uint64_t> doubted_since_;
+  std::set<WorkerNumber> counted_;
   bool counting_ = false;
   Instant next_census_;
   Lifetime lifetime_;

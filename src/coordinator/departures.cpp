@@ -87,7 +87,8 @@ std::string Departures::need_for(WorkerNumber worker) {
 
   // Reports leave out the jobs' shots, and the pieces of regions that are not whole.
   const size_t blobs = directory_.count_relying_on(worker);
-  if (blobs == 0 && std::ranges::count(counted_, worker) > 0) return {};
+  if (blobs == 0 && std::ranges::count(counted_, worker) > 0 && directory_.has_counted(worker))
+    return {};
   take_census();
   if (blobs == 0) return "its copies are being counted";
   return fmt::format(

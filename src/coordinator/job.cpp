@@ -140,7 +140,7 @@ std::function<void()> Job::add_record_to(Election::Writes& writes) {
   writes[record_key(record_.number())] = intended_.SerializeAsString();
   return lifetime_.guard([this, record = intended_] {
     if (!has_ended()) ended_since_ = context_.runtime.now();
-    if (record_.paused() && !record.paused()) waiting_for_.clear();
+    if (record_.paused() && !record.paused()) waiting_for_ = kNotYetPlaced;
     context_.logbook.note_job(record_, record);
     record_ = record;
   });

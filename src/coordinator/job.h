@@ -74,6 +74,8 @@ class Job {
   pb::JobPlan plan_for(WorkerNumber worker) const;
 
  private:
+  static constexpr const char* kNotYetPlaced = "it is about to be given its place";
+
   bool should_deal_again();
   double seconds_left() const;
   void record_counts();
@@ -101,7 +103,7 @@ class Job {
 
   bool tracing_ = false;
   bool lacks_final_states_ = false;
-  std::string waiting_for_ = "it is about to be given its place";
+  std::string waiting_for_ = kNotYetPlaced;
   std::optional<Estimate> estimate_;
   JobAccounts accounts_{roster_};
 
