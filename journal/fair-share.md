@@ -75,6 +75,7 @@ alone, and it is 3 to 12% dearer. In the smaller run, small jobs had up to three
 alone, and a crop of the market after other views took 1.7 to 1.8 times the CPU, with 25 to 43% of its paths raced. Time
 alone is taken on a farm that has just drawn the same view, and a scene's views share one shelf of replicas. That is the next
 thing to try. Whether the two scenes of the larger run also took turns was not recorded.
+[drafts-beside-a-final.md](drafts-beside-a-final.md) has what came of that.
 
 ## What it costs
 
