@@ -57,6 +57,9 @@ On a machine loaded to twice its cores, under `nice`, most from the corpus of ea
 Reading showed one more: a worker's scene part that named a missing asset failed an assertion in the
 leader. The wire's fuzzer has had far too few runs to call the wire clean, and it sends no harbor parts.
 
+At 3f831da `image` and `task` ran their ten minutes with no finding, over 574,000 and 340,000 inputs. `wire` found one
+more after 345: a worker that claims no memory made the leader divide by zero. It manages about two inputs a second, so it is far from proving much.
+
 ## Threads
 
 oneTBB's library is not instrumented, so the thread sanitizer called every handover of a task a race.
@@ -64,8 +67,8 @@ Suppressing the library's frames would hide all races in tasks. Instead six of i
 at link time to declare the handovers, and a planted race between two tasks is still reported. Three
 suppressions remain. No race was reported in 411 tests, nor anything by the address and undefined-behaviour
 sanitizers in 541: those of the layers that have threads or read input, and some on real farms. The rest
-are untried. `HttpServer.ThePageShowsNamesAsText` fails under the thread sanitizer alone, with its
-matcher's text overwritten and no report. The cause is not known.
+are untried. One test of the old status page failed under the thread sanitizer alone, with its matcher's text
+overwritten and no report. The cause was not found before that page was replaced.
 
 ## The siege
 

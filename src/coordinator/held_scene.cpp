@@ -220,8 +220,8 @@ double HeldScene::fullness() {
     const uint64_t copied = min(replica_bytes(worker), abroad);
     const uint64_t replicas = copied == 0 ? 0 : copied + share.companions;
     const uint64_t bytes = record_.index().bytes() + share.regions + share.companions + replicas;
-    fullness_ = max(*fullness_, static_cast<double>(bytes) /
-                                    static_cast<double>(roster_[worker].budget().scene));
+    const uint64_t room = max(roster_[worker].budget().scene, uint64_t{1});
+    fullness_ = max(*fullness_, static_cast<double>(bytes) / static_cast<double>(room));
   }
   return *fullness_;
 }
