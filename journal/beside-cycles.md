@@ -34,7 +34,7 @@ Then (9270383), at 1280 x 720 on 10 threads of a quiet machine, one run: Ferry 1
 paths/s/core and Cycles 194,500, a ratio of 0.79. Ferry's noise was 0.181 and 0.335, and Cycles' 0.198
 and 0.357.
 
-## As it stands
+## With many rays at once
 
 With [many rays](many-rays-at-once.md) and [eight hits](eight-hits-at-once.md) at once
 (8eff6fe), at 1280 x 720 on 16 cores of its own, one run: Ferry 210,500 and Cycles 191,700, a ratio of
@@ -59,10 +59,23 @@ Cycles: amid the same load the old program (6e1ef7b) did 138,000 beside the new 
 9270383 had done 154,000 on a quiet machine.
 
 On all 32 cores of an otherwise idle machine (912c52b), three runs in turn gave Ferry 176,600, 168,200 and
-168,600, and Cycles 188,800, 183,400 and 182,700. That is 0.92 to 0.94, so **with every core busy the target is
-missed.** The noise was as before.
+168,600, and Cycles 188,800, 183,400 and 182,700. That is 0.92 to 0.94, a miss. The noise was as before.
 
-Two thirds of Ferry's time is now traversal: the map 24%, the leaves 14%, and the regions' nodes with
+Two thirds of Ferry's time was then traversal: the map 24%, the leaves 14%, and the regions' nodes with
 their prefetches 19%. Regions of 1 or 4 MB, in place of 256 KB, gain only 2%.
 
-The kernel has since become 1.11 times as fast on 16 threads ([huge-pages.md](huge-pages.md)).
+## As it stands
+
+`bench/cycles.py` at c7036df, after [huge pages](huge-pages.md), on all 32 cores of a machine that ran nothing else.
+
+| Run | Ferry, paths/s/core | Cycles 3.4 | Ratio |
+|---|---|---|---|
+| 1 | 151,800 | 168,300 | **0.90** |
+| 2 | 176,100 | 180,900 | **0.97** |
+| 3 | 179,000 | 185,400 | **0.97** |
+
+**With every core busy the target is still missed,** by 3% in the median run and 10% in the worst. Ferry has less noise at equal
+samples: 0.181 and 0.335, against 0.198 and 0.357.
+
+The kernel had become 1.11 times as fast on 16 threads, but here the median ratio rose only from 0.92 to 0.97. No new profile was
+taken, so where the rest went is not known.
