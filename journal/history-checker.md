@@ -41,6 +41,24 @@ apart. Each runs under its own group, which nftables copies to the connection's 
 The first `etcd-amnesia` passed, wrongly. It left the leader running, and the leader's memory hid what
 etcd had lost. The first `lone-worker` lasted 12 s and passed too, as the farm refuses work for 30.
 
+## On real machines
+
+18 workers of one core, with secrets and `--drains`, for 290 s under 21 faults: power losses with empty and old disks, on one
+machine and on all; pauses; cuts, one-way too; packet loss; clocks hours apart; and a machine destroyed. The second run of each
+pair had `--limits 32 200 60`. Every rule was kept. No disk was counted, so `retire` and the census have run only on one machine.
+
+| Commit | Replicas | Commands | Jobs | Images | Refusals | Removals | Paths traced again | Warnings about pages |
+|---|---|---|---|---|---|---|---|---|
+| 6f60f78 | 2% | 6,048 | 366 | 1,777 | 65 | 55 | 17 M | 433 |
+| 6f60f78 | default | 7,142 | 576 | 1,675 | 1,032 | 75 | 20 M | 733 |
+| 79c2f77 | 2% | 6,628 | 466 | 1,892 | 202 | 76 | 37 M | 464 |
+| 79c2f77 | default | 8,501 | 667 | 1,904 | 1,859 | 77 | 37 M | 3,371 |
+
+An earlier pair had logged five times as many restarts of tiles with the default, and 5,199 warnings about pages. The restarts did
+not recur. The warnings did, and all came during a fault or just after: in the earlier run, 71% in one cut of 28 s. The likely reason is
+that the default lets a worker copy all of so small a scene, so it goes on tracing through a cut, and only its pages are out of
+reach. That was not tried on its own. The counts are floors, since a worker that loses power forgets the warnings that it held back.
+
 ## Planted bugs
 
 One trial each at 9270383, seed 1, 90 s, with the patches of `tests/planted`.
