@@ -1,7 +1,7 @@
 # A draft beside a final
 
 **The problem.** At 70% load, drafts missed their limit by up to 40% ([fair-share.md](fair-share.md)), and nobody knew why.
-One cause is found and mended here. **The benchmark has not been run again at 14 workers, so its miss stands.**
+One cause is found and mended here. **At 14 workers the drafts still miss, by a tenth.**
 
 All figures are from 8 workers of 192 MB on 16 reserved cores of a busy machine, with two harbors of 570 MB and 5.7 M
 triangles, and finals of 720 x 405 x 64. Throwaway scripts sent the benchmark's requests. They compared no images.
@@ -55,7 +55,7 @@ Replays of 70 s at 70%, each with 18 to 27 small jobs, which is too few for a p9
 | The first draft of `market`, alone | 6.6, 9.3 s | 3.4, 3.5 s |
 
 **It has a price.** A final of `market` that twelve small jobs interrupt takes 14% longer, probably because it must earn
-its replicas and deputies back each time. The benchmark's 150% target has little to spare, and should be measured again.
+its replicas and deputies back each time.
 
 ## The other suspects
 
@@ -64,6 +64,19 @@ its replicas and deputies back each time. The benchmark's 150% target has little
 - **Races:** not here. No small job of the replays raced more than 15% of its paths.
 - **A lost worker:** the drafts of 30 s were not reproduced. At 902a10c the three that met the loss took 4.0 to 4.8 s,
   against 2.8 to 4.0 s without it. The benchmark kills at the peak of the backlog, so some of the 30 s may be queueing.
+
+## The benchmark again
+
+03cd62d, once, with the command, seed and two farms of [fair-share.md](fair-share.md). The machine was another, and faster, so
+the same load held more jobs; the gain is not all this change's. Alone, drafts and crops took 0.9 to 3.9 s. Every image was exact.
+
+| | 70% | 150% |
+|---|---|---|
+| Done, cancelled | 45, 1 | 66, 6 |
+| First preview, p95 (worst) | 2.49 (3.72) s | 11.5 (15.9) s |
+| Draft over its limit, p95 (worst) | **1.10** (1.29) | 4.54 (6.12) |
+| Busy over the times alone | 1.01 | 1.00 |
+| Fullest worker in each half, MB | 164, 161 | 172, 173 |
 
 ## What remains
 
