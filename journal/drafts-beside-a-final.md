@@ -68,15 +68,16 @@ its replicas and deputies back each time.
 ## The benchmark again
 
 03cd62d, once, with the command, seed and two farms of [fair-share.md](fair-share.md). The machine was another, and faster, so
-the same load held more jobs; the gain is not all this change's. Alone, drafts and crops took 0.9 to 3.9 s. Every image was exact.
+the same load held more jobs; the gain is not all this change's. Alone, drafts and crops took 0.9 to 4.3 s. Every image was exact.
 
-| | 70% | 150% |
-|---|---|---|
-| Done, cancelled | 45, 1 | 66, 6 |
-| First preview, p95 (worst) | 2.49 (3.72) s | 11.5 (15.9) s |
-| Draft over its limit, p95 (worst) | **1.10** (1.29) | 4.54 (6.12) |
-| Busy over the times alone | 1.01 | 1.00 |
-| Fullest worker in each half, MB | 164, 161 | 172, 173 |
+| | 70% | 70%, a worker lost | 150% | 150%, a worker lost |
+|---|---|---|---|---|
+| Done, cancelled | 45, 1 | 75, 8 | 66, 6 | 58, 5 |
+| First preview, p95 (worst) | 2.49 (3.72) s | 2.62 (3.31) s | 11.5 (15.9) s | 3.40 (4.18) s |
+| Draft over its limit, p95 (worst) | **1.10** (1.29) | **1.12** (1.48) | 4.54 (6.12) | 2.01 (2.49) |
+| The slowest draft that met the loss | | 15.8 s | | 44.9 s |
+| Busy over the times alone, less 10 s for a loss | 1.01 | 0.91 | 1.00 | 1.02 |
+| Fullest worker in each half, MB | 164, 161 | 162, 167 | 172, 173 | 170, 174 |
 
 ## What remains
 
