@@ -8,8 +8,8 @@
 #include <algorithm>
 #include <numeric>
 
-#include "base/hilbert.h"
-#include "base/random.h"
+#include "base/math/hilbert.h"
+#include "base/sampling/random.h"
 #include "render/local_tracer.h"
 #include "scene/scene_folder.h"
 #include "shading/shot_json.h"

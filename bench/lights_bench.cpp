@@ -5,10 +5,10 @@
 
 #include <benchmark/benchmark.h>
 
-#include "base/basis.h"
-#include "base/random.h"
-#include "base/sampler.h"
-#include "base/warp.h"
+#include "base/math/basis.h"
+#include "base/sampling/random.h"
+#include "base/sampling/sampler.h"
+#include "base/sampling/warp.h"
 #include "shading/lights.h"
 
 namespace ferry {

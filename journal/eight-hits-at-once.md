@@ -6,7 +6,7 @@ random number decides, and one wait for memory after another.
 
 So `Shader` takes eight hits at a time, one in each lane of an AVX2 register (59f9b25). A branch
 becomes a select, a lobe or a kind of light that no lane has is skipped, and eight waits for memory
-overlap. `base/wide.h` gives each lane the bits of a lone number, so a sample does not depend on its
+overlap. `base/math/wide.h` gives each lane the bits of a lone number, so a sample does not depend on its
 neighbours, and the farm still matches the reference. The first version changed no arithmetic and
 rendered six images byte for byte as before, which was its test.
 

@@ -31,7 +31,7 @@ buffers and map nodes.
 | | with slack (7c7c0af), at the end | 280 | 300 |
 
 **Turns of many attempts** (441b682). The inbox sorts by job and age only, a turn's rays go in waves whoever
-they belong to, and `Postbag` sorts the outcome into runs without allocating for any. The price is that a
+they belong to, and `TraceOutbox` sorts the outcome into runs without allocating for any. The price is that a
 region which cannot be read loses every attempt in the turn, and not only those that needed it. A camera ray
 travels as its pixel and sample. A hit keeps its triangle's place, so it is never looked for twice.
 

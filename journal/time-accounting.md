@@ -4,7 +4,7 @@
 
 `ferry explain` must divide a worker's time among stages that last well under a microsecond a ray, for
 less than 1%. So code only marks what it is doing, and a timer on each thread's CPU clock takes a look
-(`base/activity.h`, 1a49c18). Two other ways were passed over, and not built: a clock for every stage
+(`base/system/activity.h`, 1a49c18). Two other ways were passed over, and not built: a clock for every stage
 of every ray, and a look from the worker's loop, which wakes just when a turn ends and would keep a
 thousand idle workers ticking.
 

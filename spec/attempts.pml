@@ -1,4 +1,4 @@
-// A home traces one tile: src/worker/home.cpp, unit_book.cpp, bundle_tracer.cpp and FilmKeeper::commit.
+// A home traces one tile: src/worker/tiles/home.cpp, unit_book.cpp, bundle_tracer.cpp and FilmKeeper::commit.
 //
 // The tile has one pixel and two samples, each a unit of its own. A unit's path goes to another
 // worker, hits something there, and forks a shadow ray. Both rays bring light.

@@ -1,5 +1,5 @@
-// One tile is kept, recorded and pruned: src/worker/film_keeper.cpp, src/store/tile_store.cpp,
-// src/coordinator/film_ledger.cpp and Job::record_counts.
+// One tile is kept, recorded and pruned: src/worker/tiles/film_keeper.cpp, src/store/tile_store.cpp,
+// src/coordinator/film/film_ledger.cpp and Job::record_counts.
 //
 // attempts.pml shows that a state is right whoever made it, so here a state is just its count, and
 // a set of states is a mask. Reports and plans are numbered, and one that is late is never applied

@@ -1,4 +1,4 @@
-// A keeper has one unit traced in pieces: src/worker/unit_book.cpp and borrower.cpp.
+// A keeper has one unit traced in pieces: src/worker/tiles/tile_scheduler.cpp and borrower.cpp.
 //
 // attempts.pml shows that a home's sums for a piece are right. The unit has two rows, each a digit
 // in base four. A keeper cuts it into both rows, or leaves it whole, as its memory allows.

@@ -10,7 +10,7 @@ ROWS = [
     ["scene", "shading"],
     ["render"],
     ["import", "bake", "harbor"],
-    ["protocol", "store", "net"],
+    ["protocol", "store", "net", "runtime"],
     ["coordinator", "worker", "client"],
     ["simulator"],
     ["cli"],

@@ -61,7 +61,7 @@ def check_libm(root):
         for line in subprocess.check_output(command, cwd=root, text=True).splitlines():
             place, symbol = line.split()[0], line.split()[-1]
             if INEXACT_FUNCTION.fullmatch(symbol):
-                yield f"{place} calls {symbol}, whose bits vary by CPU; use base/elementary.h"
+                yield f"{place} calls {symbol}, whose bits vary by CPU; use base/math/elementary.h"
 
 
 def check_scripts(root):

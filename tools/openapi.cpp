@@ -10,8 +10,8 @@
 #include <regex>
 
 #include "base/error.h"
-#include "base/file.h"
-#include "protocol/http_api.h"
+#include "base/system/file.h"
+#include "protocol/api/http_api.h"
 
 namespace ferry {
 namespace {

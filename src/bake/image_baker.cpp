@@ -2,7 +2,7 @@
 
 #include "bake/part_baker.h"
 #include "base/error.h"
-#include "base/random.h"
+#include "base/sampling/random.h"
 
 namespace ferry {
 namespace {

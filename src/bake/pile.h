@@ -7,8 +7,8 @@
 #include <mutex>
 #include <utility>
 
-#include "base/file.h"
-#include "base/math.h"
+#include "base/math/math.h"
+#include "base/system/file.h"
 #include "base/units.h"
 
 namespace ferry {

@@ -4,7 +4,7 @@
 
 #include "bake/pile.h"
 #include "base/error.h"
-#include "base/packing.h"
+#include "base/math/packing.h"
 
 namespace ferry {
 namespace {

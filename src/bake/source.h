@@ -6,8 +6,8 @@
 #include <vector>
 
 #include "base/hash.h"
+#include "base/math/transform.h"
 #include "base/texel_image.h"
-#include "base/transform.h"
 #include "shading/surface_parameters.h"
 #include "shading/texture_binding.h"
 

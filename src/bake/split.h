@@ -3,9 +3,9 @@
 #include <span>
 #include <vector>
 
-#include "base/box.h"
 #include "base/error.h"
 #include "base/hash.h"
+#include "base/math/box.h"
 
 // The rule that grows the k-d tree. It looks only at a cell's lowest-ranked items, which can be
 // found without holding the cell, so it gives the same tree in memory and on disk. See

@@ -1,6 +1,6 @@
 #include "base/sections.h"
 
-#include "base/math.h"
+#include "base/math/math.h"
 
 namespace ferry {
 namespace {

@@ -1,7 +1,7 @@
 #include "base/texel_image.h"
 
-#include "base/elementary.h"
-#include "base/packing.h"
+#include "base/math/elementary.h"
+#include "base/math/packing.h"
 
 namespace ferry {
 namespace {

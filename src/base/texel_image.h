@@ -3,7 +3,7 @@
 #include <array>
 #include <vector>
 
-#include "base/rgb.h"
+#include "base/math/rgb.h"
 
 namespace ferry {
 

@@ -6,7 +6,7 @@
 #include <iostream>
 
 #include "base/error.h"
-#include "cli/commands.h"
+#include "cli/commands/commands.h"
 #include "cli/help.h"
 #include "cli/signals.h"
 

@@ -8,7 +8,7 @@
 #include <mutex>
 #include <thread>
 
-#include "base/draft.h"
+#include "base/system/temporary_file.h"
 
 namespace ferry {
 namespace {

@@ -8,7 +8,7 @@
 #include "base/error.h"
 #include "base/units.h"
 #include "net/web/client.h"
-#include "protocol/http_api.h"
+#include "protocol/api/http_api.h"
 
 namespace ferry {
 namespace {

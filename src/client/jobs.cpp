@@ -58,18 +58,18 @@ void check_not_abandoned(const pb::JobInfo& job) {
   if (job.state() == pb::JobInfo::FAILED) throw Failure("job {} failed{}", job.job(), reason);
 }
 
-pb::JobInfo await_job(FarmClient& farm, pb::JobInfo job, Darkroom* darkroom,
+pb::JobInfo await_job(FarmClient& farm, pb::JobInfo job, ImageAssembler* assembler,
                       const std::function<void(const pb::JobInfo&)>& on_news) {
   for (const auto start = FarmClient::Clock::now();; job = look_up_job(farm, job.job())) {
     const auto polled = FarmClient::Clock::now();
     check_not_abandoned(job);
     bool whole = true;
-    if (darkroom != nullptr) {
-      const uint32_t samples = darkroom->shot().samples;
-      const std::optional<std::string> trouble = darkroom->fetch(job, samples);
+    if (assembler != nullptr) {
+      const uint32_t samples = assembler->shot().samples;
+      const std::optional<std::string> trouble = assembler->fetch(job, samples);
       if (trouble && job.reason().empty()) job.set_reason(*trouble);
-      darkroom->refresh_viewer(job);
-      whole = darkroom->least_samples() == samples;
+      assembler->refresh_viewer(job);
+      whole = assembler->least_samples() == samples;
     }
     if (job.state() == pb::JobInfo::DONE && whole) return job;
     on_news(job);

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "client/darkroom.h"
+#include "client/image_assembler.h"
 
 namespace ferry {
 
@@ -18,10 +18,10 @@ uint32_t previous_try(const pb::FarmInfo& farm, const pb::SubmitRequest& request
 void check_not_abandoned(const pb::JobInfo& job);
 
 // Follows a job from `job`, an answer of `look_up_job`, until it is done, and returns the last
-// answer. If there is a darkroom, each tile goes to it as soon as it is final, so that little is
-// left to fetch at the end; on return it has every tile at the full count. `on_news` gets each
-// answer; its reason also tells of tiles that cannot be had for now.
-pb::JobInfo await_job(FarmClient& farm, pb::JobInfo job, Darkroom* darkroom,
+// answer. If there is a image assembler, each tile goes to it as soon as it is final, so that
+// little is left to fetch at the end; on return it has every tile at the full count. `on_news` gets
+// each answer; its reason also tells of tiles that cannot be had for now.
+pb::JobInfo await_job(FarmClient& farm, pb::JobInfo job, ImageAssembler* assembler,
                       const std::function<void(const pb::JobInfo&)>& on_news);
 
 }  // namespace ferry

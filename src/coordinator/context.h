@@ -1,10 +1,10 @@
 #pragma once
 
-#include "coordinator/blob_holds.h"
+#include "coordinator/api/logbook.h"
+#include "coordinator/blobs/blob_holds.h"
 #include "coordinator/election.h"
-#include "coordinator/logbook.h"
-#include "protocol/endpoint.h"
 #include "protocol/terms.h"
+#include "protocol/wire/endpoint.h"
 
 namespace ferry {
 

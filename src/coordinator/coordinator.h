@@ -2,11 +2,11 @@
 
 #include <memory>
 
-#include "coordinator/job_limits.h"
-#include "coordinator/replica_allowance.h"
-#include "net/runtime.h"
+#include "coordinator/jobs/job_limits.h"
+#include "coordinator/scenes/replica_allowance.h"
 #include "net/transport.h"
 #include "protocol/api.pb.h"
+#include "runtime/runtime.h"
 #include "store/metadata.h"
 
 namespace ferry {

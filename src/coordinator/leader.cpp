@@ -28,19 +28,19 @@ pb::FarmRecord farm_record(const CoordinatorOptions& options, Runtime& runtime,
 Leader::Leader(const CoordinatorOptions& options, Runtime& runtime, Endpoint& endpoint,
                Election& election, const Election::Entries& entries)
     : context_{options, runtime, endpoint, election, farm_record(options, runtime, entries)},
-      roster_(context_, entries, [this](WorkerNumber worker) { forget_worker(worker); }),
-      directory_(context_, roster_),
-      collector_(context_, roster_, directory_),
-      library_(context_, roster_, directory_, entries),
-      builder_(context_, roster_, directory_, library_),
-      board_(context_, roster_, directory_, library_, entries),
-      departures_(context_, roster_, directory_, library_, board_),
-      desk_(context_, roster_, directory_, library_, builder_, board_, departures_),
+      membership_(context_, entries, [this](WorkerNumber worker) { forget_worker(worker); }),
+      directory_(context_, membership_),
+      blob_gc_(context_, membership_, directory_),
+      library_(context_, membership_, directory_, entries),
+      builder_(context_, membership_, directory_, library_),
+      board_(context_, membership_, directory_, library_, entries),
+      drainer_(context_, membership_, directory_, library_, board_),
+      desk_(context_, membership_, directory_, library_, builder_, board_, drainer_),
       elected_at_(runtime.now()) {
   election.write({{kFarmKey, context_.farm.SerializeAsString()}},
                  [this] { farm_recorded_ = true; });
   // Workers that are still answered by the last leader would not look for another.
-  for (const auto& entry : roster_.known()) send_plan(roster_[entry.second]);
+  for (const auto& entry : membership_.known()) send_plan(membership_[entry.second]);
   lifetime_.every(runtime, kTick, [this] { tick(); });
   // A worker that finds a job's blob on its own disk again has no reason to say so.
   lifetime_.every(runtime, kSearchPeriod, [this] {
@@ -50,9 +50,9 @@ Leader::Leader(const CoordinatorOptions& options, Runtime& runtime, Endpoint& en
 }
 
 void Leader::hear(const Address& from, const pb::Heartbeat& heartbeat) {
-  Roster::Member* member = nullptr;
+  Membership::Member* member = nullptr;
   try {
-    member = roster_.hear(heartbeat);
+    member = membership_.hear(heartbeat);
   } catch (const BadInput& refusal) {
     context_.logbook.note_refusal(heartbeat.worker().name(), refusal.what());
     pb::Envelope envelope;
@@ -86,7 +86,7 @@ void Leader::hear(const Address& from, const pb::Heartbeat& heartbeat) {
   send_plan(*member);
 }
 
-void Leader::take_reports(Roster::Member& member, const pb::Heartbeat& heartbeat) {
+void Leader::take_reports(Membership::Member& member, const pb::Heartbeat& heartbeat) {
   const auto worker = static_cast<WorkerNumber>(member.record.number());
   member.reported = heartbeat.sequence();
   for (const pb::SceneReport& report : heartbeat.scenes()) {
@@ -126,44 +126,45 @@ void Leader::describe(pb::CoordinatorInfo& info) const {
 
 bool Leader::settle() {
   bool all_reported = true;
-  for (const auto& entry : roster_.known()) {
-    const Roster::Member& member = roster_[entry.second];
+  for (const auto& entry : membership_.known()) {
+    const Membership::Member& member = membership_[entry.second];
     all_reported = all_reported && member.up && member.reported > 0;
   }
   return farm_recorded_ && (all_reported || context_.runtime.now() - elected_at_ >= kSettlingTime);
 }
 
 void Leader::tick() {
-  roster_.review();
-  context_.election.set_workers(roster_.count_heard());
-  if (std::exchange(roster_revision_, roster_.revision()) != roster_.revision())
+  membership_.review();
+  context_.election.set_workers(membership_.count_heard());
+  if (std::exchange(membership_revision_, membership_.revision()) != membership_.revision())
     hang_up_on_the_lost();
   settled_ = settled_ || settle();
   if (!settled_) return;
 
   library_.review();
-  collector_.review();
+  blob_gc_.review();
   board_.review(builder_.wants_the_farm());
   builder_.review(board_.is_idle());
-  departures_.review();
-  for (const WorkerNumber worker : roster_.up()) {
-    if (roster_[worker].sent < context_.urgent_revision) send_plan(roster_[worker]);
+  drainer_.review();
+  for (const WorkerNumber worker : membership_.up()) {
+    if (membership_[worker].sent < context_.urgent_revision) send_plan(membership_[worker]);
   }
 }
 
 void Leader::hang_up_on_the_lost() {
   std::erase_if(in_touch_, [&](const auto& entry) {
-    const bool lost =
-        !roster_.is_up(entry.first) || roster_[entry.first].record.session() != entry.second.second;
+    const bool lost = !membership_.is_up(entry.first) ||
+                      membership_[entry.first].record.session() != entry.second.second;
     if (lost) context_.endpoint.hang_up(entry.second.first);
     return lost;
   });
-  for (const WorkerNumber worker : roster_.up()) {
-    in_touch_[worker] = {roster_[worker].record.address(), roster_[worker].record.session()};
+  for (const WorkerNumber worker : membership_.up()) {
+    in_touch_[worker] = {membership_[worker].record.address(),
+                         membership_[worker].record.session()};
   }
 }
 
-void Leader::send_plan(Roster::Member& member) {
+void Leader::send_plan(Membership::Member& member) {
   const Address& address = member.record.address();
   if (context_.endpoint.transport().backlog(address) > kMaxPlanBacklog) return;
   pb::Envelope envelope;
@@ -181,7 +182,8 @@ void Leader::send_plan(Roster::Member& member) {
     plan.set_farm(context_.farm.id());
     plan.set_number(worker);
     plan.set_session(member.record.session());
-    if (roster_.revision() > since) *plan.mutable_crew() = roster_.crew(since);
+    if (membership_.revision() > since)
+      *plan.mutable_live_workers() = membership_.live_workers(since);
     pb::Catalog catalog;
     catalog.set_next_job(context_.farm.next_job());
     for (const auto& [id, scene] : library_.scenes()) {

@@ -1,7 +1,7 @@
 #pragma once
 
-#include "coordinator/collector.h"
-#include "coordinator/front_desk.h"
+#include "coordinator/api/api_handler.h"
+#include "coordinator/blobs/blob_gc.h"
 
 namespace ferry {
 
@@ -19,29 +19,29 @@ class Leader {
   void describe(pb::CoordinatorInfo& info) const;
 
  private:
-  void take_reports(Roster::Member& member, const pb::Heartbeat& heartbeat);
+  void take_reports(Membership::Member& member, const pb::Heartbeat& heartbeat);
   void forget_worker(WorkerNumber worker);
   bool settle();
   void tick();
   void hang_up_on_the_lost();
-  void send_plan(Roster::Member& member);
+  void send_plan(Membership::Member& member);
 
   LeaderContext context_;
-  Roster roster_;
+  Membership membership_;
   BlobDirectory directory_;
-  Collector collector_;
+  BlobGc blob_gc_;
   SceneLibrary library_;
   HarborBuilder builder_;
   JobBoard board_;
-  Departures departures_;
-  FrontDesk desk_;
+  Drainer drainer_;
+  ApiHandler desk_;
 
   // Until the workers have had time to report, it neither plans nor answers.
   bool settled_ = false;
   bool farm_recorded_ = false;
   Instant elected_at_;
   std::map<WorkerNumber, std::pair<Address, uint32_t>> in_touch_;  // With each one's session.
-  uint64_t roster_revision_ = 0;
+  uint64_t membership_revision_ = 0;
   Lifetime lifetime_;
 };
 

@@ -3,7 +3,7 @@
 #include <span>
 #include <vector>
 
-#include "base/box.h"
+#include "base/math/box.h"
 
 namespace ferry {
 

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "base/scratch.h"
+#include "base/system/scratch.h"
 #include "geometry/bvh.h"
 
 namespace ferry {

@@ -2,8 +2,8 @@
 
 #include <optional>
 
+#include "base/math/transform.h"
 #include "base/name_id.h"
-#include "base/transform.h"
 #include "geometry/slab.h"
 
 namespace ferry {

@@ -1,7 +1,7 @@
 #pragma once
 
 #include "base/hash.h"
-#include "base/vector.h"
+#include "base/math/vector.h"
 
 namespace ferry {
 

@@ -6,7 +6,7 @@
 #include <bit>
 #include <cstdint>
 
-#include "base/vector.h"
+#include "base/math/vector.h"
 
 // Eight floats at once. The arithmetic operators are the compiler's, and round as scalar ones do.
 namespace ferry {

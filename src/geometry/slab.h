@@ -2,7 +2,7 @@
 
 #include <array>
 
-#include "base/box.h"
+#include "base/math/box.h"
 #include "geometry/ray.h"
 #include "geometry/simd.h"
 

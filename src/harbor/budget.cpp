@@ -1,8 +1,8 @@
 #include "harbor/budget.h"
 
 #include "bake/part_baker.h"
-#include "base/elementary.h"
 #include "base/error.h"
+#include "base/math/elementary.h"
 #include "harbor/hall.h"
 #include "harbor/shots.h"
 

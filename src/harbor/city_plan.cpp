@@ -1,7 +1,7 @@
 #include "harbor/city_plan.h"
 
 #include "base/error.h"
-#include "base/hilbert.h"
+#include "base/math/hilbert.h"
 #include "harbor/noise.h"
 
 namespace ferry::harbor {

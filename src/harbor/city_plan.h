@@ -3,7 +3,7 @@
 #include <array>
 #include <vector>
 
-#include "base/vector.h"
+#include "base/math/vector.h"
 
 namespace ferry::harbor {
 

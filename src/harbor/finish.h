@@ -1,7 +1,7 @@
 #pragma once
 
 #include "bake/source.h"
-#include "base/random.h"
+#include "base/sampling/random.h"
 
 namespace ferry::harbor {
 

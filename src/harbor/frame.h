@@ -1,7 +1,7 @@
 #pragma once
 
-#include "base/elementary.h"
-#include "base/transform.h"
+#include "base/math/elementary.h"
+#include "base/math/transform.h"
 
 namespace ferry::harbor {
 

@@ -1,7 +1,7 @@
 #include "harbor/hall.h"
 
-#include "base/hilbert.h"
-#include "base/random.h"
+#include "base/math/hilbert.h"
+#include "base/sampling/random.h"
 
 namespace ferry::harbor {
 namespace {

@@ -4,7 +4,7 @@
 #include <vector>
 
 #include "base/hash.h"
-#include "base/math.h"
+#include "base/math/math.h"
 
 namespace ferry::harbor {
 

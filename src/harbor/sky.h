@@ -1,7 +1,7 @@
 #pragma once
 
+#include "base/math/vector.h"
 #include "base/texel_image.h"
-#include "base/vector.h"
 
 namespace ferry::harbor {
 

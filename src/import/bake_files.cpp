@@ -5,7 +5,7 @@
 #include <algorithm>
 
 #include "base/error.h"
-#include "base/resources.h"
+#include "base/system/resources.h"
 #include "import/default_shot.h"
 #include "import/gltf/gltf_importer.h"
 #include "import/pbrt/pbrt_importer.h"

@@ -4,7 +4,7 @@
 #include <memory>
 
 #include "base/error.h"
-#include "base/file.h"
+#include "base/system/file.h"
 
 namespace ferry {
 

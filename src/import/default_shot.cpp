@@ -1,6 +1,6 @@
 #include "import/default_shot.h"
 
-#include "base/elementary.h"
+#include "base/math/elementary.h"
 #include "geometry/slab.h"
 
 namespace ferry {

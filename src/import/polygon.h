@@ -4,7 +4,7 @@
 #include <span>
 #include <vector>
 
-#include "base/vector.h"
+#include "base/math/vector.h"
 
 namespace ferry {
 

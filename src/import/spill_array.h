@@ -5,7 +5,7 @@
 #include <optional>
 
 #include "base/error.h"
-#include "base/file.h"
+#include "base/system/file.h"
 #include "base/units.h"
 
 namespace ferry {

@@ -75,7 +75,7 @@ std::string alternative_name(const std::string& host) {
 
 }  // namespace
 
-CertifiedKey found_authority() {
+CertifiedKey create_ca() {
   return issue("Ferry authority", 20,
                {{NID_basic_constraints, "critical,CA:TRUE,pathlen:0"},
                 {NID_key_usage, "critical,keyCertSign"},

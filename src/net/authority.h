@@ -13,7 +13,7 @@ struct CertifiedKey {
 };
 
 // Good for 20 years.
-CertifiedKey found_authority();
+CertifiedKey create_ca();
 
 // Good for 10 years, as a server and as a client, under each of those names and addresses, and as
 // 127.0.0.1. Throws BadInput if one is neither.

@@ -5,9 +5,9 @@
 #include <deque>
 #include <unordered_map>
 
-#include "net/asio_runtime.h"
 #include "net/framing.h"
 #include "net/handshake.h"
+#include "runtime/asio_runtime.h"
 
 namespace ferry {
 

@@ -13,7 +13,7 @@ constexpr Duration kTimeToProve = 7s;
 
 Listener::Listener(AsioRuntime& runtime, const HostPort& bind_to, const Limits& limits)
     : runtime_(runtime),
-      doorway_(runtime.loop(), bind_to, limits.buffer_bytes),
+      acceptor_(runtime.loop(), bind_to, limits.buffer_bytes),
       strangers_(kMostStrangers, 0),
       challenged_(limits.peers / 2, 0),
       peers_(limits.peers, limits.unfinished_bytes),
@@ -22,20 +22,20 @@ Listener::Listener(AsioRuntime& runtime, const HostPort& bind_to, const Limits& 
 void Listener::start(std::optional<Handshake> handshake, std::function<void(ByteView)> on_message) {
   handshake_ = std::move(handshake);
   on_message_ = std::move(on_message);
-  doorway_.open({std::bind_front(&Listener::admit, this), [this](const std::string& why) {
-                   runtime_.warn("cannot accept a connection: {}", why);
-                 }});
+  acceptor_.open({std::bind_front(&Listener::admit, this), [this](const std::string& why) {
+                    runtime_.warn("cannot accept a connection: {}", why);
+                  }});
 }
 
 void Listener::admit(tcp::socket socket, const std::string& from) {
   const auto connection = connections_.emplace(connections_.end(), std::move(socket), from);
   if (!handshake_) connection->frames.emplace();
-  connection->seat.emplace([this, connection] {
+  connection->slot.emplace([this, connection] {
     runtime_.warn("closed a connection from {} to make room for others",
                   LogField("peer", connection->from));
     connections_.erase(connection);
   });
-  connection->seat->enter(strangers_, from);
+  connection->slot->enter(strangers_, from);
   connection->time_to_prove = std::make_unique<asio::steady_timer>(runtime_.loop(), kTimeToProve);
   connection->time_to_prove->async_wait(
       connection->lifetime.guard([this, connection](std::error_code) {
@@ -62,7 +62,7 @@ void Listener::read(Place connection) {
   connection->socket.async_wait(
       tcp::socket::wait_read,
       connection->lifetime.guard([this, connection](std::error_code) { read(connection); }));
-  if (connection->seat->is_in(peers_)) connection->seat->hold(connection->frames->held_bytes());
+  if (connection->slot->is_in(peers_)) connection->slot->hold(connection->frames->held_bytes());
 }
 
 // An honest dialler says no more until it is answered.
@@ -78,19 +78,19 @@ bool Listener::hear_greeting(Connection& connection, ByteView bytes) {
   std::optional<Handshake::Answer> answer = handshake_->answer(greeting);
   if (!answer) return false;
   connection.frames.emplace(std::move(answer->cipher));
-  connection.seat->enter(challenged_, connection.from);
+  connection.slot->enter(challenged_, connection.from);
   return send(connection.socket.native_handle(), &answer->challenge, sizeof(Challenge),
               MSG_NOSIGNAL) == sizeof(Challenge);
 }
 
 bool Listener::hear_frames(Connection& connection, ByteView bytes) {
   const bool sound = connection.frames->feed(bytes, [&](ByteView message) {
-    connection.seat->hold(0);
+    connection.slot->hold(0);
     on_message_(message);
   });
   if (sound && connection.time_to_prove && connection.frames->has_begun()) {
     connection.time_to_prove.reset();
-    connection.seat->enter(peers_, connection.from);
+    connection.slot->enter(peers_, connection.from);
   }
   return sound;
 }

@@ -1,10 +1,10 @@
 #pragma once
 
-#include "net/asio_runtime.h"
-#include "net/doorway.h"
+#include "net/acceptor.h"
+#include "net/connection_limiter.h"
 #include "net/framing.h"
 #include "net/handshake.h"
-#include "net/room.h"
+#include "runtime/asio_runtime.h"
 
 namespace ferry {
 
@@ -23,7 +23,7 @@ class Listener {
 
   Listener(AsioRuntime& runtime, const HostPort& bind_to, const Limits& limits);
 
-  uint16_t port() const { return doorway_.port(); }
+  uint16_t port() const { return acceptor_.port(); }
   // Without a handshake, whoever says hello is a peer.
   void start(std::optional<Handshake> handshake, std::function<void(ByteView)> on_message);
 
@@ -36,7 +36,7 @@ class Listener {
     std::string from;
     Bytes greeting;
     std::optional<FrameReader> frames;  // Once it has been challenged, if it needs to be.
-    std::optional<Room::Seat> seat;
+    std::optional<ConnectionLimiter::Slot> slot;
     std::unique_ptr<asio::steady_timer> time_to_prove;
     Lifetime lifetime;
   };
@@ -48,12 +48,12 @@ class Listener {
   bool hear_frames(Connection& connection, ByteView bytes);
 
   AsioRuntime& runtime_;
-  Doorway doorway_;
+  Acceptor acceptor_;
   std::optional<Handshake> handshake_;
   std::function<void(ByteView)> on_message_;
-  Room strangers_;
-  Room challenged_;
-  Room peers_;
+  ConnectionLimiter strangers_;
+  ConnectionLimiter challenged_;
+  ConnectionLimiter peers_;
   std::list<Connection> connections_;
   Bytes buffer_;
 };

@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "base/resources.h"
+#include "base/system/resources.h"
 #include "net/dialler.h"
 #include "net/listener.h"
 

@@ -1,9 +1,9 @@
 #pragma once
 
-#include "net/asio_runtime.h"
 #include "net/handshake.h"
 #include "net/host_port.h"
 #include "net/transport.h"
+#include "runtime/asio_runtime.h"
 
 namespace ferry {
 

@@ -1,7 +1,7 @@
 #pragma once
 
-#include "protocol/blob_transfer.h"
 #include "protocol/memory_budget.h"
+#include "protocol/wire/blob_transfer.h"
 
 // The limits of baking on a farm, on which clients, the leader and workers agree.
 namespace ferry {

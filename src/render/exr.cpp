@@ -18,7 +18,7 @@
 #include <mutex>
 
 #include "base/error.h"
-#include "base/file.h"
+#include "base/system/file.h"
 
 namespace ferry {
 namespace {

@@ -3,7 +3,7 @@
 #include <strings.h>
 
 #include "base/error.h"
-#include "base/file.h"
+#include "base/system/file.h"
 #include "render/exr.h"
 #include "render/png.h"
 

@@ -39,7 +39,7 @@ std::vector<std::string> layers_of(const Shot& shot) {
   return layers;
 }
 
-ProofPress::ProofPress(const Shot& shot, const std::string& layer, uint32_t step)
+PreviewEncoder::PreviewEncoder(const Shot& shot, const std::string& layer, uint32_t step)
     : layout_(shot), step_(step) {
   if (const auto layers = layers_of(shot); std::ranges::count(layers, layer) == 0)
     throw BadInput("the shot has no such layer; it has {}", fmt::join(layers, ", "));
@@ -51,7 +51,7 @@ ProofPress::ProofPress(const Shot& shot, const std::string& layer, uint32_t step
   if (channels_.size() == 1) channels_.assign(3, size_t{channels_.front()});
 }
 
-std::vector<uint16_t> ProofPress::print(const TileSums& tile, uint32_t samples) const {
+std::vector<uint16_t> PreviewEncoder::print(const TileSums& tile, uint32_t samples) const {
   const std::vector<Rgb> colours =
       channels_.empty() ? object_colours(tile, samples) : means(tile, samples);
   std::vector<uint16_t> values;
@@ -63,7 +63,7 @@ std::vector<uint16_t> ProofPress::print(const TileSums& tile, uint32_t samples) 
 }
 
 // A square is developed as one pixel that has all their samples.
-std::vector<Rgb> ProofPress::means(const TileSums& tile, uint32_t samples) const {
+std::vector<Rgb> PreviewEncoder::means(const TileSums& tile, uint32_t samples) const {
   const PixelRect& rect = tile.rect();
   const TileGrid squares({0, 0, rect.width(), rect.height()}, step_);
   std::vector<Sum> total(tile.channel_count());
@@ -84,7 +84,7 @@ std::vector<Rgb> ProofPress::means(const TileSums& tile, uint32_t samples) const
   return colours;
 }
 
-std::vector<Rgb> ProofPress::object_colours(const TileSums& tile, uint32_t samples) const {
+std::vector<Rgb> PreviewEncoder::object_colours(const TileSums& tile, uint32_t samples) const {
   const PixelRect& rect = tile.rect();
   const TileGrid squares(rect, step_);
   std::vector<Rgb> colours(squares.count());

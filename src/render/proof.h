@@ -12,12 +12,12 @@ std::vector<std::string> layers_of(const Shot& shot);
 // the mean of each square of `step` pixels a side, in rows, as three linear values. Each value is
 // the upper half of a float, so it has a float's range and is within 0.4%. A layer with one channel
 // repeats it, and a Cryptomatte has a colour for each object.
-class ProofPress {
+class PreviewEncoder {
  public:
   static constexpr uint32_t kMostStep = 8;
 
   // Throws BadInput unless the shot has that layer, and the step is a power of two in range.
-  ProofPress(const Shot& shot, const std::string& layer, uint32_t step);
+  PreviewEncoder(const Shot& shot, const std::string& layer, uint32_t step);
 
   const FilmLayout& layout() const { return layout_; }
   std::vector<uint16_t> print(const TileSums& tile, uint32_t samples) const;

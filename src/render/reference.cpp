@@ -5,8 +5,8 @@
 
 #include <chrono>
 
-#include "base/activity.h"
-#include "base/resources.h"
+#include "base/system/activity.h"
+#include "base/system/resources.h"
 #include "base/units.h"
 #include "render/cryptomatte.h"
 #include "render/tile_grid.h"
@@ -79,7 +79,7 @@ ReferenceResult Reference::render(const Frame& frame, const OnTile& on_tile) {
       0U, grid.count(),
       [&](uint32_t) {
         sample_this_thread();
-        const Doing doing(Activity::kTracing);
+        const ScopedActivity doing(Activity::kTracing);
         TileSums tile(grid.rect(next_tile++), frame.film.channel_count());
         tracers.local().add_samples(0, shot.samples, tile);
         develop(frame.film, tile, shot.samples, result.image);

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "base/lanes.h"
+#include "base/math/lanes.h"
 #include "render/intersect.h"
 
 namespace ferry {

@@ -1,6 +1,6 @@
 #include "render/texturing.h"
 
-#include "base/activity.h"
+#include "base/system/activity.h"
 
 namespace ferry {
 namespace {
@@ -87,7 +87,7 @@ void Texturing::clear() {
 
 Mask Texturing::apply(Mask lanes, const Surfaces& surfaces, Floats width, Mask is_sharp,
                       TexturedSurfaces& result) {
-  const Doing doing(Activity::kTextures);
+  const ScopedActivity doing(Activity::kTextures);
   FERRY_ASSERT(reads_.empty());
   const Floats footprint = width * uv_density(surfaces.u_gradient, surfaces.v_gradient);
   for (const int lane : lanes) {
@@ -119,7 +119,7 @@ Mask Texturing::apply(Mask lanes, const Surfaces& surfaces, Floats width, Mask i
 }
 
 std::optional<Rgb> Texturing::look_up(int lane, const LightOrigin& place) {
-  const Doing doing(Activity::kTextures);
+  const ScopedActivity doing(Activity::kTextures);
   purposes_.push_back({place.texture, lane, place.uv, 0});
   read_the_rest();
   if (!reads_.back().texels) return std::nullopt;

@@ -1,7 +1,7 @@
 #pragma once
 
-#include "base/elementary.h"
-#include "base/rgb.h"
+#include "base/math/elementary.h"
+#include "base/math/rgb.h"
 
 namespace ferry {
 

@@ -4,7 +4,7 @@
 #include <mutex>
 
 #include "base/hash.h"
-#include "base/reserved_array.h"
+#include "base/system/reserved_array.h"
 #include "scene/texture.h"
 
 namespace ferry {

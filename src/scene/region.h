@@ -2,7 +2,7 @@
 
 #include <vector>
 
-#include "base/settled_bytes.h"
+#include "base/system/settled_bytes.h"
 #include "geometry/bvh.h"
 #include "geometry/instance.h"
 #include "geometry/triangle.h"

@@ -2,8 +2,8 @@
 
 #include <algorithm>
 
-#include "base/activity.h"
-#include "base/resources.h"
+#include "base/system/activity.h"
+#include "base/system/resources.h"
 
 namespace ferry {
 
@@ -105,7 +105,7 @@ std::shared_ptr<const ResidentRegion> RegionCache::get(uint32_t region) {
 }
 
 std::shared_ptr<const ResidentRegion> RegionCache::load(uint32_t region, const Read& read) {
-  const Doing doing(Activity::kLoading);
+  const ScopedActivity doing(Activity::kLoading);
   std::vector<std::shared_ptr<const Companion>> companions;
   for (const uint32_t asset : scene_.companions(region)) {
     companions.push_back(get_companion(asset, read));

@@ -5,7 +5,7 @@
 #include <mutex>
 #include <unordered_set>
 
-#include "base/draft.h"
+#include "base/system/temporary_file.h"
 #include "scene/blobs.h"
 #include "scene/scene_index.h"
 

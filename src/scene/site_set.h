@@ -1,6 +1,6 @@
 #pragma once
 
-#include "base/scratch.h"
+#include "base/system/scratch.h"
 #include "scene/scene_map.h"
 
 namespace ferry {

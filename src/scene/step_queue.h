@@ -1,6 +1,6 @@
 #pragma once
 
-#include "base/scratch.h"
+#include "base/system/scratch.h"
 #include "geometry/simd.h"
 
 namespace ferry {

@@ -1,7 +1,7 @@
 #pragma once
 
 #include "base/bytes.h"
-#include "base/lanes.h"
+#include "base/math/lanes.h"
 #include "base/texel_image.h"
 #include "scene/blobs.h"
 #include "shading/texture_binding.h"

@@ -1,6 +1,6 @@
 #include "shading/camera.h"
 
-#include "base/warp.h"
+#include "base/sampling/warp.h"
 
 namespace ferry {
 namespace {

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "base/lanes.h"
+#include "base/math/lanes.h"
 
 // How much a GGX surface reflects in all, by the cosine of the direction that lights it. The tables
 // are integrated at first use, to the same bits everywhere. Roughness is perceptual, in [0, 1].

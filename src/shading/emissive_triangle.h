@@ -1,6 +1,6 @@
 #pragma once
 
-#include "base/rgb.h"
+#include "base/math/rgb.h"
 #include "geometry/triangle.h"
 #include "shading/texture_binding.h"
 

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "base/lanes.h"
+#include "base/math/lanes.h"
 
 // The share of unpolarised light that a smooth boundary reflects. Cosines are in [0, 1], and eta is
 // the far side's index of refraction over the near side's.

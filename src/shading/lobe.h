@@ -1,7 +1,7 @@
 #pragma once
 
-#include "base/lanes.h"
-#include "base/warp.h"
+#include "base/math/lanes.h"
+#include "base/sampling/warp.h"
 
 // Lobes are the terms whose sum is a Bsdf. Each is made for one wo in each lane, and is already
 // scaled by what the layers above it let through. They have the same members:

@@ -1,7 +1,7 @@
 #pragma once
 
-#include "base/lanes.h"
-#include "base/warp.h"
+#include "base/math/lanes.h"
+#include "base/sampling/warp.h"
 
 namespace ferry {
 

@@ -1,7 +1,7 @@
 #include "shading/pixel_filter.h"
 
-#include "base/elementary.h"
-#include "base/wide.h"
+#include "base/math/elementary.h"
+#include "base/math/wide.h"
 
 namespace ferry {
 namespace {

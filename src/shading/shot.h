@@ -6,8 +6,8 @@
 #include <variant>
 #include <vector>
 
-#include "base/rgb.h"
-#include "base/transform.h"
+#include "base/math/rgb.h"
+#include "base/math/transform.h"
 
 // What an artist changes between frames. Positions are in the source's own coordinates, in double.
 // docs/shots.md describes the JSON form.

@@ -5,7 +5,7 @@
 #include <type_traits>
 
 #include "base/error.h"
-#include "base/sampler.h"
+#include "base/sampling/sampler.h"
 #include "geometry/slab.h"
 #include "shading/shot.h"
 

@@ -2,7 +2,7 @@
 
 #include <cstdint>
 
-#include "base/rgb.h"
+#include "base/math/rgb.h"
 
 namespace ferry {
 

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "base/vector.h"
+#include "base/math/vector.h"
 
 namespace ferry {
 

@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "base/math.h"
+#include "base/math/math.h"
 #include "base/units.h"
 
 namespace ferry::simulator {

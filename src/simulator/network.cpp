@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "base/math.h"
+#include "base/math/math.h"
 
 namespace ferry::simulator {
 namespace {

@@ -1,6 +1,6 @@
 #include "simulator/process.h"
 
-#include "base/math.h"
+#include "base/math/math.h"
 
 namespace ferry::simulator {
 namespace {

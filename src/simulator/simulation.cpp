@@ -5,7 +5,7 @@
 #include <algorithm>
 
 #include "protocol/memory_budget.h"
-#include "protocol/ray_batch.h"
+#include "protocol/wire/ray_batch.h"
 #include "simulator/artist.h"
 #include "simulator/janitor.h"
 #include "simulator/promises/promise.h"

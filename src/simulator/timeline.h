@@ -2,8 +2,8 @@
 
 #include <vector>
 
-#include "base/random.h"
-#include "net/runtime.h"
+#include "base/sampling/random.h"
+#include "runtime/runtime.h"
 
 namespace ferry::simulator {
 

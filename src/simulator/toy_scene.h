@@ -3,7 +3,7 @@
 #include <map>
 
 #include "bake/bake_task.h"
-#include "base/random.h"
+#include "base/sampling/random.h"
 #include "harbor/harbor.h"
 #include "scene/scene_index.h"
 #include "shading/shot.h"

@@ -1,7 +1,7 @@
 #include "store/blob_store.h"
 
 #include "base/error.h"
-#include "base/math.h"
+#include "base/math/math.h"
 #include "base/units.h"
 
 namespace ferry {

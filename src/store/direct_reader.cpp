@@ -10,8 +10,8 @@
 #include <memory>
 
 #include "base/error.h"
-#include "base/file.h"
-#include "base/math.h"
+#include "base/math/math.h"
+#include "base/system/file.h"
 #include "base/units.h"
 
 namespace ferry {

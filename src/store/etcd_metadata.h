@@ -1,7 +1,7 @@
 #pragma once
 
-#include "net/runtime.h"
 #include "net/web/client.h"
+#include "runtime/runtime.h"
 #include "store/metadata.h"
 
 namespace ferry {

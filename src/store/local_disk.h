@@ -3,7 +3,7 @@
 #include <mutex>
 #include <set>
 
-#include "base/file.h"
+#include "base/system/file.h"
 #include "store/direct_reader.h"
 
 namespace ferry {

@@ -3,8 +3,8 @@
 #include <charconv>
 #include <utility>
 
-#include "base/activity.h"
 #include "base/hash.h"
+#include "base/system/activity.h"
 #include "base/units.h"
 #include "store/byte_stream.h"
 
@@ -115,7 +115,7 @@ void TileStore::reread() {
 }
 
 TileStore::State TileStore::read(const Disk& disk, const TileStateName& name, const Entry& entry) {
-  const Doing doing(Activity::kFilm);
+  const ScopedActivity doing(Activity::kFilm);
   auto state = std::make_shared<Bytes>(entry.bytes);
   try {
     disk.read_at(file_name(entry.file), entry.offset, *state);
@@ -157,7 +157,7 @@ void TileStore::write_next() {
 
   const uint64_t file = runtime_.random() | 1;
   const auto write = [&disk = disk_, file, batch] {
-    const Doing doing(Activity::kFilm);
+    const ScopedActivity doing(Activity::kFilm);
     Bytes content;
     ferry::put(content, uint64_t{batch.size()});
     for (const auto& [name, state] : batch) ferry::put(content, Row{name, state->size()});

@@ -4,7 +4,7 @@
 #include <map>
 #include <set>
 
-#include "net/runtime.h"
+#include "runtime/runtime.h"
 #include "store/disk.h"
 #include "store/tile_state.h"
 

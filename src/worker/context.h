@@ -2,16 +2,16 @@
 
 #include <map>
 
-#include "protocol/endpoint.h"
 #include "protocol/memory_budget.h"
+#include "protocol/wire/endpoint.h"
 #include "store/blob_store.h"
-#include "worker/timesheets.h"
+#include "worker/status/job_profiles.h"
 #include "worker/worker.h"
 
 namespace ferry {
 
 // A worker's place in the farm, as the newest leader last described it.
-struct Standing {
+struct ClusterView {
   struct Peer {
     Address address;
     uint32_t session = 0;
@@ -24,24 +24,24 @@ struct Standing {
   uint64_t farm = 0;
   WorkerNumber number = kNoWorker;
   uint16_t session = 0;
-  std::map<WorkerNumber, Peer> crew;  // The workers that are up.
-  std::vector<uint32_t> lineup;       // The numbers of the jobs being traced, the preferred first.
+  std::map<WorkerNumber, Peer> live_workers;  // The workers that are up.
+  std::vector<uint32_t> lineup;  // The numbers of the jobs being traced, the preferred first.
 
   // Null if it is not up.
   const Address* address_of(uint32_t worker) const {
-    const auto found = crew.find(static_cast<WorkerNumber>(worker));
-    return found == crew.end() ? nullptr : &found->second.address;
+    const auto found = live_workers.find(static_cast<WorkerNumber>(worker));
+    return found == live_workers.end() ? nullptr : &found->second.address;
   }
 
   // A timeout that suits a small farm, made to suit this one. On a big farm messages wait longer
   // for each other, some link is always slow, and a false alarm costs every worker its attempts.
   Duration stretched(Duration timeout) const {
-    return timeout * static_cast<int>(clamp<size_t>(crew.size(), 40, 200)) / 40;
+    return timeout * static_cast<int>(clamp<size_t>(live_workers.size(), 40, 200)) / 40;
   }
 };
 
 // What a worker did for one job.
-struct Tally {
+struct JobCounters {
   uint64_t rays = 0;
   uint64_t hops = 0;
   uint64_t messages = 0;
@@ -66,9 +66,9 @@ struct WorkerContext {
   Endpoint& endpoint;
   BlobStore& blobs;
   const MemoryBudget budget;
-  Standing standing;
-  std::map<uint32_t, Tally> tallies;  // By job number.
-  Timesheets timesheets{options.threads};
+  ClusterView cluster;
+  std::map<uint32_t, JobCounters> job_counters;  // By job number.
+  JobProfiles profiles{options.threads};
 };
 
 }  // namespace ferry

@@ -30,7 +30,7 @@ void LeaderLink::receive(const Address& from, const pb::Plan& plan) {
     revision_ = 0;
     beat_soon();
   }
-  context_.standing.leader = from;
+  context_.cluster.leader = from;
   last_plan_ = context_.runtime.now();
   acknowledged_ = plan.acknowledged();
   if (plan.since() > revision_ || plan.revision() <= revision_) return;
@@ -57,7 +57,7 @@ void LeaderLink::say_goodbye(std::function<void()> on_heard) {
 void LeaderLink::beat_soon() {
   if (std::exchange(beat_due_, true)) return;
   const Duration spacing =
-      std::min<Duration>(kBeatPeriod, 20ms + 500us * context_.standing.crew.size());
+      std::min<Duration>(kBeatPeriod, 20ms + 500us * context_.cluster.live_workers.size());
   context_.runtime.after(std::max(Duration{}, last_beat_ + spacing - context_.runtime.now()),
                          [this] {
                            beat_due_ = false;
@@ -93,7 +93,7 @@ void LeaderLink::beat() {
   last_beat_ = context_.runtime.now();
   const bool led = last_beat_ - last_plan_ < kLeaderSilence;
   heartbeat.set_hears_leader(led);
-  for (const Address& to : led ? std::vector{context_.standing.leader} : options.coordinators) {
+  for (const Address& to : led ? std::vector{context_.cluster.leader} : options.coordinators) {
     if (context_.endpoint.transport().backlog(to) < kMaxBacklog)
       context_.endpoint.notify(to, envelope);
   }

@@ -1,16 +1,16 @@
 #include "worker/worker.h"
 
-#include "protocol/time_spent.h"
-#include "worker/bake_service.h"
-#include "worker/blob_service.h"
-#include "worker/health.h"
+#include "protocol/api/time_spent.h"
+#include "worker/bake/bake_service.h"
+#include "worker/bake/part_maker.h"
 #include "worker/leader_link.h"
-#include "worker/page_server.h"
-#include "worker/part_maker.h"
-#include "worker/ray_plane.h"
-#include "worker/scrubber.h"
-#include "worker/sweeper.h"
-#include "worker/vitals.h"
+#include "worker/status/health.h"
+#include "worker/status/process_metrics.h"
+#include "worker/storage/blob_gc_agent.h"
+#include "worker/storage/blob_service.h"
+#include "worker/storage/scrubber.h"
+#include "worker/textures/page_server.h"
+#include "worker/trace/ray_plane.h"
 
 namespace ferry {
 
@@ -20,48 +20,47 @@ class Worker::Parts {
   Parts(WorkerOptions options, Runtime& runtime, Transport& transport, Disk& disk)
       : options_(std::move(options)),
         blobs_(disk),
-        endpoint_(
-            runtime, transport,
-            {[this](pb::Request request, Endpoint::Respond respond) {
-               serve(std::move(request), std::move(respond));
-             },
-             [this](const pb::Envelope& notice) { receive(notice); },
-             [this](ByteView batch) { courier_.receive(batch); },
-             [this](const Address& peer) { health_.note_broken(peer); },
-             [this](const Address& to, ByteView letter) { return courier_.add(to, letter); }}),
+        endpoint_(runtime, transport,
+                  {[this](pb::Request request, Endpoint::Respond respond) {
+                     serve(std::move(request), std::move(respond));
+                   },
+                   [this](const pb::Envelope& notice) { receive(notice); },
+                   [this](ByteView batch) { router_.receive(batch); },
+                   [this](const Address& peer) { health_.note_broken(peer); },
+                   [this](const Address& to, ByteView letter) { return router_.add(to, letter); }}),
         context_{options_, runtime, endpoint_, blobs_, {options_.memory, options_.threads}},
-        courier_(runtime, endpoint_, context_.standing,
-                 {context_.budget.sending, options_.threads, options_.most_in_a_mesh},
-                 [this](const Run& run) { rays_.receive(run); }),
+        router_(runtime, endpoint_, context_.cluster,
+                {context_.budget.sending, options_.threads, options_.most_in_a_mesh},
+                [this](const Run& run) { rays_.receive(run); }),
         link_(context_, {[this](const pb::Plan& plan) { apply(plan); },
                          [this](pb::Heartbeat& heartbeat) {
                            health_.describe(heartbeat);
                            rays_.replicators().describe(heartbeat);
-                           vitals_.describe(heartbeat);
+                           metrics_.describe(heartbeat);
                            heartbeat.set_next_job(next_job_);
                          },
-                         [this](const std::string& scene) { return librarian_.report(scene); },
+                         [this](const std::string& scene) { return blob_sync_.report(scene); },
                          [this](JobId job) { return report(job); }}),
-        librarian_(context_, [this](const std::string& scene) { link_.touch_scene(scene); }),
+        blob_sync_(context_, [this](const std::string& scene) { link_.touch_scene(scene); }),
         blob_service_(context_),
         keeper_(context_, disk, [this](JobId job) { on_film_change(job); }),
-        stage_(context_, librarian_,
-               {[this](JobId job) { on_stage_change(job); },
-                [this] { rays_.replicators().follow_stage(); }}),
-        rays_(context_, stage_, keeper_, courier_),
-        page_server_(context_, stage_),
-        part_maker_(context_, stage_),
-        bakes_(context_, disk, stage_),
-        scrubber_(context_, stage_),
-        sweeper_(context_, librarian_),
-        health_(context_, disk, keeper_.store(), rays_.pace()) {
+        loader_(context_, blob_sync_,
+                {[this](JobId job) { on_loader_change(job); },
+                 [this] { rays_.replicators().follow_loader(); }}),
+        rays_(context_, loader_, keeper_, router_),
+        page_server_(context_, loader_),
+        part_maker_(context_, loader_),
+        bakes_(context_, disk, loader_),
+        scrubber_(context_, loader_),
+        gc_agent_(context_, blob_sync_),
+        health_(context_, disk, keeper_.store(), rays_.meter()) {
     for (const JobId job : keeper_.store().jobs()) {
       jobs_.insert(job);
       next_job_ = max(next_job_, job_number(job) + 1);
       link_.touch_job(job);
     }
     lifetime_.every(runtime, 1s, [this] {
-      for (const JobId job : stage_.planned()) link_.touch_job(job);
+      for (const JobId job : loader_.planned()) link_.touch_job(job);
     });
   }
 
@@ -83,10 +82,10 @@ class Worker::Parts {
         return blob_service_.serve(std::move(request), std::move(respond));
       case pb::Request::kReadPages: return page_server_.serve(request.read_pages(), respond);
       case pb::Request::kReadTiles: return keeper_.serve(request.read_tiles(), respond);
-      case pb::Request::kBorrow: return respond(rays_.home().book().lend(request.borrow()));
+      case pb::Request::kBorrow: return respond(rays_.home().scheduler().lend(request.borrow()));
       case pb::Request::kMakePart: return part_maker_.serve(request.make_part(), respond);
-      case pb::Request::kTakeStock: return respond(sweeper_.take_stock());
-      case pb::Request::kDiscard: return sweeper_.discard(request.discard(), respond);
+      case pb::Request::kTakeStock: return respond(gc_agent_.take_stock());
+      case pb::Request::kDiscard: return gc_agent_.discard(request.discard(), respond);
       case pb::Request::kBake: return bakes_.serve(std::move(*request.mutable_bake()), respond);
       case pb::Request::kFindReceipts:
         return bakes_.receipts().serve(request.find_receipts(), respond);
@@ -100,48 +99,48 @@ class Worker::Parts {
     for (const uint32_t peer : notice.plan().accusers())
       health_.suspect(static_cast<WorkerNumber>(peer));
     if (notice.has_tile_state()) keeper_.receive(bytes_of(notice.tile_state()));
-    if (notice.has_traced_piece()) rays_.home().book().receive(notice.traced_piece());
+    if (notice.has_traced_piece()) rays_.home().scheduler().receive(notice.traced_piece());
   }
 
   void apply(const pb::Plan& plan) {
     charge_jobs();
-    Standing& standing = context_.standing;
-    standing.farm = plan.farm();
-    standing.number = static_cast<WorkerNumber>(plan.number());
-    standing.session = static_cast<uint16_t>(plan.session());
-    if (plan.has_crew()) apply(plan.crew(), plan.since() == 0);
+    ClusterView& cluster = context_.cluster;
+    cluster.farm = plan.farm();
+    cluster.number = static_cast<WorkerNumber>(plan.number());
+    cluster.session = static_cast<uint16_t>(plan.session());
+    if (plan.has_live_workers()) apply(plan.live_workers(), plan.since() == 0);
     if (plan.has_lineup())
-      standing.lineup.assign(plan.lineup().jobs().begin(), plan.lineup().jobs().end());
+      cluster.lineup.assign(plan.lineup().jobs().begin(), plan.lineup().jobs().end());
     if (plan.has_catalog()) apply(plan.catalog());
     for (const pb::ScenePlan& scene : plan.scenes()) {
       scenes_.insert(scene.index().id());
-      librarian_.apply(scene);
+      blob_sync_.apply(scene);
       // The leader may have passed over the last report, before it knew the scene.
       link_.touch_scene(scene.index().id());
-      stage_.apply(scene);
+      loader_.apply(scene);
     }
     for (const pb::JobPlan& job : plan.jobs()) {
       jobs_.insert(job.job());
-      if (stage_.is_planned(job_number(job.job())) && !job.tracing()) link_.touch_job(job.job());
-      librarian_.apply(job);
-      stage_.apply(job);
+      if (loader_.is_planned(job_number(job.job())) && !job.tracing()) link_.touch_job(job.job());
+      blob_sync_.apply(job);
+      loader_.apply(job);
       keeper_.apply(job);
       rays_.home().borrower().apply(job);
     }
-    stage_.review();
+    loader_.review();
     for (const pb::ReliefPlan& relief : plan.relief()) rays_.replicators().apply(relief);
     rays_.review();
   }
 
-  void apply(const pb::Crew& crew, bool is_whole) {
-    std::map<WorkerNumber, Standing::Peer> peers;
-    if (!is_whole) peers = context_.standing.crew;
-    for (const uint32_t gone : crew.gone()) peers.erase(static_cast<WorkerNumber>(gone));
-    for (const pb::Peer& peer : crew.peers())
+  void apply(const pb::LiveWorkers& live_workers, bool is_whole) {
+    std::map<WorkerNumber, ClusterView::Peer> peers;
+    if (!is_whole) peers = context_.cluster.live_workers;
+    for (const uint32_t gone : live_workers.gone()) peers.erase(static_cast<WorkerNumber>(gone));
+    for (const pb::Peer& peer : live_workers.peers())
       peers[static_cast<WorkerNumber>(peer.number())] = {peer.address(), peer.session(),
                                                          peer.drained()};
     bool any_lost = false;
-    for (const auto& [number, peer] : context_.standing.crew) {
+    for (const auto& [number, peer] : context_.cluster.live_workers) {
       const auto now = peers.find(number);
       if (now != peers.end() && now->second.session == peer.session &&
           now->second.address == peer.address)
@@ -149,8 +148,8 @@ class Worker::Parts {
       endpoint_.hang_up(peer.address);
       any_lost = any_lost || !peer.drained;
     }
-    context_.standing.crew = std::move(peers);
-    courier_.on_crew_change();
+    context_.cluster.live_workers = std::move(peers);
+    router_.on_live_workers_change();
     if (any_lost) rays_.on_worker_lost();
   }
 
@@ -160,21 +159,21 @@ class Worker::Parts {
     const std::set<JobId> jobs(catalog.jobs().begin(), catalog.jobs().end());
     for (const JobId job : std::set(jobs_)) {
       if (jobs.contains(job)) continue;
-      stage_.forget_job(job);
+      loader_.forget_job(job);
       if (job_number(job) >= catalog.next_job()) continue;
       jobs_.erase(job);
-      librarian_.forget_job(job);
+      blob_sync_.forget_job(job);
       keeper_.forget_job(job);
       link_.forget_job(job);
-      vitals_.retire(context_.tallies[job_number(job)]);
-      context_.tallies.erase(job_number(job));
-      context_.timesheets.forget(job_number(job));
+      metrics_.retire(context_.job_counters[job_number(job)]);
+      context_.job_counters.erase(job_number(job));
+      context_.profiles.forget(job_number(job));
     }
     for (const std::string& scene : std::set(scenes_)) {
       if (scenes.contains(scene)) continue;
       scenes_.erase(scene);
-      librarian_.forget_scene(scene);
-      stage_.forget_scene(scene);
+      blob_sync_.forget_scene(scene);
+      loader_.forget_scene(scene);
       rays_.replicators().forget_scene(scene);
       link_.forget_scene(scene);
     }
@@ -185,7 +184,7 @@ class Worker::Parts {
     rays_.on_film_change();
   }
 
-  void on_stage_change(JobId job) {
+  void on_loader_change(JobId job) {
     link_.touch_job(job);
     rays_.review();
   }
@@ -194,14 +193,14 @@ class Worker::Parts {
   void charge_jobs() {
     const Runtime::Usage usage = context_.runtime.usage();
     std::vector<uint32_t> jobs;
-    for (const JobId job : stage_.planned()) {
+    for (const JobId job : loader_.planned()) {
       jobs.push_back(job_number(job));
-      context_.tallies[job_number(job)].peak_bytes = usage.peak_bytes;
+      context_.job_counters[job_number(job)].peak_bytes = usage.peak_bytes;
     }
-    const uint64_t sent = courier_.messages_sent();
+    const uint64_t sent = router_.messages_sent();
     const uint64_t messages = sent - std::exchange(messages_charged_, sent);
-    for (const uint32_t job : jobs) context_.tallies[job].messages += messages / jobs.size();
-    context_.timesheets.charge(jobs, context_.runtime.now(), usage, rays_.waits());
+    for (const uint32_t job : jobs) context_.job_counters[job].messages += messages / jobs.size();
+    context_.profiles.charge(jobs, context_.runtime.now(), usage, rays_.waits());
   }
 
   pb::JobReport report(JobId job) {
@@ -209,11 +208,11 @@ class Worker::Parts {
     pb::JobReport report;
     report.set_job(job);
     keeper_.describe(job, report);
-    stage_.describe(job, report);
-    rays_.home().book().describe(job, report);
-    *report.mutable_timesheet() = context_.timesheets.report(job_number(job));
-    const double cpu_seconds = total_seconds(report.timesheet().time().working());
-    const Tally& tally = context_.tallies[job_number(job)];
+    loader_.describe(job, report);
+    rays_.home().scheduler().describe(job, report);
+    *report.mutable_profile() = context_.profiles.report(job_number(job));
+    const double cpu_seconds = total_seconds(report.profile().time().working());
+    const JobCounters& tally = context_.job_counters[job_number(job)];
     report.set_home_rays(tally.home_rays);
     pb::JobCounters& counters = *report.mutable_counters();
     counters.set_rays(tally.rays);
@@ -238,20 +237,20 @@ class Worker::Parts {
   BlobStore blobs_;
   Endpoint endpoint_;
   WorkerContext context_;
-  Courier courier_;
+  BatchRouter router_;
   LeaderLink link_;
-  Librarian librarian_;
+  BlobSync blob_sync_;
   BlobService blob_service_;
   FilmKeeper keeper_;
-  Stage stage_;
+  JobLoader loader_;
   RayPlane rays_;
   PageServer page_server_;
   PartMaker part_maker_;
   BakeService bakes_;
   Scrubber scrubber_;
-  Sweeper sweeper_;
+  BlobGcAgent gc_agent_;
   Health health_;
-  Vitals vitals_{context_};
+  ProcessMetrics metrics_{context_};
 
   std::set<std::string> scenes_;
   std::set<JobId> jobs_;

@@ -2,8 +2,8 @@
 
 #include <memory>
 
-#include "net/runtime.h"
 #include "net/transport.h"
+#include "runtime/runtime.h"
 #include "store/disk.h"
 
 namespace ferry {

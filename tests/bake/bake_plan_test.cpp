@@ -5,7 +5,7 @@
 
 #include <numeric>
 
-#include "base/random.h"
+#include "base/sampling/random.h"
 #include "test_scene.h"
 
 namespace ferry::testing {

@@ -5,7 +5,7 @@
 #include "bake/bake_task.h"
 #include "bake/part_baker.h"
 #include "base/error.h"
-#include "base/packing.h"
+#include "base/math/packing.h"
 #include "test_scene.h"
 
 namespace ferry::testing {

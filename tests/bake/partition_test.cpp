@@ -4,7 +4,7 @@
 
 #include "bake/part_baker.h"
 #include "base/error.h"
-#include "base/random.h"
+#include "base/sampling/random.h"
 #include "test_scene.h"
 
 namespace ferry::testing {

@@ -3,8 +3,8 @@
 #include <tbb/parallel_for_each.h>
 #include <tbb/task_arena.h>
 
-#include "base/elementary.h"
-#include "base/random.h"
+#include "base/math/elementary.h"
+#include "base/sampling/random.h"
 #include "support/temporary_folder.h"
 
 namespace ferry::testing {

@@ -2,7 +2,7 @@
 
 #include <gtest/gtest.h>
 
-#include "base/random.h"
+#include "base/sampling/random.h"
 
 namespace ferry {
 namespace {

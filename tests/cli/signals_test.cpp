@@ -8,7 +8,7 @@
 #include <fstream>
 
 #include "base/error.h"
-#include "base/file.h"
+#include "base/system/file.h"
 #include "support/temporary_folder.h"
 
 namespace ferry {

@@ -4,7 +4,7 @@
 
 #include "base/error.h"
 #include "client/farm_address.h"
-#include "protocol/http_api.h"
+#include "protocol/api/http_api.h"
 #include "support/fake_coordinator.h"
 
 namespace ferry {

@@ -3,7 +3,7 @@
 #include <gmock/gmock.h>
 
 #include "client/uploads.h"
-#include "protocol/http_api.h"
+#include "protocol/api/http_api.h"
 #include "protocol/terms.h"
 #include "shading/shot_json.h"
 #include "store/tile_state.h"
@@ -60,28 +60,28 @@ FakeCoordinator::Script in_turn(std::vector<pb::ApiResponse> responses) {
   };
 }
 
-TEST(Darkroom, ATileHasTheCountThatItsStateNames) {
+TEST(ImageAssembler, ATileHasTheCountThatItsStateNames) {
   FakeCoordinator leader(in_turn({with_states({state_of(0, 4)})}));
   FarmClient farm({{{leader.url()}}});
-  Darkroom darkroom(farm, job_at(1, 0));
-  EXPECT_EQ(darkroom.fetch(job_at(1, 0), 1), std::nullopt);
-  const auto& channels = darkroom.image().channels;
+  ImageAssembler assembler(farm, job_at(1, 0));
+  EXPECT_EQ(assembler.fetch(job_at(1, 0), 1), std::nullopt);
+  const auto& channels = assembler.image().channels;
   EXPECT_EQ(channels.at("samples").front(), 4);
   EXPECT_EQ(channels.at("R").front(), 2);
   EXPECT_EQ(channels.at("samples").back(), 0);
   EXPECT_EQ(channels.at("R").back(), 0);
 }
 
-TEST(Darkroom, TakesNoStateThatIsDamagedOrMisnamed) {
+TEST(ImageAssembler, TakesNoStateThatIsDamagedOrMisnamed) {
   std::string damaged = state_of(0, 4);
   damaged[20] ^= 1;
   for (const std::string& state :
        {damaged, state_of(1, 4), state_of(0, 4, kJob + 1), state_of(0, 9)}) {
     FakeCoordinator leader(in_turn({with_states({state})}));
     FarmClient farm({{{leader.url()}}});
-    Darkroom darkroom(farm, job_at(4, 0));
-    EXPECT_THAT(darkroom.fetch(job_at(4, 0), 1), Optional(HasSubstr("tile 0")));
-    EXPECT_EQ(darkroom.most_samples(), 0);
+    ImageAssembler assembler(farm, job_at(4, 0));
+    EXPECT_THAT(assembler.fetch(job_at(4, 0), 1), Optional(HasSubstr("tile 0")));
+    EXPECT_EQ(assembler.most_samples(), 0);
   }
 }
 
@@ -96,11 +96,11 @@ TEST(AwaitJob, FetchesEachTileOnceFinalAndOutlastsALostOne) {
       with_states({state_of(1, kSamples)}),
   }));
   FarmClient farm({{{leader.url()}}});
-  Darkroom darkroom(farm, job_at(kSamples, 4));
+  ImageAssembler assembler(farm, job_at(kSamples, 4));
   std::vector<std::string> reasons;
-  await_job(farm, job_at(kSamples, 4), &darkroom,
+  await_job(farm, job_at(kSamples, 4), &assembler,
             [&](const pb::JobInfo& job) { reasons.push_back(job.reason()); });
-  EXPECT_EQ(darkroom.least_samples(), kSamples);
+  EXPECT_EQ(assembler.least_samples(), kSamples);
   EXPECT_THAT(reasons, ElementsAre("", "tile 1 is lost", HasSubstr("tile 1")));
   EXPECT_THAT(leader.requests().front().tiles().tiles(), ElementsAre(0));
   EXPECT_THAT(leader.requests().back().tiles().tiles(), ElementsAre(1));

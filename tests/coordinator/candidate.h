@@ -1,6 +1,6 @@
 #pragma once
 
-#include "coordinator/roster.h"
+#include "coordinator/membership/membership.h"
 #include "simulator/metadata.h"
 
 namespace ferry::testing {
@@ -40,10 +40,10 @@ struct Candidate {
   Election election;
 };
 
-// A leader's roster, with a worker in each of the domains given, all of them up.
-class TestRoster {
+// A leader's membership, with a worker in each of the domains given, all of them up.
+class TestMembership {
  public:
-  explicit TestRoster(const std::vector<std::string>& domains) {
+  explicit TestMembership(const std::vector<std::string>& domains) {
     world_.run_for(1s);
     for (const std::string& domain : domains) {
       const std::string name = fmt::format("worker-{}", heartbeats_.size());
@@ -62,8 +62,8 @@ class TestRoster {
     run_for(1s);
   }
 
-  const Roster& get() const { return roster_; }
-  Roster& get() { return roster_; }
+  const Membership& get() const { return membership_; }
+  Membership& get() { return membership_; }
   pb::Heartbeat& heartbeat(WorkerNumber worker) { return heartbeats_[worker]; }
 
   void restart(WorkerNumber worker) {
@@ -80,9 +80,9 @@ class TestRoster {
 
   void run_for(Duration duration) {
     for (; duration > Duration{}; duration -= 200ms) {
-      for (const auto& entry : heartbeats_) roster_.hear(entry.second);
+      for (const auto& entry : heartbeats_) membership_.hear(entry.second);
       world_.run_for(200ms);
-      roster_.review();
+      membership_.review();
     }
   }
 
@@ -93,7 +93,7 @@ class TestRoster {
                                            "leader"};
   Endpoint endpoint_{leader_.process, transport_, {}};
   LeaderContext context_{leader_.options, leader_.process, endpoint_, leader_.election};
-  Roster roster_{context_, {}, [](WorkerNumber) {}};
+  Membership membership_{context_, {}, [](WorkerNumber) {}};
   std::map<WorkerNumber, pb::Heartbeat> heartbeats_;
 };
 

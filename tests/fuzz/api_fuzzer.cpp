@@ -8,7 +8,7 @@
 #include "fuzz/fuzzer.h"
 #include "fuzz/small_farm.h"
 #include "fuzz/tampering.h"
-#include "protocol/http_api.h"
+#include "protocol/api/http_api.h"
 
 namespace ferry::fuzz {
 namespace {

@@ -8,8 +8,8 @@
 #include <cstring>
 
 #include "base/error.h"
-#include "base/file.h"
-#include "base/math.h"
+#include "base/math/math.h"
+#include "base/system/file.h"
 #include "support/temporary_folder.h"
 
 namespace ferry::fuzz {

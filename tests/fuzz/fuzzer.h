@@ -4,7 +4,7 @@
 #include <vector>
 
 #include "base/bytes.h"
-#include "base/random.h"
+#include "base/sampling/random.h"
 
 namespace ferry::fuzz {
 

@@ -3,7 +3,7 @@
 #include "base/error.h"
 #include "fuzz/fuzzer.h"
 #include "net/web/request_parser.h"
-#include "protocol/http_api.h"
+#include "protocol/api/http_api.h"
 #include "store/byte_stream.h"
 
 namespace ferry::fuzz {

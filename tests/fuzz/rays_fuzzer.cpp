@@ -3,8 +3,8 @@
 
 #include "fuzz/fuzzer.h"
 #include "fuzz/specimen.h"
-#include "protocol/ray_record.h"
-#include "worker/bundle_tracer.h"
+#include "protocol/wire/ray_record.h"
+#include "worker/trace/bundle_tracer.h"
 
 namespace ferry::fuzz {
 namespace {
@@ -12,10 +12,10 @@ namespace {
 constexpr int kMostTurns = 8;
 constexpr size_t kSeedRays = 4;
 
-const StagedJob& staged_job() {
+const LoadedJob& loaded_job() {
   const Specimen& specimen = sound_specimen();
   static SceneMemory memory(specimen.blobs, {64 * kMegabyte, 1});
-  static const StagedJob job = [&] {
+  static const LoadedJob job = [&] {
     const auto index = std::make_shared<SceneIndex>(specimen.blobs.read(specimen.index), "index");
     Routes routes;
     for (size_t region = 0; region < index->regions().size(); ++region) {
@@ -23,7 +23,7 @@ const StagedJob& staged_job() {
       routes.replicas.emplace_back();
     }
     const auto load = [&](const BlobId& id) { return specimen.blobs.read(id); };
-    return StagedJob{.scene = memory.load(index),
+    return LoadedJob{.scene = memory.load(index),
                      .frame = std::make_shared<Frame>(index, specimen.shot, load),
                      .routes = std::make_shared<Routes>(routes)};
   }();
@@ -32,7 +32,7 @@ const StagedJob& staged_job() {
 
 // Returns the rays for the other worker.
 Bytes take_turn(WorkerNumber worker, const Bundle& bundle) {
-  const StagedJob& job = staged_job();
+  const LoadedJob& job = loaded_job();
   const TraceOutput output = BundleTracer(job, worker).trace({&bundle, 1}, *job.routes, nullptr);
   FERRY_ASSERT(!output.error_is_final);  // A wrong ray must not fail the job.
   Bytes onward;
@@ -56,7 +56,7 @@ void attempt(ByteView input) {
 
 // What worker 1 really sends to worker 0.
 std::vector<Bytes> seeds() {
-  const PixelRect tile = staged_job().frame->shot.window();
+  const PixelRect tile = loaded_job().frame->shot.window();
   const Bytes sent = take_turn(1, {{}, {tile, 0, 1, 0, static_cast<uint32_t>(tile.area())}});
   std::vector<Bytes> all;
   for (ByteReader reader(sent); !reader.empty();) {

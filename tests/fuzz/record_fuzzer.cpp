@@ -2,8 +2,8 @@
 
 #include "fuzz/fuzzer.h"
 #include "fuzz/specimen.h"
-#include "protocol/ray_batch.h"
-#include "protocol/ray_record.h"
+#include "protocol/wire/ray_batch.h"
+#include "protocol/wire/ray_record.h"
 #include "store/tile_state.h"
 
 namespace ferry::fuzz {

@@ -3,7 +3,7 @@
 #include "base/error.h"
 #include "fuzz/fuzzer.h"
 #include "fuzz/specimen.h"
-#include "protocol/probe_scene.h"
+#include "protocol/probe/probe_scene.h"
 #include "shading/shot_json.h"
 
 namespace ferry::fuzz {

@@ -1,7 +1,7 @@
 #include "fuzz/source_file.h"
 
 #include "bake/baker.h"
-#include "base/file.h"
+#include "base/system/file.h"
 #include "fuzz/fuzzer.h"
 #include "fuzz/specimen.h"
 #include "import/default_shot.h"

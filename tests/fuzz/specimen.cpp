@@ -4,7 +4,7 @@
 
 #include "base/units.h"
 #include "fuzz/fuzzer.h"
-#include "protocol/probe_scene.h"
+#include "protocol/probe/probe_scene.h"
 #include "render/local_tracer.h"
 #include "scene/image_blob.h"
 #include "store/byte_stream.h"

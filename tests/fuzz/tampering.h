@@ -3,7 +3,7 @@
 #include <google/protobuf/message.h>
 
 #include "base/bytes.h"
-#include "base/random.h"
+#include "base/sampling/random.h"
 
 namespace ferry::fuzz {
 

@@ -5,7 +5,7 @@
 #include <set>
 
 #include "base/error.h"
-#include "base/resources.h"
+#include "base/system/resources.h"
 #include "harbor/budget.h"
 #include "shading/shot_json.h"
 

@@ -5,7 +5,7 @@
 #include <nlohmann/json.hpp>
 
 #include "base/error.h"
-#include "base/file.h"
+#include "base/system/file.h"
 #include "import/gltf/gltf_importer.h"
 #include "recording_sink.h"
 

@@ -1,7 +1,7 @@
 #include <iterator>
 #include <sstream>
 
-#include "base/random.h"
+#include "base/sampling/random.h"
 #include "import/pbrt_fixture.h"
 
 namespace ferry::testing {

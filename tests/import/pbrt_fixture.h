@@ -3,7 +3,7 @@
 #include <gmock/gmock.h>
 
 #include "base/error.h"
-#include "base/file.h"
+#include "base/system/file.h"
 #include "import/pbrt/pbrt_importer.h"
 #include "import/recording_sink.h"
 

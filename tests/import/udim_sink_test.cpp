@@ -4,7 +4,7 @@
 
 #include <set>
 
-#include "base/random.h"
+#include "base/sampling/random.h"
 #include "import/recording_sink.h"
 
 namespace ferry {

@@ -10,8 +10,8 @@
 #include <filesystem>
 #include <future>
 
-#include "base/file.h"
-#include "cli/local_farm/port_blocks.h"
+#include "base/system/file.h"
+#include "cli/ops/local_farm/port_blocks.h"
 #include "net/dialler.h"
 #include "net/framing.h"
 #include "net/listener.h"

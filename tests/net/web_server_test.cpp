@@ -81,7 +81,7 @@ TEST(WebServer, ClosesAConnectionThatDoesNotRead) {
 }
 
 TEST(WebServer, StrangersTakeNoClientsSeatAndKeepNoNewcomerOut) {
-  const WebServer server = serving({.seats = 8, .patience = 1h});
+  const WebServer server = serving({.slots = 8, .patience = 1h});
   const std::string head = "POST / HTTP/1.1\r\nConnection: close\r\nContent-Length: 2\r\n\r\n";
   const File client = connect_and_say(server.port(), head + "o");
   std::deque<File> flood;
@@ -122,10 +122,10 @@ class TlsTest : public ::testing::Test {
     return answer && answer->body == "hi";
   }
 
-  const CertifiedKey authority = found_authority();
+  const CertifiedKey authority = create_ca();
   const Tls artist{authority.certificate};
   const Tls node = certified_by(authority);
-  const Tls impostor = certified_by(found_authority());
+  const Tls impostor = certified_by(create_ca());
 };
 
 TEST_F(TlsTest, AClientTrustsOnlyItsAuthorityAndOnlyForTheHostsThatItNamed) {

@@ -18,7 +18,7 @@ Shot shot_with_everything() {
 
 std::vector<float> proof_of(const TileSums& tile, const std::string& layer, uint32_t step) {
   std::vector<float> values;
-  for (const uint32_t half : ProofPress(shot_with_everything(), layer, step).print(tile, 2))
+  for (const uint32_t half : PreviewEncoder(shot_with_everything(), layer, step).print(tile, 2))
     values.push_back(std::bit_cast<float>(half << 16));
   return values;
 }

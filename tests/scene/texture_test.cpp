@@ -6,7 +6,7 @@
 #include <map>
 #include <thread>
 
-#include "base/random.h"
+#include "base/sampling/random.h"
 #include "scene/page_cache.h"
 
 namespace ferry {

@@ -3,7 +3,7 @@
 #include <gmock/gmock.h>
 
 #include "base/error.h"
-#include "base/random.h"
+#include "base/sampling/random.h"
 
 namespace ferry {
 namespace {

@@ -6,10 +6,10 @@
 #include <algorithm>
 #include <csignal>
 
-#include "cli/installation.h"
-#include "cli/local_farm/etcd_members.h"
-#include "cli/local_farm/farm_plan.h"
-#include "cli/local_farm/processes.h"
+#include "cli/ops/installation.h"
+#include "cli/ops/local_farm/etcd_members.h"
+#include "cli/ops/local_farm/farm_plan.h"
+#include "cli/ops/local_farm/processes.h"
 #include "support/noise.h"
 #include "support/real_loop.h"
 #include "support/temporary_folder.h"

@@ -9,7 +9,7 @@
 #include <algorithm>
 
 #include "base/error.h"
-#include "base/random.h"
+#include "base/sampling/random.h"
 #include "base/units.h"
 #include "support/noise.h"
 #include "support/temporary_folder.h"

@@ -7,7 +7,7 @@
 #include <random>
 #include <span>
 
-#include "base/vector.h"
+#include "base/math/vector.h"
 
 // Pearson's test that samples follow a distribution. It uses the C library and the standard
 // generator, and none of Ferry's own maths, so a fault there cannot cancel itself out.

@@ -4,7 +4,7 @@
 #include <mutex>
 #include <optional>
 
-#include "coordinator/http_server.h"
+#include "coordinator/api/http_server.h"
 
 namespace ferry {
 

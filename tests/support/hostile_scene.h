@@ -1,6 +1,6 @@
 #pragma once
 
-#include "base/random.h"
+#include "base/sampling/random.h"
 #include "support/baked_scene.h"
 
 // Geometry and rays chosen to break a ray tracer. Ordinary rays almost never do.

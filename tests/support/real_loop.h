@@ -1,6 +1,6 @@
 #pragma once
 
-#include "net/asio_runtime.h"
+#include "runtime/asio_runtime.h"
 
 namespace ferry::testing {
 

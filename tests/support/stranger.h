@@ -1,6 +1,6 @@
 #pragma once
 
-#include "base/file.h"
+#include "base/system/file.h"
 
 // Bare connections to loopback, which need follow no protocol.
 namespace ferry::testing {

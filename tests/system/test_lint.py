@@ -28,8 +28,8 @@ class Lint(FerryTest):
             self.skipTest(f"{tool} is absent; `./run lint` installs it")
 
     def test_includes_point_down(self):
-        down = '#include "base/box.h"\n#include <net/if.h>\n'
-        for upward in '"render/film.h"', "<cli/options.h>", '"base/../cli/a.h"', '"nearby.h"':
+        down = '#include "base/math/box.h"\n#include <net/if.h>\n'
+        for upward in '"render/film.h"', "<cli/options/options.h>", '"base/../cli/a.h"', '"nearby.h"':
             with self.subTest(upward):
                 broken = f"{down}#include {upward}\n"
                 self.assert_catches("layers", "src/scene/deep/a.h", down, broken, "a.h:3")

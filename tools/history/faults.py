@@ -272,7 +272,7 @@ def retire(nemesis, node):
     studio, name = nemesis.studio, node["name"]
     nemesis.await_service()
     nemesis.await_copies()
-    with studio.roster_lock:
+    with studio.membership_lock:
         scenes = sorted(studio.scenes)
         if studio.drain(name, patience=30)["exit"] != 0:
             yield

@@ -199,7 +199,7 @@ class Load:
         studio = self.studio
         if self.over.wait(dice.uniform(0, 4)) or not studio.may_push:
             return
-        with studio.roster_lock:
+        with studio.membership_lock:
             workers = studio.farm_status().get("farm", {}).get("workers", [])
             up, down = ([w["name"] for w in workers if w["up"] == is_up] for is_up in (True, False))
             if len(up) < 4:

@@ -41,7 +41,7 @@ class Studio:
         self.scenes = set()  # Those acknowledged as held, and never removed.
         self.passing_scenes = set()  # Others, while they are needed.
         self.may_push = True
-        self.roster_lock = threading.Lock()  # One drain at a time.
+        self.membership_lock = threading.Lock()  # One drain at a time.
         self.moments = collections.defaultdict(threading.Condition)
 
     def close(self):

@@ -14,8 +14,8 @@
 #include <cstring>
 
 #include "base/error.h"
-#include "base/file.h"
-#include "base/resources.h"
+#include "base/system/file.h"
+#include "base/system/resources.h"
 #include "protocol/memory_budget.h"
 
 namespace ferry {

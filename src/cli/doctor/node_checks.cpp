@@ -4,11 +4,11 @@
 
 #include "base/error.h"
 #include "cli/doctor/machine_checks.h"
-#include "cli/etcd/member.h"
-#include "cli/local_farm/processes.h"
-#include "cli/node_options.h"
-#include "cli/options.h"
-#include "cli/secrets.h"
+#include "cli/ops/etcd/member.h"
+#include "cli/ops/local_farm/processes.h"
+#include "cli/ops/secrets.h"
+#include "cli/options/node_options.h"
+#include "cli/options/options.h"
 
 namespace ferry {
 namespace {

@@ -5,7 +5,7 @@
 #include <vector>
 
 #include "base/error.h"
-#include "base/rgb.h"
+#include "base/math/rgb.h"
 
 namespace ferry::gltf {
 

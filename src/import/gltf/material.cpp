@@ -2,8 +2,8 @@
 
 #include <algorithm>
 
-#include "base/elementary.h"
 #include "base/hash.h"
+#include "base/math/elementary.h"
 
 namespace ferry::gltf {
 namespace {

@@ -1,6 +1,6 @@
 #include "import/gltf/textures.h"
 
-#include "base/elementary.h"
+#include "base/math/elementary.h"
 #include "import/gltf/unique_keys.h"
 #include "import/gltf/vertex_colors.h"
 

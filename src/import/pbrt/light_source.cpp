@@ -1,6 +1,6 @@
 #include "import/pbrt/light_source.h"
 
-#include "base/elementary.h"
+#include "base/math/elementary.h"
 #include "import/image_file.h"
 
 namespace ferry::pbrt {

@@ -1,6 +1,6 @@
 #include "import/pbrt/material_library.h"
 
-#include "base/elementary.h"
+#include "base/math/elementary.h"
 
 namespace ferry::pbrt {
 namespace {

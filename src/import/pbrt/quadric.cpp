@@ -1,6 +1,6 @@
 #include "import/pbrt/quadric.h"
 
-#include "base/elementary.h"
+#include "base/math/elementary.h"
 
 namespace ferry::pbrt {
 namespace {

@@ -1,7 +1,7 @@
 #include "import/pbrt/render_options.h"
 
-#include "base/elementary.h"
-#include "base/sampler.h"
+#include "base/math/elementary.h"
+#include "base/sampling/sampler.h"
 #include "shading/shot_json.h"
 
 namespace ferry::pbrt {

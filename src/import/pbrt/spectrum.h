@@ -1,6 +1,6 @@
 #pragma once
 
-#include "base/rgb.h"
+#include "base/math/rgb.h"
 #include "import/pbrt/statement.h"
 
 namespace ferry::pbrt {

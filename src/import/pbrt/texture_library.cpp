@@ -1,6 +1,6 @@
 #include "import/pbrt/texture_library.h"
 
-#include "base/elementary.h"
+#include "base/math/elementary.h"
 #include "import/image_file.h"
 #include "import/parse_number.h"
 

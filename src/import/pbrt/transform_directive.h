@@ -1,6 +1,6 @@
 #pragma once
 
-#include "base/transform.h"
+#include "base/math/transform.h"
 #include "import/pbrt/lexer.h"
 
 namespace ferry::pbrt {

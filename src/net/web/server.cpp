@@ -7,8 +7,8 @@
 #include <mutex>
 #include <thread>
 
-#include "net/doorway.h"
-#include "net/room.h"
+#include "net/acceptor.h"
+#include "net/connection_limiter.h"
 #include "net/socket_options.h"
 #include "net/web/channel.h"
 #include "net/web/request_parser.h"
@@ -50,16 +50,16 @@ void block_broken_pipe_signal() {
 
 }  // namespace
 
-struct WebServer::Hall {
-  Hall(const HostPort& bind_to, Options given, Doorman judge)
-      : options(std::move(given)), doorman(std::move(judge)), doorway(loop, bind_to, {}) {}
+struct WebServer::Impl {
+  Impl(const HostPort& bind_to, Options given, Authorizer judge)
+      : options(std::move(given)), authorizer(std::move(judge)), acceptor(loop, bind_to, {}) {}
 
   const Options options;
-  const Doorman doorman;
+  const Authorizer authorizer;
   asio::io_context loop{1};
-  Doorway doorway;
-  Room strangers{options.seats, options.bytes};
-  Room clients{options.seats, options.bytes};
+  Acceptor acceptor;
+  ConnectionLimiter strangers{options.slots, options.bytes};
+  ConnectionLimiter clients{options.slots, options.bytes};
   std::list<Connection> connections;
   std::vector<char> buffer = std::vector<char>(kReadBytes);
   asio::thread_pool helpers{options.helpers};
@@ -73,15 +73,15 @@ class WebServer::Connection {
  public:
   using Place = std::list<Connection>::iterator;
 
-  Connection(Hall& hall, tcp::socket socket, std::string from)
-      : hall_(hall),
+  Connection(Impl& impl, tcp::socket socket, std::string from)
+      : impl_(impl),
         from_(std::move(from)),
-        channel_(std::move(socket), hall.options.tls.get()),
-        timer_(hall.loop) {}
+        channel_(std::move(socket), impl.options.tls.get()),
+        timer_(impl.loop) {}
 
   void start(Place place) {
     place_ = place;
-    seat_.enter(hall_.strangers, from_);
+    slot_.enter(impl_.strangers, from_);
     await_request();
   }
 
@@ -91,50 +91,50 @@ class WebServer::Connection {
   void await_request() {
     parser_.emplace();
     admission_.reset();
-    set_deadline(hall_.options.patience);
+    set_deadline(impl_.options.patience);
     parse();
   }
 
   void read() {
-    const Channel::Progress progress = channel_.read(hall_.buffer);
+    const Channel::Progress progress = channel_.read(impl_.buffer);
     if (progress.bytes == 0) return wait_or_close(progress, &Connection::read);
     if (admission_) earn_time(progress.bytes);
-    input_.append(hall_.buffer.data(), progress.bytes);
+    input_.append(impl_.buffer.data(), progress.bytes);
     parse();
   }
 
   void parse() try {
     parser_->feed(input_);
-    if (parser_->has_head() && !admission_) return consult_doorman();
+    if (parser_->has_head() && !admission_) return authorize();
     if (parser_->is_done()) return serve();
     soon(&Connection::read);
-    seat_.hold(admission_ ? parser_->held_bytes() : 0);
+    slot_.hold(admission_ ? parser_->held_bytes() : 0);
   } catch (const BadInput& error) {
     refuse({kBadRequest, error.what()});
   }
 
-  void consult_doorman() {
+  void authorize() {
     const RequestHead head = parser_->head();
-    Verdict verdict = hall_.doorman(head);
+    Verdict verdict = impl_.authorizer(head);
     if (auto* refusal = std::get_if<WebResponse>(&verdict)) return refuse(*refusal);
     admission_ = std::get<Admission>(std::move(verdict));
     parser_->allow_body(admission_->max_body_bytes);
-    seat_.enter(hall_.clients, admission_->client.empty() ? from_ : admission_->client);
+    slot_.enter(impl_.clients, admission_->client.empty() ? from_ : admission_->client);
     if (head.header("expect") != "100-continue") return soon(&Connection::parse);
     send("HTTP/1.1 100 Continue\r\n\r\n", &Connection::parse);
   }
 
   // A request weighs on the server until its Respond is gone, even if its client has hung up.
   void serve() {
-    const std::shared_ptr<BackOffice>& office = hall_.office;
+    const std::shared_ptr<BackOffice>& office = impl_.office;
     const uint64_t weight = std::max(kLeastRequestWeight, parser_->body_bytes());
-    if (office->weight > hall_.options.bytes) return refuse({kUnavailable, "the server is busy"});
+    if (office->weight > impl_.options.bytes) return refuse({kUnavailable, "the server is busy"});
     office->weight += weight;
     const std::shared_ptr<void> burden(nullptr,
                                        [office, weight](void*) { office->weight -= weight; });
 
     const auto deliver = lifetime_.guard([this](const WebResponse& response) { answer(response); });
-    const Respond respond = [&loop = hall_.loop, office, burden, deliver](auto compose) {
+    const Respond respond = [&loop = impl_.loop, office, burden, deliver](auto compose) {
       office->help([&loop, burden, deliver, compose = std::move(compose)] {
         asio::post(loop,
                    [deliver = deliver, response = compose()]() mutable { deliver(response); });
@@ -143,7 +143,7 @@ class WebServer::Connection {
     office->help([serve = std::move(admission_->serve), body = parser_->take_body(),
                   respond]() mutable { serve(std::move(body), respond); });
     set_deadline(kAnswerTimeout);
-    seat_.hold(0);
+    slot_.hold(0);
   }
 
   void answer(const WebResponse& response) {
@@ -161,9 +161,9 @@ class WebServer::Connection {
     output_ = std::move(bytes);
     written_ = 0;
     after_writing_ = then;
-    set_deadline(hall_.options.patience);
+    set_deadline(impl_.options.patience);
     soon(&Connection::write);
-    seat_.hold(output_.size());
+    slot_.hold(output_.size());
   }
 
   void write() {
@@ -174,7 +174,7 @@ class WebServer::Connection {
     if (written_ < output_.size()) return soon(&Connection::write);
     std::string().swap(output_);
     soon(after_writing_);
-    seat_.hold(0);
+    slot_.hold(0);
   }
 
   // To close with a body unread would reset the connection, and lose the answer on its way.
@@ -185,13 +185,13 @@ class WebServer::Connection {
   }
 
   void discard() {
-    const Channel::Progress progress = channel_.read(hall_.buffer);
+    const Channel::Progress progress = channel_.read(impl_.buffer);
     progress.bytes > 0 ? soon(&Connection::discard) : wait_or_close(progress, &Connection::discard);
   }
 
   // After the others have had their turn.
   void soon(Step step) {
-    asio::post(hall_.loop, lifetime_.guard([this, step] { (this->*step)(); }));
+    asio::post(impl_.loop, lifetime_.guard([this, step] { (this->*step)(); }));
   }
 
   void wait_or_close(const Channel::Progress& progress, Step step) {
@@ -209,7 +209,7 @@ class WebServer::Connection {
   void earn_time(size_t bytes) {
     deadline_ = std::min(deadline_ + Duration(1s) * static_cast<int64_t>(bytes) /
                                          static_cast<int64_t>(kSlowestBytesPerSecond),
-                         Clock::now() + hall_.options.patience);
+                         Clock::now() + impl_.options.patience);
   }
 
   void watch_deadline() {
@@ -222,14 +222,14 @@ class WebServer::Connection {
   void close() {
     // A reset, so that the kernel too lets go of what was not read.
     if (!output_.empty()) set_option(channel_.socket(), SOL_SOCKET, SO_LINGER, ::linger{1, 0});
-    hall_.connections.erase(place_);
+    impl_.connections.erase(place_);
   }
 
-  Hall& hall_;
+  Impl& impl_;
   const std::string from_;
   Place place_;
   Channel channel_;
-  Room::Seat seat_{[this] { close(); }};
+  ConnectionLimiter::Slot slot_{[this] { close(); }};
   asio::steady_timer timer_;
   Clock::time_point deadline_;
 
@@ -243,32 +243,32 @@ class WebServer::Connection {
   Lifetime lifetime_;
 };
 
-WebServer::WebServer(const HostPort& bind_to, Options options, Doorman doorman)
-    : hall_(std::make_unique<Hall>(bind_to, std::move(options), std::move(doorman))) {
-  Hall& hall = *hall_;
-  hall.office->helpers = &hall.helpers;
-  hall.doorway.open({[&hall](tcp::socket socket, const std::string& from) {
+WebServer::WebServer(const HostPort& bind_to, Options options, Authorizer authorizer)
+    : impl_(std::make_unique<Impl>(bind_to, std::move(options), std::move(authorizer))) {
+  Impl& impl = *impl_;
+  impl.office->helpers = &impl.helpers;
+  impl.acceptor.open({[&impl](tcp::socket socket, const std::string& from) {
     const auto place =
-        hall.connections.emplace(hall.connections.end(), hall, std::move(socket), from);
+        impl.connections.emplace(impl.connections.end(), impl, std::move(socket), from);
     place->start(place);
   }});
-  hall.thread = std::thread([&hall] {
+  impl.thread = std::thread([&impl] {
     block_broken_pipe_signal();
-    hall.loop.run();
+    impl.loop.run();
   });
 }
 
 WebServer::~WebServer() {
-  hall_->loop.stop();
-  hall_->thread.join();
+  impl_->loop.stop();
+  impl_->thread.join();
   {
-    const std::lock_guard lock(hall_->office->mutex);
-    hall_->office->helpers = nullptr;
+    const std::lock_guard lock(impl_->office->mutex);
+    impl_->office->helpers = nullptr;
   }
-  hall_->helpers.stop();
-  hall_->helpers.join();
+  impl_->helpers.stop();
+  impl_->helpers.join();
 }
 
-uint16_t WebServer::port() const { return hall_->doorway.port(); }
+uint16_t WebServer::port() const { return impl_->acceptor.port(); }
 
 }  // namespace ferry

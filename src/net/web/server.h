@@ -14,9 +14,9 @@
 namespace ferry {
 
 // An HTTP/1.1 server that expects to be attacked. One thread moves all the bytes, so a slow
-// connection holds up nobody. A connection is a stranger until the doorman has admitted a request
-// from it, and no stranger's body is kept. Strangers compete for seats only with each other, and
-// clients with clients (room.h). Every step has a deadline.
+// connection holds up nobody. A connection is a stranger until the authorizer has admitted a
+// request from it, and no stranger's body is kept. Strangers compete for seats only with each
+// other, and clients with clients (room.h). Every step has a deadline.
 class WebServer {
  public:
   // To be called once at most, from any thread, even after the server is gone. The response is
@@ -32,11 +32,11 @@ class WebServer {
   // Gives the whole answer, after which the connection is closed, or admits the request. It runs on
   // the server's one thread, so it must be quick.
   using Verdict = std::variant<WebResponse, Admission>;
-  using Doorman = std::function<Verdict(const RequestHead&)>;
+  using Authorizer = std::function<Verdict(const RequestHead&)>;
 
   struct Options {
     std::shared_ptr<SSL_CTX> tls;  // See Tls::server_context. Without it, plain HTTP.
-    size_t seats = 32;             // For strangers, and as many for clients.
+    size_t slots = 32;             // For strangers, and as many for clients.
     // For what is on its way in or out, and as much again for the requests being served.
     uint64_t bytes = 2 * kMegabyte;
     uint32_t helpers = 1;
@@ -45,7 +45,7 @@ class WebServer {
   };
 
   // Throws Failure if it cannot bind. Port zero takes any that is free.
-  WebServer(const HostPort& bind_to, Options options, Doorman doorman);
+  WebServer(const HostPort& bind_to, Options options, Authorizer authorizer);
   // Drops its connections, whatever they wait for.
   ~WebServer();
 
@@ -53,8 +53,8 @@ class WebServer {
 
  private:
   class Connection;
-  struct Hall;
-  std::unique_ptr<Hall> hall_;
+  struct Impl;
+  std::unique_ptr<Impl> impl_;
 };
 
 }  // namespace ferry

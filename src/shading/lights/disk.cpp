@@ -1,5 +1,5 @@
-#include "base/basis.h"
-#include "base/warp.h"
+#include "base/math/basis.h"
+#include "base/sampling/warp.h"
 #include "shading/lights/flat_view.h"
 
 namespace ferry {

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "base/box.h"
+#include "base/math/box.h"
 
 namespace ferry {
 

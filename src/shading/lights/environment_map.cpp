@@ -2,7 +2,7 @@
 
 #include "base/bytes.h"
 #include "base/error.h"
-#include "base/packing.h"
+#include "base/math/packing.h"
 
 namespace ferry {
 namespace {

@@ -1,7 +1,7 @@
 #pragma once
 
-#include "base/basis.h"
-#include "base/warp.h"
+#include "base/math/basis.h"
+#include "base/sampling/warp.h"
 #include "shading/lights/light_sample.h"
 
 // Directions toward light that is the same all round a receiver. Their density follows the cosine

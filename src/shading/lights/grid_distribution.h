@@ -3,7 +3,7 @@
 #include <span>
 #include <vector>
 
-#include "base/lanes.h"
+#include "base/math/lanes.h"
 
 namespace ferry {
 

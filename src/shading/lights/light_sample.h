@@ -2,7 +2,7 @@
 
 #include <optional>
 
-#include "base/lanes.h"
+#include "base/math/lanes.h"
 #include "shading/light_groups.h"
 #include "shading/texture_binding.h"
 

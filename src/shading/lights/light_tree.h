@@ -4,7 +4,7 @@
 #include <span>
 #include <vector>
 
-#include "base/packing.h"
+#include "base/math/packing.h"
 #include "shading/lights/emitter_bounds.h"
 #include "shading/lights/light_sample.h"
 

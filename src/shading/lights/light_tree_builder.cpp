@@ -1,7 +1,7 @@
 #include <algorithm>
 
-#include "base/box.h"
 #include "base/error.h"
+#include "base/math/box.h"
 #include "shading/lights/light_tree.h"
 
 namespace ferry {

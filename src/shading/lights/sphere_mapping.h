@@ -1,7 +1,7 @@
 #pragma once
 
-#include "base/elementary.h"
-#include "base/lanes.h"
+#include "base/math/elementary.h"
+#include "base/math/lanes.h"
 #include "shading/shot.h"
 
 namespace ferry {

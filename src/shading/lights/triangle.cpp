@@ -1,4 +1,4 @@
-#include "base/warp.h"
+#include "base/sampling/warp.h"
 #include "shading/lights/flat_view.h"
 
 namespace ferry {

@@ -1,7 +1,7 @@
 #pragma once
 
-#include "base/elementary.h"
-#include "base/vector.h"
+#include "base/math/elementary.h"
+#include "base/math/vector.h"
 
 // An angle's versine is 1 - cos. It stays accurate for narrow cones, whose cosine rounds to one.
 namespace ferry {

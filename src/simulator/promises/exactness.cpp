@@ -46,7 +46,7 @@ class Exactness final : public Promise {
     const pb::ProofsRequest& asked = exchange.request.proofs();
     Order& order = *exchange.order;
     const std::vector<uint16_t> expected =
-        ProofPress(order.shot, asked.layer(), asked.step())
+        PreviewEncoder(order.shot, asked.layer(), asked.step())
             .print(order.reference.at(proof.tile(), proof.samples()), proof.samples());
     const auto* bytes = reinterpret_cast<const char*>(expected.data());
     if (proof.values() != std::string_view(bytes, expected.size() * sizeof(uint16_t))) {

@@ -1,4 +1,4 @@
-#include "coordinator/fair_share.h"
+#include "coordinator/schedule/fair_share.h"
 #include "simulator/promises/promise.h"
 
 namespace ferry::simulator {

@@ -1,0 +1,135 @@
+#include "base/system/file.h"
+
+#include <fcntl.h>
+#include <sys/file.h>
+#include <sys/stat.h>
+#include <unistd.h>
+
+#include <cerrno>
+#include <system_error>
+
+#include "base/error.h"
+
+namespace ferry {
+namespace {
+
+namespace fs = std::filesystem;
+
+std::string last_error() { return std::generic_category().message(errno); }
+
+[[noreturn]] void fail(const fs::path& path, const char* action) {
+  throw Failure("{}: cannot {}: {}", path.string(), action, last_error());
+}
+
+}  // namespace
+
+File::File(fs::path path, int descriptor) : path_(std::move(path)), descriptor_(descriptor) {}
+
+File File::open(const fs::path& path) {
+  const int descriptor = ::open(path.c_str(), O_RDONLY | O_CLOEXEC);
+  if (descriptor < 0) throw BadInput("{}: cannot open: {}", path.string(), last_error());
+  return {path, descriptor};
+}
+
+File File::create(const fs::path& path) { return create(path, path); }
+
+File File::create(const fs::path& path, const fs::path& shown_as) {
+  const int descriptor = ::open(path.c_str(), O_RDWR | O_CREAT | O_TRUNC | O_CLOEXEC, 0666);
+  if (descriptor < 0) fail(shown_as, "create");
+  return {shown_as, descriptor};
+}
+
+File::File(File&& other) noexcept { *this = std::move(other); }
+
+File& File::operator=(File&& other) noexcept {
+  std::swap(path_, other.path_);
+  std::swap(descriptor_, other.descriptor_);
+  std::swap(appended_, other.appended_);
+  return *this;
+}
+
+File::~File() {
+  if (descriptor_ >= 0) ::close(descriptor_);
+}
+
+uint64_t File::size() const {
+  struct stat status {};
+  if (::fstat(descriptor_, &status) != 0) fail(path_, "measure");
+  if (S_ISDIR(status.st_mode)) throw BadInput("{}: is a folder, not a file", path_.string());
+  return status.st_size;
+}
+
+void File::read_at(uint64_t offset, std::span<uint8_t> into) const {
+  while (!into.empty()) {
+    const ssize_t count =
+        ::pread(descriptor_, into.data(), into.size(), static_cast<off_t>(offset));
+    if (count < 0 && errno == EINTR) continue;
+    if (count < 0) fail(path_, "read");
+    if (count == 0) throw BadInput("{}: is cut short at byte {}", path_.string(), size());
+    offset += count;
+    into = into.subspan(count);
+  }
+}
+
+void File::write_at(uint64_t offset, ByteView bytes) {
+  while (!bytes.empty()) {
+    const ssize_t count =
+        ::pwrite(descriptor_, bytes.data(), bytes.size(), static_cast<off_t>(offset));
+    if (count < 0 && errno == EINTR) continue;
+    if (count < 0) fail(path_, "write");
+    offset += count;
+    bytes = bytes.subspan(count);
+  }
+}
+
+void File::append(ByteView bytes) {
+  write_at(appended_, bytes);
+  appended_ += bytes.size();
+}
+
+void File::sync() {
+  if (::fsync(descriptor_) != 0) fail(path_, "sync");
+}
+
+void File::drop_cache() const { ::posix_fadvise(descriptor_, 0, 0, POSIX_FADV_DONTNEED); }
+
+std::optional<File> try_lock_folder(const fs::path& folder) {
+  File lock = File::create(folder / "lock");
+  if (::flock(lock.descriptor(), LOCK_EX | LOCK_NB) == 0) return lock;
+  if (errno != EWOULDBLOCK) fail(folder, "lock");
+  return std::nullopt;
+}
+
+AtomicFile::AtomicFile(const fs::path& path)
+    : draft_name_(path), draft_(File::create(draft_name_.path(), path)) {}
+
+void AtomicFile::commit() {
+  const fs::path& path = draft_.path();
+  draft_.sync();
+  if (::rename(draft_name_.path().c_str(), path.c_str()) != 0) fail(path, "replace");
+  sync_folder(fs::absolute(path).parent_path());
+}
+
+Bytes read_file(const fs::path& path) {
+  const File file = File::open(path);
+  Bytes bytes(file.size());
+  file.read_at(0, bytes);
+  return bytes;
+}
+
+void write_file_atomically(const fs::path& path, ByteView bytes) {
+  AtomicFile file(path);
+  file.draft().append(bytes);
+  file.commit();
+}
+
+void check_writable(const fs::path& path) {
+  if (!path.has_filename() || fs::is_directory(path)) {
+    throw BadInput("{}: is a folder, not a file", path.string());
+  }
+  AtomicFile(path).draft().append(bytes_of("a full disk refuses this"));
+}
+
+void sync_folder(const fs::path& folder) { File::open(folder).sync(); }
+
+}  // namespace ferry

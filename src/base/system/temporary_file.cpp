@@ -1,0 +1,63 @@
+#include "base/system/temporary_file.h"
+
+#include <fmt/core.h>
+
+#include <mutex>
+#include <random>
+#include <set>
+
+namespace ferry {
+namespace {
+
+namespace fs = std::filesystem;
+
+struct OpenDrafts {
+  std::mutex mutex;
+  std::set<fs::path> paths;
+  // No pid would do: they repeat, in containers every time, and a process that is killed leaves its
+  // drafts behind.
+  std::random_device names;
+};
+
+// Never destroyed: a signal may come while the process exits.
+OpenDrafts& open_drafts() {
+  static auto* const drafts = new OpenDrafts;
+  return *drafts;
+}
+
+void remove_quietly(const fs::path& path) {
+  std::error_code ignored;
+  fs::remove_all(path, ignored);
+}
+
+}  // namespace
+
+Draft::Draft(const fs::path& destination) {
+  OpenDrafts& drafts = open_drafts();
+  const std::lock_guard lock(drafts.mutex);
+  path_ = destination.parent_path() /
+          fmt::format(".{}.{:08x}.draft", destination.filename().string(), drafts.names());
+  drafts.paths.insert(path_);
+}
+
+Draft::~Draft() {
+  remove_quietly(path_);
+  OpenDrafts& drafts = open_drafts();
+  const std::lock_guard lock(drafts.mutex);
+  drafts.paths.erase(path_);
+}
+
+void Draft::abandon_all() {
+  OpenDrafts& drafts = open_drafts();
+  drafts.mutex.lock();
+  for (const fs::path& path : drafts.paths) {
+    // Other threads are still writing. Under a new name it can be neither added to nor committed.
+    const fs::path abandoned = fs::path(path).replace_extension("abandoned");
+    std::error_code ignored;
+    fs::rename(path, abandoned, ignored);
+    remove_quietly(abandoned);
+    remove_quietly(path);
+  }
+}
+
+}  // namespace ferry

@@ -1,0 +1,57 @@
+#include <chrono>
+#include <memory>
+
+#include "cli/commands/commands.h"
+#include "cli/commands/local_scene.h"
+#include "cli/options/options.h"
+#include "import/bake_files.h"
+#include "scene/scene_folder.h"
+
+namespace ferry {
+namespace {
+
+struct BakeCommandOptions {
+  std::vector<std::string> files;
+  std::string output;
+  BakeOptions bake;
+  ThreadsOption threads;
+};
+
+void bake(const BakeCommandOptions& options) {
+  const auto start = std::chrono::steady_clock::now();
+  const std::vector<std::filesystem::path> files(options.files.begin(), options.files.end());
+  Warnings warnings;
+  const BlobId id = bake_files(files, options.output, options.bake, warnings);
+  const std::chrono::duration<double> elapsed = std::chrono::steady_clock::now() - start;
+  print_warnings(warnings);
+
+  const SceneFolder scene(options.output);
+  const SceneIndex& index = *scene.index();
+  fmt::print(stderr, "Baked {} into {} in {}: {} triangles, {} instances, {}. Its id is {}.\n",
+             scene.name(), options.output, format_duration(elapsed.count()),
+             format_count(static_cast<double>(index.counts().triangles)),
+             format_count(static_cast<double>(index.counts().instances)),
+             format_size(index.geometry_bytes() + index.texture_bytes()), id.hex());
+}
+
+}  // namespace
+
+void add_bake_command(CLI::App& program) {
+  const auto options = std::make_shared<BakeCommandOptions>();
+  CLI::App& command = *program.add_subcommand("bake", "Turn a pbrt-v4 or glTF file into a scene");
+  command.add_option("FILE", options->files, "A .pbrt, .gltf or .glb file, or several")
+      ->type_name("FILE")
+      ->required();
+  command
+      .add_option("-o,--output", options->output, "The scene's folder; an old scene is replaced")
+      ->type_name("DIR")
+      ->required();
+  add_bake_options(command, options->bake);
+  options->threads.add_to(command);
+  command.footer(
+      "Several files must differ only in camera and lights. They become one scene, with a shot\n"
+      "named after each. The result does not depend on --memory, --threads or the machine.");
+  command.callback([options] { options->threads.run([&] { bake(*options); }); });
+}
+
+}  // namespace ferry

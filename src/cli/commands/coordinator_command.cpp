@@ -1,0 +1,142 @@
+#include "cli/commands/commands.h"
+#include "cli/ops/etcd/member_watch.h"
+#include "cli/ops/log_rotation.h"
+#include "cli/options/node_options.h"
+#include "cli/options/options.h"
+#include "coordinator/api/http_server.h"
+#include "coordinator/coordinator.h"
+#include "coordinator/coordinator_registry.h"
+#include "net/tcp_transport.h"
+#include "net/web/client.h"
+#include "protocol/probe/kernel_probe.h"
+#include "store/etcd_metadata.h"
+
+namespace ferry {
+namespace {
+
+constexpr uint32_t kComputeThreads = 4;
+
+struct CoordinatorCommand {
+  NodeOptions node{.listen = {"127.0.0.1", 7400}};
+  HostPort http{"127.0.0.1", 7480};
+  std::vector<std::string> etcd;
+  ReplicaAllowance replicas;
+  std::string logs;
+  Duration keep_unused = CoordinatorOptions().keep_unused;
+  JobLimits limits;
+};
+
+void add_limit_options(CLI::App& command, JobLimits& limits) {
+  const auto add_count = [&](const char* name, uint32_t& count, const char* description) {
+    const auto take = [&count](const std::string& text) {
+      count = static_cast<uint32_t>(parse_whole_number(text, 1, JobLimits::kMostJobs));
+    };
+    add_parsed_option(command, name, take, description)
+        ->type_name("N")
+        ->default_str(std::to_string(count));
+  };
+  add_count(
+      "--queue", limits.unfinished_jobs,
+      "Refuse jobs past this many unfinished ones. Of this and the next two, an artist may take "
+      "more only while holding less than is left");
+  add_count("--kept-jobs", limits.jobs, "The most jobs to have, with those that have ended");
+  add_size_option(command, "--image-space", limits.image_bytes,
+                  "The most for one copy of all images. The workers' disks may allow less");
+  const auto take_time = [&limits](const std::string& text) {
+    limits.keep_images = std::chrono::seconds(parse_whole_number(text, 1, UINT32_MAX));
+  };
+  add_parsed_option(
+      command, "--keep-images", take_time,
+      "Keep a finished image this long whatever happens, and then until the farm is half full")
+      ->type_name("SECONDS")
+      ->default_str(fmt::format("{:.0f}", seconds(limits.keep_images)));
+}
+
+void run_coordinator(const CoordinatorCommand& command) {
+  if (command.http.port == 0) throw BadInput("--http: clients need a fixed port, not 0");
+  const NodeOptions& node = command.node;
+  check_exposure("--http", command.http, node.secrets);
+  const std::optional<Bits256> key = node.farm_key();
+  const HostPort advertised{node.advertised_host(command.http), command.http.port};
+  std::optional<Tls> tls;
+  std::optional<HttpServer::Security> security;
+  if (node.secrets) {
+    tls = node.secrets->tls_for(advertised.host);
+    security = {*tls, node.secrets->tokens()};
+    security->tokens.entries();  // Better to fail now than at every request.
+  }
+  const std::string url = url_of(advertised, tls);
+
+  AsioRuntime runtime(node.name, kComputeThreads, node.log);
+  EtcdMetadata metadata(runtime, command.etcd, tls);
+  TcpTransport transport(runtime, node.listen, node.advertised_host(node.listen), {.key = key});
+  const uint64_t kernel = kernel_probe();
+  const CoordinatorOptions options{.name = node.name,
+                                   .url = url,
+                                   .kernel = kernel,
+                                   .limits = command.limits,
+                                   .replicas = command.replicas,
+                                   .keep_unused = command.keep_unused};
+  Coordinator coordinator(options, runtime, transport, metadata);
+  CoordinatorRegistry colleagues(options, runtime, metadata);
+  const MemberWatch watch(command.etcd, tls);
+  const auto handle = [&](pb::ApiRequest request, Coordinator::Answer answer) {
+    runtime.post([&, request = std::move(request), answer = std::move(answer)]() mutable {
+      coordinator.handle(std::move(request), [&, answer](pb::ApiResponse response) {
+        if (response.has_farm()) {
+          *response.mutable_farm()->mutable_etcd() = watch.report();
+          for (const std::string& known : colleagues.urls())
+            response.mutable_farm()->add_coordinators(known);
+        }
+        if (response.has_coordinator())
+          *response.mutable_coordinator()->mutable_etcd() = watch.report();
+        answer(std::move(response));
+      });
+    });
+  };
+  const HttpServer server(command.http, security, handle);
+  const std::jthread rotation =
+      command.logs.empty() ? std::jthread() : keep_rotating_logs(command.logs);
+  run_until_stopped(runtime,
+                    fmt::format("at {} and {}; kernel {:016x}", transport.address(), url, kernel));
+}
+
+}  // namespace
+
+void add_coordinator_command(CLI::App& program) {
+  const auto options = std::make_shared<CoordinatorCommand>();
+  CLI::App& command =
+      *program.add_subcommand("coordinator", "Run one coordinator, in the foreground");
+  options->node.add_to(command);
+  add_address_option(command, "--http", options->http,
+                     "Where clients connect. With --secrets they need TLS and a token");
+  command
+      .add_option("--etcd", options->etcd,
+                  "Each etcd member, as https://HOST:PORT, or http:// without secrets")
+      ->type_name("URL,")
+      ->delimiter(',')
+      ->required();
+  add_replicas_option(command, [options](const std::string& text) {
+    options->replicas = ReplicaAllowance::parse(text);
+  });
+  command
+      .add_option(
+          "--rotate-logs", options->logs,
+          fmt::format(
+              "Keep each NAME.log in this folder under {}, with what came before in NAME.log.1",
+              format_size(kMaxLogBytes)))
+      ->type_name("DIR");
+  const auto take_time = [options](const std::string& text) {
+    options->keep_unused = std::chrono::seconds(parse_whole_number(text, 60, UINT32_MAX));
+  };
+  add_parsed_option(
+      command, "--keep-unused", take_time,
+      "Keep older versions of scenes, abandoned pushes and blobs of no scene this long")
+      ->type_name("SECONDS")
+      ->default_str(fmt::format("{:.0f}", seconds(options->keep_unused)));
+  add_limit_options(command, options->limits);
+  command.footer("Run two or more. One is elected to lead, and the others stand by.");
+  command.callback([options] { run_coordinator(*options); });
+}
+
+}  // namespace ferry

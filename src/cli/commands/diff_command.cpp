@@ -1,0 +1,43 @@
+#include <memory>
+
+#include "base/error.h"
+#include "cli/commands/commands.h"
+#include "render/exr.h"
+#include "render/image_difference.h"
+
+namespace ferry {
+namespace {
+
+struct DiffOptions {
+  std::string first;
+  std::string second;
+};
+
+void diff(const DiffOptions& options) {
+  const Image first = read_exr(options.first);
+  const Image second = read_exr(options.second);
+  const std::vector<std::string> differences = describe_differences(first, second);
+  if (differences.empty()) {
+    fmt::print("Equal bit for bit: {} channels of {}x{} pixels.\n", first.channels.size(),
+               first.window.width(), first.window.height());
+    return;
+  }
+  fmt::print("{} and {} differ:\n", options.first, options.second);
+  for (const std::string& line : differences) fmt::print("  {}\n", line);
+  throw CLI::RuntimeError(Failure::kExitCode);
+}
+
+}  // namespace
+
+void add_diff_command(CLI::App& program) {
+  const auto options = std::make_shared<DiffOptions>();
+  CLI::App& command = *program.add_subcommand("diff", "Compare two EXR images bit for bit");
+  command.add_option("A", options->first, "An EXR file")->type_name("FILE")->required();
+  command.add_option("B", options->second, "Another")->type_name("FILE")->required();
+  command.footer(
+      "Exits with 0 if the windows and every channel are equal, 1 if not, and 2 if a file cannot\n"
+      "be read. The headers' other attributes are not compared.");
+  command.callback([options] { diff(*options); });
+}
+
+}  // namespace ferry

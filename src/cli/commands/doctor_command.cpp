@@ -1,0 +1,95 @@
+#include <spawn.h>
+#include <sys/wait.h>
+#include <unistd.h>
+
+#include <array>
+
+#include "base/error.h"
+#include "cli/commands/commands.h"
+#include "cli/doctor/farm_checks.h"
+#include "cli/doctor/node_checks.h"
+#include "cli/ops/installation.h"
+#include "cli/options/config_file.h"
+#include "cli/options/farm_option.h"
+#include "protocol/probe/kernel_probe.h"
+
+namespace ferry {
+namespace {
+
+struct DoctorCommand {
+  std::vector<std::string> subjects;
+  std::string config = "/etc/ferry/ferry.toml";
+  FarmOption farm;
+  bool strict = false;
+};
+
+void show_version(const std::filesystem::path& program) {
+  fmt::print("{}:\n", program.string());
+  std::fflush(stdout);
+  std::string name = program;
+  std::string flag = "--version";
+  const std::array<char*, 3> arguments{name.data(), flag.data(), nullptr};
+  pid_t child = 0;
+  if (const int error =
+          posix_spawn(&child, name.c_str(), nullptr, nullptr, arguments.data(), environ)) {
+    throw Failure("{}: cannot start: {}", name, std::generic_category().message(error));
+  }
+  int status = 0;
+  if (waitpid(child, &status, 0) != child || status != 0) {
+    throw Failure("{}: starts, and then fails", name);
+  }
+}
+
+void show_installation() {
+  show_version(own_program());
+  show_version(find_etcd());
+  fmt::print("Kernel probe: {:016x}\n", kernel_probe());
+}
+
+Findings examine(const std::string& subject, const DoctorCommand& command, CLI::App& program) {
+  if (subject == "farm")
+    return check_farm(visit_coordinators(command.farm.connect().options().farm));
+  CLI::App& role = *program.get_subcommand(subject);
+  ConfigFile(command.config, program).apply_to(role);
+  return check_node(role);
+}
+
+void run_doctor(const DoctorCommand& command, CLI::App& program) {
+  if (command.subjects.empty()) return show_installation();
+  Findings::Verdict worst = Findings::Verdict::kFine;
+  for (const std::string& subject : command.subjects) {
+    const Findings findings = examine(subject, command, program);
+    if (command.subjects.size() > 1) fmt::print("[{}]\n", subject);
+    fmt::print("{}", findings.text());
+    worst = std::max(worst, findings.worst());
+  }
+  if (worst >= (command.strict ? Findings::Verdict::kWarning : Findings::Verdict::kProblem))
+    throw CLI::RuntimeError(Failure::kExitCode);
+}
+
+}  // namespace
+
+void add_doctor_command(CLI::App& program) {
+  const auto options = std::make_shared<DoctorCommand>();
+  CLI::App& command = *program.add_subcommand(
+      "doctor", "Check this installation, a node's config, or a running farm");
+  CLI::Option* subjects =
+      command
+          .add_option("WHAT", options->subjects,
+                      "That node on this machine, or the whole farm. With "
+                      "none, it checks that ferry and etcd run, and shows the kernel probe")
+          ->type_name("etcd|coordinator|worker|farm")
+          ->check(CLI::IsMember({"etcd", "coordinator", "worker", "farm"}).description(""));
+  command.add_option("--config", options->config, "The nodes' config file")
+      ->type_name("FILE")
+      ->capture_default_str()
+      ->needs(subjects);
+  options->farm.add_to(command)->needs(subjects);
+  command.add_flag("--strict", options->strict, "Take a warning for a problem");
+  command.footer(
+      "It exits with 1 if it finds a problem: something does not work, or one more failure would\n"
+      "stop it. Check a node as the user that runs it.");
+  command.callback([options, &program] { run_doctor(*options, program); });
+}
+
+}  // namespace ferry

@@ -1,0 +1,154 @@
+#include "cli/commands/farm_scenes.h"
+
+#include "base/units.h"
+#include "cli/commands/local_scene.h"
+#include "cli/output/progress_bar.h"
+#include "client/farm_bake.h"
+#include "client/jobs.h"
+
+namespace ferry {
+namespace {
+
+// The chunks on their way to the farm.
+constexpr uint64_t kSendingMemory = 12 * kMegabyte;
+
+using Push = std::function<pb::SceneInfo(const OnUploadProgress&)>;
+
+struct Pushed {
+  pb::SceneInfo scene;
+  UploadProgress sent;
+};
+
+// Nothing is sent if the order has no need to.
+Pushed push_with_progress(FarmClient& farm, const PushOrder& order, const BlobId& id,
+                          const Push& push) {
+  if (!order.even_if_held) {
+    const pb::FarmInfo seen = look_up_farm(farm);
+    for (const pb::SceneInfo& scene : seen.scenes()) {
+      if (scene.id() == id.hex() && scene.held()) return {scene};
+    }
+  }
+  ProgressBar bar("Pushing");
+  Pushed pushed;
+  pushed.scene = push([&](const UploadProgress& progress) {
+    pushed.sent = progress;
+    bar.update(progress.fraction, format_size(progress.sent_bytes) + " sent");
+  });
+  return pushed;
+}
+
+void report(const PushOrder& order, const Pushed& pushed, const BakeProgress& baked = {}) {
+  const uint64_t sent = pushed.sent.sent_bytes + baked.sent_bytes;
+  if (sent == 0) {
+    if (order.even_if_held) fmt::print(stderr, "Sent nothing: the farm had it all.\n");
+    return;
+  }
+  const uint64_t whole = pushed.scene.geometry_bytes() + pushed.scene.texture_bytes();
+  const std::string work = baked.sent_bytes == 0
+                               ? fmt::format("in {} blobs. Workers", pushed.sent.sent_blobs)
+                               : fmt::format("of source and index. Workers baked {} and",
+                                             format_size(baked.baked_bytes));
+  fmt::print(stderr, "Sent {} {} copied {} among them, for a scene of {}.\n", format_size(sent),
+             work, format_size(pushed.sent.copied_bytes), format_size(whole));
+}
+
+pb::SceneInfo push_baked_here(FarmClient& farm, const PushOrder& order) {
+  const LocalScene local(order.path, order.bake);
+  const SceneFolder& folder = local.folder();
+  order.check_shots(folder.index()->shots());
+  const Pushed pushed =
+      push_with_progress(farm, order, folder.index()->id(), [&](const OnUploadProgress& show) {
+        return push_scene(farm, folder, order.name.empty() ? folder.name() : order.name, show);
+      });
+  report(order, pushed);
+  return pushed.scene;
+}
+
+std::optional<pb::SceneInfo> push_baked_there(FarmClient& farm, const PushOrder& order,
+                                              const BakeOptions& options) {
+  Warnings warnings;
+  SourceFiles files({&order.path, 1}, warnings);
+  std::once_flag checked;
+  const auto pour = [&](SceneSink& sink) {
+    files.pour(sink);
+    std::call_once(checked, [&] { order.check_shots(files.draft_shots()); });
+  };
+  const TemporaryDraft scratch;
+  ProgressBar bar("Baking");
+  FarmBake bake(farm, {order.path.string(), pour, scratch.path()}, options,
+                [&](const BakeProgress& progress) {
+                  bar.update(progress.fraction, fmt::format("{}, {} sent", progress.activity,
+                                                            format_size(progress.sent_bytes)));
+                });
+  if (const std::string obstacle = bake.obstacle(); !obstacle.empty()) {
+    bar.finish();
+    fmt::print(stderr, "warning: {}; baking the scene on this machine instead\n", obstacle);
+    return std::nullopt;
+  }
+  SceneDescription scene = bake.bake();
+  bar.finish();
+  files.add_shots(scene);
+  print_warnings(warnings);
+  order.check_shots(scene.shots);
+
+  Bytes index = encode_index(std::move(scene));
+  const Pushed pushed =
+      push_with_progress(farm, order, BlobId::of(index), [&](const OnUploadProgress& show) {
+        return bake.push(std::move(index), order.name.empty() ? files.scene_name() : order.name,
+                         show);
+      });
+  bake.release();
+  report(order, pushed, bake.progress());
+  return pushed.scene;
+}
+
+}  // namespace
+
+pb::SceneInfo push_from_disk(FarmClient& farm, const PushOrder& order) {
+  if (is_source_file(order.path) && std::filesystem::is_regular_file(order.path)) {
+    BakeOptions options = order.bake;
+    options.already_held = resident_bytes() + kSendingMemory;
+    const std::optional<pb::SceneInfo> scene =
+        tbb::task_arena(options.affordable_threads()).execute([&] {
+          limit_allocator_slack(options.memory);
+          return push_baked_there(farm, order, options);
+        });
+    if (scene) return *scene;
+    release_free_memory();
+  }
+  return push_baked_here(farm, order);
+}
+
+bool is_local_scene(const std::string& scene) {
+  return SceneFolder::exists_at(scene) || (is_source_file(scene) && std::filesystem::exists(scene));
+}
+
+SceneOutline find_on_farm(FarmClient& farm, const FarmOption& option, const std::string& scene) {
+  if (std::optional<SceneOutline> found = SceneOutline::look_up(farm, scene))
+    return std::move(*found);
+  throw BadInput(
+      "{}: is not a baked folder, a .pbrt, .gltf or .glb file, or a scene on the farm; {} lists "
+      "those",
+      scene, option.suggest("scenes"));
+}
+
+std::string describe_scene(const std::string& name, uint64_t triangles, size_t regions,
+                           const std::string& id) {
+  return fmt::format("{}: {} triangles in {} regions, scene {}", name,
+                     format_count(static_cast<double>(triangles)), regions, id);
+}
+
+void announce_scene(const pb::SceneInfo& scene) {
+  fmt::print("{}\n", describe_scene(scene.name(), scene.triangles(), scene.regions(), scene.id()));
+  warn_of_one_copy(scene.copies(), "the scene");
+}
+
+void warn_of_one_copy(uint32_t copies, std::string_view what) {
+  if (copies > 1) return;
+  fmt::print(stderr,
+             "warning: this farm keeps one copy of {}, which goes if a disk does; a worker "
+             "in another failure domain would keep a second\n",
+             what);
+}
+
+}  // namespace ferry

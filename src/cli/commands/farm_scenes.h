@@ -1,0 +1,41 @@
+#pragma once
+
+#include "bake/bake_options.h"
+#include "base/system/resources.h"
+#include "cli/options/farm_option.h"
+#include "client/scene_outline.h"
+#include "client/uploads.h"
+
+// Putting a scene on a farm, with progress bars.
+namespace ferry {
+
+struct PushOrder {
+  std::filesystem::path path;  // A baked folder, or a source file.
+  std::string name;            // If not its own.
+  BakeOptions bake{memory_limit() / 2};
+  // A push takes over a name, even if the farm holds the scene already.
+  bool even_if_held = true;
+  // May throw, so that a slip costs no upload. It may first be shown drafts, and then the real
+  // ones.
+  std::function<void(std::span<const NamedShot>)> check_shots = [](std::span<const NamedShot>) {};
+};
+
+// A source file is baked on the farm, unless some part of it is too much for every worker. It says
+// on standard error what was sent.
+pb::SceneInfo push_from_disk(FarmClient& farm, const PushOrder& order);
+
+// A folder or file that is no scene does not hide the farm's scene of that name.
+bool is_local_scene(const std::string& scene);
+// Throws BadInput if it has none of that name or id.
+SceneOutline find_on_farm(FarmClient& farm, const FarmOption& option, const std::string& scene);
+
+// "harbor: 20.0 M triangles in 2000 regions, scene 0123..."
+std::string describe_scene(const std::string& name, uint64_t triangles, size_t regions,
+                           const std::string& id);
+
+// Prints its description, and the warning below.
+void announce_scene(const pb::SceneInfo& scene);
+// If that is all the farm keeps.
+void warn_of_one_copy(uint32_t copies, std::string_view what);
+
+}  // namespace ferry

@@ -1,0 +1,114 @@
+#include <tbb/parallel_pipeline.h>
+
+#include <memory>
+
+#include "cli/commands/commands.h"
+#include "cli/commands/farm_scenes.h"
+#include "cli/options/farm_option.h"
+#include "cli/options/options.h"
+#include "cli/output/progress_bar.h"
+#include "harbor/harbor.h"
+#include "protocol/harbor_recipe.h"
+#include "scene/scene_folder.h"
+
+namespace ferry {
+namespace {
+
+struct GenerateOptions {
+  std::string scene;
+  std::string output;
+  std::string name;
+  FarmOption farm;
+  HarborOptions harbor;
+  ThreadsOption threads;
+};
+
+// Parts are made side by side, and joined in order.
+ScenePart make_all_parts(const Harbor& harbor, BlobSink& blobs, int threads) {
+  ProgressBar progress("Generating");
+  const uint32_t count = harbor.part_count();
+  uint32_t started = 0;
+  uint32_t joined = 0;
+  ScenePart whole;
+  const auto start = [&](tbb::flow_control& flow) {
+    if (started == count) flow.stop();
+    return started++;
+  };
+  const auto make = [&](uint32_t index) { return harbor.make_part(index, blobs); };
+  const auto join = [&](ScenePart part) {
+    whole.join(std::move(part));
+    ++joined;
+    progress.update(static_cast<double>(joined) / count, fmt::format("{}/{} parts", joined, count));
+  };
+  tbb::parallel_pipeline(
+      4 * static_cast<size_t>(threads),
+      tbb::make_filter<void, uint32_t>(tbb::filter_mode::serial_in_order, start) &
+          tbb::make_filter<uint32_t, ScenePart>(tbb::filter_mode::parallel, make) &
+          tbb::make_filter<ScenePart, void>(tbb::filter_mode::serial_in_order, join));
+  return whole;
+}
+
+void generate_to_folder(const GenerateOptions& options) {
+  const Harbor harbor(options.harbor);
+  SceneFolderWriter folder(options.output);
+  ScenePart whole;
+  options.threads.run([&] { whole = make_all_parts(harbor, folder, options.threads.count()); });
+  const SceneCounts counts = whole.counts;
+  const size_t regions = whole.regions.size();
+  const BlobId id = folder.commit(options.scene, harbor.describe(std::move(whole)));
+  fmt::print("{}\n", describe_scene(options.output, counts.triangles, regions, id.hex()));
+}
+
+void generate_on_farm(const GenerateOptions& options) {
+  FarmClient farm = options.farm.connect();
+  ProgressBar bar("Generating");
+  const pb::SceneInfo scene = generate_harbor(
+      farm, harbor_recipe(options.harbor), options.name.empty() ? options.scene : options.name,
+      [&](const UploadProgress& progress) { bar.update(progress.fraction); });
+  bar.finish();
+  announce_scene(scene);
+}
+
+void generate(const GenerateOptions& options) {
+  if (!options.output.empty()) return generate_to_folder(options);
+  if (options.farm.given() || !options.name.empty()) return generate_on_farm(options);
+  throw BadInput("where to? Give --output DIR, or --name NAME with --farm FILE or FERRY_FARM");
+}
+
+}  // namespace
+
+void add_generate_command(CLI::App& program) {
+  const auto options = std::make_shared<GenerateOptions>();
+  HarborOptions& harbor = options->harbor;
+  CLI::App& command = *program.add_subcommand("generate", "Make a baked scene of any size");
+  command.add_option("SCENE", options->scene, "What to make")
+      ->type_name("harbor")
+      ->check(CLI::IsMember({"harbor"}).description(""))
+      ->required();
+  CLI::Option* name =
+      command
+          .add_option("NAME,--name", options->name,
+                      "Make it on a farm, under this name: each worker makes its own part")
+          ->type_name("NAME");
+  CLI::Option* farm = options->farm.add_to(command);
+  command.add_option("-o,--output", options->output, "The folder to make")
+      ->type_name("DIR")
+      ->excludes(name, farm);
+  add_size_option(command, "--size", harbor.size, "Of the whole scene, from 10MB up");
+  add_count_option(command, "--triangles", harbor.triangles,
+                   "Unique triangles; by default, as many as suit the size");
+  add_parsed_option(
+      command, "--seed",
+      [&harbor](const std::string& text) { harbor.seed = parse_whole_number(text, 0, UINT64_MAX); },
+      "Each seed makes another city")
+      ->type_name("N");
+  add_size_option(command, "--region-size", harbor.region_size,
+                  "By default, chosen from the size of the geometry");
+  options->threads.add_to(command);
+  command.footer(
+      "The same options make the same scene on any machine. Its shots are waterfront, aerial,\n"
+      "street and market.");
+  command.callback([options] { generate(*options); });
+}
+
+}  // namespace ferry

@@ -1,0 +1,178 @@
+#include <memory>
+
+#include "base/system/file.h"
+#include "cli/commands/commands.h"
+#include "cli/options/options.h"
+#include "cli/output/delivery.h"
+#include "cli/output/explanation_report.h"
+#include "cli/output/job_json.h"
+#include "client/jobs.h"
+#include "protocol/api/farm_report.h"
+#include "render/image_output.h"
+
+// The commands that look at jobs, and at the farm, after a submit.
+namespace ferry {
+namespace {
+
+struct JobOptions {
+  uint32_t job = 0;
+  FarmOption farm;
+};
+
+void preview(const JobOptions& options, const std::string& output) {
+  check_writable(output);
+  FarmClient farm = options.farm.connect();
+  const pb::JobInfo job = look_up_job(farm, options.job);
+  check_not_abandoned(job);
+  ImageAssembler assembler(farm, job);
+  if (const std::optional<std::string> trouble = assembler.fetch(job, 1)) {
+    throw RefusedForNow("job {} has no preview for now: {}", options.job, *trouble);
+  }
+  write_image(assembler.image(), output);
+  fmt::print(stderr, "Wrote {}: its tiles have from {} to {} of {} spp.\n", output,
+             assembler.least_samples(), assembler.most_samples(), job.samples());
+}
+
+void print_json(const google::protobuf::Message& message) {
+  fmt::print("{}\n", plain_json(message).dump(2));
+}
+
+void show_job(const JobOptions& options, bool json) {
+  FarmClient farm = options.farm.connect();
+  const pb::JobInfo job = look_up_job(farm, options.job);
+  json ? print_json(job) : fmt::print("{}", report_job(job));
+}
+
+void show_farm(const FarmOption& option, bool json) {
+  FarmClient farm = option.connect();
+  const pb::FarmInfo info = look_up_farm(farm);
+  json ? print_json(info) : fmt::print("{}", report_farm(info));
+}
+
+void explain(const JobOptions& options, bool json) {
+  pb::ApiRequest request;
+  request.mutable_explain()->set_job(options.job);
+  const pb::ApiResponse response = options.farm.connect().call(request);
+  if (!json) return fmt::print("{}", report_explanation(response.job(), response.explanation()));
+  nlohmann::ordered_json all = {{"job", options.job},
+                                {"state", state_name(response.job().state())},
+                                {"findings", findings(response.explanation())}};
+  all.update(plain_json(response.explanation()));
+  fmt::print("{}\n", all.dump(2));
+}
+
+void cancel(const JobOptions& options) {
+  pb::ApiRequest request;
+  request.mutable_cancel()->set_job(options.job);
+  const pb::JobInfo::State state = options.farm.connect().call(request).job().state();
+  fmt::print(
+      stderr, "Job {} {}.\n", options.job,
+      state == pb::JobInfo::CANCELLED ? "is cancelled" : "had ended already: " + state_name(state));
+}
+
+void change(const JobOptions& options, pb::JobChange change, const std::string& outcome) {
+  FarmClient farm = options.farm.connect();
+  change.set_job(options.job);
+  const pb::JobInfo job = change_job(farm, std::move(change));
+  fmt::print(
+      stderr, "Job {} {}.\n", options.job,
+      job.state() >= pb::JobInfo::DONE ? "had ended already: " + state_name(job.state()) : outcome);
+}
+
+}  // namespace
+
+void add_wait_command(CLI::App& program) {
+  const auto options = std::make_shared<JobOptions>();
+  const auto delivery = std::make_shared<Delivery>();
+  CLI::App& command = *program.add_subcommand("wait", "Wait for a job, and fetch its image");
+  add_job_argument(command, options->job)->required();
+  delivery->add_to(command);
+  options->farm.add_to(command);
+  command.footer(
+      "It waits through pauses and elections. A job that is cancelled or fails exits 1.");
+  command.callback([options, delivery] {
+    delivery->check_outputs();
+    FarmClient farm = options->farm.connect(FarmOption::Waiting::kForEver);
+    delivery->await(farm, options->farm, options->job, std::nullopt);
+  });
+}
+
+void add_preview_command(CLI::App& program) {
+  const auto options = std::make_shared<JobOptions>();
+  const auto output = std::make_shared<std::string>();
+  CLI::App& command = *program.add_subcommand("preview", "Fetch a job's image as it is so far");
+  add_job_argument(command, options->job)->required();
+  add_image_option(command, *output)->required();
+  options->farm.add_to(command);
+  command.footer(
+      "The channel `samples` has each pixel's count. Where that is N, the pixel equals that of\n"
+      "`ferry render --spp N`. While a lost tile is traced again, it exits 75.");
+  command.callback([options, output] { preview(*options, *output); });
+}
+
+void add_status_command(CLI::App& program) {
+  const auto options = std::make_shared<JobOptions>();
+  CLI::App& command =
+      *program.add_subcommand("status", "Show a farm's workers, scenes and jobs, or one job");
+  const CLI::Option* job = add_job_argument(command, options->job);
+  const CLI::Option* json = command.add_flag("--json")->description("Print JSON");
+  options->farm.add_to(command);
+  command.callback([options, job, json] {
+    job->empty() ? show_farm(options->farm, !json->empty()) : show_job(*options, !json->empty());
+  });
+}
+
+void add_explain_command(CLI::App& program) {
+  const auto options = std::make_shared<JobOptions>();
+  CLI::App& command = *program.add_subcommand("explain", "Show where a job's time went");
+  add_job_argument(command, options->job)->required();
+  const CLI::Option* json =
+      command.add_flag("--json")->description("Print JSON, with every worker");
+  options->farm.add_to(command);
+  command.footer("For a job that is running, the figures are about a second old.");
+  command.callback([options, json] { explain(*options, !json->empty()); });
+}
+
+void add_cancel_command(CLI::App& program) {
+  const auto options = std::make_shared<JobOptions>();
+  CLI::App& command = *program.add_subcommand("cancel", "End a job that has not finished");
+  add_job_argument(command, options->job)->required();
+  options->farm.add_to(command);
+  command.callback([options] { cancel(*options); });
+}
+
+void add_pause_commands(CLI::App& program) {
+  const auto add = [&](const char* name, const char* description, bool paused) -> CLI::App& {
+    const auto options = std::make_shared<JobOptions>();
+    CLI::App& command = *program.add_subcommand(name, description);
+    add_job_argument(command, options->job)->required();
+    options->farm.add_to(command);
+    return *command.callback([options, paused] {
+      pb::JobChange request;
+      request.set_paused(paused);
+      change(*options, request, paused ? "is paused" : "may go on");
+    });
+  };
+  add("pause", "Stop tracing a job, and keep what it has", true)
+      .footer(
+          "It keeps its place in the queue, and can be previewed. `ferry resume` lets it go on.");
+  add("resume", "Let a job go on after `ferry pause`", false);
+}
+
+void add_priority_command(CLI::App& program) {
+  const auto options = std::make_shared<JobOptions>();
+  const auto priority = std::make_shared<int32_t>();
+  CLI::App& command = *program.add_subcommand("priority", "Change the priority of a job");
+  add_job_argument(command, options->job)->required();
+  command.add_option("PRIORITY", *priority, "As for `ferry submit --priority`")
+      ->type_name("N")
+      ->required();
+  options->farm.add_to(command);
+  command.callback([options, priority] {
+    pb::JobChange request;
+    request.set_priority(*priority);
+    change(*options, request, fmt::format("has priority {}", *priority));
+  });
+}
+
+}  // namespace ferry

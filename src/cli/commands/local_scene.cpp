@@ -1,0 +1,42 @@
+#include "cli/commands/local_scene.h"
+
+#include <malloc.h>
+#include <sys/stat.h>
+
+namespace ferry {
+
+namespace fs = std::filesystem;
+
+TemporaryDraft::TemporaryDraft() : Draft(fs::temp_directory_path() / "ferry") {
+  if (::mkdir(path().c_str(), S_IRWXU) != 0) {
+    throw Failure("{}: cannot make the folder: {}", path().string(),
+                  std::generic_category().message(errno));
+  }
+}
+
+void print_warnings(const Warnings& warnings) {
+  for (const std::string& message : warnings.messages()) {
+    fmt::print(stderr, "warning: {}\n", message);
+  }
+}
+
+LocalScene::LocalScene(const fs::path& path, const BakeOptions& options)
+    : folder_(baked(path, options)) {}
+
+fs::path LocalScene::baked(const fs::path& path, const BakeOptions& options) {
+  if (SceneFolder::exists_at(path)) return path;
+  if (!fs::exists(path)) throw BadInput("{}: there is no such file or folder", path.string());
+  if (!is_source_file(path)) {
+    throw BadInput("{}: is neither a baked scene nor a .pbrt, .gltf or .glb file", path.string());
+  }
+
+  const fs::path& parent = temporary_.emplace().path();
+  Warnings warnings;
+  bake_files({&path, 1}, parent / "scene", options, warnings);
+  print_warnings(warnings);
+  // What the bake freed would otherwise count against what comes next.
+  malloc_trim(0);
+  return parent / "scene";
+}
+
+}  // namespace ferry

@@ -1,0 +1,36 @@
+#pragma once
+
+#include <optional>
+
+#include "base/system/temporary_file.h"
+#include "import/bake_files.h"
+#include "scene/scene_folder.h"
+
+namespace ferry {
+
+// A folder of this user's among the system's temporary files, which lasts as long as this does.
+class TemporaryDraft : public Draft {
+ public:
+  TemporaryDraft();
+};
+
+// To standard error.
+void print_warnings(const Warnings& warnings);
+
+// A scene that the command line names by its path. A source file is baked first, on the threads of
+// the calling TBB arena, into a temporary folder that lasts as long as this does.
+class LocalScene {
+ public:
+  // The bake's warnings are printed.
+  LocalScene(const std::filesystem::path& path, const BakeOptions& options);
+
+  const SceneFolder& folder() const { return folder_; }
+
+ private:
+  std::filesystem::path baked(const std::filesystem::path& path, const BakeOptions& options);
+
+  std::optional<TemporaryDraft> temporary_;
+  SceneFolder folder_;
+};
+
+}  // namespace ferry

@@ -1,0 +1,152 @@
+#include <malloc.h>
+
+#include <algorithm>
+#include <memory>
+#include <nlohmann/json.hpp>
+#include <numeric>
+
+#include "base/system/file.h"
+#include "base/system/resources.h"
+#include "base/system/settled_bytes.h"
+#include "base/units.h"
+#include "cli/commands/commands.h"
+#include "cli/commands/local_scene.h"
+#include "cli/options/display_option.h"
+#include "cli/options/options.h"
+#include "cli/options/shot_options.h"
+#include "cli/output/progress_bar.h"
+#include "client/scene_outline.h"
+#include "render/image_output.h"
+#include "render/reference.h"
+
+namespace ferry {
+namespace {
+
+using Clock = ProgressBar::Clock;
+
+struct RenderOptions {
+  std::string scene;
+  std::string output;
+  std::string stats;
+  ShotOptions shot;
+  FramesOption frames;
+  DisplayOption display;
+  ThreadsOption threads;
+  uint64_t memory = 0;
+  bool preload = false;
+};
+
+double seconds_since(Clock::time_point start) {
+  return std::chrono::duration<double>(Clock::now() - start).count();
+}
+
+Bytes load_shot_blob(const ChosenShot& chosen, const SceneFolder& scene, const BlobId& id) {
+  for (const Bytes& file : chosen.files) {
+    if (BlobId::of(file) == id) return file;
+  }
+  return scene.read(id);
+}
+
+ReferenceResult trace(const Frame& frame, Reference& reference, Viewer* viewer) {
+  const uint32_t samples = frame.shot.samples;
+  const auto paths = static_cast<double>(frame.shot.window().area() * samples);
+  const Clock::time_point start = Clock::now();
+  ProgressBar bar("Rendering");
+  return reference.render(
+      frame, [&](const Image& image, const PixelRect& tile, uint64_t paths_done) {
+        if (viewer != nullptr) viewer->show(image, tile);
+        const auto done = static_cast<double>(paths_done);
+        bar.update(done / paths,
+                   fmt::format("{} of {} samples, {}/s", format_count(done), format_count(paths),
+                               format_count(done / seconds_since(start))));
+      });
+}
+
+nlohmann::ordered_json describe_visits(std::vector<uint64_t> visits) {
+  std::ranges::sort(visits, std::greater());
+  const auto hottest = static_cast<ptrdiff_t>((visits.size() + 19) / 20);
+  const uint64_t total = std::reduce(visits.begin(), visits.end());
+  const uint64_t hot = std::reduce(visits.begin(), visits.begin() + hottest);
+  return {{"total", total},
+          {"hottest_5_percent_share",
+           static_cast<double>(hot) / static_cast<double>(std::max<uint64_t>(total, 1))}};
+}
+
+void write_stats(const ReferenceResult& result, double wall_seconds, const std::string& path) {
+  const nlohmann::ordered_json stats = {
+      {"paths", result.counts.paths},
+      {"rays", result.counts.rays},
+      {"wall_s", wall_seconds},
+      {"cpu_s", cpu_seconds_used()},
+      {"tracing_s", result.tracing_seconds},
+      {"tracing_cpu_s", result.tracing_cpu_seconds},
+      {"loading_cpu_s", result.loading_cpu_seconds},
+      {"texture_bytes", result.counts.texture_bytes},
+      {"peak_bytes", peak_resident_bytes()},
+      {"region_visits", describe_visits(result.counts.region_visits)}};
+  write_file_atomically(path, bytes_of(stats.dump(2) + "\n"));
+}
+
+void render_frame(const RenderOptions& options, const SceneFolder& folder, Reference& reference,
+                  FrameNumber number, Clock::time_point start) {
+  const SceneOutline scene = SceneOutline::of(*folder.index());
+  const ChosenShot chosen = options.shot.choose(scene.shots, number);
+  scene.check_materials(chosen.shot, chosen.name);
+  const Frame frame(folder.index(), chosen.shot,
+                    [&](const BlobId& id) { return load_shot_blob(chosen, folder, id); });
+  const std::string output = numbered(options.output, number);
+  Viewer* viewer = options.display.viewer();
+  if (viewer != nullptr) viewer->begin(output, blank_image(frame.shot, frame.scene->id()));
+  const ReferenceResult result = trace(frame, reference, viewer);
+
+  write_image(result.image, output);
+  if (!options.stats.empty())
+    write_stats(result, seconds_since(start), numbered(options.stats, number));
+  const PixelRect window = frame.shot.window();
+  fmt::print(stderr, "Wrote {}: {}x{} at {} spp in {}, {} paths/s.\n", output, window.width(),
+             window.height(), frame.shot.samples, format_duration(seconds_since(start)),
+             format_count(static_cast<double>(result.counts.paths) / result.tracing_seconds));
+}
+
+void render(const RenderOptions& options) {
+  Clock::time_point start = Clock::now();
+  options.frames.check_output(options.output);
+  if (!options.stats.empty()) options.frames.check_output(options.stats);
+  const uint64_t memory = options.memory > 0 ? options.memory : memory_limit() / 4 * 3;
+
+  const LocalScene scene(options.scene, {memory});
+  // The room that an evicted region leaves in one arena is of no use to the threads of another.
+  mallopt(M_ARENA_MAX, 1);
+  SettledBytes::allow_huge_pages(memory);
+  Reference reference(scene.folder(), {memory, options.preload});
+  for (const FrameNumber number : options.frames.frames()) {
+    render_frame(options, scene.folder(), reference, number, start);
+    start = Clock::now();
+  }
+}
+
+}  // namespace
+
+void add_render_command(CLI::App& program) {
+  const auto options = std::make_shared<RenderOptions>();
+  CLI::App& command = *program.add_subcommand("render", "Render a frame on this machine");
+  command.add_option("SCENE", options->scene, "A baked folder, or a .pbrt, .gltf or .glb file")
+      ->type_name("PATH")
+      ->required();
+  add_image_option(command, options->output)->required();
+  options->shot.add_to(command);
+  options->frames.add_to(command);
+  options->display.add_to(command);
+  options->threads.add_to(command);
+  add_size_option(command, "--memory", options->memory,
+                  "Stay within this, reading the scene from disk as needed (default: three "
+                  "quarters of what there is)");
+  command.add_flag("--preload", options->preload,
+                   "Read all the geometry first, if it fits, so that tracing is timed alone");
+  command.add_option("--stats", options->stats, "Write counts and times here, as JSON")
+      ->type_name("FILE");
+  command.footer("The image is the same, bit for bit, for any --threads, --memory and machine.");
+  command.callback([options] { options->threads.run([&] { render(*options); }); });
+}
+
+}  // namespace ferry

@@ -1,0 +1,112 @@
+#include <deque>
+#include <memory>
+
+#include "cli/commands/commands.h"
+#include "cli/commands/farm_scenes.h"
+#include "cli/options/order_options.h"
+#include "cli/options/shot_options.h"
+#include "client/jobs.h"
+#include "shading/shot_json.h"
+
+namespace ferry {
+namespace {
+
+using Clock = FarmClient::Clock;
+
+// Enough for each frame to fill the last one's tail, and few enough to leave room for a draft.
+constexpr size_t kFramesAhead = 3;
+
+struct SubmitOptions {
+  std::string scene;
+  ShotOptions shot;
+  FramesOption frames;
+  OrderOptions order;
+  bool supersede = false;
+};
+
+// Returns the scene's id.
+std::string push_if_needed(FarmClient& farm, const SubmitOptions& options) {
+  const auto check = [&](std::span<const NamedShot> shots) { options.shot.choose(shots); };
+  return push_from_disk(farm, {.path = options.scene, .even_if_held = false, .check_shots = check})
+      .id();
+}
+
+// It names the scene by its id, as a name could come to mean another scene between two tries.
+uint32_t place(FarmClient& farm, const SceneOutline& scene, FrameNumber frame,
+               const SubmitOptions& options) {
+  const ChosenShot chosen = options.shot.choose(scene.shots, frame);
+  scene.check_materials(chosen.shot, chosen.name);
+  pb::SubmitRequest request = options.order.request(frame);
+  request.set_scene(scene.id);
+  request.set_shot(shot_to_json(chosen.shot));
+  if (!chosen.is_from_file) request.set_shot_name(chosen.name);
+  if (options.supersede) request.set_supersedes(previous_try(look_up_farm(farm), request));
+  return options.order.place(farm, std::move(request), chosen.files, frame);
+}
+
+// A refusal is final only if there is no frame of its own to wait for.
+void submit_frames(FarmClient& farm, const SceneOutline& scene, Clock::time_point start,
+                   const SubmitOptions& options) {
+  struct Placed {
+    FrameNumber frame;
+    uint32_t job;
+    Clock::time_point at;
+  };
+  std::deque<Placed> placed;
+  const auto deliver_oldest = [&] {
+    options.order.await(farm, placed.front().job, placed.front().at, placed.front().frame);
+    placed.pop_front();
+  };
+  const std::vector<FrameNumber>& frames = options.frames.frames();
+  for (auto frame = frames.begin(); frame != frames.end(); start = Clock::now()) {
+    try {
+      placed.push_back({*frame, place(farm, scene, *frame, options), start});
+      ++frame;
+    } catch (const RefusedForNow& refusal) {
+      if (placed.empty() && frame == frames.begin()) throw;
+      if (placed.empty())
+        throw RefusedForNow("from frame {} on: {}", frame->value(), refusal.what());
+      deliver_oldest();
+    }
+    if (placed.size() > (options.order.detaches() ? 0 : kFramesAhead)) deliver_oldest();
+  }
+  while (!placed.empty()) deliver_oldest();
+}
+
+void submit(const SubmitOptions& options) {
+  Clock::time_point start = Clock::now();
+  FarmClient farm = options.order.connect(options.frames);
+  std::string name = options.scene;
+  if (is_local_scene(name)) {
+    name = push_if_needed(farm, options);
+    start = Clock::now();
+  }
+  submit_frames(farm, find_on_farm(farm, options.order.farm(), name), start, options);
+}
+
+}  // namespace
+
+void add_submit_command(CLI::App& program) {
+  const auto options = std::make_shared<SubmitOptions>();
+  CLI::App& command = *program.add_subcommand("submit", "Render a frame on a farm");
+  command
+      .add_option("SCENE", options->scene,
+                  "The name or id of a scene on the farm; or a baked folder, or a .pbrt, .gltf or "
+                  ".glb file, which is baked and pushed as needed")
+      ->type_name("NAME|PATH")
+      ->required();
+  options->order.add_to(command);
+  options->shot.add_to(command);
+  options->frames.add_to(command);
+  command
+      .add_flag(
+          "--supersede", options->supersede,
+          "Cancel your previous try, if this one is accepted: your latest job on a scene of this "
+          "name with the same --shot. All shot files count as the same")
+      ->excludes("--frames");
+  command.footer(
+      "The image equals that of `ferry render`, bit for bit. Ctrl-C leaves the job running.");
+  command.callback([options] { submit(*options); });
+}
+
+}  // namespace ferry

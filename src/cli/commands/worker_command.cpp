@@ -1,0 +1,117 @@
+#include <malloc.h>
+#include <sys/prctl.h>
+
+#include <fstream>
+
+#include "base/system/resources.h"
+#include "base/system/settled_bytes.h"
+#include "cli/commands/commands.h"
+#include "cli/options/node_options.h"
+#include "cli/options/options.h"
+#include "net/tcp_transport.h"
+#include "protocol/memory_budget.h"
+#include "protocol/probe/kernel_probe.h"
+#include "store/local_disk.h"
+#include "worker/worker.h"
+
+namespace ferry {
+namespace {
+
+struct WorkerCommand {
+  NodeOptions node{.listen = {"127.0.0.1", 7410}};
+  std::string data_dir;
+  std::vector<std::string> coordinators;
+  std::optional<uint64_t> memory = 512 * kMegabyte;  // Or else the cgroup's limit.
+  ThreadsOption threads;
+  std::string domain = own_host_name();
+  size_t most_in_a_mesh = WorkerOptions().most_in_a_mesh;
+};
+
+// Under a hard cap, memory that is freed must be usable again, by any thread and for any purpose.
+void tune_allocator(int threads, uint64_t memory) {
+  // Free space in one arena is of no use to the threads of another.
+  mallopt(M_ARENA_MAX, 1 + threads / 4);
+  // Batches of rays stay below this, and regions above. Left alone, it rises to the largest block
+  // that was ever freed, and regions then leave holes in the heap.
+  mallopt(M_MMAP_THRESHOLD, 256 * kKilobyte);
+  mallopt(M_TRIM_THRESHOLD, 2 * kMegabyte);
+  // A huge page makes 2 MB resident for the first byte that is touched, so only what asks for
+  // them may have them. Before Linux 6.18 a process cannot say that, and may have to go without.
+  constexpr unsigned long kExceptAdvised = 2;
+  std::string setting;
+  std::getline(std::ifstream("/sys/kernel/mm/transparent_hugepage/enabled"), setting);
+  if (setting.find("[madvise]") == std::string::npos &&
+      prctl(PR_SET_THP_DISABLE, 1, kExceptAdvised, 0, 0) != 0)
+    prctl(PR_SET_THP_DISABLE, 1, 0, 0, 0);
+  SettledBytes::allow_huge_pages(memory);
+}
+
+uint64_t memory_cap(const WorkerCommand& command) {
+  if (const std::optional<uint64_t> cap = command.memory ? command.memory : cgroup_memory_limit())
+    return *cap;
+  throw BadInput(
+      "--memory: no cgroup limits this process; set MemoryMax in its unit, or give a size");
+}
+
+void run_worker(const WorkerCommand& command) {
+  const uint64_t memory = memory_cap(command);
+  check_worker_memory("--memory", memory);
+  for (const std::string& coordinator : command.coordinators) HostPort::parse(coordinator);
+  const auto threads = static_cast<uint32_t>(command.threads.count());
+  tune_allocator(command.threads.count(), memory);
+
+  const NodeOptions& node = command.node;
+  const std::optional<Bits256> key = node.farm_key();
+  AsioRuntime runtime(node.name, threads, node.log);
+  LocalDisk disk(command.data_dir);
+  TcpTransport transport(runtime, node.listen, node.advertised_host(node.listen),
+                         {MemoryBudget(memory, threads).sockets, key, command.coordinators});
+  const uint64_t kernel = kernel_probe();
+
+  const auto give_up = [&runtime](const std::string& reason) {
+    runtime.post([reason] { throw Failure("the farm refuses this worker: {}", reason); });
+  };
+  Worker worker({node.name, command.domain, command.coordinators, memory, threads, kernel, give_up,
+                 command.most_in_a_mesh},
+                runtime, transport, disk);
+  run_until_stopped(runtime,
+                    fmt::format("at {}, with {} and {} thread(s); kernel {:016x}",
+                                transport.address(), format_size(memory), threads, kernel),
+                    [&worker] { worker.say_goodbye([] { std::_Exit(EXIT_SUCCESS); }); });
+}
+
+}  // namespace
+
+void add_worker_command(CLI::App& program) {
+  const auto options = std::make_shared<WorkerCommand>();
+  CLI::App& command = *program.add_subcommand("worker", "Run one worker, in the foreground");
+  options->node.add_to(command);
+  command.add_option("--data-dir", options->data_dir, "Its own folder, on a local disk")
+      ->type_name("DIR")
+      ->required();
+  command.add_option("--coordinators", options->coordinators, "Each coordinator's --listen")
+      ->type_name("HOST:PORT,")
+      ->delimiter(',')
+      ->required();
+  add_parsed_option(
+      command, "--memory",
+      [options](const std::string& text) { options->memory = parse_worker_memory(text); },
+      "A cap on all that it keeps resident, page cache and socket buffers too. `cgroup` takes the "
+      "limit that systemd, Slurm or a container enforces")
+      ->type_name("SIZE|cgroup")
+      ->default_str(format_size(*options->memory));
+  options->threads.add_to(command);
+  command
+      .add_option("--domain", options->domain,
+                  "Workers with one label may fail together, so copies go to different ones "
+                  "(default: the host name)")
+      ->type_name("LABEL");
+  command
+      .add_option("--most-in-a-mesh", options->most_in_a_mesh,
+                  "On a farm of more workers than this, relay rays over a grid of fewer links")
+      ->type_name("N")
+      ->capture_default_str();
+  command.callback([options] { run_worker(*options); });
+}
+
+}  // namespace ferry

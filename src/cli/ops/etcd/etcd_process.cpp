@@ -1,0 +1,115 @@
+#include "cli/ops/etcd/etcd_process.h"
+
+#include <sys/prctl.h>
+#include <sys/wait.h>
+#include <unistd.h>
+
+#include <csignal>
+#include <cstring>
+
+#include "base/error.h"
+
+namespace ferry {
+namespace {
+
+// Given an authority, a port serves only those who show a certificate from it. --client-cert-auth
+// would add nothing but a warning in the log for every request.
+void require_tls(const Secrets& secrets, std::vector<std::string>& command) {
+  for (const std::string port : {"--", "--peer-"}) {
+    command.insert(command.end(), {port + "cert-file=" + secrets.certificate_file().string(),
+                                   port + "key-file=" + secrets.key_file().string(),
+                                   port + "trusted-ca-file=" + secrets.authority_file().string()});
+  }
+  // All members show the same certificate, so the address that one dials from would prove nothing.
+  command.emplace_back("--experimental-peer-skip-client-san-verification");
+}
+
+// It would otherwise let any site's page read it, under any name that was made to lead here.
+void shut_out_browsers(const HostPort& client, std::vector<std::string>& command) {
+  command.insert(command.end(), {"--cors=http://nowhere.invalid:1",
+                                 "--host-whitelist=127.0.0.1,localhost," + client.host});
+}
+
+std::vector<std::string> command_for(const MemberSettings& settings, Cluster cluster) {
+  const EtcdMember& self = settings.self;
+  std::string members = self.name + "=" + self.peer_url();
+  for (const EtcdMember& other : settings.others) {
+    members += "," + other.name + "=" + other.peer_url();
+  }
+  std::vector<std::string> command = etcd_signature(self.name, settings.data_dir);
+  command.insert(command.begin(), settings.program);
+  command.insert(
+      command.end(),
+      {"--listen-client-urls=" + url_of(settings.listen_client, self.tls),
+       "--listen-peer-urls=" + url_of(settings.listen_peer, self.tls),
+       "--advertise-client-urls=" + self.client_url(),
+       "--initial-advertise-peer-urls=" + self.peer_url(), "--initial-cluster=" + members,
+       cluster == Cluster::kNew ? "--initial-cluster-state=new"
+                                : "--initial-cluster-state=existing",
+       "--pre-vote", "--logger=zap", "--auto-compaction-mode=periodic",
+       "--auto-compaction-retention=1m",
+       // It keeps every write since its last snapshot in memory.
+       "--snapshot-count=5000",
+       // The gate's check is stricter. This one would let a member be removed and then refuse its
+       // successor for seconds, in which the cluster could spare no other.
+       "--strict-reconfig-check=false"});
+  settings.secrets ? require_tls(*settings.secrets, command)
+                   : shut_out_browsers(self.client, command);
+  return command;
+}
+
+// Prepared beforehand, since nothing may be allocated between fork and exec.
+class Invocation {
+ public:
+  explicit Invocation(std::vector<std::string> command) : command_(std::move(command)) {
+    for (std::string& argument : command_) arguments_.push_back(argument.data());
+    arguments_.push_back(nullptr);
+  }
+
+  // With no environment: etcd takes settings from it, and refuses those that a flag repeats.
+  void execute() const { execve(arguments_.front(), arguments_.data(), &arguments_.back()); }
+
+ private:
+  std::vector<std::string> command_;
+  std::vector<char*> arguments_;
+};
+
+}  // namespace
+
+std::vector<std::string> etcd_signature(const std::string& name, const std::string& data_dir) {
+  return {"--name", name, "--data-dir", data_dir};
+}
+
+void become_etcd(const MemberSettings& settings, Cluster cluster) {
+  Invocation(command_for(settings, cluster)).execute();
+  throw Failure("{}: cannot be run: {}", settings.program.string(), std::strerror(errno));
+}
+
+TrialRun::TrialRun(MemberSettings settings, const HostPort& listen_client) {
+  settings.listen_client = listen_client;
+  const Invocation etcd(command_for(settings, Cluster::kExisting));
+  const pid_t parent = getpid();
+  child_ = fork();
+  if (child_ < 0) throw Failure("cannot start etcd: {}", std::strerror(errno));
+  if (child_ > 0) return;
+  prctl(PR_SET_PDEATHSIG, SIGKILL);
+  if (getppid() == parent) etcd.execute();
+  _exit(EXIT_FAILURE);
+}
+
+TrialRun::~TrialRun() {
+  if (has_ended()) return;
+  kill(child_, SIGKILL);
+  while (waitpid(child_, nullptr, 0) < 0 && errno == EINTR) continue;
+}
+
+bool TrialRun::has_ended() {
+  if (child_ != 0 && waitpid(child_, &status_, WNOHANG) != 0) child_ = 0;
+  return child_ == 0;
+}
+
+bool TrialRun::was_killed() const {
+  return WIFSIGNALED(status_) && (WTERMSIG(status_) == SIGKILL || WTERMSIG(status_) == SIGTERM);
+}
+
+}  // namespace ferry

@@ -1,0 +1,51 @@
+#pragma once
+
+#include <sys/types.h>
+
+#include <chrono>
+#include <filesystem>
+#include <vector>
+
+#include "cli/ops/etcd/member.h"
+#include "cli/ops/secrets.h"
+
+namespace ferry {
+
+struct MemberSettings {
+  std::filesystem::path program;
+  std::filesystem::path data_dir;
+  std::optional<Secrets> secrets;
+  EtcdMember self;
+  std::vector<EtcdMember> others;
+  HostPort listen_peer;
+  HostPort listen_client;
+  std::chrono::seconds grace;  // How long it waits for a member that does not answer.
+};
+
+// What etcd is to do if its folder has no log.
+enum class Cluster { kNew, kExisting };
+
+// The first arguments of that member's etcd, by which it can be found among a machine's processes.
+std::vector<std::string> etcd_signature(const std::string& name, const std::string& data_dir);
+
+// Replaces this process with etcd. Throws Failure.
+[[noreturn]] void become_etcd(const MemberSettings& settings, Cluster cluster);
+
+// etcd as a child, to see what it makes of its disk. It is killed with this object or this process.
+class TrialRun {
+ public:
+  TrialRun(MemberSettings settings, const HostPort& listen_client);
+  ~TrialRun();
+  TrialRun(const TrialRun&) = delete;
+  TrialRun& operator=(const TrialRun&) = delete;
+
+  bool has_ended();
+  // By someone else, which says nothing about the disk.
+  bool was_killed() const;
+
+ private:
+  pid_t child_ = 0;  // Zero once it is reaped.
+  int status_ = 0;
+};
+
+}  // namespace ferry

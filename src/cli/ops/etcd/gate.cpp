@@ -1,0 +1,236 @@
+#include "cli/ops/etcd/gate.h"
+
+#include <algorithm>
+#include <thread>
+
+#include "base/error.h"
+#include "cli/ops/etcd/lobby.h"
+#include "cli/ops/local_farm/port_blocks.h"
+
+namespace ferry {
+namespace {
+
+using namespace std::chrono_literals;
+using Clock = std::chrono::steady_clock;
+
+constexpr auto kPollGap = 50ms;
+constexpr auto kTrialTimeout = 60s;
+constexpr auto kRetrialGap = 30s;
+constexpr auto kOutOfSight = 2s;  // Longer than a restart, and well short of the usual grace.
+constexpr const char* kHowToVouch =
+    ". It cannot tell whether its disk is an old copy. If it is not, run this command once with "
+    "--vouch";
+
+class Gate {
+ public:
+  Gate(const MemberSettings& settings, Log& log)
+      : settings_(settings), log_(log), folder_(settings.data_dir) {}
+
+  // Returns when etcd may be started: the member is new, has forgotten nothing, or has caught up.
+  Cluster pass() {
+    wait_until_free(settings_.listen_peer);
+    if (folder_.take_leave_to_found() && folder_.log_end().is_empty()) {
+      set_aside();
+      say("founding a new cluster");
+      return Cluster::kNew;
+    }
+    for (;;) {
+      const LogEnd end = folder_.log_end();
+      const Verdict verdict = end.is_empty() ? Verdict::kUnfit : try_disk(await_turn(end), end);
+      if (verdict == Verdict::kFit) break;
+      if (verdict == Verdict::kNotYet) continue;
+      // What stopped etcd may pass, as a full disk does, and the others may need this log.
+      if (rejoin(end.is_empty() ? Clock::time_point::max() : Clock::now() + kRetrialGap)) break;
+    }
+    return Cluster::kExisting;
+  }
+
+ private:
+  enum class Turn { kBehindQuorum, kNeededForQuorum, kNeededButUnproven };
+  enum class Verdict { kFit, kUnfit, kNotYet };
+
+  struct Sight {
+    bool is_on_probation() const { return notice && notice->on_probation; }
+
+    bool runs = false;
+    std::optional<Lobby::Notice> notice;
+  };
+
+  void say(const std::string& news) {
+    if (news != last_said_)
+      log_.write(LogEntry::of(LogEntry::Level::kInfo, "at the gate: {}", news));
+    last_said_ = news;
+  }
+
+  bool others_serve() const {
+    return std::ranges::all_of(settings_.others, &EtcdMember::is_running) &&
+           std::ranges::all_of(settings_.others, [](const EtcdMember& other) {
+             return other.read_revision().has_value();
+           });
+  }
+
+  // In this order, since a member gives notice of its probation before its etcd starts.
+  std::vector<Sight> look_at_others() const {
+    std::vector<Sight> sights;
+    for (const EtcdMember& other : settings_.others) {
+      sights.push_back({other.is_running(), Lobby::ask(other)});
+    }
+    return sights;
+  }
+
+  // Members start in the order of their logs, the best first, and the last only once the other two
+  // serve. So the best log is in every election. Only a member that can show that it has forgotten
+  // nothing may tire of waiting, and not while it might elect one that cannot.
+  Turn await_turn(LogEnd end) {
+    const Lobby lobby(settings_, {end});
+    std::vector<Clock::time_point> heard(settings_.others.size(), Clock::now());
+    std::optional<Clock::time_point> last_in_line_since;
+    Clock::time_point probation_seen = Clock::now();
+    for (;; std::this_thread::sleep_for(kPollGap)) {
+      const std::vector<Sight> sights = look_at_others();
+      if (std::ranges::any_of(sights, &Sight::is_on_probation)) probation_seen = Clock::now();
+      const bool sealed = folder_.seal().is_intact();
+      std::string holdup;
+      const auto wait_for = [&](const std::string& what, Clock::time_point since) {
+        if (Clock::now() - std::max(since, probation_seen) < settings_.grace) {
+          holdup = what;
+        } else if (!sealed) {
+          holdup = what + kHowToVouch;
+        }
+      };
+      size_t running = 0;
+      for (size_t i = 0; i < heard.size(); ++i) {
+        const EtcdMember& other = settings_.others[i];
+        if (sights[i].runs || sights[i].is_on_probation()) {
+          heard[i] = Clock::now();
+          ++running;
+        } else if (const std::optional<Lobby::Notice>& theirs = sights[i].notice) {
+          heard[i] = Clock::now();
+          if (std::tie(theirs->end, other.name) > std::tie(end, settings_.self.name)) {
+            holdup = other.name + " to start first";
+          }
+        } else {
+          wait_for(other.name + " to answer", heard[i]);
+        }
+      }
+      if (running == heard.size()) {
+        if (others_serve()) return Turn::kBehindQuorum;
+        if (!last_in_line_since) last_in_line_since = Clock::now();
+        wait_for("the others' election", *last_in_line_since);
+      }
+      if (holdup.empty()) return sealed ? Turn::kNeededForQuorum : Turn::kNeededButUnproven;
+      say(fmt::format("its log ends at {} in term {}; waiting for {}", end.index, end.term,
+                      holdup));
+    }
+  }
+
+  // A member that may have forgotten runs only while both others are in sight, until it has caught
+  // up. Otherwise the best log could leave the election after all. Its lobby stays open, so that
+  // the others see it however long etcd takes to load, and its etcd answers no client but the gate.
+  Verdict try_disk(Turn turn, LogEnd end) {
+    say(turn == Turn::kBehindQuorum ? "the others serve; trying its disk"
+                                    : "its turn has come; trying its disk");
+    const bool unproven = turn == Turn::kNeededButUnproven;
+    std::optional<Lobby> lobby;
+    EtcdMember self = settings_.self;
+    if (unproven) {
+      lobby.emplace(settings_, Lobby::Notice{end, true});
+      self.client = spare_address();
+    }
+    TrialRun trial(settings_, unproven ? self.client : settings_.listen_client);
+    const Clock::time_point deadline = Clock::now() + kTrialTimeout;
+    for (Clock::time_point all_seen = Clock::now(); !trial.has_ended() && Clock::now() < deadline;
+         std::this_thread::sleep_for(kPollGap)) {
+      if (!unproven || are_others_in_sight()) all_seen = Clock::now();
+      if (Clock::now() - all_seen > kOutOfSight) return Verdict::kNotYet;
+      if (!self.is_running()) continue;
+      if (turn == Turn::kNeededForQuorum) return Verdict::kFit;
+      if (const auto revision = self.read_revision()) {
+        if (!is_outvoted_at(self, *revision)) return Verdict::kFit;
+        say("its store differs from the one that the others agree on");
+        return Verdict::kUnfit;
+      }
+    }
+    if (trial.was_killed() || (unproven && self.is_running())) return Verdict::kNotYet;
+    say("etcd cannot work from this disk");
+    return Verdict::kUnfit;
+  }
+
+  bool are_others_in_sight() const {
+    return std::ranges::all_of(settings_.others, [](const EtcdMember& other) {
+      return other.is_running() || Lobby::ask(other);
+    });
+  }
+
+  // etcd's log has checksums, but its store has none. And if the others went on from an old disk,
+  // they may have reused a term, after which Raft takes different logs for the same.
+  bool is_outvoted_at(const EtcdMember& self, uint64_t revision) const {
+    const auto is_short = [&](const EtcdMember& other) {
+      return other.read_revision().value_or(revision) < revision;
+    };
+    if (std::ranges::all_of(settings_.others, is_short)) return true;
+    const std::optional<std::string> theirs = settings_.others.front().contents_at(revision);
+    if (!theirs || theirs == self.contents_at(revision)) return false;
+    return theirs == settings_.others.back().contents_at(revision);
+  }
+
+  // Under a new member id, which has promised nothing. Returns false if the others did not serve
+  // in time.
+  bool rejoin(Clock::time_point deadline) {
+    const Lobby lobby(settings_, {});
+    for (; Clock::now() < deadline; std::this_thread::sleep_for(kPollGap)) {
+      if (!others_serve()) {
+        say("it has no usable log; waiting for both other members to serve (on a new farm, run "
+            "this command once with --init)");
+        continue;
+      }
+      set_aside();
+      try {
+        make_room();
+      } catch (const Failure& failure) {
+        say(failure.what());
+        continue;
+      }
+      say("joining as a new member");
+      return true;
+    }
+    return false;
+  }
+
+  // Both others are to have applied each change before what follows: a leader ignores the second
+  // while the first is pending, and etcd may ask either for the list of members.
+  void make_room() const {
+    const auto let_both_apply = [&] {
+      for (const EtcdMember& other : settings_.others) other.read_revision();
+    };
+    settings_.others.front().remove_any_at(settings_.self.peer_url());
+    let_both_apply();
+    settings_.others.front().add_at(settings_.self.peer_url());
+    let_both_apply();
+  }
+
+  void set_aside() {
+    if (const auto aside = folder_.set_aside()) say("its old data is now in " + aside->string());
+  }
+
+  const MemberSettings& settings_;
+  Log& log_;
+  const MemberFolder folder_;
+  std::string last_said_;
+};
+
+}  // namespace
+
+void run_etcd_member(const MemberSettings& settings, Log& log) {
+  FERRY_ASSERT(settings.others.size() == kEtcdMembers - 1);
+  const Cluster cluster = Gate(settings, log).pass();
+  try {
+    MemberFolder(settings.data_dir).seal().affix();
+  } catch (const std::runtime_error& error) {
+    // The disk may be full, and the others may need this log all the same.
+    log.write(LogEntry::of(LogEntry::Level::kWarning, "cannot seal its disk: {}", error.what()));
+  }
+  become_etcd(settings, cluster);
+}
+
+}  // namespace ferry

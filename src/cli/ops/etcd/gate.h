@@ -1,0 +1,13 @@
+#pragma once
+
+#include "cli/ops/etcd/etcd_process.h"
+#include "runtime/log.h"
+
+namespace ferry {
+
+// Raft assumes that a member never forgets, and etcd votes with whatever log it finds. This holds a
+// member back until its vote can do no harm, replaces it if its disk is unfit, and then becomes
+// etcd. It may be killed at any moment. docs/protocol.md has the rules, and why they are enough.
+[[noreturn]] void run_etcd_member(const MemberSettings& settings, Log& log);
+
+}  // namespace ferry

@@ -1,0 +1,46 @@
+#include "cli/ops/installation.h"
+
+#include <sys/auxv.h>
+#include <unistd.h>
+
+#include <cerrno>
+#include <cstdlib>
+#include <sstream>
+
+#include "base/error.h"
+
+namespace ferry {
+
+namespace fs = std::filesystem;
+
+fs::path own_program() {
+  // The kernel mapped no loader if it was the loader that it started, as a bundle's launcher has it
+  // do. That launcher makes its own absolute path our name.
+  const bool bundled = getauxval(AT_BASE) == 0;
+  return fs::canonical(bundled ? program_invocation_name : "/proc/self/exe");
+}
+
+fs::path find_etcd() {
+  const fs::path beside = own_program().parent_path();
+  const char* const path = std::getenv("PATH");
+  std::istringstream folders(path != nullptr ? path : "");
+  std::string folder = beside;
+  do {
+    const fs::path etcd = fs::path(folder) / "etcd";
+    if (access(etcd.c_str(), X_OK) == 0 && fs::is_regular_file(etcd)) return fs::canonical(etcd);
+  } while (std::getline(folders, folder, ':'));
+  throw Failure("there is no etcd in {} or on PATH; install etcd-server, or use `./run bundle`",
+                beside.string());
+}
+
+std::vector<std::string> as_typed(std::vector<std::string> command_line) {
+  // LOADER --inhibit-cache --library-path FOLDER --argv0 LAUNCHER PROGRAM ARGUMENTS...
+  constexpr int kLauncher = 5;
+  if (command_line.size() > kLauncher + 1 && command_line[kLauncher - 1] == "--argv0") {
+    command_line.erase(command_line.begin() + kLauncher + 1);
+    command_line.erase(command_line.begin(), command_line.begin() + kLauncher);
+  }
+  return command_line;
+}
+
+}  // namespace ferry

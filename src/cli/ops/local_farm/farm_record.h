@@ -1,0 +1,56 @@
+#pragma once
+
+#include <sys/types.h>
+
+#include <filesystem>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "base/units.h"
+#include "cli/ops/secrets.h"
+
+namespace ferry {
+
+using Command = std::vector<std::string>;  // A program's absolute path, and its arguments.
+
+struct FarmSettings {
+  uint32_t workers = 0;
+  uint64_t worker_memory = 512 * kMegabyte;
+  uint32_t worker_threads = 1;
+  std::string replicas = "on";
+  bool cgroups = false;
+  bool secure = false;
+};
+
+struct FarmProcess {
+  std::string role;
+  std::string name;
+  std::string data_dir;
+  std::string log;
+  Command command;  // It names its farm: no other farm's process has the same.
+  std::string cgroup;
+  pid_t pid = 0;
+};
+
+// What farm.json holds: all that clients need, and all that it takes to stop or restart the farm.
+struct FarmRecord {
+  static std::filesystem::path path_in(const std::filesystem::path& dir) {
+    return dir / "farm.json";
+  }
+  // Nothing if there is no such file. Throws BadInput if it is not a local farm's.
+  static std::optional<FarmRecord> read(const std::filesystem::path& dir);
+  void write() const;
+
+  Secrets secrets() const { return Secrets(std::filesystem::path(dir) / "secrets"); }
+  std::optional<Tls> tls() const;
+
+  std::string dir;  // Absolute.
+  FarmSettings settings;
+  std::vector<uint16_t> port_blocks;
+  std::vector<std::string> etcd_peers;  // HOST:PORT. They are in etcd's data, so they never change.
+  FarmAddress address;                  // If the farm is secure, with an operator's token.
+  std::vector<FarmProcess> processes;
+};
+
+}  // namespace ferry

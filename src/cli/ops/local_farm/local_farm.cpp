@@ -1,0 +1,222 @@
+#include "cli/ops/local_farm/local_farm.h"
+
+#include <algorithm>
+#include <atomic>
+#include <csignal>
+#include <future>
+#include <thread>
+
+#include "base/error.h"
+#include "base/system/resources.h"
+#include "cli/ops/etcd/etcd_process.h"
+#include "cli/ops/installation.h"
+#include "cli/ops/local_farm/etcd_members.h"
+#include "cli/ops/local_farm/farm_plan.h"
+#include "cli/ops/local_farm/memory_cgroup.h"
+#include "cli/ops/local_farm/processes.h"
+#include "cli/ops/local_farm/readiness.h"
+#include "cli/signals.h"
+
+namespace ferry {
+namespace {
+
+namespace fs = std::filesystem;
+using namespace std::chrono_literals;
+using Clock = std::chrono::steady_clock;
+
+constexpr auto kGrace = 3s;
+constexpr auto kStartTimeout = 60s;
+constexpr auto kStartTimeoutPerWorker = 200ms;
+constexpr auto kPollGap = 50ms;
+constexpr int kMaxStarts = 3;
+constexpr uint64_t kQuotedBytes = 1500;
+
+// Another program bound one of the ports between our look and our process's start.
+struct PortTaken : Failure {
+  using Failure::Failure;
+};
+
+// One `up` or `down` at a time: the others wait their turn.
+File lock_farm(const fs::path& dir) {
+  for (const auto deadline = Clock::now() + 2 * kStartTimeout; Clock::now() < deadline;) {
+    if (std::optional<File> lock = try_lock_folder(dir)) return std::move(*lock);
+    std::this_thread::sleep_for(kPollGap);
+  }
+  throw RefusedForNow("{}: another `ferry farm` is at work there", dir.string());
+}
+
+FarmSettings changed(const FarmSettings& before, const FarmChanges& changes) {
+  const FarmSettings after{changes.workers.value_or(before.workers),
+                           changes.worker_memory.value_or(before.worker_memory),
+                           changes.worker_threads.value_or(before.worker_threads),
+                           changes.replicas.value_or(before.replicas),
+                           changes.cgroups.value_or(before.cgroups),
+                           changes.secure || before.secure};
+  if (after.secure != before.secure && before.workers > 0) {
+    throw BadInput("--secure: this farm's etcd was founded without TLS; use another folder");
+  }
+  if (after.workers < before.workers) {
+    throw BadInput(
+        "--workers: this farm has {}, and its data is spread over all of them; use "
+        "another folder for a smaller one",
+        before.workers);
+  }
+  return after;
+}
+
+void remove_cgroups(const FarmRecord& farm) {
+  for (const FarmProcess& process : farm.processes) {
+    if (!process.cgroup.empty()) remove_memory_cgroup(process.cgroup);
+  }
+}
+
+// An etcd member starts with its command, and goes on as etcd.
+bool runs_as(const Command& command, const FarmProcess& process) {
+  if (command == process.command) return true;
+  const Command signature = etcd_signature(process.name, process.data_dir);
+  return process.role == "etcd" && command.size() > signature.size() &&
+         std::equal(signature.begin(), signature.end(), command.begin() + 1);
+}
+
+// By their commands, since anyone may have restarted one, and its old pid may be a stranger's now.
+size_t stop_processes(const FarmRecord& farm, const fs::path& dir) {
+  const bool is_a_copy = farm.dir != dir && fs::exists(FarmRecord::path_in(farm.dir));
+  if (is_a_copy) return 0;
+  size_t count = 0;
+  for (const bool etcd : {false, true}) {
+    const std::vector<RunningProcess> running = find_running([&](const Command& command) {
+      return std::ranges::any_of(farm.processes, [&](const FarmProcess& process) {
+        return (process.role == "etcd") == etcd && runs_as(command, process);
+      });
+    });
+    // etcd has synced all that it acknowledged, and would spend seconds looking for a successor.
+    stop_all(running, etcd ? 0s : kGrace);
+    count += running.size();
+  }
+  remove_cgroups(farm);
+  return count;
+}
+
+// A member that was killed a moment ago may not have let go yet.
+void wait_for_etcd_addresses(const FarmRecord& farm) {
+  const auto deadline = Clock::now() + kGrace;
+  for (const std::string& peer : farm.etcd_peers) {
+    for (; !can_listen_on(HostPort::parse(peer)); std::this_thread::sleep_for(kPollGap)) {
+      if (Clock::now() < deadline) continue;
+      throw Failure("another program listens on {}, from which this farm's etcd cannot move", peer);
+    }
+  }
+}
+
+// Whole lines.
+std::string end_of_log(const FarmProcess& process) {
+  const File log = File::open(process.log);
+  const uint64_t size = log.size();
+  Bytes tail(std::min(size, kQuotedBytes));
+  log.read_at(size - tail.size(), tail);
+  std::string text(text_of(tail));
+  if (text.ends_with('\n')) text.pop_back();
+  return tail.size() < size ? text.substr(text.find('\n') + 1) : text;
+}
+
+std::string explain(const Holdup& holdup) {
+  return fmt::format("the farm did not start: {} {}. The end of {}:\n{}", holdup.process.name,
+                     holdup.what, holdup.process.log, end_of_log(holdup.process));
+}
+
+void check_that_all_live(const FarmRecord& farm) {
+  for (const FarmProcess& process : farm.processes) {
+    const std::optional<std::string> ending =
+        process.pid != 0 ? ending_of(process.pid) : std::nullopt;
+    if (!ending) continue;
+    const std::string message = explain({process, *ending});
+    if (message.find("ddress already in use") != std::string::npos) throw PortTaken("{}", message);
+    throw Failure("{}", message);
+  }
+}
+
+void wait_out(const std::function<std::optional<Holdup>()>& look, const FarmRecord& farm,
+              const std::atomic<bool>& interrupted) {
+  const auto deadline =
+      Clock::now() + kStartTimeout + kStartTimeoutPerWorker * farm.settings.workers;
+  for (;; std::this_thread::sleep_for(kPollGap)) {
+    const std::optional<Holdup> holdup = look();
+    check_that_all_live(farm);
+    if (interrupted) throw Failure("interrupted");
+    if (!holdup) return;
+    if (Clock::now() > deadline) throw Failure("{}", explain(*holdup));
+  }
+}
+
+void start_processes(FarmRecord& farm) {
+  std::atomic<bool> interrupted = false;
+  std::promise<void> settled;
+  const OnInterruption take_back([&] {
+    interrupted = true;
+    settled.get_future().wait();
+  });
+  std::vector<RunningProcess> started;
+  const auto start = [&](FarmProcess& process) {
+    if (!process.cgroup.empty()) make_memory_cgroup(process.cgroup, farm.settings.worker_memory);
+    fs::create_directories(process.data_dir);
+    process.pid = start_detached(process);
+    if (const auto running = RunningProcess::with_pid(process.pid)) started.push_back(*running);
+  };
+  try {
+    prepare_etcd(farm);
+    // Before any of them starts, so that `down` can find them even if we are killed.
+    farm.write();
+    for (FarmProcess& process : farm.processes) start(process);
+    farm.write();
+    wait_out([&] { return find_etcd_holdup(farm); }, farm, interrupted);
+    note_etcd_formed(farm);
+    wait_out([&] { return find_holdup(farm); }, farm, interrupted);
+  } catch (...) {
+    stop_all(started, 0s);
+    remove_cgroups(farm);
+    settled.set_value();
+    throw;
+  }
+  settled.set_value();
+}
+
+}  // namespace
+
+FarmRecord start_local_farm(const fs::path& folder, const FarmChanges& changes) {
+  if (!changes.workers && !fs::exists(FarmRecord::path_in(folder))) {
+    throw BadInput("{} holds no farm yet, so --workers is needed", folder.string());
+  }
+  fs::create_directories(folder / "logs");
+  const fs::path dir = fs::canonical(folder);
+  const File lock = lock_farm(dir);
+  FarmRecord farm = FarmRecord::read(dir).value_or(FarmRecord{dir});
+  farm.settings = changed(farm.settings, changes);
+  stop_processes(farm, dir);
+  wait_for_etcd_addresses(farm);
+  farm.dir = dir;
+
+  raise_open_file_limit();
+  std::signal(SIGCHLD, SIG_DFL);  // Were it ignored, we could not learn how a child ended.
+  for (int start = 1;; ++start) {
+    const PortBlocks ports(ports_needed(farm.settings), farm.port_blocks);
+    plan_farm(farm, own_program(), ports);
+    try {
+      start_processes(farm);
+      return farm;
+    } catch (const PortTaken&) {
+      if (start == kMaxStarts) throw;
+      farm.port_blocks.clear();
+    }
+  }
+}
+
+size_t stop_local_farm(const fs::path& folder) {
+  if (!fs::exists(FarmRecord::path_in(folder))) {
+    throw BadInput("{} holds no farm: it has no farm.json", folder.string());
+  }
+  const fs::path dir = fs::canonical(folder);
+  const File lock = lock_farm(dir);
+  return stop_processes(FarmRecord::read(dir).value(), dir);
+}
+
+}  // namespace ferry

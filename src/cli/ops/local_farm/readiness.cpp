@@ -1,0 +1,54 @@
+#include "cli/ops/local_farm/readiness.h"
+
+#include <httplib.h>
+
+#include <nlohmann/json.hpp>
+#include <set>
+
+#include "base/error.h"
+#include "net/web/client.h"
+
+namespace ferry {
+namespace {
+
+constexpr std::chrono::seconds kPatience{3};
+
+std::set<std::string> workers_that_are_up(const std::string& body) {
+  std::set<std::string> names;
+  nlohmann::json farm = nlohmann::json::parse(body, nullptr, false);
+  if (!farm.is_object()) return names;
+  for (const nlohmann::json& worker : farm["workers"]) {
+    if (worker.value("up", false)) names.insert(worker.value("name", ""));
+  }
+  return names;
+}
+
+}  // namespace
+
+std::optional<Holdup> find_holdup(const FarmRecord& farm) {
+  const FarmProcess* coordinator = nullptr;
+  std::optional<std::set<std::string>> up;
+  auto url = farm.address.coordinators.begin();
+  const std::optional<Tls> tls = farm.address.tls();
+  for (const FarmProcess& process : farm.processes) {
+    if (process.role != "coordinator") continue;
+    coordinator = &process;
+    const auto client = web_client(address_in(*url++, tls), tls);
+    if (tls) client->set_bearer_token_auth(farm.address.token);
+    client->set_connection_timeout(kPatience);
+    client->set_read_timeout(kPatience);
+    const httplib::Result answer = client->Get("/v1/farm");
+    if (!answer) return Holdup{process, "does not answer"};
+    if (answer->status == 200) up = workers_that_are_up(answer->body);
+  }
+  FERRY_ASSERT(coordinator != nullptr);
+  if (!up) return Holdup{*coordinator, "finds no leader"};
+  for (const FarmProcess& process : farm.processes) {
+    if (process.role == "worker" && !up->contains(process.name)) {
+      return Holdup{process, "has not joined"};
+    }
+  }
+  return std::nullopt;
+}
+
+}  // namespace ferry

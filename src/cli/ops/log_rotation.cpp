@@ -1,0 +1,43 @@
+#include "cli/ops/log_rotation.h"
+
+#include "base/system/file.h"
+
+namespace ferry {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr std::chrono::seconds kGap{5};
+
+void rotate(const fs::path& path) {
+  const File log = File::open(path);
+  Bytes end(kMaxLogBytes);
+  log.read_at(log.size() - end.size(), end);
+  fs::resize_file(path, 0);  // First, since the log may be what has filled the disk.
+  const size_t cut_line = text_of(end).find('\n') + 1;
+  write_file_atomically(path.string() + ".1", ByteView(end).subspan(cut_line));
+}
+
+}  // namespace
+
+void rotate_logs(const fs::path& folder) {
+  const std::optional<File> lock = try_lock_folder(folder);
+  if (!lock) return;
+  for (const fs::directory_entry& entry : fs::directory_iterator(folder)) {
+    if (entry.path().extension() == ".log" && entry.file_size() > kMaxLogBytes) rotate(entry);
+  }
+}
+
+std::jthread keep_rotating_logs(const fs::path& folder) {
+  return std::jthread([folder](const std::stop_token& stop) {
+    for (; !stop.stop_requested(); std::this_thread::sleep_for(kGap)) {
+      try {
+        rotate_logs(folder);
+      } catch (const std::runtime_error&) {
+        // A log is no reason to stop leading, and the next round tries again.
+      }
+    }
+  });
+}
+
+}  // namespace ferry

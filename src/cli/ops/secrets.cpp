@@ -1,0 +1,116 @@
+#include "cli/ops/secrets.h"
+
+#include <CLI/CLI.hpp>
+
+#include <sys/stat.h>
+
+#include "base/error.h"
+#include "base/system/file.h"
+#include "cli/options/options.h"
+#include "net/authority.h"
+
+namespace ferry {
+namespace {
+
+namespace fs = std::filesystem;
+
+// What is made while this lives is private from its first moment.
+class PrivateFiles {
+ public:
+  PrivateFiles() = default;
+  ~PrivateFiles() { ::umask(usual_); }
+  PrivateFiles(const PrivateFiles&) = delete;
+  PrivateFiles& operator=(const PrivateFiles&) = delete;
+
+ private:
+  mode_t usual_ = ::umask(S_IRWXG | S_IRWXO);
+};
+
+std::string read_text(const fs::path& path) { return std::string(text_of(read_file(path))); }
+
+std::string read_secret(const fs::path& path) {
+  std::string text = read_text(path);
+  if ((fs::status(path).permissions() & fs::perms::others_read) != fs::perms::none) {
+    throw BadInput("{}: any user of this machine may read it; run `chmod o-r` on it",
+                   path.string());
+  }
+  return text;
+}
+
+}  // namespace
+
+void Secrets::make(const std::vector<std::string>& hosts) const {
+  const bool is_new = !fs::exists(authority_file());
+  const CertifiedKey authority =
+      is_new ? create_ca()
+             : CertifiedKey{read_text(authority_file()), read_secret(authority_key_file())};
+  const CertifiedKey server = certify_hosts(authority, hosts);
+  if (const PrivateFiles all; is_new) fs::create_directories(folder_);
+  if (!fs::exists(farm_key_file()))
+    write_secret_file(farm_key_file(), to_hex(draw_secret()) + "\n");
+  if (!fs::exists(tokens().file())) write_file_atomically(tokens().file(), {});
+  if (is_new) {
+    write_secret_file(authority_key_file(), authority.key);
+    write_file_atomically(authority_file(), bytes_of(authority.certificate));
+  }
+  write_secret_file(key_file(), server.key);
+  write_file_atomically(certificate_file(), bytes_of(server.certificate));
+}
+
+FarmAddress Secrets::admit(const pb::Caller& bearer,
+                           const std::vector<std::string>& coordinators) const {
+  FarmAddress farm{coordinators, read_text(authority_file())};
+  farm.tls();  // So that no token is issued for a file that would be of no use.
+  farm.token = tokens().issue(bearer);
+  return farm;
+}
+
+Bits256 Secrets::farm_key() const {
+  const std::string text = read_secret(farm_key_file());
+  if (const auto key = from_hex(text.substr(0, text.find('\n')))) return *key;
+  throw BadInput("{}: is not a key that `ferry secrets` made", farm_key_file().string());
+}
+
+Tls Secrets::tls() const {
+  const std::string authority = read_text(authority_file());
+  const std::string certificate = read_text(certificate_file());
+  const std::string key = read_secret(key_file());
+  try {
+    return Tls(authority, certificate, key);
+  } catch (const BadInput& error) {
+    throw BadInput("{}: {}", folder_.string(), error.what());
+  }
+}
+
+Tls Secrets::tls_for(const std::string& host) const {
+  Tls own = tls();
+  if (own.certifies(host)) return own;
+  throw BadInput(
+      "{}: is not for {}, by which others are to reach this machine; run `ferry secrets` again, "
+      "with that too among its --hosts",
+      certificate_file().string(), host);
+}
+
+CLI::Option* add_secrets_option(CLI::App& command, std::optional<Secrets>& secrets) {
+  const auto take = [&secrets](const std::string& folder) {
+    secrets.emplace(fs::absolute(folder));
+  };
+  return add_parsed_option(command, "--secrets", take, "The folder that `ferry secrets` made")
+      ->type_name("DIR");
+}
+
+void check_exposure(const std::string& option, const HostPort& listen,
+                    const std::optional<Secrets>& secrets) {
+  if (secrets || is_loopback(listen.host)) return;
+  throw BadInput(
+      "{}: other machines could connect to {}, and that needs the farm's secrets. Make them once "
+      "with `ferry secrets DIR --hosts HOST,...`, and give every node --secrets DIR",
+      option, listen.text());
+}
+
+void write_secret_file(const fs::path& path, std::string_view text) {
+  const PrivateFiles all;
+  write_file_atomically(path, bytes_of(text));
+}
+
+}  // namespace ferry

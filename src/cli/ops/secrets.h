@@ -1,0 +1,56 @@
+#pragma once
+
+#include <filesystem>
+
+#include "client/farm_address.h"
+#include "coordinator/api/token_store.h"
+#include "net/host_port.h"
+#include "net/tls.h"
+
+namespace CLI {
+class App;
+class Option;
+}  // namespace CLI
+
+namespace ferry {
+
+// The folder of a farm's secrets, which docs/security.md describes. A file is read only when it is
+// asked for, so a machine needs only those of its role. One that is missing or wrong is BadInput.
+class Secrets {
+ public:
+  explicit Secrets(std::filesystem::path folder) : folder_(std::move(folder)) {}
+
+  // Makes what the folder lacks, and always a new certificate for those hosts.
+  void make(const std::vector<std::string>& hosts) const;
+  // Issues a token, for the farm at those URLs.
+  FarmAddress admit(const pb::Caller& bearer, const std::vector<std::string>& coordinators) const;
+
+  Bits256 farm_key() const;
+  Tls tls() const;
+  // The same, for a server that others know by that name.
+  Tls tls_for(const std::string& host) const;
+  TokenStore tokens() const { return TokenStore(folder_ / "tokens"); }
+
+  const std::filesystem::path& folder() const { return folder_; }
+  std::filesystem::path authority_file() const { return folder_ / "ca.pem"; }
+  std::filesystem::path certificate_file() const { return folder_ / "server.pem"; }
+  std::filesystem::path key_file() const { return folder_ / "server.key"; }
+
+ private:
+  std::filesystem::path authority_key_file() const { return folder_ / "ca.key"; }
+  std::filesystem::path farm_key_file() const { return folder_ / "farm.key"; }
+
+  std::filesystem::path folder_;
+};
+
+// --secrets DIR. What it writes to must outlive the parse.
+CLI::Option* add_secrets_option(CLI::App& command, std::optional<Secrets>& secrets);
+
+// Throws BadInput if that would open a port to other machines, with nothing to keep strangers out.
+void check_exposure(const std::string& option, const HostPort& listen,
+                    const std::optional<Secrets>& secrets);
+
+// Atomically, and for its owner's eyes alone.
+void write_secret_file(const std::filesystem::path& path, std::string_view text);
+
+}  // namespace ferry

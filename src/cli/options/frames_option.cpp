@@ -1,0 +1,75 @@
+#include "cli/options/frames_option.h"
+
+#include <filesystem>
+#include <set>
+
+#include "base/error.h"
+#include "base/system/file.h"
+#include "cli/options/options.h"
+
+namespace ferry {
+namespace {
+
+constexpr int kLastFrame = 9'999'999;
+constexpr size_t kMaxFrames = 100'000;
+
+// Takes from `text` what is before the first `separator`, and that too.
+std::string_view take_until(std::string_view& text, char separator) {
+  const std::string_view taken = text.substr(0, text.find(separator));
+  text.remove_prefix(std::min(text.size(), taken.size() + 1));
+  return taken;
+}
+
+int parse_frame(std::string_view text, int least) {
+  return static_cast<int>(parse_whole_number(text, least, kLastFrame));
+}
+
+}  // namespace
+
+std::vector<FrameNumber> parse_frames(std::string_view text) {
+  std::set<int> frames;
+  do {
+    std::string_view step = take_until(text, ',');
+    const bool has_step = step.find('x') != std::string_view::npos;
+    std::string_view last = take_until(step, 'x');
+    const bool is_range = last.find('-') != std::string_view::npos;
+    const int first = parse_frame(take_until(last, '-'), 0);
+    const int end = is_range ? parse_frame(last, 0) : first;
+    if (end < first) throw BadInput("{}-{} runs backward", first, end);
+    const int stride = has_step ? parse_frame(step, 1) : 1;
+    for (int frame = first; frame <= end; frame += stride) {
+      frames.insert(frame);
+      if (frames.size() > kMaxFrames) throw BadInput("there may be at most {} frames", kMaxFrames);
+    }
+  } while (!text.empty());
+  return {frames.begin(), frames.end()};
+}
+
+std::string numbered(std::string path, FrameNumber frame) {
+  const size_t last = path.rfind('#');
+  if (!frame || last == std::string::npos) return path;
+  const size_t first = path.find_last_not_of('#', last) + 1;
+  return path.replace(first, last + 1 - first, fmt::format("{:0{}}", *frame, last + 1 - first));
+}
+
+void FramesOption::add_to(CLI::App& command) {
+  add_parsed_option(
+      command, "--frames", [this](const std::string& text) { frames_ = parse_frames(text); },
+      "Render these frames of a shot with keys, such as 1-24, 1-99x2 or 1,12,24. Each frame's "
+      "number replaces #### in the names of the files")
+      ->type_name("LIST");
+}
+
+void FramesOption::check_output(const std::string& path) const {
+  if (frames_.size() > 1 && path.find('#') == std::string::npos) {
+    throw BadInput("{}: every frame would be written here; put #### where its number is to go",
+                   path);
+  }
+  if (!frames_.front() &&
+      std::filesystem::path(path).filename().string().find("##") != std::string::npos) {
+    throw BadInput("{}: without --frames there is no number to put for the #s", path);
+  }
+  check_writable(numbered(path, frames_.front()));
+}
+
+}  // namespace ferry

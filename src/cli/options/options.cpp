@@ -1,0 +1,115 @@
+#include "cli/options/options.h"
+
+#include <tbb/global_control.h>
+#include <tbb/info.h>
+#include <tbb/task_arena.h>
+
+#include <charconv>
+
+#include "bake/bake_options.h"
+#include "base/error.h"
+#include "base/units.h"
+#include "coordinator/scenes/replica_allowance.h"
+#include "protocol/memory_budget.h"
+#include "render/image_output.h"
+
+namespace ferry {
+
+CLI::Option* add_parsed_option(CLI::App& command, const std::string& name,
+                               std::function<void(const std::string&)> take,
+                               const std::string& description) {
+  const auto take_or_explain = [name, take = std::move(take)](const std::string& text) {
+    try {
+      take(text);
+    } catch (const BadInput& error) {
+      throw BadInput("{}: {}", name, error.what());
+    }
+  };
+  return command.add_option_function<std::string>(name, take_or_explain, description);
+}
+
+CLI::Option* add_size_option(CLI::App& command, const std::string& name, uint64_t& bytes,
+                             const std::string& description) {
+  const auto take = [&bytes](const std::string& text) { bytes = parse_size(text); };
+  return add_parsed_option(command, name, take, description)
+      ->type_name("SIZE")
+      ->default_str(bytes > 0 ? format_size(bytes) : "");
+}
+
+CLI::Option* add_count_option(CLI::App& command, const std::string& name, uint64_t& count,
+                              const std::string& description) {
+  const auto take = [&count](const std::string& text) { count = parse_count(text); };
+  return add_parsed_option(command, name, take, description)
+      ->type_name("N")
+      ->default_str(count > 0 ? format_count(static_cast<double>(count)) : "");
+}
+
+CLI::Option* add_image_option(CLI::App& command, std::string& path) {
+  const auto take = [&path](const std::string& text) {
+    check_image_name(text);
+    path = text;
+  };
+  return command
+      .add_option_function<std::string>(
+          "-o,--output", take,
+          "The image to write: .exr, with every channel in full, or .png, tone mapped")
+      ->type_name("FILE");
+}
+
+void add_bake_options(CLI::App& command, BakeOptions& options) {
+  add_size_option(command, "--memory", options.memory,
+                  "Stay within this, however large the source is");
+  add_size_option(
+      command, "--region-size", options.region_size,
+      "Cut the geometry into pieces of this size (default: 256KB to 4MB, by the scene)");
+}
+
+void add_replicas_option(CLI::App& command, std::function<void(const std::string&)> take) {
+  const auto check = [take = std::move(take)](const std::string& text) {
+    ReplicaAllowance::parse(text);
+    take(text);
+  };
+  add_parsed_option(command, "--replicas", check,
+                    "Whether workers copy hot regions, or what share of the geometry each may "
+                    "(default: on, which is 2%, or a sixteenth of its memory if that is more)")
+      ->type_name("on|off|N%");
+}
+
+uint64_t parse_whole_number(std::string_view text, uint64_t least, uint64_t most) {
+  uint64_t number = 0;
+  const auto [end, error] = std::from_chars(text.begin(), text.end(), number);
+  if (error != std::errc() || end != text.end() || number < least || number > most) {
+    throw BadInput("'{}' is not a whole number from {} to {}", text, least, most);
+  }
+  return number;
+}
+
+std::optional<uint64_t> parse_worker_memory(const std::string& text) {
+  return text == "cgroup" ? std::nullopt : std::optional(parse_size(text));
+}
+
+void check_worker_memory(const std::string& option, uint64_t bytes) {
+  if (bytes < MemoryBudget::kLeastCap) {
+    throw BadInput("{}: {} is too little; a worker needs at least {}", option, format_size(bytes),
+                   format_size(MemoryBudget::kLeastCap));
+  }
+}
+
+void ThreadsOption::add_to(CLI::App& command) {
+  const auto take = [this](const std::string& text) {
+    chosen_ = static_cast<int>(parse_whole_number(text, 1, kMaxThreads));
+  };
+  add_parsed_option(command, "--threads", take, "Threads to use (default: one a core)")
+      ->type_name("N");
+}
+
+int ThreadsOption::count() const {
+  return chosen_ > 0 ? chosen_ : tbb::info::default_concurrency();
+}
+
+void ThreadsOption::run(const std::function<void()>& work) const {
+  const tbb::global_control limit(tbb::global_control::max_allowed_parallelism, count());
+  tbb::task_arena(count()).execute(work);
+}
+
+}  // namespace ferry

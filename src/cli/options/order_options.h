@@ -1,0 +1,36 @@
+#pragma once
+
+#include "cli/output/delivery.h"
+#include "client/uploads.h"
+
+namespace ferry {
+
+// The options of a command that makes jobs, and what it does with them.
+class OrderOptions {
+ public:
+  // This must outlive the parse.
+  void add_to(CLI::App& command);
+
+  // Also checks that the outputs can be written.
+  FarmClient connect(const FramesOption& frames = {}) const;
+  const FarmOption& farm() const { return farm_; }
+  bool detaches() const { return detach_; }
+
+  // With its key, artist and priority.
+  pb::SubmitRequest request(FrameNumber frame = {}) const;
+  // Says what job it became.
+  uint32_t place(FarmClient& farm, pb::SubmitRequest request, std::span<const Bytes> images,
+                 FrameNumber frame = {}) const;
+  void await(FarmClient& farm, uint32_t job, FarmClient::Clock::time_point submitted,
+             FrameNumber frame = {}) const;
+
+ private:
+  Delivery delivery_;
+  bool detach_ = false;
+  std::string artist_;
+  int32_t priority_ = 0;
+  std::string request_key_ = draw_request_key();
+  FarmOption farm_;
+};
+
+}  // namespace ferry

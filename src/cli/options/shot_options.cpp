@@ -1,0 +1,117 @@
+#include "cli/options/shot_options.h"
+
+#include <fmt/format.h>
+
+#include <filesystem>
+#include <limits>
+
+#include "base/error.h"
+#include "base/sampling/sampler.h"
+#include "base/system/file.h"
+#include "cli/options/options.h"
+#include "import/shot_files.h"
+#include "shading/shot_json.h"
+
+namespace ferry {
+namespace {
+
+// `form`, such as "WxH", says how many there are.
+std::vector<uint32_t> parse_pixels(std::string_view text, std::string_view form, char separator,
+                                   uint32_t least) {
+  if (std::ranges::count(text, separator) != std::ranges::count(form, separator)) {
+    throw BadInput("'{}' is not of the form {}", text, form);
+  }
+  std::vector<uint32_t> numbers;
+  for (size_t start = 0; start <= text.size();) {
+    const size_t end = std::min(text.find(separator, start), text.size());
+    numbers.push_back(parse_whole_number(text.substr(start, end - start), least, kMaxResolution));
+    start = end + 1;
+  }
+  return numbers;
+}
+
+// The same part of the picture, rounded outward so that it keeps at least one pixel.
+PixelRect scale_crop(const Shot& shot, const PixelRect& crop, uint32_t width, uint32_t height) {
+  return {crop.x0 * width / shot.width, crop.y0 * height / shot.height,
+          (crop.x1 * width + shot.width - 1) / shot.width,
+          (crop.y1 * height + shot.height - 1) / shot.height};
+}
+
+ChosenShot find_shot(const std::string& choice, std::span<const NamedShot> scene_shots,
+                     FrameNumber frame) {
+  const bool is_file = (choice.ends_with(".json") || choice.find('/') != std::string::npos) &&
+                       std::ranges::count(scene_shots, choice, &NamedShot::name) == 0;
+  if (!is_file) return {choice, named_shot(scene_shots, choice)};
+  const Shot defaults = named_shot(scene_shots, scene_shots.front().name);
+  const int at = frame.value_or(std::numeric_limits<int>::min());
+  const std::string source = frame ? fmt::format("{}, at frame {}", choice, *frame) : choice;
+  return {choice, parse_shot(text_of(read_file(choice)), source, defaults, at), {}, true};
+}
+
+}  // namespace
+
+Shot named_shot(std::span<const NamedShot> scene_shots, const std::string& name) {
+  std::vector<std::string_view> names;
+  for (const NamedShot& named : scene_shots) {
+    if (named.name == name)
+      return parse_shot(named.json, fmt::format("the scene's shot '{}'", name));
+    names.push_back(named.name);
+  }
+  throw BadInput("--shot: the scene has no shot '{}'; choose {}one of: {}", name,
+                 name.ends_with(".json") ? "" : "a .json file or ", fmt::join(names, ", "));
+}
+
+void ShotOptions::add_to(CLI::App& command) {
+  using Text = const std::string&;
+  const auto add = [&command](Text name, Text form, Text description, auto take) {
+    add_parsed_option(command, name, take, description)
+        ->type_name(form)
+        ->group("Shot options (by default, what the scene says)");
+  };
+  add("--shot", "NAME|FILE.json", "One of the scene's shots, or changes to its default shot",
+      [this](Text text) { shot_ = text; });
+  add("--resolution", "WxH", "Size of the frame; a shot's own crop is scaled with it",
+      [this](Text text) {
+        const std::vector<uint32_t> sides = parse_pixels(text, "WxH", 'x', 1);
+        resolution_ = {sides[0], sides[1]};
+      });
+  add("--spp", "N", "Samples a pixel",
+      [this](Text text) { samples_ = parse_whole_number(text, 1, kMaxSamples); });
+  add("--bounces", "N", "0 shows what emits, 1 adds direct light, and so on",
+      [this](Text text) { bounces_ = parse_whole_number(text, 0, kMaxBounces); });
+  add("--seed", "N", "Chooses the noise", [this](Text text) {
+    seed_ = parse_whole_number(text, 0, std::numeric_limits<uint64_t>::max());
+  });
+  add("--crop", "X0,Y0,X1,Y1", "Only these pixels, from the top left, ends excluded",
+      [this](Text text) {
+        const std::vector<uint32_t> ends = parse_pixels(text, "X0,Y0,X1,Y1", ',', 0);
+        crop_ = {ends[0], ends[1], ends[2], ends[3]};
+      });
+  add("--aovs", "albedo|normal|depth|light_groups|cryptomatte,",
+      "Extra channels, with commas between", [this](Text text) { aovs_ = parse_aovs(text); });
+}
+
+ChosenShot ShotOptions::choose(std::span<const NamedShot> scene_shots, FrameNumber frame) const {
+  FERRY_ASSERT(!scene_shots.empty());
+  ChosenShot chosen = find_shot(shot_.value_or(scene_shots.front().name), scene_shots, frame);
+  override_settings(chosen.shot);
+  check_shot(chosen.shot, "the shot options");
+  chosen.files = load_shot_files(chosen.shot, std::filesystem::path(chosen.name).parent_path());
+  return chosen;
+}
+
+void ShotOptions::override_settings(Shot& shot) const {
+  if (resolution_) {
+    const auto [width, height] = *resolution_;
+    if (shot.crop) shot.crop = scale_crop(shot, *shot.crop, width, height);
+    shot.width = width;
+    shot.height = height;
+  }
+  if (crop_) shot.crop = crop_;
+  shot.samples = samples_.value_or(shot.samples);
+  shot.bounces = bounces_.value_or(shot.bounces);
+  shot.seed = seed_.value_or(shot.seed);
+  shot.aovs = aovs_.value_or(shot.aovs);
+}
+
+}  // namespace ferry

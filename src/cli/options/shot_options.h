@@ -1,0 +1,53 @@
+#pragma once
+
+#include <CLI/CLI.hpp>
+#include <optional>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "cli/options/frames_option.h"
+#include "scene/scene_index.h"
+#include "shading/shot.h"
+
+namespace ferry {
+
+struct ChosenShot {
+  std::string name;  // Of the scene's shot, or the path of the file.
+  Shot shot;         // It has passed `check_shot`, and names every image by its blob.
+  // The blobs of the images that it named by path. Its other images are the scene's.
+  std::vector<Bytes> files;
+  bool is_from_file = false;
+};
+
+// Throws BadInput, with the names that there are.
+Shot named_shot(std::span<const NamedShot> scene_shots, const std::string& name);
+
+// --shot, --resolution, --spp, --bounces, --seed, --crop and --aovs. Options override a shot file,
+// which overrides the scene's default shot.
+class ShotOptions {
+ public:
+  // This must outlive the parse.
+  void add_to(CLI::App& command);
+
+  // A still is at the shot's first keys. Throws BadInput.
+  ChosenShot choose(std::span<const NamedShot> scene_shots, FrameNumber frame = {}) const;
+
+ private:
+  struct Resolution {
+    uint32_t width;
+    uint32_t height;
+  };
+
+  void override_settings(Shot& shot) const;
+
+  std::optional<std::string> shot_;
+  std::optional<Resolution> resolution_;
+  std::optional<uint32_t> samples_;
+  std::optional<uint32_t> bounces_;
+  std::optional<uint64_t> seed_;
+  std::optional<PixelRect> crop_;
+  std::optional<Aovs> aovs_;
+};
+
+}  // namespace ferry

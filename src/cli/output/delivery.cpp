@@ -1,0 +1,139 @@
+#include "cli/output/delivery.h"
+
+#include <nlohmann/json.hpp>
+
+#include "base/system/file.h"
+#include "base/units.h"
+#include "cli/options/options.h"
+#include "cli/output/job_json.h"
+#include "cli/output/progress_bar.h"
+#include "cli/signals.h"
+#include "client/jobs.h"
+#include "protocol/api/farm_report.h"
+#include "render/image_output.h"
+
+namespace ferry {
+namespace {
+
+using Clock = FarmClient::Clock;
+
+double seconds_since(Clock::time_point start) {
+  return FarmClient::Seconds(Clock::now() - start).count();
+}
+
+// The rate and the time left count only from when the job was last seen to start running.
+class JobProgress {
+ public:
+  explicit JobProgress(uint32_t job) : bar_(fmt::format("Job {}", job)) {}
+
+  void show(const pb::JobInfo& job) {
+    const bool running = job.state() == pb::JobInfo::RUNNING;
+    if (!running || state_ != job.state()) {
+      since_ = Clock::now();
+      const double inherited =
+          static_cast<double>(job.inherited_paths()) / static_cast<double>(job.paths());
+      progress_since_ = max(job.progress(), inherited);
+      bar_.restart(progress_since_);
+    }
+    announce_pause(job);
+    state_ = job.state();
+
+    std::string detail = running ? fmt::format("{}/{} spp", job.least_samples(), job.samples())
+                                 : state_name(job.state());
+    if (!job.reason().empty()) {
+      detail += ": " + job.reason();
+    } else if (const double gained = job.progress() - progress_since_; gained > 0) {
+      const double rate = gained * static_cast<double>(job.paths()) / seconds_since(since_);
+      detail += fmt::format(", {} samples/s", format_count(rate));
+    }
+    bar_.update(max(job.progress(), progress_since_), detail);
+  }
+
+ private:
+  // On lines of their own, since the bar has no room for a long reason, and a log would miss it.
+  void announce_pause(const pb::JobInfo& job) const {
+    const bool paused = job.state() == pb::JobInfo::PAUSED;
+    if (paused == (state_ == pb::JobInfo::PAUSED)) return;
+    fmt::print(stderr, "Job {} {}.\n", job.job(),
+               paused ? "is paused: " + job.reason() : "goes on");
+  }
+
+  ProgressBar bar_;
+  std::optional<pb::JobInfo::State> state_;
+  Clock::time_point since_;
+  double progress_since_ = 0;
+};
+
+// The workers' counters trail the image, so they are read again; but the image is not held hostage.
+pb::JobInfo with_latest_counters(FarmClient& farm, const pb::JobInfo& job) {
+  pb::ApiRequest request;
+  request.mutable_job()->set_job(job.job());
+  const pb::ApiResponse response = farm.ask_once(request);
+  return response.has_job() ? response.job() : job;
+}
+
+}  // namespace
+
+void Delivery::add_to(CLI::App& command) {
+  add_image_option(command, output_);
+  command.add_option("--stats", stats_, "Write counts and times here, as JSON")->type_name("FILE");
+  display_.add_to(command);
+}
+
+void Delivery::check_outputs(const FramesOption& frames) const {
+  if (!output_.empty()) frames.check_output(output_);
+  if (!stats_.empty()) frames.check_output(stats_);
+}
+
+Delivery Delivery::of(FrameNumber frame) const {
+  Delivery own = *this;
+  own.output_ = numbered(output_, frame);
+  own.stats_ = numbered(stats_, frame);
+  return own;
+}
+
+void Delivery::await(FarmClient& farm, const FarmOption& option, uint32_t number,
+                     std::optional<Clock::time_point> submitted) const {
+  const std::string to_fetch =
+      option.suggest(fmt::format("wait {} -o {}", number, output_.empty() ? "FILE.exr" : output_));
+  const OnInterruption note =
+      say_if_interrupted(fmt::format("Job {} goes on. {} waits for it, and {} ends it.", number,
+                                     to_fetch, option.suggest(fmt::format("cancel {}", number))));
+  pb::JobInfo job = look_up_job(farm, number);
+  check_not_abandoned(job);
+  std::optional<ImageAssembler> assembler;
+  Viewer* viewer = display_.viewer();
+  if (!output_.empty() || viewer != nullptr) assembler.emplace(farm, job, viewer);
+  if (viewer != nullptr)
+    viewer->begin(output_.empty() ? fmt::format("job {}", number) : output_, assembler->image());
+
+  Clock::time_point last_seen_unfinished = Clock::now();
+  {
+    JobProgress progress(number);
+    job = await_job(farm, job, assembler ? &*assembler : nullptr, [&](const pb::JobInfo& news) {
+      if (news.state() != pb::JobInfo::DONE) last_seen_unfinished = Clock::now();
+      progress.show(news);
+    });
+  }
+  if (!output_.empty()) write_image(assembler->image(), output_);
+  const double wall_seconds =
+      submitted ? seconds_since(*submitted)
+                : job.ended_at() - job.submitted_at() + seconds_since(last_seen_unfinished);
+
+  if (!stats_.empty()) {
+    nlohmann::ordered_json stats = {{"job", number}, {"wall_s", wall_seconds}};
+    stats.update(job_figures(with_latest_counters(farm, job), wall_seconds));
+    write_file_atomically(stats_, bytes_of(stats.dump(2) + "\n"));
+  }
+  const std::string speed = fmt::format(
+      "{} spp in {}, {} paths/s", job.samples(), format_duration(wall_seconds),
+      format_count(static_cast<double>(job.paths() - job.inherited_paths()) / wall_seconds));
+  if (!output_.empty()) {
+    const PixelRect window = assembler->shot().window();
+    fmt::print(stderr, "Wrote {}: {}x{} at {}.\n", output_, window.width(), window.height(), speed);
+  } else {
+    fmt::print(stderr, "Job {} is done: {}. {} fetches the image.\n", number, speed, to_fetch);
+  }
+}
+
+}  // namespace ferry

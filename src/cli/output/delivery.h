@@ -1,0 +1,31 @@
+#pragma once
+
+#include "cli/options/display_option.h"
+#include "cli/options/farm_option.h"
+#include "cli/options/frames_option.h"
+
+namespace ferry {
+
+// -o, --stats and --display, and the waiting that `submit` and `wait` share.
+class Delivery {
+ public:
+  // This must outlive the parse.
+  void add_to(CLI::App& command);
+
+  // Throws now what would otherwise be found only after the render.
+  void check_outputs(const FramesOption& frames = {}) const;
+  // With that frame's number in the names of its files.
+  Delivery of(FrameNumber frame) const;
+
+  // Shows the job's progress until it is done, then writes what was asked for. `submitted` is when
+  // this process began to submit it, if it did.
+  void await(FarmClient& farm, const FarmOption& option, uint32_t job,
+             std::optional<FarmClient::Clock::time_point> submitted) const;
+
+ private:
+  std::string output_;
+  std::string stats_;
+  DisplayOption display_;
+};
+
+}  // namespace ferry

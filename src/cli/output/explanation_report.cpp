@@ -1,0 +1,237 @@
+#include "cli/output/explanation_report.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "base/units.h"
+#include "protocol/api/farm_report.h"
+#include "protocol/api/text_table.h"
+#include "protocol/api/time_spent.h"
+
+namespace ferry {
+namespace {
+
+using Worker = pb::Explanation::Worker;
+
+constexpr int kListedWorkers = 12;
+constexpr int kListedIdlest = 3;
+// A cost is worth a remark when it is this share of the whole.
+constexpr double kNotable = 0.1;
+
+double share(double part, double whole) { return whole > 0 ? part / whole : 0; }
+std::string percent(double fraction) { return fmt::format("{:.0f}%", 100 * fraction); }
+double cpu_of(const Worker& worker) { return total_seconds(worker.time().working()); }
+double held_up_share(const Worker& worker) {
+  return share(worker.time().held_up(), total_seconds(worker.time()));
+}
+
+class Findings {
+ public:
+  template <typename... Args>
+  void note(double cost, fmt::format_string<Args...> format, Args&&... args) {
+    if (cost >= kNotable)
+      notes_.emplace_back(-cost, fmt::format(format, std::forward<Args>(args)...));
+  }
+
+  std::vector<std::string> costliest_first() {
+    std::ranges::sort(notes_);
+    std::vector<std::string> sentences;
+    for (auto& entry : notes_) sentences.push_back(std::move(entry.second));
+    return sentences;
+  }
+
+ private:
+  std::vector<std::pair<double, std::string>> notes_;
+};
+
+void study_timeline(const pb::Explanation::Timeline& line, Findings& found) {
+  const double queued = share(line.started(), line.ended());
+  found.note(queued, "It was queued for {} of its time. A higher --priority starts sooner.",
+             percent(queued));
+  const double start_up = share(line.ready() - line.started(), line.ended());
+  found.note(
+      start_up,
+      "Getting the scene and the shot ready took {}. Fewer lights and smaller sky images are "
+      "quicker, and so is a second frame of the same scene.",
+      percent(start_up));
+  if (line.nearly_done() == 0) return;
+  const double tail = share(line.ended() - line.nearly_done(), line.ended());
+  found.note(tail - 0.05,
+             "The last 5% of the samples took {} of the time. A second job on the same scene would "
+             "fill the workers that finish early.",
+             percent(tail));
+}
+
+void study_time(const pb::Explanation& explanation, Findings& found) {
+  const pb::TimeSpent& time = explanation.time();
+  const pb::TimeSpent::Working& working = time.working();
+  const double whole = total_seconds(time);
+  const double moving = share(working.forwarding() + working.network(), whole);
+  found.note(moving,
+             "Moving rays between workers took {}. Replicas cut that, and more memory for each "
+             "worker makes room for more of them.",
+             percent(moving));
+  const double network = share(time.waiting().for_network(), whole);
+  found.note(network, "Workers waited for the network for {}: a link is full, or a peer is stuck.",
+             percent(network));
+  const double pages = share(working.paging() + time.waiting().for_pages(), whole);
+  found.note(pages,
+             "Fetching textures took {}. More memory for each worker, or smaller textures, would "
+             "keep more of them at hand.",
+             percent(pages));
+  const double loading = share(working.loading(), whole);
+  found.note(loading,
+             "Loading geometry took {}. If a second frame does the same, the workers have too "
+             "little memory for their share of the scene.",
+             percent(loading));
+  const double film = share(working.film(), whole);
+  found.note(film, "Keeping the image took {}. Fewer AOVs and light groups would cut that.",
+             percent(film));
+  found.note(
+      explanation.retried_share(),
+      "{} of the paths were traced twice, because workers failed or ran out of room. Look at "
+      "`ferry status` and the workers' logs.",
+      percent(explanation.retried_share()));
+}
+
+void study_workers(const pb::Explanation& explanation, Findings& found) {
+  if (explanation.workers().empty()) return;
+  const pb::TimeSpent& time = explanation.time();
+  const Worker& busiest = explanation.workers(0);
+  const double over_mean =
+      share(cpu_of(busiest) * explanation.workers_size(), total_seconds(time.working()));
+  const double idle = share(time.waiting().for_rays(), total_seconds(time));
+  if (over_mean > 1 + 2 * kNotable) {
+    found.note(
+        idle,
+        "Workers were idle for {}, while {} did {:.1f} times the mean's work. Replicas, or a "
+        "bake with a smaller --region-size, would spread the hottest regions.",
+        percent(idle), busiest.name(), over_mean);
+  } else {
+    found.note(idle, "Workers were idle for {}, all alike: the frame is small for so many.",
+               percent(idle));
+  }
+  const Worker& slowest = *std::ranges::max_element(explanation.workers(), {}, held_up_share);
+  found.note(
+      held_up_share(slowest) / 2,
+      "{} had work but could not run for {} of its time (all the workers: {}). Its cores are "
+      "shared with something else, or its disk is slow.",
+      slowest.name(), percent(held_up_share(slowest)),
+      percent(share(time.held_up(), total_seconds(time))));
+}
+
+std::string report_timeline(const pb::Explanation::Timeline& line) {
+  Table table{{"TIMELINE", "AFTER"}};
+  for (const auto& [event, at] : {std::pair{"Left the queue", line.started()},
+                                  {"Workers ready", line.ready()},
+                                  {"First preview", line.first_preview()},
+                                  {"95% of the samples", line.nearly_done()},
+                                  {"Ended", line.ended()}}) {
+    if (at > 0) table.push_back({event, format_duration(at)});
+  }
+  return align(table);
+}
+
+std::string report_time(const pb::Explanation& explanation) {
+  const pb::TimeSpent& time = explanation.time();
+  const pb::TimeSpent::Working& working = time.working();
+  const pb::TimeSpent::Waiting& waiting = time.waiting();
+  Table table{{"TIME OF ALL WORKERS", "SHARE", "SECONDS"}};
+  for (const auto& [what, seconds] : {
+           std::pair{"Tracing", working.tracing()},
+           {"Shading", working.shading()},
+           {"Textures: filtering", working.textures()},
+           {"Textures: fetching and serving", working.paging()},
+           {"Network: packing and queueing rays", working.forwarding()},
+           {"Network: sockets and messages", working.network()},
+           {"Film", working.film()},
+           {"Loading regions and the shot", working.loading()},
+           {"Other work", working.other()},
+           {"Waiting for rays", waiting.for_rays()},
+           {"Waiting for the scene", waiting.for_scene()},
+           {"Waiting for textures", waiting.for_pages()},
+           {"Waiting for the network", waiting.for_network()},
+           {"Waiting for a core or the disk", time.held_up()},
+           {"Retries, among the work above", explanation.retried_share() * total_seconds(working)},
+       }) {
+    table.push_back({what, fmt::format("{:4.1f}%", 100 * share(seconds, total_seconds(time))),
+                     fmt::format("{:7.1f}", seconds)});
+  }
+  return align(table);
+}
+
+std::vector<std::string> worker_row(const Worker& worker) {
+  const pb::TimeSpent& time = worker.time();
+  const pb::TimeSpent::Working& working = time.working();
+  const auto part = [&](double seconds) { return percent(share(seconds, total_seconds(time))); };
+  return {worker.name(),
+          format_duration(cpu_of(worker)),
+          part(working.tracing()),
+          part(working.shading()),
+          part(working.textures() + working.paging()),
+          part(working.forwarding() + working.network()),
+          part(working.film()),
+          part(total_seconds(time.waiting())),
+          part(time.held_up()),
+          format_count(static_cast<double>(worker.rays())),
+          worker.is_slow() ? "slow" : ""};
+}
+
+// The busiest and the idlest, and whichever was held up most.
+std::string report_workers(const pb::Explanation& explanation) {
+  const auto& workers = explanation.workers();
+  const auto slowest = std::ranges::max_element(workers, {}, held_up_share) - workers.begin();
+  Table table{{"WORKER", "CPU", "TRACING", "SHADING", "TEXTURES", "NETWORK", "FILM", "WAITING",
+               "HELD UP", "RAYS", ""}};
+  for (int i = 0; i < workers.size(); ++i) {
+    if (i < kListedWorkers - kListedIdlest || i >= workers.size() - kListedIdlest || i == slowest) {
+      table.push_back(worker_row(workers[i]));
+    } else if (table.back().size() > 1) {
+      table.push_back({"..."});
+    }
+  }
+  return align(table);
+}
+
+std::string report_regions(const pb::Explanation& explanation) {
+  Table table{{"REGION", "VISITS", "REPLICAS", "HOLDERS"}};
+  for (const pb::Explanation::Region& region : explanation.hot_regions()) {
+    table.push_back(
+        {std::to_string(region.region()), fmt::format("{:.1f}%", 100 * region.share_of_visits()),
+         std::to_string(region.replicas()), fmt::format("{}", fmt::join(region.holders(), ", "))});
+  }
+  return align(table);
+}
+
+}  // namespace
+
+std::vector<std::string> findings(const pb::Explanation& explanation) {
+  Findings found;
+  study_timeline(explanation.timeline(), found);
+  study_time(explanation, found);
+  study_workers(explanation, found);
+  return found.costliest_first();
+}
+
+std::string report_explanation(const pb::JobInfo& job, const pb::Explanation& explanation) {
+  std::string text = fmt::format("Job {} is {}{}{}. ", job.job(), state_name(job.state()),
+                                 job.reason().empty() ? "" : ": ", job.reason());
+  if (explanation.workers().empty()) {
+    return text + (job.state() == pb::JobInfo::DONE
+                       ? "Its workers no longer have its figures, as after a restart.\n"
+                       : "No worker has told of any work on it.\n");
+  }
+
+  const pb::TimeSpent::Working& working = explanation.time().working();
+  const double rendering = working.tracing() + working.shading() + working.textures();
+  text +=
+      fmt::format("Its {} workers spent {} of their time rendering.\n", explanation.workers_size(),
+                  percent(share(rendering, total_seconds(explanation.time()))));
+  for (const std::string& finding : findings(explanation)) text += "- " + finding + "\n";
+  return fmt::format("{}\n{}\n{}\n{}\n{}", text, report_timeline(explanation.timeline()),
+                     report_time(explanation), report_workers(explanation),
+                     report_regions(explanation));
+}
+
+}  // namespace ferry

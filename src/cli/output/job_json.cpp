@@ -1,0 +1,62 @@
+#include "cli/output/job_json.h"
+
+#include "protocol/api/farm_report.h"
+#include "protocol/api/http_api.h"
+
+namespace ferry {
+namespace {
+
+using google::protobuf::Descriptor;
+using google::protobuf::FieldDescriptor;
+using Json = nlohmann::ordered_json;
+
+// Protobuf's JSON quotes 64-bit numbers, and shouts the names of enumerators.
+void make_plain(Json& object, const Descriptor& type) {
+  for (const auto& member : object.items()) {
+    const FieldDescriptor& field = *type.FindFieldByName(member.key());
+    const auto fix = [&](Json& value) {
+      if (field.cpp_type() == FieldDescriptor::CPPTYPE_MESSAGE) {
+        make_plain(value, *field.message_type());
+      } else if (field.cpp_type() == FieldDescriptor::CPPTYPE_UINT64) {
+        value = std::stoull(value.get<std::string>());
+      } else if (pb::JobInfo::State state{};
+                 field.enum_type() == pb::JobInfo::State_descriptor() && value.is_string() &&
+                 pb::JobInfo::State_Parse(value.get<std::string>(), &state)) {
+        value = state_name(state);
+      }
+    };
+    if (field.is_repeated()) {
+      for (Json& value : member.value()) fix(value);
+    } else {
+      fix(member.value());
+    }
+  }
+}
+
+}  // namespace
+
+Json plain_json(const google::protobuf::Message& message) {
+  Json json = Json::parse(to_json(message, true));
+  make_plain(json, *message.GetDescriptor());
+  return json;
+}
+
+Json job_figures(const pb::JobInfo& job, double wall_seconds) {
+  const auto since_submit = [&](double at) { return std::max(0.0, at - job.submitted_at()); };
+  const pb::JobCounters& counters = job.counters();
+  Json figures = {{"first_preview_s", since_submit(job.previewed_at())},
+                  {"nearly_done_s", since_submit(job.nearly_done_at())},
+                  {"done_s", since_submit(job.ended_at())},
+                  // With all that the client waited for besides, such as fetching the image.
+                  {"last_5_percent_share", 1 - since_submit(job.nearly_done_at()) / wall_seconds},
+                  {"cpu_s", static_cast<double>(counters.cpu_microseconds()) * 1e-6},
+                  {"paths", job.paths() - job.inherited_paths()},
+                  {"busiest_over_mean", job.busiest_over_mean()},
+                  {"peak_worker_bytes", counters.peak_bytes()}};
+  figures.update(plain_json(counters));
+  figures.erase("cpu_microseconds");
+  figures.erase("peak_bytes");
+  return figures;
+}
+
+}  // namespace ferry

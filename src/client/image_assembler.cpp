@@ -1,0 +1,106 @@
+#include "client/image_assembler.h"
+
+#include <algorithm>
+
+#include "client/scene_outline.h"
+#include "client/side_by_side.h"
+#include "protocol/terms.h"
+#include "render/cryptomatte.h"
+#include "shading/shot_json.h"
+#include "store/tile_state.h"
+
+namespace ferry {
+namespace {
+
+constexpr size_t kLanes = 4;
+constexpr size_t kLeastBatch = 8;
+
+}  // namespace
+
+ImageAssembler::ImageAssembler(FarmClient& farm, const pb::JobInfo& job, Viewer* viewer)
+    : farm_(farm),
+      viewer_(viewer),
+      job_(job),
+      shot_(parse_shot(job.bare_shot(), fmt::format("the shot of job {}", job.job()))),
+      tiles_(film_tiles(shot_)),
+      layout_(shot_),
+      image_(blank_image(shot_, blob_id(job.scene()))),
+      samples_(tiles_.count()) {
+  if (!layout_.has_mattes()) return;
+  if (const auto scene = SceneOutline::look_up(farm, job.scene()))
+    add_cryptomatte_manifest(scene->names.objects, image_);
+}
+
+std::optional<std::string> ImageAssembler::fetch(const pb::JobInfo& job, uint32_t least_samples) {
+  if (job.submitted_at() != job_.submitted_at() || job.bare_shot() != job_.bare_shot()) {
+    throw Failure("job {} is now another job: the farm has been replaced", job_.job());
+  }
+  const auto is_behind = [&](uint32_t tile) {
+    const uint32_t recorded =
+        std::cmp_less(tile, job.counts_size()) ? job.counts()[static_cast<int>(tile)] : 0;
+    return recorded >= least_samples && recorded > samples_[tile];
+  };
+  // One lost tile would have its whole batch refused.
+  std::vector<uint32_t> lost(job.lost_tiles().begin(), job.lost_tiles().end());
+  std::ranges::sort(lost);
+  std::vector<uint32_t> due;
+  for (uint32_t tile = 0; tile < tiles_.count(); ++tile) {
+    if (is_behind(tile) && !std::ranges::binary_search(lost, tile)) due.push_back(tile);
+  }
+
+  const size_t batch =
+      clamp<size_t>(divide_up(due.size(), kLanes), kLeastBatch, kMaxTilesPerRequest);
+  std::vector<std::string> refusals(divide_up(due.size(), batch));
+  side_by_side(refusals.size(), kLanes, [&](size_t index) {
+    const auto asked =
+        std::span(due).subspan(index * batch, min(batch, due.size() - index * batch));
+    pb::ApiRequest request;
+    request.mutable_tiles()->set_job(job_.job());
+    request.mutable_tiles()->mutable_tiles()->Add(asked.begin(), asked.end());
+    pb::ApiResponse response = farm_.ask(request);
+    if (response.status() == pb::ApiResponse::REFUSED_FOR_NOW) {
+      refusals[index] = response.message();
+      return;
+    }
+    response = FarmClient::accepted(std::move(response));
+    for (const std::string& state : response.states()) develop_state(bytes_of(state), asked);
+  });
+
+  if (std::ranges::any_of(
+          lost, [&](uint32_t tile) { return tile < tiles_.count() && is_behind(tile); })) {
+    return fmt::format("{} tiles were lost, and are being traced again", lost.size());
+  }
+  for (const std::string& refusal : refusals) {
+    if (!refusal.empty()) return refusal;
+  }
+  if (const auto tile = std::ranges::find_if(due, is_behind); tile != due.end()) {
+    return fmt::format("tile {} did not arrive whole", *tile);
+  }
+  return std::nullopt;
+}
+
+void ImageAssembler::refresh_viewer(const pb::JobInfo& job) {
+  const auto start = FarmClient::Clock::now();
+  if (viewer_ == nullptr || start < next_refresh_ || !viewer_->has_caught_up()) return;
+  fetch(job, 1);
+  next_refresh_ = start + 10 * (FarmClient::Clock::now() - start);
+}
+
+void ImageAssembler::develop_state(ByteView state, std::span<const uint32_t> asked) {
+  const std::optional<TileStateName> name = check_tile_state(state);
+  if (!name || job_number(name->job) != job_.job() ||
+      !std::ranges::binary_search(asked, name->tile) || name->samples <= samples_[name->tile] ||
+      name->samples > shot_.samples) {
+    return;
+  }
+  TileSums sums(tiles_.rect(name->tile), layout_.channel_count());
+  add_tile_state(state, sums);
+  develop(layout_, sums, name->samples, image_);
+  samples_[name->tile] = name->samples;
+  if (viewer_ != nullptr) viewer_->show(image_, sums.rect());
+}
+
+uint32_t ImageAssembler::least_samples() const { return std::ranges::min(samples_); }
+uint32_t ImageAssembler::most_samples() const { return std::ranges::max(samples_); }
+
+}  // namespace ferry

@@ -1,0 +1,284 @@
+#include "coordinator/api/api_handler.h"
+
+#include "coordinator/api/access.h"
+#include "coordinator/jobs/job_requests.h"
+
+namespace ferry {
+namespace {
+
+constexpr size_t kMaxLabelLength = 200;
+constexpr Duration kUploadTime = 5min;
+
+}  // namespace
+
+struct ApiHandler::Submission {
+  pb::JobRecord record;
+  std::shared_ptr<const Bytes> shot;
+  uint32_t superseded;
+};
+
+ApiHandler::ApiHandler(LeaderContext& context, const Membership& membership,
+                       BlobDirectory& directory, SceneLibrary& library, HarborBuilder& builder,
+                       JobBoard& board, Drainer& drainer)
+    : context_(context),
+      membership_(membership),
+      directory_(directory),
+      library_(library),
+      builder_(builder),
+      board_(board),
+      drainer_(drainer),
+      bakes_(context, membership, directory),
+      film_(context, membership, library, board),
+      heat_maps_(context, membership, library) {}
+
+void ApiHandler::handle(const pb::ApiRequest& request, const Reply& reply) {
+  const std::optional<uint32_t> number = job_to_own(request);
+  if (!number) return reply.catching([&] { dispatch(request, reply); })();
+  context_.election.confirm(reply.catching([this, request, reply, number = *number] {
+    const std::string& artist = board_.find(number).record().artist();
+    if (artist == request.caller().name()) return dispatch(request, reply);
+    reply.fail(
+        pb::ApiResponse::FORBIDDEN,
+        fmt::format("job {} is {}'s, and only they or an operator may change it", number, artist));
+  }));
+}
+
+// A caller's own scene hides the farm's of the same name, but never an id.
+std::string ApiHandler::scene_meant(const pb::ApiRequest& request, const std::string& scene) const {
+  if (!request.has_caller() || library_.scenes().contains(scene)) return scene;
+  const std::string own = own_scene_name(request.caller(), scene);
+  return library_.has_name(own) ? own : scene;
+}
+
+void ApiHandler::dispatch(const pb::ApiRequest& request, const Reply& reply) {
+  const auto once_confirmed = [&](auto step) {
+    context_.election.confirm(reply.catching(std::move(step)));
+  };
+  switch (request.request_case()) {
+    case pb::ApiRequest::kUpload:
+      return directory_.store_chunk(request.upload(), [reply](const std::string& error) {
+        error.empty() ? reply.send({}) : reply.fail(pb::ApiResponse::FAILED, error);
+      });
+    case pb::ApiRequest::kPush: return library_.push(request.push(), reply);
+    case pb::ApiRequest::kFindBaked: return bakes_.find_baked(request.find_baked(), reply);
+    case pb::ApiRequest::kBake: return bakes_.relay(request.bake(), reply);
+    case pb::ApiRequest::kGenerate: return builder_.generate(request.generate(), reply);
+    case pb::ApiRequest::kScene:
+      return library_.describe(scene_meant(request, request.scene().scene()), reply);
+    case pb::ApiRequest::kRemove:
+      return once_confirmed([this, request, reply] { remove(request, reply); });
+    case pb::ApiRequest::kTidy:
+      library_.remove_nameless();
+      context_.holds.give_up_strays();
+      return once_confirmed([this, request, reply] { show_farm(request.caller(), reply); });
+    case pb::ApiRequest::kSubmit:
+      return once_confirmed([this, signed_request = request, reply]() mutable {
+        pb::SubmitRequest& order = *signed_request.mutable_submit();
+        order.set_scene(scene_meant(signed_request, order.scene()));
+        submit(order, reply);
+      });
+    case pb::ApiRequest::kJob: return show_job(request.job().job(), reply);
+    case pb::ApiRequest::kCancel:
+      return once_confirmed([this, number = request.cancel().job(), reply] {
+        board_.find(number).end(pb::JobRecord::CANCELLED, "");
+        show_job(number, reply);
+      });
+    case pb::ApiRequest::kChange:
+      return once_confirmed([this, change = request.change(), reply] {
+        board_.find(change.job()).change(change);
+        show_job(change.job(), reply);
+      });
+    case pb::ApiRequest::kChangeWorker:
+      return once_confirmed(
+          [this, change = request.change_worker(), reply] { drainer_.change(change, reply); });
+    case pb::ApiRequest::kTiles:
+      return once_confirmed([this, request, reply] { film_.send_states(request.tiles(), reply); });
+    case pb::ApiRequest::kProofs:
+      return once_confirmed([this, request, reply] { film_.send_proofs(request.proofs(), reply); });
+    case pb::ApiRequest::kBand:
+      return once_confirmed([this, request, reply] { film_.send_band(request.band(), reply); });
+    case pb::ApiRequest::kRegions:
+      return heat_maps_.send(scene_meant(request, request.regions().scene()), reply);
+    case pb::ApiRequest::kExplain:
+      return once_confirmed([this, number = request.explain().job(), reply] {
+        pb::ApiResponse response;
+        *response.mutable_job() = board_.find(number).info(false);
+        *response.mutable_explanation() = board_.find(number).explain();
+        reply.send(std::move(response));
+      });
+    case pb::ApiRequest::kFarm:
+      return once_confirmed([this, request, reply] { show_farm(request.caller(), reply); });
+    default: throw BadInput("the request is empty");
+  }
+}
+
+void ApiHandler::submit(const pb::SubmitRequest& request, const Reply& reply) {
+  if (request.request_key().empty() ||
+      std::max({request.request_key().size(), request.artist().size(),
+                request.shot_name().size()}) > kMaxLabelLength) {
+    throw BadInput(
+        "a job needs a request key, and that and the names of its artist and shot may have {} "
+        "characters at most",
+        kMaxLabelLength);
+  }
+  if (request.refines() != 0) return refine(request, reply);
+  const BlobId shot_id = BlobId::of(bytes_of(request.shot()));
+  const std::optional<uint32_t> number = board_.number_for(request.request_key());
+  if (number && board_.jobs().contains(*number) &&
+      (board_.find(*number).record().shot().id() != shot_id.hex() ||
+       board_.find(*number).record().refines() != 0)) {
+    throw BadInput("the request key belongs to job {}, which has another shot; use a new key",
+                   *number);
+  }
+  // A shot that the farm has lost is taken in even from a repeat, or when the queue is full.
+  if (!board_.awaits_shot(shot_id)) {
+    if (number) return show_job(*number, reply);
+    pb::JobRecord least;
+    least.set_artist(request.artist());
+    board_.check_room(least, request.supersedes());
+  }
+  if (request.shot().size() > kMaxSubmittedShotBytes) {
+    throw BadInput("the shot is {}, and a farm takes {} at most",
+                   format_size(request.shot().size()), format_size(kMaxSubmittedShotBytes));
+  }
+  const pb::SceneRecord& scene = library_.find(request.scene()).record();
+
+  const auto shot = std::make_shared<const Bytes>(request.shot().begin(), request.shot().end());
+  context_.runtime.offload(
+      Runtime::Pool::kCompute, [request, scene] { return draft_record(request, scene); },
+      lifetime_.guard(reply.catching([this, shot, superseded = request.supersedes(),
+                                      reply](const Result<pb::JobRecord>& draft) {
+        if (!draft.value) throw BadInput("{}", draft.error);
+        if (draft.value->frame_bytes() > frame_memory(membership_)) {
+          throw BadInput(
+              "the shot's lights and images need about {} on every worker, and the smallest has {} "
+              "for them; use fewer lights or smaller images, or give the workers more memory",
+              format_size(draft.value->frame_bytes()), format_size(frame_memory(membership_)));
+        }
+        secure_blobs({*draft.value, shot, superseded}, false, holding_blobs(*draft.value, reply));
+      })));
+}
+
+// The finished job has kept all the blobs that the new one needs.
+void ApiHandler::refine(const pb::SubmitRequest& request, const Reply& reply) {
+  if (const std::optional<uint32_t> number = board_.number_for(request.request_key())) {
+    const auto twin = board_.jobs().find(*number);
+    if (twin != board_.jobs().end() && (twin->second.record().refines() != request.refines() ||
+                                        twin->second.shot().samples != request.samples())) {
+      throw BadInput("the request key belongs to job {}, which is another frame; use a new key",
+                     *number);
+    }
+    return show_job(*number, reply);
+  }
+  membership_.require_writers();
+  const Job& finished = board_.find(request.refines());
+  if (finished.record().kernel() != context_.farm.kernel())
+    throw BadInput("job {} was rendered by another version of Ferry; submit its shot again",
+                   request.refines());
+  show_job(board_.add(draft_refinement(request, finished), request.supersedes()), reply);
+}
+
+// Until the answer, by when the job holds them. If some are wanted, until the client has had time
+// to send them and ask again.
+Reply ApiHandler::holding_blobs(const pb::JobRecord& record, const Reply& reply) {
+  return Reply(
+      lifetime_.guard([this, key = record.request_key(), reply,
+                       hold = context_.holds.hold(job_blobs(record))](pb::ApiResponse response) {
+        if (response.has_job()) uploads_.erase(key);
+        if (!response.wanted().empty()) {
+          const Duration time = std::min(kUploadTime, context_.options.keep_unused);
+          uploads_[key] = {hold, context_.runtime.now() + time};
+          context_.runtime.after(time, lifetime_.guard([this] {
+            std::erase_if(uploads_, [&](const auto& entry) {
+              return entry.second.until <= context_.runtime.now();
+            });
+          }));
+        }
+        reply.send(std::move(response));
+      }));
+}
+
+// A job is recorded only after all that it needs has been synced on two workers.
+void ApiHandler::secure_blobs(const Submission& submission, bool census_taken, const Reply& reply) {
+  const pb::JobRecord& record = submission.record;
+  if (!board_.number_for(record.request_key())) membership_.require_writers();
+  const auto& own_images = library_.find(record.scene()).record().images();
+  pb::ApiResponse response;
+  for (const pb::BlobRef& image : record.images()) {
+    if (std::ranges::count(own_images, image.id(), &pb::BlobRef::id) > 0) continue;
+    if (!census_taken) {
+      return directory_.take_census(
+          reply.catching([this, submission, reply] { secure_blobs(submission, true, reply); }));
+    }
+    if (!directory_.has_enough_copies(blob_id(image)))
+      *response.add_wanted()->mutable_blob() = image;
+  }
+  if (!response.wanted().empty()) return reply.send(std::move(response));
+
+  directory_.store_common(
+      submission.shot, reply.catching([this, submission, reply](const std::string& error) {
+        if (!error.empty()) return reply.try_again(error);
+        const std::optional<uint32_t> twin = board_.number_for(submission.record.request_key());
+        show_job(twin ? *twin : board_.add(submission.record, submission.superseded), reply);
+      }));
+}
+
+// An artist may take away a name of their own, and the images of their own jobs.
+void ApiHandler::remove(const pb::ApiRequest& request, const Reply& reply) {
+  const pb::RemoveRequest& removal = request.remove();
+  const std::string id = blob_id(removal.scene()).hex();
+  if (library_.is_late(removal, id, reply)) return;
+  const bool is_artist = request.has_caller() && request.caller().role() != pb::Caller::OPERATOR;
+  if (const auto scene = library_.scenes().find(id); scene != library_.scenes().end()) {
+    if (!is_artist || std::ranges::count(library_.names_of(id), removal.name()) > 0) {
+      library_.remove(scene->second, removal.name());
+    } else if (!scene->second.record().removed()) {
+      throw BadInput("an artist can remove a scene only by a name of their own; ask an operator");
+    }
+  }
+  for (const uint32_t number : removal.jobs()) {
+    const auto job = board_.jobs().find(number);
+    if (job == board_.jobs().end() || !job->second.has_ended()) continue;
+    const pb::JobRecord& record = job->second.record();
+    if (record.scene() == id && (!is_artist || record.artist() == request.caller().name()))
+      board_.forget(number);
+  }
+  context_.election.confirm([this, id, reply] {
+    pb::ApiResponse response;
+    if (const auto scene = library_.scenes().find(id); scene != library_.scenes().end())
+      *response.mutable_scene() = library_.info(scene->second);
+    reply.send(std::move(response));
+  });
+}
+
+void ApiHandler::show_job(uint32_t number, const Reply& reply) {
+  context_.election.confirm(reply.catching([this, number, reply] {
+    pb::ApiResponse response;
+    *response.mutable_job() = board_.info(board_.find(number), true);
+    response.mutable_job()->set_copies(membership_.copies());
+    reply.send(std::move(response));
+  }));
+}
+
+void ApiHandler::show_farm(const pb::Caller& caller, const Reply& reply) {
+  pb::ApiResponse response;
+  *response.mutable_farm() = describe_farm();
+  response.mutable_farm()->set_caller(caller.name());
+  reply.send(std::move(response));
+}
+
+pb::FarmInfo ApiHandler::describe_farm() const {
+  pb::FarmInfo farm;
+  farm.set_leader(context_.options.name);
+  farm.set_term(context_.election.term());
+  for (size_t place = 0; place < membership_.size(); ++place) {
+    const auto worker = static_cast<WorkerNumber>(place);
+    if (!membership_[worker].record.forgotten()) *farm.add_workers() = membership_.info(worker);
+  }
+  for (const auto& entry : library_.scenes()) *farm.add_scenes() = library_.info(entry.second);
+  for (const auto& entry : board_.jobs()) *farm.add_jobs() = board_.info(entry.second, false);
+  *farm.mutable_room() = board_.room();
+  return farm;
+}
+
+}  // namespace ferry

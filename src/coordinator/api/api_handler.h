@@ -1,0 +1,52 @@
+#pragma once
+
+#include "coordinator/api/bake_api.h"
+#include "coordinator/api/image_api.h"
+#include "coordinator/api/region_heat_map.h"
+#include "coordinator/membership/drainer.h"
+#include "coordinator/scenes/harbor_builder.h"
+
+namespace ferry {
+
+// Answers clients. Whatever it tells them of a job comes after a linearizable read, so a deposed
+// leader that does not yet know it can never show a count that has since been passed.
+class ApiHandler {
+ public:
+  ApiHandler(LeaderContext& context, const Membership& membership, BlobDirectory& directory,
+             SceneLibrary& library, HarborBuilder& builder, JobBoard& board, Drainer& drainer);
+
+  void handle(const pb::ApiRequest& request, const Reply& reply);
+  pb::FarmInfo describe_farm() const;
+
+ private:
+  struct Submission;
+  struct Upload {
+    BlobHold hold;
+    Instant until;
+  };
+
+  std::string scene_meant(const pb::ApiRequest& request, const std::string& scene) const;
+  void dispatch(const pb::ApiRequest& request, const Reply& reply);
+  void submit(const pb::SubmitRequest& request, const Reply& reply);
+  void refine(const pb::SubmitRequest& request, const Reply& reply);
+  void secure_blobs(const Submission& submission, bool census_taken, const Reply& reply);
+  Reply holding_blobs(const pb::JobRecord& record, const Reply& reply);
+  void remove(const pb::ApiRequest& request, const Reply& reply);
+  void show_job(uint32_t number, const Reply& reply);
+  void show_farm(const pb::Caller& caller, const Reply& reply);
+
+  LeaderContext& context_;
+  const Membership& membership_;
+  BlobDirectory& directory_;
+  SceneLibrary& library_;
+  HarborBuilder& builder_;
+  JobBoard& board_;
+  Drainer& drainer_;
+  BakeApi bakes_;
+  ImageApi film_;
+  RegionHeatMap heat_maps_;
+  std::map<std::string, Upload> uploads_;  // By request key.
+  Lifetime lifetime_;
+};
+
+}  // namespace ferry

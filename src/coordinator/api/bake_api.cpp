@@ -1,0 +1,120 @@
+#include "coordinator/api/bake_api.h"
+
+#include "bake/bake_task.h"
+#include "protocol/bake_terms.h"
+
+namespace ferry {
+namespace {
+
+constexpr Duration kSearchTimeout = 10s;
+// What an interrupted bake has made is kept this long, for the same command to find.
+constexpr Duration kTimeToResume = 1h;
+constexpr size_t kMaxBakes = 256;
+
+}  // namespace
+
+struct BakeApi::Search {
+  pb::ApiResponse response;
+  std::set<uint32_t> found;
+  size_t calls = 1;
+};
+
+BakeApi::BakeApi(LeaderContext& context, const Membership& membership, BlobDirectory& directory)
+    : context_(context), membership_(membership), directory_(directory) {
+  lifetime_.every(context.runtime, 1s, [this] {
+    const Duration kept =
+        std::clamp<Duration>(context_.options.keep_unused, kRoundSilence, kTimeToResume);
+    std::erase_if(bakes_, [&](const auto& entry) {
+      return context_.runtime.now() - entry.second.last_heard > kept;
+    });
+  });
+}
+
+BakeApi::Bake& BakeApi::hear_of(uint64_t bake) {
+  if (bakes_.size() == kMaxBakes && !bakes_.contains(bake)) {
+    bakes_.erase(
+        std::ranges::min_element(bakes_, {}, [](const auto& e) { return e.second.last_heard; }));
+  }
+  bakes_[bake].last_heard = context_.runtime.now();
+  return bakes_[bake];
+}
+
+// A blob may be collected before this, if a removed scene had it. Then the push will want it, and
+// it is held by the time that it has been baked again.
+std::optional<std::vector<BlobId>> BakeApi::hold(uint64_t bake, const std::string& part) try {
+  const std::vector<BlobId> blobs =
+      blobs_of(decode_part(Bytes(part.begin(), part.end()), "a part"));
+  if (bakes_.contains(bake))
+    bakes_.at(bake).holds[BlobId::of(bytes_of(part))] = context_.holds.hold(blobs);
+  return blobs;
+} catch (const BadInput&) {
+  return std::nullopt;
+}
+
+void BakeApi::find_baked(const pb::FindBakedRequest& request, const Reply& reply) {
+  if (request.is_over()) {
+    bakes_.erase(request.bake());
+    return reply.send({});
+  }
+  unpack_ids(request.keys(), kMaxKeysPerRequest);
+  if (membership_.writable().empty()) membership_.require_writers();
+  hear_of(request.bake());
+  if (request.keys().empty()) return ask_workers(request, reply);
+  directory_.take_census(lifetime_.guard([this, request, reply] { ask_workers(request, reply); }));
+}
+
+void BakeApi::ask_workers(const pb::FindBakedRequest& request, const Reply& reply) {
+  const auto search = std::make_shared<Search>();
+  const auto count_one = [this, search, reply] {
+    if (--search->calls > 0) return;
+    for (const WorkerNumber worker : membership_.writable()) {
+      pb::BakerInfo& baker = *search->response.add_bakers();
+      baker.set_worker(worker);
+      baker.set_task_memory(task_memory(membership_[worker].budget()));
+    }
+    reply.send(std::move(search->response));
+  };
+
+  pb::Request call;
+  call.mutable_find_receipts()->set_keys(request.keys());
+  for (const WorkerNumber worker : membership_.up()) {
+    if (request.keys().empty()) break;
+    const auto hear = [this, bake = request.bake(), search, worker,
+                       count_one](pb::Response response) {
+      const auto is_lost = [&](const BlobId& id) { return directory_.holders(id).empty(); };
+      for (pb::BakeOutcome& outcome : *response.mutable_outcomes()) {
+        const auto blobs = hold(bake, outcome.part());
+        if (!blobs || std::ranges::any_of(*blobs, is_lost)) continue;
+        if (!search->found.insert(outcome.task()).second) continue;
+        outcome.set_worker(worker);
+        *search->response.add_outcomes() = std::move(outcome);
+      }
+      count_one();
+    };
+    ++search->calls;
+    context_.endpoint.call(membership_[worker].record.address(), call, kSearchTimeout,
+                           lifetime_.guard(hear));
+  }
+  count_one();
+}
+
+void BakeApi::relay(const pb::BakeRequest& request, const Reply& reply) {
+  if (!membership_.is_up(request.worker())) throw NotFound("worker {} is not up", request.worker());
+  const pb::WorkerRecord& worker = membership_[static_cast<WorkerNumber>(request.worker())].record;
+  pb::Request call;
+  *call.mutable_bake() = request.work();
+  hear_of(request.bake());
+  const auto hear = [this, bake = request.bake(), reply,
+                     name = worker.name()](pb::Response answer) {
+    if (!answer.error().empty())
+      return reply.fail(pb::ApiResponse::REFUSED_FOR_NOW,
+                        fmt::format("worker {}: {}", name, answer.error()));
+    for (const pb::BakeOutcome& outcome : answer.outcomes()) hold(bake, outcome.part());
+    pb::ApiResponse response;
+    response.mutable_outcomes()->Swap(answer.mutable_outcomes());
+    reply.send(std::move(response));
+  };
+  context_.endpoint.call(worker.address(), std::move(call), kChunkTimeout, lifetime_.guard(hear));
+}
+
+}  // namespace ferry

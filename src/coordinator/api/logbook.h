@@ -1,0 +1,32 @@
+#pragma once
+
+#include <array>
+#include <deque>
+
+#include "protocol/api.pb.h"
+#include "runtime/runtime.h"
+
+namespace ferry {
+
+// What one leader has seen happen, for operators. Nothing that the farm does depends on it.
+class Logbook {
+ public:
+  // The upper bounds of a pb::Durations' buckets, in seconds. A last one takes the rest.
+  static constexpr std::array<double, 12> kBounds{0.5, 1,   2,   5,   10,   20,
+                                                  60,  120, 300, 900, 3600, 4 * 3600};
+
+  explicit Logbook(Runtime& runtime);
+
+  // Once etcd has `after` in place of `before`.
+  void note_job(const pb::JobRecord& before, const pb::JobRecord& after);
+  void note_refusal(const std::string& worker, const std::string& reason);
+
+  pb::Logbook pages() const;
+
+ private:
+  Runtime& runtime_;
+  pb::Logbook jobs_;
+  std::deque<std::pair<Instant, pb::RefusedWorker>> refusals_;  // The latest last.
+};
+
+}  // namespace ferry

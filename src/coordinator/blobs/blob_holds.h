@@ -1,0 +1,65 @@
+#pragma once
+
+#include <map>
+#include <memory>
+
+#include "base/hash.h"
+#include "runtime/runtime.h"
+
+namespace ferry {
+
+// Blobs are not garbage while it, or a copy of it, lives.
+using BlobHold = std::shared_ptr<const void>;
+
+// Which blobs the leader needs: those of its scenes and jobs, and of whatever it is in the middle
+// of. Whoever would rely on a blob holds it first, and only then writes it or takes a census.
+//
+// A blob that has been let go is garbage after a moment. One that this leader has never held is a
+// stray. It may be an upload, or belong to a scene that etcd has forgotten, so it is kept long.
+class BlobHolds {
+ public:
+  static constexpr Duration kGrace = 3s;
+  using Clock = std::function<Instant()>;
+
+  BlobHolds(Clock now, Duration keep_strays);
+
+  BlobHold hold(std::vector<BlobId> ids);
+  // For one who does not know its ids yet.
+  BlobHold hold_everything();
+  // Those that are asked about in the next minute are garbage at once.
+  void give_up_strays();
+
+  // By its id.
+  bool is_held(const BlobId& id) const {
+    const auto entry = table_->entries.find(id);
+    return entry != table_->entries.end() && entry->second.holds > 0;
+  }
+  // A stray's time starts when it is first asked about.
+  bool is_garbage(const BlobId& id);
+  // When the last blob to be let go became garbage, or will.
+  Instant last_ripening() const { return table_->last_ripening; }
+  // Those that have been garbage for as long as strays are kept. One that turns up is a stray.
+  void forget_old_garbage();
+
+ private:
+  struct Entry {
+    uint32_t holds = 0;
+    bool is_stray = false;
+    Instant garbage_from;
+  };
+  // A hold may outlive the leader.
+  struct Table {
+    Clock now;
+    std::map<BlobId, Entry> entries;
+    uint32_t holds_on_everything = 0;
+    Instant last_ripening;
+  };
+
+  BlobHold until_released(std::function<void(Table&)> release) const;
+
+  const std::shared_ptr<Table> table_;
+  const Duration keep_strays_;
+  Instant strays_given_up_until_;
+};
+
+}  // namespace ferry

@@ -1,0 +1,328 @@
+#include "coordinator/jobs/job.h"
+
+#include "protocol/view.h"
+#include "render/proof.h"
+#include "shading/shot_json.h"
+
+namespace ferry {
+namespace {
+
+constexpr Duration kRecordPeriod = 500ms;
+// Near the end, so that the client has few tiles left to fetch after the last.
+constexpr Duration kLastRecordPeriod = 100ms;
+constexpr double kLastSeconds = 2;
+constexpr Duration kPublishPeriod = 100ms;
+constexpr Duration kBlobPatience = 2s;
+constexpr double kNearlyDone = 0.95;
+// A frame with less left than this, or fewer tiles for each home, is left to borrowing.
+constexpr double kLeastSecondsToDealFor = 4;
+constexpr size_t kLeastTilesToDealAgain = 4;
+
+}  // namespace
+
+Job::Job(LeaderContext& context, const Membership& membership, const BlobDirectory& directory,
+         const HeldScene& scene, const pb::JobRecord& record, const pb::CountsRecord& counts)
+    : context_(context),
+      membership_(membership),
+      directory_(directory),
+      scene_(scene),
+      id_(job_id(record)),
+      blobs_(context.holds.hold(job_blobs(record))),
+      shot_(parse_shot(record.bare_shot(), "a job's record")),
+      view_(record.scene() + view_of(shot_)),
+      record_(record),
+      intended_(record),
+      film_(membership, film_tiles(shot_), shot_.samples,
+            {counts.samples().begin(), counts.samples().end()}),
+      ended_since_(context.runtime.now()),
+      revision_(context.stamp_urgent()) {
+  context.last_ending_order = max(context.last_ending_order, record.ending_order());
+}
+
+void Job::hear(WorkerNumber worker, const pb::JobReport& report) {
+  film_.hear(worker, report);
+  unpublished_ = unrecorded_ = true;
+  accounts_.hear(worker, report);
+  if (report.waiting_for().empty()) {
+    stuck_.erase(worker);
+  } else {
+    stuck_.try_emplace(worker, BlobId{}, context_.runtime.now()).first->second.first =
+        blob_id(report.waiting_for());
+  }
+  if (!report.failure().empty()) end(pb::JobRecord::FAILED, report.failure());
+}
+
+void Job::forget_worker(WorkerNumber worker) { hear(worker, {}); }
+
+void Job::review(const Job* refined) {
+  const Instant now = context_.runtime.now();
+  bool urgent = false;
+  if (std::exchange(membership_revision_, membership_.revision()) != membership_.revision()) {
+    mend_until_ = now + kRepairDelay + 2s;
+    last_mend_ = {};
+    missing_blob_.reset();
+    unpublished_ = unrecorded_ = urgent = true;
+  }
+  // A worker that has come gets a patch. When one goes, only its own tiles move.
+  if (tracing_ && (should_deal_again() || !std::ranges::includes(dealt_to_, membership_.homes()))) {
+    if (!was_ever_dealt()) dealt_at_ = now;
+    film_.deal();
+    last_mend_ = {};
+    unpublished_ = urgent = true;
+  }
+  dealt_to_ = tracing_ ? membership_.homes() : std::vector<WorkerNumber>{};
+  if ((tracing_ || film_.is_started()) &&
+      (last_mend_ == Instant{} || (now < mend_until_ && now - last_mend_ >= 1s))) {
+    last_mend_ = now;
+    if (film_.mend(!tracing_)) unpublished_ = urgent = true;
+  }
+
+  if (unpublished_ && (urgent || now - last_published_ >= kPublishPeriod)) {
+    refined_ = refined != nullptr ? refined->id_ : 0;
+    film_.publish(refined != nullptr ? &refined->film_ : nullptr);
+    lacks_final_states_ = !film_.has_every_final_state();
+    unpublished_ = false;
+    last_published_ = now;
+    revision_ = urgent ? context_.stamp_urgent() : context_.stamp();
+  }
+  notice_missing_blobs();
+  if (unrecorded_ && !recording_) record_counts();
+}
+
+// Between passes, while most of the work is still to come. The first pass is too full of starting
+// up to measure the homes by.
+bool Job::should_deal_again() {
+  const uint32_t least = std::ranges::min(film_.recorded());
+  const uint32_t pass = pass_of(least, shot_.samples);
+  if (pass <= pass_ || pass == kNoPass) return false;
+  pass_ = pass;
+  film_.patches().restart();
+  return film_.progress() < 0.5 && seconds_left() >= kLeastSecondsToDealFor &&
+         film_.recorded().size() >= kLeastTilesToDealAgain * membership_.homes().size();
+}
+
+// At the pace so far.
+double Job::seconds_left() const {
+  const double done = film_.progress();
+  if (done == 0 || !was_ever_dealt()) return std::numeric_limits<double>::infinity();
+  return seconds(context_.runtime.now() - dealt_at_) * (1 - done) / done;
+}
+
+// The first preview and the last count are what an artist waits for, so they do not wait their
+// turn.
+void Job::record_counts() {
+  std::vector<uint32_t> counts = film_.recordable();
+  unrecorded_ = counts != film_.recorded();
+  if (!unrecorded_) return;
+  if (intended_.nearly_done_at() == 0 && film_.share_done(counts) >= kNearlyDone)
+    intended_.set_nearly_done_at(context_.runtime.unix_seconds());
+  const uint32_t least = std::ranges::min(counts);
+  const bool previewed = least > 0 && intended_.previewed_at() == 0;
+  const bool done = least == shot_.samples;
+  const Duration period = seconds_left() < kLastSeconds ? kLastRecordPeriod : kRecordPeriod;
+  if (!previewed && !done && context_.runtime.now() - last_recorded_ < period) return;
+
+  if (previewed) intended_.set_previewed_at(context_.runtime.unix_seconds());
+  if (done && !is_ending()) intend_ending(pb::JobRecord::DONE);
+  unrecorded_ = false;
+  recording_ = true;
+  last_recorded_ = context_.runtime.now();
+  save(std::move(counts));
+}
+
+void Job::intend_ending(pb::JobRecord::Ending ending) {
+  intended_.set_ending(ending);
+  intended_.set_ending_order(++context_.last_ending_order);
+  intended_.set_ended_at(context_.runtime.unix_seconds());
+}
+
+std::function<void()> Job::add_record_to(Election::Writes& writes) {
+  writes[record_key(record_.number())] = intended_.SerializeAsString();
+  return lifetime_.guard([this, record = intended_] {
+    if (!has_ended()) ended_since_ = context_.runtime.now();
+    if (record_.paused() && !record.paused()) waiting_for_ = kNotYetPlaced;
+    context_.logbook.note_job(record_, record);
+    record_ = record;
+  });
+}
+
+void Job::save(std::optional<std::vector<uint32_t>> counts) {
+  Election::Writes writes;
+  const std::function<void()> take_record = add_record_to(writes);
+  if (!counts) return context_.election.write(std::move(writes), take_record);
+  pb::CountsRecord recorded;
+  recorded.mutable_samples()->Add(counts->begin(), counts->end());
+  writes[counts_key(record_.number())] = recorded.SerializeAsString();
+  context_.election.write(std::move(writes), lifetime_.guard([this, take_record, counts]() mutable {
+    take_record();
+    film_.set_recorded(std::move(*counts));
+    lacks_final_states_ = !film_.has_every_final_state();
+    recording_ = false;
+    unpublished_ = true;
+  }));
+}
+
+void Job::end(pb::JobRecord::Ending ending, const std::string& failure) {
+  if (is_ending()) return;
+  intend_ending(ending);
+  // Cut between characters: a record that is not UTF-8 could never be read back.
+  intended_.set_failure(fmt::format("{:.1000}", failure));
+
+  save(std::nullopt);
+}
+
+std::function<void()> Job::supersede(uint32_t successor, Election::Writes& writes) {
+  if (is_ending()) return [] {};
+  intend_ending(pb::JobRecord::CANCELLED);
+  intended_.set_superseded_by(successor);
+  return add_record_to(writes);
+}
+
+// Even a change that alters nothing raises the version, and so shuts out those still on their way.
+void Job::change(const pb::JobChange& change) {
+  if (is_ending()) return;
+  const bool paused = change.has_paused() ? change.paused() : intended_.paused();
+  const int32_t priority = change.has_priority() ? change.priority() : intended_.priority();
+  if (change.has_version() && change.version() != intended_.version()) {
+    if (paused == intended_.paused() && priority == intended_.priority()) return;
+    throw Conflict("job {} has been changed meanwhile; look at it, and ask again",
+                   record_.number());
+  }
+  intended_.set_paused(paused);
+  intended_.set_priority(priority);
+  intended_.set_version(intended_.version() + 1);
+  save(std::nullopt);
+}
+
+// A job whose shot cannot be found makes way for others. Every worker that lacks the blob keeps
+// asking for it, which keeps the directory fresh.
+void Job::notice_missing_blobs() {
+  if (missing_blob_ && !directory_.holders(*missing_blob_).empty()) missing_blob_.reset();
+  for (const auto& [worker, stuck] : stuck_) {
+    if (membership_.is_up(worker) && context_.runtime.now() - stuck.second >= kBlobPatience &&
+        directory_.holders(stuck.first).empty()) {
+      missing_blob_ = stuck.first;
+    }
+  }
+}
+
+bool Job::needs_tracing() const {
+  return !has_ended() || (record_.ending() == pb::JobRecord::DONE && lacks_final_states_);
+}
+
+uint64_t Job::paths_awaited() const {
+  const auto pixels = static_cast<double>(shot_.window().area());
+  const double samples = record_.previewed_at() == 0 ? 1 : shot_.samples * (1 - film_.progress());
+  return static_cast<uint64_t>(pixels * samples);
+}
+
+bool Job::is_paused() const {
+  return !has_ended() && (record_.paused() || scene_.is_missing_blobs() || missing_blob_ ||
+                          (scene_.is_whole() && membership_.writable().empty()));
+}
+
+std::string Job::obstacle() const {
+  if (record_.paused() && !has_ended())
+    return fmt::format("it was paused by request; `ferry resume {}` lets it go on",
+                       record_.number());
+  if (record_.kernel() != context_.farm.kernel())
+    return "it has lost tiles that only the version of Ferry that rendered it could trace again";
+  if (!scene_.is_whole())
+    return scene_.is_missing_blobs() ? scene_.describe_loss() : "waiting for the workers to report";
+  if (membership_.writable().empty()) return "no worker is up that can write to its disk";
+  if (missing_blob_) return describe_missing_blob();
+  return {};
+}
+
+void Job::set_tracing(bool tracing, std::string waiting_for) {
+  waiting_for_ = std::move(waiting_for);
+  if (tracing && intended_.started_at() == 0)
+    intended_.set_started_at(context_.runtime.unix_seconds());
+  if (std::exchange(tracing_, tracing) != tracing) revision_ = context_.stamp_urgent();
+}
+
+std::string Job::reason() const {
+  if (record_.ending() == pb::JobRecord::FAILED) return record_.failure();
+  if (record_.superseded_by() != 0)
+    return fmt::format("superseded by job {}", record_.superseded_by());
+  if (is_paused()) return obstacle();
+  return needs_tracing() ? waiting_for_ : "";
+}
+
+pb::JobInfo Job::info(bool in_detail) const {
+  pb::JobInfo info;
+  info.set_job(record_.number());
+  info.set_reason(reason());
+  info.set_progress(film_.progress());
+  switch (record_.ending()) {
+    case pb::JobRecord::DONE: info.set_state(pb::JobInfo::DONE); break;
+    case pb::JobRecord::CANCELLED: info.set_state(pb::JobInfo::CANCELLED); break;
+    case pb::JobRecord::FAILED: info.set_state(pb::JobInfo::FAILED); break;
+    default:
+      info.set_state(is_paused() ? pb::JobInfo::PAUSED
+                     : tracing_ || (!scene_.is_whole() && film_.is_started())
+                         ? pb::JobInfo::RUNNING
+                         : pb::JobInfo::QUEUED);
+  }
+  info.set_artist(record_.artist());
+  info.set_priority(record_.priority());
+  info.set_scene(record_.scene());
+  info.set_scene_name(scene_.record().name());
+  info.set_samples(shot_.samples);
+  info.set_least_samples(std::ranges::min(film_.recorded()));
+  info.set_paths(shot_.window().area() * shot_.samples);
+  info.set_inherited_paths(shot_.window().area() * record_.inherited_samples());
+  info.set_submitted_at(record_.submitted_at());
+  info.set_previewed_at(record_.previewed_at());
+  info.set_nearly_done_at(record_.nearly_done_at());
+  info.set_ended_at(record_.ended_at());
+  if (estimate_ && !has_ended()) {
+    info.set_starts_in_s(tracing_ ? 0 : estimate_->start);
+    info.set_ends_in_s(estimate_->end);
+  }
+  info.set_shot_name(record_.shot_name());
+  info.set_version(record_.version());
+  info.set_paused_by_request(record_.paused() && !has_ended());
+  info.set_superseded_by(record_.superseded_by());
+  if (!in_detail) return info;
+
+  info.set_bare_shot(record_.bare_shot());
+  for (const std::string& layer : layers_of(shot_)) info.add_layers(layer);
+  info.mutable_counts()->Add(film_.recorded().begin(), film_.recorded().end());
+  for (const uint32_t tile : film_.lost_tiles()) info.add_lost_tiles(tile);
+  if (info.reason().empty() && !info.lost_tiles().empty()) {
+    info.set_reason(fmt::format("{} tiles have lost both their copies{}", info.lost_tiles_size(),
+                                needs_tracing() ? ", and are being traced again" : ""));
+  }
+  if (needs_tracing() && scene_.is_missing_blobs())
+    info.mutable_lost_regions()->Add(scene_.lost_regions().begin(), scene_.lost_regions().end());
+  accounts_.add_counters(info);
+  return info;
+}
+
+std::string Job::describe_missing_blob() const {
+  return fmt::format(
+      "no worker that is up has blob {}, which the job needs; it resumes when a copy is back, or "
+      "the same shot is submitted again",
+      missing_blob_->hex());
+}
+
+pb::Explanation Job::explain() const {
+  return accounts_.explain(intended_, shot_.window().area() * shot_.samples, scene_);
+}
+
+pb::JobPlan Job::plan_for(WorkerNumber worker) const {
+  pb::JobPlan plan;
+  plan.set_job(id_);
+  plan.set_scene(record_.scene());
+  *plan.mutable_shot() = record_.shot();
+  *plan.mutable_images() = record_.images();
+  plan.set_samples(shot_.samples);
+  plan.set_refines(refined_);
+  plan.set_tracing(tracing_);
+  plan.set_frame_bytes(record_.frame_bytes());
+  film_.plan_for(worker, plan);
+  return plan;
+}
+
+}  // namespace ferry

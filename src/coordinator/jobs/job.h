@@ -1,0 +1,129 @@
+#pragma once
+
+#include "coordinator/blobs/blob_directory.h"
+#include "coordinator/film/film_ledger.h"
+#include "coordinator/jobs/job_accounts.h"
+
+namespace ferry {
+
+// One acknowledged job, at the leader. Clients are shown only what etcd already has: the counts and
+// the ending change here when their write has landed, and not before.
+class Job {
+ public:
+  // In seconds from now.
+  struct Estimate {
+    double start = 0;
+    double end = 0;
+  };
+
+  static constexpr const char* kPrefix = "jobs/";
+  static std::string record_key(uint32_t number) {
+    return fmt::format("{}{:010}", kPrefix, number);
+  }
+  static std::string counts_key(uint32_t number) { return fmt::format("counts/{:010}", number); }
+
+  Job(LeaderContext& context, const Membership& membership, const BlobDirectory& directory,
+      const HeldScene& scene, const pb::JobRecord& record, const pb::CountsRecord& counts);
+
+  void hear(WorkerNumber worker, const pb::JobReport& report);
+  void forget_worker(WorkerNumber worker);
+  // Keeps the tiles with keepers that can serve, records new counts, and ends the job when they are
+  // final. `refined` is the job that its record names, while the farm has that.
+  void review(const Job* refined);
+
+  // It is unfinished, or is done and has lost tiles that must be traced again.
+  bool needs_tracing() const;
+  // Still to be traced for its first preview, or after that for the whole image.
+  uint64_t paths_awaited() const;
+  // Why it could not be traced even on an idle farm, or nothing.
+  std::string obstacle() const;
+  // `waiting_for` is why a job that needs tracing is not being traced.
+  void set_tracing(bool tracing, std::string waiting_for);
+  void set_estimate(std::optional<Estimate> estimate) { estimate_ = estimate; }
+  // Of the same scene, through the same camera and pixels.
+  const std::string& view() const { return view_; }
+  // Before it is first traced, takes over what that job learned of the view.
+  void learn_from(const Job& earlier) { film_.patches().inherit(earlier.film_.patches()); }
+  bool was_ever_dealt() const { return dealt_at_ != Instant{}; }
+  // The first ending stands.
+  void end(pb::JobRecord::Ending ending, const std::string& failure);
+  // Cancels it as part of another write. Call what it returns when that has landed.
+  std::function<void()> supersede(uint32_t successor, Election::Writes& writes);
+  // Throws Conflict.
+  void change(const pb::JobChange& change);
+
+  JobId id() const { return id_; }
+  const pb::JobRecord& record() const { return record_; }
+  const Shot& shot() const { return shot_; }  // Bare.
+  const HeldScene& scene() const { return scene_; }
+  const FilmLedger& film() const { return film_; }
+  const Effort& effort() const { return accounts_.effort(); }
+  double take_unpaid_seconds() { return accounts_.take_unpaid_seconds(); }
+  // It has none while it has an obstacle.
+  const std::optional<Estimate>& estimate() const { return estimate_; }
+  bool is_tracing() const { return tracing_; }
+  bool is_missing_a_blob() const { return missing_blob_.has_value(); }
+  bool has_ended() const { return record_.ending() != pb::JobRecord::NONE; }
+  bool is_ending() const { return intended_.ending() != pb::JobRecord::NONE; }
+  // When this leader first knew that it had.
+  Instant ended_since() const { return ended_since_; }
+  pb::JobInfo info(bool in_detail) const;
+  pb::Explanation explain() const;
+
+  uint64_t revision() const { return revision_; }
+  pb::JobPlan plan_for(WorkerNumber worker) const;
+
+ private:
+  static constexpr const char* kNotYetPlaced = "it is about to be given its place";
+
+  bool should_deal_again();
+  double seconds_left() const;
+  void record_counts();
+  void intend_ending(pb::JobRecord::Ending ending);
+  void save(std::optional<std::vector<uint32_t>> counts);
+  std::function<void()> add_record_to(Election::Writes& writes);
+  bool is_paused() const;
+  std::string reason() const;
+  void notice_missing_blobs();
+  std::string describe_missing_blob() const;
+
+  LeaderContext& context_;
+  const Membership& membership_;
+  const BlobDirectory& directory_;
+  const HeldScene& scene_;
+  const JobId id_;
+  const BlobHold blobs_;
+  const Shot shot_;  // Without its lights.
+  const std::string view_;
+  JobId refined_ = 0;
+  pb::JobRecord record_;
+  pb::JobRecord intended_;  // The record once all the writes under way have landed.
+  FilmLedger film_;
+  Instant ended_since_;
+
+  bool tracing_ = false;
+  bool lacks_final_states_ = false;
+  std::string waiting_for_ = kNotYetPlaced;
+  std::optional<Estimate> estimate_;
+  JobAccounts accounts_{membership_};
+
+  // Workers that cannot find one of the job's own blobs, and since when.
+  std::map<WorkerNumber, std::pair<BlobId, Instant>> stuck_;
+  std::optional<BlobId> missing_blob_;
+
+  std::vector<WorkerNumber> dealt_to_;
+  Instant dealt_at_;  // For the first time.
+  uint32_t pass_ = 0;
+  uint64_t membership_revision_ = 0;
+  Instant mend_until_;
+  Instant last_mend_;
+  bool unpublished_ = true;
+  bool unrecorded_ = true;
+  bool recording_ = false;
+  Instant last_published_;
+  Instant last_recorded_;
+  uint64_t revision_;
+  Lifetime lifetime_;
+};
+
+}  // namespace ferry

@@ -1,0 +1,124 @@
+#include "coordinator/jobs/job_board.h"
+
+namespace ferry {
+namespace {
+
+constexpr Duration kExpiryPeriod = 500ms;
+
+}  // namespace
+
+JobBoard::JobBoard(LeaderContext& context, const Membership& membership,
+                   const BlobDirectory& directory, SceneLibrary& library,
+                   const Election::Entries& entries)
+    : context_(context), membership_(membership), directory_(directory), library_(library) {
+  for (const pb::JobRecord& record : parse_records<pb::JobRecord>(entries, Job::kPrefix)) {
+    const auto counts = parse_records<pb::CountsRecord>(entries, Job::counts_key(record.number()));
+    numbers_by_key_[record.request_key()] = record.number();
+    put_on_board(record, counts.empty() ? pb::CountsRecord() : counts[0]);
+  }
+}
+
+void JobBoard::put_on_board(const pb::JobRecord& record, const pb::CountsRecord& counts) {
+  library_.scenes().at(record.scene()).pin(record.number());
+  jobs_.try_emplace(record.number(), context_, membership_, directory_,
+                    library_.scenes().at(record.scene()), record, counts);
+  context_.catalog_revision = context_.stamp_urgent();
+}
+
+Job& JobBoard::find(uint32_t number) {
+  if (const auto found = jobs_.find(number); found != jobs_.end()) return found->second;
+  if (number > 0 && number < context_.farm.next_job())
+    throw NotFound("job {} has expired; `ferry status` says how long images are kept", number);
+  throw NotFound("the farm has no job {}", number);
+}
+
+std::optional<uint32_t> JobBoard::number_for(const std::string& request_key) const {
+  const auto found = numbers_by_key_.find(request_key);
+  return found == numbers_by_key_.end() ? std::nullopt : std::optional(found->second);
+}
+
+bool JobBoard::awaits_shot(const BlobId& shot) const {
+  return std::ranges::any_of(jobs_, [&](const auto& entry) {
+    return entry.second.is_missing_a_blob() && blob_id(entry.second.record().shot()) == shot;
+  });
+}
+
+void JobBoard::check_room(const pb::JobRecord& record, uint32_t superseded) const {
+  if (superseded >= context_.farm.next_job())
+    throw BadInput("the farm has no job {} to supersede", superseded);
+  if (const auto old = jobs_.find(superseded);
+      old != jobs_.end() && old->second.record().artist() != record.artist()) {
+    throw BadInput("job {} is {}'s, and only its own artist may supersede it", superseded,
+                   old->second.record().artist());
+  }
+  retention_.check_room_for(record, superseded, being_recorded_);
+}
+
+uint32_t JobBoard::add(pb::JobRecord record, uint32_t superseded) {
+  check_room(record, superseded);
+  const uint32_t number = context_.farm.next_job();
+  record.set_number(number);
+  library_.find(record.scene()).pin(number);
+  record.set_kernel(context_.farm.kernel());
+  record.set_submitted_at(context_.runtime.unix_seconds());
+  context_.farm.set_next_job(number + 1);
+  numbers_by_key_[record.request_key()] = number;
+  Election::Writes writes = {{kFarmKey, context_.farm.SerializeAsString()},
+                             {Job::record_key(number), record.SerializeAsString()}};
+  being_recorded_[number] = std::move(record);
+  std::function<void()> retire = [] {};
+  if (const auto old = jobs_.find(superseded); old != jobs_.end())
+    retire = old->second.supersede(number, writes);
+  context_.election.write(std::move(writes), [this, number, retire] {
+    retire();
+    put_on_board(being_recorded_.extract(number).mapped(), {});
+  });
+  return number;
+}
+
+pb::JobInfo JobBoard::info(const Job& job, bool in_detail) const {
+  pb::JobInfo info = job.info(in_detail);
+  if (job.has_ended()) info.set_kept_seconds(seconds(retention_.kept_for(job)));
+  return info;
+}
+
+void JobBoard::review(bool hold_new) {
+  expire();
+  scheduler_.review(jobs_, hold_new);
+  for (auto& [number, job] : jobs_) {
+    if (job.is_tracing() && !job.was_ever_dealt()) teach(job);
+    const auto refined = jobs_.find(job.record().refines());
+    job.review(refined == jobs_.end() ? nullptr : &refined->second);
+  }
+}
+
+bool JobBoard::is_idle() const {
+  return std::ranges::none_of(jobs_, [](const auto& entry) { return entry.second.is_tracing(); });
+}
+
+void JobBoard::teach(Job& job) const {
+  const auto teacher = std::find_if(jobs_.rbegin(), jobs_.rend(), [&](const auto& entry) {
+    return entry.second.was_ever_dealt() && entry.second.view() == job.view();
+  });
+  if (teacher != jobs_.rend()) job.learn_from(teacher->second);
+}
+
+void JobBoard::expire() {
+  if (context_.runtime.now() - last_expiry_ < kExpiryPeriod) return;
+  last_expiry_ = context_.runtime.now();
+  for (const uint32_t number : retention_.review()) forget(number);
+}
+
+// Workers drop its tiles when it leaves the catalog. If the erasure is then lost with this term,
+// the next leader finds a job with no tiles.
+void JobBoard::forget(uint32_t number) {
+  const pb::JobRecord& record = jobs_.at(number).record();
+  library_.scenes().at(record.scene()).unpin(number);
+  numbers_by_key_.erase(record.request_key());
+  jobs_.erase(number);
+  context_.catalog_revision = context_.stamp();
+  context_.election.write(
+      {{Job::record_key(number), std::nullopt}, {Job::counts_key(number), std::nullopt}}, [] {});
+}
+
+}  // namespace ferry

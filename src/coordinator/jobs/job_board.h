@@ -1,0 +1,57 @@
+#pragma once
+
+#include "coordinator/jobs/retention.h"
+#include "coordinator/schedule/scheduler.h"
+
+namespace ferry {
+
+// Every job that the farm remembers, and which of them are being traced. A job enters only once
+// etcd has it, and leaves only long after it has ended.
+class JobBoard {
+ public:
+  JobBoard(LeaderContext& context, const Membership& membership, const BlobDirectory& directory,
+           SceneLibrary& library, const Election::Entries& entries);
+
+  std::map<uint32_t, Job>& jobs() { return jobs_; }
+  // Throws NotFound.
+  Job& find(uint32_t number);
+  // Of a job that is recorded, or is being.
+  std::optional<uint32_t> number_for(const std::string& request_key) const;
+
+  // Whether some job is paused for want of this shot, or of an image that it names.
+  bool awaits_shot(const BlobId& shot) const;
+
+  // Throws NoRoom, or BadInput. `superseded` is a job whose place it takes, or zero.
+  void check_room(const pb::JobRecord& record, uint32_t superseded) const;
+  // Numbers the job and starts to record it, in one write with the end of the job that it
+  // supersedes. It is on the board by the time a later write has landed.
+  uint32_t add(pb::JobRecord record, uint32_t superseded);
+  // Expires a job that has ended.
+  void forget(uint32_t number);
+
+  pb::JobInfo info(const Job& job, bool in_detail) const;
+  pb::RoomInfo room() const { return retention_.info(); }
+
+  // While `hold_new` is set, no further job starts.
+  void review(bool hold_new);
+  bool is_idle() const;
+  void add_to_plan(uint64_t since, pb::Plan& plan) const { scheduler_.add_to_plan(since, plan); }
+
+ private:
+  void put_on_board(const pb::JobRecord& record, const pb::CountsRecord& counts);
+  void teach(Job& job) const;
+  void expire();
+
+  LeaderContext& context_;
+  const Membership& membership_;
+  const BlobDirectory& directory_;
+  SceneLibrary& library_;
+  std::map<uint32_t, Job> jobs_;
+  std::map<std::string, uint32_t> numbers_by_key_;
+  std::map<uint32_t, pb::JobRecord> being_recorded_;
+  Retention retention_{context_, membership_, jobs_};
+  Instant last_expiry_;
+  Scheduler scheduler_{context_, membership_, library_};
+};
+
+}  // namespace ferry

@@ -1,0 +1,82 @@
+#include "coordinator/jobs/job_requests.h"
+
+#include "base/sampling/sampler.h"
+#include "render/frame.h"
+#include "shading/shot_json.h"
+
+namespace ferry {
+namespace {
+
+constexpr uint64_t kUsualSumBytes = 8;
+
+pb::JobRecord signed_record(const pb::SubmitRequest& request) {
+  pb::JobRecord record;
+  record.set_request_key(request.request_key());
+  record.set_artist(request.artist());
+  record.set_priority(request.priority());
+  return record;
+}
+
+}  // namespace
+
+pb::JobRecord draft_record(const pb::SubmitRequest& request, const pb::SceneRecord& scene) {
+  Shot shot = parse_shot(request.shot(), "the shot");
+  if (const TileGrid tiles = film_tiles(shot); tiles.count() > kMaxTiles) {
+    throw BadInput(
+        "the frame has {} tiles of {} pixels a side, and a farm takes {} at most; render it in "
+        "crops",
+        tiles.count(), kTileSide, kMaxTiles);
+  }
+  pb::JobRecord record = signed_record(request);
+  record.set_shot_name(request.shot_name());
+  record.set_film_bytes(shot.window().area() * FilmLayout(shot).channel_count() * kUsualSumBytes);
+  record.set_tiles(film_tiles(shot).count());
+  record.set_scene(scene.index().id());
+  *record.mutable_shot() = blob_ref(BlobId::of(bytes_of(request.shot())), request.shot().size());
+
+  std::map<std::string, pb::BlobRef> offered;
+  for (const pb::BlobRef& image : request.images()) offered[image.id()] = image;
+  for (const pb::BlobRef& image : scene.images()) offered[image.id()] = image;
+  uint64_t image_bytes = 0;
+  for (const BlobId& id : shot_blobs(shot)) {
+    if (!offered.contains(id.hex()))
+      throw BadInput("the shot names the image {}, which neither it nor the scene brings",
+                     id.hex());
+    *record.add_images() = offered[id.hex()];
+    image_bytes += min(offered[id.hex()].bytes(), 1024 * kGigabyte);
+  }
+  record.set_frame_bytes(
+      MemoryBudget::frame_bytes(shot, request.shot().size(), scene.table_lights(), image_bytes));
+  record.set_bare_shot(shot_to_json(bare_shot(shot)));
+  // Once it is recorded, every leader to come must be able to read it.
+  parse_shot(record.bare_shot(), "the shot, as the farm would record it");
+  return record;
+}
+
+pb::JobRecord draft_refinement(const pb::SubmitRequest& request, const Job& finished) {
+  const pb::JobRecord& old = finished.record();
+  Shot shot = finished.shot();
+  if (old.ending() != pb::JobRecord::DONE)
+    throw BadInput("job {} is not done, and only a finished frame can be given more samples",
+                   old.number());
+  if (request.samples() <= shot.samples || request.samples() > kMaxSamples) {
+    throw BadInput("job {} has {} samples a pixel; ask for more, up to {}", old.number(),
+                   shot.samples, kMaxSamples);
+  }
+  shot.samples = request.samples();
+
+  pb::JobRecord record = signed_record(request);
+  record.set_refines(old.number());
+  record.set_inherited_samples(finished.shot().samples);
+  record.set_scene(old.scene());
+  *record.mutable_shot() = old.shot();
+  *record.mutable_images() = old.images();
+  record.set_shot_name(old.shot_name());
+  record.set_bare_shot(shot_to_json(shot));
+  record.set_frame_bytes(old.frame_bytes());
+  record.set_film_bytes(old.film_bytes());
+  record.set_tiles(old.tiles());
+  return record;
+}
+
+}  // namespace ferry

@@ -1,0 +1,11 @@
+#pragma once
+
+#include "coordinator/jobs/job.h"
+
+// All of a job's record that follows from a request. Both throw BadInput.
+namespace ferry {
+
+pb::JobRecord draft_record(const pb::SubmitRequest& request, const pb::SceneRecord& scene);
+pb::JobRecord draft_refinement(const pb::SubmitRequest& request, const Job& finished);
+
+}  // namespace ferry

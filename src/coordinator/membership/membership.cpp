@@ -1,0 +1,405 @@
+#include "coordinator/membership/membership.h"
+
+namespace ferry {
+namespace {
+
+const std::string kPrefix = "workers/";
+
+constexpr Duration kSilenceLimit = 3s;
+// Most of what the farm traces while a worker is dead and not known to be must be traced again. So
+// one that misses a heartbeat is called, and is down at once if its machine refuses the call.
+constexpr Duration kProbeAfter = 800ms;
+// Longer, because plans can be big and wait their turn.
+constexpr Duration kDeafnessLimit = 6s;
+// Reports of broken links are gathered for this long, so that the worker at fault stands out.
+constexpr Duration kBlameWindow = 1s;
+// Long enough for it to try its accusers. It then sits out for as long as any of them is silent.
+constexpr Duration kBenchTime = 4s;
+// A lone worker may only be the first to come back after a power loss or a partition.
+constexpr Duration kLoneWorkerPatience = 30s;
+constexpr size_t kMaxAccusers = 4;
+constexpr size_t kRememberedIncarnations = 8;
+constexpr size_t kMaxRecordBytes = 1024;
+
+}  // namespace
+
+Membership::Membership(LeaderContext& context, const Election::Entries& entries,
+                       std::function<void(WorkerNumber)> on_restart)
+    : context_(context),
+      on_restart_(std::move(on_restart)),
+      last_not_alone_(context.runtime.now()),
+      last_review_(context.runtime.now()) {
+  for (const pb::WorkerRecord& record : parse_records<pb::WorkerRecord>(entries, kPrefix)) {
+    FERRY_ASSERT(record.number() == members_.size());
+    if (!record.forgotten()) numbers_[record.name()] = static_cast<WorkerNumber>(record.number());
+    members_.push_back({.record = record, .recorded = true, .down_since = last_review_});
+  }
+}
+
+Membership::Member* Membership::hear(const pb::Heartbeat& heartbeat) {
+  const pb::WorkerRecord& claimed = heartbeat.worker();
+  if (heartbeat.kernel() != context_.farm.kernel()) {
+    throw BadInput(
+        "its probe renders as {:016x} and the farm's as {:016x}, so its images would differ; "
+        "run the same version of Ferry on every machine",
+        heartbeat.kernel(), context_.farm.kernel());
+  }
+  if (claimed.threads() == 0) throw BadInput("it has no threads");
+  if (claimed.incarnation() == 0) throw BadInput("it has drawn no incarnation");
+  if (claimed.ByteSizeLong() > kMaxRecordBytes) throw BadInput("its name or domain is too long");
+  const auto known = numbers_.find(claimed.name());
+  const WorkerNumber number = known != numbers_.end() ? known->second : enroll(claimed.name());
+
+  Member& member = members_[number];
+  const Instant now = context_.runtime.now();
+  if (claimed.incarnation() != member.record.incarnation()) {
+    // Of two that run under one name, the first keeps it.
+    const bool is_rival = claimed.address() != member.record.address() && !member.said_goodbye;
+    const bool is_over = std::ranges::count(member.former_incarnations, claimed.incarnation()) > 0;
+    if ((is_rival || is_over) && now - member.last_heard < kSilenceLimit) return nullptr;
+    admit(member, claimed);
+  }
+  member.last_heard = now;
+  member.probed = member.refused = false;
+  member.said_goodbye |= heartbeat.goodbye();
+  if (heartbeat.hears_leader() && heartbeat.term() == context_.election.term())
+    member.last_in_touch = now;
+  member.free_bytes = heartbeat.free_bytes();
+  member.volume = heartbeat.volume();
+  member.cannot_write = heartbeat.cannot_write();
+  member.metrics = heartbeat.metrics();
+  member.clock_offset = heartbeat.unix_seconds() - context_.runtime.unix_seconds();
+  member.unreachable.assign(heartbeat.unreachable().begin(), heartbeat.unreachable().end());
+  stragglers_.hear(number, claimed.threads(), heartbeat.rays_traced(),
+                   Duration(heartbeat.busy_microseconds()), now);
+  return &member;
+}
+
+WorkerNumber Membership::enroll(const std::string& name) {
+  const auto vacant = std::ranges::find_if(
+      members_, [](const Member& member) { return member.record.forgotten(); });
+  const auto number = static_cast<WorkerNumber>(vacant - members_.begin());
+  if (number >= kMaxWorkers)
+    throw BadInput("the farm already knows {} workers; `ferry forget` those that have left",
+                   kMaxWorkers);
+  if (number == members_.size()) members_.emplace_back().record.set_number(number);
+  members_[number].record.set_version(next_version());
+  return numbers_[name] = number;
+}
+
+uint32_t Membership::next_version() const {
+  uint32_t highest = 0;
+  for (const Member& member : members_) highest = max(highest, member.record.version());
+  return highest + 1;
+}
+
+void Membership::admit(Member& member, const pb::WorkerRecord& claimed) {
+  pb::WorkerRecord& record = member.record;
+  if (member.former_incarnations.size() == kRememberedIncarnations)
+    member.former_incarnations.clear();
+  member.former_incarnations.push_back(record.incarnation());
+  record.set_name(claimed.name());
+  record.set_domain(claimed.domain());
+  record.set_address(claimed.address());
+  record.set_memory(claimed.memory());
+  record.set_threads(claimed.threads());
+  record.set_incarnation(claimed.incarnation());
+  record.set_session(record.session() + 1);
+  record.set_forgotten(false);
+  member.recorded = member.said_goodbye = false;
+  member.reported = member.sent = member.expected = 0;
+  member.benched_until = {};
+  member.needed_for.reset();
+  live_workers_changed_ = true;
+  const auto number = static_cast<WorkerNumber>(record.number());
+  stragglers_.forget(number);
+  on_restart_(number);
+  save(member);
+}
+
+void Membership::save(const Member& member) {
+  const pb::WorkerRecord& record = member.record;
+  context_.election.write(
+      {{fmt::format("{}{:05}", kPrefix, record.number()), record.SerializeAsString()}},
+      [this, number = record.number(), session = record.session()] {
+        members_[number].recorded = members_[number].record.session() == session;
+      });
+}
+
+void Membership::set_draining(WorkerNumber worker, bool draining) {
+  Member& member = members_[worker];
+  member.record.set_draining(draining);
+  member.record.set_version(next_version());
+  save(member);
+  review();
+}
+
+void Membership::forget(WorkerNumber worker) {
+  Member& member = members_[worker];
+  FERRY_ASSERT(!seems_to_run(worker));
+  numbers_.erase(member.record.name());
+  member.record.set_forgotten(true);
+  member.record.set_draining(false);
+  member.record.clear_incarnation();
+  member.last_heard = member.last_in_touch = {};
+  member.former_incarnations.clear();
+  member.unreachable.clear();
+  live_workers_changed_ = true;
+  stragglers_.forget(worker);
+  save(member);
+}
+
+void Membership::set_needed_for(WorkerNumber worker, std::string need) {
+  Member& member = members_[worker];
+  if (member.is_drained() != need.empty()) {
+    live_workers_changed_ = true;
+    context_.runtime.info("worker {} is {}", LogField("worker", member.record.name()),
+                          LogField("state", need.empty() ? "drained" : "draining"));
+  }
+  member.needed_for = std::move(need);
+}
+
+void Membership::review_member(Member& member, Instant now, Duration gap) {
+  if (member.up && gap > kSilenceLimit / 4) {
+    member.last_heard = std::min(now, member.last_heard + gap);
+    member.last_in_touch = std::min(now, member.last_in_touch + gap);
+  }
+  if (member.up && now - member.last_heard >= kProbeAfter) probe(member);
+  const bool is_up = member.recorded && !member.refused && !member.said_goodbye &&
+                     now - member.last_heard < kSilenceLimit &&
+                     now - member.last_in_touch < kDeafnessLimit && now >= member.benched_until;
+  if (is_up == member.up) return;
+  context_.runtime.info("worker {} is {}", LogField("worker", member.record.name()),
+                        LogField("state", is_up ? "up" : "down"));
+  if (!is_up) member.down_since = now;
+  member.up = is_up;
+}
+
+void Membership::review() {
+  const Instant now = context_.runtime.now();
+  // If the leader itself stood still, that time is not the workers' silence.
+  const Duration gap = now - std::exchange(last_review_, now);
+  bench_a_cut_off_worker();
+
+  if (const WorkerNumber worker = stragglers_.review(now); worker != kNoWorker) {
+    context_.runtime.warn("worker {} is slow, and is relieved of its work",
+                          LogField("worker", members_[worker].record.name()));
+  }
+
+  for (Member& member : members_) review_member(member, now, gap);
+  const auto is_draining = [&](WorkerNumber worker) { return members_[worker].record.draining(); };
+  const bool drains =
+      std::ranges::any_of(members_,
+                          [](const Member& member) { return member.record.draining(); }) &&
+      can_spare(is_draining);
+  std::vector<WorkerNumber> up;
+  std::vector<WorkerNumber> writable;
+  std::vector<WorkerNumber> leaving;
+  std::vector<WorkerNumber> slow;
+  for (Member& member : members_) {
+    const auto number = static_cast<WorkerNumber>(member.record.number());
+    const bool leaves = member.up && drains && is_draining(number);
+    leaves ? leaving.push_back(number) : member.needed_for.reset();
+    if (!member.up) continue;
+    up.push_back(number);
+    if (!leaves && !member.cannot_write) writable.push_back(number);
+    if (stragglers_.is_slow(number, now)) slow.push_back(number);
+  }
+  if (writable.size() != 1) last_not_alone_ = now;
+  const bool alone = writable.size() == 1 &&
+                     (numbers_.size() <= 2 || now - last_not_alone_ >= kLoneWorkerPatience);
+  const uint32_t copies = alone ? 1 : 2;
+  const bool same = up == up_ && writable == writable_ && leaving == leaving_ && slow == slow_ &&
+                    copies == copies_;
+  if (!std::exchange(live_workers_changed_, false) && same) return;
+  copies_ = copies;
+  up_ = std::move(up);
+  writable_ = std::move(writable);
+  leaving_ = std::move(leaving);
+  slow_ = std::move(slow);
+  homes_.clear();
+  std::ranges::set_difference(writable_, slow_, std::back_inserter(homes_));
+  if (homes_.empty()) homes_ = writable_;
+  has_domains_ = spans_domains(writable_);
+  revision_ = context_.stamp_urgent();
+  list_live_workers();
+}
+
+bool Membership::spans_domains(std::span<const WorkerNumber> workers) const {
+  return std::ranges::any_of(workers, [&](WorkerNumber worker) {
+    return members_[worker].record.domain() != members_[workers[0]].record.domain();
+  });
+}
+
+bool Membership::can_spare(const std::function<bool(WorkerNumber)>& is_spared) const {
+  std::vector<WorkerNumber> all;
+  for (const Member& member : members_) {
+    if (member.up && !member.cannot_write)
+      all.push_back(static_cast<WorkerNumber>(member.record.number()));
+  }
+  std::vector<WorkerNumber> rest = all;
+  std::erase_if(rest, is_spared);
+  return rest.size() >= 2 && spans_domains(rest) == spans_domains(all);
+}
+
+void Membership::list_live_workers() {
+  for (Member& member : members_) {
+    const pb::WorkerRecord& record = member.record;
+    std::optional<pb::Peer>& listing = member.listing;
+    const bool is_current = listing && listing->session() == record.session() &&
+                            listing->drained() == member.is_drained();
+    if (member.up ? is_current : !listing) continue;
+    member.listing_revision = revision_;
+    listing.reset();
+    if (!member.up) continue;
+    listing.emplace().set_number(record.number());
+    listing->set_address(record.address());
+    listing->set_session(record.session());
+    listing->set_drained(member.is_drained());
+  }
+}
+
+void Membership::probe(Member& member) {
+  if (std::exchange(member.probed, true)) return;
+  pb::Request request;
+  request.mutable_ping();
+  const auto judge = [this, number = member.record.number(),
+                      heard = member.last_heard](const pb::Response& response) {
+    if (!response.error().empty() && members_[number].last_heard == heard)
+      members_[number].refused = true;
+  };
+  context_.endpoint.call(member.record.address(), std::move(request), kSilenceLimit,
+                         lifetime_.guard(judge));
+}
+
+// Rays need a way between every two workers. When two that the leader hears cannot reach each
+// other, the one with more broken links sits out until it can reach the live workers again.
+void Membership::bench_a_cut_off_worker() {
+  const Instant now = context_.runtime.now();
+  const auto is_heard = [&](uint32_t worker) {
+    return now - members_[worker].last_heard < kSilenceLimit / 2;
+  };
+  std::map<uint32_t, uint32_t> blame;
+  std::map<uint32_t, std::vector<uint32_t>> broken;  // Between workers that are up.
+  std::map<uint32_t, std::vector<uint32_t>> kept_out_by;
+  for (uint32_t worker = 0; worker < members_.size(); ++worker) {
+    Member& member = members_[worker];
+    for (const uint32_t peer : member.unreachable) {
+      if (!is_up(peer) || !is_heard(peer) || !is_heard(worker)) continue;
+      blame[worker] += 2;
+      blame[peer] += 3;
+      if (member.up) {
+        broken[worker].push_back(peer);
+        broken[peer].push_back(worker);
+      } else if (now < member.benched_until) {
+        member.benched_until = std::max(member.benched_until, now + kBlameWindow);
+        kept_out_by[peer].push_back(worker);
+      }
+    }
+  }
+  // The one at fault may be the last left standing, and keep out more workers than are up.
+  for (const auto& [worker, benched] : kept_out_by) {
+    if (benched.size() > up_.size()) broken.try_emplace(worker, benched);
+  }
+  if (broken.empty()) return links_broken_since_.reset();
+  if (!links_broken_since_) links_broken_since_ = now;
+  if (now - *links_broken_since_ < kBlameWindow) return;
+
+  auto& [number, peers] =
+      *std::ranges::max_element(broken, {}, [&](const auto& entry) { return blame[entry.first]; });
+  Member& worst = members_[number];
+  context_.runtime.warn("worker {} and its peers cannot reach each other",
+                        LogField("worker", worst.record.name()));
+  worst.benched_until = now + kBenchTime;
+  peers.resize(min(peers.size(), kMaxAccusers));
+  worst.accusers = peers;
+  links_broken_since_.reset();
+}
+
+size_t Membership::count_heard() const {
+  return std::ranges::count_if(members_, [&](const Member& member) {
+    return last_review_ - member.last_heard < kSilenceLimit;
+  });
+}
+
+void Membership::require_writers() const {
+  if (!can_take_new_data())
+    throw RefusedForNow("too few workers are up that can write to their disks");
+}
+
+bool Membership::seems_to_run(WorkerNumber worker) const {
+  const Member& member = members_[worker];
+  return member.up || (!member.refused && !member.said_goodbye &&
+                       context_.runtime.now() - member.last_heard < kSilenceLimit);
+}
+
+bool Membership::is_briefly_down(WorkerNumber worker) const {
+  const Member& member = members_[worker];
+  return !member.up && !member.record.draining() && !member.record.forgotten() &&
+         context_.runtime.now() - member.down_since < kRepairDelay;
+}
+
+uint32_t Membership::copies_among(std::span<const WorkerNumber> workers) const {
+  if (workers.empty()) return 0;
+  const auto is_apart = [&](WorkerNumber other) { return are_apart(workers[0], other); };
+  return std::ranges::any_of(workers, is_apart) ? 2 : 1;
+}
+
+bool Membership::are_apart(WorkerNumber a, WorkerNumber b) const {
+  return a != b && (!has_domains_ || members_[a].record.domain() != members_[b].record.domain());
+}
+
+WorkerNumber Membership::pick(uint64_t lot, WorkerNumber other) const {
+  if (writable_.empty()) return kNoWorker;
+  const WorkerNumber drawn = writable_[lot % writable_.size()];
+  if (other == kNoWorker || are_apart(drawn, other)) return drawn;
+  std::vector<WorkerNumber> apart = writable_;
+  std::erase_if(apart, [&](WorkerNumber worker) { return !are_apart(worker, other); });
+  return apart.empty() ? kNoWorker : apart[hash_of(lot) % apart.size()];
+}
+
+pb::LiveWorkers Membership::live_workers(uint64_t since) const {
+  pb::LiveWorkers live_workers;
+  for (const Member& member : members_) {
+    if (member.listing_revision <= since) continue;
+    member.listing ? void(*live_workers.add_peers() = *member.listing)
+                   : live_workers.add_gone(member.record.number());
+  }
+  return live_workers;
+}
+
+pb::WorkerInfo Membership::info(WorkerNumber worker) const {
+  const Member& member = members_[worker];
+  pb::WorkerInfo info;
+  info.set_name(member.record.name());
+  info.set_domain(member.record.domain());
+  info.set_address(member.record.address());
+  info.set_up(member.up);
+  info.set_memory(member.record.memory());
+  info.set_threads(member.record.threads());
+  info.set_free_bytes(member.free_bytes);
+  info.set_slow(is_slow(worker));
+  info.set_cannot_write(member.cannot_write);
+  info.set_clock_offset(member.clock_offset);
+  *info.mutable_metrics() = member.metrics;
+  info.set_version(member.record.version());
+  info.set_draining(member.record.draining());
+  info.set_drained(member.is_drained());
+  if (member.up && member.record.draining()) {
+    info.set_still_needed(is_staying(worker)
+                              ? "too few other workers are up"
+                              : member.needed_for.value_or("its drain has just begun"));
+  }
+  if (member.said_goodbye) {
+    info.set_trouble("it was stopped");
+  } else if (context_.runtime.now() < member.benched_until) {
+    info.set_trouble("it and its peers cannot reach each other");
+  } else if (member.up && member.cannot_write) {
+    info.set_trouble("its disk is full or failing");
+  } else if (is_slow(worker)) {
+    info.set_trouble("it is much slower than the others");
+  }
+  return info;
+}
+
+}  // namespace ferry

@@ -1,0 +1,148 @@
+#pragma once
+
+#include <algorithm>
+
+#include "coordinator/context.h"
+#include "coordinator/membership/stragglers.h"
+#include "protocol/memory_budget.h"
+
+namespace ferry {
+
+// The workers that the farm knows, and which of them are up. Calling a worker down by mistake
+// costs time and nothing else, so the membership is quick to do it.
+//
+// The number of a worker that is forgotten goes to the next that joins, whose sessions count on
+// from the last. To everyone else that is a restart with an empty disk, which is always safe.
+class Membership {
+ public:
+  struct Member {
+    pb::WorkerRecord record;
+    bool recorded = false;  // etcd has this session.
+    bool up = false;
+    Instant last_heard;
+    Instant last_in_touch;  // When it last said that it hears this leader.
+    Instant down_since;
+    bool probed = false;   // Both since it was last heard.
+    bool refused = false;  // The probe could not be delivered.
+    bool said_goodbye = false;
+    std::vector<uint64_t> former_incarnations;
+
+    uint64_t free_bytes = 0;
+    uint64_t volume = 0;
+    bool cannot_write = false;
+    pb::ProcessMetrics metrics;
+    double clock_offset = 0;
+    std::vector<uint32_t> unreachable;
+    std::vector<uint32_t> accusers;  // The other ends of the links for which it was last benched.
+    Instant benched_until;
+
+    // While it is leaving: what the farm still needs it for. Nothing until that has been looked
+    // into.
+    std::optional<std::string> needed_for;
+
+    std::optional<pb::Peer> listing;  // In the live workers,
+    uint64_t listing_revision = 0;    // and when that last changed.
+
+    // Its talk with this leader.
+    uint64_t reported = 0;  // The sequence number of its reports.
+    uint64_t sent = 0;      // The revision that it was last sent,
+    uint64_t expected = 0;  // and that its next heartbeat should show.
+
+    bool is_drained() const { return needed_for && needed_for->empty(); }
+    MemoryBudget budget() const { return {record.memory(), record.threads()}; }
+  };
+
+  // `on_restart` is told of a worker whose earlier reports no longer hold.
+  Membership(LeaderContext& context, const Election::Entries& entries,
+             std::function<void(WorkerNumber)> on_restart);
+
+  // Null for a heartbeat from a life that is over. Throws BadInput if the worker may not join.
+  Member* hear(const pb::Heartbeat& heartbeat);
+  // Settles who is up. The accessors below change only here.
+  void review();
+
+  // Both are in etcd by the time a later write has landed.
+  void set_draining(WorkerNumber worker, bool draining);
+  void forget(WorkerNumber worker);
+  void set_needed_for(WorkerNumber worker, std::string need);
+
+  // Every number is below this.
+  size_t size() const { return members_.size(); }
+  // By name. Those that are forgotten are left out.
+  const std::map<std::string, WorkerNumber>& known() const { return numbers_; }
+  Member& operator[](WorkerNumber worker) { return members_[worker]; }
+  const Member& operator[](WorkerNumber worker) const { return members_[worker]; }
+  bool is_up(uint32_t worker) const { return worker < members_.size() && members_[worker].up; }
+  bool can_write(uint32_t worker) const { return std::ranges::binary_search(writable_, worker); }
+  // Those whose heartbeats arrive, up or not.
+  size_t count_heard() const;
+  bool seems_to_run(WorkerNumber worker) const;
+  bool is_briefly_down(WorkerNumber worker) const;
+  const std::vector<WorkerNumber>& up() const { return up_; }
+  const std::vector<WorkerNumber>& writable() const { return writable_; }
+  // A worker that is up and draining is leaving, unless the farm cannot do without it for now. It
+  // is not writable. Its copies may be read, but are not counted.
+  const std::vector<WorkerNumber>& leaving() const { return leaving_; }
+  bool is_staying(uint32_t worker) const {
+    return is_up(worker) && !std::ranges::binary_search(leaving_, worker);
+  }
+  // Whether the rest are two at least, and in two domains if they are with these.
+  bool can_spare(const std::function<bool(WorkerNumber)>& is_spared) const;
+  // A slow worker keeps its copies, but is given rays and units only if nobody else can take them.
+  bool is_slow(WorkerNumber worker) const { return std::ranges::binary_search(slow_, worker); }
+  // The writable workers that are not slow, unless all are.
+  const std::vector<WorkerNumber>& homes() const { return homes_; }
+
+  // How many copies anything must have before it counts as saved. It is two, unless the farm has
+  // only one place to put them: because it has two workers at most, or has been down to one for a
+  // while.
+  uint32_t copies() const { return copies_; }
+  // What it already has may go on with one copy, but a farm that has known two workers never
+  // acknowledges a new job or scene on one. The second throws RefusedForNow.
+  bool can_take_new_data() const { return writable_.size() >= (numbers_.size() > 1 ? 2 : 1); }
+  void require_writers() const;
+  // Whether copies on these two count as two: they differ in domain, if the farm has more than one.
+  bool are_apart(WorkerNumber a, WorkerNumber b) const;
+  // How many copies these make: 0, 1 or 2.
+  uint32_t copies_among(std::span<const WorkerNumber> workers) const;
+  // A writable worker that is apart from `other`, which may be kNoWorker. The same `lot` gives the
+  // same one, and consecutive lots go round them all. kNoWorker if there is none.
+  WorkerNumber pick(uint64_t lot, WorkerNumber other) const;
+
+  // Changes whenever `up`, `writable`, `leaving` or `homes` does.
+  uint64_t revision() const { return revision_; }
+  pb::LiveWorkers live_workers(uint64_t since) const;
+  pb::WorkerInfo info(WorkerNumber worker) const;
+
+ private:
+  WorkerNumber enroll(const std::string& name);
+  uint32_t next_version() const;
+  void save(const Member& member);
+  void review_member(Member& member, Instant now, Duration gap);
+  bool spans_domains(std::span<const WorkerNumber> workers) const;
+  void admit(Member& member, const pb::WorkerRecord& claimed);
+  void list_live_workers();
+  void probe(Member& member);
+  void bench_a_cut_off_worker();
+
+  LeaderContext& context_;
+  std::function<void(WorkerNumber)> on_restart_;
+  std::vector<Member> members_;
+  std::map<std::string, WorkerNumber> numbers_;
+  std::vector<WorkerNumber> up_;
+  std::vector<WorkerNumber> writable_;
+  std::vector<WorkerNumber> leaving_;
+  std::vector<WorkerNumber> slow_;
+  std::vector<WorkerNumber> homes_;
+  Stragglers stragglers_;
+  uint32_t copies_ = 2;
+  Instant last_not_alone_;
+  bool has_domains_ = false;
+  bool live_workers_changed_ = false;
+  uint64_t revision_ = 1;
+  Instant last_review_;
+  std::optional<Instant> links_broken_since_;
+  Lifetime lifetime_;
+};
+
+}  // namespace ferry

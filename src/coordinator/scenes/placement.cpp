@@ -1,0 +1,231 @@
+#include "coordinator/scenes/placement.h"
+
+#include <numeric>
+#include <set>
+
+#include "coordinator/scenes/shares.h"
+
+namespace ferry {
+namespace {
+
+// A worker's regions go to their second holders in this many runs at most.
+constexpr size_t kSecondRuns = 32;
+
+// The writable workers, each with an arc of a circle as long as its share of a scene.
+class Ring {
+ public:
+  Ring(const SceneIndex& scene, const Membership& membership)
+      : workers_(membership.writable()),
+        ends_(fair_shares(membership, scene.geometry_bytes() + scene.texture_bytes())) {
+    std::partial_sum(ends_.begin(), ends_.end(), ends_.begin());
+  }
+
+  WorkerNumber at(double turn) const {
+    return workers_[std::lower_bound(ends_.begin(), ends_.end() - 1, turn) - ends_.begin()];
+  }
+
+  // Who is that part of the way from the end of the worker's arc round to its start.
+  WorkerNumber beyond(WorkerNumber worker, double part) const {
+    const size_t place =
+        std::lower_bound(workers_.begin(), workers_.end() - 1, worker) - workers_.begin();
+    const double share = ends_[place] - (place == 0 ? 0 : ends_[place - 1]);
+    const double turn = ends_[place] + part * (1 - share);
+    return at(turn - std::floor(turn));
+  }
+
+ private:
+  const std::vector<WorkerNumber>& workers_;
+  std::vector<double> ends_;
+};
+
+std::vector<WorkerNumber> deal_runs(const SceneIndex& scene, const Ring& ring) {
+  double total_bytes = 0;
+  for (const auto& region : scene.regions()) total_bytes += static_cast<double>(region.bytes);
+  std::vector<WorkerNumber> firsts;
+  double dealt = 0;
+  for (const auto& region : scene.regions()) {
+    const auto bytes = static_cast<double>(region.bytes);
+    firsts.push_back(ring.at((dealt + bytes / 2) / total_bytes));
+    dealt += bytes;
+  }
+  return firsts;
+}
+
+// As Membership::pick, but with odds in proportion to memory.
+WorkerNumber pick_by_size(const Membership& membership, uint64_t lot, WorkerNumber other) {
+  WorkerNumber chosen = kNoWorker;
+  uint64_t total = 0;
+  for (const WorkerNumber worker : membership.writable()) {
+    if (other != kNoWorker && !membership.are_apart(worker, other)) continue;
+    const uint64_t weight = min(membership[worker].budget().scene, 1024 * kGigabyte) + 1;
+    total += weight;
+    if (hash_of(lot, worker) % total < weight) chosen = worker;
+  }
+  return chosen;
+}
+
+// How many of these count as separate copies, up to two, and the place of the last that counts.
+std::pair<uint32_t, size_t> count_copies(const Holders& holders, const Membership& membership,
+                                         const std::function<bool(WorkerNumber)>& counts) {
+  const auto first = std::ranges::find_if(holders, counts);
+  if (first == holders.end()) return {0, 0};
+  const auto second = std::find_if(first, holders.end(), [&](WorkerNumber worker) {
+    return counts(worker) && membership.are_apart(*first, worker);
+  });
+  if (second == holders.end()) return {1, first - holders.begin()};
+  return {2, second - holders.begin()};
+}
+
+}  // namespace
+
+Placement place_regions(const SceneIndex& scene, const Membership& membership,
+                        std::span<const WorkerNumber> firsts) {
+  if (scene.regions().size() > kMaxPlacedRegions) {
+    throw BadInput(
+        "the scene has {} regions, and a farm places {} at most; bake it with a larger "
+        "--region-size",
+        scene.regions().size(), kMaxPlacedRegions);
+  }
+  if (membership.writable().empty()) membership.require_writers();
+  const Ring ring(scene, membership);
+  const std::vector<WorkerNumber> dealt =
+      firsts.empty() ? deal_runs(scene, ring) : std::vector(firsts.begin(), firsts.end());
+
+  std::map<WorkerNumber, size_t> totals;
+  std::map<WorkerNumber, size_t> seen;
+  for (const WorkerNumber first : dealt) ++totals[first];
+  Placement placement;
+  for (const WorkerNumber first : dealt) {
+    const size_t runs = min(totals[first], kSecondRuns);
+    const size_t run = seen[first]++ * runs / totals[first];
+    WorkerNumber second =
+        ring.beyond(first, (static_cast<double>(run) + 0.5) / static_cast<double>(runs));
+    if (!membership.are_apart(first, second))
+      second = pick_by_size(membership, hash_of(first, run), first);
+    placement.push_back(second == kNoWorker ? Holders{first} : Holders{first, second});
+  }
+  return placement;
+}
+
+std::map<WorkerNumber, Burden> burdens_of(
+    const SceneIndex& scene, const Placement& placement,
+    const std::function<bool(const BlobId&, WorkerNumber)>& has) {
+  std::map<WorkerNumber, Burden> burdens;
+  const auto store = [&](uint32_t region, const BlobId& blob, uint64_t bytes) {
+    for (const WorkerNumber holder : placement[region])
+      burdens[holder].disk += has(blob, holder) ? 0 : bytes;
+  };
+  std::set<std::pair<WorkerNumber, uint32_t>> companions;
+  for (uint32_t region = 0; region < placement.size(); ++region) {
+    const WorkerNumber first = placement[region][0];
+    store(region, scene.regions()[region].blob, scene.regions()[region].bytes);
+    burdens[first].memory += scene.regions()[region].bytes;
+    for (const uint32_t asset : scene.companions(region)) {
+      if (companions.emplace(first, asset).second)
+        burdens[first].memory += scene.assets()[asset].asset.bytes;
+    }
+  }
+  for (const SceneIndex::AssetRecord& record : scene.assets()) {
+    if (record.home < placement.size()) store(record.home, record.asset.blob, record.asset.bytes);
+  }
+  for (auto& entry : burdens) entry.second.memory += scene.blob().size();
+  return burdens;
+}
+
+void check_capacity(const std::map<WorkerNumber, Burden>& burdens, const Membership& membership) {
+  std::map<uint64_t, uint64_t> by_volume;
+  uint64_t all_memory = 0;
+  for (const auto& [worker, burden] : burdens) {
+    by_volume[membership[worker].volume] += burden.disk;
+    all_memory += burden.memory;
+  }
+  for (const auto& [worker, burden] : burdens) {
+    const Membership::Member& member = membership[worker];
+    // The membership has yet to leave it out.
+    if (member.cannot_write)
+      throw RefusedForNow("the disk of {} has just filled or failed", member.record.name());
+    if (burden.memory > member.budget().scene) {
+      throw BadInput(
+          "the farm cannot hold the scene: its geometry needs {} of memory over {} workers, and {} "
+          "of "
+          "that on {}, whose cap of {} leaves {} for geometry; add workers, or give them more "
+          "memory",
+          format_size(all_memory), membership.writable().size(), format_size(burden.memory),
+          member.record.name(), format_size(member.record.memory()),
+          format_size(member.budget().scene));
+    }
+    if (const uint64_t needed = by_volume[member.volume];
+        needed > 0 && needed + kDiskReserve > member.free_bytes) {
+      throw BadInput(
+          "the farm cannot hold the scene: with its copies it needs {} on the disk of {}, which "
+          "has {} "
+          "free; free some space, or add workers with disks of their own",
+          format_size(needed + kDiskReserve), member.record.name(), format_size(member.free_bytes));
+    }
+  }
+}
+
+bool mend_holders(Holders& holders, uint32_t region, const Membership& membership,
+                  bool wait_for_the_absent, const std::function<bool(WorkerNumber)>& is_whole) {
+  const Holders before = holders;
+  const auto is_forgotten = [&](WorkerNumber worker) {
+    return membership[worker].record.forgotten();
+  };
+  if (!std::ranges::all_of(holders, is_forgotten)) std::erase_if(holders, is_forgotten);
+
+  const auto is_at_hand = [&](WorkerNumber worker) {
+    return membership.is_up(worker) && is_whole(worker);
+  };
+  const auto is_good = [&](WorkerNumber worker) {
+    return membership.is_staying(worker) && is_whole(worker);
+  };
+  if (const auto [copies, last] = count_copies(holders, membership, is_good); copies == 2) {
+    holders.resize(last + 1);
+    // A good holder between the two is in the domain of the first.
+    const auto first = std::ranges::find_if(holders, is_good);
+    holders.erase(std::remove_if(first + 1, holders.end() - 1, is_good), holders.end() - 1);
+    return holders != before;
+  }
+
+  const auto is_promising = [&](WorkerNumber worker) {
+    return is_good(worker) || membership.can_write(worker) ||
+           (wait_for_the_absent && membership.is_briefly_down(worker));
+  };
+  const auto [copies, last] = count_copies(holders, membership, is_promising);
+  const WorkerNumber kept = copies == 0 ? kNoWorker : holders[last];
+  const WorkerNumber stand_in =
+      copies >= membership.copies()
+          ? kNoWorker
+          : pick_by_size(membership, hash_of(region, holders.back()), kept);
+  if (stand_in == kNoWorker) return holders != before;
+  if (holders.size() == kMaxHolders) {
+    const auto worth = [&](WorkerNumber worker) {
+      return std::pair(worker == kept, is_at_hand(worker));
+    };
+    const auto least = std::ranges::min_element(holders.rbegin(), holders.rend(), {}, worth);
+    holders.erase(std::next(least).base());
+  }
+  holders.push_back(stand_in);
+  return true;
+}
+
+void encode_placement(const Placement& placement, pb::SceneRecord& record) {
+  record.clear_placement();
+  for (const Holders& holders : placement) {
+    record.add_placement(static_cast<uint32_t>(holders.size()));
+    for (const WorkerNumber holder : holders) record.add_placement(holder);
+  }
+}
+
+Placement decode_placement(const pb::SceneRecord& record) {
+  Placement placement;
+  for (auto next = record.placement().begin(); next != record.placement().end();) {
+    const auto count = static_cast<std::ptrdiff_t>(*next++);
+    FERRY_ASSERT(count > 0 && count <= record.placement().end() - next);
+    placement.emplace_back(next, next + count);
+    next += count;
+  }
+  return placement;
+}
+
+}  // namespace ferry

@@ -1,0 +1,46 @@
+#pragma once
+
+#include "coordinator/membership/membership.h"
+#include "scene/scene_index.h"
+
+namespace ferry {
+
+// The workers that are to hold one region with its assets, best first. The first two keep their
+// places while they are down, so that one that comes back finds its own. Any more stand in for
+// them, or are handing the region over.
+using Holders = std::vector<WorkerNumber>;
+using Placement = std::vector<Holders>;
+
+inline constexpr size_t kMaxHolders = 4;
+// Left free on every disk, for tiles and repairs.
+inline constexpr uint64_t kDiskReserve = 64 * kMegabyte;
+// Keeps a scene's record within what etcd takes at once.
+inline constexpr size_t kMaxPlacedRegions = 100'000;
+
+// Gives each worker a run of neighbouring regions, in proportion to its size, unless `firsts`
+// names each region's first holder. A worker's second copies are spread over many peers, so that
+// its loss burdens none of them much.
+Placement place_regions(const SceneIndex& scene, const Membership& membership,
+                        std::span<const WorkerNumber> firsts);
+
+// What a scene asks of each worker.
+struct Burden {
+  uint64_t memory = 0;
+  uint64_t disk = 0;
+};
+// `has` says whether a worker has a blob already.
+std::map<WorkerNumber, Burden> burdens_of(
+    const SceneIndex& scene, const Placement& placement,
+    const std::function<bool(const BlobId&, WorkerNumber)>& has);
+// Throws BadInput, with the figures and what to do, unless the workers can bear them.
+void check_capacity(const std::map<WorkerNumber, Burden>& burdens, const Membership& membership);
+
+// Adds stand-ins for holders that are lost or leaving, and lets go of those that are no longer
+// needed. `is_whole` says whether a worker has all of the region. True if anything changed.
+bool mend_holders(Holders& holders, uint32_t region, const Membership& membership,
+                  bool wait_for_the_absent, const std::function<bool(WorkerNumber)>& is_whole);
+
+void encode_placement(const Placement& placement, pb::SceneRecord& record);
+Placement decode_placement(const pb::SceneRecord& record);
+
+}  // namespace ferry

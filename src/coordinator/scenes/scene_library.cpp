@@ -1,0 +1,386 @@
+#include "coordinator/scenes/scene_library.h"
+
+#include <fmt/format.h>
+
+#include "coordinator/scenes/sticky_placement.h"
+
+namespace ferry {
+namespace {
+
+const std::string kNamePrefix = "names/";
+
+constexpr size_t kMaxScenes = 1024;
+constexpr size_t kMaxNames = 4 * kMaxScenes;
+constexpr size_t kMaxNameLength = 200;
+constexpr uint64_t kMaxIndexBytes = 512 * kMegabyte;
+constexpr size_t kVersionSlots = 4096;
+constexpr size_t kIndicesKept = 4;
+constexpr int kMaxWanted = 8192;
+constexpr Duration kDropPeriod = 250ms;
+constexpr Duration kPauseAfterLostIndex = 2s;
+constexpr Duration kReadingTime = 1min;
+// A push that is under way asks again well within this.
+constexpr Duration kMomentAgo = 5min;
+
+// A message cannot carry a name that is not UTF-8, nor could a shot or a manifest.
+void list(const NameList& names, google::protobuf::RepeatedPtrField<std::string>& listed) {
+  for (const std::string& name : names.all()) {
+    if (google::protobuf::internal::IsStructurallyValidUTF8(name)) *listed.Add() = name;
+  }
+}
+
+}  // namespace
+
+SceneLibrary::SceneLibrary(LeaderContext& context, const Membership& membership,
+                           BlobDirectory& directory, const Election::Entries& entries)
+    : context_(context),
+      membership_(membership),
+      directory_(directory),
+      changed_at_(kVersionSlots, context.farm.scenes_version()) {
+  for (const pb::SceneRecord& record :
+       parse_records<pb::SceneRecord>(entries, HeldScene::kPrefix)) {
+    scenes_.try_emplace(record.index().id(), context, membership, record, 0);
+  }
+  for (const auto& [key, id] : entries) {
+    if (key.starts_with(kNamePrefix)) ids_by_name_[key.substr(kNamePrefix.size())] = id;
+  }
+}
+
+void SceneLibrary::check_name(const std::string& name) {
+  const bool printable = std::ranges::none_of(name, [](unsigned char c) { return c < ' '; });
+  if (name.empty() || name.size() > kMaxNameLength || !printable) {
+    throw BadInput("a scene's name must have from 1 to {} printable characters", kMaxNameLength);
+  }
+}
+
+HeldScene& SceneLibrary::find(const std::string& scene) {
+  const bool by_name = !scenes_.contains(scene) && ids_by_name_.contains(scene);
+  const auto found = scenes_.find(by_name ? ids_by_name_[scene] : scene);
+  if (found != scenes_.end() && found->second.record().was_held() &&
+      !found->second.record().removed())
+    return found->second;
+  std::vector<std::string> names;
+  for (const auto& entry : ids_by_name_) names.push_back(entry.first);
+  if (names.empty())
+    throw NotFound("the farm holds no scene '{:.200}', nor any other; push one first", scene);
+  throw NotFound("the farm holds no scene '{:.200}'; it has {}", scene, fmt::join(names, ", "));
+}
+
+std::vector<std::string> SceneLibrary::names_of(const std::string& id) const {
+  std::vector<std::string> names;
+  for (const auto& [name, named] : ids_by_name_) {
+    if (named == id) names.push_back(name);
+  }
+  return names;
+}
+
+pb::SceneInfo SceneLibrary::info(const HeldScene& scene) const {
+  pb::SceneInfo info = scene.info();
+  for (std::string& name : names_of(info.id())) info.add_names(std::move(name));
+  return info;
+}
+
+void SceneLibrary::review() {
+  for (auto& entry : scenes_) entry.second.review();
+  if (context_.runtime.now() >= next_index_read_) learn_blobs();
+  if (context_.runtime.now() >= next_drop_) drop_unwanted();
+}
+
+// A new leader reads each scene's index once, in turn, so that one that is lost holds up no other.
+void SceneLibrary::learn_blobs() {
+  const auto is_unknown = [](const auto& entry) { return !entry.second.knows_its_blobs(); };
+  const auto next = std::find_if(scenes_.upper_bound(last_learned_), scenes_.end(), is_unknown);
+  last_learned_ = next == scenes_.end() ? "" : next->first;
+  next_index_read_ = context_.runtime.now() + kPauseAfterLostIndex;
+  if (next == scenes_.end() || !next->second.has_its_index()) return;
+  next_index_read_ = Instant::max();
+  const Reply on_failure([this](const pb::ApiResponse&) {
+    next_index_read_ = context_.runtime.now() + kPauseAfterLostIndex;
+  });
+  load_index(next->second.record().index(), on_failure,
+             [this](const std::shared_ptr<const SceneIndex>& index) {
+               next_index_read_ = {};
+               if (const auto scene = scenes_.find(index->id().hex()); scene != scenes_.end())
+                 scene->second.hold_blobs(*index);
+             });
+}
+
+void SceneLibrary::drop_unwanted() {
+  const Instant now = context_.runtime.now();
+  next_drop_ = now + kDropPeriod;
+  std::set<std::string_view> named;
+  for (const auto& entry : ids_by_name_) named.insert(entry.second);
+  std::erase_if(scenes_, [&](const auto& entry) {
+    const auto& [id, scene] = entry;
+    const bool is_stale =
+        !named.contains(id) && now - scene.last_use() >= context_.options.keep_unused;
+    // Its blobs would be left behind as strays.
+    const bool is_being_read =
+        !scene.knows_its_blobs() && scene.has_its_index() && now - scene.last_use() < kReadingTime;
+    if (scene.is_pinned() || is_being_read || !(scene.record().removed() || is_stale)) return false;
+    context_.runtime.info("scene {} ({}) leaves the farm", LogField("scene", scene.record().name()),
+                          id);
+    context_.election.write({{HeldScene::kPrefix + id, std::nullopt}}, [] {});
+    context_.catalog_revision = context_.stamp_urgent();
+    return true;
+  });
+}
+
+void SceneLibrary::remove(HeldScene& scene, const std::string& name) {
+  std::vector<std::string> changed = names_of(scene.record().index().id());
+  changed.push_back(scene.record().index().id());
+  Election::Writes writes;
+  raise_version(changed, writes);
+  bool is_still_named = false;
+  for (const std::string& own : names_of(scene.record().index().id())) {
+    if (!name.empty() && own != name) {
+      is_still_named = true;
+      scene.set_name(own);
+      continue;
+    }
+    ids_by_name_.erase(own);
+    writes[kNamePrefix + own] = std::nullopt;
+  }
+  context_.election.write(std::move(writes), [] {});
+  if (!is_still_named) scene.set_removed(true);
+}
+
+void SceneLibrary::remove_nameless() {
+  const Duration moment = std::min(kMomentAgo, context_.options.keep_unused);
+  for (auto& [id, scene] : scenes_) {
+    const bool is_being_pushed =
+        !scene.record().was_held() && context_.runtime.now() - scene.last_use() < moment;
+    if (names_of(id).empty() && !is_being_pushed) scene.set_removed(true);
+  }
+}
+
+void SceneLibrary::push(const pb::PushRequest& request, const Reply& reply) {
+  check_name(request.name());
+  const BlobId id = blob_id(request.index());
+  if (is_late(request, id.hex(), reply)) return;
+  if (ids_by_name_.size() >= kMaxNames && !ids_by_name_.contains(request.name()))
+    throw BadInput("the farm has {} names for scenes, which is its limit; reuse one", kMaxNames);
+  if (request.index().bytes() > kMaxIndexBytes)
+    throw BadInput("a scene's index may be {} at most", format_size(kMaxIndexBytes));
+  // A scene that has been held may be restored on whatever workers are left.
+  if (!scenes_.contains(id.hex()) || !scenes_.at(id.hex()).record().was_held())
+    membership_.require_writers();
+  if (const auto known = scenes_.find(id.hex());
+      known != scenes_.end() && known->second.is_whole() &&
+      known->second.record().state() != pb::SceneRecord::UPLOADING) {
+    return answer_push(known->second, request, {}, reply);
+  }
+  if (membership_.writable().empty()) membership_.require_writers();
+
+  const auto with_index = [this, request, reply](const std::shared_ptr<const SceneIndex>& index) {
+    const auto named = ids_by_name_.find(request.name());
+    const auto earlier = named == ids_by_name_.end() ? scenes_.end() : scenes_.find(named->second);
+    if (scenes_.contains(index->id().hex()) || earlier == scenes_.end() ||
+        directory_.holders(blob_id(earlier->first)).empty()) {
+      return take_push(*index, request, nullptr, reply);
+    }
+    load_index(
+        earlier->second.record().index(), reply,
+        [this, index, request, reply](const std::shared_ptr<const SceneIndex>& last_version) {
+          take_push(*index, request, last_version.get(), reply);
+        });
+  };
+  directory_.take_census(reply.catching([this, id, request, reply, with_index] {
+    if (!directory_.holders(id).empty()) return load_index(request.index(), reply, with_index);
+    pb::ApiResponse response;
+    *response.add_wanted()->mutable_blob() = request.index();
+    reply.send(std::move(response));
+  }));
+}
+
+void SceneLibrary::take_push(const SceneIndex& index, const pb::PushRequest& request,
+                             const SceneIndex* last_version, const Reply& reply) {
+  if (is_late(request, index.id().hex(), reply)) return;
+  if (!scenes_.contains(index.id().hex())) add(index, request.name(), place(index, last_version));
+  HeldScene& scene = scenes_.at(index.id().hex());
+  scene.hold_blobs(index);
+  scene.replace_absent_holders();
+  pb::ApiResponse response = list_wanted(index, scene);
+  response.set_bytes_to_copy(bytes_to_copy(index, scene, membership_, directory_));
+  const bool uploading = scene.record().state() == pb::SceneRecord::UPLOADING;
+  if (uploading == response.wanted().empty()) scene.await_copies();
+  answer_push(scene, request, std::move(response), reply);
+}
+
+Placement SceneLibrary::place(const SceneIndex& index, const SceneIndex* last_version) const {
+  const auto check = [&](const Placement& placement) {
+    const auto has = [&](const BlobId& blob, WorkerNumber worker) {
+      return std::ranges::count(directory_.holders(blob), worker) > 0;
+    };
+    check_capacity(burdens_of(index, placement, has), membership_);
+    return placement;
+  };
+  std::map<BlobId, Holders> before;
+  if (last_version != nullptr && scenes_.contains(last_version->id().hex())) {
+    const HeldScene& earlier = scenes_.at(last_version->id().hex());
+    for (uint32_t region = 0; region < last_version->regions().size(); ++region)
+      before[last_version->regions()[region].blob] = earlier.holders(region);
+  }
+  const Placement fresh = place_regions(index, membership_, {});
+  const Placement incumbents = find_incumbents(index, fresh, before, membership_, directory_);
+  try {
+    return check(keep_incumbents(index, fresh, incumbents,
+                                 std::bind_front(&Membership::are_apart, &membership_)));
+  } catch (const BadInput& too_uneven) {
+    return check(fresh);
+  }
+}
+
+// Each blob is uploaded once, to one holder. The others fetch it from there.
+pb::ApiResponse SceneLibrary::list_wanted(const SceneIndex& index, const HeldScene& scene) const {
+  pb::ApiResponse response;
+  std::set<BlobId> listed;
+  const auto consider = [&](const BlobId& blob, uint64_t bytes, const Holders& holders) {
+    if (response.wanted_size() >= kMaxWanted || !directory_.holders(blob).empty() ||
+        !listed.insert(blob).second)
+      return;
+    pb::WantedBlob& wanted = *response.add_wanted();
+    *wanted.mutable_blob() = blob_ref(blob, bytes);
+    const auto holder = std::ranges::find_if(
+        holders, [&](WorkerNumber worker) { return membership_.can_write(worker); });
+    if (holder != holders.end()) wanted.set_worker(*holder);
+  };
+  // In a scattered order, so that uploads that run together go to different workers.
+  const auto count = static_cast<uint32_t>(index.regions().size());
+  std::vector<uint32_t> regions(count);
+  for (uint32_t region = 0; region < count; ++region) regions[region] = region;
+  std::ranges::sort(regions, {}, scramble);
+  for (const uint32_t region : regions)
+    consider(index.regions()[region].blob, index.regions()[region].bytes, scene.holders(region));
+  for (const SceneIndex::AssetRecord& record : index.assets()) {
+    const bool common = record.asset.kind == AssetKind::kShotImage || record.home >= count;
+    consider(record.asset.blob, record.asset.bytes,
+             common ? Holders{} : scene.holders(record.home));
+  }
+  return response;
+}
+
+void SceneLibrary::tell_the_version(const Reply& reply) const {
+  pb::ApiResponse response = api_refusal(
+      pb::ApiResponse::CONFLICT, "the scenes have changed meanwhile; ask again with this version");
+  response.set_scenes_version(context_.farm.scenes_version());
+  context_.election.confirm([reply, response] { reply.send(response); });
+}
+
+size_t SceneLibrary::slot_of(const std::string& name_or_id) const {
+  return BlobId::of(bytes_of(name_or_id)).low % changed_at_.size();
+}
+
+// Even for a change that alters nothing, so as to shut out the copies of it that are on their way.
+void SceneLibrary::raise_version(const std::vector<std::string>& changed,
+                                 Election::Writes& writes) {
+  context_.farm.set_scenes_version(context_.farm.scenes_version() + 1);
+  for (const std::string& one : changed) changed_at_[slot_of(one)] = context_.farm.scenes_version();
+  writes[kFarmKey] = context_.farm.SerializeAsString();
+}
+
+void SceneLibrary::answer_push(HeldScene& scene, const pb::PushRequest& request,
+                               pb::ApiResponse response, const Reply& reply) {
+  const std::string& name = request.name();
+  Election::Writes writes;
+  const std::string& id = scene.record().index().id();
+  scene.note_use();
+  scene.set_removed(false);
+  if (scene.is_held() && response.wanted().empty()) {
+    scene.set_name(name);
+    if (std::exchange(ids_by_name_[name], id) != id) writes[kNamePrefix + name] = id;
+    raise_version({name, id}, writes);
+  }
+  *response.mutable_scene() = info(scene);
+  if (!response.wanted().empty()) response.mutable_scene()->set_held(false);
+  context_.election.write(std::move(writes),
+                          [reply, response = std::move(response)] { reply.send(response); });
+}
+
+HeldScene& SceneLibrary::adopt(const std::shared_ptr<const SceneIndex>& index,
+                               const std::string& name, std::span<const WorkerNumber> firsts) {
+  if (!scenes_.contains(index->id().hex()))
+    add(*index, name, place_regions(*index, membership_, firsts));
+  HeldScene& scene = scenes_.at(index->id().hex());
+  scene.hold_blobs(*index);
+  scene.note_use();
+  scene.set_removed(false);
+  scene.await_copies();
+  return scene;
+}
+
+HeldScene& SceneLibrary::add(const SceneIndex& index, const std::string& name,
+                             const Placement& placement) {
+  if (scenes_.size() >= kMaxScenes)
+    throw BadInput("the farm already holds {} scenes, which is its limit; see `ferry remove`",
+                   kMaxScenes);
+  pb::SceneRecord record;
+  *record.mutable_index() = blob_ref(index.id(), index.blob().size());
+  record.set_name(name);
+  record.set_used_at(context_.runtime.unix_seconds());
+  for (const SceneIndex::AssetRecord& asset : index.assets()) {
+    if (asset.asset.kind == AssetKind::kShotImage)
+      *record.add_images() = blob_ref(asset.asset.blob, asset.asset.bytes);
+  }
+  record.set_regions(static_cast<uint32_t>(index.regions().size()));
+  record.set_triangles(index.counts().triangles);
+  record.set_geometry_bytes(index.geometry_bytes());
+  record.set_texture_bytes(index.texture_bytes());
+  record.set_table_lights(index.lights().size());
+  encode_placement(placement, record);
+  if (record.ByteSizeLong() > Transaction::kMaxBytes / 2)
+    throw BadInput("the scene has too many regions and shot images to record");
+  context_.election.write({{HeldScene::kPrefix + index.id().hex(), record.SerializeAsString()}},
+                          [] {});
+  context_.catalog_revision = context_.stamp_urgent();
+  return scenes_
+      .try_emplace(index.id().hex(), context_, membership_, std::move(record),
+                   context_.catalog_revision)
+      .first->second;
+}
+
+void SceneLibrary::describe(const std::string& scene, const Reply& reply) {
+  context_.election.confirm(reply.catching([this, scene, reply] {
+    load_index(find(scene).record().index(), reply,
+               [this, reply](const std::shared_ptr<const SceneIndex>& index) {
+                 pb::ApiResponse response;
+                 *response.mutable_scene() = info(find(index->id().hex()));
+                 for (const NamedShot& shot : index->shots()) {
+                   pb::SceneInfo::Shot& listed = *response.mutable_scene()->add_shots();
+                   listed.set_name(shot.name);
+                   listed.set_json(shot.json);
+                 }
+                 list(index->names().materials, *response.mutable_scene()->mutable_materials());
+                 list(index->names().objects, *response.mutable_scene()->mutable_objects());
+                 reply.send(std::move(response));
+               });
+  }));
+}
+
+void SceneLibrary::load_index(const pb::BlobRef& blob, const Reply& reply, const WithIndex& then) {
+  const BlobId id = blob_id(blob);
+  if (const auto kept = std::ranges::find(recent_indices_, id, &SceneIndex::id);
+      kept != recent_indices_.end())
+    return then(*kept);
+
+  const auto parsed = [this, then](const Result<std::shared_ptr<const SceneIndex>>& result) {
+    if (!result.value) throw BadInput("{}", result.error);
+    if (recent_indices_.size() == kIndicesKept) recent_indices_.pop_back();
+    recent_indices_.push_front(*result.value);
+    then(*result.value);
+  };
+  const auto downloaded = [this, reply, parsed](Result<Bytes> result) {
+    if (!result.value) return reply.try_again(result.error);
+    context_.runtime.offload(
+        Runtime::Pool::kCompute,
+        [bytes = std::make_shared<Bytes>(std::move(*result.value))] {
+          return std::make_shared<const SceneIndex>(std::move(*bytes), "the scene's index");
+        },
+        lifetime_.guard(reply.catching(parsed)));
+  };
+  directory_.take_census([this, id, blob, downloaded] {
+    download_blob(context_.endpoint, blob, directory_.sources(id), lifetime_.guard(downloaded));
+  });
+}
+
+}  // namespace ferry

@@ -1,0 +1,114 @@
+#include "coordinator/scenes/shares.h"
+
+#include <numeric>
+
+namespace ferry {
+namespace {
+
+// Shares are met only to the nearest region, and tiles need room too.
+constexpr double kUsableDisk = 0.7;
+
+struct Stake {
+  double due = 0;
+  std::vector<uint32_t> regions;
+
+  double surplus() const { return static_cast<double>(regions.size()) - due; }
+};
+
+// The place of the first or second holder that counts; past the end if there is none.
+size_t place_of(const Holders& holders, size_t rank, const Membership& membership) {
+  size_t place = 0;
+  while (place < holders.size() && !(membership.can_write(holders[place]) && rank-- == 0)) ++place;
+  return place;
+}
+
+void promote(Holders& holders, WorkerNumber worker, size_t rank, const Membership& membership) {
+  std::erase(holders, worker);
+  const auto absent =
+      std::ranges::find_if(holders, [&](WorkerNumber w) { return !membership.is_up(w); });
+  if (holders.size() == kMaxHolders && absent != holders.end()) holders.erase(absent);
+  const size_t place = rank == 0 ? 0 : place_of(holders, 0, membership) + 1;
+  holders.insert(holders.begin() + static_cast<std::ptrdiff_t>(place), worker);
+}
+
+size_t level(Placement& placement, size_t rank, std::span<const double> shares,
+             const Membership& membership) {
+  std::map<WorkerNumber, Stake> stakes;
+  for (size_t i = 0; i < shares.size(); ++i)
+    stakes[membership.writable()[i]].due = shares[i] * static_cast<double>(placement.size());
+  for (uint32_t region = 0; region < placement.size(); ++region) {
+    const Holders& holders = placement[region];
+    if (const size_t place = place_of(holders, rank, membership); place < holders.size())
+      stakes[holders[place]].regions.push_back(region);
+  }
+
+  size_t moves = 0;
+  for (auto& [taker, stake] : stakes) {
+    if (2 * static_cast<double>(stake.regions.size()) >= stake.due) continue;
+    const auto suits = [&, taker = taker](uint32_t region) {
+      const Holders& holders = placement[region];
+      const auto is_up = [&](WorkerNumber worker) { return membership.is_up(worker); };
+      return std::ranges::count_if(holders, is_up) < static_cast<std::ptrdiff_t>(kMaxHolders) &&
+             (rank == 0 || membership.are_apart(holders[place_of(holders, 0, membership)], taker));
+    };
+    std::vector<Stake*> givers;
+    for (auto& entry : stakes) givers.push_back(&entry.second);
+    while (stake.surplus() < -0.5) {
+      Stake* giver = *std::ranges::max_element(givers, {}, &Stake::surplus);
+      if (giver->surplus() <= 0 || giver->surplus() - stake.surplus() <= 1) break;
+      const auto last = std::find_if(giver->regions.rbegin(), giver->regions.rend(), suits);
+      if (last == giver->regions.rend()) {
+        std::erase(givers, giver);
+        continue;
+      }
+      promote(placement[*last], taker, rank, membership);
+      stake.regions.push_back(*last);
+      giver->regions.erase(std::next(last).base());
+      ++moves;
+    }
+  }
+  return moves;
+}
+
+}  // namespace
+
+std::vector<double> fair_shares(const Membership& membership, uint64_t bytes,
+                                const std::map<WorkerNumber, uint64_t>& held) {
+  std::vector<double> weights;
+  std::vector<double> most;
+  for (const WorkerNumber worker : membership.writable()) {
+    const Membership::Member& member = membership[worker];
+    const uint64_t free = member.free_bytes - min(member.free_bytes, kDiskReserve);
+    const double room = static_cast<double>(free) +
+                        static_cast<double>(held.contains(worker) ? held.at(worker) : 0);
+    weights.push_back(static_cast<double>(member.budget().scene) + 1);
+    most.push_back(kUsableDisk * room / (membership.copies() * (static_cast<double>(bytes) + 1)));
+  }
+  // If it is to fit at all, that is because the disks have much of it already.
+  if (std::accumulate(most.begin(), most.end(), 0.0) < 1) most.assign(most.size(), 1);
+
+  std::vector<size_t> tightest_first(weights.size());
+  std::iota(tightest_first.begin(), tightest_first.end(), 0);
+  std::ranges::stable_sort(tightest_first, {}, [&](size_t i) { return most[i] / weights[i]; });
+  std::vector<double> shares(weights.size());
+  double left = 1;
+  double weight_left = std::accumulate(weights.begin(), weights.end(), 0.0);
+  for (const size_t i : tightest_first) {
+    shares[i] = min(most[i], left * weights[i] / max(weight_left, weights[i]));
+    left -= shares[i];
+    weight_left -= weights[i];
+  }
+  return shares;
+}
+
+size_t level_shares(Placement& placement, uint64_t bytes, const Membership& membership) {
+  std::map<WorkerNumber, uint64_t> held;
+  for (const Holders& holders : placement) {
+    for (const WorkerNumber holder : holders) held[holder] += bytes / placement.size();
+  }
+  const std::vector<double> shares = fair_shares(membership, bytes, held);
+  const size_t moves = level(placement, 0, shares, membership);
+  return moves > 0 ? moves : level(placement, 1, shares, membership);
+}
+
+}  // namespace ferry

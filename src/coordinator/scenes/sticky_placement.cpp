@@ -1,0 +1,130 @@
+#include "coordinator/scenes/sticky_placement.h"
+
+namespace ferry {
+namespace {
+
+// How far over its share a worker may be, to save a copy.
+constexpr int64_t kSlackPercent = 15;
+
+// What each worker may yet be first holder of.
+class Room {
+ public:
+  Room(const SceneIndex& scene, const Placement& fresh) : regions_(scene.regions()) {
+    for (size_t region = 0; region < fresh.size(); ++region)
+      left_[fresh[region][0]] += bytes(region);
+    for (const auto& [worker, share] : left_) slack_[worker] = share * kSlackPercent / 100;
+  }
+
+  bool has(WorkerNumber worker) const { return left_.contains(worker) && left_.at(worker) > 0; }
+  bool has_slack(WorkerNumber worker) const {
+    return left_.contains(worker) && left_.at(worker) + slack_.at(worker) > 0;
+  }
+  WorkerNumber roomiest() const {
+    return std::ranges::max_element(left_, {}, [](const auto& e) { return e.second; })->first;
+  }
+  void take(WorkerNumber worker, size_t region) { left_[worker] -= bytes(region); }
+
+ private:
+  int64_t bytes(size_t region) const { return static_cast<int64_t>(regions_[region].bytes); }
+
+  std::span<const SceneIndex::RegionRecord> regions_;
+  std::map<WorkerNumber, int64_t> left_;
+  std::map<WorkerNumber, int64_t> slack_;
+};
+
+std::vector<WorkerNumber> choose_firsts(const SceneIndex& scene, const Placement& fresh,
+                                        const Placement& incumbents) {
+  Room room(scene, fresh);
+  std::vector<WorkerNumber> firsts(fresh.size(), kNoWorker);
+  // Those with both their copies have the most to lose.
+  for (const size_t least_copies : {2, 1}) {
+    for (size_t region = 0; region < fresh.size(); ++region) {
+      const Holders& holders = incumbents[region];
+      if (firsts[region] != kNoWorker || holders.size() < least_copies) continue;
+      if (room.has_slack(holders[0])) room.take(firsts[region] = holders[0], region);
+    }
+  }
+  for (size_t region = 0; region < fresh.size(); ++region) {
+    if (firsts[region] != kNoWorker) continue;
+    Holders choices = incumbents[region];
+    if (region > 0) choices.push_back(firsts[region - 1]);
+    choices.push_back(fresh[region][0]);
+    const auto choice = std::ranges::find_if(choices, [&](WorkerNumber w) { return room.has(w); });
+    room.take(firsts[region] = choice != choices.end() ? *choice : room.roomiest(), region);
+  }
+  return firsts;
+}
+
+}  // namespace
+
+Placement find_incumbents(const SceneIndex& scene, const Placement& fresh,
+                          const std::map<BlobId, Holders>& before, const Membership& membership,
+                          const BlobDirectory& directory) {
+  Placement incumbents(fresh.size());
+  const auto add = [&](size_t region, const Holders& workers) {
+    for (const WorkerNumber worker : workers) {
+      if (membership.can_write(worker) && std::ranges::count(incumbents[region], worker) == 0)
+        incumbents[region].push_back(worker);
+    }
+  };
+  for (size_t region = 0; region < fresh.size(); ++region) {
+    const BlobId& blob = scene.regions()[region].blob;
+    const Holders holders = directory.holders(blob);
+    if (before.contains(blob)) add(region, before.at(blob));
+    if (std::ranges::count(holders, fresh[region][0]) > 0) add(region, {fresh[region][0]});
+    add(region, holders);
+  }
+  // A region that was edited has no second copy yet, but its textures have.
+  for (const SceneIndex::AssetRecord& record : scene.assets()) {
+    if (!before.empty() && record.home < fresh.size() && incumbents[record.home].size() == 1)
+      add(record.home, directory.holders(record.asset.blob));
+  }
+  return incumbents;
+}
+
+Placement keep_incumbents(const SceneIndex& scene, const Placement& fresh,
+                          const Placement& incumbents,
+                          const std::function<bool(WorkerNumber, WorkerNumber)>& are_apart) {
+  if (std::ranges::all_of(incumbents, &Holders::empty)) return fresh;
+  Placement placement;
+  for (const WorkerNumber first : choose_firsts(scene, fresh, incumbents)) {
+    const size_t region = placement.size();
+    Holders choices = incumbents[region];
+    choices.insert(choices.end(), fresh[region].rbegin(), fresh[region].rend());
+    const auto second = std::ranges::find_if(
+        choices, [&](WorkerNumber w) { return w != first && are_apart(first, w); });
+    placement.push_back(second != choices.end() ? Holders{first, *second} : Holders{first});
+  }
+  return placement;
+}
+
+uint64_t bytes_to_copy(const SceneIndex& index, const HeldScene& scene,
+                       const Membership& membership, const BlobDirectory& directory) {
+  std::map<std::pair<BlobId, uint64_t>, std::set<WorkerNumber>> needs;
+  const auto need = [&](const BlobId& blob, uint64_t bytes, const Holders& workers) {
+    needs[{blob, bytes}].insert(workers.begin(), workers.end());
+  };
+  need(index.id(), index.blob().size(), membership.up());
+  for (uint32_t region = 0; region < index.regions().size(); ++region) {
+    need(index.regions()[region].blob, index.regions()[region].bytes, scene.holders(region));
+    for (const uint32_t companion : index.companions(region)) {
+      const Asset& asset = index.assets()[companion].asset;
+      need(asset.blob, asset.bytes, scene.holders(region));
+    }
+  }
+  for (const auto& [asset, home, unused] : index.assets()) {
+    const bool is_common = asset.kind == AssetKind::kShotImage || home >= index.regions().size();
+    need(asset.blob, asset.bytes, is_common ? membership.up() : scene.holders(home));
+  }
+
+  uint64_t bytes = 0;
+  for (auto& [blob, workers] : needs) {
+    const Holders holders = directory.holders(blob.first);
+    for (const WorkerNumber holder : holders) workers.erase(holder);
+    // If nobody has it, the first copy comes from the client.
+    bytes += blob.second * (workers.size() - (holders.empty() && !workers.empty() ? 1 : 0));
+  }
+  return bytes;
+}
+
+}  // namespace ferry

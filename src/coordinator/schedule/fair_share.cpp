@@ -1,0 +1,119 @@
+#include "coordinator/schedule/fair_share.h"
+
+#include <algorithm>
+
+#include "base/math/math.h"
+
+namespace ferry {
+namespace {
+
+constexpr double kHorizon = FairShare::kHorizon;
+// Whoever is first stays so until this far past the next, since every change cools the caches.
+constexpr double kSlice = 0.5;
+// Nobody saves up or owes more than this, as they would beside a job that cannot fill the farm.
+constexpr double kMostLead = 2 * kHorizon;
+// A lesser ratio between two jobs' work could be an error of the estimates.
+constexpr double kClearlyMore = 1.5;
+
+double work_to_goal(const Claim& claim) {
+  return claim.work_to_preview > 0 ? claim.work_to_preview : claim.work_left;
+}
+
+// By priority, and then as they are, except that a job overtakes those with clearly more work.
+template <typename Work>
+void put_in_order(std::span<const Claim*> claims, Work work) {
+  std::ranges::stable_sort(claims, std::greater(), &Claim::priority);
+  for (auto next = claims.begin(); next != claims.end(); ++next) {
+    auto place = next;
+    while (place != claims.begin() && place[-1]->priority == (*next)->priority &&
+           work(*place[-1]) > kClearlyMore * work(**next)) {
+      --place;
+    }
+    std::rotate(place, next, next + 1);
+  }
+}
+
+// One artist's jobs, in the order that they are to end. The oldest of the most urgent stays in hand
+// however many overtake it.
+void arrange(std::vector<const Claim*>& queue) {
+  const Claim* eldest = std::ranges::max(queue, {}, &Claim::priority);
+  put_in_order(queue, [](const Claim& claim) { return claim.work_left; });
+  const size_t hand = min(queue.size(), FairShare::kJobsInHand);
+  if (const auto place = std::ranges::find(queue, eldest); place >= queue.begin() + hand)
+    std::rotate(queue.begin() + hand - 1, place, place + 1);
+}
+
+// How the line will move if no other job comes. Jobs end in the order of the lead that each takes
+// its artist to, so the time until one ends is all the work that is done below that level.
+class Forecast {
+ public:
+  void add_artist(double lead) { levels_.push_back({lead}); }
+  // For the last artist. Returns the level at which it ends.
+  double add_job(double work) { return levels_.back().emplace_back(levels_.back().back() + work); }
+
+  double work_below(double level) const {
+    double work = 0;
+    for (const std::vector<double>& levels : levels_) {
+      const auto unfinished = std::upper_bound(levels.begin() + 1, levels.end(), level);
+      const double reached =
+          unfinished == levels.end() ? levels.back() : max(unfinished[-1], level - kHorizon);
+      work += reached - levels.front();
+    }
+    return work;
+  }
+
+ private:
+  std::vector<std::vector<double>> levels_;  // For each artist: now, and after each job.
+};
+
+}  // namespace
+
+std::vector<Place> FairShare::line_up(std::span<const Claim> claims) {
+  Queues queues;
+  for (const Claim& claim : claims) queues[claim.artist].push_back(&claim);
+  settle(queues);
+
+  Forecast forecast;
+  std::map<uint32_t, std::pair<double, double>> levels;  // At which each job starts and ends.
+  std::vector<std::pair<double, const Claim*>> marks;
+  for (auto& [artist, queue] : queues) {
+    arrange(queue);
+    const double lead = leads_.at(artist);
+    forecast.add_artist(lead);
+    for (size_t ahead = 0; ahead < queue.size(); ++ahead) {
+      const Claim& claim = *queue[ahead];
+      const double start = ahead < kJobsInHand ? lead + work_to_goal(claim)
+                                               : levels.at(queue[ahead - kJobsInHand]->job).second;
+      levels[claim.job] = {start, forecast.add_job(claim.work_left)};
+    }
+    put_in_order(std::span(queue).first(min(queue.size(), kJobsInHand)), work_to_goal);
+    double mark = lead - (artist == first_artist_ ? kSlice : 0);
+    for (const Claim* claim : queue)
+      marks.emplace_back(mark += min(work_to_goal(*claim), kHorizon), claim);
+  }
+  std::ranges::stable_sort(marks, {}, [](const auto& entry) {
+    return std::pair(entry.first, -int64_t{entry.second->priority});
+  });
+  first_artist_ = marks.empty() ? "" : marks.front().second->artist;
+
+  std::vector<Place> line;
+  for (const auto& [mark, claim] : marks) {
+    const auto [start, end] = levels.at(claim->job);
+    line.push_back({claim->job, mark, forecast.work_below(start), forecast.work_below(end)});
+  }
+  return line;
+}
+
+// Leads are measured from their mean, which is what a fair share would have given each artist.
+void FairShare::settle(const Queues& queues) {
+  double sum = 0;
+  for (const auto& entry : leads_) sum += entry.second;
+  for (auto& [artist, lead] : leads_)
+    lead = clamp(lead - sum / static_cast<double>(leads_.size()), -kMostLead, kMostLead);
+  std::erase_if(leads_, [&](const auto& entry) {
+    return queues.empty() || (entry.second <= 0 && !queues.contains(entry.first));
+  });
+  for (const auto& entry : queues) leads_.try_emplace(entry.first);
+}
+
+}  // namespace ferry

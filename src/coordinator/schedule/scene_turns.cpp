@@ -1,0 +1,181 @@
+#include "coordinator/schedule/scene_turns.h"
+
+#include <fmt/ranges.h>
+
+#include <algorithm>
+
+#include "base/units.h"
+
+namespace ferry {
+namespace {
+
+// Regions are read, hashed and checked about this fast, and a turn spends a tenth of its time so.
+constexpr double kLoadedBytesPerSecond = 100 * kMegabyte;
+constexpr double kTurnOverLoading = 10;
+
+}  // namespace
+
+Duration SceneTurns::turn_for(Size scene) {
+  const std::chrono::duration<double> loading(static_cast<double>(scene.bytes) /
+                                              kLoadedBytesPerSecond);
+  return std::clamp(std::chrono::duration_cast<Duration>(kTurnOverLoading * loading), kLeastTurn,
+                    kLongestTurn);
+}
+
+std::map<uint32_t, std::string> SceneTurns::review(std::span<const Claim> claims, Size room,
+                                                   Instant now) {
+  take_claims(claims, now);
+  for (Scene* next : queue(now)) {
+    if (!seat(*next, room, now)) break;
+  }
+  open_what_fits(nullptr, room);
+  if (Scene* guest = choose_guest(now)) open_what_fits(guest, room);
+  std::map<uint32_t, std::string> reasons;
+  for (const Claim& claim : claims) {
+    if (!admits(claim, now)) reasons[claim.job] = explain(claim);
+  }
+  return reasons;
+}
+
+void SceneTurns::take_claims(std::span<const Claim> claims, Instant now) {
+  std::map<std::string, Scene> earlier = std::exchange(scenes_, {});
+  for (const Claim& claim : claims) {
+    const auto [entry, is_first] =
+        scenes_.try_emplace(claim.scene, Scene{.since = now, .last_still = now});
+    Scene& scene = entry->second;
+    Scene& before = earlier.try_emplace(claim.scene, scene).first->second;
+    if (is_first) {
+      scene = before;
+      scene.name = claim.scene_name;
+      scene.size = claim.size;
+      scene.rank = scenes_.size();
+      scene.has_small_job = scene.traces_small_job = false;
+      scene.traced_jobs.clear();
+    }
+    before.traced_jobs.erase(claim.job);
+    scene.has_small_job |= claim.is_small;
+    if (!claim.is_tracing) continue;
+    scene.traced_jobs.insert(claim.job);
+    scene.traces_small_job |= claim.is_small;
+    scene.has_progress |= claim.has_progress;
+  }
+  for (auto& [id, scene] : scenes_) {
+    const bool has_ended_a_job = !earlier.at(id).traced_jobs.empty();
+    scene.has_progress = !scene.traced_jobs.empty() && (scene.has_progress || has_ended_a_job);
+    if (scene.traced_jobs.empty()) scene.last_still = now;
+    // The time that it stands still for a guest is not taken from its turn.
+    if (scene.is_seated && !scene.is_open) scene.since += now - last_review_;
+  }
+  last_review_ = now;
+}
+
+bool SceneTurns::is_overdue(const Scene& scene, Instant now) {
+  return now - scene.since >= kPatience * turn_for(scene.size);
+}
+
+bool SceneTurns::may_stop(const Scene& scene, Instant now) {
+  return scene.traced_jobs.empty() || scene.has_progress || now - scene.last_still >= kLongestTurn;
+}
+
+// Those without a seat: the overdue in the order that they came, and then the rest by their claims.
+std::vector<SceneTurns::Scene*> SceneTurns::queue(Instant now) {
+  std::vector<Scene*> queue;
+  for (auto& [id, scene] : scenes_) {
+    if (!scene.is_seated) queue.push_back(&scene);
+  }
+  std::ranges::sort(queue, {}, [&](const Scene* scene) {
+    return std::pair(is_overdue(*scene, now) ? scene->since : Instant::max(), scene->rank);
+  });
+  return queue;
+}
+
+// Nobody gives up a seat unless that makes enough room. One scene alone always fits.
+bool SceneTurns::seat(Scene& next, Size room, Instant now) {
+  std::vector<Scene*> yielding;
+  std::optional<Size> kept;
+  for (auto& [id, scene] : scenes_) {
+    if (!scene.is_seated) continue;
+    if (now - scene.since >= turn_for(scene.size) && may_stop(scene, now) &&
+        (next.rank < scene.rank || is_overdue(next, now))) {
+      yielding.push_back(&scene);
+    } else {
+      kept = kept.value_or(Size{}) + scene.size;
+    }
+  }
+  Size size = kept.value_or(Size{}) + next.size;
+  if (kept && !size.fits(room)) return false;
+  std::ranges::sort(yielding, {}, &Scene::rank);
+  for (Scene* scene : yielding) {
+    if ((size + scene->size).fits(room)) {
+      size = size + scene->size;
+    } else {
+      scene->is_seated = false;
+      scene->since = now;
+    }
+  }
+  next.is_seated = true;
+  next.since = now;
+  return true;
+}
+
+// A scene that fits in what is left is traced too, but has no turn to hold up the queue with.
+void SceneTurns::open_what_fits(Scene* guest, Size room) {
+  std::vector<Scene*> order;
+  for (auto& entry : scenes_) order.push_back(&entry.second);
+  std::ranges::sort(order, {}, [&](const Scene* scene) {
+    return std::tuple(scene != guest, !scene->is_seated, scene->since, scene->rank);
+  });
+  Size size;
+  for (Scene* scene : order) {
+    scene->is_open = scene == order.front() || (size + scene->size).fits(room);
+    if (scene->is_open) size = size + scene->size;
+  }
+}
+
+// Each visits once in a round, and stays until the jobs that it has started are done.
+SceneTurns::Scene* SceneTurns::choose_guest(Instant now) {
+  const auto would_visit = [](const Scene& scene) { return !scene.is_open && scene.has_small_job; };
+  if (const auto guest = scenes_.find(guest_); guest != scenes_.end()) {
+    Scene& scene = guest->second;
+    const Duration stay = scene.traces_small_job ? turn_for(scene.size) : kVisit;
+    if (would_visit(scene) && (now - scene.last_visit < stay || !may_stop(scene, now)))
+      return &scene;
+  }
+  const bool in_round = !std::exchange(guest_, "").empty();
+  const auto is_in_mid_stride = [&](const auto& entry) {
+    return entry.second.is_seated && !may_stop(entry.second, now);
+  };
+  if (!in_round && (now < next_round_ || std::ranges::any_of(scenes_, is_in_mid_stride)))
+    return nullptr;
+  if (!in_round) round_start_ = now;
+  Scene* next = nullptr;
+  for (auto& [id, scene] : scenes_) {
+    // One whose jobs come and go must not keep a round from ending.
+    const bool has_had_its_visit = scene.last_visit >= round_start_ || scene.since > round_start_;
+    if (!would_visit(scene) || has_had_its_visit || (next != nullptr && next->rank < scene.rank))
+      continue;
+    next = &scene;
+    guest_ = id;
+  }
+  if (next != nullptr) next->last_visit = now;
+  if (next == nullptr) next_round_ = now + (now - round_start_);
+  return next;
+}
+
+bool SceneTurns::admits(const Claim& claim, Instant now) const {
+  const Scene& scene = scenes_.at(claim.scene);
+  if (claim.scene != guest_) return scene.is_open;
+  return claim.is_small && (claim.is_tracing || now - scene.last_visit < kVisit);
+}
+
+std::string SceneTurns::explain(const Claim& claim) const {
+  std::set<std::string> names;
+  for (const auto& [id, scene] : scenes_) {
+    if (id != claim.scene && (scene.is_open || scene.is_seated)) names.insert(scene.name);
+  }
+  return fmt::format(
+      "scene {} waits for its turn: it does not fit in the workers' memory beside {}",
+      claim.scene_name, fmt::join(names, ", "));
+}
+
+}  // namespace ferry

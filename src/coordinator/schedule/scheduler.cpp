@@ -1,0 +1,234 @@
+#include "coordinator/schedule/scheduler.h"
+
+namespace ferry {
+namespace {
+
+constexpr size_t kMaxTracedJobs = 16;
+// To stop a job wastes its open units, so another must deserve its room by this much more.
+constexpr double kClearlyAhead = FairShare::kHorizon / 3;
+// Of each thread's time: too little to mind losing.
+constexpr double kSlightSeconds = 0.1;
+// A second or two of the farm's work.
+constexpr double kSmallJobPathsPerThread = 250'000;
+
+// A job's paths are thought to cost what its scene's do, and those this, until each thread has
+// traced about so many.
+constexpr double kUsualSecondsAPath = 10e-6;
+constexpr double kTellingPaths = 4096;
+constexpr double kUtilisationMemorySeconds = 10;
+// Of making a job ready, or of syncing and recording its last tiles.
+constexpr double kOverheadSeconds = 0.2;
+constexpr double kLeastUtilisation = 0.05;
+
+double seconds_a_path(Effort effort, double expected, double threads) {
+  const double weight = kTellingPaths * threads;
+  return (effort.thread_seconds + weight * expected) / (effort.paths + weight);
+}
+
+std::string no_room_at(size_t place) {
+  if (place == 0) return "it is next, as soon as another job has made way";
+  return fmt::format("the workers have no room for more jobs, and {} {} ahead of it", place,
+                     place == 1 ? "is" : "are");
+}
+
+}  // namespace
+
+uint64_t frame_memory(const Membership& membership) {
+  uint64_t least = std::numeric_limits<uint64_t>::max();
+  for (const WorkerNumber worker : membership.up())
+    least = min(least, membership[worker].budget().frames);
+  return least;
+}
+
+void Scheduler::review(std::map<uint32_t, Job>& jobs, bool hold_new) {
+  line_up(jobs);
+  Waits waits = waits_for_memory();
+  for (const Job* job : line_) {
+    if (hold_new && !job->is_tracing())
+      waits[job->record().number()] = "the workers are generating a scene";
+  }
+  limit_jobs_per_artist(waits);
+  follow(choose_cast(waits), waits);
+}
+
+// Charges artists for the time that their jobs have had, and puts those that could be traced in
+// order. The others are stopped, and told their obstacles.
+void Scheduler::line_up(std::map<uint32_t, Job>& jobs) {
+  std::vector<Job*> wanting;
+  std::vector<uint32_t> numbers;
+  for (auto& [number, job] : jobs) {
+    std::string obstacle = job.needs_tracing() ? job.obstacle() : "";
+    if (job.needs_tracing() && obstacle.empty()) {
+      wanting.push_back(&job);
+      numbers.push_back(number);
+    } else {
+      job.set_tracing(false, std::move(obstacle));
+      job.set_estimate(std::nullopt);
+    }
+  }
+  const Instant now = context_.runtime.now();
+  if (numbers == wanting_ && now - lined_up_at_ < traffic_period(membership_.up().size())) return;
+
+  charge(jobs);
+  wanting_ = std::move(numbers);
+  lined_up_at_ = now;
+  places_ = fair_share_.line_up(claims_of(wanting, jobs));
+  line_.clear();
+  for (const Place& place : places_) {
+    line_.push_back(&jobs.at(place.job));
+    line_.back()->set_estimate(Job::Estimate{kOverheadSeconds + place.starts_after / utilisation_,
+                                             kOverheadSeconds + place.ends_after / utilisation_});
+  }
+}
+
+void Scheduler::charge(std::map<uint32_t, Job>& jobs) {
+  double all_work = 0;
+  for (auto& entry : jobs) {
+    const double work = entry.second.take_unpaid_seconds() / threads();
+    if (work > 0) fair_share_.charge(entry.second.record().artist(), work);
+    all_work += work;
+  }
+  if (lineup_.empty()) return;
+  const double elapsed = seconds(context_.runtime.now() - lined_up_at_);
+  utilisation_ = clamp(
+      (utilisation_ * kUtilisationMemorySeconds + all_work) / (kUtilisationMemorySeconds + elapsed),
+      kLeastUtilisation, 1.0);
+}
+
+std::vector<Claim> Scheduler::claims_of(std::span<Job* const> wanting,
+                                        const std::map<uint32_t, Job>& jobs) const {
+  if (wanting.empty()) return {};
+  std::map<std::string_view, Effort> by_scene;
+  for (const auto& entry : jobs) by_scene[entry.second.record().scene()] += entry.second.effort();
+
+  const double all_threads = threads();
+  std::vector<Claim> claims;
+  for (const Job* job : wanting) {
+    const pb::JobRecord& record = job->record();
+    const double usual = seconds_a_path(by_scene[record.scene()], kUsualSecondsAPath, all_threads);
+    const double cost = seconds_a_path(job->effort(), usual, all_threads) / all_threads;
+    claims.push_back({record.number(), record.artist(), record.priority(),
+                      cost * static_cast<double>(job->film().paths_left()),
+                      cost * static_cast<double>(job->film().pixels_without_a_sample())});
+  }
+  return claims;
+}
+
+double Scheduler::threads() const {
+  double threads = 0;
+  for (const WorkerNumber worker : membership_.up())
+    threads += membership_[worker].record.threads();
+  return max(threads, 1.0);
+}
+
+Scheduler::Waits Scheduler::waits_for_memory() {
+  std::vector<SceneTurns::Claim> claims;
+  if (line_.empty()) return turns_.review(claims, {}, context_.runtime.now());
+  // The smallest worker stands for all.
+  const MemoryBudget least =
+      membership_[std::ranges::min(membership_.up(), {}, [&](WorkerNumber worker) {
+        return membership_[worker].record.memory();
+      })].budget();
+  const auto small_job_paths = static_cast<uint64_t>(kSmallJobPathsPerThread * threads());
+  for (const Job* job : line_) {
+    HeldScene& held = library_.scenes().at(job->record().scene());
+    const pb::SceneRecord& scene = held.record();
+    const auto bytes = static_cast<uint64_t>(held.fullness() * static_cast<double>(least.scene));
+    claims.push_back({job->record().number(),
+                      scene.index().id(),
+                      scene.name(),
+                      {bytes, scene.index().bytes()},
+                      job->paths_awaited() <= small_job_paths,
+                      job->is_tracing(),
+                      job->is_tracing() && has_progress(*job)});
+  }
+  return turns_.review(claims, {least.scene, least.scene - least.frames}, context_.runtime.now());
+}
+
+// Jobs that wait for their scenes are passed over, so an artist's others can fill the farm.
+void Scheduler::limit_jobs_per_artist(Waits& waits) const {
+  std::map<std::string_view, size_t> ahead;
+  for (const Job* job : line_) {
+    const pb::JobRecord& record = job->record();
+    if (waits.contains(record.number())) continue;
+    const size_t own = ahead[record.artist()]++;
+    if (own < FairShare::kJobsInHand || (job->is_tracing() && !may_stop(*job))) continue;
+    waits[record.number()] =
+        fmt::format("{} of {}'s own jobs are ahead of it", own, record.artist());
+  }
+}
+
+Scheduler::Cast Scheduler::choose_cast(const Waits& waits) const {
+  Cast cast;
+  for (size_t place = 0; place < line_.size(); ++place) {
+    if (line_[place]->is_tracing() && !waits.contains(places_[place].job)) cast.insert(place);
+  }
+  // Nothing overtakes a job that lacks room, or small frames would keep a big one out for ever.
+  for (size_t place = 0; place < line_.size(); ++place) {
+    if (cast.contains(place) || waits.contains(places_[place].job)) continue;
+    if (!make_room(place, cast)) break;
+  }
+  return cast;
+}
+
+void Scheduler::follow(const Cast& cast, const Waits& waits) {
+  std::vector<uint32_t> lineup;
+  std::set<std::string_view> scenes;
+  for (size_t place = 0; place < line_.size(); ++place) {
+    Job& job = *line_[place];
+    const uint32_t number = places_[place].job;
+    if (!cast.contains(place)) {
+      job.set_tracing(false, waits.contains(number) ? waits.at(number) : no_room_at(place));
+      continue;
+    }
+    job.set_tracing(true, "");
+    starts_.try_emplace(number, Start{job.effort().thread_seconds, job.film().progress()});
+    lineup.push_back(number);
+    const std::string& scene = job.record().scene();
+    if (scenes.insert(scene).second) library_.scenes().at(scene).set_view(job.view());
+  }
+  for (auto& [id, scene] : library_.scenes()) scene.set_traced(scenes.contains(id));
+  if (lineup == lineup_) return;
+  lineup_ = std::move(lineup);
+  lineup_revision_ = context_.stamp_urgent();
+  std::erase_if(starts_,
+                [&](const auto& start) { return !std::ranges::count(lineup_, start.first); });
+}
+
+// A job that has been worked on runs until it has something to show. So however slow the farm is,
+// jobs cannot take turns for ever without progress.
+bool Scheduler::may_stop(const Job& job) const {
+  const Start& start = starts_.at(job.record().number());
+  return job.effort().thread_seconds - start.thread_seconds < kSlightSeconds * threads() ||
+         has_progress(job);
+}
+
+bool Scheduler::has_progress(const Job& job) const {
+  return job.film().progress() > starts_.at(job.record().number()).progress;
+}
+
+// Adds the job to the cast, in place of the last in line if need be. False if it cannot.
+bool Scheduler::make_room(size_t place, Cast& cast) const {
+  Cast next = cast;
+  next.insert(place);
+  const auto fits = [&] {
+    uint64_t bytes = 0;
+    for (const size_t member : next) bytes += line_[member]->record().frame_bytes();
+    return next.size() == 1 ||
+           (next.size() <= kMaxTracedJobs && bytes <= frame_memory(membership_));
+  };
+  for (auto last = cast.rbegin(); !fits(); ++last) {
+    if (last == cast.rend() || places_[*last].mark < places_[place].mark + kClearlyAhead)
+      return false;
+    if (may_stop(*line_[*last])) next.erase(*last);
+  }
+  cast = std::move(next);
+  return true;
+}
+
+void Scheduler::add_to_plan(uint64_t since, pb::Plan& plan) const {
+  if (lineup_revision_ > since)
+    plan.mutable_lineup()->mutable_jobs()->Add(lineup_.begin(), lineup_.end());
+}
+
+}  // namespace ferry

@@ -1,0 +1,64 @@
+#pragma once
+
+#include "coordinator/jobs/job.h"
+#include "coordinator/scenes/scene_library.h"
+#include "coordinator/schedule/fair_share.h"
+#include "coordinator/schedule/scene_turns.h"
+
+namespace ferry {
+
+// Decides which jobs the workers have ready to trace, and in what order they prefer them. A worker
+// turns to a later job whenever the earlier ones have nothing for it, so every frame's tail is
+// filled. Nothing here is recorded: under a new leader all artists start level.
+class Scheduler {
+ public:
+  Scheduler(LeaderContext& context, const Membership& membership, SceneLibrary& library)
+      : context_(context), membership_(membership), library_(library) {}
+
+  // Tells each job whether it is traced or why not, and when it may end. While `hold_new` is set,
+  // no further job starts.
+  void review(std::map<uint32_t, Job>& jobs, bool hold_new);
+  void add_to_plan(uint64_t since, pb::Plan& plan) const;
+
+ private:
+  // What a job had when it was last started.
+  struct Start {
+    double thread_seconds = 0;
+    double progress = 0;
+  };
+  using Cast = std::set<size_t>;  // Places in the line.
+  // Why some jobs must wait even if the workers have room for them, by their numbers.
+  using Waits = std::map<uint32_t, std::string>;
+
+  void line_up(std::map<uint32_t, Job>& jobs);
+  void charge(std::map<uint32_t, Job>& jobs);
+  std::vector<Claim> claims_of(std::span<Job* const> wanting,
+                               const std::map<uint32_t, Job>& jobs) const;
+  double threads() const;
+  Waits waits_for_memory();
+  void limit_jobs_per_artist(Waits& waits) const;
+  Cast choose_cast(const Waits& waits) const;
+  void follow(const Cast& cast, const Waits& waits);
+  bool may_stop(const Job& job) const;
+  bool has_progress(const Job& job) const;
+  bool make_room(size_t place, Cast& cast) const;
+
+  LeaderContext& context_;
+  const Membership& membership_;
+  SceneLibrary& library_;
+  FairShare fair_share_;
+  SceneTurns turns_;
+  std::vector<uint32_t> wanting_;  // The numbers of the jobs in the line, rising.
+  std::vector<Job*> line_;
+  std::vector<Place> places_;  // Of the same jobs.
+  Instant lined_up_at_ = context_.runtime.now();
+  double utilisation_ = 1;  // Lately, while there was work.
+  std::map<uint32_t, Start> starts_;
+  std::vector<uint32_t> lineup_;
+  uint64_t lineup_revision_ = 1;
+};
+
+// The most that the frames being traced may take together, on the smallest worker that is up.
+uint64_t frame_memory(const Membership& membership);
+
+}  // namespace ferry

@@ -1,0 +1,74 @@
+#include "net/acceptor.h"
+
+#include <netinet/tcp.h>
+
+#include "net/socket_options.h"
+
+namespace ferry {
+namespace {
+
+using asio::ip::tcp;
+
+constexpr Duration kAcceptPause = 100ms;
+constexpr int kSilenceSeconds = 3;  // After which it is handed over all the same.
+
+// A peer that lost its power is forgotten after a minute.
+constexpr int kQuietSeconds = 30;
+constexpr int kProbeSeconds = 5;
+constexpr int kProbes = 6;
+
+}  // namespace
+
+Acceptor::Acceptor(asio::io_context& loop, const HostPort& bind_to, std::optional<int> buffer_bytes)
+    : acceptor_(loop), pause_(loop) {
+  try {
+    const tcp::endpoint local =
+        *tcp::resolver(loop)
+             .resolve(bind_to.host, std::to_string(bind_to.port), tcp::resolver::numeric_service)
+             .begin();
+    acceptor_.open(local.protocol());
+    // Or a child would keep the port.
+    ::fcntl(acceptor_.native_handle(), F_SETFD, FD_CLOEXEC);
+    set_option(acceptor_, IPPROTO_TCP, TCP_DEFER_ACCEPT, kSilenceSeconds);
+    // Connections inherit these.
+    if (buffer_bytes) set_option(acceptor_, SOL_SOCKET, SO_RCVBUF, *buffer_bytes);
+    set_option(acceptor_, SOL_SOCKET, SO_REUSEADDR, 1);
+    set_option(acceptor_, SOL_SOCKET, SO_KEEPALIVE, 1);
+    set_option(acceptor_, IPPROTO_TCP, TCP_NODELAY, 1);
+    set_option(acceptor_, IPPROTO_TCP, TCP_KEEPIDLE, kQuietSeconds);
+    set_option(acceptor_, IPPROTO_TCP, TCP_KEEPINTVL, kProbeSeconds);
+    set_option(acceptor_, IPPROTO_TCP, TCP_KEEPCNT, kProbes);
+    acceptor_.bind(local);
+    acceptor_.listen();
+    port_ = acceptor_.local_endpoint().port();
+  } catch (const std::system_error& error) {
+    throw Failure("cannot listen on {}: {}", bind_to.text(), error.code().message());
+  }
+}
+
+void Acceptor::open(Handlers handlers) {
+  FERRY_ASSERT(!handlers_.on_connection);
+  handlers_ = std::move(handlers);
+  accept_next();
+}
+
+// One a turn, so that a flood of them cannot keep the loop from its other work.
+void Acceptor::accept_next() {
+  acceptor_.async_accept(lifetime_.guard([this](std::error_code error, tcp::socket socket) {
+    if (error) {
+      // Out of descriptors or memory. The connection stays queued, so trying at once would spin.
+      handlers_.on_trouble(error.message());
+      pause_.expires_after(kAcceptPause);
+      pause_.async_wait(lifetime_.guard([this](std::error_code) { accept_next(); }));
+      return;
+    }
+    ::fcntl(socket.native_handle(), F_SETFD, FD_CLOEXEC);
+    const tcp::endpoint from = socket.remote_endpoint(error);
+    if (!error && !socket.non_blocking(true, error)) {
+      handlers_.on_connection(std::move(socket), from.address().to_string());
+    }
+    accept_next();
+  }));
+}
+
+}  // namespace ferry

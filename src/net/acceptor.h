@@ -1,0 +1,37 @@
+#pragma once
+
+#include <asio/ip/tcp.hpp>
+#include <asio/steady_timer.hpp>
+
+#include "net/host_port.h"
+#include "runtime/runtime.h"
+
+namespace ferry {
+
+// A listening socket. The kernel keeps a connection to itself until it has said something, so a
+// silent one costs nothing here, and an honest one can be judged as soon as it is accepted.
+class Acceptor {
+ public:
+  struct Handlers {
+    // The socket does not block. `from` is its peer's address, without the port.
+    std::function<void(asio::ip::tcp::socket socket, const std::string& from)> on_connection;
+    std::function<void(const std::string& why)> on_trouble = [](const std::string&) {};
+  };
+
+  // Throws Failure. Port 0 takes any that is free. With no size of buffer, the kernel chooses.
+  Acceptor(asio::io_context& loop, const HostPort& bind_to, std::optional<int> buffer_bytes);
+
+  uint16_t port() const { return port_; }
+  void open(Handlers handlers);
+
+ private:
+  void accept_next();
+
+  asio::ip::tcp::acceptor acceptor_;
+  asio::steady_timer pause_;
+  uint16_t port_ = 0;
+  Handlers handlers_;
+  Lifetime lifetime_;
+};
+
+}  // namespace ferry

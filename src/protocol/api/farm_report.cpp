@@ -1,0 +1,177 @@
+#include "protocol/api/farm_report.h"
+
+#include <fmt/chrono.h>
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "base/units.h"
+#include "protocol/api/text_table.h"
+
+namespace ferry {
+namespace {
+
+constexpr size_t kMaxListedNumbers = 16;
+constexpr size_t kMaxListedPins = 3;
+constexpr int kMaxListedEndedJobs = 20;
+
+std::string count(uint64_t number) { return format_count(static_cast<double>(number)); }
+std::string percent(double fraction) {
+  return fmt::format("{}%", static_cast<int>(100 * fraction));
+}
+
+std::string local_time(double unix_seconds) {
+  return fmt::format("{:%F %T}", fmt::localtime(static_cast<std::time_t>(unix_seconds)));
+}
+
+std::string estimate(double seconds) {
+  return seconds > 0 ? "about " + format_duration(std::ceil(seconds)) : "";
+}
+
+std::string abridge(const google::protobuf::RepeatedField<uint32_t>& numbers,
+                    size_t most = kMaxListedNumbers) {
+  const size_t shown = std::min<size_t>(numbers.size(), most);
+  const size_t rest = numbers.size() - shown;
+  return fmt::format("{}{}", fmt::join(numbers.data(), numbers.data() + shown, ", "),
+                     rest > 0 ? fmt::format(" and {} more", rest) : "");
+}
+
+std::string scene_name(const pb::SceneInfo& scene) {
+  if (!scene.names().empty()) return fmt::format("{}", fmt::join(scene.names(), ", "));
+  return scene.name() + (scene.held() && !scene.removed() ? " (older)" : "");
+}
+
+std::string scene_state(const pb::SceneInfo& scene) {
+  if (scene.removed()) return "removed";
+  if (scene.lost_regions() > 0) return fmt::format("{} regions lost", scene.lost_regions());
+  if (!scene.held()) return percent(scene.progress()) + " there";
+  if (scene.regions_short_of_copies() > 0) {
+    return fmt::format("held, {} regions short of a copy", scene.regions_short_of_copies());
+  }
+  return scene.copies() == 1 ? "held, in one copy only" : "held";
+}
+
+const char* worker_state(const pb::WorkerInfo& worker) {
+  if (!worker.up()) return "down";
+  if (worker.draining()) return worker.drained() ? "drained" : "draining";
+  return worker.slow() ? "slow" : "up";
+}
+
+std::string worker_remark(const pb::WorkerInfo& worker) {
+  if (worker.drained()) return "it is safe to stop";
+  return worker.trouble().empty() ? worker.still_needed() : worker.trouble();
+}
+
+std::string report_etcd(const pb::FarmInfo& farm) {
+  std::string lines;
+  for (const pb::EtcdMemberInfo& member : farm.etcd()) {
+    if (!member.up()) lines += fmt::format("The etcd member at {} is down.\n", member.url());
+  }
+  return lines;
+}
+
+std::string report_workers(const pb::FarmInfo& farm) {
+  if (farm.workers().empty()) return "No worker has joined.\n";
+  Table table{{"WORKER", "STATE", "ADDRESS", "DOMAIN", "THREADS", "MEMORY", "FREE DISK", ""}};
+  for (const pb::WorkerInfo& worker : farm.workers()) {
+    table.push_back({worker.name(), worker_state(worker), worker.address(), worker.domain(),
+                     std::to_string(worker.threads()), format_size(worker.memory()),
+                     format_size(worker.free_bytes()), worker_remark(worker)});
+  }
+  // Shorter names first, so that worker-9 comes before worker-10.
+  std::ranges::sort(table.begin() + 1, table.end(), {},
+                    [](const auto& row) { return std::pair(row[0].size(), row[0]); });
+  return align(table);
+}
+
+std::string report_jobs(const pb::FarmInfo& farm) {
+  if (farm.jobs().empty()) return "No jobs.\n";
+  Table table{
+      {"JOB", "STATE", "DONE", "SPP", "SCENE", "ARTIST", "PRIORITY", "SUBMITTED", "ENDS IN", ""}};
+  const auto has_ended = [](const pb::JobInfo& job) { return job.state() >= pb::JobInfo::DONE; };
+  const int64_t unlisted = std::ranges::count_if(farm.jobs(), has_ended) - kMaxListedEndedJobs;
+  int64_t ended = 0;
+  for (const pb::JobInfo& job : farm.jobs()) {
+    if (has_ended(job) && ended++ < unlisted) continue;
+    table.push_back({std::to_string(job.job()), state_name(job.state()), percent(job.progress()),
+                     fmt::format("{}/{}", job.least_samples(), job.samples()), job.scene_name(),
+                     job.artist(), std::to_string(job.priority()), local_time(job.submitted_at()),
+                     estimate(job.ends_in_s()), job.reason()});
+  }
+  return align(table) +
+         (unlisted > 0 ? fmt::format("{} older jobs have ended; --json lists them.\n", unlisted)
+                       : "");
+}
+
+std::string report_room(const pb::RoomInfo& room) {
+  return fmt::format(
+      "The queue has {} of {} jobs. The farm keeps {} of {} jobs, and {} of {} of images.\n"
+      "A finished image is kept for {}, and then until the farm is half full.\n",
+      room.unfinished_jobs(), room.most_unfinished_jobs(), room.jobs(), room.most_jobs(),
+      format_size(room.image_bytes()), format_size(room.most_image_bytes()),
+      format_duration(room.keep_images_seconds()));
+}
+
+}  // namespace
+
+std::string state_name(pb::JobInfo::State state) {
+  std::string name = pb::JobInfo::State_Name(state);
+  for (char& letter : name) letter = static_cast<char>(std::tolower(letter));
+  return name;
+}
+
+std::string report_scenes(const pb::FarmInfo& farm) {
+  if (farm.scenes().empty()) return "No scenes.\n";
+  Table table{{"SCENE", "ID", "TRIANGLES", "GEOMETRY", "TEXTURES", "STATE", "LAST USED", "JOBS"}};
+  for (const pb::SceneInfo& scene : farm.scenes()) {
+    table.push_back({scene_name(scene), scene.id(), count(scene.triangles()),
+                     format_size(scene.geometry_bytes()), format_size(scene.texture_bytes()),
+                     scene_state(scene), scene.used_at() > 0 ? local_time(scene.used_at()) : "",
+                     abridge(scene.jobs(), kMaxListedPins)});
+  }
+  std::sort(table.begin() + 1, table.end());
+  return align(table);
+}
+
+std::string report_farm(const pb::FarmInfo& farm) {
+  return fmt::format("{} leads (term {}); {} of {} workers are up.\n{}\n{}\n{}\n{}\n{}",
+                     farm.leader(), farm.term(),
+                     std::ranges::count_if(farm.workers(), &pb::WorkerInfo::up),
+                     farm.workers_size(), report_etcd(farm), report_workers(farm),
+                     report_scenes(farm), report_jobs(farm), report_room(farm.room()));
+}
+
+std::string report_job(const pb::JobInfo& job) {
+  Table table{
+      {"Job", std::to_string(job.job())},
+      {"State", state_name(job.state()) + (job.reason().empty() ? "" : ": " + job.reason())},
+      {"Progress",
+       fmt::format("{} of {} samples; every tile has {} of {} spp", percent(job.progress()),
+                   count(job.paths()), job.least_samples(), job.samples())},
+      {"Scene", fmt::format("{} ({})", job.scene_name(), job.scene())},
+      {"Artist", fmt::format("{}, at priority {}", job.artist(), job.priority())},
+      {"Submitted", local_time(job.submitted_at())}};
+  const auto add_time = [&](const char* name, double at) {
+    if (at > 0) table.push_back({name, "after " + format_duration(at - job.submitted_at())});
+  };
+  if (job.starts_in_s() > 0) table.push_back({"Starts in", estimate(job.starts_in_s())});
+  if (job.ends_in_s() > 0) table.push_back({"Ends in", estimate(job.ends_in_s())});
+  add_time("First preview", job.previewed_at());
+  add_time("Ended", job.ended_at());
+  if (job.state() == pb::JobInfo::DONE) {
+    table.push_back(
+        {"Image kept", job.kept_seconds() > 0
+                           ? fmt::format("for {} at least", format_duration(job.kept_seconds()))
+                           : "until its room is wanted"});
+  }
+  if (!job.lost_regions().empty()) table.push_back({"Lost regions", abridge(job.lost_regions())});
+  if (!job.lost_tiles().empty()) table.push_back({"Lost tiles", abridge(job.lost_tiles())});
+  if (const pb::JobCounters& counters = job.counters(); counters.rays() > 0) {
+    table.push_back(
+        {"Rays", fmt::format("{}, with {} hops in {}", count(counters.rays()),
+                             count(counters.hops()), format_size(counters.ray_bytes()))});
+  }
+  return align(table);
+}
+
+}  // namespace ferry

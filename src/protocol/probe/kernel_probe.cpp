@@ -1,0 +1,74 @@
+#include "protocol/probe/kernel_probe.h"
+
+#include <algorithm>
+
+#include "bake/part_baker.h"
+#include "base/units.h"
+#include "protocol/probe/probe_scene.h"
+#include "render/local_tracer.h"
+#include "scene/image_blob.h"
+
+namespace ferry {
+namespace {
+
+constexpr AssetKey kPrototype = 100;
+constexpr uint64_t kRegionBytes = 4 * kKilobyte;  // So that rays cross several.
+constexpr uint64_t kCacheBytes = 512 * kKilobyte;
+
+class BlobsInMemory final : public BlobSource, public BlobSink {
+ public:
+  Bytes read(const BlobId& id) const override { return blobs_.at(id); }
+  void read_part(const BlobId& id, uint64_t offset, std::span<uint8_t> into) const override {
+    std::ranges::copy(ByteView(blobs_.at(id)).subspan(offset, into.size()), into.begin());
+  }
+  std::string name_of(const BlobId& id) const override { return "the probe's blob " + id.hex(); }
+  BlobId put(ByteView blob) override {
+    return blobs_.try_emplace(BlobId::of(blob), blob.begin(), blob.end()).first->first;
+  }
+
+ private:
+  std::map<BlobId, Bytes> blobs_;
+};
+
+std::shared_ptr<const SceneIndex> bake(const ProbeScene& scene, BlobSink& blobs) {
+  const BakedPrototype prototype = bake_prototype(kPrototype, std::array{scene.prototype()}, blobs);
+  const Instance instance =
+      Instance::place(1, kPrototype, prototype.bounds, ProbeScene::prototype_to_world()).value();
+  ScenePart whole = bake_part(scene.meshes(), {&instance, 1}, {&prototype, 1}, kRegionBytes, blobs);
+  whole.assets.push_back(prototype.asset);
+  for (const auto& [key, image] : scene.masks) whole.assets.push_back(bake_mask(key, image, blobs));
+  for (const auto& [key, image] : scene.textures) {
+    whole.assets.push_back(bake_texture(key, image, blobs));
+  }
+  return std::make_shared<SceneIndex>(
+      encode_index({std::move(whole), {}, {{"kernel probe shot", "{}"}}}), "the probe's scene");
+}
+
+uint64_t hash_of_sums(const Frame& frame, const BlobSource& blobs) {
+  RegionCache regions(*frame.scene, blobs, kCacheBytes);
+  PageCache pages(kCacheBytes);
+  LocalTracer tracer(frame, blobs, regions, pages);
+  TileSums film(frame.shot.window(), frame.film.channel_count());
+  tracer.add_samples(0, frame.shot.samples, film);
+  return hash_bytes(bytes_of<Sum>(film.sums()));
+}
+
+}  // namespace
+
+ProbeHashes bake_and_render(const ProbeScene& scene) {
+  BlobsInMemory blobs;
+  const std::shared_ptr<const SceneIndex> index = bake(scene, blobs);
+  ProbeHashes hashes{.blobs = index->id().low};
+  for (const Shot& shot : scene.shots) {
+    const Frame frame(index, shot, [&](const BlobId&) { return encode_image_blob(scene.sky); });
+    hashes.sums = hash_of(hashes.sums, hash_of_sums(frame, blobs));
+  }
+  return hashes;
+}
+
+uint64_t kernel_probe() {
+  const ProbeHashes hashes = bake_and_render(ProbeScene());
+  return hash_of(kProtocolVersion, hashes.blobs, hashes.sums);
+}
+
+}  // namespace ferry

@@ -1,0 +1,107 @@
+#include "protocol/wire/blob_transfer.h"
+
+#include "store/byte_stream.h"
+
+namespace ferry {
+namespace {
+
+struct Download : std::enable_shared_from_this<Download> {
+  Download(Endpoint& via, pb::BlobRef wanted) : endpoint(via), blob(std::move(wanted)) {}
+
+  void try_next_source(const std::string& error) {
+    if (next_source == sources.size()) return done(error);
+    source = sources[next_source++];
+    request(0);
+  }
+
+  void request(uint64_t offset) {
+    pb::Request request;
+    *request.mutable_read_blob()->mutable_blob() = blob;
+    request.mutable_read_blob()->set_offset(offset);
+    endpoint.call(source, std::move(request), kChunkTimeout,
+                  [self = shared_from_this(), offset](pb::Response response) {
+                    self->receive(offset, std::move(response));
+                  });
+  }
+
+  void receive(uint64_t offset, pb::Response response) {
+    const uint64_t end = min(offset + kBlobChunkBytes, blob.bytes());
+    if (!response.error().empty()) return try_next_source(response.error());
+    if (response.data().size() != end - offset)
+      return try_next_source("a chunk has the wrong size");
+    sink(offset, std::move(*response.mutable_data()),
+         [self = shared_from_this(), end](const std::string& error) {
+           if (!error.empty()) return self->try_next_source(error);
+           end == self->blob.bytes() ? self->done("") : self->request(end);
+         });
+  }
+
+  Endpoint& endpoint;
+  pb::BlobRef blob;
+  std::vector<Address> sources;
+  ChunkSink sink;
+  TransferDone done;
+  size_t next_source = 0;
+  Address source;
+};
+
+void upload_from(Endpoint& endpoint, const Address& to, const pb::BlobRef& name,
+                 const std::shared_ptr<const Bytes>& blob, uint64_t offset,
+                 const TransferDone& done) {
+  const uint64_t end = min<uint64_t>(offset + kBlobChunkBytes, blob->size());
+  pb::Request request;
+  pb::BlobChunk& chunk = *request.mutable_write_blob();
+  *chunk.mutable_blob() = name;
+  chunk.set_offset(offset);
+  chunk.set_data(blob->data() + offset, end - offset);
+  endpoint.call(to, std::move(request), kChunkTimeout,
+                [&endpoint, to, name, blob, end, done](const pb::Response& response) {
+                  if (!response.error().empty() || end == blob->size())
+                    return done(response.error());
+                  upload_from(endpoint, to, name, blob, end, done);
+                });
+}
+
+}  // namespace
+
+void stream_blob(Endpoint& endpoint, const pb::BlobRef& blob, std::vector<Address> sources,
+                 ChunkSink sink, TransferDone done) {
+  const auto download = std::make_shared<Download>(endpoint, blob);
+  download->sources = std::move(sources);
+  download->sink = std::move(sink);
+  download->done = std::move(done);
+  download->try_next_source(fmt::format("no worker that is up has blob {}", blob.id()));
+}
+
+void download_blob(Endpoint& endpoint, const pb::BlobRef& blob, std::vector<Address> sources,
+                   std::function<void(Result<Bytes>)> done) {
+  const auto bytes = std::make_shared<Bytes>();
+  const auto keep = [bytes, blob](uint64_t offset, const std::string& chunk,
+                                  const TransferDone& resume) {
+    bytes->reserve(blob.bytes());
+    bytes->resize(offset);
+    append(*bytes, bytes_of(chunk));
+    const bool damaged = bytes->size() == blob.bytes() && BlobId::of(*bytes).hex() != blob.id();
+    resume(damaged ? fmt::format("blob {} arrived damaged", blob.id()) : "");
+  };
+  stream_blob(
+      endpoint, blob, std::move(sources), keep,
+      [bytes, done = std::move(done)](const std::string& error) {
+        done(error.empty() ? Result<Bytes>{std::move(*bytes)} : Result<Bytes>{std::nullopt, error});
+      });
+}
+
+void upload_blob(Endpoint& endpoint, const Address& to, const std::shared_ptr<const Bytes>& blob,
+                 const TransferDone& done) {
+  upload_from(endpoint, to, blob_ref(BlobId::of(*blob), blob->size()), blob, 0, done);
+}
+
+std::string pack_ids(const std::vector<BlobId>& ids) { return std::string(text_of(bytes_of(ids))); }
+
+std::vector<BlobId> unpack_ids(const std::string& packed) {
+  std::vector<BlobId> ids(packed.size() / sizeof(BlobId));
+  std::copy_n(packed.data(), ids.size() * sizeof(BlobId), reinterpret_cast<char*>(ids.data()));
+  return ids;
+}
+
+}  // namespace ferry

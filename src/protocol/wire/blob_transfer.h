@@ -1,0 +1,35 @@
+#pragma once
+
+#include "protocol/terms.h"
+#include "protocol/wire/endpoint.h"
+
+// Blobs move one chunk at a time, so that a transfer needs a chunk's memory whatever the blob's
+// size.
+namespace ferry {
+
+inline constexpr Duration kChunkTimeout = 20s;
+// The error of a source that has a crowd waiting for the blob. Some of them will soon have it too.
+inline constexpr const char* kCrowdedSource = "many others are waiting for that blob";
+
+// Called once. The text is empty if all went well.
+using TransferDone = std::function<void(const std::string& error)>;
+// Must call `resume` when it is ready for the next chunk, or has failed.
+using ChunkSink = std::function<void(uint64_t offset, std::string chunk, TransferDone resume)>;
+
+// From the first of `sources` that gives all of it; after a failure it starts again from zero.
+void stream_blob(Endpoint& endpoint, const pb::BlobRef& blob, std::vector<Address> sources,
+                 ChunkSink sink, TransferDone done);
+
+// Into memory, checked against its id.
+void download_blob(Endpoint& endpoint, const pb::BlobRef& blob, std::vector<Address> sources,
+                   std::function<void(Result<Bytes>)> done);
+
+// Succeeds once the worker has checked and synced it.
+void upload_blob(Endpoint& endpoint, const Address& to, const std::shared_ptr<const Bytes>& blob,
+                 const TransferDone& done);
+
+// Ids end to end, as calls carry them. Unpacking ignores a part of one at the end.
+std::string pack_ids(const std::vector<BlobId>& ids);
+std::vector<BlobId> unpack_ids(const std::string& packed);
+
+}  // namespace ferry

@@ -1,0 +1,102 @@
+#include "protocol/wire/ray_batch.h"
+
+#include <utility>
+
+#include "base/system/activity.h"
+
+namespace ferry {
+namespace {
+
+constexpr int kKindBits = 3;
+
+// A pixel's record is its place in the tile, with its number of sums above that, and then the sums.
+constexpr int kPlaceBits = 10;
+static_assert(kTileSide * kTileSide == 1 << kPlaceBits);
+static_assert(FilmLayout::kMaxChannels < 1 << (16 - kPlaceBits));
+
+}  // namespace
+
+void Run::write(Bytes& out) const {
+  put_varints<6>(out, {static_cast<uint32_t>(records.size() << kKindBits | static_cast<int>(kind)),
+                       ticket.job, ticket.age, ticket.home, ticket.session, ticket.attempt});
+  append(out, records);
+}
+
+Run Run::read(ByteReader& reader) {
+  const uint32_t head = reader.get_varint();
+  Run run{.kind = static_cast<RunKind>(head % (1 << kKindBits))};
+  run.ticket.job = reader.get_varint();
+  run.ticket.age = static_cast<uint16_t>(reader.get_varint());
+  run.ticket.home = static_cast<WorkerNumber>(reader.get_varint());
+  run.ticket.session = static_cast<uint16_t>(reader.get_varint());
+  run.ticket.attempt = reader.get_varint();
+  run.records = reader.take(head >> kKindBits);
+  return run;
+}
+
+ResultMerger::ResultMerger(const Shot& shot)
+    : window_(shot.window()),
+      layout_(shot),
+      sums_(size_t{layout_.channel_count()} << kPlaceBits),
+      channels_(1 << kPlaceBits) {}
+
+void ResultMerger::add_to(Pixel pixel, auto add) {
+  const ScopedActivity doing(Activity::kFilm);
+  const auto place = static_cast<uint16_t>((pixel.y - window_.y0) % kTileSide * kTileSide +
+                                           (pixel.x - window_.x0) % kTileSide);
+  if (channels_[place] == 0) touched_.push_back(place);
+  const auto spanned = static_cast<uint8_t>(add(&sums_[size_t{place} * layout_.channel_count()]));
+  channels_[place] = max(channels_[place], spanned);
+}
+
+void ResultMerger::add_light(Pixel pixel, const Contribution& light) {
+  if (light.color == Rgb{}) return;
+  add_to(pixel, [&](Sum* sums) { return layout_.add_light(light, sums); });
+}
+
+void ResultMerger::add_first_hit(Pixel pixel, const FirstHit& hit) {
+  add_to(pixel, [&](Sum* sums) { return layout_.add_first_hit(hit, sums); });
+  if (layout_.has_mattes()) mattes_.add({pixel, hit.object, 1});
+}
+
+bool ResultMerger::take(Bytes& records) {
+  if (credit_ == 0 && touched_.empty()) return false;
+  const bool has_mattes = !mattes_.empty();
+  put_varints<3>(records, {std::exchange(credit_, 0), std::exchange(rays_, 0),
+                           static_cast<uint32_t>(touched_.size() << 1 | size_t{has_mattes})});
+  for (const size_t place : touched_) {
+    const size_t channels = std::exchange(channels_[place], 0);
+    put(records, static_cast<uint16_t>(place | channels << kPlaceBits));
+    Sum* sums = &sums_[place * layout_.channel_count()];
+    for (size_t i = 0; i < channels; ++i) put_sum(records, std::exchange(sums[i], 0));
+  }
+  touched_.clear();
+  if (has_mattes) put_mattes(records, std::exchange(mattes_, {}));
+  return true;
+}
+
+Returned add_results(ByteView records, uint32_t top, TileSums& sums) {
+  const ScopedActivity doing(Activity::kFilm);
+  const PixelRect& rect = sums.rect();
+  Returned returned;
+  for (ByteReader reader(records); !reader.empty();) {
+    returned.credit += reader.get_varint();
+    returned.rays += reader.get_varint();
+    const uint32_t contents = reader.get_varint();
+    for (uint32_t pixels = contents >> 1; pixels > 0; --pixels) {
+      const uint32_t head = reader.get<uint16_t>();
+      const uint32_t x = rect.x0 + head % kTileSide;
+      const uint32_t y = rect.y0 - top + head / kTileSide % kTileSide;
+      const uint32_t channels = head >> kPlaceBits;
+      if (x >= rect.x1 || y < rect.y0 || y >= rect.y1 || channels > sums.channel_count()) {
+        throw BadInput("a result lies outside its tile");
+      }
+      Sum* pixel = sums.at({static_cast<uint16_t>(x), static_cast<uint16_t>(y)});
+      for (uint32_t i = 0; i < channels; ++i) reader.add_sum_to(pixel[i]);
+    }
+    if ((contents & 1) != 0) reader.add_mattes(sums);
+  }
+  return returned;
+}
+
+}  // namespace ferry

@@ -1,0 +1,80 @@
+#pragma once
+
+#include "protocol/terms.h"
+#include "store/byte_stream.h"
+
+// The ray plane's messages. A batch (worker/flow/batch_router.h) has runs, of any jobs and kinds. A
+// run is a header and the records of one attempt. Readers throw BadInput on what is malformed.
+namespace ferry {
+
+// Names an attempt, and says where its light must go. Lesser tickets are older work.
+struct Ticket {
+  uint32_t job = 0;  // Its number.
+  // The unit's place in its home's order, which needs no clock and is kept across retries.
+  uint16_t age = 0;
+  WorkerNumber home = 0;
+  uint16_t session = 0;  // The home's: a restart cannot repeat a ticket.
+  uint32_t attempt = 0;
+
+  friend auto operator<=>(const Ticket&, const Ticket&) = default;
+};
+
+enum class RunKind : uint8_t {
+  kRays,     // RayRecords.
+  kResults,  // For the home: credit, and the light that goes with it.
+  kBusy,     // For the home: its rays have joined a long queue.
+  kShed,     // For the home: some of the attempt's rays were thrown away for lack of room,
+  kLost,     // or because they could not be traced.
+};
+
+struct Run {
+  Ticket ticket;
+  RunKind kind = RunKind::kRays;
+  ByteView records;
+
+  // The header is varints, about ten bytes in all, since many runs have only one ray.
+  void write(Bytes& out) const;
+  static Run read(ByteReader& reader);
+};
+
+// A path starts with one credit for every ray that it could cast, and a shadow ray holds one.
+constexpr uint32_t path_credit(uint32_t bounce, uint32_t bounces) {
+  return 1 + 2 * (bounces - bounce);
+}
+
+// What some rays of one attempt gave, merged by pixel. The credit of dark rays costs no bytes.
+class ResultMerger {
+ public:
+  explicit ResultMerger(const Shot& shot);
+
+  void add_credit(uint32_t credit) { credit_ += credit; }
+  void count_rays(uint32_t rays) { rays_ += rays; }
+  void add_light(Pixel pixel, const Contribution& light);
+  void add_first_hit(Pixel pixel, const FirstHit& hit);
+
+  // Appends the records of a kResults run, and starts afresh. False if there was nothing.
+  bool take(Bytes& records);
+
+ private:
+  // `add(sums)` returns how many of the pixel's it spans.
+  void add_to(Pixel pixel, auto add);
+
+  PixelRect window_;
+  FilmLayout layout_;
+  uint32_t credit_ = 0;
+  uint32_t rays_ = 0;
+  std::vector<Sum> sums_;
+  std::vector<uint8_t> channels_;  // How many of each pixel's are in use.
+  std::vector<uint16_t> touched_;
+  Mattes mattes_;
+};
+
+struct Returned {
+  uint64_t credit = 0;
+  uint64_t rays = 0;  // That ended, which tells the home what its work costs.
+};
+
+// Adds the records of a kResults run to the sums of a tile's rows from `top` on.
+Returned add_results(ByteView records, uint32_t top, TileSums& sums);
+
+}  // namespace ferry

@@ -1,0 +1,196 @@
+#include "protocol/wire/ray_record.h"
+
+namespace ferry {
+namespace {
+
+enum Tag : uint8_t {
+  kWide = 1,
+  kHasEnd = 2,  // A path's hit, or a shadow ray's distance.
+  kHasClear = 4,
+  kFromCamera = 8,
+  kHasGroup = 8,  // Of a shadow ray.
+  kShadow = 16,
+  kHasPassed = 32,
+};
+
+// From a path's throughput to its end.
+constexpr size_t kStateOffset = offsetof(PathRay, throughput);
+constexpr size_t kStateBytes = offsetof(PathRay, unused) - kStateOffset;
+static_assert(kMaxBounces <= 0xff);
+
+// Zero if no record has such a tag.
+constexpr size_t size_of(uint8_t tag) {
+  if (tag >= 2 * kHasPassed || (tag & (kHasPassed | kHasClear)) == kHasPassed) return 0;
+  const size_t number = (tag & kWide) != 0 ? 4 : 2;
+  const size_t common = 1 + number + ((tag & kHasClear) != 0 ? 2 : 0) +
+                        ((tag & kHasPassed) != 0 ? 4 : 0) + sizeof(Pixel);
+  const bool has_end = (tag & kHasEnd) != 0;
+  if ((tag & kShadow) != 0)
+    return common + sizeof(Ray) + sizeof(Rgb) + (has_end ? 4 : 0) +
+           ((tag & kHasGroup) != 0 ? 1 : 0);
+  return common + sizeof(PathRay::sample) +
+         ((tag & kFromCamera) != 0 ? 0 : sizeof(Ray) + 1 + kStateBytes) +
+         (has_end ? sizeof(TriangleId) + 4 + 3 * number : 0);
+}
+
+constexpr auto kSizes = [] {
+  std::array<uint8_t, 256> sizes{};
+  for (size_t tag = 0; tag < sizes.size(); ++tag) sizes[tag] = size_of(static_cast<uint8_t>(tag));
+  return sizes;
+}();
+
+size_t checked_size(ByteView records) {
+  if (records.empty() || kSizes[records[0]] == 0) throw BadInput("a ray is of no known kind");
+  if (kSizes[records[0]] > records.size()) throw BadInput("a ray is cut short");
+  return kSizes[records[0]];
+}
+
+// Numbers travel one higher, so that "none" is zero and fits in two bytes.
+template <typename... Numbers>
+uint8_t width_for(Numbers... numbers) {
+  static_assert(kNoSite + 1 == 0 && Hit::kNone + 1 == 0);
+  return ((numbers + 1) | ...) > 0xffff ? kWide : 0;
+}
+
+uint8_t tag_for(Cursor cursor) {
+  if (cursor.site == kNoSite || cursor.clear == kInfinity) return 0;
+  return kHasClear | (cursor.passed > 0 ? kHasPassed : 0);
+}
+
+// These two move through a record whose size has been settled, and so check nothing.
+class Packer {
+ public:
+  Packer(Bytes& out, int tag) : is_wide_((tag & kWide) != 0) {
+    out.resize(out.size() + kSizes[tag]);
+    next_ = out.data() + out.size() - kSizes[tag];
+    put(static_cast<uint8_t>(tag));
+  }
+
+  void put(const void* data, size_t size) {
+    std::memcpy(next_, data, size);
+    next_ += size;
+  }
+  void put(const PlainData auto& field) { put(&field, sizeof(field)); }
+  void put_number(uint32_t number) {
+    is_wide_ ? put(number + 1) : put(static_cast<uint16_t>(number + 1));
+  }
+  void put_cursor(Cursor cursor) {
+    put_number(cursor.site);
+    if (tag_for(cursor) != 0)
+      put(static_cast<uint16_t>(std::bit_cast<uint32_t>(cursor.clear) >> 16));
+    if ((tag_for(cursor) & kHasPassed) != 0) put(cursor.passed);
+  }
+
+ private:
+  const bool is_wide_;
+  uint8_t* next_;
+};
+
+class Unpacker {
+ public:
+  explicit Unpacker(ByteReader& reader)
+      : next_(reader.take(checked_size(reader.rest())).data()), tag_(*next_++) {}
+
+  bool has(Tag part) const { return (tag_ & part) != 0; }
+  void get(void* data, size_t size) {
+    std::memcpy(data, next_, size);
+    next_ += size;
+  }
+  template <PlainData T>
+  T get() {
+    T field;
+    get(&field, sizeof(field));
+    return field;
+  }
+  uint32_t get_number() { return (has(kWide) ? get<uint32_t>() : get<uint16_t>()) - 1; }
+  Cursor get_cursor() {
+    const Site site = get_number();
+    return {site,
+            has(kHasClear) ? std::bit_cast<float>(uint32_t{get<uint16_t>()} << 16) : kInfinity,
+            has(kHasPassed) ? get<float>() : 0};
+  }
+
+ private:
+  const uint8_t* next_;
+  const uint8_t tag_;
+};
+
+}  // namespace
+
+void RayRecord::write(Bytes& out, const PathRay& path, const Hit& hit, Cursor cursor) {
+  const bool has_hit = hit.site != kNoSite;
+  Packer record(out, tag_for(cursor) |
+                         width_for(cursor.site, hit.site, hit.triangle, hit.instance) |
+                         (has_hit ? kHasEnd : 0) | (path.bounce == 0 ? kFromCamera : 0));
+  record.put_cursor(cursor);
+  record.put(path.pixel);
+  record.put(path.sample);
+  if (path.bounce > 0) {
+    record.put(path.ray);
+    record.put(static_cast<uint8_t>(path.bounce));
+    record.put(reinterpret_cast<const uint8_t*>(&path) + kStateOffset, kStateBytes);
+  }
+  if (!has_hit) return;
+  record.put(hit.id);
+  record.put(hit.distance);
+  for (const uint32_t number : {hit.site, hit.triangle, hit.instance}) record.put_number(number);
+}
+
+void RayRecord::write(Bytes& out, const ShadowRay& shadow, Cursor cursor) {
+  const bool ends = shadow.distance != kInfinity;
+  Packer record(out, kShadow | tag_for(cursor) | width_for(cursor.site) | (ends ? kHasEnd : 0) |
+                         (shadow.light.group != 0 ? kHasGroup : 0));
+  record.put_cursor(cursor);
+  record.put(shadow.pixel);
+  record.put(shadow.ray);
+  record.put(shadow.light.color);
+  if (shadow.light.group != 0) record.put(shadow.light.group);
+  if (ends) record.put(shadow.distance);
+}
+
+bool RayRecord::is_shadow(const ByteReader& reader) {
+  return !reader.empty() && (reader.rest()[0] & kShadow) != 0;
+}
+
+Cursor RayRecord::read(ByteReader& reader, PathRay& path, Hit& hit) {
+  FERRY_ASSERT(!is_shadow(reader));
+  Unpacker record(reader);
+  const Cursor cursor = record.get_cursor();
+  path = {};
+  path.pixel = record.get<Pixel>();
+  path.sample = record.get<uint16_t>();
+  if (!record.has(kFromCamera)) {
+    path.ray = record.get<Ray>();
+    path.bounce = record.get<uint8_t>();
+    record.get(reinterpret_cast<uint8_t*>(&path) + kStateOffset, kStateBytes);
+  }
+  hit = {};
+  if (record.has(kHasEnd)) {
+    hit.id = record.get<TriangleId>();
+    hit.distance = record.get<float>();
+    for (uint32_t* number : {&hit.site, &hit.triangle, &hit.instance})
+      *number = record.get_number();
+  }
+  return cursor;
+}
+
+Cursor RayRecord::read(ByteReader& reader, ShadowRay& shadow) {
+  FERRY_ASSERT(is_shadow(reader));
+  Unpacker record(reader);
+  const Cursor cursor = record.get_cursor();
+  shadow.pixel = record.get<Pixel>();
+  shadow.ray = record.get<Ray>();
+  shadow.light.color = record.get<Rgb>();
+  shadow.light.group = record.has(kHasGroup) ? record.get<LightGroup>() : 0;
+  shadow.distance = record.has(kHasEnd) ? record.get<float>() : kInfinity;
+  return cursor;
+}
+
+RayRecord::Extent RayRecord::measure(ByteView records, size_t bytes) {
+  Extent extent;
+  for (; extent.bytes < min(bytes, records.size()); ++extent.rays)
+    extent.bytes += checked_size(records.subspan(extent.bytes));
+  return extent;
+}
+
+}  // namespace ferry

@@ -1,0 +1,58 @@
+#pragma once
+
+#include <map>
+#include <memory>
+#include <mutex>
+
+#include "runtime/runtime.h"
+
+namespace spdlog {
+class logger;
+}
+
+namespace ferry {
+
+struct LogStyle {
+  std::string role;
+  bool json = false;  // One object a line, in place of text for people.
+};
+
+// Lets a few of each warning through a minute, so that neither a failing disk nor a stranger can
+// flood a log, and no flood can hide another warning.
+class WarningLimiter {
+ public:
+  static constexpr uint32_t kMostInAPeriod = 20;
+  static constexpr Duration kPeriod = 1min;
+
+  // Nothing if this one is to be skipped; else how many like it were skipped since the last.
+  std::optional<uint64_t> admit(std::string_view event, Instant now);
+
+ private:
+  struct Allowance {
+    Instant until;
+    uint32_t used = 0;
+    uint64_t skipped = 0;
+  };
+
+  // Events are literals in the program, which bounds this.
+  std::map<std::string_view, Allowance> allowances_;
+};
+
+// A node's log, on standard error. Each entry is one line, whatever a peer put in its words. It may
+// be written from any thread.
+class Log {
+ public:
+  Log(std::string node, LogStyle style);
+  ~Log();
+
+  void write(const LogEntry& entry);
+
+ private:
+  const std::string node_;
+  const LogStyle style_;
+  std::unique_ptr<spdlog::logger> logger_;
+  std::mutex mutex_;
+  WarningLimiter limiter_;
+};
+
+}  // namespace ferry

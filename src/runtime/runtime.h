@@ -1,0 +1,109 @@
+#pragma once
+
+#include <chrono>
+#include <functional>
+#include <memory>
+#include <optional>
+
+#include "base/error.h"
+#include "base/system/activity.h"
+#include "runtime/log_entry.h"
+
+namespace ferry {
+
+using namespace std::chrono_literals;
+
+using Duration = std::chrono::microseconds;
+// On one node's own steady clock, which started long enough ago that Instant{} is the distant past.
+// Instants never travel, so no promise rests on two clocks agreeing.
+using Instant = std::chrono::time_point<std::chrono::steady_clock, Duration>;
+
+inline double seconds(Duration duration) { return std::chrono::duration<double>(duration).count(); }
+
+// What some work gave, or the message of the Error that it threw.
+template <typename T>
+struct Result {
+  std::optional<T> value;
+  std::string error;
+};
+
+// Time, threads and chance, as a role sees them. A role is a state machine on one thread, the loop:
+// everything here is called on it and calls back on it, never from inside the call. The loop must
+// not block, so all work that takes time is offloaded.
+class Runtime {
+ public:
+  using Task = std::function<void()>;
+  enum class Pool { kCompute, kDisk };
+
+  struct Usage {
+    double cpu_seconds = 0;
+    uint64_t peak_bytes = 0;  // The most that the process has had resident.
+    ActivitySeconds activities{};
+    uint64_t resident_bytes = 0;
+  };
+
+  virtual ~Runtime() = default;
+
+  virtual Instant now() const = 0;
+  virtual double unix_seconds() const = 0;  // For people to read; it may jump.
+  virtual uint64_t random() = 0;
+  virtual Usage usage() const = 0;
+
+  virtual void after(Duration delay, Task task) = 0;
+  // Runs `work` on another thread, in no promised order, and then `done` on the loop.
+  virtual void run_in(Pool pool, Task work, Task done) = 0;
+  virtual void write_log(const LogEntry& entry) = 0;
+
+  // As run_in, handing `done` the Result of `work`.
+  template <typename Work, typename Done>
+  void offload(Pool pool, Work work, Done done) {
+    auto result = std::make_shared<Result<std::invoke_result_t<Work>>>();
+    run_in(
+        pool,
+        [result, work = std::move(work)]() mutable {
+          try {
+            result->value = work();
+          } catch (const Error& error) {
+            result->error = error.what();
+          }
+        },
+        [result, done = std::move(done)]() mutable { done(std::move(*result)); });
+  }
+
+  template <typename... Args>
+  void info(fmt::format_string<Args...> format, Args&&... args) {
+    write_log(LogEntry::of(LogEntry::Level::kInfo, format, std::forward<Args>(args)...));
+  }
+  template <typename... Args>
+  void warn(fmt::format_string<Args...> format, Args&&... args) {
+    write_log(LogEntry::of(LogEntry::Level::kWarning, format, std::forward<Args>(args)...));
+  }
+};
+
+// Keeps callbacks from reaching an object that has gone. The object has one as a member.
+class Lifetime {
+ public:
+  Lifetime() = default;
+  Lifetime(const Lifetime&) = delete;
+  Lifetime& operator=(const Lifetime&) = delete;
+
+  template <typename Callback>
+  auto guard(Callback callback) const {
+    return [alive = std::weak_ptr(token_), callback = std::move(callback)](auto&&... args) mutable {
+      if (!alive.expired()) callback(std::forward<decltype(args)>(args)...);
+    };
+  }
+
+  // Runs `task` after each period, for as long as the object lives.
+  void every(Runtime& runtime, Duration period, const Runtime::Task& task) const {
+    runtime.after(period, guard([this, &runtime, period, task] {
+                    every(runtime, period, task);
+                    task();
+                  }));
+  }
+
+ private:
+  std::shared_ptr<const bool> token_ = std::make_shared<bool>();
+};
+
+}  // namespace ferry

@@ -1,0 +1,261 @@
+#include "worker/bake/bake_service.h"
+
+#include "base/system/resources.h"
+#include "protocol/bake_terms.h"
+#include "store/byte_stream.h"
+
+namespace ferry {
+namespace {
+
+const std::string kFolder = "chunks";
+
+constexpr size_t kMaxRounds = 64;
+// For orders that wait, and outcomes that no client has yet seen.
+constexpr uint64_t kMaxHeldBytes = 4 * kMegabyte;
+// A bake leaves this much of the disk to the frames.
+constexpr uint64_t kDiskReserve = 64 * kMegabyte;
+
+std::string prefix_of(uint64_t round) { return fmt::format("{:016x}", round); }
+
+std::string file_of(const std::pair<uint64_t, uint32_t>& name, const BlobId& chunk) {
+  return fmt::format("{}/{}-{}-{}", kFolder, prefix_of(name.first), name.second, chunk.hex());
+}
+
+// The file starts with the chunk's size.
+void write_chunk(Disk& disk, const std::pair<uint64_t, uint32_t>& name, ByteView chunk) {
+  Bytes file;
+  put(file, static_cast<uint32_t>(chunk.size()));
+  append(file, chunk);
+  disk.write_at(file_of(name, BlobId::of(chunk)), 0, file);
+}
+
+// Nothing of it was synced, so any of it may be wrong.
+Bytes read_chunk(const Disk& disk, const std::string& file, const BlobId& id) {
+  try {
+    uint32_t size = 0;
+    disk.read_at(file, 0, {reinterpret_cast<uint8_t*>(&size), sizeof(size)});
+    Bytes chunk(min<size_t>(size, kMaxChunkBytes));
+    disk.read_at(file, sizeof(size), chunk);
+    if (BlobId::of(chunk) == id) return chunk;
+  } catch (const BadInput& missing) {
+    // The source is not to blame.
+  }
+  throw Failure("a chunk of the source was lost");
+}
+
+void require_room(const Disk& disk, uint64_t bytes) {
+  if (disk.space().free_bytes < bytes + kDiskReserve) throw Failure("its disk is full");
+}
+
+// Where a task's blobs go. What cannot be stored is never taken for a fault in the input.
+class Output final : public BlobSink {
+ public:
+  Output(BlobStore& blobs, Disk& disk, std::string scratch)
+      : blobs_(blobs), disk_(disk), scratch_(std::move(scratch)) {}
+  ~Output() override { disk_.remove(scratch_); }
+
+  BlobId put(ByteView blob) override try {
+    require_room(disk_, blob.size());
+    return blobs_.put(blob);
+  } catch (const BadInput& error) {
+    throw Failure("{}", error.what());
+  }
+
+  BlobId put_in_pieces(uint64_t size, const FillBlob& fill) override {
+    if (size <= kBlobChunkBytes) return BlobSink::put_in_pieces(size, fill);
+    require_room(disk_, 2 * size);
+    // Each has a hash, so that the disk cannot change the blob before it has an id.
+    std::map<uint64_t, std::pair<size_t, BlobId>> pieces;
+    fill([&](uint64_t offset, ByteView bytes) {
+      disk_.write_at(scratch_, offset, bytes);
+      pieces[offset] = {bytes.size(), BlobId::of(bytes)};
+    });
+    const auto read_back = [&](const WriteAt& take) {
+      for (const auto& [offset, piece] : pieces) {
+        Bytes bytes(piece.first);
+        disk_.read_at(scratch_, offset, bytes);
+        if (BlobId::of(bytes) != piece.second) throw Failure("its disk has damaged a texture");
+        take(offset, bytes);
+      }
+    };
+    try {
+      BlobHasher hasher;
+      read_back([&](uint64_t, ByteView bytes) { hasher.add(bytes); });
+      read_back([&](uint64_t offset, ByteView bytes) {
+        blobs_.write_chunk(hasher.id(), size, offset, bytes);
+      });
+      return hasher.id();
+    } catch (const BadInput& error) {
+      throw Failure("{}", error.what());
+    }
+  }
+
+ private:
+  BlobStore& blobs_;
+  Disk& disk_;
+  std::string scratch_;
+};
+
+}  // namespace
+
+BakeService::BakeService(WorkerContext& context, Disk& disk, JobLoader& loader)
+    : context_(context), disk_(disk), loader_(loader), receipts_(context, disk) {
+  has_strays_ = !disk.list(kFolder).empty();
+  lifetime_.every(context.runtime, 1s, [this] { review(); });
+}
+
+void BakeService::serve(pb::BakeWork work, const Endpoint::Respond& respond) {
+  if (work.ends()) {
+    has_strays_ |= rounds_.erase(work.round()) > 0;
+    review();
+    return respond({});
+  }
+  if (rounds_.size() == kMaxRounds && !rounds_.contains(work.round()))
+    return respond(error_response("too many bakes are under way"));
+  Round& round = rounds_[work.round()];
+  round.last_heard = context_.runtime.now();
+  work.chunks().empty() ? respond(take_orders(work, round)) : store(std::move(work), respond);
+}
+
+void BakeService::store(pb::BakeWork work, const Endpoint::Respond& respond) {
+  const uint64_t round = work.round();
+  const uint64_t bytes = work.ByteSizeLong();
+  if (work.chunks_size() > kMaxChunksPerRequest || bytes > 2 * kMaxChunkBytes)
+    throw BadInput("the chunks are too many, or too large");
+  if (bytes_in_hand_ > context_.budget.sending + 2 * kMaxChunkBytes)
+    return respond(error_response("too many writes are waiting"));
+  bytes_in_hand_ += bytes;
+  context_.runtime.offload(
+      Runtime::Pool::kDisk,
+      [&disk = disk_, bytes, work = std::move(work)] {
+        require_room(disk, bytes);
+        for (const pb::SourceChunk& chunk : work.chunks())
+          write_chunk(disk, {work.round(), chunk.task()}, bytes_of(chunk.data()));
+        return true;
+      },
+      [this, round, bytes, respond](const Result<bool>& result) {
+        bytes_in_hand_ -= bytes;
+        has_strays_ |= !rounds_.contains(round);
+        respond(error_response(result.error));
+      });
+}
+
+// The client repeats an order until it has its outcome, so one may be passed over for now.
+pb::Response BakeService::take_orders(const pb::BakeWork& work, Round& round) {
+  if (work.orders_size() > kMaxOrdersPerRequest) throw BadInput("there are too many orders");
+  std::erase_if(round.outcomes, [&](const auto& entry) {
+    return entry.second &&
+           std::ranges::count(work.orders(), entry.first, &pb::BakeOrder::task) == 0;
+  });
+  pb::Response response;
+  for (const pb::BakeOrder& given : work.orders()) {
+    if (const auto known = round.outcomes.find(given.task()); known != round.outcomes.end()) {
+      if (known->second) *response.add_outcomes() = *known->second;
+    } else if (round.outcomes.size() < kMaxOrdersPerRequest && bytes_held() < kMaxHeldBytes / 2) {
+      Order order{{work.round(), given.task()},
+                  BakeTask::decode(bytes_of(given.definition())),
+                  unpack_ids(given.chunks(), kMaxChunksPerTask)};
+      if (order.task.memory() > task_memory(context_.budget))
+        throw BadInput("a task needs more memory than this worker lends");
+      waiting_.push_back(std::move(order));
+      round.outcomes[given.task()];
+    }
+  }
+  start_waiting();
+  return response;
+}
+
+uint64_t BakeService::bytes_held() const {
+  uint64_t bytes = 0;
+  for (const Order& order : waiting_) bytes += bytes_of(order.chunks).size();
+  for (const auto& [number, round] : rounds_) {
+    for (const auto& [task, outcome] : round.outcomes)
+      bytes += outcome ? outcome->part().size() : 0;
+  }
+  return bytes;
+}
+
+// Rays must never wait for a task. So beside a frame there is one at a time, on a thread that
+// traces none.
+void BakeService::start_waiting() {
+  const bool is_tracing = !loader_.planned().empty();
+  while (!waiting_.empty() && running_ < (is_tracing ? 1 : context_.options.threads)) {
+    const uint64_t memory = waiting_.front().task.memory();
+    if (!loader_.lend(memory)) return;
+    const Name name = waiting_.front().name;
+    ++running_;
+    context_.runtime.offload(
+        is_tracing ? Runtime::Pool::kDisk : Runtime::Pool::kCompute,
+        [this, order = std::move(waiting_.front())] { return run(order); },
+        [this, name, memory](Result<pb::BakeOutcome> result) {
+          --running_;
+          loader_.take_back(memory);
+          finish(name, std::move(result.value).value());
+        });
+    waiting_.pop_front();
+  }
+}
+
+pb::BakeOutcome BakeService::run(const Order& order) {
+  pb::BakeOutcome outcome;
+  outcome.set_task(order.name.second);
+  give_back_free_memory();  // What the scenes have just let go of.
+  try {
+    const auto read = [&](size_t index) {
+      return read_chunk(disk_, file_of(order.name, order.chunks[index]), order.chunks[index]);
+    };
+    Output output(context_.blobs, disk_, file_of(order.name, {}));
+    const Bytes part = encode_part(run_task(order.task, order.chunks.size(), read, output));
+    if (part.size() > kMaxPartBytes) throw BadInput("its regions are too many; make them larger");
+    receipts_.write(order.task.key(), part);
+    outcome.set_part(part.data(), part.size());
+  } catch (const BadInput& error) {
+    outcome.set_bad_input(error.what());
+  } catch (const Error& error) {
+    outcome.set_failure(error.what());
+  }
+  for (const BlobId& chunk : order.chunks) disk_.remove(file_of(order.name, chunk));
+  give_back_free_memory();
+  return outcome;
+}
+
+void BakeService::finish(const Name& name, pb::BakeOutcome outcome) {
+  if (outcome.has_part() && bytes_held() > kMaxHeldBytes)
+    outcome.set_failure("too many outcomes are waiting");  // The next round finds its receipt.
+  if (const auto round = rounds_.find(name.first); round != rounds_.end())
+    round->second.outcomes[name.second] = std::move(outcome);
+  start_waiting();
+}
+
+void BakeService::review() {
+  has_strays_ |= std::erase_if(rounds_, [&](const auto& entry) {
+                   return context_.runtime.now() - entry.second.last_heard > kRoundSilence;
+                 }) > 0;
+  std::erase_if(waiting_, [&](const Order& order) { return !rounds_.contains(order.name.first); });
+  if (std::exchange(has_strays_, false)) remove_stray_chunks();
+  start_waiting();
+}
+
+// The folder is listed first, since a round that starts meanwhile must keep its chunks.
+void BakeService::remove_stray_chunks() {
+  const auto remove = [this](Result<std::vector<Disk::Entry>> listed) {
+    has_strays_ |= !listed.value;
+    if (!listed.value) return;
+    for (const auto& [number, round] : rounds_) {
+      const std::string prefix = prefix_of(number);
+      std::erase_if(*listed.value,
+                    [&](const Disk::Entry& e) { return e.name.starts_with(prefix); });
+    }
+    const bool any = !listed.value->empty();
+    context_.runtime.run_in(
+        Runtime::Pool::kDisk,
+        [&disk = disk_, strays = std::move(*listed.value)] {
+          for (const Disk::Entry& entry : strays) disk.remove(kFolder + "/" + entry.name);
+        },
+        [this, any] { has_strays_ |= any; });  // A disk may fail to remove them.
+  };
+  context_.runtime.offload(
+      Runtime::Pool::kDisk, [&disk = disk_] { return disk.list(kFolder); }, remove);
+}
+
+}  // namespace ferry

@@ -1,0 +1,24 @@
+#pragma once
+
+#include "protocol/harbor_recipe.h"
+#include "worker/scene/job_loader.h"
+
+namespace ferry {
+
+// Makes parts of a harbor straight onto the worker's own disk. It borrows the memory of the scene,
+// so it refuses while a job is being traced.
+class PartMaker {
+ public:
+  PartMaker(WorkerContext& context, JobLoader& loader) : context_(context), loader_(loader) {}
+
+  void serve(const pb::MakePart& request, const Endpoint::Respond& respond);
+
+ private:
+  WorkerContext& context_;
+  JobLoader& loader_;
+  std::string recipe_;
+  std::optional<Harbor> harbor_;  // Kept between parts, for what it works out once.
+  uint32_t making_ = 0;
+};
+
+}  // namespace ferry

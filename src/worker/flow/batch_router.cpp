@@ -1,0 +1,252 @@
+#include "worker/flow/batch_router.h"
+
+#include <algorithm>
+
+#include "worker/flow/relay_grid.h"
+
+namespace ferry {
+namespace {
+
+constexpr size_t kFullBatchBytes = 56 * kKilobyte;
+// To carry this much a second time costs as much as a message.
+constexpr size_t kHeavyParcelBytes = 16 * kKilobyte;
+constexpr size_t kMaxShortcuts = 32;
+constexpr Duration kShortcutMemory = 5s;
+constexpr int kRoundTripsApart = 4;
+constexpr Duration kCongestedSpacing = 500ms;
+constexpr Duration kLinkMemory = 750ms;
+
+void put_with_length(Bytes& out, ByteView bytes) {
+  put(out, static_cast<uint32_t>(bytes.size()));
+  append(out, bytes);
+}
+
+ByteView take_with_length(ByteReader& reader) { return reader.take(reader.get<uint32_t>()); }
+
+// Whether it is worth a message to put the peer right.
+bool are_far_apart(Duration a, Duration b) { return std::max(a, b) > 2 * std::min(a, b) + 5ms; }
+
+}  // namespace
+
+// A batch is parcels, and then this. A parcel is its worker's number, then runs and then letters,
+// each after their length. Times are in microseconds.
+struct __attribute__((packed)) BatchRouter::Trailer {
+  uint64_t farm = 0;
+  WorkerNumber sender = kNoWorker;  // None over a shortcut, which is not paced.
+  uint32_t spacing = 0;
+  uint32_t stamp = 0;
+  uint32_t echo = 0;  // The receiver's last stamp, plus the time since that came. Zero if none.
+};
+
+BatchRouter::BatchRouter(Runtime& runtime, Endpoint& endpoint, const ClusterView& cluster,
+                         const Options& options, std::function<void(const Run&)> on_run)
+    : runtime_(runtime),
+      endpoint_(endpoint),
+      cluster_(cluster),
+      options_(options),
+      on_run_(std::move(on_run)),
+      budget_(options.threads) {}
+
+size_t BatchRouter::add(WorkerNumber to, const Run& run) {
+  Parcel& parcel = open_parcel(to);
+  const size_t before = parcel.size();
+  run.write(parcel.runs);
+  const size_t added = parcel.size() - before;
+  note_added(parcel.link, added);
+  return added;
+}
+
+bool BatchRouter::add(const Address& to, ByteView letter) {
+  const auto number = numbers_.find(to);
+  if (number == numbers_.end()) return false;
+  Parcel& parcel = open_parcel(number->second);
+  put_with_length(parcel.letters, letter);
+  if (Link& link = links_[parcel.link]; !std::exchange(link.has_letters, true)) look_by(due(link));
+  note_added(parcel.link, sizeof(uint32_t) + letter.size());
+  return true;
+}
+
+BatchRouter::Parcel& BatchRouter::open_parcel(WorkerNumber to) {
+  Parcel& parcel = parcels_[to];
+  if (parcel.link == kNoWorker) {
+    const bool relays = cluster_.live_workers.size() > options_.most_in_a_mesh;
+    parcel.link = relays ? next_on_grid(cluster_, to) : to;
+    links_[parcel.link].parcels.push_back(to);
+  }
+  return parcel;
+}
+
+void BatchRouter::note_added(WorkerNumber peer, size_t bytes) {
+  Link& link = links_[peer];
+  if (link.bytes == 0) look_by(due(link));
+  link.bytes += bytes;
+  bytes_ += bytes;
+  if (link.bytes >= kFullBatchBytes) flush(peer);
+  while (bytes_ > options_.memory / 2)
+    flush(std::ranges::max_element(links_, {}, [](auto& entry) {
+            return entry.second.bytes;
+          })->first);
+}
+
+void BatchRouter::receive(ByteView batch) {
+  try {
+    ByteReader message(batch);
+    ByteReader parcels(message.take(batch.size() - min(batch.size(), sizeof(Trailer))));
+    const auto trailer = message.get<Trailer>();
+    if (trailer.farm != cluster_.farm) return;
+    if (cluster_.live_workers.contains(WorkerNumber{trailer.sender}))
+      hear(trailer, !parcels.empty());
+    while (!parcels.empty()) unpack(parcels);
+  } catch (const BadInput& error) {
+    runtime_.warn("dropped the rest of a batch: {}", error.what());
+  }
+}
+
+void BatchRouter::hear(const Trailer& trailer, bool has_parcels) {
+  Link& link = links_[WorkerNumber{trailer.sender}];
+  link.asked = std::min(Duration(uint32_t{trailer.spacing}), kCongestedSpacing);
+  link.clock_offset = trailer.stamp - stamp();
+  if (trailer.echo != 0) {
+    const Duration taken(static_cast<int32_t>(stamp() - trailer.echo));
+    round_trip_ += (std::clamp<Duration>(taken, 0us, kCongestedSpacing) - round_trip_) / 16;
+  }
+  if (has_parcels) link.last_used = runtime_.now();
+  look_by(link.bytes > 0 ? due(link) : runtime_.now() + review_period());
+}
+
+void BatchRouter::unpack(ByteReader& parcels) {
+  const ByteView start = parcels.rest();
+  const auto to = parcels.get<WorkerNumber>();
+  ByteReader runs(take_with_length(parcels));
+  ByteReader letters(take_with_length(parcels));
+  if (to != cluster_.number) return relay(to, start.first(start.size() - parcels.rest().size()));
+  while (!runs.empty()) on_run_(Run::read(runs));
+  while (!letters.empty()) endpoint_.open_letter(take_with_length(letters));
+}
+
+// A relay cannot hold its senders back, so it drops what a stalled link would pile up.
+void BatchRouter::relay(WorkerNumber to, ByteView parcel) {
+  const Address* address = cluster_.address_of(to);
+  if (address == nullptr) return;
+  const Transport& transport = endpoint_.transport();
+  if (transport.backlog() > 2 * options_.memory && transport.backlog(*address) > kFullBatchBytes)
+    return;
+  append(links_[to].relayed, parcel);
+  note_added(to, parcel.size());
+}
+
+void BatchRouter::on_live_workers_change() {
+  numbers_.clear();
+  for (const auto& [number, peer] : cluster_.live_workers) numbers_[peer.address] = number;
+}
+
+void BatchRouter::set_idle(bool idle) { budget_.set_idle(runtime_.now(), idle); }
+
+void BatchRouter::flush(WorkerNumber peer) {
+  Link& link = links_.at(peer);
+  const bool has_parcels = link.bytes > 0;
+  if (has_parcels) link.last_used = runtime_.now();
+  Bytes batch = std::exchange(link.relayed, {});
+  for (const WorkerNumber to : std::exchange(link.parcels, {})) {
+    if (to != peer && parcels_.at(to).size() >= kHeavyParcelBytes && may_go_direct(to)) {
+      Bytes alone;
+      pack(to, alone);
+      send(to, std::move(alone), nullptr);
+    } else {
+      batch.reserve(link.bytes + kKilobyte);
+      pack(to, batch);
+    }
+  }
+  bytes_ -= std::exchange(link.bytes, 0);
+  link.has_letters = false;
+  if (has_parcels && batch.empty()) return;
+  link.last_sent = runtime_.now();
+  link.told = spacing();
+  send(peer, std::move(batch), &link);
+}
+
+bool BatchRouter::may_go_direct(WorkerNumber to) {
+  const Instant now = runtime_.now();
+  std::erase_if(shortcuts_, [&](const auto& link) { return now - link.second > kShortcutMemory; });
+  if (shortcuts_.size() >= kMaxShortcuts && !shortcuts_.contains(to)) return false;
+  shortcuts_[to] = now;
+  return true;
+}
+
+void BatchRouter::pack(WorkerNumber to, Bytes& batch) {
+  const Parcel parcel = std::move(parcels_.extract(to).mapped());
+  batch.reserve(batch.size() + parcel.size() + 64);
+  put(batch, to);
+  put_with_length(batch, parcel.runs);
+  put_with_length(batch, parcel.letters);
+}
+
+void BatchRouter::send(WorkerNumber peer, Bytes batch, const Link* link) {
+  const Address* address = cluster_.address_of(peer);
+  if (address == nullptr) return;
+  Trailer trailer{cluster_.farm};
+  if (link != nullptr) {
+    trailer.sender = cluster_.number;
+    trailer.spacing = static_cast<uint32_t>(link->told.count());
+    trailer.stamp = stamp();
+    if (link->clock_offset) trailer.echo = trailer.stamp + *link->clock_offset;
+  }
+  put(batch, trailer);
+  endpoint_.send_batch(*address, std::move(batch));
+  ++messages_sent_;
+}
+
+uint32_t BatchRouter::stamp() const {
+  return static_cast<uint32_t>(runtime_.now().time_since_epoch().count());
+}
+
+Duration BatchRouter::spacing() const {
+  return std::max(budget_.spacing(runtime_.now(), links_.size()),
+                  std::min(kRoundTripsApart * round_trip_, kCongestedSpacing));
+}
+
+// Zero if the spacing is about as long already.
+Duration BatchRouter::hold() const {
+  const Duration hold = std::min(slack_, budget_.thrifty_spacing(runtime_.now(), links_.size()));
+  return hold > spacing() * 3 / 2 ? hold : Duration{};
+}
+
+Instant BatchRouter::due(const Link& link) const {
+  const Instant affordable = link.last_sent + std::max(spacing(), link.asked);
+  if (link.has_letters || !link.relayed.empty()) return affordable;
+  return std::max(affordable, last_release_ + hold());
+}
+
+// While any link is in use, the spacing is judged afresh this often.
+Duration BatchRouter::review_period() const { return std::max<Duration>(20ms, hold() / 4); }
+
+// Looks are some way apart, so that each sends several batches for one waking of the loop.
+void BatchRouter::look_by(Instant time) {
+  const Instant now = runtime_.now();
+  time = std::clamp(std::max(time, last_look_ + spacing() / 8), now, now + review_period());
+  if (next_look_ && *next_look_ <= time) return;
+  next_look_ = time;
+  runtime_.after(time - now, [this, time] {
+    if (next_look_ == time) look();
+  });
+}
+
+void BatchRouter::look() {
+  const Instant now = last_look_ = runtime_.now();
+  next_look_.reset();
+  std::erase_if(links_, [&](const auto& entry) {
+    return entry.second.bytes == 0 && now - entry.second.last_used > kLinkMemory;
+  });
+  if (links_.empty()) round_trip_ = {};
+  const Duration own = spacing();
+  Instant next = now + review_period();
+  for (const auto& [peer, link] : links_) {
+    if (link.bytes == 0 && !are_far_apart(link.told, own)) continue;
+    const Instant time = due(link);
+    time <= now ? flush(peer) : void(next = std::min(next, time));
+  }
+  if (last_release_ + hold() <= now) last_release_ = now;
+  if (!links_.empty()) look_by(next);
+}
+
+}  // namespace ferry

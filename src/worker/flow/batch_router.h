@@ -1,0 +1,103 @@
+#pragma once
+
+#include <unordered_map>
+
+#include "protocol/wire/ray_batch.h"
+#include "worker/context.h"
+#include "worker/flow/message_budget.h"
+
+namespace ferry {
+
+// Carries runs and letters (small envelopes) between workers in as few messages as will do. All
+// that is for one worker is a parcel, and all the parcels that take one link are a batch. A batch
+// leaves when it is full, or when both ends of its link can afford another message: each batch says
+// how often its sender can. Batches also time the round trip, and grow rarer when that is long,
+// as it is when the network or the machines are overloaded.
+//
+// On a big farm a parcel goes by way of the relay grid, unless it is heavy enough to pay for a
+// message of its own. It is relayed once at most. Anything may be lost, like any message.
+class BatchRouter {
+ public:
+  struct Options {
+    uint64_t memory = 0;  // For all that waits here or in the transport.
+    uint32_t threads = 1;
+    size_t most_in_a_mesh = 0;  // A bigger live workers relays.
+  };
+
+  BatchRouter(Runtime& runtime, Endpoint& endpoint, const ClusterView& cluster,
+              const Options& options, std::function<void(const Run&)> on_run);
+
+  // Gives the bytes that the run adds.
+  size_t add(WorkerNumber to, const Run& run);
+  // False if no worker that is up has that address.
+  bool add(const Address& to, ByteView letter);
+  void receive(ByteView batch);
+
+  void on_live_workers_change();
+  void set_idle(bool idle);
+  // Runs may be held for this long at no cost to the frame. Letters are never held.
+  void set_slack(Duration slack) { slack_ = slack; }
+
+  uint64_t messages_sent() const { return messages_sent_; }
+
+ private:
+  struct Trailer;
+  struct Parcel {
+    Bytes runs;
+    Bytes letters;
+    WorkerNumber link = kNoWorker;  // For which it waits.
+
+    size_t size() const { return runs.size() + letters.size(); }
+  };
+  struct Link {
+    std::vector<WorkerNumber> parcels;
+    Bytes relayed;  // Other workers' parcels, as they came.
+    size_t bytes = 0;
+    bool has_letters = false;
+    Instant last_sent;
+    Instant last_used;                     // For a parcel, either way.
+    Duration asked{};                      // The spacing that the peer can afford,
+    Duration told{};                       // and that it believes this worker can.
+    std::optional<uint32_t> clock_offset;  // The peer's last stamp, less this worker's on arrival.
+  };
+
+  Parcel& open_parcel(WorkerNumber to);
+  void note_added(WorkerNumber peer, size_t bytes);
+  void hear(const Trailer& trailer, bool has_parcels);
+  void unpack(ByteReader& parcels);
+  void relay(WorkerNumber to, ByteView parcel);
+
+  void flush(WorkerNumber peer);
+  bool may_go_direct(WorkerNumber to);
+  void pack(WorkerNumber to, Bytes& batch);
+  void send(WorkerNumber peer, Bytes batch, const Link* link);
+
+  uint32_t stamp() const;
+  Duration spacing() const;
+  Duration hold() const;
+  Instant due(const Link& link) const;
+  Duration review_period() const;
+  void look_by(Instant time);
+  void look();
+
+  Runtime& runtime_;
+  Endpoint& endpoint_;
+  const ClusterView& cluster_;
+  const Options options_;
+  std::function<void(const Run&)> on_run_;
+
+  MessageBudget budget_;
+  std::unordered_map<Address, WorkerNumber> numbers_;
+  std::map<WorkerNumber, Parcel> parcels_;
+  std::map<WorkerNumber, Link> links_;         // Those in use lately.
+  std::map<WorkerNumber, Instant> shortcuts_;  // Links off the grid, and when each was last taken.
+  size_t bytes_ = 0;
+  Duration round_trip_{};
+  Duration slack_{};
+  Instant last_release_;  // Held batches all leave together.
+  Instant last_look_;
+  std::optional<Instant> next_look_;
+  uint64_t messages_sent_ = 0;
+};
+
+}  // namespace ferry

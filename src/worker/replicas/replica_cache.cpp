@@ -1,0 +1,84 @@
+#include "worker/replicas/replica_cache.h"
+
+#include "base/error.h"
+
+namespace ferry {
+
+ReplicaCache::ReplicaCache(const SceneIndex& scene)
+    : scene_(scene), served_(scene.regions().size()), native_(scene.assets().size()) {}
+
+void ReplicaCache::set_served(const std::vector<bool>& served) {
+  served_ = served;
+  native_.assign(native_.size(), false);
+  for (uint32_t region = 0; region < served_.size(); ++region) {
+    if (!served_[region]) continue;
+    for (const uint32_t asset : scene_.companions(region)) native_[asset] = true;
+  }
+  size_ = {};
+  for (const auto& entry : replicas_) size_ = size_ + bare_size_of(entry.first);
+  for (const auto& entry : companions_) size_ = size_ + size_of_companion(entry.first);
+}
+
+bool ReplicaCache::is_at_hand(uint32_t region) const {
+  const auto found = replicas_.find(region);
+  return served_[region] || (found != replicas_.end() && found->second);
+}
+
+void ReplicaCache::reserve(uint32_t region) {
+  size_ = size_ + size_of(region);
+  const bool is_new = replicas_.emplace(region, nullptr).second;
+  FERRY_ASSERT(is_new);
+  for (const uint32_t asset : scene_.companions(region)) ++companions_[asset].users;
+}
+
+void ReplicaCache::fill(uint32_t region, std::shared_ptr<const ResidentRegion> replica) {
+  for (const uint32_t asset : scene_.companions(region)) {
+    companions_.at(asset).companion = replica->companion(scene_.assets()[asset].asset.key);
+  }
+  replicas_.at(region) = std::move(replica);
+}
+
+void ReplicaCache::drop(uint32_t region) {
+  const size_t dropped = replicas_.erase(region);
+  FERRY_ASSERT(dropped == 1);
+  for (const uint32_t asset : scene_.companions(region)) {
+    if (--companions_.at(asset).users == 0) companions_.erase(asset);
+  }
+  size_ = size_ - size_of(region);
+}
+
+ReplicaCache::Size ReplicaCache::bare_size_of(uint32_t region) const {
+  const uint64_t bytes = scene_.regions()[region].bytes;
+  return {bytes, bytes};
+}
+
+ReplicaCache::Size ReplicaCache::size_of(uint32_t region) const {
+  Size size = bare_size_of(region);
+  for (const uint32_t asset : scene_.companions(region)) {
+    if (!companions_.contains(asset)) size = size + size_of_companion(asset);
+  }
+  return size;
+}
+
+ReplicaCache::Size ReplicaCache::size_of_companion(uint32_t asset) const {
+  const uint64_t bytes = scene_.assets()[asset].asset.bytes;
+  return {native_[asset] ? 0 : bytes, bytes};
+}
+
+std::shared_ptr<const Companion> ReplicaCache::companion(uint32_t asset) const {
+  const auto found = companions_.find(asset);
+  return found == companions_.end() ? nullptr : found->second.companion;
+}
+
+std::optional<ByteView> ReplicaCache::find_blob(const BlobId& id) const {
+  for (const auto& [region, replica] : replicas_) {
+    if (replica && scene_.regions()[region].blob == id) return replica->geometry().blob();
+  }
+  for (const auto& [asset, shared] : companions_) {
+    if (shared.companion && scene_.assets()[asset].asset.blob == id)
+      return shared.companion->blob();
+  }
+  return std::nullopt;
+}
+
+}  // namespace ferry

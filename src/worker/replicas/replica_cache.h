@@ -1,0 +1,66 @@
+#pragma once
+
+#include <map>
+
+#include "scene/resident_region.h"
+#include "scene/scene_index.h"
+
+namespace ferry {
+
+// The replicas that a worker has or is fetching, and what they take. A prototype or mask is counted
+// once however many of them use it, and is no copy if the worker serves a region that uses it.
+class ReplicaCache {
+ public:
+  struct Size {
+    uint64_t copied = 0;    // What the worker would not have without replicas.
+    uint64_t resident = 0;  // All that they keep in memory.
+
+    bool fits(Size limit) const { return copied <= limit.copied && resident <= limit.resident; }
+    Size operator+(Size more) const { return {copied + more.copied, resident + more.resident}; }
+    Size operator-(Size less) const { return {copied - less.copied, resident - less.resident}; }
+  };
+  // A replica is null until it has come.
+  using Replicas = std::map<uint32_t, std::shared_ptr<const ResidentRegion>>;
+
+  explicit ReplicaCache(const SceneIndex& scene);
+
+  // For each region, whether this worker serves it.
+  void set_served(const std::vector<bool>& served);
+  bool is_served(uint32_t region) const { return served_[region]; }
+
+  // It is served, or its replica has come.
+  bool is_at_hand(uint32_t region) const;
+
+  void reserve(uint32_t region);
+  void fill(uint32_t region, std::shared_ptr<const ResidentRegion> replica);
+  void drop(uint32_t region);
+
+  const SceneIndex& scene() const { return scene_; }
+  const Replicas& replicas() const { return replicas_; }
+  Size size() const { return size_; }
+  // Without its companions.
+  Size bare_size_of(uint32_t region) const;
+  // What reserving the region would add.
+  Size size_of(uint32_t region) const;
+  // Null unless a replica that has come uses it.
+  std::shared_ptr<const Companion> companion(uint32_t asset) const;
+  // Of a replica or a companion that has come.
+  std::optional<ByteView> find_blob(const BlobId& id) const;
+
+ private:
+  struct Shared {
+    uint32_t users = 0;
+    std::shared_ptr<const Companion> companion;
+  };
+
+  Size size_of_companion(uint32_t asset) const;
+
+  const SceneIndex& scene_;
+  std::vector<bool> served_;
+  std::vector<bool> native_;  // The assets that served regions use.
+  Replicas replicas_;
+  std::map<uint32_t, Shared> companions_;
+  Size size_;
+};
+
+}  // namespace ferry

@@ -1,0 +1,21 @@
+#pragma once
+
+#include "worker/context.h"
+#include "worker/replicas/replica_cache.h"
+#include "worker/scene/job_loader.h"
+
+namespace ferry {
+
+struct FetchedReplica {
+  std::shared_ptr<const ResidentRegion> region;  // Null if it could not be had.
+  uint64_t bytes_from_peers = 0;
+};
+
+// Gets a region, and those of its companions that are not at hand, from this worker's own disk or
+// from a peer that `server` refers it to, and failing that from `server`. Every blob is checked
+// against its id. `done` is called once, and never from inside this.
+void fetch_replica(WorkerContext& context, const std::shared_ptr<LoadedScene>& scene,
+                   const ReplicaCache& replica_cache, uint32_t region, const Address& server,
+                   std::function<void(FetchedReplica)> done);
+
+}  // namespace ferry

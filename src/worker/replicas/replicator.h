@@ -1,0 +1,83 @@
+#pragma once
+
+#include "worker/replicas/rent_or_buy.h"
+#include "worker/replicas/replica_fetch.h"
+
+namespace ferry {
+
+// Keeps copies in memory of the regions that this worker's rays need most, so that they need not
+// leave. It also copies those that it is deputy for (coordinator/scenes/hot_region_balancer.h).
+// Replicas only save time: none counts as a copy of anything, and one that cannot be had is done
+// without. There is one of these for each scene that is loaded.
+//
+// Replicas and deputies are chosen for the scene's first job in line. The others only fill the time
+// that it leaves, and it leaves most when it is stuck at one server. If they counted in full they
+// would then keep the shelf, and make the farm look evenly busy.
+//
+// A region's server refers each asker to a random earlier one. So copies spread along a tree, and
+// of n copies the server sends about ln n.
+class Replicator {
+ public:
+  Replicator(WorkerContext& context, JobLoader& loader, std::shared_ptr<LoadedScene> scene);
+
+  const std::shared_ptr<LoadedScene>& scene() const { return scene_; }
+  // A turn took so long, and that share of it was for rays that were sent here.
+  void note(const LoadedJob& job, std::span<const RegionVisits> visits, Duration time,
+            double guest_share);
+
+  void apply(const pb::ReliefPlan& plan);
+  void describe(pb::Heartbeat& heartbeat);
+  pb::RegionSurvey survey() const;
+
+  pb::Response refer(const pb::FindReplica& request);
+  // False, without responding, unless the blob is a replica's.
+  bool serve(const pb::ReadBlob& request, const Endpoint::Respond& respond);
+
+  // Those who wait for a replica are told that it will not come.
+  void turn_away_waiters();
+
+ private:
+  struct Waiter {
+    pb::ReadBlob request;
+    Endpoint::Respond respond;
+    Instant until;
+  };
+
+  void put_first(const LoadedJob& job);
+  void review_soon();
+  void review();
+  void publish();
+  void shed();
+  void drop(uint32_t region);
+  void buy();
+  void finish(uint32_t region, FetchedReplica fetched);
+  bool is_fetching(const pb::BlobRef& blob) const;
+  bool answer(const pb::ReadBlob& request, const Endpoint::Respond& respond) const;
+  void answer_waiters();
+
+  WorkerContext& context_;
+  JobLoader& loader_;
+  const std::shared_ptr<LoadedScene> scene_;
+  const SceneIndex& index_;
+  ReplicaCache replica_cache_;
+  RentOrBuy policy_;
+  std::shared_ptr<const std::vector<WorkerNumber>> servers_;
+  std::map<uint32_t, std::vector<WorkerNumber>> askers_;  // For each region that it serves.
+  std::vector<uint32_t> duties_;
+  Detours detours_;
+  std::vector<uint64_t> traced_;  // The rays in each region, on this worker.
+  VisitCounter forwarded_;        // This and the next two are since the leader was last told.
+  Duration busy_{};
+  Duration guest_time_{};
+  uint32_t first_job_ = 0;
+  std::string view_;  // That job's.
+  uint64_t later_turns_ = 0;
+  bool changed_ = false;  // Since the job loader was last told.
+  Instant last_told_;
+  std::vector<uint32_t> fetching_;
+  std::vector<Waiter> waiters_;
+  bool will_review_ = false;
+  Lifetime lifetime_;
+};
+
+}  // namespace ferry

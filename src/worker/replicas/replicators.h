@@ -1,0 +1,33 @@
+#pragma once
+
+#include "worker/replicas/replicator.h"
+
+namespace ferry {
+
+// A Replicator for each scene that the job loader has in memory, and the way to the right one.
+class Replicators {
+ public:
+  Replicators(WorkerContext& context, JobLoader& loader) : context_(context), loader_(loader) {}
+
+  // Lets go of the scenes that the job loader has let go of.
+  void follow_loader();
+  // Null if the scene is not in memory.
+  Replicator* find(const std::string& scene);
+
+  void apply(const pb::ReliefPlan& plan);
+  void forget_scene(const std::string& scene) { reliefs_.erase(scene); }
+  void describe(pb::Heartbeat& heartbeat);
+
+  pb::Response refer(const pb::FindReplica& request);
+  pb::Response survey(const pb::SurveyRegions& request);
+  // False, without responding, unless the blob is a replica's.
+  bool serve(const pb::ReadBlob& request, const Endpoint::Respond& respond);
+
+ private:
+  WorkerContext& context_;
+  JobLoader& loader_;
+  std::map<std::string, Replicator> replicators_;
+  std::map<std::string, pb::ReliefPlan> reliefs_;  // One may come before its scene is loaded.
+};
+
+}  // namespace ferry

@@ -1,0 +1,116 @@
+#include "worker/scene/scene_memory.h"
+
+#include <algorithm>
+
+namespace ferry {
+namespace {
+
+uint64_t page_bytes(const MemoryBudget& budget, uint64_t spare) {
+  return budget.pages + spare / 4 * 3;
+}
+
+// What it takes with none of its own regions in memory.
+uint64_t fixed_bytes(const LoadedScene& scene) {
+  return scene.index->blob().size() + scene.replica_bytes;
+}
+
+}  // namespace
+
+SceneMemory::SceneMemory(const BlobSource& blobs, const MemoryBudget& budget)
+    : blobs_(blobs),
+      budget_(budget),
+      pages_(page_bytes(budget, budget.scene)),
+      regions_(std::make_shared<RegionPool>(
+          0, [this](uint64_t spare) { pages_.shrink_to(page_bytes(budget_, spare)); })) {
+  pages_.shrink_to(0);
+}
+
+std::shared_ptr<LoadedScene> SceneMemory::load(std::shared_ptr<const SceneIndex> index) const {
+  return std::make_shared<LoadedScene>(std::move(index), blobs_, regions_, pages_);
+}
+
+void SceneMemory::add(std::shared_ptr<LoadedScene> scene) {
+  const std::string id = scene->index->id().hex();
+  scenes_[id] = {std::move(scene), divisions_, pages_.arrivals()};
+}
+
+std::shared_ptr<LoadedScene> SceneMemory::find(const std::string& scene) const {
+  const auto found = scenes_.find(scene);
+  return found == scenes_.end() ? nullptr : found->second.scene;
+}
+
+void SceneMemory::divide(Demand demand) {
+  ++divisions_;
+  for (auto& [id, entry] : scenes_) {
+    if (is_idle(id) && !demand.scenes.contains(id)) continue;
+    entry.divisions = divisions_;
+    entry.page_arrivals = pages_.arrivals();
+  }
+  demand_ = std::move(demand);
+  budget_regions();
+}
+
+void SceneMemory::budget_regions() {
+  uint64_t taken = 0;
+  for (const auto& [id, entry] : scenes_)
+    taken += is_idle(id) ? fixed_bytes(*entry.scene) : entry.scene->replica_bytes;
+  regions_->set_budget(room() - min(room(), taken));
+}
+
+// The busy scenes have half the room between them: equal shares, and what the others leave.
+uint64_t SceneMemory::room_for_replicas(const LoadedScene& scene) const {
+  const uint64_t half = room() / 2;
+  uint64_t others = 0;
+  for (const auto& [id, entry] : scenes_)
+    others += is_idle(id) || entry.scene.get() == &scene ? 0 : entry.scene->replica_bytes;
+  return max(half - min(half, others), half / max<size_t>(demand_.scenes.size(), 1));
+}
+
+uint64_t SceneMemory::room_to_lend() const {
+  uint64_t taken = budget_.scene / 8;  // So that some regions can still be traced.
+  for (const auto& [id, entry] : scenes_) taken += is_idle(id) ? 0 : entry.scene->replica_bytes;
+  return room() - min(room(), taken);
+}
+
+bool SceneMemory::drop(const std::string& scene) {
+  if (!is_idle(scene) || scenes_.erase(scene) == 0) return false;
+  budget_regions();
+  return true;
+}
+
+bool SceneMemory::drop_least_useful() {
+  std::vector<std::pair<uint64_t, std::string>> idle;
+  for (const auto& [id, entry] : scenes_) {
+    if (is_idle(id)) idle.emplace_back(entry.divisions, id);
+  }
+  std::ranges::sort(idle, std::greater());
+  // Without a busy scene, the last has all the room that it had.
+  const uint64_t most = demand_.scenes.empty() ? room() : room() / 4;
+  uint64_t bytes = 0;
+  size_t kept = 0;
+  for (const auto& [divisions, id] : idle) {
+    const Entry& entry = scenes_.at(id);
+    if (kept == kMaxIdleScenes || bytes + fixed_bytes(*entry.scene) > most ||
+        entry.scene->regions.is_cold() || pages_.has_turned_over_since(entry.page_arrivals)) {
+      drop(id);
+    } else {
+      bytes += fixed_bytes(*entry.scene);
+      ++kept;
+    }
+  }
+  return kept < idle.size();
+}
+
+bool SceneMemory::drop_all() {
+  if (!demand_.scenes.empty()) return false;
+  pages_.shrink_to(0);
+  return !std::exchange(scenes_, {}).empty();
+}
+
+void SceneMemory::lend_to_pages() {
+  if (scenes_.empty()) return pages_.shrink_to(0);
+  pages_.grow_back();
+  budget_regions();
+}
+
+}  // namespace ferry

@@ -1,0 +1,81 @@
+#include "worker/status/job_profiles.h"
+
+#include <algorithm>
+
+#include "protocol/api/time_spent.h"
+
+namespace ferry {
+namespace {
+
+// The message has a field for each entry, in the same order.
+void set_differences(std::span<const double> now, std::span<const double> before,
+                     google::protobuf::Message& message) {
+  const google::protobuf::Descriptor& type = *message.GetDescriptor();
+  FERRY_ASSERT(std::ssize(now) == type.field_count());
+  for (int i = 0; i < type.field_count(); ++i)
+    message.GetReflection()->SetDouble(&message, type.field(i), now[i] - before[i]);
+}
+
+auto hottest(const std::unordered_map<uint32_t, uint64_t>& visits) {
+  std::vector<std::pair<uint32_t, uint64_t>> regions(min(visits.size(), JobProfiles::kHotRegions));
+  std::partial_sort_copy(visits.begin(), visits.end(), regions.begin(), regions.end(),
+                         [](const auto& a, const auto& b) {
+                           return a.second != b.second ? a.second > b.second : a.first < b.first;
+                         });
+  return regions;
+}
+
+}  // namespace
+
+void JobProfiles::charge(std::span<const uint32_t> jobs, Instant now, const Runtime::Usage& usage,
+                         const WaitSeconds& waits) {
+  pb::TimeSpent spent;
+  set_differences(usage.activities, last_usage_.activities, *spent.mutable_working());
+  set_differences(waits, last_waits_, *spent.mutable_waiting());
+  // With a moment more each, they share equally a time in which none had a turn.
+  Duration turns{};
+  for (const uint32_t job : jobs) turns += sheets_[job].unshared += 1us;
+  for (const uint32_t job : jobs) {
+    Sheet& sheet = sheets_[job];
+    const double share = seconds(std::exchange(sheet.unshared, {})) / seconds(turns);
+    add_seconds(spent, share, sheet.sampled);
+    sheet.cpu_seconds += share * (usage.cpu_seconds - last_usage_.cpu_seconds);
+    sheet.thread_seconds += share * threads_ * seconds(now - last_charged_);
+  }
+  last_charged_ = now;
+  last_usage_ = usage;
+  last_waits_ = waits;
+
+  for (auto& [job, sheet] : sheets_) {
+    if (sheet.visits.size() <= kHotRegions || std::ranges::count(jobs, job) > 0) continue;
+    const auto kept = hottest(sheet.visits);
+    sheet.visits = Visits(kept.begin(), kept.end());
+  }
+}
+
+void JobProfiles::count_visits(uint32_t job, uint32_t region, uint64_t visits) {
+  Sheet& sheet = sheets_[job];
+  sheet.all_visits += visits;
+  sheet.visits[region] += visits;
+}
+
+pb::JobProfile JobProfiles::report(uint32_t job) const {
+  pb::JobProfile report;
+  const auto found = sheets_.find(job);
+  if (found == sheets_.end()) return report;
+  const Sheet& sheet = found->second;
+
+  pb::TimeSpent& time = *report.mutable_time() = sheet.sampled;
+  const double unsampled = max(0.0, sheet.cpu_seconds - total_seconds(time.working()));
+  time.mutable_working()->set_other(time.working().other() + unsampled);
+  time.set_held_up(max(0.0, sheet.thread_seconds - total_seconds(time)));
+
+  report.set_visits(sheet.all_visits);
+  for (const auto& [region, visits] : hottest(sheet.visits)) {
+    report.add_hot_regions(region);
+    report.add_hot_visits(visits);
+  }
+  return report;
+}
+
+}  // namespace ferry

@@ -1,0 +1,48 @@
+#pragma once
+
+#include <map>
+#include <span>
+#include <unordered_map>
+
+#include "protocol/explanation.pb.h"
+#include "worker/trace/thread_meter.h"
+
+namespace ferry {
+
+// Where this worker's time went for each job, and which regions its rays visited most. The clocks
+// cannot tell jobs apart, so those that are traced together share the time as they did the turns.
+class JobProfiles {
+ public:
+  static constexpr size_t kHotRegions = 16;
+
+  explicit JobProfiles(uint32_t threads) : threads_(threads) {}
+
+  // Shares all the time since the last call among `jobs`, by their numbers. Of any other job only
+  // the hottest regions are kept, so a finished one takes a few hundred bytes.
+  void charge(std::span<const uint32_t> jobs, Instant now, const Runtime::Usage& usage,
+              const WaitSeconds& waits);
+  void count_turn(uint32_t job, Duration length) { sheets_[job].unshared += length; }
+  void count_visits(uint32_t job, uint32_t region, uint64_t visits);
+  void forget(uint32_t job) { sheets_.erase(job); }
+
+  pb::JobProfile report(uint32_t job) const;
+
+ private:
+  using Visits = std::unordered_map<uint32_t, uint64_t>;
+  struct Sheet {
+    pb::TimeSpent sampled;
+    double cpu_seconds = 0;
+    double thread_seconds = 0;  // What the compute threads could have done.
+    Duration unshared{};        // Its turns since the last charge.
+    uint64_t all_visits = 0;
+    Visits visits;
+  };
+
+  uint32_t threads_;
+  std::map<uint32_t, Sheet> sheets_;
+  Instant last_charged_;
+  Runtime::Usage last_usage_;
+  WaitSeconds last_waits_{};
+};
+
+}  // namespace ferry

@@ -1,0 +1,22 @@
+#pragma once
+
+#include "worker/storage/blob_sync.h"
+
+namespace ferry {
+
+// A worker's side of collecting blobs (coordinator/blobs/blob_gc.h). It deletes only what its own
+// plan does not want, the leader has then named, and it has not vouched for in between.
+class BlobGcAgent {
+ public:
+  BlobGcAgent(WorkerContext& context, const BlobSync& blob_sync);
+
+  pb::Response take_stock();
+  void discard(const pb::Stock& condemned, const Endpoint::Respond& respond);
+
+ private:
+  WorkerContext& context_;
+  const BlobSync& blob_sync_;
+  Lifetime lifetime_;
+};
+
+}  // namespace ferry

@@ -1,0 +1,110 @@
+#include "worker/storage/blob_service.h"
+
+#include "base/system/activity.h"
+#include "protocol/wire/blob_transfer.h"
+
+namespace ferry {
+namespace {
+
+constexpr size_t kMaxWaitingCalls = 4096;
+constexpr size_t kCrowd = 4;
+constexpr uint64_t kLongQueueBytes = 16 * kMegabyte;
+
+std::span<uint8_t> writable(std::string& text) {
+  return {reinterpret_cast<uint8_t*>(text.data()), text.size()};
+}
+
+uint64_t memory_for(const pb::Request& request) {
+  if (request.has_read_blob()) return min(kBlobChunkBytes, request.read_blob().blob().bytes());
+  return request.write_blob().data().size();
+}
+
+// Only the reader can check a blob of many chunks, and it would never tell this worker of a
+// failure. So such a blob is scrubbed again once it has been copied.
+std::string read_chunk(BlobStore& blobs, const pb::ReadBlob& request) {
+  const ScopedActivity doing(Activity::kLoading);
+  const BlobId id = blob_id(request.blob());
+  const uint64_t size = request.blob().bytes();
+  if (size <= kBlobChunkBytes) return std::string(text_of(blobs.read(id)));
+  if (request.offset() + kBlobChunkBytes >= size) blobs.scrub_again(id);
+  std::string data(min(kBlobChunkBytes, size - min(size, request.offset())), '\0');
+  blobs.read_part(id, request.offset(), writable(data));
+  return data;
+}
+
+pb::Response carry_out(BlobStore& blobs, const pb::Request& request) {
+  pb::Response response;
+  if (request.has_read_blob()) {
+    response.set_data(read_chunk(blobs, request.read_blob()));
+  } else if (request.has_list_blobs()) {
+    // Before and after, since a blob may pass from either list to the other meanwhile.
+    const std::string doubted = pack_ids(blobs.in_doubt());
+    response.set_data(pack_ids(blobs.vouch_for_all()));
+    response.set_doubted(doubted + pack_ids(blobs.in_doubt()));
+  } else {
+    const pb::BlobChunk& chunk = request.write_blob();
+    blobs.write_chunk(blob_id(chunk.blob()), chunk.blob().bytes(), chunk.offset(),
+                      bytes_of(chunk.data()));
+  }
+  return response;
+}
+
+}  // namespace
+
+void BlobService::serve(pb::Request request, Endpoint::Respond respond) {
+  if (request.has_read_blob()) {
+    if (chunk_reads_.size() >= kMaxWaitingCalls)
+      return respond(error_response("too many reads are waiting"));
+    if (is_crowded(request.read_blob())) return respond(error_response(kCrowdedSource));
+    chunk_reads_.push_back({std::move(request), std::move(respond)});
+    start_waiting();
+  } else if (request.has_write_blob() &&
+             bytes_in_hand_ > context_.budget.sending + 8 * kBlobChunkBytes) {
+    respond(error_response("too many writes are waiting"));
+  } else {
+    start({std::move(request), std::move(respond)});
+  }
+}
+
+bool BlobService::is_crowded(const pb::ReadBlob& read) const {
+  if (read.offset() > 0) return false;
+  size_t alike = 0;
+  uint64_t bytes = 0;
+  for (const Call& call : chunk_reads_) {
+    const pb::BlobRef& blob = call.request.read_blob().blob();
+    alike += blob.id() == read.blob().id() ? 1 : 0;
+    bytes += blob.bytes();
+  }
+  return alike >= kCrowd && bytes > kLongQueueBytes;
+}
+
+void BlobService::start(Call call) {
+  const uint64_t bytes = memory_for(call.request);
+  bytes_in_hand_ += bytes;
+  context_.runtime.offload(
+      Runtime::Pool::kDisk,
+      [&blobs = context_.blobs, request = std::move(call.request)] {
+        return carry_out(blobs, request);
+      },
+      [this, bytes, respond = std::move(call.respond)](Result<pb::Response> result) {
+        bytes_in_hand_ -= bytes;
+        respond(result.value ? std::move(*result.value) : error_response(result.error));
+        start_waiting();
+      });
+}
+
+void BlobService::start_waiting() {
+  while (!chunk_reads_.empty()) {
+    if (bytes_in_hand_ > context_.budget.sending / 2) return;
+    if (context_.endpoint.transport().backlog() > context_.budget.sending) break;
+    start(std::move(chunk_reads_.front()));
+    chunk_reads_.pop_front();
+  }
+  if (chunk_reads_.empty() || std::exchange(will_look_again_, true)) return;
+  context_.runtime.after(2ms, [this] {
+    will_look_again_ = false;
+    start_waiting();
+  });
+}
+
+}  // namespace ferry

@@ -1,0 +1,244 @@
+#include "worker/storage/blob_sync.h"
+
+#include <algorithm>
+
+#include "protocol/wire/blob_transfer.h"
+
+namespace ferry {
+namespace {
+
+constexpr size_t kBlobsPerRound = 512;
+constexpr int kParallelFetches = 2;
+constexpr Duration kLocateTimeout = 5s;
+constexpr Duration kPauseAfterFailure = 1s;
+
+}  // namespace
+
+BlobSync::BlobSync(WorkerContext& context, std::function<void(const std::string&)> on_change)
+    : context_(context), on_change_(std::move(on_change)) {
+  lifetime_.every(context.runtime, 100ms, [this] { review(); });
+}
+
+void BlobSync::apply(const pb::ScenePlan& plan) {
+  std::vector<Blob> common{{blob_id(plan.index()), plan.index().bytes()}};
+  for (const pb::BlobRef& image : plan.images()) common.push_back({blob_id(image), image.bytes()});
+  Scene& scene = scenes_[plan.index().id()];
+  scene.common = std::move(common);
+  scene.repair = plan.repair();
+  if (!std::ranges::equal(scene.planned, plan.regions())) {
+    scene.planned.assign(plan.regions().begin(), plan.regions().end());
+    scene.listed = false;
+  }
+  stale_ = true;
+}
+
+void BlobSync::apply(const pb::JobPlan& plan) {
+  if (job_blobs_.contains(plan.job())) return;
+  std::vector<Blob>& blobs = job_blobs_[plan.job()];
+  blobs = {{blob_id(plan.shot()), plan.shot().bytes()}};
+  for (const pb::BlobRef& image : plan.images()) blobs.push_back({blob_id(image), image.bytes()});
+  stale_ = true;
+}
+
+pb::SceneReport BlobSync::report(const std::string& scene) const {
+  return scenes_.at(scene).report;
+}
+
+std::optional<std::set<BlobId>> BlobSync::wanted() const {
+  std::set<BlobId> ids;
+  const auto add = [&](const std::vector<Blob>& blobs) {
+    for (const Blob& blob : blobs) ids.insert(blob.id);
+  };
+  for (const auto& entry : job_blobs_) add(entry.second);
+  for (const auto& [id, scene] : scenes_) {
+    if (!scene.listed && context_.blobs.has(scene.common[0].id)) return std::nullopt;
+    add(scene.common);
+    for (const RegionBlobs& region : scene.regions) add(region.blobs);
+  }
+  return ids;
+}
+
+void BlobSync::review() {
+  if (const uint64_t changes = context_.blobs.changes(); stale_ || changes != changes_seen_) {
+    stale_ = satisfied_ = false;
+    changes_seen_ = changes;
+    update_reports();
+  }
+  list_next_scene();
+  start_round();
+}
+
+std::vector<BlobSync::RegionBlobs> BlobSync::list_blobs(const SceneIndex& index,
+                                                        std::span<const uint32_t> regions) {
+  std::map<uint32_t, std::vector<Blob>> blobs;
+  for (const uint32_t region : regions) {
+    if (region >= index.regions().size()) throw BadInput("the scene has no region {}", region);
+    blobs[region] = {{index.regions()[region].blob, index.regions()[region].bytes}};
+    for (const uint32_t companion : index.companions(region)) {
+      const Asset& asset = index.assets()[companion].asset;
+      blobs[region].push_back({asset.blob, asset.bytes});
+    }
+  }
+  for (const SceneIndex::AssetRecord& record : index.assets()) {
+    if (record.asset.kind != AssetKind::kTexture || !blobs.contains(record.home)) continue;
+    blobs[record.home].push_back({record.asset.blob, record.asset.bytes});
+  }
+  std::vector<RegionBlobs> listed;
+  listed.reserve(blobs.size());
+  for (auto& [region, own] : blobs) listed.push_back({region, std::move(own)});
+  return listed;
+}
+
+// One at a time, since each needs its index in memory for a moment.
+void BlobSync::list_next_scene() {
+  const auto next = std::ranges::find_if(scenes_, [&](const auto& entry) {
+    return !entry.second.listed && context_.blobs.has(entry.second.common[0].id);
+  });
+  if (listing_ || next == scenes_.end()) return;
+  listing_ = true;
+  context_.runtime.offload(
+      Runtime::Pool::kDisk,
+      [&blobs = context_.blobs, id = next->second.common[0].id, planned = next->second.planned] {
+        return list_blobs(SceneIndex(blobs.read(id), blobs.name_of(id)), planned);
+      },
+      [this, id = next->first,
+       planned = next->second.planned](Result<std::vector<RegionBlobs>> result) {
+        listing_ = false;
+        if (!result.value)
+          return context_.runtime.warn("cannot read scene {}: {}", LogField("scene", id),
+                                       result.error);
+        if (const auto scene = scenes_.find(id); scene != scenes_.end()) {
+          scene->second.regions = std::move(*result.value);
+          scene->second.listed = scene->second.planned == planned;
+          stale_ = true;
+          review();
+        }
+      });
+}
+
+void BlobSync::update_reports() {
+  const auto has_all = [&](const std::vector<Blob>& blobs) {
+    const auto vouch = [&](const Blob& blob) { return context_.blobs.vouch_for(blob.id); };
+    return std::ranges::count_if(blobs, vouch) == std::ssize(blobs);
+  };
+  for (auto& [id, scene] : scenes_) {
+    pb::SceneReport report;
+    report.set_scene(id);
+    report.set_has_common_blobs(has_all(scene.common));
+    for (const RegionBlobs& region : scene.regions) {
+      if (has_all(region.blobs)) report.add_whole_regions(region.region);
+    }
+    if (report.SerializeAsString() == scene.report.SerializeAsString()) continue;
+    scene.report = std::move(report);
+    on_change_(id);
+  }
+}
+
+// From a random place in the list, so that blobs that cannot be had do not hold up the rest.
+std::vector<pb::BlobRef> BlobSync::lacking() const {
+  std::vector<Blob> blobs;
+  const auto consider = [&](const std::vector<Blob>& wanted) {
+    for (const Blob& blob : wanted) {
+      if (!context_.blobs.has(blob.id)) blobs.push_back(blob);
+    }
+  };
+  for (const auto& entry : job_blobs_) consider(entry.second);
+  for (const auto& [id, scene] : scenes_) {
+    if (!scene.repair) continue;
+    consider(scene.common);
+    for (const RegionBlobs& region : scene.regions) consider(region.blobs);
+  }
+
+  std::vector<pb::BlobRef> chosen;
+  std::set<BlobId> seen;
+  const size_t start = blobs.empty() ? 0 : context_.runtime.random() % blobs.size();
+  for (size_t i = 0; i < blobs.size() && chosen.size() < kBlobsPerRound; ++i) {
+    const Blob& blob = blobs[(start + i) % blobs.size()];
+    if (seen.insert(blob.id).second) chosen.push_back(blob_ref(blob.id, blob.bytes));
+  }
+  return chosen;
+}
+
+void BlobSync::start_round() {
+  if (satisfied_ || fetching_ > 0 || context_.runtime.now() < next_round_) return;
+  const std::vector<pb::BlobRef> blobs = lacking();
+  satisfied_ = blobs.empty();
+  if (satisfied_) return;
+  ++fetching_;
+  locate(blobs, std::exchange(had_failure_, false), [this](std::vector<Fetch> fetches) {
+    round_.assign(fetches.begin(), fetches.end());
+    fetching_ = kParallelFetches;
+    for (int i = 0; i < kParallelFetches; ++i) fetch_next();
+  });
+}
+
+void BlobSync::fetch_next() {
+  while (!round_.empty() && round_.front().sources.empty()) {
+    had_failure_ = true;
+    round_.pop_front();
+  }
+  if (round_.empty()) {
+    if (--fetching_ == 0 && had_failure_) next_round_ = context_.runtime.now() + kPauseAfterFailure;
+    return;
+  }
+  const Fetch fetch = std::move(round_.front());
+  round_.pop_front();
+  const auto store = [this, blob = fetch.blob](uint64_t offset, std::string chunk,
+                                               const TransferDone& resume) {
+    context_.runtime.offload(
+        Runtime::Pool::kDisk,
+        [&blobs = context_.blobs, blob, offset, chunk = std::move(chunk)] {
+          blobs.write_chunk(blob_id(blob), blob.bytes(), offset, bytes_of(chunk));
+          return true;
+        },
+        [resume](const Result<bool>& result) { resume(result.error); });
+  };
+  stream_blob(context_.endpoint, fetch.blob, fetch.sources, store,
+              [this](const std::string& error) {
+                had_failure_ |= !error.empty();
+                if (!error.empty() && error != kCrowdedSource) {
+                  // The cause is likely to last: a source is down, or this disk is full. Ask again
+                  // later.
+                  context_.runtime.warn("cannot fetch a blob: {}", error);
+                  round_.clear();
+                }
+                fetch_next();
+              });
+}
+
+void BlobSync::locate(const std::vector<pb::BlobRef>& blobs, bool fresh, const Located& done) {
+  pb::Request request;
+  request.mutable_locate_blobs()->set_fresh(fresh);
+  for (const pb::BlobRef& blob : blobs) request.mutable_locate_blobs()->add_ids(blob.id());
+  context_.endpoint.call(context_.cluster.leader, std::move(request), kLocateTimeout,
+                         [this, blobs, done](const pb::Response& response) {
+                           std::vector<Fetch> fetches;
+                           for (const pb::BlobRef& blob : blobs) {
+                             const auto index = static_cast<int>(fetches.size());
+                             std::vector<Address>& sources =
+                                 fetches.emplace_back(Fetch{blob}).sources;
+                             if (index >= response.sources_size()) continue;
+                             sources.assign(response.sources(index).addresses().begin(),
+                                            response.sources(index).addresses().end());
+                             std::erase(sources, context_.endpoint.transport().address());
+                           }
+                           done(std::move(fetches));
+                         });
+}
+
+void BlobSync::load(const pb::BlobRef& blob, const std::function<void(Result<Bytes>)>& done) {
+  if (const BlobId id = blob_id(blob); context_.blobs.has(id)) {
+    context_.runtime.offload(
+        Runtime::Pool::kDisk, [&blobs = context_.blobs, id] { return blobs.read(id); }, done);
+    return;
+  }
+  locate({blob}, load_failed_, [this, done](const std::vector<Fetch>& fetches) {
+    download_blob(context_.endpoint, fetches[0].blob, fetches[0].sources,
+                  [this, done](Result<Bytes> result) {
+                    load_failed_ = !result.value;
+                    done(std::move(result));
+                  });
+  });
+}
+
+}  // namespace ferry

@@ -1,0 +1,156 @@
+#include "worker/textures/page_server.h"
+
+#include <set>
+
+#include "base/system/activity.h"
+#include "store/byte_stream.h"
+
+namespace ferry {
+namespace {
+
+constexpr size_t kMaxWaitingCalls = 4096;
+constexpr size_t kMaxPagesRead = 256;
+// A read that has the disk's thread to itself costs five times as much, so each waits for company.
+constexpr Duration kGathering = 4ms;
+
+std::vector<PageName> names_in(const pb::ReadPages& request) {
+  std::vector<PageName> names;
+  for (ByteReader reader(bytes_of(request.names())); !reader.empty();) {
+    names.push_back(reader.get<PageName>());
+    if (names.size() > kMaxPagesInACall || names.back().bytes > kMaxPageBytes)
+      throw BadInput("too much was asked for");
+  }
+  return names;
+}
+
+}  // namespace
+
+std::span<uint8_t> PageServer::Call::room_for(const PageName& name, size_t place) {
+  return {reinterpret_cast<uint8_t*>(&pages[place]), name.bytes};
+}
+
+void PageServer::serve(const pb::ReadPages& request, Endpoint::Respond respond) {
+  const ScopedActivity doing(Activity::kPaging);
+  Call call{.respond = std::move(respond)};
+  uint32_t place = 0;
+  for (const PageName& name : names_in(request)) {
+    if (const std::optional<WorkerNumber> source = refer(request, name)) {
+      pb::PageReferral& referral = *call.response.add_referrals();
+      referral.set_page(place);
+      referral.set_worker(*source);
+    } else {
+      call.names.push_back(name);
+    }
+    ++place;
+  }
+  if (call.names.empty() || !is_link_full()) {
+    Call at_once = call;
+    fill_from_cache(at_once);
+    if (at_once.lacking.empty()) return answer(at_once);
+  }
+  if (waiting_.size() >= kMaxWaitingCalls)
+    return call.respond(error_response("too many reads are waiting"));
+  waiting_.push_back(std::move(call));
+  if (!std::exchange(is_under_way_, true))
+    context_.runtime.after(kGathering, [this] { start_reading(); });
+}
+
+// Nothing, if this worker is to serve the page.
+std::optional<WorkerNumber> PageServer::refer(const pb::ReadPages& request, const PageName& name) {
+  const auto asker = static_cast<WorkerNumber>(request.asker());
+  if (asker == context_.cluster.number) return std::nullopt;
+  if (request.mode() == pb::ReadPages::IF_CACHED) {
+    const bool has = loader_.pages().contains(name.texture, name.offset);
+    return has && !is_link_full() ? std::nullopt : std::optional(kNoWorker);
+  }
+  const Instant now = context_.runtime.now();
+  const WorkerNumber peer =
+      request.mode() == pb::ReadPages::MAY_REFER ? referrals_.refer(name, asker, now) : kNoWorker;
+  if (context_.cluster.address_of(peer) == nullptr) {
+    referrals_.note_served(name, asker, now);
+    return std::nullopt;
+  }
+  if (now - std::exchange(last_referral_, now) > 1min)
+    context_.runtime.info("many workers want its textures, so it refers them to each other");
+  return peer;
+}
+
+void PageServer::fill_from_cache(Call& call) const {
+  size_t bytes = 0;
+  for (const PageName& name : call.names) bytes += name.bytes;
+  call.pages.resize(bytes);
+  size_t place = 0;
+  for (const PageName& name : call.names) {
+    if (!loader_.pages().copy(name.texture, name.offset, call.room_for(name, place)))
+      call.lacking.emplace_back(name, place);
+    place += name.bytes;
+  }
+}
+
+bool PageServer::is_link_full() const {
+  return context_.endpoint.transport().backlog() > context_.budget.sending;
+}
+
+void PageServer::start_reading() {
+  const ScopedActivity doing(Activity::kPaging);
+  if (is_link_full()) return context_.runtime.after(kGathering, [this] { start_reading(); });
+  const auto calls = std::make_shared<std::vector<Call>>();
+  const size_t most = min(kMaxPagesRead, context_.budget.sending / 2 / kMaxPageBytes);
+  for (size_t pages = 0; pages <= most && !waiting_.empty(); waiting_.pop_front()) {
+    Call& call = calls->emplace_back(std::move(waiting_.front()));
+    pages += call.names.size();
+    fill_from_cache(call);
+  }
+  context_.runtime.run_in(
+      Runtime::Pool::kDisk, [&blobs = context_.blobs, calls] { read_lacking(blobs, *calls); },
+      [this, calls] {
+        const ScopedActivity answering(Activity::kPaging);
+        for (Call& call : *calls) {
+          for (const auto& [name, place] : call.lacking) {
+            if (call.error.empty())
+              loader_.pages().insert(name.texture, name.offset, call.room_for(name, place));
+          }
+          answer(call);
+        }
+        waiting_.empty() ? void(is_under_way_ = false) : start_reading();
+      });
+}
+
+void PageServer::read_lacking(const BlobStore& blobs, std::vector<Call>& calls) {
+  const ScopedActivity doing(Activity::kPaging);
+  std::vector<BlobStore::Part> parts;
+  for (Call& call : calls) {
+    for (const auto& [name, place] : call.lacking)
+      parts.push_back({name.texture, name.offset, call.room_for(name, place)});
+  }
+  blobs.read_parts(parts);
+  std::set<BlobId> examined;
+  auto next = parts.begin();
+  for (Call& call : calls) {
+    for (const auto& [name, place] : call.lacking) {
+      const BlobStore::Part& part = *next++;
+      if (part.error.empty() && is_intact_page(part.into, name.offset)) continue;
+      call.error = part.error.empty()
+                       ? blobs.name_of(name.texture) + " has a page that fails its checksum"
+                       : part.error;
+      if (!examined.insert(name.texture).second) continue;
+      if (blobs.is_as_made(part)) {
+        call.malformed = text_of(bytes_of(std::span(&name, 1)));
+      } else if (part.error.empty()) {
+        blobs.doubt(name.texture);
+      }
+    }
+  }
+}
+
+void PageServer::answer(Call& call) {
+  if (call.error.empty()) {
+    call.response.set_data(std::move(call.pages));
+  } else {
+    call.response = error_response(call.error);
+    call.response.set_malformed_page(call.malformed);
+  }
+  call.respond(std::move(call.response));
+}
+
+}  // namespace ferry

@@ -1,0 +1,42 @@
+#pragma once
+
+#include <map>
+
+#include "protocol/wire/ray_batch.h"
+#include "render/texturing.h"
+
+namespace ferry {
+
+// A hit that lacked a texture page. It keeps the texels of each lookup as soon as it has seen their
+// page, so no page has to stay for it, and it gets shaded however small the cache is.
+struct ParkedHit {
+  Ticket ticket;
+  PathRay path;
+  Hit hit;
+  std::vector<TexelRead> reads;
+
+  size_t memory() const { return 2 * sizeof(ParkedHit) + allocated_bytes(reads); }
+};
+
+// The texels that parked hits bring back with them.
+class HeldTexels {
+ public:
+  void add(const TexelRead& read) { texels_[key_of(read.asset, read.quad)] = read.texels.value(); }
+
+  bool read(uint32_t asset, const TexelQuad& quad, Texels& texels) const {
+    const auto found = texels_.find(key_of(asset, quad));
+    if (found != texels_.end()) texels = found->second;
+    return found != texels_.end();
+  }
+
+ private:
+  using Key = std::array<uint32_t, 3>;
+
+  static Key key_of(uint32_t asset, const TexelQuad& quad) {
+    return {asset, quad.page.offset, quad.first};
+  }
+
+  std::map<Key, Texels> texels_;
+};
+
+}  // namespace ferry

@@ -1,0 +1,244 @@
+#include "worker/tiles/film_keeper.h"
+
+#include "base/system/activity.h"
+#include "render/proof.h"
+#include "shading/shot_json.h"
+
+namespace ferry {
+namespace {
+
+constexpr int kMaxFetches = 4;
+constexpr int kTilesPerFetch = 8;
+constexpr size_t kMaxWaitingReads = 1024;
+constexpr Duration kFetchTimeout = 10s;
+
+pb::Response as_they_are(std::span<const TileStore::State> states) {
+  pb::Response response;
+  for (const TileStore::State& state : states) response.add_states(state->data(), state->size());
+  return response;
+}
+
+pb::Response as_proofs(std::span<const TileStore::State> states, const pb::ProofOrder& order) {
+  const ScopedActivity doing(Activity::kFilm);
+  const Shot shot = parse_shot(order.bare_shot(), "the shot of a proof");
+  const PreviewEncoder press(shot, order.layer(), order.step());
+  const TileGrid tiles = film_tiles(shot);
+  pb::Response response;
+  for (const TileStore::State& state : states) {
+    const TileStateName name = name_of_tile_state(*state);
+    if (name.tile >= tiles.count()) throw BadInput("the shot has no tile {}", name.tile);
+    TileSums sums(tiles.rect(name.tile), press.layout().channel_count());
+    add_tile_state(*state, sums);
+    const std::vector<uint16_t> values = press.print(sums, name.samples);
+    pb::Proof& proof = *response.add_proofs();
+    proof.set_tile(name.tile);
+    proof.set_samples(name.samples);
+    proof.set_values(values.data(), values.size() * sizeof(uint16_t));
+  }
+  return response;
+}
+
+}  // namespace
+
+FilmKeeper::FilmKeeper(WorkerContext& context, Disk& disk, std::function<void(JobId)> on_change)
+    : context_(context),
+      store_(context.runtime, disk, [this, on_change = std::move(on_change)](JobId job) {
+        fetch_wanted();
+        on_change(job);
+      }) {
+  lifetime_.every(context.runtime, 30s, [this] { store_.scrub(200ms); });
+  lifetime_.every(context.runtime, 1s, [this] {
+    store_.reread();
+    for (const auto& entry : films_) find_wanted(entry.first);
+    fetch_wanted();
+  });
+}
+
+void FilmKeeper::apply(const pb::JobPlan& plan) {
+  Film film{.tiles = {plan.tiles().begin(), plan.tiles().end()}, .refines = plan.refines()};
+  std::ranges::sort(film.tiles, {}, &pb::TilePlan::tile);
+  for (const pb::TilePlan& tile : plan.tiles()) {
+    if (tile.duty() == pb::TilePlan::FIRST) film.own.push_back(tile.tile());
+  }
+  films_[plan.job()] = std::move(film);
+  for (const pb::TilePlan& tile : plan.tiles()) {
+    // A tile that is being traced again has not reached its recorded count, and needs its last
+    // state.
+    store_.drop_below(
+        {plan.job(), tile.tile(), min(tile.recorded(), progress(plan.job(), tile.tile()))});
+  }
+  find_wanted(plan.job());
+  fetch_wanted();
+}
+
+void FilmKeeper::forget_job(JobId job) {
+  films_.erase(job);
+  store_.drop_job(job);
+}
+
+std::span<const uint32_t> FilmKeeper::own_tiles(JobId job) const {
+  const auto film = films_.find(job);
+  if (film == films_.end()) return {};
+  return film->second.own;
+}
+
+uint32_t FilmKeeper::progress(JobId job, uint32_t tile) const {
+  const pb::TilePlan* plan = plan_of(job, tile);
+  return max(store_.highest(job, tile), plan != nullptr ? plan->best() : 0);
+}
+
+const pb::TilePlan* FilmKeeper::plan_of(JobId job, uint32_t tile) const {
+  const auto film = films_.find(job);
+  if (film == films_.end()) return nullptr;
+  const auto plan = std::ranges::lower_bound(film->second.tiles, tile, {}, &pb::TilePlan::tile);
+  return plan == film->second.tiles.end() || plan->tile() != tile ? nullptr : &*plan;
+}
+
+void FilmKeeper::commit(const TileStateName& from, uint32_t end,
+                        const std::shared_ptr<TileSums>& unit, const std::function<void()>& done) {
+  const TileStateName name{from.job, from.tile, end};
+  store_.get(from, [this, from, name, unit, done](const TileStore::State& before) {
+    if (from.samples > 0 && !before) return done();
+    context_.runtime.offload(
+        Runtime::Pool::kDisk,
+        [name, unit, before] {
+          const ScopedActivity doing(Activity::kFilm);
+          if (before) add_tile_state(*before, *unit);
+          unit->mattes().settle(name.samples);
+          return std::make_shared<const Bytes>(encode_tile_state(name, *unit));
+        },
+        [this, name, done](const Result<TileStore::State>& result) {
+          if (result.value) keep(name, *result.value);
+          done();
+        });
+  });
+}
+
+void FilmKeeper::keep(const TileStateName& name, const TileStore::State& state) {
+  const ScopedActivity doing(Activity::kFilm);
+  const pb::TilePlan* plan = plan_of(name.job, name.tile);
+  if (plan == nullptr) return;
+  store_.put(name, state);
+  if (const Address* partner = context_.cluster.address_of(plan->partner())) {
+    pb::Envelope envelope;
+    envelope.set_tile_state(state->data(), state->size());
+    context_.endpoint.notify(*partner, std::move(envelope));
+  }
+}
+
+void FilmKeeper::receive(ByteView state) {
+  const ScopedActivity doing(Activity::kFilm);
+  const std::optional<TileStateName> name = check_tile_state(state);
+  if (!name || store_.unsynced_bytes() > context_.budget.units / 2) return;
+  if (plan_of(name->job, name->tile) == nullptr) return;
+  store_.put(*name, std::make_shared<Bytes>(state.begin(), state.end()));
+}
+
+void FilmKeeper::serve(const pb::ReadTiles& request, const Endpoint::Respond& respond) {
+  const int count = request.tiles_size();
+  if (count == 0 || count > kMaxTilesPerRequest || count != request.samples_size()) {
+    throw BadInput("the list of tiles is malformed");
+  }
+  if (waiting_reads_.size() >= kMaxWaitingReads)
+    return respond(error_response("too many reads are waiting"));
+  waiting_reads_.emplace_back(request, respond);
+  start_reads();
+}
+
+// However many clients fetch images at once, only a request or two of states are in memory.
+void FilmKeeper::start_reads() {
+  while (!waiting_reads_.empty() && states_in_hand_ < kMaxTilesPerRequest) {
+    if (context_.endpoint.transport().backlog() > 2 * context_.budget.sending) {
+      if (std::exchange(will_look_again_, true)) return;
+      return context_.runtime.after(2ms, [this] {
+        will_look_again_ = false;
+        start_reads();
+      });
+    }
+    read(waiting_reads_.front().first, waiting_reads_.front().second);
+    waiting_reads_.pop_front();
+  }
+}
+
+void FilmKeeper::read(const pb::ReadTiles& request, const Endpoint::Respond& respond) {
+  struct Gathering {
+    pb::ReadTiles request;
+    std::vector<TileStore::State> states;
+    int left;
+  };
+  const int count = request.tiles_size();
+  states_in_hand_ += count;
+  const auto finish = [this, count, respond](pb::Response response) {
+    respond(std::move(response));
+    states_in_hand_ -= count;
+    start_reads();
+  };
+  const auto gathering = std::make_shared<Gathering>(Gathering{request, {}, count});
+  const auto take = [this, gathering, finish](const TileStore::State& state) {
+    if (state) gathering->states.push_back(state);
+    if (--gathering->left > 0) return;
+    if (!gathering->request.has_proof()) return finish(as_they_are(gathering->states));
+    context_.runtime.offload(
+        Runtime::Pool::kDisk,
+        [gathering] { return as_proofs(gathering->states, gathering->request.proof()); },
+        [finish](Result<pb::Response> result) {
+          finish(result.value ? std::move(*result.value) : error_response(result.error));
+        });
+  };
+  for (int i = 0; i < count; ++i)
+    store_.get({request.job(), request.tiles(i), request.samples(i)}, take);
+}
+
+void FilmKeeper::describe(JobId job, pb::JobReport& report) const {
+  for (const TileStateName& name : store_.synced(job)) {
+    report.add_tiles(name.tile);
+    report.add_samples(name.samples);
+  }
+}
+
+void FilmKeeper::find_wanted(JobId job) {
+  for (const pb::TilePlan& plan : films_.at(job).tiles) {
+    if (plan.duty() != pb::TilePlan::NONE && plan.best() > store_.highest(job, plan.tile()))
+      wanted_.emplace(job, plan.tile());
+  }
+}
+
+void FilmKeeper::fetch_wanted() {
+  while (!wanted_.empty() && fetches_ < kMaxFetches && has_room()) {
+    const JobId job = wanted_.begin()->first;
+    pb::Request request;
+    pb::ReadTiles& read = *request.mutable_read_tiles();
+    const Address* source = nullptr;
+    for (auto next = wanted_.begin();
+         next != wanted_.end() && next->first == job && read.tiles_size() < kTilesPerFetch;) {
+      const pb::TilePlan* plan = plan_of(job, next->second);
+      const Address* holder =
+          plan != nullptr ? context_.cluster.address_of(plan->source()) : nullptr;
+      if (holder != nullptr && plan->best() > store_.highest(job, next->second)) {
+        const JobId owner = plan->inherited() ? films_.at(job).refines : job;
+        if (source != nullptr && (source != holder || read.job() != owner)) break;
+        source = holder;
+        read.set_job(owner);
+        read.add_tiles(plan->tile());
+        read.add_samples(plan->best());
+      }
+      next = wanted_.erase(next);
+    }
+    if (source == nullptr) continue;
+    ++fetches_;
+    const auto take = [this, job, owner = read.job()](const pb::Response& response) {
+      --fetches_;
+      for (const std::string& state : response.states()) receive_for(job, owner, bytes_of(state));
+      fetch_wanted();
+    };
+    context_.endpoint.call(*source, std::move(request), kFetchTimeout, take);
+  }
+}
+
+void FilmKeeper::receive_for(JobId job, JobId asked_for, ByteView state) {
+  if (asked_for == job) return receive(state);
+  const std::optional<TileStateName> name = check_tile_state(state);
+  if (name && name->job == asked_for) receive(rename_tile_state(state, job));
+}
+
+}  // namespace ferry

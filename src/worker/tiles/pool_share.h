@@ -1,0 +1,23 @@
+#pragma once
+
+#include "base/math/math.h"
+
+namespace ferry {
+
+// How much of a fixed pool is in use, by one job and by all of them.
+struct PoolUse {
+  uint64_t own = 0;
+  uint64_t all = 0;
+};
+
+// How much more one of so many jobs may take. The last quarter of the pool is only for those that
+// have less than an equal share. So a job alone has it all, and one that is held up cannot hold up
+// the others.
+constexpr uint64_t room_in_pool(uint64_t pool, PoolUse use, uint64_t jobs) {
+  const auto below = [](uint64_t limit, uint64_t used) { return limit - min(limit, used); };
+  const uint64_t common = below(pool - pool / 4, use.all);
+  const uint64_t reserved = below(divide_up(pool, max<uint64_t>(jobs, 1)), use.own);
+  return min(max(common, reserved), below(pool, use.all));
+}
+
+}  // namespace ferry

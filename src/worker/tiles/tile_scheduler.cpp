@@ -1,0 +1,309 @@
+#include "worker/tiles/tile_scheduler.h"
+
+#include "store/byte_stream.h"
+#include "worker/tiles/pool_share.h"
+#include "worker/trace/bundle.h"
+
+namespace ferry {
+namespace {
+
+// Some tens of milliseconds: long enough to be worth a message, and little to lose or to wait for.
+constexpr uint64_t kPathsInAPiece = 4096;
+constexpr uint64_t kRaysInAPath = 16;
+constexpr size_t kUnitsPerThread = 64;
+constexpr int kMaxPiecesInALoan = 64;
+// A keeper is behind a borrower if it has this many times as much of its patch left. So early in a
+// frame chance moves no work, and yet all patches end together.
+constexpr float kBehind = 1.15F;
+
+// A piece is overdue after this many times as long as loans take. Each race doubles that.
+constexpr int kLateness = 3;
+constexpr Duration kFirstLoanTime = 500ms;
+constexpr Duration kLeastLoanTime = 80ms;
+constexpr Duration kMostLoanTime = 4s;
+constexpr uint32_t kMaxDoublings = 4;
+
+constexpr uint64_t kPathsInACost = 16;
+
+// A home that swept across its patch would swamp one server after another, faster than replicas and
+// deputies can follow. In this order its rays go to the same places all through a pass.
+std::vector<uint32_t> scattered(std::span<const uint32_t> patch) {
+  constexpr uint32_t kGoldenTurn = 0x9e3779b1;
+  std::vector<uint32_t> tiles(patch.begin(), patch.end());
+  std::ranges::sort(tiles, {}, [](uint32_t tile) { return tile * kGoldenTurn; });
+  return tiles;
+}
+
+// What a unit counts for in the pool: its sums, if it is a whole tile.
+}  // namespace
+
+TileScheduler::TileScheduler(WorkerContext& context, const JobLoader& loader, FilmKeeper& keeper,
+                             std::function<void()> wake)
+    : context_(context),
+      loader_(loader),
+      keeper_(keeper),
+      wake_(std::move(wake)),
+      loan_time_(kFirstLoanTime) {}
+
+void TileScheduler::review() {
+  std::erase_if(units_, [&](const auto& entry) {
+    return !entry.second.committing && loader_.ready_by_id(entry.first.job) == nullptr;
+  });
+  std::erase_if(costs_,
+                [&](const auto& entry) { return loader_.ready_by_id(entry.first) == nullptr; });
+  next_units_.clear();
+  for (const JobId job : loader_.planned()) {
+    if (const LoadedJob* loaded = loader_.ready(job_number(job))) plan_units(*loaded);
+  }
+  for (auto& entry : units_) {
+    for (Slot& slot : entry.second.slots) {
+      const bool is_lost = context_.cluster.address_of(slot.borrower) == nullptr;
+      if (is_lost && !slot.is_here && !slot.is_done) slot = {};
+    }
+  }
+  commit_traced();
+}
+
+void TileScheduler::plan_units(const LoadedJob& job) {
+  const Shot& shot = job.frame->shot;
+  const std::vector<uint32_t> tiles = scattered(keeper_.own_tiles(job.id));
+  std::set<TileStateName> in_line;
+  for (uint32_t position = 0; position < tiles.size(); ++position) {
+    TileStateName next{job.id, tiles[position], keeper_.progress(job.id, tiles[position])};
+    for (; units_.contains(next); next.samples = units_.at(next).end) in_line.insert(next);
+    if (next.samples < shot.samples && next.tile < film_tiles(shot).count()) {
+      next_units_.insert(
+          {{job.id, pass_of(next.samples, shot.samples)}, position, next.tile, next.samples});
+    }
+  }
+  // The others do not follow on from any state here, so they could hold their buffers for ever.
+  std::erase_if(units_, [&](const auto& entry) {
+    return entry.first.job == job.id && !entry.second.committing && !in_line.contains(entry.first);
+  });
+}
+
+void TileScheduler::commit_traced() {
+  for (auto& [from, unit] : units_) {
+    if (unit.committing || !std::ranges::all_of(unit.slots, &Slot::is_done) ||
+        !keeper_.can_commit(from)) {
+      continue;
+    }
+    unit.committing = true;
+    const uint64_t paths = unit.sums->rect().area() * (unit.end - from.samples);
+    costs_[from.job][from.tile] = static_cast<uint32_t>(kPathsInACost * unit.rays / paths);
+    keeper_.commit(from, unit.end, unit.sums, [this, done = from] {
+      units_.erase(done);
+      commit_traced();
+      wake_();
+    });
+  }
+}
+
+std::optional<Piece> TileScheduler::take(JobId job) { return give(context_.cluster.number, {job}); }
+
+uint32_t TileScheduler::next_pass(JobId job) const {
+  const std::optional<Choice> choice = choose(context_.cluster.number, {job});
+  return choice ? choice->rank.pass : kNoPass;
+}
+
+float TileScheduler::share_left(JobId job) const {
+  const LoadedJob* loaded = loader_.ready_by_id(job);
+  if (loaded == nullptr) return 0;
+  const uint32_t samples = loaded->frame->shot.samples;
+  uint64_t left = 0;
+  for (const NextUnit& next : next_units_) left += next.rank.job == job ? samples - next.first : 0;
+  const uint64_t all = max<uint64_t>(keeper_.own_tiles(job).size() * samples, 1);
+  return static_cast<float>(left) / static_cast<float>(all);
+}
+
+pb::Response TileScheduler::lend(const pb::Borrow& request) {
+  pb::Response response;
+  const auto borrower = static_cast<WorkerNumber>(request.borrower());
+  const LoadedJob* job = loader_.ready_by_id(request.job());
+  if (job == nullptr || context_.cluster.address_of(borrower) == nullptr ||
+      borrower == context_.cluster.number) {
+    return response;
+  }
+  const bool is_behind = share_left(job->id) > kBehind * request.share_left();
+  const Rank bound{job->id, is_behind ? kNoPass : request.before_pass()};
+  for (uint32_t paths = 0; paths < request.paths() && response.pieces_size() < kMaxPiecesInALoan;) {
+    const std::optional<Piece> piece = give(borrower, bound);
+    if (!piece) break;
+    piece->write(*response.add_pieces());
+    paths += piece->paths(job->frame->shot);
+  }
+  return response;
+}
+
+std::optional<TileScheduler::Choice> TileScheduler::choose(WorkerNumber taker, Rank bound) const {
+  std::optional<Choice> best;
+  const auto consider = [&](const Choice& choice) {
+    if (choice.rank >= bound) return;
+    if (!best || std::tie(choice.rank, choice.preference) < std::tie(best->rank, best->preference))
+      best = choice;
+  };
+  for (const auto& [from, unit] : units_) {
+    if (from.job != bound.job) continue;
+    for (uint32_t index = 0; index < unit.slots.size(); ++index) {
+      if (unit.slots[index].is_done) continue;
+      if (unit.slots[index].times_given == 0) {
+        const bool is_its_own = unit.opened_by == taker;
+        consider({unit.rank, is_its_own ? Preference::kItsOwnUnit : Preference::kAnothersUnit, from,
+                  index});
+        break;
+      }
+      if (is_overdue(unit.slots[index], taker))
+        consider({unit.rank, Preference::kRace, from, index});
+    }
+  }
+  const auto next = next_units_.lower_bound({{bound.job, 0}});
+  if (next != next_units_.end() && next->rank < bound && has_room_for(bound.job))
+    consider({next->rank, Preference::kNewUnit});
+  return best;
+}
+
+bool TileScheduler::is_overdue(const Slot& slot, WorkerNumber taker) const {
+  if (taker == context_.cluster.number ? slot.is_here : slot.borrower == taker) return false;
+  const Duration patience =
+      kLateness * loan_time_ * (1 << min(slot.times_given - 1, kMaxDoublings));
+  return context_.runtime.now() - slot.given_at >= patience;
+}
+
+bool TileScheduler::has_room_for(JobId job) const {
+  if (loader_.ready_by_id(job) == nullptr || !keeper_.has_room()) return false;
+  PoolUse count{0, units_.size()};
+  PoolUse bytes;
+  for (const auto& [from, unit] : units_) {
+    bytes.all += unit.bytes;
+    if (from.job != job) continue;
+    bytes.own += unit.bytes;
+    ++count.own;
+  }
+  const size_t jobs = context_.cluster.lineup.size();
+  return units_.size() < 2 ||
+         (room_in_pool(kUnitsPerThread * context_.options.threads, count, jobs) > 0 &&
+          room_in_pool(context_.budget.units / 4, bytes, jobs) > 0);
+}
+
+std::optional<Piece> TileScheduler::give(WorkerNumber taker, Rank bound) {
+  std::optional<Choice> choice = choose(taker, bound);
+  if (!choice) return std::nullopt;
+  if (choice->preference == Preference::kNewUnit)
+    choice->unit = open(next_units_.extract(unit_to_open(taker, choice->rank)).value(), taker);
+
+  Unit& unit = units_.at(choice->unit);
+  Slot& slot = unit.slots[choice->slot];
+  const WorkerNumber self = context_.cluster.number;
+  if (taker == self) {
+    slot.is_here = true;
+  } else {
+    slot.borrower = taker;
+  }
+  slot.given_at = context_.runtime.now();
+  const uint32_t top = choice->slot * unit.rows_in_a_piece;
+  const uint32_t rows = min(unit.rows_in_a_piece, unit.sums->rect().height() - top);
+  const uint64_t paths =
+      uint64_t{rows} * unit.sums->rect().width() * (unit.end - choice->unit.samples);
+  JobCounters& tally = context_.job_counters[job_number(choice->unit.job)];
+  if (taker != self) tally.lent_paths += paths;
+  if (slot.times_given++ > 0) tally.raced_paths += paths;
+  return Piece{
+      choice->unit.job, choice->unit.tile, choice->unit.samples, top, rows, unit.age, self};
+}
+
+// The home works from the front of its tiles and borrowers from the back, each keeping to the tiles
+// that it has begun.
+std::set<TileScheduler::NextUnit>::const_iterator TileScheduler::unit_to_open(WorkerNumber taker,
+                                                                              Rank rank) const {
+  const auto front = next_units_.lower_bound({rank});
+  if (taker == context_.cluster.number) return front;
+  const auto back = std::prev(next_units_.lower_bound({{rank.job, rank.pass + 1}}));
+  for (auto next = back; next != front; --next) {
+    const auto before = units_.lower_bound({rank.job, next->tile});
+    if (before == units_.end() || before->first.job != rank.job ||
+        before->first.tile != next->tile || before->second.opened_by == taker) {
+      return next;
+    }
+  }
+  return back;
+}
+
+TileStateName TileScheduler::open(const NextUnit& next, WorkerNumber taker) {
+  const JobId job = next.rank.job;
+  const Frame& frame = *loader_.ready_by_id(job)->frame;
+  const Shot& shot = frame.shot;
+  const uint32_t end = unit_end(next.first, shot.samples);
+  if (end < shot.samples)
+    next_units_.insert({{job, pass_of(end, shot.samples)}, next.position, next.tile, end});
+
+  // A piece is also no more than a small worker has room for.
+  const PixelRect rect = film_tiles(shot).rect(next.tile);
+  const uint64_t paths =
+      min(kPathsInAPiece, context_.budget.rays / kTypicalRayBytes / kRaysInAPath);
+  const auto rows = static_cast<uint32_t>(
+      clamp<uint64_t>(paths / rect.width() / (end - next.first), 1, rect.height()));
+  const size_t tiles = max<size_t>(keeper_.own_tiles(job).size(), next.position + 1);
+  const TileStateName from{job, next.tile, next.first};
+  units_.try_emplace(
+      from, Unit{.rank = next.rank,
+                 .bytes = frame.film.pixel_bytes() * kTileSide * kTileSide,
+                 .age = static_cast<uint16_t>(size_t{next.rank.pass} * kAgesInAPass +
+                                              size_t{next.position} * kAgesInAPass / tiles),
+                 .end = end,
+                 .rows_in_a_piece = rows,
+                 .opened_by = taker,
+                 .sums = std::make_shared<TileSums>(rect, frame.film.channel_count()),
+                 .slots = std::vector<Slot>(divide_up(rect.height(), rows))});
+  return from;
+}
+
+// A piece that was cut by another keeper, or in another life, is as good if it is the same rows.
+bool TileScheduler::wants(const Piece& piece) const {
+  const auto found = units_.find({piece.job, piece.tile, piece.first_sample});
+  if (found == units_.end()) return false;
+  const Unit& unit = found->second;
+  const uint32_t height = unit.sums->rect().height();
+  return piece.top < height && piece.top % unit.rows_in_a_piece == 0 &&
+         piece.rows == min(unit.rows_in_a_piece, height - piece.top) &&
+         !unit.slots[piece.top / unit.rows_in_a_piece].is_done;
+}
+
+void TileScheduler::add(const Piece& piece, const TileSums& sums, uint64_t rays) {
+  if (!wants(piece)) return;
+  Unit& unit = units_.at({piece.job, piece.tile, piece.first_sample});
+  unit.slots[piece.top / unit.rows_in_a_piece].is_done = true;
+  unit.rays += rays;
+  unit.sums->add(sums);
+  commit_traced();
+}
+
+void TileScheduler::receive(const pb::TracedPiece& traced) {
+  const Piece piece = Piece::from(traced.piece(), context_.cluster.number);
+  const LoadedJob* job = loader_.ready_by_id(piece.job);
+  if (job == nullptr || !wants(piece)) return;
+  const Unit& unit = units_.at({piece.job, piece.tile, piece.first_sample});
+  TileSums sums(piece.rect(job->frame->shot), unit.sums->channel_count());
+  ByteReader reader(bytes_of(traced.sums()));
+  reader.add_tile(sums);
+  if (!reader.empty()) throw BadInput("a piece's sums have the wrong size");
+
+  const Slot& slot = unit.slots[piece.top / unit.rows_in_a_piece];
+  if (slot.times_given > 0) {
+    // Quick to rise, since a race that is run too soon is wasted.
+    const Duration out = context_.runtime.now() - slot.given_at;
+    loan_time_ = std::clamp(loan_time_ + (out - loan_time_) / (out > loan_time_ ? 2 : 4),
+                            kLeastLoanTime, kMostLoanTime);
+  }
+  add(piece, sums, traced.rays());
+}
+
+void TileScheduler::describe(JobId job, pb::JobReport& report) const {
+  const auto costs = costs_.find(job);
+  if (costs == costs_.end()) return;
+  for (const auto& [tile, cost] : costs->second) {
+    report.add_costed_tiles(tile);
+    report.add_costs(cost);
+  }
+}
+
+}  // namespace ferry

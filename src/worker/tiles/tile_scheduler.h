@@ -1,0 +1,98 @@
+#pragma once
+
+#include "worker/scene/job_loader.h"
+#include "worker/tiles/film_keeper.h"
+#include "worker/tiles/piece.h"
+
+namespace ferry {
+
+// The units of the tiles that a worker is first keeper of. It cuts them into pieces, gives those to
+// its own home or lends them to others, and commits a unit when every piece has come back.
+//
+// A piece is added to its unit once, by whoever brings it first. So one that is overdue is simply
+// given out again: the same rule races a slow worker, and makes good a loan that was lost.
+class TileScheduler {
+ public:
+  // `wake` is called when there may be a piece to take.
+  TileScheduler(WorkerContext& context, const JobLoader& loader, FilmKeeper& keeper,
+                std::function<void()> wake);
+
+  // Works out what is left to do, from the plan and the keeper's states.
+  void review();
+  // Hands over each traced unit whose tile has reached the unit's first sample.
+  void commit_traced();
+
+  // For this worker's own home, which must see it through unless it stops being wanted.
+  std::optional<Piece> take(JobId job);
+  // The pass of what `take` would give; kNoPass if nothing.
+  uint32_t next_pass(JobId job) const;
+  // Of the samples of this keeper's tiles, those that nobody has begun.
+  float share_left(JobId job) const;
+  bool wants(const Piece& piece) const;
+  void add(const Piece& piece, const TileSums& sums, uint64_t rays);
+
+  // To a borrower that is in a later pass, or clearly further through its own patch.
+  pb::Response lend(const pb::Borrow& request);
+  // Throws BadInput.
+  void receive(const pb::TracedPiece& traced);
+
+  void describe(JobId job, pb::JobReport& report) const;
+
+ private:
+  // One that has not been opened.
+  struct NextUnit {
+    Rank rank;
+    uint32_t position = 0;  // Among this keeper's tiles.
+    uint32_t tile = 0;
+    uint32_t first = 0;
+
+    friend auto operator<=>(const NextUnit&, const NextUnit&) = default;
+  };
+  struct Slot {
+    bool is_done = false;
+    bool is_here = false;
+    WorkerNumber borrower = kNoWorker;  // The latest.
+    uint32_t times_given = 0;
+    Instant given_at;
+  };
+  struct Unit {
+    Rank rank;
+    uint64_t bytes = 0;
+    uint16_t age = 0;
+    uint32_t end = 0;  // Sample.
+    uint32_t rows_in_a_piece = 0;
+    WorkerNumber opened_by = kNoWorker;
+    std::shared_ptr<TileSums> sums;
+    std::vector<Slot> slots;
+    uint64_t rays = 0;
+    bool committing = false;
+  };
+  // Within a pass, a taker keeps to tiles that nobody else is tracing for as long as there are any.
+  enum class Preference { kItsOwnUnit, kNewUnit, kAnothersUnit, kRace };
+  struct Choice {
+    Rank rank;
+    Preference preference = Preference::kRace;
+    TileStateName unit;
+    uint32_t slot = 0;
+  };
+
+  void plan_units(const LoadedJob& job);
+  // Of the bound's job, in an earlier pass.
+  std::optional<Choice> choose(WorkerNumber taker, Rank bound) const;
+  bool is_overdue(const Slot& slot, WorkerNumber taker) const;
+  bool has_room_for(JobId job) const;
+  std::optional<Piece> give(WorkerNumber taker, Rank bound);
+  std::set<NextUnit>::const_iterator unit_to_open(WorkerNumber taker, Rank rank) const;
+  TileStateName open(const NextUnit& next, WorkerNumber taker);
+
+  WorkerContext& context_;
+  const JobLoader& loader_;
+  FilmKeeper& keeper_;
+  std::function<void()> wake_;
+  std::set<NextUnit> next_units_;                        // One for each unfinished tile.
+  std::map<TileStateName, Unit> units_;                  // By the state that each adds to.
+  std::map<JobId, std::map<uint32_t, uint32_t>> costs_;  // Of tiles, as they are reported.
+  Duration loan_time_;                                   // How long loans have lately been out.
+};
+
+}  // namespace ferry

@@ -1,0 +1,132 @@
+#include "worker/tiles/work_stealer.h"
+
+#include "store/byte_stream.h"
+
+namespace ferry {
+namespace {
+
+constexpr uint32_t kPathsPerThread = 2048;
+constexpr size_t kMaxPiecesInHand = 256;
+constexpr Duration kCallTimeout = 10s;
+// A keeper that is slow to answer holds up the next question no longer than this.
+constexpr Duration kAnswerPatience = 100ms;
+// A keeper that refused is asked again after the longer, or at once from a later pass. A worker
+// with none of that job's work starts at the shorter and doubles it.
+constexpr Duration kShortestRest = 25ms;
+constexpr Duration kLongestRest = 800ms;
+
+}  // namespace
+
+WorkStealer::WorkStealer(WorkerContext& context, const JobLoader& loader,
+                         const TileScheduler& scheduler, std::function<void()> wake)
+    : context_(context), loader_(loader), scheduler_(scheduler), wake_(std::move(wake)) {}
+
+void WorkStealer::apply(const pb::JobPlan& plan) {
+  suggested_[plan.job()].assign(plan.lenders().begin(), plan.lenders().end());
+}
+
+void WorkStealer::review() {
+  std::erase_if(suggested_,
+                [&](const auto& entry) { return !loader_.is_planned(job_number(entry.first)); });
+  std::erase_if(refusals_,
+                [&](const auto& entry) { return !suggested_.contains(entry.first.first); });
+  std::erase_if(in_hand_, [&](const Piece& piece) { return !is_wanted(piece); });
+}
+
+void WorkStealer::look_for_work(std::span<const Rank> wishes) {
+  const Instant now = context_.runtime.now();
+  if (!in_hand_.empty() || wishes.empty()) return;
+  if (!being_asked_.empty() && now < asked_at_ + kAnswerPatience)
+    return wake_at(asked_at_ + kAnswerPatience);
+
+  for (const auto [job, own_pass] : wishes) {
+    if (own_pass == 0) continue;
+    std::vector<WorkerNumber> workers = suggested_[job];
+    if (last_lender_ && last_lender_->first == job)
+      workers.insert(workers.begin(), last_lender_->second);
+    for (const WorkerNumber worker : workers) {
+      const Lender lender{job, worker};
+      if (being_asked_.contains(lender) || context_.cluster.address_of(worker) == nullptr) continue;
+      const auto refusal = refusals_.find(lender);
+      if (refusal == refusals_.end() || refusal->second.own_pass < own_pass ||
+          now >= refusal->second.ask_again_at) {
+        return ask(lender, own_pass);
+      }
+      if (own_pass == kNoPass) wake_at(refusal->second.ask_again_at);
+    }
+  }
+}
+
+void WorkStealer::ask(const Lender& lender, uint32_t own_pass) {
+  pb::Request request;
+  pb::Borrow& borrow = *request.mutable_borrow();
+  borrow.set_job(lender.first);
+  borrow.set_borrower(context_.cluster.number);
+  borrow.set_before_pass(own_pass);
+  borrow.set_share_left(scheduler_.share_left(lender.first));
+  borrow.set_paths(kPathsPerThread * context_.options.threads);
+  being_asked_.insert(lender);
+  asked_at_ = context_.runtime.now();
+  if (Refusal& refusal = refusals_[lender]; refusal.own_pass < own_pass || refusal.times == 0)
+    refusal = {own_pass};
+  context_.endpoint.call(*context_.cluster.address_of(lender.second), std::move(request),
+                         kCallTimeout,
+                         [this, lender](const pb::Response& response) { hear(lender, response); });
+}
+
+void WorkStealer::hear(const Lender& lender, const pb::Response& response) {
+  being_asked_.erase(lender);
+  const LoadedJob* job = loader_.ready_by_id(lender.first);
+  if (job == nullptr) return wake_();
+  for (const pb::Piece& lent : response.pieces()) {
+    const Piece piece = Piece::from(lent, lender.second);
+    if (piece.job == job->id && piece.is_part_of(job->frame->shot) &&
+        in_hand_.size() < kMaxPiecesInHand) {
+      in_hand_.push_back(piece);
+    }
+  }
+  if (response.pieces().empty()) {
+    Refusal& refusal = refusals_[lender];
+    const Duration doubled = kShortestRest * (1 << min(refusal.times++, 8U));
+    refusal.ask_again_at =
+        context_.runtime.now() +
+        (refusal.own_pass == kNoPass ? std::min(doubled, kLongestRest) : kLongestRest);
+    if (last_lender_ == lender) last_lender_.reset();
+  } else {
+    refusals_.erase(lender);
+    last_lender_ = lender;
+  }
+  wake_();
+}
+
+void WorkStealer::wake_at(Instant time) {
+  const Instant now = context_.runtime.now();
+  if (alarm_ > now && alarm_ <= time) return;
+  alarm_ = time;
+  context_.runtime.after(time - now, wake_);
+}
+
+std::optional<Piece> WorkStealer::take() {
+  if (in_hand_.empty()) return std::nullopt;
+  const Piece piece = in_hand_.front();
+  in_hand_.pop_front();
+  return piece;
+}
+
+bool WorkStealer::is_wanted(const Piece& piece) const {
+  return loader_.ready_by_id(piece.job) != nullptr &&
+         context_.cluster.address_of(piece.keeper) != nullptr;
+}
+
+void WorkStealer::give_back(const Piece& piece, const TileSums& sums, uint64_t rays) {
+  if (!is_wanted(piece)) return;
+  Bytes encoded;
+  put_tile(encoded, sums);
+  pb::Envelope envelope;
+  piece.write(*envelope.mutable_traced_piece()->mutable_piece());
+  envelope.mutable_traced_piece()->set_sums(encoded.data(), encoded.size());
+  envelope.mutable_traced_piece()->set_rays(rays);
+  context_.endpoint.notify(*context_.cluster.address_of(piece.keeper), std::move(envelope));
+}
+
+}  // namespace ferry

@@ -1,0 +1,55 @@
+#pragma once
+
+#include <deque>
+
+#include "render/film.h"
+#include "worker/tiles/tile_scheduler.h"
+
+namespace ferry {
+
+// Gets a home work from keepers that are behind its own, so that the whole farm finishes each pass
+// together whatever the tiles cost and however fast the machines are. It asks
+// those that the leader suggests, nearest on the screen first, and stays with one while it lends.
+class WorkStealer {
+ public:
+  // `wake` is called when a piece has come, or it is time to ask again.
+  WorkStealer(WorkerContext& context, const JobLoader& loader, const TileScheduler& scheduler,
+              std::function<void()> wake);
+
+  void apply(const pb::JobPlan& plan);
+  void review();
+
+  // Asks for work, unless it has some in hand or on its way. `wishes` are the jobs to ask for, in
+  // order, each with the pass that the home's own keeper is in.
+  void look_for_work(std::span<const Rank> wishes);
+  std::optional<Piece> take();
+  // Whether its keeper could still have a use for it.
+  bool is_wanted(const Piece& piece) const;
+  void give_back(const Piece& piece, const TileSums& sums, uint64_t rays);
+
+ private:
+  using Lender = std::pair<JobId, WorkerNumber>;
+  struct Refusal {
+    uint32_t own_pass = 0;  // When it asked.
+    uint32_t times = 0;
+    Instant ask_again_at;
+  };
+
+  void ask(const Lender& lender, uint32_t own_pass);
+  void hear(const Lender& lender, const pb::Response& response);
+  void wake_at(Instant time);
+
+  WorkerContext& context_;
+  const JobLoader& loader_;
+  const TileScheduler& scheduler_;
+  std::function<void()> wake_;
+  std::map<JobId, std::vector<WorkerNumber>> suggested_;
+  std::optional<Lender> last_lender_;
+  std::map<Lender, Refusal> refusals_;
+  std::set<Lender> being_asked_;
+  Instant asked_at_;
+  Instant alarm_;
+  std::deque<Piece> in_hand_;
+};
+
+}  // namespace ferry

@@ -1,0 +1,33 @@
+#include "worker/trace/bundle.h"
+
+namespace ferry {
+
+void Bundle::add(const Ticket& ticket, ByteView records, size_t count) {
+  append(rays_, records);
+  note_added(ticket, records.size(), count);
+}
+
+void Bundle::add(const Ticket& ticket, const PathRay& path, const Hit& hit) {
+  const size_t before = rays_.size();
+  RayRecord::write(rays_, path, hit, {});
+  note_added(ticket, rays_.size() - before, 1);
+}
+
+void Bundle::note_added(const Ticket& ticket, size_t bytes, size_t count) {
+  FERRY_ASSERT(starts_.paths == 0);
+  if (shares_.empty() || shares_.back().ticket != ticket) shares_.push_back({ticket});
+  shares_.back().bytes += static_cast<uint32_t>(bytes);
+  ray_count_ += count;
+}
+
+void Bundle::drop_if(const std::function<bool(const Ticket&)>& is_useless) {
+  if (std::ranges::none_of(shares_, is_useless, &Share::ticket)) return;
+  Bundle kept;
+  for_each_share([&](const Ticket& ticket, ByteView records) {
+    if (!is_useless(ticket))
+      kept.add(ticket, records, RayRecord::measure(records, records.size()).rays);
+  });
+  *this = std::move(kept);
+}
+
+}  // namespace ferry

@@ -1,0 +1,63 @@
+#pragma once
+
+#include <algorithm>
+#include <functional>
+
+#include "protocol/wire/ray_batch.h"
+#include "protocol/wire/ray_record.h"
+
+namespace ferry {
+
+// What a waiting ray takes, with its share of the bookkeeping.
+inline constexpr uint64_t kTypicalRayBytes = 64;
+
+// Some of a unit's paths, not yet started. They are numbered through each pixel's samples in turn.
+struct PathRange {
+  PixelRect tile;
+  uint32_t first_sample = 0;
+  uint32_t samples = 0;
+  uint32_t first_path = 0;
+  uint32_t paths = 0;
+};
+
+// Work on one job: rays of any of its attempts, or paths of one attempt to start.
+class Bundle {
+ public:
+  Bundle() = default;
+  Bundle(const Ticket& ticket, const PathRange& starts)
+      : shares_{{ticket}}, starts_(starts), ray_count_(starts.paths) {}
+
+  void add(const Ticket& ticket, ByteView records, size_t count);
+  // A hit that is final.
+  void add(const Ticket& ticket, const PathRay& path, const Hit& hit);
+  void drop_if(const std::function<bool(const Ticket&)>& is_useless);
+
+  // Calls `visit(ticket, records)`. An attempt may have several shares.
+  template <typename Visit>
+  void for_each_share(Visit visit) const {
+    ByteReader rays(rays_);
+    for (const Share& share : shares_) visit(share.ticket, rays.take(share.bytes));
+  }
+
+  uint32_t job() const { return shares_.front().ticket.job; }
+  uint16_t age() const { return shares_.front().ticket.age; }
+  const PathRange& starts() const { return starts_; }
+  size_t ray_count() const { return ray_count_; }
+  size_t ray_bytes() const { return rays_.size(); }
+  size_t memory() const { return allocated_bytes(rays_, shares_) + 200; }
+
+ private:
+  struct Share {
+    Ticket ticket;
+    uint32_t bytes = 0;
+  };
+
+  void note_added(const Ticket& ticket, size_t bytes, size_t count);
+
+  Bytes rays_;  // RayRecords.
+  std::vector<Share> shares_;
+  PathRange starts_;
+  size_t ray_count_ = 0;
+};
+
+}  // namespace ferry

@@ -1,0 +1,273 @@
+#include "worker/trace/bundle_tracer.h"
+
+#include "base/system/activity.h"
+
+namespace ferry {
+namespace {
+
+constexpr size_t kRaysPerWave = 256;
+// Beyond this, a ray has its region read at once.
+constexpr size_t kMostWaiting = 4096;
+
+// A hit may have come from another worker.
+bool has_hit(const SiteGeometry& geometry, const Hit& hit) {
+  const Region& region = geometry.region.geometry();
+  if (hit.instance == Hit::kNone) return hit.triangle < region.triangles.size();
+  return hit.instance < region.instances.size() &&
+         hit.triangle <
+             geometry.region.prototype(region.instances[hit.instance].prototype).triangles.size();
+}
+
+}  // namespace
+
+BundleTracer::BundleTracer(const LoadedJob& job, WorkerNumber self)
+    : job_(job_number(job.id)),
+      scene_(job.scene),
+      frame_(job.frame),
+      map_(frame_->scene->map()),
+      self_(self),
+      regions_(scene_->regions),
+      caster_(map_, regions_, *this),
+      shader_(*frame_, *this),
+      visits_(job.routes->workers.size()),
+      outbox_(frame_->shot) {}
+
+TraceOutput BundleTracer::trace(std::span<const Bundle> bundles, const Routes& routes,
+                                const HeldTexels* held) {
+  const ScopedActivity doing(Activity::kForwarding);
+  routes_ = &routes;
+  held_ = held;
+  try {
+    for (const Bundle& bundle : bundles) {
+      bundle.for_each_share([&](const Ticket& ticket, ByteView records) {
+        const Attempt attempt = outbox_.enter(ticket);
+        records.empty() ? start_paths(attempt, bundle.starts()) : unpack(attempt, records);
+      });
+    }
+    run_waves_of(1);
+    while (waiting_.size() > 0) admit_waiting();
+  } catch (const Error& error) {
+    give_up(bundles, error);
+  }
+  regions_.let_go();
+  output_.hops = outbox_.forwarded();
+  output_.post = outbox_.take();
+  output_.visits = visits_.take();
+  return std::exchange(output_, {});
+}
+
+// A pixel's samples nearly all start in one region. If the first starts on another worker they are
+// all sent there unborn, so that only that worker makes them and reads the map for them. Once a
+// pixel starts here its neighbours are taken to, which makes this free for paths that stay.
+void BundleTracer::start_paths(Attempt attempt, const PathRange& range) {
+  const ScopedActivity doing(Activity::kTracing);
+  std::optional<uint32_t> abroad;
+  for (uint32_t index = range.first_path; index < range.first_path + range.paths; ++index) {
+    const uint32_t place = index / range.samples;
+    const Pixel pixel{static_cast<uint16_t>(range.tile.x0 + place % range.tile.width()),
+                      static_cast<uint16_t>(range.tile.y0 + place / range.tile.width())};
+    const auto sample = static_cast<uint16_t>(range.first_sample + index % range.samples);
+    if (range.samples > 1 &&
+        (index == range.first_path || (abroad && sample == range.first_sample)))
+      abroad = first_region_if_abroad(start_path(*frame_, pixel, sample).ray);
+    if (abroad) {
+      visits_.count(*abroad);
+      outbox_.forward(attempt, routes_->workers[*abroad], PathRay{.pixel = pixel, .sample = sample},
+                      Hit{}, Cursor{});
+    } else {
+      launch(attempt, start_path(*frame_, pixel, sample));
+      run_waves_of(kRaysPerWave);
+    }
+  }
+}
+
+std::optional<uint32_t> BundleTracer::first_region_if_abroad(const Ray& ray) {
+  const TriangleRay prepared(ray);
+  scout_.start(map_, prepared);
+  const Site site = scout_.next(kInfinity);
+  if (site == kNoSite || route_to(site) == self_ || route_to(site) == kNoWorker)
+    return std::nullopt;
+  return map_.locate(site).region;
+}
+
+void BundleTracer::unpack(Attempt attempt, ByteView records) {
+  PathRay path;
+  ShadowRay shadow;
+  Hit hit;
+  for (ByteReader reader(records); !reader.empty(); run_waves_of(kRaysPerWave)) {
+    if (RayRecord::is_shadow(reader)) {
+      const Cursor cursor = RayRecord::read(reader, shadow);
+      if (shadow.light.group >= frame_->film.groups().names().size())
+        throw Failure("a ray's light is of no group that the shot has");
+      shadows_.add(attempt, shadow, Cast::of_shadow(shadow, cursor));
+      continue;
+    }
+    const Cursor cursor = RayRecord::read(reader, path, hit);
+    if (path.bounce > frame_->shot.bounces) throw Failure("a ray has bounced too often");
+    if (path.bounce == 0) path = start_path(*frame_, path.pixel, path.sample);
+    if (cursor.site == kNoSite) {
+      hit.site == kNoSite ? launch(attempt, path) : land(attempt, path, hit);
+    } else {
+      paths_.add(attempt, path, Cast::of_path(path.ray, hit, cursor));
+    }
+  }
+}
+
+void BundleTracer::launch(Attempt attempt, const PathRay& path) {
+  ++output_.rays;
+  paths_.add(attempt, path, Cast::of_path(path.ray, {}));
+}
+
+// Until there are fewer rays than that of either kind.
+void BundleTracer::run_waves_of(size_t least) {
+  while (paths_.size() + landed_.size() >= least || shadows_.size() >= least) {
+    const ScopedActivity doing(Activity::kTracing);
+    caster_.cast(shadows_.casts, paths_.casts);
+    settle_shadows();
+    settle_paths();
+    shade_landed();
+  }
+}
+
+void BundleTracer::admit_waiting() {
+  const auto [region, group] = waiting_.take_largest();
+  paths_.add(group.paths);
+  landed_.add(group.landed);
+  shadows_.add(group.shadows);
+  admitted_ = region;
+  run_waves_of(1);
+  admitted_.reset();
+}
+
+void BundleTracer::settle_paths() {
+  for (size_t i = 0; i < paths_.size(); ++i) {
+    const Cast& cast = paths_.casts[i];
+    if (cast.cursor.site == kNoSite) {
+      land(paths_.attempts[i], paths_.records[i], cast.hit);
+    } else if (route_to(cast.cursor.site) == self_) {
+      waiting_.seat(region_of(cast.cursor.site))
+          .paths.add(paths_.attempts[i], paths_.records[i], cast);
+    } else {
+      outbox_.forward(paths_.attempts[i], route_to(cast.cursor.site), paths_.records[i], cast.hit,
+                      cast.cursor);
+    }
+  }
+  paths_.clear();
+}
+
+void BundleTracer::settle_shadows() {
+  for (size_t i = 0; i < shadows_.size(); ++i) {
+    const Attempt attempt = shadows_.attempts[i];
+    const ShadowRay& shadow = shadows_.records[i];
+    const Cast& cast = shadows_.casts[i];
+    if (cast.cursor.site == kNoSite) {
+      outbox_.add_credit(attempt, 1);
+      if (arrives(*frame_, shadow, cast.hit))
+        outbox_.add_light(attempt, shadow.pixel, shadow.light);
+    } else if (route_to(cast.cursor.site) == self_) {
+      waiting_.seat(region_of(cast.cursor.site)).shadows.add(attempt, shadow, cast);
+    } else {
+      outbox_.forward(attempt, route_to(cast.cursor.site), shadow, cast.cursor);
+    }
+  }
+  shadows_.clear();
+}
+
+void BundleTracer::land(Attempt attempt, const PathRay& path, const Hit& hit) {
+  if (hit.is_triangle() && route_to(hit.site) != self_)
+    return outbox_.forward(attempt, route_to(hit.site), path, hit, Cursor{});
+  const bool waits = hit.is_triangle() && must_wait_for(region_of(hit.site));
+  (waits ? waiting_.seat(region_of(hit.site)).landed : landed_)
+      .add(attempt, path, Cast::of_path(path.ray, hit));
+}
+
+void BundleTracer::shade_landed() {
+  landings_.clear();
+  for (size_t i = 0; i < landed_.size(); ++i)
+    landings_.emplace_back(landed_.records[i], landed_.casts[i].hit);
+  shader_.shade(landings_);
+  for (size_t i = 0; i < landed_.size(); ++i) {
+    Landing& landing = landings_[i];
+    if (landing.lacks_page()) {
+      output_.parked.push_back({outbox_.ticket(landed_.attempts[i]), *landing.path, landing.hit,
+                                std::move(landing.reads)});
+    } else {
+      carry_on(landed_.attempts[i], landing);
+    }
+  }
+  landed_.clear();
+}
+
+void BundleTracer::carry_on(Attempt attempt, const Landing& landing) {
+  const PathRay& path = *landing.path;
+  const Scatter& scatter = landing.scatter;
+  const uint32_t held = path_credit(path.bounce, frame_->shot.bounces);
+  outbox_.add_credit(attempt, held - (scatter.shadow ? 1 : 0) - (scatter.next ? held - 2 : 0));
+  outbox_.add_light(attempt, path.pixel, scatter.light);
+  for (const Contribution& light : scatter.more_light)
+    outbox_.add_light(attempt, path.pixel, light);
+  if (scatter.first_hit) outbox_.add_first_hit(attempt, path.pixel, *scatter.first_hit);
+  if (const std::optional<ShadowRay>& shadow = scatter.shadow) {
+    ++output_.rays;
+    shadows_.add(attempt, *shadow, Cast::of_shadow(*shadow));
+  }
+  if (scatter.next) launch(attempt, *scatter.next);
+}
+
+// A wave that fails half way leaves no telling which rays were done, so the whole turn is lost.
+void BundleTracer::give_up(std::span<const Bundle> bundles, const Error& error) {
+  output_ = {.error = error.what(), .error_is_final = error.exit_code() == BadInput::kExitCode};
+  paths_.clear();
+  landed_.clear();
+  shadows_.clear();
+  waiting_ = {};
+  admitted_.reset();
+  outbox_.clear();
+  for (const Bundle& bundle : bundles) {
+    bundle.for_each_share(
+        [&](const Ticket& ticket, ByteView) { outbox_.report_lost(outbox_.enter(ticket)); });
+  }
+}
+
+WorkerNumber BundleTracer::route_to(Site site) const { return routes_->workers[region_of(site)]; }
+
+uint32_t BundleTracer::region_of(Site site) const {
+  if (site >= map_.site_count()) throw Failure("a ray names a region that the scene lacks");
+  return map_.locate(site).region;
+}
+
+// Of one that this worker traces.
+bool BundleTracer::must_wait_for(uint32_t region) {
+  return !routes_->replicas[region] && !regions_.hold_if_resident(region) && region != admitted_ &&
+         waiting_.size() < kMostWaiting;
+}
+
+const ResidentRegion* BundleTracer::enter(uint32_t region) {
+  const bool is_here = routes_->workers[region] == self_;
+  if (is_here && must_wait_for(region)) return nullptr;
+  visits_.count(region);
+  return is_here ? &resident(region) : nullptr;
+}
+
+const ResidentRegion& BundleTracer::resident(uint32_t region) {
+  const ResidentRegion* replica = routes_->replicas[region].get();
+  return replica != nullptr ? *replica : regions_.get(region);
+}
+
+SiteGeometry BundleTracer::geometry_of(const Hit& hit) {
+  const SceneMap::Location location = map_.locate(hit.site);
+  const SiteGeometry geometry{hit.site, location.instance, resident(location.region)};
+  if (!has_hit(geometry, hit)) throw Failure("a ray's hit is not in the region that it names");
+  return geometry;
+}
+
+void BundleTracer::read(std::span<TexelRead> reads) {
+  for (auto& [asset, quad, texels] : reads) {
+    const bool found =
+        scene_->pages.read(frame_->scene->assets()[asset].asset.blob, quad, texels.emplace()) ||
+        (held_ != nullptr && held_->read(asset, quad, *texels));
+    if (!found) texels.reset();
+  }
+}
+
+}  // namespace ferry

@@ -1,0 +1,89 @@
+#pragma once
+
+#include "render/ray_caster.h"
+#include "render/shade.h"
+#include "worker/scene/job_loader.h"
+#include "worker/textures/parked_hit.h"
+#include "worker/trace/bundle.h"
+#include "worker/trace/trace_outbox.h"
+#include "worker/trace/visit_counter.h"
+#include "worker/trace/waves.h"
+
+namespace ferry {
+
+struct TraceOutput {
+  RunBuffer post;
+  std::vector<ParkedHit> parked;
+  std::vector<RegionVisits> visits;
+  uint64_t rays = 0;  // That were born here.
+  uint64_t hops = 0;
+  // If the Error was BadInput, the job's own data is wrong and no retry can help.
+  std::string error;
+  bool error_is_final = false;
+};
+
+// Carries rays as far as this worker's regions allow, on a compute thread. They go in waves, of any
+// attempts together: all are cast, then all are shaded. Those that need a region from disk come
+// last, region by region. Every ray that comes in leaves as exactly one of: a ray for another
+// worker, a parked hit, or credit for its home. If that cannot be done, its attempt is reported
+// lost. An unreachable region is never a miss.
+class BundleTracer final : private ShadingSource, private RegionGate {
+ public:
+  BundleTracer(const LoadedJob& job, WorkerNumber self);
+
+  uint32_t job() const { return job_; }
+  // Whether it can be used again, for this job.
+  bool serves(const LoadedJob& job) const { return job.frame == frame_; }
+
+  // `held` is null unless some are parked hits whose pages have come.
+  TraceOutput trace(std::span<const Bundle> bundles, const Routes& routes, const HeldTexels* held);
+
+ private:
+  using Attempt = TraceOutbox::Attempt;
+
+  void start_paths(Attempt attempt, const PathRange& range);
+  std::optional<uint32_t> first_region_if_abroad(const Ray& ray);
+  void unpack(Attempt attempt, ByteView records);
+  void launch(Attempt attempt, const PathRay& path);
+  void run_waves_of(size_t least);
+  void admit_waiting();
+  void settle_paths();
+  void settle_shadows();
+  void land(Attempt attempt, const PathRay& path, const Hit& hit);
+  void shade_landed();
+  void carry_on(Attempt attempt, const Landing& landing);
+  void give_up(std::span<const Bundle> bundles, const Error& error);
+
+  WorkerNumber route_to(Site site) const;
+  uint32_t region_of(Site site) const;
+  bool must_wait_for(uint32_t region);
+  const ResidentRegion* enter(uint32_t region) override;
+  const ResidentRegion& resident(uint32_t region);
+  SiteGeometry geometry_of(const Hit& hit) override;
+  void release_geometry() override { regions_.release(); }
+  void read(std::span<TexelRead> reads) override;
+
+  const uint32_t job_;
+  const std::shared_ptr<LoadedScene> scene_;
+  const std::shared_ptr<const Frame> frame_;
+  const SceneMap& map_;
+  const WorkerNumber self_;
+  RegionCache::Reader regions_;
+  RayCaster caster_;
+  Itinerary scout_;
+  Shader shader_;
+  VisitCounter visits_;
+
+  const Routes* routes_ = nullptr;
+  const HeldTexels* held_ = nullptr;
+  Wave<PathRay> paths_;
+  Wave<PathRay> landed_;  // Those that wait to be shaded.
+  std::vector<Landing> landings_;
+  Wave<ShadowRay> shadows_;
+  WaitingRoom waiting_;
+  std::optional<uint32_t> admitted_;  // The region that is read when it is needed.
+  TraceOutbox outbox_;
+  TraceOutput output_;
+};
+
+}  // namespace ferry

@@ -1,0 +1,125 @@
+#include "worker/trace/ray_inbox.h"
+
+namespace ferry {
+namespace {
+
+// Small enough that a turn can be cut to size, even of camera rays.
+constexpr size_t kBundleBytes = 7 * kKilobyte;
+
+}  // namespace
+
+void RayInbox::add(const Ticket& ticket, ByteView rays) {
+  while (!rays.empty()) {
+    const RayRecord::Extent piece = RayRecord::measure(rays, kBundleBytes);
+    const Key key{ticket.job, ticket.age, next_serial_};
+    auto place = bundles_.lower_bound(key);
+    const auto has_room = [&](const Bundles::value_type& last) {
+      return last.first.job == key.job && last.first.age == key.age &&
+             last.second.starts().paths == 0 &&
+             last.second.ray_bytes() + piece.bytes <= kBundleBytes;
+    };
+    if (place != bundles_.begin() && has_room(*std::prev(place))) {
+      account((--place)->second, -1);
+    } else {
+      place = bundles_.emplace_hint(place, key, Bundle());
+      ++next_serial_;
+    }
+    place->second.add(ticket, rays.first(piece.bytes), piece.rays);
+    account(place->second, 1);
+    rays = rays.subspan(piece.bytes);
+  }
+}
+
+void RayInbox::add(const Ticket& ticket, const PathRange& starts) {
+  account(bundles_[{ticket.job, ticket.age, next_serial_++}] = Bundle(ticket, starts), 1);
+}
+
+std::vector<Bundle> RayInbox::take(size_t rays, std::span<const uint32_t> jobs) {
+  const size_t first = jobs_with_fewer(1, jobs);
+  if (first == jobs.size()) return {};
+  auto place = bundles_.lower_bound({jobs[first], 0, 0});
+  if (++turns_ % 4 == 0) {
+    for (auto other = bundles_.begin(); other != bundles_.end(); ++other) {
+      if (other->first.serial < place->first.serial && std::ranges::count(jobs, other->first.job))
+        place = other;
+    }
+  }
+
+  std::vector<Bundle> taken;
+  const uint32_t job = place->first.job;
+  for (size_t count = 0; count < rays && place != bundles_.end() && place->first.job == job;) {
+    account(place->second, -1);
+    count += taken.emplace_back(std::move(bundles_.extract(place++).mapped())).ray_count();
+  }
+  return taken;
+}
+
+size_t RayInbox::jobs_with_fewer(size_t rays, std::span<const uint32_t> jobs) const {
+  size_t count = 0;
+  for (size_t place = 0; place < jobs.size(); ++place) {
+    if (const auto held = holdings_.find(jobs[place]); held != holdings_.end())
+      count += held->second.rays;
+    if (count >= rays) return place;
+  }
+  return jobs.size();
+}
+
+std::vector<Ticket> RayInbox::shed_youngest(size_t bytes) {
+  FERRY_ASSERT(!bundles_.empty() && bytes > 0);
+  const uint32_t job =
+      std::ranges::max_element(holdings_, {}, [](auto& held) { return held.second.memory; })->first;
+  std::map<Ticket, size_t, std::greater<>> young;
+  size_t found = 0;
+  for (auto place = std::reverse_iterator(bundles_.upper_bound({job, 0xffff, next_serial_}));
+       place != bundles_.rend() && place->first.job == job; ++place) {
+    // No attempt has two ages, so those that were found are whole.
+    if (found >= bytes && young.rbegin()->first.age != place->first.age) break;
+    const Bundle& bundle = place->second;
+    bundle.for_each_share([&](const Ticket& ticket, ByteView rays) {
+      young[ticket] += bundle.memory() * (rays.size() + 1) / (bundle.ray_bytes() + 1);
+    });
+    found += bundle.memory();
+  }
+
+  std::vector<Ticket> shed;
+  size_t freed = 0;
+  for (auto attempt = young.begin(); attempt != young.end() && freed < bytes; ++attempt) {
+    shed.push_back(attempt->first);
+    freed += attempt->second;
+  }
+  drop_if([&](const Ticket& ticket) { return ticket.job == job && ticket >= shed.back(); });
+  return shed;
+}
+
+void RayInbox::drop_if(const std::function<bool(const Ticket&)>& is_useless) {
+  for (auto place = bundles_.begin(); place != bundles_.end();) {
+    Bundle& bundle = place->second;
+    account(bundle, -1);
+    bundle.drop_if(is_useless);
+    if (bundle.ray_count() == 0) {
+      place = bundles_.erase(place);
+    } else {
+      account(bundle, 1);
+      ++place;
+    }
+  }
+}
+
+std::vector<uint32_t> RayInbox::jobs() const {
+  std::vector<uint32_t> jobs;
+  jobs.reserve(holdings_.size());
+  for (const auto& entry : holdings_) jobs.push_back(entry.first);
+  return jobs;
+}
+
+void RayInbox::account(const Bundle& bundle, int sign) {
+  Holding& holding = holdings_[bundle.job()];
+  holding.memory += sign * bundle.memory();
+  holding.rays += sign * bundle.ray_count();
+  if (holding.memory == 0) holdings_.erase(bundle.job());
+  memory_ += sign * bundle.memory();
+  ray_count_ += sign * bundle.ray_count();
+  unstarted_paths_ += sign * size_t{bundle.starts().paths};
+}
+
+}  // namespace ferry

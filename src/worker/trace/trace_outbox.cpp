@@ -1,0 +1,57 @@
+#include "worker/trace/trace_outbox.h"
+
+#include <algorithm>
+
+namespace ferry {
+
+TraceOutbox::Attempt TraceOutbox::enter(const Ticket& ticket) {
+  Attempt& recent =
+      recent_[scramble(uint64_t{ticket.home} << 32 | ticket.attempt) % recent_.size()];
+  if (recent >= accounts_.size() || accounts_[recent].ticket != ticket) {
+    recent = static_cast<Attempt>(accounts_.size());
+    accounts_.push_back({ticket});
+  }
+  return recent;
+}
+
+RunBuffer TraceOutbox::take() {
+  RunBuffer post;
+  post.records().reserve(2 * leaving_.size());
+  post_rays(post);
+  for (const Account& account : accounts_) post_results(account, post);
+  clear();
+  return post;
+}
+
+void TraceOutbox::clear() {
+  accounts_.clear();
+  lights_.clear();
+  first_hits_.clear();
+  leaving_.clear();
+  drainer_.clear();
+}
+
+void TraceOutbox::post_rays(RunBuffer& post) {
+  std::ranges::sort(drainer_, {}, &Departure::run);
+  for (size_t i = 0; i < drainer_.size(); ++i) {
+    const auto [run, start, bytes] = drainer_[i];
+    append(post.records(), ByteView(leaving_).subspan(start, bytes));
+    if (i + 1 < drainer_.size() && drainer_[i + 1].run == run) continue;
+    post.end_run(static_cast<WorkerNumber>(run >> 32), ticket(static_cast<Attempt>(run)),
+                 RunKind::kRays);
+  }
+}
+
+void TraceOutbox::post_results(const Account& account, RunBuffer& post) {
+  if (account.is_lost) return post.end_run(account.ticket.home, account.ticket, RunKind::kLost);
+  merger_.add_credit(account.credit);
+  merger_.count_rays(account.rays);
+  for (uint32_t i = account.last_light; i != kNoEntry; i = lights_[i].previous)
+    merger_.add_light(lights_[i].pixel, lights_[i].value);
+  for (uint32_t i = account.last_first_hit; i != kNoEntry; i = first_hits_[i].previous)
+    merger_.add_first_hit(first_hits_[i].pixel, first_hits_[i].value);
+  if (merger_.take(post.records()))
+    post.end_run(account.ticket.home, account.ticket, RunKind::kResults);
+}
+
+}  // namespace ferry

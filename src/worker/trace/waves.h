@@ -1,0 +1,68 @@
+#pragma once
+
+#include <algorithm>
+#include <map>
+
+#include "render/ray_caster.h"
+#include "worker/trace/trace_outbox.h"
+
+namespace ferry {
+
+// Rays of any attempts that take their next step together.
+template <typename Record>
+struct Wave {
+  std::vector<Record> records;
+  std::vector<TraceOutbox::Attempt> attempts;
+  std::vector<Cast> casts;
+
+  size_t size() const { return casts.size(); }
+  void add(TraceOutbox::Attempt attempt, const Record& record, const Cast& cast) {
+    records.push_back(record);
+    attempts.push_back(attempt);
+    casts.push_back(cast);
+  }
+  void add(const Wave& other) {
+    for (size_t i = 0; i < other.size(); ++i)
+      add(other.attempts[i], other.records[i], other.casts[i]);
+  }
+  void clear() {
+    records.clear();
+    attempts.clear();
+    casts.clear();
+  }
+};
+
+// Rays that are set aside until a region has been read from disk, so that one read serves them all.
+// See journal/rays-by-region.md.
+class WaitingRoom {
+ public:
+  struct Group {
+    Wave<PathRay> paths;
+    Wave<PathRay> landed;
+    Wave<ShadowRay> shadows;
+
+    size_t size() const { return paths.size() + landed.size() + shadows.size(); }
+  };
+
+  size_t size() const { return size_; }
+
+  // The caller adds one ray to it.
+  Group& seat(uint32_t region) {
+    ++size_;
+    return groups_[region];
+  }
+
+  // The region for which most rays wait, and those rays. It must not be empty.
+  std::pair<uint32_t, Group> take_largest() {
+    auto largest = groups_.extract(std::ranges::max_element(
+        groups_, {}, [](const auto& entry) { return entry.second.size(); }));
+    size_ -= largest.mapped().size();
+    return {largest.key(), std::move(largest.mapped())};
+  }
+
+ private:
+  std::map<uint32_t, Group> groups_;
+  size_t size_ = 0;
+};
+
+}  // namespace ferry

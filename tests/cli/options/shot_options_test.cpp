@@ -1,0 +1,92 @@
+#include "cli/options/shot_options.h"
+
+#include <gmock/gmock.h>
+
+#include "base/error.h"
+#include "base/system/file.h"
+#include "scene/image_blob.h"
+#include "shading/shot_json.h"
+#include "support/temporary_folder.h"
+
+namespace ferry {
+namespace {
+
+using ::testing::HasSubstr;
+using ::testing::ThrowsMessage;
+
+ChosenShot choose(const std::string& arguments) {
+  const Shot day{.width = 200, .height = 100, .samples = 7, .seed = 3};
+  const Shot night{.width = 100, .height = 100, .samples = 9, .crop = PixelRect{15, 20, 16, 100}};
+  const std::vector<NamedShot> shots{{"day", shot_to_json(day)}, {"night", shot_to_json(night)}};
+  CLI::App command;
+  ShotOptions options;
+  options.add_to(command);
+  command.parse(arguments);
+  return options.choose(shots);
+}
+
+TEST(ShotOptions, DefaultToTheFirstShotOrTheNamedOne) {
+  EXPECT_EQ(choose("").name, "day");
+  EXPECT_EQ(choose("").shot.samples, 7u);
+  EXPECT_EQ(choose("--shot night").shot.samples, 9u);
+}
+
+TEST(ShotOptions, EachOverridesItsOwnSetting) {
+  const Shot shot =
+      choose("--resolution 64x48 --spp 2 --bounces 0 --seed 0 --crop 1,2,64,4 --aovs depth").shot;
+  const Shot expected{.width = 64,
+                      .height = 48,
+                      .samples = 2,
+                      .bounces = 0,
+                      .seed = 0,
+                      .crop = PixelRect{1, 2, 64, 4},
+                      .aovs = {.depth = true}};
+  EXPECT_EQ(shot_to_json(shot), shot_to_json(expected));
+}
+
+TEST(ShotOptions, AShotsOwnCropFollowsTheResolution) {
+  EXPECT_EQ(choose("--shot night --resolution 200x50").shot.crop, (PixelRect{30, 10, 32, 50}));
+  EXPECT_EQ(choose("--shot night --resolution 10x10").shot.crop, (PixelRect{1, 2, 2, 10}));
+  EXPECT_EQ(choose("--shot night --resolution 10x10 --crop 0,0,3,3").shot.crop,
+            (PixelRect{0, 0, 3, 3}));
+}
+
+TEST(ShotOptions, AFileLiesOverTheDefaultShotAndBringsItsImages) {
+  const testing::TemporaryFolder folder;
+  const std::string one_gray_pixel = "Pf\n1 1\n-1\n????";
+  write_file_atomically(folder / "sky.pfm", bytes_of(one_gray_pixel));
+  write_file_atomically(folder / "a.json", bytes_of(R"({"spp": 5, "bounces": 1,
+      "lights": [{"type": "environment", "image": "sky.pfm"}]})"));
+
+  const ChosenShot chosen = choose("--bounces 2 --shot " + (folder / "a.json").string());
+  EXPECT_EQ(chosen.shot.width, 200u);
+  EXPECT_EQ(chosen.shot.samples, 5u);
+  EXPECT_EQ(chosen.shot.bounces, 2u);
+  ASSERT_EQ(chosen.files.size(), 1u);
+  EXPECT_EQ(std::get<EnvironmentLight>(chosen.shot.lights.at(0).source).image,
+            blob_reference(BlobId::of(chosen.files[0])));
+}
+
+TEST(ShotOptions, MistakesAreExplained) {
+  const std::pair<const char*, const char*> mistakes[] = {
+      {"--shot noon", "one of: day, night"},
+      {"--shot absent.json", "absent.json: cannot open"},
+      {"--resolution 640", "--resolution: '640' is not of the form WxH"},
+      {"--resolution 0x480", "--resolution: '0' is not"},
+      {"--resolution 640x", "--resolution: '' is not"},
+      {"--spp 0", "--spp: '0' is not"},
+      {"--spp 4294967297", "--spp: '4294967297' is not"},
+      {"--bounces -1", "--bounces: '-1' is not"},
+      {"--seed 1.5", "--seed: '1.5' is not"},
+      {"--crop 0,0,5", "X0,Y0,X1,Y1"},
+      {"--crop 0,0,201,5", "200x100"},
+      {"--crop 5,5,5,9", "at least one pixel"},
+      {"--aovs albedo,heat", "heat"},
+  };
+  for (const auto& mistake : mistakes) {
+    EXPECT_THAT([&] { choose(mistake.first); }, ThrowsMessage<BadInput>(HasSubstr(mistake.second)));
+  }
+}
+
+}  // namespace
+}  // namespace ferry

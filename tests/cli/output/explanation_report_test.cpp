@@ -1,0 +1,59 @@
+#include "cli/output/explanation_report.h"
+
+#include <fmt/format.h>
+#include <gtest/gtest.h>
+
+#include <algorithm>
+
+#include "protocol/api/time_spent.h"
+
+namespace ferry {
+namespace {
+
+// Ten seconds, in which `shape` says what each worker did.
+pb::Explanation frame_on(int workers, const std::function<void(int, pb::TimeSpent&)>& shape) {
+  pb::Explanation explanation;
+  explanation.mutable_timeline()->set_nearly_done(9.5);
+  explanation.mutable_timeline()->set_ended(10);
+  for (int i = 0; i < workers; ++i) {
+    pb::Explanation::Worker& worker = *explanation.add_workers();
+    worker.set_name(fmt::format("w{}", i));
+    pb::TimeSpent& time = *worker.mutable_time();
+    shape(i, time);
+    time.mutable_working()->set_tracing(10 - total_seconds(time));
+    add_seconds(time, 1, *explanation.mutable_time());
+  }
+  return explanation;
+}
+
+bool mentions(const std::string& text, const char* words) {
+  return text.find(words) != std::string::npos;
+}
+
+TEST(Findings, AGoodFrameHasNone) {
+  const auto shape = [](int, pb::TimeSpent& time) { time.mutable_working()->set_network(0.5); };
+  EXPECT_TRUE(findings(frame_on(8, shape)).empty());
+}
+
+TEST(Findings, TheCostliestComesFirst) {
+  const auto found = findings(frame_on(8, [](int worker, pb::TimeSpent& time) {
+    time.mutable_working()->set_paging(2);
+    if (worker > 0) time.mutable_waiting()->set_for_rays(6);
+  }));
+  ASSERT_EQ(found.size(), 2);
+  EXPECT_TRUE(mentions(found[0], "w0 did 2.1 times")) << found[0];
+  EXPECT_TRUE(mentions(found[1], "textures took 20%")) << found[1];
+}
+
+TEST(ExplanationReport, AThousandWorkersFitOnAPageThatNamesTheSlowest) {
+  const std::string text =
+      report_explanation({}, frame_on(1000, [](int worker, pb::TimeSpent& time) {
+                           time.set_held_up(worker == 567 ? 9 : 0);
+                         }));
+  EXPECT_LT(std::ranges::count(text, '\n'), 60);
+  EXPECT_TRUE(mentions(text, "w567 had work but could not run for 90%")) << text;
+  EXPECT_TRUE(mentions(text, "\nw567 ")) << text;
+}
+
+}  // namespace
+}  // namespace ferry

@@ -1,0 +1,139 @@
+#include "coordinator/api/access.h"
+
+#include <gmock/gmock.h>
+#include <httplib.h>
+
+#include "base/system/file.h"
+#include "client/farm_client.h"
+#include "net/authority.h"
+#include "net/web/client.h"
+#include "support/fake_coordinator.h"
+#include "support/temporary_folder.h"
+
+namespace ferry::testing {
+namespace {
+
+using ::testing::UnorderedElementsAreArray;
+
+pb::Caller caller(const std::string& name, pb::Caller::Role role) {
+  pb::Caller made;
+  made.set_name(name);
+  made.set_role(role);
+  return made;
+}
+
+pb::ApiRequest blank_request(const Route& route) {
+  pb::ApiRequest request;
+  google::protobuf::Message& chosen = *pb::ApiRequest::GetReflection()->MutableMessage(
+      &request, pb::ApiRequest::descriptor()->FindFieldByNumber(route.request));
+  for (int i = 0; i < chosen.GetDescriptor()->field_count(); ++i) {
+    const auto* field = chosen.GetDescriptor()->field(i);
+    if (field->type() == field->TYPE_STRING && !field->is_repeated()) {
+      chosen.GetReflection()->SetString(&chosen, field, "x");
+    }
+  }
+  return request;
+}
+
+class AccessTest : public ::testing::Test {
+ protected:
+  AccessTest() { write_file_atomically(tokens.file(), {}); }
+
+  pb::ApiResponse::Status ask(const std::string& token, const pb::ApiRequest& request) {
+    return FarmClient({{{server.url()}, authority.certificate, token}}).ask_once(request).status();
+  }
+
+  // The routes by which a request with that token reaches the leader.
+  std::vector<std::string> open_routes(const std::string& token) {
+    std::vector<std::string> open;
+    for (const Route& route : all_routes()) {
+      const size_t before = server.requests().size();
+      ask(token, blank_request(route));
+      if (server.requests().size() > before)
+        open.push_back(fmt::format("{} {}", route.method, route.path));
+    }
+    return open;
+  }
+
+  const TemporaryFolder folder;
+  const TokenStore tokens{folder.path() / "tokens"};
+  const CertifiedKey authority = create_ca();
+  const CertifiedKey own = certify_hosts(authority, {});
+  FakeCoordinator server{[](const pb::ApiRequest&) { return pb::ApiResponse(); },
+                         {{Tls(authority.certificate, own.certificate, own.key), tokens}}};
+};
+
+TEST_F(AccessTest, EachRoleReachesItsRoutesAndNoOthers) {
+  std::vector<std::string> expected;
+  for (const Route& route : all_routes()) {
+    if (route.method == "GET") expected.push_back(fmt::format("GET {}", route.path));
+  }
+  EXPECT_THAT(open_routes(tokens.issue(caller("eve", pb::Caller::VIEWER))),
+              UnorderedElementsAreArray(expected));
+  expected.insert(expected.end(), {"POST /v1/blobs", "POST /v1/bakes", "POST /v1/bakes/work",
+                                   "POST /v1/scenes", "POST /v1/jobs", "POST /v1/jobs/{job}",
+                                   "POST /v1/jobs/{job}/cancel", "POST /v1/scenes/{scene}/remove"});
+  EXPECT_THAT(open_routes(tokens.issue(caller("ann", pb::Caller::ARTIST))),
+              UnorderedElementsAreArray(expected));
+  EXPECT_EQ(open_routes(tokens.issue(caller("otto", pb::Caller::OPERATOR))).size(),
+            all_routes().size());
+}
+
+TEST_F(AccessTest, NothingIsOpenWithoutAGoodToken) {
+  const std::string revoked = tokens.issue(caller("otto", pb::Caller::OPERATOR));
+  const std::string kept = tokens.issue(caller("olga", pb::Caller::OPERATOR));
+  EXPECT_EQ(ask(revoked, blank_request(all_routes().front())), pb::ApiResponse::OK);
+  EXPECT_EQ(tokens.revoke("otto"), 1);
+  const std::string book(text_of(read_file(tokens.file())));
+  EXPECT_EQ(book.find(kept.substr(6)), std::string::npos);
+  for (const std::string& token : {std::string(), revoked, kept + "0", book.substr(0, 64)}) {
+    EXPECT_THAT(open_routes(token), ::testing::IsEmpty());
+  }
+  EXPECT_EQ(ask(revoked, blank_request(all_routes().front())), pb::ApiResponse::UNAUTHENTICATED);
+  std::filesystem::remove(tokens.file());
+  EXPECT_THAT(open_routes(kept), ::testing::IsEmpty());
+}
+
+TEST_F(AccessTest, ABrowserIsAskedForTheTokenAndLendsItToNoOtherSite) {
+  const auto browser = web_client(HostPort{"127.0.0.1", static_cast<uint16_t>(server.port())},
+                                  Tls(authority.certificate));
+  const httplib::Result challenged = browser->Get("/");
+  EXPECT_EQ(challenged->status, 401);
+  EXPECT_THAT(challenged->get_header_value("WWW-Authenticate"), ::testing::StartsWith("Basic "));
+  browser->set_basic_auth("anything", tokens.issue(caller("ann", pb::Caller::ARTIST)));
+  EXPECT_EQ(browser->Get("/")->status, 200);
+  for (const auto& [origin, status] :
+       std::map<std::string, int>{{server.url(), 200}, {"https://127.0.0.1", 403}, {"null", 403}}) {
+    EXPECT_EQ(browser->Post("/v1/jobs/1/cancel", {{"Origin", origin}}, "", "text/plain")->status,
+              status);
+  }
+}
+
+TEST(OpenFarm, AnswersNeitherAnotherSiteNorANameThatWasPointedAtIt) {
+  FakeCoordinator server([](const pb::ApiRequest&) { return pb::ApiResponse(); });
+  httplib::Client browser(server.url());
+  EXPECT_EQ(
+      browser.Post("/v1/jobs", {{"Origin", "http://evil.example"}}, "{}", "text/plain")->status,
+      403);
+  for (const char* host :
+       {"evil.example:7480", "127.0.0.1.evil.example", "localhost.evil.example"}) {
+    EXPECT_EQ(browser.Get("/v1/farm", {{"Host", host}})->status, 403) << host;
+  }
+  EXPECT_TRUE(server.requests().empty());
+  for (const char* host : {"localhost:7480", "[::1]:7480", "127.0.0.2"}) {
+    EXPECT_EQ(browser.Get("/v1/farm", {{"Host", host}})->status, 200) << host;
+  }
+}
+
+TEST(Access, EveryRouteHasTheFieldThatItsRuleNeeds) {
+  for (const Route& route : all_routes()) {
+    pb::ApiRequest request = blank_request(route);
+    sign(request, caller("ann", pb::Caller::ARTIST));
+    EXPECT_EQ(job_to_own(request).has_value(), route.access == Access::kOwnJob);
+    EXPECT_EQ(request.DebugString().find("\"ann/x\"") != std::string::npos,
+              route.access == Access::kOwnSceneName);
+  }
+}
+
+}  // namespace
+}  // namespace ferry::testing

@@ -1,0 +1,76 @@
+#include "protocol/probe/kernel_probe.h"
+
+#include <gtest/gtest.h>
+
+#include <cmath>
+#include <set>
+
+#include "protocol/probe/probe_scene.h"
+
+namespace ferry::testing {
+namespace {
+
+bool shows(const std::function<void(ProbeScene&)>& change) {
+  static const uint64_t usual = bake_and_render(ProbeScene()).sums;
+  ProbeScene scene;
+  change(scene);
+  return bake_and_render(scene).sums != usual;
+}
+
+TEST(KernelProbe, IsTheSameEachTime) {
+  EXPECT_EQ(kernel_probe(), kernel_probe());
+  EXPECT_FALSE(shows([](ProbeScene&) {}));
+}
+
+TEST(KernelProbe, NoticesTheLastBitOfAnyMaterialsColour) {
+  const std::vector<Material> materials = ProbeScene().materials;
+  for (size_t i = 0; i < materials.size(); ++i) {
+    EXPECT_TRUE(shows([&](ProbeScene& scene) {
+      Rgb& color = scene.materials[i].parameters.base_color;
+      for (int channel = 0; channel < 3; ++channel)
+        color[channel] = std::nextafter(color[channel], 0.0f);
+    })) << materials[i].name;
+  }
+}
+
+TEST(KernelProbe, ShowsATextureOnEveryTarget) {
+  const std::vector<Material> materials = ProbeScene().materials;
+  std::set<TextureTarget> shown;
+  for (size_t i = 0; i < materials.size(); ++i) {
+    for (size_t j = 0; j < materials[i].bindings.size(); ++j) {
+      if (shows(
+              [&](ProbeScene& scene) { scene.materials[i].bindings[j].transform.offset.x = 0; })) {
+        shown.insert(materials[i].bindings[j].target);
+      }
+    }
+  }
+  EXPECT_EQ(shown.size(), static_cast<size_t>(TextureTarget::kAlpha) + 1);
+}
+
+TEST(KernelProbe, ShowsEveryKindOfLight) {
+  const std::vector<Light> lights = ProbeScene().shots.front().lights;
+  const auto tint = [](auto& source) {
+    Rgb* color = nullptr;
+    if constexpr (requires { source.intensity; }) color = &source.intensity;
+    if constexpr (requires { source.irradiance; }) color = &source.irradiance;
+    if constexpr (requires { source.radiance; }) color = &source.radiance;
+    (*color)[2] *= 1.00001f;
+  };
+  std::set<size_t> kinds;
+  for (size_t i = 0; i < lights.size(); ++i) {
+    kinds.insert(lights[i].source.index());
+    EXPECT_TRUE(shows([&](ProbeScene& scene) {
+      std::visit(tint, scene.shots.front().lights[i].source);
+    })) << lights[i].name;
+  }
+  EXPECT_EQ(kinds.size(), std::variant_size_v<decltype(Light::source)>);
+}
+
+TEST(KernelProbe, ShowsEveryCamerasFilter) {
+  for (size_t i = 0; i < ProbeScene().shots.size(); ++i) {
+    EXPECT_TRUE(shows([&](ProbeScene& scene) { scene.shots[i].filter.radius += 1e-3; })) << i;
+  }
+}
+
+}  // namespace
+}  // namespace ferry::testing

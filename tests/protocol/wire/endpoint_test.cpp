@@ -1,0 +1,105 @@
+#include "protocol/wire/endpoint.h"
+
+#include <gmock/gmock.h>
+
+#include "support/noise.h"
+#include "support/real_loop.h"
+#include "test_node.h"
+
+namespace ferry::testing {
+namespace {
+
+using ::testing::HasSubstr;
+
+class EndpointTest : public ::testing::Test {
+ protected:
+  EndpointTest() {
+    caller.serve = server.serve = [this](const pb::Request&, const Endpoint::Respond& respond) {
+      unanswered.push_back(respond);
+    };
+  }
+
+  void call(const Address& to, Duration timeout = 1h) {
+    const size_t number = calls++;
+    caller.endpoint.call(to, {}, timeout, [this, number](const pb::Response& response) {
+      EXPECT_TRUE(replies.emplace(number, response).second) << "a second reply";
+    });
+    EXPECT_FALSE(replies.contains(number));
+  }
+  bool all_arrive() {
+    return run_until(runtime, [&] { return unanswered.size() == calls; });
+  }
+  bool all_end() {
+    return run_until(runtime, [&] { return replies.size() == calls; });
+  }
+
+  AsioRuntime runtime{"test", 1};
+  TestNode caller{runtime};
+  TestNode server{runtime};
+  size_t calls = 0;
+  std::vector<Endpoint::Respond> unanswered;
+  std::map<size_t, pb::Response> replies;
+};
+
+TEST_F(EndpointTest, MatchesRepliesToCallsInAnyOrderEvenToItself) {
+  for (const TestNode* node : {&server, &server, &caller}) {
+    call(node->address());
+    ASSERT_TRUE(all_arrive());
+  }
+  for (const size_t i : {1, 2, 1, 0}) unanswered[i](data_response(bytes_of(std::to_string(i))));
+  ASSERT_TRUE(all_end());
+  for (const auto& [number, reply] : replies) EXPECT_EQ(reply.data(), std::to_string(number));
+}
+
+TEST_F(EndpointTest, ACallTimesOutAndItsLateReplyIsDropped) {
+  call(server.address(), 1ms);
+  ASSERT_TRUE(all_end() && all_arrive());
+  EXPECT_THAT(replies[0].error(), HasSubstr("in time"));
+  unanswered[0]({});
+  server.endpoint.notify(caller.address(), {});
+  EXPECT_TRUE(run_until(runtime, [&] { return !caller.notices.empty(); }));
+}
+
+TEST_F(EndpointTest, ACallFailsWithItsConnectionAndNoOtherDoes) {
+  std::optional<TestNode> doomed(runtime);
+  doomed->serve = server.serve;
+  call(doomed->address());
+  call(server.address());
+  ASSERT_TRUE(all_arrive());
+  doomed.reset();
+  ASSERT_TRUE(run_until(runtime, [&] { return !replies.empty(); }));
+  EXPECT_THAT(replies[0].error(), HasSubstr("cannot be reached"));
+  caller.endpoint.hang_up(server.address());
+  EXPECT_FALSE(replies.contains(1));
+  ASSERT_TRUE(all_end());
+  EXPECT_THAT(replies[1].error(), HasSubstr("is down"));
+}
+
+TEST_F(EndpointTest, AHandlersErrorGoesBackToTheCaller) {
+  server.serve = [](const pb::Request&, const Endpoint::Respond&) { throw BadInput("no such"); };
+  call(server.address());
+  ASSERT_TRUE(all_end());
+  EXPECT_EQ(replies[0].error(), "no such");
+}
+
+TEST_F(EndpointTest, DropsAMessageThatWasDamagedAnywhere) {
+  TcpTransport relay(runtime, {"127.0.0.1", 0}, "127.0.0.1");
+  relay.listen({[&](ByteView message) {
+    for (size_t i = 0; i < message.size(); ++i) {
+      Bytes damaged(message.begin(), message.end());
+      damaged[i] ^= 1;
+      relay.send(server.address(), damaged);
+      relay.send(server.address(), Bytes(message.begin(), message.begin() + std::ptrdiff_t(i)));
+    }
+    relay.send(server.address(), Bytes(message.begin(), message.end()));
+  }});
+  caller.endpoint.send_batch(relay.address(), noise(5));
+  caller.endpoint.notify(relay.address(), {});
+  ASSERT_TRUE(run_until(runtime, [&] { return !server.notices.empty(); }));
+  EXPECT_EQ(server.batches, std::vector<Bytes>{noise(5)});
+  EXPECT_EQ(server.notices.size(), 1);
+  EXPECT_EQ(server.notices[0].from(), caller.address());
+}
+
+}  // namespace
+}  // namespace ferry::testing

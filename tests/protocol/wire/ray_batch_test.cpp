@@ -1,0 +1,93 @@
+#include "protocol/wire/ray_batch.h"
+
+#include <gtest/gtest.h>
+
+#include <algorithm>
+
+#include "base/sampling/random.h"
+
+namespace ferry::testing {
+namespace {
+
+TEST(Run, KeepsItsTicketInAFewBytes) {
+  const ferry::Run usual{{7, 300, 31, 2, 9000}, RunKind::kResults, bytes_of("abc")};
+  const ferry::Run extreme{{~0U, 0xffff, 0xfffe, 0xfffd, ~1U}, RunKind::kLost};
+  Bytes bytes;
+  usual.write(bytes);
+  EXPECT_EQ(bytes.size(), 8 + 3);
+  extreme.write(bytes);
+  ByteReader reader(bytes);
+  for (const ferry::Run& written : {usual, extreme}) {
+    const ferry::Run run = ferry::Run::read(reader);
+    EXPECT_EQ(run.ticket, written.ticket);
+    EXPECT_EQ(run.kind, written.kind);
+    EXPECT_EQ(text_of(run.records), text_of(written.records));
+  }
+
+  const Bytes endless(40, 0x80);
+  reader = ByteReader(endless);
+  EXPECT_THROW(ferry::Run::read(reader), BadInput);
+}
+
+Bytes take(ResultMerger& merger) {
+  Bytes records;
+  EXPECT_TRUE(merger.take(records));
+  return records;
+}
+
+TEST(ResultMerger, GivesTheSumsOfAddingDirectlyHoweverItIsCut) {
+  const Shot shot{.lights = {{.group = "key"}, {.group = "fill"}},
+                  .crop = {{5, 3, 90, 60}},
+                  .aovs = {true, true, true, true, true}};
+  const PixelRect rect = film_tiles(shot).rect(film_tiles(shot).count() - 1);
+  const FilmLayout layout(shot);
+  TileSums direct(rect, layout.channel_count());
+  TileSums merged = direct;
+  ResultMerger merger(shot);
+  Random random(1);
+  Bytes records;
+  for (int i = 0; i < 5000; ++i) {
+    const Pixel pixel{static_cast<uint16_t>(rect.x0 + random.below(rect.width())),
+                      static_cast<uint16_t>(rect.y0 + random.below(rect.height()))};
+    const Contribution light{{random.uniform(), 0, random.uniform() * 1e9f},
+                             static_cast<LightGroup>(random.below(3))};
+    merger.add_credit(3);
+    merger.add_light(pixel, light);
+    layout.add_light(light, direct.at(pixel));
+    if (random.chance(0.2f)) {
+      const FirstHit hit{light.color, {0, -1, 0}, 4, 1 + random.below(3)};
+      merger.add_first_hit(pixel, hit);
+      layout.add_first_hit(hit, direct.at(pixel));
+      direct.mattes().add({pixel, hit.object, 1});
+    }
+    if (random.chance(0.01f)) merger.take(records);
+  }
+  merger.take(records);
+  EXPECT_FALSE(merger.take(records));
+  EXPECT_EQ(add_results(records, 0, merged).credit, 15'000);
+  EXPECT_TRUE(std::ranges::equal(merged.sums(), direct.sums()));
+  EXPECT_EQ(merged.mattes().ranked(), direct.mattes().ranked());
+}
+
+TEST(ResultMerger, DarkRaysCostNothingButTheirCredit) {
+  ResultMerger merger({});
+  for (uint16_t x = 0; x < 32; ++x) {
+    merger.add_credit(1);
+    merger.add_light({x, 0}, {});
+  }
+  EXPECT_EQ(take(merger).size(), 3);
+}
+
+TEST(ResultMerger, ResultsOutsideTheirTileAreRefused) {
+  ResultMerger merger({.aovs = {.albedo = true}});
+  TileSums sums({0, 0, 4, 4}, 4);
+  for (const Pixel pixel : {Pixel{4, 0}, Pixel{0, 4}}) {
+    merger.add_light(pixel, {Rgb::gray(1)});
+    EXPECT_THROW(add_results(take(merger), 0, sums), BadInput);
+  }
+  merger.add_first_hit({}, {});
+  EXPECT_THROW(add_results(take(merger), 0, sums), BadInput);
+}
+
+}  // namespace
+}  // namespace ferry::testing

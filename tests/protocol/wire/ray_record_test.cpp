@@ -1,0 +1,105 @@
+#include "protocol/wire/ray_record.h"
+
+#include <gtest/gtest.h>
+
+#include "support/noise.h"
+
+namespace ferry::testing {
+namespace {
+
+template <PlainData T>
+T with_random_bits(uint64_t seed) {
+  return ByteReader(noise(sizeof(T), seed)).get<T>();
+}
+
+template <PlainData T>
+Bytes bits_of(const T& record) {
+  Bytes bits;
+  put(bits, record);
+  return bits;
+}
+
+void expect_round_trip(const PathRay& path, const Hit& hit, Site site, size_t bytes) {
+  const Cursor cursor{site, kInfinity};
+  Bytes records;
+  RayRecord::write(records, path, hit, cursor);
+  EXPECT_EQ(records.size(), bytes);
+  ByteReader reader(records);
+  ASSERT_FALSE(RayRecord::is_shadow(reader));
+  auto path_read = with_random_bits<PathRay>(3);
+  auto hit_read = with_random_bits<Hit>(4);
+  EXPECT_EQ(RayRecord::read(reader, path_read, hit_read), cursor);
+  EXPECT_EQ(bits_of(path_read), bits_of(path));
+  EXPECT_EQ(bits_of(hit_read), bits_of(hit));
+  EXPECT_TRUE(reader.empty());
+}
+
+TEST(RayRecord, KeepsEveryBitOfAPathInTheBytesThatItClaims) {
+  auto path = with_random_bits<PathRay>(1);
+  path.bounce = kMaxBounces;
+  path.unused = 0;
+  const Hit hit{.id = 0x0123456789abcdef, .distance = 2.5f, .site = 77, .triangle = 0xfffe};
+  expect_round_trip(path, {}, 0xfffe, 48);
+  expect_round_trip(path, {}, 0xffff, 50);
+  expect_round_trip(path, hit, kNoSite, 66);
+  expect_round_trip(path, {7, 1, 77, 0xffff, 3}, 5, 74);
+  expect_round_trip(path, {7, 1, Hit::kShotLight}, 5, 74);
+  expect_round_trip({.pixel = {3, 30'000}, .sample = 0xffff}, {}, 0, 9);
+  expect_round_trip({.pixel = {3, 4}}, hit, 0, 27);
+}
+
+TEST(RayRecord, KeepsEveryBitOfAShadowRay) {
+  auto shadow = with_random_bits<ShadowRay>(2);
+  for (const auto& [distance, cursor, group, bytes] : {std::tuple{kInfinity, 6U, 0, 43},
+                                                       {2.f, 6U, 0, 47},
+                                                       {2.f, 6U, 9, 48},
+                                                       {2.f, kMaxSites - 1, 0, 49}}) {
+    shadow.distance = distance;
+    shadow.light.group = static_cast<LightGroup>(group);
+    Bytes records;
+    RayRecord::write(records, shadow, {cursor, kInfinity});
+    EXPECT_EQ(records.size(), bytes);
+    ByteReader reader(records);
+    ASSERT_TRUE(RayRecord::is_shadow(reader));
+    ShadowRay read;
+    EXPECT_EQ(RayRecord::read(reader, read).site, cursor);
+    const size_t unpadded = offsetof(ShadowRay, light.group) + sizeof(LightGroup);
+    EXPECT_EQ(std::memcmp(&read, &shadow, unpadded), 0);
+  }
+}
+
+TEST(RayRecord, NeverRoundsACursorUp) {
+  for (const float clear : {0.f, 1.f, 1.9999f, 3e38f}) {
+    Bytes records;
+    RayRecord::write(records, ShadowRay{}, {5, clear});
+    ByteReader reader(records);
+    ShadowRay shadow;
+    const Cursor cursor = RayRecord::read(reader, shadow);
+    EXPECT_LE(cursor.clear, clear);
+    EXPECT_GE(cursor.clear, clear * 0.99f);
+    EXPECT_TRUE(reader.empty());
+  }
+}
+
+TEST(RayRecord, SaysExactlyHowFarALongItineraryHasGot) {
+  const Cursor cursor{5, 2, 1.2345678f};
+  Bytes records;
+  RayRecord::write(records, ShadowRay{.distance = kInfinity}, cursor);
+  EXPECT_EQ(records.size(), 49);
+  ByteReader reader(records);
+  ShadowRay shadow;
+  EXPECT_EQ(RayRecord::read(reader, shadow), cursor);
+}
+
+TEST(RayRecord, RefusesARecordThatIsCutShortOrOfNoKind) {
+  for (const Bytes& records : {Bytes(47, 0), Bytes(65, 2), Bytes(8, 8), Bytes(100, 32)}) {
+    ByteReader reader(records);
+    PathRay path;
+    Hit hit;
+    EXPECT_THROW(RayRecord::read(reader, path, hit), BadInput);
+    EXPECT_THROW(RayRecord::measure(records, 1), BadInput);
+  }
+}
+
+}  // namespace
+}  // namespace ferry::testing

@@ -1,0 +1,188 @@
+#include "worker/flow/batch_router.h"
+
+#include <gtest/gtest.h>
+
+#include <deque>
+
+#include "simulator/network.h"
+
+namespace ferry::simulator {
+namespace {
+
+constexpr size_t kMesh = kMaxWorkers;
+constexpr size_t kGrid = 0;
+
+// BatchRouters alone, in simulated time.
+class LiveWorkers {
+ public:
+  struct Node {
+    Node(LiveWorkers& live_workers, WorkerNumber number, size_t most_in_a_mesh)
+        : process(live_workers.timeline_, live_workers.hardware_, 0, [](const std::string&) {}),
+          transport(live_workers.timeline_, live_workers.network_, process, std::to_string(number)),
+          endpoint(process, transport,
+                   {.on_request = [](pb::Request, const Endpoint::Respond& reply) { reply({}); },
+                    .on_batch =
+                        [this](ByteView batch) {
+                          ++messages;
+                          router.receive(batch);
+                        },
+                    .carry = [this](const Address& to,
+                                    ByteView letter) { return router.add(to, letter); }}),
+          cluster{.farm = 1, .number = number},
+          router(process, endpoint, cluster, {8 * kMegabyte, 1, most_in_a_mesh},
+                 [this](const Run& run) { bytes_from[run.ticket.home] += run.records.size(); }) {}
+
+    Process process;
+    SimulatedTransport transport;
+    Endpoint endpoint;
+    ClusterView cluster;
+    BatchRouter router;
+    std::map<WorkerNumber, size_t> bytes_from;
+    size_t messages = 0;
+  };
+
+  LiveWorkers(WorkerNumber size, size_t most_in_a_mesh) {
+    for (WorkerNumber number = 0; number < size; ++number)
+      nodes.emplace_back(*this, number, most_in_a_mesh);
+    for (Node& node : nodes) {
+      for (WorkerNumber peer = 0; peer < size; ++peer)
+        node.cluster.live_workers[peer] = {std::to_string(peer)};
+      node.router.on_live_workers_change();
+    }
+  }
+
+  void send(WorkerNumber from, WorkerNumber to, size_t bytes) {
+    if (from != to) nodes[from].router.add(to, {{.home = from}, RunKind::kRays, Bytes(bytes)});
+  }
+  void pass(Duration time) {
+    bool is_over = false;
+    timeline_.after(time, [&] { is_over = true; });
+    while (!is_over) timeline_.step();
+  }
+  // Worker 0 and each of the others send one another a ray every 2 ms.
+  void talk_with_the_first(Duration time) {
+    for (; time > 0ms; time -= 2ms) {
+      for (WorkerNumber peer = 1; peer < static_cast<WorkerNumber>(nodes.size()); ++peer) {
+        send(peer, 0, 50);
+        send(0, peer, 50);
+      }
+      pass(2ms);
+    }
+  }
+  void set_latency(Duration latency) { network_.latency = latency; }
+  void lose(WorkerNumber lost) {
+    network_.powered_off.insert(std::to_string(lost));
+    for (Node& node : nodes) {
+      node.cluster.live_workers.erase(lost);
+      node.endpoint.hang_up(std::to_string(lost));
+      node.router.on_live_workers_change();
+    }
+  }
+
+ private:
+  Timeline timeline_{1, false};
+  Hardware hardware_;
+  Network network_;
+
+ public:
+  std::deque<Node> nodes;
+};
+
+TEST(BatchRouter, DeliversEveryRunOnceOverFewLinksWhateverTheShapeOfTheGrid) {
+  for (const WorkerNumber size : std::initializer_list<WorkerNumber>{2, 3, 7, 25, 26, 95}) {
+    LiveWorkers live_workers(size, kGrid);
+    for (WorkerNumber from = 0; from < size; ++from) {
+      for (WorkerNumber to = 0; to < size; ++to) live_workers.send(from, to, 50 + from);
+    }
+    live_workers.pass(1s);
+    for (const LiveWorkers::Node& node : live_workers.nodes) {
+      EXPECT_EQ(node.bytes_from.size(), size - 1);
+      for (const auto& [from, bytes] : node.bytes_from) EXPECT_EQ(bytes, 50 + from);
+      EXPECT_LE(node.router.messages_sent(), 5 * std::sqrt(size));
+    }
+  }
+}
+
+TEST(BatchRouter, IdleSendersDoNotSwampABusyReceiver) {
+  for (const size_t most_in_a_mesh : {kMesh, kGrid}) {
+    LiveWorkers live_workers(64, most_in_a_mesh);
+    LiveWorkers::Node& busy = live_workers.nodes[0];
+    busy.router.set_idle(false);
+    live_workers.talk_with_the_first(500ms);
+    busy.messages = 0;
+    const uint64_t sent = busy.router.messages_sent();
+    live_workers.talk_with_the_first(1s);
+    EXPECT_LE(busy.messages, 500);
+    EXPECT_LE(busy.router.messages_sent() - sent, 500);
+    EXPECT_GE(busy.messages, 200);
+  }
+}
+
+TEST(BatchRouter, HurriesAgainOnceTheReceiverIsIdleEvenIfItHasNothingToSend) {
+  LiveWorkers live_workers(64, kMesh);
+  live_workers.nodes[0].router.set_idle(false);
+  live_workers.talk_with_the_first(500ms);
+  live_workers.nodes[0].router.set_idle(true);
+  for (int round = 0; round < 10; ++round) {
+    const size_t before = live_workers.nodes[0].bytes_from[1];
+    live_workers.send(1, 0, 50);
+    live_workers.pass(50ms);
+    EXPECT_TRUE(round < 5 || live_workers.nodes[0].bytes_from[1] == before + 50) << round;
+  }
+}
+
+TEST(BatchRouter, SendsLessOftenWhileRoundTripsAreLongEvenIfAllAreIdle) {
+  LiveWorkers live_workers(4, kMesh);
+  const auto messages_a_second = [&](Duration latency) {
+    live_workers.set_latency(latency);
+    live_workers.talk_with_the_first(10s);
+    live_workers.nodes[0].messages = 0;
+    live_workers.talk_with_the_first(1s);
+    return live_workers.nodes[0].messages;
+  };
+  EXPECT_LT(messages_a_second(20ms), 30);
+  EXPECT_GT(messages_a_second(100us), 600);
+}
+
+TEST(BatchRouter, AnIdleWorkerWithSlackKeepsItsBatchesLarge) {
+  LiveWorkers live_workers(2, kMesh);
+  live_workers.nodes[0].router.set_slack(200ms);
+  for (int round = 0; round < 100; ++round) {
+    live_workers.send(0, 1, 50);
+    live_workers.pass(10ms);
+  }
+  EXPECT_LE(live_workers.nodes[0].router.messages_sent(), 6);
+  EXPECT_GE(live_workers.nodes[1].bytes_from[0], 70 * 50);
+}
+
+TEST(BatchRouter, AHeavyParcelSkipsItsRelay) {
+  LiveWorkers live_workers(9, kGrid);
+  live_workers.send(0, 4, 20'000);
+  live_workers.pass(1s);
+  EXPECT_EQ(live_workers.nodes[4].bytes_from[0], 20'000);
+  EXPECT_EQ(live_workers.nodes[1].messages, 0);
+  live_workers.send(0, 4, 50);
+  live_workers.pass(1s);
+  EXPECT_EQ(live_workers.nodes[4].bytes_from[0], 20'050);
+  EXPECT_EQ(live_workers.nodes[1].messages, 1);
+}
+
+TEST(BatchRouter, FailsCallsAtOnceWhenARelayIsLostAndThenGoesRoundIt) {
+  LiveWorkers live_workers(9, kGrid);
+  std::vector<bool> answered;
+  const auto call = [&] {
+    live_workers.nodes[0].endpoint.call_in_batch(
+        "4", {}, 1h, [&](const pb::Response& reply) { answered.push_back(reply.error().empty()); });
+  };
+  for (const WorkerNumber corner : std::initializer_list<WorkerNumber>{1, 3}) {
+    call();
+    live_workers.lose(corner);
+    live_workers.pass(1s);
+    call();
+    live_workers.pass(1s);
+  }
+  EXPECT_EQ(answered, (std::vector{false, true, false, true}));
+}
+
+}  // namespace
+}  // namespace ferry::simulator

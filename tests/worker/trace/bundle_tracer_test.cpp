@@ -1,0 +1,68 @@
+#include "worker/trace/bundle_tracer.h"
+
+#include <gtest/gtest.h>
+
+#include "support/hostile_scene.h"
+
+namespace ferry::testing {
+namespace {
+
+// One worker that serves every region of a scene.
+class OneTurn final : private BlobSource {
+ public:
+  // Of the regions that it has room for.
+  explicit OneTurn(double share) {
+    const std::shared_ptr<const SceneIndex>& index = scene_.index();
+    const size_t regions = index->regions().size();
+    const auto room = static_cast<uint64_t>(share * static_cast<double>(index->geometry_bytes()));
+    const Shot shot{
+        .camera = {.position = {3, 6, 14}, .look_at = {}, .fov = 70},
+        .lights = {{.source = DistantLight{.direction = {-1, -3, -2}, .irradiance = Rgb::gray(1)}}},
+        .width = 32,
+        .height = 32};
+    const Routes routes{std::vector<WorkerNumber>(regions), decltype(Routes::replicas)(regions)};
+    const BlobSource& blobs = *this;
+    const LoadedJob job{.scene = std::make_shared<LoadedScene>(
+                            index, blobs, std::make_shared<RegionPool>(room), pages_),
+                        .frame = std::make_shared<Frame>(index, shot, nullptr),
+                        .routes = std::make_shared<Routes>(routes)};
+    const Bundle paths({}, {.tile = shot.window(), .samples = 2, .paths = 2048});
+    output = BundleTracer(job, 0).trace({&paths, 1}, routes, nullptr);
+  }
+
+  std::vector<Sum> sums() const {
+    TileSums tile({0, 0, 32, 32}, 4);
+    output.post.for_each_run([&](WorkerNumber, const Run& run) {
+      EXPECT_EQ(run.kind, RunKind::kResults);
+      add_results(run.records, 0, tile);
+    });
+    return {tile.sums().begin(), tile.sums().end()};
+  }
+
+  TraceOutput output;
+  mutable size_t reads = 0;
+
+ private:
+  Bytes read(const BlobId& id) const override {
+    ++reads;
+    return scene_.read(id);
+  }
+  void read_part(const BlobId&, uint64_t, std::span<uint8_t>) const override { FAIL(); }
+  std::string name_of(const BlobId& id) const override { return id.hex(); }
+
+  const BakedScene scene_{hostile_scene({}), {2 * kKilobyte, true}};
+  const PageCache pages_{kMegabyte};
+};
+
+TEST(BundleTracer, ReadsARegionForManyRaysAtOnceWhenFewFit) {
+  const OneTurn roomy(2);
+  const OneTurn cramped(0.2);
+  EXPECT_EQ(cramped.output.error, "");
+  EXPECT_EQ(cramped.output.rays, roomy.output.rays);
+  EXPECT_TRUE(cramped.sums() == roomy.sums());
+  EXPECT_GT(cramped.reads, roomy.reads);
+  EXPECT_LT(cramped.reads, 40 * roomy.reads);
+}
+
+}  // namespace
+}  // namespace ferry::testing

@@ -1,0 +1,143 @@
+#include "worker/trace/ray_inbox.h"
+
+#include <gtest/gtest.h>
+
+namespace ferry {
+namespace {
+
+// Of all three sizes, each numbered by its cursor.
+Bytes rays(uint32_t first, uint32_t count) {
+  Bytes records;
+  for (Site number = first; number < first + count; ++number) {
+    Hit hit;
+    if (number % 3 == 1) hit.site = 0;
+    number % 3 == 0 ? RayRecord::write(records, ShadowRay{}, {number})
+                    : RayRecord::write(records, PathRay{}, hit, {number});
+  }
+  return records;
+}
+
+Ticket ticket(uint32_t job, uint16_t age, uint32_t attempt = 0) {
+  return {job, age, 0, 0, attempt};
+}
+
+Ticket first_ticket(const std::vector<Bundle>& turn) {
+  std::vector<Ticket> tickets;
+  turn.at(0).for_each_share([&](const Ticket& own, ByteView) { tickets.push_back(own); });
+  return tickets.at(0);
+}
+
+Site read_cursor(ByteReader& reader) {
+  if (ShadowRay shadow; RayRecord::is_shadow(reader)) return RayRecord::read(reader, shadow).site;
+  PathRay path;
+  Hit hit;
+  return RayRecord::read(reader, path, hit).site;
+}
+
+using Jobs = std::vector<uint32_t>;
+
+TEST(RayInbox, GivesBackEveryRayWholeAndOnceUnderItsOwnTicket) {
+  RayInbox inbox;
+  uint32_t added = 0;
+  std::vector<Ticket> tickets;
+  for (uint32_t count = 1; count < 700; count += 1 + count / 8) {
+    inbox.add(ticket(1, count % 3, count), rays(added, count));
+    tickets.resize(added += count, ticket(1, count % 3, count));
+  }
+  EXPECT_EQ(inbox.ray_count(), added);
+  std::vector<int> times_seen(added);
+  for (std::vector<Bundle> turn; !(turn = inbox.take(300, Jobs{1})).empty();) {
+    for (const Bundle& bundle : turn) {
+      bundle.for_each_share([&](const Ticket& own, ByteView records) {
+        for (ByteReader reader(records); !reader.empty();) {
+          const Site number = read_cursor(reader);
+          EXPECT_TRUE(own == tickets.at(number));
+          ++times_seen[number];
+        }
+      });
+    }
+  }
+  EXPECT_EQ(times_seen, std::vector<int>(added, 1));
+  EXPECT_EQ(inbox.memory(), 0);
+}
+
+TEST(RayInbox, OldWorkGoesFirstButCannotStarveTheYoung) {
+  RayInbox inbox;
+  inbox.add(ticket(1, 9), rays(0, 1));
+  std::vector<uint16_t> ages;
+  for (int turn = 0; turn < 8; ++turn) {
+    inbox.add(ticket(1, 2), rays(0, 10));
+    ages.push_back(uint16_t{first_ticket(inbox.take(1, Jobs{1})).age});
+  }
+  EXPECT_EQ(ages[0], 2);
+  EXPECT_EQ(std::ranges::count(ages, 9), 1);
+}
+
+TEST(RayInbox, ATurnIsOfOneJobThatIsReady) {
+  RayInbox inbox;
+  for (const uint32_t job : {1, 2, 3}) inbox.add(ticket(job, 0), rays(0, 5));
+  const std::vector<Bundle> turn = inbox.take(100, Jobs{2, 3});
+  ASSERT_EQ(turn.size(), 1);
+  EXPECT_TRUE(first_ticket(turn) == ticket(2, 0));
+  EXPECT_TRUE(inbox.take(100, Jobs{4}).empty());
+}
+
+TEST(RayInbox, ThePreferredJobGoesFirstButCannotStarveAnother) {
+  RayInbox inbox;
+  inbox.add(ticket(1, 0), rays(0, 1));
+  Jobs served;
+  for (int turn = 0; turn < 8; ++turn) {
+    inbox.add(ticket(2, 9), rays(0, 10));
+    served.push_back(inbox.take(1, Jobs{2, 1}).at(0).job());
+  }
+  EXPECT_EQ(served, (Jobs{2, 2, 2, 1, 2, 2, 2, 2}));
+}
+
+TEST(RayInbox, CountsTheRaysOfJobsInTheirOrder) {
+  RayInbox inbox;
+  inbox.add(ticket(1, 0), rays(0, 90));
+  inbox.add(ticket(3, 0), rays(0, 20));
+  EXPECT_EQ(inbox.jobs_with_fewer(100, Jobs{3, 2, 1}), 2);
+  EXPECT_EQ(inbox.jobs_with_fewer(20, Jobs{3, 2, 1}), 0);
+  EXPECT_FALSE(inbox.has_rays(100, Jobs{1, 2}));
+}
+
+TEST(RayInbox, ShedsFromTheJobThatTakesMostRoom) {
+  RayInbox inbox;
+  inbox.add(ticket(1, 0), rays(0, 100));
+  inbox.add(ticket(2, 0), rays(0, 900));
+  inbox.add(ticket(3, 9), rays(0, 100));
+  EXPECT_EQ(inbox.shed_youngest(inbox.memory()), std::vector{ticket(2, 0)});
+  EXPECT_EQ(inbox.jobs(), (Jobs{1, 3}));
+}
+
+TEST(RayInbox, ShedsAllOfTheYoungestAttemptAndNothingElse) {
+  RayInbox inbox;
+  inbox.add(ticket(1, 5), rays(0, 500));
+  inbox.add(ticket(1, 5), PathRange{.paths = 7});
+  const size_t memory_of_oldest = inbox.memory();
+  inbox.add(ticket(1, 7), rays(0, 500));
+  inbox.add(ticket(1, 6), rays(0, 500));
+  inbox.add(ticket(1, 6), PathRange{.paths = 100});
+
+  EXPECT_EQ(inbox.shed_youngest(1), std::vector{ticket(1, 7)});
+  EXPECT_EQ(inbox.shed_youngest(1), std::vector{ticket(1, 6)});
+  EXPECT_EQ(inbox.memory(), memory_of_oldest);
+  EXPECT_EQ(inbox.unstarted_paths(), 7);
+  inbox.drop_if([](const Ticket&) { return true; });
+  EXPECT_EQ(inbox.memory() + inbox.unstarted_paths(), 0);
+}
+
+TEST(RayInbox, ShedsFromBundlesThatAttemptsShare) {
+  RayInbox inbox;
+  for (uint32_t round = 0; round < 30; ++round) {
+    for (uint32_t attempt = 0; attempt < 10; ++attempt)
+      inbox.add(ticket(1, 5, attempt), rays(0, 3));
+  }
+  EXPECT_EQ(inbox.shed_youngest(inbox.memory() / 4),
+            (std::vector{ticket(1, 5, 9), ticket(1, 5, 8), ticket(1, 5, 7)}));
+  EXPECT_EQ(inbox.ray_count(), 30 * 7 * 3);
+}
+
+}  // namespace
+}  // namespace ferry
