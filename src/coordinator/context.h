@@ -38,6 +38,9 @@ struct LeaderContext {
 
   uint64_t last_ending_order = farm.kept_long_enough();
 
+  // How many blobs the leader has listed, located, held or judged. A test bounds it for each tick.
+  uint64_t blob_steps = 0;
+
   Logbook logbook{runtime};
 
   uint64_t stamp() { return ++revision; }

@@ -4,7 +4,6 @@ namespace ferry {
 namespace {
 
 constexpr Duration kTick = 20ms;
-constexpr Duration kSearchPeriod = 2s;
 constexpr Duration kSettlingTime = 3s;
 constexpr uint32_t kMaxForgottenJobs = 1 << 20;
 constexpr uint64_t kMaxPlanBacklog = 16 * kMegabyte;
@@ -42,11 +41,6 @@ Leader::Leader(const CoordinatorOptions& options, Runtime& runtime, Endpoint& en
   // Workers that are still answered by the last leader would not look for another.
   for (const auto& entry : membership_.known()) send_plan(membership_[entry.second]);
   lifetime_.every(runtime, kTick, [this] { tick(); });
-  // A worker that finds a job's blob on its own disk again has no reason to say so.
-  lifetime_.every(runtime, kSearchPeriod, [this] {
-    const auto is_missing = [](const auto& entry) { return entry.second.is_missing_a_blob(); };
-    if (std::ranges::any_of(board_.jobs(), is_missing)) directory_.take_census([] {});
-  });
 }
 
 void Leader::hear(const Address& from, const pb::Heartbeat& heartbeat) {

@@ -18,6 +18,7 @@ MemoryBudget::MemoryBudget(uint64_t cap, uint32_t threads) {
   const uint64_t percent = (cap - min(cap / 4 * 3, kProgramBytes + threads * kThreadBytes)) / 100;
   scene = 58 * percent;
   frames = 36 * percent;
+  shot_cache = min(2 * percent, 256 * kMegabyte);
   pages = 16 * percent;
   // Longer queues would add delay and no speed.
   rays = min(7 * percent, 32 * kMegabyte * threads);

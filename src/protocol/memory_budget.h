@@ -17,6 +17,7 @@ struct MemoryBudget {
 
   uint64_t scene;    // The index, the frames and the regions.
   uint64_t frames;   // The most of that which frames may take.
+  uint64_t shot_cache;  // The most of it for the images of earlier jobs.
   uint64_t pages;    // The least that the texture cache has. It also has what the scene never uses.
   uint64_t rays;     // Waiting to be traced, or parked.
   uint64_t sending;  // Waiting to leave.

@@ -22,6 +22,10 @@ JobId job_id(const pb::JobRecord& job);
 constexpr uint32_t job_number(JobId id) { return static_cast<uint32_t>(id >> 32); }
 
 inline constexpr uint64_t kBlobChunkBytes = kMegabyte;
+inline constexpr size_t kMaxIdsPerCall = 2048;
+// No scene, bake or job is accepted that would leave less than this free on a disk. It is for the
+// tiles of the jobs that have been accepted, and for repairs.
+inline constexpr uint64_t kDiskReserve = 64 * kMegabyte;
 inline constexpr uint64_t kMaxSubmittedShotBytes = 24 * kMegabyte;
 inline constexpr int kMaxTilesPerRequest = 64;
 

@@ -39,13 +39,9 @@ bool BlobStore::has(const BlobId& id) const {
   return listed_.contains(id);
 }
 
-std::vector<BlobId> BlobStore::vouch_for_all() {
+bool BlobStore::is_checked(const BlobId& id) const {
   const std::lock_guard lock(mutex_);
-  offered_.clear();
-  std::vector<BlobId> ids;
-  ids.reserve(listed_.size());
-  for (const auto& entry : listed_) ids.push_back(entry.first);
-  return ids;
+  return listed_.contains(id) && !unread_.contains(id);
 }
 
 bool BlobStore::vouch_for(const BlobId& id) {
@@ -160,24 +156,51 @@ void BlobStore::write_chunk(const BlobId& id, uint64_t size, uint64_t offset, By
   const std::lock_guard lock(mutex_);
   listed_[id] = size;
   doubted_.erase(id);
-  ++changes_;
+  note_change(id);
 }
 
 void BlobStore::doubt(const BlobId& id) const {
   const std::lock_guard lock(mutex_);
   if (auto entry = listed_.extract(id)) {
     doubted_.insert(std::move(entry));
-    ++changes_;
+    note_change(id);
     distrust_all();
   }
 }
 
-std::vector<BlobId> BlobStore::in_doubt() const {
+void BlobStore::note_change(const BlobId& id) const {
+  unreported_.insert(id);
+  ++changes_;
+}
+
+BlobStore::Changes BlobStore::take_changes(size_t most) {
   const std::lock_guard lock(mutex_);
-  std::vector<BlobId> ids;
-  ids.reserve(doubted_.size());
-  for (const auto& entry : doubted_) ids.push_back(entry.first);
-  return ids;
+  Changes changes;
+  for (; most > 0 && !unreported_.empty(); --most) {
+    const BlobId id = unreported_.extract(unreported_.begin()).value();
+    if (listed_.contains(id)) {
+      changes.sound.push_back(id);
+    } else if (doubted_.contains(id)) {
+      changes.in_doubt.push_back(id);
+    } else {
+      changes.gone.push_back(id);
+    }
+  }
+  changes.are_all = unreported_.empty();
+  changes.count = changes_;
+  return changes;
+}
+
+void BlobStore::report_again(std::span<const BlobId> ids) {
+  const std::lock_guard lock(mutex_);
+  unreported_.insert(ids.begin(), ids.end());
+}
+
+void BlobStore::report_all_again() {
+  const std::lock_guard lock(mutex_);
+  unreported_.clear();
+  for (const auto& entry : listed_) unreported_.insert(unreported_.end(), entry.first);
+  for (const auto& entry : doubted_) unreported_.insert(entry.first);
 }
 
 // Damage comes in clusters. Found only by rays, it would pause a job once for each blob.
@@ -211,7 +234,7 @@ bool BlobStore::scrub() {
   if (!intact) disk_.remove(final_name(id));
   lock.lock();
   const bool was_listed = listed_.contains(id);
-  if (intact != was_listed) ++changes_;
+  if (!intact || !was_listed) note_change(id);
   doubted_.erase(id);
   listed_.erase(id);
   if (intact) listed_[id] = size;
@@ -235,19 +258,21 @@ void BlobStore::scrub_again(const BlobId& id) {
   if (listed_.contains(id)) unread_.insert(id);
 }
 
-BlobStore::Stock BlobStore::offer_spare(const std::set<BlobId>& wanted, uint64_t offer) {
+std::vector<BlobId> BlobStore::offer_spare(const std::set<BlobId>& wanted, uint64_t offer,
+                                           const BlobId& after, size_t most) {
   const std::lock_guard lock(mutex_);
-  Stock stock;
-  for (const auto& [id, size] : listed_) {
-    if (!wanted.contains(id)) {
-      stock.spare.push_back(id);
-    } else if (!unread_.contains(id)) {
-      stock.kept.push_back(id);
-    }
+  std::vector<BlobId> spare;
+  for (auto i = listed_.upper_bound(after); i != listed_.end() && spare.size() < most; ++i) {
+    if (!wanted.contains(i->first)) spare.push_back(i->first);
   }
   offer_ = offer;
-  offered_ = {stock.spare.begin(), stock.spare.end()};
-  return stock;
+  offered_ = {spare.begin(), spare.end()};
+  return spare;
+}
+
+void BlobStore::withdraw_offer() {
+  const std::lock_guard lock(mutex_);
+  offered_.clear();
 }
 
 bool BlobStore::discard(const BlobId& id, uint64_t offer) {
@@ -256,7 +281,7 @@ bool BlobStore::discard(const BlobId& id, uint64_t offer) {
   if (offer != offer_ || offered_.erase(id) == 0 || !listed_.contains(id)) return false;
   const uint64_t size = listed_.extract(id).mapped();
   unread_.erase(id);
-  ++changes_;
+  note_change(id);
   lock.unlock();
   disk_.remove(final_name(id));
   try {
@@ -266,6 +291,7 @@ bool BlobStore::discard(const BlobId& id, uint64_t offer) {
   }
   lock.lock();
   doubted_[id] = size;
+  note_change(id);
   return false;
 }
 

@@ -24,22 +24,31 @@ class BlobStore final : public BlobSource, public BlobSink {
     std::string error;  // Empty if it was read.
   };
 
-  struct Stock {
-    std::vector<BlobId> kept;  // Wanted, and read whole since the last reason for doubt.
-    std::vector<BlobId> spare;
+  struct Changes {
+    std::vector<BlobId> sound;
+    std::vector<BlobId> in_doubt;
+    std::vector<BlobId> gone;
+    bool are_all = false;
+    uint64_t count = 0;  // As `changes` was.
   };
 
   explicit BlobStore(Disk& disk);
 
   bool has(const BlobId& id) const;
-  // For someone who may rely on them, so it withdraws any offer.
-  std::vector<BlobId> vouch_for_all();
-  // The same for one. False if it is not here.
+  // Whether it has also been read whole since the last reason for doubt.
+  bool is_checked(const BlobId& id) const;
+  // As `has`, for someone who may rely on the answer. So it withdraws any offer of the blob.
   bool vouch_for(const BlobId& id);
   // In the order of ids, with its size.
   std::optional<std::pair<BlobId, uint64_t>> first_after(const BlobId& id) const;
   uint64_t changes() const { return changes_; }
   uint64_t write_failures() const { return write_failures_; }
+
+  // The present state of up to `most` blobs that have changed since they were last taken.
+  Changes take_changes(size_t most);
+  void report_again(std::span<const BlobId> ids);
+  // For someone who knows of none: the next changes are all the blobs that are here.
+  void report_all_again();
 
   Bytes read(const BlobId& id) const override;
   void read_part(const BlobId& id, uint64_t offset, std::span<uint8_t> into) const override;
@@ -57,15 +66,16 @@ class BlobStore final : public BlobSource, public BlobSink {
   // Stops listing a blob that looks damaged, until `scrub` has read all of it. The rest are then
   // scrubbed too.
   void doubt(const BlobId& id) const;
-  std::vector<BlobId> in_doubt() const;
   // Checks one blob that is in doubt, or has not been read since the start: it lists it or deletes
   // it. False if there was none.
   bool scrub();
   void scrub_again(const BlobId& id);
 
-  // Offers to discard all that is not wanted, in place of any earlier offer. A blob leaves the
-  // offer when it is written again or vouched for.
-  Stock offer_spare(const std::set<BlobId>& wanted, uint64_t offer);
+  // Offers to discard the first `most` blobs after `after` that are not wanted, in place of any
+  // earlier offer. A blob leaves the offer when it is written again or vouched for.
+  std::vector<BlobId> offer_spare(const std::set<BlobId>& wanted, uint64_t offer,
+                                  const BlobId& after, size_t most);
+  void withdraw_offer();
   // Deletes a blob if it is still in that offer. False if it stays.
   bool discard(const BlobId& id, uint64_t offer);
   // Deletes the unfinished uploads that have had no chunk since the last call.
@@ -76,6 +86,7 @@ class BlobStore final : public BlobSource, public BlobSink {
                const Part& in_place) const;
   BlobId next_to_scrub();
   void distrust_all() const;
+  void note_change(const BlobId& id) const;
   uint64_t size_of(const BlobId& id) const;
   std::mutex& writer_of(const BlobId& id) { return writers_[id.low % writers_.size()]; }
 
@@ -86,6 +97,7 @@ class BlobStore final : public BlobSource, public BlobSink {
   mutable std::map<BlobId, uint64_t> listed_;  // Each with its size.
   mutable std::map<BlobId, uint64_t> doubted_;
   mutable std::set<BlobId> unread_;
+  mutable std::set<BlobId> unreported_;
   std::set<BlobId> unreadable_;  // The scrub tries these again only after some of the rest.
   uint64_t offer_ = 0;
   std::set<BlobId> offered_;

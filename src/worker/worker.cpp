@@ -7,7 +7,7 @@
 #include "worker/status/health.h"
 #include "worker/status/process_metrics.h"
 #include "worker/storage/blob_gc_agent.h"
-#include "worker/storage/blob_service.h"
+#include "worker/storage/blob_lister.h"
 #include "worker/storage/scrubber.h"
 #include "worker/textures/page_server.h"
 #include "worker/trace/ray_plane.h"
@@ -37,14 +37,17 @@ class Worker::Parts {
                            health_.describe(heartbeat);
                            rays_.replicators().describe(heartbeat);
                            metrics_.describe(heartbeat);
+                           heartbeat.set_blob_changes(blobs_.changes());
                            heartbeat.set_next_job(next_job_);
                          },
                          [this](const std::string& scene) { return blob_sync_.report(scene); },
                          [this](JobId job) { return report(job); }}),
-        blob_sync_(context_, [this](const std::string& scene) { link_.touch_scene(scene); }),
         blob_service_(context_),
+        fetcher_(context_, blob_service_),
+        blob_sync_(context_, fetcher_,
+                   [this](const std::string& scene) { link_.touch_scene(scene); }),
         keeper_(context_, disk, [this](JobId job) { on_film_change(job); }),
-        loader_(context_, blob_sync_,
+        loader_(context_, fetcher_,
                 {[this](JobId job) { on_loader_change(job); },
                  [this] { rays_.replicators().follow_loader(); }}),
         rays_(context_, loader_, keeper_, router_),
@@ -76,15 +79,18 @@ class Worker::Parts {
         return respond(rays_.replicators().survey(request.survey_regions()));
       case pb::Request::kReadBlob:
         if (rays_.replicators().serve(request.read_blob(), respond)) return;
-        [[fallthrough]];
+        return fetcher_.serve(std::move(request), std::move(respond));
       case pb::Request::kWriteBlob:
-      case pb::Request::kListBlobs:
         return blob_service_.serve(std::move(request), std::move(respond));
+      case pb::Request::kFindPeers: return respond(fetcher_.refer(request.find_peers()));
+      case pb::Request::kCopyBlob: return fetcher_.copy(request.copy_blob(), respond);
+      case pb::Request::kListBlobs: return respond(lister_.serve(request.list_blobs()));
+      case pb::Request::kVouch: return respond(gc_agent_.vouch(request.vouch()));
       case pb::Request::kReadPages: return page_server_.serve(request.read_pages(), respond);
       case pb::Request::kReadTiles: return keeper_.serve(request.read_tiles(), respond);
       case pb::Request::kBorrow: return respond(rays_.home().scheduler().lend(request.borrow()));
       case pb::Request::kMakePart: return part_maker_.serve(request.make_part(), respond);
-      case pb::Request::kTakeStock: return respond(gc_agent_.take_stock());
+      case pb::Request::kOfferSpare: return respond(gc_agent_.offer_spare(request.offer_spare()));
       case pb::Request::kDiscard: return gc_agent_.discard(request.discard(), respond);
       case pb::Request::kBake: return bakes_.serve(std::move(*request.mutable_bake()), respond);
       case pb::Request::kFindReceipts:
@@ -122,7 +128,6 @@ class Worker::Parts {
     for (const pb::JobPlan& job : plan.jobs()) {
       jobs_.insert(job.job());
       if (loader_.is_planned(job_number(job.job())) && !job.tracing()) link_.touch_job(job.job());
-      blob_sync_.apply(job);
       loader_.apply(job);
       keeper_.apply(job);
       rays_.home().borrower().apply(job);
@@ -162,7 +167,6 @@ class Worker::Parts {
       loader_.forget_job(job);
       if (job_number(job) >= catalog.next_job()) continue;
       jobs_.erase(job);
-      blob_sync_.forget_job(job);
       keeper_.forget_job(job);
       link_.forget_job(job);
       metrics_.retire(context_.job_counters[job_number(job)]);
@@ -239,8 +243,10 @@ class Worker::Parts {
   WorkerContext context_;
   BatchRouter router_;
   LeaderLink link_;
-  BlobSync blob_sync_;
   BlobService blob_service_;
+  BlobFetcher fetcher_;
+  BlobSync blob_sync_;
+  BlobLister lister_{context_};
   FilmKeeper keeper_;
   JobLoader loader_;
   RayPlane rays_;

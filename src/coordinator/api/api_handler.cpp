@@ -155,7 +155,7 @@ void ApiHandler::submit(const pb::SubmitRequest& request, const Reply& reply) {
               "for them; use fewer lights or smaller images, or give the workers more memory",
               format_size(draft.value->frame_bytes()), format_size(frame_memory(membership_)));
         }
-        secure_blobs({*draft.value, shot, superseded}, false, holding_blobs(*draft.value, reply));
+        secure_blobs({*draft.value, shot, superseded}, holding_blobs(*draft.value, reply));
       })));
 }
 
@@ -199,22 +199,28 @@ Reply ApiHandler::holding_blobs(const pb::JobRecord& record, const Reply& reply)
 }
 
 // A job is recorded only after all that it needs has been synced on two workers.
-void ApiHandler::secure_blobs(const Submission& submission, bool census_taken, const Reply& reply) {
+void ApiHandler::secure_blobs(const Submission& submission, const Reply& reply) {
   const pb::JobRecord& record = submission.record;
-  if (!board_.number_for(record.request_key())) membership_.require_writers();
-  const auto& own_images = library_.find(record.scene()).record().images();
-  pb::ApiResponse response;
-  for (const pb::BlobRef& image : record.images()) {
-    if (std::ranges::count(own_images, image.id(), &pb::BlobRef::id) > 0) continue;
-    if (!census_taken) {
-      return directory_.take_census(
-          reply.catching([this, submission, reply] { secure_blobs(submission, true, reply); }));
-    }
-    if (!directory_.has_enough_copies(blob_id(image)))
-      *response.add_wanted()->mutable_blob() = image;
+  if (!board_.number_for(record.request_key())) {
+    membership_.require_writers();
+    // Nothing is stored for a job that would be refused, unless an accepted one has lost it.
+    if (!board_.awaits_shot(blob_id(record.shot()))) board_.check_room(record, submission.superseded);
   }
-  if (!response.wanted().empty()) return reply.send(std::move(response));
+  std::vector<BlobId> own_images;
+  for (int i = static_cast<int>(record.scene_images()); i < record.images_size(); ++i)
+    own_images.push_back(blob_id(record.images(i)));
+  if (own_images.empty()) return store_shot(submission, reply);
+  directory_.confirm(own_images, reply.catching([this, submission, reply](const std::set<BlobId>& lacking) {
+    if (lacking.empty()) return store_shot(submission, reply);
+    pb::ApiResponse response;
+    for (const pb::BlobRef& image : submission.record.images()) {
+      if (lacking.contains(blob_id(image))) *response.add_wanted()->mutable_blob() = image;
+    }
+    reply.send(std::move(response));
+  }));
+}
 
+void ApiHandler::store_shot(const Submission& submission, const Reply& reply) {
   directory_.store_common(
       submission.shot, reply.catching([this, submission, reply](const std::string& error) {
         if (!error.empty()) return reply.try_again(error);

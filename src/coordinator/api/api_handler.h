@@ -29,7 +29,8 @@ class ApiHandler {
   void dispatch(const pb::ApiRequest& request, const Reply& reply);
   void submit(const pb::SubmitRequest& request, const Reply& reply);
   void refine(const pb::SubmitRequest& request, const Reply& reply);
-  void secure_blobs(const Submission& submission, bool census_taken, const Reply& reply);
+  void secure_blobs(const Submission& submission, const Reply& reply);
+  void store_shot(const Submission& submission, const Reply& reply);
   Reply holding_blobs(const pb::JobRecord& record, const Reply& reply);
   void remove(const pb::ApiRequest& request, const Reply& reply);
   void show_job(uint32_t number, const Reply& reply);

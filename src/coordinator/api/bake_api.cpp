@@ -60,7 +60,7 @@ void BakeApi::find_baked(const pb::FindBakedRequest& request, const Reply& reply
   if (membership_.writable().empty()) membership_.require_writers();
   hear_of(request.bake());
   if (request.keys().empty()) return ask_workers(request, reply);
-  directory_.take_census(lifetime_.guard([this, request, reply] { ask_workers(request, reply); }));
+  directory_.when_complete(lifetime_.guard([this, request, reply] { ask_workers(request, reply); }));
 }
 
 void BakeApi::ask_workers(const pb::FindBakedRequest& request, const Reply& reply) {
@@ -79,8 +79,8 @@ void BakeApi::ask_workers(const pb::FindBakedRequest& request, const Reply& repl
   call.mutable_find_receipts()->set_keys(request.keys());
   for (const WorkerNumber worker : membership_.up()) {
     if (request.keys().empty()) break;
-    const auto hear = [this, bake = request.bake(), search, worker,
-                       count_one](pb::Response response) {
+    const auto choose = [this, bake = request.bake(), search, worker,
+                         count_one](pb::Response response) {
       const auto is_lost = [&](const BlobId& id) { return directory_.holders(id).empty(); };
       for (pb::BakeOutcome& outcome : *response.mutable_outcomes()) {
         const auto blobs = hold(bake, outcome.part());
@@ -91,6 +91,13 @@ void BakeApi::ask_workers(const pb::FindBakedRequest& request, const Reply& repl
       }
       count_one();
     };
+    // The worker may have baked these a moment ago.
+    const auto hear = [this, worker, choose](pb::Response response) {
+      if (response.outcomes().empty()) return choose({});
+      directory_.catch_up({&worker, 1}, [choose, response = std::move(response)](bool) {
+        choose(response);
+      });
+    };
     ++search->calls;
     context_.endpoint.call(membership_[worker].record.address(), call, kSearchTimeout,
                            lifetime_.guard(hear));
@@ -100,19 +107,22 @@ void BakeApi::ask_workers(const pb::FindBakedRequest& request, const Reply& repl
 
 void BakeApi::relay(const pb::BakeRequest& request, const Reply& reply) {
   if (!membership_.is_up(request.worker())) throw NotFound("worker {} is not up", request.worker());
-  const pb::WorkerRecord& worker = membership_[static_cast<WorkerNumber>(request.worker())].record;
+  const auto number = static_cast<WorkerNumber>(request.worker());
+  const pb::WorkerRecord& worker = membership_[number].record;
   pb::Request call;
   *call.mutable_bake() = request.work();
   hear_of(request.bake());
-  const auto hear = [this, bake = request.bake(), reply,
+  const auto hear = [this, bake = request.bake(), reply, number,
                      name = worker.name()](pb::Response answer) {
     if (!answer.error().empty())
       return reply.fail(pb::ApiResponse::REFUSED_FOR_NOW,
                         fmt::format("worker {}: {}", name, answer.error()));
+    if (answer.outcomes().empty()) return reply.send({});
     for (const pb::BakeOutcome& outcome : answer.outcomes()) hold(bake, outcome.part());
     pb::ApiResponse response;
     response.mutable_outcomes()->Swap(answer.mutable_outcomes());
-    reply.send(std::move(response));
+    // The push that follows must find the new blobs.
+    directory_.catch_up({&number, 1}, [reply, response](bool) { reply.send(response); });
   };
   context_.endpoint.call(worker.address(), std::move(call), kChunkTimeout, lifetime_.guard(hear));
 }

@@ -3,84 +3,67 @@
 namespace ferry {
 namespace {
 
-constexpr Duration kListTimeout = 3s;
+constexpr Duration kTick = 20ms;
+constexpr Duration kVouchTimeout = 3s;
 constexpr size_t kSourcesGiven = 3;
+constexpr size_t kBlobsPerTick = 8 * kMaxIdsPerCall;
 
 }  // namespace
 
-void BlobDirectory::take_census(std::function<void()> done) {
-  waiting_.push_back(std::move(done));
-  if (std::exchange(counting_, true)) return;
-  context_.runtime.after(std::max(Duration{}, next_census_ - context_.runtime.now()),
-                         lifetime_.guard([this] { start_census(); }));
+BlobDirectory::BlobDirectory(LeaderContext& context, const Membership& membership)
+    : context_(context), membership_(membership), listings_(context, membership, table_) {
+  lifetime_.every(context.runtime, kTick, [this] { tick(); });
 }
 
-void BlobDirectory::start_census() {
-  struct Census {
-    std::vector<std::function<void()>> waiting;
-    size_t left;
-  };
-  const auto census =
-      std::make_shared<Census>(Census{std::exchange(waiting_, {}), membership_.up().size() + 1});
-  const auto count_one = [this, census] {
-    if (--census->left > 0) return;
-    counting_ = false;
-    next_census_ = context_.runtime.now() + 50ms + 2ms * membership_.up().size();
-    if (!waiting_.empty()) take_census([] {});
-    for (const auto& done : census->waiting) done();
-  };
-
-  ++censuses_;
-  pb::Request request;
-  request.mutable_list_blobs();
-  for (const WorkerNumber worker : membership_.up()) {
-    const pb::WorkerRecord& record = membership_[worker].record;
-    const auto hear = [this, worker, session = record.session(), number = censuses_,
-                       count_one](const pb::Response& response) {
-      if (response.error().empty() && membership_[worker].record.session() == session) {
-        replace(worker, unpack_ids(response.data()));
-        unreadable_[worker] = unpack_ids(response.doubted());
-        counted_.insert(worker);
-        if (doubted_since_[worker] < number) doubted_since_.erase(worker);
-      }
-      count_one();
-    };
-    context_.endpoint.call(record.address(), request, kListTimeout, lifetime_.guard(hear));
+void BlobDirectory::tick() {
+  listings_.review();
+  if (has_forgotten_copies_ && long_tasks_.empty()) {
+    has_forgotten_copies_ = false;
+    scan([](const BlobId&, std::span<const BlobTable::Copy>) {}, [] {});
   }
-  count_one();
+  blobs_stepped_ = 0;
+  run_steps();
 }
 
-void BlobDirectory::replace(WorkerNumber worker, const std::vector<BlobId>& ids) {
-  if (ids == blobs_[worker]) return;
-  forget_worker(worker);
-  for (const BlobId& id : ids) note(id, worker);
+// The tasks take turns, so that a small push does not wait for a large one.
+void BlobDirectory::run_steps() {
+  while (!long_tasks_.empty() && blobs_stepped_ < kBlobsPerTick) {
+    Step step = std::move(long_tasks_.front());
+    long_tasks_.pop_front();
+    if (const std::optional<size_t> blobs = step()) {
+      blobs_stepped_ += *blobs;
+      context_.blob_steps += *blobs;
+      long_tasks_.push_back(std::move(step));
+    }
+  }
 }
 
-void BlobDirectory::note(const BlobId& id, WorkerNumber worker) {
-  std::vector<WorkerNumber>& holders = holders_[id];
-  if (std::ranges::find(holders, worker) != holders.end()) return;
-  holders.push_back(worker);
-  blobs_[worker].push_back(id);
+void BlobDirectory::scan(BlobTable::Visit visit, std::function<void()> done) {
+  long_tasks_.emplace_back([this, shard = size_t{0}, visit = std::move(visit),
+                            done = std::move(done)]() mutable -> std::optional<size_t> {
+    if (shard < BlobTable::kShards) return table_.scan(shard++, visit);
+    done();
+    return std::nullopt;
+  });
 }
 
 void BlobDirectory::forget_worker(WorkerNumber worker) {
-  counted_.erase(worker);
-  for (const BlobId& id : std::exchange(blobs_[worker], {})) {
-    std::erase(holders_[id], worker);
-    if (holders_[id].empty()) holders_.erase(id);
-  }
+  has_forgotten_copies_ = true;
+  listings_.forget_worker(worker);
 }
 
-std::vector<WorkerNumber> BlobDirectory::holders(const BlobId& id) const {
-  const auto found = holders_.find(id);
-  if (found == holders_.end()) return {};
-  std::vector<WorkerNumber> up = found->second;
+void BlobDirectory::when_complete(std::function<void()> done) {
+  catch_up(listings_.unlisted(), [done = std::move(done)](bool /*all_answered*/) { done(); });
+}
+
+BlobDirectory::Workers BlobDirectory::holders(const BlobId& id) const {
+  Workers up = table_.holders(id);
   std::erase_if(up, [&](WorkerNumber worker) { return !membership_.is_up(worker); });
   return up;
 }
 
 std::vector<Address> BlobDirectory::sources(const BlobId& id) const {
-  const std::vector<WorkerNumber> workers = holders(id);
+  const Workers workers = holders(id);
   const uint64_t start = context_.runtime.random() >> 1;
   std::vector<Address> addresses;
   for (size_t i = 0; i < min(kSourcesGiven, workers.size()); ++i) {
@@ -89,24 +72,106 @@ std::vector<Address> BlobDirectory::sources(const BlobId& id) const {
   return addresses;
 }
 
+BlobDirectory::Workers BlobDirectory::witnesses(const BlobId& id, WorkerNumber except) const {
+  Workers workers = table_.holders(id);
+  std::erase_if(workers, [&](WorkerNumber w) { return w == except || !membership_.is_staying(w); });
+  if (workers.size() <= 2) return workers;
+  std::swap(workers[0], workers[context_.runtime.random() % workers.size()]);
+  const auto apart = std::ranges::find_if(workers, [&](WorkerNumber worker) {
+    return membership_[worker].record.domain() != membership_[workers[0]].record.domain();
+  });
+  return {workers[0], apart != workers.end() ? *apart : workers[1]};
+}
+
 bool BlobDirectory::has_enough_copies(const BlobId& id) const {
-  std::vector<WorkerNumber> workers = holders(id);
+  Workers workers = table_.holders(id);
   std::erase_if(workers, [&](WorkerNumber worker) { return !membership_.is_staying(worker); });
   return membership_.copies_among(workers) >= membership_.copies();
 }
 
-size_t BlobDirectory::count_relying_on(WorkerNumber worker) const {
-  std::set<BlobId> relying;
-  for (const auto* lists : {&blobs_, &unreadable_}) {
-    if (!lists->contains(worker)) continue;
-    for (const BlobId& id : lists->at(worker)) {
-      if (context_.holds.is_held(id) && !has_enough_copies(id)) relying.insert(id);
+void BlobDirectory::confirm(const std::vector<BlobId>& ids,
+                            std::function<void(std::set<BlobId>)> done) {
+  when_complete([this, ids, done = std::move(done)] {
+    std::map<WorkerNumber, std::vector<BlobId>> questions;
+    for (const BlobId& id : ids) {
+      for (const WorkerNumber worker : witnesses(id)) questions[worker].push_back(id);
     }
+    ask_to_vouch(questions, Proof::kListed, [this, ids, done](Vouchers vouchers) {
+      std::set<BlobId> lacking;
+      for (const BlobId& id : ids) {
+        if (membership_.copies_among(vouchers[id]) < membership_.copies()) lacking.insert(id);
+      }
+      done(std::move(lacking));
+    });
+  });
+}
+
+void BlobDirectory::ask_to_vouch(const std::map<WorkerNumber, std::vector<BlobId>>& questions,
+                                 Proof proof, std::function<void(Vouchers)> done) {
+  struct Round {
+    size_t left;
+    std::function<void(Vouchers)> done;
+    Vouchers vouchers;
+  };
+  if (questions.empty()) return done({});
+  const auto round = std::make_shared<Round>(Round{questions.size(), std::move(done)});
+  for (const auto& [worker, ids] : questions) {
+    pb::Request request;
+    request.mutable_vouch()->set_ids(pack_ids(ids));
+    request.mutable_vouch()->set_only_checked(proof == Proof::kChecked);
+    const pb::WorkerRecord& record = membership_[worker].record;
+    const auto hear = [this, round, worker = worker,
+                       session = record.session()](const pb::Response& response) {
+      if (membership_[worker].record.session() == session) {
+        for (const BlobId& id : unpack_ids(response.data())) round->vouchers[id].push_back(worker);
+      }
+      if (--round->left == 0) round->done(std::move(round->vouchers));
+    };
+    context_.endpoint.call(record.address(), std::move(request), kVouchTimeout,
+                           lifetime_.guard(hear));
   }
-  return relying.size();
+}
+
+void BlobDirectory::locate(std::vector<BlobId> ids, WithLocations done) {
+  long_tasks_.emplace_back([this, ids = std::move(ids), done = std::move(done), next = size_t{0},
+                            found = std::deque<BlobLocations::Entry>()]() mutable
+                           -> std::optional<size_t> {
+    const size_t count = min(kMaxIdsPerCall, ids.size() - next);
+    for (const BlobId& id : std::span(ids).subspan(next, count)) {
+      for (const WorkerNumber worker : holders(id)) found.emplace_back(id, worker);
+    }
+    next += count;
+    if (count > 0) return count;
+    const auto entries = std::make_shared<decltype(found)>(std::move(found));
+    context_.runtime.offload(
+        Runtime::Pool::kDisk,
+        [entries] {
+          return std::make_shared<const BlobLocations>(
+              std::vector(entries->begin(), entries->end()));
+        },
+        lifetime_.guard([done](const auto& result) { done(*result.value); }));
+    return std::nullopt;
+  });
+  run_steps();
+}
+
+void BlobDirectory::count_relying_on_leavers(
+    std::function<void(std::map<WorkerNumber, size_t>)> done) {
+  const auto counts = std::make_shared<std::map<WorkerNumber, size_t>>();
+  for (const WorkerNumber worker : membership_.leaving()) (*counts)[worker] = 0;
+  const auto visit = [this, counts](const BlobId& id, std::span<const BlobTable::Copy> copies) {
+    for (const BlobTable::Copy& copy : copies) {
+      const auto count = counts->find(copy.worker);
+      if (count != counts->end() && !has_enough_copies(id) && context_.holds.is_held(id))
+        ++count->second;
+    }
+  };
+  scan(visit, [counts, done = std::move(done)] { done(std::move(*counts)); });
 }
 
 void BlobDirectory::serve(const pb::LocateBlobs& request, const Endpoint::Respond& respond) {
+  if (request.ids_size() > static_cast<int>(kMaxIdsPerCall))
+    throw BadInput("a call may name {} blobs at most", kMaxIdsPerCall);
   std::vector<BlobId> ids;
   for (const std::string& hex : request.ids()) ids.push_back(blob_id(hex));
   const auto answer = [this, ids, respond] {
@@ -117,23 +182,40 @@ void BlobDirectory::serve(const pb::LocateBlobs& request, const Endpoint::Respon
     }
     respond(std::move(response));
   };
-  const bool known =
-      std::ranges::none_of(ids, [&](const BlobId& id) { return holders(id).empty(); });
-  known && !request.fresh() ? answer() : take_census(answer);
+  if (std::ranges::any_of(ids, [&](const BlobId& id) { return holders(id).empty(); }))
+    return when_complete(answer);
+  answer();
 }
 
-// The same for every chunk of a blob, and for a repeated upload, while the same workers are up.
-std::vector<WorkerNumber> BlobDirectory::common_targets(const BlobId& id) const {
-  std::vector<WorkerNumber> targets = {membership_.pick(id.low, kNoWorker)};
-  if (membership_.copies() > 1) targets.push_back(membership_.pick(id.high, targets[0]));
-  return targets;
+// Rendezvous hashing, among the workers with room if there are any.
+BlobDirectory::Workers BlobDirectory::choose_holders(const pb::BlobRef& blob, Workers have) const {
+  const uint64_t lot = blob_id(blob).low;
+  Workers chosen;
+  while (membership_.copies_among(have) < membership_.copies()) {
+    WorkerNumber best = kNoWorker;
+    std::pair<bool, uint64_t> best_rank;
+    for (const WorkerNumber worker : membership_.writable()) {
+      if (!have.empty() && !membership_.are_apart(have[0], worker)) continue;
+      const uint64_t free_bytes = membership_[worker].free_bytes;
+      const std::pair rank(free_bytes - min(free_bytes, kDiskReserve) >= blob.bytes(),
+                           hash_of(lot, worker));
+      if (best != kNoWorker && rank < best_rank) continue;
+      best = worker;
+      best_rank = rank;
+    }
+    if (best == kNoWorker) break;
+    chosen.push_back(best);
+    have.push_back(best);
+  }
+  return chosen;
 }
 
 void BlobDirectory::store_common(const std::shared_ptr<const Bytes>& blob,
                                  const TransferDone& done) {
-  const BlobId id = BlobId::of(*blob);
+  const Workers workers = choose_holders(blob_ref(BlobId::of(*blob), blob->size()));
+  if (workers.size() < membership_.copies()) return done("too few workers can write");
   send_to(
-      common_targets(id), id,
+      workers, true,
       [&](const Address& to, const TransferDone& sent) {
         upload_blob(context_.endpoint, to, blob, sent);
       },
@@ -142,7 +224,6 @@ void BlobDirectory::store_common(const std::shared_ptr<const Bytes>& blob,
 
 void BlobDirectory::store_chunk(const pb::UploadRequest& upload, const TransferDone& done) {
   const pb::BlobChunk& chunk = upload.chunk();
-  const BlobId id = blob_id(chunk.blob());
   if (chunk.data().size() > kBlobChunkBytes)
     throw BadInput("a chunk may be {} at most", format_size(kBlobChunkBytes));
   const auto named = static_cast<WorkerNumber>(min<uint32_t>(upload.worker(), kNoWorker));
@@ -150,8 +231,7 @@ void BlobDirectory::store_chunk(const pb::UploadRequest& upload, const TransferD
   pb::Request request;
   *request.mutable_write_blob() = chunk;
   send_to(
-      upload.has_worker() ? std::vector{named} : common_targets(id),
-      is_last ? std::optional(id) : std::nullopt,
+      upload.has_worker() ? std::vector{named} : choose_holders(chunk.blob()), is_last,
       [&](const Address& to, const TransferDone& sent) {
         context_.endpoint.call(to, request, kChunkTimeout,
                                [sent](const pb::Response& response) { sent(response.error()); });
@@ -159,13 +239,11 @@ void BlobDirectory::store_chunk(const pb::UploadRequest& upload, const TransferD
       done);
 }
 
-void BlobDirectory::send_to(const std::vector<WorkerNumber>& workers,
-                            std::optional<BlobId> completes, const Send& send,
+void BlobDirectory::send_to(const Workers& workers, bool completes, const Send& send,
                             const TransferDone& done) {
-  if (!std::ranges::all_of(workers,
-                           [&](WorkerNumber worker) { return membership_.is_up(worker); })) {
+  const auto is_up = [&](WorkerNumber worker) { return membership_.is_up(worker); };
+  if (workers.empty() || !std::ranges::all_of(workers, is_up))
     return done("the worker that should take it is not up, or cannot write");
-  }
   struct Sending {
     size_t left;
     std::string error;
@@ -173,15 +251,15 @@ void BlobDirectory::send_to(const std::vector<WorkerNumber>& workers,
   const auto sending = std::make_shared<Sending>(Sending{workers.size()});
   for (const WorkerNumber worker : workers) {
     const pb::WorkerRecord& record = membership_[worker].record;
-    send(record.address(), lifetime_.guard([this, worker, session = record.session(), completes,
-                                            sending, done](const std::string& error) {
+    send(record.address(), lifetime_.guard([this, worker, session = record.session(), workers,
+                                            completes, sending, done](const std::string& error) {
       if (!error.empty() || membership_[worker].record.session() != session) {
         sending->error = fmt::format("worker {}: {}", membership_[worker].record.name(),
                                      error.empty() ? "restarted" : error);
-      } else if (completes) {
-        note(*completes, worker);
       }
-      if (--sending->left == 0) done(sending->error);
+      if (--sending->left > 0) return;
+      if (!completes || !sending->error.empty()) return done(sending->error);
+      catch_up(workers, [done](bool /*all_answered*/) { done(""); });
     }));
   }
 }

@@ -4,116 +4,110 @@ namespace ferry {
 namespace {
 
 constexpr Duration kCallTimeout = 10s;
-// Between sweeps when nothing has been let go, as a multiple of the least gap.
-constexpr int kRestFactor = 15;
-
-Duration least_gap(size_t workers) { return 2s + 20ms * workers; }
-
-// Those who keep one blob.
-struct Keepers {
-  size_t count = 0;
-  const std::string* domain = nullptr;  // Of them all, if they share one.
-
-  void add(const std::string& keeper_domain) {
-    if (count++ == 0) domain = &keeper_domain;
-    if (domain != nullptr && *domain != keeper_domain) domain = nullptr;
-  }
-  bool can_do_without(const std::string& spare_domain) const {
-    return count >= 2 && (domain == nullptr || *domain == spare_domain);
-  }
-};
+constexpr Duration kLeastGap = 2s;
+// Between sweeps, when the last found nothing and nothing has been let go since.
+constexpr Duration kRest = 30s;
+// For one page. The surplus that needs other witnesses is left for the next sweep.
+constexpr size_t kMaxWitnesses = 128;
 
 }  // namespace
 
-struct BlobGc::Sweep {
-  size_t calls = 0;
-  std::vector<Stock> stocks;
-  std::vector<std::pair<WorkerNumber, uint64_t>> offers;  // For each of those.
-};
-
 BlobGc::BlobGc(LeaderContext& context, const Membership& membership, BlobDirectory& directory)
     : context_(context), membership_(membership), directory_(directory) {
-  end_sweep(false);
+  end_sweep();
 }
 
 void BlobGc::review() {
-  const Instant now = context_.runtime.now();
+  context_.blob_steps += context_.holds.advance();
   if (const Instant ripening = context_.holds.last_ripening(); ripening > last_start_)
     due_ = std::min(due_, ripening);
-  if (!is_sweeping_ && now >= std::max(due_, not_before_) && !membership_.up().empty())
-    take_stock();
+  if (workers_left_ == 0 && context_.runtime.now() >= std::max(due_, not_before_)) start_sweep();
+  if (pages_.empty()) return;
+  take_offer(pages_.front());
+  pages_.pop_front();
 }
 
-void BlobGc::take_stock() {
-  is_sweeping_ = true;
+void BlobGc::start_sweep() {
+  if (membership_.up().empty()) return;
   last_start_ = context_.runtime.now();
-  const auto sweep = std::make_shared<Sweep>(Sweep{membership_.up().size()});
-  pb::Request request;
-  request.mutable_take_stock();
-  for (const WorkerNumber worker : membership_.up()) {
-    const auto hear = [this, sweep, worker](const pb::Response& response) {
-      if (const pb::Stock& stock = response.stock(); response.has_stock()) {
-        sweep->stocks.push_back({membership_[worker].record.domain(), unpack_ids(stock.kept()),
-                                 unpack_ids(stock.spare())});
-        sweep->offers.emplace_back(worker, stock.offer());
-      }
-      if (--sweep->calls == 0) judge(sweep);
-    };
-    context_.endpoint.call(membership_[worker].record.address(), request, kCallTimeout,
-                           lifetime_.guard(hear));
-  }
+  for (const WorkerNumber worker : membership_.up()) pages_.push_back({worker});
+  workers_left_ = pages_.size();
 }
 
-std::vector<std::vector<BlobId>> BlobGc::condemn(std::span<const Stock> stocks, BlobHolds& holds) {
-  std::unordered_map<BlobId, Keepers> keepers;
-  for (const Stock& stock : stocks) {
-    for (const BlobId& id : stock.spare) keepers.try_emplace(id);
-  }
-  for (const Stock& stock : stocks) {
-    for (const BlobId& id : stock.kept) {
-      if (const auto found = keepers.find(id); found != keepers.end())
-        found->second.add(stock.domain);
+void BlobGc::take_offer(const Page& page) {
+  pb::Request request;
+  request.mutable_offer_spare();
+  if (page.after) request.mutable_offer_spare()->set_after(pack_ids({*page.after}));
+  context_.endpoint.call(
+      membership_[page.worker].record.address(), std::move(request), kCallTimeout,
+      lifetime_.guard([this, worker = page.worker](const pb::Response& response) {
+        judge(worker, response.offer());
+      }));
+}
+
+bool BlobGc::is_surplus(const std::string& domain, std::span<const std::string> vouchers) {
+  return vouchers.size() >= 2 && (vouchers[0] != vouchers[1] || vouchers[0] == domain);
+}
+
+void BlobGc::judge(WorkerNumber worker, const pb::Offer& offer) {
+  const std::vector<BlobId> spare = unpack_ids(offer.spare());
+  context_.blob_steps += spare.size();
+  Verdict verdict{worker, offer.number()};
+  if (spare.size() >= kMaxIdsPerCall) verdict.next_page_after = spare.back();
+  std::map<WorkerNumber, std::vector<BlobId>> questions;
+  for (const BlobId& id : spare) {
+    if (context_.holds.is_garbage(id)) {
+      verdict.condemned.push_back(id);
+    } else if (const auto witnesses = directory_.witnesses(id, worker);
+               witnesses.size() == 2 && questions.size() < kMaxWitnesses) {
+      for (const WorkerNumber witness : witnesses) questions[witness].push_back(id);
     }
   }
-  std::vector<std::vector<BlobId>> condemned;
-  for (const Stock& stock : stocks) {
-    std::ranges::copy_if(
-        stock.spare, std::back_inserter(condemned.emplace_back()), [&](const BlobId& id) {
-          return holds.is_garbage(id) || keepers.at(id).can_do_without(stock.domain);
-        });
-  }
-  return condemned;
+  const auto add_surplus = [this, verdict](const BlobDirectory::Vouchers& vouchers) mutable {
+    for (const auto& [id, workers] : vouchers) {
+      std::vector<std::string> domains;
+      for (const WorkerNumber voucher : workers)
+        domains.push_back(membership_[voucher].record.domain());
+      if (is_surplus(membership_[verdict.worker].record.domain(), domains))
+        verdict.condemned.push_back(id);
+    }
+    carry_out(verdict);
+  };
+  directory_.ask_to_vouch(questions, BlobDirectory::Proof::kChecked, lifetime_.guard(add_surplus));
 }
 
 // Nothing goes until etcd has all that the verdict rests on, and has shown that this still leads.
-void BlobGc::judge(const std::shared_ptr<Sweep>& sweep) {
-  context_.holds.forget_old_garbage();
-  std::vector<std::vector<BlobId>> condemned = condemn(sweep->stocks, context_.holds);
-  size_t copies = 0;
-  for (const std::vector<BlobId>& ids : condemned) copies += ids.size();
-  if (copies == 0) return end_sweep(false);
-  context_.runtime.info("collecting {} unused copies of blobs", copies);
-  context_.election.confirm([this, offers = sweep->offers, condemned = std::move(condemned)] {
-    for (size_t i = 0; i < offers.size(); ++i) {
-      if (condemned[i].empty()) continue;
-      const auto [worker, offer] = offers[i];
-      pb::Request request;
-      request.mutable_discard()->set_offer(offer);
-      request.mutable_discard()->set_spare(pack_ids(condemned[i]));
-      directory_.doubt(worker);
-      context_.endpoint.call(membership_[worker].record.address(), std::move(request), kCallTimeout,
-                             [](const pb::Response&) {});
-    }
-    end_sweep(true);
+void BlobGc::carry_out(const Verdict& verdict) {
+  if (verdict.condemned.empty()) return end_page(verdict);
+  copies_taken_ += verdict.condemned.size();
+  context_.election.confirm([this, verdict] {
+    pb::Request request;
+    request.mutable_discard()->set_number(verdict.offer);
+    request.mutable_discard()->set_spare(pack_ids(verdict.condemned));
+    context_.endpoint.call(
+        membership_[verdict.worker].record.address(), std::move(request), kCallTimeout,
+        lifetime_.guard([this, verdict](const pb::Response&) { end_page(verdict); }));
   });
 }
 
-// Any census withdraws the offers, so only another sweep can tell that the blobs have gone.
-void BlobGc::end_sweep(bool is_unfinished) {
-  const Duration gap = least_gap(membership_.size());
-  is_sweeping_ = false;
-  not_before_ = context_.runtime.now() + gap;
-  due_ = context_.runtime.now() + gap * (is_unfinished ? 1 : kRestFactor);
+// The next page would withdraw this one's offer, so it waits until now.
+void BlobGc::end_page(const Verdict& verdict) {
+  if (verdict.next_page_after) {
+    pages_.push_back({verdict.worker, verdict.next_page_after});
+  } else if (--workers_left_ == 0) {
+    end_sweep();
+  }
+}
+
+// A worker may have withdrawn its offer, so only another sweep can tell that the blobs have gone.
+void BlobGc::end_sweep() {
+  not_before_ = due_ = context_.runtime.now() + kLeastGap;
+  if (copies_taken_ == 0) {
+    due_ += kRest;
+    return;
+  }
+  context_.runtime.info("collected {} unused copies of blobs", copies_taken_);
+  copies_taken_ = 0;
 }
 
 }  // namespace ferry

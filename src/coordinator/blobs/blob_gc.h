@@ -4,36 +4,45 @@
 
 namespace ferry {
 
-// Frees the workers' disks. In a sweep, every worker says which of its blobs its plan wants and
-// offers the rest. Of those, the leader takes the garbage (blob_holds.h), and the copies that two
-// other workers have just shown to be surplus. docs/protocol.md says why nothing else is lost.
+// Garbage collection of the workers' blobs. A sweep visits one worker a tick. The worker offers a
+// page of the blobs that its plan does not want. Of those, the leader takes the garbage
+// (blob_holds.h), and the surplus: the copies of blobs for which two other workers vouch after the
+// offer. docs/protocol.md says why nothing else is lost.
 class BlobGc {
  public:
-  struct Stock {
-    std::string domain;
-    std::vector<BlobId> kept;
-    std::vector<BlobId> spare;
-  };
-
   BlobGc(LeaderContext& context, const Membership& membership, BlobDirectory& directory);
 
-  // Starts a sweep if one is due.
+  // Once a tick.
   void review();
 
-  // For each stock, the spare blobs that may go.
-  static std::vector<std::vector<BlobId>> condemn(std::span<const Stock> stocks, BlobHolds& holds);
+  // Whether a blob is as safe without its copy in one failure domain, given its vouchers' domains.
+  static bool is_surplus(const std::string& domain, std::span<const std::string> vouchers);
 
  private:
-  struct Sweep;
+  struct Page {
+    WorkerNumber worker;
+    std::optional<BlobId> after;
+  };
+  struct Verdict {
+    WorkerNumber worker;
+    uint64_t offer;
+    std::optional<BlobId> next_page_after;
+    std::vector<BlobId> condemned;
+  };
 
-  void take_stock();
-  void judge(const std::shared_ptr<Sweep>& sweep);
-  void end_sweep(bool is_unfinished);
+  void start_sweep();
+  void take_offer(const Page& page);
+  void judge(WorkerNumber worker, const pb::Offer& offer);
+  void carry_out(const Verdict& verdict);
+  void end_page(const Verdict& verdict);
+  void end_sweep();
 
   LeaderContext& context_;
   const Membership& membership_;
   BlobDirectory& directory_;
-  bool is_sweeping_ = false;
+  std::deque<Page> pages_;    // That have yet to be asked for.
+  size_t workers_left_ = 0;   // In the sweep that is under way.
+  size_t copies_taken_ = 0;   // By that sweep.
   Instant last_start_;
   Instant not_before_;
   Instant due_;

@@ -88,7 +88,7 @@ void check_room(std::span<const Tenant> tenants, std::string_view artist, uint64
   if (const auto lack = std::move(board).shortage(1))
     note(*lack, fmt::format("{} jobs that must be kept", lack->held), std::to_string(limits.jobs));
   if (const auto lack = std::move(disks).shortage(image_bytes)) {
-    note(*lack, format_size(lack->held) + " of images that must be kept",
+    note(*lack, format_size(lack->held) + " of images and shots that must be kept",
          format_size(limits.image_bytes));
   }
   if (const auto lack = std::move(memory).shortage(tiles))

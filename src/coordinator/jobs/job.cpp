@@ -194,8 +194,7 @@ void Job::change(const pb::JobChange& change) {
   save(std::nullopt);
 }
 
-// A job whose shot cannot be found makes way for others. Every worker that lacks the blob keeps
-// asking for it, which keeps the directory fresh.
+// A job whose shot cannot be found makes way for others.
 void Job::notice_missing_blobs() {
   if (missing_blob_ && !directory_.holders(*missing_blob_).empty()) missing_blob_.reset();
   for (const auto& [worker, stuck] : stuck_) {

@@ -14,6 +14,7 @@ JobBoard::JobBoard(LeaderContext& context, const Membership& membership,
   for (const pb::JobRecord& record : parse_records<pb::JobRecord>(entries, Job::kPrefix)) {
     const auto counts = parse_records<pb::CountsRecord>(entries, Job::counts_key(record.number()));
     numbers_by_key_[record.request_key()] = record.number();
+    shots_.add(record);
     put_on_board(record, counts.empty() ? pb::CountsRecord() : counts[0]);
   }
 }
@@ -63,6 +64,7 @@ uint32_t JobBoard::add(pb::JobRecord record, uint32_t superseded) {
   record.set_submitted_at(context_.runtime.unix_seconds());
   context_.farm.set_next_job(number + 1);
   numbers_by_key_[record.request_key()] = number;
+  shots_.add(record);
   Election::Writes writes = {{kFarmKey, context_.farm.SerializeAsString()},
                              {Job::record_key(number), record.SerializeAsString()}};
   being_recorded_[number] = std::move(record);
@@ -84,6 +86,7 @@ pb::JobInfo JobBoard::info(const Job& job, bool in_detail) const {
 
 void JobBoard::review(bool hold_new) {
   expire();
+  shots_.review();
   scheduler_.review(jobs_, hold_new);
   for (auto& [number, job] : jobs_) {
     if (job.is_tracing() && !job.was_ever_dealt()) teach(job);
@@ -115,6 +118,7 @@ void JobBoard::forget(uint32_t number) {
   const pb::JobRecord& record = jobs_.at(number).record();
   library_.scenes().at(record.scene()).unpin(number);
   numbers_by_key_.erase(record.request_key());
+  shots_.remove(record);
   jobs_.erase(number);
   context_.catalog_revision = context_.stamp();
   context_.election.write(

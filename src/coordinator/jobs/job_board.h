@@ -49,7 +49,8 @@ class JobBoard {
   std::map<uint32_t, Job> jobs_;
   std::map<std::string, uint32_t> numbers_by_key_;
   std::map<uint32_t, pb::JobRecord> being_recorded_;
-  Retention retention_{context_, membership_, jobs_};
+  ShotStore shots_{context_, membership_, directory_};
+  Retention retention_{context_, membership_, jobs_, shots_};
   Instant last_expiry_;
   Scheduler scheduler_{context_, membership_, library_};
 };

@@ -45,6 +45,11 @@ pb::JobRecord draft_record(const pb::SubmitRequest& request, const pb::SceneReco
     *record.add_images() = offered[id.hex()];
     image_bytes += min(offered[id.hex()].bytes(), 1024 * kGigabyte);
   }
+  const auto own = std::stable_partition(
+      record.mutable_images()->begin(), record.mutable_images()->end(), [&](const auto& image) {
+        return std::ranges::count(scene.images(), image.id(), &pb::BlobRef::id) > 0;
+      });
+  record.set_scene_images(static_cast<uint32_t>(own - record.mutable_images()->begin()));
   record.set_frame_bytes(
       MemoryBudget::frame_bytes(shot, request.shot().size(), scene.table_lights(), image_bytes));
   record.set_bare_shot(shot_to_json(bare_shot(shot)));
@@ -71,6 +76,7 @@ pb::JobRecord draft_refinement(const pb::SubmitRequest& request, const Job& fini
   record.set_scene(old.scene());
   *record.mutable_shot() = old.shot();
   *record.mutable_images() = old.images();
+  record.set_scene_images(old.scene_images());
   record.set_shot_name(old.shot_name());
   record.set_bare_shot(shot_to_json(shot));
   record.set_frame_bytes(old.frame_bytes());

@@ -7,6 +7,10 @@ namespace {
 constexpr Duration kKeptWithoutImage = 5min;
 // There are two copies of a tile, and two states of each while it is traced.
 constexpr uint64_t kDiskBytesPerImageByte = 4;
+constexpr uint64_t kLargestDisk = uint64_t{1} << 50;  // So that their sum cannot overflow.
+// With less room than this, for longer than images are kept, the farm counts as full.
+constexpr uint64_t kLeastUsefulRoom = 4 * kMegabyte;
+constexpr Duration kLeastTimeFull = 10s;
 // A job may be cancelled at any time, so it is worth asking again after this.
 constexpr double kMostSecondsGuessed = 60;
 
@@ -24,18 +28,44 @@ Duration Retention::kept_for(const Job& job) const {
   return std::max(Duration{}, job.ended_since() + promised - context_.runtime.now());
 }
 
+uint64_t Retention::bytes_of(const Job& job) const {
+  return image_bytes(job) + shots_.bytes_charged_to(job.record());
+}
+
+// How many more bytes of images and shots the disks could take. A disk that is full counts, with
+// nothing to spare. But while nearly all the workers are down, the farm cannot tell.
+std::optional<uint64_t> Retention::spare_room() const {
+  std::vector<WorkerNumber> workers = membership_.up();
+  std::erase_if(workers, [&](WorkerNumber worker) { return !membership_.is_staying(worker); });
+  if (workers.size() < clamp<size_t>(membership_.known().size(), 1, 2)) return std::nullopt;
+  std::map<uint64_t, uint64_t> sharers;
+  std::set<std::string_view> domains;
+  for (const WorkerNumber worker : workers) {
+    ++sharers[membership_[worker].volume];
+    domains.insert(membership_[worker].record.domain());
+  }
+  std::map<std::string_view, uint64_t> spare;  // In each place that can have one of two copies.
+  uint64_t all = 0;
+  uint64_t most = 0;
+  for (const WorkerNumber worker : workers) {
+    const Membership::Member& member = membership_[worker];
+    const uint64_t share = (clamp(member.free_bytes, kDiskReserve, kLargestDisk) - kDiskReserve) /
+                           sharers[member.volume];
+    all += share;
+    most = max(most, spare[domains.size() > 1 ? member.record.domain() : member.record.name()] += share);
+  }
+  if (spare.size() > 1) all = min(all, 2 * (all - most));
+  return all / kDiskBytesPerImageByte;
+}
+
 JobLimits Retention::limits() const {
   JobLimits limits = context_.options.limits;
-  // Without its workers, the farm knows nothing of their disks.
+  if (std::optional<uint64_t> room = spare_room()) {
+    *room += shots_.bytes();
+    for (const auto& entry : jobs_) *room += entry.second.has_ended() ? image_bytes(entry.second) : 0;
+    limits.image_bytes = min(limits.image_bytes, *room);
+  }
   if (!membership_.can_take_new_data()) return limits;
-  std::map<uint64_t, uint64_t> volumes;
-  for (const WorkerNumber worker : membership_.writable())
-    volumes[membership_[worker].volume] =
-        min(membership_[worker].free_bytes, limits.image_bytes * kDiskBytesPerImageByte);
-  uint64_t room = 0;
-  for (const auto& entry : volumes) room += entry.second / kDiskBytesPerImageByte;
-  for (const auto& entry : jobs_) room += entry.second.has_ended() ? image_bytes(entry.second) : 0;
-  limits.image_bytes = min(limits.image_bytes, room);
   // Second copies are spread evenly, so the smallest worker stands for all.
   const std::vector<WorkerNumber>& keepers = membership_.writable();
   for (const WorkerNumber worker : keepers)
@@ -47,16 +77,17 @@ JobLimits Retention::limits() const {
 void Retention::check_room_for(const pb::JobRecord& record, uint32_t superseded,
                                const std::map<uint32_t, pb::JobRecord>& arriving) const {
   const JobLimits& stated = context_.options.limits;
-  if (record.film_bytes() > stated.image_bytes) {
-    throw BadInput("the image would take about {}, and the farm keeps {} of images at most",
-                   format_size(record.film_bytes()), format_size(stated.image_bytes));
+  const uint64_t bytes = record.film_bytes() + shots_.bytes_wanted_by(record);
+  if (bytes > stated.image_bytes) {
+    throw BadInput("the image and its shot would take about {}, and the farm keeps {} at most",
+                   format_size(bytes), format_size(stated.image_bytes));
   }
   const auto guess = [](double seconds) {
     return Duration(static_cast<int64_t>(1e6 * min(seconds, kMostSecondsGuessed)));
   };
   std::vector<Tenant> tenants;
   for (const auto& [number, job] : jobs_) {
-    Tenant tenant{job.record().artist(), image_bytes(job), std::nullopt, stated.keep_images,
+    Tenant tenant{job.record().artist(), bytes_of(job), std::nullopt, stated.keep_images,
                   tiles_of(job)};
     if (job.has_ended()) {
       tenant.kept_for = kept_for(job);
@@ -67,13 +98,25 @@ void Retention::check_room_for(const pb::JobRecord& record, uint32_t superseded,
     tenants.push_back(tenant);
   }
   for (const auto& [number, other] : arriving) {
-    tenants.push_back({other.artist(), other.film_bytes(), guess(kMostSecondsGuessed),
+    tenants.push_back({other.artist(), other.film_bytes() + shots_.bytes_charged_to(other), guess(kMostSecondsGuessed),
                        stated.keep_images, other.tiles()});
   }
-  check_room(tenants, record.artist(), record.film_bytes(), record.tiles(), limits());
+  check_room(tenants, record.artist(), bytes, record.tiles(), limits());
+}
+
+// Blobs that the leader cannot account for are kept for a day, in case etcd has forgotten a scene.
+// But they may be the shots of jobs that an earlier leader expired, and must not stop the farm.
+void Retention::give_up_strays_if_full() {
+  const Instant now = context_.runtime.now();
+  if (spare_room().value_or(kLeastUsefulRoom) >= kLeastUsefulRoom) last_room_ = now;
+  if (now - last_room_ <= std::max(context_.options.limits.keep_images, kLeastTimeFull)) return;
+  last_room_ = now;
+  context_.runtime.warn("the disks are full, so blobs of no scene or job are collected early");
+  context_.holds.give_up_strays();
 }
 
 std::vector<uint32_t> Retention::review() {
+  give_up_strays_if_full();
   std::vector<const Job*> ended;
   for (const auto& entry : jobs_) {
     if (entry.second.has_ended()) ended.push_back(&entry.second);
@@ -87,7 +130,7 @@ std::vector<uint32_t> Retention::review() {
   }
 
   const pb::RoomInfo room = info();
-  uint64_t bytes = room.image_bytes();
+  uint64_t bytes = room.image_bytes() + room.shot_bytes();
   const uint64_t most_tiles = limits().tiles;
   uint64_t tiles = 0;
   for (const auto& entry : jobs_) tiles += tiles_of(entry.second);
@@ -97,7 +140,7 @@ std::vector<uint32_t> Retention::review() {
         bytes <= room.most_image_bytes() / 2 && tiles <= most_tiles / 2)
       break;
     if (kept_for(*job) > Duration{}) continue;
-    bytes -= image_bytes(*job);
+    bytes -= bytes_of(*job);
     tiles -= tiles_of(*job);
     expired.push_back(job->record().number());
   }
@@ -111,6 +154,7 @@ pb::RoomInfo Retention::info() const {
     info.set_image_bytes(info.image_bytes() + image_bytes(job));
   }
   const JobLimits most = limits();
+  info.set_shot_bytes(shots_.bytes());
   info.set_jobs(static_cast<uint32_t>(jobs_.size()));
   info.set_most_unfinished_jobs(most.unfinished_jobs);
   info.set_most_jobs(most.jobs);

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "coordinator/blobs/shot_store.h"
 #include "coordinator/jobs/admission.h"
 #include "coordinator/jobs/job.h"
 
@@ -9,11 +10,14 @@ namespace ferry {
 // its time: new jobs are refused instead. What has had its time stays too, until the farm is half
 // full, and then the oldest goes first. Time is counted by the leader's steady clock, so a change
 // of leader can only lengthen it.
+//
+// A job takes room for its image, and for its shot and the images that the shot brought. The room
+// is what the workers' disks have to spare, so jobs expire whatever it is that fills the disks.
 class Retention {
  public:
   Retention(LeaderContext& context, const Membership& membership,
-            const std::map<uint32_t, Job>& jobs)
-      : context_(context), membership_(membership), jobs_(jobs) {}
+            const std::map<uint32_t, Job>& jobs, const ShotStore& shots)
+      : context_(context), membership_(membership), jobs_(jobs), shots_(shots) {}
 
   // For how much longer a job that has ended must be kept.
   Duration kept_for(const Job& job) const;
@@ -27,10 +31,15 @@ class Retention {
 
  private:
   JobLimits limits() const;
+  std::optional<uint64_t> spare_room() const;
+  uint64_t bytes_of(const Job& job) const;
+  void give_up_strays_if_full();
 
   LeaderContext& context_;
   const Membership& membership_;
   const std::map<uint32_t, Job>& jobs_;
+  const ShotStore& shots_;
+  Instant last_room_ = context_.runtime.now();  // When the disks were last not full.
 };
 
 }  // namespace ferry

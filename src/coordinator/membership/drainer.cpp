@@ -6,7 +6,7 @@ namespace ferry {
 namespace {
 
 constexpr Duration kReviewPeriod = 200ms;
-constexpr Duration kCensusPeriod = 1s;
+constexpr Duration kCountPeriod = 500ms;
 
 }  // namespace
 
@@ -65,8 +65,9 @@ void Drainer::check_can_drain(WorkerNumber worker) const {
 }
 
 void Drainer::review() {
-  std::erase_if(counted_, [&](WorkerNumber worker) {
-    return !membership_.is_up(worker) || membership_.is_staying(worker);
+  std::erase_if(counts_, [&](const auto& entry) {
+    return !membership_.is_up(entry.first) || membership_.is_staying(entry.first) ||
+           membership_[entry.first].record.session() != entry.second->session;
   });
   if (membership_.leaving().empty()) return;
   const Instant now = context_.runtime.now();
@@ -88,22 +89,34 @@ std::string Drainer::need_for(WorkerNumber worker) {
     return fmt::format("{} regions and {} tiles are still to be copied", regions, tiles);
 
   // Reports leave out the jobs' shots, and the pieces of regions that are not whole.
-  const size_t blobs = directory_.count_relying_on(worker);
-  if (blobs == 0 && std::ranges::count(counted_, worker) > 0 && directory_.has_counted(worker))
-    return {};
-  take_census();
-  if (blobs == 0) return "its copies are being counted";
+  count_blobs();
+  if (!counts_.contains(worker) || !counts_.at(worker)->blobs) return "its copies are being counted";
+  const size_t blobs = *counts_.at(worker)->blobs;
+  if (blobs == 0) return {};
   return fmt::format(
       "{} blobs are still to be copied; if that lasts, push again or remove any scene that is not "
       "held",
       blobs);
 }
 
-void Drainer::take_census() {
-  if (context_.runtime.now() - last_census_ < kCensusPeriod) return;
-  last_census_ = context_.runtime.now();
-  directory_.take_census(
-      lifetime_.guard([this, leaving = membership_.leaving()] { counted_ = leaving; }));
+// A copy that has been offered for collection may be about to go on the word of a worker that is now
+// leaving. So all offers are withdrawn first.
+void Drainer::count_blobs() {
+  if (context_.runtime.now() < next_count_) return;
+  next_count_ = Instant::max();
+  for (const WorkerNumber worker : membership_.leaving())
+    counts_.try_emplace(worker, std::make_shared<Count>(Count{membership_[worker].record.session()}));
+  const auto keep = [this, counts = counts_](const std::map<WorkerNumber, size_t>& found) {
+    next_count_ = context_.runtime.now() + kCountPeriod;
+    for (const auto& [worker, blobs] : found) {
+      if (counts.contains(worker)) counts.at(worker)->blobs = blobs;
+    }
+  };
+  const auto count = [this, keep](bool all_answered) {
+    if (!all_answered) return keep({});
+    directory_.count_relying_on_leavers(lifetime_.guard(keep));
+  };
+  directory_.catch_up(membership_.up(), lifetime_.guard(count), BlobListings::Offers::kWithdraw);
 }
 
 }  // namespace ferry

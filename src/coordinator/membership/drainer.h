@@ -25,7 +25,7 @@ class Drainer {
   void apply(const pb::WorkerChange& change, WorkerNumber worker);
   void check_can_drain(WorkerNumber worker) const;
   std::string need_for(WorkerNumber worker);
-  void take_census();
+  void count_blobs();
 
   LeaderContext& context_;
   Membership& membership_;
@@ -34,8 +34,13 @@ class Drainer {
   JobBoard& board_;
   uint64_t membership_revision_ = 0;
   Instant last_review_;
-  Instant last_census_;
-  std::vector<WorkerNumber> counted_;  // Leaving since before the last census.
+  Instant next_count_;
+  // For the workers that have been leaving since before the last count began.
+  struct Count {
+    uint32_t session;
+    std::optional<size_t> blobs;  // That rely on it. Nothing until the first count has ended.
+  };
+  std::map<WorkerNumber, std::shared_ptr<Count>> counts_;
   Lifetime lifetime_;
 };
 

@@ -66,6 +66,7 @@ Membership::Member* Membership::hear(const pb::Heartbeat& heartbeat) {
     member.last_in_touch = now;
   member.free_bytes = heartbeat.free_bytes();
   member.volume = heartbeat.volume();
+  member.blob_changes = heartbeat.blob_changes();
   member.cannot_write = heartbeat.cannot_write();
   member.metrics = heartbeat.metrics();
   member.clock_offset = heartbeat.unix_seconds() - context_.runtime.unix_seconds();

@@ -29,6 +29,7 @@ class Membership {
 
     uint64_t free_bytes = 0;
     uint64_t volume = 0;
+    uint64_t blob_changes = 0;
     bool cannot_write = false;
     pb::ProcessMetrics metrics;
     double clock_offset = 0;

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "coordinator/scenes/push_plan.h"
 #include "coordinator/scenes/shares.h"
 
 namespace ferry {
@@ -207,10 +208,7 @@ void HeldScene::set_traced(bool traced) {
 void HeldScene::hold_blobs(const SceneIndex& index) {
   if (footprint_) return;
   footprint_.emplace(index);
-  std::vector<BlobId> ids = {index.id()};
-  for (const auto& region : index.regions()) ids.push_back(region.blob);
-  for (const SceneIndex::AssetRecord& record : index.assets()) ids.push_back(record.asset.blob);
-  blobs_ = context_.holds.hold(std::move(ids));
+  blobs_ = context_.holds.hold(blobs_of(index));
 }
 
 // Until the index has been read, it is taken to fill them.

@@ -52,6 +52,7 @@ class HeldScene {
   uint64_t first_revision() const { return first_revision_; }
 
   const pb::SceneRecord& record() const { return record_; }
+  const Placement& placement() const { return placement_; }
   const Holders& holders(uint32_t region) const { return placement_[region]; }
   // Those of them that are up, and have all of it.
   Holders sound_holders(uint32_t region) const;

@@ -12,8 +12,6 @@ using Holders = std::vector<WorkerNumber>;
 using Placement = std::vector<Holders>;
 
 inline constexpr size_t kMaxHolders = 4;
-// Left free on every disk, for tiles and repairs.
-inline constexpr uint64_t kDiskReserve = 64 * kMegabyte;
 // Keeps a scene's record within what etcd takes at once.
 inline constexpr size_t kMaxPlacedRegions = 100'000;
 

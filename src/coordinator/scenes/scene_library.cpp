@@ -2,7 +2,7 @@
 
 #include <fmt/format.h>
 
-#include "coordinator/scenes/sticky_placement.h"
+#include "coordinator/scenes/push_plan.h"
 
 namespace ferry {
 namespace {
@@ -15,7 +15,6 @@ constexpr size_t kMaxNameLength = 200;
 constexpr uint64_t kMaxIndexBytes = 512 * kMegabyte;
 constexpr size_t kVersionSlots = 4096;
 constexpr size_t kIndicesKept = 4;
-constexpr int kMaxWanted = 8192;
 constexpr Duration kDropPeriod = 250ms;
 constexpr Duration kPauseAfterLostIndex = 2s;
 constexpr Duration kReadingTime = 1min;
@@ -172,92 +171,82 @@ void SceneLibrary::push(const pb::PushRequest& request, const Reply& reply) {
   }
   if (membership_.writable().empty()) membership_.require_writers();
 
-  const auto with_index = [this, request, reply](const std::shared_ptr<const SceneIndex>& index) {
-    const auto named = ids_by_name_.find(request.name());
-    const auto earlier = named == ids_by_name_.end() ? scenes_.end() : scenes_.find(named->second);
-    if (scenes_.contains(index->id().hex()) || earlier == scenes_.end() ||
-        directory_.holders(blob_id(earlier->first)).empty()) {
-      return take_push(*index, request, nullptr, reply);
+  directory_.when_complete(reply.catching([this, id, request, reply] {
+    if (directory_.holders(id).empty()) {
+      pb::ApiResponse response;
+      *response.add_wanted()->mutable_blob() = request.index();
+      return reply.send(std::move(response));
     }
-    load_index(
-        earlier->second.record().index(), reply,
-        [this, index, request, reply](const std::shared_ptr<const SceneIndex>& last_version) {
-          take_push(*index, request, last_version.get(), reply);
-        });
-  };
-  directory_.take_census(reply.catching([this, id, request, reply, with_index] {
-    if (!directory_.holders(id).empty()) return load_index(request.index(), reply, with_index);
-    pb::ApiResponse response;
-    *response.add_wanted()->mutable_blob() = request.index();
-    reply.send(std::move(response));
+    load_index(request.index(), reply, [this, request, reply](const auto& index) {
+      load_last_version({request, reply, index});
+    });
   }));
 }
 
-void SceneLibrary::take_push(const SceneIndex& index, const pb::PushRequest& request,
-                             const SceneIndex* last_version, const Reply& reply) {
-  if (is_late(request, index.id().hex(), reply)) return;
-  if (!scenes_.contains(index.id().hex())) add(index, request.name(), place(index, last_version));
-  HeldScene& scene = scenes_.at(index.id().hex());
-  scene.hold_blobs(index);
+void SceneLibrary::load_last_version(const Push& push) {
+  const auto named = ids_by_name_.find(push.request.name());
+  const auto earlier = named == ids_by_name_.end() ? scenes_.end() : scenes_.find(named->second);
+  if (scenes_.contains(push.index->id().hex()) || earlier == scenes_.end() ||
+      directory_.holders(blob_id(earlier->first)).empty()) {
+    return locate_blobs(push);
+  }
+  load_index(earlier->second.record().index(), push.reply, [this, push](const auto& last_version) {
+    locate_blobs({push.request, push.reply, push.index, last_version});
+  });
+}
+
+void SceneLibrary::locate_blobs(Push push) {
+  const auto then = [this, push](std::shared_ptr<const BlobLocations> locations) mutable {
+    push.locations = std::move(locations);
+    if (!scenes_.contains(push.index->id().hex())) return place(push);
+    list_needs(push);
+  };
+  directory_.locate(blobs_of(*push.index), push.reply.catching(then));
+}
+
+void SceneLibrary::place(const Push& push) {
+  Placement earlier;
+  if (push.last_version && scenes_.contains(push.last_version->id().hex()))
+    earlier = scenes_.at(push.last_version->id().hex()).placement();
+  const auto choose = [this, push](const Result<PlacementChoice>& choice) {
+    if (!choice.value) throw BadInput("{}", choice.error);
+    if (is_late(push.request, push.index->id().hex(), push.reply)) return;
+    if (!scenes_.contains(push.index->id().hex()))
+      add(*push.index, push.request.name(), choice.value->best_that_fits(membership_));
+    list_needs(push);
+  };
+  context_.runtime.offload(
+      Runtime::Pool::kDisk,
+      [index = push.index, last_version = push.last_version, locations = push.locations,
+       fresh = place_regions(*push.index, membership_, {}), earlier = std::move(earlier),
+       workers = WorkerSnapshot(membership_)] {
+        return PlacementChoice(*index, fresh, holders_by_blob(last_version.get(), earlier),
+                               workers, *locations);
+      },
+      lifetime_.guard(push.reply.catching(choose)));
+}
+
+void SceneLibrary::list_needs(const Push& push) {
+  const std::string id = push.index->id().hex();
+  if (is_late(push.request, id, push.reply)) return;
+  HeldScene& scene = scenes_.at(id);
+  scene.hold_blobs(*push.index);
   scene.replace_absent_holders();
-  pb::ApiResponse response = list_wanted(index, scene);
-  response.set_bytes_to_copy(bytes_to_copy(index, scene, membership_, directory_));
-  const bool uploading = scene.record().state() == pb::SceneRecord::UPLOADING;
-  if (uploading == response.wanted().empty()) scene.await_copies();
-  answer_push(scene, request, std::move(response), reply);
-}
-
-Placement SceneLibrary::place(const SceneIndex& index, const SceneIndex* last_version) const {
-  const auto check = [&](const Placement& placement) {
-    const auto has = [&](const BlobId& blob, WorkerNumber worker) {
-      return std::ranges::count(directory_.holders(blob), worker) > 0;
-    };
-    check_capacity(burdens_of(index, placement, has), membership_);
-    return placement;
+  const auto answer = [this, push, id](Result<pb::ApiResponse> needs) {
+    if (is_late(push.request, id, push.reply)) return;
+    if (!scenes_.contains(id)) return push.reply.try_again("the scene has just left the farm");
+    HeldScene& pushed = scenes_.at(id);
+    const bool uploading = pushed.record().state() == pb::SceneRecord::UPLOADING;
+    if (uploading == needs.value->wanted().empty()) pushed.await_copies();
+    answer_push(pushed, push.request, std::move(*needs.value), push.reply);
   };
-  std::map<BlobId, Holders> before;
-  if (last_version != nullptr && scenes_.contains(last_version->id().hex())) {
-    const HeldScene& earlier = scenes_.at(last_version->id().hex());
-    for (uint32_t region = 0; region < last_version->regions().size(); ++region)
-      before[last_version->regions()[region].blob] = earlier.holders(region);
-  }
-  const Placement fresh = place_regions(index, membership_, {});
-  const Placement incumbents = find_incumbents(index, fresh, before, membership_, directory_);
-  try {
-    return check(keep_incumbents(index, fresh, incumbents,
-                                 std::bind_front(&Membership::are_apart, &membership_)));
-  } catch (const BadInput& too_uneven) {
-    return check(fresh);
-  }
-}
-
-// Each blob is uploaded once, to one holder. The others fetch it from there.
-pb::ApiResponse SceneLibrary::list_wanted(const SceneIndex& index, const HeldScene& scene) const {
-  pb::ApiResponse response;
-  std::set<BlobId> listed;
-  const auto consider = [&](const BlobId& blob, uint64_t bytes, const Holders& holders) {
-    if (response.wanted_size() >= kMaxWanted || !directory_.holders(blob).empty() ||
-        !listed.insert(blob).second)
-      return;
-    pb::WantedBlob& wanted = *response.add_wanted();
-    *wanted.mutable_blob() = blob_ref(blob, bytes);
-    const auto holder = std::ranges::find_if(
-        holders, [&](WorkerNumber worker) { return membership_.can_write(worker); });
-    if (holder != holders.end()) wanted.set_worker(*holder);
-  };
-  // In a scattered order, so that uploads that run together go to different workers.
-  const auto count = static_cast<uint32_t>(index.regions().size());
-  std::vector<uint32_t> regions(count);
-  for (uint32_t region = 0; region < count; ++region) regions[region] = region;
-  std::ranges::sort(regions, {}, scramble);
-  for (const uint32_t region : regions)
-    consider(index.regions()[region].blob, index.regions()[region].bytes, scene.holders(region));
-  for (const SceneIndex::AssetRecord& record : index.assets()) {
-    const bool common = record.asset.kind == AssetKind::kShotImage || record.home >= count;
-    consider(record.asset.blob, record.asset.bytes,
-             common ? Holders{} : scene.holders(record.home));
-  }
-  return response;
+  context_.runtime.offload(
+      Runtime::Pool::kDisk,
+      [index = push.index, locations = push.locations, placement = scene.placement(),
+       workers = WorkerSnapshot(membership_)] {
+        return needs_of(*index, placement, workers, *locations);
+      },
+      lifetime_.guard(push.reply.catching(answer)));
 }
 
 void SceneLibrary::tell_the_version(const Reply& reply) const {
@@ -378,7 +367,7 @@ void SceneLibrary::load_index(const pb::BlobRef& blob, const Reply& reply, const
         },
         lifetime_.guard(reply.catching(parsed)));
   };
-  directory_.take_census([this, id, blob, downloaded] {
+  directory_.when_complete([this, id, blob, downloaded] {
     download_blob(context_.endpoint, blob, directory_.sources(id), lifetime_.guard(downloaded));
   });
 }

@@ -56,14 +56,22 @@ class SceneLibrary {
   static void check_name(const std::string& name);
 
  private:
-  // `last_version` is the scene that has the name now, or null.
-  void take_push(const SceneIndex& index, const pb::PushRequest& request,
-                 const SceneIndex* last_version, const Reply& reply);
-  Placement place(const SceneIndex& index, const SceneIndex* last_version) const;
+  // One request of a push, on its way through the steps that are too long for the loop.
+  struct Push {
+    pb::PushRequest request;
+    Reply reply;
+    std::shared_ptr<const SceneIndex> index;
+    std::shared_ptr<const SceneIndex> last_version;  // The scene that has the name now, if any.
+    std::shared_ptr<const BlobLocations> locations;
+  };
+
+  void load_last_version(const Push& push);
+  void locate_blobs(Push push);
+  void place(const Push& push);
+  void list_needs(const Push& push);
   void learn_blobs();
   void drop_unwanted();
   HeldScene& add(const SceneIndex& index, const std::string& name, const Placement& placement);
-  pb::ApiResponse list_wanted(const SceneIndex& index, const HeldScene& scene) const;
   void tell_the_version(const Reply& reply) const;
   size_t slot_of(const std::string& name_or_id) const;
   void raise_version(const std::vector<std::string>& changed, Election::Writes& writes);

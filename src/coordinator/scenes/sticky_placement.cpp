@@ -58,18 +58,17 @@ std::vector<WorkerNumber> choose_firsts(const SceneIndex& scene, const Placement
 }  // namespace
 
 Placement find_incumbents(const SceneIndex& scene, const Placement& fresh,
-                          const std::map<BlobId, Holders>& before, const Membership& membership,
-                          const BlobDirectory& directory) {
+                          const std::map<BlobId, Holders>& before, std::span<const WorkerNumber> writable, const BlobLocations& locations) {
   Placement incumbents(fresh.size());
   const auto add = [&](size_t region, const Holders& workers) {
     for (const WorkerNumber worker : workers) {
-      if (membership.can_write(worker) && std::ranges::count(incumbents[region], worker) == 0)
+      if (std::ranges::binary_search(writable, worker) && std::ranges::count(incumbents[region], worker) == 0)
         incumbents[region].push_back(worker);
     }
   };
   for (size_t region = 0; region < fresh.size(); ++region) {
     const BlobId& blob = scene.regions()[region].blob;
-    const Holders holders = directory.holders(blob);
+    const Holders holders = locations.holders(blob);
     if (before.contains(blob)) add(region, before.at(blob));
     if (std::ranges::count(holders, fresh[region][0]) > 0) add(region, {fresh[region][0]});
     add(region, holders);
@@ -77,7 +76,7 @@ Placement find_incumbents(const SceneIndex& scene, const Placement& fresh,
   // A region that was edited has no second copy yet, but its textures have.
   for (const SceneIndex::AssetRecord& record : scene.assets()) {
     if (!before.empty() && record.home < fresh.size() && incumbents[record.home].size() == 1)
-      add(record.home, directory.holders(record.asset.blob));
+      add(record.home, locations.holders(record.asset.blob));
   }
   return incumbents;
 }
@@ -96,35 +95,6 @@ Placement keep_incumbents(const SceneIndex& scene, const Placement& fresh,
     placement.push_back(second != choices.end() ? Holders{first, *second} : Holders{first});
   }
   return placement;
-}
-
-uint64_t bytes_to_copy(const SceneIndex& index, const HeldScene& scene,
-                       const Membership& membership, const BlobDirectory& directory) {
-  std::map<std::pair<BlobId, uint64_t>, std::set<WorkerNumber>> needs;
-  const auto need = [&](const BlobId& blob, uint64_t bytes, const Holders& workers) {
-    needs[{blob, bytes}].insert(workers.begin(), workers.end());
-  };
-  need(index.id(), index.blob().size(), membership.up());
-  for (uint32_t region = 0; region < index.regions().size(); ++region) {
-    need(index.regions()[region].blob, index.regions()[region].bytes, scene.holders(region));
-    for (const uint32_t companion : index.companions(region)) {
-      const Asset& asset = index.assets()[companion].asset;
-      need(asset.blob, asset.bytes, scene.holders(region));
-    }
-  }
-  for (const auto& [asset, home, unused] : index.assets()) {
-    const bool is_common = asset.kind == AssetKind::kShotImage || home >= index.regions().size();
-    need(asset.blob, asset.bytes, is_common ? membership.up() : scene.holders(home));
-  }
-
-  uint64_t bytes = 0;
-  for (auto& [blob, workers] : needs) {
-    const Holders holders = directory.holders(blob.first);
-    for (const WorkerNumber holder : holders) workers.erase(holder);
-    // If nobody has it, the first copy comes from the client.
-    bytes += blob.second * (workers.size() - (holders.empty() && !workers.empty() ? 1 : 0));
-  }
-  return bytes;
 }
 
 }  // namespace ferry

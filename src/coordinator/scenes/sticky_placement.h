@@ -1,25 +1,21 @@
 #pragma once
 
-#include "coordinator/blobs/blob_directory.h"
-#include "coordinator/scenes/held_scene.h"
+#include "coordinator/blobs/blob_table.h"
+#include "coordinator/scenes/placement.h"
 
 // Placing a new scene so that little of it has to be copied.
 namespace ferry {
 
-// For each region, the writable workers that have it, best first: those that hold it `before`, in
+// For each region, the `writable` workers that have it, best first: those that hold it `before`, in
 // an earlier version of the scene, or else the one that baked it.
 Placement find_incumbents(const SceneIndex& scene, const Placement& fresh,
-                          const std::map<BlobId, Holders>& before, const Membership& membership,
-                          const BlobDirectory& directory);
+                          const std::map<BlobId, Holders>& before,
+                          std::span<const WorkerNumber> writable, const BlobLocations& locations);
 
 // Leaves regions with their incumbents, but gives no worker much more than `fresh` does. What they
 // cannot take, and what nobody has, goes in runs to those with room.
 Placement keep_incumbents(const SceneIndex& scene, const Placement& fresh,
                           const Placement& incumbents,
                           const std::function<bool(WorkerNumber, WorkerNumber)>& are_apart);
-
-// What workers must fetch from each other before each has all that it should.
-uint64_t bytes_to_copy(const SceneIndex& index, const HeldScene& scene,
-                       const Membership& membership, const BlobDirectory& directory);
 
 }  // namespace ferry

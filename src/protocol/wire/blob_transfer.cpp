@@ -73,19 +73,31 @@ void stream_blob(Endpoint& endpoint, const pb::BlobRef& blob, std::vector<Addres
   download->try_next_source(fmt::format("no worker that is up has blob {}", blob.id()));
 }
 
+void download_into(Endpoint& endpoint, const pb::BlobRef& blob, std::vector<Address> sources,
+                   Bytes& bytes, std::function<void()> on_chunk, TransferDone done) {
+  const auto keep = [&runtime = endpoint.runtime(), &bytes, blob, on_chunk = std::move(on_chunk)](
+                        uint64_t offset, const std::string& chunk, const TransferDone& resume) {
+    bytes.reserve(blob.bytes());
+    bytes.resize(offset);
+    append(bytes, bytes_of(chunk));
+    on_chunk();
+    if (bytes.size() < blob.bytes()) return resume("");
+    runtime.offload(
+        Runtime::Pool::kCompute, [&bytes] { return BlobId::of(bytes); },
+        [&bytes, id = blob.id(), resume](const Result<BlobId>& found) {
+          if (found.value->hex() == id) return resume("");
+          bytes.clear();
+          resume(fmt::format("blob {} arrived damaged", id));
+        });
+  };
+  stream_blob(endpoint, blob, std::move(sources), keep, std::move(done));
+}
+
 void download_blob(Endpoint& endpoint, const pb::BlobRef& blob, std::vector<Address> sources,
                    std::function<void(Result<Bytes>)> done) {
   const auto bytes = std::make_shared<Bytes>();
-  const auto keep = [bytes, blob](uint64_t offset, const std::string& chunk,
-                                  const TransferDone& resume) {
-    bytes->reserve(blob.bytes());
-    bytes->resize(offset);
-    append(*bytes, bytes_of(chunk));
-    const bool damaged = bytes->size() == blob.bytes() && BlobId::of(*bytes).hex() != blob.id();
-    resume(damaged ? fmt::format("blob {} arrived damaged", blob.id()) : "");
-  };
-  stream_blob(
-      endpoint, blob, std::move(sources), keep,
+  download_into(
+      endpoint, blob, std::move(sources), *bytes, [] {},
       [bytes, done = std::move(done)](const std::string& error) {
         done(error.empty() ? Result<Bytes>{std::move(*bytes)} : Result<Bytes>{std::nullopt, error});
       });

@@ -8,8 +8,6 @@
 namespace ferry {
 
 inline constexpr Duration kChunkTimeout = 20s;
-// The error of a source that has a crowd waiting for the blob. Some of them will soon have it too.
-inline constexpr const char* kCrowdedSource = "many others are waiting for that blob";
 
 // Called once. The text is empty if all went well.
 using TransferDone = std::function<void(const std::string& error)>;
@@ -20,7 +18,12 @@ using ChunkSink = std::function<void(uint64_t offset, std::string chunk, Transfe
 void stream_blob(Endpoint& endpoint, const pb::BlobRef& blob, std::vector<Address> sources,
                  ChunkSink sink, TransferDone done);
 
-// Into memory, checked against its id.
+// Into `bytes`, which must outlive the transfer. It has whole chunks whenever `on_chunk` is called,
+// and has been checked against its id, off the loop, if the transfer succeeds.
+void download_into(Endpoint& endpoint, const pb::BlobRef& blob, std::vector<Address> sources,
+                   Bytes& bytes, std::function<void()> on_chunk, TransferDone done);
+
+// The same, for a caller that wants only the whole.
 void download_blob(Endpoint& endpoint, const pb::BlobRef& blob, std::vector<Address> sources,
                    std::function<void(Result<Bytes>)> done);
 

@@ -28,6 +28,7 @@ class Endpoint {
 
   Endpoint(Runtime& runtime, Transport& transport, Handlers handlers);
 
+  Runtime& runtime() const { return runtime_; }
   Transport& transport() const { return transport_; }
 
   void notify(const Address& to, pb::Envelope notice);

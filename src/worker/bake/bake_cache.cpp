@@ -122,12 +122,9 @@ void BakeCache::sweep() {
       });
 }
 
-// The blob may only have moved to another worker. The leader need not ask them all again unless
-// something has changed here.
+// The blob may only have moved to another worker.
 void BakeCache::settle(std::vector<MissingBlob> doubts) {
   pb::Request request;
-  const uint64_t changes = context_.blobs.changes();
-  request.mutable_locate_blobs()->set_fresh(std::exchange(changes_seen_, changes) != changes);
   for (const auto& [key, blob] : doubts) request.mutable_locate_blobs()->add_ids(blob.hex());
   const auto forget_the_lost = [this, doubts = std::move(doubts)](const pb::Response& response) {
     std::vector<BlobId> lost;

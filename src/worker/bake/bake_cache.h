@@ -33,7 +33,6 @@ class BakeCache {
   std::mutex mutex_;
   std::map<BlobId, uint64_t> sizes_;
   BlobId swept_to_;
-  uint64_t changes_seen_ = 0;
   bool sweeping_ = false;
   Lifetime lifetime_;
 };

@@ -12,8 +12,6 @@ const std::string kFolder = "chunks";
 constexpr size_t kMaxRounds = 64;
 // For orders that wait, and outcomes that no client has yet seen.
 constexpr uint64_t kMaxHeldBytes = 4 * kMegabyte;
-// A bake leaves this much of the disk to the frames.
-constexpr uint64_t kDiskReserve = 64 * kMegabyte;
 
 std::string prefix_of(uint64_t round) { return fmt::format("{:016x}", round); }
 

@@ -10,12 +10,21 @@ namespace {
 
 // Regions and pages are evicted without a word to the job loader.
 constexpr Duration kIdleReviewPeriod = 100ms;
+constexpr Duration kPauseAfterFailedFetch = 500ms;
+// A frame of this size takes about as long to build as a thread takes to trace a bundle of rays.
+constexpr uint64_t kLargeFrameBytes = 4 * kMegabyte;
+
+std::vector<pb::BlobRef> blobs_of(const pb::JobPlan& plan) {
+  std::vector<pb::BlobRef> blobs(plan.images().begin(), plan.images().end());
+  blobs.push_back(plan.shot());
+  return blobs;
+}
 
 }  // namespace
 
-JobLoader::JobLoader(WorkerContext& context, BlobSync& blob_sync, Handlers handlers)
+JobLoader::JobLoader(WorkerContext& context, BlobFetcher& fetcher, Handlers handlers)
     : context_(context),
-      blob_sync_(blob_sync),
+      fetcher_(fetcher),
       handlers_(std::move(handlers)),
       memory_(context.blobs, context.budget) {
   lifetime_.every(context.runtime, kIdleReviewPeriod, [this] {
@@ -69,12 +78,12 @@ void JobLoader::take_back(uint64_t bytes) {
 void JobLoader::review() {
   divide_memory();
   if (memory_.drop_least_useful()) reclaim_memory();
-  load_next();
+  load_jobs();
   renew_routes();
 }
 
 void JobLoader::divide_memory() {
-  SceneMemory::Demand demand{.bytes = lent_};
+  SceneMemory::Demand demand{.bytes = lent_ + fetcher_.cached_bytes()};
   for (const auto& [number, job] : jobs_) {
     const auto scene = scenes_.find(job.plan.scene());
     if (scene == scenes_.end()) continue;
@@ -88,22 +97,6 @@ void JobLoader::reclaim_memory() {
   handlers_.on_unload();
   context_.runtime.run_in(Runtime::Pool::kCompute, give_back_free_memory,
                           [this] { memory_.lend_to_pages(); });
-}
-
-// One at a time, since each takes more memory while it is made ready than afterwards.
-void JobLoader::load_next() {
-  for (const uint32_t number : context_.cluster.lineup) {
-    if (!is_planned(number)) continue;
-    const Job& job = jobs_.at(number);
-    const auto scene = scenes_.find(job.plan.scene());
-    if (loading_ || scene == scenes_.end() || job.loaded.frame || !job.failure.empty()) continue;
-    loading_ = true;
-    if (const std::shared_ptr<LoadedScene> in_memory = loaded(scene->first)) {
-      load_frame(job.plan, in_memory);
-    } else {
-      load_scene(job.plan.job(), scene->second.index);
-    }
-  }
 }
 
 ReplicaCache::Size JobLoader::room_for_replicas(const LoadedScene& scene) const {
@@ -208,85 +201,150 @@ JobLoader::Job* JobLoader::find(JobId job) {
   return found != jobs_.end() && found->second.plan.job() == job ? &found->second : nullptr;
 }
 
-void JobLoader::load_blobs(JobId job, std::vector<pb::BlobRef> wanted,
-                           const std::shared_ptr<Blobs>& loaded,
-                           const std::function<void()>& then) {
-  if (wanted.empty()) return then();
-  const pb::BlobRef blob = wanted.back();
-  wanted.pop_back();
-  blob_sync_.load(blob, [this, job, wanted, loaded, then, blob](Result<Bytes> result) {
-    // The wait for one blob does not end when another loads.
-    if (Job* found = find(job);
-        found != nullptr && (found->waiting_for == blob.id()) == result.value.has_value()) {
-      if (!result.value)
-        context_.runtime.warn("job {} is waiting: {}", LogField("job", job_number(job)),
-                              result.error);
-      found->waiting_for = result.value ? "" : blob.id();
-      handlers_.on_change(job);
-    }
-    if (!result.value) {
-      return context_.runtime.after(500ms, [this] {
-        loading_ = false;
+// The memory that each job takes while it is loaded has been set aside by `divide_memory`.
+void JobLoader::load_jobs() {
+  for (const uint32_t number : context_.cluster.lineup) {
+    if (!is_planned(number)) continue;
+    Job& job = jobs_.at(number);
+    const auto scene = scenes_.find(job.plan.scene());
+    if (scene == scenes_.end() || job.loaded.frame || job.is_building || !job.failure.empty())
+      continue;
+    const bool has_blobs = fetch_blobs(job);
+    const std::shared_ptr<LoadedScene> in_memory = loaded(scene->first);
+    if (!in_memory) load_scene(scene->second.index);
+    if (in_memory && has_blobs) build_frame(job, in_memory);
+  }
+}
+
+bool JobLoader::fetch_blobs(Job& job) {
+  bool has_all = true;
+  for (const pb::BlobRef& blob : blobs_of(job.plan)) {
+    if (job.blobs.contains(blob_id(blob))) continue;
+    has_all = false;
+    if (!job.requested.insert(blob_id(blob)).second) continue;
+    fetcher_.load(blob, [this, id = job.plan.job(), blob](const Result<BlobFetcher::Blob>& result) {
+      Job* found = find(id);
+      if (found == nullptr || found->loaded.frame) return;
+      note_fetch(*found, blob, result.error);
+      if (result.value) {
+        found->blobs[blob_id(blob)] = *result.value;
+        return review();
+      }
+      context_.runtime.after(kPauseAfterFailedFetch, [this, id, blob] {
+        if (Job* waiting = find(id)) waiting->requested.erase(blob_id(blob));
         review();
       });
-    }
-    (*loaded)[blob_id(blob)] = std::move(*result.value);
-    load_blobs(job, wanted, loaded, then);
+    });
+  }
+  return has_all;
+}
+
+// The job's report names one blob that it cannot get, until that one has come.
+void JobLoader::note_fetch(Job& job, const pb::BlobRef& blob, const std::string& error) {
+  if (error.empty() && job.waiting_for == blob.id()) {
+    job.waiting_for.clear();
+  } else if (!error.empty() && job.waiting_for.empty()) {
+    context_.runtime.warn("job {} is waiting: {}", LogField("job", job_number(job.plan.job())),
+                          error);
+    job.waiting_for = blob.id();
+  } else {
+    return;
+  }
+  handlers_.on_change(job.plan.job());
+}
+
+// Every worker keeps the index on its disk, so it is fetched to there, unless the disk refuses it.
+void JobLoader::load_scene(const pb::BlobRef& index) {
+  if (!loading_scenes_.insert(index.id()).second) return;
+  const auto open = [this, index](const Result<BlobFetcher::Blob>& fetched) {
+    if (!fetched.value) return end_scene_load(index, fetched.error);
+    open_scene(index, [bytes = *fetched.value] { return *bytes; });
+  };
+  fetcher_.store(index, {}, [this, index, open](const std::string& error) {
+    if (!error.empty()) return fetcher_.load(index, open);
+    open_scene(index, [&blobs = context_.blobs, id = blob_id(index)] { return blobs.read(id); });
   });
 }
 
-void JobLoader::load_scene(JobId job, const pb::BlobRef& index) {
-  const auto blobs = std::make_shared<Blobs>();
-  load_blobs(job, {index}, blobs, [this, job, blobs] {
+void JobLoader::open_scene(const pb::BlobRef& index, std::function<Bytes()> read) {
+  const auto add = [this, index](const Result<std::shared_ptr<LoadedScene>>& result) {
+    if (result.value) memory_.add(*result.value);
+    for (const JobId job : planned()) {
+      if (!result.value && find(job)->plan.scene() == index.id()) fail(job, result.error);
+    }
+    memory_.lend_to_pages();
+    end_scene_load(index, "");
+  };
+  const auto parse = [this, index, add](Result<Bytes> result) {
+    if (!result.value) return end_scene_load(index, result.error);
     context_.runtime.offload(
         Runtime::Pool::kCompute,
-        [blobs, &memory = memory_] {
+        [bytes = std::make_shared<Bytes>(std::move(*result.value)), name = "scene " + index.id(),
+         &memory = memory_] {
           const ScopedActivity doing(Activity::kLoading);
           give_back_free_memory();  // Of regions that made way, which pages could not use.
-          auto& [id, bytes] = *blobs->begin();
-          return memory.load(std::make_shared<SceneIndex>(std::move(bytes), "scene " + id.hex()));
+          return memory.load(std::make_shared<SceneIndex>(std::move(*bytes), name));
         },
-        [this, job](const Result<std::shared_ptr<LoadedScene>>& result) {
-          loading_ = false;
-          result.value ? memory_.add(*result.value) : fail(job, result.error);
-          memory_.lend_to_pages();
-          review();
-        });
+        add);
+  };
+  context_.runtime.offload(Runtime::Pool::kDisk, std::move(read), parse);
+}
+
+void JobLoader::end_scene_load(const pb::BlobRef& index, const std::string& fetch_error) {
+  for (auto& [number, job] : jobs_) {
+    if (job.plan.scene() == index.id()) note_fetch(job, index, fetch_error);
+  }
+  const Duration pause = fetch_error.empty() ? Duration{} : kPauseAfterFailedFetch;
+  context_.runtime.after(pause, [this, id = index.id()] {
+    loading_scenes_.erase(id);
+    review();
   });
 }
 
-void JobLoader::load_frame(const pb::JobPlan& plan, const std::shared_ptr<LoadedScene>& scene) {
-  std::vector<pb::BlobRef> wanted(plan.images().begin(), plan.images().end());
-  wanted.push_back(plan.shot());
-  const auto blobs = std::make_shared<Blobs>();
-  const auto build = [blobs, index = scene->index, json = blob_id(plan.shot()),
-                      samples = plan.samples()] {
+// A large frame is built on a thread that traces no rays, so that other jobs go on. Those threads
+// are few, so it has one of them at most.
+void JobLoader::build_frame(Job& job, const std::shared_ptr<LoadedScene>& scene) {
+  const bool is_large = job.plan.frame_bytes() >= kLargeFrameBytes;
+  if (is_large && is_building_large_frame_) return;
+  is_building_large_frame_ |= is_large;
+  job.is_building = true;
+  const auto build = [blobs = job.blobs, index = scene->index, json = blob_id(job.plan.shot()),
+                      samples = job.plan.samples()] {
     const ScopedActivity doing(Activity::kLoading);
-    Shot shot = parse_shot(text_of(blobs->at(json)), "the shot");
+    Shot shot = parse_shot(text_of(*blobs.at(json)), "the shot");
     shot.samples = clamp(samples, shot.samples, kMaxSamples);
     return std::make_shared<const Frame>(index, std::move(shot), [&](const BlobId& id) {
-      if (!blobs->contains(id))
+      if (!blobs.contains(id))
         throw BadInput("the shot's image {} did not come with it", id.hex());
-      return blobs->at(id);
+      return *blobs.at(id);
     });
   };
-  const auto finish = [this, id = plan.job(),
-                       scene](const Result<std::shared_ptr<const Frame>>& result) {
-    loading_ = false;
-    if (Job* job = find(id); job != nullptr && result.value && loaded(job->plan.scene()) == scene) {
-      job->loaded.scene = scene;
-      job->loaded.frame = *result.value;
-      job->frame_bytes = job->loaded.frame->lights.resident_bytes() +
-                         job->loaded.frame->shot.lights.size() * sizeof(Light);
-    } else if (!result.value) {
-      fail(id, result.error);
+  const auto finish = [this, id = job.plan.job(), scene,
+                       is_large](const Result<std::shared_ptr<const Frame>>& result) {
+    if (is_large) is_building_large_frame_ = false;
+    if (!result.value) fail(id, result.error);
+    if (Job* found = find(id)) {
+      found->is_building = false;
+      if (result.value && loaded(found->plan.scene()) == scene) {
+        found->loaded.scene = scene;
+        keep_frame(*found, *result.value);
+      }
     }
     review();
     handlers_.on_change(id);
   };
-  load_blobs(plan.job(), wanted, blobs, [this, build, finish] {
-    context_.runtime.offload(Runtime::Pool::kCompute, build, finish);
-  });
+  context_.runtime.offload(is_large ? Runtime::Pool::kDisk : Runtime::Pool::kCompute, build, finish);
+}
+
+void JobLoader::keep_frame(Job& job, std::shared_ptr<const Frame> frame) {
+  job.frame_bytes = frame->lights.resident_bytes() + frame->shot.lights.size() * sizeof(Light);
+  job.loaded.frame = std::move(frame);
+  std::erase_if(job.blobs, [&](const auto& entry) { return context_.blobs.has(entry.first); });
+  for (const auto& [id, bytes] : job.blobs) {
+    job.frame_bytes += bytes->size();
+    // The next job is likely to have other lights under the same sky.
+    if (id != blob_id(job.plan.shot())) fetcher_.cache(bytes);
+  }
 }
 
 }  // namespace ferry

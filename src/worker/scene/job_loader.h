@@ -2,7 +2,7 @@
 
 #include "render/frame.h"
 #include "worker/scene/scene_memory.h"
-#include "worker/storage/blob_sync.h"
+#include "worker/storage/blob_fetcher.h"
 
 namespace ferry {
 
@@ -15,7 +15,8 @@ struct LoadedJob {
   std::shared_ptr<const Routes> routes;
 };
 
-// Makes the jobs that the plan says to trace ready to be traced.
+// Makes the jobs that the plan says to trace ready to be traced. They are loaded side by side, so a
+// draft does not wait for another job's large or missing image.
 class JobLoader {
  public:
   struct Handlers {
@@ -23,7 +24,7 @@ class JobLoader {
     std::function<void()> on_unload;       // Whoever holds part of a dropped scene must let go.
   };
 
-  JobLoader(WorkerContext& context, BlobSync& blob_sync, Handlers handlers);
+  JobLoader(WorkerContext& context, BlobFetcher& fetcher, Handlers handlers);
 
   void apply(const pb::ScenePlan& plan);
   void apply(const pb::JobPlan& plan);
@@ -66,9 +67,15 @@ class JobLoader {
   void describe(JobId job, pb::JobReport& report) const;
 
  private:
+  using Blobs = std::map<BlobId, BlobFetcher::Blob>;
   struct Job {
     pb::JobPlan plan;  // Without its tiles.
     LoadedJob loaded;
+    // Its shot and images. Once its frame is built it keeps those that are not on this disk, for
+    // the peers that are referred here.
+    Blobs blobs;
+    std::set<BlobId> requested;
+    bool is_building = false;
     uint64_t frame_bytes = 0;
     std::string waiting_for;
     std::string failure;
@@ -78,25 +85,29 @@ class JobLoader {
     std::shared_ptr<const std::vector<WorkerNumber>> servers;
     uint64_t replica_bytes = 0;
   };
-  using Blobs = std::map<BlobId, Bytes>;
 
-  void load_blobs(JobId job, std::vector<pb::BlobRef> wanted, const std::shared_ptr<Blobs>& loaded,
-                  const std::function<void()>& then);
-  void load_scene(JobId job, const pb::BlobRef& index);
-  void load_frame(const pb::JobPlan& plan, const std::shared_ptr<LoadedScene>& scene);
-  void load_next();
+  void load_jobs();
+  // True if the job has them all.
+  bool fetch_blobs(Job& job);
+  void note_fetch(Job& job, const pb::BlobRef& blob, const std::string& error);
+  void load_scene(const pb::BlobRef& index);
+  void open_scene(const pb::BlobRef& index, std::function<Bytes()> read);
+  void end_scene_load(const pb::BlobRef& index, const std::string& fetch_error);
+  void build_frame(Job& job, const std::shared_ptr<LoadedScene>& scene);
+  void keep_frame(Job& job, std::shared_ptr<const Frame> frame);
   void divide_memory();
   void reclaim_memory();
   void renew_routes();
   Job* find(JobId job);
 
   WorkerContext& context_;
-  BlobSync& blob_sync_;
+  BlobFetcher& fetcher_;
   Handlers handlers_;
   SceneMemory memory_;
   std::map<std::string, PlannedScene> scenes_;
   std::map<uint32_t, Job> jobs_;
-  bool loading_ = false;
+  std::set<std::string> loading_scenes_;
+  bool is_building_large_frame_ = false;
   uint64_t lent_ = 0;
   Lifetime lifetime_;
 };

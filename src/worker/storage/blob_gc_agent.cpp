@@ -22,23 +22,34 @@ BlobGcAgent::BlobGcAgent(WorkerContext& context, const BlobSync& blob_sync)
   });
 }
 
-pb::Response BlobGcAgent::take_stock() {
+pb::Response BlobGcAgent::offer_spare(const pb::OfferSpare& request) {
   const std::optional<std::set<BlobId>> wanted = blob_sync_.wanted();
   if (context_.cluster.number == kNoWorker || !wanted)
     return error_response("the worker does not know yet what it is to hold");
+  const std::vector<BlobId> after = unpack_ids(request.after());
   pb::Response response;
-  pb::Stock& answer = *response.mutable_stock();
-  answer.set_offer(context_.runtime.random());
-  const BlobStore::Stock stock = context_.blobs.offer_spare(*wanted, answer.offer());
-  answer.set_kept(pack_ids(stock.kept));
-  answer.set_spare(pack_ids(stock.spare));
+  pb::Offer& offer = *response.mutable_offer();
+  offer.set_number(context_.runtime.random());
+  offer.set_spare(pack_ids(context_.blobs.offer_spare(
+      *wanted, offer.number(), after.empty() ? BlobId{} : after[0], kMaxIdsPerCall)));
   return response;
 }
 
-void BlobGcAgent::discard(const pb::Stock& condemned, const Endpoint::Respond& respond) {
+pb::Response BlobGcAgent::vouch(const pb::Vouch& request) {
+  std::vector<BlobId> ids = unpack_ids(request.ids());
+  std::erase_if(ids, [&](const BlobId& id) {
+    return !context_.blobs.vouch_for(id) ||
+           (request.only_checked() && !context_.blobs.is_checked(id));
+  });
+  pb::Response response;
+  response.set_data(pack_ids(ids));
+  return response;
+}
+
+void BlobGcAgent::discard(const pb::Offer& condemned, const Endpoint::Respond& respond) {
   context_.runtime.offload(
       Runtime::Pool::kDisk,
-      [&blobs = context_.blobs, ids = unpack_ids(condemned.spare()), offer = condemned.offer()] {
+      [&blobs = context_.blobs, ids = unpack_ids(condemned.spare()), offer = condemned.number()] {
         for (const BlobId& id : ids) blobs.discard(id, offer);
         return true;
       },

@@ -10,8 +10,9 @@ class BlobGcAgent {
  public:
   BlobGcAgent(WorkerContext& context, const BlobSync& blob_sync);
 
-  pb::Response take_stock();
-  void discard(const pb::Stock& condemned, const Endpoint::Respond& respond);
+  pb::Response offer_spare(const pb::OfferSpare& request);
+  pb::Response vouch(const pb::Vouch& request);
+  void discard(const pb::Offer& condemned, const Endpoint::Respond& respond);
 
  private:
   WorkerContext& context_;

@@ -7,8 +7,6 @@ namespace ferry {
 namespace {
 
 constexpr size_t kMaxWaitingCalls = 4096;
-constexpr size_t kCrowd = 4;
-constexpr uint64_t kLongQueueBytes = 16 * kMegabyte;
 
 std::span<uint8_t> writable(std::string& text) {
   return {reinterpret_cast<uint8_t*>(text.data()), text.size()};
@@ -36,11 +34,6 @@ pb::Response carry_out(BlobStore& blobs, const pb::Request& request) {
   pb::Response response;
   if (request.has_read_blob()) {
     response.set_data(read_chunk(blobs, request.read_blob()));
-  } else if (request.has_list_blobs()) {
-    // Before and after, since a blob may pass from either list to the other meanwhile.
-    const std::string doubted = pack_ids(blobs.in_doubt());
-    response.set_data(pack_ids(blobs.vouch_for_all()));
-    response.set_doubted(doubted + pack_ids(blobs.in_doubt()));
   } else {
     const pb::BlobChunk& chunk = request.write_blob();
     blobs.write_chunk(blob_id(chunk.blob()), chunk.blob().bytes(), chunk.offset(),
@@ -55,7 +48,6 @@ void BlobService::serve(pb::Request request, Endpoint::Respond respond) {
   if (request.has_read_blob()) {
     if (chunk_reads_.size() >= kMaxWaitingCalls)
       return respond(error_response("too many reads are waiting"));
-    if (is_crowded(request.read_blob())) return respond(error_response(kCrowdedSource));
     chunk_reads_.push_back({std::move(request), std::move(respond)});
     start_waiting();
   } else if (request.has_write_blob() &&
@@ -64,18 +56,6 @@ void BlobService::serve(pb::Request request, Endpoint::Respond respond) {
   } else {
     start({std::move(request), std::move(respond)});
   }
-}
-
-bool BlobService::is_crowded(const pb::ReadBlob& read) const {
-  if (read.offset() > 0) return false;
-  size_t alike = 0;
-  uint64_t bytes = 0;
-  for (const Call& call : chunk_reads_) {
-    const pb::BlobRef& blob = call.request.read_blob().blob();
-    alike += blob.id() == read.blob().id() ? 1 : 0;
-    bytes += blob.bytes();
-  }
-  return alike >= kCrowd && bytes > kLongQueueBytes;
 }
 
 void BlobService::start(Call call) {

@@ -7,13 +7,12 @@
 namespace ferry {
 
 // Answers the calls that read or write a worker's blobs. However many peers ask at once, it has
-// only a few answers in memory: the other calls wait. It turns away a crowd that wants one blob, so
-// that the blob spreads from peer to peer.
+// only a few answers in memory: the other calls wait.
 class BlobService {
  public:
   explicit BlobService(WorkerContext& context) : context_(context) {}
 
-  // For write_blob, read_blob and list_blobs.
+  // For write_blob and read_blob.
   void serve(pb::Request request, Endpoint::Respond respond);
 
  private:
@@ -22,7 +21,6 @@ class BlobService {
     Endpoint::Respond respond;
   };
 
-  bool is_crowded(const pb::ReadBlob& read) const;
   void start(Call call);
   void start_waiting();
 

@@ -9,13 +9,12 @@ namespace {
 
 constexpr size_t kBlobsPerRound = 512;
 constexpr int kParallelFetches = 2;
-constexpr Duration kLocateTimeout = 5s;
 constexpr Duration kPauseAfterFailure = 1s;
 
 }  // namespace
 
-BlobSync::BlobSync(WorkerContext& context, std::function<void(const std::string&)> on_change)
-    : context_(context), on_change_(std::move(on_change)) {
+BlobSync::BlobSync(WorkerContext& context, BlobFetcher& fetcher, std::function<void(const std::string&)> on_change)
+    : context_(context), fetcher_(fetcher), on_change_(std::move(on_change)) {
   lifetime_.every(context.runtime, 100ms, [this] { review(); });
 }
 
@@ -32,14 +31,6 @@ void BlobSync::apply(const pb::ScenePlan& plan) {
   stale_ = true;
 }
 
-void BlobSync::apply(const pb::JobPlan& plan) {
-  if (job_blobs_.contains(plan.job())) return;
-  std::vector<Blob>& blobs = job_blobs_[plan.job()];
-  blobs = {{blob_id(plan.shot()), plan.shot().bytes()}};
-  for (const pb::BlobRef& image : plan.images()) blobs.push_back({blob_id(image), image.bytes()});
-  stale_ = true;
-}
-
 pb::SceneReport BlobSync::report(const std::string& scene) const {
   return scenes_.at(scene).report;
 }
@@ -49,7 +40,6 @@ std::optional<std::set<BlobId>> BlobSync::wanted() const {
   const auto add = [&](const std::vector<Blob>& blobs) {
     for (const Blob& blob : blobs) ids.insert(blob.id);
   };
-  for (const auto& entry : job_blobs_) add(entry.second);
   for (const auto& [id, scene] : scenes_) {
     if (!scene.listed && context_.blobs.has(scene.common[0].id)) return std::nullopt;
     add(scene.common);
@@ -142,7 +132,6 @@ std::vector<pb::BlobRef> BlobSync::lacking() const {
       if (!context_.blobs.has(blob.id)) blobs.push_back(blob);
     }
   };
-  for (const auto& entry : job_blobs_) consider(entry.second);
   for (const auto& [id, scene] : scenes_) {
     if (!scene.repair) continue;
     consider(scene.common);
@@ -165,8 +154,9 @@ void BlobSync::start_round() {
   satisfied_ = blobs.empty();
   if (satisfied_) return;
   ++fetching_;
-  locate(blobs, std::exchange(had_failure_, false), [this](std::vector<Fetch> fetches) {
-    round_.assign(fetches.begin(), fetches.end());
+  had_failure_ = false;
+  fetcher_.locate(blobs, [this, blobs](std::vector<BlobFetcher::Sources> sources) {
+    for (size_t i = 0; i < blobs.size(); ++i) round_.push_back({blobs[i], std::move(sources[i])});
     fetching_ = kParallelFetches;
     for (int i = 0; i < kParallelFetches; ++i) fetch_next();
   });
@@ -183,61 +173,14 @@ void BlobSync::fetch_next() {
   }
   const Fetch fetch = std::move(round_.front());
   round_.pop_front();
-  const auto store = [this, blob = fetch.blob](uint64_t offset, std::string chunk,
-                                               const TransferDone& resume) {
-    context_.runtime.offload(
-        Runtime::Pool::kDisk,
-        [&blobs = context_.blobs, blob, offset, chunk = std::move(chunk)] {
-          blobs.write_chunk(blob_id(blob), blob.bytes(), offset, bytes_of(chunk));
-          return true;
-        },
-        [resume](const Result<bool>& result) { resume(result.error); });
-  };
-  stream_blob(context_.endpoint, fetch.blob, fetch.sources, store,
-              [this](const std::string& error) {
-                had_failure_ |= !error.empty();
-                if (!error.empty() && error != kCrowdedSource) {
-                  // The cause is likely to last: a source is down, or this disk is full. Ask again
-                  // later.
-                  context_.runtime.warn("cannot fetch a blob: {}", error);
-                  round_.clear();
-                }
-                fetch_next();
-              });
-}
-
-void BlobSync::locate(const std::vector<pb::BlobRef>& blobs, bool fresh, const Located& done) {
-  pb::Request request;
-  request.mutable_locate_blobs()->set_fresh(fresh);
-  for (const pb::BlobRef& blob : blobs) request.mutable_locate_blobs()->add_ids(blob.id());
-  context_.endpoint.call(context_.cluster.leader, std::move(request), kLocateTimeout,
-                         [this, blobs, done](const pb::Response& response) {
-                           std::vector<Fetch> fetches;
-                           for (const pb::BlobRef& blob : blobs) {
-                             const auto index = static_cast<int>(fetches.size());
-                             std::vector<Address>& sources =
-                                 fetches.emplace_back(Fetch{blob}).sources;
-                             if (index >= response.sources_size()) continue;
-                             sources.assign(response.sources(index).addresses().begin(),
-                                            response.sources(index).addresses().end());
-                             std::erase(sources, context_.endpoint.transport().address());
-                           }
-                           done(std::move(fetches));
-                         });
-}
-
-void BlobSync::load(const pb::BlobRef& blob, const std::function<void(Result<Bytes>)>& done) {
-  if (const BlobId id = blob_id(blob); context_.blobs.has(id)) {
-    context_.runtime.offload(
-        Runtime::Pool::kDisk, [&blobs = context_.blobs, id] { return blobs.read(id); }, done);
-    return;
-  }
-  locate({blob}, load_failed_, [this, done](const std::vector<Fetch>& fetches) {
-    download_blob(context_.endpoint, fetches[0].blob, fetches[0].sources,
-                  [this, done](Result<Bytes> result) {
-                    load_failed_ = !result.value;
-                    done(std::move(result));
-                  });
+  fetcher_.store(fetch.blob, fetch.sources, [this](const std::string& error) {
+    if (!error.empty()) {
+      // The cause is likely to last: a source is down, or this disk is full. Ask again later.
+      context_.runtime.warn("cannot fetch a blob: {}", error);
+      had_failure_ = true;
+      round_.clear();
+    }
+    fetch_next();
   });
 }
 

@@ -4,28 +4,23 @@
 #include <set>
 
 #include "scene/scene_index.h"
-#include "worker/context.h"
+#include "worker/storage/blob_fetcher.h"
 
 namespace ferry {
 
 // Makes a worker's disk hold what the plan says it should: its regions of each scene, with their
-// assets, and the blobs that every worker has. It compares and fetches over and over, so a first
+// assets, and each scene's index and images. It compares and fetches over and over, so a first
 // copy, a repair and the return of an old or empty disk are all the same thing.
 class BlobSync {
  public:
-  BlobSync(WorkerContext& context, std::function<void(const std::string& scene)> on_change);
+  BlobSync(WorkerContext& context, BlobFetcher& fetcher, std::function<void(const std::string& scene)> on_change);
 
   void apply(const pb::ScenePlan& plan);
-  void apply(const pb::JobPlan& plan);
   void forget_scene(const std::string& scene) { scenes_.erase(scene); }
-  void forget_job(JobId job) { job_blobs_.erase(job); }
 
   pb::SceneReport report(const std::string& scene) const;
   // All that the plan wants on this disk, or nothing while that is being worked out.
   std::optional<std::set<BlobId>> wanted() const;
-
-  // A whole blob, from this disk or else from a peer's.
-  void load(const pb::BlobRef& blob, const std::function<void(Result<Bytes>)>& done);
 
  private:
   struct Blob {
@@ -48,7 +43,6 @@ class BlobSync {
     pb::BlobRef blob;
     std::vector<Address> sources;
   };
-  using Located = std::function<void(std::vector<Fetch>)>;
 
   static std::vector<RegionBlobs> list_blobs(const SceneIndex& index,
                                              std::span<const uint32_t> regions);
@@ -59,12 +53,11 @@ class BlobSync {
   std::vector<pb::BlobRef> lacking() const;
   void start_round();
   void fetch_next();
-  void locate(const std::vector<pb::BlobRef>& blobs, bool fresh, const Located& done);
 
   WorkerContext& context_;
+  BlobFetcher& fetcher_;
   std::function<void(const std::string&)> on_change_;
   std::map<std::string, Scene> scenes_;
-  std::map<JobId, std::vector<Blob>> job_blobs_;
 
   bool stale_ = false;  // The reports may no longer be true.
   uint64_t changes_seen_ = 0;
@@ -74,7 +67,6 @@ class BlobSync {
   std::deque<Fetch> round_;
   int fetching_ = 0;  // Calls under way for the round.
   bool had_failure_ = false;
-  bool load_failed_ = false;
   Instant next_round_;
   Lifetime lifetime_;
 };

@@ -1,0 +1,52 @@
+#include "coordinator/blobs/blob_table.h"
+
+#include <algorithm>
+
+namespace ferry {
+
+void BlobTable::set(const BlobId& id, WorkerNumber worker, State state) {
+  auto& shard = shards_[shard_of(id)];
+  std::vector<Copy>& copies = shard[id];
+  std::erase_if(copies, [&](const Copy& copy) { return copy.worker == worker; });
+  if (state != State::kGone) copies.push_back({worker, state, generations_[worker]});
+  if (copies.empty()) shard.erase(id);
+}
+
+std::vector<WorkerNumber> BlobTable::holders(const BlobId& id) const {
+  const auto& shard = shards_[shard_of(id)];
+  const auto found = shard.find(id);
+  if (found == shard.end()) return {};
+  std::vector<WorkerNumber> workers;
+  workers.reserve(found->second.size());
+  for (const Copy& copy : found->second) {
+    if (copy.state == State::kSound && !is_forgotten(copy)) workers.push_back(copy.worker);
+  }
+  return workers;
+}
+
+size_t BlobTable::scan(size_t shard, const Visit& visit) {
+  const size_t blobs = shards_[shard].size();
+  for (auto entry = shards_[shard].begin(); entry != shards_[shard].end();) {
+    std::erase_if(entry->second, [&](const Copy& copy) { return is_forgotten(copy); });
+    if (entry->second.empty()) {
+      entry = shards_[shard].erase(entry);
+    } else {
+      visit(entry->first, entry->second);
+      ++entry;
+    }
+  }
+  return blobs;
+}
+
+BlobLocations::BlobLocations(std::vector<Entry> entries) : entries_(std::move(entries)) {
+  std::ranges::stable_sort(entries_, {}, &Entry::first);
+}
+
+std::vector<WorkerNumber> BlobLocations::holders(const BlobId& id) const {
+  std::vector<WorkerNumber> workers;
+  for (const Entry& entry : std::ranges::equal_range(entries_, id, {}, &Entry::first))
+    workers.push_back(entry.second);
+  return workers;
+}
+
+}  // namespace ferry

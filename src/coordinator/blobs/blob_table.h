@@ -1,0 +1,56 @@
+#pragma once
+
+#include <array>
+#include <span>
+#include <unordered_map>
+
+#include "protocol/terms.h"
+
+namespace ferry {
+
+// Which workers have a copy of each blob. No operation takes time in proportion to the whole table:
+// it is split into shards that grow and are scanned one at a time, and a worker's copies are
+// forgotten by raising its generation, and erased when their shard is next scanned.
+class BlobTable {
+ public:
+  static constexpr size_t kShards = 256;
+
+  // A copy in doubt could not be read. It is no source, but may yet turn out to be whole.
+  enum class State : uint8_t { kSound, kInDoubt, kGone };
+  struct Copy {
+    WorkerNumber worker;
+    State state;
+    uint32_t generation;
+  };
+  using Visit = std::function<void(const BlobId&, std::span<const Copy>)>;
+
+  void set(const BlobId& id, WorkerNumber worker, State state);
+  void forget(WorkerNumber worker) { ++generations_[worker]; }
+
+  // The workers whose copies are sound, in the order in which they got them.
+  std::vector<WorkerNumber> holders(const BlobId& id) const;
+  // Visits each blob of one shard, and returns how many there were.
+  size_t scan(size_t shard, const Visit& visit);
+
+ private:
+  static size_t shard_of(const BlobId& id) { return id.high % kShards; }
+  bool is_forgotten(const Copy& copy) const { return copy.generation != generations_[copy.worker]; }
+
+  std::array<std::unordered_map<BlobId, std::vector<Copy>>, kShards> shards_;
+  std::vector<uint32_t> generations_ = std::vector<uint32_t>(kMaxWorkers);
+};
+
+// Where some blobs were at one moment. It is a value, so it can be used off the leader's loop.
+class BlobLocations {
+ public:
+  using Entry = std::pair<BlobId, WorkerNumber>;
+
+  explicit BlobLocations(std::vector<Entry> entries);
+
+  std::vector<WorkerNumber> holders(const BlobId& id) const;
+
+ private:
+  std::vector<Entry> entries_;  // Sorted by blob.
+};
+
+}  // namespace ferry

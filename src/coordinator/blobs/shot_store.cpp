@@ -1,0 +1,89 @@
+#include "coordinator/blobs/shot_store.h"
+
+namespace ferry {
+namespace {
+
+constexpr size_t kBlobsPerTick = 256;
+constexpr size_t kMaxCopiesAtOnce = 16;
+constexpr Duration kRestBetweenRounds = 200ms;
+constexpr Duration kCopyTimeout = 30s;
+// After a copy, the leader must hear that the worker has the blob, or that its disk has failed.
+constexpr Duration kTimeToReport = 1s;
+
+// Without the images of the scene, which are kept with the scene.
+std::map<BlobId, uint64_t> own_blobs(const pb::JobRecord& job) {
+  std::map<BlobId, uint64_t> sizes = {{blob_id(job.shot()), job.shot().bytes()}};
+  for (int i = static_cast<int>(job.scene_images()); i < job.images_size(); ++i)
+    sizes[blob_id(job.images(i))] = job.images(i).bytes();
+  return sizes;
+}
+
+}  // namespace
+
+void ShotStore::add(const pb::JobRecord& job) {
+  for (const auto& [id, bytes] : own_blobs(job)) {
+    const auto [entry, is_new] = blobs_.try_emplace(id, Blob{bytes});
+    if (is_new) bytes_ += bytes;
+    entry->second.jobs.insert(job.number());
+  }
+}
+
+void ShotStore::remove(const pb::JobRecord& job) {
+  for (const auto& entry : own_blobs(job)) {
+    Blob& blob = blobs_.at(entry.first);
+    blob.jobs.erase(job.number());
+    if (!blob.jobs.empty()) continue;
+    bytes_ -= blob.bytes;
+    blobs_.erase(entry.first);
+  }
+}
+
+uint64_t ShotStore::bytes_wanted_by(const pb::JobRecord& job) const {
+  uint64_t wanted = 0;
+  for (const auto& [id, bytes] : own_blobs(job)) wanted += blobs_.contains(id) ? 0 : bytes;
+  return wanted;
+}
+
+uint64_t ShotStore::bytes_charged_to(const pb::JobRecord& job) const {
+  uint64_t charged = 0;
+  for (const auto& entry : own_blobs(job)) {
+    const Blob& blob = blobs_.at(entry.first);
+    if (*blob.jobs.rbegin() == job.number()) charged += blob.bytes;
+  }
+  return charged;
+}
+
+void ShotStore::review() {
+  if (context_.runtime.now() < next_round_ || !directory_.is_complete()) return;
+  auto next = blobs_.upper_bound(reviewed_to_);
+  for (size_t i = 0; i < kBlobsPerTick && being_copied_.size() < kMaxCopiesAtOnce; ++i, ++next) {
+    if (next == blobs_.end()) {
+      reviewed_to_ = {};
+      next_round_ = context_.runtime.now() + kRestBetweenRounds;
+      return;
+    }
+    reviewed_to_ = next->first;
+    ++context_.blob_steps;
+    if (!being_copied_.contains(next->first) && !directory_.has_enough_copies(next->first))
+      repair(blob_ref(next->first, next->second.bytes));
+  }
+}
+
+// It does not wait for a holder that is down. Should that come back, its copy is surplus.
+void ShotStore::repair(const pb::BlobRef& blob) {
+  const BlobId id = blob_id(blob);
+  const std::vector<Address> sources = directory_.sources(id);
+  if (sources.empty()) return;
+  const BlobDirectory::Workers chosen = directory_.choose_holders(blob, directory_.witnesses(id));
+  if (chosen.empty()) return;
+  pb::Request request;
+  *request.mutable_copy_blob()->mutable_blob() = blob;
+  request.mutable_copy_blob()->mutable_sources()->Add(sources.begin(), sources.end());
+  being_copied_.insert(id);
+  const auto end = lifetime_.guard([this, id] { being_copied_.erase(id); });
+  context_.endpoint.call(
+      membership_[chosen[0]].record.address(), std::move(request), kCopyTimeout,
+      [&runtime = context_.runtime, end](const pb::Response&) { runtime.after(kTimeToReport, end); });
+}
+
+}  // namespace ferry

@@ -1,0 +1,49 @@
+#pragma once
+
+#include <set>
+
+#include "coordinator/blobs/blob_directory.h"
+
+namespace ferry {
+
+// The shots of the jobs that the farm keeps, and the images that those shots brought. Each is on
+// the disks of two workers; the others have it only in memory, while they trace its job. This counts
+// their bytes, and has a lost copy made again. Jobs that share a blob share its copies.
+class ShotStore {
+ public:
+  ShotStore(LeaderContext& context, const Membership& membership, const BlobDirectory& directory)
+      : context_(context), membership_(membership), directory_(directory) {}
+
+  void add(const pb::JobRecord& job);
+  void remove(const pb::JobRecord& job);
+
+  // All these are of one copy.
+  uint64_t bytes() const { return bytes_; }
+  // What a new job would add.
+  uint64_t bytes_wanted_by(const pb::JobRecord& job) const;
+  // A blob is charged to the newest job that has it, which is likely to be the last to expire.
+  uint64_t bytes_charged_to(const pb::JobRecord& job) const;
+
+  // Once a tick. It looks at the copies of the next few blobs.
+  void review();
+
+ private:
+  struct Blob {
+    uint64_t bytes = 0;
+    std::set<uint32_t> jobs;
+  };
+
+  void repair(const pb::BlobRef& blob);
+
+  LeaderContext& context_;
+  const Membership& membership_;
+  const BlobDirectory& directory_;
+  std::map<BlobId, Blob> blobs_;
+  uint64_t bytes_ = 0;
+  BlobId reviewed_to_;
+  Instant next_round_;
+  std::set<BlobId> being_copied_;
+  Lifetime lifetime_;
+};
+
+}  // namespace ferry

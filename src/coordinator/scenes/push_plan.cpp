@@ -1,0 +1,136 @@
+#include "coordinator/scenes/push_plan.h"
+
+#include <numeric>
+#include <set>
+
+#include "coordinator/scenes/sticky_placement.h"
+
+namespace ferry {
+namespace {
+
+constexpr int kMaxWanted = 8192;
+
+// Every worker keeps these, as it does the index.
+bool is_common(const SceneIndex& scene, const SceneIndex::AssetRecord& record) {
+  return record.asset.kind == AssetKind::kShotImage || record.home >= scene.regions().size();
+}
+
+// Each blob is uploaded once, to one holder. The others fetch it from there.
+pb::ApiResponse list_wanted(const SceneIndex& scene, const Placement& placement,
+                            const WorkerSnapshot& workers, const BlobLocations& locations) {
+  pb::ApiResponse response;
+  std::set<BlobId> listed;
+  const auto consider = [&](const BlobId& blob, uint64_t bytes, const Holders& holders) {
+    if (response.wanted_size() >= kMaxWanted || !locations.holders(blob).empty() ||
+        !listed.insert(blob).second)
+      return;
+    pb::WantedBlob& wanted = *response.add_wanted();
+    *wanted.mutable_blob() = blob_ref(blob, bytes);
+    const auto holder = std::ranges::find_if(holders, [&](WorkerNumber worker) {
+      return std::ranges::binary_search(workers.writable, worker);
+    });
+    if (holder != holders.end()) wanted.set_worker(*holder);
+  };
+  // In a scattered order, so that uploads that run together go to different workers.
+  std::vector<uint32_t> regions(scene.regions().size());
+  std::iota(regions.begin(), regions.end(), 0);
+  std::ranges::sort(regions, {}, scramble);
+  for (const uint32_t region : regions)
+    consider(scene.regions()[region].blob, scene.regions()[region].bytes, placement[region]);
+  for (const SceneIndex::AssetRecord& record : scene.assets()) {
+    consider(record.asset.blob, record.asset.bytes,
+             is_common(scene, record) ? Holders{} : placement[record.home]);
+  }
+  return response;
+}
+
+// What workers must fetch from each other before each has all that it should.
+uint64_t bytes_to_copy(const SceneIndex& scene, const Placement& placement,
+                       const WorkerSnapshot& workers, const BlobLocations& locations) {
+  std::map<std::pair<BlobId, uint64_t>, std::set<WorkerNumber>> needs;
+  const auto need = [&](const BlobId& blob, uint64_t bytes, const Holders& holders) {
+    needs[{blob, bytes}].insert(holders.begin(), holders.end());
+  };
+  need(scene.id(), scene.blob().size(), workers.up);
+  for (uint32_t region = 0; region < scene.regions().size(); ++region) {
+    need(scene.regions()[region].blob, scene.regions()[region].bytes, placement[region]);
+    for (const uint32_t companion : scene.companions(region)) {
+      const Asset& asset = scene.assets()[companion].asset;
+      need(asset.blob, asset.bytes, placement[region]);
+    }
+  }
+  for (const SceneIndex::AssetRecord& record : scene.assets()) {
+    need(record.asset.blob, record.asset.bytes,
+         is_common(scene, record) ? workers.up : placement[record.home]);
+  }
+
+  uint64_t bytes = 0;
+  for (auto& [blob, needy] : needs) {
+    const Holders holders = locations.holders(blob.first);
+    for (const WorkerNumber holder : holders) needy.erase(holder);
+    // If nobody has it, the first copy comes from the client.
+    bytes += blob.second * (needy.size() - (holders.empty() && !needy.empty() ? 1 : 0));
+  }
+  return bytes;
+}
+
+}  // namespace
+
+WorkerSnapshot::WorkerSnapshot(const Membership& membership)
+    : up(membership.up()), writable(membership.writable()) {
+  for (size_t worker = 0; worker < membership.size(); ++worker)
+    domains.push_back(membership[static_cast<WorkerNumber>(worker)].record.domain());
+  for (const WorkerNumber worker : writable) has_domains |= domains[worker] != domains[writable[0]];
+}
+
+bool WorkerSnapshot::are_apart(WorkerNumber a, WorkerNumber b) const {
+  return a != b && (!has_domains || domains[a] != domains[b]);
+}
+
+std::vector<BlobId> blobs_of(const SceneIndex& scene) {
+  std::vector<BlobId> ids = {scene.id()};
+  ids.reserve(1 + scene.regions().size() + scene.assets().size());
+  for (const auto& region : scene.regions()) ids.push_back(region.blob);
+  for (const SceneIndex::AssetRecord& record : scene.assets()) ids.push_back(record.asset.blob);
+  return ids;
+}
+
+std::map<BlobId, Holders> holders_by_blob(const SceneIndex* scene, const Placement& placement) {
+  std::map<BlobId, Holders> holders;
+  for (size_t region = 0; scene != nullptr && region < placement.size(); ++region)
+    holders[scene->regions()[region].blob] = placement[region];
+  return holders;
+}
+
+PlacementChoice::PlacementChoice(const SceneIndex& scene, Placement fresh,
+                                 const std::map<BlobId, Holders>& before,
+                                 const WorkerSnapshot& workers, const BlobLocations& locations)
+    : fresh_(std::move(fresh)),
+      sticky_(keep_incumbents(scene, fresh_,
+                              find_incumbents(scene, fresh_, before, workers.writable, locations),
+                              std::bind_front(&WorkerSnapshot::are_apart, &workers))) {
+  const auto has = [&](const BlobId& blob, WorkerNumber worker) {
+    return std::ranges::count(locations.holders(blob), worker) > 0;
+  };
+  fresh_burdens_ = burdens_of(scene, fresh_, has);
+  sticky_burdens_ = burdens_of(scene, sticky_, has);
+}
+
+const Placement& PlacementChoice::best_that_fits(const Membership& membership) const {
+  try {
+    check_capacity(sticky_burdens_, membership);
+    return sticky_;
+  } catch (const BadInput& too_uneven) {
+    check_capacity(fresh_burdens_, membership);
+    return fresh_;
+  }
+}
+
+pb::ApiResponse needs_of(const SceneIndex& scene, const Placement& placement,
+                         const WorkerSnapshot& workers, const BlobLocations& locations) {
+  pb::ApiResponse response = list_wanted(scene, placement, workers, locations);
+  response.set_bytes_to_copy(bytes_to_copy(scene, placement, workers, locations));
+  return response;
+}
+
+}  // namespace ferry

@@ -1,0 +1,208 @@
+#include "worker/storage/blob_fetcher.h"
+
+namespace ferry {
+namespace {
+
+constexpr Duration kCallTimeout = 5s;
+// A holder sends a blob as small as this about as quickly as it would send a referral.
+constexpr uint64_t kLeastReferredBytes = 16 * kKilobyte;
+constexpr size_t kMaxReaders = 256;
+constexpr Duration kLongestWait = kChunkTimeout / 2;
+constexpr Duration kAnswerPeriod = 2ms;
+constexpr size_t kMaxCachedBlobs = 64;
+
+}  // namespace
+
+BlobFetcher::BlobFetcher(WorkerContext& context, BlobService& disk_service)
+    : context_(context), disk_service_(disk_service) {
+  lifetime_.every(context.runtime, 1s, [this] {
+    referrals_.forget_old(context_.runtime.now());
+    std::erase_if(loaded_, [](const auto& entry) { return entry.second.expired(); });
+  });
+}
+
+BlobFetcher::Blob BlobFetcher::in_memory(const BlobId& id) const {
+  const auto found = loaded_.find(id);
+  return found == loaded_.end() ? nullptr : found->second.lock();
+}
+
+void BlobFetcher::load(const pb::BlobRef& blob, const Loaded& done) {
+  const BlobId id = blob_id(blob);
+  if (const Blob bytes = in_memory(id))
+    return context_.runtime.after({}, [done, bytes] { done({bytes}); });
+  const auto [arrival, is_new] = arrivals_.try_emplace(id, Arrival{std::make_shared<Bytes>()});
+  if (!is_new) {
+    arrival->second.followers.emplace_back([=, this] { load(blob, done); });
+    return;
+  }
+
+  const auto finish = [this, id, done](const std::string& error) {
+    if (!error.empty()) {
+      end_arrival(id);
+      return done({std::nullopt, error});
+    }
+    Blob bytes = std::move(arrivals_.at(id).received);
+    loaded_[id] = bytes;
+    end_arrival(id);
+    done({std::move(bytes)});
+  };
+  if (context_.blobs.has(id)) {
+    return context_.runtime.offload(
+        Runtime::Pool::kDisk, [&blobs = context_.blobs, id] { return blobs.read(id); },
+        [this, id, finish](Result<Bytes> result) {
+          if (result.value) *arrivals_.at(id).received = std::move(*result.value);
+          finish(result.error);
+        });
+  }
+  find_sources(blob, {}, [this, blob, id, finish](Sources sources) {
+    download_into(context_.endpoint, blob, std::move(sources), *arrivals_.at(id).received,
+                  [this] { answer_readers(); }, finish);
+  });
+}
+
+void BlobFetcher::cache(const Blob& blob) {
+  if (blob->size() > context_.budget.shot_cache) return;
+  if (std::erase(cache_, blob) == 0) cached_bytes_ += blob->size();
+  cache_.push_front(blob);
+  while (cached_bytes_ > context_.budget.shot_cache || cache_.size() > kMaxCachedBlobs) {
+    cached_bytes_ -= cache_.back()->size();
+    cache_.pop_back();
+  }
+}
+
+void BlobFetcher::store(const pb::BlobRef& blob, const Sources& sources, const TransferDone& done) {
+  const BlobId id = blob_id(blob);
+  if (context_.blobs.has(id)) return context_.runtime.after({}, [done] { done(""); });
+  const auto [arrival, is_new] = arrivals_.try_emplace(id);
+  if (!is_new) {
+    arrival->second.followers.emplace_back([=, this] { store(blob, sources, done); });
+    return;
+  }
+  const auto finish = [this, id, done](const std::string& error) {
+    end_arrival(id);
+    done(error);
+  };
+  if (const Blob bytes = in_memory(id)) {
+    return context_.runtime.offload(
+        Runtime::Pool::kDisk, [&blobs = context_.blobs, bytes] { return blobs.put(*bytes); },
+        [finish](const Result<BlobId>& result) { finish(result.error); });
+  }
+  const auto write = [this, blob](uint64_t offset, std::string chunk, const TransferDone& resume) {
+    context_.runtime.offload(
+        Runtime::Pool::kDisk,
+        [&blobs = context_.blobs, blob, offset, chunk = std::move(chunk)] {
+          blobs.write_chunk(blob_id(blob), blob.bytes(), offset, bytes_of(chunk));
+          return true;
+        },
+        [resume](const Result<bool>& result) { resume(result.error); });
+  };
+  find_sources(blob, sources, [this, blob, write, finish](Sources found) {
+    stream_blob(context_.endpoint, blob, std::move(found), write, finish);
+  });
+}
+
+void BlobFetcher::copy(const pb::CopyBlob& request, const Endpoint::Respond& respond) {
+  store(request.blob(), {request.sources().begin(), request.sources().end()},
+        [respond](const std::string& error) { respond(error_response(error)); });
+}
+
+void BlobFetcher::end_arrival(const BlobId& id) {
+  const Arrival arrival = std::move(arrivals_.extract(id).mapped());
+  answer_readers();
+  for (const Runtime::Task& follower : arrival.followers) follower();
+}
+
+void BlobFetcher::locate(const std::vector<pb::BlobRef>& blobs,
+                         std::function<void(std::vector<Sources>)> done) {
+  pb::Request request;
+  for (const pb::BlobRef& blob : blobs) request.mutable_locate_blobs()->add_ids(blob.id());
+  const auto hear = [this, count = blobs.size(), done = std::move(done)](const pb::Response& reply) {
+    std::vector<Sources> found;
+    for (const pb::BlobSources& sources : reply.sources()) {
+      found.emplace_back(sources.addresses().begin(), sources.addresses().end());
+      std::erase(found.back(), context_.endpoint.transport().address());
+    }
+    found.resize(count);
+    done(std::move(found));
+  };
+  context_.endpoint.call(context_.cluster.leader, std::move(request), kCallTimeout, hear);
+}
+
+void BlobFetcher::find_sources(const pb::BlobRef& blob, Sources holders,
+                               std::function<void(Sources)> done) {
+  if (holders.empty()) {
+    return locate({blob}, [this, blob, done](std::vector<Sources> found) {
+      if (found[0].empty()) return done({});
+      find_sources(blob, std::move(found[0]), done);
+    });
+  }
+  if (blob.bytes() < kLeastReferredBytes) return done(std::move(holders));
+  pb::Request request;
+  request.mutable_find_peers()->set_blob(blob.id());
+  request.mutable_find_peers()->set_asker(context_.cluster.number);
+  const auto hear = [this, blob, holders, done](const pb::Response& response) {
+    if (!response.error().empty() && holders.size() > 1)
+      return find_sources(blob, {holders.begin() + 1, holders.end()}, done);
+    Sources sources;
+    for (const uint32_t peer : response.peers()) {
+      if (const Address* address = context_.cluster.address_of(peer)) sources.push_back(*address);
+    }
+    sources.insert(sources.end(), holders.begin(), holders.end());
+    done(std::move(sources));
+  };
+  context_.endpoint.call(holders[0], std::move(request), kCallTimeout, hear);
+}
+
+pb::Response BlobFetcher::refer(const pb::FindPeers& request) {
+  if (request.asker() >= kMaxWorkers) throw BadInput("there is no worker {}", request.asker());
+  const std::vector<WorkerNumber> ancestors = referrals_.refer(
+      blob_id(request.blob()), static_cast<WorkerNumber>(request.asker()), context_.runtime.now());
+  pb::Response response;
+  response.mutable_peers()->Add(ancestors.begin(), ancestors.end());
+  return response;
+}
+
+void BlobFetcher::serve(pb::Request request, Endpoint::Respond respond) {
+  Reader reader{std::move(request), std::move(respond), context_.runtime.now() + kLongestWait};
+  if (answer(reader)) return;
+  if (readers_.size() == kMaxReaders)
+    return disk_service_.serve(std::move(reader.request), std::move(reader.respond));
+  readers_.push_back(std::move(reader));
+  answer_readers();
+}
+
+// False if the reader must wait, for its chunk or for room to send it. A chunk is passed on before
+// its blob can be checked, which each receiver does for itself.
+bool BlobFetcher::answer(Reader& reader) {
+  const pb::ReadBlob& read = reader.request.read_blob();
+  const BlobId id = blob_id(read.blob());
+  const auto arrival = arrivals_.find(id);
+  Blob bytes = in_memory(id);
+  const bool is_here = bytes || arrival != arrivals_.end();
+  if (!is_here || context_.runtime.now() >= reader.until) {
+    disk_service_.serve(std::move(reader.request), std::move(reader.respond));
+    return true;
+  }
+  if (!bytes) bytes = arrival->second.received;
+  if (!bytes || read.offset() >= bytes->size() ||
+      context_.endpoint.transport().backlog() > context_.budget.sending) {
+    return false;
+  }
+  pb::Response response;
+  response.set_data(bytes->data() + read.offset(),
+                    min<uint64_t>(kBlobChunkBytes, bytes->size() - read.offset()));
+  reader.respond(std::move(response));
+  return true;
+}
+
+void BlobFetcher::answer_readers() {
+  readers_.remove_if([this](Reader& reader) { return answer(reader); });
+  if (readers_.empty() || will_answer_) return;
+  will_answer_ = true;
+  context_.runtime.after(kAnswerPeriod, [this] {
+    will_answer_ = false;
+    answer_readers();
+  });
+}
+
+}  // namespace ferry

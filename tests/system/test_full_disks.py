@@ -1,0 +1,101 @@
+"""Workers with small disks, and more shots than would fit on them."""
+
+import os
+import subprocess
+
+from farm import FarmTest
+from local_farm import wait_until
+from made_scenes import Gltf, MadeSceneTest, ball, lambert
+
+MEGABYTE = 1 << 20
+DISK_BYTES = 100 * MEGABYTE
+TINY_FRAME = ("--resolution", "8x8", "--spp", 1, "--bounces", 1)
+
+
+class SmallDisks(FarmTest, MadeSceneTest):
+    processors = 3
+
+    def start_small_farm(self, workers, keep_images):
+        """Each worker has a file system of its own, which only its mount namespace can see."""
+        if subprocess.run(["unshare", "--map-root-user", "--mount", "true"]).returncode != 0:
+            self.skipTest("this user may not make mount namespaces")
+        self.start_farm(workers, memory="256MB")
+        self.give_coordinators("--keep-images", keep_images)
+        script = f'mount -t tmpfs -o size={DISK_BYTES} small "$0" && exec "$@"'
+        for worker in self.farm.processes("worker"):
+            self.farm.kill(worker)
+            prefix = ["unshare", "--map-root-user", "--mount", "sh", "-c", script]
+            worker["command"] = [*prefix, worker["data_dir"], *worker["command"]]
+            self.farm.restart(worker)
+            self.addCleanup(self.farm.kill, worker)
+
+        def are_small():
+            listed = self.status()["workers"]
+            return all(w["up"] and int(w["free_bytes"]) <= DISK_BYTES for w in listed)
+
+        wait_until(are_small, "the workers' return")
+        self.ferry("bake", Gltf().add(ball(8), lambert(0.5)).write(self.folder), "-o", "baked")
+        self.ferry("push", "baked")
+
+    def disks(self):
+        return [f"/proc/{w['pid']}/root{w['data_dir']}" for w in self.farm.processes("worker")]
+
+    def big_blobs(self):
+        """The name of each copy of a shot."""
+        files = [file for disk in self.disks() for file in os.scandir(disk + "/blobs")]
+        return sorted(file.name for file in files if file.stat().st_size > MEGABYTE // 2)
+
+    def big_shot(self, number):
+        places = ([i % 100 - 50.25, 20.5 + number, i // 100 - 50.25] for i in range(15_000))
+        lamps = [{"type": "point", "position": p, "intensity": [1.1, 2.2, 3.3]} for p in places]
+        return ("baked", "--shot", self.write_shot(lights=lamps), *TINY_FRAME)
+
+    def offer(self, number):
+        """Returns the job, or None if it is refused for now."""
+        client = self.start("submit", *self.big_shot(number), "--artist", number, "--detach")
+        job, _ = client.communicate()
+        self.assertIn(client.returncode, (0, 75))
+        return int(job) if client.returncode == 0 else None
+
+    def await_end(self, job):
+        status = self.await_status(job, lambda s: s["state"] in ("done", "paused"), "an end")
+        self.assertEqual(status["state"], "done", status["reason"])
+
+    def test_jobs_are_refused_before_their_shots_fill_the_disks(self):
+        self.start_small_farm(3, keep_images=3600)
+        accepted = []
+        while job := self.offer(len(accepted)):
+            accepted.append(job)
+            self.await_end(job)
+        self.assertGreater(len(accepted), 10)
+        status = self.status()
+        self.assertFalse([w["name"] for w in status["workers"] if w["cannot_write"]])
+        copies = self.big_blobs()
+        self.assertEqual(copies, sorted(2 * list(set(copies))))
+        self.assertEqual(len(copies), 2 * len(accepted), "a refused shot was stored")
+        self.assertGreater(int(status["room"]["shot_bytes"]), len(accepted) * MEGABYTE // 2)
+
+    def test_a_full_farm_empties_itself(self):
+        self.start_small_farm(3, keep_images=5)
+        for number in range(12):
+            self.await_end(self.offer(number))
+        for disk in self.disks():
+            space = os.statvfs(disk)
+            with open(disk + "/ballast", "wb") as ballast:
+                ballast.write(bytes(space.f_bavail * space.f_frsize - 5 * MEGABYTE))
+        wait_until(lambda: not self.big_blobs(), "the old shots to go", seconds=120)
+        frame = ("baked", "--shot", self.write_shot(lights=[{"type": "environment"}]), *TINY_FRAME)
+        wait_until(lambda: not any(w["cannot_write"] for w in self.status()["workers"]), "room")
+        self.assert_farm_renders(frame, self.reference(*frame))
+
+    def test_a_finished_shot_is_copied_again_when_a_holder_is_lost(self):
+        self.start_small_farm(3, keep_images=3600)
+        self.await_end(job := self.offer(0))
+        name = self.big_blobs()[0]
+        holders = [os.path.exists(f"{disk}/blobs/{name}") for disk in self.disks()]
+        lost = self.farm.processes("worker")[holders.index(True)]
+        self.farm.kill(lost)
+        self.farm.restart(lost)  # With an empty disk.
+        wait_until(lambda: os.path.isdir(f"/proc/{lost['pid']}/root{lost['data_dir']}/blobs"), "it")
+        wait_until(lambda: self.big_blobs() == [name, name], "a second copy")
+        self.ferry("refine", job, "--spp", 2, "-o", "refined.exr")
