@@ -26,6 +26,7 @@ SIZES = {
     "standard": ("20GB", "100M", 32, 1, "512MB", "1920x1080", 64),
     "thousand": ("20GB", "100M", 1000, 1, "96MB", "1920x1080", 16),
     "large": ("100GB", "500M", 400, 1, "1GB", "3840x2160", 256),
+    "wide": ("100GB", "500M", 400, 1, "3.5GB", "3840x2160", 64),
     "studio": ("1.5TB", "2G", 400, 4, "16GB", "3840x2160", 256),
 }
 SHOTS = ("waterfront", "aerial", "street", "market")
@@ -223,13 +224,13 @@ class Bench:
         wait_until(is_whole_and_quiet, "the farm to be whole and quiet", seconds=900)
 
 
-def relight(shot):
-    """Turns the sun and the sky by 15 degrees, and tints every light."""
+def relight(shot, degrees=15):
+    """Turns the sun and the sky, and tints every light."""
     shot["seed"] += 1
-    sine, cosine = math.sin(math.radians(15)), math.cos(math.radians(15))
+    sine, cosine = math.sin(math.radians(degrees)), math.cos(math.radians(degrees))
     for light in shot["lights"]:
         if light["type"] == "environment":
-            light["rotation"] = light.get("rotation", 0) + 15
+            light["rotation"] = light.get("rotation", 0) + degrees
         if light["type"] == "distant":
             x, y, z = light["direction"]
             light["direction"] = [x * cosine + z * sine, y, z * cosine - x * sine]

@@ -1,0 +1,198 @@
+"""Times the studio's main job (relight, submit, wait) on a farm that is already up.
+
+Each STEP adds frames to the record in --out, so the steps can be run one at a time, with faults or
+restarts between them. The program exits 1 if a frame fails or an image is wrong."""
+
+import argparse
+import concurrent.futures
+import json
+import pathlib
+import statistics
+import subprocess
+import sys
+import tempfile
+import threading
+import time
+
+from harbor_bench import ROOT, SIZES, relight
+
+OUTDOOR_SHOTS = ("aerial", "street", "waterfront")
+ARTISTS = 6
+DRAFT_INTERVAL_S = 3
+# The column's title, the figure of a frame, and its format.
+COLUMNS = (
+    ("Preview", lambda frame: frame["first_preview_s"], ".1f"),
+    ("Client adds", lambda frame: frame["wall_s"] - frame["done_s"], ".2f"),
+    ("CPU us/path", lambda frame: 1e6 * frame["cpu_s"] / frame["paths"], ".1f"),
+    ("Hops/path", lambda frame: frame["hops"] / frame["paths"], ".2f"),
+    ("Busiest", lambda frame: frame["busiest_over_mean"], ".2f"),
+    ("Again", lambda frame: frame["retried_paths"] / frame["paths"], ".1%"),
+    ("Replicas GB", lambda frame: frame["replica_bytes"] / 2**30, ".1f"),
+    ("Peak GB", lambda frame: frame["peak_worker_bytes"] / 2**30, ".2f"),
+)
+
+
+class MainJob:
+    """Runs the steps. Every frame has new lights and a new seed unless it repeats an earlier one."""
+
+    def __init__(self, options):
+        self.options = options
+        self.harbor, self.triangles, *_, self.resolution, self.spp = SIZES[options.size]
+        self.scene = f"bench-{options.size}"
+        self.record = options.out / "frames.jsonl"
+        self.lock = threading.Lock()
+        self.relights = len(list(options.images.glob("shot-*.json")))
+        self.shots = {}
+
+    def ferry(self, *arguments, artist=None):
+        """Returns the standard output."""
+        command = [self.options.ferry, *map(str, arguments)]
+        if artist and self.options.farm_files:
+            command += ["--farm", self.options.farm_files / f"{artist}.json"]
+        elif artist:
+            command += ["--farm", self.options.farm, "--artist", artist]
+        elif arguments[0] != "diff":
+            command += ["--farm", self.options.farm]
+        done = subprocess.run(command, capture_output=True, text=True, timeout=self.options.timeout)
+        if done.returncode != 0:
+            sys.exit(f"ferry {arguments[0]} exited {done.returncode}: {done.stdout}{done.stderr}")
+        return done.stdout
+
+    def frames(self):
+        lines = self.record.read_text().splitlines() if self.record.exists() else []
+        return [json.loads(line) for line in lines]
+
+    def new_shot(self, name):
+        """Writes a shot file whose lights no earlier frame has had."""
+        with self.lock:
+            if name not in self.shots:
+                self.shots[name] = self.ferry("shot", self.scene, "--shot", name)
+            self.relights += 1
+            number = self.relights
+        shot = json.loads(self.shots[name])
+        relight(shot, degrees=5 + number * 7 % 20)
+        shot["seed"] += number
+        file = self.options.images / f"shot-{number}.json"
+        file.write_text(json.dumps(shot))
+        return file
+
+    def render(self, row, shot, *, size=None, artist="artist-0", image=None):
+        resolution, spp = size or (self.resolution, self.options.spp or self.spp)
+        with tempfile.TemporaryDirectory(dir=self.options.images) as folder:
+            stats = pathlib.Path(folder, "stats.json")
+            started = time.time()
+            self.ferry(
+                *("submit", self.scene, "--shot", shot),
+                *("--resolution", resolution, "--spp", spp, "--bounces", 8),
+                *("--stats", stats, "-o", image or pathlib.Path(folder, "frame.exr")),
+                artist=artist,
+            )
+            frame = json.loads(stats.read_text())
+            frame |= {"row": row, "shot": str(shot), "started": started}
+            frame["command_s"] = time.time() - started
+        with self.lock, self.record.open("a") as record:
+            print(json.dumps(frame), file=record)
+        explanation = self.ferry("explain", frame["job"])
+        (self.options.out / f"job-{frame['job']}.txt").write_text(f"{row}\n{explanation}")
+        print(f"{row}: job {frame['job']} took {frame['wall_s']:.1f} s", flush=True)
+
+    def render_draft(self, row):
+        """A draft has a sixty-fourth of a final's paths."""
+        width, height = map(int, self.resolution.split("x"))
+        size = (f"{width // 4}x{height // 4}", self.spp // 4)
+        self.render(row, self.new_shot("waterfront"), size=size, artist=f"artist-{ARTISTS}")
+
+    def step_generate(self):
+        term = json.loads(self.ferry("status", "--json"))["term"]
+        started = time.monotonic()
+        recipe = ("harbor", "--size", self.harbor, "--triangles", self.triangles)
+        self.ferry("generate", *recipe, "--name", self.scene)
+        elections = json.loads(self.ferry("status", "--json"))["term"] - term
+        print(f"Generated in {time.monotonic() - started:.0f} s, with {elections} elections")
+
+    def step_cold(self):
+        self.render("cold farm", self.new_shot("waterfront"))
+
+    def step_relight(self):
+        for _ in range(self.options.repeats):
+            image = self.options.images / "relit.exr"
+            self.render("new lights", self.new_shot("waterfront"), image=image)
+
+    def step_views(self):
+        for name in OUTDOOR_SHOTS * self.options.repeats:
+            self.render(f"{name} after other views", self.new_shot(name))
+
+    def step_market(self):
+        for _ in range(self.options.repeats):
+            self.render(f"market, {self.options.spp or self.spp} samples", self.new_shot("market"))
+
+    def step_drafts(self):
+        for _ in range(self.options.repeats):
+            self.render_draft("draft, idle farm")
+
+    def step_artists(self):
+        shots = [self.new_shot(OUTDOOR_SHOTS[n % len(OUTDOOR_SHOTS)]) for n in range(ARTISTS)]
+        with concurrent.futures.ThreadPoolExecutor(ARTISTS) as pool:
+            finals = [
+                pool.submit(self.render, f"{ARTISTS} finals at once", shot, artist=f"artist-{n}")
+                for n, shot in enumerate(shots)
+            ]
+            while concurrent.futures.wait(finals, timeout=DRAFT_INTERVAL_S).not_done:
+                self.render_draft("draft beside the finals")
+            for final in finals:
+                final.result()
+
+    def step_fault(self):
+        """Repeats the last frame of `relight`, whose image it must equal. The caller makes the fault."""
+        shot = [frame for frame in self.frames() if frame["row"] == "new lights"][-1]["shot"]
+        image = self.options.images / "faulty.exr"
+        self.render(self.options.label, shot, image=image)
+        self.ferry("diff", self.options.images / "relit.exr", image)
+
+    def step_verify(self):
+        for frame in self.frames():
+            self.ferry("verify", frame["job"], "--crops", self.options.crops)
+        print(f"{self.options.crops} crops of each of {len(self.frames())} frames are exact")
+
+    def step_report(self):
+        rows = {}
+        for frame in self.frames():
+            rows.setdefault(frame["row"], []).append(frame)
+        print("| | Runs | Median s | Worst s |", " | ".join(title for title, *_ in COLUMNS), "|")
+        print("|---" * (4 + len(COLUMNS)) + "|")
+        for row, frames in rows.items():
+            seconds = [frame["wall_s"] for frame in frames]
+            worst = max(frames, key=lambda frame: frame["wall_s"])
+            cells = [row, len(frames), f"{statistics.median(seconds):.1f}", f"{max(seconds):.1f}"]
+            cells += [format(figure(worst), form) for _, figure, form in COLUMNS]
+            print("|", " | ".join(map(str, cells)), "|")
+        print("\nThe columns after the times describe each row's worst run.")
+
+
+def main():
+    steps = [name.removeprefix("step_") for name in vars(MainJob) if name.startswith("step_")]
+    parser = argparse.ArgumentParser(description=__doc__)
+    add = parser.add_argument
+    add("size", choices=SIZES)
+    add("steps", nargs="+", choices=steps, metavar="STEP", help=", ".join(steps))
+    add("--farm", required=True, help="the farm file")
+    add("--farm-files", type=pathlib.Path, help="with tokens: artist-0.json to artist-6.json")
+    add("--out", type=pathlib.Path, required=True, help="the folder for figures and explanations")
+    add("--images", type=pathlib.Path, help="the folder for shots and images (default: --out)")
+    add("--repeats", type=int, default=3)
+    add("--spp", type=int, help="in place of the size's own")
+    add("--label", default="fault", help="what the report calls the frame of the step `fault`")
+    add("--crops", type=int, default=4, help="for the step `verify` to check in each frame")
+    add("--timeout", type=float, default=600, help="seconds for any one command")
+    add("--ferry", default=ROOT / "build/ferry")
+    options = parser.parse_args()
+    options.images = options.images or options.out
+    for folder in (options.out, options.images):
+        folder.mkdir(parents=True, exist_ok=True)
+    job = MainJob(options)
+    for step in options.steps:
+        getattr(job, f"step_{step}")()
+
+
+if __name__ == "__main__":
+    main()
