@@ -42,7 +42,11 @@ pb::ApiResponse exchange(httplib::Client& connection, const pb::ApiRequest& requ
 
 }  // namespace
 
-FarmClient::FarmClient(Options options) : options_(std::move(options)), tls_(options_.farm.tls()) {
+FarmClient::FarmClient(Options options)
+    : options_(std::move(options)),
+      tls_(options_.farm.tls()),
+      gateways_(options_.farm.coordinators,
+                [this](const std::string& url) { return answers(url, kGlanceTimeout); }) {
   FERRY_ASSERT(!options_.farm.coordinators.empty());
 }
 
@@ -95,18 +99,26 @@ FarmClient::Connection FarmClient::connect(const std::string& url,
 
 bool FarmClient::leads(const std::string& url, std::chrono::milliseconds timeout) const {
   pb::ApiRequest request;
-  request.mutable_farm();
+  request.mutable_leader();
   return exchange(*connect(url, timeout), request).status() != pb::ApiResponse::UNAVAILABLE;
 }
 
+bool FarmClient::answers(const std::string& url, std::chrono::milliseconds timeout) const {
+  pb::ApiRequest request;
+  request.mutable_leader();
+  return static_cast<bool>(connect(url, timeout)->Get(encode_request(request).target));
+}
+
 // No one timeout tells a frozen coordinator from a slow disk, so a late answer is awaited only
-// while its coordinator can show, on another connection, that it still leads.
-pb::ApiResponse FarmClient::exchange_while_leading(httplib::Client& connection,
-                                                   const std::string& url,
-                                                   const pb::ApiRequest& request) const {
+// while its coordinator can show, on another connection, that it still leads. A gateway need only
+// answer.
+pb::ApiResponse FarmClient::exchange_while_alive(httplib::Client& connection,
+                                                 const std::string& url,
+                                                 const pb::ApiRequest& request) const {
   auto answer = std::async(std::launch::async, [&] { return exchange(connection, request); });
   while (answer.wait_for(kProbeInterval) != std::future_status::ready) {
-    if (leads(url, kProbeTimeout)) continue;
+    if (is_for_a_gateway(request) ? answers(url, kProbeTimeout) : leads(url, kProbeTimeout))
+      continue;
     // The library would reconnect if stopped before it had sent.
     do connection.stop();
     while (answer.wait_for(kRetryPause) != std::future_status::ready);
@@ -115,9 +127,11 @@ pb::ApiResponse FarmClient::exchange_while_leading(httplib::Client& connection,
 }
 
 pb::ApiResponse FarmClient::ask_once(const pb::ApiRequest& request) {
-  const std::string url = presumed_leader();
+  const bool is_bulk = is_for_a_gateway(request);
+  const std::string url = is_bulk ? gateways_.acquire(presumed_leader()) : presumed_leader();
   Connection connection = take_connection(url);
-  pb::ApiResponse response = exchange_while_leading(*connection, url, request);
+  pb::ApiResponse response = exchange_while_alive(*connection, url, request);
+  if (is_bulk) gateways_.release(url, response.status() == pb::ApiResponse::UNAVAILABLE);
   if (response.status() == pb::ApiResponse::UNAVAILABLE) {
     response.set_message(url + ": " + response.message());
     pass_over(url, response.leader_url());

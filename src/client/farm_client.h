@@ -11,6 +11,7 @@
 #include <vector>
 
 #include "client/farm_address.h"
+#include "client/gateway_picker.h"
 #include "protocol/api.pb.h"
 
 namespace httplib {
@@ -19,8 +20,9 @@ class Client;
 
 namespace ferry {
 
-// Blocking calls to whichever coordinator leads. Any request may be repeated, so one that gets no
-// answer is simply put to the next coordinator. It is safe to share between threads.
+// Blocking calls to whichever coordinator leads, or for bulk data to any that is running. Any
+// request may be repeated, so one that gets no answer is simply put to the next coordinator. It is
+// safe to share between threads.
 class FarmClient {
  public:
   using Clock = std::chrono::steady_clock;
@@ -55,8 +57,9 @@ class FarmClient {
   pb::ApiResponse ask_the_leader(const pb::ApiRequest& request);
   Connection connect(const std::string& url, std::chrono::milliseconds timeout) const;
   bool leads(const std::string& url, std::chrono::milliseconds timeout) const;
-  pb::ApiResponse exchange_while_leading(httplib::Client& connection, const std::string& url,
-                                         const pb::ApiRequest& request) const;
+  bool answers(const std::string& url, std::chrono::milliseconds timeout) const;
+  pb::ApiResponse exchange_while_alive(httplib::Client& connection, const std::string& url,
+                                       const pb::ApiRequest& request) const;
   std::string presumed_leader();
   void pass_over(const std::string& url, const std::string& hint);
   Connection take_connection(const std::string& url);
@@ -71,6 +74,7 @@ class FarmClient {
   size_t turn_ = 0;     // Which of the coordinators to try when nothing better is known.
   std::multimap<std::string, Connection> idle_;
   Clock::time_point next_report_;
+  GatewayPicker gateways_;
 };
 
 }  // namespace ferry

@@ -3,11 +3,6 @@
 #include "coordinator/leader.h"
 
 namespace ferry {
-namespace {
-
-constexpr Duration kAnswerTimeout = 25s;
-
-}  // namespace
 
 Coordinator::Coordinator(CoordinatorOptions options, Runtime& runtime, Transport& transport,
                          Metadata& metadata)

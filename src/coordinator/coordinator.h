@@ -22,6 +22,9 @@ struct CoordinatorOptions {
   JobLimits limits;
   ReplicaAllowance replicas;
   Duration keep_unused = 24h;  // For scenes that have no name, and blobs that belong to none.
+  Address address;             // At which it listens to nodes.
+  // Told the `address` of whichever coordinator leads, whenever that changes.
+  std::function<void(const Address&)> on_leader = [](const Address&) {};
 };
 
 // Stands for election, and leads the farm while it holds the term. It keeps nothing of its own, so
@@ -29,6 +32,8 @@ struct CoordinatorOptions {
 class Coordinator {
  public:
   using Answer = std::function<void(pb::ApiResponse)>;
+
+  static constexpr Duration kAnswerTimeout = 25s;
 
   Coordinator(CoordinatorOptions options, Runtime& runtime, Transport& transport,
               Metadata& metadata);

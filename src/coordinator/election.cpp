@@ -19,12 +19,13 @@ constexpr Duration kOrphanSilence = 2s;
 
 struct Mark {
   explicit Mark(const std::string& text) {
-    std::istringstream(text) >> std::hex >> term >> sequence >> workers;
+    std::istringstream(text) >> std::hex >> term >> sequence >> workers >> address;
   }
 
   uint64_t term = 0;
   uint64_t sequence = 0;
   size_t workers = 0;
+  Address address;
 };
 
 std::string position(uint64_t term, uint64_t sequence) {
@@ -41,8 +42,8 @@ Election::Election(const CoordinatorOptions& options, Runtime& runtime, Metadata
 }
 
 std::string Election::mark(uint64_t term, uint64_t sequence) const {
-  return fmt::format("{} {:x} {} {}", position(term, sequence), workers_, options_.name,
-                     options_.url);
+  return fmt::format("{} {:x} {} {} {}", position(term, sequence), workers_, options_.address,
+                     options_.name, options_.url);
 }
 
 void Election::tick() {
@@ -81,8 +82,15 @@ void Election::observe(const std::optional<std::string>& held) {
   if (Mark(*held).term != Mark(seen_.value_or("")).term) orphans_.clear();
   if (std::exchange(seen_, held) != held) seen_since_ = runtime_.now();
   leader_url_ = held->substr(held->rfind(' ') + 1);
+  note_leader(Mark(*held).address);
   const bool silent = runtime_.now() - seen_since_ >= kTakeoverSilence;
   if (own || silent || has_many_orphans(Mark(*held).workers)) claim(held);
+}
+
+void Election::note_leader(const Address& address) {
+  if (leader_address_ == address) return;
+  leader_address_ = address;
+  options_.on_leader(address);
 }
 
 void Election::hear_orphan(const Address& worker) {
@@ -114,6 +122,7 @@ void Election::claim(const std::optional<std::string>& held) {
         term_ = term;
         sequence_ = 0;
         leader_url_.clear();
+        note_leader(options_.address);
         Entries entries;
         for (const auto& [key, value] : outcome->entries)
           entries[key.substr(kDataPrefix.size())] = value;

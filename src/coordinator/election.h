@@ -8,12 +8,12 @@ namespace ferry {
 
 // Who leads, and the leader's only way to write.
 //
-// One key holds "term, sequence number, workers, name". The leader raises the sequence number with
-// every write, and a few times a second besides. A standby that sees the key stand still takes the
-// next term by compare-and-set. Each write is conditional on the key sorting before its own
-// successor. So nothing that a deposed leader writes can land, and neither can a delayed write
-// after a later one, which makes it safe to repeat a write whose outcome is unknown. Timing decides
-// only how soon a takeover happens.
+// One key holds "term, sequence number, workers, address, name, URL". The leader raises the
+// sequence number with every write, and a few times a second besides. A standby that sees the key
+// stand still takes the next term by compare-and-set. Each write is conditional on the key sorting
+// before its own successor. So nothing that a deposed leader writes can land, and neither can a
+// delayed write after a later one, which makes it safe to repeat a write whose outcome is unknown.
+// Timing decides only how soon a takeover happens.
 //
 // A leader is no use without both etcd and the workers. One that cannot reach etcd resigns, and one
 // that many workers cannot reach is replaced by a standby that they can.
@@ -60,6 +60,7 @@ class Election {
   void tick();
   void observe(const std::optional<std::string>& held);
   bool has_many_orphans(size_t workers_led) const;
+  void note_leader(const Address& address);
   void claim(const std::optional<std::string>& held);
   std::string mark(uint64_t term, uint64_t sequence) const;
   void send_pending();
@@ -75,6 +76,7 @@ class Election {
   Instant seen_since_;
   std::string last_claim_;
   std::string leader_url_;
+  Address leader_address_;
   std::map<Address, Orphan> orphans_;
 
   uint64_t term_ = 0;

@@ -108,6 +108,10 @@ void Leader::forget_worker(WorkerNumber worker) {
 }
 
 void Leader::serve(const pb::Request& request, const Endpoint::Respond& respond) {
+  if (request.has_gateway()) {
+    if (!settled_) return respond(error_response("it is waiting for the workers to report"));
+    return gateways_.serve(request.gateway(), respond);
+  }
   if (!request.has_locate_blobs()) throw BadInput("a leader does not answer such a call");
   directory_.serve(request.locate_blobs(), respond);
 }

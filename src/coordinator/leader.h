@@ -1,6 +1,7 @@
 #pragma once
 
 #include "coordinator/api/api_handler.h"
+#include "coordinator/api/gateway_api.h"
 #include "coordinator/blobs/blob_gc.h"
 
 namespace ferry {
@@ -35,6 +36,7 @@ class Leader {
   JobBoard board_;
   Drainer drainer_;
   ApiHandler desk_;
+  GatewayApi gateways_{context_, membership_, directory_, library_, board_};
 
   // Until the workers have had time to report, it neither plans nor answers.
   bool settled_ = false;

@@ -52,13 +52,15 @@ void Client::hand_over(Machine& machine, const std::shared_ptr<Call>& call) {
     if (!call->answered && process.pauses() == pauses)
       throw Violation("a coordinator never answered {}", summary(call->exchange.request));
   });
-  machine.running->coordinator->handle(
-      call->exchange.request, [this, call](pb::ApiResponse answer) {
-        if (std::exchange(call->answered, true))
-          throw Violation("a coordinator answered twice to {}", summary(call->exchange.request));
-        timeline_.after(timeline_.spread(100us, 4ms),
-                        [this, call, answer = std::move(answer)] { finish(*call, answer); });
-      });
+  const auto take_answer = [this, call](pb::ApiResponse answer) {
+    if (std::exchange(call->answered, true))
+      throw Violation("a coordinator answered twice to {}", summary(call->exchange.request));
+    timeline_.after(timeline_.spread(100us, 4ms),
+                    [this, call, answer = std::move(answer)] { finish(*call, answer); });
+  };
+  const pb::ApiRequest& request = call->exchange.request;
+  if (is_for_a_gateway(request)) return machine.running->gateway->handle(request, take_answer);
+  machine.running->coordinator->handle(request, take_answer);
 }
 
 void Client::finish(Call& call, pb::ApiResponse response) {

@@ -54,13 +54,17 @@ void Farm::start(Machine& machine) {
       [this, &machine](const std::string& line) { hear(machine, line); });
   Machine::Running& node = *machine.running;
   if (machine.role == Machine::Role::kCoordinator) {
+    node.gateway_transport.emplace(timeline_, network, node.process, machine.name + ":gateway");
+    Gateway& gateway = node.gateway.emplace(node.process, *node.gateway_transport);
     node.coordinator.emplace(
         CoordinatorOptions{.name = machine.name,
                            .url = machine.name,
                            .kernel = kKernel,
                            .limits = {.unfinished_jobs = scenario_.max_waiting_jobs},
                            .replicas = {scenario_.replica_percent / 100, 0},
-                           .keep_unused = scenario_.has_janitor ? Janitor::kKeepUnused : 24h},
+                           .keep_unused = scenario_.has_janitor ? Janitor::kKeepUnused : 24h,
+                           .address = machine.name,
+                           .on_leader = [&gateway](const Address& at) { gateway.set_leader(at); }},
         node.process, node.transport, node.metadata);
     return;
   }

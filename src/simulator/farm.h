@@ -1,6 +1,7 @@
 #pragma once
 
 #include "coordinator/coordinator.h"
+#include "coordinator/gateway/gateway.h"
 #include "simulator/disk.h"
 #include "simulator/metadata.h"
 #include "simulator/scenario.h"
@@ -24,6 +25,8 @@ struct Machine {
     SimulatedTransport transport;
     SimulatedMetadata metadata;
     std::optional<Worker> worker;
+    std::optional<SimulatedTransport> gateway_transport;
+    std::optional<Gateway> gateway;
     std::optional<Coordinator> coordinator;
   };
 

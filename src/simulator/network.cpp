@@ -13,11 +13,15 @@ constexpr Duration kRetransmission = 200ms;
 constexpr float kLossesThatBreak = 0.1f;
 constexpr float kLossesThatGarble = 0.02f;
 
+Address host_of(const Address& address) { return address.substr(0, address.find(':')); }
+
 }  // namespace
 
 bool Network::is_open(const Address& from, const Address& to) const {
-  return !powered_off.contains(to) && std::ranges::none_of(cuts, [&](const auto& entry) {
-    return entry.second.from.contains(from) && entry.second.to.contains(to);
+  const Address sender = host_of(from);
+  const Address receiver = host_of(to);
+  return !powered_off.contains(receiver) && std::ranges::none_of(cuts, [&](const auto& entry) {
+    return entry.second.from.contains(sender) && entry.second.to.contains(receiver);
   });
 }
 
@@ -147,7 +151,7 @@ SimulatedTransport::SimulatedTransport(Timeline& timeline, Network& network, Pro
 SimulatedTransport::~SimulatedTransport() {
   network_.listeners.erase(address_);
   for (const auto& entry : links_) entry.second->abandon();
-  if (network_.powered_off.contains(address_)) return;
+  if (network_.powered_off.contains(host_of(address_))) return;
   for (const auto& [peer, transport] : network_.listeners) {
     const auto link = transport->links_.find(address_);
     if (link == transport->links_.end() || !link->second->leads_to(life_)) continue;

@@ -12,6 +12,7 @@ class SimulatedTransport;
 
 // What lies between the nodes. Faults change it as they talk.
 struct Network {
+  // An address is a host's name, or "HOST:PORT" for a second transport on that host.
   using Hosts = std::set<Address>;
   using Meddler = std::function<void(Bytes& message)>;
   // No connection can be made or used from one side to the other. The way back may be open.

@@ -71,7 +71,7 @@ TEST(FarmClient, DoesNotStartWithAFrozenCoordinator) {
   FakeCoordinator leader(lead);
   FarmClient farm({{{frozen.url(), leader.url()}}});
   EXPECT_EQ(ask_for_job(farm), 7);
-  for (const pb::ApiRequest& request : frozen.requests()) EXPECT_TRUE(request.has_farm());
+  for (const pb::ApiRequest& request : frozen.requests()) EXPECT_TRUE(request.has_leader());
 }
 
 TEST(FarmClient, LeavesALeaderThatFreezesOnceAProbeFails) {
@@ -82,6 +82,42 @@ TEST(FarmClient, LeavesALeaderThatFreezesOnceAProbeFails) {
   FarmClient farm({{{successor.url()}}});
   EXPECT_EQ(ask_for_job(farm), 7);
   EXPECT_EQ(frozen.requests().size(), 2) << "the request, and one probe";
+}
+
+pb::ApiRequest bulk_request() {
+  pb::ApiRequest request;
+  request.mutable_tiles()->set_job(7);
+  return request;
+}
+
+size_t bulk_requests_at(FakeCoordinator& coordinator) {
+  return std::ranges::count_if(coordinator.requests(), is_for_a_gateway);
+}
+
+TEST(FarmClient, SendsBulkDataThroughAStandbyUntilThatFails) {
+  std::atomic<bool> standby_works = true;
+  FakeCoordinator leader(lead);
+  FakeCoordinator standby([&](const pb::ApiRequest& request) {
+    return is_for_a_gateway(request) && standby_works ? lead(request) : point_to("")(request);
+  });
+  FarmClient farm({{{leader.url(), standby.url()}}});
+  while (bulk_requests_at(standby) == 0) farm.call(bulk_request());
+  const size_t before = bulk_requests_at(leader);
+  for (int i = 0; i < 5; ++i) farm.call(bulk_request());
+  EXPECT_EQ(bulk_requests_at(leader), before);
+
+  standby_works = false;
+  farm.call(bulk_request());
+  EXPECT_EQ(bulk_requests_at(leader), before + 1);
+}
+
+TEST(FarmClient, SendsNoBulkDataToAFrozenStandby) {
+  FakeCoordinator leader(lead);
+  FakeCoordinator frozen([](const pb::ApiRequest&) { return std::nullopt; });
+  FarmClient farm({{{leader.url(), frozen.url()}}});
+  while (frozen.requests().empty()) farm.call(bulk_request());
+  farm.call(bulk_request());
+  EXPECT_EQ(bulk_requests_at(frozen), 0);
 }
 
 TEST(FarmClient, GivesUpWithWhatEachCoordinatorSaid) {

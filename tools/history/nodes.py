@@ -12,7 +12,7 @@ sys.path.append(str(pathlib.Path(__file__).resolve().parents[2] / "tests/system"
 from local_farm import LocalFarm
 from network import Network
 
-PORT_OPTIONS = ("--listen", "--http", "--listen-client-urls", "--listen-peer-urls")
+PORT_OPTIONS = ("--listen", "--http", "--gateway-port", "--listen-client-urls", "--listen-peer-urls")
 LIMIT_OPTIONS = ("--queue", "--kept-jobs", "--keep-images")
 FIRST_GROUP = 61000
 

@@ -6,6 +6,7 @@
 #include "coordinator/api/http_server.h"
 #include "coordinator/coordinator.h"
 #include "coordinator/coordinator_registry.h"
+#include "coordinator/gateway/gateway.h"
 #include "net/tcp_transport.h"
 #include "net/web/client.h"
 #include "protocol/probe/kernel_probe.h"
@@ -15,15 +16,47 @@ namespace ferry {
 namespace {
 
 constexpr uint32_t kComputeThreads = 4;
+constexpr uint32_t kGatewayComputeThreads = 2;
 
 struct CoordinatorCommand {
   NodeOptions node{.listen = {"127.0.0.1", 7400}};
   HostPort http{"127.0.0.1", 7480};
+  uint16_t gateway_port = 0;
   std::vector<std::string> etcd;
   ReplicaAllowance replicas;
   std::string logs;
   Duration keep_unused = CoordinatorOptions().keep_unused;
   JobLimits limits;
+};
+
+// A Gateway with a loop and a port of its own. Its methods may be called from any thread.
+class GatewayThread {
+ public:
+  GatewayThread(const NodeOptions& node, uint16_t port)
+      : runtime_(node.name, kGatewayComputeThreads, node.log),
+        transport_(runtime_, {node.listen.host, port}, node.advertised_host(node.listen),
+                   {.key = node.farm_key()}),
+        loop_([this] { runtime_.run(); }) {}
+  ~GatewayThread() {
+    runtime_.stop();
+    loop_.join();
+    runtime_.join_pools();
+  }
+
+  void set_leader(const Address& leader) {
+    runtime_.post([this, leader] { gateway_.set_leader(leader); });
+  }
+  void handle(pb::ApiRequest request, Coordinator::Answer answer) {
+    runtime_.post([this, request = std::move(request), answer = std::move(answer)]() mutable {
+      gateway_.handle(std::move(request), std::move(answer));
+    });
+  }
+
+ private:
+  AsioRuntime runtime_;
+  TcpTransport transport_;
+  Gateway gateway_{runtime_, transport_};
+  std::thread loop_;
 };
 
 void add_limit_options(CLI::App& command, JobLimits& limits) {
@@ -70,17 +103,21 @@ void run_coordinator(const CoordinatorCommand& command) {
   AsioRuntime runtime(node.name, kComputeThreads, node.log);
   EtcdMetadata metadata(runtime, command.etcd, tls);
   TcpTransport transport(runtime, node.listen, node.advertised_host(node.listen), {.key = key});
+  GatewayThread gateway(node, command.gateway_port);
   const uint64_t kernel = kernel_probe();
   const CoordinatorOptions options{.name = node.name,
                                    .url = url,
                                    .kernel = kernel,
                                    .limits = command.limits,
                                    .replicas = command.replicas,
-                                   .keep_unused = command.keep_unused};
+                                   .keep_unused = command.keep_unused,
+                                   .address = transport.address(),
+                                   .on_leader = [&](const Address& at) { gateway.set_leader(at); }};
   Coordinator coordinator(options, runtime, transport, metadata);
   CoordinatorRegistry colleagues(options, runtime, metadata);
   const MemberWatch watch(command.etcd, tls);
   const auto handle = [&](pb::ApiRequest request, Coordinator::Answer answer) {
+    if (is_for_a_gateway(request)) return gateway.handle(std::move(request), std::move(answer));
     runtime.post([&, request = std::move(request), answer = std::move(answer)]() mutable {
       coordinator.handle(std::move(request), [&, answer](pb::ApiResponse response) {
         if (response.has_farm()) {
@@ -111,6 +148,11 @@ void add_coordinator_command(CLI::App& program) {
   add_address_option(command, "--http", options->http,
                      "Where clients connect. With --secrets they need TLS and a token");
   command
+      .add_option("--gateway-port", options->gateway_port,
+                  "Where other nodes send the images and other bulk data that it carries for "
+                  "clients, on the host of --listen (default: any free port)")
+      ->type_name("PORT");
+  command
       .add_option("--etcd", options->etcd,
                   "Each etcd member, as https://HOST:PORT, or http:// without secrets")
       ->type_name("URL,")
@@ -135,7 +177,8 @@ void add_coordinator_command(CLI::App& program) {
       ->type_name("SECONDS")
       ->default_str(fmt::format("{:.0f}", seconds(options->keep_unused)));
   add_limit_options(command, options->limits);
-  command.footer("Run two or more. One is elected to lead, and the others stand by.");
+  command.footer(
+      "Run two or more. One is elected to lead, and the others stand by. All carry bulk data.");
   command.callback([options] { run_coordinator(*options); });
 }
 

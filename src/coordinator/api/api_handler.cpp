@@ -28,7 +28,6 @@ ApiHandler::ApiHandler(LeaderContext& context, const Membership& membership,
       board_(board),
       drainer_(drainer),
       bakes_(context, membership, directory),
-      film_(context, membership, library, board),
       heat_maps_(context, membership, library) {}
 
 void ApiHandler::handle(const pb::ApiRequest& request, const Reply& reply) {
@@ -55,10 +54,6 @@ void ApiHandler::dispatch(const pb::ApiRequest& request, const Reply& reply) {
     context_.election.confirm(reply.catching(std::move(step)));
   };
   switch (request.request_case()) {
-    case pb::ApiRequest::kUpload:
-      return directory_.store_chunk(request.upload(), [reply](const std::string& error) {
-        error.empty() ? reply.send({}) : reply.fail(pb::ApiResponse::FAILED, error);
-      });
     case pb::ApiRequest::kPush: return library_.push(request.push(), reply);
     case pb::ApiRequest::kFindBaked: return bakes_.find_baked(request.find_baked(), reply);
     case pb::ApiRequest::kBake: return bakes_.relay(request.bake(), reply);
@@ -91,12 +86,6 @@ void ApiHandler::dispatch(const pb::ApiRequest& request, const Reply& reply) {
     case pb::ApiRequest::kChangeWorker:
       return once_confirmed(
           [this, change = request.change_worker(), reply] { drainer_.change(change, reply); });
-    case pb::ApiRequest::kTiles:
-      return once_confirmed([this, request, reply] { film_.send_states(request.tiles(), reply); });
-    case pb::ApiRequest::kProofs:
-      return once_confirmed([this, request, reply] { film_.send_proofs(request.proofs(), reply); });
-    case pb::ApiRequest::kBand:
-      return once_confirmed([this, request, reply] { film_.send_band(request.band(), reply); });
     case pb::ApiRequest::kRegions:
       return heat_maps_.send(scene_meant(request, request.regions().scene()), reply);
     case pb::ApiRequest::kExplain:
@@ -106,6 +95,7 @@ void ApiHandler::dispatch(const pb::ApiRequest& request, const Reply& reply) {
         *response.mutable_explanation() = board_.find(number).explain();
         reply.send(std::move(response));
       });
+    case pb::ApiRequest::kLeader: return once_confirmed([reply] { reply.send({}); });
     case pb::ApiRequest::kFarm:
       return once_confirmed([this, request, reply] { show_farm(request.caller(), reply); });
     default: throw BadInput("the request is empty");

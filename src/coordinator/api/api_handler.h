@@ -1,7 +1,6 @@
 #pragma once
 
 #include "coordinator/api/bake_api.h"
-#include "coordinator/api/image_api.h"
 #include "coordinator/api/region_heat_map.h"
 #include "coordinator/membership/drainer.h"
 #include "coordinator/scenes/harbor_builder.h"
@@ -43,7 +42,6 @@ class ApiHandler {
   JobBoard& board_;
   Drainer& drainer_;
   BakeApi bakes_;
-  ImageApi film_;
   RegionHeatMap heat_maps_;
   std::map<std::string, Upload> uploads_;  // By request key.
   Lifetime lifetime_;

@@ -140,25 +140,6 @@ void BlobDirectory::store_common(const std::shared_ptr<const Bytes>& blob,
       done);
 }
 
-void BlobDirectory::store_chunk(const pb::UploadRequest& upload, const TransferDone& done) {
-  const pb::BlobChunk& chunk = upload.chunk();
-  const BlobId id = blob_id(chunk.blob());
-  if (chunk.data().size() > kBlobChunkBytes)
-    throw BadInput("a chunk may be {} at most", format_size(kBlobChunkBytes));
-  const auto named = static_cast<WorkerNumber>(min<uint32_t>(upload.worker(), kNoWorker));
-  const bool is_last = chunk.offset() + chunk.data().size() == chunk.blob().bytes();
-  pb::Request request;
-  *request.mutable_write_blob() = chunk;
-  send_to(
-      upload.has_worker() ? std::vector{named} : common_targets(id),
-      is_last ? std::optional(id) : std::nullopt,
-      [&](const Address& to, const TransferDone& sent) {
-        context_.endpoint.call(to, request, kChunkTimeout,
-                               [sent](const pb::Response& response) { sent(response.error()); });
-      },
-      done);
-}
-
 void BlobDirectory::send_to(const std::vector<WorkerNumber>& workers,
                             std::optional<BlobId> completes, const Send& send,
                             const TransferDone& done) {

@@ -38,15 +38,13 @@ class BlobDirectory {
   // For the blobs that belong to no region: indices, shots and their images. They go to as many
   // workers as the farm keeps copies on, and every other worker fetches them later.
   void store_common(const std::shared_ptr<const Bytes>& blob, const TransferDone& done);
-  // One chunk of a client's upload; to the same workers as `store_common` unless it names one.
-  void store_chunk(const pb::UploadRequest& upload, const TransferDone& done);
+  std::vector<WorkerNumber> common_targets(const BlobId& id) const;
 
  private:
   using Send = std::function<void(const Address&, TransferDone)>;
 
   void start_census();
   void replace(WorkerNumber worker, const std::vector<BlobId>& ids);
-  std::vector<WorkerNumber> common_targets(const BlobId& id) const;
   void send_to(const std::vector<WorkerNumber>& workers, std::optional<BlobId> completes,
                const Send& send, const TransferDone& done);
 

@@ -287,6 +287,10 @@ pb::JobInfo Job::info(bool in_detail) const {
   if (!in_detail) return info;
 
   info.set_bare_shot(record_.bare_shot());
+  *info.mutable_index() = scene_.record().index();
+  *info.mutable_shot() = record_.shot();
+  *info.mutable_images() = record_.images();
+  info.set_kernel(record_.kernel());
   for (const std::string& layer : layers_of(shot_)) info.add_layers(layer);
   info.mutable_counts()->Add(film_.recorded().begin(), film_.recorded().end());
   for (const uint32_t tile : film_.lost_tiles()) info.add_lost_tiles(tile);

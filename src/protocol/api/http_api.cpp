@@ -18,6 +18,7 @@ using google::protobuf::Message;
 using Request = pb::ApiRequest;
 using Response = pb::ApiResponse;
 using enum Access;
+using enum ServedBy;
 
 constexpr size_t kSmallBody = 64 * kKilobyte;
 
@@ -26,7 +27,9 @@ constexpr Route kRoutes[] = {
     {"GET", "/v1/farm", Request::kFarm, Response::kFarmFieldNumber, 0, kAnyToken},
     {"GET", "/v1/coordinator", Request::kCoordinator, Response::kCoordinatorFieldNumber, 0,
      kAnyToken},
-    {"POST", "/v1/blobs", Request::kUpload, 0, 2 * kBlobChunkBytes, kArtist},
+    {"GET", "/v1/leader", Request::kLeader, 0, 0, kAnyToken},
+    {"POST", "/v1/blobs", Request::kUpload, 0, 2 * kBlobChunkBytes, kArtist, kGateway},
+    {"POST", "/v1/blobs/download", Request::kDownload, 0, kSmallBody, kArtist, kGateway},
     {"POST", "/v1/scenes", Request::kPush, 0, kSmallBody, kOwnSceneName},
     {"POST", "/v1/bakes", Request::kFindBaked, 0, kSmallBody, kArtist},
     {"POST", "/v1/bakes/work", Request::kBake, 0, 2 * kBlobChunkBytes, kArtist},
@@ -42,9 +45,9 @@ constexpr Route kRoutes[] = {
     {"POST", "/v1/workers/{worker}", Request::kChangeWorker, 0, kSmallBody, kOperator},
     {"POST", "/v1/jobs/{job}/cancel", Request::kCancel, Response::kJobFieldNumber, kSmallBody,
      kOwnJob},
-    {"GET", "/v1/jobs/{job}/tiles", Request::kTiles, 0, 0, kAnyToken},
-    {"GET", "/v1/jobs/{job}/proofs", Request::kProofs, 0, 0, kAnyToken},
-    {"GET", "/v1/jobs/{job}/bands/{band}", Request::kBand, 0, 0, kAnyToken},
+    {"GET", "/v1/jobs/{job}/tiles", Request::kTiles, 0, 0, kAnyToken, kGateway},
+    {"GET", "/v1/jobs/{job}/proofs", Request::kProofs, 0, 0, kAnyToken, kGateway},
+    {"GET", "/v1/jobs/{job}/bands/{band}", Request::kBand, 0, 0, kAnyToken, kGateway},
     {"GET", "/v1/jobs/{job}/explanation", Request::kExplain, 0, 0, kAnyToken},
 };
 
@@ -184,6 +187,11 @@ const Route& route_of(const Request& request) {
   const Route* route = std::ranges::find(kRoutes, request.request_case(), &Route::request);
   FERRY_ASSERT(route != std::end(kRoutes));
   return *route;
+}
+
+bool is_for_a_gateway(const Request& request) {
+  return request.request_case() != Request::REQUEST_NOT_SET &&
+         route_of(request).served_by == kGateway;
 }
 
 HttpRequest encode_request(const Request& request) {

@@ -26,6 +26,11 @@ enum class Access {
   kAnyToken,
 };
 
+enum class ServedBy {
+  kLeader,
+  kGateway,  // Bulk data, which any coordinator carries.
+};
+
 struct Route {
   std::string_view method;
   // A {field} in it is a field of the request. The others are a GET's query, or a POST's body.
@@ -35,6 +40,7 @@ struct Route {
   int answer_field;
   size_t max_body_bytes;
   Access access = Access::kOperator;
+  ServedBy served_by = ServedBy::kLeader;
 };
 
 struct HttpRequest {
@@ -54,6 +60,7 @@ std::span<const Route> all_routes();
 // Null if there is none.
 const Route* find_route(std::string_view method, std::string_view target);
 const Route& route_of(const pb::ApiRequest& request);
+bool is_for_a_gateway(const pb::ApiRequest& request);
 
 // The client's half, in protobuf. What does not parse did not come from a coordinator, and so is
 // UNAVAILABLE.

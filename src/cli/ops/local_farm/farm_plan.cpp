@@ -19,7 +19,8 @@ constexpr size_t kHttpPorts = 0;
 constexpr size_t kCoordinatorPorts = kHttpPorts + kCoordinators;
 constexpr size_t kEtcdClientPorts = kCoordinatorPorts + kCoordinators;
 constexpr size_t kEtcdPeerPorts = kEtcdClientPorts + kEtcdMembers;
-constexpr size_t kWorkerPorts = kEtcdPeerPorts + kEtcdMembers;
+constexpr size_t kGatewayPorts = kEtcdPeerPorts + kEtcdMembers;
+constexpr size_t kWorkerPorts = kGatewayPorts + kCoordinators;
 
 constexpr const char* kLoopback = "127.0.0.1";
 
@@ -133,12 +134,14 @@ void plan_farm(FarmRecord& farm, const std::string& ferry, const PortBlocks& por
   for (size_t i = 0; i < kCoordinators; ++i) {
     FarmProcess& coordinator = add_process(farm, "coordinator", i);
     coordinator.command = {ferry, "coordinator"};
-    add_options(coordinator.command, {{"--name", coordinator.name},
-                                      {"--listen", listen[i]},
-                                      {"--http", http[i]},
-                                      {"--etcd", with_commas(etcd_urls)},
-                                      {"--replicas", farm.settings.replicas},
-                                      {"--rotate-logs", farm.dir + "/logs"}});
+    add_options(coordinator.command,
+                {{"--name", coordinator.name},
+                 {"--listen", listen[i]},
+                 {"--http", http[i]},
+                 {"--gateway-port", std::to_string(ports.port(kGatewayPorts + i))},
+                 {"--etcd", with_commas(etcd_urls)},
+                 {"--replicas", farm.settings.replicas},
+                 {"--rotate-logs", farm.dir + "/logs"}});
   }
   add_workers(farm, ferry, ports, with_commas(listen));
   if (!farm.settings.secure) return;

@@ -1,17 +1,16 @@
 #pragma once
 
-#include "coordinator/api/tile_reader.h"
-#include "coordinator/jobs/job_board.h"
+#include "coordinator/gateway/blob_reader.h"
+#include "coordinator/gateway/tile_reader.h"
 
 namespace ferry {
 
 // Gets a job's pixels from their keepers for a client: as states, as proofs, or as a band of the
-// EXR. Every tile is at its recorded count. The leader keeps none of them, and develops none on its
-// loop. To be asked only after a linearizable read.
+// EXR. Every tile is at the count that the leader gave as recorded after the request was made. It
+// keeps none of them, and develops none on its loop.
 class ImageApi {
  public:
-  ImageApi(LeaderContext& context, const Membership& membership, SceneLibrary& library,
-           JobBoard& board);
+  ImageApi(GatewayContext& context, BlobReader& blobs);
 
   void send_states(const pb::TilesRequest& request, const Reply& reply);
   void send_proofs(const pb::ProofsRequest& request, const Reply& reply);
@@ -22,17 +21,16 @@ class ImageApi {
   struct Band;
 
   void gather(const std::shared_ptr<Gathering>& gathering);
-  void ask_for_tiles(WorkerNumber worker, pb::ReadTiles request,
+  void ask_holders(const std::shared_ptr<Gathering>& gathering, const pb::TileLocations& found);
+  void ask_for_tiles(const Address& keeper, pb::ReadTiles request,
                      const std::shared_ptr<Gathering>& gathering);
+  void start_band(const pb::BandRequest& request, const pb::TileLocations& job, const Reply& reply);
   void develop_band(const std::shared_ptr<Band>& band, uint32_t first_tile, const Reply& reply);
 
-  LeaderContext& context_;
-  const Membership& membership_;
-  SceneLibrary& library_;
-  JobBoard& board_;
+  GatewayContext& context_;
+  BlobReader& blobs_;
   TileReader tiles_;
   std::vector<std::weak_ptr<Band>> bands_;  // Being developed.
-  Lifetime lifetime_;
 };
 
 }  // namespace ferry

@@ -1,4 +1,4 @@
-#include "coordinator/api/tile_reader.h"
+#include "coordinator/gateway/tile_reader.h"
 
 #include <gtest/gtest.h>
 

@@ -1,8 +1,10 @@
-#include "coordinator/api/image_api.h"
+#include "coordinator/gateway/image_api.h"
 
 #include "render/cryptomatte.h"
 #include "render/exr.h"
 #include "render/proof.h"
+#include "scene/scene_index.h"
+#include "shading/shot_json.h"
 #include "store/tile_state.h"
 
 namespace ferry {
@@ -24,6 +26,15 @@ uint64_t developed_bytes(const Shot& shot) {
   one_pixel.crop = PixelRect{0, 0, 1, 1};
   return shot.window().area() * blank_image(one_pixel, {}).channels.size() * sizeof(float);
 }
+
+pb::GatewayQuery locate_tiles(uint32_t job, const std::set<uint32_t>& tiles) {
+  pb::GatewayQuery query;
+  query.mutable_locate_tiles()->set_job(job);
+  query.mutable_locate_tiles()->mutable_tiles()->Add(tiles.begin(), tiles.end());
+  return query;
+}
+
+Shot shot_of(const pb::TileLocations& job) { return parse_shot(job.bare_shot(), "a job's shot"); }
 
 }  // namespace
 
@@ -51,7 +62,10 @@ struct ImageApi::Band {
   }
 
   std::string encode() {
-    if (index) add_cryptomatte_manifest(index->names().objects, image);
+    if (!index.empty()) {
+      const SceneIndex parsed(std::move(index), "the scene's index");
+      add_cryptomatte_manifest(parsed.names().objects, image);
+    }
     return std::string(text_of(encode_exr(image)));
   }
 
@@ -61,42 +75,41 @@ struct ImageApi::Band {
   TileGrid tiles;  // Of the whole frame.
   uint32_t end_tile;
   uint64_t bytes;
-  std::shared_ptr<const SceneIndex> index;  // If the band is to name the scene's objects.
+  Bytes index;  // If the band is to name the scene's objects.
   Image image;
 };
 
-ImageApi::ImageApi(LeaderContext& context, const Membership& membership, SceneLibrary& library,
-                   JobBoard& board)
-    : context_(context),
-      membership_(membership),
-      library_(library),
-      board_(board),
-      tiles_(context.endpoint, kTileTimeout) {}
+ImageApi::ImageApi(GatewayContext& context, BlobReader& blobs)
+    : context_(context), blobs_(blobs), tiles_(context.endpoint, kTileTimeout) {}
 
 void ImageApi::send_states(const pb::TilesRequest& request, const Reply& reply) {
   gather(std::make_shared<Gathering>(Gathering{request.job(), tiles_in(request.tiles()), reply}));
 }
 
 void ImageApi::send_proofs(const pb::ProofsRequest& request, const Reply& reply) {
-  const Job& job = board_.find(request.job());
   pb::ProofOrder order;
-  order.set_bare_shot(job.record().bare_shot());
   order.set_layer(request.layer().empty() ? "beauty" : request.layer());
   order.set_step(max(request.step(), 1U));
-  // The keepers are to be asked for nothing that they would refuse.
-  const PreviewEncoder trial(job.shot(), order.layer(), order.step());
   gather(std::make_shared<Gathering>(
       Gathering{request.job(), tiles_in(request.tiles()), reply, std::move(order)}));
 }
 
 void ImageApi::send_band(const pb::BandRequest& request, const Reply& reply) {
-  const Job& job = board_.find(request.job());
-  const TileGrid tiles = film_tiles(job.shot());
+  context_.ask_leader(locate_tiles(request.job(), {}), reply,
+                      [this, request, reply](const pb::GatewayAnswer& answer) {
+                        start_band(request, answer.tiles(), reply);
+                      });
+}
+
+void ImageApi::start_band(const pb::BandRequest& request, const pb::TileLocations& job,
+                          const Reply& reply) {
+  Shot shot = shot_of(job);
+  const PixelRect window = shot.window();
+  const TileGrid tiles = film_tiles(shot);
   if (request.band() >= tiles.rows()) throw BadInput("the job has no band {}", request.band());
   const uint32_t first = request.band() * tiles.columns();
-  Shot shot = job.shot();
   shot.crop = tiles.rect(first);
-  shot.crop->x1 = job.shot().window().x1;
+  shot.crop->x1 = window.x1;
 
   const uint64_t bytes = developed_bytes(shot);
   if (bytes > kBandBytes) {
@@ -111,28 +124,27 @@ void ImageApi::send_band(const pb::BandRequest& request, const Reply& reply) {
   }
   if (in_hand > kBandBytes) return reply.refuse("other images are being developed", 1s);
 
-  const auto band = std::make_shared<Band>(Band{request.job(), blob_id(job.record().scene()), shot,
-                                                tiles, first + tiles.columns(), bytes});
+  const auto band = std::make_shared<Band>(
+      Band{request.job(), blob_id(job.index()), shot, tiles, first + tiles.columns(), bytes});
   bands_.push_back(band);
   if (request.band() > 0 || !shot.aovs.cryptomatte) return develop_band(band, first, reply);
-  library_.load_index(job.scene().record().index(), reply,
-                      [this, band, reply](const std::shared_ptr<const SceneIndex>& index) {
-                        band->index = index;
-                        develop_band(band, 0, reply);
-                      });
+  blobs_.load(job.index(), reply, [this, band, reply](Bytes index) {
+    band->index = std::move(index);
+    develop_band(band, 0, reply);
+  });
 }
 
 // A request's worth of states at a time.
 void ImageApi::develop_band(const std::shared_ptr<Band>& band, uint32_t first_tile,
                             const Reply& reply) {
   const uint32_t end = min<uint32_t>(first_tile + kMaxTilesPerRequest, band->end_tile);
-  const auto go_on = lifetime_.guard(reply.catching([=, this](Result<std::string> exr) {
+  const auto go_on = reply.catching([=, this](Result<std::string> exr) {
     if (!exr.value) throw Failure("{}", exr.error);
     if (end < band->end_tile) return develop_band(band, end, reply);
     pb::ApiResponse response;
     response.set_exr(std::move(*exr.value));
     reply.send(std::move(response));
-  }));
+  });
   const Reply with_states([=, this](pb::ApiResponse response) {
     if (response.status() != pb::ApiResponse::OK) return reply.send(std::move(response));
     context_.runtime.offload(
@@ -151,48 +163,57 @@ void ImageApi::develop_band(const std::shared_ptr<Band>& band, uint32_t first_ti
 // A keeper may drop a state just as it is asked for, once a later one is recorded. The next round
 // then asks for that one.
 void ImageApi::gather(const std::shared_ptr<Gathering>& gathering) {
-  const Job& job = board_.find(gathering->job);
-  const std::vector<uint32_t>& recorded = job.film().recorded();
-  std::map<WorkerNumber, pb::ReadTiles> requests;
-  for (const uint32_t tile : gathering->tiles) {
-    if (tile >= recorded.size()) throw BadInput("the job has no tile {}", tile);
-    if (recorded[tile] == 0) continue;
-    const std::vector<WorkerNumber> holders = job.film().holders(tile);
-    if (holders.empty())
-      throw RefusedForNow("tile {} has lost both its copies, and must be traced again", tile);
-    pb::ReadTiles& read = requests[holders[gathering->round % holders.size()]];
-    read.set_job(job.id());
-    read.add_tiles(tile);
-    read.add_samples(recorded[tile]);
+  context_.ask_leader(locate_tiles(gathering->job, gathering->tiles), gathering->reply,
+                      [this, gathering](const pb::GatewayAnswer& answer) {
+                        ask_holders(gathering, answer.tiles());
+                      });
+}
+
+void ImageApi::ask_holders(const std::shared_ptr<Gathering>& gathering,
+                           const pb::TileLocations& found) {
+  if (std::optional<pb::ProofOrder>& proof = gathering->proof) {
+    proof->set_bare_shot(found.bare_shot());
+    // The keepers are to be asked for nothing that they would refuse.
+    const PreviewEncoder trial(shot_of(found), proof->layer(), proof->step());
+  }
+  gathering->tiles.clear();
+  std::map<Address, pb::ReadTiles> requests;
+  for (const pb::TileLocations::Tile& tile : found.tiles()) {
+    if (tile.holders().empty()) throw Failure("the leader knows of no holder of a tile");
+    gathering->tiles.insert(tile.tile());
+    const auto turn = static_cast<int>(gathering->round) % tile.holders_size();
+    pb::ReadTiles& read = requests[tile.holders(turn)];
+    read.set_job(found.job());
+    read.add_tiles(tile.tile());
+    read.add_samples(tile.samples());
   }
   if (requests.empty()) return gathering->reply.send(std::move(gathering->response));
   if (gathering->round++ == kTileRounds)
     return gathering->reply.try_again("the keepers of some tiles do not answer");
   gathering->calls = requests.size();
-  for (auto& [worker, request] : requests) {
+  for (auto& [keeper, request] : requests) {
     if (gathering->proof) *request.mutable_proof() = *gathering->proof;
-    ask_for_tiles(worker, std::move(request), gathering);
+    ask_for_tiles(keeper, std::move(request), gathering);
   }
 }
 
-void ImageApi::ask_for_tiles(WorkerNumber worker, pb::ReadTiles request,
+void ImageApi::ask_for_tiles(const Address& keeper, pb::ReadTiles request,
                              const std::shared_ptr<Gathering>& gathering) {
-  const auto next_round =
-      lifetime_.guard(gathering->reply.catching([this, gathering] { gather(gathering); }));
-  tiles_.read(membership_[worker].record.address(), std::move(request),
-              lifetime_.guard([this, gathering, next_round](pb::Response response) {
-                for (std::string& state : *response.mutable_states()) {
-                  const std::optional<TileStateName> name = check_tile_state(bytes_of(state));
-                  if (name && gathering->tiles.erase(name->tile) > 0)
-                    gathering->response.add_states(std::move(state));
-                }
-                for (pb::Proof& proof : *response.mutable_proofs()) {
-                  if (gathering->tiles.erase(proof.tile()) > 0)
-                    *gathering->response.add_proofs() = std::move(proof);
-                }
-                if (--gathering->calls == 0)
-                  context_.runtime.after(100ms * (gathering->round - 1), next_round);
-              }));
+  const auto next_round = [this, gathering] { gather(gathering); };
+  tiles_.read(keeper, std::move(request), [this, gathering, next_round](pb::Response response) {
+    for (std::string& state : *response.mutable_states()) {
+      const std::optional<TileStateName> name = check_tile_state(bytes_of(state));
+      if (name && gathering->tiles.erase(name->tile) > 0)
+        gathering->response.add_states(std::move(state));
+    }
+    for (pb::Proof& proof : *response.mutable_proofs()) {
+      if (gathering->tiles.erase(proof.tile()) > 0)
+        *gathering->response.add_proofs() = std::move(proof);
+    }
+    if (--gathering->calls > 0) return;
+    if (gathering->tiles.empty()) return gathering->reply.send(std::move(gathering->response));
+    context_.runtime.after(100ms * (gathering->round - 1), next_round);
+  });
 }
 
 }  // namespace ferry

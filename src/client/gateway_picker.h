@@ -1,0 +1,44 @@
+#pragma once
+
+#include <chrono>
+#include <functional>
+#include <future>
+#include <map>
+#include <mutex>
+#include <string>
+#include <vector>
+
+namespace ferry {
+
+// Chooses the coordinator that carries each request for bulk data: the one that has the fewest of
+// this client's in flight, and among equals a standby. A standby is used only after it has answered
+// a probe, which runs in the background, so a frozen one holds up nothing. Safe on any thread.
+class GatewayPicker {
+ public:
+  // Whether the coordinator at that URL answers. It must return soon.
+  using Probe = std::function<bool(const std::string& url)>;
+
+  GatewayPicker(const std::vector<std::string>& urls, Probe probe);
+
+  // `leader` is always a candidate, and need not be one of the URLs. Follow it with `release`.
+  std::string acquire(const std::string& leader);
+  void release(const std::string& url, bool failed);
+
+ private:
+  using Clock = std::chrono::steady_clock;
+
+  struct Candidate {
+    bool is_sound = false;
+    size_t in_flight = 0;
+    Clock::time_point next_probe;
+    std::future<bool> probe;
+  };
+
+  void review(const std::string& url, Candidate& candidate);
+
+  const Probe probe_;
+  std::mutex mutex_;
+  std::map<std::string, Candidate> candidates_;
+};
+
+}  // namespace ferry

@@ -1,0 +1,118 @@
+#include "coordinator/api/gateway_api.h"
+
+namespace ferry {
+namespace {
+
+// The gateway passes a refusal on to its client as it is.
+Reply refusals_to(const Endpoint::Respond& respond) {
+  return Reply([respond](const pb::ApiResponse& refusal) {
+    pb::Response response;
+    response.mutable_gateway()->set_refusal(refusal.SerializeAsString());
+    respond(std::move(response));
+  });
+}
+
+}  // namespace
+
+void GatewayApi::serve(const pb::GatewayQuery& query, const Endpoint::Respond& respond) {
+  refusals_to(respond).catching([&] {
+    switch (query.query_case()) {
+      case pb::GatewayQuery::kLocateTiles: return locate_tiles(query.locate_tiles(), respond);
+      case pb::GatewayQuery::kLocateBlob: return locate_blob(query.locate_blob(), respond);
+      case pb::GatewayQuery::kPlaceUpload: return respond(place_upload(query.place_upload()));
+      case pb::GatewayQuery::kNoteUpload: return respond(note_upload(query.note_upload()));
+      default: throw BadInput("the query is empty");
+    }
+  })();
+}
+
+// A deposed leader that does not yet know it could give a count that has since been passed, so the
+// answer waits for a linearizable read. A final count can never be passed, and needs none.
+void GatewayApi::locate_tiles(const pb::LocateTiles& request, const Endpoint::Respond& respond) {
+  if (are_final(request)) return respond(tile_locations(request));
+  context_.election.confirm(refusals_to(respond).catching(
+      [this, request, respond] { respond(tile_locations(request)); }));
+}
+
+bool GatewayApi::are_final(const pb::LocateTiles& request) const {
+  const auto found = board_.jobs().find(request.job());
+  if (found == board_.jobs().end() || request.tiles().empty()) return false;
+  const Job& job = found->second;
+  const std::vector<uint32_t>& recorded = job.film().recorded();
+  return std::ranges::all_of(request.tiles(), [&](uint32_t tile) {
+    return tile < recorded.size() && recorded[tile] == job.shot().samples &&
+           !job.film().holders(tile).empty();
+  });
+}
+
+pb::Response GatewayApi::tile_locations(const pb::LocateTiles& request) const {
+  const Job& job = board_.find(request.job());
+  const std::vector<uint32_t>& recorded = job.film().recorded();
+  pb::Response response;
+  pb::TileLocations& locations = *response.mutable_gateway()->mutable_tiles();
+  locations.set_job(job.id());
+  locations.set_bare_shot(job.record().bare_shot());
+  *locations.mutable_index() = job.scene().record().index();
+  for (const uint32_t tile : request.tiles()) {
+    if (tile >= recorded.size()) throw BadInput("the job has no tile {}", tile);
+    if (recorded[tile] == 0) continue;
+    pb::TileLocations::Tile& location = *locations.add_tiles();
+    location.set_tile(tile);
+    location.set_samples(recorded[tile]);
+    for (const WorkerNumber holder : job.film().holders(tile))
+      location.add_holders(membership_[holder].record.address());
+    if (location.holders().empty())
+      throw RefusedForNow("tile {} has lost both its copies, and must be traced again", tile);
+  }
+  return response;
+}
+
+void GatewayApi::locate_blob(const pb::LocateBlob& request, const Endpoint::Respond& respond) {
+  if (!request.has_region()) {
+    pb::LocateBlobs by_id;
+    by_id.add_ids(request.id());
+    return directory_.serve(by_id, [respond](const pb::Response& found) {
+      pb::Response response;
+      *response.mutable_gateway()->mutable_sources() = found.sources(0).addresses();
+      respond(std::move(response));
+    });
+  }
+  const HeldScene& scene = library_.find(request.scene());
+  if (request.region() >= scene.record().regions())
+    throw BadInput("the scene has no region {}", request.region());
+  pb::Response response;
+  for (const WorkerNumber holder : scene.sound_holders(request.region()))
+    response.mutable_gateway()->add_sources(membership_[holder].record.address());
+  respond(std::move(response));
+}
+
+pb::Response GatewayApi::place_upload(const pb::PlaceUpload& request) const {
+  const auto named = static_cast<WorkerNumber>(min<uint32_t>(request.worker(), kNoWorker));
+  const std::vector<WorkerNumber> workers =
+      request.has_worker() ? std::vector{named} : directory_.common_targets(blob_id(request.id()));
+  pb::Response response;
+  for (const WorkerNumber worker : workers) {
+    if (!membership_.is_up(worker))
+      throw Failure("the worker that should take it is not up, or cannot write");
+    const pb::WorkerRecord& record = membership_[worker].record;
+    pb::UploadTarget& target = *response.mutable_gateway()->add_targets();
+    target.set_worker(worker);
+    target.set_session(record.session());
+    target.set_address(record.address());
+    target.set_name(record.name());
+  }
+  return response;
+}
+
+// A worker that has restarted since the write may have come back with another disk.
+pb::Response GatewayApi::note_upload(const pb::NoteUpload& note) {
+  for (const pb::UploadTarget& target : note.targets()) {
+    const auto worker = static_cast<WorkerNumber>(min<uint32_t>(target.worker(), kNoWorker));
+    if (!membership_.is_up(worker) || membership_[worker].record.session() != target.session())
+      throw Failure("worker {} has stopped since it took the blob", target.name());
+    directory_.note(blob_id(note.id()), worker);
+  }
+  return {};
+}
+
+}  // namespace ferry

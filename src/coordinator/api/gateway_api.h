@@ -1,0 +1,37 @@
+#pragma once
+
+#include "coordinator/api/reply.h"
+#include "coordinator/jobs/job_board.h"
+
+namespace ferry {
+
+// The leader's side of the gateways: it tells them where tiles and blobs are, and where uploads are
+// to go. None of the data itself comes here.
+class GatewayApi {
+ public:
+  GatewayApi(LeaderContext& context, const Membership& membership, BlobDirectory& directory,
+             SceneLibrary& library, JobBoard& board)
+      : context_(context),
+        membership_(membership),
+        directory_(directory),
+        library_(library),
+        board_(board) {}
+
+  void serve(const pb::GatewayQuery& query, const Endpoint::Respond& respond);
+
+ private:
+  void locate_tiles(const pb::LocateTiles& request, const Endpoint::Respond& respond);
+  bool are_final(const pb::LocateTiles& request) const;
+  pb::Response tile_locations(const pb::LocateTiles& request) const;
+  void locate_blob(const pb::LocateBlob& request, const Endpoint::Respond& respond);
+  pb::Response place_upload(const pb::PlaceUpload& request) const;
+  pb::Response note_upload(const pb::NoteUpload& note);
+
+  LeaderContext& context_;
+  const Membership& membership_;
+  BlobDirectory& directory_;
+  SceneLibrary& library_;
+  JobBoard& board_;
+};
+
+}  // namespace ferry

@@ -1,0 +1,41 @@
+#include "coordinator/gateway/context.h"
+
+namespace ferry {
+namespace {
+
+constexpr Duration kLeaderTimeout = 5s;
+
+Endpoint::Handlers refusing_all_calls() {
+  return {
+      .on_request = [](const pb::Request&,
+                       const Endpoint::Respond&) { throw BadInput("a gateway takes no calls"); },
+      .on_notice = [](const pb::Envelope&) {}};
+}
+
+}  // namespace
+
+GatewayContext::GatewayContext(Runtime& own_runtime, Transport& transport)
+    : runtime(own_runtime), endpoint(own_runtime, transport, refusing_all_calls()) {}
+
+void GatewayContext::set_leader(const Address& leader) {
+  if (!leader_.empty() && leader_ != leader) endpoint.hang_up(leader_);
+  leader_ = leader;
+}
+
+void GatewayContext::ask_leader(pb::GatewayQuery query, const Reply& reply, WithAnswer then) {
+  if (leader_.empty()) return reply.try_again("this coordinator knows of no leader yet");
+  pb::Request request;
+  *request.mutable_gateway() = std::move(query);
+  const auto hear = [reply, then = std::move(then)](pb::Response response) {
+    if (!response.error().empty())
+      return reply.try_again("the leader cannot be asked: " + response.error());
+    if (response.gateway().refusal().empty()) return then(std::move(*response.mutable_gateway()));
+    pb::ApiResponse refusal;
+    if (!refusal.ParseFromString(response.gateway().refusal()))
+      throw Failure("the leader's refusal cannot be read");
+    reply.send(std::move(refusal));
+  };
+  endpoint.call(leader_, std::move(request), kLeaderTimeout, reply.catching(hear));
+}
+
+}  // namespace ferry

@@ -1,0 +1,60 @@
+#include "coordinator/gateway/upload_relay.h"
+
+#include "protocol/wire/blob_transfer.h"
+
+namespace ferry {
+namespace {
+
+struct Relay {
+  pb::Request write;
+  pb::NoteUpload note;
+  bool is_last_chunk = false;
+  int calls_left = 0;
+  std::string error;
+};
+
+void finish(GatewayContext& context, const Relay& relay, const Reply& reply) {
+  if (!relay.error.empty()) return reply.fail(pb::ApiResponse::FAILED, relay.error);
+  if (!relay.is_last_chunk) return reply.send({});
+  pb::GatewayQuery query;
+  *query.mutable_note_upload() = relay.note;
+  context.ask_leader(std::move(query), reply,
+                     [reply](const pb::GatewayAnswer&) { reply.send({}); });
+}
+
+void write_to_targets(GatewayContext& context, const std::shared_ptr<Relay>& relay,
+                      const Reply& reply) {
+  relay->calls_left = relay->note.targets_size();
+  for (const pb::UploadTarget& target : relay->note.targets()) {
+    const auto hear = [&context, relay, reply, name = target.name()](const pb::Response& response) {
+      if (!response.error().empty())
+        relay->error = fmt::format("worker {}: {}", name, response.error());
+      if (--relay->calls_left == 0) finish(context, *relay, reply);
+    };
+    context.endpoint.call(target.address(), relay->write, kChunkTimeout, hear);
+  }
+  relay->write.Clear();
+}
+
+}  // namespace
+
+void relay_upload(GatewayContext& context, pb::UploadRequest upload, const Reply& reply) {
+  upload.DiscardUnknownFields();
+  const pb::BlobChunk& chunk = upload.chunk();
+  if (chunk.data().size() > kBlobChunkBytes)
+    throw BadInput("a chunk may be {} at most", format_size(kBlobChunkBytes));
+  const auto relay = std::make_shared<Relay>();
+  relay->note.set_id(blob_id(chunk.blob()).hex());
+  relay->is_last_chunk = chunk.offset() + chunk.data().size() == chunk.blob().bytes();
+  *relay->write.mutable_write_blob() = std::move(*upload.mutable_chunk());
+
+  pb::GatewayQuery query;
+  query.mutable_place_upload()->set_id(relay->note.id());
+  if (upload.has_worker()) query.mutable_place_upload()->set_worker(upload.worker());
+  context.ask_leader(std::move(query), reply, [&context, relay, reply](pb::GatewayAnswer answer) {
+    *relay->note.mutable_targets() = std::move(*answer.mutable_targets());
+    write_to_targets(context, relay, reply);
+  });
+}
+
+}  // namespace ferry
