@@ -41,8 +41,8 @@ def parse_options():
     if options.farm and any(PHASES[name][1] for name in options.phase):
         if not (options.kill and options.revive):
             parser.error("with --farm, give --kill and --revive, or only --phase 70 150")
-    if options.crops or options.scene:
-        parser.error("this benchmark checks whole images of the harbor")
+    if options.scene:
+        parser.error("this benchmark needs the harbor")
     return options
 
 
@@ -85,7 +85,7 @@ class Studio(harbor_bench.Bench):
     def render_references(self):
         for scene, seed in self.scenes.items():
             looks = [k for k in self.looks if k.scene == scene and not self.reference_of(k).exists()]
-            if not looks:
+            if self.options.crops or not looks:
                 continue
             baked = self.folder / "harbor"
             shutil.rmtree(baked, ignore_errors=True)
@@ -177,8 +177,8 @@ class Studio(harbor_bench.Bench):
 
     def check_image(self, outcome):
         if outcome.result == "done":
-            diff = ("diff", self.reference_of(outcome.request.look), outcome.image)
-            if subprocess.run([self.options.ferry.resolve(), *diff], capture_output=True).returncode:
+            reference = self.reference_of(outcome.request.look)
+            if not self.is_right(outcome.image, reference, outcome.job, self.farm, subprocess.DEVNULL):
                 outcome.result = f"job {outcome.job}'s image differs"
             outcome.image.unlink()
 

@@ -21,8 +21,7 @@ def measure(bench):
 
     def render_on(farm):
         for frame in frames:
-            submit = ("submit", bench.scene, *bench.shot_options(frame), "--farm", farm)
-            runs = [bench.receive(frame, *submit) for _ in range(options.repeats)]
+            runs = [bench.render_on_farm(frame, farm) for _ in range(options.repeats)]
             figures["farm"][str(frame)] = runs
 
     if options.repeats and options.farm:

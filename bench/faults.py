@@ -30,8 +30,7 @@ class Trial:
         self.counts = []
         self.cpu_before = farm.cpu_seconds()
         self.start = time.monotonic()
-        submit = ("submit", bench.scene, *bench.shot_options(frame), "--detach")
-        self.job = int(bench.ferry(*submit, "--farm", farm.file))
+        self.job = int(bench.ferry(*bench.submit_command(frame, farm.file), "--detach"))
 
     def seconds(self):
         return time.monotonic() - self.start
@@ -77,7 +76,8 @@ class Trial:
             stats = self.bench.deliver("farm.exr", "wait", self.job, "--farm", self.farm.file)
             self.figures |= {"done_s": done_s, "wall_s": self.seconds(), "stats": stats}
             self.figures["worker_cpu_s"] = self.cpu_seconds()
-        return self.figures | {"same_bits": self.bench.equals_reference(self.frame)}
+            same_bits = self.bench.equals_reference(self.frame, self.job, self.farm.file)
+        return self.figures | {"same_bits": same_bits}
 
 
 def kill_worker(trial):

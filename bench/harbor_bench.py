@@ -7,7 +7,6 @@ import dataclasses
 import json
 import math
 import pathlib
-import random
 import shutil
 import signal
 import subprocess
@@ -30,7 +29,6 @@ SIZES = {
 }
 SHOTS = ("waterfront", "aerial", "street", "market")
 SHOT_HELP = f"one of {', '.join(SHOTS)}, then any of ,resolution=WxH ,spp=N ,bounces=N ,fov=DEGREES"
-CROP_SIDE = 48
 # A worker that uses less of a core than this is neither copying nor checking its disk.
 IDLE_LOAD = 0.04
 
@@ -45,7 +43,7 @@ def make_parser(description, replicas=("on", "off")):
     add("--bounces", type=int, default=8)
     add("--replicas", choices=replicas, default=replicas[0])
     add("--no-cgroup", action="store_true", help="do not have the kernel enforce the caps")
-    add("--crops", type=int, default=0, help="check this many random crops, not the whole frame")
+    add("--crops", type=int, default=0, help="take no reference; `ferry verify` checks so many crops")
     add("--threads", help="for the reference (default: one a core)")
     add("--json", type=pathlib.Path, help="write all the figures here")
     add("--work", help="where the temporary folder goes; it needs twice the harbor's size")
@@ -119,7 +117,9 @@ class Bench:
 
     def take_references(self, frames):
         """Returns the --stats of each frame. The scene is generated only if one is not there."""
-        records = {frame: self.folder / f"{frame}.crops{self.options.crops}.json" for frame in frames}
+        if self.options.crops:
+            return {str(frame): {} for frame in frames}
+        records = {frame: self.folder / f"{frame}.reference.json" for frame in frames}
         if missing := [frame for frame, record in records.items() if not record.exists()]:
             with self.local_scene() as scene:
                 for frame in missing:
@@ -142,37 +142,39 @@ class Bench:
     def render_command(self, scene, frame):
         return ("render", scene, *self.shot_options(frame), *self.threads)
 
-    def take_reference(self, scene, frame):
+    def write_shot(self, frame, scene, *where):
+        """Only a frame that changes the scene's own shot needs a file."""
         if frame.fov or frame.relit:
-            shot = json.loads(self.ferry("shot", scene, "--shot", frame.shot))
+            shot = json.loads(self.ferry("shot", scene, "--shot", frame.shot, *where))
             if frame.fov:
                 shot["camera"]["fov"] = float(frame.fov)
             if frame.relit:
                 relight(shot)
             (self.folder / f"{frame}.shot.json").write_text(json.dumps(shot))
-        render = self.render_command(scene, frame)
-        crops = [random_crop(frame) for _ in range(self.options.crops)]
-        for index, crop in enumerate(crops):
-            self.deliver(f"{frame}-{index}.exr", *render, "--crop", ",".join(map(str, crop)))
-        return {"crops": crops, "stats": {} if crops else self.deliver(f"{frame}.exr", *render)}
 
-    def receive(self, frame, *command):
-        """Returns the --stats of a `submit` or `wait`, and whether its image is the reference's."""
-        return self.deliver("farm.exr", *command) | {"same_bits": self.equals_reference(frame)}
+    def take_reference(self, scene, frame):
+        self.write_shot(frame, scene)
+        return {"stats": self.deliver(f"{frame}.exr", *self.render_command(scene, frame))}
 
-    def equals_reference(self, frame):
-        image, crops = self.folder / "farm.exr", self.references[frame]["crops"]
-        if not crops:
-            diff = [self.options.ferry.resolve(), "diff", self.folder / f"{frame}.exr", image]
-            return subprocess.run(diff, stdout=sys.stderr).returncode == 0
-        from harness import read_exr  # Only this needs numpy and OpenImageIO.
+    def submit_command(self, frame, farm):
+        self.write_shot(frame, self.scene, "--farm", farm)
+        return ("submit", self.scene, *self.shot_options(frame), "--farm", farm)
 
-        whole = read_exr(image)
-        return all(
-            whole[name][y0:y1, x0:x1].tobytes() == values.tobytes()
-            for index, (x0, y0, x1, y1) in enumerate(crops)
-            for name, values in read_exr(self.folder / f"{frame}-{index}.exr").channels.items()
-        )
+    def render_on_farm(self, frame, farm):
+        """Returns the job's --stats, and whether its image is the reference's."""
+        stats = self.deliver("farm.exr", *self.submit_command(frame, farm))
+        return stats | {"same_bits": self.equals_reference(frame, stats["job"], farm)}
+
+    def equals_reference(self, frame, job, farm):
+        return self.is_right(self.folder / "farm.exr", self.folder / f"{frame}.exr", job, farm)
+
+    def is_right(self, image, reference, job, farm, output=sys.stderr):
+        """With --crops there is no reference image, and `ferry verify` renders parts of one."""
+        check = ("diff", reference, image)
+        if self.options.crops:
+            check = ("verify", job, "--crops", self.options.crops, "--image", image, "--farm", farm)
+        command = [self.options.ferry.resolve(), *map(str, check)]
+        return subprocess.run(command, stdout=output).returncode == 0
 
     def generate_on(self, farm):
         """Returns the seconds that it took, or None if the farm has all of it already."""
@@ -235,12 +237,6 @@ def relight(shot):
             light["direction"] = [x * cosine + z * sine, y, z * cosine - x * sine]
         for key in light.keys() & {"radiance", "irradiance", "intensity"}:
             light[key] = [value * gain for value, gain in zip(light[key], (1.2, 1, 0.8))]
-
-
-def random_crop(frame):
-    width, height = map(int, frame.resolution.split("x"))
-    x, y = (random.randint(0, max(0, side - CROP_SIDE)) for side in (width, height))
-    return x, y, min(x + CROP_SIDE, width), min(y + CROP_SIDE, height)
 
 
 def run(options, measure, report, kind=Bench):

@@ -73,7 +73,7 @@ def folder_for_these_pixels(options):
     for stale in set(options.keep.glob("probe-*")) - {folder}:
         shutil.rmtree(stale)
     if options.retime:
-        for record in folder.glob("*.crops0.json"):
+        for record in folder.glob("*.reference.json"):
             record.unlink()
     return folder
 
@@ -102,7 +102,7 @@ class SpeedBench(Bench):
         """Returns its --stats, and how they compare with those of one process."""
         if not self.options.keep:
             self.references[frame] = self.take_reference(self.baked, frame)
-        stats = self.receive(frame, "submit", self.scene, *self.shot_options(frame), "--farm", farm.file)
+        stats = self.render_on_farm(frame, farm.file)
         one = self.references[frame]["stats"]
         one_cpu_s = one["tracing_cpu_s"] - one.get("loading_cpu_s", 0)
         one_s = one_cpu_s / int(self.options.threads)

@@ -19,7 +19,7 @@ linearizable read. The cost is three small writes a second.
 
 **Do clients talk to workers?** Direct uploads and downloads would be faster. But then every artist's
 machine needs a route to every worker and the farm's own key, and a browser could not do it. So blobs
-and tiles go through the leader, which uploads each blob once and leaves the second copy to the workers.
+and tiles go through the coordinators. At first that meant the leader's own loop; [bulk-data.md](bulk-data.md) says why it no longer does.
 
 **Where is a blob?** Placement says where it should be. To find it, the leader asks every worker what it
 has. That one question also resumes a push, skips blobs that an older scene brought, finds what a

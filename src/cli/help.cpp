@@ -38,6 +38,8 @@ constexpr std::string_view kExamples[] = {
     "ferry status",
     "ferry status 17 --json",
     "ferry explain 17",
+    "ferry verify 17 --crops 32",
+    "ferry verify 17 --image night.exr",
     "ferry cancel 17",
     "ferry pause 17",
     "ferry resume 17",

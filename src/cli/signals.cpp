@@ -1,6 +1,8 @@
 #include "cli/signals.h"
 
+#include <poll.h>
 #include <semaphore.h>
+#include <unistd.h>
 
 #include <atomic>
 #include <csignal>
@@ -53,6 +55,14 @@ void handle_signals() {
   std::thread(clean_up_and_die_when_interrupted).detach();
   for (const int signal : {SIGINT, SIGTERM, SIGHUP}) handle(signal, note_interruption);
   for (const int signal : {SIGPIPE, SIGXFSZ}) handle(signal, [](int) {});
+}
+
+void die_quietly_if_output_is_unread() {
+  pollfd output{.fd = STDOUT_FILENO};
+  if (std::ferror(stdout) == 0 || poll(&output, 1, 0) != 1 || (output.revents & POLLERR) == 0)
+    return;
+  std::signal(SIGPIPE, SIG_DFL);
+  std::raise(SIGPIPE);
 }
 
 OnInterruption::OnInterruption(std::function<void()> action) {

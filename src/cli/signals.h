@@ -10,6 +10,10 @@ namespace ferry {
 // blocked or ignored, so a child process starts with none of this.
 void handle_signals();
 
+// If a write to standard output has failed because its reader has gone, as `head` does, the process
+// dies of SIGPIPE without a message, like any other command in a pipeline.
+void die_quietly_if_output_is_unread();
+
 // While it lives, those three signals first run `action`, on another thread. One at a time.
 class OnInterruption {
  public:

@@ -24,4 +24,7 @@ struct Image {
   }
 };
 
+// The pixels of a rectangle within its window, without the attributes.
+Image cropped(const Image& image, const PixelRect& rect);
+
 }  // namespace ferry

@@ -15,6 +15,7 @@ namespace ferry {
 namespace {
 
 constexpr uint64_t kPathsPerTile = 16384;
+constexpr uint64_t kPathsPerTileOfACrop = 256;
 // Code that has not run yet, and the threads' stacks, tiles and heaps.
 constexpr uint64_t kUncountedMemory = 12 * kMegabyte;
 
@@ -41,9 +42,9 @@ double loading_seconds() {
          seconds[static_cast<size_t>(Activity::kPaging)];
 }
 
-uint32_t tile_side(uint32_t samples) {
+uint32_t tile_side(uint32_t samples, uint64_t most_paths) {
   uint32_t side = 32;
-  while (side > 1 && uint64_t{side} * side * samples > kPathsPerTile) side /= 2;
+  while (side > 1 && uint64_t{side} * side * samples > most_paths) side /= 2;
   return side;
 }
 
@@ -69,7 +70,7 @@ ReferenceResult Reference::render(const Frame& frame, const OnTile& on_tile) {
   const double cpu_at_start = cpu_seconds_used();
   const double loading_at_start = loading_seconds();
 
-  const TileGrid grid(shot.window(), tile_side(shot.samples));
+  const TileGrid grid(shot.window(), tile_side(shot.samples, kPathsPerTile));
   tbb::enumerable_thread_specific<LocalTracer> tracers(std::cref(frame), std::cref(blobs_),
                                                        std::ref(*regions_), std::ref(*pages_));
   // Tiles are taken in order, so that the threads work near each other and want the same regions.
@@ -94,6 +95,35 @@ ReferenceResult Reference::render(const Frame& frame, const OnTile& on_tile) {
   result.tracing_cpu_seconds = cpu_seconds_used() - cpu_at_start;
   result.loading_cpu_seconds = loading_seconds() - loading_at_start;
   return result;
+}
+
+std::vector<Image> Reference::render_crops(const Frame& frame, std::span<const PixelRect> crops,
+                                           const std::function<void(double)>& on_progress) {
+  Shot shot = frame.shot;
+  std::vector<Image> images;
+  std::vector<std::pair<size_t, PixelRect>> tiles;  // Each with the number of its image.
+  for (const PixelRect& crop : crops) {
+    const TileGrid grid(crop, tile_side(shot.samples, kPathsPerTileOfACrop));
+    for (uint32_t tile = 0; tile < grid.count(); ++tile)
+      tiles.emplace_back(images.size(), grid.rect(tile));
+    shot.crop = crop;
+    images.push_back(blank_image(shot, frame.scene->id()));
+  }
+  if (!regions_) make_caches(*frame.scene);
+
+  std::atomic<size_t> next_tile = 0;
+  std::atomic<size_t> tiles_done = 0;
+  tbb::parallel_for(
+      size_t{0}, tiles.size(),
+      [&](size_t) {
+        const auto& [image, rect] = tiles[next_tile++];
+        TileSums tile(rect, frame.film.channel_count());
+        LocalTracer(frame, blobs_, *regions_, *pages_).add_samples(0, shot.samples, tile);
+        develop(frame.film, tile, shot.samples, images[image]);
+        on_progress(static_cast<double>(++tiles_done) / static_cast<double>(tiles.size()));
+      },
+      tbb::simple_partitioner());
+  return images;
 }
 
 }  // namespace ferry

@@ -30,6 +30,10 @@ class Reference {
   using OnTile = std::function<void(const Image&, const PixelRect& tile, uint64_t paths_done)>;
 
   ReferenceResult render(const Frame& frame, const OnTile& on_tile = {});
+  // One image for each rectangle. The work is cut finely, so that a few small crops can occupy
+  // many threads while they wait for a slow BlobSource. `on_progress` gets the share that is done.
+  std::vector<Image> render_crops(const Frame& frame, std::span<const PixelRect> crops,
+                                  const std::function<void(double)>& on_progress);
 
  private:
   void make_caches(const SceneIndex& scene);

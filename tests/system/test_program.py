@@ -36,11 +36,12 @@ class Usage(FerryTest):
         with open("/dev/full", "w") as full:
             self.assert_fails(["--help"], "standard output", expect=1, stdout=full)
 
-    def test_output_to_a_closed_pipe_is_a_failure(self):
+    def test_a_reader_that_has_gone_ends_it_without_a_word(self):
         reader, writer = os.pipe()
         os.close(reader)
         self.addCleanup(os.close, writer)
-        self.assert_fails(["--help"], "Broken pipe", expect=1, stdout=writer)
+        for command in (["--help"], ["completion", "bash"]):
+            self.assertEqual(self.ferry(*command, expect=-signal.SIGPIPE, stdout=writer).stderr, "")
 
     def test_an_old_cpu_is_told_so(self):
         if not shutil.which("qemu-x86_64"):

@@ -28,6 +28,7 @@ void add_wait_command(CLI::App& program);
 void add_preview_command(CLI::App& program);
 void add_status_command(CLI::App& program);
 void add_explain_command(CLI::App& program);
+void add_verify_command(CLI::App& program);
 void add_cancel_command(CLI::App& program);
 void add_pause_commands(CLI::App& program);
 void add_priority_command(CLI::App& program);

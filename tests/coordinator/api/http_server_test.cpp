@@ -47,6 +47,8 @@ TEST(HttpServer, EveryRequestAndItsAnswerSurviveTheTrip) {
       {"regions { scene: 'a/b' }", "atlas { visits: [0, 9] }"},
       {"explain { job: 7 }", "job { job: 7 } explanation { retried_share: 0.5 }"},
       {"remove { scene: 'ab' name: 'x' jobs: [1, 2] version: 0 }", "scene { removed: true }"},
+      {"download { blob { id: 'b' } offset: 4 page_bytes: 8 region: 0 }", "data: 'page'"},
+      {"leader {}", ""},
       {"tidy {}", "farm { term: 2 }"},
       {"farm {}", "farm { workers { up: true } }"},
       {"coordinator {}", "coordinator { term: 3 }"},

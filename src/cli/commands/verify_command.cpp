@@ -1,0 +1,209 @@
+#include <malloc.h>
+#include <tbb/global_control.h>
+#include <tbb/task_arena.h>
+
+#include <numeric>
+#include <random>
+
+#include "base/sampling/random.h"
+#include "base/system/resources.h"
+#include "cli/commands/commands.h"
+#include "cli/options/farm_option.h"
+#include "cli/options/options.h"
+#include "cli/output/progress_bar.h"
+#include "client/farm_blob_source.h"
+#include "client/jobs.h"
+#include "protocol/probe/kernel_probe.h"
+#include "protocol/terms.h"
+#include "render/exr.h"
+#include "render/image_difference.h"
+#include "render/reference.h"
+#include "shading/shot_json.h"
+#include "store/tile_state.h"
+
+namespace ferry {
+namespace {
+
+// Nearly every path of a big scene needs regions and pages that no other path does, so the time
+// goes by the paths, and small crops check more tiles for it.
+constexpr uint64_t kPathsInACrop = 1024;
+// The threads mostly wait for the farm. Each holds on to the regions that its paths are in.
+constexpr uint64_t kMostThreads = 64;
+constexpr uint64_t kMemoryForAThread = 64 * kMegabyte;
+
+struct VerifyOptions {
+  uint32_t job = 0;
+  uint32_t crops = 16;
+  uint32_t crop_size = 0;
+  uint64_t seed = std::random_device()();
+  std::string image;
+  uint64_t memory = 0;
+  FarmOption farm;
+};
+
+struct Crop {
+  uint32_t tile;
+  PixelRect rect;
+};
+
+uint32_t usual_crop_size(uint32_t samples) {
+  uint32_t side = kTileSide;
+  while (side > 1 && uint64_t{side} * side * samples > kPathsInACrop) side /= 2;
+  return side;
+}
+
+// Each lies within one tile, and no tile gets a second crop before every tile has one.
+std::vector<Crop> draw_crops(const Shot& shot, const VerifyOptions& options) {
+  const TileGrid grid = film_tiles(shot);
+  const uint32_t side = options.crop_size > 0 ? options.crop_size : usual_crop_size(shot.samples);
+  Random random(options.seed);
+  std::vector<uint32_t> tiles(grid.count());
+  std::iota(tiles.begin(), tiles.end(), 0);
+  for (size_t i = tiles.size(); i > 1; --i) std::swap(tiles[i - 1], tiles[random.below(i)]);
+
+  std::vector<Crop> crops;
+  for (size_t i = 0; i < options.crops; ++i) {
+    const uint32_t tile = tiles[i % tiles.size()];
+    const PixelRect whole = grid.rect(tile);
+    const uint32_t width = min(side, whole.width());
+    const uint32_t height = min(side, whole.height());
+    const uint32_t x = whole.x0 + random.below(whole.width() - width + 1);
+    const uint32_t y = whole.y0 + random.below(whole.height() - height + 1);
+    crops.push_back({tile, {x, y, x + width, y + height}});
+  }
+  return crops;
+}
+
+Image fetch_tile(FarmClient& farm, const pb::JobInfo& job, Shot shot, uint32_t tile) {
+  pb::ApiRequest request;
+  request.mutable_tiles()->set_job(job.job());
+  request.mutable_tiles()->add_tiles(tile);
+  const pb::ApiResponse response = farm.call(request);
+  const ByteView state = response.states().empty() ? ByteView() : bytes_of(response.states(0));
+  const std::optional<TileStateName> name = check_tile_state(state);
+  if (!name || name->tile != tile) throw RefusedForNow("tile {} did not arrive whole", tile);
+
+  shot.crop = film_tiles(shot).rect(tile);
+  const FilmLayout layout(shot);
+  TileSums sums(*shot.crop, layout.channel_count());
+  add_tile_state(state, sums);
+  Image image = blank_image(shot, blob_id(job.scene()));
+  develop(layout, sums, name->samples, image);
+  return image;
+}
+
+// The pixels that are to be checked: those of the file if one is named, or else the farm's.
+std::vector<Image> crops_to_check(FarmClient& farm, const pb::JobInfo& job, const Shot& shot,
+                                  std::span<const Crop> crops, const std::string& path) {
+  std::optional<Image> file;
+  if (!path.empty()) file = read_exr(path);
+  if (file && file->window != shot.window())
+    throw Failure("{}: its data window is not that of job {}", path, job.job());
+  std::vector<Image> images;
+  for (const Crop& crop : crops) {
+    images.push_back(file ? cropped(*file, crop.rect)
+                          : cropped(fetch_tile(farm, job, shot, crop.tile), crop.rect));
+  }
+  return images;
+}
+
+std::vector<Image> render_crops(const pb::JobInfo& job, const FarmBlobSource& blobs,
+                                std::span<const Crop> crops, uint64_t memory) {
+  Shot shot = parse_shot(std::string(text_of(blobs.read(blob_id(job.shot())))), "the job's shot");
+  shot.samples = job.samples();  // A refinement shares the shot of the job that it refines.
+  const Frame frame(blobs.index(), std::move(shot),
+                    [&](const BlobId& id) { return blobs.read(id); });
+  std::vector<PixelRect> rects;
+  for (const Crop& crop : crops) rects.push_back(crop.rect);
+
+  const uint64_t threads = clamp<uint64_t>(memory / kMemoryForAThread, 2, kMostThreads);
+  const tbb::global_control allow(tbb::global_control::max_allowed_parallelism, threads);
+  ProgressBar bar("Verifying");
+  return tbb::task_arena(static_cast<int>(threads)).execute([&] {
+    return Reference(blobs, {memory}).render_crops(frame, rects, [&](double share_done) {
+      bar.update(share_done, format_size(blobs.bytes_read()) + " read");
+    });
+  });
+}
+
+// Returns the number of crops that differ.
+size_t print_differences(std::span<const Crop> crops, std::span<const Image> checked,
+                         std::span<const Image> reference) {
+  size_t differing = 0;
+  for (size_t i = 0; i < crops.size(); ++i) {
+    const std::vector<std::string> lines = describe_differences(checked[i], reference[i]);
+    if (lines.empty()) continue;
+    ++differing;
+    const PixelRect& rect = crops[i].rect;
+    fmt::print("The crop {},{},{},{} of tile {} differs from the reference:\n", rect.x0, rect.y0,
+               rect.x1, rect.y1, crops[i].tile);
+    for (const std::string& line : lines) fmt::print("  {}\n", line);
+  }
+  return differing;
+}
+
+void verify(const VerifyOptions& options) {
+  const FarmClient::Clock::time_point start = FarmClient::Clock::now();
+  // The room that an evicted region leaves in one arena is of no use to the threads of another.
+  mallopt(M_ARENA_MAX, 1);
+  FarmClient farm = options.farm.connect();
+  const pb::JobInfo job = look_up_job(farm, options.job);
+  check_not_abandoned(job);
+  if (job.state() != pb::JobInfo::DONE) throw RefusedForNow("job {} is not done yet", job.job());
+  if (job.kernel() != kernel_probe())
+    throw BadInput("job {} was rendered by a version of Ferry whose images differ", job.job());
+
+  const Shot shot = parse_shot(job.bare_shot(), "the job's shot");
+  const std::vector<Crop> crops = draw_crops(shot, options);
+  const std::vector<Image> checked = crops_to_check(farm, job, shot, crops, options.image);
+  const FarmBlobSource blobs(farm, job);
+  const uint64_t memory = options.memory > 0 ? options.memory : memory_limit() / 2;
+  const size_t differing =
+      print_differences(crops, checked, render_crops(job, blobs, crops, memory));
+
+  const std::string cost =
+      fmt::format("--seed {}; read {} in {}", options.seed, format_size(blobs.bytes_read()),
+                  format_duration(FarmClient::Seconds(FarmClient::Clock::now() - start).count()));
+  if (differing > 0) {
+    fmt::print("Job {} is WRONG in {} of {} crops ({}).\n", job.job(), differing, crops.size(),
+               cost);
+    throw CLI::RuntimeError(Failure::kExitCode);
+  }
+  uint64_t pixels = 0;
+  for (const Crop& crop : crops) pixels += crop.rect.area();
+  fmt::print("Job {} is equal bit for bit in {} crops: {} channels of {} pixels ({}).\n", job.job(),
+             crops.size(), checked.front().channels.size(), pixels, cost);
+}
+
+}  // namespace
+
+void add_verify_command(CLI::App& program) {
+  const auto options = std::make_shared<VerifyOptions>();
+  CLI::App& command = *program.add_subcommand(
+      "verify", "Render random crops of a finished job on this machine, and compare");
+  const auto add_number = [&](const char* name, auto& number, uint64_t least, uint64_t most,
+                              const char* description) {
+    const auto take = [&number, least, most](const std::string& text) {
+      number = static_cast<std::decay_t<decltype(number)>>(parse_whole_number(text, least, most));
+    };
+    add_parsed_option(command, name, take, description)->type_name("N");
+  };
+  add_job_argument(command, options->job)->required();
+  add_number("--crops", options->crops, 1, kMaxTiles,
+             "How many, each in another of the frame's 32 x 32 tiles (default: 16)");
+  add_number("--crop-size", options->crop_size, 1, kTileSide,
+             "The side of each, in pixels (default: enough for about 1,000 paths)");
+  add_number("--seed", options->seed, 0, UINT32_MAX, "Draw the crops of an earlier run again");
+  command.add_option("--image", options->image, "Check this EXR, in place of the farm's own tiles")
+      ->type_name("FILE");
+  add_size_option(command, "--memory", options->memory,
+                  "Stay within this, reading the scene from the farm as needed (default: half of "
+                  "what there is)");
+  options->farm.add_to(command);
+  command.footer(
+      "The crops are rendered as `ferry render` would, and need no copy of the scene. It exits\n"
+      "with 0 if every channel is equal bit for bit, 1 if not, and 75 if the job is not done.");
+  command.callback([options] { verify(*options); });
+}
+
+}  // namespace ferry

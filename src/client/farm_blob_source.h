@@ -1,0 +1,44 @@
+#pragma once
+
+#include <unordered_map>
+
+#include "client/farm_client.h"
+#include "scene/blobs.h"
+#include "scene/scene_index.h"
+
+namespace ferry {
+
+// Reads a job's blobs from the farm's workers, through the gateways: its shot, the images that the
+// shot names, and everything in its scene. It keeps only the scene's index. Each read blocks, so
+// it takes many threads to keep many reads in flight.
+class FarmBlobSource final : public BlobSource {
+ public:
+  // `job` is the answer about that one job. This downloads the index.
+  FarmBlobSource(FarmClient& farm, const pb::JobInfo& job);
+
+  const std::shared_ptr<const SceneIndex>& index() const { return index_; }
+  uint64_t bytes_read() const { return bytes_read_; }
+
+  // These throw RefusedForNow if no worker gives the blob for several seconds.
+  Bytes read(const BlobId& id) const override;
+  // Only a whole page of a texture.
+  void read_part(const BlobId& id, uint64_t offset, std::span<uint8_t> into) const override;
+  std::string name_of(const BlobId& id) const override { return "blob " + id.hex(); }
+
+ private:
+  struct Location {
+    uint64_t bytes;
+    std::optional<uint32_t> region;  // That it is stored with.
+  };
+
+  pb::DownloadRequest request_for(const BlobId& id) const;
+  void download(const pb::DownloadRequest& part, std::span<uint8_t> into) const;
+
+  FarmClient& farm_;
+  const std::string scene_;
+  std::unordered_map<BlobId, Location> locations_;
+  mutable std::atomic<uint64_t> bytes_read_ = 0;
+  std::shared_ptr<const SceneIndex> index_;
+};
+
+}  // namespace ferry
