@@ -210,40 +210,10 @@ BlobDirectory::Workers BlobDirectory::choose_holders(const pb::BlobRef& blob, Wo
   return chosen;
 }
 
-void BlobDirectory::store_common(const std::shared_ptr<const Bytes>& blob,
+void BlobDirectory::store_common(const std::shared_ptr<const Bytes>& blob, const pb::BlobRef& name,
                                  const TransferDone& done) {
-  const Workers workers = choose_holders(blob_ref(BlobId::of(*blob), blob->size()));
+  const Workers workers = choose_holders(name);
   if (workers.size() < membership_.copies()) return done("too few workers can write");
-  send_to(
-      workers, true,
-      [&](const Address& to, const TransferDone& sent) {
-        upload_blob(context_.endpoint, to, blob, sent);
-      },
-      done);
-}
-
-void BlobDirectory::store_chunk(const pb::UploadRequest& upload, const TransferDone& done) {
-  const pb::BlobChunk& chunk = upload.chunk();
-  if (chunk.data().size() > kBlobChunkBytes)
-    throw BadInput("a chunk may be {} at most", format_size(kBlobChunkBytes));
-  const auto named = static_cast<WorkerNumber>(min<uint32_t>(upload.worker(), kNoWorker));
-  const bool is_last = chunk.offset() + chunk.data().size() == chunk.blob().bytes();
-  pb::Request request;
-  *request.mutable_write_blob() = chunk;
-  send_to(
-      upload.has_worker() ? std::vector{named} : choose_holders(chunk.blob()), is_last,
-      [&](const Address& to, const TransferDone& sent) {
-        context_.endpoint.call(to, request, kChunkTimeout,
-                               [sent](const pb::Response& response) { sent(response.error()); });
-      },
-      done);
-}
-
-void BlobDirectory::send_to(const Workers& workers, bool completes, const Send& send,
-                            const TransferDone& done) {
-  const auto is_up = [&](WorkerNumber worker) { return membership_.is_up(worker); };
-  if (workers.empty() || !std::ranges::all_of(workers, is_up))
-    return done("the worker that should take it is not up, or cannot write");
   struct Sending {
     size_t left;
     std::string error;
@@ -251,16 +221,17 @@ void BlobDirectory::send_to(const Workers& workers, bool completes, const Send& 
   const auto sending = std::make_shared<Sending>(Sending{workers.size()});
   for (const WorkerNumber worker : workers) {
     const pb::WorkerRecord& record = membership_[worker].record;
-    send(record.address(), lifetime_.guard([this, worker, session = record.session(), workers,
-                                            completes, sending, done](const std::string& error) {
+    const auto hear = [this, worker, session = record.session(), workers, sending,
+                       done](const std::string& error) {
       if (!error.empty() || membership_[worker].record.session() != session) {
         sending->error = fmt::format("worker {}: {}", membership_[worker].record.name(),
                                      error.empty() ? "restarted" : error);
       }
       if (--sending->left > 0) return;
-      if (!completes || !sending->error.empty()) return done(sending->error);
+      if (!sending->error.empty()) return done(sending->error);
       catch_up(workers, [done](bool /*all_answered*/) { done(""); });
-    }));
+    };
+    upload_blob(context_.endpoint, record.address(), name, blob, lifetime_.guard(hear));
   }
 }
 

@@ -57,20 +57,16 @@ class BlobDirectory {
   // must get it, besides those that `have` it, for it to have as many copies as the farm keeps. The
   // choice stays the same while they can write and have room. It may be too few.
   Workers choose_holders(const pb::BlobRef& blob, Workers have = {}) const;
-  // Writes such a blob to them.
-  void store_common(const std::shared_ptr<const Bytes>& blob, const TransferDone& done);
-  // One chunk of a client's upload; to the same workers as `store_common` unless it names one.
-  void store_chunk(const pb::UploadRequest& upload, const TransferDone& done);
+  // Succeeds once they have all synced it, and the directory knows that.
+  void store_common(const std::shared_ptr<const Bytes>& blob, const pb::BlobRef& name, const TransferDone& done);
 
  private:
-  using Send = std::function<void(const Address&, TransferDone)>;
   // Does a little more of a long task, and returns how many blobs that was, or nothing at its end.
   using Step = std::function<std::optional<size_t>()>;
 
   void tick();
   void run_steps();
   void scan(BlobTable::Visit visit, std::function<void()> done);
-  void send_to(const Workers& workers, bool completes, const Send& send, const TransferDone& done);
 
   LeaderContext& context_;
   const Membership& membership_;

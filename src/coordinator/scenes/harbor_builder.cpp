@@ -191,7 +191,7 @@ void HarborBuilder::join() {
 void HarborBuilder::publish(const Joined& joined) {
   const ByteView blob = joined.index->blob();
   directory_.store_common(
-      std::make_shared<Bytes>(blob.begin(), blob.end()),
+      std::make_shared<Bytes>(blob.begin(), blob.end()), blob_ref(joined.index->id(), blob.size()),
       build_->lifetime->guard([this, joined](const std::string& error) {
         if (!error.empty()) return note_failure(error);
         Result<pb::BlobRef> outcome;

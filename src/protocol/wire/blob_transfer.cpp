@@ -103,9 +103,9 @@ void download_blob(Endpoint& endpoint, const pb::BlobRef& blob, std::vector<Addr
       });
 }
 
-void upload_blob(Endpoint& endpoint, const Address& to, const std::shared_ptr<const Bytes>& blob,
+void upload_blob(Endpoint& endpoint, const Address& to, const pb::BlobRef& name, const std::shared_ptr<const Bytes>& blob,
                  const TransferDone& done) {
-  upload_from(endpoint, to, blob_ref(BlobId::of(*blob), blob->size()), blob, 0, done);
+  upload_from(endpoint, to, name, blob, 0, done);
 }
 
 std::string pack_ids(const std::vector<BlobId>& ids) { return std::string(text_of(bytes_of(ids))); }
