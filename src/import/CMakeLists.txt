@@ -3,4 +3,5 @@ find_package(TIFF REQUIRED)
 find_package(ZLIB REQUIRED)
 
 ferry_layer(import USES bake
-  PRIVATE JPEG::JPEG nlohmann_json::nlohmann_json PkgConfig::OpenEXR TIFF::TIFF ZLIB::ZLIB)
+  PRIVATE JPEG::JPEG nlohmann_json::nlohmann_json PkgConfig::OpenEXR PkgConfig::png
+          TIFF::TIFF ZLIB::ZLIB)

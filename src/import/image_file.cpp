@@ -14,6 +14,7 @@ const ImageDecoder& decoder_for(const ByteSource& file) {
   const std::string_view magic = text_of(start);
   if (magic == "v/1\x01") return kExrDecoder;
   if (magic.starts_with("\xff\xd8")) return kJpegDecoder;
+  if (magic == "\x89PNG") return kPngDecoder;
   if (magic.starts_with("PF") || magic.starts_with("Pf")) return kPfmDecoder;
   if (magic.starts_with("II") || magic.starts_with("MM")) return kTiffDecoder;
   return kStbDecoder;

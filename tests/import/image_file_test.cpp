@@ -145,7 +145,13 @@ TEST(ImageFile, AHeaderThatClaimsTooMuchIsRefusedBeforeDecoding) {
 TEST(ImageFile, APngChunksLengthIsNotBelieved) {
   Bytes file = png(3);
   file[text_of(file).find("IDAT") - 4] = 0x20;
-  EXPECT_THAT([&] { decode(file); }, ThrowsMessage<BadInput>(HasSubstr("outofmem")));
+  EXPECT_THAT([&] { decode(file); }, ThrowsMessage<BadInput>(HasSubstr("picture")));
+}
+
+TEST(ImageFile, APngWithADamagedTexelIsRefused) {
+  Bytes file = png(3);
+  file[text_of(file).find("IEND") - 16] ^= 1;
+  EXPECT_THAT([&] { decode(file); }, ThrowsMessage<BadInput>(HasSubstr("not a sound PNG")));
 }
 
 TEST(ImageFile, APngMayStartWithAnEmptyChunk) {

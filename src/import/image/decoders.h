@@ -14,7 +14,8 @@ struct ImageDecoder {
 extern const ImageDecoder kExrDecoder;
 extern const ImageDecoder kJpegDecoder;
 extern const ImageDecoder kPfmDecoder;
-extern const ImageDecoder kStbDecoder;  // PNG, TGA and Radiance HDR.
+extern const ImageDecoder kPngDecoder;
+extern const ImageDecoder kStbDecoder;  // TGA and Radiance HDR.
 extern const ImageDecoder kTiffDecoder;
 
 }  // namespace ferry
