@@ -61,6 +61,7 @@ MemberSettings settings_of(const EtcdCommand& command) {
 
 void run_etcd(const EtcdCommand& command) {
   const MemberSettings settings = settings_of(command);
+  require_known_etcd(settings.program);
   const MemberFolder folder(settings.data_dir);
   if (command.init) {
     folder.allow_founding();

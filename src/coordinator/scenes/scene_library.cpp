@@ -1,6 +1,7 @@
 #include "coordinator/scenes/scene_library.h"
 
 #include <fmt/format.h>
+#include <boost/locale/encoding_utf.hpp>
 
 #include "coordinator/scenes/sticky_placement.h"
 
@@ -22,10 +23,11 @@ constexpr Duration kReadingTime = 1min;
 // A push that is under way asks again well within this.
 constexpr Duration kMomentAgo = 5min;
 
-// A message cannot carry a name that is not UTF-8, nor could a shot or a manifest.
+// A message cannot carry a name that is not UTF-8, nor could a shot or a manifest. The conversion
+// drops every byte that is not.
 void list(const NameList& names, google::protobuf::RepeatedPtrField<std::string>& listed) {
   for (const std::string& name : names.all()) {
-    if (google::protobuf::internal::IsStructurallyValidUTF8(name)) *listed.Add() = name;
+    if (boost::locale::conv::utf_to_utf<char>(name) == name) *listed.Add() = name;
   }
 }
 

@@ -1,9 +1,11 @@
 #include "cli/ops/etcd/etcd_process.h"
 
+#include <fcntl.h>
 #include <sys/prctl.h>
 #include <sys/wait.h>
 #include <unistd.h>
 
+#include <array>
 #include <csignal>
 #include <cstring>
 
@@ -11,6 +13,8 @@
 
 namespace ferry {
 namespace {
+
+constexpr std::string_view kKnownVersion = "etcd Version: 3.4.";
 
 // Given an authority, a port serves only those who show a certificate from it. --client-cert-auth
 // would add nothing but a warning in the log for every request.
@@ -74,7 +78,35 @@ class Invocation {
   std::vector<char*> arguments_;
 };
 
+// Empty if the program cannot be run.
+std::string first_line_of_output(const Invocation& program) {
+  std::array<int, 2> ends{};
+  if (pipe2(ends.data(), O_CLOEXEC) != 0)
+    throw Failure("cannot make a pipe: {}", std::strerror(errno));
+  const pid_t child = fork();
+  if (child == 0) {
+    dup2(ends[1], STDOUT_FILENO);
+    program.execute();
+    _exit(EXIT_FAILURE);
+  }
+  close(ends[1]);
+  std::string line;
+  for (char next = 0; read(ends[0], &next, 1) == 1 && next != '\n';) line += next;
+  close(ends[0]);
+  if (child > 0) waitpid(child, nullptr, 0);
+  return line;
+}
+
 }  // namespace
+
+void require_known_etcd(const std::filesystem::path& program) {
+  const std::string version = first_line_of_output(Invocation({program, "--version"}));
+  if (version.starts_with(kKnownVersion)) return;
+  throw BadInput(
+      "{} says \"{:.80}\", and `ferry etcd` can read the log of etcd 3.4 only. Name a 3.4 with "
+      "--program, or run this one yourself and give its URLs to the coordinators' --etcd",
+      program.string(), version);
+}
 
 std::vector<std::string> etcd_signature(const std::string& name, const std::string& data_dir) {
   return {"--name", name, "--data-dir", data_dir};

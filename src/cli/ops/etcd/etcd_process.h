@@ -28,6 +28,10 @@ enum class Cluster { kNew, kExisting };
 // The first arguments of that member's etcd, by which it can be found among a machine's processes.
 std::vector<std::string> etcd_signature(const std::string& name, const std::string& data_dir);
 
+// Ferry reads a member's write-ahead log to decide whether its vote is safe, and that format is
+// etcd's own business. So this throws BadInput unless the program is a version whose log it knows.
+void require_known_etcd(const std::filesystem::path& program);
+
 // Replaces this process with etcd. Throws Failure.
 [[noreturn]] void become_etcd(const MemberSettings& settings, Cluster cluster);
 
