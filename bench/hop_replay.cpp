@@ -11,6 +11,7 @@
 #include "base/math/hilbert.h"
 #include "base/sampling/random.h"
 #include "render/local_tracer.h"
+#include "render/ray_caster.h"
 #include "scene/scene_folder.h"
 #include "shading/shot_json.h"
 
@@ -35,53 +36,46 @@ struct Trace {
   std::vector<Visit> visits;
 };
 
-class Recorder final : private ShadingSource {
+class Recorder final : private ShadingSource, private RegionGate {
  public:
   Recorder(const Frame& frame, const BlobSource& blobs)
       : frame_(frame),
         blobs_(blobs),
         cache_(*frame.scene, blobs, kRegionMemory),
         regions_(cache_),
+        caster_(frame.scene->map(), regions_, *this),
         shader_(frame, *this) {}
 
   std::vector<Visit> record(Pixel pixel, uint32_t sample) {
     visits_.clear();
     for (std::optional<PathRay> path = start_path(frame_, pixel, sample); path;) {
-      const TriangleRay ray(path->ray);
-      Hit hit;
-      itinerary_.start(frame_.scene->map(), ray);
-      for (Site site; (site = itinerary_.next(hit.distance)) != kNoSite;)
-        intersect(visit(site, Traveller::kPath), ray, hit);
-      if (hit.is_triangle()) visit(hit.site, Traveller::kPath);
+      caster_.carried().clear();
+      const Hit hit = follow(Cast::of_path(path->ray, {}), Traveller::kPath);
+      if (hit.is_triangle()) visits_.push_back({hit.site, Traveller::kPath});
       Landing landing(*path, hit);
       shader_.shade({&landing, 1});
-      if (landing.scatter.shadow) follow(*landing.scatter.shadow);
+      if (landing.scatter.shadow)
+        follow(Cast::of_shadow(*landing.scatter.shadow), Traveller::kNewShadow);
       path = landing.scatter.next;
     }
     return visits_;
   }
 
  private:
-  void follow(const ShadowRay& shadow) {
-    const TriangleRay ray(shadow.ray);
-    itinerary_.start(frame_.scene->map(), ray);
-    Traveller traveller = Traveller::kNewShadow;
-    for (Site site; (site = itinerary_.next(shadow.distance)) != kNoSite;) {
-      if (occludes(visit(site, traveller), ray, shadow.distance)) return;
-      traveller = Traveller::kShadow;
-    }
+  Hit follow(Cast cast, Traveller traveller) {
+    traveller_ = traveller;
+    caster_.cast({&cast, 1});
+    return cast.hit;
   }
 
-  SiteGeometry visit(Site site, Traveller traveller) {
-    const SceneMap::Location location = frame_.scene->map().locate(site);
-    visits_.push_back({location.region, traveller});
-    regions_.release();
-    return {site, location.instance, regions_.get(location.region)};
+  const ResidentRegion* enter(uint32_t region) override {
+    visits_.push_back({region, traveller_});
+    if (traveller_ == Traveller::kNewShadow) traveller_ = Traveller::kShadow;
+    return &regions_.get(region);
   }
 
   SiteGeometry geometry_of(const Hit& hit) override {
-    const SceneMap::Location location = frame_.scene->map().locate(hit.site);
-    return {hit.site, location.instance, regions_.get(location.region)};
+    return {hit.site, caster_.carried().pose_of(hit, frame_.scene->map()), regions_.get(hit.site)};
   }
   void release_geometry() override { regions_.release(); }
 
@@ -97,8 +91,9 @@ class Recorder final : private ShadingSource {
   const BlobSource& blobs_;
   RegionCache cache_;
   RegionCache::Reader regions_;
+  RayCaster caster_;
   Shader shader_;
-  Itinerary itinerary_;
+  Traveller traveller_ = Traveller::kPath;
   std::vector<Visit> visits_;
   std::vector<uint8_t> page_;
 };

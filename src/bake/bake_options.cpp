@@ -34,10 +34,8 @@ int BakeOptions::affordable_threads() const {
 
 void BakeOptions::require_room_for_index(uint64_t regions, const ScenePart& whole) const {
   constexpr uint64_t kPerRegion = 3200;
-  constexpr uint64_t kPerCutInstance = 600;
   constexpr uint64_t kPerUseOfAsset = 20;
-  uint64_t bytes = regions * kPerRegion + whole.cut_instances.size() * kPerCutInstance +
-                   whole.lights.size() * 2 * sizeof(EmissiveTriangle);
+  uint64_t bytes = regions * kPerRegion + whole.lights.size() * 2 * sizeof(EmissiveTriangle);
   for (const RegionSummary& region : whole.regions) bytes += region.assets.size() * kPerUseOfAsset;
   BakeBudget(memory, unclaimed_memory(*this))
       .set_aside(bytes,

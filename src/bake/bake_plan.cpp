@@ -152,7 +152,7 @@ void BakePlan::deal(Step step, Inventory* inventory, const Take& take) {
       },
       [&](const Instance& instance) {
         if (inventory != nullptr) inventory->add(instance);
-        if (!survey_.find(instance.prototype)->is_cut) route(spaces_.at(0), instance);
+        route(spaces_.at(0), instance);
       });
 }
 
@@ -185,7 +185,7 @@ void BakePlan::divide(uint64_t task_memory, Inventory& inventory) {
   uint64_t in_world = survey_.counts().triangles + survey_.counts().instances;
   for (const auto& [key, prototype] : survey_.prototypes()) {
     in_world -= prototype.baked.triangles;
-    if (!prototype.is_cut) continue;
+    if (!prototype.baked.is_cut) continue;
     samples.try_emplace(key, Cell{}, prototype.baked.triangles, Split::kSampleSize, ample);
   }
   RankSample& world =
@@ -196,15 +196,13 @@ void BakePlan::divide(uint64_t task_memory, Inventory& inventory) {
         inventory.add(key, triangles);
         if (samples.contains(key)) samples.at(key).offer(triangles);
       },
-      [&](const Instance& instance) {
-        if (!survey_.find(instance.prototype)->is_cut) world.offer(std::span(&instance, 1));
-      });
+      [&](const Instance& instance) { world.offer(std::span(&instance, 1)); });
 
   for (auto& [key, sample] : samples) {
     add_space(key, CellTree(sample, ample, survey_.region_size(), kMostLevels));
   }
   for (const auto& [key, prototype] : survey_.prototypes()) {
-    if (!prototype.is_cut) add_space(key, std::nullopt);
+    if (!prototype.baked.is_cut) add_space(key, std::nullopt);
   }
   budget_.set_aside(tasks_.size() * kRecordMemory, fmt::format("listing {} tasks", tasks_.size()));
 }

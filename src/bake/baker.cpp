@@ -28,7 +28,7 @@ struct Baker::State {
 
   Pile<LooseTriangle>& pile_for_mesh_of(AssetKey prototype);
   void seal();
-  // Stores the whole prototypes, adding them to `assets` and the context, and returns the others.
+  // Stores the whole prototypes, adding them to `assets`, and returns the cells of the others.
   SpilledCells bake_prototypes(BakeContext& context, std::vector<Asset>& assets);
   // Moves the world into a cell in scene space.
   std::unique_ptr<SpilledCell> settle(Inventory& inventory);
@@ -122,11 +122,11 @@ SpilledCells Baker::State::bake_prototypes(BakeContext& context, std::vector<Ass
   SpilledCells cut;
   std::vector<std::pair<AssetKey, Survey::Prototype*>> whole;
   for (auto& [key, prototype] : survey.prototypes()) {
-    if (prototype.is_cut) {
+    context.prototypes[key] = &prototype.baked;
+    if (prototype.baked.is_cut) {
       cut.push_back(std::move(prototypes.at(key).cell));
     } else {
       whole.emplace_back(key, &prototype);
-      context.prototypes[key] = &prototype.baked;
     }
   }
   const auto describe = [&](size_t index) {
@@ -166,7 +166,7 @@ std::unique_ptr<SpilledCell> Baker::State::settle(Inventory& inventory) {
       const std::optional<Instance> instance = survey.settle(unplaced);
       if (!instance) continue;
       inventory.add(*instance);
-      if (!survey.find(instance->prototype)->is_cut) writer.add(*instance);
+      writer.add(*instance);
     }
     writer.flush();
   });

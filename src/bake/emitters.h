@@ -19,7 +19,7 @@ std::optional<EmissiveTriangle> light_of(const LooseTriangle& triangle,
 class LightPlacer {
  public:
   explicit LightPlacer(const Instance& instance)
-      : instance_(instance.id), to_world_(instance.to_world()) {}
+      : instance_(instance.id), to_world_(instance.pose.to_world()) {}
 
   EmissiveTriangle operator()(EmissiveTriangle light) const;
 

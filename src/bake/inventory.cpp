@@ -64,18 +64,11 @@ void Inventory::add(std::span<const LooseTriangle> triangles) {
 }
 
 void Inventory::add(const Instance& instance) {
-  const Survey::Prototype& prototype = *survey_.find(instance.prototype);
-  lights_->add(prototype.baked.lights, instance);
-  if (!prototype.is_cut) return;
-  const std::lock_guard lock(mutex_);
-  cut_instances_.push_back(instance);
+  lights_->add(survey_.find(instance.prototype)->baked.lights, instance);
 }
 
 ScenePart Inventory::finish() {
-  drop_copies(cut_instances_, &Instance::id);
-  budget_.set_aside(cut_instances_.size() * sizeof(Instance), "the map's instances");
-  ScenePart part{.cut_instances = std::move(cut_instances_),
-                 .lights = lights_->take(),
+  ScenePart part{.lights = lights_->take(),
                  .counts = {.triangles = triangles_, .emissive_triangles = emissive_triangles_},
                  .names = survey_.materials.names()};
   for (auto& [key, prototype] : survey_.prototypes()) {

@@ -5,8 +5,8 @@
 
 namespace ferry {
 
-// Gathers what a scene's index has beside regions and textures: the counts, the light table, and
-// the instances of cut prototypes. It is shown the prototypes' triangles, and then the world, each
+// Gathers what a scene's index has beside regions and textures: the counts and the light table.
+// It is shown the prototypes' triangles, and then the world, each
 // once, in any order and from many threads. The images must have been loaded.
 class Inventory {
  public:
@@ -34,8 +34,6 @@ class Inventory {
   std::optional<LightTable> lights_;
   std::atomic<uint64_t> triangles_ = 0;
   std::atomic<uint64_t> emissive_triangles_ = 0;
-  tbb::mutex mutex_;
-  std::vector<Instance> cut_instances_;
 };
 
 }  // namespace ferry

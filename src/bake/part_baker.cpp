@@ -95,6 +95,22 @@ BakedPrototype bake_prototype(AssetKey key, std::span<const Mesh> meshes, BlobSi
   return prototype;
 }
 
+BakedPrototype bake_cut_prototype(AssetKey key, std::span<const Mesh> meshes, uint64_t region_size,
+                                  BlobSink& blobs, ScenePart& whole) {
+  Loosened loose(meshes);
+  BakedPrototype prototype{.asset = {key},
+                           .triangles = loose.items.triangles.size(),
+                           .lights = std::move(loose.lights),
+                           .emissive_triangles = loose.emissive_triangles,
+                           .is_cut = true};
+  for (RegionSummary& part : bake_cell(loose.items, {}, {loose.materials, blobs, region_size})) {
+    for (const Box& box : part.boxes) prototype.bounds.add(box);
+    part.prototype = key;
+    whole.regions.push_back(std::move(part));
+  }
+  return prototype;
+}
+
 ScenePart bake_part(std::span<const Mesh> meshes, std::span<const Instance> instances,
                     std::span<const BakedPrototype> prototypes, uint64_t region_size,
                     BlobSink& blobs) {

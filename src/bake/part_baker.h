@@ -22,7 +22,8 @@ Asset bake_texture(AssetKey key, const TextureShape& shape, const PourTexels& po
                    BlobSink& blobs);
 Asset bake_mask(AssetKey key, const TextureShape& shape, const PourTexels& pour, BlobSink& blobs);
 
-// A prototype that is small enough to live with the regions that use it.
+// A whole prototype is one blob, which is resident with the regions that use it. A cut one is made
+// into regions of its own, and has no `asset` or `assets`.
 struct BakedPrototype {
   Asset asset;
   Box bounds;  // For Instance::place.
@@ -30,9 +31,15 @@ struct BakedPrototype {
   std::vector<AssetKey> assets;          // The textures and masks that it names.
   std::vector<EmissiveTriangle> lights;  // In object space, with instance zero.
   uint64_t emissive_triangles = 0;       // Among `lights` or not.
+  bool is_cut = false;
 };
 
 BakedPrototype bake_prototype(AssetKey key, std::span<const Mesh> meshes, BlobSink& blobs);
+
+// Adds the prototype's parts to `whole`. The result's asset has only a key, and is not to be
+// listed.
+BakedPrototype bake_cut_prototype(AssetKey key, std::span<const Mesh> meshes, uint64_t region_size,
+                                  BlobSink& blobs, ScenePart& whole);
 
 // Cuts meshes and instances into regions of about `region_size` bytes at most. The result lists no
 // assets and does not count the prototypes' unique triangles: the caller adds those that it baked.

@@ -16,8 +16,7 @@ constexpr uint64_t kCompanionAllowance = 16;
 // Regions with fewer instances than this would cost more in the map than they save.
 constexpr size_t kFewInstances = 32;
 
-// Whether the cell needs too many prototypes, and smaller cells would need far fewer. They would
-// not in a forest of a few species, however big the trees.
+// Whether the cell needs too many whole prototypes, and smaller cells would need far fewer.
 bool has_too_many_prototypes(const Items& items, std::span<const ItemPiece> pieces,
                              const BakeContext& context) {
   std::unordered_set<AssetKey> seen;
@@ -27,8 +26,9 @@ bool has_too_many_prototypes(const Items& items, std::span<const ItemPiece> piec
   for (const ItemPiece& piece : pieces) {
     if (piece.item < items.triangles.size()) continue;
     const AssetKey key = items.instances[piece.item - items.triangles.size()].prototype;
-    if (seen.insert(key).second)
-      bytes += context.prototypes.at(key)->triangles * kTypicalTriangleBytes;
+    const BakedPrototype& prototype = *context.prototypes.at(key);
+    if (prototype.is_cut) continue;
+    if (seen.insert(key).second) bytes += prototype.triangles * kTypicalTriangleBytes;
     if (++instances <= kFewInstances) bytes_of_few = bytes;
   }
   return bytes / kCompanionAllowance > context.region_size && bytes > 2 * bytes_of_few;

@@ -52,8 +52,10 @@ RegionBuilder::RegionBuilder(const Items& items, std::span<const ItemPiece> piec
     : context_(context) {
   for (const ItemPiece& piece : pieces) {
     if (piece.item < items.triangles.size()) continue;
-    contents_.instances.push_back(items.instances[piece.item - items.triangles.size()]);
-    instance_boxes_.push_back(piece.box);
+    const Instance& instance = items.instances[piece.item - items.triangles.size()];
+    const bool is_cut = context.prototypes.at(instance.prototype)->is_cut;
+    (is_cut ? contents_.cut_instances : contents_.instances).push_back(instance);
+    (is_cut ? cut_instance_boxes_ : instance_boxes_).push_back(piece.box);
   }
   add_triangles(items.triangles, pieces);
 }
@@ -61,7 +63,7 @@ RegionBuilder::RegionBuilder(const Items& items, std::span<const ItemPiece> piec
 void RegionBuilder::add_triangles(std::span<const LooseTriangle> triangles,
                                   std::span<const ItemPiece> pieces) {
   constexpr size_t kLookAhead = 8;
-  const size_t count = pieces.size() - contents_.instances.size();
+  const size_t count = pieces.size() - contents_.instances.size() - contents_.cut_instances.size();
   contents_.triangles.reserve(count);
   triangle_boxes_.reserve(count);
   Numbering<WholeVertex> vertices(count);
@@ -121,10 +123,12 @@ uint64_t RegionBuilder::expected_bytes() const {
   constexpr uint64_t kInstancesPerNode = 3;
   const auto bytes = [](const auto&... arrays) { return (bytes_of(arrays).size() + ...); };
   const uint64_t nodes = divide_up(contents_.triangles.size(), kTrianglesPerNode) +
-                         divide_up(contents_.instances.size(), kInstancesPerNode);
+                         divide_up(contents_.instances.size(), kInstancesPerNode) +
+                         divide_up(contents_.cut_instances.size(), kInstancesPerNode);
   return kFraming + nodes * sizeof(BvhNode) +
          bytes(contents_.triangles, contents_.vertices, contents_.uvs, contents_.surfaces,
-               contents_.materials, contents_.bindings, contents_.instances);
+               contents_.materials, contents_.bindings, contents_.instances,
+               contents_.cut_instances);
 }
 
 // Vertices follow in the order of their first use, so that a leaf touches few cache lines.
@@ -164,19 +168,23 @@ std::vector<AssetKey> RegionBuilder::assets() const {
 RegionSummary RegionBuilder::store() && {
   const uint32_t instance_cover = triangle_boxes_.empty() ? kMapBoxes : kMapBoxes / 2;
   Bvh triangles = build_bvh(std::exchange(triangle_boxes_, {}), {.cover_boxes = kMapBoxes});
-  Bvh instances = build_bvh(std::exchange(instance_boxes_, {}),
-                            {.leaf_items = 1, .cover_boxes = instance_cover});
+  const BvhOptions one_a_leaf{.leaf_items = 1, .cover_boxes = instance_cover};
+  Bvh instances = build_bvh(std::exchange(instance_boxes_, {}), one_a_leaf);
+  Bvh cut_instances = build_bvh(std::exchange(cut_instance_boxes_, {}), one_a_leaf);
   order_triangles(triangles.order);
   contents_.triangle_nodes = std::move(triangles.nodes);
   contents_.instances = permuted(contents_.instances, instances.order);
   contents_.instance_nodes = std::move(instances.nodes);
+  contents_.cut_instances = permuted(contents_.cut_instances, cut_instances.order);
+  contents_.cut_instance_nodes = std::move(cut_instances.nodes);
 
   const Bytes blob = encode_region(contents_);
   RegionSummary summary{.blob = context_.blobs.put(blob),
                         .bytes = blob.size(),
                         .boxes = std::move(triangles.cover),
                         .assets = assets()};
-  summary.boxes.insert(summary.boxes.end(), instances.cover.begin(), instances.cover.end());
+  for (const Bvh* tree : {&instances, &cut_instances})
+    summary.boxes.insert(summary.boxes.end(), tree->cover.begin(), tree->cover.end());
   // It is kept to the end of the bake, and a cover has room for all that it was merged from.
   summary.boxes.shrink_to_fit();
   return summary;

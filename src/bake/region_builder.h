@@ -43,6 +43,7 @@ class RegionBuilder {
   RegionContents contents_;
   std::vector<Box> triangle_boxes_;
   std::vector<Box> instance_boxes_;
+  std::vector<Box> cut_instance_boxes_;
   // By a material's number in the table: a surface that has it, for any mesh.
   std::unordered_map<uint32_t, RegionSurface> materials_;
 };

@@ -5,7 +5,7 @@
 namespace ferry {
 namespace {
 
-constexpr std::string_view kTag = "FerrySc1";
+constexpr std::string_view kTag = "FerrySc2";
 constexpr uint32_t kMaxBindings = static_cast<uint32_t>(TextureTarget::kAlpha) + 1;
 
 struct ChunkTriangle {
@@ -17,8 +17,12 @@ static_assert(3 * kMaxChunkItems <= 1 << 16);
 
 struct ChunkInstance {
   Instance instance;
-  uint64_t prototype_triangles;
+  uint64_t whole_triangles;  // Of its prototype, or zero if that is cut.
 };
+
+ChunkInstance chunk_instance(const Instance& instance, const BakedPrototype& prototype) {
+  return {instance, prototype.is_cut ? 0 : prototype.triangles};
+}
 
 template <PlainData T>
 void add_to(BlobId& sum, const T& record, const BlobId& salt) {
@@ -37,8 +41,8 @@ bool is_sound(const WholeVertex& whole) {
 
 bool is_sound(const Instance& instance) {
   return instance.id != 0 && instance.prototype != 0 && is_near(instance.bounds.lower) &&
-         is_near(instance.bounds.upper) && is_finite(instance.to_object) &&
-         is_finite(instance.position);
+         is_near(instance.bounds.upper) && is_finite(instance.pose.to_object) &&
+         is_finite(instance.pose.position);
 }
 
 void add_materials(std::span<const uint64_t> numbers, const MaterialTable& table,
@@ -67,7 +71,7 @@ void ItemDigest::add(const LooseTriangle& triangle, const BakedMaterial& materia
 }
 
 void ItemDigest::add(const Instance& instance, const BakedPrototype& prototype) {
-  add_to(sum, ChunkInstance{instance, prototype.triangles}, {});
+  add_to(sum, chunk_instance(instance, prototype), {});
   bounds.add(box_of(instance));
   ++instances;
 }
@@ -90,7 +94,7 @@ Bytes encode_chunk(const Items& items, const Survey& survey) {
   if (std::ranges::all_of(indices, [](uint32_t i) { return i == kUnnumbered; })) indices.clear();
   std::vector<ChunkInstance> instances;
   for (const Instance& instance : items.instances) {
-    instances.push_back({instance, survey.find(instance.prototype)->baked.triangles});
+    instances.push_back(chunk_instance(instance, survey.find(instance.prototype)->baked));
   }
 
   SectionWriter writer(kTag);
@@ -159,7 +163,9 @@ std::vector<Instance> ChunkDecoder::read_instances(SectionReader& reader) {
   std::vector<Instance> instances;
   for (const auto& [instance, triangles] : reader.next<ChunkInstance>()) {
     const BakedPrototype& prototype =
-        prototypes_.try_emplace(instance.prototype, BakedPrototype{.triangles = triangles})
+        prototypes_
+            .try_emplace(instance.prototype,
+                         BakedPrototype{.triangles = triangles, .is_cut = triangles == 0})
             .first->second;
     reader.require(is_sound(instance) && has_room() && instances.size() < kMaxChunkItems,
                    "an instance makes no sense");

@@ -31,7 +31,7 @@ class ChunkDecoder {
 
   Items decode(ByteView chunk);
 
-  // Of all the chunks so far. Only the prototypes' numbers of triangles are known.
+  // Of all the chunks so far. Of a prototype it knows only whether it is cut, and if not, its size.
   const MaterialTable& materials() const { return materials_; }
   const std::map<AssetKey, BakedPrototype>& prototypes() const { return prototypes_; }
   const ItemDigest& digest() const { return digest_; }

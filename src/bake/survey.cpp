@@ -23,17 +23,13 @@ Vec3d origin_for(Vec3d lower, Vec3d upper) {
   return origin;
 }
 
-// A whole prototype is resident wherever an instance of it is; a cut one puts every instance in the
-// map, on every node. See journal/partition.md.
-bool is_worth_cutting(uint64_t bytes, uint64_t instances, uint64_t region_size) {
-  constexpr double kMapBytesPerInstance = 130;
-  // The map may grow by a share of the prototype's size, and by more the bigger it is.
-  constexpr double kLeastShare = 1.0 / 128;
-  constexpr double kSizeOfWholeShare = 256 * kMegabyte;
-  const auto size = static_cast<double>(bytes);
-  return bytes > region_size && static_cast<double>(instances) * kMapBytesPerInstance <=
-                                    size * max(kLeastShare, size / kSizeOfWholeShare);
-}
+// Whole prototypes may cost each worker as much as this many regions.
+constexpr uint64_t kWholeAllowance = 16;
+// That cost is estimated for a farm of this size. On a smaller one it grows no faster than each
+// worker's share of the scene does.
+constexpr uint64_t kNominalWorkers = 256;
+// Each cut prototype has at least one region, and a farm places only so many.
+constexpr size_t kMostCutPrototypes = 40'000;
 
 }  // namespace
 
@@ -137,15 +133,35 @@ void Survey::seal(uint64_t region_size, BakeBudget& budget) {
   placings_.clear();
   origin_ = origin_for(bounds.lower, bounds.upper);
   region_size_ = region_size != 0 ? region_size : default_region_size(geometry_bytes());
-  for (auto& [key, prototype] : prototypes_) {
-    prototype.is_cut = is_worth_cutting(prototype.baked.triangles * kTypicalTriangleBytes,
-                                        prototype.instances, region_size_);
-  }
+  const uint64_t largest_whole = largest_whole_prototype();
+  for (auto& [key, prototype] : prototypes_)
+    prototype.baked.is_cut = prototype.baked.triangles * kTypicalTriangleBytes > largest_whole;
 
   release_free_memory();
   const uint64_t records = materials.all().size() + images.size() + prototypes_.size();
   budget.set_aside(records * kRecordMemory,
                    fmt::format("listing {} materials, images and prototypes", records));
+}
+
+// A whole prototype is resident on every worker that has one of its instances, so it does not
+// divide among them. The smallest stay whole while they fit the allowance, and the rest are cut.
+// The limit goes by halves of a region, so that an edit seldom moves it. See journal/instances.md.
+uint64_t Survey::largest_whole_prototype() const {
+  uint64_t limit = region_size_;
+  for (; limit > 0; limit /= 2) {
+    uint64_t cost = 0;
+    size_t larger_than_half = 0;
+    for (const auto& [key, prototype] : prototypes_) {
+      const uint64_t bytes = prototype.baked.triangles * kTypicalTriangleBytes;
+      if (bytes > limit / 2) ++larger_than_half;
+      if (bytes > limit) continue;
+      // The index names it once for each region that uses it.
+      cost += bytes * min(prototype.instances, kNominalWorkers) / kNominalWorkers +
+              sizeof(uint32_t) * min(prototype.instances, expected_regions());
+    }
+    if (cost / kWholeAllowance <= region_size_ || larger_than_half > kMostCutPrototypes) break;
+  }
+  return limit;
 }
 
 uint64_t Survey::geometry_bytes() const {
@@ -176,7 +192,7 @@ std::optional<Instance> Survey::settle(const UnplacedInstance& unplaced) const {
     throw BadInput("{}: the instance's transform is singular in single precision",
                    unplaced.place.data());
   }
-  instance->object = unplaced.object;
+  instance->pose.object = unplaced.object;
   return instance;
 }
 

@@ -40,10 +40,10 @@ class Survey {
                          instances);
     }
 
-    // The survey gives its bounds and counts. The rest is for the later steps of a bake to fill in.
+    // The survey gives its bounds and counts, and decides whether it is cut. Later steps of a bake
+    // fill in the rest.
     BakedPrototype baked;
     uint64_t instances = 0;
-    bool is_cut = false;
     std::string place;  // Of one of its meshes.
   };
 
@@ -102,6 +102,7 @@ class Survey {
   };
 
   uint64_t geometry_bytes() const;
+  uint64_t largest_whole_prototype() const;
 
   tbb::enumerable_thread_specific<Intake> intakes_;
   tbb::mutex mutex_;

@@ -4,7 +4,7 @@
 
 namespace ferry {
 
-bool is_sound_bvh(std::span<const BvhNode> nodes, size_t item_count) {
+bool is_sound_bvh(std::span<const BvhNode> nodes, size_t item_count, uint32_t leaf_items) {
   if (nodes.size() > kMaxBvhItems || item_count > kMaxBvhItems) return false;
   std::vector<uint8_t> depths(nodes.size());
   for (size_t index = 0; index < nodes.size(); ++index) {
@@ -15,7 +15,7 @@ bool is_sound_bvh(std::span<const BvhNode> nodes, size_t item_count) {
       const size_t count = node.count[lane];
       if (offset == BvhNode::kNoChild) continue;
       if (count != 0) {
-        if (count > kMaxLeafItems || node.first_item + offset + count > item_count) return false;
+        if (count > leaf_items || node.first_item + offset + count > item_count) return false;
         continue;
       }
       const size_t child = node.first_node + offset;

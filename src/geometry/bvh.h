@@ -60,9 +60,10 @@ struct CrossedChildren {
   BvhLink link(int lane) const { return std::bit_cast<std::array<BvhLink, 8>>(links)[lane]; }
 };
 
-// SlabRay::cross for eight boxes, keeping those entered at or before `limit`.
-inline CrossedChildren cross_children(const BvhNode& node, const SlabRay& ray, float limit) {
-  Float8 near = broadcast(0);
+// SlabRay::cross for eight boxes, keeping those that the ray is in anywhere from `from` to `limit`.
+inline CrossedChildren cross_children(const BvhNode& node, const SlabRay& ray, float limit,
+                                      float from = 0) {
+  Float8 near = broadcast(from);
   Float8 far = broadcast(limit);
 #pragma GCC unroll 3
   for (int axis = 0; axis < 3; ++axis) {
@@ -125,6 +126,7 @@ Walk walk_bvh(std::span<const BvhNode> nodes, const SlabRay& ray, const float& l
 }
 
 // Whether walking these nodes stays inside them, inside `item_count` items and inside the stack.
-bool is_sound_bvh(std::span<const BvhNode> nodes, size_t item_count);
+bool is_sound_bvh(std::span<const BvhNode> nodes, size_t item_count,
+                  uint32_t leaf_items = kMaxLeafItems);
 
 }  // namespace ferry

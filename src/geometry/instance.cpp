@@ -4,10 +4,10 @@ namespace ferry {
 
 std::optional<Instance> Instance::place(uint64_t id, uint64_t prototype, const Box& object_bounds,
                                         const Transform& to_world) {
-  Instance instance{
-      id, prototype, {}, to_float(to_world.linear.inverse()), to_float(to_world.translation)};
-  const Transform rounded = instance.to_world();
-  if (!is_finite(instance.to_object) || !is_finite(rounded.linear)) return std::nullopt;
+  const Pose pose{to_float(to_world.linear.inverse()), to_float(to_world.translation)};
+  Instance instance{id, prototype, {}, pose};
+  const Transform rounded = pose.to_world();
+  if (!is_finite(pose.to_object) || !is_finite(rounded.linear)) return std::nullopt;
 
   for (int corner = 0; corner < 8; ++corner) {
     Vec3f point;
@@ -22,7 +22,7 @@ std::optional<Instance> Instance::place(uint64_t id, uint64_t prototype, const B
   // origin.
   const Box& box = instance.bounds;
   const float reach =
-      max_component(max(abs(box.lower - instance.position), abs(box.upper - instance.position)));
+      max_component(max(abs(box.lower - pose.position), abs(box.upper - pose.position)));
   const Vec3f slack = Vec3f{1, 1, 1} * (reach * 0x1p-18f);
   instance.bounds = padded(padded({box.lower - slack, box.upper + slack}));
   return instance;

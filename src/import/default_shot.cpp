@@ -16,7 +16,6 @@ Box world_bounds(const ScenePart& part) {
     if (region.prototype != 0) continue;
     for (const Box& box : region.boxes) bounds.add(box);
   }
-  for (const Instance& instance : part.cut_instances) bounds.add(instance.bounds);
   return bounds.empty() ? Box{{-1, -1, -1}, {1, 1, 1}} : bounds;
 }
 

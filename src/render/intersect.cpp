@@ -3,29 +3,6 @@
 #include "render/site_search.h"
 
 namespace ferry {
-namespace {
-
-void search_site(const SiteGeometry& geometry, const TriangleRay& ray, Goal goal, Hit& hit) {
-  SiteSearch search;
-  search.start(geometry, ray, goal, hit);
-  for (;;) {
-    search.advance();
-    if (search.is_at_node()) {
-      search.open_node();
-    } else if (search.is_at_leaf()) {
-      for (const int lane : Bits(search.test_edges())) {
-        SiteSearch::Candidate candidate;
-        if (search.test_box(lane, candidate) && search.test_plane(candidate) &&
-            search.offer(candidate))
-          return;
-      }
-    } else if (search.turn()) {
-      return;
-    }
-  }
-}
-
-}  // namespace
 
 Hit with_shot_lights(const Frame& frame, const Ray& ray, const Hit& hit) {
   const std::optional<AreaLightHit> light = frame.lights.intersect(ray, hit.distance);
@@ -34,13 +11,22 @@ Hit with_shot_lights(const Frame& frame, const Ray& ray, const Hit& hit) {
 }
 
 void intersect(const SiteGeometry& geometry, const TriangleRay& ray, Hit& hit) {
-  search_site(geometry, ray, Goal::kClosestHit, hit);
-}
-
-bool occludes(const SiteGeometry& geometry, const TriangleRay& ray, float distance) {
-  Hit end{.distance = distance};
-  search_site(geometry, ray, Goal::kAnyHit, end);
-  return end.is_triangle();
+  SiteSearch search;
+  search.start(geometry, ray, Goal::kClosestHit, hit);
+  for (;;) {
+    search.advance();
+    if (search.is_at_node()) {
+      search.open_node();
+    } else if (search.is_at_leaf()) {
+      for (const int lane : Bits(search.test_edges())) {
+        SiteSearch::Candidate candidate;
+        if (search.test_box(lane, candidate) && search.test_plane(candidate))
+          search.offer(candidate);
+      }
+    } else if (search.turn()) {
+      return;
+    }
+  }
 }
 
 }  // namespace ferry

@@ -20,14 +20,12 @@ inline bool arrives(const Frame& frame, const ShadowRay& shadow, const Hit& hit)
 // One site, with its region in memory.
 struct SiteGeometry {
   Site site;
-  const Instance* instance;  // As SceneMap::locate gives it.
+  const Pose* pose;  // Of the instance that was hit, if the region is a part. Otherwise null.
   const ResidentRegion& region;
 };
 
-// Replaces `hit` if the site has a lesser one, or the same one.
+// Replaces `hit` if a region of the world has a lesser one, or the same one. It leaves out the
+// instances of cut prototypes, which need other regions.
 void intersect(const SiteGeometry& geometry, const TriangleRay& ray, Hit& hit);
-
-// Whether anything in the site lies strictly before `distance`.
-bool occludes(const SiteGeometry& geometry, const TriangleRay& ray, float distance);
 
 }  // namespace ferry

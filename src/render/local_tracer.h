@@ -27,11 +27,12 @@ class LocalTracer final : private ShadingSource, private RegionGate {
 
   Hit closest_hit(const Ray& ray);
   bool is_occluded(const Ray& ray, float distance);
+  // For a hit of the last rays that were cast.
+  SiteGeometry geometry_of(const Hit& hit) override;
 
   const TraceCounts& counts() const { return counts_; }
 
  private:
-  SiteGeometry geometry_of(const Hit& hit) override;
   void release_geometry() override { regions_.release(); }
   void read(std::span<TexelRead> reads) override;
   Texels read_from_disk(const TexelRead& read);

@@ -11,6 +11,10 @@ constexpr size_t kSitesToReplay = 3;
 
 constexpr uint64_t bit(int place) { return uint64_t{1} << place; }
 
+void require_region(const SceneMap& map, Site site) {
+  if (site >= map.region_count()) throw Failure("a ray names a region that the scene lacks");
+}
+
 }  // namespace
 
 RayCaster::RayCaster(const SceneMap& map, RegionCache::Reader& regions, RegionGate& gate)
@@ -18,6 +22,7 @@ RayCaster::RayCaster(const SceneMap& map, RegionCache::Reader& regions, RegionGa
       regions_(regions),
       gate_(gate),
       slots_(new Slot[kSlots]),
+      walks_(new InstanceWalk[kSlots]),
       candidates_(new Candidate[kSlots * kMaxLeafItems]) {}
 
 [[gnu::flatten]] void RayCaster::cast(std::span<Cast> casts, std::span<Cast> more) {
@@ -30,6 +35,7 @@ RayCaster::RayCaster(const SceneMap& map, RegionCache::Reader& regions, RegionGa
       ++next;
     }
     step_through_map();
+    if (stages_.at_instances != 0) step_through_instances();
     step_through_sites(enter_sites());
   }
 }
@@ -41,14 +47,37 @@ void RayCaster::start(int place, Cast& cast) {
   slot.hit = cast.hit;
   slot.ray.aim(cast.ray);
   slot.itinerary.start(map_, slot.ray);
+  const uint32_t instances = std::exchange(cast.cursor.instances, Cursor::kNoInstances);
   if (slot.cursor == kNoSite) return take_to_map(place);
-  if (slot.cursor >= map_.site_count()) throw Failure("a ray names a region that the scene lacks");
-  stages_.at_site |= bit(place);
+  require_region(map_, slot.cursor);
   stages_.resuming |= bit(place);
+  if (instances == Cursor::kNoInstances) {
+    stages_.at_site |= bit(place);
+    return;
+  }
+  const PendingInstances& pending = carried_.pending(instances);
+  for (const Crossing& crossing : pending.crossings()) require_region(map_, crossing.part);
+  walks_[place].resume(map_, slot.ray, pending);
+  carried_.remove(instances);
+  stages_.at_instances |= bit(place);
+  stages_.walking |= bit(place);
+}
+
+Site RayCaster::next_site(const Cast& cast) const {
+  if (cast.cursor.instances == Cursor::kNoInstances) return cast.cursor.site;
+  const std::span<const Crossing> crossings = carried_.pending(cast.cursor.instances).crossings();
+  return crossings.empty() ? cast.cursor.site : crossings.front().part;
 }
 
 inline void RayCaster::take_to_map(int place) {
   (slots_[place].itinerary.is_node_due() ? stages_.at_map_node : stages_.choosing) |= bit(place);
+}
+
+// These have done all that there is to do in their sites.
+inline void RayCaster::pass_sites(Slots done) {
+  stages_.choosing |= done & ~stages_.resuming;
+  for (const int place : Bits(done & stages_.resuming)) resume(place);
+  stages_.resuming &= ~done;
 }
 
 // The cursor's site has been searched.
@@ -60,8 +89,18 @@ void RayCaster::resume(int place) {
   take_to_map(place);
 }
 
+// The ray needs a region that it cannot have here. If it came with a cursor for this site, that
+// still holds. Otherwise it looks for the site after, to make one.
 void RayCaster::leave(int place) {
   Slot& slot = slots_[place];
+  if ((stages_.walking & bit(place)) != 0) {
+    slot.cast->cursor.instances = carried_.add(walks_[place].pending());
+    stages_.walking &= ~bit(place);
+  }
+  if ((stages_.resuming & bit(place)) != 0) {
+    stages_.resuming &= ~bit(place);
+    return finish(slot, slot.cast->cursor);
+  }
   const bool is_far = slot.cast->cursor.passed > 0 || slot.itinerary.sites_met() > kSitesToReplay;
   slot.passed = is_far ? slot.itinerary.entry() : 0;
   stages_.leaving |= bit(place);
@@ -87,7 +126,8 @@ void RayCaster::step_through_map() {
     if (slots[place].cursor != kNoSite)
       throw Failure("a ray names a region that is not on its way");
     const bool leaves = (stages_.leaving & bit(place)) != 0;
-    finish(slots[place], leaves ? Cursor{slots[place].site, kInfinity} : Cursor{});
+    const Cursor last{slots[place].site, kInfinity, 0, slots[place].cast->cursor.instances};
+    finish(slots[place], leaves ? last : Cursor{});
   }
   stages_.leaving &= ~choosing | going_on;
   for (const int place : Bits(going_on & ~chose_node)) arrive(place);
@@ -95,36 +135,62 @@ void RayCaster::step_through_map() {
 
 inline void RayCaster::arrive(int place) {
   Slot& slot = slots_[place];
-  const Site site = slot.itinerary.arrive(slot.hit.distance);
+  const Site site = slot.itinerary.arrive();
   if ((stages_.leaving & bit(place)) != 0) {
     if (site == kNoSite) return void(stages_.choosing |= bit(place));
     stages_.leaving &= ~bit(place);
-    return finish(slot, {slot.site, slot.itinerary.entry(), slot.passed});
+    return finish(slot,
+                  {slot.site, slot.itinerary.entry(), slot.passed, slot.cast->cursor.instances});
   }
   slot.site = site;
   (site != kNoSite && slot.cursor == kNoSite ? stages_.at_site : stages_.choosing) |= bit(place);
   if (slot.cursor == site) slot.cursor = kNoSite;
 }
 
+// It is kept out of line, so that the loop stays small for scenes that have no cut prototypes.
+[[gnu::noinline]] void RayCaster::step_through_instances() {
+  using Need = InstanceWalk::Need;
+  for (const int place : Bits(stages_.at_instances)) {
+    const Need need = walks_[place].step(slots_[place].hit.distance);
+    if (need == Need::kStep) continue;
+    stages_.at_instances &= ~bit(place);
+    if (need == Need::kToLeave) {
+      leave(place);
+    } else if (need == Need::kNothing) {
+      stages_.walking &= ~bit(place);
+      pass_sites(bit(place));
+    } else {
+      stages_.at_site |= bit(place);
+      if (need == Need::kPart) stages_.in_part |= bit(place);
+    }
+  }
+}
+
 // Evicted regions can be let go only while no ray is inside any, so until then none may enter.
 RayCaster::Slots RayCaster::enter_sites() {
-  if (stages_.searching() == 0) regions_.release();
+  if (stages_.in_regions() == 0 && regions_.is_stale()) {
+    for (const int place : Bits(stages_.walking)) walks_[place].close_list();
+    regions_.let_go();
+  }
   Slots entered = 0;
   for (const int place : Bits(stages_.at_site)) {
-    if (regions_.is_stale() && (stages_.searching() | entered) != 0) break;
+    if (regions_.is_stale() && (stages_.in_regions() | entered) != 0) break;
     stages_.at_site &= ~bit(place);
     Slot& slot = slots_[place];
-    const SceneMap::Location location = map_.locate(slot.site);
-    slot.instance = location.instance;
-    slot.region = gate_.enter(location.region);
-    if (slot.region != nullptr) {
+    const bool is_part = (stages_.in_part & bit(place)) != 0;
+    slot.region = gate_.enter(is_part ? walks_[place].crossing().part : slot.site);
+    if (slot.region == nullptr && is_part) {
+      walks_[place].set_aside();
+      stages_.in_part &= ~bit(place);
+      stages_.at_instances |= bit(place);
+    } else if (slot.region == nullptr) {
+      leave(place);
+    } else if ((stages_.walking & ~stages_.in_part & bit(place)) != 0) {
+      walks_[place].open_list(slot.region->geometry());
+      stages_.at_instances |= bit(place);
+    } else {
       prefetch_all<sizeof(RegionArrays<ViewedArray>)>(slot.region);
       entered |= bit(place);
-    } else if ((stages_.resuming & bit(place)) != 0) {
-      stages_.resuming &= ~bit(place);
-      finish(slot, slot.cast->cursor);
-    } else {
-      leave(place);
     }
   }
   return entered;
@@ -137,17 +203,40 @@ void RayCaster::step_through_sites(Slots entered) {
   for (const int place : Bits(stages_.at_node)) slots[place].search.open_node();
   const Slots ended =
       bits_where(stages_.at_turning, [&](int place) { return slots[place].search.turn(); });
-  stages_.choosing |= ended & ~stages_.resuming;
-  for (const int place : Bits(ended & stages_.resuming)) resume(place);
+  end_searches(ended);
   const Slots blocked = test_leaves();
   for (const int place : Bits(blocked)) finish(slots[place], {});
-  stages_.resuming &= ~(ended | blocked);
-  for (const int place : Bits(entered)) {
+  stages_.resuming &= ~blocked;
+  stages_.walking &= ~blocked;
+  stages_.in_part &= ~blocked;
+  for (const int place : Bits(entered & ~stages_.in_part)) {
     Slot& slot = slots[place];
-    slot.search.start({slot.site, slot.instance, *slot.region}, slot.ray, slot.cast->goal,
-                      slot.hit);
+    slot.search.start({slot.site, nullptr, *slot.region}, slot.ray, slot.cast->goal, slot.hit);
+  }
+  for (const int place : Bits(entered & stages_.in_part)) {
+    Slot& slot = slots[place];
+    slot.search.start(walks_[place].crossing(), *slot.region, slot.ray, walks_[place].aim_at_part(),
+                      slot.cast->goal, slot.hit);
   }
   advance(entered | (stages_.searching() & ~ended & ~blocked));
+}
+
+// A search of a part goes back to its walk. One of the world starts a walk, if there is any to do.
+void RayCaster::end_searches(Slots ended) {
+  for (const int place : Bits(ended & stages_.in_part)) {
+    Hit& hit = slots_[place].hit;
+    if (hit.instance == SiteSearch::kInCrossing)
+      hit.instance = carried_.add(walks_[place].crossing().pose);
+  }
+  const Slots starting = bits_where(ended & ~stages_.in_part, [&](int place) {
+    return !slots_[place].region->geometry().cut_instances.empty();
+  });
+  for (const int place : Bits(starting))
+    walks_[place].start(map_, slots_[place].ray, slots_[place].region->geometry());
+  stages_.in_part &= ~ended;
+  stages_.walking |= starting;
+  stages_.at_instances |= ended & stages_.walking;
+  pass_sites(ended & ~stages_.walking);
 }
 
 // Returns those whose search that ends. Each test passes a shorter list on to the next.

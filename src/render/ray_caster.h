@@ -1,5 +1,6 @@
 #pragma once
 
+#include "render/instance_walk.h"
 #include "render/site_search.h"
 #include "scene/itinerary.h"
 #include "scene/region_cache.h"
@@ -46,6 +47,11 @@ class RayCaster {
   // The last few rays of a call are the dearest, so give it all that there are.
   void cast(std::span<Cast> casts, std::span<Cast> more = {});
 
+  // What the casts' hits and cursors refer to. The caller clears it when none of them is in use.
+  CarriedInstances& carried() { return carried_; }
+  // The region that a cast which has stopped needs next.
+  Site next_site(const Cast& cast) const;
+
  private:
   using Slots = uint64_t;  // A bit for each.
 
@@ -53,9 +59,8 @@ class RayCaster {
     Cast* cast;
     Site cursor;  // Until the itinerary has caught up with it.
     Site site;
-    float passed;  // For the cursor of a ray that is leaving.
-    const Instance* instance;
-    const ResidentRegion* region;
+    float passed;                  // For the cursor of a ray that is leaving.
+    const ResidentRegion* region;  // That it is searching.
     Hit hit;
     TriangleRay ray;
     Itinerary itinerary;
@@ -71,25 +76,31 @@ class RayCaster {
     Slots at_map_node = 0;
     Slots choosing = 0;
     Slots at_site = 0;
+    Slots at_instances = 0;
     Slots at_node = 0;
     Slots at_leaf = 0;
     Slots at_turning = 0;
-    // Some are also in one of these: searching the cursor's site ahead of the itinerary, or
-    // stopped, and only looking for the site after.
-    Slots resuming = 0;
-    Slots leaving = 0;
+    // Some are also in these.
+    Slots resuming = 0;  // It is searching the cursor's site ahead of the itinerary.
+    Slots leaving = 0;   // It has stopped, and is only looking for the site after.
+    Slots walking = 0;   // It is among the cut instances of its site.
+    Slots in_part = 0;   // The region that it is to enter, or is searching, is a part.
 
     Slots searching() const { return at_node | at_leaf | at_turning; }
-    Slots in_use() const { return at_map_node | choosing | at_site | searching(); }
+    Slots in_regions() const { return at_instances | searching(); }
+    Slots in_use() const { return at_map_node | choosing | at_site | in_regions(); }
   };
 
   void start(int place, Cast& cast);
   void take_to_map(int place);
+  void pass_sites(Slots done);
   void resume(int place);
   void leave(int place);
   void step_through_map();
   void arrive(int place);
   Slots enter_sites();
+  void step_through_instances();
+  void end_searches(Slots ended);
   void step_through_sites(Slots entered);
   Slots test_leaves();
   void advance(Slots moving);
@@ -100,7 +111,9 @@ class RayCaster {
   RegionGate& gate_;
   Stages stages_;
   std::unique_ptr<Slot[]> slots_;
+  std::unique_ptr<InstanceWalk[]> walks_;  // One for each slot.
   std::unique_ptr<Candidate[]> candidates_;
+  CarriedInstances carried_;
 };
 
 }  // namespace ferry

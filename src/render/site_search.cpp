@@ -21,7 +21,7 @@ void SiteSearch::enter_instance(const Instance& instance, const Region& prototyp
   inside_ = world_ray_->slab.cross(instance.bounds);
   instance_id_ = instance.id;
   instance_place_ = place;
-  object_ray_.aim(instance.in_object_space(world_ray_->ray));
+  object_ray_.aim(instance.pose.in_object_space(world_ray_->ray));
   enter_triangles(prototype, object_ray_, inside_.near > min(inside_.far, hit_->distance));
 }
 

@@ -9,18 +9,18 @@ struct Placements {
   WideVec3 position;
 
   explicit Placements(const PerLane<HitTriangle>& triangles) {
-    static constexpr Instance kNone{};
-    PerLane<const Instance*> instances;
+    static constexpr Pose kNone{};
+    PerLane<const Pose*> poses;
     for (int lane = 0; lane < kLaneCount; ++lane) {
-      instances[lane] = triangles[lane].instance != nullptr ? triangles[lane].instance : &kNone;
+      poses[lane] = triangles[lane].pose != nullptr ? triangles[lane].pose : &kNone;
     }
-    to_object = {gather([&](int lane) { return instances[lane]->to_object.x; }),
-                 gather([&](int lane) { return instances[lane]->to_object.y; }),
-                 gather([&](int lane) { return instances[lane]->to_object.z; })};
-    position = gather(instances, &Instance::position);
+    to_object = {gather([&](int lane) { return poses[lane]->to_object.x; }),
+                 gather([&](int lane) { return poses[lane]->to_object.y; }),
+                 gather([&](int lane) { return poses[lane]->to_object.z; })};
+    position = gather(poses, &Pose::position);
   }
 
-  // As Instance::in_object_space does, in `lanes`.
+  // As Pose::in_object_space does, in `lanes`.
   WideRay in_object_space(Mask lanes, const WideRay& rays) const {
     return {select(lanes, to_object * (rays.origin - position), rays.origin),
             select(lanes, to_object * rays.direction, rays.direction)};
@@ -35,9 +35,8 @@ Mask find_materials(const PerLane<HitTriangle>& triangles, Surfaces& surfaces) {
     const RegionMaterial& material =
         region.materials[region.surfaces[triangles[lane].triangle->surface].material];
     surfaces.materials[lane] = &material;
-    const Instance* instance = triangles[lane].instance;
-    surfaces.objects[lane] =
-        instance != nullptr && instance->object != 0 ? instance->object : material.object;
+    const Pose* pose = triangles[lane].pose;
+    surfaces.objects[lane] = pose != nullptr && pose->object != 0 ? pose->object : material.object;
     surfaces.bindings[lane] =
         region.bindings.subspan(material.first_binding, material.binding_count);
     textured |= uint32_t{material.binding_count > 0} << lane;
@@ -125,18 +124,19 @@ WideVec2 corner_uvs(const PerLane<HitTriangle>& triangles, int corner) {
 }  // namespace
 
 HitTriangle::HitTriangle(const SiteGeometry& geometry, const Hit& hit)
-    : region(&geometry.region.geometry()), instance(geometry.instance) {
+    : region(&geometry.region.geometry()), pose(geometry.pose) {
   FERRY_ASSERT(hit.site == geometry.site && hit.triangle != Hit::kNone);
-  if (hit.instance != Hit::kNone) {
-    instance = &region->instances[hit.instance];
-    region = &geometry.region.prototype(instance->prototype);
+  if (pose == nullptr && hit.instance != Hit::kNone) {
+    const Instance& instance = region->instances[hit.instance];
+    pose = &instance.pose;
+    region = &geometry.region.prototype(instance.prototype);
   }
   triangle = &region->triangles[hit.triangle];
   prefetch(triangle);
 }
 
 void prefetch_surfaces(std::span<const HitTriangle> hits) {
-  for (const auto& [region, triangle, instance] : hits) {
+  for (const auto& [region, triangle, pose] : hits) {
     prefetch(&region->surfaces[triangle->surface]);
     for (const uint32_t vertex : triangle->vertices) {
       prefetch(&region->vertices[vertex]);
@@ -163,7 +163,7 @@ void prefetch_surfaces(std::span<const HitTriangle> hits) {
 
 Surfaces::Surfaces(const PerLane<HitTriangle>& triangles, const WideRay& rays) {
   const Mask textured = find_materials(triangles, *this);
-  const Mask placed = gather([&](int lane) { return triangles[lane].instance != nullptr; });
+  const Mask placed = gather([&](int lane) { return triangles[lane].pose != nullptr; });
   if (any(placed)) {
     const Placements placements(triangles);
     find_local(triangles, placements.in_object_space(placed, rays), textured, *this);

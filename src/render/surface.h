@@ -16,7 +16,7 @@ struct HitTriangle {
 
   const Region* region;
   const RegionTriangle* triangle;
-  const Instance* instance;  // Or null.
+  const Pose* pose;  // Null unless it is in an instance.
 };
 
 // Starts all that Surfaces will read of these on its way from memory.

@@ -11,11 +11,15 @@ namespace ferry {
 
 // Where a ray stopped on its itinerary.
 struct Cursor {
-  Site site = kNoSite;  // The first that it has not visited.
+  static constexpr uint32_t kNoInstances = ~0U;
+
+  Site site = kNoSite;  // The first that it has not finished.
   // No later site starts before this, so a nearer hit is final and the map need not be read again.
   float clear = 0;
   // It has visited every site that starts before this, so the map is read only from here on.
   float passed = 0;
+  // If it stopped among the site's cut instances, their number in the tracer's CarriedInstances.
+  uint32_t instances = kNoInstances;
 
   bool settles(float distance) const { return distance < clear || clear == kInfinity; }
   friend bool operator==(const Cursor&, const Cursor&) = default;
@@ -26,19 +30,17 @@ struct Cursor {
 // it out again around where the ray has got to. Reuse one for many rays.
 class Itinerary {
  public:
-  // The map and the ray must outlive the walk.
-  void start(const SceneMap& map, const TriangleRay& ray) {
+  // The map and the ray must outlive the walk. For a prototype's tree, the ray is in object space.
+  void start(const SceneMap& map, const TriangleRay& ray, uint32_t tree = SceneMap::kWorld) {
     map_ = &map;
     nodes_ = map.nodes_.data();
     targets_ = map.targets_.data();
     ray_ = &ray;
     steps_.clear();
-    crossings_.clear();
-    instance_nodes_.clear();
     visited_.clear();
     entry_ = 0;
-    due_[0] = 0;
-    due_count_ = map.trees_[0].node_count == 0 ? 0 : 1;
+    due_[0] = map.trees_[tree].first_node;
+    due_count_ = map.trees_[tree].node_count == 0 ? 0 : 1;
   }
 
   // Straight after `start`: leaves out the sites that start before `distance`, in a time that does
@@ -48,39 +50,20 @@ class Itinerary {
   // The next site that the ray enters at or before `limit`, or kNoSite. The limit may only fall.
   Site next(float limit);
 
-  // The rest is `next` in steps, for a caller that interleaves rays. Only `arrive` branches.
+  // The rest is `next` in steps, for a caller that interleaves rays. None of them branches.
   bool is_node_due() const { return due_count_ != 0; }
   void fetch_node() const;
   void open_node(float limit);
   // For when no node is due. False if the itinerary is over.
   bool choose(float limit);
   // For when no node is due after that either. kNoSite means that it must choose again.
-  Site arrive(float limit);
+  Site arrive();
   float entry() const { return entry_; }
   size_t sites_met() const { return visited_.size(); }
 
  private:
-  // The ray in an instance's own space.
-  struct Crossing {
-    SlabRay slab;
-    Interval inside;
-    Site first_site;
-  };
-  struct InstanceNode {
-    uint32_t crossing;
-    uint32_t node;
-  };
-
-  // These give targets in place of links, or nothing if the node's hull ends before `from`.
-  std::optional<CrossedChildren> cross_in_world(uint32_t node, float from, float limit) const;
-  std::optional<CrossedChildren> cross_in_instance(uint32_t target, float from, float limit);
-  void open_in_instance(uint32_t target, float limit);
-
   const SceneMap* map_ = nullptr;
-  std::vector<Crossing> crossings_;
-  // Those that have been opened. A step to a child names its parent's place here, and its lane.
-  std::vector<InstanceNode> instance_nodes_;
-  std::vector<uint32_t> behind_;  // The targets that `skip_to` has still to open.
+  std::vector<uint32_t> behind_;  // The nodes that `skip_to` has still to open.
   SiteSet visited_;
   const BvhNode* nodes_ = nullptr;
   const SceneMap::Targets* targets_ = nullptr;
@@ -88,7 +71,7 @@ class Itinerary {
   StepQueue steps_;
   float entry_ = 0;  // Of the step last chosen.
   uint32_t due_count_ = 0;
-  // Nodes of the world that the ray enters at `entry_`. The first is the target last chosen.
+  // Nodes that the ray enters at `entry_`. The first is the target last chosen.
   std::array<uint32_t, 40> due_;
 };
 
@@ -108,7 +91,7 @@ inline void Itinerary::open_node(float limit) {
   const CrossedChildren crossed = cross_children(nodes_[index], ray_->slab, limit);
   const __m256i targets = load_words(targets_[index].of_lane.data());
   const __m256i is_node = _mm256_cmpeq_epi32(
-      _mm256_min_epu32(targets, _mm256_set1_epi32(SceneMap::kToInstance - 1)), targets);
+      _mm256_min_epu32(targets, _mm256_set1_epi32(SceneMap::kToSite - 1)), targets);
   const Float8 entry = broadcast(entry_);
   __m256i at_once =
       _mm256_castps_si256(_mm256_cmp_ps(crossed.entries, entry, _CMP_LE_OQ)) & is_node;
@@ -124,15 +107,11 @@ inline bool Itinerary::choose(float limit) {
   const bool is_in_reach = entry <= limit;
   entry_ = entry;
   due_[0] = target;
-  due_count_ = uint32_t{target < SceneMap::kToInstance} & uint32_t{is_in_reach};
+  due_count_ = uint32_t{target < SceneMap::kToSite} & uint32_t{is_in_reach};
   return is_in_reach;
 }
 
-inline Site Itinerary::arrive(float limit) {
-  if (due_[0] < SceneMap::kToSite) {
-    open_in_instance(due_[0], limit);
-    return kNoSite;
-  }
+inline Site Itinerary::arrive() {
   const Site site = due_[0] - SceneMap::kToSite;
   return visited_.insert(site) ? site : kNoSite;
 }

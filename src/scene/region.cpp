@@ -7,7 +7,7 @@
 namespace ferry {
 namespace {
 
-constexpr std::string_view kTag = "FerryRg1";
+constexpr std::string_view kTag = "FerryRg2";
 
 template <typename Arrays, typename Visit>
 void for_each_array(Arrays& region, Visit visit) {
@@ -20,11 +20,14 @@ void for_each_array(Arrays& region, Visit visit) {
   visit(region.bindings);
   visit(region.instance_nodes);
   visit(region.instances);
+  visit(region.cut_instance_nodes);
+  visit(region.cut_instances);
 }
 
 void check(const Region& region, const SectionReader& reader) {
   reader.require(is_sound_bvh(region.triangle_nodes, region.triangles.size()) &&
-                     is_sound_bvh(region.instance_nodes, region.instances.size()),
+                     is_sound_bvh(region.instance_nodes, region.instances.size()) &&
+                     is_sound_bvh(region.cut_instance_nodes, region.cut_instances.size(), 1),
                  "a tree leads outside it");
   reader.require(region.uvs.empty() || region.uvs.size() == region.vertices.size(),
                  "its vertices and UVs differ in number");

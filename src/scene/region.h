@@ -53,8 +53,12 @@ struct RegionArrays {
   Array<RegionSurface> surfaces;
   Array<RegionMaterial> materials;
   Array<TextureBinding> bindings;
+  // Instances are in the order of the leaves, one in each. The prototypes of the first kind are
+  // whole, and resident with the region. Those of the second are cut into regions of their own.
   Array<BvhNode> instance_nodes;
-  Array<Instance> instances;  // In the order of the leaves, one in each.
+  Array<Instance> instances;
+  Array<BvhNode> cut_instance_nodes;
+  Array<Instance> cut_instances;
 };
 
 template <typename T>

@@ -6,7 +6,7 @@
 namespace ferry {
 namespace {
 
-constexpr std::string_view kTag = "FerryIx2";
+constexpr std::string_view kTag = "FerryIx3";
 
 struct Header {
   Vec3d origin;
@@ -74,7 +74,6 @@ Bytes encode_index(SceneDescription scene) {
   ScenePart& whole = scene.whole;
   whole.trim_lights();
   std::ranges::sort(whole.lights, {}, &EmissiveTriangle::id);
-  std::ranges::sort(whole.cut_instances, {}, &Instance::id);
   const Tables tables = make_tables(whole);
 
   SectionWriter writer(kTag);

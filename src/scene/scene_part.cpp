@@ -7,7 +7,7 @@
 namespace ferry {
 namespace {
 
-constexpr std::string_view kTag = "FerryPt2";
+constexpr std::string_view kTag = "FerryPt3";
 
 struct RegionHeader {
   BlobId blob;
@@ -51,7 +51,6 @@ LightPrecedence precedence_of(const EmissiveTriangle& light) {
 void ScenePart::join(ScenePart other) {
   append(regions, other.regions);
   append(assets, other.assets);
-  append(cut_instances, other.cut_instances);
   append(lights, other.lights);
   counts += other.counts;
   names.materials.join(other.names.materials);
@@ -69,7 +68,6 @@ Bytes encode_part(const ScenePart& part) {
   SectionWriter writer(kTag);
   writer.add_one(part.counts);
   writer.add(part.assets);
-  writer.add(part.cut_instances);
   writer.add(part.lights);
   part.names.materials.write(writer);
   part.names.objects.write(writer);
@@ -87,7 +85,6 @@ ScenePart decode_part(ByteView blob, const std::string& name) {
   ScenePart part;
   part.counts = reader.next_one<SceneCounts>();
   part.assets = reader.next_copy<Asset>();
-  part.cut_instances = reader.next_copy<Instance>();
   part.lights = reader.next_copy<EmissiveTriangle>();
   part.names = {NameList(reader), NameList(reader)};
   for (uint64_t left = reader.next_one<uint64_t>(); left > 0; --left) {
@@ -98,8 +95,7 @@ ScenePart decode_part(ByteView blob, const std::string& name) {
   const auto has_sound_boxes = [](const RegionSummary& region) {
     return std::ranges::all_of(region.boxes, is_sound);
   };
-  reader.require(std::ranges::all_of(part.regions, has_sound_boxes) &&
-                     std::ranges::all_of(part.cut_instances, is_sound, &Instance::bounds),
+  reader.require(std::ranges::all_of(part.regions, has_sound_boxes),
                  "a box is empty or out of range");
   return part;
 }

@@ -27,8 +27,8 @@ static_assert(sizeof(Asset) == 48);
 struct RegionSummary {
   BlobId blob;
   uint64_t bytes = 0;
-  // Zero for a piece of the world. Else the key of the prototype that was too big to live with its
-  // users and was cut into regions; the boxes are then in its object space.
+  // Zero for a piece of the world. Else the key of the cut prototype that it is a part of, and the
+  // boxes are in that prototype's object space.
   AssetKey prototype = 0;
   std::vector<Box>
       boxes;  // Together they hold every piece of an own box that the region answers for.
@@ -49,8 +49,7 @@ struct SceneCounts {
 struct ScenePart {
   // Neighbours in this order should be neighbours in space: runs of it go to one worker.
   std::vector<RegionSummary> regions;
-  std::vector<Asset> assets;            // Several parts may list the same one.
-  std::vector<Instance> cut_instances;  // Of the prototypes that were cut into regions.
+  std::vector<Asset> assets;  // Several parts may list the same one.
   std::vector<EmissiveTriangle> lights;
   SceneCounts counts;
   SceneNames names;

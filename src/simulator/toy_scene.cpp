@@ -79,17 +79,6 @@ std::vector<Instance> scatter(AssetKey prototype, const Box& bounds, Random& ran
   return instances;
 }
 
-void add_cut_prototype(ScenePart& whole, Random& random, BlobSink& blobs) {
-  Box bounds;
-  for (RegionSummary& region :
-       bake_part(crates(6, 1.5f, random), {}, {}, kRegionSize, blobs).regions) {
-    for (const Box& box : region.boxes) bounds.add(box);
-    region.prototype = kCutPrototype;
-    whole.regions.push_back(std::move(region));
-  }
-  whole.cut_instances = scatter(kCutPrototype, bounds, random);
-}
-
 void add_index(ToyScene& scene, SceneDescription description) {
   Bytes index = encode_index(std::move(description));
   scene.blobs.put(index);
@@ -104,9 +93,12 @@ ToyScene bake_yard(std::string name, uint32_t crate_count, uint32_t mural_side) 
   meshes.push_back(crate(crate_count + 2, {0, 2, -10}, {12, 2, 0.5f}, random));
 
   const BakedPrototype small = bake_prototype(kSmallPrototype, crates(2, 1, random), scene.blobs);
-  ScenePart whole = bake_part(meshes, scatter(kSmallPrototype, small.bounds, random), {&small, 1},
-                              kRegionSize, scene.blobs);
-  add_cut_prototype(whole, random, scene.blobs);
+  std::vector<Instance> instances = scatter(kSmallPrototype, small.bounds, random);
+  ScenePart whole;
+  const BakedPrototype cut =
+      bake_cut_prototype(kCutPrototype, crates(6, 1.5f, random), kRegionSize, scene.blobs, whole);
+  std::ranges::copy(scatter(kCutPrototype, cut.bounds, random), std::back_inserter(instances));
+  whole.join(bake_part(meshes, instances, std::array{small, cut}, kRegionSize, scene.blobs));
 
   Random paint(0);
   whole.assets = {small.asset,

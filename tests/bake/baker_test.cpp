@@ -101,7 +101,7 @@ TEST(Baker, KeepsTheDetailOfAFarScene) {
   for (const RegionVertex& vertex : region.vertices) {
     EXPECT_NEAR(std::abs(vertex.position.x + baked.scene.origin.x - offset.x), 0.01, 1e-6);
   }
-  EXPECT_NEAR(region.instances[0].position.z + baked.scene.origin.z, offset.z, 1e-6);
+  EXPECT_NEAR(region.instances[0].pose.position.z + baked.scene.origin.z, offset.z, 1e-6);
 }
 
 TEST(Baker, AMirrorKeepsTheOutsideOutside) {
@@ -180,10 +180,10 @@ TEST(Baker, PlacesAnInstanceAlikeWhetherOrNotItsPrototypeIsCut) {
   scene.place(1, 5, Transform::rotate(30, {1, 2, 3}));
   const Baked cut(scene, kSmallRegions);
   const Baked whole(scene, {.region_size = kGigabyte});
-  ASSERT_EQ(cut.scene.whole.cut_instances.size(), 1);
-  EXPECT_GT(cut.scene.whole.regions.size(), 5);
-  for (const RegionSummary& region : cut.scene.whole.regions) EXPECT_EQ(region.prototype, 5);
-  EXPECT_EQ(cut.scene.whole.cut_instances[0].bounds,
+  const std::vector<RegionSummary>& regions = cut.scene.whole.regions;
+  EXPECT_GT(regions.size(), 5);
+  for (const RegionSummary& part : std::span(regions).subspan(1)) EXPECT_EQ(part.prototype, 5);
+  EXPECT_EQ(cut.open(regions[0].blob).cut_instances[0].bounds,
             whole.open(whole.scene.whole.regions.at(0).blob).instances[0].bounds);
 }
 
@@ -195,7 +195,6 @@ TEST(Baker, KeepsAForestOutOfTheMapAndTheLightTableFull) {
   scene.place(1'000'000, 6, Transform::translate({0, 50, 0}));
   const Baked baked(scene, {128 * kMegabyte, 64 * kKilobyte});
   const ScenePart& whole = baked.scene.whole;
-  EXPECT_TRUE(whole.cut_instances.empty());
   EXPECT_LT(whole.regions.size(), 1500);
   EXPECT_EQ(whole.counts.emissive_triangles, 300'000 * uint64_t{20'000} + 200);
   EXPECT_EQ(whole.lights.size(), kMaxTableLights);

@@ -30,12 +30,13 @@ void read_tile_state(ByteView body) {
 void read_rays(ByteView records) {
   const RayRecord::Extent extent = RayRecord::measure(records, records.size());
   size_t rays = 0;
+  CarriedInstances carried;
   for (ByteReader reader(records); !reader.empty(); ++rays) {
     PathRay path;
     ShadowRay shadow;
     Hit hit;
-    RayRecord::is_shadow(reader) ? RayRecord::read(reader, shadow)
-                                 : RayRecord::read(reader, path, hit);
+    RayRecord::is_shadow(reader) ? RayRecord::read(reader, shadow, carried)
+                                 : RayRecord::read(reader, path, hit, carried);
   }
   FERRY_ASSERT(extent.bytes == records.size() && extent.rays == rays);
 }

@@ -132,8 +132,8 @@ BruteForce::Closest BruteForce::closest(const Ray& ray) const {
   search(scene_.meshes, ray, 0, {});
   for (const Instance& instance : instances_) {
     if (const std::optional<Span> inside = pass_box(ray, instance.bounds)) {
-      const Ray local = {instance.to_object * (ray.origin - instance.position),
-                         instance.to_object * ray.direction};
+      const Ray local = {instance.pose.to_object * (ray.origin - instance.pose.position),
+                         instance.pose.to_object * ray.direction};
       search(scene_.prototypes.at(instance.prototype), local, instance.id, *inside);
     }
   }

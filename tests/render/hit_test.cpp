@@ -24,32 +24,21 @@ class Traced {
   bool is_occluded(const Ray& ray, float distance) { return tracer_.is_occluded(ray, distance); }
   SurfacePoint point(const Ray& ray, const Hit& hit) {
     PerLane<HitTriangle> triangles;
-    triangles.fill(HitTriangle(site(hit.site), hit));
+    triangles.fill(HitTriangle(tracer_.geometry_of(hit), hit));
     const SurfacePoints all = Surfaces(triangles, {widen(ray.origin), widen(ray.direction)}).point;
     return {in_lane(all.position, 0), in_lane(all.normal, 0), all.clearance[0]};
   }
 
-  // Without the map: every site, from the last to the first.
+  // Without the map: every site, from the last to the first. No prototype may be cut.
   Hit closest_of_all_sites(const Ray& ray) {
-    const SceneMap& map = scene_.index()->map();
-    std::vector<bool> is_of_prototype(region_count());
     Hit hit;
-    for (Site next = map.site_count(); next-- > 0;) {
-      const auto [region, instance] = map.locate(next);
-      if (instance != nullptr) is_of_prototype[region] = true;
-      if (instance != nullptr || !is_of_prototype[region]) {
-        intersect(site(next), TriangleRay(ray), hit);
-      }
-    }
+    for (Site next = region_count(); next-- > 0;)
+      intersect({next, nullptr, reader_.get(next)}, TriangleRay(ray), hit);
     return hit;
   }
+  bool has_parts() const { return scene_.index()->map().is_part(region_count() - 1); }
 
  private:
-  SiteGeometry site(Site number) {
-    const SceneMap::Location location = scene_.index()->map().locate(number);
-    return {number, location.instance, reader_.get(location.region)};
-  }
-
   BakedScene scene_;
   Frame frame_;
   RegionCache regions_;
@@ -126,7 +115,8 @@ TEST_P(Hits, EqualBruteForceHoweverTheSceneIsCut) {
     const BruteForce::Closest expected = brute_force.closest(ray);
     tied += expected.ties > 0 ? 1 : 0;
     for (Traced& cut : cuts) {
-      const Hit hit = number % 50 == 0 ? cut.closest_of_all_sites(ray) : cut.closest(ray);
+      const bool without_map = number % 50 == 0 && !cut.has_parts();
+      const Hit hit = without_map ? cut.closest_of_all_sites(ray) : cut.closest(ray);
       ASSERT_EQ(std::pair(hit.distance, hit.id), std::pair(expected.distance, expected.id))
           << describe(ray) << " in " << cut.region_count() << " regions";
     }

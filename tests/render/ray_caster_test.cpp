@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include <deque>
+
 #include "base/units.h"
 #include "brute_force.h"
 #include "support/hostile_scene.h"
@@ -13,13 +15,25 @@ namespace {
 class Machine final : private RegionGate {
  public:
   Machine(const BakedScene& scene, uint64_t budget, uint32_t number = 0, uint32_t machines = 1)
-      : cache_(*scene.index(), scene, budget),
+      : map_(scene.index()->map()),
+        cache_(*scene.index(), scene, budget),
         reader_(cache_),
         caster_(scene.index()->map(), reader_, *this),
         number_(number),
         machines_(machines) {}
 
   void cast(std::span<Cast> casts) { caster_.cast(casts); }
+  // As a worker does when it forwards a ray.
+  void send(Cast& cast, Machine& to) {
+    CarriedInstances& carried = caster_.carried();
+    if (const Pose* pose =
+            cast.goal == Goal::kClosestHit ? carried.pose_of(cast.hit, map_) : nullptr)
+      cast.hit.instance = to.caster_.carried().add(Pose(*pose));
+    if (cast.cursor.instances != Cursor::kNoInstances)
+      cast.cursor.instances =
+          to.caster_.carried().add(PendingInstances(carried.pending(cast.cursor.instances)));
+  }
+  Site next_site(const Cast& cast) const { return caster_.next_site(cast); }
   size_t visits() const { return visits_; }
 
  private:
@@ -29,6 +43,7 @@ class Machine final : private RegionGate {
     return &reader_.get(region);
   }
 
+  const SceneMap& map_;
   RegionCache cache_;
   RegionCache::Reader reader_;
   RayCaster caster_;
@@ -81,7 +96,30 @@ TEST_P(RaysTogether, EqualBruteForceEvenWhileRegionsAreEvicted) {
   }
 }
 
-TEST_P(RaysTogether, PassBetweenMachinesAndVisitNoSiteTwice) {
+TEST_P(RaysTogether, GoToTheHolderOfEachRegionThatTheyNeed) {
+  for (const uint64_t budget : {kGigabyte, 2 * kKilobyte}) {
+    constexpr uint32_t kMachines = 5;
+    std::deque<Machine> machines;
+    for (uint32_t number = 0; number < kMachines; ++number)
+      machines.emplace_back(scene_, budget, number, kMachines);
+    std::vector<Cast> outcomes = casts_;
+    machines[0].cast(outcomes);
+    for (Cast& cast : outcomes) {
+      for (Machine* at = &machines[0]; cast.cursor.site != kNoSite;) {
+        Machine& holder = machines[at->next_site(cast) % kMachines];
+        ASSERT_NE(&holder, at);
+        std::exchange(at, &holder)->send(cast, holder);
+        holder.cast({&cast, 1});
+      }
+    }
+    check(outcomes);
+  }
+}
+
+// Among cut prototypes a ray may search a part early, and may return to a region for its instances.
+using RaysAmongWholePrototypes = RaysTogether;
+
+TEST_P(RaysAmongWholePrototypes, PassBetweenMachinesAndVisitNoSiteTwice) {
   Machine whole(scene_, kGigabyte);
   std::vector<Cast> outcomes = casts_;
   whole.cast(outcomes);
@@ -102,16 +140,23 @@ TEST_P(RaysTogether, PassBetweenMachinesAndVisitNoSiteTwice) {
 TEST_P(RaysTogether, SurviveACursorThatIsNotOnItsWay) {
   Machine machine(scene_, kGigabyte);
   std::vector<Cast> outcomes = casts_;
-  outcomes[100].cursor.site = scene_.index()->map().site_count();
+  outcomes[100].cursor.site = scene_.index()->map().region_count();
   EXPECT_THROW(machine.cast(outcomes), Failure);
   outcomes = casts_;
   machine.cast(outcomes);
   check(outcomes);
 }
 
+std::string name_of(const ::testing::TestParamInfo<Cut>& cut) {
+  return fmt::format("{}{}", cut.param.cuts_prototypes ? "Parts" : "Whole", cut.param.region_size);
+}
+
 INSTANTIATE_TEST_SUITE_P(, RaysTogether,
-                         ::testing::Values(Cut{16 * kKilobyte}, Cut{kKilobyte, true}),
-                         [](const auto& cut) { return cut.index == 0 ? "Coarse" : "Fine"; });
+                         ::testing::Values(Cut{16 * kKilobyte}, Cut{16 * kKilobyte, true},
+                                           Cut{kKilobyte, true}),
+                         name_of);
+INSTANTIATE_TEST_SUITE_P(, RaysAmongWholePrototypes,
+                         ::testing::Values(Cut{16 * kKilobyte}, Cut{kKilobyte}), name_of);
 
 }  // namespace
 }  // namespace ferry::testing

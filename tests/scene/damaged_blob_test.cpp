@@ -66,7 +66,7 @@ TEST(DamagedBlob, OfTheIndexIsRefusedOrHarmless) {
       const TriangleRay ray(ray_through({}, random_direction(random)));
       itinerary.start(index.map(), ray);
       for (Site site; (site = itinerary.next(kInfinity)) != kNoSite;) {
-        ASSERT_LT(index.map().locate(site).region, index.regions().size());
+        ASSERT_LT(site, index.regions().size());
       }
     }
   });
@@ -75,6 +75,13 @@ TEST(DamagedBlob, OfTheIndexIsRefusedOrHarmless) {
 TEST(DamagedBlob, AnIndexWhoseOriginIsOutOfRangeIsRefused) {
   for (const double far : {1e200, std::nan("")})
     EXPECT_THROW(SceneIndex(encode_index({{}, {0, far, 0}, {{"a", "{}"}}}), "index"), BadInput);
+}
+
+TEST(DamagedBlob, AnInstanceOfAPrototypeThatTheMapLacksIsRefused) {
+  const ScenePart whole{.regions = {{.prototype = 3, .boxes = {{{0, 0, 0}, {1, 1, 1}}}}}};
+  const SceneIndex index(encode_index({whole, {}, {{"a", "{}"}}}), "index");
+  EXPECT_EQ(index.map().tree_of_prototype(3), index.map().tree_of_region(0));
+  for (const AssetKey key : {0, 2, 4}) EXPECT_THROW(index.map().tree_of_prototype(key), BadInput);
 }
 
 TEST(DamagedBlob, PartsThatDoNotAddUpMakeNoIndex) {
@@ -86,7 +93,6 @@ TEST(DamagedBlob, PartsThatDoNotAddUpMakeNoIndex) {
   EXPECT_THROW(index_of({.regions = {{.boxes = {{{0, std::nanf(""), 0}, {}}}}}}), BadInput);
   EXPECT_THROW(index_of({.regions = {{.boxes = {box}, .assets = {1}}}}), BadInput);
   EXPECT_THROW(index_of({.assets = {{1, {1, 1}}, {1, {2, 2}}}}), BadInput);
-  EXPECT_THROW(index_of({.cut_instances = {{1, 2, box}}}), BadInput);
 }
 
 }  // namespace

@@ -33,16 +33,14 @@ class Itineraries : public ::testing::Test {
 
 TEST_F(Itineraries, NameEachSiteOnceAndFewOfThem) {
   size_t total = 0;
-  size_t in_instances = 0;
   for (int number = 0; number < 5000; ++number) {
     const std::vector<Site> sites = sites_before(next_ray(number), kInfinity);
     ASSERT_EQ(std::set(sites.begin(), sites.end()).size(), sites.size());
     total += sites.size();
-    for (const Site site : sites) in_instances += map_.locate(site).instance != nullptr ? 1 : 0;
+    for (const Site site : sites) ASSERT_FALSE(map_.is_part(site));
   }
-  EXPECT_GT(in_instances, 5000);
-  EXPECT_GT(total - in_instances, 5000);
-  EXPECT_LT(total, 5000 * map_.site_count() / 10);
+  EXPECT_GT(total, 5000);
+  EXPECT_LT(total, 5000 * map_.region_count() / 10);
 }
 
 TEST_F(Itineraries, ALimitOnlyCutsTheEndOff) {

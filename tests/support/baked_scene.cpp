@@ -41,18 +41,16 @@ ScenePart BakedScene::bake_with_whole_prototypes(const SourceScene& source, uint
   return whole;
 }
 
-// Leaves the prototypes' emitters out of the light table.
 ScenePart BakedScene::bake_with_cut_prototypes(const SourceScene& source, uint64_t region_size) {
-  ScenePart whole = bake_part(source.meshes, {}, {}, region_size, *this);
+  ScenePart parts;
+  std::vector<BakedPrototype> prototypes;
+  std::vector<Instance> instances;
   for (const auto& [key, meshes] : source.prototypes) {
-    Box bounds;
-    for (RegionSummary& region : bake_part(meshes, {}, {}, region_size, *this).regions) {
-      for (const Box& box : region.boxes) bounds.add(box);
-      region.prototype = key;
-      whole.regions.push_back(std::move(region));
-    }
-    place_all(source, key, bounds, whole.cut_instances);
+    prototypes.push_back(bake_cut_prototype(key, meshes, region_size, *this, parts));
+    place_all(source, key, prototypes.back().bounds, instances);
   }
+  ScenePart whole = bake_part(source.meshes, instances, prototypes, region_size, *this);
+  whole.join(std::move(parts));
   return whole;
 }
 

@@ -11,19 +11,30 @@ enum Tag : uint8_t {
   kHasGroup = 8,  // Of a shadow ray.
   kShadow = 16,
   kHasPassed = 32,
+  kHasTrailer = 64,
 };
+
+// The first byte of a trailer.
+enum TrailerTag : uint8_t {
+  kCrossingCount = 15,
+  kHasPose = 16,
+  kHasRest = 32,
+};
+static_assert(PendingInstances::kMaxCrossings <= kCrossingCount);
+constexpr size_t kCrossingBytes = offsetof(Crossing, entry) + sizeof(Crossing::entry);
 
 // From a path's throughput to its end.
 constexpr size_t kStateOffset = offsetof(PathRay, throughput);
 constexpr size_t kStateBytes = offsetof(PathRay, unused) - kStateOffset;
 static_assert(kMaxBounces <= 0xff);
 
-// Zero if no record has such a tag.
+// Zero if no record has such a tag. Of a trailer, only the first byte is counted.
 constexpr size_t size_of(uint8_t tag) {
-  if (tag >= 2 * kHasPassed || (tag & (kHasPassed | kHasClear)) == kHasPassed) return 0;
+  if (tag >= 2 * kHasTrailer || (tag & (kHasPassed | kHasClear)) == kHasPassed) return 0;
   const size_t number = (tag & kWide) != 0 ? 4 : 2;
   const size_t common = 1 + number + ((tag & kHasClear) != 0 ? 2 : 0) +
-                        ((tag & kHasPassed) != 0 ? 4 : 0) + sizeof(Pixel);
+                        ((tag & kHasPassed) != 0 ? 4 : 0) + ((tag & kHasTrailer) != 0 ? 1 : 0) +
+                        sizeof(Pixel);
   const bool has_end = (tag & kHasEnd) != 0;
   if ((tag & kShadow) != 0)
     return common + sizeof(Ray) + sizeof(Rgb) + (has_end ? 4 : 0) +
@@ -39,10 +50,22 @@ constexpr auto kSizes = [] {
   return sizes;
 }();
 
+// After its first byte.
+size_t size_of_trailer(uint8_t tag) {
+  const size_t crossings = tag & kCrossingCount;
+  if (tag >= 2 * kHasRest || crossings > PendingInstances::kMaxCrossings)
+    throw BadInput("a ray's instances are of no known kind");
+  return ((tag & kHasPose) != 0 ? sizeof(Pose) : 0) +
+         ((tag & kHasRest) != 0 ? sizeof(InstanceCursor) : 0) + crossings * kCrossingBytes;
+}
+
 size_t checked_size(ByteView records) {
   if (records.empty() || kSizes[records[0]] == 0) throw BadInput("a ray is of no known kind");
-  if (kSizes[records[0]] > records.size()) throw BadInput("a ray is cut short");
-  return kSizes[records[0]];
+  size_t size = kSizes[records[0]];
+  if ((records[0] & kHasTrailer) != 0 && size <= records.size())
+    size += size_of_trailer(records[size - 1]);
+  if (size > records.size()) throw BadInput("a ray is cut short");
+  return size;
 }
 
 // Numbers travel one higher, so that "none" is zero and fits in two bytes.
@@ -57,12 +80,23 @@ uint8_t tag_for(Cursor cursor) {
   return kHasClear | (cursor.passed > 0 ? kHasPassed : 0);
 }
 
+// Zero if the ray needs no trailer.
+uint8_t trailer_tag_for(RayRecord::Instances instances) {
+  const PendingInstances* pending = instances.pending;
+  const uint8_t pose = instances.hit != nullptr ? kHasPose : 0;
+  if (pending == nullptr) return pose;
+  return pose | pending->count | (pending->rest.place != InstanceCursor::kEnd ? kHasRest : 0);
+}
+
 // These two move through a record whose size has been settled, and so check nothing.
 class Packer {
  public:
-  Packer(Bytes& out, int tag) : is_wide_((tag & kWide) != 0) {
-    out.resize(out.size() + kSizes[tag]);
-    next_ = out.data() + out.size() - kSizes[tag];
+  Packer(Bytes& out, int tag, RayRecord::Instances instances)
+      : is_wide_((tag & kWide) != 0), instances_(instances), trailer_(trailer_tag_for(instances)) {
+    if (trailer_ != 0) tag |= kHasTrailer;
+    const size_t size = kSizes[tag] + size_of_trailer(trailer_);
+    out.resize(out.size() + size);
+    next_ = out.data() + out.size() - size;
     put(static_cast<uint8_t>(tag));
   }
 
@@ -80,9 +114,19 @@ class Packer {
       put(static_cast<uint16_t>(std::bit_cast<uint32_t>(cursor.clear) >> 16));
     if ((tag_for(cursor) & kHasPassed) != 0) put(cursor.passed);
   }
+  void put_trailer() {
+    if (trailer_ == 0) return;
+    put(trailer_);
+    if ((trailer_ & kHasPose) != 0) put(*instances_.hit);
+    if ((trailer_ & kHasRest) != 0) put(instances_.pending->rest);
+    for (int i = 0; i < (trailer_ & kCrossingCount); ++i)
+      put(&instances_.pending->slots[i], kCrossingBytes);
+  }
 
  private:
   const bool is_wide_;
+  const RayRecord::Instances instances_;
+  const uint8_t trailer_;
   uint8_t* next_;
 };
 
@@ -109,6 +153,18 @@ class Unpacker {
             has(kHasClear) ? std::bit_cast<float>(uint32_t{get<uint16_t>()} << 16) : kInfinity,
             has(kHasPassed) ? get<float>() : 0};
   }
+  // Returns the number of the ray's pending instances.
+  uint32_t get_trailer(CarriedInstances& carried, uint32_t& pose) {
+    if (!has(kHasTrailer)) return Cursor::kNoInstances;
+    const auto trailer = get<uint8_t>();
+    if ((trailer & kHasPose) != 0) pose = carried.add(get<Pose>());
+    if ((trailer & (kHasRest | kCrossingCount)) == 0) return Cursor::kNoInstances;
+    PendingInstances pending;
+    if ((trailer & kHasRest) != 0) pending.rest = get<InstanceCursor>();
+    pending.count = trailer & kCrossingCount;
+    for (uint32_t i = 0; i < pending.count; ++i) get(&pending.slots[i], kCrossingBytes);
+    return carried.add(pending);
+  }
 
  private:
   const uint8_t* next_;
@@ -117,11 +173,15 @@ class Unpacker {
 
 }  // namespace
 
-void RayRecord::write(Bytes& out, const PathRay& path, const Hit& hit, Cursor cursor) {
+void RayRecord::write(Bytes& out, const PathRay& path, const Hit& hit, Cursor cursor,
+                      Instances instances) {
   const bool has_hit = hit.site != kNoSite;
-  Packer record(out, tag_for(cursor) |
-                         width_for(cursor.site, hit.site, hit.triangle, hit.instance) |
-                         (has_hit ? kHasEnd : 0) | (path.bounce == 0 ? kFromCamera : 0));
+  // The number of a pose means nothing to another tracer.
+  const uint32_t instance = instances.hit != nullptr ? Hit::kNone : hit.instance;
+  Packer record(out,
+                tag_for(cursor) | width_for(cursor.site, hit.site, hit.triangle, instance) |
+                    (has_hit ? kHasEnd : 0) | (path.bounce == 0 ? kFromCamera : 0),
+                instances);
   record.put_cursor(cursor);
   record.put(path.pixel);
   record.put(path.sample);
@@ -130,32 +190,37 @@ void RayRecord::write(Bytes& out, const PathRay& path, const Hit& hit, Cursor cu
     record.put(static_cast<uint8_t>(path.bounce));
     record.put(reinterpret_cast<const uint8_t*>(&path) + kStateOffset, kStateBytes);
   }
-  if (!has_hit) return;
-  record.put(hit.id);
-  record.put(hit.distance);
-  for (const uint32_t number : {hit.site, hit.triangle, hit.instance}) record.put_number(number);
+  if (has_hit) {
+    record.put(hit.id);
+    record.put(hit.distance);
+    for (const uint32_t number : {hit.site, hit.triangle, instance}) record.put_number(number);
+  }
+  record.put_trailer();
 }
 
-void RayRecord::write(Bytes& out, const ShadowRay& shadow, Cursor cursor) {
+void RayRecord::write(Bytes& out, const ShadowRay& shadow, Cursor cursor, Instances instances) {
   const bool ends = shadow.distance != kInfinity;
-  Packer record(out, kShadow | tag_for(cursor) | width_for(cursor.site) | (ends ? kHasEnd : 0) |
-                         (shadow.light.group != 0 ? kHasGroup : 0));
+  Packer record(out,
+                kShadow | tag_for(cursor) | width_for(cursor.site) | (ends ? kHasEnd : 0) |
+                    (shadow.light.group != 0 ? kHasGroup : 0),
+                instances);
   record.put_cursor(cursor);
   record.put(shadow.pixel);
   record.put(shadow.ray);
   record.put(shadow.light.color);
   if (shadow.light.group != 0) record.put(shadow.light.group);
   if (ends) record.put(shadow.distance);
+  record.put_trailer();
 }
 
 bool RayRecord::is_shadow(const ByteReader& reader) {
   return !reader.empty() && (reader.rest()[0] & kShadow) != 0;
 }
 
-Cursor RayRecord::read(ByteReader& reader, PathRay& path, Hit& hit) {
+Cursor RayRecord::read(ByteReader& reader, PathRay& path, Hit& hit, CarriedInstances& carried) {
   FERRY_ASSERT(!is_shadow(reader));
   Unpacker record(reader);
-  const Cursor cursor = record.get_cursor();
+  Cursor cursor = record.get_cursor();
   path = {};
   path.pixel = record.get<Pixel>();
   path.sample = record.get<uint16_t>();
@@ -171,18 +236,21 @@ Cursor RayRecord::read(ByteReader& reader, PathRay& path, Hit& hit) {
     for (uint32_t* number : {&hit.site, &hit.triangle, &hit.instance})
       *number = record.get_number();
   }
+  cursor.instances = record.get_trailer(carried, hit.instance);
   return cursor;
 }
 
-Cursor RayRecord::read(ByteReader& reader, ShadowRay& shadow) {
+Cursor RayRecord::read(ByteReader& reader, ShadowRay& shadow, CarriedInstances& carried) {
   FERRY_ASSERT(is_shadow(reader));
   Unpacker record(reader);
-  const Cursor cursor = record.get_cursor();
+  Cursor cursor = record.get_cursor();
   shadow.pixel = record.get<Pixel>();
   shadow.ray = record.get<Ray>();
   shadow.light.color = record.get<Rgb>();
   shadow.light.group = record.has(kHasGroup) ? record.get<LightGroup>() : 0;
   shadow.distance = record.has(kHasEnd) ? record.get<float>() : kInfinity;
+  uint32_t no_pose = 0;
+  cursor.instances = record.get_trailer(carried, no_pose);
   return cursor;
 }
 

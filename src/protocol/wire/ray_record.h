@@ -1,5 +1,6 @@
 #pragma once
 
+#include "render/carried_instances.h"
 #include "scene/itinerary.h"
 #include "store/byte_stream.h"
 
@@ -13,21 +14,34 @@ namespace ferry {
 //
 // A path's best hit so far adds 18, and a cursor's `clear` adds 2 unless it is infinite; it is
 // rounded down. Its `passed` adds 4 unless it is zero. Sites and places take two bytes each, or
-// four if any needs it. Readers throw BadInput on what is malformed.
+// four if any needs it.
+//
+// A ray among the instances of cut prototypes has a trailer: one byte that says what follows, 52
+// for the pose of its hit, 8 for its place in the region's list, and 76 for each crossing.
+//
+// Readers throw BadInput on what is malformed.
 struct RayRecord {
   struct Extent {
     size_t bytes = 0;
     size_t rays = 0;
   };
 
-  static void write(Bytes& out, const PathRay& path, const Hit& hit, Cursor cursor);
-  static void write(Bytes& out, const ShadowRay& shadow, Cursor cursor);
+  // What a ray has of its tracer's CarriedInstances. Either may be null.
+  struct Instances {
+    const Pose* hit;
+    const PendingInstances* pending;
+  };
+
+  static void write(Bytes& out, const PathRay& path, const Hit& hit, Cursor cursor,
+                    Instances instances = {});
+  static void write(Bytes& out, const ShadowRay& shadow, Cursor cursor, Instances instances = {});
 
   static bool is_shadow(const ByteReader& reader);
   // A cursor that names no site means that the hit is final or, if there is none, that the ray has
   // yet to be cast. Of a camera ray, only the pixel and the sample are filled in.
-  static Cursor read(ByteReader& reader, PathRay& path, Hit& hit);
-  static Cursor read(ByteReader& reader, ShadowRay& shadow);
+  // Its instances are added to `carried`, and the hit and the cursor get their numbers there.
+  static Cursor read(ByteReader& reader, PathRay& path, Hit& hit, CarriedInstances& carried);
+  static Cursor read(ByteReader& reader, ShadowRay& shadow, CarriedInstances& carried);
 
   // The fewest whole records that have `bytes` between them, or else all.
   static Extent measure(ByteView records, size_t bytes);

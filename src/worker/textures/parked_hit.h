@@ -14,6 +14,7 @@ struct ParkedHit {
   PathRay path;
   Hit hit;
   std::vector<TexelRead> reads;
+  std::optional<Pose> pose;  // If the hit is in a part of a cut prototype.
 
   size_t memory() const { return 2 * sizeof(ParkedHit) + allocated_bytes(reads); }
 };

@@ -7,9 +7,9 @@ void Bundle::add(const Ticket& ticket, ByteView records, size_t count) {
   note_added(ticket, records.size(), count);
 }
 
-void Bundle::add(const Ticket& ticket, const PathRay& path, const Hit& hit) {
+void Bundle::add(const Ticket& ticket, const PathRay& path, const Hit& hit, const Pose* pose) {
   const size_t before = rays_.size();
-  RayRecord::write(rays_, path, hit, {});
+  RayRecord::write(rays_, path, hit, {}, {.hit = pose});
   note_added(ticket, rays_.size() - before, 1);
 }
 

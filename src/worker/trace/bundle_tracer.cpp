@@ -12,7 +12,8 @@ constexpr size_t kMostWaiting = 4096;
 // A hit may have come from another worker.
 bool has_hit(const SiteGeometry& geometry, const Hit& hit) {
   const Region& region = geometry.region.geometry();
-  if (hit.instance == Hit::kNone) return hit.triangle < region.triangles.size();
+  if (geometry.pose != nullptr || hit.instance == Hit::kNone)
+    return hit.triangle < region.triangles.size();
   return hit.instance < region.instances.size() &&
          hit.triangle <
              geometry.region.prototype(region.instances[hit.instance].prototype).triangles.size();
@@ -50,6 +51,7 @@ TraceOutput BundleTracer::trace(std::span<const Bundle> bundles, const Routes& r
     give_up(bundles, error);
   }
   regions_.let_go();
+  caster_.carried().clear();
   output_.hops = outbox_.forwarded();
   output_.post = outbox_.take();
   output_.visits = visits_.take();
@@ -87,7 +89,7 @@ std::optional<uint32_t> BundleTracer::first_region_if_abroad(const Ray& ray) {
   const Site site = scout_.next(kInfinity);
   if (site == kNoSite || route_to(site) == self_ || route_to(site) == kNoWorker)
     return std::nullopt;
-  return map_.locate(site).region;
+  return site;
 }
 
 void BundleTracer::unpack(Attempt attempt, ByteView records) {
@@ -96,13 +98,13 @@ void BundleTracer::unpack(Attempt attempt, ByteView records) {
   Hit hit;
   for (ByteReader reader(records); !reader.empty(); run_waves_of(kRaysPerWave)) {
     if (RayRecord::is_shadow(reader)) {
-      const Cursor cursor = RayRecord::read(reader, shadow);
+      const Cursor cursor = RayRecord::read(reader, shadow, caster_.carried());
       if (shadow.light.group >= frame_->film.groups().names().size())
         throw Failure("a ray's light is of no group that the shot has");
       shadows_.add(attempt, shadow, Cast::of_shadow(shadow, cursor));
       continue;
     }
-    const Cursor cursor = RayRecord::read(reader, path, hit);
+    const Cursor cursor = RayRecord::read(reader, path, hit, caster_.carried());
     if (path.bounce > frame_->shot.bounces) throw Failure("a ray has bounced too often");
     if (path.bounce == 0) path = start_path(*frame_, path.pixel, path.sample);
     if (cursor.site == kNoSite) {
@@ -142,14 +144,14 @@ void BundleTracer::admit_waiting() {
 void BundleTracer::settle_paths() {
   for (size_t i = 0; i < paths_.size(); ++i) {
     const Cast& cast = paths_.casts[i];
-    if (cast.cursor.site == kNoSite) {
+    const Site next = caster_.next_site(cast);
+    if (next == kNoSite) {
       land(paths_.attempts[i], paths_.records[i], cast.hit);
-    } else if (route_to(cast.cursor.site) == self_) {
-      waiting_.seat(region_of(cast.cursor.site))
-          .paths.add(paths_.attempts[i], paths_.records[i], cast);
+    } else if (route_to(next) == self_) {
+      waiting_.seat(next).paths.add(paths_.attempts[i], paths_.records[i], cast);
     } else {
-      outbox_.forward(paths_.attempts[i], route_to(cast.cursor.site), paths_.records[i], cast.hit,
-                      cast.cursor);
+      outbox_.forward(paths_.attempts[i], route_to(next), paths_.records[i], cast.hit, cast.cursor,
+                      take_instances(cast));
     }
   }
   paths_.clear();
@@ -160,25 +162,37 @@ void BundleTracer::settle_shadows() {
     const Attempt attempt = shadows_.attempts[i];
     const ShadowRay& shadow = shadows_.records[i];
     const Cast& cast = shadows_.casts[i];
-    if (cast.cursor.site == kNoSite) {
+    const Site next = caster_.next_site(cast);
+    if (next == kNoSite) {
       outbox_.add_credit(attempt, 1);
       if (arrives(*frame_, shadow, cast.hit))
         outbox_.add_light(attempt, shadow.pixel, shadow.light);
-    } else if (route_to(cast.cursor.site) == self_) {
-      waiting_.seat(region_of(cast.cursor.site)).shadows.add(attempt, shadow, cast);
+    } else if (route_to(next) == self_) {
+      waiting_.seat(next).shadows.add(attempt, shadow, cast);
     } else {
-      outbox_.forward(attempt, route_to(cast.cursor.site), shadow, cast.cursor);
+      outbox_.forward(attempt, route_to(next), shadow, cast.cursor, take_instances(cast));
     }
   }
   shadows_.clear();
 }
 
+// For a ray that is leaving. They stay valid until any others are added.
+RayRecord::Instances BundleTracer::take_instances(const Cast& cast) {
+  CarriedInstances& carried = caster_.carried();
+  RayRecord::Instances instances{.hit = carried.pose_of(cast.hit, map_)};
+  if (cast.cursor.instances != Cursor::kNoInstances) {
+    instances.pending = &carried.pending(cast.cursor.instances);
+    carried.remove(cast.cursor.instances);
+  }
+  return instances;
+}
+
 void BundleTracer::land(Attempt attempt, const PathRay& path, const Hit& hit) {
+  const Cast cast = Cast::of_path(path.ray, hit);
   if (hit.is_triangle() && route_to(hit.site) != self_)
-    return outbox_.forward(attempt, route_to(hit.site), path, hit, Cursor{});
-  const bool waits = hit.is_triangle() && must_wait_for(region_of(hit.site));
-  (waits ? waiting_.seat(region_of(hit.site)).landed : landed_)
-      .add(attempt, path, Cast::of_path(path.ray, hit));
+    return outbox_.forward(attempt, route_to(hit.site), path, hit, Cursor{}, take_instances(cast));
+  const bool waits = hit.is_triangle() && must_wait_for(hit.site);
+  (waits ? waiting_.seat(hit.site).landed : landed_).add(attempt, path, cast);
 }
 
 void BundleTracer::shade_landed() {
@@ -191,6 +205,8 @@ void BundleTracer::shade_landed() {
     if (landing.lacks_page()) {
       output_.parked.push_back({outbox_.ticket(landed_.attempts[i]), *landing.path, landing.hit,
                                 std::move(landing.reads)});
+      if (const Pose* pose = caster_.carried().pose_of(landing.hit, map_))
+        output_.parked.back().pose = *pose;
     } else {
       carry_on(landed_.attempts[i], landing);
     }
@@ -229,11 +245,9 @@ void BundleTracer::give_up(std::span<const Bundle> bundles, const Error& error) 
   }
 }
 
-WorkerNumber BundleTracer::route_to(Site site) const { return routes_->workers[region_of(site)]; }
-
-uint32_t BundleTracer::region_of(Site site) const {
-  if (site >= map_.site_count()) throw Failure("a ray names a region that the scene lacks");
-  return map_.locate(site).region;
+WorkerNumber BundleTracer::route_to(Site site) const {
+  if (site >= map_.region_count()) throw Failure("a ray names a region that the scene lacks");
+  return routes_->workers[site];
 }
 
 // Of one that this worker traces.
@@ -255,8 +269,7 @@ const ResidentRegion& BundleTracer::resident(uint32_t region) {
 }
 
 SiteGeometry BundleTracer::geometry_of(const Hit& hit) {
-  const SceneMap::Location location = map_.locate(hit.site);
-  const SiteGeometry geometry{hit.site, location.instance, resident(location.region)};
+  const SiteGeometry geometry{hit.site, caster_.carried().pose_of(hit, map_), resident(hit.site)};
   if (!has_hit(geometry, hit)) throw Failure("a ray's hit is not in the region that it names");
   return geometry;
 }

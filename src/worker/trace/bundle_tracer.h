@@ -49,13 +49,13 @@ class BundleTracer final : private ShadingSource, private RegionGate {
   void admit_waiting();
   void settle_paths();
   void settle_shadows();
+  RayRecord::Instances take_instances(const Cast& cast);
   void land(Attempt attempt, const PathRay& path, const Hit& hit);
   void shade_landed();
   void carry_on(Attempt attempt, const Landing& landing);
   void give_up(std::span<const Bundle> bundles, const Error& error);
 
   WorkerNumber route_to(Site site) const;
-  uint32_t region_of(Site site) const;
   bool must_wait_for(uint32_t region);
   const ResidentRegion* enter(uint32_t region) override;
   const ResidentRegion& resident(uint32_t region);

@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include "scene/scene_index.h"
 #include "support/noise.h"
 
 namespace ferry::testing {
@@ -24,11 +25,12 @@ void expect_round_trip(const PathRay& path, const Hit& hit, Site site, size_t by
   Bytes records;
   RayRecord::write(records, path, hit, cursor);
   EXPECT_EQ(records.size(), bytes);
+  CarriedInstances carried;
   ByteReader reader(records);
   ASSERT_FALSE(RayRecord::is_shadow(reader));
   auto path_read = with_random_bits<PathRay>(3);
   auto hit_read = with_random_bits<Hit>(4);
-  EXPECT_EQ(RayRecord::read(reader, path_read, hit_read), cursor);
+  EXPECT_EQ(RayRecord::read(reader, path_read, hit_read, carried), cursor);
   EXPECT_EQ(bits_of(path_read), bits_of(path));
   EXPECT_EQ(bits_of(hit_read), bits_of(hit));
   EXPECT_TRUE(reader.empty());
@@ -59,10 +61,11 @@ TEST(RayRecord, KeepsEveryBitOfAShadowRay) {
     Bytes records;
     RayRecord::write(records, shadow, {cursor, kInfinity});
     EXPECT_EQ(records.size(), bytes);
+    CarriedInstances carried;
     ByteReader reader(records);
     ASSERT_TRUE(RayRecord::is_shadow(reader));
     ShadowRay read;
-    EXPECT_EQ(RayRecord::read(reader, read).site, cursor);
+    EXPECT_EQ(RayRecord::read(reader, read, carried).site, cursor);
     const size_t unpadded = offsetof(ShadowRay, light.group) + sizeof(LightGroup);
     EXPECT_EQ(std::memcmp(&read, &shadow, unpadded), 0);
   }
@@ -72,9 +75,10 @@ TEST(RayRecord, NeverRoundsACursorUp) {
   for (const float clear : {0.f, 1.f, 1.9999f, 3e38f}) {
     Bytes records;
     RayRecord::write(records, ShadowRay{}, {5, clear});
+    CarriedInstances carried;
     ByteReader reader(records);
     ShadowRay shadow;
-    const Cursor cursor = RayRecord::read(reader, shadow);
+    const Cursor cursor = RayRecord::read(reader, shadow, carried);
     EXPECT_LE(cursor.clear, clear);
     EXPECT_GE(cursor.clear, clear * 0.99f);
     EXPECT_TRUE(reader.empty());
@@ -86,17 +90,46 @@ TEST(RayRecord, SaysExactlyHowFarALongItineraryHasGot) {
   Bytes records;
   RayRecord::write(records, ShadowRay{.distance = kInfinity}, cursor);
   EXPECT_EQ(records.size(), 49);
+  CarriedInstances carried;
   ByteReader reader(records);
   ShadowRay shadow;
-  EXPECT_EQ(RayRecord::read(reader, shadow), cursor);
+  EXPECT_EQ(RayRecord::read(reader, shadow, carried), cursor);
+}
+
+TEST(RayRecord, CarriesTheInstancesOfARayToAnotherTracer) {
+  const auto pose = with_random_bits<Pose>(5);
+  PendingInstances pending{.count = 2, .rest = {1.5f, 7}};
+  for (uint32_t i = 0; i < pending.count; ++i)
+    pending.slots[i] = {i + 1, with_random_bits<Pose>(6 + i), {1, 2}, 70'000 + i, 1.25f};
+  Bytes records;
+  RayRecord::write(records, {.bounce = 1}, {7, 1, 0, 9, 100'000}, {5, kInfinity},
+                   {&pose, &pending});
+  EXPECT_EQ(records.size(), 66 + 1 + 52 + 8 + 2 * 76);
+
+  CarriedInstances carried;
+  carried.add(Pose{});
+  ByteReader reader(records);
+  PathRay path;
+  Hit hit;
+  const PendingInstances& read =
+      carried.pending(RayRecord::read(reader, path, hit, carried).instances);
+  const SceneIndex scene(encode_index({{{{.prototype = 1, .boxes = {{{}, {}}}}}}, {}, {{}}}), "a");
+  EXPECT_EQ(bits_of(*carried.pose_of(hit, scene.map())), bits_of(pose));
+  EXPECT_EQ(read.rest, pending.rest);
+  ASSERT_EQ(read.count, 2);
+  for (uint32_t i = 0; i < read.count; ++i)
+    EXPECT_EQ(std::memcmp(&read.slots[i], &pending.slots[i], 76), 0);
+  records.pop_back();
+  EXPECT_THROW(RayRecord::measure(records, 1), BadInput);
 }
 
 TEST(RayRecord, RefusesARecordThatIsCutShortOrOfNoKind) {
   for (const Bytes& records : {Bytes(47, 0), Bytes(65, 2), Bytes(8, 8), Bytes(100, 32)}) {
+    CarriedInstances carried;
     ByteReader reader(records);
     PathRay path;
     Hit hit;
-    EXPECT_THROW(RayRecord::read(reader, path, hit), BadInput);
+    EXPECT_THROW(RayRecord::read(reader, path, hit, carried), BadInput);
     EXPECT_THROW(RayRecord::measure(records, 1), BadInput);
   }
 }

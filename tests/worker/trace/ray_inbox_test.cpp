@@ -28,10 +28,12 @@ Ticket first_ticket(const std::vector<Bundle>& turn) {
 }
 
 Site read_cursor(ByteReader& reader) {
-  if (ShadowRay shadow; RayRecord::is_shadow(reader)) return RayRecord::read(reader, shadow).site;
+  CarriedInstances carried;
+  if (ShadowRay shadow; RayRecord::is_shadow(reader))
+    return RayRecord::read(reader, shadow, carried).site;
   PathRay path;
   Hit hit;
-  return RayRecord::read(reader, path, hit).site;
+  return RayRecord::read(reader, path, hit, carried).site;
 }
 
 using Jobs = std::vector<uint32_t>;

@@ -45,8 +45,9 @@ TEST(TraceOutbox, GivesEveryRayAndResultToItsOwnAttemptAndWorker) {
         return;
       }
       ShadowRay shadow;
+      CarriedInstances carried;
       for (ByteReader reader(run.records); !reader.empty(); --rays[{number, to}])
-        EXPECT_EQ(RayRecord::read(reader, shadow).site, number);
+        EXPECT_EQ(RayRecord::read(reader, shadow, carried).site, number);
     });
     EXPECT_EQ(credit, 40'000);
     for (const auto& [run, missing] : rays) EXPECT_EQ(missing, 0);
