@@ -6,9 +6,8 @@
 #include "worker/leader_link.h"
 #include "worker/status/health.h"
 #include "worker/status/process_metrics.h"
-#include "worker/storage/blob_gc_agent.h"
-#include "worker/storage/blob_lister.h"
 #include "worker/storage/scrubber.h"
+#include "worker/storage/worker_storage.h"
 #include "worker/textures/page_server.h"
 #include "worker/trace/ray_plane.h"
 
@@ -40,14 +39,11 @@ class Worker::Parts {
                            heartbeat.set_blob_changes(blobs_.changes());
                            heartbeat.set_next_job(next_job_);
                          },
-                         [this](const std::string& scene) { return blob_sync_.report(scene); },
+                         [this](const std::string& scene) { return storage_.sync().report(scene); },
                          [this](JobId job) { return report(job); }}),
-        blob_service_(context_),
-        fetcher_(context_, blob_service_),
-        blob_sync_(context_, fetcher_,
-                   [this](const std::string& scene) { link_.touch_scene(scene); }),
+        storage_(context_, [this](const std::string& scene) { link_.touch_scene(scene); }),
         keeper_(context_, disk, [this](JobId job) { on_film_change(job); }),
-        loader_(context_, fetcher_,
+        loader_(context_, storage_.fetcher(),
                 {[this](JobId job) { on_loader_change(job); },
                  [this] { rays_.replicators().follow_loader(); }}),
         rays_(context_, loader_, keeper_, router_),
@@ -55,7 +51,6 @@ class Worker::Parts {
         part_maker_(context_, loader_),
         bakes_(context_, disk, loader_),
         scrubber_(context_, loader_),
-        gc_agent_(context_, blob_sync_),
         health_(context_, disk, keeper_.store(), rays_.meter()) {
     for (const JobId job : keeper_.store().jobs()) {
       jobs_.insert(job);
@@ -79,24 +74,16 @@ class Worker::Parts {
         return respond(rays_.replicators().survey(request.survey_regions()));
       case pb::Request::kReadBlob:
         if (rays_.replicators().serve(request.read_blob(), respond)) return;
-        return fetcher_.serve(std::move(request), std::move(respond));
-      case pb::Request::kWriteBlob:
-        return blob_service_.serve(std::move(request), std::move(respond));
-      case pb::Request::kFindPeers: return respond(fetcher_.refer(request.find_peers()));
-      case pb::Request::kCopyBlob: return fetcher_.copy(request.copy_blob(), respond);
-      case pb::Request::kListBlobs: return respond(lister_.serve(request.list_blobs()));
-      case pb::Request::kVouch: return respond(gc_agent_.vouch(request.vouch()));
+        return storage_.serve(std::move(request), std::move(respond));
       case pb::Request::kReadPages: return page_server_.serve(request.read_pages(), respond);
       case pb::Request::kReadTiles: return keeper_.serve(request.read_tiles(), respond);
       case pb::Request::kBorrow: return respond(rays_.home().scheduler().lend(request.borrow()));
       case pb::Request::kMakePart: return part_maker_.serve(request.make_part(), respond);
-      case pb::Request::kOfferSpare: return respond(gc_agent_.offer_spare(request.offer_spare()));
-      case pb::Request::kDiscard: return gc_agent_.discard(request.discard(), respond);
       case pb::Request::kBake: return bakes_.serve(std::move(*request.mutable_bake()), respond);
       case pb::Request::kFindReceipts:
         return bakes_.receipts().serve(request.find_receipts(), respond);
       case pb::Request::kPing: return respond({});
-      default: throw BadInput("a worker does not answer such a call");
+      default: return storage_.serve(std::move(request), std::move(respond));
     }
   }
 
@@ -120,7 +107,7 @@ class Worker::Parts {
     if (plan.has_catalog()) apply(plan.catalog());
     for (const pb::ScenePlan& scene : plan.scenes()) {
       scenes_.insert(scene.index().id());
-      blob_sync_.apply(scene);
+      storage_.sync().apply(scene);
       // The leader may have passed over the last report, before it knew the scene.
       link_.touch_scene(scene.index().id());
       loader_.apply(scene);
@@ -176,7 +163,7 @@ class Worker::Parts {
     for (const std::string& scene : std::set(scenes_)) {
       if (scenes.contains(scene)) continue;
       scenes_.erase(scene);
-      blob_sync_.forget_scene(scene);
+      storage_.sync().forget_scene(scene);
       loader_.forget_scene(scene);
       rays_.replicators().forget_scene(scene);
       link_.forget_scene(scene);
@@ -243,10 +230,7 @@ class Worker::Parts {
   WorkerContext context_;
   BatchRouter router_;
   LeaderLink link_;
-  BlobService blob_service_;
-  BlobFetcher fetcher_;
-  BlobSync blob_sync_;
-  BlobLister lister_{context_};
+  WorkerStorage storage_;
   FilmKeeper keeper_;
   JobLoader loader_;
   RayPlane rays_;
@@ -254,7 +238,6 @@ class Worker::Parts {
   PartMaker part_maker_;
   BakeService bakes_;
   Scrubber scrubber_;
-  BlobGcAgent gc_agent_;
   Health health_;
   ProcessMetrics metrics_{context_};
 

@@ -8,6 +8,11 @@
 namespace ferry::testing {
 namespace {
 
+std::vector<BlobId> listed(BlobStore& store) {
+  store.report_all_again();
+  return store.take_changes(100).sound;
+}
+
 class BlobStoreTest : public ::testing::Test {
  protected:
   void write_third(size_t third) {
@@ -31,7 +36,7 @@ TEST_F(BlobStoreTest, ListsABlobOnlyOnceItIsWholeAndKeepsItOverARestart) {
   EXPECT_EQ(store.changes(), 1);
 
   BlobStore restarted(disk);
-  EXPECT_EQ(restarted.vouch_for_all(), std::vector{id});
+  EXPECT_EQ(listed(restarted), std::vector{id});
   EXPECT_EQ(restarted.read(id), blob);
 }
 
@@ -53,9 +58,7 @@ TEST_F(BlobStoreTest, TellsABlobThatWasMadeWrongFromOneThatIsDamaged) {
 TEST_F(BlobStoreTest, DiscardsOnlyWhatItOffered) {
   store.put(blob);
   const BlobId wanted = store.put(noise(10));
-  const BlobStore::Stock stock = store.offer_spare({wanted}, 1);
-  EXPECT_EQ(stock.kept, std::vector{wanted});
-  EXPECT_EQ(stock.spare, std::vector{id});
+  EXPECT_EQ(store.offer_spare({wanted}, 1, {}, 10), std::vector{id});
   const BlobId later = store.put(noise(20));
   EXPECT_FALSE(store.discard(wanted, 1) || store.discard(later, 1) || store.discard(id, 2));
   EXPECT_TRUE(store.discard(id, 1));
@@ -67,21 +70,21 @@ TEST_F(BlobStoreTest, KeepsWhatItHasVouchedForSinceTheOffer) {
   store.put(blob);
   const std::function<void()> ways[] = {
       [&] { store.put(blob); }, [&] { write_third(2); }, [&] { store.vouch_for(id); },
-      [&] { store.vouch_for_all(); }, [&] { store.offer_spare({}, 2); }};
+      [&] { store.withdraw_offer(); }, [&] { store.offer_spare({}, 2, {}, 10); }};
   for (const auto& vouch : ways) {
-    store.offer_spare({}, 1);
+    store.offer_spare({}, 1, {}, 10);
     vouch();
     EXPECT_FALSE(store.discard(id, 1));
     EXPECT_EQ(store.read(id), blob);
   }
 }
 
-TEST_F(BlobStoreTest, CountsACopyAsKeptOnlyOnceItHasReadItSinceARestart) {
+TEST_F(BlobStoreTest, CountsACopyAsCheckedOnlyOnceItHasReadItSinceARestart) {
   store.put(blob);
   BlobStore restarted(disk);
-  EXPECT_TRUE(restarted.offer_spare({id}, 1).kept.empty());
+  EXPECT_FALSE(restarted.is_checked(id));
   EXPECT_TRUE(restarted.scrub());
-  EXPECT_EQ(restarted.offer_spare({id}, 2).kept, std::vector{id});
+  EXPECT_TRUE(restarted.is_checked(id));
 }
 
 TEST_F(BlobStoreTest, DropsAnUploadOnlyOnceItHasStalled) {
@@ -101,7 +104,7 @@ TEST_F(BlobStoreTest, RefusesWhatIsNotTheBlobAndLeavesNothingOfIt) {
   EXPECT_THROW(store.write_chunk(id, 10, 5, noise(10)), BadInput);
   EXPECT_THROW(store.write_chunk(id, ~uint64_t{0}, uint64_t{1} << 63, noise(10)), BadInput);
   EXPECT_EQ(store.write_failures(), 0);
-  EXPECT_TRUE(store.vouch_for_all().empty());
+  EXPECT_TRUE(listed(store).empty());
   EXPECT_TRUE(disk.list("incoming").empty());
 
   write_third(0);
@@ -151,13 +154,13 @@ TEST_F(BlobStoreTest, ScrubsAwayWhatWasDamagedWhileItWasDown) {
   disk.flip_bit(file_of(id), 0);
   BlobStore restarted(disk);
   while (restarted.scrub()) continue;
-  EXPECT_EQ(restarted.vouch_for_all(), std::vector{sound});
+  EXPECT_EQ(listed(restarted), std::vector{sound});
   EXPECT_EQ(disk.list("blobs").size(), 1);
 }
 
 TEST_F(BlobStoreTest, ABlobThatCannotBeReadIsKeptAndDoesNotHoldUpTheScrub) {
   for (uint64_t seed = 0; seed < 3; ++seed) store.put(noise(10, seed));
-  const std::vector<BlobId> ids = store.vouch_for_all();
+  const std::vector<BlobId> ids = listed(store);
   disk.flip_bit(file_of(ids[2]), 0);
   disk.unreadable = {file_of(ids[0])};
   BlobStore restarted(disk);
@@ -170,11 +173,11 @@ TEST_F(BlobStoreTest, ABlobThatCannotBeReadIsKeptAndDoesNotHoldUpTheScrub) {
       EXPECT_FALSE(restarted.has(ids[0]));
     }
   }
-  EXPECT_EQ(restarted.vouch_for_all(), std::vector{ids[1]});
+  EXPECT_EQ(listed(restarted), std::vector{ids[1]});
 
   disk.unreadable.clear();
   while (restarted.scrub()) continue;
-  EXPECT_EQ(restarted.vouch_for_all(), (std::vector{ids[0], ids[1]}));
+  EXPECT_EQ(listed(restarted), (std::vector{ids[0], ids[1]}));
 }
 
 }  // namespace

@@ -125,6 +125,7 @@ void ApiHandler::submit(const pb::SubmitRequest& request, const Reply& reply) {
     if (number) return show_job(*number, reply);
     pb::JobRecord least;
     least.set_artist(request.artist());
+    *least.mutable_shot() = blob_ref(shot_id, 0);
     board_.check_room(least, request.supersedes());
   }
   if (request.shot().size() > kMaxSubmittedShotBytes) {

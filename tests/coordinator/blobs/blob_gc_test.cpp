@@ -2,7 +2,10 @@
 
 #include <gtest/gtest.h>
 
-namespace ferry {
+#include "support/noise.h"
+#include "support/storage_farm.h"
+
+namespace ferry::testing {
 namespace {
 
 constexpr Duration kKeepStrays = 24h;
@@ -10,36 +13,56 @@ const BlobId kBlob = BlobId::of(bytes_of(std::string_view("a blob")));
 
 class BlobGcTest : public ::testing::Test {
  protected:
-  // Whether a spare copy in the first domain may go, when workers in the others keep theirs.
-  bool may_go(const std::string& spare, const std::vector<std::string>& keepers = {}) {
-    std::vector<BlobGc::Stock> stocks = {{spare, {}, {kBlob}}};
-    for (const std::string& domain : keepers) stocks.push_back({domain, {kBlob}, {}});
-    const auto condemned = BlobGc::condemn(stocks, holds_);
-    for (size_t i = 1; i < stocks.size(); ++i) EXPECT_TRUE(condemned.at(i).empty());
-    return !condemned.at(0).empty();
-  }
-
   Instant now_ = Instant() + 1h;
   BlobHolds holds_{[this] { return now_; }, kKeepStrays};
 };
 
-TEST_F(BlobGcTest, ACopyOfANeededBlobGoesOnlyIfTwoOthersAreAsSafe) {
-  const BlobHold hold = holds_.hold({kBlob});
-  now_ += 2 * kKeepStrays;
-  EXPECT_FALSE(may_go("a"));
-  EXPECT_FALSE(may_go("a", {"b"}));
-  EXPECT_FALSE(may_go("a", {"a"}));
-  EXPECT_FALSE(may_go("a", {"b", "b", "b"}));
-  EXPECT_TRUE(may_go("a", {"b", "b", "c"}));
-  EXPECT_TRUE(may_go("a", {"a", "b"}));
-  EXPECT_TRUE(may_go("a", {"a", "a"}));
+TEST(BlobGc, ACopyIsSurplusOnlyIfTwoOthersAreAsSafe) {
+  const auto is_surplus = [](const std::vector<std::string>& vouchers) {
+    return BlobGc::is_surplus("a", vouchers);
+  };
+  EXPECT_FALSE(is_surplus({}));
+  EXPECT_FALSE(is_surplus({"a"}));
+  EXPECT_FALSE(is_surplus({"b"}));
+  EXPECT_FALSE(is_surplus({"b", "b"}));
+  EXPECT_TRUE(is_surplus({"b", "c"}));
+  EXPECT_TRUE(is_surplus({"a", "b"}));
+  EXPECT_TRUE(is_surplus({"a", "a"}));
 }
 
-TEST_F(BlobGcTest, SpareCopiesDoNotCountForEachOther) {
-  const BlobHold hold = holds_.hold({kBlob});
-  const std::vector<BlobGc::Stock> stocks = {
-      {"a", {}, {kBlob}}, {"b", {}, {kBlob}}, {"c", {}, {kBlob}}, {"d", {kBlob}, {}}};
-  for (const auto& condemned : BlobGc::condemn(stocks, holds_)) EXPECT_TRUE(condemned.empty());
+// Each worker's offer is judged while the others' are still open.
+TEST(BlobGc, SpareCopiesNeverGoOnEachOthersWord) {
+  StorageFarm farm(3);
+  const Bytes blob = noise(10);
+  const BlobHold hold = farm.context.holds.hold({BlobId::of(blob)});
+  for (WorkerNumber worker = 0; worker < 3; ++worker) farm[worker].blobs.put(blob);
+  farm.world.network.latency = 100ms;
+  for (int minute = 0; minute < 3; ++minute)
+    EXPECT_FALSE(farm.run_until([&] { return farm.count_copies(BlobId::of(blob)) < 2; }));
+  EXPECT_EQ(farm.count_copies(BlobId::of(blob)), 2);
+}
+
+TEST(BlobGc, ACopyThatHasNotBeenReadSinceARestartIsNoWitness) {
+  StorageFarm farm(3);
+  const Bytes blob = noise(10);
+  const BlobId id = BlobId::of(blob);
+  const BlobHold hold = farm.context.holds.hold({id});
+  farm[0].blobs.put(blob);
+  for (const WorkerNumber worker : {1, 2}) farm.restart(worker, {id});
+  EXPECT_FALSE(farm.run_until([&] { return farm.count_copies(id) < 3; }));
+}
+
+TEST_F(BlobGcTest, ALargeHoldCountsFromTheStart) {
+  std::vector<BlobId> ids(20'000);
+  ids.back() = kBlob;
+  holds_.give_up_strays();
+  BlobHold hold = holds_.hold(ids);
+  do EXPECT_FALSE(holds_.is_garbage(kBlob));
+  while (holds_.advance() > 0);
+  hold.reset();
+  while (holds_.advance() > 0) continue;
+  now_ = holds_.last_ripening();
+  EXPECT_TRUE(holds_.is_garbage(kBlob));
 }
 
 TEST_F(BlobGcTest, ASharedBlobGoesAMomentAfterItsLastHold) {
@@ -47,31 +70,31 @@ TEST_F(BlobGcTest, ASharedBlobGoesAMomentAfterItsLastHold) {
   BlobHold second = holds_.hold({kBlob, kBlob});
   first.reset();
   now_ += 1h;
-  EXPECT_FALSE(may_go("a"));
+  EXPECT_FALSE(holds_.is_garbage(kBlob));
   second.reset();
-  EXPECT_FALSE(may_go("a"));
+  EXPECT_FALSE(holds_.is_garbage(kBlob));
   now_ = holds_.last_ripening();
-  EXPECT_TRUE(may_go("a"));
+  EXPECT_TRUE(holds_.is_garbage(kBlob));
   first = holds_.hold({kBlob});
-  EXPECT_FALSE(may_go("a"));
+  EXPECT_FALSE(holds_.is_garbage(kBlob));
 }
 
 TEST_F(BlobGcTest, AStrayIsKeptFromWhenItIsFirstSeen) {
   now_ += 2 * kKeepStrays;
-  EXPECT_FALSE(may_go("a"));
+  EXPECT_FALSE(holds_.is_garbage(kBlob));
   now_ += kKeepStrays - 1s;
-  holds_.forget_old_garbage();
-  EXPECT_FALSE(may_go("a"));
+  holds_.advance();
+  EXPECT_FALSE(holds_.is_garbage(kBlob));
   now_ += 1s;
-  EXPECT_TRUE(may_go("a"));
+  EXPECT_TRUE(holds_.is_garbage(kBlob));
 }
 
 TEST_F(BlobGcTest, NothingIsGarbageWhileEverythingIsHeld) {
   BlobHold everything = holds_.hold_everything();
   holds_.give_up_strays();
-  EXPECT_FALSE(may_go("a"));
+  EXPECT_FALSE(holds_.is_garbage(kBlob));
   everything.reset();
-  EXPECT_TRUE(may_go("a"));
+  EXPECT_TRUE(holds_.is_garbage(kBlob));
 }
 
 TEST(BlobHolds, AHoldMayOutliveTheLeader) {
@@ -82,4 +105,4 @@ TEST(BlobHolds, AHoldMayOutliveTheLeader) {
 }
 
 }  // namespace
-}  // namespace ferry
+}  // namespace ferry::testing

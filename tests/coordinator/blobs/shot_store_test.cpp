@@ -1,0 +1,56 @@
+#include <gtest/gtest.h>
+
+#include "support/noise.h"
+#include "support/storage_farm.h"
+
+namespace ferry::testing {
+namespace {
+
+pb::BlobRef name_of(const Bytes& bytes) { return blob_ref(BlobId::of(bytes), bytes.size()); }
+
+pb::JobRecord job(uint32_t number, const Bytes& shot, const std::vector<Bytes>& images = {}) {
+  pb::JobRecord record;
+  record.set_number(number);
+  *record.mutable_shot() = name_of(shot);
+  for (const Bytes& image : images) *record.add_images() = name_of(image);
+  return record;
+}
+
+TEST(ShotStore, CountsASharedImageOnceAndTheScenesNotAtAll) {
+  StorageFarm farm(2);
+  const std::vector<Bytes> images = {noise(5000), noise(300)};
+  pb::JobRecord first = job(1, noise(10), images);
+  pb::JobRecord second = job(2, noise(20), images);
+  first.set_scene_images(1);
+  second.set_scene_images(1);
+  EXPECT_EQ(farm.shots.bytes_wanted_by(first), 310);
+  farm.shots.add(first);
+  EXPECT_EQ(farm.shots.bytes_wanted_by(second), 20);
+  farm.shots.add(second);
+  EXPECT_EQ(farm.shots.bytes(), 330);
+  EXPECT_EQ(farm.shots.bytes_charged_to(first), 10);
+  EXPECT_EQ(farm.shots.bytes_charged_to(second), 320);
+  farm.shots.remove(second);
+  EXPECT_EQ(farm.shots.bytes_charged_to(first), 310);
+  farm.shots.remove(first);
+  EXPECT_EQ(farm.shots.bytes(), 0);
+}
+
+TEST(ShotStore, AShotReturnsToTwoCopiesFromOneAndFromMany) {
+  StorageFarm farm(6);
+  const Bytes shot = noise(100);
+  const BlobId id = BlobId::of(shot);
+  const BlobHold hold = farm.context.holds.hold({id});
+  farm.shots.add(job(1, shot));
+  for (const WorkerNumber worker : {0, 1}) farm[worker].blobs.put(shot);
+  farm.run_for(1s);
+  farm.kill(0);
+  EXPECT_TRUE(farm.run_until([&] { return farm.count_copies(id) == 2; }));
+
+  for (WorkerNumber worker = 1; worker < 6; ++worker) farm[worker].blobs.put(shot);
+  EXPECT_TRUE(farm.run_until([&] { return farm.count_copies(id) == 2; }));
+  EXPECT_FALSE(farm.run_until([&] { return farm.count_copies(id) != 2; }));
+}
+
+}  // namespace
+}  // namespace ferry::testing

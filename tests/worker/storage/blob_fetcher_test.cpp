@@ -1,0 +1,114 @@
+#include <gtest/gtest.h>
+
+#include "support/noise.h"
+#include "support/storage_farm.h"
+
+namespace ferry::testing {
+namespace {
+
+constexpr WorkerNumber kWorkers = 40;
+
+// Worker 0 has a blob, which all the others are about to want.
+class BlobFetcherTest : public ::testing::Test {
+ protected:
+  BlobFetcherTest() {
+    farm_[0].blobs.put(bytes_);
+    farm_.run_for(1s);
+  }
+
+  void load(WorkerNumber worker) {
+    farm_[worker].storage.fetcher().load(blob_, [this](const Result<BlobFetcher::Blob>& result) {
+      ASSERT_TRUE(result.value) << result.error;
+      EXPECT_TRUE(**result.value == bytes_);
+      loaded_.push_back(*result.value);
+    });
+  }
+
+  void store(WorkerNumber worker) {
+    farm_[worker].storage.fetcher().store(blob_, {},
+                                          [](const std::string& error) { EXPECT_EQ(error, ""); });
+  }
+
+  void expect_each_copy_sent_once_and_by_nobody_thrice() {
+    uint64_t all = 0;
+    for (WorkerNumber worker = 0; worker < kWorkers; ++worker) {
+      EXPECT_LE(farm_[worker].bytes_served, 2 * bytes_.size()) << worker;
+      all += farm_[worker].bytes_served;
+    }
+    EXPECT_EQ(all, (kWorkers - 1) * bytes_.size());
+  }
+
+  StorageFarm farm_{kWorkers};
+  const Bytes bytes_ = noise(2 * kBlobChunkBytes + 100);
+  const pb::BlobRef blob_ = blob_ref(BlobId::of(bytes_), bytes_.size());
+  std::vector<BlobFetcher::Blob> loaded_;
+};
+
+TEST_F(BlobFetcherTest, ACrowdCostsTheHolderTwoCopiesAndFillsNoDisk) {
+  for (WorkerNumber worker = 1; worker < kWorkers; ++worker) load(worker);
+  ASSERT_TRUE(farm_.run_until([&] { return loaded_.size() == kWorkers - 1; }));
+  expect_each_copy_sent_once_and_by_nobody_thrice();
+  EXPECT_EQ(farm_.count_copies(blob_id(blob_)), 1);
+}
+
+TEST_F(BlobFetcherTest, ABlobThatIsWantedOnDiskAndInMemoryIsFetchedOnce) {
+  for (WorkerNumber worker = 1; worker < kWorkers; ++worker) {
+    if (worker % 2 == 0) store(worker);
+    load(worker);
+    store(worker);
+  }
+  ASSERT_TRUE(farm_.run_until([&] {
+    return loaded_.size() == kWorkers - 1 && farm_.count_copies(blob_id(blob_)) == kWorkers;
+  }));
+  expect_each_copy_sent_once_and_by_nobody_thrice();
+}
+
+TEST_F(BlobFetcherTest, TheChildrenOfAWorkerThatDiesOrLiesGoToTheirGrandparent) {
+  farm_[2].meddle = [](pb::Response& response) {
+    if (!response.data().empty()) (*response.mutable_data())[0] ^= 1;
+  };
+  farm_[1].meddle = [this](pb::Response&) {
+    farm_.world.timeline.after({}, [this] { farm_.kill(1); });
+  };
+  farm_[1].storage.fetcher().load(blob_, [](const auto&) {});
+  load(2);
+  farm_.world.run_for(2ms);
+  for (WorkerNumber worker = 3; worker < kWorkers; ++worker) load(worker);
+  ASSERT_TRUE(farm_.run_until([&] { return loaded_.size() == kWorkers - 2; }));
+  EXPECT_LT(farm_[0].bytes_served, kWorkers / 2 * bytes_.size());
+}
+
+TEST_F(BlobFetcherTest, TheCacheSparesTheNextJobAFetchAndKeepsToItsBudget) {
+  BlobFetcher& fetcher = farm_[1].storage.fetcher();
+  for (int job = 0; job < 2; ++job) {
+    load(1);
+    ASSERT_TRUE(farm_.run_until([&] { return !loaded_.empty(); }));
+    fetcher.cache(loaded_[0]);
+    loaded_.clear();
+  }
+  EXPECT_EQ(farm_[0].bytes_served, bytes_.size());
+  for (int image = 0; image < 30; ++image) fetcher.cache(std::make_shared<Bytes>(kMegabyte));
+  EXPECT_LE(fetcher.cached_bytes(), farm_[1].context.budget.shot_cache);
+  EXPECT_GT(fetcher.cached_bytes(), farm_[1].context.budget.shot_cache - kMegabyte);
+}
+
+// In simulated time. One transfer takes 25 ms.
+TEST(BlobFetcher, ReachesFourHundredWorkersInTheTimeOfTwentyTransfers) {
+  constexpr WorkerNumber kCrowd = 400;
+  StorageFarm farm(kCrowd);
+  farm.world.network.bytes_per_second = 10 * kMegabyte;
+  const Bytes bytes = noise(256 * kKilobyte);
+  const pb::BlobRef blob = blob_ref(farm[0].blobs.put(bytes), bytes.size());
+  farm.run_for(1s);
+  std::vector<BlobFetcher::Blob> loaded;
+  for (WorkerNumber worker = 1; worker < kCrowd; ++worker) {
+    farm[worker].storage.fetcher().load(
+        blob, [&](const Result<BlobFetcher::Blob>& result) { loaded.push_back(result.value.value()); });
+  }
+  farm.run_for(20 * 25ms);
+  EXPECT_EQ(loaded.size(), kCrowd - 1);
+  EXPECT_EQ(farm[0].bytes_served, 2 * bytes.size());
+}
+
+}  // namespace
+}  // namespace ferry::testing
