@@ -29,6 +29,9 @@ inline constexpr uint32_t kTileSide = 32;
 inline constexpr uint32_t kMaxTiles = 1 << 17;
 inline TileGrid film_tiles(const Shot& shot) { return {shot.window(), kTileSide}; }
 
+// A disk whose calls are all answered sooner than this is never taken for hung.
+inline constexpr std::chrono::seconds kLeastDiskTimeout{8};
+
 // Forwarding a ray costs about as much as copying this many bytes of a region.
 inline constexpr uint64_t kRentBytes = 256;
 // How often a worker says where it has been sending rays, and the leader acts on it.

@@ -61,6 +61,8 @@ void AsioRuntime::post(Task task) { asio::post(parts_->loop, std::move(task)); }
 
 void AsioRuntime::stop() { parts_->loop.stop(); }
 
+void AsioRuntime::flush_log() { parts_->log.flush(); }
+
 asio::io_context& AsioRuntime::loop() { return parts_->loop; }
 
 Instant AsioRuntime::now() const {

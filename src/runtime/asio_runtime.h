@@ -25,9 +25,11 @@ class AsioRuntime final : public Runtime {
   // Waits for the work that is running, and starts no more. Then the roles may be destroyed.
   void join_pools();
 
-  // These two and the log may be used from any thread.
+  // These three and the log may be used from any thread.
   void post(Task task);
   void stop();
+  // Call it before the process exits, or the last lines of the log may be lost.
+  void flush_log();
 
   asio::io_context& loop();
 

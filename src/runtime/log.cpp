@@ -1,7 +1,7 @@
 #include "runtime/log.h"
 
-#include <spdlog/logger.h>
-#include <spdlog/sinks/stdout_sinks.h>
+#include <spdlog/pattern_formatter.h>
+#include <unistd.h>
 
 #include <algorithm>
 #include <nlohmann/json.hpp>
@@ -49,10 +49,9 @@ std::optional<uint64_t> WarningLimiter::admit(std::string_view event, Instant no
 Log::Log(std::string node, LogStyle style)
     : node_(std::move(node)),
       style_(std::move(style)),
-      logger_(std::make_unique<spdlog::logger>(node_,
-                                               std::make_shared<spdlog::sinks::stderr_sink_st>())) {
-  logger_->set_pattern(style_.json ? kJsonPattern : kTextPattern);
-}
+      formatter_(
+          std::make_unique<spdlog::pattern_formatter>(style_.json ? kJsonPattern : kTextPattern)),
+      writer_(STDERR_FILENO) {}
 
 Log::~Log() = default;
 
@@ -62,9 +61,21 @@ void Log::write(const LogEntry& entry) {
   const Instant now = std::chrono::floor<Duration>(std::chrono::steady_clock::now());
   const std::optional<uint64_t> skipped = is_warning ? limiter_.admit(entry.event, now) : 0;
   if (!skipped) return;
-  logger_->log(
-      is_warning ? spdlog::level::warn : spdlog::level::info,
-      style_.json ? as_json(entry, *skipped, style_.role, node_) : as_text(entry, *skipped));
+  if (dropped_ > 0) {
+    const LogEntry gap = LogEntry::of(LogEntry::Level::kWarning,
+                                      "{} lines were dropped while the log was blocked", dropped_);
+    if (enqueue(gap, 0)) dropped_ = 0;
+  }
+  if (!enqueue(entry, *skipped)) ++dropped_;
+}
+
+bool Log::enqueue(const LogEntry& entry, uint64_t skipped) {
+  const bool is_warning = entry.level == LogEntry::Level::kWarning;
+  const std::string text =
+      style_.json ? as_json(entry, skipped, style_.role, node_) : as_text(entry, skipped);
+  spdlog::memory_buf_t line;
+  formatter_->format({node_, is_warning ? spdlog::level::warn : spdlog::level::info, text}, line);
+  return writer_.write({line.data(), line.size()});
 }
 
 }  // namespace ferry

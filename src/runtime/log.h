@@ -4,10 +4,11 @@
 #include <memory>
 #include <mutex>
 
+#include "runtime/log_writer.h"
 #include "runtime/runtime.h"
 
 namespace spdlog {
-class logger;
+class pattern_formatter;
 }
 
 namespace ferry {
@@ -39,20 +40,27 @@ class WarningLimiter {
 };
 
 // A node's log, on standard error. Each entry is one line, whatever a peer put in its words. It may
-// be written from any thread.
+// be written from any thread, and never blocks: if standard error stops taking lines, later ones
+// are dropped, and counted in the log once it takes them again.
 class Log {
  public:
   Log(std::string node, LogStyle style);
   ~Log();
 
   void write(const LogEntry& entry);
+  // Call it before the process exits. It waits only briefly.
+  void flush() { writer_.flush(); }
 
  private:
+  bool enqueue(const LogEntry& entry, uint64_t skipped);
+
   const std::string node_;
   const LogStyle style_;
-  std::unique_ptr<spdlog::logger> logger_;
+  std::unique_ptr<spdlog::pattern_formatter> formatter_;
   std::mutex mutex_;
   WarningLimiter limiter_;
+  uint64_t dropped_ = 0;
+  LogWriter writer_;
 };
 
 }  // namespace ferry

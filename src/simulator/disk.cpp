@@ -14,6 +14,7 @@ constexpr size_t kUndoableRemovals = 8;
 }  // namespace
 
 std::vector<Disk::Entry> SimulatedDisk::list(const std::string& folder) const {
+  latency.charge(DiskLatency::Call::kRead);
   const std::string prefix = folder + "/";
   std::vector<Entry> entries;
   for (auto file = files_.lower_bound(prefix);
@@ -25,6 +26,7 @@ std::vector<Disk::Entry> SimulatedDisk::list(const std::string& folder) const {
 
 void SimulatedDisk::read_at(const std::string& name, uint64_t offset,
                             std::span<uint8_t> into) const {
+  latency.charge(DiskLatency::Call::kRead);
   if (failing_) throw Failure("{}: input/output error", name);
   const auto file = files_.find(name);
   if (file == files_.end()) throw BadInput("{} is missing", name);
@@ -62,7 +64,10 @@ void SimulatedDisk::remove(const std::string& name) {
   erase(name);
 }
 
-Disk::Space SimulatedDisk::space() const { return {full_ ? 0 : kFreeBytes, number_ + 1}; }
+Disk::Space SimulatedDisk::space() const {
+  latency.charge(DiskLatency::Call::kSpace);
+  return {full_ ? 0 : kFreeBytes, number_ + 1};
+}
 
 void SimulatedDisk::lose_power() {
   for (const auto& [name, file] : std::exchange(lately_removed_, {})) {
@@ -96,6 +101,7 @@ void SimulatedDisk::set_fuse(uint32_t calls, Runtime::Task on_blown) {
 }
 
 bool SimulatedDisk::takes_change() {
+  latency.charge(DiskLatency::Call::kWrite);
   if (failing_ || !fuse_) return !failing_;
   if (fuse_->calls > 0) return fuse_->calls-- > 0;
   if (fuse_->on_blown) timeline_.after({}, std::exchange(fuse_->on_blown, nullptr));

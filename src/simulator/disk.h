@@ -2,6 +2,7 @@
 
 #include <deque>
 
+#include "simulator/disk_latency.h"
 #include "simulator/ledger.h"
 #include "simulator/timeline.h"
 #include "store/disk.h"
@@ -20,7 +21,7 @@ class SimulatedDisk final : public Disk {
   using Files = std::map<std::string, File>;
 
   SimulatedDisk(Timeline& timeline, Ledger& ledger, uint32_t number)
-      : timeline_(timeline), ledger_(ledger), number_(number) {}
+      : latency(timeline), timeline_(timeline), ledger_(ledger), number_(number) {}
 
   std::vector<Entry> list(const std::string& folder) const override;
   void read_at(const std::string& name, uint64_t offset, std::span<uint8_t> into) const override;
@@ -28,6 +29,7 @@ class SimulatedDisk final : public Disk {
   void commit(const std::string& from, const std::string& to) override;
   void remove(const std::string& name) override;
   Space space() const override;
+  Duration longest_wait() const override { return latency.longest_wait(); }
 
   const Files& files() const { return files_; }
 
@@ -40,12 +42,14 @@ class SimulatedDisk final : public Disk {
   void set_full(bool full) { full_ = full; }
   // Reads and writes fail, and the files are none the worse.
   void set_failing(bool failing) { failing_ = failing; }
-  bool is_sound() const { return !full_ && !failing_; }
+  bool is_sound() const { return !full_ && !failing_ && latency.is_sound(); }
 
   // After this many more calls that would change it, the disk takes no more and calls `on_blown`,
   // which is to crash its process. So a crash can fall between any two calls of one task.
   void set_fuse(uint32_t calls, Runtime::Task on_blown);
   void clear_fuse() { fuse_.reset(); }
+
+  mutable DiskLatency latency;
 
  private:
   struct Fuse {

@@ -82,6 +82,7 @@ void Farm::crash(Machine& machine, Crash crash) {
     network.powered_off.insert(machine.name);
     machine.disk.lose_power();
   }
+  machine.disk.latency.forget_tasks();
   machine.running.reset();
   machine.disk.clear_fuse();
 }

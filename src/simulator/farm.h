@@ -16,7 +16,8 @@ struct Machine {
   struct Running {
     Running(Timeline& timeline, Network& network, MetadataCluster& etcd, const Machine& machine,
             Process::Logger logger)
-        : process(timeline, machine.hardware, machine.drift, std::move(logger)),
+        : process(timeline, machine.hardware, machine.drift, std::move(logger),
+                  &machine.disk.latency),
           transport(timeline, network, process, machine.name),
           metadata(timeline, network, etcd, process, machine.name) {}
 

@@ -12,8 +12,8 @@ namespace {
 constexpr auto kWorker = Machine::Role::kWorker;
 constexpr auto kCoordinator = Machine::Role::kCoordinator;
 constexpr int kSlowness = 10;
-constexpr std::array kWideFaults = {Fault::kLoseRegion, Fault::kBlackout, Fault::kPartition,
-                                    Fault::kOneWayCut, Fault::kPacketLoss};
+constexpr std::array kWideFaults = {Fault::kLoseRegion, Fault::kBlackout,   Fault::kPartition,
+                                    Fault::kOneWayCut,  Fault::kPacketLoss, Fault::kBusyDisks};
 
 }  // namespace
 
@@ -113,6 +113,9 @@ void Nemesis::inflict(Fault fault, Machine& worker, Machine& leader) {
     case Fault::kFailingDisk:
       worker.disk.set_failing(true);
       return trouble_until_undone([&worker] { worker.disk.set_failing(false); });
+    case Fault::kHungDisk: return hang_disk(worker);
+    case Fault::kSlowDisk: return slow_down({&worker}, timeline_.spread(100ms, 6s));
+    case Fault::kBusyDisks: return slow_down(farm_.remaining(kWorker), timeline_.between(6s, 14s));
     case Fault::kOutcast: return cast_out(worker);
     case Fault::kFickleClient: return;
   }
@@ -149,6 +152,33 @@ void Nemesis::cast_out(Machine& worker) {
     worker.disk.set_failing(false);
     worker.hardware.slowness = 1;
   };
+}
+
+// Now and then it stays hung after the storm, as the outcast.
+void Nemesis::hang_disk(Machine& worker) {
+  if (!worker.running || !worker.disk.latency.is_sound()) return;
+  const uint32_t kind = timeline_.random().below(4);
+  timeline_.log(worker.name, "hangs on {}",
+                std::array{"writes", "reads", "every call", "one read"}[kind]);
+  worker.disk.latency.hang(static_cast<DiskLatency::Hang>(kind));
+  const auto thaw = [this, &worker] {
+    timeline_.log(worker.name, "thaws");
+    worker.disk.latency.thaw();
+  };
+  const bool may_stay = farm_.outcast == nullptr && farm_.remaining(kWorker).size() >= 2;
+  if (!may_stay || !timeline_.random().chance(0.2f)) return trouble_until_undone(thaw);
+  farm_.outcast = &worker;
+  ++troubles_;
+  take_back_outcast_ = thaw;
+}
+
+void Nemesis::slow_down(const std::vector<Machine*>& workers, Duration delay) {
+  const auto is_sound = [](const Machine* worker) { return worker->disk.latency.is_sound(); };
+  if (!std::ranges::all_of(workers, is_sound)) return;
+  for (Machine* worker : workers) worker->disk.latency.set_delay(delay);
+  trouble_until_undone([workers] {
+    for (Machine* worker : workers) worker->disk.latency.set_delay({});
+  });
 }
 
 void Nemesis::crash(Machine& machine, Task meanwhile) {

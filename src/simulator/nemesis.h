@@ -32,6 +32,8 @@ class Nemesis {
   void strike();
   void inflict(Fault fault, Machine& worker, Machine& leader);
   void cast_out(Machine& worker);
+  void hang_disk(Machine& worker);
+  void slow_down(const std::vector<Machine*>& workers, Duration delay);
   void crash(Machine& machine, Task meanwhile = nullptr);
   void crash_in_write(Machine& machine);
   void lose_worker(Machine& machine);

@@ -13,12 +13,14 @@ constexpr size_t kReorderedTasks = 4;
 
 }  // namespace
 
-Process::Process(Timeline& timeline, const Hardware& hardware, int drift, Logger logger)
+Process::Process(Timeline& timeline, const Hardware& hardware, int drift, Logger logger,
+                 DiskLatency* disk)
     : timeline_(timeline),
       hardware_(hardware),
       clock_offset_(timeline.between(24h, 2400h)),
       clock_rate_(1000 + drift),
-      logger_(std::move(logger)) {}
+      logger_(std::move(logger)),
+      disk_(disk) {}
 
 Instant Process::now() const {
   return Instant(clock_offset_ + timeline_.now() * clock_rate_ / 1000);
@@ -38,7 +40,11 @@ void Process::post(Duration delay, Task task) {
       delay, lifetime_.guard([this, task = std::move(task)]() mutable { run(std::move(task)); }));
 }
 
-void Process::run(Task task) { paused_ ? overdue_.push_back(std::move(task)) : task(); }
+void Process::run(Task task) {
+  if (paused_) return overdue_.push_back(std::move(task));
+  if (disk_ == nullptr) return task();
+  disk_->run_on_loop(task);
+}
 
 void Process::pause() {
   paused_ = true;
@@ -69,11 +75,20 @@ void Process::start_work(Pool pool) {
   const Duration typical = computes ? hardware_.compute_time : hardware_.disk_time;
   const Duration length = timeline_.spread(typical / 4, typical * 4) * hardware_.slowness;
   if (computes) computed_ += length;
-  post(timeline_.between({}, length), std::move(task.work));
-  post(length, [this, &threads, pool, done = std::move(task.done)] {
+  Task finish = [this, &threads, pool, done = std::move(task.done)] {
     --threads.busy;
     start_work(pool);
     done();
+  };
+  if (disk_ == nullptr) {
+    post(timeline_.between({}, length), std::move(task.work));
+    return post(length, std::move(finish));
+  }
+  const auto debt = std::make_shared<DiskLatency::Debt>();
+  post(timeline_.between({}, length),
+       [this, debt, work = std::move(task.work)] { *debt = disk_->run_offloaded(work); });
+  post(length, [this, debt, finish = std::move(finish)] {
+    disk_->pay(*debt, [this, finish] { run(finish); });
   });
 }
 

@@ -3,6 +3,7 @@
 #include <array>
 #include <deque>
 
+#include "simulator/disk_latency.h"
 #include "simulator/timeline.h"
 
 namespace ferry::simulator {
@@ -24,8 +25,9 @@ class Process final : public Runtime {
  public:
   using Logger = std::function<void(const std::string&)>;
 
-  // Its steady clock gains `drift` thousandths.
-  Process(Timeline& timeline, const Hardware& hardware, int drift, Logger logger);
+  // Its steady clock gains `drift` thousandths. `disk` is null if it has none.
+  Process(Timeline& timeline, const Hardware& hardware, int drift, Logger logger,
+          DiskLatency* disk = nullptr);
 
   Instant now() const override;
   double unix_seconds() const override;
@@ -63,6 +65,7 @@ class Process final : public Runtime {
   const Duration clock_offset_;
   const int64_t clock_rate_;  // In thousandths.
   Logger logger_;
+  DiskLatency* const disk_;
   std::array<Threads, 2> pools_;
   Duration computed_{};
   bool paused_ = false;

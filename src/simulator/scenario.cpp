@@ -37,10 +37,13 @@ Scenario draw(uint64_t seed) {
   };
   if (scenario.generates_harbor) scenario.memory = 512 * kMegabyte;
   const float share = pick({0.1f, 0.2f, 0.4f, 1.0f});
-  for (size_t fault = 0; fault < kFaultNames.size(); ++fault)
+  size_t fault = 0;
+  for (; fault <= static_cast<size_t>(Fault::kFickleClient); ++fault)
     scenario.faults[fault] = random.chance(share);
   scenario.replica_percent = pick({0.0, 2.0, 10.0, 30.0});
   scenario.relays = random.chance(0.5f);
+  // Later faults are drawn last, so that adding one changes no seed's farm.
+  for (; fault < kFaultNames.size(); ++fault) scenario.faults[fault] = random.chance(share);
   return scenario;
 }
 

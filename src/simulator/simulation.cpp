@@ -37,8 +37,9 @@ class Simulation {
           place(orders_.emplace_back(order.key + "+", order), delay);
         }) {
     const Truth truth{timeline_, scenario_, farm_, nemesis_, orders_, sightings_};
-    for (const auto check : {check_durability, check_exactness, check_counts, check_pauses,
-                             check_admission, check_fairness, check_changes, check_drains}) {
+    for (const auto check :
+         {check_durability, check_exactness, check_counts, check_pauses, check_admission,
+          check_fairness, check_changes, check_drains, check_disks}) {
       promises_.push_back(check(truth));
     }
   }

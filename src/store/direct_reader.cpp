@@ -62,6 +62,7 @@ void DirectReader::read(const std::filesystem::path& root, std::span<Disk::Piece
 }
 
 void DirectReader::read_runs(const std::filesystem::path& root, std::span<const Run> runs) {
+  const CallTimer::Call call(timer_);
   size_t room = kBlockBytes;
   for (const Run& run : runs) room += run.end - run.start;
   const auto buffer = std::make_unique_for_overwrite<uint8_t[]>(room);

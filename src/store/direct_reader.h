@@ -3,6 +3,7 @@
 #include <filesystem>
 #include <mutex>
 
+#include "store/call_timer.h"
 #include "store/disk.h"
 
 namespace ferry {
@@ -12,7 +13,7 @@ namespace ferry {
 // share between threads.
 class DirectReader {
  public:
-  DirectReader() = default;
+  explicit DirectReader(CallTimer& timer) : timer_(timer) {}
   ~DirectReader();
   DirectReader(const DirectReader&) = delete;
   DirectReader& operator=(const DirectReader&) = delete;
@@ -25,6 +26,7 @@ class DirectReader {
 
   void read_runs(const std::filesystem::path& root, std::span<const Run> runs);
 
+  CallTimer& timer_;
   std::mutex mutex_;
   unsigned long queue_ = 0;  // The kernel's, made when it is first needed.
 };

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <chrono>
 #include <string>
 #include <vector>
 
@@ -43,6 +44,10 @@ class Disk {
   virtual void remove(const std::string& name) = 0;
 
   virtual Space space() const = 0;
+
+  // The longest that a call in progress has gone without an answer from the device; a big transfer
+  // is answered once a megabyte. This is the one call that never blocks.
+  virtual std::chrono::microseconds longest_wait() const = 0;
 };
 
 }  // namespace ferry

@@ -74,7 +74,8 @@ uint64_t volume_of(const File& file) {
 // Reads all but the last blocks of a big range past the page cache, and says how many bytes
 // that was. Whole blocks are read to an aligned place within the range, and then moved down. If the
 // file system will not do it, or anything else is wrong, all is left.
-size_t read_bulk_directly(const fs::path& path, uint64_t offset, std::span<uint8_t> into) {
+size_t read_bulk_directly(const fs::path& path, uint64_t offset, std::span<uint8_t> into,
+                          CallTimer::Call& call) {
   if (into.size() < kLeastDirectBytes) return 0;
   void* place = into.data();
   size_t room = into.size();
@@ -82,9 +83,13 @@ size_t read_bulk_directly(const fs::path& path, uint64_t offset, std::span<uint8
   const size_t size = room / kBlockBytes * kBlockBytes;
   const size_t unwanted = offset % kBlockBytes;
   const File file(path, open(path.c_str(), O_RDONLY | O_DIRECT | O_CLOEXEC));
-  if (pread(file.descriptor(), place, size, static_cast<off_t>(offset - unwanted)) !=
-      static_cast<ssize_t>(size)) {
-    return 0;
+  for (size_t done = 0; done < size; done += kPieceBytes) {
+    const size_t piece = std::min(kPieceBytes, size - done);
+    if (pread(file.descriptor(), static_cast<uint8_t*>(place) + done, piece,
+              static_cast<off_t>(offset - unwanted + done)) != static_cast<ssize_t>(piece)) {
+      return 0;
+    }
+    call.note_progress();
   }
   std::memmove(into.data(), static_cast<uint8_t*>(place) + unwanted, size - unwanted);
   return size - unwanted;
@@ -112,6 +117,7 @@ LocalDisk::LocalDisk(const fs::path& root)
 }
 
 std::vector<Disk::Entry> LocalDisk::list(const std::string& folder) const {
+  CallTimer::Call call(timer_);
   std::vector<Entry> entries;
   std::error_code error;
   for (fs::directory_iterator file(root_ / folder, error), end; file != end;
@@ -119,6 +125,7 @@ std::vector<Disk::Entry> LocalDisk::list(const std::string& folder) const {
     std::error_code not_a_file;
     const uint64_t bytes = file->file_size(not_a_file);
     if (!not_a_file) entries.push_back({file->path().filename(), bytes});
+    call.note_progress();
   }
   if (error && error != std::errc::no_such_file_or_directory) fail(root_ / folder, "list", error);
   std::ranges::sort(entries, {}, &Entry::name);
@@ -126,38 +133,49 @@ std::vector<Disk::Entry> LocalDisk::list(const std::string& folder) const {
 }
 
 void LocalDisk::read_at(const std::string& name, uint64_t offset, std::span<uint8_t> into) const {
+  CallTimer::Call call(timer_);
   const File file = open_file(root_ / name, O_RDONLY);
   posix_fadvise(file.descriptor(), 0, 0, POSIX_FADV_RANDOM);
-  for (size_t done = read_bulk_directly(file.path(), offset, into); done < into.size();
+  for (size_t done = read_bulk_directly(file.path(), offset, into, call); done < into.size();
        done += kPieceBytes) {
     file.read_at(offset + done, into.subspan(done, std::min(kPieceBytes, into.size() - done)));
     file.drop_cache();
+    call.note_progress();
   }
 }
 
 void LocalDisk::write_at(const std::string& name, uint64_t offset, ByteView bytes) {
+  CallTimer::Call call(timer_);
   File file = open_file(prepare(name), O_WRONLY | O_CREAT);
   for (size_t done = 0; done < bytes.size(); done += kPieceBytes) {
     const ByteView piece = bytes.subspan(done, std::min(kPieceBytes, bytes.size() - done));
     file.write_at(offset + done, piece);
     if (piece.size() >= kLeastFlushedBytes) flush_and_drop(file);
+    call.note_progress();
   }
 }
 
 void LocalDisk::commit(const std::string& from, const std::string& to) {
+  CallTimer::Call call(timer_);
   const fs::path source = root_ / from;
   const fs::path target = prepare(to);
   File file = open_file(source, O_WRONLY);
   file.sync();
   file.drop_cache();
+  call.note_progress();
   if (rename(source.c_str(), target.c_str()) != 0) fail(target, "replace");
   sync_names(target.parent_path());
+  call.note_progress();
   if (source.parent_path() != target.parent_path()) sync_names(source.parent_path());
 }
 
-void LocalDisk::remove(const std::string& name) { unlink((root_ / name).c_str()); }
+void LocalDisk::remove(const std::string& name) {
+  const CallTimer::Call call(timer_);
+  unlink((root_ / name).c_str());
+}
 
 Disk::Space LocalDisk::space() const {
+  const CallTimer::Call call(timer_);
   std::error_code error;
   const fs::space_info space = fs::space(root_, error);
   return {error ? 0 : space.available, volume_};

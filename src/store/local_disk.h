@@ -4,6 +4,7 @@
 #include <set>
 
 #include "base/system/file.h"
+#include "store/call_timer.h"
 #include "store/direct_reader.h"
 
 namespace ferry {
@@ -23,6 +24,7 @@ class LocalDisk final : public Disk {
   void commit(const std::string& from, const std::string& to) override;
   void remove(const std::string& name) override;
   Space space() const override;
+  std::chrono::microseconds longest_wait() const override { return timer_.longest_wait(); }
 
  private:
   // The path of a file whose folder is there, and will be after a power loss.
@@ -31,7 +33,8 @@ class LocalDisk final : public Disk {
   std::filesystem::path root_;
   File lock_;
   uint64_t volume_;
-  mutable DirectReader direct_;
+  mutable CallTimer timer_;
+  mutable DirectReader direct_{timer_};
   std::mutex mutex_;
   std::set<std::filesystem::path> durable_folders_;
 };

@@ -4,6 +4,7 @@
 #include "worker/bake/bake_service.h"
 #include "worker/bake/part_maker.h"
 #include "worker/leader_link.h"
+#include "worker/status/disk_health.h"
 #include "worker/status/health.h"
 #include "worker/status/process_metrics.h"
 #include "worker/storage/blob_gc_agent.h"
@@ -34,6 +35,7 @@ class Worker::Parts {
                 [this](const Run& run) { rays_.receive(run); }),
         link_(context_, {[this](const pb::Plan& plan) { apply(plan); },
                          [this](pb::Heartbeat& heartbeat) {
+                           disk_health_.describe(heartbeat);
                            health_.describe(heartbeat);
                            rays_.replicators().describe(heartbeat);
                            metrics_.describe(heartbeat);
@@ -53,7 +55,8 @@ class Worker::Parts {
         bakes_(context_, disk, loader_),
         scrubber_(context_, loader_),
         gc_agent_(context_, blob_sync_),
-        health_(context_, disk, keeper_.store(), rays_.meter()) {
+        disk_health_(context_, disk, keeper_.store()),
+        health_(context_, rays_.meter()) {
     for (const JobId job : keeper_.store().jobs()) {
       jobs_.insert(job);
       next_job_ = max(next_job_, job_number(job) + 1);
@@ -249,6 +252,7 @@ class Worker::Parts {
   BakeService bakes_;
   Scrubber scrubber_;
   BlobGcAgent gc_agent_;
+  DiskHealth disk_health_;
   Health health_;
   ProcessMetrics metrics_{context_};
 

@@ -1,6 +1,7 @@
 #include "runtime/log.h"
 
 #include <gmock/gmock.h>
+#include <unistd.h>
 
 namespace ferry {
 namespace {
@@ -12,6 +13,7 @@ std::string written(const LogStyle& style, const LogEntry& entry, int times = 1)
   Log log("w1", style);
   testing::internal::CaptureStderr();
   for (int i = 0; i < times; ++i) log.write(entry);
+  log.flush();
   return testing::internal::GetCapturedStderr();
 }
 
@@ -36,6 +38,25 @@ TEST(Log, OnlyWarningsAreLimited) {
   EXPECT_EQ(std::ranges::count(written({}, waiting("x"), 100), '\n'),
             WarningLimiter::kMostInAPeriod);
   EXPECT_EQ(std::ranges::count(written({}, LogEntry::of(Level::kInfo, "up"), 100), '\n'), 100);
+}
+
+TEST(LogWriter, DropsLinesRatherThanWaitForAReader) {
+  std::array<int, 2> ends{};
+  ASSERT_EQ(pipe(ends.data()), 0);
+  LogWriter writer(ends[1]);
+  const std::string line(100, 'x');
+  size_t unread = 0;
+  // This is far more than a pipe and the queue hold together.
+  for (int i = 0; i < 100'000; ++i) unread += writer.write(line) ? line.size() : 0;
+  EXPECT_LT(unread, 4 * kMegabyte);
+  writer.flush();
+
+  for (std::string piece(4096, 0); unread > 0;) {
+    const ssize_t count = read(ends[0], piece.data(), piece.size());
+    ASSERT_GT(count, 0);
+    unread -= count;
+  }
+  EXPECT_TRUE(writer.write(line));
 }
 
 TEST(WarningLimiter, AFloodHidesNoOtherWarningAndIsCountedAfterwards) {

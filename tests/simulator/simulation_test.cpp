@@ -57,6 +57,15 @@ TEST(Simulation, RepairsBadDisks) {
       {kDamageFound, kShortOfCopies});
 }
 
+TEST(Simulation, GoesOnWithoutADiskThatHangs) {
+  expect_promises_kept({.faults = "hung-disk,slow-disk"}, 40,
+                       {kHungDisk, kThawedDisk, kSlowDisk, kShortOfCopies, kFrame});
+}
+
+TEST(Simulation, TakesNoDiskForHungWhenAllAreBusy) {
+  expect_promises_kept({.faults = "busy-disks"}, 20, {kBusyDisks, kFrame});
+}
+
 TEST(Simulation, CollectsWhatIsRemovedAndNothingElse) {
   expect_promises_kept({.janitor = true}, 30, {kSceneGone, kCollection, kTakeover, kFrame});
 }

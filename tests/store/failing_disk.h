@@ -33,6 +33,7 @@ class FailingDisk final : public Disk {
   }
   void remove(const std::string& name) override { disk_.remove(name); }
   Space space() const override { return disk_.space(); }
+  std::chrono::microseconds longest_wait() const override { return disk_.longest_wait(); }
 
  private:
   TemporaryFolder folder_;

@@ -4,9 +4,12 @@
 #include <linux/magic.h>
 #include <sys/mman.h>
 #include <sys/resource.h>
+#include <sys/stat.h>
 #include <sys/vfs.h>
 
 #include <algorithm>
+#include <fstream>
+#include <thread>
 
 #include "base/error.h"
 #include "base/sampling/random.h"
@@ -135,6 +138,26 @@ TEST_F(LocalDiskTest, HasItsFolderToItselfAndKnowsWhoSharesItsVolume) {
   EXPECT_THROW(LocalDisk{root}, Failure);
   EXPECT_EQ(LocalDisk(folder / "other").space().volume, disk.space().volume);
   EXPECT_GT(LocalDisk(folder / "other").space().free_bytes, 0);
+}
+
+// Opening a named pipe blocks until its other end is opened, which stands in for a hung disk.
+TEST(LocalDisk, TimesACallThatHangsWhileOthersGoThrough) {
+  using namespace std::chrono_literals;
+  const TemporaryFolder folder;
+  LocalDisk disk(folder.path());
+  disk.write_at("blobs/plain", 0, Bytes(10));
+  ASSERT_EQ(mkfifo((folder.path() / "blobs/stuck").c_str(), 0600), 0);
+  EXPECT_EQ(disk.longest_wait(), 0us);
+
+  Bytes byte(1);
+  std::thread reader([&] { EXPECT_THROW(disk.read_at("blobs/stuck", 0, byte), Error); });
+  for (int i = 0; i < 10'000 && disk.longest_wait() < 50ms; ++i) std::this_thread::sleep_for(5ms);
+  disk.write_at("blobs/plain", 0, Bytes(10));
+  EXPECT_GE(disk.longest_wait(), 50ms);
+
+  const std::ofstream other_end(folder.path() / "blobs/stuck");
+  reader.join();
+  EXPECT_EQ(disk.longest_wait(), 0us);
 }
 
 }  // namespace

@@ -9,6 +9,7 @@ from harness import FERRY, ROOT, FerryTest
 
 TOOLS = ROOT / "tools/history"
 sys.path.append(str(TOOLS))
+from mirror import can_mirror
 from record import read_record
 from trial import can_isolate
 
@@ -57,3 +58,15 @@ class Partitions(HistoryTest):
             self.skipTest("namespaces and nftables are not available")
         faults = ["cut-off:leader", "one-way:worker", "partial-cut:worker", "one-way:leader"]
         self.assert_promises_hold(3, [*faults, "split", "power-cut:worker", "full-disk", "retire"])
+
+
+class SickDisks(HistoryTest):
+    processors = 4
+
+    def test_hung_and_slow_disks_of_every_role_beside_a_scene_that_barely_fits(self):
+        if not can_isolate() or not can_mirror():
+            self.skipTest("namespaces, nftables and bindfs are not all available")
+        faults = ["slow-disk:worker", "hung-disk:etcd", "hung-disk:leader"]
+        options = ("--overlap", 0, "--lasting", "hung-disk:worker")
+        kinds = self.assert_promises_hold(4, faults, *options, "--grove", 48)
+        self.assertEqual(kinds["hang"], 1)

@@ -9,6 +9,7 @@ import numpy
 from harness import ROOT, FerryTest, read_exr
 
 sys.path.append(str(ROOT / "tools/history"))
+from evidence import needs, verdict
 from history import History
 from rules import judge
 from tile_digests import digest_image
@@ -68,12 +69,12 @@ def drain(start, draining, **fields):
     return call("drain", start, worker="w1", draining=draining, **fields)
 
 
-def listing(start, *jobs, draining=False):
+def listing(start, *jobs, draining=False, disk_hangs=False):
     scene = {"name": "quay", "names": ["quay"], "id": "id of quay", "held": True}
     scene |= {"lost_regions": 0, "regions_short_of_copies": 0}
     names = ("job", "state", "least_samples")
     jobs = [dict(zip(names, job), artist="ann") | UNCHANGED for job in jobs]
-    workers = [{"name": "w1", "draining": draining}]
+    workers = [{"name": "w1", "draining": draining, "up": not disk_hangs, "disk_hangs": disk_hangs}]
     return call("status", start, farm={"scenes": [scene], "jobs": jobs, "workers": workers})
 
 
@@ -110,7 +111,7 @@ def good_record():
 class Rules(unittest.TestCase):
     processors = 1
 
-    def broken(self, edits):
+    def history(self, edits):
         """Edits map a path such as "status/status/state" to a new value, or to None to delete."""
         record = good_record()
         for path, value in edits.items():
@@ -123,8 +124,16 @@ class Rules(unittest.TestCase):
             else:
                 place[last] = value
         events = sorted(record.values(), key=lambda one: one["end"])
-        events = [one | {"line": line} for line, one in enumerate(events, 1)]
-        return {rule for rule, found in judge(History(events), StatedReferences()).items() if found}
+        return History([one | {"line": line} for line, one in enumerate(events, 1)])
+
+    def broken(self, edits):
+        verdicts = judge(self.history(edits), StatedReferences())
+        return {rule for rule, found in verdicts.items() if found}
+
+    def report(self, edits):
+        history = self.history(edits)
+        verdicts = judge(history, StatedReferences())
+        return {rule: verdict(found, needs(history)[rule]) for rule, found in verdicts.items()}
 
     def assert_breaks(self, rule, *doctorings):
         for edits in doctorings:
@@ -364,6 +373,26 @@ class Rules(unittest.TestCase):
         early = {"early": listing(4.4, (2, "queued", 0))}
         self.assert_allows(early | {"refusal/stderr": "ferry: the farm does not answer"})
         self.assert_breaks("refusals_leave_nothing", early)
+
+    def test_hung_disks_are_named(self):
+        hang = {"fault": event("fault", 49, fault="hung-disk", node="w1")}
+        hang |= {"hang": event("hang", 50, end=70, node="w1")}
+        self.assert_allows(hang | {"early": listing(64), "seen": listing(66, disk_hangs=True)})
+        self.assert_breaks(
+            "hung_disks_are_named",
+            hang | {"seen": listing(66)},
+            {"seen": listing(66, disk_hangs=True)},
+        )
+
+    def test_a_rule_with_nothing_to_look_at_is_not_judged(self):
+        whole = self.report({})
+        from_outside = self.report(dict.fromkeys(("census", "outage", "restored")))
+        for rule in ("nodes_recover", "lost_regions_pause"):
+            self.assertEqual(whole[rule], "kept")
+            self.assertRegex(from_outside[rule], "^not judged")
+        self.assertEqual(whole["saved_data_stays"], "kept")
+        self.assertRegex(from_outside["saved_data_stays"], "^kept in part, and not judged.*census")
+        self.assertRegex(whole["drains_hold"], "^not judged")
 
     def test_nodes_recover(self):
         self.assert_breaks(

@@ -1,4 +1,4 @@
-"""Judges a record against the promises. Exits 0 only if it keeps them all."""
+"""Judges a record against the promises. Exits 0 only if it breaks none."""
 
 import argparse
 import collections
@@ -7,6 +7,7 @@ import pathlib
 import sys
 import tempfile
 
+from evidence import needs, verdict
 from history import History
 from record import REFUSED, read_record
 from references import References
@@ -20,13 +21,14 @@ def check(ferry, events, threads, cache=None):
     """Returns whether the promises were kept, and a report."""
     history = History(events)
     with tempfile.TemporaryDirectory(prefix="ferry-history-") as scratch:
-        materials = Materials(ferry, scratch, events[0]["scale"])
+        materials = Materials(ferry, scratch, events[0]["scale"], events[0].get("grove", 0))
         references = References(materials, cache or pathlib.Path(scratch, "references"))
         references.prepare(history.wanted_references(), threads)
         verdicts = judge(history, references)
     lines = [", ".join(f"{count} {what}" for what, count in coverage(history).items())]
+    rule_needs = needs(history)
     for name, violations in verdicts.items():
-        lines.append(f"{name}: {f'BROKEN, {len(violations)} times' if violations else 'kept'}")
+        lines.append(f"{name}: {verdict(violations, rule_needs[name])}")
         for event, message in violations[:SHOWN_VIOLATIONS]:
             place = f"line {event['line']}, at {event['start'] - events[0]['start']:.1f} s"
             lines.append(f"  {place}, {event.get('verb', event['kind'])}: {message.strip()}")

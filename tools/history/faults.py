@@ -18,7 +18,7 @@ from load import eventually
 from network import CLIENTS
 from nodes import corrupt, holders, replace_contents
 from record import REFUSED
-from rules import PAUSE_SECONDS, RESUME_SECONDS
+from rules import HUNG_DISK_SECONDS, PAUSE_SECONDS, RESUME_SECONDS
 from workload import MAIN_SCENE, SCENES, SPECKS, thumbnail
 
 Fault = collections.namedtuple("Fault", "act victims traits")
@@ -29,6 +29,7 @@ LATE_ROUNDS = 30
 # Traits.
 ALONE = "no other fault overlaps it"
 ISOLATED = "needs namespaces of our own"
+MIRRORED = "needs bindfs"
 DESTROYS = "may destroy a worker's copies"
 BY_NAME = "runs only when it is named"
 
@@ -76,20 +77,25 @@ def long_pause(nemesis, node):
         yield
 
 
-@fault(("worker", "worker", "leader"))
-def slow(nemesis, node):
+def throttle(stopped, running_seconds, stopped_seconds):
+    """Enters the context `stopped()` again and again, for as long as the fault lasts."""
     over = threading.Event()
 
-    def throttle():
-        while not over.wait(0.02):
-            with FAULTS["pause"].act(nemesis, node):
-                over.wait(0.18)
+    def repeat():
+        while not over.wait(running_seconds):
+            with stopped():
+                over.wait(stopped_seconds)
 
-    thread = threading.Thread(target=throttle, daemon=True)
+    thread = threading.Thread(target=repeat, daemon=True)
     thread.start()
     yield
     over.set()
     thread.join()
+
+
+@fault(("worker", "worker", "leader"))
+def slow(nemesis, node):
+    return throttle(lambda: FAULTS["pause"].act(nemesis, node), 0.02, 0.18)
 
 
 @fault(("worker",), ALONE)
@@ -178,6 +184,35 @@ def full_disk(nemesis, node):
     yield
     (folder / "ballast").unlink()
     mount("-o", "remount,size=2g")
+
+
+def restart_on_mirror(nemesis, node):
+    """Returns the mirror, once the node has had time to take up its work again."""
+    nemesis.nodes.kill_all([node])
+    mirror = nemesis.nodes.mirror_for(node)
+    nemesis.nodes.restart(node, mirror)
+    time.sleep(6)
+    return mirror
+
+
+@fault(ANYONE, ISOLATED, MIRRORED)
+def hung_disk(nemesis, node):
+    """No call to the disk that holds its data and its log returns."""
+    with restart_on_mirror(nemesis, node).hung():
+        start = nemesis.record.now()
+        time.sleep(HUNG_DISK_SECONDS)
+        nemesis.studio.farm_status()
+        # Another fault could keep the news from the leader.
+        if node["role"] == "worker" and nemesis.faults_in_force == 1:
+            nemesis.record.add("hang", start=start, node=node["name"])
+        yield
+
+
+@fault(("worker", "worker", "worker", "etcd"), ISOLATED, MIRRORED)
+def slow_disk(nemesis, node):
+    """Its disk answers for a fiftieth of a second at a time."""
+    mirror = restart_on_mirror(nemesis, node)
+    yield from throttle(mirror.hung, 0.02, nemesis.dice.choice((0.2, 1, 2)))
 
 
 @fault(ANYONE, ISOLATED)

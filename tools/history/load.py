@@ -9,7 +9,7 @@ import time
 
 from record import BAD_INPUT, REFUSED
 from studio import UNKNOWN
-from workload import MAIN_SCENE, PASSING_HARBORS, SCENES, SHOTS, YARDS
+from workload import GROVE, MAIN_SCENE, PASSING_HARBORS, SCENES, SHOTS, YARDS
 from workload import choose_order, order_of, thumbnail
 
 RESCUE_SECONDS = 45  # With no progress, after which scenes are pushed again.
@@ -24,7 +24,7 @@ def eventually(condition, seconds=STALL_SECONDS):
 
 def names_of(artists):
     """Everyone who calls, with that many who render and those with the other habits."""
-    return [f"artist-{number}" for number in range(artists + 8)] + ["auditor"]
+    return [f"artist-{number}" for number in range(artists + 9)] + ["auditor"]
 
 
 class Load:
@@ -33,6 +33,7 @@ class Load:
     def __init__(self, studio, options):
         self.studio, self.seed, self.artists = studio, options.seed, options.artists
         self.burst, self.drains = options.burst, options.drains
+        self.has_grove = options.grove > 0
         self.over = threading.Event()
 
     @contextlib.contextmanager
@@ -44,7 +45,7 @@ class Load:
             time.sleep(1)
         habits = [self.render] * self.artists + [self.watch, self.watch, self.publish, self.flood]
         habits += [functools.partial(self.visit, scenes) for scenes in (PASSING_HARBORS, YARDS)]
-        habits += [self.revise] + [self.wrangle] * self.drains
+        habits += [self.revise] + [self.wrangle] * self.drains + [self.crowd] * self.has_grove
         with concurrent.futures.ThreadPoolExecutor(len(habits)) as pool:
             people = [pool.submit(self.live, *person) for person in enumerate(habits)]
             try:
@@ -193,6 +194,14 @@ class Load:
             if dice.random() < 0.3:
                 studio.remove_unused()
         self.over.wait(dice.uniform(0, 7))
+
+    def crowd(self, artist, dice):
+        """Keeps the farm's memory full, with one frame of the grove after another."""
+        studio = self.studio
+        if GROVE in studio.passing_scenes:
+            self.see_through(self.place(dice, artist, choose_order(dice, GROVE)), dice)
+        elif not (studio.may_push and self.insist(lambda: studio.push(GROVE))):
+            self.over.wait(1)
 
     def wrangle(self, _, dice):
         """Forgets a worker that is down, although it may be back; or drains one for a while."""

@@ -21,6 +21,7 @@ class Nemesis:
         self.dice = random.Random(f"{options.seed} nemesis")
         self.gone = set()
         self.has_destroyed = False
+        self.faults_in_force = 0
 
     def present(self, role=None):
         nodes = self.nodes.processes(role) if role else self.nodes.all
@@ -64,8 +65,10 @@ class Nemesis:
             time.sleep(delay * (0.5 if moment in ("push", "generate", "last percent") else 0.04))
         self.revive()
         self.record.add("fault", fault=name, node=node["name"], role=role, moment=moment)
+        self.faults_in_force += 1
         with FAULTS[name].act(self, node):
             yield node
+        self.faults_in_force -= 1
         self.record.add("undone", fault=name, node=node["name"])
 
     def choose_victim(self, role, spared, pick):

@@ -10,6 +10,7 @@ import urllib.parse
 
 sys.path.append(str(pathlib.Path(__file__).resolve().parents[2] / "tests/system"))
 from local_farm import LocalFarm
+from mirror import Mirror
 from network import Network
 
 PORT_OPTIONS = ("--listen", "--http", "--listen-client-urls", "--listen-peer-urls")
@@ -87,12 +88,20 @@ class Nodes(LocalFarm):
         for node in nodes:
             self.kill(node)
 
-    def restart(self, node):
-        with open(node["log"], "a") as log:
+    def mirror_for(self, node):
+        if "mirror" not in node:
+            node["mirror"] = Mirror(self.folder)
+        return node["mirror"]
+
+    def restart(self, node, mirror=None):
+        """With a mirror, it reaches its data and its log through that until the next restart."""
+        command = node["command"] + (self.limits if node["role"] == "coordinator" else [])
+        if mirror and node["role"] != "coordinator":
+            command = mirror.wrap(command, node["data_dir"])
+        with open(mirror.path(node["log"]) if mirror else node["log"], "a") as log:
             how = {"stdin": subprocess.DEVNULL, "stdout": log, "stderr": log}
             how |= {"group": node.get("group"), "start_new_session": True}
-            limits = self.limits if node["role"] == "coordinator" else []
-            node["child"] = subprocess.Popen(node["command"] + limits, **how)
+            node["child"] = subprocess.Popen(command, **how)
         self.restarted.append(node["child"])
         node["pid"] = node["child"].pid
         self.stopped.discard(node["name"])

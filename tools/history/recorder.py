@@ -29,6 +29,7 @@ def add_load_options(parser):
         help="the coordinators' options of those names, if they are not the defaults",
     )
     parser.add_argument("--scale", type=int, default=1, help="of scenes, and of frames' sides")
+    parser.add_argument("--grove", type=int, default=0, help="MB of an instanced scene to add")
     parser.add_argument("--keep-images", action="store_true", help="as well as their digests")
 
 
@@ -37,7 +38,7 @@ def open_studio(options, urls, farm_files):
     record = RecordWriter(options.out)
     record.add("settings", **vars(options))
     with tempfile.TemporaryDirectory(prefix="ferry-history-") as scratch, record.file:
-        materials = Materials(options.ferry, scratch, options.scale)
+        materials = Materials(options.ferry, scratch, options.scale, options.grove)
         studio = Studio(record, materials, urls, options.keep_images, farm_files)
         yield studio
         studio.close()

@@ -9,6 +9,7 @@ from studio import ENDED, SUBMITS
 
 PAUSE_SECONDS = 15
 RESUME_SECONDS = 30
+HUNG_DISK_SECONDS = 15
 NO_ROOM = "try again in"  # What a refusal for want of room says.
 STATES = ("queued", "running", "paused", *ENDED)
 
@@ -172,26 +173,36 @@ def lost_regions_pause(history, _):
         status = call.get("status", {})
         if status.get("state") == "paused" and not status["reason"]:
             yield call, f"job {call['job']} is paused for no reason"
+    for outage, call in outage_statuses(history):
+        status, job = call["status"], call["job"]
+        named = [name for name in outage["machines"] if name in status["reason"]]
+        if status["state"] != "paused":
+            late = call["start"] - outage["start"]
+            yield call, f"job {job} is {status['state']}, {late:.0f} s after the last copy went"
+        elif not status["lost_regions"] or (outage["machines"] and not named):
+            yield call, f"job {job} does not name its regions and machines: {status['reason']}"
+    for calm in history.of_kind("restored"):
+        start = calm["start"] + RESUME_SECONDS
+        for call in statuses_within(history, calm["scene"], start, calm["end"]):
+            if call["status"]["state"] == "paused" and call["status"]["lost_regions"]:
+                yield call, f"job {call['job']} has not resumed: {call['status']['reason']}"
+
+
+def outage_statuses(history):
+    """Yields each outage, with each status of an unfinished job that must show it."""
     for outage in history.of_kind("outage"):
         end = outage["end"]
         for call in history.calls:
             if call.get("scene") == outage["scene"] and call["end"] > outage["start"]:
                 end = min(end, call["start"])
         for call in statuses_within(history, outage["scene"], outage["start"] + PAUSE_SECONDS, end):
-            status, job = call["status"], call["job"]
-            if status["state"] in ENDED:
-                continue
-            named = [name for name in outage["machines"] if name in status["reason"]]
-            if status["state"] != "paused":
-                late = call["start"] - outage["start"]
-                yield call, f"job {job} is {status['state']}, {late:.0f} s after the last copy went"
-            elif not status["lost_regions"] or (outage["machines"] and not named):
-                yield call, f"job {job} does not name its regions and machines: {status['reason']}"
+            if call["status"]["state"] not in ENDED:
+                yield outage, call
+
+
+def restored_statuses(history):
     for calm in history.of_kind("restored"):
-        start = calm["start"] + RESUME_SECONDS
-        for call in statuses_within(history, calm["scene"], start, calm["end"]):
-            if call["status"]["state"] == "paused" and call["status"]["lost_regions"]:
-                yield call, f"job {call['job']} has not resumed: {call['status']['reason']}"
+        yield from statuses_within(history, calm["scene"], calm["start"], calm["end"])
 
 
 def statuses_within(history, scene, start, end):
@@ -271,6 +282,30 @@ def refusals_leave_nothing(history, _):
             yield call, f"job {shown['job']} is there, and has only been refused"
 
 
+def hung_disks_are_named(history, _):
+    for hang, call in hang_listings(history):
+        for worker in call["farm"]["workers"]:
+            if worker["name"] == hang["node"] and (worker["up"] or not worker["disk_hangs"]):
+                late = call["start"] - hang["start"]
+                yield call, f"the disk of {hang['node']} has hung for {late:.0f} s, unnoticed"
+    if not history.of_kind("census"):
+        return  # The faults were injected by someone else, and are not in the record.
+    victims = {fault["node"] for fault in history.of_kind("fault") if fault["fault"] == "hung-disk"}
+    for call in history.calls:
+        for worker in call.get("farm", {}).get("workers", []):
+            if worker["disk_hangs"] and worker["name"] not in victims:
+                yield call, f"the disk of {worker['name']} is said to hang, and never has"
+
+
+def hang_listings(history):
+    """Yields each hang of a worker's disk, with each listing that must show it."""
+    for hang in history.of_kind("hang"):
+        for call in history.calls:
+            is_due = hang["start"] + HUNG_DISK_SECONDS <= call["start"]
+            if "farm" in call and is_due and call["end"] <= hang["end"]:
+                yield hang, call
+
+
 def nodes_recover(history, _):
     for event in history.of_kind("died"):
         yield event, f"{event['node']} ended by itself, with {event['exit']}: {event['log']}"
@@ -292,6 +327,7 @@ RULES = [
     supersedes_are_whole,
     drains_hold,
     refusals_leave_nothing,
+    hung_disks_are_named,
     nodes_recover,
 ]
 

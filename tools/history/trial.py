@@ -11,8 +11,9 @@ import tempfile
 import time
 
 from check import check
-from faults import BY_NAME, FAULTS, ISOLATED
+from faults import BY_NAME, FAULTS, ISOLATED, MIRRORED
 from load import Load, names_of, settle
+from mirror import can_mirror
 from nemesis import Nemesis
 from nodes import Nodes
 from record import read_record
@@ -29,8 +30,9 @@ def can_isolate():
     return subprocess.run([*UNSHARE, "sh", "-c", probe], capture_output=True).returncode == 0
 
 
-def needs_isolation(name):
-    return ISOLATED in FAULTS[name.split(":")[0]].traits
+def is_possible(name, is_isolated):
+    traits = FAULTS[name.split(":")[0]].traits
+    return (is_isolated or ISOLATED not in traits) and (can_mirror() or MIRRORED not in traits)
 
 
 def parse_options():
@@ -77,18 +79,17 @@ def make_history(options, faults):
 
 def main():
     options = parse_options()
-    faults = options.faults
     if options.isolated:
         if os.getpid() != 1:
             sys.exit("--isolated is only for the trial's own use")
         subprocess.run(["ip", "link", "set", "lo", "up"], check=True)
     elif can_isolate():
         os.execvp(UNSHARE[0], [*UNSHARE, sys.executable, "-B", *sys.argv, "--isolated"])
-    else:
-        faults = [name for name in faults if not needs_isolation(name)]
-        print("Without namespaces and nftables, skipping:", *sorted({*options.faults} - {*faults}))
-        if not faults or (options.lasting and needs_isolation(options.lasting)):
-            return 1
+    faults = [name for name in options.faults if is_possible(name, options.isolated)]
+    if skipped := sorted({*options.faults} - {*faults}):
+        print("For want of namespaces, nftables or bindfs, skipping:", *skipped)
+    if not faults or (options.lasting and not is_possible(options.lasting, options.isolated)):
+        return 1
     make_history(options, faults)
     kept, report = check(options.ferry, read_record(options.out), options.threads, options.cache)
     pathlib.Path(options.out, "report.txt").write_text(report + "\n")

@@ -7,6 +7,7 @@ import functools
 import itertools
 import json
 import pathlib
+import random
 import struct
 import subprocess
 import threading
@@ -17,6 +18,10 @@ SCENES = [f"harbor-{seed}" for seed in range(10)]
 # source, are edits of each other.
 PASSING_HARBORS = ["harbor-10"]
 YARDS = [f"yard-{edit}" for edit in range(3)]
+# Overlapping instances of big prototypes, as large as the recorder is told to make it. Its purpose is
+# to fill the workers' memory.
+GROVE = "grove"
+SOURCES = [*YARDS, GROVE]
 
 # Name: width, height, options, and sample counts to choose from.
 SHOTS = {
@@ -28,6 +33,7 @@ SHOTS = {
     "draft": (70, 40, "--shot aerial", (4, 16)),
     "layers": (64, 40, "--shot {folder}/layers.json --bounces 3", (3, 5, 32, 40, 70)),
     "yard": (70, 40, "--aovs cryptomatte", (4, 16)),
+    "grove": (96, 64, "--bounces 3", (4, 16)),
     "thumbnail": (16, 16, "--shot waterfront", (1,)),
 }
 # So few paths that each one is a large part of its frame.
@@ -46,15 +52,17 @@ LAYERS = {
 }
 
 
-def choose_order(random, scene):
+def choose_order(dice, scene):
     """Other scenes are there for their pushes, so their frames are small."""
     if scene == MAIN_SCENE:
-        return order_of(random, scene, random.choice(MAIN_SHOTS))
-    return order_of(random, scene, "yard" if scene in YARDS else "draft")
+        return order_of(dice, scene, dice.choice(MAIN_SHOTS))
+    if scene == GROVE:
+        return order_of(dice, scene, "grove")
+    return order_of(dice, scene, "yard" if scene in YARDS else "draft")
 
 
-def order_of(random, scene, shot):
-    return {"scene": scene, "shot": shot, "spp": random.choice(SHOTS[shot][3])}
+def order_of(dice, scene, shot):
+    return {"scene": scene, "shot": shot, "spp": dice.choice(SHOTS[shot][3])}
 
 
 def thumbnail(scene):
@@ -91,12 +99,35 @@ Shape "trianglemesh" "point3 P" [{points}] "point2 uv" [{uvs}] "integer indices"
 """
 
 
+def write_grove(folder, megabytes):
+    """Twelve clouds of small triangles, of uneven size, each scattered all over one field."""
+    dice = random.Random(1)
+    lines = ['LookAt 0 30 -70  0 0 0  0 1 0 Camera "perspective" "float fov" 50', "WorldBegin"]
+    lines.append('LightSource "infinite" "rgb L" [1 1 1]')
+    for kind in range(1, 13):
+        count = megabytes * 190 * kind  # A triangle bakes to about 70 bytes.
+        header = f"ply\nformat binary_little_endian 1.0\nelement vertex {3 * count}\n"
+        header += "".join(f"property float {axis}\n" for axis in "xyz")
+        header += f"element face {count}\nproperty list uchar int vertex_indices\nend_header\n"
+        centres = ([dice.uniform(-2, 2) for _ in "xyz"] for _ in range(count))
+        points = [x + dice.uniform(-0.06, 0.06) for centre in centres for x in centre * 3]
+        faces = b"".join(struct.pack("<B3i", 3, n, n + 1, n + 2) for n in range(0, 3 * count, 3))
+        ply = header.encode() + struct.pack(f"<{len(points)}f", *points) + faces
+        (folder / f"tree-{kind}.ply").write_bytes(ply)
+        shape = f'Shape "plymesh" "string filename" "tree-{kind}.ply"'
+        lines.append(f'ObjectBegin "{kind}" {shape} ObjectEnd')
+    for number in range(2400):
+        place = f"Translate {dice.uniform(-60, 60):.2f} 0 {dice.uniform(-60, 60):.2f}"
+        lines.append(f'AttributeBegin {place} ObjectInstance "{number % 12 + 1}" AttributeEnd')
+    (folder / f"{GROVE}.pbrt").write_text("\n".join(lines))
+
+
 class Materials:
     """Scenes and shot files in a folder, made on first use and the same on any machine."""
 
-    def __init__(self, ferry, folder, scale):
+    def __init__(self, ferry, folder, scale, grove_megabytes):
         self.ferry, self.folder, self.scale = str(ferry), pathlib.Path(folder), scale
-        self.locks = {scene: threading.Lock() for scene in SCENES + PASSING_HARBORS + YARDS}
+        self.locks = {scene: threading.Lock() for scene in SCENES + PASSING_HARBORS + SOURCES}
         self.scene_id = functools.cache(self.read_scene_id)
         self.folder.mkdir(parents=True, exist_ok=True)
         texels = [(index * 7 % 11) / 8 for index in range(16 * 8 * 3)]
@@ -107,10 +138,12 @@ class Materials:
         (self.folder / "layers.json").write_text(json.dumps(LAYERS))
         for edit, yard in enumerate(YARDS):
             (self.folder / f"{yard}.pbrt").write_text(yard_source(edit, scale))
+        if grove_megabytes:
+            write_grove(self.folder, grove_megabytes)
 
     def recipe(self, scene):
         """Regions are so small that most rays leave the worker that they were born on."""
-        if scene in YARDS:
+        if scene in SOURCES:
             return [self.folder / f"{scene}.pbrt", "--region-size", "64KB"]
         seed = (SCENES + PASSING_HARBORS).index(scene)
         return ["harbor", "--size", f"{10 * self.scale}MB", "--region-size", "64KB", "--seed", seed]
@@ -119,7 +152,7 @@ class Materials:
         folder = self.folder / scene
         with self.locks[scene]:
             if not folder.exists():
-                verb = "bake" if scene in YARDS else "generate"
+                verb = "bake" if scene in SOURCES else "generate"
                 self.run(verb, *self.recipe(scene), "--threads", 2, "-o", folder)
         return folder
 

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "base/units.h"
+#include "protocol/terms.h"
 
 namespace ferry {
 namespace {
@@ -90,7 +91,17 @@ void check_workers(const pb::FarmInfo& farm, Findings& findings) {
           [](const Worker& worker) { return !worker.up() && worker.trouble().empty(); });
   warn_of("cut off from their peers",
           "Every worker must reach every other: check firewalls and --advertise",
-          [](const Worker& worker) { return !worker.up() && !worker.trouble().empty(); });
+          [](const Worker& worker) {
+            return !worker.up() && !worker.trouble().empty() && !worker.disk_hangs();
+          });
+  warn_of("disk hangs",
+          "Look at the kernel's log there. The worker rejoins by itself when its disk answers",
+          [](const Worker& worker) { return worker.disk_hangs(); });
+  warn_of("disk very slow to answer",
+          "Look for a load on their disks, or on storage that they share",
+          [](const Worker& worker) {
+            return worker.up() && worker.disk_wait_s() >= kLeastDiskTimeout.count();
+          });
   warn_of("slow", "Look for another load on their machines, or lower their --threads",
           [](const Worker& worker) { return worker.slow(); });
   warn_of("disk full or failing",

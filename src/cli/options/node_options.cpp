@@ -68,6 +68,7 @@ void run_until_stopped(AsioRuntime& runtime, const std::string& description,
                        const std::function<void()>& last_words) {
   const OnInterruption stop([&] {
     runtime.info("stopping, as asked");
+    runtime.flush_log();
     if (last_words) {
       runtime.post(last_words);
       std::this_thread::sleep_for(kLastWordsTime);
@@ -79,6 +80,7 @@ void run_until_stopped(AsioRuntime& runtime, const std::string& description,
     runtime.run();
   } catch (const std::exception& error) {
     // Unwinding any further would destroy the role under the threads that are working for it.
+    runtime.flush_log();
     fmt::print(stderr, "ferry: {}\n", error.what());
     std::_Exit(Failure::kExitCode);
   }

@@ -68,6 +68,10 @@ void add_worker(const pb::WorkerInfo& worker, Page& page) {
   const Page::Labels name{{"worker", worker.name()}};
   page.gauge("ferry_worker_up", {{"worker", worker.name()}, {"domain", worker.domain()}},
              worker.up(), "Whether the leader counts on it.");
+  if (worker.up() || worker.disk_hangs()) {
+    page.gauge("ferry_worker_disk_wait_seconds", name, worker.disk_wait_s(),
+               "The longest that a call to its disk has lately gone unanswered.");
+  }
   if (!worker.up()) return;
   page.gauge("ferry_worker_draining", name, worker.draining(), "Whether it is being emptied.");
   page.gauge("ferry_worker_slow", name, worker.slow(), "Whether it is relieved for being slow.");

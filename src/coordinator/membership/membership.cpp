@@ -1,5 +1,7 @@
 #include "coordinator/membership/membership.h"
 
+#include "coordinator/membership/hung_disks.h"
+
 namespace ferry {
 namespace {
 
@@ -67,6 +69,8 @@ Membership::Member* Membership::hear(const pb::Heartbeat& heartbeat) {
   member.free_bytes = heartbeat.free_bytes();
   member.volume = heartbeat.volume();
   member.cannot_write = heartbeat.cannot_write();
+  member.disk_wait = 1ms * heartbeat.disk_wait_ms();
+  member.recent_disk_wait = 1ms * heartbeat.recent_disk_wait_ms();
   member.metrics = heartbeat.metrics();
   member.clock_offset = heartbeat.unix_seconds() - context_.runtime.unix_seconds();
   member.unreachable.assign(heartbeat.unreachable().begin(), heartbeat.unreachable().end());
@@ -166,7 +170,7 @@ void Membership::review_member(Member& member, Instant now, Duration gap) {
   }
   if (member.up && now - member.last_heard >= kProbeAfter) probe(member);
   const bool is_up = member.recorded && !member.refused && !member.said_goodbye &&
-                     now - member.last_heard < kSilenceLimit &&
+                     !member.disk_hangs && now - member.last_heard < kSilenceLimit &&
                      now - member.last_in_touch < kDeafnessLimit && now >= member.benched_until;
   if (is_up == member.up) return;
   context_.runtime.info("worker {} is {}", LogField("worker", member.record.name()),
@@ -180,6 +184,7 @@ void Membership::review() {
   // If the leader itself stood still, that time is not the workers' silence.
   const Duration gap = now - std::exchange(last_review_, now);
   bench_a_cut_off_worker();
+  find_hung_disks();
 
   if (const WorkerNumber worker = stragglers_.review(now); worker != kNoWorker) {
     context_.runtime.warn("worker {} is slow, and is relieved of its work",
@@ -316,6 +321,26 @@ void Membership::bench_a_cut_off_worker() {
   links_broken_since_.reset();
 }
 
+// A disk stops being hung only by answering promptly, not because the others have grown busy.
+void Membership::find_hung_disks() {
+  const auto is_suspect = [](const Member& member) {
+    return !member.disk_hangs && member.disk_wait >= kLeastDiskTimeout;
+  };
+  for (Member& member : members_) member.disk_hangs &= member.recent_disk_wait >= kLeastDiskTimeout;
+  if (std::ranges::none_of(members_, is_suspect)) return;
+  std::vector<Duration> waits;
+  for (const auto& [name, worker] : numbers_) {
+    if (seems_to_run(worker) && !members_[worker].disk_hangs)
+      waits.push_back(members_[worker].recent_disk_wait);
+  }
+  const Duration timeout = disk_timeout(std::move(waits));
+  for (Member& member : members_) {
+    if (!is_suspect(member) || member.disk_wait < timeout) continue;
+    member.disk_hangs = true;
+    context_.runtime.warn("the disk of worker {} hangs", LogField("worker", member.record.name()));
+  }
+}
+
 size_t Membership::count_heard() const {
   return std::ranges::count_if(members_, [&](const Member& member) {
     return last_review_ - member.last_heard < kSilenceLimit;
@@ -380,6 +405,10 @@ pb::WorkerInfo Membership::info(WorkerNumber worker) const {
   info.set_free_bytes(member.free_bytes);
   info.set_slow(is_slow(worker));
   info.set_cannot_write(member.cannot_write);
+  if (seems_to_run(worker)) {
+    info.set_disk_wait_s(seconds(member.recent_disk_wait));
+    info.set_disk_hangs(member.disk_hangs);
+  }
   info.set_clock_offset(member.clock_offset);
   *info.mutable_metrics() = member.metrics;
   info.set_version(member.record.version());
@@ -392,10 +421,16 @@ pb::WorkerInfo Membership::info(WorkerNumber worker) const {
   }
   if (member.said_goodbye) {
     info.set_trouble("it was stopped");
+  } else if (info.disk_hangs()) {
+    info.set_trouble(
+        fmt::format("its disk hangs: a call has waited for {:.0f} s", info.disk_wait_s()));
   } else if (context_.runtime.now() < member.benched_until) {
     info.set_trouble("it and its peers cannot reach each other");
   } else if (member.up && member.cannot_write) {
     info.set_trouble("its disk is full or failing");
+  } else if (member.up && member.recent_disk_wait >= kLeastDiskTimeout) {
+    info.set_trouble(fmt::format("its disk is slow, as most are: a call has waited for {:.0f} s",
+                                 info.disk_wait_s()));
   } else if (is_slow(worker)) {
     info.set_trouble("it is much slower than the others");
   }

@@ -30,6 +30,9 @@ class Membership {
     uint64_t free_bytes = 0;
     uint64_t volume = 0;
     bool cannot_write = false;
+    Duration disk_wait{};
+    Duration recent_disk_wait{};
+    bool disk_hangs = false;  // It is kept down, since any of its threads may be stuck.
     pb::ProcessMetrics metrics;
     double clock_offset = 0;
     std::vector<uint32_t> unreachable;
@@ -124,6 +127,7 @@ class Membership {
   void list_live_workers();
   void probe(Member& member);
   void bench_a_cut_off_worker();
+  void find_hung_disks();
 
   LeaderContext& context_;
   std::function<void(WorkerNumber)> on_restart_;

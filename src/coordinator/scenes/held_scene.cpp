@@ -259,9 +259,10 @@ std::string HeldScene::describe_loss() const {
   std::set<std::string> machines;
   for (const uint32_t region : lost_) {
     for (size_t i = 0; i < min<size_t>(2, placement_[region].size()); ++i) {
-      const Membership::Member& member = membership_[placement_[region][i]];
-      machines.insert(fmt::format("{} ({})", member.record.name(),
-                                  member.up ? "up, but its copy is gone" : "down"));
+      const pb::WorkerInfo worker = membership_.info(placement_[region][i]);
+      const char* why_down = worker.disk_hangs() ? "its disk hangs" : "down";
+      machines.insert(fmt::format("{} ({})", worker.name(),
+                                  worker.up() ? "up, but its copy is gone" : why_down));
     }
   }
   const size_t named = min(kRegionsNamed, lost_.size());

@@ -46,5 +46,7 @@ std::unique_ptr<Promise> check_fairness(const Truth& truth);
 std::unique_ptr<Promise> check_changes(const Truth& truth);
 // A drain lasts, and a worker that is said to be drained has nothing that two others lack.
 std::unique_ptr<Promise> check_drains(const Truth& truth);
+// A disk that hangs is named within 15 s, and one that is only slow or busy never is.
+std::unique_ptr<Promise> check_disks(const Truth& truth);
 
 }  // namespace ferry::simulator

@@ -1,17 +1,16 @@
 #pragma once
 
-#include "store/tile_store.h"
 #include "worker/context.h"
 #include "worker/trace/thread_meter.h"
 
 namespace ferry {
 
-// What a worker can tell the leader of its own troubles: its disk, and the peers it cannot reach.
+// What a worker can tell the leader of its own troubles: its speed, and the peers it cannot reach.
 // A broken connection does not say which end is at fault, so it pings that peer and a few others,
 // and goes on pinging each until it answers.
 class Health {
  public:
-  Health(WorkerContext& context, Disk& disk, const TileStore& tiles, const ThreadMeter& meter);
+  Health(WorkerContext& context, const ThreadMeter& meter);
 
   void note_broken(const Address& peer);
   void suspect(WorkerNumber peer);
@@ -25,16 +24,9 @@ class Health {
   };
 
   void ping_suspects();
-  void measure_disk();
 
   WorkerContext& context_;
-  Disk& disk_;
-  const TileStore& tiles_;
   const ThreadMeter& meter_;
-  Disk::Space space_;
-  bool measuring_ = false;
-  uint64_t write_failures_ = 0;
-  Instant last_write_failure_;
   std::map<WorkerNumber, Suspect> suspects_;
   Lifetime lifetime_;
 };

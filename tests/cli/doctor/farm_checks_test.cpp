@@ -71,6 +71,15 @@ TEST_F(FarmChecks, LopsidedDomains) {
   expect(Verdict::kWarning, "all workers are in 'rack0'");
 }
 
+TEST_F(FarmChecks, HungAndVerySlowDisksAreNamed) {
+  farm().mutable_workers(1)->set_up(false);
+  farm().mutable_workers(1)->set_disk_hangs(true);
+  farm().mutable_workers(1)->set_trouble("its disk hangs");
+  farm().mutable_workers(2)->set_disk_wait_s(12);
+  expect(Verdict::kWarning, "disk hangs: w1.");
+  expect(Verdict::kWarning, "very slow to answer: w2.");
+}
+
 TEST_F(FarmChecks, SlowAndFullWorkersAreNamedUpToAFew) {
   for (int i = 0; i < 10; ++i) farm().mutable_workers(i)->set_slow(true);
   farm().mutable_workers(10)->set_cannot_write(true);

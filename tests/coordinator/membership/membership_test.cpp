@@ -21,6 +21,37 @@ TEST(Membership, AGoodbyeTakesEffectAtOnceAndLastsForThatLifeOnly) {
   EXPECT_THAT(membership.get().up(), ElementsAre(0, 1, 2));
 }
 
+void set_disk_wait(pb::Heartbeat& heartbeat, Duration now, Duration lately) {
+  heartbeat.set_disk_wait_ms(static_cast<uint32_t>(now / 1ms));
+  heartbeat.set_recent_disk_wait_ms(static_cast<uint32_t>(lately / 1ms));
+}
+
+TEST(Membership, AWorkerIsDownFromWhenItsDiskHangsUntilItHasAnsweredForAWhile) {
+  TestMembership membership({"a", "b"});
+  const auto report = [&](Duration now, Duration lately) {
+    set_disk_wait(membership.heartbeat(1), now, lately);
+    membership.run_for(200ms);
+    return membership.get().up();
+  };
+  EXPECT_THAT(report(7s, 7s), ElementsAre(0, 1));
+  EXPECT_THAT(report(9s, 9s), ElementsAre(0));
+  EXPECT_THAT(membership.get().info(1).trouble(), ::testing::HasSubstr("its disk hangs"));
+  set_disk_wait(membership.heartbeat(0), 5s, 5s);
+  EXPECT_THAT(report(0s, 9s), ElementsAre(0));
+  EXPECT_THAT(report(0s, 0s), ElementsAre(0, 1));
+}
+
+TEST(Membership, DisksThatAreAllBusyAreHungOnlyAfterAMinute) {
+  TestMembership membership({"a", "b", "c"});
+  set_disk_wait(membership.heartbeat(0), 0s, 6s);
+  set_disk_wait(membership.heartbeat(1), 20s, 20s);
+  membership.run_for(100ms);
+  EXPECT_THAT(membership.get().up(), ElementsAre(0, 1, 2));
+  for (const WorkerNumber worker : {0, 1, 2}) set_disk_wait(membership.heartbeat(worker), 61s, 61s);
+  membership.run_for(200ms);
+  EXPECT_THAT(membership.get().up(), IsEmpty());
+}
+
 TEST(Membership, ADrainGivesWayWhileTheRestAreInOneDomain) {
   TestMembership membership({"a", "a", "b", "b"});
   EXPECT_FALSE(membership.get().can_spare([](WorkerNumber worker) { return worker >= 2; }));

@@ -1,0 +1,85 @@
+#include "worker/status/disk_health.h"
+
+#include <algorithm>
+
+namespace ferry {
+namespace {
+
+constexpr uint64_t kLeastFreeBytes = 8 * kMegabyte;
+constexpr Duration kWriteFailureMemory = 8s;
+constexpr Duration kWaitMemory = 5s;
+constexpr Duration kSamplePeriod = 250ms;
+constexpr Duration kProbePeriod = 4s;
+constexpr size_t kProbeBytes = 4 * kKilobyte;
+
+void probe(Disk& disk) {
+  Bytes content(kProbeBytes);
+  disk.write_at("trial/draft", 0, content);
+  disk.commit("trial/draft", "trial/synced");
+  disk.read_at("trial/synced", 0, content);
+}
+
+}  // namespace
+
+DiskHealth::DiskHealth(WorkerContext& context, Disk& disk, const TileStore& tiles)
+    : context_(context),
+      disk_(disk),
+      tiles_(tiles),
+      space_(disk.space()),
+      next_probe_(context.runtime.now() + kProbePeriod),
+      waits_(kWaitMemory / kSamplePeriod) {
+  lifetime_.every(context.runtime, 1s, [this] { measure(); });
+  lifetime_.every(context.runtime, kSamplePeriod, [this] { sample_wait(); });
+}
+
+void DiskHealth::describe(pb::Heartbeat& heartbeat) {
+  const uint64_t failures = context_.blobs.write_failures() + tiles_.write_failures();
+  if (failures != write_failures_) last_write_failure_ = context_.runtime.now();
+  write_failures_ = failures;
+  heartbeat.set_free_bytes(space_.free_bytes);
+  heartbeat.set_volume(space_.volume);
+  heartbeat.set_cannot_write(space_.free_bytes < kLeastFreeBytes || has_failed_lately());
+  heartbeat.set_disk_wait_ms(static_cast<uint32_t>(waits_.back() / 1ms));
+  heartbeat.set_recent_disk_wait_ms(static_cast<uint32_t>(recent_wait() / 1ms));
+}
+
+// A wait may grow only so much from one sample to the next. Time for which the whole process was
+// paused in the middle of a call is then not blamed on the disk.
+void DiskHealth::sample_wait() {
+  const Duration wait = std::min<Duration>(disk_.longest_wait(), waits_.back() + 2 * kSamplePeriod);
+  const bool was_stalled = recent_wait() >= kLeastDiskTimeout;
+  waits_.pop_front();
+  waits_.push_back(wait);
+  const bool is_stalled = recent_wait() >= kLeastDiskTimeout;
+  if (is_stalled && !was_stalled)
+    context_.runtime.warn("a call to the disk has waited for {:.0f} s", seconds(wait));
+  if (was_stalled && !is_stalled) context_.runtime.info("the disk answers again");
+}
+
+Duration DiskHealth::recent_wait() const { return std::ranges::max(waits_); }
+
+bool DiskHealth::has_failed_lately() const {
+  return context_.runtime.now() - last_write_failure_ < kWriteFailureMemory;
+}
+
+void DiskHealth::measure() {
+  if (measuring_) return;
+  measuring_ = true;
+  const Instant now = context_.runtime.now();
+  const bool probes =
+      now >= next_probe_ || has_failed_lately() || recent_wait() >= kLeastDiskTimeout / 2;
+  if (probes) next_probe_ = now + kProbePeriod;
+  context_.runtime.offload(
+      Runtime::Pool::kDisk,
+      [&disk = disk_, probes] {
+        if (probes) probe(disk);
+        return disk.space();
+      },
+      [this, probes](const Result<Disk::Space>& result) {
+        measuring_ = false;
+        space_ = result.value.value_or(space_);
+        if (probes && !result.value) last_write_failure_ = context_.runtime.now();
+      });
+}
+
+}  // namespace ferry

@@ -1,0 +1,41 @@
+#pragma once
+
+#include <deque>
+
+#include "store/tile_store.h"
+#include "worker/context.h"
+
+namespace ferry {
+
+// What a worker tells the leader about its disk: how full it is, whether writes fail, and how long
+// calls wait. It never blocks, so it goes on reporting while every other thread is stuck in a call.
+//
+// It probes the disk with a small file every few seconds, so that an idle disk's trouble is found
+// and its speed can be compared with a suspect's. A troubled disk, which the leader gives no work,
+// is probed every second until it has behaved for a while.
+class DiskHealth {
+ public:
+  // Blocks, to measure the free space.
+  DiskHealth(WorkerContext& context, Disk& disk, const TileStore& tiles);
+
+  void describe(pb::Heartbeat& heartbeat);
+
+ private:
+  void sample_wait();
+  Duration recent_wait() const;
+  bool has_failed_lately() const;
+  void measure();
+
+  WorkerContext& context_;
+  Disk& disk_;
+  const TileStore& tiles_;
+  Disk::Space space_;
+  bool measuring_ = false;
+  uint64_t write_failures_ = 0;
+  Instant last_write_failure_;
+  Instant next_probe_;
+  std::deque<Duration> waits_;  // The last few seconds' samples, the newest last.
+  Lifetime lifetime_;
+};
+
+}  // namespace ferry
