@@ -54,7 +54,7 @@ void DiskLatency::run_on_loop(const Timeline::Task& task) {
 }
 
 DiskLatency::Debt DiskLatency::run_offloaded(const Timeline::Task& work) {
-  running_.emplace();
+  running_ = Debt{};
   work();
   return *std::exchange(running_, std::nullopt);
 }
