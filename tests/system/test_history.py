@@ -63,7 +63,7 @@ class Partitions(HistoryTest):
 class SickDisks(HistoryTest):
     processors = 4
 
-    def test_hung_and_slow_disks_of_every_role_beside_a_scene_that_barely_fits(self):
+    def test_hung_and_slow_disks_of_every_role_beside_an_instanced_scene(self):
         if not can_isolate() or not can_mirror():
             self.skipTest("namespaces, nftables and bindfs are not all available")
         faults = ["slow-disk:worker", "hung-disk:etcd", "hung-disk:leader"]
