@@ -13,7 +13,7 @@ from local_farm import LocalFarm
 from mirror import Mirror
 from network import Network
 
-PORT_OPTIONS = ("--listen", "--http", "--listen-client-urls", "--listen-peer-urls")
+PORT_OPTIONS = ("--listen", "--http", "--gateway-port", "--listen-client-urls", "--listen-peer-urls")
 LIMIT_OPTIONS = ("--queue", "--kept-jobs", "--keep-images")
 FIRST_GROUP = 61000
 
