@@ -22,6 +22,11 @@ struct Conflict : RefusedForNow {
   using RefusedForNow::RefusedForNow;
 };
 
+// Asks for what the leader will know in a moment. Clients repeat such a request by themselves.
+struct NotYetKnown : RefusedForNow {
+  using RefusedForNow::RefusedForNow;
+};
+
 // What all the parts of a leader share, for one term.
 struct LeaderContext {
   const CoordinatorOptions& options;
@@ -33,8 +38,8 @@ struct LeaderContext {
 
   // Each part of the plan carries the revision at which it last changed.
   uint64_t revision = 1;
-  uint64_t urgent_revision = 1;  // The last that should not wait for a heartbeat.
-  uint64_t catalog_revision = 1;
+  uint64_t urgent_revision = 1;   // The last that should not wait for a heartbeat.
+  uint64_t catalog_revision = 1;  // Of the list of scenes.
 
   uint64_t last_ending_order = farm.kept_long_enough();
 

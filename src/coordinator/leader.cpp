@@ -44,8 +44,8 @@ Leader::Leader(const CoordinatorOptions& options, Runtime& runtime, Endpoint& en
   lifetime_.every(runtime, kTick, [this] { tick(); });
   // A worker that finds a job's blob on its own disk again has no reason to say so.
   lifetime_.every(runtime, kSearchPeriod, [this] {
-    const auto is_missing = [](const auto& entry) { return entry.second.is_missing_a_blob(); };
-    if (std::ranges::any_of(board_.jobs(), is_missing)) directory_.take_census([] {});
+    const auto is_missing = [](const auto& entry) { return entry.second->is_missing_a_blob(); };
+    if (std::ranges::any_of(board_.open_jobs(), is_missing)) directory_.take_census([] {});
   });
 }
 
@@ -76,8 +76,11 @@ void Leader::hear(const Address& from, const pb::Heartbeat& heartbeat) {
   const uint64_t applied = in_term ? heartbeat.revision() : 0;
   if (applied < member->expected) member->sent = applied;
   member->expected = member->sent;
-  if (in_term && heartbeat.since() <= member->reported && heartbeat.sequence() > member->reported)
-    take_reports(*member, heartbeat);
+  if (in_term && heartbeat.since() <= member->reported &&
+      heartbeat.sequence() >= member->reported) {
+    member->unreported_below = heartbeat.unreported_below();
+    if (heartbeat.sequence() > member->reported) take_reports(*member, heartbeat);
+  }
   for (const pb::Traffic& traffic : heartbeat.traffic()) {
     const auto scene = library_.scenes().find(traffic.scene());
     if (in_term && scene != library_.scenes().end())
@@ -184,18 +187,12 @@ void Leader::send_plan(Membership::Member& member) {
     plan.set_session(member.record.session());
     if (membership_.revision() > since)
       *plan.mutable_live_workers() = membership_.live_workers(since);
-    pb::Catalog catalog;
-    catalog.set_next_job(context_.farm.next_job());
     for (const auto& [id, scene] : library_.scenes()) {
-      catalog.add_scenes(id);
+      if (context_.catalog_revision > since) plan.mutable_catalog()->add_scenes(id);
       scene.add_to_plan(worker, since, plan);
     }
-    for (const auto& [number, job] : board_.jobs()) {
-      catalog.add_jobs(job.id());
-      if (job.revision() > since) *plan.add_jobs() = job.plan_for(worker);
-    }
-    board_.add_to_plan(since, plan);
-    if (context_.catalog_revision > since) *plan.mutable_catalog() = std::move(catalog);
+    if (context_.catalog_revision > since) plan.mutable_catalog();
+    board_.add_to_plan(worker, since, plan);
   }
   context_.endpoint.notify(address, std::move(envelope));
 }

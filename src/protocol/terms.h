@@ -21,6 +21,12 @@ using JobId = uint64_t;
 JobId job_id(const pb::JobRecord& job);
 constexpr uint32_t job_number(JobId id) { return static_cast<uint32_t>(id >> 32); }
 
+// What each worker did for a job is remembered, by it and by the leader, until the job has finished
+// and this many newer ones have been submitted. So the leader holds 65,536 accounts or so.
+constexpr uint32_t jobs_with_accounts(size_t workers) {
+  return static_cast<uint32_t>(65'536 / max<size_t>(workers, 1));
+}
+
 inline constexpr uint64_t kBlobChunkBytes = kMegabyte;
 inline constexpr uint64_t kMaxSubmittedShotBytes = 24 * kMegabyte;
 inline constexpr int kMaxTilesPerRequest = 64;

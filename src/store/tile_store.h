@@ -27,6 +27,10 @@ class TileStore {
   void get(const TileStateName& name, std::function<void(State)> done);
 
   bool has(const TileStateName& name) const { return entries_.contains(name); }
+  bool has_job(uint64_t job) const {
+    const auto first = entries_.lower_bound({job});
+    return first != entries_.end() && first->first.job == job;
+  }
   // Zero if it has none.
   uint32_t highest(uint64_t job, uint32_t tile) const;
   std::vector<TileStateName> synced(uint64_t job) const;

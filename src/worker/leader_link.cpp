@@ -8,6 +8,9 @@ constexpr Duration kBeatPeriod = 400ms;
 constexpr Duration kLeaderSilence = 1s;
 // Several chunks, so that a leader that is reading a blob from here still hears heartbeats.
 constexpr uint64_t kMaxBacklog = 4 * kBlobChunkBytes;
+// A page has about this many tile states, and each job counts as so many more.
+constexpr int kStatesInAPage = 4096;
+constexpr int kStatesForAJob = 16;
 
 }  // namespace
 
@@ -23,6 +26,7 @@ void LeaderLink::receive(const Address& from, const pb::Plan& plan) {
   if (plan.incarnation() != incarnation_ || plan.term() < term_) return;
   if (!plan.refusal().empty()) return context_.options.on_refused(plan.refusal());
   if (plan.farewell() && on_farewell_) return on_farewell_();
+  const bool reports_are_lost = plan.term() > term_ || plan.acknowledged() < acknowledged_;
   if (plan.term() > term_) {
     context_.runtime.info("following the leader of term {} at {}", LogField("term", plan.term()),
                           LogField("peer", from));
@@ -33,6 +37,13 @@ void LeaderLink::receive(const Address& from, const pb::Plan& plan) {
   context_.cluster.leader = from;
   last_plan_ = context_.runtime.now();
   acknowledged_ = plan.acknowledged();
+  std::erase_if(jobs_, [&](const auto& entry) { return entry.second <= acknowledged_; });
+  if (reports_are_lost) {
+    jobs_.clear();
+    last_page_ = 0;
+    handlers_.on_reports_lost();
+  }
+  if (!deferred_.empty() && acknowledged_ >= last_page_) beat_soon();
   if (plan.since() > revision_ || plan.revision() <= revision_) return;
   revision_ = plan.revision();
   handlers_.on_plan(plan);
@@ -45,7 +56,13 @@ void LeaderLink::touch_scene(const std::string& scene) {
 
 void LeaderLink::touch_job(JobId job) {
   jobs_[job] = ++sequence_;
+  deferred_.erase(job);
   beat_soon();
+}
+
+void LeaderLink::forget_job(JobId job) {
+  jobs_.erase(job);
+  deferred_.erase(job);
 }
 
 void LeaderLink::say_goodbye(std::function<void()> on_heard) {
@@ -65,6 +82,23 @@ void LeaderLink::beat_soon() {
                          });
 }
 
+void LeaderLink::add_reports(pb::Heartbeat& heartbeat) {
+  for (const auto& [scene, changed] : scenes_) {
+    if (changed > acknowledged_) *heartbeat.add_scenes() = handlers_.report_scene(scene);
+  }
+  for (const auto& entry : jobs_) *heartbeat.add_jobs() = handlers_.report_job(entry.first);
+  const bool starts_a_page = term_ != 0 && acknowledged_ >= last_page_;
+  for (int states = 0; starts_a_page && !deferred_.empty() && states < kStatesInAPage;) {
+    const JobId job = deferred_.extract(std::prev(deferred_.end())).value();
+    jobs_[job] = last_page_ = ++sequence_;
+    const pb::JobReport& report = *heartbeat.add_jobs() = handlers_.report_job(job);
+    states += kStatesForAJob + report.tiles_size();
+  }
+  if (!deferred_.empty()) heartbeat.set_unreported_below(job_number(*deferred_.rbegin()) + 1);
+  heartbeat.set_since(acknowledged_);
+  heartbeat.set_sequence(sequence_);
+}
+
 void LeaderLink::beat() {
   const WorkerOptions& options = context_.options;
   pb::Envelope envelope;
@@ -81,14 +115,7 @@ void LeaderLink::beat() {
   heartbeat.set_goodbye(on_farewell_ != nullptr);
   heartbeat.set_term(term_);
   heartbeat.set_revision(revision_);
-  heartbeat.set_since(acknowledged_);
-  heartbeat.set_sequence(sequence_);
-  for (const auto& [scene, changed] : scenes_) {
-    if (changed > acknowledged_) *heartbeat.add_scenes() = handlers_.report_scene(scene);
-  }
-  for (const auto& [job, changed] : jobs_) {
-    if (changed > acknowledged_) *heartbeat.add_jobs() = handlers_.report_job(job);
-  }
+  add_reports(heartbeat);
 
   last_beat_ = context_.runtime.now();
   const bool led = last_beat_ - last_plan_ < kLeaderSilence;

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <set>
+
 #include "worker/context.h"
 
 namespace ferry {
@@ -7,6 +9,9 @@ namespace ferry {
 // A worker's half of its talk with the leader. Each heartbeat carries the reports that the leader
 // has not acknowledged, so a lost message, a restart or a new leader needs no special case. Plans
 // from any but the newest term are ignored.
+//
+// A leader that knows nothing of this worker is told of its finished jobs a page at a time, the
+// newest first, so that no heartbeat is large however many images the farm keeps.
 class LeaderLink {
  public:
   struct Handlers {
@@ -14,6 +19,8 @@ class LeaderLink {
     std::function<void(pb::Heartbeat&)> describe_health;
     std::function<pb::SceneReport(const std::string& scene)> report_scene;
     std::function<pb::JobReport(JobId)> report_job;
+    // The leader has none of the reports on jobs, so each must be touched or deferred again.
+    std::function<void()> on_reports_lost;
   };
 
   LeaderLink(WorkerContext& context, Handlers handlers);
@@ -23,14 +30,20 @@ class LeaderLink {
   // The report has changed, and should go soon.
   void touch_scene(const std::string& scene);
   void touch_job(JobId job);
+  // The leader has not had this report, and need not have it soon.
+  void defer_job(JobId job) { deferred_.insert(job); }
+  bool is_deferred(JobId job) const { return deferred_.contains(job); }
   void forget_scene(const std::string& scene) { scenes_.erase(scene); }
-  void forget_job(JobId job) { jobs_.erase(job); }
+  void forget_job(JobId job);
+  // Whether the leader of the newest term has yet to say how things should be.
+  bool awaits_first_plan() const { return revision_ == 0; }
 
   void say_goodbye(std::function<void()> on_heard);
 
  private:
   void beat_soon();
   void beat();
+  void add_reports(pb::Heartbeat& heartbeat);
 
   WorkerContext& context_;
   Handlers handlers_;
@@ -40,7 +53,9 @@ class LeaderLink {
   uint64_t sequence_ = 1;
   uint64_t acknowledged_ = 0;
   std::map<std::string, uint64_t> scenes_;  // When each report last changed.
-  std::map<JobId, uint64_t> jobs_;
+  std::map<JobId, uint64_t> jobs_;          // The same, until it is acknowledged.
+  std::set<JobId> deferred_;
+  uint64_t last_page_ = 0;  // The sequence number at which the last page of those ended.
   Instant last_beat_;
   Instant last_plan_;
   bool beat_due_ = false;

@@ -3,6 +3,7 @@
 #include "protocol/api/time_spent.h"
 #include "worker/bake/bake_service.h"
 #include "worker/bake/part_maker.h"
+#include "worker/known_jobs.h"
 #include "worker/leader_link.h"
 #include "worker/status/health.h"
 #include "worker/status/process_metrics.h"
@@ -34,13 +35,14 @@ class Worker::Parts {
                 [this](const Run& run) { rays_.receive(run); }),
         link_(context_, {[this](const pb::Plan& plan) { apply(plan); },
                          [this](pb::Heartbeat& heartbeat) {
+                           charge_jobs();
                            health_.describe(heartbeat);
                            rays_.replicators().describe(heartbeat);
                            metrics_.describe(heartbeat);
-                           heartbeat.set_next_job(next_job_);
+                           heartbeat.set_next_job(jobs_.next_job());
                          },
                          [this](const std::string& scene) { return blob_sync_.report(scene); },
-                         [this](JobId job) { return report(job); }}),
+                         [this](JobId job) { return report(job); }, [this] { report_all_jobs(); }}),
         blob_sync_(context_, [this](const std::string& scene) { link_.touch_scene(scene); }),
         blob_service_(context_),
         keeper_(context_, disk, [this](JobId job) { on_film_change(job); }),
@@ -54,11 +56,7 @@ class Worker::Parts {
         scrubber_(context_, loader_),
         gc_agent_(context_, blob_sync_),
         health_(context_, disk, keeper_.store(), rays_.meter()) {
-    for (const JobId job : keeper_.store().jobs()) {
-      jobs_.insert(job);
-      next_job_ = max(next_job_, job_number(job) + 1);
-      link_.touch_job(job);
-    }
+    for (const JobId job : keeper_.store().jobs()) jobs_.add_stored(job);
     lifetime_.every(runtime, 1s, [this] {
       for (const JobId job : loader_.planned()) link_.touch_job(job);
     });
@@ -111,6 +109,7 @@ class Worker::Parts {
     if (plan.has_live_workers()) apply(plan.live_workers(), plan.since() == 0);
     if (plan.has_lineup())
       cluster.lineup.assign(plan.lineup().jobs().begin(), plan.lineup().jobs().end());
+    if (plan.has_job_list()) apply(plan.job_list());
     if (plan.has_catalog()) apply(plan.catalog());
     for (const pb::ScenePlan& scene : plan.scenes()) {
       scenes_.insert(scene.index().id());
@@ -120,7 +119,8 @@ class Worker::Parts {
       loader_.apply(scene);
     }
     for (const pb::JobPlan& job : plan.jobs()) {
-      jobs_.insert(job.job());
+      jobs_.add_planned(job.job());
+      if (link_.is_deferred(job.job())) link_.touch_job(job.job());
       if (loader_.is_planned(job_number(job.job())) && !job.tracing()) link_.touch_job(job.job());
       blob_sync_.apply(job);
       loader_.apply(job);
@@ -153,22 +153,35 @@ class Worker::Parts {
     if (any_lost) rays_.on_worker_lost();
   }
 
-  void apply(const pb::Catalog& catalog) {
-    next_job_ = max(next_job_, catalog.next_job());
-    const std::set<std::string> scenes(catalog.scenes().begin(), catalog.scenes().end());
-    const std::set<JobId> jobs(catalog.jobs().begin(), catalog.jobs().end());
-    for (const JobId job : std::set(jobs_)) {
-      if (jobs.contains(job)) continue;
+  void apply(const pb::JobList& list) {
+    const KnownJobs::Changes changes = jobs_.apply(list);
+    for (const JobId job : changes.closed) {
       loader_.forget_job(job);
-      if (job_number(job) >= catalog.next_job()) continue;
-      jobs_.erase(job);
+      keeper_.close_job(job);
+    }
+    for (const JobId job : changes.expired) {
       blob_sync_.forget_job(job);
       keeper_.forget_job(job);
       link_.forget_job(job);
-      metrics_.retire(context_.job_counters[job_number(job)]);
-      context_.job_counters.erase(job_number(job));
-      context_.profiles.forget(job_number(job));
+      forget_account(job_number(job));
     }
+    const uint32_t accounted = jobs_with_accounts(context_.cluster.live_workers.size());
+    std::vector<uint32_t> old;
+    for (const auto& [number, counters] : context_.job_counters) {
+      if (number + accounted >= list.next_job()) break;
+      if (!std::ranges::binary_search(list.open(), number)) old.push_back(number);
+    }
+    for (const uint32_t number : old) forget_account(number);
+  }
+
+  void forget_account(uint32_t job) {
+    metrics_.retire(context_.job_counters[job]);
+    context_.job_counters.erase(job);
+    context_.profiles.forget(job);
+  }
+
+  void apply(const pb::Catalog& catalog) {
+    const std::set<std::string> scenes(catalog.scenes().begin(), catalog.scenes().end());
     for (const std::string& scene : std::set(scenes_)) {
       if (scenes.contains(scene)) continue;
       scenes_.erase(scene);
@@ -179,7 +192,19 @@ class Worker::Parts {
     }
   }
 
+  void report_all_jobs() {
+    for (const JobId job : jobs_.all()) {
+      if (jobs_.is_open(job)) {
+        link_.touch_job(job);
+      } else {
+        link_.defer_job(job);
+      }
+    }
+  }
+
   void on_film_change(JobId job) {
+    // A file that could not be read at the start may bring back a job that is not known yet.
+    if (keeper_.store().has_job(job)) jobs_.add_stored(job);
     link_.touch_job(job);
     rays_.on_film_change();
   }
@@ -204,11 +229,13 @@ class Worker::Parts {
   }
 
   pb::JobReport report(JobId job) {
-    charge_jobs();
     pb::JobReport report;
     report.set_job(job);
     keeper_.describe(job, report);
+    if (link_.awaits_first_plan() && loader_.is_planned(job_number(job)))
+      keeper_.describe_duties(job, report);
     loader_.describe(job, report);
+    if (!context_.job_counters.contains(job_number(job))) return report;
     rays_.home().scheduler().describe(job, report);
     *report.mutable_profile() = context_.profiles.report(job_number(job));
     const double cpu_seconds = total_seconds(report.profile().time().working());
@@ -253,8 +280,7 @@ class Worker::Parts {
   ProcessMetrics metrics_{context_};
 
   std::set<std::string> scenes_;
-  std::set<JobId> jobs_;
-  uint32_t next_job_ = 0;
+  KnownJobs jobs_;
   uint64_t messages_charged_ = 0;
   Lifetime lifetime_;
 };

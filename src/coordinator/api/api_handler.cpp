@@ -164,7 +164,7 @@ void ApiHandler::refine(const pb::SubmitRequest& request, const Reply& reply) {
   if (const std::optional<uint32_t> number = board_.number_for(request.request_key())) {
     const auto twin = board_.jobs().find(*number);
     if (twin != board_.jobs().end() && (twin->second.record().refines() != request.refines() ||
-                                        twin->second.shot().samples != request.samples())) {
+                                        twin->second.record().samples() != request.samples())) {
       throw BadInput("the request key belongs to job {}, which is another frame; use a new key",
                      *number);
     }

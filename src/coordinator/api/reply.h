@@ -35,6 +35,8 @@ class Reply {
         reply.fail(pb::ApiResponse::BAD_INPUT, error.what());
       } catch (const Conflict& error) {
         reply.fail(pb::ApiResponse::CONFLICT, error.what());
+      } catch (const NotYetKnown& error) {
+        reply.try_again(error.what());
       } catch (const NoRoom& error) {
         reply.refuse(error.what(), error.retry_after);
       } catch (const RefusedForNow& error) {

@@ -19,27 +19,47 @@ FilmLedger::FilmLedger(const Membership& membership, const TileGrid& grid, uint3
 }
 
 void FilmLedger::hear(WorkerNumber worker, const pb::JobReport& report) {
-  patches_.hear(worker, report);
-  if (auto former = reports_.extract(worker)) {
-    for (const uint32_t tile : former.mapped()) {
-      std::erase_if(tiles_[tile].copies, [&](const Copy& copy) { return copy.worker == worker; });
-    }
-  }
+  if (worker >= reports_.size()) reports_.resize(worker + 1);
+  std::vector<uint32_t>& reported = reports_[worker];
+  for (const uint32_t tile : reported)
+    std::erase_if(tiles_[tile].copies, [&](const Copy& copy) { return copy.worker == worker; });
+  states_ -= reported.size();
+  reported.clear();
   for (int i = 0; i < min(report.tiles_size(), report.samples_size()); ++i) {
     if (report.tiles(i) >= tiles_.size() || report.samples(i) > samples_) continue;
     tiles_[report.tiles(i)].copies.push_back({worker, report.samples(i)});
-    reports_[worker].push_back(report.tiles(i));
+    reported.push_back(report.tiles(i));
+  }
+  states_ += reported.size();
+}
+
+void FilmLedger::adopt_keepers(WorkerNumber worker, const pb::JobReport& report) {
+  for (int i = 0; i < min(report.own_tiles_size(), report.partners_size()); ++i) {
+    if (report.own_tiles(i) >= tiles_.size()) continue;
+    Tile& tile = tiles_[report.own_tiles(i)];
+    if (tile.first != kNoWorker) continue;
+    tile.first = worker;
+    if (report.partners(i) < membership_.size())
+      tile.second = static_cast<WorkerNumber>(report.partners(i));
   }
 }
 
-FilmLedger::Copy FilmLedger::best_copy(const Tile& tile,
-                                       const std::function<bool(WorkerNumber)>& accepts) const {
+bool FilmLedger::has_keepers_for_most() const {
+  return 2 * std::ranges::count(tiles_, kNoWorker, &Tile::first) < std::ssize(tiles_);
+}
+
+template <typename Accepts>
+FilmLedger::Copy FilmLedger::best_copy(const Tile& tile, Accepts accepts) const {
   Copy best;
   for (const Copy& copy : tile.copies) {
     if (copy.samples > best.samples && membership_.is_up(copy.worker) && accepts(copy.worker))
       best = copy;
   }
   return best;
+}
+
+uint32_t FilmLedger::best_count(const Tile& tile) const {
+  return best_copy(tile, [](WorkerNumber) { return true; }).samples;
 }
 
 void FilmLedger::deal() {
@@ -50,12 +70,30 @@ void FilmLedger::deal() {
   const std::vector<WorkerNumber> dealt = patches_.deal(homes);
   for (size_t place = 0; place < dealt.size(); ++place) {
     Tile& tile = tiles_[patches_.order()[place]];
-    const bool finished = best_copy(tile, [](WorkerNumber) { return true; }).samples == samples_;
-    if (finished) continue;
+    if (best_count(tile) == samples_) continue;
     const WorkerNumber home = dealt[place];
     if (tile.second == home) tile.second = tile.first;
     tile.first = home;
   }
+}
+
+// The worker with the best state comes first, then an absent one that has the recorded state.
+WorkerNumber FilmLedger::choose_keeper(uint32_t place, WorkerNumber other,
+                                       bool wait_for_the_absent) const {
+  const uint32_t index = patches_.order()[place];
+  const auto is_apart = [&](WorkerNumber worker) {
+    return other == kNoWorker || membership_.are_apart(worker, other);
+  };
+  const Copy best = best_copy(tiles_[index], [&](WorkerNumber worker) {
+    return membership_.can_write(worker) && is_apart(worker);
+  });
+  if (best.worker != kNoWorker) return best.worker;
+  for (const Copy& copy : tiles_[index].copies) {
+    if (wait_for_the_absent && copy.samples == recorded_[index] && is_apart(copy.worker) &&
+        membership_.is_briefly_down(copy.worker))
+      return copy.worker;
+  }
+  return membership_.pick(place, other);
 }
 
 bool FilmLedger::mend(bool wait_for_the_absent) {
@@ -68,11 +106,7 @@ bool FilmLedger::mend(bool wait_for_the_absent) {
     Tile& tile = tiles_[patches_.order()[place]];
     const Tile before{tile.first, tile.second};
     const auto choose = [&](WorkerNumber other) {
-      const Copy best = best_copy(tile, [&](WorkerNumber worker) {
-        return membership_.can_write(worker) &&
-               (other == kNoWorker || membership_.are_apart(worker, other));
-      });
-      return best.worker != kNoWorker ? best.worker : membership_.pick(place, other);
+      return choose_keeper(place, other, wait_for_the_absent);
     };
     if (!can_keep(tile.first)) tile.first = can_keep(tile.second) ? tile.second : choose(kNoWorker);
     if (tile.first == kNoWorker) {
@@ -129,9 +163,8 @@ std::vector<uint32_t> FilmLedger::lost_tiles() const {
 }
 
 size_t FilmLedger::count_relying_on(WorkerNumber worker) const {
-  const auto reported = reports_.find(worker);
-  if (reported == reports_.end()) return 0;
-  const std::set tiles(reported->second.begin(), reported->second.end());
+  if (worker >= reports_.size()) return 0;
+  const std::set tiles(reports_[worker].begin(), reports_[worker].end());
   return std::ranges::count_if(tiles, [&](uint32_t tile) {
     const auto is_own = [&](WorkerNumber other) { return other == worker; };
     const uint32_t own = best_copy(tiles_[tile], is_own).samples;
@@ -143,9 +176,8 @@ size_t FilmLedger::count_relying_on(WorkerNumber worker) const {
 }
 
 bool FilmLedger::has_every_final_state() const {
-  return std::ranges::all_of(tiles_, [&](const Tile& tile) {
-    return best_copy(tile, [](WorkerNumber) { return true; }).samples == samples_;
-  });
+  return std::ranges::all_of(tiles_,
+                             [&](const Tile& tile) { return best_count(tile) == samples_; });
 }
 
 double FilmLedger::share_done(const std::vector<uint32_t>& counts) const {
@@ -165,17 +197,33 @@ FilmLedger::Copy FilmLedger::inheritance(const FilmLedger* refined, uint32_t til
   return theirs.samples > best_copy(tiles_[tile], anyone).samples ? theirs : Copy{};
 }
 
-void FilmLedger::publish(const FilmLedger* refined) {
-  duties_.clear();
+// Both keepers have the recorded state, and nobody has any other.
+bool FilmLedger::is_at_rest(uint32_t index) const {
+  const Tile& tile = tiles_[index];
+  const auto is_served = [&](WorkerNumber keeper) {
+    return keeper == kNoWorker || recorded_[index] == 0 ||
+           std::ranges::count(tile.copies, keeper, &Copy::worker) > 0;
+  };
+  const auto is_recorded = [&](const Copy& copy) { return copy.samples == recorded_[index]; };
+  return is_served(tile.first) && is_served(tile.second) &&
+         std::ranges::all_of(tile.copies, is_recorded);
+}
+
+void FilmLedger::publish(const FilmLedger* refined, uint64_t revision, bool is_traced) {
+  assignments_.resize(membership_.size());
+  std::vector<std::vector<Duty>> all_duties(assignments_.size());
+  for (size_t worker = 0; worker < assignments_.size(); ++worker)
+    all_duties[worker].reserve(assignments_[worker].duties.size());
   for (const uint32_t index : patches_.order()) {
     const Tile& tile = tiles_[index];
     const Copy inherited = inheritance(refined, index);
+    const bool inherits = inherited.samples > 0;
+    if (!is_traced && !inherits && is_at_rest(index)) continue;
     const auto tell = [&](WorkerNumber worker, pb::TilePlan::Duty duty, WorkerNumber partner) {
       if (worker == kNoWorker) return;
-      std::vector<Duty>& duties = duties_[worker];
+      std::vector<Duty>& duties = all_duties[worker];
       if (!duties.empty() && duties.back().tile == index) return;
       const auto others = [&](WorkerNumber other) { return other != worker; };
-      const bool inherits = inherited.samples > 0;
       duties.push_back({index, duty, partner, recorded_[index],
                         inherits ? inherited : best_copy(tile, others), inherits});
     };
@@ -183,14 +231,39 @@ void FilmLedger::publish(const FilmLedger* refined) {
     tell(tile.second, pb::TilePlan::SECOND, tile.first);
     for (const Copy& copy : tile.copies) tell(copy.worker, pb::TilePlan::NONE, kNoWorker);
   }
-  lenders_ = suggest_lenders(backlogs());
+  std::map<WorkerNumber, std::vector<WorkerNumber>> lenders;
+  if (is_traced) lenders = suggest_lenders(backlogs());
+  for (size_t worker = 0; worker < assignments_.size(); ++worker) {
+    Assignment& assignment = assignments_[worker];
+    assignment.replace(std::move(all_duties[worker]), revision);
+    const auto suggested = lenders.find(static_cast<WorkerNumber>(worker));
+    std::vector<WorkerNumber> next;
+    if (suggested != lenders.end()) next = std::move(suggested->second);
+    if (next != assignment.lenders) assignment.revision = revision;
+    assignment.lenders = std::move(next);
+  }
   count_what_is_left();
+}
+
+void FilmLedger::Assignment::replace(std::vector<Duty> next, uint64_t now) {
+  const auto is_same_kind = [](const Duty& a, const Duty& b) {
+    return a.tile == b.tile && a.duty == b.duty;
+  };
+  if (std::ranges::equal(next, duties, is_same_kind)) {
+    for (size_t i = 0; i < next.size(); ++i) {
+      if (next[i] != duties[i]) changed_at[i] = revision = now;
+    }
+  } else {
+    listed_at = revision = now;
+    changed_at.assign(next.size(), now);
+  }
+  duties = std::move(next);
 }
 
 void FilmLedger::count_what_is_left() {
   paths_left_ = pixels_without_a_sample_ = 0;
   for (uint32_t index = 0; index < tiles_.size(); ++index) {
-    const uint32_t count = best_copy(tiles_[index], [](WorkerNumber) { return true; }).samples;
+    const uint32_t count = best_count(tiles_[index]);
     const uint64_t pixels = grid_.rect(index).area();
     paths_left_ += pixels * (samples_ - count);
     if (count == 0) pixels_without_a_sample_ += pixels;
@@ -202,7 +275,7 @@ std::vector<Backlog> FilmLedger::backlogs() const {
   std::vector<Backlog> backlogs(membership_.size());
   for (uint32_t index = 0; index < tiles_.size(); ++index) {
     const Tile& tile = tiles_[index];
-    const uint32_t count = best_copy(tile, [](WorkerNumber) { return true; }).samples;
+    const uint32_t count = best_count(tile);
     if (tile.first == kNoWorker) continue;
     Backlog& backlog = backlogs[tile.first];
     backlog.patch_paths += grid_.rect(index).area() * samples_;
@@ -221,12 +294,18 @@ std::vector<Backlog> FilmLedger::backlogs() const {
   return of_those_up;
 }
 
-void FilmLedger::plan_for(WorkerNumber worker, pb::JobPlan& plan) const {
-  if (const auto lenders = lenders_.find(worker); lenders != lenders_.end())
-    plan.mutable_lenders()->Add(lenders->second.begin(), lenders->second.end());
-  const auto duties = duties_.find(worker);
-  if (duties == duties_.end()) return;
-  for (const Duty& duty : duties->second) {
+uint64_t FilmLedger::revision_for(WorkerNumber worker) const {
+  return worker < assignments_.size() ? assignments_[worker].revision : 0;
+}
+
+void FilmLedger::plan_for(WorkerNumber worker, uint64_t since, pb::JobPlan& plan) const {
+  if (revision_for(worker) == 0) return;
+  const Assignment& assignment = assignments_[worker];
+  plan.mutable_lenders()->Add(assignment.lenders.begin(), assignment.lenders.end());
+  plan.set_amends_tiles(assignment.listed_at <= since);
+  for (size_t i = 0; i < assignment.duties.size(); ++i) {
+    if (assignment.changed_at[i] <= since) continue;
+    const Duty& duty = assignment.duties[i];
     pb::TilePlan& tile = *plan.add_tiles();
     tile.set_tile(duty.tile);
     tile.set_duty(duty.duty);

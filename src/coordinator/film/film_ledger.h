@@ -15,7 +15,11 @@ class FilmLedger {
   FilmLedger(const Membership& membership, const TileGrid& grid, uint32_t samples,
              std::vector<uint32_t> recorded);
 
+  // Takes the tile states in a worker's report, in place of those in its last.
   void hear(WorkerNumber worker, const pb::JobReport& report);
+  // Leaves the tiles that have no keepers yet with those that the last leader chose.
+  void adopt_keepers(WorkerNumber worker, const pb::JobReport& report);
+  bool has_keepers_for_most() const;
 
   // Gives each home a compact patch of the screen.
   void deal();
@@ -35,22 +39,28 @@ class FilmLedger {
   // The tiles that would lose samples or a copy with a worker that is leaving.
   size_t count_relying_on(WorkerNumber worker) const;
   bool has_every_final_state() const;
-  bool is_started() const { return !reports_.empty(); }
+  bool is_started() const { return states_ > 0; }
   double progress() const { return progress_; }
   double share_done(const std::vector<uint32_t>& counts) const;
 
-  // Takes the picture from which `plan_for` answers. A tile that is behind the same tile of
-  // `refined`, if that is not null, is to start from there.
-  void publish(const FilmLedger* refined);
+  // Takes the picture from which `plan_for` answers, and marks what has changed with `revision`. A
+  // tile that is behind the same tile of `refined`, if that is not null, is to start from there.
+  // Unless the job `is_traced`, tiles whose keepers have nothing to fetch or drop are left out.
+  void publish(const FilmLedger* refined, uint64_t revision, bool is_traced);
   // These two are as of then, and count the samples that are on any disk.
   uint64_t paths_left() const { return paths_left_; }
   uint64_t pixels_without_a_sample() const { return pixels_without_a_sample_; }
-  void plan_for(WorkerNumber worker, pb::JobPlan& plan) const;
+  // When the worker's part of the plan last changed. Zero if it has never had one.
+  uint64_t revision_for(WorkerNumber worker) const;
+  // Adds what has changed for the worker after that revision.
+  void plan_for(WorkerNumber worker, uint64_t since, pb::JobPlan& plan) const;
 
  private:
   struct Copy {
     WorkerNumber worker = kNoWorker;
     uint32_t samples = 0;
+
+    friend bool operator==(const Copy&, const Copy&) = default;
   };
   struct Tile {
     WorkerNumber first = kNoWorker;
@@ -64,10 +74,27 @@ class FilmLedger {
     uint32_t recorded;
     Copy best;
     bool inherited;
+
+    friend bool operator==(const Duty&, const Duty&) = default;
+  };
+  // One worker's part of the plan.
+  struct Assignment {
+    // Marks with `now` the duties that differ from the last.
+    void replace(std::vector<Duty> next, uint64_t now);
+
+    std::vector<Duty> duties;
+    std::vector<uint64_t> changed_at;  // Of each duty.
+    uint64_t listed_at = 0;            // When it last gained or lost a tile, or a kind of duty.
+    uint64_t revision = 0;             // When anything last changed.
+    std::vector<WorkerNumber> lenders;
   };
 
   // The highest state that an accepted worker has, of those that are up.
-  Copy best_copy(const Tile& tile, const std::function<bool(WorkerNumber)>& accepts) const;
+  template <typename Accepts>
+  Copy best_copy(const Tile& tile, Accepts accepts) const;
+  uint32_t best_count(const Tile& tile) const;
+  WorkerNumber choose_keeper(uint32_t place, WorkerNumber other, bool wait_for_the_absent) const;
+  bool is_at_rest(uint32_t tile) const;
 
   // Nothing, unless it is better than any of `tile`'s own.
   Copy inheritance(const FilmLedger* refined, uint32_t tile) const;
@@ -81,10 +108,9 @@ class FilmLedger {
   std::vector<Tile> tiles_;
   std::vector<uint32_t> recorded_;
   double progress_ = 0;
-  std::map<WorkerNumber, std::vector<uint32_t>>
-      reports_;  // The tiles that each worker has states of.
-  std::map<WorkerNumber, std::vector<Duty>> duties_;
-  std::map<WorkerNumber, std::vector<WorkerNumber>> lenders_;
+  std::vector<std::vector<uint32_t>> reports_;  // By worker: the tiles that it has states of.
+  size_t states_ = 0;
+  std::vector<Assignment> assignments_;  // By worker.
   uint64_t paths_left_ = 0;
   uint64_t pixels_without_a_sample_ = 0;
 };

@@ -28,21 +28,89 @@ Job::Job(LeaderContext& context, const Membership& membership, const BlobDirecto
       scene_(scene),
       id_(job_id(record)),
       blobs_(context.holds.hold(job_blobs(record))),
-      shot_(parse_shot(record.bare_shot(), "a job's record")),
-      view_(record.scene() + view_of(shot_)),
       record_(record),
       intended_(record),
-      film_(membership, film_tiles(shot_), shot_.samples,
-            {counts.samples().begin(), counts.samples().end()}),
-      ended_since_(context.runtime.now()),
-      revision_(context.stamp_urgent()) {
+      closed_counts_(counts.samples().begin(), counts.samples().end()),
+      ended_since_(context.runtime.now()) {
   context.last_ending_order = max(context.last_ending_order, record.ending_order());
+  if (!has_ended()) revision_ = context.stamp_urgent();
+  if (has_ended() && record.samples() > 0) return;
+  // A new record has no summary yet, and neither has one from an older version of Ferry.
+  open();
+  record_.set_samples(shot_->samples);
+  record_.set_pixels(shot_->window().area());
+  record_.set_tiles(film_tiles(*shot_).count());
+  record_.set_least_samples(std::ranges::min(film_->recorded()));
+  record_.set_progress(film_->progress());
+  intended_ = record_;
+}
+
+std::vector<uint32_t> Job::counts_while_closed() const {
+  if (!closed_counts_.empty() || record_.samples() == 0) return closed_counts_;
+  std::vector<uint32_t> counts(record_.tiles(), record_.least_samples());
+  return counts;
+}
+
+void Job::open() {
+  if (is_open()) return;
+  shot_ = std::make_unique<Shot>(parse_shot(record_.bare_shot(), "a job's record"));
+  view_ = record_.scene() + view_of(*shot_);
+  film_ = std::make_unique<FilmLedger>(membership_, film_tiles(*shot_), shot_->samples,
+                                       counts_while_closed());
+  closed_counts_ = std::vector<uint32_t>();
+  reports_.replay(std::bind_front(&FilmLedger::hear, film_.get()));
+  membership_revision_ = 0;
+}
+
+bool Job::can_close() const {
+  return has_ended() && !tracing_ && !recording_ && !(needs_tracing() && obstacle().empty());
+}
+
+void Job::close() {
+  FERRY_ASSERT(is_open() && can_close());
+  const std::vector<uint32_t>& counts = film_->recorded();
+  if (std::ranges::max(counts) != record_.least_samples()) closed_counts_ = counts;
+  film_.reset();
+  shot_.reset();
+  view_ = std::string();
+  stuck_.clear();
+  missing_blob_.reset();
+  dealt_at_ = {};
+  revision_ = 0;
+  lacks_final_states_ = false;
+}
+
+bool Job::is_due_for_audit() const {
+  return has_ended() && audited_at_ != membership_.copies_revision() &&
+         membership_.all_have_reported_on(record_.number());
+}
+
+void Job::audit() {
+  findings_ = reports_.audit(is_open() ? film_->recorded() : counts_while_closed(), membership_);
+  audited_at_ = membership_.copies_revision();
+}
+
+bool Job::needs_attention() const {
+  return findings_.needs_repair ||
+         (findings_.has_lost_tiles && record_.ending() == pb::JobRecord::DONE);
+}
+
+size_t Job::count_relying_on(WorkerNumber worker) const {
+  if (is_open()) return film_->count_relying_on(worker);
+  if (audited_at_ == membership_.copies_revision() && !findings_.needs_repair) return 0;
+  return reports_.count_on(worker);
 }
 
 void Job::hear(WorkerNumber worker, const pb::JobReport& report) {
-  film_.hear(worker, report);
-  unpublished_ = unrecorded_ = true;
+  if (reports_.hear(worker, report)) {
+    if (is_open()) film_->hear(worker, report);
+    unpublished_ = unrecorded_ = true;
+    audited_at_ = 0;
+  }
   accounts_.hear(worker, report);
+  if (!is_open()) return;
+  film_->patches().hear(worker, report);
+  if (!has_ended()) film_->adopt_keepers(worker, report);
   if (report.waiting_for().empty()) {
     stuck_.erase(worker);
   } else {
@@ -54,56 +122,73 @@ void Job::hear(WorkerNumber worker, const pb::JobReport& report) {
 
 void Job::forget_worker(WorkerNumber worker) { hear(worker, {}); }
 
-void Job::review(const Job* refined) {
+bool Job::review(const Job* refined) {
+  // Until the workers have said what they have, the tiles of a finished image would seem lost.
+  if (has_ended() && !tracing_ && !membership_.all_have_reported_on(record_.number())) return false;
   const Instant now = context_.runtime.now();
-  bool urgent = false;
-  if (std::exchange(membership_revision_, membership_.revision()) != membership_.revision()) {
-    mend_until_ = now + kRepairDelay + 2s;
-    last_mend_ = {};
+  const bool has_news = review_keepers();
+  const bool publishes = has_news || (unpublished_ && now - last_published_ >= kPublishPeriod);
+  if (publishes) {
+    // A repair can wait for the next heartbeat of the few workers that it concerns.
+    const uint64_t revision = has_news && tracing_ ? context_.stamp_urgent() : context_.stamp();
+    refined_ = refined != nullptr ? refined->id_ : 0;
+    film_->publish(refined != nullptr ? refined->film_.get() : nullptr, revision, tracing_);
+    lacks_final_states_ = !film_->has_every_final_state();
+    unpublished_ = false;
+    last_published_ = now;
+  }
+  notice_missing_blobs();
+  const bool records = unrecorded_ && !recording_;
+  if (records) record_counts();
+  return publishes || records;
+}
+
+// True if the workers or the keepers have changed.
+bool Job::review_keepers() {
+  const Instant now = context_.runtime.now();
+  bool changed = false;
+  if (membership_revision_ != membership_.copies_revision()) {
+    membership_revision_ = membership_.copies_revision();
     missing_blob_.reset();
-    unpublished_ = unrecorded_ = urgent = true;
+    unrecorded_ = changed = true;
+  }
+  // A frame that the last leader was tracing keeps the patches that it has.
+  if (tracing_ && !has_ended() && !was_ever_dealt() && film_->has_keepers_for_most()) {
+    dealt_to_ = membership_.homes();
+    dealt_at_ = now;
+    pass_ = kNoPass;
+    changed = true;
   }
   // A worker that has come gets a patch. When one goes, only its own tiles move.
   if (tracing_ && (should_deal_again() || !std::ranges::includes(dealt_to_, membership_.homes()))) {
     if (!was_ever_dealt()) dealt_at_ = now;
-    film_.deal();
-    last_mend_ = {};
-    unpublished_ = urgent = true;
+    film_->deal();
+    changed = true;
   }
+  if (!tracing_ && !dealt_to_.empty()) changed = true;
   dealt_to_ = tracing_ ? membership_.homes() : std::vector<WorkerNumber>{};
-  if ((tracing_ || film_.is_started()) &&
-      (last_mend_ == Instant{} || (now < mend_until_ && now - last_mend_ >= 1s))) {
-    last_mend_ = now;
-    if (film_.mend(!tracing_)) unpublished_ = urgent = true;
+  if (changed) unmended_ = true;
+  if (unmended_ && (tracing_ || film_->is_started())) {
+    unmended_ = false;
+    changed |= film_->mend(!tracing_);
   }
-
-  if (unpublished_ && (urgent || now - last_published_ >= kPublishPeriod)) {
-    refined_ = refined != nullptr ? refined->id_ : 0;
-    film_.publish(refined != nullptr ? &refined->film_ : nullptr);
-    lacks_final_states_ = !film_.has_every_final_state();
-    unpublished_ = false;
-    last_published_ = now;
-    revision_ = urgent ? context_.stamp_urgent() : context_.stamp();
-  }
-  notice_missing_blobs();
-  if (unrecorded_ && !recording_) record_counts();
+  return changed;
 }
 
 // Between passes, while most of the work is still to come. The first pass is too full of starting
 // up to measure the homes by.
 bool Job::should_deal_again() {
-  const uint32_t least = std::ranges::min(film_.recorded());
-  const uint32_t pass = pass_of(least, shot_.samples);
+  const uint32_t pass = pass_of(record_.least_samples(), shot_->samples);
   if (pass <= pass_ || pass == kNoPass) return false;
   pass_ = pass;
-  film_.patches().restart();
-  return film_.progress() < 0.5 && seconds_left() >= kLeastSecondsToDealFor &&
-         film_.recorded().size() >= kLeastTilesToDealAgain * membership_.homes().size();
+  film_->patches().restart();
+  return film_->progress() < 0.5 && seconds_left() >= kLeastSecondsToDealFor &&
+         film_->recorded().size() >= kLeastTilesToDealAgain * membership_.homes().size();
 }
 
 // At the pace so far.
 double Job::seconds_left() const {
-  const double done = film_.progress();
+  const double done = film_->progress();
   if (done == 0 || !was_ever_dealt()) return std::numeric_limits<double>::infinity();
   return seconds(context_.runtime.now() - dealt_at_) * (1 - done) / done;
 }
@@ -111,19 +196,21 @@ double Job::seconds_left() const {
 // The first preview and the last count are what an artist waits for, so they do not wait their
 // turn.
 void Job::record_counts() {
-  std::vector<uint32_t> counts = film_.recordable();
-  unrecorded_ = counts != film_.recorded();
+  std::vector<uint32_t> counts = film_->recordable();
+  unrecorded_ = counts != film_->recorded();
   if (!unrecorded_) return;
-  if (intended_.nearly_done_at() == 0 && film_.share_done(counts) >= kNearlyDone)
+  if (intended_.nearly_done_at() == 0 && film_->share_done(counts) >= kNearlyDone)
     intended_.set_nearly_done_at(context_.runtime.unix_seconds());
   const uint32_t least = std::ranges::min(counts);
   const bool previewed = least > 0 && intended_.previewed_at() == 0;
-  const bool done = least == shot_.samples;
+  const bool done = least == shot_->samples;
   const Duration period = seconds_left() < kLastSeconds ? kLastRecordPeriod : kRecordPeriod;
   if (!previewed && !done && context_.runtime.now() - last_recorded_ < period) return;
 
   if (previewed) intended_.set_previewed_at(context_.runtime.unix_seconds());
   if (done && !is_ending()) intend_ending(pb::JobRecord::DONE);
+  intended_.set_least_samples(least);
+  intended_.set_progress(film_->share_done(counts));
   unrecorded_ = false;
   recording_ = true;
   last_recorded_ = context_.runtime.now();
@@ -152,12 +239,14 @@ void Job::save(std::optional<std::vector<uint32_t>> counts) {
   if (!counts) return context_.election.write(std::move(writes), take_record);
   pb::CountsRecord recorded;
   recorded.mutable_samples()->Add(counts->begin(), counts->end());
-  writes[counts_key(record_.number())] = recorded.SerializeAsString();
+  std::optional<std::string>& value = writes[counts_key(record_.number())];
+  if (intended_.least_samples() != std::ranges::max(*counts)) value = recorded.SerializeAsString();
   context_.election.write(std::move(writes), lifetime_.guard([this, take_record, counts]() mutable {
     take_record();
-    film_.set_recorded(std::move(*counts));
-    lacks_final_states_ = !film_.has_every_final_state();
+    film_->set_recorded(std::move(*counts));
+    lacks_final_states_ = !film_->has_every_final_state();
     recording_ = false;
+    audited_at_ = 0;
     unpublished_ = true;
   }));
 }
@@ -211,8 +300,8 @@ bool Job::needs_tracing() const {
 }
 
 uint64_t Job::paths_awaited() const {
-  const auto pixels = static_cast<double>(shot_.window().area());
-  const double samples = record_.previewed_at() == 0 ? 1 : shot_.samples * (1 - film_.progress());
+  const auto pixels = static_cast<double>(shot_->window().area());
+  const double samples = record_.previewed_at() == 0 ? 1 : shot_->samples * (1 - film_->progress());
   return static_cast<uint64_t>(pixels * samples);
 }
 
@@ -253,14 +342,14 @@ pb::JobInfo Job::info(bool in_detail) const {
   pb::JobInfo info;
   info.set_job(record_.number());
   info.set_reason(reason());
-  info.set_progress(film_.progress());
+  info.set_progress(record_.progress());
   switch (record_.ending()) {
     case pb::JobRecord::DONE: info.set_state(pb::JobInfo::DONE); break;
     case pb::JobRecord::CANCELLED: info.set_state(pb::JobInfo::CANCELLED); break;
     case pb::JobRecord::FAILED: info.set_state(pb::JobInfo::FAILED); break;
     default:
       info.set_state(is_paused() ? pb::JobInfo::PAUSED
-                     : tracing_ || (!scene_.is_whole() && film_.is_started())
+                     : tracing_ || (!scene_.is_whole() && film_->is_started())
                          ? pb::JobInfo::RUNNING
                          : pb::JobInfo::QUEUED);
   }
@@ -268,10 +357,10 @@ pb::JobInfo Job::info(bool in_detail) const {
   info.set_priority(record_.priority());
   info.set_scene(record_.scene());
   info.set_scene_name(scene_.record().name());
-  info.set_samples(shot_.samples);
-  info.set_least_samples(std::ranges::min(film_.recorded()));
-  info.set_paths(shot_.window().area() * shot_.samples);
-  info.set_inherited_paths(shot_.window().area() * record_.inherited_samples());
+  info.set_samples(record_.samples());
+  info.set_least_samples(record_.least_samples());
+  info.set_paths(record_.pixels() * record_.samples());
+  info.set_inherited_paths(record_.pixels() * record_.inherited_samples());
   info.set_submitted_at(record_.submitted_at());
   info.set_previewed_at(record_.previewed_at());
   info.set_nearly_done_at(record_.nearly_done_at());
@@ -287,9 +376,9 @@ pb::JobInfo Job::info(bool in_detail) const {
   if (!in_detail) return info;
 
   info.set_bare_shot(record_.bare_shot());
-  for (const std::string& layer : layers_of(shot_)) info.add_layers(layer);
-  info.mutable_counts()->Add(film_.recorded().begin(), film_.recorded().end());
-  for (const uint32_t tile : film_.lost_tiles()) info.add_lost_tiles(tile);
+  for (const std::string& layer : layers_of(*shot_)) info.add_layers(layer);
+  info.mutable_counts()->Add(film_->recorded().begin(), film_->recorded().end());
+  for (const uint32_t tile : film_->lost_tiles()) info.add_lost_tiles(tile);
   if (info.reason().empty() && !info.lost_tiles().empty()) {
     info.set_reason(fmt::format("{} tiles have lost both their copies{}", info.lost_tiles_size(),
                                 needs_tracing() ? ", and are being traced again" : ""));
@@ -308,21 +397,21 @@ std::string Job::describe_missing_blob() const {
 }
 
 pb::Explanation Job::explain() const {
-  return accounts_.explain(intended_, shot_.window().area() * shot_.samples, scene_);
+  return accounts_.explain(intended_, shot_->window().area() * shot_->samples, scene_);
 }
 
-pb::JobPlan Job::plan_for(WorkerNumber worker) const {
-  pb::JobPlan plan;
+void Job::add_to_plan(WorkerNumber worker, uint64_t since, pb::Plan& whole) const {
+  if (max(revision_, film_->revision_for(worker)) <= since) return;
+  pb::JobPlan& plan = *whole.add_jobs();
   plan.set_job(id_);
   plan.set_scene(record_.scene());
   *plan.mutable_shot() = record_.shot();
   *plan.mutable_images() = record_.images();
-  plan.set_samples(shot_.samples);
+  plan.set_samples(shot_->samples);
   plan.set_refines(refined_);
   plan.set_tracing(tracing_);
   plan.set_frame_bytes(record_.frame_bytes());
-  film_.plan_for(worker, plan);
-  return plan;
+  film_->plan_for(worker, since, plan);
 }
 
 }  // namespace ferry

@@ -2,12 +2,17 @@
 
 #include "coordinator/blobs/blob_directory.h"
 #include "coordinator/film/film_ledger.h"
+#include "coordinator/film/tile_reports.h"
 #include "coordinator/jobs/job_accounts.h"
 
 namespace ferry {
 
 // One acknowledged job, at the leader. Clients are shown only what etcd already has: the counts and
 // the ending change here when their write has landed, and not before.
+//
+// A job is open or closed. An open one has a ledger of its tiles, is reviewed, and is in the plans.
+// A closed one has ended, and is only its record and its keepers' packed reports, so it costs no
+// time. What needs the shot or the film may be asked only of an open job.
 class Job {
  public:
   // In seconds from now.
@@ -27,9 +32,28 @@ class Job {
 
   void hear(WorkerNumber worker, const pb::JobReport& report);
   void forget_worker(WorkerNumber worker);
+
+  bool is_open() const { return film_ != nullptr; }
+  // Does nothing if it is open already.
+  void open();
+  // It has ended, and nothing is being traced or recorded for it.
+  bool can_close() const;
+  void close();
+  void summarize_accounts() { accounts_.summarize(); }
+
+  // Whether its reports or the workers have changed since the last audit.
+  bool is_due_for_audit() const;
+  // Counts the copies of a job that has ended.
+  void audit();
+  // By the last audit: some tile must be copied, or traced again.
+  bool needs_attention() const;
+  // The tiles that a worker which is leaving may still be needed for.
+  size_t count_relying_on(WorkerNumber worker) const;
+
   // Keeps the tiles with keepers that can serve, records new counts, and ends the job when they are
-  // final. `refined` is the job that its record names, while the farm has that.
-  void review(const Job* refined);
+  // final. `refined` is the job that its record names, while the farm has that. True if it went
+  // over the tiles, which is the only part that takes time.
+  bool review(const Job* refined);
 
   // It is unfinished, or is done and has lost tiles that must be traced again.
   bool needs_tracing() const;
@@ -42,8 +66,8 @@ class Job {
   void set_estimate(std::optional<Estimate> estimate) { estimate_ = estimate; }
   // Of the same scene, through the same camera and pixels.
   const std::string& view() const { return view_; }
-  // Before it is first traced, takes over what that job learned of the view.
-  void learn_from(const Job& earlier) { film_.patches().inherit(earlier.film_.patches()); }
+  // Before it is first traced, takes over what an earlier job learned of the view.
+  void learn_from(const Patches& earlier) { film_->patches().inherit(earlier); }
   bool was_ever_dealt() const { return dealt_at_ != Instant{}; }
   // The first ending stands.
   void end(pb::JobRecord::Ending ending, const std::string& failure);
@@ -54,11 +78,11 @@ class Job {
 
   JobId id() const { return id_; }
   const pb::JobRecord& record() const { return record_; }
-  const Shot& shot() const { return shot_; }  // Bare.
+  const Shot& shot() const { return *shot_; }  // Bare.
   const HeldScene& scene() const { return scene_; }
-  const FilmLedger& film() const { return film_; }
+  const FilmLedger& film() const { return *film_; }
   const Effort& effort() const { return accounts_.effort(); }
-  double take_unpaid_seconds() { return accounts_.take_unpaid_seconds(); }
+  Effort take_unpaid_effort() { return accounts_.take_unpaid_effort(); }
   // It has none while it has an obstacle.
   const std::optional<Estimate>& estimate() const { return estimate_; }
   bool is_tracing() const { return tracing_; }
@@ -70,12 +94,14 @@ class Job {
   pb::JobInfo info(bool in_detail) const;
   pb::Explanation explain() const;
 
-  uint64_t revision() const { return revision_; }
-  pb::JobPlan plan_for(WorkerNumber worker) const;
+  // Adds whatever has changed for the worker since that revision.
+  void add_to_plan(WorkerNumber worker, uint64_t since, pb::Plan& plan) const;
 
  private:
   static constexpr const char* kNotYetPlaced = "it is about to be given its place";
 
+  std::vector<uint32_t> counts_while_closed() const;
+  bool review_keepers();
   bool should_deal_again();
   double seconds_left() const;
   void record_counts();
@@ -93,12 +119,16 @@ class Job {
   const HeldScene& scene_;
   const JobId id_;
   const BlobHold blobs_;
-  const Shot shot_;  // Without its lights.
-  const std::string view_;
+  std::unique_ptr<const Shot> shot_;  // Without its lights.
+  std::string view_;
   JobId refined_ = 0;
   pb::JobRecord record_;
   pb::JobRecord intended_;  // The record once all the writes under way have landed.
-  FilmLedger film_;
+  TileReports reports_;
+  std::unique_ptr<FilmLedger> film_;
+  std::vector<uint32_t> closed_counts_;  // Empty if the job is done, or has none.
+  uint64_t audited_at_ = 0;              // The membership's revision of copies.
+  TileReports::Findings findings_;
   Instant ended_since_;
 
   bool tracing_ = false;
@@ -115,14 +145,13 @@ class Job {
   Instant dealt_at_;  // For the first time.
   uint32_t pass_ = 0;
   uint64_t membership_revision_ = 0;
-  Instant mend_until_;
-  Instant last_mend_;
+  bool unmended_ = true;
   bool unpublished_ = true;
   bool unrecorded_ = true;
   bool recording_ = false;
   Instant last_published_;
   Instant last_recorded_;
-  uint64_t revision_;
+  uint64_t revision_ = 0;  // Of what every worker is told.
   Lifetime lifetime_;
 };
 

@@ -25,7 +25,7 @@ void add_timeline(const pb::JobRecord& record, std::vector<double> staging_secon
 }  // namespace
 
 void JobAccounts::hear(WorkerNumber worker, const pb::JobReport& report) {
-  if (report.counters().cpu_microseconds() == 0) return;
+  if (report.counters().cpu_microseconds() == 0 || summary_) return;
   const auto [entry, is_new] =
       accounts_.try_emplace({worker, membership_[worker].record.session()});
   const auto rise = [&, &before = entry->second.counters](auto counter) {
@@ -35,11 +35,20 @@ void JobAccounts::hear(WorkerNumber worker, const pb::JobReport& report) {
   const Effort added{1e-6 * rise(&pb::JobCounters::busy_microseconds),
                      rise(&pb::JobCounters::finished_paths)};
   effort_ += added;
-  if (!is_new) unpaid_seconds_ += added.thread_seconds;
+  if (!is_new) unpaid_ += added;
   entry->second = {report.counters(), report.profile()};
 }
 
+void JobAccounts::summarize() {
+  if (summary_) return;
+  auto summary = std::make_unique<pb::JobInfo>();
+  add_counters(*summary);
+  summary_ = std::move(summary);
+  accounts_.clear();
+}
+
 void JobAccounts::add_counters(pb::JobInfo& info) const {
+  if (summary_) return info.MergeFrom(*summary_);
   pb::JobCounters& total = *info.mutable_counters();
   const google::protobuf::Reflection& fields = *pb::JobCounters::GetReflection();
   std::map<WorkerNumber, uint64_t> cpu;

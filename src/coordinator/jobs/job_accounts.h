@@ -27,8 +27,10 @@ class JobAccounts {
   void hear(WorkerNumber worker, const pb::JobReport& report);
 
   const Effort& effort() const { return effort_; }
-  // The threads' time since the last call, leaving out what was spent under other leaders.
-  double take_unpaid_seconds() { return std::exchange(unpaid_seconds_, 0); }
+  // The effort since the last call, leaving out what was spent under other leaders.
+  Effort take_unpaid_effort() { return std::exchange(unpaid_, {}); }
+  // Drops each worker's account for good, and keeps the totals.
+  void summarize();
 
   void add_counters(pb::JobInfo& info) const;
   pb::Explanation explain(const pb::JobRecord& record, uint64_t paths,
@@ -46,7 +48,8 @@ class JobAccounts {
   const Membership& membership_;
   std::map<std::pair<WorkerNumber, uint32_t>, Account> accounts_;  // By worker and session.
   Effort effort_;
-  double unpaid_seconds_ = 0;
+  Effort unpaid_;
+  std::unique_ptr<pb::JobInfo> summary_;
 };
 
 }  // namespace ferry

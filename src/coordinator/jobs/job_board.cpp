@@ -4,6 +4,9 @@ namespace ferry {
 namespace {
 
 constexpr Duration kExpiryPeriod = 500ms;
+// The most tiles that one tick goes over: sixteen 4K frames that are being traced, and four others.
+constexpr int64_t kTracedTilesPerTick = 131'072;
+constexpr int64_t kUntracedTilesPerTick = 32'768;
 
 }  // namespace
 
@@ -20,13 +23,23 @@ JobBoard::JobBoard(LeaderContext& context, const Membership& membership,
 
 void JobBoard::put_on_board(const pb::JobRecord& record, const pb::CountsRecord& counts) {
   library_.scenes().at(record.scene()).pin(record.number());
-  jobs_.try_emplace(record.number(), context_, membership_, directory_,
-                    library_.scenes().at(record.scene()), record, counts);
-  context_.catalog_revision = context_.stamp_urgent();
+  Job& job = jobs_
+                 .try_emplace(record.number(), context_, membership_, directory_,
+                              library_.scenes().at(record.scene()), record, counts)
+                 .first->second;
+  list_.add(job.id());
+  if (job.is_open()) open_.use(job);
 }
 
 Job& JobBoard::find(uint32_t number) {
-  if (const auto found = jobs_.find(number); found != jobs_.end()) return found->second;
+  if (const auto found = jobs_.find(number); found != jobs_.end()) {
+    Job& job = found->second;
+    open_.use(job);
+    if (job.has_ended() && !membership_.all_have_reported_on(number) &&
+        !job.film().lost_tiles().empty())
+      throw NotYetKnown("the workers have yet to report on job {}", number);
+    return job;
+  }
   if (number > 0 && number < context_.farm.next_job())
     throw NotFound("job {} has expired; `ferry status` says how long images are kept", number);
   throw NotFound("the farm has no job {}", number);
@@ -38,8 +51,8 @@ std::optional<uint32_t> JobBoard::number_for(const std::string& request_key) con
 }
 
 bool JobBoard::awaits_shot(const BlobId& shot) const {
-  return std::ranges::any_of(jobs_, [&](const auto& entry) {
-    return entry.second.is_missing_a_blob() && blob_id(entry.second.record().shot()) == shot;
+  return std::ranges::any_of(open_.jobs(), [&](const auto& entry) {
+    return entry.second->is_missing_a_blob() && blob_id(entry.second->record().shot()) == shot;
   });
 }
 
@@ -84,23 +97,43 @@ pb::JobInfo JobBoard::info(const Job& job, bool in_detail) const {
 
 void JobBoard::review(bool hold_new) {
   expire();
-  scheduler_.review(jobs_, hold_new);
-  for (auto& [number, job] : jobs_) {
-    if (job.is_tracing() && !job.was_ever_dealt()) teach(job);
-    const auto refined = jobs_.find(job.record().refines());
-    job.review(refined == jobs_.end() ? nullptr : &refined->second);
+  open_.review();
+  scheduler_.review(open_.jobs(), hold_new);
+  review_in_turn(true, kTracedTilesPerTick, traced_cursor_);
+  review_in_turn(false, kUntracedTilesPerTick, untraced_cursor_);
+}
+
+// Goes on from where the last tick stopped, until so many tiles have been gone over.
+void JobBoard::review_in_turn(bool traced, int64_t tiles, uint32_t& cursor) {
+  const std::map<uint32_t, Job*>& open = open_.jobs();
+  auto next = open.upper_bound(cursor);
+  for (size_t left = open.size(); left > 0 && tiles > 0; --left, ++next) {
+    if (next == open.end()) next = open.begin();
+    Job& job = *next->second;
+    if (job.is_tracing() != traced) continue;
+    cursor = next->first;
+    if (traced && !job.was_ever_dealt()) {
+      if (const Patches* learned = open_.patches_for(job.view())) job.learn_from(*learned);
+    }
+    Job* refined = nullptr;
+    if (const auto found = jobs_.find(job.record().refines());
+        found != jobs_.end() && job.needs_tracing()) {
+      refined = &found->second;
+      open_.use(*refined);
+    }
+    if (job.review(refined)) tiles -= job.record().tiles();
   }
 }
 
 bool JobBoard::is_idle() const {
-  return std::ranges::none_of(jobs_, [](const auto& entry) { return entry.second.is_tracing(); });
+  return std::ranges::none_of(open_.jobs(),
+                              [](const auto& entry) { return entry.second->is_tracing(); });
 }
 
-void JobBoard::teach(Job& job) const {
-  const auto teacher = std::find_if(jobs_.rbegin(), jobs_.rend(), [&](const auto& entry) {
-    return entry.second.was_ever_dealt() && entry.second.view() == job.view();
-  });
-  if (teacher != jobs_.rend()) job.learn_from(teacher->second);
+void JobBoard::add_to_plan(WorkerNumber worker, uint64_t since, pb::Plan& plan) const {
+  list_.add_to_plan(since, plan);
+  for (const auto& entry : open_.jobs()) entry.second->add_to_plan(worker, since, plan);
+  scheduler_.add_to_plan(since, plan);
 }
 
 void JobBoard::expire() {
@@ -109,14 +142,15 @@ void JobBoard::expire() {
   for (const uint32_t number : retention_.review()) forget(number);
 }
 
-// Workers drop its tiles when it leaves the catalog. If the erasure is then lost with this term,
-// the next leader finds a job with no tiles.
+// Workers drop its tiles when it leaves the list of jobs. If the erasure is then lost with this
+// term, the next leader finds a job with no tiles.
 void JobBoard::forget(uint32_t number) {
   const pb::JobRecord& record = jobs_.at(number).record();
   library_.scenes().at(record.scene()).unpin(number);
   numbers_by_key_.erase(record.request_key());
+  list_.remove(jobs_.at(number).id());
+  open_.forget(number);
   jobs_.erase(number);
-  context_.catalog_revision = context_.stamp();
   context_.election.write(
       {{Job::record_key(number), std::nullopt}, {Job::counts_key(number), std::nullopt}}, [] {});
 }

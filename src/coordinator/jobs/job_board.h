@@ -1,5 +1,6 @@
 #pragma once
 
+#include "coordinator/jobs/open_jobs.h"
 #include "coordinator/jobs/retention.h"
 #include "coordinator/schedule/scheduler.h"
 
@@ -12,8 +13,10 @@ class JobBoard {
   JobBoard(LeaderContext& context, const Membership& membership, const BlobDirectory& directory,
            SceneLibrary& library, const Election::Entries& entries);
 
+  // Most of these are closed.
   std::map<uint32_t, Job>& jobs() { return jobs_; }
-  // Throws NotFound.
+  const std::map<uint32_t, Job*>& open_jobs() const { return open_.jobs(); }
+  // Opens the job. Throws NotFound, or NotYetKnown while workers have yet to report its image.
   Job& find(uint32_t number);
   // Of a job that is recorded, or is being.
   std::optional<uint32_t> number_for(const std::string& request_key) const;
@@ -35,11 +38,11 @@ class JobBoard {
   // While `hold_new` is set, no further job starts.
   void review(bool hold_new);
   bool is_idle() const;
-  void add_to_plan(uint64_t since, pb::Plan& plan) const { scheduler_.add_to_plan(since, plan); }
+  void add_to_plan(WorkerNumber worker, uint64_t since, pb::Plan& plan) const;
 
  private:
   void put_on_board(const pb::JobRecord& record, const pb::CountsRecord& counts);
-  void teach(Job& job) const;
+  void review_in_turn(bool traced, int64_t tiles, uint32_t& cursor);
   void expire();
 
   LeaderContext& context_;
@@ -47,6 +50,11 @@ class JobBoard {
   const BlobDirectory& directory_;
   SceneLibrary& library_;
   std::map<uint32_t, Job> jobs_;
+  JobList list_{context_};
+  OpenJobs open_{context_, membership_, jobs_, list_};
+  // The last jobs that were reviewed, of those being traced and of the others.
+  uint32_t traced_cursor_ = 0;
+  uint32_t untraced_cursor_ = 0;
   std::map<std::string, uint32_t> numbers_by_key_;
   std::map<uint32_t, pb::JobRecord> being_recorded_;
   Retention retention_{context_, membership_, jobs_};

@@ -83,9 +83,11 @@ std::string Drainer::need_for(WorkerNumber worker) {
   size_t regions = 0;
   size_t tiles = 0;
   for (const auto& entry : library_.scenes()) regions += entry.second.count_relying_on(worker);
-  for (const auto& entry : board_.jobs()) tiles += entry.second.film().count_relying_on(worker);
+  for (const auto& entry : board_.jobs()) tiles += entry.second.count_relying_on(worker);
   if (regions + tiles > 0)
     return fmt::format("{} regions and {} tiles are still to be copied", regions, tiles);
+
+  if (membership_[worker].unreported_below > 0) return "it has yet to say all that it has";
 
   // Reports leave out the jobs' shots, and the pieces of regions that are not whole.
   const size_t blobs = directory_.count_relying_on(worker);

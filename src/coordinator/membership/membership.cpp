@@ -34,6 +34,7 @@ Membership::Membership(LeaderContext& context, const Election::Entries& entries,
     if (!record.forgotten()) numbers_[record.name()] = static_cast<WorkerNumber>(record.number());
     members_.push_back({.record = record, .recorded = true, .down_since = last_review_});
   }
+  list_traits();
 }
 
 Membership::Member* Membership::hear(const pb::Heartbeat& heartbeat) {
@@ -83,6 +84,7 @@ WorkerNumber Membership::enroll(const std::string& name) {
     throw BadInput("the farm already knows {} workers; `ferry forget` those that have left",
                    kMaxWorkers);
   if (number == members_.size()) members_.emplace_back().record.set_number(number);
+  traits_.resize(members_.size());
   members_[number].record.set_version(next_version());
   return numbers_[name] = number;
 }
@@ -108,6 +110,7 @@ void Membership::admit(Member& member, const pb::WorkerRecord& claimed) {
   record.set_forgotten(false);
   member.recorded = member.said_goodbye = false;
   member.reported = member.sent = member.expected = 0;
+  member.unreported_below = unreported_below_ = ~0U;
   member.benched_until = {};
   member.needed_for.reset();
   live_workers_changed_ = true;
@@ -187,6 +190,7 @@ void Membership::review() {
   }
 
   for (Member& member : members_) review_member(member, now, gap);
+  review_absences();
   const auto is_draining = [&](WorkerNumber worker) { return members_[worker].record.draining(); };
   const bool drains =
       std::ranges::any_of(members_,
@@ -222,7 +226,34 @@ void Membership::review() {
   if (homes_.empty()) homes_ = writable_;
   has_domains_ = spans_domains(writable_);
   revision_ = context_.stamp_urgent();
+  ++copies_revision_;
+  list_traits();
   list_live_workers();
+}
+
+void Membership::list_traits() {
+  traits_.assign(members_.size(), {});
+  for (const WorkerNumber worker : up_) traits_[worker].up = true;
+  for (const WorkerNumber worker : writable_) traits_[worker].writable = true;
+  for (const WorkerNumber worker : leaving_) traits_[worker].leaving = true;
+  for (const WorkerNumber worker : slow_) traits_[worker].slow = true;
+  std::map<std::string_view, uint32_t> domains;
+  for (uint32_t worker = 0; worker < members_.size(); ++worker)
+    traits_[worker].domain =
+        domains.emplace(members_[worker].record.domain(), worker).first->second;
+}
+
+void Membership::review_absences() {
+  size_t briefly_down = 0;
+  unreported_below_ = 0;
+  for (const Member& member : members_) {
+    const bool is_awaited = is_briefly_down(static_cast<WorkerNumber>(member.record.number()));
+    if (is_awaited) ++briefly_down;
+    if (member.up || (is_awaited && member.reported == 0))
+      unreported_below_ = max(unreported_below_, member.unreported_below);
+  }
+  if (briefly_down < briefly_down_) ++copies_revision_;
+  briefly_down_ = briefly_down;
 }
 
 bool Membership::spans_domains(std::span<const WorkerNumber> workers) const {
@@ -343,10 +374,6 @@ uint32_t Membership::copies_among(std::span<const WorkerNumber> workers) const {
   if (workers.empty()) return 0;
   const auto is_apart = [&](WorkerNumber other) { return are_apart(workers[0], other); };
   return std::ranges::any_of(workers, is_apart) ? 2 : 1;
-}
-
-bool Membership::are_apart(WorkerNumber a, WorkerNumber b) const {
-  return a != b && (!has_domains_ || members_[a].record.domain() != members_[b].record.domain());
 }
 
 WorkerNumber Membership::pick(uint64_t lot, WorkerNumber other) const {

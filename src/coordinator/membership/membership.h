@@ -44,9 +44,10 @@ class Membership {
     uint64_t listing_revision = 0;    // and when that last changed.
 
     // Its talk with this leader.
-    uint64_t reported = 0;  // The sequence number of its reports.
-    uint64_t sent = 0;      // The revision that it was last sent,
-    uint64_t expected = 0;  // and that its next heartbeat should show.
+    uint64_t reported = 0;            // The sequence number of its reports.
+    uint32_t unreported_below = ~0U;  // It has yet to report on some jobs below this number.
+    uint64_t sent = 0;                // The revision that it was last sent,
+    uint64_t expected = 0;            // and that its next heartbeat should show.
 
     bool is_drained() const { return needed_for && needed_for->empty(); }
     MemoryBudget budget() const { return {record.memory(), record.threads()}; }
@@ -72,24 +73,29 @@ class Membership {
   const std::map<std::string, WorkerNumber>& known() const { return numbers_; }
   Member& operator[](WorkerNumber worker) { return members_[worker]; }
   const Member& operator[](WorkerNumber worker) const { return members_[worker]; }
-  bool is_up(uint32_t worker) const { return worker < members_.size() && members_[worker].up; }
-  bool can_write(uint32_t worker) const { return std::ranges::binary_search(writable_, worker); }
+  bool is_up(uint32_t worker) const { return worker < traits_.size() && traits_[worker].up; }
+  bool can_write(uint32_t worker) const {
+    return worker < traits_.size() && traits_[worker].writable;
+  }
   // Those whose heartbeats arrive, up or not.
   size_t count_heard() const;
   bool seems_to_run(WorkerNumber worker) const;
   bool is_briefly_down(WorkerNumber worker) const;
+  // Whether every worker that is up, or may be about to come up, has said what it has of this job.
+  bool all_have_reported_on(uint32_t job) const { return job >= unreported_below_; }
+  // Changes whenever a copy may have ceased to count: with `revision`, and when a worker is no
+  // longer only briefly down.
+  uint64_t copies_revision() const { return copies_revision_; }
   const std::vector<WorkerNumber>& up() const { return up_; }
   const std::vector<WorkerNumber>& writable() const { return writable_; }
   // A worker that is up and draining is leaving, unless the farm cannot do without it for now. It
   // is not writable. Its copies may be read, but are not counted.
   const std::vector<WorkerNumber>& leaving() const { return leaving_; }
-  bool is_staying(uint32_t worker) const {
-    return is_up(worker) && !std::ranges::binary_search(leaving_, worker);
-  }
+  bool is_staying(uint32_t worker) const { return is_up(worker) && !traits_[worker].leaving; }
   // Whether the rest are two at least, and in two domains if they are with these.
   bool can_spare(const std::function<bool(WorkerNumber)>& is_spared) const;
   // A slow worker keeps its copies, but is given rays and units only if nobody else can take them.
-  bool is_slow(WorkerNumber worker) const { return std::ranges::binary_search(slow_, worker); }
+  bool is_slow(WorkerNumber worker) const { return is_up(worker) && traits_[worker].slow; }
   // The writable workers that are not slow, unless all are.
   const std::vector<WorkerNumber>& homes() const { return homes_; }
 
@@ -102,7 +108,9 @@ class Membership {
   bool can_take_new_data() const { return writable_.size() >= (numbers_.size() > 1 ? 2 : 1); }
   void require_writers() const;
   // Whether copies on these two count as two: they differ in domain, if the farm has more than one.
-  bool are_apart(WorkerNumber a, WorkerNumber b) const;
+  bool are_apart(WorkerNumber a, WorkerNumber b) const {
+    return a != b && (!has_domains_ || traits_[a].domain != traits_[b].domain);
+  }
   // How many copies these make: 0, 1 or 2.
   uint32_t copies_among(std::span<const WorkerNumber> workers) const;
   // A writable worker that is apart from `other`, which may be kNoWorker. The same `lot` gives the
@@ -115,6 +123,17 @@ class Membership {
   pb::WorkerInfo info(WorkerNumber worker) const;
 
  private:
+  // What is asked about a worker for every tile and region, kept close together.
+  struct Traits {
+    bool up = false;
+    bool writable = false;
+    bool leaving = false;
+    bool slow = false;
+    uint32_t domain = 0;
+  };
+
+  void list_traits();
+  void review_absences();
   WorkerNumber enroll(const std::string& name);
   uint32_t next_version() const;
   void save(const Member& member);
@@ -128,6 +147,7 @@ class Membership {
   LeaderContext& context_;
   std::function<void(WorkerNumber)> on_restart_;
   std::vector<Member> members_;
+  std::vector<Traits> traits_;
   std::map<std::string, WorkerNumber> numbers_;
   std::vector<WorkerNumber> up_;
   std::vector<WorkerNumber> writable_;
@@ -140,6 +160,9 @@ class Membership {
   bool has_domains_ = false;
   bool live_workers_changed_ = false;
   uint64_t revision_ = 1;
+  uint64_t copies_revision_ = 1;
+  size_t briefly_down_ = 0;
+  uint32_t unreported_below_ = ~0U;
   Instant last_review_;
   std::optional<Instant> links_broken_since_;
   Lifetime lifetime_;

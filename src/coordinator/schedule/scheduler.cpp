@@ -40,7 +40,7 @@ uint64_t frame_memory(const Membership& membership) {
   return least;
 }
 
-void Scheduler::review(std::map<uint32_t, Job>& jobs, bool hold_new) {
+void Scheduler::review(const std::map<uint32_t, Job*>& jobs, bool hold_new) {
   line_up(jobs);
   Waits waits = waits_for_memory();
   for (const Job* job : line_) {
@@ -53,10 +53,11 @@ void Scheduler::review(std::map<uint32_t, Job>& jobs, bool hold_new) {
 
 // Charges artists for the time that their jobs have had, and puts those that could be traced in
 // order. The others are stopped, and told their obstacles.
-void Scheduler::line_up(std::map<uint32_t, Job>& jobs) {
+void Scheduler::line_up(const std::map<uint32_t, Job*>& jobs) {
   std::vector<Job*> wanting;
   std::vector<uint32_t> numbers;
-  for (auto& [number, job] : jobs) {
+  for (const auto& [number, open] : jobs) {
+    Job& job = *open;
     std::string obstacle = job.needs_tracing() ? job.obstacle() : "";
     if (job.needs_tracing() && obstacle.empty()) {
       wanting.push_back(&job);
@@ -72,20 +73,25 @@ void Scheduler::line_up(std::map<uint32_t, Job>& jobs) {
   charge(jobs);
   wanting_ = std::move(numbers);
   lined_up_at_ = now;
-  places_ = fair_share_.line_up(claims_of(wanting, jobs));
+  places_ = fair_share_.line_up(claims_of(wanting));
   line_.clear();
   for (const Place& place : places_) {
-    line_.push_back(&jobs.at(place.job));
+    line_.push_back(jobs.at(place.job));
     line_.back()->set_estimate(Job::Estimate{kOverheadSeconds + place.starts_after / utilisation_,
                                              kOverheadSeconds + place.ends_after / utilisation_});
   }
 }
 
-void Scheduler::charge(std::map<uint32_t, Job>& jobs) {
+void Scheduler::charge(const std::map<uint32_t, Job*>& jobs) {
   double all_work = 0;
-  for (auto& entry : jobs) {
-    const double work = entry.second.take_unpaid_seconds() / threads();
-    if (work > 0) fair_share_.charge(entry.second.record().artist(), work);
+  const double all_threads = threads();
+  std::erase_if(effort_by_scene_,
+                [&](const auto& entry) { return !library_.scenes().contains(entry.first); });
+  for (const auto& [number, job] : jobs) {
+    const Effort effort = job->take_unpaid_effort();
+    effort_by_scene_[job->record().scene()] += effort;
+    const double work = effort.thread_seconds / all_threads;
+    if (work > 0) fair_share_.charge(job->record().artist(), work);
     all_work += work;
   }
   if (lineup_.empty()) return;
@@ -95,17 +101,14 @@ void Scheduler::charge(std::map<uint32_t, Job>& jobs) {
       kLeastUtilisation, 1.0);
 }
 
-std::vector<Claim> Scheduler::claims_of(std::span<Job* const> wanting,
-                                        const std::map<uint32_t, Job>& jobs) const {
+std::vector<Claim> Scheduler::claims_of(std::span<Job* const> wanting) const {
   if (wanting.empty()) return {};
-  std::map<std::string_view, Effort> by_scene;
-  for (const auto& entry : jobs) by_scene[entry.second.record().scene()] += entry.second.effort();
-
   const double all_threads = threads();
   std::vector<Claim> claims;
   for (const Job* job : wanting) {
     const pb::JobRecord& record = job->record();
-    const double usual = seconds_a_path(by_scene[record.scene()], kUsualSecondsAPath, all_threads);
+    const double usual =
+        seconds_a_path(effort_by_scene_.at(record.scene()), kUsualSecondsAPath, all_threads);
     const double cost = seconds_a_path(job->effort(), usual, all_threads) / all_threads;
     claims.push_back({record.number(), record.artist(), record.priority(),
                       cost * static_cast<double>(job->film().paths_left()),

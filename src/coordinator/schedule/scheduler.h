@@ -15,9 +15,9 @@ class Scheduler {
   Scheduler(LeaderContext& context, const Membership& membership, SceneLibrary& library)
       : context_(context), membership_(membership), library_(library) {}
 
-  // Tells each job whether it is traced or why not, and when it may end. While `hold_new` is set,
-  // no further job starts.
-  void review(std::map<uint32_t, Job>& jobs, bool hold_new);
+  // Tells each open job whether it is traced or why not, and when it may end. While `hold_new` is
+  // set, no further job starts.
+  void review(const std::map<uint32_t, Job*>& jobs, bool hold_new);
   void add_to_plan(uint64_t since, pb::Plan& plan) const;
 
  private:
@@ -30,10 +30,9 @@ class Scheduler {
   // Why some jobs must wait even if the workers have room for them, by their numbers.
   using Waits = std::map<uint32_t, std::string>;
 
-  void line_up(std::map<uint32_t, Job>& jobs);
-  void charge(std::map<uint32_t, Job>& jobs);
-  std::vector<Claim> claims_of(std::span<Job* const> wanting,
-                               const std::map<uint32_t, Job>& jobs) const;
+  void line_up(const std::map<uint32_t, Job*>& jobs);
+  void charge(const std::map<uint32_t, Job*>& jobs);
+  std::vector<Claim> claims_of(std::span<Job* const> wanting) const;
   double threads() const;
   Waits waits_for_memory();
   void limit_jobs_per_artist(Waits& waits) const;
@@ -54,6 +53,7 @@ class Scheduler {
   Instant lined_up_at_ = context_.runtime.now();
   double utilisation_ = 1;  // Lately, while there was work.
   std::map<uint32_t, Start> starts_;
+  std::map<std::string, Effort> effort_by_scene_;
   std::vector<uint32_t> lineup_;
   uint64_t lineup_revision_ = 1;
 };

@@ -49,26 +49,40 @@ FilmKeeper::FilmKeeper(WorkerContext& context, Disk& disk, std::function<void(Jo
   lifetime_.every(context.runtime, 30s, [this] { store_.scrub(200ms); });
   lifetime_.every(context.runtime, 1s, [this] {
     store_.reread();
-    for (const auto& entry : films_) find_wanted(entry.first);
+    for (const auto& entry : films_) {
+      drop_old_states(entry.first);
+      find_wanted(entry.first);
+    }
     fetch_wanted();
   });
 }
 
 void FilmKeeper::apply(const pb::JobPlan& plan) {
-  Film film{.tiles = {plan.tiles().begin(), plan.tiles().end()}, .refines = plan.refines()};
-  std::ranges::sort(film.tiles, {}, &pb::TilePlan::tile);
-  for (const pb::TilePlan& tile : plan.tiles()) {
-    if (tile.duty() == pb::TilePlan::FIRST) film.own.push_back(tile.tile());
+  Film& film = films_[plan.job()];
+  if (plan.amends_tiles()) {
+    for (const pb::TilePlan& tile : plan.tiles()) {
+      const auto old = std::ranges::lower_bound(film.tiles, tile.tile(), {}, &pb::TilePlan::tile);
+      if (old != film.tiles.end() && old->tile() == tile.tile()) *old = tile;
+    }
+  } else {
+    film = {.tiles = {plan.tiles().begin(), plan.tiles().end()}};
+    std::ranges::sort(film.tiles, {}, &pb::TilePlan::tile);
+    for (const pb::TilePlan& tile : plan.tiles()) {
+      if (tile.duty() == pb::TilePlan::FIRST) film.own.push_back(tile.tile());
+    }
   }
-  films_[plan.job()] = std::move(film);
-  for (const pb::TilePlan& tile : plan.tiles()) {
-    // A tile that is being traced again has not reached its recorded count, and needs its last
-    // state.
-    store_.drop_below(
-        {plan.job(), tile.tile(), min(tile.recorded(), progress(plan.job(), tile.tile()))});
-  }
+  film.refines = plan.refines();
+  drop_old_states(plan.job());
   find_wanted(plan.job());
   fetch_wanted();
+}
+
+// A tile that is being traced again has not reached its recorded count, and needs its last state.
+void FilmKeeper::drop_old_states(JobId job) {
+  for (const pb::TilePlan& tile : films_.at(job).tiles) {
+    const uint32_t progress = max(store_.highest(job, tile.tile()), tile.best());
+    store_.drop_below({job, tile.tile(), min(tile.recorded(), progress)});
+  }
 }
 
 void FilmKeeper::forget_job(JobId job) {
@@ -193,6 +207,13 @@ void FilmKeeper::describe(JobId job, pb::JobReport& report) const {
   for (const TileStateName& name : store_.synced(job)) {
     report.add_tiles(name.tile);
     report.add_samples(name.samples);
+  }
+}
+
+void FilmKeeper::describe_duties(JobId job, pb::JobReport& report) const {
+  for (const uint32_t tile : own_tiles(job)) {
+    report.add_own_tiles(tile);
+    report.add_partners(plan_of(job, tile)->partner());
   }
 }
 

@@ -16,6 +16,8 @@ class FilmKeeper {
   FilmKeeper(WorkerContext& context, Disk& disk, std::function<void(JobId)> on_change);
 
   void apply(const pb::JobPlan& plan);
+  // Keeps the job's states, and has nothing more to do for it until it is in a plan again.
+  void close_job(JobId job) { films_.erase(job); }
   void forget_job(JobId job);
 
   // Those whose units this worker is home to, in the order of the plan.
@@ -35,6 +37,8 @@ class FilmKeeper {
   void serve(const pb::ReadTiles& request, const Endpoint::Respond& respond);
 
   void describe(JobId job, pb::JobReport& report) const;
+  // Adds the tiles that it is first keeper of, so that a new leader can leave them here.
+  void describe_duties(JobId job, pb::JobReport& report) const;
   const TileStore& store() const { return store_; }
 
  private:
@@ -48,6 +52,7 @@ class FilmKeeper {
   void keep(const TileStateName& name, const TileStore::State& state);
   void start_reads();
   void read(const pb::ReadTiles& request, const Endpoint::Respond& respond);
+  void drop_old_states(JobId job);
   void find_wanted(JobId job);
   void fetch_wanted();
   void receive_for(JobId job, JobId asked_for, ByteView state);

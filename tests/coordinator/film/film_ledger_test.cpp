@@ -23,11 +23,11 @@ class FilmLedgerTest : public ::testing::Test {
   }
 
   std::map<WorkerNumber, pb::TilePlan> keepers_of(uint32_t tile) {
-    film.publish(nullptr);
+    film.publish(nullptr, ++revision, true);
     std::map<WorkerNumber, pb::TilePlan> keepers;
     for (const WorkerNumber worker : membership.get().up()) {
       pb::JobPlan plan;
-      film.plan_for(worker, plan);
+      film.plan_for(worker, 0, plan);
       for (const pb::TilePlan& duty : plan.tiles()) {
         if (duty.tile() == tile && duty.duty() != pb::TilePlan::NONE) keepers[worker] = duty;
       }
@@ -37,6 +37,7 @@ class FilmLedgerTest : public ::testing::Test {
 
   TestMembership membership{{"a", "a", "b", "c"}};
   FilmLedger film{membership.get(), {{0, 0, 64, 64}, kTileSide}, 16, {}};
+  uint64_t revision = 0;
 };
 
 TEST_F(FilmLedgerTest, ACountNeedsTheSameStateInTwoDomains) {

@@ -1,0 +1,124 @@
+#include "coordinator/film/tile_reports.h"
+
+#include "store/byte_stream.h"
+
+namespace ferry {
+namespace {
+
+// Each state is written as the bits in which its tile and count differ from the last state's.
+Bytes pack(const pb::JobReport& report) {
+  const int count = min(report.tiles_size(), report.samples_size());
+  Bytes bytes;
+  bytes.reserve(4 * static_cast<size_t>(count));
+  uint32_t tile = 0;
+  uint32_t samples = 0;
+  for (int i = 0; i < count; ++i) {
+    put_varints<2>(bytes, {report.tiles(i) ^ tile, report.samples(i) ^ samples});
+    tile = report.tiles(i);
+    samples = report.samples(i);
+  }
+  return bytes;
+}
+
+template <typename Visit>
+void unpack(ByteView bytes, Visit visit) {
+  uint32_t tile = 0;
+  uint32_t samples = 0;
+  for (ByteReader reader(bytes); !reader.empty();) {
+    tile ^= reader.get_varint();
+    samples ^= reader.get_varint();
+    visit(tile, samples);
+  }
+}
+
+}  // namespace
+
+ByteView TileReports::packed(WorkerNumber worker) const {
+  if (worker >= latest_.size()) return {};
+  return ByteView(log_).subspan(latest_[worker].offset, latest_[worker].size);
+}
+
+bool TileReports::hear(WorkerNumber worker, const pb::JobReport& report) {
+  const Bytes bytes = pack(report);
+  if (std::ranges::equal(bytes, packed(worker))) return false;
+  if (worker >= latest_.size()) latest_.resize(worker + 1);
+  live_bytes_ += bytes.size() - latest_[worker].size;
+  latest_[worker] = {static_cast<uint32_t>(log_.size()), static_cast<uint32_t>(bytes.size())};
+  append(log_, bytes);
+  if (log_.size() > 2 * live_bytes_) compact();
+  return true;
+}
+
+void TileReports::compact() {
+  Bytes log;
+  log.reserve(live_bytes_);
+  for (Extent& extent : latest_) {
+    const ByteView bytes = ByteView(log_).subspan(extent.offset, extent.size);
+    extent.offset = static_cast<uint32_t>(log.size());
+    append(log, bytes);
+  }
+  log_ = std::move(log);
+}
+
+void TileReports::replay(
+    const std::function<void(WorkerNumber, const pb::JobReport&)>& hear) const {
+  pb::JobReport report;
+  for (size_t place = 0; place < latest_.size(); ++place) {
+    const auto worker = static_cast<WorkerNumber>(place);
+    report.Clear();
+    unpack(packed(worker), [&](uint32_t tile, uint32_t samples) {
+      report.add_tiles(tile);
+      report.add_samples(samples);
+    });
+    if (!report.tiles().empty()) hear(worker, report);
+  }
+}
+
+size_t TileReports::count_on(WorkerNumber worker) const {
+  size_t count = 0;
+  unpack(packed(worker), [&](uint32_t, uint32_t) { ++count; });
+  return count;
+}
+
+TileReports::Findings TileReports::audit(std::span<const uint32_t> recorded,
+                                         const Membership& membership) const {
+  struct Tile {
+    WorkerNumber counted = kNoWorker;  // The first whose copy counts.
+    bool is_readable = false;
+    bool has_two_copies = false;
+    bool has_another_state = false;
+  };
+  std::vector<Tile> tiles(recorded.size());
+  for (size_t place = 0; place < latest_.size(); ++place) {
+    const auto worker = static_cast<WorkerNumber>(place);
+    const bool is_up = membership.is_up(worker);
+    const bool counts = membership.is_staying(worker) ||
+                        (membership.leaving().empty() && membership.is_briefly_down(worker));
+    unpack(packed(worker), [&](uint32_t index, uint32_t samples) {
+      if (index >= tiles.size()) return;
+      Tile& tile = tiles[index];
+      if (samples != recorded[index]) {
+        tile.has_another_state |= is_up;
+        return;
+      }
+      tile.is_readable |= is_up;
+      if (!counts) return;
+      if (tile.counted == kNoWorker) tile.counted = worker;
+      tile.has_two_copies |= membership.are_apart(tile.counted, worker);
+    });
+  }
+  Findings findings;
+  for (size_t index = 0; index < tiles.size(); ++index) {
+    const Tile& tile = tiles[index];
+    const bool is_saved = recorded[index] == 0 || tile.has_two_copies ||
+                          (membership.copies() == 1 && tile.counted != kNoWorker);
+    if (recorded[index] > 0 && !tile.is_readable) {
+      findings.has_lost_tiles = true;
+    } else if (!is_saved || tile.has_another_state) {
+      findings.needs_repair = true;
+    }
+  }
+  return findings;
+}
+
+}  // namespace ferry

@@ -1,0 +1,39 @@
+#include "worker/known_jobs.h"
+
+#include <algorithm>
+
+namespace ferry {
+
+void KnownJobs::add_stored(JobId job) {
+  all_.insert(job);
+  next_job_ = max(next_job_, job_number(job) + 1);
+}
+
+void KnownJobs::add_planned(JobId job) {
+  all_.insert(job);
+  open_.insert(job);
+}
+
+KnownJobs::Changes KnownJobs::apply(const pb::JobList& list) {
+  next_job_ = max(next_job_, list.next_job());
+  if (list.is_whole()) unlisted_ = all_;
+  for (const JobId job : list.added()) unlisted_.erase(job);
+  unlisted_.insert(list.removed().begin(), list.removed().end());
+
+  Changes changes;
+  for (const JobId job : open_) {
+    if (unlisted_.contains(job) || !std::ranges::binary_search(list.open(), job_number(job)))
+      changes.closed.push_back(job);
+  }
+  for (const JobId job : changes.closed) open_.erase(job);
+  for (const JobId job : unlisted_) {
+    if (job_number(job) < list.next_job()) changes.expired.push_back(job);
+  }
+  for (const JobId job : changes.expired) {
+    unlisted_.erase(job);
+    all_.erase(job);
+  }
+  return changes;
+}
+
+}  // namespace ferry
