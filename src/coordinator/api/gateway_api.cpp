@@ -35,9 +35,8 @@ void GatewayApi::locate_tiles(const pb::LocateTiles& request, const Endpoint::Re
 }
 
 bool GatewayApi::are_final(const pb::LocateTiles& request) const {
-  const auto found = board_.jobs().find(request.job());
-  if (found == board_.jobs().end() || request.tiles().empty()) return false;
-  const Job& job = found->second;
+  if (!board_.jobs().contains(request.job()) || request.tiles().empty()) return false;
+  const Job& job = board_.find(request.job());
   const std::vector<uint32_t>& recorded = job.film().recorded();
   return std::ranges::all_of(request.tiles(), [&](uint32_t tile) {
     return tile < recorded.size() && recorded[tile] == job.shot().samples &&
