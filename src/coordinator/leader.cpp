@@ -70,8 +70,11 @@ void Leader::hear(const Address& from, const pb::Heartbeat& heartbeat) {
   const uint64_t applied = in_term ? heartbeat.revision() : 0;
   if (applied < member->expected) member->sent = applied;
   member->expected = member->sent;
-  if (in_term && heartbeat.since() <= member->reported && heartbeat.sequence() > member->reported)
-    take_reports(*member, heartbeat);
+  if (in_term && heartbeat.since() <= member->reported &&
+      heartbeat.sequence() >= member->reported) {
+    member->unreported_below = heartbeat.unreported_below();
+    if (heartbeat.sequence() > member->reported) take_reports(*member, heartbeat);
+  }
   for (const pb::Traffic& traffic : heartbeat.traffic()) {
     const auto scene = library_.scenes().find(traffic.scene());
     if (in_term && scene != library_.scenes().end())
@@ -182,18 +185,12 @@ void Leader::send_plan(Membership::Member& member) {
     plan.set_session(member.record.session());
     if (membership_.revision() > since)
       *plan.mutable_live_workers() = membership_.live_workers(since);
-    pb::Catalog catalog;
-    catalog.set_next_job(context_.farm.next_job());
     for (const auto& [id, scene] : library_.scenes()) {
-      catalog.add_scenes(id);
+      if (context_.catalog_revision > since) plan.mutable_catalog()->add_scenes(id);
       scene.add_to_plan(worker, since, plan);
     }
-    for (const auto& [number, job] : board_.jobs()) {
-      catalog.add_jobs(job.id());
-      if (job.revision() > since) *plan.add_jobs() = job.plan_for(worker);
-    }
-    board_.add_to_plan(since, plan);
-    if (context_.catalog_revision > since) *plan.mutable_catalog() = std::move(catalog);
+    if (context_.catalog_revision > since) plan.mutable_catalog();
+    board_.add_to_plan(worker, since, plan);
   }
   context_.endpoint.notify(address, std::move(envelope));
 }

@@ -21,6 +21,12 @@ using JobId = uint64_t;
 JobId job_id(const pb::JobRecord& job);
 constexpr uint32_t job_number(JobId id) { return static_cast<uint32_t>(id >> 32); }
 
+// What each worker did for a job is remembered, by it and by the leader, until the job has finished
+// and this many newer ones have been submitted. So the leader holds 65,536 accounts or so.
+constexpr uint32_t jobs_with_accounts(size_t workers) {
+  return static_cast<uint32_t>(65'536 / max<size_t>(workers, 1));
+}
+
 inline constexpr uint64_t kBlobChunkBytes = kMegabyte;
 inline constexpr size_t kMaxIdsPerCall = 2048;
 // No scene, bake or job is accepted that would leave less than this free on a disk. It is for the
@@ -32,6 +38,9 @@ inline constexpr int kMaxTilesPerRequest = 64;
 inline constexpr uint32_t kTileSide = 32;
 inline constexpr uint32_t kMaxTiles = 1 << 17;
 inline TileGrid film_tiles(const Shot& shot) { return {shot.window(), kTileSide}; }
+
+// A disk whose calls are all answered sooner than this is never taken for hung.
+inline constexpr std::chrono::seconds kLeastDiskTimeout{8};
 
 // Forwarding a ray costs about as much as copying this many bytes of a region.
 inline constexpr uint64_t kRentBytes = 256;

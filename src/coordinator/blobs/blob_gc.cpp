@@ -59,7 +59,8 @@ void BlobGc::judge(WorkerNumber worker, const pb::Offer& offer) {
     if (context_.holds.is_garbage(id)) {
       verdict.condemned.push_back(id);
     } else if (const auto witnesses = directory_.witnesses(id, worker);
-               witnesses.size() == 2 && questions.size() < kMaxWitnesses) {
+               witnesses.size() == 2 && questions.size() < kMaxWitnesses && maybe_surplus_.insert(id).second) {
+      verdict.maybe_surplus.push_back(id);
       for (const WorkerNumber witness : witnesses) questions[witness].push_back(id);
     }
   }
@@ -92,6 +93,7 @@ void BlobGc::carry_out(const Verdict& verdict) {
 
 // The next page would withdraw this one's offer, so it waits until now.
 void BlobGc::end_page(const Verdict& verdict) {
+  for (const BlobId& id : verdict.maybe_surplus) maybe_surplus_.erase(id);
   if (verdict.next_page_after) {
     pages_.push_back({verdict.worker, verdict.next_page_after});
   } else if (--workers_left_ == 0) {

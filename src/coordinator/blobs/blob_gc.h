@@ -28,6 +28,7 @@ class BlobGc {
     uint64_t offer;
     std::optional<BlobId> next_page_after;
     std::vector<BlobId> condemned;
+    std::vector<BlobId> maybe_surplus;
   };
 
   void start_sweep();
@@ -43,6 +44,8 @@ class BlobGc {
   std::deque<Page> pages_;    // That have yet to be asked for.
   size_t workers_left_ = 0;   // In the sweep that is under way.
   size_t copies_taken_ = 0;   // By that sweep.
+  // By the pages under way. Two workers that vouched for each other would both withdraw their offers.
+  std::set<BlobId> maybe_surplus_;
   Instant last_start_;
   Instant not_before_;
   Instant due_;

@@ -31,7 +31,7 @@ TEST(BlobGc, ACopyIsSurplusOnlyIfTwoOthersAreAsSafe) {
 }
 
 // Each worker's offer is judged while the others' are still open.
-TEST(BlobGc, SpareCopiesNeverGoOnEachOthersWord) {
+TEST(BlobGc, OfThreeSpareCopiesJustOneGoes) {
   StorageFarm farm(3);
   const Bytes blob = noise(10);
   const BlobHold hold = farm.context.holds.hold({BlobId::of(blob)});
