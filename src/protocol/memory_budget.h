@@ -15,8 +15,8 @@ struct MemoryBudget {
   static uint64_t frame_bytes(const Shot& shot, uint64_t json_bytes, uint64_t table_lights,
                               uint64_t image_bytes);
 
-  uint64_t scene;    // The index, the frames and the regions.
-  uint64_t frames;   // The most of that which frames may take.
+  uint64_t scene;       // The index, the frames and the regions.
+  uint64_t frames;      // The most of that which frames may take.
   uint64_t shot_cache;  // The most of it for the images of earlier jobs.
   uint64_t pages;    // The least that the texture cache has. It also has what the scene never uses.
   uint64_t rays;     // Waiting to be traced, or parked.

@@ -105,7 +105,8 @@ bool StorageFarm::run_until(const std::function<bool()>& condition) {
 }
 
 size_t StorageFarm::count_copies(const BlobId& id) const {
-  return std::ranges::count_if(nodes_, [&](const auto& node) { return node && node->blobs.has(id); });
+  return std::ranges::count_if(nodes_,
+                               [&](const auto& node) { return node && node->blobs.has(id); });
 }
 
 size_t StorageFarm::count_calls(pb::Request::CallCase call) const {

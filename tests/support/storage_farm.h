@@ -25,6 +25,7 @@ class StockedDisk final : public Disk {
   void commit(const std::string& from, const std::string& to) override { disk_.commit(from, to); }
   void remove(const std::string& name) override { disk_.remove(name); }
   Space space() const override { return disk_.space(); }
+  std::chrono::microseconds longest_wait() const override { return {}; }
 
   simulator::SimulatedDisk& simulated() { return disk_; }
 
@@ -83,7 +84,8 @@ class StorageFarm {
 
   simulator::Ledger ledger_{world.timeline};
   Candidate leader_{world, "leader"};
-  simulator::SimulatedTransport transport_{world.timeline, world.network, leader_.process, "leader"};
+  simulator::SimulatedTransport transport_{world.timeline, world.network, leader_.process,
+                                           "leader"};
   Endpoint endpoint_;
   std::vector<std::unique_ptr<StorageNode>> nodes_;
   std::vector<uint64_t> incarnations_;

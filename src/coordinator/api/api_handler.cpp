@@ -195,25 +195,29 @@ void ApiHandler::secure_blobs(const Submission& submission, const Reply& reply) 
   if (!board_.number_for(record.request_key())) {
     membership_.require_writers();
     // Nothing is stored for a job that would be refused, unless an accepted one has lost it.
-    if (!board_.awaits_shot(blob_id(record.shot()))) board_.check_room(record, submission.superseded);
+    if (!board_.awaits_shot(blob_id(record.shot())))
+      board_.check_room(record, submission.superseded);
   }
   std::vector<BlobId> own_images;
   for (int i = static_cast<int>(record.scene_images()); i < record.images_size(); ++i)
     own_images.push_back(blob_id(record.images(i)));
   if (own_images.empty()) return store_shot(submission, reply);
-  directory_.confirm(own_images, reply.catching([this, submission, reply](const std::set<BlobId>& lacking) {
-    if (lacking.empty()) return store_shot(submission, reply);
-    pb::ApiResponse response;
-    for (const pb::BlobRef& image : submission.record.images()) {
-      if (lacking.contains(blob_id(image))) *response.add_wanted()->mutable_blob() = image;
-    }
-    reply.send(std::move(response));
-  }));
+  directory_.confirm(own_images,
+                     reply.catching([this, submission, reply](const std::set<BlobId>& lacking) {
+                       if (lacking.empty()) return store_shot(submission, reply);
+                       pb::ApiResponse response;
+                       for (const pb::BlobRef& image : submission.record.images()) {
+                         if (lacking.contains(blob_id(image)))
+                           *response.add_wanted()->mutable_blob() = image;
+                       }
+                       reply.send(std::move(response));
+                     }));
 }
 
 void ApiHandler::store_shot(const Submission& submission, const Reply& reply) {
   directory_.store_common(
-      submission.shot, submission.record.shot(), reply.catching([this, submission, reply](const std::string& error) {
+      submission.shot, submission.record.shot(),
+      reply.catching([this, submission, reply](const std::string& error) {
         if (!error.empty()) return reply.try_again(error);
         const std::optional<uint32_t> twin = board_.number_for(submission.record.request_key());
         show_job(twin ? *twin : board_.add(submission.record, submission.superseded), reply);

@@ -60,7 +60,8 @@ void BakeApi::find_baked(const pb::FindBakedRequest& request, const Reply& reply
   if (membership_.writable().empty()) membership_.require_writers();
   hear_of(request.bake());
   if (request.keys().empty()) return ask_workers(request, reply);
-  directory_.when_complete(lifetime_.guard([this, request, reply] { ask_workers(request, reply); }));
+  directory_.when_complete(
+      lifetime_.guard([this, request, reply] { ask_workers(request, reply); }));
 }
 
 void BakeApi::ask_workers(const pb::FindBakedRequest& request, const Reply& reply) {
@@ -94,9 +95,8 @@ void BakeApi::ask_workers(const pb::FindBakedRequest& request, const Reply& repl
     // The worker may have baked these a moment ago.
     const auto hear = [this, worker, choose](pb::Response response) {
       if (response.outcomes().empty()) return choose({});
-      directory_.catch_up({&worker, 1}, [choose, response = std::move(response)](bool) {
-        choose(response);
-      });
+      directory_.catch_up({&worker, 1},
+                          [choose, response = std::move(response)](bool) { choose(response); });
     };
     ++search->calls;
     context_.endpoint.call(membership_[worker].record.address(), call, kSearchTimeout,

@@ -133,25 +133,25 @@ void BlobDirectory::ask_to_vouch(const std::map<WorkerNumber, std::vector<BlobId
 }
 
 void BlobDirectory::locate(std::vector<BlobId> ids, WithLocations done) {
-  long_tasks_.emplace_back([this, ids = std::move(ids), done = std::move(done), next = size_t{0},
-                            found = std::deque<BlobLocations::Entry>()]() mutable
-                           -> std::optional<size_t> {
-    const size_t count = min(kMaxIdsPerCall, ids.size() - next);
-    for (const BlobId& id : std::span(ids).subspan(next, count)) {
-      for (const WorkerNumber worker : holders(id)) found.emplace_back(id, worker);
-    }
-    next += count;
-    if (count > 0) return count;
-    const auto entries = std::make_shared<decltype(found)>(std::move(found));
-    context_.runtime.offload(
-        Runtime::Pool::kDisk,
-        [entries] {
-          return std::make_shared<const BlobLocations>(
-              std::vector(entries->begin(), entries->end()));
-        },
-        lifetime_.guard([done](const auto& result) { done(*result.value); }));
-    return std::nullopt;
-  });
+  long_tasks_.emplace_back(
+      [this, ids = std::move(ids), done = std::move(done), next = size_t{0},
+       found = std::deque<BlobLocations::Entry>()]() mutable -> std::optional<size_t> {
+        const size_t count = min(kMaxIdsPerCall, ids.size() - next);
+        for (const BlobId& id : std::span(ids).subspan(next, count)) {
+          for (const WorkerNumber worker : holders(id)) found.emplace_back(id, worker);
+        }
+        next += count;
+        if (count > 0) return count;
+        const auto entries = std::make_shared<decltype(found)>(std::move(found));
+        context_.runtime.offload(
+            Runtime::Pool::kDisk,
+            [entries] {
+              return std::make_shared<const BlobLocations>(
+                  std::vector(entries->begin(), entries->end()));
+            },
+            lifetime_.guard([done](const auto& result) { done(*result.value); }));
+        return std::nullopt;
+      });
   run_steps();
 }
 

@@ -58,7 +58,8 @@ class BlobDirectory {
   // choice stays the same while they can write and have room. It may be too few.
   Workers choose_holders(const pb::BlobRef& blob, Workers have = {}) const;
   // Succeeds once they have all synced it, and the directory knows that.
-  void store_common(const std::shared_ptr<const Bytes>& blob, const pb::BlobRef& name, const TransferDone& done);
+  void store_common(const std::shared_ptr<const Bytes>& blob, const pb::BlobRef& name,
+                    const TransferDone& done);
 
  private:
   // Does a little more of a long task, and returns how many blobs that was, or nothing at its end.

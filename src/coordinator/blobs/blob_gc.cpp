@@ -59,7 +59,8 @@ void BlobGc::judge(WorkerNumber worker, const pb::Offer& offer) {
     if (context_.holds.is_garbage(id)) {
       verdict.condemned.push_back(id);
     } else if (const auto witnesses = directory_.witnesses(id, worker);
-               witnesses.size() == 2 && questions.size() < kMaxWitnesses && maybe_surplus_.insert(id).second) {
+               witnesses.size() == 2 && questions.size() < kMaxWitnesses &&
+               maybe_surplus_.insert(id).second) {
       verdict.maybe_surplus.push_back(id);
       for (const WorkerNumber witness : witnesses) questions[witness].push_back(id);
     }

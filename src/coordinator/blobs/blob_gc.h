@@ -41,10 +41,11 @@ class BlobGc {
   LeaderContext& context_;
   const Membership& membership_;
   BlobDirectory& directory_;
-  std::deque<Page> pages_;    // That have yet to be asked for.
-  size_t workers_left_ = 0;   // In the sweep that is under way.
-  size_t copies_taken_ = 0;   // By that sweep.
-  // By the pages under way. Two workers that vouched for each other would both withdraw their offers.
+  std::deque<Page> pages_;   // That have yet to be asked for.
+  size_t workers_left_ = 0;  // In the sweep that is under way.
+  size_t copies_taken_ = 0;  // By that sweep.
+  // By the pages under way. Two workers that vouched for each other would both withdraw their
+  // offers.
   std::set<BlobId> maybe_surplus_;
   Instant last_start_;
   Instant not_before_;

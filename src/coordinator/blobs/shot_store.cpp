@@ -81,9 +81,10 @@ void ShotStore::repair(const pb::BlobRef& blob) {
   request.mutable_copy_blob()->mutable_sources()->Add(sources.begin(), sources.end());
   being_copied_.insert(id);
   const auto end = lifetime_.guard([this, id] { being_copied_.erase(id); });
-  context_.endpoint.call(
-      membership_[chosen[0]].record.address(), std::move(request), kCopyTimeout,
-      [&runtime = context_.runtime, end](const pb::Response&) { runtime.after(kTimeToReport, end); });
+  context_.endpoint.call(membership_[chosen[0]].record.address(), std::move(request), kCopyTimeout,
+                         [&runtime = context_.runtime, end](const pb::Response&) {
+                           runtime.after(kTimeToReport, end);
+                         });
 }
 
 }  // namespace ferry

@@ -7,8 +7,8 @@
 namespace ferry {
 
 // The shots of the jobs that the farm keeps, and the images that those shots brought. Each is on
-// the disks of two workers; the others have it only in memory, while they trace its job. This counts
-// their bytes, and has a lost copy made again. Jobs that share a blob share its copies.
+// the disks of two workers; the others have it only in memory, while they trace its job. This
+// counts their bytes, and has a lost copy made again. Jobs that share a blob share its copies.
 class ShotStore {
  public:
   ShotStore(LeaderContext& context, const Membership& membership, const BlobDirectory& directory)

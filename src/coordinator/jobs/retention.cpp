@@ -52,7 +52,8 @@ std::optional<uint64_t> Retention::spare_room() const {
     const uint64_t share = (clamp(member.free_bytes, kDiskReserve, kLargestDisk) - kDiskReserve) /
                            sharers[member.volume];
     all += share;
-    most = max(most, spare[domains.size() > 1 ? member.record.domain() : member.record.name()] += share);
+    most = max(most,
+               spare[domains.size() > 1 ? member.record.domain() : member.record.name()] += share);
   }
   if (spare.size() > 1) all = min(all, 2 * (all - most));
   return all / kDiskBytesPerImageByte;
@@ -62,7 +63,8 @@ JobLimits Retention::limits() const {
   JobLimits limits = context_.options.limits;
   if (std::optional<uint64_t> room = spare_room()) {
     *room += shots_.bytes();
-    for (const auto& entry : jobs_) *room += entry.second.has_ended() ? image_bytes(entry.second) : 0;
+    for (const auto& entry : jobs_)
+      *room += entry.second.has_ended() ? image_bytes(entry.second) : 0;
     limits.image_bytes = min(limits.image_bytes, *room);
   }
   if (!membership_.can_take_new_data()) return limits;
@@ -98,8 +100,8 @@ void Retention::check_room_for(const pb::JobRecord& record, uint32_t superseded,
     tenants.push_back(tenant);
   }
   for (const auto& [number, other] : arriving) {
-    tenants.push_back({other.artist(), other.film_bytes() + shots_.bytes_charged_to(other), guess(kMostSecondsGuessed),
-                       stated.keep_images, other.tiles()});
+    tenants.push_back({other.artist(), other.film_bytes() + shots_.bytes_charged_to(other),
+                       guess(kMostSecondsGuessed), stated.keep_images, other.tiles()});
   }
   check_room(tenants, record.artist(), bytes, record.tiles(), limits());
 }

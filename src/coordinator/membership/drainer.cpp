@@ -92,7 +92,8 @@ std::string Drainer::need_for(WorkerNumber worker) {
 
   // Reports leave out the jobs' shots, and the pieces of regions that are not whole.
   count_blobs();
-  if (!counts_.contains(worker) || !counts_.at(worker)->blobs) return "its copies are being counted";
+  if (!counts_.contains(worker) || !counts_.at(worker)->blobs)
+    return "its copies are being counted";
   const size_t blobs = *counts_.at(worker)->blobs;
   if (blobs == 0) return {};
   return fmt::format(
@@ -101,13 +102,14 @@ std::string Drainer::need_for(WorkerNumber worker) {
       blobs);
 }
 
-// A copy that has been offered for collection may be about to go on the word of a worker that is now
-// leaving. So all offers are withdrawn first.
+// A copy that has been offered for collection may be about to go on the word of a worker that is
+// now leaving. So all offers are withdrawn first.
 void Drainer::count_blobs() {
   if (context_.runtime.now() < next_count_) return;
   next_count_ = Instant::max();
   for (const WorkerNumber worker : membership_.leaving())
-    counts_.try_emplace(worker, std::make_shared<Count>(Count{membership_[worker].record.session()}));
+    counts_.try_emplace(worker,
+                        std::make_shared<Count>(Count{membership_[worker].record.session()}));
   const auto keep = [this, counts = counts_](const std::map<WorkerNumber, size_t>& found) {
     next_count_ = context_.runtime.now() + kCountPeriod;
     for (const auto& [worker, blobs] : found) {

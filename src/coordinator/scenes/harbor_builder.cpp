@@ -182,9 +182,11 @@ void HarborBuilder::join() {
       build_->lifetime->guard([this](const Result<Joined>& result) {
         if (!result.value) return note_failure(result.error);
         // The push that follows must find the parts' blobs.
-        const std::set<WorkerNumber> makers(result.value->firsts.begin(), result.value->firsts.end());
-        directory_.catch_up(std::vector(makers.begin(), makers.end()),
-                            build_->lifetime->guard([this, joined = *result.value](bool) { publish(joined); }));
+        const std::set<WorkerNumber> makers(result.value->firsts.begin(),
+                                            result.value->firsts.end());
+        directory_.catch_up(
+            std::vector(makers.begin(), makers.end()),
+            build_->lifetime->guard([this, joined = *result.value](bool) { publish(joined); }));
       }));
 }
 

@@ -222,8 +222,8 @@ void SceneLibrary::place(const Push& push) {
       [index = push.index, last_version = push.last_version, locations = push.locations,
        fresh = place_regions(*push.index, membership_, {}), earlier = std::move(earlier),
        workers = WorkerSnapshot(membership_)] {
-        return PlacementChoice(*index, fresh, holders_by_blob(last_version.get(), earlier),
-                               workers, *locations);
+        return PlacementChoice(*index, fresh, holders_by_blob(last_version.get(), earlier), workers,
+                               *locations);
       },
       lifetime_.guard(push.reply.catching(choose)));
 }

@@ -58,11 +58,13 @@ std::vector<WorkerNumber> choose_firsts(const SceneIndex& scene, const Placement
 }  // namespace
 
 Placement find_incumbents(const SceneIndex& scene, const Placement& fresh,
-                          const std::map<BlobId, Holders>& before, std::span<const WorkerNumber> writable, const BlobLocations& locations) {
+                          const std::map<BlobId, Holders>& before,
+                          std::span<const WorkerNumber> writable, const BlobLocations& locations) {
   Placement incumbents(fresh.size());
   const auto add = [&](size_t region, const Holders& workers) {
     for (const WorkerNumber worker : workers) {
-      if (std::ranges::binary_search(writable, worker) && std::ranges::count(incumbents[region], worker) == 0)
+      if (std::ranges::binary_search(writable, worker) &&
+          std::ranges::count(incumbents[region], worker) == 0)
         incumbents[region].push_back(worker);
     }
   };

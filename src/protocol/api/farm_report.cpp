@@ -109,8 +109,8 @@ std::string report_room(const pb::RoomInfo& room) {
       "Their images take {} and their shots {}, of {} in all.\n"
       "A finished image is kept for {}, and then until the farm is half full.\n",
       room.unfinished_jobs(), room.most_unfinished_jobs(), room.jobs(), room.most_jobs(),
-      format_size(room.image_bytes()), format_size(room.shot_bytes()), format_size(room.most_image_bytes()),
-      format_duration(room.keep_images_seconds()));
+      format_size(room.image_bytes()), format_size(room.shot_bytes()),
+      format_size(room.most_image_bytes()), format_duration(room.keep_images_seconds()));
 }
 
 }  // namespace

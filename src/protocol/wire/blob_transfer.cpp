@@ -103,8 +103,8 @@ void download_blob(Endpoint& endpoint, const pb::BlobRef& blob, std::vector<Addr
       });
 }
 
-void upload_blob(Endpoint& endpoint, const Address& to, const pb::BlobRef& name, const std::shared_ptr<const Bytes>& blob,
-                 const TransferDone& done) {
+void upload_blob(Endpoint& endpoint, const Address& to, const pb::BlobRef& name,
+                 const std::shared_ptr<const Bytes>& blob, const TransferDone& done) {
   upload_from(endpoint, to, name, blob, 0, done);
 }
 

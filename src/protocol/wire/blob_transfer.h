@@ -28,8 +28,8 @@ void download_blob(Endpoint& endpoint, const pb::BlobRef& blob, std::vector<Addr
                    std::function<void(Result<Bytes>)> done);
 
 // Succeeds once the worker has checked and synced it.
-void upload_blob(Endpoint& endpoint, const Address& to, const pb::BlobRef& name, const std::shared_ptr<const Bytes>& blob,
-                 const TransferDone& done);
+void upload_blob(Endpoint& endpoint, const Address& to, const pb::BlobRef& name,
+                 const std::shared_ptr<const Bytes>& blob, const TransferDone& done);
 
 // Ids end to end, as calls carry them. Unpacking ignores a part of one at the end.
 std::string pack_ids(const std::vector<BlobId>& ids);

@@ -314,8 +314,7 @@ void JobLoader::build_frame(Job& job, const std::shared_ptr<LoadedScene>& scene)
     Shot shot = parse_shot(text_of(*blobs.at(json)), "the shot");
     shot.samples = clamp(samples, shot.samples, kMaxSamples);
     return std::make_shared<const Frame>(index, std::move(shot), [&](const BlobId& id) {
-      if (!blobs.contains(id))
-        throw BadInput("the shot's image {} did not come with it", id.hex());
+      if (!blobs.contains(id)) throw BadInput("the shot's image {} did not come with it", id.hex());
       return *blobs.at(id);
     });
   };
@@ -333,7 +332,8 @@ void JobLoader::build_frame(Job& job, const std::shared_ptr<LoadedScene>& scene)
     review();
     handlers_.on_change(id);
   };
-  context_.runtime.offload(is_large ? Runtime::Pool::kDisk : Runtime::Pool::kCompute, build, finish);
+  context_.runtime.offload(is_large ? Runtime::Pool::kDisk : Runtime::Pool::kCompute, build,
+                           finish);
 }
 
 void JobLoader::keep_frame(Job& job, std::shared_ptr<const Frame> frame) {

@@ -55,8 +55,9 @@ void BlobFetcher::load(const pb::BlobRef& blob, const Loaded& done) {
         });
   }
   find_sources(blob, {}, [this, blob, id, finish](Sources sources) {
-    download_into(context_.endpoint, blob, std::move(sources), *arrivals_.at(id).received,
-                  [this] { answer_readers(); }, finish);
+    download_into(
+        context_.endpoint, blob, std::move(sources), *arrivals_.at(id).received,
+        [this] { answer_readers(); }, finish);
   });
 }
 
@@ -116,7 +117,8 @@ void BlobFetcher::locate(const std::vector<pb::BlobRef>& blobs,
                          std::function<void(std::vector<Sources>)> done) {
   pb::Request request;
   for (const pb::BlobRef& blob : blobs) request.mutable_locate_blobs()->add_ids(blob.id());
-  const auto hear = [this, count = blobs.size(), done = std::move(done)](const pb::Response& reply) {
+  const auto hear = [this, count = blobs.size(),
+                     done = std::move(done)](const pb::Response& reply) {
     std::vector<Sources> found;
     for (const pb::BlobSources& sources : reply.sources()) {
       found.emplace_back(sources.addresses().begin(), sources.addresses().end());

@@ -10,8 +10,8 @@ namespace ferry {
 
 // Brings blobs from other workers, into memory or onto this worker's disk. However many want one
 // blob, it costs its holder two copies: the holder refers the others to each other (ReferralTree).
-// A worker passes each chunk on as it arrives in memory, or the whole blob once it is on disk. If its
-// parent fails, it tries the next ancestor, and in the end every holder.
+// A worker passes each chunk on as it arrives in memory, or the whole blob once it is on disk. If
+// its parent fails, it tries the next ancestor, and in the end every holder.
 //
 // A blob is fetched once, however many parts of the worker ask for it meanwhile.
 class BlobFetcher {
@@ -32,7 +32,8 @@ class BlobFetcher {
   // Succeeds once the blob is synced on this disk. With no `sources`, it asks the leader for them.
   void store(const pb::BlobRef& blob, const Sources& sources, const TransferDone& done);
   // Asks the leader. A blob that it knows no holder of, other than this worker, has no sources.
-  void locate(const std::vector<pb::BlobRef>& blobs, std::function<void(std::vector<Sources>)> done);
+  void locate(const std::vector<pb::BlobRef>& blobs,
+              std::function<void(std::vector<Sources>)> done);
 
   pb::Response refer(const pb::FindPeers& request);
   void copy(const pb::CopyBlob& request, const Endpoint::Respond& respond);

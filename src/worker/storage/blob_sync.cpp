@@ -13,7 +13,8 @@ constexpr Duration kPauseAfterFailure = 1s;
 
 }  // namespace
 
-BlobSync::BlobSync(WorkerContext& context, BlobFetcher& fetcher, std::function<void(const std::string&)> on_change)
+BlobSync::BlobSync(WorkerContext& context, BlobFetcher& fetcher,
+                   std::function<void(const std::string&)> on_change)
     : context_(context), fetcher_(fetcher), on_change_(std::move(on_change)) {
   lifetime_.every(context.runtime, 100ms, [this] { review(); });
 }

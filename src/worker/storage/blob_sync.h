@@ -13,7 +13,8 @@ namespace ferry {
 // copy, a repair and the return of an old or empty disk are all the same thing.
 class BlobSync {
  public:
-  BlobSync(WorkerContext& context, BlobFetcher& fetcher, std::function<void(const std::string& scene)> on_change);
+  BlobSync(WorkerContext& context, BlobFetcher& fetcher,
+           std::function<void(const std::string& scene)> on_change);
 
   void apply(const pb::ScenePlan& plan);
   void forget_scene(const std::string& scene) { scenes_.erase(scene); }

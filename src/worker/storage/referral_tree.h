@@ -8,8 +8,8 @@
 namespace ferry {
 
 // At a blob's holder: arranges the workers that want the blob into a binary tree, in the order in
-// which they ask, with the holder at its root. Each fetches from its parent, so nobody sends the blob
-// more than twice, and it reaches n workers in log n steps.
+// which they ask, with the holder at its root. Each fetches from its parent, so nobody sends the
+// blob more than twice, and it reaches n workers in log n steps.
 class ReferralTree {
  public:
   // Adds the asker, and returns its ancestors, the parent first. The holder is left out.

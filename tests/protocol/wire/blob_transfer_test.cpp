@@ -36,7 +36,8 @@ class BlobTransferTest : public ::testing::Test {
   }
   std::string upload(const TestNode& to) {
     std::vector<std::string> errors;
-    upload_blob(client.endpoint, to.address(), blob_ref(BlobId::of(blob), blob.size()), std::make_shared<Bytes>(blob),
+    upload_blob(client.endpoint, to.address(), blob_ref(BlobId::of(blob), blob.size()),
+                std::make_shared<Bytes>(blob),
                 [&](const std::string& error) { errors.push_back(error); });
     EXPECT_TRUE(run_until(runtime, [&] { return !errors.empty(); }));
     return errors.at(0);

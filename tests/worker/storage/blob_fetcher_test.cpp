@@ -102,8 +102,9 @@ TEST(BlobFetcher, ReachesFourHundredWorkersInTheTimeOfTwentyTransfers) {
   farm.run_for(1s);
   std::vector<BlobFetcher::Blob> loaded;
   for (WorkerNumber worker = 1; worker < kCrowd; ++worker) {
-    farm[worker].storage.fetcher().load(
-        blob, [&](const Result<BlobFetcher::Blob>& result) { loaded.push_back(result.value.value()); });
+    farm[worker].storage.fetcher().load(blob, [&](const Result<BlobFetcher::Blob>& result) {
+      loaded.push_back(result.value.value());
+    });
   }
   farm.run_for(20 * 25ms);
   EXPECT_EQ(loaded.size(), kCrowd - 1);
