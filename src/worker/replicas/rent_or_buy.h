@@ -1,17 +1,24 @@
 #pragma once
 
+#include "runtime/runtime.h"
 #include "worker/replicas/replica_cache.h"
-#include "worker/trace/visit_counter.h"
 
 namespace ferry {
 
-// Chooses a worker's replicas from its own rays alone. Sending a ray away is rent, and copying the
-// region is buying: a region is bought once its recent visits would have paid for the copy, and for
-// twice those of the replicas that it displaces. So copying never costs much more than the
-// forwarding that it replaces, and a steady view settles. Time is counted in visits, so nothing is
-// forgotten between frames.
+// Chooses a worker's replicas from its own rays alone, as in the ski rental problem: to forward a
+// ray is to rent its region, and to copy the region is to buy it.
+//
+// While there is room, a region is bought once its recent visits would have paid for a part of the
+// copy, since more visits will follow. A region that has to displace others must have paid for the
+// whole copy and for twice their visits, so a steady view settles. Visits fade only while the
+// worker traces, so an idle farm forgets nothing.
 class RentOrBuy {
  public:
+  // Visits count half as much after the worker has traced for this long.
+  static constexpr Duration kHalfLife = 5s;
+  // The part of its price that a region must have paid if it displaces nothing.
+  static constexpr float kDownPayment = 0.25F;
+
   struct Purchase {
     uint32_t region = 0;
     std::vector<uint32_t> displaced;
@@ -19,12 +26,10 @@ class RentOrBuy {
 
   explicit RentOrBuy(const ReplicaCache& replica_cache);
 
-  void note(std::span<const RegionVisits> visits);
-  // What the last frame needed becomes a hint. This worker can expect about that many paths, and
-  // early in a long frame it buys sooner, because each visit foretells many more.
-  void begin_frame(uint64_t paths);
-  // However long the last view was traced, its visits now count for no more than would have paid
-  // for the shelf once. So even a draft can displace its replicas.
+  void note_visits(uint32_t region, float visits) { visits_[region] += visits; }
+  void note_work(Duration time);
+  // If the cache is full, the visits so far now count for no more than would have paid for it once.
+  // So even a draft can displace the replicas of a view that was traced for long.
   void change_view();
   // These come before all others.
   void set_duties(std::span<const uint32_t> regions);
@@ -33,25 +38,30 @@ class RentOrBuy {
 
   // Draws up the list from which `next` takes, the most visits for each byte first.
   void review(ReplicaCache::Size limit);
-  // After it, the shelf is within the limit. Only replicas that have come are displaced.
+  // After the purchase the cache is within the limit. Only replicas that have come are displaced.
   std::optional<Purchase> next(ReplicaCache::Size limit);
-  // The replica that is worth least, of those that have come.
-  std::optional<uint32_t> cheapest() const;
+  // False if, since the last review, a region has gone unbought for lack of room alone.
+  bool has_room() const { return has_room_; }
+
+  // The replicas that have come, with the fewest visits for each byte first.
+  std::vector<uint32_t> eviction_order() const;
+  // Whether its visits have fallen far below those that would buy it.
+  bool is_cold(uint32_t region) const;
 
  private:
   float visits(uint32_t region) const;
-  float price(uint64_t bytes) const;
   float worth(uint32_t region) const;
+  std::optional<Purchase> displace_for(uint32_t region, std::span<const uint32_t> victims,
+                                       ReplicaCache::Size limit) const;
   void fade(float factor);
 
   const ReplicaCache& replica_cache_;
   std::vector<float> visits_;
   std::vector<bool> duties_;
-  uint64_t visits_since_fading_ = 0;
-  uint64_t visits_in_frame_ = 0;
-  uint64_t visits_expected_ = 0;
-  float foresight_ = 1;
+  Duration work_since_fading_{};
   std::vector<uint32_t> candidates_;  // The best last.
+  bool has_room_ = true;
+  bool is_full_ = false;
 };
 
 }  // namespace ferry

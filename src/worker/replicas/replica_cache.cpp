@@ -10,13 +10,26 @@ ReplicaCache::ReplicaCache(const SceneIndex& scene)
 void ReplicaCache::set_served(const std::vector<bool>& served) {
   served_ = served;
   native_.assign(native_.size(), false);
+  served_bytes_ = 0;
   for (uint32_t region = 0; region < served_.size(); ++region) {
     if (!served_[region]) continue;
-    for (const uint32_t asset : scene_.companions(region)) native_[asset] = true;
+    served_bytes_ += scene_.regions()[region].bytes;
+    for (const uint32_t asset : scene_.companions(region)) {
+      if (!native_[asset]) served_bytes_ += scene_.assets()[asset].asset.bytes;
+      native_[asset] = true;
+    }
   }
   size_ = {};
   for (const auto& entry : replicas_) size_ = size_ + bare_size_of(entry.first);
   for (const auto& entry : companions_) size_ = size_ + size_of_companion(entry.first);
+}
+
+std::vector<uint32_t> ReplicaCache::needless() const {
+  std::vector<uint32_t> regions;
+  for (const auto& [region, replica] : replicas_) {
+    if (replica && served_[region]) regions.push_back(region);
+  }
+  return regions;
 }
 
 bool ReplicaCache::is_at_hand(uint32_t region) const {

@@ -27,6 +27,10 @@ class ReplicaCache {
   // For each region, whether this worker serves it.
   void set_served(const std::vector<bool>& served);
   bool is_served(uint32_t region) const { return served_[region]; }
+  // Of the served regions and their companions.
+  uint64_t served_bytes() const { return served_bytes_; }
+  // The replicas that have come of regions that it now serves.
+  std::vector<uint32_t> needless() const;
 
   // It is served, or its replica has come.
   bool is_at_hand(uint32_t region) const;
@@ -58,6 +62,7 @@ class ReplicaCache {
   const SceneIndex& scene_;
   std::vector<bool> served_;
   std::vector<bool> native_;  // The assets that served regions use.
+  uint64_t served_bytes_ = 0;
   Replicas replicas_;
   std::map<uint32_t, Shared> companions_;
   Size size_;

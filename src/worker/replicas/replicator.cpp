@@ -12,6 +12,10 @@ constexpr size_t kMaxWaiters = 64;
 constexpr Duration kLongestWait = 1s;
 // Of the turns of jobs that are not first, one in so many counts.
 constexpr uint64_t kLaterTurnsForOne = 8;
+// A ray for a congested worker costs its home a wait as well as a hop, so it counts as this many.
+constexpr float kCongestedVisits = 8;
+// A region's server sends it to this many askers itself, and refers the others to earlier ones.
+constexpr size_t kFirstAskers = 2;
 
 }  // namespace
 
@@ -26,8 +30,8 @@ Replicator::Replicator(WorkerContext& context, JobLoader& loader,
       traced_(index_.regions().size()),
       forwarded_(index_.regions().size()) {}
 
-void Replicator::note(const LoadedJob& job, std::span<const RegionVisits> visits, Duration time,
-                      double guest_share) {
+void Replicator::note(const LoadedJob& job, std::span<const RegionVisits> visits,
+                      const DeferredRays& deferred, Duration time, double guest_share) {
   const auto is_here = [&](uint32_t region) {
     return job.routes->workers[region] == context_.cluster.number;
   };
@@ -37,21 +41,27 @@ void Replicator::note(const LoadedJob& job, std::span<const RegionVisits> visits
   } else if (++later_turns_ % kLaterTurnsForOne != 0) {
     return;
   }
-  policy_.note(visits);
+  policy_.note_work(time / context_.options.threads);
   busy_ += time;
   guest_time_ += std::chrono::duration_cast<Duration>(time * guest_share);
   for (const auto& [region, count] : visits) {
-    if (!is_here(region)) forwarded_.count(region, count);
+    float weight = 1;
+    if (!is_here(region)) {
+      forwarded_.count(region, count);
+      if (deferred.is_congested(job.routes->workers[region])) weight = kCongestedVisits;
+    }
+    policy_.note_visits(region, weight * static_cast<float>(count));
   }
   review_soon();
 }
 
+bool Replicator::has_room() const {
+  return policy_.has_room() && loader_.room_for_replicas(*scene_).copied > 0;
+}
+
 void Replicator::put_first(const LoadedJob& job) {
   if (std::exchange(first_job_, job_number(job.id)) == job_number(job.id)) return;
-  const Shot& shot = job.frame->shot;
-  policy_.begin_frame(shot.window().area() * shot.samples /
-                      max<size_t>(context_.cluster.live_workers.size(), 1));
-  const std::string view = view_of(shot);
+  const std::string view = view_of(job.frame->shot);
   if (std::exchange(view_, view) != view) policy_.change_view();
 }
 
@@ -129,8 +139,10 @@ void Replicator::review() {
       for (const WorkerNumber server : *servers)
         served.push_back(server == context_.cluster.number);
       replica_cache_.set_served(served);
+      scene_->served_bytes = replica_cache_.served_bytes();
+      changed_ = true;
     }
-    shed();
+    evict();
     policy_.review(loader_.room_for_replicas(*scene_));
     buy();
   }
@@ -144,14 +156,16 @@ void Replicator::publish() {
   loader_.set_replicas(*scene_, replica_cache_, detours_);
 }
 
-void Replicator::shed() {
-  for (const auto& [region, replica] : ReplicaCache::Replicas(replica_cache_.replicas())) {
-    if (replica && replica_cache_.is_served(region)) drop(region);
-  }
-  while (!replica_cache_.size().fits(loader_.room_for_replicas(*scene_))) {
-    const std::optional<uint32_t> region = policy_.cheapest();
-    if (!region) break;
-    drop(*region);
+// Replicas of other views stay, so that their artists find them warm. But beyond half of the room
+// the cold ones give way, because texture pages and the merged tree can use what is spare.
+void Replicator::evict() {
+  for (const uint32_t region : replica_cache_.needless()) drop(region);
+  const ReplicaCache::Size limit = loader_.room_for_replicas(*scene_);
+  const ReplicaCache::Size half{limit.copied / 2, limit.resident};
+  if (replica_cache_.size().fits(half)) return;
+  for (const uint32_t region : policy_.eviction_order()) {
+    if (replica_cache_.size().fits(policy_.is_cold(region) ? half : limit)) break;
+    drop(region);
   }
 }
 
@@ -202,9 +216,11 @@ pb::Response Replicator::refer(const pb::FindReplica& request) {
       context_.cluster.address_of(request.asker()) != nullptr) {
     std::vector<WorkerNumber>& askers = askers_[request.region()];
     std::erase(askers, request.asker());
-    const size_t lot = context_.runtime.random() % (askers.size() + 1);
-    const Address* peer = lot < askers.size() ? context_.cluster.address_of(askers[lot]) : nullptr;
-    if (peer != nullptr) response.add_sources()->add_addresses(*peer);
+    if (askers.size() >= kFirstAskers) {
+      const WorkerNumber lot = askers[context_.runtime.random() % askers.size()];
+      if (const Address* peer = context_.cluster.address_of(lot))
+        response.add_sources()->add_addresses(*peer);
+    }
     askers.push_back(static_cast<WorkerNumber>(request.asker()));
   }
   return response;

@@ -1,7 +1,9 @@
 #pragma once
 
+#include "worker/replicas/deferred_rays.h"
 #include "worker/replicas/rent_or_buy.h"
 #include "worker/replicas/replica_fetch.h"
+#include "worker/trace/visit_counter.h"
 
 namespace ferry {
 
@@ -15,15 +17,17 @@ namespace ferry {
 // would then keep the shelf, and make the farm look evenly busy.
 //
 // A region's server refers each asker to a random earlier one. So copies spread along a tree, and
-// of n copies the server sends about ln n.
+// the server, which is likely to be congested, sends only the first few.
 class Replicator {
  public:
   Replicator(WorkerContext& context, JobLoader& loader, std::shared_ptr<LoadedScene> scene);
 
   const std::shared_ptr<LoadedScene>& scene() const { return scene_; }
   // A turn took so long, and that share of it was for rays that were sent here.
-  void note(const LoadedJob& job, std::span<const RegionVisits> visits, Duration time,
-            double guest_share);
+  void note(const LoadedJob& job, std::span<const RegionVisits> visits,
+            const DeferredRays& deferred, Duration time, double guest_share);
+  // Whether it could copy more regions, if its rays needed them.
+  bool has_room() const;
 
   void apply(const pb::ReliefPlan& plan);
   void describe(pb::Heartbeat& heartbeat);
@@ -47,7 +51,7 @@ class Replicator {
   void review_soon();
   void review();
   void publish();
-  void shed();
+  void evict();
   void drop(uint32_t region);
   void buy();
   void finish(uint32_t region, FetchedReplica fetched);
