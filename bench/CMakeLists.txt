@@ -13,8 +13,3 @@ endforeach()
 
 add_executable(hop_replay hop_replay.cpp)
 target_link_libraries(hop_replay PRIVATE ${libraries})
-foreach(name record_visits policy_model)
-  add_executable(${name} ${name}.cpp)
-  target_link_libraries(${name} PRIVATE ${libraries})
-  target_compile_options(${name} PRIVATE -w)
-endforeach()

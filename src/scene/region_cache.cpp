@@ -73,6 +73,7 @@ RegionCache::RegionCache(const SceneIndex& scene, const BlobSource& blobs,
 RegionCache::~RegionCache() {
   const std::lock_guard lock(pool_->mutex_);
   std::erase(pool_->caches_, this);
+  account_companions(charged_assets_, -1);
   for (uint32_t region = 0; region < entries_.size(); ++region) {
     if (std::exchange(entries_[region].region, nullptr)) account(region, -1);
   }
@@ -116,6 +117,13 @@ std::shared_ptr<const ResidentRegion> RegionCache::load(uint32_t region, const R
       blobs_.name_of(id));
 }
 
+void RegionCache::charge_for(std::vector<uint32_t> assets) {
+  const std::lock_guard lock(pool_->mutex_);
+  account_companions(assets, 1);
+  account_companions(charged_assets_, -1);
+  charged_assets_ = std::move(assets);
+}
+
 // The budget is kept by the sizes in the index, which came from a client.
 Bytes RegionCache::read_sized(const BlobId& id, uint64_t bytes, const Read& read) const {
   Bytes blob = read(id);
@@ -143,7 +151,11 @@ Companion::Settle RegionCache::settling() const {
 
 void RegionCache::account(uint32_t region, int change) {
   pool_->bytes_ += change * scene_.regions()[region].bytes;
-  for (const uint32_t asset : scene_.companions(region)) {
+  account_companions(scene_.companions(region), change);
+}
+
+void RegionCache::account_companions(std::span<const uint32_t> assets, int change) {
+  for (const uint32_t asset : assets) {
     const bool was_used = companion_users_[asset] > 0;
     companion_users_[asset] += change;
     if (was_used != (companion_users_[asset] > 0))

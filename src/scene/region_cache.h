@@ -89,6 +89,9 @@ class RegionCache {
   // A region that the caller keeps, outside the budget. It shares any companions that are in
   // memory.
   std::shared_ptr<const ResidentRegion> load(uint32_t region, const Read& read);
+  // From now on these companions count against the budget, once each, even while no cached region
+  // uses them. They are those that the caller's own regions keep in memory.
+  void charge_for(std::vector<uint32_t> assets);
 
  private:
   friend class RegionPool;
@@ -106,6 +109,7 @@ class RegionCache {
   std::shared_ptr<const Companion> get_companion(uint32_t asset, const Read& read);
   Companion::Settle settling() const;
   void account(uint32_t region, int change);
+  void account_companions(std::span<const uint32_t> assets, int change);
 
   const SceneIndex& scene_;
   const BlobSource& blobs_;
@@ -113,6 +117,7 @@ class RegionCache {
 
   std::vector<Entry> entries_;
   std::vector<uint32_t> companion_users_;
+  std::vector<uint32_t> charged_assets_;
   uint64_t last_use_ = 0;
   std::atomic<uint64_t> evictions_ = 0;
 

@@ -59,7 +59,7 @@ void Farm::start(Machine& machine) {
                            .url = machine.name,
                            .kernel = kKernel,
                            .limits = {.unfinished_jobs = scenario_.max_waiting_jobs},
-                           .replicas = {scenario_.replica_percent / 100, 0},
+                           .replicas = {scenario_.replica_percent / 100},
                            .keep_unused = scenario_.has_janitor ? Janitor::kKeepUnused : 24h},
         node.process, node.transport, node.metadata);
     return;

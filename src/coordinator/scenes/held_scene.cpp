@@ -45,8 +45,8 @@ void HeldScene::forget_worker(WorkerNumber worker) {
 }
 
 uint64_t HeldScene::replica_bytes(WorkerNumber worker) const {
-  return context_.options.replicas.bytes(record_.geometry_bytes(),
-                                         membership_[worker].record.memory());
+  return context_.options.replicas.planned_bytes(record_.geometry_bytes(),
+                                                 membership_[worker].record.memory());
 }
 
 bool HeldScene::is_whole_on(WorkerNumber worker, uint32_t region) const {
@@ -309,7 +309,7 @@ pb::ScenePlan HeldScene::plan_for(WorkerNumber worker) const {
   for (uint32_t region = 0; region < placement_.size(); ++region) {
     if (std::ranges::count(placement_[region], worker) > 0) plan.add_regions(region);
   }
-  plan.set_replica_bytes(replica_bytes(worker));
+  plan.set_replica_bytes(context_.options.replicas.most_bytes(record_.geometry_bytes()));
   if (traced_) plan.mutable_servers()->Add(servers_.begin(), servers_.end());
   return plan;
 }

@@ -5,17 +5,17 @@
 
 namespace ferry {
 
-// How much each worker may hold in replicas. By default it is 2% of the geometry, which is all that
-// a scene too big for any one machine leaves room for, or a sixteenth of the worker's memory if
-// that is more, so that a small scene is not forwarded for no reason.
+// How much each worker may hold in replicas. By default only its free memory limits that.
 struct ReplicaAllowance {
-  // "on", "off", or a share of the geometry alone, such as "5%". Throws BadInput.
+  // "on", "off", or a share of the geometry, such as "5%". Throws BadInput.
   static ReplicaAllowance parse(const std::string& text);
 
-  uint64_t bytes(uint64_t geometry_bytes, uint64_t worker_memory) const;
+  uint64_t most_bytes(uint64_t geometry_bytes) const;
+  // What the leader counts on when it plans a worker's memory: 2% of the geometry, or a sixteenth
+  // of the memory if that is more. Anything beyond that gives way when the memory is needed.
+  uint64_t planned_bytes(uint64_t geometry_bytes, uint64_t worker_memory) const;
 
-  double of_geometry = 0.02;
-  double of_memory = 1.0 / 16;
+  double of_geometry = 1;
 };
 
 }  // namespace ferry

@@ -25,14 +25,7 @@ enum class RunKind : uint8_t {
   kBusy,     // For the home: its rays have joined a long queue.
   kShed,     // For the home: some of the attempt's rays were thrown away for lack of room,
   kLost,     // or because they could not be traced.
-  kReturnableRays,  // RayRecords that a worker with a long queue may send to their home instead.
-  kReturnedRays,    // For the home: that worker's number, and then those RayRecords.
 };
-
-constexpr bool has_rays(RunKind kind) {
-  return kind == RunKind::kRays || kind == RunKind::kReturnableRays ||
-         kind == RunKind::kReturnedRays;
-}
 
 struct Run {
   Ticket ticket;

@@ -26,7 +26,9 @@ class RentOrBuy {
 
   explicit RentOrBuy(const ReplicaCache& replica_cache);
 
-  void note_visits(uint32_t region, float visits) { visits_[region] += visits; }
+  void note_visits(uint32_t region, uint32_t count) {
+    visits_[region] += static_cast<float>(count);
+  }
   void note_work(Duration time);
   // If the cache is full, the visits so far now count for no more than would have paid for it once.
   // So even a draft can displace the replicas of a view that was traced for long.

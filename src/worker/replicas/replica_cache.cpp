@@ -24,6 +24,14 @@ void ReplicaCache::set_served(const std::vector<bool>& served) {
   for (const auto& entry : companions_) size_ = size_ + size_of_companion(entry.first);
 }
 
+std::vector<uint32_t> ReplicaCache::native_companions() const {
+  std::vector<uint32_t> assets;
+  for (const auto& [asset, shared] : companions_) {
+    if (native_[asset]) assets.push_back(asset);
+  }
+  return assets;
+}
+
 std::vector<uint32_t> ReplicaCache::needless() const {
   std::vector<uint32_t> regions;
   for (const auto& [region, replica] : replicas_) {

@@ -29,6 +29,8 @@ class ReplicaCache {
   bool is_served(uint32_t region) const { return served_[region]; }
   // Of the served regions and their companions.
   uint64_t served_bytes() const { return served_bytes_; }
+  // The assets that both a replica and a served region use.
+  std::vector<uint32_t> native_companions() const;
   // The replicas that have come of regions that it now serves.
   std::vector<uint32_t> needless() const;
 

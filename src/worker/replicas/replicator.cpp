@@ -12,8 +12,6 @@ constexpr size_t kMaxWaiters = 64;
 constexpr Duration kLongestWait = 1s;
 // Of the turns of jobs that are not first, one in so many counts.
 constexpr uint64_t kLaterTurnsForOne = 8;
-// A ray for a congested worker costs its home a wait as well as a hop, so it counts as this many.
-constexpr float kCongestedVisits = 8;
 // A region's server sends it to this many askers itself, and refers the others to earlier ones.
 constexpr size_t kFirstAskers = 2;
 
@@ -30,8 +28,8 @@ Replicator::Replicator(WorkerContext& context, JobLoader& loader,
       traced_(index_.regions().size()),
       forwarded_(index_.regions().size()) {}
 
-void Replicator::note(const LoadedJob& job, std::span<const RegionVisits> visits,
-                      const DeferredRays& deferred, Duration time, double guest_share) {
+void Replicator::note(const LoadedJob& job, std::span<const RegionVisits> visits, Duration time,
+                      double guest_share) {
   const auto is_here = [&](uint32_t region) {
     return job.routes->workers[region] == context_.cluster.number;
   };
@@ -45,12 +43,8 @@ void Replicator::note(const LoadedJob& job, std::span<const RegionVisits> visits
   busy_ += time;
   guest_time_ += std::chrono::duration_cast<Duration>(time * guest_share);
   for (const auto& [region, count] : visits) {
-    float weight = 1;
-    if (!is_here(region)) {
-      forwarded_.count(region, count);
-      if (deferred.is_congested(job.routes->workers[region])) weight = kCongestedVisits;
-    }
-    policy_.note_visits(region, weight * static_cast<float>(count));
+    policy_.note_visits(region, count);
+    if (!is_here(region)) forwarded_.count(region, count);
   }
   review_soon();
 }

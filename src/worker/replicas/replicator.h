@@ -1,6 +1,5 @@
 #pragma once
 
-#include "worker/replicas/deferred_rays.h"
 #include "worker/replicas/rent_or_buy.h"
 #include "worker/replicas/replica_fetch.h"
 #include "worker/trace/visit_counter.h"
@@ -24,8 +23,8 @@ class Replicator {
 
   const std::shared_ptr<LoadedScene>& scene() const { return scene_; }
   // A turn took so long, and that share of it was for rays that were sent here.
-  void note(const LoadedJob& job, std::span<const RegionVisits> visits,
-            const DeferredRays& deferred, Duration time, double guest_share);
+  void note(const LoadedJob& job, std::span<const RegionVisits> visits, Duration time,
+            double guest_share);
   // Whether it could copy more regions, if its rays needed them.
   bool has_room() const;
 

@@ -109,8 +109,9 @@ void JobLoader::load_next() {
 ReplicaCache::Size JobLoader::room_for_replicas(const LoadedScene& scene) const {
   const auto planned = scenes_.find(scene.index->id().hex());
   const uint64_t allowed = planned != scenes_.end() ? planned->second.replica_bytes : 0;
-  // The prototypes and masks that replicas share with its own regions need room too.
-  return {allowed, allowed == 0 ? 0 : memory_.room_for_replicas(scene)};
+  if (allowed == 0) return {};
+  const ReplicaCache::Size room = memory_.room_for_replicas(scene);
+  return {min(allowed, room.copied), room.resident};
 }
 
 std::shared_ptr<const std::vector<WorkerNumber>> JobLoader::servers(
@@ -125,7 +126,8 @@ void JobLoader::set_replicas(LoadedScene& scene, const ReplicaCache& replica_cac
                              const Detours& detours) {
   scene.detours = detours;
   scene.replicas = replica_cache.replicas();
-  scene.replica_bytes = replica_cache.size().resident;
+  scene.replica_bytes = replica_cache.size().copied;
+  scene.regions.charge_for(replica_cache.native_companions());
   scene.routes.reset();
   divide_memory();
   renew_routes();

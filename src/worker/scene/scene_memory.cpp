@@ -5,6 +5,12 @@
 namespace ferry {
 namespace {
 
+// Replicas leave one part in so many of the spare room to texture pages and the merged tree.
+constexpr uint64_t kSpareShare = 8;
+// Replicas may have one part in so many of the room even if the served regions need all of it. To
+// read some of those from disk costs far less than to send every ray for a hot region to one worker.
+constexpr uint64_t kLeastReplicaShare = 8;
+
 uint64_t page_bytes(const MemoryBudget& budget, uint64_t spare) {
   return budget.pages + spare / 4 * 3;
 }
@@ -57,13 +63,23 @@ void SceneMemory::budget_regions() {
   regions_->set_budget(room() - min(room(), taken));
 }
 
-// The busy scenes have half the room between them: equal shares, and what the others leave.
-uint64_t SceneMemory::room_for_replicas(const LoadedScene& scene) const {
-  const uint64_t half = room() / 2;
+// The busy scenes share the room for replicas: each has an equal part, and what the others leave.
+ReplicaCache::Size SceneMemory::room_for_replicas(const LoadedScene& scene) const {
+  uint64_t served = 0;
   uint64_t others = 0;
-  for (const auto& [id, entry] : scenes_)
-    others += is_idle(id) || entry.scene.get() == &scene ? 0 : entry.scene->replica_bytes;
-  return max(half - min(half, others), half / max<size_t>(demand_.scenes.size(), 1));
+  for (const auto& [id, entry] : scenes_) {
+    if (is_idle(id)) continue;
+    served += entry.scene->served_bytes;
+    if (entry.scene.get() != &scene) others += entry.scene->replica_bytes;
+  }
+  const auto own_part = [&](uint64_t all) {
+    return max(all - min(all, others), all / max<size_t>(demand_.scenes.size(), 1));
+  };
+  const uint64_t spare = room() - min(room(), served);
+  const uint64_t least = room() / kLeastReplicaShare;
+  if (spare - spare / kSpareShare < least) return {own_part(least), own_part(room() / 2)};
+  const uint64_t copied = own_part(spare - spare / kSpareShare);
+  return {copied, copied + scene.served_bytes};
 }
 
 uint64_t SceneMemory::room_to_lend() const {

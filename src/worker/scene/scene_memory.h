@@ -25,13 +25,15 @@ struct LoadedScene {
   const PageCache& pages;
   // These are for the loop alone.
   ReplicaCache::Replicas replicas;
-  uint64_t replica_bytes = 0;
+  uint64_t served_bytes = 0;   // Of the regions that this worker serves, with their companions.
+  uint64_t replica_bytes = 0;  // Without the companions that they share with those regions.
   Detours detours;
   std::shared_ptr<const Routes> routes;  // Null if they are out of date.
 };
 
-// All of a worker's scenes, under one budget. Indices, frames and replicas come first, and the
-// regions of every scene share the rest. Texture pages have a share of their own, and borrow most
+// All of a worker's scenes, under one budget. Indices and frames come first. Replicas may take
+// most of what the served regions do not need, and the regions of every scene share the rest.
+// Texture pages have a share of their own, and borrow most
 // of what the scenes have not needed.
 //
 // A scene whose jobs have ended stays for the next, until it is the least recently used thing
@@ -59,8 +61,9 @@ class SceneMemory {
 
   // Call it whenever the demand, or a scene's replicas, have changed.
   void divide(Demand demand);
-  // The most that this scene's replicas may keep in memory.
-  uint64_t room_for_replicas(const LoadedScene& scene) const;
+  // The most that this scene's replicas may take: nearly all that the busy scenes' served regions
+  // leave, whether or not those are in memory yet.
+  ReplicaCache::Size room_for_replicas(const LoadedScene& scene) const;
 
   // How much the demand could rise, at the cost of regions, pages and idle scenes alone.
   uint64_t room_to_lend() const;

@@ -33,10 +33,6 @@ RayPlane::RayPlane(WorkerContext& context, JobLoader& loader, FilmKeeper& keeper
               [this](JobId job, const std::string& reason) { loader_.fail(job, reason); }}),
       home_(context, loader, keeper, [this] { wake(); }),
       replicators_(context, loader),
-      deferred_(context.runtime, context.budget.rays / 4,
-                [this](const Run& run) {
-                  if (home_.is_live(run.ticket)) receive(run);
-                }),
       meter_(context.options.threads) {
   lifetime_.every(context.runtime, 2s, [this] { drop_strays(); });
 }
@@ -78,14 +74,7 @@ void RayPlane::drop_abandoned() {
 }
 
 void RayPlane::deliver(const Run& run) {
-  const WorkerNumber self = context_.cluster.number;
-  if (run.kind == RunKind::kReturnedRays) return deferred_.take_back(run);
-  if (!has_rays(run.kind)) return home_.receive(run);
-  if (run.kind == RunKind::kReturnableRays && run.ticket.home != self &&
-      is_congested_for(run.ticket.job)) {
-    const Bytes records = DeferredRays::returned_by(self, run.records);
-    return send(run.ticket.home, {run.ticket, RunKind::kReturnedRays, records});
-  }
+  if (run.kind != RunKind::kRays) return home_.receive(run);
   inbox_.add(run.ticket, run.records);
   backpressure_.note_arrival(run.ticket.home, run.records.size(), context_.runtime.now());
   relieve_inbox(run.ticket);
@@ -94,25 +83,7 @@ void RayPlane::deliver(const Run& run) {
 void RayPlane::send(WorkerNumber to, const Run& run) {
   if (to == context_.cluster.number) return deliver(run);
   JobCounters& tally = context_.job_counters[run.ticket.job];
-  (has_rays(run.kind) ? tally.ray_bytes : tally.result_bytes) += router_.add(to, run);
-}
-
-// To return rays helps only if their home can copy the regions that they need.
-void RayPlane::post(WorkerNumber to, const Run& run, bool can_replicate) {
-  if (run.kind != RunKind::kRays || !can_replicate) return send(to, run);
-  if (run.ticket.home == context_.cluster.number && deferred_.defer(to, run)) return;
-  send(to, {run.ticket, RunKind::kReturnableRays, run.records});
-}
-
-// Whether a ray of the job would wait here for more than half a period. The rays of jobs that are
-// later in line do not hold it up.
-bool RayPlane::is_congested_for(uint32_t job) const {
-  const uint64_t most =
-      max(meter_.taken_in_a_period() / 2, kShortQueueRays * context_.options.threads);
-  if (inbox_.ray_count() < most) return false;
-  const std::span<const uint32_t> lineup = context_.cluster.lineup;
-  const size_t place = std::ranges::find(lineup, job) - lineup.begin();
-  return place == lineup.size() || inbox_.has_rays(most, lineup.first(place + 1));
+  (run.kind == RunKind::kRays ? tally.ray_bytes : tally.result_bytes) += router_.add(to, run);
 }
 
 void RayPlane::relieve_inbox(const Ticket& arrived) {
@@ -236,7 +207,7 @@ void RayPlane::trace(const LoadedJob& job, std::vector<Bundle> bundles,
         const Duration busy = meter_.busy(context_.runtime.now());
         const Duration time = busy - std::exchange(busy_noted_, busy);
         if (Replicator* replicator = replicators_.find(job.scene->index->id().hex()))
-          replicator->note(job, result.value->visits, deferred_, time, guest_share);
+          replicator->note(job, result.value->visits, time, guest_share);
         const LoadedJob* current = loader_.ready(tracer->job());
         if (current != nullptr && tracer->serves(*current)) spare_tracers_.push_back(tracer);
         finish_turn(job, std::move(*result.value), time);
@@ -261,9 +232,7 @@ void RayPlane::finish_turn(const LoadedJob& job, TraceOutput output, Duration le
     context_.runtime.warn("some rays of job {} are lost: {}", LogField("job", job_number(job.id)),
                           output.error);
   }
-  const Replicator* replicator = replicators_.find(job.scene->index->id().hex());
-  const bool can_replicate = replicator != nullptr && replicator->has_room();
-  output.post.for_each_run([&](WorkerNumber to, const Run& run) { post(to, run, can_replicate); });
+  output.post.for_each_run([this](WorkerNumber to, const Run& run) { send(to, run); });
   pages_.park(std::move(output.parked));
 }
 

@@ -38,8 +38,6 @@ class RayPlane {
  private:
   void deliver(const Run& run);
   void send(WorkerNumber to, const Run& run);
-  void post(WorkerNumber to, const Run& run, bool can_replicate);
-  bool is_congested_for(uint32_t job) const;
   void relieve_inbox(const Ticket& arrived);
   void wake();
   void pump_after(Duration delay);
@@ -62,7 +60,6 @@ class RayPlane {
   PageFetcher pages_;
   Home home_;
   Replicators replicators_;
-  DeferredRays deferred_;
 
   std::vector<std::shared_ptr<BundleTracer>> spare_tracers_;
   ThreadMeter meter_;
