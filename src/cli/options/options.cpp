@@ -71,7 +71,7 @@ void add_replicas_option(CLI::App& command, std::function<void(const std::string
   };
   add_parsed_option(command, "--replicas", check,
                     "Whether workers copy hot regions, or what share of the geometry each may "
-                    "(default: on, which is 2%, or a sixteenth of its memory if that is more)")
+                    "(default: on, which is as much as its memory has room for)")
       ->type_name("on|off|N%");
 }
 

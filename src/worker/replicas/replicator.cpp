@@ -145,6 +145,12 @@ void Replicator::review() {
   publish();
 }
 
+void Replicator::trim() {
+  if (replica_cache_.size().fits(loader_.room_for_replicas(*scene_))) return;
+  evict();
+  publish();
+}
+
 void Replicator::publish() {
   if (!std::exchange(changed_, false)) return;
   loader_.set_replicas(*scene_, replica_cache_, detours_);

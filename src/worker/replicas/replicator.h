@@ -28,6 +28,9 @@ class Replicator {
   // Whether it could copy more regions, if its rays needed them.
   bool has_room() const;
 
+  // Evicts the replicas for which there is no longer room.
+  void trim();
+
   void apply(const pb::ReliefPlan& plan);
   void describe(pb::Heartbeat& heartbeat);
   pb::RegionSurvey survey() const;

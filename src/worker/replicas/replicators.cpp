@@ -11,6 +11,10 @@ void Replicators::follow_loader() {
   for (const auto& entry : reliefs_) find(entry.first);
 }
 
+void Replicators::trim() {
+  for (auto& entry : replicators_) entry.second.trim();
+}
+
 Replicator* Replicators::find(const std::string& scene) {
   const std::shared_ptr<LoadedScene> loaded = loader_.loaded(scene);
   if (!loaded) return nullptr;

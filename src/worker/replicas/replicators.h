@@ -11,6 +11,8 @@ class Replicators {
 
   // Lets go of the scenes that the job loader has let go of.
   void follow_loader();
+  // Evicts the replicas for which there is no longer room.
+  void trim();
   // Null if the scene is not in memory.
   Replicator* find(const std::string& scene);
 

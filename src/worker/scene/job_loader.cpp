@@ -18,9 +18,7 @@ JobLoader::JobLoader(WorkerContext& context, BlobSync& blob_sync, Handlers handl
       blob_sync_(blob_sync),
       handlers_(std::move(handlers)),
       memory_(context.blobs, context.budget) {
-  lifetime_.every(context.runtime, kIdleReviewPeriod, [this] {
-    if (memory_.drop_least_useful()) reclaim_memory();
-  });
+  lifetime_.every(context.runtime, kIdleReviewPeriod, [this] { make_room(); });
 }
 
 void JobLoader::apply(const pb::ScenePlan& plan) {
@@ -56,7 +54,7 @@ bool JobLoader::lend(uint64_t bytes) {
   if (bytes > memory_.room_to_lend()) return false;
   lent_ += bytes;
   divide_memory();
-  if (memory_.drop_least_useful()) reclaim_memory();
+  make_room();
   return true;
 }
 
@@ -68,7 +66,7 @@ void JobLoader::take_back(uint64_t bytes) {
 
 void JobLoader::review() {
   divide_memory();
-  if (memory_.drop_least_useful()) reclaim_memory();
+  make_room();
   load_next();
   renew_routes();
 }
@@ -82,6 +80,12 @@ void JobLoader::divide_memory() {
     if (demand.scenes.insert(scene->first).second) demand.bytes += scene->second.index.bytes();
   }
   memory_.divide(std::move(demand));
+}
+
+// Replicas are evicted first, because that may save an idle scene from being dropped whole.
+void JobLoader::make_room() {
+  handlers_.trim_replicas();
+  if (memory_.drop_least_useful()) reclaim_memory();
 }
 
 void JobLoader::reclaim_memory() {

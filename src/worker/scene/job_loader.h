@@ -21,6 +21,7 @@ class JobLoader {
   struct Handlers {
     std::function<void(JobId)> on_change;  // A job became ready, or its report changed.
     std::function<void()> on_unload;       // Whoever holds part of a dropped scene must let go.
+    std::function<void()> trim_replicas;   // They must be brought within `room_for_replicas`.
   };
 
   JobLoader(WorkerContext& context, BlobSync& blob_sync, Handlers handlers);
@@ -86,6 +87,7 @@ class JobLoader {
   void load_frame(const pb::JobPlan& plan, const std::shared_ptr<LoadedScene>& scene);
   void load_next();
   void divide_memory();
+  void make_room();
   void reclaim_memory();
   void renew_routes();
   Job* find(JobId job);

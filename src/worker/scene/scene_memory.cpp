@@ -63,23 +63,33 @@ void SceneMemory::budget_regions() {
   regions_->set_budget(room() - min(room(), taken));
 }
 
-// The busy scenes share the room for replicas: each has an equal part, and what the others leave.
-ReplicaCache::Size SceneMemory::room_for_replicas(const LoadedScene& scene) const {
-  uint64_t served = 0;
-  uint64_t others = 0;
+SceneMemory::Use SceneMemory::use_of(bool idle) const {
+  Use use;
   for (const auto& [id, entry] : scenes_) {
-    if (is_idle(id)) continue;
-    served += entry.scene->served_bytes;
-    if (entry.scene.get() != &scene) others += entry.scene->replica_bytes;
+    if (is_idle(id) != idle) continue;
+    ++use.scenes;
+    use.served += entry.scene->served_bytes;
+    use.replicas += entry.scene->replica_bytes;
   }
+  return use;
+}
+
+// Busy scenes share what their served regions leave, and idle ones share what is left after that.
+// Within either group a scene has an equal part, or whatever the others do not use.
+ReplicaCache::Size SceneMemory::room_for_replicas(const LoadedScene& scene) const {
+  const bool idle = is_idle(scene.index->id().hex());
+  const Use group = use_of(idle);
+  uint64_t taken = group.served;
+  if (idle) taken += use_of(false).served + use_of(false).replicas;
+  const uint64_t others = group.replicas - min(group.replicas, scene.replica_bytes);
   const auto own_part = [&](uint64_t all) {
-    return max(all - min(all, others), all / max<size_t>(demand_.scenes.size(), 1));
+    return max(all - min(all, others), all / max<size_t>(group.scenes, 1));
   };
-  const uint64_t spare = room() - min(room(), served);
+  const uint64_t spare = room() - min(room(), taken);
+  const uint64_t most = spare - spare / kSpareShare;
   const uint64_t least = room() / kLeastReplicaShare;
-  if (spare - spare / kSpareShare < least) return {own_part(least), own_part(room() / 2)};
-  const uint64_t copied = own_part(spare - spare / kSpareShare);
-  return {copied, copied + scene.served_bytes};
+  if (most < least) return {own_part(least), own_part(room() / 2)};
+  return {own_part(most), own_part(most) + scene.served_bytes};
 }
 
 uint64_t SceneMemory::room_to_lend() const {
@@ -100,8 +110,8 @@ bool SceneMemory::drop_least_useful() {
     if (is_idle(id)) idle.emplace_back(entry.divisions, id);
   }
   std::ranges::sort(idle, std::greater());
-  // Without a busy scene, the last has all the room that it had.
-  const uint64_t most = demand_.scenes.empty() ? room() : room() / 4;
+  const Use busy = use_of(false);
+  const uint64_t most = max(room() / 4, room() - min(room(), busy.served + busy.replicas));
   uint64_t bytes = 0;
   size_t kept = 0;
   for (const auto& [divisions, id] : idle) {

@@ -61,8 +61,8 @@ class SceneMemory {
 
   // Call it whenever the demand, or a scene's replicas, have changed.
   void divide(Demand demand);
-  // The most that this scene's replicas may take: nearly all that the busy scenes' served regions
-  // leave, whether or not those are in memory yet.
+  // The most that this scene's replicas may take: nearly all that the served regions leave, whether
+  // or not those are in memory yet. An idle scene has only what the busy ones do not use.
   ReplicaCache::Size room_for_replicas(const LoadedScene& scene) const;
 
   // How much the demand could rise, at the cost of regions, pages and idle scenes alone.
@@ -84,6 +84,14 @@ class SceneMemory {
     uint64_t page_arrivals = 0;
   };
 
+  // What the idle scenes, or the busy ones, take when all their served regions are in memory.
+  struct Use {
+    size_t scenes = 0;
+    uint64_t served = 0;
+    uint64_t replicas = 0;
+  };
+
+  Use use_of(bool idle) const;
   bool is_idle(const std::string& scene) const { return !demand_.scenes.contains(scene); }
   uint64_t room() const { return budget_.scene - min(budget_.scene, demand_.bytes); }
   void budget_regions();

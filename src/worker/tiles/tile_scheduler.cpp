@@ -12,9 +12,6 @@ constexpr uint64_t kPathsInAPiece = 4096;
 constexpr uint64_t kRaysInAPath = 16;
 constexpr size_t kUnitsPerThread = 64;
 constexpr int kMaxPiecesInALoan = 64;
-// A keeper is behind a borrower if it has this many times as much of its patch left. So early in a
-// frame chance moves no work, and yet all patches end together.
-constexpr float kBehind = 1.15F;
 
 // A piece is overdue after this many times as long as loans take. Each race doubles that.
 constexpr int kLateness = 3;
@@ -124,7 +121,7 @@ pb::Response TileScheduler::lend(const pb::Borrow& request) {
       borrower == context_.cluster.number) {
     return response;
   }
-  const bool is_behind = share_left(job->id) > kBehind * request.share_left();
+  const bool is_behind = share_left(job->id) > request.share_left();
   const Rank bound{job->id, is_behind ? kNoPass : request.before_pass()};
   for (uint32_t paths = 0; paths < request.paths() && response.pieces_size() < kMaxPiecesInALoan;) {
     const std::optional<Piece> piece = give(borrower, bound);

@@ -31,7 +31,7 @@ class TileScheduler {
   bool wants(const Piece& piece) const;
   void add(const Piece& piece, const TileSums& sums, uint64_t rays);
 
-  // To a borrower that is in a later pass, or clearly further through its own patch.
+  // To a borrower that is in a later pass, or if more than the share that it names is left.
   pb::Response lend(const pb::Borrow& request);
   // Throws BadInput.
   void receive(const pb::TracedPiece& traced);

@@ -1,5 +1,6 @@
 #include "worker/tiles/work_stealer.h"
 
+#include "protocol/view.h"
 #include "store/byte_stream.h"
 
 namespace ferry {
@@ -15,6 +16,11 @@ constexpr Duration kAnswerPatience = 100ms;
 constexpr Duration kShortestRest = 25ms;
 constexpr Duration kLongestRest = 800ms;
 
+// A keeper counts as behind a thief if it has this many times as much of its patch left. A keeper
+// that is new to the thief must be further behind, since its tiles need other replicas.
+constexpr float kBehindIfFamiliar = 1.03F;
+constexpr float kBehindIfNew = 1.3F;
+
 }  // namespace
 
 WorkStealer::WorkStealer(WorkerContext& context, const JobLoader& loader,
@@ -28,6 +34,7 @@ void WorkStealer::apply(const pb::JobPlan& plan) {
 void WorkStealer::review() {
   std::erase_if(suggested_,
                 [&](const auto& entry) { return !loader_.is_planned(job_number(entry.first)); });
+  std::erase_if(views_, [&](const auto& entry) { return !suggested_.contains(entry.first); });
   std::erase_if(refusals_,
                 [&](const auto& entry) { return !suggested_.contains(entry.first.first); });
   std::erase_if(in_hand_, [&](const Piece& piece) { return !is_wanted(piece); });
@@ -40,21 +47,36 @@ void WorkStealer::look_for_work(std::span<const Rank> wishes) {
     return wake_at(asked_at_ + kAnswerPatience);
 
   for (const auto [job, own_pass] : wishes) {
-    if (own_pass == 0) continue;
-    std::vector<WorkerNumber> workers = suggested_[job];
-    if (last_lender_ && last_lender_->first == job)
-      workers.insert(workers.begin(), last_lender_->second);
-    for (const WorkerNumber worker : workers) {
-      const Lender lender{job, worker};
-      if (being_asked_.contains(lender) || context_.cluster.address_of(worker) == nullptr) continue;
-      const auto refusal = refusals_.find(lender);
-      if (refusal == refusals_.end() || refusal->second.own_pass < own_pass ||
-          now >= refusal->second.ask_again_at) {
-        return ask(lender, own_pass);
-      }
-      if (own_pass == kNoPass) wake_at(refusal->second.ask_again_at);
+    // The leader suggests nobody to a worker that is slow or leaving.
+    if (own_pass == 0 || suggested_[job].empty()) continue;
+    if (const std::optional<WorkerNumber> worker = choose_victim(job, own_pass))
+      return ask({job, *worker}, own_pass);
+  }
+}
+
+// The first that may be asked now. A worker with no work of its own asks so often that it might
+// never reach the end of its list, so it prefers those that have refused least.
+std::optional<WorkerNumber> WorkStealer::choose_victim(JobId job, uint32_t own_pass) {
+  std::vector<WorkerNumber> workers = familiar_.of(view_of_job(job));
+  workers.insert(workers.end(), suggested_[job].begin(), suggested_[job].end());
+  std::optional<WorkerNumber> best;
+  uint32_t fewest_refusals = 0;
+  for (const WorkerNumber worker : workers) {
+    const Lender lender{job, worker};
+    if (being_asked_.contains(lender) || context_.cluster.address_of(worker) == nullptr) continue;
+    const auto found = refusals_.find(lender);
+    if (found == refusals_.end() || found->second.own_pass < own_pass) return worker;
+    const Refusal& refusal = found->second;
+    if (context_.runtime.now() < refusal.ask_again_at) {
+      if (own_pass == kNoPass) wake_at(refusal.ask_again_at);
+    } else if (own_pass != kNoPass) {
+      return worker;
+    } else if (!best || refusal.times < fewest_refusals) {
+      best = worker;
+      fewest_refusals = refusal.times;
     }
   }
+  return best;
 }
 
 void WorkStealer::ask(const Lender& lender, uint32_t own_pass) {
@@ -63,7 +85,9 @@ void WorkStealer::ask(const Lender& lender, uint32_t own_pass) {
   borrow.set_job(lender.first);
   borrow.set_borrower(context_.cluster.number);
   borrow.set_before_pass(own_pass);
-  borrow.set_share_left(scheduler_.share_left(lender.first));
+  const bool is_familiar = familiar_.contains(view_of_job(lender.first), lender.second);
+  borrow.set_share_left(scheduler_.share_left(lender.first) *
+                        (is_familiar ? kBehindIfFamiliar : kBehindIfNew));
   borrow.set_paths(kPathsPerThread * context_.options.threads);
   being_asked_.insert(lender);
   asked_at_ = context_.runtime.now();
@@ -91,12 +115,21 @@ void WorkStealer::hear(const Lender& lender, const pb::Response& response) {
     refusal.ask_again_at =
         context_.runtime.now() +
         (refusal.own_pass == kNoPass ? std::min(doubled, kLongestRest) : kLongestRest);
-    if (last_lender_ == lender) last_lender_.reset();
   } else {
     refusals_.erase(lender);
-    last_lender_ = lender;
+    familiar_.note(view_of_job(lender.first), lender.second);
   }
   wake_();
+}
+
+// The job must be ready.
+const std::string& WorkStealer::view_of_job(JobId job) {
+  const auto [entry, is_new] = views_.try_emplace(job);
+  if (is_new) {
+    const Frame& frame = *loader_.ready_by_id(job)->frame;
+    entry->second = frame.scene->id().hex() + view_of(frame.shot);
+  }
+  return entry->second;
 }
 
 void WorkStealer::wake_at(Instant time) {

@@ -3,13 +3,15 @@
 #include <deque>
 
 #include "render/film.h"
+#include "worker/tiles/familiar_victims.h"
 #include "worker/tiles/tile_scheduler.h"
 
 namespace ferry {
 
 // Gets a home work from keepers that are behind its own, so that the whole farm finishes each pass
-// together whatever the tiles cost and however fast the machines are. It asks
-// those that the leader suggests, nearest on the screen first, and stays with one while it lends.
+// together whatever the tiles cost and however fast the machines are. It first asks
+// those that have given it work in this view before, because it has the replicas and texture pages
+// that their tiles need, and then those that the leader suggests.
 class WorkStealer {
  public:
   // `wake` is called when a piece has come, or it is time to ask again.
@@ -35,8 +37,10 @@ class WorkStealer {
     Instant ask_again_at;
   };
 
+  std::optional<WorkerNumber> choose_victim(JobId job, uint32_t own_pass);
   void ask(const Lender& lender, uint32_t own_pass);
   void hear(const Lender& lender, const pb::Response& response);
+  const std::string& view_of_job(JobId job);
   void wake_at(Instant time);
 
   WorkerContext& context_;
@@ -44,7 +48,8 @@ class WorkStealer {
   const TileScheduler& scheduler_;
   std::function<void()> wake_;
   std::map<JobId, std::vector<WorkerNumber>> suggested_;
-  std::optional<Lender> last_lender_;
+  std::map<JobId, std::string> views_;
+  FamiliarVictims familiar_;
   std::map<Lender, Refusal> refusals_;
   std::set<Lender> being_asked_;
   Instant asked_at_;

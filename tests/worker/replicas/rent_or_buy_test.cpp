@@ -29,9 +29,7 @@ class RentOrBuyTest : public ::testing::Test {
   uint32_t price(uint32_t region) const {
     return static_cast<uint32_t>(divide_up(replica_cache_.size_of(region).copied, kRentBytes));
   }
-  void visit(uint32_t region, uint32_t times) {
-    policy_.note(std::vector{RegionVisits{region, times}});
-  }
+  void visit(uint32_t region, uint32_t times) { policy_.note_visits(region, times); }
 
   // Returns how many it bought.
   int shop(uint64_t bytes) {
@@ -67,11 +65,11 @@ class RentOrBuyTest : public ::testing::Test {
   std::vector<uint32_t> sharing_;
 };
 
-TEST_F(RentOrBuyTest, BuysOnceTheRentWouldHavePaidForTheCopy) {
+TEST_F(RentOrBuyTest, WhileThereIsRoomItBuysOnceTheRentHasPaidAQuarterOfTheCopy) {
   const uint32_t region = sharing_.at(0);
-  visit(region, price(region) - 1);
+  visit(region, price(region) / 4 - 1);
   EXPECT_EQ(shop(kGigabyte), 0);
-  visit(region, 1);
+  visit(region, 2);
   EXPECT_EQ(shop(kGigabyte), 1);
   for (const uint32_t asset : scene_.companions(region)) {
     const BlobId& blob = scene_.assets()[asset].asset.blob;
@@ -79,14 +77,24 @@ TEST_F(RentOrBuyTest, BuysOnceTheRentWouldHavePaidForTheCopy) {
   }
 }
 
-TEST_F(RentOrBuyTest, BuysSoonerAtTheStartOfALongFrame) {
-  const uint32_t region = sharing_.at(0);
-  policy_.begin_frame(1);
-  visit(region, price(region) / 2);
-  EXPECT_EQ(shop(kGigabyte), 0);
-  policy_.begin_frame(1'000'000);
-  visit(region, price(region) / 4);
-  EXPECT_EQ(shop(kGigabyte), 1);
+TEST_F(RentOrBuyTest, ANewViewForgetsNothingWhileThereIsRoom) {
+  const uint32_t first = plain_.back();
+  const uint32_t second = plain_.at(plain_.size() - 2);
+  visit(first, 400 * price(first));
+  visit(second, price(second));
+  ASSERT_EQ(shop(kGigabyte), 2);
+  policy_.change_view();
+  EXPECT_FALSE(policy_.is_cold(second));
+}
+
+TEST_F(RentOrBuyTest, AReplicaTurnsColdOnlyAsTheWorkerTracesWithoutIt) {
+  const uint32_t region = plain_.back();
+  visit(region, price(region));
+  ASSERT_EQ(shop(kGigabyte), 1);
+  policy_.note_work(RentOrBuy::kHalfLife);
+  EXPECT_FALSE(policy_.is_cold(region));
+  for (int i = 0; i < 5; ++i) policy_.note_work(RentOrBuy::kHalfLife);
+  EXPECT_TRUE(policy_.is_cold(region));
 }
 
 TEST_F(RentOrBuyTest, NeitherCopiesNorChargesForWhatTheWorkerServes) {
@@ -107,8 +115,10 @@ TEST_F(RentOrBuyTest, OnlyAFarHotterRegionOrADutyDisplacesAnother) {
   const uint32_t rent = price(first);
   visit(first, 2 * rent);
   EXPECT_EQ(shop(room), 1);
+  EXPECT_TRUE(policy_.has_room());
   visit(second, 3 * rent);
   EXPECT_EQ(shop(room), 0);
+  EXPECT_FALSE(policy_.has_room());
   visit(second, 3 * rent);
   EXPECT_EQ(shop(room), 1);
   EXPECT_FALSE(replica_cache_.is_at_hand(first));
@@ -127,7 +137,6 @@ TEST_F(RentOrBuyTest, AFewVisitsOfANewViewDisplaceWhatALongFrameBought) {
   visit(first, 40 * rent);
   const uint64_t room = replica_cache_.size_of(first).copied;
   ASSERT_EQ(shop(room), 1);
-  policy_.begin_frame(1);
   visit(second, 4 * rent);
   EXPECT_EQ(shop(room), 0);
 
@@ -143,6 +152,7 @@ TEST_F(RentOrBuyTest, FollowsAMovingViewWithinItsLimit) {
   int bought = 0;
   for (uint32_t step = 0; step < 20 * regions; ++step) {
     visit(step / 10 % regions, 100'000);
+    policy_.note_work(RentOrBuy::kHalfLife);
     bought += shop(scene_.geometry_bytes() / 4);
     EXPECT_EQ(replica_cache_.size().copied, bytes_held());
   }

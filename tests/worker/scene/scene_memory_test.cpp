@@ -136,15 +136,63 @@ TEST_F(SceneMemoryTest, PagesGetBackWhatAnIdleSceneHad) {
   EXPECT_EQ(flood_with_pages(), alone);
 }
 
-TEST_F(SceneMemoryTest, BusyScenesShareHalfTheRoomForReplicas) {
+TEST_F(SceneMemoryTest, ReplicasMayTakeMostOfWhatTheServedRegionsLeave) {
+  give_room_for(4);
+  make_busy({0});
+  LoadedScene& scene = *memory_->find(id(0));
+  EXPECT_GT(memory_->room_for_replicas(scene).copied, budget_.scene / 4 * 3);
+  scene.served_bytes = budget_.scene / 3 * 2;
+  EXPECT_GT(memory_->room_for_replicas(scene).copied, budget_.scene / 5);
+  EXPECT_LT(memory_->room_for_replicas(scene).copied, budget_.scene / 3);
+  // The hottest regions are still worth a little of the room.
+  scene.served_bytes = 2 * budget_.scene;
+  EXPECT_GT(memory_->room_for_replicas(scene).copied, 0);
+  EXPECT_LE(memory_->room_for_replicas(scene).copied, budget_.scene / 8);
+}
+
+TEST_F(SceneMemoryTest, BusyScenesShareTheRoomForReplicas) {
   give_room_for(4);
   make_busy({0, 1});
   LoadedScene& first = *memory_->find(id(0));
   LoadedScene& second = *memory_->find(id(1));
-  const uint64_t half = first.replica_bytes = memory_->room_for_replicas(first);
-  EXPECT_LE(half, budget_.scene / 2);
-  EXPECT_EQ(second.replica_bytes = memory_->room_for_replicas(second), half / 2);
-  EXPECT_EQ(memory_->room_for_replicas(first), half - half / 2);
+  const uint64_t all = first.replica_bytes = memory_->room_for_replicas(first).copied;
+  EXPECT_EQ(second.replica_bytes = memory_->room_for_replicas(second).copied, all / 2);
+  EXPECT_EQ(memory_->room_for_replicas(first).copied, all - all / 2);
+}
+
+TEST_F(SceneMemoryTest, AnIdleSceneKeepsItsReplicasUntilABusyOneNeedsTheRoom) {
+  give_room_for(8);
+  trace_alone(0);
+  LoadedScene& idle = *memory_->find(id(0));
+  idle.replica_bytes = budget_.scene / 2;
+  trace_alone(1);
+  ASSERT_NE(memory_->find(id(0)), nullptr);
+  EXPECT_GE(memory_->room_for_replicas(idle).copied, idle.replica_bytes);
+
+  LoadedScene& busy = *memory_->find(id(1));
+  busy.replica_bytes = memory_->room_for_replicas(busy).copied;
+  EXPECT_GT(busy.replica_bytes, budget_.scene / 4 * 3);
+  EXPECT_LE(memory_->room_for_replicas(idle).copied, budget_.scene / 8);
+}
+
+TEST_F(SceneMemoryTest, CompanionsThatReplicasKeepAreChargedOnce) {
+  give_room_for(3);
+  trace_alone(0);
+  const uint64_t with_regions = flood_with_pages();
+  LoadedScene& scene = *memory_->find(id(0));
+  std::vector<uint32_t> assets;
+  for (uint32_t region = 0; region < scene.index->regions().size(); ++region)
+    std::ranges::copy(scene.index->companions(region), std::back_inserter(assets));
+  scene.regions.charge_for(assets);
+  make_busy({0});
+  EXPECT_EQ(flood_with_pages(), with_regions);
+
+  give_room_for(3);
+  make_busy({0});
+  const uint64_t empty = flood_with_pages();
+  memory_->find(id(0))->regions.charge_for(assets);
+  make_busy({0});
+  EXPECT_LT(flood_with_pages(), empty);
 }
 
 }  // namespace
