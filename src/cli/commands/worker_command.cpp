@@ -33,8 +33,12 @@ void tune_allocator(int threads, uint64_t memory) {
   mallopt(M_ARENA_MAX, 1 + threads / 4);
   // Batches of rays stay below this, and regions above. Left alone, it rises to the largest block
   // that was ever freed, and regions then leave holes in the heap.
-  mallopt(M_MMAP_THRESHOLD, 256 * kKilobyte);
-  mallopt(M_TRIM_THRESHOLD, 2 * kMegabyte);
+  // But a chunk of a replica passes through several buffers on its way, and each that is mapped
+  // afresh costs hundreds of page faults. A large worker can afford to keep those in the heap.
+  constexpr uint64_t kLargeWorker = 2 * kGigabyte;
+  const int least_mapped = memory < kLargeWorker ? 256 * kKilobyte : 4 * kMegabyte;
+  mallopt(M_MMAP_THRESHOLD, least_mapped);
+  mallopt(M_TRIM_THRESHOLD, 8 * least_mapped);
   // A huge page makes 2 MB resident for the first byte that is touched, so only what asks for
   // them may have them. Before Linux 6.18 a process cannot say that, and may have to go without.
   constexpr unsigned long kExceptAdvised = 2;
