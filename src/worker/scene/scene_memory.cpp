@@ -8,7 +8,8 @@ namespace {
 // Replicas leave one part in so many of the spare room to texture pages and the merged tree.
 constexpr uint64_t kSpareShare = 8;
 // Replicas may have one part in so many of the room even if the served regions need all of it. To
-// read some of those from disk costs far less than to send every ray for a hot region to one worker.
+// read some of those from disk costs far less than to send every ray for a hot region to one
+// worker.
 constexpr uint64_t kLeastReplicaShare = 8;
 
 uint64_t page_bytes(const MemoryBudget& budget, uint64_t spare) {
