@@ -20,7 +20,7 @@ HeldScene::HeldScene(LeaderContext& context, const Membership& membership, pb::S
       membership_(membership),
       record_(std::move(record)),
       placement_(decode_placement(record_)),
-      relief_(placement_.size()),
+      relief_(placement_.size(), context.runtime.now()),
       last_whole_(context.runtime.now()),
       shared_at_revision_(membership.revision()),
       blobs_(context.holds.hold_everything()),
@@ -77,11 +77,11 @@ void HeldScene::review() {
   const HotRegionBalancer::Farm farm{servers_, membership_.homes(),
                                      record_.geometry_bytes() / max<size_t>(servers_.size(), 1),
                                      least_room};
-  const auto is_in_force = [&] { return std::ranges::count(relief_.plan().ready(), true) > 0; };
-  const bool was_in_force = is_in_force();
   if (!relief_.review(farm, context_.runtime.now())) return;
   relief_revision_ = context_.stamp();
-  if (!was_in_force && is_in_force())
+  const bool is_in_force = std::ranges::count(relief_.plan().ready(), true) > 0;
+  const bool was_in_force = std::exchange(relief_is_in_force_, is_in_force);
+  if (is_in_force && !was_in_force)
     context_.runtime.info("deputies take some of the rays of scene {}",
                           LogField("scene", record_.name()));
 }
@@ -295,7 +295,7 @@ pb::SceneInfo HeldScene::info() const {
 
 void HeldScene::add_to_plan(WorkerNumber worker, uint64_t since, pb::Plan& plan) const {
   if (revision_ > since) *plan.add_scenes() = plan_for(worker);
-  if (traced_ && max(revision_, relief_revision_) > since) {
+  if (traced_ && relief_revision_ > 0 && max(revision_, relief_revision_) > since) {
     pb::ReliefPlan& relief = *plan.add_relief() = relief_.plan();
     relief.set_scene(record_.index().id());
   }

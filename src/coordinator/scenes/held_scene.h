@@ -90,7 +90,8 @@ class HeldScene {
 
   std::vector<WorkerNumber> servers_;
   HotRegionBalancer relief_;
-  uint64_t relief_revision_ = 0;
+  uint64_t relief_revision_ = 0;  // Zero until there is a plan.
+  bool relief_is_in_force_ = false;
   std::vector<uint32_t> lost_;
   uint32_t short_of_copies_ = 0;
   uint32_t common_copies_ = 0;

@@ -33,12 +33,21 @@ void HotRegionBalancer::hear(WorkerNumber worker, const pb::Traffic& traffic) {
   hosts_[worker].busy += static_cast<double>(traffic.busy_microseconds());
   hosts_[worker].guest_time += static_cast<double>(traffic.guest_microseconds());
   heard_rays_ |= traffic.busy_microseconds() > 0;
+  if (is_listening_) {
+    for (const uint32_t region : traffic.duties_at_hand()) adopt(worker, region);
+  }
   for (auto& [region, deputies] : deputies_) {
     const auto deputy = std::ranges::find(deputies, worker, &Deputy::worker);
     if (deputy == deputies.end()) continue;
     const bool ready = std::ranges::count(traffic.duties_at_hand(), region) > 0;
     changed_ |= std::exchange(deputy->ready, ready) != ready;
   }
+}
+
+void HotRegionBalancer::adopt(WorkerNumber worker, uint32_t region) {
+  if (region >= forwarded_.size()) return;
+  std::vector<Deputy>& deputies = deputies_[region];
+  if (std::ranges::count(deputies, worker, &Deputy::worker) == 0) deputies.push_back({worker});
 }
 
 template <typename Predicate>
@@ -63,7 +72,13 @@ bool HotRegionBalancer::review(const Farm& farm, Instant now) {
   dismiss_if([&](uint32_t, WorkerNumber deputy) {
     return !std::ranges::binary_search(farm.candidates, deputy);
   });
-  if (heard_rays_ && now - last_deal_ >= traffic_period(farm.candidates.size())) {
+  const Duration period = traffic_period(farm.candidates.size());
+  if (is_listening_) {
+    if (now - last_deal_ < 2 * period) return false;
+    is_listening_ = false;
+    changed_ = true;
+  }
+  if (heard_rays_ && now - last_deal_ >= period) {
     heard_rays_ = false;
     last_deal_ = now;
     deal(farm);

@@ -25,8 +25,10 @@ class HotRegionBalancer {
     uint64_t replica_bytes = 0;                // For each worker.
   };
 
-  explicit HotRegionBalancer(size_t regions)
-      : fresh_(regions), forwarded_(regions), time_(regions) {}
+  // At first it only listens, and adopts the deputies that an earlier leader named. It has no plan
+  // until `review` has returned true.
+  HotRegionBalancer(size_t regions, Instant now)
+      : fresh_(regions), forwarded_(regions), time_(regions), last_deal_(now) {}
 
   void hear(WorkerNumber worker, const pb::Traffic& traffic);
   void forget_worker(WorkerNumber worker);
@@ -56,6 +58,7 @@ class HotRegionBalancer {
   };
   using Burdens = std::map<WorkerNumber, Burden>;
 
+  void adopt(WorkerNumber worker, uint32_t region);
   void deal(const Farm& farm);
   void fade(double factor);
   std::vector<WorkerNumber> takers_of(uint32_t region, const Farm& farm) const;
@@ -76,6 +79,7 @@ class HotRegionBalancer {
   pb::ReliefPlan plan_;
   std::string view_;
   bool heard_rays_ = false;
+  bool is_listening_ = true;
   bool changed_ = false;
   Instant last_deal_;
 };

@@ -147,7 +147,9 @@ void JobLoader::renew_routes() {
     if (!scene.routes) {
       Routes routes{*loaded.servers, decltype(Routes::replicas)(loaded.servers->size())};
       for (const auto& [region, deputy] : scene.detours) {
-        if (routes.workers[region] != context_.cluster.number) routes.workers[region] = deputy;
+        const bool is_up = context_.cluster.address_of(deputy) != nullptr;
+        if (is_up && routes.workers[region] != context_.cluster.number)
+          routes.workers[region] = deputy;
       }
       for (const auto& [region, replica] : scene.replicas) {
         if (!replica) continue;

@@ -18,6 +18,12 @@ class HotRegionBalancerTest : public ::testing::Test {
       servers_.push_back(static_cast<WorkerNumber>(region / kRegionsEach));
     }
     std::iota(candidates_.begin(), candidates_.end(), 0);
+    start_afresh();
+  }
+
+  void start_afresh() {
+    relief_ = HotRegionBalancer(kRegions, now_);
+    while (!review()) continue;
   }
 
   // A period in which so many rays are forwarded for each of the regions [first, end), and take
@@ -54,7 +60,7 @@ class HotRegionBalancerTest : public ::testing::Test {
     return duties;
   }
 
-  HotRegionBalancer relief_{kRegions};
+  HotRegionBalancer relief_{kRegions, {}};
   std::vector<WorkerNumber> servers_;
   std::vector<WorkerNumber> candidates_ = std::vector<WorkerNumber>(kWorkers);
   uint64_t replica_bytes_ = 100 * kMegabyte;
@@ -63,7 +69,7 @@ class HotRegionBalancerTest : public ::testing::Test {
 
 TEST_F(HotRegionBalancerTest, EvenOrTriflingTrafficNeedsNoDeputy) {
   EXPECT_FALSE(forward(0, kRegions, 10'000));
-  relief_ = HotRegionBalancer(kRegions);
+  start_afresh();
   EXPECT_FALSE(forward(0, 80, 10'000, 0.05));
 }
 
@@ -129,6 +135,17 @@ TEST_F(HotRegionBalancerTest, ALostOrRestartedDeputyIsDismissedAtOnce) {
   EXPECT_TRUE(review());
   EXPECT_EQ(duties().size(), kWorkers - 3U);
   EXPECT_FALSE(duties().contains(2) || duties().contains(kWorkers - 1));
+}
+
+TEST_F(HotRegionBalancerTest, ANewLeaderKeepsTheDeputiesThatAreAtWork) {
+  relief_ = HotRegionBalancer(kRegions, now_);
+  pb::Traffic traffic;
+  traffic.add_duties_at_hand(5);
+  relief_.hear(3, traffic);
+  EXPECT_FALSE(review());
+  EXPECT_TRUE(review());
+  EXPECT_EQ(duties(), (std::map<uint32_t, std::vector<uint32_t>>{{3, {5}}}));
+  EXPECT_TRUE(relief_.plan().ready(0));
 }
 
 TEST_F(HotRegionBalancerTest, DutiesOutlastAPauseButNotAChangeOfView) {
