@@ -8,7 +8,7 @@ from local_farm import wait_until
 from made_scenes import Gltf, MadeSceneTest, ball, lambert
 
 MEGABYTE = 1 << 20
-DISK_BYTES = 100 * MEGABYTE
+DISK_BYTES = 72 * MEGABYTE
 TINY_FRAME = ("--resolution", "8x8", "--spp", 1, "--bounces", 1)
 
 
@@ -77,7 +77,7 @@ class SmallDisks(FarmTest, MadeSceneTest):
 
     def test_a_full_farm_empties_itself(self):
         self.start_small_farm(3, keep_images=5)
-        for number in range(12):
+        for number in range(20):
             self.await_end(self.offer(number))
         for disk in self.disks():
             space = os.statvfs(disk)

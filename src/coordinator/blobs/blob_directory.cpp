@@ -197,7 +197,7 @@ BlobDirectory::Workers BlobDirectory::choose_holders(const pb::BlobRef& blob, Wo
     for (const WorkerNumber worker : membership_.writable()) {
       if (!have.empty() && !membership_.are_apart(have[0], worker)) continue;
       const uint64_t free_bytes = membership_[worker].free_bytes;
-      const std::pair rank(free_bytes - min(free_bytes, kDiskReserve) >= blob.bytes(),
+      const std::pair rank(free_bytes - min(free_bytes, kDiskReserveOfJobs) >= blob.bytes(),
                            hash_of(lot, worker));
       if (best != kNoWorker && rank < best_rank) continue;
       best = worker;

@@ -49,8 +49,9 @@ std::optional<uint64_t> Retention::spare_room() const {
   uint64_t most = 0;
   for (const WorkerNumber worker : workers) {
     const Membership::Member& member = membership_[worker];
-    const uint64_t share = (clamp(member.free_bytes, kDiskReserve, kLargestDisk) - kDiskReserve) /
-                           sharers[member.volume];
+    const uint64_t share =
+        (clamp(member.free_bytes, kDiskReserveOfJobs, kLargestDisk) - kDiskReserveOfJobs) /
+        sharers[member.volume];
     all += share;
     most = max(most,
                spare[domains.size() > 1 ? member.record.domain() : member.record.name()] += share);

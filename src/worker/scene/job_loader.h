@@ -22,6 +22,7 @@ class JobLoader {
   struct Handlers {
     std::function<void(JobId)> on_change;  // A job became ready, or its report changed.
     std::function<void()> on_unload;       // Whoever holds part of a dropped scene must let go.
+    std::function<void()> trim_replicas;   // They must be brought within `room_for_replicas`.
   };
 
   JobLoader(WorkerContext& context, BlobFetcher& fetcher, Handlers handlers);
@@ -96,6 +97,7 @@ class JobLoader {
   void build_frame(Job& job, const std::shared_ptr<LoadedScene>& scene);
   void keep_frame(Job& job, std::shared_ptr<const Frame> frame);
   void divide_memory();
+  void make_room();
   void reclaim_memory();
   void renew_routes();
   Job* find(JobId job);
