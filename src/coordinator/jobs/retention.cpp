@@ -42,7 +42,9 @@ std::optional<uint64_t> Retention::spare_room() const {
   std::set<std::string_view> domains;
   for (const WorkerNumber worker : workers) {
     ++sharers[membership_[worker].volume];
-    domains.insert(membership_[worker].record.domain());
+    // With room in one domain only, the farm puts both copies there.
+    if (membership_[worker].free_bytes > kDiskReserveOfJobs)
+      domains.insert(membership_[worker].record.domain());
   }
   std::map<std::string_view, uint64_t> spare;  // In each place that can have one of two copies.
   uint64_t all = 0;
