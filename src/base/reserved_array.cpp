@@ -12,6 +12,7 @@ namespace {
 
 // From here on, a huge page that is barely used wastes little.
 constexpr size_t kLeastForHugePages = 128 * kMegabyte;
+constexpr size_t kHugePageBytes = 2 * kMegabyte;
 
 }  // namespace
 
@@ -24,6 +25,10 @@ Reservation::Reservation(size_t bytes)
 }
 
 Reservation::~Reservation() { munmap(start_, bytes_); }
+
+size_t Reservation::resident_bytes_if_used_to(size_t offset) const {
+  return offset + (bytes_ >= kLeastForHugePages ? kHugePageBytes : getpagesize());
+}
 
 void Reservation::release_from(size_t offset) {
   const auto page = static_cast<size_t>(getpagesize());

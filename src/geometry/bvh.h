@@ -27,9 +27,10 @@ struct BvhNode {
     return corner[axis] + static_cast<float>(steps) * step[axis];
   }
   // Those that have a child.
-  Bits lanes() const {
-    return Bits(bits_where(0xff, [&](int lane) { return offset[lane] != kNoChild; }));
+  uint64_t lane_mask() const {
+    return bits_where(0xff, [&](int lane) { return offset[lane] != kNoChild; });
   }
+  Bits lanes() const { return Bits(lane_mask()); }
   Box box(int lane) const {
     const auto at = [&](int axis, int side) { return plane(axis, planes[axis][side][lane]); };
     return {{at(0, 0), at(1, 0), at(2, 0)}, {at(0, 1), at(1, 1), at(2, 1)}};

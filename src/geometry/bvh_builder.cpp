@@ -3,77 +3,11 @@
 #include <algorithm>
 
 #include "base/error.h"
-#include "geometry/binary_tree.h"
+#include "geometry/collapse.h"
 #include "geometry/cover.h"
 
 namespace ferry {
 namespace {
-
-constexpr int kWidth = BvhNode::kWidth;
-
-// Chooses which binary nodes become wide ones, so that their total area, and with it the expected
-// number that a ray visits, is least (Ylitie, Karras and Laine 2017).
-class Collapse {
- public:
-  explicit Collapse(const BinaryTree& tree) : tree_(tree), plans_(tree.nodes.size() / 2 + 1) {
-    plan(0);
-  }
-
-  // The binary nodes that are the children of a wide node.
-  std::vector<uint32_t> children_of(uint32_t index) const {
-    std::vector<uint32_t> children;
-    std::vector<std::pair<uint32_t, int>> pending = {{index, kWidth}};
-    while (!pending.empty()) {
-      const auto [node, lanes] = pending.back();
-      pending.pop_back();
-      const int on_left = plans_[plan_of(node)][lanes];
-      if (on_left == 0) {
-        children.push_back(node);
-      } else {
-        pending.emplace_back(tree_.nodes[node].left + 1, lanes - on_left);
-        pending.emplace_back(tree_.nodes[node].left, on_left);
-      }
-    }
-    return children;
-  }
-
- private:
-  // Both are indexed by how many lanes of its parent a subtree may fill.
-  using Costs = std::array<float, kWidth + 1>;
-  // How many of them go to its left child. Zero: it stays whole, in one lane.
-  using Plan = std::array<uint8_t, kWidth + 1>;
-
-  // Leaves share the first plan, which stays empty. Left children are the odd nodes.
-  size_t plan_of(size_t index) const { return (tree_.nodes[index].left + 1) / 2; }
-
-  // Only the parent needs the costs, so they are not kept. The depth is under kMaxBvhDepth.
-  Costs plan(size_t index) {
-    const BinaryTree::Node& node = tree_.nodes[index];
-    Costs costs{};
-    if (node.is_leaf()) return costs;
-    const Costs left = plan(node.left);
-    const Costs right = plan(node.left + 1);
-    Plan& left_lanes = plans_[plan_of(index)];
-    for (int lanes = 2; lanes <= kWidth; ++lanes) {
-      for (int on_left = 1; on_left < lanes; ++on_left) {
-        const float cost = left[on_left] + right[lanes - on_left];
-        if (on_left > 1 && cost >= costs[lanes]) continue;
-        costs[lanes] = cost;
-        left_lanes[lanes] = static_cast<uint8_t>(on_left);
-      }
-    }
-    costs[1] = costs[kWidth] + node.box.half_area();
-    for (int lanes = 2; lanes < kWidth; ++lanes) {
-      if (costs[lanes] <= costs[1]) continue;
-      costs[lanes] = costs[1];
-      left_lanes[lanes] = 0;
-    }
-    return costs;
-  }
-
-  const BinaryTree& tree_;
-  std::vector<Plan> plans_;
-};
 
 BvhNode empty_node(const Box& box) {
   BvhNode node{};

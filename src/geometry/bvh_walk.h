@@ -24,12 +24,21 @@ class BvhWalk {
     size_ = size + (is_empty ? 1 : 2);
   }
 
-  BvhLink pop() { return {links_[--size_]}; }
-
-  // Adds the children that the ray enters at or before `limit`.
-  void open(const BvhNode& node, const SlabRay& ray, float limit) {
+  // Adds a link that `cut_at` never forgets.
+  void push(BvhLink link) {
     const size_t size = make_room();
-    const CrossedChildren crossed = cross_children(node, ray, limit);
+    keys_[size] = 0;
+    links_[size] = link.bits;
+    size_ = size + 1;
+  }
+
+  BvhLink pop() { return {links_[--size_]}; }
+  // Straight after `pop`: the ray does not enter what that gave before this distance.
+  float last_entry() { return std::bit_cast<float>(keys_[size_] & ~kLaneBits); }
+
+  // Adds the children that the ray enters. Their links may be any words.
+  void open(const CrossedChildren& crossed) {
+    const size_t size = make_room();
     const __m256i entries =
         _mm256_andnot_si256(_mm256_set1_epi32(kLaneBits), _mm256_castps_si256(crossed.entries));
     const __m256i keys =

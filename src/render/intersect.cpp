@@ -33,6 +33,22 @@ Hit with_shot_lights(const Frame& frame, const Ray& ray, const Hit& hit) {
   return {light->emitter, light->distance, Hit::kShotLight};
 }
 
+bool is_cut_out(const ResidentRegion& resident, const Region& geometry,
+                const RegionTriangle& triangle, TriangleId id, const Ray& world_ray,
+                const Ray& object_ray) {
+  const TextureBinding& cut_out = geometry.bindings[geometry.surfaces[triangle.surface].cut_out];
+  float presence = cut_out.strength;
+  if (cut_out.texture != 0) {
+    const Vec2f uv =
+        interpolate(geometry.corner_uvs(triangle),
+                    to_float(barycentric_weights(object_ray, geometry.corners(triangle))));
+    presence *= resident.mask(cut_out.texture)
+                    .coverage(cut_out.transform.point(uv), cut_out.wrap_u, cut_out.wrap_v);
+  }
+  const auto words = std::bit_cast<std::array<uint64_t, 3>>(world_ray);
+  return !(unit_float(hash_of(words[0], words[1], words[2], id)) < presence);
+}
+
 void intersect(const SiteGeometry& geometry, const TriangleRay& ray, Hit& hit) {
   search_site(geometry, ray, Goal::kClosestHit, hit);
 }

@@ -24,6 +24,12 @@ struct SiteGeometry {
   const ResidentRegion& region;
 };
 
+// Whether a ray passes through a triangle that has a cut-out. The answer is the same in whichever
+// region the two meet. `geometry` is that of the resident region, or of one of its prototypes.
+bool is_cut_out(const ResidentRegion& resident, const Region& geometry,
+                const RegionTriangle& triangle, TriangleId id, const Ray& world_ray,
+                const Ray& object_ray);
+
 // Replaces `hit` if the site has a lesser one, or the same one.
 void intersect(const SiteGeometry& geometry, const TriangleRay& ray, Hit& hit);
 

@@ -25,19 +25,4 @@ void SiteSearch::enter_instance(const Instance& instance, const Region& prototyp
   enter_triangles(prototype, object_ray_, inside_.near > min(inside_.far, hit_->distance));
 }
 
-// The draw is the same for this ray and triangle, in whichever region they meet.
-bool SiteSearch::is_cut_out(const RegionTriangle& triangle, const TextureBinding& cut_out,
-                            TriangleId id) const {
-  float presence = cut_out.strength;
-  if (cut_out.texture != 0) {
-    const Vec2f uv =
-        interpolate(region_->corner_uvs(triangle),
-                    to_float(barycentric_weights(ray_->ray, region_->corners(triangle))));
-    presence *= resident_->mask(cut_out.texture)
-                    .coverage(cut_out.transform.point(uv), cut_out.wrap_u, cut_out.wrap_v);
-  }
-  const auto words = std::bit_cast<std::array<uint64_t, 3>>(world_ray_->ray);
-  return !(unit_float(hash_of(words[0], words[1], words[2], id)) < presence);
-}
-
 }  // namespace ferry

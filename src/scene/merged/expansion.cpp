@@ -1,0 +1,115 @@
+#include "scene/merged/expansion.h"
+
+namespace ferry {
+namespace {
+
+// The bake puts one instance in a leaf, but a blob that has more is sound, and RayCaster then sees
+// only the first.
+size_t leaf_count(std::span<const BvhNode> nodes) {
+  size_t leaves = 0;
+  for (const BvhNode& node : nodes) {
+    for (const int lane : node.lanes()) leaves += node.count[lane] != 0 ? 1 : 0;
+  }
+  return leaves;
+}
+
+uint64_t expanded_bytes(const Region& region) {
+  return (region.triangle_nodes.size() + region.instance_nodes.size()) * sizeof(MergedNode) +
+         leaf_count(region.triangle_nodes) * sizeof(MergedLeaf) +
+         leaf_count(region.instance_nodes) * sizeof(MergedInstance);
+}
+
+}  // namespace
+
+class Expansion::Copier {
+ public:
+  Copier(TreeArena& arena, Expansion& expansion, const Region& region, uint32_t number)
+      : arena_(arena), expansion_(expansion), region_(region), number_(number) {}
+
+  Branch copy_triangles() {
+    return copy_tree(region_.triangle_nodes,
+                     [&](uint32_t first, uint32_t count) { return copy_leaf(first, count); });
+  }
+  Branch copy_instances() {
+    return copy_tree(region_.instance_nodes,
+                     [&](uint32_t place, uint32_t) { return copy_instance(place); });
+  }
+
+ private:
+  // Children come after their parent, so going backwards finds each child's box ready.
+  template <typename CopyLeaf>
+  Branch copy_tree(std::span<const BvhNode> nodes, CopyLeaf copy) {
+    if (nodes.empty()) return {{}, MergedLink::to(MergedLink::kUnmerged)};
+    const MergedLink root = expansion_.block_.take<MergedNode>(nodes.size());
+    std::vector<Box> boxes(nodes.size());
+    for (size_t index = nodes.size(); index-- > 0;) {
+      const BvhNode& node = nodes[index];
+      MergedNode& merged = arena_.at<MergedNode>(TreeArena::after<MergedNode>(root, index));
+      merged.clear();
+      for (const int lane : node.lanes()) {
+        Branch branch;
+        if (node.count[lane] == 0) {
+          const uint32_t child = node.first_node + node.offset[lane];
+          branch = {boxes[child], TreeArena::after<MergedNode>(root, child)};
+        } else {
+          branch = copy(node.first_item + node.offset[lane], node.count[lane]);
+        }
+        // The blob's box is the tighter of the two where the region's cell clipped an item.
+        branch.box = intersection(branch.box, node.box(lane));
+        if (branch.box.empty()) continue;
+        merged.set_child(lane, branch);
+        boxes[index].add(branch.box);
+      }
+    }
+    return {boxes[0], root};
+  }
+
+  // Padding grows with a box, so the padded box of all the corners contains each own box.
+  Branch copy_leaf(uint32_t first, uint32_t count) {
+    const MergedLink link = expansion_.block_.take<MergedLeaf>();
+    MergedLeaf& leaf = arena_.at<MergedLeaf>(link);
+    const LeafTriangles triangles{&region_.triangles[first], count, region_.vertices.data()};
+    for (int corner = 0; corner < 3; ++corner) leaf.corners[corner] = triangles.corners(corner);
+    leaf.region = number_;
+    leaf.first_triangle = first;
+    leaf.count = count;
+    leaf.cut_outs = bits_where((1U << count) - 1, [&](int lane) {
+      return region_.surfaces[triangles.first[lane].surface].cut_out != RegionSurface::kOpaque;
+    });
+    Box box;
+    for (int axis = 0; axis < 3; ++axis) {
+      const auto& [a, b, c] = leaf.corners;
+      box.lower[axis] = least_lane(min8(min8(a.axis[axis], b.axis[axis]), c.axis[axis]));
+      box.upper[axis] = -least_lane(-max8(max8(a.axis[axis], b.axis[axis]), c.axis[axis]));
+    }
+    return {padded(box), link};
+  }
+
+  Branch copy_instance(uint32_t place) {
+    const Instance& instance = region_.instances[place];
+    const Branch& prototype = expansion_.prototypes_.at(instance.prototype)->triangles();
+    if (prototype.box.empty()) return prototype;
+    const MergedLink link = expansion_.block_.take<MergedInstance>();
+    arena_.at<MergedInstance>(link) = {instance, prototype.link, number_, place};
+    return {instance.bounds, link};
+  }
+
+  TreeArena& arena_;
+  Expansion& expansion_;
+  const Region& region_;
+  const uint32_t number_;
+};
+
+std::shared_ptr<const Expansion> Expansion::make(TreeArena& arena, const Region& region,
+                                                 uint32_t number, Prototypes prototypes) {
+  std::optional<TreeArena::Block> block = arena.allocate(expanded_bytes(region));
+  if (!block) return nullptr;
+  std::shared_ptr<Expansion> expansion(new Expansion(std::move(*block), std::move(prototypes)));
+  Copier copier(arena, *expansion, region, number);
+  expansion->triangles_ = copier.copy_triangles();
+  // No ray enters an instance inside a prototype.
+  if (!expansion->prototypes_.empty()) expansion->instances_ = copier.copy_instances();
+  return expansion;
+}
+
+}  // namespace ferry

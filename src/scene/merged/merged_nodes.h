@@ -1,0 +1,121 @@
+#pragma once
+
+#include "geometry/bvh.h"
+#include "geometry/instance.h"
+#include "geometry/triangle.h"
+
+// The records of a merged tree. A blob is laid out to be small, and these are laid out to be fast:
+// a ray reads each with no decoding and no second trip to memory. They all lie in one TreeArena.
+namespace ferry {
+
+// What a ray must visit next, in one word.
+struct MergedLink {
+  enum Kind : uint32_t {
+    // The index of these three counts cache lines from the start of the arena.
+    kNode,
+    kLeaf,
+    kInstance,
+    // The index of these two is a place in the SceneMap.
+    kMapInstance,
+    kMapNode,
+    kUnmerged,  // A box of a region that is not in the tree.
+    // These two are found only on a ray's stack.
+    kEndOfInstance,
+    kEnd,
+  };
+  static constexpr int kKindBits = 3;
+  static constexpr size_t kLineBytes = 64;
+  static constexpr uint64_t kMostArenaBytes = kLineBytes << (32 - kKindBits);
+
+  static constexpr MergedLink to(Kind kind, uint64_t index = 0) {
+    return {static_cast<uint32_t>(index << kKindBits | kind)};
+  }
+  Kind kind() const { return static_cast<Kind>(bits & ((1 << kKindBits) - 1)); }
+  uint32_t index() const { return bits >> kKindBits; }
+  bool is_in_arena() const { return kind() <= kInstance; }
+
+  uint32_t bits;
+};
+
+// A subtree, and a box around every hit that a ray can have in it.
+struct Branch {
+  Box box;
+  MergedLink link;
+};
+
+// Up to eight children. A lane with no child has an empty box.
+struct alignas(MergedLink::kLineBytes) MergedNode {
+  static constexpr MergedLink::Kind kKind = MergedLink::kNode;
+  static constexpr int kWidth = BvhNode::kWidth;
+
+  Branch child(int lane) const {
+    const auto corner = [&](int side) {
+      return Vec3f{planes[0][side][lane], planes[1][side][lane], planes[2][side][lane]};
+    };
+    return {{corner(0), corner(1)}, {links[lane]}};
+  }
+  void set_child(int lane, const Branch& branch) {
+    for (int axis = 0; axis < 3; ++axis) {
+      planes[axis][0][lane] = branch.box.lower[axis];
+      planes[axis][1][lane] = branch.box.upper[axis];
+    }
+    links[lane] = branch.link.bits;
+  }
+  // Only a ray with a NaN in it can enter an empty box, and the link then sends it out of the tree.
+  void clear() {
+    for (int lane = 0; lane < kWidth; ++lane)
+      set_child(lane, {{}, MergedLink::to(MergedLink::kUnmerged)});
+  }
+
+  std::array<std::array<std::array<float, kWidth>, 2>, 3> planes;  // [axis][lower, upper][child]
+  std::array<uint32_t, kWidth> links;
+};
+static_assert(sizeof(MergedNode) == 256);
+
+// One leaf of a region or prototype, with a triangle in each lane. Spare lanes repeat the last.
+struct alignas(MergedLink::kLineBytes) MergedLeaf {
+  static constexpr MergedLink::Kind kKind = MergedLink::kLeaf;
+
+  CornerLanes triangle(uint32_t lane) const {
+    const auto corner = [&](const Point8& p) {
+      return _mm_setr_ps(p.axis[0][lane], p.axis[1][lane], p.axis[2][lane], 0);
+    };
+    return {corner(corners[0]), corner(corners[1]), corner(corners[2])};
+  }
+
+  std::array<Point8, 3> corners;
+  uint32_t region;  // It means nothing in a prototype that was not cut into regions.
+  uint32_t first_triangle;
+  uint32_t count;
+  uint32_t cut_outs;  // A bit for each lane whose triangle has a cut-out.
+};
+static_assert(sizeof(MergedLeaf) == 320);
+
+// One of a region's own instances.
+struct alignas(MergedLink::kLineBytes) MergedInstance {
+  static constexpr MergedLink::Kind kKind = MergedLink::kInstance;
+
+  Instance instance;
+  MergedLink prototype;  // The root of its tree.
+  uint32_t region;
+  uint32_t place;  // Among the region's instances.
+};
+static_assert(sizeof(MergedInstance) == 128);
+
+// SlabRay::cross for eight boxes, keeping those entered at or before `limit`.
+inline CrossedChildren cross_children(const MergedNode& node, const SlabRay& ray, float limit) {
+  Float8 near = broadcast(0);
+  Float8 far = broadcast(limit);
+#pragma GCC unroll 3
+  for (int axis = 0; axis < 3; ++axis) {
+    const auto distance_to = [&](size_t side) {
+      return _mm256_load_ps(node.planes[axis][side].data()) - broadcast(ray.origin[axis]);
+    };
+    near = max8(distance_to(ray.near_side[axis]) * broadcast(ray.near_scale[axis]), near);
+    far = min8(distance_to(size_t{ray.near_side[axis]} ^ 1) * broadcast(ray.far_scale[axis]), far);
+  }
+  return {near, load_words(node.links.data()),
+          _mm256_castps_si256(_mm256_cmp_ps(near, far, _CMP_NLE_UQ))};
+}
+
+}  // namespace ferry

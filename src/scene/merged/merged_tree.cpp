@@ -1,0 +1,82 @@
+#include "scene/merged/merged_tree.h"
+
+#include <algorithm>
+
+#include "scene/merged/tree_top.h"
+
+namespace ferry {
+
+MergedTree::MergedTree(const SceneMap& map, std::shared_ptr<TreeArena> arena,
+                       std::vector<Member> members)
+    : map_(map),
+      arena_(std::move(arena)),
+      members_(std::move(members)),
+      places_(map.region_count_, kNotMerged) {
+  for (const Member& member : members_) places_[member.region] = 0;
+}
+
+std::shared_ptr<const MergedTree> MergedTree::build(const SceneMap& map,
+                                                    std::shared_ptr<TreeArena> arena,
+                                                    std::vector<Member> members) {
+  std::shared_ptr<MergedTree> tree(new MergedTree(map, std::move(arena), std::move(members)));
+  std::vector<uint32_t> tree_of(map.region_count_);
+  for (uint32_t number = 1; number < map.trees_.size(); ++number) {
+    const SceneMap::Tree& prototype = map.trees_[number];
+    for (uint32_t place = 0; place < prototype.region_count; ++place) {
+      const uint32_t region = map.regions_[prototype.first_region + place];
+      tree_of[region] = number;
+      if (tree->has(region)) tree->places_[region] = place;
+    }
+  }
+  std::vector<std::vector<Branch>> branches(map.trees_.size());
+  for (const auto& [region, expansion, count] : tree->members_) {
+    std::vector<Branch> roots = {expansion->triangles()};
+    if (tree_of[region] == 0) roots.push_back(expansion->instances());
+    open_branches(*tree->arena_, roots, count, branches[tree_of[region]]);
+  }
+  for (size_t number = 0; number < map.trees_.size(); ++number) {
+    if (!tree->add_root(map.trees_[number], std::move(branches[number]))) return nullptr;
+  }
+  return tree;
+}
+
+// `branches` are those of the merged regions of one of the map's trees.
+bool MergedTree::add_root(const SceneMap::Tree& tree, std::vector<Branch> branches) {
+  if (branches.empty() && tree.node_count > 0) {
+    roots_.push_back(MergedLink::to(MergedLink::kMapNode, tree.first_node));
+    return true;
+  }
+  std::ranges::copy(unmerged_branches(tree), std::back_inserter(branches));
+  std::optional<TreeTop> top = build_top(*arena_, std::move(branches));
+  if (!top) return false;
+  roots_.push_back(top->root);
+  tops_.push_back(std::move(top->block));
+  return true;
+}
+
+uint32_t MergedTree::region_at(const SceneMap::Tree& tree, uint32_t target) const {
+  const uint32_t item = target - SceneMap::kToSite;
+  return &tree == map_.trees_.data() ? item : map_.regions_[tree.first_region + item];
+}
+
+// The largest subtrees of the map that have no merged region in them.
+std::vector<Branch> MergedTree::unmerged_branches(const SceneMap::Tree& tree) const {
+  std::vector<Branch> branches;
+  std::vector<bool> has_merged(tree.node_count);
+  for (uint32_t index = tree.node_count; index-- > 0;) {
+    const uint32_t place = tree.first_node + index;
+    const BvhNode& node = map_.nodes_[place];
+    const uint64_t unmerged = bits_where(node.lane_mask(), [&](int lane) {
+      const uint32_t target = map_.targets_[place].of_lane[lane];
+      if (target >= SceneMap::kToSite) return !has(region_at(tree, target));
+      return target >= SceneMap::kToInstance || !has_merged[target - tree.first_node];
+    });
+    has_merged[index] = unmerged != node.lane_mask();
+    if (!has_merged[index] && index != 0) continue;
+    const auto links = std::bit_cast<std::array<MergedLink, 8>>(links_of_map_node(place));
+    for (const int lane : Bits(unmerged)) branches.push_back({node.box(lane), links[lane]});
+  }
+  return branches;
+}
+
+}  // namespace ferry

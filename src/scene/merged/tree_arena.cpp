@@ -1,0 +1,71 @@
+#include "scene/merged/tree_arena.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "base/error.h"
+
+namespace ferry {
+
+TreeArena::Block::Block(Block&& other) noexcept
+    : arena_(other.arena_),
+      first_line_(other.first_line_),
+      lines_(std::exchange(other.lines_, 0)),
+      lines_taken_(other.lines_taken_) {}
+
+TreeArena::Block::~Block() {
+  if (lines_ == 0) return;
+  const std::lock_guard lock(arena_->mutex_);
+  arena_->add_free(first_line_, lines_);
+}
+
+void TreeArena::Block::take_lines(uint64_t lines) {
+  lines_taken_ += lines;
+  FERRY_ASSERT(lines_taken_ <= lines_);
+}
+
+TreeArena::TreeArena(uint64_t most_bytes, MayTake may_take)
+    : most_bytes_(clamp<uint64_t>(most_bytes, 1, MergedLink::kMostArenaBytes)),
+      may_take_(std::move(may_take)),
+      memory_(most_bytes_) {}
+
+std::optional<TreeArena::Block> TreeArena::allocate(uint64_t bytes) {
+  const uint64_t lines = divide_up(bytes, MergedLink::kLineBytes);
+  if (lines == 0) return Block(*this, 0, 0);
+  const std::lock_guard lock(mutex_);
+  auto found = std::ranges::find_if(free_, [&](const auto& range) { return range.second >= lines; });
+  if (found == free_.end()) {
+    if (!grow(lines)) return std::nullopt;
+    found = std::prev(free_.end());
+  }
+  const auto [first_line, free_lines] = *found;
+  free_.erase(found);
+  if (free_lines > lines) free_[first_line + lines] = free_lines - lines;
+  return Block(*this, first_line, lines);
+}
+
+// Makes the last free range this long.
+bool TreeArena::grow(uint64_t lines) {
+  if (!free_.empty() && free_.rbegin()->first + free_.rbegin()->second == end_line_)
+    lines -= free_.rbegin()->second;
+  const uint64_t bytes = (end_line_ + lines) * MergedLink::kLineBytes;
+  if (bytes > most_bytes_ || !may_take_(memory_.resident_bytes_if_used_to(bytes))) return false;
+  add_free(end_line_, lines);
+  end_line_ += lines;
+  return true;
+}
+
+void TreeArena::add_free(uint64_t first_line, uint64_t lines) {
+  if (const auto next = free_.find(first_line + lines); next != free_.end()) {
+    lines += next->second;
+    free_.erase(next);
+  }
+  const auto added = free_.emplace(first_line, lines).first;
+  if (added == free_.begin()) return;
+  if (const auto before = std::prev(added); before->first + before->second == first_line) {
+    before->second += lines;
+    free_.erase(added);
+  }
+}
+
+}  // namespace ferry
