@@ -1,7 +1,7 @@
 #pragma once
 
 #include "render/film.h"
-#include "render/ray_caster.h"
+#include "render/scene_caster.h"
 #include "render/shade.h"
 #include "scene/page_cache.h"
 #include "scene/region_cache.h"
@@ -11,6 +11,7 @@ namespace ferry {
 struct TraceCounts {
   uint64_t paths = 0;
   uint64_t rays = 0;  // Shadow rays too.
+  uint64_t merged_rays = 0;  // Those that the merged tree answered alone.
   uint64_t texture_bytes = 0;
   std::vector<uint64_t> region_visits;
 
@@ -18,7 +19,7 @@ struct TraceCounts {
 };
 
 // Follows whole paths on one thread, and waits for whatever they need to be read from disk.
-class LocalTracer final : private ShadingSource, private RegionGate {
+class LocalTracer final : private ShadingSource, private RegionGate, private RegionFinder {
  public:
   LocalTracer(const Frame& frame, const BlobSource& blobs, RegionCache& regions, PageCache& pages);
 
@@ -36,6 +37,8 @@ class LocalTracer final : private ShadingSource, private RegionGate {
   void read(std::span<TexelRead> reads) override;
   Texels read_from_disk(const TexelRead& read);
   const ResidentRegion* enter(uint32_t region) override;
+  const ResidentRegion* find(uint32_t region) override;
+  void report_visits();
   void trace(uint32_t first, uint32_t end, TileSums& tile);
   void run_wave(TileSums& tile);
   void extend_paths(TileSums& tile);
@@ -45,9 +48,11 @@ class LocalTracer final : private ShadingSource, private RegionGate {
   const Frame& frame_;
 
   const BlobSource& blobs_;
+  RegionCache& cache_;
   RegionCache::Reader regions_;
   PageCache& pages_;
-  RayCaster caster_;
+  VisitCounter visits_;
+  SceneCaster caster_;
   Shader shader_;
   std::vector<PathRay> paths_;
   std::vector<ShadowRay> shadows_;

@@ -20,7 +20,9 @@ RayCaster::RayCaster(const SceneMap& map, RegionCache::Reader& regions, RegionGa
       slots_(new Slot[kSlots]),
       candidates_(new Candidate[kSlots * kMaxLeafItems]) {}
 
-[[gnu::flatten]] void RayCaster::cast(std::span<Cast> casts, std::span<Cast> more) {
+[[gnu::flatten]] void RayCaster::cast(std::span<Cast> casts, std::span<Cast> more,
+ const MergedTree* merged) {
+  merged_ = merged;
   stages_ = {};
   const size_t count = casts.size() + more.size();
   for (size_t next = 0; next < count || stages_.in_use() != 0;) {
@@ -115,6 +117,10 @@ RayCaster::Slots RayCaster::enter_sites() {
     stages_.at_site &= ~bit(place);
     Slot& slot = slots_[place];
     const SceneMap::Location location = map_.locate(slot.site);
+    if (slot.cast->skips_merged && merged_->has(location.region)) {
+      stages_.choosing |= bit(place);
+      continue;
+    }
     slot.instance = location.instance;
     slot.region = gate_.enter(location.region);
     if (slot.region != nullptr) {

@@ -2,6 +2,7 @@
 
 #include "render/site_search.h"
 #include "scene/itinerary.h"
+#include "scene/merged/merged_tree.h"
 #include "scene/region_cache.h"
 
 namespace ferry {
@@ -16,12 +17,17 @@ struct Cast {
     return {shadow.ray, {.distance = shadow.distance}, cursor, Goal::kAnyHit};
   }
 
+  // Nothing has been searched yet.
+  bool is_fresh() const { return cursor.site == kNoSite && hit.site == kNoSite; }
+
   Ray ray;
   Hit hit;
   // Before: where to take the search up, or nowhere to begin it. After: where it had to stop, or
   // nowhere if it is complete.
   Cursor cursor;
   Goal goal;
+  // The regions of a merged tree have been searched, and `hit` is the best in them.
+  bool skips_merged = false;
 };
 
 // Gives a RayCaster its regions. It is asked once for each visit.
@@ -44,7 +50,8 @@ class RayCaster {
   // Throws Failure if a cursor is not on its ray's way, and whatever reading a region throws. The
   // casts are then in no useful state, but the caster is.
   // The last few rays of a call are the dearest, so give it all that there are.
-  void cast(std::span<Cast> casts, std::span<Cast> more = {});
+  // `merged` is the tree that `Cast::skips_merged` speaks of.
+  void cast(std::span<Cast> casts, std::span<Cast> more = {}, const MergedTree* merged = nullptr);
 
  private:
   using Slots = uint64_t;  // A bit for each.
@@ -98,6 +105,7 @@ class RayCaster {
   const SceneMap& map_;
   RegionCache::Reader& regions_;
   RegionGate& gate_;
+  const MergedTree* merged_ = nullptr;
   Stages stages_;
   std::unique_ptr<Slot[]> slots_;
   std::unique_ptr<Candidate[]> candidates_;

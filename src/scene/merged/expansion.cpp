@@ -1,5 +1,7 @@
 #include "scene/merged/expansion.h"
 
+#include "scene/leaf_triangles.h"
+
 namespace ferry {
 namespace {
 

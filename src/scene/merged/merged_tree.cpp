@@ -42,7 +42,7 @@ std::shared_ptr<const MergedTree> MergedTree::build(const SceneMap& map,
 
 // `branches` are those of the merged regions of one of the map's trees.
 bool MergedTree::add_root(const SceneMap::Tree& tree, std::vector<Branch> branches) {
-  if (branches.empty() && tree.node_count > 0) {
+  if (branches.empty() && tree.node_count > 0 && !roots_.empty()) {
     roots_.push_back(MergedLink::to(MergedLink::kMapNode, tree.first_node));
     return true;
   }

@@ -5,7 +5,7 @@
 #include <mutex>
 #include <optional>
 
-#include "base/reserved_array.h"
+#include "base/system/reserved_array.h"
 #include "scene/merged/merged_nodes.h"
 
 namespace ferry {

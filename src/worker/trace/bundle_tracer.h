@@ -6,7 +6,7 @@
 #include "worker/textures/parked_hit.h"
 #include "worker/trace/bundle.h"
 #include "worker/trace/trace_outbox.h"
-#include "worker/trace/visit_counter.h"
+#include "scene/visit_counter.h"
 #include "worker/trace/waves.h"
 
 namespace ferry {

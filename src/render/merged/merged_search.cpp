@@ -1,0 +1,23 @@
+#include "render/merged/merged_search.h"
+
+namespace ferry {
+
+// Whether a triangle that is tied with the hit so far, or has a cut-out, becomes the hit.
+bool MergedSearch::passes_close_look(const MergedTriangle& triangle, bool is_tied,
+                                     const MergedTree& tree, RegionFinder& regions) {
+  if (is_tied && (goal_ == Goal::kAnyHit || !has_hit())) return false;
+  const MergedTriangle::Location location = triangle.locate(tree, regions);
+  const MergedTriangle::Location rival = is_tied ? best_.locate(tree, regions) : location;
+  if (location.resident == nullptr || rival.resident == nullptr) {
+    has_failed_ = true;
+    stop();
+    return false;
+  }
+  const TriangleId id = location.id();
+  if (is_tied && id >= rival.id()) return false;
+  return (triangle.leaf->cut_outs >> triangle.lane & 1) == 0 ||
+         !is_cut_out(*location.resident, *location.geometry, location.triangle(), id, cast_->ray,
+                     ray_.ray);
+}
+
+}  // namespace ferry

@@ -1,0 +1,186 @@
+#pragma once
+
+#include "render/ray_caster.h"
+#include "scene/merged/merged_tree.h"
+#include "scene/merged/region_finder.h"
+
+namespace ferry {
+
+// A triangle of a merged tree. Its id takes several reads of its region to work out, so that is
+// left until it is needed: for a tie, for a cut-out, and for the final hit.
+struct MergedTriangle {
+  static constexpr MergedLink kInWorld = {0};
+
+  // Where it lies in memory, and its hit, which lacks the id and the distance.
+  struct Location {
+    const RegionTriangle& triangle() const { return geometry->triangles[hit.triangle]; }
+    TriangleId id() const {
+      return triangle_id(instance_id, geometry->surfaces[triangle().surface].mesh, triangle().index);
+    }
+
+    const ResidentRegion* resident;  // Null if its region is no longer in memory.
+    const Region* geometry;
+    uint64_t instance_id;
+    Hit hit;
+  };
+
+  Location locate(const MergedTree& tree, RegionFinder& regions) const;
+
+  const MergedLeaf* leaf;
+  uint32_t lane;
+  MergedLink instance;
+};
+
+// One ray's search of a merged tree, in steps, so that a caller can interleave rays. It is to the
+// tree what SiteSearch is to a site, and it finds the same hits.
+class alignas(64) MergedSearch {
+ public:
+  // Not `= default`, which would have the stack cleared.
+  MergedSearch() {}  // NOLINT(modernize-use-equals-default)
+
+  // The cast must have no cursor and no hit. The first thing to visit is the root.
+  void start(Cast& cast, MergedLink root);
+
+  MergedLink at() const { return at_; }
+  MergedLink advance() { return at_ = {walk_.pop().bits}; }
+
+  void open(const MergedNode& node) { walk_.open(cross_children(node, ray_.slab, limit_)); }
+  void open_map_node(const MergedTree& tree) {
+    walk_.open(tree.cross_map_node(at_, ray_.slab, limit_));
+  }
+  void enter_instance(const Instance& instance, MergedLink root);
+  void leave_instance();
+  void note_unmerged();
+
+  // A bit for each of the leaf's triangles that passes.
+  uint32_t test_edges(const MergedLeaf& leaf) const {
+    return _bzhi_u32(pass_edges(ray_, leaf.corners[0], leaf.corners[1], leaf.corners[2]),
+                     leaf.count);
+  }
+  // Of a triangle that passed. It is zero if the ray misses the triangle's own box.
+  float distance_to(const CornerLanes& corners) const;
+  bool is_in_reach(float distance) const { return (int{distance > 0} & int{distance <= limit_}) != 0; }
+  void offer(const MergedLeaf& leaf, uint32_t lane, float distance, const MergedTree& tree,
+             RegionFinder& regions);
+
+  // The rest are for when the search has ended.
+  Cast& cast() const { return *cast_; }
+  // It needed a region that is no longer in memory, and what it found means nothing.
+  bool has_failed() const { return has_failed_; }
+  bool has_hit() const { return best_.leaf != nullptr; }
+  const MergedTriangle& best() const { return best_; }
+  float distance() const { return distance_; }
+  bool may_hit_unmerged() const { return unmerged_entry_ <= min(distance_, kFarthest); }
+
+ private:
+  static constexpr float kFarthest = std::numeric_limits<float>::max();
+
+  bool passes_close_look(const MergedTriangle& triangle, bool is_tied, const MergedTree& tree,
+                         RegionFinder& regions);
+  void stop();
+
+  TriangleRay ray_;  // In the space of the instance that it is in, if any.
+  float limit_;      // The hit's distance, as that space must see it.
+  MergedLink at_;
+  float distance_;
+  float unmerged_entry_;
+  Interval inside_;
+  MergedLink instance_;
+  Goal goal_;
+  bool has_failed_;
+  MergedTriangle best_;
+  Cast* cast_;
+  BvhWalk walk_;
+  TriangleRay world_ray_;  // While it is in an instance.
+};
+
+inline void MergedSearch::start(Cast& cast, MergedLink root) {
+  cast_ = &cast;
+  ray_.aim(cast.ray);
+  limit_ = distance_ = cast.hit.distance;
+  at_ = root;
+  unmerged_entry_ = kInfinity;
+  inside_ = {0, kInfinity};
+  instance_ = MergedTriangle::kInWorld;
+  goal_ = cast.goal;
+  has_failed_ = false;
+  best_.leaf = nullptr;
+  walk_.clear();
+  walk_.push({MergedLink::kEnd});
+}
+
+inline void MergedSearch::enter_instance(const Instance& instance, MergedLink root) {
+  const Interval inside = ray_.slab.cross(instance.bounds);
+  if (inside.near > min(inside.far, distance_)) return;
+  world_ray_ = ray_;
+  ray_.aim(instance.in_object_space(world_ray_.ray));
+  inside_ = inside;
+  instance_ = at_;
+  limit_ = inside.unclamped_limit(distance_);
+  walk_.push({MergedLink::kEndOfInstance});
+  walk_.push({root.bits});
+}
+
+inline void MergedSearch::leave_instance() {
+  ray_ = world_ray_;
+  inside_ = {0, kInfinity};
+  instance_ = MergedTriangle::kInWorld;
+  limit_ = distance_;
+}
+
+inline void MergedSearch::note_unmerged() {
+  unmerged_entry_ = min(unmerged_entry_, min(kFarthest, inside_.clamp(walk_.last_entry())));
+}
+
+inline float MergedSearch::distance_to(const CornerLanes& corners) const {
+  const Interval own_box = cross_own_box(ray_, corners);
+  const float distance = hit_distance(ray_, corners, own_box);
+  return float_of_bits(bits_of(distance) & -uint32_t{own_box.near <= own_box.far});
+}
+
+inline void MergedSearch::offer(const MergedLeaf& leaf, uint32_t lane, float distance,
+                                const MergedTree& tree, RegionFinder& regions) {
+  distance = inside_.clamp(distance);
+  const MergedTriangle triangle{&leaf, lane, instance_};
+  if (distance >= distance_ || (leaf.cut_outs >> lane & 1) != 0) [[unlikely]] {
+    if (distance > distance_) return;
+    if (!passes_close_look(triangle, distance == distance_, tree, regions)) return;
+  }
+  best_ = triangle;
+  distance_ = distance;
+  if (goal_ == Goal::kAnyHit) return stop();
+  // The limit is never less than the distance, so it serves outside the instance as well.
+  limit_ = inside_.unclamped_limit(distance);
+  walk_.cut_at(limit_);
+}
+
+inline void MergedSearch::stop() {
+  walk_.clear();
+  walk_.push({MergedLink::kEnd});
+}
+
+inline MergedTriangle::Location MergedTriangle::locate(const MergedTree& tree,
+                                                       RegionFinder& regions) const {
+  Location location{.hit = {.site = leaf->region, .triangle = leaf->first_triangle + lane}};
+  if (instance.kind() == MergedLink::kInstance) {
+    const MergedInstance& own = tree.arena().at<MergedInstance>(instance);
+    location.resident = regions.find(own.region);
+    if (location.resident == nullptr) return location;
+    location.geometry = &location.resident->prototype(own.instance.prototype);
+    location.instance_id = own.instance.id;
+    location.hit.site = own.region;
+    location.hit.instance = own.place;
+    return location;
+  }
+  location.resident = regions.find(leaf->region);
+  if (location.resident == nullptr) return location;
+  location.geometry = &location.resident->geometry();
+  if (instance.kind() == MergedLink::kMapInstance) {
+    const MergedTree::PlacedRoot placed = tree.map_instance(instance);
+    location.instance_id = placed.instance.id;
+    location.hit.site = placed.first_site + tree.place_in_prototype(leaf->region);
+  }
+  return location;
+}
+
+}  // namespace ferry

@@ -1,0 +1,46 @@
+#pragma once
+
+#include "render/merged/merged_caster.h"
+#include "scene/merged/merged_tree_cache.h"
+
+namespace ferry {
+
+// Casts one thread's rays: through the scene's merged tree where that pays, and along their
+// itineraries for whatever the tree cannot answer. Every final hit is the one that RayCaster alone
+// would find.
+class SceneCaster {
+ public:
+  // The gate counts the visits that it is asked about. Visits to merged regions do not pass through
+  // it, so this adds an estimate of those to `visits`.
+  SceneCaster(const SceneMap& map, RegionCache::Reader& regions, RegionGate& gate,
+              RegionFinder& finder, VisitCounter& visits);
+
+  // As RayCaster::cast.
+  void cast(std::span<Cast> casts, std::span<Cast> more = {});
+
+  // The tree for the casts that follow, which it keeps in memory. Null for none.
+  void set_tree(std::shared_ptr<const MergedTree> tree) { tree_ = std::move(tree); }
+  // How many rays the tree has answered alone, since this was last called.
+  uint64_t take_merged_rays() { return std::exchange(merged_rays_, 0); }
+
+ private:
+  bool should_use_tree();
+  void finish_on_itineraries();
+  void sample_visits();
+
+  const SceneMap& map_;
+  VisitCounter& visits_;
+  RayCaster plain_;
+  MergedCaster merged_;
+  Itinerary itinerary_;
+  std::shared_ptr<const MergedTree> tree_;
+
+  std::vector<Cast*> fresh_;
+  std::vector<Cast*> unfinished_;
+  std::vector<Cast> copies_;  // Of those, side by side.
+  size_t next_sampled_ = 0;   // Counted from the start of `fresh_`.
+  uint32_t calls_to_bypass_ = 0;
+  uint64_t merged_rays_ = 0;
+};
+
+}  // namespace ferry
