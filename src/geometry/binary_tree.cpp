@@ -15,8 +15,10 @@ constexpr int kHeuristicDepth = kMaxBvhDepth - 30;
 constexpr float kWorthwhile = 0.9f;
 
 struct Bounds {
-  __m128 lower = _mm_set1_ps(kInfinity);
-  __m128 upper = _mm_set1_ps(-kInfinity);
+  static Bounds none() { return {_mm_set1_ps(kInfinity), _mm_set1_ps(-kInfinity)}; }
+
+  __m128 lower;
+  __m128 upper;
 
   void add(const Bounds& other) {
     lower = _mm_min_ps(lower, other.lower);
@@ -82,8 +84,8 @@ class Builder {
     const uint32_t first = tree_.nodes[index].first_item;
     const uint32_t count = tree_.nodes[index].item_count;
     const std::span<const Bounds> items(items_.data() + first, count);
-    Bounds bounds;
-    Bounds centers;
+    Bounds bounds = Bounds::none();
+    Bounds centers = Bounds::none();
     for (const Bounds& item : items) {
       bounds.add(item);
       centers.add({item.doubled_center(), item.doubled_center()});
@@ -128,8 +130,15 @@ class Builder {
 
   template <typename Weight>
   static Split best_split(std::span<const Bounds> items, const Binning& binning, Weight weight) {
+    // Most nodes are small and use only a few bins, so only those are cleared.
     std::array<std::array<Bounds, kMaxBins>, 3> bounds;
-    std::array<std::array<uint32_t, kMaxBins>, 3> counts{};
+    std::array<std::array<uint32_t, kMaxBins>, 3> counts;
+    for (int bin = 0; bin < binning.bins; ++bin) {
+      for (int axis = 0; axis < 3; ++axis) {
+        bounds[axis][bin] = Bounds::none();
+        counts[axis][bin] = 0;
+      }
+    }
     for (const Bounds& item : items) {
       const std::array<int, 4> bin = binning.of(item);
       for (int axis = 0; axis < 3; ++axis) {
@@ -140,12 +149,12 @@ class Builder {
     Split best;
     for (int axis = 0; axis < 3; ++axis) {
       std::array<float, kMaxBins> right_areas;
-      Bounds right;
+      Bounds right = Bounds::none();
       for (int bin = binning.bins - 1; bin > 0; --bin) {
         right.add(bounds[axis][bin]);
         right_areas[bin] = right.half_area();
       }
-      Bounds left;
+      Bounds left = Bounds::none();
       uint32_t on_left = 0;
       for (int bin = 1; bin < binning.bins; ++bin) {
         if (counts[axis][bin - 1] == 0) continue;

@@ -18,10 +18,14 @@ struct TraceCounts {
   void add(const TraceCounts& other);
 };
 
+// Whether hot regions are merged into one tree. That changes the speed, and never a pixel.
+enum class Merging : uint8_t { kOff, kOn };
+
 // Follows whole paths on one thread, and waits for whatever they need to be read from disk.
 class LocalTracer final : private ShadingSource, private RegionGate, private RegionFinder {
  public:
-  LocalTracer(const Frame& frame, const BlobSource& blobs, RegionCache& regions, PageCache& pages);
+  LocalTracer(const Frame& frame, const BlobSource& blobs, RegionCache& regions, PageCache& pages,
+ Merging merging = Merging::kOff);
 
   // Adds samples [first, end) of each of the tile's pixels, to those before them.
   void add_samples(uint32_t first, uint32_t end, TileSums& tile);
@@ -61,6 +65,8 @@ class LocalTracer final : private ShadingSource, private RegionGate, private Reg
   std::vector<Landing> landings_;
   TraceCounts counts_;
   size_t paths_at_once_;
+  const Merging merging_;
+  uint64_t waves_ = 0;
 };
 
 }  // namespace ferry

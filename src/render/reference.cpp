@@ -24,7 +24,8 @@ struct Budgets {
 };
 
 // However little is left, the render goes on: a cache that is too small only costs time.
-Budgets share_memory(const SceneIndex& scene, uint64_t memory) {
+Budgets share_memory(const SceneIndex& scene, const ReferenceOptions& options) {
+  const uint64_t memory = options.memory;
   // The program, the frame and the image are resident by now.
   const uint64_t fixed = resident_bytes() + kUncountedMemory;
   // A fifth is slack, for regions that threads still hold and for the allocator.
@@ -32,7 +33,11 @@ Budgets share_memory(const SceneIndex& scene, uint64_t memory) {
   // Small pages take whole slots.
   const uint64_t all_pages = scene.texture_bytes() * 2 + scene.assets().size() * 16 * kMaxPageBytes;
   const uint64_t regions = min(scene.geometry_bytes(), caches - min(all_pages, caches / 4));
-  return {regions, min(all_pages, caches - regions)};
+  // A merged tree borrows from the regions' budget, and may take half of what they leave of it.
+  const uint64_t for_tree =
+      options.merging == Merging::kOn ? min(4 * regions, (caches - regions) / 2) : 0;
+  const uint64_t pages = min(all_pages, max(caches - regions - for_tree, caches / 4));
+  return {max(regions, caches - pages), pages};
 }
 
 double loading_seconds() {
@@ -50,10 +55,10 @@ uint32_t tile_side(uint32_t samples) {
 }  // namespace
 
 void Reference::make_caches(const SceneIndex& scene) {
-  const Budgets budgets = share_memory(scene, options_.memory);
+  const Budgets budgets = share_memory(scene, options_);
   regions_.emplace(scene, blobs_, budgets.regions);
   pages_.emplace(budgets.pages);
-  if (!options_.preload || budgets.regions != scene.geometry_bytes()) return;
+  if (!options_.preload || budgets.regions < scene.geometry_bytes()) return;
   tbb::enumerable_thread_specific<RegionCache::Reader> readers(std::ref(*regions_));
   tbb::parallel_for(size_t{0}, scene.regions().size(),
                     [&](size_t region) { readers.local().get(region); });
@@ -71,7 +76,7 @@ ReferenceResult Reference::render(const Frame& frame, const OnTile& on_tile) {
 
   const TileGrid grid(shot.window(), tile_side(shot.samples));
   tbb::enumerable_thread_specific<LocalTracer> tracers(std::cref(frame), std::cref(blobs_),
-                                                       std::ref(*regions_), std::ref(*pages_));
+                                                       std::ref(*regions_), std::ref(*pages_), options_.merging);
   // Tiles are taken in order, so that the threads work near each other and want the same regions.
   std::atomic<uint32_t> next_tile = 0;
   std::atomic<uint64_t> paths_done = 0;

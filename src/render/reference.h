@@ -9,6 +9,7 @@ namespace ferry {
 struct ReferenceOptions {
   uint64_t memory = 0;   // For the frame, the image, and the regions and pages that are paged in.
   bool preload = false;  // Read all the geometry before the clock starts, if it fits.
+  Merging merging = Merging::kOff;
 };
 
 struct ReferenceResult {

@@ -10,10 +10,14 @@ namespace ferry {
 void RegionPool::set_budget(uint64_t budget) {
   const std::lock_guard lock(mutex_);
   budget_ = budget;
+  largest_budget_ = max(largest_budget_, budget);
   keep_to_budget();
 }
 
 void RegionPool::keep_to_budget() {
+  for (RegionCache* cache : caches_) {
+    if (bytes_ > budget_) cache->recall_loan();
+  }
   if (on_spare_) on_spare_(budget_ - min(budget_, bytes_));
   if (bytes_ > budget_) evict();
 }
@@ -73,6 +77,7 @@ RegionCache::RegionCache(const SceneIndex& scene, const BlobSource& blobs,
 RegionCache::~RegionCache() {
   const std::lock_guard lock(pool_->mutex_);
   std::erase(pool_->caches_, this);
+  recall_loan();
   for (uint32_t region = 0; region < entries_.size(); ++region) {
     if (std::exchange(entries_[region].region, nullptr)) account(region, -1);
   }
@@ -81,6 +86,49 @@ RegionCache::~RegionCache() {
 bool RegionCache::is_cold() const {
   const std::lock_guard lock(pool_->mutex_);
   return last_use_ <= pool_->evicted_through_;
+}
+
+std::shared_ptr<MergedTreeCache> RegionCache::merged_trees() {
+  const std::lock_guard lock(pool_->mutex_);
+  if (!merged_trees_) {
+    merged_trees_ = std::make_shared<MergedTreeCache>(
+        scene_, pool_->largest_budget_ / 2, [this, generation = tree_generation_](uint64_t bytes) {
+          return lend_to_trees(generation, bytes);
+        });
+  }
+  return merged_trees_;
+}
+
+void RegionCache::drop_merged_trees() {
+  const std::lock_guard lock(pool_->mutex_);
+  recall_loan();
+}
+
+// Trees may have half of what the regions leave, so that the regions can grow for a while before the
+// loan is recalled. The last eighth does not count: a pool that is paging has up to that much free.
+bool RegionCache::lend_to_trees(uint64_t generation, uint64_t bytes) {
+  RegionPool& pool = *pool_;
+  const std::lock_guard lock(pool.mutex_);
+  const uint64_t more = bytes - tree_bytes_;
+  const uint64_t region_bytes = pool.bytes_ - pool.tree_bytes_;
+  if (generation != tree_generation_ ||
+      region_bytes + 2 * (pool.tree_bytes_ + more) > pool.budget_ - pool.budget_ / 8) {
+    return false;
+  }
+  tree_bytes_ += more;
+  pool.tree_bytes_ += more;
+  pool.bytes_ += more;
+  pool.keep_to_budget();
+  return true;
+}
+
+void RegionCache::recall_loan() {
+  if (tree_bytes_ == 0) return;
+  pool_->bytes_ -= tree_bytes_;
+  pool_->tree_bytes_ -= tree_bytes_;
+  tree_bytes_ = 0;
+  ++tree_generation_;
+  merged_trees_.reset();
 }
 
 std::shared_ptr<const ResidentRegion> RegionCache::find(uint32_t region) {

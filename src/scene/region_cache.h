@@ -6,6 +6,7 @@
 #include <unordered_map>
 
 #include "scene/blobs.h"
+#include "scene/merged/merged_tree_cache.h"
 #include "scene/resident_region.h"
 #include "scene/scene_index.h"
 
@@ -14,14 +15,15 @@ namespace ferry {
 class RegionCache;
 
 // One budget for the regions of any number of scenes. The least recently used go first, whichever
-// scene they are of. Safe on any thread.
+// scene they are of. Merged trees borrow from what the regions leave, and are dropped before any
+// region is. Safe on any thread.
 class RegionPool {
  public:
   // It is told how much of the budget is unused whenever that changes, on any thread.
   using OnSpare = std::function<void(uint64_t bytes)>;
 
   explicit RegionPool(uint64_t budget, OnSpare on_spare = {})
-      : on_spare_(std::move(on_spare)), budget_(budget) {}
+      : on_spare_(std::move(on_spare)), budget_(budget), largest_budget_(budget) {}
 
   void set_budget(uint64_t budget);
 
@@ -36,7 +38,9 @@ class RegionPool {
   std::mutex mutex_;
   std::vector<RegionCache*> caches_;
   uint64_t budget_;
+  uint64_t largest_budget_;
   uint64_t bytes_ = 0;
+  uint64_t tree_bytes_ = 0;  // The part of `bytes_` that trees have borrowed.
   uint64_t uses_ = 0;
   uint64_t evicted_through_ = 0;  // The latest use of any region that has been evicted.
 };
@@ -85,6 +89,11 @@ class RegionCache {
   // The pool has evicted everything that is as old as this cache's last use.
   bool is_cold() const;
 
+  // The scene's merged tree, and what it has learnt. When regions need the memory, this cache lets
+  // go of it and starts a new one, so a thread must keep it and its trees only for a moment.
+  std::shared_ptr<MergedTreeCache> merged_trees();
+  void drop_merged_trees();
+
   using Read = std::function<Bytes(const BlobId&)>;
   // A region that the caller keeps, outside the budget. It shares any companions that are in
   // memory.
@@ -106,6 +115,8 @@ class RegionCache {
   std::shared_ptr<const Companion> get_companion(uint32_t asset, const Read& read);
   Companion::Settle settling() const;
   void account(uint32_t region, int change);
+  bool lend_to_trees(uint64_t generation, uint64_t bytes);
+  void recall_loan();
 
   const SceneIndex& scene_;
   const BlobSource& blobs_;
@@ -115,6 +126,11 @@ class RegionCache {
   std::vector<uint32_t> companion_users_;
   uint64_t last_use_ = 0;
   std::atomic<uint64_t> evictions_ = 0;
+
+  // These three are guarded by the pool.
+  std::shared_ptr<MergedTreeCache> merged_trees_;
+  uint64_t tree_generation_ = 0;  // How many have been let go.
+  uint64_t tree_bytes_ = 0;
 
   std::mutex companions_mutex_;
   std::unordered_map<uint32_t, std::weak_ptr<const Companion>> companions_;

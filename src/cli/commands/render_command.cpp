@@ -34,6 +34,7 @@ struct RenderOptions {
   ThreadsOption threads;
   uint64_t memory = 0;
   bool preload = false;
+  bool no_merged_tree = false;
 };
 
 double seconds_since(Clock::time_point start) {
@@ -76,6 +77,7 @@ void write_stats(const ReferenceResult& result, double wall_seconds, const std::
   const nlohmann::ordered_json stats = {
       {"paths", result.counts.paths},
       {"rays", result.counts.rays},
+      {"merged_rays", result.counts.merged_rays},
       {"wall_s", wall_seconds},
       {"cpu_s", cpu_seconds_used()},
       {"tracing_s", result.tracing_seconds},
@@ -118,7 +120,8 @@ void render(const RenderOptions& options) {
   // The room that an evicted region leaves in one arena is of no use to the threads of another.
   mallopt(M_ARENA_MAX, 1);
   SettledBytes::allow_huge_pages(memory);
-  Reference reference(scene.folder(), {memory, options.preload});
+  const Merging merging = options.no_merged_tree ? Merging::kOff : Merging::kOn;
+  Reference reference(scene.folder(), {memory, options.preload, merging});
   for (const FrameNumber number : options.frames.frames()) {
     render_frame(options, scene.folder(), reference, number, start);
     start = Clock::now();
@@ -143,6 +146,8 @@ void add_render_command(CLI::App& program) {
                   "quarters of what there is)");
   command.add_flag("--preload", options->preload,
                    "Read all the geometry first, if it fits, so that tracing is timed alone");
+  command.add_flag("--no-merged-tree", options->no_merged_tree,
+                   "Do not merge hot regions into one tree: slower, but it takes less memory");
   command.add_option("--stats", options->stats, "Write counts and times here, as JSON")
       ->type_name("FILE");
   command.footer("The image is the same, bit for bit, for any --threads, --memory and machine.");

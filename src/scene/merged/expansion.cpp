@@ -104,7 +104,7 @@ class Expansion::Copier {
 
 std::shared_ptr<const Expansion> Expansion::make(TreeArena& arena, const Region& region,
                                                  uint32_t number, Prototypes prototypes) {
-  std::optional<TreeArena::Block> block = arena.allocate(expanded_bytes(region));
+  std::optional<TreeArena::Block> block = arena.allocate(expanded_bytes(region), TreeArena::Reserve::kLeave);
   if (!block) return nullptr;
   std::shared_ptr<Expansion> expansion(new Expansion(std::move(*block), std::move(prototypes)));
   Copier copier(arena, *expansion, region, number);

@@ -2,8 +2,6 @@
 
 #include <algorithm>
 
-#include "scene/merged/tree_top.h"
-
 namespace ferry {
 
 MergedTree::MergedTree(const SceneMap& map, std::shared_ptr<TreeArena> arena,
@@ -50,7 +48,7 @@ bool MergedTree::add_root(const SceneMap::Tree& tree, std::vector<Branch> branch
   std::optional<TreeTop> top = build_top(*arena_, std::move(branches));
   if (!top) return false;
   roots_.push_back(top->root);
-  tops_.push_back(std::move(top->block));
+  tops_.push_back(std::move(*top));
   return true;
 }
 

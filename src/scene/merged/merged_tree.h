@@ -1,6 +1,7 @@
 #pragma once
 
 #include "scene/merged/expansion.h"
+#include "scene/merged/tree_top.h"
 #include "scene/scene_map.h"
 
 namespace ferry {
@@ -69,7 +70,7 @@ class MergedTree {
   const std::vector<Member> members_;
   std::vector<uint32_t> places_;   // For each region.
   std::vector<MergedLink> roots_;  // For each of the map's trees.
-  std::vector<TreeArena::Block> tops_;
+  std::vector<TreeTop> tops_;
 };
 
 // It takes every site for unmerged, which is right wherever a top leads into the map.

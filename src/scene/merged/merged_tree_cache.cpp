@@ -1,19 +1,191 @@
 #include "scene/merged/merged_tree_cache.h"
+
+#include <algorithm>
+#include <utility>
+
 #include "base/lab.h"
-#include <time.h>
+#include "base/system/activity.h"
+#include "base/units.h"
+
 namespace ferry {
-MergedTreeCache::MergedTreeCache(const SceneIndex& scene, uint64_t most_bytes, TreeArena::MayTake may_take)
- : scene_(scene), arena_(std::make_shared<TreeArena>(most_bytes, may_take)), entries_(scene.regions().size()) {}
-std::shared_ptr<const MergedTree> MergedTreeCache::tree() const { return tree_; }
+namespace {
+
+// Prices are in visits to a region. See journal/merged-tree.md for where they come from.
+// One visit pays for expanding this many bytes of a blob.
+const float kBytesPerVisit = knob("BPV", 100);
+// Building the top takes this much for each of its branches.
+const double kPriceOfBranch = knob("POB", 10);
+// A region has one branch in the top for every so many recent visits, and a few in any case.
+const float kVisitsPerBranch = knob("VPB", 400);
+const uint32_t kLeastBranches = knob("LB", 8);
+// A visit to a merged region pays this share towards a top that suits the recent visits better.
+constexpr double kShareForBetterTop = 0.01;
+// All visits count half as much whenever they add up to this, which also bounds the top's size.
+constexpr double kMostRecentVisits = 32e6;
+// A region displaces only those that are this many times colder.
+constexpr float kLoyalty = 4;
+// One step expands about this much, so that its thread is soon back to its rays.
+constexpr uint64_t kBytesPerStep = 4 * kMegabyte;
+
+}  // namespace
+
+MergedTreeCache::MergedTreeCache(const SceneIndex& scene, uint64_t most_bytes,
+                                 TreeArena::MayTake may_take)
+    : scene_(scene),
+      arena_(std::make_shared<TreeArena>(most_bytes, std::move(may_take))),
+      entries_(scene.regions().size()) {}
+
+std::shared_ptr<const MergedTree> MergedTreeCache::tree() const {
+  const std::lock_guard lock(mutex_);
+  return tree_;
+}
+
 void MergedTreeCache::update(std::span<const RegionVisits> visits, RegionFinder& regions) {
-  if (tree_ || !knob("K", 0)) return;
-  std::vector<MergedTree::Member> members; Expansion::Prototypes all;
-  double t0 = clock();
-  for (uint32_t r = 0; r < entries_.size(); ++r) { auto* res = regions.find(r); Expansion::Prototypes p;
-    for (auto& i : res->geometry().instances) { auto& e = all[i.prototype]; if (!e) e = Expansion::make(*arena_, res->prototype(i.prototype), 0); p[i.prototype] = e; }
-    members.push_back({r, Expansion::make(*arena_, res->geometry(), r, p), uint32_t(knob("K", 0))}); }
-  double t1 = clock();
-  tree_ = MergedTree::build(scene_.map(), arena_, members);
-  fprintf(stderr, "expand %.3f top %.3f\n", (t1 - t0) / 1e6, (clock() - t1) / 1e6); (void)visits;
+  const ScopedActivity activity(Activity::kLoading);
+  std::unique_lock lock(mutex_);
+  note(visits);
+  const std::vector<uint32_t> due = claim_due(visits, regions);
+  lock.unlock();
+  for (const uint32_t region : due) expand(region, *regions.find(region));
+  lock.lock();
+  Members members = claim_rebuild();
+  lock.unlock();
+  if (!members.empty()) rebuild(std::move(members));
 }
+
+void MergedTreeCache::note(std::span<const RegionVisits> visits) {
+  for (const auto [region, count] : visits) {
+    Entry& entry = entries_[region];
+    entry.visits += static_cast<float>(count);
+    recent_visits_ += count;
+    if (!entry.expansion) continue;
+    rebuild_credit_ += count * (tree_ && tree_->has(region) ? kShareForBetterTop : 1);
+  }
+  if (recent_visits_ < kMostRecentVisits) return;
+  for (Entry& entry : entries_) entry.visits /= 2;
+  recent_visits_ /= 2;
+  least_worth_ = 0;
 }
+
+// The hottest of the regions just visited that have paid their price.
+std::vector<uint32_t> MergedTreeCache::claim_due(std::span<const RegionVisits> visits,
+                                                 RegionFinder& regions) {
+  std::vector<uint32_t> due;
+  const float least_worth = max(least_worth_, 1 / kBytesPerVisit);
+  for (const auto [region, count] : visits) {
+    const Entry& entry = entries_[region];
+    if (!entry.is_claimed && worth(region) >= least_worth && regions.find(region) != nullptr &&
+        entry.visits * kBytesPerVisit >= static_cast<float>(bytes_to_expand(region))) {
+      due.push_back(region);
+    }
+  }
+  std::ranges::stable_sort(due, std::greater(), [&](uint32_t region) { return worth(region); });
+  size_t claimed = 0;
+  for (uint64_t bytes = 0; claimed < due.size() && bytes < kBytesPerStep; ++claimed) {
+    entries_[due[claimed]].is_claimed = true;
+    bytes += bytes_to_expand(due[claimed]);
+  }
+  due.resize(claimed);
+  return due;
+}
+
+// Its own, and those of its prototypes that no other region has had expanded.
+uint64_t MergedTreeCache::bytes_to_expand(uint32_t region) const {
+  uint64_t bytes = scene_.regions()[region].bytes;
+  for (const uint32_t number : scene_.companions(region)) {
+    const Asset& asset = scene_.assets()[number].asset;
+    if (asset.kind != AssetKind::kPrototype) continue;
+    const auto found = prototypes_.find(asset.key);
+    if (found == prototypes_.end() || found->second.expired()) bytes += asset.bytes;
+  }
+  return bytes;
+}
+
+float MergedTreeCache::worth(uint32_t region) const {
+  return entries_[region].visits / static_cast<float>(scene_.regions()[region].bytes + 1);
+}
+
+void MergedTreeCache::expand(uint32_t region, const ResidentRegion& resident) {
+  Expansion::Prototypes prototypes;
+  const bool has_prototypes =
+      std::ranges::all_of(resident.geometry().instances, [&](const Instance& instance) {
+        std::shared_ptr<const Expansion>& expanded = prototypes[instance.prototype];
+        if (!expanded) expanded = prototype(instance.prototype, resident);
+        return expanded != nullptr;
+      });
+  std::shared_ptr<const Expansion> expansion;
+  if (has_prototypes)
+    expansion = Expansion::make(*arena_, resident.geometry(), region, std::move(prototypes));
+
+  const std::lock_guard lock(mutex_);
+  if (expansion) {
+    entries_[region].expansion = std::move(expansion);
+    expanded_.push_back(region);
+  } else {
+    entries_[region].is_claimed = false;
+    make_room_for(region);
+  }
+}
+
+// Null if the arena has no room. Two threads may expand one prototype at once, and then the second
+// throws its copy away.
+std::shared_ptr<const Expansion> MergedTreeCache::prototype(AssetKey key,
+                                                            const ResidentRegion& user) {
+  std::unique_lock lock(mutex_);
+  if (auto known = prototypes_[key].lock()) return known;
+  lock.unlock();
+  std::shared_ptr<const Expansion> made = Expansion::make(*arena_, user.prototype(key), 0);
+  lock.lock();
+  if (auto known = prototypes_[key].lock()) return known;
+  prototypes_[key] = made;
+  return made;
+}
+
+// Lets up to a quarter of the regions go, if they are much colder than this one. Their memory is
+// free only once the tree has been rebuilt, so until then nothing else is expanded.
+void MergedTreeCache::make_room_for(uint32_t region) {
+  if (least_worth_ == kInfinity) return;
+  std::ranges::stable_sort(expanded_, std::greater(), [&](uint32_t held) { return worth(held); });
+  const size_t before = expanded_.size();
+  const size_t least_kept = max<size_t>(before - divide_up<size_t>(before, 4), 1);
+  while (expanded_.size() > least_kept && worth(expanded_.back()) * kLoyalty < worth(region)) {
+    entries_[expanded_.back()] = {};
+    expanded_.pop_back();
+  }
+  if (expanded_.size() < before) {
+    least_worth_ = kInfinity;
+    rebuild_credit_ += entries_[region].visits;
+  } else {
+    least_worth_ = max(least_worth_, 2 * worth(region));
+  }
+}
+
+// Empty unless a new tree has been paid for.
+MergedTreeCache::Members MergedTreeCache::claim_rebuild() {
+  // Every rebuild also goes through the whole map, at about a visit for each region.
+  const double branches = recent_visits_ / kVisitsPerBranch + expanded_.size() * kLeastBranches;
+  const double price = branches * kPriceOfBranch + static_cast<double>(entries_.size());
+  if (is_rebuilding_ || expanded_.empty() || rebuild_credit_ < price) return {};
+  is_rebuilding_ = true;
+  Members members;
+  for (const uint32_t region : expanded_) {
+    const Entry& entry = entries_[region];
+    members.push_back({region, entry.expansion,
+                       kLeastBranches + static_cast<uint32_t>(entry.visits / kVisitsPerBranch)});
+  }
+  return members;
+}
+
+// If there is no room for the new top, the old tree goes too, which makes room for the next.
+void MergedTreeCache::rebuild(Members members) {
+  if (knob("V", 0)) { size_t b = 0, n = 0; for (auto& m : members) b += m.branches, n += scene_.regions()[m.region].bytes; fprintf(stderr, "rebuild %zu regions %zu MB %zu branches at %.2f\n", members.size(), n >> 20, b, clock() / 1e6); }
+  std::shared_ptr<const MergedTree> tree =
+      MergedTree::build(scene_.map(), arena_, std::move(members));
+  const std::lock_guard lock(mutex_);
+  tree_.swap(tree);
+  is_rebuilding_ = false;
+  rebuild_credit_ = 0;
+  least_worth_ = 0;
+}
+
+}  // namespace ferry

@@ -7,14 +7,14 @@
 
 namespace ferry {
 
-// Decides which of a scene's regions to merge, and keeps the newest tree over them. It is the
+// Decides which of a scene's regions to merge, and keeps the newest tree over them. This is the
 // rent-or-buy problem: a visit to an unmerged region is rent, and a region is merged once its
-// recent visits would have paid for that. So a short frame builds next to nothing, and a long one
-// spends on building only a part of what the tree saves. Time is counted in visits, so nothing is
-// forgotten between frames. When memory is short, hot regions displace cold ones.
+// recent visits would have paid for the work. So a short frame builds next to nothing, and a long
+// one spends on building only a part of what the tree saves. Time is counted in visits, so nothing
+// is forgotten between frames. When memory is short, hot regions displace cold ones.
 //
-// Safe on any thread. The threads that trace do the building, in small steps, and none waits for
-// another's step.
+// Safe on any thread. The threads that trace also do the building, in small steps, and none waits
+// for another's step.
 class MergedTreeCache {
  public:
   // The scene must outlive it and its trees.
@@ -27,21 +27,25 @@ class MergedTreeCache {
   void update(std::span<const RegionVisits> visits, RegionFinder& regions);
 
  private:
+  using Members = std::vector<MergedTree::Member>;
+
   struct Entry {
-    float visits = 0;  // Recent ones.
-    bool is_claimed = false;  // A thread is expanding it, or has.
+    float visits = 0;         // Recent ones.
+    bool is_claimed = false;  // A thread is expanding it, or has done so.
     std::shared_ptr<const Expansion> expansion;
   };
 
+  void expand(uint32_t region, const ResidentRegion& resident);
+  std::shared_ptr<const Expansion> prototype(AssetKey key, const ResidentRegion& user);
+  void rebuild(Members members);
+
+  // The mutex must be held for these.
   void note(std::span<const RegionVisits> visits);
   std::vector<uint32_t> claim_due(std::span<const RegionVisits> visits, RegionFinder& regions);
-  float worth(uint32_t region) const;
   uint64_t bytes_to_expand(uint32_t region) const;
-  void expand(uint32_t region, const ResidentRegion& resident);
-  std::shared_ptr<const Expansion> expand_prototype(AssetKey key, const Region& prototype);
+  float worth(uint32_t region) const;
   void make_room_for(uint32_t region);
-  std::optional<std::vector<MergedTree::Member>> claim_rebuild();
-  void rebuild(std::vector<MergedTree::Member> members);
+  Members claim_rebuild();
 
   const SceneIndex& scene_;
   const std::shared_ptr<TreeArena> arena_;
@@ -52,12 +56,9 @@ class MergedTreeCache {
   std::map<AssetKey, std::weak_ptr<const Expansion>> prototypes_;
   std::shared_ptr<const MergedTree> tree_;
   bool is_rebuilding_ = false;
-  uint64_t expanded_bytes_ = 0;
-  double visits_since_fading_ = 0;
-  double visits_since_rebuild_ = 0;
-  double rent_since_rebuild_ = 0;
-  double tree_branches_ = 0;
-  double visits_until_retry_ = 0;
+  float least_worth_ = 0;  // It is raised for a while when the arena is full.
+  double recent_visits_ = 0;
+  double rebuild_credit_ = 0;  // The visits that a new tree would have made cheaper.
 };
 
 }  // namespace ferry

@@ -17,6 +17,7 @@ TreeArena::Block::~Block() {
   if (lines_ == 0) return;
   const std::lock_guard lock(arena_->mutex_);
   arena_->add_free(first_line_, lines_);
+  arena_->used_lines_ -= lines_;
 }
 
 void TreeArena::Block::take_lines(uint64_t lines) {
@@ -29,29 +30,31 @@ TreeArena::TreeArena(uint64_t most_bytes, MayTake may_take)
       may_take_(std::move(may_take)),
       memory_(most_bytes_) {}
 
-std::optional<TreeArena::Block> TreeArena::allocate(uint64_t bytes) {
+std::optional<TreeArena::Block> TreeArena::allocate(uint64_t bytes, Reserve reserve) {
   const uint64_t lines = divide_up(bytes, MergedLink::kLineBytes);
   if (lines == 0) return Block(*this, 0, 0);
   const std::lock_guard lock(mutex_);
+  if (reserve == Reserve::kLeave && !grow_to((used_lines_ + lines) * 8 / 7)) return std::nullopt;
   auto found = std::ranges::find_if(free_, [&](const auto& range) { return range.second >= lines; });
   if (found == free_.end()) {
-    if (!grow(lines)) return std::nullopt;
+    const auto last = free_.rbegin();
+    const bool is_end_free = !free_.empty() && last->first + last->second == end_line_;
+    if (!grow_to((is_end_free ? last->first : end_line_) + lines)) return std::nullopt;
     found = std::prev(free_.end());
   }
   const auto [first_line, free_lines] = *found;
   free_.erase(found);
   if (free_lines > lines) free_[first_line + lines] = free_lines - lines;
+  used_lines_ += lines;
   return Block(*this, first_line, lines);
 }
 
-// Makes the last free range this long.
-bool TreeArena::grow(uint64_t lines) {
-  if (!free_.empty() && free_.rbegin()->first + free_.rbegin()->second == end_line_)
-    lines -= free_.rbegin()->second;
-  const uint64_t bytes = (end_line_ + lines) * MergedLink::kLineBytes;
+bool TreeArena::grow_to(uint64_t end_line) {
+  if (end_line <= end_line_) return true;
+  const uint64_t bytes = end_line * MergedLink::kLineBytes;
   if (bytes > most_bytes_ || !may_take_(memory_.resident_bytes_if_used_to(bytes))) return false;
-  add_free(end_line_, lines);
-  end_line_ += lines;
+  add_free(end_line_, end_line - end_line_);
+  end_line_ = end_line;
   return true;
 }
 

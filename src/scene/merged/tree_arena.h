@@ -58,8 +58,12 @@ class TreeArena {
 
   TreeArena(uint64_t most_bytes, MayTake may_take);
 
+  // Whether an allocation may use the last eighth of the arena. That is kept for the tops of trees,
+  // since a new top must be built before the old one can go.
+  enum class Reserve { kLeave, kUse };
+
   // Nothing if there is no room, and no more memory may be taken.
-  std::optional<Block> allocate(uint64_t bytes);
+  std::optional<Block> allocate(uint64_t bytes, Reserve reserve);
 
   char* start() const { return static_cast<char*>(memory_.start()); }
   template <typename Record>
@@ -68,7 +72,7 @@ class TreeArena {
   }
 
  private:
-  bool grow(uint64_t lines);
+  bool grow_to(uint64_t end_line);
   void add_free(uint64_t first_line, uint64_t lines);
 
   const uint64_t most_bytes_;
@@ -77,6 +81,7 @@ class TreeArena {
 
   std::mutex mutex_;
   uint64_t end_line_ = 0;
+  uint64_t used_lines_ = 0;
   std::map<uint64_t, uint64_t> free_;  // The number of lines, by the first. No two ranges touch.
 };
 

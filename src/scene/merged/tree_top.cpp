@@ -12,6 +12,9 @@ namespace {
 // A leaf is split where the parts have under this share of its area.
 const float kWorthSplitting = knob("WORTH", 0.6);
 
+// A top lies in small blocks, so that it fits in the holes that regions leave.
+constexpr size_t kNodesInBlock = 64;
+
 // Large triangles that share a leaf with small ones make most of its box empty.
 void split_leaf(const MergedLeaf& leaf, const Branch& whole, std::vector<Branch>& parts) {
   std::vector<Box> boxes;
@@ -101,22 +104,30 @@ std::optional<TreeTop> build_top(TreeArena& arena, std::vector<Branch> branches)
       if (!tree.nodes[child].is_leaf()) sources.push_back(child);
     }
   }
-  std::optional<TreeArena::Block> block = arena.allocate(sources.size() * sizeof(MergedNode));
-  if (!block) return std::nullopt;
-  const MergedLink root = block->take<MergedNode>(sources.size());
+  TreeTop top;
+  std::vector<MergedLink> links;
+  while (links.size() < sources.size()) {
+    const size_t count = min(sources.size() - links.size(), kNodesInBlock);
+    std::optional<TreeArena::Block> block =
+        arena.allocate(count * sizeof(MergedNode), TreeArena::Reserve::kUse);
+    if (!block) return std::nullopt;
+    for (size_t i = 0; i < count; ++i) links.push_back(block->take<MergedNode>());
+    top.blocks.push_back(std::move(*block));
+  }
+  top.root = links[0];
   size_t linked = 1;
   for (size_t place = 0; place < sources.size(); ++place) {
-    MergedNode& node = arena.at<MergedNode>(TreeArena::after<MergedNode>(root, place));
+    MergedNode& node = arena.at<MergedNode>(links[place]);
     node.clear();
     int lane = 0;
     for (const uint32_t index : collapse.children_of(sources[place])) {
       const BinaryTree::Node& child = tree.nodes[index];
       node.set_child(lane++, {child.box, child.is_leaf()
                                              ? branches[tree.order[child.first_item]].link
-                                             : TreeArena::after<MergedNode>(root, linked++)});
+                                             : links[linked++]});
     }
   }
-  return TreeTop{std::move(*block), root};
+  return top;
 }
 
 }  // namespace ferry

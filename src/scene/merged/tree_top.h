@@ -13,7 +13,7 @@ void open_branches(const TreeArena& arena, std::span<const Branch> roots, uint32
                    std::vector<Branch>& opened);
 
 struct TreeTop {
-  TreeArena::Block block;
+  std::vector<TreeArena::Block> blocks;
   MergedLink root;
 };
 
