@@ -5,9 +5,6 @@
 namespace ferry {
 namespace {
 
-// One ray in so many is followed through the map to count its visits. It is a prime, so that it
-// does not fall in step with a pixel's samples.
-const uint32_t kRaysPerSample = knob("SAMPLE", 127);
 // A ray that the tree cannot finish costs more than if it had never tried. After a call in which
 // over this share could not be finished, the next few go without the tree.
 const float kMostUnfinished = knob("MOST", 0.6);
@@ -17,7 +14,7 @@ constexpr uint32_t kCallsToBypass = 15;
 
 SceneCaster::SceneCaster(const SceneMap& map, RegionCache::Reader& regions, RegionGate& gate,
                          RegionFinder& finder, VisitCounter& visits)
-    : map_(map), visits_(visits), plain_(map, regions, gate), merged_(finder) {}
+    : plain_(map, regions, gate), merged_(finder, plain_.carried(), visits) {}
 
 void SceneCaster::cast(std::span<Cast> casts, std::span<Cast> more) {
   if (!should_use_tree()) return plain_.cast(casts, more);
@@ -33,7 +30,6 @@ void SceneCaster::cast(std::span<Cast> casts, std::span<Cast> more) {
   if (static_cast<float>(left) > kMostUnfinished * static_cast<float>(fresh_.size() + 16))
     calls_to_bypass_ = kCallsToBypass;
   finish_on_itineraries();
-  sample_visits();
 }
 
 bool SceneCaster::should_use_tree() {
@@ -50,19 +46,6 @@ void SceneCaster::finish_on_itineraries() {
     copies_[i].skips_merged = false;
     *unfinished_[i] = copies_[i];
   }
-}
-
-void SceneCaster::sample_visits() {
-  for (; next_sampled_ < fresh_.size(); next_sampled_ += kRaysPerSample) {
-    const Cast& cast = *fresh_[next_sampled_];
-    const TriangleRay ray(cast.ray);
-    itinerary_.start(map_, ray);
-    for (Site site; (site = itinerary_.next(cast.hit.distance)) != kNoSite;) {
-      const uint32_t region = map_.locate(site).region;
-      if (tree_->has(region)) visits_.count(region, kRaysPerSample);
-    }
-  }
-  next_sampled_ -= fresh_.size();
 }
 
 }  // namespace ferry

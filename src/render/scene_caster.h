@@ -15,8 +15,10 @@ class SceneCaster {
   SceneCaster(const SceneMap& map, RegionCache::Reader& regions, RegionGate& gate,
               RegionFinder& finder, VisitCounter& visits);
 
-  // As RayCaster::cast.
+  // These three are as RayCaster's.
   void cast(std::span<Cast> casts, std::span<Cast> more = {});
+  CarriedInstances& carried() { return plain_.carried(); }
+  Site next_site(const Cast& cast) const { return plain_.next_site(cast); }
 
   // The tree for the casts that follow, which it keeps in memory. Null for none.
   void set_tree(std::shared_ptr<const MergedTree> tree) { tree_ = std::move(tree); }
@@ -26,19 +28,14 @@ class SceneCaster {
  private:
   bool should_use_tree();
   void finish_on_itineraries();
-  void sample_visits();
 
-  const SceneMap& map_;
-  VisitCounter& visits_;
   RayCaster plain_;
   MergedCaster merged_;
-  Itinerary itinerary_;
   std::shared_ptr<const MergedTree> tree_;
 
   std::vector<Cast*> fresh_;
   std::vector<Cast*> unfinished_;
   std::vector<Cast> copies_;  // Of those, side by side.
-  size_t next_sampled_ = 0;   // Counted from the start of `fresh_`.
   uint32_t calls_to_bypass_ = 0;
   uint64_t merged_rays_ = 0;
 };

@@ -10,8 +10,8 @@ const Record& record_at(const char* records, MergedLink link) {
 
 }  // namespace
 
-MergedCaster::MergedCaster(RegionFinder& regions)
-    : regions_(regions), slots_(new MergedSearch[kSlots]) {}
+MergedCaster::MergedCaster(RegionFinder& regions, CarriedInstances& carried, VisitCounter& visits)
+    : regions_(regions), carried_(carried), visits_(visits), slots_(new MergedSearch[kSlots]) {}
 
 [[gnu::flatten]] void MergedCaster::cast(const MergedTree& tree, std::span<Cast* const> casts,
                                          std::vector<Cast*>& unfinished) {
@@ -32,6 +32,7 @@ MergedCaster::MergedCaster(RegionFinder& regions)
   while (next.at_node.size + next.at_leaf.size + next.elsewhere.size != 0) {
     std::swap(now, next);
     next.at_node.size = next.at_leaf.size = next.elsewhere.size = 0;
+    sample_visit(casts.size());
     for (MergedSearch* search : now.at_node.all())
       search->open(record_at<MergedNode>(records, search->at()));
     for (MergedSearch* search : now.at_node.all()) queue(*search, search->advance(), next);
@@ -91,18 +92,27 @@ void MergedCaster::test_leaves(std::span<MergedSearch* const> searches) {
   }
 }
 
+// The rays that pass through the first slot stand for those of all the slots.
+inline void MergedCaster::sample_visit(size_t rays) {
+  const MergedSearch& search = slots_[0];
+  if (search.at().kind() == MergedLink::kEnd) last_visited_ = kNoSite;
+  if (search.at().kind() != MergedLink::kLeaf) return;
+  const MergedTriangle any{&record_at<MergedLeaf>(records_, search.at()), 0, search.instance()};
+  const uint32_t region = any.region(*tree_);
+  if (region != last_visited_) visits_.count(region, min(rays, kSlots));
+  last_visited_ = region;
+}
+
 inline void MergedCaster::turn(MergedSearch& search) {
   const MergedLink link = search.at();
-  if (link.kind() == MergedLink::kInstance) {
-    const MergedInstance& own = record_at<MergedInstance>(records_, link);
-    search.enter_instance(own.instance, own.prototype);
+  if (link.is_in_arena()) {
+    const MergedInstance& placed = record_at<MergedInstance>(records_, link);
+    const bool is_cut = link.kind() == MergedLink::kCutInstance;
+    search.enter_instance(placed.instance, is_cut ? tree_->root(placed.map_tree) : placed.root);
   } else if (link.kind() == MergedLink::kEndOfInstance) {
     search.leave_instance();
   } else if (link.kind() == MergedLink::kMapNode) {
     search.open_map_node(*tree_);
-  } else if (link.kind() == MergedLink::kMapInstance) {
-    const MergedTree::PlacedRoot placed = tree_->map_instance(link);
-    search.enter_instance(placed.instance, placed.root);
   } else {
     search.note_unmerged();
   }
@@ -116,11 +126,11 @@ inline void MergedCaster::finish(const MergedSearch& search, std::vector<Cast*>&
     cast.hit.site = 0;  // Which site blocked it is of no interest.
     return;
   }
-  if (search.has_hit()) found_.push_back({&cast, search.best(), search.distance()});
-  if (search.may_hit_unmerged()) {
-    cast.skips_merged = true;
-    unfinished.push_back(&cast);
-  }
+  const bool is_unfinished = search.may_hit_unmerged_site() || search.may_hit_unmerged_part();
+  if (search.has_hit()) found_.push_back({&cast, search.best(), search.distance(), is_unfinished});
+  if (!is_unfinished) return;
+  cast.skips_merged = !search.may_hit_unmerged_part();
+  unfinished.push_back(&cast);
 }
 
 // In two passes, so that the reads of the triangles overlap.
@@ -129,15 +139,19 @@ void MergedCaster::name_hits(std::vector<Cast*>& unfinished) {
     found.location = found.triangle.locate(*tree_, regions_);
     if (found.location.resident != nullptr) prefetch(&found.location.triangle());
   }
-  for (const auto& [cast, triangle, distance, location] : found_) {
+  for (const auto& [cast, triangle, distance, is_unfinished, location] : found_) {
     if (location.resident == nullptr) {
-      if (!cast->skips_merged) unfinished.push_back(cast);
+      if (!is_unfinished) unfinished.push_back(cast);
       cast->skips_merged = false;
       continue;
     }
     cast->hit = location.hit;
     cast->hit.id = location.id();
     cast->hit.distance = distance;
+    if (triangle.instance.kind() == MergedLink::kCutInstance) {
+      cast->hit.instance =
+          carried_.add(record_at<MergedInstance>(records_, triangle.instance).instance.pose);
+    }
   }
 }
 

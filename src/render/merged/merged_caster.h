@@ -3,6 +3,7 @@
 #include <memory>
 
 #include "render/merged/merged_search.h"
+#include "scene/visit_counter.h"
 
 namespace ferry {
 
@@ -10,11 +11,12 @@ namespace ferry {
 // all the rays that need it, and what a ray needs next is fetched while the others take their turn.
 class MergedCaster {
  public:
-  explicit MergedCaster(RegionFinder& regions);
+  // The poses of hits in cut prototypes go into `carried`. It adds to `visits` an estimate of how
+  // often rays tested the triangles of each region.
+  MergedCaster(RegionFinder& regions, CarriedInstances& carried, VisitCounter& visits);
 
   // The casts must have no cursor and no hit. Those that RayCaster must finish are added to
-  // `unfinished`. Each of those is either untouched, or has its best hit among the merged regions
-  // and `skips_merged` set.
+  // `unfinished`, perhaps with a hit so far and with `skips_merged` set.
   void cast(const MergedTree& tree, std::span<Cast* const> casts, std::vector<Cast*>& unfinished);
 
  private:
@@ -40,16 +42,21 @@ class MergedCaster {
     Cast* cast;
     MergedTriangle triangle;
     float distance;
+    bool is_unfinished;
     MergedTriangle::Location location;
   };
 
   void queue(MergedSearch& search, MergedLink link, Stages& next) const;
   void test_leaves(std::span<MergedSearch* const> searches);
+  void sample_visit(size_t rays);
   void turn(MergedSearch& search);
   void finish(const MergedSearch& search, std::vector<Cast*>& unfinished);
   void name_hits(std::vector<Cast*>& unfinished);
 
   RegionFinder& regions_;
+  CarriedInstances& carried_;
+  VisitCounter& visits_;
+  uint32_t last_visited_ = kNoSite;  // By the ray in the first slot.
   const MergedTree* tree_ = nullptr;
   const char* records_ = nullptr;
   std::unique_ptr<MergedSearch[]> slots_;

@@ -11,7 +11,7 @@ namespace ferry {
 struct MergedTriangle {
   static constexpr MergedLink kInWorld = {0};
 
-  // Where it lies in memory, and its hit, which lacks the id and the distance.
+  // Where it lies in memory, and its hit, which lacks the id, the distance and any pose.
   struct Location {
     const RegionTriangle& triangle() const { return geometry->triangles[hit.triangle]; }
     TriangleId id() const {
@@ -24,6 +24,11 @@ struct MergedTriangle {
     Hit hit;
   };
 
+  // The region that holds it, or that lists the instance of a whole prototype that does.
+  uint32_t region(const MergedTree& tree) const {
+    if (instance.kind() != MergedLink::kInstance) return leaf->region;
+    return tree.arena().at<MergedInstance>(instance).region;
+  }
   Location locate(const MergedTree& tree, RegionFinder& regions) const;
 
   const MergedLeaf* leaf;
@@ -42,6 +47,7 @@ class alignas(64) MergedSearch {
   void start(Cast& cast, MergedLink root);
 
   MergedLink at() const { return at_; }
+  MergedLink instance() const { return instance_; }
   MergedLink advance() { return at_ = {walk_.pop().bits}; }
 
   void open(const MergedNode& node) { walk_.open(cross_children(node, ray_.slab, limit_)); }
@@ -70,7 +76,8 @@ class alignas(64) MergedSearch {
   bool has_hit() const { return best_.leaf != nullptr; }
   const MergedTriangle& best() const { return best_; }
   float distance() const { return distance_; }
-  bool may_hit_unmerged() const { return unmerged_entry_ <= min(distance_, kFarthest); }
+  bool may_hit_unmerged_site() const { return site_entry_ <= min(distance_, kFarthest); }
+  bool may_hit_unmerged_part() const { return part_entry_ <= min(distance_, kFarthest); }
 
  private:
   static constexpr float kFarthest = std::numeric_limits<float>::max();
@@ -83,7 +90,9 @@ class alignas(64) MergedSearch {
   float limit_;      // The hit's distance, as that space must see it.
   MergedLink at_;
   float distance_;
-  float unmerged_entry_;
+  // Where the ray first enters an unmerged region of the world, and one of a cut prototype.
+  float site_entry_;
+  float part_entry_;
   Interval inside_;
   MergedLink instance_;
   Goal goal_;
@@ -99,7 +108,7 @@ inline void MergedSearch::start(Cast& cast, MergedLink root) {
   ray_.aim(cast.ray);
   limit_ = distance_ = cast.hit.distance;
   at_ = root;
-  unmerged_entry_ = kInfinity;
+  site_entry_ = part_entry_ = kInfinity;
   inside_ = {0, kInfinity};
   instance_ = MergedTriangle::kInWorld;
   goal_ = cast.goal;
@@ -109,11 +118,13 @@ inline void MergedSearch::start(Cast& cast, MergedLink root) {
   walk_.push({MergedLink::kEnd});
 }
 
+// An instance that straddles regions is listed in each, under a clipped box. It is searched whole,
+// but only from the box in which the ray enters it. If that is an unmerged region's, RayCaster does.
 inline void MergedSearch::enter_instance(const Instance& instance, MergedLink root) {
   const Interval inside = ray_.slab.cross(instance.bounds);
-  if (inside.near > min(inside.far, distance_)) return;
+  if (inside.near > min(inside.far, distance_) || inside.near < walk_.last_entry()) return;
   world_ray_ = ray_;
-  ray_.aim(instance.in_object_space(world_ray_.ray));
+  ray_.aim(instance.pose.in_object_space(world_ray_.ray));
   inside_ = inside;
   instance_ = at_;
   limit_ = inside.unclamped_limit(distance_);
@@ -129,7 +140,8 @@ inline void MergedSearch::leave_instance() {
 }
 
 inline void MergedSearch::note_unmerged() {
-  unmerged_entry_ = min(unmerged_entry_, min(kFarthest, inside_.clamp(walk_.last_entry())));
+  float& entry = instance_.bits == MergedTriangle::kInWorld.bits ? site_entry_ : part_entry_;
+  entry = min(entry, min(kFarthest, inside_.clamp(walk_.last_entry())));
 }
 
 inline float MergedSearch::distance_to(const CornerLanes& corners) const {
@@ -161,24 +173,16 @@ inline void MergedSearch::stop() {
 
 inline MergedTriangle::Location MergedTriangle::locate(const MergedTree& tree,
                                                        RegionFinder& regions) const {
-  Location location{.hit = {.site = leaf->region, .triangle = leaf->first_triangle + lane}};
-  if (instance.kind() == MergedLink::kInstance) {
-    const MergedInstance& own = tree.arena().at<MergedInstance>(instance);
-    location.resident = regions.find(own.region);
-    if (location.resident == nullptr) return location;
-    location.geometry = &location.resident->prototype(own.instance.prototype);
-    location.instance_id = own.instance.id;
-    location.hit.site = own.region;
-    location.hit.instance = own.place;
-    return location;
-  }
-  location.resident = regions.find(leaf->region);
+  Location location{.hit = {.site = region(tree), .triangle = leaf->first_triangle + lane}};
+  location.resident = regions.find(location.hit.site);
   if (location.resident == nullptr) return location;
   location.geometry = &location.resident->geometry();
-  if (instance.kind() == MergedLink::kMapInstance) {
-    const MergedTree::PlacedRoot placed = tree.map_instance(instance);
-    location.instance_id = placed.instance.id;
-    location.hit.site = placed.first_site + tree.place_in_prototype(leaf->region);
+  if (instance.bits == kInWorld.bits) return location;
+  const MergedInstance& placed = tree.arena().at<MergedInstance>(instance);
+  location.instance_id = placed.instance.id;
+  if (instance.kind() == MergedLink::kInstance) {
+    location.geometry = &location.resident->prototype(placed.instance.prototype);
+    location.hit.instance = placed.place;
   }
   return location;
 }

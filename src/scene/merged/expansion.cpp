@@ -5,8 +5,6 @@
 namespace ferry {
 namespace {
 
-// The bake puts one instance in a leaf, but a blob that has more is sound, and RayCaster then sees
-// only the first.
 size_t leaf_count(std::span<const BvhNode> nodes) {
   size_t leaves = 0;
   for (const BvhNode& node : nodes) {
@@ -16,9 +14,11 @@ size_t leaf_count(std::span<const BvhNode> nodes) {
 }
 
 uint64_t expanded_bytes(const Region& region) {
-  return (region.triangle_nodes.size() + region.instance_nodes.size()) * sizeof(MergedNode) +
-         leaf_count(region.triangle_nodes) * sizeof(MergedLeaf) +
-         leaf_count(region.instance_nodes) * sizeof(MergedInstance);
+  const size_t nodes = region.triangle_nodes.size() + region.instance_nodes.size() +
+                       region.cut_instance_nodes.size();
+  const size_t instances = leaf_count(region.instance_nodes) + leaf_count(region.cut_instance_nodes);
+  return nodes * sizeof(MergedNode) + leaf_count(region.triangle_nodes) * sizeof(MergedLeaf) +
+         instances * sizeof(MergedInstance);
 }
 
 }  // namespace
@@ -35,6 +35,14 @@ class Expansion::Copier {
   Branch copy_instances() {
     return copy_tree(region_.instance_nodes,
                      [&](uint32_t place, uint32_t) { return copy_instance(place); });
+  }
+  Branch copy_cut_instances(const SceneMap& map) {
+    return copy_tree(region_.cut_instance_nodes, [&](uint32_t place, uint32_t) {
+      const Instance& instance = region_.cut_instances[place];
+      const MergedLink link =
+          add({.instance = instance, .map_tree = map.tree_of_prototype(instance.prototype)});
+      return Branch{instance.bounds, MergedLink::to(MergedLink::kCutInstance, link.index())};
+    });
   }
 
  private:
@@ -89,11 +97,15 @@ class Expansion::Copier {
 
   Branch copy_instance(uint32_t place) {
     const Instance& instance = region_.instances[place];
-    const Branch& prototype = expansion_.prototypes_.at(instance.prototype)->triangles();
+    const Branch& prototype = expansion_.prototypes_.at(instance.prototype)->roots()[0];
     if (prototype.box.empty()) return prototype;
+    return {instance.bounds, add({instance, number_, place, prototype.link})};
+  }
+
+  MergedLink add(const MergedInstance& instance) {
     const MergedLink link = expansion_.block_.take<MergedInstance>();
-    arena_.at<MergedInstance>(link) = {instance, prototype.link, number_, place};
-    return {instance.bounds, link};
+    arena_.at<MergedInstance>(link) = instance;
+    return link;
   }
 
   TreeArena& arena_;
@@ -102,15 +114,31 @@ class Expansion::Copier {
   const uint32_t number_;
 };
 
-std::shared_ptr<const Expansion> Expansion::make(TreeArena& arena, const Region& region,
-                                                 uint32_t number, Prototypes prototypes) {
-  std::optional<TreeArena::Block> block = arena.allocate(expanded_bytes(region), TreeArena::Reserve::kLeave);
+std::shared_ptr<Expansion> Expansion::allocate(TreeArena& arena, const Region& region) {
+  std::optional<TreeArena::Block> block =
+      arena.allocate(expanded_bytes(region), TreeArena::Reserve::kLeave);
   if (!block) return nullptr;
-  std::shared_ptr<Expansion> expansion(new Expansion(std::move(*block), std::move(prototypes)));
+  return std::shared_ptr<Expansion>(new Expansion(std::move(*block)));
+}
+
+std::shared_ptr<const Expansion> Expansion::of_prototype(TreeArena& arena, const Region& prototype) {
+  const std::shared_ptr<Expansion> expansion = allocate(arena, prototype);
+  if (expansion) expansion->roots_[0] = Copier(arena, *expansion, prototype, 0).copy_triangles();
+  return expansion;
+}
+
+std::shared_ptr<const Expansion> Expansion::of_region(TreeArena& arena, const SceneMap& map,
+                                                      uint32_t number, const Region& region,
+                                                      Prototypes prototypes) {
+  const std::shared_ptr<Expansion> expansion = allocate(arena, region);
+  if (!expansion) return nullptr;
+  expansion->prototypes_ = std::move(prototypes);
   Copier copier(arena, *expansion, region, number);
-  expansion->triangles_ = copier.copy_triangles();
-  // No ray enters an instance inside a prototype.
-  if (!expansion->prototypes_.empty()) expansion->instances_ = copier.copy_instances();
+  expansion->roots_[0] = copier.copy_triangles();
+  // A ray that is inside one instance never enters another.
+  if (map.is_part(number)) return expansion;
+  expansion->roots_[1] = copier.copy_instances();
+  expansion->roots_[2] = copier.copy_cut_instances(map);
   return expansion;
 }
 

@@ -5,6 +5,7 @@
 
 #include "scene/merged/tree_arena.h"
 #include "scene/region.h"
+#include "scene/scene_map.h"
 
 namespace ferry {
 
@@ -14,24 +15,26 @@ class Expansion {
  public:
   using Prototypes = std::map<AssetKey, std::shared_ptr<const Expansion>>;
 
-  // Null if the arena has no room. `prototypes` must have every one that the region's instances use.
-  static std::shared_ptr<const Expansion> make(TreeArena& arena, const Region& region,
-                                               uint32_t number, Prototypes prototypes = {});
+  // Both give null if the arena has no room.
+  static std::shared_ptr<const Expansion> of_prototype(TreeArena& arena, const Region& prototype);
+  // `prototypes` must have all the whole ones that the region's instances use.
+  static std::shared_ptr<const Expansion> of_region(TreeArena& arena, const SceneMap& map,
+                                                    uint32_t number, const Region& region,
+                                                    Prototypes prototypes);
 
-  // Either has an empty box if the region has nothing of the kind.
-  const Branch& triangles() const { return triangles_; }
-  const Branch& instances() const { return instances_; }
+  // Of its triangles, its instances and its cut instances. The box of any that it lacks is empty.
+  std::span<const Branch, 3> roots() const { return roots_; }
 
  private:
   class Copier;
 
-  Expansion(TreeArena::Block block, Prototypes prototypes)
-      : block_(std::move(block)), prototypes_(std::move(prototypes)) {}
+  static std::shared_ptr<Expansion> allocate(TreeArena& arena, const Region& region);
+
+  explicit Expansion(TreeArena::Block block) : block_(std::move(block)) {}
 
   TreeArena::Block block_;
   Prototypes prototypes_;
-  Branch triangles_{};
-  Branch instances_{};
+  std::array<Branch, 3> roots_{};
 };
 
 }  // namespace ferry

@@ -11,13 +11,12 @@ namespace ferry {
 // What a ray must visit next, in one word.
 struct MergedLink {
   enum Kind : uint32_t {
-    // The index of these three counts cache lines from the start of the arena.
+    // The index of these four counts cache lines from the start of the arena.
     kNode,
     kLeaf,
     kInstance,
-    // The index of these two is a place in the SceneMap.
-    kMapInstance,
-    kMapNode,
+    kCutInstance,
+    kMapNode,   // Its index is a place in the SceneMap.
     kUnmerged,  // A box of a region that is not in the tree.
     // These two are found only on a ray's stack.
     kEndOfInstance,
@@ -32,7 +31,7 @@ struct MergedLink {
   }
   Kind kind() const { return static_cast<Kind>(bits & ((1 << kKindBits) - 1)); }
   uint32_t index() const { return bits >> kKindBits; }
-  bool is_in_arena() const { return kind() <= kInstance; }
+  bool is_in_arena() const { return kind() <= kCutInstance; }
 
   uint32_t bits;
 };
@@ -91,14 +90,17 @@ struct alignas(MergedLink::kLineBytes) MergedLeaf {
 };
 static_assert(sizeof(MergedLeaf) == 320);
 
-// One of a region's own instances.
+// One of the instances that a region lists. A link to it says whether its prototype is cut.
 struct alignas(MergedLink::kLineBytes) MergedInstance {
   static constexpr MergedLink::Kind kKind = MergedLink::kInstance;
 
   Instance instance;
-  MergedLink prototype;  // The root of its tree.
   uint32_t region;
+  // These two are for a whole prototype.
   uint32_t place;  // Among the region's instances.
+  MergedLink root;
+  // A cut prototype's root changes with every MergedTree, so this is its number in the map.
+  uint32_t map_tree;
 };
 static_assert(sizeof(MergedInstance) == 128);
 

@@ -115,7 +115,7 @@ void MergedTreeCache::expand(uint32_t region, const ResidentRegion& resident) {
       });
   std::shared_ptr<const Expansion> expansion;
   if (has_prototypes)
-    expansion = Expansion::make(*arena_, resident.geometry(), region, std::move(prototypes));
+    expansion = Expansion::of_region(*arena_, scene_.map(), region, resident.geometry(), std::move(prototypes));
 
   const std::lock_guard lock(mutex_);
   if (expansion) {
@@ -134,7 +134,7 @@ std::shared_ptr<const Expansion> MergedTreeCache::prototype(AssetKey key,
   std::unique_lock lock(mutex_);
   if (auto known = prototypes_[key].lock()) return known;
   lock.unlock();
-  std::shared_ptr<const Expansion> made = Expansion::make(*arena_, user.prototype(key), 0);
+  std::shared_ptr<const Expansion> made = Expansion::of_prototype(*arena_, user.prototype(key));
   lock.lock();
   if (auto known = prototypes_[key].lock()) return known;
   prototypes_[key] = made;

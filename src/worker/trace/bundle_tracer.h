@@ -1,6 +1,6 @@
 #pragma once
 
-#include "render/ray_caster.h"
+#include "render/scene_caster.h"
 #include "render/shade.h"
 #include "worker/scene/job_loader.h"
 #include "worker/textures/parked_hit.h"
@@ -27,7 +27,7 @@ struct TraceOutput {
 // last, region by region. Every ray that comes in leaves as exactly one of: a ray for another
 // worker, a parked hit, or credit for its home. If that cannot be done, its attempt is reported
 // lost. An unreachable region is never a miss.
-class BundleTracer final : private ShadingSource, private RegionGate {
+class BundleTracer final : private ShadingSource, private RegionGate, private RegionFinder {
  public:
   BundleTracer(const LoadedJob& job, WorkerNumber self);
 
@@ -49,16 +49,17 @@ class BundleTracer final : private ShadingSource, private RegionGate {
   void admit_waiting();
   void settle_paths();
   void settle_shadows();
+  RayRecord::Instances take_instances(const Cast& cast);
   void land(Attempt attempt, const PathRay& path, const Hit& hit);
   void shade_landed();
   void carry_on(Attempt attempt, const Landing& landing);
   void give_up(std::span<const Bundle> bundles, const Error& error);
 
   WorkerNumber route_to(Site site) const;
-  uint32_t region_of(Site site) const;
   bool must_wait_for(uint32_t region);
   const ResidentRegion* enter(uint32_t region) override;
   const ResidentRegion& resident(uint32_t region);
+  const ResidentRegion* find(uint32_t region) override;
   SiteGeometry geometry_of(const Hit& hit) override;
   void release_geometry() override { regions_.release(); }
   void read(std::span<TexelRead> reads) override;
@@ -69,10 +70,10 @@ class BundleTracer final : private ShadingSource, private RegionGate {
   const SceneMap& map_;
   const WorkerNumber self_;
   RegionCache::Reader regions_;
-  RayCaster caster_;
+  VisitCounter visits_;
+  SceneCaster caster_;
   Itinerary scout_;
   Shader shader_;
-  VisitCounter visits_;
 
   const Routes* routes_ = nullptr;
   const HeldTexels* held_ = nullptr;
