@@ -1,0 +1,200 @@
+#include <gtest/gtest.h>
+
+#include "base/units.h"
+#include "render/local_tracer.h"
+#include "support/hostile_scene.h"
+
+namespace ferry::testing {
+namespace {
+
+// Casts rays with a merged tree over chosen regions. RayCaster can have every region, but the tree
+// is told that some have left memory.
+class Machine final : private RegionGate, private RegionFinder {
+ public:
+  explicit Machine(const BakedScene& scene)
+      : map_(scene.index()->map()),
+        cache_(*scene.index(), scene, kGigabyte),
+        reader_(cache_),
+        visits_(map_.region_count()),
+        caster_(map_, reader_, *this, *this, visits_),
+        is_gone_(map_.region_count()) {}
+
+  void merge(float share, uint32_t branches, float share_gone, Random& random) {
+    const auto arena = std::make_shared<TreeArena>(64 * kMegabyte, [](uint64_t) { return true; });
+    std::vector<MergedTree::Member> members;
+    for (uint32_t region = 0; region < map_.region_count(); ++region) {
+      is_gone_[region] = random.chance(share_gone);
+      if (!random.chance(share)) continue;
+      const ResidentRegion& resident = reader_.get(region);
+      Expansion::Prototypes prototypes;
+      for (const Instance& instance : resident.geometry().instances) {
+        prototypes[instance.prototype] =
+            Expansion::of_prototype(*arena, resident.prototype(instance.prototype));
+      }
+      members.push_back(
+          {region, Expansion::of_region(*arena, map_, region, resident.geometry(), prototypes),
+           branches});
+    }
+    caster_.set_tree(MergedTree::build(map_, arena, std::move(members)));
+  }
+
+  // In calls too small for the caster to give the tree up.
+  std::vector<Cast> cast(std::vector<Cast> casts) {
+    constexpr size_t kAtOnce = 20;
+    for (size_t first = 0; first < casts.size(); first += kAtOnce)
+      caster_.cast(std::span(casts).subspan(first, min(kAtOnce, casts.size() - first)));
+    return casts;
+  }
+  SceneCaster& caster() { return caster_; }
+
+  // What shading would read for the hit.
+  std::pair<Corners, Vec3f> corners_and_position(const Hit& hit) {
+    const SiteGeometry site{hit.site, caster_.carried().pose_of(hit, map_), reader_.get(hit.site)};
+    const HitTriangle found(site, hit);
+    return {found.region->corners(*found.triangle),
+            found.pose != nullptr ? found.pose->position : Vec3f{}};
+  }
+
+ private:
+  const ResidentRegion* enter(uint32_t region) override { return &reader_.get(region); }
+  const ResidentRegion* find(uint32_t region) override {
+    return is_gone_[region] ? nullptr : &reader_.get(region);
+  }
+
+  const SceneMap& map_;
+  RegionCache cache_;
+  RegionCache::Reader reader_;
+  VisitCounter visits_;
+  SceneCaster caster_;
+  std::vector<bool> is_gone_;
+};
+
+struct Setting {
+  const char* name;
+  Cut cut;
+  Vec3d position;
+  double scale = 1;
+  double degrees = 0;
+
+  friend void PrintTo(const Setting& setting, std::ostream* out) { *out << setting.name; }
+};
+
+// Path rays, and shadow rays that end at their closest hit or just beyond it, all mixed.
+class MergedHits : public ::testing::TestWithParam<Setting> {
+ protected:
+  MergedHits() {
+    const auto triangles = world_triangles(source_);
+    for (int number = 0; number < 8000; ++number) {
+      const Ray ray = aimed_ray(static_cast<Aim>(number % kAimCount),
+                                triangles[random_.below(triangles.size())], 3 * setting_.scale, random_);
+      casts_.push_back(Cast::of_path(ray, {}));
+    }
+    closest_ = plain_.cast(casts_);
+    for (size_t i = 0; i < casts_.size(); i += 2) {
+      const float distance = closest_[i].hit.distance;
+      const float length = random_.chance(0.5f) ? distance : std::nextafter(distance, kInfinity);
+      casts_[i] = Cast::of_shadow({.ray = casts_[i].ray, .distance = length});
+    }
+  }
+
+  void check(std::span<const Cast> outcomes) {
+    for (size_t i = 0; i < casts_.size(); ++i) {
+      const Hit& hit = outcomes[i].hit;
+      const Hit& expected = closest_[i].hit;
+      ASSERT_EQ(outcomes[i].cursor.site, kNoSite) << "ray " << i;
+      if (casts_[i].goal == Goal::kAnyHit) {
+        ASSERT_EQ(hit.is_triangle(), expected.distance < casts_[i].hit.distance) << "ray " << i;
+        continue;
+      }
+      ASSERT_EQ(std::pair(hit.distance, hit.id), std::pair(expected.distance, expected.id))
+          << "ray " << i;
+      if (!hit.is_triangle()) continue;
+      ASSERT_TRUE(machine_.corners_and_position(hit) == plain_.corners_and_position(expected))
+          << "ray " << i;
+    }
+  }
+
+  const Setting& setting_ = GetParam();
+  const SourceScene source_ = hostile_scene(
+      Transform::translate(setting_.position) * Transform::rotate(setting_.degrees, {3, 1, 2}) *
+      Transform::scale({setting_.scale, setting_.scale, setting_.scale}));
+  const BakedScene scene_{source_, setting_.cut};
+  Random random_{5};
+  Machine plain_{scene_};
+  Machine machine_{scene_};
+  std::vector<Cast> casts_;
+  std::vector<Cast> closest_;
+};
+
+TEST_P(MergedHits, ComeFromTheTreeAloneWhenEveryRegionIsMerged) {
+  for (const uint32_t branches : {1, 20, 100'000}) {
+    machine_.merge(1, branches, 0, random_);
+    std::vector<Cast> outcomes = casts_;
+    machine_.caster().cast(outcomes);
+    check(outcomes);
+    EXPECT_EQ(machine_.caster().take_merged_rays(), casts_.size());
+  }
+}
+
+TEST_P(MergedHits, EqualThePlainOnesWhicheverRegionsAreMerged) {
+  for (const float share : {0.0f, 0.1f, 0.5f, 0.9f, 0.97f}) {
+    machine_.merge(share, 1 + random_.below(60), 0, random_);
+    check(machine_.cast(casts_));
+  }
+  EXPECT_GT(machine_.caster().take_merged_rays(), casts_.size() / 10);
+}
+
+TEST_P(MergedHits, EqualThePlainOnesWhenMergedRegionsHaveLeftMemory) {
+  for (const float share_gone : {0.2f, 1.0f}) {
+    machine_.merge(0.95f, 20, share_gone, random_);
+    check(machine_.cast(casts_));
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(
+    , MergedHits,
+    ::testing::Values(Setting{"Coarse", {16 * kKilobyte}}, Setting{"Fine", {kKilobyte}},
+                      Setting{"CutPrototypes", {kKilobyte, true}},
+                      Setting{"Tilted", {4 * kKilobyte, true}, {3, -2, 1}, 1, 25},
+                      Setting{"At500km", {2 * kKilobyte}, {3e5, 100, -4e5}},
+                      Setting{"TiltedAt500km", {600, true}, {-3e5, 3e5, 3e5}, 30, 25},
+                      Setting{"Tiny", {2 * kKilobyte}, {}, 1e-5, 25},
+                      Setting{"Huge", {2 * kKilobyte, true}, {1e6, 0, 0}, 1e6, 25}),
+    ::testing::PrintToStringParamName());
+
+struct Rendered {
+  std::vector<Sum> sums;
+  TraceCounts counts;
+};
+
+Rendered render(const BakedScene& scene, double memory, uint32_t samples, Merging merging) {
+  const Shot shot{
+      .camera = {.position = {3, 6, 14}, .look_at = {}, .fov = 70},
+      .lights = {{.source = DistantLight{.direction = {-1, -3, -2}, .irradiance = Rgb::gray(1)}}},
+      .width = 16,
+      .height = 16};
+  const Frame frame(scene.index(), shot, nullptr);
+  const auto geometry = static_cast<double>(scene.index()->geometry_bytes());
+  RegionCache regions(*scene.index(), scene, static_cast<uint64_t>(memory * geometry));
+  PageCache pages(kMegabyte);
+  LocalTracer tracer(frame, scene, regions, pages, merging);
+  TileSums tile(shot.window(), frame.film.channel_count());
+  tracer.add_samples(0, samples, tile);
+  return {{tile.sums().begin(), tile.sums().end()}, tracer.counts()};
+}
+
+TEST(MergedFrames, HaveThePlainBitsWithAnyMemory) {
+  for (const Cut& cut : {Cut{4 * kKilobyte}, Cut{4 * kKilobyte, true}}) {
+    const BakedScene scene(hostile_scene({}), cut);
+    const Rendered plain = render(scene, 100, 256, Merging::kOff);
+    EXPECT_EQ(plain.counts.merged_rays, 0);
+    const Rendered roomy = render(scene, 100, 256, Merging::kOn);
+    EXPECT_TRUE(roomy.sums == plain.sums);
+    EXPECT_GT(roomy.counts.merged_rays, roomy.counts.rays / 2);
+    for (const double memory : {1.3, 2.0, 4.0})
+      EXPECT_TRUE(render(scene, memory, 256, Merging::kOn).sums == plain.sums) << memory;
+  }
+}
+
+}  // namespace
+}  // namespace ferry::testing
