@@ -10,7 +10,7 @@ namespace ferry {
 
 struct TraceCounts {
   uint64_t paths = 0;
-  uint64_t rays = 0;  // Shadow rays too.
+  uint64_t rays = 0;         // Shadow rays too.
   uint64_t merged_rays = 0;  // Those that the merged tree answered alone.
   uint64_t texture_bytes = 0;
   std::vector<uint64_t> region_visits;
@@ -25,7 +25,7 @@ enum class Merging : uint8_t { kOff, kOn };
 class LocalTracer final : private ShadingSource, private RegionGate, private RegionFinder {
  public:
   LocalTracer(const Frame& frame, const BlobSource& blobs, RegionCache& regions, PageCache& pages,
- Merging merging = Merging::kOff);
+              Merging merging = Merging::kOff);
 
   // Adds samples [first, end) of each of the tile's pixels, to those before them.
   void add_samples(uint32_t first, uint32_t end, TileSums& tile);

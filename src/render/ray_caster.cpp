@@ -26,7 +26,7 @@ RayCaster::RayCaster(const SceneMap& map, RegionCache::Reader& regions, RegionGa
       candidates_(new Candidate[kSlots * kMaxLeafItems]) {}
 
 [[gnu::flatten]] void RayCaster::cast(std::span<Cast> casts, std::span<Cast> more,
- const MergedTree* merged) {
+                                      const MergedTree* merged) {
   merged_ = merged;
   stages_ = {};
   const size_t count = casts.size() + more.size();

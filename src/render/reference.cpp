@@ -77,7 +77,8 @@ ReferenceResult Reference::render(const Frame& frame, const OnTile& on_tile) {
 
   const TileGrid grid(shot.window(), tile_side(shot.samples, kPathsPerTile));
   tbb::enumerable_thread_specific<LocalTracer> tracers(std::cref(frame), std::cref(blobs_),
-                                                       std::ref(*regions_), std::ref(*pages_), options_.merging);
+                                                       std::ref(*regions_), std::ref(*pages_),
+                                                       options_.merging);
   // Tiles are taken in order, so that the threads work near each other and want the same regions.
   std::atomic<uint32_t> next_tile = 0;
   std::atomic<uint64_t> paths_done = 0;

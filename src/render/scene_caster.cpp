@@ -1,13 +1,11 @@
 #include "render/scene_caster.h"
 
-#include "base/lab.h"
-
 namespace ferry {
 namespace {
 
 // A ray that the tree cannot finish costs more than if it had never tried. After a call in which
 // over this share could not be finished, the next few go without the tree.
-const float kMostUnfinished = knob("MOST", 0.6);
+constexpr float kMostUnfinished = 0.6f;
 constexpr uint32_t kCallsToBypass = 15;
 
 }  // namespace

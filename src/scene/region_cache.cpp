@@ -104,8 +104,9 @@ void RegionCache::drop_merged_trees() {
   recall_loan();
 }
 
-// Trees may have half of what the regions leave, so that the regions can grow for a while before the
-// loan is recalled. The last eighth does not count: a pool that is paging has up to that much free.
+// Trees may have half of what the regions leave, so that the regions can grow for a while before
+// the loan is recalled. The last eighth does not count: a pool that is paging has up to that much
+// free.
 bool RegionCache::lend_to_trees(uint64_t generation, uint64_t bytes) {
   RegionPool& pool = *pool_;
   const std::lock_guard lock(pool.mutex_);

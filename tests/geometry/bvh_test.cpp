@@ -124,7 +124,8 @@ TEST(Bvh, TheUnevenHeuristicDoesNoHarmAmongBoxesThatOverlap) {
       walk.begin_tree(false);
       for (BvhLink link = walk.pop(); link.bits != BvhWalk::kEnd.bits; link = walk.pop()) {
         if (link.is_leaf()) continue;
-        walk.open(cross_children(bvh.nodes[link.index()], SlabRay(Ray{start.center(), {1, 1, 1}}), 0.1f));
+        walk.open(
+            cross_children(bvh.nodes[link.index()], SlabRay(Ray{start.center(), {1, 1, 1}}), 0.1f));
         ++opened;
       }
     }
@@ -139,7 +140,8 @@ TEST(BvhWalk, GoesFrontToBackAndForgetsWhatLiesBeyondACut) {
   const Bvh bvh = build_bvh(row, {.leaf_items = 1});
   BvhWalk walk;
   walk.begin_tree(false);
-  walk.open(cross_children(bvh.nodes[walk.pop().index()], SlabRay(Ray{{0, 0, 0}, {1, 0, 0}}), 7.5f));
+  walk.open(
+      cross_children(bvh.nodes[walk.pop().index()], SlabRay(Ray{{0, 0, 0}, {1, 0, 0}}), 7.5f));
   walk.cut_at(5.5f);
   for (const float x : {1, 2, 3, 4, 5}) EXPECT_EQ(row[bvh.order[walk.pop().index()]].lower.x, x);
   EXPECT_EQ(walk.pop().bits, BvhWalk::kEnd.bits);

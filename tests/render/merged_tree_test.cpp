@@ -85,8 +85,9 @@ class MergedHits : public ::testing::TestWithParam<Setting> {
   MergedHits() {
     const auto triangles = world_triangles(source_);
     for (int number = 0; number < 8000; ++number) {
-      const Ray ray = aimed_ray(static_cast<Aim>(number % kAimCount),
-                                triangles[random_.below(triangles.size())], 3 * setting_.scale, random_);
+      const Ray ray =
+          aimed_ray(static_cast<Aim>(number % kAimCount),
+                    triangles[random_.below(triangles.size())], 3 * setting_.scale, random_);
       casts_.push_back(Cast::of_path(ray, {}));
     }
     closest_ = plain_.cast(casts_);

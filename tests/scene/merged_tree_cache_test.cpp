@@ -32,7 +32,8 @@ class MergedTreeCaches : public ::testing::Test, private RegionFinder {
   uint32_t merged_among(uint32_t first, uint32_t end) {
     const std::shared_ptr<const MergedTree> tree = cache_.merged_trees()->tree();
     uint32_t merged = 0;
-    for (uint32_t region = first; tree && region < end; ++region) merged += tree->has(region) ? 1 : 0;
+    for (uint32_t region = first; tree && region < end; ++region)
+      merged += tree->has(region) ? 1 : 0;
     return merged;
   }
 
@@ -103,7 +104,9 @@ TEST_F(MergedTreeCaches, LetANewViewDisplaceTheLastWhenMemoryIsShort) {
 TEST(TreeArena, UsesFreedBlocksAgainBeforeItAsksForMore) {
   uint64_t taken = 0;
   TreeArena arena(kMegabyte, [&](uint64_t bytes) { return (taken = bytes) != 0; });
-  const auto allocate = [&](uint64_t bytes) { return arena.allocate(bytes, TreeArena::Reserve::kUse); };
+  const auto allocate = [&](uint64_t bytes) {
+    return arena.allocate(bytes, TreeArena::Reserve::kUse);
+  };
   std::array<std::optional<TreeArena::Block>, 4> blocks = {allocate(1024), allocate(1024),
                                                            allocate(1024), allocate(1024)};
   const uint64_t before = taken;

@@ -51,10 +51,12 @@ MergedCaster::MergedCaster(RegionFinder& regions, CarriedInstances& carried, Vis
   name_hits(unfinished);
 }
 
-// It does not branch on the kind of link. One that leads outside the arena fetches the arena's start.
+// It does not branch on the kind of link. One that leads outside the arena fetches the arena's
+// start.
 inline void MergedCaster::queue(MergedSearch& search, MergedLink link, Stages& next) const {
   const MergedLink::Kind kind = link.kind();
-  const char* const record = &record_at<char>(records_, {link.bits & -uint32_t{link.is_in_arena()}});
+  const char* const record =
+      &record_at<char>(records_, {link.bits & -uint32_t{link.is_in_arena()}});
 #pragma GCC unroll 4
   for (size_t offset = 0; offset < sizeof(MergedNode); offset += 64) prefetch(record + offset);
   prefetch(record + size_t{kind == MergedLink::kLeaf} * sizeof(MergedNode));

@@ -15,7 +15,8 @@ struct MergedTriangle {
   struct Location {
     const RegionTriangle& triangle() const { return geometry->triangles[hit.triangle]; }
     TriangleId id() const {
-      return triangle_id(instance_id, geometry->surfaces[triangle().surface].mesh, triangle().index);
+      return triangle_id(instance_id, geometry->surfaces[triangle().surface].mesh,
+                         triangle().index);
     }
 
     const ResidentRegion* resident;  // Null if its region is no longer in memory.
@@ -65,7 +66,9 @@ class alignas(64) MergedSearch {
   }
   // Of a triangle that passed. It is zero if the ray misses the triangle's own box.
   float distance_to(const CornerLanes& corners) const;
-  bool is_in_reach(float distance) const { return (int{distance > 0} & int{distance <= limit_}) != 0; }
+  bool is_in_reach(float distance) const {
+    return (int{distance > 0} & int{distance <= limit_}) != 0;
+  }
   void offer(const MergedLeaf& leaf, uint32_t lane, float distance, const MergedTree& tree,
              RegionFinder& regions);
 
@@ -119,7 +122,8 @@ inline void MergedSearch::start(Cast& cast, MergedLink root) {
 }
 
 // An instance that straddles regions is listed in each, under a clipped box. It is searched whole,
-// but only from the box in which the ray enters it. If that is an unmerged region's, RayCaster does.
+// but only from the box in which the ray enters it. If that is an unmerged region's, RayCaster
+// does.
 inline void MergedSearch::enter_instance(const Instance& instance, MergedLink root) {
   const Interval inside = ray_.slab.cross(instance.bounds);
   if (inside.near > min(inside.far, distance_) || inside.near < walk_.last_entry()) return;

@@ -16,7 +16,8 @@ size_t leaf_count(std::span<const BvhNode> nodes) {
 uint64_t expanded_bytes(const Region& region) {
   const size_t nodes = region.triangle_nodes.size() + region.instance_nodes.size() +
                        region.cut_instance_nodes.size();
-  const size_t instances = leaf_count(region.instance_nodes) + leaf_count(region.cut_instance_nodes);
+  const size_t instances =
+      leaf_count(region.instance_nodes) + leaf_count(region.cut_instance_nodes);
   return nodes * sizeof(MergedNode) + leaf_count(region.triangle_nodes) * sizeof(MergedLeaf) +
          instances * sizeof(MergedInstance);
 }
@@ -121,7 +122,8 @@ std::shared_ptr<Expansion> Expansion::allocate(TreeArena& arena, const Region& r
   return std::shared_ptr<Expansion>(new Expansion(std::move(*block)));
 }
 
-std::shared_ptr<const Expansion> Expansion::of_prototype(TreeArena& arena, const Region& prototype) {
+std::shared_ptr<const Expansion> Expansion::of_prototype(TreeArena& arena,
+                                                         const Region& prototype) {
   const std::shared_ptr<Expansion> expansion = allocate(arena, prototype);
   if (expansion) expansion->roots_[0] = Copier(arena, *expansion, prototype, 0).copy_triangles();
   return expansion;

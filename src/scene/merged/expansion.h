@@ -9,8 +9,8 @@
 
 namespace ferry {
 
-// The trees of one region or prototype, copied node for node into the records of a merged tree, with
-// boxes that are no longer rounded. It is made once, and refers to nothing in the blob.
+// The trees of one region or prototype, copied node for node into the records of a merged tree,
+// with boxes that are no longer rounded. It is made once, and refers to nothing in the blob.
 class Expansion {
  public:
   using Prototypes = std::map<AssetKey, std::shared_ptr<const Expansion>>;

@@ -10,11 +10,11 @@ namespace ferry {
 // that the map has for them. A ray walks it with one stack and no itinerary. If the ray enters no
 // box of an unmerged region before its hit, that hit is the one that RayCaster would find.
 //
-// The lower levels are the regions' expansions, and whole subtrees of the map. Only the top is built
-// here: each expansion is opened into a number of branches, and a new tree is built over those
-// (partial re-braiding, Benthin, Woop, Wald and Afra 2017). A prototype that was cut into regions
-// has a top of its own. The tree never changes, and it keeps no region in memory.
-// See journal/merged-tree.md.
+// The lower levels are the regions' expansions, and whole subtrees of the map. Only the top is
+// built here: each expansion is opened into a number of branches, and a new tree is built over
+// those (partial re-braiding, Benthin, Woop, Wald and Afra 2017). A prototype that was cut into
+// regions has a top of its own. The tree never changes, and it keeps no region in memory. See
+// journal/merged-tree.md.
 class MergedTree {
  public:
   struct Member {
@@ -48,7 +48,7 @@ class MergedTree {
   const SceneMap& map_;
   const std::shared_ptr<TreeArena> arena_;
   const std::vector<Member> members_;
-  std::vector<bool> is_merged_;   // For each region.
+  std::vector<bool> is_merged_;    // For each region.
   std::vector<MergedLink> roots_;  // For each of the map's trees.
   std::vector<TreeTop> tops_;
 };

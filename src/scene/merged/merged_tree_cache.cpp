@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <utility>
 
-#include "base/lab.h"
 #include "base/system/activity.h"
 #include "base/units.h"
 
@@ -12,12 +11,12 @@ namespace {
 
 // Prices are in visits to a region. See journal/merged-tree.md for where they come from.
 // One visit pays for expanding this many bytes of a blob.
-const float kBytesPerVisit = knob("BPV", 100);
+constexpr float kBytesPerVisit = 100;
 // Building the top takes this much for each of its branches.
-const double kPriceOfBranch = knob("POB", 10);
+constexpr double kPriceOfBranch = 10;
 // A region has one branch in the top for every so many recent visits, and a few in any case.
-const float kVisitsPerBranch = knob("VPB", 400);
-const uint32_t kLeastBranches = knob("LB", 8);
+constexpr float kVisitsPerBranch = 400;
+constexpr uint32_t kLeastBranches = 8;
 // A visit to a merged region pays this share towards a top that suits the recent visits better.
 constexpr double kShareForBetterTop = 0.01;
 // All visits count half as much whenever they add up to this, which also bounds the top's size.
@@ -115,7 +114,8 @@ void MergedTreeCache::expand(uint32_t region, const ResidentRegion& resident) {
       });
   std::shared_ptr<const Expansion> expansion;
   if (has_prototypes)
-    expansion = Expansion::of_region(*arena_, scene_.map(), region, resident.geometry(), std::move(prototypes));
+    expansion = Expansion::of_region(*arena_, scene_.map(), region, resident.geometry(),
+                                     std::move(prototypes));
 
   const std::lock_guard lock(mutex_);
   if (expansion) {
@@ -178,7 +178,6 @@ MergedTreeCache::Members MergedTreeCache::claim_rebuild() {
 
 // If there is no room for the new top, the old tree goes too, which makes room for the next.
 void MergedTreeCache::rebuild(Members members) {
-  if (knob("V", 0)) { size_t b = 0, n = 0; for (auto& m : members) b += m.branches, n += scene_.regions()[m.region].bytes; fprintf(stderr, "rebuild %zu regions %zu MB %zu branches at %.2f\n", members.size(), n >> 20, b, clock() / 1e6); }
   std::shared_ptr<const MergedTree> tree =
       MergedTree::build(scene_.map(), arena_, std::move(members));
   const std::lock_guard lock(mutex_);

@@ -35,7 +35,8 @@ std::optional<TreeArena::Block> TreeArena::allocate(uint64_t bytes, Reserve rese
   if (lines == 0) return Block(*this, 0, 0);
   const std::lock_guard lock(mutex_);
   if (reserve == Reserve::kLeave && !grow_to((used_lines_ + lines) * 8 / 7)) return std::nullopt;
-  auto found = std::ranges::find_if(free_, [&](const auto& range) { return range.second >= lines; });
+  auto found =
+      std::ranges::find_if(free_, [&](const auto& range) { return range.second >= lines; });
   if (found == free_.end()) {
     const auto last = free_.rbegin();
     const bool is_end_free = !free_.empty() && last->first + last->second == end_line_;

@@ -3,14 +3,13 @@
 #include <algorithm>
 #include <queue>
 
-#include "base/lab.h"
 #include "geometry/collapse.h"
 
 namespace ferry {
 namespace {
 
 // A leaf is split where the parts have under this share of its area.
-const float kWorthSplitting = knob("WORTH", 0.6);
+constexpr float kWorthSplitting = 0.6f;
 
 // A top lies in small blocks, so that it fits in the holes that regions leave.
 constexpr size_t kNodesInBlock = 64;
@@ -94,7 +93,7 @@ std::optional<TreeTop> build_top(TreeArena& arena, std::vector<Branch> branches)
   std::vector<Box> boxes;
   boxes.reserve(branches.size());
   for (const Branch& branch : branches) boxes.push_back(in_range(branch.box));
-  const BinaryTree tree = BinaryTree::build(boxes, 1, knob("UNEVEN", 1) ? Heuristic::kUneven : Heuristic::kPlain);
+  const BinaryTree tree = BinaryTree::build(boxes, 1, Heuristic::kUneven);
   const Collapse collapse(tree);
 
   // The binary node of each wide one, breadth first, so that the hottest lie together.
@@ -122,9 +121,9 @@ std::optional<TreeTop> build_top(TreeArena& arena, std::vector<Branch> branches)
     int lane = 0;
     for (const uint32_t index : collapse.children_of(sources[place])) {
       const BinaryTree::Node& child = tree.nodes[index];
-      node.set_child(lane++, {child.box, child.is_leaf()
-                                             ? branches[tree.order[child.first_item]].link
-                                             : links[linked++]});
+      node.set_child(lane++,
+                     {child.box, child.is_leaf() ? branches[tree.order[child.first_item]].link
+                                                 : links[linked++]});
     }
   }
   return top;

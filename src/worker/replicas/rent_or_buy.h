@@ -1,7 +1,7 @@
 #pragma once
 
-#include "worker/replicas/replica_cache.h"
 #include "scene/visit_counter.h"
+#include "worker/replicas/replica_cache.h"
 
 namespace ferry {
 

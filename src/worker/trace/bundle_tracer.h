@@ -2,11 +2,11 @@
 
 #include "render/scene_caster.h"
 #include "render/shade.h"
+#include "scene/visit_counter.h"
 #include "worker/scene/job_loader.h"
 #include "worker/textures/parked_hit.h"
 #include "worker/trace/bundle.h"
 #include "worker/trace/trace_outbox.h"
-#include "scene/visit_counter.h"
 #include "worker/trace/waves.h"
 
 namespace ferry {
