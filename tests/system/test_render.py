@@ -51,7 +51,7 @@ class Output(RenderTest):
         self.assertEqual(json.loads(image.attributes["ferry:camera"])["position"], [0, 3, 0])
 
     def test_stats(self):
-        self.render("baked", "--bounces", 0, "--stats", "stats.json", **SHOT)
+        self.render("baked", "--bounces", 0, "--stats", "stats.json", "--no-merged-tree", **SHOT)
         stats = json.loads((self.folder / "stats.json").read_text())
         self.assertEqual((stats["paths"], stats["rays"]), (64 * 64 * 4, 64 * 64 * 4))
         self.assertAlmostEqual(stats["region_visits"]["total"] / stats["rays"], 0.5, delta=0.03)
