@@ -25,7 +25,9 @@ RayCaster::RayCaster(const SceneMap& map, RegionCache::Reader& regions, RegionGa
       walks_(new InstanceWalk[kSlots]),
       candidates_(new Candidate[kSlots * kMaxLeafItems]) {}
 
-[[gnu::flatten]] void RayCaster::cast(std::span<Cast> casts, std::span<Cast> more) {
+[[gnu::flatten]] void RayCaster::cast(std::span<Cast> casts, std::span<Cast> more,
+                                      const MergedTree* merged) {
+  merged_ = merged;
   stages_ = {};
   const size_t count = casts.size() + more.size();
   for (size_t next = 0; next < count || stages_.in_use() != 0;) {
@@ -177,6 +179,10 @@ RayCaster::Slots RayCaster::enter_sites() {
     if (regions_.is_stale() && (stages_.in_regions() | entered) != 0) break;
     stages_.at_site &= ~bit(place);
     Slot& slot = slots_[place];
+    if (slot.cast->skips_merged && merged_->has(slot.site)) {
+      stages_.choosing |= bit(place);
+      continue;
+    }
     const bool is_part = (stages_.in_part & bit(place)) != 0;
     slot.region = gate_.enter(is_part ? walks_[place].crossing().part : slot.site);
     if (slot.region == nullptr && is_part) {

@@ -28,9 +28,9 @@ BundleTracer::BundleTracer(const LoadedJob& job, WorkerNumber self)
       map_(frame_->scene->map()),
       self_(self),
       regions_(scene_->regions),
-      caster_(map_, regions_, *this),
-      shader_(*frame_, *this),
       visits_(job.routes->workers.size()),
+      caster_(map_, regions_, *this, *this, visits_),
+      shader_(*frame_, *this),
       outbox_(frame_->shot) {}
 
 TraceOutput BundleTracer::trace(std::span<const Bundle> bundles, const Routes& routes,
@@ -39,6 +39,8 @@ TraceOutput BundleTracer::trace(std::span<const Bundle> bundles, const Routes& r
   routes_ = &routes;
   held_ = held;
   try {
+    const std::shared_ptr<MergedTreeCache> trees = scene_->regions.merged_trees();
+    caster_.set_tree(trees->tree());
     for (const Bundle& bundle : bundles) {
       bundle.for_each_share([&](const Ticket& ticket, ByteView records) {
         const Attempt attempt = outbox_.enter(ticket);
@@ -47,14 +49,16 @@ TraceOutput BundleTracer::trace(std::span<const Bundle> bundles, const Routes& r
     }
     run_waves_of(1);
     while (waiting_.size() > 0) admit_waiting();
+    output_.visits = visits_.take();
+    trees->update(output_.visits, *this);
   } catch (const Error& error) {
     give_up(bundles, error);
   }
   regions_.let_go();
+  caster_.set_tree(nullptr);
   caster_.carried().clear();
   output_.hops = outbox_.forwarded();
   output_.post = outbox_.take();
-  output_.visits = visits_.take();
   return std::exchange(output_, {});
 }
 
@@ -266,6 +270,12 @@ const ResidentRegion* BundleTracer::enter(uint32_t region) {
 const ResidentRegion& BundleTracer::resident(uint32_t region) {
   const ResidentRegion* replica = routes_->replicas[region].get();
   return replica != nullptr ? *replica : regions_.get(region);
+}
+
+const ResidentRegion* BundleTracer::find(uint32_t region) {
+  if (routes_->workers[region] != self_) return nullptr;
+  if (!routes_->replicas[region] && !regions_.hold_if_resident(region)) return nullptr;
+  return &resident(region);
 }
 
 SiteGeometry BundleTracer::geometry_of(const Hit& hit) {
