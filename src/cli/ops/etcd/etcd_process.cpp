@@ -78,34 +78,38 @@ class Invocation {
   std::vector<char*> arguments_;
 };
 
-// Empty if the program cannot be run.
-std::string first_line_of_output(const Invocation& program) {
+// Nothing if the program cannot be run, or fails.
+std::optional<std::string> output_of(const Invocation& program) {
   std::array<int, 2> ends{};
   if (pipe2(ends.data(), O_CLOEXEC) != 0)
     throw Failure("cannot make a pipe: {}", std::strerror(errno));
   const pid_t child = fork();
+  if (child < 0) throw Failure("cannot start etcd: {}", std::strerror(errno));
   if (child == 0) {
     dup2(ends[1], STDOUT_FILENO);
     program.execute();
     _exit(EXIT_FAILURE);
   }
   close(ends[1]);
-  std::string line;
-  for (char next = 0; read(ends[0], &next, 1) == 1 && next != '\n';) line += next;
+  std::string output;
+  for (char next = 0; read(ends[0], &next, 1) == 1;) output += next;
   close(ends[0]);
-  if (child > 0) waitpid(child, nullptr, 0);
-  return line;
+  int status = 0;
+  while (waitpid(child, &status, 0) < 0 && errno == EINTR) continue;
+  if (status != 0) return std::nullopt;
+  return output;
 }
 
 }  // namespace
 
 void require_known_etcd(const std::filesystem::path& program) {
-  const std::string version = first_line_of_output(Invocation({program, "--version"}));
-  if (version.starts_with(kKnownVersion)) return;
+  const std::optional<std::string> output = output_of(Invocation({program, "--version"}));
+  // A program that cannot even give its version will say why when it is started in earnest.
+  if (!output || output->starts_with(kKnownVersion)) return;
   throw BadInput(
       "{} says \"{:.80}\", and `ferry etcd` can read the log of etcd 3.4 only. Name a 3.4 with "
       "--program, or run this one yourself and give its URLs to the coordinators' --etcd",
-      program.string(), version);
+      program.string(), output->substr(0, output->find('\n')));
 }
 
 std::vector<std::string> etcd_signature(const std::string& name, const std::string& data_dir) {
