@@ -5,6 +5,7 @@
 #include "base/error.h"
 #include "client/side_by_side.h"
 #include "protocol/terms.h"
+#include "scene/texture.h"
 
 namespace ferry {
 namespace {
@@ -13,7 +14,8 @@ using namespace std::chrono_literals;
 
 constexpr size_t kChunksInFlight = 8;
 constexpr uint64_t kChunksForEachLane = 4;
-// Together, long enough for the leader to notice a dead worker, or a worker a damaged copy.
+constexpr uint32_t kCopiesTried = 3;
+// Together, long enough for the leader to notice a dead worker.
 constexpr int kTries = 40;
 constexpr auto kRetryPause = 250ms;
 
@@ -35,54 +37,55 @@ FarmBlobSource::FarmBlobSource(FarmClient& farm, const pb::JobInfo& job)
 }
 
 Bytes FarmBlobSource::read(const BlobId& id) const {
-  const pb::DownloadRequest whole = request_for(id);
-  Bytes blob(whole.blob().bytes());
+  Bytes blob(location_of(id).bytes);
   const uint64_t chunks = divide_up(blob.size(), kBlobChunkBytes);
   const size_t lanes = min(divide_up(chunks, kChunksForEachLane), kChunksInFlight);
-  for (int tries = 1; tries <= kTries; ++tries) {
+  for (uint32_t copy = 0; copy < kCopiesTried; ++copy) {
     side_by_side(chunks, lanes, [&](size_t chunk) {
-      pb::DownloadRequest part = whole;
-      part.set_offset(chunk * kBlobChunkBytes);
-      const std::span<uint8_t> rest = std::span(blob).subspan(part.offset());
-      download(part, rest.first(min(rest.size(), kBlobChunkBytes)));
+      const uint64_t offset = chunk * kBlobChunkBytes;
+      const std::span<uint8_t> rest = std::span(blob).subspan(offset);
+      download(id, copy, offset, rest.first(min(rest.size(), kBlobChunkBytes)));
     });
     if (BlobId::of(blob) == id) return blob;
-    std::this_thread::sleep_for(kRetryPause);
   }
-  throw RefusedForNow("{}: the farm's copies fail their checksum", name_of(id));
+  throw Failure("{}: the farm's copies fail their checksum", name_of(id));
 }
 
 void FarmBlobSource::read_part(const BlobId& id, uint64_t offset, std::span<uint8_t> into) const {
-  pb::DownloadRequest page = request_for(id);
-  page.set_offset(offset);
-  page.set_page_bytes(static_cast<uint32_t>(into.size()));
-  download(page, into);
+  for (uint32_t copy = 0; copy < kCopiesTried; ++copy) {
+    download(id, copy, offset, into);
+    if (is_intact_page(into, static_cast<uint32_t>(offset))) return;
+  }
+  throw Failure("{}: the farm's copies of a page fail their checksum", name_of(id));
 }
 
-pb::DownloadRequest FarmBlobSource::request_for(const BlobId& id) const {
+const FarmBlobSource::Location& FarmBlobSource::location_of(const BlobId& id) const {
   const auto location = locations_.find(id);
   if (location == locations_.end()) throw BadInput("{}: is not one of the job's", name_of(id));
-  pb::DownloadRequest request;
-  *request.mutable_blob() = blob_ref(id, location->second.bytes);
-  if (const std::optional<uint32_t> region = location->second.region) {
-    request.set_scene(scene_);
-    request.set_region(*region);
-  }
-  return request;
+  return location->second;
 }
 
-void FarmBlobSource::download(const pb::DownloadRequest& part, std::span<uint8_t> into) const {
+void FarmBlobSource::download(const BlobId& id, uint32_t copy, uint64_t offset,
+                              std::span<uint8_t> into) const {
   pb::ApiRequest request;
-  *request.mutable_download() = part;
+  pb::DownloadRequest& part = *request.mutable_download();
+  part.set_id(id.hex());
+  part.set_offset(offset);
+  part.set_bytes(static_cast<uint32_t>(into.size()));
+  part.set_copy(copy);
+  if (const std::optional<uint32_t> region = location_of(id).region) {
+    part.set_scene(scene_);
+    part.set_region(*region);
+  }
   pb::ApiResponse response = farm_.ask(request);
   for (int tries = 1; response.status() == pb::ApiResponse::REFUSED_FOR_NOW; ++tries) {
-    if (tries == kTries) throw RefusedForNow("blob {}: {}", part.blob().id(), response.message());
+    if (tries == kTries) throw RefusedForNow("{}: {}", name_of(id), response.message());
     std::this_thread::sleep_for(kRetryPause);
     response = farm_.ask(request);
   }
   response = FarmClient::accepted(std::move(response));
   if (response.data().size() != into.size())
-    throw Failure("blob {}: a part of it came with the wrong size", part.blob().id());
+    throw Failure("{}: a part of it came with the wrong size", name_of(id));
   std::ranges::copy(bytes_of(response.data()), into.begin());
   bytes_read_ += into.size();
 }

@@ -19,7 +19,8 @@ class FarmBlobSource final : public BlobSource {
   const std::shared_ptr<const SceneIndex>& index() const { return index_; }
   uint64_t bytes_read() const { return bytes_read_; }
 
-  // These throw RefusedForNow if no worker gives the blob for several seconds.
+  // These throw RefusedForNow if no worker gives the blob for several seconds. After a damaged copy
+  // they try another.
   Bytes read(const BlobId& id) const override;
   // Only a whole page of a texture.
   void read_part(const BlobId& id, uint64_t offset, std::span<uint8_t> into) const override;
@@ -31,8 +32,8 @@ class FarmBlobSource final : public BlobSource {
     std::optional<uint32_t> region;  // That it is stored with.
   };
 
-  pb::DownloadRequest request_for(const BlobId& id) const;
-  void download(const pb::DownloadRequest& part, std::span<uint8_t> into) const;
+  const Location& location_of(const BlobId& id) const;
+  void download(const BlobId& id, uint32_t copy, uint64_t offset, std::span<uint8_t> into) const;
 
   FarmClient& farm_;
   const std::string scene_;

@@ -17,8 +17,13 @@ using namespace std::chrono_literals;
 
 constexpr auto kConnectTimeout = 2s;
 constexpr auto kAnswerTimeout = 40s;  // A leader answers within half a minute.
-constexpr auto kProbeInterval = 1s;
+constexpr auto kProbeInterval = 600ms;
 constexpr auto kProbeTimeout = 2s;
+// For the requests with which a client follows a frame. They cost little to repeat.
+constexpr auto kShortProbeTimeout = 800ms;
+// For this long after it has failed a probe, a coordinator is sent nothing before a glance
+// succeeds.
+constexpr auto kSuspicion = 5s;
 constexpr auto kGlanceTimeout = 200ms;
 constexpr auto kRetryPause = 50ms;
 constexpr auto kSilentTrouble = 2s;
@@ -114,16 +119,30 @@ bool FarmClient::answers(const std::string& url, std::chrono::milliseconds timeo
 // answer.
 pb::ApiResponse FarmClient::exchange_while_alive(httplib::Client& connection,
                                                  const std::string& url,
-                                                 const pb::ApiRequest& request) const {
+                                                 const pb::ApiRequest& request) {
+  if (is_suspect(url) && !answers(url, kGlanceTimeout))
+    return api_refusal(pb::ApiResponse::UNAVAILABLE, "it does not answer");
   auto answer = std::async(std::launch::async, [&] { return exchange(connection, request); });
+  const std::chrono::milliseconds timeout =
+      request.has_watch() || request.has_pixels() ? kShortProbeTimeout : kProbeTimeout;
   while (answer.wait_for(kProbeInterval) != std::future_status::ready) {
-    if (is_for_a_gateway(request) ? answers(url, kProbeTimeout) : leads(url, kProbeTimeout))
-      continue;
+    if (is_for_a_gateway(request) ? answers(url, timeout) : leads(url, timeout)) continue;
+    suspect(url);
     // The library would reconnect if stopped before it had sent.
     do connection.stop();
     while (answer.wait_for(kRetryPause) != std::future_status::ready);
   }
   return answer.get();
+}
+
+void FarmClient::suspect(const std::string& url) {
+  const std::lock_guard lock(mutex_);
+  suspect_until_[url] = Clock::now() + kSuspicion;
+}
+
+bool FarmClient::is_suspect(const std::string& url) {
+  const std::lock_guard lock(mutex_);
+  return suspect_until_.contains(url) && Clock::now() < suspect_until_[url];
 }
 
 pb::ApiResponse FarmClient::ask_once(const pb::ApiRequest& request) {

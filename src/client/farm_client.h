@@ -59,7 +59,9 @@ class FarmClient {
   bool leads(const std::string& url, std::chrono::milliseconds timeout) const;
   bool answers(const std::string& url, std::chrono::milliseconds timeout) const;
   pb::ApiResponse exchange_while_alive(httplib::Client& connection, const std::string& url,
-                                       const pb::ApiRequest& request) const;
+                                       const pb::ApiRequest& request);
+  void suspect(const std::string& url);
+  bool is_suspect(const std::string& url);
   std::string presumed_leader();
   void pass_over(const std::string& url, const std::string& hint);
   Connection take_connection(const std::string& url);
@@ -73,6 +75,7 @@ class FarmClient {
   std::string leader_;  // Presumed; empty until the first request.
   size_t turn_ = 0;     // Which of the coordinators to try when nothing better is known.
   std::multimap<std::string, Connection> idle_;
+  std::map<std::string, Clock::time_point> suspect_until_;
   Clock::time_point next_report_;
   GatewayPicker gateways_;
 };

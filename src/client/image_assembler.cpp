@@ -5,30 +5,33 @@
 #include "client/scene_outline.h"
 #include "client/side_by_side.h"
 #include "protocol/terms.h"
+#include "protocol/wire/tile_pixels.h"
 #include "render/cryptomatte.h"
 #include "shading/shot_json.h"
-#include "store/tile_state.h"
 
 namespace ferry {
 namespace {
 
-constexpr size_t kLanes = 4;
+constexpr size_t kLanes = 8;
 constexpr size_t kLeastBatch = 8;
 
 }  // namespace
 
-ImageAssembler::ImageAssembler(FarmClient& farm, const pb::JobInfo& job, Viewer* viewer)
+ImageAssembler::ImageAssembler(FarmClient& farm, const pb::JobInfo& job, const Outputs& outputs)
     : farm_(farm),
-      viewer_(viewer),
+      outputs_(outputs),
       job_(job),
       shot_(parse_shot(job.bare_shot(), fmt::format("the shot of job {}", job.job()))),
       tiles_(film_tiles(shot_)),
-      layout_(shot_),
-      image_(blank_image(shot_, blob_id(job.scene()))),
+      image_(image_header(shot_, blob_id(job.scene()))),
       samples_(tiles_.count()) {
-  if (!layout_.has_mattes()) return;
-  if (const auto scene = SceneOutline::look_up(farm, job.scene()))
-    add_cryptomatte_manifest(scene->names.objects, image_);
+  FERRY_ASSERT(outputs.keeps_image || outputs.viewer == nullptr);
+  if (shot_.aovs.cryptomatte) {
+    if (const auto scene = SceneOutline::look_up(farm, job.scene()))
+      add_cryptomatte_manifest(scene->names.objects, image_);
+  }
+  if (outputs.keeps_image) image_.allocate();
+  if (!outputs.final_exr.empty()) exr_.emplace(outputs.final_exr, image_, kTileSide);
 }
 
 std::optional<std::string> ImageAssembler::fetch(const pb::JobInfo& job, uint32_t least_samples) {
@@ -55,15 +58,15 @@ std::optional<std::string> ImageAssembler::fetch(const pb::JobInfo& job, uint32_
     const auto asked =
         std::span(due).subspan(index * batch, min(batch, due.size() - index * batch));
     pb::ApiRequest request;
-    request.mutable_tiles()->set_job(job_.job());
-    request.mutable_tiles()->mutable_tiles()->Add(asked.begin(), asked.end());
+    request.mutable_pixels()->set_job(job_.job());
+    request.mutable_pixels()->mutable_tiles()->Add(asked.begin(), asked.end());
     pb::ApiResponse response = farm_.ask(request);
     if (response.status() == pb::ApiResponse::REFUSED_FOR_NOW) {
       refusals[index] = response.message();
       return;
     }
     response = FarmClient::accepted(std::move(response));
-    for (const std::string& state : response.states()) develop_state(bytes_of(state), asked);
+    for (const pb::TilePixels& pixels : response.pixels()) take(pixels, asked);
   });
 
   if (std::ranges::any_of(
@@ -81,23 +84,23 @@ std::optional<std::string> ImageAssembler::fetch(const pb::JobInfo& job, uint32_
 
 void ImageAssembler::refresh_viewer(const pb::JobInfo& job) {
   const auto start = FarmClient::Clock::now();
-  if (viewer_ == nullptr || start < next_refresh_ || !viewer_->has_caught_up()) return;
+  const Viewer* viewer = outputs_.viewer;
+  if (viewer == nullptr || start < next_refresh_ || !viewer->has_caught_up()) return;
   fetch(job, 1);
   next_refresh_ = start + 10 * (FarmClient::Clock::now() - start);
 }
 
-void ImageAssembler::develop_state(ByteView state, std::span<const uint32_t> asked) {
-  const std::optional<TileStateName> name = check_tile_state(state);
-  if (!name || job_number(name->job) != job_.job() ||
-      !std::ranges::binary_search(asked, name->tile) || name->samples <= samples_[name->tile] ||
-      name->samples > shot_.samples) {
+void ImageAssembler::take(const pb::TilePixels& pixels, std::span<const uint32_t> asked) {
+  const uint32_t tile = pixels.tile();
+  if (!is_intact(pixels, job_.job()) || !std::ranges::binary_search(asked, tile) ||
+      pixels.samples() <= samples_[tile] || pixels.samples() > shot_.samples) {
     return;
   }
-  TileSums sums(tiles_.rect(name->tile), layout_.channel_count());
-  add_tile_state(state, sums);
-  develop(layout_, sums, name->samples, image_);
-  samples_[name->tile] = name->samples;
-  if (viewer_ != nullptr) viewer_->show(image_, sums.rect());
+  const ByteView data = bytes_of(pixels.data());
+  if (exr_ && pixels.samples() == shot_.samples) exr_->add(tile, data);
+  if (outputs_.keeps_image) decompress_exr_tile(data, tiles_.rect(tile), image_);
+  samples_[tile] = pixels.samples();
+  if (outputs_.viewer != nullptr) outputs_.viewer->show(image_, tiles_.rect(tile));
 }
 
 uint32_t ImageAssembler::least_samples() const { return std::ranges::min(samples_); }

@@ -1,19 +1,25 @@
 #pragma once
 
+#include "base/error.h"
 #include "client/farm_client.h"
 #include "client/viewer.h"
-#include "render/film.h"
-#include "render/tile_grid.h"
+#include "render/exr_tiles.h"
 
 namespace ferry {
 
-// Fetches a job's tiles and develops them, with the reference renderer's own code. Only a state
-// that passes its checksum, and is named for this job and the tile asked for, reaches the image.
+// Fetches a job's tiles, which their keepers develop and compress. Only a tile that passes its
+// checksum, and is the one that was asked for, reaches the image.
 class ImageAssembler {
  public:
-  // `job` is the answer about that one job. The image starts black, with no samples. Any
-  // viewer is shown each tile that is developed.
-  ImageAssembler(FarmClient& farm, const pb::JobInfo& job, Viewer* viewer = nullptr);
+  struct Outputs {
+    // Each tile goes into this EXR file as soon as it is final, still compressed.
+    std::string final_exr;
+    bool keeps_image = true;
+    Viewer* viewer = nullptr;  // It is shown each tile, and needs the image to be kept.
+  };
+
+  // `job` is the answer about that one job. The image starts black, with no samples.
+  ImageAssembler(FarmClient& farm, const pb::JobInfo& job, const Outputs& outputs);
 
   // Brings up to date each tile that `job` shows with `least_samples` or more. Returns why some
   // could not be had for now; nothing if all could. Throws Failure if `job` is another job.
@@ -21,23 +27,26 @@ class ImageAssembler {
   // Fetches unfinished tiles too, if a viewer is ready for them; but so seldom that this takes no
   // more than a tenth of the time.
   void refresh_viewer(const pb::JobInfo& job);
+  // Makes `final_exr` appear. Every tile must be final.
+  void commit_exr() { exr_->commit(); }
 
   const Shot& shot() const { return shot_; }
+  // Its channels are empty unless the image is kept.
   const Image& image() const { return image_; }
   uint32_t least_samples() const;
   uint32_t most_samples() const;
 
  private:
-  void develop_state(ByteView state, std::span<const uint32_t> asked);
+  void take(const pb::TilePixels& pixels, std::span<const uint32_t> asked);
 
   FarmClient& farm_;
-  Viewer* const viewer_;
+  const Outputs outputs_;
   const pb::JobInfo job_;
   const Shot shot_;
   const TileGrid tiles_;
-  const FilmLayout layout_;
   Image image_;
-  std::vector<uint32_t> samples_;  // Of each tile in the image.
+  std::optional<TiledExrWriter> exr_;
+  std::vector<uint32_t> samples_;  // Of each tile that has been taken.
   FarmClient::Clock::time_point next_refresh_;
 };
 

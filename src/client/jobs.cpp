@@ -10,10 +10,19 @@ namespace {
 using namespace std::chrono_literals;
 using Seconds = FarmClient::Seconds;
 
-// The pause between polls is a small share of the time waited so far, within these.
-constexpr Seconds kLeastPause = 50ms;
-constexpr Seconds kMostPause = 500ms;
-constexpr double kPauseShare = 0.002;
+// Before asking again for the tiles of a finished job that could not be had.
+constexpr Seconds kRetryPause = 50ms;
+
+pb::JobInfo await_news(FarmClient& farm, const pb::JobInfo& job) {
+  if (job.state() == pb::JobInfo::DONE) {
+    std::this_thread::sleep_for(kRetryPause);
+    return look_up_job(farm, job.job());
+  }
+  pb::ApiRequest request;
+  request.mutable_watch()->set_job(job.job());
+  request.mutable_watch()->set_etag(job.etag());
+  return farm.call(request).job();
+}
 
 }  // namespace
 
@@ -58,11 +67,12 @@ void check_not_abandoned(const pb::JobInfo& job) {
   if (job.state() == pb::JobInfo::FAILED) throw Failure("job {} failed{}", job.job(), reason);
 }
 
-pb::JobInfo await_job(FarmClient& farm, pb::JobInfo job, ImageAssembler* assembler,
+FinishedJob await_job(FarmClient& farm, pb::JobInfo job, ImageAssembler* assembler,
                       const std::function<void(const pb::JobInfo&)>& on_news) {
-  for (const auto start = FarmClient::Clock::now();; job = look_up_job(farm, job.job())) {
-    const auto polled = FarmClient::Clock::now();
+  std::optional<FarmClient::Clock::time_point> done_at;
+  for (;; job = await_news(farm, job)) {
     check_not_abandoned(job);
+    if (job.state() == pb::JobInfo::DONE && !done_at) done_at = FarmClient::Clock::now();
     bool whole = true;
     if (assembler != nullptr) {
       const uint32_t samples = assembler->shot().samples;
@@ -71,11 +81,8 @@ pb::JobInfo await_job(FarmClient& farm, pb::JobInfo job, ImageAssembler* assembl
       assembler->refresh_viewer(job);
       whole = assembler->least_samples() == samples;
     }
-    if (job.state() == pb::JobInfo::DONE && whole) return job;
+    if (job.state() == pb::JobInfo::DONE && whole) return {std::move(job), *done_at};
     on_news(job);
-    const Seconds pause =
-        std::clamp<Seconds>((polled - start) * kPauseShare, kLeastPause, kMostPause);
-    std::this_thread::sleep_until(polled + pause);
   }
 }
 

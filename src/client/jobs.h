@@ -17,11 +17,16 @@ uint32_t previous_try(const pb::FarmInfo& farm, const pb::SubmitRequest& request
 // Throws Failure, with the reason, if it was cancelled or has failed.
 void check_not_abandoned(const pb::JobInfo& job);
 
+struct FinishedJob {
+  pb::JobInfo info;
+  FarmClient::Clock::time_point first_seen_done;
+};
+
 // Follows a job from `job`, an answer of `look_up_job`, until it is done, and returns the last
-// answer. If there is a image assembler, each tile goes to it as soon as it is final, so that
+// answer. If there is an image assembler, each tile goes to it as soon as it is final, so that
 // little is left to fetch at the end; on return it has every tile at the full count. `on_news` gets
 // each answer; its reason also tells of tiles that cannot be had for now.
-pb::JobInfo await_job(FarmClient& farm, pb::JobInfo job, ImageAssembler* assembler,
+FinishedJob await_job(FarmClient& farm, pb::JobInfo job, ImageAssembler* assembler,
                       const std::function<void(const pb::JobInfo&)>& on_news);
 
 }  // namespace ferry

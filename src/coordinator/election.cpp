@@ -143,6 +143,7 @@ void Election::resign() {
   seen_since_ = runtime_.now();
   seen_ = "";
   pending_.clear();
+  observers_.clear();
   handlers_.on_deposed();
 }
 
@@ -188,6 +189,7 @@ void Election::send(const Transaction& transaction, size_t count) {
       pending_.pop_front();
       done();
     }
+    for (const std::function<void()>& observer : std::exchange(observers_, {})) observer();
     in_flight_ = false;
     send_pending();
   });

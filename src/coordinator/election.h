@@ -38,6 +38,9 @@ class Election {
   // Calls back once earlier writes have landed, and this was still the leader at some moment after
   // the call. What it then has in memory is as good as a linearizable read.
   void confirm(std::function<void()> done) { write({}, std::move(done)); }
+  // Calls back once the next transaction has landed and its writers have been told. It asks for
+  // none.
+  void after_next_write(std::function<void()> done) { observers_.push_back(std::move(done)); }
   // On hearing of a newer term.
   void resign();
 
@@ -85,6 +88,7 @@ class Election {
   Instant last_write_;
   Instant last_asked_;  // When the transaction under way was first sent.
   std::deque<Pending> pending_;
+  std::vector<std::function<void()>> observers_;
   Lifetime lifetime_;
 };
 

@@ -1,1 +1,1 @@
-ferry_layer(render USES scene PRIVATE PkgConfig::OpenEXR PkgConfig::png TBB::tbb)
+ferry_layer(render USES scene PRIVATE PkgConfig::deflate PkgConfig::OpenEXR PkgConfig::png TBB::tbb)

@@ -23,7 +23,7 @@ std::string attribute_name(std::string_view key) {
 
 void add_cryptomatte_layers(Image& image) {
   for (size_t index = 0; index < 2 * kRanks; ++index)
-    image.channels[channel_name(index)].resize(image.window.area());
+    image.channels.try_emplace(channel_name(index));
   image.attributes[attribute_name("name")] = std::string(kName);
   image.attributes[attribute_name("hash")] = "MurmurHash3_32";
   image.attributes[attribute_name("conversion")] = "uint32_to_float32";

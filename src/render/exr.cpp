@@ -10,9 +10,12 @@
 #include <ImfStandardAttributes.h>
 #include <ImfStringAttribute.h>
 #include <ImfThreading.h>
+#include <ImfTileDescription.h>
 #include <ImfVersion.h>
+#include <ImfXdr.h>
 #include <tbb/task_arena.h>
 
+#include <algorithm>
 #include <array>
 #include <cstring>
 #include <mutex>
@@ -135,6 +138,25 @@ Bytes encode_exr(const Image& image) {
     file.setFrameBuffer(frame_buffer_of(image));
     file.writePixels(static_cast<int>(image.window.height()));
   }
+  return bytes;
+}
+
+Bytes encode_tiled_exr_header(const Image& image, uint32_t tile_side) {
+  Imf::Header header = header_of(image);
+  header.compression() = Imf::ZIP_COMPRESSION;
+  header.lineOrder() = Imf::RANDOM_Y;
+  header.setTileDescription(Imf::TileDescription(tile_side, tile_side));
+  constexpr size_t kLongestShortName = 31;
+  const auto is_long = [](const auto& entry) { return entry.first.size() > kLongestShortName; };
+  const bool has_long_names = std::ranges::any_of(image.channels, is_long) ||
+                              std::ranges::any_of(image.attributes, is_long);
+
+  Bytes bytes;
+  MemoryOutput stream(bytes);
+  Imf::Xdr::write<Imf::StreamIO>(stream, Imf::MAGIC);
+  Imf::Xdr::write<Imf::StreamIO>(
+      stream, Imf::EXR_VERSION | Imf::TILED_FLAG | (has_long_names ? Imf::LONG_NAMES_FLAG : 0));
+  header.writeTo(stream, true);
   return bytes;
 }
 

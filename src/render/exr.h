@@ -9,6 +9,8 @@
 namespace ferry {
 
 Bytes encode_exr(const Image& image);
+// All that comes before the table of offsets, in a file of ZIP tiles that are in no set order.
+Bytes encode_tiled_exr_header(const Image& image, uint32_t tile_side);
 Image read_exr(const std::filesystem::path& path);
 
 }  // namespace ferry

@@ -69,17 +69,23 @@ void TileSums::add(const TileSums& rows) {
   for (const Mattes::Cover& cover : rows.mattes_.ranked()) mattes_.add(cover);
 }
 
-Image blank_image(const Shot& shot, const BlobId& scene) {
+Image image_header(const Shot& shot, const BlobId& scene) {
   Image image{shot.width, shot.height, shot.window()};
   const FilmLayout layout(shot);
-  for (const std::string& name : layout.names()) image.channels[name].resize(image.window.area());
-  image.channels[kSamplesChannel].resize(image.window.area());
+  for (const std::string& name : layout.names()) image.channels.try_emplace(name);
+  image.channels.try_emplace(kSamplesChannel);
   image.attributes = {{"ferry:scene", scene.hex()},
                       {"ferry:seed", std::to_string(shot.seed)},
                       {"ferry:samples", static_cast<int>(shot.samples)},
                       {"ferry:bounces", static_cast<int>(shot.bounces)},
                       {"ferry:camera", camera_to_json(shot.camera)}};
   if (layout.has_mattes()) add_cryptomatte_layers(image);
+  return image;
+}
+
+Image blank_image(const Shot& shot, const BlobId& scene) {
+  Image image = image_header(shot, scene);
+  image.allocate();
   return image;
 }
 

@@ -88,7 +88,9 @@ class TileSums {
   Mattes mattes_;
 };
 
-// Black, with no samples, and with the header that says how to render it again.
+// Its channels have names but no values yet. Its attributes say how to render it again.
+Image image_header(const Shot& shot, const BlobId& scene);
+// The same, black and with no samples.
 Image blank_image(const Shot& shot, const BlobId& scene);
 
 // Writes a tile's means and its count. Different tiles may be written from different threads.

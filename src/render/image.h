@@ -18,6 +18,11 @@ struct Image {
       channels;  // Each covers the window, in rows from the top.
   std::map<std::string, std::variant<int, std::string>> attributes;
 
+  // Gives every channel room for the window. What is new is zero.
+  void allocate() {
+    for (auto& entry : channels) entry.second.resize(window.area());
+  }
+
   // Of a pixel of the frame, in any channel.
   size_t place_of(uint32_t x, uint32_t y) const {
     return size_t{y - window.y0} * window.width() + (x - window.x0);

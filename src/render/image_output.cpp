@@ -14,7 +14,7 @@ using Encoder = Bytes (*)(const Image&);
 
 Encoder encoder_for(const std::filesystem::path& path) {
   const std::string extension = path.extension();
-  if (::strcasecmp(extension.c_str(), ".exr") == 0) return encode_exr;
+  if (is_exr_name(path)) return encode_exr;
   if (::strcasecmp(extension.c_str(), ".png") == 0) return encode_png;
   throw BadInput("{}: the name must end in .exr, for every channel in full, or .png, for a picture",
                  path.string());
@@ -23,6 +23,10 @@ Encoder encoder_for(const std::filesystem::path& path) {
 }  // namespace
 
 void check_image_name(const std::filesystem::path& path) { encoder_for(path); }
+
+bool is_exr_name(const std::filesystem::path& path) {
+  return ::strcasecmp(path.extension().c_str(), ".exr") == 0;
+}
 
 void write_image(const Image& image, const std::filesystem::path& path) {
   write_file_atomically(path, encoder_for(path)(image));

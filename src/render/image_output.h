@@ -10,6 +10,7 @@ namespace ferry {
 
 // Throws BadInput for any other name.
 void check_image_name(const std::filesystem::path& path);
+bool is_exr_name(const std::filesystem::path& path);
 
 // The file appears whole or not at all. Throws an Error that names it.
 void write_image(const Image& image, const std::filesystem::path& path);

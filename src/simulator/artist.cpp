@@ -55,13 +55,20 @@ void Artist::look_on() {
   timeline_.after(timeline_.spread(100ms, 1s), [this] { look_on(); });
   if (order_.job == 0) return;
   pb::ApiRequest request;
-  if (timeline_.random().chance(0.7f)) {
+  if (timeline_.random().chance(0.5f)) {
     request.mutable_job()->set_job(order_.job);
+  } else if (timeline_.random().chance(0.4f)) {
+    request.mutable_watch()->set_job(order_.job);
+    request.mutable_watch()->set_etag(etag_);
+  } else if (timeline_.random().chance(0.5f)) {
+    *request.mutable_pixels() = tiles_from(0);
   } else {
     *request.mutable_tiles() = tiles_from(0);
   }
   onlooker_.switch_coordinator();
-  onlooker_.ask(&order_, request, [](const Exchange&) {});
+  onlooker_.ask(&order_, request, [this](const Exchange& exchange) {
+    if (exchange.response.has_job()) etag_ = exchange.response.job().etag();
+  });
   if (timeline_.random().chance(0.2f))
     onlooker_.ask(&order_, web_page_request(), [](const Exchange&) {});
 }

@@ -50,6 +50,7 @@ class Artist {
   RemoteBake bake_{timeline_, order_.scene.tasks};
   std::vector<pb::WantedBlob> wanted_;
   uint64_t uploaded_ = 0;  // Of the last of those.
+  uint32_t etag_ = 0;      // The last that the onlooker saw.
   uint32_t fetched_ = 0;   // Tiles.
   std::optional<Time> paused_since_;
   std::string last_heard_;

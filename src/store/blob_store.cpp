@@ -90,6 +90,14 @@ void BlobStore::read_part(const BlobId& id, uint64_t offset, std::span<uint8_t> 
   }
 }
 
+Bytes BlobStore::read_range(const BlobId& id, uint64_t offset, uint64_t bytes) const {
+  const uint64_t size = size_of(id);
+  if (offset > size || bytes > size - offset) throw BadInput("{} has no such range", name_of(id));
+  Bytes range(bytes);
+  read_part(id, offset, range);
+  return range;
+}
+
 void BlobStore::read_parts(std::span<Part> parts) const {
   std::vector<Disk::Piece> pieces;
   for (const Part& part : parts) pieces.push_back({final_name(part.id), part.offset, part.into});

@@ -43,6 +43,8 @@ class BlobStore final : public BlobSource, public BlobSink {
 
   Bytes read(const BlobId& id) const override;
   void read_part(const BlobId& id, uint64_t offset, std::span<uint8_t> into) const override;
+  // As `read_part`, but a range that the blob does not have is the caller's fault, not the disk's.
+  Bytes read_range(const BlobId& id, uint64_t offset, uint64_t bytes) const;
   // Many small ones, faster than one by one. It never throws.
   void read_parts(std::span<Part> parts) const;
   // For a part that could not be read, or makes no sense. True if no damage is to blame: the blob

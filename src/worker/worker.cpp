@@ -77,6 +77,7 @@ class Worker::Parts {
       case pb::Request::kReadBlob:
         if (rays_.replicators().serve(request.read_blob(), respond)) return;
         [[fallthrough]];
+      case pb::Request::kReadRange:
       case pb::Request::kWriteBlob:
       case pb::Request::kListBlobs:
         return blob_service_.serve(std::move(request), std::move(respond));

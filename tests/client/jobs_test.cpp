@@ -5,8 +5,8 @@
 #include "client/uploads.h"
 #include "protocol/api/http_api.h"
 #include "protocol/terms.h"
+#include "protocol/wire/tile_pixels.h"
 #include "shading/shot_json.h"
-#include "store/tile_state.h"
 #include "support/fake_coordinator.h"
 
 namespace ferry {
@@ -36,15 +36,15 @@ pb::JobInfo job_at(uint32_t left, uint32_t right) {
 }
 
 // Every pixel's red adds up to 8.
-std::string state_of(uint32_t tile, uint32_t samples, uint32_t job = kJob) {
+pb::TilePixels pixels_of(uint32_t tile, uint32_t samples, uint32_t job = kJob) {
   TileSums sums({0, 0, kTileSide, 1}, 4);
   for (uint16_t x = 0; x < kTileSide; ++x) *sums.at({x, 0}) = to_sum(8);
-  return std::string(text_of(encode_tile_state({uint64_t{job} << 32, tile, samples}, sums)));
+  return TilePixelsEncoder({}).encode({uint64_t{job} << 32, tile, samples}, sums);
 }
 
-pb::ApiResponse with_states(const std::vector<std::string>& states) {
+pb::ApiResponse with_pixels(const pb::TilePixels& pixels) {
   pb::ApiResponse response;
-  for (const std::string& state : states) response.add_states(state);
+  *response.add_pixels() = pixels;
   return response;
 }
 
@@ -56,14 +56,14 @@ pb::ApiResponse with_job(const pb::JobInfo& job) {
 
 FakeCoordinator::Script in_turn(std::vector<pb::ApiResponse> responses) {
   return [responses, next = size_t{0}](const pb::ApiRequest& request) mutable {
-    return request.has_farm() ? pb::ApiResponse() : responses.at(next++);
+    return request.has_leader() ? pb::ApiResponse() : responses.at(next++);
   };
 }
 
-TEST(ImageAssembler, ATileHasTheCountThatItsStateNames) {
-  FakeCoordinator leader(in_turn({with_states({state_of(0, 4)})}));
+TEST(ImageAssembler, ATileHasTheCountThatItCameWith) {
+  FakeCoordinator leader(in_turn({with_pixels(pixels_of(0, 4))}));
   FarmClient farm({{{leader.url()}}});
-  ImageAssembler assembler(farm, job_at(1, 0));
+  ImageAssembler assembler(farm, job_at(1, 0), {});
   EXPECT_EQ(assembler.fetch(job_at(1, 0), 1), std::nullopt);
   const auto& channels = assembler.image().channels;
   EXPECT_EQ(channels.at("samples").front(), 4);
@@ -72,14 +72,16 @@ TEST(ImageAssembler, ATileHasTheCountThatItsStateNames) {
   EXPECT_EQ(channels.at("R").back(), 0);
 }
 
-TEST(ImageAssembler, TakesNoStateThatIsDamagedOrMisnamed) {
-  std::string damaged = state_of(0, 4);
-  damaged[20] ^= 1;
-  for (const std::string& state :
-       {damaged, state_of(1, 4), state_of(0, 4, kJob + 1), state_of(0, 9)}) {
-    FakeCoordinator leader(in_turn({with_states({state})}));
+TEST(ImageAssembler, TakesNoTileThatIsDamagedOrMisnamed) {
+  pb::TilePixels damaged = pixels_of(0, 4);
+  damaged.mutable_data()->at(20) ^= 1;
+  pb::TilePixels miscounted = pixels_of(0, 1);
+  miscounted.set_samples(4);
+  for (const pb::TilePixels& pixels :
+       {damaged, miscounted, pixels_of(1, 4), pixels_of(0, 4, kJob + 1), pixels_of(0, 9)}) {
+    FakeCoordinator leader(in_turn({with_pixels(pixels)}));
     FarmClient farm({{{leader.url()}}});
-    ImageAssembler assembler(farm, job_at(4, 0));
+    ImageAssembler assembler(farm, job_at(4, 0), {});
     EXPECT_THAT(assembler.fetch(job_at(4, 0), 1), Optional(HasSubstr("tile 0")));
     EXPECT_EQ(assembler.most_samples(), 0);
   }
@@ -87,23 +89,23 @@ TEST(ImageAssembler, TakesNoStateThatIsDamagedOrMisnamed) {
 
 TEST(AwaitJob, FetchesEachTileOnceFinalAndOutlastsALostOne) {
   FakeCoordinator leader(in_turn({
-      with_states({state_of(0, kSamples)}),
+      with_pixels(pixels_of(0, kSamples)),
       with_job(job_at(kSamples, kSamples)),
       api_refusal(pb::ApiResponse::REFUSED_FOR_NOW, "tile 1 is lost"),
       with_job(job_at(kSamples, kSamples)),
-      with_states({state_of(1, 4)}),
+      with_pixels(pixels_of(1, 4)),
       with_job(job_at(kSamples, kSamples)),
-      with_states({state_of(1, kSamples)}),
+      with_pixels(pixels_of(1, kSamples)),
   }));
   FarmClient farm({{{leader.url()}}});
-  ImageAssembler assembler(farm, job_at(kSamples, 4));
+  ImageAssembler assembler(farm, job_at(kSamples, 4), {});
   std::vector<std::string> reasons;
   await_job(farm, job_at(kSamples, 4), &assembler,
             [&](const pb::JobInfo& job) { reasons.push_back(job.reason()); });
   EXPECT_EQ(assembler.least_samples(), kSamples);
   EXPECT_THAT(reasons, ElementsAre("", "tile 1 is lost", HasSubstr("tile 1")));
-  EXPECT_THAT(leader.requests().front().tiles().tiles(), ElementsAre(0));
-  EXPECT_THAT(leader.requests().back().tiles().tiles(), ElementsAre(1));
+  EXPECT_THAT(leader.requests().front().pixels().tiles(), ElementsAre(0));
+  EXPECT_THAT(leader.requests().back().pixels().tiles(), ElementsAre(1));
 }
 
 TEST(SubmitJob, StartsABlobAgainAfterAFailedChunk) {

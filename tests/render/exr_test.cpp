@@ -7,6 +7,7 @@
 
 #include "base/error.h"
 #include "base/hash.h"
+#include "render/exr_tiles.h"
 #include "render/image_difference.h"
 #include "render/image_output.h"
 #include "support/temporary_folder.h"
@@ -34,6 +35,46 @@ TEST(Exr, KeepsEveryBitTheWindowsAndTheAttributes) {
   const Image again = read_exr(folder / "a.exr");
   EXPECT_THAT(describe_differences(image, again), ::testing::IsEmpty());
   EXPECT_THAT(again.attributes, ::testing::IsSupersetOf(image.attributes));
+}
+
+// Half of it is random and is stored as it is, and the other half is compressed.
+Image half_noise() {
+  Image image = cropped_noise();
+  image.channels["a layer whose name is longer than most.R"] = image.channels["R"];
+  for (auto& [name, values] : image.channels) {
+    for (size_t i = values.size() / 2; i < values.size(); ++i) values[i] = static_cast<float>(i);
+  }
+  return image;
+}
+
+TEST(TiledExr, OpenExrReadsEveryBitOfTilesThatCameInAnyOrder) {
+  const testing::TemporaryFolder folder;
+  const Image image = half_noise();
+  Image decompressed = cropped(image, image.window);
+  for (auto& [name, values] : decompressed.channels) std::ranges::fill(values, 0);
+
+  const TileGrid grid(image.window, 32);
+  TiledExrWriter writer(folder / "a.exr", image, 32);
+  for (uint32_t step = 0; step < grid.count(); ++step) {
+    const uint32_t tile = step * 5 % grid.count();
+    const Bytes data = compress_exr_tile(cropped(image, grid.rect(tile)));
+    writer.add(tile, data);
+    decompress_exr_tile(data, grid.rect(tile), decompressed);
+  }
+  EXPECT_FALSE(std::filesystem::exists(folder / "a.exr"));
+  writer.commit();
+
+  const Image again = read_exr(folder / "a.exr");
+  EXPECT_THAT(describe_differences(image, again), ::testing::IsEmpty());
+  EXPECT_THAT(again.attributes, ::testing::IsSupersetOf(image.attributes));
+  EXPECT_THAT(describe_differences(image, decompressed), ::testing::IsEmpty());
+  EXPECT_EQ(std::distance(std::filesystem::directory_iterator(folder.path()), {}), 1);
+}
+
+TEST(TiledExr, ATileOfAnotherShapeIsRefused) {
+  Image image = half_noise();
+  const Bytes data = compress_exr_tile(cropped(image, {20, 60, 30, 70}));
+  EXPECT_THROW(decompress_exr_tile(data, {20, 60, 30, 69}, image), BadInput);
 }
 
 TEST(Exr, ADiskThatIsOneByteTooSmallIsAnErrorAndKeepsTheOldFile) {

@@ -50,6 +50,16 @@ TEST_F(BlobStoreTest, TellsABlobThatWasMadeWrongFromOneThatIsDamaged) {
   EXPECT_FALSE(store.is_as_made(parts[1]));
 }
 
+TEST_F(BlobStoreTest, ARangeThatABlobLacksCastsNoDoubtOnIt) {
+  store.put(blob);
+  const uint64_t changes = store.changes();
+  EXPECT_EQ(store.read_range(id, 0, blob.size()), blob);
+  EXPECT_THROW(store.read_range(id, blob.size() - 1, 2), BadInput);
+  EXPECT_THROW(store.read_range(id, UINT64_MAX, 2), BadInput);
+  EXPECT_TRUE(store.has(id));
+  EXPECT_EQ(store.changes(), changes);
+}
+
 TEST_F(BlobStoreTest, DiscardsOnlyWhatItOffered) {
   store.put(blob);
   const BlobId wanted = store.put(noise(10));

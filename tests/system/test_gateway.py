@@ -20,9 +20,9 @@ class Gateway(FarmTest):
         coordinators = zip(self.farm.processes("coordinator"), self.farm.record["coordinators"])
         ((self.standby, self.standby_url),) = (c for c in coordinators if c[1] != self.leader_url)
 
-    def get(self, url):
+    def get(self, url, data=None):
         try:
-            with self.farm.open(url, timeout=60) as answer:
+            with self.farm.open(url, data, timeout=60) as answer:
                 return answer.status, json.load(answer)
         except urllib.error.HTTPError as refusal:
             return refusal.code, json.load(refusal)
@@ -33,6 +33,7 @@ class Gateway(FarmTest):
             "1/tiles?tiles=5": 200,
             "1/proofs?tiles=2&step=2": 200,
             "1/bands/1": 200,
+            "1/pixels?tiles=3": 200,
             "1/tiles?tiles=6": 400,
             "2/tiles?tiles=0": 404,
         }.items():
@@ -40,17 +41,27 @@ class Gateway(FarmTest):
             self.assertEqual(answer[0], status)
             self.assertEqual(answer, self.get(f"{self.leader_url}/v1/jobs/{path}"))
 
-    def test_a_standby_carries_a_blob_both_ways(self):
-        def post(path, body):
-            with self.farm.open(self.standby_url + path, json.dumps(body).encode()) as answer:
-                return json.load(answer)
+    def post(self, path, body):
+        return self.get(self.standby_url + path, json.dumps(body).encode())
 
+    def test_a_standby_carries_a_blob_both_ways(self):
         self.make_harbor("other", "20MB", "--seed", 2)
         file = min((self.folder / "other").glob("blobs/*/*"), key=lambda path: path.stat().st_size)
         blob = {"id": file.name, "bytes": file.stat().st_size}
         data = base64.b64encode(file.read_bytes()).decode()
-        post("/v1/blobs", {"chunk": {"blob": blob, "data": data}})
-        self.assertEqual(post("/v1/blobs/download", {"blob": blob})["data"], data)
+        self.assertEqual(self.post("/v1/blobs", {"chunk": {"blob": blob, "data": data}})[0], 200)
+        self.assertEqual(self.post("/v1/blobs/download", blob)[1]["data"], data)
+
+    def test_no_range_makes_a_worker_doubt_a_good_copy(self):
+        index = self.status(1)["index"]
+        size = index["bytes"]
+        for offset, length in ((size, 1), (size - 1, 2), (2**64 - 1, 2), (2**40, 0), (0, 2**31)):
+            part = {"id": index["id"], "offset": str(offset), "bytes": length}
+            self.assertIn(self.post("/v1/blobs/download", part)[0], (400, 429))
+            # A worker gives nothing of a blob that it doubts, and would say that it is not there.
+            _, answer = self.post("/v1/blobs/download", part | {"offset": size + 1, "bytes": 1})
+            self.assertIn("has no such range", answer["message"])
+        self.assertEqual(self.post("/v1/blobs/download", {"id": index["id"], "bytes": 9})[0], 200)
 
     def test_a_frozen_standby_holds_up_no_image(self):
         self.farm.signal(self.standby, signal.SIGSTOP)

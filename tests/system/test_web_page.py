@@ -86,7 +86,8 @@ class Frames(PageTest):
         download = self.folder / f"job-{job}.exr"
         wait_until(lambda: download.exists() and download.stat().st_size > 0, "the download")
         self.assert_same_image(download, "waited.exr")
-        self.assertTrue(download.read_bytes() == (self.folder / "waited.exr").read_bytes())
+        self.ferry("preview", job, "-o", "whole.exr")
+        self.assertTrue(download.read_bytes() == (self.folder / "whole.exr").read_bytes())
 
     def test_a_frame_refines_in_sight_with_true_counts_and_costs_nothing_out_of_sight(self):
         self.set_up(3)

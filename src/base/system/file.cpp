@@ -17,6 +17,8 @@ namespace fs = std::filesystem;
 
 std::string last_error() { return std::generic_category().message(errno); }
 
+constexpr const char* kOwnDescriptors = "/proc/self/fd";
+
 [[noreturn]] void fail(const fs::path& path, const char* action) {
   throw Failure("{}: cannot {}: {}", path.string(), action, last_error());
 }
@@ -91,6 +93,11 @@ void File::sync() {
   if (::fsync(descriptor_) != 0) fail(path_, "sync");
 }
 
+void File::start_writeback(uint64_t offset, uint64_t bytes) const {
+  ::sync_file_range(descriptor_, static_cast<off_t>(offset), static_cast<off_t>(bytes),
+                    SYNC_FILE_RANGE_WRITE);
+}
+
 void File::drop_cache() const { ::posix_fadvise(descriptor_, 0, 0, POSIX_FADV_DONTNEED); }
 
 std::optional<File> try_lock_folder(const fs::path& folder) {
@@ -100,11 +107,27 @@ std::optional<File> try_lock_folder(const fs::path& folder) {
   return std::nullopt;
 }
 
-AtomicFile::AtomicFile(const fs::path& path)
-    : draft_name_(path), draft_(File::create(draft_name_.path(), path)) {}
+AtomicFile::AtomicFile(const fs::path& path, Drafting drafting)
+    : draft_name_(path), draft_(create_draft(path, drafting)) {}
+
+File AtomicFile::create_draft(const fs::path& path, Drafting drafting) {
+  if (drafting == Drafting::kNameless && fs::exists(kOwnDescriptors)) {
+    const fs::path folder = fs::absolute(path).parent_path();
+    const int descriptor = ::open(folder.c_str(), O_TMPFILE | O_RDWR | O_CLOEXEC, 0666);
+    is_nameless_ = descriptor >= 0;
+    if (is_nameless_) return {path, descriptor};
+  }
+  return File::create(draft_name_.path(), path);
+}
 
 void AtomicFile::commit() {
   const fs::path& path = draft_.path();
+  // A link cannot replace a file, so a nameless draft gets the hidden name first.
+  const std::string nameless = fmt::format("{}/{}", kOwnDescriptors, draft_.descriptor());
+  if (is_nameless_ && ::linkat(AT_FDCWD, nameless.c_str(), AT_FDCWD, draft_name_.path().c_str(),
+                               AT_SYMLINK_FOLLOW) != 0) {
+    fail(path, "create");
+  }
   draft_.sync();
   if (::rename(draft_name_.path().c_str(), path.c_str()) != 0) fail(path, "replace");
   sync_folder(fs::absolute(path).parent_path());

@@ -32,6 +32,8 @@ class File {
 
   void append(ByteView bytes);
   void sync();
+  // Has the kernel start writing that part to the disk, so that a later `sync` waits for less.
+  void start_writeback(uint64_t offset, uint64_t bytes) const;
   // Gives back the page cache that holds the file, so that it does not count as resident.
   void drop_cache() const;
 
@@ -52,7 +54,11 @@ std::optional<File> try_lock_folder(const std::filesystem::path& folder);
 // A file that appears under its name whole, or not at all.
 class AtomicFile {
  public:
-  explicit AtomicFile(const std::filesystem::path& path);
+  // A nameless draft leaves nothing behind even if the process is killed, which matters for one
+  // that is open for long. On a file system that has no such files, it is a hidden one.
+  enum class Drafting { kHidden, kNameless };
+
+  explicit AtomicFile(const std::filesystem::path& path, Drafting drafting = Drafting::kHidden);
 
   // The hidden file beside the final one, which is removed unless committed. Its `path`, and so
   // its errors, give the final name.
@@ -61,7 +67,10 @@ class AtomicFile {
   void commit();
 
  private:
+  File create_draft(const std::filesystem::path& path, Drafting drafting);
+
   Draft draft_name_;
+  bool is_nameless_ = false;
   File draft_;
 };
 

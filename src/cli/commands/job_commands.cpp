@@ -24,7 +24,7 @@ void preview(const JobOptions& options, const std::string& output) {
   FarmClient farm = options.farm.connect();
   const pb::JobInfo job = look_up_job(farm, options.job);
   check_not_abandoned(job);
-  ImageAssembler assembler(farm, job);
+  ImageAssembler assembler(farm, job, {});
   if (const std::optional<std::string> trouble = assembler.fetch(job, 1)) {
     throw RefusedForNow("job {} has no preview for now: {}", options.job, *trouble);
   }

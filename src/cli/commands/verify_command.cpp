@@ -151,7 +151,7 @@ void verify(const VerifyOptions& options) {
   check_not_abandoned(job);
   if (job.state() != pb::JobInfo::DONE) throw RefusedForNow("job {} is not done yet", job.job());
   if (job.kernel() != kernel_probe())
-    throw BadInput("job {} was rendered by a version of Ferry whose images differ", job.job());
+    throw BadInput("job {} was rendered by another version of Ferry", job.job());
 
   const Shot shot = parse_shot(job.bare_shot(), "the job's shot");
   const std::vector<Crop> crops = draw_crops(shot, options);

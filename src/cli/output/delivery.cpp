@@ -103,22 +103,31 @@ void Delivery::await(FarmClient& farm, const FarmOption& option, uint32_t number
   check_not_abandoned(job);
   std::optional<ImageAssembler> assembler;
   Viewer* viewer = display_.viewer();
-  if (!output_.empty() || viewer != nullptr) assembler.emplace(farm, job, viewer);
+  const bool streams_exr = is_exr_name(output_);
+  if (!output_.empty() || viewer != nullptr) {
+    assembler.emplace(farm, job,
+                      ImageAssembler::Outputs{.final_exr = streams_exr ? output_ : "",
+                                              .keeps_image = !streams_exr || viewer != nullptr,
+                                              .viewer = viewer});
+  }
   if (viewer != nullptr)
     viewer->begin(output_.empty() ? fmt::format("job {}", number) : output_, assembler->image());
 
-  Clock::time_point last_seen_unfinished = Clock::now();
+  FinishedJob finished;
   {
     JobProgress progress(number);
-    job = await_job(farm, job, assembler ? &*assembler : nullptr, [&](const pb::JobInfo& news) {
-      if (news.state() != pb::JobInfo::DONE) last_seen_unfinished = Clock::now();
-      progress.show(news);
-    });
+    finished = await_job(farm, job, assembler ? &*assembler : nullptr,
+                         [&](const pb::JobInfo& news) { progress.show(news); });
   }
-  if (!output_.empty()) write_image(assembler->image(), output_);
+  job = std::move(finished.info);
+  if (streams_exr) {
+    assembler->commit_exr();
+  } else if (!output_.empty()) {
+    write_image(assembler->image(), output_);
+  }
   const double wall_seconds =
       submitted ? seconds_since(*submitted)
-                : job.ended_at() - job.submitted_at() + seconds_since(last_seen_unfinished);
+                : job.ended_at() - job.submitted_at() + seconds_since(finished.first_seen_done);
 
   if (!stats_.empty()) {
     nlohmann::ordered_json stats = {{"job", number}, {"wall_s", wall_seconds}};

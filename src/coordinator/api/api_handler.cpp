@@ -73,6 +73,9 @@ void ApiHandler::dispatch(const pb::ApiRequest& request, const Reply& reply) {
         submit(order, reply);
       });
     case pb::ApiRequest::kJob: return show_job(request.job().job(), reply);
+    case pb::ApiRequest::kWatch:
+      return once_confirmed(
+          [this, watch = request.watch(), reply] { watcher_.watch(watch, reply); });
     case pb::ApiRequest::kCancel:
       return once_confirmed([this, number = request.cancel().job(), reply] {
         board_.find(number).end(pb::JobRecord::CANCELLED, "");
@@ -241,13 +244,18 @@ void ApiHandler::remove(const pb::ApiRequest& request, const Reply& reply) {
   });
 }
 
+pb::ApiResponse ApiHandler::describe_job(uint32_t number) {
+  const Job& job = board_.find(number);
+  pb::ApiResponse response;
+  *response.mutable_job() = board_.info(job, true);
+  response.mutable_job()->set_copies(membership_.copies());
+  response.mutable_job()->set_etag(JobWatcher::etag_of(job));
+  return response;
+}
+
 void ApiHandler::show_job(uint32_t number, const Reply& reply) {
-  context_.election.confirm(reply.catching([this, number, reply] {
-    pb::ApiResponse response;
-    *response.mutable_job() = board_.info(board_.find(number), true);
-    response.mutable_job()->set_copies(membership_.copies());
-    reply.send(std::move(response));
-  }));
+  context_.election.confirm(
+      reply.catching([this, number, reply] { reply.send(describe_job(number)); }));
 }
 
 void ApiHandler::show_farm(const pb::Caller& caller, const Reply& reply) {

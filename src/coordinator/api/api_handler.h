@@ -1,6 +1,7 @@
 #pragma once
 
 #include "coordinator/api/bake_api.h"
+#include "coordinator/api/job_watcher.h"
 #include "coordinator/api/region_heat_map.h"
 #include "coordinator/membership/drainer.h"
 #include "coordinator/scenes/harbor_builder.h"
@@ -31,6 +32,7 @@ class ApiHandler {
   void secure_blobs(const Submission& submission, bool census_taken, const Reply& reply);
   Reply holding_blobs(const pb::JobRecord& record, const Reply& reply);
   void remove(const pb::ApiRequest& request, const Reply& reply);
+  pb::ApiResponse describe_job(uint32_t number);
   void show_job(uint32_t number, const Reply& reply);
   void show_farm(const pb::Caller& caller, const Reply& reply);
 
@@ -43,6 +45,7 @@ class ApiHandler {
   Drainer& drainer_;
   BakeApi bakes_;
   RegionHeatMap heat_maps_;
+  JobWatcher watcher_{context_, board_, [this](uint32_t job) { return describe_job(job); }};
   std::map<std::string, Upload> uploads_;  // By request key.
   Lifetime lifetime_;
 };

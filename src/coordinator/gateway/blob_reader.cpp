@@ -1,29 +1,20 @@
 #include "coordinator/gateway/blob_reader.h"
 
 #include "protocol/wire/blob_transfer.h"
-#include "protocol/wire/page_name.h"
-#include "scene/texture.h"
 
 namespace ferry {
 namespace {
 
 constexpr size_t kMostRegionsRemembered = 1 << 17;
-constexpr Duration kReadTimeout = 8s;
+constexpr Duration kReadTimeout = 5s;
 
 pb::Request read_for(const pb::DownloadRequest& request) {
+  if (request.bytes() > kBlobChunkBytes)
+    throw BadInput("ask for {} at most", format_size(kBlobChunkBytes));
   pb::Request read;
-  const BlobId id = blob_id(request.blob());
-  if (request.page_bytes() == 0) {
-    *read.mutable_read_blob()->mutable_blob() = blob_ref(id, request.blob().bytes());
-    read.mutable_read_blob()->set_offset(request.offset());
-    return read;
-  }
-  if (request.page_bytes() > kMaxPageBytes || request.offset() > UINT32_MAX)
-    throw BadInput("no texture has such a page");
-  const PageName page{id, static_cast<uint32_t>(request.offset()), request.page_bytes()};
-  read.mutable_read_pages()->set_names(std::string(text_of(bytes_of(std::span(&page, 1)))));
-  read.mutable_read_pages()->set_mode(pb::ReadPages::MUST_SERVE);
-  read.mutable_read_pages()->set_asker(kNoWorker);
+  read.mutable_read_range()->set_id(request.id());
+  read.mutable_read_range()->set_offset(request.offset());
+  read.mutable_read_range()->set_bytes(request.bytes());
   return read;
 }
 
@@ -31,14 +22,18 @@ pb::Request read_for(const pb::DownloadRequest& request) {
 
 void BlobReader::send(const pb::DownloadRequest& request, const Reply& reply) {
   pb::LocateBlob blob;
-  blob.set_id(blob_id(request.blob()).hex());
+  blob.set_id(blob_id(request.id()).hex());
   if (request.has_region()) {
     blob.set_scene(request.scene());
     blob.set_region(request.region());
   }
-  locate(blob, reply, [this, read = read_for(request), reply](std::vector<Address> sources) {
-    read_from_any(std::move(sources), read, reply);
-  });
+  locate(
+      blob, reply,
+      [this, read = read_for(request), copy = request.copy(), reply](std::vector<Address> sources) {
+        std::ranges::rotate(sources,
+                            sources.begin() + static_cast<ptrdiff_t>(copy % sources.size()));
+        read_from_any(std::move(sources), read, reply);
+      });
 }
 
 void BlobReader::load(const pb::BlobRef& blob, const Reply& reply,
@@ -73,7 +68,6 @@ void BlobReader::locate(const pb::LocateBlob& blob, const Reply& reply, const Wi
       });
 }
 
-// The first source is the region's server, which is the likeliest to have its pages cached.
 void BlobReader::read_from_any(std::vector<Address> sources, const pb::Request& read,
                                const Reply& reply) {
   const Address source = sources.front();
@@ -84,7 +78,8 @@ void BlobReader::read_from_any(std::vector<Address> sources, const pb::Request& 
       answer.set_data(std::move(*response.mutable_data()));
       return reply.send(std::move(answer));
     }
-    std::erase_if(holders_, [&](const auto& entry) { return entry.second.front() == source; });
+    std::erase_if(holders_,
+                  [&](const auto& entry) { return std::ranges::count(entry.second, source) > 0; });
     if (sources.empty()) return reply.refuse(response.error(), 1s);
     read_from_any(sources, read, reply);
   });

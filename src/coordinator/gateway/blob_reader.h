@@ -10,7 +10,7 @@ class BlobReader {
  public:
   explicit BlobReader(GatewayContext& context) : context_(context) {}
 
-  // One chunk or one texture page, for a client, which checks it.
+  // A part of one, for a client, which checks it.
   void send(const pb::DownloadRequest& request, const Reply& reply);
   // A whole blob that belongs to no region, checked against its id. `reply` gets any failure.
   void load(const pb::BlobRef& blob, const Reply& reply, const std::function<void(Bytes)>& then);

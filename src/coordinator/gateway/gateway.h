@@ -15,7 +15,7 @@ namespace ferry {
 // Stop the runtime, its pools too, before destroying it.
 class Gateway {
  public:
-  Gateway(Runtime& runtime, Transport& transport) : context_(runtime, transport) {}
+  Gateway(Runtime& runtime, Transport& transport);
 
   // The address at which the leader listens to nodes.
   void set_leader(const Address& leader) { context_.set_leader(leader); }
@@ -24,11 +24,21 @@ class Gateway {
   void handle(pb::ApiRequest request, Coordinator::Answer answer);
 
  private:
+  struct Question {
+    Instant deadline;
+    Coordinator::Answer answer;
+  };
+
   void dispatch(pb::ApiRequest request, const Reply& reply);
+  Reply reply_to(uint64_t number);
+  void turn_away_the_overdue();
 
   GatewayContext context_;
   BlobReader blobs_{context_};
   ImageApi images_{context_, blobs_};
+  std::map<uint64_t, Question> unanswered_;  // In the order of their deadlines too.
+  uint64_t next_request_ = 0;
+  Lifetime lifetime_;
 };
 
 }  // namespace ferry

@@ -10,6 +10,9 @@
 namespace ferry {
 namespace {
 
+// The first round soon turns to a tile's other holder, since a machine that has lost power is
+// silent for seconds before the leader knows. Later rounds allow for keepers that are only busy.
+constexpr Duration kFirstTileTimeout = 400ms;
 constexpr Duration kTileTimeout = 3s;
 constexpr uint32_t kTileRounds = 6;
 // The pixels of all the bands in hand. One of a 4K frame with every AOV and group has 37 MB.
@@ -22,9 +25,7 @@ std::set<uint32_t> tiles_in(const google::protobuf::RepeatedField<uint32_t>& til
 }
 
 uint64_t developed_bytes(const Shot& shot) {
-  Shot one_pixel = shot;
-  one_pixel.crop = PixelRect{0, 0, 1, 1};
-  return shot.window().area() * blank_image(one_pixel, {}).channels.size() * sizeof(float);
+  return shot.window().area() * image_header(shot, {}).channels.size() * sizeof(float);
 }
 
 pb::GatewayQuery locate_tiles(uint32_t job, const std::set<uint32_t>& tiles) {
@@ -43,6 +44,7 @@ struct ImageApi::Gathering {
   std::set<uint32_t> tiles;  // Still to get.
   Reply reply;
   std::optional<pb::ProofOrder> proof;
+  bool as_pixels = false;
   pb::ApiResponse response;
   uint32_t round = 0;
   size_t calls = 0;
@@ -80,10 +82,17 @@ struct ImageApi::Band {
 };
 
 ImageApi::ImageApi(GatewayContext& context, BlobReader& blobs)
-    : context_(context), blobs_(blobs), tiles_(context.endpoint, kTileTimeout) {}
+    : context_(context), blobs_(blobs), tiles_(context.endpoint) {}
 
 void ImageApi::send_states(const pb::TilesRequest& request, const Reply& reply) {
   gather(std::make_shared<Gathering>(Gathering{request.job(), tiles_in(request.tiles()), reply}));
+}
+
+void ImageApi::send_pixels(const pb::TilesRequest& request, const Reply& reply) {
+  gather(std::make_shared<Gathering>(Gathering{.job = request.job(),
+                                               .tiles = tiles_in(request.tiles()),
+                                               .reply = reply,
+                                               .as_pixels = true}));
 }
 
 void ImageApi::send_proofs(const pb::ProofsRequest& request, const Reply& reply) {
@@ -193,6 +202,7 @@ void ImageApi::ask_holders(const std::shared_ptr<Gathering>& gathering,
   gathering->calls = requests.size();
   for (auto& [keeper, request] : requests) {
     if (gathering->proof) *request.mutable_proof() = *gathering->proof;
+    if (gathering->as_pixels) request.set_pixels_of_shot(found.bare_shot());
     ask_for_tiles(keeper, std::move(request), gathering);
   }
 }
@@ -200,20 +210,27 @@ void ImageApi::ask_holders(const std::shared_ptr<Gathering>& gathering,
 void ImageApi::ask_for_tiles(const Address& keeper, pb::ReadTiles request,
                              const std::shared_ptr<Gathering>& gathering) {
   const auto next_round = [this, gathering] { gather(gathering); };
-  tiles_.read(keeper, std::move(request), [this, gathering, next_round](pb::Response response) {
-    for (std::string& state : *response.mutable_states()) {
-      const std::optional<TileStateName> name = check_tile_state(bytes_of(state));
-      if (name && gathering->tiles.erase(name->tile) > 0)
-        gathering->response.add_states(std::move(state));
-    }
-    for (pb::Proof& proof : *response.mutable_proofs()) {
-      if (gathering->tiles.erase(proof.tile()) > 0)
-        *gathering->response.add_proofs() = std::move(proof);
-    }
-    if (--gathering->calls > 0) return;
-    if (gathering->tiles.empty()) return gathering->reply.send(std::move(gathering->response));
-    context_.runtime.after(100ms * (gathering->round - 1), next_round);
-  });
+  const Duration timeout = gathering->round == 1 ? kFirstTileTimeout : kTileTimeout;
+  tiles_.read(keeper, std::move(request), timeout,
+              [this, gathering, next_round](pb::Response response) {
+                for (std::string& state : *response.mutable_states()) {
+                  const std::optional<TileStateName> name = check_tile_state(bytes_of(state));
+                  if (name && gathering->tiles.erase(name->tile) > 0)
+                    gathering->response.add_states(std::move(state));
+                }
+                for (pb::Proof& proof : *response.mutable_proofs()) {
+                  if (gathering->tiles.erase(proof.tile()) > 0)
+                    *gathering->response.add_proofs() = std::move(proof);
+                }
+                for (pb::TilePixels& pixels : *response.mutable_pixels()) {
+                  if (gathering->tiles.erase(pixels.tile()) > 0)
+                    *gathering->response.add_pixels() = std::move(pixels);
+                }
+                if (--gathering->calls > 0) return;
+                if (gathering->tiles.empty())
+                  return gathering->reply.send(std::move(gathering->response));
+                context_.runtime.after(100ms * (gathering->round - 1), next_round);
+              });
 }
 
 }  // namespace ferry

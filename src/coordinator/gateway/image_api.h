@@ -5,14 +5,15 @@
 
 namespace ferry {
 
-// Gets a job's pixels from their keepers for a client: as states, as proofs, or as a band of the
-// EXR. Every tile is at the count that the leader gave as recorded after the request was made. It
-// keeps none of them, and develops none on its loop.
+// Gets a job's pixels from their keepers for a client: as states, as the tiles of an EXR, as
+// proofs, or as a band of an EXR. Every tile is at the count that the leader gave as recorded after
+// the request was made. It keeps none of them, and develops none on its loop.
 class ImageApi {
  public:
   ImageApi(GatewayContext& context, BlobReader& blobs);
 
   void send_states(const pb::TilesRequest& request, const Reply& reply);
+  void send_pixels(const pb::TilesRequest& request, const Reply& reply);
   void send_proofs(const pb::ProofsRequest& request, const Reply& reply);
   void send_band(const pb::BandRequest& request, const Reply& reply);
 

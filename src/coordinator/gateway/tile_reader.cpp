@@ -11,11 +11,24 @@ constexpr size_t kMaxWaiting = 1024;
 
 }  // namespace
 
-void TileReader::read(const Address& keeper, pb::ReadTiles request, Endpoint::Reply reply) {
+void TileReader::read(const Address& keeper, pb::ReadTiles request, Duration timeout,
+                      Endpoint::Reply reply) {
   std::deque<Read>& waiting = lines_[keeper].waiting;
   if (waiting.size() >= kMaxWaiting) throw RefusedForNow("too many reads of tiles are waiting");
-  waiting.push_back({std::move(request), std::move(reply)});
+  waiting.push_back({std::move(request), timeout, std::move(reply)});
   advance(keeper);
+}
+
+void TileReader::fail_waiting(Line& line, Duration timeout, const pb::Response& failure) {
+  std::vector<Read> failed;
+  for (Read& read : std::exchange(line.waiting, {})) {
+    if (read.timeout > timeout) {
+      line.waiting.push_back(std::move(read));
+    } else {
+      failed.push_back(std::move(read));
+    }
+  }
+  for (const Read& read : failed) read.reply(failure);
 }
 
 void TileReader::advance(const Address& keeper) {
@@ -26,15 +39,14 @@ void TileReader::advance(const Address& keeper) {
     line.tiles_asked += tiles;
     pb::Request request;
     *request.mutable_read_tiles() = std::move(next.request);
-    auto done = [this, keeper, &line, tiles, reply = std::move(next.reply)](pb::Response response) {
+    auto done = [this, keeper, &line, tiles, timeout = next.timeout,
+                 reply = std::move(next.reply)](pb::Response response) {
       line.tiles_asked -= tiles;
-      if (!response.error().empty()) {
-        for (const Read& behind : std::exchange(line.waiting, {})) behind.reply(response);
-      }
+      if (!response.error().empty()) fail_waiting(line, timeout, response);
       advance(keeper);
       reply(std::move(response));
     };
-    endpoint_.call(keeper, std::move(request), timeout_, lifetime_.guard(std::move(done)));
+    endpoint_.call(keeper, std::move(request), next.timeout, lifetime_.guard(std::move(done)));
   }
 }
 

@@ -12,15 +12,17 @@ namespace ferry {
 // asked again, and a keeper that was only busy would seem dead.
 class TileReader {
  public:
-  TileReader(Endpoint& endpoint, Duration timeout) : endpoint_(endpoint), timeout_(timeout) {}
+  explicit TileReader(Endpoint& endpoint) : endpoint_(endpoint) {}
 
   // `reply` is called once, and later. A read that fails takes with it those that wait for the same
-  // keeper, so that they can go to another at once. Throws RefusedForNow if too many wait.
-  void read(const Address& keeper, pb::ReadTiles request, Endpoint::Reply reply);
+  // keeper with no longer a timeout, so that they can go to another at once. Throws RefusedForNow
+  // if too many wait.
+  void read(const Address& keeper, pb::ReadTiles request, Duration timeout, Endpoint::Reply reply);
 
  private:
   struct Read {
     pb::ReadTiles request;
+    Duration timeout;
     Endpoint::Reply reply;
   };
   struct Line {
@@ -28,10 +30,10 @@ class TileReader {
     int tiles_asked = 0;
   };
 
+  static void fail_waiting(Line& line, Duration timeout, const pb::Response& failure);
   void advance(const Address& keeper);
 
   Endpoint& endpoint_;
-  Duration timeout_;
   std::map<Address, Line> lines_;
   Lifetime lifetime_;
 };

@@ -22,6 +22,10 @@ class Counts final : public Promise {
     }
     for (const pb::Proof& proof : exchange.response.proofs())
       counts[proof.tile()] = proof.samples();
+    for (const pb::TilePixels& pixels : exchange.response.pixels())
+      counts[pixels.tile()] = pixels.samples();
+    for (const uint32_t tile : exchange.request.pixels().tiles())
+      check_count(exchange, exchange.request.pixels().job(), tile, counts[tile]);
     for (const uint32_t tile : exchange.request.proofs().tiles())
       check_count(exchange, exchange.request.proofs().job(), tile, counts[tile]);
     for (const uint32_t tile : exchange.request.tiles().tiles())

@@ -1,6 +1,7 @@
 #include <algorithm>
 
 #include "protocol/terms.h"
+#include "protocol/wire/tile_pixels.h"
 #include "render/proof.h"
 #include "simulator/promises/promise.h"
 #include "store/tile_state.h"
@@ -23,6 +24,7 @@ class Exactness final : public Promise {
     }
     for (const std::string& state : exchange.response.states()) check_state(exchange, state);
     for (const pb::Proof& proof : exchange.response.proofs()) check_proof(exchange, proof);
+    for (const pb::TilePixels& pixels : exchange.response.pixels()) check_pixels(exchange, pixels);
   }
 
  private:
@@ -39,6 +41,19 @@ class Exactness final : public Promise {
     if (text_of(expected) != state) {
       throw Violation("tile {} of job {} differs from the reference at {} samples", name->tile,
                       asked.job(), name->samples);
+    }
+  }
+
+  static void check_pixels(const Exchange& exchange, const pb::TilePixels& pixels) {
+    Order& order = *exchange.order;
+    const uint32_t job = exchange.request.pixels().job();
+    const pb::TilePixels expected =
+        TilePixelsEncoder(order.shot)
+            .encode({.tile = pixels.tile(), .samples = pixels.samples()},
+                    order.reference.at(pixels.tile(), pixels.samples()));
+    if (!is_intact(pixels, job) || pixels.data() != expected.data()) {
+      throw Violation("the pixels of tile {} of job {} are not the reference's at {} samples",
+                      pixels.tile(), job, pixels.samples());
     }
   }
 

@@ -16,6 +16,7 @@ std::span<uint8_t> writable(std::string& text) {
 
 uint64_t memory_for(const pb::Request& request) {
   if (request.has_read_blob()) return min(kBlobChunkBytes, request.read_blob().blob().bytes());
+  if (request.has_read_range()) return request.read_range().bytes();
   return request.write_blob().data().size();
 }
 
@@ -36,6 +37,11 @@ pb::Response carry_out(BlobStore& blobs, const pb::Request& request) {
   pb::Response response;
   if (request.has_read_blob()) {
     response.set_data(read_chunk(blobs, request.read_blob()));
+  } else if (request.has_read_range()) {
+    const pb::ReadRange& range = request.read_range();
+    if (range.bytes() > kBlobChunkBytes) throw BadInput("the range is more than a chunk");
+    const Bytes data = blobs.read_range(blob_id(range.id()), range.offset(), range.bytes());
+    response.set_data(data.data(), data.size());
   } else if (request.has_list_blobs()) {
     // Before and after, since a blob may pass from either list to the other meanwhile.
     const std::string doubted = pack_ids(blobs.in_doubt());
@@ -52,10 +58,11 @@ pb::Response carry_out(BlobStore& blobs, const pb::Request& request) {
 }  // namespace
 
 void BlobService::serve(pb::Request request, Endpoint::Respond respond) {
-  if (request.has_read_blob()) {
+  if (request.has_read_blob() || request.has_read_range()) {
     if (chunk_reads_.size() >= kMaxWaitingCalls)
       return respond(error_response("too many reads are waiting"));
-    if (is_crowded(request.read_blob())) return respond(error_response(kCrowdedSource));
+    if (request.has_read_blob() && is_crowded(request.read_blob()))
+      return respond(error_response(kCrowdedSource));
     chunk_reads_.push_back({std::move(request), std::move(respond)});
     start_waiting();
   } else if (request.has_write_blob() &&

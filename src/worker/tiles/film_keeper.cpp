@@ -1,8 +1,7 @@
 #include "worker/tiles/film_keeper.h"
 
 #include "base/system/activity.h"
-#include "render/proof.h"
-#include "shading/shot_json.h"
+#include "worker/tiles/developing.h"
 
 namespace ferry {
 namespace {
@@ -15,26 +14,6 @@ constexpr Duration kFetchTimeout = 10s;
 pb::Response as_they_are(std::span<const TileStore::State> states) {
   pb::Response response;
   for (const TileStore::State& state : states) response.add_states(state->data(), state->size());
-  return response;
-}
-
-pb::Response as_proofs(std::span<const TileStore::State> states, const pb::ProofOrder& order) {
-  const ScopedActivity doing(Activity::kFilm);
-  const Shot shot = parse_shot(order.bare_shot(), "the shot of a proof");
-  const PreviewEncoder press(shot, order.layer(), order.step());
-  const TileGrid tiles = film_tiles(shot);
-  pb::Response response;
-  for (const TileStore::State& state : states) {
-    const TileStateName name = name_of_tile_state(*state);
-    if (name.tile >= tiles.count()) throw BadInput("the shot has no tile {}", name.tile);
-    TileSums sums(tiles.rect(name.tile), press.layout().channel_count());
-    add_tile_state(*state, sums);
-    const std::vector<uint16_t> values = press.print(sums, name.samples);
-    pb::Proof& proof = *response.add_proofs();
-    proof.set_tile(name.tile);
-    proof.set_samples(name.samples);
-    proof.set_values(values.data(), values.size() * sizeof(uint16_t));
-  }
   return response;
 }
 
@@ -177,10 +156,10 @@ void FilmKeeper::read(const pb::ReadTiles& request, const Endpoint::Respond& res
   const auto take = [this, gathering, finish](const TileStore::State& state) {
     if (state) gathering->states.push_back(state);
     if (--gathering->left > 0) return;
-    if (!gathering->request.has_proof()) return finish(as_they_are(gathering->states));
+    if (!needs_developing(gathering->request)) return finish(as_they_are(gathering->states));
     context_.runtime.offload(
         Runtime::Pool::kDisk,
-        [gathering] { return as_proofs(gathering->states, gathering->request.proof()); },
+        [gathering] { return develop_states(gathering->states, gathering->request); },
         [finish](Result<pb::Response> result) {
           finish(result.value ? std::move(*result.value) : error_response(result.error));
         });

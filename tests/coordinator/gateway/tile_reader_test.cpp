@@ -20,7 +20,7 @@ class TileReaderTest : public ::testing::Test {
     pb::ReadTiles request;
     for (int tile = 0; tile < kMaxTilesPerRequest; ++tile) request.add_tiles(tile);
     for (size_t i = 0; i < kCrowd; ++i) {
-      reader.read(keeper.address(), request,
+      reader.read(keeper.address(), request, 1h,
                   [this](const pb::Response& response) { errors.push_back(response.error()); });
     }
   }
@@ -28,7 +28,7 @@ class TileReaderTest : public ::testing::Test {
   AsioRuntime runtime{"test", 1};
   TestNode leader{runtime};
   TestNode keeper{runtime};
-  TileReader reader{leader.endpoint, 1h};
+  TileReader reader{leader.endpoint};
   std::vector<Endpoint::Respond> asked;
   std::vector<std::string> errors;
 };

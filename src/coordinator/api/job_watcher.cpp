@@ -1,0 +1,28 @@
+#include "coordinator/api/job_watcher.h"
+
+namespace ferry {
+
+uint32_t JobWatcher::etag_of(const Job& job) {
+  return static_cast<uint32_t>(hash_bytes(bytes_of(job.film().recorded()), job.record().ending()));
+}
+
+void JobWatcher::watch(const pb::WatchRequest& request, const Reply& reply) {
+  const auto watch = std::make_shared<Watch>(Watch{request, reply});
+  review(watch, false);
+  if (watch->is_answered) return;
+  context_.runtime.after(kMostWait, lifetime_.guard([this, watch] { review(watch, true); }));
+}
+
+void JobWatcher::review(const std::shared_ptr<Watch>& watch, bool is_due) {
+  if (watch->is_answered) return;
+  watch->is_answered = true;  // By the error, if one is thrown.
+  watch->reply.catching([&] {
+    const uint32_t job = watch->request.job();
+    if (is_due || etag_of(board_.find(job)) != watch->request.etag())
+      return watch->reply.send(describe_(job));
+    watch->is_answered = false;
+    context_.election.after_next_write(lifetime_.guard([this, watch] { review(watch, false); }));
+  })();
+}
+
+}  // namespace ferry

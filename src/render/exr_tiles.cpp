@@ -1,0 +1,147 @@
+#include "render/exr_tiles.h"
+
+#include <libdeflate.h>
+
+#include <algorithm>
+#include <cstring>
+#include <memory>
+
+#include "base/error.h"
+#include "base/units.h"
+#include "render/exr.h"
+
+namespace ferry {
+namespace {
+
+// The low bits of a noisy float are random, so higher levels gain next to nothing.
+constexpr int kDeflateLevel = 1;
+constexpr uint64_t kWritebackBytes = 2 * kMegabyte;
+constexpr uint8_t kPredictorBias = 128;
+
+struct TileHead {
+  uint32_t column;
+  uint32_t row;
+  uint32_t level_x = 0;
+  uint32_t level_y = 0;
+  uint32_t bytes;
+};
+
+// The format's filter before deflate: the bytes at even places, then those at odd places, and each
+// replaced by its difference from the one before.
+Bytes filtered(ByteView raw) {
+  const size_t half = raw.size() / 2;
+  Bytes split(raw.size());
+  for (size_t i = 0; i < half; ++i) {
+    split[i] = raw[2 * i];
+    split[half + i] = raw[2 * i + 1];
+  }
+  Bytes differences(split);
+  for (size_t i = 1; i < split.size(); ++i)
+    differences[i] = static_cast<uint8_t>(split[i] - split[i - 1] + kPredictorBias);
+  return differences;
+}
+
+Bytes unfiltered(Bytes split) {
+  for (size_t i = 1; i < split.size(); ++i)
+    split[i] = static_cast<uint8_t>(split[i] + split[i - 1] - kPredictorBias);
+  const size_t half = split.size() / 2;
+  Bytes raw(split.size());
+  for (size_t i = 0; i < half; ++i) {
+    raw[2 * i] = split[i];
+    raw[2 * i + 1] = split[half + i];
+  }
+  return raw;
+}
+
+template <typename Coder>
+std::unique_ptr<Coder, void (*)(Coder*)> owning(Coder* coder, void (*release)(Coder*)) {
+  if (coder == nullptr) throw std::bad_alloc();
+  return {coder, release};
+}
+
+Bytes inflated(ByteView data, size_t size) {
+  const auto inflater = owning(libdeflate_alloc_decompressor(), libdeflate_free_decompressor);
+  Bytes bytes(size);
+  if (libdeflate_zlib_decompress(inflater.get(), data.data(), data.size(), bytes.data(), size,
+                                 nullptr) != LIBDEFLATE_SUCCESS) {
+    throw BadInput("a compressed tile is damaged, or is not of the image's shape");
+  }
+  return bytes;
+}
+
+}  // namespace
+
+// The values go row by row, and within a row channel by channel. A tile that deflate cannot shrink
+// is stored as it is, which a reader tells from its size.
+Bytes compress_exr_tile(const Image& tile) {
+  const size_t width = tile.window.width();
+  Bytes raw;
+  raw.reserve(tile.window.area() * tile.channels.size() * sizeof(float));
+  for (size_t row = 0; row < tile.window.height(); ++row) {
+    for (const auto& [name, values] : tile.channels) {
+      const ByteView line = bytes_of(std::span(values).subspan(row * width, width));
+      raw.insert(raw.end(), line.begin(), line.end());
+    }
+  }
+  const auto deflater =
+      owning(libdeflate_alloc_compressor(kDeflateLevel), libdeflate_free_compressor);
+  const Bytes input = filtered(raw);
+  Bytes data(raw.size() - 1);
+  data.resize(libdeflate_zlib_compress(deflater.get(), input.data(), input.size(), data.data(),
+                                       data.size()));
+  return data.empty() ? raw : data;
+}
+
+void decompress_exr_tile(ByteView data, const PixelRect& rect, Image& image) {
+  const size_t row_bytes = rect.width() * sizeof(float);
+  const size_t size = row_bytes * rect.height() * image.channels.size();
+  const Bytes raw =
+      data.size() == size ? Bytes(data.begin(), data.end()) : unfiltered(inflated(data, size));
+  const uint8_t* next = raw.data();
+  for (uint32_t y = rect.y0; y < rect.y1; ++y) {
+    for (auto& [name, values] : image.channels) {
+      std::memcpy(&values[image.place_of(rect.x0, y)], next, row_bytes);
+      next += row_bytes;
+    }
+  }
+}
+
+TiledExrWriter::TiledExrWriter(const std::filesystem::path& path, const Image& header,
+                               uint32_t tile_side)
+    : grid_(header.window, tile_side),
+      file_(path, AtomicFile::Drafting::kNameless),
+      offsets_(grid_.count()) {
+  const Bytes head = encode_tiled_exr_header(header, tile_side);
+  file_.draft().write_at(0, head);
+  table_offset_ = head.size();
+  end_ = table_offset_ + bytes_of(offsets_).size();
+}
+
+void TiledExrWriter::add(uint32_t tile, ByteView data) {
+  const TileHead head{.column = tile % grid_.columns(),
+                      .row = tile / grid_.columns(),
+                      .bytes = static_cast<uint32_t>(data.size())};
+  Bytes chunk(sizeof(head) + data.size());
+  std::memcpy(chunk.data(), &head, sizeof(head));
+  std::ranges::copy(data, chunk.data() + sizeof(head));
+
+  std::unique_lock lock(mutex_);
+  FERRY_ASSERT(offsets_.at(tile) == 0);
+  file_.draft().write_at(end_, chunk);
+  offsets_[tile] = end_;
+  end_ += chunk.size();
+  if (end_ - written_back_ < kWritebackBytes) return;
+  const uint64_t start = written_back_;
+  written_back_ += kWritebackBytes;
+  lock.unlock();
+  file_.draft().start_writeback(start, kWritebackBytes);
+}
+
+void TiledExrWriter::commit() {
+  const std::lock_guard lock(mutex_);
+  FERRY_ASSERT(std::ranges::count(offsets_, 0) == 0);
+  file_.draft().write_at(table_offset_, bytes_of(offsets_));
+  file_.commit();
+}
+
+}  // namespace ferry

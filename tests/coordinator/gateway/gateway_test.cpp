@@ -1,0 +1,88 @@
+#include "coordinator/gateway/gateway.h"
+
+#include <gtest/gtest.h>
+
+#include "coordinator/candidate.h"
+
+namespace ferry::testing {
+namespace {
+
+// Answers every call by one function, in simulated time.
+struct Node {
+  Node(World& world, const Address& name, const std::function<pb::Response()>& answer)
+      : process(world.timeline, world.hardware, 0, [](const std::string&) {}),
+        transport(world.timeline, world.network, process, name),
+        endpoint(process, transport,
+                 {.on_request = [answer](const pb::Request&, const Endpoint::Respond& respond) {
+                   respond(answer());
+                 }}) {}
+
+  simulator::Process process;
+  simulator::SimulatedTransport transport;
+  Endpoint endpoint;
+};
+
+pb::Response tile_on_both_keepers() {
+  pb::Response response;
+  pb::TileLocations::Tile& tile = *response.mutable_gateway()->mutable_tiles()->add_tiles();
+  tile.set_samples(4);
+  tile.add_holders("first");
+  tile.add_holders("second");
+  return response;
+}
+
+pb::Response pixels() {
+  pb::Response response;
+  response.add_pixels()->set_samples(4);
+  return response;
+}
+
+class GatewayTest : public ::testing::Test {
+ protected:
+  GatewayTest() { gateway.set_leader("leader"); }
+
+  void ask_for_the_tile() {
+    pb::ApiRequest request;
+    request.mutable_pixels()->add_tiles(0);
+    gateway.handle(request, [this](const pb::ApiResponse& answer) { answers.push_back(answer); });
+  }
+
+  World world;
+  Node leader{world, "leader", tile_on_both_keepers};
+  Node first{world, "first", pixels};
+  Node second{world, "second", pixels};
+  simulator::Process process{world.timeline, world.hardware, 0, [](const std::string&) {}};
+  simulator::SimulatedTransport transport{world.timeline, world.network, process, "gateway"};
+  Gateway gateway{process, transport};
+  std::vector<pb::ApiResponse> answers;
+};
+
+TEST_F(GatewayTest, ASilentKeeperCostsHalfASecondEvenBeforeTheLeaderKnows) {
+  world.network.powered_off.insert("first");
+  ask_for_the_tile();
+  world.run_for(500ms);
+  ASSERT_EQ(answers.size(), 1);
+  EXPECT_EQ(answers[0].pixels_size(), 1);
+}
+
+TEST_F(GatewayTest, KeepersThatAreOnlySlowAreWaitedFor) {
+  first.process.pause();
+  second.process.pause();
+  ask_for_the_tile();
+  world.run_for(2s);
+  second.process.resume();
+  world.run_for(100ms);
+  ASSERT_EQ(answers.size(), 1);
+  EXPECT_EQ(answers[0].pixels_size(), 1);
+}
+
+TEST_F(GatewayTest, ItAnswersOnceWhenNoKeeperDoes) {
+  world.network.powered_off = {"first", "second"};
+  ask_for_the_tile();
+  world.run_for(60s);
+  ASSERT_EQ(answers.size(), 1);
+  EXPECT_EQ(answers[0].status(), pb::ApiResponse::UNAVAILABLE);
+}
+
+}  // namespace
+}  // namespace ferry::testing
