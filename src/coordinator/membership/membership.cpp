@@ -1,5 +1,7 @@
 #include "coordinator/membership/membership.h"
 
+#include "coordinator/membership/hung_disks.h"
+
 namespace ferry {
 namespace {
 
@@ -34,6 +36,7 @@ Membership::Membership(LeaderContext& context, const Election::Entries& entries,
     if (!record.forgotten()) numbers_[record.name()] = static_cast<WorkerNumber>(record.number());
     members_.push_back({.record = record, .recorded = true, .down_since = last_review_});
   }
+  list_traits();
 }
 
 Membership::Member* Membership::hear(const pb::Heartbeat& heartbeat) {
@@ -67,6 +70,8 @@ Membership::Member* Membership::hear(const pb::Heartbeat& heartbeat) {
   member.free_bytes = heartbeat.free_bytes();
   member.volume = heartbeat.volume();
   member.cannot_write = heartbeat.cannot_write();
+  member.disk_wait = 1ms * heartbeat.disk_wait_ms();
+  member.recent_disk_wait = 1ms * heartbeat.recent_disk_wait_ms();
   member.metrics = heartbeat.metrics();
   member.clock_offset = heartbeat.unix_seconds() - context_.runtime.unix_seconds();
   member.unreachable.assign(heartbeat.unreachable().begin(), heartbeat.unreachable().end());
@@ -83,6 +88,7 @@ WorkerNumber Membership::enroll(const std::string& name) {
     throw BadInput("the farm already knows {} workers; `ferry forget` those that have left",
                    kMaxWorkers);
   if (number == members_.size()) members_.emplace_back().record.set_number(number);
+  traits_.resize(members_.size());
   members_[number].record.set_version(next_version());
   return numbers_[name] = number;
 }
@@ -108,6 +114,7 @@ void Membership::admit(Member& member, const pb::WorkerRecord& claimed) {
   record.set_forgotten(false);
   member.recorded = member.said_goodbye = false;
   member.reported = member.sent = member.expected = 0;
+  member.unreported_below = unreported_below_ = ~0U;
   member.benched_until = {};
   member.needed_for.reset();
   live_workers_changed_ = true;
@@ -166,7 +173,7 @@ void Membership::review_member(Member& member, Instant now, Duration gap) {
   }
   if (member.up && now - member.last_heard >= kProbeAfter) probe(member);
   const bool is_up = member.recorded && !member.refused && !member.said_goodbye &&
-                     now - member.last_heard < kSilenceLimit &&
+                     !member.disk_hangs && now - member.last_heard < kSilenceLimit &&
                      now - member.last_in_touch < kDeafnessLimit && now >= member.benched_until;
   if (is_up == member.up) return;
   context_.runtime.info("worker {} is {}", LogField("worker", member.record.name()),
@@ -180,6 +187,7 @@ void Membership::review() {
   // If the leader itself stood still, that time is not the workers' silence.
   const Duration gap = now - std::exchange(last_review_, now);
   bench_a_cut_off_worker();
+  find_hung_disks();
 
   if (const WorkerNumber worker = stragglers_.review(now); worker != kNoWorker) {
     context_.runtime.warn("worker {} is slow, and is relieved of its work",
@@ -187,6 +195,7 @@ void Membership::review() {
   }
 
   for (Member& member : members_) review_member(member, now, gap);
+  review_absences();
   const auto is_draining = [&](WorkerNumber worker) { return members_[worker].record.draining(); };
   const bool drains =
       std::ranges::any_of(members_,
@@ -222,7 +231,34 @@ void Membership::review() {
   if (homes_.empty()) homes_ = writable_;
   has_domains_ = spans_domains(writable_);
   revision_ = context_.stamp_urgent();
+  ++copies_revision_;
+  list_traits();
   list_live_workers();
+}
+
+void Membership::list_traits() {
+  traits_.assign(members_.size(), {});
+  for (const WorkerNumber worker : up_) traits_[worker].up = true;
+  for (const WorkerNumber worker : writable_) traits_[worker].writable = true;
+  for (const WorkerNumber worker : leaving_) traits_[worker].leaving = true;
+  for (const WorkerNumber worker : slow_) traits_[worker].slow = true;
+  std::map<std::string_view, uint32_t> domains;
+  for (uint32_t worker = 0; worker < members_.size(); ++worker)
+    traits_[worker].domain =
+        domains.emplace(members_[worker].record.domain(), worker).first->second;
+}
+
+void Membership::review_absences() {
+  size_t briefly_down = 0;
+  unreported_below_ = 0;
+  for (const Member& member : members_) {
+    const bool is_awaited = is_briefly_down(static_cast<WorkerNumber>(member.record.number()));
+    if (is_awaited) ++briefly_down;
+    if (member.up || (is_awaited && member.reported == 0))
+      unreported_below_ = max(unreported_below_, member.unreported_below);
+  }
+  if (briefly_down < briefly_down_) ++copies_revision_;
+  briefly_down_ = briefly_down;
 }
 
 bool Membership::spans_domains(std::span<const WorkerNumber> workers) const {
@@ -316,6 +352,26 @@ void Membership::bench_a_cut_off_worker() {
   links_broken_since_.reset();
 }
 
+// A disk stops being hung only by answering promptly, not because the others have grown busy.
+void Membership::find_hung_disks() {
+  const auto is_suspect = [](const Member& member) {
+    return !member.disk_hangs && member.disk_wait >= kLeastDiskTimeout;
+  };
+  for (Member& member : members_) member.disk_hangs &= member.recent_disk_wait >= kLeastDiskTimeout;
+  if (std::ranges::none_of(members_, is_suspect)) return;
+  std::vector<Duration> waits;
+  for (const auto& [name, worker] : numbers_) {
+    if (seems_to_run(worker) && !members_[worker].disk_hangs)
+      waits.push_back(members_[worker].recent_disk_wait);
+  }
+  const Duration timeout = disk_timeout(std::move(waits));
+  for (Member& member : members_) {
+    if (!is_suspect(member) || member.disk_wait < timeout) continue;
+    member.disk_hangs = true;
+    context_.runtime.warn("the disk of worker {} hangs", LogField("worker", member.record.name()));
+  }
+}
+
 size_t Membership::count_heard() const {
   return std::ranges::count_if(members_, [&](const Member& member) {
     return last_review_ - member.last_heard < kSilenceLimit;
@@ -343,10 +399,6 @@ uint32_t Membership::copies_among(std::span<const WorkerNumber> workers) const {
   if (workers.empty()) return 0;
   const auto is_apart = [&](WorkerNumber other) { return are_apart(workers[0], other); };
   return std::ranges::any_of(workers, is_apart) ? 2 : 1;
-}
-
-bool Membership::are_apart(WorkerNumber a, WorkerNumber b) const {
-  return a != b && (!has_domains_ || members_[a].record.domain() != members_[b].record.domain());
 }
 
 WorkerNumber Membership::pick(uint64_t lot, WorkerNumber other) const {
@@ -380,6 +432,10 @@ pb::WorkerInfo Membership::info(WorkerNumber worker) const {
   info.set_free_bytes(member.free_bytes);
   info.set_slow(is_slow(worker));
   info.set_cannot_write(member.cannot_write);
+  if (seems_to_run(worker)) {
+    info.set_disk_wait_s(seconds(member.recent_disk_wait));
+    info.set_disk_hangs(member.disk_hangs);
+  }
   info.set_clock_offset(member.clock_offset);
   *info.mutable_metrics() = member.metrics;
   info.set_version(member.record.version());
@@ -392,10 +448,16 @@ pb::WorkerInfo Membership::info(WorkerNumber worker) const {
   }
   if (member.said_goodbye) {
     info.set_trouble("it was stopped");
+  } else if (info.disk_hangs()) {
+    info.set_trouble(
+        fmt::format("its disk hangs: a call has waited for {:.0f} s", info.disk_wait_s()));
   } else if (context_.runtime.now() < member.benched_until) {
     info.set_trouble("it and its peers cannot reach each other");
   } else if (member.up && member.cannot_write) {
     info.set_trouble("its disk is full or failing");
+  } else if (member.up && member.recent_disk_wait >= kLeastDiskTimeout) {
+    info.set_trouble(fmt::format("its disk is slow, as most are: a call has waited for {:.0f} s",
+                                 info.disk_wait_s()));
   } else if (is_slow(worker)) {
     info.set_trouble("it is much slower than the others");
   }
