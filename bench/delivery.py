@@ -1,6 +1,7 @@
-"""Measures what the client adds to a frame: the whole life of `ferry submit`, less the time between
-the farm's taking the job and finishing it. The farm has secrets, and the clients have cores of their
-own. Paths are cheap, so tiles come faster than in a real frame. It exits 1 if an image differs."""
+"""Measures what the client adds to a frame: the time from the start of `ferry submit` until its file
+is on the disk, less the time between the farm's taking the job and finishing it. The farm has
+secrets, and the clients have cores of their own.
+Paths are cheap, so tiles come faster than in a real frame. It exits 1 if an image differs."""
 
 import argparse
 import concurrent.futures
@@ -53,9 +54,9 @@ class Trial:
 
     def added_seconds(self, frame, artist):
         outputs = ("-o", f"{artist}.exr", "--stats", f"{artist}.json", "--artist", artist)
-        start = time.monotonic()
+        start = time.time()
         self.ferry("submit", "harbor", *shot_options(frame), *outputs, cores=self.client_cores)
-        wall = time.monotonic() - start
+        wall = (self.folder / f"{artist}.exr").stat().st_ctime - start  # When it was renamed.
         return wall - json.loads((self.folder / f"{artist}.json").read_text())["done_s"]
 
     def all_at_once(self, frame, count):
