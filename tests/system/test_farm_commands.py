@@ -167,7 +167,7 @@ class Jobs(FarmTest, MadeSceneTest):
         self.ferry("wait", job, "-o", "out.exr", "--stats", "stats.json")
         self.assert_same_image("out.exr", self.reference(self.scene, *DRAFT))
         images = [read_exr(self.folder / name) for name in ("out.exr", "reference.exr")]
-        self.assertEqual(images[0].attributes, images[1].attributes)
+        self.assertEqual(images[0].attributes, images[1].attributes | {"compression": "zip"})
 
         stats = json.loads((self.folder / "stats.json").read_text())
         for key in STATS:
