@@ -105,7 +105,7 @@ float direct_light(const Lights& lights, const Receiver& at, bool roofed, const 
   if (const auto hit = lights.intersect({at.position, direction})) {
     add(lights.surface(at, direction, *hit).emission);
   } else if (!roofed) {
-    lights.look_at_sky(Mask::first(1), widen(at), widen(direction),
+    lights.look_at_sky(false, Mask::first(1), widen(at), widen(direction),
                        [&](const Emissions& seen, LightGroup) {
                          add({in_lane(seen.radiance, 0), seen.pdf[0]});
                        });

@@ -15,6 +15,8 @@ constexpr size_t kMaxStreetLamps = 3000;
 // Degrees. A path finds the sun's reflection in the water only by chance, and the true half degree
 // would leave every hull speckled.
 constexpr double kSunDiameter = 5;
+// Several times as bright as a sunlit wall, so that it dims only what would be a firefly.
+constexpr double kClamp = 10;
 
 constexpr std::array<Sky, kHourCount> kSkies = {{
     {.toward_sun = {0.8f, 0.24f, 0.62f},
@@ -63,7 +65,9 @@ Shot outdoors(Hour hour, const BlobId& image, Vec3f position, Vec3f look_at, dou
                .width = 1920,
                .height = 1080,
                .samples = 64,
-               .bounces = 8};
+               .bounces = 8,
+               .clamp = kClamp,
+               .regularize = true};
   if (!is_black(sky.sunlight)) {
     shot.lights.push_back(
         {"sun", DistantLight{rounded(-normalize(sky.toward_sun)), sky.sunlight, kSunDiameter}});

@@ -4,8 +4,8 @@
 
 namespace ferry {
 
-Hit with_shot_lights(const Frame& frame, const Ray& ray, const Hit& hit) {
-  const std::optional<AreaLightHit> light = frame.lights.intersect(ray, hit.distance);
+Hit with_shot_lights(const Frame& frame, const Ray& ray, const Hit& hit, RayKind kind) {
+  const std::optional<AreaLightHit> light = frame.lights.intersect(ray, hit.distance, kind);
   if (!light) return hit;
   return {light->emitter, light->distance, Hit::kShotLight};
 }

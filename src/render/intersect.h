@@ -10,7 +10,8 @@ namespace ferry {
 
 // The shot's own lights come last, when the scene has cut a ray short or stopped it. A light that
 // is no farther than `hit` replaces it.
-Hit with_shot_lights(const Frame& frame, const Ray& ray, const Hit& hit);
+Hit with_shot_lights(const Frame& frame, const Ray& ray, const Hit& hit,
+                     RayKind kind = RayKind::kSpread);
 
 // Whether a shadow ray that met `hit` in the scene brings its light.
 inline bool arrives(const Frame& frame, const ShadowRay& shadow, const Hit& hit) {

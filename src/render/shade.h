@@ -10,10 +10,12 @@ PathRay start_path(const Frame& frame, Pixel pixel, uint32_t sample);
 // A ray that has come to its end in the scene, on a triangle or in the sky. Shading finds out
 // whether one of the shot's lights was in the way.
 struct Landing {
-  Landing(const PathRay& landed, const Hit& nearest) : path(&landed), hit(nearest) {}
+  Landing(const PathRay& landed, const Hit& nearest)
+      : path(&landed), hit(nearest), clamp(landed.clamp_spent) {}
 
   const PathRay* path;
   Hit hit;
+  IndirectClamp clamp;  // All the light that it gives passes through this.
   // What came of it. If a texture page was lacking, `reads` has all the lookups that were tried
   // instead: shade it again when their pages have come.
   Scatter scatter;
@@ -50,6 +52,7 @@ class Shader {
   void shade_triangles(const Packet& packet, const PerLane<HitTriangle>& triangles);
   void scatter(const Packet& packet, Mask lacking, const SurfacePoints& point,
                const Emissions& emission, const PerLane<NameId>& objects);
+  void add_emission(const Packet& packet, int lane, Rgb light, LightGroup group) const;
   LightGroup group_of(const Hit& hit) const;
 
   const Frame& frame_;

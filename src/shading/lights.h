@@ -29,19 +29,21 @@ class Lights {
                       PerLane<LightOrigin>& origins) const;
 
   // The shot's area lights, as geometry. Rays have unit directions.
-  std::optional<AreaLightHit> intersect(const Ray& ray, float limit = kInfinity) const {
-    return areas_.intersect(ray, limit);
+  std::optional<AreaLightHit> intersect(const Ray& ray, float limit = kInfinity,
+                                        RayKind kind = RayKind::kSpread) const {
+    return areas_.intersect(ray, limit, kind);
   }
   bool occludes(const Ray& ray, float distance) const { return areas_.occludes(ray, distance); }
   AreaLightSurface surface(const Receiver& from, Vec3f direction, const AreaLightHit& hit) const;
-  LightGroup group_of(uint32_t emitter) const;
+  LightGroup group_of(uint32_t emitter) const { return traits_of(emitter).group; }
 
   // For a ray that hit a baked triangle that emits. Zero if the table does not have it.
   float triangle_pdf(const Receiver& from, Vec3f direction, float distance, TriangleId id) const;
 
   // For rays that left the scene: calls `see` with each environment, and each distant light that
-  // has a size. Only the lanes in `with_pdf` are given a pdf.
-  void look_at_sky(Mask with_pdf, const Receivers& from, const WideVec3& direction,
+  // has a size. Only the lanes in `spread` are given a pdf. The rest, but for those in
+  // `from_camera`, are specular rays.
+  void look_at_sky(Mask from_camera, Mask spread, const Receivers& from, const WideVec3& direction,
                    const std::function<void(const Emissions&, LightGroup)>& see) const;
 
   // The table is not counted: it is the caller's.
@@ -49,17 +51,22 @@ class Lights {
 
  private:
   class Odds;
+  struct Traits {
+    LightGroup group = 0;
+    LightVisibility visibility;
+  };
   struct Infinite {
-    Infinite(auto source, LightGroup its_group) : light(std::move(source)), group(its_group) {}
+    Infinite(auto source, Traits its_traits) : light(std::move(source)), traits(its_traits) {}
 
     InfiniteLight light;
-    LightGroup group;
+    Traits traits;
   };
 
   // The tree's emitters are numbered: those of `areas_`, then the lamps, then the table's rows.
   uint32_t first_lamp() const { return areas_.size(); }
   uint32_t first_row() const { return first_lamp() + static_cast<uint32_t>(lamps_.size()); }
 
+  Traits traits_of(uint32_t emitter) const;
   LightSamples sample_emitters(Mask lanes, Words emitters, const Receivers& receivers, WideVec2 u,
                                PerLane<LightOrigin>& origins) const;
   LightSamples sample_rows(Mask lanes, Words rows, const Receivers& receivers, WideVec2 u,
@@ -68,7 +75,7 @@ class Lights {
 
   AreaLights areas_;
   std::vector<Lamp> lamps_;
-  std::vector<LightGroup> lamp_groups_;
+  std::vector<Traits> lamp_traits_;
   std::span<const EmissiveTriangle> table_;
   LightTree tree_;
   std::vector<Infinite> infinite_;  // Those that a ray can see come first.

@@ -100,7 +100,10 @@ struct AreaLight {
 struct Light {
   std::string name;
   std::variant<PointLight, SpotLight, DistantLight, EnvironmentLight, AreaLight> source;
-  std::string group;  // Empty for the default.
+  std::string group;   // Empty for the default.
+  float exposure = 0;  // In stops: each one doubles its brightness.
+  bool visible_to_camera = true;
+  bool casts_shadows = true;  // If not, nothing blocks its light, and its shape blocks no other's.
 };
 
 // Each value that is given replaces the baked one, and any texture on it.
@@ -154,6 +157,8 @@ struct Shot {
   uint32_t samples = 64;
   uint32_t bounces = 8;  // As pbrt's maxdepth: 0 shows what emits, 1 adds direct light.
   uint64_t seed = 0;
+  double clamp = 0;         // The most that one sample's indirect light may add. Zero is no limit.
+  bool regularize = false;  // Surfaces are rougher to a path that has been diffused.
   std::optional<PixelRect> crop;
   Aovs aovs;
   std::vector<MaterialOverride> materials;

@@ -164,6 +164,12 @@ void describe(Is<Light> auto& light, auto& field) {
   field("name", light.name, {});
   field("group", light.group, {});
   std::visit([&](auto& source) { describe(source, field); }, light.source);
+  // A shot may have a million lights, so these keys are written only where they change something.
+  constexpr bool kIsBeingRead = !std::is_const_v<std::remove_reference_t<decltype(light)>>;
+  if (kIsBeingRead || light.exposure != 0) field("exposure", light.exposure, {-32, 32});
+  if (kIsBeingRead || !light.visible_to_camera)
+    field("visible_to_camera", light.visible_to_camera, {});
+  if (kIsBeingRead || !light.casts_shadows) field("casts_shadows", light.casts_shadows, {});
 }
 
 void describe(Is<MaterialOverride> auto& material, auto& field) {
@@ -188,6 +194,8 @@ void describe(Is<Shot> auto& shot, auto& field) {
   field("spp", shot.samples, {1, kMaxSamples});
   field("bounces", shot.bounces, {0, kMaxBounces});
   field("seed", shot.seed, {0, 0x1p64});
+  field("clamp", shot.clamp, kBrightness);
+  field("regularize", shot.regularize, {});
   field("crop", shot.crop, {0, kMaxResolution});
   field("aovs", shot.aovs, {});
   field("filter", shot.filter, {});

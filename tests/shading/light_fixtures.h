@@ -54,7 +54,7 @@ inline Emission look(const Lights& lights, const Receiver& receiver, Vec3f direc
   if (const auto hit = lights.intersect({receiver.position, direction})) {
     sum = lights.surface(receiver, direction, *hit).emission;
   }
-  lights.look_at_sky(Mask::first(1), widen(receiver), widen(direction),
+  lights.look_at_sky(false, Mask::first(1), widen(receiver), widen(direction),
                      [&](const Emissions& seen, LightGroup) {
                        sum = {sum.radiance + in_lane(seen.radiance, 0), sum.pdf + seen.pdf[0]};
                      });

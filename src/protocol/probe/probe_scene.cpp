@@ -88,6 +88,10 @@ std::vector<Shot> probe_shots(const std::string& sky) {
   pinhole.camera = {.position = {-5, 3, 6}, .look_at = {}, .mirrored = true, .exposure = 1.3};
   pinhole.filter = {PixelFilter::Shape::kTriangle, 1};
   pinhole.crop = {12, 8, 20, 16};
+  pinhole.clamp = 0.5;
+  pinhole.regularize = true;
+  pinhole.lights.front().exposure = 0.7f;
+  pinhole.lights.back().casts_shadows = false;
   Shot plan = pinhole;
   plan.camera = {.position = {1, 9, 1}, .look_at = {}, .orthographic_height = 12};
   plan.filter = {PixelFilter::Shape::kBox, 0.5};

@@ -12,6 +12,7 @@ enum Tag : uint8_t {
   kShadow = 16,
   kHasPassed = 32,
   kHasTrailer = 64,
+  kHasSpent = 128,  // Of the shot's clamp.
 };
 
 // The first byte of a trailer.
@@ -25,12 +26,14 @@ constexpr size_t kCrossingBytes = offsetof(Crossing, entry) + sizeof(Crossing::e
 
 // From a path's throughput to its end.
 constexpr size_t kStateOffset = offsetof(PathRay, throughput);
-constexpr size_t kStateBytes = offsetof(PathRay, unused) - kStateOffset;
+constexpr size_t kStateBytes = offsetof(PathRay, clamp_spent) - kStateOffset;
 static_assert(kMaxBounces <= 0xff);
 
 // Zero if no record has such a tag. Of a trailer, only the first byte is counted.
 constexpr size_t size_of(uint8_t tag) {
-  if (tag >= 2 * kHasTrailer || (tag & (kHasPassed | kHasClear)) == kHasPassed) return 0;
+  const bool has_spent = (tag & kHasSpent) != 0;
+  if (has_spent && (tag & (kShadow | kFromCamera)) != 0) return 0;
+  if ((tag & (kHasPassed | kHasClear)) == kHasPassed) return 0;
   const size_t number = (tag & kWide) != 0 ? 4 : 2;
   const size_t common = 1 + number + ((tag & kHasClear) != 0 ? 2 : 0) +
                         ((tag & kHasPassed) != 0 ? 4 : 0) + ((tag & kHasTrailer) != 0 ? 1 : 0) +
@@ -41,6 +44,7 @@ constexpr size_t size_of(uint8_t tag) {
            ((tag & kHasGroup) != 0 ? 1 : 0);
   return common + sizeof(PathRay::sample) +
          ((tag & kFromCamera) != 0 ? 0 : sizeof(Ray) + 1 + kStateBytes) +
+         (has_spent ? sizeof(PathRay::clamp_spent) : 0) +
          (has_end ? sizeof(TriangleId) + 4 + 3 * number : 0);
 }
 
@@ -176,11 +180,13 @@ class Unpacker {
 void RayRecord::write(Bytes& out, const PathRay& path, const Hit& hit, Cursor cursor,
                       Instances instances) {
   const bool has_hit = hit.site != kNoSite;
+  const bool has_spent = path.bounce > 0 && path.clamp_spent != 0;
   // The number of a pose means nothing to another tracer.
   const uint32_t instance = instances.hit != nullptr ? Hit::kNone : hit.instance;
   Packer record(out,
                 tag_for(cursor) | width_for(cursor.site, hit.site, hit.triangle, instance) |
-                    (has_hit ? kHasEnd : 0) | (path.bounce == 0 ? kFromCamera : 0),
+                    (has_hit ? kHasEnd : 0) | (path.bounce == 0 ? kFromCamera : 0) |
+                    (has_spent ? kHasSpent : 0),
                 instances);
   record.put_cursor(cursor);
   record.put(path.pixel);
@@ -190,6 +196,7 @@ void RayRecord::write(Bytes& out, const PathRay& path, const Hit& hit, Cursor cu
     record.put(static_cast<uint8_t>(path.bounce));
     record.put(reinterpret_cast<const uint8_t*>(&path) + kStateOffset, kStateBytes);
   }
+  if (has_spent) record.put(path.clamp_spent);
   if (has_hit) {
     record.put(hit.id);
     record.put(hit.distance);
@@ -229,6 +236,7 @@ Cursor RayRecord::read(ByteReader& reader, PathRay& path, Hit& hit, CarriedInsta
     path.bounce = record.get<uint8_t>();
     record.get(reinterpret_cast<uint8_t*>(&path) + kStateOffset, kStateBytes);
   }
+  if (record.has(kHasSpent)) path.clamp_spent = record.get<IndirectClamp::Spent>();
   hit = {};
   if (record.has(kHasEnd)) {
     hit.id = record.get<TriangleId>();

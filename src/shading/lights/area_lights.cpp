@@ -33,15 +33,16 @@ Walk AreaLights::visit_hits(const Ray& ray, const float& limit, Visit visit) con
 
 AreaLights::AreaLights(std::span<const Light> lights, const LightGroups& groups,
                        Vec3d scene_origin) {
-  std::vector<std::pair<const AreaLight*, LightGroup>> by_shape;
+  std::vector<std::pair<const AreaLight*, const Light*>> by_shape;
   for (const Light& light : lights) {
     if (const auto* area = std::get_if<AreaLight>(&light.source))
-      by_shape.emplace_back(area, groups.of(light));
+      by_shape.emplace_back(area, &light);
   }
   std::ranges::stable_sort(by_shape, {}, [](const auto& one) { return one.first->shape.index(); });
 
-  for (const auto& [area, group] : by_shape) {
-    const Finish finish{area->radiance, area->reflectance, area->two_sided, group};
+  for (const auto& [area, light] : by_shape) {
+    const Finish finish{exposed(area->radiance, *light), area->reflectance, area->two_sided,
+                        groups.of(*light), LightVisibility::of(*light)};
     if (finishes_.empty() || finishes_.back() != finish) finishes_.push_back(finish);
     std::visit([&](const auto& shape) { add(shape, scene_origin); }, area->shape);
     finish_of_.resize(spheres_.size() + disks_.size() + triangles_.size(),
@@ -125,10 +126,12 @@ LightSamples AreaLights::sample_triangles(Mask lanes, Words emitters, const Rece
   return {points.direction, points.distance, gather(finishes, &Finish::radiance), points.pdf};
 }
 
-std::optional<AreaLightHit> AreaLights::intersect(const Ray& ray, float limit) const {
+std::optional<AreaLightHit> AreaLights::intersect(const Ray& ray, float limit, RayKind kind) const {
   AreaLightHit best{limit, size()};
   visit_hits(ray, best.distance, [&](AreaLightHit hit) {
-    if (std::pair(hit.distance, hit.emitter) < std::pair(best.distance, best.emitter)) best = hit;
+    const bool is_nearer =
+        std::pair(hit.distance, hit.emitter) < std::pair(best.distance, best.emitter);
+    if (is_nearer && visibility(hit.emitter).is_met_by(kind)) best = hit;
     return Walk::kContinue;
   });
   if (best.emitter == size() || best.distance == kInfinity) return std::nullopt;
@@ -137,7 +140,8 @@ std::optional<AreaLightHit> AreaLights::intersect(const Ray& ray, float limit) c
 
 bool AreaLights::occludes(const Ray& ray, float distance) const {
   return Walk::kStop == visit_hits(ray, distance, [&](AreaLightHit hit) {
-           return hit.distance < distance ? Walk::kStop : Walk::kContinue;
+           const bool blocks = hit.distance < distance && visibility(hit.emitter).casts_shadows;
+           return blocks ? Walk::kStop : Walk::kContinue;
          });
 }
 

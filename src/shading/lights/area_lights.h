@@ -5,6 +5,7 @@
 
 #include "geometry/bvh_builder.h"
 #include "shading/light_groups.h"
+#include "shading/lights/light_controls.h"
 #include "shading/lights/shapes.h"
 
 namespace ferry {
@@ -30,10 +31,13 @@ class AreaLights {
   uint32_t size() const { return static_cast<uint32_t>(finish_of_.size()); }
   EmitterBounds bounds(uint32_t emitter) const;
   LightGroup group(uint32_t emitter) const { return finishes_[finish_of_[emitter]].group; }
+  LightVisibility visibility(uint32_t emitter) const {
+    return finishes_[finish_of_[emitter]].visibility;
+  }
   LightSamples sample(Mask lanes, Words emitters, const Receivers& receivers, WideVec2 u) const;
 
   // The hit is the least (distance, emitter), at or before `limit`.
-  std::optional<AreaLightHit> intersect(const Ray& ray, float limit) const;
+  std::optional<AreaLightHit> intersect(const Ray& ray, float limit, RayKind kind) const;
   bool occludes(const Ray& ray, float distance) const;
   AreaLightSurface surface(const Receiver& from, Vec3f direction, const AreaLightHit& hit) const;
 
@@ -45,6 +49,7 @@ class AreaLights {
     Rgb reflectance;
     bool two_sided;
     LightGroup group;
+    LightVisibility visibility;
 
     friend bool operator==(const Finish&, const Finish&) = default;
   };

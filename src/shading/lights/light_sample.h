@@ -67,6 +67,7 @@ struct LightOrigin {
   LightGroup group = 0;
   const TextureBinding* texture = nullptr;
   Vec2f uv;
+  bool casts_shadows = true;
 };
 
 template <Real T>

@@ -39,7 +39,8 @@ void expect_round_trip(const PathRay& path, const Hit& hit, Site site, size_t by
 TEST(RayRecord, KeepsEveryBitOfAPathInTheBytesThatItClaims) {
   auto path = with_random_bits<PathRay>(1);
   path.bounce = kMaxBounces;
-  path.unused = 0;
+  expect_round_trip(path, {}, 0, 50);
+  path.clamp_spent = 0;
   const Hit hit{.id = 0x0123456789abcdef, .distance = 2.5f, .site = 77, .triangle = 0xfffe};
   expect_round_trip(path, {}, 0xfffe, 48);
   expect_round_trip(path, {}, 0xffff, 50);
