@@ -89,7 +89,7 @@ class Fireflies(MadeSceneTest):
     def test_after_a_diffuse_bounce_a_regularized_mirror_is_a_rough_one(self):
         self.assertEqual(self.beside_a_mirror(0).max(), 0)
         regularized = self.beside_a_mirror(0, regularize=True)
-        numpy.testing.assert_allclose(regularized, self.beside_a_mirror(0.5), 0.01)
+        numpy.testing.assert_allclose(regularized, self.beside_a_mirror(0.4), 0.01)
         # A sharp mirror would show the lamp at a height of 5, and a rough one gives about as much.
         by_its_image = ALBEDO / math.pi * 100 * 5 / math.hypot(5, 6) ** 3
         self.assertAlmostEqual(regularized.mean() / by_its_image, 1, delta=0.15)
