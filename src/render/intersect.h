@@ -10,7 +10,8 @@ namespace ferry {
 
 // The shot's own lights come last, when the scene has cut a ray short or stopped it. A light that
 // is no farther than `hit` replaces it.
-Hit with_shot_lights(const Frame& frame, const Ray& ray, const Hit& hit);
+Hit with_shot_lights(const Frame& frame, const Ray& ray, const Hit& hit,
+                     RayKind kind = RayKind::kSpread);
 
 // Whether a shadow ray that met `hit` in the scene brings its light.
 inline bool arrives(const Frame& frame, const ShadowRay& shadow, const Hit& hit) {
@@ -23,6 +24,12 @@ struct SiteGeometry {
   const Pose* pose;  // Of the instance that was hit, if the region is a part. Otherwise null.
   const ResidentRegion& region;
 };
+
+// Whether a ray passes through a triangle that has a cut-out. The answer is the same in whichever
+// region the two meet. `geometry` is that of the resident region, or of one of its prototypes.
+bool is_cut_out(const ResidentRegion& resident, const Region& geometry,
+                const RegionTriangle& triangle, TriangleId id, const Ray& world_ray,
+                const Ray& object_ray);
 
 // Replaces `hit` if a region of the world has a lesser one, or the same one. It leaves out the
 // instances of cut prototypes, which need other regions.

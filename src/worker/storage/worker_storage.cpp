@@ -5,6 +5,7 @@ namespace ferry {
 void WorkerStorage::serve(pb::Request request, Endpoint::Respond respond) {
   switch (request.call_case()) {
     case pb::Request::kReadBlob: return fetcher_.serve(std::move(request), std::move(respond));
+    case pb::Request::kReadRange:
     case pb::Request::kWriteBlob: return service_.serve(std::move(request), std::move(respond));
     case pb::Request::kFindPeers: return respond(fetcher_.refer(request.find_peers()));
     case pb::Request::kCopyBlob: return fetcher_.copy(request.copy_blob(), respond);
