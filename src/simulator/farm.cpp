@@ -72,6 +72,7 @@ void Farm::start(Machine& machine) {
     if (!hears_lies) throw Violation("{} was turned away: {}", machine.name, why);
   };
   options.most_in_a_mesh = scenario_.relays ? 0 : scenario_.workers;
+  options.make_tracer = machine.make_tracer;
   node.worker.emplace(std::move(options), node.process, node.transport, machine.disk);
 }
 

@@ -35,6 +35,7 @@ struct Machine {
   SimulatedDisk disk;
   std::unique_ptr<Running> running;
   uint64_t memory = 0;
+  TracerFactory make_tracer;
   bool is_retired = false;  // It was drained, and then stopped for good.
   bool gone = false;        // For good.
   Time suspect_until{};     // Till then, a leader may be right to do without it.

@@ -36,11 +36,13 @@ class SimulatedTransport::Link : public std::enable_shared_from_this<Link> {
   bool leads_to(uint64_t life) const { return receiver_life_ == life; }
 
   void add(Bytes message) {
+    const size_t size = network_.modelled_size ? network_.modelled_size(message) : message.size();
+    sender_->process_.handle_message(size);
     wire_free_ = std::max(wire_free_, timeline_.now()) +
-                 Duration(message.size() * 1'000'000 / network_.bytes_per_second);
+                 Duration(size * 1'000'000 / network_.bytes_per_second);
     set_bytes(bytes_ + message.size());
     messages_.push_back({wire_free_ + timeline_.between(network_.latency / 2, 2 * network_.latency),
-                         std::move(message)});
+                         std::move(message), size});
     if (messages_.size() == 1) carry_at(messages_.front().due);
   }
 
@@ -66,6 +68,7 @@ class SimulatedTransport::Link : public std::enable_shared_from_this<Link> {
   struct Message {
     Time due;
     Bytes bytes;
+    size_t modelled_size = 0;
   };
 
   void set_bytes(size_t bytes) {
@@ -89,6 +92,7 @@ class SimulatedTransport::Link : public std::enable_shared_from_this<Link> {
     if (messages_.empty()) return;
     if (messages_.front().due > timeline_.now()) return carry_at(messages_.front().due);
     if (!network_.is_open(from_, to_)) return stall();
+    if (network_.resetting.contains(from_)) return refuse();
     const auto listener = network_.listeners.find(to_);
     if (listener == network_.listeners.end()) return refuse();
     SimulatedTransport& receiver = *listener->second;
@@ -112,6 +116,7 @@ class SimulatedTransport::Link : public std::enable_shared_from_this<Link> {
 
   void deliver(SimulatedTransport& receiver) {
     Bytes message = std::move(messages_.front().bytes);
+    const size_t size = messages_.front().modelled_size;
     messages_.pop_front();
     set_bytes(bytes_ - message.size());
     unread_ += message.size();
@@ -119,8 +124,10 @@ class SimulatedTransport::Link : public std::enable_shared_from_this<Link> {
     if (!messages_.empty()) carry_at(messages_.front().due);
     if (network_.meddler) network_.meddler(message);
     timeline_.add_to_trace(hash_bytes(message));
-    receiver.process_.run(
-        [&receiver, message = std::move(message)] { receiver.handlers_.on_message(message); });
+    receiver.process_.run([&receiver, size, message = std::move(message)] {
+      receiver.process_.handle_message(size);
+      receiver.handlers_.on_message(message);
+    });
   }
 
   Timeline& timeline_;

@@ -31,6 +31,9 @@ struct Network {
   Meddler meddler;  // If there is one, it may change each message as it arrives.
   std::map<uint64_t, Cut> cuts;
   Hosts powered_off;
+  Hosts resetting;  // Their connections break when they are used, and lose all that they held.
+  // If there is one, it gives the size for which a message is charged.
+  std::function<size_t(ByteView message)> modelled_size;
   std::map<Address, SimulatedTransport*> listeners;
 };
 

@@ -38,7 +38,39 @@ void Process::post(Duration delay, Task task) {
       delay, lifetime_.guard([this, task = std::move(task)]() mutable { run(std::move(task)); }));
 }
 
-void Process::run(Task task) { paused_ ? overdue_.push_back(std::move(task)) : task(); }
+void Process::run(Task task) {
+  if (paused_) return overdue_.push_back(std::move(task));
+  if (!hardware_.loop_costs) return task();
+  waiting_.push_back(std::move(task));
+  if (waiting_.size() == 1) run_waiting();
+}
+
+void Process::run_waiting() {
+  if (loop_free_ <= timeline_.now()) {
+    occupy_loop(hardware_.loop_costs->task);
+    waiting_.front()();
+    waiting_.pop_front();
+  }
+  if (!waiting_.empty())
+    timeline_.after(loop_free_ - timeline_.now(), lifetime_.guard([this] { run_waiting(); }));
+}
+
+void Process::handle_message(size_t bytes) {
+  if (const std::optional<LoopCosts>& costs = hardware_.loop_costs)
+    occupy_loop(costs->message + costs->kilobyte * static_cast<int64_t>(bytes) / 1024);
+}
+
+void Process::occupy_loop(Duration time) {
+  loop_free_ = std::max(loop_free_, timeline_.now()) + time;
+  if (pools_[static_cast<size_t>(Pool::kCompute)].busy == hardware_.threads) taken_by_loop_ += time;
+}
+
+// Gives the time that the work takes.
+Duration Process::work_at_once(const Task& work, Duration typical) {
+  spent_.reset();
+  work();
+  return spent_.value_or(typical) + std::exchange(taken_by_loop_, {});
+}
 
 void Process::pause() {
   paused_ = true;
@@ -67,7 +99,17 @@ void Process::start_work(Pool pool) {
   threads.waiting.erase(chosen);
 
   const Duration typical = computes ? hardware_.compute_time : hardware_.disk_time;
-  const Duration length = timeline_.spread(typical / 4, typical * 4) * hardware_.slowness;
+  Duration length = timeline_.spread(typical / 4, typical * 4) * hardware_.slowness;
+  if (computes && hardware_.loop_costs) {
+    length = work_at_once(task.work, length);
+    computed_ += length;
+    // The thread goes on to its next task without waiting for the loop.
+    return timeline_.after(length, lifetime_.guard([this, &threads, done = std::move(task.done)] {
+      --threads.busy;
+      start_work(Pool::kCompute);
+      run(done);
+    }));
+  }
   if (computes) computed_ += length;
   post(timeline_.between({}, length), std::move(task.work));
   post(length, [this, &threads, pool, done = std::move(task.done)] {

@@ -7,6 +7,13 @@
 
 namespace ferry::simulator {
 
+// The CPU time that the loop takes for each thing that it does.
+struct LoopCosts {
+  Duration task{};
+  Duration message{};  // To send or to receive,
+  Duration kilobyte{};  // and for each kilobyte of it.
+};
+
 // What a process gets from the machine that it runs on. Faults change it as the process runs.
 struct Hardware {
   static constexpr uint32_t kMaxThreads = 3;
@@ -16,6 +23,9 @@ struct Hardware {
   Duration disk_time = 1ms;
   int slowness = 1;
   Duration wall_clock_error{};
+  // If there are none, the loop takes no time. Otherwise it does one thing at a time, and shares
+  // the cores of the compute threads.
+  std::optional<LoopCosts> loop_costs;
 };
 
 // One life of a node, from its start until it is destroyed, after which none of its events run.
@@ -40,6 +50,11 @@ class Process final : public Runtime {
   // At once, or when the pause is over.
   void run(Task task);
 
+  // Called by offloaded work that knows its cost, which then takes this long and no typical time.
+  void spend(Duration time) { spent_ = time; }
+  // Keeps the loop busy for as long as a message of this size would.
+  void handle_message(size_t bytes);
+
   // Its clock goes on, and it notices nothing.
   void pause();
   void resume();
@@ -57,6 +72,9 @@ class Process final : public Runtime {
   };
 
   void start_work(Pool pool);
+  Duration work_at_once(const Task& work, Duration typical);
+  void occupy_loop(Duration time);
+  void run_waiting();
 
   Timeline& timeline_;
   const Hardware& hardware_;
@@ -68,6 +86,10 @@ class Process final : public Runtime {
   bool paused_ = false;
   uint32_t pauses_ = 0;
   std::deque<Task> overdue_;
+  std::deque<Task> waiting_;  // For the loop, which is busy.
+  Time loop_free_{};
+  Duration taken_by_loop_{};  // From the compute threads, and not yet added to any of their tasks.
+  std::optional<Duration> spent_;
   Lifetime lifetime_;
 };
 

@@ -209,6 +209,17 @@ const ToyScene& toy_harbor() {
   return harbor;
 }
 
+ToyScene bake_crates(std::string name, uint32_t count, uint64_t region_size) {
+  ToyScene scene{std::move(name)};
+  Random random(count);
+  std::vector<Mesh> meshes = crates(count, 100 * kYardRadius, random);
+  const auto plain = std::make_shared<const Material>();
+  for (Mesh& mesh : meshes) mesh.material = plain;
+  ScenePart whole = bake_part(meshes, {}, {}, region_size, scene.blobs);
+  add_index(scene, {std::move(whole), {}, {{"default", shot_to_json({})}}});
+  return scene;
+}
+
 Shot draw_shot(const ToyScene& scene, uint32_t tiles, uint32_t rows, Random& random,
                BlobShelf& images) {
   Shot shot;

@@ -47,6 +47,9 @@ const ToyScene& toy_source();
 // The smallest harbor, which is a hundred times their cost.
 const ToyScene& toy_harbor();
 
+// Plain crates and nothing else, for when only the number of regions matters.
+ToyScene bake_crates(std::string name, uint32_t count, uint64_t region_size);
+
 // A shot of one row of tiles. They are only a few pixels tall, which makes them cheap. Any image
 // that it names is put on the shelf.
 Shot draw_shot(const ToyScene& scene, uint32_t tiles, uint32_t rows, Random& random,

@@ -8,6 +8,10 @@
 
 namespace ferry {
 
+struct LoadedJob;
+class Tracer;
+using TracerFactory = std::function<std::shared_ptr<Tracer>(const LoadedJob&, uint16_t worker)>;
+
 struct WorkerOptions {
   std::string name;    // Unique in the farm, and the same after a restart.
   std::string domain;  // Workers with the same label may fail together.
@@ -19,6 +23,7 @@ struct WorkerOptions {
   std::function<void(const std::string&)> on_refused;
   // On a farm of more workers than this, it sends by way of the relay grid.
   size_t most_in_a_mesh = 32;
+  TracerFactory make_tracer;  // If set, it is used in place of BundleTracer.
 };
 
 // Holds regions and tiles, and traces rays. It starts at once, and works for as long as the loop

@@ -1,6 +1,7 @@
 #include "worker/trace/ray_plane.h"
 
 #include "base/system/activity.h"
+#include "worker/trace/bundle_tracer.h"
 
 namespace ferry {
 namespace {
@@ -173,18 +174,22 @@ bool RayPlane::may_start_short_turn() {
   return true;
 }
 
+std::shared_ptr<Tracer> RayPlane::take_tracer(const LoadedJob& job) {
+  const auto spare =
+      std::ranges::find_if(spare_tracers_, [&](const auto& tracer) { return tracer->serves(job); });
+  if (spare != spare_tracers_.end()) {
+    std::shared_ptr<Tracer> tracer = std::move(*spare);
+    spare_tracers_.erase(spare);
+    return tracer;
+  }
+  const WorkerNumber self = context_.cluster.number;
+  if (context_.options.make_tracer) return context_.options.make_tracer(job, self);
+  return std::make_shared<BundleTracer>(job, self);
+}
+
 void RayPlane::trace(const LoadedJob& job, std::vector<Bundle> bundles,
                      const std::shared_ptr<PageFetcher::Ready>& parked) {
-  std::shared_ptr<BundleTracer> tracer;
-  const auto spare =
-      std::ranges::find_if(spare_tracers_, [&](const auto& t) { return t->serves(job); });
-  if (spare == spare_tracers_.end()) {
-    tracer = std::make_shared<BundleTracer>(job, context_.cluster.number);
-  } else {
-    tracer = std::move(*spare);
-    spare_tracers_.erase(spare);
-  }
-
+  const std::shared_ptr<Tracer> tracer = take_tracer(job);
   size_t taken = 0;
   size_t started = 0;
   for (const Bundle& bundle : bundles) {

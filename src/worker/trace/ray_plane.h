@@ -5,8 +5,8 @@
 #include "worker/replicas/replicators.h"
 #include "worker/textures/page_fetcher.h"
 #include "worker/tiles/home.h"
-#include "worker/trace/bundle_tracer.h"
 #include "worker/trace/thread_meter.h"
+#include "worker/trace/tracer.h"
 
 namespace ferry {
 
@@ -47,6 +47,7 @@ class RayPlane {
   bool has_room_to_park() const;
   bool start_turn();
   bool may_start_short_turn();
+  std::shared_ptr<Tracer> take_tracer(const LoadedJob& job);
   void trace(const LoadedJob& job, std::vector<Bundle> bundles,
              const std::shared_ptr<PageFetcher::Ready>& parked);
   void finish_turn(const LoadedJob& job, TraceOutput output, Duration length);
@@ -61,7 +62,7 @@ class RayPlane {
   Home home_;
   Replicators replicators_;
 
-  std::vector<std::shared_ptr<BundleTracer>> spare_tracers_;
+  std::vector<std::shared_ptr<Tracer>> spare_tracers_;
   ThreadMeter meter_;
   Duration busy_noted_{};
   bool will_pump_ = false;

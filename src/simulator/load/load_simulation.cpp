@@ -1,0 +1,247 @@
+#include "simulator/load/load_simulation.h"
+
+#include <algorithm>
+#include <ranges>
+
+#include "shading/shot_json.h"
+#include "simulator/client.h"
+#include "simulator/load/model_tracer.h"
+
+namespace ferry::simulator {
+namespace {
+
+constexpr Duration kStep = 50ms;
+constexpr Duration kLongestRound = 600s;
+constexpr Duration kPauseBetweenRounds = 2s;
+constexpr Duration kLinkOutage = 100ms;
+// journal/transport.md measured about 200 µs for the two ends of a message, on virtual machines.
+constexpr LoopCosts kLoopCosts{.task = 2us, .message = 40us, .kilobyte = 4us};
+
+Scenario farm_for(const LoadScenario& load) {
+  return {.seed = load.seed,
+          .workers = load.workers,
+          .workers_per_domain = load.workers_per_machine,
+          .memory = load.memory,
+          .compute_time = 2ms,
+          .disk_time = 1ms,
+          .latency = 300us,
+          .bytes_per_second = 250 * kMegabyte,
+          .max_waiting_jobs = 256,
+          .replica_percent = load.replica_percent,
+          .relays = load.workers > WorkerOptions().most_in_a_mesh};
+}
+
+// A reply that carries one of the model's regions stands for a much longer one.
+size_t modelled_size(ByteView message) {
+  constexpr size_t kTrailerBytes = 9;
+  pb::Envelope envelope;
+  const bool is_region =
+      message.size() > kKilobyte && message.size() < 2 * kModelRegionBytes &&
+      message[message.size() - kTrailerBytes] == 0 &&
+      envelope.ParseFromArray(message.data(), static_cast<int>(message.size() - kTrailerBytes)) &&
+      !envelope.response().data().empty();
+  return is_region ? message.size() * kRegionScale : message.size();
+}
+
+class LoadSimulation {
+ public:
+  LoadSimulation(const LoadScenario& load, bool verbose)
+      : load_(load),
+        scenario_(farm_for(load)),
+        timeline_(load.seed, verbose),
+        farm_(timeline_, scenario_, sightings_),
+        client_(timeline_, farm_, "artist", [](const Exchange&) {}) {
+    for (Machine& machine : farm_.machines()) {
+      machine.hardware.threads = load.threads;
+      if (machine.role == Machine::Role::kWorker) machine.hardware.loop_costs = kLoopCosts;
+      machine.make_tracer = [this, &machine](const LoadedJob& job, WorkerNumber self) {
+        return std::make_shared<ModelTracer>(job, self, machine.running->process,
+                                             work_[job_number(job.id)][&machine]);
+      };
+    }
+  }
+
+  std::vector<FrameReport> run() {
+    pass(8s);
+    push_scene();
+    farm_.network.modelled_size = modelled_size;
+    for (const std::string& round : load_.rounds) {
+      pass(kPauseBetweenRounds);
+      run_round(round, &round == &load_.rounds.back() ? load_.fault : LoadScenario::Fault::kNone);
+    }
+    return reports_;
+  }
+
+ private:
+  void pass(Duration length) {
+    bool is_over = false;
+    timeline_.after(length, [&is_over] { is_over = true; });
+    while (!is_over) timeline_.step();
+  }
+
+  // Asks until some coordinator agrees.
+  pb::ApiResponse ask(const pb::ApiRequest& request) {
+    for (const Time start = timeline_.now();; pass(kStep)) {
+      std::optional<pb::ApiResponse> answer;
+      client_.ask(nullptr, request, [&](const Exchange& exchange) { answer = exchange.response; });
+      while (!answer) timeline_.step();
+      if (answer->status() == pb::ApiResponse::OK) return *answer;
+      if (timeline_.now() - start > kLongestRound) throw Violation("{}", answer->message());
+    }
+  }
+
+  void push_scene() {
+    const ToyScene& scene = model_scene();
+    pb::ApiRequest push;
+    *push.mutable_push()->mutable_index() = blob_ref(scene.index->id(), scene.index->blob().size());
+    push.mutable_push()->set_name(scene.name);
+    for (pb::ApiResponse answer = ask(push); !answer.scene().held(); answer = ask(push)) {
+      int uploading = 0;
+      for (const pb::WantedBlob& wanted : answer.wanted()) {
+        const Bytes& blob = scene.blobs.all().at(blob_id(wanted.blob()));
+        for (size_t offset = 0; offset < blob.size(); offset += kBlobChunkBytes) {
+          pb::ApiRequest request;
+          pb::BlobChunk& chunk = *request.mutable_upload()->mutable_chunk();
+          *chunk.mutable_blob() = wanted.blob();
+          chunk.set_offset(offset);
+          chunk.set_data(blob.data() + offset, min<size_t>(kBlobChunkBytes, blob.size() - offset));
+          if (wanted.has_worker()) request.mutable_upload()->set_worker(wanted.worker());
+          ++uploading;
+          client_.ask(nullptr, request, [&](const Exchange&) { --uploading; });
+          while (uploading >= (blob.size() > kBlobChunkBytes ? 1 : 16)) timeline_.step();
+        }
+      }
+      while (uploading > 0) timeline_.step();
+      pass(kStep);
+    }
+    pass(5s);
+  }
+
+  uint32_t submit(const std::string& view) {
+    const auto number = static_cast<uint32_t>(reports_.size());
+    reports_.push_back({view});
+    pb::ApiRequest request;
+    pb::SubmitRequest& job = *request.mutable_submit();
+    job.set_request_key(std::to_string(number));
+    job.set_artist(fmt::format("artist{}", number));
+    job.set_scene(model_scene().name);
+    job.set_shot(shot_to_json(
+        TrafficModel::named(view).shot(load_.width, load_.height, load_.samples, number)));
+    return ask(request).job().job();
+  }
+
+  void run_round(const std::string& round, LoadScenario::Fault fault) {
+    const Time start = timeline_.now();
+    const double busy_before = busy_seconds();
+    const size_t first = reports_.size();
+    std::vector<uint32_t> jobs;
+    for (const auto view : std::views::split(round, '+'))
+      jobs.push_back(submit({view.begin(), view.end()}));
+    longest_queue_ = 0;
+    watch(jobs.front(), fault, start);
+    for (size_t i = 0; i < jobs.size(); ++i) await(jobs[i], start, reports_[first + i]);
+    const double capacity = seconds(timeline_.now() - start) * load_.workers * load_.threads;
+    for (size_t i = first; i < reports_.size(); ++i) {
+      reports_[i].idle_share = 1 - (busy_seconds() - busy_before) / capacity;
+      reports_[i].longest_queue_bytes = longest_queue_;
+    }
+    ++round_;
+  }
+
+  void await(uint32_t job, Time start, FrameReport& report) {
+    pb::ApiRequest request;
+    request.mutable_job()->set_job(job);
+    pb::JobInfo info = ask(request).job();
+    for (; info.state() != pb::JobInfo::DONE; info = ask(request).job()) {
+      if (timeline_.now() - start > kLongestRound)
+        throw Violation("job {} stands at {:.0f}%. {}", job, 100 * info.progress(), info.reason());
+      pass(kStep);
+    }
+    report.seconds = info.ended_at() - info.submitted_at();
+    report.preview_seconds = info.previewed_at() - info.submitted_at();
+    report.hops_a_path = share_of_paths(job, &TracedWork::hops);
+    report.share_traced_again = share_of_paths(job, &TracedWork::started_paths) - 1;
+    report.counters = info.counters().ShortDebugString();
+  }
+
+  // Runs beside the client, which may be waiting for a leader, until the round ends.
+  void watch(uint32_t job, LoadScenario::Fault fault, Time start) {
+    uint64_t longest = 0;
+    for (const Machine* machine : farm_.remaining(Machine::Role::kWorker))
+      longest = max(longest, machine->running->worker->queued_ray_bytes());
+    longest_queue_ = max(longest_queue_, longest);
+    const double started = share_of_paths(job, &TracedWork::started_paths);
+    timeline_.log("load", "{:.2f} s: {:.1f}% started, {:.0f} s of work, longest queue {}",
+                  seconds(timeline_.now() - start), 100 * started, busy_seconds(),
+                  format_size(longest));
+    if (started > load_.fault_at) {
+      strike(fault);
+      fault = LoadScenario::Fault::kNone;
+    }
+    timeline_.after(2 * kStep, [this, job, fault, start, round = round_] {
+      if (round == round_) watch(job, fault, start);
+    });
+  }
+
+  void strike(LoadScenario::Fault fault) {
+    switch (fault) {
+      case LoadScenario::Fault::kNone: return;
+      case LoadScenario::Fault::kLoseLeader: return farm_.lose(farm_.leader());
+      case LoadScenario::Fault::kBreakLinks: return break_links(hottest_worker());
+      case LoadScenario::Fault::kLoseHottestMachine:
+        const std::string domain = hottest_worker().domain;
+        for (Machine* machine : farm_.remaining(Machine::Role::kWorker)) {
+          if (machine->domain == domain) farm_.lose(*machine);
+        }
+    }
+  }
+
+  // For a moment, every connection that the worker has made is reset as soon as it is used.
+  void break_links(const Machine& machine) {
+    farm_.network.resetting.insert(machine.name);
+    timeline_.after(kLinkOutage, [this] { farm_.network.resetting.clear(); });
+  }
+
+  // The worker that has been sent most rays.
+  const Machine& hottest_worker() {
+    const auto guest_rays = [&](const Machine* machine) {
+      uint64_t rays = 0;
+      for (auto& [job, by_machine] : work_) rays += by_machine[machine].guest_rays;
+      return rays;
+    };
+    return *std::ranges::max(farm_.remaining(Machine::Role::kWorker), {}, guest_rays);
+  }
+
+  double share_of_paths(uint32_t job, uint64_t TracedWork::*count) {
+    uint64_t total = 0;
+    for (const auto& [machine, work] : work_[job]) total += work.*count;
+    return static_cast<double>(total) / load_.width / load_.height / load_.samples;
+  }
+
+  // Of the workers that are left.
+  double busy_seconds() {
+    double total = 0;
+    for (const Machine* machine : farm_.remaining(Machine::Role::kWorker))
+      total += machine->running->process.usage().cpu_seconds;
+    return total;
+  }
+
+  const LoadScenario& load_;
+  const Scenario scenario_;
+  std::map<uint32_t, std::map<const Machine*, TracedWork>> work_;  // By job.
+  Sightings sightings_;
+  Timeline timeline_;
+  Farm farm_;
+  Client client_;
+  std::vector<FrameReport> reports_;
+  uint32_t round_ = 0;
+  uint64_t longest_queue_ = 0;
+};
+
+}  // namespace
+
+std::vector<FrameReport> simulate_load(const LoadScenario& scenario, bool verbose) {
+  return LoadSimulation(scenario, verbose).run();
+}
+
+}  // namespace ferry::simulator

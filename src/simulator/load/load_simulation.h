@@ -1,0 +1,50 @@
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "base/units.h"
+#include "simulator/timeline.h"
+
+namespace ferry::simulator {
+
+// Frames of real size on a farm of real size, in simulated time. The roles are the real ones, and
+// their compute turns, messages and loops take CPU time. Only the tracing is a model, so a run
+// shows idleness, retries and queues, and says nothing of pixels, textures or disks.
+struct LoadScenario {
+  enum class Fault { kNone, kLoseHottestMachine, kLoseLeader, kBreakLinks };
+
+  uint64_t seed = 1;
+  uint32_t workers = 400;
+  uint32_t workers_per_machine = 2;
+  uint32_t threads = 1;
+  uint64_t memory = 3500 * kMegabyte;
+  double replica_percent = 2;
+
+  uint32_t width = 3840;
+  uint32_t height = 2160;
+  uint32_t samples = 64;
+  // The rounds follow one another. The views of a round, such as "aerial+market", run at once.
+  std::vector<std::string> rounds = {"waterfront", "waterfront"};
+
+  // It strikes in the last round, when this share of the first frame's paths have been started.
+  Fault fault = Fault::kNone;
+  double fault_at = 0.5;
+};
+
+struct FrameReport {
+  std::string view;
+  double seconds = 0;  // From the submit until the job is done.
+  double preview_seconds = 0;
+  // These three are what the tracers did, whatever the roles report.
+  double idle_share = 0;  // Of all the threads' time, in the frame's round.
+  double hops_a_path = 0;
+  double share_traced_again = 0;
+  uint64_t longest_queue_bytes = 0;
+  std::string counters;  // Those of the job.
+};
+
+// Throws a Violation if a round takes ten minutes.
+std::vector<FrameReport> simulate_load(const LoadScenario& scenario, bool verbose = false);
+
+}  // namespace ferry::simulator

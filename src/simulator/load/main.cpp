@@ -1,0 +1,62 @@
+#include <fmt/format.h>
+
+#include <CLI/CLI.hpp>
+
+#include "simulator/load/load_simulation.h"
+
+namespace ferry::simulator {
+namespace {
+
+void add_options(CLI::App& app, LoadScenario& load) {
+  using enum LoadScenario::Fault;
+  const std::map<std::string, LoadScenario::Fault> faults = {{"none", kNone},
+                                                             {"lose-hottest", kLoseHottestMachine},
+                                                             {"lose-leader", kLoseLeader},
+                                                             {"break-links", kBreakLinks}};
+  app.option_defaults()->always_capture_default();
+  app.add_option("rounds", load.rounds,
+                 "Frames, one after another: waterfront, aerial or market. Join with + those that "
+                 "are to run at once");
+  app.add_option("--seed", load.seed);
+  app.add_option("--workers", load.workers)->check(CLI::Range(1, 4096));
+  app.add_option("--workers-per-machine", load.workers_per_machine)->check(CLI::Range(1, 128));
+  app.add_option("--threads", load.threads, "A worker's")->check(CLI::Range(1, 64));
+  app.add_option("--memory", load.memory, "A worker's")->transform(CLI::AsSizeValue(false));
+  app.add_option("--replicas", load.replica_percent, "A worker's, in percent of the geometry");
+  app.add_option("--width", load.width);
+  app.add_option("--height", load.height);
+  app.add_option("--spp", load.samples);
+  app.add_option("--fault", load.fault, "What strikes the last round")
+      ->transform(CLI::CheckedTransformer(faults));
+  app.add_option("--at", load.fault_at, "The share of its paths that have been started by then");
+}
+
+void print(const std::vector<FrameReport>& reports, bool with_counters) {
+  fmt::print("{:<12}{:>9}{:>9}{:>7}{:>7}{:>14}{:>15}\n", "VIEW", "SECONDS", "PREVIEW", "IDLE",
+             "HOPS", "TRACED AGAIN", "LONGEST QUEUE");
+  for (const FrameReport& frame : reports) {
+    fmt::print("{:<12}{:9.1f}{:9.1f}{:6.0f}%{:7.2f}{:13.2f}%{:>15}\n", frame.view, frame.seconds,
+               frame.preview_seconds, 100 * frame.idle_share, frame.hops_a_path,
+               100 * frame.share_traced_again, format_size(frame.longest_queue_bytes));
+    if (with_counters) fmt::print("  {}\n", frame.counters);
+  }
+}
+
+}  // namespace
+}  // namespace ferry::simulator
+
+int main(int argc, char** argv) try {
+  ferry::simulator::LoadScenario load;
+  bool counters = false;
+  bool verbose = false;
+  CLI::App app("Times frames of real size on Ferry's real roles, with a model for the tracing.");
+  ferry::simulator::add_options(app, load);
+  app.add_flag("--counters", counters, "Print each job's counters");
+  app.add_flag("--verbose", verbose, "Print what every node logs, and the frame's progress");
+  CLI11_PARSE(app, argc, argv);
+  ferry::simulator::print(ferry::simulator::simulate_load(load, verbose), counters);
+  return EXIT_SUCCESS;
+} catch (const std::exception& error) {
+  fmt::print(stderr, "ferry_load_simulator: {}\n", error.what());
+  return EXIT_FAILURE;
+}

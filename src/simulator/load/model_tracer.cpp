@@ -1,0 +1,109 @@
+#include "simulator/load/model_tracer.h"
+
+namespace ferry::simulator {
+namespace {
+
+// A turn wakes a thread whose caches are cold, and a ray that leaves is packed and unpacked.
+constexpr double kTurnMicroseconds = 60;
+constexpr double kHopMicroseconds = 0.5;
+
+Pixel row_of(Pixel pixel) {
+  return {static_cast<uint16_t>(pixel.x - pixel.x % TrafficModel::kCellSide), pixel.y};
+}
+
+}  // namespace
+
+ModelTracer::ModelTracer(const LoadedJob& job, WorkerNumber self, Process& process,
+                         TracedWork& work)
+    : job_(job_number(job.id)),
+      frame_(job.frame),
+      model_(TrafficModel::of(frame_->shot)),
+      self_(self),
+      process_(process),
+      work_(work),
+      visits_(job.routes->workers.size()),
+      outbox_(frame_->shot) {}
+
+TraceOutput ModelTracer::trace(std::span<const Bundle> bundles, const Routes& routes,
+                               const HeldTexels* /*held*/) {
+  routes_ = &routes;
+  steps_ = 0;
+  last_row_.reset();
+  for (const Bundle& bundle : bundles) {
+    bundle.for_each_share([&](const Ticket& ticket, ByteView records) {
+      if (records.empty()) {
+        start_paths(outbox_.enter(ticket), bundle.starts());
+      } else {
+        resume_paths(outbox_.enter(ticket), records);
+      }
+    });
+  }
+  const size_t hops = outbox_.forwarded();
+  work_.hops += hops;
+  process_.spend(Duration(static_cast<int64_t>(
+      kTurnMicroseconds + static_cast<double>(steps_) * model_.step_microseconds() +
+      static_cast<double>(hops) * kHopMicroseconds)));
+  return {.post = outbox_.take(), .visits = visits_.take(), .rays = steps_, .hops = hops};
+}
+
+void ModelTracer::start_paths(Attempt attempt, const PathRange& range) {
+  work_.started_paths += range.paths;
+  const uint32_t end = range.first_path + range.paths;
+  const uint32_t whole_credit = path_credit(0, frame_->shot.bounces);
+  for (uint32_t path = range.first_path; path < end;) {
+    const uint32_t place = path / range.samples;
+    const Pixel pixel{static_cast<uint16_t>(range.tile.x0 + place % range.tile.width()),
+                      static_cast<uint16_t>(range.tile.y0 + place / range.tile.width())};
+    if (const std::tuple row(row_of(pixel), range.first_sample); last_row_ != row) {
+      last_row_ = row;
+      last_routes_.clear();
+      const Stretch start{0, model_.first_region(frame_->shot, pixel)};
+      for (uint32_t i = 0; i < range.samples; ++i)
+        last_routes_.push_back(follow(pixel, static_cast<uint16_t>(range.first_sample + i), start, TrafficModel::kCellSide));
+    }
+    uint32_t credit = 0;
+    for (; path < min(end, (place + 1) * range.samples); ++path) {
+      const uint32_t i = path - place * range.samples;
+      steps_ += last_routes_[i].steps;
+      credit += whole_credit - forward(attempt, pixel, static_cast<uint16_t>(range.first_sample + i),
+                                       last_routes_[i]);
+    }
+    if (credit > 0) outbox_.add_credit(attempt, credit);
+  }
+}
+
+void ModelTracer::resume_paths(Attempt attempt, ByteView records) {
+  PathRay path;
+  Hit hit;
+  for (ByteReader reader(records); !reader.empty(); ++work_.guest_rays) {
+    const Cursor cursor = RayRecord::read(reader, path, hit);
+    const Stretch end = follow(path.pixel, path.sample, {path.bounce, cursor.site}, 1);
+    steps_ += end.steps - path.bounce;
+    const uint32_t credit = path_credit(path.bounce, frame_->shot.bounces) -
+                            forward(attempt, path.pixel, path.sample, end);
+    if (credit > 0) outbox_.add_credit(attempt, credit);
+  }
+}
+
+ModelTracer::Stretch ModelTracer::follow(Pixel pixel, uint16_t sample, Stretch start, uint32_t paths) {
+  const uint64_t dice = scramble(uint64_t{frame_->shot.seed} << 48 | uint64_t{sample} << 32 |
+                                 uint32_t{pixel.y} << 16 | row_of(pixel).x);
+  const bool is_counted = scramble(dice + pixel.x) % kRegionScale < paths;
+  for (Stretch end = start;; ++end.steps) {
+    if (end.steps == TrafficModel::kSteps) return end;
+    if (end.steps > start.steps)
+      end.region = model_.next_region(end.region, static_cast<uint16_t>(dice >> 16 * (end.steps - 1)));
+    if (is_counted) visits_.count(end.region);
+    if (routes_->workers[end.region] != self_) return end;
+  }
+}
+
+uint32_t ModelTracer::forward(Attempt attempt, Pixel pixel, uint16_t sample, Stretch end) {
+  if (end.steps == TrafficModel::kSteps) return 0;
+  PathRay path{.pixel = pixel, .sample = sample};
+  path.bounce = end.steps;
+  outbox_.forward(attempt, routes_->workers[end.region], path, Hit{}, Cursor{end.region, kInfinity});
+  return path_credit(end.steps, frame_->shot.bounces);
+}
+
+}  // namespace ferry::simulator

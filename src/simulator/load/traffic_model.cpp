@@ -1,0 +1,89 @@
+#include "simulator/load/traffic_model.h"
+
+#include <algorithm>
+#include <cmath>
+
+namespace ferry::simulator {
+namespace {
+
+constexpr uint32_t kCrates = 16'000;
+constexpr uint32_t kMoves = 1 << 14;
+
+constexpr auto kShapes = std::to_array<TrafficModel::Shape>({
+    {"waterfront", 8, 0.5, 0.1, 0.15F, 3, 0.4F, 600, 1.6},
+    {"aerial", 9, 0.45, 0.8, 0.4F, 6, 0.15F, 1200, 1.0},
+    {"market", 24, 0.52, 0.04, 0.2F, 8, 0.8F, 900, 0.4},
+});
+
+// Interleaves the bits, so that cells which are close on the screen get numbers that are close.
+uint32_t morton_code(uint32_t x, uint32_t y) {
+  uint32_t code = 0;
+  for (int bit = 0; bit < 8; ++bit) code |= (x >> bit & 1) << 2 * bit | (y >> bit & 1) << (2 * bit + 1);
+  return code;
+}
+
+}  // namespace
+
+const ToyScene& model_scene() {
+  static const ToyScene scene = bake_crates("model", kCrates, kModelRegionBytes);
+  return scene;
+}
+
+std::span<const TrafficModel> TrafficModel::all() {
+  static const std::vector<TrafficModel> models(kShapes.begin(), kShapes.end());
+  return models;
+}
+
+const TrafficModel& TrafficModel::named(std::string_view name) {
+  for (const TrafficModel& model : all()) {
+    if (model.shape_.name == name) return model;
+  }
+  throw BadInput("there is no view called '{}'", name);
+}
+
+const TrafficModel& TrafficModel::of(const Shot& shot) {
+  return all()[static_cast<size_t>(shot.camera.position.x)];
+}
+
+TrafficModel::TrafficModel(const Shape& shape)
+    : shape_(shape),
+      regions_(static_cast<uint32_t>(model_scene().index->regions().size())),
+      moves_(kMoves) {
+  std::vector<double> ends;
+  double total = 0;
+  for (uint32_t rank = 1; rank <= shape.hot_regions; ++rank)
+    ends.push_back(total += std::pow(rank, -shape.zipf_exponent));
+  Random random(1);
+  for (Move& move : moves_) {
+    const float kind = random.uniform();
+    if (kind < shape.near_share) {
+      move.amount = static_cast<int16_t>(random.below(2 * shape.reach + 1) - shape.reach);
+    } else if (kind < shape.near_share + shape.hot_share) {
+      // The hottest regions are neighbours, so a few workers serve them all.
+      const auto rank = std::ranges::lower_bound(ends, total * random.uniform()) - ends.begin();
+      const auto center = static_cast<int64_t>(shape.center * regions_);
+      move = {static_cast<int16_t>(center + (rank % 2 == 0 ? rank : -rank)), false};
+    }
+  }
+}
+
+Shot TrafficModel::shot(uint32_t width, uint32_t height, uint32_t samples, uint32_t seed) const {
+  Shot shot;
+  shot.camera.position = {static_cast<double>(this - all().data()), 5, 11};
+  shot.lights = {{"sky", EnvironmentLight{}}};
+  shot.width = width;
+  shot.height = height;
+  shot.samples = samples;
+  shot.bounces = 8;
+  shot.seed = seed;
+  return shot;
+}
+
+uint32_t TrafficModel::first_region(const Shot& shot, Pixel pixel) const {
+  const uint32_t code = morton_code(pixel.x / kCellSide * kCellSide * 256 / shot.width,
+                                    pixel.y / kCellSide * kCellSide * 256 / shot.height);
+  const double place = shape_.center + shape_.span * (code / 65536.0 - 0.5);
+  return static_cast<uint32_t>(place * regions_);
+}
+
+}  // namespace ferry::simulator

@@ -1,0 +1,64 @@
+#pragma once
+
+#include "render/path.h"
+#include "simulator/toy_scene.h"
+
+namespace ferry::simulator {
+
+// A scene of some thousands of tiny regions, which the farm stores, places and replicates like any
+// other. No ray is really traced in it. Each region stands for one that is kRegionScale times as
+// big, so visits are counted that much more rarely, and a copy takes that much longer to send.
+inline constexpr uint32_t kRegionScale = 512;
+inline constexpr uint64_t kModelRegionBytes = 4 * kKilobyte;
+const ToyScene& model_scene();
+
+// Which regions the paths of one view visit, as a pure function of pixel and sample. The views are
+// named after the harbor's shots, and imitate their hops and their hottest regions.
+class TrafficModel {
+ public:
+  static constexpr uint32_t kSteps = 5;  // A path visits this many regions, with repeats.
+  static constexpr uint32_t kCellSide = 16;  // The pixels of one cell see the same region.
+
+  struct Shape {
+    std::string_view name;
+    double path_microseconds;
+    double center;  // Of the regions in view, as a share of all of them.
+    double span;
+    float near_share;  // Of the steps, those that go to a neighbour of the last region,
+    uint32_t reach;    // which is at most this far away.
+    float hot_share;   // Those that go to a region that the whole frame needs, by Zipf's law.
+    uint32_t hot_regions;
+    double zipf_exponent;
+  };
+
+  // Throws BadInput if there is no such view.
+  static const TrafficModel& named(std::string_view name);
+  // The model whose `shot` this is.
+  static const TrafficModel& of(const Shot& shot);
+
+  explicit TrafficModel(const Shape& shape);
+
+  Shot shot(uint32_t width, uint32_t height, uint32_t samples, uint32_t seed) const;
+  double step_microseconds() const { return shape_.path_microseconds / kSteps; }
+
+  uint32_t first_region(const Shot& shot, Pixel pixel) const;
+  // `dice` are 16 random bits.
+  uint32_t next_region(uint32_t region, uint16_t dice) const {
+    const Move move = moves_[dice >> 2];
+    return min<uint32_t>((move.is_relative ? region : 0) + move.amount, regions_ - 1);
+  }
+
+ private:
+  struct Move {
+    int16_t amount = 0;
+    bool is_relative = true;
+  };
+
+  static std::span<const TrafficModel> all();
+
+  const Shape shape_;
+  const uint32_t regions_;
+  std::vector<Move> moves_;
+};
+
+}  // namespace ferry::simulator

@@ -1,0 +1,36 @@
+#pragma once
+
+#include "worker/scene/job_loader.h"
+#include "worker/textures/parked_hit.h"
+#include "worker/trace/bundle.h"
+#include "worker/trace/trace_outbox.h"
+#include "worker/trace/visit_counter.h"
+
+namespace ferry {
+
+struct TraceOutput {
+  RunBuffer post;
+  std::vector<ParkedHit> parked;
+  std::vector<RegionVisits> visits;
+  uint64_t rays = 0;  // That were born here.
+  uint64_t hops = 0;
+  // If the Error was BadInput, the job's own data is wrong and no retry can help.
+  std::string error;
+  bool error_is_final = false;
+};
+
+// Does one turn of a job's work on a compute thread. A worker uses BundleTracer. The simulator can
+// substitute a model, which lets it run frames of billions of paths.
+class Tracer {
+ public:
+  virtual ~Tracer() = default;
+
+  virtual uint32_t job() const = 0;
+  // Whether the tracer can be used again, for this job.
+  virtual bool serves(const LoadedJob& job) const = 0;
+  // `held` is null unless some of the rays are parked hits whose pages have come.
+  virtual TraceOutput trace(std::span<const Bundle> bundles, const Routes& routes,
+                            const HeldTexels* held) = 0;
+};
+
+}  // namespace ferry
