@@ -19,9 +19,9 @@ MemoryBudget::MemoryBudget(uint64_t cap, uint32_t threads) {
   scene = 58 * percent;
   frames = 36 * percent;
   pages = 16 * percent;
-  // Longer queues would add delay and no speed.
-  rays = min(7 * percent, 32 * kMegabyte * threads);
-  sending = rays / 3;
+  // With this much a home can keep every ray that its window allows.
+  rays = min(7 * percent, 128 * kMegabyte * threads);
+  sending = min(rays / 3, 12 * kMegabyte * threads);
   sockets = 12 * percent;
   units = min(3 * percent, 16 * kMegabyte * threads);
   kept_tiles = clamp(sockets / 2 / kTileRecordBytes, kLeastKeptTiles, kMostKeptTiles);

@@ -15,10 +15,15 @@ struct MemoryBudget {
   static uint64_t frame_bytes(const Shot& shot, uint64_t json_bytes, uint64_t table_lights,
                               uint64_t image_bytes);
 
+  // The parts of `rays`: waiting for a thread, for texture pages, and for a congested worker.
+  uint64_t queued_rays() const { return rays / 4; }
+  uint64_t parked_rays() const { return rays / 4; }
+  uint64_t deferred_rays() const { return rays / 2; }
+
   uint64_t scene;    // The index, the frames and the regions.
   uint64_t frames;   // The most of that which frames may take.
   uint64_t pages;    // The least that the texture cache has. It also has what the scene never uses.
-  uint64_t rays;     // Waiting to be traced, or parked.
+  uint64_t rays;     // All that wait on this worker.
   uint64_t sending;  // Waiting to leave.
   uint64_t units;    // The sums of units, and tile states on their way to the disk.
   uint64_t sockets;  // The kernel's buffers, which are nearly always empty.

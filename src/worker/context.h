@@ -49,8 +49,13 @@ struct JobCounters {
   uint64_t result_bytes = 0;
   uint64_t replica_bytes = 0;
   uint64_t texture_bytes = 0;
-  uint64_t retried_paths = 0;
+  uint64_t retried_paths = 0;  // The sum of the next five, which control.proto explains.
   uint64_t shed_paths = 0;
+  uint64_t lost_worker_paths = 0;
+  uint64_t dropped_paths = 0;
+  uint64_t untraceable_paths = 0;
+  uint64_t timed_out_paths = 0;
+  uint64_t returned_rays = 0;
   uint64_t home_rays = 0;
   uint64_t lent_paths = 0;
   uint64_t raced_paths = 0;

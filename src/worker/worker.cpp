@@ -26,8 +26,12 @@ class Worker::Parts {
                    },
                    [this](const pb::Envelope& notice) { receive(notice); },
                    [this](ByteView batch) { router_.receive(batch); },
-                   [this](const Address& peer) { health_.note_broken(peer); },
-                   [this](const Address& to, ByteView letter) { return router_.add(to, letter); }}),
+                   [this](const Address& peer) {
+  health_.note_broken(peer);
+  router_.on_broken(peer);
+},
+                   [this](const Address& to, ByteView letter) { return router_.add(to, letter); },
+ [this] { router_.report_loss(); }}),
         context_{options_, runtime, endpoint_, blobs_, {options_.memory, options_.threads}},
         router_(runtime, endpoint_, context_.cluster,
                 {context_.budget.sending, options_.threads, options_.most_in_a_mesh},
@@ -224,6 +228,11 @@ class Worker::Parts {
     counters.set_texture_bytes(tally.texture_bytes);
     counters.set_retried_paths(tally.retried_paths);
     counters.set_shed_paths(tally.shed_paths);
+    counters.set_lost_worker_paths(tally.lost_worker_paths);
+    counters.set_dropped_paths(tally.dropped_paths);
+    counters.set_untraceable_paths(tally.untraceable_paths);
+    counters.set_timed_out_paths(tally.timed_out_paths);
+    counters.set_returned_rays(tally.returned_rays);
     counters.set_cpu_microseconds(static_cast<uint64_t>(cpu_seconds * 1e6));
     counters.set_lent_paths(tally.lent_paths);
     counters.set_raced_paths(tally.raced_paths);

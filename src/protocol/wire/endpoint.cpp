@@ -73,6 +73,10 @@ void Endpoint::hang_up(const Address& to) {
   fail_calls([](const Call& call) { return call.in_batch; }, "may have lost its relay");
 }
 
+void Endpoint::doubt_calls_in_batches(Duration patience) {
+  fail_calls([](const Call& call) { return call.in_batch; }, "may not have got a call", patience);
+}
+
 void Endpoint::send(const Address& to, Kind kind, Bytes payload) {
   put(payload, kind);
   put(payload, hash_bytes(payload));
@@ -88,6 +92,7 @@ void Endpoint::receive(ByteView message) {
   const ByteView body = message.first(message.size() - sizeof(uint64_t));
   if (ByteReader(message.last(sizeof(uint64_t))).get<uint64_t>() != hash_bytes(body)) {
     runtime_.warn("dropped a message that fails its checksum");
+    if (handlers_.on_damaged) handlers_.on_damaged();
     return;
   }
   const ByteView payload = body.first(body.size() - 1);
@@ -132,10 +137,11 @@ void Endpoint::finish(uint64_t call, pb::Response response) {
   if (auto entry = calls_.extract(call)) entry.mapped().reply(std::move(response));
 }
 
-void Endpoint::fail_calls(const std::function<bool(const Call&)>& is_hit, const char* why) {
+void Endpoint::fail_calls(const std::function<bool(const Call&)>& is_hit, const char* why,
+ Duration delay) {
   for (const auto& [number, call] : calls_) {
     if (!is_hit(call)) continue;
-    runtime_.after({}, [this, failed = number, error = call.to + " " + why] {
+    runtime_.after(delay, [this, failed = number, error = call.to + " " + why] {
       finish(failed, error_response(error));
     });
   }

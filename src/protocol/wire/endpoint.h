@@ -24,6 +24,7 @@ class Endpoint {
     std::function<void(const Address&)> on_broken;
     // Takes a letter, which is an envelope that is to travel in a batch, unless it cannot.
     std::function<bool(const Address&, ByteView)> carry;
+    std::function<void()> on_damaged;  // A message has failed its checksum.
   };
 
   Endpoint(Runtime& runtime, Transport& transport, Handlers handlers);
@@ -40,6 +41,8 @@ class Endpoint {
   // For a node that is given up for lost: fails the calls to it, and drops what waits to go. Calls
   // in batches fail too, since it may have been their relay.
   void hang_up(const Address& to);
+  // Fails those of the calls now in batches that are not answered within `patience`.
+  void doubt_calls_in_batches(Duration patience);
 
  private:
   enum class Kind : uint8_t { kEnvelope, kBatch };
@@ -54,7 +57,7 @@ class Endpoint {
   void receive(ByteView message);
   void dispatch(pb::Envelope envelope);
   void finish(uint64_t call, pb::Response response);
-  void fail_calls(const std::function<bool(const Call&)>& is_hit, const char* why);
+  void fail_calls(const std::function<bool(const Call&)>& is_hit, const char* why, Duration delay = {});
 
   Runtime& runtime_;
   Transport& transport_;

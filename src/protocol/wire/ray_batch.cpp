@@ -9,7 +9,8 @@ namespace {
 
 constexpr int kKindBits = 3;
 
-// A pixel's record is its place in the tile, with its number of sums above that, and then the sums.
+// A pixel's record is its place in the tile, with its number of sums above that, then its
+// credit, and then the sums.
 constexpr int kPlaceBits = 10;
 static_assert(kTileSide * kTileSide == 1 << kPlaceBits);
 static_assert(FilmLayout::kMaxChannels < 1 << (16 - kPlaceBits));
@@ -19,6 +20,7 @@ static_assert(FilmLayout::kMaxChannels < 1 << (16 - kPlaceBits));
 void Run::write(Bytes& out) const {
   put_varints<6>(out, {static_cast<uint32_t>(records.size() << kKindBits | static_cast<int>(kind)),
                        ticket.job, ticket.age, ticket.home, ticket.session, ticket.attempt});
+  if (kind == RunKind::kReturned) put(out, congested);
   append(out, records);
 }
 
@@ -30,6 +32,7 @@ Run Run::read(ByteReader& reader) {
   run.ticket.home = static_cast<WorkerNumber>(reader.get_varint());
   run.ticket.session = static_cast<uint16_t>(reader.get_varint());
   run.ticket.attempt = reader.get_varint();
+  if (run.kind == RunKind::kReturned) run.congested = reader.get<WorkerNumber>();
   run.records = reader.take(head >> kKindBits);
   return run;
 }
@@ -38,13 +41,23 @@ ResultMerger::ResultMerger(const Shot& shot)
     : window_(shot.window()),
       layout_(shot),
       sums_(size_t{layout_.channel_count()} << kPlaceBits),
+      credits_(1 << kPlaceBits),
       channels_(1 << kPlaceBits) {}
+
+uint16_t ResultMerger::touch(Pixel pixel) {
+  const auto place = static_cast<uint16_t>((pixel.y - window_.y0) % kTileSide * kTileSide +
+                                           (pixel.x - window_.x0) % kTileSide);
+  if (channels_[place] == 0 && credits_[place] == 0) touched_.push_back(place);
+  return place;
+}
+
+void ResultMerger::add_credit(Pixel pixel, uint32_t credit) {
+  if (credit > 0) credits_[touch(pixel)] += credit;
+}
 
 void ResultMerger::add_to(Pixel pixel, auto add) {
   const ScopedActivity doing(Activity::kFilm);
-  const auto place = static_cast<uint16_t>((pixel.y - window_.y0) % kTileSide * kTileSide +
-                                           (pixel.x - window_.x0) % kTileSide);
-  if (channels_[place] == 0) touched_.push_back(place);
+  const uint16_t place = touch(pixel);
   const auto spanned = static_cast<uint8_t>(add(&sums_[size_t{place} * layout_.channel_count()]));
   channels_[place] = max(channels_[place], spanned);
 }
@@ -60,13 +73,14 @@ void ResultMerger::add_first_hit(Pixel pixel, const FirstHit& hit) {
 }
 
 bool ResultMerger::take(Bytes& records) {
-  if (credit_ == 0 && touched_.empty()) return false;
+  if (touched_.empty()) return false;
   const bool has_mattes = !mattes_.empty();
-  put_varints<3>(records, {std::exchange(credit_, 0), std::exchange(rays_, 0),
+  put_varints<2>(records, {std::exchange(rays_, 0),
                            static_cast<uint32_t>(touched_.size() << 1 | size_t{has_mattes})});
   for (const size_t place : touched_) {
     const size_t channels = std::exchange(channels_[place], 0);
     put(records, static_cast<uint16_t>(place | channels << kPlaceBits));
+    put_varints<1>(records, {std::exchange(credits_[place], 0)});
     Sum* sums = &sums_[place * layout_.channel_count()];
     for (size_t i = 0; i < channels; ++i) put_sum(records, std::exchange(sums[i], 0));
   }
@@ -75,12 +89,12 @@ bool ResultMerger::take(Bytes& records) {
   return true;
 }
 
-Returned add_results(ByteView records, uint32_t top, TileSums& sums) {
+Returned add_results(ByteView records, uint32_t top, TileSums& sums,
+ std::span<uint32_t> credit_due) {
   const ScopedActivity doing(Activity::kFilm);
   const PixelRect& rect = sums.rect();
   Returned returned;
   for (ByteReader reader(records); !reader.empty();) {
-    returned.credit += reader.get_varint();
     returned.rays += reader.get_varint();
     const uint32_t contents = reader.get_varint();
     for (uint32_t pixels = contents >> 1; pixels > 0; --pixels) {
@@ -90,6 +104,13 @@ Returned add_results(ByteView records, uint32_t top, TileSums& sums) {
       const uint32_t channels = head >> kPlaceBits;
       if (x >= rect.x1 || y < rect.y0 || y >= rect.y1 || channels > sums.channel_count()) {
         throw BadInput("a result lies outside its tile");
+      }
+      const uint32_t credit = reader.get_varint();
+      returned.credit += credit;
+      if (!credit_due.empty()) {
+        uint32_t& due = credit_due[(y - rect.y0) * rect.width() + x - rect.x0];
+        if (credit > due || due == 0) throw BadInput("a pixel got more credit than went out");
+        due -= credit;
       }
       Sum* pixel = sums.at({static_cast<uint16_t>(x), static_cast<uint16_t>(y)});
       for (uint32_t i = 0; i < channels; ++i) reader.add_sum_to(pixel[i]);

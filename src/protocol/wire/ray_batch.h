@@ -20,17 +20,19 @@ struct Ticket {
 };
 
 enum class RunKind : uint8_t {
-  kRays,     // RayRecords.
-  kResults,  // For the home: credit, and the light that goes with it.
-  kBusy,     // For the home: its rays have joined a long queue.
-  kShed,     // For the home: some of the attempt's rays were thrown away for lack of room,
-  kLost,     // or because they could not be traced.
+  kRays,           // RayRecords.
+  kResults,        // For the home: credit, and the light that goes with it.
+  kReturned,       // For the home: RayRecords that cannot go on yet, and that it is to keep.
+  kLost,           // For the home: some of the attempt's rays could not be traced.
+  kSomethingLost,  // For every home, with no ticket: some message was dropped, whosever it was.
 };
 
 struct Run {
   Ticket ticket;
   RunKind kind = RunKind::kRays;
   ByteView records;
+  // Of kReturned only: the worker that sent them back because its own queue is long, if one did.
+  WorkerNumber congested = kNoWorker;
 
   // The header is varints, about ten bytes in all, since many runs have only one ray.
   void write(Bytes& out) const;
@@ -42,12 +44,12 @@ constexpr uint32_t path_credit(uint32_t bounce, uint32_t bounces) {
   return 1 + 2 * (bounces - bounce);
 }
 
-// What some rays of one attempt gave, merged by pixel. The credit of dark rays costs no bytes.
+// What some rays of one attempt gave, merged by pixel.
 class ResultMerger {
  public:
   explicit ResultMerger(const Shot& shot);
 
-  void add_credit(uint32_t credit) { credit_ += credit; }
+  void add_credit(Pixel pixel, uint32_t credit);
   void count_rays(uint32_t rays) { rays_ += rays; }
   void add_light(Pixel pixel, const Contribution& light);
   void add_first_hit(Pixel pixel, const FirstHit& hit);
@@ -58,12 +60,13 @@ class ResultMerger {
  private:
   // `add(sums)` returns how many of the pixel's it spans.
   void add_to(Pixel pixel, auto add);
+  uint16_t touch(Pixel pixel);
 
   PixelRect window_;
   FilmLayout layout_;
-  uint32_t credit_ = 0;
   uint32_t rays_ = 0;
   std::vector<Sum> sums_;
+  std::vector<uint32_t> credits_;
   std::vector<uint8_t> channels_;  // How many of each pixel's are in use.
   std::vector<uint16_t> touched_;
   Mattes mattes_;
@@ -74,7 +77,9 @@ struct Returned {
   uint64_t rays = 0;  // That ended, which tells the home what its work costs.
 };
 
-// Adds the records of a kResults run to the sums of a tile's rows from `top` on.
-Returned add_results(ByteView records, uint32_t top, TileSums& sums);
+// Adds the records of a kResults run to the sums of a tile's rows from `top` on. Unless
+// `credit_due` is empty, each pixel's credit is taken from it, and must not be more than is due.
+Returned add_results(ByteView records, uint32_t top, TileSums& sums,
+                     std::span<uint32_t> credit_due = {});
 
 }  // namespace ferry

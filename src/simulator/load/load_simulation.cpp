@@ -159,7 +159,7 @@ class LoadSimulation {
     }
     report.seconds = info.ended_at() - info.submitted_at();
     report.preview_seconds = info.previewed_at() - info.submitted_at();
-    report.hops_a_path = share_of_paths(job, &TracedWork::hops);
+    report.hops_a_path = share_of_paths(job, &TracedWork::guest_rays);
     report.share_traced_again = share_of_paths(job, &TracedWork::started_paths) - 1;
     report.counters = info.counters().ShortDebugString();
   }

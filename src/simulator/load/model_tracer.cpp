@@ -39,11 +39,10 @@ TraceOutput ModelTracer::trace(std::span<const Bundle> bundles, const Routes& ro
     });
   }
   const size_t hops = outbox_.forwarded();
-  work_.hops += hops;
   process_.spend(Duration(static_cast<int64_t>(
       kTurnMicroseconds + static_cast<double>(steps_) * model_.step_microseconds() +
       static_cast<double>(hops) * kHopMicroseconds)));
-  return {.post = outbox_.take(), .visits = visits_.take(), .rays = steps_, .hops = hops};
+  return {.post = outbox_.take(), .visits = visits_.take(), .rays = steps_};
 }
 
 void ModelTracer::start_paths(Attempt attempt, const PathRange& range) {
@@ -68,7 +67,7 @@ void ModelTracer::start_paths(Attempt attempt, const PathRange& range) {
       credit += whole_credit - forward(attempt, pixel, static_cast<uint16_t>(range.first_sample + i),
                                        last_routes_[i]);
     }
-    if (credit > 0) outbox_.add_credit(attempt, credit);
+    if (credit > 0) outbox_.add_credit(attempt, pixel, credit);
   }
 }
 
@@ -81,7 +80,7 @@ void ModelTracer::resume_paths(Attempt attempt, ByteView records) {
     steps_ += end.steps - path.bounce;
     const uint32_t credit = path_credit(path.bounce, frame_->shot.bounces) -
                             forward(attempt, path.pixel, path.sample, end);
-    if (credit > 0) outbox_.add_credit(attempt, credit);
+    if (credit > 0) outbox_.add_credit(attempt, path.pixel, credit);
   }
 }
 

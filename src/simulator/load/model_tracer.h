@@ -10,7 +10,6 @@ namespace ferry::simulator {
 struct TracedWork {
   uint64_t started_paths = 0;
   uint64_t guest_rays = 0;
-  uint64_t hops = 0;
 };
 
 // Moves paths from region to region as their TrafficModel says, and charges the process for the

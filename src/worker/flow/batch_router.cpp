@@ -15,6 +15,10 @@ constexpr Duration kShortcutMemory = 5s;
 constexpr int kRoundTripsApart = 4;
 constexpr Duration kCongestedSpacing = 500ms;
 constexpr Duration kLinkMemory = 750ms;
+// While any link is in use, the spacing is judged afresh this often.
+constexpr Duration kReviewPeriod = 20ms;
+constexpr Duration kLossReportSpacing = 200ms;
+constexpr Duration kCallPatienceAfterALoss = 1s;
 
 void put_with_length(Bytes& out, ByteView bytes) {
   put(out, static_cast<uint32_t>(bytes.size()));
@@ -69,11 +73,14 @@ bool BatchRouter::add(const Address& to, ByteView letter) {
 BatchRouter::Parcel& BatchRouter::open_parcel(WorkerNumber to) {
   Parcel& parcel = parcels_[to];
   if (parcel.link == kNoWorker) {
-    const bool relays = cluster_.live_workers.size() > options_.most_in_a_mesh;
-    parcel.link = relays ? next_on_grid(cluster_, to) : to;
+    parcel.link = first_hop(to);
     links_[parcel.link].parcels.push_back(to);
   }
   return parcel;
+}
+
+WorkerNumber BatchRouter::first_hop(WorkerNumber to) const {
+  return cluster_.live_workers.size() > options_.most_in_a_mesh ? next_on_grid(cluster_, to) : to;
 }
 
 void BatchRouter::note_added(WorkerNumber peer, size_t bytes) {
@@ -93,12 +100,14 @@ void BatchRouter::receive(ByteView batch) {
     ByteReader message(batch);
     ByteReader parcels(message.take(batch.size() - min(batch.size(), sizeof(Trailer))));
     const auto trailer = message.get<Trailer>();
+    owes_a_stranger_ |= cluster_.farm == 0 && !parcels.empty();
     if (trailer.farm != cluster_.farm) return;
     if (cluster_.live_workers.contains(WorkerNumber{trailer.sender}))
       hear(trailer, !parcels.empty());
     while (!parcels.empty()) unpack(parcels);
   } catch (const BadInput& error) {
     runtime_.warn("dropped the rest of a batch: {}", error.what());
+    report_loss();
   }
 }
 
@@ -111,7 +120,7 @@ void BatchRouter::hear(const Trailer& trailer, bool has_parcels) {
     round_trip_ += (std::clamp<Duration>(taken, 0us, kCongestedSpacing) - round_trip_) / 16;
   }
   if (has_parcels) link.last_used = runtime_.now();
-  look_by(link.bytes > 0 ? due(link) : runtime_.now() + review_period());
+  look_by(link.bytes > 0 ? due(link) : runtime_.now() + kReviewPeriod);
 }
 
 void BatchRouter::unpack(ByteReader& parcels) {
@@ -120,17 +129,33 @@ void BatchRouter::unpack(ByteReader& parcels) {
   ByteReader runs(take_with_length(parcels));
   ByteReader letters(take_with_length(parcels));
   if (to != cluster_.number) return relay(to, start.first(start.size() - parcels.rest().size()));
-  while (!runs.empty()) on_run_(Run::read(runs));
+  while (!runs.empty()) take(Run::read(runs));
   while (!letters.empty()) endpoint_.open_letter(take_with_length(letters));
+}
+
+void BatchRouter::take(const Run& run) {
+  if (run.kind == RunKind::kSomethingLost && !will_doubt_calls_) {
+    will_doubt_calls_ = true;
+    runtime_.after(kLossReportSpacing, [this] {
+      will_doubt_calls_ = false;
+      endpoint_.doubt_calls_in_batches(kCallPatienceAfterALoss);
+    });
+  }
+  on_run_(run);
+}
+
+bool BatchRouter::is_stalled(WorkerNumber to) const {
+  const Transport& transport = endpoint_.transport();
+  if (transport.backlog() <= 2 * options_.memory) return false;
+  return std::ranges::any_of(std::array{to, first_hop(to)}, [&](WorkerNumber peer) {
+    const Address* address = cluster_.address_of(peer);
+    return address != nullptr && transport.backlog(*address) > kFullBatchBytes;
+  });
 }
 
 // A relay cannot hold its senders back, so it drops what a stalled link would pile up.
 void BatchRouter::relay(WorkerNumber to, ByteView parcel) {
-  const Address* address = cluster_.address_of(to);
-  if (address == nullptr) return;
-  const Transport& transport = endpoint_.transport();
-  if (transport.backlog() > 2 * options_.memory && transport.backlog(*address) > kFullBatchBytes)
-    return;
+  if (is_stalled(to)) return report_loss();
   append(links_[to].relayed, parcel);
   note_added(to, parcel.size());
 }
@@ -138,6 +163,25 @@ void BatchRouter::relay(WorkerNumber to, ByteView parcel) {
 void BatchRouter::on_live_workers_change() {
   numbers_.clear();
   for (const auto& [number, peer] : cluster_.live_workers) numbers_[peer.address] = number;
+  if (std::exchange(owes_a_stranger_, false)) report_loss();
+}
+
+void BatchRouter::on_broken(const Address& peer) {
+  if (numbers_.contains(peer)) report_loss();
+}
+
+void BatchRouter::report_loss() {
+  if (will_report_loss_) return;
+  will_report_loss_ = true;
+  runtime_.after(kLossReportSpacing, [this] {
+    will_report_loss_ = false;
+    if (cluster_.lineup.empty()) return;
+    const Run report{.kind = RunKind::kSomethingLost};
+    take(report);
+    for (const auto& [number, peer] : cluster_.live_workers) {
+      if (number != cluster_.number) add(number, report);
+    }
+  });
 }
 
 void BatchRouter::set_idle(bool idle) { budget_.set_idle(runtime_.now(), idle); }
@@ -183,7 +227,10 @@ void BatchRouter::pack(WorkerNumber to, Bytes& batch) {
 
 void BatchRouter::send(WorkerNumber peer, Bytes batch, const Link* link) {
   const Address* address = cluster_.address_of(peer);
-  if (address == nullptr) return;
+  if (address == nullptr) {
+ owes_a_stranger_ = true;
+ return report_loss();
+ }
   Trailer trailer{cluster_.farm};
   if (link != nullptr) {
     trailer.sender = cluster_.number;
@@ -205,25 +252,14 @@ Duration BatchRouter::spacing() const {
                   std::min(kRoundTripsApart * round_trip_, kCongestedSpacing));
 }
 
-// Zero if the spacing is about as long already.
-Duration BatchRouter::hold() const {
-  const Duration hold = std::min(slack_, budget_.thrifty_spacing(runtime_.now(), links_.size()));
-  return hold > spacing() * 3 / 2 ? hold : Duration{};
-}
-
 Instant BatchRouter::due(const Link& link) const {
-  const Instant affordable = link.last_sent + std::max(spacing(), link.asked);
-  if (link.has_letters || !link.relayed.empty()) return affordable;
-  return std::max(affordable, last_release_ + hold());
+  return link.last_sent + std::max(spacing(), link.asked);
 }
-
-// While any link is in use, the spacing is judged afresh this often.
-Duration BatchRouter::review_period() const { return std::max<Duration>(20ms, hold() / 4); }
 
 // Looks are some way apart, so that each sends several batches for one waking of the loop.
 void BatchRouter::look_by(Instant time) {
   const Instant now = runtime_.now();
-  time = std::clamp(std::max(time, last_look_ + spacing() / 8), now, now + review_period());
+  time = std::clamp(std::max(time, last_look_ + spacing() / 8), now, now + kReviewPeriod);
   if (next_look_ && *next_look_ <= time) return;
   next_look_ = time;
   runtime_.after(time - now, [this, time] {
@@ -239,13 +275,12 @@ void BatchRouter::look() {
   });
   if (links_.empty()) round_trip_ = {};
   const Duration own = spacing();
-  Instant next = now + review_period();
+  Instant next = now + kReviewPeriod;
   for (const auto& [peer, link] : links_) {
     if (link.bytes == 0 && !are_far_apart(link.told, own)) continue;
     const Instant time = due(link);
     time <= now ? flush(peer) : void(next = std::min(next, time));
   }
-  if (last_release_ + hold() <= now) last_release_ = now;
   if (!links_.empty()) look_by(next);
 }
 

@@ -15,7 +15,11 @@ namespace ferry {
 // as it is when the network or the machines are overloaded.
 //
 // On a big farm a parcel goes by way of the relay grid, unless it is heavy enough to pay for a
-// message of its own. It is relayed once at most. Anything may be lost, like any message.
+// message of its own. It is relayed once at most. 
+//
+// Anything may be lost, like any message, but not in silence. A sender cannot know whose rays a
+// broken link held, so it tells every worker that something was lost, with a kSomethingLost run.
+// A report that is lost causes another in the same way.
 class BatchRouter {
  public:
   struct Options {
@@ -35,8 +39,11 @@ class BatchRouter {
 
   void on_live_workers_change();
   void set_idle(bool idle);
-  // Runs may be held for this long at no cost to the frame. Letters are never held.
-  void set_slack(Duration slack) { slack_ = slack; }
+  void on_broken(const Address& peer);
+  // Tells all the workers soon, this one included. Reports that come close together are merged.
+  void report_loss();
+  // Whether so much waits to go that more, which this worker cannot hold back, must be dropped.
+  bool is_stalled(WorkerNumber to) const;
 
   uint64_t messages_sent() const { return messages_sent_; }
 
@@ -62,6 +69,8 @@ class BatchRouter {
   };
 
   Parcel& open_parcel(WorkerNumber to);
+  WorkerNumber first_hop(WorkerNumber to) const;
+  void take(const Run& run);
   void note_added(WorkerNumber peer, size_t bytes);
   void hear(const Trailer& trailer, bool has_parcels);
   void unpack(ByteReader& parcels);
@@ -74,9 +83,7 @@ class BatchRouter {
 
   uint32_t stamp() const;
   Duration spacing() const;
-  Duration hold() const;
   Instant due(const Link& link) const;
-  Duration review_period() const;
   void look_by(Instant time);
   void look();
 
@@ -93,8 +100,9 @@ class BatchRouter {
   std::map<WorkerNumber, Instant> shortcuts_;  // Links off the grid, and when each was last taken.
   size_t bytes_ = 0;
   Duration round_trip_{};
-  Duration slack_{};
-  Instant last_release_;  // Held batches all leave together.
+  bool will_report_loss_ = false;
+  bool will_doubt_calls_ = false;
+  bool owes_a_stranger_ = false;  // It dropped something for a worker that it had not heard of.
   Instant last_look_;
   std::optional<Instant> next_look_;
   uint64_t messages_sent_ = 0;

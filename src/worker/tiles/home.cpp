@@ -1,57 +1,67 @@
 #include "worker/tiles/home.h"
 
+#include "worker/flow/rate_limit.h"
 #include "worker/tiles/pool_share.h"
 
 namespace ferry {
 namespace {
 
-constexpr size_t kAttemptsPerThread = 128;
+constexpr size_t kTasksPerThread = 128;
 constexpr uint64_t kPathsPerBundle = 128;
 // One piece in so many is of the job that has gone longest without, so that none stands still.
 constexpr uint64_t kPiecesInARound = 16;
 
-// An attempt that has credit out, and hears nothing for this long, has lost some. Retries double
-// it.
+// This much credit lets a thread work on for about a second while its rays are away.
+constexpr uint64_t kWindowPerThread = 1 << 20;
+// A credit is seldom a ray, and a home starts no paths while many rays are deferred. So a home with
+// little memory has out up to this many times the credit that it could store as rays.
+constexpr uint64_t kOvercommitment = 4;
+constexpr uint32_t kMaxWindowHalvings = 4;
+
+constexpr Duration kReleasePeriod = 25ms;
+constexpr uint64_t kLeastReleasePerThread = 64 * kKilobyte;
+
+// An attempt that has credit out, and hears nothing for this long, has lost some: after a report of
+// a loss somewhere, and with no such report. Each restart doubles both.
+constexpr Duration kPatienceAfterALoss = 1s;
 constexpr Duration kPatience = 4s;
 constexpr uint32_t kMaxDoublings = 4;
+// Losses are put down to a worker's death for this long after it.
+constexpr Duration kAftermath = 5s;
 
 }  // namespace
 
-Home::Home(WorkerContext& context, const JobLoader& loader, FilmKeeper& keeper,
+Home::Home(WorkerContext& context, const JobLoader& loader, FilmKeeper& keeper, RayInbox& inbox,
            std::function<void()> wake)
     : context_(context),
       loader_(loader),
+      inbox_(inbox),
       wake_(std::move(wake)),
       scheduler_(context, loader, keeper, wake_),
       borrower_(context, loader, scheduler_, wake_),
-      window_(new_window()) {
+      window_(min<uint64_t>(knob("WINDOW", 1) * kWindowPerThread * context.options.threads,
+                  kOvercommitment * context.budget.deferred_rays() / kTypicalRayBytes)) {
   lifetime_.every(context.runtime, 250ms, [this] {
     check_deadlines();
     review();
   });
 }
 
-Window Home::new_window() const {
-  return {context_.budget.rays / kTypicalRayBytes, context_.cluster.live_workers.size()};
-}
-
 void Home::review() {
   scheduler_.review();
   borrower_.review();
-  for (auto next = attempts_.begin(); next != attempts_.end();) {
-    const auto attempt = next++;
-    if (!is_wanted(attempt->second.task.piece)) close(attempt);
+  for (auto next = tasks_.begin(); next != tasks_.end();) {
+    const auto task = next++;
+    if (!is_wanted(task->second.piece)) close(task);
   }
-  std::erase_if(retries_, [&](const Task& task) { return !is_wanted(task.piece); });
   std::erase_if(holdings_, [&](const auto& entry) {
-    return entry.second.attempts == 0 && !loader_.is_planned(entry.first);
+    return entry.second.tasks == 0 && !loader_.is_planned(entry.first);
   });
-  // What the last job taught the window says nothing of the next.
-  if (loader_.planned().empty()) {
-    window_ = new_window();
-  } else {
-    wake_();
-  }
+  // Paths that wait to start keep the home from starting others, even if their job has ended.
+  inbox_.drop_if([&](const Ticket& ticket) {
+    return ticket.home == context_.cluster.number && find(ticket) == tasks_.end();
+  });
+  if (!loader_.planned().empty()) wake_();
 }
 
 bool Home::is_wanted(const Piece& piece) const {
@@ -60,41 +70,22 @@ bool Home::is_wanted(const Piece& piece) const {
              : borrower_.is_wanted(piece);
 }
 
-void Home::feed(RayInbox& inbox, size_t paths, std::span<const uint32_t> lineup) {
-  const Candidates candidates{lineup, inbox.jobs_with_fewer(paths, lineup)};
-  auto next = attempts_.begin();
-  while (inbox.unstarted_paths() < paths) {
-    while (next != attempts_.end() && !start_paths(next->second, inbox, lineup.size())) ++next;
-    if (next != attempts_.end()) continue;
-    if (credit_out_ >= window_.size()) return window_.note_full();
-    Attempt* opened = open_attempt(candidates);
-    if (candidates.unswamped > 0 || lineup.empty())
-      is_out_of_paths_ =
-          opened == nullptr || lineup.empty() || opened->ticket.job != lineup.front();
+void Home::feed(size_t paths, std::span<const uint32_t> lineup) {
+  const Candidates candidates{lineup, inbox_.jobs_with_fewer(paths, lineup)};
+  const auto start_all_that_fit = [&](Task& task) {
+    while (inbox_.unstarted_paths() < paths) {
+      if (!start_paths(task, lineup.size())) return;
+    }
+  };
+  for (auto next = startable_.begin();
+       next != startable_.end() && inbox_.unstarted_paths() < paths;) {
+    start_all_that_fit(tasks_.at(*next++));
+  }
+  while (inbox_.unstarted_paths() < paths && credit_out_ < window_) {
+    Task* opened = open_task(candidates);
     if (opened == nullptr) return;
-    next = attempts_.find(opened->ticket.attempt);
+    start_all_that_fit(*opened);
   }
-}
-
-// Retries go first, by their jobs' places and then the oldest.
-std::optional<Home::Task> Home::next_task(const Candidates& candidates) {
-  const Instant now = context_.runtime.now();
-  const auto retry = std::ranges::min_element(retries_, {}, [&](const Task& task) {
-    return std::tuple(now < task.not_before,
-                      std::ranges::find(candidates.lineup, job_number(task.piece.job)),
-                      task.piece.age);
-  });
-  if (retry != retries_.end() && now >= retry->not_before) {
-    const Task task = *retry;
-    retries_.erase(retry);
-    return task;
-  }
-  if (attempts_.size() + retries_.size() >= kAttemptsPerThread * context_.options.threads)
-    return std::nullopt;
-  const std::optional<Piece> piece = next_piece(candidates);
-  if (!piece) return std::nullopt;
-  holdings_[job_number(piece->job)].last_served = ++pieces_taken_;
-  return Task{*piece};
 }
 
 // What is borrowed goes first, since others wait for it. It asks for more of any job up to the
@@ -129,164 +120,223 @@ std::optional<Piece> Home::take_starved(const Candidates& candidates) {
 
 bool Home::has_room_for(uint32_t job, size_t jobs) {
   const Holding& own = holdings_[job];
-  const uint64_t most_attempts = kAttemptsPerThread * context_.options.threads;
+  const uint64_t most_tasks = kTasksPerThread * context_.options.threads;
   return room_in_window(job, jobs) > 0 &&
-         (attempts_.size() < 2 ||
-          (room_in_pool(most_attempts, {own.attempts, attempts_.size()}, jobs) > 0 &&
+         (tasks_.size() < 2 ||
+          (room_in_pool(most_tasks, {own.tasks, tasks_.size()}, jobs) > 0 &&
            room_in_pool(context_.budget.units / 4, {own.sums_bytes, sums_bytes_}, jobs) > 0));
 }
 
 uint64_t Home::room_in_window(uint32_t job, size_t jobs) {
-  const uint64_t room = room_in_pool(window_.size(), {holdings_[job].credit, credit_out_}, jobs);
-  if (room == 0) window_.note_full();
-  return room;
+  const Holding& own = holdings_[job];
+  if (own.deferred.bytes() > context_.budget.deferred_rays() / 2 / max<size_t>(jobs, 1)) return 0;
+  const uint64_t own_window = divide_up<uint64_t>(window_, 1U << own.window_halvings);
+  return min(room_in_pool(window_, {own.credit, credit_out_}, jobs),
+             own_window - min(own_window, own.credit));
 }
 
-Home::Attempt* Home::open_attempt(const Candidates& candidates) {
-  if (attempts_.size() >= 2 && sums_bytes_ >= context_.budget.units / 4) return nullptr;
-  std::optional<Task> task = next_task(candidates);
-  while (task && !is_wanted(task->piece)) task = next_task(candidates);
-  if (!task) return nullptr;
+Home::Task* Home::open_task(const Candidates& candidates) {
+  if (tasks_.size() >= kTasksPerThread * context_.options.threads) return nullptr;
+  if (tasks_.size() >= 2 && sums_bytes_ >= context_.budget.units / 4) return nullptr;
+  std::optional<Piece> piece = next_piece(candidates);
+  while (piece && !is_wanted(*piece)) piece = next_piece(candidates);
+  if (!piece) return nullptr;
 
-  const Piece& piece = task->piece;
-  const Frame& frame = *loader_.ready_by_id(piece.job)->frame;
+  const Frame& frame = *loader_.ready_by_id(piece->job)->frame;
   const Shot& shot = frame.shot;
   const ClusterView& cluster = context_.cluster;
   const uint32_t number = next_attempt_++;
-  Attempt attempt{
-      .task = *task,
-      .ticket = {job_number(piece.job), piece.age, cluster.number, cluster.session, number},
-      .samples = piece.samples(shot),
-      .paths = piece.paths(shot),
-      .credit_per_path = path_credit(0, shot.bounces),
-      .sums = {piece.rect(shot), frame.film.channel_count()}};
-  Holding& holding = holdings_[attempt.ticket.job];
-  ++holding.attempts;
-  holding.sums_bytes += attempt.sums.sums().size_bytes();
-  sums_bytes_ += attempt.sums.sums().size_bytes();
-  return &attempts_.emplace(number, std::move(attempt)).first->second;
+  Task task{*piece,
+            {job_number(piece->job), piece->age, cluster.number, cluster.session, number},
+            {piece->rect(shot), piece->top, piece->first_sample, piece->samples(shot),
+             path_credit(0, shot.bounces), frame.film.channel_count()}};
+  const size_t bytes = task.attempt.sums().sums().size_bytes();
+  Holding& holding = holdings_[task.ticket.job];
+  ++holding.tasks;
+  holding.last_served = ++pieces_taken_;
+  holding.sums_bytes += bytes;
+  sums_bytes_ += bytes;
+  startable_.insert(number);
+  return &tasks_.emplace(number, std::move(task)).first->second;
 }
 
-bool Home::start_paths(Attempt& attempt, RayInbox& inbox, size_t jobs) {
-  if (attempt.started == attempt.paths) return false;
-  // Each shedding halves the share of the window, until the piece is too small to fill any pool.
-  const uint64_t share = max<uint64_t>(window_.size() >> min(attempt.task.sheds, 16U), 1);
-  const uint64_t credit =
-      min(room_in_window(attempt.ticket.job, jobs), share - min(share, attempt.credit_out));
-  if (credit == 0) return false;
+bool Home::start_paths(Task& task, size_t jobs) {
+  Attempt& attempt = task.attempt;
+  const Instant now = context_.runtime.now();
+  if (!attempt.has_paths_to_start() || now < task.not_before) return false;
+  const uint64_t room = room_in_window(task.ticket.job, jobs);
+  if (room == 0) return false;
 
-  const auto paths = static_cast<uint32_t>(
-      min<uint64_t>(min(kPathsPerBundle, divide_up<uint64_t>(credit, attempt.credit_per_path)),
-                    attempt.paths - attempt.started));
-  inbox.add(attempt.ticket, {attempt.sums.rect(), attempt.task.piece.first_sample, attempt.samples,
-                             attempt.started, paths});
-  if (attempt.credit_out == 0) attempt.last_news = context_.runtime.now();
-  attempt.started += paths;
-  const uint64_t given = uint64_t{paths} * attempt.credit_per_path;
-  attempt.credit_out += given;
-  holdings_[attempt.ticket.job].credit += given;
-  credit_out_ += given;
+  if (attempt.credit_out() == 0) task.last_news = now;
+  const PathRange paths = attempt.start(static_cast<uint32_t>(
+      min(kPathsPerBundle, divide_up<uint64_t>(room, attempt.credit_per_path()))));
+  inbox_.add(task.ticket, paths);
+  const uint64_t credit = uint64_t{paths.paths} * attempt.credit_per_path();
+  holdings_[task.ticket.job].credit += credit;
+  credit_out_ += credit;
+  if (!attempt.has_paths_to_start()) startable_.erase(task.ticket.attempt);
   return true;
 }
 
 uint64_t Home::paths_out() const {
-  if (attempts_.empty()) return 0;
-  return credit_out_ / attempts_.begin()->second.credit_per_path;
+  if (tasks_.empty()) return 0;
+  return credit_out_ / tasks_.begin()->second.attempt.credit_per_path();
 }
 
-bool Home::is_live(const Ticket& ticket) const {
-  const auto attempt = attempts_.find(ticket.attempt);
-  return attempt != attempts_.end() && attempt->second.ticket == ticket;
+uint64_t Home::deferred_bytes() const {
+  uint64_t bytes = 0;
+  for (const auto& [job, holding] : holdings_) bytes += holding.deferred.bytes();
+  return bytes;
 }
 
-Duration Home::slack() const {
-  return is_out_of_paths_ ? Duration{} : window_.slack(context_.runtime.now());
+Home::Tasks::iterator Home::find(const Ticket& ticket) {
+  const auto task = tasks_.find(ticket.attempt);
+  return task != tasks_.end() && task->second.ticket == ticket ? task : tasks_.end();
 }
 
 void Home::receive(const Run& run) {
-  if (run.kind == RunKind::kBusy || run.kind == RunKind::kShed)
-    window_.note_busy(context_.runtime.now());
-  if (run.kind == RunKind::kBusy || !is_live(run.ticket)) return;
-  const auto attempt = attempts_.find(run.ticket.attempt);
-  if (run.kind == RunKind::kResults) return add_results_to(attempt, run.records);
-  if (run.kind == RunKind::kShed) {
-    context_.job_counters[run.ticket.job].shed_paths += attempt->second.started;
-    ++attempt->second.task.sheds;
+  if (run.kind == RunKind::kSomethingLost) {
+    first_unsuspected_ = next_attempt_;
+    return;
   }
-  abandon(attempt, true);
+  const auto task = find(run.ticket);
+  if (task == tasks_.end()) return;
+  task->second.last_news = context_.runtime.now();
+  switch (run.kind) {
+    case RunKind::kResults: return add_results_to(task, run.records);
+    case RunKind::kReturned: return defer(task, run);
+    default: return restart(task, &JobCounters::untraceable_paths, true);
+  }
 }
 
-void Home::add_results_to(Attempts::iterator attempt, ByteView records) {
-  Attempt& own = attempt->second;
+void Home::add_results_to(Tasks::iterator task, ByteView records) {
+  const Piece& piece = task->second.piece;
+  Attempt& attempt = task->second.attempt;
+  const uint32_t job = task->second.ticket.job;
+  const uint64_t credit_before = attempt.credit_out();
   try {
-    const auto [credit, rays] = add_results(records, own.task.piece.top, own.sums);
-    if (credit > own.credit_out) throw BadInput("more credit came home than went out");
-    own.rays += rays;
-    own.credit_out -= credit;
-    holdings_[own.ticket.job].credit -= credit;
-    credit_out_ -= credit;
-    window_.note_returned(credit);
+    attempt.add(records);
   } catch (const BadInput& error) {
-    context_.runtime.warn("abandoning an attempt at tile {}: {}",
-                          LogField("tile", own.task.piece.tile), error.what());
-    return abandon(attempt, true);
+    context_.runtime.warn("abandoning an attempt at tile {}: {}", LogField("tile", piece.tile),
+                          error.what());
+    return restart(task, &JobCounters::untraceable_paths, true);
   }
-  own.last_news = context_.runtime.now();
-  if (own.started < own.paths || own.credit_out > 0) return;
-  const Piece& piece = own.task.piece;
-  piece.keeper == context_.cluster.number ? scheduler_.add(piece, own.sums, own.rays)
-                                          : borrower_.give_back(piece, own.sums, own.rays);
-  context_.job_counters[own.ticket.job].home_rays += own.rays;
-  context_.job_counters[own.ticket.job].finished_paths += own.paths;
-  close(attempt);
+  release_credit(job, credit_before - attempt.credit_out());
+  if (!attempt.is_complete()) return;
+  if (piece.keeper == context_.cluster.number) {
+    scheduler_.add(piece, attempt.sums(), attempt.rays());
+  } else {
+    borrower_.give_back(piece, attempt.sums(), attempt.rays());
+  }
+  context_.job_counters[job].home_rays += attempt.rays();
+  context_.job_counters[job].finished_paths += attempt.paths();
+  close(task);
 }
 
-void Home::abandon(Attempts::iterator attempt, bool back_off) {
-  const Attempt& own = attempt->second;
-  context_.job_counters[own.ticket.job].retried_paths += own.started;
-  Task& task = retries_.emplace_back(own.task);
-  if (back_off) {
-    const Duration rest = 25ms * (1 << min(task.retries++, 6U));
-    task.not_before = context_.runtime.now() + rest;
-    context_.runtime.after(rest, wake_);
+// Only an overcommitted home can lack the room. It then gives the job less credit for good, so
+// shedding cannot feed on itself.
+void Home::defer(Tasks::iterator task, const Run& run) {
+  Holding& holding = holdings_[run.ticket.job];
+  if (deferred_bytes() + run.records.size() > context_.budget.deferred_rays()) {
+    const bool last_halving_has_worked = holding.credit / 2 < window_ >> holding.window_halvings;
+    if (last_halving_has_worked && holding.window_halvings < kMaxWindowHalvings)
+      ++holding.window_halvings;
+    return restart(task, &JobCounters::shed_paths, true);
   }
-  close(attempt);
+  holding.deferred.add({run.ticket, RunKind::kRays, run.records});
+  ++task->second.deferred_runs;
+  if (will_release_) return;
+  will_release_ = true;
+  context_.runtime.after(kReleasePeriod, [this] { release_deferred(); });
 }
 
-void Home::close(Attempts::iterator attempt) {
-  const Attempt& own = attempt->second;
-  Holding& holding = holdings_[own.ticket.job];
-  --holding.attempts;
-  holding.credit -= own.credit_out;
-  holding.sums_bytes -= own.sums.sums().size_bytes();
-  credit_out_ -= own.credit_out;
-  sums_bytes_ -= own.sums.sums().size_bytes();
-  attempts_.erase(attempt);
+void Home::release_deferred() {
+  const uint64_t inbox_room = context_.budget.queued_rays();
+  const auto requeue = [&](const Run& run) {
+    const auto task = find(run.ticket);
+    if (task == tasks_.end()) return;
+    --task->second.deferred_runs;
+    task->second.last_news = context_.runtime.now();
+    inbox_.add(run.ticket, run.records);
+  };
+  for (const uint32_t job : loader_.lineup()) {
+    // A bundle's memory is up to twice its rays'.
+    const uint64_t most = (inbox_room - min(inbox_room, inbox_.memory())) / 2;
+    holdings_[job].deferred.release(kLeastReleasePerThread * context_.options.threads, most,
+                                    requeue);
+  }
+  wake_();
+  will_release_ = deferred_bytes() > 0;
+  if (will_release_) context_.runtime.after(kReleasePeriod, [this] { release_deferred(); });
 }
 
-void Home::abandon_all() {
-  for (auto next = attempts_.begin(); next != attempts_.end();) {
-    const auto attempt = next++;
-    if (attempt->second.credit_out > 0) abandon(attempt, false);
-  }
-  // The setbacks were most likely that worker's doing.
-  for (Task& task : retries_) task = {task.piece};
-  window_ = new_window();
+void Home::on_worker_lost() {
+  last_worker_lost_ = context_.runtime.now();
+  // Their setbacks were most likely that worker's doing.
+  for (auto& [number, task] : tasks_) task.restarts = 0;
 }
 
 void Home::check_deadlines() {
-  for (auto next = attempts_.begin(); next != attempts_.end();) {
-    const auto attempt = next++;
-    const Attempt& own = attempt->second;
-    const Duration silence = context_.runtime.now() - own.last_news;
-    const Duration patience = context_.cluster.stretched(kPatience);
-    if (own.credit_out == 0 || silence < patience * (1 << min(own.task.retries, kMaxDoublings)))
-      continue;
-    context_.runtime.warn("tile {} of job {} heard nothing for {:.1f} s, and starts again",
-                          LogField("tile", own.task.piece.tile), LogField("job", own.ticket.job),
-                          seconds(silence));
-    abandon(attempt, true);
+  const Instant now = context_.runtime.now();
+  for (auto next = tasks_.begin(); next != tasks_.end();) {
+    const auto task = next++;
+    const Task& own = task->second;
+    if (own.attempt.credit_out() == 0 || own.deferred_runs > 0) continue;
+    const Duration silence = now - own.last_news;
+    const int doublings = 1 << min(own.restarts, kMaxDoublings);
+    if (task->first < first_unsuspected_ && silence >= kPatienceAfterALoss * doublings) {
+      const bool follows_a_death = now - last_worker_lost_ < kAftermath;
+      restart(task, follows_a_death ? &JobCounters::lost_worker_paths : &JobCounters::dropped_paths,
+              false);
+    } else if (silence >= context_.cluster.stretched(kPatience) * doublings) {
+      context_.runtime.warn("tile {} of job {} heard nothing for {:.1f} s, and starts again",
+                            LogField("tile", own.piece.tile), LogField("job", own.ticket.job),
+                            seconds(silence));
+      restart(task, &JobCounters::timed_out_paths, false);
+    }
   }
+}
+
+void Home::restart(Tasks::iterator task, RetryCounter cause, bool backs_off) {
+  startable_.erase(task->first);
+  auto entry = tasks_.extract(task);
+  Task& own = entry.mapped();
+  release_credit(own.ticket.job, own.attempt.credit_out());
+  const uint32_t paths = own.attempt.restart();
+  JobCounters& counters = context_.job_counters[own.ticket.job];
+  counters.retried_paths += paths;
+  counters.*cause += paths;
+
+  const Duration rest = backs_off ? 25ms * (1 << min(own.restarts, 6U)) : 0ms;
+  own.not_before = context_.runtime.now() + rest;
+  context_.runtime.after(rest, wake_);
+  ++own.restarts;
+  own.deferred_runs = 0;
+  entry.key() = own.ticket.attempt = next_attempt_++;
+  startable_.insert(entry.key());
+  tasks_.insert(std::move(entry));
+}
+
+void Home::close(Tasks::iterator task) {
+  const Task& own = task->second;
+  const size_t bytes = own.attempt.sums().sums().size_bytes();
+  release_credit(own.ticket.job, own.attempt.credit_out());
+  Holding& holding = holdings_[own.ticket.job];
+  holding.sums_bytes -= bytes;
+  sums_bytes_ -= bytes;
+  if (--holding.tasks == 0) {
+    FERRY_ASSERT(holding.credit == 0);
+    holding.deferred = {};
+  }
+  startable_.erase(task->first);
+  tasks_.erase(task);
+}
+
+void Home::release_credit(uint32_t job, uint64_t credit) {
+  Holding& holding = holdings_[job];
+  FERRY_ASSERT(credit <= holding.credit && holding.credit <= credit_out_);
+  holding.credit -= credit;
+  credit_out_ -= credit;
 }
 
 }  // namespace ferry

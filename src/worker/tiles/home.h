@@ -1,20 +1,25 @@
 #pragma once
 
-#include "worker/flow/window.h"
+#include "worker/flow/deferred_rays.h"
+#include "worker/tiles/attempt.h"
 #include "worker/tiles/tile_scheduler.h"
 #include "worker/tiles/work_stealer.h"
 #include "worker/trace/ray_inbox.h"
 
 namespace ferry {
 
-// Traces pieces, its own keeper's or borrowed ones: it starts their paths within its window, sums
-// what comes back, and hands a piece over when all its credit is home. Rays are never sent twice.
-// If any may have been lost the whole attempt is abandoned, its late results find no attempt to add
-// to, and the piece starts afresh under a new ticket.
+// Traces pieces, its own keeper's or stolen ones: it starts their paths, sums what comes back, and
+// hands a piece over when all its credit is home.
+//
+// It has a fixed window of credit, which follows from its memory, and keeps any of its rays that
+// another worker has no room for. So congestion delays rays but does not destroy them.
+//
+// A ray is never sent twice. If some may have been lost, their attempt goes on under a new ticket,
+// so that late results find nothing to add to, and starts its unfinished pixels afresh.
 class Home {
  public:
   // `wake` asks for `feed` to be called soon.
-  Home(WorkerContext& context, const JobLoader& loader, FilmKeeper& keeper,
+  Home(WorkerContext& context, const JobLoader& loader, FilmKeeper& keeper, RayInbox& inbox,
        std::function<void()> wake);
 
   TileScheduler& scheduler() { return scheduler_; }
@@ -24,80 +29,78 @@ class Home {
   void review();
   // Starts paths until the inbox has `paths` of them waiting, or the window is full. It takes its
   // pieces from the first job in `lineup` that has any. Rays that can be traced only here go before
-  // pieces that anyone could borrow. So if that many wait, of a job and those before it, it takes
-  // on no more of that job, except for the first preview, but does not sit on what it has taken.
-  void feed(RayInbox& inbox, size_t paths, std::span<const uint32_t> lineup);
+  // pieces that anyone could steal. So if that many rays wait, of a job and those before it, it
+  // takes no more pieces of that job, except for the first preview.
+  void feed(size_t paths, std::span<const uint32_t> lineup);
   // Any run but kRays.
   void receive(const Run& run);
-  // A worker has gone, and any attempt may have had rays there.
-  void abandon_all();
+  void on_worker_lost();
 
-  bool is_live(const Ticket& ticket) const;
   // Roughly: it counts whole paths' worth of credit.
   uint64_t paths_out() const;
-  // The window's, unless it has no paths of the first job to start while it waits for the others.
-  Duration slack() const;
+  uint64_t deferred_bytes() const;
 
  private:
   struct Task {
     Piece piece;
-    uint32_t retries = 0;
-    uint32_t sheds = 0;  // Those of the retries that were for lack of room.
-    Instant not_before;
-  };
-  struct Attempt {
-    Task task;
     Ticket ticket;
-    uint32_t samples = 0;
-    uint32_t paths = 0;
-    uint32_t credit_per_path = 0;
-    TileSums sums;
-    uint32_t started = 0;
-    uint64_t rays = 0;
-    uint64_t credit_out = 0;
+    Attempt attempt;
     Instant last_news;
+    Instant not_before;
+    uint32_t restarts = 0;
+    uint32_t deferred_runs = 0;
   };
-  using Attempts = std::map<uint32_t, Attempt>;
-  // What a job's attempts take of the pools.
+  using Tasks = std::map<uint32_t, Task>;  // By the number of the attempt.
+  // What a job's tasks take of the pools.
   struct Holding {
     uint64_t credit = 0;
     uint64_t sums_bytes = 0;
-    uint64_t attempts = 0;
-    uint64_t last_served = 0;  // When it last had one, by the count of pieces taken.
+    uint64_t tasks = 0;
+    uint64_t last_served = 0;  // When it last had a piece, by the count of pieces taken.
+    uint32_t window_halvings = 0;
+    DeferredRays deferred;
   };
   struct Candidates {
     std::span<const uint32_t> lineup;
     size_t unswamped = 0;  // So many of the first jobs have less than a turn of rays waiting.
   };
+  using RetryCounter = uint64_t JobCounters::*;
 
   bool is_wanted(const Piece& piece) const;
-  std::optional<Task> next_task(const Candidates& candidates);
   std::optional<Piece> next_piece(const Candidates& candidates);
   std::optional<Piece> take_starved(const Candidates& candidates);
   bool has_room_for(uint32_t job, size_t jobs);
   uint64_t room_in_window(uint32_t job, size_t jobs);
-  Attempt* open_attempt(const Candidates& candidates);
-  bool start_paths(Attempt& attempt, RayInbox& inbox, size_t jobs);
-  void add_results_to(Attempts::iterator attempt, ByteView records);
-  void abandon(Attempts::iterator attempt, bool back_off);
-  void close(Attempts::iterator attempt);
+  Task* open_task(const Candidates& candidates);
+  bool start_paths(Task& task, size_t jobs);
+
+  Tasks::iterator find(const Ticket& ticket);
+  void add_results_to(Tasks::iterator task, ByteView records);
+  void defer(Tasks::iterator task, const Run& run);
+  void release_deferred();
   void check_deadlines();
-  Window new_window() const;
+  void restart(Tasks::iterator task, RetryCounter cause, bool backs_off);
+  void close(Tasks::iterator task);
+  void release_credit(uint32_t job, uint64_t credit);
 
   WorkerContext& context_;
   const JobLoader& loader_;
+  RayInbox& inbox_;
   std::function<void()> wake_;
   TileScheduler scheduler_;
   WorkStealer borrower_;
-  Attempts attempts_;
-  std::vector<Task> retries_;
+  const uint64_t window_;
+
+  Tasks tasks_;
+  std::set<uint32_t> startable_;          // The tasks that have paths to start.
   std::map<uint32_t, Holding> holdings_;  // By job number.
   uint64_t pieces_taken_ = 0;
   uint64_t sums_bytes_ = 0;
-  uint32_t next_attempt_ = 0;
-  Window window_;
   uint64_t credit_out_ = 0;
-  bool is_out_of_paths_ = true;
+  uint32_t next_attempt_ = 0;
+  uint32_t first_unsuspected_ = 0;  // Earlier attempts were out when some loss was reported.
+  Instant last_worker_lost_;
+  bool will_release_ = false;
   Lifetime lifetime_;
 };
 

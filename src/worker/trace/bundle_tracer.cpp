@@ -50,7 +50,6 @@ TraceOutput BundleTracer::trace(std::span<const Bundle> bundles, const Routes& r
     give_up(bundles, error);
   }
   regions_.let_go();
-  output_.hops = outbox_.forwarded();
   output_.post = outbox_.take();
   output_.visits = visits_.take();
   return std::exchange(output_, {});
@@ -161,7 +160,7 @@ void BundleTracer::settle_shadows() {
     const ShadowRay& shadow = shadows_.records[i];
     const Cast& cast = shadows_.casts[i];
     if (cast.cursor.site == kNoSite) {
-      outbox_.add_credit(attempt, 1);
+      outbox_.add_credit(attempt, shadow.pixel, 1);
       if (arrives(*frame_, shadow, cast.hit))
         outbox_.add_light(attempt, shadow.pixel, shadow.light);
     } else if (route_to(cast.cursor.site) == self_) {
@@ -202,7 +201,7 @@ void BundleTracer::carry_on(Attempt attempt, const Landing& landing) {
   const PathRay& path = *landing.path;
   const Scatter& scatter = landing.scatter;
   const uint32_t held = path_credit(path.bounce, frame_->shot.bounces);
-  outbox_.add_credit(attempt, held - (scatter.shadow ? 1 : 0) - (scatter.next ? held - 2 : 0));
+  outbox_.add_credit(attempt, path.pixel, held - (scatter.shadow ? 1 : 0) - (scatter.next ? held - 2 : 0));
   outbox_.add_light(attempt, path.pixel, scatter.light);
   for (const Contribution& light : scatter.more_light)
     outbox_.add_light(attempt, path.pixel, light);

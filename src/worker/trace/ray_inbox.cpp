@@ -64,31 +64,13 @@ size_t RayInbox::jobs_with_fewer(size_t rays, std::span<const uint32_t> jobs) co
   return jobs.size();
 }
 
-std::vector<Ticket> RayInbox::shed_youngest(size_t bytes) {
-  FERRY_ASSERT(!bundles_.empty() && bytes > 0);
-  const uint32_t job =
-      std::ranges::max_element(holdings_, {}, [](auto& held) { return held.second.memory; })->first;
-  std::map<Ticket, size_t, std::greater<>> young;
-  size_t found = 0;
-  for (auto place = std::reverse_iterator(bundles_.upper_bound({job, 0xffff, next_serial_}));
-       place != bundles_.rend() && place->first.job == job; ++place) {
-    // No attempt has two ages, so those that were found are whole.
-    if (found >= bytes && young.rbegin()->first.age != place->first.age) break;
-    const Bundle& bundle = place->second;
-    bundle.for_each_share([&](const Ticket& ticket, ByteView rays) {
-      young[ticket] += bundle.memory() * (rays.size() + 1) / (bundle.ray_bytes() + 1);
-    });
-    found += bundle.memory();
+size_t RayInbox::rays_through(uint32_t job, std::span<const uint32_t> lineup) const {
+  const auto place = std::ranges::find(lineup, job);
+  size_t rays = 0;
+  for (const auto& [other, holding] : holdings_) {
+    if (other == job || std::find(lineup.begin(), place, other) != place) rays += holding.rays;
   }
-
-  std::vector<Ticket> shed;
-  size_t freed = 0;
-  for (auto attempt = young.begin(); attempt != young.end() && freed < bytes; ++attempt) {
-    shed.push_back(attempt->first);
-    freed += attempt->second;
-  }
-  drop_if([&](const Ticket& ticket) { return ticket.job == job && ticket >= shed.back(); });
-  return shed;
+  return rays;
 }
 
 void RayInbox::drop_if(const std::function<bool(const Ticket&)>& is_useless) {

@@ -26,9 +26,9 @@ class RayInbox {
     return jobs_with_fewer(rays, jobs) < jobs.size();
   }
 
-  // Throws away all that it has of the youngest attempts of the job that takes most room, as few as
-  // take about `bytes`, and names them. It must not be empty.
-  std::vector<Ticket> shed_youngest(size_t bytes);
+  // The rays of `job`, and of the jobs before it in `lineup`.
+  size_t rays_through(uint32_t job, std::span<const uint32_t> lineup) const;
+
   void drop_if(const std::function<bool(const Ticket&)>& is_useless);
 
   std::vector<uint32_t> jobs() const;

@@ -11,13 +11,12 @@ constexpr size_t kRaysPerTurn = 2048;
 constexpr size_t kPathsPerTurn = 1024;
 // A turn costs two wake-ups and starts with cold caches, so a trickle of rays is left to gather.
 constexpr Duration kShortTurnSpacing = 4ms;
-// A queue of this many rays for each thread is never called long.
+// A queue is long if it has more rays than were traced in the meter's last period, and more than
+// this for each thread.
 constexpr uint64_t kShortQueueRays = 8192;
-// Past the first pass a queue is long at this many periods of work. All the rays of one tile may
-// come to one server, and to slow their home for such a burst only idles it.
-constexpr uint64_t kLongQueuePeriods = 4;
-// An artist waits for the first pass, so its rays take away most slack for this long.
-constexpr Duration kPreviewHaste = 500ms;
+// All the workers together may send one of them this much for each of its threads, in the first
+// period of their rate limits.
+constexpr uint64_t kFirstInflowPerThread = 8 * kMegabyte;
 
 }  // namespace
 
@@ -32,7 +31,7 @@ RayPlane::RayPlane(WorkerContext& context, JobLoader& loader, FilmKeeper& keeper
                 send(ticket.home, {ticket, RunKind::kLost});
               },
               [this](JobId job, const std::string& reason) { loader_.fail(job, reason); }}),
-      home_(context, loader, keeper, [this] { wake(); }),
+      home_(context, loader, keeper, inbox_, [this] { wake(); }),
       replicators_(context, loader),
       meter_(context.options.threads) {
   lifetime_.every(context.runtime, 2s, [this] { drop_strays(); });
@@ -51,7 +50,7 @@ void RayPlane::review() {
   });
   replicators_.follow_loader();
   home_.review();
-  drop_abandoned();
+  std::erase_if(limits_, [&](const auto& entry) { return !loader_.is_planned(entry.first); });
   wake();
 }
 
@@ -60,47 +59,67 @@ void RayPlane::on_film_change() {
   wake();
 }
 
-// Every home abandons all its attempts when it hears the same news. But some may have heard it
-// first, and started anew, so only what is known to be dead is dropped here.
+// The workers hear of the loss at different times, and each sends rays there until it does. So
+// each makes its own report.
 void RayPlane::on_worker_lost() {
-  home_.abandon_all();
-  drop_abandoned();
-}
-
-// Paths that wait to start keep the home from starting others, even if their job has ended.
-void RayPlane::drop_abandoned() {
-  inbox_.drop_if([&](const Ticket& ticket) {
-    return ticket.home == context_.cluster.number && !home_.is_live(ticket);
-  });
+  home_.on_worker_lost();
+  router_.report_loss();
 }
 
 void RayPlane::deliver(const Run& run) {
-  if (run.kind != RunKind::kRays) return home_.receive(run);
-  inbox_.add(run.ticket, run.records);
-  backpressure_.note_arrival(run.ticket.home, run.records.size(), context_.runtime.now());
-  relieve_inbox(run.ticket);
+  if (run.kind == RunKind::kRays) return admit(run);
+  if (run.congested < kMaxWorkers && loader_.is_planned(run.ticket.job))
+    limit_for(run.ticket.job, run.congested).note_returned(run.records.size());
+  home_.receive(run);
 }
 
 void RayPlane::send(WorkerNumber to, const Run& run) {
   if (to == context_.cluster.number) return deliver(run);
   JobCounters& tally = context_.job_counters[run.ticket.job];
-  (run.kind == RunKind::kRays ? tally.ray_bytes : tally.result_bytes) += router_.add(to, run);
+  (run.kind == RunKind::kResults ? tally.result_bytes : tally.ray_bytes) += router_.add(to, run);
 }
 
-void RayPlane::relieve_inbox(const Ticket& arrived) {
-  const uint64_t pool = context_.budget.rays / 4 * 3;
-  const uint64_t periods = arrived.age < kAgesInAPass ? 1 : kLongQueuePeriods;
+// A job's queue is its own rays and those of the jobs that go before it, so a draft is not turned
+// away because of a final. Such a queue may fill half the inbox, which leaves the rest for the jobs
+// before it and for the home's deferred rays.
+void RayPlane::admit(const Run& rays) {
+  const uint64_t pool = context_.budget.queued_rays();
+  static const double queue = knob("QUEUE", 1);
   const uint64_t long_queue =
-      max(periods * meter_.taken_in_a_period(), kShortQueueRays * context_.options.threads);
-  const double length =
-      max(4 * static_cast<double>(inbox_.memory()) / static_cast<double>(pool),
-          static_cast<double>(inbox_.ray_count()) / static_cast<double>(long_queue));
-  if (backpressure_.should_tell(arrived.home, length, context_.runtime.now()))
-    send(arrived.home, {arrived, RunKind::kBusy});
-  while (inbox_.memory() > pool) {
-    for (const Ticket& shed : inbox_.shed_youngest(pool / 16))
-      send(shed.home, {shed, RunKind::kShed});
-  }
+      min<uint64_t>(max<uint64_t>(queue * meter_.taken_in_a_period(), kShortQueueRays * context_.options.threads),
+          pool / 2 / kTypicalRayBytes);
+  const uint64_t queued = inbox_.rays_through(rays.ticket.job, context_.cluster.lineup);
+  const uint64_t room = queued < long_queue ? (pool - min(pool, inbox_.memory())) / 2 : 0;
+  ByteView rest = rays.records;
+  const size_t admitted = room < rest.size() ? RayRecord::measure(rest, room).bytes : rest.size();
+  inbox_.add(rays.ticket, rest.first(admitted));
+  rest = rest.subspan(admitted);
+  if (rest.empty()) return;
+
+  if (router_.is_stalled(rays.ticket.home)) return router_.report_loss();
+  context_.job_counters[rays.ticket.job].returned_rays += RayRecord::measure(rest, rest.size()).rays;
+  send(rays.ticket.home, {rays.ticket, RunKind::kReturned, rest, context_.cluster.number});
+}
+
+size_t RayPlane::forward(WorkerNumber to, const Run& rays) {
+  static const double first = knob("FIRST", 1);
+  const uint64_t inflow =
+      first * min(context_.budget.queued_rays(), kFirstInflowPerThread * context_.options.threads);
+  RateLimit& limit = limit_for(rays.ticket.job, to);
+  const uint64_t room = limit.room(context_.runtime.now(),
+                                   inflow / max<size_t>(context_.cluster.live_workers.size(), 1));
+  const RayRecord::Extent going = RayRecord::measure(rays.records, room);
+  limit.note_sent(going.bytes);
+  if (going.bytes > 0) send(to, {rays.ticket, RunKind::kRays, rays.records.first(going.bytes)});
+  if (going.bytes < rays.records.size())
+    send(rays.ticket.home, {rays.ticket, RunKind::kReturned, rays.records.subspan(going.bytes)});
+  return going.rays;
+}
+
+RateLimit& RayPlane::limit_for(uint32_t job, WorkerNumber peer) {
+  std::vector<RateLimit>& limits = limits_[job];
+  if (peer >= limits.size()) limits.resize(peer + 1);
+  return limits[peer];
 }
 
 void RayPlane::wake() { pump_after({}); }
@@ -114,10 +133,10 @@ void RayPlane::pump_after(Duration delay) {
   });
 }
 
-// One turn more than there are threads, so that a thread never waits for the loop.
+// Two turns for each thread, so that a thread never waits for the loop.
 void RayPlane::pump() {
   const ScopedActivity doing(Activity::kForwarding);
-  while (meter_.turns() <= context_.options.threads) {
+  while (meter_.turns() < 2 * context_.options.threads) {
     if (context_.endpoint.transport().backlog() > context_.budget.sending) {
       meter_.wait(context_.runtime.now(), Wait::kForNetwork);
       return pump_after(2ms);
@@ -125,12 +144,8 @@ void RayPlane::pump() {
     if (!start_turn()) break;
   }
   meter_.wait(context_.runtime.now(), cause_of_waiting());
-  router_.set_slack(slack());
-  router_.set_idle(meter_.turns() == 0);
-}
-
-Duration RayPlane::slack() const {
-  return home_.slack() / (context_.runtime.now() - last_preview_turn_ < kPreviewHaste ? 8 : 1);
+  // Haste gains nothing while rays are waiting for a congested worker.
+  router_.set_idle(meter_.turns() == 0 && home_.deferred_bytes() == 0);
 }
 
 Wait RayPlane::cause_of_waiting() const {
@@ -141,13 +156,13 @@ Wait RayPlane::cause_of_waiting() const {
 }
 
 bool RayPlane::has_room_to_park() const {
-  return pages_.waiting_memory() <= context_.budget.rays / 4;
+  return pages_.waiting_memory() <= context_.budget.parked_rays();
 }
 
 bool RayPlane::start_turn() {
   const bool may_park = has_room_to_park();
   const std::vector<uint32_t> lineup = loader_.lineup();
-  if (may_park) home_.feed(inbox_, kPathsPerTurn, lineup);
+  if (may_park) home_.feed(kPathsPerTurn, lineup);
   if (const std::shared_ptr<PageFetcher::Ready> parked = pages_.take_ready(kRaysPerTurn)) {
     const uint32_t job = parked->hits.job();
     trace(*loader_.ready(job),
@@ -157,7 +172,6 @@ bool RayPlane::start_turn() {
   if (!may_park || !inbox_.has_rays(1, lineup)) return false;
   if (!inbox_.has_rays(kPathsPerTurn, lineup) && !may_start_short_turn()) return false;
   std::vector<Bundle> bundles = inbox_.take(kRaysPerTurn, lineup);
-  if (bundles.front().age() < kAgesInAPass) last_preview_turn_ = context_.runtime.now();
   const LoadedJob& job = *loader_.ready(bundles.front().job());
   trace(job, std::move(bundles), nullptr);
   return true;
@@ -170,7 +184,7 @@ bool RayPlane::may_start_short_turn() {
     pump_after(next_short_turn_ - now);
     return false;
   }
-  next_short_turn_ = now + std::max(kShortTurnSpacing, slack() / 8) / context_.options.threads;
+  next_short_turn_ = now + kShortTurnSpacing / context_.options.threads;
   return true;
 }
 
@@ -224,7 +238,6 @@ void RayPlane::finish_turn(const LoadedJob& job, TraceOutput output, Duration le
   const ScopedActivity doing(Activity::kForwarding);
   JobCounters& tally = context_.job_counters[job_number(job.id)];
   tally.rays += output.rays;
-  tally.hops += output.hops;
   tally.busy += length;
   context_.profiles.count_turn(job_number(job.id), length);
   for (const auto [region, count] : output.visits) {
@@ -237,16 +250,26 @@ void RayPlane::finish_turn(const LoadedJob& job, TraceOutput output, Duration le
     context_.runtime.warn("some rays of job {} are lost: {}", LogField("job", job_number(job.id)),
                           output.error);
   }
-  output.post.for_each_run([this](WorkerNumber to, const Run& run) { send(to, run); });
+  output.post.for_each_run([&](WorkerNumber to, const Run& run) {
+    if (run.kind == RunKind::kRays) {
+      tally.hops += forward(to, run);
+    } else {
+      send(to, run);
+    }
+  });
   pages_.park(std::move(output.parked));
 }
 
 // Rays can come before the plan that announces their job, so they are given a while.
 void RayPlane::drop_strays() {
   const std::set<uint32_t> suspects = std::exchange(stray_jobs_, {});
+  std::set<Ticket> dropped;
   inbox_.drop_if([&](const Ticket& ticket) {
-    return suspects.contains(ticket.job) && !loader_.is_planned(ticket.job);
+    if (!suspects.contains(ticket.job) || loader_.is_planned(ticket.job)) return false;
+    dropped.insert(ticket);
+    return true;
   });
+  for (const Ticket& ticket : dropped) send(ticket.home, {ticket, RunKind::kLost});
   for (const uint32_t job : inbox_.jobs()) {
     if (!loader_.is_planned(job)) stray_jobs_.insert(job);
   }

@@ -1,7 +1,7 @@
 #pragma once
 
-#include "worker/flow/backpressure.h"
 #include "worker/flow/batch_router.h"
+#include "worker/flow/rate_limit.h"
 #include "worker/replicas/replicators.h"
 #include "worker/textures/page_fetcher.h"
 #include "worker/tiles/home.h"
@@ -12,11 +12,11 @@ namespace ferry {
 
 // Moves rays through a worker: from peers and its own home, through the compute threads, and out.
 //
-// Its memory is bounded whatever the peers send. Tracing stops while too much waits to leave or is
-// parked, so that all pressure ends up in the inbox. An inbox that is long, in bytes or in time,
-// tells homes to shrink their windows; a full one sheds its youngest attempts. It never refuses a
-// message, so the cycles in the ray graph cannot deadlock, and it sheds the oldest attempt last, so
-// that one finishes.
+// Its memory is bounded whatever the peers send, and it never refuses a message, so the cycles in
+// the ray graph cannot deadlock. Tracing stops while too much waits to leave or is parked, so that
+// all pressure ends up in the inbox. Rays that find the inbox long go back to their home, which has
+// room for them, and which limits the rate at which it sends here. Rays that are over a sender's
+// limit go back to their home too. So congestion costs time, but no work is thrown away.
 class RayPlane {
  public:
   RayPlane(WorkerContext& context, JobLoader& loader, FilmKeeper& keeper, BatchRouter& router);
@@ -33,16 +33,18 @@ class RayPlane {
   Home& home() { return home_; }
   const ThreadMeter& meter() const { return meter_; }
   const WaitSeconds& waits() { return meter_.waits(context_.runtime.now()); }
-  uint64_t queued_bytes() const { return inbox_.memory(); }
+  uint64_t queued_bytes() const { return inbox_.memory() + home_.deferred_bytes(); }
 
  private:
   void deliver(const Run& run);
   void send(WorkerNumber to, const Run& run);
-  void relieve_inbox(const Ticket& arrived);
+  void admit(const Run& rays);
+  // Gives the number of the rays that go.
+  size_t forward(WorkerNumber to, const Run& rays);
+  RateLimit& limit_for(uint32_t job, WorkerNumber peer);
   void wake();
   void pump_after(Duration delay);
   void pump();
-  Duration slack() const;
   Wait cause_of_waiting() const;
   bool has_room_to_park() const;
   bool start_turn();
@@ -51,7 +53,6 @@ class RayPlane {
   void trace(const LoadedJob& job, std::vector<Bundle> bundles,
              const std::shared_ptr<PageFetcher::Ready>& parked);
   void finish_turn(const LoadedJob& job, TraceOutput output, Duration length);
-  void drop_abandoned();
   void drop_strays();
 
   WorkerContext& context_;
@@ -68,8 +69,7 @@ class RayPlane {
   bool will_pump_ = false;
   bool will_pump_later_ = false;
   Instant next_short_turn_;
-  Instant last_preview_turn_;
-  Backpressure backpressure_;
+  std::map<uint32_t, std::vector<RateLimit>> limits_;  // By job and by peer.
   std::set<uint32_t> stray_jobs_;  // Had rays here, and were not in the plan, at the last look.
   Lifetime lifetime_;
 };

@@ -25,6 +25,7 @@ RunBuffer TraceOutbox::take() {
 
 void TraceOutbox::clear() {
   accounts_.clear();
+  credits_.clear();
   lights_.clear();
   first_hits_.clear();
   leaving_.clear();
@@ -44,7 +45,8 @@ void TraceOutbox::post_rays(RunBuffer& post) {
 
 void TraceOutbox::post_results(const Account& account, RunBuffer& post) {
   if (account.is_lost) return post.end_run(account.ticket.home, account.ticket, RunKind::kLost);
-  merger_.add_credit(account.credit);
+  for (uint32_t i = account.last_credit; i != kNoEntry; i = credits_[i].previous)
+    merger_.add_credit(credits_[i].pixel, credits_[i].value);
   merger_.count_rays(account.rays);
   for (uint32_t i = account.last_light; i != kNoEntry; i = lights_[i].previous)
     merger_.add_light(lights_[i].pixel, lights_[i].value);

@@ -49,9 +49,14 @@ class TraceOutbox {
   const Ticket& ticket(Attempt attempt) const { return accounts_[attempt].ticket; }
 
   // For one ray that has ended.
-  void add_credit(Attempt attempt, uint32_t credit) {
-    accounts_[attempt].credit += credit;
-    ++accounts_[attempt].rays;
+  void add_credit(Attempt attempt, Pixel pixel, uint32_t credit) {
+    Account& account = accounts_[attempt];
+    ++account.rays;
+    if (account.last_credit != kNoEntry && credits_[account.last_credit].pixel == pixel) {
+      credits_[account.last_credit].value += credit;
+    } else {
+      link(credits_, account.last_credit, pixel, credit);
+    }
   }
   void add_light(Attempt attempt, Pixel pixel, const Contribution& light) {
     if (light.color != Rgb{}) link(lights_, accounts_[attempt].last_light, pixel, light);
@@ -80,8 +85,8 @@ class TraceOutbox {
   struct Account {
     Ticket ticket;
     bool is_lost = false;
-    uint32_t credit = 0;
     uint32_t rays = 0;
+    uint32_t last_credit = kNoEntry;
     uint32_t last_light = kNoEntry;
     uint32_t last_first_hit = kNoEntry;
   };
@@ -108,6 +113,7 @@ class TraceOutbox {
   std::vector<Account> accounts_;
   // By a hash of the ticket. A collision only opens a second account.
   std::array<Attempt, 4096> recent_{};
+  std::vector<Entry<uint32_t>> credits_;
   std::vector<Entry<Contribution>> lights_;
   std::vector<Entry<FirstHit>> first_hits_;
   Bytes leaving_;

@@ -1,0 +1,59 @@
+#pragma once
+
+#include "base/math/math.h"
+#include "runtime/runtime.h"
+
+namespace ferry {
+
+inline double knob(const char* name, double usual) {
+  const char* text = std::getenv(name);
+  return text != nullptr ? std::atof(text) : usual;
+}
+
+// How many bytes of one job's rays a worker may send to one peer in a period. This is congestion
+// control, and its signal is the rays that the peer returns because its queue is long. At the end
+// of each period the allowance becomes
+//
+//   max(allowance / 4, sent - returned / 2)               if any were returned,
+//   max(2 * sent, allowance moved towards `initial`)      otherwise.
+//
+// So it starts slowly, never runs far ahead of what is really sent, and falls in proportion to this
+// worker's part in the congestion. It holds back no ray that is for another peer.
+class RateLimit {
+ public:
+  static inline const Duration kPeriod = Duration(int64_t(1000 * knob("PERIOD", 100)));
+
+  // What may still be sent in this period.
+  uint64_t room(Instant now, uint64_t initial) {
+    if (now - period_start_ >= kPeriod) start_period(now, initial);
+    return allowance_ - min(allowance_, sent_);
+  }
+  void note_sent(uint64_t bytes) { sent_ += bytes; }
+  void note_returned(uint64_t bytes) { returned_ += bytes; }
+
+ private:
+  static constexpr uint64_t kLeast = 64;
+  static constexpr int kPeriodsRemembered = 20;
+
+  void start_period(Instant now, uint64_t initial) {
+    static const double growth = knob("GROWTH", 2), cut = knob("CUT", 0.5);
+    if (now - period_start_ > kPeriodsRemembered * kPeriod) {
+      allowance_ = initial;
+    } else if (returned_ > 0) {
+      allowance_ = max(allowance_ / 4, sent_ - min<uint64_t>(sent_, returned_ * cut));
+    } else {
+      const uint64_t resting = clamp<uint64_t>(initial, allowance_ * 7 / 8, growth * allowance_);
+      allowance_ = max<uint64_t>(growth * sent_, resting);
+    }
+    allowance_ = max(allowance_, kLeast);
+    period_start_ = now;
+    sent_ = returned_ = 0;
+  }
+
+  Instant period_start_;
+  uint64_t allowance_ = 0;
+  uint64_t sent_ = 0;
+  uint64_t returned_ = 0;
+};
+
+}  // namespace ferry
