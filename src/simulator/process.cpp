@@ -13,12 +13,14 @@ constexpr size_t kReorderedTasks = 4;
 
 }  // namespace
 
-Process::Process(Timeline& timeline, const Hardware& hardware, int drift, Logger logger)
+Process::Process(Timeline& timeline, const Hardware& hardware, int drift, Logger logger,
+                 DiskLatency* disk)
     : timeline_(timeline),
       hardware_(hardware),
       clock_offset_(timeline.between(24h, 2400h)),
       clock_rate_(1000 + drift),
-      logger_(std::move(logger)) {}
+      logger_(std::move(logger)),
+      disk_(disk) {}
 
 Instant Process::now() const {
   return Instant(clock_offset_ + timeline_.now() * clock_rate_ / 1000);
@@ -40,9 +42,13 @@ void Process::post(Duration delay, Task task) {
 
 void Process::run(Task task) {
   if (paused_) return overdue_.push_back(std::move(task));
-  if (!hardware_.loop_costs) return task();
-  waiting_.push_back(std::move(task));
-  if (waiting_.size() == 1) run_waiting();
+  if (hardware_.loop_costs) {
+    waiting_.push_back(std::move(task));
+    if (waiting_.size() == 1) run_waiting();
+    return;
+  }
+  if (disk_ == nullptr) return task();
+  disk_->run_on_loop(task);
 }
 
 void Process::run_waiting() {
@@ -111,11 +117,20 @@ void Process::start_work(Pool pool) {
     }));
   }
   if (computes) computed_ += length;
-  post(timeline_.between({}, length), std::move(task.work));
-  post(length, [this, &threads, pool, done = std::move(task.done)] {
+  Task finish = [this, &threads, pool, done = std::move(task.done)] {
     --threads.busy;
     start_work(pool);
     done();
+  };
+  if (disk_ == nullptr) {
+    post(timeline_.between({}, length), std::move(task.work));
+    return post(length, std::move(finish));
+  }
+  const auto debt = std::make_shared<DiskLatency::Debt>();
+  post(timeline_.between({}, length),
+       [this, debt, work = std::move(task.work)] { *debt = disk_->run_offloaded(work); });
+  post(length, [this, debt, finish = std::move(finish)] {
+    disk_->pay(*debt, [this, finish] { run(finish); });
   });
 }
 

@@ -37,8 +37,9 @@ class Simulation {
           place(orders_.emplace_back(order.key + "+", order), delay);
         }) {
     const Truth truth{timeline_, scenario_, farm_, nemesis_, orders_, sightings_};
-    for (const auto check : {check_durability, check_exactness, check_counts, check_pauses,
-                             check_admission, check_fairness, check_changes, check_drains}) {
+    for (const auto check :
+         {check_durability, check_exactness, check_counts, check_pauses, check_admission,
+          check_fairness, check_changes, check_drains, check_disks}) {
       promises_.push_back(check(truth));
     }
   }
@@ -222,6 +223,7 @@ class Simulation {
     sightings_.note(Sighting::kReplica, job->counters().replica_bytes() > 0);
     sightings_.note(Sighting::kFetchedPage, job->counters().texture_bytes() > 0);
     sightings_.note(Sighting::kRetry, job->counters().retried_paths() > 0);
+    sightings_.note(Sighting::kReturn, job->counters().returned_rays() > 0);
     sightings_.note(Sighting::kShedding, job->counters().shed_paths() > 0);
     sightings_.note(Sighting::kLoan, job->counters().lent_paths() > 0);
     sightings_.note(Sighting::kRace, job->counters().raced_paths() > 0);

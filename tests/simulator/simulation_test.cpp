@@ -57,6 +57,15 @@ TEST(Simulation, RepairsBadDisks) {
       {kDamageFound, kShortOfCopies});
 }
 
+TEST(Simulation, GoesOnWithoutADiskThatHangs) {
+  expect_promises_kept({.faults = "hung-disk,slow-disk"}, 40,
+                       {kHungDisk, kThawedDisk, kSlowDisk, kShortOfCopies, kFrame});
+}
+
+TEST(Simulation, TakesNoDiskForHungWhenAllAreBusy) {
+  expect_promises_kept({.faults = "busy-disks"}, 20, {kBusyDisks, kFrame});
+}
+
 TEST(Simulation, CollectsWhatIsRemovedAndNothingElse) {
   expect_promises_kept({.janitor = true}, 30, {kSceneGone, kCollection, kTakeover, kFrame});
 }
@@ -79,10 +88,10 @@ TEST(Simulation, GetsRoundAWorkerThatStaysCutOff) {
   expect_promises_kept({.faults = "outcast"}, 30, {kBench});
 }
 
-TEST(Simulation, ShedsRaysThatASlowWorkerCannotTake) {
+TEST(Simulation, ReturnsRaysThatASlowWorkerCannotTake) {
   expect_promises_kept(
       {.workers = 12, .faults = "slow-worker,pause-worker", .memory = kMegabyte / 2}, 24,
-      {kShedding, kDeadline});
+      {kReturn, kShedding, kDeadline});
 }
 
 TEST(Simulation, GeneratesTheHarborThroughFaults) {

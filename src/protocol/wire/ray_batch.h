@@ -16,6 +16,8 @@ struct Ticket {
   uint16_t session = 0;  // The home's: a restart cannot repeat a ticket.
   uint32_t attempt = 0;
 
+  uint32_t pass() const { return min<uint32_t>(age / kAgesInAPass, kLastPass); }
+
   friend auto operator<=>(const Ticket&, const Ticket&) = default;
 };
 

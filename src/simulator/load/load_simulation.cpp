@@ -159,9 +159,9 @@ class LoadSimulation {
     }
     report.seconds = info.ended_at() - info.submitted_at();
     report.preview_seconds = info.previewed_at() - info.submitted_at();
-    report.hops_a_path = share_of_paths(job, &TracedWork::guest_rays);
-    report.share_traced_again = share_of_paths(job, &TracedWork::started_paths) - 1;
-    report.counters = info.counters().ShortDebugString();
+    report.hops_a_path = static_cast<double>(info.counters().hops()) / static_cast<double>(info.paths());
+    report.share_traced_again = share_started(job) - 1;
+    report.counters = info.counters();
   }
 
   // Runs beside the client, which may be waiting for a leader, until the round ends.
@@ -170,7 +170,7 @@ class LoadSimulation {
     for (const Machine* machine : farm_.remaining(Machine::Role::kWorker))
       longest = max(longest, machine->running->worker->queued_ray_bytes());
     longest_queue_ = max(longest_queue_, longest);
-    const double started = share_of_paths(job, &TracedWork::started_paths);
+    const double started = share_started(job);
     timeline_.log("load", "{:.2f} s: {:.1f}% started, {:.0f} s of work, longest queue {}",
                   seconds(timeline_.now() - start), 100 * started, busy_seconds(),
                   format_size(longest));
@@ -212,9 +212,9 @@ class LoadSimulation {
     return *std::ranges::max(farm_.remaining(Machine::Role::kWorker), {}, guest_rays);
   }
 
-  double share_of_paths(uint32_t job, uint64_t TracedWork::*count) {
+  double share_started(uint32_t job) {
     uint64_t total = 0;
-    for (const auto& [machine, work] : work_[job]) total += work.*count;
+    for (const auto& [machine, work] : work_[job]) total += work.started_paths;
     return static_cast<double>(total) / load_.width / load_.height / load_.samples;
   }
 

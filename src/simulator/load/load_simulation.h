@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "base/units.h"
+#include "protocol/control.pb.h"
 #include "simulator/timeline.h"
 
 namespace ferry::simulator {
@@ -36,12 +37,12 @@ struct FrameReport {
   std::string view;
   double seconds = 0;  // From the submit until the job is done.
   double preview_seconds = 0;
-  // These three are what the tracers did, whatever the roles report.
-  double idle_share = 0;  // Of all the threads' time, in the frame's round.
   double hops_a_path = 0;
+  // These two are what the tracers did, whatever the roles report.
+  double idle_share = 0;  // Of all the threads' time, in the frame's round.
   double share_traced_again = 0;
   uint64_t longest_queue_bytes = 0;
-  std::string counters;  // Those of the job.
+  pb::JobCounters counters;
 };
 
 // Throws a Violation if a round takes ten minutes.

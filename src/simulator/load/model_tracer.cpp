@@ -74,8 +74,9 @@ void ModelTracer::start_paths(Attempt attempt, const PathRange& range) {
 void ModelTracer::resume_paths(Attempt attempt, ByteView records) {
   PathRay path;
   Hit hit;
+  CarriedInstances carried;
   for (ByteReader reader(records); !reader.empty(); ++work_.guest_rays) {
-    const Cursor cursor = RayRecord::read(reader, path, hit);
+    const Cursor cursor = RayRecord::read(reader, path, hit, carried);
     const Stretch end = follow(path.pixel, path.sample, {path.bounce, cursor.site}, 1);
     steps_ += end.steps - path.bounce;
     const uint32_t credit = path_credit(path.bounce, frame_->shot.bounces) -

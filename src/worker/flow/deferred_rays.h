@@ -7,7 +7,7 @@
 
 namespace ferry {
 
-// The rays of one job that wait at their home, first in first out, because the worker that they
+// The rays of one pass of a job that wait at their home, first in first out, because the worker that they
 // need is congested. A released ray is routed afresh, so it benefits from any replica that has come
 // meanwhile. If it is still blocked it comes back here, and the number released at a time follows
 // the number that get through, so that little CPU time goes into such circling.

@@ -10,7 +10,7 @@ inline double knob(const char* name, double usual) {
   return text != nullptr ? std::atof(text) : usual;
 }
 
-// How many bytes of one job's rays a worker may send to one peer in a period. This is congestion
+// How many bytes of the rays of one pass of a job a worker may send to one peer in a period. This is congestion
 // control, and its signal is the rays that the peer returns because its queue is long. At the end
 // of each period the allowance becomes
 //

@@ -129,7 +129,7 @@ bool Home::has_room_for(uint32_t job, size_t jobs) {
 
 uint64_t Home::room_in_window(uint32_t job, size_t jobs) {
   const Holding& own = holdings_[job];
-  if (own.deferred.bytes() > context_.budget.deferred_rays() / 2 / max<size_t>(jobs, 1)) return 0;
+  if (own.deferred_bytes() > context_.budget.deferred_rays() / 2 / max<size_t>(jobs, 1)) return 0;
   const uint64_t own_window = divide_up<uint64_t>(window_, 1U << own.window_halvings);
   return min(room_in_pool(window_, {own.credit, credit_out_}, jobs),
              own_window - min(own_window, own.credit));
@@ -183,9 +183,15 @@ uint64_t Home::paths_out() const {
   return credit_out_ / tasks_.begin()->second.attempt.credit_per_path();
 }
 
+uint64_t Home::Holding::deferred_bytes() const {
+  uint64_t bytes = 0;
+  for (const auto& [pass, rays] : deferred) bytes += rays.bytes();
+  return bytes;
+}
+
 uint64_t Home::deferred_bytes() const {
   uint64_t bytes = 0;
-  for (const auto& [job, holding] : holdings_) bytes += holding.deferred.bytes();
+  for (const auto& [job, holding] : holdings_) bytes += holding.deferred_bytes();
   return bytes;
 }
 
@@ -243,7 +249,7 @@ void Home::defer(Tasks::iterator task, const Run& run) {
       ++holding.window_halvings;
     return restart(task, &JobCounters::shed_paths, true);
   }
-  holding.deferred.add({run.ticket, RunKind::kRays, run.records});
+  holding.deferred[run.ticket.pass()].add({run.ticket, RunKind::kRays, run.records});
   ++task->second.deferred_runs;
   if (will_release_) return;
   will_release_ = true;
@@ -260,10 +266,12 @@ void Home::release_deferred() {
     inbox_.add(run.ticket, run.records);
   };
   for (const uint32_t job : loader_.lineup()) {
+    for (auto& [pass, rays] : holdings_[job].deferred) {
     // A bundle's memory is up to twice its rays'.
     const uint64_t most = (inbox_room - min(inbox_room, inbox_.memory())) / 2;
-    holdings_[job].deferred.release(kLeastReleasePerThread * context_.options.threads, most,
+    rays.release(kLeastReleasePerThread * context_.options.threads, most,
                                     requeue);
+}
   }
   wake_();
   will_release_ = deferred_bytes() > 0;
@@ -326,7 +334,7 @@ void Home::close(Tasks::iterator task) {
   sums_bytes_ -= bytes;
   if (--holding.tasks == 0) {
     FERRY_ASSERT(holding.credit == 0);
-    holding.deferred = {};
+    holding.deferred.clear();
   }
   startable_.erase(task->first);
   tasks_.erase(task);

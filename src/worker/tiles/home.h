@@ -58,7 +58,9 @@ class Home {
     uint64_t tasks = 0;
     uint64_t last_served = 0;  // When it last had a piece, by the count of pieces taken.
     uint32_t window_halvings = 0;
-    DeferredRays deferred;
+    std::map<uint32_t, DeferredRays> deferred;  // By pass.
+
+    uint64_t deferred_bytes() const;
   };
   struct Candidates {
     std::span<const uint32_t> lineup;

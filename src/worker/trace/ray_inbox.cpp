@@ -64,11 +64,15 @@ size_t RayInbox::jobs_with_fewer(size_t rays, std::span<const uint32_t> jobs) co
   return jobs.size();
 }
 
-size_t RayInbox::rays_through(uint32_t job, std::span<const uint32_t> lineup) const {
-  const auto place = std::ranges::find(lineup, job);
+size_t RayInbox::rays_before(const Ticket& ticket, std::span<const uint32_t> lineup) const {
+  const auto place = std::ranges::find(lineup, ticket.job);
   size_t rays = 0;
   for (const auto& [other, holding] : holdings_) {
-    if (other == job || std::find(lineup.begin(), place, other) != place) rays += holding.rays;
+    if (other == ticket.job) {
+      for (uint32_t pass = 0; pass <= ticket.pass(); ++pass) rays += holding.rays_in_pass[pass];
+    } else if (std::find(lineup.begin(), place, other) != place) {
+      rays += holding.rays;
+    }
   }
   return rays;
 }
@@ -98,6 +102,7 @@ void RayInbox::account(const Bundle& bundle, int sign) {
   Holding& holding = holdings_[bundle.job()];
   holding.memory += sign * bundle.memory();
   holding.rays += sign * bundle.ray_count();
+  holding.rays_in_pass[bundle.pass()] += sign * bundle.ray_count();
   if (holding.memory == 0) holdings_.erase(bundle.job());
   memory_ += sign * bundle.memory();
   ray_count_ += sign * bundle.ray_count();

@@ -26,8 +26,9 @@ class RayInbox {
     return jobs_with_fewer(rays, jobs) < jobs.size();
   }
 
-  // The rays of `job`, and of the jobs before it in `lineup`.
-  size_t rays_through(uint32_t job, std::span<const uint32_t> lineup) const;
+  // The rays that would be taken before a new one of this ticket: those of the jobs before its own
+  // in `lineup`, and those of its own job's passes up to its own.
+  size_t rays_before(const Ticket& ticket, std::span<const uint32_t> lineup) const;
 
   void drop_if(const std::function<bool(const Ticket&)>& is_useless);
 
@@ -49,6 +50,7 @@ class RayInbox {
   struct Holding {
     size_t memory = 0;
     size_t rays = 0;
+    std::array<size_t, kNoPass> rays_in_pass{};
   };
 
   void account(const Bundle& bundle, int sign);

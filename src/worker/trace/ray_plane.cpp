@@ -50,7 +50,7 @@ void RayPlane::review() {
   });
   replicators_.follow_loader();
   home_.review();
-  std::erase_if(limits_, [&](const auto& entry) { return !loader_.is_planned(entry.first); });
+  std::erase_if(limits_, [&](const auto& entry) { return !loader_.is_planned(entry.first.first); });
   wake();
 }
 
@@ -69,7 +69,7 @@ void RayPlane::on_worker_lost() {
 void RayPlane::deliver(const Run& run) {
   if (run.kind == RunKind::kRays) return admit(run);
   if (run.congested < kMaxWorkers && loader_.is_planned(run.ticket.job))
-    limit_for(run.ticket.job, run.congested).note_returned(run.records.size());
+    limit_for(run.ticket, run.congested).note_returned(run.records.size());
   home_.receive(run);
 }
 
@@ -79,16 +79,16 @@ void RayPlane::send(WorkerNumber to, const Run& run) {
   (run.kind == RunKind::kResults ? tally.result_bytes : tally.ray_bytes) += router_.add(to, run);
 }
 
-// A job's queue is its own rays and those of the jobs that go before it, so a draft is not turned
-// away because of a final. Such a queue may fill half the inbox, which leaves the rest for the jobs
-// before it and for the home's deferred rays.
+// Only the rays that would go first count as the queue, so neither a draft nor a first preview is
+// turned away because of less urgent work. A queue may fill half the inbox, which leaves the rest
+// for more urgent rays and for those that the home has deferred.
 void RayPlane::admit(const Run& rays) {
   const uint64_t pool = context_.budget.queued_rays();
   static const double queue = knob("QUEUE", 1);
   const uint64_t long_queue =
       min<uint64_t>(max<uint64_t>(queue * meter_.taken_in_a_period(), kShortQueueRays * context_.options.threads),
           pool / 2 / kTypicalRayBytes);
-  const uint64_t queued = inbox_.rays_through(rays.ticket.job, context_.cluster.lineup);
+  const uint64_t queued = inbox_.rays_before(rays.ticket, context_.cluster.lineup);
   const uint64_t room = queued < long_queue ? (pool - min(pool, inbox_.memory())) / 2 : 0;
   ByteView rest = rays.records;
   const size_t admitted = room < rest.size() ? RayRecord::measure(rest, room).bytes : rest.size();
@@ -105,7 +105,7 @@ size_t RayPlane::forward(WorkerNumber to, const Run& rays) {
   static const double first = knob("FIRST", 1);
   const uint64_t inflow =
       first * min(context_.budget.queued_rays(), kFirstInflowPerThread * context_.options.threads);
-  RateLimit& limit = limit_for(rays.ticket.job, to);
+  RateLimit& limit = limit_for(rays.ticket, to);
   const uint64_t room = limit.room(context_.runtime.now(),
                                    inflow / max<size_t>(context_.cluster.live_workers.size(), 1));
   const RayRecord::Extent going = RayRecord::measure(rays.records, room);
@@ -116,8 +116,8 @@ size_t RayPlane::forward(WorkerNumber to, const Run& rays) {
   return going.rays;
 }
 
-RateLimit& RayPlane::limit_for(uint32_t job, WorkerNumber peer) {
-  std::vector<RateLimit>& limits = limits_[job];
+RateLimit& RayPlane::limit_for(const Ticket& ticket, WorkerNumber peer) {
+  std::vector<RateLimit>& limits = limits_[{ticket.job, ticket.pass()}];
   if (peer >= limits.size()) limits.resize(peer + 1);
   return limits[peer];
 }

@@ -41,7 +41,7 @@ class RayPlane {
   void admit(const Run& rays);
   // Gives the number of the rays that go.
   size_t forward(WorkerNumber to, const Run& rays);
-  RateLimit& limit_for(uint32_t job, WorkerNumber peer);
+  RateLimit& limit_for(const Ticket& ticket, WorkerNumber peer);
   void wake();
   void pump_after(Duration delay);
   void pump();
@@ -69,7 +69,8 @@ class RayPlane {
   bool will_pump_ = false;
   bool will_pump_later_ = false;
   Instant next_short_turn_;
-  std::map<uint32_t, std::vector<RateLimit>> limits_;  // By job and by peer.
+  // By job and pass, and then by peer.
+ std::map<std::pair<uint32_t, uint32_t>, std::vector<RateLimit>> limits_;
   std::set<uint32_t> stray_jobs_;  // Had rays here, and were not in the plan, at the last look.
   Lifetime lifetime_;
 };
