@@ -61,7 +61,7 @@ void Farm::start(Machine& machine) {
                            .url = machine.name,
                            .kernel = kKernel,
                            .limits = {.unfinished_jobs = scenario_.max_waiting_jobs},
-                           .replicas = {scenario_.replica_percent / 100, 0},
+                           .replicas = {scenario_.replica_percent / 100},
                            .keep_unused = scenario_.has_janitor ? Janitor::kKeepUnused : 24h,
                            .address = machine.name,
                            .on_leader = [&gateway](const Address& at) { gateway.set_leader(at); }},
