@@ -11,7 +11,7 @@ namespace ferry::simulator {
 // The CPU time that the loop takes for each thing that it does.
 struct LoopCosts {
   Duration task{};
-  Duration message{};  // To send or to receive,
+  Duration message{};   // To send or to receive,
   Duration kilobyte{};  // and for each kilobyte of it.
 };
 

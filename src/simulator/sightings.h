@@ -76,7 +76,7 @@ inline constexpr auto kSightingNames =
                                      "a retried attempt",
                                      "an attempt's deadline",
                                      "rays returned to their home",
-"shedding",
+                                     "shedding",
                                      "a lent piece",
                                      "a raced piece",
                                      "a lost tile",

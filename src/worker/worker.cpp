@@ -29,11 +29,11 @@ class Worker::Parts {
                    [this](const pb::Envelope& notice) { receive(notice); },
                    [this](ByteView batch) { router_.receive(batch); },
                    [this](const Address& peer) {
-  health_.note_broken(peer);
-  router_.on_broken(peer);
-},
+                     health_.note_broken(peer);
+                     router_.on_broken(peer);
+                   },
                    [this](const Address& to, ByteView letter) { return router_.add(to, letter); },
- [this] { router_.report_loss(); }}),
+                   [this] { router_.report_loss(); }}),
         context_{options_, runtime, endpoint_, blobs_, {options_.memory, options_.threads}},
         router_(runtime, endpoint_, context_.cluster,
                 {context_.budget.sending, options_.threads, options_.most_in_a_mesh},

@@ -138,7 +138,7 @@ void Endpoint::finish(uint64_t call, pb::Response response) {
 }
 
 void Endpoint::fail_calls(const std::function<bool(const Call&)>& is_hit, const char* why,
- Duration delay) {
+                          Duration delay) {
   for (const auto& [number, call] : calls_) {
     if (!is_hit(call)) continue;
     runtime_.after(delay, [this, failed = number, error = call.to + " " + why] {

@@ -57,7 +57,8 @@ class Endpoint {
   void receive(ByteView message);
   void dispatch(pb::Envelope envelope);
   void finish(uint64_t call, pb::Response response);
-  void fail_calls(const std::function<bool(const Call&)>& is_hit, const char* why, Duration delay = {});
+  void fail_calls(const std::function<bool(const Call&)>& is_hit, const char* why,
+                  Duration delay = {});
 
   Runtime& runtime_;
   Transport& transport_;

@@ -90,7 +90,7 @@ bool ResultMerger::take(Bytes& records) {
 }
 
 Returned add_results(ByteView records, uint32_t top, TileSums& sums,
- std::span<uint32_t> credit_due) {
+                     std::span<uint32_t> credit_due) {
   const ScopedActivity doing(Activity::kFilm);
   const PixelRect& rect = sums.rect();
   Returned returned;

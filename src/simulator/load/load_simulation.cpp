@@ -159,7 +159,8 @@ class LoadSimulation {
     }
     report.seconds = info.ended_at() - info.submitted_at();
     report.preview_seconds = info.previewed_at() - info.submitted_at();
-    report.hops_a_path = static_cast<double>(info.counters().hops()) / static_cast<double>(info.paths());
+    report.hops_a_path =
+        static_cast<double>(info.counters().hops()) / static_cast<double>(info.paths());
     report.share_traced_again = share_started(job) - 1;
     report.counters = info.counters();
   }

@@ -58,14 +58,16 @@ void ModelTracer::start_paths(Attempt attempt, const PathRange& range) {
       last_routes_.clear();
       const Stretch start{0, model_.first_region(frame_->shot, pixel)};
       for (uint32_t i = 0; i < range.samples; ++i)
-        last_routes_.push_back(follow(pixel, static_cast<uint16_t>(range.first_sample + i), start, TrafficModel::kCellSide));
+        last_routes_.push_back(follow(pixel, static_cast<uint16_t>(range.first_sample + i), start,
+                                      TrafficModel::kCellSide));
     }
     uint32_t credit = 0;
     for (; path < min(end, (place + 1) * range.samples); ++path) {
       const uint32_t i = path - place * range.samples;
       steps_ += last_routes_[i].steps;
-      credit += whole_credit - forward(attempt, pixel, static_cast<uint16_t>(range.first_sample + i),
-                                       last_routes_[i]);
+      credit +=
+          whole_credit -
+          forward(attempt, pixel, static_cast<uint16_t>(range.first_sample + i), last_routes_[i]);
     }
     if (credit > 0) outbox_.add_credit(attempt, pixel, credit);
   }
@@ -85,14 +87,16 @@ void ModelTracer::resume_paths(Attempt attempt, ByteView records) {
   }
 }
 
-ModelTracer::Stretch ModelTracer::follow(Pixel pixel, uint16_t sample, Stretch start, uint32_t paths) {
+ModelTracer::Stretch ModelTracer::follow(Pixel pixel, uint16_t sample, Stretch start,
+                                         uint32_t paths) {
   const uint64_t dice = scramble(uint64_t{frame_->shot.seed} << 48 | uint64_t{sample} << 32 |
                                  uint32_t{pixel.y} << 16 | row_of(pixel).x);
   const bool is_counted = scramble(dice + pixel.x) % kRegionScale < paths;
   for (Stretch end = start;; ++end.steps) {
     if (end.steps == TrafficModel::kSteps) return end;
     if (end.steps > start.steps)
-      end.region = model_.next_region(end.region, static_cast<uint16_t>(dice >> 16 * (end.steps - 1)));
+      end.region =
+          model_.next_region(end.region, static_cast<uint16_t>(dice >> 16 * (end.steps - 1)));
     if (is_counted) visits_.count(end.region);
     if (routes_->workers[end.region] != self_) return end;
   }
@@ -102,7 +106,8 @@ uint32_t ModelTracer::forward(Attempt attempt, Pixel pixel, uint16_t sample, Str
   if (end.steps == TrafficModel::kSteps) return 0;
   PathRay path{.pixel = pixel, .sample = sample};
   path.bounce = end.steps;
-  outbox_.forward(attempt, routes_->workers[end.region], path, Hit{}, Cursor{end.region, kInfinity});
+  outbox_.forward(attempt, routes_->workers[end.region], path, Hit{},
+                  Cursor{end.region, kInfinity});
   return path_credit(end.steps, frame_->shot.bounces);
 }
 

@@ -18,7 +18,8 @@ constexpr auto kShapes = std::to_array<TrafficModel::Shape>({
 // Interleaves the bits, so that cells which are close on the screen get numbers that are close.
 uint32_t morton_code(uint32_t x, uint32_t y) {
   uint32_t code = 0;
-  for (int bit = 0; bit < 8; ++bit) code |= (x >> bit & 1) << 2 * bit | (y >> bit & 1) << (2 * bit + 1);
+  for (int bit = 0; bit < 8; ++bit)
+    code |= (x >> bit & 1) << 2 * bit | (y >> bit & 1) << (2 * bit + 1);
   return code;
 }
 

@@ -16,7 +16,7 @@ const ToyScene& model_scene();
 // named after the harbor's shots, and imitate their hops and their hottest regions.
 class TrafficModel {
  public:
-  static constexpr uint32_t kSteps = 5;  // A path visits this many regions, with repeats.
+  static constexpr uint32_t kSteps = 5;      // A path visits this many regions, with repeats.
   static constexpr uint32_t kCellSide = 16;  // The pixels of one cell see the same region.
 
   struct Shape {

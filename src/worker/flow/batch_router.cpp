@@ -228,9 +228,9 @@ void BatchRouter::pack(WorkerNumber to, Bytes& batch) {
 void BatchRouter::send(WorkerNumber peer, Bytes batch, const Link* link) {
   const Address* address = cluster_.address_of(peer);
   if (address == nullptr) {
- owes_a_stranger_ = true;
- return report_loss();
- }
+    owes_a_stranger_ = true;
+    return report_loss();
+  }
   Trailer trailer{cluster_.farm};
   if (link != nullptr) {
     trailer.sender = cluster_.number;

@@ -15,7 +15,7 @@ namespace ferry {
 // as it is when the network or the machines are overloaded.
 //
 // On a big farm a parcel goes by way of the relay grid, unless it is heavy enough to pay for a
-// message of its own. It is relayed once at most. 
+// message of its own. It is relayed once at most.
 //
 // Anything may be lost, like any message, but not in silence. A sender cannot know whose rays a
 // broken link held, so it tells every worker that something was lost, with a kSomethingLost run.

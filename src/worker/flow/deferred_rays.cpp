@@ -20,8 +20,7 @@ void DeferredRays::add(const Run& run) {
   bytes_ += chunks_.back().size() - before;
 }
 
-void DeferredRays::release(size_t least, size_t most,
-                           const std::function<void(const Run&)>& take) {
+void DeferredRays::release(size_t least, size_t most, const std::function<void(const Run&)>& take) {
   const size_t got_through = bytes_at_last_release_ - min(bytes_at_last_release_, bytes_);
   bytes_at_last_release_ = bytes_;
   const size_t quota = min(most, least + kTriesForOneSuccess * got_through);

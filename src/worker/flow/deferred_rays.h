@@ -7,10 +7,10 @@
 
 namespace ferry {
 
-// The rays of one pass of a job that wait at their home, first in first out, because the worker that they
-// need is congested. A released ray is routed afresh, so it benefits from any replica that has come
-// meanwhile. If it is still blocked it comes back here, and the number released at a time follows
-// the number that get through, so that little CPU time goes into such circling.
+// The rays of one pass of a job that wait at their home, first in first out, because the worker
+// that they need is congested. A released ray is routed afresh, so it benefits from any replica
+// that has come meanwhile. If it is still blocked it comes back here, and the number released at a
+// time follows the number that get through, so that little CPU time goes into such circling.
 class DeferredRays {
  public:
   void add(const Run& run);

@@ -5,14 +5,9 @@
 
 namespace ferry {
 
-inline double knob(const char* name, double usual) {
-  const char* text = std::getenv(name);
-  return text != nullptr ? std::atof(text) : usual;
-}
-
-// How many bytes of the rays of one pass of a job a worker may send to one peer in a period. This is congestion
-// control, and its signal is the rays that the peer returns because its queue is long. At the end
-// of each period the allowance becomes
+// How many bytes of the rays of one pass of a job a worker may send to one peer in a period. This
+// is congestion control, and its signal is the rays that the peer returns because its queue is
+// long. At the end of each period the allowance becomes
 //
 //   max(allowance / 4, sent - returned / 2)               if any were returned,
 //   max(2 * sent, allowance moved towards `initial`)      otherwise.
@@ -21,7 +16,7 @@ inline double knob(const char* name, double usual) {
 // worker's part in the congestion. It holds back no ray that is for another peer.
 class RateLimit {
  public:
-  static inline const Duration kPeriod = Duration(int64_t(1000 * knob("PERIOD", 100)));
+  static constexpr Duration kPeriod = 100ms;
 
   // What may still be sent in this period.
   uint64_t room(Instant now, uint64_t initial) {
@@ -36,14 +31,13 @@ class RateLimit {
   static constexpr int kPeriodsRemembered = 20;
 
   void start_period(Instant now, uint64_t initial) {
-    static const double growth = knob("GROWTH", 2), cut = knob("CUT", 0.5);
     if (now - period_start_ > kPeriodsRemembered * kPeriod) {
       allowance_ = initial;
     } else if (returned_ > 0) {
-      allowance_ = max(allowance_ / 4, sent_ - min<uint64_t>(sent_, returned_ * cut));
+      allowance_ = max(allowance_ / 4, sent_ - min(sent_, returned_ / 2));
     } else {
-      const uint64_t resting = clamp<uint64_t>(initial, allowance_ * 7 / 8, growth * allowance_);
-      allowance_ = max<uint64_t>(growth * sent_, resting);
+      const uint64_t resting = clamp(initial, allowance_ * 7 / 8, 2 * allowance_);
+      allowance_ = max(2 * sent_, resting);
     }
     allowance_ = max(allowance_, kLeast);
     period_start_ = now;

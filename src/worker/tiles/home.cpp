@@ -1,6 +1,5 @@
 #include "worker/tiles/home.h"
 
-#include "worker/flow/rate_limit.h"
 #include "worker/tiles/pool_share.h"
 
 namespace ferry {
@@ -39,7 +38,7 @@ Home::Home(WorkerContext& context, const JobLoader& loader, FilmKeeper& keeper, 
       wake_(std::move(wake)),
       scheduler_(context, loader, keeper, wake_),
       borrower_(context, loader, scheduler_, wake_),
-      window_(min<uint64_t>(knob("WINDOW", 1) * kWindowPerThread * context.options.threads,
+      window_(min(kWindowPerThread * context.options.threads,
                   kOvercommitment * context.budget.deferred_rays() / kTypicalRayBytes)) {
   lifetime_.every(context.runtime, 250ms, [this] {
     check_deadlines();
@@ -149,7 +148,8 @@ Home::Task* Home::open_task(const Candidates& candidates) {
   Task task{*piece,
             {job_number(piece->job), piece->age, cluster.number, cluster.session, number},
             {piece->rect(shot), piece->top, piece->first_sample, piece->samples(shot),
-             path_credit(0, shot.bounces), frame.film.channel_count()}};
+             path_credit(0, shot.bounces), frame.film.channel_count()},
+            context_.runtime.now()};
   const size_t bytes = task.attempt.sums().sums().size_bytes();
   Holding& holding = holdings_[task.ticket.job];
   ++holding.tasks;
@@ -267,11 +267,10 @@ void Home::release_deferred() {
   };
   for (const uint32_t job : loader_.lineup()) {
     for (auto& [pass, rays] : holdings_[job].deferred) {
-    // A bundle's memory is up to twice its rays'.
-    const uint64_t most = (inbox_room - min(inbox_room, inbox_.memory())) / 2;
-    rays.release(kLeastReleasePerThread * context_.options.threads, most,
-                                    requeue);
-}
+      // A bundle's memory is up to twice its rays'.
+      const uint64_t most = (inbox_room - min(inbox_room, inbox_.memory())) / 2;
+      rays.release(kLeastReleasePerThread * context_.options.threads, most, requeue);
+    }
   }
   wake_();
   will_release_ = deferred_bytes() > 0;
@@ -286,6 +285,9 @@ void Home::on_worker_lost() {
 
 void Home::check_deadlines() {
   const Instant now = context_.runtime.now();
+  Instant oldest = now;
+  for (const auto& [number, task] : tasks_) oldest = std::min(oldest, task.opened_at);
+  scheduler_.note_oldest_own_piece(now - oldest);
   for (auto next = tasks_.begin(); next != tasks_.end();) {
     const auto task = next++;
     const Task& own = task->second;

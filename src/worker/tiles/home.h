@@ -45,6 +45,7 @@ class Home {
     Piece piece;
     Ticket ticket;
     Attempt attempt;
+    Instant opened_at;
     Instant last_news;
     Instant not_before;
     uint32_t restarts = 0;

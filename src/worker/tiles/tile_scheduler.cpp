@@ -13,7 +13,8 @@ constexpr uint64_t kRaysInAPath = 16;
 constexpr size_t kUnitsPerThread = 64;
 constexpr int kMaxPiecesInALoan = 64;
 
-// A piece is overdue after this many times as long as loans take. Each race doubles that.
+// A piece is overdue after this many times as long as loans take, and as the taker's own pieces do.
+// Each race doubles that.
 constexpr int kLateness = 3;
 constexpr Duration kFirstLoanTime = 500ms;
 constexpr Duration kLeastLoanTime = 80ms;
@@ -31,7 +32,6 @@ std::vector<uint32_t> scattered(std::span<const uint32_t> patch) {
   return tiles;
 }
 
-// What a unit counts for in the pool: its sums, if it is a whole tile.
 }  // namespace
 
 TileScheduler::TileScheduler(WorkerContext& context, const JobLoader& loader, FilmKeeper& keeper,
@@ -96,10 +96,10 @@ void TileScheduler::commit_traced() {
   }
 }
 
-std::optional<Piece> TileScheduler::take(JobId job) { return give(context_.cluster.number, {job}); }
+std::optional<Piece> TileScheduler::take(JobId job) { return give(own_home(), {job}); }
 
 uint32_t TileScheduler::next_pass(JobId job) const {
-  const std::optional<Choice> choice = choose(context_.cluster.number, {job});
+  const std::optional<Choice> choice = choose(own_home(), {job});
   return choice ? choice->rank.pass : kNoPass;
 }
 
@@ -124,7 +124,7 @@ pb::Response TileScheduler::lend(const pb::Borrow& request) {
   const bool is_behind = share_left(job->id) > request.share_left();
   const Rank bound{job->id, is_behind ? kNoPass : request.before_pass()};
   for (uint32_t paths = 0; paths < request.paths() && response.pieces_size() < kMaxPiecesInALoan;) {
-    const std::optional<Piece> piece = give(borrower, bound);
+    const std::optional<Piece> piece = give({borrower, 1ms * request.piece_milliseconds()}, bound);
     if (!piece) break;
     piece->write(*response.add_pieces());
     paths += piece->paths(job->frame->shot);
@@ -132,7 +132,7 @@ pb::Response TileScheduler::lend(const pb::Borrow& request) {
   return response;
 }
 
-std::optional<TileScheduler::Choice> TileScheduler::choose(WorkerNumber taker, Rank bound) const {
+std::optional<TileScheduler::Choice> TileScheduler::choose(Taker taker, Rank bound) const {
   std::optional<Choice> best;
   const auto consider = [&](const Choice& choice) {
     if (choice.rank >= bound) return;
@@ -144,7 +144,7 @@ std::optional<TileScheduler::Choice> TileScheduler::choose(WorkerNumber taker, R
     for (uint32_t index = 0; index < unit.slots.size(); ++index) {
       if (unit.slots[index].is_done) continue;
       if (unit.slots[index].times_given == 0) {
-        const bool is_its_own = unit.opened_by == taker;
+        const bool is_its_own = unit.opened_by == taker.number;
         consider({unit.rank, is_its_own ? Preference::kItsOwnUnit : Preference::kAnothersUnit, from,
                   index});
         break;
@@ -159,10 +159,11 @@ std::optional<TileScheduler::Choice> TileScheduler::choose(WorkerNumber taker, R
   return best;
 }
 
-bool TileScheduler::is_overdue(const Slot& slot, WorkerNumber taker) const {
-  if (taker == context_.cluster.number ? slot.is_here : slot.borrower == taker) return false;
-  const Duration patience =
-      kLateness * loan_time_ * (1 << min(slot.times_given - 1, kMaxDoublings));
+bool TileScheduler::is_overdue(const Slot& slot, Taker taker) const {
+  if (taker.number == context_.cluster.number ? slot.is_here : slot.borrower == taker.number)
+    return false;
+  const Duration patience = kLateness * std::max(loan_time_, taker.piece_time) *
+                            (1 << min(slot.times_given - 1, kMaxDoublings));
   return context_.runtime.now() - slot.given_at >= patience;
 }
 
@@ -182,19 +183,20 @@ bool TileScheduler::has_room_for(JobId job) const {
           room_in_pool(context_.budget.units / 4, bytes, jobs) > 0);
 }
 
-std::optional<Piece> TileScheduler::give(WorkerNumber taker, Rank bound) {
+std::optional<Piece> TileScheduler::give(Taker taker, Rank bound) {
   std::optional<Choice> choice = choose(taker, bound);
   if (!choice) return std::nullopt;
   if (choice->preference == Preference::kNewUnit)
-    choice->unit = open(next_units_.extract(unit_to_open(taker, choice->rank)).value(), taker);
+    choice->unit =
+        open(next_units_.extract(unit_to_open(taker.number, choice->rank)).value(), taker.number);
 
   Unit& unit = units_.at(choice->unit);
   Slot& slot = unit.slots[choice->slot];
   const WorkerNumber self = context_.cluster.number;
-  if (taker == self) {
+  if (taker.number == self) {
     slot.is_here = true;
   } else {
-    slot.borrower = taker;
+    slot.borrower = taker.number;
   }
   slot.given_at = context_.runtime.now();
   const uint32_t top = choice->slot * unit.rows_in_a_piece;
@@ -202,7 +204,7 @@ std::optional<Piece> TileScheduler::give(WorkerNumber taker, Rank bound) {
   const uint64_t paths =
       uint64_t{rows} * unit.sums->rect().width() * (unit.end - choice->unit.samples);
   JobCounters& tally = context_.job_counters[job_number(choice->unit.job)];
-  if (taker != self) tally.lent_paths += paths;
+  if (taker.number != self) tally.lent_paths += paths;
   if (slot.times_given++ > 0) tally.raced_paths += paths;
   return Piece{
       choice->unit.job, choice->unit.tile, choice->unit.samples, top, rows, unit.age, self};

@@ -36,6 +36,13 @@ class TileScheduler {
   // Throws BadInput.
   void receive(const pb::TracedPiece& traced);
 
+  // How long this worker's own pieces have lately been taking. A worker races only a piece that has
+  // been out well over that, because when rays wait for a congested or dead worker, all are slow.
+  Duration own_piece_time() const { return own_piece_time_; }
+  void note_oldest_own_piece(Duration age) {
+    own_piece_time_ = std::max(age, own_piece_time_ * 3 / 4);
+  }
+
   void describe(JobId job, pb::JobReport& report) const;
 
  private:
@@ -69,6 +76,10 @@ class TileScheduler {
   };
   // Within a pass, a taker keeps to tiles that nobody else is tracing for as long as there are any.
   enum class Preference { kItsOwnUnit, kNewUnit, kAnothersUnit, kRace };
+  struct Taker {
+    WorkerNumber number = kNoWorker;
+    Duration piece_time{};
+  };
   struct Choice {
     Rank rank;
     Preference preference = Preference::kRace;
@@ -76,12 +87,13 @@ class TileScheduler {
     uint32_t slot = 0;
   };
 
+  Taker own_home() const { return {context_.cluster.number, own_piece_time_}; }
   void plan_units(const LoadedJob& job);
   // Of the bound's job, in an earlier pass.
-  std::optional<Choice> choose(WorkerNumber taker, Rank bound) const;
-  bool is_overdue(const Slot& slot, WorkerNumber taker) const;
+  std::optional<Choice> choose(Taker taker, Rank bound) const;
+  bool is_overdue(const Slot& slot, Taker taker) const;
   bool has_room_for(JobId job) const;
-  std::optional<Piece> give(WorkerNumber taker, Rank bound);
+  std::optional<Piece> give(Taker taker, Rank bound);
   std::set<NextUnit>::const_iterator unit_to_open(WorkerNumber taker, Rank rank) const;
   TileStateName open(const NextUnit& next, WorkerNumber taker);
 
@@ -92,7 +104,8 @@ class TileScheduler {
   std::set<NextUnit> next_units_;                        // One for each unfinished tile.
   std::map<TileStateName, Unit> units_;                  // By the state that each adds to.
   std::map<JobId, std::map<uint32_t, uint32_t>> costs_;  // Of tiles, as they are reported.
-  Duration loan_time_;                                   // How long loans have lately been out.
+  Duration own_piece_time_{};
+  Duration loan_time_;  // How long loans have lately been out.
 };
 
 }  // namespace ferry

@@ -88,6 +88,7 @@ void WorkStealer::ask(const Lender& lender, uint32_t own_pass) {
   const bool is_familiar = familiar_.contains(view_of_job(lender.first), lender.second);
   borrow.set_share_left(scheduler_.share_left(lender.first) *
                         (is_familiar ? kBehindIfFamiliar : kBehindIfNew));
+  borrow.set_piece_milliseconds(static_cast<uint32_t>(scheduler_.own_piece_time() / 1ms));
   borrow.set_paths(kPathsPerThread * context_.options.threads);
   being_asked_.insert(lender);
   asked_at_ = context_.runtime.now();

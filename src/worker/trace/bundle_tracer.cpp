@@ -217,7 +217,8 @@ void BundleTracer::carry_on(Attempt attempt, const Landing& landing) {
   const PathRay& path = *landing.path;
   const Scatter& scatter = landing.scatter;
   const uint32_t held = path_credit(path.bounce, frame_->shot.bounces);
-  outbox_.add_credit(attempt, path.pixel, held - (scatter.shadow ? 1 : 0) - (scatter.next ? held - 2 : 0));
+  outbox_.add_credit(attempt, path.pixel,
+                     held - (scatter.shadow ? 1 : 0) - (scatter.next ? held - 2 : 0));
   outbox_.add_light(attempt, path.pixel, scatter.light);
   for (const Contribution& light : scatter.more_light)
     outbox_.add_light(attempt, path.pixel, light);

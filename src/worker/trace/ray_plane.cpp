@@ -84,9 +84,8 @@ void RayPlane::send(WorkerNumber to, const Run& run) {
 // for more urgent rays and for those that the home has deferred.
 void RayPlane::admit(const Run& rays) {
   const uint64_t pool = context_.budget.queued_rays();
-  static const double queue = knob("QUEUE", 1);
   const uint64_t long_queue =
-      min<uint64_t>(max<uint64_t>(queue * meter_.taken_in_a_period(), kShortQueueRays * context_.options.threads),
+      min(max(meter_.taken_in_a_period(), kShortQueueRays * context_.options.threads),
           pool / 2 / kTypicalRayBytes);
   const uint64_t queued = inbox_.rays_before(rays.ticket, context_.cluster.lineup);
   const uint64_t room = queued < long_queue ? (pool - min(pool, inbox_.memory())) / 2 : 0;
@@ -97,14 +96,14 @@ void RayPlane::admit(const Run& rays) {
   if (rest.empty()) return;
 
   if (router_.is_stalled(rays.ticket.home)) return router_.report_loss();
-  context_.job_counters[rays.ticket.job].returned_rays += RayRecord::measure(rest, rest.size()).rays;
+  context_.job_counters[rays.ticket.job].returned_rays +=
+      RayRecord::measure(rest, rest.size()).rays;
   send(rays.ticket.home, {rays.ticket, RunKind::kReturned, rest, context_.cluster.number});
 }
 
 size_t RayPlane::forward(WorkerNumber to, const Run& rays) {
-  static const double first = knob("FIRST", 1);
   const uint64_t inflow =
-      first * min(context_.budget.queued_rays(), kFirstInflowPerThread * context_.options.threads);
+      min(context_.budget.queued_rays(), kFirstInflowPerThread * context_.options.threads);
   RateLimit& limit = limit_for(rays.ticket, to);
   const uint64_t room = limit.room(context_.runtime.now(),
                                    inflow / max<size_t>(context_.cluster.live_workers.size(), 1));

@@ -70,7 +70,7 @@ class RayPlane {
   bool will_pump_later_ = false;
   Instant next_short_turn_;
   // By job and pass, and then by peer.
- std::map<std::pair<uint32_t, uint32_t>, std::vector<RateLimit>> limits_;
+  std::map<std::pair<uint32_t, uint32_t>, std::vector<RateLimit>> limits_;
   std::set<uint32_t> stray_jobs_;  // Had rays here, and were not in the plan, at the last look.
   Lifetime lifetime_;
 };

@@ -26,13 +26,15 @@ class LiveWorkers {
                           ++messages;
                           router.receive(batch);
                         },
-.on_broken = [this](const Address& peer) { router.on_broken(peer); },
-.carry = [this](const Address& to,
+                    .on_broken = [this](const Address& peer) { router.on_broken(peer); },
+                    .carry = [this](const Address& to,
                                     ByteView letter) { return router.add(to, letter); }}),
           cluster{.farm = 1, .number = number, .lineup = {1}},
           router(process, endpoint, cluster, {8 * kMegabyte, 1, most_in_a_mesh},
-                 [this](const Run& run) { bytes_from[run.ticket.home] += run.records.size();
- loss_reports += run.kind == RunKind::kSomethingLost ? 1 : 0; }) {}
+                 [this](const Run& run) {
+                   bytes_from[run.ticket.home] += run.records.size();
+                   loss_reports += run.kind == RunKind::kSomethingLost ? 1 : 0;
+                 }) {}
 
     Process process;
     SimulatedTransport transport;
