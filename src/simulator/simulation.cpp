@@ -223,6 +223,7 @@ class Simulation {
     sightings_.note(Sighting::kReplica, job->counters().replica_bytes() > 0);
     sightings_.note(Sighting::kFetchedPage, job->counters().texture_bytes() > 0);
     sightings_.note(Sighting::kRetry, job->counters().retried_paths() > 0);
+    sightings_.note(Sighting::kReturn, job->counters().returned_rays() > 0);
     sightings_.note(Sighting::kShedding, job->counters().shed_paths() > 0);
     sightings_.note(Sighting::kLoan, job->counters().lent_paths() > 0);
     sightings_.note(Sighting::kRace, job->counters().raced_paths() > 0);

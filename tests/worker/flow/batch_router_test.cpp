@@ -26,11 +26,15 @@ class LiveWorkers {
                           ++messages;
                           router.receive(batch);
                         },
+                    .on_broken = [this](const Address& peer) { router.on_broken(peer); },
                     .carry = [this](const Address& to,
                                     ByteView letter) { return router.add(to, letter); }}),
-          cluster{.farm = 1, .number = number},
+          cluster{.farm = 1, .number = number, .lineup = {1}},
           router(process, endpoint, cluster, {8 * kMegabyte, 1, most_in_a_mesh},
-                 [this](const Run& run) { bytes_from[run.ticket.home] += run.records.size(); }) {}
+                 [this](const Run& run) {
+                   bytes_from[run.ticket.home] += run.records.size();
+                   loss_reports += run.kind == RunKind::kSomethingLost ? 1 : 0;
+                 }) {}
 
     Process process;
     SimulatedTransport transport;
@@ -39,6 +43,7 @@ class LiveWorkers {
     BatchRouter router;
     std::map<WorkerNumber, size_t> bytes_from;
     size_t messages = 0;
+    int loss_reports = 0;
   };
 
   LiveWorkers(WorkerNumber size, size_t most_in_a_mesh) {
@@ -69,6 +74,7 @@ class LiveWorkers {
       pass(2ms);
     }
   }
+  Network& network() { return network_; }
   void set_latency(Duration latency) { network_.latency = latency; }
   void lose(WorkerNumber lost) {
     network_.powered_off.insert(std::to_string(lost));
@@ -144,15 +150,44 @@ TEST(BatchRouter, SendsLessOftenWhileRoundTripsAreLongEvenIfAllAreIdle) {
   EXPECT_GT(messages_a_second(100us), 600);
 }
 
-TEST(BatchRouter, AnIdleWorkerWithSlackKeepsItsBatchesLarge) {
-  LiveWorkers live_workers(2, kMesh);
-  live_workers.nodes[0].router.set_slack(200ms);
-  for (int round = 0; round < 100; ++round) {
-    live_workers.send(0, 1, 50);
-    live_workers.pass(10ms);
-  }
-  EXPECT_LE(live_workers.nodes[0].router.messages_sent(), 6);
-  EXPECT_GE(live_workers.nodes[1].bytes_from[0], 70 * 50);
+TEST(BatchRouter, EveryHomeHearsOfABrokenLink) {
+  LiveWorkers live_workers(9, kGrid);
+  live_workers.network().resetting = {"0"};
+  live_workers.send(0, 4, 50);
+  live_workers.pass(50ms);
+  live_workers.network().resetting.clear();
+  live_workers.pass(1s);
+  EXPECT_EQ(live_workers.nodes[4].bytes_from[0], 0);
+  for (const LiveWorkers::Node& node : live_workers.nodes) EXPECT_EQ(node.loss_reports, 1);
+}
+
+TEST(BatchRouter, AHomeHearsOfWhatAStalledRelayDrops) {
+  LiveWorkers live_workers(9, kGrid);
+  live_workers.network().cuts[0] = {{"1"}, {"4"}};
+  live_workers.nodes[1].transport.send("4", Bytes(20 * kMegabyte));
+  live_workers.send(0, 4, 50);
+  live_workers.pass(1s);
+  EXPECT_EQ(live_workers.nodes[0].loss_reports, 1);
+}
+
+TEST(BatchRouter, AHomeHearsOfRaysForAWorkerThatIsGone) {
+  LiveWorkers live_workers(9, kGrid);
+  live_workers.lose(4);
+  live_workers.send(0, 4, 50);
+  live_workers.pass(1s);
+  EXPECT_EQ(live_workers.nodes[8].loss_reports, 1);
+}
+
+TEST(BatchRouter, ACallThatWasLostFailsLongBeforeItsTimeout) {
+  LiveWorkers live_workers(9, kGrid);
+  std::string error;
+  live_workers.network().resetting = {"1"};
+  live_workers.nodes[0].endpoint.call_in_batch(
+      "4", {}, 1h, [&](const pb::Response& reply) { error = reply.error(); });
+  live_workers.pass(50ms);
+  live_workers.network().resetting.clear();
+  live_workers.pass(2s);
+  EXPECT_NE(error, "");
 }
 
 TEST(BatchRouter, AHeavyParcelSkipsItsRelay) {
