@@ -5,6 +5,7 @@
 #include "worker/bake/part_maker.h"
 #include "worker/known_jobs.h"
 #include "worker/leader_link.h"
+#include "worker/status/disk_health.h"
 #include "worker/status/health.h"
 #include "worker/status/process_metrics.h"
 #include "worker/storage/blob_gc_agent.h"
@@ -36,6 +37,7 @@ class Worker::Parts {
         link_(context_, {[this](const pb::Plan& plan) { apply(plan); },
                          [this](pb::Heartbeat& heartbeat) {
                            charge_jobs();
+                           disk_health_.describe(heartbeat);
                            health_.describe(heartbeat);
                            rays_.replicators().describe(heartbeat);
                            metrics_.describe(heartbeat);
@@ -55,7 +57,8 @@ class Worker::Parts {
         bakes_(context_, disk, loader_),
         scrubber_(context_, loader_),
         gc_agent_(context_, blob_sync_),
-        health_(context_, disk, keeper_.store(), rays_.meter()) {
+        disk_health_(context_, disk, keeper_.store()),
+        health_(context_, rays_.meter()) {
     for (const JobId job : keeper_.store().jobs()) jobs_.add_stored(job);
     lifetime_.every(runtime, 1s, [this] {
       for (const JobId job : loader_.planned()) link_.touch_job(job);
@@ -276,6 +279,7 @@ class Worker::Parts {
   BakeService bakes_;
   Scrubber scrubber_;
   BlobGcAgent gc_agent_;
+  DiskHealth disk_health_;
   Health health_;
   ProcessMetrics metrics_{context_};
 
