@@ -36,8 +36,8 @@ class Worker::Parts {
                 [this](const Run& run) { rays_.receive(run); }),
         link_(context_, {[this](const pb::Plan& plan) { apply(plan); },
                          [this](pb::Heartbeat& heartbeat) {
-                           charge_jobs();
                            disk_health_.describe(heartbeat);
+                           charge_jobs();
                            health_.describe(heartbeat);
                            rays_.replicators().describe(heartbeat);
                            metrics_.describe(heartbeat);
