@@ -14,7 +14,7 @@ Coordinator::Coordinator(CoordinatorOptions options, Runtime& runtime, Transport
   };
   on_wire.on_notice = [this](const pb::Envelope& notice) {
     if (!notice.has_heartbeat()) return;
-    if (!leader_) return election_->hear_orphan(notice.from());
+    if (!leader_) return election_->hear_orphan(notice.from(), 1ms * notice.heartbeat().unled_ms());
     notice.heartbeat().term() > election_->term()
         ? election_->resign()
         : leader_->hear(notice.from(), notice.heartbeat());
@@ -31,7 +31,8 @@ Coordinator::Coordinator(CoordinatorOptions options, Runtime& runtime, Transport
     while (!unanswered_.empty())
       turn_away(unanswered_.begin()->first, "this coordinator no longer leads");
   };
-  election_ = std::make_unique<Election>(options_, runtime, metadata, std::move(on_vote));
+  election_ =
+      std::make_unique<Election>(options_, runtime, metadata, transport, std::move(on_vote));
 }
 
 Coordinator::~Coordinator() = default;

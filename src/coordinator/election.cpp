@@ -9,9 +9,11 @@ namespace {
 const std::string kLeaderKey = "/ferry/leader";
 const std::string kDataPrefix = "/ferry/data/";
 
-constexpr Duration kTick = 200ms;
+constexpr Duration kTick = 100ms;
 constexpr Duration kBeatPeriod = 350ms;
-constexpr Duration kTakeoverSilence = 3s;
+constexpr Duration kProbeAfter = 800ms;
+// For a leader whose process is still there.
+constexpr Duration kTakeoverSilence = 5s;
 // Longer than etcd takes to replace a leader of its own.
 constexpr Duration kResignationSilence = 5s;
 constexpr Duration kOrphanTime = 5s;
@@ -35,8 +37,12 @@ std::string position(uint64_t term, uint64_t sequence) {
 }  // namespace
 
 Election::Election(const CoordinatorOptions& options, Runtime& runtime, Metadata& metadata,
-                   Handlers handlers)
-    : options_(options), runtime_(runtime), metadata_(metadata), handlers_(std::move(handlers)) {
+                   Transport& transport, Handlers handlers)
+    : options_(options),
+      runtime_(runtime),
+      metadata_(metadata),
+      transport_(transport),
+      handlers_(std::move(handlers)) {
   lifetime_.every(runtime, kTick, [this] { tick(); });
   runtime.after({}, [this] { tick(); });
 }
@@ -50,6 +56,7 @@ void Election::tick() {
   std::erase_if(orphans_, [&](const auto& entry) {
     return runtime_.now() - entry.second.last_heard > kOrphanSilence;
   });
+  probe_leader();
   if (in_flight_) return;
   if (term_ != 0) {
     if (runtime_.now() - last_write_ >= kBeatPeriod) confirm([] {});
@@ -73,6 +80,15 @@ void Election::tick() {
                      });
 }
 
+// It goes on while a read of the key waits, since etcd may have lost a member with the leader.
+void Election::probe_leader() {
+  if (term_ != 0 || !seen_ || seen_->empty() || runtime_.now() < probe_at_) return;
+  probe_at_ = runtime_.now() + kProbeAfter;
+  transport_.probe(Mark(*seen_).address, lifetime_.guard([this, probed = seen_](bool is_there) {
+    if (seen_ == probed) leader_is_gone_ = !is_there;
+  }));
+}
+
 void Election::observe(const std::optional<std::string>& held) {
   if (!held) return claim(held);
   // This coordinator's own former life, or its own claim whose answer was lost, need not be waited
@@ -80,11 +96,16 @@ void Election::observe(const std::optional<std::string>& held) {
   const bool own = *held == last_claim_ ||
                    (!seen_ && held->ends_with(fmt::format(" {} {}", options_.name, options_.url)));
   if (Mark(*held).term != Mark(seen_.value_or("")).term) orphans_.clear();
-  if (std::exchange(seen_, held) != held) seen_since_ = runtime_.now();
+  if (seen_ != held) {
+    seen_ = held;
+    seen_since_ = runtime_.now();
+    probe_at_ = seen_since_ + kProbeAfter;
+    leader_is_gone_ = false;
+  }
   leader_url_ = held->substr(held->rfind(' ') + 1);
   note_leader(Mark(*held).address);
   const bool silent = runtime_.now() - seen_since_ >= kTakeoverSilence;
-  if (own || silent || has_many_orphans(Mark(*held).workers)) claim(held);
+  if (own || leader_is_gone_ || silent || has_many_orphans(Mark(*held).workers)) claim(held);
 }
 
 void Election::note_leader(const Address& address) {
@@ -93,9 +114,12 @@ void Election::note_leader(const Address& address) {
   options_.on_leader(address);
 }
 
-void Election::hear_orphan(const Address& worker) {
+// A busy leader may answer so slowly that its workers keep calling, but it does answer.
+void Election::hear_orphan(const Address& worker, Duration unled) {
   const Instant now = runtime_.now();
-  orphans_.try_emplace(worker, Orphan{now}).first->second.last_heard = now;
+  Orphan& orphan = orphans_.try_emplace(worker, Orphan{now}).first->second;
+  orphan.since = std::max(orphan.since, now - unled);
+  orphan.last_heard = now;
 }
 
 // The leader may count workers that cannot hear it, so half of its number is enough.

@@ -15,6 +15,9 @@ namespace ferry {
 // delayed write after a later one, which makes it safe to repeat a write whose outcome is unknown.
 // Timing decides only how soon a takeover happens.
 //
+// A leader whose key stands still is probed. If its process is gone it is replaced at once. If it
+// is there it may only be busy, and has several seconds more before it is taken to be wedged.
+//
 // A leader is no use without both etcd and the workers. One that cannot reach etcd resigns, and one
 // that many workers cannot reach is replaced by a standby that they can.
 class Election {
@@ -28,7 +31,7 @@ class Election {
   };
 
   Election(const CoordinatorOptions& options, Runtime& runtime, Metadata& metadata,
-           Handlers handlers);
+           Transport& transport, Handlers handlers);
 
   uint64_t term() const { return term_; }  // Zero unless this one leads.
   const std::string& leader_url() const { return leader_url_; }
@@ -43,8 +46,8 @@ class Election {
 
   // For the leader to tell the standbys how many workers it has.
   void set_workers(size_t workers) { workers_ = workers; }
-  // For a standby: a worker calls on it only while no leader answers.
-  void hear_orphan(const Address& worker);
+  // For a standby: a worker calls on it only while no leader answers, which has been for `unled`.
+  void hear_orphan(const Address& worker, Duration unled);
 
  private:
   struct Pending {
@@ -58,6 +61,7 @@ class Election {
   };
 
   void tick();
+  void probe_leader();
   void observe(const std::optional<std::string>& held);
   bool has_many_orphans(size_t workers_led) const;
   void note_leader(const Address& address);
@@ -69,11 +73,14 @@ class Election {
   const CoordinatorOptions& options_;
   Runtime& runtime_;
   Metadata& metadata_;
+  Transport& transport_;
   Handlers handlers_;
   bool in_flight_ = false;
 
   std::optional<std::string> seen_;
-  Instant seen_since_;
+  Instant seen_since_;  // Not counting time in which etcd did not answer.
+  Instant probe_at_;
+  bool leader_is_gone_ = false;  // By a probe since the key last changed.
   std::string last_claim_;
   std::string leader_url_;
   Address leader_address_;

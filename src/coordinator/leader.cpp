@@ -7,6 +7,7 @@ constexpr Duration kTick = 20ms;
 constexpr Duration kSearchPeriod = 2s;
 constexpr Duration kSettlingTime = 3s;
 constexpr uint32_t kMaxForgottenJobs = 1 << 20;
+constexpr size_t kPlansAtOnce = 128;
 constexpr uint64_t kMaxPlanBacklog = 16 * kMegabyte;
 
 // A farm takes this program's kernel only while no job is unfinished, so no image mixes two.
@@ -135,31 +136,59 @@ bool Leader::settle() {
   bool all_reported = true;
   for (const auto& entry : membership_.known()) {
     const Membership::Member& member = membership_[entry.second];
-    all_reported = all_reported && member.up && member.reported > 0;
+    all_reported = all_reported && ((member.up && member.reported > 0) || member.is_gone);
   }
-  return farm_recorded_ && (all_reported || context_.runtime.now() - elected_at_ >= kSettlingTime);
+  const bool is_surveyed = library_.survey();
+  return farm_recorded_ && is_surveyed &&
+         (all_reported || context_.runtime.now() - elected_at_ >= kSettlingTime);
 }
 
 void Leader::tick() {
   membership_.review();
   context_.election.set_workers(membership_.count_heard());
-  if (std::exchange(membership_revision_, membership_.revision()) != membership_.revision())
-    hang_up_on_the_lost();
-  settled_ = settled_ || settle();
-  if (!settled_) return;
+  bool has_shrunk = false;
+  if (membership_revision_ != membership_.revision()) has_shrunk = hang_up_on_the_lost();
+  membership_revision_ = membership_.revision();
+  if (!settled_) {
+    // The first plan must have the jobs that are being traced, or the workers would stop them.
+    if (!settle()) return;
+    settled_ = true;
+    library_.review();
+    return review_work();
+  }
 
+  // When a worker dies, the others must know at once where its rays are to go. So the new servers
+  // are sent before anything else is looked at, and the rest waits until the sockets have had a
+  // turn.
   library_.review();
+  if (has_shrunk) send_urgent_plans();
+  context_.runtime.after({}, lifetime_.guard([this] { review_work(); }));
+}
+
+void Leader::review_work() {
   blob_gc_.review();
   board_.review(builder_.wants_the_farm());
   builder_.review(board_.is_idle());
   drainer_.review();
-  for (const WorkerNumber worker : membership_.up()) {
-    if (membership_[worker].sent < context_.urgent_revision) send_plan(membership_[worker]);
-  }
+  send_urgent_plans();
 }
 
-void Leader::hang_up_on_the_lost() {
-  std::erase_if(in_touch_, [&](const auto& entry) {
+// Each callback sends to a bounded number of workers, and leaves the rest to the next.
+void Leader::send_urgent_plans(size_t first) {
+  const std::vector<WorkerNumber>& up = membership_.up();
+  size_t next = first;
+  for (size_t sent = 0; next < up.size() && sent < kPlansAtOnce; ++next) {
+    if (membership_[up[next]].sent >= context_.urgent_revision) continue;
+    send_plan(membership_[up[next]]);
+    ++sent;
+  }
+  if (next < up.size())
+    context_.runtime.after({}, lifetime_.guard([this, next] { send_urgent_plans(next); }));
+}
+
+// True if there were any.
+bool Leader::hang_up_on_the_lost() {
+  const size_t lost_count = std::erase_if(in_touch_, [&](const auto& entry) {
     const bool lost = !membership_.is_up(entry.first) ||
                       membership_[entry.first].record.session() != entry.second.second;
     if (lost) context_.endpoint.hang_up(entry.second.first);
@@ -169,6 +198,7 @@ void Leader::hang_up_on_the_lost() {
     in_touch_[worker] = {membership_[worker].record.address(),
                          membership_[worker].record.session()};
   }
+  return lost_count > 0;
 }
 
 void Leader::send_plan(Membership::Member& member) {

@@ -24,7 +24,9 @@ class Leader {
   void forget_worker(WorkerNumber worker);
   bool settle();
   void tick();
-  void hang_up_on_the_lost();
+  void review_work();
+  bool hang_up_on_the_lost();
+  void send_urgent_plans(size_t first = 0);
   void send_plan(Membership::Member& member);
 
   LeaderContext context_;

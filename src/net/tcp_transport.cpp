@@ -5,6 +5,7 @@
 #include "base/system/resources.h"
 #include "net/dialler.h"
 #include "net/listener.h"
+#include "net/port_prober.h"
 
 namespace ferry {
 namespace {
@@ -32,6 +33,7 @@ TcpTransport::TcpTransport(AsioRuntime& runtime, const HostPort& bind_to,
       address_(HostPort{advertised_host, listener_->port()}.text()) {
   if (options.key) handshake_.emplace(*options.key, address_, options.aliases);
   dialler_ = std::make_unique<Dialler>(runtime, buffer_bytes(options.socket_bytes), handshake_);
+  prober_ = std::make_unique<PortProber>(runtime);
   raise_open_file_limit();
 }
 
@@ -48,6 +50,10 @@ void TcpTransport::send(const Address& to, Bytes message) {
 }
 
 void TcpTransport::disconnect(const Address& to) { dialler_->disconnect(to); }
+
+void TcpTransport::probe(const Address& to, std::function<void(bool)> done) {
+  prober_->probe(to, std::move(done));
+}
 
 size_t TcpTransport::backlog() const { return dialler_->backlog(); }
 

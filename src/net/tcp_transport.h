@@ -9,6 +9,7 @@ namespace ferry {
 
 class Dialler;
 class Listener;
+class PortProber;
 
 struct LinkOptions {
   // The kernel's buffers for 128 connections each way take this at most, and that only if all are
@@ -33,6 +34,7 @@ class TcpTransport final : public Transport {
   void listen(Handlers handlers) override;
   void send(const Address& to, Bytes message) override;
   void disconnect(const Address& to) override;
+  void probe(const Address& to, std::function<void(bool)> done) override;
   size_t backlog() const override;
   size_t backlog(const Address& to) const override;
 
@@ -41,6 +43,7 @@ class TcpTransport final : public Transport {
   Address address_;
   std::optional<Handshake> handshake_;
   std::unique_ptr<Dialler> dialler_;
+  std::unique_ptr<PortProber> prober_;
 };
 
 }  // namespace ferry

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <chrono>
 #include <functional>
 #include <string>
 
@@ -16,6 +17,7 @@ using Address = std::string;  // "host:port"
 class Transport {
  public:
   static constexpr size_t kMaxMessageBytes = 32 * kMegabyte;
+  static constexpr std::chrono::milliseconds kProbeTime{600};
 
   struct Handlers {
     std::function<void(ByteView message)> on_message;
@@ -33,6 +35,11 @@ class Transport {
   virtual void send(const Address& to, Bytes message) = 0;
   // Drops whatever waits to go there, without calling on_broken.
   virtual void disconnect(const Address& to) = 0;
+
+  // Finds out within `kProbeTime` whether a process still has that port open. The peer's kernel
+  // answers, so a process that is busy or paused is there, and one that was killed or whose machine
+  // is off or cut off is not. It sends no message.
+  virtual void probe(const Address& to, std::function<void(bool is_there)> done) = 0;
 
   // Bytes that were sent and still take up this node's memory.
   virtual size_t backlog() const = 0;

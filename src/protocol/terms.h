@@ -38,6 +38,12 @@ inline TileGrid film_tiles(const Shot& shot) { return {shot.window(), kTileSide}
 // A disk whose calls are all answered sooner than this is never taken for hung.
 inline constexpr std::chrono::seconds kLeastDiskTimeout{8};
 
+// The least time between a worker's heartbeats, unless it has finished something that an artist
+// waits for. News travels at once on a small farm. On a big one the leader gets 2,000 a second.
+constexpr std::chrono::milliseconds heartbeat_spacing(size_t workers) {
+  return std::chrono::milliseconds(min<size_t>(400, 20 + workers / 2));
+}
+
 // Forwarding a ray costs about as much as copying this many bytes of a region.
 inline constexpr uint64_t kRentBytes = 256;
 // How often a worker says where it has been sending rays, and the leader acts on it.

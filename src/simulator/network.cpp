@@ -180,6 +180,14 @@ void SimulatedTransport::disconnect(const Address& to) {
   if (const auto link = links_.extract(to)) link.mapped()->abandon();
 }
 
+void SimulatedTransport::probe(const Address& to, std::function<void(bool)> done) {
+  const bool is_answered = network_.is_open(address_, to) &&
+                           !(network_.loss > 0 && timeline_.random().chance(network_.loss / 16));
+  const bool is_there = is_answered && network_.listeners.contains(to);
+  process_.post(is_answered ? 2 * network_.latency : Duration(kProbeTime),
+                [is_there, done = std::move(done)] { done(is_there); });
+}
+
 size_t SimulatedTransport::backlog(const Address& to) const {
   const auto link = links_.find(to);
   return link == links_.end() ? 0 : link->second->backlog();

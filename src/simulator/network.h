@@ -48,6 +48,7 @@ class SimulatedTransport final : public Transport {
   void listen(Handlers handlers) override;
   void send(const Address& to, Bytes message) override;
   void disconnect(const Address& to) override;
+  void probe(const Address& to, std::function<void(bool)> done) override;
   size_t backlog() const override { return backlog_; }
   size_t backlog(const Address& to) const override;
 

@@ -74,7 +74,7 @@ void Process::start_work(Pool pool) {
 
   const Duration typical = computes ? hardware_.compute_time : hardware_.disk_time;
   const Duration length = timeline_.spread(typical / 4, typical * 4) * hardware_.slowness;
-  if (computes) computed_ += length;
+  if (computes) computed_ += length / hardware_.slowness;
   Task finish = [this, &threads, pool, done = std::move(task.done)] {
     --threads.busy;
     start_work(pool);

@@ -230,6 +230,15 @@ uint32_t TileStore::highest(uint64_t job, uint32_t tile) const {
   return last.job == job && last.tile == tile ? last.samples : 0;
 }
 
+uint32_t TileStore::highest_synced(uint64_t job, uint32_t tile) const {
+  uint32_t samples = 0;
+  for (auto i = entries_.lower_bound({job, tile});
+       i != entries_.end() && i->first.job == job && i->first.tile == tile; ++i) {
+    if (!i->second.unsynced) samples = i->first.samples;
+  }
+  return samples;
+}
+
 std::vector<TileStateName> TileStore::synced(uint64_t job) const {
   std::vector<TileStateName> names;
   for (auto i = entries_.lower_bound({job}); i != entries_.end() && i->first.job == job; ++i) {

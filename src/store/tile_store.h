@@ -33,6 +33,7 @@ class TileStore {
   }
   // Zero if it has none.
   uint32_t highest(uint64_t job, uint32_t tile) const;
+  uint32_t highest_synced(uint64_t job, uint32_t tile) const;
   std::vector<TileStateName> synced(uint64_t job) const;
   std::vector<uint64_t> jobs() const;
 

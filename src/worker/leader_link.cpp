@@ -70,16 +70,18 @@ void LeaderLink::say_goodbye(std::function<void()> on_heard) {
   beat();
 }
 
-// News travels at once on a small farm. On a big one, the leader gets 2,000 heartbeats a second.
 void LeaderLink::beat_soon() {
-  if (std::exchange(beat_due_, true)) return;
-  const Duration spacing =
-      std::min<Duration>(kBeatPeriod, 20ms + 500us * context_.cluster.live_workers.size());
-  context_.runtime.after(std::max(Duration{}, last_beat_ + spacing - context_.runtime.now()),
-                         [this] {
-                           beat_due_ = false;
-                           beat();
-                         });
+  beat_by(last_beat_ + heartbeat_spacing(context_.cluster.live_workers.size()));
+}
+
+void LeaderLink::beat_now() { beat_by(last_beat_ + heartbeat_spacing(0)); }
+
+void LeaderLink::beat_by(Instant time) {
+  if (time >= beat_due_) return;
+  beat_due_ = time;
+  context_.runtime.after(std::max(Duration{}, time - context_.runtime.now()), [this, time] {
+    if (beat_due_ == time) beat();
+  });
 }
 
 void LeaderLink::add_reports(pb::Heartbeat& heartbeat) {
@@ -100,6 +102,7 @@ void LeaderLink::add_reports(pb::Heartbeat& heartbeat) {
 }
 
 void LeaderLink::beat() {
+  beat_due_ = Instant::max();
   const WorkerOptions& options = context_.options;
   pb::Envelope envelope;
   pb::Heartbeat& heartbeat = *envelope.mutable_heartbeat();
@@ -120,6 +123,7 @@ void LeaderLink::beat() {
   last_beat_ = context_.runtime.now();
   const bool led = last_beat_ - last_plan_ < kLeaderSilence;
   heartbeat.set_hears_leader(led);
+  heartbeat.set_unled_ms(static_cast<uint32_t>(std::min<Duration>(last_beat_ - last_plan_, 1h) / 1ms));
   for (const Address& to : led ? std::vector{context_.cluster.leader} : options.coordinators) {
     if (context_.endpoint.transport().backlog(to) < kMaxBacklog)
       context_.endpoint.notify(to, envelope);

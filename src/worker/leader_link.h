@@ -30,6 +30,8 @@ class LeaderLink {
   // The report has changed, and should go soon.
   void touch_scene(const std::string& scene);
   void touch_job(JobId job);
+  // Sends the reports that have changed without the wait that a big farm otherwise has.
+  void beat_now();
   // The leader has not had this report, and need not have it soon.
   void defer_job(JobId job) { deferred_.insert(job); }
   bool is_deferred(JobId job) const { return deferred_.contains(job); }
@@ -42,6 +44,7 @@ class LeaderLink {
 
  private:
   void beat_soon();
+  void beat_by(Instant time);
   void beat();
   void add_reports(pb::Heartbeat& heartbeat);
 
@@ -58,7 +61,7 @@ class LeaderLink {
   uint64_t last_page_ = 0;  // The sequence number at which the last page of those ended.
   Instant last_beat_;
   Instant last_plan_;
-  bool beat_due_ = false;
+  Instant beat_due_ = Instant::max();
   std::function<void()> on_farewell_;  // Once it has said goodbye.
   Lifetime lifetime_;
 };

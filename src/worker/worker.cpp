@@ -121,6 +121,7 @@ class Worker::Parts {
       link_.touch_scene(scene.index().id());
       loader_.apply(scene);
     }
+    for (const pb::ServerChanges& changes : plan.servers()) loader_.apply(changes);
     for (const pb::JobPlan& job : plan.jobs()) {
       jobs_.add_planned(job.job());
       if (link_.is_deferred(job.job())) link_.touch_job(job.job());
@@ -209,6 +210,7 @@ class Worker::Parts {
     // A file that could not be read at the start may bring back a job that is not known yet.
     if (keeper_.store().has_job(job)) jobs_.add_stored(job);
     link_.touch_job(job);
+    if (keeper_.has_reached_a_goal(job)) link_.beat_now();
     rays_.on_film_change();
   }
 

@@ -28,14 +28,19 @@ struct Candidate {
       : options{name, "http://" + name},
         process(world.timeline, world.hardware, 0, [](const std::string&) {}),
         metadata(world.timeline, world.network, world.etcd, process, name),
-        election(options, process, metadata,
-                 {[this](const Election::Entries& read) { entries = read; }, [] {}}) {}
+        transport(world.timeline, world.network, process, name),
+        election(options, process, metadata, transport,
+                 {[this](const Election::Entries& read) { entries = read; }, [] {}}) {
+    options.address = name;
+    transport.listen({[](ByteView) {}, [](const Address&) {}});
+  }
 
   bool leads() const { return election.term() != 0; }
 
   CoordinatorOptions options;
   simulator::Process process;
   simulator::SimulatedMetadata metadata;
+  simulator::SimulatedTransport transport;
   Election::Entries entries;  // As they were when it was last elected.
   Election election;
 };
@@ -89,9 +94,7 @@ class TestMembership {
  private:
   World world_;
   Candidate leader_{world_, "leader"};
-  simulator::SimulatedTransport transport_{world_.timeline, world_.network, leader_.process,
-                                           "leader"};
-  Endpoint endpoint_{leader_.process, transport_, {}};
+  Endpoint endpoint_{leader_.process, leader_.transport, {}};
   LeaderContext context_{leader_.options, leader_.process, endpoint_, leader_.election};
   Membership membership_{context_, {}, [](WorkerNumber) {}};
   std::map<WorkerNumber, pb::Heartbeat> heartbeats_;

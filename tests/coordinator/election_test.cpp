@@ -20,7 +20,7 @@ class ElectionTest : public ::testing::Test, public World {
 
   void call_on_standby(int workers, Duration duration) {
     for (; duration > Duration{}; duration -= 400ms) {
-      for (int i = 0; i < workers; ++i) standby->election.hear_orphan(std::to_string(i));
+      for (int i = 0; i < workers; ++i) standby->election.hear_orphan(std::to_string(i), 1h);
       run_for(400ms);
     }
   }
@@ -36,11 +36,35 @@ TEST_F(ElectionTest, ALiveLeaderKeepsItsTerm) {
   EXPECT_EQ(standby->election.leader_url(), "http://leader");
 }
 
+TEST_F(ElectionTest, ALeaderThatIsOnlyBusyKeepsItsTerm) {
+  for (int stall = 0; stall < 5; ++stall) {
+    leader.process.pause();
+    run_for(4s);
+    leader.process.resume();
+    run_for(200ms);
+  }
+  EXPECT_EQ(leader.election.term(), 1);
+  EXPECT_FALSE(standby->leads());
+}
+
+TEST_F(ElectionTest, ALeaderWhoseMachineLosesPowerIsReplacedWithinTwoSeconds) {
+  leader.process.pause();
+  network.powered_off.insert("leader");
+  run_for(2s);
+  EXPECT_TRUE(standby->leads());
+}
+
+TEST_F(ElectionTest, AStandbyThatCannotReachAWorkingLeaderLeavesItAlone) {
+  cut("standby", "leader");
+  run_for(20s);
+  EXPECT_EQ(leader.election.term(), 1);
+}
+
 TEST_F(ElectionTest, ALeaderThatWakesDeposedCanNeitherWriteNorConfirm) {
   leader.election.write({{"key", "first"}}, [] {});
   run_for(100ms);
   leader.process.pause();
-  run_for(5s);
+  run_for(6s);
   ASSERT_TRUE(standby->leads());
   EXPECT_EQ(standby->entries.at("key"), "first");
 

@@ -67,6 +67,24 @@ class TcpTransportTest : public ::testing::Test {
   Node sender{runtime};
 };
 
+TEST_F(TcpTransportTest, AProbeFindsAProcessThatIsBusyButNotOneThatIsGone) {
+  const auto is_there = [&](const Address& to) {
+    std::optional<bool> answer;
+    sender.transport.probe(to, [&](bool found) { answer = found; });
+    EXPECT_TRUE(run_until(runtime, [&] { return answer.has_value(); }));
+    return answer.value_or(false);
+  };
+  std::optional<Node> busy(std::in_place, runtime);  // It never accepts a connection.
+  const Address address = busy->address();
+  EXPECT_TRUE(is_there(address));
+  busy.reset();
+  EXPECT_FALSE(is_there(address));
+
+  asio::ip::tcp::acceptor off(runtime.loop(), {asio::ip::address_v4::loopback(), 0});
+  deafen(File({}, dup(off.native_handle())));
+  EXPECT_FALSE(is_there(fmt::format("127.0.0.1:{}", off.local_endpoint().port())));
+}
+
 TEST_F(TcpTransportTest, QuietlyClosesUnusedLinksBeyondThoseThatItKeeps) {
   const auto open_files = [] {
     return static_cast<size_t>(

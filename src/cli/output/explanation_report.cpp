@@ -218,9 +218,10 @@ std::string report_explanation(const pb::JobInfo& job, const pb::Explanation& ex
   std::string text = fmt::format("Job {} is {}{}{}. ", job.job(), state_name(job.state()),
                                  job.reason().empty() ? "" : ": ", job.reason());
   if (explanation.workers().empty()) {
-    return text + (job.state() == pb::JobInfo::DONE
-                       ? "Its workers no longer have its figures, as after a restart.\n"
-                       : "No worker has told of any work on it.\n");
+    return text +
+           (job.progress() > 0 && job.ended_at() > 0
+                ? "Its workers no longer have its figures, as after a restart or many newer jobs.\n"
+                : "No worker has told of any work on it.\n");
   }
 
   const pb::TimeSpent::Working& working = explanation.time().working();

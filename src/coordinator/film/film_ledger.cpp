@@ -21,14 +21,17 @@ FilmLedger::FilmLedger(const Membership& membership, const TileGrid& grid, uint3
 void FilmLedger::hear(WorkerNumber worker, const pb::JobReport& report) {
   if (worker >= reports_.size()) reports_.resize(worker + 1);
   std::vector<uint32_t>& reported = reports_[worker];
-  for (const uint32_t tile : reported)
+  for (const uint32_t tile : reported) {
+    final_states_ -= std::ranges::count(tiles_[tile].copies, Copy{worker, samples_});
     std::erase_if(tiles_[tile].copies, [&](const Copy& copy) { return copy.worker == worker; });
+  }
   states_ -= reported.size();
   reported.clear();
   for (int i = 0; i < min(report.tiles_size(), report.samples_size()); ++i) {
     if (report.tiles(i) >= tiles_.size() || report.samples(i) > samples_) continue;
     tiles_[report.tiles(i)].copies.push_back({worker, report.samples(i)});
     reported.push_back(report.tiles(i));
+    if (report.samples(i) == samples_) ++final_states_;
   }
   states_ += reported.size();
 }

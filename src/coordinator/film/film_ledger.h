@@ -31,6 +31,10 @@ class FilmLedger {
   const std::vector<uint32_t>& recorded() const { return recorded_; }
   // For each tile, the highest count that is synced on enough workers, or else the recorded one.
   std::vector<uint32_t> recordable() const;
+  // These two take no time. While they are false, `recordable` cannot give every tile a first
+  // sample, or its last.
+  bool may_have_a_preview() const { return states_ >= tiles_.size() * membership_.copies(); }
+  bool may_be_done() const { return final_states_ >= tiles_.size() * membership_.copies(); }
   void set_recorded(std::vector<uint32_t> counts);
 
   // The workers that are up and have the tile's recorded state.
@@ -110,6 +114,7 @@ class FilmLedger {
   double progress_ = 0;
   std::vector<std::vector<uint32_t>> reports_;  // By worker: the tiles that it has states of.
   size_t states_ = 0;
+  size_t final_states_ = 0;
   std::vector<Assignment> assignments_;  // By worker.
   uint64_t paths_left_ = 0;
   uint64_t pixels_without_a_sample_ = 0;

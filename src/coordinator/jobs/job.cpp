@@ -127,7 +127,10 @@ bool Job::review(const Job* refined) {
   if (has_ended() && !tracing_ && !membership_.all_have_reported_on(record_.number())) return false;
   const Instant now = context_.runtime.now();
   const bool has_news = review_keepers();
-  const bool publishes = has_news || (unpublished_ && now - last_published_ >= kPublishPeriod);
+  // No worker would hear of it more often than this.
+  const Duration period =
+      std::max<Duration>(kPublishPeriod, heartbeat_spacing(membership_.up().size()));
+  const bool publishes = has_news || (unpublished_ && now - last_published_ >= period);
   if (publishes) {
     // A repair can wait for the next heartbeat of the few workers that it concerns.
     const uint64_t revision = has_news && tracing_ ? context_.stamp_urgent() : context_.stamp();
@@ -138,7 +141,7 @@ bool Job::review(const Job* refined) {
     last_published_ = now;
   }
   notice_missing_blobs();
-  const bool records = unrecorded_ && !recording_;
+  const bool records = unrecorded_ && !recording_ && may_record();
   if (records) record_counts();
   return publishes || records;
 }
@@ -195,6 +198,16 @@ double Job::seconds_left() const {
 
 // The first preview and the last count are what an artist waits for, so they do not wait their
 // turn.
+bool Job::may_record() const {
+  return is_time_to_record() || film_->may_be_done() ||
+         (intended_.previewed_at() == 0 && film_->may_have_a_preview());
+}
+
+bool Job::is_time_to_record() const {
+  const Duration period = seconds_left() < kLastSeconds ? kLastRecordPeriod : kRecordPeriod;
+  return context_.runtime.now() - last_recorded_ >= period;
+}
+
 void Job::record_counts() {
   std::vector<uint32_t> counts = film_->recordable();
   unrecorded_ = counts != film_->recorded();
@@ -204,8 +217,7 @@ void Job::record_counts() {
   const uint32_t least = std::ranges::min(counts);
   const bool previewed = least > 0 && intended_.previewed_at() == 0;
   const bool done = least == shot_->samples;
-  const Duration period = seconds_left() < kLastSeconds ? kLastRecordPeriod : kRecordPeriod;
-  if (!previewed && !done && context_.runtime.now() - last_recorded_ < period) return;
+  if (!previewed && !done && !is_time_to_record()) return;
 
   if (previewed) intended_.set_previewed_at(context_.runtime.unix_seconds());
   if (done && !is_ending()) intend_ending(pb::JobRecord::DONE);

@@ -104,6 +104,8 @@ class Job {
   bool review_keepers();
   bool should_deal_again();
   double seconds_left() const;
+  bool may_record() const;
+  bool is_time_to_record() const;
   void record_counts();
   void intend_ending(pb::JobRecord::Ending ending);
   void save(std::optional<std::vector<uint32_t>> counts);

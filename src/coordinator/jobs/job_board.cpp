@@ -34,6 +34,7 @@ void JobBoard::put_on_board(const pb::JobRecord& record, const pb::CountsRecord&
 Job& JobBoard::find(uint32_t number) {
   if (const auto found = jobs_.find(number); found != jobs_.end()) {
     Job& job = found->second;
+    if (!job.is_open()) open_.make_room();
     open_.use(job);
     if (job.has_ended() && !membership_.all_have_reported_on(number) &&
         !job.film().lost_tiles().empty())

@@ -30,11 +30,12 @@ void JobList::note(JobId job, bool is_added) {
 
 void JobList::set_open(uint32_t number, bool is_open) {
   if (is_open) {
+    // Workers act only on a job's leaving the list, so this can wait for the next change.
     open_.insert(number);
   } else {
     open_.erase(number);
+    revision_ = context_.stamp();
   }
-  revision_ = context_.stamp();
 }
 
 void JobList::add_to_plan(uint64_t since, pb::Plan& plan) const {

@@ -6,6 +6,7 @@ namespace ferry {
 namespace {
 
 constexpr Duration kKeptOpenAfterUse = 5s;
+constexpr size_t kMaxFinishedJobsOpen = 128;
 constexpr size_t kMaxRepairs = 32;
 // A repair that cannot be done makes way for others after this long, and is tried again later.
 constexpr Duration kRepairTime = 20s;
@@ -22,6 +23,17 @@ constexpr size_t kViewsKept = 64;
 void OpenJobs::use(Job& job) {
   open(job);
   stays_[job.record().number()].last_used = context_.runtime.now();
+}
+
+void OpenJobs::make_room() {
+  std::vector<std::pair<Instant, Job*>> closable;
+  if (open_.size() < kMaxFinishedJobsOpen) return;
+  for (const auto& [number, job] : open_) {
+    if (job->can_close() && !job->needs_attention())
+      closable.emplace_back(stays_.at(number).last_used, job);
+  }
+  if (closable.size() < kMaxFinishedJobsOpen) return;
+  close(*std::ranges::min(closable, {}, [](const auto& entry) { return entry.first; }).second);
 }
 
 void OpenJobs::open(Job& job) {

@@ -21,6 +21,8 @@ class OpenJobs {
   const std::map<uint32_t, Job*>& jobs() const { return open_; }
   // Opens the job if it is closed, and keeps it open for some seconds.
   void use(Job& job);
+  // Closes the finished job that was used least recently, if too many are open.
+  void make_room();
   void forget(uint32_t number);
   // Closes the jobs that are at rest, and opens some that need repair.
   void review();

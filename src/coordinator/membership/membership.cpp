@@ -9,7 +9,8 @@ const std::string kPrefix = "workers/";
 
 constexpr Duration kSilenceLimit = 3s;
 // Most of what the farm traces while a worker is dead and not known to be must be traced again. So
-// one that misses a heartbeat is called, and is down at once if its machine refuses the call.
+// one that misses a heartbeat is probed, and is down at once if its process is not there. One that
+// is only busy has the whole of the limit above.
 constexpr Duration kProbeAfter = 800ms;
 // Longer, because plans can be big and wait their turn.
 constexpr Duration kDeafnessLimit = 6s;
@@ -19,6 +20,9 @@ constexpr Duration kBlameWindow = 1s;
 constexpr Duration kBenchTime = 4s;
 // A lone worker may only be the first to come back after a power loss or a partition.
 constexpr Duration kLoneWorkerPatience = 30s;
+// A review that comes this long after the last shows that the leader itself stood still.
+constexpr Duration kLateReview = 250ms;
+constexpr size_t kMaxWorkersProbedTogether = 32;
 constexpr size_t kMaxAccusers = 4;
 constexpr size_t kRememberedIncarnations = 8;
 constexpr size_t kMaxRecordBytes = 1024;
@@ -63,7 +67,7 @@ Membership::Member* Membership::hear(const pb::Heartbeat& heartbeat) {
     admit(member, claimed);
   }
   member.last_heard = now;
-  member.probed = member.refused = false;
+  member.probed = member.is_gone = false;
   member.said_goodbye |= heartbeat.goodbye();
   if (heartbeat.hears_leader() && heartbeat.term() == context_.election.term())
     member.last_in_touch = now;
@@ -75,8 +79,10 @@ Membership::Member* Membership::hear(const pb::Heartbeat& heartbeat) {
   member.metrics = heartbeat.metrics();
   member.clock_offset = heartbeat.unix_seconds() - context_.runtime.unix_seconds();
   member.unreachable.assign(heartbeat.unreachable().begin(), heartbeat.unreachable().end());
-  stragglers_.hear(number, claimed.threads(), heartbeat.rays_traced(),
-                   Duration(heartbeat.busy_microseconds()), now);
+  stragglers_.hear(number, claimed.threads(),
+                   {heartbeat.rays_traced(), Duration(heartbeat.busy_microseconds()),
+                    Duration(heartbeat.cpu_microseconds())},
+                   now);
   return &member;
 }
 
@@ -167,12 +173,17 @@ void Membership::set_needed_for(WorkerNumber worker, std::string need) {
 }
 
 void Membership::review_member(Member& member, Instant now, Duration gap) {
-  if (member.up && gap > kSilenceLimit / 4) {
+  if (member.up && gap > kLateReview) {
     member.last_heard = std::min(now, member.last_heard + gap);
     member.last_in_touch = std::min(now, member.last_in_touch + gap);
   }
-  if (member.up && now - member.last_heard >= kProbeAfter) probe(member);
-  const bool is_up = member.recorded && !member.refused && !member.said_goodbye &&
+  // Those that a new leader has yet to hear are probed too, so that it need not wait for the dead.
+  const bool is_expected =
+      member.up || (member.last_heard == Instant{} && !member.record.forgotten());
+  if (is_expected && !member.probed &&
+      now - std::max(member.last_heard, started_at_) >= kProbeAfter)
+    probe_domain_of(member);
+  const bool is_up = member.recorded && !member.is_gone && !member.said_goodbye &&
                      !member.disk_hangs && now - member.last_heard < kSilenceLimit &&
                      now - member.last_in_touch < kDeafnessLimit && now >= member.benched_until;
   if (is_up == member.up) return;
@@ -295,17 +306,26 @@ void Membership::list_live_workers() {
   }
 }
 
+// The workers of a machine die together, and it saves plans and retries to announce them together.
+void Membership::probe_domain_of(Member& member) {
+  probe(member);
+  if (!member.up) return;
+  const uint32_t domain = traits_[member.record.number()].domain;
+  std::vector<WorkerNumber> mates = up_;
+  std::erase_if(mates, [&](WorkerNumber worker) { return traits_[worker].domain != domain; });
+  if (mates.size() > kMaxWorkersProbedTogether) return;
+  for (const WorkerNumber worker : mates) probe(members_[worker]);
+}
+
 void Membership::probe(Member& member) {
-  if (std::exchange(member.probed, true)) return;
-  pb::Request request;
-  request.mutable_ping();
+  if (member.probed) return;
+  member.probed = true;
   const auto judge = [this, number = member.record.number(),
-                      heard = member.last_heard](const pb::Response& response) {
-    if (!response.error().empty() && members_[number].last_heard == heard)
-      members_[number].refused = true;
+                      probed_at = context_.runtime.now()](bool is_there) {
+    Member& probed = members_[number];
+    if (!is_there && probed.probed && probed.last_heard <= probed_at) probed.is_gone = true;
   };
-  context_.endpoint.call(member.record.address(), std::move(request), kSilenceLimit,
-                         lifetime_.guard(judge));
+  context_.endpoint.transport().probe(member.record.address(), lifetime_.guard(judge));
 }
 
 // Rays need a way between every two workers. When two that the leader hears cannot reach each
@@ -385,7 +405,7 @@ void Membership::require_writers() const {
 
 bool Membership::seems_to_run(WorkerNumber worker) const {
   const Member& member = members_[worker];
-  return member.up || (!member.refused && !member.said_goodbye &&
+  return member.up || (!member.is_gone && !member.said_goodbye &&
                        context_.runtime.now() - member.last_heard < kSilenceLimit);
 }
 
@@ -408,6 +428,16 @@ WorkerNumber Membership::pick(uint64_t lot, WorkerNumber other) const {
   std::vector<WorkerNumber> apart = writable_;
   std::erase_if(apart, [&](WorkerNumber worker) { return !are_apart(worker, other); });
   return apart.empty() ? kNoWorker : apart[hash_of(lot) % apart.size()];
+}
+
+uint64_t Membership::standing(WorkerNumber worker) const {
+  const Traits& traits = traits_[worker];
+  uint64_t flags = 1;
+  for (const bool flag :
+       {traits.up, traits.writable, traits.leaving, traits.slow, has_domains_, copies_ == 1,
+        is_briefly_down(worker), members_[worker].record.forgotten()})
+    flags = 2 * flags + (flag ? 1 : 0);
+  return hash_of(flags, traits.domain);
 }
 
 pb::LiveWorkers Membership::live_workers(uint64_t since) const {

@@ -23,7 +23,7 @@ class Membership {
     Instant last_in_touch;  // When it last said that it hears this leader.
     Instant down_since;
     bool probed = false;   // Both since it was last heard.
-    bool refused = false;  // The probe could not be delivered.
+    bool is_gone = false;  // The probe did not find its process.
     bool said_goodbye = false;
     std::vector<uint64_t> former_incarnations;
 
@@ -120,6 +120,9 @@ class Membership {
   // same one, and consecutive lots go round them all. kNoWorker if there is none.
   WorkerNumber pick(uint64_t lot, WorkerNumber other) const;
 
+  // A hash of all that decides whether the worker's copies count, and whether it may get more.
+  uint64_t standing(WorkerNumber worker) const;
+
   // Changes whenever `up`, `writable`, `leaving` or `homes` does.
   uint64_t revision() const { return revision_; }
   pb::LiveWorkers live_workers(uint64_t since) const;
@@ -144,6 +147,7 @@ class Membership {
   bool spans_domains(std::span<const WorkerNumber> workers) const;
   void admit(Member& member, const pb::WorkerRecord& claimed);
   void list_live_workers();
+  void probe_domain_of(Member& member);
   void probe(Member& member);
   void bench_a_cut_off_worker();
   void find_hung_disks();
@@ -168,6 +172,7 @@ class Membership {
   size_t briefly_down_ = 0;
   uint32_t unreported_below_ = ~0U;
   Instant last_review_;
+  const Instant started_at_ = last_review_;
   std::optional<Instant> links_broken_since_;
   Lifetime lifetime_;
 };

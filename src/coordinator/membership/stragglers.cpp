@@ -13,6 +13,8 @@ constexpr size_t kLeastWitnesses = 3;
 constexpr double kSaturation = 0.8;
 // Some regions cost twice or three times as much to trace as others.
 constexpr double kSlowness = 4;
+// Against the median, since all the workers of a farm may be sharing cores.
+constexpr double kStarvedShare = 0.5;
 // One slow measurement may only be cold caches.
 constexpr uint32_t kStrikes = 2;
 constexpr Duration kFirstRelief = 60s;
@@ -20,41 +22,46 @@ constexpr uint32_t kMaxDoublings = 5;
 
 }  // namespace
 
-void Stragglers::hear(WorkerNumber worker, uint32_t threads, uint64_t rays, Duration busy,
-                      Instant now) {
+void Stragglers::hear(WorkerNumber worker, uint32_t threads, Totals totals, Instant now) {
+  const uint64_t rays = totals.rays;
   Gauge& gauge = gauges_[worker];
   if (now - gauge.since < kMeasurement) return;
-  const double worked = seconds(busy - gauge.busy);
-  gauge.measured = gauge.since != Instant{} && rays >= gauge.rays && worked > 0;
-  gauge.speed = gauge.measured ? static_cast<double>(rays - gauge.rays) / worked : 0;
+  const double worked = seconds(totals.busy - gauge.totals.busy);
+  gauge.measured = gauge.since != Instant{} && rays >= gauge.totals.rays && worked > 0;
+  gauge.speed = gauge.measured ? static_cast<double>(rays - gauge.totals.rays) / worked : 0;
   gauge.saturated = gauge.measured && worked >= kSaturation * threads * seconds(now - gauge.since);
-  gauge.reliable = gauge.saturated || rays >= gauge.rays + kLeastRays;
+  gauge.reliable = gauge.saturated || rays >= gauge.totals.rays + kLeastRays;
+  gauge.cpu_share = gauge.measured ? min(1.0, seconds(totals.cpu - gauge.totals.cpu) / worked) : 1;
   gauge.judged = false;
   gauge.since = now;
-  gauge.rays = rays;
-  gauge.busy = busy;
+  gauge.totals = totals;
 }
 
 WorkerNumber Stragglers::review(Instant now) {
-  std::vector<double> speeds;
-  std::vector<double> all_speeds;
+  std::vector<const Gauge*> witnesses;
   size_t relieved = 0;
   for (const auto& [worker, gauge] : gauges_) {
     if (now < gauge.slow_until) ++relieved;
-    if (!gauge.measured || now - gauge.since >= 2 * kMeasurement) continue;
-    all_speeds.push_back(gauge.speed);
-    if (gauge.reliable) speeds.push_back(gauge.speed);
+    if (gauge.measured && now - gauge.since < 2 * kMeasurement) witnesses.push_back(&gauge);
   }
   // A very slow worker holds everyone's credit, and leaves the others too few rays to measure well.
-  if (speeds.size() < kLeastWitnesses) speeds = std::move(all_speeds);
+  if (static_cast<size_t>(std::ranges::count_if(witnesses, &Gauge::reliable)) >= kLeastWitnesses)
+    std::erase_if(witnesses, [](const Gauge* gauge) { return !gauge->reliable; });
   // Relieving many would only move the trouble.
-  if (speeds.size() < kLeastWitnesses || relieved > gauges_.size() / 8) return kNoWorker;
-  const auto median = speeds.begin() + static_cast<std::ptrdiff_t>(speeds.size() / 2);
-  std::ranges::nth_element(speeds, median);
+  if (witnesses.size() < kLeastWitnesses || relieved > gauges_.size() / 8) return kNoWorker;
+  const auto median = [&](double Gauge::*figure) {
+    const auto middle = witnesses.begin() + std::ssize(witnesses) / 2;
+    std::ranges::nth_element(witnesses, middle, {}, figure);
+    return (*middle)->*figure;
+  };
+  const double usual_speed = median(&Gauge::speed);
+  const double usual_share = median(&Gauge::cpu_share);
 
   for (auto& [worker, gauge] : gauges_) {
     if (std::exchange(gauge.judged, true)) continue;
-    gauge.strikes = gauge.saturated && gauge.speed * kSlowness < *median ? gauge.strikes + 1 : 0;
+    const bool lags = gauge.saturated && gauge.speed * kSlowness < usual_speed &&
+                      gauge.cpu_share < kStarvedShare * usual_share;
+    gauge.strikes = lags ? gauge.strikes + 1 : 0;
     if (gauge.strikes < kStrikes || now < gauge.slow_until) continue;
     gauge.slow_until = now + kFirstRelief * (1 << min(gauge.times_slow++, kMaxDoublings));
     return worker;

@@ -5,6 +5,7 @@ namespace {
 
 constexpr Duration kMostPatience = 640s;
 constexpr uint32_t kMaxFailuresInARow = 200;
+constexpr size_t kCallsPerTick = 256;
 constexpr uint64_t kTriangleBytes = 44;
 
 // A worker holds what it makes, so one with twice the memory of the smallest is listed twice.
@@ -118,25 +119,42 @@ void HarborBuilder::start(const pb::GenerateRequest& request) {
 void HarborBuilder::review(bool farm_is_free) {
   if (!build_ || !farm_is_free || build_->joining || context_.runtime.now() < build_->not_before)
     return;
-  const std::vector<WorkerNumber> workers = able_workers();
-  if (workers.empty()) return note_failure("no worker is up that can make a part");
+  if (build_->dealt_at_revision != membership_.revision()) {
+    const std::vector<WorkerNumber> workers = able_workers();
+    if (workers.empty()) return note_failure("no worker is up that can make a part");
+    deal_parts(workers);
+  }
+  size_t calls = 0;
+  for (auto& [worker, waiting] : build_->waiting) {
+    const pb::WorkerRecord& maker = membership_[worker].record;
+    const uint32_t most = parts_at_once(maker.memory(), maker.threads());
+    for (; !waiting.empty() && build_->calls[worker] < most && calls < kCallsPerTick; ++calls) {
+      ask(waiting.front());
+      waiting.pop_front();
+    }
+  }
+  if (build_->made == build_->parts.size()) join();
+}
+
+// Gives the parts that are not made, or whose makers have been lost, to workers that can make them.
+void HarborBuilder::deal_parts(std::span<const WorkerNumber> workers) {
+  build_->dealt_at_revision = membership_.revision();
+  build_->waiting.clear();
   for (uint32_t index = 0; index < build_->parts.size(); ++index) {
     Part& part = build_->parts[index];
-    const bool is_made = !part.made.empty();
-    if (is_made && membership_.is_up(part.maker) &&
-        membership_[part.maker].record.session() == part.session)
-      continue;
-    if (is_made) {
+    if (part.asked || (part.made && has_its_maker(part))) continue;
+    if (part.made) {
       --build_->made;
       part = {part.maker};
     }
-    if (part.asked) continue;
     if (!std::ranges::binary_search(workers, part.maker))
       part.maker = workers[index % workers.size()];
-    const pb::WorkerRecord& maker = membership_[part.maker].record;
-    if (build_->calls[part.maker] < parts_at_once(maker.memory(), maker.threads())) ask(index);
+    build_->waiting[part.maker].push_back(index);
   }
-  if (build_->made == build_->parts.size()) join();
+}
+
+bool HarborBuilder::has_its_maker(const Part& part) const {
+  return membership_.is_up(part.maker) && membership_[part.maker].record.session() == part.session;
 }
 
 void HarborBuilder::ask(uint32_t index) {
@@ -156,8 +174,11 @@ void HarborBuilder::ask(uint32_t index) {
             answered.asked = false;
             if (context_.runtime.now() - asked_at >= answered.patience)
               answered.patience = std::min(2 * answered.patience, kMostPatience);
-            answered.made = std::move(*response.mutable_data());
-            if (answered.made.empty()) return note_failure(response.error());
+            if (response.data().empty() || !has_its_maker(answered)) {
+              build_->dealt_at_revision = 0;
+              return note_failure(response.error());
+            }
+            answered.made = std::make_shared<std::string>(std::move(*response.mutable_data()));
             ++build_->made;
             build_->failures = 0;
           }));
@@ -172,7 +193,7 @@ void HarborBuilder::join() {
         ScenePart whole;
         for (const Part& part : parts) {
           whole.join(
-              decode_part(Bytes(part.made.begin(), part.made.end()), "a part of the harbor"));
+              decode_part(Bytes(part.made->begin(), part.made->end()), "a part of the harbor"));
           joined.firsts.resize(whole.regions.size(), part.maker);
         }
         joined.index = std::make_shared<SceneIndex>(encode_index(harbor.describe(std::move(whole))),

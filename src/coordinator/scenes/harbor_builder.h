@@ -25,8 +25,8 @@ class HarborBuilder {
     WorkerNumber maker = kNoWorker;
     uint32_t session = 0;  // The maker's, when it was asked.
     bool asked = false;
-    Duration patience = 20s;  // Its answer may be lost, and meanwhile no job runs.
-    std::string made;         // Encoded.
+    Duration patience = 20s;                  // Its answer may be lost, and meanwhile no job runs.
+    std::shared_ptr<const std::string> made;  // Encoded.
   };
   struct Build {
     pb::GenerateRequest request;
@@ -35,6 +35,9 @@ class HarborBuilder {
     std::vector<Part> parts;
     BlobHold hold;
     std::map<WorkerNumber, uint32_t> calls;
+    std::map<WorkerNumber, std::deque<uint32_t>>
+        waiting;                     // The parts that are yet to be asked for.
+    uint64_t dealt_at_revision = 0;  // Of the membership.
     size_t made = 0;
     uint32_t failures = 0;
     bool joining = false;
@@ -49,6 +52,8 @@ class HarborBuilder {
   std::vector<WorkerNumber> able_workers() const;
   const pb::HarborOrigin* find_origin(const std::string& recipe) const;
   void start(const pb::GenerateRequest& request);
+  void deal_parts(std::span<const WorkerNumber> workers);
+  bool has_its_maker(const Part& part) const;
   void ask(uint32_t index);
   void join();
   void publish(const Joined& joined);

@@ -10,6 +10,9 @@ namespace {
 constexpr Duration kReportingTime = 2s;
 constexpr Duration kUseRecordPeriod = 10min;
 constexpr Duration kSharingPeriod = 1s;
+// While regions move, the placement is recorded and the scene's memory reckoned this often at most.
+constexpr Duration kPlacementPeriod = 1s;
+constexpr size_t kMendingPerReview = 16'384;
 constexpr size_t kRegionsNamed = 12;
 
 }  // namespace
@@ -19,24 +22,25 @@ HeldScene::HeldScene(LeaderContext& context, const Membership& membership, pb::S
     : context_(context),
       membership_(membership),
       record_(std::move(record)),
-      placement_(decode_placement(record_)),
-      relief_(placement_.size()),
+      copies_(context, membership, decode_placement(record_)),
+      relief_(copies_.placement().size()),
       last_whole_(context.runtime.now()),
       shared_at_revision_(membership.revision()),
       blobs_(context.holds.hold_everything()),
       last_use_(context.runtime.now()),
       last_save_(context.runtime.now()),
       first_revision_(first_revision),
-      revision_(context.stamp_urgent()) {
-  survey();
-}
+      revision_(context.stamp_urgent()) {}
 
 void HeldScene::hear(WorkerNumber worker, const pb::SceneReport& report) {
-  std::vector<uint32_t>& whole = whole_[worker];
-  whole.assign(report.whole_regions().begin(), report.whole_regions().end());
-  std::ranges::sort(whole);
-  report.has_common_blobs() ? void(with_common_.insert(worker)) : void(with_common_.erase(worker));
-  stale_ = true;
+  copies_.hear(worker, {report.whole_regions().begin(), report.whole_regions().end()});
+  if (report.has_common_blobs() == with_common_.contains(worker)) return;
+  if (report.has_common_blobs()) {
+    with_common_.insert(worker);
+  } else {
+    with_common_.erase(worker);
+  }
+  common_is_counted_ = false;
 }
 
 void HeldScene::forget_worker(WorkerNumber worker) {
@@ -49,33 +53,33 @@ uint64_t HeldScene::replica_bytes(WorkerNumber worker) const {
                                          membership_[worker].record.memory());
 }
 
-bool HeldScene::is_whole_on(WorkerNumber worker, uint32_t region) const {
-  const auto whole = whole_.find(worker);
-  return whole != whole_.end() && std::ranges::binary_search(whole->second, region);
-}
-
 size_t HeldScene::count_relying_on(WorkerNumber worker) const {
-  const auto whole = whole_.find(worker);
-  if (whole == whole_.end()) return 0;
-  return std::ranges::count_if(whole->second, [&](uint32_t region) {
-    if (region >= placement_.size()) return false;
-    Holders others = placement_[region];
+  return std::ranges::count_if(copies_.reported_by(worker), [&](uint32_t region) {
+    Holders others = holders(region);
     std::erase_if(others, [&](WorkerNumber other) {
-      return !membership_.is_staying(other) || !is_whole_on(other, region);
+      return !membership_.is_staying(other) || !copies_.is_whole_on(other, region);
     });
     return membership_.copies_among(others) < 2;
   });
 }
 
-void HeldScene::review() {
-  review_copies();
-  review_shares();
-  if (!traced_) return;
+size_t HeldScene::review() {
+  size_t work = review_copies();
+  work += review_shares();
+  if (saved_revision_ != copies_.revision() &&
+      context_.runtime.now() - last_save_ >= kPlacementPeriod)
+    save();
+  if (traced_) review_deputies();
+  return work;
+}
+
+void HeldScene::review_deputies() {
+  const std::vector<WorkerNumber>& servers = copies_.servers();
   uint64_t least_room = ~uint64_t{0};
   for (const WorkerNumber home : membership_.homes())
     least_room = min(least_room, replica_bytes(home));
-  const HotRegionBalancer::Farm farm{servers_, membership_.homes(),
-                                     record_.geometry_bytes() / max<size_t>(servers_.size(), 1),
+  const HotRegionBalancer::Farm farm{servers, membership_.homes(),
+                                     record_.geometry_bytes() / max<size_t>(servers.size(), 1),
                                      least_room};
   const auto is_in_force = [&] { return std::ranges::count(relief_.plan().ready(), true) > 0; };
   const bool was_in_force = is_in_force();
@@ -86,104 +90,90 @@ void HeldScene::review() {
                           LogField("scene", record_.name()));
 }
 
-void HeldScene::review_copies() {
-  const Instant now = context_.runtime.now();
-  if (is_whole()) last_whole_ = now;
-  const bool wanting =
-      (short_of_copies_ > 0 || !membership_.leaving().empty()) && now - last_survey_ >= 1s;
-  if (!stale_ && !wanting && membership_revision_ == membership_.revision()) return;
-  if (record_.state() != pb::SceneRecord::UPLOADING) mend(true);
-  survey();
-  if (record_.state() == pb::SceneRecord::COPYING && short_of_copies_ == 0 &&
+size_t HeldScene::review_copies() {
+  if (is_whole()) last_whole_ = context_.runtime.now();
+  size_t work = survey();
+  if (record_.state() != pb::SceneRecord::UPLOADING) work += copies_.mend(kMendingPerReview);
+  work += survey();
+  note_forgotten_holders();
+  if (record_.state() == pb::SceneRecord::COPYING && copies_.count_short_of_copies() == 0 &&
       common_copies_ >= membership_.copies() &&
       (record_.was_held() || membership_.can_take_new_data())) {
     record_.set_state(pb::SceneRecord::HELD);
     record_.set_was_held(true);
     save();
   }
+  return work;
 }
 
-void HeldScene::mend(bool wait_for_the_absent) {
-  bool changed = false;
-  for (uint32_t region = 0; region < placement_.size(); ++region) {
-    changed |= mend_holders(placement_[region], region, membership_, wait_for_the_absent,
-                            [&](WorkerNumber worker) { return is_whole_on(worker, region); });
+// A forgotten worker leaves the placement, and its number goes to another, so its name is kept.
+void HeldScene::note_forgotten_holders() {
+  const int before = record_.forgotten_holders_size();
+  for (const std::string& name : copies_.take_forgotten_holders()) {
+    if (std::ssize(record_.forgotten_holders()) < static_cast<int>(kRegionsNamed) &&
+        std::ranges::count(record_.forgotten_holders(), name) == 0)
+      record_.add_forgotten_holders(name);
   }
-  if (changed) publish_placement();
+  if (lost_regions().empty()) record_.clear_forgotten_holders();
+  if (record_.forgotten_holders_size() != before) save();
 }
 
 // One round of moves at a time, and only while every copy is where it should be.
-void HeldScene::review_shares() {
+size_t HeldScene::review_shares() {
   const Instant now = context_.runtime.now();
-  if (shared_at_revision_ == membership_.revision() || !is_held() || now < next_sharing_) return;
+  if (shared_at_revision_ == membership_.revision() || !is_held() || !copies_.is_mended() ||
+      now < next_sharing_)
+    return 0;
   next_sharing_ = now + kSharingPeriod;
   // Workers that join together are given their parts together.
-  if (std::exchange(steady_revision_, membership_.revision()) != membership_.revision()) return;
-  for (uint32_t region = 0; region < placement_.size(); ++region) {
-    const auto is_awaited = [&](WorkerNumber worker) {
-      return membership_.can_write(worker) ? !is_whole_on(worker, region)
-                                           : membership_.is_briefly_down(worker);
-    };
-    if (std::ranges::any_of(placement_[region], is_awaited)) return;
+  if (std::exchange(steady_revision_, membership_.revision()) != membership_.revision()) return 0;
+  for (const auto& [name, worker] : membership_.known()) {
+    const std::span<const uint32_t> planned = copies_.regions_of(worker);
+    const bool is_awaited = membership_.can_write(worker)
+                                ? !std::ranges::includes(copies_.reported_by(worker), planned)
+                                : membership_.is_briefly_down(worker) && !planned.empty();
+    if (is_awaited) return 0;
   }
+  Placement placement = copies_.placement();
   const size_t moves =
-      level_shares(placement_, record_.geometry_bytes() + record_.texture_bytes(), membership_);
-  if (moves == 0) return void(shared_at_revision_ = membership_.revision());
-  context_.runtime.info("moving {} regions of scene {} to workers that have too few",
-                        LogField("regions", moves), LogField("scene", record_.name()));
-  stale_ = true;
-  publish_placement();
-}
-
-void HeldScene::publish_placement() {
-  encode_placement(placement_, record_);
-  revision_ = context_.stamp_urgent();
-  save();
-}
-
-Holders HeldScene::sound_holders(uint32_t region) const {
-  Holders sound = placement_[region];
-  std::erase_if(sound, [&](WorkerNumber worker) {
-    return !membership_.is_up(worker) || !is_whole_on(worker, region);
-  });
-  return sound;
-}
-
-void HeldScene::survey() {
-  stale_ = false;
-  membership_revision_ = membership_.revision();
-  last_survey_ = context_.runtime.now();
-  lost_.clear();
-  short_of_copies_ = 0;
-  std::vector<WorkerNumber> servers;
-  Holders good;
-  for (uint32_t region = 0; region < placement_.size(); ++region) {
-    good = sound_holders(region);
-    const auto quick = std::ranges::find_if(good, [&](WorkerNumber worker) {
-      return membership_.is_staying(worker) && !membership_.is_slow(worker);
-    });
-    servers.push_back(quick != good.end() ? *quick : good.empty() ? kNoWorker : good[0]);
-    if (good.empty()) lost_.push_back(region);
-    if (membership_.copies_among(good) < membership_.copies()) ++short_of_copies_;
+      level_shares(placement, record_.geometry_bytes() + record_.texture_bytes(), membership_);
+  if (moves == 0) {
+    shared_at_revision_ = membership_.revision();
+  } else {
+    context_.runtime.info("moving {} regions of scene {} to workers that have too few",
+                          LogField("regions", moves), LogField("scene", record_.name()));
+    copies_.move_to(placement);
   }
-  good.assign(with_common_.begin(), with_common_.end());
-  std::erase_if(good, [&](WorkerNumber worker) { return !membership_.is_up(worker); });
-  common_copies_ = membership_.copies_among(good);
-  if (traced_ && servers != servers_) revision_ = context_.stamp_urgent();
-  if (servers != servers_) fullness_.reset();
-  servers_ = std::move(servers);
+  return 2 * placement.size();
 }
 
-void HeldScene::replace_absent_holders() {
-  mend(false);
-  stale_ = true;
+size_t HeldScene::survey() {
+  if (!common_is_counted_ || membership_revision_ != membership_.revision()) {
+    common_is_counted_ = true;
+    membership_revision_ = membership_.revision();
+    Holders up(with_common_.begin(), with_common_.end());
+    std::erase_if(up, [&](WorkerNumber worker) { return !membership_.is_up(worker); });
+    common_copies_ = membership_.copies_among(up);
+  }
+  const size_t looked_at = copies_.survey();
+  if (looked_at == 0) return 0;
+  fullness_is_stale_ = true;
+  if (traced_) publish_servers();
+  return looked_at;
 }
+
+// Only a change of workers is urgent. A region that moves stays with its last server for a while.
+void HeldScene::publish_servers() {
+  if (!server_log_.update(copies_.servers(), context_.revision + 1)) return;
+  servers_revision_ = context_.stamp();
+}
+
+void HeldScene::replace_absent_holders() { copies_.replace_absent_holders(); }
 
 void HeldScene::await_copies() {
   if (record_.state() == pb::SceneRecord::COPYING) return;
   record_.set_state(pb::SceneRecord::COPYING);
   revision_ = context_.stamp_urgent();
-  stale_ = true;
   save();
 }
 
@@ -201,7 +191,10 @@ void HeldScene::set_origin(const pb::HarborOrigin& origin) {
 
 void HeldScene::set_traced(bool traced) {
   if (traced) note_use();
-  if (std::exchange(traced_, traced) != traced) revision_ = context_.stamp_urgent();
+  if (traced_ == traced) return;
+  traced_ = traced;
+  if (traced) publish_servers();
+  servers_revision_ = context_.stamp_urgent();
 }
 
 void HeldScene::hold_blobs(const SceneIndex& index) {
@@ -216,9 +209,13 @@ void HeldScene::hold_blobs(const SceneIndex& index) {
 // Until the index has been read, it is taken to fill them.
 double HeldScene::fullness() {
   if (!footprint_) return 1;
-  if (fullness_) return *fullness_;
+  const Instant now = context_.runtime.now();
+  if (fullness_ && (!fullness_is_stale_ || now - fullness_at_ < kPlacementPeriod))
+    return *fullness_;
+  fullness_is_stale_ = false;
+  fullness_at_ = now;
   fullness_ = 0;
-  for (const auto& [worker, share] : footprint_->shares(servers_)) {
+  for (const auto& [worker, share] : footprint_->shares(copies_.servers())) {
     const uint64_t abroad = record_.geometry_bytes() - min(record_.geometry_bytes(), share.regions);
     // A worker counts a companion again for the replicas that use it.
     const uint64_t copied = min(replica_bytes(worker), abroad);
@@ -244,6 +241,8 @@ void HeldScene::set_removed(bool removed) {
 
 void HeldScene::save() {
   last_save_ = context_.runtime.now();
+  if (saved_revision_ != copies_.revision()) encode_placement(copies_.placement(), record_);
+  saved_revision_ = copies_.revision();
   context_.election.write({{kPrefix + record_.index().id(), record_.SerializeAsString()}}, [] {});
 }
 
@@ -253,23 +252,35 @@ bool HeldScene::is_missing_blobs() const {
 
 std::string HeldScene::describe_loss() const {
   const std::string remedy = "the job resumes when a copy is back, or the scene is pushed again";
-  if (lost_.empty())
+  if (lost_regions().empty())
     return fmt::format("no worker that is up has the index and images of scene {}; {}",
                        record_.name(), remedy);
   std::set<std::string> machines;
-  for (const uint32_t region : lost_) {
-    for (size_t i = 0; i < min<size_t>(2, placement_[region].size()); ++i) {
-      const pb::WorkerInfo worker = membership_.info(placement_[region][i]);
-      const char* why_down = worker.disk_hangs() ? "its disk hangs" : "down";
-      machines.insert(fmt::format("{} ({})", worker.name(),
-                                  worker.up() ? "up, but its copy is gone" : why_down));
-    }
+  for (const std::string& name : record_.forgotten_holders())
+    machines.insert(name + " (forgotten)");
+  std::set<WorkerNumber> first_holders;
+  for (const uint32_t region : lost_regions()) {
+    for (const WorkerNumber holder :
+         std::span(holders(region)).first(min<size_t>(2, holders(region).size())))
+      first_holders.insert(holder);
   }
-  const size_t named = min(kRegionsNamed, lost_.size());
-  return fmt::format("scene {} has no copy of region{} {}{}, which {} on {}; {}", record_.name(),
-                     lost_.size() > 1 ? "s" : "", fmt::join(std::span(lost_).first(named), ", "),
-                     named < lost_.size() ? fmt::format(" and {} more", lost_.size() - named) : "",
-                     lost_.size() > 1 ? "were" : "was", fmt::join(machines, ", "), remedy);
+  for (const WorkerNumber holder : first_holders) {
+    // Stand-ins have moved up into the places of forgotten holders, and never had the regions.
+    if (!record_.forgotten_holders().empty() &&
+        (membership_.is_up(holder) || membership_[holder].record.forgotten()))
+      continue;
+    const pb::WorkerInfo worker = membership_.info(holder);
+    const char* why_down = worker.disk_hangs() ? "its disk hangs" : "down";
+    machines.insert(
+        fmt::format("{} ({})", worker.name(), worker.up() ? "up, but its copy is gone" : why_down));
+  }
+  const size_t named = min(kRegionsNamed, lost_regions().size());
+  return fmt::format(
+      "scene {} has no copy of region{} {}{}, which {} on {}; {}", record_.name(),
+      lost_regions().size() > 1 ? "s" : "", fmt::join(std::span(lost_regions()).first(named), ", "),
+      named < lost_regions().size() ? fmt::format(" and {} more", lost_regions().size() - named)
+                                    : "",
+      lost_regions().size() > 1 ? "were" : "was", fmt::join(machines, ", "), remedy);
 }
 
 pb::SceneInfo HeldScene::info() const {
@@ -278,13 +289,14 @@ pb::SceneInfo HeldScene::info() const {
   info.set_name(record_.name());
   info.set_held(is_held());
   info.set_was_held(record_.was_held());
-  const double missing = static_cast<double>(lost_.size() + short_of_copies_) /
-                         static_cast<double>(2 * placement_.size() + 1);
+  const double missing =
+      static_cast<double>(lost_regions().size() + copies_.count_short_of_copies()) /
+      static_cast<double>(2 * copies_.placement().size() + 1);
   info.set_progress(is_held() ? 1 : min(0.99, 1 - missing));
   info.set_copies(membership_.copies());
   info.set_regions(record_.regions());
-  info.set_lost_regions(static_cast<uint32_t>(lost_.size()));
-  info.set_regions_short_of_copies(short_of_copies_);
+  info.set_lost_regions(static_cast<uint32_t>(lost_regions().size()));
+  info.set_regions_short_of_copies(copies_.count_short_of_copies());
   info.set_triangles(record_.triangles());
   info.set_geometry_bytes(record_.geometry_bytes());
   info.set_texture_bytes(record_.texture_bytes());
@@ -295,8 +307,15 @@ pb::SceneInfo HeldScene::info() const {
 }
 
 void HeldScene::add_to_plan(WorkerNumber worker, uint64_t since, pb::Plan& plan) const {
-  if (revision_ > since) *plan.add_scenes() = plan_for(worker);
-  if (traced_ && max(revision_, relief_revision_) > since) {
+  if (max(revision_, copies_.revision_for(worker)) > since) *plan.add_scenes() = plan_for(worker);
+  // A new leader must also say that a scene which the last one traced is traced no more.
+  if (servers_revision_ > since || since == 0) {
+    pb::ServerChanges& changes = *plan.add_servers();
+    changes.set_scene(record_.index().id());
+    changes.set_is_traced(traced_);
+    server_log_.add_changes(since, changes);
+  }
+  if (traced_ && max(servers_revision_, relief_revision_) > since) {
     pb::ReliefPlan& relief = *plan.add_relief() = relief_.plan();
     relief.set_scene(record_.index().id());
   }
@@ -307,11 +326,9 @@ pb::ScenePlan HeldScene::plan_for(WorkerNumber worker) const {
   *plan.mutable_index() = record_.index();
   *plan.mutable_images() = record_.images();
   plan.set_repair(record_.state() != pb::SceneRecord::UPLOADING);
-  for (uint32_t region = 0; region < placement_.size(); ++region) {
-    if (std::ranges::count(placement_[region], worker) > 0) plan.add_regions(region);
-  }
+  const std::span<const uint32_t> regions = copies_.regions_of(worker);
+  plan.mutable_regions()->Add(regions.begin(), regions.end());
   plan.set_replica_bytes(replica_bytes(worker));
-  if (traced_) plan.mutable_servers()->Add(servers_.begin(), servers_.end());
   return plan;
 }
 

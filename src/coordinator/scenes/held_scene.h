@@ -4,7 +4,8 @@
 
 #include "coordinator/scenes/footprint.h"
 #include "coordinator/scenes/hot_region_balancer.h"
-#include "coordinator/scenes/placement.h"
+#include "coordinator/scenes/region_copies.h"
+#include "protocol/server_table.h"
 
 namespace ferry {
 
@@ -21,8 +22,11 @@ class HeldScene {
   void hear(WorkerNumber worker, const pb::Traffic& traffic) { relief_.hear(worker, traffic); }
   void forget_worker(WorkerNumber worker);
   // Chooses servers, replaces lost holders, gives newcomers their part, and notices when the scene
-  // has become held.
-  void review();
+  // has become held. Returns about how many regions it looked at.
+  size_t review();
+  // Only chooses servers. It returns the same.
+  size_t survey();
+  bool is_traced() const { return traced_; }
 
   // A client has the blobs at hand, so there is no reason to wait for holders that are down.
   void replace_absent_holders();
@@ -52,16 +56,16 @@ class HeldScene {
   uint64_t first_revision() const { return first_revision_; }
 
   const pb::SceneRecord& record() const { return record_; }
-  const Holders& holders(uint32_t region) const { return placement_[region]; }
+  const Holders& holders(uint32_t region) const { return copies_.placement()[region]; }
   // Those of them that are up, and have all of it.
-  Holders sound_holders(uint32_t region) const;
+  Holders sound_holders(uint32_t region) const { return copies_.sound_holders(region); }
   // Every blob has a copy that is up.
-  bool is_whole() const { return lost_.empty() && common_copies_ > 0; }
+  bool is_whole() const { return lost_regions().empty() && common_copies_ > 0; }
   bool has_its_index() const { return common_copies_ > 0; }
   bool is_held() const { return record_.state() == pb::SceneRecord::HELD && is_whole(); }
   // Not whole, and for longer than workers take to report.
   bool is_missing_blobs() const;
-  const std::vector<uint32_t>& lost_regions() const { return lost_; }
+  const std::vector<uint32_t>& lost_regions() const { return copies_.lost(); }
   // The regions that would be short of copies without a worker that is leaving.
   size_t count_relying_on(WorkerNumber worker) const;
   std::string describe_loss() const;
@@ -71,28 +75,26 @@ class HeldScene {
   void add_to_plan(WorkerNumber worker, uint64_t since, pb::Plan& plan) const;
 
  private:
-  bool is_whole_on(WorkerNumber worker, uint32_t region) const;
-  void mend(bool wait_for_the_absent);
   uint64_t replica_bytes(WorkerNumber worker) const;
-  void review_copies();
-  void review_shares();
-  void publish_placement();
-  void survey();
+  size_t review_copies();
+  size_t review_shares();
+  void review_deputies();
+  void note_forgotten_holders();
+  void publish_servers();
   void save();
   pb::ScenePlan plan_for(WorkerNumber worker) const;
 
   LeaderContext& context_;
   const Membership& membership_;
   pb::SceneRecord record_;
-  Placement placement_;
-  std::map<WorkerNumber, std::vector<uint32_t>> whole_;  // Sorted.
+  RegionCopies copies_;
+  uint64_t saved_revision_ = 0;  // Of the placement.
   std::set<WorkerNumber> with_common_;
 
-  std::vector<WorkerNumber> servers_;
+  ServerTableLog server_log_;
+  uint64_t servers_revision_ = 0;
   HotRegionBalancer relief_;
   uint64_t relief_revision_ = 0;
-  std::vector<uint32_t> lost_;
-  uint32_t short_of_copies_ = 0;
   uint32_t common_copies_ = 0;
   Instant last_whole_;
   uint64_t shared_at_revision_;  // Of the membership, when every worker last had its part.
@@ -103,15 +105,16 @@ class HeldScene {
   BlobHold blobs_;
   std::optional<Footprint> footprint_;
   std::optional<double> fullness_;
+  bool fullness_is_stale_ = false;
+  Instant fullness_at_;
   std::set<uint32_t> pins_;
   Instant last_use_;
   Instant last_save_;
   const uint64_t first_revision_;
 
-  bool stale_ = true;
+  bool common_is_counted_ = false;
   uint64_t membership_revision_ = 0;
-  Instant last_survey_;
-  uint64_t revision_;
+  uint64_t revision_;  // Of what every worker is told.
 };
 
 }  // namespace ferry

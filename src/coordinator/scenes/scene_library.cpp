@@ -17,6 +17,8 @@ constexpr uint64_t kMaxIndexBytes = 512 * kMegabyte;
 constexpr size_t kVersionSlots = 4096;
 constexpr size_t kIndicesKept = 4;
 constexpr int kMaxWanted = 8192;
+// Once a tick has looked at this many regions, scenes that are not being traced wait for the next.
+constexpr size_t kRegionsPerTick = 32'768;
 constexpr Duration kDropPeriod = 250ms;
 constexpr Duration kPauseAfterLostIndex = 2s;
 constexpr Duration kReadingTime = 1min;
@@ -82,8 +84,20 @@ pb::SceneInfo SceneLibrary::info(const HeldScene& scene) const {
   return info;
 }
 
+bool SceneLibrary::survey() {
+  size_t work = 0;
+  for (auto& [id, scene] : scenes_) {
+    if (work >= kRegionsPerTick) return false;
+    work += scene.survey();
+  }
+  return true;
+}
+
 void SceneLibrary::review() {
-  for (auto& entry : scenes_) entry.second.review();
+  size_t work = 0;
+  for (auto& [id, scene] : scenes_) {
+    if (scene.is_traced() || work < kRegionsPerTick) work += scene.review();
+  }
   if (context_.runtime.now() >= next_index_read_) learn_blobs();
   if (context_.runtime.now() >= next_drop_) drop_unwanted();
 }

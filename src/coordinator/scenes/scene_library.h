@@ -27,6 +27,8 @@ class SceneLibrary {
   pb::SceneInfo info(const HeldScene& scene) const;
 
   // Reviews each scene, and lets go of those whose time has come.
+  // For a new leader, which changes nothing yet. True once it has found the servers of every scene.
+  bool survey();
   void review();
 
   void push(const pb::PushRequest& request, const Reply& reply);

@@ -3,6 +3,7 @@
 #include "base/sampling/sampler.h"
 #include "base/system/activity.h"
 #include "base/system/resources.h"
+#include "protocol/server_table.h"
 #include "shading/shot_json.h"
 
 namespace ferry {
@@ -24,11 +25,21 @@ JobLoader::JobLoader(WorkerContext& context, BlobSync& blob_sync, Handlers handl
 }
 
 void JobLoader::apply(const pb::ScenePlan& plan) {
-  scenes_[plan.index().id()] = {
-      plan.index(),
-      std::make_shared<std::vector<WorkerNumber>>(plan.servers().begin(), plan.servers().end()),
-      plan.replica_bytes()};
-  if (const auto scene = loaded(plan.index().id())) scene->routes.reset();
+  PlannedScene& planned = scenes_[plan.index().id()];
+  planned.index = plan.index();
+  planned.replica_bytes = plan.replica_bytes();
+}
+
+void JobLoader::apply(const pb::ServerChanges& changes) {
+  const auto found = scenes_.find(changes.scene());
+  if (found == scenes_.end()) return;
+  PlannedScene& planned = found->second;
+  apply_server_changes(changes, planned.table);
+  std::vector<WorkerNumber> servers;
+  if (changes.is_traced()) servers = planned.table;
+  if (servers == *planned.servers) return;
+  planned.servers = std::make_shared<std::vector<WorkerNumber>>(std::move(servers));
+  if (const auto scene = loaded(changes.scene())) scene->routes.reset();
 }
 
 void JobLoader::apply(const pb::JobPlan& plan) {

@@ -26,6 +26,7 @@ class JobLoader {
   JobLoader(WorkerContext& context, BlobSync& blob_sync, Handlers handlers);
 
   void apply(const pb::ScenePlan& plan);
+  void apply(const pb::ServerChanges& changes);
   void apply(const pb::JobPlan& plan);
   void forget_scene(const std::string& scene);
   void forget_job(JobId job);
@@ -75,7 +76,10 @@ class JobLoader {
   };
   struct PlannedScene {
     pb::BlobRef index;
-    std::shared_ptr<const std::vector<WorkerNumber>> servers;
+    std::vector<WorkerNumber> table;  // Of servers, as the leader last left it.
+    // The same while the scene is traced, and otherwise empty.
+    std::shared_ptr<const std::vector<WorkerNumber>> servers =
+        std::make_shared<std::vector<WorkerNumber>>();
     uint64_t replica_bytes = 0;
   };
   using Blobs = std::map<BlobId, Bytes>;

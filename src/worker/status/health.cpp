@@ -56,6 +56,7 @@ void Health::describe(pb::Heartbeat& heartbeat) {
   const Instant now = context_.runtime.now();
   heartbeat.set_rays_traced(meter_.rays());
   heartbeat.set_busy_microseconds(meter_.busy(now).count());
+  heartbeat.set_cpu_microseconds(static_cast<uint64_t>(context_.runtime.usage().cpu_seconds * 1e6));
   for (const auto& [number, suspect] : suspects_) {
     if (now - suspect.since > context_.cluster.stretched(kPingPatience))
       heartbeat.add_unreachable(number);

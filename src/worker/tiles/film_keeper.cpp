@@ -72,6 +72,7 @@ void FilmKeeper::apply(const pb::JobPlan& plan) {
     }
   }
   film.refines = plan.refines();
+  film.samples = plan.tracing() ? plan.samples() : 0;
   drop_old_states(plan.job());
   find_wanted(plan.job());
   fetch_wanted();
@@ -99,6 +100,22 @@ std::span<const uint32_t> FilmKeeper::own_tiles(JobId job) const {
 uint32_t FilmKeeper::progress(JobId job, uint32_t tile) const {
   const pb::TilePlan* plan = plan_of(job, tile);
   return max(store_.highest(job, tile), plan != nullptr ? plan->best() : 0);
+}
+
+bool FilmKeeper::has_reached_a_goal(JobId job) {
+  const auto found = films_.find(job);
+  if (found == films_.end()) return false;
+  Film& film = found->second;
+  const auto is_there = [&](const pb::TilePlan& tile) {
+    return tile.duty() == pb::TilePlan::NONE ||
+           store_.highest_synced(job, tile.tile()) >= film.goal;
+  };
+  bool has_reached = false;
+  while (film.goal <= film.samples && std::ranges::all_of(film.tiles, is_there)) {
+    film.goal = max(film.goal + 1, film.samples);
+    has_reached = true;
+  }
+  return has_reached;
 }
 
 const pb::TilePlan* FilmKeeper::plan_of(JobId job, uint32_t tile) const {

@@ -25,6 +25,8 @@ class FilmKeeper {
   // The count from which a tile's next unit starts: the best state that is here, or is on its way.
   uint32_t progress(JobId job, uint32_t tile) const;
   bool can_commit(const TileStateName& from) const { return from.samples == 0 || store_.has(from); }
+  // Whether this worker has just done its part of the job's first preview, or of its final image.
+  bool has_reached_a_goal(JobId job);
   // Whether the disk is keeping up.
   bool has_room() const { return store_.unsynced_bytes() < context_.budget.units / 3; }
 
@@ -46,6 +48,8 @@ class FilmKeeper {
     std::vector<pb::TilePlan> tiles;  // Sorted.
     std::vector<uint32_t> own;
     JobId refines = 0;
+    uint32_t samples = 0;
+    uint32_t goal = 1;  // The count that its tiles are next to reach: 1, and then `samples`.
   };
 
   const pb::TilePlan* plan_of(JobId job, uint32_t tile) const;

@@ -10,6 +10,7 @@ namespace {
 struct Habit {
   double speed = 100'000;  // Rays a second, while it has work.
   double load = 0.5;
+  double ray_cost = 1;  // In CPU time, against a usual ray. Whatever else slows it is lack of CPU.
 };
 
 class StragglersTest : public ::testing::Test {
@@ -22,8 +23,14 @@ class StragglersTest : public ::testing::Test {
         const Habit habit = stragglers_.is_slow(worker, now_) ? Habit{0, 0} : habits_[worker];
         busy_[worker] += 0.4 * habit.load;
         rays_[worker] += 0.4 * habit.load * habit.speed;
-        stragglers_.hear(worker, 1, static_cast<uint64_t>(rays_[worker]),
-                         Duration(static_cast<int64_t>(busy_[worker] * 1e6)), now_);
+        cpu_[worker] += 0.4 * habit.load * habit.speed * habit.ray_cost / Habit{}.speed;
+        const auto duration = [](double seconds) {
+          return Duration(static_cast<int64_t>(seconds * 1e6));
+        };
+        stragglers_.hear(
+            worker, 1,
+            {static_cast<uint64_t>(rays_[worker]), duration(busy_[worker]), duration(cpu_[worker])},
+            now_);
         found.insert(stragglers_.review(now_));
       }
     }
@@ -35,6 +42,7 @@ class StragglersTest : public ::testing::Test {
   std::array<Habit, kWorkers> habits_;
   std::array<double, kWorkers> busy_{};
   std::array<double, kWorkers> rays_{};
+  std::array<double, kWorkers> cpu_{};
   Instant now_ = Instant{} + 1h;
   Stragglers stragglers_;
 };
@@ -42,6 +50,11 @@ class StragglersTest : public ::testing::Test {
 TEST_F(StragglersTest, LeavesAloneTheBusyAndThoseThatKeepUp) {
   habits_[1] = {40'000, 1};
   habits_[2] = {10'000, 0.3};
+  EXPECT_TRUE(run(60s).empty());
+}
+
+TEST_F(StragglersTest, LeavesAloneAWorkerWhoseRaysAreCostly) {
+  habits_[3] = {10'000, 1, 10};
   EXPECT_TRUE(run(60s).empty());
 }
 

@@ -1,7 +1,10 @@
 #include "cli/ops/local_farm/local_farm.h"
 
+#include <sched.h>
+
 #include <algorithm>
 #include <atomic>
+#include <cmath>
 #include <csignal>
 #include <future>
 #include <thread>
@@ -148,6 +151,21 @@ void wait_out(const std::function<std::optional<Holdup>()>& look, const FarmReco
   }
 }
 
+// When the workers have many threads for each core, they are given so low a priority that all those
+// on a core together weigh as much as one coordinator or etcd member. That needs no privilege.
+int worker_niceness(const FarmSettings& settings) {
+  constexpr double kCrowded = 4;
+  constexpr double kWeightPerStep = 1.25;
+  constexpr double kMostNiceness = 19;
+  cpu_set_t cores{};
+  if (sched_getaffinity(0, sizeof(cores), &cores) != 0) return 0;
+  const double threads_per_core =
+      static_cast<double>(settings.workers) * settings.worker_threads / CPU_COUNT(&cores);
+  if (threads_per_core <= kCrowded) return 0;
+  return static_cast<int>(
+      std::min(kMostNiceness, std::ceil(std::log(threads_per_core) / std::log(kWeightPerStep))));
+}
+
 void start_processes(FarmRecord& farm) {
   std::atomic<bool> interrupted = false;
   std::promise<void> settled;
@@ -159,7 +177,8 @@ void start_processes(FarmRecord& farm) {
   const auto start = [&](FarmProcess& process) {
     if (!process.cgroup.empty()) make_memory_cgroup(process.cgroup, farm.settings.worker_memory);
     fs::create_directories(process.data_dir);
-    process.pid = start_detached(process);
+    process.pid =
+        start_detached(process, process.role == "worker" ? worker_niceness(farm.settings) : 0);
     if (const auto running = RunningProcess::with_pid(process.pid)) started.push_back(*running);
   };
   try {

@@ -1,6 +1,7 @@
 #include "cli/ops/local_farm/processes.h"
 
 #include <fcntl.h>
+#include <sys/ioctl.h>
 #include <sys/wait.h>
 #include <unistd.h>
 
@@ -40,8 +41,20 @@ File open_for_child(const fs::path& path, int flags) {
   _exit(kCannotExecute);
 }
 
+void detach(int niceness) {
+  if (niceness == 0) {
+    setsid();
+    return;
+  }
+  setpgid(0, 0);
+  if (const int terminal = open("/dev/tty", O_RDWR | O_NOCTTY); terminal >= 0) {
+    ioctl(terminal, TIOCNOTTY);
+    close(terminal);
+  }
+  std::ignore = nice(niceness);
+}
+
 [[noreturn]] void become(char* const* arguments, int input, int log, int cgroup) {
-  setsid();
   dup2(input, STDIN_FILENO);
   dup2(log, STDOUT_FILENO);
   dup2(log, STDERR_FILENO);
@@ -67,7 +80,7 @@ bool wait_for_all(std::span<const RunningProcess> processes, std::chrono::millis
 
 }  // namespace
 
-pid_t start_detached(const FarmProcess& process) {
+pid_t start_detached(const FarmProcess& process, int niceness) {
   const File input = open_for_child("/dev/null", O_RDONLY);
   const File log = open_for_child(process.log, O_WRONLY | O_CREAT | O_APPEND);
   const File cgroup = process.cgroup.empty()
@@ -81,6 +94,7 @@ pid_t start_detached(const FarmProcess& process) {
   const pid_t child = fork();
   if (child < 0) throw Failure("cannot start {}: {}", process.name, std::strerror(errno));
   if (child > 0) return child;
+  detach(niceness);
   become(arguments.data(), input.descriptor(), log.descriptor(), cgroup.descriptor());
 }
 

@@ -10,7 +10,10 @@ namespace ferry {
 
 // Starts a child in a session of its own, in its cgroup if it has one, with its output added to its
 // log and no other descriptor of ours. If the program cannot be run, the child says so and ends.
-pid_t start_detached(const FarmProcess& process);
+//
+// With a `niceness` it has a lower priority, and only a process group of its own. Linux may share
+// the cores equally among sessions, whatever the priorities inside them.
+pid_t start_detached(const FarmProcess& process, int niceness);
 
 // How a child ended, or nothing if it has not.
 std::optional<std::string> ending_of(pid_t child);

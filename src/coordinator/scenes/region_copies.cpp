@@ -1,0 +1,189 @@
+#include "coordinator/scenes/region_copies.h"
+
+#include <numeric>
+
+namespace ferry {
+namespace {
+
+// To choose a stand-in takes as long as to look at one region for each so many workers.
+constexpr size_t kWorkersWeighedPerUnit = 8;
+
+}  // namespace
+
+void RegionCopies::Queue::add(uint32_t region) {
+  if (is_queued_[region]) return;
+  is_queued_[region] = true;
+  regions_.push_back(region);
+}
+
+uint32_t RegionCopies::Queue::take() {
+  const uint32_t region = regions_.back();
+  regions_.pop_back();
+  is_queued_[region] = false;
+  return region;
+}
+
+RegionCopies::RegionCopies(LeaderContext& context, const Membership& membership,
+                           Placement placement)
+    : context_(context),
+      membership_(membership),
+      placement_(std::move(placement)),
+      unsurveyed_(placement_.size()),
+      unmended_(placement_.size()),
+      servers_(placement_.size(), kNoWorker),
+      is_short_(placement_.size(), true),
+      lost_(placement_.size()),
+      short_of_copies_(static_cast<uint32_t>(placement_.size())) {
+  std::iota(lost_.begin(), lost_.end(), 0);
+  for (uint32_t region = 0; region < placement_.size(); ++region) {
+    for (const WorkerNumber holder : placement_[region]) {
+      std::vector<uint32_t>& planned = holding(holder).planned;
+      if (planned.empty() || planned.back() != region) planned.push_back(region);
+    }
+    touch(region);
+  }
+}
+
+RegionCopies::Holding& RegionCopies::holding(WorkerNumber worker) {
+  if (worker >= holdings_.size()) holdings_.resize(worker + 1);
+  return holdings_[worker];
+}
+
+std::span<const uint32_t> RegionCopies::regions_of(WorkerNumber worker) const {
+  if (worker >= holdings_.size()) return {};
+  return holdings_[worker].planned;
+}
+
+std::span<const uint32_t> RegionCopies::reported_by(WorkerNumber worker) const {
+  if (worker >= holdings_.size()) return {};
+  return holdings_[worker].whole;
+}
+
+uint64_t RegionCopies::revision_for(WorkerNumber worker) const {
+  return worker < holdings_.size() ? holdings_[worker].revision : 0;
+}
+
+void RegionCopies::touch(uint32_t region) {
+  unsurveyed_.add(region);
+  unmended_.add(region);
+}
+
+void RegionCopies::hear(WorkerNumber worker, std::vector<uint32_t> whole) {
+  std::erase_if(whole, [&](uint32_t region) { return region >= placement_.size(); });
+  std::ranges::sort(whole);
+  std::vector<uint32_t> changed;
+  std::ranges::set_symmetric_difference(whole, reported_by(worker), std::back_inserter(changed));
+  for (const uint32_t region : changed) touch(region);
+  holding(worker).whole = std::move(whole);
+}
+
+void RegionCopies::notice_changed_workers() {
+  if (membership_revision_ == membership_.copies_revision()) return;
+  membership_revision_ = membership_.copies_revision();
+  for (size_t worker = 0; worker < min(holdings_.size(), membership_.size()); ++worker) {
+    Holding& own = holdings_[worker];
+    const uint64_t standing = membership_.standing(static_cast<WorkerNumber>(worker));
+    if (own.standing == standing) continue;
+    own.standing = standing;
+    for (const uint32_t region : own.planned) touch(region);
+  }
+  // A worker that has come may be the stand-in that these have lacked.
+  for (uint32_t region = 0; region < placement_.size(); ++region) {
+    if (is_short_[region] || placement_[region].size() < 2) unmended_.add(region);
+  }
+}
+
+Holders RegionCopies::sound_holders(uint32_t region) const {
+  Holders sound = placement_[region];
+  std::erase_if(sound, [&](WorkerNumber worker) {
+    return !membership_.is_up(worker) || !is_whole_on(worker, region);
+  });
+  return sound;
+}
+
+size_t RegionCopies::survey() {
+  notice_changed_workers();
+  size_t looked_at = 0;
+  bool losses_changed = false;
+  for (Holders sound; !unsurveyed_.empty(); ++looked_at) {
+    const uint32_t region = unsurveyed_.take();
+    const bool was_lost = servers_[region] == kNoWorker;
+    survey(region, sound);
+    losses_changed |= was_lost != (servers_[region] == kNoWorker);
+  }
+  if (!losses_changed) return looked_at;
+  lost_.clear();
+  for (uint32_t region = 0; region < servers_.size(); ++region) {
+    if (servers_[region] == kNoWorker) lost_.push_back(region);
+  }
+  return looked_at;
+}
+
+// `sound` is scratch space.
+void RegionCopies::survey(uint32_t region, Holders& sound) {
+  sound.clear();
+  for (const WorkerNumber worker : placement_[region]) {
+    if (membership_.is_up(worker) && is_whole_on(worker, region)) sound.push_back(worker);
+  }
+  auto server = std::ranges::find_if(sound, [&](WorkerNumber worker) {
+    return membership_.is_staying(worker) && !membership_.is_slow(worker);
+  });
+  if (server == sound.end()) server = sound.begin();
+  servers_[region] = sound.empty() ? kNoWorker : *server;
+  if (is_short_[region]) --short_of_copies_;
+  is_short_[region] = membership_.copies_among(sound) < membership_.copies();
+  if (is_short_[region]) ++short_of_copies_;
+}
+
+size_t RegionCopies::mend(size_t most_work) {
+  notice_changed_workers();
+  size_t work = 0;
+  for (; !unmended_.empty() && work < most_work; ++work) {
+    if (mend(unmended_.take(), true)) work += membership_.size() / kWorkersWeighedPerUnit;
+  }
+  return work;
+}
+
+void RegionCopies::replace_absent_holders() {
+  survey();
+  for (uint32_t region = 0; region < placement_.size(); ++region) {
+    if (is_short_[region]) mend(region, false);
+  }
+}
+
+bool RegionCopies::mend(uint32_t region, bool wait_for_the_absent) {
+  Holders holders = placement_[region];
+  for (const WorkerNumber holder : holders) {
+    if (servers_[region] == kNoWorker && membership_[holder].record.forgotten())
+      forgotten_holders_.insert(membership_[holder].record.name());
+  }
+  const auto is_whole = [&](WorkerNumber worker) { return is_whole_on(worker, region); };
+  if (!mend_holders(holders, region, membership_, wait_for_the_absent, is_whole)) return false;
+  place(region, holders);
+  return true;
+}
+
+void RegionCopies::move_to(const Placement& placement) {
+  for (uint32_t region = 0; region < placement_.size(); ++region) {
+    if (placement[region] != placement_[region]) place(region, placement[region]);
+  }
+}
+
+void RegionCopies::place(uint32_t region, const Holders& holders) {
+  revision_ = context_.stamp();
+  const Holders before = std::exchange(placement_[region], holders);
+  for (const WorkerNumber worker : before) {
+    if (std::ranges::count(holders, worker) > 0) continue;
+    std::erase(holding(worker).planned, region);
+    holding(worker).revision = revision_;
+  }
+  for (const WorkerNumber worker : holders) {
+    std::vector<uint32_t>& planned = holding(worker).planned;
+    if (std::ranges::binary_search(planned, region)) continue;
+    planned.insert(std::ranges::lower_bound(planned, region), region);
+    holding(worker).revision = revision_;
+  }
+  touch(region);
+}
+
+}  // namespace ferry

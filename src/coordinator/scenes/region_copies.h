@@ -1,0 +1,93 @@
+#pragma once
+
+#include <set>
+
+#include "coordinator/scenes/placement.h"
+
+namespace ferry {
+
+// Where one scene's regions should be, where the workers say that they are, and so who serves each.
+// It looks again only at the regions that a report, a move or a change to one of their holders
+// touches, so its work follows what has changed and not the size of the scene.
+class RegionCopies {
+ public:
+  RegionCopies(LeaderContext& context, const Membership& membership, Placement placement);
+
+  // `whole` takes the place of the worker's last report.
+  void hear(WorkerNumber worker, std::vector<uint32_t> whole);
+  // Brings the servers and the counts below up to date. Returns how many regions it looked at.
+  size_t survey();
+  // Replaces lost holders and lets go of spare ones, until it has done about so much work, in the
+  // same unit. It returns the work done, and goes on at the next call.
+  size_t mend(size_t most_work);
+  // The same for every region at once, without waiting for holders that are briefly down.
+  void replace_absent_holders();
+  void move_to(const Placement& placement);
+  bool is_mended() const { return unmended_.empty(); }
+
+  const Placement& placement() const { return placement_; }
+  // Changes with the placement.
+  uint64_t revision() const { return revision_; }
+  // The regions that the worker is to hold, in order, and when that last changed.
+  std::span<const uint32_t> regions_of(WorkerNumber worker) const;
+  uint64_t revision_for(WorkerNumber worker) const;
+
+  std::span<const uint32_t> reported_by(WorkerNumber worker) const;
+  bool is_whole_on(WorkerNumber worker, uint32_t region) const {
+    return std::ranges::binary_search(reported_by(worker), region);
+  }
+  // The region's holders that are up, and have all of it.
+  Holders sound_holders(uint32_t region) const;
+
+  const std::vector<WorkerNumber>& servers() const { return servers_; }
+  const std::vector<uint32_t>& lost() const { return lost_; }
+  uint32_t count_short_of_copies() const { return short_of_copies_; }
+  // The names of forgotten workers that were found to be holders of lost regions, since the last
+  // call.
+  std::set<std::string> take_forgotten_holders() { return std::exchange(forgotten_holders_, {}); }
+
+ private:
+  struct Holding {
+    std::vector<uint32_t> planned;  // Both sorted.
+    std::vector<uint32_t> whole;
+    uint64_t revision = 0;
+    uint64_t standing = 0;  // The membership's, when it was last looked at.
+  };
+  // Regions that wait for something, each once.
+  class Queue {
+   public:
+    explicit Queue(size_t regions) : is_queued_(regions) {}
+
+    bool empty() const { return regions_.empty(); }
+    void add(uint32_t region);
+    uint32_t take();
+
+   private:
+    std::vector<bool> is_queued_;
+    std::vector<uint32_t> regions_;
+  };
+
+  Holding& holding(WorkerNumber worker);
+  void touch(uint32_t region);
+  void notice_changed_workers();
+  void survey(uint32_t region, Holders& sound);
+  bool mend(uint32_t region, bool wait_for_the_absent);
+  void place(uint32_t region, const Holders& holders);
+
+  LeaderContext& context_;
+  const Membership& membership_;
+  Placement placement_;
+  std::vector<Holding> holdings_;  // By worker.
+  Queue unsurveyed_;
+  Queue unmended_;
+  uint64_t membership_revision_ = 0;
+  uint64_t revision_ = 0;
+
+  std::vector<WorkerNumber> servers_;
+  std::vector<bool> is_short_;
+  std::vector<uint32_t> lost_;
+  uint32_t short_of_copies_;
+  std::set<std::string> forgotten_holders_;
+};
+
+}  // namespace ferry
