@@ -23,7 +23,7 @@ HeldScene::HeldScene(LeaderContext& context, const Membership& membership, pb::S
       membership_(membership),
       record_(std::move(record)),
       copies_(context, membership, decode_placement(record_)),
-      relief_(copies_.placement().size()),
+      relief_(copies_.placement().size(), context.runtime.now()),
       last_whole_(context.runtime.now()),
       shared_at_revision_(membership.revision()),
       blobs_(context.holds.hold_everything()),
@@ -49,8 +49,8 @@ void HeldScene::forget_worker(WorkerNumber worker) {
 }
 
 uint64_t HeldScene::replica_bytes(WorkerNumber worker) const {
-  return context_.options.replicas.bytes(record_.geometry_bytes(),
-                                         membership_[worker].record.memory());
+  return context_.options.replicas.planned_bytes(record_.geometry_bytes(),
+                                                 membership_[worker].record.memory());
 }
 
 size_t HeldScene::count_relying_on(WorkerNumber worker) const {
@@ -81,11 +81,11 @@ void HeldScene::review_deputies() {
   const HotRegionBalancer::Farm farm{servers, membership_.homes(),
                                      record_.geometry_bytes() / max<size_t>(servers.size(), 1),
                                      least_room};
-  const auto is_in_force = [&] { return std::ranges::count(relief_.plan().ready(), true) > 0; };
-  const bool was_in_force = is_in_force();
   if (!relief_.review(farm, context_.runtime.now())) return;
   relief_revision_ = context_.stamp();
-  if (!was_in_force && is_in_force())
+  const bool is_in_force = std::ranges::count(relief_.plan().ready(), true) > 0;
+  const bool was_in_force = std::exchange(relief_is_in_force_, is_in_force);
+  if (is_in_force && !was_in_force)
     context_.runtime.info("deputies take some of the rays of scene {}",
                           LogField("scene", record_.name()));
 }
@@ -315,7 +315,7 @@ void HeldScene::add_to_plan(WorkerNumber worker, uint64_t since, pb::Plan& plan)
     changes.set_is_traced(traced_);
     server_log_.add_changes(since, changes);
   }
-  if (traced_ && max(servers_revision_, relief_revision_) > since) {
+  if (traced_ && relief_revision_ > 0 && max(servers_revision_, relief_revision_) > since) {
     pb::ReliefPlan& relief = *plan.add_relief() = relief_.plan();
     relief.set_scene(record_.index().id());
   }
@@ -328,7 +328,7 @@ pb::ScenePlan HeldScene::plan_for(WorkerNumber worker) const {
   plan.set_repair(record_.state() != pb::SceneRecord::UPLOADING);
   const std::span<const uint32_t> regions = copies_.regions_of(worker);
   plan.mutable_regions()->Add(regions.begin(), regions.end());
-  plan.set_replica_bytes(replica_bytes(worker));
+  plan.set_replica_bytes(context_.options.replicas.most_bytes(record_.geometry_bytes()));
   return plan;
 }
 

@@ -94,7 +94,8 @@ class HeldScene {
   ServerTableLog server_log_;
   uint64_t servers_revision_ = 0;
   HotRegionBalancer relief_;
-  uint64_t relief_revision_ = 0;
+  uint64_t relief_revision_ = 0;  // Zero until there is a plan.
+  bool relief_is_in_force_ = false;
   uint32_t common_copies_ = 0;
   Instant last_whole_;
   uint64_t shared_at_revision_;  // Of the membership, when every worker last had its part.

@@ -19,9 +19,7 @@ JobLoader::JobLoader(WorkerContext& context, BlobSync& blob_sync, Handlers handl
       blob_sync_(blob_sync),
       handlers_(std::move(handlers)),
       memory_(context.blobs, context.budget) {
-  lifetime_.every(context.runtime, kIdleReviewPeriod, [this] {
-    if (memory_.drop_least_useful()) reclaim_memory();
-  });
+  lifetime_.every(context.runtime, kIdleReviewPeriod, [this] { make_room(); });
 }
 
 void JobLoader::apply(const pb::ScenePlan& plan) {
@@ -67,7 +65,7 @@ bool JobLoader::lend(uint64_t bytes) {
   if (bytes > memory_.room_to_lend()) return false;
   lent_ += bytes;
   divide_memory();
-  if (memory_.drop_least_useful()) reclaim_memory();
+  make_room();
   return true;
 }
 
@@ -79,7 +77,7 @@ void JobLoader::take_back(uint64_t bytes) {
 
 void JobLoader::review() {
   divide_memory();
-  if (memory_.drop_least_useful()) reclaim_memory();
+  make_room();
   load_next();
   renew_routes();
 }
@@ -93,6 +91,12 @@ void JobLoader::divide_memory() {
     if (demand.scenes.insert(scene->first).second) demand.bytes += scene->second.index.bytes();
   }
   memory_.divide(std::move(demand));
+}
+
+// Replicas are evicted first, because that may save an idle scene from being dropped whole.
+void JobLoader::make_room() {
+  handlers_.trim_replicas();
+  if (memory_.drop_least_useful()) reclaim_memory();
 }
 
 void JobLoader::reclaim_memory() {
@@ -120,8 +124,9 @@ void JobLoader::load_next() {
 ReplicaCache::Size JobLoader::room_for_replicas(const LoadedScene& scene) const {
   const auto planned = scenes_.find(scene.index->id().hex());
   const uint64_t allowed = planned != scenes_.end() ? planned->second.replica_bytes : 0;
-  // The prototypes and masks that replicas share with its own regions need room too.
-  return {allowed, allowed == 0 ? 0 : memory_.room_for_replicas(scene)};
+  if (allowed == 0) return {};
+  const ReplicaCache::Size room = memory_.room_for_replicas(scene);
+  return {min(allowed, room.copied), room.resident};
 }
 
 std::shared_ptr<const std::vector<WorkerNumber>> JobLoader::servers(
@@ -136,7 +141,8 @@ void JobLoader::set_replicas(LoadedScene& scene, const ReplicaCache& replica_cac
                              const Detours& detours) {
   scene.detours = detours;
   scene.replicas = replica_cache.replicas();
-  scene.replica_bytes = replica_cache.size().resident;
+  scene.replica_bytes = replica_cache.size().copied;
+  scene.regions.charge_for(replica_cache.native_companions());
   scene.routes.reset();
   divide_memory();
   renew_routes();
@@ -152,7 +158,9 @@ void JobLoader::renew_routes() {
     if (!scene.routes) {
       Routes routes{*loaded.servers, decltype(Routes::replicas)(loaded.servers->size())};
       for (const auto& [region, deputy] : scene.detours) {
-        if (routes.workers[region] != context_.cluster.number) routes.workers[region] = deputy;
+        const bool is_up = context_.cluster.address_of(deputy) != nullptr;
+        if (is_up && routes.workers[region] != context_.cluster.number)
+          routes.workers[region] = deputy;
       }
       for (const auto& [region, replica] : scene.replicas) {
         if (!replica) continue;
