@@ -15,7 +15,7 @@ struct ScriptedContent {
   // Each made part of a harbor is one region with this many textures.
   uint32_t textures_per_region = 0;
   std::map<BlobId, Bytes> written;
-  std::map<BlobId, uint32_t> region_copies;  // On running workers.
+  std::map<BlobId, uint32_t> region_copies;                                 // On running workers.
   std::map<std::string, std::vector<std::vector<BlobId>>> blobs_by_region;  // For each scene.
 };
 

@@ -42,7 +42,7 @@ ScriptedWorker::ScriptedWorker(Script& script, const std::string& name, const st
       link_(context_, {[this](const pb::Plan& plan) { apply(plan); },
                        [this](pb::Heartbeat& heartbeat) {
                          reports_in_this_heartbeat_ = 0;
-heartbeat.set_free_bytes(1000 * kGigabyte);
+                         heartbeat.set_free_bytes(1000 * kGigabyte);
                          heartbeat.set_volume(hash_text(options_.name));
                        },
                        [this](const std::string& scene) { return blobs_.report(scene); },
@@ -186,7 +186,8 @@ std::set<std::pair<uint32_t, uint32_t>> ScriptedWorker::states_of(JobId job) con
 }
 
 pb::JobReport ScriptedWorker::report(JobId job) {
-  tally_.most_reports_in_a_heartbeat = max(tally_.most_reports_in_a_heartbeat, ++reports_in_this_heartbeat_);
+  tally_.most_reports_in_a_heartbeat =
+      max(tally_.most_reports_in_a_heartbeat, ++reports_in_this_heartbeat_);
   pb::JobReport report;
   report.set_job(job);
   uint64_t work = 0;
