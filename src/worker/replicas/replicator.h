@@ -1,8 +1,8 @@
 #pragma once
 
+#include "scene/visit_counter.h"
 #include "worker/replicas/rent_or_buy.h"
 #include "worker/replicas/replica_fetch.h"
-#include "worker/trace/visit_counter.h"
 
 namespace ferry {
 
