@@ -88,10 +88,10 @@ TEST(Simulation, GetsRoundAWorkerThatStaysCutOff) {
   expect_promises_kept({.faults = "outcast"}, 30, {kBench});
 }
 
-TEST(Simulation, ShedsRaysThatASlowWorkerCannotTake) {
+TEST(Simulation, ReturnsRaysThatASlowWorkerCannotTake) {
   expect_promises_kept(
       {.workers = 12, .faults = "slow-worker,pause-worker", .memory = kMegabyte / 2}, 24,
-      {kShedding, kDeadline});
+      {kReturn, kShedding, kDeadline});
 }
 
 TEST(Simulation, GeneratesTheHarborThroughFaults) {
