@@ -28,6 +28,11 @@ constexpr uint32_t jobs_with_accounts(size_t workers) {
 }
 
 inline constexpr uint64_t kBlobChunkBytes = kMegabyte;
+inline constexpr size_t kMaxIdsPerCall = 2048;
+// Scenes and bakes leave this much of each disk free, for jobs and repairs.
+inline constexpr uint64_t kDiskReserve = 64 * kMegabyte;
+// Jobs leave this much, so that a worker does not come to count its disk as full.
+inline constexpr uint64_t kDiskReserveOfJobs = 16 * kMegabyte;
 inline constexpr uint64_t kMaxSubmittedShotBytes = 24 * kMegabyte;
 inline constexpr int kMaxTilesPerRequest = 64;
 

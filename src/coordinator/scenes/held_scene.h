@@ -56,6 +56,7 @@ class HeldScene {
   uint64_t first_revision() const { return first_revision_; }
 
   const pb::SceneRecord& record() const { return record_; }
+  const Placement& placement() const { return copies_.placement(); }
   const Holders& holders(uint32_t region) const { return copies_.placement()[region]; }
   // Those of them that are up, and have all of it.
   Holders sound_holders(uint32_t region) const { return copies_.sound_holders(region); }
