@@ -150,14 +150,24 @@ void Election::claim(const std::optional<std::string>& held) {
         Entries entries;
         for (const auto& [key, value] : outcome->entries)
           entries[key.substr(kDataPrefix.size())] = value;
+        record_sizes_.clear();
+        record_bytes_ = 0;
+        for (const auto& [key, value] : entries) count_record(key, value.size());
         handlers_.on_elected(entries);
       });
 }
 
 void Election::write(Writes writes, std::function<void()> done) {
   FERRY_ASSERT(term_ != 0 && writes.size() < Transaction::kMaxOperations);
+  for (const auto& [key, value] : writes) count_record(key, value ? value->size() : 0);
   pending_.push_back({std::move(writes), std::move(done)});
   send_pending();
+}
+
+void Election::count_record(const std::string& key, uint64_t bytes) {
+  record_bytes_ = record_bytes_ - record_sizes_[key] + bytes;
+  record_sizes_[key] = bytes;
+  if (bytes == 0) record_sizes_.erase(key);
 }
 
 void Election::resign() {

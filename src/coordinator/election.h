@@ -44,6 +44,8 @@ class Election {
   // Calls back once the next transaction has landed and its writers have been told. It asks for
   // none.
   void after_next_write(std::function<void()> done) { observers_.push_back(std::move(done)); }
+  // The size of the values of all records, once the writes under way have landed.
+  uint64_t record_bytes() const { return record_bytes_; }
   // On hearing of a newer term.
   void resign();
 
@@ -70,6 +72,7 @@ class Election {
   void note_leader(const Address& address);
   void claim(const std::optional<std::string>& held);
   std::string mark(uint64_t term, uint64_t sequence) const;
+  void count_record(const std::string& key, uint64_t bytes);
   void send_pending();
   void send(const Transaction& transaction, size_t count);
 
@@ -94,6 +97,8 @@ class Election {
   size_t workers_ = 0;
   Instant last_write_;
   Instant last_asked_;  // When the transaction under way was first sent.
+  std::map<std::string, uint64_t> record_sizes_;
+  uint64_t record_bytes_ = 0;
   std::deque<Pending> pending_;
   std::vector<std::function<void()>> observers_;
   Lifetime lifetime_;

@@ -38,7 +38,7 @@ class Leader {
   JobBoard board_;
   Drainer drainer_;
   ApiHandler desk_;
-  GatewayApi gateways_{context_, membership_, directory_, library_, board_};
+  GatewayApi gateways_{context_, membership_, directory_, library_, board_, desk_.bakes()};
 
   // Until the workers have had time to report, it neither plans nor answers.
   bool settled_ = false;

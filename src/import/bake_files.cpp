@@ -96,10 +96,24 @@ SourceFiles::SourceFiles(std::span<const fs::path> files, Warnings& warnings)
   shot_names_ = shot_names(files);
 }
 
+// The nearest part of its path that says more than what kind of file it is.
 std::string SourceFiles::scene_name() const {
-  constexpr std::string_view kGeneric[] = {"", "scene", "scene-v4", "scene_v4", "main", "model"};
-  const std::string stem = stem_of(files_[0]);
-  return std::ranges::count(kGeneric, stem) > 0 ? folder_name_of(files_[0]) : stem;
+  constexpr std::string_view kGeneric[] = {
+      "",        "scene",   "scene-v4", "scene_v4", "main", "model",       "pbrt",
+      "pbrt-v4", "pbrt_v4", "pbrt4",    "gltf",     "glb",  "gltf-binary", "gltf-embedded",
+      "source",  "export"};
+  const auto is_generic = [&](std::string name) {
+    for (char& letter : name)
+      letter = static_cast<char>(std::tolower(static_cast<uint8_t>(letter)));
+    return std::ranges::count(kGeneric, name) > 0;
+  };
+  std::string name = stem_of(files_[0]);
+  for (fs::path folder = fs::absolute(files_[0]).lexically_normal().parent_path(); is_generic(name);
+       folder = folder.parent_path()) {
+    if (!folder.has_filename()) return "scene";
+    name = folder.filename().string();
+  }
+  return name;
 }
 
 void SourceFiles::pour(SceneSink& sink) {

@@ -8,7 +8,7 @@
 namespace ferry::simulator {
 namespace {
 
-constexpr uint64_t kFreeBytes = 100 * kGigabyte;
+constexpr uint64_t kFreeBytes = 100 * kGigabyte;  // Of a disk with no set capacity.
 constexpr size_t kUndoableRemovals = 8;
 
 }  // namespace
@@ -37,14 +37,15 @@ void SimulatedDisk::read_at(const std::string& name, uint64_t offset,
 
 void SimulatedDisk::write_at(const std::string& name, uint64_t offset, ByteView bytes) {
   if (!takes_change()) throw Failure("{}: input/output error", name);
-  if (full_) bytes = bytes.first(timeline_.random().below(bytes.size()));
+  const bool is_full = full_ || bytes.size() > free_bytes();
+  if (is_full) bytes = bytes.first(timeline_.random().below(bytes.size()));
   const auto old = files_.find(name);
   const auto content =
       std::make_shared<Bytes>(old == files_.end() ? Bytes{} : *old->second.content);
   content->resize(max<size_t>(content->size(), offset + bytes.size()));
   std::ranges::copy(bytes, content->data() + offset);
   place(name, {content});
-  if (full_) throw Failure("{}: no space left on the device", name);
+  if (is_full) throw Failure("{}: no space left on the device", name);
 }
 
 void SimulatedDisk::commit(const std::string& from, const std::string& to) {
@@ -66,7 +67,18 @@ void SimulatedDisk::remove(const std::string& name) {
 
 Disk::Space SimulatedDisk::space() const {
   latency.charge(DiskLatency::Call::kSpace);
-  return {full_ ? 0 : kFreeBytes, number_ + 1};
+  return {free_bytes(), number_ + 1};
+}
+
+uint64_t SimulatedDisk::used_bytes() const {
+  uint64_t bytes = 0;
+  for (const auto& entry : files_) bytes += entry.second.content->size();
+  return bytes;
+}
+
+uint64_t SimulatedDisk::free_bytes() const {
+  if (full_) return 0;
+  return capacity_ ? *capacity_ - min(*capacity_, used_bytes()) : kFreeBytes;
 }
 
 void SimulatedDisk::lose_power() {

@@ -39,6 +39,10 @@ class SimulatedDisk final : public Disk {
   void replace_with(const Files& files);
   // Flips a bit of each file, or cuts it short, with this chance.
   void corrupt(float chance);
+  // A write that would pass it fails.
+  void set_capacity(uint64_t bytes) { capacity_ = bytes; }
+  uint64_t used_bytes() const;
+  uint64_t free_bytes() const;
   void set_full(bool full) { full_ = full; }
   // Reads and writes fail, and the files are none the worse.
   void set_failing(bool failing) { failing_ = failing; }
@@ -67,6 +71,7 @@ class SimulatedDisk final : public Disk {
   const uint32_t number_;
   Files files_;
   std::deque<std::pair<std::string, File>> lately_removed_;
+  std::optional<uint64_t> capacity_;
   bool full_ = false;
   bool failing_ = false;
   std::optional<Fuse> fuse_;

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/math/math.h"
+#include "simulator/hoarder.h"
 #include "simulator/janitor.h"
 
 namespace ferry::simulator {
@@ -57,14 +58,16 @@ void Farm::start(Machine& machine) {
     node.gateway_transport.emplace(timeline_, network, node.process, machine.name + ":gateway");
     Gateway& gateway = node.gateway.emplace(node.process, *node.gateway_transport);
     node.coordinator.emplace(
-        CoordinatorOptions{.name = machine.name,
-                           .url = machine.name,
-                           .kernel = kKernel,
-                           .limits = {.unfinished_jobs = scenario_.max_waiting_jobs},
-                           .replicas = {scenario_.replica_percent / 100},
-                           .keep_unused = scenario_.has_janitor ? Janitor::kKeepUnused : 24h,
-                           .address = machine.name,
-                           .on_leader = [&gateway](const Address& at) { gateway.set_leader(at); }},
+        CoordinatorOptions{
+            .name = machine.name,
+            .url = machine.name,
+            .kernel = kKernel,
+            .limits = {.unfinished_jobs = scenario_.max_waiting_jobs,
+                       .keep_images = scenario_.has_hoarder ? Hoarder::kKeepImages : 1h},
+            .replicas = {scenario_.replica_percent / 100},
+            .keep_unused = scenario_.has_janitor ? Janitor::kKeepUnused : 24h,
+            .address = machine.name,
+            .on_leader = [&gateway](const Address& at) { gateway.set_leader(at); }},
         node.process, node.transport, node.metadata);
     return;
   }
@@ -201,7 +204,7 @@ void Farm::hear(const Machine& machine, const std::string& line) {
   timeline_.log(machine.name, "{}", line);
   sightings_.note(Sighting::kBench, says("cannot reach each other"));
   sightings_.note(Sighting::kSceneGone, says("leaves the farm"));
-  sightings_.note(Sighting::kCollection, says("collecting"));
+  sightings_.note(Sighting::kCollection, says("unused copies of blobs"));
   sightings_.note(Sighting::kMove, says("that have too few"));
   sightings_.note(Sighting::kDeputy, says("deputies take"));
   sightings_.note(Sighting::kPageReferral, says("want its textures"));

@@ -60,6 +60,20 @@ void make_a_flood(Scenario& scenario) {
   scenario.storm = 25s;
 }
 
+// A few workers that are quick with large shots. The faults must leave them and the scene whole.
+void make_a_hoard(Scenario& scenario) {
+  scenario.has_hoarder = true;
+  scenario.generates_harbor = false;
+  scenario.workers = clamp(scenario.workers, 2U, 4U);
+  scenario.workers_per_domain = 1;
+  scenario.memory = max(scenario.memory, 64 * kMegabyte);
+  scenario.compute_time = 2ms;
+  scenario.bytes_per_second = kGigabyte;
+  scenario.max_waiting_jobs = 256;
+  scenario.storm = 10s;
+  scenario.set_faults("kill-leader,pause-leader,etcd-doubt");
+}
+
 }  // namespace
 
 void Scenario::set_faults(std::string_view names) {
@@ -99,13 +113,14 @@ Scenario Variation::scenario() const {
   if (wrangler) drawn.workers = max(drawn.workers, 3U);
   if (janitor || wrangler) drawn.storm = std::max<Duration>(drawn.storm, 60s);
   if (flood) make_a_flood(drawn);
+  if (hoarder) make_a_hoard(drawn);
   return drawn;
 }
 
 std::string Variation::replay_command() const {
-  return fmt::format("ferry_simulator --verbose --seed {}{}{}{}{}{}{}{}", seed,
+  return fmt::format("ferry_simulator --verbose --seed {}{}{}{}{}{}{}{}{}", seed,
                      janitor ? " --janitor" : "", wrangler ? " --wrangler" : "",
-                     bakes ? " --bakes" : "", flood ? " --flood" : "",
+                     bakes ? " --bakes" : "", flood ? " --flood" : "", hoarder ? " --hoarder" : "",
                      workers > 0 ? fmt::format(" --workers {}", workers) : "",
                      faults.empty() ? "" : " --faults " + faults,
                      memory > 0 ? fmt::format(" --memory {}", memory) : "");

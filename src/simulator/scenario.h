@@ -74,7 +74,8 @@ struct Scenario {
   bool has_janitor = false;
   bool has_wrangler = false;
   bool has_flood = false;  // The first artist submits many jobs at once, and all use one scene.
-  bool bakes = false;      // Every other artist has the farm bake a source.
+  bool has_hoarder = false;
+  bool bakes = false;  // Every other artist has the farm bake a source.
 
   std::bitset<kFaultNames.size()> faults;
   Duration storm{};      // How long faults keep coming,
@@ -95,6 +96,7 @@ struct Variation {
   bool wrangler = false;
   bool bakes = false;
   bool flood = false;
+  bool hoarder = false;
 };
 
 }  // namespace ferry::simulator

@@ -7,6 +7,7 @@
 #include "protocol/memory_budget.h"
 #include "protocol/wire/ray_batch.h"
 #include "simulator/artist.h"
+#include "simulator/hoarder.h"
 #include "simulator/janitor.h"
 #include "simulator/promises/promise.h"
 #include "simulator/wrangler.h"
@@ -80,9 +81,26 @@ class Simulation {
     await(kTimeToRepair, [this] {
       return missing_workers() + missing_copy() + wrangler_.unfinished_drain() + stray_chunk();
     });
+    if (scenario_.has_hoarder) return fill_the_disks();
     if (!scenario_.has_janitor) return;
     janitor_.clear_out();
     await(kTimeToRepair, [this] { return janitor_.leftover(); });
+  }
+
+  // A leader that dies just after it has expired the jobs leaves their shots as strays.
+  void fill_the_disks() {
+    for (Order& order : orders_) order.is_discarded = true;
+    hoarder_.begin(orders_.front());
+    await(kTimeToRepair, [this] { return hoarder_.unfilled(); });
+    hoarder_.add_ballast();
+    await(kTimeToRepair, [this] { return hoarder_.unexpired(status_); });
+    if (timeline_.random().chance(0.5f)) {
+      Machine& leader = farm_.leader();
+      farm_.crash(leader, Farm::Crash::kKill);
+      farm_.start(leader);
+    }
+    hoarder_.resume();
+    await(kTimeToRepair, [this] { return hoarder_.unemptied(); });
   }
 
   void pass(Duration length) {
@@ -301,6 +319,7 @@ class Simulation {
   std::deque<Artist> artists_;
   Wrangler wrangler_;
   Janitor janitor_;
+  Hoarder hoarder_{timeline_, farm_};
   std::vector<std::unique_ptr<Promise>> promises_;
 };
 

@@ -29,6 +29,7 @@ BlobStore::BlobStore(Disk& disk) : disk_(disk) {
   for (const Disk::Entry& entry : disk.list("blobs")) {
     if (const std::optional<BlobId> id = BlobId::parse(entry.name)) {
       listed_[*id] = entry.bytes;
+      bytes_ += entry.bytes;
       unread_.insert(*id);
     }
   }
@@ -162,8 +163,9 @@ void BlobStore::write_chunk(const BlobId& id, uint64_t size, uint64_t offset, By
     throw;
   }
   const std::lock_guard lock(mutex_);
+  if (const auto replaced = doubted_.extract(id)) bytes_ -= replaced.mapped();
   listed_[id] = size;
-  doubted_.erase(id);
+  bytes_ += size;
   note_change(id);
 }
 
@@ -246,6 +248,7 @@ bool BlobStore::scrub() {
   doubted_.erase(id);
   listed_.erase(id);
   if (intact) listed_[id] = size;
+  if (!intact) bytes_ -= size;
   if (!intact && was_listed) distrust_all();
   return true;
 }
@@ -288,6 +291,7 @@ bool BlobStore::discard(const BlobId& id, uint64_t offer) {
   std::unique_lock lock(mutex_);
   if (offer != offer_ || offered_.erase(id) == 0 || !listed_.contains(id)) return false;
   const uint64_t size = listed_.extract(id).mapped();
+  bytes_ -= size;
   unread_.erase(id);
   note_change(id);
   lock.unlock();
@@ -299,6 +303,7 @@ bool BlobStore::discard(const BlobId& id, uint64_t offer) {
   }
   lock.lock();
   doubted_[id] = size;
+  bytes_ += size;
   note_change(id);
   return false;
 }

@@ -42,6 +42,8 @@ class BlobStore final : public BlobSource, public BlobSink {
   // In the order of ids, with its size.
   std::optional<std::pair<BlobId, uint64_t>> first_after(const BlobId& id) const;
   uint64_t changes() const { return changes_; }
+  // Of the files of blobs, those in doubt too.
+  uint64_t bytes() const { return bytes_; }
   uint64_t write_failures() const { return write_failures_; }
 
   // The present state of up to `most` blobs that have changed since they were last taken.
@@ -106,6 +108,7 @@ class BlobStore final : public BlobSource, public BlobSink {
   std::set<BlobId> arriving_;
   uint32_t scrubbed_since_retry_ = 0;
   mutable std::atomic<uint64_t> changes_ = 0;
+  std::atomic<uint64_t> bytes_ = 0;
   std::atomic<uint64_t> write_failures_ = 0;
 };
 

@@ -37,6 +37,7 @@ TileStore::TileStore(Runtime& runtime, Disk& disk, std::function<void(uint64_t)>
     std::from_chars(entry.name.data(), entry.name.data() + entry.name.size(), file, 16);
     if ("tiles/" + entry.name != file_name(file)) continue;
     states_in_file_[file] = 1;
+    bytes_ += file_bytes_[file] = entry.bytes;
     try {
       recover(file, entry.bytes);
     } catch (const BadInput& error) {
@@ -179,6 +180,9 @@ void TileStore::finish_write(uint64_t file, const Batch& batch, bool succeeded) 
   write_failures_ += succeeded ? 0 : 1;
   states_in_file_[file] = 1;
   uint32_t offset = head_bytes(batch.size());
+  file_bytes_[file] = offset;
+  for (const auto& entry : batch) file_bytes_[file] += entry.second->size();
+  bytes_ += file_bytes_[file];
   for (const auto& [name, state] : batch) {
     const auto bytes = static_cast<uint32_t>(state->size());
     unsynced_bytes_ -= bytes;
@@ -277,6 +281,7 @@ void TileStore::drop(Entries::iterator first, Entries::iterator last) {
 void TileStore::release(uint64_t file) {
   if (--states_in_file_.at(file) > 0) return;
   states_in_file_.erase(file);
+  if (const auto size = file_bytes_.extract(file)) bytes_ -= size.mapped();
   runtime_.run_in(
       Runtime::Pool::kDisk, [&disk = disk_, file] { disk.remove(file_name(file)); }, [] {});
 }

@@ -45,6 +45,8 @@ class TileStore {
   // Tries again the files that the disk failed to read, and takes back their states.
   void reread();
 
+  // Of its files. One stays until the last of its states is dropped.
+  uint64_t bytes() const { return bytes_; }
   uint64_t unsynced_bytes() const { return unsynced_bytes_; }
   uint64_t write_failures() const { return write_failures_; }
 
@@ -80,6 +82,8 @@ class TileStore {
   bool writing_ = false;
   bool scrubbing_ = false;
   size_t rereading_ = 0;
+  std::map<uint64_t, uint64_t> file_bytes_;
+  uint64_t bytes_ = 0;
   uint64_t unsynced_bytes_ = 0;
   uint64_t write_failures_ = 0;
 };

@@ -44,6 +44,8 @@ class Worker::Parts {
                            health_.describe(heartbeat);
                            rays_.replicators().describe(heartbeat);
                            metrics_.describe(heartbeat);
+                           pb::DiskUse& use = *heartbeat.mutable_disk_use();
+                           use.set_temporary(use.temporary() + bakes_.receipts().bytes());
                            heartbeat.set_blob_changes(blobs_.changes());
                            heartbeat.set_next_job(jobs_.next_job());
                          },

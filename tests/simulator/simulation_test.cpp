@@ -70,6 +70,10 @@ TEST(Simulation, CollectsWhatIsRemovedAndNothingElse) {
   expect_promises_kept({.janitor = true}, 30, {kSceneGone, kCollection, kTakeover, kFrame});
 }
 
+TEST(Simulation, RefusesShotsBeforeTheyFillTheDisksAndEmptiesAFullFarm) {
+  expect_promises_kept({.hoarder = true}, 6, {kCollection, kTakeover});
+}
+
 TEST(Simulation, ChangesJobsAndWorkersWithNoFaultToBlame) {
   expect_promises_kept({.faults = "none", .wrangler = true}, 20,
                        {kPauseByRequest, kConflict, kSuccession, kDrain, kRetirement, kMove});

@@ -70,6 +70,11 @@ class Sharing(BakeTest):
         self.assertEqual([self.info("one")["name"], self.info("two")["name"]], ["a", "night"])
         self.assertEqual([shot["name"] for shot in self.info("one")["shots"]], ["default"])
 
+    def test_a_scene_is_not_named_after_a_folder_for_its_format(self):
+        self.scene("kitchen/pbrt/scene-v4.pbrt", LAMP.format(0))
+        self.ferry("bake", "kitchen/pbrt/scene-v4.pbrt", "-o", "one")
+        self.assertEqual(self.info("one")["name"], "kitchen")
+
     def test_several_files_become_shots(self):
         self.scene("day.pbrt", LAMP.format(0))
         self.scene("night.pbrt", LAMP.format(1) + LAMP.format(2))

@@ -102,7 +102,9 @@ class Removal(FarmTest):
         self.assertEqual(self.scenes(), [])
 
         old = self.push(self.make_harbor("old", "10MB", "--seed", 2), "harbor")
-        new = self.push(self.make_harbor("new", "10MB", "--seed", 3), "harbor")
+        self.make_harbor("new", "10MB", "--seed", 3)
+        self.assertIn(f"no longer scene {old}", self.ferry("push", "new", "--name", "harbor").stderr)
+        new = self.push("new", "harbor")
         self.push("new", "alias")
         self.assertIn("stays, as harbor", self.ferry("remove", "alias").stderr)
         self.assertEqual({s["id"]: s["names"] for s in self.scenes()}, {old: [], new: ["harbor"]})

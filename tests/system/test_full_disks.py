@@ -74,6 +74,10 @@ class SmallDisks(FarmTest, MadeSceneTest):
         self.assertEqual(copies, sorted(2 * list(set(copies))))
         self.assertEqual(len(copies), 2 * len(accepted), "a refused shot was stored")
         self.assertGreater(int(status["room"]["shot_bytes"]), len(accepted) * MEGABYTE // 2)
+        for worker, disk in zip(self.farm.processes("worker"), self.disks()):
+            stored = sum(file.stat().st_size for file in os.scandir(disk + "/blobs"))
+            [shown] = [w["disk_use"] for w in status["workers"] if w["name"] == worker["name"]]
+            self.assertAlmostEqual(int(shown["blobs"]), stored, delta=3 * MEGABYTE)
 
     def test_a_full_farm_empties_itself(self):
         self.start_small_farm(3, keep_images=5)

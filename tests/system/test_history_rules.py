@@ -384,6 +384,16 @@ class Rules(unittest.TestCase):
             {"seen": listing(66, disk_hangs=True)},
         )
 
+    def test_shots_fill_no_disk(self):
+        hoard = event("hoard", 50, end=70, shots=9, refusal="no room", full=[])
+        no_room = {"exit": 2, "stderr": "ferry: the farm cannot hold the scene"}
+        self.assert_allows({"hoard": hoard, "big": call("push", 60, scene="quay") | no_room})
+        self.assert_breaks("shots_fill_no_disk", {"hoard": hoard | {"full": ["w1"]}})
+        self.assert_breaks(
+            "commands_end_cleanly",
+            {"hoard": hoard, "big": call("push", 80, scene="quay") | no_room},
+        )
+
     def test_a_rule_with_nothing_to_look_at_is_not_judged(self):
         whole = self.report({})
         from_outside = self.report(dict.fromkeys(("census", "outage", "restored")))

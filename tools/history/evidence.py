@@ -48,6 +48,11 @@ def needs(history):
             "a listing while a disk hung": any_of(hang_listings(history)),
             "a list of the faults": is_audited,
         },
+        "shots_fill_no_disk": {
+            "a hoard of shots that reached a limit": any(
+                hoard["refusal"] or hoard["full"] for hoard in history.of_kind("hoard")
+            )
+        },
         "nodes_recover": {"a look at the nodes' processes": is_audited},
     }
 

@@ -6,6 +6,7 @@ Its arguments are the nemesis and the node that was chosen.
 import collections
 import contextlib
 import functools
+import json
 import os
 import pathlib
 import shutil
@@ -25,6 +26,7 @@ Fault = collections.namedtuple("Fault", "act victims traits")
 FAULTS = {}
 ANYONE = ("worker", "worker", "worker", "leader", "leader", "etcd")
 LATE_ROUNDS = 30
+MOST_HOARDED = 300
 
 # Traits.
 ALONE = "no other fault overlaps it"
@@ -154,27 +156,33 @@ def rotting_disk(nemesis, node):
     yield
 
 
+def mount_small_disk(nemesis, node):
+    """Moves the data of a worker that is down to a file system that can be resized."""
+    folder = pathlib.Path(node["data_dir"])
+    if not os.path.ismount(folder):
+        aside = shutil.copytree(folder, nemesis.scratch / f"moved-{node['name']}")
+        subprocess.run(["mount", "-t", "tmpfs", "-o", "size=2g", "small", folder], check=True)
+        replace_contents(folder, aside)
+
+
+def resize_disk(node, size):
+    subprocess.run(["mount", "-o", f"remount,size={size}", node["data_dir"]], check=True)
+
+
 @fault(("worker",), ISOLATED)
 def full_disk(nemesis, node):
     """The worker moves to a small disk, which fills before it starts, or while it runs."""
     folder = pathlib.Path(node["data_dir"])
 
-    def mount(*arguments):
-        subprocess.run(["mount", *arguments, folder], check=True)
-
     def fill():
-        used = shutil.disk_usage(folder).used
-        mount("-o", f"remount,size={used + (32 << 20)}")
+        resize_disk(node, shutil.disk_usage(folder).used + (32 << 20))
         with contextlib.suppress(OSError), open(folder / "ballast", "wb", buffering=0) as ballast:
             while ballast.write(bytes(1 << 20)):
                 continue
 
     early = nemesis.dice.random() < 0.5
     with FAULTS["kill"].act(nemesis, node):
-        if not os.path.ismount(folder):
-            aside = shutil.copytree(folder, nemesis.scratch / f"moved-{node['name']}")
-            mount("-t", "tmpfs", "-o", "size=2g", "small")
-            replace_contents(folder, aside)
+        mount_small_disk(nemesis, node)
         if early:
             fill()
     if not early:
@@ -183,7 +191,37 @@ def full_disk(nemesis, node):
     time.sleep(4)
     yield
     (folder / "ballast").unlink()
-    mount("-o", "remount,size=2g")
+    resize_disk(node, "2g")
+
+
+@fault(("worker",), ISOLATED, ALONE, BY_NAME)
+def hoard(nemesis, _):
+    """Every disk shrinks, and strangers submit large shots until the farm refuses them."""
+    studio, workers = nemesis.studio, nemesis.present("worker")
+    for node in workers:
+        with FAULTS["kill"].act(nemesis, node):
+            mount_small_disk(nemesis, node)
+        nemesis.await_service()
+    start = studio.record.now()
+    for node in workers:
+        resize_disk(node, shutil.disk_usage(node["data_dir"]).used + (48 << 20))
+    shot = nemesis.scratch / "hoard.json"
+    full, refusal = set(), ""
+    for number in range(MOST_HOARDED):
+        places = ([i % 100 + 0.25, 50.5 + number, i // 100 + 0.25] for i in range(15_000))
+        shot.write_text(json.dumps({"lights": [{"type": "point", "position": p} for p in places]}))
+        order = [MAIN_SCENE, "--shot", shot, "--resolution", "8x8", "--spp", 1, "--detach"]
+        call = studio.call_unrecorded("submit", [*order, "--artist", f"hoarder-{number}"])
+        listed = studio.farm_status().get("farm", {}).get("workers", [])
+        full |= {worker["name"] for worker in listed if worker["cannot_write"]}
+        if full or "images and shots" in call["stderr"]:
+            refusal = call["stderr"]
+            break
+    yield
+    for node in workers:
+        resize_disk(node, "2g")
+    time.sleep(2)  # For the workers to measure them.
+    studio.record.add("hoard", start=start, shots=number, refusal=refusal, full=sorted(full))
 
 
 def restart_on_mirror(nemesis, node):

@@ -93,7 +93,7 @@ class History:
         return self.has_had_its_time(job, call["end"]) or self.was_discarded(job, call["end"])
 
     def has_had_its_time(self, job, now):
-        """And the farm is half full. No trial fills half of a disk with images."""
+        """And the farm is half full. Only a hoard fills half of a disk."""
         kept = self.kept_seconds
         was_done = any(seen.state == "done" for seen in self.sightings[job])
         if self.cancelled_from[job] < now and not was_done:
@@ -101,7 +101,9 @@ class History:
         statuses = [seen.call for seen in self.sightings[job] if "status" in seen.call]
         stated = [call["start"] + call["status"]["kept_seconds"] for call in statuses]
         jobs = len({submit["key"] for submit in self.submits if submit["start"] < now})
-        return now > max([self.endings[job][0] + kept, *stated]) and 2 * jobs > self.kept_jobs
+        was_hoarded = any(hoard["start"] < now for hoard in self.of_kind("hoard"))
+        is_half_full = 2 * jobs > self.kept_jobs or was_hoarded
+        return now > max([self.endings[job][0] + kept, *stated]) and is_half_full
 
     def was_discarded(self, job, now):
         """By a removal of its scene's images, at a time when it may have ended."""
@@ -125,6 +127,11 @@ class History:
         if scene and "job" not in call and False in self.is_named[scene].values(call):
             return True
         return self.finds_expired(call)
+
+    def meets_a_hoard(self, call):
+        """Whether it ran while the disks were small, and shots had taken the room for scenes."""
+        hoards = self.of_kind("hoard")
+        return any(one["start"] < call["end"] and call["start"] < one["end"] for one in hoards)
 
     def of_kind(self, kind):
         return [event for event in self.events if event["kind"] == kind]

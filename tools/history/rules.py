@@ -162,6 +162,8 @@ def commands_end_cleanly(history, _):
                 yield call, f"it succeeded, and printed {call['stdout']!r}"
         elif "image" in call or call["stdout"] or "ferry: " not in call["stderr"]:
             yield call, f"exit {call['exit']} came with output, or without a reason"
+        elif "cannot hold the scene" in call["stderr"] and history.meets_a_hoard(call):
+            continue
         elif call["exit"] != REFUSED and not history.finds_nothing(call):
             cancelled = history.cancelled_from[history.job(call)] < call["end"]
             if not (call["exit"] == 1 and makes_image and cancelled):
@@ -306,6 +308,12 @@ def hang_listings(history):
                 yield hang, call
 
 
+def shots_fill_no_disk(history, _):
+    for hoard in history.of_kind("hoard"):
+        if hoard["full"]:
+            yield hoard, f"{hoard['shots']} shots filled the disks of {', '.join(hoard['full'])}"
+
+
 def nodes_recover(history, _):
     for event in history.of_kind("died"):
         yield event, f"{event['node']} ended by itself, with {event['exit']}: {event['log']}"
@@ -328,6 +336,7 @@ RULES = [
     drains_hold,
     refusals_leave_nothing,
     hung_disks_are_named,
+    shots_fill_no_disk,
     nodes_recover,
 ]
 

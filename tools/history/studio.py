@@ -152,6 +152,12 @@ class Studio:
         path.write_text(json.dumps(issued | {"coordinators": urls}))
         return str(path)
 
+    def call_unrecorded(self, verb, arguments):
+        """For a command that is part of a fault, and whose outcome no rule judges."""
+        command = [self.materials.ferry, verb, *map(str, arguments), "--patience", "10"]
+        command += ["--farm", self.farm_option(self.urls, {})]
+        return run_client(command, None, self.materials.folder)
+
     def call(self, verb, arguments, facts, makes_image=False, kill_after=None, patience=10):
         """Starts with any coordinator, and sometimes knows of no other."""
         urls = random.sample(self.urls, 1 if random.random() < 0.05 else len(self.urls))

@@ -34,6 +34,11 @@ Pushed push_with_progress(FarmClient& farm, const PushOrder& order, const BlobId
     pushed.sent = progress;
     bar.update(progress.fraction, format_size(progress.sent_bytes) + " sent");
   });
+  bar.finish();
+  if (!pushed.scene.replaces().empty()) {
+    fmt::print(stderr, "The name '{}' now means this scene, and no longer scene {}.\n",
+               pushed.scene.name(), pushed.scene.replaces());
+  }
   return pushed;
 }
 

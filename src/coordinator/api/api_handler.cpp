@@ -56,7 +56,6 @@ void ApiHandler::dispatch(const pb::ApiRequest& request, const Reply& reply) {
   switch (request.request_case()) {
     case pb::ApiRequest::kPush: return library_.push(request.push(), reply);
     case pb::ApiRequest::kFindBaked: return bakes_.find_baked(request.find_baked(), reply);
-    case pb::ApiRequest::kBake: return bakes_.relay(request.bake(), reply);
     case pb::ApiRequest::kGenerate: return builder_.generate(request.generate(), reply);
     case pb::ApiRequest::kScene:
       return library_.describe(scene_meant(request, request.scene().scene()), reply);
@@ -288,6 +287,8 @@ pb::FarmInfo ApiHandler::describe_farm() const {
   for (const auto& entry : library_.scenes()) *farm.add_scenes() = library_.info(entry.second);
   for (const auto& entry : board_.jobs()) *farm.add_jobs() = board_.info(entry.second, false);
   *farm.mutable_room() = board_.room();
+  farm.mutable_room()->set_record_bytes(context_.election.record_bytes());
+  farm.mutable_room()->set_most_scenes(SceneLibrary::kMaxScenes);
   return farm;
 }
 

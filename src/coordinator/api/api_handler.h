@@ -17,6 +17,7 @@ class ApiHandler {
 
   void handle(const pb::ApiRequest& request, const Reply& reply);
   pb::FarmInfo describe_farm() const;
+  BakeApi& bakes() { return bakes_; }
 
  private:
   struct Submission;

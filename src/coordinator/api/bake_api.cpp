@@ -13,6 +13,12 @@ constexpr size_t kMaxBakes = 256;
 
 }  // namespace
 
+std::optional<std::vector<BlobId>> blobs_of_part(const std::string& part) try {
+  return blobs_of(decode_part(Bytes(part.begin(), part.end()), "a part"));
+} catch (const BadInput&) {
+  return std::nullopt;
+}
+
 struct BakeApi::Search {
   pb::ApiResponse response;
   std::set<uint32_t> found;
@@ -30,25 +36,20 @@ BakeApi::BakeApi(LeaderContext& context, const Membership& membership, BlobDirec
   });
 }
 
-BakeApi::Bake& BakeApi::hear_of(uint64_t bake) {
+void BakeApi::hear_of(uint64_t bake) {
   if (bakes_.size() == kMaxBakes && !bakes_.contains(bake)) {
     bakes_.erase(
         std::ranges::min_element(bakes_, {}, [](const auto& e) { return e.second.last_heard; }));
   }
   bakes_[bake].last_heard = context_.runtime.now();
-  return bakes_[bake];
 }
 
 // A blob may be collected before this, if a removed scene had it. Then the push will want it, and
 // it is held by the time that it has been baked again.
-std::optional<std::vector<BlobId>> BakeApi::hold(uint64_t bake, const std::string& part) try {
-  const std::vector<BlobId> blobs =
-      blobs_of(decode_part(Bytes(part.begin(), part.end()), "a part"));
-  if (bakes_.contains(bake))
-    bakes_.at(bake).holds[BlobId::of(bytes_of(part))] = context_.holds.hold(blobs);
-  return blobs;
-} catch (const BadInput&) {
-  return std::nullopt;
+void BakeApi::hold(uint64_t bake, std::vector<BlobId> part) {
+  if (!bakes_.contains(bake)) return;
+  BlobHold& hold = bakes_.at(bake).holds[BlobId::of(bytes_of(part))];
+  hold = context_.holds.hold(std::move(part));
 }
 
 void BakeApi::find_baked(const pb::FindBakedRequest& request, const Reply& reply) {
@@ -84,7 +85,8 @@ void BakeApi::ask_workers(const pb::FindBakedRequest& request, const Reply& repl
                          count_one](pb::Response response) {
       const auto is_lost = [&](const BlobId& id) { return directory_.holders(id).empty(); };
       for (pb::BakeOutcome& outcome : *response.mutable_outcomes()) {
-        const auto blobs = hold(bake, outcome.part());
+        const auto blobs = blobs_of_part(outcome.part());
+        if (blobs) hold(bake, *blobs);
         if (!blobs || std::ranges::any_of(*blobs, is_lost)) continue;
         if (!search->found.insert(outcome.task()).second) continue;
         outcome.set_worker(worker);
@@ -103,28 +105,6 @@ void BakeApi::ask_workers(const pb::FindBakedRequest& request, const Reply& repl
                            lifetime_.guard(hear));
   }
   count_one();
-}
-
-void BakeApi::relay(const pb::BakeRequest& request, const Reply& reply) {
-  if (!membership_.is_up(request.worker())) throw NotFound("worker {} is not up", request.worker());
-  const auto number = static_cast<WorkerNumber>(request.worker());
-  const pb::WorkerRecord& worker = membership_[number].record;
-  pb::Request call;
-  *call.mutable_bake() = request.work();
-  hear_of(request.bake());
-  const auto hear = [this, bake = request.bake(), reply, number,
-                     name = worker.name()](pb::Response answer) {
-    if (!answer.error().empty())
-      return reply.fail(pb::ApiResponse::REFUSED_FOR_NOW,
-                        fmt::format("worker {}: {}", name, answer.error()));
-    if (answer.outcomes().empty()) return reply.send({});
-    for (const pb::BakeOutcome& outcome : answer.outcomes()) hold(bake, outcome.part());
-    pb::ApiResponse response;
-    response.mutable_outcomes()->Swap(answer.mutable_outcomes());
-    // The push that follows must find the new blobs.
-    directory_.catch_up({&number, 1}, [reply, response](bool) { reply.send(response); });
-  };
-  context_.endpoint.call(worker.address(), std::move(call), kChunkTimeout, lifetime_.guard(hear));
 }
 
 }  // namespace ferry

@@ -5,27 +5,29 @@
 
 namespace ferry {
 
-// The leader's part in a client's bake: it finds what has been baked before, and passes the rest on
-// to the workers. It remembers only which blobs not to collect, so a bake goes on as it was under
-// the next leader.
+// The blobs of an encoded ScenePart, or nothing if it is no part.
+std::optional<std::vector<BlobId>> blobs_of_part(const std::string& part);
+
+// The leader's part in a client's bake: it finds what has been baked before, and keeps the bake's
+// blobs from being collected. The work itself passes through a gateway (gateway/bake_relay.h). The
+// leader remembers nothing else, so a bake goes on as it was under the next leader.
 class BakeApi {
  public:
   BakeApi(LeaderContext& context, const Membership& membership, BlobDirectory& directory);
 
   void find_baked(const pb::FindBakedRequest& request, const Reply& reply);
-  void relay(const pb::BakeRequest& request, const Reply& reply);
+  // The blobs of a bake that is not heard of for long are let go.
+  void hear_of(uint64_t bake);
+  void hold(uint64_t bake, std::vector<BlobId> part);
 
  private:
   struct Search;
   struct Bake {
     Instant last_heard;
-    std::map<BlobId, BlobHold> holds;  // By the hash of the part.
+    std::map<BlobId, BlobHold> holds;  // By the hash of a part's ids.
   };
 
   void ask_workers(const pb::FindBakedRequest& request, const Reply& reply);
-  Bake& hear_of(uint64_t bake);
-  // Returns its blobs, or nothing if it is no part.
-  std::optional<std::vector<BlobId>> hold(uint64_t bake, const std::string& part);
 
   LeaderContext& context_;
   const Membership& membership_;

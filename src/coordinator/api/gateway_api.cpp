@@ -21,6 +21,8 @@ void GatewayApi::serve(const pb::GatewayQuery& query, const Endpoint::Respond& r
       case pb::GatewayQuery::kLocateBlob: return locate_blob(query.locate_blob(), respond);
       case pb::GatewayQuery::kPlaceUpload: return respond(place_upload(query.place_upload()));
       case pb::GatewayQuery::kNoteUpload: return note_upload(query.note_upload(), respond);
+      case pb::GatewayQuery::kPlaceBake: return respond(place_bake(query.place_bake()));
+      case pb::GatewayQuery::kNoteBaked: return note_baked(query.note_baked(), respond);
       default: throw BadInput("the query is empty");
     }
   })();
@@ -114,6 +116,22 @@ void GatewayApi::note_upload(const pb::NoteUpload& note, const Endpoint::Respond
     workers.push_back(worker);
   }
   directory_.catch_up(workers, [respond](bool /*all_answered*/) { respond({}); });
+}
+
+pb::Response GatewayApi::place_bake(const pb::PlaceBake& request) {
+  if (!membership_.is_up(request.worker())) throw NotFound("worker {} is not up", request.worker());
+  bakes_.hear_of(request.bake());
+  pb::PlaceUpload upload;
+  upload.set_worker(request.worker());
+  return place_upload(upload);
+}
+
+void GatewayApi::note_baked(const pb::NoteBaked& note, const Endpoint::Respond& respond) {
+  if (!membership_.is_up(note.worker())) throw NotFound("worker {} is not up", note.worker());
+  bakes_.hear_of(note.bake());
+  for (const std::string& part : note.parts()) bakes_.hold(note.bake(), unpack_ids(part));
+  const auto worker = static_cast<WorkerNumber>(note.worker());
+  directory_.catch_up({&worker, 1}, [respond](bool /*all_answered*/) { respond({}); });
 }
 
 }  // namespace ferry

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "coordinator/api/reply.h"
+#include "coordinator/api/bake_api.h"
 #include "coordinator/jobs/job_board.h"
 
 namespace ferry {
@@ -10,12 +10,13 @@ namespace ferry {
 class GatewayApi {
  public:
   GatewayApi(LeaderContext& context, const Membership& membership, BlobDirectory& directory,
-             SceneLibrary& library, JobBoard& board)
+             SceneLibrary& library, JobBoard& board, BakeApi& bakes)
       : context_(context),
         membership_(membership),
         directory_(directory),
         library_(library),
-        board_(board) {}
+        board_(board),
+        bakes_(bakes) {}
 
   void serve(const pb::GatewayQuery& query, const Endpoint::Respond& respond);
 
@@ -26,12 +27,15 @@ class GatewayApi {
   void locate_blob(const pb::LocateBlob& request, const Endpoint::Respond& respond);
   pb::Response place_upload(const pb::PlaceUpload& request) const;
   void note_upload(const pb::NoteUpload& note, const Endpoint::Respond& respond);
+  pb::Response place_bake(const pb::PlaceBake& request);
+  void note_baked(const pb::NoteBaked& note, const Endpoint::Respond& respond);
 
   LeaderContext& context_;
   const Membership& membership_;
   BlobDirectory& directory_;
   SceneLibrary& library_;
   JobBoard& board_;
+  BakeApi& bakes_;
 };
 
 }  // namespace ferry

@@ -8,6 +8,8 @@ namespace ferry {
 namespace {
 
 constexpr uint64_t kUsualSumBytes = 8;
+// So that the most jobs and scenes that a farm keeps take less than etcd's quota of 2 GB.
+constexpr size_t kMaxRecordBytes = 32 * kKilobyte;
 
 pb::JobRecord signed_record(const pb::SubmitRequest& request) {
   pb::JobRecord record;
@@ -53,6 +55,11 @@ pb::JobRecord draft_record(const pb::SubmitRequest& request, const pb::SceneReco
   record.set_frame_bytes(
       MemoryBudget::frame_bytes(shot, request.shot().size(), scene.table_lights(), image_bytes));
   record.set_bare_shot(shot_to_json(bare_shot(shot)));
+  if (record.ByteSizeLong() > kMaxRecordBytes) {
+    throw BadInput(
+        "the shot names {} images, and with its settings that is more than a farm records",
+        record.images_size());
+  }
   // Once it is recorded, every leader to come must be able to read it.
   parse_shot(record.bare_shot(), "the shot, as the farm would record it");
   return record;

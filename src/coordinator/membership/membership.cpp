@@ -74,6 +74,7 @@ Membership::Member* Membership::hear(const pb::Heartbeat& heartbeat) {
   member.free_bytes = heartbeat.free_bytes();
   member.volume = heartbeat.volume();
   member.blob_changes = heartbeat.blob_changes();
+  member.disk_use = heartbeat.disk_use();
   member.cannot_write = heartbeat.cannot_write();
   member.disk_wait = 1ms * heartbeat.disk_wait_ms();
   member.recent_disk_wait = 1ms * heartbeat.recent_disk_wait_ms();
@@ -461,6 +462,7 @@ pb::WorkerInfo Membership::info(WorkerNumber worker) const {
   info.set_memory(member.record.memory());
   info.set_threads(member.record.threads());
   info.set_free_bytes(member.free_bytes);
+  *info.mutable_disk_use() = member.disk_use;
   info.set_slow(is_slow(worker));
   info.set_cannot_write(member.cannot_write);
   if (seems_to_run(worker)) {

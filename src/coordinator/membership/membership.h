@@ -30,6 +30,7 @@ class Membership {
     uint64_t free_bytes = 0;
     uint64_t volume = 0;
     uint64_t blob_changes = 0;
+    pb::DiskUse disk_use;
     bool cannot_write = false;
     Duration disk_wait{};
     Duration recent_disk_wait{};

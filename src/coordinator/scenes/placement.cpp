@@ -128,7 +128,15 @@ std::map<WorkerNumber, Burden> burdens_of(
   for (const SceneIndex::AssetRecord& record : scene.assets()) {
     if (record.home < placement.size()) store(record.home, record.asset.blob, record.asset.bytes);
   }
-  for (auto& entry : burdens) entry.second.memory += scene.blob().size();
+  // Every worker keeps the index, and the images of the scene's shots.
+  std::map<BlobId, uint64_t> common = {{scene.id(), scene.blob().size()}};
+  for (const SceneIndex::AssetRecord& record : scene.assets()) {
+    if (record.asset.kind == AssetKind::kShotImage) common[record.asset.blob] = record.asset.bytes;
+  }
+  for (auto& [worker, burden] : burdens) {
+    burden.memory += scene.blob().size();
+    for (const auto& [blob, bytes] : common) burden.disk += has(blob, worker) ? 0 : bytes;
+  }
   return burdens;
 }
 

@@ -10,8 +10,7 @@ namespace {
 
 const std::string kNamePrefix = "names/";
 
-constexpr size_t kMaxScenes = 1024;
-constexpr size_t kMaxNames = 4 * kMaxScenes;
+constexpr size_t kMaxNames = 4 * SceneLibrary::kMaxScenes;
 constexpr size_t kMaxNameLength = 200;
 constexpr uint64_t kMaxIndexBytes = 512 * kMegabyte;
 constexpr size_t kVersionSlots = 4096;
@@ -291,12 +290,17 @@ void SceneLibrary::answer_push(HeldScene& scene, const pb::PushRequest& request,
   const std::string& id = scene.record().index().id();
   scene.note_use();
   scene.set_removed(false);
+  std::string replaced;
   if (scene.is_held() && response.wanted().empty()) {
     scene.set_name(name);
-    if (std::exchange(ids_by_name_[name], id) != id) writes[kNamePrefix + name] = id;
+    if (ids_by_name_[name] != id) {
+      replaced = ids_by_name_[name];
+      writes[kNamePrefix + name] = ids_by_name_[name] = id;
+    }
     raise_version({name, id}, writes);
   }
   *response.mutable_scene() = info(scene);
+  response.mutable_scene()->set_replaces(replaced);
   if (!response.wanted().empty()) response.mutable_scene()->set_held(false);
   context_.election.write(std::move(writes),
                           [reply, response = std::move(response)] { reply.send(response); });

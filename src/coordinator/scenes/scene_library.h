@@ -14,6 +14,7 @@ namespace ferry {
 // long while. That is how older versions and abandoned pushes go.
 class SceneLibrary {
  public:
+  static constexpr uint32_t kMaxScenes = 1024;
   using WithIndex = std::function<void(const std::shared_ptr<const SceneIndex>&)>;
 
   SceneLibrary(LeaderContext& context, const Membership& membership, BlobDirectory& directory,

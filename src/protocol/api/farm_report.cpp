@@ -72,11 +72,14 @@ std::string report_etcd(const pb::FarmInfo& farm) {
 
 std::string report_workers(const pb::FarmInfo& farm) {
   if (farm.workers().empty()) return "No worker has joined.\n";
-  Table table{{"WORKER", "STATE", "ADDRESS", "DOMAIN", "THREADS", "MEMORY", "FREE DISK", ""}};
+  Table table{{"WORKER", "STATE", "ADDRESS", "DOMAIN", "THREADS", "MEMORY", "BLOBS", "TILES",
+               "TEMP", "FREE DISK", ""}};
   for (const pb::WorkerInfo& worker : farm.workers()) {
     table.push_back({worker.name(), worker_state(worker), worker.address(), worker.domain(),
                      std::to_string(worker.threads()), format_size(worker.memory()),
-                     format_size(worker.free_bytes()), worker_remark(worker)});
+                     format_size(worker.disk_use().blobs()), format_size(worker.disk_use().tiles()),
+                     format_size(worker.disk_use().temporary()), format_size(worker.free_bytes()),
+                     worker_remark(worker)});
   }
   // Shorter names first, so that worker-9 comes before worker-10.
   std::ranges::sort(table.begin() + 1, table.end(), {},
@@ -103,14 +106,17 @@ std::string report_jobs(const pb::FarmInfo& farm) {
                        : "");
 }
 
-std::string report_room(const pb::RoomInfo& room) {
+std::string report_room(const pb::FarmInfo& farm) {
+  const pb::RoomInfo& room = farm.room();
   return fmt::format(
       "The queue has {} of {} jobs. The farm keeps {} of {} jobs.\n"
       "Their images take {} and their shots {}, of {} in all.\n"
+      "It has {} of {} scenes, and {} of records in etcd.\n"
       "A finished image is kept for {}, and then until the farm is half full.\n",
       room.unfinished_jobs(), room.most_unfinished_jobs(), room.jobs(), room.most_jobs(),
       format_size(room.image_bytes()), format_size(room.shot_bytes()),
-      format_size(room.most_image_bytes()), format_duration(room.keep_images_seconds()));
+      format_size(room.most_image_bytes()), farm.scenes_size(), room.most_scenes(),
+      format_size(room.record_bytes()), format_duration(room.keep_images_seconds()));
 }
 
 }  // namespace
@@ -139,7 +145,7 @@ std::string report_farm(const pb::FarmInfo& farm) {
                      farm.leader(), farm.term(),
                      std::ranges::count_if(farm.workers(), &pb::WorkerInfo::up),
                      farm.workers_size(), report_etcd(farm), report_workers(farm),
-                     report_scenes(farm), report_jobs(farm), report_room(farm.room()));
+                     report_scenes(farm), report_jobs(farm), report_room(farm));
 }
 
 std::string report_job(const pb::JobInfo& job) {

@@ -10,6 +10,7 @@ namespace {
 const std::string kFolder = "receipts";
 
 constexpr size_t kMaxReceipts = 1 << 15;
+constexpr uint64_t kMaxBytes = 256 * kMegabyte;
 constexpr Duration kSweepPeriod = 5s;
 constexpr size_t kSweptAtOnce = 256;
 
@@ -19,7 +20,8 @@ std::string file_of(const BlobId& key) { return kFolder + "/" + key.hex(); }
 
 BakeCache::BakeCache(WorkerContext& context, Disk& disk) : context_(context), disk_(disk) {
   for (const Disk::Entry& entry : disk.list(kFolder)) {
-    if (const std::optional<BlobId> key = BlobId::parse(entry.name)) sizes_[*key] = entry.bytes;
+    if (const std::optional<BlobId> key = BlobId::parse(entry.name))
+      bytes_ += sizes_[*key] = entry.bytes;
   }
   lifetime_.every(context.runtime, kSweepPeriod, [this] { sweep(); });
 }
@@ -36,13 +38,16 @@ void BakeCache::write(const BlobId& key, ByteView part) {
   append(receipt, part);
   forget(key);
   std::unique_lock lock(mutex_);
-  sizes_[key] = receipt.size();
-  // The next key is as good as one drawn by lot.
-  const auto next = sizes_.upper_bound(key);
-  const BlobId other = (next == sizes_.end() ? sizes_.begin() : next)->first;
-  const bool is_full = sizes_.size() > kMaxReceipts;
+  if (sizes_.try_emplace(key, receipt.size()).second) bytes_ += receipt.size();
+  while (sizes_.size() > kMaxReceipts || bytes_ > kMaxBytes) {
+    // The next key is as good as one drawn by lot.
+    const auto next = sizes_.upper_bound(key);
+    const BlobId other = (next == sizes_.end() ? sizes_.begin() : next)->first;
+    lock.unlock();
+    forget(other);
+    lock.lock();
+  }
   lock.unlock();
-  if (is_full) forget(other);
   disk_.write_at(file_of(key), 0, receipt);
 }
 
@@ -67,7 +72,7 @@ std::optional<Bytes> BakeCache::read(const BlobId& key) {
 void BakeCache::forget(const BlobId& key) {
   disk_.remove(file_of(key));
   const std::lock_guard lock(mutex_);
-  sizes_.erase(key);
+  if (const auto size = sizes_.extract(key)) bytes_ -= size.mapped();
 }
 
 void BakeCache::serve(const pb::FindReceipts& request, const Endpoint::Respond& respond) {

@@ -6,7 +6,7 @@ namespace ferry {
 
 // What each task that this worker has baked gave, by the task's key, so that it need not be baked
 // again. It is only a cache: a receipt may be lost, or name blobs that are gone. One is forgotten
-// soon after the farm has let go of any of its blobs.
+// soon after the farm has let go of any of its blobs, or when the cache is full.
 class BakeCache {
  public:
   BakeCache(WorkerContext& context, Disk& disk);
@@ -14,6 +14,7 @@ class BakeCache {
   // On any thread. `part` is encoded, and its blobs are stored.
   void write(const BlobId& key, ByteView part);
   void serve(const pb::FindReceipts& request, const Endpoint::Respond& respond);
+  uint64_t bytes() const { return bytes_; }
 
  private:
   // A receipt, and one of its blobs that is not on this disk.
@@ -32,6 +33,7 @@ class BakeCache {
   Disk& disk_;
   std::mutex mutex_;
   std::map<BlobId, uint64_t> sizes_;
+  std::atomic<uint64_t> bytes_ = 0;
   BlobId swept_to_;
   bool sweeping_ = false;
   Lifetime lifetime_;

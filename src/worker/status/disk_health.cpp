@@ -19,6 +19,14 @@ void probe(Disk& disk) {
   disk.read_at("trial/synced", 0, content);
 }
 
+uint64_t count_temporary_bytes(const Disk& disk) {
+  uint64_t bytes = 0;
+  for (const char* folder : {"incoming", "chunks"}) {
+    for (const Disk::Entry& entry : disk.list(folder)) bytes += entry.bytes;
+  }
+  return bytes;
+}
+
 }  // namespace
 
 DiskHealth::DiskHealth(WorkerContext& context, Disk& disk, const TileStore& tiles)
@@ -38,6 +46,9 @@ void DiskHealth::describe(pb::Heartbeat& heartbeat) {
   write_failures_ = failures;
   heartbeat.set_free_bytes(space_.free_bytes);
   heartbeat.set_volume(space_.volume);
+  heartbeat.mutable_disk_use()->set_blobs(context_.blobs.bytes());
+  heartbeat.mutable_disk_use()->set_tiles(tiles_.bytes());
+  heartbeat.mutable_disk_use()->set_temporary(temporary_bytes_);
   heartbeat.set_cannot_write(space_.free_bytes < kLeastFreeBytes || has_failed_lately());
   heartbeat.set_disk_wait_ms(static_cast<uint32_t>(waits_.back() / 1ms));
   heartbeat.set_recent_disk_wait_ms(static_cast<uint32_t>(recent_wait() / 1ms));
@@ -71,9 +82,12 @@ void DiskHealth::measure() {
   if (probes) next_probe_ = now + kProbePeriod;
   context_.runtime.offload(
       Runtime::Pool::kDisk,
-      [&disk = disk_, probes] {
-        if (probes) probe(disk);
-        return disk.space();
+      [this, probes] {
+        if (probes) {
+          probe(disk_);
+          temporary_bytes_ = count_temporary_bytes(disk_);
+        }
+        return disk_.space();
       },
       [this, probes](const Result<Disk::Space>& result) {
         measuring_ = false;

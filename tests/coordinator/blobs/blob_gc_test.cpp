@@ -42,6 +42,31 @@ TEST(BlobGc, OfThreeSpareCopiesJustOneGoes) {
   EXPECT_EQ(farm.count_copies(BlobId::of(blob)), 2);
 }
 
+// As under two leaders in turn, the first of which has had its orders held up.
+TEST(BlobGc, SpareCopiesDoNotCountForEachOther) {
+  StorageFarm farm(2);
+  const BlobId id = BlobId::of(noise(10));
+  std::vector<pb::Request> orders(2);
+  for (const WorkerNumber worker : {0, 1}) {
+    farm[worker].blobs.put(noise(10));
+    pb::Request request;
+    request.mutable_offer_spare();
+    farm[worker].storage.serve(request, [&](const pb::Response& response) {
+      *orders[worker].mutable_discard() = response.offer();
+    });
+    ASSERT_EQ(unpack_ids(orders[worker].discard().spare()), std::vector{id});
+  }
+  farm.directory.ask_to_vouch({{0, {id}}, {1, {id}}}, BlobDirectory::Proof::kChecked,
+                              [&](BlobDirectory::Vouchers vouchers) {
+                                EXPECT_EQ(vouchers[id].size(), 2);
+                                for (const WorkerNumber worker : {0, 1})
+                                  farm[worker].storage.serve(orders[worker], [](const auto&) {});
+                              });
+  farm.run_for(1s);
+  EXPECT_EQ(farm[1].calls[pb::Request::kVouch], 1);
+  EXPECT_EQ(farm.count_copies(id), 2);
+}
+
 TEST(BlobGc, ACopyThatHasNotBeenReadSinceARestartIsNoWitness) {
   StorageFarm farm(3);
   const Bytes blob = noise(10);
