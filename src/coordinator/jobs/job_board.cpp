@@ -53,8 +53,10 @@ std::optional<uint32_t> JobBoard::number_for(const std::string& request_key) con
 }
 
 bool JobBoard::awaits_shot(const BlobId& shot) const {
+  const auto is_lost = [&](const BlobId& id) { return directory_.holders(id).empty(); };
   return std::ranges::any_of(open_.jobs(), [&](const auto& entry) {
-    return entry.second->is_missing_a_blob() && blob_id(entry.second->record().shot()) == shot;
+    const pb::JobRecord& record = entry.second->record();
+    return blob_id(record.shot()) == shot && std::ranges::any_of(job_blobs(record), is_lost);
   });
 }
 

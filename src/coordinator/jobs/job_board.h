@@ -21,7 +21,7 @@ class JobBoard {
   // Of a job that is recorded, or is being.
   std::optional<uint32_t> number_for(const std::string& request_key) const;
 
-  // Whether some job is paused for want of this shot, or of an image that it names.
+  // Whether some open job has this shot, and no copy is up of it or of an image that it names.
   bool awaits_shot(const BlobId& shot) const;
 
   // Throws NoRoom, or BadInput. `superseded` is a job whose place it takes, or zero.
