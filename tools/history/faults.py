@@ -209,7 +209,8 @@ def hoard(nemesis, _):
     full, refusal = set(), ""
     for number in range(MOST_HOARDED):
         places = ([i % 100 + 0.25, 50.5 + number, i // 100 + 0.25] for i in range(15_000))
-        shot.write_text(json.dumps({"lights": [{"type": "point", "position": p} for p in places]}))
+        lamps = [{"type": "point", "position": place, "intensity": 1} for place in places]
+        shot.write_text(json.dumps({"lights": lamps}))
         order = [MAIN_SCENE, "--shot", shot, "--resolution", "8x8", "--spp", 1, "--detach"]
         call = studio.call_unrecorded("submit", [*order, "--artist", f"hoarder-{number}"])
         listed = studio.farm_status().get("farm", {}).get("workers", [])
