@@ -34,8 +34,12 @@ void RegionPool::evict() {
     }
   }
   std::ranges::sort(residents, {}, &Resident::last_use);
+  // What is evicted beyond need is read again if the scene uses all its regions, so a lone scene
+  // gives up little. One that is displacing another makes its room in fewer steps.
+  static const uint64_t knob = std::getenv("EV") ? std::atoi(std::getenv("EV")) : 64;
+  const uint64_t slack = budget_ / (caches_.size() > 1 ? 8 : knob);
   for (const Resident& resident : residents) {
-    if (bytes_ <= budget_ - budget_ / 8) break;
+    if (bytes_ <= budget_ - slack) break;
     resident.cache->entries_[resident.region].region.reset();
     resident.cache->account(resident.region, -1);
     evicted_through_ = resident.last_use;

@@ -3,6 +3,7 @@
 #include <numeric>
 #include <set>
 
+#include "coordinator/scenes/dealing_order.h"
 #include "coordinator/scenes/shares.h"
 
 namespace ferry {
@@ -41,11 +42,11 @@ class Ring {
 std::vector<WorkerNumber> deal_runs(const SceneIndex& scene, const Ring& ring) {
   double total_bytes = 0;
   for (const auto& region : scene.regions()) total_bytes += static_cast<double>(region.bytes);
-  std::vector<WorkerNumber> firsts;
+  std::vector<WorkerNumber> firsts(scene.regions().size());
   double dealt = 0;
-  for (const auto& region : scene.regions()) {
-    const auto bytes = static_cast<double>(region.bytes);
-    firsts.push_back(ring.at((dealt + bytes / 2) / total_bytes));
+  for (const uint32_t region : dealing_order(scene)) {
+    const auto bytes = static_cast<double>(scene.regions()[region].bytes);
+    firsts[region] = ring.at((dealt + bytes / 2) / total_bytes);
     dealt += bytes;
   }
   return firsts;

@@ -38,6 +38,7 @@ TraceOutput BundleTracer::trace(std::span<const Bundle> bundles, const Routes& r
   const ScopedActivity doing(Activity::kForwarding);
   routes_ = &routes;
   held_ = held;
+  const uint64_t evictions = regions_.evictions();
   try {
     for (const Bundle& bundle : bundles) {
       bundle.for_each_share([&](const Ticket& ticket, ByteView records) {
@@ -46,10 +47,16 @@ TraceOutput BundleTracer::trace(std::span<const Bundle> bundles, const Routes& r
       });
     }
     run_waves_of(1);
-    while (waiting_.size() > 0) admit_waiting();
+    static const double share = std::getenv("SH") ? std::atof(std::getenv("SH")) : 0.5;
+    const size_t enough = waiting_.size() * share + 1;
+    size_t admitted = 0;
+    while (waiting_.size() > 0 && (admitted < enough || regions_.evictions() == evictions))
+      admitted += admit_waiting();
+    while (waiting_.size() > 0) requeue_waiting();
   } catch (const Error& error) {
     give_up(bundles, error);
   }
+  output_.saw_eviction = regions_.evictions() != evictions;
   regions_.let_go();
   caster_.carried().clear();
   output_.hops = outbox_.forwarded();
@@ -131,7 +138,7 @@ void BundleTracer::run_waves_of(size_t least) {
   }
 }
 
-void BundleTracer::admit_waiting() {
+size_t BundleTracer::admit_waiting() {
   const auto [region, group] = waiting_.take_largest();
   paths_.add(group.paths);
   landed_.add(group.landed);
@@ -139,6 +146,21 @@ void BundleTracer::admit_waiting() {
   admitted_ = region;
   run_waves_of(1);
   admitted_.reset();
+  return group.size();
+}
+
+void BundleTracer::requeue_waiting() {
+  const auto [region, group] = waiting_.take_largest();
+  for (const Wave<PathRay>* wave : {&group.paths, &group.landed}) {
+    for (size_t i = 0; i < wave->size(); ++i) {
+      const Cast& cast = wave->casts[i];
+      outbox_.forward(wave->attempts[i], self_, wave->records[i], cast.hit, cast.cursor, take_instances(cast));
+    }
+  }
+  for (size_t i = 0; i < group.shadows.size(); ++i) {
+    const Cast& cast = group.shadows.casts[i];
+    outbox_.forward(group.shadows.attempts[i], self_, group.shadows.records[i], cast.cursor, take_instances(cast));
+  }
 }
 
 void BundleTracer::settle_paths() {
@@ -253,7 +275,7 @@ WorkerNumber BundleTracer::route_to(Site site) const {
 // Of one that this worker traces.
 bool BundleTracer::must_wait_for(uint32_t region) {
   return !routes_->replicas[region] && !regions_.hold_if_resident(region) && region != admitted_ &&
-         waiting_.size() < kMostWaiting;
+         waiting_.size() < (std::getenv("MW") ? 1000000 : kMostWaiting);
 }
 
 const ResidentRegion* BundleTracer::enter(uint32_t region) {

@@ -17,6 +17,7 @@ struct TraceOutput {
   std::vector<RegionVisits> visits;
   uint64_t rays = 0;  // That were born here.
   uint64_t hops = 0;
+  bool saw_eviction = false;
   // If the Error was BadInput, the job's own data is wrong and no retry can help.
   std::string error;
   bool error_is_final = false;
@@ -46,7 +47,8 @@ class BundleTracer final : private ShadingSource, private RegionGate {
   void unpack(Attempt attempt, ByteView records);
   void launch(Attempt attempt, const PathRay& path);
   void run_waves_of(size_t least);
-  void admit_waiting();
+  size_t admit_waiting();
+  void requeue_waiting();
   void settle_paths();
   void settle_shadows();
   RayRecord::Instances take_instances(const Cast& cast);
