@@ -107,6 +107,8 @@ int main(int argc, char** argv) try {
                "Keep removing scenes and images while the artists work");
   app.add_flag("--flood", options.first.flood,
                "Have one artist flood the farm, and check the shares");
+  app.add_flag("--tight", options.first.tight,
+               "Use a scene of instances that nearly fills the memory of the farm");
   app.add_flag("--bakes", options.first.bakes, "Have some of the scenes baked on the farm");
   app.add_flag("--verbose", options.verbose, "Print what every node logs, and every fault");
   CLI11_PARSE(app, argc, argv);

@@ -4,6 +4,9 @@
 
 #include "base/math/math.h"
 #include "base/units.h"
+#include "protocol/memory_budget.h"
+#include "simulator/process.h"
+#include "simulator/toy_scene.h"
 
 namespace ferry::simulator {
 
@@ -60,6 +63,22 @@ void make_a_flood(Scenario& scenario) {
   scenario.storm = 25s;
 }
 
+// The grove takes four fifths of each worker's room, so any worker that is down leaves the others
+// short. A farm that has shrunk for good would rightly refuse it, so no worker is lost for good.
+void make_memory_tight(Scenario& scenario) {
+  scenario.is_tight = true;
+  scenario.generates_harbor = scenario.bakes = false;
+  scenario.workers = 4;
+  scenario.workers_per_domain = 1;
+  const SceneIndex& grove = *toy_grove().index;
+  const uint64_t needed = grove.blob().size() + grove.geometry_bytes() / scenario.workers;
+  scenario.memory = kMegabyte / 2;
+  while (MemoryBudget(scenario.memory, Hardware::kMaxThreads).scene < needed * 5 / 4)
+    scenario.memory += kKilobyte;
+  for (const Fault fault : {Fault::kLoseWorker, Fault::kLoseRegion})
+    scenario.faults.reset(static_cast<size_t>(fault));
+}
+
 }  // namespace
 
 void Scenario::set_faults(std::string_view names) {
@@ -99,13 +118,14 @@ Scenario Variation::scenario() const {
   if (wrangler) drawn.workers = max(drawn.workers, 3U);
   if (janitor || wrangler) drawn.storm = std::max<Duration>(drawn.storm, 60s);
   if (flood) make_a_flood(drawn);
+  if (tight) make_memory_tight(drawn);
   return drawn;
 }
 
 std::string Variation::replay_command() const {
-  return fmt::format("ferry_simulator --verbose --seed {}{}{}{}{}{}{}{}", seed,
+  return fmt::format("ferry_simulator --verbose --seed {}{}{}{}{}{}{}{}{}", seed,
                      janitor ? " --janitor" : "", wrangler ? " --wrangler" : "",
-                     bakes ? " --bakes" : "", flood ? " --flood" : "",
+                     bakes ? " --bakes" : "", flood ? " --flood" : "", tight ? " --tight" : "",
                      workers > 0 ? fmt::format(" --workers {}", workers) : "",
                      faults.empty() ? "" : " --faults " + faults,
                      memory > 0 ? fmt::format(" --memory {}", memory) : "");

@@ -74,6 +74,7 @@ struct Scenario {
   bool has_janitor = false;
   bool has_wrangler = false;
   bool has_flood = false;  // The first artist submits many jobs at once, and all use one scene.
+  bool is_tight = false;   // Every artist uses the grove, which nearly fills the farm.
   bool bakes = false;      // Every other artist has the farm bake a source.
 
   std::bitset<kFaultNames.size()> faults;
@@ -95,6 +96,7 @@ struct Variation {
   bool wrangler = false;
   bool bakes = false;
   bool flood = false;
+  bool tight = false;
 };
 
 }  // namespace ferry::simulator

@@ -169,8 +169,9 @@ class Simulation {
     previous->is_unwanted = true;
   }
 
-  // One that any worker could hold alone.
+  // Unless memory is meant to be tight, it is one that any worker could hold alone.
   const ToyScene& choose_scene(uint32_t artist) {
+    if (scenario_.is_tight) return toy_grove();
     if (artist == 0 && scenario_.generates_harbor) return toy_harbor();
     if (artist % 2 == 0 && scenario_.bakes) return toy_source();
     if (scenario_.has_flood) return toy_scenes().front();
@@ -218,6 +219,8 @@ class Simulation {
     }
     if (job == nullptr) return;
     note_useful_rays(*job, exchange.order->shot);
+    sightings_.note(Sighting::kShortOfMemory,
+                    job->reason().find("short of memory") != std::string::npos);
     sightings_.note(Sighting::kTurn, job->reason().find("its turn") != std::string::npos);
     sightings_.note(Sighting::kHop, job->counters().hops() > 0);
     sightings_.note(Sighting::kReplica, job->counters().replica_bytes() > 0);

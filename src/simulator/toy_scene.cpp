@@ -69,9 +69,10 @@ std::vector<Mesh> crates(uint32_t count, float reach, Random& random) {
   return meshes;
 }
 
-std::vector<Instance> scatter(AssetKey prototype, const Box& bounds, Random& random) {
+std::vector<Instance> scatter(AssetKey prototype, const Box& bounds, Random& random,
+                              uint64_t count = 3) {
   std::vector<Instance> instances;
-  for (uint64_t copy = 0; copy < 3; ++copy) {
+  for (uint64_t copy = 0; copy < count; ++copy) {
     const Transform turn = Transform::rotate(random.uniform(0, 360), {0, 1, 0});
     const Transform place = Transform::translate(to_double(draw_spot(random, kYardRadius))) * turn;
     instances.push_back(Instance::place(prototype * 10 + copy, prototype, bounds, place).value());
@@ -83,6 +84,38 @@ void add_index(ToyScene& scene, SceneDescription description) {
   Bytes index = encode_index(std::move(description));
   scene.blobs.put(index);
   scene.index = std::make_shared<SceneIndex>(std::move(index), scene.name);
+}
+
+void add_images(ScenePart& whole, uint32_t mural_side, Random& random, BlobSink& blobs) {
+  Random paint(0);
+  whole.assets.push_back(bake_mask(kMask, noise(paint, 8, TexelFormat::kLinear8), blobs));
+  for (uint32_t i = 0; i < kTextures; ++i) {
+    const uint32_t side = i + 1 == kTextures ? mural_side : 16 + 16 * i;
+    const TexelImage image = noise(i < 2 ? paint : random, side, TexelFormat::kSrgb8);
+    whole.assets.push_back(bake_texture(kFirstTexture + i, image, blobs));
+  }
+}
+
+ToyScene bake_grove() {
+  constexpr uint64_t kGroveRegionSize = 16 * kKilobyte;
+  ToyScene scene{"grove"};
+  Random random(1);
+  ScenePart whole;
+  std::vector<BakedPrototype> prototypes;
+  std::vector<Instance> instances;
+  for (const uint32_t size : {20, 80, 200, 600}) {
+    std::vector<Mesh> meshes;
+    for (uint32_t id = 1; id <= size; ++id)
+      meshes.push_back(crate(id, draw_spot(random, 3), {0.06f, 0.06f, 0.06f}, random));
+    prototypes.push_back(bake_cut_prototype(size, meshes, kGroveRegionSize, scene.blobs, whole));
+    std::ranges::copy(scatter(size, prototypes.back().bounds, random, 60),
+                      std::back_inserter(instances));
+  }
+  const Mesh ground = crate(1, {0, -0.5f, 0}, {12, 0.5f, 12}, random);
+  whole.join(bake_part({&ground, 1}, instances, prototypes, kGroveRegionSize, scene.blobs));
+  add_images(whole, 16, random, scene.blobs);
+  add_index(scene, {std::move(whole), {}, {{"default", shot_to_json({})}}});
+  return scene;
 }
 
 ToyScene bake_yard(std::string name, uint32_t crate_count, uint32_t mural_side) {
@@ -100,14 +133,8 @@ ToyScene bake_yard(std::string name, uint32_t crate_count, uint32_t mural_side) 
   std::ranges::copy(scatter(kCutPrototype, cut.bounds, random), std::back_inserter(instances));
   whole.join(bake_part(meshes, instances, std::array{small, cut}, kRegionSize, scene.blobs));
 
-  Random paint(0);
-  whole.assets = {small.asset,
-                  bake_mask(kMask, noise(paint, 8, TexelFormat::kLinear8), scene.blobs)};
-  for (uint32_t i = 0; i < kTextures; ++i) {
-    const uint32_t side = i + 1 == kTextures ? mural_side : 16 + 16 * i;
-    const TexelImage image = noise(i < 2 ? paint : random, side, TexelFormat::kSrgb8);
-    whole.assets.push_back(bake_texture(kFirstTexture + i, image, scene.blobs));
-  }
+  whole.assets = {small.asset};
+  add_images(whole, mural_side, random, scene.blobs);
   add_index(scene, {std::move(whole), {}, {{"default", shot_to_json({})}}});
   return scene;
 }
@@ -189,6 +216,11 @@ std::span<const ToyScene> toy_scenes() {
   static const std::array scenes = {bake_yard("alley", 8, 64), bake_yard("lane", 14, 64),
                                     bake_yard("yard", 40, 128), bake_yard("depot", 100, 460)};
   return scenes;
+}
+
+const ToyScene& toy_grove() {
+  static const ToyScene grove = bake_grove();
+  return grove;
 }
 
 const ToyScene& toy_source() {

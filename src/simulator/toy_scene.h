@@ -42,6 +42,8 @@ struct ToyScene {
 
 // A few, baked once. Some of their blobs are the same.
 std::span<const ToyScene> toy_scenes();
+// Instances of a few large prototypes, which overlap so that a ray carries as many as it can.
+const ToyScene& toy_grove();
 // A yard that is baked on the farm.
 const ToyScene& toy_source();
 // The smallest harbor, which is a hundred times their cost.

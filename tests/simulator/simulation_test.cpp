@@ -47,6 +47,11 @@ TEST(Simulation, SharesTheFarmBesideAFlood) {
                        {kRivalry, kTakeover});
 }
 
+TEST(Simulation, TracesInstancesThatNearlyFillTheFarm) {
+  expect_promises_kept({.faults = "kill-worker,kill-leader,partition", .tight = true}, 12,
+                       {kHop, kShortOfMemory});
+}
+
 TEST(Simulation, PausesForLostRegionsAndResumes) {
   expect_promises_kept({.faults = "lose-region"}, 40, {kPause, kLongPause, kResumption, kLostTile});
 }

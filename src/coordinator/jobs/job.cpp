@@ -335,7 +335,8 @@ std::string Job::reason() const {
   if (record_.superseded_by() != 0)
     return fmt::format("superseded by job {}", record_.superseded_by());
   if (is_paused()) return obstacle();
-  return needs_tracing() ? waiting_for_ : "";
+  if (!needs_tracing()) return "";
+  return tracing_ && waiting_for_.empty() ? scene_.describe_shortage() : waiting_for_;
 }
 
 pb::JobInfo Job::info(bool in_detail) const {

@@ -170,7 +170,7 @@ void HeldScene::survey() {
   std::erase_if(good, [&](WorkerNumber worker) { return !membership_.is_up(worker); });
   common_copies_ = membership_.copies_among(good);
   if (traced_ && servers != servers_) revision_ = context_.stamp_urgent();
-  if (servers != servers_) fullness_.reset();
+  if (servers != servers_) memory_use_.reset();
   servers_ = std::move(servers);
 }
 
@@ -214,20 +214,37 @@ void HeldScene::hold_blobs(const SceneIndex& index) {
 }
 
 // Until the index has been read, it is taken to fill them.
-double HeldScene::fullness() {
-  if (!footprint_) return 1;
-  if (fullness_) return *fullness_;
-  fullness_ = 0;
+double HeldScene::fullness() const { return footprint_ ? memory_use().fullness : 1; }
+
+const HeldScene::MemoryUse& HeldScene::memory_use() const {
+  if (memory_use_) return *memory_use_;
+  MemoryUse& use = memory_use_.emplace();
   for (const auto& [worker, share] : footprint_->shares(servers_)) {
+    const uint64_t needed = record_.index().bytes() + share.regions + share.companions;
     const uint64_t abroad = record_.geometry_bytes() - min(record_.geometry_bytes(), share.regions);
     // A worker counts a companion again for the replicas that use it.
     const uint64_t copied = min(replica_bytes(worker), abroad);
     const uint64_t replicas = copied == 0 ? 0 : copied + share.companions;
-    const uint64_t bytes = record_.index().bytes() + share.regions + share.companions + replicas;
     const uint64_t room = max(membership_[worker].budget().scene, uint64_t{1});
-    fullness_ = max(*fullness_, static_cast<double>(bytes) / static_cast<double>(room));
+    use.fullness =
+        max(use.fullness, static_cast<double>(needed + replicas) / static_cast<double>(room));
+    if (needed <= room) continue;
+    ++use.short_workers;
+    if (needed - room > use.needed - use.room)
+      std::tie(use.worker, use.needed, use.room) = std::tuple(worker, needed, room);
   }
-  return *fullness_;
+  return use;
+}
+
+std::string HeldScene::describe_shortage() const {
+  if (!footprint_ || memory_use().short_workers == 0) return "";
+  const MemoryUse& use = memory_use();
+  return fmt::format(
+      "slowed by {} worker{} short of memory: {} has room for {} of the {} that it serves, and "
+      "reads "
+      "the rest from its disk again and again; add workers, or bring back those that are down",
+      use.short_workers, use.short_workers == 1 ? " that is" : "s that are",
+      membership_[use.worker].record.name(), format_size(use.room), format_size(use.needed));
 }
 
 void HeldScene::note_use() {

@@ -45,7 +45,9 @@ class HeldScene {
   bool is_pinned() const { return !pins_.empty(); }
   bool knows_its_blobs() const { return footprint_.has_value(); }
   // How much of its memory for scenes this one can take, on the worker where that is most.
-  double fullness();
+  double fullness() const;
+  // Empty unless some worker cannot keep all the regions that it serves in memory.
+  std::string describe_shortage() const;
   // By this leader's clock, and so no earlier than its election.
   Instant last_use() const { return last_use_; }
   // A worker with an older plan may be reporting blobs that it has deleted since.
@@ -71,6 +73,16 @@ class HeldScene {
   void add_to_plan(WorkerNumber worker, uint64_t since, pb::Plan& plan) const;
 
  private:
+  struct MemoryUse {
+    double fullness = 0;
+    size_t short_workers = 0;
+    // Of the one that is shortest.
+    WorkerNumber worker = kNoWorker;
+    uint64_t needed = 0;
+    uint64_t room = 0;
+  };
+
+  const MemoryUse& memory_use() const;
   bool is_whole_on(WorkerNumber worker, uint32_t region) const;
   void mend(bool wait_for_the_absent);
   uint64_t replica_bytes(WorkerNumber worker) const;
@@ -102,7 +114,7 @@ class HeldScene {
 
   BlobHold blobs_;
   std::optional<Footprint> footprint_;
-  std::optional<double> fullness_;
+  mutable std::optional<MemoryUse> memory_use_;  // For these servers.
   std::set<uint32_t> pins_;
   Instant last_use_;
   Instant last_save_;

@@ -11,6 +11,9 @@ namespace {
 
 // A worker's regions go to their second holders in this many runs at most.
 constexpr size_t kSecondRuns = 32;
+// A worker that lacks one part in so many of what it needs is hardly slower. One that lacks a
+// quarter takes twice as long. See journal/short-of-memory.md.
+constexpr uint64_t kBearableShortfall = 8;
 
 // The writable workers, each with an arc of a circle as long as its share of a scene.
 class Ring {
@@ -77,6 +80,57 @@ std::pair<uint32_t, size_t> count_copies(const Holders& holders, const Membershi
   return {2, second - holders.begin()};
 }
 
+using Companions = std::set<std::pair<WorkerNumber, uint32_t>>;
+
+// A lost worker's regions are served by their second holders. `served` has the companions that each
+// worker keeps for its own regions.
+void add_inheritances(const SceneIndex& scene, const Placement& placement, const Companions& served,
+                      std::map<WorkerNumber, Burden>& burdens) {
+  struct Estate {
+    uint64_t bytes = 0;
+    std::set<uint32_t> companions;
+  };
+  std::map<std::pair<WorkerNumber, WorkerNumber>, Estate> estates;
+  for (uint32_t region = 0; region < placement.size(); ++region) {
+    if (placement[region].size() < 2) continue;
+    const WorkerNumber heir = placement[region][1];
+    Estate& estate = estates[{placement[region][0], heir}];
+    estate.bytes += scene.regions()[region].bytes;
+    for (const uint32_t asset : scene.companions(region)) {
+      if (!served.contains({heir, asset}) && estate.companions.insert(asset).second)
+        estate.bytes += scene.assets()[asset].asset.bytes;
+    }
+    burdens[heir].inheritance = max(burdens[heir].inheritance, estate.bytes);
+  }
+}
+
+uint64_t needed_after_a_loss(const Burden& burden) {
+  const uint64_t all = burden.memory + burden.inheritance;
+  return all - all / kBearableShortfall;
+}
+
+// Workers divide only the regions, so more of them may be no remedy.
+std::string describe_shortage(const Burden& burden, uint64_t all_memory,
+                              const Membership::Member& member, size_t workers) {
+  const uint64_t room = member.budget().scene;
+  const uint64_t needed = max(burden.memory, needed_after_a_loss(burden));
+  std::string remedy = "give the workers more memory";
+  if (burden.undivided < room) {
+    const uint64_t regions = (burden.memory - burden.undivided) * workers;
+    const uint64_t enough = max<uint64_t>(divide_up(regions, room - burden.undivided), workers) + 1;
+    remedy = fmt::format("add workers to make {} or more, or give them more memory", enough);
+  }
+  return fmt::format(
+      "the farm cannot hold the scene: its geometry needs {} of memory over {} workers, and {} on "
+      "{}{}, whose cap of {} leaves {} for geometry. More workers would not divide {} of that, "
+      "which "
+      "is the index, small prototypes and masks; {}",
+      format_size(all_memory), workers, format_size(needed), member.record.name(),
+      needed > burden.memory ? " if another worker is lost" : "",
+      format_size(member.record.memory()), format_size(room), format_size(burden.undivided),
+      remedy);
+}
+
 }  // namespace
 
 Placement place_regions(const SceneIndex& scene, const Membership& membership,
@@ -116,20 +170,24 @@ std::map<WorkerNumber, Burden> burdens_of(
     for (const WorkerNumber holder : placement[region])
       burdens[holder].disk += has(blob, holder) ? 0 : bytes;
   };
-  std::set<std::pair<WorkerNumber, uint32_t>> companions;
+  Companions companions;
   for (uint32_t region = 0; region < placement.size(); ++region) {
     const WorkerNumber first = placement[region][0];
     store(region, scene.regions()[region].blob, scene.regions()[region].bytes);
     burdens[first].memory += scene.regions()[region].bytes;
     for (const uint32_t asset : scene.companions(region)) {
       if (companions.emplace(first, asset).second)
-        burdens[first].memory += scene.assets()[asset].asset.bytes;
+        burdens[first].undivided += scene.assets()[asset].asset.bytes;
     }
   }
   for (const SceneIndex::AssetRecord& record : scene.assets()) {
     if (record.home < placement.size()) store(record.home, record.asset.blob, record.asset.bytes);
   }
-  for (auto& entry : burdens) entry.second.memory += scene.blob().size();
+  add_inheritances(scene, placement, companions, burdens);
+  for (auto& [worker, burden] : burdens) {
+    burden.undivided += scene.blob().size();
+    burden.memory += burden.undivided;
+  }
   return burdens;
 }
 
@@ -145,16 +203,9 @@ void check_capacity(const std::map<WorkerNumber, Burden>& burdens, const Members
     // The membership has yet to leave it out.
     if (member.cannot_write)
       throw RefusedForNow("the disk of {} has just filled or failed", member.record.name());
-    if (burden.memory > member.budget().scene) {
-      throw BadInput(
-          "the farm cannot hold the scene: its geometry needs {} of memory over {} workers, and {} "
-          "of "
-          "that on {}, whose cap of {} leaves {} for geometry; add workers, or give them more "
-          "memory",
-          format_size(all_memory), membership.writable().size(), format_size(burden.memory),
-          member.record.name(), format_size(member.record.memory()),
-          format_size(member.budget().scene));
-    }
+    if (max(burden.memory, needed_after_a_loss(burden)) > member.budget().scene)
+      throw BadInput("{}",
+                     describe_shortage(burden, all_memory, member, membership.writable().size()));
     if (const uint64_t needed = by_volume[member.volume];
         needed > 0 && needed + kDiskReserve > member.free_bytes) {
       throw BadInput(

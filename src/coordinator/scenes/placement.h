@@ -17,7 +17,7 @@ inline constexpr uint64_t kDiskReserve = 64 * kMegabyte;
 // Keeps a scene's record within what etcd takes at once.
 inline constexpr size_t kMaxPlacedRegions = 100'000;
 
-// Gives each worker a run of neighbouring regions, in proportion to its size, unless `firsts`
+// Gives each worker a run of the dealing order, in proportion to its size, unless `firsts`
 // names each region's first holder. A worker's second copies are spread over many peers, so that
 // its loss burdens none of them much.
 Placement place_regions(const SceneIndex& scene, const Membership& membership,
@@ -27,12 +27,17 @@ Placement place_regions(const SceneIndex& scene, const Membership& membership,
 struct Burden {
   uint64_t memory = 0;
   uint64_t disk = 0;
+  // The part of `memory` that more workers do not divide: the index, whole prototypes and masks.
+  uint64_t undivided = 0;
+  // The most that the loss of one other worker would add to `memory`.
+  uint64_t inheritance = 0;
 };
 // `has` says whether a worker has a blob already.
 std::map<WorkerNumber, Burden> burdens_of(
     const SceneIndex& scene, const Placement& placement,
     const std::function<bool(const BlobId&, WorkerNumber)>& has);
-// Throws BadInput, with the figures and what to do, unless the workers can bear them.
+// Throws BadInput, with the figures and what to do, unless the workers can bear them. The memory
+// must fit, and after the loss of any one worker it may be an eighth short at most.
 void check_capacity(const std::map<WorkerNumber, Burden>& burdens, const Membership& membership);
 
 // Adds stand-ins for holders that are lost or leaving, and lets go of those that are no longer

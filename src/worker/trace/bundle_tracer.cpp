@@ -154,12 +154,14 @@ void BundleTracer::requeue_waiting() {
   for (const Wave<PathRay>* wave : {&group.paths, &group.landed}) {
     for (size_t i = 0; i < wave->size(); ++i) {
       const Cast& cast = wave->casts[i];
-      outbox_.forward(wave->attempts[i], self_, wave->records[i], cast.hit, cast.cursor, take_instances(cast));
+      outbox_.forward(wave->attempts[i], self_, wave->records[i], cast.hit, cast.cursor,
+                      take_instances(cast));
     }
   }
   for (size_t i = 0; i < group.shadows.size(); ++i) {
     const Cast& cast = group.shadows.casts[i];
-    outbox_.forward(group.shadows.attempts[i], self_, group.shadows.records[i], cast.cursor, take_instances(cast));
+    outbox_.forward(group.shadows.attempts[i], self_, group.shadows.records[i], cast.cursor,
+                    take_instances(cast));
   }
 }
 

@@ -9,7 +9,10 @@
 namespace ferry::testing {
 namespace {
 
+using ::testing::AllOf;
 using ::testing::ElementsAre;
+using ::testing::HasSubstr;
+using ::testing::Not;
 
 // A row of small triangles, cut into many regions.
 BakedScene long_scene() {
@@ -45,6 +48,82 @@ TEST(Placement, GivesEachWorkerOneRunAndSpreadsItsCopiesOverOtherDomains) {
   pb::SceneRecord record;
   encode_placement(placement, record);
   EXPECT_EQ(decode_placement(record), placement);
+}
+
+// Prototypes of 16,000 triangles down to 250, each placed all along a row.
+BakedScene row_of_instances() {
+  SourceScene source;
+  for (AssetKey key = 1; key <= 28; ++key) {
+    Mesh& mesh = source.prototypes[key].emplace_back();
+    for (uint32_t i = 0; i < 16'000U >> (key % 7); ++i) {
+      const auto x = static_cast<float>(i) / 16'000;
+      mesh.positions.insert(mesh.positions.end(), {{x, 0, 0}, {x, 1, 0}, {x, 0, 1}});
+      mesh.triangles.push_back({3 * i, 3 * i + 1, 3 * i + 2});
+    }
+  }
+  for (uint64_t id = 1; id <= 3000; ++id)
+    source.placements.push_back({id, 1 + id % 28, Transform::translate({2.0 * id, 0, 0})});
+  return {source, {8 * kKilobyte, true}};
+}
+
+TEST(Placement, GivesEachWorkerItsShareOfTheWorldAndOfThePrototypes) {
+  constexpr int kWorkers = 8;
+  const TestMembership membership({"a", "b", "c", "d", "e", "f", "g", "h"});
+  const BakedScene scene = row_of_instances();
+  const SceneIndex& index = *scene.index();
+  const auto placement = place_regions(index, membership.get(), {});
+  std::map<uint32_t, double> sizes;
+  for (uint32_t region = 0; region < placement.size(); ++region)
+    sizes[index.map().tree_of_region(region)] += index.regions()[region].bytes;
+
+  std::array<double, kWorkers> world{}, prototypes{}, bytes{};
+  for (uint32_t region = 0; region < placement.size(); ++region) {
+    const double size = index.regions()[region].bytes;
+    (index.map().is_part(region) ? prototypes : world)[placement[region][0]] +=
+        size / sizes[index.map().tree_of_region(region)];
+    bytes[placement[region][0]] += size / index.geometry_bytes();
+  }
+  for (int worker = 0; worker < kWorkers; ++worker) {
+    EXPECT_NEAR(world[worker], 1.0 / kWorkers, 0.03);
+    EXPECT_NEAR(prototypes[worker], 28.0 / kWorkers, 0.5);
+    EXPECT_NEAR(bytes[worker], 1.0 / kWorkers, 0.005);
+  }
+}
+
+TEST(Placement, NeedsLessOfEachWorkerTheMoreThereAre) {
+  const BakedScene scene = row_of_instances();
+  const SceneIndex& index = *scene.index();
+  for (const size_t workers : {3, 12, 48}) {
+    std::vector<std::string> domains(workers);
+    for (size_t i = 0; i < workers; ++i) domains[i] = std::to_string(i);
+    const auto placement = place_regions(index, TestMembership(domains).get(), {});
+    const double share = static_cast<double>(index.geometry_bytes()) / workers;
+    for (const auto& [worker, burden] :
+         burdens_of(index, placement, [](auto...) { return false; })) {
+      EXPECT_EQ(burden.undivided, index.blob().size());
+      EXPECT_NEAR(burden.memory - burden.undivided, share, 16 * kKilobyte);
+      EXPECT_NEAR(burden.inheritance, share / (workers - 1), share / 10);
+    }
+  }
+}
+
+TEST(Placement, RefusesWhatWouldThrashAfterALossAndSaysWhatWouldHelp) {
+  const TestMembership membership({"a", "b", "c"});
+  const uint64_t room = membership.get()[0].budget().scene;
+  const auto refusal = [&](const Burden& burden) -> std::string {
+    try {
+      check_capacity({{0, burden}}, membership.get());
+      return "";
+    } catch (const BadInput& error) {
+      return error.what();
+    }
+  };
+  EXPECT_EQ(refusal({.memory = room, .inheritance = room / 8}), "");
+  EXPECT_THAT(refusal({.memory = room, .inheritance = room / 2}),
+              AllOf(HasSubstr("if another worker is lost"), HasSubstr("make 4 or more")));
+  EXPECT_THAT(refusal({.memory = 2 * room - 99, .undivided = room / 2}),
+              HasSubstr("make 10 or more"));
+  EXPECT_THAT(refusal({.memory = 2 * room, .undivided = room}), Not(HasSubstr("add workers")));
 }
 
 TEST(Placement, CountsWorkersThatShareADiskTogether) {
