@@ -18,9 +18,7 @@ JobLoader::JobLoader(WorkerContext& context, BlobSync& blob_sync, Handlers handl
       blob_sync_(blob_sync),
       handlers_(std::move(handlers)),
       memory_(context.blobs, context.budget) {
-  lifetime_.every(context.runtime, kIdleReviewPeriod, [this] {
-    if (memory_.drop_least_useful()) reclaim_memory();
-  });
+  lifetime_.every(context.runtime, kIdleReviewPeriod, [this] { make_room(); });
 }
 
 void JobLoader::apply(const pb::ScenePlan& plan) {
@@ -56,7 +54,7 @@ bool JobLoader::lend(uint64_t bytes) {
   if (bytes > memory_.room_to_lend()) return false;
   lent_ += bytes;
   divide_memory();
-  if (memory_.drop_least_useful()) reclaim_memory();
+  make_room();
   return true;
 }
 
@@ -68,7 +66,7 @@ void JobLoader::take_back(uint64_t bytes) {
 
 void JobLoader::review() {
   divide_memory();
-  if (memory_.drop_least_useful()) reclaim_memory();
+  make_room();
   load_next();
   renew_routes();
 }
@@ -82,6 +80,12 @@ void JobLoader::divide_memory() {
     if (demand.scenes.insert(scene->first).second) demand.bytes += scene->second.index.bytes();
   }
   memory_.divide(std::move(demand));
+}
+
+// Replicas are evicted first, because that may save an idle scene from being dropped whole.
+void JobLoader::make_room() {
+  handlers_.trim_replicas();
+  if (memory_.drop_least_useful()) reclaim_memory();
 }
 
 void JobLoader::reclaim_memory() {
@@ -109,8 +113,9 @@ void JobLoader::load_next() {
 ReplicaCache::Size JobLoader::room_for_replicas(const LoadedScene& scene) const {
   const auto planned = scenes_.find(scene.index->id().hex());
   const uint64_t allowed = planned != scenes_.end() ? planned->second.replica_bytes : 0;
-  // The prototypes and masks that replicas share with its own regions need room too.
-  return {allowed, allowed == 0 ? 0 : memory_.room_for_replicas(scene)};
+  if (allowed == 0) return {};
+  const ReplicaCache::Size room = memory_.room_for_replicas(scene);
+  return {min(allowed, room.copied), room.resident};
 }
 
 std::shared_ptr<const std::vector<WorkerNumber>> JobLoader::servers(
@@ -125,7 +130,8 @@ void JobLoader::set_replicas(LoadedScene& scene, const ReplicaCache& replica_cac
                              const Detours& detours) {
   scene.detours = detours;
   scene.replicas = replica_cache.replicas();
-  scene.replica_bytes = replica_cache.size().resident;
+  scene.replica_bytes = replica_cache.size().copied;
+  scene.regions.charge_for(replica_cache.native_companions());
   scene.routes.reset();
   divide_memory();
   renew_routes();
@@ -141,7 +147,9 @@ void JobLoader::renew_routes() {
     if (!scene.routes) {
       Routes routes{*loaded.servers, decltype(Routes::replicas)(loaded.servers->size())};
       for (const auto& [region, deputy] : scene.detours) {
-        if (routes.workers[region] != context_.cluster.number) routes.workers[region] = deputy;
+        const bool is_up = context_.cluster.address_of(deputy) != nullptr;
+        if (is_up && routes.workers[region] != context_.cluster.number)
+          routes.workers[region] = deputy;
       }
       for (const auto& [region, replica] : scene.replicas) {
         if (!replica) continue;

@@ -5,6 +5,13 @@
 namespace ferry {
 namespace {
 
+// Replicas leave one part in so many of the spare room to texture pages and the merged tree.
+constexpr uint64_t kSpareShare = 8;
+// Replicas may have one part in so many of the room even if the served regions need all of it. To
+// read some of those from disk costs far less than to send every ray for a hot region to one
+// worker.
+constexpr uint64_t kLeastReplicaShare = 8;
+
 uint64_t page_bytes(const MemoryBudget& budget, uint64_t spare) {
   return budget.pages + spare / 4 * 3;
 }
@@ -57,13 +64,33 @@ void SceneMemory::budget_regions() {
   regions_->set_budget(room() - min(room(), taken));
 }
 
-// The busy scenes have half the room between them: equal shares, and what the others leave.
-uint64_t SceneMemory::room_for_replicas(const LoadedScene& scene) const {
-  const uint64_t half = room() / 2;
-  uint64_t others = 0;
-  for (const auto& [id, entry] : scenes_)
-    others += is_idle(id) || entry.scene.get() == &scene ? 0 : entry.scene->replica_bytes;
-  return max(half - min(half, others), half / max<size_t>(demand_.scenes.size(), 1));
+SceneMemory::Use SceneMemory::use_of(bool idle) const {
+  Use use;
+  for (const auto& [id, entry] : scenes_) {
+    if (is_idle(id) != idle) continue;
+    ++use.scenes;
+    use.served += entry.scene->served_bytes;
+    use.replicas += entry.scene->replica_bytes;
+  }
+  return use;
+}
+
+// Busy scenes share what their served regions leave, and idle ones share what is left after that.
+// Within either group a scene has an equal part, or whatever the others do not use.
+ReplicaCache::Size SceneMemory::room_for_replicas(const LoadedScene& scene) const {
+  const bool idle = is_idle(scene.index->id().hex());
+  const Use group = use_of(idle);
+  uint64_t taken = group.served;
+  if (idle) taken += use_of(false).served + use_of(false).replicas;
+  const uint64_t others = group.replicas - min(group.replicas, scene.replica_bytes);
+  const auto own_part = [&](uint64_t all) {
+    return max(all - min(all, others), all / max<size_t>(group.scenes, 1));
+  };
+  const uint64_t spare = room() - min(room(), taken);
+  const uint64_t most = spare - spare / kSpareShare;
+  const uint64_t least = room() / kLeastReplicaShare;
+  if (most < least) return {own_part(least), own_part(room() / 2)};
+  return {own_part(most), own_part(most) + scene.served_bytes};
 }
 
 uint64_t SceneMemory::room_to_lend() const {
@@ -84,8 +111,8 @@ bool SceneMemory::drop_least_useful() {
     if (is_idle(id)) idle.emplace_back(entry.divisions, id);
   }
   std::ranges::sort(idle, std::greater());
-  // Without a busy scene, the last has all the room that it had.
-  const uint64_t most = demand_.scenes.empty() ? room() : room() / 4;
+  const Use busy = use_of(false);
+  const uint64_t most = max(room() / 4, room() - min(room(), busy.served + busy.replicas));
   uint64_t bytes = 0;
   size_t kept = 0;
   for (const auto& [divisions, id] : idle) {
