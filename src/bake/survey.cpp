@@ -27,7 +27,7 @@ Vec3d origin_for(Vec3d lower, Vec3d upper) {
 constexpr uint64_t kWholeAllowance = 16;
 // That cost is estimated for a farm of this size. On a smaller one it grows no faster than each
 // worker's share of the scene does.
-constexpr uint64_t kNominalWorkers = 256;
+constexpr uint64_t kNominalWorkers = 32;
 // Each cut prototype has at least one region, and a farm places only so many.
 constexpr size_t kMostCutPrototypes = 40'000;
 
@@ -155,8 +155,9 @@ uint64_t Survey::largest_whole_prototype() const {
       const uint64_t bytes = prototype.baked.triangles * kTypicalTriangleBytes;
       if (bytes > limit / 2) ++larger_than_half;
       if (bytes > limit) continue;
-      // The index names it once for each region that uses it.
-      cost += bytes * min(prototype.instances, kNominalWorkers) / kNominalWorkers +
+      // Its first copy divides like any region. The index names it once for each region that uses
+      // it.
+      cost += bytes * (min(prototype.instances, kNominalWorkers) - 1) / kNominalWorkers +
               sizeof(uint32_t) * min(prototype.instances, expected_regions());
     }
     if (cost / kWholeAllowance <= region_size_ || larger_than_half > kMostCutPrototypes) break;

@@ -36,8 +36,7 @@ void RegionPool::evict() {
   std::ranges::sort(residents, {}, &Resident::last_use);
   // What is evicted beyond need is read again if the scene uses all its regions, so a lone scene
   // gives up little. One that is displacing another makes its room in fewer steps.
-  static const uint64_t knob = std::getenv("EV") ? std::atoi(std::getenv("EV")) : 64;
-  const uint64_t slack = budget_ / (caches_.size() > 1 ? 8 : knob);
+  const uint64_t slack = budget_ / (caches_.size() > 1 ? 8 : 64);
   for (const Resident& resident : residents) {
     if (bytes_ <= budget_ - slack) break;
     resident.cache->entries_[resident.region].region.reset();
@@ -102,6 +101,7 @@ std::shared_ptr<const ResidentRegion> RegionCache::get(uint32_t region) {
 
   auto loaded = load(region, [&](const BlobId& id) { return blobs_.read(id); });
   const std::lock_guard lock(pool_->mutex_);
+  if (entry.last_use != 0) reread_bytes_ += scene_.regions()[region].bytes;
   entry.region = loaded;
   entry.last_use = last_use_ = ++pool_->uses_;
   account(region, 1);

@@ -84,6 +84,9 @@ class RegionCache {
 
   // The pool has evicted everything that is as old as this cache's last use.
   bool is_cold() const;
+  // Of regions that had been evicted, since the count was last reset.
+  uint64_t reread_bytes() const { return reread_bytes_; }
+  void reset_reread_bytes() { reread_bytes_ = 0; }
 
   using Read = std::function<Bytes(const BlobId&)>;
   // A region that the caller keeps, outside the budget. It shares any companions that are in
@@ -120,6 +123,7 @@ class RegionCache {
   std::vector<uint32_t> charged_assets_;
   uint64_t last_use_ = 0;
   std::atomic<uint64_t> evictions_ = 0;
+  std::atomic<uint64_t> reread_bytes_ = 0;
 
   std::mutex companions_mutex_;
   std::unordered_map<uint32_t, std::weak_ptr<const Companion>> companions_;

@@ -117,7 +117,9 @@ class Simulation {
   // Work may be slow, but it may neither stall nor go on for ever.
   void await_artists() {
     const Time healed = timeline_.now();
-    const Duration each = scenario_.memory < kMegabyte ? kTimeToFinishInTinyWindows : kTimeToFinish;
+    // The rays of the grove hop several times as often as those of a yard.
+    const bool has_tiny_windows = scenario_.memory < kMegabyte || scenario_.is_tight;
+    const Duration each = has_tiny_windows ? kTimeToFinishInTinyWindows : kTimeToFinish;
     while (!unsatisfied_artist().empty()) {
       if (timeline_.now() - healed > each * orders_.size()) {
         throw Violation("after {:.0f} s of work, {}", seconds(timeline_.now() - healed),

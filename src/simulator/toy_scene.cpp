@@ -108,6 +108,7 @@ ToyScene bake_grove() {
     for (uint32_t id = 1; id <= size; ++id)
       meshes.push_back(crate(id, draw_spot(random, 3), {0.06f, 0.06f, 0.06f}, random));
     prototypes.push_back(bake_cut_prototype(size, meshes, kGroveRegionSize, scene.blobs, whole));
+    prototypes.back().lights.clear();  // Their table would outweigh the geometry.
     std::ranges::copy(scatter(size, prototypes.back().bounds, random, 60),
                       std::back_inserter(instances));
   }

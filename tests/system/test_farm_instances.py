@@ -5,6 +5,7 @@ import pathlib
 import sys
 
 from farm import ALL_AOVS, FarmTest
+from local_farm import wait_until
 
 sys.path.append(str(pathlib.Path(__file__).resolve().parents[2] / "bench"))
 
@@ -63,7 +64,32 @@ class NearTheLimit(ForestTest):
         self.farm.up("--workers", 5)
         self.assert_farm_renders(shot, reference)
 
+        def rereads_after_a_loss():
+            """As a multiple of the scene. It also returns the reasons that the job's status gave."""
+            self.farm.kill(workers.pop())
+            before, reasons = self.bytes_read(workers), set()
+            job = self.detach(*shot)
+
+            def is_done(status):
+                reasons.add(status.get("reason", ""))
+                return status["state"] == "done"
+
+            self.await_status(job, is_done, "the frame")
+            read = self.bytes_read(workers) - before
+            self.ferry("wait", job, "-o", "after.exr")
+            self.assert_same_image("after.exr", reference)
+            return read / info["geometry_bytes"], " ".join(reasons)
+
         workers = self.farm.processes("worker")
-        self.farm.kill(workers.pop())
-        self.assert_farm_renders((*shot, "--priority", 1), reference)
-        wait_for_copies = lambda status: not status["scenes"][0].get("regions_short_of_copies")
+        reads, reasons = rereads_after_a_loss()
+        print(reads, reasons)
+        self.assertLess(reads, 3)
+        self.assertNotIn("short of memory", reasons)
+        wait_until(lambda: self.scenes()[0]["regions_short_of_copies"] == 0, "the repair")
+        reads, reasons = rereads_after_a_loss()
+        print(reads, reasons)
+        self.assertLess(reads, 15)
+        self.assertIn("short of memory", reasons)
+
+    def scenes(self):
+        return json.loads(self.ferry("scenes", "--json").stdout)

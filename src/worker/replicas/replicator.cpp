@@ -55,6 +55,7 @@ bool Replicator::has_room() const {
 
 void Replicator::put_first(const LoadedJob& job) {
   if (std::exchange(first_job_, job_number(job.id)) == job_number(job.id)) return;
+  scene_->regions.reset_reread_bytes();
   const std::string view = view_of(job.frame->shot);
   if (std::exchange(view_, view) != view) policy_.change_view();
 }

@@ -11,6 +11,9 @@ constexpr uint64_t kSpareShare = 8;
 // read some of those from disk costs far less than to send every ray for a hot region to one
 // worker.
 constexpr uint64_t kLeastReplicaShare = 8;
+// That is not so if a frame uses all the served regions, as one of scattered instances does. So
+// replicas give up a byte of that share for every so many that are read again, down to an eighth.
+constexpr uint64_t kRereadBytesPerReplicaByte = 8;
 
 uint64_t page_bytes(const MemoryBudget& budget, uint64_t spare) {
   return budget.pages + spare / 4 * 3;
@@ -88,7 +91,8 @@ ReplicaCache::Size SceneMemory::room_for_replicas(const LoadedScene& scene) cons
   };
   const uint64_t spare = room() - min(room(), taken);
   const uint64_t most = spare - spare / kSpareShare;
-  const uint64_t least = room() / kLeastReplicaShare;
+  uint64_t least = room() / kLeastReplicaShare;
+  least -= min(least - least / 8, scene.regions.reread_bytes() / kRereadBytesPerReplicaByte);
   if (most < least) return {own_part(least), own_part(room() / 2)};
   return {own_part(most), own_part(most) + scene.served_bytes};
 }

@@ -47,12 +47,7 @@ TraceOutput BundleTracer::trace(std::span<const Bundle> bundles, const Routes& r
       });
     }
     run_waves_of(1);
-    static const double share = std::getenv("SH") ? std::atof(std::getenv("SH")) : 0.5;
-    const size_t enough = waiting_.size() * share + 1;
-    size_t admitted = 0;
-    while (waiting_.size() > 0 && (admitted < enough || regions_.evictions() == evictions))
-      admitted += admit_waiting();
-    while (waiting_.size() > 0) requeue_waiting();
+    serve_waiting(evictions);
   } catch (const Error& error) {
     give_up(bundles, error);
   }
@@ -138,31 +133,34 @@ void BundleTracer::run_waves_of(size_t least) {
   }
 }
 
-size_t BundleTracer::admit_waiting() {
-  const auto [region, group] = waiting_.take_largest();
-  paths_.add(group.paths);
-  landed_.add(group.landed);
-  shadows_.add(group.shadows);
-  admitted_ = region;
-  run_waves_of(1);
-  admitted_.reset();
-  return group.size();
+// While regions are being evicted, a read for only a few rays would displace a region that others
+// need. So then only the largest groups are served, and the rest go back to this worker's inbox to
+// gather company. At least one group is always served. See journal/short-of-memory.md.
+void BundleTracer::serve_waiting(uint64_t evictions_before) {
+  static const double share = std::getenv("SH") ? std::atof(std::getenv("SH")) : 0.5;
+  const size_t enough = waiting_.size() * share + 1;
+  for (size_t served = 0; waiting_.size() > 0;) {
+    const auto [region, group] = waiting_.take_largest();
+    if (served >= enough && regions_.evictions() != evictions_before) {
+      requeue(group.paths);
+      requeue(group.landed);
+      requeue(group.shadows);
+      continue;
+    }
+    served += group.size();
+    paths_.add(group.paths);
+    landed_.add(group.landed);
+    shadows_.add(group.shadows);
+    admitted_ = region;
+    run_waves_of(1);
+    admitted_.reset();
+  }
 }
 
-void BundleTracer::requeue_waiting() {
-  const auto [region, group] = waiting_.take_largest();
-  for (const Wave<PathRay>* wave : {&group.paths, &group.landed}) {
-    for (size_t i = 0; i < wave->size(); ++i) {
-      const Cast& cast = wave->casts[i];
-      outbox_.forward(wave->attempts[i], self_, wave->records[i], cast.hit, cast.cursor,
-                      take_instances(cast));
-    }
-  }
-  for (size_t i = 0; i < group.shadows.size(); ++i) {
-    const Cast& cast = group.shadows.casts[i];
-    outbox_.forward(group.shadows.attempts[i], self_, group.shadows.records[i], cast.cursor,
-                    take_instances(cast));
-  }
+template <typename Record>
+void BundleTracer::requeue(const Wave<Record>& wave) {
+  for (size_t i = 0; i < wave.size(); ++i)
+    forward(wave.attempts[i], self_, wave.records[i], wave.casts[i]);
 }
 
 void BundleTracer::settle_paths() {
@@ -174,8 +172,7 @@ void BundleTracer::settle_paths() {
     } else if (route_to(next) == self_) {
       waiting_.seat(next).paths.add(paths_.attempts[i], paths_.records[i], cast);
     } else {
-      outbox_.forward(paths_.attempts[i], route_to(next), paths_.records[i], cast.hit, cast.cursor,
-                      take_instances(cast));
+      forward(paths_.attempts[i], route_to(next), paths_.records[i], cast);
     }
   }
   paths_.clear();
@@ -194,27 +191,32 @@ void BundleTracer::settle_shadows() {
     } else if (route_to(next) == self_) {
       waiting_.seat(next).shadows.add(attempt, shadow, cast);
     } else {
-      outbox_.forward(attempt, route_to(next), shadow, cast.cursor, take_instances(cast));
+      forward(attempt, route_to(next), shadow, cast);
     }
   }
   shadows_.clear();
 }
 
-// For a ray that is leaving. They stay valid until any others are added.
-RayRecord::Instances BundleTracer::take_instances(const Cast& cast) {
+template <typename Record>
+void BundleTracer::forward(Attempt attempt, WorkerNumber to, const Record& record,
+                           const Cast& cast) {
   CarriedInstances& carried = caster_.carried();
-  RayRecord::Instances instances{.hit = carried.pose_of(cast.hit, map_)};
-  if (cast.cursor.instances != Cursor::kNoInstances) {
-    instances.pending = &carried.pending(cast.cursor.instances);
-    carried.remove(cast.cursor.instances);
+  const bool has_pending = cast.cursor.instances != Cursor::kNoInstances;
+  const RayRecord::Instances instances{
+      carried.pose_of(cast.hit, map_),
+      has_pending ? &carried.pending(cast.cursor.instances) : nullptr};
+  if constexpr (std::is_same_v<Record, PathRay>) {
+    outbox_.forward(attempt, to, record, cast.hit, cast.cursor, instances);
+  } else {
+    outbox_.forward(attempt, to, record, cast.cursor, instances);
   }
-  return instances;
+  if (has_pending) carried.remove(cast.cursor.instances);
 }
 
 void BundleTracer::land(Attempt attempt, const PathRay& path, const Hit& hit) {
   const Cast cast = Cast::of_path(path.ray, hit);
   if (hit.is_triangle() && route_to(hit.site) != self_)
-    return outbox_.forward(attempt, route_to(hit.site), path, hit, Cursor{}, take_instances(cast));
+    return forward(attempt, route_to(hit.site), path, cast);
   const bool waits = hit.is_triangle() && must_wait_for(hit.site);
   (waits ? waiting_.seat(hit.site).landed : landed_).add(attempt, path, cast);
 }

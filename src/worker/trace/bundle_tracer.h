@@ -47,11 +47,13 @@ class BundleTracer final : private ShadingSource, private RegionGate {
   void unpack(Attempt attempt, ByteView records);
   void launch(Attempt attempt, const PathRay& path);
   void run_waves_of(size_t least);
-  size_t admit_waiting();
-  void requeue_waiting();
+  void serve_waiting(uint64_t evictions_before);
+  template <typename Record>
+  void requeue(const Wave<Record>& wave);
   void settle_paths();
   void settle_shadows();
-  RayRecord::Instances take_instances(const Cast& cast);
+  template <typename Record>
+  void forward(Attempt attempt, WorkerNumber to, const Record& record, const Cast& cast);
   void land(Attempt attempt, const PathRay& path, const Hit& hit);
   void shade_landed();
   void carry_on(Attempt attempt, const Landing& landing);
