@@ -8,6 +8,11 @@ namespace {
 // Shares are met only to the nearest region, and tiles need room too.
 constexpr double kUsableDisk = 0.7;
 
+// A move between two workers whose surpluses differ by one region only swaps them. Equal shares
+// differ in their last bits, so the gap must be clearly more than one, or regions never come to
+// rest.
+constexpr double kLeastGap = 1.001;
+
 struct Stake {
   double due = 0;
   std::vector<uint32_t> regions;
@@ -55,7 +60,7 @@ size_t level(Placement& placement, size_t rank, std::span<const double> shares,
     for (auto& entry : stakes) givers.push_back(&entry.second);
     while (stake.surplus() < -0.5) {
       Stake* giver = *std::ranges::max_element(givers, {}, &Stake::surplus);
-      if (giver->surplus() <= 0 || giver->surplus() - stake.surplus() <= 1) break;
+      if (giver->surplus() <= 0 || giver->surplus() - stake.surplus() < kLeastGap) break;
       const auto last = std::find_if(giver->regions.rbegin(), giver->regions.rend(), suits);
       if (last == giver->regions.rend()) {
         std::erase(givers, giver);

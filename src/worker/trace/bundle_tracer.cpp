@@ -51,7 +51,6 @@ TraceOutput BundleTracer::trace(std::span<const Bundle> bundles, const Routes& r
   } catch (const Error& error) {
     give_up(bundles, error);
   }
-  output_.saw_eviction = regions_.evictions() != evictions;
   regions_.let_go();
   caster_.carried().clear();
   output_.hops = outbox_.forwarded();
@@ -134,11 +133,11 @@ void BundleTracer::run_waves_of(size_t least) {
 }
 
 // While regions are being evicted, a read for only a few rays would displace a region that others
-// need. So then only the largest groups are served, and the rest go back to this worker's inbox to
-// gather company. At least one group is always served. See journal/short-of-memory.md.
+// need. So then only the largest groups are served, a quarter of the rays, and the rest go back to
+// this worker's inbox to gather company. At least one group is always served. See
+// journal/short-of-memory.md.
 void BundleTracer::serve_waiting(uint64_t evictions_before) {
-  static const double share = std::getenv("SH") ? std::atof(std::getenv("SH")) : 0.5;
-  const size_t enough = waiting_.size() * share + 1;
+  const size_t enough = divide_up<size_t>(waiting_.size(), 4);
   for (size_t served = 0; waiting_.size() > 0;) {
     const auto [region, group] = waiting_.take_largest();
     if (served >= enough && regions_.evictions() != evictions_before) {
@@ -279,7 +278,7 @@ WorkerNumber BundleTracer::route_to(Site site) const {
 // Of one that this worker traces.
 bool BundleTracer::must_wait_for(uint32_t region) {
   return !routes_->replicas[region] && !regions_.hold_if_resident(region) && region != admitted_ &&
-         waiting_.size() < (std::getenv("MW") ? 1000000 : kMostWaiting);
+         waiting_.size() < kMostWaiting;
 }
 
 const ResidentRegion* BundleTracer::enter(uint32_t region) {

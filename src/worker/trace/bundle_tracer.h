@@ -17,7 +17,6 @@ struct TraceOutput {
   std::vector<RegionVisits> visits;
   uint64_t rays = 0;  // That were born here.
   uint64_t hops = 0;
-  bool saw_eviction = false;
   // If the Error was BadInput, the job's own data is wrong and no retry can help.
   std::string error;
   bool error_is_final = false;

@@ -145,10 +145,8 @@ bool RayPlane::has_room_to_park() const {
 
 bool RayPlane::start_turn() {
   const bool may_park = has_room_to_park();
-  static const uint64_t kPagingTurnFactor = std::getenv("TF") ? std::atoi(std::getenv("TF")) : 8;
-  const size_t scale = is_paging_ ? kPagingTurnFactor : 1;
   const std::vector<uint32_t> lineup = loader_.lineup();
-  if (may_park) home_.feed(inbox_, scale * kPathsPerTurn, lineup);
+  if (may_park) home_.feed(inbox_, kPathsPerTurn, lineup);
   if (const std::shared_ptr<PageFetcher::Ready> parked = pages_.take_ready(kRaysPerTurn)) {
     const uint32_t job = parked->hits.job();
     trace(*loader_.ready(job),
@@ -157,7 +155,7 @@ bool RayPlane::start_turn() {
   }
   if (!may_park || !inbox_.has_rays(1, lineup)) return false;
   if (!inbox_.has_rays(kPathsPerTurn, lineup) && !may_start_short_turn()) return false;
-  std::vector<Bundle> bundles = inbox_.take(scale * kRaysPerTurn, lineup);
+  std::vector<Bundle> bundles = inbox_.take(kRaysPerTurn, lineup);
   if (bundles.front().age() < kAgesInAPass) last_preview_turn_ = context_.runtime.now();
   const LoadedJob& job = *loader_.ready(bundles.front().job());
   trace(job, std::move(bundles), nullptr);
@@ -221,7 +219,6 @@ void RayPlane::finish_turn(const LoadedJob& job, TraceOutput output, Duration le
   const ScopedActivity doing(Activity::kForwarding);
   JobCounters& tally = context_.job_counters[job_number(job.id)];
   tally.rays += output.rays;
-  is_paging_ = output.saw_eviction;
   tally.hops += output.hops;
   tally.busy += length;
   context_.profiles.count_turn(job_number(job.id), length);

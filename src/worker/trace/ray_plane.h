@@ -64,7 +64,6 @@ class RayPlane {
   std::vector<std::shared_ptr<BundleTracer>> spare_tracers_;
   ThreadMeter meter_;
   Duration busy_noted_{};
-  bool is_paging_ = false;  // Regions were evicted during the last turn.
   bool will_pump_ = false;
   bool will_pump_later_ = false;
   Instant next_short_turn_;

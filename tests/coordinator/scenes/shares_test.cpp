@@ -53,6 +53,15 @@ std::vector<int> count_by_worker(const Placement& placement, size_t rank, size_t
   return counts;
 }
 
+TEST(Shares, ComeToRestWhenThereAreFewerRegionsThanWorkers) {
+  for (size_t workers = 15; workers <= 22; ++workers) {
+    std::vector<std::string> domains;
+    while (domains.size() < workers) domains.push_back(std::to_string(domains.size()));
+    Placement placement(14, {0, 1});
+    settle(placement, TestMembership(domains).get());
+  }
+}
+
 TEST(Shares, GoByMemoryAsFarAsDisksAllow) {
   TestMembership membership({"a", "b", "c"});
   membership.heartbeat(2).mutable_worker()->set_memory(2 * kGigabyte);
