@@ -57,6 +57,10 @@ void SceneMemory::divide(Demand demand) {
     entry.page_arrivals = pages_.arrivals();
   }
   demand_ = std::move(demand);
+  // An idle scene's merged tree would keep a busy scene from building its own.
+  for (auto& [id, entry] : scenes_) {
+    if (is_idle(id) && !demand_.scenes.empty()) entry.scene->regions.drop_merged_trees();
+  }
   budget_regions();
 }
 
