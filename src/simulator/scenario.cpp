@@ -75,7 +75,8 @@ void make_memory_tight(Scenario& scenario) {
   scenario.memory = kMegabyte / 2;
   while (MemoryBudget(scenario.memory, Hardware::kMaxThreads).scene < needed * 5 / 4)
     scenario.memory += kKilobyte;
-  for (const Fault fault : {Fault::kLoseWorker, Fault::kLoseRegion})
+  for (const Fault fault :
+       {Fault::kLoseWorker, Fault::kLoseRegion, Fault::kHungDisk, Fault::kOutcast})
     scenario.faults.reset(static_cast<size_t>(fault));
 }
 

@@ -93,10 +93,10 @@ TEST(Simulation, GetsRoundAWorkerThatStaysCutOff) {
   expect_promises_kept({.faults = "outcast"}, 30, {kBench});
 }
 
-TEST(Simulation, ShedsRaysThatASlowWorkerCannotTake) {
+TEST(Simulation, ReturnsRaysThatASlowWorkerCannotTake) {
   expect_promises_kept(
       {.workers = 12, .faults = "slow-worker,pause-worker", .memory = kMegabyte / 2}, 24,
-      {kShedding, kDeadline});
+      {kReturn, kShedding, kDeadline});
 }
 
 TEST(Simulation, GeneratesTheHarborThroughFaults) {
@@ -109,7 +109,9 @@ TEST(Simulation, GeneratesTheHarborThroughFaults) {
 }
 
 TEST(Simulation, BakesASourceThroughFaults) {
-  expect_promises_kept({.bakes = true}, 30, {kBakedTask, kFailedTask, kReceipt, kTakeover, kFrame});
+  expect_promises_kept({.bakes = true}, 30, {kBakedTask, kReceipt, kTakeover, kFrame});
+  expect_promises_kept({.faults = "failing-disk,full-disk,corrupt-disk", .bakes = true}, 30,
+                       {kFailedTask});
   expect_promises_kept({.janitor = true, .bakes = true}, 10, {kBakedTask, kCollection});
 }
 

@@ -104,41 +104,30 @@ TEST(RayInbox, CountsTheRaysOfJobsInTheirOrder) {
   EXPECT_FALSE(inbox.has_rays(100, Jobs{1, 2}));
 }
 
-TEST(RayInbox, ShedsFromTheJobThatTakesMostRoom) {
+TEST(RayInbox, AJobsQueueIsItsOwnRaysAndThoseOfTheJobsBeforeIt) {
   RayInbox inbox;
   inbox.add(ticket(1, 0), rays(0, 100));
   inbox.add(ticket(2, 0), rays(0, 900));
-  inbox.add(ticket(3, 9), rays(0, 100));
-  EXPECT_EQ(inbox.shed_youngest(inbox.memory()), std::vector{ticket(2, 0)});
-  EXPECT_EQ(inbox.jobs(), (Jobs{1, 3}));
+  inbox.add(ticket(3, 9), rays(0, 10));
+  EXPECT_EQ(inbox.rays_before(ticket(3, 0), Jobs{3, 2, 1}), 10);
+  EXPECT_EQ(inbox.rays_before(ticket(2, 0), Jobs{3, 2, 1}), 910);
+  EXPECT_EQ(inbox.rays_before(ticket(1, 0), Jobs{3}), 110);
+  inbox.add(ticket(3, kAgesInAPass), rays(0, 5));
+  EXPECT_EQ(inbox.rays_before(ticket(3, 0), Jobs{3}), 10);
+  EXPECT_EQ(inbox.rays_before(ticket(3, kAgesInAPass), Jobs{3}), 15);
 }
 
-TEST(RayInbox, ShedsAllOfTheYoungestAttemptAndNothingElse) {
-  RayInbox inbox;
-  inbox.add(ticket(1, 5), rays(0, 500));
-  inbox.add(ticket(1, 5), PathRange{.paths = 7});
-  const size_t memory_of_oldest = inbox.memory();
-  inbox.add(ticket(1, 7), rays(0, 500));
-  inbox.add(ticket(1, 6), rays(0, 500));
-  inbox.add(ticket(1, 6), PathRange{.paths = 100});
-
-  EXPECT_EQ(inbox.shed_youngest(1), std::vector{ticket(1, 7)});
-  EXPECT_EQ(inbox.shed_youngest(1), std::vector{ticket(1, 6)});
-  EXPECT_EQ(inbox.memory(), memory_of_oldest);
-  EXPECT_EQ(inbox.unstarted_paths(), 7);
-  inbox.drop_if([](const Ticket&) { return true; });
-  EXPECT_EQ(inbox.memory() + inbox.unstarted_paths(), 0);
-}
-
-TEST(RayInbox, ShedsFromBundlesThatAttemptsShare) {
+TEST(RayInbox, AccountsForWhatItDropsFromBundlesThatAttemptsShare) {
   RayInbox inbox;
   for (uint32_t round = 0; round < 30; ++round) {
     for (uint32_t attempt = 0; attempt < 10; ++attempt)
       inbox.add(ticket(1, 5, attempt), rays(0, 3));
   }
-  EXPECT_EQ(inbox.shed_youngest(inbox.memory() / 4),
-            (std::vector{ticket(1, 5, 9), ticket(1, 5, 8), ticket(1, 5, 7)}));
+  inbox.add(ticket(1, 5, 9), PathRange{.paths = 7});
+  inbox.drop_if([](const Ticket& own) { return own.attempt >= 7; });
   EXPECT_EQ(inbox.ray_count(), 30 * 7 * 3);
+  inbox.drop_if([](const Ticket&) { return true; });
+  EXPECT_EQ(inbox.memory() + inbox.unstarted_paths(), 0);
 }
 
 }  // namespace

@@ -1,0 +1,44 @@
+#include "simulator/load/load_simulation.h"
+
+#include <gtest/gtest.h>
+
+// The times here are simulated, so they are the same on every machine.
+namespace ferry::simulator {
+namespace {
+
+using enum LoadScenario::Fault;
+
+LoadScenario small_farm() { return {.workers = 48, .width = 960, .height = 540}; }
+
+TEST(LoadSimulation, HotWorkersWithLittleMemoryThrowNothingAway) {
+  LoadScenario load{.workers = 100, .memory = 48 * kMegabyte, .width = 960, .height = 540};
+  load.samples = 4;
+  load.rounds = {"waterfront+aerial"};
+  for (const FrameReport& frame : simulate_load(load)) {
+    EXPECT_GT(frame.counters.returned_rays(), 0U);
+    EXPECT_EQ(frame.counters.retried_paths(), 0U);
+  }
+}
+
+TEST(LoadSimulation, ALostMachineLeavesNoRaysToTimeOut) {
+  LoadScenario load = small_farm();
+  load.fault = kLoseHottestMachine;
+  load.fault_at = 0.2;
+  const std::vector<FrameReport> frames = simulate_load(load);
+  EXPECT_GT(frames[1].counters.lost_worker_paths(), 0U);
+  EXPECT_EQ(frames[1].counters.timed_out_paths(), 0U);
+  EXPECT_LT(frames[1].seconds, frames[0].seconds + 5);
+}
+
+TEST(LoadSimulation, RaysOnBrokenLinksAreNotLeftToTimeOut) {
+  LoadScenario load = small_farm();
+  load.samples = 16;
+  load.rounds = {"aerial"};
+  load.fault = kBreakLinks;
+  const FrameReport frame = simulate_load(load).front();
+  EXPECT_GT(frame.counters.dropped_paths(), 0U);
+  EXPECT_EQ(frame.counters.retried_paths(), frame.counters.dropped_paths());
+}
+
+}  // namespace
+}  // namespace ferry::simulator
