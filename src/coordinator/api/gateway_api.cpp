@@ -20,7 +20,7 @@ void GatewayApi::serve(const pb::GatewayQuery& query, const Endpoint::Respond& r
       case pb::GatewayQuery::kLocateTiles: return locate_tiles(query.locate_tiles(), respond);
       case pb::GatewayQuery::kLocateBlob: return locate_blob(query.locate_blob(), respond);
       case pb::GatewayQuery::kPlaceUpload: return respond(place_upload(query.place_upload()));
-      case pb::GatewayQuery::kNoteUpload: return respond(note_upload(query.note_upload()));
+      case pb::GatewayQuery::kNoteUpload: return note_upload(query.note_upload(), respond);
       default: throw BadInput("the query is empty");
     }
   })();
@@ -88,7 +88,8 @@ void GatewayApi::locate_blob(const pb::LocateBlob& request, const Endpoint::Resp
 pb::Response GatewayApi::place_upload(const pb::PlaceUpload& request) const {
   const auto named = static_cast<WorkerNumber>(min<uint32_t>(request.worker(), kNoWorker));
   const std::vector<WorkerNumber> workers =
-      request.has_worker() ? std::vector{named} : directory_.common_targets(blob_id(request.id()));
+      request.has_worker() ? std::vector{named} : directory_.choose_holders(request.blob());
+  if (workers.empty()) throw Failure("no worker is up that can write to its disk");
   pb::Response response;
   for (const WorkerNumber worker : workers) {
     if (!membership_.is_up(worker))
@@ -104,14 +105,15 @@ pb::Response GatewayApi::place_upload(const pb::PlaceUpload& request) const {
 }
 
 // A worker that has restarted since the write may have come back with another disk.
-pb::Response GatewayApi::note_upload(const pb::NoteUpload& note) {
+void GatewayApi::note_upload(const pb::NoteUpload& note, const Endpoint::Respond& respond) {
+  std::vector<WorkerNumber> workers;
   for (const pb::UploadTarget& target : note.targets()) {
     const auto worker = static_cast<WorkerNumber>(min<uint32_t>(target.worker(), kNoWorker));
     if (!membership_.is_up(worker) || membership_[worker].record.session() != target.session())
       throw Failure("worker {} has stopped since it took the blob", target.name());
-    directory_.note(blob_id(note.id()), worker);
+    workers.push_back(worker);
   }
-  return {};
+  directory_.catch_up(workers, [respond](bool /*all_answered*/) { respond({}); });
 }
 
 }  // namespace ferry

@@ -73,6 +73,7 @@ Membership::Member* Membership::hear(const pb::Heartbeat& heartbeat) {
     member.last_in_touch = now;
   member.free_bytes = heartbeat.free_bytes();
   member.volume = heartbeat.volume();
+  member.blob_changes = heartbeat.blob_changes();
   member.cannot_write = heartbeat.cannot_write();
   member.disk_wait = 1ms * heartbeat.disk_wait_ms();
   member.recent_disk_wait = 1ms * heartbeat.recent_disk_wait_ms();
