@@ -3,6 +3,7 @@ The workers get just enough memory to leave half the geometry's size to spare, u
 It exits 1 if an image differs."""
 
 import argparse
+import hashlib
 import json
 import pathlib
 import subprocess
@@ -24,7 +25,7 @@ def parse_options():
     parser = argparse.ArgumentParser(description=__doc__)
     add = parser.add_argument
     add("--scale", type=float, default=0.1, help="the share of the full size")
-    add("--keep", type=pathlib.Path, help="a folder that keeps the baked forest for the next run")
+    add("--keep", type=pathlib.Path, help="a folder that keeps the baked forest, and the frames of one process, for the next run")
     add("--workers", type=int, default=16)
     add("--worker-memory", help="such as 256MB")
     add("--replicas", default="on")
@@ -46,6 +47,14 @@ def compare(options, work):
         ferry(*arguments, "--stats", work / "stats.json")
         return json.loads((work / "stats.json").read_text())
 
+    def in_one_process(frame):
+        """Returns the image and its --stats, which are kept beside the forest."""
+        name = hashlib.sha1(repr((frame, options.workers)).encode()).hexdigest()
+        image, stats = (baked.with_name(f"{name}.{kind}") for kind in ("exr", "json"))
+        if not stats.exists():
+            ferry("render", baked, *frame, "--preload", "--threads", options.workers, "-o", image, "--stats", stats)
+        return image, json.loads(stats.read_text())
+
     source, baked = ((options.keep or work) / name for name in ("source", "forest"))
     if not baked.exists():
         ferry("bake", write_forest(source, options.scale), "-o", baked)
@@ -61,9 +70,9 @@ def compare(options, work):
             shot = ("--shot", source / f"{view}.json", "--resolution", options.resolution, "--spp", options.spp)
             for seed in range(options.frames):
                 frame = (*shot, "--seed", seed)
-                one = timed("render", baked, *frame, "--preload", "--threads", options.workers, "-o", work / "one.exr")
+                reference, one = in_one_process(frame)
                 stats = timed("submit", "forest", *frame, "--farm", farm.file, "-o", work / "farm.exr")
-                ferry("diff", work / "one.exr", work / "farm.exr")
+                ferry("diff", reference, work / "farm.exr")
                 report(view, stats, one["tracing_cpu_s"], options.workers)
                 if options.explain:
                     print(ferry("explain", stats["job"], "--farm", farm.file))
