@@ -40,7 +40,7 @@ struct InstanceCursor {
 // What a ray has still to do among the cut instances of one region.
 struct PendingInstances {
   // Each one saves a hop back to the region if the ray needs it, and costs 76 bytes a hop.
-  static constexpr uint32_t kMaxCrossings = 8;
+  static constexpr uint32_t kMaxCrossings = 4;
 
   std::span<const Crossing> crossings() const { return {slots.data(), count}; }
 
