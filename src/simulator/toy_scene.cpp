@@ -127,12 +127,12 @@ ToyScene bake_yard(std::string name, uint32_t crate_count, uint32_t mural_side) 
   meshes.push_back(crate(crate_count + 2, {0, 2, -10}, {12, 2, 0.5f}, random));
 
   const BakedPrototype small = bake_prototype(kSmallPrototype, crates(2, 1, random), scene.blobs);
-  std::vector<Instance> instances = scatter(kSmallPrototype, small.bounds, random);
-  ScenePart whole;
+  ScenePart whole = bake_part(meshes, scatter(kSmallPrototype, small.bounds, random), {&small, 1},
+                              kRegionSize, scene.blobs);
   const BakedPrototype cut =
       bake_cut_prototype(kCutPrototype, crates(6, 1.5f, random), kRegionSize, scene.blobs, whole);
-  std::ranges::copy(scatter(kCutPrototype, cut.bounds, random), std::back_inserter(instances));
-  whole.join(bake_part(meshes, instances, std::array{small, cut}, kRegionSize, scene.blobs));
+  whole.join(bake_part({}, scatter(kCutPrototype, cut.bounds, random), {&cut, 1}, kRegionSize,
+                       scene.blobs));
 
   whole.assets = {small.asset};
   add_images(whole, mural_side, random, scene.blobs);

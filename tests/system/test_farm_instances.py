@@ -82,12 +82,10 @@ class NearTheLimit(ForestTest):
 
         workers = self.farm.processes("worker")
         reads, reasons = rereads_after_a_loss()
-        print(reads, reasons)
         self.assertLess(reads, 3)
         self.assertNotIn("short of memory", reasons)
         wait_until(lambda: self.scenes()[0]["regions_short_of_copies"] == 0, "the repair")
         reads, reasons = rereads_after_a_loss()
-        print(reads, reasons)
         self.assertLess(reads, 15)
         self.assertIn("short of memory", reasons)
 
