@@ -27,7 +27,7 @@ struct Burden {
   uint64_t disk = 0;
   // The part of `memory` that more workers do not divide: the index, whole prototypes and masks.
   uint64_t undivided = 0;
-  // The most that the loss of one other worker would add to `memory`.
+  // The most that the loss of one other worker would add to `memory`. It is zero on a farm of two.
   uint64_t inheritance = 0;
 };
 // `has` says whether a worker has a blob already.

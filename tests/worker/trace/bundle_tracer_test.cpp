@@ -8,10 +8,10 @@ namespace ferry::testing {
 namespace {
 
 // One worker that serves every region of a scene.
-class OneTurn final : private BlobSource {
+class LoneWorker final : private BlobSource {
  public:
   // Of the regions that it has room for.
-  explicit OneTurn(double share) {
+  explicit LoneWorker(double share) {
     const std::shared_ptr<const SceneIndex>& index = scene_.index();
     const size_t regions = index->regions().size();
     const auto room = static_cast<uint64_t>(share * static_cast<double>(index->geometry_bytes()));
@@ -26,23 +26,34 @@ class OneTurn final : private BlobSource {
                             index, blobs, std::make_shared<RegionPool>(room), pages_),
                         .frame = std::make_shared<Frame>(index, shot, nullptr),
                         .routes = std::make_shared<Routes>(routes)};
-    const Bundle paths({}, {.tile = shot.window(), .samples = 2, .paths = 2048});
-    output = BundleTracer(job, 0).trace({&paths, 1}, routes, nullptr);
+    BundleTracer tracer(job, 0);
+    Bundle inbox({}, {.tile = shot.window(), .samples = 2, .paths = 2048});
+    while (inbox.ray_count() > 0) inbox = settle(tracer.trace({&inbox, 1}, routes, nullptr));
   }
 
-  std::vector<Sum> sums() const {
-    TileSums tile({0, 0, 32, 32}, 4);
-    output.post.for_each_run([&](WorkerNumber, const Run& run) {
-      EXPECT_EQ(run.kind, RunKind::kResults);
-      add_results(run.records, 0, tile);
-    });
-    return {tile.sums().begin(), tile.sums().end()};
-  }
+  std::vector<Sum> sums() const { return {tile_.sums().begin(), tile_.sums().end()}; }
 
-  TraceOutput output;
+  uint64_t rays = 0;
   mutable size_t reads = 0;
 
  private:
+  // Returns the rays that were put back for the next turn.
+  Bundle settle(const TraceOutput& output) {
+    EXPECT_EQ(output.error, "");
+    rays += output.rays;
+    Bundle requeued;
+    output.post.for_each_run([&](WorkerNumber, const Run& run) {
+      if (run.kind == RunKind::kRays) {
+        requeued.add(run.ticket, run.records,
+                     RayRecord::measure(run.records, run.records.size()).rays);
+      } else {
+        EXPECT_EQ(run.kind, RunKind::kResults);
+        add_results(run.records, 0, tile_);
+      }
+    });
+    return requeued;
+  }
+
   Bytes read(const BlobId& id) const override {
     ++reads;
     return scene_.read(id);
@@ -51,17 +62,17 @@ class OneTurn final : private BlobSource {
   std::string name_of(const BlobId& id) const override { return id.hex(); }
 
   const BakedScene scene_{hostile_scene({}), {2 * kKilobyte, true}};
+  TileSums tile_{{0, 0, 32, 32}, 4};
   const PageCache pages_{kMegabyte};
 };
 
 TEST(BundleTracer, ReadsARegionForManyRaysAtOnceWhenFewFit) {
-  const OneTurn roomy(2);
-  const OneTurn cramped(0.2);
-  EXPECT_EQ(cramped.output.error, "");
-  EXPECT_EQ(cramped.output.rays, roomy.output.rays);
+  const LoneWorker roomy(2);
+  const LoneWorker cramped(0.2);
+  EXPECT_EQ(cramped.rays, roomy.rays);
   EXPECT_TRUE(cramped.sums() == roomy.sums());
   EXPECT_GT(cramped.reads, roomy.reads);
-  EXPECT_LT(cramped.reads, 40 * roomy.reads);
+  EXPECT_LT(cramped.reads, 20 * roomy.reads);
 }
 
 }  // namespace
