@@ -50,6 +50,9 @@ class HeldScene {
   bool knows_its_blobs() const { return footprint_.has_value(); }
   // How much of its memory for scenes this one can take, on the worker where that is most.
   double fullness();
+  // Empty unless some worker cannot keep all the regions that it serves in memory. It is as fresh
+  // as the last call of `fullness`.
+  const std::string& shortage() const { return shortage_; }
   // By this leader's clock, and so no earlier than its election.
   Instant last_use() const { return last_use_; }
   // A worker with an older plan may be reporting blobs that it has deleted since.
@@ -107,6 +110,7 @@ class HeldScene {
   BlobHold blobs_;
   std::optional<Footprint> footprint_;
   std::optional<double> fullness_;
+  std::string shortage_;
   bool fullness_is_stale_ = false;
   Instant fullness_at_;
   std::set<uint32_t> pins_;

@@ -250,7 +250,7 @@ void RayPlane::finish_turn(const LoadedJob& job, TraceOutput output, Duration le
                           output.error);
   }
   output.post.for_each_run([&](WorkerNumber to, const Run& run) {
-    if (run.kind == RunKind::kRays) {
+    if (run.kind == RunKind::kRays && to != context_.cluster.number) {
       tally.hops += forward(to, run);
     } else {
       send(to, run);
