@@ -1,0 +1,89 @@
+# A new view on a big farm
+
+**Decision (2027-01-05, in force).** Replicas use whatever memory a worker has free, and stay there while there is room. Each
+worker still chooses its own by rent or buy. A congested worker returns rays to their home, and a thief keeps to the victims
+whose replicas it has. The leader plans neither replicas nor patches.
+
+## The problem
+
+The policies in [replicas.md](replicas.md) and [balance.md](balance.md) were tuned on 16 and 32 workers. At 400 they behaved
+otherwise. These are single runs of 1b1c61a on real machines.
+
+| | Studio size: seconds, waiting for rays, replicas copied | Wide size: seconds, hops a path, replicas copied |
+|---|---|---|
+| `waterfront`, cold | 26.0 s, 31%, 102 GB | 29.6 s, 0.51, 39 GB |
+| `waterfront`, new lights | 16.3 s, 8%, 45 GB | 22.8 s, 0.33, 10 GB |
+| `aerial` after it | 36.0 s, 52%, 206 GB | 28.2 s, 0.55, 45 GB |
+| `market`, 64 samples | 32.0 s, 59%, 154 GB | 63.5 s, 3.13, 101 GB |
+
+No worker used more than a sixth of its memory, yet each view evicted the last one's replicas.
+
+## A model to try designs on
+
+A frame on real machines costs minutes of 400 cores, so the designs were first compared in a throwaway model (ad1ab48:
+`bench/record_visits.cpp` and `bench/policy_model.cpp`). The harbor was generated with the wide size's streets and a twelfth
+of its triangles, in 16,233 regions. Two million real paths of each shot were recorded as the regions that they visit. The
+model replays them on 400 workers with queues, windows, a delay of 40 to 70 ms for a hop, 2.5 µs of CPU for a hop and 6 ms
+for a megabyte of replica. It runs the leader's real code for deputies and steal targets. It has no textures, no speculation
+and no client, and it is deterministic, so each figure is one run.
+
+It was written before the wide size was measured, and with the old policy it agreed: 41 GB and 0.48 hops for the cold
+`waterfront`, 49 GB and 0.54 for `aerial`. Its seconds are lower than the real ones, because its machines are faster.
+
+| Seconds in the model; perfect balance with no hops is 9.2 and 12.0 | `waterfront`, cold | `aerial` after it |
+|---|---|---|
+| The old policy | 22.1 | 25.5 |
+| 1 GB of replicas, bought by the visits that the rest of the frame will bring | 28.5 | 31.8 |
+| That, and rays wait at home for a replica that is on its way | 28.1 | 24.9 |
+| That, without deputies, with patches of exactly equal cost | 68.3 | 18.9 |
+| 1 GB; rays go to any worker that has a replica; no deputies | 24.1 | 19.2 |
+| 1 GB; a worker with a long queue returns rays to their home; no deputies | 17.2 | 16.8 |
+| That, and the home holds back its other rays for that worker; a constant price; familiar victims | **13.9** | **15.0** |
+
+**Wrong guess:** that memory was the limit. More memory and earlier buying made both frames slower. The model showed why. In
+the first tenth of a second every home sends its whole window to the same few workers, some 460,000 rays. A replica that comes
+a moment later cannot help the rays that are already queued. The windows stay full, so the homes start no paths, count no
+visits and buy nothing more: the worse the congestion, the slower the learning. When the rays are returned, they use the replica
+as soon as it is there, and until then each return counts their visits again. That became the farm's flow control
+([flow-control.md](flow-control.md)).
+
+**Planning from the first pass was not built.** Its upper bound is the row with patches of exactly equal cost, and with
+returned rays that gained 0.4 s on `waterfront` and nothing on `aerial`. A plan also comes at least one report late, which is
+1.3 s at 400 workers, and by then the homes have bought their hottest regions by themselves.
+
+With rays returned, the price hardly mattered. To count a returned ray 1, 3 or 8 times gave 13.8, 13.8 and 13.9 s. To estimate
+the visits still to come ("foresight") was no better than a constant quarter of the price, so foresight went. It was also why
+a second frame copied so much: at each new frame it multiplied the old frame's counts by eight.
+
+## Familiar victims
+
+A thief needs its victim's replicas as well as its own. With the leader's suggestions changing ten times a second, a thief had
+20 victims in one frame of `aerial`, and 31 after two.
+
+| `aerial` in the model, first and second frame | Seconds | Victims a thief | Copied, GB |
+|---|---|---|---|
+| Any suggested keeper that is 15% behind | 15.6, 13.9 | 19.5, 30.7 | 100, 35 |
+| **Earlier victims first, at 3% behind; others at 30%** | 15.2, 13.3 | 6.0, 7.5 | 82, 18 |
+| That, and no stealing merely to finish a pass | 14.9, 13.2 | 4.7, 6.6 | 74, 20 |
+
+The last row was not taken, since previews would refine unevenly.
+
+## `market` still needs deputies
+
+Its hall is bigger than a worker's room for replicas. Perfect balance with no hops is 28.1 s.
+
+| `market` in the model, cold | Room of 1.7 GB | 0.9 GB |
+|---|---|---|
+| Without deputies | over 60 s | |
+| **With deputies** | 44.3 s | 47.4 s |
+| Without, but rays go to any worker that has a replica | 44.8 s | 41.9 s |
+
+The third would need no leader. It was not built, because it helps only if somebody has already chosen to copy the region. With
+little memory every worker copies the same few, and at the small size that design took 13.4 s against 5.8 ([replicas.md](replicas.md)).
+
+## What a copy costs
+
+At the studio size, loading alone took 4 ms of CPU for each megabyte of replica. One cause was the allocator: workers map every
+block over 256 KB afresh, and a chunk of a megabyte passes through about six buffers. Workers of 2 GB or more now keep those in
+the heap. On 16 local workers, a cold frame that copied 1.6 GB went from 2.44 million page faults to 0.10 million. The gain in
+CPU time was within the noise of that machine.
