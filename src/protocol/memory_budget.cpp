@@ -18,10 +18,11 @@ MemoryBudget::MemoryBudget(uint64_t cap, uint32_t threads) {
   const uint64_t percent = (cap - min(cap / 4 * 3, kProgramBytes + threads * kThreadBytes)) / 100;
   scene = 58 * percent;
   frames = 36 * percent;
+  shot_cache = min(2 * percent, 256 * kMegabyte);
   pages = 16 * percent;
-  // Longer queues would add delay and no speed.
-  rays = min(7 * percent, 32 * kMegabyte * threads);
-  sending = rays / 3;
+  // With this much a home can keep every ray that its window allows.
+  rays = min(7 * percent, 128 * kMegabyte * threads);
+  sending = min(rays / 3, 12 * kMegabyte * threads);
   sockets = 12 * percent;
   units = min(3 * percent, 16 * kMegabyte * threads);
   kept_tiles = clamp(sockets / 2 / kTileRecordBytes, kLeastKeptTiles, kMostKeptTiles);

@@ -3,6 +3,7 @@
 #include "render/instance_walk.h"
 #include "render/site_search.h"
 #include "scene/itinerary.h"
+#include "scene/merged/merged_tree.h"
 #include "scene/region_cache.h"
 
 namespace ferry {
@@ -17,12 +18,18 @@ struct Cast {
     return {shadow.ray, {.distance = shadow.distance}, cursor, Goal::kAnyHit};
   }
 
+  // Nothing has been searched yet.
+  bool is_fresh() const { return cursor.site == kNoSite && hit.site == kNoSite; }
+
   Ray ray;
   Hit hit;
   // Before: where to take the search up, or nowhere to begin it. After: where it had to stop, or
   // nowhere if it is complete.
   Cursor cursor;
   Goal goal;
+  // The sites of a merged tree have been searched, with all their instances, and `hit` is the best
+  // in them.
+  bool skips_merged = false;
 };
 
 // Gives a RayCaster its regions. It is asked once for each visit.
@@ -45,7 +52,8 @@ class RayCaster {
   // Throws Failure if a cursor is not on its ray's way, and whatever reading a region throws. The
   // casts are then in no useful state, but the caster is.
   // The last few rays of a call are the dearest, so give it all that there are.
-  void cast(std::span<Cast> casts, std::span<Cast> more = {});
+  // `merged` is the tree that `Cast::skips_merged` speaks of.
+  void cast(std::span<Cast> casts, std::span<Cast> more = {}, const MergedTree* merged = nullptr);
 
   // What the casts' hits and cursors refer to. The caller clears it when none of them is in use.
   CarriedInstances& carried() { return carried_; }
@@ -109,6 +117,7 @@ class RayCaster {
   const SceneMap& map_;
   RegionCache::Reader& regions_;
   RegionGate& gate_;
+  const MergedTree* merged_ = nullptr;
   Stages stages_;
   std::unique_ptr<Slot[]> slots_;
   std::unique_ptr<InstanceWalk[]> walks_;  // One for each slot.

@@ -43,13 +43,13 @@ void relay_upload(GatewayContext& context, pb::UploadRequest upload, const Reply
   const pb::BlobChunk& chunk = upload.chunk();
   if (chunk.data().size() > kBlobChunkBytes)
     throw BadInput("a chunk may be {} at most", format_size(kBlobChunkBytes));
+  blob_id(chunk.blob());  // Throws BadInput if it is no id.
   const auto relay = std::make_shared<Relay>();
-  relay->note.set_id(blob_id(chunk.blob()).hex());
   relay->is_last_chunk = chunk.offset() + chunk.data().size() == chunk.blob().bytes();
   *relay->write.mutable_write_blob() = std::move(*upload.mutable_chunk());
 
   pb::GatewayQuery query;
-  query.mutable_place_upload()->set_id(relay->note.id());
+  *query.mutable_place_upload()->mutable_blob() = relay->write.write_blob().blob();
   if (upload.has_worker()) query.mutable_place_upload()->set_worker(upload.worker());
   context.ask_leader(std::move(query), reply, [&context, relay, reply](pb::GatewayAnswer answer) {
     *relay->note.mutable_targets() = std::move(*answer.mutable_targets());

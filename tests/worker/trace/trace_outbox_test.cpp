@@ -28,7 +28,7 @@ TEST(TraceOutbox, GivesEveryRayAndResultToItsOwnAttemptAndWorker) {
       const Pixel pixel{static_cast<uint16_t>(i % 2), 0};
       const Contribution light{Rgb::gray(random.uniform())};
       bag.forward(attempt, to, ShadowRay{}, Cursor{number});
-      bag.add_credit(attempt, 2);
+      bag.add_credit(attempt, pixel, 2);
       bag.add_light(attempt, pixel, light);
       bag.add_first_hit(attempt, pixel, {});
       ++rays[{number, to}];
@@ -61,7 +61,7 @@ TEST(TraceOutbox, MakesOneRunForEachAttemptAndWorker) {
   for (uint32_t i = 0; i < 600; ++i) {
     const TraceOutbox::Attempt attempt = bag.enter(ticket(i % 2));
     bag.forward(attempt, static_cast<WorkerNumber>(i % 3), ShadowRay{}, Cursor{0});
-    bag.add_credit(attempt, 1);
+    bag.add_credit(attempt, {}, 1);
   }
   int runs = 0;
   bag.take().for_each_run([&](WorkerNumber, const ferry::Run&) { ++runs; });
@@ -70,7 +70,7 @@ TEST(TraceOutbox, MakesOneRunForEachAttemptAndWorker) {
 
 TEST(TraceOutbox, ARayForNoWorkerLosesItsAttemptAndNoOther) {
   TraceOutbox bag({});
-  for (const uint32_t number : {1, 2}) bag.add_credit(bag.enter(ticket(number)), 1);
+  for (const uint32_t number : {1, 2}) bag.add_credit(bag.enter(ticket(number)), {}, 1);
   bag.forward(bag.enter(ticket(1)), kNoWorker, ShadowRay{}, Cursor{0});
   std::vector<RunKind> kinds;
   bag.take().for_each_run([&](WorkerNumber, const ferry::Run& run) { kinds.push_back(run.kind); });
