@@ -56,7 +56,6 @@ struct JobCounters {
   uint64_t untraceable_paths = 0;
   uint64_t timed_out_paths = 0;
   uint64_t returned_rays = 0;
-  uint64_t home_rays = 0;
   uint64_t lent_paths = 0;
   uint64_t raced_paths = 0;
   uint64_t finished_paths = 0;

@@ -237,11 +237,9 @@ class Worker::Parts {
       keeper_.describe_duties(job, report);
     loader_.describe(job, report);
     if (!context_.job_counters.contains(job_number(job))) return report;
-    rays_.home().scheduler().describe(job, report);
     *report.mutable_profile() = context_.profiles.report(job_number(job));
     const double cpu_seconds = total_seconds(report.profile().time().working());
     const JobCounters& tally = context_.job_counters[job_number(job)];
-    report.set_home_rays(tally.home_rays);
     pb::JobCounters& counters = *report.mutable_counters();
     counters.set_rays(tally.rays);
     counters.set_hops(tally.hops);

@@ -14,9 +14,6 @@ constexpr double kLastSeconds = 2;
 constexpr Duration kPublishPeriod = 100ms;
 constexpr Duration kBlobPatience = 2s;
 constexpr double kNearlyDone = 0.95;
-// A frame with less left than this, or fewer tiles for each home, is left to borrowing.
-constexpr double kLeastSecondsToDealFor = 4;
-constexpr size_t kLeastTilesToDealAgain = 4;
 
 }  // namespace
 
@@ -109,7 +106,6 @@ void Job::hear(WorkerNumber worker, const pb::JobReport& report) {
   }
   accounts_.hear(worker, report);
   if (!is_open()) return;
-  film_->patches().hear(worker, report);
   if (!has_ended()) film_->adopt_keepers(worker, report);
   if (report.waiting_for().empty()) {
     stuck_.erase(worker);
@@ -159,11 +155,10 @@ bool Job::review_keepers() {
   if (tracing_ && !has_ended() && !was_ever_dealt() && film_->has_keepers_for_most()) {
     dealt_to_ = membership_.homes();
     dealt_at_ = now;
-    pass_ = kNoPass;
     changed = true;
   }
   // A worker that has come gets a patch. When one goes, only its own tiles move.
-  if (tracing_ && (should_deal_again() || !std::ranges::includes(dealt_to_, membership_.homes()))) {
+  if (tracing_ && !std::ranges::includes(dealt_to_, membership_.homes())) {
     if (!was_ever_dealt()) dealt_at_ = now;
     film_->deal();
     changed = true;
@@ -176,17 +171,6 @@ bool Job::review_keepers() {
     changed |= film_->mend(!tracing_);
   }
   return changed;
-}
-
-// Between passes, while most of the work is still to come. The first pass is too full of starting
-// up to measure the homes by.
-bool Job::should_deal_again() {
-  const uint32_t pass = pass_of(record_.least_samples(), shot_->samples);
-  if (pass <= pass_ || pass == kNoPass) return false;
-  pass_ = pass;
-  film_->patches().restart();
-  return film_->progress() < 0.5 && seconds_left() >= kLeastSecondsToDealFor &&
-         film_->recorded().size() >= kLeastTilesToDealAgain * membership_.homes().size();
 }
 
 // At the pace so far.

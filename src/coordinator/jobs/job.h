@@ -67,7 +67,7 @@ class Job {
   // Of the same scene, through the same camera and pixels.
   const std::string& view() const { return view_; }
   // Before it is first traced, takes over what an earlier job learned of the view.
-  void learn_from(const Patches& earlier) { film_->patches().inherit(earlier); }
+  void inherit_patches(const Patches& earlier) { film_->patches().inherit(earlier); }
   bool was_ever_dealt() const { return dealt_at_ != Instant{}; }
   // The first ending stands.
   void end(pb::JobRecord::Ending ending, const std::string& failure);
@@ -102,7 +102,6 @@ class Job {
 
   std::vector<uint32_t> counts_while_closed() const;
   bool review_keepers();
-  bool should_deal_again();
   double seconds_left() const;
   bool may_record() const;
   bool is_time_to_record() const;
@@ -145,7 +144,6 @@ class Job {
 
   std::vector<WorkerNumber> dealt_to_;
   Instant dealt_at_;  // For the first time.
-  uint32_t pass_ = 0;
   uint64_t membership_revision_ = 0;
   bool unmended_ = true;
   bool unpublished_ = true;

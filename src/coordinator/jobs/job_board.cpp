@@ -117,7 +117,7 @@ void JobBoard::review_in_turn(bool traced, int64_t tiles, uint32_t& cursor) {
     if (job.is_tracing() != traced) continue;
     cursor = next->first;
     if (traced && !job.was_ever_dealt()) {
-      if (const Patches* learned = open_.patches_for(job.view())) job.learn_from(*learned);
+      if (const Patches* last = open_.patches_for(job.view())) job.inherit_patches(*last);
     }
     Job* refined = nullptr;
     if (const auto found = jobs_.find(job.record().refines());

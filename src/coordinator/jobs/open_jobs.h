@@ -27,7 +27,7 @@ class OpenJobs {
   // Closes the jobs that are at rest, and opens some that need repair.
   void review();
 
-  // What the last job of this view learned of it. Null if the leader remembers none.
+  // The patches of the last job of this view. Null if the leader remembers none.
   const Patches* patches_for(const std::string& view) const;
 
  private:

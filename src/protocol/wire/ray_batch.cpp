@@ -75,8 +75,7 @@ void ResultMerger::add_first_hit(Pixel pixel, const FirstHit& hit) {
 bool ResultMerger::take(Bytes& records) {
   if (touched_.empty()) return false;
   const bool has_mattes = !mattes_.empty();
-  put_varints<2>(records, {std::exchange(rays_, 0),
-                           static_cast<uint32_t>(touched_.size() << 1 | size_t{has_mattes})});
+  put_varints<1>(records, {static_cast<uint32_t>(touched_.size() << 1 | size_t{has_mattes})});
   for (const size_t place : touched_) {
     const size_t channels = std::exchange(channels_[place], 0);
     put(records, static_cast<uint16_t>(place | channels << kPlaceBits));
@@ -89,13 +88,12 @@ bool ResultMerger::take(Bytes& records) {
   return true;
 }
 
-Returned add_results(ByteView records, uint32_t top, TileSums& sums,
+uint64_t add_results(ByteView records, uint32_t top, TileSums& sums,
                      std::span<uint32_t> credit_due) {
   const ScopedActivity doing(Activity::kFilm);
   const PixelRect& rect = sums.rect();
-  Returned returned;
+  uint64_t returned = 0;
   for (ByteReader reader(records); !reader.empty();) {
-    returned.rays += reader.get_varint();
     const uint32_t contents = reader.get_varint();
     for (uint32_t pixels = contents >> 1; pixels > 0; --pixels) {
       const uint32_t head = reader.get<uint16_t>();
@@ -106,7 +104,7 @@ Returned add_results(ByteView records, uint32_t top, TileSums& sums,
         throw BadInput("a result lies outside its tile");
       }
       const uint32_t credit = reader.get_varint();
-      returned.credit += credit;
+      returned += credit;
       if (!credit_due.empty()) {
         uint32_t& due = credit_due[(y - rect.y0) * rect.width() + x - rect.x0];
         if (credit > due || due == 0) throw BadInput("a pixel got more credit than went out");

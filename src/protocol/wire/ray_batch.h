@@ -52,7 +52,6 @@ class ResultMerger {
   explicit ResultMerger(const Shot& shot);
 
   void add_credit(Pixel pixel, uint32_t credit);
-  void count_rays(uint32_t rays) { rays_ += rays; }
   void add_light(Pixel pixel, const Contribution& light);
   void add_first_hit(Pixel pixel, const FirstHit& hit);
 
@@ -66,7 +65,6 @@ class ResultMerger {
 
   PixelRect window_;
   FilmLayout layout_;
-  uint32_t rays_ = 0;
   std::vector<Sum> sums_;
   std::vector<uint32_t> credits_;
   std::vector<uint8_t> channels_;  // How many of each pixel's are in use.
@@ -74,14 +72,10 @@ class ResultMerger {
   Mattes mattes_;
 };
 
-struct Returned {
-  uint64_t credit = 0;
-  uint64_t rays = 0;  // That ended, which tells the home what its work costs.
-};
-
 // Adds the records of a kResults run to the sums of a tile's rows from `top` on. Unless
 // `credit_due` is empty, each pixel's credit is taken from it, and must not be more than is due.
-Returned add_results(ByteView records, uint32_t top, TileSums& sums,
+// It returns the credit of them all.
+uint64_t add_results(ByteView records, uint32_t top, TileSums& sums,
                      std::span<uint32_t> credit_due = {});
 
 }  // namespace ferry

@@ -203,8 +203,6 @@ pb::JobReport ScriptedWorker::report(JobId job) {
   if (!is_traced) return report;
   for (const auto& [tile, plan] : film->second.tiles) {
     if (plan.duty() != pb::TilePlan::FIRST) continue;
-    report.add_costed_tiles(tile);
-    report.add_costs(100);
     if (!link_.awaits_first_plan()) continue;
     report.add_own_tiles(tile);
     report.add_partners(plan.partner());

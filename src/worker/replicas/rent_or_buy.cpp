@@ -66,18 +66,13 @@ void RentOrBuy::fade(float factor) {
 void RentOrBuy::review(ReplicaCache::Size limit) {
   is_full_ = !(replica_cache_.size() + ReplicaCache::Size{limit.copied / 4, limit.resident / 4})
                   .fits(limit);
-  has_room_ = limit.copied > 0;
   candidates_.clear();
   for (uint32_t region = 0; region < visits_.size(); ++region) {
     if (worth(region) < kDownPayment * price(1) || replica_cache_.is_served(region)) continue;
     if (replica_cache_.replicas().contains(region)) continue;
     const ReplicaCache::Size size = replica_cache_.size_of(region);
-    if (visits(region) < kDownPayment * price(size.copied)) continue;
-    if (size.fits(limit)) {
+    if (size.fits(limit) && visits(region) >= kDownPayment * price(size.copied))
       candidates_.push_back(region);
-    } else {
-      has_room_ = false;
-    }
   }
   std::ranges::stable_sort(candidates_, {}, [&](uint32_t region) { return worth(region); });
   candidates_.erase(
@@ -94,7 +89,6 @@ std::optional<RentOrBuy::Purchase> RentOrBuy::next(ReplicaCache::Size limit) {
       return Purchase{region};
     if (victims.empty()) victims = eviction_order();
     if (std::optional<Purchase> purchase = displace_for(region, victims, limit)) return purchase;
-    has_room_ = false;
   }
   return std::nullopt;
 }

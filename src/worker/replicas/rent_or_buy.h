@@ -42,8 +42,6 @@ class RentOrBuy {
   void review(ReplicaCache::Size limit);
   // After the purchase the cache is within the limit. Only replicas that have come are displaced.
   std::optional<Purchase> next(ReplicaCache::Size limit);
-  // False if, since the last review, a region has gone unbought for lack of room alone.
-  bool has_room() const { return has_room_; }
 
   // The replicas that have come, with the fewest visits for each byte first.
   std::vector<uint32_t> eviction_order() const;
@@ -62,7 +60,6 @@ class RentOrBuy {
   std::vector<bool> duties_;
   Duration work_since_fading_{};
   std::vector<uint32_t> candidates_;  // The best last.
-  bool has_room_ = true;
   bool is_full_ = false;
 };
 

@@ -49,10 +49,6 @@ void Replicator::note(const LoadedJob& job, std::span<const RegionVisits> visits
   review_soon();
 }
 
-bool Replicator::has_room() const {
-  return policy_.has_room() && loader_.room_for_replicas(*scene_).copied > 0;
-}
-
 void Replicator::put_first(const LoadedJob& job) {
   if (std::exchange(first_job_, job_number(job.id)) == job_number(job.id)) return;
   const std::string view = view_of(job.frame->shot);

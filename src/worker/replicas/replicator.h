@@ -25,8 +25,6 @@ class Replicator {
   // A turn took so long, and that share of it was for rays that were sent here.
   void note(const LoadedJob& job, std::span<const RegionVisits> visits, Duration time,
             double guest_share);
-  // Whether it could copy more regions, if its rays needed them.
-  bool has_room() const;
 
   // Evicts the replicas for which there is no longer room.
   void trim();

@@ -31,11 +31,10 @@ void Attempt::skip_final_pixels() {
 
 void Attempt::add(ByteView records) {
   is_spoiled_ = true;
-  const Returned returned = add_results(records, top_, sums_, credit_due_);
-  if (returned.credit > credit_out_) throw BadInput("more credit came home than went out");
+  const uint64_t credit = add_results(records, top_, sums_, credit_due_);
+  if (credit > credit_out_) throw BadInput("more credit came home than went out");
   is_spoiled_ = false;
-  credit_out_ -= returned.credit;
-  rays_ += returned.rays;
+  credit_out_ -= credit;
 }
 
 uint32_t Attempt::restart() {

@@ -28,7 +28,6 @@ class Attempt {
   uint32_t paths() const { return static_cast<uint32_t>(credit_due_.size()) * samples_; }
   uint32_t credit_per_path() const { return credit_per_path_; }
   uint64_t credit_out() const { return credit_out_; }
-  uint64_t rays() const { return rays_; }
   const TileSums& sums() const { return sums_; }
 
  private:
@@ -42,7 +41,6 @@ class Attempt {
   std::vector<uint32_t> credit_due_;  // For each pixel, counting that of paths not yet started.
   uint32_t next_path_ = 0;
   uint64_t credit_out_ = 0;
-  uint64_t rays_ = 0;
   bool is_spoiled_ = false;
 };
 

@@ -230,11 +230,10 @@ void Home::add_results_to(Tasks::iterator task, ByteView records) {
   release_credit(job, credit_before - attempt.credit_out());
   if (!attempt.is_complete()) return;
   if (piece.keeper == context_.cluster.number) {
-    scheduler_.add(piece, attempt.sums(), attempt.rays());
+    scheduler_.add(piece, attempt.sums());
   } else {
-    borrower_.give_back(piece, attempt.sums(), attempt.rays());
+    borrower_.give_back(piece, attempt.sums());
   }
-  context_.job_counters[job].home_rays += attempt.rays();
   context_.job_counters[job].finished_paths += attempt.paths();
   close(task);
 }

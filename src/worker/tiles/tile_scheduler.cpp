@@ -21,17 +21,6 @@ constexpr Duration kLeastLoanTime = 80ms;
 constexpr Duration kMostLoanTime = 4s;
 constexpr uint32_t kMaxDoublings = 4;
 
-constexpr uint64_t kPathsInACost = 16;
-
-// A home that swept across its patch would swamp one server after another, faster than replicas and
-// deputies can follow. In this order its rays go to the same places all through a pass.
-std::vector<uint32_t> scattered(std::span<const uint32_t> patch) {
-  constexpr uint32_t kGoldenTurn = 0x9e3779b1;
-  std::vector<uint32_t> tiles(patch.begin(), patch.end());
-  std::ranges::sort(tiles, {}, [](uint32_t tile) { return tile * kGoldenTurn; });
-  return tiles;
-}
-
 }  // namespace
 
 TileScheduler::TileScheduler(WorkerContext& context, const JobLoader& loader, FilmKeeper& keeper,
@@ -46,8 +35,6 @@ void TileScheduler::review() {
   std::erase_if(units_, [&](const auto& entry) {
     return !entry.second.committing && loader_.ready_by_id(entry.first.job) == nullptr;
   });
-  std::erase_if(costs_,
-                [&](const auto& entry) { return loader_.ready_by_id(entry.first) == nullptr; });
   next_units_.clear();
   for (const JobId job : loader_.planned()) {
     if (const LoadedJob* loaded = loader_.ready(job_number(job))) plan_units(*loaded);
@@ -63,7 +50,7 @@ void TileScheduler::review() {
 
 void TileScheduler::plan_units(const LoadedJob& job) {
   const Shot& shot = job.frame->shot;
-  const std::vector<uint32_t> tiles = scattered(keeper_.own_tiles(job.id));
+  const std::span<const uint32_t> tiles = keeper_.own_tiles(job.id);
   std::set<TileStateName> in_line;
   for (uint32_t position = 0; position < tiles.size(); ++position) {
     TileStateName next{job.id, tiles[position], keeper_.progress(job.id, tiles[position])};
@@ -86,8 +73,6 @@ void TileScheduler::commit_traced() {
       continue;
     }
     unit.committing = true;
-    const uint64_t paths = unit.sums->rect().area() * (unit.end - from.samples);
-    costs_[from.job][from.tile] = static_cast<uint32_t>(kPathsInACost * unit.rays / paths);
     keeper_.commit(from, unit.end, unit.sums, [this, done = from] {
       units_.erase(done);
       commit_traced();
@@ -267,11 +252,10 @@ bool TileScheduler::wants(const Piece& piece) const {
          !unit.slots[piece.top / unit.rows_in_a_piece].is_done;
 }
 
-void TileScheduler::add(const Piece& piece, const TileSums& sums, uint64_t rays) {
+void TileScheduler::add(const Piece& piece, const TileSums& sums) {
   if (!wants(piece)) return;
   Unit& unit = units_.at({piece.job, piece.tile, piece.first_sample});
   unit.slots[piece.top / unit.rows_in_a_piece].is_done = true;
-  unit.rays += rays;
   unit.sums->add(sums);
   commit_traced();
 }
@@ -293,16 +277,7 @@ void TileScheduler::receive(const pb::TracedPiece& traced) {
     loan_time_ = std::clamp(loan_time_ + (out - loan_time_) / (out > loan_time_ ? 2 : 4),
                             kLeastLoanTime, kMostLoanTime);
   }
-  add(piece, sums, traced.rays());
-}
-
-void TileScheduler::describe(JobId job, pb::JobReport& report) const {
-  const auto costs = costs_.find(job);
-  if (costs == costs_.end()) return;
-  for (const auto& [tile, cost] : costs->second) {
-    report.add_costed_tiles(tile);
-    report.add_costs(cost);
-  }
+  add(piece, sums);
 }
 
 }  // namespace ferry

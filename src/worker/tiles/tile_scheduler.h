@@ -29,7 +29,7 @@ class TileScheduler {
   // Of the samples of this keeper's tiles, those that nobody has begun.
   float share_left(JobId job) const;
   bool wants(const Piece& piece) const;
-  void add(const Piece& piece, const TileSums& sums, uint64_t rays);
+  void add(const Piece& piece, const TileSums& sums);
 
   // To a borrower that is in a later pass, or if more than the share that it names is left.
   pb::Response lend(const pb::Borrow& request);
@@ -42,8 +42,6 @@ class TileScheduler {
   void note_oldest_own_piece(Duration age) {
     own_piece_time_ = std::max(age, own_piece_time_ * 3 / 4);
   }
-
-  void describe(JobId job, pb::JobReport& report) const;
 
  private:
   // One that has not been opened.
@@ -71,7 +69,6 @@ class TileScheduler {
     WorkerNumber opened_by = kNoWorker;
     std::shared_ptr<TileSums> sums;
     std::vector<Slot> slots;
-    uint64_t rays = 0;
     bool committing = false;
   };
   // Within a pass, a taker keeps to tiles that nobody else is tracing for as long as there are any.
@@ -101,9 +98,8 @@ class TileScheduler {
   const JobLoader& loader_;
   FilmKeeper& keeper_;
   std::function<void()> wake_;
-  std::set<NextUnit> next_units_;                        // One for each unfinished tile.
-  std::map<TileStateName, Unit> units_;                  // By the state that each adds to.
-  std::map<JobId, std::map<uint32_t, uint32_t>> costs_;  // Of tiles, as they are reported.
+  std::set<NextUnit> next_units_;        // One for each unfinished tile.
+  std::map<TileStateName, Unit> units_;  // By the state that each adds to.
   Duration own_piece_time_{};
   Duration loan_time_;  // How long loans have lately been out.
 };

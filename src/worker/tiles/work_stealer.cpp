@@ -152,14 +152,13 @@ bool WorkStealer::is_wanted(const Piece& piece) const {
          context_.cluster.address_of(piece.keeper) != nullptr;
 }
 
-void WorkStealer::give_back(const Piece& piece, const TileSums& sums, uint64_t rays) {
+void WorkStealer::give_back(const Piece& piece, const TileSums& sums) {
   if (!is_wanted(piece)) return;
   Bytes encoded;
   put_tile(encoded, sums);
   pb::Envelope envelope;
   piece.write(*envelope.mutable_traced_piece()->mutable_piece());
   envelope.mutable_traced_piece()->set_sums(encoded.data(), encoded.size());
-  envelope.mutable_traced_piece()->set_rays(rays);
   context_.endpoint.notify(*context_.cluster.address_of(piece.keeper), std::move(envelope));
 }
 

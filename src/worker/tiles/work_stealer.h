@@ -27,7 +27,7 @@ class WorkStealer {
   std::optional<Piece> take();
   // Whether its keeper could still have a use for it.
   bool is_wanted(const Piece& piece) const;
-  void give_back(const Piece& piece, const TileSums& sums, uint64_t rays);
+  void give_back(const Piece& piece, const TileSums& sums);
 
  private:
   using Lender = std::pair<JobId, WorkerNumber>;

@@ -47,7 +47,6 @@ void TraceOutbox::post_results(const Account& account, RunBuffer& post) {
   if (account.is_lost) return post.end_run(account.ticket.home, account.ticket, RunKind::kLost);
   for (uint32_t i = account.last_credit; i != kNoEntry; i = credits_[i].previous)
     merger_.add_credit(credits_[i].pixel, credits_[i].value);
-  merger_.count_rays(account.rays);
   for (uint32_t i = account.last_light; i != kNoEntry; i = lights_[i].previous)
     merger_.add_light(lights_[i].pixel, lights_[i].value);
   for (uint32_t i = account.last_first_hit; i != kNoEntry; i = first_hits_[i].previous)

@@ -51,7 +51,6 @@ class TraceOutbox {
   // For one ray that has ended.
   void add_credit(Attempt attempt, Pixel pixel, uint32_t credit) {
     Account& account = accounts_[attempt];
-    ++account.rays;
     if (account.last_credit != kNoEntry && credits_[account.last_credit].pixel == pixel) {
       credits_[account.last_credit].value += credit;
     } else {
@@ -85,7 +84,6 @@ class TraceOutbox {
   struct Account {
     Ticket ticket;
     bool is_lost = false;
-    uint32_t rays = 0;
     uint32_t last_credit = kNoEntry;
     uint32_t last_light = kNoEntry;
     uint32_t last_first_hit = kNoEntry;

@@ -64,7 +64,7 @@ TEST(ResultMerger, GivesTheSumsOfAddingDirectlyHoweverItIsCut) {
   }
   merger.take(records);
   EXPECT_FALSE(merger.take(records));
-  EXPECT_EQ(add_results(records, 0, merged).credit, 15'000);
+  EXPECT_EQ(add_results(records, 0, merged), 15'000);
   EXPECT_TRUE(std::ranges::equal(merged.sums(), direct.sums()));
   EXPECT_EQ(merged.mattes().ranked(), direct.mattes().ranked());
 }
@@ -75,7 +75,7 @@ TEST(ResultMerger, DarkRaysCostNothingButTheirCredit) {
     merger.add_credit({x, 0}, 1);
     merger.add_light({x, 0}, {});
   }
-  EXPECT_EQ(take(merger).size(), 2 + 32 * 3);
+  EXPECT_EQ(take(merger).size(), 1 + 32 * 3);
 }
 
 TEST(ResultMerger, ResultsOutsideTheirTileAreRefused) {

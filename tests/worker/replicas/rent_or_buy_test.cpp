@@ -115,10 +115,8 @@ TEST_F(RentOrBuyTest, OnlyAFarHotterRegionOrADutyDisplacesAnother) {
   const uint32_t rent = price(first);
   visit(first, 2 * rent);
   EXPECT_EQ(shop(room), 1);
-  EXPECT_TRUE(policy_.has_room());
   visit(second, 3 * rent);
   EXPECT_EQ(shop(room), 0);
-  EXPECT_FALSE(policy_.has_room());
   visit(second, 3 * rent);
   EXPECT_EQ(shop(room), 1);
   EXPECT_FALSE(replica_cache_.is_at_hand(first));

@@ -41,7 +41,7 @@ TEST(TraceOutbox, GivesEveryRayAndResultToItsOwnAttemptAndWorker) {
       const uint32_t number = run.ticket.attempt;
       if (run.kind == RunKind::kResults) {
         EXPECT_EQ(to, number % 7);
-        credit += add_results(run.records, 0, got[number]).credit;
+        credit += add_results(run.records, 0, got[number]);
         return;
       }
       ShadowRay shadow;
