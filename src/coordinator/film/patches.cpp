@@ -6,6 +6,8 @@
 #include "base/error.h"
 #include "base/math/hilbert.h"
 
+#include "base/trial.h"
+
 namespace ferry {
 namespace {
 
@@ -23,6 +25,7 @@ Patches::Patches(const TileGrid& grid)
     : grid_(grid), order_(hilbert_order(grid.columns(), grid.rows())), costs_(grid.count()) {}
 
 void Patches::hear(WorkerNumber worker, const pb::JobReport& report) {
+  if (FERRY_TRIES("nolearn")) return;
   for (int i = 0; i < min(report.costed_tiles_size(), report.costs_size()); ++i) {
     if (report.costed_tiles(i) < costs_.size()) costs_[report.costed_tiles(i)] = report.costs(i);
   }

@@ -4,6 +4,8 @@
 #include <numeric>
 #include <set>
 
+#include "base/trial.h"
+
 namespace ferry {
 namespace {
 
@@ -65,6 +67,7 @@ void HotRegionBalancer::forget_worker(WorkerNumber worker) {
 }
 
 void HotRegionBalancer::set_view(const std::string& view) {
+  if (FERRY_TRIES("nofade")) return;
   if (std::exchange(view_, view) != view) fade(kFadingOfAView);
 }
 
@@ -96,6 +99,7 @@ bool HotRegionBalancer::review(const Farm& farm, Instant now) {
 }
 
 void HotRegionBalancer::deal(const Farm& farm) {
+  if (FERRY_TRIES("nodeputies")) return;
   price_regions(farm);
   dismiss_if(
       [&](uint32_t region, WorkerNumber) { return forwarded_[region] < warm_rays(farm) / 8; });

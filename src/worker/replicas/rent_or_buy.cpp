@@ -5,6 +5,8 @@
 
 #include "protocol/terms.h"
 
+#include "base/trial.h"
+
 namespace ferry {
 namespace {
 
@@ -15,6 +17,7 @@ constexpr float kColdShare = 0.125F;
 constexpr float kDutyVisits = 1e15F;
 constexpr size_t kMaxCandidates = 128;
 
+float down_payment() { return FERRY_TRIES("fullprice") ? 1 : FERRY_TRIES("cheap") ? 0.0625F : RentOrBuy::kDownPayment; }
 float price(uint64_t bytes) { return static_cast<float>(bytes) / kRentBytes; }
 
 }  // namespace
@@ -43,7 +46,7 @@ float RentOrBuy::worth(uint32_t region) const {
 }
 
 bool RentOrBuy::is_cold(uint32_t region) const {
-  return worth(region) < kColdShare * kDownPayment * price(1);
+  return worth(region) < kColdShare * down_payment() * price(1);
 }
 
 void RentOrBuy::note_work(Duration time) {
@@ -56,7 +59,7 @@ void RentOrBuy::note_work(Duration time) {
 void RentOrBuy::change_view() {
   const float all = std::accumulate(visits_.begin(), visits_.end(), 0.0F);
   const float enough = price(replica_cache_.size().copied);
-  if (is_full_ && all > enough) fade(enough / all);
+  if (!FERRY_TRIES("nofade") && is_full_ && all > enough) fade(enough / all);
 }
 
 void RentOrBuy::fade(float factor) {
@@ -69,10 +72,10 @@ void RentOrBuy::review(ReplicaCache::Size limit) {
   has_room_ = limit.copied > 0;
   candidates_.clear();
   for (uint32_t region = 0; region < visits_.size(); ++region) {
-    if (worth(region) < kDownPayment * price(1) || replica_cache_.is_served(region)) continue;
+    if (worth(region) < down_payment() * price(1) || replica_cache_.is_served(region)) continue;
     if (replica_cache_.replicas().contains(region)) continue;
     const ReplicaCache::Size size = replica_cache_.size_of(region);
-    if (visits(region) < kDownPayment * price(size.copied)) continue;
+    if (visits(region) < down_payment() * price(size.copied)) continue;
     if (size.fits(limit)) {
       candidates_.push_back(region);
     } else {

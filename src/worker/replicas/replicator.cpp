@@ -2,6 +2,8 @@
 
 #include "protocol/view.h"
 
+#include "base/trial.h"
+
 namespace ferry {
 namespace {
 
@@ -36,7 +38,7 @@ void Replicator::note(const LoadedJob& job, std::span<const RegionVisits> visits
   for (const auto& [region, count] : visits) traced_[region] += is_here(region) ? count : 0;
   if (loader_.first_job_of(*scene_) == job_number(job.id)) {
     put_first(job);
-  } else if (++later_turns_ % kLaterTurnsForOne != 0) {
+  } else if (!FERRY_TRIES("nofade") && ++later_turns_ % kLaterTurnsForOne != 0) {
     return;
   }
   policy_.note_work(time / context_.options.threads);

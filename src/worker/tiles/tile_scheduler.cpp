@@ -4,6 +4,8 @@
 #include "worker/tiles/pool_share.h"
 #include "worker/trace/bundle.h"
 
+#include "base/trial.h"
+
 namespace ferry {
 namespace {
 
@@ -28,6 +30,7 @@ constexpr uint64_t kPathsInACost = 16;
 std::vector<uint32_t> scattered(std::span<const uint32_t> patch) {
   constexpr uint32_t kGoldenTurn = 0x9e3779b1;
   std::vector<uint32_t> tiles(patch.begin(), patch.end());
+  if (FERRY_TRIES("noscatter")) return tiles;
   std::ranges::sort(tiles, {}, [](uint32_t tile) { return tile * kGoldenTurn; });
   return tiles;
 }
@@ -162,6 +165,7 @@ std::optional<TileScheduler::Choice> TileScheduler::choose(Taker taker, Rank bou
 bool TileScheduler::is_overdue(const Slot& slot, Taker taker) const {
   if (taker.number == context_.cluster.number ? slot.is_here : slot.borrower == taker.number)
     return false;
+  if (FERRY_TRIES("norace")) return context_.runtime.now() - slot.given_at >= 12s;
   const Duration patience = kLateness * std::max(loan_time_, taker.piece_time) *
                             (1 << min(slot.times_given - 1, kMaxDoublings));
   return context_.runtime.now() - slot.given_at >= patience;

@@ -3,6 +3,8 @@
 #include "protocol/view.h"
 #include "store/byte_stream.h"
 
+#include "base/trial.h"
+
 namespace ferry {
 namespace {
 
@@ -58,7 +60,19 @@ void WorkStealer::look_for_work(std::span<const Rank> wishes) {
 // never reach the end of its list, so it prefers those that have refused least.
 std::optional<WorkerNumber> WorkStealer::choose_victim(JobId job, uint32_t own_pass) {
   std::vector<WorkerNumber> workers = familiar_.of(view_of_job(job));
-  workers.insert(workers.end(), suggested_[job].begin(), suggested_[job].end());
+  if (FERRY_TRIES("nofamiliar")) workers.resize(min<size_t>(workers.size(), 1));
+  if (FERRY_TRIES("nolottery")) {
+    const auto& live = context_.cluster.live_workers;
+    const WorkerNumber self = context_.cluster.number;
+    const uint64_t epoch = context_.runtime.now().time_since_epoch() / (own_pass == kNoPass ? 100ms : 800ms);
+    for (uint64_t i = 0; i < 6; ++i) {
+      const uint64_t mixed = (epoch * 6 + i + self * 1000003ULL) * 0x9e3779b97f4a7c15ULL >> 32;
+      const auto other = static_cast<WorkerNumber>(i < 2 ? self + 2 * i - 1 : mixed % live.size());
+      if (other != self) workers.push_back(other);
+    }
+  } else {
+    workers.insert(workers.end(), suggested_[job].begin(), suggested_[job].end());
+  }
   std::optional<WorkerNumber> best;
   uint32_t fewest_refusals = 0;
   for (const WorkerNumber worker : workers) {
@@ -87,7 +101,7 @@ void WorkStealer::ask(const Lender& lender, uint32_t own_pass) {
   borrow.set_before_pass(own_pass);
   const bool is_familiar = familiar_.contains(view_of_job(lender.first), lender.second);
   borrow.set_share_left(scheduler_.share_left(lender.first) *
-                        (is_familiar ? kBehindIfFamiliar : kBehindIfNew));
+                        (FERRY_TRIES("nofamiliar") ? 1.15F : is_familiar ? kBehindIfFamiliar : kBehindIfNew));
   borrow.set_piece_milliseconds(static_cast<uint32_t>(scheduler_.own_piece_time() / 1ms));
   borrow.set_paths(kPathsPerThread * context_.options.threads);
   being_asked_.insert(lender);
