@@ -256,7 +256,7 @@ def seconds_with_work(outcomes):
 
 
 def summarise(outcomes, memory, alone, loss):
-    def is_spared(began, ended):
+    def meets_the_loss(began, ended):
         half = SECONDS_AROUND_A_LOSS / 2
         return loss is not None and began < loss + half and ended > loss - half
 
@@ -267,7 +267,7 @@ def summarise(outcomes, memory, alone, loss):
 
     done = [o for o in outcomes if o.result == "done"]
     small = [o for o in done if o.request.look.kind != "final"]
-    drafts = [(o.ended - o.began, alone[o.request.look], is_spared(o.began, o.ended)) for o in small]
+    drafts = [(o.ended - o.began, alone[o.request.look], meets_the_loss(o.began, o.ended)) for o in small]
     finals = [(o.ended - o.began) / o.work for o in done if o.request.look.kind == "final"]
     expected = ("done", "cancelled", "refused")
     busy, work = seconds_with_work(outcomes), sum(outcome.work for outcome in outcomes)
@@ -275,10 +275,10 @@ def summarise(outcomes, memory, alone, loss):
     return {
         **{result: sum(o.result == result for o in outcomes) for result in expected},
         "troubles": [o.result for o in outcomes if o.result not in expected],
-        "preview_s": spread([o.previewed - o.began for o in done if not is_spared(o.began, o.previewed)]),
-        "draft_s": spread([took for took, _, spared in drafts if not spared]),
-        "draft_over_limit": spread([took / (3 * idle + 2) for took, idle, spared in drafts if not spared]),
-        "worst_spared_draft_s": max((took for took, _, spared in drafts if spared), default=0),
+        "preview_s": spread([o.previewed - o.began for o in done]),
+        "draft_s": spread([took for took, _, _ in drafts]),
+        "draft_over_limit": spread([took / (3 * idle + 2) for took, idle, _ in drafts]),
+        "worst_draft_at_loss_s": max((took for took, _, at_loss in drafts if at_loss), default=0),
         "final_over_alone": spread(finals),
         "busy_s": busy,
         "work_s": work,
@@ -344,7 +344,7 @@ def report(figures):
         "first preview, s": spread("preview_s"),
         "draft or crop, s": spread("draft_s"),
         "  over 3 x idle + 2 s": spread("draft_over_limit"),
-        "  at the loss, s": lambda p: f"{p['worst_spared_draft_s']:.1f}",
+        "  at the loss, s": lambda p: f"{p['worst_draft_at_loss_s']:.1f}",
         "final over alone": spread("final_over_alone"),
         "busy, and alone, s": lambda p: f"{p['busy_s']:.0f}, {p['work_s']:.0f}",
         "  ratio, less a loss": lambda p: f"{p['busy_over_work']:.2f}",
