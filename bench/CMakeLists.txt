@@ -13,3 +13,6 @@ endforeach()
 
 add_executable(hop_replay hop_replay.cpp)
 target_link_libraries(hop_replay PRIVATE ${libraries})
+
+add_executable(merge_gain merge_gain.cpp)
+target_link_libraries(merge_gain PRIVATE ${libraries})
