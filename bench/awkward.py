@@ -105,8 +105,16 @@ def textures(scene, triangles):
     return "0 30 -300  0 0 -240"
 
 
+def cheap(scene, triangles):
+    """Leaves lie flat on open ground, seen from close above, so nearly every path ends at once."""
+    centres = scene.anywhere(triangles, 0) + (0, 0.05, 0)
+    spread = scene.random.normal(size=(triangles, 3, 3)) * (1, 0.01, 1) * 300 / triangles**0.5
+    scene.add_triangles(centres[:, None] + spread)
+    return "0 40 -30  0 0 0"
+
+
 def main():
-    kinds = {kind.__name__: kind for kind in (uneven, slivers, instances, textures)}
+    kinds = {kind.__name__: kind for kind in (uneven, slivers, instances, textures, cheap)}
     parser = argparse.ArgumentParser(description=__doc__)
     add = parser.add_argument
     add("kind", choices=kinds, help=" ".join(f"{name}: {k.__doc__}" for name, k in kinds.items()))

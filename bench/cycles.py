@@ -5,6 +5,7 @@ time is that of tracing alone, without start-up, loading or writing.
 """
 
 import argparse
+import functools
 import json
 import os
 import pathlib
@@ -31,13 +32,19 @@ def cpu_seconds(*command):
     return after.ru_utime + after.ru_stime - before.ru_utime - before.ru_stime
 
 
-def render_with_cycles(options, spp, seed, output):
+def render_with_cycles(python, options, spp, seed, output):
     job = {name: getattr(options, name) for name in ("resolution", "bounces", "threads")}
     job |= {"scene": str(options.scene), "spp": spp, "seed": seed, "output": str(output)}
-    return cpu_seconds(
-        *("blender", "--background", "--factory-startup", "--python-exit-code", 1),
-        *("--python", BENCH / "cycles_scene.py", "--", json.dumps(job)),
-    )
+    return cpu_seconds(*python, BENCH / "cycles_scene.py", "--", json.dumps(job))
+
+
+def versions_of_cycles(options):
+    """For each one that is installed, its name and the command that runs a script with it."""
+    blender = ("blender", "--background", "--factory-startup", "--python-exit-code", 1, "--python")
+    versions = {"Cycles 3.4": blender}
+    if options.bpy:
+        versions["Cycles 4.5"] = (options.bpy / "bin/python",)
+    return versions
 
 
 def render_with_ferry(options, spp, seed, output):
@@ -95,6 +102,7 @@ def parse_options():
     parser.add_argument("--threads", type=int, default=len(os.sched_getaffinity(0)))
     parser.add_argument("--ferry", type=path, default=ROOT / "build/ferry")
     parser.add_argument("--output", type=path, default=ROOT / "build/cycles")
+    parser.add_argument("--bpy", type=path, help="a virtual environment with bpy 4.5, to time too")
     options = parser.parse_args()
     if not options.scene.is_file():
         parser.error(f"there is no scene at {options.scene}")
@@ -107,17 +115,22 @@ def main():
     options = parse_options()
     options.output.mkdir(parents=True, exist_ok=True)
     cpu_seconds(options.ferry, "bake", options.scene, "-o", options.output / "scene")
-    ferry, ferry_picture = measure("ferry", render_with_ferry, options)
-    cycles, cycles_picture = measure("cycles", render_with_cycles, options)
+    renderers = {"Ferry": render_with_ferry}
+    for name, python in versions_of_cycles(options).items():
+        renderers[name] = functools.partial(render_with_cycles, python)
+    figures, pictures = {}, []
+    for name, render in renderers.items():
+        figures[name], picture = measure(name.lower().replace(" ", "-"), render, options)
+        pictures.append(picture)
 
-    print(f"{'':16}{'Ferry':>24}{'Cycles':>24}")
-    for figure in ferry:
-        print(f"{figure:16}{ferry[figure]:>24}{cycles[figure]:>24}")
+    print(f"{'':16}" + "".join(f"{name:>24}" for name in figures))
+    for figure in figures["Ferry"]:
+        print(f"{figure:16}" + "".join(f"{column[figure]:>24}" for column in figures.values()))
     stats = json.loads((options.output / "ferry-seed1.json").read_text())
     rate = stats["paths"] / stats["tracing_cpu_s"]
     print(f"Ferry's own --stats for one run say {rate:,.0f} paths/s/core.")
     picture = options.output / "side-by-side.png"
-    write_side_by_side([ferry_picture, cycles_picture], picture)
+    write_side_by_side(pictures, picture)
     print(f"Check that it is one scene (Ferry on the left): {picture}")
 
 

@@ -1,4 +1,4 @@
-"""Renders a pbrt-v4 scene with Cycles. bench/cycles.py runs this inside Blender.
+"""Renders a pbrt-v4 scene with Cycles. bench/cycles.py runs this inside Blender, or with `bpy`.
 
 It reads only as much of the format as flat exports such as the kitchen use, and stops at anything
 else, so that the two renderers are never compared on different scenes unawares.
@@ -82,7 +82,8 @@ def add_mesh(material, positions, triangles, normals, uvs):
         mesh.uv_layers.new().data.foreach_set("uv", uvs[triangles].ravel())
     if normals is not None:
         mesh.polygons.foreach_set("use_smooth", [True] * len(triangles))
-        mesh.use_auto_smooth = True
+        if bpy.app.version < (4, 1):  # Later versions always heed custom normals.
+            mesh.use_auto_smooth = True
         mesh.normals_split_custom_set_from_vertices(normals.tolist())
     mesh.materials.append(material)
     add_object(mesh)
@@ -140,7 +141,7 @@ class MaterialBuilder:
     def normal(self):
         if "displacement" not in self.parameters:
             return None
-        return self.node("Bump", {"Height": self.color("displacement")})
+        return self.node("Bump", {"Height": self.color("displacement"), "Distance": 1})
 
     def principled(self, inputs):
         shared = {"Roughness": self.roughness(), "Normal": self.normal()}

@@ -49,6 +49,22 @@ class BvhWalk {
     size_ = size + std::popcount(crossed.mask());
   }
 
+  // The same, in a given order. Each four bits of `order` name a lane, and the highest is popped
+  // first.
+  void open(const CrossedChildren& crossed, uint32_t order) {
+    const size_t size = make_room();
+    const __m256i lanes = _mm256_srlv_epi32(_mm256_set1_epi32(static_cast<int>(order)),
+                                            _mm256_setr_epi32(0, 4, 8, 12, 16, 20, 24, 28));
+    const uint32_t mask = mask_of(_mm256_permutevar8x32_epi32(crossed.missed, lanes)) ^ 0xff;
+    const __m256i entered =
+        _mm256_permutevar8x32_epi32(lanes, widen_bytes(kLanesOfMask[mask].data()));
+    uint32_t* const top_link = &links_[size];
+    store_words(_mm256_permutevar8x32_epi32(_mm256_castps_si256(crossed.entries), entered),
+                &keys_[size]);
+    store_words(_mm256_permutevar8x32_epi32(crossed.links, entered), top_link);
+    size_ = size + std::popcount(mask);
+  }
+
   // Forgets what the ray enters only after `limit`, which is not negative.
   void cut_at(float limit) {
     const __m256i last_key = _mm256_set1_epi32(std::bit_cast<int32_t>(limit) | kLaneBits);
@@ -66,7 +82,7 @@ class BvhWalk {
   }
 
  private:
-  // A key is the bits of an entry distance, with the child's lane in place of the last three.
+  // A key is the bits of an entry distance. The last three may hold the child's lane instead.
   static constexpr int kLaneBits = 7;
 
   // For eight more. Returns the size, which the depth of the trees bounds.

@@ -22,6 +22,10 @@ class SceneCaster {
 
   // The tree for the casts that follow, which it keeps in memory. Null for none.
   void set_tree(std::shared_ptr<const MergedTree> tree) { tree_ = std::move(tree); }
+  // How many paths a tracer should extend at a time: enough to keep the caster full, and few enough
+  // that what they hit is still cached for shading. With a tree, it is the few rays left to
+  // RayCaster that must fill it.
+  size_t wave_size() const { return tree_ ? 1024 : 256; }
   // How many rays the tree has answered alone, since this was last called.
   uint64_t take_merged_rays() { return std::exchange(merged_rays_, 0); }
 

@@ -20,7 +20,7 @@ class MergedCaster {
   void cast(const MergedTree& tree, std::span<Cast* const> casts, std::vector<Cast*>& unfinished);
 
  private:
-  static constexpr size_t kSlots = 32;
+  static constexpr size_t kSlots = 64;
 
   // The searches that are at one kind of link.
   struct Stage {

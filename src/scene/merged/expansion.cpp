@@ -71,6 +71,7 @@ class Expansion::Copier {
         merged.set_child(lane, branch);
         boxes[index].add(branch.box);
       }
+      merged.set_orders();
     }
     return {boxes[0], root};
   }

@@ -65,9 +65,14 @@ struct alignas(MergedLink::kLineBytes) MergedNode {
     for (int lane = 0; lane < kWidth; ++lane)
       set_child(lane, {{}, MergedLink::to(MergedLink::kUnmerged)});
   }
+  // Call it once all the children are set.
+  void set_orders();
 
   std::array<std::array<std::array<float, kWidth>, 2>, 3> planes;  // [axis][lower, upper][child]
   std::array<uint32_t, kWidth> links;
+  // For each octant of directions, the lanes from the farthest child to the nearest, in four bits
+  // each. To look an order up is cheaper than to sort (Fuetterling and others 2017).
+  std::array<uint32_t, 8> orders;
 };
 static_assert(sizeof(MergedNode) == 256);
 

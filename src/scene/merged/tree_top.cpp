@@ -125,6 +125,7 @@ std::optional<TreeTop> build_top(TreeArena& arena, std::vector<Branch> branches)
                      {child.box, child.is_leaf() ? branches[tree.order[child.first_item]].link
                                                  : links[linked++]});
     }
+    node.set_orders();
   }
   return top;
 }

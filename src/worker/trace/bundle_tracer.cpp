@@ -5,7 +5,6 @@
 namespace ferry {
 namespace {
 
-constexpr size_t kRaysPerWave = 256;
 // Beyond this, a ray has its region read at once.
 constexpr size_t kMostWaiting = 4096;
 
@@ -81,7 +80,7 @@ void BundleTracer::start_paths(Attempt attempt, const PathRange& range) {
                       Hit{}, Cursor{});
     } else {
       launch(attempt, start_path(*frame_, pixel, sample));
-      run_waves_of(kRaysPerWave);
+      run_waves_of(caster_.wave_size());
     }
   }
 }
@@ -99,7 +98,7 @@ void BundleTracer::unpack(Attempt attempt, ByteView records) {
   PathRay path;
   ShadowRay shadow;
   Hit hit;
-  for (ByteReader reader(records); !reader.empty(); run_waves_of(kRaysPerWave)) {
+  for (ByteReader reader(records); !reader.empty(); run_waves_of(caster_.wave_size())) {
     if (RayRecord::is_shadow(reader)) {
       const Cursor cursor = RayRecord::read(reader, shadow, caster_.carried());
       if (shadow.light.group >= frame_->film.groups().names().size())
