@@ -43,7 +43,7 @@ def versions_of_cycles(options):
     blender = ("blender", "--background", "--factory-startup", "--python-exit-code", 1, "--python")
     versions = {"Cycles 3.4": blender}
     if options.bpy:
-        versions["Cycles 4.5"] = (options.bpy / "bin/python",)
+        versions["Cycles 4.5"] = (options.bpy / "bin/python", "-P")  # Or it would import this file.
     return versions
 
 

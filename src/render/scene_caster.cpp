@@ -6,7 +6,7 @@ namespace {
 // A ray that the tree cannot finish costs more than if it had never tried. After a call in which
 // over this share could not be finished, the next few go without the tree.
 constexpr float kMostUnfinished = 0.6f;
-constexpr uint32_t kCallsToBypass = 15;
+constexpr uint32_t kCallsToBypass = 31;
 
 }  // namespace
 

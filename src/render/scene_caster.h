@@ -25,7 +25,7 @@ class SceneCaster {
   // How many paths a tracer should extend at a time: enough to keep the caster full, and few enough
   // that what they hit is still cached for shading. With a tree, it is the few rays left to
   // RayCaster that must fill it.
-  size_t wave_size() const { return tree_ ? 1024 : 256; }
+  size_t wave_size() const { return tree_ && calls_to_bypass_ == 0 ? 1024 : 256; }
   // How many rays the tree has answered alone, since this was last called.
   uint64_t take_merged_rays() { return std::exchange(merged_rays_, 0); }
 

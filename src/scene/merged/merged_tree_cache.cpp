@@ -10,8 +10,10 @@ namespace ferry {
 namespace {
 
 // Prices are in visits to a region. See journal/merged-tree.md for where they come from.
-// One visit pays for expanding this many bytes of a blob.
-constexpr float kBytesPerVisit = 100;
+// One visit pays for expanding between these many bytes of a blob. A ray gains only if every region
+// on its way is merged, so the more of them are, the more it is worth to merge another.
+constexpr float kLeastBytesPerVisit = 40;
+constexpr float kMostBytesPerVisit = 500;
 // Building the top takes this much for each of its branches.
 constexpr double kPriceOfBranch = 10;
 // A region has one branch in the top for every so many recent visits, and a few in any case.
@@ -70,11 +72,13 @@ void MergedTreeCache::note(std::span<const RegionVisits> visits) {
 std::vector<uint32_t> MergedTreeCache::claim_due(std::span<const RegionVisits> visits,
                                                  RegionFinder& regions) {
   std::vector<uint32_t> due;
-  const float least_worth = max(least_worth_, 1 / kBytesPerVisit);
+  const float bytes_per_visit =
+      mix(kLeastBytesPerVisit, kMostBytesPerVisit, square(square(merged_share(visits))));
+  const float least_worth = max(least_worth_, 1 / bytes_per_visit);
   for (const auto [region, count] : visits) {
     const Entry& entry = entries_[region];
     if (!entry.is_claimed && worth(region) >= least_worth && regions.find(region) != nullptr &&
-        entry.visits * kBytesPerVisit >= static_cast<float>(bytes_to_expand(region))) {
+        entry.visits * bytes_per_visit >= static_cast<float>(bytes_to_expand(region))) {
       due.push_back(region);
     }
   }
@@ -86,6 +90,16 @@ std::vector<uint32_t> MergedTreeCache::claim_due(std::span<const RegionVisits> v
   }
   due.resize(claimed);
   return due;
+}
+
+float MergedTreeCache::merged_share(std::span<const RegionVisits> visits) const {
+  uint64_t all = 1;
+  uint64_t merged = 0;
+  for (const auto [region, count] : visits) {
+    all += count;
+    if (entries_[region].is_claimed) merged += count;
+  }
+  return static_cast<float>(merged) / static_cast<float>(all);
 }
 
 // Its own, and those of its prototypes that no other region has had expanded.

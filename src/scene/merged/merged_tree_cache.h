@@ -42,6 +42,7 @@ class MergedTreeCache {
   // The mutex must be held for these.
   void note(std::span<const RegionVisits> visits);
   std::vector<uint32_t> claim_due(std::span<const RegionVisits> visits, RegionFinder& regions);
+  float merged_share(std::span<const RegionVisits> visits) const;
   uint64_t bytes_to_expand(uint32_t region) const;
   float worth(uint32_t region) const;
   void make_room_for(uint32_t region);
