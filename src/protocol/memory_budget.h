@@ -20,8 +20,9 @@ struct MemoryBudget {
   uint64_t parked_rays() const { return rays / 4; }
   uint64_t deferred_rays() const { return rays / 2; }
 
-  uint64_t scene;    // The index, the frames and the regions.
-  uint64_t frames;   // The most of that which frames may take.
+  uint64_t scene;       // The index, the frames and the regions.
+  uint64_t frames;      // The most of that which frames may take.
+  uint64_t shot_cache;  // The most of it for the images of earlier jobs.
   uint64_t pages;    // The least that the texture cache has. It also has what the scene never uses.
   uint64_t rays;     // All that wait on this worker.
   uint64_t sending;  // Waiting to leave.

@@ -17,6 +17,7 @@ JobBoard::JobBoard(LeaderContext& context, const Membership& membership,
   for (const pb::JobRecord& record : parse_records<pb::JobRecord>(entries, Job::kPrefix)) {
     const auto counts = parse_records<pb::CountsRecord>(entries, Job::counts_key(record.number()));
     numbers_by_key_[record.request_key()] = record.number();
+    shots_.add(record);
     put_on_board(record, counts.empty() ? pb::CountsRecord() : counts[0]);
   }
 }
@@ -34,6 +35,7 @@ void JobBoard::put_on_board(const pb::JobRecord& record, const pb::CountsRecord&
 Job& JobBoard::find(uint32_t number) {
   if (const auto found = jobs_.find(number); found != jobs_.end()) {
     Job& job = found->second;
+    if (!job.is_open()) open_.make_room();
     open_.use(job);
     if (job.has_ended() && !membership_.all_have_reported_on(number) &&
         !job.film().lost_tiles().empty())
@@ -76,6 +78,7 @@ uint32_t JobBoard::add(pb::JobRecord record, uint32_t superseded) {
   record.set_submitted_at(context_.runtime.unix_seconds());
   context_.farm.set_next_job(number + 1);
   numbers_by_key_[record.request_key()] = number;
+  shots_.add(record);
   Election::Writes writes = {{kFarmKey, context_.farm.SerializeAsString()},
                              {Job::record_key(number), record.SerializeAsString()}};
   being_recorded_[number] = std::move(record);
@@ -97,6 +100,7 @@ pb::JobInfo JobBoard::info(const Job& job, bool in_detail) const {
 
 void JobBoard::review(bool hold_new) {
   expire();
+  shots_.review();
   open_.review();
   scheduler_.review(open_.jobs(), hold_new);
   review_in_turn(true, kTracedTilesPerTick, traced_cursor_);
@@ -148,6 +152,7 @@ void JobBoard::forget(uint32_t number) {
   const pb::JobRecord& record = jobs_.at(number).record();
   library_.scenes().at(record.scene()).unpin(number);
   numbers_by_key_.erase(record.request_key());
+  shots_.remove(record);
   list_.remove(jobs_.at(number).id());
   open_.forget(number);
   jobs_.erase(number);
