@@ -40,7 +40,8 @@ struct Contestant {
   double seconds = 0;
 };
 
-void compare(const Frame& frame, const SceneFolder& folder, RegionCache& regions, PageCache& pages) {
+void compare(const Frame& frame, const SceneFolder& folder, RegionCache& regions,
+             PageCache& pages) {
   Contestant plain(frame, folder, regions, pages, Merging::kOff);
   Contestant merging(frame, folder, regions, pages, Merging::kOn);
   const TileGrid grid(frame.shot.window(), kTileSide);

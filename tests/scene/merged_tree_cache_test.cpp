@@ -101,6 +101,15 @@ TEST_F(MergedTreeCaches, LetANewViewDisplaceTheLastWhenMemoryIsShort) {
   EXPECT_GT(merged_among(half, region_count_), fitting / 2);
 }
 
+TEST_F(MergedTreeCaches, KeepATreeInAFullArenaHoweverHotItsRegionsGet) {
+  pool_->set_budget(2 * geometry_ + 5 * kMegabyte);
+  visit(0, region_count_, 1000);
+  for (int turn = 0; turn < 200; ++turn) {
+    visit(0, region_count_, 10'000, 1);
+    ASSERT_GT(merged_among(0, region_count_), 4) << "in turn " << turn;
+  }
+}
+
 TEST(TreeArena, UsesFreedBlocksAgainBeforeItAsksForMore) {
   uint64_t taken = 0;
   TreeArena arena(kMegabyte, [&](uint64_t bytes) { return (taken = bytes) != 0; });

@@ -51,7 +51,10 @@ class alignas(64) MergedSearch {
   MergedLink instance() const { return instance_; }
   MergedLink advance() { return at_ = {walk_.pop().bits}; }
 
-  void open(const MergedNode& node) { walk_.open(cross_children(node, ray_.slab, limit_), node.orders[_mm_movemask_ps(ray_.direction)]); }
+  void open(const MergedNode& node) {
+    walk_.open(cross_children(node, ray_.slab, limit_),
+               node.orders[_mm_movemask_ps(ray_.direction)]);
+  }
   void open_map_node(const MergedTree& tree) {
     walk_.open(tree.cross_map_node(at_, ray_.slab, limit_));
   }

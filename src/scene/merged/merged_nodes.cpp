@@ -2,8 +2,8 @@
 
 namespace ferry {
 
-// Children are ordered by how far their centres lie along the octant's diagonal. Any order finds the
-// same hit, so the keys may be rounded, and those of empty lanes may be anything.
+// Children are ordered by how far their centres lie along the octant's diagonal. Any order finds
+// the same hit, so the keys may be rounded, and those of empty lanes may be anything.
 void MergedNode::set_orders() {
   const __m256i lanes = _mm256_setr_epi32(0, 1, 2, 3, 4, 5, 6, 7);
   Point8 centres;

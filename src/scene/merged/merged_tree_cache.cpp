@@ -14,11 +14,15 @@ namespace {
 // on its way is merged, so the more of them are, the more it is worth to merge another.
 constexpr float kLeastBytesPerVisit = 40;
 constexpr float kMostBytesPerVisit = 500;
-// Building the top takes this much for each of its branches.
+// Building the top takes this much for each of its branches, and a failure costs many times that.
 constexpr double kPriceOfBranch = 10;
-// A region has one branch in the top for every so many recent visits, and a few in any case.
+constexpr double kPenaltyForFailure = 16;
+// The top has one branch for every so many recent visits, and a few for each region in any case.
 constexpr float kVisitsPerBranch = 400;
 constexpr uint32_t kLeastBranches = 8;
+// There is at most one for every so many bytes of the regions, so that two tops fit in the arena's
+// reserve.
+constexpr double kLeastBytesPerBranch = 1536;
 // A visit to a merged region pays this share towards a top that suits the recent visits better.
 constexpr double kShareForBetterTop = 0.01;
 // All visits count half as much whenever they add up to this, which also bounds the top's size.
@@ -135,6 +139,7 @@ void MergedTreeCache::expand(uint32_t region, const ResidentRegion& resident) {
   if (expansion) {
     entries_[region].expansion = std::move(expansion);
     expanded_.push_back(region);
+    expanded_bytes_ += scene_.regions()[region].bytes;
   } else {
     entries_[region].is_claimed = false;
     make_room_for(region);
@@ -164,6 +169,7 @@ void MergedTreeCache::make_room_for(uint32_t region) {
   const size_t least_kept = max<size_t>(before - divide_up<size_t>(before, 4), 1);
   while (expanded_.size() > least_kept && worth(expanded_.back()) * kLoyalty < worth(region)) {
     entries_[expanded_.back()] = {};
+    expanded_bytes_ -= scene_.regions()[expanded_.back()].bytes;
     expanded_.pop_back();
   }
   if (expanded_.size() < before) {
@@ -174,30 +180,44 @@ void MergedTreeCache::make_room_for(uint32_t region) {
   }
 }
 
+// Beyond the few that each region has in any case.
+double MergedTreeCache::branches_to_share() const {
+  return min(recent_visits_ / kVisitsPerBranch,
+             static_cast<double>(expanded_bytes_) / kLeastBytesPerBranch);
+}
+
+// Every rebuild also goes through the whole map, at about a visit for each region.
+double MergedTreeCache::price_of_rebuild() const {
+  const auto least_branches = static_cast<double>(expanded_.size() * kLeastBranches);
+  return (branches_to_share() + least_branches) * kPriceOfBranch +
+         static_cast<double>(entries_.size());
+}
+
 // Empty unless a new tree has been paid for.
 MergedTreeCache::Members MergedTreeCache::claim_rebuild() {
-  // Every rebuild also goes through the whole map, at about a visit for each region.
-  const double branches = recent_visits_ / kVisitsPerBranch + expanded_.size() * kLeastBranches;
-  const double price = branches * kPriceOfBranch + static_cast<double>(entries_.size());
-  if (is_rebuilding_ || expanded_.empty() || rebuild_credit_ < price) return {};
+  if (is_rebuilding_ || expanded_.empty() || rebuild_credit_ < price_of_rebuild()) return {};
   is_rebuilding_ = true;
+  double visits = 1;
+  for (const uint32_t region : expanded_) visits += entries_[region].visits;
+  const double branches_per_visit = branches_to_share() / visits;
   Members members;
   for (const uint32_t region : expanded_) {
     const Entry& entry = entries_[region];
     members.push_back({region, entry.expansion,
-                       kLeastBranches + static_cast<uint32_t>(entry.visits / kVisitsPerBranch)});
+                       kLeastBranches + static_cast<uint32_t>(entry.visits * branches_per_visit)});
   }
   return members;
 }
 
-// If there is no room for the new top, the old tree goes too, which makes room for the next.
+// If there is no room for the new top, the old tree goes too, which makes room for the next try.
+// That try must be paid for many times over, so that an arena that is too small costs little time.
 void MergedTreeCache::rebuild(Members members) {
   std::shared_ptr<const MergedTree> tree =
       MergedTree::build(scene_.map(), arena_, std::move(members));
   const std::lock_guard lock(mutex_);
   tree_.swap(tree);
   is_rebuilding_ = false;
-  rebuild_credit_ = 0;
+  rebuild_credit_ = tree_ ? 0 : -kPenaltyForFailure * price_of_rebuild();
   least_worth_ = 0;
 }
 

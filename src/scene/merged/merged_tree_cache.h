@@ -46,6 +46,8 @@ class MergedTreeCache {
   uint64_t bytes_to_expand(uint32_t region) const;
   float worth(uint32_t region) const;
   void make_room_for(uint32_t region);
+  double branches_to_share() const;
+  double price_of_rebuild() const;
   Members claim_rebuild();
 
   const SceneIndex& scene_;
@@ -54,6 +56,7 @@ class MergedTreeCache {
   mutable std::mutex mutex_;
   std::vector<Entry> entries_;
   std::vector<uint32_t> expanded_;
+  uint64_t expanded_bytes_ = 0;  // Of those regions' blobs.
   std::map<AssetKey, std::weak_ptr<const Expansion>> prototypes_;
   std::shared_ptr<const MergedTree> tree_;
   bool is_rebuilding_ = false;
