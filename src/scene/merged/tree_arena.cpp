@@ -6,6 +6,15 @@
 #include "base/error.h"
 
 namespace ferry {
+namespace {
+
+// A small tree's top is a larger part of it, since it holds many boxes of unmerged neighbours.
+uint64_t with_reserve(uint64_t lines) {
+  constexpr uint64_t kLinesOfSmallTops = 4096;
+  return lines + min(lines / 2, lines / 8 + kLinesOfSmallTops);
+}
+
+}  // namespace
 
 TreeArena::Block::Block(Block&& other) noexcept
     : arena_(other.arena_),
@@ -34,7 +43,8 @@ std::optional<TreeArena::Block> TreeArena::allocate(uint64_t bytes, Reserve rese
   const uint64_t lines = divide_up(bytes, MergedLink::kLineBytes);
   if (lines == 0) return Block(*this, 0, 0);
   const std::lock_guard lock(mutex_);
-  if (reserve == Reserve::kLeave && !grow_to((used_lines_ + lines) * 8 / 7)) return std::nullopt;
+  if (reserve == Reserve::kLeave && !grow_to(with_reserve(used_lines_ + lines)))
+    return std::nullopt;
   auto found =
       std::ranges::find_if(free_, [&](const auto& range) { return range.second >= lines; });
   if (found == free_.end()) {

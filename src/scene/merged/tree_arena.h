@@ -58,8 +58,8 @@ class TreeArena {
 
   TreeArena(uint64_t most_bytes, MayTake may_take);
 
-  // Whether an allocation may use the last eighth of the arena. That is kept for the tops of trees,
-  // since a new top must be built before the old one can go.
+  // Whether an allocation may use the arena's reserve, about a ninth of it. That is kept for the
+  // tops of trees, since a new top must be built before the old one can go.
   enum class Reserve { kLeave, kUse };
 
   // Nothing if there is no room, and no more memory may be taken.
