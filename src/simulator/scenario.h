@@ -74,8 +74,9 @@ struct Scenario {
   bool has_janitor = false;
   bool has_wrangler = false;
   bool has_flood = false;  // The first artist submits many jobs at once, and all use one scene.
-  bool is_tight = false;   // Every artist uses the grove, which nearly fills the farm.
-  bool bakes = false;      // Every other artist has the farm bake a source.
+  bool has_hoarder = false;
+  bool is_tight = false;  // Every artist uses the grove, which nearly fills the farm.
+  bool bakes = false;     // Every other artist has the farm bake a source.
 
   std::bitset<kFaultNames.size()> faults;
   Duration storm{};      // How long faults keep coming,
@@ -97,6 +98,7 @@ struct Variation {
   bool bakes = false;
   bool flood = false;
   bool tight = false;
+  bool hoarder = false;
 };
 
 }  // namespace ferry::simulator

@@ -185,9 +185,15 @@ std::map<WorkerNumber, Burden> burdens_of(
   }
   // Either of two workers would inherit everything, and a second worker would then add no room.
   if (burdens.size() > 2) add_inheritances(scene, placement, companions, burdens);
+  // Every worker keeps the index, and the images of the scene's shots.
+  std::map<BlobId, uint64_t> common = {{scene.id(), scene.blob().size()}};
+  for (const SceneIndex::AssetRecord& record : scene.assets()) {
+    if (record.asset.kind == AssetKind::kShotImage) common[record.asset.blob] = record.asset.bytes;
+  }
   for (auto& [worker, burden] : burdens) {
     burden.undivided += scene.blob().size();
     burden.memory += burden.undivided;
+    for (const auto& [blob, bytes] : common) burden.disk += has(blob, worker) ? 0 : bytes;
   }
   return burdens;
 }
