@@ -16,6 +16,24 @@ constexpr Duration kPlacementPeriod = 1s;
 constexpr size_t kMendingPerReview = 16'384;
 constexpr size_t kRegionsNamed = 12;
 
+struct Shortage {
+  std::string worker;
+  uint64_t needed;
+  uint64_t room;
+};
+
+std::string describe(std::span<const Shortage> shortages) {
+  if (shortages.empty()) return "";
+  const Shortage& worst = *std::ranges::max_element(
+      shortages, {}, [](const Shortage& shortage) { return shortage.needed - shortage.room; });
+  return fmt::format(
+      "slowed by {} worker{} short of memory: {} has room for {} of the {} that it serves, and "
+      "reads "
+      "the rest from its disk again and again; add workers, or bring back those that are down",
+      shortages.size(), shortages.size() == 1 ? " that is" : "s that are", worst.worker,
+      format_size(worst.room), format_size(worst.needed));
+}
+
 }  // namespace
 
 HeldScene::HeldScene(LeaderContext& context, const Membership& membership, pb::SceneRecord record,
@@ -213,15 +231,16 @@ double HeldScene::fullness() {
   fullness_is_stale_ = false;
   fullness_at_ = now;
   fullness_ = 0;
+  std::vector<Shortage> shortages;
   for (const auto& [worker, share] : footprint_->shares(copies_.servers())) {
     const uint64_t abroad = record_.geometry_bytes() - min(record_.geometry_bytes(), share.regions);
-    // A worker counts a companion again for the replicas that use it.
     const uint64_t copied = min(replica_bytes(worker), abroad);
-    const uint64_t replicas = copied == 0 ? 0 : copied + share.companions;
-    const uint64_t bytes = record_.index().bytes() + share.regions + share.companions + replicas;
+    const uint64_t needed = record_.index().bytes() + share.regions + share.companions;
     const uint64_t room = max(membership_[worker].budget().scene, uint64_t{1});
-    fullness_ = max(*fullness_, static_cast<double>(bytes) / static_cast<double>(room));
+    fullness_ = max(*fullness_, static_cast<double>(needed + copied) / static_cast<double>(room));
+    if (needed > room) shortages.push_back({membership_[worker].record.name(), needed, room});
   }
+  shortage_ = describe(shortages);
   return *fullness_;
 }
 
