@@ -41,3 +41,5 @@ Bugs planted in `tests/planted`, and how many of 150 seeds caught each:
 
 Those are few, so each rule also has a unit test. The simulator never restores etcd; `test_farm_scenes.py` wipes a real
 one, and checks that the forgotten scene's blobs stay.
+
+The sweep has since been made incremental, and the rule for surplus has changed: see [blob-directory.md](blob-directory.md).

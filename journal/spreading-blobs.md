@@ -1,0 +1,37 @@
+# Spreading a blob to a crowd
+
+**Decision:** a blob's holder arranges those who want it into a binary tree, and each passes chunks on as they arrive. Jobs are loaded
+side by side. 2027-01-05. In force since 60a49dd.
+
+## The problem
+
+Changing the lights is the main job, and a new sky had a slow way to the workers. A holder turned away a crowd, and those who were turned
+away asked the leader again, which learned of new copies only by a census. Censuses were at least 0.85 s apart at 400 workers, so the sky
+spread by one generation in about a second. Each worker could fetch it twice, once to disk and once to memory, and hashed it on its
+loop. Jobs were loaded one at a time, so another artist's draft waited behind the sky, and for ever behind one that was lost.
+
+Replicas already spread well, with no leader: a region's server referred each asker to a random earlier one.
+
+## The tree
+
+| Option | |
+|---|---|
+| A random earlier asker, as for replicas | The first askers get about ln n children each, 6 of 400, and the deepest path is about e ln n, or 14. When all ask at once, that makes the last several times later than need be. |
+| A tree that every worker works out from the list of workers | It needs no call, but a parent may not want the blob, or may not have heard of the job yet. |
+| **A binary tree in the order of asking** | Nobody sends a blob more than twice, and 400 workers are 8 levels deep. |
+
+Only the last was built. A referral names all of the asker's ancestors, so a worker whose parent dies, lacks the blob or sends wrong bytes
+goes to its grandparent, and not to the holder. A parent always asked earlier than its child, so two workers never wait for each other.
+
+A chunk is passed on before its blob can be checked. Every receiver checks the whole, on another thread, so a bad copy costs its
+subtree a second fetch and nothing else. A copy that goes to disk is passed on only when it is whole; that is the way of an index and of repairs.
+
+In the simulator's network, one holder reaches 399 workers within the time of 20 transfers even when the blob is a single chunk, and
+sends two copies (`blob_fetcher_test.cpp`).
+
+## Loading
+
+A worker had already set aside each planned job's memory for loading, so there was no reason to load them in turn. A frame of 4 MB or more is
+built on a thread that traces no rays, one such at a time. A worker keeps a job's blobs while it traces the job, for its children in the tree.
+It also caches the last images in 2% of its memory, 256 MB at most, because the next job usually has other lights under the same sky.
+

@@ -1,0 +1,82 @@
+#include "worker/scene/job_loader.h"
+
+#include <gtest/gtest.h>
+
+#include "shading/shot_json.h"
+#include "simulator/toy_scene.h"
+#include "support/noise.h"
+#include "support/storage_farm.h"
+
+namespace ferry::testing {
+namespace {
+
+// Worker 0 has the blobs, and worker 1 loads the jobs.
+class JobLoaderTest : public ::testing::Test {
+ protected:
+  JobLoaderTest() {
+    pb::ScenePlan scene;
+    *scene.mutable_index() = stored(index_.blob());
+    scene.mutable_servers()->Resize(static_cast<int>(index_.regions().size()), 0);
+    loader_.apply(scene);
+  }
+
+  pb::BlobRef stored(ByteView bytes) { return blob_ref(farm_[0].blobs.put(bytes), bytes.size()); }
+
+  pb::JobPlan plan_for(uint32_t number) {
+    pb::JobPlan plan;
+    plan.set_job(JobId{number} << 32);
+    plan.set_scene(index_.id().hex());
+    plan.set_tracing(true);
+    *plan.mutable_shot() = stored(bytes_of(shot_to_json(Shot{.seed = number})));
+    return plan;
+  }
+
+  void start(const std::vector<pb::JobPlan>& plans) {
+    farm_.run_for(1s);
+    for (const pb::JobPlan& plan : plans) {
+      farm_[1].context.cluster.lineup.push_back(job_number(plan.job()));
+      loader_.apply(plan);
+    }
+    loader_.review();
+  }
+
+  const SceneIndex& index_ = *simulator::toy_scenes().front().index;
+  StorageFarm farm_{2};
+  JobLoader loader_{farm_[1].context, farm_[1].storage.fetcher(), {[](JobId) {}, [] {}, [] {}}};
+};
+
+TEST_F(JobLoaderTest, ADraftDoesNotWaitForTheImageOfAJobAheadOfIt) {
+  const Bytes image = noise(100);
+  pb::JobPlan first = plan_for(1);
+  *first.add_images() = blob_ref(BlobId::of(image), image.size());
+  start({first, plan_for(2)});
+  farm_.run_for(100ms);
+  EXPECT_EQ(loader_.ready(1), nullptr);
+  EXPECT_NE(loader_.ready(2), nullptr);
+  pb::JobReport report;
+  loader_.describe(first.job(), report);
+  EXPECT_EQ(report.waiting_for(), first.images(0).id());
+
+  stored(image);
+  EXPECT_TRUE(farm_.run_until([&] { return loader_.ready(1) != nullptr; }));
+}
+
+TEST_F(JobLoaderTest, JobsThatShareAnImageFetchItOnceAndOnlyTheIndexGoesToDisk) {
+  const pb::BlobRef image = stored(noise(100'000));
+  std::vector<pb::JobPlan> plans = {plan_for(1), plan_for(2), plan_for(3)};
+  uint64_t bytes = index_.blob().size() + image.bytes();
+  for (pb::JobPlan& plan : plans) {
+    *plan.add_images() = image;
+    bytes += plan.shot().bytes();
+  }
+  start({plans[0], plans[1]});
+  ASSERT_TRUE(farm_.run_until([&] { return loader_.ready(1) && loader_.ready(2); }));
+  for (const int ended : {0, 1}) loader_.forget_job(plans[ended].job());
+  start({plans[2]});
+  ASSERT_TRUE(farm_.run_until([&] { return loader_.ready(3) != nullptr; }));
+  EXPECT_EQ(farm_[0].bytes_served, bytes);
+  EXPECT_EQ(farm_[1].blobs.bytes(), index_.blob().size());
+}
+
+}  // namespace
+}  // namespace ferry::testing
