@@ -95,6 +95,7 @@ void fit_out_sloop(Model& model, const Frame& frame, const Hull& hull, const Loo
 
 void add_craft(Model& model, const Frame& frame, Craft craft, bool under_way, uint64_t seed) {
   if (craft == Craft::kTallShip) return add_tall_ship(model, frame, under_way, seed);
+  const Model::Object object(model, vessel_name("boat", seed));
   Random random(seed);
   const Hull hull = random_hull(
       craft == Craft::kDinghy ? random.uniform(4, 5.5f) : random.uniform(7.5f, 11), random);

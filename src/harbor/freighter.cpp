@@ -4,6 +4,7 @@
 namespace ferry::harbor {
 
 void add_freighter(Model& model, const Frame& frame, uint64_t seed) {
+  const Model::Object object(model, vessel_name("freighter", seed));
   constexpr auto kTopsides =
       std::to_array<Rgb>({{0.04f, 0.13f, 0.3f}, {0.05f, 0.2f, 0.15f}, {0.45f, 0.07f, 0.04f}});
   constexpr Look kUpperworks = {Finish::kSteel, Rgb::gray(0.88f), 1};

@@ -46,10 +46,11 @@ Model Model::within(uint64_t triangles, uint64_t id, uint32_t variants,
 Mesh& Model::mesh_for(const Look& look, Shading shading) {
   const AssetKey texture = hash_of(id_, look.finish, look.variant % variants_);
   const auto bits = std::bit_cast<std::array<uint32_t, 3>>(look.tint);
-  const uint64_t id = hash_of(texture, shading, bits[0], bits[1], bits[2]);
+  const uint64_t id = hash_of(texture, shading, bits[0], bits[1], bits[2], hash_text(object_));
   const auto [entry, is_new] = meshes_by_id_.try_emplace(id, meshes_.size());
   if (is_new) {
     meshes_.push_back({.id = id, .material = make_material(look, texture)});
+    meshes_.back().object = object_;
     if (texture_weight(look.finish) > 0 &&
         std::ranges::find(swatches_, texture, &Swatch::key) == swatches_.end()) {
       swatches_.push_back({texture, look.finish});
@@ -147,19 +148,20 @@ void Model::sheet(const Look& look, const Frame& frame, int columns, int rows,
 }
 
 void Model::relief(const Look& look, const Frame& frame, Vec2f size, Surface surface) {
-  reliefs_.push_back({look, frame, size, std::move(surface)});
+  reliefs_.push_back({look, frame, size, std::move(surface), object_});
 }
 
 void Model::spend(uint64_t triangles) {
   double area_left = 0;
-  for (const HotRegionBalancer& relief : reliefs_) area_left += relief.size.x * relief.size.y;
-  for (const HotRegionBalancer& relief : std::exchange(reliefs_, {})) {
+  for (const Relief& relief : reliefs_) area_left += relief.size.x * relief.size.y;
+  for (const Relief& relief : std::exchange(reliefs_, {})) {
     const double area = relief.size.x * relief.size.y;
     const double triangles_left = triangles - min(triangles, triangle_count());
     const double quads = triangles_left / 2 * area / area_left;
     const int rows =
         max(1, static_cast<int>(std::sqrt(quads * relief.size.y / relief.size.x) + 0.5));
     const int columns = max(1, static_cast<int>(quads / rows + 0.5));
+    const Object object(*this, relief.object);
     sheet(relief.look, relief.frame, columns, rows, relief.surface);
     area_left -= area;
   }

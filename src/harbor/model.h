@@ -3,6 +3,7 @@
 #include <functional>
 #include <map>
 #include <span>
+#include <utility>
 
 #include "harbor/finish.h"
 #include "harbor/frame.h"
@@ -92,9 +93,25 @@ class Model {
   // Tessellates the reliefs so finely that the model has about `triangles` in all.
   void spend(uint64_t triangles);
 
-  // All its meshes are one object.
+  // What is modelled while this lives is an object of its own, which Cryptomatte can pick.
+  class Object {
+   public:
+    Object(Model& model, std::string name)
+        : model_(model), outer_(std::exchange(model.object_, std::move(name))) {}
+    ~Object() { model_.object_ = std::move(outer_); }
+    Object(const Object&) = delete;
+    Object& operator=(const Object&) = delete;
+
+   private:
+    Model& model_;
+    std::string outer_;
+  };
+
+  // Makes one object of all the meshes that are not in an Object.
   void name(const std::string& object) {
-    for (Mesh& mesh : meshes_) mesh.object = object;
+    for (Mesh& mesh : meshes_) {
+      if (mesh.object.empty()) mesh.object = object;
+    }
   }
 
   uint64_t triangle_count() const;
@@ -105,11 +122,12 @@ class Model {
   std::span<const Pane> panes() const { return panes_; }
 
  private:
-  struct HotRegionBalancer {
+  struct Relief {
     Look look;
     Frame frame;
     Vec2f size;
     Surface surface;
+    std::string object;
   };
   struct Lattice {
     int columns;
@@ -127,10 +145,11 @@ class Model {
   uint64_t id_;
   int detail_;
   uint32_t variants_;
+  std::string object_;
   std::vector<Mesh> meshes_;
   std::map<uint64_t, size_t> meshes_by_id_;
   std::vector<Swatch> swatches_;
-  std::vector<HotRegionBalancer> reliefs_;
+  std::vector<Relief> reliefs_;
   std::vector<Placement> placements_;
   std::vector<Bulb> bulbs_;
   std::vector<Pane> panes_;

@@ -131,6 +131,7 @@ class ShipBuilder {
 }  // namespace
 
 void add_tall_ship(Model& model, const Frame& frame, bool under_sail, uint64_t seed) {
+  const Model::Object object(model, vessel_name("tall ship", seed));
   Random random(seed);
   const Hull hull = {.length = 38,
                      .beam = 8.4f,

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <fmt/format.h>
+
 #include "harbor/model.h"
 
 // A vessel's frame is amidships, on the waterline.
@@ -40,5 +42,10 @@ enum class Craft : uint8_t { kDinghy, kFishingBoat, kSloop, kTallShip };
 void add_craft(Model& model, const Frame& frame, Craft craft, bool under_way, uint64_t seed);
 // Of 96 metres.
 void add_freighter(Model& model, const Frame& frame, uint64_t seed);
+
+// Each vessel is an object of its own, such as "boat 3fa2c1".
+inline std::string vessel_name(std::string_view kind, uint64_t seed) {
+  return fmt::format("{} {:06x}", kind, seed & 0xffffff);
+}
 
 }  // namespace ferry::harbor

@@ -46,6 +46,7 @@ float Waves::height(float x, float z) const {
 }  // namespace
 
 void add_water(Model& model, const Lot& lot, float from_z) {
+  const Model::Object object(model, "water");
   const Waves waves(lot.plan.seed(), kLotSide / std::sqrt(lot.triangles / 3.0f));
   const Vec3f corner = lot.plan.corner(lot.cell);
   const auto level = [=](float s, float t) {

@@ -140,7 +140,9 @@ class PlyReader {
           continue;
         }
         v[slots[i]] = static_cast<float>(next(properties[i].type));
-        if (!std::isfinite(v[slots[i]])) fail(properties[i].name + " is not a finite number");
+        const bool is_normal = slots[i] == kNormalX || slots[i] == kNormalY || slots[i] == kNormalZ;
+        if (!is_normal && !std::isfinite(v[slots[i]]))
+          fail(properties[i].name + " is not a finite number");
       }
       mesh_.positions.push_back({v[kX], v[kY], v[kZ]});
       if (has[kNormalX] && has[kNormalY] && has[kNormalZ]) {

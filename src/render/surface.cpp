@@ -52,6 +52,16 @@ WideVec2 corner_uvs(const PerLane<HitTriangle>& triangles, int corner) {
   });
 }
 
+// The weighted mean of the point's depths under the three corners' tangent planes (Hanika 2021).
+Floats bulge_at(const WideVec3& weights, const CornersOf<Floats>& corners,
+                const std::array<WideVec3, 3>& normals) {
+  const auto bend = [&](int a, int b) {
+    return dot(corners[a] - corners[b], normals[a] - normals[b]);
+  };
+  return weights.x * (weights.y * bend(0, 1) + weights.z * bend(0, 2)) +
+         weights.y * weights.z * bend(1, 2);
+}
+
 // In the space of the regions' own vertices.
 [[gnu::flatten]] void find_local(const PerLane<HitTriangle>& triangles, const WideRay& rays,
                                  Mask textured, Surfaces& surfaces) {
@@ -81,9 +91,11 @@ WideVec2 corner_uvs(const PerLane<HitTriangle>& triangles, int corner) {
     return select(packed_normals[corner] == 0, point.normal,
                   Octahedral<16>::decode(packed_normals[corner]));
   };
-  surfaces.smooth_normal = normalize_or(
-      interpolate(std::array{normal_at(0), normal_at(1), normal_at(2)}, to_float(weights)),
-      point.normal);
+  const std::array normals = {normal_at(0), normal_at(1), normal_at(2)};
+  surfaces.smooth_normal = normalize_or(interpolate(normals, to_float(weights)), point.normal);
+  surfaces.bulge = bulge_at(to_float(weights), corners, normals);
+  surfaces.bulge =
+      select(dot(surfaces.smooth_normal, point.normal) < 0, -surfaces.bulge, surfaces.bulge);
 
   if (!any(textured)) return;
   const std::array uvs = {corner_uvs(triangles, 0), corner_uvs(triangles, 1),
@@ -113,6 +125,7 @@ WideVec2 corner_uvs(const PerLane<HitTriangle>& triangles, int corner) {
       clearance_at(position, normal, 0) + to_float(in_object / length(stretched));
   point = {select(lanes, position, point.position), select(lanes, normal, point.normal),
            select(lanes, clearance, point.clearance)};
+  surfaces.bulge = select(lanes, surfaces.bulge / to_float(length(stretched)), surfaces.bulge);
   surfaces.smooth_normal =
       select(lanes, normalize_or(m.transposed_times(surfaces.smooth_normal), normal),
              surfaces.smooth_normal);

@@ -29,6 +29,9 @@ struct Surfaces {
 
   SurfacePoints point;     // Its normal faces outside.
   WideVec3 smooth_normal;  // Also outside.
+  // How far outside the flat triangle the curved surface lies that its vertex normals imply. It is
+  // negative where that surface is concave.
+  Floats bulge;
   // These three are worked out only for surfaces that have textures.
   WideVec2 uv;
   WideVec3 u_gradient;  // How u and v change over the surface.

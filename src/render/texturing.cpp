@@ -98,6 +98,7 @@ Mask Texturing::apply(Mask lanes, const Surfaces& surfaces, Floats width, Mask i
     }
   }
   result.normal = surfaces.smooth_normal;
+  result.bulge = surfaces.bulge;
   if (purposes_.empty()) return false;
 
   read_the_rest();

@@ -29,6 +29,7 @@ Floats uv_density(const WideVec3& u_gradient, const WideVec3& v_gradient);
 struct TexturedSurfaces {
   PerLane<SurfaceParameters> parameters;
   WideVec3 normal;  // For shading; outside.
+  Floats bulge;     // As in Surfaces.
 };
 
 // Makes the lookups of eight hits together, and remembers them for any hit that lacks a page.

@@ -52,9 +52,9 @@ TEST_F(GltfBadInput, AnIndexBeyondTheVertices) {
   expect_refusal("/accessors/1: the index 3 in element 1 is out of range");
 }
 
-TEST_F(GltfBadInput, ANormalThatIsNotANumber) {
-  const std::vector<float> normals{0, 0, 1, 0, 0, 1, 0, std::nanf(""), 1};
-  primitive()["attributes"]["NORMAL"] = add_accessor("VEC3", normals);
+TEST_F(GltfBadInput, APositionThatIsNotANumber) {
+  const std::vector<float> positions{0, 0, 1, 1, 0, 1, 0, std::nanf(""), 1};
+  primitive()["attributes"]["POSITION"] = add_accessor("VEC3", positions);
   expect_refusal("/accessors/1: element 2 is NaN");
 }
 

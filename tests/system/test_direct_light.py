@@ -7,6 +7,7 @@ import OpenImageIO
 from made_scenes import (
     Gltf,
     MadeSceneTest,
+    ball,
     camera,
     cube,
     lambert,
@@ -195,6 +196,42 @@ class ShadingNormals(FloorTest):
             with self.subTest(instanced=instanced):
                 scene = Gltf().add(shape, lambert(ALBEDO), scale(-2, 1, 3), instanced=instanced)
                 self.assert_normal(scene, numpy.array([-0.2, 1, 0.3]))
+
+    def test_a_coarse_smooth_ball_has_a_smooth_shadow_terminator(self):
+        shape = ball(10)
+        shape.normals = shape.positions
+        toward = unit(numpy.array([1, 0.25, 0.4]))
+        sun = {"type": "distant", "direction": -toward, "irradiance": 1}
+        lamp = {"type": "point", "position": 1e3 * toward, "intensity": 1e6}
+        for light, instanced in ((sun, False), (lamp, True)):
+            with self.subTest(instanced=instanced):
+                scene = Gltf().add(shape, lambert(1), scale(30), instanced=instanced)
+                image = self.render(
+                    scene,
+                    camera=camera((0, 99, 0), (0, 0, 0), (0, 0, -1), orthographic_height=30),
+                    filter={"shape": "box", "radius": 0},
+                    lights=[light],
+                    aovs=["normal"],
+                    resolution=(64, 64),
+                    bounces=1,
+                    spp=1,
+                )
+                cosine = sum(image[f"normal.{axis}"] * part for axis, part in zip("XYZ", toward))
+                self.assert_exact(image["G"] * math.pi, cosine.clip(0), 0.06)
+
+    def test_normals_that_are_not_numbers_give_way_to_the_face(self):
+        shape = square()
+        shape.normals = numpy.full((4, 3), numpy.nan)
+        self.assert_normal(Gltf().add(shape, lambert(ALBEDO), scale(2)), UP)
+        start = f'WorldBegin Material "diffuse" "rgb reflectance" [{ALBEDO} {ALBEDO} {ALBEDO}] Shape '
+        mesh = '"trianglemesh" "point3 P" [-9 0 -9  0 0 9  9 0 -9] "integer indices" [0 1 2] '
+        normals = '"normal N" [nan 0 0  -nan -nan -nan  0 inf 0]'
+        self.assert_normal(self.write("text.pbrt", start + mesh + normals), UP)
+        header = "".join(f"property float {name}\n" for name in "x y z nx ny nz".split())
+        header += "element face 1\nproperty list uchar int vertex_indices\nend_header\n"
+        rows = "-9 0 -9 nan 0 0\n0 0 9 nan 0 0\n9 0 -9 0 0 inf\n3 0 1 2\n"
+        self.write("a.ply", "ply\nformat ascii 1.0\nelement vertex 3\n" + header + rows)
+        self.assert_normal(self.write("ply.pbrt", start + '"plymesh" "string filename" "a.ply"'), UP)
 
     def bumpy_floor(self, heights):
         """In pbrt, v runs up the image. Here u runs along 4 units of +x, and v along 8 of +z."""

@@ -46,6 +46,17 @@ def matte(image, name):
     return sum((ids == int(manifest(image)[name], 16)) * share for ids, share in ranks(image))
 
 
+class HarborObjects(MadeSceneTest):
+    def test_each_vessel_and_the_water_have_mattes_of_their_own(self):
+        self.ferry("generate", "harbor", "--size", "20MB", "--threads", 2, "-o", "harbor")
+        frame = ("--resolution", "160x90", "--spp", 4, "--aovs", "cryptomatte")
+        image = self.render("harbor", *frame)
+        seen = [name for name in manifest(image) if matte(image, name).sum() > 5]
+        self.assertGreater(sum(name.startswith("boat ") for name in seen), 2)
+        self.assertGreater(sum(name.startswith("tall ship ") for name in seen), 0)
+        self.assertGreater(matte(image, "water").mean(), 0.1)
+
+
 class LightGroups(MadeSceneTest):
     def test_the_layers_add_up_to_a_beauty_that_has_not_changed(self):
         plain = self.render(still_life(), **VIEW, spp=16, lights=LIGHTS)

@@ -104,6 +104,23 @@ class Fireflies(MadeSceneTest):
         numpy.testing.assert_array_equal(self.render(scene, regularize=True, **shot).rgb, plain)
 
 
+class DarkFrames(MadeSceneTest):
+    def warning(self, **shot):
+        scene = Gltf().add(square(), lambert(ALBEDO)).write(self.folder)
+        shot = {"camera": camera((0, 2, 2), (0, 0, 0)), "resolution": (32, 32), "spp": 1} | shot
+        said = self.ferry("render", scene, "--shot", self.write_shot(**shot), "-o", "out.exr").stderr
+        return said.partition("almost all black: ")[2]
+
+    def test_a_black_picture_says_why(self):
+        sun = {"type": "distant", "irradiance": math.pi}
+        self.assertEqual(self.warning(lights=[sun]), "")
+        self.assertIn("no light reaches", self.warning(lights=[sun | {"direction": [0, 1, 0]}]))
+        self.assertIn("`bounces`", self.warning(lights=[sun], bounces=0))
+        self.assertIn("sees nothing", self.warning(lights=[sun], camera=camera((0, 2, 2), (0, 2, 9))))
+        # The floor has 0.5 / 256, which 92 times makes middle gray.
+        self.assertIn("`exposure` of 92 ", self.warning(lights=[sun | {"exposure": -8}]))
+
+
 class OnAFarm(FarmTest, MadeSceneTest):
     processors = 4
 
@@ -119,3 +136,5 @@ class OnAFarm(FarmTest, MadeSceneTest):
         self.start_farm(4, replicas="off")
         stats = self.assert_farm_renders(frame, self.reference(*frame))
         self.assertGreater(stats["hops"], stats["paths"])
+        dark = self.ferry("submit", *frame[:2], self.write_shot(), *frame[3:], "-o", "dark.exr")
+        self.assertIn("almost all black", dark.stderr)

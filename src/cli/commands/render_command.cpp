@@ -14,6 +14,7 @@
 #include "cli/options/display_option.h"
 #include "cli/options/options.h"
 #include "cli/options/shot_options.h"
+#include "cli/output/dark_frame.h"
 #include "cli/output/progress_bar.h"
 #include "client/scene_outline.h"
 #include "render/image_output.h"
@@ -108,6 +109,7 @@ void render_frame(const RenderOptions& options, const SceneFolder& folder, Refer
   fmt::print(stderr, "Wrote {}: {}x{} at {} spp in {}, {} paths/s.\n", output, window.width(),
              window.height(), frame.shot.samples, format_duration(seconds_since(start)),
              format_count(static_cast<double>(result.counts.paths) / result.tracing_seconds));
+  warn_if_dark(result.image, frame.shot);
 }
 
 void render(const RenderOptions& options) {

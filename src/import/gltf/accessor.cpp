@@ -190,7 +190,7 @@ Bytes Accessor::gather(ElementIds ids) const {
   return elements;
 }
 
-std::vector<float> Accessor::floats(ElementIds ids) const {
+std::vector<float> Accessor::unchecked_floats(ElementIds ids) const {
   const Bytes bytes = gather(ids);
   switch (component_type_) {
     case kByte: return dequantized<int8_t>(bytes, normalized_);
@@ -200,7 +200,11 @@ std::vector<float> Accessor::floats(ElementIds ids) const {
     case kUnsignedInt: return dequantized<uint32_t>(bytes, normalized_);
     default: break;
   }
-  std::vector<float> values = converted<float, float>(bytes);
+  return converted<float, float>(bytes);
+}
+
+std::vector<float> Accessor::floats(ElementIds ids) const {
+  std::vector<float> values = unchecked_floats(ids);
   for (size_t i = 0; i < values.size(); ++i) {
     if (!std::isfinite(values[i]))
       json_.fail("element {} is NaN or infinite", ids[i / components_]);

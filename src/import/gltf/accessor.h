@@ -23,6 +23,8 @@ class Accessor {
 
   // Every component of each element, normalised if the accessor says so. All are finite.
   std::vector<float> floats(ElementIds ids) const;
+  // The same, but it lets NaN and infinity through.
+  std::vector<float> unchecked_floats(ElementIds ids) const;
   // Of an accessor of unsigned integers, all of which must be below `limit`.
   std::vector<uint32_t> indices(ElementIds ids, uint64_t limit) const;
 

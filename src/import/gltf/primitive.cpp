@@ -25,10 +25,12 @@ std::vector<uint32_t> renumber(const std::vector<uint32_t>& corners, Mesh& mesh)
 }
 
 template <typename Vector>
-std::vector<Vector> read_vectors(const Accessor& accessor, ElementIds ids) {
+std::vector<Vector> read_vectors(const Accessor& accessor, ElementIds ids,
+                                 bool may_be_nan = false) {
   FERRY_ASSERT(accessor.components() * sizeof(float) == sizeof(Vector));
   std::vector<Vector> vectors(ids.size());
-  const std::vector<float> values = accessor.floats(ids);
+  const std::vector<float> values =
+      may_be_nan ? accessor.unchecked_floats(ids) : accessor.floats(ids);
   std::memcpy(static_cast<void*>(vectors.data()), values.data(), values.size() * sizeof(float));
   return vectors;
 }
@@ -142,7 +144,7 @@ Mesh Primitive::read(uint32_t first, uint32_t count) const {
   Mesh mesh{.first_index = first, .material = material_};
   const std::vector<uint32_t> ids = renumber(read_corners(first, count), mesh);
   mesh.positions = read_vectors<Vec3f>(positions_, ids);
-  if (normals_) mesh.normals = read_vectors<Vec3f>(*normals_, ids);
+  if (normals_) mesh.normals = read_vectors<Vec3f>(*normals_, ids, /*may_be_nan=*/true);
   if (uvs_) mesh.uvs = read_vectors<Vec2f>(*uvs_, ids);
   for (const MorphTarget& target : morph_targets_) {
     displace(mesh.positions, target.positions, target.weight, ids);

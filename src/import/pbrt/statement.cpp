@@ -61,6 +61,13 @@ void read_values(Lexer& lexer, Parameter& parameter) {
   });
 }
 
+// As exporters print them.
+bool is_nan_or_infinity(std::string_view word) {
+  float value = 0;
+  const char* const end = word.data() + word.size();
+  return std::from_chars(word.data(), end, value).ptr == end && !std::isfinite(value);
+}
+
 // Reads values of type Number, and groups them into the array's records.
 template <typename Number, typename Record>
 void read_records(Lexer& lexer, const Parameter& parameter, SpillArray<Record>& records,
@@ -70,7 +77,10 @@ void read_records(Lexer& lexer, const Parameter& parameter, SpillArray<Record>& 
   std::array<Number, sizeof(Record) / sizeof(Number)> group{};
   size_t filled = 0;
   for_each_value(lexer, [&] {
-    const std::optional<Number> value = parse_number<Number>(lexer.text());
+    std::optional<Number> value = parse_number<Number>(lexer.text());
+    if constexpr (!kIsIndex) {
+      if (!value && parameter.name == "N" && is_nan_or_infinity(lexer.text())) value = NAN;
+    }
     if (!value || lexer.kind() != Kind::kWord) {
       lexer.expected(kIsIndex ? "a vertex index" : "a finite number");
     }
