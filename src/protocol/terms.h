@@ -28,6 +28,11 @@ constexpr uint32_t jobs_with_accounts(size_t workers) {
 }
 
 inline constexpr uint64_t kBlobChunkBytes = kMegabyte;
+inline constexpr size_t kMaxIdsPerCall = 2048;
+// Scenes and bakes leave this much of each disk free, for jobs and repairs.
+inline constexpr uint64_t kDiskReserve = 64 * kMegabyte;
+// Jobs leave this much, so that a worker does not come to count its disk as full.
+inline constexpr uint64_t kDiskReserveOfJobs = 16 * kMegabyte;
 inline constexpr uint64_t kMaxSubmittedShotBytes = 24 * kMegabyte;
 inline constexpr int kMaxTilesPerRequest = 64;
 
@@ -37,6 +42,12 @@ inline TileGrid film_tiles(const Shot& shot) { return {shot.window(), kTileSide}
 
 // A disk whose calls are all answered sooner than this is never taken for hung.
 inline constexpr std::chrono::seconds kLeastDiskTimeout{8};
+
+// The least time between a worker's heartbeats, unless it has finished something that an artist
+// waits for. News travels at once on a small farm. On a big one the leader gets 2,000 a second.
+constexpr std::chrono::milliseconds heartbeat_spacing(size_t workers) {
+  return std::chrono::milliseconds(min<size_t>(400, 20 + workers / 2));
+}
 
 // Forwarding a ray costs about as much as copying this many bytes of a region.
 inline constexpr uint64_t kRentBytes = 256;

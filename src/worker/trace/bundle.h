@@ -40,7 +40,7 @@ class Bundle {
   }
 
   uint32_t job() const { return shares_.front().ticket.job; }
-  uint16_t age() const { return shares_.front().ticket.age; }
+  uint32_t pass() const { return shares_.front().ticket.pass(); }
   const PathRange& starts() const { return starts_; }
   size_t ray_count() const { return ray_count_; }
   size_t ray_bytes() const { return rays_.size(); }

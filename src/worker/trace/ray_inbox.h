@@ -26,9 +26,10 @@ class RayInbox {
     return jobs_with_fewer(rays, jobs) < jobs.size();
   }
 
-  // Throws away all that it has of the youngest attempts of the job that takes most room, as few as
-  // take about `bytes`, and names them. It must not be empty.
-  std::vector<Ticket> shed_youngest(size_t bytes);
+  // The rays that would be taken before a new one of this ticket: those of the jobs before its own
+  // in `lineup`, and those of its own job's passes up to its own.
+  size_t rays_before(const Ticket& ticket, std::span<const uint32_t> lineup) const;
+
   void drop_if(const std::function<bool(const Ticket&)>& is_useless);
 
   std::vector<uint32_t> jobs() const;
@@ -49,6 +50,7 @@ class RayInbox {
   struct Holding {
     size_t memory = 0;
     size_t rays = 0;
+    std::array<size_t, kNoPass> rays_in_pass{};
   };
 
   void account(const Bundle& bundle, int sign);

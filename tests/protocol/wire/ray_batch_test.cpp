@@ -51,7 +51,7 @@ TEST(ResultMerger, GivesTheSumsOfAddingDirectlyHoweverItIsCut) {
                       static_cast<uint16_t>(rect.y0 + random.below(rect.height()))};
     const Contribution light{{random.uniform(), 0, random.uniform() * 1e9f},
                              static_cast<LightGroup>(random.below(3))};
-    merger.add_credit(3);
+    merger.add_credit(pixel, 3);
     merger.add_light(pixel, light);
     layout.add_light(light, direct.at(pixel));
     if (random.chance(0.2f)) {
@@ -72,10 +72,10 @@ TEST(ResultMerger, GivesTheSumsOfAddingDirectlyHoweverItIsCut) {
 TEST(ResultMerger, DarkRaysCostNothingButTheirCredit) {
   ResultMerger merger({});
   for (uint16_t x = 0; x < 32; ++x) {
-    merger.add_credit(1);
+    merger.add_credit({x, 0}, 1);
     merger.add_light({x, 0}, {});
   }
-  EXPECT_EQ(take(merger).size(), 3);
+  EXPECT_EQ(take(merger).size(), 2 + 32 * 3);
 }
 
 TEST(ResultMerger, ResultsOutsideTheirTileAreRefused) {
