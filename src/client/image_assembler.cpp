@@ -99,8 +99,19 @@ void ImageAssembler::take(const pb::TilePixels& pixels, std::span<const uint32_t
   const ByteView data = bytes_of(pixels.data());
   if (exr_ && pixels.samples() == shot_.samples) exr_->add(tile, data);
   if (outputs_.keeps_image) decompress_exr_tile(data, tiles_.rect(tile), image_);
+  if (pixels.samples() == shot_.samples) check_darkness(tile, data);
   samples_[tile] = pixels.samples();
   if (outputs_.viewer != nullptr) outputs_.viewer->show(image_, tiles_.rect(tile));
+}
+
+// Of an ordinary picture, this decompresses only about one tile in twenty.
+void ImageAssembler::check_darkness(uint32_t tile, ByteView data) {
+  if (darkness_.has_seen_enough()) return;
+  Image piece{.width = image_.width, .height = image_.height, .window = tiles_.rect(tile)};
+  for (const auto& channel : image_.channels) piece.channels[channel.first];
+  piece.allocate();
+  decompress_exr_tile(data, piece.window, piece);
+  darkness_.add(piece);
 }
 
 uint32_t ImageAssembler::least_samples() const { return std::ranges::min(samples_); }

@@ -3,6 +3,7 @@
 #include "base/error.h"
 #include "client/farm_client.h"
 #include "client/viewer.h"
+#include "render/darkness_check.h"
 #include "render/exr_tiles.h"
 
 namespace ferry {
@@ -33,11 +34,14 @@ class ImageAssembler {
   const Shot& shot() const { return shot_; }
   // Its channels are empty unless the image is kept.
   const Image& image() const { return image_; }
+  // Of the final tiles.
+  const DarknessCheck& darkness() const { return darkness_; }
   uint32_t least_samples() const;
   uint32_t most_samples() const;
 
  private:
   void take(const pb::TilePixels& pixels, std::span<const uint32_t> asked);
+  void check_darkness(uint32_t tile, ByteView data);
 
   FarmClient& farm_;
   const Outputs outputs_;
@@ -45,6 +49,7 @@ class ImageAssembler {
   const Shot shot_;
   const TileGrid tiles_;
   Image image_;
+  DarknessCheck darkness_{shot_};
   std::optional<TiledExrWriter> exr_;
   std::vector<uint32_t> samples_;  // Of each tile that has been taken.
   FarmClient::Clock::time_point next_refresh_;

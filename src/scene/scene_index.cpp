@@ -131,6 +131,12 @@ SceneIndex::SceneIndex(Bytes blob, const std::string& name)
   }
 }
 
+uint64_t SceneIndex::resident_bytes() const {
+  uint64_t bytes = blob_.size() + map_.table_bytes() + allocated_bytes(assets_by_key_);
+  for (const auto& [name, json] : shots_) bytes += json.size();
+  return bytes;
+}
+
 size_t SceneIndex::place_of(AssetKey key) const {
   const size_t mask = assets_by_key_.size() - 1;
   size_t place = scramble(key) & mask;

@@ -63,6 +63,8 @@ class SceneIndex {
   // Of regions, prototypes and masks; and of everything else but the index.
   uint64_t geometry_bytes() const;
   uint64_t texture_bytes() const;
+  // The blob, and the tables that are derived from it.
+  uint64_t resident_bytes() const;
 
  private:
   // Where the key is in `assets_by_key_`, or else would go.

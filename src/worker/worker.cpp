@@ -49,7 +49,8 @@ class Worker::Parts {
                          },
                          [this](const std::string& scene) { return storage_.sync().report(scene); },
                          [this](JobId job) { return report(job); }, [this] { report_all_jobs(); }}),
-        storage_(context_, [this](const std::string& scene) { link_.touch_scene(scene); }),
+        storage_(context_, index_memory(),
+                 [this](const std::string& scene) { link_.touch_scene(scene); }),
         keeper_(context_, disk, [this](JobId job) { on_film_change(job); }),
         loader_(context_, storage_.fetcher(),
                 {[this](JobId job) { on_loader_change(job); },
@@ -72,6 +73,15 @@ class Worker::Parts {
   LeaderLink& link() { return link_; }
 
  private:
+  BlobSync::IndexMemory index_memory() {
+    return {[this](const std::string& id) {
+              const std::shared_ptr<LoadedScene> scene = loader_.loaded(id);
+              return scene ? scene->index : nullptr;
+            },
+            [this](uint64_t bytes) { return loader_.lend(bytes); },
+            [this](uint64_t bytes) { loader_.take_back(bytes); }};
+  }
+
   void serve(pb::Request request, Endpoint::Respond respond) {
     switch (request.call_case()) {
       case pb::Request::kFindReplica:

@@ -1,9 +1,18 @@
 """Whatever the rays do, a worker stays under its cap and the frame goes on."""
 
+import pathlib
+import re
+
 from farm import FarmTest
+from local_farm import wait_until
 from made_scenes import Gltf, MadeSceneTest, ball, camera, lambert, square, translate
 
 CAP = 96 << 20
+
+
+def peak_bytes(process):
+    status = pathlib.Path(f"/proc/{process['pid']}/status").read_text()
+    return int(re.search(r"VmHWM:\s*(\d+) kB", status)[1]) << 10
 
 
 class SmallCaps(FarmTest, MadeSceneTest):
@@ -50,3 +59,34 @@ class SmallCaps(FarmTest, MadeSceneTest):
         )
         stats = self.check("baked", "--shot", shot, "--resolution", "512x512", "--spp", 16)
         self.assertGreater(stats["hops"], stats["paths"] / 2)
+
+
+class BigIndex(FarmTest, MadeSceneTest):
+    """Each of a thousand small workers holds an index that is a fifth of its memory. Here the index
+    is that big because the scene's own shot has very many lights."""
+
+    processors = 4
+
+    def test_taking_over_a_lost_workers_regions_needs_no_second_copy_of_it(self):
+        lamps = "".join(f'LightSource "point" "point3 from" [{n}.5 9 0]\n' for n in range(100_000))
+        points = " ".join(f"{n} 0 0  {n} 0 1  {n + 1} 0 0" for n in range(6000))
+        indices = " ".join(map(str, range(18_000)))
+        mesh = f'Shape "trianglemesh" "point3 P" [{points}] "integer indices" [{indices}]'
+        source = self.write("lamps.pbrt", f"WorldBegin\n{lamps}{mesh}")
+        self.ferry("bake", source, "-o", "baked", "--region-size", "32KB")
+        index_bytes = max(path.stat().st_size for path in self.folder.glob("baked/blobs/*/*"))
+        self.assertGreater(index_bytes, 8 << 20)
+
+        self.start_farm(4, memory=CAP)
+        frame = ("baked", "--shot", self.write_shot(), "--resolution", "32x32", "--spp", 1)
+        self.ferry("submit", *frame, "-o", "out.exr")
+        lost, *heirs = self.farm.processes("worker")
+        before = [peak_bytes(worker) for worker in heirs]
+        self.farm.kill(lost)
+        wait_until(self.lacks_copies, "the loss")
+        wait_until(lambda: not self.lacks_copies(), "the repair")
+        growth = [peak_bytes(worker) - peak for worker, peak in zip(heirs, before)]
+        self.assertLess(max(growth), index_bytes / 2)
+
+    def lacks_copies(self):
+        return self.status()["scenes"][0]["regions_short_of_copies"] > 0

@@ -118,7 +118,7 @@ class DarkFrames(MadeSceneTest):
         self.assertIn("`bounces`", self.warning(lights=[sun], bounces=0))
         self.assertIn("sees nothing", self.warning(lights=[sun], camera=camera((0, 2, 2), (0, 2, 9))))
         # The floor has 0.5 / 256, which 92 times makes middle gray.
-        self.assertIn("`exposure` of 92 ", self.warning(lights=[sun | {"exposure": -8}]))
+        self.assertRegex(self.warning(lights=[sun | {"exposure": -8}]), r"`exposure` of 92\.")
 
 
 class OnAFarm(FarmTest, MadeSceneTest):

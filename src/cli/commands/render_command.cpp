@@ -14,9 +14,9 @@
 #include "cli/options/display_option.h"
 #include "cli/options/options.h"
 #include "cli/options/shot_options.h"
-#include "cli/output/dark_frame.h"
 #include "cli/output/progress_bar.h"
 #include "client/scene_outline.h"
+#include "render/darkness_check.h"
 #include "render/image_output.h"
 #include "render/reference.h"
 
@@ -109,7 +109,10 @@ void render_frame(const RenderOptions& options, const SceneFolder& folder, Refer
   fmt::print(stderr, "Wrote {}: {}x{} at {} spp in {}, {} paths/s.\n", output, window.width(),
              window.height(), frame.shot.samples, format_duration(seconds_since(start)),
              format_count(static_cast<double>(result.counts.paths) / result.tracing_seconds));
-  warn_if_dark(result.image, frame.shot);
+  DarknessCheck darkness(frame.shot);
+  darkness.add(result.image);
+  if (const std::string warning = darkness.warning(); !warning.empty())
+    fmt::print(stderr, "warning: {}\n", warning);
 }
 
 void render(const RenderOptions& options) {

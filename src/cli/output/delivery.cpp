@@ -5,7 +5,6 @@
 #include "base/system/file.h"
 #include "base/units.h"
 #include "cli/options/options.h"
-#include "cli/output/dark_frame.h"
 #include "cli/output/job_json.h"
 #include "cli/output/progress_bar.h"
 #include "cli/signals.h"
@@ -141,7 +140,8 @@ void Delivery::await(FarmClient& farm, const FarmOption& option, uint32_t number
   if (!output_.empty()) {
     const PixelRect window = assembler->shot().window();
     fmt::print(stderr, "Wrote {}: {}x{} at {}.\n", output_, window.width(), window.height(), speed);
-    warn_if_dark(assembler->image(), assembler->shot());
+    if (const std::string warning = assembler->darkness().warning(); !warning.empty())
+      fmt::print(stderr, "warning: {}\n", warning);
   } else {
     fmt::print(stderr, "Job {} is done: {}. {} fetches the image.\n", number, speed, to_fetch);
   }

@@ -97,7 +97,9 @@ void JobLoader::divide_memory() {
     const auto scene = scenes_.find(job.plan.scene());
     if (scene == scenes_.end()) continue;
     demand.bytes += job.loaded.frame ? job.frame_bytes : job.plan.frame_bytes();
-    if (demand.scenes.insert(scene->first).second) demand.bytes += scene->second.index.bytes();
+    if (!demand.scenes.insert(scene->first).second) continue;
+    const std::shared_ptr<LoadedScene> in_memory = loaded(scene->first);
+    demand.bytes += in_memory ? bytes_when_empty(*in_memory->index) : scene->second.index.bytes();
   }
   memory_.divide(std::move(demand));
 }

@@ -18,7 +18,7 @@ uint64_t page_bytes(const MemoryBudget& budget, uint64_t spare) {
 
 // What it takes with none of its own regions in memory.
 uint64_t fixed_bytes(const LoadedScene& scene) {
-  return scene.index->blob().size() + scene.replica_bytes;
+  return bytes_when_empty(*scene.index) + scene.replica_bytes;
 }
 
 }  // namespace

@@ -1,4 +1,5 @@
 #include "worker/storage/blob_sync.h"
+#include "base/system/resources.h"
 
 #include <algorithm>
 
@@ -13,9 +14,12 @@ constexpr Duration kPauseAfterFailure = 1s;
 
 }  // namespace
 
-BlobSync::BlobSync(WorkerContext& context, BlobFetcher& fetcher,
+BlobSync::BlobSync(WorkerContext& context, BlobFetcher& fetcher, IndexMemory index_memory,
                    std::function<void(const std::string&)> on_change)
-    : context_(context), fetcher_(fetcher), on_change_(std::move(on_change)) {
+    : context_(context),
+      fetcher_(fetcher),
+      index_memory_(std::move(index_memory)),
+      on_change_(std::move(on_change)) {
   lifetime_.every(context.runtime, 100ms, [this] { review(); });
 }
 
@@ -87,14 +91,23 @@ void BlobSync::list_next_scene() {
   });
   if (listing_ || next == scenes_.end()) return;
   listing_ = true;
+  const Blob& blob = next->second.common[0];
+  std::shared_ptr<const SceneIndex> loaded = index_memory_.find(next->first);
+  // An index takes half as much again as its blob. If there is no such room, it must still be read.
+  const uint64_t needed = blob.bytes + blob.bytes / 2;
+  const uint64_t borrowed = !loaded && index_memory_.borrow(needed) ? needed : 0;
   context_.runtime.offload(
       Runtime::Pool::kDisk,
-      [&blobs = context_.blobs, id = next->second.common[0].id, planned = next->second.planned] {
+      [&blobs = context_.blobs, id = blob.id, loaded = std::move(loaded),
+       planned = next->second.planned] {
+        if (loaded) return list_blobs(*loaded, planned);
+        give_back_free_memory();  // Of the regions that made way.
         return list_blobs(SceneIndex(blobs.read(id), blobs.name_of(id)), planned);
       },
-      [this, id = next->first,
+      [this, borrowed, id = next->first,
        planned = next->second.planned](Result<std::vector<RegionBlobs>> result) {
         listing_ = false;
+        if (borrowed > 0) index_memory_.give_back(borrowed);
         if (!result.value)
           return context_.runtime.warn("cannot read scene {}: {}", LogField("scene", id),
                                        result.error);

@@ -13,7 +13,15 @@ namespace ferry {
 // copy, a repair and the return of an old or empty disk are all the same thing.
 class BlobSync {
  public:
-  BlobSync(WorkerContext& context, BlobFetcher& fetcher,
+  // Listing a scene's blobs takes its index, which may be a fifth of a small worker's memory. So it
+  // uses the copy that is loaded for tracing, or else borrows room for one from the scenes.
+  struct IndexMemory {
+    std::function<std::shared_ptr<const SceneIndex>(const std::string& scene)> find;
+    std::function<bool(uint64_t bytes)> borrow;
+    std::function<void(uint64_t bytes)> give_back;
+  };
+
+  BlobSync(WorkerContext& context, BlobFetcher& fetcher, IndexMemory index_memory,
            std::function<void(const std::string& scene)> on_change);
 
   void apply(const pb::ScenePlan& plan);
@@ -57,6 +65,7 @@ class BlobSync {
 
   WorkerContext& context_;
   BlobFetcher& fetcher_;
+  const IndexMemory index_memory_;
   std::function<void(const std::string&)> on_change_;
   std::map<std::string, Scene> scenes_;
 

@@ -8,10 +8,11 @@ namespace ferry {
 // The parts of a worker that move, list and delete blobs, and the calls that they answer.
 class WorkerStorage {
  public:
-  WorkerStorage(WorkerContext& context, std::function<void(const std::string& scene)> on_change)
+  WorkerStorage(WorkerContext& context, BlobSync::IndexMemory index_memory,
+                std::function<void(const std::string& scene)> on_change)
       : service_(context),
         fetcher_(context, service_),
-        sync_(context, fetcher_, std::move(on_change)),
+        sync_(context, fetcher_, std::move(index_memory), std::move(on_change)),
         lister_(context),
         gc_agent_(context, sync_) {}
 

@@ -36,7 +36,7 @@ class SceneMemoryTest : public ::testing::Test {
 
   void give_room_for(double scenes) {
     const SceneIndex& index = *Scenes::baked(0).index();
-    uint64_t bytes = index.blob().size();
+    uint64_t bytes = bytes_when_empty(index);
     for (const auto& region : index.regions()) bytes += region.bytes;
     for (const auto& record : index.assets())
       bytes += record.asset.kind == AssetKind::kTexture ? 0 : record.asset.bytes;
@@ -49,7 +49,7 @@ class SceneMemoryTest : public ::testing::Test {
     SceneMemory::Demand demand;
     for (const size_t scene : scenes) {
       demand.scenes.insert(id(scene));
-      demand.bytes += Scenes::baked(scene).index()->blob().size();
+      demand.bytes += bytes_when_empty(*Scenes::baked(scene).index());
       if (!memory_->find(id(scene))) memory_->add(memory_->load(Scenes::baked(scene).index()));
     }
     memory_->divide(demand);
