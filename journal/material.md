@@ -24,6 +24,20 @@ The walk, like pbrt's, drops light that meets a second facet, and does so on eve
 coat. Ferry keeps it, because a white base under a clear coat should be white. So rough coats are
 brighter than pbrt's, by choice.
 
+Over a smooth metal, the first version trapped no light at all, however rough the coat. An outside check found it up to 18% too bright
+(0.30 against 0.25, for a reflectance of 0.5 at pbrt's roughness 0.15). A walk that loses nothing at the facets shows how much is trapped,
+as a share of what a diffuse base would have trapped. For an index of 1.5 and a reflectance of 0.5:
+
+| Coat roughness | Cosine 0.95 | 0.6 | 0.3 |
+|---|---|---|---|
+| 0.2 | 0.05 | 0.16 | 1.05 |
+| 0.35 | 0.08 | 0.45 | 1.35 |
+| 0.62 | 0.17 | 0.69 | 1.23 |
+| 1 | 0.17 | 0.36 | 0.72 |
+
+`spread_by_coat` is a rough fit to this. It stays too bright for a low viewer under a nearly smooth coat, and for a high viewer under a
+coat of index 2, where the share is about 0.5.
+
 pbrt's coat also absorbs, with a default depth of 0.01. Trapped light crosses it many times and at a
 slant, so the effect is not linear in the base colour and cannot be folded into a texture's scale.
 It became a parameter, `coat_absorption`.

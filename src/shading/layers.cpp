@@ -73,6 +73,14 @@ void add_transmission(DiffuseLobe& lobe, const WideRgb& transmitted) {
   lobe.transmitted = transmitted / total;
 }
 
+// How much of a smooth metal's reflection a rough coat traps, as a share of what it would trap of
+// diffuse light. The coat bends the light on its way in, and more of it then lies beyond the
+// critical angle, above all for a low viewer. This is a fit to a walk: see journal/material.md.
+Floats spread_by_coat(Floats roughness, Floats cosine) {
+  const Floats bending = min(min(1.9f * roughness, 1.75f - 1.2f * roughness), 1);
+  return bending * (0.1f + 1.05f * (1 - square(cosine)));
+}
+
 // What reaches the layers under the coat and gets out again, for each kind of base.
 struct UnderCoat {
   WideRgb metal = WideRgb::gray(1);
@@ -97,8 +105,8 @@ UnderCoat add_coat(Layers& layers, const Surfaces& surfaces, const WideVec3& wo,
   layers.diffuse.bare = diffuse * bare;
   layers.diffuse.coated = diffuse * interior.darkening(diffuse, 1) * coated;
   layers.diffuse.transmitted *= bare + coated;
-  return {WideRgb::gray(bare) + interior.darkening(color, unit(surfaces, &P::roughness)) * coated,
-          bare + coated};
+  const Floats spread = max(unit(surfaces, &P::roughness), spread_by_coat(roughness, wo.z));
+  return {WideRgb::gray(bare) + interior.darkening(color, min(spread, 1)) * coated, bare + coated};
 }
 
 // Returns the share of light that passes on to the diffuse base.

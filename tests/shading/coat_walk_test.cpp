@@ -1,4 +1,5 @@
-// The coat's closed form against photons that really walk through a slab over a Lambertian base.
+// The coat's closed form against photons that really walk through a slab over a Lambertian base,
+// or over a smooth metal.
 
 #include <array>
 #include <numbers>
@@ -38,7 +39,26 @@ class Slab {
     return bands;
   }
 
+  // The share of all the light that comes back from a metal. A photon that meets a second facet is
+  // sent at the boundary afresh, and so is not lost.
+  double reflect_from_metal(Vec3d toward_light) {
+    int returned = 0;
+    for (int i = 0; i < kPhotons; ++i) {
+      Vec3d ray = cross_boundary(-toward_light, eta_);
+      while (ray.z < 0 && uniform_() < albedo_ + (1 - albedo_) * std::pow(1 + ray.z, 5))
+        ray = -cross_boundary({-ray.x, -ray.y, ray.z}, 1 / eta_);
+      returned += ray.z > 0 ? 1 : 0;
+    }
+    return static_cast<double>(returned) / kPhotons;
+  }
+
  private:
+  Vec3d cross_boundary(Vec3d ray, double eta) {
+    while (true) {
+      if (const Vec3d out = meet_boundary(ray, eta); out.z != 0) return out;
+    }
+  }
+
   bool survives(Vec3d ray) { return uniform_() < std::exp(-depth_ / std::abs(ray.z)); }
 
   Vec3d around_normal(double theta) {
@@ -128,6 +148,26 @@ TEST(CoatWalk, AnAbsorbingCoatIsClose) {
 TEST(CoatWalk, AGlossyCoatIsClose) {
   expect_like_walk(0.03f, 1.5f, 0.01f, 0.015);
   expect_like_walk(0.1f, 1.5f, 0.01f, 0.09);
+}
+
+TEST(CoatWalk, ARoughCoatDarkensASmoothMetal) {
+  for (const float roughness : {0.35f, 0.62f, 1.0f}) {
+    for (const float color : {0.5f, 0.8f}) {
+      for (const float cosine : {0.95f, 0.6f}) {
+        const SurfaceParameters surface = {.base_color = Rgb::gray(color),
+                                           .metalness = 1,
+                                           .roughness = 0,
+                                           .coat_weight = 1,
+                                           .coat_roughness = roughness};
+        const Vec3f wo = direction_at(cosine);
+        const double walked =
+            Slab(color, square(roughness), 1.5, 0).reflect_from_metal(to_double(wo));
+        const Bands closed = reflect_by_bsdf(LoneBsdf(surface, wo, true));
+        EXPECT_NEAR((closed[0] + closed[1] + closed[2]) / walked, 1, 0.07)
+            << "roughness " << roughness << ", color " << color << ", cosine " << cosine;
+      }
+    }
+  }
 }
 
 }  // namespace
