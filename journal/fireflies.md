@@ -35,6 +35,9 @@ We expected regularization to keep the light that a clamp loses. It does not her
 dielectric reflects much less at such an angle than a smooth one. What it buys is the lack of speckle at a clamp high enough to leave
 ordinary indirect light alone. The street loses 0.8%. Its wet cobbles still sparkle, since that is direct light, which neither setting touches.
 
+A frame that asks for none of this runs 0.3% more instructions than before (the waterfront, counted by Cachegrind), and has the same bits.
+At 1600 x 900 x 256 the waterfront has no speckle, though a faint grain remains on the tall ship's hull.
+
 ## Lights that cast no shadows
 
 Such a light is found by light sampling alone, with no shadow ray, and rays from rough surfaces pass through it. Otherwise multiple
