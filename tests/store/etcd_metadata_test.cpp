@@ -32,7 +32,7 @@ class EtcdMetadataTest : public ::testing::Test {
     std::vector<std::string> urls;
     for (const FarmProcess& process : farm.processes) {
       if (process.role != "etcd") continue;
-      members.push_back(start_detached(process));
+      members.push_back(start_detached(process, 0));
       urls.push_back(std::ranges::find(process.command, "--listen-client-urls")[1]);
     }
     metadata.emplace(runtime, urls);
