@@ -43,6 +43,7 @@ class Explain(FarmTest):
         self.assertEqual(shares, sorted(shares, reverse=True))
         self.assertTrue(0 < sum(shares) <= 1)
         self.assertEqual(len(told["hot_regions"][0]["holders"]), 2)
+        self.assertEqual(told["incidents"], [])
         self.assert_fails(["explain", stats["job"] + 1], "no job")
 
     def test_a_running_job_across_an_election(self):
@@ -56,3 +57,26 @@ class Explain(FarmTest):
         traced = first["time"]["working"]["tracing"]
         wait_until(lambda: self.explain(job)["time"]["working"]["tracing"] > traced, "more reports")
         self.assertEqual(self.explain(job)["timeline"]["started"], first["timeline"]["started"])
+
+    def test_a_lost_worker_and_an_election_are_named_and_outlast_the_leader(self):
+        job = self.detach("baked", "--resolution", "320x180", "--spp", 60000)
+        self.await_status(job, lambda status: status["least_samples"] > 0, "a preview")
+        victim = self.farm.processes("worker")[1]
+        self.farm.kill(victim)
+        wait_until(lambda: self.explain(job)["incidents"], "the loss")
+        for _ in range(2):  # The first rise may have been on its way to etcd before the loss.
+            before = self.status(job)["progress"]
+            self.await_status(job, lambda status, p=before: status["progress"] > p, "more counts")
+
+        self.farm.kill(self.farm.leader()[0])
+        successor = self.farm.leader()[0]
+        self.ferry("cancel", job)
+        self.farm.up()
+        loss, election = self.explain(job)["incidents"]
+        self.assertEqual((loss["kind"], loss["names"]), ("workers_lost", [victim["name"]]))
+        self.assertEqual((election["kind"], election["names"]), ("election", [successor["name"]]))
+        self.assertLess(0, loss["after"])
+        self.assertLess(loss["after"], election["after"])
+        said = self.ferry("explain", job).stdout
+        self.assertIn(f"the farm lost worker {victim['name']}", said)
+        self.assertIn(f"an election made {successor['name']} the leader", said)

@@ -18,6 +18,10 @@ constexpr int kListedWorkers = 12;
 constexpr int kListedIdlest = 3;
 // A cost is worth a remark when it is this share of the whole.
 constexpr double kNotable = 0.1;
+// Retries are a fault rather than a cost of the scene, so a fifth as many are worth a remark.
+constexpr double kRetryWeight = 5;
+// A worker is named as held up if its share of such time is this much above the farm's.
+constexpr double kStandingOut = 0.25;
 
 double share(double part, double whole) { return whole > 0 ? part / whole : 0; }
 std::string percent(double fraction) { return fmt::format("{:.0f}%", 100 * fraction); }
@@ -45,7 +49,37 @@ class Findings {
   std::vector<std::pair<double, std::string>> notes_;
 };
 
-void study_timeline(const pb::Explanation::Timeline& line, Findings& found) {
+std::string names_in(const pb::Incident& incident) {
+  const auto unnamed = static_cast<int>(incident.workers()) - incident.names_size();
+  return fmt::format("{}{}", fmt::join(incident.names(), ", "),
+                     unnamed > 0 ? fmt::format(" and {} more", unnamed) : "");
+}
+
+std::string describe(const pb::Incident& incident) {
+  const std::string when = fmt::format("After {}, with {} done", format_duration(incident.after()),
+                                       percent(incident.progress()));
+  if (incident.kind() == pb::Incident::ELECTION) {
+    return fmt::format(
+        "{}, an election made {} the leader. Workers go on tracing without one, but no count was "
+        "recorded for {}, and no job could start or end.",
+        when, names_in(incident), format_duration(incident.silent_for()));
+  }
+  return fmt::format(
+      "{}, the farm lost {} {}{}. The others took over the work, and traced again what was lost.",
+      when, incident.workers() == 1 ? "worker" : "workers", names_in(incident),
+      incident.reason().empty() ? "" : " (" + incident.reason() + ")");
+}
+
+// An incident leaves workers idle and makes a tail, so after one the usual advice would mislead.
+std::string advice(const pb::Explanation& explanation, std::string usual) {
+  if (explanation.incidents().empty()) return usual;
+  const bool has_losses = std::ranges::count(explanation.incidents(), pb::Incident::WORKERS_LOST,
+                                             &pb::Incident::kind) > 0;
+  return fmt::format("The {} is the likely cause.", has_losses ? "loss of workers" : "election");
+}
+
+void study_timeline(const pb::Explanation& explanation, Findings& found) {
+  const pb::Explanation::Timeline& line = explanation.timeline();
   const double queued = share(line.started(), line.ended());
   found.note(queued, "It was queued for {} of its time. A higher --priority starts sooner.",
              percent(queued));
@@ -57,10 +91,9 @@ void study_timeline(const pb::Explanation::Timeline& line, Findings& found) {
       percent(start_up));
   if (line.nearly_done() == 0) return;
   const double tail = share(line.ended() - line.nearly_done(), line.ended());
-  found.note(tail - 0.05,
-             "The last 5% of the samples took {} of the time. A second job on the same scene would "
-             "fill the workers that finish early.",
-             percent(tail));
+  found.note(tail - 0.05, "The last 5% of the samples took {} of the time. {}", percent(tail),
+             advice(explanation,
+                    "A second job on the same scene would fill the workers that finish early."));
 }
 
 void study_time(const pb::Explanation& explanation, Findings& found) {
@@ -88,37 +121,63 @@ void study_time(const pb::Explanation& explanation, Findings& found) {
   const double film = share(working.film(), whole);
   found.note(film, "Keeping the image took {}. Fewer AOVs and light groups would cut that.",
              percent(film));
-  found.note(
-      explanation.retried_share(),
-      "{} of the paths were traced twice, because workers failed or ran out of room. Look at "
-      "`ferry status` and the workers' logs.",
-      percent(explanation.retried_share()));
 }
 
-void study_workers(const pb::Explanation& explanation, Findings& found) {
-  if (explanation.workers().empty()) return;
+void study_retries(const pb::Explanation& explanation, Findings& found) {
+  const double shed = explanation.retries().shed();
+  found.note(
+      shed * kRetryWeight,
+      "Shedding threw away {} of the paths that were started, because workers had no room "
+      "for their rays. More memory for each worker, or more replicas, would shorten the queues.",
+      percent(shed));
+  const double others = explanation.retried_share() - shed;
+  found.note(others * kRetryWeight,
+             "{} of the paths were traced twice, because their rays were lost. {}", percent(others),
+             advice(explanation, "Look at `ferry status` and the workers' logs."));
+}
+
+void study_idleness(const pb::Explanation& explanation, Findings& found) {
   const pb::TimeSpent& time = explanation.time();
   const Worker& busiest = explanation.workers(0);
   const double over_mean =
       share(cpu_of(busiest) * explanation.workers_size(), total_seconds(time.working()));
   const double idle = share(time.waiting().for_rays(), total_seconds(time));
-  if (over_mean > 1 + 2 * kNotable) {
+  // The others wait for the busiest for this share of the time at most.
+  const double uneven = 1 - share(1, over_mean);
+  if (over_mean > 1 + 2 * kNotable && uneven >= idle / 2) {
     found.note(
-        idle,
-        "Workers were idle for {}, while {} did {:.1f} times the mean's work. Replicas, or a "
-        "bake with a smaller --region-size, would spread the hottest regions.",
-        percent(idle), busiest.name(), over_mean);
+        idle, "Workers were idle for {}, while {} did {:.1f} times the mean's work. {}",
+        percent(idle), busiest.name(), over_mean,
+        advice(
+            explanation,
+            "Replicas, or a bake with a smaller --region-size, would spread the hottest regions."));
   } else {
-    found.note(idle, "Workers were idle for {}, all alike: the frame is small for so many.",
-               percent(idle));
+    found.note(idle, "Workers were idle for {}, all much alike. {}", percent(idle),
+               advice(explanation, "The frame is small for so many."));
   }
-  const Worker& slowest = *std::ranges::max_element(explanation.workers(), {}, held_up_share);
-  found.note(
-      held_up_share(slowest) / 2,
-      "{} had work but could not run for {} of its time (all the workers: {}). Its cores are "
-      "shared with something else, or its disk is slow.",
-      slowest.name(), percent(held_up_share(slowest)),
-      percent(share(time.held_up(), total_seconds(time))));
+}
+
+// One worker is blamed only if it stands out. A worker that was lost early has had too little time
+// to be judged by.
+void study_hold_ups(const pb::Explanation& explanation, Findings& found) {
+  const double mean_seconds = total_seconds(explanation.time()) / explanation.workers_size();
+  const auto held_up = [&](const Worker& worker) {
+    return share(worker.time().held_up(), std::max(total_seconds(worker.time()), mean_seconds));
+  };
+  const Worker& slowest = *std::ranges::max_element(explanation.workers(), {}, held_up);
+  const double all = share(explanation.time().held_up(), total_seconds(explanation.time()));
+  if (held_up(slowest) >= kStandingOut + all) {
+    found.note(
+        held_up(slowest) / 2,
+        "{} had work but could not run for {} of its time (all the workers: {}). Its cores are "
+        "shared with something else, or its disk is slow.",
+        slowest.name(), percent(held_up_share(slowest)), percent(all));
+  } else {
+    found.note(all / 2,
+               "Workers had work but could not run for {} of their time. Their cores are shared "
+               "with something else, or their disks are slow.",
+               percent(all));
+  }
 }
 
 std::string report_timeline(const pb::Explanation::Timeline& line) {
@@ -208,19 +267,30 @@ std::string report_regions(const pb::Explanation& explanation) {
 
 std::vector<std::string> findings(const pb::Explanation& explanation) {
   Findings found;
-  study_timeline(explanation.timeline(), found);
+  study_timeline(explanation, found);
   study_time(explanation, found);
-  study_workers(explanation, found);
-  return found.costliest_first();
+  study_retries(explanation, found);
+  if (!explanation.workers().empty()) {
+    study_idleness(explanation, found);
+    study_hold_ups(explanation, found);
+  }
+  std::vector<std::string> sentences;
+  for (const pb::Incident& incident : explanation.incidents())
+    sentences.push_back(describe(incident));
+  for (std::string& cost : found.costliest_first()) sentences.push_back(std::move(cost));
+  return sentences;
 }
 
 std::string report_explanation(const pb::JobInfo& job, const pb::Explanation& explanation) {
   std::string text = fmt::format("Job {} is {}{}{}. ", job.job(), state_name(job.state()),
                                  job.reason().empty() ? "" : ": ", job.reason());
+  std::string listed;
+  for (const std::string& finding : findings(explanation)) listed += "- " + finding + "\n";
   if (explanation.workers().empty()) {
-    return text + (job.state() == pb::JobInfo::DONE
-                       ? "Its workers no longer have its figures, as after a restart.\n"
-                       : "No worker has told of any work on it.\n");
+    if (job.state() != pb::JobInfo::DONE)
+      return text + "No worker has told of any work on it.\n" + listed;
+    return text + "Its workers' figures are gone, as after a restart or many later jobs.\n" +
+           listed;
   }
 
   const pb::TimeSpent::Working& working = explanation.time().working();
@@ -228,8 +298,7 @@ std::string report_explanation(const pb::JobInfo& job, const pb::Explanation& ex
   text +=
       fmt::format("Its {} workers spent {} of their time rendering.\n", explanation.workers_size(),
                   percent(share(rendering, total_seconds(explanation.time()))));
-  for (const std::string& finding : findings(explanation)) text += "- " + finding + "\n";
-  return fmt::format("{}\n{}\n{}\n{}\n{}", text, report_timeline(explanation.timeline()),
+  return fmt::format("{}{}\n{}\n{}\n{}\n{}", text, listed, report_timeline(explanation.timeline()),
                      report_time(explanation), report_workers(explanation),
                      report_regions(explanation));
 }

@@ -1,6 +1,5 @@
 #include "cli/output/job_json.h"
 
-#include "protocol/api/farm_report.h"
 #include "protocol/api/http_api.h"
 
 namespace ferry {
@@ -19,10 +18,10 @@ void make_plain(Json& object, const Descriptor& type) {
         make_plain(value, *field.message_type());
       } else if (field.cpp_type() == FieldDescriptor::CPPTYPE_UINT64) {
         value = std::stoull(value.get<std::string>());
-      } else if (pb::JobInfo::State state{};
-                 field.enum_type() == pb::JobInfo::State_descriptor() && value.is_string() &&
-                 pb::JobInfo::State_Parse(value.get<std::string>(), &state)) {
-        value = state_name(state);
+      } else if (field.enum_type() != nullptr && value.is_string()) {
+        std::string name = value.get<std::string>();
+        for (char& letter : name) letter = static_cast<char>(std::tolower(letter));
+        value = name;
       }
     };
     if (field.is_repeated()) {

@@ -122,10 +122,15 @@ void Job::hear(WorkerNumber worker, const pb::JobReport& report) {
 
 void Job::forget_worker(WorkerNumber worker) { hear(worker, {}); }
 
+void Job::note_election() {
+  if (!has_ended() && !record_.paused()) incidents_.note_election(intended_);
+}
+
 bool Job::review(const Job* refined) {
   // Until the workers have said what they have, the tiles of a finished image would seem lost.
   if (has_ended() && !tracing_ && !membership_.all_have_reported_on(record_.number())) return false;
   const Instant now = context_.runtime.now();
+  incidents_.review(tracing_ && !is_ending(), intended_);
   const bool has_news = review_keepers();
   const bool publishes = has_news || (unpublished_ && now - last_published_ >= kPublishPeriod);
   if (publishes) {
@@ -209,6 +214,7 @@ void Job::record_counts() {
 
   if (previewed) intended_.set_previewed_at(context_.runtime.unix_seconds());
   if (done && !is_ending()) intend_ending(pb::JobRecord::DONE);
+  intended_.set_counted_at(context_.runtime.unix_seconds());
   intended_.set_least_samples(least);
   intended_.set_progress(film_->share_done(counts));
   unrecorded_ = false;
@@ -327,6 +333,8 @@ void Job::set_tracing(bool tracing, std::string waiting_for) {
   waiting_for_ = std::move(waiting_for);
   if (tracing && intended_.started_at() == 0)
     intended_.set_started_at(context_.runtime.unix_seconds());
+  // A loss that stops the job is noted before it stops.
+  incidents_.review(tracing_ && !is_ending(), intended_);
   if (std::exchange(tracing_, tracing) != tracing) revision_ = context_.stamp_urgent();
 }
 

@@ -3,6 +3,7 @@
 #include "coordinator/blobs/blob_directory.h"
 #include "coordinator/film/film_ledger.h"
 #include "coordinator/film/tile_reports.h"
+#include "coordinator/jobs/incident_log.h"
 #include "coordinator/jobs/job_accounts.h"
 
 namespace ferry {
@@ -32,6 +33,8 @@ class Job {
 
   void hear(WorkerNumber worker, const pb::JobReport& report);
   void forget_worker(WorkerNumber worker);
+  // This leader has taken the job over from another.
+  void note_election();
 
   bool is_open() const { return film_ != nullptr; }
   // Does nothing if it is open already.
@@ -136,6 +139,7 @@ class Job {
   std::string waiting_for_ = kNotYetPlaced;
   std::optional<Estimate> estimate_;
   JobAccounts accounts_{membership_};
+  IncidentLog incidents_{context_, membership_};
 
   // Workers that cannot find one of the job's own blobs, and since when.
   std::map<WorkerNumber, std::pair<BlobId, Instant>> stuck_;

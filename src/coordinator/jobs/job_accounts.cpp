@@ -22,6 +22,13 @@ void add_timeline(const pb::JobRecord& record, std::vector<double> staging_secon
   timeline.set_ready(timeline.started() + staging_seconds[staging_seconds.size() / 2]);
 }
 
+void add_retries(const pb::JobCounters& counters, uint64_t paths, pb::Explanation& explanation) {
+  const uint64_t started = paths + counters.retried_paths();
+  explanation.set_retried_share(fraction(counters.retried_paths(), started));
+  pb::Explanation::Retries& retries = *explanation.mutable_retries();
+  retries.set_shed(fraction(counters.shed_paths(), started));
+}
+
 }  // namespace
 
 void JobAccounts::hear(WorkerNumber worker, const pb::JobReport& report) {
@@ -73,17 +80,18 @@ void JobAccounts::add_counters(pb::JobInfo& info) const {
 pb::Explanation JobAccounts::explain(const pb::JobRecord& record, uint64_t paths,
                                      const HeldScene& scene) const {
   pb::Explanation explanation;
-  uint64_t retried = 0;
   std::vector<double> staging_seconds;
   for (const auto& [life, account] : accounts_) {
     const pb::TimeSpent& time = account.profile.time();
     add_seconds(time, 1, *explanation.mutable_time());
-    retried += account.counters.retried_paths();
     staging_seconds.push_back(time.waiting().for_scene() /
                               max(membership_[life.first].record.threads(), 1U));
   }
   add_timeline(record, std::move(staging_seconds), *explanation.mutable_timeline());
-  explanation.set_retried_share(fraction(retried, paths + retried));
+  *explanation.mutable_incidents() = record.incidents();
+  pb::JobInfo totals;
+  add_counters(totals);
+  add_retries(totals.counters(), paths, explanation);
   add_workers(explanation);
   add_hot_regions(scene, explanation);
   return explanation;

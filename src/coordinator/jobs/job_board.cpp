@@ -18,6 +18,7 @@ JobBoard::JobBoard(LeaderContext& context, const Membership& membership,
     const auto counts = parse_records<pb::CountsRecord>(entries, Job::counts_key(record.number()));
     numbers_by_key_[record.request_key()] = record.number();
     put_on_board(record, counts.empty() ? pb::CountsRecord() : counts[0]);
+    jobs_.at(record.number()).note_election();
   }
 }
 

@@ -45,6 +45,49 @@ TEST(Findings, TheCostliestComesFirst) {
   EXPECT_TRUE(mentions(found[1], "textures took 20%")) << found[1];
 }
 
+// As measured on 400 workers: two died at the start, and the others waited for their rays.
+TEST(Findings, ALossIsNamedAndNothingElseIsBlamedForIt) {
+  pb::Explanation explanation = frame_on(400, [](int, pb::TimeSpent& time) {
+    time.mutable_waiting()->set_for_rays(6);
+    time.set_held_up(0.6);
+  });
+  pb::TimeSpent& lost = *explanation.mutable_workers(399)->mutable_time();
+  lost.Clear();
+  lost.mutable_working()->set_tracing(0.1);
+  lost.set_held_up(0.2);
+  explanation.mutable_timeline()->set_nearly_done(4);
+  explanation.set_retried_share(0.19);
+  pb::Incident& loss = *explanation.add_incidents();
+  loss.set_after(1.5);
+  loss.set_workers(8);
+  loss.add_names("w398");
+  loss.add_names("w399");
+
+  const auto found = findings(explanation);
+  ASSERT_EQ(found.size(), 4);
+  EXPECT_TRUE(
+      mentions(found[0], "After 1.5 s, with 0% done, the farm lost workers w398, w399 and 6 more"))
+      << found[0];
+  for (size_t i = 1; i < found.size(); ++i)
+    EXPECT_TRUE(mentions(found[i], "The loss of workers is the likely cause")) << found[i];
+}
+
+// As measured on 400 workers, in a frame that lost its leader.
+TEST(Findings, AnElectionAndSheddingAreNamedAndSharedCoresAreNot) {
+  pb::Explanation explanation = frame_on(
+      400, [](int worker, pb::TimeSpent& time) { time.set_held_up(worker == 7 ? 3.1 : 1.1); });
+  explanation.set_retried_share(0.55);
+  explanation.mutable_retries()->set_shed(0.54);
+  pb::Incident& election = *explanation.add_incidents();
+  election.set_kind(pb::Incident::ELECTION);
+  election.add_names("c2");
+
+  const auto found = findings(explanation);
+  ASSERT_EQ(found.size(), 2);
+  EXPECT_TRUE(mentions(found[0], "an election made c2 the leader")) << found[0];
+  EXPECT_TRUE(mentions(found[1], "Shedding threw away 54%")) << found[1];
+}
+
 TEST(ExplanationReport, AThousandWorkersFitOnAPageThatNamesTheSlowest) {
   const std::string text =
       report_explanation({}, frame_on(1000, [](int worker, pb::TimeSpent& time) {
