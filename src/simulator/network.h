@@ -32,6 +32,9 @@ struct Network {
   Meddler meddler;  // If there is one, it may change each message as it arrives.
   std::map<uint64_t, Cut> cuts;
   Hosts powered_off;
+  Hosts resetting;  // Their connections break when they are used, and lose all that they held.
+  // If there is one, it gives the size for which a message is charged.
+  std::function<size_t(ByteView message)> modelled_size;
   std::map<Address, SimulatedTransport*> listeners;
 };
 
@@ -48,6 +51,7 @@ class SimulatedTransport final : public Transport {
   void listen(Handlers handlers) override;
   void send(const Address& to, Bytes message) override;
   void disconnect(const Address& to) override;
+  void probe(const Address& to, std::function<void(bool)> done) override;
   size_t backlog() const override { return backlog_; }
   size_t backlog(const Address& to) const override;
 

@@ -67,6 +67,7 @@ class Explain(FarmTest):
         for _ in range(2):  # The first rise may have been on its way to etcd before the loss.
             before = self.status(job)["progress"]
             self.await_status(job, lambda status, p=before: status["progress"] > p, "more counts")
+        wait_until(lambda: self.explain(job)["retries"]["lost_worker"] > 0, "retries for the loss")
 
         self.farm.kill(self.farm.leader()[0])
         successor = self.farm.leader()[0]

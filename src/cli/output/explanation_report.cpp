@@ -124,16 +124,26 @@ void study_time(const pb::Explanation& explanation, Findings& found) {
 }
 
 void study_retries(const pb::Explanation& explanation, Findings& found) {
-  const double shed = explanation.retries().shed();
+  const pb::Explanation::Retries& retries = explanation.retries();
+  for (const auto& [part, cause] : {
+           std::pair{retries.shed(),
+                     "of shedding: workers had no room for their rays. More memory for each worker "
+                     "would make room"},
+           {retries.lost_worker(), "their rays were on a worker that was lost"},
+           {retries.dropped(), "links between workers broke. The workers' logs say which"},
+           {retries.untraceable(),
+            "a worker could not get a region or a texture. Look at `ferry doctor farm`"},
+           {retries.timed_out(),
+            "their rays did not come back in time. A worker may have been frozen or swamped"},
+       }) {
+    found.note(part * kRetryWeight, "{} of the paths were traced twice because {}.", percent(part),
+               cause);
+  }
   found.note(
-      shed * kRetryWeight,
-      "Shedding threw away {} of the paths that were started, because workers had no room "
-      "for their rays. More memory for each worker, or more replicas, would shorten the queues.",
-      percent(shed));
-  const double others = explanation.retried_share() - shed;
-  found.note(others * kRetryWeight,
-             "{} of the paths were traced twice, because their rays were lost. {}", percent(others),
-             advice(explanation, "Look at `ferry status` and the workers' logs."));
+      explanation.returned_share(),
+      "{} of the forwarded rays were sent back by workers whose queues were full. Replicas, or "
+      "a bake with a smaller --region-size, would spread the hottest regions.",
+      percent(explanation.returned_share()));
 }
 
 void study_idleness(const pb::Explanation& explanation, Findings& found) {
@@ -287,10 +297,10 @@ std::string report_explanation(const pb::JobInfo& job, const pb::Explanation& ex
   std::string listed;
   for (const std::string& finding : findings(explanation)) listed += "- " + finding + "\n";
   if (explanation.workers().empty()) {
-    if (job.state() != pb::JobInfo::DONE)
-      return text + "No worker has told of any work on it.\n" + listed;
-    return text + "Its workers' figures are gone, as after a restart or many later jobs.\n" +
-           listed;
+    return text +
+           (job.progress() > 0 && job.ended_at() > 0
+                ? "Its workers no longer have its figures, as after a restart or many newer jobs.\n"
+                : "No worker has told of any work on it.\n") + listed;
   }
 
   const pb::TimeSpent::Working& working = explanation.time().working();

@@ -7,8 +7,9 @@
 
 namespace ferry {
 
-// What cost the job time, and what can be done about it: the costliest first, a sentence or two
-// each.
+// What cost the job time, and what can be done about it, in a sentence or two each. Lost workers
+// and elections come first, in order, because they cause costs of many kinds. The rest follow, the
+// costliest first.
 std::vector<std::string> findings(const pb::Explanation& explanation);
 
 // A page of text, however many workers there are.

@@ -27,6 +27,11 @@ void add_retries(const pb::JobCounters& counters, uint64_t paths, pb::Explanatio
   explanation.set_retried_share(fraction(counters.retried_paths(), started));
   pb::Explanation::Retries& retries = *explanation.mutable_retries();
   retries.set_shed(fraction(counters.shed_paths(), started));
+  retries.set_lost_worker(fraction(counters.lost_worker_paths(), started));
+  retries.set_dropped(fraction(counters.dropped_paths(), started));
+  retries.set_untraceable(fraction(counters.untraceable_paths(), started));
+  retries.set_timed_out(fraction(counters.timed_out_paths(), started));
+  explanation.set_returned_share(fraction(counters.returned_rays(), counters.hops()));
 }
 
 }  // namespace

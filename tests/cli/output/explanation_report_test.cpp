@@ -56,7 +56,6 @@ TEST(Findings, ALossIsNamedAndNothingElseIsBlamedForIt) {
   lost.mutable_working()->set_tracing(0.1);
   lost.set_held_up(0.2);
   explanation.mutable_timeline()->set_nearly_done(4);
-  explanation.set_retried_share(0.19);
   pb::Incident& loss = *explanation.add_incidents();
   loss.set_after(1.5);
   loss.set_workers(8);
@@ -64,7 +63,7 @@ TEST(Findings, ALossIsNamedAndNothingElseIsBlamedForIt) {
   loss.add_names("w399");
 
   const auto found = findings(explanation);
-  ASSERT_EQ(found.size(), 4);
+  ASSERT_EQ(found.size(), 3);
   EXPECT_TRUE(
       mentions(found[0], "After 1.5 s, with 0% done, the farm lost workers w398, w399 and 6 more"))
       << found[0];
@@ -85,7 +84,8 @@ TEST(Findings, AnElectionAndSheddingAreNamedAndSharedCoresAreNot) {
   const auto found = findings(explanation);
   ASSERT_EQ(found.size(), 2);
   EXPECT_TRUE(mentions(found[0], "an election made c2 the leader")) << found[0];
-  EXPECT_TRUE(mentions(found[1], "Shedding threw away 54%")) << found[1];
+  EXPECT_TRUE(mentions(found[1], "54% of the paths were traced twice because of shedding"))
+      << found[1];
 }
 
 TEST(ExplanationReport, AThousandWorkersFitOnAPageThatNamesTheSlowest) {
