@@ -300,7 +300,8 @@ std::string report_explanation(const pb::JobInfo& job, const pb::Explanation& ex
     return text +
            (job.progress() > 0 && job.ended_at() > 0
                 ? "Its workers no longer have its figures, as after a restart or many newer jobs.\n"
-                : "No worker has told of any work on it.\n") + listed;
+                : "No worker has told of any work on it.\n") +
+           listed;
   }
 
   const pb::TimeSpent::Working& working = explanation.time().working();
