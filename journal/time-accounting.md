@@ -81,3 +81,15 @@ Two per cent of such a scene is a few regions, which is why a worker may now cop
   itinerary again after most hops, and among 300 overlapping copies of a big prototype that is long
   ([long-itineraries.md](long-itineraries.md)).
 - On `uneven` and `slivers` the workers are idle for a quarter of the time, or half with 2%.
+
+## Incidents, 2027-01-05
+
+At the studio's size `ferry explain` never mentioned a lost worker or an election. Of a frame that lost its hottest machine it said that "the frame is
+small for so many", and that one of the dead workers had shared cores: that worker had lived for a second, and was held up for a quarter of it. It
+saw only the workers' profiles, in which a loss is just idleness and a tail.
+
+The leader now notes each loss and election in the job's record (`incident_log.h`). Keeping them in the leader's memory, like the profiles, would
+have lost them in the very election that they are to explain. They add no write, since the record is saved with every count. They are always listed,
+and first, because their cost cannot be told apart from the idleness and the tail that they cause; the advice for those two is then withheld. Retries are
+named by the cause that their home gave. One worker is blamed for being held up only if it is 25 points above the farm, judged over the mean worker's
+time, and uneven work is blamed for idleness only if it could account for half of it.
