@@ -19,6 +19,7 @@ JobBoard::JobBoard(LeaderContext& context, const Membership& membership,
     numbers_by_key_[record.request_key()] = record.number();
     shots_.add(record);
     put_on_board(record, counts.empty() ? pb::CountsRecord() : counts[0]);
+    jobs_.at(record.number()).note_election();
   }
 }
 
