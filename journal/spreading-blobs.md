@@ -35,3 +35,21 @@ A worker had already set aside each planned job's memory for loading, so there w
 built on a thread that traces no rays, one such at a time. A worker keeps a job's blobs while it traces the job, for its children in the tree.
 It also caches the last images in 2% of its memory, 256 MB at most, because the next job usually has other lights under the same sky.
 
+## Measured
+
+`bench/new_sky.py` with 128 workers on one quiet machine of 32 cores, and a sky of 2048 x 1024 (8 MB). The times are seconds from a job's
+acknowledgement until it is done. There were three runs of each commit in turn, with two skies in each.
+
+| | Before (e991bee): median, worst | After (e3fb972): median, worst |
+|---|---|---|
+| A tiny frame under a new sky | 2.34, 2.80 | 0.87, 1.25 |
+| Another artist's draft, submitted just after it | 2.31, 2.73 | 0.64, 0.82 |
+| The same sky again | 0.75, 0.87 | 0.35, 0.44 |
+| On the workers' disks | 1,024 MB | 16 MB |
+
+Four workers share each core there, and they all build the sky's sampling grid at once. That is the 0.35 s of the third row, and it is
+also why the draft is not yet as quick as on an idle farm. So the spreading itself takes about half a second, of which most is the CPU
+time of copying a gigabyte through loopback. It has not been timed on 400 machines.
+
+Each job builds that grid again, which takes about 80 ms of a core for this sky, and grows with its pixels. The grid depends on the light's
+colour and rotation, so keeping it for the next job would need another definition of it, and so other images.

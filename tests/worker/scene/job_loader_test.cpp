@@ -16,8 +16,12 @@ class JobLoaderTest : public ::testing::Test {
   JobLoaderTest() {
     pb::ScenePlan scene;
     *scene.mutable_index() = stored(index_.blob());
-    scene.mutable_servers()->Resize(static_cast<int>(index_.regions().size()), 0);
     loader_.apply(scene);
+    pb::ServerChanges servers;
+    servers.set_scene(scene.index().id());
+    servers.set_is_traced(true);
+    servers.set_regions(static_cast<uint32_t>(index_.regions().size()));
+    loader_.apply(servers);
   }
 
   pb::BlobRef stored(ByteView bytes) { return blob_ref(farm_[0].blobs.put(bytes), bytes.size()); }
