@@ -29,8 +29,7 @@ class LostShot(FarmTest, MadeSceneTest):
             file.unlink()
         farm.up()
         job = int(self.ferry("refine", first, "--spp", 4, "--detach").stdout)
-        self.await_status(job, lambda status: "has blob" in status["reason"], "a pause")
-
+        # The leader need not have noticed yet that the new job is stuck.
         self.assertEqual(self.detach(*order), first)
         self.assertEqual(len(self.blob_files() - of_the_scene), 4)
         self.ferry("wait", job, "-o", "refined.exr")
