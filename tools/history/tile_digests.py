@@ -1,17 +1,18 @@
 """Reduces an EXR file to a count and a digest for each tile, with only the standard library.
 
-It reads what Ferry writes: scan lines of 32-bit floats, run-length coded. It shares no code with
-Ferry's own reader.
+It reads what Ferry writes: 32-bit floats, in run-length coded scan lines or in deflated tiles. It
+shares no code with Ferry's own reader.
 """
 
 import hashlib
 import io
 import itertools
 import struct
+import zlib
 
 TILE = 32
 MAGIC = struct.pack("<i", 20000630)
-FLOAT, RUN_LENGTH = 2, b"\1"
+FLOAT, RUN_LENGTH, ZIP = 2, b"\1", b"\3"
 
 
 def digest_image(data):
@@ -23,7 +24,7 @@ def digest_image(data):
     try:
         window, channels, rows = read_rows(io.BytesIO(data))
         samples = channels.index("samples")
-    except (ValueError, KeyError, IndexError, struct.error) as error:
+    except (ValueError, KeyError, IndexError, struct.error, zlib.error) as error:
         return {"error": f"{type(error).__name__}: {error}"}
     width = window[2] - window[0]
     tiles = []
@@ -53,8 +54,8 @@ def read_rows(file):
     while name := read_name(file):
         read_name(file)
         header[name] = file.read(unpack(file, "<i")[0])
-    if header["compression"] != RUN_LENGTH:
-        raise ValueError("not run-length coded")
+    if header["compression"] != (ZIP if "tiles" in header else RUN_LENGTH):
+        raise ValueError("not run-length coded lines, or deflated tiles")
     channels, listing = [], io.BytesIO(header["channels"])
     while name := read_name(listing):
         if unpack(listing, "<4i")[0] != FLOAT:
@@ -62,6 +63,10 @@ def read_rows(file):
         channels.append(name)
 
     x0, y0, x1, y1 = struct.unpack("<4i", header["dataWindow"])
+    window = [x0, y0, x1 + 1, y1 + 1]
+    if "tiles" in header:
+        side = struct.unpack_from("<I", header["tiles"])[0]
+        return window, channels, read_tiles(file, x1 + 1 - x0, y1 + 1 - y0, side, len(channels))
     row_bytes = 4 * len(channels) * (x1 + 1 - x0)
     rows = []
     for y, offset in enumerate(unpack(file, f"<{y1 + 1 - y0}Q"), y0):
@@ -71,11 +76,29 @@ def read_rows(file):
         if stated_y != y or len(row) != row_bytes:
             raise ValueError(f"row {y} is damaged")
         rows.append(row)
-    return [x0, y0, x1 + 1, y1 + 1], channels, rows
+    return window, channels, rows
+
+
+def read_tiles(file, width, height, side, channels):
+    """Returns the rows, as scan lines would have them."""
+    rows = [bytearray(4 * channels * width) for _ in range(height)]
+    corners = list(itertools.product(range(0, height, side), range(0, width, side)))
+    for (top, left), offset in zip(corners, unpack(file, f"<{len(corners)}Q")):
+        file.seek(offset)
+        *place, size = unpack(file, "<5i")
+        line, lines = 4 * min(side, width - left), min(side, height - top) * channels
+        tile = file.read(size)
+        tile = tile if size == line * lines else unfilter(zlib.decompress(tile))
+        if place != [left // side, top // side, 0, 0] or len(tile) != line * lines:
+            raise ValueError(f"the tile at {left},{top} is damaged")
+        for number in range(lines):
+            start = 4 * (number % channels * width + left)
+            rows[top + number // channels][start : start + line] = tile[number * line :][:line]
+    return rows
 
 
 def decode(coded):
-    """Runs of bytes, which are differences, of a row's even bytes and then its odd ones."""
+    """Runs of bytes."""
     deltas, at = bytearray(), 0
     while at < len(coded):
         if coded[at] < 128:
@@ -85,6 +108,11 @@ def decode(coded):
             literal = 256 - coded[at]
             deltas += coded[at + 1 : at + 1 + literal]
             at += 1 + literal
+    return unfilter(deltas)
+
+
+def unfilter(deltas):
+    """They are the differences of the even bytes, and then of the odd ones."""
     halves = bytes(itertools.accumulate(deltas, lambda last, delta: (last + delta - 128) & 255))
     row, middle = bytearray(len(halves)), (len(halves) + 1) // 2
     row[0::2], row[1::2] = halves[:middle], halves[middle:]
