@@ -82,7 +82,9 @@ void BlobService::start(Call call) {
 void BlobService::start_waiting() {
   while (!chunk_reads_.empty()) {
     if (bytes_in_hand_ > context_.budget.sending / 2) return;
-    if (context_.endpoint.transport().backlog() > context_.budget.sending) break;
+    // The last quarter of the link is left to rays and texture pages, for which paths are waiting.
+    if (bytes_in_hand_ + context_.endpoint.transport().backlog() > context_.budget.sending / 4 * 3)
+      break;
     start(std::move(chunk_reads_.front()));
     chunk_reads_.pop_front();
   }

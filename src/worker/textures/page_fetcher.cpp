@@ -12,7 +12,9 @@ namespace {
 constexpr size_t kPagesOutPerThread = 2048;
 // Each failure doubles it. The first is well under the silence after which a home gives up.
 constexpr Duration kFirstTimeout = 2s;
+// A page is given up once it has failed this often, and for as long as that first timeout.
 constexpr int kMaxFailures = 4;
+constexpr Duration kPauseAfterAFailure = 100ms;
 
 PageName page_of(const LoadedJob& job, const TexelRead& read) {
   return {job.frame->scene->assets()[read.asset].asset.blob, read.quad.page.offset,
@@ -57,7 +59,8 @@ void PageFetcher::place(ParkedHit hit) {
     awaited->job = hit.ticket.job;
     awaited->asset = read.asset;
   }
-  awaited != nullptr ? awaited->hits.push_back(std::move(hit)) : ready_.push_back(std::move(hit));
+  if (awaited == nullptr) return ready_.push_back(std::move(hit));
+  awaited->hits.push_back(std::move(hit));
 }
 
 std::shared_ptr<PageFetcher::Ready> PageFetcher::take_ready(size_t most) {
@@ -81,23 +84,26 @@ std::shared_ptr<PageFetcher::Ready> PageFetcher::take_ready(size_t most) {
 }
 
 void PageFetcher::ask_more() {
-  std::map<std::pair<WorkerNumber, pb::ReadPages::Mode>, std::vector<PageName>> calls;
   const size_t most_out = kPagesOutPerThread * context_.options.threads;
-  while (!unasked_.empty() && wanted_.size() - unasked_.size() < most_out) {
-    const PageName name = unasked_.front();
-    unasked_.pop_front();
-    const Wanted& wanted = wanted_.at(name);
-    const WorkerNumber source = source_of(wanted);
-    if (context_.cluster.address_of(source) == nullptr) {
-      fail(name);
-      continue;
+  do {
+    for (const PageName& name : std::exchange(unasked_, {})) {
+      const Wanted& wanted = wanted_.at(name);
+      const WorkerNumber source = source_of(wanted);
+      if (context_.cluster.address_of(source) != nullptr) {
+        queues_.add({source, wanted.mode}, name);
+      } else if (wanted.mode == pb::ReadPages::IF_CACHED) {
+        fail(name);
+      } else {
+        give_up(name);
+      }
     }
-    std::vector<PageName>& pages = calls[{source, wanted.mode}];
-    pages.push_back(name);
-    if (pages.size() == kMaxPagesInACall)
-      call(source, calls.extract({source, wanted.mode}).mapped());
-  }
-  for (const auto& [key, pages] : calls) call(key.first, pages);
+    while (queues_.pages_in_calls() < most_out) {
+      const std::optional<PageQueues::Call> next =
+          queues_.start(context_.cluster.live_workers.size());
+      if (!next) break;
+      call(*next);
+    }
+  } while (!unasked_.empty());
 }
 
 WorkerNumber PageFetcher::source_of(const Wanted& wanted) const {
@@ -107,23 +113,40 @@ WorkerNumber PageFetcher::source_of(const Wanted& wanted) const {
                         : (*job->servers)[job->frame->scene->assets()[wanted.asset].home];
 }
 
-void PageFetcher::call(WorkerNumber source, const std::vector<PageName>& pages) {
-  const Wanted& first = wanted_.at(pages.front());
-  pb::Request request;
-  request.mutable_read_pages()->set_names(std::string(text_of(bytes_of(pages))));
-  request.mutable_read_pages()->set_asker(context_.cluster.number);
-  request.mutable_read_pages()->set_mode(first.mode);
-  const auto on_reply = [this, source, pages, job = first.job](const pb::Response& response) {
-    const ScopedActivity doing(Activity::kPaging);
-    if (source != context_.cluster.number && loader_.is_planned(job))
-      context_.job_counters[job].texture_bytes += response.data().size();
-    take_reply(pages, response);
-    ask_more();
-    handlers_.on_change();
+void PageFetcher::call(const PageQueues::Call& call) {
+  const auto [source, mode] = call.source;
+  const Address* address = context_.cluster.address_of(source);
+  const auto has_moved = [&](const PageName& name) {
+    return source_of(wanted_.at(name)) != call.source.first;
   };
-  context_.endpoint.call_in_batch(*context_.cluster.address_of(source), std::move(request),
-                                  context_.cluster.stretched(kFirstTimeout) * (1 << first.failures),
-                                  on_reply);
+  if (address == nullptr || std::ranges::any_of(call.pages, has_moved)) {
+    unasked_.insert(unasked_.end(), call.pages.begin(), call.pages.end());
+    return queues_.finish(call);
+  }
+  const Wanted& first = wanted_.at(call.pages.front());
+  pb::Request request;
+  request.mutable_read_pages()->set_names(std::string(text_of(bytes_of(call.pages))));
+  request.mutable_read_pages()->set_asker(context_.cluster.number);
+  request.mutable_read_pages()->set_mode(mode);
+  const auto on_reply = [this, call, job = first.job](const pb::Response& response) {
+    if (call.source.first != context_.cluster.number && loader_.is_planned(job))
+      context_.job_counters[job].texture_bytes += response.data().size();
+    // A source that has gone is not asked again, so its pages need no pause.
+    if (response.error().empty() || context_.cluster.address_of(call.source.first) == nullptr)
+      return finish(call, response);
+    context_.runtime.after(kPauseAfterAFailure, [this, call, response] { finish(call, response); });
+  };
+  const Duration timeout =
+      context_.cluster.stretched(kFirstTimeout) * (1 << min(first.failures, kMaxFailures - 1));
+  context_.endpoint.call_in_batch(*address, std::move(request), timeout, on_reply);
+}
+
+void PageFetcher::finish(const PageQueues::Call& call, const pb::Response& response) {
+  const ScopedActivity doing(Activity::kPaging);
+  queues_.finish(call);
+  take_reply(call.pages, response);
+  ask_more();
+  handlers_.on_change();
 }
 
 void PageFetcher::take_reply(const std::vector<PageName>& pages, const pb::Response& response) {
@@ -140,7 +163,11 @@ void PageFetcher::take_reply(const std::vector<PageName>& pages, const pb::Respo
     }
     const ByteView page = rest.first(min<size_t>(name.bytes, rest.size()));
     rest = rest.subspan(page.size());
-    page.size() == name.bytes&& is_intact_page(page, name.offset) ? accept(name, page) : fail(name);
+    if (page.size() == name.bytes && is_intact_page(page, name.offset)) {
+      accept(name, page);
+    } else {
+      fail(name);
+    }
   }
 }
 
@@ -175,9 +202,18 @@ void PageFetcher::accept(const PageName& name, ByteView page) {
 
 void PageFetcher::fail(const PageName& name) {
   Wanted& wanted = wanted_.at(name);
-  if (std::exchange(wanted.mode, pb::ReadPages::MUST_SERVE) != pb::ReadPages::IF_CACHED)
-    ++wanted.failures;
-  if (wanted.failures < kMaxFailures) return unasked_.push_back(name);
+  const Instant now = context_.runtime.now();
+  // A peer that was named may simply not have the page.
+  if (wanted.mode != pb::ReadPages::IF_CACHED && wanted.failures++ == 0) wanted.first_failure = now;
+  wanted.mode = pb::ReadPages::MUST_SERVE;
+  if (wanted.failures >= kMaxFailures &&
+      now - wanted.first_failure >= context_.cluster.stretched(kFirstTimeout))
+    return give_up(name);
+  unasked_.push_back(name);
+}
+
+void PageFetcher::give_up(const PageName& name) {
+  const Wanted& wanted = wanted_.at(name);
   std::set<Ticket> lost;
   for (const ParkedHit& hit : wanted.hits) {
     release(hit);

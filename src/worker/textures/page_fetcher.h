@@ -2,8 +2,8 @@
 
 #include <deque>
 
-#include "protocol/wire/page_name.h"
 #include "worker/scene/job_loader.h"
+#include "worker/textures/page_queues.h"
 #include "worker/textures/parked_hit.h"
 #include "worker/trace/bundle.h"
 
@@ -12,7 +12,8 @@ namespace ferry {
 // Gets the texture pages that parked hits are waiting for, from the workers that serve the regions
 // they are stored with, this one included, or from a peer that such a worker names. A page is asked
 // for once however many hits want it, and a hit waits for its own pages only. Every hit comes back
-// ready or is reported lost, unless its job stops.
+// ready or is reported lost, unless its job stops. A busy source only delays hits: they are lost
+// only if their page has gone on failing for seconds.
 class PageFetcher {
  public:
   // Hits of one job that can now be shaded.
@@ -41,6 +42,7 @@ class PageFetcher {
     uint32_t job = 0;    // For which it is fetched,
     uint32_t asset = 0;  // and of that job's scene.
     int failures = 0;
+    Instant first_failure;
     pb::ReadPages::Mode mode = pb::ReadPages::MAY_REFER;
     WorkerNumber referral = kNoWorker;  // Who to ask, in the mode IF_CACHED.
     std::vector<ParkedHit> hits;
@@ -50,18 +52,21 @@ class PageFetcher {
   void place(ParkedHit hit);
   void ask_more();
   WorkerNumber source_of(const Wanted& wanted) const;
-  void call(WorkerNumber source, const std::vector<PageName>& pages);
+  void call(const PageQueues::Call& call);
+  void finish(const PageQueues::Call& call, const pb::Response& response);
   void take_reply(const std::vector<PageName>& pages, const pb::Response& response);
   void condemn(const PageName& name);
   void follow_referral(const PageName& name, WorkerNumber peer);
   void accept(const PageName& name, ByteView page);
   void fail(const PageName& name);
+  void give_up(const PageName& name);
 
   WorkerContext& context_;
   JobLoader& loader_;
   Handlers handlers_;
-  std::map<PageName, Wanted> wanted_;  // Each is either in `unasked_` or in a call.
-  std::deque<PageName> unasked_;
+  std::map<PageName, Wanted> wanted_;  // Each is in `unasked_`, in `queues_` or in a call.
+  std::deque<PageName> unasked_;       // Its source has yet to be chosen.
+  PageQueues queues_;
   std::deque<ParkedHit> ready_;
   size_t hits_ = 0;
   size_t memory_ = 0;  // Of all the hits here.

@@ -4,11 +4,11 @@
 
 #include "base/system/activity.h"
 #include "store/byte_stream.h"
+#include "worker/textures/page_queues.h"
 
 namespace ferry {
 namespace {
 
-constexpr size_t kMaxWaitingCalls = 4096;
 constexpr size_t kMaxPagesRead = 256;
 // A read that has the disk's thread to itself costs five times as much, so each waits for company.
 constexpr Duration kGathering = 4ms;
@@ -48,7 +48,7 @@ void PageServer::serve(const pb::ReadPages& request, Endpoint::Respond respond) 
     fill_from_cache(at_once);
     if (at_once.lacking.empty()) return answer(at_once);
   }
-  if (waiting_.size() >= kMaxWaitingCalls)
+  if (waiting_.size() >= PageQueues::kMaxCallsAtAHolder)
     return call.respond(error_response("too many reads are waiting"));
   waiting_.push_back(std::move(call));
   if (!std::exchange(is_under_way_, true))
@@ -96,11 +96,19 @@ void PageServer::start_reading() {
   if (is_link_full()) return context_.runtime.after(kGathering, [this] { start_reading(); });
   const auto calls = std::make_shared<std::vector<Call>>();
   const size_t most = min(kMaxPagesRead, context_.budget.sending / 2 / kMaxPageBytes);
-  for (size_t pages = 0; pages <= most && !waiting_.empty(); waiting_.pop_front()) {
-    Call& call = calls->emplace_back(std::move(waiting_.front()));
-    pages += call.names.size();
+  // In a crowd most calls find that their pages have been read for an earlier one.
+  for (size_t pages = 0; pages <= most && !waiting_.empty() && !is_link_full();) {
+    Call call = std::move(waiting_.front());
+    waiting_.pop_front();
     fill_from_cache(call);
+    if (call.lacking.empty()) {
+      answer(call);
+    } else {
+      pages += call.names.size();
+      calls->push_back(std::move(call));
+    }
   }
+  if (calls->empty()) return go_on_reading();
   context_.runtime.run_in(
       Runtime::Pool::kDisk, [&blobs = context_.blobs, calls] { read_lacking(blobs, *calls); },
       [this, calls] {
@@ -112,8 +120,13 @@ void PageServer::start_reading() {
           }
           answer(call);
         }
-        waiting_.empty() ? void(is_under_way_ = false) : start_reading();
+        go_on_reading();
       });
+}
+
+void PageServer::go_on_reading() {
+  is_under_way_ = !waiting_.empty();
+  if (is_under_way_) start_reading();
 }
 
 void PageServer::read_lacking(const BlobStore& blobs, std::vector<Call>& calls) {

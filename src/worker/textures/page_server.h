@@ -37,6 +37,7 @@ class PageServer {
   void fill_from_cache(Call& call) const;
   bool is_link_full() const;
   void start_reading();
+  void go_on_reading();
 
   WorkerContext& context_;
   JobLoader& loader_;
