@@ -104,3 +104,15 @@ texels. Prefetching them could save 1% at most, and was not tried.
 - **Fetching a texture's small levels as one page.** A quarter to a third of a patch's pages are under 2,000 bytes,
   and each takes a whole slot. It needs a new blob format.
 - **Asking for four texels instead of a page** that is seldom used. It could save what the mix saved.
+
+## A holder that the whole farm wants, 2027-01-05
+
+On 400 workers a cold frame took 31 to 46 s and traced half its paths twice (e3fb972). The logs had thousands of "too many reads are waiting". Each
+worker could have 2,048 calls out to one holder, whose queue takes 4,096 from the whole farm. A refused call was repeated at once, so its four tries were spent
+in a fraction of a second, and every hit that waited for the page took its attempt with it. The queue was slow because chunks of replicas were allowed
+to fill the link to just the level at which pages stop, and because calls whose pages were cached by then still took their turn at the disk.
+
+- **A window for each source** (`page_queues.h`): 2,048 calls divided by the number of workers, so the holder's queue cannot overflow. What waits then
+  leaves in full calls, and does not use up the pages that may be out to other sources.
+- **Time, not tries, gives a page up.** A failed call pauses for 100 ms, and a page is lost only after four failures and a whole timeout.
+- **Chunks leave a quarter of the link free,** and a queued call that finds its pages cached is answered without the disk.
