@@ -1,6 +1,7 @@
 #include "simulator/farm.h"
 
 #include <algorithm>
+#include <cmath>
 
 #include "base/math/math.h"
 #include "simulator/janitor.h"
@@ -75,7 +76,8 @@ void Farm::start(Machine& machine) {
   options.on_refused = [this, &machine](const std::string& why) {
     if (!hears_lies) throw Violation("{} was turned away: {}", machine.name, why);
   };
-  options.most_in_a_mesh = scenario_.relays ? 0 : scenario_.workers;
+  if (scenario_.relays)
+    options.grid_columns = static_cast<uint32_t>(std::ceil(std::sqrt(scenario_.workers)));
   options.make_tracer = machine.make_tracer;
   node.worker.emplace(std::move(options), node.process, node.transport, machine.disk);
 }

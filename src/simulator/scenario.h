@@ -64,7 +64,7 @@ struct Scenario {
   uint64_t bytes_per_second = 0;
   uint32_t max_waiting_jobs = 0;
   double replica_percent = 0;
-  bool relays = false;  // Its workers use the relay grid, however few they are.
+  bool relays = false;  // Its relay grid is a square, however few the workers are.
 
   uint32_t artists = 1;
   uint32_t orders_per_artist = 1;

@@ -36,7 +36,7 @@ class Worker::Parts {
                    [this] { router_.report_loss(); }}),
         context_{options_, runtime, endpoint_, blobs_, {options_.memory, options_.threads}},
         router_(runtime, endpoint_, context_.cluster,
-                {context_.budget.sending, options_.threads, options_.most_in_a_mesh},
+                {context_.budget.sending, options_.threads, options_.grid_columns},
                 [this](const Run& run) { rays_.receive(run); }),
         link_(context_, {[this](const pb::Plan& plan) { apply(plan); },
                          [this](pb::Heartbeat& heartbeat) {

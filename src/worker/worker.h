@@ -21,8 +21,8 @@ struct WorkerOptions {
   uint64_t kernel = 0;   // kernel_probe()
   // It may not join this farm, for the reason given.
   std::function<void(const std::string&)> on_refused;
-  // On a farm of more workers than this, it sends by way of the relay grid.
-  size_t most_in_a_mesh = 32;
+  // The width of the relay grid. With this, a worker has 39 links among 400, and 64 among 1,000.
+  uint32_t grid_columns = 24;
   TracerFactory make_tracer;  // If set, it is used in place of BundleTracer.
 };
 

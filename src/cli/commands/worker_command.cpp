@@ -24,7 +24,6 @@ struct WorkerCommand {
   std::optional<uint64_t> memory = 512 * kMegabyte;  // Or else the cgroup's limit.
   ThreadsOption threads;
   std::string domain = own_host_name();
-  size_t most_in_a_mesh = WorkerOptions().most_in_a_mesh;
 };
 
 // Under a hard cap, memory that is freed must be usable again, by any thread and for any purpose.
@@ -75,8 +74,7 @@ void run_worker(const WorkerCommand& command) {
   const auto give_up = [&runtime](const std::string& reason) {
     runtime.post([reason] { throw Failure("the farm refuses this worker: {}", reason); });
   };
-  Worker worker({node.name, command.domain, command.coordinators, memory, threads, kernel, give_up,
-                 command.most_in_a_mesh},
+  Worker worker({node.name, command.domain, command.coordinators, memory, threads, kernel, give_up},
                 runtime, transport, disk);
   run_until_stopped(runtime,
                     fmt::format("at {}, with {} and {} thread(s); kernel {:016x}",
@@ -110,11 +108,6 @@ void add_worker_command(CLI::App& program) {
                   "Workers with one label may fail together, so copies go to different ones "
                   "(default: the host name)")
       ->type_name("LABEL");
-  command
-      .add_option("--most-in-a-mesh", options->most_in_a_mesh,
-                  "On a farm of more workers than this, relay rays over a grid of fewer links")
-      ->type_name("N")
-      ->capture_default_str();
   command.callback([options] { run_worker(*options); });
 }
 

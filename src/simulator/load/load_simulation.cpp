@@ -14,8 +14,6 @@ constexpr Duration kStep = 50ms;
 constexpr Duration kLongestRound = 600s;
 constexpr Duration kPauseBetweenRounds = 2s;
 constexpr Duration kLinkOutage = 100ms;
-// journal/transport.md measured about 200 µs for the two ends of a message, on virtual machines.
-constexpr LoopCosts kLoopCosts{.task = 2us, .message = 40us, .kilobyte = 4us};
 
 Scenario farm_for(const LoadScenario& load) {
   return {.seed = load.seed,
@@ -27,8 +25,7 @@ Scenario farm_for(const LoadScenario& load) {
           .latency = 300us,
           .bytes_per_second = 250 * kMegabyte,
           .max_waiting_jobs = 256,
-          .replica_percent = load.replica_percent,
-          .relays = load.workers > WorkerOptions().most_in_a_mesh};
+          .replica_percent = load.replica_percent};
 }
 
 // A reply that carries one of the model's regions stands for a much longer one.
@@ -53,7 +50,7 @@ class LoadSimulation {
         client_(timeline_, farm_, "artist", [](const Exchange&) {}) {
     for (Machine& machine : farm_.machines()) {
       machine.hardware.threads = load.threads;
-      if (machine.role == Machine::Role::kWorker) machine.hardware.loop_costs = kLoopCosts;
+      if (machine.role == Machine::Role::kWorker) machine.hardware.loop_costs = {2us, 1us * load.message_microseconds, 4us};
       machine.make_tracer = [this, &machine](const LoadedJob& job, WorkerNumber self) {
         return std::make_shared<ModelTracer>(job, self, machine.running->process,
                                              work_[job_number(job.id)][&machine]);

@@ -21,6 +21,8 @@ struct LoadScenario {
   uint32_t threads = 1;
   uint64_t memory = 3500 * kMegabyte;
   double replica_percent = 2;
+  // At each end. It is more like 150 on virtual machines whose cores also run a tunnel.
+  uint32_t message_microseconds = 40;
 
   uint32_t width = 3840;
   uint32_t height = 2160;

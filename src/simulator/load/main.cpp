@@ -23,6 +23,7 @@ void add_options(CLI::App& app, LoadScenario& load) {
   app.add_option("--threads", load.threads, "A worker's")->check(CLI::Range(1, 64));
   app.add_option("--memory", load.memory, "A worker's")->transform(CLI::AsSizeValue(false));
   app.add_option("--replicas", load.replica_percent, "A worker's, in percent of the geometry");
+  app.add_option("--message-cost", load.message_microseconds, "In microseconds, at each end");
   app.add_option("--width", load.width);
   app.add_option("--height", load.height);
   app.add_option("--spp", load.samples);

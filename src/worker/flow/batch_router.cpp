@@ -12,8 +12,6 @@ constexpr size_t kFullBatchBytes = 56 * kKilobyte;
 constexpr size_t kHeavyParcelBytes = 16 * kKilobyte;
 constexpr size_t kMaxShortcuts = 32;
 constexpr Duration kShortcutMemory = 5s;
-constexpr int kRoundTripsApart = 4;
-constexpr Duration kCongestedSpacing = 500ms;
 constexpr Duration kLinkMemory = 750ms;
 // While any link is in use, the spacing is judged afresh this often.
 constexpr Duration kReviewPeriod = 20ms;
@@ -48,8 +46,7 @@ BatchRouter::BatchRouter(Runtime& runtime, Endpoint& endpoint, const ClusterView
       endpoint_(endpoint),
       cluster_(cluster),
       options_(options),
-      on_run_(std::move(on_run)),
-      budget_(options.threads) {}
+      on_run_(std::move(on_run)) {}
 
 size_t BatchRouter::add(WorkerNumber to, const Run& run) {
   Parcel& parcel = open_parcel(to);
@@ -65,12 +62,12 @@ bool BatchRouter::add(const Address& to, ByteView letter) {
   if (number == numbers_.end()) return false;
   Parcel& parcel = open_parcel(number->second);
   put_with_length(parcel.letters, letter);
-  if (Link& link = links_[parcel.link]; !std::exchange(link.has_letters, true)) look_by(due(link));
   note_added(parcel.link, sizeof(uint32_t) + letter.size());
   return true;
 }
 
 BatchRouter::Parcel& BatchRouter::open_parcel(WorkerNumber to) {
+  if (to >= parcels_.size()) parcels_.resize(to + 1);
   Parcel& parcel = parcels_[to];
   if (parcel.link == kNoWorker) {
     parcel.link = first_hop(to);
@@ -80,7 +77,7 @@ BatchRouter::Parcel& BatchRouter::open_parcel(WorkerNumber to) {
 }
 
 WorkerNumber BatchRouter::first_hop(WorkerNumber to) const {
-  return cluster_.live_workers.size() > options_.most_in_a_mesh ? next_on_grid(cluster_, to) : to;
+  return to < first_hops_.size() ? first_hops_[to] : to;
 }
 
 void BatchRouter::note_added(WorkerNumber peer, size_t bytes) {
@@ -113,11 +110,11 @@ void BatchRouter::receive(ByteView batch) {
 
 void BatchRouter::hear(const Trailer& trailer, bool has_parcels) {
   Link& link = links_[WorkerNumber{trailer.sender}];
-  link.asked = std::min(Duration(uint32_t{trailer.spacing}), kCongestedSpacing);
+  link.asked = std::min(Duration(uint32_t{trailer.spacing}), FlushPolicy::kLongestSpacing);
   link.clock_offset = trailer.stamp - stamp();
   if (trailer.echo != 0) {
     const Duration taken(static_cast<int32_t>(stamp() - trailer.echo));
-    round_trip_ += (std::clamp<Duration>(taken, 0us, kCongestedSpacing) - round_trip_) / 16;
+    round_trip_ += (std::clamp<Duration>(taken, 0us, FlushPolicy::kLongestSpacing) - round_trip_) / 16;
   }
   if (has_parcels) link.last_used = runtime_.now();
   look_by(link.bytes > 0 ? due(link) : runtime_.now() + kReviewPeriod);
@@ -161,8 +158,15 @@ void BatchRouter::relay(WorkerNumber to, ByteView parcel) {
 }
 
 void BatchRouter::on_live_workers_change() {
+  first_hops_.clear();
   numbers_.clear();
-  for (const auto& [number, peer] : cluster_.live_workers) numbers_[peer.address] = number;
+  for (const auto& [number, peer] : cluster_.live_workers) {
+  numbers_[peer.address] = number;
+  while (first_hops_.size() <= number) {
+    const auto to = static_cast<WorkerNumber>(first_hops_.size());
+    first_hops_.push_back(next_on_grid(cluster_, options_.grid_columns, to));
+  }
+}
   if (std::exchange(owes_a_stranger_, false)) report_loss();
 }
 
@@ -184,7 +188,10 @@ void BatchRouter::report_loss() {
   });
 }
 
-void BatchRouter::set_idle(bool idle) { budget_.set_idle(runtime_.now(), idle); }
+void BatchRouter::set_activity(bool is_idle, bool is_in_a_hurry) {
+  idle_share_.set_idle(runtime_.now(), is_idle);
+  is_in_a_hurry_ = is_in_a_hurry;
+}
 
 void BatchRouter::flush(WorkerNumber peer) {
   Link& link = links_.at(peer);
@@ -202,7 +209,6 @@ void BatchRouter::flush(WorkerNumber peer) {
     }
   }
   bytes_ -= std::exchange(link.bytes, 0);
-  link.has_letters = false;
   if (has_parcels && batch.empty()) return;
   link.last_sent = runtime_.now();
   link.told = spacing();
@@ -218,7 +224,7 @@ bool BatchRouter::may_go_direct(WorkerNumber to) {
 }
 
 void BatchRouter::pack(WorkerNumber to, Bytes& batch) {
-  const Parcel parcel = std::move(parcels_.extract(to).mapped());
+  const Parcel parcel = std::exchange(parcels_[to], {});
   batch.reserve(batch.size() + parcel.size() + 64);
   put(batch, to);
   put_with_length(batch, parcel.runs);
@@ -248,8 +254,7 @@ uint32_t BatchRouter::stamp() const {
 }
 
 Duration BatchRouter::spacing() const {
-  return std::max(budget_.spacing(runtime_.now(), links_.size()),
-                  std::min(kRoundTripsApart * round_trip_, kCongestedSpacing));
+  return FlushPolicy{options_.threads, links_.size(), idle_share_.at(runtime_.now()), is_in_a_hurry_, round_trip_}.spacing();
 }
 
 Instant BatchRouter::due(const Link& link) const {
@@ -279,7 +284,11 @@ void BatchRouter::look() {
   for (const auto& [peer, link] : links_) {
     if (link.bytes == 0 && !are_far_apart(link.told, own)) continue;
     const Instant time = due(link);
-    time <= now ? flush(peer) : void(next = std::min(next, time));
+    if (time <= now) {
+ flush(peer);
+ } else {
+ next = std::min(next, time);
+ }
   }
   if (!links_.empty()) look_by(next);
 }

@@ -4,18 +4,17 @@
 
 #include "protocol/wire/ray_batch.h"
 #include "worker/context.h"
-#include "worker/flow/message_budget.h"
+#include "worker/flow/flush_policy.h"
 
 namespace ferry {
 
 // Carries runs and letters (small envelopes) between workers in as few messages as will do. All
 // that is for one worker is a parcel, and all the parcels that take one link are a batch. A batch
-// leaves when it is full, or when both ends of its link can afford another message: each batch says
-// how often its sender can. Batches also time the round trip, and grow rarer when that is long,
-// as it is when the network or the machines are overloaded.
+// leaves when it is full, or when the FlushPolicy of both ends of its link allows. Each batch tells
+// the receiver the sender's spacing, and times the round trip.
 //
-// On a big farm a parcel goes by way of the relay grid, unless it is heavy enough to pay for a
-// message of its own. It is relayed once at most.
+// A parcel goes by way of the relay grid, unless it is heavy enough to pay for a message of its
+// own. It is relayed once at most.
 //
 // Anything may be lost, like any message, but not in silence. A sender cannot know whose rays a
 // broken link held, so it tells every worker that something was lost, with a kSomethingLost run.
@@ -25,7 +24,7 @@ class BatchRouter {
   struct Options {
     uint64_t memory = 0;  // For all that waits here or in the transport.
     uint32_t threads = 1;
-    size_t most_in_a_mesh = 0;  // A bigger live workers relays.
+    uint32_t grid_columns = 1;
   };
 
   BatchRouter(Runtime& runtime, Endpoint& endpoint, const ClusterView& cluster,
@@ -38,7 +37,8 @@ class BatchRouter {
   void receive(ByteView batch);
 
   void on_live_workers_change();
-  void set_idle(bool idle);
+  // What the FlushPolicy needs to know of the worker.
+  void set_activity(bool is_idle, bool is_in_a_hurry);
   void on_broken(const Address& peer);
   // Tells all the workers soon, this one included. Reports that come close together are merged.
   void report_loss();
@@ -60,7 +60,6 @@ class BatchRouter {
     std::vector<WorkerNumber> parcels;
     Bytes relayed;  // Other workers' parcels, as they came.
     size_t bytes = 0;
-    bool has_letters = false;
     Instant last_sent;
     Instant last_used;                     // For a parcel, either way.
     Duration asked{};                      // The spacing that the peer can afford,
@@ -93,9 +92,11 @@ class BatchRouter {
   const Options options_;
   std::function<void(const Run&)> on_run_;
 
-  MessageBudget budget_;
+  IdleShare idle_share_;
+  bool is_in_a_hurry_ = false;
   std::unordered_map<Address, WorkerNumber> numbers_;
-  std::map<WorkerNumber, Parcel> parcels_;
+  std::vector<WorkerNumber> first_hops_;  // By the worker that they lead to,
+  std::vector<Parcel> parcels_;  // as are these.
   std::map<WorkerNumber, Link> links_;         // Those in use lately.
   std::map<WorkerNumber, Instant> shortcuts_;  // Links off the grid, and when each was last taken.
   size_t bytes_ = 0;

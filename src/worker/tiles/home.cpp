@@ -17,6 +17,9 @@ constexpr uint64_t kWindowPerThread = 1 << 20;
 constexpr uint64_t kOvercommitment = 4;
 constexpr uint32_t kMaxWindowHalvings = 4;
 
+// About a second's work.
+constexpr uint64_t kLastPathsPerThread = 1 << 17;
+
 constexpr Duration kReleasePeriod = 25ms;
 constexpr uint64_t kLeastReleasePerThread = 64 * kKilobyte;
 
@@ -59,6 +62,9 @@ void Home::review() {
   // Paths that wait to start keep the home from starting others, even if their job has ended.
   inbox_.drop_if([&](const Ticket& ticket) {
     return ticket.home == context_.cluster.number && find(ticket) == tasks_.end();
+  });
+  is_finishing_a_job_ = std::ranges::any_of(loader_.planned(), [&](JobId job) {
+    return scheduler_.paths_left(job) < kLastPathsPerThread * context_.options.threads;
   });
   if (!loader_.planned().empty()) wake_();
 }

@@ -39,6 +39,9 @@ class Home {
   // Roughly: it counts whole paths' worth of credit.
   uint64_t paths_out() const;
   uint64_t deferred_bytes() const;
+  // Whether it will soon have no paths of some job to start, unless its rays come back: because the
+  // job is small or nearly done, or because the window is half full.
+  bool is_short_of_work() const { return is_finishing_a_job_ || credit_out_ > window_ / 2; }
 
  private:
   struct Task {
@@ -103,6 +106,7 @@ class Home {
   uint32_t next_attempt_ = 0;
   uint32_t first_unsuspected_ = 0;  // Earlier attempts were out when some loss was reported.
   Instant last_worker_lost_;
+  bool is_finishing_a_job_ = false;
   bool will_release_ = false;
   Lifetime lifetime_;
 };

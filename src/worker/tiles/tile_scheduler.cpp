@@ -103,14 +103,20 @@ uint32_t TileScheduler::next_pass(JobId job) const {
   return choice ? choice->rank.pass : kNoPass;
 }
 
-float TileScheduler::share_left(JobId job) const {
+uint64_t TileScheduler::paths_left(JobId job) const {
   const LoadedJob* loaded = loader_.ready_by_id(job);
   if (loaded == nullptr) return 0;
   const uint32_t samples = loaded->frame->shot.samples;
   uint64_t left = 0;
   for (const NextUnit& next : next_units_) left += next.rank.job == job ? samples - next.first : 0;
-  const uint64_t all = max<uint64_t>(keeper_.own_tiles(job).size() * samples, 1);
-  return static_cast<float>(left) / static_cast<float>(all);
+  return left * kTileSide * kTileSide;
+}
+
+float TileScheduler::share_left(JobId job) const {
+  const LoadedJob* loaded = loader_.ready_by_id(job);
+  if (loaded == nullptr) return 0;
+  const uint64_t all = keeper_.own_tiles(job).size() * loaded->frame->shot.samples * kTileSide * kTileSide;
+  return static_cast<float>(paths_left(job)) / static_cast<float>(max<uint64_t>(all, 1));
 }
 
 pb::Response TileScheduler::lend(const pb::Borrow& request) {

@@ -28,6 +28,8 @@ class TileScheduler {
   uint32_t next_pass(JobId job) const;
   // Of the samples of this keeper's tiles, those that nobody has begun.
   float share_left(JobId job) const;
+  // The paths of those samples, counting every tile as whole.
+  uint64_t paths_left(JobId job) const;
   bool wants(const Piece& piece) const;
   void add(const Piece& piece, const TileSums& sums, uint64_t rays);
 

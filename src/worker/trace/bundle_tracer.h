@@ -3,40 +3,24 @@
 #include "render/scene_caster.h"
 #include "render/shade.h"
 #include "scene/visit_counter.h"
-#include "worker/scene/job_loader.h"
-#include "worker/textures/parked_hit.h"
-#include "worker/trace/bundle.h"
-#include "worker/trace/trace_outbox.h"
+#include "worker/trace/tracer.h"
 #include "worker/trace/waves.h"
 
 namespace ferry {
-
-struct TraceOutput {
-  RunBuffer post;
-  std::vector<ParkedHit> parked;
-  std::vector<RegionVisits> visits;
-  uint64_t rays = 0;  // That were born here.
-  uint64_t hops = 0;
-  // If the Error was BadInput, the job's own data is wrong and no retry can help.
-  std::string error;
-  bool error_is_final = false;
-};
 
 // Carries rays as far as this worker's regions allow, on a compute thread. They go in waves, of any
 // attempts together: all are cast, then all are shaded. Those that need a region from disk come
 // last, region by region. Every ray that comes in leaves as exactly one of: a ray for another
 // worker, a parked hit, or credit for its home. If that cannot be done, its attempt is reported
 // lost. An unreachable region is never a miss.
-class BundleTracer final : private ShadingSource, private RegionGate, private RegionFinder {
+class BundleTracer final : public Tracer, private ShadingSource, private RegionGate, private RegionFinder {
  public:
   BundleTracer(const LoadedJob& job, WorkerNumber self);
 
-  uint32_t job() const { return job_; }
-  // Whether it can be used again, for this job.
-  bool serves(const LoadedJob& job) const { return job.frame == frame_; }
-
-  // `held` is null unless some are parked hits whose pages have come.
-  TraceOutput trace(std::span<const Bundle> bundles, const Routes& routes, const HeldTexels* held);
+  uint32_t job() const override { return job_; }
+  bool serves(const LoadedJob& job) const override { return job.frame == frame_; }
+  TraceOutput trace(std::span<const Bundle> bundles, const Routes& routes,
+                    const HeldTexels* held) override;
 
  private:
   using Attempt = TraceOutbox::Attempt;

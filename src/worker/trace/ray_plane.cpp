@@ -17,6 +17,8 @@ constexpr uint64_t kShortQueueRays = 8192;
 // All the workers together may send one of them this much for each of its threads, in the first
 // period of their rate limits.
 constexpr uint64_t kFirstInflowPerThread = 8 * kMegabyte;
+// An artist waits for the first pass, so a worker hurries for this long after tracing some of it.
+constexpr Duration kPreviewHurry = 500ms;
 
 }  // namespace
 
@@ -76,7 +78,7 @@ void RayPlane::deliver(const Run& run) {
 void RayPlane::send(WorkerNumber to, const Run& run) {
   if (to == context_.cluster.number) return deliver(run);
   JobCounters& tally = context_.job_counters[run.ticket.job];
-  (run.kind == RunKind::kResults ? tally.result_bytes : tally.ray_bytes) += router_.add(to, run);
+  (run.kind == RunKind::kRays ? tally.ray_bytes : tally.result_bytes) += router_.add(to, run);
 }
 
 // Only the rays that would go first count as the queue, so neither a draft nor a first preview is
@@ -84,8 +86,9 @@ void RayPlane::send(WorkerNumber to, const Run& run) {
 // for more urgent rays and for those that the home has deferred.
 void RayPlane::admit(const Run& rays) {
   const uint64_t pool = context_.budget.queued_rays();
+  static const uint64_t queue = knob("QUEUE", 2);
   const uint64_t long_queue =
-      min(max(meter_.taken_in_a_period(), kShortQueueRays * context_.options.threads),
+      min(max(meter_.taken_in_a_period() * queue / 2, kShortQueueRays * context_.options.threads),
           pool / 2 / kTypicalRayBytes);
   const uint64_t queued = inbox_.rays_before(rays.ticket, context_.cluster.lineup);
   const uint64_t room = queued < long_queue ? (pool - min(pool, inbox_.memory())) / 2 : 0;
@@ -143,8 +146,14 @@ void RayPlane::pump() {
     if (!start_turn()) break;
   }
   meter_.wait(context_.runtime.now(), cause_of_waiting());
-  // Haste gains nothing while rays are waiting for a congested worker.
-  router_.set_idle(meter_.turns() == 0 && home_.deferred_bytes() == 0);
+  // Idle time is not worth spending on messages while rays are waiting for a congested worker.
+  router_.set_activity(meter_.turns() == 0 && home_.deferred_bytes() == 0, is_in_a_hurry());
+}
+
+// Whether delay to rays and pages would delay an artist, or soon idle a thread.
+bool RayPlane::is_in_a_hurry() const {
+  return context_.runtime.now() - last_preview_turn_ < kPreviewHurry || home_.is_short_of_work() ||
+         pages_.waiting_memory() > context_.budget.parked_rays() / 2;
 }
 
 Wait RayPlane::cause_of_waiting() const {
@@ -171,6 +180,7 @@ bool RayPlane::start_turn() {
   if (!may_park || !inbox_.has_rays(1, lineup)) return false;
   if (!inbox_.has_rays(kPathsPerTurn, lineup) && !may_start_short_turn()) return false;
   std::vector<Bundle> bundles = inbox_.take(kRaysPerTurn, lineup);
+  if (bundles.front().pass() == 0) last_preview_turn_ = context_.runtime.now();
   const LoadedJob& job = *loader_.ready(bundles.front().job());
   trace(job, std::move(bundles), nullptr);
   return true;
@@ -179,7 +189,8 @@ bool RayPlane::start_turn() {
 bool RayPlane::may_start_short_turn() {
   if (meter_.turns() >= context_.options.threads) return false;
   const Instant now = context_.runtime.now();
-  if (now < next_short_turn_) {
+  static const bool gather = knob("GATHER", 1);
+  if (gather && now < next_short_turn_) {
     pump_after(next_short_turn_ - now);
     return false;
   }

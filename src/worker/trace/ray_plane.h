@@ -45,6 +45,7 @@ class RayPlane {
   void wake();
   void pump_after(Duration delay);
   void pump();
+  bool is_in_a_hurry() const;
   Wait cause_of_waiting() const;
   bool has_room_to_park() const;
   bool start_turn();
@@ -69,6 +70,7 @@ class RayPlane {
   bool will_pump_ = false;
   bool will_pump_later_ = false;
   Instant next_short_turn_;
+  Instant last_preview_turn_;
   // By job and pass, and then by peer.
   std::map<std::pair<uint32_t, uint32_t>, std::vector<RateLimit>> limits_;
   std::set<uint32_t> stray_jobs_;  // Had rays here, and were not in the plan, at the last look.

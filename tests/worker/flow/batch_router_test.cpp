@@ -9,14 +9,14 @@
 namespace ferry::simulator {
 namespace {
 
-constexpr size_t kMesh = kMaxWorkers;
-constexpr size_t kGrid = 0;
+constexpr bool kMesh = false;
+constexpr bool kGrid = true;
 
 // BatchRouters alone, in simulated time.
 class LiveWorkers {
  public:
   struct Node {
-    Node(LiveWorkers& live_workers, WorkerNumber number, size_t most_in_a_mesh)
+    Node(LiveWorkers& live_workers, WorkerNumber number, uint32_t columns)
         : process(live_workers.timeline_, live_workers.hardware_, 0, [](const std::string&) {}),
           transport(live_workers.timeline_, live_workers.network_, process, std::to_string(number)),
           endpoint(process, transport,
@@ -30,7 +30,7 @@ class LiveWorkers {
                     .carry = [this](const Address& to,
                                     ByteView letter) { return router.add(to, letter); }}),
           cluster{.farm = 1, .number = number, .lineup = {1}},
-          router(process, endpoint, cluster, {8 * kMegabyte, 1, most_in_a_mesh},
+          router(process, endpoint, cluster, {8 * kMegabyte, 1, columns},
                  [this](const Run& run) {
                    bytes_from[run.ticket.home] += run.records.size();
                    loss_reports += run.kind == RunKind::kSomethingLost ? 1 : 0;
@@ -46,9 +46,9 @@ class LiveWorkers {
     int loss_reports = 0;
   };
 
-  LiveWorkers(WorkerNumber size, size_t most_in_a_mesh) {
+  LiveWorkers(WorkerNumber size, bool is_grid) {
     for (WorkerNumber number = 0; number < size; ++number)
-      nodes.emplace_back(*this, number, most_in_a_mesh);
+      nodes.emplace_back(*this, number, is_grid ? static_cast<uint32_t>(std::ceil(std::sqrt(size))) : size);
     for (Node& node : nodes) {
       for (WorkerNumber peer = 0; peer < size; ++peer)
         node.cluster.live_workers[peer] = {std::to_string(peer)};
@@ -110,10 +110,10 @@ TEST(BatchRouter, DeliversEveryRunOnceOverFewLinksWhateverTheShapeOfTheGrid) {
 }
 
 TEST(BatchRouter, IdleSendersDoNotSwampABusyReceiver) {
-  for (const size_t most_in_a_mesh : {kMesh, kGrid}) {
-    LiveWorkers live_workers(64, most_in_a_mesh);
+  for (const bool is_grid : {kMesh, kGrid}) {
+    LiveWorkers live_workers(64, is_grid);
     LiveWorkers::Node& busy = live_workers.nodes[0];
-    busy.router.set_idle(false);
+    busy.router.set_activity(false, true);
     live_workers.talk_with_the_first(500ms);
     busy.messages = 0;
     const uint64_t sent = busy.router.messages_sent();
@@ -126,9 +126,9 @@ TEST(BatchRouter, IdleSendersDoNotSwampABusyReceiver) {
 
 TEST(BatchRouter, HurriesAgainOnceTheReceiverIsIdleEvenIfItHasNothingToSend) {
   LiveWorkers live_workers(64, kMesh);
-  live_workers.nodes[0].router.set_idle(false);
+  live_workers.nodes[0].router.set_activity(false, true);
   live_workers.talk_with_the_first(500ms);
-  live_workers.nodes[0].router.set_idle(true);
+  live_workers.nodes[0].router.set_activity(true, true);
   for (int round = 0; round < 10; ++round) {
     const size_t before = live_workers.nodes[0].bytes_from[1];
     live_workers.send(1, 0, 50);
@@ -148,6 +148,18 @@ TEST(BatchRouter, SendsLessOftenWhileRoundTripsAreLongEvenIfAllAreIdle) {
   };
   EXPECT_LT(messages_a_second(20ms), 30);
   EXPECT_GT(messages_a_second(100us), 600);
+}
+
+TEST(BatchRouter, ABusyWorkerThatIsInNoHurrySendsLargeBatches) {
+  LiveWorkers live_workers(2, kMesh);
+  live_workers.nodes[0].router.set_activity(false, false);
+  live_workers.pass(100ms);
+  for (int round = 0; round < 100; ++round) {
+    live_workers.send(0, 1, 50);
+    live_workers.pass(10ms);
+  }
+  EXPECT_LE(live_workers.nodes[0].router.messages_sent(), 6);
+  EXPECT_GE(live_workers.nodes[1].bytes_from[0], 70 * 50);
 }
 
 TEST(BatchRouter, EveryHomeHearsOfABrokenLink) {

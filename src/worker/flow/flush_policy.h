@@ -1,0 +1,65 @@
+#pragma once
+
+#include <algorithm>
+
+#include "runtime/runtime.h"
+
+namespace ferry {
+
+inline double knob(const char* name, double usual) {
+  const char* text = std::getenv(name);
+  return text != nullptr ? std::atof(text) : usual;
+}
+
+// When a batch that is not full may leave. A message costs as much CPU time as hundreds of rays, at
+// both ends, and in the middle of a frame a ray loses nothing by waiting, because its home has
+// other paths to trace. So a worker spends messages only if it is in a hurry or has time to spare:
+//
+//   rate    = (in a hurry ? 400 x threads : 0) + idle share x 4,000    messages a second, <= 4,000
+//   spacing = max(min(links / rate, 250 ms), min(4 x round trip, 500 ms))
+//
+// The round trip is long when the network or the machines are overloaded. Each link keeps the
+// longer spacing of its two ends, so idle senders cannot swamp a busy receiver.
+struct FlushPolicy {
+  static constexpr Duration kLongestSpacing = 500ms;
+
+  uint32_t threads = 1;
+  size_t links = 0;  // In use.
+  double idle_share = 0;
+  bool is_in_a_hurry = false;
+  Duration round_trip{};
+
+  Duration spacing() const {
+    static const double kHurriedRate = knob("HURRY", 400);
+    static const double kIdleRate = knob("IDLE", 4000);
+    static const double kRelaxedSeconds = knob("RELAXED", 0.25);
+    static const bool always = knob("ALWAYS", 0);
+    static const int trips = knob("TRIPS", 4);
+    const double rate =
+        std::min(kIdleRate, (is_in_a_hurry || always ? kHurriedRate * threads : 0) + idle_share * kIdleRate);
+    const double affordable = std::min(static_cast<double>(links) / std::max(rate, 1.0), kRelaxedSeconds);
+    return std::max(Duration(static_cast<int64_t>(1e6 * affordable)),
+                    std::min(trips * round_trip, kLongestSpacing));
+  }
+};
+
+// The share of the last 50 ms or so in which a worker had nothing to trace.
+class IdleShare {
+ public:
+  void set_idle(Instant now, bool is_idle) {
+    share_ = at(now);
+    since_ = now;
+    is_idle_ = is_idle;
+  }
+  double at(Instant now) const {
+    const double weight = std::min(1.0, seconds(now - since_) / seconds(50ms));
+    return share_ + weight * ((is_idle_ ? 1 : 0) - share_);
+  }
+
+ private:
+  double share_ = 1;
+  Instant since_;
+  bool is_idle_ = true;
+};
+
+}  // namespace ferry
