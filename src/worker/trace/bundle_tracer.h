@@ -2,7 +2,6 @@
 
 #include "render/scene_caster.h"
 #include "render/shade.h"
-#include "scene/visit_counter.h"
 #include "worker/trace/tracer.h"
 #include "worker/trace/waves.h"
 
@@ -13,7 +12,10 @@ namespace ferry {
 // last, region by region. Every ray that comes in leaves as exactly one of: a ray for another
 // worker, a parked hit, or credit for its home. If that cannot be done, its attempt is reported
 // lost. An unreachable region is never a miss.
-class BundleTracer final : public Tracer, private ShadingSource, private RegionGate, private RegionFinder {
+class BundleTracer final : public Tracer,
+                           private ShadingSource,
+                           private RegionGate,
+                           private RegionFinder {
  public:
   BundleTracer(const LoadedJob& job, WorkerNumber self);
 

@@ -1,10 +1,10 @@
 #pragma once
 
+#include "scene/visit_counter.h"
 #include "worker/scene/job_loader.h"
 #include "worker/textures/parked_hit.h"
 #include "worker/trace/bundle.h"
 #include "worker/trace/trace_outbox.h"
-#include "worker/trace/visit_counter.h"
 
 namespace ferry {
 
