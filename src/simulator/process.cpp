@@ -108,7 +108,7 @@ void Process::start_work(Pool pool) {
   Duration length = timeline_.spread(typical / 4, typical * 4) * hardware_.slowness;
   if (computes && hardware_.loop_costs) {
     length = work_at_once(task.work, length);
-    computed_ += length;
+    computed_ += length / hardware_.slowness;
     // The thread goes on to its next task without waiting for the loop.
     return timeline_.after(length, lifetime_.guard([this, &threads, done = std::move(task.done)] {
       --threads.busy;
@@ -116,7 +116,7 @@ void Process::start_work(Pool pool) {
       run(done);
     }));
   }
-  if (computes) computed_ += length;
+  if (computes) computed_ += length / hardware_.slowness;
   Task finish = [this, &threads, pool, done = std::move(task.done)] {
     --threads.busy;
     start_work(pool);
