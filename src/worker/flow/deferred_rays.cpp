@@ -1,11 +1,15 @@
 #include "worker/flow/deferred_rays.h"
 
+#include "protocol/wire/ray_record.h"
+
 namespace ferry {
 namespace {
 
 constexpr size_t kChunkBytes = 8 * kKilobyte;
 constexpr size_t kMostHeaderBytes = 32;
 constexpr size_t kTriesForOneSuccess = 4;
+
+size_t count_rays(const Run& run) { return RayRecord::measure(run.records, run.records.size()).rays; }
 
 }  // namespace
 
@@ -18,21 +22,26 @@ void DeferredRays::add(const Run& run) {
   const size_t before = chunks_.back().size();
   run.write(chunks_.back());
   bytes_ += chunks_.back().size() - before;
+  rays_ += count_rays(run);
 }
 
-void DeferredRays::release(size_t least, size_t most, const std::function<void(const Run&)>& take) {
-  const size_t got_through = bytes_at_last_release_ - min(bytes_at_last_release_, bytes_);
-  bytes_at_last_release_ = bytes_;
-  const size_t quota = min(most, least + kTriesForOneSuccess * got_through);
-  for (size_t released = 0; released < quota && !chunks_.empty();) {
+void DeferredRays::release(size_t least, size_t most_bytes, const std::function<void(const Run&)>& take) {
+  const size_t got_through = rays_at_last_release_ - min(rays_at_last_release_, rays_);
+  rays_at_last_release_ = rays_;
+  const size_t rays_to_keep = rays_ - min(rays_, least + kTriesForOneSuccess * got_through);
+  const size_t bytes_to_keep = bytes_ - min(bytes_, most_bytes);
+  const auto wants_more = [&] { return rays_ > rays_to_keep && bytes_ > bytes_to_keep; };
+  while (wants_more()) {
     Bytes& chunk = chunks_.front();
     ByteReader runs(chunk);
-    while (!runs.empty() && released + chunk.size() - runs.rest().size() < quota)
-      take(Run::read(runs));
-    const size_t taken = chunk.size() - runs.rest().size();
-    released += taken;
-    bytes_ -= taken;
-    chunk.erase(chunk.begin(), chunk.begin() + static_cast<ptrdiff_t>(taken));
+    while (!runs.empty() && wants_more()) {
+      const size_t before = runs.rest().size();
+      const Run run = Run::read(runs);
+      bytes_ -= before - runs.rest().size();
+      rays_ -= count_rays(run);
+      take(run);
+    }
+    chunk.erase(chunk.begin(), chunk.end() - std::ssize(runs.rest()));
     if (chunk.empty()) chunks_.pop_front();
   }
 }

@@ -14,16 +14,17 @@ namespace ferry {
 class DeferredRays {
  public:
   void add(const Run& run);
-  // To be called at a steady pace. It releases at least `least` bytes and at most `most`, give or
-  // take a run, if it has them.
-  void release(size_t least, size_t most, const std::function<void(const Run&)>& take);
+  // To be called at a steady pace. It releases at least `least` rays, if it has them, but stops
+  // once it has released `most_bytes`.
+  void release(size_t least, size_t most_bytes, const std::function<void(const Run&)>& take);
 
   size_t bytes() const { return bytes_; }
 
  private:
   std::deque<Bytes> chunks_;  // Of whole runs.
   size_t bytes_ = 0;
-  size_t bytes_at_last_release_ = 0;
+  size_t rays_ = 0;
+  size_t rays_at_last_release_ = 0;
 };
 
 }  // namespace ferry

@@ -1,5 +1,6 @@
 #include "worker/tiles/home.h"
 
+#include "worker/flow/flush_policy.h"
 #include "worker/tiles/pool_share.h"
 
 namespace ferry {
@@ -21,7 +22,7 @@ constexpr uint32_t kMaxWindowHalvings = 4;
 constexpr uint64_t kLastPathsPerThread = 1 << 17;
 
 constexpr Duration kReleasePeriod = 25ms;
-constexpr uint64_t kLeastReleasePerThread = 64 * kKilobyte;
+constexpr uint64_t kLeastReleasePerThread = 512;  // Rays, for each pass that has any.
 
 // An attempt that has credit out, and hears nothing for this long, has lost some: after a report of
 // a loss somewhere, and with no such report. Each restart doubles both.
@@ -275,7 +276,8 @@ void Home::release_deferred() {
     for (auto& [pass, rays] : holdings_[job].deferred) {
       // A bundle's memory is up to twice its rays'.
       const uint64_t most = (inbox_room - min(inbox_room, inbox_.memory())) / 2;
-      rays.release(kLeastReleasePerThread * context_.options.threads, most, requeue);
+      static const uint64_t rel = knob("RELEASE", 1);
+ rays.release(rel * kLeastReleasePerThread * context_.options.threads, most, requeue);
     }
   }
   wake_();

@@ -14,9 +14,9 @@ constexpr Duration kShortTurnSpacing = 4ms;
 // A queue is long if it has more rays than were traced in the meter's last period, and more than
 // this for each thread.
 constexpr uint64_t kShortQueueRays = 8192;
-// All the workers together may send one of them this much for each of its threads, in the first
+// All the workers together may send one of them this many rays for each of its threads, in the first
 // period of their rate limits.
-constexpr uint64_t kFirstInflowPerThread = 8 * kMegabyte;
+constexpr uint64_t kFirstInflowPerThread = 200'000;
 // An artist waits for the first pass, so a worker hurries for this long after tracing some of it.
 constexpr Duration kPreviewHurry = 500ms;
 
@@ -70,8 +70,10 @@ void RayPlane::on_worker_lost() {
 
 void RayPlane::deliver(const Run& run) {
   if (run.kind == RunKind::kRays) return admit(run);
-  if (run.congested < kMaxWorkers && loader_.is_planned(run.ticket.job))
-    limit_for(run.ticket, run.congested).note_returned(run.records.size());
+  if (run.congested < kMaxWorkers && loader_.is_planned(run.ticket.job)) {
+    const size_t rays = RayRecord::measure(run.records, run.records.size()).rays;
+    limit_for(run.ticket, run.congested).note_returned(rays, context_.runtime.now());
+  }
   home_.receive(run);
 }
 
@@ -105,13 +107,15 @@ void RayPlane::admit(const Run& rays) {
 }
 
 size_t RayPlane::forward(WorkerNumber to, const Run& rays) {
-  const uint64_t inflow =
-      min(context_.budget.queued_rays(), kFirstInflowPerThread * context_.options.threads);
-  RateLimit& limit = limit_for(rays.ticket, to);
-  const uint64_t room = limit.room(context_.runtime.now(),
-                                   inflow / max<size_t>(context_.cluster.live_workers.size(), 1));
-  const RayRecord::Extent going = RayRecord::measure(rays.records, room);
-  limit.note_sent(going.bytes);
+  static const uint64_t first = knob("FIRST", 4);
+  const uint64_t inflow = min(context_.budget.queued_rays() / kTypicalRayBytes,
+                              first * kFirstInflowPerThread / 4 * context_.options.threads);
+  RayRecord::Extent going = RayRecord::measure(rays.records, rays.records.size());
+  const uint64_t allowed =
+      limit_for(rays.ticket, to)
+          .take(going.rays, context_.runtime.now(),
+                inflow / max<size_t>(context_.cluster.live_workers.size(), 1));
+  if (allowed < going.rays) going = RayRecord::measure(rays.records, going.bytes * allowed / going.rays);
   if (going.bytes > 0) send(to, {rays.ticket, RunKind::kRays, rays.records.first(going.bytes)});
   if (going.bytes < rays.records.size())
     send(rays.ticket.home, {rays.ticket, RunKind::kReturned, rays.records.subspan(going.bytes)});
