@@ -7,8 +7,8 @@ namespace ferry {
 namespace {
 
 // A turn on a compute thread is a few milliseconds' work.
-constexpr size_t kRaysPerTurn = 2048;
-constexpr size_t kPathsPerTurn = 1024;
+const size_t kRaysPerTurn = 2048 * knob("TURN", 1);
+const size_t kPathsPerTurn = 1024 * knob("TURN", 1);
 // A turn costs two wake-ups and starts with cold caches, so a trickle of rays is left to gather.
 constexpr Duration kShortTurnSpacing = 4ms;
 // A queue is long if it has more rays than were traced in the meter's last period, and more than
