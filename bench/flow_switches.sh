@@ -11,7 +11,7 @@ try() {
     awk 'NR > 1 {printf " %s/%s/%.1f", $2, $3, $6}')" &
 }
 {
-  for switch in A=0 ALWAYS=1 RELAXED=0.125 RELAXED=0.4 IDLE=1500 HURRY=200 TRIPS=0 NOLIMIT=1 QUEUE=1 QUEUE=6 GATHER=0 FIRST=1; do
+  for switch in A=0 ALWAYS=1 RELAXED=0.125 IDLE=1500 HURRY=200 TRIPS=0 NOLIMIT=1 QUEUE=1 QUEUE=6 GATHER=0 FIRST=1; do
     try warm $switch "--spp 48 waterfront waterfront"
   done
   for switch in A=0 ALWAYS=1 NOLIMIT=1 QUEUE=6 GROWTH=2; do

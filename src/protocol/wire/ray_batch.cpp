@@ -20,7 +20,6 @@ static_assert(FilmLayout::kMaxChannels < 1 << (16 - kPlaceBits));
 void Run::write(Bytes& out) const {
   put_varints<6>(out, {static_cast<uint32_t>(records.size() << kKindBits | static_cast<int>(kind)),
                        ticket.job, ticket.age, ticket.home, ticket.session, ticket.attempt});
-  if (kind == RunKind::kReturned) put(out, congested);
   append(out, records);
 }
 
@@ -32,7 +31,6 @@ Run Run::read(ByteReader& reader) {
   run.ticket.home = static_cast<WorkerNumber>(reader.get_varint());
   run.ticket.session = static_cast<uint16_t>(reader.get_varint());
   run.ticket.attempt = reader.get_varint();
-  if (run.kind == RunKind::kReturned) run.congested = reader.get<WorkerNumber>();
   run.records = reader.take(head >> kKindBits);
   return run;
 }

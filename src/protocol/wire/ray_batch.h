@@ -27,14 +27,14 @@ enum class RunKind : uint8_t {
   kReturned,       // For the home: RayRecords that cannot go on yet, and that it is to keep.
   kLost,           // For the home: some of the attempt's rays could not be traced.
   kSomethingLost,  // For every home, with no ticket: some message was dropped, whosever it was.
+  kProbe,  // Asks for a kEcho, which says how long the queue is (worker/flow/send_window.h).
+  kEcho,
 };
 
 struct Run {
   Ticket ticket;
   RunKind kind = RunKind::kRays;
   ByteView records;
-  // Of kReturned only: the worker that sent them back because its own queue is long, if one did.
-  WorkerNumber congested = kNoWorker;
 
   // The header is varints, about ten bytes in all, since many runs have only one ray.
   void write(Bytes& out) const;

@@ -200,9 +200,7 @@ void BatchRouter::flush(WorkerNumber peer) {
   Bytes batch = std::exchange(link.relayed, {});
   for (const WorkerNumber to : std::exchange(link.parcels, {})) {
     if (to != peer && parcels_.at(to).size() >= kHeavyParcelBytes && may_go_direct(to)) {
-      Bytes alone;
-      pack(to, alone);
-      send(to, std::move(alone), nullptr);
+      take_shortcut(to);
     } else {
       batch.reserve(link.bytes + kKilobyte);
       pack(to, batch);
@@ -213,6 +211,23 @@ void BatchRouter::flush(WorkerNumber peer) {
   link.last_sent = runtime_.now();
   link.told = spacing();
   send(peer, std::move(batch), &link);
+}
+
+void BatchRouter::send_at_once(WorkerNumber to) {
+  const WorkerNumber peer = parcels_.at(to).link;
+  if (peer == to) return flush(to);
+  if (peer == kNoWorker || !may_go_direct(to)) return;
+  Link& link = links_.at(peer);
+  std::erase(link.parcels, to);
+  link.bytes -= parcels_[to].size();
+  bytes_ -= parcels_[to].size();
+  take_shortcut(to);
+}
+
+void BatchRouter::take_shortcut(WorkerNumber to) {
+  Bytes alone;
+  pack(to, alone);
+  send(to, std::move(alone), nullptr);
 }
 
 bool BatchRouter::may_go_direct(WorkerNumber to) {

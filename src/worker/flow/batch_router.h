@@ -34,6 +34,8 @@ class BatchRouter {
   size_t add(WorkerNumber to, const Run& run);
   // False if no worker that is up has that address.
   bool add(const Address& to, ByteView letter);
+  // Sends what waits for that worker straight there, unless that would take too many links.
+  void send_at_once(WorkerNumber to);
   void receive(ByteView batch);
 
   void on_live_workers_change();
@@ -76,6 +78,7 @@ class BatchRouter {
   void relay(WorkerNumber to, ByteView parcel);
 
   void flush(WorkerNumber peer);
+  void take_shortcut(WorkerNumber to);
   bool may_go_direct(WorkerNumber to);
   void pack(WorkerNumber to, Bytes& batch);
   void send(WorkerNumber peer, Bytes batch, const Link* link);

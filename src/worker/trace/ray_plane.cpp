@@ -11,12 +11,6 @@ const size_t kRaysPerTurn = 2048 * knob("TURN", 1);
 const size_t kPathsPerTurn = 1024 * knob("TURN", 1);
 // A turn costs two wake-ups and starts with cold caches, so a trickle of rays is left to gather.
 constexpr Duration kShortTurnSpacing = 4ms;
-// A queue is long if it has more rays than were traced in the meter's last period, and more than
-// this for each thread.
-constexpr uint64_t kShortQueueRays = 8192;
-// All the workers together may send one of them this many rays for each of its threads, in the first
-// period of their rate limits.
-constexpr uint64_t kFirstInflowPerThread = 200'000;
 // An artist waits for the first pass, so a worker hurries for this long after tracing some of it.
 constexpr Duration kPreviewHurry = 500ms;
 
@@ -30,18 +24,23 @@ RayPlane::RayPlane(WorkerContext& context, JobLoader& loader, FilmKeeper& keeper
       pages_(context, loader,
              {[this] { wake(); },
               [this](const Ticket& ticket) {
-                send(ticket.home, {ticket, RunKind::kLost});
+                send_to_home({ticket, RunKind::kLost});
               },
               [this](JobId job, const std::string& reason) { loader_.fail(job, reason); }}),
       home_(context, loader, keeper, inbox_, [this] { wake(); }),
       replicators_(context, loader),
-      meter_(context.options.threads) {
+      meter_(context.options.threads),
+ congestion_(context, router, inbox_, meter_, [this](const Run& run) { home_.receive(run); }) {
   lifetime_.every(context.runtime, 2s, [this] { drop_strays(); });
 }
 
 void RayPlane::receive(const Run& run) {
   const ScopedActivity doing(Activity::kForwarding);
-  deliver(run);
+  if (run.kind == RunKind::kRays || run.kind == RunKind::kProbe || run.kind == RunKind::kEcho) {
+    congestion_.receive(run);
+  } else {
+    home_.receive(run);
+  }
   wake();
 }
 
@@ -52,7 +51,7 @@ void RayPlane::review() {
   });
   replicators_.follow_loader();
   home_.review();
-  std::erase_if(limits_, [&](const auto& entry) { return !loader_.is_planned(entry.first.first); });
+  congestion_.forget_jobs_if([&](uint32_t job) { return !loader_.is_planned(job); });
   wake();
 }
 
@@ -68,64 +67,9 @@ void RayPlane::on_worker_lost() {
   router_.report_loss();
 }
 
-void RayPlane::deliver(const Run& run) {
-  if (run.kind == RunKind::kRays) return admit(run);
-  if (run.congested < kMaxWorkers && loader_.is_planned(run.ticket.job)) {
-    const size_t rays = RayRecord::measure(run.records, run.records.size()).rays;
-    limit_for(run.ticket, run.congested).note_returned(rays, context_.runtime.now());
-  }
-  home_.receive(run);
-}
-
-void RayPlane::send(WorkerNumber to, const Run& run) {
-  if (to == context_.cluster.number) return deliver(run);
-  JobCounters& tally = context_.job_counters[run.ticket.job];
-  (run.kind == RunKind::kRays ? tally.ray_bytes : tally.result_bytes) += router_.add(to, run);
-}
-
-// Only the rays that would go first count as the queue, so neither a draft nor a first preview is
-// turned away because of less urgent work. A queue may fill half the inbox, which leaves the rest
-// for more urgent rays and for those that the home has deferred.
-void RayPlane::admit(const Run& rays) {
-  const uint64_t pool = context_.budget.queued_rays();
-  static const uint64_t queue = knob("QUEUE", 2);
-  const uint64_t long_queue =
-      min(max(meter_.taken_in_a_period() * queue / 2, kShortQueueRays * context_.options.threads),
-          pool / 2 / kTypicalRayBytes);
-  const uint64_t queued = inbox_.rays_before(rays.ticket, context_.cluster.lineup);
-  const uint64_t room = queued < long_queue ? (pool - min(pool, inbox_.memory())) / 2 : 0;
-  ByteView rest = rays.records;
-  const size_t admitted = room < rest.size() ? RayRecord::measure(rest, room).bytes : rest.size();
-  inbox_.add(rays.ticket, rest.first(admitted));
-  rest = rest.subspan(admitted);
-  if (rest.empty()) return;
-
-  if (router_.is_stalled(rays.ticket.home)) return router_.report_loss();
-  context_.job_counters[rays.ticket.job].returned_rays +=
-      RayRecord::measure(rest, rest.size()).rays;
-  send(rays.ticket.home, {rays.ticket, RunKind::kReturned, rest, context_.cluster.number});
-}
-
-size_t RayPlane::forward(WorkerNumber to, const Run& rays) {
-  static const uint64_t first = knob("FIRST", 4);
-  const uint64_t inflow = min(context_.budget.queued_rays() / kTypicalRayBytes,
-                              first * kFirstInflowPerThread / 4 * context_.options.threads);
-  RayRecord::Extent going = RayRecord::measure(rays.records, rays.records.size());
-  const uint64_t allowed =
-      limit_for(rays.ticket, to)
-          .take(going.rays, context_.runtime.now(),
-                inflow / max<size_t>(context_.cluster.live_workers.size(), 1));
-  if (allowed < going.rays) going = RayRecord::measure(rays.records, going.bytes * allowed / going.rays);
-  if (going.bytes > 0) send(to, {rays.ticket, RunKind::kRays, rays.records.first(going.bytes)});
-  if (going.bytes < rays.records.size())
-    send(rays.ticket.home, {rays.ticket, RunKind::kReturned, rays.records.subspan(going.bytes)});
-  return going.rays;
-}
-
-RateLimit& RayPlane::limit_for(const Ticket& ticket, WorkerNumber peer) {
-  std::vector<RateLimit>& limits = limits_[{ticket.job, ticket.pass()}];
-  if (peer >= limits.size()) limits.resize(peer + 1);
-  return limits[peer];
+void RayPlane::send_to_home(const Run& run) {
+  if (run.ticket.home == context_.cluster.number) return home_.receive(run);
+  context_.job_counters[run.ticket.job].result_bytes += router_.add(run.ticket.home, run);
 }
 
 void RayPlane::wake() { pump_after({}); }
@@ -266,9 +210,9 @@ void RayPlane::finish_turn(const LoadedJob& job, TraceOutput output, Duration le
   }
   output.post.for_each_run([&](WorkerNumber to, const Run& run) {
     if (run.kind == RunKind::kRays) {
-      tally.hops += forward(to, run);
+      congestion_.forward(to, run);
     } else {
-      send(to, run);
+      send_to_home(run);
     }
   });
   pages_.park(std::move(output.parked));
@@ -283,7 +227,7 @@ void RayPlane::drop_strays() {
     dropped.insert(ticket);
     return true;
   });
-  for (const Ticket& ticket : dropped) send(ticket.home, {ticket, RunKind::kLost});
+  for (const Ticket& ticket : dropped) send_to_home({ticket, RunKind::kLost});
   for (const uint32_t job : inbox_.jobs()) {
     if (!loader_.is_planned(job)) stray_jobs_.insert(job);
   }

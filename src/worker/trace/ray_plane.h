@@ -1,7 +1,6 @@
 #pragma once
 
-#include "worker/flow/batch_router.h"
-#include "worker/flow/rate_limit.h"
+#include "worker/flow/congestion_control.h"
 #include "worker/replicas/replicators.h"
 #include "worker/textures/page_fetcher.h"
 #include "worker/tiles/home.h"
@@ -14,9 +13,7 @@ namespace ferry {
 //
 // Its memory is bounded whatever the peers send, and it never refuses a message, so the cycles in
 // the ray graph cannot deadlock. Tracing stops while too much waits to leave or is parked, so that
-// all pressure ends up in the inbox. Rays that find the inbox long go back to their home, which has
-// room for them, and which limits the rate at which it sends here. Rays that are over a sender's
-// limit go back to their home too. So congestion costs time, but no work is thrown away.
+// all pressure ends up in the inbox. CongestionControl keeps that short.
 class RayPlane {
  public:
   RayPlane(WorkerContext& context, JobLoader& loader, FilmKeeper& keeper, BatchRouter& router);
@@ -36,12 +33,7 @@ class RayPlane {
   uint64_t queued_bytes() const { return inbox_.memory() + home_.deferred_bytes(); }
 
  private:
-  void deliver(const Run& run);
-  void send(WorkerNumber to, const Run& run);
-  void admit(const Run& rays);
-  // Gives the number of the rays that go.
-  size_t forward(WorkerNumber to, const Run& rays);
-  RateLimit& limit_for(const Ticket& ticket, WorkerNumber peer);
+  void send_to_home(const Run& run);
   void wake();
   void pump_after(Duration delay);
   void pump();
@@ -66,13 +58,12 @@ class RayPlane {
 
   std::vector<std::shared_ptr<Tracer>> spare_tracers_;
   ThreadMeter meter_;
+  CongestionControl congestion_;
   Duration busy_noted_{};
   bool will_pump_ = false;
   bool will_pump_later_ = false;
   Instant next_short_turn_;
   Instant last_preview_turn_;
-  // By job and pass, and then by peer.
-  std::map<std::pair<uint32_t, uint32_t>, std::vector<RateLimit>> limits_;
   std::set<uint32_t> stray_jobs_;  // Had rays here, and were not in the plan, at the last look.
   Lifetime lifetime_;
 };

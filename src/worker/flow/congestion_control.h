@@ -1,0 +1,46 @@
+#pragma once
+
+#include "worker/flow/batch_router.h"
+#include "worker/flow/send_window.h"
+#include "worker/trace/ray_inbox.h"
+#include "worker/trace/thread_meter.h"
+
+namespace ferry {
+
+// Decides which rays may leave for a peer, and which may join this worker's queue. Any other ray is
+// returned to its home, which has room for it. So congestion costs time but destroys no work, and a
+// hot worker holds up no ray that is for another.
+//
+// Only the rays that would be traced first count as a ray's queue, and each pass of each job has
+// its own windows. So less urgent work delays neither a draft nor a first preview.
+class CongestionControl {
+ public:
+  // `to_own_home` takes returned rays whose home is this worker.
+  CongestionControl(WorkerContext& context, BatchRouter& router, RayInbox& inbox,
+                    const ThreadMeter& meter, std::function<void(const Run&)> to_own_home);
+
+  void forward(WorkerNumber to, const Run& rays);
+  // A run of kRays, kProbe or kEcho. Throws BadInput.
+  void receive(const Run& run);
+  void forget_jobs_if(const std::function<bool(uint32_t job)>& has_ended);
+
+ private:
+  struct Probe;
+  using Windows = std::vector<SendWindow>;  // By peer.
+
+  void admit(const Run& rays);
+  void return_home(const Ticket& ticket, ByteView rays);
+  void send_probe(WorkerNumber to, RunKind kind, const Ticket& ticket, const Probe& probe);
+  uint64_t long_queue() const;
+  QueueLength queue_before(const Ticket& ticket) const;
+  uint64_t first_window() const;
+
+  WorkerContext& context_;
+  BatchRouter& router_;
+  RayInbox& inbox_;
+  const ThreadMeter& meter_;
+  std::function<void(const Run&)> to_own_home_;
+  std::map<std::pair<uint32_t, uint32_t>, Windows> windows_;  // By job and pass.
+};
+
+}  // namespace ferry

@@ -1,0 +1,79 @@
+#pragma once
+
+#include "base/math/math.h"
+#include "runtime/runtime.h"
+#include "worker/flow/flush_policy.h"
+
+namespace ferry {
+
+// How full a worker's queue is, for rays of some urgency.
+enum class QueueLength : uint8_t { kShort, kMiddling, kLong };
+
+// How many rays of one pass of a job may be on their way to one peer. The sender puts a probe
+// behind its rays now and then, and the peer echoes it with the length of its queue. An echo
+// confirms all the rays before its probe, so the peer keeps no state and a lost message leaks
+// nothing. Once a round trip the window is
+//
+//   halved            if the queue is long,
+//   grown by a fifth  if it is middling and the window held rays back,
+//   made fourfold     if it is short and the window held rays back.
+//
+// Only an echo lets more rays go, so a peer that cannot keep up with its sockets, or is dead, gets
+// one window from each sender and no more.
+class SendWindow {
+ public:
+  struct Grant {
+    uint64_t rays = 0;
+    std::optional<uint64_t> probe;  // The position of a probe that is to follow them.
+    bool is_urgent = false;         // The probe and its echo should not wait for a batch.
+  };
+
+  explicit SendWindow(uint64_t size) : size_(max(size, kLeast)) {}
+
+  Grant take(uint64_t rays, Instant now) {
+    static const bool off = knob("NOLIMIT", 0);
+    if (off) return {rays};
+    Grant grant{min(rays, confirmed_ + size_ - min(confirmed_ + size_, sent_))};
+    sent_ += grant.rays;
+    const bool is_full = grant.rays < rays;
+    was_full_ |= is_full;
+    const bool is_probe_due = probed_ < sent_ || now - probed_at_ >= kProbePatience;
+    if (sent_ - probed_ >= size_ / 2 || (is_full && is_probe_due)) {
+      grant.probe = probed_ = sent_;
+      grant.is_urgent = is_full && queue_ == QueueLength::kShort;
+      probed_at_ = now;
+    }
+    return grant;
+  }
+
+  void hear_echo(uint64_t position, QueueLength queue) {
+    if (position > sent_ || position <= confirmed_) return;
+    confirmed_ = position;
+    queue_ = queue;
+    if (position <= round_end_) return;
+    if (queue == QueueLength::kLong) {
+      size_ = max(size_ / 2, kLeast);
+    } else if (was_full_) {
+      static const uint64_t growth = knob("GROWTH", 4);
+      size_ = queue == QueueLength::kShort ? growth * size_ : size_ + size_ / 5;
+    }
+    round_end_ = sent_;
+    was_full_ = false;
+  }
+
+ private:
+  static constexpr uint64_t kLeast = 16;
+  static constexpr Duration kProbePatience = 1s;
+
+  uint64_t size_;
+  // These four count rays from the first that was sent.
+  uint64_t sent_ = 0;
+  uint64_t probed_ = 0;
+  uint64_t confirmed_ = 0;
+  uint64_t round_end_ = 0;
+  Instant probed_at_;
+  QueueLength queue_ = QueueLength::kShort;
+  bool was_full_ = false;
+};
+
+}  // namespace ferry
