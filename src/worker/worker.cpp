@@ -8,9 +8,8 @@
 #include "worker/status/disk_health.h"
 #include "worker/status/health.h"
 #include "worker/status/process_metrics.h"
-#include "worker/storage/blob_gc_agent.h"
-#include "worker/storage/blob_service.h"
 #include "worker/storage/scrubber.h"
+#include "worker/storage/worker_storage.h"
 #include "worker/textures/page_server.h"
 #include "worker/trace/ray_plane.h"
 
@@ -45,14 +44,14 @@ class Worker::Parts {
                            health_.describe(heartbeat);
                            rays_.replicators().describe(heartbeat);
                            metrics_.describe(heartbeat);
+                           heartbeat.set_blob_changes(blobs_.changes());
                            heartbeat.set_next_job(jobs_.next_job());
                          },
-                         [this](const std::string& scene) { return blob_sync_.report(scene); },
+                         [this](const std::string& scene) { return storage_.sync().report(scene); },
                          [this](JobId job) { return report(job); }, [this] { report_all_jobs(); }}),
-        blob_sync_(context_, [this](const std::string& scene) { link_.touch_scene(scene); }),
-        blob_service_(context_),
+        storage_(context_, [this](const std::string& scene) { link_.touch_scene(scene); }),
         keeper_(context_, disk, [this](JobId job) { on_film_change(job); }),
-        loader_(context_, blob_sync_,
+        loader_(context_, storage_.fetcher(),
                 {[this](JobId job) { on_loader_change(job); },
                  [this] { rays_.replicators().follow_loader(); },
                  [this] { rays_.replicators().trim(); }}),
@@ -61,7 +60,6 @@ class Worker::Parts {
         part_maker_(context_, loader_),
         bakes_(context_, disk, loader_),
         scrubber_(context_, loader_),
-        gc_agent_(context_, blob_sync_),
         disk_health_(context_, disk, keeper_.store()),
         health_(context_, rays_.meter()) {
     for (const JobId job : keeper_.store().jobs()) jobs_.add_stored(job);
@@ -82,22 +80,16 @@ class Worker::Parts {
         return respond(rays_.replicators().survey(request.survey_regions()));
       case pb::Request::kReadBlob:
         if (rays_.replicators().serve(request.read_blob(), respond)) return;
-        [[fallthrough]];
-      case pb::Request::kReadRange:
-      case pb::Request::kWriteBlob:
-      case pb::Request::kListBlobs:
-        return blob_service_.serve(std::move(request), std::move(respond));
+        return storage_.serve(std::move(request), std::move(respond));
       case pb::Request::kReadPages: return page_server_.serve(request.read_pages(), respond);
       case pb::Request::kReadTiles: return keeper_.serve(request.read_tiles(), respond);
       case pb::Request::kBorrow: return respond(rays_.home().scheduler().lend(request.borrow()));
       case pb::Request::kMakePart: return part_maker_.serve(request.make_part(), respond);
-      case pb::Request::kTakeStock: return respond(gc_agent_.take_stock());
-      case pb::Request::kDiscard: return gc_agent_.discard(request.discard(), respond);
       case pb::Request::kBake: return bakes_.serve(std::move(*request.mutable_bake()), respond);
       case pb::Request::kFindReceipts:
         return bakes_.receipts().serve(request.find_receipts(), respond);
       case pb::Request::kPing: return respond({});
-      default: throw BadInput("a worker does not answer such a call");
+      default: return storage_.serve(std::move(request), std::move(respond));
     }
   }
 
@@ -122,7 +114,7 @@ class Worker::Parts {
     if (plan.has_catalog()) apply(plan.catalog());
     for (const pb::ScenePlan& scene : plan.scenes()) {
       scenes_.insert(scene.index().id());
-      blob_sync_.apply(scene);
+      storage_.sync().apply(scene);
       // The leader may have passed over the last report, before it knew the scene.
       link_.touch_scene(scene.index().id());
       loader_.apply(scene);
@@ -132,7 +124,6 @@ class Worker::Parts {
       jobs_.add_planned(job.job());
       if (link_.is_deferred(job.job())) link_.touch_job(job.job());
       if (loader_.is_planned(job_number(job.job())) && !job.tracing()) link_.touch_job(job.job());
-      blob_sync_.apply(job);
       loader_.apply(job);
       keeper_.apply(job);
       rays_.home().borrower().apply(job);
@@ -170,7 +161,6 @@ class Worker::Parts {
       keeper_.close_job(job);
     }
     for (const JobId job : changes.expired) {
-      blob_sync_.forget_job(job);
       keeper_.forget_job(job);
       link_.forget_job(job);
       forget_account(job_number(job));
@@ -195,7 +185,7 @@ class Worker::Parts {
     for (const std::string& scene : std::set(scenes_)) {
       if (scenes.contains(scene)) continue;
       scenes_.erase(scene);
-      blob_sync_.forget_scene(scene);
+      storage_.sync().forget_scene(scene);
       loader_.forget_scene(scene);
       rays_.replicators().forget_scene(scene);
       link_.forget_scene(scene);
@@ -282,8 +272,7 @@ class Worker::Parts {
   WorkerContext context_;
   BatchRouter router_;
   LeaderLink link_;
-  BlobSync blob_sync_;
-  BlobService blob_service_;
+  WorkerStorage storage_;
   FilmKeeper keeper_;
   JobLoader loader_;
   RayPlane rays_;
@@ -291,7 +280,6 @@ class Worker::Parts {
   PartMaker part_maker_;
   BakeService bakes_;
   Scrubber scrubber_;
-  BlobGcAgent gc_agent_;
   DiskHealth disk_health_;
   Health health_;
   ProcessMetrics metrics_{context_};

@@ -162,14 +162,14 @@ void check_copies(const pb::FarmInfo& farm, Findings& findings) {
 
 void check_room(const pb::RoomInfo& room, Findings& findings) {
   const auto is_tight = [](uint64_t taken, uint64_t most) { return taken > most / 10 * 9; };
-  const std::string what = fmt::format(
-      "{} of {} unfinished jobs, {} of {} in all, and {} of {} of images", room.unfinished_jobs(),
-      room.most_unfinished_jobs(), room.jobs(), room.most_jobs(), format_size(room.image_bytes()),
-      format_size(room.most_image_bytes()));
+  const uint64_t bytes = room.image_bytes() + room.shot_bytes();
+  const std::string what =
+      fmt::format("{} of {} unfinished jobs, {} of {} in all, and {} of {} of images and shots",
+                  room.unfinished_jobs(), room.most_unfinished_jobs(), room.jobs(),
+                  room.most_jobs(), format_size(bytes), format_size(room.most_image_bytes()));
   if (is_tight(room.unfinished_jobs(), room.most_unfinished_jobs())) {
     findings.warning("room", what, "Submits will be refused: cancel jobs, or add workers");
-  } else if (is_tight(room.jobs(), room.most_jobs()) ||
-             is_tight(room.image_bytes(), room.most_image_bytes())) {
+  } else if (is_tight(room.jobs(), room.most_jobs()) || is_tight(bytes, room.most_image_bytes())) {
     findings.warning("room", what,
                      "Submits may be refused: keep images for less time, or allow more; see `ferry "
                      "coordinator --help`");

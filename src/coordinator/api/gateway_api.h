@@ -25,7 +25,7 @@ class GatewayApi {
   pb::Response tile_locations(const pb::LocateTiles& request) const;
   void locate_blob(const pb::LocateBlob& request, const Endpoint::Respond& respond);
   pb::Response place_upload(const pb::PlaceUpload& request) const;
-  pb::Response note_upload(const pb::NoteUpload& note);
+  void note_upload(const pb::NoteUpload& note, const Endpoint::Respond& respond);
 
   LeaderContext& context_;
   const Membership& membership_;

@@ -201,14 +201,20 @@ void HarborBuilder::join() {
         return joined;
       },
       build_->lifetime->guard([this](const Result<Joined>& result) {
-        result.value ? publish(*result.value) : note_failure(result.error);
+        if (!result.value) return note_failure(result.error);
+        // The push that follows must find the parts' blobs.
+        const std::set<WorkerNumber> makers(result.value->firsts.begin(),
+                                            result.value->firsts.end());
+        directory_.catch_up(
+            std::vector(makers.begin(), makers.end()),
+            build_->lifetime->guard([this, joined = *result.value](bool) { publish(joined); }));
       }));
 }
 
 void HarborBuilder::publish(const Joined& joined) {
   const ByteView blob = joined.index->blob();
   directory_.store_common(
-      std::make_shared<Bytes>(blob.begin(), blob.end()),
+      std::make_shared<Bytes>(blob.begin(), blob.end()), blob_ref(joined.index->id(), blob.size()),
       build_->lifetime->guard([this, joined](const std::string& error) {
         if (!error.empty()) return note_failure(error);
         Result<pb::BlobRef> outcome;
