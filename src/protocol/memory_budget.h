@@ -15,10 +15,11 @@ struct MemoryBudget {
   static uint64_t frame_bytes(const Shot& shot, uint64_t json_bytes, uint64_t table_lights,
                               uint64_t image_bytes);
 
-  // The parts of `rays`: waiting for a thread, for texture pages, and for a congested worker.
-  uint64_t queued_rays() const { return rays / 4; }
+  // The parts of `rays`. One is for hits that wait for texture pages. The rest is shared by rays
+  // that wait for a thread, up to their own limit, and those that wait for a congested worker.
   uint64_t parked_rays() const { return rays / 4; }
-  uint64_t deferred_rays() const { return rays / 2; }
+  uint64_t unparked_rays() const { return rays - parked_rays(); }
+  uint64_t queued_rays() const { return rays / 2; }
 
   uint64_t scene;       // The index, the frames and the regions.
   uint64_t frames;      // The most of that which frames may take.

@@ -46,8 +46,8 @@ void CongestionControl::forward(WorkerNumber to, const Run& rays) {
   if (going.rays < all.rays) return_home(rays.ticket, rays.records.subspan(going.bytes));
 }
 
-void CongestionControl::receive(const Run& run) {
-  if (run.kind == RunKind::kRays) return admit(run);
+void CongestionControl::receive(const Run& run, uint64_t free_memory) {
+  if (run.kind == RunKind::kRays) return admit(run, free_memory);
   const auto probe = ByteReader(run.records).get<Probe>();
   if (run.kind == RunKind::kProbe) {
     const QueueLength queue = queue_before(run.ticket);
@@ -64,10 +64,10 @@ void CongestionControl::forget_jobs_if(const std::function<bool(uint32_t job)>& 
   std::erase_if(windows_, [&](const auto& entry) { return has_ended(entry.first.first); });
 }
 
-void CongestionControl::admit(const Run& rays) {
+void CongestionControl::admit(const Run& rays, uint64_t free_memory) {
   const uint64_t pool = context_.budget.queued_rays();
-  // A bundle's memory is up to twice its rays'.
-  uint64_t room = (pool - min(pool, inbox_.memory())) / 2;
+  // Some of the free memory is left for the home's own rays, which may be on their way back.
+  uint64_t room = min(pool - min(pool, inbox_.memory()), free_memory / 2);
   if (inbox_.rays_before(rays.ticket, context_.cluster.lineup) >= 2 * long_queue()) room = 0;
   ByteView rest = rays.records;
   const size_t admitted = room < rest.size() ? RayRecord::measure(rest, room).bytes : rest.size();
@@ -93,12 +93,10 @@ void CongestionControl::send_probe(WorkerNumber to, RunKind kind, const Ticket& 
   if (probe.is_urgent != 0) router_.send_at_once(to);
 }
 
-// One queue may fill half the inbox, which leaves the rest for more urgent rays and for those that
-// the home has deferred.
 uint64_t CongestionControl::long_queue() const {
   static const uint64_t queue = knob("QUEUE", 2);
   return min(max(meter_.taken_in_a_period() * queue / 2, kLeastLongQueuePerThread * context_.options.threads),
-             context_.budget.queued_rays() / kTypicalRayBytes / 4 + 1);
+             context_.budget.queued_rays() / kTypicalRayBytes / 2 + 1);
 }
 
 QueueLength CongestionControl::queue_before(const Ticket& ticket) const {

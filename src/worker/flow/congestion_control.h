@@ -20,15 +20,15 @@ class CongestionControl {
                     const ThreadMeter& meter, std::function<void(const Run&)> to_own_home);
 
   void forward(WorkerNumber to, const Run& rays);
-  // A run of kRays, kProbe or kEcho. Throws BadInput.
-  void receive(const Run& run);
+  // A run of kRays, kProbe or kEcho. Rays may take up to `free_memory`. Throws BadInput.
+  void receive(const Run& run, uint64_t free_memory);
   void forget_jobs_if(const std::function<bool(uint32_t job)>& has_ended);
 
  private:
   struct Probe;
   using Windows = std::vector<SendWindow>;  // By peer.
 
-  void admit(const Run& rays);
+  void admit(const Run& rays, uint64_t free_memory);
   void return_home(const Ticket& ticket, ByteView rays);
   void send_probe(WorkerNumber to, RunKind kind, const Ticket& ticket, const Probe& probe);
   uint64_t long_queue() const;

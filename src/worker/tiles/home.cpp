@@ -43,7 +43,7 @@ Home::Home(WorkerContext& context, const JobLoader& loader, FilmKeeper& keeper, 
       scheduler_(context, loader, keeper, wake_),
       borrower_(context, loader, scheduler_, wake_),
       window_(min(kWindowPerThread * context.options.threads,
-                  kOvercommitment * context.budget.deferred_rays() / kTypicalRayBytes)) {
+                  kOvercommitment * context.budget.rays / 2 / kTypicalRayBytes)) {
   lifetime_.every(context.runtime, 250ms, [this] {
     check_deadlines();
     review();
@@ -135,7 +135,7 @@ bool Home::has_room_for(uint32_t job, size_t jobs) {
 
 uint64_t Home::room_in_window(uint32_t job, size_t jobs) {
   const Holding& own = holdings_[job];
-  if (own.deferred_bytes() > context_.budget.deferred_rays() / 2 / max<size_t>(jobs, 1)) return 0;
+  if (own.deferred_bytes() * max<size_t>(jobs, 1) > free_ray_memory()) return 0;
   const uint64_t own_window = divide_up<uint64_t>(window_, 1U << own.window_halvings);
   return min(room_in_pool(window_, {own.credit, credit_out_}, jobs),
              own_window - min(own_window, own.credit));
@@ -202,6 +202,11 @@ uint64_t Home::deferred_bytes() const {
   return bytes;
 }
 
+uint64_t Home::free_ray_memory() const {
+  const uint64_t pool = context_.budget.unparked_rays();
+  return pool - min(pool, inbox_.memory() + deferred_bytes());
+}
+
 Home::Tasks::iterator Home::find(const Ticket& ticket) {
   const auto task = tasks_.find(ticket.attempt);
   return task != tasks_.end() && task->second.ticket == ticket ? task : tasks_.end();
@@ -250,7 +255,7 @@ void Home::add_results_to(Tasks::iterator task, ByteView records) {
 // shedding cannot feed on itself.
 void Home::defer(Tasks::iterator task, const Run& run) {
   Holding& holding = holdings_[run.ticket.job];
-  if (deferred_bytes() + run.records.size() > context_.budget.deferred_rays()) {
+  if (run.records.size() > free_ray_memory()) {
     const bool last_halving_has_worked = holding.credit / 2 < window_ >> holding.window_halvings;
     if (last_halving_has_worked && holding.window_halvings < kMaxWindowHalvings)
       ++holding.window_halvings;
@@ -275,7 +280,7 @@ void Home::release_deferred() {
   for (const uint32_t job : loader_.lineup()) {
     for (auto& [pass, rays] : holdings_[job].deferred) {
       // A bundle's memory is up to twice its rays'.
-      const uint64_t most = (inbox_room - min(inbox_room, inbox_.memory())) / 2;
+      const uint64_t most = (inbox_room - min(inbox_room, inbox_.memory())) / 4;
       static const uint64_t rel = knob("RELEASE", 1);
  rays.release(rel * kLeastReleasePerThread * context_.options.threads, most, requeue);
     }

@@ -39,6 +39,8 @@ class Home {
   // Roughly: it counts whole paths' worth of credit.
   uint64_t paths_out() const;
   uint64_t deferred_bytes() const;
+  // What is left of the memory that the inbox shares with the deferred rays.
+  uint64_t free_ray_memory() const;
   // Whether it will soon have no paths of some job to start, unless its rays come back: because the
   // job is small or nearly done, or because the window is half full.
   bool is_short_of_work() const { return is_finishing_a_job_ || credit_out_ > window_ / 2; }

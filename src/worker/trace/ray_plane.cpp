@@ -37,7 +37,7 @@ RayPlane::RayPlane(WorkerContext& context, JobLoader& loader, FilmKeeper& keeper
 void RayPlane::receive(const Run& run) {
   const ScopedActivity doing(Activity::kForwarding);
   if (run.kind == RunKind::kRays || run.kind == RunKind::kProbe || run.kind == RunKind::kEcho) {
-    congestion_.receive(run);
+    congestion_.receive(run, home_.free_ray_memory());
   } else {
     home_.receive(run);
   }
