@@ -20,13 +20,14 @@ TEST(LoadSimulation, HotWorkersWithLittleMemoryThrowNothingAway) {
   }
 }
 
-TEST(LoadSimulation, ALostMachineLeavesNoRaysToTimeOut) {
+TEST(LoadSimulation, ALostMachineCostsOnlyThePixelsThatWaitedForIt) {
   LoadScenario load = small_farm();
   load.fault = kLoseHottestMachine;
   load.fault_at = 0.2;
   const std::vector<FrameReport> frames = simulate_load(load);
   EXPECT_GT(frames[1].counters.lost_worker_paths(), 0U);
   EXPECT_EQ(frames[1].counters.timed_out_paths(), 0U);
+  EXPECT_LT(frames[1].share_traced_again, 0.2);
   EXPECT_LT(frames[1].seconds, frames[0].seconds + 5);
 }
 

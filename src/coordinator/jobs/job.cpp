@@ -182,7 +182,7 @@ bool Job::review_keepers() {
 // up to measure the homes by.
 bool Job::should_deal_again() {
   const uint32_t pass = pass_of(record_.least_samples(), shot_->samples);
-  if (pass <= pass_ || pass <= kNoPass) return false;
+  if (pass <= pass_ || pass == kNoPass) return false;
   pass_ = pass;
   film_->patches().restart();
   return film_->progress() < 0.5 && seconds_left() >= kLeastSecondsToDealFor &&

@@ -50,7 +50,8 @@ class LoadSimulation {
         client_(timeline_, farm_, "artist", [](const Exchange&) {}) {
     for (Machine& machine : farm_.machines()) {
       machine.hardware.threads = load.threads;
-      if (machine.role == Machine::Role::kWorker) machine.hardware.loop_costs = {2us, 1us * load.message_microseconds, 4us};
+      if (machine.role == Machine::Role::kWorker)
+        machine.hardware.loop_costs = {2us, 1us * load.message_microseconds, 4us};
       machine.make_tracer = [this, &machine](const LoadedJob& job, WorkerNumber self) {
         return std::make_shared<ModelTracer>(job, self, machine.running->process,
                                              work_[job_number(job.id)][&machine]);

@@ -114,7 +114,8 @@ void BatchRouter::hear(const Trailer& trailer, bool has_parcels) {
   link.clock_offset = trailer.stamp - stamp();
   if (trailer.echo != 0) {
     const Duration taken(static_cast<int32_t>(stamp() - trailer.echo));
-    round_trip_ += (std::clamp<Duration>(taken, 0us, FlushPolicy::kLongestSpacing) - round_trip_) / 16;
+    round_trip_ +=
+        (std::clamp<Duration>(taken, 0us, FlushPolicy::kLongestSpacing) - round_trip_) / 16;
   }
   if (has_parcels) link.last_used = runtime_.now();
   look_by(link.bytes > 0 ? due(link) : runtime_.now() + kReviewPeriod);
@@ -161,12 +162,12 @@ void BatchRouter::on_live_workers_change() {
   first_hops_.clear();
   numbers_.clear();
   for (const auto& [number, peer] : cluster_.live_workers) {
-  numbers_[peer.address] = number;
-  while (first_hops_.size() <= number) {
-    const auto to = static_cast<WorkerNumber>(first_hops_.size());
-    first_hops_.push_back(next_on_grid(cluster_, options_.grid_columns, to));
+    numbers_[peer.address] = number;
+    while (first_hops_.size() <= number) {
+      const auto to = static_cast<WorkerNumber>(first_hops_.size());
+      first_hops_.push_back(next_on_grid(cluster_, options_.grid_columns, to));
+    }
   }
-}
   if (std::exchange(owes_a_stranger_, false)) report_loss();
 }
 
@@ -269,7 +270,9 @@ uint32_t BatchRouter::stamp() const {
 }
 
 Duration BatchRouter::spacing() const {
-  return FlushPolicy{options_.threads, links_.size(), idle_share_.at(runtime_.now()), is_in_a_hurry_, round_trip_}.spacing();
+  return FlushPolicy{options_.threads, links_.size(), idle_share_.at(runtime_.now()),
+                     is_in_a_hurry_, round_trip_}
+      .spacing();
 }
 
 Instant BatchRouter::due(const Link& link) const {
@@ -300,10 +303,10 @@ void BatchRouter::look() {
     if (link.bytes == 0 && !are_far_apart(link.told, own)) continue;
     const Instant time = due(link);
     if (time <= now) {
- flush(peer);
- } else {
- next = std::min(next, time);
- }
+      flush(peer);
+    } else {
+      next = std::min(next, time);
+    }
   }
   if (!links_.empty()) look_by(next);
 }

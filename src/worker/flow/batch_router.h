@@ -98,8 +98,8 @@ class BatchRouter {
   IdleShare idle_share_;
   bool is_in_a_hurry_ = false;
   std::unordered_map<Address, WorkerNumber> numbers_;
-  std::vector<WorkerNumber> first_hops_;  // By the worker that they lead to,
-  std::vector<Parcel> parcels_;  // as are these.
+  std::vector<WorkerNumber> first_hops_;       // By the worker that they lead to,
+  std::vector<Parcel> parcels_;                // as are these.
   std::map<WorkerNumber, Link> links_;         // Those in use lately.
   std::map<WorkerNumber, Instant> shortcuts_;  // Links off the grid, and when each was last taken.
   size_t bytes_ = 0;

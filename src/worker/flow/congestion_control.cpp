@@ -33,12 +33,14 @@ void CongestionControl::forward(WorkerNumber to, const Run& rays) {
   const RayRecord::Extent all = RayRecord::measure(rays.records, rays.records.size());
   const SendWindow::Grant grant = windows[to].take(all.rays, context_.runtime.now());
   RayRecord::Extent going = all;
-  if (grant.rays < all.rays) going = RayRecord::measure(rays.records, all.bytes * grant.rays / all.rays);
+  if (grant.rays < all.rays)
+    going = RayRecord::measure(rays.records, all.bytes * grant.rays / all.rays);
 
   JobCounters& counters = context_.job_counters[rays.ticket.job];
   counters.hops += going.rays;
   if (going.rays > 0)
-    counters.ray_bytes += router_.add(to, {rays.ticket, RunKind::kRays, rays.records.first(going.bytes)});
+    counters.ray_bytes +=
+        router_.add(to, {rays.ticket, RunKind::kRays, rays.records.first(going.bytes)});
   if (grant.probe) {
     send_probe(to, RunKind::kProbe, {rays.ticket.job, rays.ticket.age},
                {context_.cluster.number, *grant.probe, grant.is_urgent});
@@ -76,7 +78,8 @@ void CongestionControl::admit(const Run& rays, uint64_t free_memory) {
   if (rest.empty()) return;
 
   if (router_.is_stalled(rays.ticket.home)) return router_.report_loss();
-  context_.job_counters[rays.ticket.job].returned_rays += RayRecord::measure(rest, rest.size()).rays;
+  context_.job_counters[rays.ticket.job].returned_rays +=
+      RayRecord::measure(rest, rest.size()).rays;
   return_home(rays.ticket, rest);
 }
 
@@ -94,8 +97,7 @@ void CongestionControl::send_probe(WorkerNumber to, RunKind kind, const Ticket& 
 }
 
 uint64_t CongestionControl::long_queue() const {
-  static const uint64_t queue = knob("QUEUE", 2);
-  return min(max(meter_.taken_in_a_period() * queue / 2, kLeastLongQueuePerThread * context_.options.threads),
+  return min(max(meter_.taken_in_a_period(), kLeastLongQueuePerThread * context_.options.threads),
              context_.budget.queued_rays() / kTypicalRayBytes / 2 + 1);
 }
 
@@ -107,8 +109,7 @@ QueueLength CongestionControl::queue_before(const Ticket& ticket) const {
 }
 
 uint64_t CongestionControl::first_window() const {
-  static const double first = knob("FIRST", 1);
-  const uint64_t inflow = first * min(context_.budget.rays / kTypicalRayBytes,
+  const uint64_t inflow = min(context_.budget.rays / kTypicalRayBytes,
                               kFirstInflowPerThread * context_.options.threads);
   return inflow / max<size_t>(context_.cluster.live_workers.size(), 1);
 }

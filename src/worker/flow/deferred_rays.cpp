@@ -9,7 +9,9 @@ constexpr size_t kChunkBytes = 8 * kKilobyte;
 constexpr size_t kMostHeaderBytes = 32;
 constexpr size_t kTriesForOneSuccess = 4;
 
-size_t count_rays(const Run& run) { return RayRecord::measure(run.records, run.records.size()).rays; }
+size_t count_rays(const Run& run) {
+  return RayRecord::measure(run.records, run.records.size()).rays;
+}
 
 }  // namespace
 
@@ -25,7 +27,8 @@ void DeferredRays::add(const Run& run) {
   rays_ += count_rays(run);
 }
 
-void DeferredRays::release(size_t least, size_t most_bytes, const std::function<void(const Run&)>& take) {
+void DeferredRays::release(size_t least, size_t most_bytes,
+                           const std::function<void(const Run&)>& take) {
   const size_t got_through = rays_at_last_release_ - min(rays_at_last_release_, rays_);
   rays_at_last_release_ = rays_;
   const size_t rays_to_keep = rays_ - min(rays_, least + kTriesForOneSuccess * got_through);

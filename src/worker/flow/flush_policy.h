@@ -6,11 +6,6 @@
 
 namespace ferry {
 
-inline double knob(const char* name, double usual) {
-  const char* text = std::getenv(name);
-  return text != nullptr ? std::atof(text) : usual;
-}
-
 // When a batch that is not full may leave. A message costs as much CPU time as hundreds of rays, at
 // both ends, and in the middle of a frame a ray loses nothing by waiting, because its home has
 // other paths to trace. So a worker spends messages only if it is in a hurry or has time to spare:
@@ -30,16 +25,15 @@ struct FlushPolicy {
   Duration round_trip{};
 
   Duration spacing() const {
-    static const double kHurriedRate = knob("HURRY", 400);
-    static const double kIdleRate = knob("IDLE", 4000);
-    static const double kRelaxedSeconds = knob("RELAXED", 0.25);
-    static const bool always = knob("ALWAYS", 0);
-    static const int trips = knob("TRIPS", 4);
-    const double rate =
-        std::min(kIdleRate, (is_in_a_hurry || always ? kHurriedRate * threads : 0) + idle_share * kIdleRate);
-    const double affordable = std::min(static_cast<double>(links) / std::max(rate, 1.0), kRelaxedSeconds);
+    constexpr double kHurriedRate = 400;
+    constexpr double kIdleRate = 4000;
+    constexpr double kRelaxedSeconds = 0.25;
+    constexpr int kRoundTripsApart = 4;
+    const double hurried_rate = is_in_a_hurry ? kHurriedRate * threads : 0;
+    const double rate = std::clamp(hurried_rate + idle_share * kIdleRate, 1.0, kIdleRate);
+    const double affordable = std::min(static_cast<double>(links) / rate, kRelaxedSeconds);
     return std::max(Duration(static_cast<int64_t>(1e6 * affordable)),
-                    std::min(trips * round_trip, kLongestSpacing));
+                    std::min(kRoundTripsApart * round_trip, kLongestSpacing));
   }
 };
 

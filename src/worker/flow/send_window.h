@@ -2,7 +2,6 @@
 
 #include "base/math/math.h"
 #include "runtime/runtime.h"
-#include "worker/flow/flush_policy.h"
 
 namespace ferry {
 
@@ -31,8 +30,6 @@ class SendWindow {
   explicit SendWindow(uint64_t size) : size_(max(size, kLeast)) {}
 
   Grant take(uint64_t rays, Instant now) {
-    static const bool off = knob("NOLIMIT", 0);
-    if (off) return {rays};
     Grant grant{min(rays, confirmed_ + size_ - min(confirmed_ + size_, sent_))};
     sent_ += grant.rays;
     const bool is_full = grant.rays < rays;
@@ -54,8 +51,7 @@ class SendWindow {
     if (queue == QueueLength::kLong) {
       size_ = max(size_ / 2, kLeast);
     } else if (was_full_) {
-      static const uint64_t growth = knob("GROWTH", 4);
-      size_ = queue == QueueLength::kShort ? growth * size_ : size_ + size_ / 5;
+      size_ = queue == QueueLength::kShort ? 4 * size_ : size_ + size_ / 5;
     }
     round_end_ = sent_;
     was_full_ = false;

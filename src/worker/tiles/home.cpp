@@ -1,6 +1,5 @@
 #include "worker/tiles/home.h"
 
-#include "worker/flow/flush_policy.h"
 #include "worker/tiles/pool_share.h"
 
 namespace ferry {
@@ -281,8 +280,7 @@ void Home::release_deferred() {
     for (auto& [pass, rays] : holdings_[job].deferred) {
       // A bundle's memory is up to twice its rays'.
       const uint64_t most = (inbox_room - min(inbox_room, inbox_.memory())) / 4;
-      static const uint64_t rel = knob("RELEASE", 1);
- rays.release(rel * kLeastReleasePerThread * context_.options.threads, most, requeue);
+      rays.release(kLeastReleasePerThread * context_.options.threads, most, requeue);
     }
   }
   wake_();

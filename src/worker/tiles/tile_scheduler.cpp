@@ -115,7 +115,8 @@ uint64_t TileScheduler::paths_left(JobId job) const {
 float TileScheduler::share_left(JobId job) const {
   const LoadedJob* loaded = loader_.ready_by_id(job);
   if (loaded == nullptr) return 0;
-  const uint64_t all = keeper_.own_tiles(job).size() * loaded->frame->shot.samples * kTileSide * kTileSide;
+  const uint64_t all =
+      keeper_.own_tiles(job).size() * loaded->frame->shot.samples * kTileSide * kTileSide;
   return static_cast<float>(paths_left(job)) / static_cast<float>(max<uint64_t>(all, 1));
 }
 

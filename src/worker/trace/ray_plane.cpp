@@ -7,8 +7,8 @@ namespace ferry {
 namespace {
 
 // A turn on a compute thread is a few milliseconds' work.
-const size_t kRaysPerTurn = 2048 * knob("TURN", 1);
-const size_t kPathsPerTurn = 1024 * knob("TURN", 1);
+constexpr size_t kRaysPerTurn = 2048;
+constexpr size_t kPathsPerTurn = 1024;
 // A turn costs two wake-ups and starts with cold caches, so a trickle of rays is left to gather.
 constexpr Duration kShortTurnSpacing = 4ms;
 // An artist waits for the first pass, so a worker hurries for this long after tracing some of it.
@@ -30,7 +30,7 @@ RayPlane::RayPlane(WorkerContext& context, JobLoader& loader, FilmKeeper& keeper
       home_(context, loader, keeper, inbox_, [this] { wake(); }),
       replicators_(context, loader),
       meter_(context.options.threads),
- congestion_(context, router, inbox_, meter_, [this](const Run& run) { home_.receive(run); }) {
+      congestion_(context, router, inbox_, meter_, [this](const Run& run) { home_.receive(run); }) {
   lifetime_.every(context.runtime, 2s, [this] { drop_strays(); });
 }
 
@@ -137,8 +137,7 @@ bool RayPlane::start_turn() {
 bool RayPlane::may_start_short_turn() {
   if (meter_.turns() >= context_.options.threads) return false;
   const Instant now = context_.runtime.now();
-  static const bool gather = knob("GATHER", 1);
-  if (gather && now < next_short_turn_) {
+  if (now < next_short_turn_) {
     pump_after(next_short_turn_ - now);
     return false;
   }

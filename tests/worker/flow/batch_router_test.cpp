@@ -30,11 +30,10 @@ class LiveWorkers {
                     .carry = [this](const Address& to,
                                     ByteView letter) { return router.add(to, letter); }}),
           cluster{.farm = 1, .number = number, .lineup = {1}},
-          router(process, endpoint, cluster, {8 * kMegabyte, 1, columns},
-                 [this](const Run& run) {
-                   bytes_from[run.ticket.home] += run.records.size();
-                   loss_reports += run.kind == RunKind::kSomethingLost ? 1 : 0;
-                 }) {}
+          router(process, endpoint, cluster, {8 * kMegabyte, 1, columns}, [this](const Run& run) {
+            bytes_from[run.ticket.home] += run.records.size();
+            loss_reports += run.kind == RunKind::kSomethingLost ? 1 : 0;
+          }) {}
 
     Process process;
     SimulatedTransport transport;
@@ -48,7 +47,8 @@ class LiveWorkers {
 
   LiveWorkers(WorkerNumber size, bool is_grid) {
     for (WorkerNumber number = 0; number < size; ++number)
-      nodes.emplace_back(*this, number, is_grid ? static_cast<uint32_t>(std::ceil(std::sqrt(size))) : size);
+      nodes.emplace_back(*this, number,
+                         is_grid ? static_cast<uint32_t>(std::ceil(std::sqrt(size))) : size);
     for (Node& node : nodes) {
       for (WorkerNumber peer = 0; peer < size; ++peer)
         node.cluster.live_workers[peer] = {std::to_string(peer)};
