@@ -208,7 +208,9 @@ void RayPlane::finish_turn(const LoadedJob& job, TraceOutput output, Duration le
                           output.error);
   }
   output.post.for_each_run([&](WorkerNumber to, const Run& run) {
-    if (run.kind == RunKind::kRays) {
+    if (run.kind == RunKind::kRays && to == context_.cluster.number) {
+      congestion_.receive(run, home_.free_ray_memory());
+    } else if (run.kind == RunKind::kRays) {
       congestion_.forward(to, run);
     } else {
       send_to_home(run);
