@@ -134,7 +134,7 @@ bool Home::has_room_for(uint32_t job, size_t jobs) {
 
 uint64_t Home::room_in_window(uint32_t job, size_t jobs) {
   const Holding& own = holdings_[job];
-  if (own.deferred_bytes() * max<size_t>(jobs, 1) > free_ray_memory()) return 0;
+  if (own.deferred_bytes() * max<size_t>(jobs, 1) >= free_ray_memory()) return 0;
   const uint64_t own_window = divide_up<uint64_t>(window_, 1U << own.window_halvings);
   return min(room_in_pool(window_, {own.credit, credit_out_}, jobs),
              own_window - min(own_window, own.credit));
@@ -277,7 +277,7 @@ void Home::release_deferred() {
   };
   for (const uint32_t job : loader_.lineup()) {
     for (auto& [pass, rays] : holdings_[job].deferred) {
-      // A bundle's memory is up to twice its rays'.
+      // Rays take more memory in the inbox than here.
       const uint64_t most = (inbox_room - min(inbox_room, inbox_.memory())) / 4;
       rays.release(kLeastReleasePerThread * context_.options.threads, most, requeue);
     }

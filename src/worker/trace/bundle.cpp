@@ -1,8 +1,16 @@
 #include "worker/trace/bundle.h"
 
 namespace ferry {
+namespace {
+
+constexpr size_t kMostSpareBytes = 768;
+
+}  // namespace
 
 void Bundle::add(const Ticket& ticket, ByteView records, size_t count) {
+  // The memory that a few more rays take must be about their own size, and not the bundle's.
+  const size_t size = rays_.size() + records.size();
+  if (size > rays_.capacity()) rays_.reserve(size + min(rays_.size(), kMostSpareBytes));
   append(rays_, records);
   note_added(ticket, records.size(), count);
 }
