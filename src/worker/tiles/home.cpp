@@ -16,6 +16,7 @@ constexpr uint64_t kWindowPerThread = 1 << 20;
 // little memory has out up to this many times the credit that it could store as rays.
 constexpr uint64_t kOvercommitment = 4;
 constexpr uint32_t kMaxWindowHalvings = 4;
+constexpr Duration kHalvingMemory = 5s;
 
 // About a second's work.
 constexpr uint64_t kLastPathsPerThread = 1 << 17;
@@ -249,14 +250,15 @@ void Home::add_results_to(Tasks::iterator task, ByteView records) {
   close(task);
 }
 
-// Only an overcommitted home can lack the room. It then gives the job less credit for good, so
-// shedding cannot feed on itself.
+// Only an overcommitted home can lack the room. It then gives the job less credit for some
+// seconds, so shedding cannot feed on itself.
 void Home::defer(Tasks::iterator task, const Run& run) {
   Holding& holding = holdings_[run.ticket.job];
   if (run.records.size() > free_ray_memory()) {
     const bool last_halving_has_worked = holding.credit / 2 < window_ >> holding.window_halvings;
     if (last_halving_has_worked && holding.window_halvings < kMaxWindowHalvings)
       ++holding.window_halvings;
+    holding.last_shed = context_.runtime.now();
     return restart(task, &JobCounters::shed_paths, true);
   }
   holding.deferred[run.ticket.pass()].add({run.ticket, RunKind::kRays, run.records});
@@ -298,6 +300,11 @@ void Home::check_deadlines() {
   Instant oldest = now;
   for (const auto& [number, task] : tasks_) oldest = std::min(oldest, task.opened_at);
   scheduler_.note_oldest_own_piece(now - oldest);
+  for (auto& [job, holding] : holdings_) {
+    if (holding.window_halvings == 0 || now - holding.last_shed < kHalvingMemory) continue;
+    --holding.window_halvings;
+    holding.last_shed = now;
+  }
   for (auto next = tasks_.begin(); next != tasks_.end();) {
     const auto task = next++;
     const Task& own = task->second;
