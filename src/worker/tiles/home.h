@@ -64,7 +64,7 @@ class Home {
     uint64_t tasks = 0;
     uint64_t last_served = 0;  // When it last had a piece, by the count of pieces taken.
     uint32_t window_halvings = 0;
-    Instant last_shed;  // Or when a halving was last undone.
+    Instant last_shed;                          // Or when a halving was last undone.
     std::map<uint32_t, DeferredRays> deferred;  // By pass.
 
     uint64_t deferred_bytes() const;
