@@ -16,9 +16,13 @@ constexpr uint64_t kWindowPerThread = 1 << 20;
 // little memory has out up to this many times the credit that it could store as rays.
 constexpr uint64_t kOvercommitment = 4;
 constexpr uint32_t kMaxWindowHalvings = 4;
+constexpr Duration kHalvingMemory = 5s;
+
+// About a second's work.
+constexpr uint64_t kLastPathsPerThread = 1 << 17;
 
 constexpr Duration kReleasePeriod = 25ms;
-constexpr uint64_t kLeastReleasePerThread = 64 * kKilobyte;
+constexpr uint64_t kLeastReleasePerThread = 512;  // Rays, for each pass that has any.
 
 // An attempt that has credit out, and hears nothing for this long, has lost some: after a report of
 // a loss somewhere, and with no such report. Each restart doubles both.
@@ -39,7 +43,7 @@ Home::Home(WorkerContext& context, const JobLoader& loader, FilmKeeper& keeper, 
       scheduler_(context, loader, keeper, wake_),
       borrower_(context, loader, scheduler_, wake_),
       window_(min(kWindowPerThread * context.options.threads,
-                  kOvercommitment * context.budget.deferred_rays() / kTypicalRayBytes)) {
+                  kOvercommitment * context.budget.rays / 2 / kTypicalRayBytes)) {
   lifetime_.every(context.runtime, 250ms, [this] {
     check_deadlines();
     review();
@@ -59,6 +63,9 @@ void Home::review() {
   // Paths that wait to start keep the home from starting others, even if their job has ended.
   inbox_.drop_if([&](const Ticket& ticket) {
     return ticket.home == context_.cluster.number && find(ticket) == tasks_.end();
+  });
+  is_finishing_a_job_ = std::ranges::any_of(loader_.planned(), [&](JobId job) {
+    return scheduler_.paths_left(job) < kLastPathsPerThread * context_.options.threads;
   });
   if (!loader_.planned().empty()) wake_();
 }
@@ -128,7 +135,7 @@ bool Home::has_room_for(uint32_t job, size_t jobs) {
 
 uint64_t Home::room_in_window(uint32_t job, size_t jobs) {
   const Holding& own = holdings_[job];
-  if (own.deferred_bytes() > context_.budget.deferred_rays() / 2 / max<size_t>(jobs, 1)) return 0;
+  if (own.deferred_bytes() * max<size_t>(jobs, 1) >= free_ray_memory()) return 0;
   const uint64_t own_window = divide_up<uint64_t>(window_, 1U << own.window_halvings);
   return min(room_in_pool(window_, {own.credit, credit_out_}, jobs),
              own_window - min(own_window, own.credit));
@@ -195,6 +202,11 @@ uint64_t Home::deferred_bytes() const {
   return bytes;
 }
 
+uint64_t Home::free_ray_memory() const {
+  const uint64_t pool = context_.budget.unparked_rays();
+  return pool - min(pool, inbox_.memory() + deferred_bytes());
+}
+
 Home::Tasks::iterator Home::find(const Ticket& ticket) {
   const auto task = tasks_.find(ticket.attempt);
   return task != tasks_.end() && task->second.ticket == ticket ? task : tasks_.end();
@@ -238,14 +250,15 @@ void Home::add_results_to(Tasks::iterator task, ByteView records) {
   close(task);
 }
 
-// Only an overcommitted home can lack the room. It then gives the job less credit for good, so
-// shedding cannot feed on itself.
+// Only an overcommitted home can lack the room. It then gives the job less credit for some
+// seconds, so shedding cannot feed on itself.
 void Home::defer(Tasks::iterator task, const Run& run) {
   Holding& holding = holdings_[run.ticket.job];
-  if (deferred_bytes() + run.records.size() > context_.budget.deferred_rays()) {
+  if (run.records.size() > free_ray_memory()) {
     const bool last_halving_has_worked = holding.credit / 2 < window_ >> holding.window_halvings;
     if (last_halving_has_worked && holding.window_halvings < kMaxWindowHalvings)
       ++holding.window_halvings;
+    holding.last_shed = context_.runtime.now();
     return restart(task, &JobCounters::shed_paths, true);
   }
   holding.deferred[run.ticket.pass()].add({run.ticket, RunKind::kRays, run.records});
@@ -266,8 +279,8 @@ void Home::release_deferred() {
   };
   for (const uint32_t job : loader_.lineup()) {
     for (auto& [pass, rays] : holdings_[job].deferred) {
-      // A bundle's memory is up to twice its rays'.
-      const uint64_t most = (inbox_room - min(inbox_room, inbox_.memory())) / 2;
+      // Rays take more memory in the inbox than here.
+      const uint64_t most = (inbox_room - min(inbox_room, inbox_.memory())) / 4;
       rays.release(kLeastReleasePerThread * context_.options.threads, most, requeue);
     }
   }
@@ -287,6 +300,11 @@ void Home::check_deadlines() {
   Instant oldest = now;
   for (const auto& [number, task] : tasks_) oldest = std::min(oldest, task.opened_at);
   scheduler_.note_oldest_own_piece(now - oldest);
+  for (auto& [job, holding] : holdings_) {
+    if (holding.window_halvings == 0 || now - holding.last_shed < kHalvingMemory) continue;
+    --holding.window_halvings;
+    holding.last_shed = now;
+  }
   for (auto next = tasks_.begin(); next != tasks_.end();) {
     const auto task = next++;
     const Task& own = task->second;
