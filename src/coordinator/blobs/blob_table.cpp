@@ -44,8 +44,9 @@ BlobLocations::BlobLocations(std::vector<Entry> entries) : entries_(std::move(en
 
 std::vector<WorkerNumber> BlobLocations::holders(const BlobId& id) const {
   std::vector<WorkerNumber> workers;
-  for (const Entry& entry : std::ranges::equal_range(entries_, id, {}, &Entry::first))
-    workers.push_back(entry.second);
+  for (auto entry = std::ranges::lower_bound(entries_, id, {}, &Entry::first);
+       entry != entries_.end() && entry->first == id; ++entry)
+    workers.push_back(entry->second);
   return workers;
 }
 

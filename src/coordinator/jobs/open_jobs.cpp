@@ -115,9 +115,10 @@ void OpenJobs::audit_some() {
 }
 
 const Patches* OpenJobs::patches_for(const std::string& view) const {
-  for (const auto& [number, job] : open_ | std::views::reverse) {
-    if (job->was_ever_dealt() && job->view() == view) return &job->film().patches();
-  }
+  const auto newest = std::find_if(open_.rbegin(), open_.rend(), [&](const auto& entry) {
+    return entry.second->was_ever_dealt() && entry.second->view() == view;
+  });
+  if (newest != open_.rend()) return &newest->second->film().patches();
   const auto found = std::ranges::find(views_, view, [](const auto& entry) { return entry.first; });
   return found == views_.end() ? nullptr : &found->second;
 }

@@ -1,7 +1,7 @@
 #include "simulator/load/load_simulation.h"
 
 #include <algorithm>
-#include <ranges>
+#include <sstream>
 
 #include "shading/shot_json.h"
 #include "simulator/client.h"
@@ -133,8 +133,8 @@ class LoadSimulation {
     const double busy_before = busy_seconds();
     const size_t first = reports_.size();
     std::vector<uint32_t> jobs;
-    for (const auto view : std::views::split(round, '+'))
-      jobs.push_back(submit({view.begin(), view.end()}));
+    std::istringstream views(round);
+    for (std::string view; std::getline(views, view, '+');) jobs.push_back(submit(view));
     longest_queue_ = 0;
     watch(jobs.front(), fault, start);
     for (size_t i = 0; i < jobs.size(); ++i) await(jobs[i], start, reports_[first + i]);
