@@ -2,7 +2,6 @@
 
 #include "render/ray_caster.h"
 #include "scene/merged/merged_tree.h"
-#include "scene/merged/node_ray.h"
 #include "scene/merged/region_finder.h"
 
 namespace ferry {
@@ -53,7 +52,8 @@ class alignas(64) MergedSearch {
   MergedLink advance() { return at_ = {walk_.pop().bits}; }
 
   void open(const MergedNode& node) {
-    walk_.open(node_ray_.cross(node, limit_), node_ray_.order_in(node));
+    walk_.open(cross_children(node, ray_.slab, limit_),
+               node.orders[_mm_movemask_ps(ray_.direction)]);
   }
   void open_map_node(const MergedTree& tree) {
     walk_.open(tree.cross_map_node(at_, ray_.slab, limit_));
@@ -92,10 +92,8 @@ class alignas(64) MergedSearch {
                          RegionFinder& regions);
   void stop();
 
-  // These three are in the space of the instance that it is in, if any.
-  TriangleRay ray_;
-  NodeRay node_ray_;
-  float limit_;  // The hit's distance, as that space must see it.
+  TriangleRay ray_;  // In the space of the instance that it is in, if any.
+  float limit_;      // The hit's distance, as that space must see it.
   MergedLink at_;
   float distance_;
   // Where the ray first enters an unmerged region of the world, and one of a cut prototype.
@@ -114,7 +112,6 @@ class alignas(64) MergedSearch {
 inline void MergedSearch::start(Cast& cast, MergedLink root) {
   cast_ = &cast;
   ray_.aim(cast.ray);
-  node_ray_.aim(ray_.slab);
   limit_ = distance_ = cast.hit.distance;
   at_ = root;
   site_entry_ = part_entry_ = kInfinity;
@@ -135,7 +132,6 @@ inline void MergedSearch::enter_instance(const Instance& instance, MergedLink ro
   if (inside.near > min(inside.far, distance_) || inside.near < walk_.last_entry()) return;
   world_ray_ = ray_;
   ray_.aim(instance.pose.in_object_space(world_ray_.ray));
-  node_ray_.aim(ray_.slab);
   inside_ = inside;
   instance_ = at_;
   limit_ = inside.unclamped_limit(distance_);
@@ -145,7 +141,6 @@ inline void MergedSearch::enter_instance(const Instance& instance, MergedLink ro
 
 inline void MergedSearch::leave_instance() {
   ray_ = world_ray_;
-  node_ray_.aim(ray_.slab);
   inside_ = {0, kInfinity};
   instance_ = MergedTriangle::kInWorld;
   limit_ = distance_;

@@ -109,4 +109,20 @@ struct alignas(MergedLink::kLineBytes) MergedInstance {
 };
 static_assert(sizeof(MergedInstance) == 128);
 
+// SlabRay::cross for eight boxes, keeping those entered at or before `limit`.
+inline CrossedChildren cross_children(const MergedNode& node, const SlabRay& ray, float limit) {
+  Float8 near = broadcast(0);
+  Float8 far = broadcast(limit);
+#pragma GCC unroll 3
+  for (int axis = 0; axis < 3; ++axis) {
+    const auto distance_to = [&](size_t side) {
+      return _mm256_load_ps(node.planes[axis][side].data()) - broadcast(ray.origin[axis]);
+    };
+    near = max8(distance_to(ray.near_side[axis]) * broadcast(ray.near_scale[axis]), near);
+    far = min8(distance_to(size_t{ray.near_side[axis]} ^ 1) * broadcast(ray.far_scale[axis]), far);
+  }
+  return {near, load_words(node.links.data()),
+          _mm256_castps_si256(_mm256_cmp_ps(near, far, _CMP_NLE_UQ))};
+}
+
 }  // namespace ferry
