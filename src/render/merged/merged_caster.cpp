@@ -33,6 +33,7 @@ MergedCaster::MergedCaster(RegionFinder& regions, CarriedInstances& carried, Vis
     std::swap(now, next);
     next.at_node.size = next.at_leaf.size = next.elsewhere.size = 0;
     sample_visit(casts.size());
+    for (const MergedSearch* search : now.elsewhere.all()) tree.fetch_if_map_node(search->at());
     for (MergedSearch* search : now.at_node.all())
       search->open(record_at<MergedNode>(records, search->at()));
     for (MergedSearch* search : now.at_node.all()) queue(*search, search->advance(), next);
@@ -77,13 +78,18 @@ void MergedCaster::test_leaves(std::span<MergedSearch* const> searches) {
     const __m256i all = _mm256_set1_epi32(place * 8) | _mm256_setr_epi32(0, 1, 2, 3, 4, 5, 6, 7);
     count += store_lanes(all, searches[place]->test_edges(leaf_of(place)), &entries[count]);
   }
-  std::array<float, kSlots * 8> distances;
-  for (size_t i = 0; i < count; ++i) {
-    const uint32_t place = entries[i] / 8;
-    distances[i] = searches[place]->distance_to(leaf_of(place).triangle(entries[i] % 8));
+  std::array<MergedSearch::Candidate, kSlots * 8> candidates;
+  size_t in_box = 0;
+  for (const uint32_t entry : std::span(entries.data(), count)) {
+    entries[in_box] = entry;
+    const CornerLanes corners = leaf_of(entry / 8).triangle(entry % 8);
+    in_box += size_t{searches[entry / 8]->test_box(corners, candidates[in_box])};
   }
+  std::array<float, kSlots * 8> distances;
+  for (size_t i = 0; i < in_box; ++i)
+    distances[i] = searches[entries[i] / 8]->distance_to(candidates[i]);
   size_t in_reach = 0;
-  for (size_t i = 0; i < count; ++i) {
+  for (size_t i = 0; i < in_box; ++i) {
     const uint32_t entry = entries[in_reach] = entries[i];
     const float distance = distances[in_reach] = distances[i];
     in_reach += size_t{searches[entry / 8]->is_in_reach(distance)};

@@ -41,6 +41,12 @@ struct MergedTriangle {
 // tree what SiteSearch is to a site, and it finds the same hits.
 class alignas(64) MergedSearch {
  public:
+  // A triangle that passed the edge test.
+  struct Candidate {
+    CornerLanes corners;
+    Interval own_box;
+  };
+
   // Not `= default`, which would have the stack cleared.
   MergedSearch() {}  // NOLINT(modernize-use-equals-default)
 
@@ -67,8 +73,15 @@ class alignas(64) MergedSearch {
     return _bzhi_u32(pass_edges(ray_, leaf.corners[0], leaf.corners[1], leaf.corners[2]),
                      leaf.count);
   }
-  // Of a triangle that passed. It is zero if the ray misses the triangle's own box.
-  float distance_to(const CornerLanes& corners) const;
+  // Fills the candidate in, and says whether it may still be the hit.
+  bool test_box(const CornerLanes& corners, Candidate& candidate) const {
+    const Interval own_box = cross_own_box(ray_, corners);
+    candidate = {corners, own_box};
+    return own_box.near <= min(own_box.far, limit_);
+  }
+  float distance_to(const Candidate& candidate) const {
+    return hit_distance(ray_, candidate.corners, candidate.own_box);
+  }
   bool is_in_reach(float distance) const {
     return (int{distance > 0} & int{distance <= limit_}) != 0;
   }
@@ -149,12 +162,6 @@ inline void MergedSearch::leave_instance() {
 inline void MergedSearch::note_unmerged() {
   float& entry = instance_.bits == MergedTriangle::kInWorld.bits ? site_entry_ : part_entry_;
   entry = min(entry, min(kFarthest, inside_.clamp(walk_.last_entry())));
-}
-
-inline float MergedSearch::distance_to(const CornerLanes& corners) const {
-  const Interval own_box = cross_own_box(ray_, corners);
-  const float distance = hit_distance(ray_, corners, own_box);
-  return float_of_bits(bits_of(distance) & -uint32_t{own_box.near <= own_box.far});
 }
 
 inline void MergedSearch::offer(const MergedLeaf& leaf, uint32_t lane, float distance,

@@ -32,6 +32,12 @@ class MergedTree {
   MergedLink root(uint32_t map_tree = SceneMap::kWorld) const { return roots_[map_tree]; }
   bool has(uint32_t region) const { return is_merged_[region]; }
 
+  // It does not branch, and fetches the map's root for any other kind of link.
+  void fetch_if_map_node(MergedLink link) const {
+    const uint32_t node = link.index() & -uint32_t{link.kind() == MergedLink::kMapNode};
+    prefetch_all<sizeof(BvhNode)>(map_.nodes_.data() + node);
+    prefetch(map_.targets_.data() + node);
+  }
   CrossedChildren cross_map_node(MergedLink link, const SlabRay& ray, float limit) const {
     CrossedChildren crossed = cross_children(map_.nodes_[link.index()], ray, limit);
     crossed.links = links_of_map_node(link.index());
