@@ -44,6 +44,8 @@ class Worker::Parts {
                            health_.describe(heartbeat);
                            rays_.replicators().describe(heartbeat);
                            metrics_.describe(heartbeat);
+                           pb::DiskUse& use = *heartbeat.mutable_disk_use();
+                           use.set_temporary(use.temporary() + bakes_.receipts().bytes());
                            heartbeat.set_blob_changes(blobs_.changes());
                            heartbeat.set_next_job(jobs_.next_job());
                          },
@@ -237,11 +239,9 @@ class Worker::Parts {
       keeper_.describe_duties(job, report);
     loader_.describe(job, report);
     if (!context_.job_counters.contains(job_number(job))) return report;
-    rays_.home().scheduler().describe(job, report);
     *report.mutable_profile() = context_.profiles.report(job_number(job));
     const double cpu_seconds = total_seconds(report.profile().time().working());
     const JobCounters& tally = context_.job_counters[job_number(job)];
-    report.set_home_rays(tally.home_rays);
     pb::JobCounters& counters = *report.mutable_counters();
     counters.set_rays(tally.rays);
     counters.set_hops(tally.hops);
