@@ -3,10 +3,11 @@
 namespace ferry {
 namespace {
 
-// A ray that the tree cannot finish costs more than if it had never tried. After a call in which
-// over this share could not be finished, the next few go without the tree.
-constexpr float kMostUnfinished = 0.6f;
-constexpr uint32_t kCallsToBypass = 31;
+// A ray that the tree cannot finish costs more than if it had never tried. So the tree is judged
+// on every so many rays, and if it left more than a share of them, many more go without it.
+constexpr size_t kRaysInTrial = 4096;
+constexpr double kMostUnfinished = 0.4;
+constexpr size_t kRaysToBypass = 24 * kRaysInTrial;
 
 }  // namespace
 
@@ -15,7 +16,10 @@ SceneCaster::SceneCaster(const SceneMap& map, RegionCache::Reader& regions, Regi
     : plain_(map, regions, gate), merged_(finder, plain_.carried(), visits) {}
 
 void SceneCaster::cast(std::span<Cast> casts, std::span<Cast> more) {
-  if (!should_use_tree()) return plain_.cast(casts, more);
+  if (!uses_tree()) {
+    rays_to_bypass_ -= min(rays_to_bypass_, casts.size() + more.size());
+    return plain_.cast(casts, more);
+  }
   fresh_.clear();
   unfinished_.clear();
   for (const std::span<Cast> list : {casts, more}) {
@@ -23,17 +27,18 @@ void SceneCaster::cast(std::span<Cast> casts, std::span<Cast> more) {
   }
   const size_t resumed = unfinished_.size();
   merged_.cast(*tree_, fresh_, unfinished_);
-  const size_t left = unfinished_.size() - resumed;
-  merged_rays_ += fresh_.size() - left;
-  if (static_cast<float>(left) > kMostUnfinished * static_cast<float>(fresh_.size() + 16))
-    calls_to_bypass_ = kCallsToBypass;
+  judge_tree(fresh_.size(), unfinished_.size() - resumed);
   finish_on_itineraries();
 }
 
-bool SceneCaster::should_use_tree() {
-  if (calls_to_bypass_ == 0) return tree_ != nullptr;
-  --calls_to_bypass_;
-  return false;
+void SceneCaster::judge_tree(size_t rays, size_t unfinished) {
+  merged_rays_ += rays - unfinished;
+  trial_.rays += rays;
+  trial_.unfinished += unfinished;
+  if (trial_.rays < kRaysInTrial) return;
+  if (static_cast<double>(trial_.unfinished) > kMostUnfinished * static_cast<double>(trial_.rays))
+    rays_to_bypass_ = kRaysToBypass;
+  trial_ = {};
 }
 
 void SceneCaster::finish_on_itineraries() {

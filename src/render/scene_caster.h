@@ -25,12 +25,18 @@ class SceneCaster {
   // How many paths a tracer should extend at a time: enough to keep the caster full, and few enough
   // that what they hit is still cached for shading. With a tree, it is the few rays left to
   // RayCaster that must fill it.
-  size_t wave_size() const { return tree_ && calls_to_bypass_ == 0 ? 1024 : 256; }
+  size_t wave_size() const { return uses_tree() ? 1024 : 256; }
   // How many rays the tree has answered alone, since this was last called.
   uint64_t take_merged_rays() { return std::exchange(merged_rays_, 0); }
 
  private:
-  bool should_use_tree();
+  struct Trial {
+    size_t rays = 0;
+    size_t unfinished = 0;
+  };
+
+  bool uses_tree() const { return tree_ && rays_to_bypass_ == 0; }
+  void judge_tree(size_t rays, size_t unfinished);
   void finish_on_itineraries();
 
   RayCaster plain_;
@@ -40,7 +46,8 @@ class SceneCaster {
   std::vector<Cast*> fresh_;
   std::vector<Cast*> unfinished_;
   std::vector<Cast> copies_;  // Of those, side by side.
-  uint32_t calls_to_bypass_ = 0;
+  Trial trial_;
+  size_t rays_to_bypass_ = 0;
   uint64_t merged_rays_ = 0;
 };
 

@@ -43,6 +43,7 @@ struct ClusterView {
 // What a worker did for one job.
 struct JobCounters {
   uint64_t rays = 0;
+  uint64_t merged_rays = 0;
   uint64_t hops = 0;
   uint64_t messages = 0;
   uint64_t ray_bytes = 0;

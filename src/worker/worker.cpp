@@ -244,6 +244,7 @@ class Worker::Parts {
     const JobCounters& tally = context_.job_counters[job_number(job)];
     pb::JobCounters& counters = *report.mutable_counters();
     counters.set_rays(tally.rays);
+    counters.set_merged_rays(tally.merged_rays);
     counters.set_hops(tally.hops);
     counters.set_messages(tally.messages);
     counters.set_ray_bytes(tally.ray_bytes);

@@ -16,8 +16,9 @@ class Machine final : private RegionGate, private RegionFinder {
         cache_(*scene.index(), scene, kGigabyte),
         reader_(cache_),
         visits_(map_.region_count()),
-        caster_(map_, reader_, *this, *this, visits_),
-        is_gone_(map_.region_count()) {}
+        is_gone_(map_.region_count()) {
+    caster_.emplace(map_, reader_, gate(), finder(), visits_);
+  }
 
   void merge(float share, uint32_t branches, float share_gone, Random& random) {
     const auto arena = std::make_shared<TreeArena>(64 * kMegabyte, [](uint64_t) { return true; });
@@ -35,27 +36,28 @@ class Machine final : private RegionGate, private RegionFinder {
           {region, Expansion::of_region(*arena, map_, region, resident.geometry(), prototypes),
            branches});
     }
-    caster_.set_tree(MergedTree::build(map_, arena, std::move(members)));
+    // A new caster has not yet judged any tree, and so will use this one.
+    caster_.emplace(map_, reader_, gate(), finder(), visits_);
+    caster_->set_tree(MergedTree::build(map_, arena, std::move(members)));
   }
 
-  // In calls too small for the caster to give the tree up.
   std::vector<Cast> cast(std::vector<Cast> casts) {
-    constexpr size_t kAtOnce = 20;
-    for (size_t first = 0; first < casts.size(); first += kAtOnce)
-      caster_.cast(std::span(casts).subspan(first, min(kAtOnce, casts.size() - first)));
+    caster_->cast(casts);
     return casts;
   }
-  SceneCaster& caster() { return caster_; }
+  SceneCaster& caster() { return *caster_; }
 
   // What shading would read for the hit.
   std::pair<Corners, Vec3f> corners_and_position(const Hit& hit) {
-    const SiteGeometry site{hit.site, caster_.carried().pose_of(hit, map_), reader_.get(hit.site)};
+    const SiteGeometry site{hit.site, caster_->carried().pose_of(hit, map_), reader_.get(hit.site)};
     const HitTriangle found(site, hit);
     return {found.region->corners(*found.triangle),
             found.pose != nullptr ? found.pose->position : Vec3f{}};
   }
 
  private:
+  RegionGate& gate() { return *this; }
+  RegionFinder& finder() { return *this; }
   const ResidentRegion* enter(uint32_t region) override { return &reader_.get(region); }
   const ResidentRegion* find(uint32_t region) override {
     return is_gone_[region] ? nullptr : &reader_.get(region);
@@ -65,7 +67,7 @@ class Machine final : private RegionGate, private RegionFinder {
   RegionCache cache_;
   RegionCache::Reader reader_;
   VisitCounter visits_;
-  SceneCaster caster_;
+  std::optional<SceneCaster> caster_;
   std::vector<bool> is_gone_;
 };
 
@@ -130,9 +132,7 @@ class MergedHits : public ::testing::TestWithParam<Setting> {
 TEST_P(MergedHits, ComeFromTheTreeAloneWhenEveryRegionIsMerged) {
   for (const uint32_t branches : {1, 20, 100'000}) {
     machine_.merge(1, branches, 0, random_);
-    std::vector<Cast> outcomes = casts_;
-    machine_.caster().cast(outcomes);
-    check(outcomes);
+    check(machine_.cast(casts_));
     EXPECT_EQ(machine_.caster().take_merged_rays(), casts_.size());
   }
 }
@@ -143,6 +143,14 @@ TEST_P(MergedHits, EqualThePlainOnesWhicheverRegionsAreMerged) {
     check(machine_.cast(casts_));
   }
   EXPECT_GT(machine_.caster().take_merged_rays(), casts_.size() / 10);
+}
+
+TEST_P(MergedHits, GoWithoutATreeThatLeavesMostRaysUnfinished) {
+  machine_.merge(0.3f, 20, 1, random_);
+  check(machine_.cast(casts_));
+  EXPECT_GT(machine_.caster().take_merged_rays(), 0);
+  check(machine_.cast(casts_));
+  EXPECT_EQ(machine_.caster().take_merged_rays(), 0);
 }
 
 TEST_P(MergedHits, EqualThePlainOnesWhenMergedRegionsHaveLeftMemory) {

@@ -61,9 +61,7 @@ class alignas(64) MergedSearch {
     walk_.open(cross_children(node, ray_.slab, limit_),
                node.orders[_mm_movemask_ps(ray_.direction)]);
   }
-  void open_map_node(const MergedTree& tree) {
-    walk_.open(tree.cross_map_node(at_, ray_.slab, limit_));
-  }
+  void open_map_node(const MergedTree& tree);
   void enter_instance(const Instance& instance, MergedLink root);
   void leave_instance();
   void note_unmerged();
@@ -104,6 +102,9 @@ class alignas(64) MergedSearch {
   bool passes_close_look(const MergedTriangle& triangle, bool is_tied, const MergedTree& tree,
                          RegionFinder& regions);
   void stop();
+  float& unmerged_entry() {
+    return instance_.bits == MergedTriangle::kInWorld.bits ? site_entry_ : part_entry_;
+  }
 
   TriangleRay ray_;  // In the space of the instance that it is in, if any.
   float limit_;      // The hit's distance, as that space must see it.
@@ -159,8 +160,14 @@ inline void MergedSearch::leave_instance() {
   limit_ = distance_;
 }
 
+// Only the first unmerged region on the ray's way matters, so the map is not read beyond it.
+inline void MergedSearch::open_map_node(const MergedTree& tree) {
+  const float limit = min(limit_, inside_.unclamped_limit(unmerged_entry()));
+  if (walk_.last_entry() <= limit) walk_.open(tree.cross_map_node(at_, ray_.slab, limit));
+}
+
 inline void MergedSearch::note_unmerged() {
-  float& entry = instance_.bits == MergedTriangle::kInWorld.bits ? site_entry_ : part_entry_;
+  float& entry = unmerged_entry();
   entry = min(entry, min(kFarthest, inside_.clamp(walk_.last_entry())));
 }
 

@@ -56,6 +56,7 @@ TraceOutput BundleTracer::trace(std::span<const Bundle> bundles, const Routes& r
   }
   regions_.let_go();
   caster_.set_tree(nullptr);
+  output_.merged_rays = caster_.take_merged_rays();
   caster_.carried().clear();
   output_.post = outbox_.take();
   return std::exchange(output_, {});

@@ -237,6 +237,7 @@ void RayPlane::finish_turn(const LoadedJob& job, TraceOutput output, Duration le
   const ScopedActivity doing(Activity::kForwarding);
   JobCounters& tally = context_.job_counters[job_number(job.id)];
   tally.rays += output.rays;
+  tally.merged_rays += output.merged_rays;
   tally.busy += length;
   context_.profiles.count_turn(job_number(job.id), length);
   for (const auto [region, count] : output.visits) {

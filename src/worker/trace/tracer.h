@@ -13,6 +13,7 @@ struct TraceOutput {
   std::vector<ParkedHit> parked;
   std::vector<RegionVisits> visits;
   uint64_t rays = 0;  // That were born here.
+  uint64_t merged_rays = 0;
   // If the Error was BadInput, the job's own data is wrong and no retry can help.
   std::string error;
   bool error_is_final = false;
