@@ -6,7 +6,7 @@ namespace {
 // A ray that the tree cannot finish costs more than if it had never tried. So the tree is judged
 // on every so many rays, and if it left more than a share of them, many more go without it.
 constexpr size_t kRaysInTrial = 4096;
-constexpr double kMostUnfinished = 0.4;
+constexpr double kMostUnfinished = 0.6;
 constexpr size_t kRaysToBypass = 24 * kRaysInTrial;
 
 }  // namespace
