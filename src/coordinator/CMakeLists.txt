@@ -1,4 +1,4 @@
-ferry_layer(coordinator USES protocol PRIVATE Boost::headers PkgConfig::prometheus)
+ferry_layer(coordinator USES protocol PUBLIC Boost::headers PRIVATE PkgConfig::prometheus)
 
 file(GLOB page CONFIGURE_DEPENDS api/page/*)
 add_custom_command(

@@ -13,7 +13,7 @@ constexpr Duration kTick = 100ms;
 constexpr Duration kBeatPeriod = 350ms;
 constexpr Duration kProbeAfter = 800ms;
 // For a leader whose process is still there.
-constexpr Duration kTakeoverSilence = 5s;
+constexpr Duration kTakeoverSilence = 4600ms;
 // Longer than etcd takes to replace a leader of its own.
 constexpr Duration kResignationSilence = 5s;
 constexpr Duration kOrphanTime = 5s;

@@ -64,7 +64,7 @@ TEST_F(ElectionTest, ALeaderThatWakesDeposedCanNeitherWriteNorConfirm) {
   leader.election.write({{"key", "first"}}, [] {});
   run_for(100ms);
   leader.process.pause();
-  run_for(6s);
+  run_for(5s);
   ASSERT_TRUE(standby->leads());
   EXPECT_EQ(standby->entries.at("key"), "first");
 

@@ -14,7 +14,7 @@ FilmLedger::FilmLedger(const Membership& membership, const TileGrid& grid, uint3
       recorded_(std::move(recorded)) {
   FERRY_ASSERT(recorded_.empty() || recorded_.size() == tiles_.size());
   recorded_.resize(tiles_.size());
-  count_what_is_left();
+  count_what_is_left(std::vector<uint32_t>(tiles_.size()));
   progress_ = share_done(recorded_);
 }
 
@@ -23,7 +23,8 @@ void FilmLedger::hear(WorkerNumber worker, const pb::JobReport& report) {
   std::vector<uint32_t>& reported = reports_[worker];
   for (const uint32_t tile : reported) {
     final_states_ -= std::ranges::count(tiles_[tile].copies, Copy{worker, samples_});
-    std::erase_if(tiles_[tile].copies, [&](const Copy& copy) { return copy.worker == worker; });
+    auto& copies = tiles_[tile].copies;
+    copies.erase(std::ranges::remove(copies, worker, &Copy::worker).begin(), copies.end());
   }
   states_ -= reported.size();
   reported.clear();
@@ -107,7 +108,7 @@ bool FilmLedger::mend(bool wait_for_the_absent) {
   bool changed = false;
   for (uint32_t place = 0; place < tiles_.size(); ++place) {
     Tile& tile = tiles_[patches_.order()[place]];
-    const Tile before{tile.first, tile.second};
+    const std::pair before(tile.first, tile.second);
     const auto choose = [&](WorkerNumber other) {
       return choose_keeper(place, other, wait_for_the_absent);
     };
@@ -121,7 +122,7 @@ bool FilmLedger::mend(bool wait_for_the_absent) {
         !membership_.is_slow(tile.second)) {
       std::swap(tile.first, tile.second);
     }
-    changed |= tile.first != before.first || tile.second != before.second;
+    changed |= std::pair(tile.first, tile.second) != before;
   }
   return changed;
 }
@@ -217,6 +218,9 @@ void FilmLedger::publish(const FilmLedger* refined, uint64_t revision, bool is_t
   std::vector<std::vector<Duty>> all_duties(assignments_.size());
   for (size_t worker = 0; worker < assignments_.size(); ++worker)
     all_duties[worker].reserve(assignments_[worker].duties.size());
+  std::vector<uint32_t> counts;
+  counts.reserve(tiles_.size());
+  for (const Tile& tile : tiles_) counts.push_back(best_count(tile));
   for (const uint32_t index : patches_.order()) {
     const Tile& tile = tiles_[index];
     const Copy inherited = inheritance(refined, index);
@@ -235,7 +239,7 @@ void FilmLedger::publish(const FilmLedger* refined, uint64_t revision, bool is_t
     for (const Copy& copy : tile.copies) tell(copy.worker, pb::TilePlan::NONE, kNoWorker);
   }
   std::map<WorkerNumber, std::vector<WorkerNumber>> lenders;
-  if (is_traced) lenders = suggest_lenders(backlogs());
+  if (is_traced) lenders = suggest_lenders(backlogs(counts));
   for (size_t worker = 0; worker < assignments_.size(); ++worker) {
     Assignment& assignment = assignments_[worker];
     assignment.replace(std::move(all_duties[worker]), revision);
@@ -245,7 +249,7 @@ void FilmLedger::publish(const FilmLedger* refined, uint64_t revision, bool is_t
     if (next != assignment.lenders) assignment.revision = revision;
     assignment.lenders = std::move(next);
   }
-  count_what_is_left();
+  count_what_is_left(counts);
 }
 
 void FilmLedger::Assignment::replace(std::vector<Duty> next, uint64_t now) {
@@ -263,10 +267,10 @@ void FilmLedger::Assignment::replace(std::vector<Duty> next, uint64_t now) {
   duties = std::move(next);
 }
 
-void FilmLedger::count_what_is_left() {
+void FilmLedger::count_what_is_left(std::span<const uint32_t> counts) {
   paths_left_ = pixels_without_a_sample_ = 0;
   for (uint32_t index = 0; index < tiles_.size(); ++index) {
-    const uint32_t count = best_count(tiles_[index]);
+    const uint32_t count = counts[index];
     const uint64_t pixels = grid_.rect(index).area();
     paths_left_ += pixels * (samples_ - count);
     if (count == 0) pixels_without_a_sample_ += pixels;
@@ -274,11 +278,11 @@ void FilmLedger::count_what_is_left() {
 }
 
 // In the order of the homes' patches, since `deal` goes by their numbers.
-std::vector<Backlog> FilmLedger::backlogs() const {
+std::vector<Backlog> FilmLedger::backlogs(std::span<const uint32_t> counts) const {
   std::vector<Backlog> backlogs(membership_.size());
   for (uint32_t index = 0; index < tiles_.size(); ++index) {
     const Tile& tile = tiles_[index];
-    const uint32_t count = best_count(tile);
+    const uint32_t count = counts[index];
     if (tile.first == kNoWorker) continue;
     Backlog& backlog = backlogs[tile.first];
     backlog.patch_paths += grid_.rect(index).area() * samples_;

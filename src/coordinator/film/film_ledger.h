@@ -1,5 +1,7 @@
 #pragma once
 
+#include <boost/container/small_vector.hpp>
+
 #include "coordinator/film/patches.h"
 #include "coordinator/film/steal_targets.h"
 #include "coordinator/membership/membership.h"
@@ -69,7 +71,7 @@ class FilmLedger {
   struct Tile {
     WorkerNumber first = kNoWorker;
     WorkerNumber second = kNoWorker;
-    std::vector<Copy> copies;
+    boost::container::small_vector<Copy, 4> copies;  // Two keepers, with two states each.
   };
   struct Duty {
     uint32_t tile;
@@ -102,8 +104,9 @@ class FilmLedger {
 
   // Nothing, unless it is better than any of `tile`'s own.
   Copy inheritance(const FilmLedger* refined, uint32_t tile) const;
-  std::vector<Backlog> backlogs() const;
-  void count_what_is_left();
+  // Both take each tile's best count.
+  std::vector<Backlog> backlogs(std::span<const uint32_t> counts) const;
+  void count_what_is_left(std::span<const uint32_t> counts);
 
   const Membership& membership_;
   TileGrid grid_;

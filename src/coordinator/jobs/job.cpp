@@ -136,7 +136,7 @@ bool Job::review(const Job* refined) {
     const uint64_t revision = has_news && tracing_ ? context_.stamp_urgent() : context_.stamp();
     refined_ = refined != nullptr ? refined->id_ : 0;
     film_->publish(refined != nullptr ? refined->film_.get() : nullptr, revision, tracing_);
-    lacks_final_states_ = !film_->has_every_final_state();
+    lacks_final_states_ = film_->paths_left() > 0;
     unpublished_ = false;
     last_published_ = now;
   }

@@ -36,7 +36,8 @@ void JobAccounts::hear(WorkerNumber worker, const pb::JobReport& report) {
                      rise(&pb::JobCounters::finished_paths)};
   effort_ += added;
   if (!is_new) unpaid_ += added;
-  entry->second = {report.counters(), report.profile()};
+  entry->second.counters = report.counters();
+  entry->second.profile = report.profile();
 }
 
 void JobAccounts::summarize() {

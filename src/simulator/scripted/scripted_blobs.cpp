@@ -30,11 +30,15 @@ ScriptedBlobs::~ScriptedBlobs() {
   }
 }
 
+void ScriptedBlobs::add(const BlobId& id) {
+  if (held_.insert(id).second) arrivals_.push_back(id);
+}
+
 void ScriptedBlobs::apply(const pb::ScenePlan& plan) {
   scenes_[plan.index().id()].planned.assign(plan.regions().begin(), plan.regions().end());
   scenes_[plan.index().id()].is_complete = false;
-  held_.insert(blob_id(plan.index()));
-  for (const pb::BlobRef& image : plan.images()) held_.insert(blob_id(image));
+  add(blob_id(plan.index()));
+  for (const pb::BlobRef& image : plan.images()) add(blob_id(image));
 }
 
 const std::vector<BlobId>& ScriptedBlobs::blobs_of(const std::string& scene, uint32_t region) {
@@ -60,7 +64,7 @@ std::optional<std::string> ScriptedBlobs::copy_a_region() {
       if (!is_here && (has_copied || content_.region_copies[blobs[0]] == 0)) continue;
       has_copied |= !is_here;
       if (!is_here) ++content_.region_copies[blobs[0]];
-      held_.insert(blobs.begin(), blobs.end());
+      for (const BlobId& blob : blobs) add(blob);
       scene.whole.insert(region);
     }
     scene.is_complete = !has_copied;
@@ -92,28 +96,50 @@ pb::Response ScriptedBlobs::make_part(uint32_t index) {
         {key, made_up_id(key), kTexture.blob_bytes(), AssetKind::kTexture, kTexture});
     region.assets.push_back(key);
   }
-  if (held_.insert(region.blob).second) ++content_.region_copies[region.blob];
-  for (const Asset& asset : part.assets) held_.insert(asset.blob);
+  if (!held_.contains(region.blob)) ++content_.region_copies[region.blob];
+  add(region.blob);
+  for (const Asset& asset : part.assets) add(asset.blob);
   pb::Response response;
   response.set_data(std::string(text_of(encode_part(part))));
+  return response;
+}
+
+// A cursor is one more than the blobs that have been listed.
+pb::Response ScriptedBlobs::list(uint64_t cursor) const {
+  const std::span<const BlobId> rest = std::span(arrivals_).subspan(max<uint64_t>(cursor, 1) - 1);
+  const std::span<const BlobId> ids = rest.first(min<size_t>(rest.size(), kMaxIdsPerCall));
+  pb::Response response;
+  pb::BlobChanges& page = *response.mutable_blob_changes();
+  page.set_is_first(cursor == 0);
+  page.set_is_last(ids.size() == rest.size());
+  page.set_cursor(max<uint64_t>(cursor, 1) + ids.size());
+  page.set_changes(changes());
+  page.set_sound(pack_ids({ids.begin(), ids.end()}));
   return response;
 }
 
 pb::Response ScriptedBlobs::serve(const pb::Request& request) {
   pb::Response response;
   if (request.has_make_part()) return make_part(request.make_part().part());
+  if (request.has_list_blobs()) return list(request.list_blobs().cursor());
   if (request.has_write_blob()) {
     const pb::BlobChunk& chunk = request.write_blob();
     Bytes& bytes = content_.written[blob_id(chunk.blob())];
     bytes.resize(chunk.blob().bytes());
     std::ranges::copy(bytes_of(chunk.data()), bytes.data() + chunk.offset());
-    held_.insert(blob_id(chunk.blob()));
+    add(blob_id(chunk.blob()));
   } else if (request.has_read_blob()) {
     const ByteView bytes = content_.written.at(blob_id(request.read_blob().blob()));
     const ByteView rest = bytes.subspan(request.read_blob().offset());
     response.set_data(rest.data(), min<uint64_t>(rest.size(), kBlobChunkBytes));
-  } else if (request.has_list_blobs()) {
-    response.set_data(pack_ids({held_.begin(), held_.end()}));
+  } else if (request.has_copy_blob()) {
+    add(blob_id(request.copy_blob().blob()));
+  } else if (request.has_vouch()) {
+    std::vector<BlobId> ids = unpack_ids(request.vouch().ids());
+    std::erase_if(ids, [&](const BlobId& id) { return !held_.contains(id); });
+    response.set_data(pack_ids(ids));
+  } else if (request.has_offer_spare()) {
+    response.mutable_offer();
   }
   return response;
 }

@@ -26,6 +26,8 @@ class ScriptedBlobs {
   explicit ScriptedBlobs(ScriptedContent& content) : content_(content) {}
   ~ScriptedBlobs();
 
+  void add(const BlobId& id);
+  uint64_t changes() const { return arrivals_.size(); }
   void apply(const pb::ScenePlan& plan);
   // Copies one more region. Returns the scene whose report has changed, if any has.
   std::optional<std::string> copy_a_region();
@@ -40,11 +42,13 @@ class ScriptedBlobs {
   };
 
   pb::Response make_part(uint32_t part);
+  pb::Response list(uint64_t cursor) const;
   const std::vector<BlobId>& blobs_of(const std::string& scene, uint32_t region);
 
   ScriptedContent& content_;
   std::map<std::string, Scene> scenes_;
   std::set<BlobId> held_;
+  std::vector<BlobId> arrivals_;  // The same, in the order that they came.
 };
 
 }  // namespace ferry::simulator

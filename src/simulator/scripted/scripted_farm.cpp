@@ -189,6 +189,8 @@ void ScriptedFarm::add_finished_jobs(uint32_t count, Frame frame) {
                     {kDataPrefix + kFarmKey, farm.SerializeAsString()}}},
         "script");
     script_.finished.insert(job_id(record));
+    for (const uint32_t place : {i, i + 2})
+      workers_[place % workers_.size()]->blobs().add(blob_id(record.shot()));
     finished_tiles_ = record.tiles();
   }
   std::vector<size_t> machines(workers_.size());

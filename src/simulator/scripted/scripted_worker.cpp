@@ -42,6 +42,7 @@ ScriptedWorker::ScriptedWorker(Script& script, const std::string& name, const st
       link_(context_, {[this](const pb::Plan& plan) { apply(plan); },
                        [this](pb::Heartbeat& heartbeat) {
                          reports_in_this_heartbeat_ = 0;
+                         heartbeat.set_blob_changes(blobs_.changes());
                          heartbeat.set_free_bytes(1000 * kGigabyte);
                          heartbeat.set_volume(hash_text(options_.name));
                        },

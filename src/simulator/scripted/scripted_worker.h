@@ -46,6 +46,7 @@ class ScriptedWorker {
   std::set<std::pair<uint32_t, uint32_t>> states_of(JobId job) const;
   WorkerNumber number() const { return context_.cluster.number; }
   const Tally& tally() const { return tally_; }
+  ScriptedBlobs& blobs() { return blobs_; }
   Process& process() { return process_; }
 
  private:
