@@ -6,7 +6,7 @@ namespace {
 constexpr Duration kTick = 20ms;
 constexpr Duration kSettlingTime = 3s;
 constexpr uint32_t kMaxForgottenJobs = 1 << 20;
-constexpr size_t kPlansAtOnce = 128;
+constexpr size_t kPlansAtOnce = 32;
 constexpr uint64_t kMaxPlanBacklog = 16 * kMegabyte;
 
 // A farm takes this program's kernel only while no job is unfinished, so no image mixes two.
@@ -148,23 +148,30 @@ void Leader::tick() {
     if (!settle()) return;
     settled_ = true;
     library_.review();
-    return review_work();
+    return review_jobs();
   }
 
   // When a worker dies, the others must know at once where its rays are to go. So the new servers
-  // are sent before anything else is looked at, and the rest waits until the sockets have had a
-  // turn.
+  // are sent before anything else is looked at. The other reviews are callbacks of their own, and
+  // the sockets have a turn before each.
   library_.review();
   if (has_shrunk) send_urgent_plans();
-  context_.runtime.after({}, lifetime_.guard([this] { review_work(); }));
+  context_.runtime.after({}, lifetime_.guard([this] {
+    review_jobs();
+    context_.runtime.after({}, lifetime_.guard([this] { review_storage(); }));
+  }));
 }
 
-void Leader::review_work() {
-  blob_gc_.review();
+void Leader::review_jobs() {
   board_.review(builder_.wants_the_farm());
   builder_.review(board_.is_idle());
-  drainer_.review();
   send_urgent_plans();
+}
+
+void Leader::review_storage() {
+  board_.review_storage();
+  blob_gc_.review();
+  drainer_.review();
 }
 
 // Each callback sends to a bounded number of workers, and leaves the rest to the next.

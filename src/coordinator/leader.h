@@ -24,7 +24,8 @@ class Leader {
   void forget_worker(WorkerNumber worker);
   bool settle();
   void tick();
-  void review_work();
+  void review_jobs();
+  void review_storage();
   bool hang_up_on_the_lost();
   void send_urgent_plans(size_t first = 0);
   void send_plan(Membership::Member& member);

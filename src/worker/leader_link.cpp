@@ -122,7 +122,6 @@ void LeaderLink::beat() {
 
   last_beat_ = context_.runtime.now();
   const bool led = last_beat_ - last_plan_ < kLeaderSilence;
-  heartbeat.set_hears_leader(led);
   heartbeat.set_unled_ms(
       static_cast<uint32_t>(std::min<Duration>(last_beat_ - last_plan_, 1h) / 1ms));
   for (const Address& to : led ? std::vector{context_.cluster.leader} : options.coordinators) {

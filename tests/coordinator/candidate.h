@@ -55,7 +55,6 @@ class TestMembership {
       pb::Heartbeat& heartbeat = heartbeats_[static_cast<WorkerNumber>(heartbeats_.size())];
       heartbeat.set_free_bytes(kGigabyte);
       heartbeat.set_term(1);
-      heartbeat.set_hears_leader(true);
       pb::WorkerRecord& worker = *heartbeat.mutable_worker();
       worker.set_name(name);
       worker.set_address(name);

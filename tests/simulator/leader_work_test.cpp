@@ -79,6 +79,7 @@ TEST_F(LeaderWork, ANewLeaderReadsAndHearsLittleOfFinishedJobsAtOnce) {
 }
 
 TEST_F(LeaderWork, ANewLeaderTakesOverQuicklyAndLeavesTheKeepersAsTheyAre) {
+  farm.submit(8, {});  // More tiles than one tick goes over.
   start_a_frame();
   farm.power_off_worker(3);
   farm.run_for(15s);

@@ -69,7 +69,6 @@ void StorageFarm::restart(WorkerNumber worker, std::vector<BlobId> stock) {
 void StorageFarm::hear(WorkerNumber worker) {
   pb::Heartbeat heartbeat;
   heartbeat.set_term(leader_.election.term());
-  heartbeat.set_hears_leader(true);
   heartbeat.set_free_bytes(nodes_[worker]->disk.space().free_bytes);
   heartbeat.set_blob_changes(nodes_[worker]->blobs.changes());
   pb::WorkerRecord& record = *heartbeat.mutable_worker();

@@ -137,6 +137,7 @@ bool Job::review(const Job* refined) {
     refined_ = refined != nullptr ? refined->id_ : 0;
     film_->publish(refined != nullptr ? refined->film_.get() : nullptr, revision, tracing_);
     lacks_final_states_ = film_->paths_left() > 0;
+    if (last_published_ == Instant{} && tracing_) revision_ = revision;
     unpublished_ = false;
     last_published_ = now;
   }
@@ -426,6 +427,9 @@ void Job::add_to_plan(WorkerNumber worker, uint64_t since, pb::Plan& whole) cons
   plan.set_refines(refined_);
   plan.set_tracing(tracing_);
   plan.set_frame_bytes(record_.frame_bytes());
+  // Until its turn to be reviewed has come, the workers keep the tiles that the last leader gave
+  // them.
+  plan.set_amends_tiles(last_published_ == Instant{});
   film_->plan_for(worker, since, plan);
 }
 

@@ -4,9 +4,9 @@ namespace ferry {
 namespace {
 
 constexpr Duration kExpiryPeriod = 500ms;
-// The most tiles that one tick goes over: sixteen 4K frames that are being traced, and four others.
-constexpr int64_t kTracedTilesPerTick = 131'072;
-constexpr int64_t kUntracedTilesPerTick = 32'768;
+// The most tiles that one tick goes over: four 4K frames that are being traced, and two others.
+constexpr int64_t kTracedTilesPerTick = 32'000;
+constexpr int64_t kUntracedTilesPerTick = 16'000;
 
 }  // namespace
 
@@ -98,10 +98,13 @@ pb::JobInfo JobBoard::info(const Job& job, bool in_detail) const {
   return info;
 }
 
-void JobBoard::review(bool hold_new) {
+void JobBoard::review_storage() {
   expire();
   shots_.review();
   open_.review();
+}
+
+void JobBoard::review(bool hold_new) {
   scheduler_.review(open_.jobs(), hold_new);
   review_in_turn(true, kTracedTilesPerTick, traced_cursor_);
   review_in_turn(false, kUntracedTilesPerTick, untraced_cursor_);

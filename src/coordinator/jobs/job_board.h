@@ -37,6 +37,8 @@ class JobBoard {
 
   // While `hold_new` is set, no further job starts.
   void review(bool hold_new);
+  // Expires jobs, closes those that are at rest, and repairs the copies of their images and shots.
+  void review_storage();
   bool is_idle() const;
   void add_to_plan(WorkerNumber worker, uint64_t since, pb::Plan& plan) const;
 

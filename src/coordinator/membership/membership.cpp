@@ -7,23 +7,10 @@ namespace {
 
 const std::string kPrefix = "workers/";
 
-constexpr Duration kSilenceLimit = 3s;
-// Most of what the farm traces while a worker is dead and not known to be must be traced again. So
-// one that misses a heartbeat is probed, and is down at once if its process is not there. One that
-// is only busy has the whole of the limit above.
-constexpr Duration kProbeAfter = 800ms;
-// Longer, because plans can be big and wait their turn.
-constexpr Duration kDeafnessLimit = 6s;
-// Reports of broken links are gathered for this long, so that the worker at fault stands out.
-constexpr Duration kBlameWindow = 1s;
-// Long enough for it to try its accusers. It then sits out for as long as any of them is silent.
-constexpr Duration kBenchTime = 4s;
 // A lone worker may only be the first to come back after a power loss or a partition.
 constexpr Duration kLoneWorkerPatience = 30s;
-// A review that comes this long after the last shows that the leader itself stood still.
-constexpr Duration kLateReview = 250ms;
-constexpr size_t kMaxWorkersProbedTogether = 32;
-constexpr size_t kMaxAccusers = 4;
+constexpr Duration kStragglerPeriod = 200ms;
+constexpr uint64_t kDrawsBeforeSearching = 8;
 constexpr size_t kRememberedIncarnations = 8;
 constexpr size_t kMaxRecordBytes = 1024;
 
@@ -63,23 +50,17 @@ Membership::Member* Membership::hear(const pb::Heartbeat& heartbeat) {
     // Of two that run under one name, the first keeps it.
     const bool is_rival = claimed.address() != member.record.address() && !member.said_goodbye;
     const bool is_over = std::ranges::count(member.former_incarnations, claimed.incarnation()) > 0;
-    if ((is_rival || is_over) && now - member.last_heard < kSilenceLimit) return nullptr;
+    if ((is_rival || is_over) && now - member.last_heard < FailureDetector::kSilenceLimit)
+      return nullptr;
     admit(member, claimed);
   }
-  member.last_heard = now;
-  member.probed = member.is_gone = false;
-  member.said_goodbye |= heartbeat.goodbye();
-  if (heartbeat.hears_leader() && heartbeat.term() == context_.election.term())
-    member.last_in_touch = now;
+  detector_.hear(member, heartbeat);
   member.free_bytes = heartbeat.free_bytes();
   member.volume = heartbeat.volume();
   member.blob_changes = heartbeat.blob_changes();
   member.cannot_write = heartbeat.cannot_write();
-  member.disk_wait = 1ms * heartbeat.disk_wait_ms();
-  member.recent_disk_wait = 1ms * heartbeat.recent_disk_wait_ms();
   member.metrics = heartbeat.metrics();
   member.clock_offset = heartbeat.unix_seconds() - context_.runtime.unix_seconds();
-  member.unreachable.assign(heartbeat.unreachable().begin(), heartbeat.unreachable().end());
   stragglers_.hear(number, claimed.threads(),
                    {heartbeat.rays_traced(), Duration(heartbeat.busy_microseconds()),
                     Duration(heartbeat.cpu_microseconds())},
@@ -173,40 +154,11 @@ void Membership::set_needed_for(WorkerNumber worker, std::string need) {
   member.needed_for = std::move(need);
 }
 
-void Membership::review_member(Member& member, Instant now, Duration gap) {
-  if (member.up && gap > kLateReview) {
-    member.last_heard = std::min(now, member.last_heard + gap);
-    member.last_in_touch = std::min(now, member.last_in_touch + gap);
-  }
-  // Those that a new leader has yet to hear are probed too, so that it need not wait for the dead.
-  const bool is_expected =
-      member.up || (member.last_heard == Instant{} && !member.record.forgotten());
-  if (is_expected && !member.probed &&
-      now - std::max(member.last_heard, started_at_) >= kProbeAfter)
-    probe_domain_of(member);
-  const bool is_up = member.recorded && !member.is_gone && !member.said_goodbye &&
-                     !member.disk_hangs && now - member.last_heard < kSilenceLimit &&
-                     now - member.last_in_touch < kDeafnessLimit && now >= member.benched_until;
-  if (is_up == member.up) return;
-  context_.runtime.info("worker {} is {}", LogField("worker", member.record.name()),
-                        LogField("state", is_up ? "up" : "down"));
-  if (!is_up) member.down_since = now;
-  member.up = is_up;
-}
-
 void Membership::review() {
   const Instant now = context_.runtime.now();
-  // If the leader itself stood still, that time is not the workers' silence.
-  const Duration gap = now - std::exchange(last_review_, now);
-  bench_a_cut_off_worker();
-  find_hung_disks();
-
-  if (const WorkerNumber worker = stragglers_.review(now); worker != kNoWorker) {
-    context_.runtime.warn("worker {} is slow, and is relieved of its work",
-                          LogField("worker", members_[worker].record.name()));
-  }
-
-  for (Member& member : members_) review_member(member, now, gap);
+  last_review_ = now;
+  detector_.review();
+  find_stragglers();
   review_absences();
   const auto is_draining = [&](WorkerNumber worker) { return members_[worker].record.draining(); };
   const bool drains =
@@ -273,6 +225,15 @@ void Membership::review_absences() {
   briefly_down_ = briefly_down;
 }
 
+void Membership::find_stragglers() {
+  if (last_review_ < next_straggler_review_) return;
+  next_straggler_review_ = last_review_ + kStragglerPeriod;
+  if (const WorkerNumber worker = stragglers_.review(last_review_); worker != kNoWorker) {
+    context_.runtime.warn("worker {} is slow, and is relieved of its work",
+                          LogField("worker", members_[worker].record.name()));
+  }
+}
+
 bool Membership::spans_domains(std::span<const WorkerNumber> workers) const {
   return std::ranges::any_of(workers, [&](WorkerNumber worker) {
     return members_[worker].record.domain() != members_[workers[0]].record.domain();
@@ -307,107 +268,15 @@ void Membership::list_live_workers() {
   }
 }
 
-// The workers of a machine die together, and it saves plans and retries to announce them together.
-void Membership::probe_domain_of(Member& member) {
-  probe(member);
-  if (!member.up) return;
-  const uint32_t domain = traits_[member.record.number()].domain;
-  std::vector<WorkerNumber> mates = up_;
-  std::erase_if(mates, [&](WorkerNumber worker) { return traits_[worker].domain != domain; });
-  if (mates.size() > kMaxWorkersProbedTogether) return;
-  for (const WorkerNumber worker : mates) probe(members_[worker]);
-}
-
-void Membership::probe(Member& member) {
-  if (member.probed) return;
-  member.probed = true;
-  const auto judge = [this, number = member.record.number(),
-                      probed_at = context_.runtime.now()](bool is_there) {
-    Member& probed = members_[number];
-    if (!is_there && probed.probed && probed.last_heard <= probed_at) probed.is_gone = true;
-  };
-  context_.endpoint.transport().probe(member.record.address(), lifetime_.guard(judge));
-}
-
-// Rays need a way between every two workers. When two that the leader hears cannot reach each
-// other, the one with more broken links sits out until it can reach the live workers again.
-void Membership::bench_a_cut_off_worker() {
-  const Instant now = context_.runtime.now();
-  const auto is_heard = [&](uint32_t worker) {
-    return now - members_[worker].last_heard < kSilenceLimit / 2;
-  };
-  std::map<uint32_t, uint32_t> blame;
-  std::map<uint32_t, std::vector<uint32_t>> broken;  // Between workers that are up.
-  std::map<uint32_t, std::vector<uint32_t>> kept_out_by;
-  for (uint32_t worker = 0; worker < members_.size(); ++worker) {
-    Member& member = members_[worker];
-    for (const uint32_t peer : member.unreachable) {
-      if (!is_up(peer) || !is_heard(peer) || !is_heard(worker)) continue;
-      blame[worker] += 2;
-      blame[peer] += 3;
-      if (member.up) {
-        broken[worker].push_back(peer);
-        broken[peer].push_back(worker);
-      } else if (now < member.benched_until) {
-        member.benched_until = std::max(member.benched_until, now + kBlameWindow);
-        kept_out_by[peer].push_back(worker);
-      }
-    }
-  }
-  // The one at fault may be the last left standing, and keep out more workers than are up.
-  for (const auto& [worker, benched] : kept_out_by) {
-    if (benched.size() > up_.size()) broken.try_emplace(worker, benched);
-  }
-  if (broken.empty()) return links_broken_since_.reset();
-  if (!links_broken_since_) links_broken_since_ = now;
-  if (now - *links_broken_since_ < kBlameWindow) return;
-
-  auto& [number, peers] =
-      *std::ranges::max_element(broken, {}, [&](const auto& entry) { return blame[entry.first]; });
-  Member& worst = members_[number];
-  context_.runtime.warn("worker {} and its peers cannot reach each other",
-                        LogField("worker", worst.record.name()));
-  worst.benched_until = now + kBenchTime;
-  peers.resize(min(peers.size(), kMaxAccusers));
-  worst.accusers = peers;
-  links_broken_since_.reset();
-}
-
-// A disk stops being hung only by answering promptly, not because the others have grown busy.
-void Membership::find_hung_disks() {
-  const auto is_suspect = [](const Member& member) {
-    return !member.disk_hangs && member.disk_wait >= kLeastDiskTimeout;
-  };
-  for (Member& member : members_) member.disk_hangs &= member.recent_disk_wait >= kLeastDiskTimeout;
-  if (std::ranges::none_of(members_, is_suspect)) return;
-  std::vector<Duration> waits;
-  for (const auto& [name, worker] : numbers_) {
-    if (seems_to_run(worker) && !members_[worker].disk_hangs)
-      waits.push_back(members_[worker].recent_disk_wait);
-  }
-  const Duration timeout = disk_timeout(std::move(waits));
-  for (Member& member : members_) {
-    if (!is_suspect(member) || member.disk_wait < timeout) continue;
-    member.disk_hangs = true;
-    context_.runtime.warn("the disk of worker {} hangs", LogField("worker", member.record.name()));
-  }
-}
-
 size_t Membership::count_heard() const {
   return std::ranges::count_if(members_, [&](const Member& member) {
-    return last_review_ - member.last_heard < kSilenceLimit;
+    return last_review_ - member.last_heard < FailureDetector::kSilenceLimit;
   });
 }
 
 void Membership::require_writers() const {
   if (!can_take_new_data())
     throw RefusedForNow("too few workers are up that can write to their disks");
-}
-
-bool Membership::seems_to_run(WorkerNumber worker) const {
-  const Member& member = members_[worker];
-  return member.up || (!member.is_gone && !member.said_goodbye &&
-                       context_.runtime.now() - member.last_heard < kSilenceLimit);
 }
 
 bool Membership::is_briefly_down(WorkerNumber worker) const {
@@ -426,6 +295,11 @@ WorkerNumber Membership::pick(uint64_t lot, WorkerNumber other) const {
   if (writable_.empty()) return kNoWorker;
   const WorkerNumber drawn = writable_[lot % writable_.size()];
   if (other == kNoWorker || are_apart(drawn, other)) return drawn;
+  // A few more draws nearly always save going over all the workers.
+  for (uint64_t draw = 0; draw < kDrawsBeforeSearching; ++draw) {
+    const WorkerNumber redrawn = writable_[hash_of(lot, draw) % writable_.size()];
+    if (are_apart(redrawn, other)) return redrawn;
+  }
   std::vector<WorkerNumber> apart = writable_;
   std::erase_if(apart, [&](WorkerNumber worker) { return !are_apart(worker, other); });
   return apart.empty() ? kNoWorker : apart[hash_of(lot) % apart.size()];

@@ -2,60 +2,18 @@
 
 #include <algorithm>
 
-#include "coordinator/context.h"
+#include "coordinator/membership/failure_detector.h"
 #include "coordinator/membership/stragglers.h"
-#include "protocol/memory_budget.h"
 
 namespace ferry {
 
-// The workers that the farm knows, and which of them are up. Calling a worker down by mistake
-// costs time and nothing else, so the membership is quick to do it.
+// The workers that the farm knows, and which of them are up and may be given copies and work.
 //
 // The number of a worker that is forgotten goes to the next that joins, whose sessions count on
 // from the last. To everyone else that is a restart with an empty disk, which is always safe.
 class Membership {
  public:
-  struct Member {
-    pb::WorkerRecord record;
-    bool recorded = false;  // etcd has this session.
-    bool up = false;
-    Instant last_heard;
-    Instant last_in_touch;  // When it last said that it hears this leader.
-    Instant down_since;
-    bool probed = false;   // Both since it was last heard.
-    bool is_gone = false;  // The probe did not find its process.
-    bool said_goodbye = false;
-    std::vector<uint64_t> former_incarnations;
-
-    uint64_t free_bytes = 0;
-    uint64_t volume = 0;
-    uint64_t blob_changes = 0;
-    bool cannot_write = false;
-    Duration disk_wait{};
-    Duration recent_disk_wait{};
-    bool disk_hangs = false;  // It is kept down, since any of its threads may be stuck.
-    pb::ProcessMetrics metrics;
-    double clock_offset = 0;
-    std::vector<uint32_t> unreachable;
-    std::vector<uint32_t> accusers;  // The other ends of the links for which it was last benched.
-    Instant benched_until;
-
-    // While it is leaving: what the farm still needs it for. Nothing until that has been looked
-    // into.
-    std::optional<std::string> needed_for;
-
-    std::optional<pb::Peer> listing;  // In the live workers,
-    uint64_t listing_revision = 0;    // and when that last changed.
-
-    // Its talk with this leader.
-    uint64_t reported = 0;            // The sequence number of its reports.
-    uint32_t unreported_below = ~0U;  // It has yet to report on some jobs below this number.
-    uint64_t sent = 0;                // The revision that it was last sent,
-    uint64_t expected = 0;            // and that its next heartbeat should show.
-
-    bool is_drained() const { return needed_for && needed_for->empty(); }
-    MemoryBudget budget() const { return {record.memory(), record.threads()}; }
-  };
+  using Member = ferry::Member;
 
   // `on_restart` is told of a worker whose earlier reports no longer hold.
   Membership(LeaderContext& context, const Election::Entries& entries,
@@ -83,7 +41,7 @@ class Membership {
   }
   // Those whose heartbeats arrive, up or not.
   size_t count_heard() const;
-  bool seems_to_run(WorkerNumber worker) const;
+  bool seems_to_run(WorkerNumber worker) const { return detector_.seems_to_run(members_[worker]); }
   bool is_briefly_down(WorkerNumber worker) const;
   // Whether every worker that is up, or may be about to come up, has said what it has of this job.
   bool all_have_reported_on(uint32_t job) const { return job >= unreported_below_; }
@@ -141,21 +99,18 @@ class Membership {
 
   void list_traits();
   void review_absences();
+  void find_stragglers();
   WorkerNumber enroll(const std::string& name);
   uint32_t next_version() const;
   void save(const Member& member);
-  void review_member(Member& member, Instant now, Duration gap);
   bool spans_domains(std::span<const WorkerNumber> workers) const;
   void admit(Member& member, const pb::WorkerRecord& claimed);
   void list_live_workers();
-  void probe_domain_of(Member& member);
-  void probe(Member& member);
-  void bench_a_cut_off_worker();
-  void find_hung_disks();
 
   LeaderContext& context_;
   std::function<void(WorkerNumber)> on_restart_;
   std::vector<Member> members_;
+  FailureDetector detector_{context_, members_};
   std::vector<Traits> traits_;
   std::map<std::string, WorkerNumber> numbers_;
   std::vector<WorkerNumber> up_;
@@ -164,6 +119,7 @@ class Membership {
   std::vector<WorkerNumber> slow_;
   std::vector<WorkerNumber> homes_;
   Stragglers stragglers_;
+  Instant next_straggler_review_;
   uint32_t copies_ = 2;
   Instant last_not_alone_;
   bool has_domains_ = false;
@@ -173,9 +129,6 @@ class Membership {
   size_t briefly_down_ = 0;
   uint32_t unreported_below_ = ~0U;
   Instant last_review_;
-  const Instant started_at_ = last_review_;
-  std::optional<Instant> links_broken_since_;
-  Lifetime lifetime_;
 };
 
 }  // namespace ferry

@@ -1,0 +1,165 @@
+#include "coordinator/membership/failure_detector.h"
+
+#include <algorithm>
+
+#include "coordinator/membership/hung_disks.h"
+
+namespace ferry {
+namespace {
+
+// Most of what the farm traces while a worker is dead and not known to be must be traced again. So
+// one that misses a heartbeat is probed, and is down at once if its process is not there. One that
+// is only busy has the whole of kSilenceLimit.
+constexpr Duration kProbeAfter = 800ms;
+// Longer, because plans can be big and wait their turn.
+constexpr Duration kDeafnessLimit = 6s;
+// Reports of broken links are gathered for this long, so that the worker at fault stands out.
+constexpr Duration kBlameWindow = 1s;
+// Long enough for it to try its accusers. It then sits out for as long as any of them is silent.
+constexpr Duration kBenchTime = 4s;
+// A review that comes this long after the last shows that the leader itself stood still.
+constexpr Duration kLateReview = 250ms;
+constexpr size_t kMaxWorkersProbedTogether = 32;
+constexpr int kProbesPerReview = 32;
+constexpr size_t kMaxAccusers = 4;
+
+}  // namespace
+
+void FailureDetector::hear(Member& member, const pb::Heartbeat& heartbeat) {
+  const Instant now = context_.runtime.now();
+  member.last_heard = now;
+  member.probed = member.is_gone = false;
+  member.said_goodbye |= heartbeat.goodbye();
+  if (heartbeat.term() == context_.election.term())
+    member.last_in_touch = std::max(member.last_in_touch, now - 1ms * heartbeat.unled_ms());
+  member.disk_wait = 1ms * heartbeat.disk_wait_ms();
+  member.recent_disk_wait = 1ms * heartbeat.recent_disk_wait_ms();
+  member.unreachable.assign(heartbeat.unreachable().begin(), heartbeat.unreachable().end());
+}
+
+void FailureDetector::review() {
+  const Instant now = context_.runtime.now();
+  const Duration gap = now - std::exchange(last_review_, now);
+  probes_left_ = kProbesPerReview;
+  bench_a_cut_off_worker();
+  find_hung_disks();
+  for (Member& member : members_) review_member(member, now, gap);
+}
+
+void FailureDetector::review_member(Member& member, Instant now, Duration gap) {
+  // If the leader itself stood still, that time is not the workers' silence.
+  if (member.up && gap > kLateReview) {
+    member.last_heard = std::min(now, member.last_heard + gap);
+    member.last_in_touch = std::min(now, member.last_in_touch + gap);
+  }
+  // Those that a new leader has yet to hear are probed too, so that it need not wait for the dead.
+  const bool is_expected =
+      member.up || (member.last_heard == Instant{} && !member.record.forgotten());
+  if (is_expected && !member.probed && probes_left_ > 0 &&
+      now - std::max(member.last_heard, started_at_) >= kProbeAfter)
+    probe_domain_of(member);
+  const bool is_up = member.recorded && !member.is_gone && !member.said_goodbye &&
+                     !member.disk_hangs && now - member.last_heard < kSilenceLimit &&
+                     now - member.last_in_touch < kDeafnessLimit && now >= member.benched_until;
+  if (is_up == member.up) return;
+  context_.runtime.info("worker {} is {}", LogField("worker", member.record.name()),
+                        LogField("state", is_up ? "up" : "down"));
+  if (!is_up) member.down_since = now;
+  member.up = is_up;
+}
+
+// The workers of a machine die together, and it saves plans and retries to announce them together.
+void FailureDetector::probe_domain_of(Member& member) {
+  probe(member);
+  if (!member.up) return;
+  std::vector<Member*> mates;
+  for (Member& other : members_) {
+    if (other.up && other.record.domain() == member.record.domain()) mates.push_back(&other);
+  }
+  if (mates.size() > kMaxWorkersProbedTogether) return;
+  for (Member* mate : mates) probe(*mate);
+}
+
+void FailureDetector::probe(Member& member) {
+  if (member.probed) return;
+  member.probed = true;
+  --probes_left_;
+  const auto judge = [this, number = member.record.number(),
+                      probed_at = context_.runtime.now()](bool is_there) {
+    Member& probed = members_[number];
+    if (!is_there && probed.probed && probed.last_heard <= probed_at) probed.is_gone = true;
+  };
+  context_.endpoint.transport().probe(member.record.address(), lifetime_.guard(judge));
+}
+
+// Rays need a way between every two workers. When two that the leader hears cannot reach each
+// other, the one with more broken links sits out until it can reach the live workers again.
+void FailureDetector::bench_a_cut_off_worker() {
+  const Instant now = context_.runtime.now();
+  const auto is_heard = [&](uint32_t worker) {
+    return now - members_[worker].last_heard < kSilenceLimit / 2;
+  };
+  std::map<uint32_t, uint32_t> blame;
+  std::map<uint32_t, std::vector<uint32_t>> broken;  // Between workers that are up.
+  std::map<uint32_t, std::vector<uint32_t>> kept_out_by;
+  for (uint32_t worker = 0; worker < members_.size(); ++worker) {
+    Member& member = members_[worker];
+    for (const uint32_t peer : member.unreachable) {
+      if (peer >= members_.size() || !members_[peer].up) continue;
+      if (!is_heard(peer) || !is_heard(worker)) continue;
+      blame[worker] += 2;
+      blame[peer] += 3;
+      if (member.up) {
+        broken[worker].push_back(peer);
+        broken[peer].push_back(worker);
+      } else if (now < member.benched_until) {
+        member.benched_until = std::max(member.benched_until, now + kBlameWindow);
+        kept_out_by[peer].push_back(worker);
+      }
+    }
+  }
+  // The one at fault may be the last left standing, and keep out more workers than are up.
+  for (const auto& [worker, benched] : kept_out_by) {
+    if (std::ssize(benched) > std::ranges::count(members_, true, &Member::up))
+      broken.try_emplace(worker, benched);
+  }
+  if (broken.empty()) return links_broken_since_.reset();
+  if (!links_broken_since_) links_broken_since_ = now;
+  if (now - *links_broken_since_ < kBlameWindow) return;
+
+  auto& [number, peers] =
+      *std::ranges::max_element(broken, {}, [&](const auto& entry) { return blame[entry.first]; });
+  Member& worst = members_[number];
+  context_.runtime.warn("worker {} and its peers cannot reach each other",
+                        LogField("worker", worst.record.name()));
+  worst.benched_until = now + kBenchTime;
+  peers.resize(min(peers.size(), kMaxAccusers));
+  worst.accusers = peers;
+  links_broken_since_.reset();
+}
+
+// A disk stops being hung only by answering promptly, not because the others have grown busy.
+void FailureDetector::find_hung_disks() {
+  const auto is_suspect = [](const Member& member) {
+    return !member.disk_hangs && member.disk_wait >= kLeastDiskTimeout;
+  };
+  for (Member& member : members_) member.disk_hangs &= member.recent_disk_wait >= kLeastDiskTimeout;
+  if (std::ranges::none_of(members_, is_suspect)) return;
+  std::vector<Duration> waits;
+  for (const Member& member : members_) {
+    if (seems_to_run(member) && !member.disk_hangs) waits.push_back(member.recent_disk_wait);
+  }
+  const Duration timeout = disk_timeout(std::move(waits));
+  for (Member& member : members_) {
+    if (!is_suspect(member) || member.disk_wait < timeout) continue;
+    member.disk_hangs = true;
+    context_.runtime.warn("the disk of worker {} hangs", LogField("worker", member.record.name()));
+  }
+}
+
+bool FailureDetector::seems_to_run(const Member& member) const {
+  return member.up || (!member.is_gone && !member.said_goodbye &&
+                       context_.runtime.now() - member.last_heard < kSilenceLimit);
+}
+
+}  // namespace ferry
