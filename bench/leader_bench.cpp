@@ -29,8 +29,9 @@ class Benchmark {
   }
 
   bool run(uint32_t finished, uint32_t running) {
-    measure("generating the harbor",
-            [&] { farm_.generate_harbor(1500 * kGigabyte, 2'000'000'000, kTexturesPerRegion); });
+    measure("generating the harbor", [&] {
+      farm_.generate_harbor("harbor", 1500 * kGigabyte, 2'000'000'000, kTexturesPerRegion);
+    });
     farm_.add_finished_jobs(finished, {});
     measure("a start", [&] { watch_for(20s); });
     measure("an idle farm", [&] { watch_for(5s); });

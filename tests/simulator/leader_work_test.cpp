@@ -18,7 +18,7 @@ constexpr uint64_t kTiles = 40 * 23;
 
 class LeaderWork : public ::testing::Test {
  protected:
-  LeaderWork() { farm.generate_harbor(2 * kGigabyte, 0, 1); }
+  LeaderWork() { farm.generate_harbor("harbor", 2 * kGigabyte, 0, 1); }
 
   void start_a_frame() {
     farm.set_units_per_second(200);
@@ -32,9 +32,17 @@ class LeaderWork : public ::testing::Test {
     for (const auto& worker : farm.workers()) {
       if (!worker) continue;
       sum.duty_changes += worker->tally().duty_changes;
+      sum.frames_stopped += worker->tally().frames_stopped;
       sum.peers_lost += worker->tally().peers_lost;
       sum.last_loss_heard = std::max(sum.last_loss_heard, worker->tally().last_loss_heard);
     }
+    return sum;
+  }
+
+  double all_progress() {
+    double sum = 0;
+    const pb::FarmInfo status = farm.status();
+    for (const pb::JobInfo& job : status.jobs()) sum += job.progress();
     return sum;
   }
 
@@ -79,18 +87,21 @@ TEST_F(LeaderWork, ANewLeaderReadsAndHearsLittleOfFinishedJobsAtOnce) {
 }
 
 TEST_F(LeaderWork, ANewLeaderTakesOverQuicklyAndLeavesTheKeepersAsTheyAre) {
-  farm.submit(8, {});  // More tiles than one tick goes over.
+  farm.generate_harbor("other", 3 * kGigabyte, 0, 1);
   start_a_frame();
+  farm.submit(8, {.scene = "other"});  // More tiles than one tick goes over.
+  farm.set_units_per_second(2000);
   farm.power_off_worker(3);
   farm.run_for(15s);
   const ScriptedWorker::Tally before = total();
-  const double progress = farm.job(frame).progress();
+  const double progress = all_progress();
   const Time cut = farm.now();
   farm.power_off_leader();
   EXPECT_EQ(farm.job(frame).state(), pb::JobInfo::RUNNING);
   EXPECT_LT(farm.now() - cut, 3s);
   farm.run_for(5s);
-  EXPECT_GT(farm.job(frame).progress(), progress);
+  EXPECT_GT(all_progress(), progress);
+  EXPECT_EQ(total().frames_stopped, before.frames_stopped);
   EXPECT_EQ(total().duty_changes, before.duty_changes);
   EXPECT_EQ(total().peers_lost, before.peers_lost);
 }

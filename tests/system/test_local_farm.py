@@ -172,6 +172,22 @@ class UpAndDown(LocalFarmTest):
             self.down()
             self.assert_running(farm, False)
 
+    def test_workers_that_crowd_the_cores_give_way_to_etcd_and_the_coordinators(self):
+        cores = os.sched_getaffinity(0)
+        self.addCleanup(os.sched_setaffinity, 0, cores)
+        os.sched_setaffinity(0, sorted(cores)[:2])
+        farm = self.up("--workers", 3, "--worker-threads", 4, "--worker-memory", "96MB")
+        own = os.getpriority(os.PRIO_PROCESS, 0)
+        for process in farm["processes"]:
+            niceness = os.getpriority(os.PRIO_PROCESS, process["pid"])
+            has_own_session = os.getsid(process["pid"]) == process["pid"]
+            if process["role"] == "worker":
+                self.assertGreaterEqual(niceness, min(19, own + 9))
+                self.assertFalse(has_own_session)
+            else:
+                self.assertEqual(niceness, own)
+                self.assertTrue(has_own_session)
+
     def test_down_finds_restarted_and_stopped_processes_and_spares_strangers(self):
         farm = self.up("--workers", 2)
         chosen = [farm["processes"][i] for i in (0, 3, 5)]

@@ -1,5 +1,6 @@
 #include "coordinator/jobs/job.h"
 
+#include "coordinator/film/counts_record.h"
 #include "protocol/view.h"
 #include "render/proof.h"
 #include "shading/shot_json.h"
@@ -30,7 +31,7 @@ Job::Job(LeaderContext& context, const Membership& membership, const BlobDirecto
       blobs_(context.holds.hold(job_blobs(record))),
       record_(record),
       intended_(record),
-      closed_counts_(counts.samples().begin(), counts.samples().end()),
+      counts_(counts),
       ended_since_(context.runtime.now()) {
   context.last_ending_order = max(context.last_ending_order, record.ending_order());
   if (!has_ended()) revision_ = context.stamp_urgent();
@@ -45,19 +46,13 @@ Job::Job(LeaderContext& context, const Membership& membership, const BlobDirecto
   intended_ = record_;
 }
 
-std::vector<uint32_t> Job::counts_while_closed() const {
-  if (!closed_counts_.empty() || record_.samples() == 0) return closed_counts_;
-  std::vector<uint32_t> counts(record_.tiles(), record_.least_samples());
-  return counts;
-}
-
 void Job::open() {
   if (is_open()) return;
   shot_ = std::make_unique<Shot>(parse_shot(record_.bare_shot(), "a job's record"));
   view_ = record_.scene() + view_of(*shot_);
-  film_ = std::make_unique<FilmLedger>(membership_, film_tiles(*shot_), shot_->samples,
-                                       counts_while_closed());
-  closed_counts_ = std::vector<uint32_t>();
+  film_ = std::make_unique<FilmLedger>(
+      membership_, film_tiles(*shot_), shot_->samples,
+      decode_counts(counts_, film_tiles(*shot_).count(), record_.least_samples()));
   reports_.replay(std::bind_front(&FilmLedger::hear, film_.get()));
   membership_revision_ = 0;
 }
@@ -68,8 +63,6 @@ bool Job::can_close() const {
 
 void Job::close() {
   FERRY_ASSERT(is_open() && can_close());
-  const std::vector<uint32_t>& counts = film_->recorded();
-  if (std::ranges::max(counts) != record_.least_samples()) closed_counts_ = counts;
   film_.reset();
   shot_.reset();
   view_ = std::string();
@@ -86,7 +79,8 @@ bool Job::is_due_for_audit() const {
 }
 
 void Job::audit() {
-  findings_ = reports_.audit(is_open() ? film_->recorded() : counts_while_closed(), membership_);
+  findings_ =
+      reports_.audit(decode_counts(counts_, record_.tiles(), record_.least_samples()), membership_);
   audited_at_ = membership_.copies_revision();
 }
 
@@ -250,18 +244,19 @@ void Job::save(std::optional<std::vector<uint32_t>> counts) {
   Election::Writes writes;
   const std::function<void()> take_record = add_record_to(writes);
   if (!counts) return context_.election.write(std::move(writes), take_record);
-  pb::CountsRecord recorded;
-  recorded.mutable_samples()->Add(counts->begin(), counts->end());
+  const pb::CountsRecord recorded = encode_counts(*counts);
   std::optional<std::string>& value = writes[counts_key(record_.number())];
-  if (intended_.least_samples() != std::ranges::max(*counts)) value = recorded.SerializeAsString();
-  context_.election.write(std::move(writes), lifetime_.guard([this, take_record, counts]() mutable {
-    take_record();
-    film_->set_recorded(std::move(*counts));
-    lacks_final_states_ = !film_->has_every_final_state();
-    recording_ = false;
-    audited_at_ = 0;
-    unpublished_ = true;
-  }));
+  if (!recorded.values().empty()) value = recorded.SerializeAsString();
+  context_.election.write(std::move(writes),
+                          lifetime_.guard([this, take_record, counts, recorded]() mutable {
+                            take_record();
+                            counts_ = recorded;
+                            film_->set_recorded(std::move(*counts));
+                            lacks_final_states_ = !film_->has_every_final_state();
+                            recording_ = false;
+                            audited_at_ = 0;
+                            unpublished_ = true;
+                          }));
 }
 
 void Job::end(pb::JobRecord::Ending ending, const std::string& failure) {

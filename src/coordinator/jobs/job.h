@@ -100,7 +100,6 @@ class Job {
  private:
   static constexpr const char* kNotYetPlaced = "it is about to be given its place";
 
-  std::vector<uint32_t> counts_while_closed() const;
   bool review_keepers();
   bool should_deal_again();
   double seconds_left() const;
@@ -128,8 +127,8 @@ class Job {
   pb::JobRecord intended_;  // The record once all the writes under way have landed.
   TileReports reports_;
   std::unique_ptr<FilmLedger> film_;
-  std::vector<uint32_t> closed_counts_;  // Empty if the job is done, or has none.
-  uint64_t audited_at_ = 0;              // The membership's revision of copies.
+  pb::CountsRecord counts_;  // As etcd has them.
+  uint64_t audited_at_ = 0;  // The membership's revision of copies.
   TileReports::Findings findings_;
   Instant ended_since_;
 

@@ -14,6 +14,7 @@ constexpr Duration kSharingPeriod = 1s;
 // While regions move, the placement is recorded and the scene's memory reckoned this often at most.
 constexpr Duration kPlacementPeriod = 1s;
 constexpr size_t kMendingPerReview = 16'384;
+constexpr double kFullnessTolerance = 0.05;
 constexpr size_t kRegionsNamed = 12;
 
 }  // namespace
@@ -204,9 +205,10 @@ void HeldScene::hold_blobs(const SceneIndex& index) {
   blobs_ = context_.holds.hold(blobs_of(index));
 }
 
-// Until the index has been read, it is taken to fill them.
+// A new leader goes by the last one's figure until it has read the index, or it would stop scenes
+// that are being traced side by side. Without a figure, the scene is taken to fill the workers.
 double HeldScene::fullness() {
-  if (!footprint_) return 1;
+  if (!footprint_) return record_.fullness() > 0 ? record_.fullness() : 1;
   const Instant now = context_.runtime.now();
   if (fullness_ && (!fullness_is_stale_ || now - fullness_at_ < kPlacementPeriod))
     return *fullness_;
@@ -221,6 +223,10 @@ double HeldScene::fullness() {
     const uint64_t bytes = record_.index().bytes() + share.regions + share.companions + replicas;
     const uint64_t room = max(membership_[worker].budget().scene, uint64_t{1});
     fullness_ = max(*fullness_, static_cast<double>(bytes) / static_cast<double>(room));
+  }
+  if (std::abs(*fullness_ - record_.fullness()) > kFullnessTolerance * *fullness_) {
+    record_.set_fullness(*fullness_);
+    save();
   }
   return *fullness_;
 }

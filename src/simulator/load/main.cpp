@@ -35,7 +35,7 @@ void print(const std::vector<FrameReport>& reports, bool with_counters) {
   fmt::print("{:<12}{:>9}{:>9}{:>7}{:>7}{:>14}{:>15}\n", "VIEW", "SECONDS", "PREVIEW", "IDLE",
              "HOPS", "TRACED AGAIN", "LONGEST QUEUE");
   for (const FrameReport& frame : reports) {
-    fmt::print("{:<12}{:9.1f}{:9.1f}{:6.0f}%{:7.2f}{:13.2f}%{:>15}\n", frame.view, frame.seconds,
+    fmt::print("{:<12}{:9.2f}{:9.2f}{:6.0f}%{:7.2f}{:13.2f}%{:>15}\n", frame.view, frame.seconds,
                frame.preview_seconds, 100 * frame.idle_share, frame.hops_a_path,
                100 * frame.share_traced_again, format_size(frame.longest_queue_bytes));
     if (with_counters) fmt::print("  {}\n", frame.counters.ShortDebugString());

@@ -130,11 +130,11 @@ pb::FarmInfo ScriptedFarm::status() {
   return ask(request).farm();
 }
 
-void ScriptedFarm::generate_harbor(uint64_t bytes, uint64_t triangles,
+void ScriptedFarm::generate_harbor(const std::string& name, uint64_t bytes, uint64_t triangles,
                                    uint32_t textures_per_region) {
   script_.content.textures_per_region = textures_per_region;
   pb::ApiRequest request;
-  request.mutable_generate()->set_name("harbor");
+  request.mutable_generate()->set_name(name);
   request.mutable_generate()->mutable_recipe()->set_size(bytes);
   request.mutable_generate()->mutable_recipe()->set_triangles(triangles);
   if (!run_until([&] { return ask(request).scene().held(); }, 10min, 500ms))
@@ -150,7 +150,7 @@ pb::SubmitRequest ScriptedFarm::order(Frame frame) {
   pb::SubmitRequest request;
   request.set_request_key(fmt::format("key-{}", orders_));
   request.set_artist(fmt::format("artist-{}", orders_ % 30));
-  request.set_scene("harbor");
+  request.set_scene(std::string(frame.scene));
   request.set_shot(shot_to_json(shot));
   return request;
 }

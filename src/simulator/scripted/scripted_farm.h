@@ -13,13 +13,15 @@ class ScriptedFarm {
     uint32_t width = 3840;
     uint32_t height = 2160;
     uint32_t samples = 256;
+    std::string_view scene = "harbor";
   };
 
   // Each machine has two workers.
   explicit ScriptedFarm(uint32_t workers, bool verbose = false);
 
   // Returns when the scene is held.
-  void generate_harbor(uint64_t bytes, uint64_t triangles, uint32_t textures_per_region);
+  void generate_harbor(const std::string& name, uint64_t bytes, uint64_t triangles,
+                       uint32_t textures_per_region);
   // As if they had been rendered, each tile with two copies. The coordinators are started afresh.
   void add_finished_jobs(uint32_t count, Frame frame);
   // Each by another artist. Returns the last one's number.

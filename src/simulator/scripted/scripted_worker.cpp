@@ -93,6 +93,7 @@ void ScriptedWorker::apply(const pb::JobPlan& plan) {
   const bool was_traced = film.is_traced;
   film.samples = plan.samples();
   film.is_traced = plan.tracing();
+  if (was_traced && !film.is_traced) ++tally_.frames_stopped;
   const auto count_own = [&](const auto& tiles, const auto& except) {
     return std::ranges::count_if(tiles, [&](const auto& entry) {
       const auto other = except.find(entry.first);

@@ -32,6 +32,7 @@ class ScriptedWorker {
   struct Tally {
     uint64_t duty_changes =
         0;  // Tiles of running frames that it was given or that were taken away.
+    uint64_t frames_stopped = 0;
     uint64_t peers_lost = 0;
     Time last_loss_heard{};
     uint64_t most_reports_in_a_heartbeat = 0;
