@@ -7,6 +7,7 @@
 #include "protocol/memory_budget.h"
 #include "protocol/wire/ray_batch.h"
 #include "simulator/artist.h"
+#include "simulator/hoarder.h"
 #include "simulator/janitor.h"
 #include "simulator/promises/promise.h"
 #include "simulator/wrangler.h"
@@ -80,9 +81,26 @@ class Simulation {
     await(kTimeToRepair, [this] {
       return missing_workers() + missing_copy() + wrangler_.unfinished_drain() + stray_chunk();
     });
+    if (scenario_.has_hoarder) return fill_the_disks();
     if (!scenario_.has_janitor) return;
     janitor_.clear_out();
     await(kTimeToRepair, [this] { return janitor_.leftover(); });
+  }
+
+  // A leader that dies just after it has expired the jobs leaves their shots as strays.
+  void fill_the_disks() {
+    for (Order& order : orders_) order.is_discarded = true;
+    hoarder_.begin(orders_.front());
+    await(kTimeToRepair, [this] { return hoarder_.unfilled(); });
+    hoarder_.add_ballast();
+    await(kTimeToRepair, [this] { return hoarder_.unexpired(status_); });
+    if (timeline_.random().chance(0.5f)) {
+      Machine& leader = farm_.leader();
+      farm_.crash(leader, Farm::Crash::kKill);
+      farm_.start(leader);
+    }
+    hoarder_.resume();
+    await(kTimeToRepair, [this] { return hoarder_.unemptied(); });
   }
 
   void pass(Duration length) {
@@ -117,7 +135,9 @@ class Simulation {
   // Work may be slow, but it may neither stall nor go on for ever.
   void await_artists() {
     const Time healed = timeline_.now();
-    const Duration each = scenario_.memory < kMegabyte ? kTimeToFinishInTinyWindows : kTimeToFinish;
+    // The rays of the grove hop several times as often as those of a yard.
+    const bool has_tiny_windows = scenario_.memory < kMegabyte || scenario_.is_tight;
+    const Duration each = has_tiny_windows ? kTimeToFinishInTinyWindows : kTimeToFinish;
     while (!unsatisfied_artist().empty()) {
       if (timeline_.now() - healed > each * orders_.size()) {
         throw Violation("after {:.0f} s of work, {}", seconds(timeline_.now() - healed),
@@ -169,8 +189,9 @@ class Simulation {
     previous->is_unwanted = true;
   }
 
-  // One that any worker could hold alone.
+  // Unless memory is meant to be tight, it is one that any worker could hold alone.
   const ToyScene& choose_scene(uint32_t artist) {
+    if (scenario_.is_tight) return toy_grove();
     if (artist == 0 && scenario_.generates_harbor) return toy_harbor();
     if (artist % 2 == 0 && scenario_.bakes) return toy_source();
     if (scenario_.has_flood) return toy_scenes().front();
@@ -218,6 +239,8 @@ class Simulation {
     }
     if (job == nullptr) return;
     note_useful_rays(*job, exchange.order->shot);
+    sightings_.note(Sighting::kShortOfMemory,
+                    job->reason().find("short of memory") != std::string::npos);
     sightings_.note(Sighting::kTurn, job->reason().find("its turn") != std::string::npos);
     sightings_.note(Sighting::kHop, job->counters().hops() > 0);
     sightings_.note(Sighting::kReplica, job->counters().replica_bytes() > 0);
@@ -301,6 +324,7 @@ class Simulation {
   std::deque<Artist> artists_;
   Wrangler wrangler_;
   Janitor janitor_;
+  Hoarder hoarder_{timeline_, farm_};
   std::vector<std::unique_ptr<Promise>> promises_;
 };
 

@@ -44,12 +44,15 @@ class Worker::Parts {
                            health_.describe(heartbeat);
                            rays_.replicators().describe(heartbeat);
                            metrics_.describe(heartbeat);
+                           pb::DiskUse& use = *heartbeat.mutable_disk_use();
+                           use.set_temporary(use.temporary() + bakes_.receipts().bytes());
                            heartbeat.set_blob_changes(blobs_.changes());
                            heartbeat.set_next_job(jobs_.next_job());
                          },
                          [this](const std::string& scene) { return storage_.sync().report(scene); },
                          [this](JobId job) { return report(job); }, [this] { report_all_jobs(); }}),
-        storage_(context_, [this](const std::string& scene) { link_.touch_scene(scene); }),
+        storage_(context_, index_memory(),
+                 [this](const std::string& scene) { link_.touch_scene(scene); }),
         keeper_(context_, disk, [this](JobId job) { on_film_change(job); }),
         loader_(context_, storage_.fetcher(),
                 {[this](JobId job) { on_loader_change(job); },
@@ -72,6 +75,15 @@ class Worker::Parts {
   LeaderLink& link() { return link_; }
 
  private:
+  BlobSync::IndexMemory index_memory() {
+    return {[this](const std::string& id) {
+              const std::shared_ptr<LoadedScene> scene = loader_.loaded(id);
+              return scene ? scene->index : nullptr;
+            },
+            [this](uint64_t bytes) { return loader_.lend(bytes); },
+            [this](uint64_t bytes) { loader_.take_back(bytes); }};
+  }
+
   void serve(pb::Request request, Endpoint::Respond respond) {
     switch (request.call_case()) {
       case pb::Request::kFindReplica:
@@ -237,11 +249,9 @@ class Worker::Parts {
       keeper_.describe_duties(job, report);
     loader_.describe(job, report);
     if (!context_.job_counters.contains(job_number(job))) return report;
-    rays_.home().scheduler().describe(job, report);
     *report.mutable_profile() = context_.profiles.report(job_number(job));
     const double cpu_seconds = total_seconds(report.profile().time().working());
     const JobCounters& tally = context_.job_counters[job_number(job)];
-    report.set_home_rays(tally.home_rays);
     pb::JobCounters& counters = *report.mutable_counters();
     counters.set_rays(tally.rays);
     counters.set_hops(tally.hops);

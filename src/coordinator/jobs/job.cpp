@@ -15,9 +15,6 @@ constexpr double kLastSeconds = 2;
 constexpr Duration kPublishPeriod = 100ms;
 constexpr Duration kBlobPatience = 2s;
 constexpr double kNearlyDone = 0.95;
-// A frame with less left than this, or fewer tiles for each home, is left to borrowing.
-constexpr double kLeastSecondsToDealFor = 4;
-constexpr size_t kLeastTilesToDealAgain = 4;
 
 }  // namespace
 
@@ -103,7 +100,6 @@ void Job::hear(WorkerNumber worker, const pb::JobReport& report) {
   }
   accounts_.hear(worker, report);
   if (!is_open()) return;
-  film_->patches().hear(worker, report);
   if (!has_ended()) film_->adopt_keepers(worker, report);
   if (report.waiting_for().empty()) {
     stuck_.erase(worker);
@@ -116,10 +112,15 @@ void Job::hear(WorkerNumber worker, const pb::JobReport& report) {
 
 void Job::forget_worker(WorkerNumber worker) { hear(worker, {}); }
 
+void Job::note_election() {
+  if (!has_ended() && !record_.paused()) incidents_.note_election(intended_);
+}
+
 bool Job::review(const Job* refined) {
   // Until the workers have said what they have, the tiles of a finished image would seem lost.
   if (has_ended() && !tracing_ && !membership_.all_have_reported_on(record_.number())) return false;
   const Instant now = context_.runtime.now();
+  incidents_.review(tracing_ && !is_ending(), intended_);
   const bool has_news = review_keepers();
   // No worker would hear of it more often than this.
   const Duration period =
@@ -154,11 +155,10 @@ bool Job::review_keepers() {
   if (tracing_ && !has_ended() && !was_ever_dealt() && film_->has_keepers_for_most()) {
     dealt_to_ = membership_.homes();
     dealt_at_ = now;
-    pass_ = kNoPass;
     changed = true;
   }
   // A worker that has come gets a patch. When one goes, only its own tiles move.
-  if (tracing_ && (should_deal_again() || !std::ranges::includes(dealt_to_, membership_.homes()))) {
+  if (tracing_ && !std::ranges::includes(dealt_to_, membership_.homes())) {
     if (!was_ever_dealt()) dealt_at_ = now;
     film_->deal();
     changed = true;
@@ -171,17 +171,6 @@ bool Job::review_keepers() {
     changed |= film_->mend(!tracing_);
   }
   return changed;
-}
-
-// Between passes, while most of the work is still to come. The first pass is too full of starting
-// up to measure the homes by.
-bool Job::should_deal_again() {
-  const uint32_t pass = pass_of(record_.least_samples(), shot_->samples);
-  if (pass <= pass_ || pass == kNoPass) return false;
-  pass_ = pass;
-  film_->patches().restart();
-  return film_->progress() < 0.5 && seconds_left() >= kLeastSecondsToDealFor &&
-         film_->recorded().size() >= kLeastTilesToDealAgain * membership_.homes().size();
 }
 
 // At the pace so far.
@@ -216,6 +205,7 @@ void Job::record_counts() {
 
   if (previewed) intended_.set_previewed_at(context_.runtime.unix_seconds());
   if (done && !is_ending()) intend_ending(pb::JobRecord::DONE);
+  intended_.set_counted_at(context_.runtime.unix_seconds());
   intended_.set_least_samples(least);
   intended_.set_progress(film_->share_done(counts));
   unrecorded_ = false;
@@ -334,6 +324,8 @@ void Job::set_tracing(bool tracing, std::string waiting_for) {
   waiting_for_ = std::move(waiting_for);
   if (tracing && intended_.started_at() == 0)
     intended_.set_started_at(context_.runtime.unix_seconds());
+  // A loss that stops the job is noted before it stops.
+  incidents_.review(tracing_ && !is_ending(), intended_);
   if (std::exchange(tracing_, tracing) != tracing) revision_ = context_.stamp_urgent();
 }
 
@@ -342,7 +334,8 @@ std::string Job::reason() const {
   if (record_.superseded_by() != 0)
     return fmt::format("superseded by job {}", record_.superseded_by());
   if (is_paused()) return obstacle();
-  return needs_tracing() ? waiting_for_ : "";
+  if (!needs_tracing()) return "";
+  return tracing_ && waiting_for_.empty() ? scene_.shortage() : waiting_for_;
 }
 
 pb::JobInfo Job::info(bool in_detail) const {

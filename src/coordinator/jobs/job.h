@@ -3,6 +3,7 @@
 #include "coordinator/blobs/blob_directory.h"
 #include "coordinator/film/film_ledger.h"
 #include "coordinator/film/tile_reports.h"
+#include "coordinator/jobs/incident_log.h"
 #include "coordinator/jobs/job_accounts.h"
 
 namespace ferry {
@@ -32,6 +33,8 @@ class Job {
 
   void hear(WorkerNumber worker, const pb::JobReport& report);
   void forget_worker(WorkerNumber worker);
+  // This leader has taken the job over from another.
+  void note_election();
 
   bool is_open() const { return film_ != nullptr; }
   // Does nothing if it is open already.
@@ -67,7 +70,7 @@ class Job {
   // Of the same scene, through the same camera and pixels.
   const std::string& view() const { return view_; }
   // Before it is first traced, takes over what an earlier job learned of the view.
-  void learn_from(const Patches& earlier) { film_->patches().inherit(earlier); }
+  void inherit_patches(const Patches& earlier) { film_->patches().inherit(earlier); }
   bool was_ever_dealt() const { return dealt_at_ != Instant{}; }
   // The first ending stands.
   void end(pb::JobRecord::Ending ending, const std::string& failure);
@@ -101,7 +104,6 @@ class Job {
   static constexpr const char* kNotYetPlaced = "it is about to be given its place";
 
   bool review_keepers();
-  bool should_deal_again();
   double seconds_left() const;
   bool may_record() const;
   bool is_time_to_record() const;
@@ -137,6 +139,7 @@ class Job {
   std::string waiting_for_ = kNotYetPlaced;
   std::optional<Estimate> estimate_;
   JobAccounts accounts_{membership_};
+  IncidentLog incidents_{context_, membership_};
 
   // Workers that cannot find one of the job's own blobs, and since when.
   std::map<WorkerNumber, std::pair<BlobId, Instant>> stuck_;
@@ -144,7 +147,6 @@ class Job {
 
   std::vector<WorkerNumber> dealt_to_;
   Instant dealt_at_;  // For the first time.
-  uint32_t pass_ = 0;
   uint64_t membership_revision_ = 0;
   bool unmended_ = true;
   bool unpublished_ = true;

@@ -19,6 +19,7 @@ JobBoard::JobBoard(LeaderContext& context, const Membership& membership,
     numbers_by_key_[record.request_key()] = record.number();
     shots_.add(record);
     put_on_board(record, counts.empty() ? pb::CountsRecord() : counts[0]);
+    jobs_.at(record.number()).note_election();
   }
 }
 
@@ -120,7 +121,7 @@ void JobBoard::review_in_turn(bool traced, int64_t tiles, uint32_t& cursor) {
     if (job.is_tracing() != traced) continue;
     cursor = next->first;
     if (traced && !job.was_ever_dealt()) {
-      if (const Patches* learned = open_.patches_for(job.view())) job.learn_from(*learned);
+      if (const Patches* last = open_.patches_for(job.view())) job.inherit_patches(*last);
     }
     Job* refined = nullptr;
     if (const auto found = jobs_.find(job.record().refines());

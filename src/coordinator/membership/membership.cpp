@@ -58,6 +58,7 @@ Membership::Member* Membership::hear(const pb::Heartbeat& heartbeat) {
   member.free_bytes = heartbeat.free_bytes();
   member.volume = heartbeat.volume();
   member.blob_changes = heartbeat.blob_changes();
+  member.disk_use = heartbeat.disk_use();
   member.cannot_write = heartbeat.cannot_write();
   member.metrics = heartbeat.metrics();
   member.clock_offset = heartbeat.unix_seconds() - context_.runtime.unix_seconds();
@@ -335,6 +336,7 @@ pb::WorkerInfo Membership::info(WorkerNumber worker) const {
   info.set_memory(member.record.memory());
   info.set_threads(member.record.threads());
   info.set_free_bytes(member.free_bytes);
+  *info.mutable_disk_use() = member.disk_use;
   info.set_slow(is_slow(worker));
   info.set_cannot_write(member.cannot_write);
   if (seems_to_run(worker)) {
