@@ -29,4 +29,4 @@ generator left on its maker, and recovers a region from a worker that held it lo
 submit). But most of the code compares and repairs, and has no sequence; and a simulated crash has to
 destroy a node at any point, which is simple when no frames are suspended.
 
-**Left.** One scene is traced at a time. The leader keeps a copy of every worker's list of blobs.
+[bounded-leader.md](bounded-leader.md) says how the leader's work was bounded later, and [busy-or-dead.md](busy-or-dead.md) how failures are noticed.
