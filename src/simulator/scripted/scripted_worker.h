@@ -32,6 +32,7 @@ class ScriptedWorker {
   struct Tally {
     uint64_t duty_changes =
         0;  // Tiles of running frames that it was given or that were taken away.
+    uint64_t frames_stopped = 0;
     uint64_t peers_lost = 0;
     Time last_loss_heard{};
     uint64_t most_reports_in_a_heartbeat = 0;
@@ -46,6 +47,7 @@ class ScriptedWorker {
   std::set<std::pair<uint32_t, uint32_t>> states_of(JobId job) const;
   WorkerNumber number() const { return context_.cluster.number; }
   const Tally& tally() const { return tally_; }
+  ScriptedBlobs& blobs() { return blobs_; }
   Process& process() { return process_; }
 
  private:
