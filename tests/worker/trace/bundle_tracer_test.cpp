@@ -34,6 +34,7 @@ class LoneWorker final : private BlobSource {
   std::vector<Sum> sums() const { return {tile_.sums().begin(), tile_.sums().end()}; }
 
   uint64_t rays = 0;
+  size_t turns = 0;
   mutable size_t reads = 0;
 
  private:
@@ -41,6 +42,7 @@ class LoneWorker final : private BlobSource {
   Bundle settle(const TraceOutput& output) {
     EXPECT_EQ(output.error, "");
     rays += output.rays;
+    ++turns;
     Bundle requeued;
     output.post.for_each_run([&](WorkerNumber, const Run& run) {
       if (run.kind == RunKind::kRays) {
@@ -71,6 +73,8 @@ TEST(BundleTracer, ReadsARegionForManyRaysAtOnceWhenFewFit) {
   const LoneWorker cramped(0.2);
   EXPECT_EQ(cramped.rays, roomy.rays);
   EXPECT_TRUE(cramped.sums() == roomy.sums());
+  EXPECT_EQ(roomy.turns, 1);
+  EXPECT_GT(cramped.turns, 1) << "no small group of rays was left to gather";
   EXPECT_GT(cramped.reads, roomy.reads);
   EXPECT_LT(cramped.reads, 20 * roomy.reads);
 }
