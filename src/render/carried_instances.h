@@ -10,19 +10,28 @@
 // that hold the parts of their prototypes. See journal/instances.md.
 namespace ferry {
 
-// One ray's passage through one instance of a cut prototype. It is all that is needed to search
-// the prototype's parts and to shade a hit in them.
-struct Crossing {
-  uint64_t instance = 0;  // Its id.
+// All that is needed to search the parts of an instance's prototype, and to shade a hit in them.
+struct CarriedInstance {
+  static CarriedInstance of(const Instance& instance) {
+    return {instance.id, instance.bounds, instance.pose};
+  }
+
+  uint64_t id = 0;
+  Box bounds;
   Pose pose;
-  Interval inside{};  // Where the ray is within the instance's bounds.
+};
+
+// One ray's passage through one instance of a cut prototype.
+struct Crossing {
+  CarriedInstance instance;
   // The first part that the ray has not searched, and the distance at which it enters that.
   Site part = kNoSite;
   float entry = 0;
+  Interval inside{};  // Where the ray is within the bounds. It is worked out again after a hop.
 
   // Whether anything that is left of it could lie at or before `limit`.
   bool is_within(float limit) const {
-    return inside.near <= limit && entry <= inside.unclamped_limit(limit);
+    return inside.near <= min(inside.far, limit) && entry <= inside.unclamped_limit(limit);
   }
 };
 
@@ -39,13 +48,14 @@ struct InstanceCursor {
 
 // What a ray has still to do among the cut instances of one region.
 struct PendingInstances {
-  // Each one saves a hop back to the region if the ray needs it, and costs 76 bytes a hop.
+  // Each one saves a hop back to the region if the ray needs it, and costs 92 bytes a hop.
   static constexpr uint32_t kMaxCrossings = 4;
 
   std::span<const Crossing> crossings() const { return {slots.data(), count}; }
 
   uint32_t count = 0;
-  InstanceCursor rest;  // The first instance that is neither done nor among the crossings.
+  bool is_unstarted = false;  // Its one crossing names any part of the prototype. It never travels.
+  InstanceCursor rest;        // The first instance that is neither done nor among the crossings.
   std::array<Crossing, kMaxCrossings> slots;
 };
 
@@ -53,16 +63,20 @@ struct PendingInstances {
 // meet no cut prototype pay nothing for them.
 class CarriedInstances {
  public:
-  // A pose stays until `clear`.
-  uint32_t add(const Pose& pose) {
-    poses_.push_back(pose);
-    return static_cast<uint32_t>(poses_.size() - 1);
+  // The instance of a hit, which stays until `clear`.
+  uint32_t add(const CarriedInstance& instance) {
+    of_hits_.push_back(instance);
+    return static_cast<uint32_t>(of_hits_.size() - 1);
   }
-  // Null unless the hit is in a part. Throws Failure if it is, and has no pose here.
-  const Pose* pose_of(const Hit& hit, const SceneMap& map) const {
+  // Null unless the hit is in a part. Throws Failure if it is, and has no instance here.
+  const CarriedInstance* instance_of(const Hit& hit, const SceneMap& map) const {
     if (hit.site >= map.region_count() || !map.is_part(hit.site)) return nullptr;
-    if (hit.instance >= poses_.size()) throw Failure("a ray's hit lacks its instance");
-    return &poses_[hit.instance];
+    if (hit.instance >= of_hits_.size()) throw Failure("a ray's hit lacks its instance");
+    return &of_hits_[hit.instance];
+  }
+  const Pose* pose_of(const Hit& hit, const SceneMap& map) const {
+    const CarriedInstance* instance = instance_of(hit, map);
+    return instance != nullptr ? &instance->pose : nullptr;
   }
 
   // These stay until they are removed.
@@ -80,13 +94,13 @@ class CarriedInstances {
   void remove(uint32_t number) { free_.push_back(number); }
 
   void clear() {
-    poses_.clear();
+    of_hits_.clear();
     pending_.clear();
     free_.clear();
   }
 
  private:
-  std::vector<Pose> poses_;
+  std::vector<CarriedInstance> of_hits_;
   std::vector<PendingInstances> pending_;
   std::vector<uint32_t> free_;
 };

@@ -4,24 +4,40 @@
 
 namespace ferry {
 
-void InstanceWalk::start(const SceneMap& map, const TriangleRay& ray, const Region& region) {
+void InstanceWalk::start(const SceneMap& map, const TriangleRay& ray, uint64_t searched,
+                         const Region& region) {
   map_ = &map;
   ray_ = &ray;
+  searched_ = searched;
   pending_.count = next_carried_ = carried_count_ = 0;
   pending_.rest = {0, 0};
   open_list(region);
 }
 
-void InstanceWalk::resume(const SceneMap& map, const TriangleRay& ray,
+void InstanceWalk::resume(const SceneMap& map, const TriangleRay& ray, uint64_t searched,
                           const PendingInstances& pending) {
   map_ = &map;
   ray_ = &ray;
+  searched_ = searched;
   std::ranges::copy(pending.crossings(), pending_.slots.begin());
   pending_.rest = pending.rest;
   pending_.count = next_carried_ = 0;
   carried_count_ = pending.count;
   region_ = nullptr;
   phase_ = Phase::kBetween;
+}
+
+void InstanceWalk::start(const SceneMap& map, const TriangleRay& ray,
+                         const CarriedInstance& instance, uint32_t tree) {
+  map_ = &map;
+  ray_ = &ray;
+  pending_.count = next_carried_ = carried_count_ = 0;
+  pending_.rest = {};
+  region_ = nullptr;
+  crossing_ = {.instance = instance, .inside = ray.slab.cross(instance.bounds)};
+  phase_ = Phase::kAtOwnInstance;
+  object_ray_.aim(instance.pose.in_object_space(ray.ray));
+  parts_.start(map, object_ray_, tree);
 }
 
 void InstanceWalk::open_list(const Region& region) {
@@ -45,6 +61,9 @@ InstanceWalk::Need InstanceWalk::step(float limit) {
       if (!crossing_.is_within(limit)) return choose_crossing(limit);
       rejoin_prototype(limit);
       break;
+    case Phase::kAtOwnInstance:
+      if (!crossing_.is_within(limit)) return choose_crossing(limit);
+      break;
     case Phase::kInPrototype: break;
   }
   phase_ = Phase::kInPrototype;
@@ -54,6 +73,7 @@ InstanceWalk::Need InstanceWalk::step(float limit) {
 InstanceWalk::Need InstanceWalk::choose_crossing(float limit) {
   while (next_carried_ < carried_count_) {
     crossing_ = pending_.slots[next_carried_++];
+    crossing_.inside = ray_->slab.cross(crossing_.instance.bounds);
     if (!crossing_.is_within(limit)) continue;
     phase_ = Phase::kAtCarriedPart;
     return Need::kPart;
@@ -113,14 +133,16 @@ bool InstanceWalk::enter_instance(float limit) {
   pending_.rest = {list_step_.distance, place + 1};
   const Interval inside = ray_->slab.cross(instance.bounds);
   if (inside.near > min(inside.far, limit) || inside.near < list_step_.distance) return false;
-  crossing_ = {instance.id, instance.pose, inside};
+  if (instance.id == searched_) return false;
+  crossing_ = {.instance = CarriedInstance::of(instance), .inside = inside};
   object_ray_.aim(instance.pose.in_object_space(ray_->ray));
   parts_.start(*map_, object_ray_, map_->tree_of_prototype(instance.prototype));
   return true;
 }
 
 const TriangleRay& InstanceWalk::aim_at_part() {
-  if (phase_ == Phase::kAtCarriedPart) object_ray_.aim(crossing_.pose.in_object_space(ray_->ray));
+  if (phase_ == Phase::kAtCarriedPart)
+    object_ray_.aim(crossing_.instance.pose.in_object_space(ray_->ray));
   return object_ray_;
 }
 

@@ -26,9 +26,14 @@ class InstanceWalk {
     kNothing,
   };
 
-  void start(const SceneMap& map, const TriangleRay& ray, const Region& region);
+  // It passes over the instance whose id is `searched`.
+  void start(const SceneMap& map, const TriangleRay& ray, uint64_t searched, const Region& region);
   // The crossings' parts must be regions of the map.
-  void resume(const SceneMap& map, const TriangleRay& ray, const PendingInstances& pending);
+  void resume(const SceneMap& map, const TriangleRay& ray, uint64_t searched,
+              const PendingInstances& pending);
+  // Only for this one instance, whose prototype has that tree.
+  void start(const SceneMap& map, const TriangleRay& ray, const CarriedInstance& instance,
+             uint32_t tree);
 
   // The limit is the distance of the best hit so far. It may only fall.
   Need step(float limit);
@@ -45,7 +50,14 @@ class InstanceWalk {
   const PendingInstances& pending() const { return pending_; }
 
  private:
-  enum class Phase : uint8_t { kBetween, kAtListNode, kAtInstance, kAtCarriedPart, kInPrototype };
+  enum class Phase : uint8_t {
+    kBetween,
+    kAtListNode,
+    kAtInstance,
+    kAtCarriedPart,
+    kAtOwnInstance,
+    kInPrototype
+  };
   // In the list's queue. At one distance nodes come first, so instances come in order of place.
   static constexpr uint32_t kToInstance = 1U << 31;
 
@@ -59,6 +71,7 @@ class InstanceWalk {
 
   const SceneMap* map_ = nullptr;
   const TriangleRay* ray_ = nullptr;
+  uint64_t searched_ = 0;
   Phase phase_ = Phase::kBetween;
 
   // The crossings that came with the ray are tried from `next_carried_` to `carried_count_`.

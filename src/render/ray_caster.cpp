@@ -51,18 +51,35 @@ void RayCaster::start(int place, Cast& cast) {
   slot.itinerary.start(map_, slot.ray);
   const uint32_t instances = std::exchange(cast.cursor.instances, Cursor::kNoInstances);
   if (slot.cursor == kNoSite) return take_to_map(place);
-  require_region(map_, slot.cursor);
   stages_.resuming |= bit(place);
-  if (instances == Cursor::kNoInstances) {
-    stages_.at_site |= bit(place);
-    return;
-  }
+  if (instances != Cursor::kNoInstances) return resume_walk(place, instances);
+  require_region(map_, slot.cursor);
+  stages_.at_site |= bit(place);
+}
+
+[[gnu::noinline]] void RayCaster::resume_walk(int place, uint32_t instances) {
+  Slot& slot = slots_[place];
   const PendingInstances& pending = carried_.pending(instances);
   for (const Crossing& crossing : pending.crossings()) require_region(map_, crossing.part);
-  walks_[place].resume(map_, slot.ray, pending);
+  if (slot.cursor != Cursor::kOwnInstance || pending.rest.place != InstanceCursor::kEnd)
+    require_region(map_, slot.cursor);
+  if (pending.is_unstarted) {
+    const Crossing& own = pending.slots[0];
+    walks_[place].start(map_, slot.ray, own.instance, map_.tree_of_region(own.part));
+  } else {
+    walks_[place].resume(map_, slot.ray, slot.cast->cursor.own_instance, pending);
+  }
   carried_.remove(instances);
   stages_.at_instances |= bit(place);
   stages_.walking |= bit(place);
+}
+
+Cursor RayCaster::start_in_instance(const CarriedInstance& instance, Site part) {
+  PendingInstances pending{.count = 1, .is_unstarted = true};
+  pending.slots[0] = {instance, part};
+  return {.site = Cursor::kOwnInstance,
+          .instances = carried_.add(pending),
+          .own_instance = instance.id};
 }
 
 Site RayCaster::next_site(const Cast& cast) const {
@@ -86,6 +103,10 @@ inline void RayCaster::pass_sites(Slots done) {
 void RayCaster::resume(int place) {
   Slot& slot = slots_[place];
   const Cursor& cursor = slot.cast->cursor;
+  if (cursor.site == Cursor::kOwnInstance) {
+    slot.cursor = kNoSite;
+    return take_to_map(place);
+  }
   if (cursor.settles(slot.hit.distance)) return finish(slot, {});
   if (cursor.passed > 0) slot.itinerary.skip_to(cursor.passed, slot.hit.distance);
   take_to_map(place);
@@ -127,9 +148,11 @@ void RayCaster::step_through_map() {
   for (const int place : Bits(choosing & ~going_on)) {
     if (slots[place].cursor != kNoSite)
       throw Failure("a ray names a region that is not on its way");
-    const bool leaves = (stages_.leaving & bit(place)) != 0;
-    const Cursor last{slots[place].site, kInfinity, 0, slots[place].cast->cursor.instances};
-    finish(slots[place], leaves ? last : Cursor{});
+    if ((stages_.leaving & bit(place)) != 0) {
+      stop(slots[place], kInfinity, 0);
+    } else {
+      finish(slots[place], {});
+    }
   }
   stages_.leaving &= ~choosing | going_on;
   for (const int place : Bits(going_on & ~chose_node)) arrive(place);
@@ -141,8 +164,7 @@ inline void RayCaster::arrive(int place) {
   if ((stages_.leaving & bit(place)) != 0) {
     if (site == kNoSite) return void(stages_.choosing |= bit(place));
     stages_.leaving &= ~bit(place);
-    return finish(slot,
-                  {slot.site, slot.itinerary.entry(), slot.passed, slot.cast->cursor.instances});
+    return stop(slot, slot.itinerary.entry(), slot.passed);
   }
   slot.site = site;
   (site != kNoSite && slot.cursor == kNoSite ? stages_.at_site : stages_.choosing) |= bit(place);
@@ -232,13 +254,14 @@ void RayCaster::end_searches(Slots ended) {
   for (const int place : Bits(ended & stages_.in_part)) {
     Hit& hit = slots_[place].hit;
     if (hit.instance == SiteSearch::kInCrossing)
-      hit.instance = carried_.add(walks_[place].crossing().pose);
+      hit.instance = carried_.add(walks_[place].crossing().instance);
   }
   const Slots starting = bits_where(ended & ~stages_.in_part, [&](int place) {
     return !slots_[place].region->geometry().cut_instances.empty();
   });
   for (const int place : Bits(starting))
-    walks_[place].start(map_, slots_[place].ray, slots_[place].region->geometry());
+    walks_[place].start(map_, slots_[place].ray, slots_[place].cast->cursor.own_instance,
+                        slots_[place].region->geometry());
   stages_.in_part &= ~ended;
   stages_.walking |= starting;
   stages_.at_instances |= ended & stages_.walking;
@@ -291,6 +314,11 @@ void RayCaster::advance(Slots moving) {
   stages_.at_turning = moving & ~at_node & ~at_leaf;
   for (const int place : Bits(at_leaf)) slots[place].search.fetch_leaf();
   for (const int place : Bits(at_node)) slots[place].search.fetch_node();
+}
+
+void RayCaster::stop(const Slot& slot, float clear, float passed) {
+  const Cursor& before = slot.cast->cursor;
+  finish(slot, {slot.site, clear, passed, before.instances, before.own_instance});
 }
 
 void RayCaster::finish(const Slot& slot, Cursor cursor) {

@@ -59,6 +59,10 @@ class RayCaster {
   CarriedInstances& carried() { return carried_; }
   // The region that a cast which has stopped needs next.
   Site next_site(const Cast& cast) const;
+  // A cursor for a new ray that searches this instance before it reads the map. `part` is any part
+  // of its prototype. For a ray that leaves a hit there, that saves coming back from the region
+  // that lists the instance; and a shadow ray that it blocks goes nowhere.
+  Cursor start_in_instance(const CarriedInstance& instance, Site part);
 
  private:
   using Slots = uint64_t;  // A bit for each.
@@ -100,6 +104,7 @@ class RayCaster {
   };
 
   void start(int place, Cast& cast);
+  void resume_walk(int place, uint32_t instances);
   void take_to_map(int place);
   void pass_sites(Slots done);
   void resume(int place);
@@ -112,6 +117,7 @@ class RayCaster {
   void step_through_sites(Slots entered);
   Slots test_leaves();
   void advance(Slots moving);
+  static void stop(const Slot& slot, float clear, float passed);
   static void finish(const Slot& slot, Cursor cursor);
 
   const SceneMap& map_;

@@ -18,6 +18,9 @@ class SceneCaster {
   // These three are as RayCaster's.
   void cast(std::span<Cast> casts, std::span<Cast> more = {});
   CarriedInstances& carried() { return plain_.carried(); }
+  Cursor start_in_instance(const CarriedInstance& instance, Site part) {
+    return plain_.start_in_instance(instance, part);
+  }
   Site next_site(const Cast& cast) const { return plain_.next_site(cast); }
 
   // The tree for the casts that follow, which it keeps in memory. Null for none.

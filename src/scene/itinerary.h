@@ -12,6 +12,8 @@ namespace ferry {
 // Where a ray stopped on its itinerary.
 struct Cursor {
   static constexpr uint32_t kNoInstances = ~0U;
+  // In place of a site: the ray is searching its own instance, and has yet to start on the map.
+  static constexpr Site kOwnInstance = kMaxSites - 1;
 
   Site site = kNoSite;  // The first that it has not finished.
   // No later site starts before this, so a nearer hit is final and the map need not be read again.
@@ -20,6 +22,8 @@ struct Cursor {
   float passed = 0;
   // If it stopped among the site's cut instances, their number in the tracer's CarriedInstances.
   uint32_t instances = kNoInstances;
+  // The id of a cut instance that it searches before all else, and so passes over later; or zero.
+  uint64_t own_instance = 0;
 
   bool settles(float distance) const { return distance < clear || clear == kInfinity; }
   friend bool operator==(const Cursor&, const Cursor&) = default;

@@ -26,12 +26,28 @@ class Machine final : private RegionGate {
   // As a worker does when it forwards a ray.
   void send(Cast& cast, Machine& to) {
     CarriedInstances& carried = caster_.carried();
-    if (const Pose* pose =
-            cast.goal == Goal::kClosestHit ? carried.pose_of(cast.hit, map_) : nullptr)
-      cast.hit.instance = to.caster_.carried().add(Pose(*pose));
+    if (const CarriedInstance* instance =
+            cast.goal == Goal::kClosestHit ? carried.instance_of(cast.hit, map_) : nullptr)
+      cast.hit.instance = to.caster_.carried().add(CarriedInstance(*instance));
     if (cast.cursor.instances != Cursor::kNoInstances)
       cast.cursor.instances =
           to.caster_.carried().add(PendingInstances(carried.pending(cast.cursor.instances)));
+  }
+  // Makes each ray start in an instance: the one that it hits, or else that which the last one hit.
+  size_t start_in_instances(std::span<Cast> casts, Machine& whole) {
+    std::vector<Cast> probes;
+    for (const Cast& cast : casts) probes.push_back(Cast::of_path(cast.ray, {}));
+    whole.cast(probes);
+    const Hit* last = nullptr;
+    size_t count = 0;
+    for (size_t i = 0; i < casts.size(); ++i) {
+      const CarriedInstances& found = whole.caster_.carried();
+      if (found.instance_of(probes[i].hit, map_) != nullptr) last = &probes[i].hit;
+      if (last == nullptr) continue;
+      casts[i].cursor = caster_.start_in_instance(*found.instance_of(*last, map_), last->site);
+      ++count;
+    }
+    return count;
   }
   Site next_site(const Cast& cast) const { return caster_.next_site(cast); }
   size_t visits() const { return visits_; }
@@ -97,12 +113,17 @@ TEST_P(RaysTogether, EqualBruteForceEvenWhileRegionsAreEvicted) {
 }
 
 TEST_P(RaysTogether, GoToTheHolderOfEachRegionThatTheyNeed) {
-  for (const uint64_t budget : {kGigabyte, 2 * kKilobyte}) {
+  for (const auto& [budget, starts_in_instance] :
+       {std::pair(kGigabyte, false), {2 * kKilobyte, false}, {kGigabyte, true}}) {
     constexpr uint32_t kMachines = 5;
     std::deque<Machine> machines;
     for (uint32_t number = 0; number < kMachines; ++number)
       machines.emplace_back(scene_, budget, number, kMachines);
     std::vector<Cast> outcomes = casts_;
+    if (starts_in_instance) {
+      Machine whole(scene_, kGigabyte);
+      EXPECT_EQ(machines[0].start_in_instances(outcomes, whole) > 2000, GetParam().cuts_prototypes);
+    }
     machines[0].cast(outcomes);
     for (Cast& cast : outcomes) {
       for (Machine* at = &machines[0]; cast.cursor.site != kNoSite;) {

@@ -18,11 +18,13 @@ enum Tag : uint8_t {
 // The first byte of a trailer.
 enum TrailerTag : uint8_t {
   kCrossingCount = 15,
-  kHasPose = 16,
+  kHasHitInstance = 16,
   kHasRest = 32,
+  kHasOwnInstance = 64,
 };
 static_assert(PendingInstances::kMaxCrossings <= kCrossingCount);
-constexpr size_t kCrossingBytes = offsetof(Crossing, entry) + sizeof(Crossing::entry);
+constexpr size_t kInstanceBytes = offsetof(CarriedInstance, pose) + sizeof(Pose);
+constexpr size_t kCrossingBytes = kInstanceBytes + sizeof(Crossing::part) + sizeof(Crossing::entry);
 
 // From a path's throughput to its end.
 constexpr size_t kStateOffset = offsetof(PathRay, throughput);
@@ -57,9 +59,10 @@ constexpr auto kSizes = [] {
 // After its first byte.
 size_t size_of_trailer(uint8_t tag) {
   const size_t crossings = tag & kCrossingCount;
-  if (tag >= 2 * kHasRest || crossings > PendingInstances::kMaxCrossings)
+  if (tag >= 2 * kHasOwnInstance || crossings > PendingInstances::kMaxCrossings)
     throw BadInput("a ray's instances are of no known kind");
-  return ((tag & kHasPose) != 0 ? sizeof(Pose) : 0) +
+  return ((tag & kHasHitInstance) != 0 ? kInstanceBytes : 0) +
+         ((tag & kHasOwnInstance) != 0 ? sizeof(uint64_t) : 0) +
          ((tag & kHasRest) != 0 ? sizeof(InstanceCursor) : 0) + crossings * kCrossingBytes;
 }
 
@@ -85,18 +88,21 @@ uint8_t tag_for(Cursor cursor) {
 }
 
 // Zero if the ray needs no trailer.
-uint8_t trailer_tag_for(RayRecord::Instances instances) {
+uint8_t trailer_tag_for(const Cursor& cursor, RayRecord::Instances instances) {
   const PendingInstances* pending = instances.pending;
-  const uint8_t pose = instances.hit != nullptr ? kHasPose : 0;
-  if (pending == nullptr) return pose;
-  return pose | pending->count | (pending->rest.place != InstanceCursor::kEnd ? kHasRest : 0);
+  const uint8_t parts = (instances.hit != nullptr ? kHasHitInstance : 0) |
+                        (cursor.own_instance != 0 ? kHasOwnInstance : 0);
+  if (pending == nullptr) return parts;
+  return parts | pending->count | (pending->rest.place != InstanceCursor::kEnd ? kHasRest : 0);
 }
 
 // These two move through a record whose size has been settled, and so check nothing.
 class Packer {
  public:
-  Packer(Bytes& out, int tag, RayRecord::Instances instances)
-      : is_wide_((tag & kWide) != 0), instances_(instances), trailer_(trailer_tag_for(instances)) {
+  Packer(Bytes& out, int tag, const Cursor& cursor, RayRecord::Instances instances)
+      : is_wide_((tag & kWide) != 0),
+        instances_(instances),
+        trailer_(trailer_tag_for(cursor, instances)) {
     if (trailer_ != 0) tag |= kHasTrailer;
     const size_t size = kSizes[tag] + size_of_trailer(trailer_);
     out.resize(out.size() + size);
@@ -118,13 +124,18 @@ class Packer {
       put(static_cast<uint16_t>(std::bit_cast<uint32_t>(cursor.clear) >> 16));
     if ((tag_for(cursor) & kHasPassed) != 0) put(cursor.passed);
   }
-  void put_trailer() {
+  void put_trailer(const Cursor& cursor) {
     if (trailer_ == 0) return;
     put(trailer_);
-    if ((trailer_ & kHasPose) != 0) put(*instances_.hit);
+    if ((trailer_ & kHasHitInstance) != 0) put(instances_.hit, kInstanceBytes);
+    if ((trailer_ & kHasOwnInstance) != 0) put(cursor.own_instance);
     if ((trailer_ & kHasRest) != 0) put(instances_.pending->rest);
-    for (int i = 0; i < (trailer_ & kCrossingCount); ++i)
-      put(&instances_.pending->slots[i], kCrossingBytes);
+    for (int i = 0; i < (trailer_ & kCrossingCount); ++i) {
+      const Crossing& crossing = instances_.pending->slots[i];
+      put(&crossing.instance, kInstanceBytes);
+      put(crossing.part);
+      put(crossing.entry);
+    }
   }
 
  private:
@@ -157,17 +168,23 @@ class Unpacker {
             has(kHasClear) ? std::bit_cast<float>(uint32_t{get<uint16_t>()} << 16) : kInfinity,
             has(kHasPassed) ? get<float>() : 0};
   }
-  // Returns the number of the ray's pending instances.
-  uint32_t get_trailer(CarriedInstances& carried, uint32_t& pose) {
-    if (!has(kHasTrailer)) return Cursor::kNoInstances;
+  void get_trailer(CarriedInstances& carried, Cursor& cursor, uint32_t& hit_instance) {
+    if (!has(kHasTrailer)) return;
     const auto trailer = get<uint8_t>();
-    if ((trailer & kHasPose) != 0) pose = carried.add(get<Pose>());
-    if ((trailer & (kHasRest | kCrossingCount)) == 0) return Cursor::kNoInstances;
+    if ((trailer & kHasHitInstance) != 0) hit_instance = carried.add(get_instance());
+    if ((trailer & kHasOwnInstance) != 0) cursor.own_instance = get<uint64_t>();
+    if ((trailer & (kHasRest | kCrossingCount)) == 0) return;
     PendingInstances pending;
     if ((trailer & kHasRest) != 0) pending.rest = get<InstanceCursor>();
     pending.count = trailer & kCrossingCount;
-    for (uint32_t i = 0; i < pending.count; ++i) get(&pending.slots[i], kCrossingBytes);
-    return carried.add(pending);
+    for (uint32_t i = 0; i < pending.count; ++i)
+      pending.slots[i] = {get_instance(), get<Site>(), get<float>()};
+    cursor.instances = carried.add(pending);
+  }
+  CarriedInstance get_instance() {
+    CarriedInstance instance;
+    get(&instance, kInstanceBytes);
+    return instance;
   }
 
  private:
@@ -181,13 +198,13 @@ void RayRecord::write(Bytes& out, const PathRay& path, const Hit& hit, Cursor cu
                       Instances instances) {
   const bool has_hit = hit.site != kNoSite;
   const bool has_spent = path.bounce > 0 && path.clamp_spent != 0;
-  // The number of a pose means nothing to another tracer.
+  // The number of a carried instance means nothing to another tracer.
   const uint32_t instance = instances.hit != nullptr ? Hit::kNone : hit.instance;
   Packer record(out,
                 tag_for(cursor) | width_for(cursor.site, hit.site, hit.triangle, instance) |
                     (has_hit ? kHasEnd : 0) | (path.bounce == 0 ? kFromCamera : 0) |
                     (has_spent ? kHasSpent : 0),
-                instances);
+                cursor, instances);
   record.put_cursor(cursor);
   record.put(path.pixel);
   record.put(path.sample);
@@ -202,7 +219,7 @@ void RayRecord::write(Bytes& out, const PathRay& path, const Hit& hit, Cursor cu
     record.put(hit.distance);
     for (const uint32_t number : {hit.site, hit.triangle, instance}) record.put_number(number);
   }
-  record.put_trailer();
+  record.put_trailer(cursor);
 }
 
 void RayRecord::write(Bytes& out, const ShadowRay& shadow, Cursor cursor, Instances instances) {
@@ -210,14 +227,14 @@ void RayRecord::write(Bytes& out, const ShadowRay& shadow, Cursor cursor, Instan
   Packer record(out,
                 kShadow | tag_for(cursor) | width_for(cursor.site) | (ends ? kHasEnd : 0) |
                     (shadow.light.group != 0 ? kHasGroup : 0),
-                instances);
+                cursor, instances);
   record.put_cursor(cursor);
   record.put(shadow.pixel);
   record.put(shadow.ray);
   record.put(shadow.light.color);
   if (shadow.light.group != 0) record.put(shadow.light.group);
   if (ends) record.put(shadow.distance);
-  record.put_trailer();
+  record.put_trailer(cursor);
 }
 
 bool RayRecord::is_shadow(const ByteReader& reader) {
@@ -244,7 +261,7 @@ Cursor RayRecord::read(ByteReader& reader, PathRay& path, Hit& hit, CarriedInsta
     for (uint32_t* number : {&hit.site, &hit.triangle, &hit.instance})
       *number = record.get_number();
   }
-  cursor.instances = record.get_trailer(carried, hit.instance);
+  record.get_trailer(carried, cursor, hit.instance);
   return cursor;
 }
 
@@ -257,8 +274,8 @@ Cursor RayRecord::read(ByteReader& reader, ShadowRay& shadow, CarriedInstances& 
   shadow.light.color = record.get<Rgb>();
   shadow.light.group = record.has(kHasGroup) ? record.get<LightGroup>() : 0;
   shadow.distance = record.has(kHasEnd) ? record.get<float>() : kInfinity;
-  uint32_t no_pose = 0;
-  cursor.instances = record.get_trailer(carried, no_pose);
+  uint32_t no_hit = 0;
+  record.get_trailer(carried, cursor, no_hit);
   return cursor;
 }
 

@@ -16,8 +16,9 @@ namespace ferry {
 // rounded down. Its `passed` adds 4 unless it is zero. Sites and places take two bytes each, or
 // four if any needs it.
 //
-// A ray among the instances of cut prototypes has a trailer: one byte that says what follows, 52
-// for the pose of its hit, 8 for its place in the region's list, and 76 for each crossing.
+// A ray among the instances of cut prototypes has a trailer: one byte that says what follows, 84
+// for the instance of its hit, 8 for the id of its own instance, 8 for its place in the region's
+// list, and 92 for each crossing.
 //
 // Readers throw BadInput on what is malformed.
 struct RayRecord {
@@ -28,7 +29,7 @@ struct RayRecord {
 
   // What a ray has of its tracer's CarriedInstances. Either may be null.
   struct Instances {
-    const Pose* hit;
+    const CarriedInstance* hit;
     const PendingInstances* pending;
   };
 

@@ -151,8 +151,8 @@ void MergedCaster::name_hits(std::vector<Cast*>& unfinished) {
     cast->hit.id = location.id();
     cast->hit.distance = distance;
     if (triangle.instance.kind() == MergedLink::kCutInstance) {
-      cast->hit.instance =
-          carried_.add(record_at<MergedInstance>(records_, triangle.instance).instance.pose);
+      cast->hit.instance = carried_.add(
+          CarriedInstance::of(record_at<MergedInstance>(records_, triangle.instance).instance));
     }
   }
 }

@@ -74,7 +74,7 @@ std::shared_ptr<PageFetcher::Ready> PageFetcher::take_ready(size_t most) {
   std::ranges::stable_sort(hits, {}, &ParkedHit::ticket);
   const auto ready = std::make_shared<Ready>();
   for (const ParkedHit& hit : hits) {
-    ready->hits.add(hit.ticket, hit.path, hit.hit, hit.pose ? &*hit.pose : nullptr);
+    ready->hits.add(hit.ticket, hit.path, hit.hit, hit.instance ? &*hit.instance : nullptr);
     for (const TexelRead& read : hit.reads) ready->texels.add(read);
   }
   return ready;

@@ -3,6 +3,7 @@
 #include <map>
 
 #include "protocol/wire/ray_batch.h"
+#include "render/carried_instances.h"
 #include "render/texturing.h"
 
 namespace ferry {
@@ -14,7 +15,7 @@ struct ParkedHit {
   PathRay path;
   Hit hit;
   std::vector<TexelRead> reads;
-  std::optional<Pose> pose;  // If the hit is in a part of a cut prototype.
+  std::optional<CarriedInstance> instance;  // If the hit is in a part of a cut prototype.
 
   size_t memory() const { return 2 * sizeof(ParkedHit) + allocated_bytes(reads); }
 };

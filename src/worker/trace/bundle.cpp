@@ -7,9 +7,10 @@ void Bundle::add(const Ticket& ticket, ByteView records, size_t count) {
   note_added(ticket, records.size(), count);
 }
 
-void Bundle::add(const Ticket& ticket, const PathRay& path, const Hit& hit, const Pose* pose) {
+void Bundle::add(const Ticket& ticket, const PathRay& path, const Hit& hit,
+                 const CarriedInstance* instance) {
   const size_t before = rays_.size();
-  RayRecord::write(rays_, path, hit, {}, {.hit = pose});
+  RayRecord::write(rays_, path, hit, {}, {.hit = instance});
   note_added(ticket, rays_.size() - before, 1);
 }
 

@@ -28,8 +28,9 @@ class Bundle {
       : shares_{{ticket}}, starts_(starts), ray_count_(starts.paths) {}
 
   void add(const Ticket& ticket, ByteView records, size_t count);
-  // A hit that is final. It has a pose if it is in a part of a cut prototype.
-  void add(const Ticket& ticket, const PathRay& path, const Hit& hit, const Pose* pose = nullptr);
+  // A hit that is final. It has an instance if it is in a part of a cut prototype.
+  void add(const Ticket& ticket, const PathRay& path, const Hit& hit,
+           const CarriedInstance* instance = nullptr);
   void drop_if(const std::function<bool(const Ticket&)>& is_useless);
 
   // Calls `visit(ticket, records)`. An attempt may have several shares.

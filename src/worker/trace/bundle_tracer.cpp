@@ -118,9 +118,9 @@ void BundleTracer::unpack(Attempt attempt, ByteView records) {
   }
 }
 
-void BundleTracer::launch(Attempt attempt, const PathRay& path) {
+void BundleTracer::launch(Attempt attempt, const PathRay& path, const Cursor& cursor) {
   ++output_.rays;
-  paths_.add(attempt, path, Cast::of_path(path.ray, {}));
+  paths_.add(attempt, path, Cast::of_path(path.ray, {}, cursor));
 }
 
 // Until there are fewer rays than that of either kind.
@@ -204,7 +204,7 @@ void BundleTracer::forward(Attempt attempt, WorkerNumber to, const Record& recor
   CarriedInstances& carried = caster_.carried();
   const bool has_pending = cast.cursor.instances != Cursor::kNoInstances;
   const RayRecord::Instances instances{
-      carried.pose_of(cast.hit, map_),
+      carried.instance_of(cast.hit, map_),
       has_pending ? &carried.pending(cast.cursor.instances) : nullptr};
   if constexpr (std::is_same_v<Record, PathRay>) {
     outbox_.forward(attempt, to, record, cast.hit, cast.cursor, instances);
@@ -232,8 +232,8 @@ void BundleTracer::shade_landed() {
     if (landing.lacks_page()) {
       output_.parked.push_back({outbox_.ticket(landed_.attempts[i]), *landing.path, landing.hit,
                                 std::move(landing.reads)});
-      if (const Pose* pose = caster_.carried().pose_of(landing.hit, map_))
-        output_.parked.back().pose = *pose;
+      if (const CarriedInstance* instance = caster_.carried().instance_of(landing.hit, map_))
+        output_.parked.back().instance = *instance;
     } else {
       carry_on(landed_.attempts[i], landing);
     }
@@ -251,11 +251,24 @@ void BundleTracer::carry_on(Attempt attempt, const Landing& landing) {
   for (const Contribution& light : scatter.more_light)
     outbox_.add_light(attempt, path.pixel, light);
   if (scatter.first_hit) outbox_.add_first_hit(attempt, path.pixel, *scatter.first_hit);
+  const CarriedInstance* own = instance_to_search_first(landing);
+  const auto first_cursor = [&] {
+    return own != nullptr ? caster_.start_in_instance(*own, landing.hit.site) : Cursor{};
+  };
   if (const std::optional<ShadowRay>& shadow = scatter.shadow) {
     ++output_.rays;
-    shadows_.add(attempt, *shadow, Cast::of_shadow(*shadow));
+    shadows_.add(attempt, *shadow, Cast::of_shadow(*shadow, first_cursor()));
   }
-  if (scatter.next) launch(attempt, *scatter.next);
+  if (scatter.next) launch(attempt, *scatter.next, first_cursor());
+}
+
+// Null unless the hit is in a cut instance, and the rays that leave it would have to hop at once.
+const CarriedInstance* BundleTracer::instance_to_search_first(const Landing& landing) {
+  const CarriedInstance* instance = caster_.carried().instance_of(landing.hit, map_);
+  const Scatter& scatter = landing.scatter;
+  if (instance == nullptr || (!scatter.next && !scatter.shadow)) return nullptr;
+  const Ray& ray = scatter.next ? scatter.next->ray : scatter.shadow->ray;
+  return first_region_if_abroad(ray) ? instance : nullptr;
 }
 
 // A wave that fails half way leaves no telling which rays were done, so the whole turn is lost.

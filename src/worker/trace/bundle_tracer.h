@@ -30,7 +30,7 @@ class BundleTracer final : public Tracer,
   void start_paths(Attempt attempt, const PathRange& range);
   std::optional<uint32_t> first_region_if_abroad(const Ray& ray);
   void unpack(Attempt attempt, ByteView records);
-  void launch(Attempt attempt, const PathRay& path);
+  void launch(Attempt attempt, const PathRay& path, const Cursor& cursor = {});
   void run_waves_of(size_t least);
   void serve_waiting(uint64_t evictions_before);
   template <typename Record>
@@ -42,6 +42,7 @@ class BundleTracer final : public Tracer,
   void land(Attempt attempt, const PathRay& path, const Hit& hit);
   void shade_landed();
   void carry_on(Attempt attempt, const Landing& landing);
+  const CarriedInstance* instance_to_search_first(const Landing& landing);
   void give_up(std::span<const Bundle> bundles, const Error& error);
 
   WorkerNumber route_to(Site site) const;

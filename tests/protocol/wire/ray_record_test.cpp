@@ -98,28 +98,35 @@ TEST(RayRecord, SaysExactlyHowFarALongItineraryHasGot) {
 }
 
 TEST(RayRecord, CarriesTheInstancesOfARayToAnotherTracer) {
-  const auto pose = with_random_bits<Pose>(5);
+  const auto expect_equal = [](const CarriedInstance& a, const CarriedInstance& b) {
+    EXPECT_EQ(std::tuple(a.id, bits_of(a.bounds), bits_of(a.pose)),
+              std::tuple(b.id, bits_of(b.bounds), bits_of(b.pose)));
+  };
+  const auto instance = with_random_bits<CarriedInstance>(5);
   PendingInstances pending{.count = 2, .rest = {1.5f, 7}};
   for (uint32_t i = 0; i < pending.count; ++i)
-    pending.slots[i] = {i + 1, with_random_bits<Pose>(6 + i), {1, 2}, 70'000 + i, 1.25f};
+    pending.slots[i] = {with_random_bits<CarriedInstance>(6 + i), 70'000 + i, 1.25f};
   Bytes records;
-  RayRecord::write(records, {.bounce = 1}, {7, 1, 0, 9, 100'000}, {5, kInfinity},
-                   {&pose, &pending});
-  EXPECT_EQ(records.size(), 66 + 1 + 52 + 8 + 2 * 76);
+  RayRecord::write(records, {.bounce = 1}, {7, 1, 0, 9, 100'000},
+                   {.site = 5, .clear = kInfinity, .own_instance = 11}, {&instance, &pending});
+  EXPECT_EQ(records.size(), 66 + 1 + 84 + 8 + 8 + 2 * 92);
 
   CarriedInstances carried;
-  carried.add(Pose{});
+  carried.add(CarriedInstance{});
   ByteReader reader(records);
   PathRay path;
   Hit hit;
-  const PendingInstances& read =
-      carried.pending(RayRecord::read(reader, path, hit, carried).instances);
+  const Cursor cursor = RayRecord::read(reader, path, hit, carried);
+  EXPECT_EQ(cursor.own_instance, 11);
   const SceneIndex scene(encode_index({{{{.prototype = 1, .boxes = {{{}, {}}}}}}, {}, {{}}}), "a");
-  EXPECT_EQ(bits_of(*carried.pose_of(hit, scene.map())), bits_of(pose));
+  expect_equal(*carried.instance_of(hit, scene.map()), instance);
+  const PendingInstances& read = carried.pending(cursor.instances);
   EXPECT_EQ(read.rest, pending.rest);
   ASSERT_EQ(read.count, 2);
-  for (uint32_t i = 0; i < read.count; ++i)
-    EXPECT_EQ(std::memcmp(&read.slots[i], &pending.slots[i], 76), 0);
+  for (uint32_t i = 0; i < read.count; ++i) {
+    expect_equal(read.slots[i].instance, pending.slots[i].instance);
+    EXPECT_EQ(std::pair(read.slots[i].part, read.slots[i].entry), std::pair(70'000 + i, 1.25f));
+  }
   records.pop_back();
   EXPECT_THROW(RayRecord::measure(records, 1), BadInput);
 }
