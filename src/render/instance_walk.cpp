@@ -3,7 +3,6 @@
 #include <algorithm>
 
 namespace ferry {
-static const uint32_t kCarry = std::getenv("FERRY_CARRY") ? std::atoi(std::getenv("FERRY_CARRY")) : 4;
 
 void InstanceWalk::start(const SceneMap& map, const TriangleRay& ray, uint64_t searched,
                          const Region& region) {
@@ -174,7 +173,7 @@ InstanceWalk::Need InstanceWalk::step_in_prototype(float limit) {
 // If there is no room for it, the ray will take the list up again at this instance.
 void InstanceWalk::set_aside() {
   phase_ = Phase::kBetween;
-  if (pending_.count < kCarry) {
+  if (pending_.count < PendingInstances::kMaxCrossings) {
     pending_.slots[pending_.count++] = crossing_;
   } else {
     --pending_.rest.place;

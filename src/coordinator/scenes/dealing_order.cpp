@@ -44,7 +44,7 @@ std::vector<uint32_t> dealing_order(const SceneIndex& scene) {
   std::vector<uint32_t> world;
   std::vector<uint32_t> parts;
   for (uint32_t region = 0; region < scene.regions().size(); ++region)
-    (scene.map().is_part(region) && !std::getenv("FERRY_PLAIN_RUNS") ? parts : world).push_back(region);
+    (scene.map().is_part(region) ? parts : world).push_back(region);
   if (parts.empty()) return world;
 
   // The two are shuffled together, each region by how far through its own list it is.

@@ -266,8 +266,7 @@ void BundleTracer::carry_on(Attempt attempt, const Landing& landing) {
 const CarriedInstance* BundleTracer::instance_to_search_first(const Landing& landing) {
   const CarriedInstance* instance = caster_.carried().instance_of(landing.hit, map_);
   const Scatter& scatter = landing.scatter;
-  static const bool is_off = std::getenv("FERRY_NO_OWN") != nullptr;
-  if (is_off || instance == nullptr || (!scatter.next && !scatter.shadow)) return nullptr;
+  if (instance == nullptr || (!scatter.next && !scatter.shadow)) return nullptr;
   const Ray& ray = scatter.next ? scatter.next->ray : scatter.shadow->ray;
   return first_region_if_abroad(ray) ? instance : nullptr;
 }
