@@ -16,6 +16,7 @@
 #include "cli/options/shot_options.h"
 #include "cli/output/progress_bar.h"
 #include "client/scene_outline.h"
+#include "render/darkness_check.h"
 #include "render/image_output.h"
 #include "render/reference.h"
 
@@ -108,6 +109,10 @@ void render_frame(const RenderOptions& options, const SceneFolder& folder, Refer
   fmt::print(stderr, "Wrote {}: {}x{} at {} spp in {}, {} paths/s.\n", output, window.width(),
              window.height(), frame.shot.samples, format_duration(seconds_since(start)),
              format_count(static_cast<double>(result.counts.paths) / result.tracing_seconds));
+  DarknessCheck darkness(frame.shot);
+  darkness.add(result.image);
+  if (const std::string warning = darkness.warning(); !warning.empty())
+    fmt::print(stderr, "warning: {}\n", warning);
 }
 
 void render(const RenderOptions& options) {

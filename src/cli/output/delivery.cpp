@@ -140,6 +140,8 @@ void Delivery::await(FarmClient& farm, const FarmOption& option, uint32_t number
   if (!output_.empty()) {
     const PixelRect window = assembler->shot().window();
     fmt::print(stderr, "Wrote {}: {}x{} at {}.\n", output_, window.width(), window.height(), speed);
+    if (const std::string warning = assembler->darkness().warning(); !warning.empty())
+      fmt::print(stderr, "warning: {}\n", warning);
   } else {
     fmt::print(stderr, "Job {} is done: {}. {} fetches the image.\n", number, speed, to_fetch);
   }
