@@ -4,7 +4,9 @@ Every benchmark starts by generating a city. It must be the size asked for, from
 with no padding, and a worker with 96 MB must be able to make any part of it alone. It is also the
 first picture that anyone sees of Ferry.
 
-![The four shots](../docs/images/shots.jpg)
+![The aerial shot](../docs/images/aerial.png) ![The street](../docs/images/street.png) ![The market](../docs/images/market.png)
+
+The fourth shot, the waterfront, heads the README.
 
 ## A part is a city block with a budget
 
@@ -108,8 +110,10 @@ reason that was not found. A cleverer choice of replicas than this one may save 
 The hall stops growing at 192 m by 144 m. At 1.5 TB a section is under 3 m wide, and shows only a
 corner of each of its textures.
 
-A path finds the sun's reflection in the water only by chance, so hulls are speckled at 64 samples.
-The sun is 5 degrees wide to soften that. The pictures in docs/images are of the 2 GB harbor. They
-were rendered at twice their size or more, at 16 to 64 samples, and had lone bright pixels clamped
-to their neighbours before they were scaled down. The waterfront and the street date from 49bd6c9,
-when the town was two blocks wider, so their far hills differ a little from today's.
+A path finds the sun's reflection in the water only by chance. The sun is 5 degrees wide to soften that, and the shots ask for a clamp
+and regularization ([fireflies.md](fireflies.md)). The hillside of the 200 MB harbor has a seam at the waterfront's upper left, which stays
+because benchmarks depend on the geometry.
+
+The pictures in docs/images are of the 2 GB harbor, exactly as Ferry wrote them. The three above are from
+`ferry render harbor --shot NAME --resolution 640x360 --spp 512 -o NAME.png`. Until 2027-01-05 the pictures were retouched: rendered at twice
+their size, with lone bright pixels clamped to their neighbours.

@@ -227,6 +227,8 @@ def hoard(nemesis, _):
 def restart_on_mirror(nemesis, node):
     """Returns the mirror, once the node has had time to take up its work again."""
     nemesis.nodes.kill_all([node])
+    # A worker waits for its predecessor's lock on the folder, but a mirror has locks of its own.
+    eventually(lambda: nemesis.nodes.has_let_go(node))
     mirror = nemesis.nodes.mirror_for(node)
     nemesis.nodes.restart(node, mirror)
     time.sleep(6)

@@ -77,6 +77,14 @@ class Nodes(LocalFarm):
         except OSError:
             return False
 
+    def has_let_go(self, node):
+        """Whether every thread of a killed node has ended, and so has freed its ports."""
+        try:
+            state = pathlib.Path(f"/proc/{node['pid']}/stat").read_text().rpartition(")")[2].split()
+        except OSError:
+            return True
+        return state[0] == "Z" and state[17] == "1"
+
     def signal(self, node, number):
         if self.is_running(node):
             super().signal(node, number)
