@@ -42,6 +42,7 @@ ScriptedWorker::ScriptedWorker(Script& script, const std::string& name, const st
       link_(context_, {[this](const pb::Plan& plan) { apply(plan); },
                        [this](pb::Heartbeat& heartbeat) {
                          reports_in_this_heartbeat_ = 0;
+                         heartbeat.set_blob_changes(blobs_.changes());
                          heartbeat.set_free_bytes(1000 * kGigabyte);
                          heartbeat.set_volume(hash_text(options_.name));
                        },
@@ -92,6 +93,7 @@ void ScriptedWorker::apply(const pb::JobPlan& plan) {
   const bool was_traced = film.is_traced;
   film.samples = plan.samples();
   film.is_traced = plan.tracing();
+  if (was_traced && !film.is_traced) ++tally_.frames_stopped;
   const auto count_own = [&](const auto& tiles, const auto& except) {
     return std::ranges::count_if(tiles, [&](const auto& entry) {
       const auto other = except.find(entry.first);
