@@ -152,8 +152,8 @@ void Model::relief(const Look& look, const Frame& frame, Vec2f size, Surface sur
 
 void Model::spend(uint64_t triangles) {
   double area_left = 0;
-  for (const HotRegionBalancer& relief : reliefs_) area_left += relief.size.x * relief.size.y;
-  for (const HotRegionBalancer& relief : std::exchange(reliefs_, {})) {
+  for (const Relief& relief : reliefs_) area_left += relief.size.x * relief.size.y;
+  for (const Relief& relief : std::exchange(reliefs_, {})) {
     const double area = relief.size.x * relief.size.y;
     const double triangles_left = triangles - min(triangles, triangle_count());
     const double quads = triangles_left / 2 * area / area_left;

@@ -105,7 +105,7 @@ class Model {
   std::span<const Pane> panes() const { return panes_; }
 
  private:
-  struct HotRegionBalancer {
+  struct Relief {
     Look look;
     Frame frame;
     Vec2f size;
@@ -130,7 +130,7 @@ class Model {
   std::vector<Mesh> meshes_;
   std::map<uint64_t, size_t> meshes_by_id_;
   std::vector<Swatch> swatches_;
-  std::vector<HotRegionBalancer> reliefs_;
+  std::vector<Relief> reliefs_;
   std::vector<Placement> placements_;
   std::vector<Bulb> bulbs_;
   std::vector<Pane> panes_;
