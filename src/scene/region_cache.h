@@ -88,6 +88,9 @@ class RegionCache {
 
   // The pool has evicted everything that is as old as this cache's last use.
   bool is_cold() const;
+  // Of regions that had been evicted, since the count was last reset.
+  uint64_t reread_bytes() const { return reread_bytes_; }
+  void reset_reread_bytes() { reread_bytes_ = 0; }
 
   // The scene's merged tree, and what it has learnt. When regions need the memory, this cache lets
   // go of it and starts a new one, so a thread must keep it and its trees only for a moment.
@@ -131,6 +134,7 @@ class RegionCache {
   std::vector<uint32_t> charged_assets_;
   uint64_t last_use_ = 0;
   std::atomic<uint64_t> evictions_ = 0;
+  std::atomic<uint64_t> reread_bytes_ = 0;
 
   // These three are guarded by the pool.
   std::shared_ptr<MergedTreeCache> merged_trees_;

@@ -47,6 +47,11 @@ TEST(Simulation, SharesTheFarmBesideAFlood) {
                        {kRivalry, kTakeover});
 }
 
+TEST(Simulation, TracesInstancesThatNearlyFillTheFarm) {
+  expect_promises_kept({.faults = "kill-worker,kill-leader,partition", .tight = true}, 12,
+                       {kHop, kShortOfMemory});
+}
+
 TEST(Simulation, PausesForLostRegionsAndResumes) {
   expect_promises_kept({.faults = "lose-region"}, 40, {kPause, kLongPause, kResumption, kLostTile});
 }
@@ -104,7 +109,9 @@ TEST(Simulation, GeneratesTheHarborThroughFaults) {
 }
 
 TEST(Simulation, BakesASourceThroughFaults) {
-  expect_promises_kept({.bakes = true}, 30, {kBakedTask, kFailedTask, kReceipt, kTakeover, kFrame});
+  expect_promises_kept({.bakes = true}, 30, {kBakedTask, kReceipt, kTakeover, kFrame});
+  expect_promises_kept({.faults = "failing-disk,full-disk,corrupt-disk", .bakes = true}, 30,
+                       {kFailedTask});
   expect_promises_kept({.janitor = true, .bakes = true}, 10, {kBakedTask, kCollection});
 }
 

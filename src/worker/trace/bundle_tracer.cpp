@@ -5,7 +5,6 @@
 namespace ferry {
 namespace {
 
-constexpr size_t kRaysPerWave = 256;
 // Beyond this, a ray has its region read at once.
 constexpr size_t kMostWaiting = 4096;
 
@@ -38,6 +37,7 @@ TraceOutput BundleTracer::trace(std::span<const Bundle> bundles, const Routes& r
   const ScopedActivity doing(Activity::kForwarding);
   routes_ = &routes;
   held_ = held;
+  const uint64_t evictions = regions_.evictions();
   try {
     const std::shared_ptr<MergedTreeCache> trees = scene_->regions.merged_trees();
     caster_.set_tree(trees->tree());
@@ -48,7 +48,7 @@ TraceOutput BundleTracer::trace(std::span<const Bundle> bundles, const Routes& r
       });
     }
     run_waves_of(1);
-    while (waiting_.size() > 0) admit_waiting();
+    serve_waiting(evictions);
     output_.visits = visits_.take();
     trees->update(output_.visits, *this);
   } catch (const Error& error) {
@@ -81,7 +81,7 @@ void BundleTracer::start_paths(Attempt attempt, const PathRange& range) {
                       Hit{}, Cursor{});
     } else {
       launch(attempt, start_path(*frame_, pixel, sample));
-      run_waves_of(kRaysPerWave);
+      run_waves_of(caster_.wave_size());
     }
   }
 }
@@ -99,7 +99,7 @@ void BundleTracer::unpack(Attempt attempt, ByteView records) {
   PathRay path;
   ShadowRay shadow;
   Hit hit;
-  for (ByteReader reader(records); !reader.empty(); run_waves_of(kRaysPerWave)) {
+  for (ByteReader reader(records); !reader.empty(); run_waves_of(caster_.wave_size())) {
     if (RayRecord::is_shadow(reader)) {
       const Cursor cursor = RayRecord::read(reader, shadow, caster_.carried());
       if (shadow.light.group >= frame_->film.groups().names().size())
@@ -134,14 +134,34 @@ void BundleTracer::run_waves_of(size_t least) {
   }
 }
 
-void BundleTracer::admit_waiting() {
-  const auto [region, group] = waiting_.take_largest();
-  paths_.add(group.paths);
-  landed_.add(group.landed);
-  shadows_.add(group.shadows);
-  admitted_ = region;
-  run_waves_of(1);
-  admitted_.reset();
+// While regions are being evicted, a read for only a few rays would displace a region that others
+// need. So then only the largest groups are served, a quarter of the rays, and the rest go back to
+// this worker's inbox to gather company. At least one group is always served. See
+// journal/short-of-memory.md.
+void BundleTracer::serve_waiting(uint64_t evictions_before) {
+  const size_t enough = divide_up<size_t>(waiting_.size(), 4);
+  for (size_t served = 0; waiting_.size() > 0;) {
+    const auto [region, group] = waiting_.take_largest();
+    if (served >= enough && regions_.evictions() != evictions_before) {
+      requeue(group.paths);
+      requeue(group.landed);
+      requeue(group.shadows);
+      continue;
+    }
+    served += group.size();
+    paths_.add(group.paths);
+    landed_.add(group.landed);
+    shadows_.add(group.shadows);
+    admitted_ = region;
+    run_waves_of(1);
+    admitted_.reset();
+  }
+}
+
+template <typename Record>
+void BundleTracer::requeue(const Wave<Record>& wave) {
+  for (size_t i = 0; i < wave.size(); ++i)
+    forward(wave.attempts[i], self_, wave.records[i], wave.casts[i]);
 }
 
 void BundleTracer::settle_paths() {
@@ -153,8 +173,7 @@ void BundleTracer::settle_paths() {
     } else if (route_to(next) == self_) {
       waiting_.seat(next).paths.add(paths_.attempts[i], paths_.records[i], cast);
     } else {
-      outbox_.forward(paths_.attempts[i], route_to(next), paths_.records[i], cast.hit, cast.cursor,
-                      take_instances(cast));
+      forward(paths_.attempts[i], route_to(next), paths_.records[i], cast);
     }
   }
   paths_.clear();
@@ -173,27 +192,32 @@ void BundleTracer::settle_shadows() {
     } else if (route_to(next) == self_) {
       waiting_.seat(next).shadows.add(attempt, shadow, cast);
     } else {
-      outbox_.forward(attempt, route_to(next), shadow, cast.cursor, take_instances(cast));
+      forward(attempt, route_to(next), shadow, cast);
     }
   }
   shadows_.clear();
 }
 
-// For a ray that is leaving. They stay valid until any others are added.
-RayRecord::Instances BundleTracer::take_instances(const Cast& cast) {
+template <typename Record>
+void BundleTracer::forward(Attempt attempt, WorkerNumber to, const Record& record,
+                           const Cast& cast) {
   CarriedInstances& carried = caster_.carried();
-  RayRecord::Instances instances{.hit = carried.pose_of(cast.hit, map_)};
-  if (cast.cursor.instances != Cursor::kNoInstances) {
-    instances.pending = &carried.pending(cast.cursor.instances);
-    carried.remove(cast.cursor.instances);
+  const bool has_pending = cast.cursor.instances != Cursor::kNoInstances;
+  const RayRecord::Instances instances{
+      carried.pose_of(cast.hit, map_),
+      has_pending ? &carried.pending(cast.cursor.instances) : nullptr};
+  if constexpr (std::is_same_v<Record, PathRay>) {
+    outbox_.forward(attempt, to, record, cast.hit, cast.cursor, instances);
+  } else {
+    outbox_.forward(attempt, to, record, cast.cursor, instances);
   }
-  return instances;
+  if (has_pending) carried.remove(cast.cursor.instances);
 }
 
 void BundleTracer::land(Attempt attempt, const PathRay& path, const Hit& hit) {
   const Cast cast = Cast::of_path(path.ray, hit);
   if (hit.is_triangle() && route_to(hit.site) != self_)
-    return outbox_.forward(attempt, route_to(hit.site), path, hit, Cursor{}, take_instances(cast));
+    return forward(attempt, route_to(hit.site), path, cast);
   const bool waits = hit.is_triangle() && must_wait_for(hit.site);
   (waits ? waiting_.seat(hit.site).landed : landed_).add(attempt, path, cast);
 }
