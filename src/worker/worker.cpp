@@ -76,13 +76,8 @@ class Worker::Parts {
  private:
   void serve(pb::Request request, Endpoint::Respond respond) {
     switch (request.call_case()) {
-      case pb::Request::kFindReplica:
-        return respond(rays_.replicators().refer(request.find_replica()));
       case pb::Request::kSurveyRegions:
         return respond(rays_.replicators().survey(request.survey_regions()));
-      case pb::Request::kReadBlob:
-        if (rays_.replicators().serve(request.read_blob(), respond)) return;
-        return storage_.serve(std::move(request), std::move(respond));
       case pb::Request::kReadPages: return page_server_.serve(request.read_pages(), respond);
       case pb::Request::kReadTiles: return keeper_.serve(request.read_tiles(), respond);
       case pb::Request::kBorrow: return respond(rays_.home().scheduler().lend(request.borrow()));

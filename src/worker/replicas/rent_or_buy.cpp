@@ -11,7 +11,7 @@ namespace {
 // A replica's visits count this many times against a region that would displace it.
 constexpr float kHysteresis = 2;
 // A replica is cold below this part of the visits that would buy it.
-constexpr float kColdShare = 0.125F;
+constexpr float kColdShare = 1.0F / 32;
 constexpr float kDutyVisits = 1e15F;
 constexpr size_t kMaxCandidates = 128;
 
@@ -42,9 +42,7 @@ float RentOrBuy::worth(uint32_t region) const {
   return visits(region) / static_cast<float>(replica_cache_.scene().regions()[region].bytes);
 }
 
-bool RentOrBuy::is_cold(uint32_t region) const {
-  return worth(region) < kColdShare * kDownPayment * price(1);
-}
+bool RentOrBuy::is_cold(uint32_t region) const { return worth(region) < kColdShare * price(1); }
 
 void RentOrBuy::note_work(Duration time) {
   work_since_fading_ += time;
@@ -68,11 +66,10 @@ void RentOrBuy::review(ReplicaCache::Size limit) {
                   .fits(limit);
   candidates_.clear();
   for (uint32_t region = 0; region < visits_.size(); ++region) {
-    if (worth(region) < kDownPayment * price(1) || replica_cache_.is_served(region)) continue;
+    if (worth(region) < price(1) || replica_cache_.is_served(region)) continue;
     if (replica_cache_.replicas().contains(region)) continue;
     const ReplicaCache::Size size = replica_cache_.size_of(region);
-    if (size.fits(limit) && visits(region) >= kDownPayment * price(size.copied))
-      candidates_.push_back(region);
+    if (size.fits(limit) && visits(region) >= price(size.copied)) candidates_.push_back(region);
   }
   std::ranges::stable_sort(candidates_, {}, [&](uint32_t region) { return worth(region); });
   candidates_.erase(

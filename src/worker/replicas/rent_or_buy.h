@@ -8,16 +8,14 @@ namespace ferry {
 // Chooses a worker's replicas from its own rays alone, as in the ski rental problem: to forward a
 // ray is to rent its region, and to copy the region is to buy it.
 //
-// While there is room, a region is bought once its recent visits would have paid for a part of the
-// copy, since more visits will follow. A region that has to displace others must have paid for the
-// whole copy and for twice their visits, so a steady view settles. Visits fade only while the
-// worker traces, so an idle farm forgets nothing.
+// A region is bought once its recent visits would have paid for the copy, and for twice the visits
+// of any replicas that it displaces. So copying never costs much more than the forwarding that it
+// replaces, and a steady view settles. Visits fade only while the worker traces, so an idle farm
+// forgets nothing.
 class RentOrBuy {
  public:
   // Visits count half as much after the worker has traced for this long.
   static constexpr Duration kHalfLife = 5s;
-  // The part of its price that a region must have paid if it displaces nothing.
-  static constexpr float kDownPayment = 0.25F;
 
   struct Purchase {
     uint32_t region = 0;
@@ -42,6 +40,8 @@ class RentOrBuy {
   void review(ReplicaCache::Size limit);
   // After the purchase the cache is within the limit. Only replicas that have come are displaced.
   std::optional<Purchase> next(ReplicaCache::Size limit);
+  // Whether three quarters of the room were in use at the last review.
+  bool is_full() const { return is_full_; }
 
   // The replicas that have come, with the fewest visits for each byte first.
   std::vector<uint32_t> eviction_order() const;

@@ -54,8 +54,11 @@ void ReplicaCache::reserve(uint32_t region) {
 
 void ReplicaCache::fill(uint32_t region, std::shared_ptr<const ResidentRegion> replica) {
   for (const uint32_t asset : scene_.companions(region)) {
-    companions_.at(asset).companion = replica->companion(scene_.assets()[asset].asset.key);
+    const Asset& record = scene_.assets()[asset].asset;
+    companions_.at(asset).companion = replica->companion(record.key);
+    blobs_[record.blob] = companions_.at(asset).companion->blob();
   }
+  blobs_[scene_.regions()[region].blob] = replica->geometry().blob();
   replicas_.at(region) = std::move(replica);
 }
 
@@ -63,8 +66,11 @@ void ReplicaCache::drop(uint32_t region) {
   const size_t dropped = replicas_.erase(region);
   FERRY_ASSERT(dropped == 1);
   for (const uint32_t asset : scene_.companions(region)) {
-    if (--companions_.at(asset).users == 0) companions_.erase(asset);
+    if (--companions_.at(asset).users > 0) continue;
+    companions_.erase(asset);
+    blobs_.erase(scene_.assets()[asset].asset.blob);
   }
+  blobs_.erase(scene_.regions()[region].blob);
   size_ = size_ - size_of(region);
 }
 
@@ -92,14 +98,9 @@ std::shared_ptr<const Companion> ReplicaCache::companion(uint32_t asset) const {
 }
 
 std::optional<ByteView> ReplicaCache::find_blob(const BlobId& id) const {
-  for (const auto& [region, replica] : replicas_) {
-    if (replica && scene_.regions()[region].blob == id) return replica->geometry().blob();
-  }
-  for (const auto& [asset, shared] : companions_) {
-    if (shared.companion && scene_.assets()[asset].asset.blob == id)
-      return shared.companion->blob();
-  }
-  return std::nullopt;
+  const auto found = blobs_.find(id);
+  if (found == blobs_.end()) return std::nullopt;
+  return found->second;
 }
 
 }  // namespace ferry

@@ -67,6 +67,7 @@ class ReplicaCache {
   uint64_t served_bytes_ = 0;
   Replicas replicas_;
   std::map<uint32_t, Shared> companions_;
+  std::map<BlobId, ByteView> blobs_;  // Into the replicas and companions that have come.
   Size size_;
 };
 

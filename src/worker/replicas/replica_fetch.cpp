@@ -1,42 +1,36 @@
 #include "worker/replicas/replica_fetch.h"
 
-#include "protocol/wire/blob_transfer.h"
-
 namespace ferry {
 namespace {
 
-constexpr Duration kReferralTimeout = 5s;
+constexpr size_t kBlobsAtOnce = 4;
 
 struct Fetch : std::enable_shared_from_this<Fetch> {
-  explicit Fetch(WorkerContext& worker) : context(worker) {}
+  Fetch(WorkerContext& worker, BlobFetcher& blob_fetcher)
+      : context(worker), fetcher(blob_fetcher) {}
 
-  void ask_for_referral(const Address& server) {
-    pb::Request request;
-    request.mutable_find_replica()->set_scene(scene->index->id().hex());
-    request.mutable_find_replica()->set_region(region);
-    request.mutable_find_replica()->set_asker(context.cluster.number);
-    context.endpoint.call(server, std::move(request), kReferralTimeout,
-                          [self = shared_from_this(), server](const pb::Response& response) {
-                            if (!response.error().empty()) return self->done({});
-                            for (const pb::BlobSources& referral : response.sources()) {
-                              self->sources.assign(referral.addresses().begin(),
-                                                   referral.addresses().end());
-                            }
-                            self->sources.push_back(server);
-                            self->download_next();
-                          });
+  void download_more() {
+    for (; !wanted.empty() && downloading < kBlobsAtOnce; wanted.pop_back()) {
+      ++downloading;
+      const auto receive = [self = shared_from_this(), id = blob_id(wanted.back())](
+                               const Result<BlobFetcher::Blob>& blob) { self->receive(id, blob); };
+      fetcher.load(wanted.back(), receive, {server});
+    }
+    if (downloading > 0) return;
+    if (has_failed) return done({nullptr, downloaded_bytes});
+    assemble();
   }
 
-  void download_next() {
-    if (wanted.empty()) return assemble();
-    download_blob(context.endpoint, wanted.back(), sources,
-                  [self = shared_from_this()](Result<Bytes> blob) {
-                    if (!blob.value) return self->done({nullptr, self->downloaded_bytes});
-                    self->downloaded_bytes += blob.value->size();
-                    self->downloaded[blob_id(self->wanted.back())] = std::move(*blob.value);
-                    self->wanted.pop_back();
-                    self->download_next();
-                  });
+  void receive(const BlobId& id, const Result<BlobFetcher::Blob>& blob) {
+    --downloading;
+    if (blob.value) {
+      downloaded_bytes += (*blob.value)->size();
+      downloaded[id] = *blob.value;
+    } else {
+      has_failed = true;
+      wanted.clear();
+    }
+    download_more();
   }
 
   void assemble() {
@@ -44,8 +38,8 @@ struct Fetch : std::enable_shared_from_this<Fetch> {
         Runtime::Pool::kDisk,
         [self = shared_from_this()] {
           return self->scene->regions.load(self->region, [&](const BlobId& id) {
-            auto blob = self->downloaded.extract(id);
-            return blob ? std::move(blob.mapped()) : self->context.blobs.read(id);
+            const auto blob = self->downloaded.find(id);
+            return blob != self->downloaded.end() ? *blob->second : self->context.blobs.read(id);
           });
         },
         [self = shared_from_this()](const Result<std::shared_ptr<const ResidentRegion>>& result) {
@@ -54,25 +48,30 @@ struct Fetch : std::enable_shared_from_this<Fetch> {
   }
 
   WorkerContext& context;
+  BlobFetcher& fetcher;
   std::shared_ptr<LoadedScene> scene;
   uint32_t region = 0;
+  Address server;
   std::function<void(FetchedReplica)> done;
 
   std::vector<std::shared_ptr<const Companion>> at_hand;  // Kept in memory, for `load` to find.
-  std::vector<pb::BlobRef> wanted;                        // The last first.
-  std::vector<Address> sources;
-  std::map<BlobId, Bytes> downloaded;
+  std::vector<pb::BlobRef> wanted;
+  size_t downloading = 0;
+  bool has_failed = false;
+  std::map<BlobId, BlobFetcher::Blob> downloaded;
   uint64_t downloaded_bytes = 0;
 };
 
 }  // namespace
 
-void fetch_replica(WorkerContext& context, const std::shared_ptr<LoadedScene>& scene,
-                   const ReplicaCache& replica_cache, uint32_t region, const Address& server,
+void fetch_replica(WorkerContext& context, BlobFetcher& fetcher,
+                   const std::shared_ptr<LoadedScene>& scene, const ReplicaCache& replica_cache,
+                   uint32_t region, const Address& server,
                    std::function<void(FetchedReplica)> done) {
-  const auto fetch = std::make_shared<Fetch>(context);
+  const auto fetch = std::make_shared<Fetch>(context, fetcher);
   fetch->scene = scene;
   fetch->region = region;
+  fetch->server = server;
   fetch->done = std::move(done);
   const auto want = [&](const BlobId& id, uint64_t bytes) {
     if (!context.blobs.has(id)) fetch->wanted.push_back(blob_ref(id, bytes));
@@ -85,9 +84,8 @@ void fetch_replica(WorkerContext& context, const std::shared_ptr<LoadedScene>& s
       want(index.assets()[asset].asset.blob, index.assets()[asset].asset.bytes);
     }
   }
-  // First, since a peer that is itself fetching the region answers for it only once it has all.
   want(index.regions()[region].blob, index.regions()[region].bytes);
-  fetch->wanted.empty() ? fetch->assemble() : fetch->ask_for_referral(server);
+  fetch->download_more();
 }
 
 }  // namespace ferry

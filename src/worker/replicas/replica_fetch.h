@@ -1,6 +1,5 @@
 #pragma once
 
-#include "worker/context.h"
 #include "worker/replicas/replica_cache.h"
 #include "worker/scene/job_loader.h"
 
@@ -12,10 +11,11 @@ struct FetchedReplica {
 };
 
 // Gets a region, and those of its companions that are not at hand, from this worker's own disk or
-// from a peer that `server` refers it to, and failing that from `server`. Every blob is checked
-// against its id. `done` is called once, and never from inside this.
-void fetch_replica(WorkerContext& context, const std::shared_ptr<LoadedScene>& scene,
-                   const ReplicaCache& replica_cache, uint32_t region, const Address& server,
+// along the referral tree of `server`. Every blob is checked against its id. `done` is called once,
+// and never from inside this. Peers can fetch the blobs from here until it has returned.
+void fetch_replica(WorkerContext& context, BlobFetcher& fetcher,
+                   const std::shared_ptr<LoadedScene>& scene, const ReplicaCache& replica_cache,
+                   uint32_t region, const Address& server,
                    std::function<void(FetchedReplica)> done);
 
 }  // namespace ferry

@@ -6,14 +6,9 @@ namespace ferry {
 namespace {
 
 constexpr Duration kReviewPeriod = 50ms;
-constexpr size_t kMaxFetches = 8;
-constexpr size_t kMaxWaiters = 64;
-// A stale referral can make two workers wait for each other.
-constexpr Duration kLongestWait = 1s;
+constexpr size_t kMaxFetches = 4;
 // Of the turns of jobs that are not first, one in so many counts.
 constexpr uint64_t kLaterTurnsForOne = 8;
-// A region's server sends it to this many askers itself, and refers the others to earlier ones.
-constexpr size_t kFirstAskers = 2;
 
 }  // namespace
 
@@ -34,19 +29,21 @@ void Replicator::note(const LoadedJob& job, std::span<const RegionVisits> visits
     return job.routes->workers[region] == context_.cluster.number;
   };
   for (const auto& [region, count] : visits) traced_[region] += is_here(region) ? count : 0;
-  if (loader_.first_job_of(*scene_) == job_number(job.id)) {
-    put_first(job);
-  } else if (++later_turns_ % kLaterTurnsForOne != 0) {
-    return;
+  const bool is_first = loader_.first_job_of(*scene_) == job_number(job.id);
+  if (is_first) put_first(job);
+  const bool has_weight = is_first || ++later_turns_ % kLaterTurnsForOne == 0;
+  // Until the cache is full, the jobs do not compete for it.
+  if (has_weight || !policy_.is_full()) {
+    policy_.note_work(time / context_.options.threads);
+    for (const auto& [region, count] : visits) policy_.note_visits(region, count);
+    review_soon();
   }
-  policy_.note_work(time / context_.options.threads);
+  if (!has_weight) return;
   busy_ += time;
   guest_time_ += std::chrono::duration_cast<Duration>(time * guest_share);
   for (const auto& [region, count] : visits) {
-    policy_.note_visits(region, count);
     if (!is_here(region)) forwarded_.count(region, count);
   }
-  review_soon();
 }
 
 void Replicator::put_first(const LoadedJob& job) {
@@ -137,8 +134,6 @@ void Replicator::review() {
     policy_.review(loader_.room_for_replicas(*scene_));
     buy();
   }
-  answer_waiters();
-  if (!waiters_.empty()) review_soon();
   publish();
 }
 
@@ -172,7 +167,7 @@ void Replicator::drop(uint32_t region) {
 }
 
 void Replicator::buy() {
-  while (fetching_.size() < kMaxFetches) {
+  while (fetches_ < kMaxFetches) {
     const auto purchase = policy_.next(loader_.room_for_replicas(*scene_));
     if (!purchase) return;
     const uint32_t region = purchase->region;
@@ -180,8 +175,8 @@ void Replicator::buy() {
     if (server == nullptr) continue;
     replica_cache_.reserve(region);
     for (const uint32_t displaced : purchase->displaced) drop(displaced);
-    fetching_.push_back(region);
-    fetch_replica(context_, scene_, replica_cache_, region, *server,
+    ++fetches_;
+    fetch_replica(context_, loader_.fetcher(), scene_, replica_cache_, region, *server,
                   lifetime_.guard([this, region](FetchedReplica fetched) {
                     finish(region, std::move(fetched));
                   }));
@@ -191,7 +186,7 @@ void Replicator::buy() {
 }
 
 void Replicator::finish(uint32_t region, FetchedReplica fetched) {
-  std::erase(fetching_, region);
+  --fetches_;
   if (loader_.is_planned(first_job_)) {
     context_.job_counters[first_job_].replica_bytes += fetched.bytes_from_peers;
   }
@@ -202,64 +197,8 @@ void Replicator::finish(uint32_t region, FetchedReplica fetched) {
     replica_cache_.drop(region);
     policy_.forget(region);
   }
-  answer_waiters();
   buy();
   review_soon();
-}
-
-pb::Response Replicator::refer(const pb::FindReplica& request) {
-  pb::Response response;
-  if (request.region() < index_.regions().size() &&
-      context_.cluster.address_of(request.asker()) != nullptr) {
-    std::vector<WorkerNumber>& askers = askers_[request.region()];
-    std::erase(askers, request.asker());
-    if (askers.size() >= kFirstAskers) {
-      const WorkerNumber lot = askers[context_.runtime.random() % askers.size()];
-      if (const Address* peer = context_.cluster.address_of(lot))
-        response.add_sources()->add_addresses(*peer);
-    }
-    askers.push_back(static_cast<WorkerNumber>(request.asker()));
-  }
-  return response;
-}
-
-bool Replicator::serve(const pb::ReadBlob& request, const Endpoint::Respond& respond) {
-  if (answer(request, respond)) return true;
-  if (!is_fetching(request.blob()) || waiters_.size() >= kMaxWaiters) return false;
-  waiters_.push_back({request, respond, context_.runtime.now() + kLongestWait});
-  review_soon();
-  return true;
-}
-
-bool Replicator::is_fetching(const pb::BlobRef& blob) const {
-  return std::ranges::any_of(fetching_, [&, id = blob_id(blob)](uint32_t region) {
-    return index_.regions()[region].blob == id;
-  });
-}
-
-bool Replicator::answer(const pb::ReadBlob& request, const Endpoint::Respond& respond) const {
-  if (context_.endpoint.transport().backlog() > context_.budget.sending) return false;
-  const std::optional<ByteView> blob = replica_cache_.find_blob(blob_id(request.blob()));
-  if (!blob || request.offset() >= blob->size()) return false;
-  pb::Response response;
-  response.set_data(blob->data() + request.offset(),
-                    min<uint64_t>(kBlobChunkBytes, blob->size() - request.offset()));
-  respond(std::move(response));
-  return true;
-}
-
-void Replicator::turn_away_waiters() {
-  fetching_.clear();
-  answer_waiters();
-}
-
-void Replicator::answer_waiters() {
-  std::erase_if(waiters_, [&](const Waiter& waiter) {
-    if (answer(waiter.request, waiter.respond)) return true;
-    if (is_fetching(waiter.request.blob()) && context_.runtime.now() < waiter.until) return false;
-    waiter.respond(error_response("the replica has not come"));
-    return true;
-  });
 }
 
 }  // namespace ferry

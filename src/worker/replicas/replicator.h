@@ -14,9 +14,6 @@ namespace ferry {
 // Replicas and deputies are chosen for the scene's first job in line. The others only fill the time
 // that it leaves, and it leaves most when it is stuck at one server. If they counted in full they
 // would then keep the shelf, and make the farm look evenly busy.
-//
-// A region's server refers each asker to a random earlier one. So copies spread along a tree, and
-// the server, which is likely to be congested, sends only the first few.
 class Replicator {
  public:
   Replicator(WorkerContext& context, JobLoader& loader, std::shared_ptr<LoadedScene> scene);
@@ -33,20 +30,10 @@ class Replicator {
   void describe(pb::Heartbeat& heartbeat);
   pb::RegionSurvey survey() const;
 
-  pb::Response refer(const pb::FindReplica& request);
-  // False, without responding, unless the blob is a replica's.
-  bool serve(const pb::ReadBlob& request, const Endpoint::Respond& respond);
-
-  // Those who wait for a replica are told that it will not come.
-  void turn_away_waiters();
+  // Of a replica that has come.
+  std::optional<ByteView> find_blob(const BlobId& id) const { return replica_cache_.find_blob(id); }
 
  private:
-  struct Waiter {
-    pb::ReadBlob request;
-    Endpoint::Respond respond;
-    Instant until;
-  };
-
   void put_first(const LoadedJob& job);
   void review_soon();
   void review();
@@ -55,9 +42,6 @@ class Replicator {
   void drop(uint32_t region);
   void buy();
   void finish(uint32_t region, FetchedReplica fetched);
-  bool is_fetching(const pb::BlobRef& blob) const;
-  bool answer(const pb::ReadBlob& request, const Endpoint::Respond& respond) const;
-  void answer_waiters();
 
   WorkerContext& context_;
   JobLoader& loader_;
@@ -66,7 +50,6 @@ class Replicator {
   ReplicaCache replica_cache_;
   RentOrBuy policy_;
   std::shared_ptr<const std::vector<WorkerNumber>> servers_;
-  std::map<uint32_t, std::vector<WorkerNumber>> askers_;  // For each region that it serves.
   std::vector<uint32_t> duties_;
   Detours detours_;
   std::vector<uint64_t> traced_;  // The rays in each region, on this worker.
@@ -78,8 +61,7 @@ class Replicator {
   uint64_t later_turns_ = 0;
   bool changed_ = false;  // Since the job loader was last told.
   Instant last_told_;
-  std::vector<uint32_t> fetching_;
-  std::vector<Waiter> waiters_;
+  size_t fetches_ = 0;
   bool will_review_ = false;
   Lifetime lifetime_;
 };

@@ -2,12 +2,20 @@
 
 namespace ferry {
 
+Replicators::Replicators(WorkerContext& context, JobLoader& loader)
+    : context_(context), loader_(loader) {
+  loader.fetcher().also_serve([this](const BlobId& id) -> std::optional<ByteView> {
+    for (const auto& [scene, replicator] : replicators_) {
+      if (const std::optional<ByteView> blob = replicator.find_blob(id)) return blob;
+    }
+    return std::nullopt;
+  });
+}
+
 void Replicators::follow_loader() {
-  for (auto entry = replicators_.begin(); entry != replicators_.end();) {
-    const bool is_loaded = loader_.loaded(entry->first) == entry->second.scene();
-    if (!is_loaded) entry->second.turn_away_waiters();
-    entry = is_loaded ? std::next(entry) : replicators_.erase(entry);
-  }
+  std::erase_if(replicators_, [&](const auto& entry) {
+    return loader_.loaded(entry.first) != entry.second.scene();
+  });
   for (const auto& entry : reliefs_) find(entry.first);
 }
 
@@ -32,23 +40,11 @@ void Replicators::describe(pb::Heartbeat& heartbeat) {
   for (auto& entry : replicators_) entry.second.describe(heartbeat);
 }
 
-pb::Response Replicators::refer(const pb::FindReplica& request) {
-  Replicator* replicator = find(request.scene());
-  return replicator != nullptr ? replicator->refer(request) : pb::Response();
-}
-
 pb::Response Replicators::survey(const pb::SurveyRegions& request) {
   pb::Response response;
   if (const Replicator* replicator = find(request.scene()))
     *response.mutable_survey() = replicator->survey();
   return response;
-}
-
-bool Replicators::serve(const pb::ReadBlob& request, const Endpoint::Respond& respond) {
-  // Whoever has it on disk may be asked by one who has nowhere else to turn.
-  if (context_.blobs.has(blob_id(request.blob()))) return false;
-  return std::ranges::any_of(replicators_,
-                             [&](auto& entry) { return entry.second.serve(request, respond); });
 }
 
 }  // namespace ferry

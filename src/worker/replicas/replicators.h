@@ -7,7 +7,7 @@ namespace ferry {
 // A Replicator for each scene that the job loader has in memory, and the way to the right one.
 class Replicators {
  public:
-  Replicators(WorkerContext& context, JobLoader& loader) : context_(context), loader_(loader) {}
+  Replicators(WorkerContext& context, JobLoader& loader);
 
   // Lets go of the scenes that the job loader has let go of.
   void follow_loader();
@@ -20,10 +20,7 @@ class Replicators {
   void forget_scene(const std::string& scene) { reliefs_.erase(scene); }
   void describe(pb::Heartbeat& heartbeat);
 
-  pb::Response refer(const pb::FindReplica& request);
   pb::Response survey(const pb::SurveyRegions& request);
-  // False, without responding, unless the blob is a replica's.
-  bool serve(const pb::ReadBlob& request, const Endpoint::Respond& respond);
 
  private:
   WorkerContext& context_;

@@ -59,6 +59,7 @@ class JobLoader {
   std::shared_ptr<LoadedScene> loaded(const std::string& scene) const {
     return memory_.find(scene);
   }
+  BlobFetcher& fetcher() { return fetcher_; }
   PageCache& pages() { return memory_.pages(); }
   ReplicaCache::Size room_for_replicas(const LoadedScene& scene) const;
   // Null unless it is being traced.

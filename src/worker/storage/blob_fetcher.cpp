@@ -26,13 +26,13 @@ BlobFetcher::Blob BlobFetcher::in_memory(const BlobId& id) const {
   return found == loaded_.end() ? nullptr : found->second.lock();
 }
 
-void BlobFetcher::load(const pb::BlobRef& blob, const Loaded& done) {
+void BlobFetcher::load(const pb::BlobRef& blob, const Loaded& done, const Sources& holders) {
   const BlobId id = blob_id(blob);
   if (const Blob bytes = in_memory(id))
     return context_.runtime.after({}, [done, bytes] { done({bytes}); });
   const auto [arrival, is_new] = arrivals_.try_emplace(id, Arrival{std::make_shared<Bytes>()});
   if (!is_new) {
-    arrival->second.followers.emplace_back([=, this] { load(blob, done); });
+    arrival->second.followers.emplace_back([=, this] { load(blob, done, holders); });
     return;
   }
 
@@ -54,7 +54,7 @@ void BlobFetcher::load(const pb::BlobRef& blob, const Loaded& done) {
           finish(result.error);
         });
   }
-  find_sources(blob, {}, [this, blob, id, finish](Sources sources) {
+  find_sources(blob, holders, [this, blob, id, finish](Sources sources) {
     download_into(
         context_.endpoint, blob, std::move(sources), *arrivals_.at(id).received,
         [this] { answer_readers(); }, finish);
@@ -179,13 +179,16 @@ bool BlobFetcher::answer(Reader& reader) {
   const pb::ReadBlob& read = reader.request.read_blob();
   const BlobId id = blob_id(read.blob());
   const auto arrival = arrivals_.find(id);
-  Blob bytes = in_memory(id);
+  const Blob loaded = in_memory(id);
+  std::optional<ByteView> bytes;
+  if (loaded) bytes = *loaded;
+  if (!bytes && find_elsewhere_) bytes = find_elsewhere_(id);
   const bool is_here = bytes || arrival != arrivals_.end();
   if (!is_here || context_.runtime.now() >= reader.until) {
     disk_service_.serve(std::move(reader.request), std::move(reader.respond));
     return true;
   }
-  if (!bytes) bytes = arrival->second.received;
+  if (!bytes && arrival->second.received) bytes = *arrival->second.received;
   if (!bytes || read.offset() >= bytes->size() ||
       context_.endpoint.transport().backlog() > context_.budget.sending) {
     return false;

@@ -24,7 +24,12 @@ class BlobFetcher {
 
   // From memory, this disk or a peer; checked against its id. Peers can fetch it from here for as
   // long as the caller keeps it. `done` is never called from inside this.
-  void load(const pb::BlobRef& blob, const Loaded& done);
+  // With no `holders`, it asks the leader for them.
+  void load(const pb::BlobRef& blob, const Loaded& done, const Sources& holders = {});
+  // Peers can also fetch the blobs that `find` finds in memory, such as those of replicas.
+  void also_serve(std::function<std::optional<ByteView>(const BlobId&)> find) {
+    find_elsewhere_ = std::move(find);
+  }
   // Keeps a blob in memory for the next job, in place of those that were least recently used.
   void cache(const Blob& blob);
   uint64_t cached_bytes() const { return cached_bytes_; }
@@ -60,6 +65,7 @@ class BlobFetcher {
   WorkerContext& context_;
   BlobService& disk_service_;
   ReferralTree referrals_;
+  std::function<std::optional<ByteView>(const BlobId&)> find_elsewhere_;
   std::map<BlobId, Arrival> arrivals_;
   std::map<BlobId, std::weak_ptr<const Bytes>> loaded_;
   std::list<Blob> cache_;  // The most recently used first.

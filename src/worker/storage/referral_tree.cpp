@@ -3,7 +3,10 @@
 namespace ferry {
 namespace {
 
-constexpr Duration kCrowdLifetime = 2s;
+// Workers go on copying a hot region all through a frame, and its holder is the busiest of them.
+// When there are many crowds, as during a repair, they are forgotten sooner to make room.
+constexpr Duration kCrowdLifetime = 60s;
+constexpr Duration kShortCrowdLifetime = 2s;
 constexpr size_t kMaxCrowds = 4096;
 
 }  // namespace
@@ -26,8 +29,9 @@ std::vector<WorkerNumber> ReferralTree::refer(const BlobId& blob, WorkerNumber a
 }
 
 void ReferralTree::forget_old(Instant now) {
+  const Duration lifetime = crowds_.size() < kMaxCrowds / 2 ? kCrowdLifetime : kShortCrowdLifetime;
   std::erase_if(crowds_,
-                [&](const auto& entry) { return now - entry.second.last_joined > kCrowdLifetime; });
+                [&](const auto& entry) { return now - entry.second.last_joined > lifetime; });
 }
 
 }  // namespace ferry

@@ -71,10 +71,15 @@ size_t RayInbox::rays_before(const Ticket& ticket, std::span<const uint32_t> lin
     if (other == ticket.job) {
       for (uint32_t pass = 0; pass <= ticket.pass(); ++pass) rays += holding.rays_in_pass[pass];
     } else if (std::find(lineup.begin(), place, other) != place) {
-      rays += holding.rays;
+      rays += ticket.pass() == 0 ? holding.rays_in_pass[0] : holding.rays;
     }
   }
   return rays;
+}
+
+bool RayInbox::has_first_pass(uint32_t job) const {
+  const auto held = holdings_.find(job);
+  return held != holdings_.end() && held->second.rays_in_pass[0] > 0;
 }
 
 void RayInbox::drop_if(const std::function<bool(const Ticket&)>& is_useless) {

@@ -32,6 +32,7 @@ class RayInbox {
 
   void drop_if(const std::function<bool(const Ticket&)>& is_useless);
 
+  bool has_first_pass(uint32_t job) const;
   std::vector<uint32_t> jobs() const;
   size_t memory() const { return memory_; }
   size_t ray_count() const { return ray_count_; }

@@ -17,6 +17,23 @@ constexpr uint64_t kShortQueueRays = 8192;
 // All the workers together may send one of them this much for each of its threads, in the first
 // period of their rate limits.
 constexpr uint64_t kFirstInflowPerThread = 8 * kMegabyte;
+// A job with this many samples takes so small a share of its time for its first pass that the pass
+// may go out of turn.
+constexpr uint32_t kLeastSamplesToPreviewFirst = 16;
+
+// The jobs that are ready, in their order, except that first passes come before later ones.
+// Otherwise the job in front would run on at full speed while a few of its tiles lack their first
+// sample, and several new jobs would wait for their previews one after another.
+std::vector<uint32_t> previews_first(const JobLoader& loader, auto has_first_pass_work) {
+  std::vector<uint32_t> lineup = loader.lineup();
+  if (lineup.size() < 2) return lineup;
+  std::ranges::stable_partition(lineup, [&, front = lineup.front()](uint32_t number) {
+    const LoadedJob& job = *loader.ready(number);
+    return (number == front || job.frame->shot.samples >= kLeastSamplesToPreviewFirst) &&
+           has_first_pass_work(job);
+  });
+  return lineup;
+}
 
 }  // namespace
 
@@ -160,8 +177,12 @@ bool RayPlane::has_room_to_park() const {
 
 bool RayPlane::start_turn() {
   const bool may_park = has_room_to_park();
-  const std::vector<uint32_t> lineup = loader_.lineup();
-  if (may_park) home_.feed(kPathsPerTurn, lineup);
+  const auto has_pieces = [&](const LoadedJob& job) {
+    return home_.scheduler().next_pass(job.id) == 0;
+  };
+  if (may_park) home_.feed(kPathsPerTurn, previews_first(loader_, has_pieces));
+  const std::vector<uint32_t> lineup = previews_first(
+      loader_, [&](const LoadedJob& job) { return inbox_.has_first_pass(job_number(job.id)); });
   if (const std::shared_ptr<PageFetcher::Ready> parked = pages_.take_ready(kRaysPerTurn)) {
     const uint32_t job = parked->hits.job();
     trace(*loader_.ready(job),

@@ -65,11 +65,11 @@ class RentOrBuyTest : public ::testing::Test {
   std::vector<uint32_t> sharing_;
 };
 
-TEST_F(RentOrBuyTest, WhileThereIsRoomItBuysOnceTheRentHasPaidAQuarterOfTheCopy) {
+TEST_F(RentOrBuyTest, BuysOnceTheRentWouldHavePaidForTheCopy) {
   const uint32_t region = sharing_.at(0);
-  visit(region, price(region) / 4 - 1);
+  visit(region, price(region) - 1);
   EXPECT_EQ(shop(kGigabyte), 0);
-  visit(region, 2);
+  visit(region, 1);
   EXPECT_EQ(shop(kGigabyte), 1);
   for (const uint32_t asset : scene_.companions(region)) {
     const BlobId& blob = scene_.assets()[asset].asset.blob;
