@@ -22,6 +22,7 @@ ModelTracer::ModelTracer(const LoadedJob& job, WorkerNumber self, Process& proce
       process_(process),
       work_(work),
       visits_(job.routes->workers.size()),
+      retries_(job.routes->workers.size()),
       outbox_(frame_->shot) {}
 
 TraceOutput ModelTracer::trace(std::span<const Bundle> bundles, const Routes& routes,
@@ -42,7 +43,8 @@ TraceOutput ModelTracer::trace(std::span<const Bundle> bundles, const Routes& ro
   process_.spend(Duration(static_cast<int64_t>(
       kTurnMicroseconds + static_cast<double>(steps_) * model_.step_microseconds() +
       static_cast<double>(hops) * kHopMicroseconds)));
-  return {.post = outbox_.take(), .visits = visits_.take(), .rays = steps_};
+  return {
+      .post = outbox_.take(), .visits = visits_.take(), .retries = retries_.take(), .rays = steps_};
 }
 
 void ModelTracer::start_paths(Attempt attempt, const PathRange& range) {
@@ -59,7 +61,7 @@ void ModelTracer::start_paths(Attempt attempt, const PathRange& range) {
       const Stretch start{0, model_.first_region(frame_->shot, pixel)};
       for (uint32_t i = 0; i < range.samples; ++i)
         last_routes_.push_back(follow(pixel, static_cast<uint16_t>(range.first_sample + i), start,
-                                      TrafficModel::kCellSide));
+                                      TrafficModel::kCellSide, true));
     }
     uint32_t credit = 0;
     for (; path < min(end, (place + 1) * range.samples); ++path) {
@@ -79,7 +81,7 @@ void ModelTracer::resume_paths(Attempt attempt, ByteView records) {
   CarriedInstances carried;
   for (ByteReader reader(records); !reader.empty(); ++work_.guest_rays) {
     const Cursor cursor = RayRecord::read(reader, path, hit, carried);
-    const Stretch end = follow(path.pixel, path.sample, {path.bounce, cursor.site}, 1);
+    const Stretch end = follow(path.pixel, path.sample, {path.bounce, cursor.site}, 1, false);
     steps_ += end.steps - path.bounce;
     const uint32_t credit = path_credit(path.bounce, frame_->shot.bounces) -
                             forward(attempt, path.pixel, path.sample, end);
@@ -88,7 +90,7 @@ void ModelTracer::resume_paths(Attempt attempt, ByteView records) {
 }
 
 ModelTracer::Stretch ModelTracer::follow(Pixel pixel, uint16_t sample, Stretch start,
-                                         uint32_t paths) {
+                                         uint32_t paths, bool is_new) {
   const uint64_t dice = scramble(uint64_t{frame_->shot.seed} << 48 | uint64_t{sample} << 32 |
                                  uint32_t{pixel.y} << 16 | row_of(pixel).x);
   const bool is_counted = scramble(dice + pixel.x) % kRegionScale < paths;
@@ -97,8 +99,10 @@ ModelTracer::Stretch ModelTracer::follow(Pixel pixel, uint16_t sample, Stretch s
     if (end.steps > start.steps)
       end.region =
           model_.next_region(end.region, static_cast<uint16_t>(dice >> 16 * (end.steps - 1)));
-    if (is_counted) visits_.count(end.region);
-    if (routes_->workers[end.region] != self_) return end;
+    const bool is_here = routes_->workers[end.region] == self_;
+    const bool is_retry = !is_new && !is_here && end.steps == start.steps;
+    if (is_counted) (is_retry ? retries_ : visits_).count(end.region);
+    if (!is_here) return end;
   }
 }
 

@@ -38,7 +38,7 @@ class ModelTracer final : public Tracer {
   void start_paths(Attempt attempt, const PathRange& range);
   void resume_paths(Attempt attempt, ByteView records);
   // Follows a path from `start` until it ends or leaves. Its visits count for so many `paths`.
-  Stretch follow(Pixel pixel, uint16_t sample, Stretch start, uint32_t paths);
+  Stretch follow(Pixel pixel, uint16_t sample, Stretch start, uint32_t paths, bool is_new);
   // Sends the path on, unless it has ended, and gives the credit that it takes along.
   uint32_t forward(Attempt attempt, Pixel pixel, uint16_t sample, Stretch end);
 
@@ -49,6 +49,7 @@ class ModelTracer final : public Tracer {
   Process& process_;
   TracedWork& work_;
   VisitCounter visits_;
+  VisitCounter retries_;
   TraceOutbox outbox_;
   // The routes of the last row of a cell that was started in this turn, by sample.
   std::optional<std::tuple<Pixel, uint32_t>> last_row_;

@@ -12,6 +12,11 @@ namespace {
 constexpr float kHysteresis = 2;
 // A replica is cold below this part of the visits that would buy it.
 constexpr float kColdShare = 1.0F / 32;
+constexpr float kVisitsInARetry = 0.25F;
+// What it costs to forward a ray. Few rays cannot be to blame for a long stall, so each retry pays
+// for no more than this many visits.
+constexpr Duration kVisitTime = 4us;
+constexpr float kMostVisitsInARetry = 16;
 constexpr float kDutyVisits = 1e15F;
 constexpr size_t kMaxCandidates = 128;
 
@@ -49,6 +54,18 @@ void RentOrBuy::note_work(Duration time) {
   if (work_since_fading_ < kHalfLife) return;
   work_since_fading_ = {};
   fade(0.5F);
+}
+
+void RentOrBuy::note_retries(uint32_t region, uint32_t count) {
+  visits_[region] += kVisitsInARetry * static_cast<float>(count);
+}
+
+void RentOrBuy::note_stall(Duration time, std::span<const RegionVisits> retries) {
+  float all = 0;
+  for (const RegionVisits& retry : retries) all += static_cast<float>(retry.count);
+  if (all == 0) return;
+  const float each = min(static_cast<float>(time / kVisitTime) / all, kMostVisitsInARetry);
+  for (const auto& [region, count] : retries) visits_[region] += each * static_cast<float>(count);
 }
 
 void RentOrBuy::change_view() {

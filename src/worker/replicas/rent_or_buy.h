@@ -1,6 +1,7 @@
 #pragma once
 
 #include "runtime/runtime.h"
+#include "scene/visit_counter.h"
 #include "worker/replicas/replica_cache.h"
 
 namespace ferry {
@@ -27,7 +28,13 @@ class RentOrBuy {
   void note_visits(uint32_t region, uint32_t count) {
     visits_[region] += static_cast<float>(count);
   }
+  // Deferred rays were tried again in vain. Each is tried several times, so a retry counts for
+  // less.
+  void note_retries(uint32_t region, uint32_t count);
   void note_work(Duration time);
+  // The threads lacked work for so long, while rays for these regions were retried in vain. That
+  // time is rent too, so a worker that is held up by a congested server spends its wait on copying.
+  void note_stall(Duration time, std::span<const RegionVisits> retries);
   // If the cache is full, the visits so far now count for no more than would have paid for it once.
   // So even a draft can displace the replicas of a view that was traced for long.
   void change_view();

@@ -3,6 +3,7 @@
 #include "scene/visit_counter.h"
 #include "worker/replicas/rent_or_buy.h"
 #include "worker/replicas/replica_fetch.h"
+#include "worker/trace/tracer.h"
 
 namespace ferry {
 
@@ -20,8 +21,7 @@ class Replicator {
 
   const std::shared_ptr<LoadedScene>& scene() const { return scene_; }
   // A turn took so long, and that share of it was for rays that were sent here.
-  void note(const LoadedJob& job, std::span<const RegionVisits> visits, Duration time,
-            double guest_share);
+  void note(const LoadedJob& job, const TraceOutput& turn, Duration time, double guest_share);
 
   // Evicts the replicas for which there is no longer room.
   void trim();
@@ -36,6 +36,7 @@ class Replicator {
  private:
   void put_first(const LoadedJob& job);
   void review_soon();
+  Duration take_stalled_time();
   void review();
   void publish();
   void evict();
@@ -53,7 +54,10 @@ class Replicator {
   std::vector<uint32_t> duties_;
   Detours detours_;
   std::vector<uint64_t> traced_;  // The rays in each region, on this worker.
-  VisitCounter forwarded_;        // This and the next two are since the leader was last told.
+  VisitCounter retried_;  // This and the next are of the farm's first job, since the last review.
+  Duration first_job_time_{};
+  Instant last_review_;
+  VisitCounter forwarded_;  // This and the next two are since the leader was last told.
   Duration busy_{};
   Duration guest_time_{};
   uint32_t first_job_ = 0;

@@ -28,6 +28,7 @@ BundleTracer::BundleTracer(const LoadedJob& job, WorkerNumber self)
       self_(self),
       regions_(scene_->regions),
       visits_(job.routes->workers.size()),
+      retries_(job.routes->workers.size()),
       caster_(map_, regions_, *this, *this, visits_),
       shader_(*frame_, *this),
       outbox_(frame_->shot) {}
@@ -50,6 +51,7 @@ TraceOutput BundleTracer::trace(std::span<const Bundle> bundles, const Routes& r
     run_waves_of(1);
     serve_waiting(evictions);
     output_.visits = visits_.take();
+    output_.retries = retries_.take();
     trees->update(output_.visits, *this);
   } catch (const Error& error) {
     give_up(bundles, error);
@@ -104,18 +106,41 @@ void BundleTracer::unpack(Attempt attempt, ByteView records) {
       const Cursor cursor = RayRecord::read(reader, shadow, caster_.carried());
       if (shadow.light.group >= frame_->film.groups().names().size())
         throw Failure("a ray's light is of no group that the shot has");
-      shadows_.add(attempt, shadow, Cast::of_shadow(shadow, cursor));
+      resume(attempt, shadow, Cast::of_shadow(shadow, cursor), shadows_);
       continue;
     }
     const Cursor cursor = RayRecord::read(reader, path, hit, caster_.carried());
     if (path.bounce > frame_->shot.bounces) throw Failure("a ray has bounced too often");
     if (path.bounce == 0) path = start_path(*frame_, path.pixel, path.sample);
-    if (cursor.site == kNoSite) {
-      hit.site == kNoSite ? launch(attempt, path) : land(attempt, path, hit);
+    if (cursor.site != kNoSite) {
+      resume(attempt, path, Cast::of_path(path.ray, hit, cursor), paths_);
+    } else if (hit.site != kNoSite) {
+      land(attempt, path, hit);
     } else {
-      paths_.add(attempt, path, Cast::of_path(path.ray, hit, cursor));
+      resume_unborn(attempt, path);
     }
   }
+}
+
+// A ray that was deferred may be tried many times before its region has come or its server has
+// room. Until then it is not cast, and counts as a retry and not as another visit.
+template <typename Record>
+void BundleTracer::resume(Attempt attempt, const Record& record, const Cast& cast,
+                          Wave<Record>& wave) {
+  const Site next = caster_.next_site(cast);
+  if (next == kNoSite || route_to(next) == self_) return wave.add(attempt, record, cast);
+  retries_.count(next);
+  forward(attempt, route_to(next), record, cast);
+}
+
+// An unborn path reaches its own home only after it has been deferred.
+void BundleTracer::resume_unborn(Attempt attempt, const PathRay& path) {
+  std::optional<uint32_t> abroad;
+  if (path.bounce == 0 && outbox_.ticket(attempt).home == self_)
+    abroad = first_region_if_abroad(path.ray);
+  if (!abroad) return launch(attempt, path);
+  retries_.count(*abroad);
+  outbox_.forward(attempt, routes_->workers[*abroad], path, Hit{}, Cursor{});
 }
 
 void BundleTracer::launch(Attempt attempt, const PathRay& path) {

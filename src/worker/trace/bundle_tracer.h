@@ -30,6 +30,9 @@ class BundleTracer final : public Tracer,
   void start_paths(Attempt attempt, const PathRange& range);
   std::optional<uint32_t> first_region_if_abroad(const Ray& ray);
   void unpack(Attempt attempt, ByteView records);
+  template <typename Record>
+  void resume(Attempt attempt, const Record& record, const Cast& cast, Wave<Record>& wave);
+  void resume_unborn(Attempt attempt, const PathRay& path);
   void launch(Attempt attempt, const PathRay& path);
   void run_waves_of(size_t least);
   void serve_waiting(uint64_t evictions_before);
@@ -60,6 +63,7 @@ class BundleTracer final : public Tracer,
   const WorkerNumber self_;
   RegionCache::Reader regions_;
   VisitCounter visits_;
+  VisitCounter retries_;
   SceneCaster caster_;
   Itinerary scout_;
   Shader shader_;

@@ -246,7 +246,7 @@ void RayPlane::trace(const LoadedJob& job, std::vector<Bundle> bundles,
         const Duration busy = meter_.busy(context_.runtime.now());
         const Duration time = busy - std::exchange(busy_noted_, busy);
         if (Replicator* replicator = replicators_.find(job.scene->index->id().hex()))
-          replicator->note(job, result.value->visits, time, guest_share);
+          replicator->note(job, *result.value, time, guest_share);
         const LoadedJob* current = loader_.ready(tracer->job());
         if (current != nullptr && tracer->serves(*current)) spare_tracers_.push_back(tracer);
         finish_turn(job, std::move(*result.value), time);

@@ -12,7 +12,8 @@ struct TraceOutput {
   RunBuffer post;
   std::vector<ParkedHit> parked;
   std::vector<RegionVisits> visits;
-  uint64_t rays = 0;  // That were born here.
+  std::vector<RegionVisits> retries;  // Of rays that came in, and need a region that is elsewhere.
+  uint64_t rays = 0;                  // That were born here.
   // If the Error was BadInput, the job's own data is wrong and no retry can help.
   std::string error;
   bool error_is_final = false;

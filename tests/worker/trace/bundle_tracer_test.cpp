@@ -75,5 +75,39 @@ TEST(BundleTracer, ReadsARegionForManyRaysAtOnceWhenFewFit) {
   EXPECT_LT(cramped.reads, 20 * roomy.reads);
 }
 
+TEST(BundleTracer, ARayThatIsTriedAgainInVainCountsNoSecondVisit) {
+  const BakedScene scene(hostile_scene({}), {2 * kKilobyte, true});
+  const size_t regions = scene.index()->regions().size();
+  const PageCache pages(kMegabyte);
+  const Shot shot{
+      .camera = {.position = {3, 6, 14}, .look_at = {}, .fov = 70}, .width = 32, .height = 32};
+  const Routes elsewhere{std::vector<WorkerNumber>(regions, 1),
+                         decltype(Routes::replicas)(regions)};
+  const LoadedJob job{.scene = std::make_shared<LoadedScene>(
+                          scene.index(), scene, std::make_shared<RegionPool>(kGigabyte), pages),
+                      .frame = std::make_shared<Frame>(scene.index(), shot, nullptr),
+                      .routes = std::make_shared<Routes>(elsewhere)};
+  BundleTracer tracer(job, 0);
+  const auto rays_of = [](const TraceOutput& output) {
+    Bundle rays;
+    output.post.for_each_run([&](WorkerNumber, const ferry::Run& run) {
+      if (run.kind != RunKind::kRays) return;
+      rays.add(run.ticket, run.records, RayRecord::measure(run.records, run.records.size()).rays);
+    });
+    return rays;
+  };
+  // With one sample a pixel the rays leave with a cursor, and with more they leave unborn.
+  for (const uint32_t samples : {1U, 2U}) {
+    const Bundle starts({}, {.tile = shot.window(), .samples = samples, .paths = 1024 * samples});
+    const TraceOutput first = tracer.trace({&starts, 1}, elsewhere, nullptr);
+    EXPECT_FALSE(first.visits.empty());
+    const Bundle deferred = rays_of(first);
+    const TraceOutput second = tracer.trace({&deferred, 1}, elsewhere, nullptr);
+    EXPECT_TRUE(second.visits.empty());
+    EXPECT_FALSE(second.retries.empty());
+    EXPECT_GT(rays_of(second).ray_count(), deferred.ray_count() * 9 / 10);
+  }
+}
+
 }  // namespace
 }  // namespace ferry::testing
