@@ -86,13 +86,8 @@ class Worker::Parts {
 
   void serve(pb::Request request, Endpoint::Respond respond) {
     switch (request.call_case()) {
-      case pb::Request::kFindReplica:
-        return respond(rays_.replicators().refer(request.find_replica()));
       case pb::Request::kSurveyRegions:
         return respond(rays_.replicators().survey(request.survey_regions()));
-      case pb::Request::kReadBlob:
-        if (rays_.replicators().serve(request.read_blob(), respond)) return;
-        return storage_.serve(std::move(request), std::move(respond));
       case pb::Request::kReadPages: return page_server_.serve(request.read_pages(), respond);
       case pb::Request::kReadTiles: return keeper_.serve(request.read_tiles(), respond);
       case pb::Request::kBorrow: return respond(rays_.home().scheduler().lend(request.borrow()));
@@ -254,6 +249,7 @@ class Worker::Parts {
     const JobCounters& tally = context_.job_counters[job_number(job)];
     pb::JobCounters& counters = *report.mutable_counters();
     counters.set_rays(tally.rays);
+    counters.set_merged_rays(tally.merged_rays);
     counters.set_hops(tally.hops);
     counters.set_messages(tally.messages);
     counters.set_ray_bytes(tally.ray_bytes);

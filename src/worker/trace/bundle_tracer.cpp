@@ -28,6 +28,7 @@ BundleTracer::BundleTracer(const LoadedJob& job, WorkerNumber self)
       self_(self),
       regions_(scene_->regions),
       visits_(job.routes->workers.size()),
+      retries_(job.routes->workers.size()),
       caster_(map_, regions_, *this, *this, visits_),
       shader_(*frame_, *this),
       outbox_(frame_->shot) {}
@@ -50,12 +51,14 @@ TraceOutput BundleTracer::trace(std::span<const Bundle> bundles, const Routes& r
     run_waves_of(1);
     serve_waiting(evictions);
     output_.visits = visits_.take();
+    output_.retries = retries_.take();
     trees->update(output_.visits, *this);
   } catch (const Error& error) {
     give_up(bundles, error);
   }
   regions_.let_go();
   caster_.set_tree(nullptr);
+  output_.merged_rays = caster_.take_merged_rays();
   caster_.carried().clear();
   output_.post = outbox_.take();
   return std::exchange(output_, {});
@@ -104,23 +107,46 @@ void BundleTracer::unpack(Attempt attempt, ByteView records) {
       const Cursor cursor = RayRecord::read(reader, shadow, caster_.carried());
       if (shadow.light.group >= frame_->film.groups().names().size())
         throw Failure("a ray's light is of no group that the shot has");
-      shadows_.add(attempt, shadow, Cast::of_shadow(shadow, cursor));
+      resume(attempt, shadow, Cast::of_shadow(shadow, cursor), shadows_);
       continue;
     }
     const Cursor cursor = RayRecord::read(reader, path, hit, caster_.carried());
     if (path.bounce > frame_->shot.bounces) throw Failure("a ray has bounced too often");
     if (path.bounce == 0) path = start_path(*frame_, path.pixel, path.sample);
-    if (cursor.site == kNoSite) {
-      hit.site == kNoSite ? launch(attempt, path) : land(attempt, path, hit);
+    if (cursor.site != kNoSite) {
+      resume(attempt, path, Cast::of_path(path.ray, hit, cursor), paths_);
+    } else if (hit.site != kNoSite) {
+      land(attempt, path, hit);
     } else {
-      paths_.add(attempt, path, Cast::of_path(path.ray, hit, cursor));
+      resume_unborn(attempt, path);
     }
   }
 }
 
-void BundleTracer::launch(Attempt attempt, const PathRay& path) {
+// A ray that was deferred may be tried many times before its region has come or its server has
+// room. Until then it is not cast, and counts as a retry and not as another visit.
+template <typename Record>
+void BundleTracer::resume(Attempt attempt, const Record& record, const Cast& cast,
+                          Wave<Record>& wave) {
+  const Site next = caster_.next_site(cast);
+  if (next == kNoSite || route_to(next) == self_) return wave.add(attempt, record, cast);
+  retries_.count(next);
+  forward(attempt, route_to(next), record, cast);
+}
+
+// An unborn path reaches its own home only after it has been deferred.
+void BundleTracer::resume_unborn(Attempt attempt, const PathRay& path) {
+  std::optional<uint32_t> abroad;
+  if (path.bounce == 0 && outbox_.ticket(attempt).home == self_)
+    abroad = first_region_if_abroad(path.ray);
+  if (!abroad) return launch(attempt, path);
+  retries_.count(*abroad);
+  outbox_.forward(attempt, routes_->workers[*abroad], path, Hit{}, Cursor{});
+}
+
+void BundleTracer::launch(Attempt attempt, const PathRay& path, const Cursor& cursor) {
   ++output_.rays;
-  paths_.add(attempt, path, Cast::of_path(path.ray, {}));
+  paths_.add(attempt, path, Cast::of_path(path.ray, {}, cursor));
 }
 
 // Until there are fewer rays than that of either kind.
@@ -204,7 +230,7 @@ void BundleTracer::forward(Attempt attempt, WorkerNumber to, const Record& recor
   CarriedInstances& carried = caster_.carried();
   const bool has_pending = cast.cursor.instances != Cursor::kNoInstances;
   const RayRecord::Instances instances{
-      carried.pose_of(cast.hit, map_),
+      carried.instance_of(cast.hit, map_),
       has_pending ? &carried.pending(cast.cursor.instances) : nullptr};
   if constexpr (std::is_same_v<Record, PathRay>) {
     outbox_.forward(attempt, to, record, cast.hit, cast.cursor, instances);
@@ -232,8 +258,8 @@ void BundleTracer::shade_landed() {
     if (landing.lacks_page()) {
       output_.parked.push_back({outbox_.ticket(landed_.attempts[i]), *landing.path, landing.hit,
                                 std::move(landing.reads)});
-      if (const Pose* pose = caster_.carried().pose_of(landing.hit, map_))
-        output_.parked.back().pose = *pose;
+      if (const CarriedInstance* instance = caster_.carried().instance_of(landing.hit, map_))
+        output_.parked.back().instance = *instance;
     } else {
       carry_on(landed_.attempts[i], landing);
     }
@@ -251,11 +277,24 @@ void BundleTracer::carry_on(Attempt attempt, const Landing& landing) {
   for (const Contribution& light : scatter.more_light)
     outbox_.add_light(attempt, path.pixel, light);
   if (scatter.first_hit) outbox_.add_first_hit(attempt, path.pixel, *scatter.first_hit);
+  const CarriedInstance* own = instance_to_search_first(landing);
+  const auto first_cursor = [&] {
+    return own != nullptr ? caster_.start_in_instance(*own, landing.hit.site) : Cursor{};
+  };
   if (const std::optional<ShadowRay>& shadow = scatter.shadow) {
     ++output_.rays;
-    shadows_.add(attempt, *shadow, Cast::of_shadow(*shadow));
+    shadows_.add(attempt, *shadow, Cast::of_shadow(*shadow, first_cursor()));
   }
-  if (scatter.next) launch(attempt, *scatter.next);
+  if (scatter.next) launch(attempt, *scatter.next, first_cursor());
+}
+
+// Null unless the hit is in a cut instance, and the rays that leave it would have to hop at once.
+const CarriedInstance* BundleTracer::instance_to_search_first(const Landing& landing) {
+  const CarriedInstance* instance = caster_.carried().instance_of(landing.hit, map_);
+  const Scatter& scatter = landing.scatter;
+  if (instance == nullptr || (!scatter.next && !scatter.shadow)) return nullptr;
+  const Ray& ray = scatter.next ? scatter.next->ray : scatter.shadow->ray;
+  return first_region_if_abroad(ray) ? instance : nullptr;
 }
 
 // A wave that fails half way leaves no telling which rays were done, so the whole turn is lost.
