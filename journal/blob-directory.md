@@ -29,6 +29,10 @@ Only the last was built. The others were rejected by argument.
 Since the directory is behind, nothing that must be safe rests on it. A submit has two holders vouch for each image. A scene is
 held on the workers' reports, as before. A drain first makes every worker withdraw its offer to the collector and report its changes.
 
+Asking takes time, and that let in a bug. A submit checked that two workers could write, and then waited for the holders. If one of
+a farm's two workers died meanwhile, one copy counted as enough, and the job was acknowledged. One simulator seed in 300 found it, and the check
+is now made again after the wait (`test_lost_shot.py`).
+
 ## What a tick may do
 
 | Work | Bound in a tick of 20 ms |
@@ -44,7 +48,7 @@ is large, and a worker that restarts is forgotten by raising a generation number
 
 `BlobDirectory.NoTickOfTheLeaderGrowsWithTheBlobs` runs the real parts with 1,000 workers and 400,000 blobs in two copies, through a
 first listing, a push, a restart, a drain and the collection of the whole scene. That is over 3 million steps, and no tick may
-have more than 45,000. `bench/leader_bench.cpp` has the times.
+have more than 45,000. [bounded-leader.md](bounded-leader.md) has the times.
 
 ## What changed in the collector
 
@@ -55,6 +59,9 @@ the offer. To vouch withdraws one's own offer, so two copies cannot go on each o
 That rule was safe but could stall. With three spare copies and a slow network, each worker's vouching withdrew its own offer, in
 every sweep, and none was deleted. `BlobGc.OfThreeSpareCopiesJustOneGoes` found this at its first run. The collector now judges a
 blob for one worker at a time.
+
+The planted bugs are caught about as often as before. Of 150 seeds, 4 catch a blob that stays on offer after it is vouched for, 6 a submit that
+holds nothing, and 124 a copy that is taken for surplus beside one other. None catches a scene that holds nothing, where one did before.
 
 ## What is left
 

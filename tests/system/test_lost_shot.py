@@ -1,4 +1,6 @@
-"""A job whose shot and sky have lost both their copies."""
+"""A shot and its sky that lose their copies."""
+
+import signal
 
 import numpy as np
 from farm import FarmTest
@@ -10,14 +12,25 @@ class LostShot(FarmTest, MadeSceneTest):
     def blob_files(self):
         return set(self.farm.folder.glob("**/blobs/*"))
 
-    def test_one_repeated_submit_brings_back_both(self):
-        farm = self.start_farm(2)
+    def setUp(self):
+        super().setUp()
+        self.start_farm(2)
         self.ferry("bake", Gltf().add(ball(8), lambert(0.5)).write(self.folder), "-o", "baked")
         self.ferry("push", "baked")
-        of_the_scene = self.blob_files()
         write_exr(self.folder / "sky.exr", dict.fromkeys("RGB", np.ones((8, 16), np.float32)))
         shot = self.write_shot(lights=[{"type": "environment", "image": "sky.exr"}])
-        frame = ("baked", "--shot", shot, "--resolution", "8x8")
+        self.frame = ("baked", "--shot", shot, "--resolution", "8x8")
+
+    def test_no_job_is_acknowledged_if_a_worker_goes_while_it_is_asked_for_the_sky(self):
+        self.ferry("submit", *self.frame, "--spp", 1, "-o", "first.exr")
+        worker = self.farm.processes("worker")[0]
+        self.farm.signal(worker, signal.SIGSTOP)
+        self.addCleanup(self.farm.signal, worker, signal.SIGCONT)
+        refusal = self.ferry("submit", *self.frame, "--spp", 2, "--detach", expect=75)
+        self.assertIn("too few workers", refusal.stderr)
+
+    def test_one_repeated_submit_brings_back_both(self):
+        farm, frame, of_the_scene = self.farm, self.frame, self.blob_files()
         order = (*frame, "--spp", 1, "--request-key", "first")
         first = self.detach(*order)
         self.ferry("wait", first, "-o", "first.exr")

@@ -218,6 +218,8 @@ void ApiHandler::secure_blobs(const Submission& submission, const Reply& reply) 
 }
 
 void ApiHandler::store_shot(const Submission& submission, const Reply& reply) {
+  // A worker may have gone while the holders of the images were asked.
+  if (!board_.number_for(submission.record.request_key())) membership_.require_writers();
   directory_.store_common(
       submission.shot, submission.record.shot(),
       reply.catching([this, submission, reply](const std::string& error) {
