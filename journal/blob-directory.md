@@ -61,7 +61,7 @@ every sweep, and none was deleted. `BlobGc.OfThreeSpareCopiesJustOneGoes` found 
 blob for one worker at a time.
 
 The planted bugs are caught about as often as before. Of 150 seeds, 4 catch a blob that stays on offer after it is vouched for, 6 a submit that
-holds nothing, and 124 a copy that is taken for surplus beside one other. None catches a scene that holds nothing, where one did before.
+holds nothing, and 124 a copy that is taken for surplus beside one other. Three of 600 catch a scene that holds nothing.
 
 ## What is left
 
