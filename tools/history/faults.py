@@ -242,7 +242,7 @@ def hung_disk(nemesis, node):
     with restart_on_mirror(nemesis, node).hung():
         start = nemesis.record.now()
         time.sleep(HUNG_DISK_SECONDS)
-        nemesis.studio.farm_status()
+        eventually(lambda: "farm" in nemesis.studio.farm_status(), 30)
         # Another fault could keep the news from the leader.
         if node["role"] == "worker" and nemesis.faults_in_force == 1:
             nemesis.record.add("hang", start=start, node=node["name"])
