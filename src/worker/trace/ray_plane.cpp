@@ -23,7 +23,7 @@ constexpr uint32_t kLeastSamplesToPreviewFirst = 16;
 std::vector<uint32_t> previews_first(const JobLoader& loader, auto has_first_pass_work) {
   std::vector<uint32_t> lineup = loader.lineup();
   if (lineup.size() < 2) return lineup;
-  std::ranges::stable_partition(lineup, [&, front = lineup.front()](uint32_t number) {
+  std::stable_partition(lineup.begin(), lineup.end(), [&, front = lineup.front()](uint32_t number) {
     const LoadedJob& job = *loader.ready(number);
     return (number == front || job.frame->shot.samples >= kLeastSamplesToPreviewFirst) &&
            has_first_pass_work(job);
