@@ -65,8 +65,8 @@ holds nothing, and 124 a copy that is taken for surplus beside one other. Three 
 
 ## What is left
 
-- A push of the studio's scene looks up all its blobs in each request, which takes half a second of ticks and about as long on the
-  other thread. A request is answered with 8,192 blobs to send, so this is small beside the upload.
+- A push of the studio's scene looks up all its blobs in each request, which takes half a second of ticks, and then
+  more on the other thread. A request is answered with 8,192 blobs to send, so this is small beside the upload.
 - After an election, a request about a blob that the directory does not know yet waits for the first listing, about a second.
 - The harbor is still generated by a mechanism of its own (`HarborBuilder`, `PartMaker`), and not as tasks of a bake. A part needs
   48 MB, and a worker of 96 MB lends a task 20 MB, so parts would need a rule of their own for memory. That was not tried.

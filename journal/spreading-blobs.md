@@ -8,7 +8,7 @@ side by side. 2027-01-05. In force since 60a49dd.
 Changing the lights is the main job, and a new sky had a slow way to the workers. A holder turned away a crowd, and those who were turned
 away asked the leader again, which learned of new copies only by a census. Censuses were at least 0.85 s apart at 400 workers, so the sky
 spread by one generation in about a second. Each worker could fetch it twice, once to disk and once to memory, and hashed it on its
-loop. Jobs were loaded one at a time, so another artist's draft waited behind the sky, and for ever behind one that was lost.
+loop. Jobs were loaded one at a time, so another artist's draft waited behind the sky.
 
 Replicas already spread well, with no leader: a region's server referred each asker to a random earlier one.
 
@@ -16,11 +16,11 @@ Replicas already spread well, with no leader: a region's server referred each as
 
 | Option | |
 |---|---|
-| A random earlier asker, as for replicas | The first askers get about ln n children each, 6 of 400, and the deepest path is about e ln n, or 14. When all ask at once, that makes the last several times later than need be. |
+| A random earlier asker, as replicas had | The first askers get about ln n children each, 6 of 400, and the deepest path is about e ln n, or 14. When all ask at once, that makes the last several times later than need be. |
 | A tree that every worker works out from the list of workers | It needs no call, but a parent may not want the blob, or may not have heard of the job yet. |
 | **A binary tree in the order of asking** | Nobody sends a blob more than twice, and 400 workers are 8 levels deep. |
 
-Only the last was built. A referral names all of the asker's ancestors, so a worker whose parent dies, lacks the blob or sends wrong bytes
+Only the last was built, and replicas have since been moved onto it. A referral names all of the asker's ancestors, so a worker whose parent dies, lacks the blob or sends wrong bytes
 goes to its grandparent, and not to the holder. A parent always asked earlier than its child, so two workers never wait for each other.
 
 A chunk is passed on before its blob can be checked. Every receiver checks the whole, on another thread, so a bad copy costs its
@@ -47,9 +47,9 @@ acknowledgement until it is done. There were three runs of each commit in turn, 
 | The same sky again | 0.75, 0.87 | 0.35, 0.44 |
 | On the workers' disks | 1,024 MB | 16 MB |
 
-Four workers share each core there, and they all build the sky's sampling grid at once. That is the 0.35 s of the third row, and it is
-also why the draft is not yet as quick as on an idle farm. So the spreading itself takes about half a second, of which most is the CPU
-time of copying a gigabyte through loopback. It has not been timed on 400 machines.
+Four workers share each core there, and they all build the sky's sampling grid at once. That is probably most of the third row's 0.35 s, and
+of the draft's wait; no profile was taken. The difference between the first and third rows puts the spreading itself at about half a second,
+for a gigabyte through one machine's loopback. It has not been timed on 400 machines.
 
-Each job builds that grid again, which takes about 80 ms of a core for this sky, and grows with its pixels. The grid depends on the light's
+Each job builds that grid again, which by that reckoning takes up to 80 ms of a core for this sky, and grows with its pixels. The grid depends on the light's
 colour and rotation, so keeping it for the next job would need another definition of it, and so other images.
