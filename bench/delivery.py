@@ -1,7 +1,7 @@
 """Measures what the client adds to a frame: the time from the start of `ferry submit` until its file
 is on the disk, less the time between the farm's taking the job and finishing it. The farm has
 secrets, and the clients have cores of their own.
-Paths are cheap, so tiles come faster than in a real frame. It exits 1 if an image differs."""
+Paths are cheap, so that a few cores finish tiles about as fast as a big farm does. It exits 1 if an image differs."""
 
 import argparse
 import concurrent.futures

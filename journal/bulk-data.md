@@ -34,3 +34,9 @@ The gateway won. One artist's own link is slower than a coordinator's, so direct
 - **A frozen standby used to cost a client nothing.** A client therefore uses a standby only after it has answered a probe in the background.
 
 The simulator runs the real gateway beside each coordinator, and its checks of counts and exactness apply to it unchanged.
+
+## What it gave
+
+Fetching a 4K frame took 0.21 s of the leader's loop, and now takes 0.04 ([exr-output.md](exr-output.md) has the table). A gateway gives a tile's first holder
+0.4 s before it turns to the second, so a machine that has lost power does not hold up the image until the leader notices. Later rounds have 3 s, because
+with a short timeout alone a crowd of readers never gets an answer ([client.md](client.md)).

@@ -1,9 +1,52 @@
 # Writing the image
 
+**Decision.** On a farm, keepers develop and compress each final tile, and the client appends it as it is to a tiled EXR while the frame still
+renders. `ferry render`, `ferry preview` and the web page, which have the whole image at hand, write run-length coded scan lines. 2027-01-05. Adopted.
+
+## From a farm
+
+At the studio's size the client added 1.4 to 2.2 s after a 4K frame was done, and 1.0 s to a draft that the farm finished in 0.8. It fetched raw sums,
+polled every 50 ms, and only at the end compressed, wrote and synced the whole image.
+
+Three layouts were weighed by argument, and only the last was built.
+
+- **Scan lines** cannot be written early. A row needs 120 tiles from as many keepers, so nearly every row is finished in the last moments.
+- **Uncompressed tiles** at fixed offsets would give the same bytes in every run, but a 4K file would have 166 MB, and over a gigabyte with every layer.
+- **ZIP tiles in the order of arrival** (`RANDOM_Y`) are appended, so the disk takes them as they come, and the client never looks inside one. The
+  price is that two files of one image differ in their bytes, and that some compositors read tiles more slowly than scan lines. OpenEXR and OpenImageIO read them.
+
+With the file came a long poll in place of the sleep, and a draft that has no name until it is whole, since it is now open for the whole render.
+
+Seconds added, from the start of the command to the file on the disk, by `bench/delivery.py`: a secure farm of 24 workers on an otherwise idle
+machine, with all the clients on four cores. Each cell has the range of three runs, taken in turn, and for six artists the worst of the six.
+
+| | 18e6436 | 1c9c8c7 |
+|---|---|---|
+| 1080p draft | 0.19 to 0.29 | 0.05 to 0.07 |
+| Six at once | 0.34 to 0.49 | 0.13 to 0.19 |
+| 4K | 0.53 to 0.62 | 0.05 to 0.07 |
+| Six at once | 0.82 to 0.99 | 0.09 to 0.13 |
+
+Fetching a finished 4K frame, in CPU seconds, over three runs on a busy machine:
+
+| | Client | The leader's loop | All coordinators | Workers | File |
+|---|---|---|---|---|---|
+| 18e6436 | 1.7 to 2.1 | 0.21 to 0.22 | 0.51 to 0.56 | 1.1 to 1.2 | 122 MB |
+| With the gateway and ZIP tiles | 0.46 to 0.50 | 0.04 | 0.46 to 0.49 | 2.6 to 2.8 | 92 MB |
+
+So the work has moved more than it has shrunk: it is now spread over the workers, to whom 1.5 s is a three-thousandth of a final frame.
+
+**On real machines the draft misses its aim of 0.15 s.** With 400 workers (e3fb972, one run, counted from just after the command's start) a 4K frame had
+0.13 to 0.39 s added, six at once 0.19 to 0.55 s, and a draft on the idle farm 0.27 and 0.33 s; before, they had 1.0 to 2.2, 1.4 and 0.68 s. The likely cause is
+that there workers report only every 220 ms, so much of a draft's 22 MB becomes final in its last moment. The first tiles also went through the leader's gateway alone,
+on new connections. A client now connects to every gateway while it waits, and `last_fetch_s` tells the fetch from the rest; neither has been measured there.
+
+## On one machine
+
 The aim is a 4K frame in 20 s from submit to file, and the file is written after the last sample, so
 its cost adds to the wait.
 
-## Compression
+### Compression
 
 3840 x 2160, five float channels (R, G, B, A, samples), made of kitchen renders at 4 and 32 samples
 set side by side. Encoded to memory by OpenEXR 3.1 on 8 threads of a busy EPYC, twice each.
@@ -21,7 +64,7 @@ float are random, and deflate is slow on them at any level. Most of what can be 
 constant channels, and RLE gets that for a quarter of the work. So it is RLE. ZIP's 36 MB would be
 worth its 2.2 CPU seconds only on a slow disk with many idle cores.
 
-## A full disk
+### A full disk
 
 OpenEXR writes the table of line offsets in a destructor, which swallows errors, so writing straight
 to a file could leave a broken image and report success. Ferry encodes to memory and writes the

@@ -21,3 +21,11 @@ No image of the 1.5 TB harbor had been compared with the reference, because `fer
 
 It is a sample. Sixteen crops of a 4K frame look at 0.2% of its tiles, so they catch a wrong kernel, a wrong blob or a fault that spoils many tiles, and
 will usually miss a single bad one. `--crops 8160 --crop-size 1` looks at every tile.
+
+## What it costs
+
+On 400 workers with a harbor of 2 G triangles, the check of a 4K frame in `bench/main_job.py` read 1.1 GB and took 13 s (e3fb972). On one busy machine, 16 crops at 256 samples of a
+1.5 GB harbor read 250 MB in 1 to 3 s. With `--memory 128MB` they read 620 MB in 12 s, and the process had 88 MB resident.
+
+A download first used the calls with which workers read from each other, and those trust the size that they are given: a range past a blob's end made
+the worker doubt its copy and check its whole disk. Clients now have a call of their own, which is checked against the size that the worker knows.

@@ -25,6 +25,8 @@ constexpr auto kShortProbeTimeout = 800ms;
 // succeeds.
 constexpr auto kSuspicion = 5s;
 constexpr auto kGlanceTimeout = 200ms;
+constexpr int kConnectionsOpenedAhead = 4;  // To each gateway.
+constexpr size_t kMostIdleConnections = 64;
 constexpr auto kRetryPause = 50ms;
 constexpr auto kSilentTrouble = 2s;
 constexpr auto kReportInterval = 30s;
@@ -45,13 +47,24 @@ pb::ApiResponse exchange(httplib::Client& connection, const pb::ApiRequest& requ
   return api_refusal(pb::ApiResponse::UNAVAILABLE, describe(result.error()));
 }
 
+void set_timeouts(httplib::Client& connection, std::chrono::milliseconds timeout) {
+  connection.set_connection_timeout(std::min<std::chrono::milliseconds>(timeout, kConnectTimeout));
+  connection.set_read_timeout(timeout);
+  connection.set_write_timeout(timeout);
+  // The library gives them to a socket only when it opens one.
+  if (!connection.is_socket_open()) return;
+  const timeval limit{timeout.count() / 1000, timeout.count() % 1000 * 1000};
+  for (const int option : {SO_RCVTIMEO, SO_SNDTIMEO})
+    setsockopt(connection.socket(), SOL_SOCKET, option, &limit, sizeof(limit));
+}
+
 }  // namespace
 
 FarmClient::FarmClient(Options options)
     : options_(std::move(options)),
       tls_(options_.farm.tls()),
       gateways_(options_.farm.coordinators,
-                [this](const std::string& url) { return answers(url, kGlanceTimeout); }) {
+                [this](const std::string& url) { return open_connections(url); }) {
   FERRY_ASSERT(!options_.farm.coordinators.empty());
 }
 
@@ -96,22 +109,29 @@ FarmClient::Connection FarmClient::connect(const std::string& url,
   if (tls_) connection->set_bearer_token_auth(options_.farm.token);
   connection->set_keep_alive(true);
   connection->set_url_encode(false);
-  connection->set_connection_timeout(std::min<std::chrono::milliseconds>(timeout, kConnectTimeout));
-  connection->set_read_timeout(timeout);
-  connection->set_write_timeout(timeout);
+  set_timeouts(*connection, timeout);
   return connection;
 }
 
-bool FarmClient::leads(const std::string& url, std::chrono::milliseconds timeout) const {
+// The connection is kept, which saves the next request a handshake.
+FarmClient::Presence FarmClient::probe(const std::string& url, std::chrono::milliseconds timeout) {
   pb::ApiRequest request;
   request.mutable_leader();
-  return exchange(*connect(url, timeout), request).status() != pb::ApiResponse::UNAVAILABLE;
+  Connection connection = connect(url, timeout);
+  const httplib::Result result =
+      connection->Get(encode_request(request).target, {{"Accept", kProtobufMediaType}});
+  if (!result) return Presence::kSilent;
+  const pb::ApiResponse answer = decode_response(route_of(request), {result->status, result->body});
+  set_timeouts(*connection, kAnswerTimeout);
+  keep_connection(url, std::move(connection));
+  return answer.status() == pb::ApiResponse::UNAVAILABLE ? Presence::kStandsBy : Presence::kLeads;
 }
 
-bool FarmClient::answers(const std::string& url, std::chrono::milliseconds timeout) const {
-  pb::ApiRequest request;
-  request.mutable_leader();
-  return static_cast<bool>(connect(url, timeout)->Get(encode_request(request).target));
+bool FarmClient::open_connections(const std::string& url) {
+  for (int opened = 0; opened < kConnectionsOpenedAhead; ++opened) {
+    if (probe(url, kGlanceTimeout) == Presence::kSilent) return opened > 0;
+  }
+  return true;
 }
 
 // No one timeout tells a frozen coordinator from a slow disk, so a late answer is awaited only
@@ -120,13 +140,14 @@ bool FarmClient::answers(const std::string& url, std::chrono::milliseconds timeo
 pb::ApiResponse FarmClient::exchange_while_alive(httplib::Client& connection,
                                                  const std::string& url,
                                                  const pb::ApiRequest& request) {
-  if (is_suspect(url) && !answers(url, kGlanceTimeout))
+  if (is_suspect(url) && probe(url, kGlanceTimeout) == Presence::kSilent)
     return api_refusal(pb::ApiResponse::UNAVAILABLE, "it does not answer");
   auto answer = std::async(std::launch::async, [&] { return exchange(connection, request); });
   const std::chrono::milliseconds timeout =
       request.has_watch() || request.has_pixels() ? kShortProbeTimeout : kProbeTimeout;
+  const Presence needed = is_for_a_gateway(request) ? Presence::kStandsBy : Presence::kLeads;
   while (answer.wait_for(kProbeInterval) != std::future_status::ready) {
-    if (is_for_a_gateway(request) ? answers(url, timeout) : leads(url, timeout)) continue;
+    if (probe(url, timeout) >= needed) continue;
     suspect(url);
     // The library would reconnect if stopped before it had sent.
     do connection.stop();
@@ -155,8 +176,7 @@ pb::ApiResponse FarmClient::ask_once(const pb::ApiRequest& request) {
     response.set_message(url + ": " + response.message());
     pass_over(url, response.leader_url());
   } else {
-    const std::lock_guard lock(mutex_);
-    idle_.emplace(url, std::move(connection));
+    keep_connection(url, std::move(connection));
   }
   return response;
 }
@@ -180,7 +200,8 @@ std::string FarmClient::presumed_leader() {
   const std::lock_guard lock(mutex_);
   if (!leader_.empty()) return leader_;
   const std::vector<std::string>& listed = options_.farm.coordinators;
-  while (turn_ + 1 < listed.size() && !leads(listed[turn_], kGlanceTimeout)) ++turn_;
+  while (turn_ + 1 < listed.size() && probe(listed[turn_], kGlanceTimeout) != Presence::kLeads)
+    ++turn_;
   leader_ = listed[turn_];
   return leader_;
 }
@@ -188,7 +209,7 @@ std::string FarmClient::presumed_leader() {
 // The turn moves only along the list, so hints that lead nowhere cannot keep any from being tried.
 void FarmClient::pass_over(const std::string& url, const std::string& hint) {
   const std::vector<std::string>& listed = options_.farm.coordinators;
-  const std::lock_guard lock(mutex_);
+  const std::scoped_lock lock(mutex_, idle_mutex_);
   idle_.erase(url);
   if (leader_ != url) return;  // Another thread has moved on already.
   if (url == listed[turn_] && hint != url && is_coordinator_url(hint) &&
@@ -203,9 +224,15 @@ void FarmClient::pass_over(const std::string& url, const std::string& hint) {
 }
 
 FarmClient::Connection FarmClient::take_connection(const std::string& url) {
-  const std::lock_guard lock(mutex_);
+  std::unique_lock lock(idle_mutex_);
   auto idle = idle_.extract(url);
+  lock.unlock();
   return idle ? std::move(idle.mapped()) : connect(url, kAnswerTimeout);
+}
+
+void FarmClient::keep_connection(const std::string& url, Connection connection) {
+  const std::lock_guard lock(idle_mutex_);
+  if (idle_.count(url) < kMostIdleConnections) idle_.emplace(url, std::move(connection));
 }
 
 void FarmClient::report_trouble(const std::string& trouble) {

@@ -49,15 +49,19 @@ class FarmClient {
   // One try at one coordinator. It is UNAVAILABLE within seconds if that one is frozen or gone.
   pb::ApiResponse ask_once(const pb::ApiRequest& request);
 
+  // Connects to every gateway in the background, so that the first bulk data need not wait.
+  void expect_bulk_data() { gateways_.probe_all(); }
+
   static pb::ApiResponse accepted(pb::ApiResponse response);
 
  private:
   using Connection = std::unique_ptr<httplib::Client>;
+  enum class Presence { kSilent, kStandsBy, kLeads };
 
   pb::ApiResponse ask_the_leader(const pb::ApiRequest& request);
   Connection connect(const std::string& url, std::chrono::milliseconds timeout) const;
-  bool leads(const std::string& url, std::chrono::milliseconds timeout) const;
-  bool answers(const std::string& url, std::chrono::milliseconds timeout) const;
+  Presence probe(const std::string& url, std::chrono::milliseconds timeout);
+  bool open_connections(const std::string& url);
   pb::ApiResponse exchange_while_alive(httplib::Client& connection, const std::string& url,
                                        const pb::ApiRequest& request);
   void suspect(const std::string& url);
@@ -65,6 +69,7 @@ class FarmClient {
   std::string presumed_leader();
   void pass_over(const std::string& url, const std::string& hint);
   Connection take_connection(const std::string& url);
+  void keep_connection(const std::string& url, Connection connection);
   void report_trouble(const std::string& trouble);
 
   const Options options_;
@@ -74,10 +79,11 @@ class FarmClient {
   std::mutex mutex_;
   std::string leader_;  // Presumed; empty until the first request.
   size_t turn_ = 0;     // Which of the coordinators to try when nothing better is known.
-  std::multimap<std::string, Connection> idle_;
   std::map<std::string, Clock::time_point> suspect_until_;
   Clock::time_point next_report_;
-  GatewayPicker gateways_;
+  std::mutex idle_mutex_;
+  std::multimap<std::string, Connection> idle_;
+  GatewayPicker gateways_;  // Last, because its probes use the rest until it is destroyed.
 };
 
 }  // namespace ferry

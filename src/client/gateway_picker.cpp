@@ -14,6 +14,11 @@ GatewayPicker::GatewayPicker(const std::vector<std::string>& urls, Probe probe)
   for (const std::string& url : urls) candidates_.try_emplace(url);
 }
 
+void GatewayPicker::probe_all() {
+  const std::lock_guard lock(mutex_);
+  for (auto& [url, candidate] : candidates_) review(url, candidate);
+}
+
 std::string GatewayPicker::acquire(const std::string& leader) {
   const std::lock_guard lock(mutex_);
   auto* best = &*candidates_.try_emplace(leader).first;

@@ -20,6 +20,8 @@ class GatewayPicker {
 
   GatewayPicker(const std::vector<std::string>& urls, Probe probe);
 
+  // Starts now the probes that `acquire` would.
+  void probe_all();
   // `leader` is always a candidate, and need not be one of the URLs. Follow it with `release`.
   std::string acquire(const std::string& leader);
   void release(const std::string& url, bool failed);

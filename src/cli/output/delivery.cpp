@@ -99,6 +99,7 @@ void Delivery::await(FarmClient& farm, const FarmOption& option, uint32_t number
   const OnInterruption note =
       say_if_interrupted(fmt::format("Job {} goes on. {} waits for it, and {} ends it.", number,
                                      to_fetch, option.suggest(fmt::format("cancel {}", number))));
+  if (!output_.empty()) farm.expect_bulk_data();
   pb::JobInfo job = look_up_job(farm, number);
   check_not_abandoned(job);
   std::optional<ImageAssembler> assembler;
@@ -125,12 +126,13 @@ void Delivery::await(FarmClient& farm, const FarmOption& option, uint32_t number
   } else if (!output_.empty()) {
     write_image(assembler->image(), output_);
   }
+  const double fetch_seconds = seconds_since(finished.first_seen_done);
   const double wall_seconds =
-      submitted ? seconds_since(*submitted)
-                : job.ended_at() - job.submitted_at() + seconds_since(finished.first_seen_done);
+      submitted ? seconds_since(*submitted) : job.ended_at() - job.submitted_at() + fetch_seconds;
 
   if (!stats_.empty()) {
-    nlohmann::ordered_json stats = {{"job", number}, {"wall_s", wall_seconds}};
+    nlohmann::ordered_json stats = {
+        {"job", number}, {"wall_s", wall_seconds}, {"last_fetch_s", fetch_seconds}};
     stats.update(job_figures(with_latest_counters(farm, job), wall_seconds));
     write_file_atomically(stats_, bytes_of(stats.dump(2) + "\n"));
   }
