@@ -39,6 +39,11 @@ class Home {
   // Roughly: it counts whole paths' worth of credit.
   uint64_t paths_out() const;
   uint64_t deferred_bytes() const;
+  // What is left of the memory that the inbox shares with the deferred rays.
+  uint64_t free_ray_memory() const;
+  // Whether it will soon have no paths of some job to start, unless its rays come back: because the
+  // job is small or nearly done, or because the window is half full.
+  bool is_short_of_work() const { return is_finishing_a_job_ || credit_out_ > window_ / 2; }
 
  private:
   struct Task {
@@ -59,6 +64,7 @@ class Home {
     uint64_t tasks = 0;
     uint64_t last_served = 0;  // When it last had a piece, by the count of pieces taken.
     uint32_t window_halvings = 0;
+    Instant last_shed;                          // Or when a halving was last undone.
     std::map<uint32_t, DeferredRays> deferred;  // By pass.
 
     uint64_t deferred_bytes() const;
@@ -103,6 +109,7 @@ class Home {
   uint32_t next_attempt_ = 0;
   uint32_t first_unsuspected_ = 0;  // Earlier attempts were out when some loss was reported.
   Instant last_worker_lost_;
+  bool is_finishing_a_job_ = false;
   bool will_release_ = false;
   Lifetime lifetime_;
 };

@@ -11,12 +11,8 @@ constexpr size_t kRaysPerTurn = 2048;
 constexpr size_t kPathsPerTurn = 1024;
 // A turn costs two wake-ups and starts with cold caches, so a trickle of rays is left to gather.
 constexpr Duration kShortTurnSpacing = 4ms;
-// A queue is long if it has more rays than were traced in the meter's last period, and more than
-// this for each thread.
-constexpr uint64_t kShortQueueRays = 8192;
-// All the workers together may send one of them this much for each of its threads, in the first
-// period of their rate limits.
-constexpr uint64_t kFirstInflowPerThread = 8 * kMegabyte;
+// An artist waits for the first pass, so a worker hurries for this long after tracing some of it.
+constexpr Duration kPreviewHurry = 500ms;
 
 }  // namespace
 
@@ -28,18 +24,23 @@ RayPlane::RayPlane(WorkerContext& context, JobLoader& loader, FilmKeeper& keeper
       pages_(context, loader,
              {[this] { wake(); },
               [this](const Ticket& ticket) {
-                send(ticket.home, {ticket, RunKind::kLost});
+                send_to_home({ticket, RunKind::kLost});
               },
               [this](JobId job, const std::string& reason) { loader_.fail(job, reason); }}),
       home_(context, loader, keeper, inbox_, [this] { wake(); }),
       replicators_(context, loader),
-      meter_(context.options.threads) {
+      meter_(context.options.threads),
+      congestion_(context, router, inbox_, meter_, [this](const Run& run) { home_.receive(run); }) {
   lifetime_.every(context.runtime, 2s, [this] { drop_strays(); });
 }
 
 void RayPlane::receive(const Run& run) {
   const ScopedActivity doing(Activity::kForwarding);
-  deliver(run);
+  if (run.kind == RunKind::kRays || run.kind == RunKind::kProbe || run.kind == RunKind::kEcho) {
+    congestion_.receive(run, home_.free_ray_memory());
+  } else {
+    home_.receive(run);
+  }
   wake();
 }
 
@@ -50,7 +51,7 @@ void RayPlane::review() {
   });
   replicators_.follow_loader();
   home_.review();
-  std::erase_if(limits_, [&](const auto& entry) { return !loader_.is_planned(entry.first.first); });
+  congestion_.forget_jobs_if([&](uint32_t job) { return !loader_.is_planned(job); });
   wake();
 }
 
@@ -66,59 +67,9 @@ void RayPlane::on_worker_lost() {
   router_.report_loss();
 }
 
-void RayPlane::deliver(const Run& run) {
-  if (run.kind == RunKind::kRays) return admit(run);
-  if (run.congested < kMaxWorkers && loader_.is_planned(run.ticket.job))
-    limit_for(run.ticket, run.congested).note_returned(run.records.size());
-  home_.receive(run);
-}
-
-void RayPlane::send(WorkerNumber to, const Run& run) {
-  if (to == context_.cluster.number) return deliver(run);
-  JobCounters& tally = context_.job_counters[run.ticket.job];
-  (run.kind == RunKind::kResults ? tally.result_bytes : tally.ray_bytes) += router_.add(to, run);
-}
-
-// Only the rays that would go first count as the queue, so neither a draft nor a first preview is
-// turned away because of less urgent work. A queue may fill half the inbox, which leaves the rest
-// for more urgent rays and for those that the home has deferred.
-void RayPlane::admit(const Run& rays) {
-  const uint64_t pool = context_.budget.queued_rays();
-  const uint64_t long_queue =
-      min(max(meter_.taken_in_a_period(), kShortQueueRays * context_.options.threads),
-          pool / 2 / kTypicalRayBytes);
-  const uint64_t queued = inbox_.rays_before(rays.ticket, context_.cluster.lineup);
-  const uint64_t room = queued < long_queue ? (pool - min(pool, inbox_.memory())) / 2 : 0;
-  ByteView rest = rays.records;
-  const size_t admitted = room < rest.size() ? RayRecord::measure(rest, room).bytes : rest.size();
-  inbox_.add(rays.ticket, rest.first(admitted));
-  rest = rest.subspan(admitted);
-  if (rest.empty()) return;
-
-  if (router_.is_stalled(rays.ticket.home)) return router_.report_loss();
-  context_.job_counters[rays.ticket.job].returned_rays +=
-      RayRecord::measure(rest, rest.size()).rays;
-  send(rays.ticket.home, {rays.ticket, RunKind::kReturned, rest, context_.cluster.number});
-}
-
-size_t RayPlane::forward(WorkerNumber to, const Run& rays) {
-  const uint64_t inflow =
-      min(context_.budget.queued_rays(), kFirstInflowPerThread * context_.options.threads);
-  RateLimit& limit = limit_for(rays.ticket, to);
-  const uint64_t room = limit.room(context_.runtime.now(),
-                                   inflow / max<size_t>(context_.cluster.live_workers.size(), 1));
-  const RayRecord::Extent going = RayRecord::measure(rays.records, room);
-  limit.note_sent(going.bytes);
-  if (going.bytes > 0) send(to, {rays.ticket, RunKind::kRays, rays.records.first(going.bytes)});
-  if (going.bytes < rays.records.size())
-    send(rays.ticket.home, {rays.ticket, RunKind::kReturned, rays.records.subspan(going.bytes)});
-  return going.rays;
-}
-
-RateLimit& RayPlane::limit_for(const Ticket& ticket, WorkerNumber peer) {
-  std::vector<RateLimit>& limits = limits_[{ticket.job, ticket.pass()}];
-  if (peer >= limits.size()) limits.resize(peer + 1);
-  return limits[peer];
+void RayPlane::send_to_home(const Run& run) {
+  if (run.ticket.home == context_.cluster.number) return home_.receive(run);
+  context_.job_counters[run.ticket.job].result_bytes += router_.add(run.ticket.home, run);
 }
 
 void RayPlane::wake() { pump_after({}); }
@@ -143,8 +94,14 @@ void RayPlane::pump() {
     if (!start_turn()) break;
   }
   meter_.wait(context_.runtime.now(), cause_of_waiting());
-  // Haste gains nothing while rays are waiting for a congested worker.
-  router_.set_idle(meter_.turns() == 0 && home_.deferred_bytes() == 0);
+  // Idle time is not worth spending on messages while rays are waiting for a congested worker.
+  router_.set_activity(meter_.turns() == 0 && home_.deferred_bytes() == 0, is_in_a_hurry());
+}
+
+// Whether delay to rays and pages would delay an artist, or soon idle a thread.
+bool RayPlane::is_in_a_hurry() const {
+  return context_.runtime.now() - last_preview_turn_ < kPreviewHurry || home_.is_short_of_work() ||
+         pages_.waiting_memory() > context_.budget.parked_rays() / 2;
 }
 
 Wait RayPlane::cause_of_waiting() const {
@@ -171,6 +128,7 @@ bool RayPlane::start_turn() {
   if (!may_park || !inbox_.has_rays(1, lineup)) return false;
   if (!inbox_.has_rays(kPathsPerTurn, lineup) && !may_start_short_turn()) return false;
   std::vector<Bundle> bundles = inbox_.take(kRaysPerTurn, lineup);
+  if (bundles.front().pass() == 0) last_preview_turn_ = context_.runtime.now();
   const LoadedJob& job = *loader_.ready(bundles.front().job());
   trace(job, std::move(bundles), nullptr);
   return true;
@@ -250,10 +208,12 @@ void RayPlane::finish_turn(const LoadedJob& job, TraceOutput output, Duration le
                           output.error);
   }
   output.post.for_each_run([&](WorkerNumber to, const Run& run) {
-    if (run.kind == RunKind::kRays && to != context_.cluster.number) {
-      tally.hops += forward(to, run);
+    if (run.kind == RunKind::kRays && to == context_.cluster.number) {
+      congestion_.receive(run, home_.free_ray_memory());
+    } else if (run.kind == RunKind::kRays) {
+      congestion_.forward(to, run);
     } else {
-      send(to, run);
+      send_to_home(run);
     }
   });
   pages_.park(std::move(output.parked));
@@ -268,7 +228,7 @@ void RayPlane::drop_strays() {
     dropped.insert(ticket);
     return true;
   });
-  for (const Ticket& ticket : dropped) send(ticket.home, {ticket, RunKind::kLost});
+  for (const Ticket& ticket : dropped) send_to_home({ticket, RunKind::kLost});
   for (const uint32_t job : inbox_.jobs()) {
     if (!loader_.is_planned(job)) stray_jobs_.insert(job);
   }
