@@ -41,6 +41,12 @@ struct MergedTriangle {
 // tree what SiteSearch is to a site, and it finds the same hits.
 class alignas(64) MergedSearch {
  public:
+  // A triangle that passed the edge test.
+  struct Candidate {
+    CornerLanes corners;
+    Interval own_box;
+  };
+
   // Not `= default`, which would have the stack cleared.
   MergedSearch() {}  // NOLINT(modernize-use-equals-default)
 
@@ -55,9 +61,7 @@ class alignas(64) MergedSearch {
     walk_.open(cross_children(node, ray_.slab, limit_),
                node.orders[_mm_movemask_ps(ray_.direction)]);
   }
-  void open_map_node(const MergedTree& tree) {
-    walk_.open(tree.cross_map_node(at_, ray_.slab, limit_));
-  }
+  void open_map_node(const MergedTree& tree);
   void enter_instance(const Instance& instance, MergedLink root);
   void leave_instance();
   void note_unmerged();
@@ -67,8 +71,15 @@ class alignas(64) MergedSearch {
     return _bzhi_u32(pass_edges(ray_, leaf.corners[0], leaf.corners[1], leaf.corners[2]),
                      leaf.count);
   }
-  // Of a triangle that passed. It is zero if the ray misses the triangle's own box.
-  float distance_to(const CornerLanes& corners) const;
+  // Fills the candidate in, and says whether it may still be the hit.
+  bool test_box(const CornerLanes& corners, Candidate& candidate) const {
+    const Interval own_box = cross_own_box(ray_, corners);
+    candidate = {corners, own_box};
+    return own_box.near <= min(own_box.far, limit_);
+  }
+  float distance_to(const Candidate& candidate) const {
+    return hit_distance(ray_, candidate.corners, candidate.own_box);
+  }
   bool is_in_reach(float distance) const {
     return (int{distance > 0} & int{distance <= limit_}) != 0;
   }
@@ -91,6 +102,9 @@ class alignas(64) MergedSearch {
   bool passes_close_look(const MergedTriangle& triangle, bool is_tied, const MergedTree& tree,
                          RegionFinder& regions);
   void stop();
+  float& unmerged_entry() {
+    return instance_.bits == MergedTriangle::kInWorld.bits ? site_entry_ : part_entry_;
+  }
 
   TriangleRay ray_;  // In the space of the instance that it is in, if any.
   float limit_;      // The hit's distance, as that space must see it.
@@ -146,15 +160,15 @@ inline void MergedSearch::leave_instance() {
   limit_ = distance_;
 }
 
-inline void MergedSearch::note_unmerged() {
-  float& entry = instance_.bits == MergedTriangle::kInWorld.bits ? site_entry_ : part_entry_;
-  entry = min(entry, min(kFarthest, inside_.clamp(walk_.last_entry())));
+// Only the first unmerged region on the ray's way matters, so the map is not read beyond it.
+inline void MergedSearch::open_map_node(const MergedTree& tree) {
+  const float limit = min(limit_, inside_.unclamped_limit(unmerged_entry()));
+  if (walk_.last_entry() <= limit) walk_.open(tree.cross_map_node(at_, ray_.slab, limit));
 }
 
-inline float MergedSearch::distance_to(const CornerLanes& corners) const {
-  const Interval own_box = cross_own_box(ray_, corners);
-  const float distance = hit_distance(ray_, corners, own_box);
-  return float_of_bits(bits_of(distance) & -uint32_t{own_box.near <= own_box.far});
+inline void MergedSearch::note_unmerged() {
+  float& entry = unmerged_entry();
+  entry = min(entry, min(kFarthest, inside_.clamp(walk_.last_entry())));
 }
 
 inline void MergedSearch::offer(const MergedLeaf& leaf, uint32_t lane, float distance,

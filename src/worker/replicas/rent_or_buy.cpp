@@ -11,7 +11,12 @@ namespace {
 // A replica's visits count this many times against a region that would displace it.
 constexpr float kHysteresis = 2;
 // A replica is cold below this part of the visits that would buy it.
-constexpr float kColdShare = 0.125F;
+constexpr float kColdShare = 1.0F / 32;
+constexpr float kVisitsInARetry = 0.25F;
+// What it costs to forward a ray. Few rays cannot be to blame for a long stall, so each retry pays
+// for no more than this many visits.
+constexpr Duration kVisitTime = 4us;
+constexpr float kMostVisitsInARetry = 16;
 constexpr float kDutyVisits = 1e15F;
 constexpr size_t kMaxCandidates = 128;
 
@@ -42,15 +47,25 @@ float RentOrBuy::worth(uint32_t region) const {
   return visits(region) / static_cast<float>(replica_cache_.scene().regions()[region].bytes);
 }
 
-bool RentOrBuy::is_cold(uint32_t region) const {
-  return worth(region) < kColdShare * kDownPayment * price(1);
-}
+bool RentOrBuy::is_cold(uint32_t region) const { return worth(region) < kColdShare * price(1); }
 
 void RentOrBuy::note_work(Duration time) {
   work_since_fading_ += time;
   if (work_since_fading_ < kHalfLife) return;
   work_since_fading_ = {};
   fade(0.5F);
+}
+
+void RentOrBuy::note_retries(uint32_t region, uint32_t count) {
+  visits_[region] += kVisitsInARetry * static_cast<float>(count);
+}
+
+void RentOrBuy::note_stall(Duration time, std::span<const RegionVisits> retries) {
+  float all = 0;
+  for (const RegionVisits& retry : retries) all += static_cast<float>(retry.count);
+  if (all == 0) return;
+  const float each = min(static_cast<float>(time / kVisitTime) / all, kMostVisitsInARetry);
+  for (const auto& [region, count] : retries) visits_[region] += each * static_cast<float>(count);
 }
 
 void RentOrBuy::change_view() {
@@ -68,11 +83,10 @@ void RentOrBuy::review(ReplicaCache::Size limit) {
                   .fits(limit);
   candidates_.clear();
   for (uint32_t region = 0; region < visits_.size(); ++region) {
-    if (worth(region) < kDownPayment * price(1) || replica_cache_.is_served(region)) continue;
+    if (worth(region) < price(1) || replica_cache_.is_served(region)) continue;
     if (replica_cache_.replicas().contains(region)) continue;
     const ReplicaCache::Size size = replica_cache_.size_of(region);
-    if (size.fits(limit) && visits(region) >= kDownPayment * price(size.copied))
-      candidates_.push_back(region);
+    if (size.fits(limit) && visits(region) >= price(size.copied)) candidates_.push_back(region);
   }
   std::ranges::stable_sort(candidates_, {}, [&](uint32_t region) { return worth(region); });
   candidates_.erase(
