@@ -27,6 +27,8 @@ machine, with all the clients on four cores. Each cell has the range of three ru
 | 4K | 0.53 to 0.62 | 0.05 to 0.07 |
 | Six at once | 0.82 to 0.99 | 0.09 to 0.13 |
 
+With all six clients on two cores (4aeda61, 30 workers, three runs) the worst of the six had 0.10 to 0.17 s added to a draft, and 0.13 to 0.24 s to a 4K frame.
+
 Fetching a finished 4K frame, in CPU seconds, over three runs on a busy machine:
 
 | | Client | The leader's loop | All coordinators | Workers | File |
