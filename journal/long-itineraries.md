@@ -1,5 +1,7 @@
 # Long itineraries
 
+The map no longer holds instances ([instances.md](instances.md)). Skipping is still used, in the world's tree and in each prototype's.
+
 **Problem.** `bench/awkward.py`'s `instances` cost a farm 3.4 times the CPU time of one process. The map took
 52% of it, six times as long as in one process. A ray there visits 7 sites on average, but one that grazes
 the forest visits far more, and after each hop it went through all of them again to find its place.

@@ -71,17 +71,11 @@ whole room. Choosing the boxes takes about 1% of a bake.
 
 ## Prototypes
 
-These two rules are reasoned and tested at their extremes, and not tuned on a farm.
+[instances.md](instances.md) says which prototypes are cut. The first rule put a cut prototype's instances in the map, and so
+left any prototype with many instances whole, on every worker.
 
-A whole prototype is resident wherever one of its instances is. A cut one costs 130 bytes an
-instance in the map, on every node. So one that is bigger than a region is cut if its instances
-cost less than a share of its size: 1/128 up to 2 MB, and rising in proportion from there. A 1 MB
-prototype is cut for up to 63 instances, and a 32 MB one for up to 32,000. The rule cannot look at
-`--memory`, so a whole prototype that does not fit is an error.
-
-A region whose prototypes weigh more than 16 regions is split further, but only while 32 of its
-instances would need under half of them. Ten thousand scattered prototypes give small regions; a
-forest of ten species, which no split helps, does not.
+A region whose whole prototypes weigh more than 16 regions is split further, but only while 32 of its
+instances would need under half of them. That rule is reasoned, and not tuned on a farm.
 
 ## Size
 

@@ -34,4 +34,4 @@ The market's view fitted in the 70%.
 would share is the top of its tree, which is in the cache already or is [prefetched](many-rays-at-once.md).
 
 Rays wait only within a turn of about 2,000, so a worker that is far too small still reads a region for every few rays.
-Longer turns would help it, and were not tried.
+Longer turns did not help it, but leaving small groups for a later turn did ([short-of-memory.md](short-of-memory.md)).
