@@ -209,7 +209,8 @@ def hoard(nemesis, _):
     full, refusal = set(), ""
     for number in range(MOST_HOARDED):
         places = ([i % 100 + 0.25, 50.5 + number, i // 100 + 0.25] for i in range(15_000))
-        shot.write_text(json.dumps({"lights": [{"type": "point", "position": p} for p in places]}))
+        lamps = [{"type": "point", "position": place, "intensity": 1} for place in places]
+        shot.write_text(json.dumps({"lights": lamps}))
         order = [MAIN_SCENE, "--shot", shot, "--resolution", "8x8", "--spp", 1, "--detach"]
         call = studio.call_unrecorded("submit", [*order, "--artist", f"hoarder-{number}"])
         listed = studio.farm_status().get("farm", {}).get("workers", [])
@@ -227,6 +228,8 @@ def hoard(nemesis, _):
 def restart_on_mirror(nemesis, node):
     """Returns the mirror, once the node has had time to take up its work again."""
     nemesis.nodes.kill_all([node])
+    # A worker waits for its predecessor's lock on the folder, but a mirror has locks of its own.
+    eventually(lambda: nemesis.nodes.has_let_go(node))
     mirror = nemesis.nodes.mirror_for(node)
     nemesis.nodes.restart(node, mirror)
     time.sleep(6)

@@ -21,7 +21,7 @@ class JobBoard {
   // Of a job that is recorded, or is being.
   std::optional<uint32_t> number_for(const std::string& request_key) const;
 
-  // Whether some job is paused for want of this shot, or of an image that it names.
+  // Whether some open job has this shot, and no copy is up of it or of an image that it names.
   bool awaits_shot(const BlobId& shot) const;
 
   // Throws NoRoom, or BadInput. `superseded` is a job whose place it takes, or zero.
@@ -37,6 +37,8 @@ class JobBoard {
 
   // While `hold_new` is set, no further job starts.
   void review(bool hold_new);
+  // Expires jobs, closes those that are at rest, and repairs the copies of their images and shots.
+  void review_storage();
   bool is_idle() const;
   void add_to_plan(WorkerNumber worker, uint64_t since, pb::Plan& plan) const;
 

@@ -1,7 +1,7 @@
 #include "simulator/load/load_simulation.h"
 
 #include <algorithm>
-#include <ranges>
+#include <sstream>
 
 #include "shading/shot_json.h"
 #include "simulator/client.h"
@@ -14,8 +14,6 @@ constexpr Duration kStep = 50ms;
 constexpr Duration kLongestRound = 600s;
 constexpr Duration kPauseBetweenRounds = 2s;
 constexpr Duration kLinkOutage = 100ms;
-// journal/transport.md measured about 200 µs for the two ends of a message, on virtual machines.
-constexpr LoopCosts kLoopCosts{.task = 2us, .message = 40us, .kilobyte = 4us};
 
 Scenario farm_for(const LoadScenario& load) {
   return {.seed = load.seed,
@@ -27,8 +25,7 @@ Scenario farm_for(const LoadScenario& load) {
           .latency = 300us,
           .bytes_per_second = 250 * kMegabyte,
           .max_waiting_jobs = 256,
-          .replica_percent = load.replica_percent,
-          .relays = load.workers > WorkerOptions().most_in_a_mesh};
+          .replica_percent = load.replica_percent};
 }
 
 // A reply that carries one of the model's regions stands for a much longer one.
@@ -53,7 +50,8 @@ class LoadSimulation {
         client_(timeline_, farm_, "artist", [](const Exchange&) {}) {
     for (Machine& machine : farm_.machines()) {
       machine.hardware.threads = load.threads;
-      if (machine.role == Machine::Role::kWorker) machine.hardware.loop_costs = kLoopCosts;
+      if (machine.role == Machine::Role::kWorker)
+        machine.hardware.loop_costs = {2us, 1us * load.message_microseconds, 4us};
       machine.make_tracer = [this, &machine](const LoadedJob& job, WorkerNumber self) {
         return std::make_shared<ModelTracer>(job, self, machine.running->process,
                                              work_[job_number(job.id)][&machine]);
@@ -135,8 +133,8 @@ class LoadSimulation {
     const double busy_before = busy_seconds();
     const size_t first = reports_.size();
     std::vector<uint32_t> jobs;
-    for (const auto view : std::views::split(round, '+'))
-      jobs.push_back(submit({view.begin(), view.end()}));
+    std::istringstream views(round);
+    for (std::string view; std::getline(views, view, '+');) jobs.push_back(submit(view));
     longest_queue_ = 0;
     watch(jobs.front(), fault, start);
     for (size_t i = 0; i < jobs.size(); ++i) await(jobs[i], start, reports_[first + i]);
