@@ -63,7 +63,7 @@ struct PendingInstances {
 // meet no cut prototype pay nothing for them.
 class CarriedInstances {
  public:
-  // The instance of a hit, which stays until `clear`.
+  // The instance of a hit, which stays until `forget_hits` or `clear`.
   uint32_t add(const CarriedInstance& instance) {
     of_hits_.push_back(instance);
     return static_cast<uint32_t>(of_hits_.size() - 1);
@@ -93,6 +93,7 @@ class CarriedInstances {
   const PendingInstances& pending(uint32_t number) const { return pending_[number]; }
   void remove(uint32_t number) { free_.push_back(number); }
 
+  void forget_hits() { of_hits_.clear(); }
   void clear() {
     of_hits_.clear();
     pending_.clear();

@@ -42,6 +42,16 @@ class Divides(ForestTest):
             stats = self.assert_farm_renders(("pushed", *shot), reference)
             self.assertLess(stats["hops"], 12 * stats["paths"])
 
+    def test_the_hot_parts_of_a_narrow_view_get_replicas(self):
+        source, _ = self.bake_forest("forest")
+        shot = ("forest", "--shot", source.with_name("narrow.json"), "--resolution", "96x64", "--spp", 32)
+        reference = self.reference(*shot)
+        self.start_farm(4, memory="64MB", replicas="off")  # Each has room for 22 MB, of 24.
+        without = self.assert_farm_renders(shot, reference)
+        self.farm.up("--replicas", "on")
+        self.assert_farm_renders(shot, reference)
+        self.assertLess(self.assert_farm_renders(shot, reference)["hops"], without["hops"] / 2)
+
     def test_thousands_of_small_prototypes_are_not_on_every_worker(self):
         source, _ = self.bake_forest("small", scale=0.002, prototypes=2000, unevenness=4, instances=100_000)
         shot = ("small", "--shot", source.with_name("narrow.json"), *SIZE)

@@ -157,6 +157,8 @@ void BundleTracer::run_waves_of(size_t least) {
     settle_shadows();
     settle_paths();
     shade_landed();
+    // The waves now hold only new rays, so the table does not grow with the length of a turn.
+    if (waiting_.size() == 0) caster_.carried().forget_hits();
   }
 }
 
