@@ -66,8 +66,6 @@ otherwise hop at once, since such a ray does not use the merged tree. The narrow
 
 ## Figures
 
-BENCH
-
 **At full size** (a1db70d, before a ray searched its own instance first), on 64 workers of 1 GB and one thread, on 8 machines. The source is 60 MB, and `ferry push` took 5 min 54 s.
 Frames are 1920 x 1080 x 16, one run each. No worker passed 700 MB, and `ferry verify` found 4 crops equal. No such machine holds the scene, so there is no time for one process.
 
@@ -78,8 +76,9 @@ Frames are 1920 x 1080 x 16, one run each. No worker passed 700 MB, and `ferry v
 
 **With one machine killed** 15 s into a first wide frame, it took 109 s. Nothing thrashed: loading took 1.9% of the time. It traced 36% more rays, with 30% more hops each.
 The likely cause of the first is that four healthy workers of a second machine were called down for half a second, 42 s later, which restarts their work. The second is the price
-of the loss: the heirs have less room for replicas, and a lost worker's prototypes are scattered over many. On the tenth, losing 4 of 32 workers took
-the hops a ray from 1.27 to 1.60 and the CPU time from 64 to 78 s, so an eighth of the farm costs about two fifths in time. LOSS
+of the loss: the heirs have less room for replicas. On the tenth, losing 4 of 32 workers took
+the hops a ray from 1.27 to 1.60 and the CPU time from 64 to 78 s, so an eighth of the farm costs about two fifths in time.
+Giving a worker's second copies to 8 peers and not 32 scatters less, but gave 1.55 hops a ray, so the room for replicas is what matters. It was not committed.
 
 The memory that a worker needs is the index and its share: `Placement.NeedsLessOfEachWorkerTheMoreThereAre` checks that for 3 to 48 workers. The tenth's index is 5.7 MB.
 `ferry bake` made the tenth in 49 CPU seconds and 150 MB.
