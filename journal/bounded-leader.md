@@ -70,6 +70,10 @@ finished jobs, a death there sends 21 MB from one callback, against a limit of 9
 
 ## Left
 
+- With real sockets the leader's cost follows its messages. With 300 idle workers on one machine its loop took 0.11 of a core, over half
+  of it in the kernel, and 0.16 during a 4K frame. On real machines its process still takes 0.36 of a core for a frame of 400 workers.
+  Heartbeats spaced more widely should lower that. They were not tried, since they also carry the advice on whom to steal work from.
+- A new leader evens out a scene whose shares are very uneven, as after a join, even in mid-frame.
 - A worker reports all its states of a running job whenever one changes, with its profile. Parsing those is a quarter of the leader's time.
 - The second copies of 2,000 images take about a minute to come back.
 - A frame of 131,072 tiles, the most allowed, is reviewed whole. That should take 30 to 40 ms, and was not measured.

@@ -61,6 +61,12 @@ those, above all in how lost rays are traced again.
   and that one figure also tells the leader who is deaf.
 - **A paused job named the wrong workers** once the holders of its lost regions were forgotten: their stand-ins had moved up in the
   placement, and their numbers went to newcomers. The scene's record now keeps the names.
+- **Priorities do not protect etcd from a slow disk.** In one frame of 300 workers on six cores of a shared machine, the leader's loop
+  used 0.16 of a core and kept up, but etcd took 1 to 3 s for a transaction. Each timed out after 1.5 s and was repeated, the leader
+  resigned, and the frame ended in term 12. A second frame on that farm had no slow transaction in 70 s, and synced writes beside it
+  took 40 ms at most. So the cause was probably others' use of the disk, but it was not found. A coordinator now waits four times as
+  long as etcd has lately taken, up to 4 s. That has been tested with paused members, but not on such a farm. Two workers of the 300
+  were called slow in the first frame.
 
 ## The cost
 

@@ -40,7 +40,9 @@ Leader::Leader(const CoordinatorOptions& options, Runtime& runtime, Endpoint& en
   election.write({{kFarmKey, context_.farm.SerializeAsString()}},
                  [this] { farm_recorded_ = true; });
   // Workers that are still answered by the last leader would not look for another.
-  for (const auto& entry : membership_.known()) send_plan(membership_[entry.second]);
+  runtime.after({}, lifetime_.guard([this] {
+    for (const auto& entry : membership_.known()) send_plan(membership_[entry.second]);
+  }));
   lifetime_.every(runtime, kTick, [this] { tick(); });
 }
 

@@ -14,6 +14,10 @@ using nlohmann::json;
 // For a thread to be free, for a connection, and for each silence on it.
 constexpr Duration kPatience = 1500ms;
 constexpr Duration kLongestRest = 1s;
+// A slow cluster gets so many times as long as it has lately taken. The limit is under the time
+// after which a leader that cannot write is replaced.
+constexpr int kTimesTheSlowest = 4;
+constexpr Duration kMostPatienceWhenSlow = 4s;
 constexpr size_t kMaxPatienceFactor = 6;
 constexpr size_t kMaxQuotedBytes = 200;
 
@@ -111,10 +115,11 @@ void EtcdMetadata::transact(Transaction transaction, Done done) {
         if (Clock::now() - asked > kPatience) throw Failure("earlier calls took too long");
         return ask(*connection, transaction, patience);
       },
-      lifetime_.guard([this, member = current_, connection, prefixes,
+      lifetime_.guard([this, member = current_, connection, prefixes, started = runtime_.now(),
                        done = std::move(done)](Result<TransactionOutcome> result) {
         if (result.value) {
           failed_reads_.erase(prefixes);
+          slowest_lately_ = std::max(runtime_.now() - started, slowest_lately_ * 9 / 10);
           idle_.push_back({connection, member, runtime_.now()});
         } else if (!prefixes.empty()) {
           ++failed_reads_[prefixes];
@@ -141,7 +146,8 @@ EtcdMetadata::Connection EtcdMetadata::take_connection() {
 Duration EtcdMetadata::patience_for(const std::vector<std::string>& prefixes) const {
   const auto failed = failed_reads_.find(prefixes);
   const size_t rounds = failed == failed_reads_.end() ? 0 : failed->second / members_.size();
-  return kPatience * static_cast<int>(std::min(1 + rounds, kMaxPatienceFactor));
+  return std::max(kPatience * static_cast<int>(std::min(1 + rounds, kMaxPatienceFactor)),
+                  std::min(kTimesTheSlowest * slowest_lately_, kMostPatienceWhenSlow));
 }
 
 void EtcdMetadata::note_outcome(size_t member, const std::string& error) {

@@ -8,7 +8,8 @@ namespace ferry {
 
 // Metadata in an etcd cluster (3.4 or later), through its JSON gateway. Calls block threads of the
 // disk pool, for which a coordinator has no other use. A transaction goes to one member, once; if
-// that fails or is silent, the next transaction goes to the next member.
+// that fails or is silent, the next transaction goes to the next member. A cluster that has lately
+// been slow is given longer, since to repeat its transactions would only add to its load.
 class EtcdMetadata final : public Metadata {
  public:
   // Each is "http://HOST:PORT", or "https://HOST:PORT" with TLS. Throws BadInput if not.
@@ -33,6 +34,7 @@ class EtcdMetadata final : public Metadata {
   std::optional<Tls> tls_;
   std::vector<Idle> idle_;
   size_t current_ = 0;
+  Duration slowest_lately_{};  // Of the transactions that were answered.
   size_t failures_in_a_row_ = 0;
   std::map<std::vector<std::string>, size_t> failed_reads_;  // In a row, by their prefixes.
   Lifetime lifetime_;

@@ -107,6 +107,18 @@ TEST_F(EtcdMetadataTest, TakesTheBiggestTransactionsAndReadsManyOfThemAtOnce) {
   EXPECT_TRUE(read("big/") == all);
 }
 
+TEST_F(EtcdMetadataTest, WaitsLongerForAClusterThatHasBeenSlow) {
+  const auto signal_all = [this](int number) {
+    for (const pid_t member : members) kill(member, number);
+  };
+  // The second is longer than a prompt cluster is given.
+  for (const Duration stall : {800ms, 1800ms}) {
+    signal_all(SIGSTOP);
+    runtime.after(stall, [&] { signal_all(SIGCONT); });
+    EXPECT_TRUE(transact({.writes = {{"key", "value"}}}));
+  }
+}
+
 TEST_F(EtcdMetadataTest, GoesOnWithoutAnyOneMemberAndNeverAnswersFromAMinority) {
   size_t unknown = 0;
   for (const pid_t member : members) {
