@@ -4,6 +4,7 @@ namespace ferry {
 namespace {
 
 constexpr Duration kExpiryPeriod = 500ms;
+constexpr size_t kMaxExpiredAtOnce = 128;
 // The most tiles that one tick goes over: four 4K frames that are being traced, and two others.
 constexpr int64_t kTracedTilesPerTick = 32'000;
 constexpr int64_t kUntracedTilesPerTick = 16'000;
@@ -149,7 +150,9 @@ void JobBoard::add_to_plan(WorkerNumber worker, uint64_t since, pb::Plan& plan) 
 void JobBoard::expire() {
   if (context_.runtime.now() - last_expiry_ < kExpiryPeriod) return;
   last_expiry_ = context_.runtime.now();
-  for (const uint32_t number : retention_.review()) forget(number);
+  std::vector<uint32_t> expired = retention_.review();
+  expired.resize(min(expired.size(), kMaxExpiredAtOnce));
+  for (const uint32_t number : expired) forget(number);
 }
 
 // Workers drop its tiles when it leaves the list of jobs. If the erasure is then lost with this
