@@ -39,14 +39,20 @@ Leader::Leader(const CoordinatorOptions& options, Runtime& runtime, Endpoint& en
       elected_at_(runtime.now()) {
   election.write({{kFarmKey, context_.farm.SerializeAsString()}},
                  [this] { farm_recorded_ = true; });
+  runtime.after({}, lifetime_.guard([this] { load_jobs(); }));
+}
+
+void Leader::load_jobs() {
+  if (!board_.load_some())
+    return context_.runtime.after({}, lifetime_.guard([this] { load_jobs(); }));
+  is_loaded_ = true;
   // Workers that are still answered by the last leader would not look for another.
-  runtime.after({}, lifetime_.guard([this] {
-    for (const auto& entry : membership_.known()) send_plan(membership_[entry.second]);
-  }));
-  lifetime_.every(runtime, kTick, [this] { tick(); });
+  for (const auto& entry : membership_.known()) send_plan(membership_[entry.second]);
+  lifetime_.every(context_.runtime, kTick, [this] { tick(); });
 }
 
 void Leader::hear(const Address& from, const pb::Heartbeat& heartbeat) {
+  if (!is_loaded_) return;
   Membership::Member* member = nullptr;
   try {
     member = membership_.hear(heartbeat);

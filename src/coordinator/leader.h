@@ -20,6 +20,7 @@ class Leader {
   void describe(pb::CoordinatorInfo& info) const;
 
  private:
+  void load_jobs();
   void take_reports(Membership::Member& member, const pb::Heartbeat& heartbeat);
   void forget_worker(WorkerNumber worker);
   bool settle();
@@ -41,6 +42,7 @@ class Leader {
   ApiHandler desk_;
   GatewayApi gateways_{context_, membership_, directory_, library_, board_, desk_.bakes()};
 
+  bool is_loaded_ = false;  // Until then it would lose reports, so it hears no heartbeat.
   // Until the workers have had time to report, it neither plans nor answers.
   bool settled_ = false;
   bool farm_recorded_ = false;

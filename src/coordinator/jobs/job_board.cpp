@@ -4,6 +4,8 @@ namespace ferry {
 namespace {
 
 constexpr Duration kExpiryPeriod = 500ms;
+// To load a record takes about as long as going over this many tiles.
+constexpr int64_t kTilesToLoadAJob = 64;
 constexpr size_t kMaxExpiredAtOnce = 128;
 // The most tiles that one tick goes over: four 4K frames that are being traced, and two others.
 constexpr int64_t kTracedTilesPerTick = 32'000;
@@ -15,13 +17,24 @@ JobBoard::JobBoard(LeaderContext& context, const Membership& membership,
                    const BlobDirectory& directory, SceneLibrary& library,
                    const Election::Entries& entries)
     : context_(context), membership_(membership), directory_(directory), library_(library) {
-  for (const pb::JobRecord& record : parse_records<pb::JobRecord>(entries, Job::kPrefix)) {
+  for (pb::JobRecord& record : parse_records<pb::JobRecord>(entries, Job::kPrefix)) {
     const auto counts = parse_records<pb::CountsRecord>(entries, Job::counts_key(record.number()));
+    unloaded_.emplace_back(std::move(record), counts.empty() ? pb::CountsRecord() : counts[0]);
+  }
+}
+
+bool JobBoard::load_some() {
+  for (int64_t tiles = 0; !unloaded_.empty() && tiles < kTracedTilesPerTick;
+       unloaded_.pop_front()) {
+    const auto& [record, counts] = unloaded_.front();
     numbers_by_key_[record.request_key()] = record.number();
     shots_.add(record);
-    put_on_board(record, counts.empty() ? pb::CountsRecord() : counts[0]);
-    jobs_.at(record.number()).note_election();
+    put_on_board(record, counts);
+    Job& job = jobs_.at(record.number());
+    job.note_election();
+    tiles += kTilesToLoadAJob + (job.is_open() ? job.record().tiles() : 0);
   }
+  return unloaded_.empty();
 }
 
 void JobBoard::put_on_board(const pb::JobRecord& record, const pb::CountsRecord& counts) {

@@ -13,6 +13,9 @@ class JobBoard {
   JobBoard(LeaderContext& context, const Membership& membership, const BlobDirectory& directory,
            SceneLibrary& library, const Election::Entries& entries);
 
+  // Puts a few more of etcd's jobs on the board. Nothing else may be used until it returns true.
+  bool load_some();
+
   // Most of these are closed.
   std::map<uint32_t, Job>& jobs() { return jobs_; }
   const std::map<uint32_t, Job*>& open_jobs() const { return open_.jobs(); }
@@ -51,6 +54,7 @@ class JobBoard {
   const Membership& membership_;
   const BlobDirectory& directory_;
   SceneLibrary& library_;
+  std::deque<std::pair<pb::JobRecord, pb::CountsRecord>> unloaded_;
   std::map<uint32_t, Job> jobs_;
   JobList list_{context_};
   OpenJobs open_{context_, membership_, jobs_, list_};

@@ -38,7 +38,7 @@ void promote(Holders& holders, WorkerNumber worker, size_t rank, const Membershi
 
 size_t level(Placement& placement, size_t rank, std::span<const double> shares,
              const Membership& membership) {
-  std::map<WorkerNumber, Stake> stakes;
+  std::vector<Stake> stakes(membership.size());
   for (size_t i = 0; i < shares.size(); ++i)
     stakes[membership.writable()[i]].due = shares[i] * static_cast<double>(placement.size());
   for (uint32_t region = 0; region < placement.size(); ++region) {
@@ -48,16 +48,17 @@ size_t level(Placement& placement, size_t rank, std::span<const double> shares,
   }
 
   size_t moves = 0;
-  for (auto& [taker, stake] : stakes) {
+  for (const WorkerNumber taker : membership.writable()) {
+    Stake& stake = stakes[taker];
     if (2 * static_cast<double>(stake.regions.size()) >= stake.due) continue;
-    const auto suits = [&, taker = taker](uint32_t region) {
+    const auto suits = [&](uint32_t region) {
       const Holders& holders = placement[region];
       const auto is_up = [&](WorkerNumber worker) { return membership.is_up(worker); };
       return std::ranges::count_if(holders, is_up) < static_cast<std::ptrdiff_t>(kMaxHolders) &&
              (rank == 0 || membership.are_apart(holders[place_of(holders, 0, membership)], taker));
     };
     std::vector<Stake*> givers;
-    for (auto& entry : stakes) givers.push_back(&entry.second);
+    for (const WorkerNumber giver : membership.writable()) givers.push_back(&stakes[giver]);
     while (stake.surplus() < -0.5) {
       Stake* giver = *std::ranges::max_element(givers, {}, &Stake::surplus);
       if (giver->surplus() <= 0 || giver->surplus() - stake.surplus() < kLeastGap) break;
@@ -107,10 +108,13 @@ std::vector<double> fair_shares(const Membership& membership, uint64_t bytes,
 }
 
 size_t level_shares(Placement& placement, uint64_t bytes, const Membership& membership) {
-  std::map<WorkerNumber, uint64_t> held;
+  std::vector<uint64_t> regions(membership.size());
   for (const Holders& holders : placement) {
-    for (const WorkerNumber holder : holders) held[holder] += bytes / placement.size();
+    for (const WorkerNumber holder : holders) ++regions[holder];
   }
+  std::map<WorkerNumber, uint64_t> held;
+  for (const WorkerNumber worker : membership.writable())
+    held[worker] = regions[worker] * (bytes / max<size_t>(placement.size(), 1));
   const std::vector<double> shares = fair_shares(membership, bytes, held);
   const size_t moves = level(placement, 0, shares, membership);
   return moves > 0 ? moves : level(placement, 1, shares, membership);
