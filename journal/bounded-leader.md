@@ -49,6 +49,9 @@ the benchmark ported to it at d5fcc3b. These are CPU times of one run each, on a
 
 The new code is 055354e, and its leader's heap was 393 MB. The old run was stopped after 25 minutes, when its process had 6 GB.
 
+Two later runs, with the machine's load at two to five times its cores, **missed the limit of 50 ms**: 78 ms at 59a9652, and 58 ms at
+eb99dfa, both in the election. Between them a new leader came to load its jobs over several callbacks.
+
 The scripted workers share the leader's caches and allocator, which makes it slower than it is alone. There are no sockets, which
 makes it faster. The old leader would have been deposed in each long callback; simulated time stands still for it.
 
