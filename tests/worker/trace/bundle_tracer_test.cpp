@@ -11,7 +11,7 @@ namespace {
 class LoneWorker final : private BlobSource {
  public:
   // Of the regions that it has room for.
-  explicit LoneWorker(double share) {
+  explicit LoneWorker(double share, uint32_t samples = 2) {
     const std::shared_ptr<const SceneIndex>& index = scene_.index();
     const size_t regions = index->regions().size();
     const auto room = static_cast<uint64_t>(share * static_cast<double>(index->geometry_bytes()));
@@ -27,13 +27,16 @@ class LoneWorker final : private BlobSource {
                         .frame = std::make_shared<Frame>(index, shot, nullptr),
                         .routes = std::make_shared<Routes>(routes)};
     BundleTracer tracer(job, 0);
-    Bundle inbox({}, {.tile = shot.window(), .samples = 2, .paths = 2048});
-    while (inbox.ray_count() > 0) inbox = settle(tracer.trace({&inbox, 1}, routes, nullptr));
+    for (uint32_t first = 0; first < samples; first += 2) {
+      Bundle inbox({}, {.tile = shot.window(), .first_sample = first, .samples = 2, .paths = 2048});
+      while (inbox.ray_count() > 0) inbox = settle(tracer.trace({&inbox, 1}, routes, nullptr));
+    }
   }
 
   std::vector<Sum> sums() const { return {tile_.sums().begin(), tile_.sums().end()}; }
 
   uint64_t rays = 0;
+  uint64_t merged_rays = 0;
   size_t turns = 0;
   mutable size_t reads = 0;
 
@@ -42,6 +45,7 @@ class LoneWorker final : private BlobSource {
   Bundle settle(const TraceOutput& output) {
     EXPECT_EQ(output.error, "");
     rays += output.rays;
+    merged_rays += output.merged_rays;
     ++turns;
     Bundle requeued;
     output.post.for_each_run([&](WorkerNumber, const Run& run) {
@@ -77,6 +81,15 @@ TEST(BundleTracer, ReadsARegionForManyRaysAtOnceWhenFewFit) {
   EXPECT_GT(cramped.turns, 1) << "no small group of rays was left to gather";
   EXPECT_GT(cramped.reads, roomy.reads);
   EXPECT_LT(cramped.reads, 20 * roomy.reads);
+}
+
+TEST(BundleTracer, MergesHotRegionsOnlyInSpareMemoryAndKeepsItsSums) {
+  const LoneWorker roomy(100, 64);
+  const LoneWorker full(1, 64);
+  EXPECT_GT(roomy.merged_rays, roomy.rays / 2);
+  EXPECT_EQ(full.merged_rays, 0);
+  EXPECT_EQ(roomy.rays, full.rays);
+  EXPECT_TRUE(roomy.sums() == full.sums());
 }
 
 }  // namespace
