@@ -64,7 +64,7 @@ On all 32 cores of an otherwise idle machine (912c52b), three runs in turn gave 
 Two thirds of Ferry's time was then traversal: the map 24%, the leaves 14%, and the regions' nodes with
 their prefetches 19%. Regions of 1 or 4 MB, in place of 256 KB, gain only 2%.
 
-## As it stands
+## Before the merged tree
 
 `bench/cycles.py` at c7036df, after [huge pages](huge-pages.md), on all 32 cores of a machine that ran nothing else.
 
@@ -79,3 +79,18 @@ samples: 0.181 and 0.335, against 0.198 and 0.357.
 
 The kernel had become 1.11 times as fast on 16 threads, but here the median ratio rose only from 0.92 to 0.97. No new profile was
 taken, so where the rest went is not known.
+
+## With the merged tree
+
+**2027-01-05.** The target is now 1.4 times Cycles 3.4. This is one run of `bench/cycles.py` with the [merged tree](merged-tree.md), at 960 x 540, on 8 threads
+of a Zen 5 EPYC whose other cores were all busy with other work. Cycles 4.5 is the `bpy` wheel, with its default light tree.
+
+| | Ferry | Cycles 3.4 | Cycles 4.5 |
+|---|---|---|---|
+| Paths/s/core | 300,300 | 190,000 | 119,400 |
+| Ferry's over it | | **1.58** | **2.51** |
+| Noise: median, RMS | 0.182, 0.336 | 0.198, 0.358 | 0.209, 0.367 |
+| Mean luminance | 1.2363 | 1.2377 | 1.2347 |
+
+That meets the target, but it is not the setting of the last table, and the machine is a newer one: on it 1b1c61a already did 1.21 to 1.24 times Cycles 3.4.
+The tree's own gain of 1.2 to 1.4 would put the older machine's 0.90 to 0.97 at 1.1 to 1.35.
