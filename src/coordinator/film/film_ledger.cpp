@@ -24,7 +24,8 @@ void FilmLedger::hear(WorkerNumber worker, const pb::JobReport& report) {
   for (const uint32_t tile : reported) {
     final_states_ -= std::ranges::count(tiles_[tile].copies, Copy{worker, samples_});
     auto& copies = tiles_[tile].copies;
-    copies.erase(std::ranges::remove(copies, worker, &Copy::worker).begin(), copies.end());
+    const auto is_own = [&](const Copy& copy) { return copy.worker == worker; };
+    copies.erase(std::remove_if(copies.begin(), copies.end(), is_own), copies.end());
   }
   states_ -= reported.size();
   reported.clear();
