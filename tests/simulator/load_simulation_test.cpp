@@ -31,6 +31,16 @@ TEST(LoadSimulation, ALostMachineCostsOnlyThePixelsThatWaitedForIt) {
   EXPECT_LT(frames[1].seconds, frames[0].seconds + 5);
 }
 
+TEST(LoadSimulation, SeveralNewJobsHaveTheirPreviewsBeforeAnyRunsOn) {
+  LoadScenario load{.workers = 12, .width = 640, .height = 360};
+  load.samples = 16;
+  load.replica_percent = 30;
+  load.rounds = {"waterfront", "aerial", "waterfront+aerial+waterfront+aerial"};
+  const std::vector<FrameReport> frames = simulate_load(load);
+  // The four first passes are about a second's work.
+  for (const FrameReport& frame : std::span(frames).last(4)) EXPECT_LT(frame.preview_seconds, 1.7);
+}
+
 TEST(LoadSimulation, RaysOnBrokenLinksAreNotLeftToTimeOut) {
   LoadScenario load = small_farm();
   load.samples = 16;

@@ -54,11 +54,13 @@ void BlobFetcher::load(const pb::BlobRef& blob, const Loaded& done, const Source
           finish(result.error);
         });
   }
-  find_sources(blob, holders, [this, blob, id, finish](Sources sources) {
+  const auto download = [this, blob, id, finish](Sources sources) {
     download_into(
         context_.endpoint, blob, std::move(sources), *arrivals_.at(id).received,
         [this] { answer_readers(); }, finish);
-  });
+  };
+  if (holders.empty()) return find_sources(blob, {}, download);
+  ask_for_referral(blob, holders, download);
 }
 
 void BlobFetcher::cache(const Blob& blob) {
@@ -139,6 +141,11 @@ void BlobFetcher::find_sources(const pb::BlobRef& blob, Sources holders,
     });
   }
   if (blob.bytes() < kLeastReferredBytes) return done(std::move(holders));
+  ask_for_referral(blob, holders, done);
+}
+
+void BlobFetcher::ask_for_referral(const pb::BlobRef& blob, const Sources& holders,
+                                   const std::function<void(Sources)>& done) {
   pb::Request request;
   request.mutable_find_peers()->set_blob(blob.id());
   request.mutable_find_peers()->set_asker(context_.cluster.number);

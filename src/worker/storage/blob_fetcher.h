@@ -24,7 +24,8 @@ class BlobFetcher {
 
   // From memory, this disk or a peer; checked against its id. Peers can fetch it from here for as
   // long as the caller keeps it. `done` is never called from inside this.
-  // With no `holders`, it asks the leader for them.
+  // With no `holders`, it asks the leader for them. Those that are named are taken to be busy, and
+  // are spared even the smallest blob if a peer has it.
   void load(const pb::BlobRef& blob, const Loaded& done, const Sources& holders = {});
   // Peers can also fetch the blobs that `find` finds in memory, such as those of replicas.
   void also_serve(std::function<std::optional<ByteView>(const BlobId&)> find) {
@@ -58,6 +59,8 @@ class BlobFetcher {
 
   Blob in_memory(const BlobId& id) const;
   void find_sources(const pb::BlobRef& blob, Sources holders, std::function<void(Sources)> done);
+  void ask_for_referral(const pb::BlobRef& blob, const Sources& holders,
+                        const std::function<void(Sources)>& done);
   void end_arrival(const BlobId& id);
   bool answer(Reader& reader);
   void answer_readers();
