@@ -37,9 +37,12 @@ row's frames against the old code's 0.86, and its fullest worker had 163 MB agai
   frame in the load simulator once homes ran further ahead. The costs of tiles in every report, and the count of rays in every
   result, went with them.
 - **The scattered order** (deleted in 213a365) made no difference here or in the model.
-- **Foresight** (deleted in cd46bf5) was no better than a constant price ([new-views.md](new-views.md)).
+- **Foresight** (deleted in cd46bf5) was no better than a constant price in the model ([new-views.md](new-views.md)).
 - **Assigned replicas**, which older entries call deputies, pay wherever a view needs more than a worker can hold.
 - **Fading at a change of view** pays more than was known: without it `market` after other views takes nearly twice as long. It is
   switched off here together with counting the later jobs' rays an eighth.
+- **The leader's suggestions of victims** are not shown to pay: among 16 workers, and in the model of 400, random victims did as well.
+  They stay for a case that neither covers, a crop of a few tiles on a big farm, where a thief that asks at random would need about a
+  hundred tries to find a keeper. That case was not measured.
 - **Speculation** was not switched off. It is not there for speed: it is the only rule that recovers a piece which a thief has lost
   (`spec/pieces.pml` does not finish without it).

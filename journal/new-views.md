@@ -51,8 +51,8 @@ as soon as it is there, and until then each return counts their visits again. Th
 returned rays that gained 0.4 s on `waterfront` and nothing on `aerial`. A plan also comes at least one report late, which is
 1.3 s at 400 workers, and by then the homes have bought their hottest regions by themselves.
 
-With rays returned, the price hardly mattered. To count a returned ray 1, 3 or 8 times gave 13.8, 13.8 and 13.9 s. To estimate
-the visits still to come ("foresight") was no better than a constant quarter of the price, so foresight went. It was also why
+With rays returned, the price hardly mattered in the model. To count a returned ray 1, 3 or 8 times gave 13.8, 13.8 and 13.9 s. To estimate
+the visits still to come ("foresight") was no better than a constant quarter of the price, so foresight went. In the model it was also why
 a second frame copied so much: at each new frame it multiplied the old frame's counts by eight.
 
 ## Familiar victims
@@ -87,3 +87,33 @@ At the studio size, loading alone took 4 ms of CPU for each megabyte of replica.
 block over 256 KB afresh, and a chunk of a megabyte passes through about six buffers. Workers of 2 GB or more now keep those in
 the heap. On 16 local workers, a cold frame that copied 1.6 GB went from 2.44 million page faults to 0.10 million. The gain in
 CPU time was within the noise of that machine.
+
+## On real machines, and what that changed
+
+One run of each at the wide size, or the worst of three for new lights. The new code (e3fb972) also has the merged tree, the new
+flow control and a quicker client, so the gains are not the replicas' alone.
+
+| Seconds; GB of replicas copied | 1b1c61a | A quarter of the price | The full price (6270d1f) | A quarter, no deputies |
+|---|---|---|---|---|
+| `waterfront`, cold | 29.6; 39 | 31.0; 105 | **21.3**; 46 | 46.1; 103 |
+| New lights | 24.7; 10 | 16.6; 15 | **16.0**; 7 | 16.8; 22 |
+| `aerial` after it | 28.2; 45 | 20.1; 71 | | |
+| `waterfront` after two other views | 22.7; 4 | 15.7; 13 | | |
+| `market` | 63.5; 101 | **80.6**; 395 | over 70 | |
+
+Views now stay warm, and workers waited for rays for only 6% of `aerial`. But **to buy at a quarter of the price was a mistake.**
+A megabyte cost 10 to 15 ms of CPU there, twice what the model assumed. In the cold frame the copies also swamped the hot workers,
+whose texture pages then came so late that half the paths were traced again. Four things followed (da028ff).
+
+- **The full price.** That is also the textbook rule, and one constant fewer.
+- **One referral tree.** Replicas had a tree of their own, in which a worker gave up on its parent after a second, or as soon as the
+  parent had a backlog, and went to the hot server. They now use the tree of all other blobs, where a worker waits, and then tries the
+  next ancestor.
+- **Retries are not visits.** A deferred ray is tried up to five times, and each try was cast and counted again. In `market`, where
+  most servers are congested, that made regions look several times as hot. To count no retry at all was tried in the model, and a cold
+  frame then never ended, because retries are how a stalled home learns. So a retry counts a quarter, and time in which the first job
+  leaves the threads idle is charged as rent to the regions that it waits for. In the model the second rule took a cold draft of one
+  sample from 4.6 to 3.3 s, but without the first it too stalled a long cold frame.
+- **First passes go first.** Six finals submitted together had their previews after 26 to 32 s, since the job in front ran on at full
+  speed while a few of its tiles lacked a sample. Now the first pass of any job of 16 samples or more goes before the later passes of
+  all. In the load simulator the last of four previews came after 1.4 s, against 1.9 and 2.1 s, for two seeds.
