@@ -16,9 +16,9 @@ PLANTS = {
         "REUSED_TICKET": "exactly_once",
     },
     "pieces": {
-        "RACE_WON_TWICE": "exactly_once",
+        "ADDED_TWICE": "exactly_once",
         "ANY_CUT": "exactly_once",
-        "NO_RACE": "finishes",
+        "NO_SPECULATION": "finishes",
     },
     "film": {
         "EARLY_REPORT": "survives_a_loss",

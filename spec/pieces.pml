@@ -1,4 +1,4 @@
-// A keeper has one unit traced in pieces: src/worker/tiles/tile_scheduler.cpp and borrower.cpp.
+// A keeper has one unit traced in pieces: src/worker/tiles/tile_scheduler.cpp and work_stealer.cpp.
 //
 // attempts.pml shows that a home's sums for a piece are right. The unit has two rows, each a digit
 // in base four. A keeper cuts it into both rows, or leaves it whole, as its memory allows.
@@ -19,11 +19,11 @@ bool done[2];
 byte sum;
 byte committed;
 
-// What each home has borrowed, is tracing, or has sent back and is still on its way.
+// What each home has stolen, is tracing, or has sent back and is still on its way.
 byte held[HOMES];
 
 #define IS_OUT(slot) (held[0] == PIECE(slot) || held[1] == PIECE(slot))
-#ifdef NO_RACE
+#ifdef NO_SPECULATION
 #define IS_OVERDUE(slot) false
 #else
 #define IS_OVERDUE(slot) !IS_OUT(slot)
@@ -34,13 +34,13 @@ byte held[HOMES];
 #else
 #define FITS(piece) ((piece) == PIECE(SLOT(piece)))
 #endif
-#ifdef RACE_WON_TWICE
+#ifdef ADDED_TWICE
 #define WANTS(piece) (FITS(piece) && committed == 0)
 #else
 #define WANTS(piece) (FITS(piece) && !done[SLOT(piece)])
 #endif
 
-#define BORROW(slot) \
+#define STEAL(slot) \
   :: d_step { held[h] == 0 && !done[slot] && (!given[slot] || IS_OVERDUE(slot)) -> \
        given[slot] = true; held[h] = PIECE(slot) } \
   :: d_step { held[h] == 0 && !done[slot] && given[slot] && faults > 0 -> \
@@ -49,8 +49,8 @@ byte held[HOMES];
 proctype Home(byte h) {
   do
   // A piece is given out again when it has been lost or, as a fault, when it is only late.
-  BORROW(0)
-  BORROW(1)
+  STEAL(0)
+  STEAL(1)
   :: d_step { held[h] != 0 ->
        if
        :: WANTS(held[h]) -> sum = sum + held[h]; done[SLOT(held[h])] = true
@@ -74,7 +74,7 @@ inline open_unit() {
 proctype Keeper() {
   do
   :: d_step { committed == 0 && done[0] && done[1] -> committed = sum }
-  // It restarts, or the tile leaves it and comes back. Its old loans are still out.
+  // It restarts, or the tile leaves it and comes back. Its old pieces are still out.
   :: atomic { committed == 0 && faults > 0 -> faults--; open_unit() }
   od
 }

@@ -208,7 +208,7 @@ void Farm::hear(const Machine& machine, const std::string& line) {
   sightings_.note(Sighting::kSceneGone, says("leaves the farm"));
   sightings_.note(Sighting::kCollection, says("unused copies of blobs"));
   sightings_.note(Sighting::kMove, says("that have too few"));
-  sightings_.note(Sighting::kDeputy, says("deputies take"));
+  sightings_.note(Sighting::kAssignedReplica, says("assigned replicas take"));
   sightings_.note(Sighting::kPageReferral, says("want its textures"));
   sightings_.note(Sighting::kDeadline, says("heard nothing"));
   sightings_.note(Sighting::kDamageFound,

@@ -248,8 +248,8 @@ class Simulation {
     sightings_.note(Sighting::kRetry, job->counters().retried_paths() > 0);
     sightings_.note(Sighting::kReturn, job->counters().returned_rays() > 0);
     sightings_.note(Sighting::kShedding, job->counters().shed_paths() > 0);
-    sightings_.note(Sighting::kLoan, job->counters().lent_paths() > 0);
-    sightings_.note(Sighting::kRace, job->counters().raced_paths() > 0);
+    sightings_.note(Sighting::kSteal, job->counters().stolen_paths() > 0);
+    sightings_.note(Sighting::kSpeculation, job->counters().speculated_paths() > 0);
   }
 
   void note_useful_rays(const pb::JobInfo& job, const Shot& shot) {

@@ -57,8 +57,8 @@ struct JobCounters {
   uint64_t untraceable_paths = 0;
   uint64_t timed_out_paths = 0;
   uint64_t returned_rays = 0;
-  uint64_t lent_paths = 0;
-  uint64_t raced_paths = 0;
+  uint64_t stolen_paths = 0;
+  uint64_t speculated_paths = 0;
   uint64_t finished_paths = 0;
   uint64_t peak_bytes = 0;
   Duration busy{};

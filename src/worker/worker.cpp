@@ -90,7 +90,7 @@ class Worker::Parts {
         return respond(rays_.replicators().survey(request.survey_regions()));
       case pb::Request::kReadPages: return page_server_.serve(request.read_pages(), respond);
       case pb::Request::kReadTiles: return keeper_.serve(request.read_tiles(), respond);
-      case pb::Request::kBorrow: return respond(rays_.home().scheduler().lend(request.borrow()));
+      case pb::Request::kSteal: return respond(rays_.home().scheduler().serve(request.steal()));
       case pb::Request::kMakePart: return part_maker_.serve(request.make_part(), respond);
       case pb::Request::kBake: return bakes_.serve(std::move(*request.mutable_bake()), respond);
       case pb::Request::kFindReceipts:
@@ -133,10 +133,11 @@ class Worker::Parts {
       if (loader_.is_planned(job_number(job.job())) && !job.tracing()) link_.touch_job(job.job());
       loader_.apply(job);
       keeper_.apply(job);
-      rays_.home().borrower().apply(job);
+      rays_.home().stealer().apply(job);
     }
     loader_.review();
-    for (const pb::ReliefPlan& relief : plan.relief()) rays_.replicators().apply(relief);
+    for (const pb::ReplicaAssignments& assignments : plan.assignments())
+      rays_.replicators().apply(assignments);
     rays_.review();
   }
 
@@ -264,8 +265,8 @@ class Worker::Parts {
     counters.set_timed_out_paths(tally.timed_out_paths);
     counters.set_returned_rays(tally.returned_rays);
     counters.set_cpu_microseconds(static_cast<uint64_t>(cpu_seconds * 1e6));
-    counters.set_lent_paths(tally.lent_paths);
-    counters.set_raced_paths(tally.raced_paths);
+    counters.set_stolen_paths(tally.stolen_paths);
+    counters.set_speculated_paths(tally.speculated_paths);
     counters.set_busy_microseconds(static_cast<uint64_t>(tally.busy.count()));
     counters.set_finished_paths(tally.finished_paths);
     counters.set_peak_bytes(tally.peak_bytes);

@@ -33,7 +33,8 @@ SmallFarm::SmallFarm(simulator::Network::Meddler meddler)
       client_(timeline_, farm_, "artist", [](const simulator::Exchange&) {}) {
   farm_.network.meddler = std::move(meddler);
   farm_.hears_lies = true;
-  farm_.remaining(simulator::Machine::Role::kWorker).front()->hardware.slowness = 3;  // It lends.
+  farm_.remaining(simulator::Machine::Role::kWorker).front()->hardware.slowness =
+      3;  // It is a victim.
   pb::ApiRequest request;
   request.mutable_farm();
   for (int poll = 0; poll < kMostPolls; ++poll) {
@@ -115,7 +116,7 @@ pb::ApiRequest SmallFarm::push_request(const Specimen& specimen) {
   return request;
 }
 
-// Two tiles of one row, so that some worker has none and borrows.
+// Two tiles of one row, so that some worker has none and steals.
 pb::ApiRequest SmallFarm::submit_request(const Specimen& specimen) {
   Shot shot = specimen.shot;
   shot.width = kTileSide + 4;

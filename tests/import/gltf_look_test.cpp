@@ -239,7 +239,7 @@ TEST_F(GltfShot, LightsKeepTheirNumbersAndIgnoreScale) {
   EXPECT_NEAR(spot.outer_angle, 45, 1e-9);
 }
 
-TEST_F(GltfShot, BlendersLumensAreTurnedBackIntoWatts) {
+TEST_F(GltfShot, BvictimsLumensAreTurnedBackIntoWatts) {
   constexpr const char* kSun = R"({"type": "directional", "intensity": 1366})";
   gltf["asset"]["generator"] = "Khronos glTF Blender I/O v4.2.57";
   EXPECT_EQ(import_light<DistantLight>(kSun).irradiance, Rgb::gray(2));

@@ -27,14 +27,14 @@ void expect_promises_kept(Variation variation, uint64_t seeds,
 using enum Sighting;
 
 TEST(Simulation, RendersWholeFramesWithoutFaults) {
-  expect_promises_kept(
-      {.faults = "none"}, 30,
-      {kFrame, kPreview, kHop, kFetchedPage, kPageReferral, kLoan, kRace, kRefusal, kCancel});
+  expect_promises_kept({.faults = "none"}, 30,
+                       {kFrame, kPreview, kHop, kFetchedPage, kPageReferral, kSteal, kSpeculation,
+                        kRefusal, kCancel});
 }
 
 TEST(Simulation, SurvivesLostWorkers) {
   expect_promises_kept({.faults = "kill-worker,lose-worker,crash-in-write"}, 30,
-                       {kRetry, kShortOfCopies, kCrashInWrite, kReplica, kDeputy});
+                       {kRetry, kShortOfCopies, kCrashInWrite, kReplica, kAssignedReplica});
 }
 
 TEST(Simulation, SurvivesLostLeaders) {

@@ -87,7 +87,7 @@ class MoreSamples(FarmTest):
         self.assert_same_image("more.exr", "all.exr")
         more, whole = (json.loads((self.folder / f"{n}.json").read_text()) for n in ("more", "all"))
         self.assertEqual(more["paths"], 160 * 90 * 10)
-        self.assertLess(more["rays"], whole["rays"] * 0.7)  # A sixth, and whatever was raced.
+        self.assertLess(more["rays"], whole["rays"] * 0.7)  # A sixth, and any speculation.
 
         self.ferry("refine", more["job"], "--spp", 70, "-o", "most.exr")
         self.assert_same_image("most.exr", self.reference(*self.FRAME, "--spp", 70))

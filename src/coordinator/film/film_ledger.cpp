@@ -239,16 +239,16 @@ void FilmLedger::publish(const FilmLedger* refined, uint64_t revision, bool is_t
     tell(tile.second, pb::TilePlan::SECOND, tile.first);
     for (const Copy& copy : tile.copies) tell(copy.worker, pb::TilePlan::NONE, kNoWorker);
   }
-  std::map<WorkerNumber, std::vector<WorkerNumber>> lenders;
-  if (is_traced) lenders = suggest_lenders(backlogs(counts));
+  std::map<WorkerNumber, std::vector<WorkerNumber>> victims;
+  if (is_traced) victims = suggest_victims(backlogs(counts));
   for (size_t worker = 0; worker < assignments_.size(); ++worker) {
     Assignment& assignment = assignments_[worker];
     assignment.replace(std::move(all_duties[worker]), revision);
-    const auto suggested = lenders.find(static_cast<WorkerNumber>(worker));
+    const auto suggested = victims.find(static_cast<WorkerNumber>(worker));
     std::vector<WorkerNumber> next;
-    if (suggested != lenders.end()) next = std::move(suggested->second);
-    if (next != assignment.lenders) assignment.revision = revision;
-    assignment.lenders = std::move(next);
+    if (suggested != victims.end()) next = std::move(suggested->second);
+    if (next != assignment.victims) assignment.revision = revision;
+    assignment.victims = std::move(next);
   }
   count_what_is_left(counts);
 }
@@ -297,7 +297,7 @@ std::vector<Backlog> FilmLedger::backlogs(std::span<const uint32_t> counts) cons
   for (const WorkerNumber worker : membership_.up()) {
     Backlog& backlog = of_those_up.emplace_back(backlogs[worker]);
     backlog.worker = worker;
-    backlog.may_borrow = membership_.is_staying(worker) && !membership_.is_slow(worker);
+    backlog.may_steal = membership_.is_staying(worker) && !membership_.is_slow(worker);
   }
   return of_those_up;
 }
@@ -309,7 +309,7 @@ uint64_t FilmLedger::revision_for(WorkerNumber worker) const {
 void FilmLedger::plan_for(WorkerNumber worker, uint64_t since, pb::JobPlan& plan) const {
   if (revision_for(worker) == 0) return;
   const Assignment& assignment = assignments_[worker];
-  plan.mutable_lenders()->Add(assignment.lenders.begin(), assignment.lenders.end());
+  plan.mutable_victims()->Add(assignment.victims.begin(), assignment.victims.end());
   plan.set_amends_tiles(assignment.listed_at <= since);
   for (size_t i = 0; i < assignment.duties.size(); ++i) {
     if (assignment.changed_at[i] <= since) continue;

@@ -92,7 +92,7 @@ class FilmLedger {
     std::vector<uint64_t> changed_at;  // Of each duty.
     uint64_t listed_at = 0;            // When it last gained or lost a tile, or a kind of duty.
     uint64_t revision = 0;             // When anything last changed.
-    std::vector<WorkerNumber> lenders;
+    std::vector<WorkerNumber> victims;
   };
 
   // The highest state that an accepted worker has, of those that are up.

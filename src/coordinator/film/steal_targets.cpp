@@ -6,7 +6,7 @@ namespace ferry {
 namespace {
 
 // A keeper is suggested to one more worker for each so many paths that it has left.
-constexpr uint64_t kPathsPerBorrower = 1024;
+constexpr uint64_t kPathsPerThief = 1024;
 
 // A keeper is behind by what it has beyond this much of the farm's average.
 constexpr double kLead = 0.9;
@@ -41,7 +41,7 @@ class Lottery {
 
 }  // namespace
 
-std::map<WorkerNumber, std::vector<WorkerNumber>> suggest_lenders(
+std::map<WorkerNumber, std::vector<WorkerNumber>> suggest_victims(
     std::span<const Backlog> backlogs) {
   if (backlogs.empty()) return {};
   const uint32_t earliest = std::ranges::min(backlogs, {}, &Backlog::pass).pass;
@@ -54,23 +54,23 @@ std::map<WorkerNumber, std::vector<WorkerNumber>> suggest_lenders(
     return backlog.paths - min(backlog.paths, static_cast<uint64_t>(on_time));
   });
 
-  std::map<WorkerNumber, std::vector<WorkerNumber>> lenders;
-  std::vector<uint64_t> borrowers(backlogs.size());
-  const auto suggest_to_each = [&](const auto& lender_for) {
+  std::map<WorkerNumber, std::vector<WorkerNumber>> victims;
+  std::vector<uint64_t> thieves(backlogs.size());
+  const auto suggest_to_each = [&](const auto& victim_for) {
     for (size_t place = 0; place < backlogs.size(); ++place) {
-      const size_t lender = lender_for(place);
-      if (!backlogs[place].may_borrow || lender == place || lender >= backlogs.size()) continue;
-      const Backlog& backlog = backlogs[lender];
-      std::vector<WorkerNumber>& list = lenders[backlogs[place].worker];
-      if (backlog.paths == 0 || borrowers[lender] > 2 + backlog.paths / kPathsPerBorrower ||
+      const size_t victim = victim_for(place);
+      if (!backlogs[place].may_steal || victim == place || victim >= backlogs.size()) continue;
+      const Backlog& backlog = backlogs[victim];
+      std::vector<WorkerNumber>& list = victims[backlogs[place].worker];
+      if (backlog.paths == 0 || thieves[victim] > 2 + backlog.paths / kPathsPerThief ||
           std::ranges::count(list, backlog.worker) > 0) {
         continue;
       }
-      ++borrowers[lender];
+      ++thieves[victim];
       list.push_back(backlog.worker);
     }
   };
-  // Borrowers take from the end of a patch, which adjoins the next.
+  // Thieves take from the end of a patch, which adjoins the next.
   suggest_to_each([](size_t place) { return place - 1; });
   suggest_to_each([](size_t place) { return place + 1; });
   // The second round is half the screen away, lest all who are paired with a keeper be behind too.
@@ -79,7 +79,7 @@ std::map<WorkerNumber, std::vector<WorkerNumber>> suggest_lenders(
     for (const Lottery* lottery : {&by_pass, &by_paths})
       suggest_to_each([&](size_t place) { return lottery->draw(2 * place + shift, halves); });
   }
-  return lenders;
+  return victims;
 }
 
 }  // namespace ferry

@@ -11,7 +11,7 @@ namespace ferry {
 // What is left of the tiles that one worker is first keeper of.
 struct Backlog {
   WorkerNumber worker = kNoWorker;
-  bool may_borrow = true;
+  bool may_steal = true;
   uint32_t pass = kNoPass;  // The earliest that is unfinished,
   uint32_t tiles_in_pass = 0;
   uint64_t paths = 0;        // and in all passes,
@@ -22,7 +22,7 @@ struct Backlog {
 // keepers that are behind. Those are shared out in proportion to how far, and the
 // nearest are paired, so that nobody searches and no keeper is mobbed. `backlogs` are in the order
 // of the workers' patches.
-std::map<WorkerNumber, std::vector<WorkerNumber>> suggest_lenders(
+std::map<WorkerNumber, std::vector<WorkerNumber>> suggest_victims(
     std::span<const Backlog> backlogs);
 
 }  // namespace ferry

@@ -43,7 +43,7 @@ HeldScene::HeldScene(LeaderContext& context, const Membership& membership, pb::S
       membership_(membership),
       record_(std::move(record)),
       copies_(context, membership, decode_placement(record_)),
-      relief_(copies_.placement().size(), context.runtime.now()),
+      balancer_(copies_.placement().size(), context.runtime.now()),
       last_whole_(context.runtime.now()),
       shared_at_revision_(membership.revision()),
       blobs_(context.holds.hold_everything()),
@@ -65,7 +65,7 @@ void HeldScene::hear(WorkerNumber worker, const pb::SceneReport& report) {
 
 void HeldScene::forget_worker(WorkerNumber worker) {
   hear(worker, pb::SceneReport());
-  relief_.forget_worker(worker);
+  balancer_.forget_worker(worker);
 }
 
 uint64_t HeldScene::replica_bytes(WorkerNumber worker) const {
@@ -89,11 +89,11 @@ size_t HeldScene::review() {
   if (saved_revision_ != copies_.revision() &&
       context_.runtime.now() - last_save_ >= kPlacementPeriod)
     save();
-  if (traced_) review_deputies();
+  if (traced_) review_assignees();
   return work;
 }
 
-void HeldScene::review_deputies() {
+void HeldScene::review_assignees() {
   const std::vector<WorkerNumber>& servers = copies_.servers();
   uint64_t least_room = ~uint64_t{0};
   for (const WorkerNumber home : membership_.homes())
@@ -101,12 +101,12 @@ void HeldScene::review_deputies() {
   const HotRegionBalancer::Farm farm{servers, membership_.homes(),
                                      record_.geometry_bytes() / max<size_t>(servers.size(), 1),
                                      least_room};
-  if (!relief_.review(farm, context_.runtime.now())) return;
-  relief_revision_ = context_.stamp();
-  const bool is_in_force = std::ranges::count(relief_.plan().ready(), true) > 0;
-  const bool was_in_force = std::exchange(relief_is_in_force_, is_in_force);
+  if (!balancer_.review(farm, context_.runtime.now())) return;
+  assignments_revision_ = context_.stamp();
+  const bool is_in_force = std::ranges::count(balancer_.plan().ready(), true) > 0;
+  const bool was_in_force = std::exchange(has_ready_assignee_, is_in_force);
   if (is_in_force && !was_in_force)
-    context_.runtime.info("deputies take some of the rays of scene {}",
+    context_.runtime.info("assigned replicas take some of the rays of scene {}",
                           LogField("scene", record_.name()));
 }
 
@@ -338,9 +338,10 @@ void HeldScene::add_to_plan(WorkerNumber worker, uint64_t since, pb::Plan& plan)
     changes.set_is_traced(traced_);
     server_log_.add_changes(since, changes);
   }
-  if (traced_ && relief_revision_ > 0 && max(servers_revision_, relief_revision_) > since) {
-    pb::ReliefPlan& relief = *plan.add_relief() = relief_.plan();
-    relief.set_scene(record_.index().id());
+  if (traced_ && assignments_revision_ > 0 &&
+      max(servers_revision_, assignments_revision_) > since) {
+    pb::ReplicaAssignments& assignments = *plan.add_assignments() = balancer_.plan();
+    assignments.set_scene(record_.index().id());
   }
 }
 

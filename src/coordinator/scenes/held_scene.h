@@ -19,7 +19,7 @@ class HeldScene {
             uint64_t first_revision);
 
   void hear(WorkerNumber worker, const pb::SceneReport& report);
-  void hear(WorkerNumber worker, const pb::Traffic& traffic) { relief_.hear(worker, traffic); }
+  void hear(WorkerNumber worker, const pb::Traffic& traffic) { balancer_.hear(worker, traffic); }
   void forget_worker(WorkerNumber worker);
   // Chooses servers, replaces lost holders, gives newcomers their part, and notices when the scene
   // has become held. Returns about how many regions it looked at.
@@ -37,7 +37,7 @@ class HeldScene {
   void set_origin(const pb::HarborOrigin& origin);
   void set_traced(bool traced);
   // That of its first job in line.
-  void set_view(const std::string& view) { relief_.set_view(view); }
+  void set_view(const std::string& view) { balancer_.set_view(view); }
   // Until this, its blobs cannot be told from garbage, so none is collected.
   void hold_blobs(const SceneIndex& index);
   void note_use();
@@ -82,7 +82,7 @@ class HeldScene {
   uint64_t replica_bytes(WorkerNumber worker) const;
   size_t review_copies();
   size_t review_shares();
-  void review_deputies();
+  void review_assignees();
   void note_forgotten_holders();
   void publish_servers();
   void save();
@@ -97,9 +97,9 @@ class HeldScene {
 
   ServerTableLog server_log_;
   uint64_t servers_revision_ = 0;
-  HotRegionBalancer relief_;
-  uint64_t relief_revision_ = 0;  // Zero until there is a plan.
-  bool relief_is_in_force_ = false;
+  HotRegionBalancer balancer_;
+  uint64_t assignments_revision_ = 0;  // Zero until there is a plan.
+  bool has_ready_assignee_ = false;
   uint32_t common_copies_ = 0;
   Instant last_whole_;
   uint64_t shared_at_revision_;  // Of the membership, when every worker last had its part.

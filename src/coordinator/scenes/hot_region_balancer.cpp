@@ -9,15 +9,16 @@ namespace {
 
 constexpr double kFading = 0.95;  // At each deal.
 constexpr double kFadingOfAView = 0.1;
-// Lending units evens out any burden up to this share of a worker's time, and deputies cost hops.
+// Work stealing evens out any load up to this share of a worker's time, and assignees cost hops.
 constexpr double kBearable = 0.7;
-// A worker is relieved at this many times its fair burden, and gets its regions back below the
-// other.
+// A worker gives up regions at this many times its fair load, and gets them back below the other.
 constexpr double kUnfair = 1.2;
 constexpr double kEasy = 0.6;
-// The rest of a worker's replicas are its own choice.
-constexpr uint64_t kDutyShare = 3;
-// A duty begins when the region's rays would pay for this much of a copy, and ends at an eighth.
+// Assigned replicas take at most one part in so many of a worker's room. It chooses the rest
+// itself.
+constexpr uint64_t kAssignedShare = 3;
+// A region is assigned once its rays would pay for this much of a copy, and until they fall to an
+// eighth of that.
 constexpr double kWarm = 0.25;
 
 double warm_rays(const HotRegionBalancer::Farm& farm) {
@@ -34,34 +35,34 @@ void HotRegionBalancer::hear(WorkerNumber worker, const pb::Traffic& traffic) {
   hosts_[worker].guest_time += static_cast<double>(traffic.guest_microseconds());
   heard_rays_ |= traffic.busy_microseconds() > 0;
   if (is_listening_) {
-    for (const uint32_t region : traffic.duties_at_hand()) adopt(worker, region);
+    for (const uint32_t region : traffic.assigned_at_hand()) adopt(worker, region);
   }
-  for (auto& [region, deputies] : deputies_) {
-    const auto deputy = std::ranges::find(deputies, worker, &Deputy::worker);
-    if (deputy == deputies.end()) continue;
-    const bool ready = std::ranges::count(traffic.duties_at_hand(), region) > 0;
-    changed_ |= std::exchange(deputy->ready, ready) != ready;
+  for (auto& [region, assignees] : assignees_) {
+    const auto assignee = std::ranges::find(assignees, worker, &Assignee::worker);
+    if (assignee == assignees.end()) continue;
+    const bool ready = std::ranges::count(traffic.assigned_at_hand(), region) > 0;
+    changed_ |= std::exchange(assignee->ready, ready) != ready;
   }
 }
 
 void HotRegionBalancer::adopt(WorkerNumber worker, uint32_t region) {
   if (region >= forwarded_.size()) return;
-  std::vector<Deputy>& deputies = deputies_[region];
-  if (std::ranges::count(deputies, worker, &Deputy::worker) == 0) deputies.push_back({worker});
+  std::vector<Assignee>& assignees = assignees_[region];
+  if (std::ranges::count(assignees, worker, &Assignee::worker) == 0) assignees.push_back({worker});
 }
 
 template <typename Predicate>
-void HotRegionBalancer::dismiss_if(Predicate predicate) {
-  for (auto next = deputies_.begin(); next != deputies_.end();) {
+void HotRegionBalancer::unassign_if(Predicate predicate) {
+  for (auto next = assignees_.begin(); next != assignees_.end();) {
     const uint32_t region = next->first;
-    changed_ |=
-        std::erase_if(next->second, [&](Deputy one) { return predicate(region, one.worker); }) > 0;
-    next = next->second.empty() ? deputies_.erase(next) : std::next(next);
+    changed_ |= std::erase_if(next->second,
+                              [&](Assignee one) { return predicate(region, one.worker); }) > 0;
+    next = next->second.empty() ? assignees_.erase(next) : std::next(next);
   }
 }
 
 void HotRegionBalancer::forget_worker(WorkerNumber worker) {
-  dismiss_if([&](uint32_t, WorkerNumber deputy) { return deputy == worker; });
+  unassign_if([&](uint32_t, WorkerNumber assignee) { return assignee == worker; });
 }
 
 void HotRegionBalancer::set_view(const std::string& view) {
@@ -69,8 +70,8 @@ void HotRegionBalancer::set_view(const std::string& view) {
 }
 
 bool HotRegionBalancer::review(const Farm& farm, Instant now) {
-  dismiss_if([&](uint32_t, WorkerNumber deputy) {
-    return !std::ranges::binary_search(farm.candidates, deputy);
+  unassign_if([&](uint32_t, WorkerNumber assignee) {
+    return !std::ranges::binary_search(farm.candidates, assignee);
   });
   const Duration period = traffic_period(farm.candidates.size());
   if (is_listening_) {
@@ -85,11 +86,11 @@ bool HotRegionBalancer::review(const Farm& farm, Instant now) {
   }
   if (!std::exchange(changed_, false)) return false;
   plan_.Clear();
-  for (const auto& [region, deputies] : deputies_) {
-    for (const Deputy& deputy : deputies) {
+  for (const auto& [region, assignees] : assignees_) {
+    for (const Assignee& assignee : assignees) {
       plan_.add_regions(region);
-      plan_.add_deputies(deputy.worker);
-      plan_.add_ready(deputy.ready);
+      plan_.add_assignees(assignee.worker);
+      plan_.add_ready(assignee.ready);
     }
   }
   return true;
@@ -97,16 +98,16 @@ bool HotRegionBalancer::review(const Farm& farm, Instant now) {
 
 void HotRegionBalancer::deal(const Farm& farm) {
   price_regions(farm);
-  dismiss_if(
+  unassign_if(
       [&](uint32_t region, WorkerNumber) { return forwarded_[region] < warm_rays(farm) / 8; });
   double busy = 0;
   for (const auto& entry : hosts_) busy += entry.second.busy;
   const double all = max(std::accumulate(time_.begin(), time_.end(), 0.0), kBearable * busy);
   const double fair = max(1.0, all / static_cast<double>(max<size_t>(farm.candidates.size(), 1)));
-  Burdens burdens = weigh(farm);
-  hand_back(farm, fair, burdens);
-  unburden(farm, fair, burdens);
-  appoint(farm, fair, burdens);
+  Loads loads = weigh(farm);
+  hand_back(farm, fair, loads);
+  take_from_overloaded(farm, fair, loads);
+  assign(farm, fair, loads);
   fade(kFading);
 }
 
@@ -120,9 +121,9 @@ void HotRegionBalancer::fade(double factor) {
 
 std::vector<WorkerNumber> HotRegionBalancer::takers_of(uint32_t region, const Farm& farm) const {
   std::vector<WorkerNumber> takers;
-  if (const auto found = deputies_.find(region); found != deputies_.end()) {
-    for (const Deputy& deputy : found->second) {
-      if (deputy.ready) takers.push_back(deputy.worker);
+  if (const auto found = assignees_.find(region); found != assignees_.end()) {
+    for (const Assignee& assignee : found->second) {
+      if (assignee.ready) takers.push_back(assignee.worker);
     }
   }
   if (takers.empty()) takers.push_back(farm.servers[region]);
@@ -149,88 +150,88 @@ void HotRegionBalancer::price_regions(const Farm& farm) {
   }
 }
 
-HotRegionBalancer::Burdens HotRegionBalancer::weigh(const Farm& farm) const {
-  Burdens burdens;
-  for (const WorkerNumber worker : farm.candidates) burdens[worker] = {};
+HotRegionBalancer::Loads HotRegionBalancer::weigh(const Farm& farm) const {
+  Loads loads;
+  for (const WorkerNumber worker : farm.candidates) loads[worker] = {};
   for (uint32_t region = 0; region < time_.size(); ++region) {
-    if (const auto found = deputies_.find(region); found != deputies_.end()) {
-      for (const Deputy& deputy : found->second) {
-        burdens[deputy.worker].time += time_[region] / static_cast<double>(found->second.size());
-        ++burdens[deputy.worker].duties;
+    if (const auto found = assignees_.find(region); found != assignees_.end()) {
+      for (const Assignee& assignee : found->second) {
+        loads[assignee.worker].time += time_[region] / static_cast<double>(found->second.size());
+        ++loads[assignee.worker].assigned;
       }
-    } else if (const auto server = burdens.find(farm.servers[region]); server != burdens.end()) {
+    } else if (const auto server = loads.find(farm.servers[region]); server != loads.end()) {
       server->second.time += time_[region];
     }
   }
-  return burdens;
+  return loads;
 }
 
-void HotRegionBalancer::hand_back(const Farm& farm, double fair, Burdens& burdens) {
-  changed_ |= 0 < std::erase_if(deputies_, [&](const auto& entry) {
+void HotRegionBalancer::hand_back(const Farm& farm, double fair, Loads& loads) {
+  changed_ |= 0 < std::erase_if(assignees_, [&](const auto& entry) {
                 const double time = time_[entry.first];
-                const auto server = burdens.find(farm.servers[entry.first]);
-                if (server == burdens.end() || server->second.time + time > kEasy * fair)
+                const auto server = loads.find(farm.servers[entry.first]);
+                if (server == loads.end() || server->second.time + time > kEasy * fair)
                   return false;
                 server->second.time += time;
-                for (const Deputy& deputy : entry.second) {
-                  burdens[deputy.worker].time -= time / static_cast<double>(entry.second.size());
-                  --burdens[deputy.worker].duties;
+                for (const Assignee& assignee : entry.second) {
+                  loads[assignee.worker].time -= time / static_cast<double>(entry.second.size());
+                  --loads[assignee.worker].assigned;
                 }
                 return true;
               });
 }
 
-// Takes warm regions from each swamped worker until it has a fair share, and leaves them vacant.
-void HotRegionBalancer::unburden(const Farm& farm, double fair, Burdens& burdens) {
-  std::set<WorkerNumber> swamped;
-  for (const auto& [worker, burden] : burdens) {
-    if (burden.time > kUnfair * fair) swamped.insert(worker);
+// Takes warm regions from each overloaded worker until its load is fair. `assign` then places them.
+void HotRegionBalancer::take_from_overloaded(const Farm& farm, double fair, Loads& loads) {
+  std::set<WorkerNumber> overloaded;
+  for (const auto& [worker, load] : loads) {
+    if (load.time > kUnfair * fair) overloaded.insert(worker);
   }
   const auto gives_up = [&](WorkerNumber worker, double time) {
-    if (!swamped.contains(worker) || burdens[worker].time <= fair) return false;
-    burdens[worker].time -= time;
+    if (!overloaded.contains(worker) || loads[worker].time <= fair) return false;
+    loads[worker].time -= time;
     return true;
   };
   for (uint32_t region = 0; region < forwarded_.size(); ++region) {
     if (forwarded_[region] < warm_rays(farm)) continue;
-    if (const auto found = deputies_.find(region); found != deputies_.end()) {
+    if (const auto found = assignees_.find(region); found != assignees_.end()) {
       const double time = time_[region] / static_cast<double>(found->second.size());
-      changed_ |=
-          std::erase_if(found->second, [&](Deputy one) { return gives_up(one.worker, time); }) > 0;
+      changed_ |= std::erase_if(found->second,
+                                [&](Assignee one) { return gives_up(one.worker, time); }) > 0;
     } else if (gives_up(farm.servers[region], time_[region])) {
-      deputies_[region] = {};
+      assignees_[region] = {};
     }
   }
 }
 
-// Regions are numbered along the partition. So a deputy that is filled before the next is chosen
+// Regions are numbered along the partition. So an assignee that is filled before the next is chosen
 // gets neighbours, and a ray that comes for one often finds its next there too.
-void HotRegionBalancer::appoint(const Farm& farm, double fair, Burdens& burdens) {
-  const uint64_t most_duties =
-      farm.replica_bytes / kDutyShare / max<uint64_t>(farm.region_bytes, 1);
-  auto chosen = burdens.end();
-  for (auto& entry : deputies_) {
+void HotRegionBalancer::assign(const Farm& farm, double fair, Loads& loads) {
+  const uint64_t most_assigned =
+      farm.replica_bytes / kAssignedShare / max<uint64_t>(farm.region_bytes, 1);
+  auto chosen = loads.end();
+  for (auto& entry : assignees_) {
     const uint32_t region = entry.first;
-    std::vector<Deputy>& deputies = entry.second;
+    std::vector<Assignee>& assignees = entry.second;
     const size_t wanted = 1 + static_cast<size_t>(time_[region] / (fair / 2));
-    const auto burden_of = [&](const Burdens::value_type& one) {
-      const bool fit = one.second.duties < max<uint64_t>(most_duties, 1) &&
+    const auto load_of = [&](const Loads::value_type& one) {
+      const bool fit = one.second.assigned < max<uint64_t>(most_assigned, 1) &&
                        one.first != farm.servers[region] &&
-                       std::ranges::count(deputies, one.first, &Deputy::worker) == 0;
+                       std::ranges::count(assignees, one.first, &Assignee::worker) == 0;
       return fit ? one.second.time : fair;
     };
-    while (deputies.size() < wanted) {
-      if (chosen == burdens.end() || burden_of(*chosen) >= fair) {
-        chosen = std::ranges::min_element(burdens, {}, burden_of);
+    while (assignees.size() < wanted) {
+      if (chosen == loads.end() || load_of(*chosen) >= fair) {
+        chosen = std::ranges::min_element(loads, {}, load_of);
       }
-      if (chosen == burdens.end() || burden_of(*chosen) >= fair) break;
-      deputies.push_back({chosen->first});
+      if (chosen == loads.end() || load_of(*chosen) >= fair) break;
+      assignees.push_back({chosen->first});
       chosen->second.time += time_[region] / static_cast<double>(wanted);
-      ++chosen->second.duties;
+      ++chosen->second.assigned;
       changed_ = true;
     }
   }
-  std::erase_if(deputies_, [](const auto& entry) { return entry.second.empty(); });
+  std::erase_if(assignees_, [](const auto& entry) { return entry.second.empty(); });
 }
 
 }  // namespace ferry

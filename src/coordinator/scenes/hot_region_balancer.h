@@ -9,13 +9,14 @@
 namespace ferry {
 
 // Spreads the rays that workers still forward. Left to themselves, workers all copy the same few
-// hottest regions, and the next hottest, which are neighbours, swamp the few that serve them. So
-// runs of those regions are dealt to deputies, which copy them and then take their rays. Burdens
-// are weighed in time, because rays and machines differ severalfold.
+// hottest regions, and the next hottest, which are neighbours, overload the few that serve them. So
+// the leader assigns replicas of those regions to other workers. Once such an assignee has its
+// replica, the others override their routes and send it the region's rays. Loads are measured in
+// time, because the cost of a ray and the speed of a machine both vary severalfold.
 //
-// A worker never sends a region's rays to a deputy if it is one itself, and a deputy is named ready
-// only after it has heard of its duty. So a ray that is passed from deputy to deputy meets a newer
-// plan each time, and cannot go round in a circle.
+// An assignee never sends the region's rays to another assignee, and it is called ready only after
+// it has heard of its assignment. So a ray that is passed from one assignee to the next meets a
+// newer plan each time, and cannot go round in a circle.
 class HotRegionBalancer {
  public:
   struct Farm {
@@ -25,8 +26,8 @@ class HotRegionBalancer {
     uint64_t replica_bytes = 0;                // For each worker.
   };
 
-  // At first it only listens, and adopts the deputies that an earlier leader named. It has no plan
-  // until `review` has returned true.
+  // At first it only listens, and adopts the assignments that an earlier leader made. It has no
+  // plan until `review` has returned true.
   HotRegionBalancer(size_t regions, Instant now)
       : fresh_(regions), forwarded_(regions), time_(regions), last_deal_(now) {}
 
@@ -39,10 +40,10 @@ class HotRegionBalancer {
   // frame.
   bool review(const Farm& farm, Instant now);
 
-  const pb::ReliefPlan& plan() const { return plan_; }
+  const pb::ReplicaAssignments& plan() const { return plan_; }
 
  private:
-  struct Deputy {
+  struct Assignee {
     WorkerNumber worker;
     bool ready = false;
   };
@@ -52,31 +53,31 @@ class HotRegionBalancer {
     double guest_time = 0;
     double guests = 0;
   };
-  struct Burden {
+  struct Load {
     double time = 0;
-    uint64_t duties = 0;
+    uint64_t assigned = 0;
   };
-  using Burdens = std::map<WorkerNumber, Burden>;
+  using Loads = std::map<WorkerNumber, Load>;
 
   void adopt(WorkerNumber worker, uint32_t region);
   void deal(const Farm& farm);
   void fade(double factor);
   std::vector<WorkerNumber> takers_of(uint32_t region, const Farm& farm) const;
   void price_regions(const Farm& farm);
-  Burdens weigh(const Farm& farm) const;
-  void hand_back(const Farm& farm, double fair, Burdens& burdens);
-  void unburden(const Farm& farm, double fair, Burdens& burdens);
-  void appoint(const Farm& farm, double fair, Burdens& burdens);
+  Loads weigh(const Farm& farm) const;
+  void hand_back(const Farm& farm, double fair, Loads& loads);
+  void take_from_overloaded(const Farm& farm, double fair, Loads& loads);
+  void assign(const Farm& farm, double fair, Loads& loads);
   template <typename Predicate>
-  void dismiss_if(Predicate predicate);
+  void unassign_if(Predicate predicate);
 
   // For each region: rays since the last deal, recent rays, and the time that those took.
   std::vector<double> fresh_;
   std::vector<double> forwarded_;
   std::vector<double> time_;
   std::map<WorkerNumber, Host> hosts_;
-  std::map<uint32_t, std::vector<Deputy>> deputies_;
-  pb::ReliefPlan plan_;
+  std::map<uint32_t, std::vector<Assignee>> assignees_;
+  pb::ReplicaAssignments plan_;
   std::string view_;
   bool heard_rays_ = false;
   bool is_listening_ = true;

@@ -17,7 +17,7 @@ constexpr float kVisitsInARetry = 0.25F;
 // for no more than this many visits.
 constexpr Duration kVisitTime = 4us;
 constexpr float kMostVisitsInARetry = 16;
-constexpr float kDutyVisits = 1e15F;
+constexpr float kAssignedVisits = 1e15F;
 constexpr size_t kMaxCandidates = 128;
 
 float price(uint64_t bytes) { return static_cast<float>(bytes) / kRentBytes; }
@@ -27,20 +27,20 @@ float price(uint64_t bytes) { return static_cast<float>(bytes) / kRentBytes; }
 RentOrBuy::RentOrBuy(const ReplicaCache& replica_cache)
     : replica_cache_(replica_cache),
       visits_(replica_cache.scene().regions().size()),
-      duties_(visits_.size()) {}
+      assigned_(visits_.size()) {}
 
-void RentOrBuy::set_duties(std::span<const uint32_t> regions) {
-  duties_.assign(duties_.size(), false);
-  for (const uint32_t region : regions) duties_[region] = true;
+void RentOrBuy::set_assigned(std::span<const uint32_t> regions) {
+  assigned_.assign(assigned_.size(), false);
+  for (const uint32_t region : regions) assigned_[region] = true;
 }
 
 void RentOrBuy::forget(uint32_t region) {
   visits_[region] = 0;
-  duties_[region] = false;
+  assigned_[region] = false;
 }
 
 float RentOrBuy::visits(uint32_t region) const {
-  return duties_[region] ? kDutyVisits : visits_[region];
+  return assigned_[region] ? kAssignedVisits : visits_[region];
 }
 
 float RentOrBuy::worth(uint32_t region) const {

@@ -38,8 +38,8 @@ class RentOrBuy {
   // If the cache is full, the visits so far now count for no more than would have paid for it once.
   // So even a draft can displace the replicas of a view that was traced for long.
   void change_view();
-  // These come before all others.
-  void set_duties(std::span<const uint32_t> regions);
+  // The regions that the leader has assigned come before all others.
+  void set_assigned(std::span<const uint32_t> regions);
   // A copy failed, and has to be earned again.
   void forget(uint32_t region);
 
@@ -64,7 +64,7 @@ class RentOrBuy {
 
   const ReplicaCache& replica_cache_;
   std::vector<float> visits_;
-  std::vector<bool> duties_;
+  std::vector<bool> assigned_;
   Duration work_since_fading_{};
   std::vector<uint32_t> candidates_;  // The best last.
   bool is_full_ = false;

@@ -61,30 +61,30 @@ void Replicator::put_first(const LoadedJob& job) {
   if (std::exchange(view_, view) != view) policy_.change_view();
 }
 
-// Senders share a region's deputies out by their own numbers.
-void Replicator::apply(const pb::ReliefPlan& plan) {
-  if (plan.regions_size() != plan.deputies_size() || plan.regions_size() != plan.ready_size())
+// Each sender picks one of a region's assignees by its own number, which spreads the rays evenly.
+void Replicator::apply(const pb::ReplicaAssignments& plan) {
+  if (plan.regions_size() != plan.assignees_size() || plan.regions_size() != plan.ready_size())
     return;
   const WorkerNumber self = context_.cluster.number;
-  Detours detours;
-  duties_.clear();
+  RouteOverrides route_overrides;
+  assigned_.clear();
   for (int next = 0; next < plan.regions_size();) {
     const uint32_t region = plan.regions(next);
     std::vector<WorkerNumber> ready;
-    bool is_deputy = false;
+    bool is_assignee = false;
     for (; next < plan.regions_size() && plan.regions(next) == region; ++next) {
-      is_deputy |= plan.deputies(next) == self;
-      if (plan.ready(next)) ready.push_back(static_cast<WorkerNumber>(plan.deputies(next)));
+      is_assignee |= plan.assignees(next) == self;
+      if (plan.ready(next)) ready.push_back(static_cast<WorkerNumber>(plan.assignees(next)));
     }
     if (region >= index_.regions().size()) continue;
-    if (is_deputy) {
-      duties_.push_back(region);
+    if (is_assignee) {
+      assigned_.push_back(region);
     } else if (!ready.empty()) {
-      detours.emplace_back(region, ready[self % ready.size()]);
+      route_overrides.emplace_back(region, ready[self % ready.size()]);
     }
   }
-  policy_.set_duties(duties_);
-  changed_ |= std::exchange(detours_, detours) != detours;
+  policy_.set_assigned(assigned_);
+  changed_ |= std::exchange(route_overrides_, route_overrides) != route_overrides;
   review_soon();
   publish();
 }
@@ -102,8 +102,8 @@ void Replicator::describe(pb::Heartbeat& heartbeat) {
     traffic.add_regions(region);
     traffic.add_forwarded(count);
   }
-  for (const uint32_t region : duties_) {
-    if (replica_cache_.is_at_hand(region)) traffic.add_duties_at_hand(region);
+  for (const uint32_t region : assigned_) {
+    if (replica_cache_.is_at_hand(region)) traffic.add_assigned_at_hand(region);
   }
 }
 
@@ -162,7 +162,7 @@ void Replicator::trim() {
 
 void Replicator::publish() {
   if (!std::exchange(changed_, false)) return;
-  loader_.set_replicas(*scene_, replica_cache_, detours_);
+  loader_.set_replicas(*scene_, replica_cache_, route_overrides_);
 }
 
 // Replicas of other views stay, so that their artists find them warm. But beyond half of the room

@@ -8,13 +8,14 @@
 namespace ferry {
 
 // Keeps copies in memory of the regions that this worker's rays need most, so that they need not
-// leave. It also copies those that it is deputy for (coordinator/scenes/hot_region_balancer.h).
-// Replicas only save time: none counts as a copy of anything, and one that cannot be had is done
-// without. There is one of these for each scene that is loaded.
+// leave. It also copies those that the leader assigns to it
+// (coordinator/scenes/hot_region_balancer.h). Replicas only save time: none counts as a copy of
+// anything, and one that cannot be had is done without. There is one of these for each scene that
+// is loaded.
 //
-// Replicas and deputies are chosen for the scene's first job in line. The others only fill the time
-// that it leaves, and it leaves most when it is stuck at one server. If they counted in full they
-// would then keep the shelf, and make the farm look evenly busy.
+// Replicas are chosen mainly for the scene's first job in line. The other jobs only fill the time
+// that it leaves, and it leaves most when it is stuck at one server. If their rays counted in full,
+// they would then keep the cache to themselves and make the farm look evenly busy.
 class Replicator {
  public:
   Replicator(WorkerContext& context, JobLoader& loader, std::shared_ptr<LoadedScene> scene);
@@ -26,7 +27,7 @@ class Replicator {
   // Evicts the replicas for which there is no longer room.
   void trim();
 
-  void apply(const pb::ReliefPlan& plan);
+  void apply(const pb::ReplicaAssignments& plan);
   void describe(pb::Heartbeat& heartbeat);
   pb::RegionSurvey survey() const;
 
@@ -51,8 +52,8 @@ class Replicator {
   ReplicaCache replica_cache_;
   RentOrBuy policy_;
   std::shared_ptr<const std::vector<WorkerNumber>> servers_;
-  std::vector<uint32_t> duties_;
-  Detours detours_;
+  std::vector<uint32_t> assigned_;
+  RouteOverrides route_overrides_;
   std::vector<uint64_t> traced_;  // The rays in each region, on this worker.
   VisitCounter retried_;  // This and the next are of the farm's first job, since the last review.
   Duration first_job_time_{};

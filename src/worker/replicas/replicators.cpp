@@ -16,7 +16,7 @@ void Replicators::follow_loader() {
   std::erase_if(replicators_, [&](const auto& entry) {
     return loader_.loaded(entry.first) != entry.second.scene();
   });
-  for (const auto& entry : reliefs_) find(entry.first);
+  for (const auto& entry : assignments_) find(entry.first);
 }
 
 void Replicators::trim() {
@@ -27,13 +27,13 @@ Replicator* Replicators::find(const std::string& scene) {
   const std::shared_ptr<LoadedScene> loaded = loader_.loaded(scene);
   if (!loaded) return nullptr;
   const auto [entry, is_new] = replicators_.try_emplace(scene, context_, loader_, loaded);
-  if (is_new && reliefs_.contains(scene)) entry->second.apply(reliefs_.at(scene));
+  if (is_new && assignments_.contains(scene)) entry->second.apply(assignments_.at(scene));
   return &entry->second;
 }
 
-void Replicators::apply(const pb::ReliefPlan& plan) {
+void Replicators::apply(const pb::ReplicaAssignments& plan) {
   if (Replicator* replicator = find(plan.scene())) replicator->apply(plan);
-  reliefs_[plan.scene()] = plan;
+  assignments_[plan.scene()] = plan;
 }
 
 void Replicators::describe(pb::Heartbeat& heartbeat) {

@@ -16,8 +16,8 @@ class Replicators {
   // Null if the scene is not in memory.
   Replicator* find(const std::string& scene);
 
-  void apply(const pb::ReliefPlan& plan);
-  void forget_scene(const std::string& scene) { reliefs_.erase(scene); }
+  void apply(const pb::ReplicaAssignments& plan);
+  void forget_scene(const std::string& scene) { assignments_.erase(scene); }
   void describe(pb::Heartbeat& heartbeat);
 
   pb::Response survey(const pb::SurveyRegions& request);
@@ -26,7 +26,8 @@ class Replicators {
   WorkerContext& context_;
   JobLoader& loader_;
   std::map<std::string, Replicator> replicators_;
-  std::map<std::string, pb::ReliefPlan> reliefs_;  // One may come before its scene is loaded.
+  std::map<std::string, pb::ReplicaAssignments>
+      assignments_;  // One may come before its scene is loaded.
 };
 
 }  // namespace ferry

@@ -133,8 +133,8 @@ std::shared_ptr<const std::vector<WorkerNumber>> JobLoader::servers(
 }
 
 void JobLoader::set_replicas(LoadedScene& scene, const ReplicaCache& replica_cache,
-                             const Detours& detours) {
-  scene.detours = detours;
+                             const RouteOverrides& route_overrides) {
+  scene.route_overrides = route_overrides;
   scene.replicas = replica_cache.replicas();
   scene.replica_bytes = replica_cache.size().copied;
   scene.regions.charge_for(replica_cache.native_companions());
@@ -152,10 +152,10 @@ void JobLoader::renew_routes() {
     LoadedScene& scene = *loaded.scene;
     if (!scene.routes) {
       Routes routes{*loaded.servers, decltype(Routes::replicas)(loaded.servers->size())};
-      for (const auto& [region, deputy] : scene.detours) {
-        const bool is_up = context_.cluster.address_of(deputy) != nullptr;
+      for (const auto& [region, assignee] : scene.route_overrides) {
+        const bool is_up = context_.cluster.address_of(assignee) != nullptr;
         if (is_up && routes.workers[region] != context_.cluster.number)
-          routes.workers[region] = deputy;
+          routes.workers[region] = assignee;
       }
       for (const auto& [region, replica] : scene.replicas) {
         if (!replica) continue;

@@ -64,7 +64,8 @@ class JobLoader {
   ReplicaCache::Size room_for_replicas(const LoadedScene& scene) const;
   // Null unless it is being traced.
   std::shared_ptr<const std::vector<WorkerNumber>> servers(const LoadedScene& scene) const;
-  void set_replicas(LoadedScene& scene, const ReplicaCache& replica_cache, const Detours& detours);
+  void set_replicas(LoadedScene& scene, const ReplicaCache& replica_cache,
+                    const RouteOverrides& route_overrides);
 
   void fail(JobId job, const std::string& reason);
   void describe(JobId job, pb::JobReport& report) const;

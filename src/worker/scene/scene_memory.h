@@ -11,8 +11,8 @@
 
 namespace ferry {
 
-// Regions whose rays go to a deputy.
-using Detours = std::vector<std::pair<uint32_t, WorkerNumber>>;
+// Regions whose rays go to a worker with an assigned replica, in place of their server.
+using RouteOverrides = std::vector<std::pair<uint32_t, WorkerNumber>>;
 
 // What a loaded scene takes before any region is read: its index, and the tables that the caches,
 // the routes and the counters of visits keep for each region.
@@ -34,7 +34,7 @@ struct LoadedScene {
   ReplicaCache::Replicas replicas;
   uint64_t served_bytes = 0;   // Of the regions that this worker serves, with their companions.
   uint64_t replica_bytes = 0;  // Without the companions that they share with those regions.
-  Detours detours;
+  RouteOverrides route_overrides;
   std::shared_ptr<const Routes> routes;  // Null if they are out of date.
 };
 

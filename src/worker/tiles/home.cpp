@@ -41,7 +41,7 @@ Home::Home(WorkerContext& context, const JobLoader& loader, FilmKeeper& keeper, 
       inbox_(inbox),
       wake_(std::move(wake)),
       scheduler_(context, loader, keeper, wake_),
-      borrower_(context, loader, scheduler_, wake_),
+      stealer_(context, loader, scheduler_, wake_),
       window_(min(kWindowPerThread * context.options.threads,
                   kOvercommitment * context.budget.rays / 2 / kTypicalRayBytes)) {
   lifetime_.every(context.runtime, 250ms, [this] {
@@ -52,7 +52,7 @@ Home::Home(WorkerContext& context, const JobLoader& loader, FilmKeeper& keeper, 
 
 void Home::review() {
   scheduler_.review();
-  borrower_.review();
+  stealer_.review();
   for (auto next = tasks_.begin(); next != tasks_.end();) {
     const auto task = next++;
     if (!is_wanted(task->second.piece)) close(task);
@@ -73,7 +73,7 @@ void Home::review() {
 bool Home::is_wanted(const Piece& piece) const {
   return piece.keeper == context_.cluster.number
              ? loader_.ready_by_id(piece.job) != nullptr && scheduler_.wants(piece)
-             : borrower_.is_wanted(piece);
+             : stealer_.is_wanted(piece);
 }
 
 void Home::feed(size_t paths, std::span<const uint32_t> lineup) {
@@ -94,11 +94,11 @@ void Home::feed(size_t paths, std::span<const uint32_t> lineup) {
   }
 }
 
-// What is borrowed goes first, since others wait for it. It asks for more of any job up to the
+// What is stolen goes first, since others wait for it. It asks for more of any job up to the
 // first that its own keeper has work for.
 std::optional<Piece> Home::next_piece(const Candidates& candidates) {
   std::optional<Piece> piece = take_starved(candidates);
-  if (!piece) piece = borrower_.take();
+  if (!piece) piece = stealer_.take();
   std::vector<Rank> wishes;
   for (size_t place = 0; place < candidates.lineup.size(); ++place) {
     if (!has_room_for(candidates.lineup[place], candidates.lineup.size())) continue;
@@ -108,7 +108,7 @@ std::optional<Piece> Home::next_piece(const Candidates& candidates) {
     if (is_swamped) continue;
     if (wishes.emplace_back(Rank{job, scheduler_.next_pass(job)}).pass != kNoPass && piece) break;
   }
-  borrower_.look_for_work(wishes);
+  stealer_.look_for_work(wishes);
   return piece;
 }
 
@@ -244,7 +244,7 @@ void Home::add_results_to(Tasks::iterator task, ByteView records) {
   if (piece.keeper == context_.cluster.number) {
     scheduler_.add(piece, attempt.sums());
   } else {
-    borrower_.give_back(piece, attempt.sums());
+    stealer_.give_back(piece, attempt.sums());
   }
   context_.job_counters[job].finished_paths += attempt.paths();
   close(task);

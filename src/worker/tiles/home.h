@@ -23,7 +23,7 @@ class Home {
        std::function<void()> wake);
 
   TileScheduler& scheduler() { return scheduler_; }
-  WorkStealer& borrower() { return borrower_; }
+  WorkStealer& stealer() { return stealer_; }
 
   // Drops the work that the plan or the keeper's states have made needless, and looks for more.
   void review();
@@ -97,7 +97,7 @@ class Home {
   RayInbox& inbox_;
   std::function<void()> wake_;
   TileScheduler scheduler_;
-  WorkStealer borrower_;
+  WorkStealer stealer_;
   const uint64_t window_;
 
   Tasks tasks_;

@@ -11,14 +11,14 @@ namespace {
 constexpr uint64_t kPathsInAPiece = 4096;
 constexpr uint64_t kRaysInAPath = 16;
 constexpr size_t kUnitsPerThread = 64;
-constexpr int kMaxPiecesInALoan = 64;
+constexpr int kMaxPiecesInASteal = 64;
 
-// A piece is overdue after this many times as long as loans take, and as the taker's own pieces do.
-// Each race doubles that.
+// A piece is overdue after this many times as long as stolen pieces take, and as the taker's own
+// pieces do. Each speculation doubles that.
 constexpr int kLateness = 3;
-constexpr Duration kFirstLoanTime = 500ms;
-constexpr Duration kLeastLoanTime = 80ms;
-constexpr Duration kMostLoanTime = 4s;
+constexpr Duration kFirstStolenTime = 500ms;
+constexpr Duration kLeastStolenTime = 80ms;
+constexpr Duration kMostStolenTime = 4s;
 constexpr uint32_t kMaxDoublings = 4;
 
 }  // namespace
@@ -29,7 +29,7 @@ TileScheduler::TileScheduler(WorkerContext& context, const JobLoader& loader, Fi
       loader_(loader),
       keeper_(keeper),
       wake_(std::move(wake)),
-      loan_time_(kFirstLoanTime) {}
+      stolen_time_(kFirstStolenTime) {}
 
 void TileScheduler::review() {
   std::erase_if(units_, [&](const auto& entry) {
@@ -41,7 +41,7 @@ void TileScheduler::review() {
   }
   for (auto& entry : units_) {
     for (Slot& slot : entry.second.slots) {
-      const bool is_lost = context_.cluster.address_of(slot.borrower) == nullptr;
+      const bool is_lost = context_.cluster.address_of(slot.thief) == nullptr;
       if (is_lost && !slot.is_here && !slot.is_done) slot = {};
     }
   }
@@ -105,18 +105,19 @@ float TileScheduler::share_left(JobId job) const {
   return static_cast<float>(paths_left(job)) / static_cast<float>(max<uint64_t>(all, 1));
 }
 
-pb::Response TileScheduler::lend(const pb::Borrow& request) {
+pb::Response TileScheduler::serve(const pb::Steal& request) {
   pb::Response response;
-  const auto borrower = static_cast<WorkerNumber>(request.borrower());
+  const auto thief = static_cast<WorkerNumber>(request.thief());
   const LoadedJob* job = loader_.ready_by_id(request.job());
-  if (job == nullptr || context_.cluster.address_of(borrower) == nullptr ||
-      borrower == context_.cluster.number) {
+  if (job == nullptr || context_.cluster.address_of(thief) == nullptr ||
+      thief == context_.cluster.number) {
     return response;
   }
   const bool is_behind = share_left(job->id) > request.share_left();
   const Rank bound{job->id, is_behind ? kNoPass : request.before_pass()};
-  for (uint32_t paths = 0; paths < request.paths() && response.pieces_size() < kMaxPiecesInALoan;) {
-    const std::optional<Piece> piece = give({borrower, 1ms * request.piece_milliseconds()}, bound);
+  for (uint32_t paths = 0;
+       paths < request.paths() && response.pieces_size() < kMaxPiecesInASteal;) {
+    const std::optional<Piece> piece = give({thief, 1ms * request.piece_milliseconds()}, bound);
     if (!piece) break;
     piece->write(*response.add_pieces());
     paths += piece->paths(job->frame->shot);
@@ -142,7 +143,7 @@ std::optional<TileScheduler::Choice> TileScheduler::choose(Taker taker, Rank bou
         break;
       }
       if (is_overdue(unit.slots[index], taker))
-        consider({unit.rank, Preference::kRace, from, index});
+        consider({unit.rank, Preference::kSpeculation, from, index});
     }
   }
   const auto next = next_units_.lower_bound({{bound.job, 0}});
@@ -152,9 +153,9 @@ std::optional<TileScheduler::Choice> TileScheduler::choose(Taker taker, Rank bou
 }
 
 bool TileScheduler::is_overdue(const Slot& slot, Taker taker) const {
-  if (taker.number == context_.cluster.number ? slot.is_here : slot.borrower == taker.number)
+  if (taker.number == context_.cluster.number ? slot.is_here : slot.thief == taker.number)
     return false;
-  const Duration patience = kLateness * std::max(loan_time_, taker.piece_time) *
+  const Duration patience = kLateness * std::max(stolen_time_, taker.piece_time) *
                             (1 << min(slot.times_given - 1, kMaxDoublings));
   return context_.runtime.now() - slot.given_at >= patience;
 }
@@ -188,7 +189,7 @@ std::optional<Piece> TileScheduler::give(Taker taker, Rank bound) {
   if (taker.number == self) {
     slot.is_here = true;
   } else {
-    slot.borrower = taker.number;
+    slot.thief = taker.number;
   }
   slot.given_at = context_.runtime.now();
   const uint32_t top = choice->slot * unit.rows_in_a_piece;
@@ -196,13 +197,13 @@ std::optional<Piece> TileScheduler::give(Taker taker, Rank bound) {
   const uint64_t paths =
       uint64_t{rows} * unit.sums->rect().width() * (unit.end - choice->unit.samples);
   JobCounters& tally = context_.job_counters[job_number(choice->unit.job)];
-  if (taker.number != self) tally.lent_paths += paths;
-  if (slot.times_given++ > 0) tally.raced_paths += paths;
+  if (taker.number != self) tally.stolen_paths += paths;
+  if (slot.times_given++ > 0) tally.speculated_paths += paths;
   return Piece{
       choice->unit.job, choice->unit.tile, choice->unit.samples, top, rows, unit.age, self};
 }
 
-// The home works from the front of its tiles and borrowers from the back, each keeping to the tiles
+// The home works from the front of its tiles and thieves from the back, each keeping to the tiles
 // that it has begun.
 std::set<TileScheduler::NextUnit>::const_iterator TileScheduler::unit_to_open(WorkerNumber taker,
                                                                               Rank rank) const {
@@ -279,10 +280,10 @@ void TileScheduler::receive(const pb::TracedPiece& traced) {
 
   const Slot& slot = unit.slots[piece.top / unit.rows_in_a_piece];
   if (slot.times_given > 0) {
-    // Quick to rise, since a race that is run too soon is wasted.
+    // Quick to rise, since speculation that begins too soon is wasted.
     const Duration out = context_.runtime.now() - slot.given_at;
-    loan_time_ = std::clamp(loan_time_ + (out - loan_time_) / (out > loan_time_ ? 2 : 4),
-                            kLeastLoanTime, kMostLoanTime);
+    stolen_time_ = std::clamp(stolen_time_ + (out - stolen_time_) / (out > stolen_time_ ? 2 : 4),
+                              kLeastStolenTime, kMostStolenTime);
   }
   add(piece, sums);
 }

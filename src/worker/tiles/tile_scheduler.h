@@ -7,10 +7,10 @@
 namespace ferry {
 
 // The units of the tiles that a worker is first keeper of. It cuts them into pieces, gives those to
-// its own home or lends them to others, and commits a unit when every piece has come back.
+// its own home or to thieves, and commits a unit when every piece has come back.
 //
 // A piece is added to its unit once, by whoever brings it first. So one that is overdue is simply
-// given out again: the same rule races a slow worker, and makes good a loan that was lost.
+// given out again. This speculation covers both a slow worker and a piece that was lost.
 class TileScheduler {
  public:
   // `wake` is called when there may be a piece to take.
@@ -33,13 +33,14 @@ class TileScheduler {
   bool wants(const Piece& piece) const;
   void add(const Piece& piece, const TileSums& sums);
 
-  // To a borrower that is in a later pass, or if more than the share that it names is left.
-  pb::Response lend(const pb::Borrow& request);
+  // To a thief that is in a later pass, or if more than the share that it names is left.
+  pb::Response serve(const pb::Steal& request);
   // Throws BadInput.
   void receive(const pb::TracedPiece& traced);
 
-  // How long this worker's own pieces have lately been taking. A worker races only a piece that has
-  // been out well over that, because when rays wait for a congested or dead worker, all are slow.
+  // How long this worker's own pieces have lately been taking. A worker speculates only on a piece
+  // that has been out well over that, because when rays wait for a congested or dead worker, all
+  // are slow.
   Duration own_piece_time() const { return own_piece_time_; }
   void note_oldest_own_piece(Duration age) {
     own_piece_time_ = std::max(age, own_piece_time_ * 3 / 4);
@@ -58,7 +59,7 @@ class TileScheduler {
   struct Slot {
     bool is_done = false;
     bool is_here = false;
-    WorkerNumber borrower = kNoWorker;  // The latest.
+    WorkerNumber thief = kNoWorker;  // The latest.
     uint32_t times_given = 0;
     Instant given_at;
   };
@@ -74,14 +75,14 @@ class TileScheduler {
     bool committing = false;
   };
   // Within a pass, a taker keeps to tiles that nobody else is tracing for as long as there are any.
-  enum class Preference { kItsOwnUnit, kNewUnit, kAnothersUnit, kRace };
+  enum class Preference { kItsOwnUnit, kNewUnit, kAnothersUnit, kSpeculation };
   struct Taker {
     WorkerNumber number = kNoWorker;
     Duration piece_time{};
   };
   struct Choice {
     Rank rank;
-    Preference preference = Preference::kRace;
+    Preference preference = Preference::kSpeculation;
     TileStateName unit;
     uint32_t slot = 0;
   };
@@ -103,7 +104,7 @@ class TileScheduler {
   std::set<NextUnit> next_units_;        // One for each unfinished tile.
   std::map<TileStateName, Unit> units_;  // By the state that each adds to.
   Duration own_piece_time_{};
-  Duration loan_time_;  // How long loans have lately been out.
+  Duration stolen_time_;  // How long stolen pieces have lately been out.
 };
 
 }  // namespace ferry

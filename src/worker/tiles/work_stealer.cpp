@@ -28,7 +28,7 @@ WorkStealer::WorkStealer(WorkerContext& context, const JobLoader& loader,
     : context_(context), loader_(loader), scheduler_(scheduler), wake_(std::move(wake)) {}
 
 void WorkStealer::apply(const pb::JobPlan& plan) {
-  suggested_[plan.job()].assign(plan.lenders().begin(), plan.lenders().end());
+  suggested_[plan.job()].assign(plan.victims().begin(), plan.victims().end());
 }
 
 void WorkStealer::review() {
@@ -62,9 +62,9 @@ std::optional<WorkerNumber> WorkStealer::choose_victim(JobId job, uint32_t own_p
   std::optional<WorkerNumber> best;
   uint32_t fewest_refusals = 0;
   for (const WorkerNumber worker : workers) {
-    const Lender lender{job, worker};
-    if (being_asked_.contains(lender) || context_.cluster.address_of(worker) == nullptr) continue;
-    const auto found = refusals_.find(lender);
+    const Victim victim{job, worker};
+    if (being_asked_.contains(victim) || context_.cluster.address_of(worker) == nullptr) continue;
+    const auto found = refusals_.find(victim);
     if (found == refusals_.end() || found->second.own_pass < own_pass) return worker;
     const Refusal& refusal = found->second;
     if (context_.runtime.now() < refusal.ask_again_at) {
@@ -79,46 +79,46 @@ std::optional<WorkerNumber> WorkStealer::choose_victim(JobId job, uint32_t own_p
   return best;
 }
 
-void WorkStealer::ask(const Lender& lender, uint32_t own_pass) {
+void WorkStealer::ask(const Victim& victim, uint32_t own_pass) {
   pb::Request request;
-  pb::Borrow& borrow = *request.mutable_borrow();
-  borrow.set_job(lender.first);
-  borrow.set_borrower(context_.cluster.number);
-  borrow.set_before_pass(own_pass);
-  const bool is_familiar = familiar_.contains(view_of_job(lender.first), lender.second);
-  borrow.set_share_left(scheduler_.share_left(lender.first) *
-                        (is_familiar ? kBehindIfFamiliar : kBehindIfNew));
-  borrow.set_piece_milliseconds(static_cast<uint32_t>(scheduler_.own_piece_time() / 1ms));
-  borrow.set_paths(kPathsPerThread * context_.options.threads);
-  being_asked_.insert(lender);
+  pb::Steal& steal = *request.mutable_steal();
+  steal.set_job(victim.first);
+  steal.set_thief(context_.cluster.number);
+  steal.set_before_pass(own_pass);
+  const bool is_familiar = familiar_.contains(view_of_job(victim.first), victim.second);
+  steal.set_share_left(scheduler_.share_left(victim.first) *
+                       (is_familiar ? kBehindIfFamiliar : kBehindIfNew));
+  steal.set_piece_milliseconds(static_cast<uint32_t>(scheduler_.own_piece_time() / 1ms));
+  steal.set_paths(kPathsPerThread * context_.options.threads);
+  being_asked_.insert(victim);
   asked_at_ = context_.runtime.now();
-  if (Refusal& refusal = refusals_[lender]; refusal.own_pass < own_pass || refusal.times == 0)
+  if (Refusal& refusal = refusals_[victim]; refusal.own_pass < own_pass || refusal.times == 0)
     refusal = {own_pass};
-  context_.endpoint.call(*context_.cluster.address_of(lender.second), std::move(request),
+  context_.endpoint.call(*context_.cluster.address_of(victim.second), std::move(request),
                          kCallTimeout,
-                         [this, lender](const pb::Response& response) { hear(lender, response); });
+                         [this, victim](const pb::Response& response) { hear(victim, response); });
 }
 
-void WorkStealer::hear(const Lender& lender, const pb::Response& response) {
-  being_asked_.erase(lender);
-  const LoadedJob* job = loader_.ready_by_id(lender.first);
+void WorkStealer::hear(const Victim& victim, const pb::Response& response) {
+  being_asked_.erase(victim);
+  const LoadedJob* job = loader_.ready_by_id(victim.first);
   if (job == nullptr) return wake_();
-  for (const pb::Piece& lent : response.pieces()) {
-    const Piece piece = Piece::from(lent, lender.second);
+  for (const pb::Piece& stolen : response.pieces()) {
+    const Piece piece = Piece::from(stolen, victim.second);
     if (piece.job == job->id && piece.is_part_of(job->frame->shot) &&
         in_hand_.size() < kMaxPiecesInHand) {
       in_hand_.push_back(piece);
     }
   }
   if (response.pieces().empty()) {
-    Refusal& refusal = refusals_[lender];
+    Refusal& refusal = refusals_[victim];
     const Duration doubled = kShortestRest * (1 << min(refusal.times++, 8U));
     refusal.ask_again_at =
         context_.runtime.now() +
         (refusal.own_pass == kNoPass ? std::min(doubled, kLongestRest) : kLongestRest);
   } else {
-    refusals_.erase(lender);
-    familiar_.note(view_of_job(lender.first), lender.second);
+    refusals_.erase(victim);
+    familiar_.note(view_of_job(victim.first), victim.second);
   }
   wake_();
 }

@@ -30,7 +30,7 @@ class WorkStealer {
   void give_back(const Piece& piece, const TileSums& sums);
 
  private:
-  using Lender = std::pair<JobId, WorkerNumber>;
+  using Victim = std::pair<JobId, WorkerNumber>;
   struct Refusal {
     uint32_t own_pass = 0;  // When it asked.
     uint32_t times = 0;
@@ -38,8 +38,8 @@ class WorkStealer {
   };
 
   std::optional<WorkerNumber> choose_victim(JobId job, uint32_t own_pass);
-  void ask(const Lender& lender, uint32_t own_pass);
-  void hear(const Lender& lender, const pb::Response& response);
+  void ask(const Victim& victim, uint32_t own_pass);
+  void hear(const Victim& victim, const pb::Response& response);
   const std::string& view_of_job(JobId job);
   void wake_at(Instant time);
 
@@ -50,8 +50,8 @@ class WorkStealer {
   std::map<JobId, std::vector<WorkerNumber>> suggested_;
   std::map<JobId, std::string> views_;
   FamiliarVictims familiar_;
-  std::map<Lender, Refusal> refusals_;
-  std::set<Lender> being_asked_;
+  std::map<Victim, Refusal> refusals_;
+  std::set<Victim> being_asked_;
   Instant asked_at_;
   Instant alarm_;
   std::deque<Piece> in_hand_;

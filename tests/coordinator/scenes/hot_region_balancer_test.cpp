@@ -22,7 +22,7 @@ class HotRegionBalancerTest : public ::testing::Test {
   }
 
   void start_afresh() {
-    relief_ = HotRegionBalancer(kRegions, now_);
+    balancer_ = HotRegionBalancer(kRegions, now_);
     while (!review()) continue;
   }
 
@@ -42,32 +42,32 @@ class HotRegionBalancerTest : public ::testing::Test {
     }
     for (WorkerNumber worker = 0; worker < kWorkers; ++worker) {
       traffic[worker].set_busy_microseconds(static_cast<uint64_t>(all / share / kWorkers));
-      relief_.hear(worker, traffic[worker]);
+      balancer_.hear(worker, traffic[worker]);
     }
     return review();
   }
 
   bool review() {
     now_ += traffic_period(kWorkers);
-    return relief_.review({servers_, candidates_, 256 * kKilobyte, replica_bytes_}, now_);
+    return balancer_.review({servers_, candidates_, 256 * kKilobyte, replica_bytes_}, now_);
   }
 
-  std::map<uint32_t, std::vector<uint32_t>> duties() const {
-    std::map<uint32_t, std::vector<uint32_t>> duties;
-    const pb::ReliefPlan& plan = relief_.plan();
+  std::map<uint32_t, std::vector<uint32_t>> assigned() const {
+    std::map<uint32_t, std::vector<uint32_t>> assigned;
+    const pb::ReplicaAssignments& plan = balancer_.plan();
     for (int i = 0; i < plan.regions_size(); ++i)
-      duties[plan.deputies(i)].push_back(plan.regions(i));
-    return duties;
+      assigned[plan.assignees(i)].push_back(plan.regions(i));
+    return assigned;
   }
 
-  HotRegionBalancer relief_{kRegions, {}};
+  HotRegionBalancer balancer_{kRegions, {}};
   std::vector<WorkerNumber> servers_;
   std::vector<WorkerNumber> candidates_ = std::vector<WorkerNumber>(kWorkers);
   uint64_t replica_bytes_ = 100 * kMegabyte;
   Instant now_;
 };
 
-TEST_F(HotRegionBalancerTest, EvenOrTriflingTrafficNeedsNoDeputy) {
+TEST_F(HotRegionBalancerTest, EvenOrTriflingTrafficNeedsNoAssignee) {
   EXPECT_FALSE(forward(0, kRegions, 10'000));
   start_afresh();
   EXPECT_FALSE(forward(0, 80, 10'000, 0.05));
@@ -75,85 +75,85 @@ TEST_F(HotRegionBalancerTest, EvenOrTriflingTrafficNeedsNoDeputy) {
 
 TEST_F(HotRegionBalancerTest, DearRaysWeighMoreAndAServerWithTimeToSpareGetsItsRegionsBack) {
   EXPECT_TRUE(forward(0, kRegions, 10'000, 1, 3));
-  for (const auto& entry : duties()) EXPECT_LT(entry.second.back(), 100U);
+  for (const auto& entry : assigned()) EXPECT_LT(entry.second.back(), 100U);
   for (int period = 0; period < 40; ++period) forward(0, kRegions, 10'000, 0.1, 3);
-  EXPECT_TRUE(duties().empty());
+  EXPECT_TRUE(assigned().empty());
 }
 
-TEST_F(HotRegionBalancerTest, ASwampedServersRegionsAreDealtOutInEqualRunsAndThenStay) {
+TEST_F(HotRegionBalancerTest, AnOverloadedServersRegionsAreDealtOutInEqualRunsAndThenStay) {
   EXPECT_TRUE(forward(0, 80, 10'000));
-  EXPECT_EQ(duties().size(), kWorkers - 1U);
-  for (const auto& [deputy, regions] : duties()) {
-    EXPECT_NE(deputy, 0U);
+  EXPECT_EQ(assigned().size(), kWorkers - 1U);
+  for (const auto& [assignee, regions] : assigned()) {
+    EXPECT_NE(assignee, 0U);
     EXPECT_EQ(regions.size(), 10U);
     EXPECT_EQ(regions.back() - regions.front(), 9U);
   }
   for (int period = 0; period < 20; ++period) EXPECT_FALSE(forward(0, 80, 10'000));
 }
 
-TEST_F(HotRegionBalancerTest, ANewViewsSwampedServerIsRelievedAtOnce) {
-  relief_.set_view("wide");
+TEST_F(HotRegionBalancerTest, ANewViewsOverloadedServerGivesUpRegionsAtOnce) {
+  balancer_.set_view("wide");
   for (int period = 0; period < 60; ++period) forward(0, kRegions, 1000, 0.2);
-  relief_.set_view("wide");
+  balancer_.set_view("wide");
   EXPECT_FALSE(forward(0, 80, 10'000, 0.5));
-  relief_.set_view("close");
+  balancer_.set_view("close");
   EXPECT_TRUE(forward(0, 80, 10'000, 0.5));
 }
 
-TEST_F(HotRegionBalancerTest, OneVeryHotRegionGetsManyDeputies) {
+TEST_F(HotRegionBalancerTest, OneVeryHotRegionGetsManyAssignees) {
   forward(5, 6, 1'000'000);
-  EXPECT_EQ(duties().size(), kWorkers - 1U);
+  EXPECT_EQ(assigned().size(), kWorkers - 1U);
 }
 
-TEST_F(HotRegionBalancerTest, DutiesTakeAThirdOfAWorkersReplicasAtMost) {
+TEST_F(HotRegionBalancerTest, AssignmentsTakeAThirdOfAWorkersReplicasAtMost) {
   replica_bytes_ = 12 * 256 * kKilobyte;
   for (int period = 0; period < 5; ++period) forward(0, 80, 10'000);
-  ASSERT_FALSE(duties().empty());
-  for (const auto& entry : duties()) EXPECT_EQ(entry.second.size(), 4U);
+  ASSERT_FALSE(assigned().empty());
+  for (const auto& entry : assigned()) EXPECT_EQ(entry.second.size(), 4U);
 }
 
-TEST_F(HotRegionBalancerTest, ADeputyIsReadyOnlyWhileItSaysThatItHasTheRegion) {
+TEST_F(HotRegionBalancerTest, AnAssigneeIsReadyOnlyWhileItSaysThatItHasTheRegion) {
   forward(0, 80, 10'000);
-  const auto ready = [&] { return std::ranges::count(relief_.plan().ready(), true); };
+  const auto ready = [&] { return std::ranges::count(balancer_.plan().ready(), true); };
   EXPECT_EQ(ready(), 0);
   pb::Traffic traffic;
-  traffic.add_duties_at_hand(duties().at(3).front());
-  relief_.hear(4, traffic);
+  traffic.add_assigned_at_hand(assigned().at(3).front());
+  balancer_.hear(4, traffic);
   EXPECT_FALSE(review());
-  relief_.hear(3, traffic);
+  balancer_.hear(3, traffic);
   EXPECT_TRUE(review());
   EXPECT_EQ(ready(), 1);
-  relief_.hear(3, {});
+  balancer_.hear(3, {});
   EXPECT_TRUE(review());
   EXPECT_EQ(ready(), 0);
 }
 
-TEST_F(HotRegionBalancerTest, ALostOrRestartedDeputyIsDismissedAtOnce) {
+TEST_F(HotRegionBalancerTest, ALostOrRestartedAssigneeIsDroppedAtOnce) {
   forward(0, 80, 10'000);
   candidates_.pop_back();
-  relief_.forget_worker(2);
+  balancer_.forget_worker(2);
   EXPECT_TRUE(review());
-  EXPECT_EQ(duties().size(), kWorkers - 3U);
-  EXPECT_FALSE(duties().contains(2) || duties().contains(kWorkers - 1));
+  EXPECT_EQ(assigned().size(), kWorkers - 3U);
+  EXPECT_FALSE(assigned().contains(2) || assigned().contains(kWorkers - 1));
 }
 
-TEST_F(HotRegionBalancerTest, ANewLeaderKeepsTheDeputiesThatAreAtWork) {
-  relief_ = HotRegionBalancer(kRegions, now_);
+TEST_F(HotRegionBalancerTest, ANewLeaderKeepsTheAssigneesThatAreAtWork) {
+  balancer_ = HotRegionBalancer(kRegions, now_);
   pb::Traffic traffic;
-  traffic.add_duties_at_hand(5);
-  relief_.hear(3, traffic);
+  traffic.add_assigned_at_hand(5);
+  balancer_.hear(3, traffic);
   EXPECT_FALSE(review());
   EXPECT_TRUE(review());
-  EXPECT_EQ(duties(), (std::map<uint32_t, std::vector<uint32_t>>{{3, {5}}}));
-  EXPECT_TRUE(relief_.plan().ready(0));
+  EXPECT_EQ(assigned(), (std::map<uint32_t, std::vector<uint32_t>>{{3, {5}}}));
+  EXPECT_TRUE(balancer_.plan().ready(0));
 }
 
-TEST_F(HotRegionBalancerTest, DutiesOutlastAPauseButNotAChangeOfView) {
+TEST_F(HotRegionBalancerTest, AssignmentsOutlastAPauseButNotAChangeOfView) {
   forward(0, 80, 10'000);
   for (int period = 0; period < 100; ++period) EXPECT_FALSE(review());
   for (int period = 0; period < 200; ++period) forward(300, 380, 10'000);
-  ASSERT_FALSE(duties().empty());
-  for (const auto& entry : duties()) EXPECT_GE(entry.second.front(), 300U);
+  ASSERT_FALSE(assigned().empty());
+  for (const auto& entry : assigned()) EXPECT_GE(entry.second.front(), 300U);
 }
 
 }  // namespace

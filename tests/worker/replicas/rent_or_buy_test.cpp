@@ -118,7 +118,7 @@ TEST_F(RentOrBuyTest, NeitherCopiesNorChargesForWhatTheWorkerServes) {
   EXPECT_GT(replica_cache_.size_of(region).resident, scene_.regions()[region].bytes);
 }
 
-TEST_F(RentOrBuyTest, OnlyAFarHotterRegionOrADutyDisplacesAnother) {
+TEST_F(RentOrBuyTest, OnlyAFarHotterRegionOrAnAssignedOneDisplacesAnother) {
   const uint32_t first = plain_.at(plain_.size() - 1);
   const uint32_t second = plain_.at(plain_.size() - 2);
   const uint64_t room = scene_.regions()[first].bytes;
@@ -131,7 +131,7 @@ TEST_F(RentOrBuyTest, OnlyAFarHotterRegionOrADutyDisplacesAnother) {
   EXPECT_EQ(shop(room), 1);
   EXPECT_FALSE(replica_cache_.is_at_hand(first));
 
-  policy_.set_duties({&first, 1});
+  policy_.set_assigned({&first, 1});
   visit(second, 1'000'000);
   EXPECT_EQ(shop(room), 1);
   EXPECT_EQ(shop(room), 0);
