@@ -71,7 +71,8 @@ std::vector<Bytes> seeds() {
                   "\nGET /v1/farm\nGET /v1/scenes/specim%65n\nGET /v1/jobs/1\n"
                   "GET /v1/jobs/1/tiles?tiles=0,1\nGET /v1/jobs/1/explanation\n"
                   "GET /v1/jobs/1/proofs?tiles=0&layer=beauty&step=2\nGET /v1/jobs/1/bands/0\n"
-                  "GET /v1/scenes/specimen/regions\n"
+                  "GET /v1/jobs/1/pixels?tiles=0,1\nGET /v1/jobs/1/watch?etag=1\n"
+                  "GET /v1/scenes/specimen/regions\nGET /v1/leader\n"
                   "POST /v1/jobs/1/cancel\n"
                   R"(POST /v1/harbors {"name": "harbor", "recipe": {"size": 1}})")};
 }

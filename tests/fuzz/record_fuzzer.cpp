@@ -78,6 +78,12 @@ Bytes sound_runs() {
   RayRecord::write(rays, PathRay{}, Hit{}, Cursor{1, 2});
   RayRecord::write(rays, PathRay{.bounce = 1}, Hit{.distance = 1, .site = 70'000}, Cursor{});
   RayRecord::write(rays, ShadowRay{.distance = 1}, Cursor{3});
+  const CarriedInstance instance{.id = 4};
+  const PendingInstances pending{.count = 2, .rest = {1, 5}};
+  RayRecord::write(rays, PathRay{.bounce = 2}, Hit{.distance = 1, .site = 6},
+                   Cursor{.site = 7, .clear = 2, .passed = 1, .own_instance = 8},
+                   {&instance, &pending});
+  RayRecord::write(rays, ShadowRay{}, Cursor{9}, {nullptr, &pending});
   ResultMerger merger(Shot{});
   merger.add_light({1, 1}, {{1, 2, 3}});
   Bytes results;

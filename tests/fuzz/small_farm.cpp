@@ -99,12 +99,16 @@ void SmallFarm::wipe_a_worker() {
 }
 
 void SmallFarm::inspect(uint32_t job) {
-  std::array<pb::ApiRequest, 4> requests;
+  std::array<pb::ApiRequest, 7> requests;
   requests[0].mutable_farm();
   requests[1].mutable_scene()->set_scene("specimen");
   requests[2].mutable_explain()->set_job(job);
   requests[3].mutable_tiles()->set_job(job);
   requests[3].mutable_tiles()->add_tiles(0);
+  *requests[4].mutable_pixels() = requests[3].tiles();
+  requests[5].mutable_proofs()->set_job(job);
+  requests[5].mutable_proofs()->add_tiles(0);
+  requests[6].mutable_band()->set_job(job);
   for (const pb::ApiRequest& request : requests) ask(request);
 }
 

@@ -16,6 +16,8 @@ namespace {
 constexpr AssetKey kPrototype = 100;
 constexpr uint64_t kRegionBytes = 4 * kKilobyte;
 constexpr uint64_t kCacheBytes = 128 * kKilobyte;
+constexpr uint64_t kRoomyCacheBytes = 64 * kMegabyte;
+constexpr uint32_t kVisitsToMerge = 10'000;
 constexpr uint32_t kTracedSide = 8;
 constexpr uint32_t kTracedBounces = 4;
 
@@ -41,11 +43,15 @@ struct Original {
   BlobId blob;
 };
 
-// Of a second specimen, whose prototype is cut into regions, only the index differs in kind.
+// Of the specimen with a cut prototype, only the index and the regions differ in kind.
 const std::vector<Original>& originals() {
-  static const Specimen with_cut_prototype = bake_specimen(true);
   static const std::vector<Original> all = [] {
-    std::vector<Original> found{{&with_cut_prototype, with_cut_prototype.index}};
+    const Specimen& cut = cut_specimen();
+    std::vector<Original> found{{&cut, cut.index}};
+    const SceneIndex index(cut.blobs.read(cut.index), "the index");
+    for (const auto& region : index.regions()) {
+      if (!sound_specimen().blobs.all.contains(region.blob)) found.push_back({&cut, region.blob});
+    }
     for (const auto& entry : sound_specimen().blobs.all)
       found.push_back({&sound_specimen(), entry.first});
     return found;
@@ -63,6 +69,28 @@ Bytes index_with(Bytes index, const BlobId& old_id, const BlobId& id, uint64_t b
   const auto found = std::search(index.begin(), index.end(), old_record.begin(), old_record.end());
   if (found != index.end()) std::ranges::copy(record, found);
   return index;
+}
+
+class LoadingFinder final : public RegionFinder {
+ public:
+  explicit LoadingFinder(RegionCache& regions) : reader_(regions) {}
+  const ResidentRegion* find(uint32_t region) override { return &reader_.get(region); }
+
+ private:
+  RegionCache::Reader reader_;
+};
+
+// A few dozen paths would never pay for a merged tree, so this reports visits that were not made.
+void merge_all(const SceneIndex& scene, RegionCache& regions) {
+  std::vector<RegionVisits> visits;
+  for (uint32_t region = 0; region < scene.regions().size(); ++region) {
+    regions.get(region);
+    visits.push_back({region, kVisitsToMerge});
+  }
+  LoadingFinder finder(regions);
+  const std::shared_ptr<MergedTreeCache> trees = regions.merged_trees();
+  trees->update(visits, finder);  // These pay for the expansions,
+  trees->update(visits, finder);  // and these for the top.
 }
 
 }  // namespace
@@ -98,10 +126,21 @@ void Specimen::trace() const {
   PageCache pages(kCacheBytes);
   TileSums film(small.window(), FilmLayout(small).channel_count());
   LocalTracer(frame, blobs, regions, pages).add_samples(small.samples - 1, small.samples, film);
+
+  RegionCache roomy(*frame.scene, blobs, kRoomyCacheBytes);
+  merge_all(*frame.scene, roomy);
+  LocalTracer tracer(frame, blobs, roomy, pages);
+  tracer.add_samples(0, 0, film);  // A tracer takes up the newest tree as it finishes.
+  tracer.add_samples(small.samples - 1, small.samples, film);
 }
 
 const Specimen& sound_specimen() {
   static const Specimen specimen = bake_specimen(false);
+  return specimen;
+}
+
+const Specimen& cut_specimen() {
+  static const Specimen specimen = bake_specimen(true);
   return specimen;
 }
 

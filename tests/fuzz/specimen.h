@@ -20,7 +20,8 @@ struct Blobs final : BlobSource, BlobSink {
 
 // A baked scene, and a shot of it.
 struct Specimen {
-  // Renders a few dozen pixels, spread over the shot, as a worker would.
+  // Renders a few dozen pixels, spread over the shot, as a worker would: first region by region in
+  // little memory, and then through a merged tree.
   void trace() const;
 
   Blobs blobs;
@@ -30,6 +31,8 @@ struct Specimen {
 
 // The kernel probe's scene, which has every feature, in several regions.
 const Specimen& sound_specimen();
+// The same scene, with its prototype cut into regions.
+const Specimen& cut_specimen();
 
 // A forgery is four bytes that choose one of the specimen's blobs, and then what stands in its
 // place. The blobs that name it are put right, so that every checksum holds.

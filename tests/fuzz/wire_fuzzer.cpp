@@ -33,11 +33,12 @@ struct Opened {
   std::string topic() const {
     if (!is_envelope) return "batch";
     const pb::Response& response = envelope.response();
-    return fmt::format("{} {} {}{}{}{}{}", envelope.body_case(), envelope.request().call_case(),
+    return fmt::format("{} {} {}{}{}{}{}{}{}", envelope.body_case(), envelope.request().call_case(),
                        envelope.plan().jobs().empty() && envelope.heartbeat().jobs().empty(),
                        envelope.plan().scenes().empty() && envelope.heartbeat().scenes().empty(),
                        response.data().empty(), response.sources().empty(),
-                       response.pieces().empty());
+                       response.pieces().empty(), response.has_gateway(),
+                       response.pixels().empty() && response.proofs().empty());
   }
 
   void tamper(const Tampering& tampering) {
