@@ -83,10 +83,8 @@ class LoadingFinder final : public RegionFinder {
 // A few dozen paths would never pay for a merged tree, so this reports visits that were not made.
 void merge_all(const SceneIndex& scene, RegionCache& regions) {
   std::vector<RegionVisits> visits;
-  for (uint32_t region = 0; region < scene.regions().size(); ++region) {
-    regions.get(region);
+  for (uint32_t region = 0; region < scene.regions().size(); ++region)
     visits.push_back({region, kVisitsToMerge});
-  }
   LoadingFinder finder(regions);
   const std::shared_ptr<MergedTreeCache> trees = regions.merged_trees();
   trees->update(visits, finder);  // These pay for the expansions,
