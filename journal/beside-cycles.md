@@ -93,4 +93,5 @@ of a Zen 5 EPYC whose other cores were all busy with other work. Cycles 4.5 is t
 | Mean luminance | 1.2363 | 1.2377 | 1.2347 |
 
 That meets the target, but it is not the setting of the last table, and the machine is a newer one: on it 1b1c61a already did 1.21 to 1.24 times Cycles 3.4.
-The tree's own gain of 1.2 to 1.4 would put the older machine's 0.90 to 0.97 at 1.1 to 1.35.
+On all 32 cores of a quiet machine the kitchen became 1.39 to 1.55 times as fast as at 1b1c61a. Applied to the last table's 0.90 to 0.97, that would be
+1.25 to 1.50 times Cycles 3.4. Cycles itself was not run there.

@@ -124,17 +124,19 @@ on the harbor, 1.00 in the kitchen and 0.97 on `cheap`, and was kept.
 
 ## Results
 
-`ferry render` from cold, against 1b1c61a, as CPU time of the whole process. The two took turns on one core of a machine whose other cores were all busy.
-Each is one run of 320 x 180 pixels. The kitchen ran twice, and the worse run was under a load of over 200. No quiet machine was to be had.
+`ferry render` from cold at 3cffb60, against 1b1c61a, on all 32 cores of a machine that ran nothing else. The two ran alternately, three times.
+Times are CPU time of the whole process, with loading and merging counted. The kitchen is 1280 x 720, its draft 640 x 360, and the rest 960 x 540.
 
-| | Kitchen | `cheap` | `textures` | `uneven` | `instances` | `slivers` |
-|---|---|---|---|---|---|---|
-| Samples | 100 | 320 | 120 | 20 | 20 | 20 |
-| 1b1c61a, µs a path | 3.6, 4.1 | 1.32 | 3.6 | 23.7 | 30.1 | 66.5 |
-| Speed | 1.32, 1.20 | 1.42 | 1.50 | 2.17 | 1.58 | 1.68 |
-| Rays that the tree answered alone | 99% | 100% | 98% | 87% | 73% | 75% |
+| | Kitchen | Its draft | `cheap` | `textures` | `instances` | `uneven` | `slivers` |
+|---|---|---|---|---|---|---|---|
+| Samples | 64 | 4 | 128 | 64 | 16 | 16 | 16 |
+| 1b1c61a, median µs a path | 6.5 | 6.7 | 2.10 | 5.5 | 45.8 | 37.7 | 110 |
+| Speed, the median pair | 1.52 | 1.16 | 1.45 | 1.55 | 1.72 | 1.89 | 2.14 |
+| Speed, the worst pair | 1.39 | 1.06 | **1.33** | **1.37** | 1.59 | 1.77 | 1.96 |
+| Rays that the tree answered alone | 100% | 69% | 99% | 98% | 94% | 89% | 92% |
 
-The last three were still merging when they ended. In a second frame they ran at 2.1 to 2.4. [beside-cycles.md](beside-cycles.md) has the kitchen beside Cycles.
+The aim for the awkward scenes was 1.4. Every median meets it, and the worst pairs of `cheap` and `textures` miss it.
+[beside-cycles.md](beside-cycles.md) has the kitchen beside Cycles.
 
 **On a farm, the aim of a third less CPU time a path was missed.** These are core-seconds of tracing at the `wide` size, in one frame each. They are of the first
 version, with 100 bytes a visit and 32 rays in flight, and other changes went in with it (e3fb972).
