@@ -39,8 +39,16 @@ void TileScheduler::review() {
   for (const JobId job : loader_.planned()) {
     if (const LoadedJob* loaded = loader_.ready(job_number(job))) plan_units(*loaded);
   }
-  for (auto& entry : units_) {
-    for (Slot& slot : entry.second.slots) {
+  const Duration elapsed = context_.runtime.now() - last_review_;
+  last_review_ += elapsed;
+  const std::vector<uint32_t>& lineup = context_.cluster.lineup;
+  for (auto& [from, unit] : units_) {
+    // The rays of a job that is not first wait behind others wherever they go, so its pieces age
+    // slowly. Otherwise most of them would be overdue when its turn comes.
+    const bool is_first = !lineup.empty() && lineup.front() == job_number(from.job);
+    for (Slot& slot : unit.slots) {
+      if (!is_first)
+        slot.given_at += std::min(elapsed, last_review_ - slot.given_at) * 7 / 8;
       const bool is_lost = context_.cluster.address_of(slot.borrower) == nullptr;
       if (is_lost && !slot.is_here && !slot.is_done) slot = {};
     }

@@ -102,6 +102,7 @@ class TileScheduler {
   std::function<void()> wake_;
   std::set<NextUnit> next_units_;        // One for each unfinished tile.
   std::map<TileStateName, Unit> units_;  // By the state that each adds to.
+  Instant last_review_;
   Duration own_piece_time_{};
   Duration loan_time_;  // How long loans have lately been out.
 };
