@@ -4,9 +4,9 @@ namespace ferry {
 namespace {
 
 constexpr Duration kExpiryPeriod = 500ms;
-// The most tiles that one tick goes over: sixteen 4K frames that are being traced, and four others.
-constexpr int64_t kTracedTilesPerTick = 131'072;
-constexpr int64_t kUntracedTilesPerTick = 32'768;
+// The most tiles that one tick goes over: four 4K frames that are being traced, and two others.
+constexpr int64_t kTracedTilesPerTick = 32'000;
+constexpr int64_t kUntracedTilesPerTick = 16'000;
 
 }  // namespace
 
@@ -54,8 +54,10 @@ std::optional<uint32_t> JobBoard::number_for(const std::string& request_key) con
 }
 
 bool JobBoard::awaits_shot(const BlobId& shot) const {
+  const auto is_lost = [&](const BlobId& id) { return directory_.holders(id).empty(); };
   return std::ranges::any_of(open_.jobs(), [&](const auto& entry) {
-    return entry.second->is_missing_a_blob() && blob_id(entry.second->record().shot()) == shot;
+    const pb::JobRecord& record = entry.second->record();
+    return blob_id(record.shot()) == shot && std::ranges::any_of(job_blobs(record), is_lost);
   });
 }
 
@@ -99,10 +101,13 @@ pb::JobInfo JobBoard::info(const Job& job, bool in_detail) const {
   return info;
 }
 
-void JobBoard::review(bool hold_new) {
+void JobBoard::review_storage() {
   expire();
   shots_.review();
   open_.review();
+}
+
+void JobBoard::review(bool hold_new) {
   scheduler_.review(open_.jobs(), hold_new);
   review_in_turn(true, kTracedTilesPerTick, traced_cursor_);
   review_in_turn(false, kUntracedTilesPerTick, untraced_cursor_);

@@ -13,6 +13,23 @@ constexpr size_t kPathsPerTurn = 1024;
 constexpr Duration kShortTurnSpacing = 4ms;
 // An artist waits for the first pass, so a worker hurries for this long after tracing some of it.
 constexpr Duration kPreviewHurry = 500ms;
+// A job with this many samples takes so small a share of its time for its first pass that the pass
+// may go out of turn.
+constexpr uint32_t kLeastSamplesToPreviewFirst = 16;
+
+// The jobs that are ready, in their order, except that first passes come before later ones.
+// Otherwise the job in front would run on at full speed while a few of its tiles lack their first
+// sample, and several new jobs would wait for their previews one after another.
+std::vector<uint32_t> previews_first(const JobLoader& loader, auto has_first_pass_work) {
+  std::vector<uint32_t> lineup = loader.lineup();
+  if (lineup.size() < 2) return lineup;
+  std::stable_partition(lineup.begin(), lineup.end(), [&, front = lineup.front()](uint32_t number) {
+    const LoadedJob& job = *loader.ready(number);
+    return (number == front || job.frame->shot.samples >= kLeastSamplesToPreviewFirst) &&
+           has_first_pass_work(job);
+  });
+  return lineup;
+}
 
 }  // namespace
 
@@ -117,8 +134,12 @@ bool RayPlane::has_room_to_park() const {
 
 bool RayPlane::start_turn() {
   const bool may_park = has_room_to_park();
-  const std::vector<uint32_t> lineup = loader_.lineup();
-  if (may_park) home_.feed(kPathsPerTurn, lineup);
+  const auto has_pieces = [&](const LoadedJob& job) {
+    return home_.scheduler().next_pass(job.id) == 0;
+  };
+  if (may_park) home_.feed(kPathsPerTurn, previews_first(loader_, has_pieces));
+  const std::vector<uint32_t> lineup = previews_first(
+      loader_, [&](const LoadedJob& job) { return inbox_.has_first_pass(job_number(job.id)); });
   if (const std::shared_ptr<PageFetcher::Ready> parked = pages_.take_ready(kRaysPerTurn)) {
     const uint32_t job = parked->hits.job();
     trace(*loader_.ready(job),
@@ -183,7 +204,7 @@ void RayPlane::trace(const LoadedJob& job, std::vector<Bundle> bundles,
         const Duration busy = meter_.busy(context_.runtime.now());
         const Duration time = busy - std::exchange(busy_noted_, busy);
         if (Replicator* replicator = replicators_.find(job.scene->index->id().hex()))
-          replicator->note(job, result.value->visits, time, guest_share);
+          replicator->note(job, *result.value, time, guest_share);
         const LoadedJob* current = loader_.ready(tracer->job());
         if (current != nullptr && tracer->serves(*current)) spare_tracers_.push_back(tracer);
         finish_turn(job, std::move(*result.value), time);
@@ -195,6 +216,7 @@ void RayPlane::finish_turn(const LoadedJob& job, TraceOutput output, Duration le
   const ScopedActivity doing(Activity::kForwarding);
   JobCounters& tally = context_.job_counters[job_number(job.id)];
   tally.rays += output.rays;
+  tally.merged_rays += output.merged_rays;
   tally.busy += length;
   context_.profiles.count_turn(job_number(job.id), length);
   for (const auto [region, count] : output.visits) {

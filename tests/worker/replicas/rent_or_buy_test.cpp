@@ -65,16 +65,26 @@ class RentOrBuyTest : public ::testing::Test {
   std::vector<uint32_t> sharing_;
 };
 
-TEST_F(RentOrBuyTest, WhileThereIsRoomItBuysOnceTheRentHasPaidAQuarterOfTheCopy) {
+TEST_F(RentOrBuyTest, BuysOnceTheRentWouldHavePaidForTheCopy) {
   const uint32_t region = sharing_.at(0);
-  visit(region, price(region) / 4 - 1);
+  visit(region, price(region) - 1);
   EXPECT_EQ(shop(kGigabyte), 0);
-  visit(region, 2);
+  visit(region, 1);
   EXPECT_EQ(shop(kGigabyte), 1);
   for (const uint32_t asset : scene_.companions(region)) {
     const BlobId& blob = scene_.assets()[asset].asset.blob;
     EXPECT_EQ(BlobId::of(replica_cache_.find_blob(blob).value()), blob);
   }
+}
+
+TEST_F(RentOrBuyTest, RetriesBuyARegionSoonerIfTheyLeaveTheThreadsIdle) {
+  const uint32_t region = sharing_.at(0);
+  const std::vector<RegionVisits> retries = {{region, price(region)}};
+  policy_.note_retries(region, price(region));
+  policy_.note_stall(0ms, retries);
+  EXPECT_EQ(shop(kGigabyte), 0);
+  policy_.note_stall(50ms, retries);
+  EXPECT_EQ(shop(kGigabyte), 1);
 }
 
 TEST_F(RentOrBuyTest, ANewViewForgetsNothingWhileThereIsRoom) {
