@@ -13,8 +13,8 @@ constexpr uint64_t kRaysInAPath = 16;
 constexpr size_t kUnitsPerThread = 64;
 constexpr int kMaxPiecesInALoan = 64;
 
-// A piece is overdue after this many times as long as loans take, and as the taker's own pieces do.
-// Each race doubles that.
+// A loan is overdue after this many times as long as loans take, and as the taker's and the
+// keeper's own pieces do. Each race doubles that.
 constexpr int kLateness = 3;
 constexpr Duration kFirstLoanTime = 500ms;
 constexpr Duration kLeastLoanTime = 80ms;
@@ -47,8 +47,7 @@ void TileScheduler::review() {
     // slowly. Otherwise most of them would be overdue when its turn comes.
     const bool is_first = !lineup.empty() && lineup.front() == job_number(from.job);
     for (Slot& slot : unit.slots) {
-      if (!is_first)
-        slot.given_at += std::min(elapsed, last_review_ - slot.given_at) * 7 / 8;
+      if (!is_first) slot.given_at += std::min(elapsed, last_review_ - slot.given_at) * 7 / 8;
       const bool is_lost = context_.cluster.address_of(slot.borrower) == nullptr;
       if (is_lost && !slot.is_here && !slot.is_done) slot = {};
     }
@@ -160,10 +159,11 @@ std::optional<TileScheduler::Choice> TileScheduler::choose(Taker taker, Rank bou
 }
 
 bool TileScheduler::is_overdue(const Slot& slot, Taker taker) const {
-  if (taker.number == context_.cluster.number ? slot.is_here : slot.borrower == taker.number)
-    return false;
-  const Duration patience = kLateness * std::max(loan_time_, taker.piece_time) *
-                            (1 << min(slot.times_given - 1, kMaxDoublings));
+  // The keeper's own home recovers from losses by itself, and a second runner would only wait for
+  // the same servers.
+  if (slot.is_here || slot.borrower == taker.number) return false;
+  const Duration usual = std::max({loan_time_, taker.piece_time, own_piece_time_});
+  const Duration patience = kLateness * usual * (1 << min(slot.times_given - 1, kMaxDoublings));
   return context_.runtime.now() - slot.given_at >= patience;
 }
 

@@ -9,8 +9,8 @@ namespace ferry {
 // The units of the tiles that a worker is first keeper of. It cuts them into pieces, gives those to
 // its own home or lends them to others, and commits a unit when every piece has come back.
 //
-// A piece is added to its unit once, by whoever brings it first. So one that is overdue is simply
-// given out again: the same rule races a slow worker, and makes good a loan that was lost.
+// A piece is added to its unit once, by whoever brings it first. So a loan that is overdue is
+// simply given out again: the same rule races a slow borrower, and makes good a loan that was lost.
 class TileScheduler {
  public:
   // `wake` is called when there may be a piece to take.
