@@ -1,10 +1,82 @@
 # Bounding the rays in flight
 
-**Problem.** Rays go round in cycles between workers, and one worker may be wanted by all. Limits on each
-worker only move the backlog, as R2E2's logs show: 53 M rays were waiting in its storage.
+**Decision.** No worker throws rays away because it is busy. A ray that cannot go on is returned to its home, which has room for it,
+and is routed afresh a little later. Each sender has a window for each peer, which only the peer's echo opens. A home's window of
+credit is fixed by its memory. 2027-01-05. **Status:** in use. It replaces busy notices, an AIMD window, slack and shedding at servers.
 
-**Given.** Homes start paths within a window; busy workers shrink it; a full worker sheds its youngest
-attempts, and never stops reading.
+## The problem
+
+Rays go round in cycles between workers, and one worker may be wanted by all. The first design had each home steer one window
+by the notices of busy workers, and a full worker shed its youngest attempts. At the studio's size (400 workers of 15 GB) it failed in two ways.
+
+- **Storms.** Up to 121% of a frame's paths were traced twice, while no worker used more than 2.3 GB. The windows of 400 homes could
+  together be far more than one inbox of 96 MB. One shed ray cost its whole attempt of 4,096 paths, whose retry went to the same worker.
+- **Idleness.** A home had one window for all its rays, so one hot worker stopped homes that had other work. New views left half the farm idle.
+  Rays that were already in the hot queue gained nothing from replicas that came later.
+
+The [load simulator](load-simulator.md) showed the idleness, and the storm at 96 MB a worker. A run at 15 GB was too slow, and was stopped.
+
+## The options
+
+1. *Windows so small that all homes together cannot fill one worker.* Not built. At 96 MB and 1,000 homes each could have four paths out.
+2. *Credit from every receiver to every sender, with rays held at the sender.* Not built. A sender in the middle of a path has no room
+   reserved for rays of other homes, so it would have to return them anyway.
+3. *Return to the home, with a rate limit for each peer* (e06cd71, 4a80b74). The limit doubled every 100 ms unless rays came back.
+4. **Return to the home, with a window for each peer** (ae2b8d1).
+
+Returning makes storms impossible. With 1.9 GB for each thread a home has room for as many rays as it has credit, so nothing is shed. With less it
+overcommits fourfold. If it then overflows it retries a few pixels and halves that job's window, which no other home notices.
+
+Simulated seconds, and the share of paths traced again, by retries and races together. One run each; a run is deterministic.
+The last column also has a better replica policy and no dealing of patches in mid-frame, so it overstates the gain of this work alone.
+
+| | Shedding (7232500) | Rate limits (e06cd71) | Windows (6ab3da8) |
+|---|---|---|---|
+| 100 workers, `waterfront` cold | 17.9 s, 0.8% | 15.5 s, 7.8% | |
+| The same, warm | 16.0 s, 1.1% | 12.6 s, 0.7% | |
+| 100 workers, `aerial` | 21.5 s, 0.6% | 19.5 s, 6.1% | |
+| 400 of 96 MB, `waterfront` | 6.3 s, 12.6% (1.6% shed) | 5.1 s, 14.4% (none shed) | 4.8 s, 0.19% (none shed) |
+| 400 of 96 MB, `aerial` | 9.6 s, 19.7% (11% shed) | 7.2 s, 8.8% (none shed) | 6.3 s, 0.04% (none shed) |
+| 400 of 3.5 GB, `waterfront` cold | 26.1 s, 4.1% | | 14.8 s, 0.05%, with messages four times as dear |
+| The same, warm | 18.2 s, 1.5% | | 13.3 s, 0 |
+
+With 1,000 workers of 96 MB, and an election in the second of two cold frames, nothing was retried, and races took 0.5% and 0.25% (93f8a84).
+On 400 real workers, with rate limits, 33 frames shed nothing, six finals at once and an election included.
+
+**Why windows won.** A rate limit grows while it hears nothing bad, and a worker whose loop is swamped says nothing. At 400 workers and
+150 µs a message, the hottest server had 12,000 messages unread. The farm stood still for 3 s, and the leader called that server down. A window needs an
+echo, so the same frame ran without a pause. Probes cost the receiver no state, and a lost one is made good by the next.
+
+## What else went wrong
+
+- **Previews came late** (8.3 s against 2.3 s), because later passes ran ahead and filled the hot queues. Each pass now has its own windows, and only
+  rays that would be traced first count as a queue. The preview was then back at 2.5 s.
+- **Work was traced twice with no retry.** Homes now run far ahead of the recorded counts, so dealing the patches again in mid-frame threw away 7 to
+  17% of a cold frame. That dealing has been deleted.
+- **Races took up to 49%** of a frame without replicas. Idle workers raced pieces that were only waiting for a congested server, and so added to its
+  load. Now only loans are raced, and only when they are late by the racer's and the keeper's own experience too. Pieces of a job that is not first age
+  an eighth as fast. The last of five jobs had raced 20% of its paths. RACES
+- **A quarter of the pool was too little for the inbox** of a tiny worker with slow turns. The inbox and the deferred rays now share three quarters.
+
+## Each controller switched off
+
+Three seeds each, at 6ab3da8, where `bench/flow_switches.sh` has the switches. 192 workers, cold, 150 µs a message, simulated seconds.
+
+| | `aerial` | `market` | No replicas | A draft, the fourth time |
+|---|---|---|---|---|
+| All on | 7.6, 7.1, 7.4 | ?, 8.2, 7.6 | 6.0, 5.9, 5.6 | 0.7, 0.6, 0.6 |
+| No send windows | ?, 12.9, ? | ?, ?, ? | ?, ?, ? | |
+| Windows double, and do not quadruple | 7.8, 7.4, 7.4 | ?, 8.2, 8.8 | 5.8, 6.1, 5.6 | |
+| A queue is long at 600 ms, not 200 | 7.4, 7.4, 6.9 | 7.7, 7.6, 7.3 | 5.9, 5.7, 5.9 | |
+| 1,500 messages a second when idle, not 4,000 | | | | 0.7, 0.8, 0.6 |
+| Short turns are not spaced | | | | 0.6, 0.7, 0.6 |
+
+A question mark is a run that did not end within 100 s of the machine's time. The windows stay, queues are long at 600 ms, and the idle rate is 2,000.
+The spacing of short turns stays for the CPU time that it saved on real workers ([hop-cost.md](hop-cost.md)).
+ABLATION
+## From the first design
+
+These findings led to it. Its windows and notices are gone, but credit, the order of the inbox and the relief of slow workers remain.
 
 **The window counts credit, not paths.** A path at 64 bounces can leave 64 shadow rays behind it, so a
 window of paths bounds nothing. Credit bounds the rays that can exist. It starts small enough that all the
@@ -34,8 +106,3 @@ pace. CPU time hides it too. So workers report rays traced and time with work in
 and the leader relieves one that is always busy and four times slower than the median. Its second holders
 take its rays. Four is a judgement: regions differ in cost, and a mistake only spreads that worker's load.
 [fault-costs.md](fault-costs.md) has what it costs.
-
-**Left for the speed work.** An idle worker sends small batches every few milliseconds, also to a peer that
-is the bottleneck. On 32 one-core machines waterfront's messages held 15 rays each, and the frame ran at
-71,000 paths a second against aerial's 365,000.
-[hop-cost.md](hop-cost.md) has what came of that, and how the window has changed since.

@@ -1,5 +1,24 @@
 # Messages between workers
 
+**Decision.** One policy says when a batch leaves (`worker/flow/flush_policy.h`): every 250 ms in the middle of a big frame, and sooner only for a worker
+that is in a hurry or idle. Workers form a grid that is always 24 wide. 2027-01-05. **Status:** in use. The sections from "Pacing" on describe the
+earlier design, from which the grid, the shortcuts and the timing of round trips remain.
+
+## One flush policy (22e7305)
+
+Five files decided when a batch left. On 400 real workers a warm frame sent 2.5 to 3 M messages, and so did `street`, at ten hops a message. Sockets took 8% of the
+workers' time, and the tunnels about 12% more. Since a home's window is now large and fixed ([flow-control.md](flow-control.md)), latency in mid-frame costs nothing.
+So the slack that busy notices gave is gone, and haste is the exception. A simulated warm frame on 400 workers went from 2.1 M messages to 1.1 M.
+
+The grid's side was the root of the highest worker number, so the 401st worker changed every link. A fixed width of 24 gives 39 links at 400 workers, where a square
+gives 38, and 64 at 1,000, against 62. Up to 24 workers it is a mesh, so the mesh as a second mechanism is gone, with its option. This was chosen by counting links, and was not timed.
+
+## The worker's loop
+
+THREADS
+
+## The first design
+
 **Problem.** A message costs as much as hundreds of rays. Each peer's batch left after a millisecond for each
 worker in the farm, and eight times sooner from an idle sender. So a busy worker could be sent 8,000
 messages a second by idle peers, and on real machines a message carried 15 to 67 hops
