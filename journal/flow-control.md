@@ -25,7 +25,7 @@ The [load simulator](load-simulator.md) showed the idleness, and the storm at 96
 4. **Return to the home, with a window for each peer** (ae2b8d1).
 
 Returning makes storms impossible. With 1.9 GB for each thread a home has room for as many rays as it has credit, so nothing is shed. With less it
-overcommits fourfold. If it then overflows it retries a few pixels and halves that job's window, which no other home notices.
+overcommits up to eightfold, since a credit is seldom a ray. If it then overflows it retries a few pixels and halves that job's window, which no other home notices.
 
 Simulated seconds, and the share of paths traced again, by retries and races together. One run each; a run is deterministic.
 The last column also has a better replica policy and no dealing of patches in mid-frame, so it overstates the gain of this work alone.
@@ -55,7 +55,7 @@ echo, so the same frame ran without a pause. Probes cost the receiver no state, 
   17% of a cold frame. That dealing has been deleted.
 - **Races took up to 49%** of a frame without replicas. Idle workers raced pieces that were only waiting for a congested server, and so added to its
   load. Now only loans are raced, and only when they are late by the racer's and the keeper's own experience too. Pieces of a job that is not first age
-  an eighth as fast. The last of five jobs had raced 20% of its paths. RACES
+  an eighth as fast. The last of five jobs had raced 20% of its paths. It now races none.
 - **A quarter of the pool was too little for the inbox** of a tiny worker with slow turns. The inbox and the deferred rays now share three quarters.
 
 ## Each controller switched off
@@ -71,7 +71,9 @@ Three seeds each, at 6ab3da8, where `bench/flow_switches.sh` has the switches. 1
 | 1,500 messages a second when idle, not 4,000 | | | | 0.7, 0.8, 0.6 |
 | Short turns are not spaced | | | | 0.6, 0.7, 0.6 |
 
-A question mark is a run that did not end within 100 s of the machine's time. The windows stay, queues are long at 600 ms, and the idle rate is 2,000.
+A question mark is a run that did not end within 100 s of the machine's time. The windows stay, and the idle rate is 2,000.
+Longer queues gained mostly by causing fewer races. Once races were mended (9acd76e) they were level with four jobs at once, and
+starved later jobs into timeouts, so the limit stays at 200 ms.
 The spacing of short turns stays for the CPU time that it saved on real workers ([hop-cost.md](hop-cost.md)).
 ABLATION
 ## From the first design

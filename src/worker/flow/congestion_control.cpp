@@ -3,9 +3,8 @@
 namespace ferry {
 namespace {
 
-// A queue is long if it has this many of the meter's periods of work, and at least so
-// many rays for each thread. It is short below a quarter of that, and takes no more at twice that.
-constexpr uint64_t kLongQueuePeriods = 3;
+// A queue is long if it has more rays than were traced in the meter's last period, and more than
+// this for each thread. It is short below a quarter of that, and takes no more at twice that.
 constexpr uint64_t kLeastLongQueuePerThread = 8192;
 // The first windows of all the workers add up to this many rays for each of a receiver's threads.
 constexpr uint64_t kFirstInflowPerThread = 200'000;
@@ -98,8 +97,7 @@ void CongestionControl::send_probe(WorkerNumber to, RunKind kind, const Ticket& 
 }
 
 uint64_t CongestionControl::long_queue() const {
-  return min(max(kLongQueuePeriods * meter_.taken_in_a_period(),
-                 kLeastLongQueuePerThread * context_.options.threads),
+  return min(max(meter_.taken_in_a_period(), kLeastLongQueuePerThread * context_.options.threads),
              context_.budget.queued_rays() / kTypicalRayBytes / 2 + 1);
 }
 

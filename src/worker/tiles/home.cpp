@@ -14,7 +14,7 @@ constexpr uint64_t kPiecesInARound = 16;
 constexpr uint64_t kWindowPerThread = 1 << 20;
 // A credit is seldom a ray, and a home starts no paths while many rays are deferred. So a home with
 // little memory has out up to this many times the credit that it could store as rays.
-constexpr uint64_t kOvercommitment = 4;
+constexpr uint64_t kOvercommitment = 8;
 constexpr uint32_t kMaxWindowHalvings = 4;
 constexpr Duration kHalvingMemory = 5s;
 
