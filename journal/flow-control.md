@@ -41,7 +41,8 @@ The last column also has a better replica policy and no dealing of patches in mi
 | The same, warm | 18.2 s, 1.5% | | 13.3 s, 0 |
 
 With 1,000 workers of 96 MB, and an election in the second of two cold frames, nothing was retried, and races took 0.5% and 0.25% (93f8a84).
-On 400 real workers, with rate limits, 33 frames shed nothing, six finals at once and an election included.
+On 400 real workers, with rate limits, 33 frames shed nothing, six finals at once and an election included. With windows (da028ff), 38 frames
+retried no path at all: 29 on 400 workers, two on 1,000 of 96 MB, and seven others.
 
 **Why windows won.** A rate limit grows while it hears nothing bad, and a worker whose loop is swamped says nothing. At 400 workers and
 150 µs a message, the hottest server had 12,000 messages unread. The farm stood still for 3 s, and the leader called that server down. A window needs an
@@ -56,6 +57,7 @@ echo, so the same frame ran without a pause. Probes cost the receiver no state, 
 - **Races took up to 49%** of a frame without replicas. Idle workers raced pieces that were only waiting for a congested server, and so added to its
   load. Now only loans are raced, and only when they are late by the racer's and the keeper's own experience too. Pieces of a job that is not first age
   an eighth as fast. The last of five jobs had raced 20% of its paths. It now races none.
+- **Fourfold overcommitment was too little** for the simulator's workers of 512 KB. With seven paths out, one seed ran past its four hours. With eightfold it takes one.
 - **A quarter of the pool was too little for the inbox** of a tiny worker with slow turns. The inbox and the deferred rays now share three quarters.
 
 ## Each controller switched off
@@ -75,7 +77,9 @@ A question mark is a run that did not end within 100 s of the machine's time. Th
 Longer queues gained mostly by causing fewer races. Once races were mended (9acd76e) they were level with four jobs at once, and
 starved later jobs into timeouts, so the limit stays at 200 ms.
 The spacing of short turns stays for the CPU time that it saved on real workers ([hop-cost.md](hop-cost.md)).
-ABLATION
+Hurrying always, and the back-off by round trips, have **not** been judged in warm frames: those runs did not end in time. The back-off stays for what it mended
+at the thousand size ([transport.md](transport.md)).
+
 ## From the first design
 
 These findings led to it. Its windows and notices are gone, but credit, the order of the inbox and the relief of slow workers remain.

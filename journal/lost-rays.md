@@ -39,7 +39,11 @@ what is started before the news.
 ## Why frames retried paths with no fault
 
 A job's counters now give each retry's cause. In 31 real frames with no fault, two retried anything. The cold one did because calls for texture pages failed while hot workers
-were swamped, and because of dropped messages. `market` retried 0.05% after dropped messages. None was shed, and none timed out.
+were swamped, and because of dropped messages. `market` retried 0.05% after dropped messages. None was shed, and none timed out. After send windows, and with calls
+for pages that wait, 38 real frames retried nothing.
+
+On 48 simulated workers, rays of later jobs and passes could wait behind others for longer than the 4 s that an attempt was given. Since losses are now reported, that limit is
+only a last resort, and is 12 s on a farm of any size.
 
 The 0.3% that `aerial` once retried on 32 workers was not reproduced, since its code had no such counters. In the old code with no fault, shedding was the only cause of retries that the
 load simulator showed, and `aerial` shed most.

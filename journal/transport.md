@@ -8,14 +8,28 @@ earlier design, from which the grid, the shortcuts and the timing of round trips
 
 Five files decided when a batch left. On 400 real workers a warm frame sent 2.5 to 3 M messages, and so did `street`, at ten hops a message. Sockets took 8% of the
 workers' time, and the tunnels about 12% more. Since a home's window is now large and fixed ([flow-control.md](flow-control.md)), latency in mid-frame costs nothing.
-So the slack that busy notices gave is gone, and haste is the exception. A simulated warm frame on 400 workers went from 2.1 M messages to 1.1 M.
+So the slack that busy notices gave is gone, and haste is the exception. A simulated warm frame on 400 workers went from 2.1 M messages to 1.1 M,
+and a real one from 2.5 M to 1.5 M (da028ff).
 
 The grid's side was the root of the highest worker number, so the 401st worker changed every link. A fixed width of 24 gives 39 links at 400 workers, where a square
 gives 38, and 64 at 1,000, against 62. Up to 24 workers it is a mesh, so the mesh as a second mechanism is gone, with its option. This was chosen by counting links, and was not timed.
 
 ## The worker's loop
 
-THREADS
+The plan was to sum local results on the compute threads. **It was not built,** because the profile did not bear it out. Results are merged by pixel before they reach
+the loop, and summing them, local or not, is 8% of the loop's time and 0.5% of the worker's. The rest is mostly waking and being woken, once a turn.
+Two turns are now queued for each thread, where there was one spare in all.
+
+The loop's CPU time over that of all other threads, for three frames of `aerial` at 64 samples, the first cold. Two sealed workers, on a machine so busy that wall times meant nothing:
+
+| Threads a worker | | | |
+|---|---|---|---|
+| 4 | 4.8% | 4.5% | 3.9% |
+| 8 | 4.2% | 3.0% | 3.1% |
+| 32 | 6.5% | 1.9% | 2.2% |
+
+These frames had at most 0.14 hops a path. Four workers of 4 threads, at 0.45 hops, gave 5.2 to 6.6%. So one loop can feed about 16 threads of a view that hops, and 32 only if most paths stay.
+On the same 400 real cores, 100 workers of 4 threads took 10.9 s for a warm frame, and 400 of one thread 14.5 s. Workers of 8 and 32 threads have not been timed on a quiet machine; `bench/threads.sh` does that.
 
 ## The first design
 
