@@ -48,7 +48,7 @@ Bytes FarmBlobSource::read(const BlobId& id) const {
     });
     if (BlobId::of(blob) == id) return blob;
   }
-  throw Failure("{}: the farm's copies fail their checksum", name_of(id));
+  throw RefusedForNow("{}: the farm's copies fail their checksum", name_of(id));
 }
 
 void FarmBlobSource::read_part(const BlobId& id, uint64_t offset, std::span<uint8_t> into) const {
@@ -56,7 +56,7 @@ void FarmBlobSource::read_part(const BlobId& id, uint64_t offset, std::span<uint
     download(id, copy, offset, into);
     if (is_intact_page(into, static_cast<uint32_t>(offset))) return;
   }
-  throw Failure("{}: the farm's copies of a page fail their checksum", name_of(id));
+  throw RefusedForNow("{}: the farm's copies of a page fail their checksum", name_of(id));
 }
 
 const FarmBlobSource::Location& FarmBlobSource::location_of(const BlobId& id) const {

@@ -112,7 +112,7 @@ class Limits(JobControlTest):
         reference = self.reference(self.scene, *DRAFT)
         for artist in ("ann", "bob", "bob", "eve"):
             self.assert_farm_renders(("harbor", *DRAFT, "--artist", artist), reference)
-        self.assertIn("images that must be kept", self.assert_refused(*DRAFT, "--artist", "dan"))
+        self.assertIn("images and shots that must be kept", self.assert_refused(*DRAFT, "--artist", "dan"))
         self.ferry("submit", "harbor", *FRAME, expect=2)
         self.assertGreater(self.status(1)["kept_seconds"], 0)
         self.assertIn("kept for 1 h", self.ferry("status").stdout)

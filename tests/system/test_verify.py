@@ -85,6 +85,16 @@ class Verify(FarmTest):
         self.assertEqual(sorted(re.findall(r"of tile (\d+) differs", said)), ["1", "4"])
         self.assertIn(f"WRONG in 2 of {TILES} crops", said)
 
+    def test_a_damaged_copy_of_each_blob_is_passed_over(self):
+        job = self.finish("submit", "harbor", *FRAME)
+        folder = pathlib.Path(self.farm.processes("worker")[0]["data_dir"], "blobs")
+        for blob in folder.iterdir():
+            with blob.open("r+b") as file:
+                file.seek(blob.stat().st_size // 2)
+                file.write(b"damaged")
+        for _ in range(30):
+            self.ferry("verify", job, "--crops", 1, "--crop-size", 1)
+
     def test_one_wrong_bit_in_a_file_is_named(self):
         job = self.finish("submit", "harbor", *FRAME)
         channels = read_exr(self.folder / "farm.exr").channels
