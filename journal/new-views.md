@@ -102,7 +102,7 @@ flow control and a quicker client, so the gains are not the replicas' alone.
 | `market` | 63.5; 101 | **80.6**; 395 | over 70 | |
 
 Views now stay warm, and workers waited for rays for only 6% of `aerial`. But **to buy at a quarter of the price was a mistake.**
-A megabyte cost 10 to 15 ms of CPU there, twice what the model assumed. In the cold frame the copies also swamped the hot workers,
+A megabyte seemed to cost 10 to 15 ms of CPU there, twice what the model assumed, though part of that was the merged tree (see below). In the cold frame the copies also swamped the hot workers,
 whose texture pages then came so late that half the paths were traced again. Four things followed (da028ff).
 
 - **The full price.** That is also the textbook rule, and one constant fewer.
@@ -117,3 +117,27 @@ whose texture pages then came so late that half the paths were traced again. Fou
 - **First passes go first.** Six finals submitted together had their previews after 26 to 32 s, since the job in front ran on at full
   speed while a few of its tiles lacked a sample. Now the first pass of any job of 16 samples or more goes before the later passes of
   all. In the load simulator the last of four previews came after 1.4 s, against 1.9 and 2.1 s, for two seeds.
+
+## Where it stands
+
+The wide size again, at da028ff. Each figure is one run, except that new lights is the worse of two. Bold figures miss their targets.
+
+| Seconds; GB of replicas copied | 1b1c61a | e3fb972 | da028ff | The same cores as 100 workers of 4 threads | Target |
+|---|---|---|---|---|---|
+| `waterfront`, cold | 29.6; 39 | 31.0; 105 | **20.8**; 50 | 15.1; 23 | 20 |
+| New lights | 24.7; 10 | 16.6; 15 | **14.8**; 8 | **11.1**; 5 | 11 |
+| `aerial` after other views | 28.2; 45 | 20.1; 71 | **18.8**; 41 | | 16 |
+| `street`, and then `waterfront` | 22.4, 22.7 | 14.4, 15.7 | 14.0, 14.9 | | 16 |
+| `market` | 63.5; 101 | 80.6; 395 | **64.1**; 120 | **46.9**; 66 | 45 |
+| Six finals at once, a frame | 21.4 | 19.0 | **14.0** | | 12 |
+| The last of their previews | | 32.0 | 4.8 | | |
+| A draft beside them, median and worst | 7.0, 15.0 | 3.0, 16.7 | 2.5, **5.6** | | 3 |
+
+No path was retried in these frames. What is left is mostly CPU time and not balance: the busiest worker did 1.1 or 1.2 times the mean's
+work in every frame that ran alone. `market` is no faster than it was. It still takes 3.1 hops a path, moving rays takes 21% of its
+time, the machines' own network 14%, and waiting for rays 13%. Three times the replicas had saved only a quarter of its hops, because a
+ray that finds one more region at home usually needs another that is not.
+
+The price is not settled. Without the merged tree, loading took only 2.2 ms for a megabyte of replica, and with it 13, so much of what
+was blamed on copies was the building of trees. At the full price a warm frame takes 0.3 hops a path and not 0.2, and a draft on the idle
+farm took 1.4 s and not 1.2. The model prefers half the price, by a second on `aerial`. That has not been run on real machines.
