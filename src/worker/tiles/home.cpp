@@ -14,7 +14,7 @@ constexpr uint64_t kPiecesInARound = 16;
 constexpr uint64_t kWindowPerThread = 1 << 20;
 // A credit is seldom a ray, and a home starts no paths while many rays are deferred. So a home with
 // little memory has out up to this many times the credit that it could store as rays.
-constexpr uint64_t kOvercommitment = 4;
+constexpr uint64_t kOvercommitment = 8;
 constexpr uint32_t kMaxWindowHalvings = 4;
 constexpr Duration kHalvingMemory = 5s;
 
@@ -25,9 +25,10 @@ constexpr Duration kReleasePeriod = 25ms;
 constexpr uint64_t kLeastReleasePerThread = 512;  // Rays, for each pass that has any.
 
 // An attempt that has credit out, and hears nothing for this long, has lost some: after a report of
-// a loss somewhere, and with no such report. Each restart doubles both.
+// a loss somewhere, and with no such report. The second is only a last resort, and is long so that
+// it is not spent on rays that wait behind more urgent ones. Each restart doubles both.
 constexpr Duration kPatienceAfterALoss = 1s;
-constexpr Duration kPatience = 4s;
+constexpr Duration kPatience = 12s;
 constexpr uint32_t kMaxDoublings = 4;
 // Losses are put down to a worker's death for this long after it.
 constexpr Duration kAftermath = 5s;
@@ -315,7 +316,7 @@ void Home::check_deadlines() {
       const bool follows_a_death = now - last_worker_lost_ < kAftermath;
       restart(task, follows_a_death ? &JobCounters::lost_worker_paths : &JobCounters::dropped_paths,
               false);
-    } else if (silence >= context_.cluster.stretched(kPatience) * doublings) {
+    } else if (silence >= kPatience * doublings) {
       context_.runtime.warn("tile {} of job {} heard nothing for {:.1f} s, and starts again",
                             LogField("tile", own.piece.tile), LogField("job", own.ticket.job),
                             seconds(silence));

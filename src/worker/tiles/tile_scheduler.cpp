@@ -13,8 +13,8 @@ constexpr uint64_t kRaysInAPath = 16;
 constexpr size_t kUnitsPerThread = 64;
 constexpr int kMaxPiecesInASteal = 64;
 
-// A piece is overdue after this many times as long as stolen pieces take, and as the taker's own
-// pieces do. Each speculation doubles that.
+// A stolen piece is overdue after this many times as long as others take, and as the taker's and
+// the keeper's own pieces do. Each speculation doubles that.
 constexpr int kLateness = 3;
 constexpr Duration kFirstStolenTime = 500ms;
 constexpr Duration kLeastStolenTime = 80ms;
@@ -39,8 +39,15 @@ void TileScheduler::review() {
   for (const JobId job : loader_.planned()) {
     if (const LoadedJob* loaded = loader_.ready(job_number(job))) plan_units(*loaded);
   }
-  for (auto& entry : units_) {
-    for (Slot& slot : entry.second.slots) {
+  const Duration elapsed = context_.runtime.now() - last_review_;
+  last_review_ += elapsed;
+  const std::vector<uint32_t>& lineup = context_.cluster.lineup;
+  for (auto& [from, unit] : units_) {
+    // The rays of a job that is not first wait behind others wherever they go, so its pieces age
+    // slowly. Otherwise most of them would be overdue when its turn comes.
+    const bool is_first = !lineup.empty() && lineup.front() == job_number(from.job);
+    for (Slot& slot : unit.slots) {
+      if (!is_first) slot.given_at += std::min(elapsed, last_review_ - slot.given_at) * 7 / 8;
       const bool is_lost = context_.cluster.address_of(slot.thief) == nullptr;
       if (is_lost && !slot.is_here && !slot.is_done) slot = {};
     }
@@ -153,10 +160,11 @@ std::optional<TileScheduler::Choice> TileScheduler::choose(Taker taker, Rank bou
 }
 
 bool TileScheduler::is_overdue(const Slot& slot, Taker taker) const {
-  if (taker.number == context_.cluster.number ? slot.is_here : slot.thief == taker.number)
-    return false;
-  const Duration patience = kLateness * std::max(stolen_time_, taker.piece_time) *
-                            (1 << min(slot.times_given - 1, kMaxDoublings));
+  // The keeper's own home recovers from losses by itself, and a second runner would only wait for
+  // the same servers.
+  if (slot.is_here || slot.thief == taker.number) return false;
+  const Duration usual = std::max({stolen_time_, taker.piece_time, own_piece_time_});
+  const Duration patience = kLateness * usual * (1 << min(slot.times_given - 1, kMaxDoublings));
   return context_.runtime.now() - slot.given_at >= patience;
 }
 

@@ -9,8 +9,8 @@ namespace ferry {
 // The units of the tiles that a worker is first keeper of. It cuts them into pieces, gives those to
 // its own home or to thieves, and commits a unit when every piece has come back.
 //
-// A piece is added to its unit once, by whoever brings it first. So one that is overdue is simply
-// given out again. This speculation covers both a slow worker and a piece that was lost.
+// A piece is added to its unit once, by whoever brings it first. So a stolen piece that is overdue
+// is simply given out again. This speculation covers both a slow thief and a piece that was lost.
 class TileScheduler {
  public:
   // `wake` is called when there may be a piece to take.
@@ -103,6 +103,7 @@ class TileScheduler {
   std::function<void()> wake_;
   std::set<NextUnit> next_units_;        // One for each unfinished tile.
   std::map<TileStateName, Unit> units_;  // By the state that each adds to.
+  Instant last_review_;
   Duration own_piece_time_{};
   Duration stolen_time_;  // How long stolen pieces have lately been out.
 };
