@@ -99,7 +99,6 @@ Bytes sound_part() {
   const Box another{{2, 0, 0}, {3, 1, 1}};
   return encode_part({{{.boxes = {box, another}, .assets = {1}}, {.prototype = 2, .boxes = {box}}},
                       {{.key = 1, .kind = AssetKind::kMask}},
-                      {Instance::place(1, 2, box, {}).value()},
                       {EmissiveTriangle{}}});
 }
 

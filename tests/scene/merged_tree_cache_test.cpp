@@ -126,5 +126,15 @@ TEST(TreeArena, UsesFreedBlocksAgainBeforeItAsksForMore) {
   EXPECT_FALSE(allocate(kMegabyte).has_value());
 }
 
+TEST(TreeArena, LetsItsLenderFreeBlocks) {
+  std::vector<TreeArena::Block> blocks;
+  TreeArena arena(kMegabyte, [&](uint64_t) {
+    blocks.clear();
+    return true;
+  });
+  blocks.push_back(arena.allocate(1024, TreeArena::Reserve::kUse).value());
+  EXPECT_EQ(arena.allocate(2048, TreeArena::Reserve::kUse).value().take<MergedNode>().index(), 0);
+}
+
 }  // namespace
 }  // namespace ferry::testing

@@ -42,15 +42,16 @@ TreeArena::TreeArena(uint64_t most_bytes, MayTake may_take)
 std::optional<TreeArena::Block> TreeArena::allocate(uint64_t bytes, Reserve reserve) {
   const uint64_t lines = divide_up(bytes, MergedLink::kLineBytes);
   if (lines == 0) return Block(*this, 0, 0);
-  const std::lock_guard lock(mutex_);
-  if (reserve == Reserve::kLeave && !grow_to(with_reserve(used_lines_ + lines)))
+  const std::lock_guard one_allocation(allocating_);
+  std::unique_lock lock(mutex_);
+  if (reserve == Reserve::kLeave && !grow_to(with_reserve(used_lines_ + lines), lock))
     return std::nullopt;
   auto found =
       std::ranges::find_if(free_, [&](const auto& range) { return range.second >= lines; });
   if (found == free_.end()) {
     const auto last = free_.rbegin();
     const bool is_end_free = !free_.empty() && last->first + last->second == end_line_;
-    if (!grow_to((is_end_free ? last->first : end_line_) + lines)) return std::nullopt;
+    if (!grow_to((is_end_free ? last->first : end_line_) + lines, lock)) return std::nullopt;
     found = std::prev(free_.end());
   }
   const auto [first_line, free_lines] = *found;
@@ -60,10 +61,16 @@ std::optional<TreeArena::Block> TreeArena::allocate(uint64_t bytes, Reserve rese
   return Block(*this, first_line, lines);
 }
 
-bool TreeArena::grow_to(uint64_t end_line) {
+// The lender frees blocks while it holds a lock of its own, so `lock` is released while it is
+// asked. Blocks may be freed meanwhile, but none is allocated.
+bool TreeArena::grow_to(uint64_t end_line, std::unique_lock<std::mutex>& lock) {
   if (end_line <= end_line_) return true;
   const uint64_t bytes = end_line * MergedLink::kLineBytes;
-  if (bytes > most_bytes_ || !may_take_(memory_.resident_bytes_if_used_to(bytes))) return false;
+  if (bytes > most_bytes_) return false;
+  lock.unlock();
+  const bool is_lent = may_take_(memory_.resident_bytes_if_used_to(bytes));
+  lock.lock();
+  if (!is_lent) return false;
   add_free(end_line_, end_line - end_line_);
   end_line_ = end_line;
   return true;

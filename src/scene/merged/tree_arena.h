@@ -15,7 +15,7 @@ namespace ferry {
 // again, which is much cheaper than fresh memory. Safe on any thread.
 class TreeArena {
  public:
-  // Whether the arena may take this many bytes in all.
+  // Whether the arena may take this many bytes in all. It may free blocks.
   using MayTake = std::function<bool(uint64_t bytes)>;
 
   // A range of the arena, which is freed with this object. It must not outlive the arena.
@@ -72,14 +72,15 @@ class TreeArena {
   }
 
  private:
-  bool grow_to(uint64_t end_line);
+  bool grow_to(uint64_t end_line, std::unique_lock<std::mutex>& lock);
   void add_free(uint64_t first_line, uint64_t lines);
 
   const uint64_t most_bytes_;
   const MayTake may_take_;
   const Reservation memory_;
 
-  std::mutex mutex_;
+  std::mutex allocating_;  // It is held for a whole allocation, and taken before `mutex_`.
+  std::mutex mutex_;       // It guards the rest.
   uint64_t end_line_ = 0;
   uint64_t used_lines_ = 0;
   std::map<uint64_t, uint64_t> free_;  // The number of lines, by the first. No two ranges touch.

@@ -4,7 +4,6 @@
 
 #include <algorithm>
 #include <atomic>
-#include <cmath>
 #include <csignal>
 #include <future>
 #include <thread>
@@ -156,14 +155,16 @@ void wait_out(const std::function<std::optional<Holdup>()>& look, const FarmReco
 int worker_niceness(const FarmSettings& settings) {
   constexpr double kCrowded = 4;
   constexpr double kWeightPerStep = 1.25;
-  constexpr double kMostNiceness = 19;
+  constexpr int kMostNiceness = 19;
   cpu_set_t cores{};
   if (sched_getaffinity(0, sizeof(cores), &cores) != 0) return 0;
   const double threads_per_core =
       static_cast<double>(settings.workers) * settings.worker_threads / CPU_COUNT(&cores);
   if (threads_per_core <= kCrowded) return 0;
-  return static_cast<int>(
-      std::min(kMostNiceness, std::ceil(std::log(threads_per_core) / std::log(kWeightPerStep))));
+  int niceness = 0;
+  for (double weight = threads_per_core; weight > 1 && niceness < kMostNiceness; ++niceness)
+    weight /= kWeightPerStep;
+  return niceness;
 }
 
 void start_processes(FarmRecord& farm) {
