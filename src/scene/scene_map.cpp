@@ -61,6 +61,11 @@ SceneMap::SceneMap(SectionReader& reader, uint32_t region_count)
     }
     for (const BvhNode& node : nodes) targets_.push_back(targets_of(tree, node));
   }
+  for (uint32_t number = 0; number < trees_.size(); ++number) {
+    const Tree& tree = trees_[number];
+    for (const uint32_t region : items_.subspan(tree.first_item, tree.item_count))
+      reader.require(region_trees_[region] == number, "its map has a region in two trees");
+  }
   add_hulls();
 }
 

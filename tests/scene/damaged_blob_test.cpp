@@ -84,6 +84,26 @@ TEST(DamagedBlob, AnInstanceOfAPrototypeThatTheMapLacksIsRefused) {
   for (const AssetKey key : {0, 2, 4}) EXPECT_THROW(index.map().tree_of_prototype(key), BadInput);
 }
 
+// Rays would search it as a piece of the world, and then could never shade their hits in it.
+TEST(DamagedBlob, AMapWithARegionInTwoTreesIsRefused) {
+  const Box box{{0, 0, 0}, {1, 1, 1}};
+  SectionWriter writer("some-map");
+  SceneMap::encode({.regions = {{.boxes = {box}}, {.prototype = 3, .boxes = {box}}}}, writer);
+  Bytes blob = std::move(writer).finish();
+  const auto read_map = [&] {
+    SectionReader reader(blob, "some-map", "the-blob");
+    return SceneMap(reader, 2);
+  };
+  EXPECT_TRUE(read_map().is_part(1));
+
+  SectionReader sections(blob, "some-map", "the-blob");
+  sections.next_bytes();  // The trees.
+  sections.next_bytes();  // The nodes.
+  const ByteView region_of_each_leaf = sections.next_bytes();
+  blob[region_of_each_leaf.data() - blob.data()] = 1;
+  EXPECT_THAT(read_map, ::testing::ThrowsMessage<BadInput>(::testing::HasSubstr("two trees")));
+}
+
 TEST(DamagedBlob, PartsThatDoNotAddUpMakeNoIndex) {
   const auto index_of = [](const ScenePart& part) {
     encode_index({decode_part(encode_part(part), "part"), {}, {{"a", "{}"}}});

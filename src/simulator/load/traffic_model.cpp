@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <cmath>
 
+#include "base/math/elementary.h"
+
 namespace ferry::simulator {
 namespace {
 
@@ -53,7 +55,7 @@ TrafficModel::TrafficModel(const Shape& shape)
   std::vector<double> ends;
   double total = 0;
   for (uint32_t rank = 1; rank <= shape.hot_regions; ++rank)
-    ends.push_back(total += std::pow(rank, -shape.zipf_exponent));
+    ends.push_back(total += elementary::pow<double>(rank, -shape.zipf_exponent));
   Random random(1);
   for (Move& move : moves_) {
     const float kind = random.uniform();
