@@ -93,6 +93,7 @@ class Dealer {
   }
 
   void divide(Polygon polygon, size_t depth) {
+    if (polygon.empty()) return;  // Far from the set, rounding can put a cut past the next border.
     if (depth == axes_.size()) return add(polygon);
     const Axis& axis = axes_[depth];
     const auto [low, high] = std::ranges::minmax(polygon, {}, std::bind_front(&Axis::at, axis));

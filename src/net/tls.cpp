@@ -27,7 +27,11 @@ auto parse_pem(std::string_view pem, const char* what, Read read, Free free) {
 }  // namespace
 
 std::shared_ptr<X509> parse_certificate(std::string_view pem) {
-  return parse_pem(pem, "certificate", PEM_read_bio_X509, X509_free);
+  std::shared_ptr<X509> certificate = parse_pem(pem, "certificate", PEM_read_bio_X509, X509_free);
+  // OpenSSL decodes the extensions when they are first used. This does so before threads share it.
+  X509_check_purpose(certificate.get(), -1, 0);
+  ERR_clear_error();
+  return certificate;
 }
 
 std::shared_ptr<EVP_PKEY> parse_private_key(std::string_view pem) {

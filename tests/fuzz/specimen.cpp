@@ -127,7 +127,7 @@ void Specimen::trace() const {
 
   RegionCache roomy(*frame.scene, blobs, kRoomyCacheBytes);
   merge_all(*frame.scene, roomy);
-  LocalTracer tracer(frame, blobs, roomy, pages);
+  LocalTracer tracer(frame, blobs, roomy, pages, Merging::kOn);
   tracer.add_samples(0, 0, film);  // A tracer takes up the newest tree as it finishes.
   tracer.add_samples(small.samples - 1, small.samples, film);
 }

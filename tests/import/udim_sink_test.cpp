@@ -75,5 +75,18 @@ TEST(UdimSink, EveryPieceLiesWithinTheTilesThatItNames) {
   EXPECT_GT(named.size(), 10);
 }
 
+// Its cuts are rounded by more than a tile, so some leave nothing on one side.
+TEST(UdimSink, ATriangleThatReachesFarOutsideTheSetIsKept) {
+  testing::RecordingSink recorded;
+  UdimSink sink(recorded);
+  sink.add_set(kSet, {{kFirstUdim, kFirstUdim}});
+  sink.add_mesh({.material = std::make_shared<Material>(Material{.bindings = {{kSet}}}),
+                 .positions = {{0, 0, 0}, {1, 0, 0}, {0, 1, 0}},
+                 .uvs = {{-4e9f, 0}, {3, 0}, {8, 1}},
+                 .triangles = {{0, 1, 2}}},
+                {}, 0, "here");
+  EXPECT_FALSE(recorded.meshes.empty());
+}
+
 }  // namespace
 }  // namespace ferry
