@@ -66,6 +66,14 @@ otherwise hop at once, since such a ray does not use the merged tree. The narrow
 
 ## Figures
 
+**The tenth on 16 workers of 418 MB** (640 x 360 x 8; first and second frames; one run each). The machine had a load of 60 on 32 cores, so the wall times are too high, and
+we have no run on a quiet one. The target is 2.5 times one process, which only the narrow view's second frame met by the wall's clock.
+
+| | Wall over one process | CPU over one process | Hops a path | Busiest over mean |
+|---|---|---|---|---|
+| Wide | 3.74, 2.52 | 2.12, 1.59 | 5.8, 4.2 | 1.13, 1.10 |
+| Narrow | 2.67, 1.96 | 2.01, 1.62 | 3.1, 2.3 | 1.13, 1.13 |
+
 **At full size** (a1db70d, before a ray searched its own instance first), on 64 workers of 1 GB and one thread, on 8 machines. The source is 60 MB, and `ferry push` took 5 min 54 s.
 Frames are 1920 x 1080 x 16, one run each. No worker passed 700 MB, and `ferry verify` found 4 crops equal. No such machine holds the scene, so there is no time for one process.
 
@@ -85,6 +93,8 @@ The memory that a worker needs is the index and its share: `Placement.NeedsLessO
 
 ## What it costs
 
+- The harbor's waterfront, which has no cut prototype, took 1.6% more CPU time in one process (9e1e240; three pairs that shared a core). Skipping the new
+  stage's check did not win that back.
 - One process took 1.04, 1.15 and 1.43 times as long on the wide, narrow and grazing views as with whole prototypes, because it enters each part
   at its root. That was before the merged tree, which wins it back where there is memory for one.
 - **Sparse prototypes miss the target in a narrow view.** The twelve prototypes above are thin clouds, and a path crosses 41 parts. On 4 workers with half to spare, it took 3.1 times the CPU

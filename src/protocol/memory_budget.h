@@ -1,6 +1,7 @@
 #pragma once
 
 #include "protocol/terms.h"
+#include "scene/scene_index.h"
 
 namespace ferry {
 
@@ -32,5 +33,12 @@ struct MemoryBudget {
   uint64_t kept_tiles;  // A count. The states are on disk, and their records take up to half of
                         // `sockets`.
 };
+
+// What a loaded scene takes before any region is read: its index, and the tables that the caches,
+// the routes and the counters of visits keep for each region.
+inline uint64_t bytes_when_empty(const SceneIndex& index) {
+  constexpr uint64_t kBytesPerRegion = 160;
+  return index.resident_bytes() + index.regions().size() * kBytesPerRegion;
+}
 
 }  // namespace ferry

@@ -71,7 +71,7 @@ void make_memory_tight(Scenario& scenario) {
   scenario.workers = 4;
   scenario.workers_per_domain = 1;
   const SceneIndex& grove = *toy_grove().index;
-  const uint64_t needed = grove.blob().size() + grove.geometry_bytes() / scenario.workers;
+  const uint64_t needed = bytes_when_empty(grove) + grove.geometry_bytes() / scenario.workers;
   scenario.memory = kMegabyte / 2;
   while (MemoryBudget(scenario.memory, Hardware::kMaxThreads).scene < needed * 5 / 4)
     scenario.memory += kKilobyte;

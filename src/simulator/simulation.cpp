@@ -197,7 +197,7 @@ class Simulation {
     if (scenario_.has_flood) return toy_scenes().front();
     std::vector<const ToyScene*> fitting;
     for (const ToyScene& scene : toy_scenes()) {
-      const uint64_t bytes = scene.index->geometry_bytes() + scene.index->blob().size();
+      const uint64_t bytes = scene.index->geometry_bytes() + bytes_when_empty(*scene.index);
       if (bytes <= MemoryBudget(scenario_.memory, Hardware::kMaxThreads).scene)
         fitting.push_back(&scene);
     }

@@ -109,6 +109,15 @@ uint64_t needed_after_a_loss(const Burden& burden) {
   return all - all / kBearableShortfall;
 }
 
+// Whether the farm may soon have more room without anyone adding to it.
+bool has_absent_workers(const Membership& membership) {
+  return std::ranges::any_of(membership.known(), [&](const auto& entry) {
+    const WorkerNumber worker = entry.second;
+    return membership.is_briefly_down(worker) ||
+           (membership.is_up(worker) && !membership.can_write(worker));
+  });
+}
+
 // Workers divide only the regions, so more of them may be no remedy.
 std::string describe_shortage(const Burden& burden, uint64_t all_memory,
                               const Membership::Member& member, size_t workers) {
@@ -191,7 +200,7 @@ std::map<WorkerNumber, Burden> burdens_of(
     if (record.asset.kind == AssetKind::kShotImage) common[record.asset.blob] = record.asset.bytes;
   }
   for (auto& [worker, burden] : burdens) {
-    burden.undivided += scene.blob().size();
+    burden.undivided += bytes_when_empty(scene);
     burden.memory += burden.undivided;
     for (const auto& [blob, bytes] : common) burden.disk += has(blob, worker) ? 0 : bytes;
   }
@@ -210,9 +219,13 @@ void check_capacity(const std::map<WorkerNumber, Burden>& burdens, const Members
     // The membership has yet to leave it out.
     if (member.cannot_write)
       throw RefusedForNow("the disk of {} has just filled or failed", member.record.name());
-    if (max(burden.memory, needed_after_a_loss(burden)) > member.budget().scene)
-      throw BadInput("{}",
-                     describe_shortage(burden, all_memory, member, membership.writable().size()));
+    if (max(burden.memory, needed_after_a_loss(burden)) > member.budget().scene) {
+      const std::string shortage =
+          describe_shortage(burden, all_memory, member, membership.writable().size());
+      if (has_absent_workers(membership))
+        throw RefusedForNow("{}; but some workers are down or take no data just now", shortage);
+      throw BadInput("{}", shortage);
+    }
     if (const uint64_t needed = by_volume[member.volume];
         needed > 0 && needed + kDiskReserve > member.free_bytes) {
       throw BadInput(

@@ -35,7 +35,8 @@ std::map<WorkerNumber, Burden> burdens_of(
     const SceneIndex& scene, const Placement& placement,
     const std::function<bool(const BlobId&, WorkerNumber)>& has);
 // Throws BadInput, with the figures and what to do, unless the workers can bear them. The memory
-// must fit, and after the loss of any one worker it may be an eighth short at most.
+// must fit, and after the loss of any one worker it may be an eighth short at most. A lack of
+// memory is RefusedForNow while some workers are briefly down or take no data.
 void check_capacity(const std::map<WorkerNumber, Burden>& burdens, const Membership& membership);
 
 // Adds stand-ins for holders that are lost or leaving, and lets go of those that are no longer

@@ -14,13 +14,6 @@ namespace ferry {
 // Regions whose rays go to a deputy.
 using Detours = std::vector<std::pair<uint32_t, WorkerNumber>>;
 
-// What a loaded scene takes before any region is read: its index, and the tables that the caches,
-// the routes and the counters of visits keep for each region.
-inline uint64_t bytes_when_empty(const SceneIndex& index) {
-  constexpr uint64_t kBytesPerRegion = 160;
-  return index.resident_bytes() + index.regions().size() * kBytesPerRegion;
-}
-
 // A scene that a worker has in memory.
 struct LoadedScene {
   LoadedScene(std::shared_ptr<const SceneIndex> scene, const BlobSource& blobs,

@@ -100,7 +100,7 @@ TEST(Placement, NeedsLessOfEachWorkerTheMoreThereAre) {
     const double share = static_cast<double>(index.geometry_bytes()) / workers;
     for (const auto& [worker, burden] :
          burdens_of(index, placement, [](auto...) { return false; })) {
-      EXPECT_EQ(burden.undivided, index.blob().size());
+      EXPECT_EQ(burden.undivided, bytes_when_empty(index));
       EXPECT_NEAR(burden.memory - burden.undivided, share, 16 * kKilobyte);
       EXPECT_NEAR(burden.inheritance, share / (workers - 1), share / 10);
     }
@@ -124,6 +124,14 @@ TEST(Placement, RefusesWhatWouldThrashAfterALossAndSaysWhatWouldHelp) {
   EXPECT_THAT(refusal({.memory = 2 * room - 99, .undivided = room / 2}),
               HasSubstr("make 10 or more"));
   EXPECT_THAT(refusal({.memory = 2 * room, .undivided = room}), Not(HasSubstr("add workers")));
+}
+
+TEST(Placement, RefusesOnlyForNowWhileAWorkerIsBrieflyDown) {
+  TestMembership membership({"a", "b", "c"});
+  membership.silence(2);
+  EXPECT_THROW(check_capacity({{0, {.memory = kGigabyte}}}, membership.get()), RefusedForNow);
+  membership.silence(2, 10min);
+  EXPECT_THROW(check_capacity({{0, {.memory = kGigabyte}}}, membership.get()), BadInput);
 }
 
 TEST(Placement, CountsWorkersThatShareADiskTogether) {
