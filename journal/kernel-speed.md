@@ -61,3 +61,20 @@ draw, so the gain is small at best, and much of its rise in paths a second is pa
 went in (160e1bc) and came out again (6dfa2da): it took `waterfront` and `aerial` to 3.85 rays a path,
 and the benchmark's shots are defined to have 4 or more. So the last row of the first table is not the
 present speed; the one above it is.
+
+## Other ways to less noise
+
+These were prototypes against 1b1c61a, and none was committed. Each cell is the gain in time to equal error, by relative MSE and then by tone-mapped
+MSE, at 480 x 270 and 64 samples, against two references of 512 samples. There was one seed, so the waterfront's figures are rough: a hundredth of its
+pixels has 94% of its error. [fireflies.md](fireflies.md) has the clamp and regularization, and [merged-tree.md](merged-tree.md) the later work on speed.
+
+| | Kitchen | Waterfront | Market | Street |
+|---|---|---|---|---|
+| The light tree's odds times 4 | 1, 1 | 1, 1 | 1.14, 1.17 | 1.25, 1.18 |
+| Resampled importance sampling, 4 candidates | 0.85, 0.85 | 0.87, 0.95 | 0.81, 0.79 | 1.26, 1.27 |
+| Survival of 4 times the throughput | 1.16, 1.05 | 1.16, 1.00 | 0.92, 0.93 | 0.96, 0.94 |
+| Path guiding, with its pilot not counted | 1.55, 1.29 | 2.1, 1.03 | 0.67, 0.67 | 0.90, 0.88 |
+| Adaptive tiles, simulated | 1.02, 1.02 | 1.10, 1.11 | 0.99, 1.00 | 1.06, 1.05 |
+| Non-local means, guided by albedo and normals | 12, 9.2 | 15, 2.1 | 4.4, 4.5 | 9.9, 6.5 |
+
+All of them can stay deterministic. Only the denoiser gains much on every scene, and it blurs ripples.

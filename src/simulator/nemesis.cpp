@@ -39,6 +39,18 @@ void Nemesis::tempt() {
     timeline_.after(timeline_.spread(1ms, 2s), [this] { strike(); });
 }
 
+void Nemesis::aim_at_bakers() {
+  if (!raging_ || !scenario_.has(Fault::kFullDisk) || !timeline_.random().chance(0.1f)) return;
+  for (Machine* worker : farm_.remaining(kWorker)) {
+    const auto is_chunk = [](const auto& file) { return file.first.starts_with("chunks/"); };
+    if (std::ranges::none_of(worker->disk.files(), is_chunk)) continue;
+    timeline_.log("nemesis", "full-disk (the worker is {}, which is baking)", worker->name);
+    last_upset_ = timeline_.now();
+    ++victims_;
+    return inflict(Fault::kFullDisk, *worker, farm_.leader());
+  }
+}
+
 void Nemesis::heal() {
   timeline_.log("nemesis", "heals");
   raging_ = false;

@@ -122,7 +122,7 @@ bool has_absent_workers(const Membership& membership) {
 std::string describe_shortage(const Burden& burden, uint64_t all_memory,
                               const Membership::Member& member, size_t workers) {
   const uint64_t room = member.budget().scene;
-  const uint64_t needed = max(burden.memory, needed_after_a_loss(burden));
+  const uint64_t needed = burden.memory + (burden.memory > room ? 0 : burden.inheritance);
   std::string remedy = "give the workers more memory";
   if (burden.undivided < room) {
     const uint64_t regions = (burden.memory - burden.undivided) * workers;
