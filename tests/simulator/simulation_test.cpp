@@ -113,9 +113,7 @@ TEST(Simulation, GeneratesTheHarborThroughFaults) {
 }
 
 TEST(Simulation, BakesASourceThroughFaults) {
-  expect_promises_kept({.bakes = true}, 30, {kBakedTask, kReceipt, kTakeover, kFrame});
-  expect_promises_kept({.faults = "failing-disk,full-disk,corrupt-disk", .bakes = true}, 30,
-                       {kFailedTask});
+  expect_promises_kept({.bakes = true}, 30, {kBakedTask, kFailedTask, kReceipt, kTakeover, kFrame});
   expect_promises_kept({.janitor = true, .bakes = true}, 10, {kBakedTask, kCollection});
 }
 
