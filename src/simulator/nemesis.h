@@ -14,6 +14,8 @@ class Nemesis {
   void begin();
   // A promise has just been made, which is the worst time for a fault.
   void tempt();
+  // Now and then, fills the disk of a worker that has been sent part of a source to bake.
+  void aim_at_bakers();
   // Does no more, and undoes all that can be undone but the outcast's trouble.
   void heal();
   void spare_outcast();

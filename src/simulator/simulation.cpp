@@ -197,7 +197,7 @@ class Simulation {
     if (scenario_.has_flood) return toy_scenes().front();
     std::vector<const ToyScene*> fitting;
     for (const ToyScene& scene : toy_scenes()) {
-      const uint64_t bytes = scene.index->geometry_bytes() + scene.index->blob().size();
+      const uint64_t bytes = scene.index->geometry_bytes() + bytes_when_empty(*scene.index);
       if (bytes <= MemoryBudget(scenario_.memory, Hardware::kMaxThreads).scene)
         fitting.push_back(&scene);
     }
@@ -232,6 +232,8 @@ class Simulation {
     }
     sightings_.note(Sighting::kHarbor,
                     exchange.request.has_generate() && exchange.response.scene().held());
+    if (exchange.is_ok() && exchange.request.bake().work().chunks_size() > 0)
+      nemesis_.aim_at_bakers();
     for (const pb::BakeOutcome& outcome : exchange.response.outcomes()) {
       sightings_.note(exchange.request.has_find_baked() ? Sighting::kReceipt
                       : outcome.has_part()              ? Sighting::kBakedTask

@@ -201,14 +201,16 @@ TEST(Baker, KeepsAForestOutOfTheMapAndTheLightTableFull) {
   EXPECT_EQ(std::ranges::count(whole.lights, Rgb::gray(1000), &EmissiveTriangle::emission), 200);
 }
 
+// A prototype with one instance is never repeated, so all of these stay whole.
 TEST(Baker, LimitsARegionsCompanions) {
   TestScene scene;
   for (AssetKey key = 1; key <= 1000; ++key) {
     scene.add(terrain(1, 10, {}, 0.1f), {}, key);
-    scene.scatter(key, 100 * key, 10);
+    scene.scatter(key, 100 * key, 1);
   }
   const Baked baked(scene, kSmallRegions);
   const ScenePart& whole = baked.scene.whole;
+  ASSERT_EQ(whole.assets.size(), 1000);
   for (const RegionSummary& region : whole.regions) {
     EXPECT_LE(region.assets.size() * whole.assets[0].bytes, 16 * kSmallRegions.region_size);
   }
