@@ -138,17 +138,24 @@ Times are CPU time of the whole process, with loading and merging counted. The k
 The aim for the awkward scenes was 1.4. Every median meets it, and the worst pairs of `cheap` and `textures` miss it.
 [beside-cycles.md](beside-cycles.md) has the kitchen beside Cycles.
 
-**On a farm, the aim of a third less CPU time a path was missed.** These are core-seconds of tracing at the `wide` size, in one frame each. They are of the first
-version, with 100 bytes a visit and 32 rays in flight, and other changes went in with it (e3fb972).
+**On a farm, the aim of a third less CPU time a path was missed.** These are frames at the `wide` size, one or two of each. The first two rows are core-seconds of
+tracing alone. Other changes went in between 1b1c61a and da028ff, so the last two rows show best what the tree itself does.
 
-| | Waterfront, warm | Street | Aerial, a new view | Market |
-|---|---|---|---|---|
-| 1b1c61a | 3,546 | 3,265 | 3,595 | 7,702 |
-| With the tree | 3,065 | 2,271 | 3,202 | 10,815 |
+| | Waterfront, cold | Waterfront, warm | Street | Aerial, a new view | Market |
+|---|---|---|---|---|---|
+| Tracing at 1b1c61a | 3,636 | 3,546 | 3,265 | 3,595 | 7,702 |
+| Tracing at da028ff | | 2,605 | 2,101 | 3,057 | 8,465 |
+| Rays that the tree answered alone | 76% | 88% | 92% | 51% | 42% |
+| All CPU time at 1b1c61a, µs a path | 12.5 | 10.9 | 10.9 | 11.7 | 30.7 |
+| At da028ff with the tree switched off | 11.5 | 10.0 | | | 32.2 |
+| At da028ff | 11.3 | 8.5 | 8.4 | 10.6 | 34.8 |
 
-`street` has next to no hops and gains 1.44. `market` copied four times as many replicas in that run, and its loss could not be laid to the tree: on four
-local farms of four workers, with replicas held to 3%, the tree gained even at two hops a path. It also saves hops, since a shadow ray that any merged
-region blocks need not leave. These farms ran once, all at the same time, so trust them to about 10%.
+A warm frame takes 22% less than it did, and the tree alone saves 15%. The first version, with 100 bytes a visit and 32 rays in flight, left its tracing at 3,065
+(e3fb972). With 100 workers of four threads, which share one tree, the warm frame takes 6.9 µs a path and 94% of its rays stay in the tree.
+
+**In `market` the tree costs 8%,** in one run each way. At three hops a path it answers too few rays to pay for its build and for the caches that it takes from the blobs.
+Small farms did not show this, and led to the limit of 60% unfinished. On four local farms of four workers, with replicas held to 3%, the tree gained even at two hops
+a path. It also saved hops, since a shadow ray that any merged region blocks need not leave. Those farms ran once, all at the same time, so trust them to about 10%.
 
 | µs a path, first and second frame | Market | Aerial |
 |---|---|---|
@@ -163,5 +170,5 @@ With the tree, `market` spends 51% of its time in it, 9% in `RayCaster`, 7% on t
 crossing nodes, a fifth to waiting for prefetches to be accepted, and a seventh each to triangles and to reading the final hit's id.
 
 - Light sampling, textures, starting paths and the film were profiled and left alone. None of their functions takes over 4.5% in the kitchen, `market`, `waterfront` or `cheap`.
-- Rays that come from another worker use `RayCaster` alone, so a shot with many hops gains less.
+- Rays that come from another worker use `RayCaster` alone, so a shot with many hops gains nothing. A lower limit on unfinished rays, and no building while the tree is left out, are the next things to try on `market`.
 - A resident region that is not merged could be searched in place, without leaving the tree. That would remove the loss in short frames and the need to leave the tree out. It was not built.
