@@ -404,6 +404,17 @@ class Rules(unittest.TestCase):
         self.assertRegex(from_outside["saved_data_stays"], "^kept in part, and not judged.*census")
         self.assertRegex(whole["drains_hold"], "^not judged")
 
+    def test_finished_work_is_repaired(self):
+        repaired = event("repaired", 100, node="w1", short=[])
+        loss = event("single loss", 110, end=115, node="w2", jobs=[1])
+        whole, holed = (status(111, 1, "done", 8, 8, lost_tiles=tiles) for tiles in ([], [1]))
+        self.assert_allows({"repaired": repaired, "loss": loss, "look": whole}, {"look": holed})
+        self.assert_breaks(
+            "finished_work_is_repaired",
+            {"repaired": repaired | {"short": [1]}},
+            {"loss": loss, "look": holed},
+        )
+
     def test_nodes_recover(self):
         self.assert_breaks(
             "nodes_recover",

@@ -55,6 +55,8 @@ def coverage(history):
         counts["bakes"] += succeeded and call.get("scene") in YARDS
         counts["removals"] += succeeded and "removes" in call
         counts["changes to workers"] += succeeded and "worker" in call
+        counts["previews through one gateway"] += "gateway" in call
+        counts["verifications"] += succeeded and call["verb"] == "verify"
         counts["looks at expired jobs"] += history.finds_expired(call)
     for call in history.images():
         spp = history.order(call)["spp"]

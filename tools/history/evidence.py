@@ -53,6 +53,7 @@ def needs(history):
                 hoard["refusal"] or hoard["full"] for hoard in history.of_kind("hoard")
             )
         },
+        "finished_work_is_repaired": {"an archive": bool(history.of_kind("repaired"))},
         "nodes_recover": {"a look at the nodes' processes": is_audited},
     }
 

@@ -291,6 +291,20 @@ def partial_cut(nemesis, node):
         yield
 
 
+@fault(("leader",), ISOLATED, BY_NAME)
+def cut_gateway(nemesis, leader):
+    """One coordinator loses the other, etcd or some workers, or several of those. Clients still
+    reach it, so it may be asked for counts that it can no longer know."""
+    dice, coordinators = nemesis.dice, nemesis.present("coordinator")
+    node = dice.choice((leader, dice.choice(coordinators)))
+    workers = nemesis.present("worker")
+    groups = [coordinators, nemesis.present("etcd"), dice.sample(workers, dice.choice((1, 3)))]
+    peers = sum(dice.sample(groups, dice.choice((1, 2, 2, 3))), [])
+    with nemesis.nodes.network.cut([node], peers):
+        time.sleep(6)
+        yield
+
+
 @fault(("worker",), ISOLATED)
 def split(nemesis, _):
     nodes = nemesis.dice.sample(nemesis.nodes.all, len(nemesis.nodes.all))

@@ -33,7 +33,7 @@ class Load:
     def __init__(self, studio, options):
         self.studio, self.seed, self.artists = studio, options.seed, options.artists
         self.burst, self.drains = options.burst, options.drains
-        self.has_grove = options.grove > 0
+        self.has_grove, self.gateways = options.grove > 0, options.gateways
         self.over = threading.Event()
 
     @contextlib.contextmanager
@@ -46,6 +46,9 @@ class Load:
         habits = [self.render] * self.artists + [self.watch, self.watch, self.publish, self.flood]
         habits += [functools.partial(self.visit, scenes) for scenes in (PASSING_HARBORS, YARDS)]
         habits += [self.revise] + [self.wrangle] * self.drains + [self.crowd] * self.has_grove
+        if self.gateways:
+            habits += [functools.partial(self.browse, url) for url in self.studio.urls]
+            habits += [self.doubt]
         with concurrent.futures.ThreadPoolExecutor(len(habits)) as pool:
             people = [pool.submit(self.live, *person) for person in enumerate(habits)]
             try:
@@ -94,12 +97,27 @@ class Load:
         """Looks at other people's jobs, old ones too."""
         studio, luck = self.studio, dice.random()
         jobs = list(studio.jobs.values()) if luck < 0.3 else studio.open_jobs()
+        jobs = [job for job in jobs if job not in studio.unwatched]
         if luck > 0.93 or not jobs:
             studio.farm_status(patience=3)
         else:
             look = dice.choice((studio.status, studio.status, studio.preview))
             look(dice.choice(jobs), patience=3)
         self.over.wait(dice.uniform(0, 0.3))
+
+    def browse(self, url, _, dice):
+        """Looks at running frames through one coordinator, whether or not it leads."""
+        if jobs := self.studio.open_jobs():
+            self.studio.preview_through(url, dice.choice(jobs))
+        self.over.wait(dice.uniform(0, 0.3))
+
+    def doubt(self, _, dice):
+        """Verifies a finished frame, which reads its shot and its scene through the gateways."""
+        studio = self.studio
+        jobs = set(studio.jobs.values()) - studio.unwatched
+        if done := sorted(job for job in jobs if studio.state(job) == "done"):
+            studio.verify(dice.choice(done))
+        self.over.wait(dice.uniform(0, 4))
 
     def publish(self, artist, dice):
         """Sends the next scene until it is held, or an old one again."""

@@ -314,6 +314,18 @@ def shots_fill_no_disk(history, _):
             yield hoard, f"{hoard['shots']} shots filled the disks of {', '.join(hoard['full'])}"
 
 
+def finished_work_is_repaired(history, _):
+    for event in history.of_kind("repaired"):
+        if short := event["short"]:
+            yield event, f"{len(short)} shots are still not on two disks, as of job {short[0]}"
+    for loss in history.of_kind("single loss"):
+        for call in history.calls:
+            is_during = loss["start"] <= call["start"] and call["end"] <= loss["end"]
+            if is_during and call.get("job") in loss["jobs"]:
+                if lost := call.get("status", {}).get("lost_tiles"):
+                    yield call, f"job {call['job']} lost tiles {lost} with {loss['node']} alone"
+
+
 def nodes_recover(history, _):
     for event in history.of_kind("died"):
         yield event, f"{event['node']} ended by itself, with {event['exit']}: {event['log']}"
@@ -337,6 +349,7 @@ RULES = [
     refusals_leave_nothing,
     hung_disks_are_named,
     shots_fill_no_disk,
+    finished_work_is_repaired,
     nodes_recover,
 ]
 

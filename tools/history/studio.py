@@ -9,6 +9,7 @@ import shutil
 import subprocess
 import threading
 
+from bands import fetch_bands
 from tile_digests import digest_image
 from workload import SCENES, YARDS
 
@@ -40,6 +41,7 @@ class Studio:
         self.statuses = {}  # Job to the last one seen.
         self.scenes = set()  # Those acknowledged as held, and never removed.
         self.passing_scenes = set()  # Others, while they are needed.
+        self.unwatched = set()  # Jobs that the artists must leave alone for now.
         self.may_push = True
         self.membership_lock = threading.Lock()  # One drain at a time.
         self.moments = collections.defaultdict(threading.Condition)
@@ -131,6 +133,18 @@ class Studio:
     def wait(self, job, **how):
         return self.call("wait", [job], {"job": job}, makes_image=True, **how)
 
+    def verify(self, job, **how):
+        return self.call("verify", [job, "--crops", 2, "--crop-size", 4], {"job": job}, **how)
+
+    def preview_through(self, url, job):
+        """Asks one coordinator's gateway, and no other, for a preview. Records it if it comes."""
+        farm = self.farm_files and json.loads((self.farm_files / "auditor.json").read_text())
+        start = self.record.now()
+        if image := fetch_bands(url, job, farm):
+            outcome = {"ending": "exited", "exit": 0, "stdout": "", "stderr": ""}
+            facts = {"verb": "preview", "gateway": url, "job": job, "image": image}
+            self.record.add("call", start=start, **facts, **outcome)
+
     def cancel(self, job, **how):
         return self.call("cancel", [job], {"job": job}, **how)
 
@@ -153,9 +167,10 @@ class Studio:
         return str(path)
 
     def call_unrecorded(self, verb, arguments):
-        """For a command that is part of a fault, and whose outcome no rule judges."""
+        """For a command that is part of a fault, and whose outcome no rule judges. On a farm with
+        secrets it has a token of its own, so that its jobs are not taken for the auditor's."""
         command = [self.materials.ferry, verb, *map(str, arguments), "--patience", "10"]
-        command += ["--farm", self.farm_option(self.urls, {})]
+        command += ["--farm", self.farm_option(self.urls, {"artist": "stranger"})]
         return run_client(command, None, self.materials.folder)
 
     def call(self, verb, arguments, facts, makes_image=False, kill_after=None, patience=10):

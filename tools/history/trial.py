@@ -10,6 +10,7 @@ import sys
 import tempfile
 import time
 
+import archive  # noqa: F401, for the fault that it registers
 from check import check
 from faults import BY_NAME, FAULTS, ISOLATED, MIRRORED
 from load import Load, names_of, settle
@@ -63,7 +64,8 @@ def parse_options():
 def make_history(options, faults):
     with Nodes(options.ferry, pathlib.Path(options.out, "farm").resolve()) as nodes:
         nodes.start(options.workers, options.isolated, options.secure, options.limits)
-        farm_files = nodes.admit(names_of(options.artists)) if options.secure else None
+        names = [*names_of(options.artists), "stranger"]
+        farm_files = nodes.admit(names) if options.secure else None
         with open_studio(options, nodes.record["coordinators"], farm_files) as studio:
             with tempfile.TemporaryDirectory(prefix="ferry-history-") as scratch:
                 nemesis = Nemesis(nodes, studio, pathlib.Path(scratch), options)

@@ -38,7 +38,13 @@ SHOTS = {
 }
 # So few paths that each one is a large part of its frame.
 SPECKS = {f"speck-{n}": (6, 3, f"--shot street --bounces 2 --seed {n}", (1,)) for n in range(8)}
-SHOTS |= SPECKS
+# Frames that are finished and then left alone. Each has its own shot, and three share a sky.
+KEEPSAKE_SKIES = 100
+KEEPSAKES = {
+    f"keepsake-{n}": (70, 34, f"--shot {{folder}}/sky-{n // 3}.json --bounces 1 --seed {n}", (1, 3))
+    for n in range(3 * KEEPSAKE_SKIES)
+}
+SHOTS |= SPECKS | KEEPSAKES
 MAIN_SHOTS = ["waterfront", "market", "street", "aerial", "own-sky"]
 
 LAYERS = {
@@ -99,6 +105,15 @@ Shape "trianglemesh" "point3 P" [{points}] "point2 uv" [{uvs}] "integer indices"
 """
 
 
+def write_sky(folder, name, haze):
+    """An image, and a shot that is lit by it."""
+    texels = [(index * 7 % 11) / 8 + haze for index in range(16 * 8 * 3)]
+    sky = b"PF\n16 8\n-1.0\n" + struct.pack(f"<{len(texels)}f", *texels)
+    (folder / f"{name}.pfm").write_bytes(sky)
+    shot = {"lights": [{"type": "environment", "image": f"{name}.pfm"}]}
+    (folder / f"{name}.json").write_text(json.dumps(shot))
+
+
 def write_grove(folder, megabytes):
     """Twelve clouds of small triangles, of uneven size, each scattered all over one field."""
     dice = random.Random(1)
@@ -130,11 +145,9 @@ class Materials:
         self.locks = {scene: threading.Lock() for scene in SCENES + PASSING_HARBORS + SOURCES}
         self.scene_id = functools.cache(self.read_scene_id)
         self.folder.mkdir(parents=True, exist_ok=True)
-        texels = [(index * 7 % 11) / 8 for index in range(16 * 8 * 3)]
-        sky = b"PF\n16 8\n-1.0\n" + struct.pack(f"<{len(texels)}f", *texels)
-        (self.folder / "own-sky.pfm").write_bytes(sky)
-        shot = {"lights": [{"type": "environment", "image": "own-sky.pfm"}]}
-        (self.folder / "own-sky.json").write_text(json.dumps(shot))
+        write_sky(self.folder, "own-sky", 0)
+        for number in range(KEEPSAKE_SKIES):
+            write_sky(self.folder, f"sky-{number}", (number + 1) / 128)
         (self.folder / "layers.json").write_text(json.dumps(LAYERS))
         for edit, yard in enumerate(YARDS):
             (self.folder / f"{yard}.pbrt").write_text(yard_source(edit, scale))
