@@ -14,7 +14,7 @@ constexpr uint64_t kPiecesInARound = 16;
 constexpr uint64_t kWindowPerThread = 1 << 20;
 // A credit is seldom a ray, and a home starts no paths while many rays are deferred. So a home with
 // little memory has out up to this many times the credit that it could store as rays.
-constexpr uint64_t kOvercommitment = 4;
+constexpr uint64_t kOvercommitment = 8;
 constexpr uint32_t kMaxWindowHalvings = 4;
 constexpr Duration kHalvingMemory = 5s;
 
@@ -25,9 +25,10 @@ constexpr Duration kReleasePeriod = 25ms;
 constexpr uint64_t kLeastReleasePerThread = 512;  // Rays, for each pass that has any.
 
 // An attempt that has credit out, and hears nothing for this long, has lost some: after a report of
-// a loss somewhere, and with no such report. Each restart doubles both.
+// a loss somewhere, and with no such report. The second is only a last resort, and is long so that
+// it is not spent on rays that wait behind more urgent ones. Each restart doubles both.
 constexpr Duration kPatienceAfterALoss = 1s;
-constexpr Duration kPatience = 4s;
+constexpr Duration kPatience = 12s;
 constexpr uint32_t kMaxDoublings = 4;
 // Losses are put down to a worker's death for this long after it.
 constexpr Duration kAftermath = 5s;
@@ -41,7 +42,7 @@ Home::Home(WorkerContext& context, const JobLoader& loader, FilmKeeper& keeper, 
       inbox_(inbox),
       wake_(std::move(wake)),
       scheduler_(context, loader, keeper, wake_),
-      borrower_(context, loader, scheduler_, wake_),
+      stealer_(context, loader, scheduler_, wake_),
       window_(min(kWindowPerThread * context.options.threads,
                   kOvercommitment * context.budget.rays / 2 / kTypicalRayBytes)) {
   lifetime_.every(context.runtime, 250ms, [this] {
@@ -52,7 +53,7 @@ Home::Home(WorkerContext& context, const JobLoader& loader, FilmKeeper& keeper, 
 
 void Home::review() {
   scheduler_.review();
-  borrower_.review();
+  stealer_.review();
   for (auto next = tasks_.begin(); next != tasks_.end();) {
     const auto task = next++;
     if (!is_wanted(task->second.piece)) close(task);
@@ -73,7 +74,7 @@ void Home::review() {
 bool Home::is_wanted(const Piece& piece) const {
   return piece.keeper == context_.cluster.number
              ? loader_.ready_by_id(piece.job) != nullptr && scheduler_.wants(piece)
-             : borrower_.is_wanted(piece);
+             : stealer_.is_wanted(piece);
 }
 
 void Home::feed(size_t paths, std::span<const uint32_t> lineup) {
@@ -94,11 +95,11 @@ void Home::feed(size_t paths, std::span<const uint32_t> lineup) {
   }
 }
 
-// What is borrowed goes first, since others wait for it. It asks for more of any job up to the
+// What is stolen goes first, since others wait for it. It asks for more of any job up to the
 // first that its own keeper has work for.
 std::optional<Piece> Home::next_piece(const Candidates& candidates) {
   std::optional<Piece> piece = take_starved(candidates);
-  if (!piece) piece = borrower_.take();
+  if (!piece) piece = stealer_.take();
   std::vector<Rank> wishes;
   for (size_t place = 0; place < candidates.lineup.size(); ++place) {
     if (!has_room_for(candidates.lineup[place], candidates.lineup.size())) continue;
@@ -108,7 +109,7 @@ std::optional<Piece> Home::next_piece(const Candidates& candidates) {
     if (is_swamped) continue;
     if (wishes.emplace_back(Rank{job, scheduler_.next_pass(job)}).pass != kNoPass && piece) break;
   }
-  borrower_.look_for_work(wishes);
+  stealer_.look_for_work(wishes);
   return piece;
 }
 
@@ -244,7 +245,7 @@ void Home::add_results_to(Tasks::iterator task, ByteView records) {
   if (piece.keeper == context_.cluster.number) {
     scheduler_.add(piece, attempt.sums());
   } else {
-    borrower_.give_back(piece, attempt.sums());
+    stealer_.give_back(piece, attempt.sums());
   }
   context_.job_counters[job].finished_paths += attempt.paths();
   close(task);
@@ -315,7 +316,7 @@ void Home::check_deadlines() {
       const bool follows_a_death = now - last_worker_lost_ < kAftermath;
       restart(task, follows_a_death ? &JobCounters::lost_worker_paths : &JobCounters::dropped_paths,
               false);
-    } else if (silence >= context_.cluster.stretched(kPatience) * doublings) {
+    } else if (silence >= kPatience * doublings) {
       context_.runtime.warn("tile {} of job {} heard nothing for {:.1f} s, and starts again",
                             LogField("tile", own.piece.tile), LogField("job", own.ticket.job),
                             seconds(silence));
