@@ -5,7 +5,7 @@ import contextlib
 import pathlib
 import time
 
-from faults import ALONE, BY_NAME, FAULTS, fault
+from faults import FAULTS
 from load import eventually
 from nodes import replace_contents
 from workload import KEEPSAKES, MAIN_SCENE
@@ -54,7 +54,6 @@ def disturb(nemesis, how):
     eventually(lambda: "farm" in nemesis.studio.farm_status())
 
 
-@fault(("worker",), ALONE, BY_NAME)
 def archive(nemesis, _):
     """Hundreds of frames finish, each with its own shot. Then the workers lose their disks one by
     one, each when the last loss has had time to be repaired. Nobody asks for the frames meanwhile,

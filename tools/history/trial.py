@@ -10,9 +10,9 @@ import sys
 import tempfile
 import time
 
-import archive  # noqa: F401, for the fault that it registers
+from archive import archive
 from check import check
-from faults import BY_NAME, FAULTS, ISOLATED, MIRRORED
+from faults import ALONE, BY_NAME, FAULTS, ISOLATED, MIRRORED, fault
 from load import Load, names_of, settle
 from mirror import can_mirror
 from nemesis import Nemesis
@@ -22,6 +22,8 @@ from recorder import add_load_options, open_studio
 
 # Whatever is started in them ends with the trial.
 UNSHARE = ["unshare", "--net", "--mount", "--pid", "--fork", "--kill-child", "--mount-proc"]
+
+fault(("worker",), ALONE, BY_NAME)(archive)
 
 
 def can_isolate():
