@@ -10,8 +10,9 @@ import sys
 import tempfile
 import time
 
+from archive import archive
 from check import check
-from faults import BY_NAME, FAULTS, ISOLATED, MIRRORED
+from faults import ALONE, BY_NAME, FAULTS, ISOLATED, MIRRORED, fault
 from load import Load, names_of, settle
 from mirror import can_mirror
 from nemesis import Nemesis
@@ -21,6 +22,8 @@ from recorder import add_load_options, open_studio
 
 # Whatever is started in them ends with the trial.
 UNSHARE = ["unshare", "--net", "--mount", "--pid", "--fork", "--kill-child", "--mount-proc"]
+
+fault(("worker",), ALONE, BY_NAME)(archive)
 
 
 def can_isolate():
@@ -63,7 +66,8 @@ def parse_options():
 def make_history(options, faults):
     with Nodes(options.ferry, pathlib.Path(options.out, "farm").resolve()) as nodes:
         nodes.start(options.workers, options.isolated, options.secure, options.limits)
-        farm_files = nodes.admit(names_of(options.artists)) if options.secure else None
+        names = [*names_of(options.artists), "stranger"]
+        farm_files = nodes.admit(names) if options.secure else None
         with open_studio(options, nodes.record["coordinators"], farm_files) as studio:
             with tempfile.TemporaryDirectory(prefix="ferry-history-") as scratch:
                 nemesis = Nemesis(nodes, studio, pathlib.Path(scratch), options)
