@@ -1,5 +1,8 @@
 # The baseline
 
+**Since this was written,** this is the farm before any tuning, and [speed.md](speed.md) and [new-views.md](new-views.md) have
+later figures.
+
 Commit **4df0c07**, tagged `baseline`: the farm does its main job, and has not been tuned. It has no
 replicas, so one worker traces all the rays for each region. The figures were taken at its parent, af372d6,
 which differs only in how etcd's members are started. Do not run that one's tests: its `store_test` starts

@@ -1,5 +1,8 @@
 # The client: finding the leader, and fetching the image
 
+**Since this was written,** images now come through gateways and not the leader's loop ([bulk-data.md](bulk-data.md)), as
+compressed tiles that are written while the frame renders ([exr-output.md](exr-output.md)).
+
 All figures are from a farm of four workers on loopback, on a machine that was busy with other
 work (a load of 45 to 60 on 32 cores). They show proportions, no more.
 

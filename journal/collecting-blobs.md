@@ -1,5 +1,8 @@
 # Collecting blobs
 
+**Since this was written,** the sweep is now incremental, and a copy is surplus only if two other holders vouch for it
+([blob-directory.md](blob-directory.md)).
+
 Nothing was ever deleted from a worker's disk: not a scene, an expired job's shot, or the copies made while a worker
 was away. The design and its argument are in [docs/protocol.md](../docs/protocol.md#removing-scenes-and-collecting-blobs),
 and landed in 0341134. The others below were rejected by argument, and not built.
@@ -41,5 +44,3 @@ Bugs planted in `tests/planted`, and how many of 150 seeds caught each:
 
 Those are few, so each rule also has a unit test. The simulator never restores etcd; `test_farm_scenes.py` wipes a real
 one, and checks that the forgotten scene's blobs stay.
-
-The sweep has since been made incremental, and the rule for surplus has changed: see [blob-directory.md](blob-directory.md).

@@ -1,5 +1,8 @@
 # State, not events; and one fenced key
 
+**Since this was written,** the leader no longer asks every worker where a blob is, but keeps a directory
+([blob-directory.md](blob-directory.md)).
+
 **Problem.** The leader and the workers must agree on who holds and traces what, while any message may be
 lost and any node may die, pause, or come back with any disk.
 

@@ -21,7 +21,7 @@ coordinators tend the folder, by copying and truncating.
 **Slurm** (22.05, four nodes in network namespaces, `tools/trials/slurm.sh`). The first script (425a42f) had each task
 stop its processes and clear its disk on SIGTERM. After `scancel`, a process of the farm was still running when Slurm
 called the node idle. And a task that is killed runs no trap, while a cancelled job may start no step to do it instead. Now
-each process dies with its parent, and a garbage collection agent waits beside each task from the start.
+each process dies with its parent, and a process that will clear the disk waits beside each task from the start.
 
 **An upgrade** from a build at protocol 11 to one at 14, by `farm up` on the same folder, kept the scene and an old job's
 image, and rendered the same bits again. `tests/system/test_upgrade.py` does it with a changed probe, and also too soon.

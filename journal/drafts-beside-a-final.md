@@ -1,5 +1,8 @@
 # A draft beside a final
 
+**Since this was written,** a hot server now returns rays to their home ([flow-control.md](flow-control.md)), and replicas have
+room for several views ([new-views.md](new-views.md)), so these figures are of an older farm.
+
 **The problem.** At 70% load, drafts missed their limit by up to 40% ([fair-share.md](fair-share.md)), and nobody knew why.
 One cause is found and mended here. **At 14 workers the drafts still miss, by a tenth.**
 

@@ -1,5 +1,8 @@
 # An etcd member that comes back with the wrong disk
 
+**Since this was written,** the case that this entry leaves open, an old disk with no quorum to ask, is closed by the rules in
+[etcd-members.md](etcd-members.md).
+
 **Problem.** A node with an old or empty disk must catch up before it votes. We tried etcd 3.4.23, with
 three members and `--pre-vote`:
 

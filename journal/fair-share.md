@@ -1,5 +1,8 @@
 # Sharing the farm among artists
 
+**Since this was written,** the policy stands, but its figures predate replicas that stay warm across views, and first passes that
+go before all other work ([new-views.md](new-views.md)).
+
 **The problem.** The leader traced three jobs at a time, oldest first, and never stopped one. In a replay of thirty
 artists at 70% load, one draft in twenty waited 28 s for a picture that takes one or two.
 

@@ -1,5 +1,8 @@
 # What a fault costs
 
+**Since this was written,** these figures predate quicker news of a death ([busy-or-dead.md](busy-or-dead.md)) and retries by
+pixel ([lost-rays.md](lost-rays.md)), which have the later ones.
+
 `bench/faults.py standard` on one virtual machine with 32 AMD EPYC cores: 32 workers, each in a 512 MB
 cgroup, and `aerial` at 1920 x 1080 x 64. That shot is the most evenly loaded, so it leaves the least
 slack to hide a loss in. Time runs from the submit until the image is on the client's disk, on a warm

@@ -1,5 +1,8 @@
 # The film needs no consensus; only its counts do
 
+**Since this was written,** a new leader leaves tiles with their keepers ([busy-or-dead.md](busy-or-dead.md)), and a worker's
+table of states now has a limit (`protocol/memory_budget.h`).
+
 **Problem.** Every sample must count exactly once through any crash, and a preview's counts must be true
 and never fall. A 4K film of exact sums is 530 MB, far too much for etcd.
 

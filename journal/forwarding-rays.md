@@ -1,5 +1,8 @@
 # Rays go to the geometry
 
+**Since this was written,** the relay grid ([transport.md](transport.md)) and replicas ([replicas.md](replicas.md)), which this
+entry calls open or missing, have been built.
+
 **Problem.** The studio's frame is 2.12 G paths over 1.5 TB, on 400 workers of 16 GB. The geometry alone
 is six workers' worth. Something has to move: rays, or geometry.
 

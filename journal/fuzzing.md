@@ -40,7 +40,7 @@ On a machine loaded to twice its cores, under `nice`, most from the corpus of ea
 
 1. Two sums that could each be written added up to one that could not, and failed an assertion.
 2. `Ticket` was packed, and references were bound to its unaligned members.
-3. A plan with a bad scene id left a half-made entry, which the blob sync read through a null pointer.
+3. A plan with a bad scene id left a half-made entry, which `BlobSync` read through a null pointer.
 4. A retry that started while no job was in line read the front of an empty list.
 5. With a forged blob, the light tree drew an empty lane, went back to the root, and never ended.
 6. An index's origin that was out of range failed an assertion in the light tree.

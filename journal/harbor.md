@@ -1,5 +1,8 @@
 # The harbor
 
+**Since this was written,** the hops below are estimates for replicas of 2% of the geometry, which have since been built and given
+all free memory ([new-views.md](new-views.md)).
+
 Every benchmark starts by generating a city. It must be the size asked for, from 10 MB to 1.5 TB,
 with no padding, and a worker with 96 MB must be able to make any part of it alone. It is also the
 first picture that anyone sees of Ferry.

@@ -1,5 +1,8 @@
 # What a hop costs
 
+**Since this was written,** slack and the windows that busy workers cut have been replaced by send windows and returned rays
+([flow-control.md](flow-control.md)), and by one flush policy ([transport.md](transport.md)).
+
 **Problem.** At the [baseline](baseline.md) the farm spent 3 to 6 µs more than the reference for each hop,
 and nobody knew on what.
 

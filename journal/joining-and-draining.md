@@ -1,5 +1,8 @@
 # Workers that come and go
 
+**Since this was written,** the census has been replaced by a directory ([blob-directory.md](blob-directory.md)), and a lost
+worker now costs only the unfinished pixels of some attempts ([lost-rays.md](lost-rays.md)).
+
 A worker that joined got a patch of the frame, but no region until some other worker was lost. Second copies and
 stand-ins were dealt evenly, whatever a worker's size, and so were a generated harbor's parts. Nothing could leave the membership.
 
@@ -18,7 +21,7 @@ None was called slow. One that was then stopped for 90 ms in every 100 was named
 
 **A drain** moves nothing itself. The worker's copies stop counting, and the repairs that exist do the rest. On that farm
 it took 0.9 s, and SIGTERM showed in `status` after 42 ms. Every worker abandons its attempts when any other goes, so
-the live workers now says who is drained. Stopping the drained worker retried no path; stopping it undrained retried 125,440.
+the list of live workers now says who is drained. Stopping the drained worker retried no path; stopping it undrained retried 125,440.
 
 **What the simulator found** (`--wrangler`; 5 of 500 seeds failed, and then 2 of 600):
 

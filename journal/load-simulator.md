@@ -4,7 +4,7 @@
 messages. 2027-01-05. **Status:** in use, in three tests and for experiments.
 
 **The problem.** The [simulator](simulator.md) really traces its rays, so its frames have a dozen tiles, and its loop costs nothing. Storms,
-idleness and the cost of a loss appeared only on 200 paid machines.
+idleness and the cost of a loss appeared only on 200 real machines.
 
     build/ferry_load_simulator waterfront waterfront --fault lose-hottest --at 0.5
     build/ferry_load_simulator --workers 1000 --memory 96MB --spp 4 waterfront+aerial

@@ -1,5 +1,8 @@
 # Many rays at once
 
+**Since this was written,** the caster described here now takes only the rays that the merged tree cannot finish
+([merged-tree.md](merged-tree.md)).
+
 The regions' trees and the map took 54% of the kitchen's time, and tuning them had stopped paying
 ([kernel-speed.md](kernel-speed.md)). Counting showed why. A ray there opens only 7.4 nodes of the map
 and 3.4 of the regions, and tests 2.1 leaves. It is not working but waiting: on this machine a load that

@@ -85,7 +85,7 @@ kitchen, 1.13 against 1.43 in `market`). So the arena keeps freed blocks for reu
 At 3.6 ns a byte, and 0.15 µs saved a visit, a visit pays for 40 bytes. **Second wrong guess: that visits are worth the same throughout.** A ray gains
 only if every region on its way is merged. With 3% of `market`'s rays left over, `RayCaster` still took 9% of the time, because those rays are long, come in small
 batches and find the caches cold. So the price falls as the merged share rises, to 500 bytes a visit. These are three frames of 780,000 paths
-from cold on one thread, with the build counted (`bench/merge_gain`).
+from cold on one thread, with the build counted (`bench/merge_gain.cpp`).
 
 | Speed, and the rays that the tree answered alone | Waterfront | Aerial |
 |---|---|---|

@@ -1,5 +1,8 @@
 # On real machines
 
+**Since this was written,** Ferry has since run on 400 workers ([new-views.md](new-views.md)), with another flow control and no
+full mesh ([transport.md](transport.md)).
+
 32 one-core virtual machines as workers (512 MB, one thread), three more for etcd and the two coordinators,
 and one for the clients. They are AMD EPYC, share no disk, and their traffic passes through tunnels on the
 same core, so a message is dearer than on a studio's network. The caps were watched, not enforced. Each

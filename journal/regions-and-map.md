@@ -1,5 +1,7 @@
 # Regions and the map
 
+**Since this was written,** a ray in hot regions now walks one merged tree and not the map ([merged-tree.md](merged-tree.md)).
+
 Every region that a ray enters may be on another machine, so the map must name few, and cheaply.
 
 ## What was settled before any code

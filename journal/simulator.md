@@ -1,5 +1,8 @@
 # The simulator
 
+**Since this was written,** shedding at busy workers has been replaced by returned rays ([flow-control.md](flow-control.md)), and
+the faults and planted bugs have grown, so the counts below are those of the commits that they cite.
+
 Faults that matter come in pairs and at bad moments, and real processes show a few of them a minute.
 `ferry_simulator` runs the real worker and coordinator on one thread, with a seeded clock, network, disk
 and etcd. A seed costs about a fifth of a CPU-second, and replays exactly.

@@ -1,5 +1,8 @@
 # Against one process
 
+**Since this was written,** these figures predate the merged tree ([merged-tree.md](merged-tree.md)), the present flow control
+([flow-control.md](flow-control.md)) and replicas beyond 2% of the geometry ([new-views.md](new-views.md)).
+
 Where the farm stands against its speed targets. [baseline.md](baseline.md) is where it began: a first frame took
 7.8, 3.2, 24 and 10.5 times as long as one process, on the four shots below.
 

@@ -1,5 +1,9 @@
 # Accounting for time, and timing the farm
 
+**Since this was written,** the accounting stands, but the farm's times predate the merged tree
+([merged-tree.md](merged-tree.md)), divided prototypes ([instances.md](instances.md)) and replicas beyond 2%
+([new-views.md](new-views.md)).
+
 ## Sampling by CPU timers
 
 `ferry explain` must divide a worker's time among stages that last well under a microsecond a ray, for

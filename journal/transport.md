@@ -107,7 +107,7 @@ Each time, every home began again, and `aerial` was 9% done after 70 s.
 - The timeouts of attempts, pings and pages grow with the farm, to five times theirs at 200 workers. So a cut
   link or a lost message takes that much longer to notice there. A death does not.
 - Windows started at four paths. They now start as on 64 workers.
-- Each change sent the whole live workers to every worker. Plans now carry the changes.
+- Each change sent the whole list of live workers to every worker. Plans now carry the changes.
 
 These went in together, so we cannot say what each was worth.
 

@@ -1,5 +1,8 @@
 # The web page
 
+**Since this was written,** the previews and downloads that this entry charges to the leader now pass through a gateway
+([bulk-data.md](bulk-data.md)).
+
 A watched frame is to cost under 2% more, and the page is to answer with 1,000 workers and a 4K frame. The code is
 8603b08. All figures are of a 3840 x 2160 harbor, which has 8,160 tiles, on a machine that was busy with other work.
 

@@ -1,0 +1,146 @@
+# The journal
+
+Each entry records one design decision: the problem, the options that were tried, their figures and commits, and the wrong
+guesses. [docs/](../docs/architecture.md) says how Ferry works now, and the journal says why. An entry that later work has
+overtaken says so at its top, and this page marks it with †.
+
+Start with [forwarding-rays](forwarding-rays.md), [exact-hits](exact-hits.md), [film-and-counts](film-and-counts.md),
+[flow-control](flow-control.md) and [new-views](new-views.md).
+
+Many figures come from one run on a busy machine, and each entry says how far to trust its own. A dash means that the choice was
+made by argument. [bench/README.md](../bench/README.md) defines the sizes (small, standard, wide, thousand, studio), and the
+[glossary](../docs/glossary.md) has the words, including those that only older entries use. An entry names files as they were at
+the commits that it cites.
+
+## Rays between workers
+
+| Entry | Question | Answer | Key number |
+|---|---|---|---|
+| [forwarding-rays](forwarding-rays.md) † | Do rays move, or geometry? | Rays move, peer to peer and with no stack. | 1.07 hops a path with tight boxes, 6.25 with bare cells |
+| [flow-control](flow-control.md) | What bounds the rays in flight? | Fixed credit at each home and a send window for each peer. Rays that cannot go on return home. | 38 frames on real machines retried no path |
+| [lost-rays](lost-rays.md) | What is traced again after a loss? | Only the unfinished pixels of attempts that fall silent. | Losing 8 of 400 workers retried 2.9% of a frame, down from 21.9% |
+| [transport](transport.md) | When does a message leave, and by which link? | By one flush policy, over a relay grid 24 wide. | 1.5 M messages a frame on 400 workers, down from 2.5 M |
+| [hop-cost](hop-cost.md) † | Why does a hop cost so much? | The cost was in waking threads, so turns and messages became large. | 280 hops a message, up from 22 |
+| [long-itineraries](long-itineraries.md) † | How does a ray find its place after a hop? | Its cursor says how far it has got, and the receiver skips the map before that. | A farm 1.6 times as fast on overlapping instances |
+| [rays-by-region](rays-by-region.md) | What if a ray's region is on disk? | Rays wait, and one read serves them all. | Up to nine tenths fewer reads |
+| [texture-pages](texture-pages.md) | Fetch a texture page, or send the hit to it? | Fetch the page, and park the hit meanwhile. | 0.07 hops a path on `street`, against 1.27 |
+
+## Balance
+
+| Entry | Question | Answer | Key number |
+|---|---|---|---|
+| [replicas](replicas.md) † | Who chooses the replicas of hot regions? | Each worker, by rent or buy. The leader assigns more where a server is still overloaded. | `market` in 5.8 s with assigned replicas, 22.3 s without |
+| [new-views](new-views.md) | Why was a new view slow on 400 workers? | Rays queued at hot servers before any replica came. They now return home, and replicas use all free memory. | `aerial` in 18.8 s, down from 28.2 |
+| [balance](balance.md) † | How is every worker kept busy? | By work stealing, with speculation on overdue pieces. | The busiest worker does 1.05 times the mean on `waterfront`, down from 1.62 |
+| [balancing-controllers](balancing-controllers.md) | Which balancing mechanisms pay? | Each was switched off in turn, and three were deleted. | Without assigned replicas `market` beside small jobs takes 13.9 s, not 7.8 |
+
+## Sharing the farm
+
+| Entry | Question | Answer | Key number |
+|---|---|---|---|
+| [fair-share](fair-share.md) † | In what order do artists' jobs run? | By fair queueing, with a head start for a job that is near its goal. | First previews in 1.1 s at p95, down from 26.3 |
+| [drafts-beside-a-final](drafts-beside-a-final.md) † | Why was a draft slow beside a final? | Replicas followed the final's rays. They now follow the first job in line. | Five small jobs in 10 to 12 s, down from 14 to 15 |
+| [several-scenes](several-scenes.md) | How do scenes share memory? | They share one pool, and take turns when they do not fit. | 2.2 GB read, against 254 GB with no turns |
+| [admission](admission.md) | Whose job is refused when the farm is full? | An artist may take more only while holding less than is free. | One artist gets half of the queue at most |
+
+## The control plane and faults
+
+| Entry | Question | Answer | Key number |
+|---|---|---|---|
+| [control-plane](control-plane.md) † | How do the leader and the workers agree? | They exchange state and not commands, under one fenced key in etcd. | - |
+| [film-and-counts](film-and-counts.md) † | How does each sample count exactly once? | Two workers keep each tile's exact sums, and etcd has only its count. | 530 MB of sums for a 4K frame stay out of etcd |
+| [bounded-leader](bounded-leader.md) | How does the leader keep up with a large farm? | It closes finished jobs, sends only changes, and limits the work of each tick. | After a death its longest callback is 6 ms, down from 83 s |
+| [busy-or-dead](busy-or-dead.md) | Is a silent node busy, or dead? | A TCP probe asks its kernel. | A dead machine is announced within 1.5 s, down from 3 |
+| [hung-disks](hung-disks.md) | What if a worker's disk hangs? | Workers time their disk calls, and the leader holds an outlier down. | A frame goes on after 11 s, where it had stalled until the disk came back |
+| [joining-and-draining](joining-and-draining.md) † | How do workers join and leave? | A newcomer takes runs of regions from the others. A drain reuses the ordinary repairs. | Stopping a drained worker retried no path |
+| [etcd-members](etcd-members.md) | May an etcd member with a doubtful disk vote? | `ferry etcd` holds it back until its vote is harmless. | Without the wait, a write was lost in 8 runs of 8 |
+| [etcd-disks](etcd-disks.md) † | What does etcd do with an old or empty disk? | It exits, or it votes and can lose an acknowledged write. | One of five cases lost a write |
+| [fault-costs](fault-costs.md) † | What did each fault cost on 32 workers? | Every fault stayed within its limit. | A killed worker retried 2.6% of the paths |
+
+## Storage and memory
+
+| Entry | Question | Answer | Key number |
+|---|---|---|---|
+| [blob-directory](blob-directory.md) | How does the leader know where blobs are? | It follows each worker's changes, a page at a time. | It replaced a census that took 1.1 s of the leader's loop at 1,000 workers |
+| [spreading-blobs](spreading-blobs.md) | How does one blob reach every worker? | Along a binary tree, in the order of asking. | A frame under a new sky in 0.87 s, down from 2.34 |
+| [collecting-blobs](collecting-blobs.md) † | When may a blob be deleted? | The worker offers it, the leader chooses, and any later use withdraws the offer. | 1,000 simulator seeds passed, 712 with a change of leader |
+| [shots-on-disk](shots-on-disk.md) | Who keeps a job's shot? | Two workers, and it counts against the same limit as the image. | A 32 MB sky had taken 13 GB of a farm of 400 |
+| [short-of-memory](short-of-memory.md) | What if a worker's regions do not fit? | It evicts little at a time, and reads only for its largest groups of rays. | A quarter short costs 2.5 times the CPU time |
+| [index-memory](index-memory.md) | Why did two of 1,000 workers pass their cap? | Most likely through an uncounted second copy of the index. | A peak of 78 MB, down from 115 |
+| [sockets-disk-and-allocator](sockets-disk-and-allocator.md) | What else counts against a memory cap? | Socket buffers, the page cache and the allocator, so each is bounded. | A direct read of 1 MB takes 161 to 304 µs, against 847 to 911 |
+
+## Finding hits
+
+| Entry | Question | Answer | Key number |
+|---|---|---|---|
+| [exact-hits](exact-hits.md) | How is a hit the same on every machine? | By Ferry's own triangle test, which no tree can change. | No leak in 12 M rays, against Embree's 13,538 |
+| [regions-and-map](regions-and-map.md) † | How finely does the map describe a region? | With 16 tight boxes. | 2.5 MB for 6,400 regions |
+| [instances](instances.md) | How is an instanced scene divided? | Prototypes are cut into regions, and a ray carries up to four instances. | 20 GB of prototypes and 20 M instances on 64 workers of 1 GB |
+| [merged-tree](merged-tree.md) | Must a ray that stays at home pay for the map? | No: hot regions are copied into one tree in spare memory. | 1.2 to 2.2 times as fast in one process |
+| [many-rays-at-once](many-rays-at-once.md) † | How are waits for memory hidden? | 64 rays are in flight, and each step is prefetched. | 1.07 to 1.58 times as fast |
+| [huge-pages](huge-pages.md) | Can regions use huge pages under a cap? | Yes, until the cache first evicts. | 1.05 times as fast on the kitchen |
+| [kernel-speed](kernel-speed.md) | What else makes the kernel faster? | Removing stalls on narrow stores. Most other ideas lost. | 1.07 to 1.10 times as fast |
+
+## Shading and lights
+
+| Entry | Question | Answer | Key number |
+|---|---|---|---|
+| [material](material.md) | How is a layered material evaluated? | In closed form, with no random walk. | Within 4% of a walk for a smooth coat |
+| [eight-hits-at-once](eight-hits-at-once.md) | Can shading use SIMD and keep its bits? | Yes, with one hit in each lane. | Whole frames 1.22 to 1.30 times as fast |
+| [light-tree](light-tree.md) | How is one light chosen from 100,000? | By a tree that weighs each cluster's mean light, and not a bound on it. | Noise of 0.22, down from 1.04 |
+| [textures](textures.md) | How are textures stored and filtered? | In pages of 32 x 32 texels, at a level that the ray chooses. | One sample a pixel reads 2 to 13% of the harbor's textures |
+| [fireflies](fireflies.md) | How are fireflies removed? | By a clamp that each path carries, and by regularization. | The waterfront loses 4.4% of its light |
+| [shadow-terminator](shadow-terminator.md) | How is a coarse mesh's shadow edge smoothed? | Only a shadow ray that the flat triangle would refuse is lifted. | 0.4% more instructions |
+| [layers](layers.md) | How do light groups, Cryptomatte and refinement stay exact? | Each is summed in integers, in rounds that all homes share. | A pixel keeps the 16 objects that it sees most |
+
+## Importing and baking
+
+| Entry | Question | Answer | Key number |
+|---|---|---|---|
+| [partition](partition.md) | Where are regions cut? | At planes that come from a sample and snap to a grid. | A 1% edit changes 2.8% of the bytes, against 87% with medians |
+| [streaming-bake](streaming-bake.md) | How is a scene larger than memory baked? | Cells are divided on disk, and each task waits for its memory. | 40 M triangles in 82 MB |
+| [baking-on-the-farm](baking-on-the-farm.md) | How do the workers bake a client's file? | The client deals triangles into cells, and sends only the cells that changed. | A 1% edit sends 3 to 9% of the first push, in the median |
+| [meshes-larger-than-memory](meshes-larger-than-memory.md) | How is one huge mesh read? | Its arrays spill to disk, and are read back in runs. | 9.7 M shuffled triangles in 28 MB |
+| [gltf-reader](gltf-reader.md) | Why not tinygltf? | It holds whole buffers, and Ferry reads them by range. | A peak of 29 MB, against 826 |
+| [gltf-look](gltf-look.md) | How does a glTF file look right at once? | It gets default lights, and its units pass unchanged. | Within 0.001 of Cycles' mean on one sample scene |
+| [area-lights-in-shots](area-lights-in-shots.md) | Are pbrt's area lights baked? | No: they go in the shot. | Moving one changes 130 KB, against 2.5 MB |
+| [coated-colours](coated-colours.md) | Why was coated orange redder than pbrt's? | pbrt is spectral, so the importer fits a spectrum. | Luminance 1.004 of pbrt's, down from 1.040 |
+| [udim-and-tx](udim-and-tx.md) | When is a UDIM tile chosen? | At import, by cutting triangles at tile borders. | 5% more triangles on a ball over 100 tiles |
+
+## Clients and operations
+
+| Entry | Question | Answer | Key number |
+|---|---|---|---|
+| [bulk-data](bulk-data.md) | How do images and uploads avoid the leader's loop? | Through a gateway on every coordinator. | A 4K fetch takes 0.04 s of that loop, down from 0.21 |
+| [exr-output](exr-output.md) | How soon after the last sample is the file written? | Keepers compress tiles, and the client appends them during the frame. | 0.05 to 0.07 s added to a 4K frame on a local farm |
+| [verify](verify.md) | How is an image checked if its scene fits on no disk? | The reference renders small crops, and reads the scene from the farm. | 13 s for a 4K frame of 2 G triangles |
+| [client](client.md) † | How does a client get past a frozen coordinator? | It probes on a second connection, and tries each coordinator briefly at its start. | 0.23 s, down from 3.0 |
+| [web-page](web-page.md) † | Where are a browser's previews developed? | On the keepers, at the size at which they are shown. | A watcher costs 0.5 to 1.4% of the workers' time |
+| [display](display.md) | How is a slow viewer kept from slowing the render? | A thread keeps its own copy, and a set of stale tiles. | No cost to the workers that could be measured |
+| [time-accounting](time-accounting.md) † | How does `ferry explain` know where time went? | CPU timers sample what each thread is doing. | Within one point of `perf`, for about 0.1% of the time |
+| [pipeline](pipeline.md) | How do the API's description and clients stay true? | OpenAPI is generated, and completion asks the program. | - |
+| [metrics](metrics.md) | Where do workers' metrics come from? | They ride on heartbeats, and the leader serves them. | 27 ms to write the page for 1,000 workers |
+| [security](security.md) | How are links between nodes protected? | By a handshake of two HMACs, and then AES-GCM. | 2.5 KB for an idle link, against 29 KB with TLS |
+| [deployment](deployment.md) | How is a farm configured and run? | By one TOML file, under systemd or Slurm. | - |
+| [local-farm](local-farm.md) | How do many farms share one machine? | Each takes blocks of ports, and a loopback address for etcd. | 60 workers start in 4 s |
+| [build-and-bundle](build-and-bundle.md) | How does Ferry run with nothing installed? | A static launcher starts the bundled loader. | - |
+
+## Testing
+
+| Entry | Question | Answer | Key number |
+|---|---|---|---|
+| [simulator](simulator.md) † | How are rare combinations of faults found? | The real roles run on a seeded clock, network and disk. | 10,000 seeds are 198 simulated hours |
+| [load-simulator](load-simulator.md) | How is a policy tried at 400 workers without them? | The real roles run with a model in place of the tracer. | 26.1 s simulated for a frame that took 29.6 |
+| [history-checker](history-checker.md) | Do real farms keep the promises? | Clients' histories are recorded under faults, and checked against each promise. | Four runs of 21 faults on real machines broke no rule |
+| [spin-models](spin-models.md) | Is every order of events safe? | Small Spin models are searched exhaustively. | 3.0 M states in the largest |
+| [fuzzing](fuzzing.md) | Can hostile bytes crash a node? | Fuzzers cover the inputs and the wire, under sanitizers. | 11 findings in the first runs |
+
+## Measurements
+
+| Entry | Question | Answer | Key number |
+|---|---|---|---|
+| [harbor](harbor.md) † | What scene do the benchmarks use? | A generated city whose parts all have the same budget. | From 10 MB to 1.5 TB |
+| [baseline](baseline.md) † | Where did the untuned farm stand? | Imbalance cost most, and forwarding came second. | 3 to 24 times as long as one process |
+| [speed](speed.md) † | How does a farm of 32 compare with one process? | It comes close once its replicas are warm. | 1.16 to 1.33 times as long |
+| [real-machines](real-machines.md) † | Does it scale from 16 machines to 64? | Warm frames do, and first frames fall short. | 3.4 to 5.3 times as fast when warm |
+| [beside-cycles](beside-cycles.md) | How fast is the kernel beside Cycles? | Faster on the kitchen, with less noise. | 1.58 times Cycles 3.4, in one run |
