@@ -141,3 +141,22 @@ ray that finds one more region at home usually needs another that is not.
 The price is not settled. Without the merged tree, loading took only 2.2 ms for a megabyte of replica, and with it 13, so much of what
 was blamed on copies was the building of trees. At the full price a warm frame takes 0.3 hops a path and not 0.2, and a draft on the idle
 farm took 1.4 s and not 1.2. The model prefers half the price, by a second on `aerial`. That has not been run on real machines.
+
+## The thirty artists
+
+`bench/artists.py small --harbor 1GB --triangles 10M --workers 14 --seconds 200 --crops 1` ran once at 1d65e26, as two farms side by
+side. Drafts that meet the loss now count. The phases at 150% were not run. Every job ended as asked, and one crop of each image was
+verified. Bold figures miss.
+
+| | 70% | 70%, a worker lost |
+|---|---|---|
+| First preview, p95 (worst) | 2.39 (2.63) s | **5.19** (11.0) s |
+| Draft over its limit, p95 (worst) | 0.86 (1.03) | **1.40** (1.52) |
+| The slowest draft that met the loss | | 3.7 s |
+| The fullest worker's resident memory, with shared pages; its cap is 192 MB | 176 MB | 202 MB |
+
+The worst drafts came in bursts of six or seven jobs. **This run is not a fair pass even at 70%:** on each farm some small jobs took
+11 or 21 s when they were timed alone, which loosens their own limits and lightens the load. Those times are multiples of the 10 s for
+which a worker waits for its parent in a referral tree. The likely cause is that the trees had been made to remember their members for
+60 s, to spare hot servers. A shot has a tree at each of its holders, so two workers that fetched it again could each be sent to the
+other. The trees forget after 2 s again. The cause was not confirmed, and the benchmark was not run again.

@@ -3,10 +3,7 @@
 namespace ferry {
 namespace {
 
-// Workers go on copying a hot region all through a frame, and its holder is the busiest of them.
-// When there are many crowds, as during a repair, they are forgotten sooner to make room.
-constexpr Duration kCrowdLifetime = 60s;
-constexpr Duration kShortCrowdLifetime = 2s;
+constexpr Duration kCrowdLifetime = 2s;
 constexpr size_t kMaxCrowds = 4096;
 
 }  // namespace
@@ -29,9 +26,8 @@ std::vector<WorkerNumber> ReferralTree::refer(const BlobId& blob, WorkerNumber a
 }
 
 void ReferralTree::forget_old(Instant now) {
-  const Duration lifetime = crowds_.size() < kMaxCrowds / 2 ? kCrowdLifetime : kShortCrowdLifetime;
   std::erase_if(crowds_,
-                [&](const auto& entry) { return now - entry.second.last_joined > lifetime; });
+                [&](const auto& entry) { return now - entry.second.last_joined > kCrowdLifetime; });
 }
 
 }  // namespace ferry
