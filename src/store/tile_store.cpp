@@ -11,6 +11,7 @@
 namespace ferry {
 namespace {
 
+constexpr Duration kUrgentScrubGap = 1ms;
 // A file is a count, that many rows, their checksum, and then the states in the same order.
 struct Row {
   TileStateName name;
@@ -49,7 +50,7 @@ TileStore::TileStore(Runtime& runtime, Disk& disk, std::function<void(uint64_t)>
     }
     release(file);
   }
-  scrub(1ms);
+  scrub(kUrgentScrubGap);
 }
 
 TileStore::Entries TileStore::read_rows(const Disk& disk, uint64_t file, uint64_t bytes) {
@@ -127,15 +128,17 @@ TileStore::State TileStore::read(const Disk& disk, const TileStateName& name, co
 }
 
 void TileStore::scrub(Duration gap) {
-  if (!std::exchange(scrubbing_, true)) scrub_after({}, gap);
+  if (scrub_gap_ && *scrub_gap_ <= gap) return;
+  scrub_gap_ = gap;
+  scrub_after({}, ++scrub_round_);
 }
 
-void TileStore::scrub_after(const TileStateName& name, Duration gap) {
+void TileStore::scrub_after(const TileStateName& name, uint64_t round) {
+  if (round != scrub_round_) return;
   const auto next = entries_.upper_bound(name);
-  scrubbing_ = next != entries_.end();
-  if (!scrubbing_) return;
-  get(next->first, [this, gap, checked = next->first](const State&) {
-    runtime_.after(gap, [this, gap, checked] { scrub_after(checked, gap); });
+  if (next == entries_.end()) return scrub_gap_.reset();
+  get(next->first, [this, round, gap = *scrub_gap_, checked = next->first](const State&) {
+    runtime_.after(gap, [this, round, checked] { scrub_after(checked, round); });
   });
 }
 
@@ -222,6 +225,8 @@ void TileStore::get(const TileStateName& name, std::function<void(State)> done) 
           // A read that failed says nothing against the file, so it stays to be tried again.
           if (!result.value && unreadable_.insert(entry.file).second) ++states_in_file_[entry.file];
           drop(still, std::next(still));
+          // Damage seldom comes alone, and what is not found is not repaired.
+          if (result.value) scrub(kUrgentScrubGap);
         }
         done(state);
       });

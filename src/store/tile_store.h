@@ -40,7 +40,7 @@ class TileStore {
   void drop_below(const TileStateName& name);
   void drop_job(uint64_t job);
   // Starts to read every state, one each `gap`, so that a damaged one is found; unless it is
-  // already. It does so by itself after a restart.
+  // already doing so as fast. It does so by itself, quickly, after a restart or any damage.
   void scrub(Duration gap);
   // Tries again the files that the disk failed to read, and takes back their states.
   void reread();
@@ -70,7 +70,7 @@ class TileStore {
   void finish_write(uint64_t file, const Batch& batch, bool succeeded);
   void drop(Entries::iterator first, Entries::iterator last);
   void release(uint64_t file);
-  void scrub_after(const TileStateName& name, Duration gap);
+  void scrub_after(const TileStateName& name, uint64_t round);
 
   Runtime& runtime_;
   Disk& disk_;
@@ -80,7 +80,8 @@ class TileStore {
   std::set<uint64_t> unreadable_;  // Each counts as a state in its file, which keeps the file.
   std::deque<std::pair<TileStateName, State>> waiting_;
   bool writing_ = false;
-  bool scrubbing_ = false;
+  std::optional<Duration> scrub_gap_;  // While a round of scrubbing is under way.
+  uint64_t scrub_round_ = 0;
   size_t rereading_ = 0;
   std::map<uint64_t, uint64_t> file_bytes_;
   uint64_t bytes_ = 0;

@@ -131,6 +131,15 @@ TEST_F(TileStoreTest, FindsADamagedStateAfterARestartAndKeepsItsNeighbours) {
   EXPECT_EQ(disk.list("tiles").size(), 1);
 }
 
+TEST_F(TileStoreTest, OneDamagedStateMakesItLookForOthers) {
+  keep({{kJob, 0, 1}, {kJob, 1, 1}, {kJob, 2, 1}});
+  const auto [file, bytes] = biggest_file();
+  disk.flip_bit(file, bytes - 20);
+  disk.flip_bit(file, bytes - 20 - state_of({kJob, 2, 1}).size());
+  EXPECT_TRUE(get({kJob, 2, 1}).empty());
+  EXPECT_EQ(store->synced(kJob), (Names{{kJob, 0, 1}}));
+}
+
 TEST_F(TileStoreTest, ARestartPrefersARepairedStateToItsDamagedTwin) {
   // Several times, as files are named at random, and so are read in either order.
   for (uint64_t job = 1; job <= 8; ++job) {

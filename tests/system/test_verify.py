@@ -95,6 +95,11 @@ class Verify(FarmTest):
         for _ in range(30):
             self.ferry("verify", job, "--crops", 1, "--crop-size", 1)
 
+    def test_a_job_can_be_verified_after_its_scene_is_removed(self):
+        job = self.finish("submit", "harbor", *FRAME)
+        self.ferry("remove", "harbor")
+        self.ferry("verify", job, "--crops", 1)
+
     def test_one_wrong_bit_in_a_file_is_named(self):
         job = self.finish("submit", "harbor", *FRAME)
         channels = read_exr(self.folder / "farm.exr").channels

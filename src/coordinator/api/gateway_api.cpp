@@ -78,7 +78,10 @@ void GatewayApi::locate_blob(const pb::LocateBlob& request, const Endpoint::Resp
       respond(std::move(response));
     });
   }
-  const HeldScene& scene = library_.find(request.scene());
+  // A scene that has been removed stays here for as long as a job is kept that uses it.
+  const auto found = library_.scenes().find(request.scene());
+  if (found == library_.scenes().end()) throw NotFound("the farm no longer holds the scene");
+  const HeldScene& scene = found->second;
   if (request.region() >= scene.record().regions())
     throw BadInput("the scene has no region {}", request.region());
   pb::Response response;
