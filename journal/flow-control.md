@@ -112,3 +112,9 @@ pace. CPU time hides it too. So workers report rays traced and time with work in
 and the leader relieves one that is always busy and four times slower than the median. Its second holders
 take its rays. Four is a judgement: regions differ in cost, and a mistake only spreads that worker's load.
 [fault-costs.md](fault-costs.md) has what it costs.
+
+## A window that came back too soon
+
+With the eightfold overcommitment, the simulator's instanced scene on nearly full workers (`--tight`) made no progress for two minutes in 4 of 60 seeds.
+Its rays are up to six times the usual size, so homes overflowed even at a sixteenth of their window, and the window doubled again every 5 s whether or not
+any ray had come home. Allowing six halvings left 1 failure in 60. Restoring the window only after a piece has finished left none in 100.

@@ -15,7 +15,8 @@ constexpr uint64_t kWindowPerThread = 1 << 20;
 // A credit is seldom a ray, and a home starts no paths while many rays are deferred. So a home with
 // little memory has out up to this many times the credit that it could store as rays.
 constexpr uint64_t kOvercommitment = 8;
-constexpr uint32_t kMaxWindowHalvings = 4;
+// Enough to undo the overcommitment even for rays that carry instances, which are six times as big.
+constexpr uint32_t kMaxWindowHalvings = 6;
 constexpr Duration kHalvingMemory = 5s;
 
 // About a second's work.
@@ -249,6 +250,16 @@ void Home::add_results_to(Tasks::iterator task, ByteView records) {
   }
   context_.job_counters[job].finished_paths += attempt.paths();
   close(task);
+  relax_window(holdings_[job]);
+}
+
+// Only a finished piece shows that the smaller window has worked. On a slow farm, time alone would
+// restore the window before any ray had come home, and the job would be shed again and again.
+void Home::relax_window(Holding& holding) const {
+  const Instant now = context_.runtime.now();
+  if (holding.window_halvings == 0 || now - holding.last_shed < kHalvingMemory) return;
+  --holding.window_halvings;
+  holding.last_shed = now;
 }
 
 // Only an overcommitted home can lack the room. It then gives the job less credit for some
@@ -301,11 +312,6 @@ void Home::check_deadlines() {
   Instant oldest = now;
   for (const auto& [number, task] : tasks_) oldest = std::min(oldest, task.opened_at);
   scheduler_.note_oldest_own_piece(now - oldest);
-  for (auto& [job, holding] : holdings_) {
-    if (holding.window_halvings == 0 || now - holding.last_shed < kHalvingMemory) continue;
-    --holding.window_halvings;
-    holding.last_shed = now;
-  }
   for (auto next = tasks_.begin(); next != tasks_.end();) {
     const auto task = next++;
     const Task& own = task->second;

@@ -85,6 +85,7 @@ class Home {
 
   Tasks::iterator find(const Ticket& ticket);
   void add_results_to(Tasks::iterator task, ByteView records);
+  void relax_window(Holding& holding) const;
   void defer(Tasks::iterator task, const Run& run);
   void release_deferred();
   void check_deadlines();
