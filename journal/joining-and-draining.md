@@ -44,3 +44,19 @@ that from a restart with an empty disk, which was already tested.
 Other seeds, at 29d0e2f, found two more. A draining worker that restarted before it was seen to be down was called drained at once:
 the leader had dropped its list of blobs, and took that for having none. Now it must have answered a census since it started. And a job that
 was resumed was queued for a moment with no reason. Seeds 20001 to 20900 then passed.
+
+## Dealing a disk's room once (2027-01-05)
+
+Copies of scenes filled small disks. Stand-ins were chosen by memory alone, so a drain sent a worker with a 24 MB disk more
+than it had while three others had 50 GB. And each scene levelled its shares against the same figure of free space, so a
+newcomer with 31 MB free was given about 25 MB twice in two seconds.
+
+The leader now keeps one sum for each worker: the regions that it has been told to hold and has not reported, over all scenes.
+The sum changes with each move and report, so it adds no pass over the regions. Levelling stops when the free space less that
+sum reaches the reserve. A stand-in is drawn from the workers that are above the reserve; if there is none, the one with most
+room is taken, because a second copy matters more. A worker subtracts the blobs that it has stored since it last measured
+its disk, and measures it even when the probe fails, which had frozen the figure of a full disk.
+
+The sum is an estimate. It takes every region at its scene's average size, it leaves out the index and images that every
+worker keeps, and workers that share a volume are counted apart. The reserve has to cover those errors. If no disk at all has
+room for a repair, the disks still fill.

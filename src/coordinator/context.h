@@ -43,6 +43,9 @@ struct LeaderContext {
 
   uint64_t last_ending_order = farm.kept_long_enough();
 
+  // By worker: about how many bytes of regions it has been told to hold and has not yet reported.
+  std::vector<int64_t> awaited_bytes = std::vector<int64_t>(kMaxWorkers);
+
   // How many blobs the leader has listed, located, held or judged. A test bounds it for each tick.
   uint64_t blob_steps = 0;
 

@@ -68,6 +68,7 @@ class TestMembership {
 
   const Membership& get() const { return membership_; }
   Membership& get() { return membership_; }
+  LeaderContext& context() { return context_; }
   pb::Heartbeat& heartbeat(WorkerNumber worker) { return heartbeats_[worker]; }
 
   void restart(WorkerNumber worker) {

@@ -39,6 +39,12 @@ class Membership {
   bool can_write(uint32_t worker) const {
     return worker < traits_.size() && traits_[worker].writable;
   }
+  // The bytes that its disk will have free above the reserve once it has all the regions that it
+  // has been told to hold. It may be negative.
+  double spare_disk(WorkerNumber worker) const {
+    return static_cast<double>(members_[worker].free_bytes) -
+           static_cast<double>(context_.awaited_bytes[worker]) - static_cast<double>(kDiskReserve);
+  }
   // Those whose heartbeats arrive, up or not.
   size_t count_heard() const;
   bool seems_to_run(WorkerNumber worker) const { return detector_.seems_to_run(members_[worker]); }

@@ -1,5 +1,6 @@
 #include "coordinator/scenes/placement.h"
 
+#include <limits>
 #include <numeric>
 #include <set>
 
@@ -55,15 +56,32 @@ std::vector<WorkerNumber> deal_runs(const SceneIndex& scene, const Ring& ring) {
   return firsts;
 }
 
-// As Membership::pick, but with odds in proportion to memory.
-WorkerNumber pick_by_size(const Membership& membership, uint64_t lot, WorkerNumber other) {
+// As Membership::pick, but with odds in proportion to memory, among those with that much disk to
+// spare.
+WorkerNumber pick_by_size(const Membership& membership, uint64_t lot, WorkerNumber other,
+                          double least_spare = std::numeric_limits<double>::lowest()) {
   WorkerNumber chosen = kNoWorker;
   uint64_t total = 0;
   for (const WorkerNumber worker : membership.writable()) {
     if (other != kNoWorker && !membership.are_apart(worker, other)) continue;
+    if (membership.spare_disk(worker) < least_spare) continue;
     const uint64_t weight = min(membership[worker].budget().scene, 1024 * kGigabyte) + 1;
     total += weight;
     if (hash_of(lot, worker) % total < weight) chosen = worker;
+  }
+  return chosen;
+}
+
+// A second copy matters more than the reserve, so if no disk can spare the bytes, the one with the
+// most room takes them.
+WorkerNumber pick_stand_in(const Membership& membership, uint64_t lot, WorkerNumber other,
+                           uint64_t bytes) {
+  WorkerNumber chosen = pick_by_size(membership, lot, other, static_cast<double>(bytes));
+  if (chosen != kNoWorker) return chosen;
+  for (const WorkerNumber worker : membership.writable()) {
+    if (other != kNoWorker && !membership.are_apart(worker, other)) continue;
+    if (chosen == kNoWorker || membership.spare_disk(worker) > membership.spare_disk(chosen))
+      chosen = worker;
   }
   return chosen;
 }
@@ -237,8 +255,9 @@ void check_capacity(const std::map<WorkerNumber, Burden>& burdens, const Members
   }
 }
 
-bool mend_holders(Holders& holders, uint32_t region, const Membership& membership,
-                  bool wait_for_the_absent, const std::function<bool(WorkerNumber)>& is_whole) {
+bool mend_holders(Holders& holders, uint32_t region, uint64_t region_bytes,
+                  const Membership& membership, bool wait_for_the_absent,
+                  const std::function<bool(WorkerNumber)>& is_whole) {
   const Holders before = holders;
   const auto is_forgotten = [&](WorkerNumber worker) {
     return membership[worker].record.forgotten();
@@ -265,10 +284,9 @@ bool mend_holders(Holders& holders, uint32_t region, const Membership& membershi
   };
   const auto [copies, last] = count_copies(holders, membership, is_promising);
   const WorkerNumber kept = copies == 0 ? kNoWorker : holders[last];
+  if (copies >= membership.copies()) return holders != before;
   const WorkerNumber stand_in =
-      copies >= membership.copies()
-          ? kNoWorker
-          : pick_by_size(membership, hash_of(region, holders.back()), kept);
+      pick_stand_in(membership, hash_of(region, holders.back()), kept, region_bytes);
   if (stand_in == kNoWorker) return holders != before;
   if (holders.size() == kMaxHolders) {
     const auto worth = [&](WorkerNumber worker) {

@@ -41,8 +41,10 @@ void check_capacity(const std::map<WorkerNumber, Burden>& burdens, const Members
 
 // Adds stand-ins for holders that are lost or leaving, and lets go of those that are no longer
 // needed. `is_whole` says whether a worker has all of the region. True if anything changed.
-bool mend_holders(Holders& holders, uint32_t region, const Membership& membership,
-                  bool wait_for_the_absent, const std::function<bool(WorkerNumber)>& is_whole);
+// A stand-in has disk to spare for `region_bytes`, or if no worker has, comes nearest to that.
+bool mend_holders(Holders& holders, uint32_t region, uint64_t region_bytes,
+                  const Membership& membership, bool wait_for_the_absent,
+                  const std::function<bool(WorkerNumber)>& is_whole);
 
 void encode_placement(const Placement& placement, pb::SceneRecord& record);
 Placement decode_placement(const pb::SceneRecord& record);

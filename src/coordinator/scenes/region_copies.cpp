@@ -24,10 +24,11 @@ uint32_t RegionCopies::Queue::take() {
 }
 
 RegionCopies::RegionCopies(LeaderContext& context, const Membership& membership,
-                           Placement placement)
+                           Placement placement, uint64_t scene_bytes)
     : context_(context),
       membership_(membership),
       placement_(std::move(placement)),
+      region_bytes_(scene_bytes / max<size_t>(placement_.size(), 1)),
       unsurveyed_(placement_.size()),
       unmended_(placement_.size()),
       servers_(placement_.size(), kNoWorker),
@@ -38,10 +39,22 @@ RegionCopies::RegionCopies(LeaderContext& context, const Membership& membership,
   for (uint32_t region = 0; region < placement_.size(); ++region) {
     for (const WorkerNumber holder : placement_[region]) {
       std::vector<uint32_t>& planned = holding(holder).planned;
-      if (planned.empty() || planned.back() != region) planned.push_back(region);
+      if (!planned.empty() && planned.back() == region) continue;
+      planned.push_back(region);
+      add_awaited(holder, 1);
     }
     touch(region);
   }
+}
+
+RegionCopies::~RegionCopies() {
+  for (size_t worker = 0; worker < holdings_.size(); ++worker)
+    add_awaited(static_cast<WorkerNumber>(worker), -holdings_[worker].awaited);
+}
+
+void RegionCopies::add_awaited(WorkerNumber worker, int64_t regions) {
+  holding(worker).awaited += regions;
+  context_.awaited_bytes.at(worker) += regions * static_cast<int64_t>(region_bytes_);
 }
 
 RegionCopies::Holding& RegionCopies::holding(WorkerNumber worker) {
@@ -71,9 +84,14 @@ void RegionCopies::touch(uint32_t region) {
 void RegionCopies::hear(WorkerNumber worker, std::vector<uint32_t> whole) {
   std::erase_if(whole, [&](uint32_t region) { return region >= placement_.size(); });
   std::ranges::sort(whole);
+  whole.erase(std::ranges::unique(whole).begin(), whole.end());
   std::vector<uint32_t> changed;
   std::ranges::set_symmetric_difference(whole, reported_by(worker), std::back_inserter(changed));
-  for (const uint32_t region : changed) touch(region);
+  for (const uint32_t region : changed) {
+    touch(region);
+    if (std::ranges::count(placement_[region], worker) > 0)
+      add_awaited(worker, is_whole_on(worker, region) ? 1 : -1);
+  }
   holding(worker).whole = std::move(whole);
 }
 
@@ -158,7 +176,8 @@ bool RegionCopies::mend(uint32_t region, bool wait_for_the_absent) {
       forgotten_holders_.insert(membership_[holder].record.name());
   }
   const auto is_whole = [&](WorkerNumber worker) { return is_whole_on(worker, region); };
-  if (!mend_holders(holders, region, membership_, wait_for_the_absent, is_whole)) return false;
+  if (!mend_holders(holders, region, region_bytes_, membership_, wait_for_the_absent, is_whole))
+    return false;
   place(region, holders);
   return true;
 }
@@ -174,13 +193,15 @@ void RegionCopies::place(uint32_t region, const Holders& holders) {
   const Holders before = std::exchange(placement_[region], holders);
   for (const WorkerNumber worker : before) {
     if (std::ranges::count(holders, worker) > 0) continue;
-    std::erase(holding(worker).planned, region);
+    if (std::erase(holding(worker).planned, region) > 0 && !is_whole_on(worker, region))
+      add_awaited(worker, -1);
     holding(worker).revision = revision_;
   }
   for (const WorkerNumber worker : holders) {
     std::vector<uint32_t>& planned = holding(worker).planned;
     if (std::ranges::binary_search(planned, region)) continue;
     planned.insert(std::ranges::lower_bound(planned, region), region);
+    if (!is_whole_on(worker, region)) add_awaited(worker, 1);
     holding(worker).revision = revision_;
   }
   touch(region);

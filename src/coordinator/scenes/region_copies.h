@@ -9,9 +9,16 @@ namespace ferry {
 // Where one scene's regions should be, where the workers say that they are, and so who serves each.
 // It looks again only at the regions that a report, a move or a change to one of their holders
 // touches, so its work follows what has changed and not the size of the scene.
+//
+// For as long as it lives, it counts each copy that is planned but not reported, at the size of the
+// average region, in the context's `awaited_bytes`. So all scenes together deal a disk's room once.
 class RegionCopies {
  public:
-  RegionCopies(LeaderContext& context, const Membership& membership, Placement placement);
+  RegionCopies(LeaderContext& context, const Membership& membership, Placement placement,
+               uint64_t scene_bytes);
+  RegionCopies(const RegionCopies&) = delete;
+  RegionCopies& operator=(const RegionCopies&) = delete;
+  ~RegionCopies();
 
   // `whole` takes the place of the worker's last report.
   void hear(WorkerNumber worker, std::vector<uint32_t> whole);
@@ -50,6 +57,7 @@ class RegionCopies {
   struct Holding {
     std::vector<uint32_t> planned;  // Both sorted.
     std::vector<uint32_t> whole;
+    int64_t awaited = 0;  // How many are planned and not whole.
     uint64_t revision = 0;
     uint64_t standing = 0;  // The membership's, when it was last looked at.
   };
@@ -68,6 +76,7 @@ class RegionCopies {
   };
 
   Holding& holding(WorkerNumber worker);
+  void add_awaited(WorkerNumber worker, int64_t regions);
   void touch(uint32_t region);
   void notice_changed_workers();
   void survey(uint32_t region, Holders& sound);
@@ -77,6 +86,7 @@ class RegionCopies {
   LeaderContext& context_;
   const Membership& membership_;
   Placement placement_;
+  const uint64_t region_bytes_;
   std::vector<Holding> holdings_;  // By worker.
   Queue unsurveyed_;
   Queue unmended_;

@@ -37,7 +37,7 @@ void promote(Holders& holders, WorkerNumber worker, size_t rank, const Membershi
 }
 
 size_t level(Placement& placement, size_t rank, std::span<const double> shares,
-             const Membership& membership) {
+             uint64_t region_bytes, const Membership& membership) {
   std::vector<Stake> stakes(membership.size());
   for (size_t i = 0; i < shares.size(); ++i)
     stakes[membership.writable()[i]].due = shares[i] * static_cast<double>(placement.size());
@@ -59,7 +59,8 @@ size_t level(Placement& placement, size_t rank, std::span<const double> shares,
     };
     std::vector<Stake*> givers;
     for (const WorkerNumber giver : membership.writable()) givers.push_back(&stakes[giver]);
-    while (stake.surplus() < -0.5) {
+    double spare = membership.spare_disk(taker);
+    while (stake.surplus() < -0.5 && spare >= static_cast<double>(region_bytes)) {
       Stake* giver = *std::ranges::max_element(givers, {}, &Stake::surplus);
       if (giver->surplus() <= 0 || giver->surplus() - stake.surplus() < kLeastGap) break;
       const auto last = std::find_if(giver->regions.rbegin(), giver->regions.rend(), suits);
@@ -70,6 +71,7 @@ size_t level(Placement& placement, size_t rank, std::span<const double> shares,
       promote(placement[*last], taker, rank, membership);
       stake.regions.push_back(*last);
       giver->regions.erase(std::next(last).base());
+      spare -= static_cast<double>(region_bytes);
       ++moves;
     }
   }
@@ -112,12 +114,13 @@ size_t level_shares(Placement& placement, uint64_t bytes, const Membership& memb
   for (const Holders& holders : placement) {
     for (const WorkerNumber holder : holders) ++regions[holder];
   }
+  const uint64_t region_bytes = bytes / max<size_t>(placement.size(), 1);
   std::map<WorkerNumber, uint64_t> held;
   for (const WorkerNumber worker : membership.writable())
-    held[worker] = regions[worker] * (bytes / max<size_t>(placement.size(), 1));
+    held[worker] = regions[worker] * region_bytes;
   const std::vector<double> shares = fair_shares(membership, bytes, held);
-  const size_t moves = level(placement, 0, shares, membership);
-  return moves > 0 ? moves : level(placement, 1, shares, membership);
+  const size_t moves = level(placement, 0, shares, region_bytes, membership);
+  return moves > 0 ? moves : level(placement, 1, shares, region_bytes, membership);
 }
 
 }  // namespace ferry

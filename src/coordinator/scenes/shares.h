@@ -14,7 +14,7 @@ std::vector<double> fair_shares(const Membership& membership, uint64_t bytes,
 // those that have most too many. It levels the first copies, which take the rays, or if they are
 // level the second. A new holder is put ahead of the old ones, so `mend_holders` lets one of those
 // go only once it is whole. Every writable holder must be whole. Returns how many regions are to
-// move.
+// move. No worker is given more than its disk can spare.
 size_t level_shares(Placement& placement, uint64_t bytes, const Membership& membership);
 
 }  // namespace ferry

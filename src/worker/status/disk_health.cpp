@@ -12,6 +12,11 @@ constexpr Duration kSamplePeriod = 250ms;
 constexpr Duration kProbePeriod = 4s;
 constexpr size_t kProbeBytes = 4 * kKilobyte;
 
+struct Measurement {
+  Disk::Space space;
+  bool probe_failed;
+};
+
 void probe(Disk& disk) {
   Bytes content(kProbeBytes);
   disk.write_at("trial/draft", 0, content);
@@ -34,6 +39,7 @@ DiskHealth::DiskHealth(WorkerContext& context, Disk& disk, const TileStore& tile
       disk_(disk),
       tiles_(tiles),
       space_(disk.space()),
+      blob_bytes_when_measured_(context.blobs.bytes()),
       next_probe_(context.runtime.now() + kProbePeriod),
       waits_(kWaitMemory / kSamplePeriod) {
   lifetime_.every(context.runtime, 1s, [this] { measure(); });
@@ -44,9 +50,13 @@ void DiskHealth::describe(pb::Heartbeat& heartbeat) {
   const uint64_t failures = context_.blobs.write_failures() + tiles_.write_failures();
   if (failures != write_failures_) last_write_failure_ = context_.runtime.now();
   write_failures_ = failures;
-  heartbeat.set_free_bytes(space_.free_bytes);
+  // The leader stops counting a region as awaited once it is reported, which may be a second before
+  // the disk is measured again.
+  const uint64_t blob_bytes = context_.blobs.bytes();
+  const uint64_t stored_since = blob_bytes - std::min(blob_bytes, blob_bytes_when_measured_);
+  heartbeat.set_free_bytes(space_.free_bytes - std::min(space_.free_bytes, stored_since));
   heartbeat.set_volume(space_.volume);
-  heartbeat.mutable_disk_use()->set_blobs(context_.blobs.bytes());
+  heartbeat.mutable_disk_use()->set_blobs(blob_bytes);
   heartbeat.mutable_disk_use()->set_tiles(tiles_.bytes());
   heartbeat.mutable_disk_use()->set_temporary(temporary_bytes_);
   heartbeat.set_cannot_write(space_.free_bytes < kLeastFreeBytes || has_failed_lately());
@@ -83,16 +93,25 @@ void DiskHealth::measure() {
   context_.runtime.offload(
       Runtime::Pool::kDisk,
       [this, probes] {
-        if (probes) {
-          probe(disk_);
-          temporary_bytes_ = count_temporary_bytes(disk_);
+        // A full disk fails the probe, and its space must be measured all the same.
+        bool has_failed = false;
+        try {
+          if (probes) {
+            probe(disk_);
+            temporary_bytes_ = count_temporary_bytes(disk_);
+          }
+        } catch (const std::exception&) {
+          has_failed = true;
         }
-        return disk_.space();
+        return Measurement{disk_.space(), has_failed};
       },
-      [this, probes](const Result<Disk::Space>& result) {
+      [this, probes](const Result<Measurement>& result) {
         measuring_ = false;
-        space_ = result.value.value_or(space_);
-        if (probes && !result.value) last_write_failure_ = context_.runtime.now();
+        if (probes && (!result.value || result.value->probe_failed))
+          last_write_failure_ = context_.runtime.now();
+        if (!result.value) return;
+        space_ = result.value->space;
+        blob_bytes_when_measured_ = context_.blobs.bytes();
       });
 }
 

@@ -30,6 +30,7 @@ class DiskHealth {
   Disk& disk_;
   const TileStore& tiles_;
   Disk::Space space_;
+  uint64_t blob_bytes_when_measured_;
   std::atomic<uint64_t> temporary_bytes_ = 0;
   bool measuring_ = false;
   uint64_t write_failures_ = 0;

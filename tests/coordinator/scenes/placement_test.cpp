@@ -147,18 +147,18 @@ TEST(Placement, WaitsAWhileForAHolderThenFindsAStandInApartFromTheOther) {
   TestMembership membership({"a", "b", "a", "c"});
   Holders holders = {0, 1};
   membership.silence(1);
-  EXPECT_FALSE(mend_holders(holders, 0, membership.get(), true, always));
+  EXPECT_FALSE(mend_holders(holders, 0, kMegabyte, membership.get(), true, always));
   membership.run_for(kRepairDelay);
-  EXPECT_TRUE(mend_holders(holders, 0, membership.get(), true, always));
+  EXPECT_TRUE(mend_holders(holders, 0, kMegabyte, membership.get(), true, always));
   EXPECT_THAT(holders, ElementsAre(0, 1, 3));
 }
 
 TEST(Placement, KeepsAStandInUntilTheHolderIsWholeAgain) {
   const TestMembership membership({"a", "b", "c"});
   Holders holders = {0, 1, 2};
-  EXPECT_FALSE(
-      mend_holders(holders, 0, membership.get(), true, [](WorkerNumber w) { return w != 1; }));
-  EXPECT_TRUE(mend_holders(holders, 0, membership.get(), true, always));
+  EXPECT_FALSE(mend_holders(holders, 0, kMegabyte, membership.get(), true,
+                            [](WorkerNumber w) { return w != 1; }));
+  EXPECT_TRUE(mend_holders(holders, 0, kMegabyte, membership.get(), true, always));
   EXPECT_THAT(holders, ElementsAre(0, 1));
 }
 
@@ -166,7 +166,7 @@ TEST(Placement, NeverDropsTheLastCopyToMakeRoomForAStandIn) {
   TestMembership membership({"a", "b", "c", "d", "e"});
   for (const WorkerNumber worker : {0, 1, 2}) membership.silence(worker);
   Holders holders = {0, 1, 2, 3};
-  EXPECT_TRUE(mend_holders(holders, 0, membership.get(), false, always));
+  EXPECT_TRUE(mend_holders(holders, 0, kMegabyte, membership.get(), false, always));
   EXPECT_THAT(holders, ElementsAre(0, 1, 3, 4));
 }
 

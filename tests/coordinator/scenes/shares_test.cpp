@@ -2,7 +2,10 @@
 
 #include <gmock/gmock.h>
 
+#include <list>
+
 #include "coordinator/candidate.h"
+#include "coordinator/scenes/region_copies.h"
 
 namespace ferry::testing {
 namespace {
@@ -36,9 +39,9 @@ size_t settle(Placement& placement, const Membership& membership) {
       const auto had_it = [&](WorkerNumber worker) {
         return std::ranges::count(before[region], worker) > 0;
       };
-      mend_holders(placement[region], region, membership, true, had_it);
+      mend_holders(placement[region], region, kMegabyte, membership, true, had_it);
       EXPECT_EQ(std::ranges::count_if(placement[region], had_it), 2) << "a copy went too soon";
-      mend_holders(placement[region], region, membership, true, always);
+      mend_holders(placement[region], region, kMegabyte, membership, true, always);
       EXPECT_EQ(placement[region].size(), 2);
       EXPECT_EQ(membership.copies_among(placement[region]), 2);
     }
@@ -95,6 +98,73 @@ TEST(Shares, AFarmThatIsAboutLevelIsLeftAlone) {
   Placement placement = on_three_workers();
   placement.resize(100);
   EXPECT_EQ(settle(placement, membership.get()), 0);
+}
+
+// Each region of such a scene takes a megabyte.
+constexpr uint64_t kPlacedBytes = 120 * kMegabyte;
+
+void set_spare_disk(TestMembership& membership, WorkerNumber worker, uint64_t bytes) {
+  membership.heartbeat(worker).set_free_bytes(kDiskReserve + bytes);
+  membership.run_for(1s);
+}
+
+void report_all(RegionCopies& copies, WorkerNumber worker) {
+  copies.hear(worker, {copies.regions_of(worker).begin(), copies.regions_of(worker).end()});
+}
+
+struct WholeScene : RegionCopies {
+  explicit WholeScene(TestMembership& membership)
+      : RegionCopies(membership.context(), membership.get(), on_three_workers(), kPlacedBytes) {
+    for (const WorkerNumber worker : {0, 1, 2}) report_all(*this, worker);
+  }
+};
+
+TEST(DiskRoom, ANewcomersRoomIsDealtOnceAmongAllScenes) {
+  TestMembership membership({"a", "b", "c", "d"});
+  set_spare_disk(membership, 3, 30 * kMegabyte);
+  std::list<WholeScene> scenes;
+  size_t dealt = 0;
+  while (scenes.size() < 6) {
+    WholeScene& scene = scenes.emplace_back(membership);
+    Placement placement = scene.placement();
+    level_shares(placement, kPlacedBytes, membership.get());
+    scene.move_to(placement);
+    dealt += scene.regions_of(3).size();
+  }
+  EXPECT_EQ(dealt, 30);
+  report_all(scenes.front(), 3);
+  EXPECT_EQ(membership.get().spare_disk(3), scenes.front().regions_of(3).size() * kMegabyte);
+  scenes.clear();
+  EXPECT_THAT(membership.context().awaited_bytes, ::testing::Each(0));
+}
+
+TEST(DiskRoom, RepairsPassOverADiskOnceItsRoomIsDealt) {
+  TestMembership membership({"a", "b", "c", "d"});
+  set_spare_disk(membership, 3, 10 * kMegabyte);
+  WholeScene first(membership);
+  WholeScene second(membership);
+  membership.silence(0);
+  for (WholeScene* scene : {&first, &second}) {
+    scene->replace_absent_holders();
+    EXPECT_EQ(
+        scene->regions_of(1).size() + scene->regions_of(2).size() + scene->regions_of(3).size(),
+        240);
+  }
+  EXPECT_EQ(first.regions_of(3).size() + second.regions_of(3).size(), 10);
+}
+
+TEST(DiskRoom, ASecondCopyMayUseTheReserveIfNoDiskHasMoreToSpare) {
+  TestMembership membership({"a", "b", "c", "d"});
+  for (const WorkerNumber worker : {1, 2, 3}) set_spare_disk(membership, worker, 0);
+  WholeScene scene(membership);
+  membership.silence(0);
+  scene.replace_absent_holders();
+  for (const WorkerNumber worker : {1, 2, 3}) {
+    EXPECT_GT(membership.get().spare_disk(worker), -40.0 * kMegabyte);
+    report_all(scene, worker);
+  }
+  scene.survey();
+  EXPECT_EQ(scene.count_short_of_copies(), 0);
 }
 
 }  // namespace
