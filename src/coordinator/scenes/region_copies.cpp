@@ -84,7 +84,7 @@ void RegionCopies::touch(uint32_t region) {
 void RegionCopies::hear(WorkerNumber worker, std::vector<uint32_t> whole) {
   std::erase_if(whole, [&](uint32_t region) { return region >= placement_.size(); });
   std::ranges::sort(whole);
-  whole.erase(std::ranges::unique(whole).begin(), whole.end());
+  whole.erase(std::unique(whole.begin(), whole.end()), whole.end());
   std::vector<uint32_t> changed;
   std::ranges::set_symmetric_difference(whole, reported_by(worker), std::back_inserter(changed));
   for (const uint32_t region : changed) {
