@@ -2,9 +2,11 @@
 
 #include <set>
 
+#include "protocol/memory_budget.h"
+
 namespace ferry {
 
-Footprint::Footprint(const SceneIndex& scene) {
+Footprint::Footprint(const SceneIndex& scene) : empty_bytes_(bytes_when_empty(scene)) {
   for (uint32_t region = 0; region < scene.regions().size(); ++region) {
     const std::span<const uint32_t> companions = scene.companions(region);
     regions_.push_back({scene.regions()[region].bytes, {companions.begin(), companions.end()}});

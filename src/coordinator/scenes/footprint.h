@@ -17,6 +17,8 @@ class Footprint {
 
   explicit Footprint(const SceneIndex& scene);
 
+  // What the scene takes on every worker before any region is read.
+  uint64_t empty_bytes() const { return empty_bytes_; }
   // For each worker that serves any region, when all of them are in memory.
   std::map<WorkerNumber, Share> shares(std::span<const WorkerNumber> servers) const;
 
@@ -26,6 +28,7 @@ class Footprint {
     std::vector<uint32_t> companions;
   };
 
+  uint64_t empty_bytes_;
   std::vector<Region> regions_;
   std::map<uint32_t, uint64_t> companion_bytes_;
 };

@@ -29,8 +29,8 @@ std::string describe(std::span<const Shortage> shortages) {
       shortages, {}, [](const Shortage& shortage) { return shortage.needed - shortage.room; });
   return fmt::format(
       "slowed by {} worker{} short of memory: {} has room for {} of the {} that it serves, and "
-      "reads "
-      "the rest from its disk again and again; add workers, or bring back those that are down",
+      "reads the rest from its disk again and again; add workers, or bring back those that are "
+      "down",
       shortages.size(), shortages.size() == 1 ? " that is" : "s that are", worst.worker,
       format_size(worst.room), format_size(worst.needed));
 }
@@ -238,7 +238,7 @@ double HeldScene::fullness() {
   for (const auto& [worker, share] : footprint_->shares(copies_.servers())) {
     const uint64_t abroad = record_.geometry_bytes() - min(record_.geometry_bytes(), share.regions);
     const uint64_t copied = min(replica_bytes(worker), abroad);
-    const uint64_t needed = record_.index().bytes() + share.regions + share.companions;
+    const uint64_t needed = footprint_->empty_bytes() + share.regions + share.companions;
     const uint64_t room = max(membership_[worker].budget().scene, uint64_t{1});
     fullness_ = max(*fullness_, static_cast<double>(needed + copied) / static_cast<double>(room));
     if (needed > room) shortages.push_back({membership_[worker].record.name(), needed, room});
