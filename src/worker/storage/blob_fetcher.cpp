@@ -1,5 +1,7 @@
 #include "worker/storage/blob_fetcher.h"
 
+#include <algorithm>
+
 namespace ferry {
 namespace {
 
@@ -10,6 +12,16 @@ constexpr size_t kMaxReaders = 256;
 constexpr Duration kLongestWait = kChunkTimeout / 2;
 constexpr Duration kAnswerPeriod = 2ms;
 constexpr size_t kMaxCachedBlobs = 64;
+
+// A list of holders may be older than the news that one of them is down, and a frozen worker costs
+// a whole timeout for each blob. Such a holder goes last; it may only be too new to be listed.
+BlobFetcher::Sources live_first(BlobFetcher::Sources holders, const ClusterView& cluster) {
+  std::stable_partition(holders.begin(), holders.end(), [&](const Address& holder) {
+    return std::ranges::any_of(cluster.live_workers,
+                               [&](const auto& peer) { return peer.second.address == holder; });
+  });
+  return holders;
+}
 
 }  // namespace
 
@@ -60,7 +72,7 @@ void BlobFetcher::load(const pb::BlobRef& blob, const Loaded& done, const Source
         [this] { answer_readers(); }, finish);
   };
   if (holders.empty()) return find_sources(blob, {}, download);
-  ask_for_referral(blob, holders, download);
+  ask_for_referral(blob, live_first(holders, context_.cluster), download);
 }
 
 void BlobFetcher::cache(const Blob& blob) {
@@ -140,6 +152,7 @@ void BlobFetcher::find_sources(const pb::BlobRef& blob, Sources holders,
       find_sources(blob, std::move(found[0]), done);
     });
   }
+  holders = live_first(std::move(holders), context_.cluster);
   if (blob.bytes() < kLeastReferredBytes) return done(std::move(holders));
   ask_for_referral(blob, holders, done);
 }

@@ -78,6 +78,23 @@ TEST_F(BlobFetcherTest, TheChildrenOfAWorkerThatDiesOrLiesGoToTheirGrandparent) 
   EXPECT_LT(farm_[0].bytes_served, kWorkers / 2 * bytes_.size());
 }
 
+TEST_F(BlobFetcherTest, AHolderThatHasGoneDownIsNotWaitedFor) {
+  farm_[1].blobs.put(bytes_);
+  const BlobFetcher::Sources holders{farm_[1].transport.address(), farm_[0].transport.address()};
+  farm_[1].calls.clear();
+  for (const WorkerNumber worker : {WorkerNumber{2}, WorkerNumber{3}})
+    farm_[worker].context.cluster.live_workers.erase(1);
+
+  const BlobId id = blob_id(blob_);
+  farm_[2].storage.fetcher().store(blob_, holders, [](const std::string&) {});
+  farm_[3].storage.fetcher().load(
+      blob_, [this](const Result<BlobFetcher::Blob>& result) { loaded_.push_back(*result.value); },
+      holders);
+  ASSERT_TRUE(farm_.run_until([&] { return farm_[2].blobs.has(id) && !loaded_.empty(); }));
+  EXPECT_EQ(farm_[1].calls[pb::Request::kFindPeers], 0);
+  EXPECT_EQ(farm_[1].calls[pb::Request::kReadBlob], 0);
+}
+
 TEST_F(BlobFetcherTest, TheCacheSparesTheNextJobAFetchAndKeepsToItsBudget) {
   BlobFetcher& fetcher = farm_[1].storage.fetcher();
   for (int job = 0; job < 2; ++job) {
