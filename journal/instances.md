@@ -66,8 +66,15 @@ otherwise hop at once, since such a ray does not use the merged tree. The narrow
 
 ## Figures
 
-**The tenth on 16 workers of 418 MB** (640 x 360 x 8; first and second frames; one run each). The machine had a load of 60 on 32 cores, so the wall times are too high, and
-we have no run on a quiet one. The target is 2.5 times one process, which only the narrow view's second frame met by the wall's clock.
+**The tenth on 30 workers of 234 MB, on a quiet machine of 32 cores** (83ce15a; three runs, each with a first and a second frame). The target is 2.5 times one process, and
+the worst frame took 2.45. The one process was timed once, and the three runs share that time.
+
+| | Wall over one process, first frames | Second frames | CPU over one process | Hops a path |
+|---|---|---|---|---|
+| Wide | 2.26, 2.01, 2.22 | 1.70, 1.67, 1.87 | 1.58 to 1.81 | 6.0 to 6.5 |
+| Narrow | 2.23, 2.45, 2.36 | 2.11, 2.24, 2.12 | 1.95 to 2.16 | 3.7 to 3.9 |
+
+**The tenth on 16 workers of 418 MB** (640 x 360 x 8; first and second frames; one run each). The machine had a load of 60 on 32 cores, so the wall times are too high.
 
 | | Wall over one process | CPU over one process | Hops a path | Busiest over mean |
 |---|---|---|---|---|

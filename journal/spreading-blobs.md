@@ -53,3 +53,10 @@ for a gigabyte through one machine's loopback. It has not been timed on 400 mach
 
 Each job builds that grid again, which by that reckoning takes up to 80 ms of a core for this sky, and grows with its pixels. The grid depends on the light's
 colour and rotation, so keeping it for the next job would need another definition of it, and so other images.
+
+## A holder that freezes
+
+The history checker hung one disk of five during a drain, and copying among the healthy workers fell to about one region a second: 387 of 404 regions were still short of a
+copy after 43 s, and pushes timed out. A round of repair keeps the holders that the leader named at its start. Each fetch waited for the frozen holder's timeout and then
+succeeded at the other, so the round never failed and never asked again. A fetch now tries the holders that are up first. In the same trial no region was short after 23 s,
+or after 13 s when the holder was stopped by a signal. The fetches that are already waiting on the holder still take their timeout, once.
