@@ -59,6 +59,57 @@ not recur. The warnings did, and all came during a fault or just after: in the e
 that the default lets a worker copy all of so small a scene, so it goes on tracing through a cut, and only its pages are out of
 reach. That was not tried on its own. The counts are floors, since a worker that loses power forgets the warnings that it held back.
 
+## An independent check, 2027-01-05
+
+Someone who wrote none of Ferry checked the gateways, closed jobs, shots on two disks, hung disks and cut instances, from the documents
+alone. It added `--gateways`, and the faults `archive` and `cut-gateway`. The machine had a load of 30 to 70 on 32 cores, and no
+failure was due to that. No image was wrong, no count fell, and no acknowledged job or scene was lost.
+
+| Commit | Seed | Aimed at | Faults | Images | Outcome |
+|---|---|---|---|---|---|
+| 15e4e26 | 7101 | The usual faults, overlapping, with drains | 14 | 1,274 | Kept |
+| 15e4e26 | 7102 | Secrets, limits, sick and full disks | 20 | 1,159 | **Failed**, by the checker's own bug (A) |
+| 15e4e26 | 7103 | `archive` | 1 | 4,673 | Kept |
+| 15e4e26 | 7104 | Gateways in partitions | 18 | 1,617 | Kept |
+| 15e4e26 | 7105 | `--grove 150` on six workers, outages | 12 | 3,615 | Kept |
+| 15e4e26 | 7106 | As 7102, with drains and a lasting slow disk | 18 | 3,531 | **Broke** `shots_fill_no_disk` (3) |
+| 5c8a70c | 7201 | The usual faults, gateways, `--grove 48` | 18 | 3,601 | **Broke** `jobs_survive` and `commands_end_cleanly` (4) |
+| 5c8a70c | 7202 | etcd's disks, a lone worker, late rays | 6 | 1,615 | Kept |
+| 5c8a70c | 7203 | Eight workers, lost packets, a lasting cut | 35 | 1,342 | Kept |
+| 83ce15a | 7301 | As 7101, with gateways | 20 | 3,351 | Kept |
+| 83ce15a | 7302 | As 7106, with a lasting hung disk | 15 | 3,027 | **Broke** `commands_end_cleanly` (5) |
+| 83ce15a | 7303 | `archive` | 1 | 4,911 | Kept |
+| 83ce15a | 7304 | `--grove 150`, outages, gateways | 12 | 3,165 | Kept |
+| 83ce15a | 7106 | Again, after the fix | 18 | 3,160 | Kept |
+| 83ce15a | 7201 | Again, after the fix | 14 | 3,357 | Kept |
+| 208ec5b | 7401 | `--grove 150`, gateways, sick disks | 12 | 3,029 | Kept |
+
+| | What was found | Then |
+|---|---|---|
+| 1 | With one of a shot's two copies damaged, 11 of 72 runs of `verify` exited 1, as for a wrong image | None of 72 (94f87fd) |
+| 2 | A running worker that had found damage checked under four tile files a second. A second loss a minute later had 123 of 240 finished images traced again | None of 240 (fde5941) |
+| 3 | A newcomer's share, or a drain's copies, filled a small disk to the last byte | The drain by hand and seed 7106 pass (0fcb4b1) |
+| 4 | `verify` exited 2 for a kept job whose scene had been removed | Passes (fde5941) |
+| 5 | If a worker freezes, or its disk hangs, while others are copying from it, all copying slows to about a region a second. Regions stayed on one copy for 290 s, until the disk answered, a `generate` hung for 150 s, and pushes exited 75. Frames went on | **Open at 208ec5b** |
+| A | With secrets, the hoard used the auditor's token, so its jobs broke `one_key_one_job` | It has its own |
+| B | `saved_data_stays` missed the stalled repairs of 5, as it read only a listing from after the lasting fault | It also fails on `unrepaired` |
+
+To repeat 5, generate six harbors of 10 MB with regions of 64 KB on five workers. Send one worker SIGSTOP, drain it for 8 s, undo the
+drain, and watch `regions_short_of_copies`: it was 385 after 8 s and 348 after 43 s. With a hung disk it was 387 after 43 s, and
+0 after 23 s if nobody had been copying from that worker.
+
+These attacks were made by hand, at 15e4e26 or 5c8a70c and again at 83ce15a. Apart from 1 and 2, they found nothing.
+
+- With 240 finished jobs: a drain straight after an election and after a restart of the whole farm, an old disk, a damaged disk, a
+  frozen worker, and a worker that stayed away after a restart. After each repair another worker was killed, and frames were fetched,
+  verified and refined. Two disks lost together were made good by a push and repeated submits, and a removal freed every byte in 65 s.
+- An instanced scene of 282 MB on six workers of 128 MB, the fewest that would take it, with one and then two lost in mid-frame. The
+  images were exact, the CPU time stayed within 11 to 16 s, no worker passed 97 MB, and `status` named those short of memory.
+- The longest time without progress in a frame was 4.2 s with a hung disk, 2.8 s with a frozen worker and 4.7 s with a frozen leader. A
+  leader that was stopped for 2.5 s was not replaced.
+
+Nothing here judged the leader's cost at full size, disks that are all slow, fair shares, the web page's proofs, or unsynced writes.
+
 ## Planted bugs
 
 One trial each at 9270383, seed 1, 90 s, with the patches of `tests/planted`.
