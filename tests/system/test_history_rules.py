@@ -300,6 +300,7 @@ class Rules(unittest.TestCase):
             {"listing/farm/scenes/0/regions_short_of_copies": 1},
             {"listing": None},
             {"census/short": {"quay": 1}},
+            {"gave up": event("unrepaired", 93)},
         )
 
     def test_a_scene_is_as_its_last_push_or_removal_left_it(self):

@@ -280,7 +280,8 @@ def settle(studio):
             elif stalled > STALL_SECONDS:
                 break
             time.sleep(0.5)
-    await_repair(studio)
+    if not await_repair(studio):
+        studio.record.add("unrepaired")
 
 
 def rescue(studio, keys):

@@ -234,6 +234,9 @@ def saved_data_stays(history, references):
             yield listings[-1], f"copies of {short} were never repaired"
     elif history.of_kind("end"):
         yield history.events[-1], "the healed farm never gave its status"
+    # A lasting fault ends before the last listing, and the repairs must not wait for that.
+    for event in history.of_kind("unrepaired"):
+        yield event, "scenes were still short of copies when the checker stopped waiting"
     for census in history.of_kind("census"):
         if census["short"]:
             yield census, f"blobs that are not intact on two disks, by scene: {census['short']}"
