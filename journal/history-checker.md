@@ -90,7 +90,7 @@ failure was due to that. No image was wrong, no count fell, and no acknowledged 
 | 2 | A running worker that had found damage checked under four tile files a second. A second loss a minute later had 123 of 240 finished images traced again | None of 240 (fde5941) |
 | 3 | A newcomer's share, or a drain's copies, filled a small disk to the last byte | The drain by hand and seed 7106 pass (0fcb4b1) |
 | 4 | `verify` exited 2 for a kept job whose scene had been removed | Passes (fde5941) |
-| 5 | If a worker freezes, or its disk hangs, while others are copying from it, all copying slows to about a region a second. Regions stayed on one copy for 290 s, until the disk answered, a `generate` hung for 150 s, and pushes exited 75. Frames went on | **Open at 208ec5b** |
+| 5 | If a worker freezes, or its disk hangs, while others are copying from it, all copying slows to about a region a second. Regions stayed on one copy for 290 s, until the disk answered, a `generate` hung for 150 s, and pushes exited 75. Frames went on | The trials by hand pass (75699ee) |
 | A | With secrets, the hoard used the auditor's token, so its jobs broke `one_key_one_job` | It has its own |
 | B | `saved_data_stays` missed the stalled repairs of 5, as it read only a listing from after the lasting fault | It also fails on `unrepaired` |
 
