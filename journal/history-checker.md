@@ -83,6 +83,9 @@ failure was due to that. No image was wrong, no count fell, and no acknowledged 
 | 83ce15a | 7106 | Again, after the fix | 18 | 3,160 | Kept |
 | 83ce15a | 7201 | Again, after the fix | 14 | 3,357 | Kept |
 | 208ec5b | 7401 | `--grove 150`, gateways, sick disks | 12 | 3,029 | Kept |
+| 208ec5b | 7402 | A kill, and a lasting hung disk | 2 | 331 | Kept |
+| 75699ee | 7501 | Secrets, drains, a lasting hung disk | 8 | 1,846 | Kept |
+| 75699ee | 7502 | Drains, cuts, a lasting frozen worker | 12 | 1,782 | **Failed** `saved_data_stays`, after two losses that the trial did not mark (C) |
 
 | | What was found | Then |
 |---|---|---|
@@ -90,11 +93,12 @@ failure was due to that. No image was wrong, no count fell, and no acknowledged 
 | 2 | A running worker that had found damage checked under four tile files a second. A second loss a minute later had 123 of 240 finished images traced again | None of 240 (fde5941) |
 | 3 | A newcomer's share, or a drain's copies, filled a small disk to the last byte | The drain by hand and seed 7106 pass (0fcb4b1) |
 | 4 | `verify` exited 2 for a kept job whose scene had been removed | Passes (fde5941) |
-| 5 | If a worker freezes, or its disk hangs, while others are copying from it, all copying slows to about a region a second. Regions stayed on one copy for 290 s, until the disk answered, a `generate` hung for 150 s, and pushes exited 75. Frames went on | **Open at 208ec5b** |
+| 5 | If a worker freezes, or its disk hangs, while others are copying from it, all copying slows to about a region a second. Regions stayed on one copy for 290 s, until the disk answered, a `generate` hung for 150 s, and pushes exited 75. Frames went on | Both cases by hand are repaired within 23 s (75699ee). Seed 7302 was not run again |
 | A | With secrets, the hoard used the auditor's token, so its jobs broke `one_key_one_job` | It has its own |
 | B | `saved_data_stays` missed the stalled repairs of 5, as it read only a listing from after the lasting fault | It also fails on `unrepaired` |
+| C | A lasting fault does not wait for earlier repairs. One worker was frozen for good 9 s after another's disk was emptied, with 375 regions still on one copy. Jobs paused and named it, as they should, until a push | **Not mended.** Do not combine `--lasting` with faults that destroy disks |
 
-To repeat 5, generate six harbors of 10 MB with regions of 64 KB on five workers. Send one worker SIGSTOP, drain it for 8 s, undo the
+To repeat 5 at 208ec5b, generate six harbors of 10 MB with regions of 64 KB on five workers. Send one worker SIGSTOP, drain it for 8 s, undo the
 drain, and watch `regions_short_of_copies`: it was 385 after 8 s and 348 after 43 s. With a hung disk it was 387 after 43 s, and
 0 after 23 s if nobody had been copying from that worker.
 
