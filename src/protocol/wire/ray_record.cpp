@@ -21,10 +21,22 @@ enum TrailerTag : uint8_t {
   kHasHitInstance = 16,
   kHasRest = 32,
   kHasOwnInstance = 64,
+  kHasExtras = 128,
 };
 static_assert(PendingInstances::kMaxCrossings <= kCrossingCount);
 constexpr size_t kInstanceBytes = offsetof(CarriedInstance, pose) + sizeof(Pose);
 constexpr size_t kCrossingBytes = kInstanceBytes + sizeof(Crossing::part) + sizeof(Crossing::entry);
+
+using ExtraWords = std::array<uint16_t, sizeof(RayExtras) / 2>;
+using WordSet = uint8_t;  // A bit for each of those words that is sent.
+static_assert(sizeof(RayExtras) / 2 <= 8 * sizeof(WordSet));
+
+WordSet words_in_use(const ExtraWords& words) {
+  if (words == ExtraWords{}) return 0;
+  WordSet set = 0;
+  for (size_t i = 0; i < words.size(); ++i) set |= static_cast<int>(words[i] != 0) << i;
+  return set;
+}
 
 // From a path's throughput to its end.
 constexpr size_t kStateOffset = offsetof(PathRay, throughput);
@@ -57,11 +69,12 @@ constexpr auto kSizes = [] {
 }();
 
 // After its first byte.
-size_t size_of_trailer(uint8_t tag) {
+size_t size_of_trailer(uint8_t tag, WordSet extras) {
   const size_t crossings = tag & kCrossingCount;
-  if (tag >= 2 * kHasOwnInstance || crossings > PendingInstances::kMaxCrossings)
+  if (crossings > PendingInstances::kMaxCrossings)
     throw BadInput("a ray's instances are of no known kind");
-  return ((tag & kHasHitInstance) != 0 ? kInstanceBytes : 0) +
+  return ((tag & kHasExtras) != 0 ? sizeof(WordSet) + 2 * std::popcount(extras) : 0) +
+         ((tag & kHasHitInstance) != 0 ? kInstanceBytes : 0) +
          ((tag & kHasOwnInstance) != 0 ? sizeof(uint64_t) : 0) +
          ((tag & kHasRest) != 0 ? sizeof(InstanceCursor) : 0) + crossings * kCrossingBytes;
 }
@@ -69,8 +82,12 @@ size_t size_of_trailer(uint8_t tag) {
 size_t checked_size(ByteView records) {
   if (records.empty() || kSizes[records[0]] == 0) throw BadInput("a ray is of no known kind");
   size_t size = kSizes[records[0]];
-  if ((records[0] & kHasTrailer) != 0 && size <= records.size())
-    size += size_of_trailer(records[size - 1]);
+  if ((records[0] & kHasTrailer) != 0 && size <= records.size()) {
+    WordSet extras = 0;
+    if (size + sizeof(extras) <= records.size())
+      std::memcpy(&extras, &records[size], sizeof(extras));
+    size += size_of_trailer(records[size - 1], extras);
+  }
   if (size > records.size()) throw BadInput("a ray is cut short");
   return size;
 }
@@ -88,10 +105,11 @@ uint8_t tag_for(Cursor cursor) {
 }
 
 // Zero if the ray needs no trailer.
-uint8_t trailer_tag_for(const Cursor& cursor, RayRecord::Instances instances) {
+uint8_t trailer_tag_for(const Cursor& cursor, RayRecord::Instances instances, WordSet extras) {
   const PendingInstances* pending = instances.pending;
   const uint8_t parts = (instances.hit != nullptr ? kHasHitInstance : 0) |
-                        (cursor.own_instance != 0 ? kHasOwnInstance : 0);
+                        (cursor.own_instance != 0 ? kHasOwnInstance : 0) |
+                        (extras != 0 ? kHasExtras : 0);
   if (pending == nullptr) return parts;
   return parts | pending->count | (pending->rest.place != InstanceCursor::kEnd ? kHasRest : 0);
 }
@@ -99,12 +117,15 @@ uint8_t trailer_tag_for(const Cursor& cursor, RayRecord::Instances instances) {
 // These two move through a record whose size has been settled, and so check nothing.
 class Packer {
  public:
-  Packer(Bytes& out, int tag, const Cursor& cursor, RayRecord::Instances instances)
+  Packer(Bytes& out, int tag, const Cursor& cursor, RayRecord::Instances instances,
+         const RayExtras& extras)
       : is_wide_((tag & kWide) != 0),
         instances_(instances),
-        trailer_(trailer_tag_for(cursor, instances)) {
+        extras_(std::bit_cast<ExtraWords>(extras)),
+        extras_in_use_(words_in_use(extras_)),
+        trailer_(trailer_tag_for(cursor, instances, extras_in_use_)) {
     if (trailer_ != 0) tag |= kHasTrailer;
-    const size_t size = kSizes[tag] + size_of_trailer(trailer_);
+    const size_t size = kSizes[tag] + size_of_trailer(trailer_, extras_in_use_);
     out.resize(out.size() + size);
     next_ = out.data() + out.size() - size;
     put(static_cast<uint8_t>(tag));
@@ -127,6 +148,8 @@ class Packer {
   void put_trailer(const Cursor& cursor) {
     if (trailer_ == 0) return;
     put(trailer_);
+    if ((trailer_ & kHasExtras) != 0) put(extras_in_use_);
+    for (const int word : Bits(extras_in_use_)) put(extras_[word]);
     if ((trailer_ & kHasHitInstance) != 0) put(instances_.hit, kInstanceBytes);
     if ((trailer_ & kHasOwnInstance) != 0) put(cursor.own_instance);
     if ((trailer_ & kHasRest) != 0) put(instances_.pending->rest);
@@ -141,6 +164,8 @@ class Packer {
  private:
   const bool is_wide_;
   const RayRecord::Instances instances_;
+  const ExtraWords extras_;
+  const WordSet extras_in_use_;
   const uint8_t trailer_;
   uint8_t* next_;
 };
@@ -168,9 +193,11 @@ class Unpacker {
             has(kHasClear) ? std::bit_cast<float>(uint32_t{get<uint16_t>()} << 16) : kInfinity,
             has(kHasPassed) ? get<float>() : 0};
   }
-  void get_trailer(CarriedInstances& carried, Cursor& cursor, uint32_t& hit_instance) {
+  void get_trailer(CarriedInstances& carried, Cursor& cursor, uint32_t& hit_instance,
+                   RayExtras& extras) {
     if (!has(kHasTrailer)) return;
     const auto trailer = get<uint8_t>();
+    if ((trailer & kHasExtras) != 0) extras = get_extras();
     if ((trailer & kHasHitInstance) != 0) hit_instance = carried.add(get_instance());
     if ((trailer & kHasOwnInstance) != 0) cursor.own_instance = get<uint64_t>();
     if ((trailer & (kHasRest | kCrossingCount)) == 0) return;
@@ -180,6 +207,11 @@ class Unpacker {
     for (uint32_t i = 0; i < pending.count; ++i)
       pending.slots[i] = {get_instance(), get<Site>(), get<float>()};
     cursor.instances = carried.add(pending);
+  }
+  RayExtras get_extras() {
+    ExtraWords words{};
+    for (const int word : Bits(get<WordSet>())) words.at(word) = get<uint16_t>();
+    return std::bit_cast<RayExtras>(words);
   }
   CarriedInstance get_instance() {
     CarriedInstance instance;
@@ -204,7 +236,7 @@ void RayRecord::write(Bytes& out, const PathRay& path, const Hit& hit, Cursor cu
                 tag_for(cursor) | width_for(cursor.site, hit.site, hit.triangle, instance) |
                     (has_hit ? kHasEnd : 0) | (path.bounce == 0 ? kFromCamera : 0) |
                     (has_spent ? kHasSpent : 0),
-                cursor, instances);
+                cursor, instances, path.extras);
   record.put_cursor(cursor);
   record.put(path.pixel);
   record.put(path.sample);
@@ -227,7 +259,7 @@ void RayRecord::write(Bytes& out, const ShadowRay& shadow, Cursor cursor, Instan
   Packer record(out,
                 kShadow | tag_for(cursor) | width_for(cursor.site) | (ends ? kHasEnd : 0) |
                     (shadow.light.group != 0 ? kHasGroup : 0),
-                cursor, instances);
+                cursor, instances, shadow.extras);
   record.put_cursor(cursor);
   record.put(shadow.pixel);
   record.put(shadow.ray);
@@ -261,7 +293,7 @@ Cursor RayRecord::read(ByteReader& reader, PathRay& path, Hit& hit, CarriedInsta
     for (uint32_t* number : {&hit.site, &hit.triangle, &hit.instance})
       *number = record.get_number();
   }
-  record.get_trailer(carried, cursor, hit.instance);
+  record.get_trailer(carried, cursor, hit.instance, path.extras);
   return cursor;
 }
 
@@ -275,7 +307,8 @@ Cursor RayRecord::read(ByteReader& reader, ShadowRay& shadow, CarriedInstances& 
   shadow.light.group = record.has(kHasGroup) ? record.get<LightGroup>() : 0;
   shadow.distance = record.has(kHasEnd) ? record.get<float>() : kInfinity;
   uint32_t no_hit = 0;
-  record.get_trailer(carried, cursor, no_hit);
+  shadow.extras = {};
+  record.get_trailer(carried, cursor, no_hit, shadow.extras);
   return cursor;
 }
 

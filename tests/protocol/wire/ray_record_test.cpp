@@ -39,6 +39,10 @@ void expect_round_trip(const PathRay& path, const Hit& hit, Site site, size_t by
 TEST(RayRecord, KeepsEveryBitOfAPathInTheBytesThatItClaims) {
   auto path = with_random_bits<PathRay>(1);
   path.bounce = kMaxBounces;
+  expect_round_trip(path, {}, 0, 52 + sizeof(RayExtras));
+  path.extras = {.medium = 3};
+  expect_round_trip(path, {}, 0, 54);
+  path.extras = {};
   expect_round_trip(path, {}, 0, 50);
   path.clamp_spent = 0;
   const Hit hit{.id = 0x0123456789abcdef, .distance = 2.5f, .site = 77, .triangle = 0xfffe};
@@ -53,6 +57,7 @@ TEST(RayRecord, KeepsEveryBitOfAPathInTheBytesThatItClaims) {
 
 TEST(RayRecord, KeepsEveryBitOfAShadowRay) {
   auto shadow = with_random_bits<ShadowRay>(2);
+  shadow.extras = {};
   for (const auto& [distance, cursor, group, bytes] : {std::tuple{kInfinity, 6U, 0, 43},
                                                        {2.f, 6U, 0, 47},
                                                        {2.f, 6U, 9, 48},
@@ -70,6 +75,20 @@ TEST(RayRecord, KeepsEveryBitOfAShadowRay) {
     const size_t unpadded = offsetof(ShadowRay, light.group) + sizeof(LightGroup);
     EXPECT_EQ(std::memcmp(&read, &shadow, unpadded), 0);
   }
+}
+
+TEST(RayRecord, SendsOnlyTheExtrasOfAShadowRayThatAreInUse) {
+  const ShadowRay shadow{.distance = kInfinity, .extras = {.link = 9, .panes = 1}};
+  Bytes records;
+  RayRecord::write(records, shadow, {6, kInfinity});
+  EXPECT_EQ(records.size(), 43 + 2 + 2 * 2);
+  for (size_t size = 1; size < records.size(); ++size)
+    EXPECT_THROW(RayRecord::measure(ByteView(records).first(size), 1), BadInput);
+  CarriedInstances carried;
+  ByteReader reader(records);
+  auto read = with_random_bits<ShadowRay>(3);
+  RayRecord::read(reader, read, carried);
+  EXPECT_EQ(bits_of(read.extras), bits_of(shadow.extras));
 }
 
 TEST(RayRecord, NeverRoundsACursorUp) {
