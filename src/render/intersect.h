@@ -13,7 +13,8 @@ namespace ferry {
 Hit with_shot_lights(const Frame& frame, const Ray& ray, const Hit& hit,
                      RayKind kind = RayKind::kSpread);
 
-// Whether a shadow ray that met `hit` in the scene brings its light.
+// Whether a shadow ray that met `hit` in the scene brings its light. If it met sheets of glass,
+// that light has yet to be dimmed by them.
 inline bool arrives(const Frame& frame, const ShadowRay& shadow, const Hit& hit) {
   return !hit.is_triangle() && !frame.lights.occludes(shadow.ray, shadow.distance);
 }

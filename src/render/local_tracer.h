@@ -61,6 +61,7 @@ class LocalTracer final : private ShadingSource, private RegionGate, private Reg
   Shader shader_;
   std::vector<PathRay> paths_;
   std::vector<ShadowRay> shadows_;
+  std::vector<PathRay> retraced_;  // Shadow rays that met sheets of glass.
   std::vector<Cast> casts_;
   std::vector<Cast> shadow_casts_;
   std::vector<Landing> landings_;

@@ -13,9 +13,10 @@ struct Cast {
   static Cast of_path(const Ray& ray, const Hit& so_far, Cursor cursor = {}) {
     return {ray, so_far, cursor, Goal::kClosestHit};
   }
-  // It is blocked if its hit becomes a triangle.
+  // It is blocked if its hit becomes a triangle. Sheets of glass only mark it: see panes.h.
   static Cast of_shadow(const ShadowRay& shadow, Cursor cursor = {}) {
-    return {shadow.ray, {.distance = shadow.distance}, cursor, Goal::kAnyHit};
+    const Site met = shadow.extras.panes != 0 ? Hit::kSheets : kNoSite;
+    return {shadow.ray, {.distance = shadow.distance, .site = met}, cursor, Goal::kAnyHit};
   }
 
   // Nothing has been searched yet.

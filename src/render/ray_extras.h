@@ -14,7 +14,13 @@ struct RayExtras {
   std::array<uint16_t, 3> passes{};  // How the ray's light is split among the film's passes.
 
   uint16_t medium = 0;  // What the ray is travelling through; zero is the air.
-  uint16_t panes = 0;
+
+  // These three are for rays that go through thin glass: see panes.h.
+  // How many panes a path has crossed since it last scattered. One for a shadow ray that met any.
+  uint8_t panes = 0;
+  // Zero, unless the path retraces a shadow ray. It is then one more than that ray's light group.
+  uint8_t retraced_group = 0;
+  // How far behind its origin a path last scattered; or how far ahead a retraced shadow ray ends.
   float span = 0;
 };
 static_assert(sizeof(RayExtras) == 16, "It must have no padding.");

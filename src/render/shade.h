@@ -44,14 +44,19 @@ class Shader {
   void shade(std::span<Landing> landings);
 
  private:
-  enum Kind : uint8_t { kSky, kShotLight, kTriangle, kInstanced, kKindCount };
+  enum Kind : uint8_t { kSky, kShotLight, kTriangle, kInstanced, kRetraced, kKindCount };
 
+  Kind classify(Landing& landing) const;
   void shade_sky(const Packet& packet);
   void shade_shot_lights(const Packet& packet);
-  void shade_triangles(std::span<Landing* const> batch);
+  template <typename Shade>
+  void with_triangles(std::span<Landing* const> batch, Shade shade_packet);
+  Mask apply_materials(const Packet& packet, const Surfaces& surfaces);
+  void dim_shadows(const Packet& packet, const PerLane<HitTriangle>& triangles);
   void shade_triangles(const Packet& packet, const PerLane<HitTriangle>& triangles);
   void scatter(const Packet& packet, Mask lacking, const SurfacePoints& point,
                const Emissions& emission, const PerLane<NameId>& objects);
+  void cross_last_panes(const Packet& packet, Mask lanes, const SurfacePoints& point) const;
   void add_emission(const Packet& packet, int lane, Rgb light, LightGroup group) const;
   LightGroup group_of(const Hit& hit) const;
 

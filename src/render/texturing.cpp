@@ -99,6 +99,7 @@ Mask Texturing::apply(Mask lanes, const Surfaces& surfaces, Floats width, Mask i
   }
   result.normal = surfaces.smooth_normal;
   result.bulge = surfaces.bulge;
+  result.panes = false;
   if (purposes_.empty()) return false;
 
   read_the_rest();

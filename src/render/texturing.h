@@ -30,6 +30,7 @@ struct TexturedSurfaces {
   PerLane<SurfaceParameters> parameters;
   WideVec3 normal;  // For shading; outside.
   Floats bulge;     // As in Surfaces.
+  Mask panes;       // Sheets of glass that were smooth until `regularize` made them rough.
 };
 
 // Makes the lookups of eight hits together, and remembers them for any hit that lacks a page.

@@ -65,6 +65,8 @@ Region::Region(SettledBytes blob, const std::string& name) : blob_(std::move(blo
   SectionReader reader(blob_.view(), kTag, name);
   for_each_array(*this, [&]<typename T>(std::span<const T>& array) { array = reader.next<T>(); });
   check(*this, reader);
+  for (const RegionMaterial& material : materials)
+    has_sheets_ = has_sheets_ || material.parameters.thin_walled != 0;
 }
 
 }  // namespace ferry

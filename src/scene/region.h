@@ -88,8 +88,13 @@ class Region : public RegionArrays<ViewedArray> {
     if (uvs.empty()) return {};
     return {uvs[triangle.vertices[0]], uvs[triangle.vertices[1]], uvs[triangle.vertices[2]]};
   }
+  // Whether it was baked as thin-walled glass. Most regions can answer without reading a material.
+  bool is_sheet(const RegionSurface& surface) const {
+    return has_sheets_ && materials[surface.material].parameters.thin_walled != 0;
+  }
 
  private:
+  bool has_sheets_ = false;
   SettledBytes blob_;
 };
 

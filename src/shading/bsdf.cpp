@@ -21,10 +21,11 @@ void Bsdf::for_each_lobe(Visit visit) const {
 }
 
 Bsdf::Bsdf(Mask lanes, const PerLane<SurfaceParameters>& surfaces, const WideVec3& wo,
-           Mask from_outside)
-    : layers_(lanes, surfaces, {wo.x, wo.y, clamp(wo.z, kLeastCosine, 1)}, from_outside),
+           Mask from_outside, Mask panes)
+    : layers_(lanes, surfaces, {wo.x, wo.y, clamp(wo.z, kLeastCosine, 1)}, from_outside, panes),
       spreads_through_(!is_black(layers_.diffuse.transmitted)) {
-  if (layers_.glass) spreads_through_ = spreads_through_ || spreading(*layers_.glass);
+  if (layers_.glass)
+    spreads_through_ = spreads_through_ || (spreading(*layers_.glass) && !layers_.glass->pane);
   for_each_lobe([&](const auto& lobe) {
     total_importance_ = total_importance_ + lobe.importance();
     spreads_ = spreads_ || spreading(lobe);
@@ -45,6 +46,7 @@ Bsdf::Bsdf(Mask lanes, const PerLane<SurfaceParameters>& surfaces, const WideVec
 
 BsdfSamples Bsdf::sample(WideVec2 u_direction, Floats u_lobe) const {
   Mask found;
+  Mask straight;
   WideVec3 wi = shading_normal();
   BsdfValues all;
   Floats alpha;
@@ -55,7 +57,8 @@ BsdfSamples Bsdf::sample(WideVec2 u_direction, Floats u_lobe) const {
       found = found || (drawn && sample.found);
       wi = select(drawn, sample.wi, wi);
       all = select(drawn, {sample.delta_weight, chance}, all);
-      alpha = select(drawn, lobe.alpha(), alpha);
+      straight = straight || (drawn && sample.straight);
+      alpha = select(drawn && !sample.straight, lobe.alpha(), alpha);
     }
     u_lobe = u_lobe - chance;
   });
@@ -64,7 +67,12 @@ BsdfSamples Bsdf::sample(WideVec2 u_direction, Floats u_lobe) const {
   all = select(alpha > 0, evaluate(wi), all);
   const WideRgb weight = all.value / WideRgb::gray(all.pdf);
   return {wi, select(found && is_finite(weight), weight, WideRgb{}), select(alpha > 0, all.pdf, 0),
-          alpha};
+          alpha, straight};
+}
+
+WideRgb Bsdf::straight_through() const {
+  if (!layers_.glass) return {};
+  return select(layers_.glass->importance() > 0, layers_.glass->straight_through(), WideRgb{});
 }
 
 Floats Bsdf::eta() const {

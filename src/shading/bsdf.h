@@ -10,6 +10,7 @@ struct BsdfSamples {
   WideRgb weight;    // f(wo, wi) |cos(wi)| / pdf. It is black where there is no sample.
   Floats pdf;        // Over solid angle, as `evaluate` gives it; zero for a delta lobe.
   Floats roughness;  // The GGX alpha of the chosen lobe, one if diffuse. It widens the ray cone.
+  Mask straight;     // It went straight through a pane.
 };
 
 // How one point of a surface scatters toward one direction, in each lane. Directions point away
@@ -18,13 +19,16 @@ struct BsdfSamples {
 class Bsdf {
  public:
   // `from_outside` says whether the viewer is on the side that the geometric normal faces. Lanes
-  // that are left out are black.
+  // that are left out are black. A smooth sheet of glass is a pane, and so is any sheet in `panes`.
   Bsdf(Mask lanes, const PerLane<SurfaceParameters>& surfaces, const WideVec3& wo,
-       Mask from_outside);
+       Mask from_outside, Mask panes = false);
 
   // Leaves out delta lobes.
   BsdfValues evaluate(const WideVec3& wi) const;
   BsdfSamples sample(WideVec2 u_direction, Floats u_lobe) const;
+
+  // The share of light that goes straight through a pane.
+  WideRgb straight_through() const;
 
   // Whether `evaluate` can be other than zero at all, and whether it can for wi.z < 0.
   Mask spreads() const { return spreads_; }

@@ -7,11 +7,13 @@
 namespace ferry {
 
 // Reflection and refraction at the boundary of a solid (Walter et al. 2007), or at a sheet, whose
-// transmission is the mirror image of its reflection.
+// transmission is the mirror image of its reflection. A pane is a sheet that lets light straight
+// through, even if its reflection has been made rough.
 struct GlassLobe {
   VisibleFacets facets;
   Floats eta = 1;
   Mask sheet = false;
+  Mask pane = false;
   Floats weight = 0;
   WideRgb tint;  // Of transmitted light.
 
@@ -19,6 +21,8 @@ struct GlassLobe {
   Floats alpha() const { return facets.alpha(); }
   BsdfValues evaluate(const WideVec3& wi) const;
   LobeSamples sample(WideVec2 u, Floats u_side) const;
+  // The share of light that goes straight through. It is black except for a pane.
+  WideRgb straight_through() const;
 
  private:
   Floats reflectance(Floats cosine) const;
@@ -27,13 +31,17 @@ struct GlassLobe {
 };
 
 inline Floats GlassLobe::reflectance(Floats cosine) const {
-  const Floats face = fresnel_dielectric(cosine, eta);
+  const Floats face = fresnel_dielectric(select(pane, facets.wo().z, cosine), eta);
   return select(sheet, fresnel_sheet(face), face);
 }
 
 // Radiance is denser by eta^2 inside a solid, as refraction packs it into a narrower cone.
 inline WideRgb GlassLobe::transmitted_radiance() const {
   return tint * select(sheet, weight, weight / square(eta));
+}
+
+inline WideRgb GlassLobe::straight_through() const {
+  return select(pane, transmitted_radiance() * (1 - reflectance(facets.wo().z)), WideRgb{});
 }
 
 inline Floats GlassLobe::refraction_pdf(const WideVec3& wi) const {
@@ -52,6 +60,7 @@ inline BsdfValues GlassLobe::evaluate(const WideVec3& wi) const {
   const Floats reflected = reflectance(half.cosine);
   Floats pdf = select(through, 1 - reflected, reflected) * facets.reflection_pdf(half.m);
   if (any(through && !sheet)) pdf = select(through && !sheet, refraction_pdf(wi), pdf);
+  pdf = select(through && pane, 0, pdf);
   return {select(through, transmitted_radiance(), WideRgb::gray(weight)) *
               (pdf * facets.unshadowed(wi)),
           pdf};
@@ -61,10 +70,11 @@ inline LobeSamples GlassLobe::sample(WideVec2 u, Floats u_side) const {
   const WideVec3& wo = facets.wo();
   const WideVec3 m = facets.sample_unless_smooth(u);
   const WideVec3 mirrored = reflect(wo, m);
-  const WideVec3 through = select(sheet, other_side(mirrored), normalize(refract(wo, m, eta)));
+  const WideVec3 through =
+      select(sheet, select(pane, -wo, other_side(mirrored)), normalize(refract(wo, m, eta)));
   const Mask reflects = u_side < reflectance(max(dot(wo, m), 0));
   return {select(reflects, mirrored.z, -through.z) > 0, select(reflects, mirrored, through),
-          select(reflects, WideRgb::gray(weight), transmitted_radiance())};
+          select(reflects, WideRgb::gray(weight), transmitted_radiance()), pane && !reflects};
 }
 
 }  // namespace ferry

@@ -133,7 +133,7 @@ void add_metal(ReflectionLobe& lobe, Floats roughness, const WideRgb& color,
       lobe.albedo + average(weight) * max(average(lobe.metal_fresnel(cosine)), kLeastImportance);
 }
 
-GlassLobe make_glass(const Surfaces& surfaces, const WideVec3& wo, Mask from_outside,
+GlassLobe make_glass(const Surfaces& surfaces, const WideVec3& wo, Mask from_outside, Mask panes,
                      Floats weight) {
   const WideRgb color = unit(surfaces, &P::base_color);
   const Floats roughness = unit(surfaces, &P::roughness);
@@ -144,7 +144,8 @@ GlassLobe make_glass(const Surfaces& surfaces, const WideVec3& wo, Mask from_out
   const VisibleFacets facets(
       wo, select(solid && abs(ior - 1) < kLeastIndexContrast, 0, square(roughness)));
 
-  const Mask rough = weight > 0 && !facets.smooth();
+  const Mask pane = !solid && (facets.smooth() || panes);
+  const Mask rough = weight > 0 && !facets.smooth() && !pane;
   Floats single = 1;
   if (any(rough && solid))
     single = select(rough && solid, glass_albedo(wo.z, roughness, eta), single);
@@ -152,14 +153,14 @@ GlassLobe make_glass(const Surfaces& surfaces, const WideVec3& wo, Mask from_out
     single = select(rough && !solid, mirror_albedo(wo.z, roughness), single);
   // Light crosses a solid's boundary twice.
   const WideRgb tint = select(solid, {sqrt(color.r), sqrt(color.g), sqrt(color.b)}, color);
-  return {facets, eta, !solid, weight / single, tint};
+  return {facets, eta, !solid, pane, weight / single, tint};
 }
 
 }  // namespace
 
 // A layer whose weight is zero in some lane multiplies that lane by one, or adds zero to it.
 [[gnu::flatten]] Layers::Layers(Mask lanes, const Surfaces& surfaces, const WideVec3& wo,
-                                Mask from_outside) {
+                                Mask from_outside, Mask panes) {
   const auto weight = [&](float P::*member) { return select(lanes, unit(surfaces, member), 0); };
   const WideRgb color = select(lanes, unit(surfaces, &P::base_color), WideRgb{});
   diffuse.bare = color;
@@ -183,7 +184,7 @@ GlassLobe make_glass(const Surfaces& surfaces, const WideVec3& wo, Mask from_out
                add_dielectric(*this, surfaces, roughness, tint * gloss, under.dielectric * opaque);
   }
   const Floats clear = under.dielectric * (1 - metalness) * transmission;
-  if (any(clear > 0)) glass = make_glass(surfaces, wo, from_outside, clear);
+  if (any(clear > 0)) glass = make_glass(surfaces, wo, from_outside, panes, clear);
   diffuse.bare *= opaque;
   diffuse.coated *= opaque;
   diffuse.transmitted *= opaque;

@@ -13,7 +13,7 @@ struct Layers {
   // Any parameters will do: each is clamped to its range, and a NaN counts as the low end.
   // A lobe is there if any of `lanes` has it.
   Layers(Mask lanes, const PerLane<SurfaceParameters>& surfaces, const WideVec3& wo,
-         Mask from_outside);
+         Mask from_outside, Mask panes);
 
   DiffuseLobe diffuse;
   std::optional<ReflectionLobe> specular;  // The metal, and the dielectric over the diffuse.

@@ -26,6 +26,8 @@ struct LobeSamples {
   Mask found;
   WideVec3 wi;
   WideRgb delta_weight;  // For a delta lobe alone; any other is weighed by evaluating it.
+  Mask straight =
+      false;  // It went through a pane, which is a delta event whatever the lobe's alpha.
 };
 
 inline WideVec3 other_side(const WideVec3& w) { return {w.x, w.y, -w.z}; }

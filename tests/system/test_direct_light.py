@@ -55,7 +55,7 @@ class FloorTest(MadeSceneTest):
     def floor(self):
         return Gltf().add(square(), lambert(ALBEDO), scale(2))
 
-    def irradiance(self, scene, *lights, spp=1, where=numpy.eye(4)):
+    def irradiance(self, scene, *lights, spp=1, where=numpy.eye(4), bounces=1, **shot):
         height = 2 * numpy.linalg.norm(where[:3, 0])
         image = self.render(
             scene,
@@ -63,8 +63,9 @@ class FloorTest(MadeSceneTest):
             filter={"shape": "box", "radius": 0},
             lights=lights,
             resolution=(SIDE, SIDE),
-            bounces=1,
+            bounces=bounces,
             spp=spp,
+            **shot,
         )
         return image["G"] * math.pi / ALBEDO
 

@@ -2,7 +2,7 @@
 
 namespace ferry {
 
-// Whether a triangle that is tied with the hit so far, or has a cut-out, becomes the hit.
+// Whether a triangle that is tied with the hit so far, or that a ray may pass, becomes the hit.
 bool MergedSearch::passes_close_look(const MergedTriangle& triangle, bool is_tied,
                                      const MergedTree& tree, RegionFinder& regions) {
   if (is_tied && (goal_ == Goal::kAnyHit || !has_hit())) return false;
@@ -15,9 +15,17 @@ bool MergedSearch::passes_close_look(const MergedTriangle& triangle, bool is_tie
   }
   const TriangleId id = location.id();
   if (is_tied && id >= rival.id()) return false;
-  return (triangle.leaf->cut_outs >> triangle.lane & 1) == 0 ||
-         !is_cut_out(*location.resident, *location.geometry, location.triangle(), id, cast_->ray,
-                     ray_.ray);
+  const RegionSurface& surface = location.geometry->surfaces[location.triangle().surface];
+  if (surface.cut_out != RegionSurface::kOpaque &&
+      is_cut_out(*location.resident, *location.geometry, location.triangle(), id, cast_->ray,
+                 ray_.ray)) {
+    return false;
+  }
+  if (goal_ == Goal::kAnyHit && location.geometry->is_sheet(surface)) {
+    cast_->hit.site = Hit::kSheets;
+    return false;
+  }
+  return true;
 }
 
 }  // namespace ferry

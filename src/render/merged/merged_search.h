@@ -175,7 +175,7 @@ inline void MergedSearch::offer(const MergedLeaf& leaf, uint32_t lane, float dis
                                 const MergedTree& tree, RegionFinder& regions) {
   distance = inside_.clamp(distance);
   const MergedTriangle triangle{&leaf, lane, instance_};
-  if (distance >= distance_ || (leaf.cut_outs >> lane & 1) != 0) [[unlikely]] {
+  if (distance >= distance_ || (leaf.see_through >> lane & 1) != 0) [[unlikely]] {
     if (distance > distance_) return;
     if (!passes_close_look(triangle, distance == distance_, tree, regions)) return;
   }

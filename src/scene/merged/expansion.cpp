@@ -85,8 +85,9 @@ class Expansion::Copier {
     leaf.region = number_;
     leaf.first_triangle = first;
     leaf.count = count;
-    leaf.cut_outs = bits_where((1U << count) - 1, [&](int lane) {
-      return region_.surfaces[triangles.first[lane].surface].cut_out != RegionSurface::kOpaque;
+    leaf.see_through = bits_where((1U << count) - 1, [&](int lane) {
+      const RegionSurface& surface = region_.surfaces[triangles.first[lane].surface];
+      return surface.cut_out != RegionSurface::kOpaque || region_.is_sheet(surface);
     });
     Box box;
     for (int axis = 0; axis < 3; ++axis) {

@@ -91,7 +91,8 @@ struct alignas(MergedLink::kLineBytes) MergedLeaf {
   uint32_t region;  // It means nothing in a prototype that was not cut into regions.
   uint32_t first_triangle;
   uint32_t count;
-  uint32_t cut_outs;  // A bit for each lane whose triangle has a cut-out.
+  uint32_t
+      see_through;  // A bit for each lane whose triangle has a cut-out, or is a sheet of glass.
 };
 static_assert(sizeof(MergedLeaf) == 320);
 

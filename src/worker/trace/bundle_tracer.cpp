@@ -1,6 +1,7 @@
 #include "worker/trace/bundle_tracer.h"
 
 #include "base/system/activity.h"
+#include "render/panes.h"
 
 namespace ferry {
 namespace {
@@ -111,7 +112,9 @@ void BundleTracer::unpack(Attempt attempt, ByteView records) {
       continue;
     }
     const Cursor cursor = RayRecord::read(reader, path, hit, caster_.carried());
-    if (path.bounce > frame_->shot.bounces) throw Failure("a ray has bounced too often");
+    if (path.scatterings() > frame_->shot.bounces) throw Failure("a ray has bounced too often");
+    if (path.extras.retraced_group > frame_->film.groups().names().size())
+      throw Failure("a ray's light is of no group that the shot has");
     if (path.bounce == 0) path = start_path(*frame_, path.pixel, path.sample);
     if (cursor.site != kNoSite) {
       resume(attempt, path, Cast::of_path(path.ray, hit, cursor), paths_);
@@ -154,8 +157,8 @@ void BundleTracer::run_waves_of(size_t least) {
   while (paths_.size() + landed_.size() >= least || shadows_.size() >= least) {
     const ScopedActivity doing(Activity::kTracing);
     caster_.cast(shadows_.casts, paths_.casts);
-    settle_shadows();
     settle_paths();
+    settle_shadows();
     shade_landed();
     // The waves now hold only new rays, so the table does not grow with the length of a turn.
     if (waiting_.size() == 0) caster_.carried().forget_hits();
@@ -210,13 +213,12 @@ void BundleTracer::settle_paths() {
 void BundleTracer::settle_shadows() {
   for (size_t i = 0; i < shadows_.size(); ++i) {
     const Attempt attempt = shadows_.attempts[i];
-    const ShadowRay& shadow = shadows_.records[i];
+    ShadowRay& shadow = shadows_.records[i];
     const Cast& cast = shadows_.casts[i];
+    if (cast.hit.site == Hit::kSheets) shadow.extras.panes = 1;
     const Site next = caster_.next_site(cast);
     if (next == kNoSite) {
-      outbox_.add_credit(attempt, shadow.pixel, 1);
-      if (arrives(*frame_, shadow, cast.hit))
-        outbox_.add_light(attempt, shadow.pixel, shadow.light);
+      end_shadow(attempt, shadow, cast.hit);
     } else if (route_to(next) == self_) {
       waiting_.seat(next).shadows.add(attempt, shadow, cast);
     } else {
@@ -224,6 +226,14 @@ void BundleTracer::settle_shadows() {
     }
   }
   shadows_.clear();
+}
+
+void BundleTracer::end_shadow(Attempt attempt, const ShadowRay& shadow, const Hit& hit) {
+  if (arrives(*frame_, shadow, hit)) {
+    if (hit.site == Hit::kSheets) return launch(attempt, retrace(shadow));
+    outbox_.add_light(attempt, shadow.pixel, shadow.light);
+  }
+  outbox_.add_credit(attempt, shadow.pixel, 1);
 }
 
 template <typename Record>
@@ -272,9 +282,12 @@ void BundleTracer::shade_landed() {
 void BundleTracer::carry_on(Attempt attempt, const Landing& landing) {
   const PathRay& path = *landing.path;
   const Scatter& scatter = landing.scatter;
-  const uint32_t held = path_credit(path.bounce, frame_->shot.bounces);
-  outbox_.add_credit(attempt, path.pixel,
-                     held - (scatter.shadow ? 1 : 0) - (scatter.next ? held - 2 : 0));
+  const uint32_t held = path_credit(path, frame_->shot);
+  const uint32_t passed_on =
+      (scatter.shadow ? 1 : 0) + (scatter.next ? path_credit(*scatter.next, frame_->shot) : 0);
+  // Light that went home without credit could arrive after its pixel was taken to be complete.
+  FERRY_ASSERT(passed_on < held || (passed_on == held && scatter.light.color == Rgb{}));
+  outbox_.add_credit(attempt, path.pixel, held - passed_on);
   outbox_.add_light(attempt, path.pixel, scatter.light);
   for (const Contribution& light : scatter.more_light)
     outbox_.add_light(attempt, path.pixel, light);

@@ -40,6 +40,7 @@ class BundleTracer final : public Tracer,
   void requeue(const Wave<Record>& wave);
   void settle_paths();
   void settle_shadows();
+  void end_shadow(Attempt attempt, const ShadowRay& shadow, const Hit& hit);
   template <typename Record>
   void forward(Attempt attempt, WorkerNumber to, const Record& record, const Cast& cast);
   void land(Attempt attempt, const PathRay& path, const Hit& hit);

@@ -1,0 +1,109 @@
+"""Light through thin glass, against closed forms."""
+
+import math
+
+import numpy
+from farm import FarmTest
+from made_scenes import Gltf, MadeSceneTest, ball, camera, lambert, rotate, scale, square, translate
+from test_direct_light import ALBEDO, LAMP, PANEL, FloorTest, floor_points, from_panel, from_point, unit
+
+SUN = {"type": "distant", "direction": -LAMP, "irradiance": 7}
+
+
+def pane(color=1, ior=1.5, roughness=0, **more):
+    color = [*numpy.broadcast_to(color, 3).tolist(), 1]
+    return {
+        "pbrMetallicRoughness": {"baseColorFactor": color, "metallicFactor": 0, "roughnessFactor": roughness} | more,
+        "extensions": {
+            "KHR_materials_transmission": {"transmissionFactor": 1},
+            "KHR_materials_ior": {"ior": ior},
+        },
+    }
+
+
+def through_sheet(cosine, ior=1.5):
+    """By Fresnel's equations, with all the bounces between the sheet's two faces."""
+    inside = numpy.sqrt(1 - (1 - cosine**2) / ior**2)
+    s = (cosine - ior * inside) / (cosine + ior * inside)
+    p = (ior * cosine - inside) / (ior * cosine + inside)
+    face = (s**2 + p**2) / 2
+    return (1 - face) / (1 + face)
+
+
+class Panes(FloorTest):
+    def glazed(self, *materials, cells=1):
+        scene = self.floor()
+        for i, material in enumerate(materials):
+            scene.add(square(cells), material, translate(0, 0.6 + 0.1 * i, 0) @ scale(999))
+        return scene
+
+    def test_each_pane_tints_and_dims_the_sun_with_no_noise(self):
+        cosine = unit(LAMP)[1]
+        for count in (1, 3):
+            found = self.irradiance(self.glazed(*count * [pane([1, 0.6, 0.1])]), SUN)
+            self.assert_exact(found, 7 * cosine * (0.6 * through_sheet(cosine)) ** count, 1e-3)
+
+    def test_only_the_panes_before_a_lamp_dim_it(self):
+        scene = self.glazed(pane(0.6)).add(square(), pane(0.1), translate(0, 1.6, 0) @ scale(99))
+        found = self.irradiance(scene, {"type": "point", "position": LAMP, "intensity": 7})
+        cosines = unit(LAMP - floor_points())[..., 1]
+        self.assert_exact(found, 7 * from_point(LAMP) * 0.6 * through_sheet(cosines), 1e-3)
+
+    def test_what_is_not_a_pane_still_casts_a_shadow(self):
+        for materials in ([pane(), lambert(0)], [lambert(0), pane()], [pane(roughness=0.3)]):
+            self.assertEqual(self.irradiance(self.glazed(*materials), SUN).max(), 0)
+
+    def test_stained_glass_throws_its_picture(self):
+        scene = self.floor()
+        picture = scene.texture([8 * [[255, 255, 255]] + 8 * [[0, 0, 0]]])
+        scene.add(square(), pane(baseColorTexture=picture), translate(0, 0.6, 0))
+        found = self.irradiance(scene, {"type": "distant", "irradiance": 7})
+        self.assert_exact(found[:, :10], 7 * through_sheet(1), 1e-3)
+        self.assertEqual(found[:, 14:].max(), 0)
+
+    def test_light_that_paths_can_also_find_is_counted_once(self):
+        """The panes' index is one, so that they reflect nothing back to the floor."""
+        cover = (pane(0.8, ior=1), pane(0.5, ior=1))
+        rectangle = {"type": "rectangle", "center": LAMP, "radiance": 7}
+        rectangle |= {"edge_u": 2 * PANEL[:3, 2], "edge_v": 2 * PANEL[:3, 0]}
+        from_rectangle = 7 * from_panel(PANEL, lambda u, v: 1)
+        for name, scene, lights, expected in (
+            ("sky", self.glazed(*cover), [{"type": "environment"}], math.pi),
+            ("rectangle", self.glazed(*cover), [rectangle], from_rectangle),
+            ("baked", self.glazed(*cover).add(square(), lambert(0, 7), PANEL), [], from_rectangle),
+        ):
+            for shot in ({}, {"bounces": 2}, {"bounces": 6, "regularize": True, "clamp": 0.01}):
+                with self.subTest(name, **shot):
+                    found = self.irradiance(scene, *lights, spp=512, **shot)
+                    self.assertAlmostEqual(found.mean() / numpy.mean(0.4 * expected), 1, delta=0.004)
+
+
+class PanesOnAFarm(FarmTest, MadeSceneTest):
+    processors = 4
+
+    def test_the_bits_do_not_depend_on_regions_or_workers(self):
+        scene = Gltf().add(square(24), lambert(ALBEDO), scale(4))
+        picture = scene.texture(numpy.random.default_rng(1).integers(90, 255, (64, 64, 3)))
+        # Two triangles that lie in many regions, a glowing sheet, and instances that overlap.
+        scene.add(square(), pane(baseColorTexture=picture), translate(0, 2, 0) @ rotate(20, 1, 0, 1) @ scale(5))
+        scene.add(square(8), pane() | {"emissiveFactor": [0.1, 0, 0]}, translate(2, 3, 0))
+        places = [translate(x, 0.8, x * x / 4) for x in numpy.linspace(-3, 3, 7)]
+        scene.add(ball(24), pane([0.9, 0.8, 0.5]), *places, instanced=True)
+        scene.add(ball(12), lambert(0.7), translate(0, 3, 1) @ scale(0.5))
+        lights = [
+            SUN | {"angle": 2, "group": "sun"},
+            {"type": "sphere", "center": [-2, 4, 0], "radiance": 5},
+            {"type": "environment", "radiance": 0.3},
+        ]
+        shot = self.write_shot(lights=lights, camera=camera((0, 1.5, 6), (0, 0, 0)), aovs=["light_groups"], bounces=3)
+        frame = ("--shot", shot, "--resolution", "96x64", "--spp", 16)
+        source = scene.write(self.folder)
+        reference = self.reference(source, *frame)
+        self.ferry("bake", source, "-o", "cut", "--region-size", "8KB")
+        self.reference("cut", *frame, name="cut.exr")
+        self.assert_same_image("cut.exr", reference)
+        self.start_farm(4, replicas="off")
+        stats = self.assert_farm_renders(("cut", *frame), reference)
+        self.assertGreater(stats["hops"], stats["paths"])
+        self.farm.up("--replicas", "on")
+        self.assert_farm_renders(("cut", *frame), reference)
