@@ -2,13 +2,10 @@
 # install_packages.sh SECTION...: installs what is missing from those sections of packages.txt.
 set -euo pipefail
 
-list=$(dirname "$0")/../packages.txt
+tools=$(dirname "$0")
 
 packages_in() {
-  awk -v wanted=" $* " '
-    { sub(/#.*/, "") }
-    /^\[/ { gsub(/[][ ]/, ""); chosen = index(wanted, " " $0 " "); next }
-    chosen && NF { print $1 }' "$list"
+  awk -v sections="$*" -f "$tools/section_entries.awk" "$tools/../packages.txt"
 }
 
 is_installed() {

@@ -3,7 +3,8 @@
 To run some by hand:  /usr/bin/python3 tests/system/harness.py test_diff [CLASS[.TEST]]
 
 FERRY names the program (default build/ferry), FERRY_CLANG the same built by clang (default
-build-clang/ferry), and FERRY_SCENES the sample scenes (default ../shared/scenes).
+build-clang/ferry), FERRY_SCENES the sample scenes (default ../shared/scenes), and FERRY_WHEELS the
+virtual environments of `./run wheels` (default build/wheels).
 
 CTest runs each class that defines a test as one test. At the top of such a class, `processors = N`
 and `timeout = SECONDS` replace the defaults below; CMake reads them from the text, so they must be
@@ -27,6 +28,7 @@ ROOT = pathlib.Path(__file__).resolve().parents[2]
 FERRY = pathlib.Path(os.environ.get("FERRY", ROOT / "build/ferry")).resolve()
 FERRY_CLANG = pathlib.Path(os.environ.get("FERRY_CLANG", ROOT / "build-clang/ferry")).resolve()
 SCENES = pathlib.Path(os.environ.get("FERRY_SCENES", ROOT.parent / "shared/scenes")).resolve()
+WHEELS = pathlib.Path(os.environ.get("FERRY_WHEELS", ROOT / "build/wheels")).resolve()
 SKIPPED_EXIT_CODE = 77
 
 
@@ -134,6 +136,12 @@ class FerryTest(unittest.TestCase):
         if not (SCENES / name).exists():
             self.skipTest(f"{SCENES / name} is absent")
         return SCENES / name
+
+    def wheel_python(self, group):
+        """The Python that has a group of wheels.txt; without it the test is skipped."""
+        if not (WHEELS / group / "installed").exists():
+            self.skipTest(f"{WHEELS / group} is absent; `./run wheels {group}` installs it")
+        return WHEELS / group / "bin/python"
 
     def clang_program(self):
         """For `program=`; without it the test is skipped."""

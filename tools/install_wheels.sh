@@ -1,0 +1,41 @@
+#!/usr/bin/env bash
+# install_wheels.sh GROUP...: gives each of those groups of wheels.txt a virtual environment that
+# holds exactly its wheels. The environments go in FERRY_WHEELS, which is build/wheels by default.
+set -euo pipefail
+
+tools=$(dirname "$(realpath "$0")")
+list=$tools/../wheels.txt
+wheels=${FERRY_WHEELS:-$(dirname "$tools")/build/wheels}
+
+fail() {
+  echo "run: $*" >&2
+  exit 1
+}
+
+known_groups() {
+  sed -n 's/^\[\([^]]*\)\].*/\1/p' "$list" | xargs
+}
+
+# The file `installed` is written last and lists the wheels, so an environment that was interrupted
+# or is out of date is made again.
+install_group() {
+  local folder=$wheels/$1 pins
+  mapfile -t pins < <(awk -v sections="$1" -f "$tools/section_entries.awk" "$list")
+  ((${#pins[@]} > 0)) || fail "wheels.txt has no group '$1'. It has: $(known_groups)"
+  if [[ -f $folder/installed && $(<"$folder/installed") == "${pins[*]}" ]]; then return; fi
+
+  "$tools/install_packages.sh" wheels
+  echo "Installing ${pins[*]}"
+  /usr/bin/python3 -m venv --clear "$folder"
+  "$folder/bin/pip" install --quiet --no-deps --only-binary :all: "${pins[@]}" ||
+    fail "the wheels of '$1' could not be installed"
+  echo "${pins[*]}" >"$folder/installed"
+}
+
+(($# > 0)) || fail "name the groups of wheels to install, out of: $(known_groups)"
+mkdir -p "$wheels"
+exec {lock}>"$wheels/.lock"
+flock "$lock"
+for group in "$@"; do
+  install_group "$group"
+done
