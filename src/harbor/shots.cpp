@@ -61,7 +61,7 @@ Shot outdoors(Hour hour, const BlobId& image, Vec3f position, Vec3f look_at, dou
                           .look_at = rounded(look_at),
                           .fov = fov,
                           .fov_axis = CameraSettings::FovAxis::kHorizontal},
-               .lights = {{"sky", EnvironmentLight{.image = blob_reference(image)}}},
+               .lights = {{"sky", EnvironmentLight{.image = blob_reference(image)}, "sky"}},
                .width = 1920,
                .height = 1080,
                .samples = 64,
@@ -70,7 +70,8 @@ Shot outdoors(Hour hour, const BlobId& image, Vec3f position, Vec3f look_at, dou
                .regularize = true};
   if (!is_black(sky.sunlight)) {
     shot.lights.push_back(
-        {"sun", DistantLight{rounded(-normalize(sky.toward_sun)), sky.sunlight, kSunDiameter}});
+        {"sun", DistantLight{rounded(-normalize(sky.toward_sun)), sky.sunlight, kSunDiameter},
+         "sun"});
   }
   return shot;
 }
@@ -83,7 +84,7 @@ std::vector<Bulb> bulbs_in(const CityPlan& plan, Cell cell) {
 
 Light lamp(const char* name, const Bulb& bulb, Rgb intensity) {
   const SphereShape sphere = {rounded(bulb.center), rounded({bulb.radius, 0, 0}).x};
-  return {name, AreaLight{sphere, intensity / (kPi * square(bulb.radius))}};
+  return {name, AreaLight{sphere, intensity / (kPi * square(bulb.radius))}, name};
 }
 
 Shot waterfront(const BlobId& sky) {
@@ -107,7 +108,7 @@ void light_windows(Shot& shot, const Lot& lot) {
     const bool is_shop = pane.up.y > 2.2f;
     if (!random.chance(is_shop ? 0.7f : 0.3f) || std::abs(pane.center.x) > 10) continue;
     const RectangleShape shape = {rounded(pane.center), rounded(pane.across), rounded(pane.up)};
-    shot.lights.push_back({"windows", AreaLight{shape, pick(kRooms, random)}});
+    shot.lights.push_back({"windows", AreaLight{shape, pick(kRooms, random)}, "windows"});
   }
 }
 

@@ -24,7 +24,7 @@ Frame::Frame(std::shared_ptr<const SceneIndex> index, Shot settings, const BlobL
           [&](const std::string& image) {
             return decode_image_blob(load_blob(blob_named(image)), image);
           },
-          film.groups()),
+          LightControls(shot)),
       materials(shot.materials) {}
 
 std::vector<BlobId> shot_blobs(const Shot& shot) {

@@ -28,6 +28,7 @@ LightGroup LightGroups::of(const Light& light) const {
 Shot bare_shot(const Shot& shot) {
   Shot bare = shot;
   bare.materials.clear();
+  bare.groups.clear();
   bare.lights.clear();
   const LightGroups groups(shot);
   for (size_t group = 1; group < groups.names().size(); ++group)

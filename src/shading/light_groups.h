@@ -13,7 +13,11 @@ class LightGroups {
  public:
   static constexpr size_t kMost = 17;
   static constexpr size_t kLongestName = 48;
+  static constexpr std::string_view kDefault = "default";
   static bool is_a_name(std::string_view text);
+  static std::string_view name_of(const Light& light) {
+    return light.group.empty() ? kDefault : std::string_view(light.group);
+  }
 
   LightGroups() = default;
   // Stops at one more than `kMost`.
@@ -24,7 +28,7 @@ class LightGroups {
   LightGroup of(const Light& light) const;
 
  private:
-  std::vector<std::string> names_ = {"default"};
+  std::vector<std::string> names_ = {std::string(kDefault)};
 };
 
 // All of a shot that shapes its image's header and channels, and none of its bulk. One dark lamp

@@ -20,7 +20,7 @@ class Lights {
 
   // `table` is sorted by id, and must outlive this.
   Lights(std::span<const Light> shot_lights, std::span<const EmissiveTriangle> table,
-         Vec3d scene_origin, const ImageLoader& load_image, const LightGroups& groups = {});
+         Vec3d scene_origin, const ImageLoader& load_image, const LightControls& controls = {});
 
   // For each of `lanes`. It also fills in their `origins`.
   // Among 100,000 lights a choice can be less likely than one step of a float, and would be drawn
@@ -37,6 +37,8 @@ class Lights {
   AreaLightSurface surface(const Receiver& from, Vec3f direction, const AreaLightHit& hit) const;
   LightGroup group_of(uint32_t emitter) const { return traits_of(emitter).group; }
 
+  // What a baked surface emits in this shot.
+  Rgb baked_emission(Rgb emission) const { return scaled_light(emission, baked_factor_); }
   // For a ray that hit a baked triangle that emits. Zero if the table does not have it.
   float triangle_pdf(const Receiver& from, Vec3f direction, float distance, TriangleId id) const;
 
@@ -51,22 +53,18 @@ class Lights {
 
  private:
   class Odds;
-  struct Traits {
-    LightGroup group = 0;
-    LightVisibility visibility;
-  };
   struct Infinite {
-    Infinite(auto source, Traits its_traits) : light(std::move(source)), traits(its_traits) {}
+    Infinite(auto source, LightTraits its_traits) : light(std::move(source)), traits(its_traits) {}
 
     InfiniteLight light;
-    Traits traits;
+    LightTraits traits;
   };
 
   // The tree's emitters are numbered: those of `areas_`, then the lamps, then the table's rows.
   uint32_t first_lamp() const { return areas_.size(); }
   uint32_t first_row() const { return first_lamp() + static_cast<uint32_t>(lamps_.size()); }
 
-  Traits traits_of(uint32_t emitter) const;
+  LightTraits traits_of(uint32_t emitter) const;
   LightSamples sample_emitters(Mask lanes, Words emitters, const Receivers& receivers, WideVec2 u,
                                PerLane<LightOrigin>& origins) const;
   LightSamples sample_rows(Mask lanes, Words rows, const Receivers& receivers, WideVec2 u,
@@ -75,8 +73,9 @@ class Lights {
 
   AreaLights areas_;
   std::vector<Lamp> lamps_;
-  std::vector<Traits> lamp_traits_;
+  std::vector<LightTraits> lamp_traits_;
   std::span<const EmissiveTriangle> table_;
+  Rgb baked_factor_;
   LightTree tree_;
   std::vector<Infinite> infinite_;  // Those that a ray can see come first.
   size_t visible_infinite_count_ = 0;

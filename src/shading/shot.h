@@ -100,10 +100,18 @@ struct AreaLight {
 struct Light {
   std::string name;
   std::variant<PointLight, SpotLight, DistantLight, EnvironmentLight, AreaLight> source;
-  std::string group;   // Empty for the default.
-  float exposure = 0;  // In stops: each one doubles its brightness.
+  std::string group;                 // Empty for the default.
+  float exposure = 0;                // In stops: each one doubles its brightness.
+  std::optional<float> temperature;  // In kelvin. It is tinted as a black body that hot glows.
   bool visible_to_camera = true;
   bool casts_shadows = true;  // If not, nothing blocks its light, and its shape blocks no other's.
+};
+
+// Multiplies all the light of one group.
+struct GroupSetting {
+  std::string name;
+  float gain = 1;
+  Rgb tint = Rgb::gray(1);
 };
 
 // Each value that is given replaces the baked one, and any texture on it.
@@ -146,6 +154,7 @@ inline constexpr uint32_t kMaxResolution = 32768;
 inline constexpr uint32_t kMaxBounces = 255;
 inline constexpr size_t kMaxEmitters = 1'000'000;  // Each triangle of a mesh light is one.
 inline constexpr size_t kMaxInfiniteLights = 32;   // Distant lights and environments together.
+inline constexpr size_t kMaxGroupSettings = 1024;
 inline constexpr size_t kMaxMaterialOverrides = 8192;
 
 struct Shot {
@@ -162,6 +171,7 @@ struct Shot {
   std::optional<PixelRect> crop;
   Aovs aovs;
   std::vector<MaterialOverride> materials;
+  std::vector<GroupSetting> groups;
 
   PixelRect window() const { return crop.value_or(PixelRect{0, 0, width, height}); }
 };

@@ -1,3 +1,7 @@
+#include <fmt/format.h>
+
+#include <set>
+
 #include "shading/light_groups.h"
 #include "shading/shot_fields.h"
 #include "shading/shot_json.h"
@@ -104,6 +108,19 @@ void check_counts(const std::vector<Light>& lights, const Place& place) {
   }
 }
 
+void check_groups(const Shot& shot, const Place& place) {
+  if (shot.groups.empty()) return;
+  if (shot.groups.size() > kMaxGroupSettings)
+    place.fail("there may be at most {}", kMaxGroupSettings);
+  std::set<std::string_view> names = {LightGroups::kDefault};
+  for (const Light& light : shot.lights) names.insert(LightGroups::name_of(light));
+  for (size_t i = 0; i < shot.groups.size(); ++i) {
+    if (names.contains(shot.groups[i].name)) continue;
+    place[i].fail("no light is in the group \"{:.48}\"; the groups are {:.400}",
+                  shot.groups[i].name, fmt::to_string(fmt::join(names, ", ")));
+  }
+}
+
 void check_relations(const Shot& shot, const Place& place) {
   const auto [x0, y0, x1, y1] = shot.window();
   if (x0 >= x1 || y0 >= y1 || x1 > shot.width || y1 > shot.height) {
@@ -116,6 +133,7 @@ void check_relations(const Shot& shot, const Place& place) {
     (place / "lights")
         .fail("there may be at most {} groups beside the default", LightGroups::kMost - 1);
   }
+  check_groups(shot, place / "groups");
   if (shot.materials.size() > kMaxMaterialOverrides) {
     (place / "materials").fail("there may be at most {}", kMaxMaterialOverrides);
   }
@@ -159,7 +177,7 @@ class Checker {
     } else if constexpr (std::ranges::range<Value>) {
       for (size_t i = 0; i < value.size(); ++i) check(value[i], place[i], rule);
     } else if constexpr (Is<Value, CameraSettings> || Is<Value, PixelFilter> || Is<Value, Light> ||
-                         Is<Value, MaterialOverride>) {
+                         Is<Value, GroupSetting> || Is<Value, MaterialOverride>) {
       check_record(value, place);
     }
   }

@@ -5,6 +5,7 @@
 #include <type_traits>
 
 #include "base/error.h"
+#include "base/math/colorimetry.h"
 #include "base/sampling/sampler.h"
 #include "geometry/slab.h"
 #include "shading/shot.h"
@@ -167,9 +168,16 @@ void describe(Is<Light> auto& light, auto& field) {
   // A shot may have a million lights, so these keys are written only where they change something.
   constexpr bool kIsBeingRead = !std::is_const_v<std::remove_reference_t<decltype(light)>>;
   if (kIsBeingRead || light.exposure != 0) field("exposure", light.exposure, {-32, 32});
+  field("temperature", light.temperature, {kColdestKelvin, kHottestKelvin});
   if (kIsBeingRead || !light.visible_to_camera)
     field("visible_to_camera", light.visible_to_camera, {});
   if (kIsBeingRead || !light.casts_shadows) field("casts_shadows", light.casts_shadows, {});
+}
+
+void describe(Is<GroupSetting> auto& group, auto& field) {
+  field("name", group.name, required());
+  field("gain", group.gain, {0});
+  field("tint", group.tint, {0});
 }
 
 void describe(Is<MaterialOverride> auto& material, auto& field) {
@@ -201,6 +209,7 @@ void describe(Is<Shot> auto& shot, auto& field) {
   field("filter", shot.filter, {});
   field("camera", shot.camera, {});
   field("lights", shot.lights, {});
+  field("groups", shot.groups, {});
   field("materials", shot.materials, {});
 }
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <string>
 #include <string_view>
 
@@ -10,12 +11,16 @@ namespace ferry {
 inline constexpr size_t kMaxShotBytes = size_t{512} << 20;
 inline constexpr size_t kMaxShotText = 4096;  // Bytes in a name or a path.
 
-// Whatever the text leaves out is taken from `defaults`; a list of lights replaces the whole list.
+// Gives the scene's shot of that name, or throws BadInput.
+using ShotFinder = std::function<Shot(const std::string& name)>;
+
+// Whatever the text leaves out is taken from the shot that it names as its "base", or else from
+// `defaults`. A list of lights replaces the whole list.
 // Throws BadInput with `source` and the place: a line and column, or a path such as
 // lights[3].radius. Unknown keys are errors. The result has passed `check_shot`. Values may have
 // keys (keyframes.h) only if a frame is given.
 Shot parse_shot(std::string_view json, const std::string& source, const Shot& defaults = {},
-                std::optional<int> frame = {});
+                std::optional<int> frame = {}, const ShotFinder& find_base = {});
 
 // Complete and exact: parsing it gives back the same numbers, and equal shots give equal text.
 std::string shot_to_json(const Shot& shot);

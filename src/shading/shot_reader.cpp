@@ -4,6 +4,7 @@
 
 #include "base/units.h"
 #include "shading/keyframes.h"
+#include "shading/lights/aim.h"
 #include "shading/shot_json.h"
 #include "shading/strict_json.h"
 
@@ -126,6 +127,7 @@ void read(const Json& json, const Place& place, Aovs& aovs) {
 void read(const Json& json, const Place& place, CameraSettings& camera);
 void read(const Json& json, const Place& place, PixelFilter& filter);
 void read(const Json& json, const Place& place, Light& light);
+void read(const Json& json, const Place& place, GroupSetting& group);
 void read(const Json& json, const Place& place, MaterialOverride& material);
 
 template <typename Item>
@@ -190,6 +192,64 @@ void read(const Json& json, const Place& place, MaterialOverride& material) {
   read_record(json, place, material);
 }
 
+void read(const Json& json, const Place& place, GroupSetting& group) {
+  read_record(json, place, group);
+}
+
+// These keys are other ways to say how a light is turned, so a Light does not keep them.
+void read_turn(ObjectReader& /*object*/, const Place& /*place*/, auto& /*source*/) {}
+
+std::optional<Vec3d> read_point(ObjectReader& object, const Place& place, std::string_view key) {
+  std::optional<Vec3d> point;
+  object(key, point, {});
+  if (point && !(max_component(abs(*point)) <= Rule::kLargest))
+    (place / key).fail("must be from {:g} to {:g}", -Rule::kLargest, Rule::kLargest);
+  return point;
+}
+
+Vec3d direction_to(Vec3d look_at, Vec3d from, const Place& place) {
+  if (!std::isnormal(length_squared(look_at - from)))
+    (place / "look_at").fail("must differ from where the light is");
+  return normalize(look_at - from);
+}
+
+void read_turn(ObjectReader& object, const Place& place, SpotLight& spot) {
+  if (const std::optional<Vec3d> look_at = read_point(object, place, "look_at"))
+    spot.direction = direction_to(*look_at, spot.position, place);
+}
+
+void read_turn(ObjectReader& object, const Place& place, DistantLight& distant) {
+  const std::optional<Vec3d> position = read_point(object, place, "position");
+  if (const std::optional<Vec3d> look_at = read_point(object, place, "look_at"))
+    distant.direction = direction_to(*look_at, position.value_or(Vec3d{}), place);
+}
+
+void read_turn(ObjectReader& object, const Place& place, DiskShape& disk) {
+  if (const std::optional<Vec3d> look_at = read_point(object, place, "look_at"))
+    disk.normal = direction_to(*look_at, disk.center, place);
+}
+
+void read_turn(ObjectReader& object, const Place& place, RectangleShape& rectangle) {
+  const Vec3d up = read_point(object, place, "up").value_or(Vec3d{0, 1, 0});
+  const std::optional<Vec3d> look_at = read_point(object, place, "look_at");
+  if (!look_at) return;
+  const Aim aim(direction_to(*look_at, rectangle.center, place), up);
+  rectangle.edge_u = -aim.right * length(rectangle.edge_u);
+  rectangle.edge_v = aim.up * length(rectangle.edge_v);
+}
+
+void read_turn(ObjectReader& object, const Place& place, AreaLight& area) {
+  std::visit([&](auto& shape) { read_turn(object, place, shape); }, area.shape);
+}
+
+void read_turn(ObjectReader& object, const Place& place, EnvironmentLight& environment) {
+  double degrees = 0;
+  object("rotation", degrees, {});
+  if (std::abs(degrees) > 360) (place / "rotation").fail("must be from -360 to 360");
+  if (degrees != 0)
+    environment.to_world = Transform::rotate(degrees, {0, 1, 0}).linear * environment.to_world;
+}
+
 void read(const Json& json, const Place& place, Light& light) {
   static const std::array<decltype(Light::source), std::size(shot_fields::kLightTypes)> kDefaults =
       {PointLight{},
@@ -205,22 +265,14 @@ void read(const Json& json, const Place& place, Light& light) {
   if (!type) place.fail("needs a \"type\": one of {}", fmt::join(shot_fields::kLightTypes, ", "));
   light.source = kDefaults[read_choice(*type, shot_fields::kLightTypes, place / "type")];
   shot_fields::describe(light, object);
-
-  if (auto* environment = std::get_if<EnvironmentLight>(&light.source)) {
-    double degrees = 0;
-    object("rotation", degrees, {});
-    if (std::abs(degrees) > 360) (place / "rotation").fail("must be from -360 to 360");
-    if (degrees != 0) {
-      environment->to_world = Transform::rotate(degrees, {0, 1, 0}).linear * environment->to_world;
-    }
-  }
+  std::visit([&](auto& source) { read_turn(object, place, source); }, light.source);
   object.finish();
 }
 
 }  // namespace
 
 Shot parse_shot(std::string_view json, const std::string& source, const Shot& defaults,
-                std::optional<int> frame) {
+                std::optional<int> frame, const ShotFinder& find_base) {
   if (json.size() > kMaxShotBytes) {
     throw BadInput("{}: a shot may be at most {}", source, format_size(kMaxShotBytes));
   }
@@ -239,8 +291,12 @@ Shot parse_shot(std::string_view json, const std::string& source, const Shot& de
   if (document.is_object() && document.contains("lights") && !document["lights"].is_array())
     wrong_kind(document["lights"], place / "lights", "a list");
   if (frame) document = at_frame(document, *frame, place);
-  Shot shot = defaults;
   ObjectReader object(document, place);
+  std::optional<std::string> base;
+  object("base", base, {});
+  if (base && !find_base)
+    (place / "base").fail("may be used only in a file that is given to --shot");
+  Shot shot = base ? find_base(*base) : defaults;
   std::string schema;  // For editors, which then check and complete the file.
   object("$schema", schema, {});
   shot_fields::describe(shot, object);

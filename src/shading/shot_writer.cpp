@@ -72,7 +72,12 @@ class Writer {
     write_object([&] { shot_fields::describe(material, *this); });
   }
 
+  void write(const GroupSetting& group) {
+    write_object([&] { shot_fields::describe(group, *this); });
+  }
+
   void write(const std::vector<Light>& lights) { write_lines(lights); }
+  void write(const std::vector<GroupSetting>& groups) { write_lines(groups); }
   void write(const std::vector<MaterialOverride>& materials) { write_lines(materials); }
 
   void write_lines(const auto& records) {

@@ -23,7 +23,7 @@ Shape "trianglemesh" "point3 P" [-99 0 -99  0 0 99  99 0 -99] "integer indices" 
 
 
 def resolved(rule):
-    return SCHEMA["$defs"][rule["$ref"].split("/")[-1]] if "$ref" in rule else rule
+    return resolved(SCHEMA["$defs"][rule["$ref"].split("/")[-1]]) if "$ref" in rule else rule
 
 
 def records():
@@ -32,6 +32,7 @@ def records():
     for key in ("camera", "filter"):
         yield SCHEMA["properties"][key], {}, lambda record, key=key: {key: record}
     yield SCHEMA["$defs"]["material"], {"name": "*"}, lambda record: {"materials": [record]}
+    yield SCHEMA["$defs"]["group_setting"], {"name": "default"}, lambda record: {"groups": [record]}
     lights = {light["type"]: light for light in EXAMPLES[2]["lights"]}
     lights["spot"] = lights["spot"] | {"inner_angle": 0, "outer_angle": 180}
     for rule in map(resolved, SCHEMA["properties"]["lights"]["items"]["oneOf"]):

@@ -45,7 +45,9 @@ ChosenShot find_shot(const std::string& choice, std::span<const NamedShot> scene
   const Shot defaults = named_shot(scene_shots, scene_shots.front().name);
   const int at = frame.value_or(std::numeric_limits<int>::min());
   const std::string source = frame ? fmt::format("{}, at frame {}", choice, *frame) : choice;
-  return {choice, parse_shot(text_of(read_file(choice)), source, defaults, at), {}, true};
+  const auto find_base = [&](const std::string& name) { return named_shot(scene_shots, name); };
+  return {
+      choice, parse_shot(text_of(read_file(choice)), source, defaults, at, find_base), {}, true};
 }
 
 }  // namespace

@@ -1,5 +1,6 @@
 #include "import/pbrt/spectrum.h"
 
+#include "base/math/colorimetry.h"
 #include "base/math/elementary.h"
 
 namespace ferry::pbrt {
@@ -7,50 +8,8 @@ namespace {
 
 constexpr size_t kMaxFileNumbers = 1 << 16;
 
-using Spectrum = std::function<double(double nanometers)>;
-
-constexpr Rgb from_xyz(Vec3d c) {
-  return {static_cast<float>(dot(c, {3.2404542, -1.5371385, -0.4985314})),
-          static_cast<float>(dot(c, {-0.9692660, 1.8760108, 0.0415560})),
-          static_cast<float>(dot(c, {0.0556434, -0.2040259, 1.0572252}))};
-}
-
 constexpr Rgb from_chromaticity(double x, double y) {
   return from_xyz({x / y, 1, (1 - x - y) / y});
-}
-
-// The CIE 1931 observer, as fitted by Wyman, Sloan and Shirley (2013).
-Vec3d observer(double nanometers) {
-  const auto lobe = [&](double peak, double left_width, double right_width) {
-    const double width = nanometers < peak ? left_width : right_width;
-    return elementary::exp(-square((nanometers - peak) / width) / 2);
-  };
-  return {1.056 * lobe(599.8, 37.9, 31.0) + 0.362 * lobe(442.0, 16.0, 26.7) -
-              0.065 * lobe(501.1, 20.4, 26.2),
-          0.821 * lobe(568.8, 46.9, 40.5) + 0.286 * lobe(530.9, 16.3, 31.1),
-          1.217 * lobe(437.0, 11.8, 36.0) + 0.681 * lobe(459.0, 26.0, 13.8)};
-}
-
-Vec3d to_xyz(const Spectrum& spectrum) {
-  constexpr int kFirst = 360;
-  static const auto kObserver = [] {
-    std::array<Vec3d, 830 - kFirst + 1> table;
-    for (size_t i = 0; i < table.size(); ++i) table[i] = observer(kFirst + static_cast<int>(i));
-    return table;
-  }();
-  Vec3d sum;
-  int nanometers = kFirst;
-  for (const Vec3d& response : kObserver) sum += response * spectrum(nanometers++);
-  return sum;
-}
-
-// Planck's law, up to a constant factor.
-Spectrum blackbody(double kelvin) {
-  constexpr double kSecondRadiationConstant = 1.4387769e7;  // Nanometre kelvins.
-  return [kelvin](double nanometers) {
-    const double exponential = elementary::exp(kSecondRadiationConstant / (nanometers * kelvin));
-    return kelvin > 0 ? 1 / (square(square(nanometers)) * nanometers * (exponential - 1)) : 0;
-  };
 }
 
 // From wavelengths and values in turn; zero outside them.
@@ -122,7 +81,7 @@ const std::vector<Band>& daylight_bands() {
     Vec3d white;
     for (int nanometers = 390; nanometers <= 730; nanometers += 10) {
       const double x = (nanometers - 560) / 170.0;
-      const Rgb color = from_xyz(observer(nanometers) * (daylight(nanometers) / daylight(560)));
+      const Rgb color = from_xyz(cie_observer(nanometers) * (daylight(nanometers) / daylight(560)));
       white += bands.emplace_back(Band{{1, x, x * x}, {color.r, color.g, color.b}}).weight;
     }
     for (Band& band : bands)

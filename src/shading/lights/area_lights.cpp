@@ -31,7 +31,7 @@ Walk AreaLights::visit_hits(const Ray& ray, const float& limit, Visit visit) con
   });
 }
 
-AreaLights::AreaLights(std::span<const Light> lights, const LightGroups& groups,
+AreaLights::AreaLights(std::span<const Light> lights, const LightControls& controls,
                        Vec3d scene_origin) {
   std::vector<std::pair<const AreaLight*, const Light*>> by_shape;
   for (const Light& light : lights) {
@@ -41,8 +41,8 @@ AreaLights::AreaLights(std::span<const Light> lights, const LightGroups& groups,
   std::ranges::stable_sort(by_shape, {}, [](const auto& one) { return one.first->shape.index(); });
 
   for (const auto& [area, light] : by_shape) {
-    const Finish finish{exposed(area->radiance, *light), area->reflectance, area->two_sided,
-                        groups.of(*light), LightVisibility::of(*light)};
+    const Finish finish{controls.color(area->radiance, *light), area->reflectance, area->two_sided,
+                        controls.traits(*light)};
     if (finishes_.empty() || finishes_.back() != finish) finishes_.push_back(finish);
     std::visit([&](const auto& shape) { add(shape, scene_origin); }, area->shape);
     finish_of_.resize(spheres_.size() + disks_.size() + triangles_.size(),
@@ -131,7 +131,7 @@ std::optional<AreaLightHit> AreaLights::intersect(const Ray& ray, float limit, R
   visit_hits(ray, best.distance, [&](AreaLightHit hit) {
     const bool is_nearer =
         std::pair(hit.distance, hit.emitter) < std::pair(best.distance, best.emitter);
-    if (is_nearer && visibility(hit.emitter).is_met_by(kind)) best = hit;
+    if (is_nearer && traits(hit.emitter).visibility.is_met_by(kind)) best = hit;
     return Walk::kContinue;
   });
   if (best.emitter == size() || best.distance == kInfinity) return std::nullopt;
@@ -140,7 +140,8 @@ std::optional<AreaLightHit> AreaLights::intersect(const Ray& ray, float limit, R
 
 bool AreaLights::occludes(const Ray& ray, float distance) const {
   return Walk::kStop == visit_hits(ray, distance, [&](AreaLightHit hit) {
-           const bool blocks = hit.distance < distance && visibility(hit.emitter).casts_shadows;
+           const bool blocks =
+               hit.distance < distance && traits(hit.emitter).visibility.casts_shadows;
            return blocks ? Walk::kStop : Walk::kContinue;
          });
 }

@@ -4,7 +4,6 @@
 #include <vector>
 
 #include "geometry/bvh_builder.h"
-#include "shading/light_groups.h"
 #include "shading/lights/light_controls.h"
 #include "shading/lights/shapes.h"
 
@@ -26,13 +25,12 @@ struct AreaLightSurface {
 class AreaLights {
  public:
   // Takes the area lights from among `lights`.
-  AreaLights(std::span<const Light> lights, const LightGroups& groups, Vec3d scene_origin);
+  AreaLights(std::span<const Light> lights, const LightControls& controls, Vec3d scene_origin);
 
   uint32_t size() const { return static_cast<uint32_t>(finish_of_.size()); }
   EmitterBounds bounds(uint32_t emitter) const;
-  LightGroup group(uint32_t emitter) const { return finishes_[finish_of_[emitter]].group; }
-  LightVisibility visibility(uint32_t emitter) const {
-    return finishes_[finish_of_[emitter]].visibility;
+  const LightTraits& traits(uint32_t emitter) const {
+    return finishes_[finish_of_[emitter]].traits;
   }
   LightSamples sample(Mask lanes, Words emitters, const Receivers& receivers, WideVec2 u) const;
 
@@ -48,8 +46,7 @@ class AreaLights {
     Rgb radiance;
     Rgb reflectance;
     bool two_sided;
-    LightGroup group;
-    LightVisibility visibility;
+    LightTraits traits;
 
     friend bool operator==(const Finish&, const Finish&) = default;
   };

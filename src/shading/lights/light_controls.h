@@ -1,18 +1,11 @@
 #pragma once
 
-#include "base/math/elementary.h"
-#include "shading/shot.h"
+#include <map>
 
-// What a light's `exposure`, `visible_to_camera` and `casts_shadows` mean to the renderer.
+#include "shading/light_groups.h"
+
+// What the keys that every light takes, and a shot's `groups`, mean to the renderer.
 namespace ferry {
-
-// One of a light's colours, after its exposure. It is never brighter than a shot could state.
-inline Rgb exposed(Rgb color, const Light& light) {
-  if (light.exposure == 0) return color;
-  constexpr float kBrightest = 1e24f;
-  const Rgb scaled = color * to_float(elementary::exp2(double{light.exposure}));
-  return {min(scaled.r, kBrightest), min(scaled.g, kBrightest), min(scaled.b, kBrightest)};
-}
 
 enum class RayKind : uint8_t {
   kCamera,
@@ -37,6 +30,37 @@ struct LightVisibility {
   }
 
   friend bool operator==(LightVisibility, LightVisibility) = default;
+};
+
+// All that the renderer keeps of a light beside its shape and its colour.
+struct LightTraits {
+  LightGroup group = 0;
+  LightVisibility visibility;
+
+  friend bool operator==(const LightTraits&, const LightTraits&) = default;
+};
+
+// The color times the factor, but never brighter than a shot could state. A factor of one changes
+// no bit.
+Rgb scaled_light(Rgb color, Rgb factor);
+
+// Applies one shot's settings to each of its lights.
+class LightControls {
+ public:
+  LightControls() = default;
+  explicit LightControls(const Shot& shot);
+
+  // One of a light's colours, after its exposure, its temperature and its group's gain and tint.
+  Rgb color(Rgb stated, const Light& light) const;
+  LightTraits traits(const Light& light) const;
+  // Multiplies what baked surfaces emit, since they are in the default group.
+  Rgb baked_factor() const { return factor_of(LightGroups::kDefault); }
+
+ private:
+  Rgb factor_of(std::string_view group) const;
+
+  LightGroups groups_;
+  std::map<std::string, Rgb, std::less<>> factors_;  // By the name of the group.
 };
 
 }  // namespace ferry

@@ -1,0 +1,35 @@
+#include "shading/lights/light_controls.h"
+
+#include "base/math/colorimetry.h"
+#include "base/math/elementary.h"
+
+namespace ferry {
+
+Rgb scaled_light(Rgb color, Rgb factor) {
+  if (factor == Rgb::gray(1)) return color;
+  constexpr float kBrightest = 1e24f;
+  const Rgb scaled = color * factor;
+  return {min(scaled.r, kBrightest), min(scaled.g, kBrightest), min(scaled.b, kBrightest)};
+}
+
+LightControls::LightControls(const Shot& shot) : groups_(shot) {
+  for (const GroupSetting& group : shot.groups) factors_[group.name] = group.tint * group.gain;
+}
+
+Rgb LightControls::color(Rgb stated, const Light& light) const {
+  Rgb factor = factor_of(LightGroups::name_of(light));
+  if (light.exposure != 0) factor *= to_float(elementary::exp2(double{light.exposure}));
+  if (light.temperature) factor *= color_of_temperature(*light.temperature);
+  return scaled_light(stated, factor);
+}
+
+LightTraits LightControls::traits(const Light& light) const {
+  return {groups_.of(light), LightVisibility::of(light)};
+}
+
+Rgb LightControls::factor_of(std::string_view group) const {
+  const auto found = factors_.find(group);
+  return found == factors_.end() ? Rgb::gray(1) : found->second;
+}
+
+}  // namespace ferry
