@@ -2,7 +2,7 @@
 
 #include <set>
 
-#include "worker/context.h"
+#include "worker/common/context.h"
 
 namespace ferry {
 

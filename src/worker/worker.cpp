@@ -1,9 +1,8 @@
 #include "worker/worker.h"
 
-#include "protocol/api/time_spent.h"
 #include "worker/bake/bake_service.h"
 #include "worker/bake/part_maker.h"
-#include "worker/known_jobs.h"
+#include "worker/jobs/known_jobs.h"
 #include "worker/leader_link.h"
 #include "worker/status/disk_health.h"
 #include "worker/status/health.h"
@@ -15,7 +14,9 @@
 
 namespace ferry {
 
-// Wires the parts together, and hands each its share of every plan and message.
+// Wires the parts together, and hands each its share of every plan and message. A part holds
+// references only to those that are declared before it, and reaches the others through callbacks
+// that are all written here.
 class Worker::Parts {
  public:
   Parts(WorkerOptions options, Runtime& runtime, Transport& transport, Disk& disk)
@@ -38,34 +39,32 @@ class Worker::Parts {
                 {context_.budget.sending, options_.threads, options_.grid_columns},
                 [this](const Run& run) { rays_.receive(run); }),
         link_(context_, {[this](const pb::Plan& plan) { apply(plan); },
-                         [this](pb::Heartbeat& heartbeat) {
-                           disk_health_.describe(heartbeat);
-                           charge_jobs();
-                           health_.describe(heartbeat);
-                           rays_.replicators().describe(heartbeat);
-                           metrics_.describe(heartbeat);
-                           pb::DiskUse& use = *heartbeat.mutable_disk_use();
-                           use.set_temporary(use.temporary() + bakes_.receipts().bytes());
-                           heartbeat.set_blob_changes(blobs_.changes());
-                           heartbeat.set_next_job(jobs_.next_job());
-                         },
+                         [this](pb::Heartbeat& heartbeat) { describe(heartbeat); },
                          [this](const std::string& scene) { return storage_.sync().report(scene); },
                          [this](JobId job) { return report(job); }, [this] { report_all_jobs(); }}),
         storage_(context_, index_memory(),
                  [this](const std::string& scene) { link_.touch_scene(scene); }),
         keeper_(context_, disk, [this](JobId job) { on_film_change(job); }),
-        loader_(context_, storage_.fetcher(),
-                {[this](JobId job) { on_loader_change(job); },
-                 [this] { rays_.replicators().follow_loader(); },
-                 [this] { rays_.replicators().trim(); }}),
-        rays_(context_, loader_, keeper_, router_),
-        page_server_(context_, loader_),
-        part_maker_(context_, loader_),
-        bakes_(context_, disk, loader_),
-        scrubber_(context_, loader_),
+        memory_(blobs_, context_.budget),
+        replicators_(context_, stats_, storage_.fetcher(), scenes_, memory_),
+        broker_(runtime, memory_, replicators_),
+        loader_(context_, storage_.fetcher(), scenes_, memory_, broker_,
+                [this](JobId job) { on_loader_change(job); }),
+        scheduler_(context_, stats_, loader_, keeper_, [this] { rays_.wake(); }),
+        stealer_(context_, loader_, scheduler_, [this] { rays_.wake(); }),
+        home_(context_, stats_, loader_, scheduler_, stealer_, inbox_, [this] { rays_.wake(); }),
+        rays_(context_, stats_, loader_, memory_.pages(), router_, inbox_, home_, replicators_),
+        page_server_(context_, memory_.pages()),
+        part_maker_(context_, broker_),
+        bakes_(context_, disk, broker_),
+        scrubber_(context_),
         disk_health_(context_, disk, keeper_.store()),
         health_(context_, rays_.meter()) {
     for (const JobId job : keeper_.store().jobs()) jobs_.add_stored(job);
+    lifetime_.every(runtime, 250ms, [this] {
+      home_.check_deadlines();
+      review_pieces();
+    });
     lifetime_.every(runtime, 1s, [this] {
       for (const JobId job : loader_.planned()) link_.touch_job(job);
     });
@@ -77,20 +76,20 @@ class Worker::Parts {
  private:
   BlobSync::IndexMemory index_memory() {
     return {[this](const std::string& id) {
-              const std::shared_ptr<LoadedScene> scene = loader_.loaded(id);
+              const std::shared_ptr<LoadedScene> scene = memory_.find(id);
               return scene ? scene->index : nullptr;
             },
-            [this](uint64_t bytes) { return loader_.lend(bytes); },
-            [this](uint64_t bytes) { loader_.take_back(bytes); }};
+            [this](uint64_t bytes) { return broker_.reserve(bytes); },
+            [this](uint64_t bytes) { broker_.release(bytes); }};
   }
 
   void serve(pb::Request request, Endpoint::Respond respond) {
     switch (request.call_case()) {
       case pb::Request::kSurveyRegions:
-        return respond(rays_.replicators().survey(request.survey_regions()));
+        return respond(replicators_.survey(request.survey_regions()));
       case pb::Request::kReadPages: return page_server_.serve(request.read_pages(), respond);
       case pb::Request::kReadTiles: return keeper_.serve(request.read_tiles(), respond);
-      case pb::Request::kSteal: return respond(rays_.home().scheduler().serve(request.steal()));
+      case pb::Request::kSteal: return respond(scheduler_.serve(request.steal()));
       case pb::Request::kMakePart: return part_maker_.serve(request.make_part(), respond);
       case pb::Request::kBake: return bakes_.serve(std::move(*request.mutable_bake()), respond);
       case pb::Request::kFindReceipts:
@@ -105,9 +104,12 @@ class Worker::Parts {
     for (const uint32_t peer : notice.plan().accusers())
       health_.suspect(static_cast<WorkerNumber>(peer));
     if (notice.has_tile_state()) keeper_.receive(bytes_of(notice.tile_state()));
-    if (notice.has_traced_piece()) rays_.home().scheduler().receive(notice.traced_piece());
+    if (notice.has_traced_piece()) scheduler_.receive(notice.traced_piece());
   }
 
+  // Each part first notes its share of the plan, and only then do the reviews act on it, so that
+  // none acts on half a plan. The loader's review comes first, because it decides which jobs are
+  // ready and how much memory the replicas have.
   void apply(const pb::Plan& plan) {
     charge_jobs();
     ClusterView& cluster = context_.cluster;
@@ -120,25 +122,40 @@ class Worker::Parts {
     if (plan.has_job_list()) apply(plan.job_list());
     if (plan.has_catalog()) apply(plan.catalog());
     for (const pb::ScenePlan& scene : plan.scenes()) {
-      scenes_.insert(scene.index().id());
       storage_.sync().apply(scene);
       // The leader may have passed over the last report, before it knew the scene.
       link_.touch_scene(scene.index().id());
-      loader_.apply(scene);
+      scenes_.apply(scene);
     }
-    for (const pb::ServerChanges& changes : plan.servers()) loader_.apply(changes);
+    for (const pb::ServerChanges& changes : plan.servers()) scenes_.apply(changes);
     for (const pb::JobPlan& job : plan.jobs()) {
       jobs_.add_planned(job.job());
       if (link_.is_deferred(job.job())) link_.touch_job(job.job());
       if (loader_.is_planned(job_number(job.job())) && !job.tracing()) link_.touch_job(job.job());
       loader_.apply(job);
       keeper_.apply(job);
-      rays_.home().stealer().apply(job);
+      stealer_.apply(job);
     }
     loader_.review();
     for (const pb::ReplicaAssignments& assignments : plan.assignments())
-      rays_.replicators().apply(assignments);
-    rays_.review();
+      replicators_.apply(assignments);
+    review_tracing();
+  }
+
+  // Follows a change to the jobs that are ready. No step touches the disk or waits, and none costs
+  // more for the finished jobs that the worker keeps.
+  void review_tracing() {
+    replicators_.review();  // A step for each loaded scene.
+    review_pieces();
+    rays_
+        .review();  // A step for each job. It is last, so that it traces only what is still wanted.
+  }
+
+  // The home asks the other two whether each of its pieces is still wanted, so it comes last.
+  void review_pieces() {
+    scheduler_.review();  // A step for each of this keeper's tiles of the jobs being traced.
+    stealer_.review();    // A step for each victim that has refused it.
+    home_.review();       // A step for each open attempt, and for each bundle in the inbox.
   }
 
   void apply(const pb::LiveWorkers& live_workers, bool is_whole) {
@@ -159,7 +176,11 @@ class Worker::Parts {
     }
     context_.cluster.live_workers = std::move(peers);
     router_.on_live_workers_change();
-    if (any_lost) rays_.on_worker_lost();
+    if (!any_lost) return;
+    home_.on_worker_lost();
+    // The workers hear of the loss at different times, and each sends rays to the lost one until it
+    // does. So each makes its own report.
+    router_.report_loss();
   }
 
   void apply(const pb::JobList& list) {
@@ -175,7 +196,7 @@ class Worker::Parts {
     }
     const uint32_t accounted = jobs_with_accounts(context_.cluster.live_workers.size());
     std::vector<uint32_t> old;
-    for (const auto& [number, counters] : context_.job_counters) {
+    for (const auto& [number, counters] : stats_.all_counters()) {
       if (number + accounted >= list.next_job()) break;
       if (!std::ranges::binary_search(list.open(), number)) old.push_back(number);
     }
@@ -183,21 +204,29 @@ class Worker::Parts {
   }
 
   void forget_account(uint32_t job) {
-    metrics_.retire(context_.job_counters[job]);
-    context_.job_counters.erase(job);
-    context_.profiles.forget(job);
+    metrics_.retire(stats_.counters(job));
+    stats_.forget(job);
   }
 
   void apply(const pb::Catalog& catalog) {
-    const std::set<std::string> scenes(catalog.scenes().begin(), catalog.scenes().end());
-    for (const std::string& scene : std::set(scenes_)) {
-      if (scenes.contains(scene)) continue;
-      scenes_.erase(scene);
+    for (const std::string& scene : scenes_.apply(catalog)) {
       storage_.sync().forget_scene(scene);
-      loader_.forget_scene(scene);
-      rays_.replicators().forget_scene(scene);
+      broker_.unload(scene);
+      replicators_.forget_scene(scene);
       link_.forget_scene(scene);
     }
+  }
+
+  void describe(pb::Heartbeat& heartbeat) {
+    disk_health_.describe(heartbeat);
+    charge_jobs();
+    health_.describe(heartbeat);
+    replicators_.describe(heartbeat);
+    metrics_.describe(heartbeat);
+    pb::DiskUse& use = *heartbeat.mutable_disk_use();
+    use.set_temporary(use.temporary() + bakes_.receipts().bytes());
+    heartbeat.set_blob_changes(blobs_.changes());
+    heartbeat.set_next_job(jobs_.next_job());
   }
 
   void report_all_jobs() {
@@ -215,26 +244,18 @@ class Worker::Parts {
     if (keeper_.store().has_job(job)) jobs_.add_stored(job);
     link_.touch_job(job);
     if (keeper_.has_reached_a_goal(job)) link_.beat_now();
-    rays_.on_film_change();
+    scheduler_.commit_traced();
+    rays_.wake();
   }
 
   void on_loader_change(JobId job) {
     link_.touch_job(job);
-    rays_.review();
+    review_tracing();
   }
 
-  // Nothing polls, so all the CPU time since the last call was work on the jobs being traced.
   void charge_jobs() {
-    const Runtime::Usage usage = context_.runtime.usage();
-    std::vector<uint32_t> jobs;
-    for (const JobId job : loader_.planned()) {
-      jobs.push_back(job_number(job));
-      context_.job_counters[job_number(job)].peak_bytes = usage.peak_bytes;
-    }
-    const uint64_t sent = router_.messages_sent();
-    const uint64_t messages = sent - std::exchange(messages_charged_, sent);
-    for (const uint32_t job : jobs) context_.job_counters[job].messages += messages / jobs.size();
-    context_.profiles.charge(jobs, context_.runtime.now(), usage, rays_.waits());
+    stats_.charge(loader_.planned(), context_.runtime.now(), context_.runtime.usage(),
+                  rays_.waits(), router_.messages_sent());
   }
 
   pb::JobReport report(JobId job) {
@@ -244,32 +265,7 @@ class Worker::Parts {
     if (link_.awaits_first_plan() && loader_.is_planned(job_number(job)))
       keeper_.describe_duties(job, report);
     loader_.describe(job, report);
-    if (!context_.job_counters.contains(job_number(job))) return report;
-    *report.mutable_profile() = context_.profiles.report(job_number(job));
-    const double cpu_seconds = total_seconds(report.profile().time().working());
-    const JobCounters& tally = context_.job_counters[job_number(job)];
-    pb::JobCounters& counters = *report.mutable_counters();
-    counters.set_rays(tally.rays);
-    counters.set_merged_rays(tally.merged_rays);
-    counters.set_hops(tally.hops);
-    counters.set_messages(tally.messages);
-    counters.set_ray_bytes(tally.ray_bytes);
-    counters.set_result_bytes(tally.result_bytes);
-    counters.set_replica_bytes(tally.replica_bytes);
-    counters.set_texture_bytes(tally.texture_bytes);
-    counters.set_retried_paths(tally.retried_paths);
-    counters.set_shed_paths(tally.shed_paths);
-    counters.set_lost_worker_paths(tally.lost_worker_paths);
-    counters.set_dropped_paths(tally.dropped_paths);
-    counters.set_untraceable_paths(tally.untraceable_paths);
-    counters.set_timed_out_paths(tally.timed_out_paths);
-    counters.set_returned_rays(tally.returned_rays);
-    counters.set_cpu_microseconds(static_cast<uint64_t>(cpu_seconds * 1e6));
-    counters.set_stolen_paths(tally.stolen_paths);
-    counters.set_speculated_paths(tally.speculated_paths);
-    counters.set_busy_microseconds(static_cast<uint64_t>(tally.busy.count()));
-    counters.set_finished_paths(tally.finished_paths);
-    counters.set_peak_bytes(tally.peak_bytes);
+    stats_.describe(job_number(job), report);
     return report;
   }
 
@@ -277,11 +273,20 @@ class Worker::Parts {
   BlobStore blobs_;
   Endpoint endpoint_;
   WorkerContext context_;
+  JobStats stats_{options_.threads};
   BatchRouter router_;
   LeaderLink link_;
   WorkerStorage storage_;
   FilmKeeper keeper_;
+  PlannedScenes scenes_;
+  SceneMemory memory_;
+  Replicators replicators_;
+  MemoryBroker broker_;
   JobLoader loader_;
+  RayInbox inbox_;
+  TileScheduler scheduler_;
+  WorkStealer stealer_;
+  Home home_;
   RayPlane rays_;
   PageServer page_server_;
   PartMaker part_maker_;
@@ -289,11 +294,9 @@ class Worker::Parts {
   Scrubber scrubber_;
   DiskHealth disk_health_;
   Health health_;
-  ProcessMetrics metrics_{context_};
+  ProcessMetrics metrics_{context_, stats_};
 
-  std::set<std::string> scenes_;
   KnownJobs jobs_;
-  uint64_t messages_charged_ = 0;
   Lifetime lifetime_;
 };
 

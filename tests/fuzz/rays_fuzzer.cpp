@@ -5,6 +5,7 @@
 #include "fuzz/fuzzer.h"
 #include "fuzz/specimen.h"
 #include "protocol/wire/ray_record.h"
+#include "worker/scene/scene_memory.h"
 #include "worker/trace/bundle_tracer.h"
 
 namespace ferry::fuzz {
@@ -16,15 +17,9 @@ constexpr size_t kSeedRays = 4;
 
 LoadedJob load_job(const Specimen& specimen, SceneMemory& memory) {
   const auto index = std::make_shared<SceneIndex>(specimen.blobs.read(specimen.index), "index");
-  Routes routes;
-  for (size_t region = 0; region < index->regions().size(); ++region) {
-    routes.workers.push_back(region % 2);
-    routes.replicas.emplace_back();
-  }
   const auto load = [&](const BlobId& id) { return specimen.blobs.read(id); };
   return {.scene = memory.load(index),
-          .frame = std::make_shared<Frame>(index, specimen.shot, load),
-          .routes = std::make_shared<Routes>(routes)};
+          .frame = std::make_shared<Frame>(index, specimen.shot, load)};
 }
 
 const LoadedJob& loaded_job(uint8_t choice) {
@@ -37,7 +32,12 @@ const LoadedJob& loaded_job(uint8_t choice) {
 
 // Returns the rays for the other worker.
 Bytes take_turn(const LoadedJob& job, WorkerNumber worker, const Bundle& bundle) {
-  const TraceOutput output = BundleTracer(job, worker).trace({&bundle, 1}, *job.routes, nullptr);
+  Routes routes;
+  for (size_t region = 0; region < job.scene->index->regions().size(); ++region) {
+    routes.workers.push_back(region % 2);
+    routes.replicas.emplace_back();
+  }
+  const TraceOutput output = BundleTracer(job, worker).trace({&bundle, 1}, routes, nullptr);
   FERRY_ASSERT(!output.error_is_final);  // A wrong ray must not fail the job.
   Bytes onward;
   output.post.for_each_run([&](WorkerNumber, const Run& run) {

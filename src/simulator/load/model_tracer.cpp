@@ -21,8 +21,8 @@ ModelTracer::ModelTracer(const LoadedJob& job, WorkerNumber self, Process& proce
       self_(self),
       process_(process),
       work_(work),
-      visits_(job.routes->workers.size()),
-      retries_(job.routes->workers.size()),
+      visits_(job.scene->index->regions().size()),
+      retries_(job.scene->index->regions().size()),
       outbox_(frame_->shot) {}
 
 TraceOutput ModelTracer::trace(std::span<const Bundle> bundles, const Routes& routes,

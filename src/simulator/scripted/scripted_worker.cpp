@@ -1,5 +1,7 @@
 #include "simulator/scripted/scripted_worker.h"
 
+#include "worker/status/job_profiles.h"
+
 namespace ferry::simulator {
 namespace {
 

@@ -3,7 +3,7 @@
 #include "simulator/disk.h"
 #include "simulator/network.h"
 #include "simulator/scripted/scripted_blobs.h"
-#include "worker/known_jobs.h"
+#include "worker/jobs/known_jobs.h"
 #include "worker/leader_link.h"
 
 namespace ferry::simulator {

@@ -18,7 +18,7 @@ std::string file_of(const BlobId& key) { return kFolder + "/" + key.hex(); }
 
 }  // namespace
 
-BakeCache::BakeCache(WorkerContext& context, Disk& disk) : context_(context), disk_(disk) {
+BakeCache::BakeCache(const WorkerContext& context, Disk& disk) : context_(context), disk_(disk) {
   for (const Disk::Entry& entry : disk.list(kFolder)) {
     if (const std::optional<BlobId> key = BlobId::parse(entry.name))
       bytes_ += sizes_[*key] = entry.bytes;

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "worker/context.h"
+#include "worker/common/context.h"
 
 namespace ferry {
 
@@ -9,7 +9,7 @@ namespace ferry {
 // soon after the farm has let go of any of its blobs, or when the cache is full.
 class BakeCache {
  public:
-  BakeCache(WorkerContext& context, Disk& disk);
+  BakeCache(const WorkerContext& context, Disk& disk);
 
   // On any thread. `part` is encoded, and its blobs are stored.
   void write(const BlobId& key, ByteView part);
@@ -29,7 +29,7 @@ class BakeCache {
   void sweep();
   void settle(std::vector<MissingBlob> doubts);
 
-  WorkerContext& context_;
+  const WorkerContext& context_;
   Disk& disk_;
   std::mutex mutex_;
   std::map<BlobId, uint64_t> sizes_;

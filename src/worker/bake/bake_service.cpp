@@ -96,8 +96,8 @@ class Output final : public BlobSink {
 
 }  // namespace
 
-BakeService::BakeService(WorkerContext& context, Disk& disk, JobLoader& loader)
-    : context_(context), disk_(disk), loader_(loader), receipts_(context, disk) {
+BakeService::BakeService(const WorkerContext& context, Disk& disk, MemoryBroker& broker)
+    : context_(context), disk_(disk), broker_(broker), receipts_(context, disk) {
   has_strays_ = !disk.list(kFolder).empty();
   lifetime_.every(context.runtime, 1s, [this] { review(); });
 }
@@ -176,10 +176,10 @@ uint64_t BakeService::bytes_held() const {
 // Rays must never wait for a task. So beside a frame there is one at a time, on a thread that
 // traces none.
 void BakeService::start_waiting() {
-  const bool is_tracing = !loader_.planned().empty();
+  const bool is_tracing = context_.cluster.is_tracing();
   while (!waiting_.empty() && running_ < (is_tracing ? 1 : context_.options.threads)) {
     const uint64_t memory = waiting_.front().task.memory();
-    if (!loader_.lend(memory)) return;
+    if (!broker_.reserve(memory)) return;
     const Name name = waiting_.front().name;
     ++running_;
     context_.runtime.offload(
@@ -187,7 +187,7 @@ void BakeService::start_waiting() {
         [this, order = std::move(waiting_.front())] { return run(order); },
         [this, name, memory](Result<pb::BakeOutcome> result) {
           --running_;
-          loader_.take_back(memory);
+          broker_.release(memory);
           finish(name, std::move(result.value).value());
         });
     waiting_.pop_front();

@@ -4,7 +4,7 @@
 
 #include "bake/bake_task.h"
 #include "worker/bake/bake_cache.h"
-#include "worker/scene/job_loader.h"
+#include "worker/jobs/memory_broker.h"
 
 namespace ferry {
 
@@ -13,7 +13,7 @@ namespace ferry {
 // task has run, or its round has ended or fallen silent, or the worker has restarted.
 class BakeService {
  public:
-  BakeService(WorkerContext& context, Disk& disk, JobLoader& loader);
+  BakeService(const WorkerContext& context, Disk& disk, MemoryBroker& broker);
 
   void serve(pb::BakeWork work, const Endpoint::Respond& respond);
   BakeCache& receipts() { return receipts_; }
@@ -40,9 +40,9 @@ class BakeService {
   void review();
   void remove_stray_chunks();
 
-  WorkerContext& context_;
+  const WorkerContext& context_;
   Disk& disk_;
-  JobLoader& loader_;
+  MemoryBroker& broker_;
   BakeCache receipts_;
   std::map<uint64_t, Round> rounds_;
   std::deque<Order> waiting_;

@@ -3,7 +3,7 @@
 namespace ferry {
 
 void PartMaker::serve(const pb::MakePart& request, const Endpoint::Respond& respond) {
-  if (!loader_.planned().empty() ||
+  if (context_.cluster.is_tracing() ||
       making_ >= parts_at_once(context_.options.memory, context_.options.threads)) {
     return respond(error_response("the worker is busy"));
   }
@@ -14,7 +14,7 @@ void PartMaker::serve(const pb::MakePart& request, const Endpoint::Respond& resp
   if (request.part() >= harbor_->part_count())
     throw BadInput("the harbor has no part {}", request.part());
 
-  loader_.unload();
+  broker_.unload_all();
   ++making_;
   context_.runtime.offload(
       Runtime::Pool::kCompute,

@@ -1,7 +1,7 @@
 #pragma once
 
 #include "protocol/harbor_recipe.h"
-#include "worker/scene/job_loader.h"
+#include "worker/jobs/memory_broker.h"
 
 namespace ferry {
 
@@ -9,13 +9,14 @@ namespace ferry {
 // so it refuses while a job is being traced.
 class PartMaker {
  public:
-  PartMaker(WorkerContext& context, JobLoader& loader) : context_(context), loader_(loader) {}
+  PartMaker(const WorkerContext& context, MemoryBroker& broker)
+      : context_(context), broker_(broker) {}
 
   void serve(const pb::MakePart& request, const Endpoint::Respond& respond);
 
  private:
-  WorkerContext& context_;
-  JobLoader& loader_;
+  const WorkerContext& context_;
+  MemoryBroker& broker_;
   std::string recipe_;
   std::optional<Harbor> harbor_;  // Kept between parts, for what it works out once.
   uint32_t making_ = 0;

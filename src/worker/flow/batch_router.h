@@ -3,7 +3,7 @@
 #include <unordered_map>
 
 #include "protocol/wire/ray_batch.h"
-#include "worker/context.h"
+#include "worker/common/context.h"
 #include "worker/flow/flush_policy.h"
 
 namespace ferry {

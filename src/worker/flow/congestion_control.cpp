@@ -18,10 +18,11 @@ struct __attribute__((packed)) CongestionControl::Probe {
   QueueLength queue = QueueLength::kShort;  // In an echo.
 };
 
-CongestionControl::CongestionControl(WorkerContext& context, BatchRouter& router, RayInbox& inbox,
-                                     const ThreadMeter& meter,
+CongestionControl::CongestionControl(const WorkerContext& context, JobStats& stats,
+                                     BatchRouter& router, RayInbox& inbox, const ThreadMeter& meter,
                                      std::function<void(const Run&)> to_own_home)
     : context_(context),
+      stats_(stats),
       router_(router),
       inbox_(inbox),
       meter_(meter),
@@ -36,7 +37,7 @@ void CongestionControl::forward(WorkerNumber to, const Run& rays) {
   if (grant.rays < all.rays)
     going = RayRecord::measure(rays.records, all.bytes * grant.rays / all.rays);
 
-  JobCounters& counters = context_.job_counters[rays.ticket.job];
+  JobCounters& counters = stats_.counters(rays.ticket.job);
   counters.hops += going.rays;
   if (going.rays > 0)
     counters.ray_bytes +=
@@ -78,15 +79,14 @@ void CongestionControl::admit(const Run& rays, uint64_t free_memory) {
   if (rest.empty()) return;
 
   if (router_.is_stalled(rays.ticket.home)) return router_.report_loss();
-  context_.job_counters[rays.ticket.job].returned_rays +=
-      RayRecord::measure(rest, rest.size()).rays;
+  stats_.counters(rays.ticket.job).returned_rays += RayRecord::measure(rest, rest.size()).rays;
   return_home(rays.ticket, rest);
 }
 
 void CongestionControl::return_home(const Ticket& ticket, ByteView rays) {
   const Run run{ticket, RunKind::kReturned, rays};
   if (ticket.home == context_.cluster.number) return to_own_home_(run);
-  context_.job_counters[ticket.job].result_bytes += router_.add(ticket.home, run);
+  stats_.counters(ticket.job).result_bytes += router_.add(ticket.home, run);
 }
 
 void CongestionControl::send_probe(WorkerNumber to, RunKind kind, const Ticket& ticket,

@@ -2,8 +2,9 @@
 
 #include "worker/flow/batch_router.h"
 #include "worker/flow/send_window.h"
-#include "worker/trace/ray_inbox.h"
-#include "worker/trace/thread_meter.h"
+#include "worker/inbox/ray_inbox.h"
+#include "worker/status/job_stats.h"
+#include "worker/status/thread_meter.h"
 
 namespace ferry {
 
@@ -16,8 +17,9 @@ namespace ferry {
 class CongestionControl {
  public:
   // `to_own_home` takes returned rays whose home is this worker.
-  CongestionControl(WorkerContext& context, BatchRouter& router, RayInbox& inbox,
-                    const ThreadMeter& meter, std::function<void(const Run&)> to_own_home);
+  CongestionControl(const WorkerContext& context, JobStats& stats, BatchRouter& router,
+                    RayInbox& inbox, const ThreadMeter& meter,
+                    std::function<void(const Run&)> to_own_home);
 
   void forward(WorkerNumber to, const Run& rays);
   // A run of kRays, kProbe or kEcho. Rays may take up to `free_memory`. Throws BadInput.
@@ -35,7 +37,8 @@ class CongestionControl {
   QueueLength queue_before(const Ticket& ticket) const;
   uint64_t first_window() const;
 
-  WorkerContext& context_;
+  const WorkerContext& context_;
+  JobStats& stats_;
   BatchRouter& router_;
   RayInbox& inbox_;
   const ThreadMeter& meter_;

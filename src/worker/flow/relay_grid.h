@@ -1,6 +1,6 @@
 #pragma once
 
-#include "worker/context.h"
+#include "worker/common/cluster_view.h"
 
 namespace ferry {
 

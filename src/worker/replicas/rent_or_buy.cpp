@@ -78,14 +78,14 @@ void RentOrBuy::fade(float factor) {
   for (float& visits : visits_) visits = visits < 1 ? 0 : visits * factor;
 }
 
-void RentOrBuy::review(ReplicaCache::Size limit) {
-  is_full_ = !(replica_cache_.size() + ReplicaCache::Size{limit.copied / 4, limit.resident / 4})
-                  .fits(limit);
+void RentOrBuy::review(ReplicaSize limit) {
+  is_full_ =
+      !(replica_cache_.size() + ReplicaSize{limit.copied / 4, limit.resident / 4}).fits(limit);
   candidates_.clear();
   for (uint32_t region = 0; region < visits_.size(); ++region) {
     if (worth(region) < price(1) || replica_cache_.is_served(region)) continue;
     if (replica_cache_.replicas().contains(region)) continue;
-    const ReplicaCache::Size size = replica_cache_.size_of(region);
+    const ReplicaSize size = replica_cache_.size_of(region);
     if (size.fits(limit) && visits(region) >= price(size.copied)) candidates_.push_back(region);
   }
   std::ranges::stable_sort(candidates_, {}, [&](uint32_t region) { return worth(region); });
@@ -94,7 +94,7 @@ void RentOrBuy::review(ReplicaCache::Size limit) {
       candidates_.end() - std::min<ptrdiff_t>(kMaxCandidates, std::ssize(candidates_)));
 }
 
-std::optional<RentOrBuy::Purchase> RentOrBuy::next(ReplicaCache::Size limit) {
+std::optional<RentOrBuy::Purchase> RentOrBuy::next(ReplicaSize limit) {
   std::vector<uint32_t> victims;
   while (!candidates_.empty()) {
     const uint32_t region = candidates_.back();
@@ -109,10 +109,10 @@ std::optional<RentOrBuy::Purchase> RentOrBuy::next(ReplicaCache::Size limit) {
 
 std::optional<RentOrBuy::Purchase> RentOrBuy::displace_for(uint32_t region,
                                                            std::span<const uint32_t> victims,
-                                                           ReplicaCache::Size limit) const {
+                                                           ReplicaSize limit) const {
   Purchase purchase{region};
-  const ReplicaCache::Size size = replica_cache_.size_of(region);
-  ReplicaCache::Size total = replica_cache_.size() + size;
+  const ReplicaSize size = replica_cache_.size_of(region);
+  ReplicaSize total = replica_cache_.size() + size;
   float gain = visits(region) - price(size.copied);
   for (const uint32_t victim : victims) {
     if (total.fits(limit) || gain < 0) break;

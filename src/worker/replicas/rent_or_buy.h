@@ -44,9 +44,9 @@ class RentOrBuy {
   void forget(uint32_t region);
 
   // Draws up the list from which `next` takes, the most visits for each byte first.
-  void review(ReplicaCache::Size limit);
+  void review(ReplicaSize limit);
   // After the purchase the cache is within the limit. Only replicas that have come are displaced.
-  std::optional<Purchase> next(ReplicaCache::Size limit);
+  std::optional<Purchase> next(ReplicaSize limit);
   // Whether three quarters of the room were in use at the last review.
   bool is_full() const { return is_full_; }
 
@@ -59,7 +59,7 @@ class RentOrBuy {
   float visits(uint32_t region) const;
   float worth(uint32_t region) const;
   std::optional<Purchase> displace_for(uint32_t region, std::span<const uint32_t> victims,
-                                       ReplicaCache::Size limit) const;
+                                       ReplicaSize limit) const;
   void fade(float factor);
 
   const ReplicaCache& replica_cache_;

@@ -74,20 +74,20 @@ void ReplicaCache::drop(uint32_t region) {
   size_ = size_ - size_of(region);
 }
 
-ReplicaCache::Size ReplicaCache::bare_size_of(uint32_t region) const {
+ReplicaSize ReplicaCache::bare_size_of(uint32_t region) const {
   const uint64_t bytes = scene_.regions()[region].bytes;
   return {bytes, bytes};
 }
 
-ReplicaCache::Size ReplicaCache::size_of(uint32_t region) const {
-  Size size = bare_size_of(region);
+ReplicaSize ReplicaCache::size_of(uint32_t region) const {
+  ReplicaSize size = bare_size_of(region);
   for (const uint32_t asset : scene_.companions(region)) {
     if (!companions_.contains(asset)) size = size + size_of_companion(asset);
   }
   return size;
 }
 
-ReplicaCache::Size ReplicaCache::size_of_companion(uint32_t asset) const {
+ReplicaSize ReplicaCache::size_of_companion(uint32_t asset) const {
   const uint64_t bytes = scene_.assets()[asset].asset.bytes;
   return {native_[asset] ? 0 : bytes, bytes};
 }

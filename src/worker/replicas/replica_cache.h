@@ -2,8 +2,7 @@
 
 #include <map>
 
-#include "scene/resident_region.h"
-#include "scene/scene_index.h"
+#include "worker/scene/loaded_scene.h"
 
 namespace ferry {
 
@@ -11,17 +10,6 @@ namespace ferry {
 // once however many of them use it, and is no copy if the worker serves a region that uses it.
 class ReplicaCache {
  public:
-  struct Size {
-    uint64_t copied = 0;    // What the worker would not have without replicas.
-    uint64_t resident = 0;  // All that they keep in memory.
-
-    bool fits(Size limit) const { return copied <= limit.copied && resident <= limit.resident; }
-    Size operator+(Size more) const { return {copied + more.copied, resident + more.resident}; }
-    Size operator-(Size less) const { return {copied - less.copied, resident - less.resident}; }
-  };
-  // A replica is null until it has come.
-  using Replicas = std::map<uint32_t, std::shared_ptr<const ResidentRegion>>;
-
   explicit ReplicaCache(const SceneIndex& scene);
 
   // For each region, whether this worker serves it.
@@ -43,11 +31,11 @@ class ReplicaCache {
 
   const SceneIndex& scene() const { return scene_; }
   const Replicas& replicas() const { return replicas_; }
-  Size size() const { return size_; }
+  ReplicaSize size() const { return size_; }
   // Without its companions.
-  Size bare_size_of(uint32_t region) const;
+  ReplicaSize bare_size_of(uint32_t region) const;
   // What reserving the region would add.
-  Size size_of(uint32_t region) const;
+  ReplicaSize size_of(uint32_t region) const;
   // Null unless a replica that has come uses it.
   std::shared_ptr<const Companion> companion(uint32_t asset) const;
   // Of a replica or a companion that has come.
@@ -59,7 +47,7 @@ class ReplicaCache {
     std::shared_ptr<const Companion> companion;
   };
 
-  Size size_of_companion(uint32_t asset) const;
+  ReplicaSize size_of_companion(uint32_t asset) const;
 
   const SceneIndex& scene_;
   std::vector<bool> served_;
@@ -68,7 +56,7 @@ class ReplicaCache {
   Replicas replicas_;
   std::map<uint32_t, Shared> companions_;
   std::map<BlobId, ByteView> blobs_;  // Into the replicas and companions that have come.
-  Size size_;
+  ReplicaSize size_;
 };
 
 }  // namespace ferry

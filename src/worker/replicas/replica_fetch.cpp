@@ -6,7 +6,7 @@ namespace {
 constexpr size_t kBlobsAtOnce = 4;
 
 struct Fetch : std::enable_shared_from_this<Fetch> {
-  Fetch(WorkerContext& worker, BlobFetcher& blob_fetcher)
+  Fetch(const WorkerContext& worker, BlobFetcher& blob_fetcher)
       : context(worker), fetcher(blob_fetcher) {}
 
   void download_more() {
@@ -47,7 +47,7 @@ struct Fetch : std::enable_shared_from_this<Fetch> {
         });
   }
 
-  WorkerContext& context;
+  const WorkerContext& context;
   BlobFetcher& fetcher;
   std::shared_ptr<LoadedScene> scene;
   uint32_t region = 0;
@@ -64,7 +64,7 @@ struct Fetch : std::enable_shared_from_this<Fetch> {
 
 }  // namespace
 
-void fetch_replica(WorkerContext& context, BlobFetcher& fetcher,
+void fetch_replica(const WorkerContext& context, BlobFetcher& fetcher,
                    const std::shared_ptr<LoadedScene>& scene, const ReplicaCache& replica_cache,
                    uint32_t region, const Address& server,
                    std::function<void(FetchedReplica)> done) {

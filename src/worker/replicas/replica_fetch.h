@@ -1,7 +1,7 @@
 #pragma once
 
 #include "worker/replicas/replica_cache.h"
-#include "worker/scene/job_loader.h"
+#include "worker/storage/blob_fetcher.h"
 
 namespace ferry {
 
@@ -13,7 +13,7 @@ struct FetchedReplica {
 // Gets a region, and those of its companions that are not at hand, from this worker's own disk or
 // along the referral tree of `server`. Every blob is checked against its id. `done` is called once,
 // and never from inside this. Peers can fetch the blobs from here until it has returned.
-void fetch_replica(WorkerContext& context, BlobFetcher& fetcher,
+void fetch_replica(const WorkerContext& context, BlobFetcher& fetcher,
                    const std::shared_ptr<LoadedScene>& scene, const ReplicaCache& replica_cache,
                    uint32_t region, const Address& server,
                    std::function<void(FetchedReplica)> done);

@@ -12,10 +12,14 @@ constexpr uint64_t kLaterTurnsForOne = 8;
 
 }  // namespace
 
-Replicator::Replicator(WorkerContext& context, JobLoader& loader,
+Replicator::Replicator(const WorkerContext& context, JobStats& stats, BlobFetcher& fetcher,
+                       const PlannedScenes& planned, SceneMemory& memory,
                        std::shared_ptr<LoadedScene> scene)
     : context_(context),
-      loader_(loader),
+      stats_(stats),
+      fetcher_(fetcher),
+      planned_(planned),
+      memory_(memory),
       scene_(std::move(scene)),
       index_(*scene_->index),
       replica_cache_(index_),
@@ -24,26 +28,24 @@ Replicator::Replicator(WorkerContext& context, JobLoader& loader,
       retried_(index_.regions().size()),
       forwarded_(index_.regions().size()) {}
 
-void Replicator::note(const LoadedJob& job, const TraceOutput& turn, Duration time,
-                      double guest_share) {
-  const std::span<const RegionVisits> visits = turn.visits;
+void Replicator::note(const Turn& turn) {
+  const auto& [job, is_first, routes, visits, retries, time, guest_share] = turn;
   const auto is_here = [&](uint32_t region) {
-    return job.routes->workers[region] == context_.cluster.number;
+    return turn.routes.workers[region] == context_.cluster.number;
   };
   for (const auto& [region, count] : visits) traced_[region] += is_here(region) ? count : 0;
-  const bool is_first = loader_.first_job_of(*scene_) == job_number(job.id);
   if (is_first) put_first(job);
   const std::vector<uint32_t>& lineup = context_.cluster.lineup;
   if (!lineup.empty() && lineup.front() == job_number(job.id)) {
     first_job_time_ += time;
-    for (const auto& [region, count] : turn.retries) retried_.count(region, count);
+    for (const auto& [region, count] : retries) retried_.count(region, count);
   }
   const bool has_weight = is_first || ++later_turns_ % kLaterTurnsForOne == 0;
   // Until the cache is full, the jobs do not compete for it.
   if (has_weight || !policy_.is_full()) {
     policy_.note_work(time / context_.options.threads);
     for (const auto& [region, count] : visits) policy_.note_visits(region, count);
-    for (const auto& [region, count] : turn.retries) policy_.note_retries(region, count);
+    for (const auto& [region, count] : retries) policy_.note_retries(region, count);
     review_soon();
   }
   if (!has_weight) return;
@@ -52,6 +54,13 @@ void Replicator::note(const LoadedJob& job, const TraceOutput& turn, Duration ti
   for (const auto& [region, count] : visits) {
     if (!is_here(region)) forwarded_.count(region, count);
   }
+}
+
+ReplicaSize Replicator::room() const {
+  const PlannedScenes::Scene* plan = planned_.find(index_.id().hex());
+  if (plan == nullptr || plan->replica_bytes == 0) return {};
+  const ReplicaSize room = memory_.room_for_replicas(*scene_);
+  return {min(plan->replica_bytes, room.copied), room.resident};
 }
 
 void Replicator::put_first(const LoadedJob& job) {
@@ -92,7 +101,7 @@ void Replicator::apply(const pb::ReplicaAssignments& plan) {
 void Replicator::describe(pb::Heartbeat& heartbeat) {
   const Instant now = context_.runtime.now();
   if (now - last_told_ < traffic_period(context_.cluster.live_workers.size())) return;
-  if (!loader_.servers(*scene_) || loader_.room_for_replicas(*scene_).copied == 0) return;
+  if (!planned_.servers(index_) || room().copied == 0) return;
   last_told_ = now;
   pb::Traffic& traffic = *heartbeat.add_traffic();
   traffic.set_scene(index_.id().hex());
@@ -138,7 +147,7 @@ Duration Replicator::take_stalled_time() {
 
 void Replicator::review() {
   policy_.note_stall(take_stalled_time(), retried_.take());
-  if (const auto servers = loader_.servers(*scene_)) {
+  if (const auto servers = planned_.servers(index_)) {
     if (std::exchange(servers_, servers) != servers) {
       std::vector<bool> served;
       for (const WorkerNumber server : *servers)
@@ -148,29 +157,36 @@ void Replicator::review() {
       changed_ = true;
     }
     evict();
-    policy_.review(loader_.room_for_replicas(*scene_));
+    policy_.review(room());
     buy();
   }
   publish();
 }
 
 void Replicator::trim() {
-  if (replica_cache_.size().fits(loader_.room_for_replicas(*scene_))) return;
+  if (replica_cache_.size().fits(room())) return;
   evict();
   publish();
 }
 
+// Makes the changes to the replicas count, for the next turn's routes and for the memory budget.
 void Replicator::publish() {
-  if (!std::exchange(changed_, false)) return;
-  loader_.set_replicas(*scene_, replica_cache_, route_overrides_);
+  if (!changed_) return;
+  changed_ = false;
+  scene_->route_overrides = route_overrides_;
+  scene_->replicas = replica_cache_.replicas();
+  scene_->replica_bytes = replica_cache_.size().copied;
+  scene_->regions.charge_for(replica_cache_.native_companions());
+  scene_->routes.reset();
+  memory_.budget_regions();
 }
 
 // Replicas of other views stay, so that their artists find them warm. But beyond half of the room
 // the cold ones give way, because texture pages and the merged tree can use what is spare.
 void Replicator::evict() {
   for (const uint32_t region : replica_cache_.needless()) drop(region);
-  const ReplicaCache::Size limit = loader_.room_for_replicas(*scene_);
-  const ReplicaCache::Size half{limit.copied / 2, limit.resident};
+  const ReplicaSize limit = room();
+  const ReplicaSize half{limit.copied / 2, limit.resident};
   if (replica_cache_.size().fits(half)) return;
   for (const uint32_t region : policy_.eviction_order()) {
     if (replica_cache_.size().fits(policy_.is_cold(region) ? half : limit)) break;
@@ -185,7 +201,7 @@ void Replicator::drop(uint32_t region) {
 
 void Replicator::buy() {
   while (fetches_ < kMaxFetches) {
-    const auto purchase = policy_.next(loader_.room_for_replicas(*scene_));
+    const auto purchase = policy_.next(room());
     if (!purchase) return;
     const uint32_t region = purchase->region;
     const Address* server = context_.cluster.address_of((*servers_)[region]);
@@ -193,7 +209,7 @@ void Replicator::buy() {
     replica_cache_.reserve(region);
     for (const uint32_t displaced : purchase->displaced) drop(displaced);
     ++fetches_;
-    fetch_replica(context_, loader_.fetcher(), scene_, replica_cache_, region, *server,
+    fetch_replica(context_, fetcher_, scene_, replica_cache_, region, *server,
                   lifetime_.guard([this, region](FetchedReplica fetched) {
                     finish(region, std::move(fetched));
                   }));
@@ -204,9 +220,8 @@ void Replicator::buy() {
 
 void Replicator::finish(uint32_t region, FetchedReplica fetched) {
   --fetches_;
-  if (loader_.is_planned(first_job_)) {
-    context_.job_counters[first_job_].replica_bytes += fetched.bytes_from_peers;
-  }
+  if (std::ranges::count(context_.cluster.lineup, first_job_) > 0)
+    stats_.counters(first_job_).replica_bytes += fetched.bytes_from_peers;
   if (fetched.region) {
     replica_cache_.fill(region, std::move(fetched.region));
     changed_ = true;

@@ -3,7 +3,10 @@
 #include "scene/visit_counter.h"
 #include "worker/replicas/rent_or_buy.h"
 #include "worker/replicas/replica_fetch.h"
-#include "worker/trace/tracer.h"
+#include "worker/scene/planned_scenes.h"
+#include "worker/scene/routes.h"
+#include "worker/scene/scene_memory.h"
+#include "worker/status/job_stats.h"
 
 namespace ferry {
 
@@ -18,11 +21,22 @@ namespace ferry {
 // they would then keep the cache to themselves and make the farm look evenly busy.
 class Replicator {
  public:
-  Replicator(WorkerContext& context, JobLoader& loader, std::shared_ptr<LoadedScene> scene);
+  // What one turn of a compute thread showed.
+  struct Turn {
+    const LoadedJob& job;
+    bool is_first_job;  // Of those of this scene.
+    const Routes& routes;
+    std::span<const RegionVisits> visits;
+    std::span<const RegionVisits> retries;  // By rays that came in, and had to leave again.
+    Duration time;
+    double guest_share;  // The part of `time` that went on rays from other workers.
+  };
+
+  Replicator(const WorkerContext& context, JobStats& stats, BlobFetcher& fetcher,
+             const PlannedScenes& planned, SceneMemory& memory, std::shared_ptr<LoadedScene> scene);
 
   const std::shared_ptr<LoadedScene>& scene() const { return scene_; }
-  // A turn took so long, and that share of it was for rays that were sent here.
-  void note(const LoadedJob& job, const TraceOutput& turn, Duration time, double guest_share);
+  void note(const Turn& turn);
 
   // Evicts the replicas for which there is no longer room.
   void trim();
@@ -35,6 +49,7 @@ class Replicator {
   std::optional<ByteView> find_blob(const BlobId& id) const { return replica_cache_.find_blob(id); }
 
  private:
+  ReplicaSize room() const;
   void put_first(const LoadedJob& job);
   void review_soon();
   Duration take_stalled_time();
@@ -45,13 +60,16 @@ class Replicator {
   void buy();
   void finish(uint32_t region, FetchedReplica fetched);
 
-  WorkerContext& context_;
-  JobLoader& loader_;
+  const WorkerContext& context_;
+  JobStats& stats_;
+  BlobFetcher& fetcher_;
+  const PlannedScenes& planned_;
+  SceneMemory& memory_;
   const std::shared_ptr<LoadedScene> scene_;
   const SceneIndex& index_;
   ReplicaCache replica_cache_;
   RentOrBuy policy_;
-  std::shared_ptr<const std::vector<WorkerNumber>> servers_;
+  std::shared_ptr<const ServerTable> servers_;
   std::vector<uint32_t> assigned_;
   RouteOverrides route_overrides_;
   std::vector<uint64_t> traced_;  // The rays in each region, on this worker.
@@ -64,7 +82,7 @@ class Replicator {
   uint32_t first_job_ = 0;
   std::string view_;  // That job's.
   uint64_t later_turns_ = 0;
-  bool changed_ = false;  // Since the job loader was last told.
+  bool changed_ = false;  // Since `publish`.
   Instant last_told_;
   size_t fetches_ = 0;
   bool will_review_ = false;

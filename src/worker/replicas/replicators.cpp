@@ -2,9 +2,10 @@
 
 namespace ferry {
 
-Replicators::Replicators(WorkerContext& context, JobLoader& loader)
-    : context_(context), loader_(loader) {
-  loader.fetcher().also_serve([this](const BlobId& id) -> std::optional<ByteView> {
+Replicators::Replicators(const WorkerContext& context, JobStats& stats, BlobFetcher& fetcher,
+                         const PlannedScenes& planned, SceneMemory& memory)
+    : context_(context), stats_(stats), fetcher_(fetcher), planned_(planned), memory_(memory) {
+  fetcher.also_serve([this](const BlobId& id) -> std::optional<ByteView> {
     for (const auto& [scene, replicator] : replicators_) {
       if (const std::optional<ByteView> blob = replicator.find_blob(id)) return blob;
     }
@@ -12,9 +13,9 @@ Replicators::Replicators(WorkerContext& context, JobLoader& loader)
   });
 }
 
-void Replicators::follow_loader() {
+void Replicators::review() {
   std::erase_if(replicators_, [&](const auto& entry) {
-    return loader_.loaded(entry.first) != entry.second.scene();
+    return memory_.find(entry.first) != entry.second.scene();
   });
   for (const auto& entry : assignments_) find(entry.first);
 }
@@ -24,9 +25,10 @@ void Replicators::trim() {
 }
 
 Replicator* Replicators::find(const std::string& scene) {
-  const std::shared_ptr<LoadedScene> loaded = loader_.loaded(scene);
+  const std::shared_ptr<LoadedScene> loaded = memory_.find(scene);
   if (!loaded) return nullptr;
-  const auto [entry, is_new] = replicators_.try_emplace(scene, context_, loader_, loaded);
+  const auto [entry, is_new] =
+      replicators_.try_emplace(scene, context_, stats_, fetcher_, planned_, memory_, loaded);
   if (is_new && assignments_.contains(scene)) entry->second.apply(assignments_.at(scene));
   return &entry->second;
 }

@@ -4,13 +4,14 @@
 
 namespace ferry {
 
-// A Replicator for each scene that the job loader has in memory, and the way to the right one.
+// A Replicator for each scene that is in memory, and the way to the right one.
 class Replicators {
  public:
-  Replicators(WorkerContext& context, JobLoader& loader);
+  Replicators(const WorkerContext& context, JobStats& stats, BlobFetcher& fetcher,
+              const PlannedScenes& planned, SceneMemory& memory);
 
-  // Lets go of the scenes that the job loader has let go of.
-  void follow_loader();
+  // Lets go of the scenes that have left memory, and takes up the assignments of new ones.
+  void review();
   // Evicts the replicas for which there is no longer room.
   void trim();
   // Null if the scene is not in memory.
@@ -23,8 +24,11 @@ class Replicators {
   pb::Response survey(const pb::SurveyRegions& request);
 
  private:
-  WorkerContext& context_;
-  JobLoader& loader_;
+  const WorkerContext& context_;
+  JobStats& stats_;
+  BlobFetcher& fetcher_;
+  const PlannedScenes& planned_;
+  SceneMemory& memory_;
   std::map<std::string, Replicator> replicators_;
   std::map<std::string, pb::ReplicaAssignments>
       assignments_;  // One may come before its scene is loaded.

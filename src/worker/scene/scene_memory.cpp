@@ -84,7 +84,7 @@ SceneMemory::Use SceneMemory::use_of(bool idle) const {
 
 // Busy scenes share what their served regions leave, and idle ones share what is left after that.
 // Within either group a scene has an equal part, or whatever the others do not use.
-ReplicaCache::Size SceneMemory::room_for_replicas(const LoadedScene& scene) const {
+ReplicaSize SceneMemory::room_for_replicas(const LoadedScene& scene) const {
   const bool idle = is_idle(scene.index->id().hex());
   const Use group = use_of(idle);
   uint64_t taken = group.served;
@@ -101,7 +101,7 @@ ReplicaCache::Size SceneMemory::room_for_replicas(const LoadedScene& scene) cons
   return {own_part(most), own_part(most) + scene.served_bytes};
 }
 
-uint64_t SceneMemory::room_to_lend() const {
+uint64_t SceneMemory::room_to_reserve() const {
   uint64_t taken = budget_.scene / 8;  // So that some regions can still be traced.
   for (const auto& [id, entry] : scenes_) taken += is_idle(id) ? 0 : entry.scene->replica_bytes;
   return room() - min(room(), taken);

@@ -4,32 +4,9 @@
 #include <set>
 
 #include "protocol/memory_budget.h"
-#include "scene/page_cache.h"
-#include "scene/region_cache.h"
-#include "worker/replicas/replica_cache.h"
-#include "worker/trace/routes.h"
+#include "worker/scene/loaded_scene.h"
 
 namespace ferry {
-
-// Regions whose rays go to a worker with an assigned replica, in place of their server.
-using RouteOverrides = std::vector<std::pair<uint32_t, WorkerNumber>>;
-
-// A scene that a worker has in memory.
-struct LoadedScene {
-  LoadedScene(std::shared_ptr<const SceneIndex> scene, const BlobSource& blobs,
-              std::shared_ptr<RegionPool> pool, const PageCache& shared_pages)
-      : index(std::move(scene)), regions(*index, blobs, std::move(pool)), pages(shared_pages) {}
-
-  const std::shared_ptr<const SceneIndex> index;
-  RegionCache regions;
-  const PageCache& pages;
-  // These are for the loop alone.
-  ReplicaCache::Replicas replicas;
-  uint64_t served_bytes = 0;   // Of the regions that this worker serves, with their companions.
-  uint64_t replica_bytes = 0;  // Without the companions that they share with those regions.
-  RouteOverrides route_overrides;
-  std::shared_ptr<const Routes> routes;  // Null if they are out of date.
-};
 
 // All of a worker's scenes, under one budget. Indices and frames come first. Replicas may take
 // most of what the served regions do not need, and the regions of every scene share the rest.
@@ -46,8 +23,8 @@ class SceneMemory {
   // What the jobs that are being traced need.
   struct Demand {
     std::set<std::string> scenes;
-    uint64_t bytes =
-        0;  // Their frames, and their scenes' indices, whether loaded yet or not; and loans.
+    // Their frames, and their scenes' indices, whether loaded yet or not. Reservations count too.
+    uint64_t bytes = 0;
   };
 
   SceneMemory(const BlobSource& blobs, const MemoryBudget& budget);
@@ -59,14 +36,16 @@ class SceneMemory {
   std::shared_ptr<LoadedScene> find(const std::string& scene) const;
   PageCache& pages() { return pages_; }
 
-  // Call it whenever the demand, or a scene's replicas, have changed.
+  // Call it whenever the demand has changed.
   void divide(Demand demand);
+  // Gives the regions what the demand and the replicas leave. Call it when replicas have changed.
+  void budget_regions();
   // The most that this scene's replicas may take: nearly all that the served regions leave, whether
   // or not those are in memory yet. An idle scene has only what the busy ones do not use.
-  ReplicaCache::Size room_for_replicas(const LoadedScene& scene) const;
+  ReplicaSize room_for_replicas(const LoadedScene& scene) const;
 
   // How much the demand could rise, at the cost of regions, pages and idle scenes alone.
-  uint64_t room_to_lend() const;
+  uint64_t room_to_reserve() const;
 
   // These drop only idle scenes, and are true if they dropped any.
   bool drop(const std::string& scene);
@@ -94,7 +73,6 @@ class SceneMemory {
   Use use_of(bool idle) const;
   bool is_idle(const std::string& scene) const { return !demand_.scenes.contains(scene); }
   uint64_t room() const { return budget_.scene - min(budget_.scene, demand_.bytes); }
-  void budget_regions();
 
   const BlobSource& blobs_;
   const MemoryBudget budget_;

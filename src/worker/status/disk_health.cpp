@@ -34,7 +34,7 @@ uint64_t count_temporary_bytes(const Disk& disk) {
 
 }  // namespace
 
-DiskHealth::DiskHealth(WorkerContext& context, Disk& disk, const TileStore& tiles)
+DiskHealth::DiskHealth(const WorkerContext& context, Disk& disk, const TileStore& tiles)
     : context_(context),
       disk_(disk),
       tiles_(tiles),

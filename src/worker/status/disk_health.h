@@ -3,7 +3,7 @@
 #include <deque>
 
 #include "store/tile_store.h"
-#include "worker/context.h"
+#include "worker/common/context.h"
 
 namespace ferry {
 
@@ -16,7 +16,7 @@ namespace ferry {
 class DiskHealth {
  public:
   // Blocks, to measure the free space.
-  DiskHealth(WorkerContext& context, Disk& disk, const TileStore& tiles);
+  DiskHealth(const WorkerContext& context, Disk& disk, const TileStore& tiles);
 
   void describe(pb::Heartbeat& heartbeat);
 
@@ -26,7 +26,7 @@ class DiskHealth {
   bool has_failed_lately() const;
   void measure();
 
-  WorkerContext& context_;
+  const WorkerContext& context_;
   Disk& disk_;
   const TileStore& tiles_;
   Disk::Space space_;

@@ -11,7 +11,7 @@ constexpr size_t kWitnesses = 3;
 
 }  // namespace
 
-Health::Health(WorkerContext& context, const ThreadMeter& meter)
+Health::Health(const WorkerContext& context, const ThreadMeter& meter)
     : context_(context), meter_(meter) {
   lifetime_.every(context.runtime, kPingPeriod, [this] { ping_suspects(); });
 }

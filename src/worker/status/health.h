@@ -1,7 +1,7 @@
 #pragma once
 
-#include "worker/context.h"
-#include "worker/trace/thread_meter.h"
+#include "worker/common/context.h"
+#include "worker/status/thread_meter.h"
 
 namespace ferry {
 
@@ -10,7 +10,7 @@ namespace ferry {
 // and goes on pinging each until it answers.
 class Health {
  public:
-  Health(WorkerContext& context, const ThreadMeter& meter);
+  Health(const WorkerContext& context, const ThreadMeter& meter);
 
   void note_broken(const Address& peer);
   void suspect(WorkerNumber peer);
@@ -25,7 +25,7 @@ class Health {
 
   void ping_suspects();
 
-  WorkerContext& context_;
+  const WorkerContext& context_;
   const ThreadMeter& meter_;
   std::map<WorkerNumber, Suspect> suspects_;
   Lifetime lifetime_;

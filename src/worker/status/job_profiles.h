@@ -5,7 +5,7 @@
 #include <unordered_map>
 
 #include "protocol/explanation.pb.h"
-#include "worker/trace/thread_meter.h"
+#include "worker/status/thread_meter.h"
 
 namespace ferry {
 

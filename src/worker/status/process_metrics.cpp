@@ -14,7 +14,8 @@ void add(const JobCounters& tally, pb::ProcessMetrics& metrics) {
 
 }  // namespace
 
-ProcessMetrics::ProcessMetrics(WorkerContext& context) : context_(context) {
+ProcessMetrics::ProcessMetrics(const WorkerContext& context, const JobStats& stats)
+    : context_(context), stats_(stats) {
   measure();
   lifetime_.every(context.runtime, 1s, [this] { measure(); });
 }
@@ -24,7 +25,7 @@ void ProcessMetrics::retire(const JobCounters& tally) { add(tally, retired_); }
 void ProcessMetrics::measure() {
   const double cpu_before = latest_.cpu_seconds();
   latest_ = retired_;
-  for (const auto& entry : context_.job_counters) add(entry.second, latest_);
+  for (const auto& entry : stats_.all_counters()) add(entry.second, latest_);
   const Runtime::Usage usage = context_.runtime.usage();
   latest_.set_resident_bytes(usage.resident_bytes);
   latest_.set_cpu_seconds(usage.cpu_seconds);

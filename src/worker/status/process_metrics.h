@@ -1,6 +1,7 @@
 #pragma once
 
-#include "worker/context.h"
+#include "worker/common/context.h"
+#include "worker/status/job_stats.h"
 
 namespace ferry {
 
@@ -8,7 +9,7 @@ namespace ferry {
 // no port for metrics. No count ever falls while the process lives.
 class ProcessMetrics {
  public:
-  explicit ProcessMetrics(WorkerContext& context);
+  ProcessMetrics(const WorkerContext& context, const JobStats& stats);
 
   // Before a job's tally is forgotten.
   void retire(const JobCounters& tally);
@@ -17,7 +18,8 @@ class ProcessMetrics {
  private:
   void measure();
 
-  WorkerContext& context_;
+  const WorkerContext& context_;
+  const JobStats& stats_;
   pb::ProcessMetrics retired_;
   pb::ProcessMetrics latest_;
   Instant measured_at_;

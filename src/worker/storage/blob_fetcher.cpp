@@ -25,7 +25,7 @@ BlobFetcher::Sources live_first(BlobFetcher::Sources holders, const ClusterView&
 
 }  // namespace
 
-BlobFetcher::BlobFetcher(WorkerContext& context, BlobService& disk_service)
+BlobFetcher::BlobFetcher(const WorkerContext& context, BlobService& disk_service)
     : context_(context), disk_service_(disk_service) {
   lifetime_.every(context.runtime, 1s, [this] {
     referrals_.forget_old(context_.runtime.now());

@@ -20,7 +20,7 @@ class BlobFetcher {
   using Loaded = std::function<void(Result<Blob>)>;
   using Sources = std::vector<Address>;
 
-  BlobFetcher(WorkerContext& context, BlobService& disk_service);
+  BlobFetcher(const WorkerContext& context, BlobService& disk_service);
 
   // From memory, this disk or a peer; checked against its id. Peers can fetch it from here for as
   // long as the caller keeps it. `done` is never called from inside this.
@@ -65,7 +65,7 @@ class BlobFetcher {
   bool answer(Reader& reader);
   void answer_readers();
 
-  WorkerContext& context_;
+  const WorkerContext& context_;
   BlobService& disk_service_;
   ReferralTree referrals_;
   std::function<std::optional<ByteView>(const BlobId&)> find_elsewhere_;

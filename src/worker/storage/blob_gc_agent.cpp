@@ -9,7 +9,7 @@ constexpr Duration kUploadPatience = 10min;
 
 }  // namespace
 
-BlobGcAgent::BlobGcAgent(WorkerContext& context, const BlobSync& blob_sync)
+BlobGcAgent::BlobGcAgent(const WorkerContext& context, const BlobSync& blob_sync)
     : context_(context), blob_sync_(blob_sync) {
   lifetime_.every(context.runtime, kUploadPatience, [this] {
     context_.runtime.offload(

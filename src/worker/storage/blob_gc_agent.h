@@ -8,14 +8,14 @@ namespace ferry {
 // plan does not want, the leader has then named, and it has not vouched for in between.
 class BlobGcAgent {
  public:
-  BlobGcAgent(WorkerContext& context, const BlobSync& blob_sync);
+  BlobGcAgent(const WorkerContext& context, const BlobSync& blob_sync);
 
   pb::Response offer_spare(const pb::OfferSpare& request);
   pb::Response vouch(const pb::Vouch& request);
   void discard(const pb::Offer& condemned, const Endpoint::Respond& respond);
 
  private:
-  WorkerContext& context_;
+  const WorkerContext& context_;
   const BlobSync& blob_sync_;
   Lifetime lifetime_;
 };

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "worker/context.h"
+#include "worker/common/context.h"
 
 namespace ferry {
 
@@ -10,12 +10,12 @@ namespace ferry {
 // leader that knows nothing, which is told everything.
 class BlobLister {
  public:
-  explicit BlobLister(WorkerContext& context) : context_(context) {}
+  explicit BlobLister(const WorkerContext& context) : context_(context) {}
 
   pb::Response serve(const pb::ListBlobs& request);
 
  private:
-  WorkerContext& context_;
+  const WorkerContext& context_;
   uint64_t last_cursor_ = 0;
   uint64_t next_cursor_ = 0;
   std::vector<BlobId> last_page_;

@@ -2,7 +2,7 @@
 
 #include <deque>
 
-#include "worker/context.h"
+#include "worker/common/context.h"
 
 namespace ferry {
 
@@ -10,7 +10,7 @@ namespace ferry {
 // only a few answers in memory: the other calls wait.
 class BlobService {
  public:
-  explicit BlobService(WorkerContext& context) : context_(context) {}
+  explicit BlobService(const WorkerContext& context) : context_(context) {}
 
   // For write_blob and read_blob.
   void serve(pb::Request request, Endpoint::Respond respond);
@@ -24,7 +24,7 @@ class BlobService {
   void start(Call call);
   void start_waiting();
 
-  WorkerContext& context_;
+  const WorkerContext& context_;
   std::deque<Call> chunk_reads_;
   uint64_t bytes_in_hand_ = 0;
   bool will_look_again_ = false;

@@ -14,7 +14,7 @@ constexpr Duration kPauseAfterFailure = 1s;
 
 }  // namespace
 
-BlobSync::BlobSync(WorkerContext& context, BlobFetcher& fetcher, IndexMemory index_memory,
+BlobSync::BlobSync(const WorkerContext& context, BlobFetcher& fetcher, IndexMemory index_memory,
                    std::function<void(const std::string&)> on_change)
     : context_(context),
       fetcher_(fetcher),

@@ -21,7 +21,7 @@ class BlobSync {
     std::function<void(uint64_t bytes)> give_back;
   };
 
-  BlobSync(WorkerContext& context, BlobFetcher& fetcher, IndexMemory index_memory,
+  BlobSync(const WorkerContext& context, BlobFetcher& fetcher, IndexMemory index_memory,
            std::function<void(const std::string& scene)> on_change);
 
   void apply(const pb::ScenePlan& plan);
@@ -63,7 +63,7 @@ class BlobSync {
   void start_round();
   void fetch_next();
 
-  WorkerContext& context_;
+  const WorkerContext& context_;
   BlobFetcher& fetcher_;
   const IndexMemory index_memory_;
   std::function<void(const std::string&)> on_change_;

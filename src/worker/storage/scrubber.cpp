@@ -13,10 +13,8 @@ constexpr Duration kLongestSleep = 1s;
 
 }  // namespace
 
-Scrubber::Scrubber(WorkerContext& context, const JobLoader& loader)
-    : context_(context),
-      loader_(loader),
-      next_patrol_(context.runtime.now() + kRestBetweenPatrols) {
+Scrubber::Scrubber(const WorkerContext& context)
+    : context_(context), next_patrol_(context.runtime.now() + kRestBetweenPatrols) {
   step();
 }
 
@@ -45,7 +43,7 @@ void Scrubber::patrol() {
     const std::chrono::duration<double> reading(static_cast<double>(next->second) /
                                                 kPatrolBytesPerSecond);
     gap = std::max(kLeastPatrolGap, std::chrono::duration_cast<Duration>(reading));
-    if (!loader_.planned().empty()) gap *= kSlowingWhileTracing;
+    if (context_.cluster.is_tracing()) gap *= kSlowingWhileTracing;
   }
   next_patrol_ = context_.runtime.now() + gap;
 }

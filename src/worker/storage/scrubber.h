@@ -1,6 +1,6 @@
 #pragma once
 
-#include "worker/scene/job_loader.h"
+#include "worker/common/context.h"
 
 namespace ferry {
 
@@ -10,14 +10,13 @@ namespace ferry {
 // traced.
 class Scrubber {
  public:
-  Scrubber(WorkerContext& context, const JobLoader& loader);
+  explicit Scrubber(const WorkerContext& context);
 
  private:
   void step();
   void patrol();
 
-  WorkerContext& context_;
-  const JobLoader& loader_;
+  const WorkerContext& context_;
   BlobId patrolled_;
   Instant next_patrol_;
 };

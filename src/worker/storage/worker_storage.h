@@ -8,7 +8,7 @@ namespace ferry {
 // The parts of a worker that move, list and delete blobs, and the calls that they answer.
 class WorkerStorage {
  public:
-  WorkerStorage(WorkerContext& context, BlobSync::IndexMemory index_memory,
+  WorkerStorage(const WorkerContext& context, BlobSync::IndexMemory index_memory,
                 std::function<void(const std::string& scene)> on_change)
       : service_(context),
         fetcher_(context, service_),

@@ -23,8 +23,13 @@ PageName page_of(const LoadedJob& job, const TexelRead& read) {
 
 }  // namespace
 
-PageFetcher::PageFetcher(WorkerContext& context, JobLoader& loader, Handlers handlers)
-    : context_(context), loader_(loader), handlers_(std::move(handlers)) {}
+PageFetcher::PageFetcher(const WorkerContext& context, JobStats& stats, const JobLoader& loader,
+                         PageCache& cache, Handlers handlers)
+    : context_(context),
+      stats_(stats),
+      loader_(loader),
+      cache_(cache),
+      handlers_(std::move(handlers)) {}
 
 void PageFetcher::park(std::vector<ParkedHit> hits) {
   const ScopedActivity doing(Activity::kPaging);
@@ -130,7 +135,7 @@ void PageFetcher::call(const PageQueues::Call& call) {
   request.mutable_read_pages()->set_mode(mode);
   const auto on_reply = [this, call, job = first.job](const pb::Response& response) {
     if (call.source.first != context_.cluster.number && loader_.is_planned(job))
-      context_.job_counters[job].texture_bytes += response.data().size();
+      stats_.counters(job).texture_bytes += response.data().size();
     // A source that has gone is not asked again, so its pages need no pause.
     if (response.error().empty() || context_.cluster.address_of(call.source.first) == nullptr)
       return finish(call, response);
@@ -188,7 +193,7 @@ void PageFetcher::follow_referral(const PageName& name, WorkerNumber peer) {
 }
 
 void PageFetcher::accept(const PageName& name, ByteView page) {
-  loader_.pages().insert(name.texture, name.offset, page);
+  cache_.insert(name.texture, name.offset, page);
   Wanted wanted = std::move(wanted_.extract(name).mapped());
   for (ParkedHit& hit : wanted.hits) {
     const LoadedJob* job = loader_.ready(hit.ticket.job);

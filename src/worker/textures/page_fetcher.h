@@ -2,10 +2,11 @@
 
 #include <deque>
 
-#include "worker/scene/job_loader.h"
+#include "worker/inbox/bundle.h"
+#include "worker/jobs/job_loader.h"
+#include "worker/status/job_stats.h"
 #include "worker/textures/page_queues.h"
 #include "worker/textures/parked_hit.h"
-#include "worker/trace/bundle.h"
 
 namespace ferry {
 
@@ -28,7 +29,8 @@ class PageFetcher {
     std::function<void(JobId, const std::string& reason)> on_malformed;
   };
 
-  PageFetcher(WorkerContext& context, JobLoader& loader, Handlers handlers);
+  PageFetcher(const WorkerContext& context, JobStats& stats, const JobLoader& loader,
+              PageCache& cache, Handlers handlers);
 
   void park(std::vector<ParkedHit> hits);
   // Up to `most` hits, or null. Their job is ready.
@@ -61,8 +63,10 @@ class PageFetcher {
   void fail(const PageName& name);
   void give_up(const PageName& name);
 
-  WorkerContext& context_;
-  JobLoader& loader_;
+  const WorkerContext& context_;
+  JobStats& stats_;
+  const JobLoader& loader_;
+  PageCache& cache_;
   Handlers handlers_;
   std::map<PageName, Wanted> wanted_;  // Each is in `unasked_`, in `queues_` or in a call.
   std::deque<PageName> unasked_;       // Its source has yet to be chosen.

@@ -60,7 +60,7 @@ std::optional<WorkerNumber> PageServer::refer(const pb::ReadPages& request, cons
   const auto asker = static_cast<WorkerNumber>(request.asker());
   if (asker == context_.cluster.number) return std::nullopt;
   if (request.mode() == pb::ReadPages::IF_CACHED) {
-    const bool has = loader_.pages().contains(name.texture, name.offset);
+    const bool has = cache_.contains(name.texture, name.offset);
     return has && !is_link_full() ? std::nullopt : std::optional(kNoWorker);
   }
   const Instant now = context_.runtime.now();
@@ -81,7 +81,7 @@ void PageServer::fill_from_cache(Call& call) const {
   call.pages.resize(bytes);
   size_t place = 0;
   for (const PageName& name : call.names) {
-    if (!loader_.pages().copy(name.texture, name.offset, call.room_for(name, place)))
+    if (!cache_.copy(name.texture, name.offset, call.room_for(name, place)))
       call.lacking.emplace_back(name, place);
     place += name.bytes;
   }
@@ -116,7 +116,7 @@ void PageServer::start_reading() {
         for (Call& call : *calls) {
           for (const auto& [name, place] : call.lacking) {
             if (call.error.empty())
-              loader_.pages().insert(name.texture, name.offset, call.room_for(name, place));
+              cache_.insert(name.texture, name.offset, call.room_for(name, place));
           }
           answer(call);
         }

@@ -2,7 +2,8 @@
 
 #include <deque>
 
-#include "worker/scene/job_loader.h"
+#include "scene/page_cache.h"
+#include "worker/common/context.h"
 #include "worker/textures/page_referrals.h"
 
 namespace ferry {
@@ -12,8 +13,8 @@ namespace ferry {
 // few answers in memory.
 class PageServer {
  public:
-  PageServer(WorkerContext& context, JobLoader& loader)
-      : context_(context), loader_(loader), referrals_(context.budget.sending) {}
+  PageServer(const WorkerContext& context, PageCache& cache)
+      : context_(context), cache_(cache), referrals_(context.budget.sending) {}
 
   void serve(const pb::ReadPages& request, Endpoint::Respond respond);
 
@@ -39,8 +40,8 @@ class PageServer {
   void start_reading();
   void go_on_reading();
 
-  WorkerContext& context_;
-  JobLoader& loader_;
+  const WorkerContext& context_;
+  PageCache& cache_;
   PageReferrals referrals_;
   Instant last_referral_;
   std::deque<Call> waiting_;

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "worker/trace/bundle.h"
+#include "worker/inbox/bundle.h"
 
 namespace ferry {
 

@@ -19,7 +19,8 @@ pb::Response as_they_are(std::span<const TileStore::State> states) {
 
 }  // namespace
 
-FilmKeeper::FilmKeeper(WorkerContext& context, Disk& disk, std::function<void(JobId)> on_change)
+FilmKeeper::FilmKeeper(const WorkerContext& context, Disk& disk,
+                       std::function<void(JobId)> on_change)
     : context_(context),
       store_(context.runtime, disk, [this, on_change = std::move(on_change)](JobId job) {
         fetch_wanted();

@@ -3,7 +3,7 @@
 #include <set>
 
 #include "store/tile_store.h"
-#include "worker/context.h"
+#include "worker/common/context.h"
 
 namespace ferry {
 
@@ -13,7 +13,7 @@ namespace ferry {
 // that refines another starts each tile in that way, from the other's last state.
 class FilmKeeper {
  public:
-  FilmKeeper(WorkerContext& context, Disk& disk, std::function<void(JobId)> on_change);
+  FilmKeeper(const WorkerContext& context, Disk& disk, std::function<void(JobId)> on_change);
 
   void apply(const pb::JobPlan& plan);
   // Keeps the job's states, and has nothing more to do for it until it is in a plan again.
@@ -61,7 +61,7 @@ class FilmKeeper {
   void fetch_wanted();
   void receive_for(JobId job, JobId asked_for, ByteView state);
 
-  WorkerContext& context_;
+  const WorkerContext& context_;
   TileStore store_;
   std::map<JobId, Film> films_;
   std::set<std::pair<JobId, uint32_t>> wanted_;  // Tiles that may have a better state elsewhere.

@@ -36,25 +36,20 @@ constexpr Duration kAftermath = 5s;
 
 }  // namespace
 
-Home::Home(WorkerContext& context, const JobLoader& loader, FilmKeeper& keeper, RayInbox& inbox,
+Home::Home(const WorkerContext& context, JobStats& stats, const JobLoader& loader,
+           TileScheduler& scheduler, WorkStealer& stealer, RayInbox& inbox,
            std::function<void()> wake)
     : context_(context),
+      stats_(stats),
       loader_(loader),
       inbox_(inbox),
       wake_(std::move(wake)),
-      scheduler_(context, loader, keeper, wake_),
-      stealer_(context, loader, scheduler_, wake_),
+      scheduler_(scheduler),
+      stealer_(stealer),
       window_(min(kWindowPerThread * context.options.threads,
-                  kOvercommitment * context.budget.rays / 2 / kTypicalRayBytes)) {
-  lifetime_.every(context.runtime, 250ms, [this] {
-    check_deadlines();
-    review();
-  });
-}
+                  kOvercommitment * context.budget.rays / 2 / kTypicalRayBytes)) {}
 
 void Home::review() {
-  scheduler_.review();
-  stealer_.review();
   for (auto next = tasks_.begin(); next != tasks_.end();) {
     const auto task = next++;
     if (!is_wanted(task->second.piece)) close(task);
@@ -248,7 +243,7 @@ void Home::add_results_to(Tasks::iterator task, ByteView records) {
   } else {
     stealer_.give_back(piece, attempt.sums());
   }
-  context_.job_counters[job].finished_paths += attempt.paths();
+  stats_.counters(job).finished_paths += attempt.paths();
   close(task);
   relax_window(holdings_[job]);
 }
@@ -337,7 +332,7 @@ void Home::restart(Tasks::iterator task, RetryCounter cause, bool backs_off) {
   Task& own = entry.mapped();
   release_credit(own.ticket.job, own.attempt.credit_out());
   const uint32_t paths = own.attempt.restart();
-  JobCounters& counters = context_.job_counters[own.ticket.job];
+  JobCounters& counters = stats_.counters(own.ticket.job);
   counters.retried_paths += paths;
   counters.*cause += paths;
 

@@ -1,10 +1,11 @@
 #pragma once
 
 #include "worker/flow/deferred_rays.h"
+#include "worker/inbox/ray_inbox.h"
+#include "worker/status/job_stats.h"
 #include "worker/tiles/attempt.h"
 #include "worker/tiles/tile_scheduler.h"
 #include "worker/tiles/work_stealer.h"
-#include "worker/trace/ray_inbox.h"
 
 namespace ferry {
 
@@ -19,14 +20,14 @@ namespace ferry {
 class Home {
  public:
   // `wake` asks for `feed` to be called soon.
-  Home(WorkerContext& context, const JobLoader& loader, FilmKeeper& keeper, RayInbox& inbox,
-       std::function<void()> wake);
+  Home(const WorkerContext& context, JobStats& stats, const JobLoader& loader,
+       TileScheduler& scheduler, WorkStealer& stealer, RayInbox& inbox, std::function<void()> wake);
 
-  TileScheduler& scheduler() { return scheduler_; }
-  WorkStealer& stealer() { return stealer_; }
-
-  // Drops the work that the plan or the keeper's states have made needless, and looks for more.
+  // Drops the pieces that their keepers no longer want, and looks for more.
   void review();
+  // Restarts the attempts that have been silent for too long. Call it a few times a second.
+  void check_deadlines();
+  bool has_first_pass_work(JobId job) const { return scheduler_.next_pass(job) == 0; }
   // Starts paths until the inbox has `paths` of them waiting, or the window is full. It takes its
   // pieces from the first job in `lineup` that has any. Rays that can be traced only here go before
   // pieces that anyone could steal. So if that many rays wait, of a job and those before it, it
@@ -88,17 +89,17 @@ class Home {
   void relax_window(Holding& holding) const;
   void defer(Tasks::iterator task, const Run& run);
   void release_deferred();
-  void check_deadlines();
   void restart(Tasks::iterator task, RetryCounter cause, bool backs_off);
   void close(Tasks::iterator task);
   void release_credit(uint32_t job, uint64_t credit);
 
-  WorkerContext& context_;
+  const WorkerContext& context_;
+  JobStats& stats_;
   const JobLoader& loader_;
   RayInbox& inbox_;
   std::function<void()> wake_;
-  TileScheduler scheduler_;
-  WorkStealer stealer_;
+  TileScheduler& scheduler_;
+  WorkStealer& stealer_;
   const uint64_t window_;
 
   Tasks tasks_;
@@ -112,7 +113,6 @@ class Home {
   Instant last_worker_lost_;
   bool is_finishing_a_job_ = false;
   bool will_release_ = false;
-  Lifetime lifetime_;
 };
 
 }  // namespace ferry

@@ -1,8 +1,8 @@
 #include "worker/tiles/tile_scheduler.h"
 
 #include "store/byte_stream.h"
+#include "worker/inbox/bundle.h"
 #include "worker/tiles/pool_share.h"
-#include "worker/trace/bundle.h"
 
 namespace ferry {
 namespace {
@@ -23,9 +23,10 @@ constexpr uint32_t kMaxDoublings = 4;
 
 }  // namespace
 
-TileScheduler::TileScheduler(WorkerContext& context, const JobLoader& loader, FilmKeeper& keeper,
-                             std::function<void()> wake)
+TileScheduler::TileScheduler(const WorkerContext& context, JobStats& stats, const JobLoader& loader,
+                             FilmKeeper& keeper, std::function<void()> wake)
     : context_(context),
+      stats_(stats),
       loader_(loader),
       keeper_(keeper),
       wake_(std::move(wake)),
@@ -204,7 +205,7 @@ std::optional<Piece> TileScheduler::give(Taker taker, Rank bound) {
   const uint32_t rows = min(unit.rows_in_a_piece, unit.sums->rect().height() - top);
   const uint64_t paths =
       uint64_t{rows} * unit.sums->rect().width() * (unit.end - choice->unit.samples);
-  JobCounters& tally = context_.job_counters[job_number(choice->unit.job)];
+  JobCounters& tally = stats_.counters(job_number(choice->unit.job));
   if (taker.number != self) tally.stolen_paths += paths;
   if (slot.times_given++ > 0) tally.speculated_paths += paths;
   return Piece{

@@ -1,6 +1,7 @@
 #pragma once
 
-#include "worker/scene/job_loader.h"
+#include "worker/jobs/job_loader.h"
+#include "worker/status/job_stats.h"
 #include "worker/tiles/film_keeper.h"
 #include "worker/tiles/piece.h"
 
@@ -14,8 +15,8 @@ namespace ferry {
 class TileScheduler {
  public:
   // `wake` is called when there may be a piece to take.
-  TileScheduler(WorkerContext& context, const JobLoader& loader, FilmKeeper& keeper,
-                std::function<void()> wake);
+  TileScheduler(const WorkerContext& context, JobStats& stats, const JobLoader& loader,
+                FilmKeeper& keeper, std::function<void()> wake);
 
   // Works out what is left to do, from the plan and the keeper's states.
   void review();
@@ -97,7 +98,8 @@ class TileScheduler {
   std::set<NextUnit>::const_iterator unit_to_open(WorkerNumber taker, Rank rank) const;
   TileStateName open(const NextUnit& next, WorkerNumber taker);
 
-  WorkerContext& context_;
+  const WorkerContext& context_;
+  JobStats& stats_;
   const JobLoader& loader_;
   FilmKeeper& keeper_;
   std::function<void()> wake_;

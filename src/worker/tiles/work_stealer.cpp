@@ -23,7 +23,7 @@ constexpr float kBehindIfNew = 1.3F;
 
 }  // namespace
 
-WorkStealer::WorkStealer(WorkerContext& context, const JobLoader& loader,
+WorkStealer::WorkStealer(const WorkerContext& context, const JobLoader& loader,
                          const TileScheduler& scheduler, std::function<void()> wake)
     : context_(context), loader_(loader), scheduler_(scheduler), wake_(std::move(wake)) {}
 

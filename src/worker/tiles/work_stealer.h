@@ -15,7 +15,7 @@ namespace ferry {
 class WorkStealer {
  public:
   // `wake` is called when a piece has come, or it is time to ask again.
-  WorkStealer(WorkerContext& context, const JobLoader& loader, const TileScheduler& scheduler,
+  WorkStealer(const WorkerContext& context, const JobLoader& loader, const TileScheduler& scheduler,
               std::function<void()> wake);
 
   void apply(const pb::JobPlan& plan);
@@ -43,7 +43,7 @@ class WorkStealer {
   const std::string& view_of_job(JobId job);
   void wake_at(Instant time);
 
-  WorkerContext& context_;
+  const WorkerContext& context_;
   const JobLoader& loader_;
   const TileScheduler& scheduler_;
   std::function<void()> wake_;

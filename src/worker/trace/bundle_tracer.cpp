@@ -27,8 +27,8 @@ BundleTracer::BundleTracer(const LoadedJob& job, WorkerNumber self)
       map_(frame_->scene->map()),
       self_(self),
       regions_(scene_->regions),
-      visits_(job.routes->workers.size()),
-      retries_(job.routes->workers.size()),
+      visits_(job.scene->index->regions().size()),
+      retries_(job.scene->index->regions().size()),
       caster_(map_, regions_, *this, *this, visits_),
       shader_(*frame_, *this),
       outbox_(frame_->shot) {}

@@ -33,21 +33,25 @@ std::vector<uint32_t> previews_first(const JobLoader& loader, auto has_first_pas
 
 }  // namespace
 
-RayPlane::RayPlane(WorkerContext& context, JobLoader& loader, FilmKeeper& keeper,
-                   BatchRouter& router)
+RayPlane::RayPlane(const WorkerContext& context, JobStats& stats, JobLoader& loader,
+                   PageCache& page_cache, BatchRouter& router, RayInbox& inbox, Home& home,
+                   Replicators& replicators)
     : context_(context),
+      stats_(stats),
       loader_(loader),
       router_(router),
-      pages_(context, loader,
+      inbox_(inbox),
+      home_(home),
+      replicators_(replicators),
+      pages_(context, stats, loader, page_cache,
              {[this] { wake(); },
               [this](const Ticket& ticket) {
                 send_to_home({ticket, RunKind::kLost});
               },
               [this](JobId job, const std::string& reason) { loader_.fail(job, reason); }}),
-      home_(context, loader, keeper, inbox_, [this] { wake(); }),
-      replicators_(context, loader),
       meter_(context.options.threads),
-      congestion_(context, router, inbox_, meter_, [this](const Run& run) { home_.receive(run); }) {
+      congestion_(context, stats, router, inbox_, meter_,
+                  [this](const Run& run) { home_.receive(run); }) {
   lifetime_.every(context.runtime, 2s, [this] { drop_strays(); });
 }
 
@@ -66,27 +70,13 @@ void RayPlane::review() {
     const LoadedJob* job = loader_.ready(tracer->job());
     return job == nullptr || !tracer->serves(*job);
   });
-  replicators_.follow_loader();
-  home_.review();
   congestion_.forget_jobs_if([&](uint32_t job) { return !loader_.is_planned(job); });
   wake();
 }
 
-void RayPlane::on_film_change() {
-  home_.scheduler().commit_traced();
-  wake();
-}
-
-// The workers hear of the loss at different times, and each sends rays there until it does. So
-// each makes its own report.
-void RayPlane::on_worker_lost() {
-  home_.on_worker_lost();
-  router_.report_loss();
-}
-
 void RayPlane::send_to_home(const Run& run) {
   if (run.ticket.home == context_.cluster.number) return home_.receive(run);
-  context_.job_counters[run.ticket.job].result_bytes += router_.add(run.ticket.home, run);
+  stats_.counters(run.ticket.job).result_bytes += router_.add(run.ticket.home, run);
 }
 
 void RayPlane::wake() { pump_after({}); }
@@ -134,9 +124,7 @@ bool RayPlane::has_room_to_park() const {
 
 bool RayPlane::start_turn() {
   const bool may_park = has_room_to_park();
-  const auto has_pieces = [&](const LoadedJob& job) {
-    return home_.scheduler().next_pass(job.id) == 0;
-  };
+  const auto has_pieces = [&](const LoadedJob& job) { return home_.has_first_pass_work(job.id); };
   if (may_park) home_.feed(kPathsPerTurn, previews_first(loader_, has_pieces));
   const std::vector<uint32_t> lineup = previews_first(
       loader_, [&](const LoadedJob& job) { return inbox_.has_first_pass(job_number(job.id)); });
@@ -192,36 +180,40 @@ void RayPlane::trace(const LoadedJob& job, std::vector<Bundle> bundles,
   const double guest_share =
       static_cast<double>(taken - started) / static_cast<double>(max<size_t>(taken + started, 1));
   if (parked) bundles.insert(bundles.begin(), std::move(parked->hits));
+  const std::shared_ptr<const Routes> routes = current_routes(job, context_.cluster);
   meter_.begin_turn(context_.runtime.now());
   context_.runtime.offload(
       Runtime::Pool::kCompute,
-      [tracer, parked, routes = job.routes, bundles = std::move(bundles)] {
+      [tracer, parked, routes, bundles = std::move(bundles)] {
         return tracer->trace(bundles, *routes, parked ? &parked->texels : nullptr);
       },
-      [this, job, tracer, taken, guest_share](Result<TraceOutput> result) {
+      [this, job, routes, tracer, taken, guest_share](Result<TraceOutput> result) {
         FERRY_ASSERT(result.value.has_value());
         meter_.end_turn(context_.runtime.now(), taken, result.value->rays);
         const Duration busy = meter_.busy(context_.runtime.now());
         const Duration time = busy - std::exchange(busy_noted_, busy);
-        if (Replicator* replicator = replicators_.find(job.scene->index->id().hex()))
-          replicator->note(job, *result.value, time, guest_share);
+        if (Replicator* replicator = replicators_.find(job.scene->index->id().hex())) {
+          replicator->note({job, loader_.is_first_of_its_scene(job), *routes, result.value->visits,
+                            result.value->retries, time, guest_share});
+        }
         const LoadedJob* current = loader_.ready(tracer->job());
         if (current != nullptr && tracer->serves(*current)) spare_tracers_.push_back(tracer);
-        finish_turn(job, std::move(*result.value), time);
+        finish_turn(job, *routes, std::move(*result.value), time);
         if (!will_pump_) pump();
       });
 }
 
-void RayPlane::finish_turn(const LoadedJob& job, TraceOutput output, Duration length) {
+void RayPlane::finish_turn(const LoadedJob& job, const Routes& routes, TraceOutput output,
+                           Duration length) {
   const ScopedActivity doing(Activity::kForwarding);
-  JobCounters& tally = context_.job_counters[job_number(job.id)];
+  JobCounters& tally = stats_.counters(job_number(job.id));
   tally.rays += output.rays;
   tally.merged_rays += output.merged_rays;
   tally.busy += length;
-  context_.profiles.count_turn(job_number(job.id), length);
+  stats_.profiles().count_turn(job_number(job.id), length);
   for (const auto [region, count] : output.visits) {
-    if (job.routes->workers[region] == context_.cluster.number)
-      context_.profiles.count_visits(job_number(job.id), region, count);
+    if (routes.workers[region] == context_.cluster.number)
+      stats_.profiles().count_visits(job_number(job.id), region, count);
   }
   if (output.error_is_final) {
     loader_.fail(job.id, output.error);

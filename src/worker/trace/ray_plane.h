@@ -2,9 +2,10 @@
 
 #include "worker/flow/congestion_control.h"
 #include "worker/replicas/replicators.h"
+#include "worker/status/job_stats.h"
+#include "worker/status/thread_meter.h"
 #include "worker/textures/page_fetcher.h"
 #include "worker/tiles/home.h"
-#include "worker/trace/thread_meter.h"
 #include "worker/trace/tracer.h"
 
 namespace ferry {
@@ -16,25 +17,21 @@ namespace ferry {
 // all pressure ends up in the inbox. CongestionControl keeps that short.
 class RayPlane {
  public:
-  RayPlane(WorkerContext& context, JobLoader& loader, FilmKeeper& keeper, BatchRouter& router);
+  RayPlane(const WorkerContext& context, JobStats& stats, JobLoader& loader, PageCache& page_cache,
+           BatchRouter& router, RayInbox& inbox, Home& home, Replicators& replicators);
 
   void receive(const Run& run);
-  // The plan or the job loader has changed.
+  // Lets go of what it holds for jobs that have ended, and looks for work.
   void review();
-  // A state has come that a traced unit may have been waiting for, or the disk has caught up.
-  void on_film_change();
-  // Some worker that was up is not, or has restarted.
-  void on_worker_lost();
+  // There may be something new to trace.
+  void wake();
 
-  Replicators& replicators() { return replicators_; }
-  Home& home() { return home_; }
   const ThreadMeter& meter() const { return meter_; }
   const WaitSeconds& waits() { return meter_.waits(context_.runtime.now()); }
   uint64_t queued_bytes() const { return inbox_.memory() + home_.deferred_bytes(); }
 
  private:
   void send_to_home(const Run& run);
-  void wake();
   void pump_after(Duration delay);
   void pump();
   bool is_in_a_hurry() const;
@@ -45,16 +42,17 @@ class RayPlane {
   std::shared_ptr<Tracer> take_tracer(const LoadedJob& job);
   void trace(const LoadedJob& job, std::vector<Bundle> bundles,
              const std::shared_ptr<PageFetcher::Ready>& parked);
-  void finish_turn(const LoadedJob& job, TraceOutput output, Duration length);
+  void finish_turn(const LoadedJob& job, const Routes& routes, TraceOutput output, Duration length);
   void drop_strays();
 
-  WorkerContext& context_;
+  const WorkerContext& context_;
+  JobStats& stats_;
   JobLoader& loader_;
   BatchRouter& router_;
-  RayInbox inbox_;
+  RayInbox& inbox_;
+  Home& home_;
+  Replicators& replicators_;
   PageFetcher pages_;
-  Home home_;
-  Replicators replicators_;
 
   std::vector<std::shared_ptr<Tracer>> spare_tracers_;
   ThreadMeter meter_;

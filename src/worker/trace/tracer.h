@@ -1,9 +1,9 @@
 #pragma once
 
 #include "scene/visit_counter.h"
-#include "worker/scene/job_loader.h"
+#include "worker/inbox/bundle.h"
+#include "worker/scene/routes.h"
 #include "worker/textures/parked_hit.h"
-#include "worker/trace/bundle.h"
 #include "worker/trace/trace_outbox.h"
 
 namespace ferry {

@@ -33,7 +33,7 @@ class RentOrBuyTest : public ::testing::Test {
 
   // Returns how many it bought.
   int shop(uint64_t bytes) {
-    const ReplicaCache::Size limit{bytes, kGigabyte};
+    const ReplicaSize limit{bytes, kGigabyte};
     int bought = 0;
     for (policy_.review(limit); const auto purchase = policy_.next(limit); ++bought) {
       replica_cache_.reserve(purchase->region);

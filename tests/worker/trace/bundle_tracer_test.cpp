@@ -24,8 +24,7 @@ class LoneWorker final : private BlobSource {
     const BlobSource& blobs = *this;
     const LoadedJob job{.scene = std::make_shared<LoadedScene>(
                             index, blobs, std::make_shared<RegionPool>(room), pages_),
-                        .frame = std::make_shared<Frame>(index, shot, nullptr),
-                        .routes = std::make_shared<Routes>(routes)};
+                        .frame = std::make_shared<Frame>(index, shot, nullptr)};
     BundleTracer tracer(job, 0);
     for (uint32_t first = 0; first < samples; first += 2) {
       Bundle inbox({}, {.tile = shot.window(), .first_sample = first, .samples = 2, .paths = 2048});
@@ -102,8 +101,7 @@ TEST(BundleTracer, ARayThatIsTriedAgainInVainCountsNoSecondVisit) {
                          decltype(Routes::replicas)(regions)};
   const LoadedJob job{.scene = std::make_shared<LoadedScene>(
                           scene.index(), scene, std::make_shared<RegionPool>(kGigabyte), pages),
-                      .frame = std::make_shared<Frame>(scene.index(), shot, nullptr),
-                      .routes = std::make_shared<Routes>(elsewhere)};
+                      .frame = std::make_shared<Frame>(scene.index(), shot, nullptr)};
   BundleTracer tracer(job, 0);
   const auto rays_of = [](const TraceOutput& output) {
     Bundle rays;

@@ -4,7 +4,7 @@
 #include <map>
 #include <span>
 
-#include "worker/trace/bundle.h"
+#include "worker/inbox/bundle.h"
 
 namespace ferry {
 

@@ -1,4 +1,4 @@
-#include "worker/trace/ray_inbox.h"
+#include "worker/inbox/ray_inbox.h"
 
 #include <gtest/gtest.h>
 

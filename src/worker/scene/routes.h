@@ -1,10 +1,7 @@
 #pragma once
 
-#include <memory>
-#include <vector>
-
-#include "protocol/terms.h"
-#include "scene/resident_region.h"
+#include "worker/common/cluster_view.h"
+#include "worker/scene/loaded_scene.h"
 
 namespace ferry {
 
@@ -15,6 +12,11 @@ struct Routes {
   std::vector<WorkerNumber> workers;
   // Null for most.
   std::vector<std::shared_ptr<const ResidentRegion>> replicas;
+  std::shared_ptr<const ServerTable> servers;  // The table from which these routes were made.
 };
+
+// The routes for a turn that starts now. They are built again, in time proportional to the scene's
+// regions, only if the servers or the replicas have changed since the last turn.
+std::shared_ptr<const Routes> current_routes(const LoadedJob& job, const ClusterView& cluster);
 
 }  // namespace ferry

@@ -1,4 +1,4 @@
-#include "worker/known_jobs.h"
+#include "worker/jobs/known_jobs.h"
 
 #include <algorithm>
 

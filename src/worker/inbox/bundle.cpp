@@ -1,4 +1,4 @@
-#include "worker/trace/bundle.h"
+#include "worker/inbox/bundle.h"
 
 namespace ferry {
 namespace {

@@ -1,4 +1,4 @@
-#include "worker/scene/job_loader.h"
+#include "worker/jobs/job_loader.h"
 
 #include <gtest/gtest.h>
 
@@ -16,12 +16,12 @@ class JobLoaderTest : public ::testing::Test {
   JobLoaderTest() {
     pb::ScenePlan scene;
     *scene.mutable_index() = stored(index_.blob());
-    loader_.apply(scene);
+    scenes_.apply(scene);
     pb::ServerChanges servers;
     servers.set_scene(scene.index().id());
     servers.set_is_traced(true);
     servers.set_regions(static_cast<uint32_t>(index_.regions().size()));
-    loader_.apply(servers);
+    scenes_.apply(servers);
   }
 
   pb::BlobRef stored(ByteView bytes) { return blob_ref(farm_[0].blobs.put(bytes), bytes.size()); }
@@ -46,7 +46,14 @@ class JobLoaderTest : public ::testing::Test {
 
   const SceneIndex& index_ = *simulator::toy_scenes().front().index;
   StorageFarm farm_{2};
-  JobLoader loader_{farm_[1].context, farm_[1].storage.fetcher(), {[](JobId) {}, [] {}, [] {}}};
+  StorageNode& node_ = farm_[1];
+  JobStats stats_{1};
+  PlannedScenes scenes_;
+  SceneMemory memory_{node_.blobs, node_.context.budget};
+  Replicators replicators_{node_.context, stats_, node_.storage.fetcher(), scenes_, memory_};
+  MemoryBroker broker_{node_.process, memory_, replicators_};
+  JobLoader loader_{node_.context, node_.storage.fetcher(), scenes_, memory_, broker_,
+                    [](JobId) {}};
 };
 
 TEST_F(JobLoaderTest, ADraftDoesNotWaitForTheImageOfAJobAheadOfIt) {

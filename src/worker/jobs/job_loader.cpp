@@ -1,16 +1,13 @@
-#include "worker/scene/job_loader.h"
+#include "worker/jobs/job_loader.h"
 
 #include "base/sampling/sampler.h"
 #include "base/system/activity.h"
 #include "base/system/resources.h"
-#include "protocol/server_table.h"
 #include "shading/shot_json.h"
 
 namespace ferry {
 namespace {
 
-// Regions and pages are evicted without a word to the job loader.
-constexpr Duration kIdleReviewPeriod = 100ms;
 constexpr Duration kPauseAfterFailedFetch = 500ms;
 // A frame of this size takes about as long to build as a thread takes to trace a bundle of rays.
 constexpr uint64_t kLargeFrameBytes = 4 * kMegabyte;
@@ -23,31 +20,15 @@ std::vector<pb::BlobRef> blobs_of(const pb::JobPlan& plan) {
 
 }  // namespace
 
-JobLoader::JobLoader(WorkerContext& context, BlobFetcher& fetcher, Handlers handlers)
+JobLoader::JobLoader(const WorkerContext& context, BlobFetcher& fetcher,
+                     const PlannedScenes& scenes, SceneMemory& memory, MemoryBroker& broker,
+                     std::function<void(JobId)> on_change)
     : context_(context),
       fetcher_(fetcher),
-      handlers_(std::move(handlers)),
-      memory_(context.blobs, context.budget) {
-  lifetime_.every(context.runtime, kIdleReviewPeriod, [this] { make_room(); });
-}
-
-void JobLoader::apply(const pb::ScenePlan& plan) {
-  PlannedScene& planned = scenes_[plan.index().id()];
-  planned.index = plan.index();
-  planned.replica_bytes = plan.replica_bytes();
-}
-
-void JobLoader::apply(const pb::ServerChanges& changes) {
-  const auto found = scenes_.find(changes.scene());
-  if (found == scenes_.end()) return;
-  PlannedScene& planned = found->second;
-  apply_server_changes(changes, planned.table);
-  std::vector<WorkerNumber> servers;
-  if (changes.is_traced()) servers = planned.table;
-  if (servers == *planned.servers) return;
-  planned.servers = std::make_shared<std::vector<WorkerNumber>>(std::move(servers));
-  if (const auto scene = loaded(changes.scene())) scene->routes.reset();
-}
+      scenes_(scenes),
+      memory_(memory),
+      broker_(broker),
+      on_change_(std::move(on_change)) {}
 
 void JobLoader::apply(const pb::JobPlan& plan) {
   if (!plan.tracing()) return forget_job(plan.job());
@@ -60,112 +41,25 @@ void JobLoader::forget_job(JobId job) {
   if (find(job) != nullptr) jobs_.erase(job_number(job));
 }
 
-void JobLoader::forget_scene(const std::string& scene) {
-  scenes_.erase(scene);
-  divide_memory();
-  if (memory_.drop(scene)) reclaim_memory();
-}
-
-void JobLoader::unload() {
-  if (memory_.drop_all()) reclaim_memory();
-}
-
-bool JobLoader::lend(uint64_t bytes) {
-  if (bytes > memory_.room_to_lend()) return false;
-  lent_ += bytes;
-  divide_memory();
-  make_room();
-  return true;
-}
-
-void JobLoader::take_back(uint64_t bytes) {
-  lent_ -= bytes;
-  divide_memory();
-  memory_.lend_to_pages();
-}
-
 void JobLoader::review() {
-  divide_memory();
-  make_room();
+  broker_.set_job_demand(memory_demand());
   load_jobs();
-  renew_routes();
-}
-
-void JobLoader::divide_memory() {
-  SceneMemory::Demand demand{.bytes = lent_ + fetcher_.cached_bytes()};
-  for (const auto& [number, job] : jobs_) {
-    const auto scene = scenes_.find(job.plan.scene());
-    if (scene == scenes_.end()) continue;
-    demand.bytes += job.loaded.frame ? job.frame_bytes : job.plan.frame_bytes();
-    if (!demand.scenes.insert(scene->first).second) continue;
-    const std::shared_ptr<LoadedScene> in_memory = loaded(scene->first);
-    demand.bytes += in_memory ? bytes_when_empty(*in_memory->index) : scene->second.index.bytes();
-  }
-  memory_.divide(std::move(demand));
-}
-
-// Replicas are evicted first, because that may save an idle scene from being dropped whole.
-void JobLoader::make_room() {
-  handlers_.trim_replicas();
-  if (memory_.drop_least_useful()) reclaim_memory();
-}
-
-void JobLoader::reclaim_memory() {
-  handlers_.on_unload();
-  context_.runtime.run_in(Runtime::Pool::kCompute, give_back_free_memory,
-                          [this] { memory_.lend_to_pages(); });
-}
-
-ReplicaCache::Size JobLoader::room_for_replicas(const LoadedScene& scene) const {
-  const auto planned = scenes_.find(scene.index->id().hex());
-  const uint64_t allowed = planned != scenes_.end() ? planned->second.replica_bytes : 0;
-  if (allowed == 0) return {};
-  const ReplicaCache::Size room = memory_.room_for_replicas(scene);
-  return {min(allowed, room.copied), room.resident};
-}
-
-std::shared_ptr<const std::vector<WorkerNumber>> JobLoader::servers(
-    const LoadedScene& scene) const {
-  const auto planned = scenes_.find(scene.index->id().hex());
-  const bool traced =
-      planned != scenes_.end() && planned->second.servers->size() == scene.index->regions().size();
-  return traced ? planned->second.servers : nullptr;
-}
-
-void JobLoader::set_replicas(LoadedScene& scene, const ReplicaCache& replica_cache,
-                             const RouteOverrides& route_overrides) {
-  scene.route_overrides = route_overrides;
-  scene.replicas = replica_cache.replicas();
-  scene.replica_bytes = replica_cache.size().copied;
-  scene.regions.charge_for(replica_cache.native_companions());
-  scene.routes.reset();
-  divide_memory();
-  renew_routes();
-}
-
-void JobLoader::renew_routes() {
   for (auto& [number, job] : jobs_) {
-    LoadedJob& loaded = job.loaded;
-    if (const auto planned = scenes_.find(job.plan.scene()); planned != scenes_.end())
-      loaded.servers = planned->second.servers;
-    if (!loaded.scene || loaded.servers->size() != loaded.scene->index->regions().size()) continue;
-    LoadedScene& scene = *loaded.scene;
-    if (!scene.routes) {
-      Routes routes{*loaded.servers, decltype(Routes::replicas)(loaded.servers->size())};
-      for (const auto& [region, assignee] : scene.route_overrides) {
-        const bool is_up = context_.cluster.address_of(assignee) != nullptr;
-        if (is_up && routes.workers[region] != context_.cluster.number)
-          routes.workers[region] = assignee;
-      }
-      for (const auto& [region, replica] : scene.replicas) {
-        if (!replica) continue;
-        routes.workers[region] = context_.cluster.number;
-        routes.replicas[region] = replica;
-      }
-      scene.routes = std::make_shared<Routes>(std::move(routes));
-    }
-    loaded.routes = scene.routes;
+    if (const auto* scene = scenes_.find(job.plan.scene())) job.loaded.servers = scene->servers;
   }
+}
+
+SceneMemory::Demand JobLoader::memory_demand() const {
+  SceneMemory::Demand demand{.bytes = fetcher_.cached_bytes()};
+  for (const auto& [number, job] : jobs_) {
+    const PlannedScenes::Scene* scene = scenes_.find(job.plan.scene());
+    if (scene == nullptr) continue;
+    demand.bytes += job.loaded.frame ? job.frame_bytes : job.plan.frame_bytes();
+    if (!demand.scenes.insert(job.plan.scene()).second) continue;
+    const std::shared_ptr<LoadedScene> in_memory = memory_.find(job.plan.scene());
+    demand.bytes += in_memory ? bytes_when_empty(*in_memory->index) : scene->index.bytes();
+  }
+  return demand;
 }
 
 const LoadedJob* JobLoader::ready(uint32_t job) const {
@@ -187,11 +81,11 @@ std::vector<uint32_t> JobLoader::lineup() const {
   return jobs;
 }
 
-std::optional<uint32_t> JobLoader::first_job_of(const LoadedScene& scene) const {
-  for (const uint32_t job : lineup()) {
-    if (ready(job)->scene.get() == &scene) return job;
+bool JobLoader::is_first_of_its_scene(const LoadedJob& job) const {
+  for (const uint32_t number : lineup()) {
+    if (ready(number)->scene == job.scene) return number == job_number(job.id);
   }
-  return std::nullopt;
+  return false;
 }
 
 std::vector<JobId> JobLoader::planned() const {
@@ -206,7 +100,7 @@ void JobLoader::fail(JobId job, const std::string& reason) {
     context_.runtime.warn("job {} cannot be rendered: {}", LogField("job", job_number(job)),
                           reason);
     found->failure = reason;
-    handlers_.on_change(job);
+    on_change_(job);
   }
 }
 
@@ -222,17 +116,16 @@ JobLoader::Job* JobLoader::find(JobId job) {
   return found != jobs_.end() && found->second.plan.job() == job ? &found->second : nullptr;
 }
 
-// The memory that each job takes while it is loaded has been set aside by `divide_memory`.
+// The memory that each job takes while it is loaded has been set aside by `review`.
 void JobLoader::load_jobs() {
   for (const uint32_t number : context_.cluster.lineup) {
     if (!is_planned(number)) continue;
     Job& job = jobs_.at(number);
-    const auto scene = scenes_.find(job.plan.scene());
-    if (scene == scenes_.end() || job.loaded.frame || job.is_building || !job.failure.empty())
-      continue;
+    const PlannedScenes::Scene* scene = scenes_.find(job.plan.scene());
+    if (scene == nullptr || job.loaded.frame || job.is_building || !job.failure.empty()) continue;
     const bool has_blobs = fetch_blobs(job);
-    const std::shared_ptr<LoadedScene> in_memory = loaded(scene->first);
-    if (!in_memory) load_scene(scene->second.index);
+    const std::shared_ptr<LoadedScene> in_memory = memory_.find(job.plan.scene());
+    if (!in_memory) load_scene(scene->index);
     if (in_memory && has_blobs) build_frame(job, in_memory);
   }
 }
@@ -271,7 +164,7 @@ void JobLoader::note_fetch(Job& job, const pb::BlobRef& blob, const std::string&
   } else {
     return;
   }
-  handlers_.on_change(job.plan.job());
+  on_change_(job.plan.job());
 }
 
 // Every worker keeps the index on its disk, so it is fetched to there, unless the disk refuses it.
@@ -345,13 +238,13 @@ void JobLoader::build_frame(Job& job, const std::shared_ptr<LoadedScene>& scene)
     if (!result.value) fail(id, result.error);
     if (Job* found = find(id)) {
       found->is_building = false;
-      if (result.value && loaded(found->plan.scene()) == scene) {
+      if (result.value && memory_.find(found->plan.scene()) == scene) {
         found->loaded.scene = scene;
         keep_frame(*found, *result.value);
       }
     }
     review();
-    handlers_.on_change(id);
+    on_change_(id);
   };
   context_.runtime.offload(is_large ? Runtime::Pool::kDisk : Runtime::Pool::kCompute, build,
                            finish);

@@ -1,0 +1,63 @@
+#include "worker/jobs/memory_broker.h"
+
+#include "base/system/resources.h"
+
+namespace ferry {
+namespace {
+
+// The caches evict regions and pages without telling the broker, so it looks this often.
+constexpr Duration kIdleReviewPeriod = 100ms;
+
+}  // namespace
+
+MemoryBroker::MemoryBroker(Runtime& runtime, SceneMemory& memory, Replicators& replicators)
+    : runtime_(runtime), memory_(memory), replicators_(replicators) {
+  lifetime_.every(runtime, kIdleReviewPeriod, [this] { make_room(); });
+}
+
+void MemoryBroker::set_job_demand(SceneMemory::Demand demand) {
+  job_demand_ = std::move(demand);
+  divide();
+  make_room();
+}
+
+bool MemoryBroker::reserve(uint64_t bytes) {
+  if (bytes > memory_.room_to_reserve()) return false;
+  reserved_ += bytes;
+  divide();
+  make_room();
+  return true;
+}
+
+void MemoryBroker::release(uint64_t bytes) {
+  FERRY_ASSERT(bytes <= reserved_);
+  reserved_ -= bytes;
+  divide();
+  memory_.lend_to_pages();
+}
+
+void MemoryBroker::unload(const std::string& scene) {
+  job_demand_.scenes.erase(scene);
+  divide();
+  if (memory_.drop(scene)) reclaim();
+}
+
+void MemoryBroker::unload_all() {
+  if (memory_.drop_all()) reclaim();
+}
+
+void MemoryBroker::divide() { memory_.divide({job_demand_.scenes, job_demand_.bytes + reserved_}); }
+
+// Replicas are evicted first, because that may save an idle scene from being dropped whole.
+void MemoryBroker::make_room() {
+  replicators_.trim();
+  if (memory_.drop_least_useful()) reclaim();
+}
+
+void MemoryBroker::reclaim() {
+  replicators_.review();
+  runtime_.run_in(Runtime::Pool::kCompute, give_back_free_memory,
+                  [this] { memory_.lend_to_pages(); });
+}
+
+}  // namespace ferry

@@ -1,0 +1,37 @@
+#pragma once
+
+#include "worker/replicas/replicators.h"
+
+namespace ferry {
+
+// Finds memory for jobs, and for other work such as baking, within the budget of SceneMemory. It
+// takes memory from replicas first, and then from the scenes that no job is using.
+class MemoryBroker {
+ public:
+  MemoryBroker(Runtime& runtime, SceneMemory& memory, Replicators& replicators);
+
+  void set_job_demand(SceneMemory::Demand demand);
+  // Takes memory from the regions and pages. Returns false if the jobs' frames leave too little.
+  bool reserve(uint64_t bytes);
+  // Ends a reservation. The memory must already be back with the operating system.
+  void release(uint64_t bytes);
+
+  // Frees the memory of a scene that the farm no longer has.
+  void unload(const std::string& scene);
+  // Frees the memory of all scenes, unless a job needs one.
+  void unload_all();
+
+ private:
+  void divide();
+  void make_room();
+  void reclaim();
+
+  Runtime& runtime_;
+  SceneMemory& memory_;
+  Replicators& replicators_;
+  SceneMemory::Demand job_demand_;
+  uint64_t reserved_ = 0;
+  Lifetime lifetime_;
+};
+
+}  // namespace ferry

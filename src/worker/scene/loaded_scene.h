@@ -1,0 +1,63 @@
+#pragma once
+
+#include <map>
+
+#include "protocol/terms.h"
+#include "render/frame.h"
+#include "scene/page_cache.h"
+#include "scene/region_cache.h"
+
+namespace ferry {
+
+struct Routes;
+
+// For each region of a scene, the worker that serves it.
+using ServerTable = std::vector<WorkerNumber>;
+// Regions whose rays go to a worker with an assigned replica, in place of their server.
+using RouteOverrides = std::vector<std::pair<uint32_t, WorkerNumber>>;
+// By region. A replica is null while it is being fetched.
+using Replicas = std::map<uint32_t, std::shared_ptr<const ResidentRegion>>;
+
+// The memory that some replicas take, in bytes.
+struct ReplicaSize {
+  uint64_t copied = 0;    // What the worker would not have without replicas.
+  uint64_t resident = 0;  // All that they keep in memory.
+
+  bool fits(ReplicaSize limit) const {
+    return copied <= limit.copied && resident <= limit.resident;
+  }
+  ReplicaSize operator+(ReplicaSize more) const {
+    return {copied + more.copied, resident + more.resident};
+  }
+  ReplicaSize operator-(ReplicaSize less) const {
+    return {copied - less.copied, resident - less.resident};
+  }
+};
+
+// A scene that a worker has in memory.
+struct LoadedScene {
+  LoadedScene(std::shared_ptr<const SceneIndex> scene, const BlobSource& blobs,
+              std::shared_ptr<RegionPool> pool, const PageCache& shared_pages)
+      : index(std::move(scene)), regions(*index, blobs, std::move(pool)), pages(shared_pages) {}
+
+  const std::shared_ptr<const SceneIndex> index;
+  RegionCache regions;
+  const PageCache& pages;
+
+  // Only the loop may use the rest. The scene's Replicator keeps it up to date.
+  Replicas replicas;
+  uint64_t served_bytes = 0;   // Of the regions that this worker serves, with their companions.
+  uint64_t replica_bytes = 0;  // Without the companions that they share with those regions.
+  RouteOverrides route_overrides;
+  std::shared_ptr<const Routes> routes;  // Cached by `current_routes`. Null when out of date.
+};
+
+// All that tracing a job's rays needs. A copy is a snapshot, which any thread may use.
+struct LoadedJob {
+  JobId id = 0;
+  std::shared_ptr<LoadedScene> scene;
+  std::shared_ptr<const Frame> frame;
+  std::shared_ptr<const ServerTable> servers;
+};
+
+}  // namespace ferry

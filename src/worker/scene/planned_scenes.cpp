@@ -1,0 +1,44 @@
+#include "worker/scene/planned_scenes.h"
+
+#include "protocol/server_table.h"
+
+namespace ferry {
+
+void PlannedScenes::apply(const pb::ScenePlan& plan) {
+  Scene& scene = scenes_[plan.index().id()];
+  scene.index = plan.index();
+  scene.replica_bytes = plan.replica_bytes();
+}
+
+void PlannedScenes::apply(const pb::ServerChanges& changes) {
+  const auto found = scenes_.find(changes.scene());
+  if (found == scenes_.end()) return;
+  Scene& scene = found->second;
+  apply_server_changes(changes, scene.table);
+  ServerTable servers;
+  if (changes.is_traced()) servers = scene.table;
+  if (servers != *scene.servers) scene.servers = std::make_shared<ServerTable>(std::move(servers));
+}
+
+std::vector<std::string> PlannedScenes::apply(const pb::Catalog& catalog) {
+  std::vector<std::string> removed;
+  const std::set<std::string> listed(catalog.scenes().begin(), catalog.scenes().end());
+  for (const auto& [id, scene] : scenes_) {
+    if (!listed.contains(id)) removed.push_back(id);
+  }
+  for (const std::string& id : removed) scenes_.erase(id);
+  return removed;
+}
+
+const PlannedScenes::Scene* PlannedScenes::find(const std::string& id) const {
+  const auto found = scenes_.find(id);
+  return found == scenes_.end() ? nullptr : &found->second;
+}
+
+std::shared_ptr<const ServerTable> PlannedScenes::servers(const SceneIndex& index) const {
+  const Scene* scene = find(index.id().hex());
+  if (scene == nullptr || scene->servers->size() != index.regions().size()) return nullptr;
+  return scene->servers;
+}
+
+}  // namespace ferry

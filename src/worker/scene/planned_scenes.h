@@ -1,0 +1,33 @@
+#pragma once
+
+#include "protocol/control.pb.h"
+#include "worker/scene/loaded_scene.h"
+
+namespace ferry {
+
+// What the leader's plans say of each scene on the farm, whether or not it is in memory here.
+class PlannedScenes {
+ public:
+  struct Scene {
+    pb::BlobRef index;
+    ServerTable table;  // As the leader last left it, since it sends only changes.
+    // A snapshot of `table` while the scene is being traced, and otherwise empty.
+    std::shared_ptr<const ServerTable> servers = std::make_shared<ServerTable>();
+    uint64_t replica_bytes = 0;  // The most that this worker's replicas of it may take.
+  };
+
+  void apply(const pb::ScenePlan& plan);
+  void apply(const pb::ServerChanges& changes);
+  // Forgets the scenes that are not in the catalog, and returns their ids.
+  std::vector<std::string> apply(const pb::Catalog& catalog);
+
+  // Null if the farm has no such scene.
+  const Scene* find(const std::string& id) const;
+  // Null unless the scene is being traced.
+  std::shared_ptr<const ServerTable> servers(const SceneIndex& index) const;
+
+ private:
+  std::map<std::string, Scene> scenes_;
+};
+
+}  // namespace ferry

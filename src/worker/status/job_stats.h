@@ -1,0 +1,56 @@
+#pragma once
+
+#include "protocol/control.pb.h"
+#include "protocol/terms.h"
+#include "worker/status/job_profiles.h"
+
+namespace ferry {
+
+// What a worker did for one job.
+struct JobCounters {
+  uint64_t rays = 0;
+  uint64_t merged_rays = 0;
+  uint64_t hops = 0;
+  uint64_t messages = 0;
+  uint64_t ray_bytes = 0;
+  uint64_t result_bytes = 0;
+  uint64_t replica_bytes = 0;
+  uint64_t texture_bytes = 0;
+  uint64_t retried_paths = 0;  // The sum of the next five, which control.proto explains.
+  uint64_t shed_paths = 0;
+  uint64_t lost_worker_paths = 0;
+  uint64_t dropped_paths = 0;
+  uint64_t untraceable_paths = 0;
+  uint64_t timed_out_paths = 0;
+  uint64_t returned_rays = 0;
+  uint64_t stolen_paths = 0;
+  uint64_t speculated_paths = 0;
+  uint64_t finished_paths = 0;
+  uint64_t peak_bytes = 0;
+  Duration busy{};
+};
+
+// A worker's figures for each job, which its reports carry to the leader. They are for people to
+// read, and nothing in the worker decides anything by them. Jobs are named by their numbers.
+class JobStats {
+ public:
+  explicit JobStats(uint32_t threads) : profiles_(threads) {}
+
+  JobCounters& counters(uint32_t job) { return counters_[job]; }
+  const std::map<uint32_t, JobCounters>& all_counters() const { return counters_; }
+  JobProfiles& profiles() { return profiles_; }
+
+  // Shares the time, and the messages, since the last call among `jobs`. Nothing in a worker polls,
+  // so all its CPU time is work on the jobs that it traces.
+  void charge(std::span<const JobId> jobs, Instant now, const Runtime::Usage& usage,
+              const WaitSeconds& waits, uint64_t messages_sent);
+  void describe(uint32_t job, pb::JobReport& report) const;
+  void forget(uint32_t job);
+
+ private:
+  std::map<uint32_t, JobCounters> counters_;
+  JobProfiles profiles_;
+  uint64_t messages_charged_ = 0;
+};
+
+}  // namespace ferry
