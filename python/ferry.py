@@ -229,12 +229,14 @@ class Job:
         """A new Job that takes this finished one on to `spp` samples. `order` is as for submit."""
         return self.farm._order({"refines": self.number, "samples": spp}, **order)
 
-    def save(self, path, so_far=False):
-        """Writes an .exr or a .png, once the job is done or else as it is `so_far`.
+    def save(self, path, so_far=False, denoise=False):
+        """Writes an .exr or a .png, once the job is done or else as it is `so_far`. For the
+        best of `denoise`, submit the job with the changes {"aovs": ["albedo", "normal"]}.
 
         The farm keeps sums. It takes `ferry` to develop them into the very bits of a render."""
         command = [self.farm.program, "preview" if so_far else "wait", str(self.number)]
         command += ["--farm", self.farm.file, "--output", os.fspath(path)]
+        command += ["--denoise"] if denoise else []
         result = subprocess.run(command, stderr=subprocess.PIPE, text=True, errors="replace")
         if result.returncode == 0:
             return

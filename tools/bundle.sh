@@ -45,6 +45,8 @@ add_program() {
 
 add_program "$build/ferry"
 add_program "$(command -v etcd)"
+# The denoiser, which ferry may load later, asks for these parts of the C library by name.
+for library in /usr/lib/x86_64-linux-gnu/{libdl.so.2,libpthread.so.0}; do add_library "$library"; done
 cp "$(dirname "$0")/../LICENSE" "$draft/licenses/ferry"
 
 rm -rf "$dist"

@@ -34,6 +34,7 @@ class ImageAssembler {
   const Shot& shot() const { return shot_; }
   // Its channels are empty unless the image is kept.
   const Image& image() const { return image_; }
+  Image& image() { return image_; }
   // Of the final tiles.
   const DarknessCheck& darkness() const { return darkness_; }
   uint32_t least_samples() const;

@@ -1,6 +1,8 @@
 #pragma once
 
+#include <array>
 #include <map>
+#include <span>
 #include <string>
 #include <variant>
 #include <vector>
@@ -8,6 +10,14 @@
 #include "shading/shot.h"
 
 namespace ferry {
+
+// The one layer that is no exact function of the scene and the shot.
+inline constexpr std::string_view kDenoisedLayer = "denoised";
+
+using ChannelTriple = std::array<std::string, 3>;
+
+// LAYER.R, LAYER.G and LAYER.B. The beauty is the layer with no name.
+ChannelTriple color_channels(std::string_view layer);
 
 // A developed picture, as an EXR file holds it.
 struct Image {
@@ -22,6 +32,13 @@ struct Image {
   void allocate() {
     for (auto& entry : channels) entry.second.resize(window.area());
   }
+
+  // Three channels, interleaved. Setting them adds any that the image lacks.
+  std::vector<Rgb> colors(const ChannelTriple& names) const;
+  void set_colors(const ChannelTriple& names, std::span<const Rgb> colors);
+
+  // Returns whether the image had that layer.
+  bool remove_layer(std::string_view layer);
 
   // Of a pixel of the frame, in any channel.
   size_t place_of(uint32_t x, uint32_t y) const {

@@ -13,13 +13,12 @@ namespace ferry {
 namespace {
 
 Bytes srgb_codes(const Image& image) {
-  const std::vector<float>& red = image.channels.at("R");
-  const std::vector<float>& green = image.channels.at("G");
-  const std::vector<float>& blue = image.channels.at("B");
-  Bytes codes(red.size() * 3);
-  tbb::parallel_for(size_t{0}, red.size(), [&](size_t i) {
-    const uint32_t texel =
-        encode_texel(TexelFormat::kSrgb8, {tone_map({red[i], green[i], blue[i]})});
+  const ChannelTriple denoised = color_channels(kDenoisedLayer);
+  const std::vector<Rgb> light =
+      image.colors(image.channels.contains(denoised[0]) ? denoised : color_channels(""));
+  Bytes codes(light.size() * 3);
+  tbb::parallel_for(size_t{0}, light.size(), [&](size_t i) {
+    const uint32_t texel = encode_texel(TexelFormat::kSrgb8, {tone_map(light[i])});
     std::memcpy(&codes[i * 3], &texel, 3);
   });
   return codes;

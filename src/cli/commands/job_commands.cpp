@@ -8,7 +8,6 @@
 #include "cli/output/job_json.h"
 #include "client/jobs.h"
 #include "protocol/api/farm_report.h"
-#include "render/image_output.h"
 
 // The commands that look at jobs, and at the farm, after a submit.
 namespace ferry {
@@ -19,8 +18,9 @@ struct JobOptions {
   FarmOption farm;
 };
 
-void preview(const JobOptions& options, const std::string& output) {
+void preview(const JobOptions& options, const std::string& output, const FinishingOptions& finishing) {
   check_writable(output);
+  finishing.check();
   FarmClient farm = options.farm.connect();
   const pb::JobInfo job = look_up_job(farm, options.job);
   check_not_abandoned(job);
@@ -28,7 +28,7 @@ void preview(const JobOptions& options, const std::string& output) {
   if (const std::optional<std::string> trouble = assembler.fetch(job, 1)) {
     throw RefusedForNow("job {} has no preview for now: {}", options.job, *trouble);
   }
-  write_image(assembler.image(), output);
+  finishing.write(assembler.image(), output);
   fmt::print(stderr, "Wrote {}: its tiles have from {} to {} of {} spp.\n", output,
              assembler.least_samples(), assembler.most_samples(), job.samples());
 }
@@ -100,14 +100,16 @@ void add_wait_command(CLI::App& program) {
 void add_preview_command(CLI::App& program) {
   const auto options = std::make_shared<JobOptions>();
   const auto output = std::make_shared<std::string>();
+  const auto finishing = std::make_shared<FinishingOptions>();
   CLI::App& command = *program.add_subcommand("preview", "Fetch a job's image as it is so far");
   add_job_argument(command, options->job)->required();
   add_image_option(command, *output)->required();
+  finishing->add_to(command);
   options->farm.add_to(command);
   command.footer(
       "The channel `samples` has each pixel's count. Where that is N, the pixel equals that of\n"
       "`ferry render --spp N`. While a lost tile is traced again, it exits 75.");
-  command.callback([options, output] { preview(*options, *output); });
+  command.callback([options, output, finishing] { preview(*options, *output, *finishing); });
 }
 
 void add_status_command(CLI::App& program) {

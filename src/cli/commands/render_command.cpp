@@ -12,12 +12,12 @@
 #include "cli/commands/commands.h"
 #include "cli/commands/local_scene.h"
 #include "cli/options/display_option.h"
+#include "cli/options/finishing_options.h"
 #include "cli/options/options.h"
 #include "cli/options/shot_options.h"
 #include "cli/output/progress_bar.h"
 #include "client/scene_outline.h"
 #include "render/darkness_check.h"
-#include "render/image_output.h"
 #include "render/reference.h"
 
 namespace ferry {
@@ -32,6 +32,7 @@ struct RenderOptions {
   ShotOptions shot;
   FramesOption frames;
   DisplayOption display;
+  FinishingOptions finishing;
   ThreadsOption threads;
   uint64_t memory = 0;
   bool preload = false;
@@ -93,16 +94,17 @@ void write_stats(const ReferenceResult& result, double wall_seconds, const std::
 void render_frame(const RenderOptions& options, const SceneFolder& folder, Reference& reference,
                   FrameNumber number, Clock::time_point start) {
   const SceneOutline scene = SceneOutline::of(*folder.index());
-  const ChosenShot chosen = options.shot.choose(scene.shots, number);
+  ChosenShot chosen = options.shot.choose(scene.shots, number);
+  options.finishing.request_layers(chosen.shot);
   scene.check_materials(chosen.shot, chosen.name);
   const Frame frame(folder.index(), chosen.shot,
                     [&](const BlobId& id) { return load_shot_blob(chosen, folder, id); });
   const std::string output = numbered(options.output, number);
   Viewer* viewer = options.display.viewer();
   if (viewer != nullptr) viewer->begin(output, blank_image(frame.shot, frame.scene->id()));
-  const ReferenceResult result = trace(frame, reference, viewer);
+  ReferenceResult result = trace(frame, reference, viewer);
 
-  write_image(result.image, output);
+  options.finishing.write(result.image, output);
   if (!options.stats.empty())
     write_stats(result, seconds_since(start), numbered(options.stats, number));
   const PixelRect window = frame.shot.window();
@@ -119,6 +121,7 @@ void render(const RenderOptions& options) {
   Clock::time_point start = Clock::now();
   options.frames.check_output(options.output);
   if (!options.stats.empty()) options.frames.check_output(options.stats);
+  options.finishing.check();
   const uint64_t memory = options.memory > 0 ? options.memory : memory_limit() / 4 * 3;
 
   const LocalScene scene(options.scene, {memory});
@@ -145,6 +148,7 @@ void add_render_command(CLI::App& program) {
   options->shot.add_to(command);
   options->frames.add_to(command);
   options->display.add_to(command);
+  options->finishing.add_to(command);
   options->threads.add_to(command);
   add_size_option(command, "--memory", options->memory,
                   "Stay within this, reading the scene from disk as needed (default: three "

@@ -34,7 +34,8 @@ std::string push_if_needed(FarmClient& farm, const SubmitOptions& options) {
 // It names the scene by its id, as a name could come to mean another scene between two tries.
 uint32_t place(FarmClient& farm, const SceneOutline& scene, FrameNumber frame,
                const SubmitOptions& options) {
-  const ChosenShot chosen = options.shot.choose(scene.shots, frame);
+  ChosenShot chosen = options.shot.choose(scene.shots, frame);
+  options.order.finishing().request_layers(chosen.shot);
   scene.check_materials(chosen.shot, chosen.name);
   pb::SubmitRequest request = options.order.request(frame);
   request.set_scene(scene.id);

@@ -99,6 +99,8 @@ std::vector<Image> crops_to_check(FarmClient& farm, const pb::JobInfo& job, cons
   if (!path.empty()) file = read_exr(path);
   if (file && file->window != shot.window())
     throw Failure("{}: its data window is not that of job {}", path, job.job());
+  if (file && file->remove_layer(kDenoisedLayer))
+    fmt::print("The layer `{}` is an estimate, and is not checked.\n", kDenoisedLayer);
   std::vector<Image> images;
   for (const Crop& crop : crops) {
     images.push_back(file ? cropped(*file, crop.rect)

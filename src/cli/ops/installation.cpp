@@ -33,6 +33,19 @@ fs::path find_etcd() {
                 beside.string());
 }
 
+fs::path find_in_wheels(const std::string& group, const std::string& file) {
+  const char* const chosen = std::getenv("FERRY_WHEELS");
+  const fs::path wheels = chosen != nullptr ? chosen : own_program().parent_path() / "wheels";
+  if (fs::exists(wheels / group / "installed")) {
+    for (const fs::directory_entry& python : fs::directory_iterator(wheels / group / "lib"))
+      return python.path() / "site-packages" / file;
+  }
+  throw Failure(
+      "the optional part '{0}' is not in {1}. In Ferry's source folder, run `./run wheels {0}`, "
+      "which installs it in build/wheels. FERRY_WHEELS names another folder for both",
+      group, wheels.string());
+}
+
 std::vector<std::string> as_typed(std::vector<std::string> command_line) {
   // LOADER --inhibit-cache --library-path FOLDER --argv0 LAUNCHER PROGRAM ARGUMENTS...
   constexpr int kLauncher = 5;

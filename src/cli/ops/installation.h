@@ -13,6 +13,10 @@ std::filesystem::path own_program();
 // The etcd beside this program, or else the first on PATH. Throws Failure.
 std::filesystem::path find_etcd();
 
+// A file among the Python packages that `./run wheels GROUP` installs, in FERRY_WHEELS or else in
+// the folder `wheels` beside this program. Throws Failure, saying what to run.
+std::filesystem::path find_in_wheels(const std::string& group, const std::string& file);
+
 // The command that started a process, given its command line, which a bundle's launcher rewrites.
 std::vector<std::string> as_typed(std::vector<std::string> command_line);
 

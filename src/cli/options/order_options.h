@@ -14,6 +14,7 @@ class OrderOptions {
   // Also checks that the outputs can be written.
   FarmClient connect(const FramesOption& frames = {}) const;
   const FarmOption& farm() const { return farm_; }
+  const FinishingOptions& finishing() const { return delivery_.finishing(); }
   bool detaches() const { return detach_; }
 
   // With its key, artist and priority.

@@ -78,10 +78,14 @@ void Delivery::add_to(CLI::App& command) {
   add_image_option(command, output_);
   command.add_option("--stats", stats_, "Write counts and times here, as JSON")->type_name("FILE");
   display_.add_to(command);
+  finishing_.add_to(command);
 }
 
 void Delivery::check_outputs(const FramesOption& frames) const {
-  if (!output_.empty()) frames.check_output(output_);
+  if (!output_.empty()) {
+    frames.check_output(output_);
+    finishing_.check();
+  }
   if (!stats_.empty()) frames.check_output(stats_);
 }
 
@@ -104,7 +108,7 @@ void Delivery::await(FarmClient& farm, const FarmOption& option, uint32_t number
   check_not_abandoned(job);
   std::optional<ImageAssembler> assembler;
   Viewer* viewer = display_.viewer();
-  const bool streams_exr = is_exr_name(output_);
+  const bool streams_exr = is_exr_name(output_) && !finishing_.needs_whole_image();
   if (!output_.empty() || viewer != nullptr) {
     assembler.emplace(farm, job,
                       ImageAssembler::Outputs{.final_exr = streams_exr ? output_ : "",
@@ -124,7 +128,7 @@ void Delivery::await(FarmClient& farm, const FarmOption& option, uint32_t number
   if (streams_exr) {
     assembler->commit_exr();
   } else if (!output_.empty()) {
-    write_image(assembler->image(), output_);
+    finishing_.write(assembler->image(), output_);
   }
   const double fetch_seconds = seconds_since(finished.first_seen_done);
   const double wall_seconds =

@@ -2,11 +2,12 @@
 
 #include "cli/options/display_option.h"
 #include "cli/options/farm_option.h"
+#include "cli/options/finishing_options.h"
 #include "cli/options/frames_option.h"
 
 namespace ferry {
 
-// -o, --stats and --display, and the waiting that `submit` and `wait` share.
+// -o, --stats, --display and the finishing options, and the waiting that `submit` and `wait` share.
 class Delivery {
  public:
   // This must outlive the parse.
@@ -14,6 +15,7 @@ class Delivery {
 
   // Throws now what would otherwise be found only after the render.
   void check_outputs(const FramesOption& frames = {}) const;
+  const FinishingOptions& finishing() const { return finishing_; }
   // With that frame's number in the names of its files.
   Delivery of(FrameNumber frame) const;
 
@@ -26,6 +28,7 @@ class Delivery {
   std::string output_;
   std::string stats_;
   DisplayOption display_;
+  FinishingOptions finishing_;
 };
 
 }  // namespace ferry

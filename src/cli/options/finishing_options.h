@@ -1,0 +1,31 @@
+#pragma once
+
+#include <CLI/CLI.hpp>
+#include <optional>
+
+#include "client/finishing/denoiser.h"
+
+namespace ferry {
+
+// What this machine does to an image between the render and the file: --denoise. The farm knows
+// nothing of it, and its results are outside the promise of equal bits.
+class FinishingOptions {
+ public:
+  // This must outlive the parse.
+  void add_to(CLI::App& command);
+
+  // Adds the layers that the finishing needs to those that the shot asks for.
+  void request_layers(Shot& shot) const;
+  // Throws now what would otherwise be found only after the render.
+  void check() const;
+  // If not, the file can be written a tile at a time.
+  bool needs_whole_image() const { return denoise_; }
+
+  // Finishes the image in place, and writes it as `write_image` does.
+  void write(Image& image, const std::string& path) const;
+
+ private:
+  bool denoise_ = false;
+};
+
+}  // namespace ferry

@@ -1,0 +1,116 @@
+#include "client/finishing/denoiser.h"
+
+#include <dlfcn.h>
+#include <tbb/task_arena.h>
+
+#include "base/error.h"
+
+namespace ferry {
+namespace {
+
+// The wheel has no headers. These are the values and signatures of the library's C interface.
+using Handle = void*;
+constexpr int kCpuDevice = 1;
+constexpr int kThreeFloats = 3;
+
+// The library works in overlapping tiles to stay within this.
+constexpr int kScratchMegabytes = 1024;
+
+// The library is never unloaded, since threads of TBB may outlive a call into it.
+void* load(const std::filesystem::path& path) {
+  void* library = dlopen(path.c_str(), RTLD_NOW | RTLD_LOCAL);
+  if (library == nullptr) throw Failure("the denoiser cannot be loaded: {}", dlerror());
+  return library;
+}
+
+template <typename Signature>
+class Function {
+ public:
+  Function(void* library, const char* name)
+      : address_(reinterpret_cast<Signature*>(dlsym(library, name))) {
+    if (address_ == nullptr) throw Failure("the denoiser's library has no function {}", name);
+  }
+
+  auto operator()(auto... arguments) const { return address_(arguments...); }
+
+ private:
+  Signature* address_;
+};
+
+}  // namespace
+
+struct Denoiser::Library {
+  using Owner = std::unique_ptr<void, Function<void(Handle)>>;
+
+  void check(Handle device) const {
+    const char* message = nullptr;
+    if (get_error(device, &message) == 0) return;
+    throw Failure("the denoiser failed: {}", message != nullptr ? message : "it gave no reason");
+  }
+
+  Owner start_device() const {
+    Owner device(new_device(kCpuDevice), release_device);
+    if (!device) check(nullptr);
+    set_device_int(device.get(), "numThreads", tbb::this_task_arena::max_concurrency());
+    set_device_bool(device.get(), "setAffinity", false);
+    commit_device(device.get());
+    check(device.get());
+    return device;
+  }
+
+  void* code;
+  Function<Handle(int)> new_device{code, "oidnNewDevice"};
+  Function<void(Handle, const char*, int)> set_device_int{code, "oidnSetDeviceInt"};
+  Function<void(Handle, const char*, bool)> set_device_bool{code, "oidnSetDeviceBool"};
+  Function<void(Handle)> commit_device{code, "oidnCommitDevice"};
+  Function<int(Handle, const char**)> get_error{code, "oidnGetDeviceError"};
+  Function<void(Handle)> release_device{code, "oidnReleaseDevice"};
+  Function<Handle(Handle, const char*)> new_filter{code, "oidnNewFilter"};
+  Function<void(Handle, const char*, void*, int, size_t, size_t, size_t, size_t, size_t)> set_image{
+      code, "oidnSetSharedFilterImage"};
+  Function<void(Handle, const char*, int)> set_filter_int{code, "oidnSetFilterInt"};
+  Function<void(Handle, const char*, bool)> set_filter_bool{code, "oidnSetFilterBool"};
+  Function<void(Handle)> commit_filter{code, "oidnCommitFilter"};
+  Function<void(Handle)> execute_filter{code, "oidnExecuteFilter"};
+  Function<void(Handle)> release_filter{code, "oidnReleaseFilter"};
+};
+
+Denoiser::Denoiser(const std::filesystem::path& library)
+    : library_(std::make_shared<Library>(Library{load(library)})) {}
+
+bool Denoiser::has_guides(const Image& image) {
+  return image.channels.contains("albedo.R") && image.channels.contains("normal.X");
+}
+
+void Denoiser::denoise(Image& image) const {
+  const Library& oidn = *library_;
+  std::vector<Rgb> color = image.colors(color_channels(""));
+  std::vector<Rgb> result(color.size());
+  std::vector<Rgb> albedo;
+  std::vector<Rgb> normal;
+
+  const Library::Owner device = oidn.start_device();
+  const Library::Owner filter(oidn.new_filter(device.get(), "RT"), oidn.release_filter);
+  oidn.check(device.get());
+  const auto bind = [&](const char* name, std::vector<Rgb>& pixels) {
+    oidn.set_image(filter.get(), name, pixels.data(), kThreeFloats, image.window.width(),
+                   image.window.height(), 0, sizeof(Rgb), 0);
+  };
+  bind("color", color);
+  bind("output", result);
+  if (has_guides(image)) {
+    albedo = image.colors(color_channels("albedo"));
+    normal = image.colors({"normal.X", "normal.Y", "normal.Z"});
+    bind("albedo", albedo);
+    bind("normal", normal);
+  }
+  oidn.set_filter_bool(filter.get(), "hdr", true);
+  oidn.set_filter_bool(filter.get(), "cleanAux", std::getenv("CLEAN") != nullptr);
+  oidn.set_filter_int(filter.get(), "maxMemoryMB", kScratchMegabytes);
+  oidn.commit_filter(filter.get());
+  oidn.execute_filter(filter.get());
+  oidn.check(device.get());
+  image.set_colors(color_channels(kDenoisedLayer), result);
+}
+
+}  // namespace ferry

@@ -1,0 +1,91 @@
+"""--denoise, against a closed form and against Intel's own program."""
+
+import os
+import subprocess
+
+import numpy
+from farm import FarmTest
+from harness import WHEELS, read_exr, write_exr
+from made_scenes import Gltf, MadeSceneTest, camera, cube, lambert
+from test_layers import LIGHTS, VIEW, layer, still_life
+from test_pictures import PictureTest
+
+
+class WithoutTheWheel(MadeSceneTest):
+    def test_it_says_what_to_run_before_it_renders(self):
+        command = ["render", still_life().write(self.folder), "--spp", 65536, "--denoise"]
+        bare = os.environ | {"FERRY_WHEELS": str(self.folder / "nothing")}
+        self.assert_fails([*command, "-o", "out.exr"], "./run wheels denoiser", expect=1, env=bare)
+
+
+class Denoise(PictureTest):
+    def setUp(self):
+        super().setUp()
+        self.wheel_python("denoiser")
+
+    def test_a_noisy_furnace_becomes_its_closed_form(self):
+        """In a box that emits 1 and reflects 0.7, the radiance is 1 / 0.3 everywhere."""
+        box = Gltf().add(cube().inside_out(), lambert(0.7, emission=1))
+        view = {"camera": camera((0, 0, 0), (0.3, 0.2, 1)), "resolution": (96, 64)}
+        image = self.render(box, "--denoise", **view, spp=2, bounces=64)
+        noisy, smooth = (abs(rgb * 0.3 - 1).mean() for rgb in (image.rgb, layer(image, "denoised")))
+        self.assertLess(smooth, min(0.03, noisy / 4))
+
+    def test_the_layer_is_what_intels_program_makes_of_the_beauty_and_the_guides(self):
+        image = self.render(still_life(), "--denoise", "--crop", "3,5,44,30", **VIEW, spp=4, lights=LIGHTS)
+        normal = numpy.stack([image[f"normal.{axis}"] for axis in "XYZ"], -1)
+        height, width, _ = normal.shape
+        command = [next(WHEELS.glob("denoiser/**/oidnDenoise")), "--device", "cpu", "-o", "o.pfm"]
+        for option, values in (("hdr", image.rgb), ("alb", layer(image, "albedo")), ("nrm", normal)):
+            head = f"PF\n{width} {height}\n-1.0\n".encode()
+            command += [f"--{option}", self.write(f"{option}.pfm", head + values[::-1].tobytes())]
+        subprocess.run([*command, "--threads", "2"], cwd=self.folder, check=True, capture_output=True)
+        expected = numpy.frombuffer((self.folder / "o.pfm").read_bytes()[-normal.nbytes :], "<f4")
+        found = layer(image, "denoised")
+        numpy.testing.assert_allclose(found, expected.reshape(found.shape)[::-1], rtol=1e-4)
+
+    def test_the_beauty_stays_exact_and_a_png_shows_the_denoised_layer(self):
+        shot = self.write_shot(**VIEW, spp=2, lights=LIGHTS)
+        render = ("render", still_life().write(self.folder), "--shot", shot)
+        for name, options in (("plain", ()), ("denoised", ("--denoise",))):
+            for extension in ("exr", "png"):
+                self.ferry(*render, *options, "-o", f"{name}.{extension}")
+        self.ferry("diff", "plain.exr", "denoised.exr", expect=1)
+        self.ferry("diff", "--ignore", "denoised,albedo,normal", "plain.exr", "denoised.exr")
+
+        # The PNG is a function of the layer that it shows, and rises with each of its channels.
+        light = layer(read_exr(self.folder / "denoised.exr"), "denoised").reshape(-1, 3)
+        brighter = (light[:, None] >= light[None]).all(-1)
+        for name, follows in (("denoised", True), ("plain", False)):
+            codes = 255 * read_exr(self.folder / f"{name}.png").rgb.sum(-1).ravel()
+            self.assertEqual((codes[:, None] - codes[None])[brighter].min() > -8, follows)
+
+
+class OnAFarm(FarmTest, MadeSceneTest):
+    processors = 4
+
+    def test_every_command_that_writes_an_image_denoises_it(self):
+        self.wheel_python("denoiser")
+        self.start_farm(2)
+        frame = (self.make_harbor(), "--resolution", "96x54")
+        reference = self.reference(*frame, "--spp", 4, "--denoise")
+        self.assert_farm_renders((*frame, "--spp", 4, "--denoise"), reference)
+
+        job = self.detach(*frame, "--spp", 4, "--denoise")
+        for command in ("wait", "preview"):
+            self.ferry(command, job, "--denoise", "-o", f"{command}.exr")
+            self.assert_same_image(f"{command}.exr", reference)
+        self.assertIn("not checked", self.ferry("verify", job, "--image", "wait.exr").stdout)
+
+        channels = read_exr(self.folder / "wait.exr").channels
+        write_exr(self.folder / "other.exr", channels | {"denoised.G": channels["G"]})
+        self.assertIn("--ignore denoised", self.ferry("diff", "other.exr", reference, expect=1).stdout)
+        write_exr(self.folder / "wrong.exr", channels | {"G": channels["denoised.G"]})
+        self.ferry("verify", job, "--image", "wrong.exr", expect=1)
+
+        self.ferry("refine", job, "--spp", 8, "--denoise", "-o", "more.exr")
+        self.assert_same_image("more.exr", self.reference(*frame, "--spp", 8, "--denoise"))
+
+        unguided = self.ferry("wait", self.detach(*frame, "--spp", 1), "--denoise", "-o", "bare.exr")
+        self.assertIn("no albedo and normal", unguided.stderr)
+        self.assertIn("denoised.R", read_exr(self.folder / "bare.exr").channels)
