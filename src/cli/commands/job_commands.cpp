@@ -18,7 +18,8 @@ struct JobOptions {
   FarmOption farm;
 };
 
-void preview(const JobOptions& options, const std::string& output, const FinishingOptions& finishing) {
+void preview(const JobOptions& options, const std::string& output,
+             const FinishingOptions& finishing) {
   check_writable(output);
   finishing.check();
   FarmClient farm = options.farm.connect();

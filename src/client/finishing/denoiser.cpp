@@ -105,7 +105,6 @@ void Denoiser::denoise(Image& image) const {
     bind("normal", normal);
   }
   oidn.set_filter_bool(filter.get(), "hdr", true);
-  oidn.set_filter_bool(filter.get(), "cleanAux", std::getenv("CLEAN") != nullptr);
   oidn.set_filter_int(filter.get(), "maxMemoryMB", kScratchMegabytes);
   oidn.commit_filter(filter.get());
   oidn.execute_filter(filter.get());

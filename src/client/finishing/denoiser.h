@@ -15,7 +15,8 @@ class Denoiser {
   // `library` is libOpenImageDenoise, of version 2. Throws Failure if it cannot be loaded.
   explicit Denoiser(const std::filesystem::path& library);
 
-  // Whether the image has the albedo and the normals, by which the denoiser tells detail from noise.
+  // Whether the image has the albedo and the normals, by which the denoiser tells detail from
+  // noise.
   static bool has_guides(const Image& image);
 
   // Adds the layer `denoised`. It uses as many threads as the caller may. Throws Failure.
