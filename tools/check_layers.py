@@ -10,7 +10,7 @@ ROWS = [
     ["scene", "shading"],
     ["render"],
     ["import", "bake", "harbor"],
-    ["protocol", "store", "net", "runtime"],
+    ["protocol", "store", "net", "page", "runtime"],
     ["coordinator", "worker", "client"],
     ["simulator"],
     ["cli"],

@@ -61,6 +61,10 @@ uint32_t previous_try(const pb::FarmInfo& farm, const pb::SubmitRequest& request
 
 void check_not_abandoned(const pb::JobInfo& job) {
   const std::string reason = job.reason().empty() ? "" : ": " + job.reason();
+  if (job.superseded_by() != 0 && job.progress() > 0) {
+    throw Failure("job {0} was cancelled{1}; `ferry preview {0}` fetches the samples that it has",
+                  job.job(), reason);
+  }
   if (job.state() == pb::JobInfo::CANCELLED) {
     throw Failure("job {} was cancelled{}", job.job(), reason);
   }

@@ -104,11 +104,11 @@ Shot complete_shot(ImportedShot imported, const SceneDescription& scene, const s
     move_look_at_into_scene(shot.camera, scene);
   } else {
     frame(shot, scene);
-    warnings.warn(file, "there is no camera, so a default one looks at the whole scene");
+    warnings.warn(file, kNoCameraWarning);
   }
   if (!is_lit) {
     shot.lights = studio_lights(shot.camera);
-    warnings.warn(file, "there is no light to see by, so a default sky and lamps light the scene");
+    warnings.warn(file, kNoLightWarning);
   }
   return shot;
 }

@@ -5,6 +5,11 @@
 
 namespace ferry {
 
+inline constexpr const char* kNoCameraWarning =
+    "there is no camera, so a default one looks at the whole scene";
+inline constexpr const char* kNoLightWarning =
+    "there is no light to see by, so a default sky and lamps light the scene";
+
 // Gives a shot that has no camera one that sees the whole scene, and a scene with no light to
 // see by a sky and two soft lamps, each with a warning. Up is taken to be +y. A camera that
 // was imported keeps its direction, and gets a `look_at` within the scene.

@@ -7,7 +7,7 @@ namespace ferry {
 void Warnings::warn(const std::string& place, const std::string& text) {
   const std::lock_guard lock(mutex_);
   if (std::ranges::find(texts_, text) != texts_.end()) return;
-  if (texts_.size() == kMaxWarnings) {
+  if (messages_.size() == kMaxWarnings) {
     overflowed_ = true;
     return;
   }

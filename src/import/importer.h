@@ -16,6 +16,9 @@ class Warnings {
  public:
   static constexpr size_t kMaxWarnings = 200;
 
+  // The `muted` texts are never recorded.
+  explicit Warnings(std::vector<std::string> muted = {}) : texts_(std::move(muted)) {}
+
   // Records "place: text", unless this text has been recorded already, at any place.
   void warn(const std::string& place, const std::string& text);
   // In the order in which they first came, and a last one to say so if there were too many.

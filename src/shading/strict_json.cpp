@@ -115,7 +115,8 @@ nlohmann::json parse_strict_json(std::string_view text, const std::string& sourc
                                  const StreamedList& streamed) {
   Json document;
   StrictBuilder builder(text, source, streamed, document);
-  Json::sax_parse(text, &builder);
+  Json::sax_parse(text, &builder, Json::input_format_t::json, /*strict=*/true,
+                  /*ignore_comments=*/true);
   return document;
 }
 

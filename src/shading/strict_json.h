@@ -14,8 +14,8 @@ struct StreamedList {
   std::function<void(const nlohmann::json& item)> take;
 };
 
-// JSON that a person wrote. A syntax error, a repeated key or runaway nesting is BadInput that
-// names `source` and the place.
+// JSON that a person wrote, which may have the comments of C++. A syntax error, a repeated key or
+// runaway nesting is BadInput that names `source` and the place.
 nlohmann::json parse_strict_json(std::string_view text, const std::string& source,
                                  const StreamedList& streamed);
 

@@ -112,6 +112,15 @@ class Sharing(BakeTest):
 
 
 class Defaults(BakeTest):
+    def test_a_shot_with_a_camera_and_lights_hears_nothing_of_the_files_lack_of_them(self):
+        self.scene("a.pbrt", camera="", world='Shape "sphere"')
+        camera, lights = '"camera": {"position": [0, 0, 5]}', '"lights": [{"type": "environment"}]'
+        for keys, lacks in ((camera, ["light"]), (lights, ["camera"]), (f"{camera}, {lights}", [])):
+            self.write("shot.json", f"{{{keys}}}")
+            frame = ("--shot", "shot.json", "--resolution", "8x8", "-o", "a.exr")
+            said = self.ferry("render", "a.pbrt", *frame).stderr
+            self.assertEqual([it for it in ("camera", "light") if f"is no {it}" in said], lacks)
+
     def test_a_bare_model_is_framed_and_lit(self):
         model = 'Translate 5000 -70 30 Scale 9 9 9 Shape "plymesh" "string filename" "ground.ply"'
         self.scene("a.pbrt", camera="", world=model)

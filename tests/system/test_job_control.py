@@ -5,6 +5,7 @@ import urllib.error
 import urllib.request
 
 from farm import FarmTest
+from harness import read_exr
 from local_farm import HTTP, wait_until
 
 DRAFT = ("--shot", "waterfront", "--resolution", "64x36", "--spp", 2)
@@ -86,6 +87,36 @@ class Changes(JobControlTest):
             self.ferry("cancel", spared)
         self.ferry("wait", job, "-o", "out.exr")
         self.assert_same_image("out.exr", self.reference(self.scene, *DRAFT))
+
+    def test_a_try_goes_by_its_files_name_and_can_be_fetched_once_it_is_superseded(self):
+        self.start_with_harbor()
+        self.write("shots/dusk.json", '{"seed": 1}  // A comment.')
+        self.write("shots/dawn.json", "/* Another. */ {}")
+        size = ("--resolution", "32x32")
+        dusk, dawn = (
+            self.detach("harbor", "--shot", f"shots/{name}.json", *size, "--spp", 60000)
+            for name in ("dusk", "dawn")
+        )
+        self.assertRegex(self.ferry("status").stdout, rf"{dusk} .* harbor +dusk\.json ")
+        self.await_status(dusk, lambda status: status["least_samples"] > 0, "a sample")
+        again = ("harbor", "--shot", "shots/dusk.json", *size, "--spp", 1, "--supersede")
+        second = self.detach(*again)
+        self.assertEqual(self.status(dusk)["superseded_by"], second)
+        self.assertEqual(self.status(dawn)["next_try"], 0)
+        self.ferry("cancel", dawn)
+
+        self.assertIn(f"`ferry preview {dusk}`", self.ferry("wait", dusk, expect=1).stderr)
+        self.ferry("preview", dusk, "-o", "old.exr")
+        old = read_exr(self.folder / "old.exr")
+        samples = ("--spp", int(old["samples"][0, 0]))
+        reference = self.reference(self.scene, "--shot", "shots/dusk.json", *size, *samples)
+        self.assert_same_image("old.exr", reference)
+
+        self.ferry("wait", second)
+        third = self.detach(*again)
+        self.change_leader()
+        done = self.status(second)
+        self.assertEqual((done["state"], done["previous_try"], done["next_try"]), ("done", dusk, third))
 
 
 class Limits(JobControlTest):

@@ -58,7 +58,7 @@ void report(const PushOrder& order, const Pushed& pushed, const BakeProgress& ba
 }
 
 pb::SceneInfo push_baked_here(FarmClient& farm, const PushOrder& order) {
-  const LocalScene local(order.path, order.bake);
+  const LocalScene local(order.path, order.bake, order.muted_warnings);
   const SceneFolder& folder = local.folder();
   order.check_shots(folder.index()->shots());
   const Pushed pushed =
@@ -71,7 +71,7 @@ pb::SceneInfo push_baked_here(FarmClient& farm, const PushOrder& order) {
 
 std::optional<pb::SceneInfo> push_baked_there(FarmClient& farm, const PushOrder& order,
                                               const BakeOptions& options) {
-  Warnings warnings;
+  Warnings warnings(order.muted_warnings);
   SourceFiles files({&order.path, 1}, warnings);
   std::once_flag checked;
   const auto pour = [&](SceneSink& sink) {

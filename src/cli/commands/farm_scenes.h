@@ -18,6 +18,7 @@ struct PushOrder {
   // May throw, so that a slip costs no upload. It may first be shown drafts, and then the real
   // ones.
   std::function<void(std::span<const NamedShot>)> check_shots = [](std::span<const NamedShot>) {};
+  std::vector<std::string> muted_warnings;
 };
 
 // A source file is baked on the farm, unless some part of it is too much for every worker. It says

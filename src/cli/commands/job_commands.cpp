@@ -23,7 +23,8 @@ void preview(const JobOptions& options, const std::string& output) {
   check_writable(output);
   FarmClient farm = options.farm.connect();
   const pb::JobInfo job = look_up_job(farm, options.job);
-  check_not_abandoned(job);
+  // A try that was superseded has the samples that it got to, to compare with the next.
+  if (job.superseded_by() == 0 || job.progress() == 0) check_not_abandoned(job);
   ImageAssembler assembler(farm, job, {});
   if (const std::optional<std::string> trouble = assembler.fetch(job, 1)) {
     throw RefusedForNow("job {} has no preview for now: {}", options.job, *trouble);

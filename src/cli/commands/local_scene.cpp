@@ -20,10 +20,12 @@ void print_warnings(const Warnings& warnings) {
   }
 }
 
-LocalScene::LocalScene(const fs::path& path, const BakeOptions& options)
-    : folder_(baked(path, options)) {}
+LocalScene::LocalScene(const fs::path& path, const BakeOptions& options,
+                       const std::vector<std::string>& muted_warnings)
+    : folder_(baked(path, options, muted_warnings)) {}
 
-fs::path LocalScene::baked(const fs::path& path, const BakeOptions& options) {
+fs::path LocalScene::baked(const fs::path& path, const BakeOptions& options,
+                           const std::vector<std::string>& muted_warnings) {
   if (SceneFolder::exists_at(path)) return path;
   if (!fs::exists(path)) throw BadInput("{}: there is no such file or folder", path.string());
   if (!is_source_file(path)) {
@@ -31,7 +33,7 @@ fs::path LocalScene::baked(const fs::path& path, const BakeOptions& options) {
   }
 
   const fs::path& parent = temporary_.emplace().path();
-  Warnings warnings;
+  Warnings warnings(muted_warnings);
   bake_files({&path, 1}, parent / "scene", options, warnings);
   print_warnings(warnings);
   // What the bake freed would otherwise count against what comes next.

@@ -21,13 +21,15 @@ void print_warnings(const Warnings& warnings);
 // the calling TBB arena, into a temporary folder that lasts as long as this does.
 class LocalScene {
  public:
-  // The bake's warnings are printed.
-  LocalScene(const std::filesystem::path& path, const BakeOptions& options);
+  // The bake's warnings are printed, but for those that are muted.
+  LocalScene(const std::filesystem::path& path, const BakeOptions& options,
+             const std::vector<std::string>& muted_warnings = {});
 
   const SceneFolder& folder() const { return folder_; }
 
  private:
-  std::filesystem::path baked(const std::filesystem::path& path, const BakeOptions& options);
+  std::filesystem::path baked(const std::filesystem::path& path, const BakeOptions& options,
+                              const std::vector<std::string>& muted_warnings);
 
   std::optional<TemporaryDraft> temporary_;
   SceneFolder folder_;

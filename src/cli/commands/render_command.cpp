@@ -121,7 +121,7 @@ void render(const RenderOptions& options) {
   if (!options.stats.empty()) options.frames.check_output(options.stats);
   const uint64_t memory = options.memory > 0 ? options.memory : memory_limit() / 4 * 3;
 
-  const LocalScene scene(options.scene, {memory});
+  const LocalScene scene(options.scene, {memory}, options.shot.moot_warnings());
   // The room that an evicted region leaves in one arena is of no use to the threads of another.
   mallopt(M_ARENA_MAX, 1);
   SettledBytes::allow_huge_pages(memory);

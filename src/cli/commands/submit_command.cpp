@@ -27,7 +27,10 @@ struct SubmitOptions {
 // Returns the scene's id.
 std::string push_if_needed(FarmClient& farm, const SubmitOptions& options) {
   const auto check = [&](std::span<const NamedShot> shots) { options.shot.choose(shots); };
-  return push_from_disk(farm, {.path = options.scene, .even_if_held = false, .check_shots = check})
+  return push_from_disk(farm, {.path = options.scene,
+                               .even_if_held = false,
+                               .check_shots = check,
+                               .muted_warnings = options.shot.moot_warnings()})
       .id();
 }
 
@@ -39,7 +42,7 @@ uint32_t place(FarmClient& farm, const SceneOutline& scene, FrameNumber frame,
   pb::SubmitRequest request = options.order.request(frame);
   request.set_scene(scene.id);
   request.set_shot(shot_to_json(chosen.shot));
-  if (!chosen.is_from_file) request.set_shot_name(chosen.name);
+  request.set_shot_name(chosen.label());
   if (options.supersede) request.set_supersedes(previous_try(look_up_farm(farm), request));
   return options.order.place(farm, std::move(request), chosen.files, frame);
 }
@@ -102,7 +105,7 @@ void add_submit_command(CLI::App& program) {
       .add_flag(
           "--supersede", options->supersede,
           "Cancel your previous try, if this one is accepted: your latest job on a scene of this "
-          "name with the same --shot. All shot files count as the same")
+          "name with the same --shot. A shot file goes by its name, without its folder")
       ->excludes("--frames");
   command.footer(
       "The image equals that of `ferry render`, bit for bit. Ctrl-C leaves the job running.");

@@ -4,11 +4,13 @@
 
 #include <filesystem>
 #include <limits>
+#include <nlohmann/json.hpp>
 
 #include "base/error.h"
 #include "base/sampling/sampler.h"
 #include "base/system/file.h"
 #include "cli/options/options.h"
+#include "import/default_shot.h"
 #include "import/shot_files.h"
 #include "shading/shot_json.h"
 
@@ -49,6 +51,14 @@ ChosenShot find_shot(const std::string& choice, std::span<const NamedShot> scene
 }
 
 }  // namespace
+
+std::string ChosenShot::label() const {
+  if (!is_from_file) return name;
+  // A farm takes a name of 200 bytes, and only as UTF-8.
+  const nlohmann::json file = std::filesystem::path(name).filename().string();
+  const std::string quoted = file.dump(-1, ' ', false, nlohmann::json::error_handler_t::replace);
+  return fmt::format("{:.50}", nlohmann::json::parse(quoted).get<std::string>());
+}
 
 Shot named_shot(std::span<const NamedShot> scene_shots, const std::string& name) {
   std::vector<std::string_view> names;
@@ -98,6 +108,21 @@ ChosenShot ShotOptions::choose(std::span<const NamedShot> scene_shots, FrameNumb
   check_shot(chosen.shot, "the shot options");
   chosen.files = load_shot_files(chosen.shot, std::filesystem::path(chosen.name).parent_path());
   return chosen;
+}
+
+std::vector<std::string> ShotOptions::moot_warnings() const {
+  if (!shot_ || !std::filesystem::is_regular_file(*shot_)) return {};
+  // Only the first two levels are kept, since a file may have a million lights.
+  const auto is_shallow = [](int depth, auto /*event*/, const auto& /*value*/) {
+    return depth <= 2;
+  };
+  const auto file = nlohmann::json::parse(read_file(*shot_), is_shallow, /*allow_exceptions=*/false,
+                                          /*ignore_comments=*/true);
+  std::vector<std::string> moot;
+  if (file.contains("camera") && file["camera"].contains("position"))
+    moot.emplace_back(kNoCameraWarning);
+  if (file.contains("lights")) moot.emplace_back(kNoLightWarning);
+  return moot;
 }
 
 void ShotOptions::override_settings(Shot& shot) const {

@@ -13,6 +13,9 @@
 namespace ferry {
 
 struct ChosenShot {
+  // What a job of it is called: the name of the scene's shot, or of the file without its folder.
+  std::string label() const;
+
   std::string name;  // Of the scene's shot, or the path of the file.
   Shot shot;         // It has passed `check_shot`, and names every image by its blob.
   // The blobs of the images that it named by path. Its other images are the scene's.
@@ -32,6 +35,9 @@ class ShotOptions {
 
   // A still is at the shot's first keys. Throws BadInput.
   ChosenShot choose(std::span<const NamedShot> scene_shots, FrameNumber frame = {}) const;
+  // The warnings of a bake that do not concern this shot, since its file has its own camera or
+  // lights.
+  std::vector<std::string> moot_warnings() const;
 
  private:
   struct Resolution {

@@ -14,7 +14,6 @@ constexpr Duration kUploadTime = 5min;
 struct ApiHandler::Submission {
   pb::JobRecord record;
   std::shared_ptr<const Bytes> shot;
-  uint32_t superseded;
 };
 
 ApiHandler::ApiHandler(LeaderContext& context, const Membership& membership,
@@ -127,9 +126,10 @@ void ApiHandler::submit(const pb::SubmitRequest& request, const Reply& reply) {
     if (number) return show_job(*number, reply);
     pb::JobRecord least;
     least.set_artist(request.artist());
+    least.set_supersedes(request.supersedes());
     *least.mutable_shot() = blob_ref(shot_id, 0);
     // A farm with too few writers refuses further on, for that reason.
-    if (membership_.can_take_new_data()) board_.check_room(least, request.supersedes());
+    if (membership_.can_take_new_data()) board_.check_room(least);
   }
   if (request.shot().size() > kMaxSubmittedShotBytes) {
     throw BadInput("the shot is {}, and a farm takes {} at most",
@@ -140,8 +140,7 @@ void ApiHandler::submit(const pb::SubmitRequest& request, const Reply& reply) {
   const auto shot = std::make_shared<const Bytes>(request.shot().begin(), request.shot().end());
   context_.runtime.offload(
       Runtime::Pool::kCompute, [request, scene] { return draft_record(request, scene); },
-      lifetime_.guard(reply.catching([this, shot, superseded = request.supersedes(),
-                                      reply](const Result<pb::JobRecord>& draft) {
+      lifetime_.guard(reply.catching([this, shot, reply](const Result<pb::JobRecord>& draft) {
         if (!draft.value) throw BadInput("{}", draft.error);
         if (draft.value->frame_bytes() > frame_memory(membership_)) {
           throw BadInput(
@@ -149,7 +148,7 @@ void ApiHandler::submit(const pb::SubmitRequest& request, const Reply& reply) {
               "for them; use fewer lights or smaller images, or give the workers more memory",
               format_size(draft.value->frame_bytes()), format_size(frame_memory(membership_)));
         }
-        secure_blobs({*draft.value, shot, superseded}, holding_blobs(*draft.value, reply));
+        secure_blobs({*draft.value, shot}, holding_blobs(*draft.value, reply));
       })));
 }
 
@@ -169,27 +168,27 @@ void ApiHandler::refine(const pb::SubmitRequest& request, const Reply& reply) {
   if (finished.record().kernel() != context_.farm.kernel())
     throw BadInput("job {} was rendered by another version of Ferry; submit its shot again",
                    request.refines());
-  show_job(board_.add(draft_refinement(request, finished), request.supersedes()), reply);
+  show_job(board_.add(draft_refinement(request, finished)), reply);
 }
 
 // Until the answer, by when the job holds them. If some are wanted, until the client has had time
 // to send them and ask again.
 Reply ApiHandler::holding_blobs(const pb::JobRecord& record, const Reply& reply) {
-  return Reply(
-      lifetime_.guard([this, key = record.request_key(), reply,
-                       hold = context_.holds.hold(job_blobs(record))](pb::ApiResponse response) {
-        if (response.has_job()) uploads_.erase(key);
-        if (!response.wanted().empty()) {
-          const Duration time = std::min(kUploadTime, context_.options.keep_unused);
-          uploads_[key] = {hold, context_.runtime.now() + time};
-          context_.runtime.after(time, lifetime_.guard([this] {
-            std::erase_if(uploads_, [&](const auto& entry) {
-              return entry.second.until <= context_.runtime.now();
-            });
-          }));
-        }
-        reply.send(std::move(response));
+  return Reply(lifetime_.guard([this, key = record.request_key(), reply,
+                                hold = context_.holds.hold(job_blobs(record), record.transient())](
+                                   pb::ApiResponse response) {
+    if (response.has_job()) uploads_.erase(key);
+    if (!response.wanted().empty()) {
+      const Duration time = std::min(kUploadTime, context_.options.keep_unused);
+      uploads_[key] = {hold, context_.runtime.now() + time};
+      context_.runtime.after(time, lifetime_.guard([this] {
+        std::erase_if(uploads_, [&](const auto& entry) {
+          return entry.second.until <= context_.runtime.now();
+        });
       }));
+    }
+    reply.send(std::move(response));
+  }));
 }
 
 // A job is recorded only after all that it needs has been synced on two workers.
@@ -198,8 +197,7 @@ void ApiHandler::secure_blobs(const Submission& submission, const Reply& reply) 
   if (!board_.number_for(record.request_key())) {
     membership_.require_writers();
     // Nothing is stored for a job that would be refused, unless an accepted one has lost it.
-    if (!board_.awaits_shot(blob_id(record.shot())))
-      board_.check_room(record, submission.superseded);
+    if (!board_.awaits_shot(blob_id(record.shot()))) board_.check_room(record);
   }
   std::vector<BlobId> own_images;
   for (int i = static_cast<int>(record.scene_images()); i < record.images_size(); ++i)
@@ -220,13 +218,13 @@ void ApiHandler::secure_blobs(const Submission& submission, const Reply& reply) 
 void ApiHandler::store_shot(const Submission& submission, const Reply& reply) {
   // A worker may have gone while the holders of the images were asked.
   if (!board_.number_for(submission.record.request_key())) membership_.require_writers();
-  directory_.store_common(
-      submission.shot, submission.record.shot(),
-      reply.catching([this, submission, reply](const std::string& error) {
-        if (!error.empty()) return reply.try_again(error);
-        const std::optional<uint32_t> twin = board_.number_for(submission.record.request_key());
-        show_job(twin ? *twin : board_.add(submission.record, submission.superseded), reply);
-      }));
+  directory_.store_common(submission.shot, submission.record.shot(),
+                          reply.catching([this, submission, reply](const std::string& error) {
+                            if (!error.empty()) return reply.try_again(error);
+                            const std::optional<uint32_t> twin =
+                                board_.number_for(submission.record.request_key());
+                            show_job(twin ? *twin : board_.add(submission.record), reply);
+                          }));
 }
 
 // An artist may take away a name of their own, and the images of their own jobs.
@@ -287,7 +285,9 @@ pb::FarmInfo ApiHandler::describe_farm() const {
     if (!membership_[worker].record.forgotten()) *farm.add_workers() = membership_.info(worker);
   }
   for (const auto& entry : library_.scenes()) *farm.add_scenes() = library_.info(entry.second);
-  for (const auto& entry : board_.jobs()) *farm.add_jobs() = board_.info(entry.second, false);
+  for (const auto& [number, job] : board_.jobs()) {
+    if (!job.has_ended() || !job.record().transient()) *farm.add_jobs() = board_.info(job, false);
+  }
   *farm.mutable_room() = board_.room();
   farm.mutable_room()->set_record_bytes(context_.election.record_bytes());
   farm.mutable_room()->set_most_scenes(SceneLibrary::kMaxScenes);

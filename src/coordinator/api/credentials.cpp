@@ -3,7 +3,6 @@
 #include <strings.h>
 
 #include "net/crypto.h"
-#include "net/host_port.h"
 
 namespace ferry {
 
@@ -17,20 +16,6 @@ std::string token_in(const RequestHead& head) {
   if (strcasecmp(scheme.c_str(), "Basic") != 0) return {};
   const std::string name_and_password = from_base64(credential).value_or("");
   return name_and_password.substr(name_and_password.find(':') + 1);
-}
-
-// A browser names the origin of every request that could change something, or be read by a script.
-bool is_from_another_site(const RequestHead& head) {
-  if (!head.headers.contains("origin")) return false;
-  const std::string origin = head.header("origin");
-  return origin != "http://" + head.header("host") && origin != "https://" + head.header("host");
-}
-
-bool is_addressed_to_loopback(const RequestHead& head) {
-  std::string host = head.header("host");
-  if (host.empty()) return true;  // No browser leaves it out.
-  if (host.starts_with('[')) return is_loopback(host.substr(1, host.find(']') - 1));
-  return is_loopback(host.substr(0, host.find(':')));
 }
 
 }  // namespace ferry

@@ -3,7 +3,7 @@
 #include "coordinator/api/access.h"
 #include "coordinator/api/credentials.h"
 #include "coordinator/api/metrics.h"
-#include "coordinator/api/page_files.h"
+#include "page/serving.h"
 
 namespace ferry {
 namespace {
@@ -14,11 +14,6 @@ constexpr size_t kSlots = 1024;  // An artist has up to eight.
 constexpr uint64_t kBufferedBytes = 256 * kMegabyte;
 constexpr uint32_t kHelpers = 4;
 constexpr int kMethodNotAllowed = 405;
-// The page's own files, and nothing inline. A script may not turn a string into markup either.
-constexpr const char* kContentPolicy =
-    "default-src 'none'; script-src 'self'; style-src 'self'; img-src 'self'; connect-src 'self'; "
-    "base-uri 'none'; form-action 'none'; frame-ancestors 'none'; "
-    "require-trusted-types-for 'script'; trusted-types 'none'";
 
 // Another view of what a route answers, for whoever may see that.
 struct Page {
@@ -37,37 +32,13 @@ const Page* find_page(const RequestHead& head) {
   return head.method == "GET" && page != std::end(kPages) ? page : nullptr;
 }
 
-// A file of the web page. Any coordinator serves them, whether or not it leads.
-const PageFile* find_file(const RequestHead& head) {
-  const std::string path = head.target.substr(0, head.target.find('?'));
-  for (const PageFile& file : page_files()) {
-    const std::string name(file.name);
-    if (head.method == "GET" && path == (name == "index.html" ? "/" : "/page/" + name))
-      return &file;
-  }
-  return nullptr;
-}
-
-const char* media_type_of(const PageFile& file) {
-  if (file.name.ends_with(".js")) return "text/javascript; charset=utf-8";
-  if (file.name.ends_with(".css")) return "text/css; charset=utf-8";
-  return file.name.ends_with(".svg") ? "image/svg+xml" : "text/html; charset=utf-8";
-}
-
 Encoding encoding_named_by(const RequestHead& head, const std::string& header) {
   const bool binary = head.header(header).find(kProtobufMediaType) != std::string::npos;
   return binary ? Encoding::kProtobuf : Encoding::kJson;
 }
 
-// A browser is to keep no copy of it, and let no other site show or run it.
 WebResponse labelled(HttpResponse response, const char* type) {
-  return {response.status,
-          std::move(response.body),
-          {{"Content-Type", type},
-           {"Cache-Control", "no-store"},
-           {"Content-Security-Policy", kContentPolicy},
-           {"Cross-Origin-Resource-Policy", "same-origin"},
-           {"X-Content-Type-Options", "nosniff"}}};
+  return private_response(response.status, std::move(response.body), type);
 }
 
 WebResponse refusal(Encoding encoding, Status::Status status, const std::string& message) {
@@ -92,7 +63,7 @@ WebResponse answer_to(const Route& route, const Page* page, Encoding encoding,
 
 WebServer::Admission admit_to(const PageFile& file, const std::optional<pb::Caller>& caller) {
   const auto serve = [&file](const std::string&, const WebServer::Respond& respond) {
-    respond([&file] { return labelled({kHttpOk, std::string(file.text)}, media_type_of(file)); });
+    respond([&file] { return response_with(file); });
   };
   return {serve, 0, caller ? caller->name() : ""};
 }
@@ -133,7 +104,8 @@ WebServer::Verdict HttpServer::judge(const RequestHead& head) const {
                   "`ferry token issue`");
   }
   if (head.method != "GET" && head.method != "POST") return WebResponse{kMethodNotAllowed};
-  if (const PageFile* file = find_file(head)) return admit_to(*file, caller);
+  const PageFile* file = find_page_file(head.target, "index.html");
+  if (head.method == "GET" && file != nullptr) return admit_to(*file, caller);
   const Page* page = find_page(head);
   const Route* route = find_route(head.method, page != nullptr ? page->route : head.target);
   if (route == nullptr) return refuse(Status::NOT_FOUND, "there is no such route; see docs/api.md");

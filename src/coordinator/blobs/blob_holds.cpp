@@ -7,6 +7,7 @@ namespace {
 
 constexpr size_t kIdsPerTick = 4096;
 constexpr size_t kEntriesAgedPerTick = 256;
+constexpr Duration kTransientMemory = 5min;  // Many sweeps of the largest farm.
 
 }  // namespace
 
@@ -19,10 +20,10 @@ BlobHold BlobHolds::until_released(std::function<void(Table&)> release) const {
           }};
 }
 
-BlobHold BlobHolds::hold(std::vector<BlobId> ids) {
+BlobHold BlobHolds::hold(std::vector<BlobId> ids, bool is_transient) {
   const auto shared = std::make_shared<const std::vector<BlobId>>(std::move(ids));
   table_->start({shared, true});
-  return until_released([shared](Table& table) { table.start({shared, false}); });
+  return until_released([=](Table& table) { table.start({shared, false, is_transient}); });
 }
 
 // A hold and its release have the same size, so either both wait in the queue or neither does.
@@ -42,7 +43,7 @@ size_t BlobHolds::Table::apply(Change& change, size_t most) {
     if (change.is_hold) {
       ++entry.holds;
     } else if (--entry.holds == 0) {
-      entry = {.garbage_from = ripening};
+      entry = {.is_transient = change.is_transient, .garbage_from = ripening};
       last_ripening = ripening;
     }
   }
@@ -89,14 +90,17 @@ bool BlobHolds::is_garbage(const BlobId& id) {
          now >= entry.garbage_from;
 }
 
-// Those that have been garbage for as long as strays are kept. One that turns up again is a stray.
+// Those that have long been garbage. One that turns up again is a stray.
 void BlobHolds::forget_old_garbage() {
-  const Instant long_ago = table_->now() - std::max<Duration>(keep_strays_, 1h);
+  const Instant now = table_->now();
+  const Duration memory = std::max<Duration>(keep_strays_, 1h);
   auto& entries = table_->entries;
   auto next = entries.upper_bound(aged_to_);
   for (size_t i = 0; i < kEntriesAgedPerTick && next != entries.end(); ++i) {
     aged_to_ = next->first;
-    const bool is_old = next->second.holds == 0 && next->second.garbage_from < long_ago;
+    const Entry& entry = next->second;
+    const bool is_old = entry.holds == 0 &&
+                        now - entry.garbage_from > (entry.is_transient ? kTransientMemory : memory);
     next = is_old ? entries.erase(next) : std::next(next);
   }
   if (next == entries.end()) aged_to_ = {};

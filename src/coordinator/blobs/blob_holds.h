@@ -26,7 +26,9 @@ class BlobHolds {
 
   BlobHolds(Clock now, Duration keep_strays);
 
-  BlobHold hold(std::vector<BlobId> ids);
+  // The blobs of transient jobs come in thousands, so once they are garbage they are soon
+  // forgotten.
+  BlobHold hold(std::vector<BlobId> ids, bool is_transient = false);
   // For one who does not know its ids yet.
   BlobHold hold_everything();
   // Those that are asked about in the next minute are garbage at once.
@@ -46,11 +48,13 @@ class BlobHolds {
   struct Entry {
     uint32_t holds = 0;
     bool is_stray = false;
+    bool is_transient = false;
     Instant garbage_from;
   };
   struct Change {
     std::shared_ptr<const std::vector<BlobId>> ids;
     bool is_hold;
+    bool is_transient = false;
     size_t applied = 0;
   };
   // A hold may outlive the leader.

@@ -25,7 +25,7 @@ Job::Job(LeaderContext& context, const Membership& membership, const BlobDirecto
       directory_(directory),
       scene_(scene),
       id_(job_id(record)),
-      blobs_(context.holds.hold(job_blobs(record))),
+      blobs_(context.holds.hold(job_blobs(record), record.transient())),
       record_(record),
       intended_(record),
       counts_(counts),
@@ -373,6 +373,8 @@ pb::JobInfo Job::info(bool in_detail) const {
   info.set_version(record_.version());
   info.set_paused_by_request(record_.paused() && !has_ended());
   info.set_superseded_by(record_.superseded_by());
+  info.set_previous_try(record_.supersedes());
+  info.set_next_try(next_try_);
   if (!in_detail) return info;
 
   info.set_bare_shot(record_.bare_shot());

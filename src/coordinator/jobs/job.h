@@ -76,6 +76,9 @@ class Job {
   void end(pb::JobRecord::Ending ending, const std::string& failure);
   // Cancels it as part of another write. Call what it returns when that has landed.
   std::function<void()> supersede(uint32_t successor, Election::Writes& writes);
+  // The job that was submitted to supersede it, even after its end. Zero if the farm has none.
+  uint32_t next_try() const { return next_try_; }
+  void set_next_try(uint32_t number) { next_try_ = number; }
   // Throws Conflict.
   void change(const pb::JobChange& change);
 
@@ -125,6 +128,7 @@ class Job {
   std::unique_ptr<const Shot> shot_;  // Without its lights.
   std::string view_;
   JobId refined_ = 0;
+  uint32_t next_try_ = 0;
   pb::JobRecord record_;
   pb::JobRecord intended_;  // The record once all the writes under way have landed.
   TileReports reports_;

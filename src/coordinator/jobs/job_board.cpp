@@ -43,6 +43,8 @@ void JobBoard::put_on_board(const pb::JobRecord& record, const pb::CountsRecord&
                  .try_emplace(record.number(), context_, membership_, directory_,
                               library_.scenes().at(record.scene()), record, counts)
                  .first->second;
+  if (const auto old = jobs_.find(record.supersedes()); old != jobs_.end())
+    old->second.set_next_try(record.number());
   list_.add(job.id());
   if (job.is_open()) open_.use(job);
 }
@@ -75,7 +77,8 @@ bool JobBoard::awaits_shot(const BlobId& shot) const {
   });
 }
 
-void JobBoard::check_room(const pb::JobRecord& record, uint32_t superseded) const {
+void JobBoard::check_room(const pb::JobRecord& record) const {
+  const uint32_t superseded = record.supersedes();
   if (superseded >= context_.farm.next_job())
     throw BadInput("the farm has no job {} to supersede", superseded);
   if (const auto old = jobs_.find(superseded);
@@ -83,11 +86,11 @@ void JobBoard::check_room(const pb::JobRecord& record, uint32_t superseded) cons
     throw BadInput("job {} is {}'s, and only its own artist may supersede it", superseded,
                    old->second.record().artist());
   }
-  retention_.check_room_for(record, superseded, being_recorded_);
+  retention_.check_room_for(record, being_recorded_);
 }
 
-uint32_t JobBoard::add(pb::JobRecord record, uint32_t superseded) {
-  check_room(record, superseded);
+uint32_t JobBoard::add(pb::JobRecord record) {
+  check_room(record);
   const uint32_t number = context_.farm.next_job();
   record.set_number(number);
   library_.find(record.scene()).pin(number);
@@ -98,10 +101,10 @@ uint32_t JobBoard::add(pb::JobRecord record, uint32_t superseded) {
   shots_.add(record);
   Election::Writes writes = {{kFarmKey, context_.farm.SerializeAsString()},
                              {Job::record_key(number), record.SerializeAsString()}};
-  being_recorded_[number] = std::move(record);
   std::function<void()> retire = [] {};
-  if (const auto old = jobs_.find(superseded); old != jobs_.end())
+  if (const auto old = jobs_.find(record.supersedes()); old != jobs_.end())
     retire = old->second.supersede(number, writes);
+  being_recorded_[number] = std::move(record);
   context_.election.write(std::move(writes), [this, number, retire] {
     retire();
     put_on_board(being_recorded_.extract(number).mapped(), {});

@@ -7,7 +7,7 @@
 namespace ferry {
 
 // Every job that the farm remembers, and which of them are being traced. A job enters only once
-// etcd has it, and leaves only long after it has ended.
+// etcd has it, and leaves only when `Retention` lets it.
 class JobBoard {
  public:
   JobBoard(LeaderContext& context, const Membership& membership, const BlobDirectory& directory,
@@ -27,11 +27,11 @@ class JobBoard {
   // Whether some open job has this shot, and no copy is up of it or of an image that it names.
   bool awaits_shot(const BlobId& shot) const;
 
-  // Throws NoRoom, or BadInput. `superseded` is a job whose place it takes, or zero.
-  void check_room(const pb::JobRecord& record, uint32_t superseded) const;
+  // Throws NoRoom, or BadInput. A job takes the place of the one that it supersedes.
+  void check_room(const pb::JobRecord& record) const;
   // Numbers the job and starts to record it, in one write with the end of the job that it
   // supersedes. It is on the board by the time a later write has landed.
-  uint32_t add(pb::JobRecord record, uint32_t superseded);
+  uint32_t add(pb::JobRecord record);
   // Expires a job that has ended.
   void forget(uint32_t number);
 

@@ -16,6 +16,8 @@ pb::JobRecord signed_record(const pb::SubmitRequest& request) {
   record.set_request_key(request.request_key());
   record.set_artist(request.artist());
   record.set_priority(request.priority());
+  record.set_supersedes(request.supersedes());
+  record.set_transient(request.transient());
   return record;
 }
 

@@ -96,14 +96,17 @@ void OpenJobs::close_some() {
 }
 
 void OpenJobs::audit_some() {
+  // The jobs that have expired do not count, or transient ones would soon push out all others.
   const uint32_t accounted = jobs_with_accounts(membership_.known().size());
+  const uint32_t first_accounted =
+      all_.size() > accounted ? std::prev(all_.end(), accounted)->first : 0;
   auto next = all_.lower_bound(cursor_);
   for (size_t seen = 0; seen < min(kJobsPerTick, all_.size()) && tiles_left_ > 0; ++seen) {
     if (next == all_.begin()) next = all_.end();
     auto& [number, job] = *--next;
     cursor_ = number;
     if (job.is_open()) continue;
-    if (context_.farm.next_job() - number > accounted) job.summarize_accounts();
+    if (number < first_accounted) job.summarize_accounts();
     audit(job);
     if (!job.needs_attention() || repairs_ >= kMaxRepairs) continue;
     const auto retry = retry_at_.find(number);

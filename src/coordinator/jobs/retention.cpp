@@ -3,8 +3,8 @@
 namespace ferry {
 namespace {
 
-// A job that was cancelled or has failed has no image, but whoever waits for it must hear why.
-constexpr Duration kKeptWithoutImage = 5min;
+// For a job that is transient, was cancelled or has failed: time enough to hear how it ended.
+constexpr Duration kKeptBriefly = 5min;
 // There are two copies of a tile, and two states of each while it is traced.
 constexpr uint64_t kDiskBytesPerImageByte = 4;
 constexpr uint64_t kLargestDisk = uint64_t{1} << 50;  // So that their sum cannot overflow.
@@ -23,8 +23,10 @@ uint64_t tiles_of(const Job& job) { return never_started(job) ? 0 : job.record()
 Duration Retention::kept_for(const Job& job) const {
   const pb::JobRecord& record = job.record();
   if (record.ending_order() <= context_.farm.kept_long_enough()) return {};
+  if (record.transient() && job.next_try() != 0) return {};
   Duration promised = context_.options.limits.keep_images;
-  if (record.ending() != pb::JobRecord::DONE) promised = std::min(promised, kKeptWithoutImage);
+  if (record.transient() || record.ending() != pb::JobRecord::DONE)
+    promised = std::min(promised, kKeptBriefly);
   return std::max(Duration{}, job.ended_since() + promised - context_.runtime.now());
 }
 
@@ -79,7 +81,7 @@ JobLimits Retention::limits() const {
   return limits;
 }
 
-void Retention::check_room_for(const pb::JobRecord& record, uint32_t superseded,
+void Retention::check_room_for(const pb::JobRecord& record,
                                const std::map<uint32_t, pb::JobRecord>& arriving) const {
   const JobLimits& stated = context_.options.limits;
   const uint64_t bytes = record.film_bytes() + shots_.bytes_wanted_by(record);
@@ -97,7 +99,7 @@ void Retention::check_room_for(const pb::JobRecord& record, uint32_t superseded,
     if (job.has_ended()) {
       tenant.kept_for = kept_for(job);
       if (tenant.kept_for == Duration{}) continue;
-    } else if (number != superseded && !job.is_ending()) {
+    } else if (number != record.supersedes() && !job.is_ending()) {
       tenant.ends_in = guess(job.estimate() ? job.estimate()->end : kMostSecondsGuessed);
     }
     tenants.push_back(tenant);
@@ -141,10 +143,9 @@ std::vector<uint32_t> Retention::review() {
   for (const auto& entry : jobs_) tiles += tiles_of(entry.second);
   std::vector<uint32_t> expired;
   for (const Job* job : ended) {
-    if (room.jobs() - expired.size() <= room.most_jobs() / 2 &&
-        bytes <= room.most_image_bytes() / 2 && tiles <= most_tiles / 2)
-      break;
-    if (kept_for(*job) > Duration{}) continue;
+    const bool has_room = room.jobs() - expired.size() <= room.most_jobs() / 2 &&
+                          bytes <= room.most_image_bytes() / 2 && tiles <= most_tiles / 2;
+    if ((has_room && !job->record().transient()) || kept_for(*job) > Duration{}) continue;
     bytes -= bytes_of(*job);
     tiles -= tiles_of(*job);
     expired.push_back(job->record().number());

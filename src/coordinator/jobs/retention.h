@@ -9,7 +9,7 @@ namespace ferry {
 // What the farm owes the jobs that it has, and so what room is left for more. Nothing goes before
 // its time: new jobs are refused instead. What has had its time stays too, until the farm is half
 // full, and then the oldest goes first. Time is counted by the leader's steady clock, so a change
-// of leader can only lengthen it.
+// of leader can only lengthen it. A transient job does not stay beyond its time.
 //
 // A job takes room for its image, and for its shot and the images that the shot brought. The room
 // is what the workers' disks have to spare, so jobs expire whatever it is that fills the disks.
@@ -23,7 +23,7 @@ class Retention {
   Duration kept_for(const Job& job) const;
   // Throws NoRoom, or BadInput if the image could never fit. `arriving` are accepted, and not yet
   // on the board.
-  void check_room_for(const pb::JobRecord& record, uint32_t superseded,
+  void check_room_for(const pb::JobRecord& record,
                       const std::map<uint32_t, pb::JobRecord>& arriving) const;
   // The jobs that should go now.
   std::vector<uint32_t> review();

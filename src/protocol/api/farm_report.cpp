@@ -89,8 +89,8 @@ std::string report_workers(const pb::FarmInfo& farm) {
 
 std::string report_jobs(const pb::FarmInfo& farm) {
   if (farm.jobs().empty()) return "No jobs.\n";
-  Table table{
-      {"JOB", "STATE", "DONE", "SPP", "SCENE", "ARTIST", "PRIORITY", "SUBMITTED", "ENDS IN", ""}};
+  Table table{{"JOB", "STATE", "DONE", "SPP", "SCENE", "SHOT", "ARTIST", "PRIORITY", "SUBMITTED",
+               "ENDS IN", ""}};
   const auto has_ended = [](const pb::JobInfo& job) { return job.state() >= pb::JobInfo::DONE; };
   const int64_t unlisted = std::ranges::count_if(farm.jobs(), has_ended) - kMaxListedEndedJobs;
   int64_t ended = 0;
@@ -98,8 +98,8 @@ std::string report_jobs(const pb::FarmInfo& farm) {
     if (has_ended(job) && ended++ < unlisted) continue;
     table.push_back({std::to_string(job.job()), state_name(job.state()), percent(job.progress()),
                      fmt::format("{}/{}", job.least_samples(), job.samples()), job.scene_name(),
-                     job.artist(), std::to_string(job.priority()), local_time(job.submitted_at()),
-                     estimate(job.ends_in_s()), job.reason()});
+                     job.shot_name(), job.artist(), std::to_string(job.priority()),
+                     local_time(job.submitted_at()), estimate(job.ends_in_s()), job.reason()});
   }
   return align(table) +
          (unlisted > 0 ? fmt::format("{} older jobs have ended; --json lists them.\n", unlisted)

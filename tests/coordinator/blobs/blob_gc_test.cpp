@@ -90,6 +90,20 @@ TEST_F(BlobGcTest, ALargeHoldCountsFromTheStart) {
   EXPECT_TRUE(holds_.is_garbage(kBlob));
 }
 
+// One that has been forgotten is a stray if it turns up again, and so is not garbage at once.
+TEST_F(BlobGcTest, TheBlobsOfTransientJobsAreSoonForgotten) {
+  const BlobId transient = BlobId::of(noise(7));
+  holds_.hold({kBlob});
+  holds_.hold({transient}, /*is_transient=*/true);
+  now_ += 1min;
+  holds_.advance();
+  EXPECT_TRUE(holds_.is_garbage(transient));
+  now_ += 10min;
+  holds_.advance();
+  EXPECT_FALSE(holds_.is_garbage(transient));
+  EXPECT_TRUE(holds_.is_garbage(kBlob));
+}
+
 TEST_F(BlobGcTest, ASharedBlobGoesAMomentAfterItsLastHold) {
   BlobHold first = holds_.hold({kBlob});
   BlobHold second = holds_.hold({kBlob, kBlob});
