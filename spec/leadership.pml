@@ -1,4 +1,4 @@
-// Two coordinators take turns to lead: src/coordinator/election.cpp, with the writes of
+// Two coordinators take turns to lead: src/coordinator/election/election.cpp, with the writes of
 // JobBoard::add and Job::save and the reads of FrontDesk.
 //
 // Two clients submit a job each, and repeat that until it is acknowledged. The first job's count

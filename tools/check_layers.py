@@ -16,6 +16,9 @@ ROWS = [
     ["cli"],
 ]
 HEIGHTS = {layer: height for height, row in enumerate(ROWS) for layer in row}
+# In these layers the sub-folders, and the layer's own folder, make no circle either. The others are
+# small, and have one file at the top that calls into sub-folders which use the top's interfaces.
+ORDERED_WITHIN = {"base", "protocol", "worker", "coordinator", "cli"}
 INCLUDE = re.compile(r'\s*#\s*include\s*(["<])([^">]+)')
 
 
@@ -31,7 +34,7 @@ def includes(source):
 
 
 def circles(sideways):
-    """`sideways` maps each (user, used) pair of layers to a place that makes it so."""
+    """`sideways` maps each (user, used) pair of folders to a place that makes it so."""
     graph = graphlib.TopologicalSorter()
     for user, used in sideways:
         graph.add(used, user)
@@ -40,7 +43,17 @@ def circles(sideways):
     except graphlib.CycleError as error:
         circle = error.args[1]
         for step in zip(circle, circle[1:]):
-            yield f"{sideways[step]}: layers include each other: {' -> '.join(circle)}"
+            yield f"{sideways[step]}: folders include each other: {' -> '.join(circle)}"
+
+
+def misplaced_tests(root):
+    """A test that is named after a header of its layer must be in the folder that mirrors it."""
+    for test in sorted(root.glob("tests/**/*_test.cpp")):
+        name = test.relative_to(root / "tests")
+        header = test.name.replace("_test.cpp", ".h")
+        found = [path.relative_to(root / "src") for path in root.glob(f"src/{name.parts[0]}/**/{header}")]
+        if name.parts[0] in ORDERED_WITHIN and found and name.with_name(header) not in found:
+            yield f"tests/{name}: belongs in tests/{found[0].parent}/"
 
 
 def check_layers(root):
@@ -62,4 +75,9 @@ def check_layers(root):
                 yield f"{name}:{number}: {user} includes {header}, from a higher layer"
             elif HEIGHTS[used] == HEIGHTS[user] and used != user:
                 sideways.setdefault((user, used), f"{name}:{number}")
+            elif used == user and user in ORDERED_WITHIN:
+                step = ("/".join(name.parts[1:-1]), header.rpartition("/")[0])
+                if step[0] != step[1]:
+                    sideways.setdefault(step, f"{name}:{number}")
     yield from circles(sideways)
+    yield from misplaced_tests(root)

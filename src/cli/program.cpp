@@ -8,7 +8,7 @@
 #include "base/error.h"
 #include "cli/commands/commands.h"
 #include "cli/help.h"
-#include "cli/signals.h"
+#include "cli/ops/signals.h"
 
 namespace ferry {
 namespace {

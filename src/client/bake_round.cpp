@@ -4,7 +4,7 @@
 #include <thread>
 
 #include "client/side_by_side.h"
-#include "protocol/bake_terms.h"
+#include "protocol/wire/bake_terms.h"
 
 namespace ferry {
 namespace {

@@ -5,7 +5,7 @@
 #include <thread>
 
 #include "client/bake_round.h"
-#include "protocol/bake_terms.h"
+#include "protocol/wire/bake_terms.h"
 
 namespace ferry {
 namespace {

@@ -37,12 +37,12 @@ Coordinator::Coordinator(CoordinatorOptions options, Runtime& runtime, Transport
 
 Coordinator::~Coordinator() = default;
 
-void Coordinator::handle(pb::ApiRequest request, Answer answer) {
+void Coordinator::handle(pb::ApiRequest request, Reply::Answer answer) {
   if (request.has_coordinator()) return answer(describe_self());
   const uint64_t number = next_request_++;
   unanswered_[number] = {request.request_case(), std::move(answer)};
   if (!leader_) return turn_away(number, "this coordinator does not lead");
-  runtime_.after(kAnswerTimeout, [this, number] {
+  runtime_.after(Reply::kTimeout, [this, number] {
     turn_away(number, "the leader could not get an answer in time");
   });
   // They could be of any size, and parts of a request are copied into etcd.

@@ -2,11 +2,9 @@
 
 #include <memory>
 
-#include "coordinator/jobs/job_limits.h"
-#include "coordinator/scenes/replica_allowance.h"
-#include "net/transport.h"
+#include "coordinator/common/reply.h"
+#include "coordinator/config/options.h"
 #include "protocol/api.pb.h"
-#include "runtime/runtime.h"
 #include "store/metadata.h"
 
 namespace ferry {
@@ -15,37 +13,21 @@ class Election;
 class Endpoint;
 class Leader;
 
-struct CoordinatorOptions {
-  std::string name;     // Unique in the farm.
-  std::string url;      // Of its HTTP API.
-  uint64_t kernel = 0;  // kernel_probe()
-  JobLimits limits;
-  ReplicaAllowance replicas;
-  Duration keep_unused = 24h;  // For scenes that have no name, and blobs that belong to none.
-  Address address;             // At which it listens to nodes.
-  // Told the `address` of whichever coordinator leads, whenever that changes.
-  std::function<void(const Address&)> on_leader = [](const Address&) {};
-};
-
 // Stands for election, and leads the farm while it holds the term. It keeps nothing of its own, so
 // it needs no disk. Stop the runtime, its pools too, before destroying it.
 class Coordinator {
  public:
-  using Answer = std::function<void(pb::ApiResponse)>;
-
-  static constexpr Duration kAnswerTimeout = 25s;
-
   Coordinator(CoordinatorOptions options, Runtime& runtime, Transport& transport,
               Metadata& metadata);
   ~Coordinator();
 
   // On the loop. Answers exactly once, perhaps before it returns, and within half a minute.
-  void handle(pb::ApiRequest request, Answer answer);
+  void handle(pb::ApiRequest request, Reply::Answer answer);
 
  private:
   struct Question {
     pb::ApiRequest::RequestCase kind;
-    Answer answer;
+    Reply::Answer answer;
   };
 
   void respond(uint64_t request, pb::ApiResponse response);

@@ -10,24 +10,24 @@ constexpr size_t kPlansAtOnce = 32;
 constexpr uint64_t kMaxPlanBacklog = 16 * kMegabyte;
 
 // A farm takes this program's kernel only while no job is unfinished, so no image mixes two.
-pb::FarmRecord farm_record(const CoordinatorOptions& options, Runtime& runtime,
-                           const Election::Entries& entries) {
+FarmState load_farm(const CoordinatorOptions& options, Runtime& runtime,
+                    const Election::Entries& entries) {
   pb::FarmRecord farm;
   farm.set_id(runtime.random());
   farm.set_next_job(1);
-  for (const pb::FarmRecord& recorded : parse_records<pb::FarmRecord>(entries, kFarmKey))
+  for (const pb::FarmRecord& recorded : parse_records<pb::FarmRecord>(entries, FarmState::kKey))
     farm = recorded;
   const auto jobs = parse_records<pb::JobRecord>(entries, Job::kPrefix);
   if (std::ranges::count(jobs, pb::JobRecord::NONE, &pb::JobRecord::ending) == 0)
     farm.set_kernel(options.kernel);
-  return farm;
+  return FarmState(farm);
 }
 
 }  // namespace
 
 Leader::Leader(const CoordinatorOptions& options, Runtime& runtime, Endpoint& endpoint,
                Election& election, const Election::Entries& entries)
-    : context_{options, runtime, endpoint, election, farm_record(options, runtime, entries)},
+    : context_{options, runtime, endpoint, election, load_farm(options, runtime, entries)},
       membership_(context_, entries, [this](WorkerNumber worker) { forget_worker(worker); }),
       directory_(context_, membership_),
       blob_gc_(context_, membership_, directory_),
@@ -35,9 +35,9 @@ Leader::Leader(const CoordinatorOptions& options, Runtime& runtime, Endpoint& en
       builder_(context_, membership_, directory_, library_),
       board_(context_, membership_, directory_, library_, entries),
       drainer_(context_, membership_, directory_, library_, board_),
-      desk_(context_, membership_, directory_, library_, builder_, board_, drainer_),
+      api_(context_, membership_, directory_, library_, builder_, board_, drainer_),
       elected_at_(runtime.now()) {
-  election.write({{kFarmKey, context_.farm.SerializeAsString()}},
+  election.write({{FarmState::kKey, context_.farm.serialized()}},
                  [this] { farm_recorded_ = true; });
   runtime.after({}, lifetime_.guard([this] { load_jobs(); }));
 }
@@ -71,7 +71,7 @@ void Leader::hear(const Address& from, const pb::Heartbeat& heartbeat) {
     context_.runtime.warn("worker {} knows of job {}, which etcd does not",
                           LogField("worker", member->record.name()),
                           LogField("job", heartbeat.next_job() - 1));
-    context_.farm.set_next_job(heartbeat.next_job());
+    context_.farm.raise_next_job(heartbeat.next_job());
   }
 
   // A plan that was sent before the last heartbeat, and has still not been applied, was lost.
@@ -123,13 +123,13 @@ void Leader::serve(const pb::Request& request, const Endpoint::Respond& respond)
 }
 
 void Leader::handle(const pb::ApiRequest& request, const Reply& reply) {
-  settled_ ? desk_.handle(request, reply)
+  settled_ ? api_.handle(request, reply)
            : reply.try_again("the new leader is waiting for the workers to report");
 }
 
 void Leader::describe(pb::CoordinatorInfo& info) const {
   if (!settled_) return;
-  *info.mutable_farm() = desk_.describe_farm();
+  *info.mutable_farm() = api_.describe_farm();
   info.set_farm_kernel(context_.farm.kernel());
   *info.mutable_logbook() = context_.logbook.pages();
 }
@@ -145,6 +145,18 @@ bool Leader::settle() {
          (all_reported || context_.runtime.now() - elected_at_ >= kSettlingTime);
 }
 
+// A tick reconciles each part with those before it in this table. Heartbeats wait while a review
+// runs, so none may take a step for every blob, or for every tile of the finished jobs. Whatever
+// is that large has a budget for each tick, and goes on in the next.
+//
+//   review      decides                       may cost, in one tick
+//   membership  which workers are up          a step for each worker
+//   library     servers and copies of regions the traced scenes' regions, and a budget of others'
+//   jobs        the lineup, keepers, counts   a step for each open job, and a budget of tiles
+//   storage     expiry, repair, garbage       a budget of tiles and blobs, and at times a step for
+//                                             each job that is kept
+//
+// tests/simulator/leader_work_test.cpp holds a leader of the studio's size to these costs.
 void Leader::tick() {
   membership_.review();
   context_.election.set_workers(membership_.count_heard());
@@ -187,7 +199,7 @@ void Leader::send_urgent_plans(size_t first) {
   const std::vector<WorkerNumber>& up = membership_.up();
   size_t next = first;
   for (size_t sent = 0; next < up.size() && sent < kPlansAtOnce; ++next) {
-    if (membership_[up[next]].sent >= context_.urgent_revision) continue;
+    if (membership_[up[next]].sent >= context_.plan.urgent_revision()) continue;
     send_plan(membership_[up[next]]);
     ++sent;
   }
@@ -220,21 +232,17 @@ void Leader::send_plan(Membership::Member& member) {
   plan.set_acknowledged(member.reported);
   plan.set_farewell(member.said_goodbye);
   if (!member.up) plan.mutable_accusers()->Add(member.accusers.begin(), member.accusers.end());
-  if (settled_ && member.recorded && member.sent < context_.revision) {
+  if (settled_ && member.recorded && member.sent < context_.plan.revision()) {
     const auto worker = static_cast<WorkerNumber>(member.record.number());
-    const uint64_t since = std::exchange(member.sent, context_.revision);
+    const uint64_t since = std::exchange(member.sent, context_.plan.revision());
     plan.set_since(since);
-    plan.set_revision(context_.revision);
+    plan.set_revision(context_.plan.revision());
     plan.set_farm(context_.farm.id());
     plan.set_number(worker);
     plan.set_session(member.record.session());
     if (membership_.revision() > since)
       *plan.mutable_live_workers() = membership_.live_workers(since);
-    for (const auto& [id, scene] : library_.scenes()) {
-      if (context_.catalog_revision > since) plan.mutable_catalog()->add_scenes(id);
-      scene.add_to_plan(worker, since, plan);
-    }
-    if (context_.catalog_revision > since) plan.mutable_catalog();
+    library_.add_to_plan(worker, since, plan);
     board_.add_to_plan(worker, since, plan);
   }
   context_.endpoint.notify(address, std::move(envelope));

@@ -39,8 +39,8 @@ class Leader {
   HarborBuilder builder_;
   JobBoard board_;
   Drainer drainer_;
-  ApiHandler desk_;
-  GatewayApi gateways_{context_, membership_, directory_, library_, board_, desk_.bakes()};
+  ApiHandler api_;
+  GatewayApi gateways_{context_, membership_, directory_, library_, board_, api_.bakes()};
 
   bool is_loaded_ = false;  // Until then it would lose reports, so it hears no heartbeat.
   // Until the workers have had time to report, it neither plans nor answers.

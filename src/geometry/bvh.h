@@ -3,7 +3,7 @@
 #include <bit>
 #include <span>
 
-#include "base/bits.h"
+#include "base/math/bits.h"
 #include "geometry/simd.h"
 #include "geometry/slab.h"
 

@@ -1,6 +1,6 @@
 #include "simulator/janitor.h"
 
-#include "coordinator/blobs/blob_holds.h"
+#include "coordinator/common/blob_holds.h"
 
 namespace ferry::simulator {
 namespace {

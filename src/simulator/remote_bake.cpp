@@ -1,6 +1,6 @@
 #include "simulator/remote_bake.h"
 
-#include "protocol/bake_terms.h"
+#include "protocol/wire/bake_terms.h"
 
 namespace ferry::simulator {
 

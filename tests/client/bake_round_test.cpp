@@ -5,7 +5,7 @@
 #include <future>
 #include <set>
 
-#include "protocol/bake_terms.h"
+#include "protocol/wire/bake_terms.h"
 #include "support/fake_coordinator.h"
 #include "support/hostile_scene.h"
 

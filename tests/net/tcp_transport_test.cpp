@@ -11,7 +11,7 @@
 #include <future>
 
 #include "base/system/file.h"
-#include "cli/ops/local_farm/port_blocks.h"
+#include "cli/ops/port_blocks.h"
 #include "net/dialler.h"
 #include "net/framing.h"
 #include "net/listener.h"

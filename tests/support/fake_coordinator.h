@@ -4,7 +4,7 @@
 #include <mutex>
 #include <optional>
 
-#include "coordinator/api/http_server.h"
+#include "coordinator/http/http_server.h"
 
 namespace ferry {
 
@@ -18,7 +18,7 @@ class FakeCoordinator {
       : script_(std::move(script)),
         scheme_(security ? "https" : "http"),
         server_({"127.0.0.1", 0}, security,
-                [this](const pb::ApiRequest& request, const Coordinator::Answer& answer) {
+                [this](const pb::ApiRequest& request, const Reply::Answer& answer) {
                   const std::lock_guard lock(mutex_);
                   requests_.push_back(request);
                   if (std::optional<pb::ApiResponse> response = script_(request)) answer(*response);

@@ -40,6 +40,21 @@ class Lint(FerryTest):
         broken = '#include "net/a.h"\n'
         self.assert_catches("layers", "src/protocol/a.h", "", broken, "include each other")
 
+    def test_sub_folders_make_no_circle(self):
+        self.write("src/worker/worker.h", '#include "worker/trace/a.h"\n')
+        self.write("src/worker/trace/a.h", '#include "worker/tiles/a.h"\n')
+        for upward in "worker/trace/a.h", "worker/worker.h":
+            with self.subTest(upward):
+                broken = f'#include "{upward}"\n'
+                self.assert_catches("layers", "src/worker/tiles/a.h", "", broken, "include each other")
+
+    def test_tests_mirror_the_folders(self):
+        self.write("src/worker/tiles/home.h", "")
+        self.write("tests/worker/tiles/home_test.cpp", "")
+        self.lint("layers", expect=0)
+        self.write("tests/worker/home_test.cpp", "")
+        self.assertIn("belongs in tests/worker/tiles/", self.lint("layers", expect=1))
+
     def test_every_folder_is_a_layer(self):
         self.write("src/misc/a.h", "")
         self.assertIn("in no layer", self.lint("layers", expect=1))

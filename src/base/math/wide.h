@@ -5,7 +5,7 @@
 #include <array>
 #include <bit>
 
-#include "base/bits.h"
+#include "base/math/bits.h"
 #include "base/math/math.h"
 
 // Eight numbers at once, written as one. Every lane gets just the bits that the same expression

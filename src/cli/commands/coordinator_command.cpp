@@ -3,10 +3,10 @@
 #include "cli/ops/log_rotation.h"
 #include "cli/options/node_options.h"
 #include "cli/options/options.h"
-#include "coordinator/api/http_server.h"
 #include "coordinator/coordinator.h"
-#include "coordinator/coordinator_registry.h"
+#include "coordinator/election/coordinator_registry.h"
 #include "coordinator/gateway/gateway.h"
+#include "coordinator/http/http_server.h"
 #include "net/tcp_transport.h"
 #include "net/web/client.h"
 #include "protocol/probe/kernel_probe.h"
@@ -46,7 +46,7 @@ class GatewayThread {
   void set_leader(const Address& leader) {
     runtime_.post([this, leader] { gateway_.set_leader(leader); });
   }
-  void handle(pb::ApiRequest request, Coordinator::Answer answer) {
+  void handle(pb::ApiRequest request, Reply::Answer answer) {
     runtime_.post([this, request = std::move(request), answer = std::move(answer)]() mutable {
       gateway_.handle(std::move(request), std::move(answer));
     });
@@ -116,7 +116,7 @@ void run_coordinator(const CoordinatorCommand& command) {
   Coordinator coordinator(options, runtime, transport, metadata);
   CoordinatorRegistry colleagues(options, runtime, metadata);
   const MemberWatch watch(command.etcd, tls);
-  const auto handle = [&](pb::ApiRequest request, Coordinator::Answer answer) {
+  const auto handle = [&](pb::ApiRequest request, Reply::Answer answer) {
     if (is_for_a_gateway(request)) return gateway.handle(std::move(request), std::move(answer));
     runtime.post([&, request = std::move(request), answer = std::move(answer)]() mutable {
       coordinator.handle(std::move(request), [&, answer](pb::ApiResponse response) {

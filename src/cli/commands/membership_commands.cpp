@@ -3,8 +3,8 @@
 
 #include "base/error.h"
 #include "cli/commands/commands.h"
+#include "cli/ops/signals.h"
 #include "cli/options/farm_option.h"
-#include "cli/signals.h"
 #include "client/jobs.h"
 
 // The commands with which an operator takes workers out of a farm.

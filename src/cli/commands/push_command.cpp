@@ -2,9 +2,9 @@
 
 #include "cli/commands/commands.h"
 #include "cli/commands/farm_scenes.h"
+#include "cli/ops/signals.h"
 #include "cli/options/farm_option.h"
 #include "cli/options/options.h"
-#include "cli/signals.h"
 
 namespace ferry {
 namespace {

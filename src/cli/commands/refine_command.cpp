@@ -1,7 +1,7 @@
 #include "base/sampling/sampler.h"
 #include "cli/commands/commands.h"
+#include "cli/commands/order_options.h"
 #include "cli/options/options.h"
-#include "cli/options/order_options.h"
 
 namespace ferry {
 namespace {

@@ -4,6 +4,7 @@
 #include "base/system/file.h"
 #include "cli/commands/commands.h"
 #include "cli/ops/secrets.h"
+#include "cli/options/node_options.h"
 #include "cli/options/options.h"
 
 namespace ferry {

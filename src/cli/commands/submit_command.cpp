@@ -3,7 +3,7 @@
 
 #include "cli/commands/commands.h"
 #include "cli/commands/farm_scenes.h"
-#include "cli/options/order_options.h"
+#include "cli/commands/order_options.h"
 #include "cli/options/shot_options.h"
 #include "client/jobs.h"
 #include "shading/shot_json.h"

@@ -1,12 +1,9 @@
 #include "cli/ops/secrets.h"
 
-#include <CLI/CLI.hpp>
-
 #include <sys/stat.h>
 
 #include "base/error.h"
 #include "base/system/file.h"
-#include "cli/options/options.h"
 #include "net/authority.h"
 
 namespace ferry {
@@ -89,14 +86,6 @@ Tls Secrets::tls_for(const std::string& host) const {
       "{}: is not for {}, by which others are to reach this machine; run `ferry secrets` again, "
       "with that too among its --hosts",
       certificate_file().string(), host);
-}
-
-CLI::Option* add_secrets_option(CLI::App& command, std::optional<Secrets>& secrets) {
-  const auto take = [&secrets](const std::string& folder) {
-    secrets.emplace(fs::absolute(folder));
-  };
-  return add_parsed_option(command, "--secrets", take, "The folder that `ferry secrets` made")
-      ->type_name("DIR");
 }
 
 void check_exposure(const std::string& option, const HostPort& listen,

@@ -3,14 +3,9 @@
 #include <filesystem>
 
 #include "client/farm_address.h"
-#include "coordinator/api/token_store.h"
+#include "coordinator/http/token_store.h"
 #include "net/host_port.h"
 #include "net/tls.h"
-
-namespace CLI {
-class App;
-class Option;
-}  // namespace CLI
 
 namespace ferry {
 
@@ -42,9 +37,6 @@ class Secrets {
 
   std::filesystem::path folder_;
 };
-
-// --secrets DIR. What it writes to must outlive the parse.
-CLI::Option* add_secrets_option(CLI::App& command, std::optional<Secrets>& secrets);
 
 // Throws BadInput if that would open a port to other machines, with nothing to keep strangers out.
 void check_exposure(const std::string& option, const HostPort& listen,

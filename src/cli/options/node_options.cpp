@@ -2,9 +2,9 @@
 
 #include <thread>
 
+#include "cli/ops/signals.h"
 #include "cli/options/config_file.h"
 #include "cli/options/options.h"
-#include "cli/signals.h"
 
 namespace ferry {
 namespace {
@@ -23,6 +23,14 @@ CLI::Option* add_address_option(CLI::App& command, const std::string& name, Host
   return add_parsed_option(command, name, take, description)
       ->type_name("[HOST:]PORT")
       ->default_str(address.text());
+}
+
+CLI::Option* add_secrets_option(CLI::App& command, std::optional<Secrets>& secrets) {
+  const auto take = [&secrets](const std::string& folder) {
+    secrets.emplace(std::filesystem::absolute(folder));
+  };
+  return add_parsed_option(command, "--secrets", take, "The folder that `ferry secrets` made")
+      ->type_name("DIR");
 }
 
 void add_role_options(CLI::App& command, LogStyle& log) {

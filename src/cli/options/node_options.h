@@ -14,6 +14,9 @@ HostPort parse_address(const std::string& text);
 CLI::Option* add_address_option(CLI::App& command, const std::string& name, HostPort& address,
                                 const std::string& description);
 
+// --secrets DIR. What it writes to must outlive the parse.
+CLI::Option* add_secrets_option(CLI::App& command, std::optional<Secrets>& secrets);
+
 // --config and --log-format, which `ferry etcd` has too.
 void add_role_options(CLI::App& command, LogStyle& log);
 

@@ -9,7 +9,7 @@
 #include "bake/bake_options.h"
 #include "base/error.h"
 #include "base/units.h"
-#include "coordinator/scenes/replica_allowance.h"
+#include "coordinator/config/replica_allowance.h"
 #include "protocol/memory_budget.h"
 #include "render/image_output.h"
 

@@ -4,10 +4,10 @@
 
 #include "base/system/file.h"
 #include "base/units.h"
+#include "cli/ops/signals.h"
 #include "cli/options/options.h"
 #include "cli/output/job_json.h"
 #include "cli/output/progress_bar.h"
-#include "cli/signals.h"
 #include "client/jobs.h"
 #include "protocol/api/farm_report.h"
 #include "render/image_output.h"

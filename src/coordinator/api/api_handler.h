@@ -3,7 +3,7 @@
 #include "coordinator/api/bake_api.h"
 #include "coordinator/api/job_watcher.h"
 #include "coordinator/api/region_heat_map.h"
-#include "coordinator/membership/drainer.h"
+#include "coordinator/drain/drainer.h"
 #include "coordinator/scenes/harbor_builder.h"
 
 namespace ferry {

@@ -1,7 +1,7 @@
 #include "coordinator/api/bake_api.h"
 
 #include "bake/bake_task.h"
-#include "protocol/bake_terms.h"
+#include "protocol/wire/bake_terms.h"
 
 namespace ferry {
 namespace {

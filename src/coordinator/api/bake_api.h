@@ -1,7 +1,7 @@
 #pragma once
 
-#include "coordinator/api/reply.h"
 #include "coordinator/blobs/blob_directory.h"
+#include "coordinator/common/reply.h"
 
 namespace ferry {
 

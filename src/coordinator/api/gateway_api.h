@@ -1,7 +1,7 @@
 #pragma once
 
 #include "coordinator/api/bake_api.h"
-#include "coordinator/jobs/job_board.h"
+#include "coordinator/board/job_board.h"
 
 namespace ferry {
 

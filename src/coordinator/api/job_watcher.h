@@ -1,7 +1,7 @@
 #pragma once
 
-#include "coordinator/api/reply.h"
-#include "coordinator/jobs/job_board.h"
+#include "coordinator/board/job_board.h"
+#include "coordinator/common/reply.h"
 
 namespace ferry {
 

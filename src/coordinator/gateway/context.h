@@ -1,6 +1,8 @@
 #pragma once
 
-#include "coordinator/api/reply.h"
+#include "coordinator/common/reply.h"
+#include "protocol/terms.h"
+#include "protocol/wire/endpoint.h"
 
 namespace ferry {
 

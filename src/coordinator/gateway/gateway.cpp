@@ -9,9 +9,9 @@ Gateway::Gateway(Runtime& runtime, Transport& transport) : context_(runtime, tra
   lifetime_.every(runtime, 1s, [this] { turn_away_the_overdue(); });
 }
 
-void Gateway::handle(pb::ApiRequest request, Coordinator::Answer answer) {
+void Gateway::handle(pb::ApiRequest request, Reply::Answer answer) {
   const uint64_t number = next_request_++;
-  unanswered_[number] = {context_.runtime.now() + Coordinator::kAnswerTimeout, std::move(answer)};
+  unanswered_[number] = {context_.runtime.now() + Reply::kTimeout, std::move(answer)};
   const Reply reply = reply_to(number);
   reply.catching([&] { dispatch(std::move(request), reply); })();
 }

@@ -21,12 +21,12 @@ class Gateway {
   void set_leader(const Address& leader) { context_.set_leader(leader); }
   // On the gateway's loop, for the routes that are ServedBy::kGateway. Answers exactly once,
   // perhaps before it returns, and within half a minute.
-  void handle(pb::ApiRequest request, Coordinator::Answer answer);
+  void handle(pb::ApiRequest request, Reply::Answer answer);
 
  private:
   struct Question {
     Instant deadline;
-    Coordinator::Answer answer;
+    Reply::Answer answer;
   };
 
   void dispatch(pb::ApiRequest request, const Reply& reply);

@@ -30,8 +30,8 @@ Job::Job(LeaderContext& context, const Membership& membership, const BlobDirecto
       intended_(record),
       counts_(counts),
       ended_since_(context.runtime.now()) {
-  context.last_ending_order = max(context.last_ending_order, record.ending_order());
-  if (!has_ended()) revision_ = context.stamp_urgent();
+  context.farm.note_ending(record.ending_order());
+  if (!has_ended()) revision_ = context.plan.stamp_urgent();
   if (has_ended() && record.samples() > 0) return;
   // A new record has no summary yet, and neither has one from an older version of Ferry.
   open();
@@ -128,7 +128,8 @@ bool Job::review(const Job* refined) {
   const bool publishes = has_news || (unpublished_ && now - last_published_ >= period);
   if (publishes) {
     // A repair can wait for the next heartbeat of the few workers that it concerns.
-    const uint64_t revision = has_news && tracing_ ? context_.stamp_urgent() : context_.stamp();
+    const uint64_t revision =
+        has_news && tracing_ ? context_.plan.stamp_urgent() : context_.plan.stamp();
     refined_ = refined != nullptr ? refined->id_ : 0;
     film_->publish(refined != nullptr ? refined->film_.get() : nullptr, revision, tracing_);
     lacks_final_states_ = film_->paths_left() > 0;
@@ -216,7 +217,7 @@ void Job::record_counts() {
 
 void Job::intend_ending(pb::JobRecord::Ending ending) {
   intended_.set_ending(ending);
-  intended_.set_ending_order(++context_.last_ending_order);
+  intended_.set_ending_order(context_.farm.next_ending());
   intended_.set_ended_at(context_.runtime.unix_seconds());
 }
 
@@ -326,7 +327,7 @@ void Job::set_tracing(bool tracing, std::string waiting_for) {
     intended_.set_started_at(context_.runtime.unix_seconds());
   // A loss that stops the job is noted before it stops.
   incidents_.review(tracing_ && !is_ending(), intended_);
-  if (std::exchange(tracing_, tracing) != tracing) revision_ = context_.stamp_urgent();
+  if (std::exchange(tracing_, tracing) != tracing) revision_ = context_.plan.stamp_urgent();
 }
 
 std::string Job::reason() const {

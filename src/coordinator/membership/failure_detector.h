@@ -1,6 +1,6 @@
 #pragma once
 
-#include "coordinator/context.h"
+#include "coordinator/common/context.h"
 #include "coordinator/membership/member.h"
 
 namespace ferry {

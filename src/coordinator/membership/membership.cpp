@@ -195,7 +195,7 @@ void Membership::review() {
   std::ranges::set_difference(writable_, slow_, std::back_inserter(homes_));
   if (homes_.empty()) homes_ = writable_;
   has_domains_ = spans_domains(writable_);
-  revision_ = context_.stamp_urgent();
+  revision_ = context_.plan.stamp_urgent();
   ++copies_revision_;
   list_traits();
   list_live_workers();

@@ -51,7 +51,7 @@ HeldScene::HeldScene(LeaderContext& context, const Membership& membership, pb::S
       last_use_(context.runtime.now()),
       last_save_(context.runtime.now()),
       first_revision_(first_revision),
-      revision_(context.stamp_urgent()) {}
+      revision_(context.plan.stamp_urgent()) {}
 
 void HeldScene::hear(WorkerNumber worker, const pb::SceneReport& report) {
   copies_.hear(worker, {report.whole_regions().begin(), report.whole_regions().end()});
@@ -103,7 +103,7 @@ void HeldScene::review_assignees() {
                                      record_.geometry_bytes() / max<size_t>(servers.size(), 1),
                                      least_room};
   if (!balancer_.review(farm, context_.runtime.now())) return;
-  assignments_revision_ = context_.stamp();
+  assignments_revision_ = context_.plan.stamp();
   const bool is_in_force = std::ranges::count(balancer_.plan().ready(), true) > 0;
   const bool was_in_force = std::exchange(has_ready_assignee_, is_in_force);
   if (is_in_force && !was_in_force)
@@ -185,8 +185,8 @@ size_t HeldScene::survey() {
 
 // Only a change of workers is urgent. A region that moves stays with its last server for a while.
 void HeldScene::publish_servers() {
-  if (!server_log_.update(copies_.servers(), context_.revision + 1)) return;
-  servers_revision_ = context_.stamp();
+  if (!server_log_.update(copies_.servers(), context_.plan.revision() + 1)) return;
+  servers_revision_ = context_.plan.stamp();
 }
 
 void HeldScene::replace_absent_holders() { copies_.replace_absent_holders(); }
@@ -194,7 +194,7 @@ void HeldScene::replace_absent_holders() { copies_.replace_absent_holders(); }
 void HeldScene::await_copies() {
   if (record_.state() == pb::SceneRecord::COPYING) return;
   record_.set_state(pb::SceneRecord::COPYING);
-  revision_ = context_.stamp_urgent();
+  revision_ = context_.plan.stamp_urgent();
   save();
 }
 
@@ -215,7 +215,7 @@ void HeldScene::set_traced(bool traced) {
   if (traced_ == traced) return;
   traced_ = traced;
   if (traced) publish_servers();
-  servers_revision_ = context_.stamp_urgent();
+  servers_revision_ = context_.plan.stamp_urgent();
 }
 
 void HeldScene::hold_blobs(const SceneIndex& index) {

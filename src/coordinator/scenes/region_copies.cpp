@@ -189,7 +189,7 @@ void RegionCopies::move_to(const Placement& placement) {
 }
 
 void RegionCopies::place(uint32_t region, const Holders& holders) {
-  revision_ = context_.stamp();
+  revision_ = context_.plan.stamp();
   const Holders before = std::exchange(placement_[region], holders);
   for (const WorkerNumber worker : before) {
     if (std::ranges::count(holders, worker) > 0) continue;

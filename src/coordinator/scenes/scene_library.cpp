@@ -100,6 +100,13 @@ void SceneLibrary::review() {
   if (context_.runtime.now() >= next_drop_) drop_unwanted();
 }
 
+void SceneLibrary::add_to_plan(WorkerNumber worker, uint64_t since, pb::Plan& plan) const {
+  for (const auto& [id, scene] : scenes_) scene.add_to_plan(worker, since, plan);
+  if (catalog_revision_ <= since) return;
+  pb::Catalog& catalog = *plan.mutable_catalog();
+  for (const auto& [id, scene] : scenes_) catalog.add_scenes(id);
+}
+
 // A new leader reads each scene's index once, in turn, so that one that is lost holds up no other.
 void SceneLibrary::learn_blobs() {
   const auto is_unknown = [](const auto& entry) { return !entry.second.knows_its_blobs(); };
@@ -135,7 +142,7 @@ void SceneLibrary::drop_unwanted() {
     context_.runtime.info("scene {} ({}) leaves the farm", LogField("scene", scene.record().name()),
                           id);
     context_.election.write({{HeldScene::kPrefix + id, std::nullopt}}, [] {});
-    context_.catalog_revision = context_.stamp_urgent();
+    catalog_revision_ = context_.plan.stamp_urgent();
     return true;
   });
 }
@@ -278,9 +285,9 @@ size_t SceneLibrary::slot_of(const std::string& name_or_id) const {
 // Even for a change that alters nothing, so as to shut out the copies of it that are on their way.
 void SceneLibrary::raise_version(const std::vector<std::string>& changed,
                                  Election::Writes& writes) {
-  context_.farm.set_scenes_version(context_.farm.scenes_version() + 1);
+  context_.farm.raise_scenes_version();
   for (const std::string& one : changed) changed_at_[slot_of(one)] = context_.farm.scenes_version();
-  writes[kFarmKey] = context_.farm.SerializeAsString();
+  writes[FarmState::kKey] = context_.farm.serialized();
 }
 
 void SceneLibrary::answer_push(HeldScene& scene, const pb::PushRequest& request,
@@ -341,10 +348,9 @@ HeldScene& SceneLibrary::add(const SceneIndex& index, const std::string& name,
     throw BadInput("the scene has too many regions and shot images to record");
   context_.election.write({{HeldScene::kPrefix + index.id().hex(), record.SerializeAsString()}},
                           [] {});
-  context_.catalog_revision = context_.stamp_urgent();
+  catalog_revision_ = context_.plan.stamp_urgent();
   return scenes_
-      .try_emplace(index.id().hex(), context_, membership_, std::move(record),
-                   context_.catalog_revision)
+      .try_emplace(index.id().hex(), context_, membership_, std::move(record), catalog_revision_)
       .first->second;
 }
 

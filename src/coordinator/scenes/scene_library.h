@@ -1,7 +1,7 @@
 #pragma once
 
-#include "coordinator/api/reply.h"
 #include "coordinator/blobs/blob_directory.h"
+#include "coordinator/common/reply.h"
 #include "coordinator/scenes/held_scene.h"
 
 namespace ferry {
@@ -27,10 +27,11 @@ class SceneLibrary {
   std::vector<std::string> names_of(const std::string& id) const;
   pb::SceneInfo info(const HeldScene& scene) const;
 
-  // Reviews each scene, and lets go of those whose time has come.
   // For a new leader, which changes nothing yet. True once it has found the servers of every scene.
   bool survey();
+  // Reviews each scene, and lets go of those whose time has come.
   void review();
+  void add_to_plan(WorkerNumber worker, uint64_t since, pb::Plan& plan) const;
 
   void push(const pb::PushRequest& request, const Reply& reply);
   void describe(const std::string& scene, const Reply& reply);
@@ -85,6 +86,7 @@ class SceneLibrary {
   const Membership& membership_;
   BlobDirectory& directory_;
   std::map<std::string, HeldScene> scenes_;
+  uint64_t catalog_revision_ = 1;  // When a scene last came or went.
   std::map<std::string, std::string> ids_by_name_;
   // The version of the last change to the names and ids of each slot, or else this leader's first.
   std::vector<uint64_t> changed_at_;

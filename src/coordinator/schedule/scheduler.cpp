@@ -193,7 +193,7 @@ void Scheduler::follow(const Cast& cast, const Waits& waits) {
   for (auto& [id, scene] : library_.scenes()) scene.set_traced(scenes.contains(id));
   if (lineup == lineup_) return;
   lineup_ = std::move(lineup);
-  lineup_revision_ = context_.stamp_urgent();
+  lineup_revision_ = context_.plan.stamp_urgent();
   std::erase_if(starts_,
                 [&](const auto& start) { return !std::ranges::count(lineup_, start.first); });
 }

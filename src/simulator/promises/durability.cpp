@@ -1,4 +1,4 @@
-#include "coordinator/blobs/blob_holds.h"
+#include "coordinator/common/blob_holds.h"
 #include "simulator/promises/promise.h"
 
 namespace ferry::simulator {

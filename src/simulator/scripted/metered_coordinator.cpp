@@ -24,7 +24,7 @@ MeteredCoordinator::MeteredCoordinator(Timeline& timeline, Network& network, Met
       metadata_(timeline, network, etcd, process_, options.name),
       coordinator_(options, *this, *this, *this) {}
 
-void MeteredCoordinator::handle(pb::ApiRequest request, Coordinator::Answer answer) {
+void MeteredCoordinator::handle(pb::ApiRequest request, Reply::Answer answer) {
   process_.run(metered([this, request = std::move(request), answer = std::move(answer)] {
     coordinator_.handle(request, answer);
   }));

@@ -23,7 +23,7 @@ class MeteredCoordinator final : private Runtime, private Transport, private Met
   MeteredCoordinator(Timeline& timeline, Network& network, MetadataCluster& etcd,
                      const CoordinatorOptions& options, LoopCost& cost);
 
-  void handle(pb::ApiRequest request, Coordinator::Answer answer);
+  void handle(pb::ApiRequest request, Reply::Answer answer);
   Process& process() { return process_; }
 
  private:

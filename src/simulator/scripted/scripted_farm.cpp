@@ -170,7 +170,7 @@ void ScriptedFarm::add_finished_jobs(uint32_t count, Frame frame) {
   for (auto& coordinator : coordinators_) coordinator.reset();
   run_for(100ms);
   pb::FarmRecord farm;
-  farm.ParseFromString(etcd_.entries().at(kDataPrefix + kFarmKey));
+  farm.ParseFromString(etcd_.entries().at(kDataPrefix + FarmState::kKey));
   const auto scene =
       parse_records<pb::SceneRecord>(etcd_.entries(), kDataPrefix + HeldScene::kPrefix).at(0);
   for (uint32_t i = 0; i < count; ++i) {
@@ -186,7 +186,7 @@ void ScriptedFarm::add_finished_jobs(uint32_t count, Frame frame) {
     record.set_progress(1);
     etcd_.apply(
         {.writes = {{kDataPrefix + Job::record_key(record.number()), record.SerializeAsString()},
-                    {kDataPrefix + kFarmKey, farm.SerializeAsString()}}},
+                    {kDataPrefix + FarmState::kKey, farm.SerializeAsString()}}},
         "script");
     script_.finished.insert(job_id(record));
     for (const uint32_t place : {i, i + 2})

@@ -1,7 +1,7 @@
 #include "worker/bake/bake_cache.h"
 
 #include "bake/bake_task.h"
-#include "protocol/bake_terms.h"
+#include "protocol/wire/bake_terms.h"
 #include "store/byte_stream.h"
 
 namespace ferry {

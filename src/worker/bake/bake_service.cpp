@@ -1,7 +1,7 @@
 #include "worker/bake/bake_service.h"
 
 #include "base/system/resources.h"
-#include "protocol/bake_terms.h"
+#include "protocol/wire/bake_terms.h"
 #include "store/byte_stream.h"
 
 namespace ferry {

@@ -5,7 +5,7 @@
 
 #include "base/error.h"
 #include "cli/ops/etcd/lobby.h"
-#include "cli/ops/local_farm/port_blocks.h"
+#include "cli/ops/port_blocks.h"
 
 namespace ferry {
 namespace {

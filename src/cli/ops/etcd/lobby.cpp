@@ -4,7 +4,7 @@
 #include <thread>
 
 #include "base/error.h"
-#include "cli/ops/local_farm/port_blocks.h"
+#include "cli/ops/port_blocks.h"
 
 namespace ferry {
 namespace {

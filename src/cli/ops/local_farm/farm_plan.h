@@ -1,7 +1,7 @@
 #pragma once
 
 #include "cli/ops/local_farm/farm_record.h"
-#include "cli/ops/local_farm/port_blocks.h"
+#include "cli/ops/port_blocks.h"
 
 namespace ferry {
 

@@ -17,7 +17,7 @@
 #include "cli/ops/local_farm/memory_cgroup.h"
 #include "cli/ops/local_farm/processes.h"
 #include "cli/ops/local_farm/readiness.h"
-#include "cli/signals.h"
+#include "cli/ops/signals.h"
 
 namespace ferry {
 namespace {

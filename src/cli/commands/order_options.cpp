@@ -1,0 +1,73 @@
+#include "cli/commands/order_options.h"
+
+#include <pwd.h>
+#include <unistd.h>
+
+#include "cli/commands/farm_scenes.h"
+#include "cli/ops/signals.h"
+
+namespace ferry {
+namespace {
+
+std::string user_name() {
+  if (const passwd* user = ::getpwuid(::getuid())) return user->pw_name;
+  return std::to_string(::getuid());
+}
+
+}  // namespace
+
+void OrderOptions::add_to(CLI::App& command) {
+  delivery_.add_to(command);
+  command.add_flag("--detach", detach_, "Print the job's number and return; see `ferry wait`")
+      ->excludes("--output", "--stats", "--display");
+  command
+      .add_option(
+          "--artist", artist_,
+          "Whose job it is (default: your user name). With a token, it is always the token's")
+      ->type_name("NAME");
+  command
+      .add_option("--priority", priority_, "Among your own jobs, higher goes first (default: 0)")
+      ->type_name("N");
+  command
+      .add_option("--request-key", request_key_,
+                  "Submits with the same key are one job, so that a script may safely try again")
+      ->type_name("TEXT");
+  farm_.add_to(command);
+}
+
+FarmClient OrderOptions::connect(const FramesOption& frames) const {
+  delivery_.check_outputs(frames);
+  return farm_.connect(detach_ ? FarmOption::Waiting::kForAWhile : FarmOption::Waiting::kForEver);
+}
+
+pb::SubmitRequest OrderOptions::request(FrameNumber frame) const {
+  pb::SubmitRequest request;
+  request.set_request_key(frame ? fmt::format("{}.{}", request_key_, *frame) : request_key_);
+  request.set_artist(artist_.empty() ? user_name() : artist_);
+  request.set_priority(priority_);
+  return request;
+}
+
+uint32_t OrderOptions::place(FarmClient& farm, pb::SubmitRequest request,
+                             std::span<const Bytes> images, FrameNumber frame) const {
+  const OnInterruption note = say_if_interrupted(fmt::format(
+      "The farm may have the job. Repeat this with --request-key {} to get it once only.",
+      request_key_));
+  const pb::JobInfo job = submit_job(farm, std::move(request), images);
+  warn_of_one_copy(job.copies(), "the job and its scene");
+  if (detach_) {
+    fmt::print("{}\n", job.job());
+    std::fflush(stdout);
+  } else {
+    fmt::print(stderr, "Submitted job {}{}.\n", job.job(),
+               frame ? fmt::format(", frame {}", *frame) : "");
+  }
+  return job.job();
+}
+
+void OrderOptions::await(FarmClient& farm, uint32_t job, FarmClient::Clock::time_point submitted,
+                         FrameNumber frame) const {
+  if (!detach_) delivery_.of(frame).await(farm, farm_, job, submitted);
+}
+
+}  // namespace ferry

@@ -1,0 +1,97 @@
+#include "coordinator/board/admission.h"
+
+#include <algorithm>
+
+namespace ferry {
+namespace {
+
+// Something that there is only so much of.
+class Resource {
+ public:
+  struct Shortage {
+    uint64_t held;  // By the artist, or else by everyone.
+    bool is_own;
+    Duration lasts;
+  };
+
+  explicit Resource(uint64_t limit) : limit_(limit) {}
+
+  void lease(uint64_t amount, bool is_own, Duration lasts) {
+    leases_.push_back({amount, is_own, lasts});
+    all_ += amount;
+    own_ += is_own ? amount : 0;
+  }
+
+  std::optional<Shortage> shortage(uint64_t need) && {
+    if (allows(need)) return std::nullopt;
+    const bool is_own = all_ + need <= limit_ && own_ > 0;
+    Shortage shortage{is_own ? own_ : all_, is_own, {}};
+    std::ranges::stable_sort(leases_, {}, &Lease::lasts);
+    for (const Lease& lease : leases_) {
+      all_ -= lease.amount;
+      own_ -= lease.is_own ? lease.amount : 0;
+      shortage.lasts = lease.lasts;
+      if (allows(need)) break;
+    }
+    return shortage;
+  }
+
+ private:
+  struct Lease {
+    uint64_t amount;
+    bool is_own;
+    Duration lasts;
+  };
+
+  bool allows(uint64_t need) const { return all_ + need <= limit_ && own_ < limit_ - all_; }
+
+  const uint64_t limit_;
+  uint64_t all_ = 0;
+  uint64_t own_ = 0;
+  std::vector<Lease> leases_;
+};
+
+}  // namespace
+
+void check_room(std::span<const Tenant> tenants, std::string_view artist, uint64_t image_bytes,
+                uint64_t tiles, const JobLimits& limits) {
+  Resource queue(limits.unfinished_jobs);
+  Resource board(limits.jobs);
+  Resource disks(limits.image_bytes);
+  Resource memory(std::max(limits.tiles, tiles));
+  for (const Tenant& tenant : tenants) {
+    const bool is_own = tenant.artist == artist;
+    if (tenant.ends_in) queue.lease(1, is_own, *tenant.ends_in);
+    const Duration stay = tenant.ends_in.value_or(Duration{}) + tenant.kept_for;
+    board.lease(1, is_own, stay);
+    disks.lease(tenant.image_bytes, is_own, stay);
+    memory.lease(tenant.tiles, is_own, stay);
+  }
+
+  std::string why;
+  Duration wait = 1s;
+  const auto note = [&](const Resource::Shortage& shortage, const std::string& held,
+                        const std::string& limit) {
+    if (!why.empty() && shortage.lasts <= wait) return;
+    wait = std::max(wait, shortage.lasts);
+    why = shortage.is_own
+              ? fmt::format("{} has {}, and the rest of the farm's {} is kept for other artists",
+                            artist, held, limit)
+              : fmt::format("the farm has {}, and room for {}", held, limit);
+  };
+  if (const auto lack = std::move(queue).shortage(1))
+    note(*lack, fmt::format("{} unfinished jobs", lack->held),
+         std::to_string(limits.unfinished_jobs));
+  if (const auto lack = std::move(board).shortage(1))
+    note(*lack, fmt::format("{} jobs that must be kept", lack->held), std::to_string(limits.jobs));
+  if (const auto lack = std::move(disks).shortage(image_bytes)) {
+    note(*lack, format_size(lack->held) + " of images and shots that must be kept",
+         format_size(limits.image_bytes));
+  }
+  if (const auto lack = std::move(memory).shortage(tiles))
+    note(*lack, fmt::format("{} tiles of images that must be kept", lack->held),
+         std::to_string(limits.tiles));
+  if (!why.empty()) throw NoRoom(why, std::chrono::ceil<std::chrono::seconds>(wait));
+}
+
+}  // namespace ferry

@@ -1,0 +1,185 @@
+#include "coordinator/board/job_board.h"
+
+namespace ferry {
+namespace {
+
+constexpr Duration kExpiryPeriod = 500ms;
+// To load a record takes about as long as going over this many tiles.
+constexpr int64_t kTilesToLoadAJob = 64;
+constexpr size_t kMaxExpiredAtOnce = 128;
+// The most tiles that one tick goes over: four 4K frames that are being traced, and two others.
+constexpr int64_t kTracedTilesPerTick = 32'000;
+constexpr int64_t kUntracedTilesPerTick = 16'000;
+
+}  // namespace
+
+JobBoard::JobBoard(LeaderContext& context, const Membership& membership,
+                   const BlobDirectory& directory, SceneLibrary& library,
+                   const Election::Entries& entries)
+    : context_(context), membership_(membership), directory_(directory), library_(library) {
+  for (pb::JobRecord& record : parse_records<pb::JobRecord>(entries, Job::kPrefix)) {
+    const auto counts = parse_records<pb::CountsRecord>(entries, Job::counts_key(record.number()));
+    unloaded_.emplace_back(std::move(record), counts.empty() ? pb::CountsRecord() : counts[0]);
+  }
+}
+
+bool JobBoard::load_some() {
+  for (int64_t tiles = 0; !unloaded_.empty() && tiles < kTracedTilesPerTick;
+       unloaded_.pop_front()) {
+    const auto& [record, counts] = unloaded_.front();
+    numbers_by_key_[record.request_key()] = record.number();
+    shots_.add(record);
+    put_on_board(record, counts);
+    Job& job = jobs_.at(record.number());
+    job.note_election();
+    tiles += kTilesToLoadAJob + (job.is_open() ? job.record().tiles() : 0);
+  }
+  return unloaded_.empty();
+}
+
+void JobBoard::put_on_board(const pb::JobRecord& record, const pb::CountsRecord& counts) {
+  library_.scenes().at(record.scene()).pin(record.number());
+  Job& job = jobs_
+                 .try_emplace(record.number(), context_, membership_, directory_,
+                              library_.scenes().at(record.scene()), record, counts)
+                 .first->second;
+  list_.add(job.id());
+  if (job.is_open()) open_.use(job);
+}
+
+Job& JobBoard::find(uint32_t number) {
+  if (const auto found = jobs_.find(number); found != jobs_.end()) {
+    Job& job = found->second;
+    if (!job.is_open()) open_.make_room();
+    open_.use(job);
+    if (job.has_ended() && !membership_.all_have_reported_on(number) &&
+        !job.film().lost_tiles().empty())
+      throw NotYetKnown("the workers have yet to report on job {}", number);
+    return job;
+  }
+  if (number > 0 && number < context_.farm.next_job())
+    throw NotFound("job {} has expired; `ferry status` says how long images are kept", number);
+  throw NotFound("the farm has no job {}", number);
+}
+
+std::optional<uint32_t> JobBoard::number_for(const std::string& request_key) const {
+  const auto found = numbers_by_key_.find(request_key);
+  return found == numbers_by_key_.end() ? std::nullopt : std::optional(found->second);
+}
+
+bool JobBoard::awaits_shot(const BlobId& shot) const {
+  const auto is_lost = [&](const BlobId& id) { return directory_.holders(id).empty(); };
+  return std::ranges::any_of(open_.jobs(), [&](const auto& entry) {
+    const pb::JobRecord& record = entry.second->record();
+    return blob_id(record.shot()) == shot && std::ranges::any_of(job_blobs(record), is_lost);
+  });
+}
+
+void JobBoard::check_room(const pb::JobRecord& record, uint32_t superseded) const {
+  if (superseded >= context_.farm.next_job())
+    throw BadInput("the farm has no job {} to supersede", superseded);
+  if (const auto old = jobs_.find(superseded);
+      old != jobs_.end() && old->second.record().artist() != record.artist()) {
+    throw BadInput("job {} is {}'s, and only its own artist may supersede it", superseded,
+                   old->second.record().artist());
+  }
+  retention_.check_room_for(record, superseded, being_recorded_);
+}
+
+uint32_t JobBoard::add(pb::JobRecord record, uint32_t superseded) {
+  check_room(record, superseded);
+  const uint32_t number = context_.farm.next_job();
+  record.set_number(number);
+  library_.find(record.scene()).pin(number);
+  record.set_kernel(context_.farm.kernel());
+  record.set_submitted_at(context_.runtime.unix_seconds());
+  context_.farm.raise_next_job(number + 1);
+  numbers_by_key_[record.request_key()] = number;
+  shots_.add(record);
+  Election::Writes writes = {{FarmState::kKey, context_.farm.serialized()},
+                             {Job::record_key(number), record.SerializeAsString()}};
+  being_recorded_[number] = std::move(record);
+  std::function<void()> retire = [] {};
+  if (const auto old = jobs_.find(superseded); old != jobs_.end())
+    retire = old->second.supersede(number, writes);
+  context_.election.write(std::move(writes), [this, number, retire] {
+    retire();
+    put_on_board(being_recorded_.extract(number).mapped(), {});
+  });
+  return number;
+}
+
+pb::JobInfo JobBoard::info(const Job& job, bool in_detail) const {
+  pb::JobInfo info = job.info(in_detail);
+  if (job.has_ended()) info.set_kept_seconds(seconds(retention_.kept_for(job)));
+  return info;
+}
+
+void JobBoard::review_storage() {
+  expire();
+  shots_.review();
+  open_.review();
+}
+
+void JobBoard::review(bool hold_new) {
+  scheduler_.review(open_.jobs(), hold_new);
+  review_in_turn(true, kTracedTilesPerTick, traced_cursor_);
+  review_in_turn(false, kUntracedTilesPerTick, untraced_cursor_);
+}
+
+// Goes on from where the last tick stopped, until so many tiles have been gone over.
+void JobBoard::review_in_turn(bool traced, int64_t tiles, uint32_t& cursor) {
+  const std::map<uint32_t, Job*>& open = open_.jobs();
+  auto next = open.upper_bound(cursor);
+  for (size_t left = open.size(); left > 0 && tiles > 0; --left, ++next) {
+    if (next == open.end()) next = open.begin();
+    Job& job = *next->second;
+    if (job.is_tracing() != traced) continue;
+    cursor = next->first;
+    if (traced && !job.was_ever_dealt()) {
+      if (const Patches* last = open_.patches_for(job.view())) job.inherit_patches(*last);
+    }
+    Job* refined = nullptr;
+    if (const auto found = jobs_.find(job.record().refines());
+        found != jobs_.end() && job.needs_tracing()) {
+      refined = &found->second;
+      open_.use(*refined);
+    }
+    if (job.review(refined)) tiles -= job.record().tiles();
+  }
+}
+
+bool JobBoard::is_idle() const {
+  return std::ranges::none_of(open_.jobs(),
+                              [](const auto& entry) { return entry.second->is_tracing(); });
+}
+
+void JobBoard::add_to_plan(WorkerNumber worker, uint64_t since, pb::Plan& plan) const {
+  list_.add_to_plan(since, plan);
+  for (const auto& entry : open_.jobs()) entry.second->add_to_plan(worker, since, plan);
+  scheduler_.add_to_plan(since, plan);
+}
+
+void JobBoard::expire() {
+  if (context_.runtime.now() - last_expiry_ < kExpiryPeriod) return;
+  last_expiry_ = context_.runtime.now();
+  std::vector<uint32_t> expired = retention_.review();
+  expired.resize(min(expired.size(), kMaxExpiredAtOnce));
+  for (const uint32_t number : expired) forget(number);
+}
+
+// Workers drop its tiles when it leaves the list of jobs. If the erasure is then lost with this
+// term, the next leader finds a job with no tiles.
+void JobBoard::forget(uint32_t number) {
+  const pb::JobRecord& record = jobs_.at(number).record();
+  library_.scenes().at(record.scene()).unpin(number);
+  numbers_by_key_.erase(record.request_key());
+  shots_.remove(record);
+  list_.remove(jobs_.at(number).id());
+  open_.forget(number);
+  jobs_.erase(number);
+  context_.election.write(
+      {{Job::record_key(number), std::nullopt}, {Job::counts_key(number), std::nullopt}}, [] {});
+}
+
+}  // namespace ferry

@@ -1,0 +1,126 @@
+#include "coordinator/board/open_jobs.h"
+
+#include <ranges>
+
+namespace ferry {
+namespace {
+
+constexpr Duration kKeptOpenAfterUse = 5s;
+constexpr size_t kMaxFinishedJobsOpen = 128;
+constexpr size_t kMaxRepairs = 32;
+// A repair that cannot be done makes way for others after this long, and is tried again later.
+constexpr Duration kRepairTime = 20s;
+constexpr Duration kRepairRetry = 60s;
+// In one tick, the audit looks at this many jobs and this many tiles: eight 4K frames. To open a
+// job counts as four audits of it.
+constexpr size_t kJobsPerTick = 64;
+constexpr int64_t kTilesPerTick = 65'536;
+constexpr int64_t kAuditsPerOpening = 4;
+constexpr size_t kViewsKept = 64;
+
+}  // namespace
+
+void OpenJobs::use(Job& job) {
+  open(job);
+  stays_[job.record().number()].last_used = context_.runtime.now();
+}
+
+void OpenJobs::make_room() {
+  std::vector<std::pair<Instant, Job*>> closable;
+  if (open_.size() < kMaxFinishedJobsOpen) return;
+  for (const auto& [number, job] : open_) {
+    if (job->can_close() && !job->needs_attention())
+      closable.emplace_back(stays_.at(number).last_used, job);
+  }
+  if (closable.size() < kMaxFinishedJobsOpen) return;
+  close(*std::ranges::min(closable, {}, [](const auto& entry) { return entry.first; }).second);
+}
+
+void OpenJobs::open(Job& job) {
+  const uint32_t number = job.record().number();
+  if (!open_.emplace(number, &job).second) return;
+  job.open();
+  stays_[number].repair_deadline = context_.runtime.now() + kRepairTime;
+  list_.set_open(number, true);
+}
+
+void OpenJobs::close(Job& job) {
+  if (job.was_ever_dealt()) {
+    std::erase_if(views_, [&](const auto& entry) { return entry.first == job.view(); });
+    if (views_.size() == kViewsKept) views_.pop_back();
+    views_.emplace_front(job.view(), job.film().patches());
+  }
+  job.close();
+  const uint32_t number = job.record().number();
+  forget(number);
+  if (job.needs_attention()) retry_at_[number] = context_.runtime.now() + kRepairRetry;
+  list_.set_open(number, false);
+}
+
+void OpenJobs::forget(uint32_t number) {
+  open_.erase(number);
+  stays_.erase(number);
+  retry_at_.erase(number);
+}
+
+void OpenJobs::review() {
+  tiles_left_ = kTilesPerTick / 2;
+  close_some();
+  tiles_left_ = max<int64_t>(tiles_left_, 0) + kTilesPerTick / 2;
+  audit_some();
+}
+
+void OpenJobs::audit(Job& job) {
+  if (!job.is_due_for_audit()) return;
+  job.audit();
+  tiles_left_ -= job.record().tiles();
+  retry_at_.erase(job.record().number());
+}
+
+void OpenJobs::close_some() {
+  const Instant now = context_.runtime.now();
+  repairs_ = 0;
+  std::vector<Job*> at_rest;
+  for (const auto& [number, job] : open_) {
+    Stay& stay = stays_.at(number);
+    if (!job->can_close()) stay.repair_deadline = now + kRepairTime;
+    if (!job->has_ended()) stay.last_used = now;
+    if (job->has_ended() && job->needs_attention()) ++repairs_;
+    if (tiles_left_ <= 0 || !job->can_close() || now - stay.last_used < kKeptOpenAfterUse) continue;
+    audit(*job);
+    if (job->needs_attention() && now < stay.repair_deadline) continue;
+    at_rest.push_back(job);
+    tiles_left_ -= job->record().tiles();
+  }
+  for (Job* job : at_rest) close(*job);
+}
+
+void OpenJobs::audit_some() {
+  const uint32_t accounted = jobs_with_accounts(membership_.known().size());
+  auto next = all_.lower_bound(cursor_);
+  for (size_t seen = 0; seen < min(kJobsPerTick, all_.size()) && tiles_left_ > 0; ++seen) {
+    if (next == all_.begin()) next = all_.end();
+    auto& [number, job] = *--next;
+    cursor_ = number;
+    if (job.is_open()) continue;
+    if (context_.farm.next_job() - number > accounted) job.summarize_accounts();
+    audit(job);
+    if (!job.needs_attention() || repairs_ >= kMaxRepairs) continue;
+    const auto retry = retry_at_.find(number);
+    if (retry != retry_at_.end() && context_.runtime.now() < retry->second) continue;
+    open(job);
+    ++repairs_;
+    tiles_left_ -= kAuditsPerOpening * job.record().tiles();
+  }
+}
+
+const Patches* OpenJobs::patches_for(const std::string& view) const {
+  const auto newest = std::find_if(open_.rbegin(), open_.rend(), [&](const auto& entry) {
+    return entry.second->was_ever_dealt() && entry.second->view() == view;
+  });
+  if (newest != open_.rend()) return &newest->second->film().patches();
+  const auto found = std::ranges::find(views_, view, [](const auto& entry) { return entry.first; });
+  return found == views_.end() ? nullptr : &found->second;
+}
+
+}  // namespace ferry

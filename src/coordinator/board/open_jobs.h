@@ -1,0 +1,59 @@
+#pragma once
+
+#include "coordinator/board/job_list.h"
+#include "coordinator/jobs/job.h"
+
+namespace ferry {
+
+// Decides which jobs are open, which are the only ones that the leader spends time on.
+//
+// A job is open until it has ended, and afterwards while clients read it or its tiles need repair.
+// When a worker comes or goes, the finished images are audited in turn, a few in each tick. Those
+// that are short of copies are opened, a few dozen at a time, and their keepers then copy the tiles
+// as they do for any job. So a tick costs the same however many images the farm keeps.
+class OpenJobs {
+ public:
+  OpenJobs(LeaderContext& context, const Membership& membership, std::map<uint32_t, Job>& all,
+           JobList& list)
+      : context_(context), membership_(membership), all_(all), list_(list) {}
+
+  // By number.
+  const std::map<uint32_t, Job*>& jobs() const { return open_; }
+  // Opens the job if it is closed, and keeps it open for some seconds.
+  void use(Job& job);
+  // Closes the finished job that was used least recently, if too many are open.
+  void make_room();
+  void forget(uint32_t number);
+  // Closes the jobs that are at rest, and opens some that need repair.
+  void review();
+
+  // The patches of the last job of this view. Null if the leader remembers none.
+  const Patches* patches_for(const std::string& view) const;
+
+ private:
+  struct Stay {
+    Instant last_used;
+    Instant repair_deadline;
+  };
+
+  void open(Job& job);
+  void close(Job& job);
+  void close_some();
+  void audit_some();
+  void audit(Job& job);
+
+  LeaderContext& context_;
+  const Membership& membership_;
+  std::map<uint32_t, Job>& all_;
+  JobList& list_;
+  std::map<uint32_t, Job*> open_;
+  std::map<uint32_t, Stay> stays_;  // Of the same jobs.
+  // Jobs whose repair took too long, and when to try again if nothing changes before.
+  std::map<uint32_t, Instant> retry_at_;
+  uint32_t cursor_ = 0;     // The last job that the audit came to. It goes from new to old.
+  size_t repairs_ = 0;      // The jobs that are open and need attention.
+  int64_t tiles_left_ = 0;  // Of this tick's budget.
+  std::deque<std::pair<std::string, Patches>> views_;  // Of closed jobs, the newest first.
+};
+
+}  // namespace ferry

@@ -1,0 +1,105 @@
+#include "coordinator/common/blob_holds.h"
+
+#include "base/math/math.h"
+
+namespace ferry {
+namespace {
+
+constexpr size_t kIdsPerTick = 4096;
+constexpr size_t kEntriesAgedPerTick = 256;
+
+}  // namespace
+
+BlobHolds::BlobHolds(Clock now, Duration keep_strays)
+    : table_(std::make_shared<Table>(Table{std::move(now)})), keep_strays_(keep_strays) {}
+
+BlobHold BlobHolds::until_released(std::function<void(Table&)> release) const {
+  return {nullptr, [weak = std::weak_ptr(table_), release = std::move(release)](const void*) {
+            if (const std::shared_ptr<Table> table = weak.lock()) release(*table);
+          }};
+}
+
+BlobHold BlobHolds::hold(std::vector<BlobId> ids) {
+  const auto shared = std::make_shared<const std::vector<BlobId>>(std::move(ids));
+  table_->start({shared, true});
+  return until_released([shared](Table& table) { table.start({shared, false}); });
+}
+
+// A hold and its release have the same size, so either both wait in the queue or neither does.
+void BlobHolds::Table::start(Change change) {
+  if (change.ids->size() <= kIdsPerTick) {
+    apply(change, kIdsPerTick);
+  } else {
+    changes.push_back(std::move(change));
+  }
+}
+
+size_t BlobHolds::Table::apply(Change& change, size_t most) {
+  const size_t count = min(most, change.ids->size() - change.applied);
+  const Instant ripening = now() + kGrace;
+  for (const BlobId& id : std::span(*change.ids).subspan(change.applied, count)) {
+    Entry& entry = entries[id];
+    if (change.is_hold) {
+      ++entry.holds;
+    } else if (--entry.holds == 0) {
+      entry = {.garbage_from = ripening};
+      last_ripening = ripening;
+    }
+  }
+  change.applied += count;
+  return count;
+}
+
+size_t BlobHolds::advance() {
+  forget_old_garbage();
+  if (table_->changes.empty()) return 0;
+  Change& change = table_->changes.front();
+  const size_t count = table_->apply(change, kIdsPerTick);
+  if (change.applied == change.ids->size()) {
+    table_->changes.pop_front();
+    // A sweep in the meantime took nothing for garbage.
+    table_->last_ripening = table_->now() + kGrace;
+  }
+  return count;
+}
+
+BlobHold BlobHolds::hold_everything() {
+  ++table_->holds_on_everything;
+  return until_released([](Table& table) {
+    if (--table.holds_on_everything == 0) table.last_ripening = table.now() + kGrace;
+  });
+}
+
+void BlobHolds::give_up_strays() {
+  table_->last_ripening = table_->now() + kGrace;
+  strays_given_up_until_ = table_->now() + 1min;
+}
+
+bool BlobHolds::is_held(const BlobId& id) const {
+  const auto entry = table_->entries.find(id);
+  return !table_->changes.empty() || (entry != table_->entries.end() && entry->second.holds > 0);
+}
+
+bool BlobHolds::is_garbage(const BlobId& id) {
+  const Instant now = table_->now();
+  const Entry stray{.is_stray = true, .garbage_from = now + keep_strays_};
+  Entry& entry = table_->entries.try_emplace(id, stray).first->second;
+  if (entry.is_stray && now < strays_given_up_until_) entry.garbage_from = now;
+  return entry.holds == 0 && table_->holds_on_everything == 0 && table_->changes.empty() &&
+         now >= entry.garbage_from;
+}
+
+// Those that have been garbage for as long as strays are kept. One that turns up again is a stray.
+void BlobHolds::forget_old_garbage() {
+  const Instant long_ago = table_->now() - std::max<Duration>(keep_strays_, 1h);
+  auto& entries = table_->entries;
+  auto next = entries.upper_bound(aged_to_);
+  for (size_t i = 0; i < kEntriesAgedPerTick && next != entries.end(); ++i) {
+    aged_to_ = next->first;
+    const bool is_old = next->second.holds == 0 && next->second.garbage_from < long_ago;
+    next = is_old ? entries.erase(next) : std::next(next);
+  }
+  if (next == entries.end()) aged_to_ = {};
+}
+
+}  // namespace ferry

@@ -1,0 +1,34 @@
+#pragma once
+
+#include "coordinator/common/blob_holds.h"
+#include "coordinator/common/farm_state.h"
+#include "coordinator/common/logbook.h"
+#include "coordinator/common/plan_clock.h"
+#include "coordinator/common/refusals.h"
+#include "coordinator/election/election.h"
+#include "protocol/terms.h"
+#include "protocol/wire/endpoint.h"
+
+namespace ferry {
+
+// The surroundings of a leader's parts, for one term, and the little state that parts of several
+// folders must share. None of that state refers to a part, so no part can reach another through it.
+struct LeaderContext {
+  const CoordinatorOptions& options;
+  Runtime& runtime;
+  Endpoint& endpoint;
+  Election& election;
+
+  FarmState farm;
+  PlanClock plan;
+  BlobHolds holds{[this] { return runtime.now(); }, options.keep_unused};
+  Logbook logbook{runtime};
+
+  // By worker: about how many bytes of regions it has been told to hold and has not yet reported.
+  // RegionCopies keeps the count, and Membership takes it off the worker's free space.
+  std::vector<int64_t> awaited_bytes = std::vector<int64_t>(kMaxWorkers);
+  // How many blobs the leader has listed, located, held or judged. A test bounds it for each tick.
+  uint64_t blob_steps = 0;
+};
+
+}  // namespace ferry

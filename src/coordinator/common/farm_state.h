@@ -1,0 +1,43 @@
+#pragma once
+
+#include <algorithm>
+
+#include "protocol/records.pb.h"
+
+namespace ferry {
+
+// The farm's identity and its counters, which etcd keeps in one record. No counter can fall.
+// Whoever relies on a new value writes `serialized()` in the same transaction as their own change.
+class FarmState {
+ public:
+  static constexpr const char* kKey = "farm";
+
+  FarmState() = default;
+  explicit FarmState(pb::FarmRecord record)
+      : record_(std::move(record)), last_ending_(record_.kept_long_enough()) {}
+
+  uint64_t id() const { return record_.id(); }
+  uint64_t kernel() const { return record_.kernel(); }
+  std::string serialized() const { return record_.SerializeAsString(); }
+
+  uint32_t next_job() const { return record_.next_job(); }
+  void raise_next_job(uint32_t number) { record_.set_next_job(std::max(next_job(), number)); }
+
+  uint64_t scenes_version() const { return record_.scenes_version(); }
+  void raise_scenes_version() { record_.set_scenes_version(scenes_version() + 1); }
+
+  // Jobs are numbered a second time as they end, which is the order in which they expire.
+  uint64_t next_ending() { return ++last_ending_; }
+  void note_ending(uint64_t order) { last_ending_ = std::max(last_ending_, order); }
+  // The jobs that ended up to this one have been kept for as long as was promised.
+  uint64_t kept_long_enough() const { return record_.kept_long_enough(); }
+  void raise_kept_long_enough(uint64_t order) {
+    record_.set_kept_long_enough(std::max(kept_long_enough(), order));
+  }
+
+ private:
+  pb::FarmRecord record_;
+  uint64_t last_ending_ = 0;
+};
+
+}  // namespace ferry

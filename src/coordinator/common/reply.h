@@ -1,0 +1,59 @@
+#pragma once
+
+#include "coordinator/common/refusals.h"
+#include "coordinator/config/options.h"
+#include "protocol/api/http_api.h"
+
+namespace ferry {
+
+// The way back to a client, through any number of asynchronous steps. Only the first answer counts.
+class Reply {
+ public:
+  using Answer = std::function<void(pb::ApiResponse)>;
+
+  // A request that has no answer after this long is turned away, and its client repeats it.
+  static constexpr Duration kTimeout = 25s;
+
+  explicit Reply(Answer answer) : answer_(std::move(answer)) {}
+
+  void send(pb::ApiResponse response) const { answer_(std::move(response)); }
+  void fail(pb::ApiResponse::Status status, const std::string& message) const {
+    send(api_refusal(status, message));
+  }
+  void refuse(const std::string& message, std::chrono::seconds retry_after) const {
+    pb::ApiResponse response = api_refusal(pb::ApiResponse::REFUSED_FOR_NOW, message);
+    response.set_retry_after_seconds(static_cast<uint32_t>(retry_after.count()));
+    send(std::move(response));
+  }
+  // For a step that went wrong through no fault of the request. The client will repeat it.
+  void try_again(const std::string& why) const { fail(pb::ApiResponse::UNAVAILABLE, why); }
+
+  // Wraps a step so that an Error which it throws becomes the answer.
+  template <typename Step>
+  auto catching(Step step) const {
+    return [reply = *this, step = std::move(step)](auto&&... args) mutable {
+      try {
+        step(std::forward<decltype(args)>(args)...);
+      } catch (const NotFound& error) {
+        reply.fail(pb::ApiResponse::NOT_FOUND, error.what());
+      } catch (const BadInput& error) {
+        reply.fail(pb::ApiResponse::BAD_INPUT, error.what());
+      } catch (const Conflict& error) {
+        reply.fail(pb::ApiResponse::CONFLICT, error.what());
+      } catch (const NotYetKnown& error) {
+        reply.try_again(error.what());
+      } catch (const NoRoom& error) {
+        reply.refuse(error.what(), error.retry_after);
+      } catch (const RefusedForNow& error) {
+        reply.refuse(error.what(), std::chrono::ceil<std::chrono::seconds>(kRepairDelay));
+      } catch (const Error& error) {
+        reply.fail(pb::ApiResponse::FAILED, error.what());
+      }
+    };
+  }
+
+ private:
+  Answer answer_;
+};
+
+}  // namespace ferry

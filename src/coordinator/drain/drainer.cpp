@@ -1,0 +1,126 @@
+#include "coordinator/drain/drainer.h"
+
+#include <fmt/format.h>
+
+namespace ferry {
+namespace {
+
+constexpr Duration kReviewPeriod = 200ms;
+constexpr Duration kCountPeriod = 500ms;
+
+}  // namespace
+
+void Drainer::change(const pb::WorkerChange& change, const Reply& reply) {
+  using Change = pb::WorkerChange;
+  if (change.action() == Change::NONE || !Change::Action_IsValid(change.action()))
+    throw BadInput("the action must be DRAIN, UNDRAIN or FORGET");
+  pb::ApiResponse response;
+  if (const auto known = membership_.known().find(change.worker());
+      known != membership_.known().end()) {
+    const WorkerNumber worker = known->second;
+    apply(change, worker);
+    if (change.action() != Change::FORGET) *response.mutable_worker() = membership_.info(worker);
+  } else if (change.action() != Change::FORGET) {
+    throw NotFound("the farm knows no worker '{:.200}'", change.worker());
+  }
+  context_.election.confirm([reply, response] { reply.send(response); });
+}
+
+void Drainer::apply(const pb::WorkerChange& change, WorkerNumber worker) {
+  const pb::WorkerRecord& record = membership_[worker].record;
+  const bool forgets = change.action() == pb::WorkerChange::FORGET;
+  const bool drains = change.action() == pb::WorkerChange::DRAIN;
+  if (change.has_version() && change.version() != record.version()) {
+    if (!forgets && drains == record.draining()) return;
+    throw Conflict("{} has been changed meanwhile; look at it, and ask again", record.name());
+  }
+  if (forgets && membership_.seems_to_run(worker))
+    throw RefusedForNow("{} is running; drain it and stop it first", record.name());
+  if (drains && !record.draining() && membership_.is_up(worker)) check_can_drain(worker);
+  forgets ? membership_.forget(worker) : membership_.set_draining(worker, drains);
+}
+
+void Drainer::check_can_drain(WorkerNumber worker) const {
+  const std::string& name = membership_[worker].record.name();
+  const auto goes = [&](WorkerNumber other) {
+    return other == worker || membership_[other].record.draining();
+  };
+  if (!membership_.can_spare(goes)) {
+    throw RefusedForNow(
+        "without {}, too few workers or failure domains would be left to keep two copies apart; "
+        "add a worker first",
+        name);
+  }
+  uint64_t memory = 0;
+  for (const WorkerNumber other : membership_.writable())
+    memory += goes(other) ? 0 : membership_[other].budget().scene;
+  for (const auto& [id, scene] : library_.scenes()) {
+    if (scene.record().geometry_bytes() <= memory) continue;
+    throw RefusedForNow(
+        "without {}, the workers would have {} of memory for geometry, and scene {} has {}; add a "
+        "worker first",
+        name, format_size(memory), scene.record().name(),
+        format_size(scene.record().geometry_bytes()));
+  }
+}
+
+void Drainer::review() {
+  std::erase_if(counts_, [&](const auto& entry) {
+    return !membership_.is_up(entry.first) || membership_.is_staying(entry.first) ||
+           membership_[entry.first].record.session() != entry.second->session;
+  });
+  if (membership_.leaving().empty()) return;
+  const Instant now = context_.runtime.now();
+  const bool changed =
+      std::exchange(membership_revision_, membership_.revision()) != membership_.revision();
+  if (!changed && now - last_review_ < kReviewPeriod) return;
+  last_review_ = now;
+  for (const WorkerNumber worker : membership_.leaving())
+    membership_.set_needed_for(worker, need_for(worker));
+}
+
+std::string Drainer::need_for(WorkerNumber worker) {
+  if (membership_[worker].reported == 0) return "it has yet to say what it has";
+  size_t regions = 0;
+  size_t tiles = 0;
+  for (const auto& entry : library_.scenes()) regions += entry.second.count_relying_on(worker);
+  for (const auto& entry : board_.jobs()) tiles += entry.second.count_relying_on(worker);
+  if (regions + tiles > 0)
+    return fmt::format("{} regions and {} tiles are still to be copied", regions, tiles);
+
+  if (membership_[worker].unreported_below > 0) return "it has yet to say all that it has";
+
+  // Reports leave out the jobs' shots, and the pieces of regions that are not whole.
+  count_blobs();
+  if (!counts_.contains(worker) || !counts_.at(worker)->blobs)
+    return "its copies are being counted";
+  const size_t blobs = *counts_.at(worker)->blobs;
+  if (blobs == 0) return {};
+  return fmt::format(
+      "{} blobs are still to be copied; if that lasts, push again or remove any scene that is not "
+      "held",
+      blobs);
+}
+
+// A copy that has been offered for collection may be about to go on the word of a worker that is
+// now leaving. So all offers are withdrawn first.
+void Drainer::count_blobs() {
+  if (context_.runtime.now() < next_count_) return;
+  next_count_ = Instant::max();
+  for (const WorkerNumber worker : membership_.leaving())
+    counts_.try_emplace(worker,
+                        std::make_shared<Count>(Count{membership_[worker].record.session()}));
+  const auto keep = [this, counts = counts_](const std::map<WorkerNumber, size_t>& found) {
+    next_count_ = context_.runtime.now() + kCountPeriod;
+    for (const auto& [worker, blobs] : found) {
+      if (counts.contains(worker)) counts.at(worker)->blobs = blobs;
+    }
+  };
+  const auto count = [this, keep](bool all_answered) {
+    if (!all_answered) return keep({});
+    directory_.count_relying_on_leavers(lifetime_.guard(keep));
+  };
+  directory_.catch_up(membership_.up(), lifetime_.guard(count), BlobListings::Offers::kWithdraw);
+}
+
+}  // namespace ferry

@@ -1,0 +1,47 @@
+#pragma once
+
+#include "coordinator/board/job_board.h"
+
+namespace ferry {
+
+// Drains workers and forgets them. A drain moves nothing itself: the membership stops counting the
+// worker's copies, and the repairs that would follow its loss happen while it is still there to be
+// read. This finds out when they are over.
+class Drainer {
+ public:
+  Drainer(LeaderContext& context, Membership& membership, BlobDirectory& directory,
+          SceneLibrary& library, JobBoard& board)
+      : context_(context),
+        membership_(membership),
+        directory_(directory),
+        library_(library),
+        board_(board) {}
+
+  // Answers once etcd has the change. Throws NotFound, Conflict or RefusedForNow.
+  void change(const pb::WorkerChange& change, const Reply& reply);
+  void review();
+
+ private:
+  void apply(const pb::WorkerChange& change, WorkerNumber worker);
+  void check_can_drain(WorkerNumber worker) const;
+  std::string need_for(WorkerNumber worker);
+  void count_blobs();
+
+  LeaderContext& context_;
+  Membership& membership_;
+  BlobDirectory& directory_;
+  SceneLibrary& library_;
+  JobBoard& board_;
+  uint64_t membership_revision_ = 0;
+  Instant last_review_;
+  Instant next_count_;
+  // For the workers that have been leaving since before the last count began.
+  struct Count {
+    uint32_t session;
+    std::optional<size_t> blobs;  // That rely on it. Nothing until the first count has ended.
+  };
+  std::map<WorkerNumber, std::shared_ptr<Count>> counts_;
+  Lifetime lifetime_;
+};
+
+}  // namespace ferry

@@ -1,0 +1,178 @@
+#include "coordinator/http/http_server.h"
+
+#include "coordinator/api/access.h"
+#include "coordinator/api/page_files.h"
+#include "coordinator/http/credentials.h"
+#include "coordinator/http/metrics.h"
+
+namespace ferry {
+namespace {
+
+using Status = pb::ApiResponse;
+
+constexpr size_t kSlots = 1024;  // An artist has up to eight.
+constexpr uint64_t kBufferedBytes = 256 * kMegabyte;
+constexpr uint32_t kHelpers = 4;
+constexpr int kMethodNotAllowed = 405;
+// The page's own files, and nothing inline. A script may not turn a string into markup either.
+constexpr const char* kContentPolicy =
+    "default-src 'none'; script-src 'self'; style-src 'self'; img-src 'self'; connect-src 'self'; "
+    "base-uri 'none'; form-action 'none'; frame-ancestors 'none'; "
+    "require-trusted-types-for 'script'; trusted-types 'none'";
+
+// Another view of what a route answers, for whoever may see that.
+struct Page {
+  std::string_view path;
+  std::string_view route;
+  const char* media_type;
+  std::string (*write)(const pb::ApiResponse& answer);
+};
+
+constexpr Page kPages[] = {
+    {"/metrics", "/v1/coordinator", "text/plain; version=0.0.4; charset=utf-8", metrics_page},
+};
+
+const Page* find_page(const RequestHead& head) {
+  const Page* page = std::ranges::find(kPages, head.target, &Page::path);
+  return head.method == "GET" && page != std::end(kPages) ? page : nullptr;
+}
+
+// A file of the web page. Any coordinator serves them, whether or not it leads.
+const PageFile* find_file(const RequestHead& head) {
+  const std::string path = head.target.substr(0, head.target.find('?'));
+  for (const PageFile& file : page_files()) {
+    const std::string name(file.name);
+    if (head.method == "GET" && path == (name == "index.html" ? "/" : "/page/" + name))
+      return &file;
+  }
+  return nullptr;
+}
+
+const char* media_type_of(const PageFile& file) {
+  if (file.name.ends_with(".js")) return "text/javascript; charset=utf-8";
+  if (file.name.ends_with(".css")) return "text/css; charset=utf-8";
+  return file.name.ends_with(".svg") ? "image/svg+xml" : "text/html; charset=utf-8";
+}
+
+Encoding encoding_named_by(const RequestHead& head, const std::string& header) {
+  const bool binary = head.header(header).find(kProtobufMediaType) != std::string::npos;
+  return binary ? Encoding::kProtobuf : Encoding::kJson;
+}
+
+// A browser is to keep no copy of it, and let no other site show or run it.
+WebResponse labelled(HttpResponse response, const char* type) {
+  return {response.status,
+          std::move(response.body),
+          {{"Content-Type", type},
+           {"Cache-Control", "no-store"},
+           {"Content-Security-Policy", kContentPolicy},
+           {"Cross-Origin-Resource-Policy", "same-origin"},
+           {"X-Content-Type-Options", "nosniff"}}};
+}
+
+WebResponse refusal(Encoding encoding, Status::Status status, const std::string& message) {
+  WebResponse response =
+      labelled(encode_refusal(api_refusal(status, message), encoding), media_type(encoding));
+  if (status == Status::UNAUTHENTICATED) {
+    response.headers["WWW-Authenticate"] = R"(Basic realm="Ferry: the password is your token")";
+  }
+  return response;
+}
+
+WebResponse answer_to(const Route& route, const Page* page, Encoding encoding,
+                      const pb::ApiResponse& answer) try {
+  if (page != nullptr) return labelled({kHttpOk, page->write(answer)}, page->media_type);
+  WebResponse response = labelled(encode_response(route, answer, encoding), media_type(encoding));
+  if (answer.retry_after_seconds() > 0)
+    response.headers["Retry-After"] = std::to_string(answer.retry_after_seconds());
+  return response;
+} catch (const std::exception& error) {
+  return refusal(encoding, Status::FAILED, error.what());
+}
+
+WebServer::Admission admit_to(const PageFile& file, const std::optional<pb::Caller>& caller) {
+  const auto serve = [&file](const std::string&, const WebServer::Respond& respond) {
+    respond([&file] { return labelled({kHttpOk, std::string(file.text)}, media_type_of(file)); });
+  };
+  return {serve, 0, caller ? caller->name() : ""};
+}
+
+}  // namespace
+
+HttpServer::HttpServer(const HostPort& bind_to, const std::optional<Security>& security,
+                       Handler handle)
+    : handle_(std::move(handle)),
+      tokens_(security ? std::optional(security->tokens) : std::nullopt),
+      server_(bind_to,
+              {.tls = security ? security->tls.server_context(Tls::Clients::kAnyone) : nullptr,
+               .slots = kSlots,
+               .bytes = kBufferedBytes,
+               .helpers = kHelpers},
+              [this](const RequestHead& head) { return judge(head); }) {}
+
+WebServer::Verdict HttpServer::judge(const RequestHead& head) const {
+  const auto refuse = [&](Status::Status status, const std::string& message) {
+    return refusal(encoding_named_by(head, "accept"), status, message);
+  };
+  if (is_from_another_site(head))
+    return refuse(Status::FORBIDDEN, "another site's page may not ask");
+  if (!tokens_ && !is_addressed_to_loopback(head)) {
+    return refuse(Status::FORBIDDEN,
+                  "a farm without secrets answers only to 127.0.0.1 or localhost");
+  }
+  std::optional<pb::Caller> caller;
+  try {
+    if (tokens_) caller = tokens_->bearer_of(token_in(head));
+  } catch (const Error&) {
+    return refuse(Status::UNAVAILABLE,
+                  "it cannot read its tokens; `ferry token list` there says why");
+  }
+  if (tokens_ && !caller) {
+    return refuse(Status::UNAUTHENTICATED,
+                  "the token is missing, unknown or revoked; an operator makes a farm file with "
+                  "`ferry token issue`");
+  }
+  if (head.method != "GET" && head.method != "POST") return WebResponse{kMethodNotAllowed};
+  if (const PageFile* file = find_file(head)) return admit_to(*file, caller);
+  const Page* page = find_page(head);
+  const Route* route = find_route(head.method, page != nullptr ? page->route : head.target);
+  if (route == nullptr) return refuse(Status::NOT_FOUND, "there is no such route; see docs/api.md");
+  if (caller && !may_use(*caller, route->access)) {
+    return refuse(Status::FORBIDDEN,
+                  fmt::format("{}'s token has the role {}, which may not {} {}", caller->name(),
+                              role_name(caller->role()), route->method, route->path));
+  }
+  if (head.body_bytes > route->max_body_bytes) {
+    return refuse(Status::BAD_INPUT, fmt::format("the body is over this route's limit of {} bytes",
+                                                 route->max_body_bytes));
+  }
+  return admit(*route, head, caller);
+}
+
+WebServer::Admission HttpServer::admit(const Route& route, const RequestHead& head,
+                                       const std::optional<pb::Caller>& caller) const {
+  const Page* page = find_page(head);
+  const auto serve = [this, &route, page, caller, sent_as = encoding_named_by(head, "content-type"),
+                      encoding = encoding_named_by(head, "accept"),
+                      target = page != nullptr ? std::string(route.path) : head.target](
+                         std::string body, const WebServer::Respond& respond) {
+    const auto answer = [&route, page, encoding, respond](pb::ApiResponse response) {
+      respond([&route, page, encoding, response = std::move(response)] {
+        return answer_to(route, page, encoding, response);
+      });
+    };
+    try {
+      pb::ApiRequest request =
+          decode_request(route, {std::string(route.method), target, std::move(body)}, sent_as);
+      if (caller) sign(request, *caller);
+      handle_(std::move(request), answer);
+    } catch (const BadInput& error) {
+      answer(api_refusal(Status::BAD_INPUT, error.what()));
+    } catch (const std::exception& error) {
+      answer(api_refusal(Status::FAILED, error.what()));
+    }
+  };
+  return {serve, route.max_body_bytes, caller ? caller->name() : ""};
+}
+
+}  // namespace ferry
