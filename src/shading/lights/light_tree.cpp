@@ -1,6 +1,7 @@
 #include "shading/lights/light_tree.h"
 
 #include "base/bytes.h"
+#include "base/math/elementary.h"
 #include "geometry/simd.h"
 
 namespace ferry {
@@ -74,14 +75,13 @@ struct ChildBoxes {
 };
 
 // A guess at the cosine at which light leaves each child. It is zero only if none can.
-Floats cos_emitted(const LightNode& node, const ChildBoxes& boxes) {
-  const Floats inverse_distance = 1 / boxes.distance;
-  const Floats sin_reach = boxes.radius * inverse_distance;
+// `cos_off_axis` is toward the receiver, which sees a box's radius at an angle of sine `sin_reach`.
+Floats cos_emitted(const LightNode& node, Floats cos_off_axis, Floats sin_reach) {
   const Mask is_outside = sin_reach < 1;
   const Angles reach = {select(is_outside, Angles::other_leg(sin_reach), -1),
                         select(is_outside, sin_reach, 0)};
   const Angles from_center =
-      Angles::of_cosine(kCosineSlack - dot(decode(node.axis), boxes.center) * inverse_distance)
+      Angles::of_cosine(kCosineSlack + cos_off_axis)
           .reduced_by(Angles::of_cosine(decode(node.cos_spread)));
   const Floats at_best = from_center.reduced_by(reach).cos;
   const Floats guess = max(0, from_center.cos) * 0.75f + at_best * 0.25f;
@@ -106,10 +106,39 @@ Floats cos_received(const Receiver& receiver, const ChildBoxes& boxes) {
 Floats importance_of_children(const LightNode& node, const Receiver& receiver) {
   const ChildBoxes boxes(node, receiver.position);
   const Floats intensity = decode(node.intensity);
-  const Floats emitted = cos_emitted(node, boxes);
+  const Floats inverse_distance = 1 / boxes.distance;
+  const Floats emitted = cos_emitted(node, -(dot(decode(node.axis), boxes.center) * inverse_distance), boxes.radius * inverse_distance);
   const Floats received = cos_received(receiver, boxes);
   const Floats importance = intensity / (boxes.nearest * boxes.farthest) * (emitted * received);
   return select(min(min(intensity, emitted), received) > 0, max(kTiny, importance), 0);
+}
+
+// The same for a segment: the integral of 1 / distance^2 along it, times the cosine where that is
+// best, and less for what the fog hides. Places are measured along the segment's line from where
+// it passes each child's centre.
+Floats importance_of_children(const LightNode& node, const LightSegment& segment) {
+  const WideVec3 direction = widen(segment.direction);
+  const WideVec3 center = decode(node.center) - widen(segment.origin);
+  const Floats radius = length(decode(node.half_extent));
+  const Floats first = -dot(center, direction);
+  const Floats last = first + segment.length;
+  const WideVec3 to_line = -(center + direction * first);
+  const Floats squared_gap = max(length_squared(to_line), 0x1p-46f * length_squared(center) + 0x1p-60f);
+  const auto distance_to = [&](Floats place) { return sqrt(squared_gap + square(place)); };
+
+  const Floats across = dot(decode(node.axis), to_line);
+  const Floats along = dot(decode(node.axis), direction);
+  const auto cosine_at = [&](Floats place) { return (across + along * place) / distance_to(place); };
+  const Floats peak = min(max(select(across > 0, along * squared_gap / across, first), first), last);
+  const Floats nearest = min(max(0, first), last);
+  const Floats emitted = cos_emitted(node, max(cosine_at(peak), max(cosine_at(first), cosine_at(last))), radius / distance_to(nearest));
+
+  const Floats gap = sqrt(squared_gap + square(radius / 2));
+  const Floats angle = elementary::atan2(gap * segment.length, square(gap) + first * last);
+  const Floats depth = min(segment.density * max(0, nearest - first + distance_to(nearest) - 2 * radius), 1e6f);
+  const Floats intensity = decode(node.intensity);
+  const Floats importance = intensity * emitted * angle / (gap * (1 + depth + square(depth) / 2));
+  return select(min(intensity, emitted) > 0, max(kTiny, importance), 0);
 }
 
 // Importances as whole numbers of tickets. They add up exactly, so a child is drawn with just the
@@ -172,20 +201,28 @@ class Lottery {
   return transposed(of_lane);
 }
 
-LightTree::Survey LightTree::survey(Mask lanes, const Receivers& receivers) const {
+PerLane<Floats> LightTree::importances(Mask lanes, Words nodes, const PerLane<LightSegment>& segments) const {
+  PerLane<Floats> of_lane;
+  for (const int lane : lanes) of_lane[lane] = importance_of_children(nodes_[nodes[lane]], segments[lane]);
+  return transposed(of_lane);
+}
+
+template <typename Lit>
+LightTree::Survey LightTree::survey_for(Mask lanes, const Lit& lit) const {
   if (nodes_.empty()) return {};
-  const PerLane<Floats> i = importances(lanes, 0, receivers);
+  const PerLane<Floats> i = importances(lanes, 0, lit);
   return {
       i, intensity_ * to_double(((i[0] + i[1]) + (i[2] + i[3])) + ((i[4] + i[5]) + (i[6] + i[7])))};
 }
 
-LightTree::Choices LightTree::choose(Mask lanes, const Receivers& receivers, const Survey& survey,
+template <typename Lit>
+LightTree::Choices LightTree::choose_for(Mask lanes, const Lit& lit, const Survey& survey,
                                      Doubles u) const {
   Doubles probability = 1;
   Words reached = 0;
   Mask descending = lanes;
   for (Lottery lottery(survey.importance);;
-       lottery = Lottery(importances(descending, reached, receivers))) {
+       lottery = Lottery(importances(descending, reached, lit))) {
     descending = descending && !lottery.empty();
     if (!any(descending)) break;
     const Lottery::Winners winners = lottery.draw(u);
@@ -200,6 +237,30 @@ LightTree::Choices LightTree::choose(Mask lanes, const Receivers& receivers, con
     for (const int lane : descending) prefetch_node(nodes_[reached[lane]]);
   }
   return {!(reached < LightNode::kEmitter), reached & ~LightNode::kEmitter, probability};
+}
+
+LightTree::Survey LightTree::survey(Mask lanes, const Receivers& receivers) const {
+  return survey_for(lanes, receivers);
+}
+
+LightTree::Survey LightTree::survey(Mask lanes, const PerLane<LightSegment>& segments) const {
+  return survey_for(lanes, segments);
+}
+
+LightTree::Choices LightTree::choose(Mask lanes, const Receivers& receivers, const Survey& survey, Doubles u) const {
+  return choose_for(lanes, receivers, survey, u);
+}
+
+LightTree::Choices LightTree::choose(Mask lanes, const PerLane<LightSegment>& segments, const Survey& survey, Doubles u) const {
+  return choose_for(lanes, segments, survey, u);
+}
+
+EmitterOutline LightTree::outline_of(uint32_t emitter) const {
+  const LightNode& node = nodes_[slots_[emitter] / LightNode::kWidth];
+  const int lane = static_cast<int>(slots_[emitter] % LightNode::kWidth);
+  return {in_lane(decode(node.center), lane), length(decode(node.half_extent))[lane],
+          in_lane(decode(node.axis), lane),
+          elementary::acos(decode(node.cos_spread)[lane] - kCosineSlack) + elementary::acos(decode(node.cos_fade)[lane])};
 }
 
 Doubles LightTree::probability(Mask lanes, const Receivers& receivers, const Survey& survey,

@@ -7,6 +7,7 @@
 #include "base/math/packing.h"
 #include "shading/lights/emitter_bounds.h"
 #include "shading/lights/light_sample.h"
+#include "shading/lights/light_segment.h"
 
 namespace ferry {
 
@@ -60,11 +61,24 @@ class LightTree {
   Doubles probability(Mask lanes, const Receivers& receivers, const Survey& survey,
                       uint32_t emitter) const;
 
+  // The same for fog, by the light that each emitter sheds on the whole of a segment. The survey's
+  // `irradiance` is then the integral of that along the segment.
+  Survey survey(Mask lanes, const PerLane<LightSegment>& segments) const;
+  Choices choose(Mask lanes, const PerLane<LightSegment>& segments, const Survey& survey, Doubles u) const;
+  // Of an emitter that has been chosen.
+  EmitterOutline outline_of(uint32_t emitter) const;
+
   size_t resident_bytes() const;
 
  private:
   // Of the children of one node for each lane.
   PerLane<Floats> importances(Mask lanes, Words nodes, const Receivers& receivers) const;
+  PerLane<Floats> importances(Mask lanes, Words nodes, const PerLane<LightSegment>& segments) const;
+  // `lit` is receivers or segments.
+  template <typename Lit>
+  Survey survey_for(Mask lanes, const Lit& lit) const;
+  template <typename Lit>
+  Choices choose_for(Mask lanes, const Lit& lit, const Survey& survey, Doubles u) const;
 
   std::vector<LightNode> nodes_;  // The root is first.
   std::vector<uint32_t> slots_;   // Of each emitter. A dark one has none.
