@@ -129,6 +129,16 @@ struct MaterialOverride {
   std::optional<float> coat_roughness;
 };
 
+struct FogSettings {
+  double density = 0;        // The chance of meeting it in each unit of length. Zero is no fog.
+  Rgb color = Rgb::gray(1);  // The share of that light which it scatters. It absorbs the rest.
+  float anisotropy = 0;      // Above zero it scatters light onward, and below zero back.
+  // It is uniform up to here. By default that is the top of the scene, or zero if it has a falloff.
+  std::optional<double> height;
+  double falloff = 0;  // Above that height, its density falls by a factor of e in this distance.
+  Vec3d up{0, 1, 0};
+};
+
 // Pixels, from the top left, ends excluded.
 struct PixelRect {
   uint32_t x0 = 0;
@@ -160,6 +170,7 @@ inline constexpr size_t kMaxMaterialOverrides = 8192;
 struct Shot {
   CameraSettings camera;
   PixelFilter filter;
+  FogSettings fog;
   std::vector<Light> lights;
   uint32_t width = 1280;
   uint32_t height = 720;

@@ -36,6 +36,10 @@ void check_relations(const CameraSettings& camera, const Place& place) {
   }
 }
 
+void check_relations(const FogSettings& fog, const Place& place) {
+  check_direction(fog.up, place / "up");
+}
+
 void check_relations(const SpotLight& light, const Place& place) {
   check_direction(light.direction, place / "direction");
   if (light.inner_angle > light.outer_angle) {
@@ -170,14 +174,16 @@ class Checker {
       for (const Vec3d& column : {value.x, value.y, value.z}) check(column, place, rule);
     } else if constexpr (Is<Value, std::optional<PixelRect>>) {
       if (value) check(std::array{value->x0, value->y0, value->x1, value->y1}, place, rule);
-    } else if constexpr (Is<Value, std::optional<float>> || Is<Value, std::optional<Rgb>>) {
+    } else if constexpr (Is<Value, std::optional<float>> || Is<Value, std::optional<double>> ||
+                         Is<Value, std::optional<Rgb>>) {
       if (value) check(*value, place, rule);
     } else if constexpr (Is<Value, std::string>) {
       if (value.size() > kMaxShotText) place.fail("may be at most {} bytes long", kMaxShotText);
     } else if constexpr (std::ranges::range<Value>) {
       for (size_t i = 0; i < value.size(); ++i) check(value[i], place[i], rule);
-    } else if constexpr (Is<Value, CameraSettings> || Is<Value, PixelFilter> || Is<Value, Light> ||
-                         Is<Value, GroupSetting> || Is<Value, MaterialOverride>) {
+    } else if constexpr (Is<Value, CameraSettings> || Is<Value, PixelFilter> ||
+                         Is<Value, FogSettings> || Is<Value, Light> || Is<Value, GroupSetting> ||
+                         Is<Value, MaterialOverride>) {
       check_record(value, place);
     }
   }

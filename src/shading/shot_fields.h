@@ -192,6 +192,15 @@ void describe(Is<MaterialOverride> auto& material, auto& field) {
   field("coat_roughness", material.coat_roughness, kShare);
 }
 
+void describe(Is<FogSettings> auto& fog, auto& field) {
+  field("density", fog.density, {0});
+  field("color", fog.color, kShare);
+  field("anisotropy", fog.anisotropy, {-0.95, 0.95});
+  field("height", fog.height, {});
+  field("falloff", fog.falloff, {0});
+  field("up", fog.up, {});
+}
+
 void describe(Is<Shot> auto& shot, auto& field) {
   std::array resolution = {shot.width, shot.height};
   field("resolution", resolution, {1, kMaxResolution});
@@ -208,6 +217,8 @@ void describe(Is<Shot> auto& shot, auto& field) {
   field("aovs", shot.aovs, {});
   field("filter", shot.filter, {});
   field("camera", shot.camera, {});
+  if (!std::is_const_v<std::remove_reference_t<decltype(shot)>> || shot.fog.density != 0)
+    field("fog", shot.fog, {});
   field("lights", shot.lights, {});
   field("groups", shot.groups, {});
   field("materials", shot.materials, {});

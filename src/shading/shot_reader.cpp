@@ -126,6 +126,7 @@ void read(const Json& json, const Place& place, Aovs& aovs) {
 
 void read(const Json& json, const Place& place, CameraSettings& camera);
 void read(const Json& json, const Place& place, PixelFilter& filter);
+void read(const Json& json, const Place& place, FogSettings& fog);
 void read(const Json& json, const Place& place, Light& light);
 void read(const Json& json, const Place& place, GroupSetting& group);
 void read(const Json& json, const Place& place, MaterialOverride& material);
@@ -183,6 +184,8 @@ void read_record(const Json& json, const Place& place, auto& record) {
 void read(const Json& json, const Place& place, CameraSettings& camera) {
   read_record(json, place, camera);
 }
+
+void read(const Json& json, const Place& place, FogSettings& fog) { read_record(json, place, fog); }
 
 void read(const Json& json, const Place& place, PixelFilter& filter) {
   read_record(json, place, filter);

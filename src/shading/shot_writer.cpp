@@ -55,6 +55,10 @@ class Writer {
     text_ += '}';
   }
 
+  void write(const FogSettings& fog) {
+    write_object([&] { shot_fields::describe(fog, *this); });
+  }
+
   void write(const PixelFilter& filter) {
     write_object([&] { shot_fields::describe(filter, *this); });
   }
