@@ -9,7 +9,8 @@ std::optional<EmissiveTriangle> light_of(const LooseTriangle& triangle,
                          .corners = triangle.corners,
                          .uvs = triangle.uvs,
                          .emission = material.parameters.emission,
-                         .both_sides = material.parameters.emits_both_sides};
+                         .both_sides = material.parameters.emits_both_sides != 0,
+                         .object = material.object >> 1};
   for (const TextureBinding& binding : material.bindings) {
     if (binding.target == TextureTarget::kEmission) light.texture = binding;
   }
@@ -18,6 +19,7 @@ std::optional<EmissiveTriangle> light_of(const LooseTriangle& triangle,
 
 EmissiveTriangle LightPlacer::operator()(EmissiveTriangle light) const {
   light.id += triangle_id(instance_, 0, 0) - triangle_id(0, 0, 0);
+  if (object_ != 0) light.object = object_ >> 1;
   for (Vec3f& corner : light.corners) corner = to_float(to_world_.point(to_double(corner)));
   if (to_world_.mirrors()) {
     std::swap(light.corners[1], light.corners[2]);

@@ -19,12 +19,15 @@ std::optional<EmissiveTriangle> light_of(const LooseTriangle& triangle,
 class LightPlacer {
  public:
   explicit LightPlacer(const Instance& instance)
-      : instance_(instance.id), to_world_(instance.pose.to_world()) {}
+      : instance_(instance.id),
+        object_(instance.pose.object),
+        to_world_(instance.pose.to_world()) {}
 
   EmissiveTriangle operator()(EmissiveTriangle light) const;
 
  private:
   uint64_t instance_;
+  NameId object_;
   Transform to_world_;
 };
 

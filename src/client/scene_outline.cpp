@@ -1,5 +1,7 @@
 #include "client/scene_outline.h"
 
+#include "render/object_rules.h"
+
 namespace ferry {
 
 std::optional<SceneOutline> SceneOutline::look_up(FarmClient& farm, const std::string& scene) {
@@ -20,13 +22,18 @@ std::optional<SceneOutline> SceneOutline::look_up(FarmClient& farm, const std::s
   return outline;
 }
 
-void SceneOutline::check_materials(const Shot& shot, const std::string& source) const {
+void SceneOutline::check_names(const Shot& shot, const std::string& source) const {
   for (const MaterialOverride& material : shot.materials) {
     if (material.name == MaterialOverride::kEvery || names.materials.may_have(material.name))
       continue;
     throw BadInput(
         "{}: the scene has no material \"{:.80}\"; `ferry shot SCENE --materials` lists them",
         source, material.name);
+  }
+  try {
+    const ObjectRules rules(shot, names.objects);
+  } catch (const BadInput& error) {
+    throw BadInput("{}: {}", source, error.what());
   }
 }
 

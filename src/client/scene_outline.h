@@ -14,8 +14,9 @@ struct SceneOutline {
   // By name or id. Nothing if the farm has no such scene.
   static std::optional<SceneOutline> look_up(FarmClient& farm, const std::string& scene);
 
-  // Throws BadInput if the shot overrides a material that the scene lacks.
-  void check_materials(const Shot& shot, const std::string& source) const;
+  // Throws BadInput if the shot overrides a material that the scene lacks, or has a pattern
+  // that cannot be matched to its objects.
+  void check_names(const Shot& shot, const std::string& source) const;
 
   std::string id;
   std::vector<NamedShot> shots;

@@ -19,12 +19,14 @@ Frame::Frame(std::shared_ptr<const SceneIndex> index, Shot settings, const BlobL
       shot(std::move(settings)),
       film(shot),
       camera(shot, scene->origin()),
+      objects(shot, scene->names().objects),
       lights(
           shot.lights, scene->lights(), scene->origin(),
           [&](const std::string& image) {
             return decode_image_blob(load_blob(blob_named(image)), image);
           },
-          LightControls(shot)),
+          LightControls(shot),
+          [this](const EmissiveTriangle& row) { return !objects.may_hide(row); }),
       materials(shot.materials) {}
 
 std::vector<BlobId> shot_blobs(const Shot& shot) {

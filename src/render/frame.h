@@ -3,6 +3,7 @@
 #include <memory>
 
 #include "render/film.h"
+#include "render/object_rules.h"
 #include "scene/scene_index.h"
 #include "shading/camera.h"
 #include "shading/lights.h"
@@ -22,6 +23,7 @@ struct Frame {
   Shot shot;
   FilmLayout film;
   Camera camera;
+  ObjectRules objects;
   Lights lights;
   MaterialOverrides materials;
 };

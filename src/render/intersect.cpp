@@ -4,8 +4,10 @@
 
 namespace ferry {
 
-Hit with_shot_lights(const Frame& frame, const Ray& ray, const Hit& hit, RayKind kind) {
-  const std::optional<AreaLightHit> light = frame.lights.intersect(ray, hit.distance, kind);
+Hit with_shot_lights(const Frame& frame, const Ray& ray, const Hit& hit, RayKind kind,
+                     LinkMask unlinked) {
+  const std::optional<AreaLightHit> light =
+      frame.lights.intersect(ray, hit.distance, kind, unlinked);
   if (!light) return hit;
   return {light->emitter, light->distance, Hit::kShotLight};
 }
@@ -28,7 +30,7 @@ bool is_cut_out(const ResidentRegion& resident, const Region& geometry,
 
 void intersect(const SiteGeometry& geometry, const TriangleRay& ray, Hit& hit) {
   SiteSearch search;
-  search.start(geometry, ray, Goal::kClosestHit, hit);
+  search.start(geometry, ray, Goal::kClosestHit, nullptr, hit);
   for (;;) {
     search.advance();
     if (search.is_at_node()) {

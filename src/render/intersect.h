@@ -11,11 +11,13 @@ namespace ferry {
 // The shot's own lights come last, when the scene has cut a ray short or stopped it. A light that
 // is no farther than `hit` replaces it.
 Hit with_shot_lights(const Frame& frame, const Ray& ray, const Hit& hit,
-                     RayKind kind = RayKind::kSpread);
+                     RayKind kind = RayKind::kSpread, LinkMask unlinked = 0);
 
 // Whether a shadow ray that met `hit` in the scene brings its light.
 inline bool arrives(const Frame& frame, const ShadowRay& shadow, const Hit& hit) {
-  return !hit.is_triangle() && !frame.lights.occludes(shadow.ray, shadow.distance);
+  if (hit.is_triangle()) return false;
+  return !frame.lights.occludes(shadow.ray, shadow.distance) ||
+         !frame.objects.shot_lights_block(shadow.extras.link);
 }
 
 // One site, with its region in memory.

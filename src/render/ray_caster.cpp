@@ -239,12 +239,13 @@ void RayCaster::step_through_sites(Slots entered) {
   stages_.in_part &= ~blocked;
   for (const int place : Bits(entered & ~stages_.in_part)) {
     Slot& slot = slots[place];
-    slot.search.start({slot.site, nullptr, *slot.region}, slot.ray, slot.cast->goal, slot.hit);
+    slot.search.start({slot.site, nullptr, *slot.region}, slot.ray, slot.cast->goal,
+                      slot.cast->filter, slot.hit);
   }
   for (const int place : Bits(entered & stages_.in_part)) {
     Slot& slot = slots[place];
     slot.search.start(walks_[place].crossing(), *slot.region, slot.ray, walks_[place].aim_at_part(),
-                      slot.cast->goal, slot.hit);
+                      slot.cast->goal, slot.cast->filter, slot.hit);
   }
   advance(entered | (stages_.searching() & ~ended & ~blocked));
 }

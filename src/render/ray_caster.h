@@ -17,6 +17,19 @@ struct Cast {
   static Cast of_shadow(const ShadowRay& shadow, Cursor cursor = {}) {
     return {shadow.ray, {.distance = shadow.distance}, cursor, Goal::kAnyHit};
   }
+  // These two also pass through the objects that the frame's shot hides from such a ray.
+  static Cast of_path(const Frame& frame, const PathRay& path, const Hit& so_far,
+                      Cursor cursor = {}) {
+    Cast cast = of_path(path.ray, so_far, cursor);
+    cast.filter = path.kind() == RayKind::kCamera ? frame.objects.camera_filter()
+                                                  : frame.objects.bounce_filter();
+    return cast;
+  }
+  static Cast of_shadow(const Frame& frame, const ShadowRay& shadow, Cursor cursor = {}) {
+    Cast cast = of_shadow(shadow, cursor);
+    cast.filter = frame.objects.shadow_filter(shadow.extras.link);
+    return cast;
+  }
 
   // Nothing has been searched yet.
   bool is_fresh() const { return cursor.site == kNoSite && hit.site == kNoSite; }
@@ -30,6 +43,7 @@ struct Cast {
   // The sites of a merged tree have been searched, with all their instances, and `hit` is the best
   // in them.
   bool skips_merged = false;
+  const ObjectFilter* filter = nullptr;  // Null if every object counts.
 };
 
 // Gives a RayCaster its regions. It is asked once for each visit.

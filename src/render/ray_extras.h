@@ -9,7 +9,9 @@ namespace ferry {
 // use, and RayRecord sends only the 16-bit words that are not zero. So a feature costs nothing on
 // the wire in a shot that does without it. A camera ray has no extras.
 struct RayExtras {
-  uint16_t link = 0;  // A path's link class, or a shadow ray's set of blockers.
+  // For a path, the LinkMask of the lights that pass by the object that it left. For a shadow ray,
+  // the LinkSet of the objects that can block it.
+  uint16_t link = 0;
 
   std::array<uint16_t, 3> passes{};  // How the ray's light is split among the film's passes.
 

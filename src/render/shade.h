@@ -49,7 +49,7 @@ class Shader {
   void shade_sky(const Packet& packet);
   void shade_shot_lights(const Packet& packet);
   void shade_triangles(std::span<Landing* const> batch);
-  void shade_triangles(const Packet& packet, const PerLane<HitTriangle>& triangles);
+  void shade_triangles(Packet&& packet, const PerLane<HitTriangle>& triangles);
   void scatter(const Packet& packet, Mask lacking, const SurfacePoints& point,
                const Emissions& emission, const PerLane<NameId>& objects);
   void add_emission(const Packet& packet, int lane, Rgb light, LightGroup group) const;

@@ -20,6 +20,7 @@ bool SiteSearch::turn_among_instances() {
 void SiteSearch::enter_instance(const Instance& instance, const Region& prototype, uint32_t place) {
   inside_ = world_ray_->slab.cross(instance.bounds);
   instance_id_ = instance.id;
+  instance_object_ = instance.pose.object;
   instance_place_ = place;
   object_ray_.aim(instance.pose.in_object_space(world_ray_->ray));
   enter_triangles(prototype, object_ray_, inside_.near > min(inside_.far, hit_->distance));

@@ -84,6 +84,10 @@ class Region : public RegionArrays<ViewedArray> {
     return {vertices[triangle.vertices[0]].position, vertices[triangle.vertices[1]].position,
             vertices[triangle.vertices[2]].position};
   }
+  // `placed_as` is the object of the instance's Pose, or zero outside any instance.
+  NameId object_of(const RegionSurface& surface, NameId placed_as) const {
+    return placed_as != 0 ? placed_as : materials[surface.material].object;
+  }
   std::array<Vec2f, 3> corner_uvs(const RegionTriangle& triangle) const {
     if (uvs.empty()) return {};
     return {uvs[triangle.vertices[0]], uvs[triangle.vertices[1]], uvs[triangle.vertices[2]]};

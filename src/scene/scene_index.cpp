@@ -6,7 +6,9 @@
 namespace ferry {
 namespace {
 
-constexpr std::string_view kTag = "FerryIx3";
+constexpr std::string_view kTag = "FerryIx4";
+// The same, but that its light table names no objects.
+constexpr std::string_view kOlderTag = "FerryIx3";
 
 struct Header {
   Vec3d origin;
@@ -94,7 +96,7 @@ Bytes encode_index(SceneDescription scene) {
 
 SceneIndex::SceneIndex(Bytes blob, const std::string& name)
     : blob_(std::move(blob)), name_(name), id_(BlobId::of(blob_)) {
-  SectionReader reader(blob_, kTag, name);
+  SectionReader reader(blob_, text_of(blob_).starts_with(kOlderTag) ? kOlderTag : kTag, name);
   regions_ = reader.next<RegionRecord>();
   assets_ = reader.next<AssetRecord>();
   companions_ = reader.next<uint32_t>();

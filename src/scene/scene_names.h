@@ -2,6 +2,7 @@
 
 #include <set>
 #include <string>
+#include <vector>
 
 #include "base/name_id.h"
 #include "base/sections.h"
@@ -9,8 +10,8 @@
 namespace ferry {
 
 // The names of a scene's materials, or of its objects. Regions hold only their NameIds, so this
-// list is just for people. Every node has it, so it leaves out long names and all past a limit;
-// which those are does not depend on the order of adding.
+// list is for people and for wildcards. Every node has it, so it leaves out long names and all past
+// a limit; which those are does not depend on the order of adding.
 class NameList {
  public:
   static constexpr size_t kMost = 8192;
@@ -26,9 +27,15 @@ class NameList {
   const std::set<std::string, std::less<>>& all() const { return names_; }
   // False only if the scene surely has no such name.
   bool may_have(std::string_view name) const;
+  // False only if `all` has every name of the scene that starts with the prefix.
+  bool may_omit(std::string_view prefix) const;
+  // Adding these to an empty list makes a copy of this one.
+  std::vector<std::string_view> entries() const;
 
  private:
   std::set<std::string, std::less<>> names_;
+  // The starts of the first and the last of the names that are too long.
+  std::set<std::string, std::less<>> long_ends_;
 };
 
 struct SceneNames {
@@ -38,5 +45,7 @@ struct SceneNames {
 
 // All of a shot's area lights are one object.
 inline constexpr std::string_view kNameOfShotLights = "lights";
+// What a shot adds to its scene, and lights can be linked to.
+inline constexpr std::string_view kNamesOfShotObjects[] = {kNameOfShotLights};
 
 }  // namespace ferry

@@ -24,6 +24,7 @@ class Bsdf {
 
   // Leaves out delta lobes.
   BsdfValues evaluate(const WideVec3& wi) const;
+  WideRgb evaluate_diffuse(const WideVec3& wi) const { return layers_.diffuse.evaluate(wi).value; }
   BsdfSamples sample(WideVec2 u_direction, Floats u_lobe) const;
 
   // Whether `evaluate` can be other than zero at all, and whether it can for wi.z < 0.

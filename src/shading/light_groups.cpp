@@ -29,6 +29,7 @@ Shot bare_shot(const Shot& shot) {
   Shot bare = shot;
   bare.materials.clear();
   bare.groups.clear();
+  bare.objects.clear();
   bare.lights.clear();
   const LightGroups groups(shot);
   for (size_t group = 1; group < groups.names().size(); ++group)

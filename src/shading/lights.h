@@ -18,9 +18,13 @@ class Lights {
   // Gives the image that an EnvironmentLight names.
   using ImageLoader = std::function<TexelImage(const std::string& image)>;
 
+  // Says whether a row of the table is to be sampled.
+  using RowFilter = std::function<bool(const EmissiveTriangle&)>;
+
   // `table` is sorted by id, and must outlive this.
   Lights(std::span<const Light> shot_lights, std::span<const EmissiveTriangle> table,
-         Vec3d scene_origin, const ImageLoader& load_image, const LightControls& controls = {});
+         Vec3d scene_origin, const ImageLoader& load_image, const LightControls& controls = {},
+         const RowFilter& keeps_row = {});
 
   // For each of `lanes`. It also fills in their `origins`.
   // Among 100,000 lights a choice can be less likely than one step of a float, and would be drawn
@@ -30,11 +34,13 @@ class Lights {
 
   // The shot's area lights, as geometry. Rays have unit directions.
   std::optional<AreaLightHit> intersect(const Ray& ray, float limit = kInfinity,
-                                        RayKind kind = RayKind::kSpread) const {
-    return areas_.intersect(ray, limit, kind);
+                                        RayKind kind = RayKind::kSpread,
+                                        LinkMask unlinked = 0) const {
+    return areas_.intersect(ray, limit, kind, unlinked);
   }
   bool occludes(const Ray& ray, float distance) const { return areas_.occludes(ray, distance); }
-  AreaLightSurface surface(const Receiver& from, Vec3f direction, const AreaLightHit& hit) const;
+  AreaLightSurface surface(const Receiver& from, Vec3f direction, const AreaLightHit& hit,
+                           RayKind kind = RayKind::kSpread) const;
   LightGroup group_of(uint32_t emitter) const { return traits_of(emitter).group; }
 
   // What a baked surface emits in this shot.
@@ -60,10 +66,11 @@ class Lights {
     LightTraits traits;
   };
 
-  // The tree's emitters are numbered: those of `areas_`, then the lamps, then the table's rows.
+  // The trees' emitters are numbered: those of `areas_`, then the lamps, then the table's rows.
   uint32_t first_lamp() const { return areas_.size(); }
   uint32_t first_row() const { return first_lamp() + static_cast<uint32_t>(lamps_.size()); }
 
+  void build_trees(size_t receiver_sets, const RowFilter& keeps_row);
   LightTraits traits_of(uint32_t emitter) const;
   LightSamples sample_emitters(Mask lanes, Words emitters, const Receivers& receivers, WideVec2 u,
                                PerLane<LightOrigin>& origins) const;
@@ -76,7 +83,9 @@ class Lights {
   std::vector<LightTraits> lamp_traits_;
   std::span<const EmissiveTriangle> table_;
   Rgb baked_factor_;
-  LightTree tree_;
+  // A tree for each set of receivers, so that no sample goes to a light that passes its object by.
+  // The first has all the emitters that are not linked.
+  std::vector<LightTree> trees_;
   std::vector<Infinite> infinite_;  // Those that a ray can see come first.
   size_t visible_infinite_count_ = 0;
 };

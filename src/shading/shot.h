@@ -97,6 +97,10 @@ struct AreaLight {
   bool two_sided = false;
 };
 
+// Patterns of objects' names (scene/name_pattern.h). One that starts with '!' takes objects away,
+// and the last that matches decides. If the first takes away, the list starts from every object.
+using ObjectPatterns = std::vector<std::string>;
+
 struct Light {
   std::string name;
   std::variant<PointLight, SpotLight, DistantLight, EnvironmentLight, AreaLight> source;
@@ -105,6 +109,9 @@ struct Light {
   std::optional<float> temperature;  // In kelvin. It is tinted as a black body that hot glows.
   bool visible_to_camera = true;
   bool casts_shadows = true;  // If not, nothing blocks its light, and its shape blocks no other's.
+  bool visible_in_reflections = true;         // If not, only diffuse lobes scatter its light.
+  std::optional<ObjectPatterns> illuminates;  // Every object, if it is not given.
+  std::optional<ObjectPatterns> shadowed_by;
 };
 
 // Multiplies all the light of one group.
@@ -112,6 +119,14 @@ struct GroupSetting {
   std::string name;
   float gain = 1;
   Rgb tint = Rgb::gray(1);
+};
+
+// Each value that is given applies to the objects that match the name, which is a pattern.
+struct ObjectSetting {
+  std::string name;
+  std::optional<bool> visible;
+  std::optional<bool> visible_to_camera;
+  std::optional<bool> holdout;
 };
 
 // Each value that is given replaces the baked one, and any texture on it.
@@ -155,6 +170,7 @@ inline constexpr uint32_t kMaxBounces = 255;
 inline constexpr size_t kMaxEmitters = 1'000'000;  // Each triangle of a mesh light is one.
 inline constexpr size_t kMaxInfiniteLights = 32;   // Distant lights and environments together.
 inline constexpr size_t kMaxGroupSettings = 1024;
+inline constexpr size_t kMaxObjectPatterns = 8192;  // In one list.
 inline constexpr size_t kMaxMaterialOverrides = 8192;
 
 struct Shot {
@@ -172,6 +188,7 @@ struct Shot {
   Aovs aovs;
   std::vector<MaterialOverride> materials;
   std::vector<GroupSetting> groups;
+  std::vector<ObjectSetting> objects;
 
   PixelRect window() const { return crop.value_or(PixelRect{0, 0, width, height}); }
 };

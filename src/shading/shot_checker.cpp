@@ -3,6 +3,7 @@
 #include <set>
 
 #include "shading/light_groups.h"
+#include "shading/lights/link_sets.h"
 #include "shading/shot_fields.h"
 #include "shading/shot_json.h"
 
@@ -121,6 +122,15 @@ void check_groups(const Shot& shot, const Place& place) {
   }
 }
 
+void check_links(const LinkSets& sets, std::string_view key, const Place& place) {
+  if (sets.lists().size() > LinkSets::kMost)
+    place.fail("there may be at most {} different lists of \"{}\"", LinkSets::kMost, key);
+  for (const ObjectPatterns& list : sets.lists()) {
+    if (list.size() > kMaxObjectPatterns)
+      place.fail("a list of \"{}\" may have at most {} names", key, kMaxObjectPatterns);
+  }
+}
+
 void check_relations(const Shot& shot, const Place& place) {
   const auto [x0, y0, x1, y1] = shot.window();
   if (x0 >= x1 || y0 >= y1 || x1 > shot.width || y1 > shot.height) {
@@ -134,6 +144,10 @@ void check_relations(const Shot& shot, const Place& place) {
         .fail("there may be at most {} groups beside the default", LightGroups::kMost - 1);
   }
   check_groups(shot, place / "groups");
+  check_links(LinkSets(shot.lights, &Light::illuminates), "illuminates", place / "lights");
+  check_links(LinkSets(shot.lights, &Light::shadowed_by), "shadowed_by", place / "lights");
+  if (shot.objects.size() > kMaxObjectPatterns)
+    (place / "objects").fail("there may be at most {}", kMaxObjectPatterns);
   if (shot.materials.size() > kMaxMaterialOverrides) {
     (place / "materials").fail("there may be at most {}", kMaxMaterialOverrides);
   }
@@ -170,14 +184,16 @@ class Checker {
       for (const Vec3d& column : {value.x, value.y, value.z}) check(column, place, rule);
     } else if constexpr (Is<Value, std::optional<PixelRect>>) {
       if (value) check(std::array{value->x0, value->y0, value->x1, value->y1}, place, rule);
-    } else if constexpr (Is<Value, std::optional<float>> || Is<Value, std::optional<Rgb>>) {
+    } else if constexpr (Is<Value, std::optional<float>> || Is<Value, std::optional<Rgb>> ||
+                         Is<Value, std::optional<ObjectPatterns>>) {
       if (value) check(*value, place, rule);
     } else if constexpr (Is<Value, std::string>) {
       if (value.size() > kMaxShotText) place.fail("may be at most {} bytes long", kMaxShotText);
     } else if constexpr (std::ranges::range<Value>) {
       for (size_t i = 0; i < value.size(); ++i) check(value[i], place[i], rule);
     } else if constexpr (Is<Value, CameraSettings> || Is<Value, PixelFilter> || Is<Value, Light> ||
-                         Is<Value, GroupSetting> || Is<Value, MaterialOverride>) {
+                         Is<Value, GroupSetting> || Is<Value, ObjectSetting> ||
+                         Is<Value, MaterialOverride>) {
       check_record(value, place);
     }
   }

@@ -172,12 +172,23 @@ void describe(Is<Light> auto& light, auto& field) {
   if (kIsBeingRead || !light.visible_to_camera)
     field("visible_to_camera", light.visible_to_camera, {});
   if (kIsBeingRead || !light.casts_shadows) field("casts_shadows", light.casts_shadows, {});
+  if (kIsBeingRead || !light.visible_in_reflections)
+    field("visible_in_reflections", light.visible_in_reflections, {});
+  field("illuminates", light.illuminates, {});
+  field("shadowed_by", light.shadowed_by, {});
 }
 
 void describe(Is<GroupSetting> auto& group, auto& field) {
   field("name", group.name, required());
   field("gain", group.gain, {0});
   field("tint", group.tint, {0});
+}
+
+void describe(Is<ObjectSetting> auto& object, auto& field) {
+  field("name", object.name, required());
+  field("visible", object.visible, {});
+  field("visible_to_camera", object.visible_to_camera, {});
+  field("holdout", object.holdout, {});
 }
 
 void describe(Is<MaterialOverride> auto& material, auto& field) {
@@ -210,6 +221,7 @@ void describe(Is<Shot> auto& shot, auto& field) {
   field("camera", shot.camera, {});
   field("lights", shot.lights, {});
   field("groups", shot.groups, {});
+  field("objects", shot.objects, {});
   field("materials", shot.materials, {});
 }
 

@@ -111,6 +111,9 @@ void read(const Json& json, const Place& place, std::optional<PixelRect>& crop) 
   crop = {ends[0], ends[1], ends[2], ends[3]};
 }
 
+template <typename Item>
+void read(const Json& json, const Place& place, std::vector<Item>& items);
+
 template <typename Value>
 void read(const Json& json, const Place& place, std::optional<Value>& value) {
   read(json, place, value.emplace());
@@ -128,6 +131,7 @@ void read(const Json& json, const Place& place, CameraSettings& camera);
 void read(const Json& json, const Place& place, PixelFilter& filter);
 void read(const Json& json, const Place& place, Light& light);
 void read(const Json& json, const Place& place, GroupSetting& group);
+void read(const Json& json, const Place& place, ObjectSetting& object);
 void read(const Json& json, const Place& place, MaterialOverride& material);
 
 template <typename Item>
@@ -194,6 +198,10 @@ void read(const Json& json, const Place& place, MaterialOverride& material) {
 
 void read(const Json& json, const Place& place, GroupSetting& group) {
   read_record(json, place, group);
+}
+
+void read(const Json& json, const Place& place, ObjectSetting& object) {
+  read_record(json, place, object);
 }
 
 // These keys are other ways to say how a light is turned, so a Light does not keep them.

@@ -94,7 +94,7 @@ void render_frame(const RenderOptions& options, const SceneFolder& folder, Refer
                   FrameNumber number, Clock::time_point start) {
   const SceneOutline scene = SceneOutline::of(*folder.index());
   const ChosenShot chosen = options.shot.choose(scene.shots, number);
-  scene.check_materials(chosen.shot, chosen.name);
+  scene.check_names(chosen.shot, chosen.name);
   const Frame frame(folder.index(), chosen.shot,
                     [&](const BlobId& id) { return load_shot_blob(chosen, folder, id); });
   const std::string output = numbered(options.output, number);

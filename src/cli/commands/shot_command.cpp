@@ -3,6 +3,7 @@
 #include "cli/commands/farm_scenes.h"
 #include "cli/commands/local_scene.h"
 #include "cli/options/shot_options.h"
+#include "scene/name_pattern.h"
 #include "shading/shot_json.h"
 
 namespace ferry {
@@ -12,6 +13,7 @@ struct ShotCommandOptions {
   std::string scene;
   std::string name;
   bool materials = false;
+  bool objects = false;
   FarmOption farm;
 };
 
@@ -28,6 +30,10 @@ void print_shot(const ShotCommandOptions& options) {
       named_shot(scene.shots, options.name.empty() ? scene.shots.front().name : options.name);
   if (options.materials) {
     for (const std::string& name : scene.names.materials.all()) shot.materials.push_back({name});
+  }
+  if (options.objects) {
+    for (const std::string& name : scene.names.objects.all())
+      shot.objects.push_back({NamePattern::escaped(name)});
   }
   fmt::print("{}", shot_to_json(shot));
 }
@@ -46,6 +52,7 @@ void add_shot_command(CLI::App& program) {
       ->type_name("NAME");
   command.add_flag("--materials", options->materials,
                    "List the scene's materials, each as an override that changes nothing yet");
+  command.add_flag("--objects", options->objects, "List the scene's objects in the same way");
   options->farm.add_to(command);
   command.footer("Edit it, and give the file to `ferry render` or `ferry submit` as --shot.");
   command.callback([options] { print_shot(*options); });

@@ -35,7 +35,7 @@ std::string push_if_needed(FarmClient& farm, const SubmitOptions& options) {
 uint32_t place(FarmClient& farm, const SceneOutline& scene, FrameNumber frame,
                const SubmitOptions& options) {
   const ChosenShot chosen = options.shot.choose(scene.shots, frame);
-  scene.check_materials(chosen.shot, chosen.name);
+  scene.check_names(chosen.shot, chosen.name);
   pb::SubmitRequest request = options.order.request(frame);
   request.set_scene(scene.id);
   request.set_shot(shot_to_json(chosen.shot));

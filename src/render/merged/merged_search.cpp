@@ -13,6 +13,7 @@ bool MergedSearch::passes_close_look(const MergedTriangle& triangle, bool is_tie
     stop();
     return false;
   }
+  if (cast_->filter != nullptr && cast_->filter->ignores(location.object())) return false;
   const TriangleId id = location.id();
   if (is_tied && id >= rival.id()) return false;
   return (triangle.leaf->cut_outs >> triangle.lane & 1) == 0 ||

@@ -7,13 +7,16 @@
 namespace ferry {
 
 // A triangle of a merged tree. Its id takes several reads of its region to work out, so that is
-// left until it is needed: for a tie, for a cut-out, and for the final hit.
+// left until it is needed: for a tie, a cut-out or a filter, and for the final hit.
 struct MergedTriangle {
   static constexpr MergedLink kInWorld = {0};
 
   // Where it lies in memory, and its hit, which lacks the id, the distance and any pose.
   struct Location {
     const RegionTriangle& triangle() const { return geometry->triangles[hit.triangle]; }
+    NameId object() const {
+      return geometry->object_of(geometry->surfaces[triangle().surface], instance_object);
+    }
     TriangleId id() const {
       return triangle_id(instance_id, geometry->surfaces[triangle().surface].mesh,
                          triangle().index);
@@ -22,6 +25,7 @@ struct MergedTriangle {
     const ResidentRegion* resident;  // Null if its region is no longer in memory.
     const Region* geometry;
     uint64_t instance_id;
+    NameId instance_object;
     Hit hit;
   };
 
@@ -117,6 +121,7 @@ class alignas(64) MergedSearch {
   MergedLink instance_;
   Goal goal_;
   bool has_failed_;
+  uint8_t filtered_lanes_;  // All of them if the cast has a filter, or else none.
   MergedTriangle best_;
   Cast* cast_;
   BvhWalk walk_;
@@ -133,6 +138,7 @@ inline void MergedSearch::start(Cast& cast, MergedLink root) {
   instance_ = MergedTriangle::kInWorld;
   goal_ = cast.goal;
   has_failed_ = false;
+  filtered_lanes_ = cast.filter != nullptr ? 0xff : 0;
   best_.leaf = nullptr;
   walk_.clear();
   walk_.push({MergedLink::kEnd});
@@ -175,7 +181,7 @@ inline void MergedSearch::offer(const MergedLeaf& leaf, uint32_t lane, float dis
                                 const MergedTree& tree, RegionFinder& regions) {
   distance = inside_.clamp(distance);
   const MergedTriangle triangle{&leaf, lane, instance_};
-  if (distance >= distance_ || (leaf.cut_outs >> lane & 1) != 0) [[unlikely]] {
+  if (distance >= distance_ || ((leaf.cut_outs | filtered_lanes_) >> lane & 1) != 0) [[unlikely]] {
     if (distance > distance_) return;
     if (!passes_close_look(triangle, distance == distance_, tree, regions)) return;
   }
@@ -201,6 +207,7 @@ inline MergedTriangle::Location MergedTriangle::locate(const MergedTree& tree,
   if (instance.bits == kInWorld.bits) return location;
   const MergedInstance& placed = tree.arena().at<MergedInstance>(instance);
   location.instance_id = placed.instance.id;
+  location.instance_object = placed.instance.pose.object;
   if (instance.kind() == MergedLink::kInstance) {
     location.geometry = &location.resident->prototype(placed.instance.prototype);
     location.hit.instance = placed.place;

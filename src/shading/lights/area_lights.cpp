@@ -126,12 +126,13 @@ LightSamples AreaLights::sample_triangles(Mask lanes, Words emitters, const Rece
   return {points.direction, points.distance, gather(finishes, &Finish::radiance), points.pdf};
 }
 
-std::optional<AreaLightHit> AreaLights::intersect(const Ray& ray, float limit, RayKind kind) const {
+std::optional<AreaLightHit> AreaLights::intersect(const Ray& ray, float limit, RayKind kind,
+                                                  LinkMask unlinked) const {
   AreaLightHit best{limit, size()};
   visit_hits(ray, best.distance, [&](AreaLightHit hit) {
     const bool is_nearer =
         std::pair(hit.distance, hit.emitter) < std::pair(best.distance, best.emitter);
-    if (is_nearer && traits(hit.emitter).visibility.is_met_by(kind)) best = hit;
+    if (is_nearer && traits(hit.emitter).stops(kind, unlinked)) best = hit;
     return Walk::kContinue;
   });
   if (best.emitter == size() || best.distance == kInfinity) return std::nullopt;
@@ -140,8 +141,7 @@ std::optional<AreaLightHit> AreaLights::intersect(const Ray& ray, float limit, R
 
 bool AreaLights::occludes(const Ray& ray, float distance) const {
   return Walk::kStop == visit_hits(ray, distance, [&](AreaLightHit hit) {
-           const bool blocks =
-               hit.distance < distance && traits(hit.emitter).visibility.casts_shadows;
+           const bool blocks = hit.distance < distance && traits(hit.emitter).casts_shadows;
            return blocks ? Walk::kStop : Walk::kContinue;
          });
 }

@@ -35,7 +35,8 @@ class AreaLights {
   LightSamples sample(Mask lanes, Words emitters, const Receivers& receivers, WideVec2 u) const;
 
   // The hit is the least (distance, emitter), at or before `limit`.
-  std::optional<AreaLightHit> intersect(const Ray& ray, float limit, RayKind kind) const;
+  std::optional<AreaLightHit> intersect(const Ray& ray, float limit, RayKind kind,
+                                        LinkMask unlinked) const;
   bool occludes(const Ray& ray, float distance) const;
   AreaLightSurface surface(const Receiver& from, Vec3f direction, const AreaLightHit& hit) const;
 

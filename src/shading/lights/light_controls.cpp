@@ -12,7 +12,10 @@ Rgb scaled_light(Rgb color, Rgb factor) {
   return {min(scaled.r, kBrightest), min(scaled.g, kBrightest), min(scaled.b, kBrightest)};
 }
 
-LightControls::LightControls(const Shot& shot) : groups_(shot) {
+LightControls::LightControls(const Shot& shot)
+    : groups_(shot),
+      receivers_(shot.lights, &Light::illuminates),
+      blockers_(shot.lights, &Light::shadowed_by) {
   for (const GroupSetting& group : shot.groups) factors_[group.name] = group.tint * group.gain;
 }
 
@@ -24,7 +27,8 @@ Rgb LightControls::color(Rgb stated, const Light& light) const {
 }
 
 LightTraits LightControls::traits(const Light& light) const {
-  return {groups_.of(light), LightVisibility::of(light)};
+  return {groups_.of(light),       receivers_.of(light),         blockers_.of(light),
+          light.visible_to_camera, light.visible_in_reflections, light.casts_shadows};
 }
 
 Rgb LightControls::factor_of(std::string_view group) const {

@@ -3,6 +3,7 @@
 #include <map>
 
 #include "shading/light_groups.h"
+#include "shading/lights/link_sets.h"
 
 // What the keys that every light takes, and a shot's `groups`, mean to the renderer.
 namespace ferry {
@@ -13,29 +14,33 @@ enum class RayKind : uint8_t {
   kSpread,    // From any other surface. It competes with light sampling.
 };
 
-// Which rays can meet a light.
-struct LightVisibility {
-  bool to_camera = true;
-  bool casts_shadows = true;
-
-  static LightVisibility of(const Light& light) {
-    return {light.visible_to_camera, light.casts_shadows};
-  }
-
-  // A spread ray can be blocked on its way, which would bring the shadow back. So a light that
-  // casts none is left to light sampling alone.
-  bool is_met_by(RayKind ray) const {
-    if (ray == RayKind::kCamera) return to_camera;
-    return ray == RayKind::kSpecular || casts_shadows;
-  }
-
-  friend bool operator==(LightVisibility, LightVisibility) = default;
-};
-
 // All that the renderer keeps of a light beside its shape and its colour.
 struct LightTraits {
   LightGroup group = 0;
-  LightVisibility visibility;
+  LinkSet receivers = 0;
+  LinkSet blockers = 0;
+  bool visible_to_camera = true;
+  bool visible_in_reflections = true;
+  bool casts_shadows = true;
+
+  // A spread ray is stopped by every object and may come from any lobe, so it cannot honour these
+  // controls. Such a light is left to light sampling alone, and is dark to spread rays.
+  bool is_only_sampled() const {
+    return !casts_shadows || !visible_in_reflections || blockers != 0;
+  }
+
+  // `unlinked` has the sets of receivers that lack the object which the ray left.
+  bool shines_along(RayKind ray, LinkMask unlinked) const {
+    if (ray == RayKind::kCamera) return visible_to_camera;
+    if ((unlinked & mask_of(receivers)) != 0) return false;
+    return ray == RayKind::kSpecular ? visible_in_reflections : !is_only_sampled();
+  }
+
+  // Whether a ray ends on the light's shape. A spread ray must agree with shadow rays, which are
+  // its rivals. Any other passes through a light that is dark to it, and shows no black shape.
+  bool stops(RayKind ray, LinkMask unlinked) const {
+    return ray == RayKind::kSpread ? casts_shadows : shines_along(ray, unlinked);
+  }
 
   friend bool operator==(const LightTraits&, const LightTraits&) = default;
 };
@@ -47,12 +52,13 @@ Rgb scaled_light(Rgb color, Rgb factor);
 // Applies one shot's settings to each of its lights.
 class LightControls {
  public:
-  LightControls() = default;
+  LightControls() : LightControls(Shot{}) {}
   explicit LightControls(const Shot& shot);
 
   // One of a light's colours, after its exposure, its temperature and its group's gain and tint.
   Rgb color(Rgb stated, const Light& light) const;
   LightTraits traits(const Light& light) const;
+  size_t receiver_set_count() const { return receivers_.lists().size(); }
   // Multiplies what baked surfaces emit, since they are in the default group.
   Rgb baked_factor() const { return factor_of(LightGroups::kDefault); }
 
@@ -60,6 +66,8 @@ class LightControls {
   Rgb factor_of(std::string_view group) const;
 
   LightGroups groups_;
+  LinkSets receivers_;
+  LinkSets blockers_;
   std::map<std::string, Rgb, std::less<>> factors_;  // By the name of the group.
 };
 

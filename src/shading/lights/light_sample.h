@@ -3,7 +3,7 @@
 #include <optional>
 
 #include "base/math/lanes.h"
-#include "shading/light_groups.h"
+#include "shading/lights/light_controls.h"
 #include "shading/texture_binding.h"
 
 namespace ferry {
@@ -16,6 +16,8 @@ struct ReceiverOf {
   // The side that takes light, or zero for both. It is rounded to within kNormalError radians, so
   // a light that far under its horizon must still have a chance.
   Vec3<T> normal;
+  // The LinkMask of the lights that pass its object by.
+  std::conditional_t<std::is_same_v<T, float>, uint32_t, Words> unlinked = 0;
 
   static constexpr float kNormalError = 0.02f;
   // Added to a cosine, it leaves a light at that limit a fair chance and not a vanishing one.
@@ -26,9 +28,11 @@ struct ReceiverOf {
 using Receiver = ReceiverOf<float>;
 using Receivers = ReceiverOf<Floats>;
 
-inline Receivers widen(const Receiver& one) { return {widen(one.position), widen(one.normal)}; }
+inline Receivers widen(const Receiver& one) {
+  return {widen(one.position), widen(one.normal), one.unlinked};
+}
 inline Receiver in_lane(const Receivers& all, int lane) {
-  return {in_lane(all.position, lane), in_lane(all.normal, lane)};
+  return {in_lane(all.position, lane), in_lane(all.normal, lane), all.unlinked[lane]};
 }
 
 template <Real T>
@@ -64,10 +68,9 @@ LightSamples sample_each(Mask lanes, Sample sample) {
 // Whose light a sample is, and where it lies on the emitter's texture, if there is one. The value
 // there multiplies its radiance.
 struct LightOrigin {
-  LightGroup group = 0;
+  LightTraits traits;
   const TextureBinding* texture = nullptr;
   Vec2f uv;
-  bool casts_shadows = true;
 };
 
 template <Real T>

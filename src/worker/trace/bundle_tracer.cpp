@@ -107,14 +107,14 @@ void BundleTracer::unpack(Attempt attempt, ByteView records) {
       const Cursor cursor = RayRecord::read(reader, shadow, caster_.carried());
       if (shadow.light.group >= frame_->film.groups().names().size())
         throw Failure("a ray's light is of no group that the shot has");
-      resume(attempt, shadow, Cast::of_shadow(shadow, cursor), shadows_);
+      resume(attempt, shadow, Cast::of_shadow(*frame_, shadow, cursor), shadows_);
       continue;
     }
     const Cursor cursor = RayRecord::read(reader, path, hit, caster_.carried());
     if (path.bounce > frame_->shot.bounces) throw Failure("a ray has bounced too often");
     if (path.bounce == 0) path = start_path(*frame_, path.pixel, path.sample);
     if (cursor.site != kNoSite) {
-      resume(attempt, path, Cast::of_path(path.ray, hit, cursor), paths_);
+      resume(attempt, path, Cast::of_path(*frame_, path, hit, cursor), paths_);
     } else if (hit.site != kNoSite) {
       land(attempt, path, hit);
     } else {
@@ -146,7 +146,7 @@ void BundleTracer::resume_unborn(Attempt attempt, const PathRay& path) {
 
 void BundleTracer::launch(Attempt attempt, const PathRay& path, const Cursor& cursor) {
   ++output_.rays;
-  paths_.add(attempt, path, Cast::of_path(path.ray, {}, cursor));
+  paths_.add(attempt, path, Cast::of_path(*frame_, path, {}, cursor));
 }
 
 // Until there are fewer rays than that of either kind.
@@ -285,7 +285,7 @@ void BundleTracer::carry_on(Attempt attempt, const Landing& landing) {
   };
   if (const std::optional<ShadowRay>& shadow = scatter.shadow) {
     ++output_.rays;
-    shadows_.add(attempt, *shadow, Cast::of_shadow(*shadow, first_cursor()));
+    shadows_.add(attempt, *shadow, Cast::of_shadow(*frame_, *shadow, first_cursor()));
   }
   if (scatter.next) launch(attempt, *scatter.next, first_cursor());
 }

@@ -1,0 +1,141 @@
+#include "render/object_rules.h"
+
+#include "base/error.h"
+#include "scene/name_pattern.h"
+
+namespace ferry {
+namespace {
+
+// Keeps a shot from holding up a worker for more than about a second.
+constexpr uint64_t kMostComparisons = 1 << 24;
+
+}  // namespace
+
+// Changes the traits of the objects that each pattern matches, in the shot's order.
+class ObjectRules::Builder {
+ public:
+  Builder(ObjectRules& rules, const NameList& objects) : rules_(rules), objects_(objects) {}
+
+  void apply(const ObjectSetting& setting) {
+    change(setting.name, "objects", {}, [&](Traits& traits) {
+      traits.is_hidden = !setting.visible.value_or(!traits.is_hidden);
+      traits.is_off_camera = !setting.visible_to_camera.value_or(!traits.is_off_camera);
+      traits.is_holdout = setting.holdout.value_or(traits.is_holdout);
+    });
+  }
+
+  // Sets a set's bit of `lacking` in each object that the set's list leaves out.
+  void apply(const LinkSets& sets, std::string_view key, LinkMask Traits::*lacking) {
+    for (LinkSet set = 1; const ObjectPatterns& list : sets.lists()) {
+      const LinkMask bit = mask_of(set++);
+      const auto include = [&](Traits& traits) { traits.*lacking &= ~bit; };
+      const auto exclude = [&](Traits& traits) { traits.*lacking |= bit; };
+      if (list.empty() || !list.front().starts_with('!')) change("*", key, {}, exclude);
+      for (const std::string_view text : list) {
+        if (text.starts_with('!')) {
+          change(text.substr(1), key, kNamesOfShotObjects, exclude);
+        } else {
+          change(text, key, kNamesOfShotObjects, include);
+        }
+      }
+    }
+  }
+
+ private:
+  // `also` are names that the pattern may match beside the scene's.
+  void change(std::string_view text, std::string_view key, std::span<const std::string_view> also,
+              const auto& change_traits) {
+    const NamePattern pattern(text);
+    if (pattern.matches_everything()) {
+      spend(rules_.by_name_.size());
+      change_traits(rules_.of_the_rest_);
+      for (auto& entry : rules_.by_name_) change_traits(entry.second);
+      return;
+    }
+    std::vector<NameId> found = in_scene(pattern, text, key);
+    for (const std::string_view name : also) {
+      if (pattern.matches(name)) found.push_back(name_id(name));
+    }
+    if (found.empty()) {
+      throw BadInput(
+          "\"{:.80}\" in \"{}\" matches no object of the scene; `ferry shot SCENE --objects` lists "
+          "them",
+          text, key);
+    }
+    for (const NameId object : found)
+      change_traits(rules_.by_name_.try_emplace(object, rules_.of_the_rest_).first->second);
+  }
+
+  std::vector<NameId> in_scene(const NamePattern& pattern, std::string_view text,
+                               std::string_view key) {
+    const std::string& prefix = pattern.prefix();
+    if (!pattern.has_wildcards()) {
+      if (prefix.empty() || !objects_.may_have(prefix)) return {};
+      return {name_id(prefix)};
+    }
+    if (objects_.may_omit(prefix)) {
+      throw BadInput(
+          "\"{:.80}\" in \"{}\" may match objects that the scene does not list by name, since it "
+          "lists "
+          "only the first {} names of up to {} bytes; give their whole names, which always work",
+          text, key, NameList::kMost, NameList::kLongest);
+    }
+    std::vector<NameId> found;
+    const auto& names = objects_.all();
+    for (auto name = names.lower_bound(prefix); name != names.end() && name->starts_with(prefix);
+         ++name) {
+      spend(1);
+      if (pattern.matches(*name)) found.push_back(name_id(*name));
+    }
+    return found;
+  }
+
+  void spend(uint64_t comparisons) {
+    comparisons_ += comparisons;
+    if (comparisons_ > kMostComparisons)
+      throw BadInput(
+          "the shot has too many patterns with wildcards for a scene with so many objects");
+  }
+
+  ObjectRules& rules_;
+  const NameList& objects_;
+  uint64_t comparisons_ = 0;
+};
+
+ObjectRules::ObjectRules(const Shot& shot, const NameList& objects) {
+  Builder builder(*this, objects);
+  for (const ObjectSetting& setting : shot.objects) builder.apply(setting);
+  builder.apply(LinkSets(shot.lights, &Light::illuminates), "illuminates", &Traits::unlinked);
+  builder.apply(LinkSets(shot.lights, &Light::shadowed_by), "shadowed_by", &Traits::unblocked);
+
+  const auto note = [&](const Traits& traits) {
+    kinds_in_use_ |= traits.ignored_by();
+    has_holdouts_ |= traits.is_holdout;
+    has_light_links_ |= traits.unlinked != 0;
+  };
+  note(of_the_rest_);
+  for (const auto& entry : by_name_) note(entry.second);
+  for (uint32_t kind = 0; kind < filters_.size(); ++kind) filters_[kind] = {this, 1U << kind};
+}
+
+bool ObjectRules::shot_lights_block(uint32_t blockers) const {
+  static const NameId kLights = name_id(kNameOfShotLights);
+  const auto set = static_cast<LinkSet>(min<uint32_t>(blockers, LinkSets::kMost));
+  return (traits_of(kLights).unblocked & mask_of(set)) == 0;
+}
+
+// A row has room for all but one bit of its object's id.
+bool ObjectRules::may_hide(const EmissiveTriangle& row) const {
+  if (bounce_filter() == nullptr) return false;
+  if (row.object == 0) return true;
+  for (const NameId object : {NameId{row.object} << 1, NameId{row.object} << 1 | 1}) {
+    if (by_name_.contains(object)) return traits_of(object).is_hidden;
+  }
+  return of_the_rest_.is_hidden;
+}
+
+bool ObjectFilter::ignores(NameId object) const {
+  return (rules->traits_of(object).ignored_by() & kind) != 0;
+}
+
+}  // namespace ferry

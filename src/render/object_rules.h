@@ -1,0 +1,87 @@
+#pragma once
+
+#include <unordered_map>
+
+#include "scene/scene_names.h"
+#include "shading/emissive_triangle.h"
+#include "shading/lights/link_sets.h"
+
+namespace ferry {
+
+class ObjectRules;
+
+// Says which objects one kind of ray passes through as if they were not there. The answer depends
+// on the object's name alone, so it is the same in every region and in the merged tree.
+struct ObjectFilter {
+  bool ignores(NameId object) const;
+
+  const ObjectRules* rules;
+  uint32_t kind;  // One bit.
+};
+
+// What a shot says of the scene's objects: which are hidden or held out, which lights light them,
+// and which lights they shade. See journal/linking.md.
+class ObjectRules {
+ public:
+  // Throws BadInput if a pattern matches no object, or may match one that `objects` does not list.
+  ObjectRules(const Shot& shot, const NameList& objects);
+  ObjectRules(const ObjectRules&) = delete;
+  ObjectRules& operator=(const ObjectRules&) = delete;
+
+  // Each is null if such a ray ignores no object.
+  const ObjectFilter* camera_filter() const { return filter(kCameraRay); }
+  const ObjectFilter* bounce_filter() const { return filter(kOtherRay); }
+  // A set that the shot lacks, which only a damaged ray can name, counts as the last possible one.
+  const ObjectFilter* shadow_filter(uint32_t blockers) const {
+    return filter(min<uint32_t>(blockers, LinkSets::kMost));
+  }
+
+  // Whether the shapes of the shot's area lights are among a set of blockers.
+  bool shot_lights_block(uint32_t blockers) const;
+
+  bool has_holdouts() const { return has_holdouts_; }
+  bool is_holdout(NameId object) const { return traits_of(object).is_holdout; }
+  bool has_light_links() const { return has_light_links_; }
+  // The sets of receivers that lack the object.
+  LinkMask unlinked(NameId object) const { return traits_of(object).unlinked; }
+  // True if the row's object is hidden, or may be. Such a row must not be sampled as a light.
+  bool may_hide(const EmissiveTriangle& row) const;
+
+ private:
+  friend ObjectFilter;
+
+  // The kinds of ray. Shadow rays of the LinkSet n are kind n.
+  static constexpr uint32_t kOtherRay = 0;
+  static constexpr uint32_t kCameraRay = LinkSets::kMost + 1;
+
+  struct Traits {
+    // A bit for each kind of ray.
+    uint32_t ignored_by() const {
+      return is_hidden ? ~0U : uint32_t{unblocked} << 1 | uint32_t{is_off_camera} << kCameraRay;
+    }
+
+    LinkMask unlinked = 0;
+    LinkMask unblocked = 0;  // The sets of blockers that lack it.
+    bool is_hidden = false;
+    bool is_off_camera = false;
+    bool is_holdout = false;
+  };
+  class Builder;
+
+  const Traits& traits_of(NameId object) const {
+    const auto found = by_name_.find(object);
+    return found == by_name_.end() ? of_the_rest_ : found->second;
+  }
+  const ObjectFilter* filter(uint32_t kind) const {
+    return (kinds_in_use_ >> kind & 1) != 0 ? &filters_[kind] : nullptr;
+  }
+
+  Traits of_the_rest_;
+  std::unordered_map<NameId, Traits> by_name_;
+  std::array<ObjectFilter, kCameraRay + 1> filters_;
+  uint32_t kinds_in_use_ = 0;
+  bool has_holdouts_ = false;
+  bool has_light_links_ = false;
+};
+
+}  // namespace ferry
