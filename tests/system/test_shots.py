@@ -33,6 +33,7 @@ def records():
         yield SCHEMA["properties"][key], {}, lambda record, key=key: {key: record}
     yield SCHEMA["$defs"]["material"], {"name": "*"}, lambda record: {"materials": [record]}
     yield SCHEMA["$defs"]["group_setting"], {"name": "default"}, lambda record: {"groups": [record]}
+    yield SCHEMA["$defs"]["object"], {"name": "*"}, lambda record: {"objects": [record]}
     lights = {light["type"]: light for light in EXAMPLES[2]["lights"]}
     lights["spot"] = lights["spot"] | {"inner_angle": 0, "outer_angle": 180}
     for rule in map(resolved, SCHEMA["properties"]["lights"]["items"]["oneOf"]):

@@ -26,7 +26,8 @@ constexpr Duration kMomentAgo = 5min;
 // A message cannot carry a name that is not UTF-8, nor could a shot or a manifest. The conversion
 // drops every byte that is not.
 void list(const NameList& names, google::protobuf::RepeatedPtrField<std::string>& listed) {
-  for (const std::string& name : names.all()) {
+  for (const std::string_view entry : names.entries()) {
+    const std::string name(entry);
     if (boost::locale::conv::utf_to_utf<char>(name) == name) *listed.Add() = name;
   }
 }

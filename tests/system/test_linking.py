@@ -1,0 +1,216 @@
+"""Light linking, shadow linking, hidden objects and holdouts, against closed forms."""
+
+import json
+import math
+
+import numpy
+from farm import ALL_AOVS, FarmTest
+from made_scenes import Gltf, MadeSceneTest, ball, camera, cube, lambert, metal, rotate, scale
+from made_scenes import square, translate
+from test_direct_light import ALBEDO, LAMP, FloorTest, floor_points, from_point, unit
+
+# Each with the irradiance that it gives the floor. The ball is large, so that rays often meet it.
+LIGHTS = (
+    ({"type": "sphere", "center": LAMP, "radius": 0.7, "radiance": 7}, 7 * math.pi * 0.49 * from_point(LAMP)),
+    ({"type": "point", "position": LAMP, "intensity": 7}, 7 * from_point(LAMP)),
+    ({"type": "distant", "direction": -LAMP, "irradiance": 7, "angle": 40}, 7 * unit(LAMP)[1]),
+    ({"type": "environment"}, math.pi),
+)
+IS_LEFT = floor_points()[..., 0] < 0
+FROM_ABOVE = camera((0, 1, 0), (0, 0, 0), (0, 0, -1), orthographic_height=1)
+SHARP = {"shape": "box", "radius": 0}
+
+
+def named(scene, *names):
+    for node, name in zip(scene.lists["nodes"], names, strict=True):
+        node["name"] = name
+    return scene
+
+
+def halves(material=lambert(ALBEDO)):
+    return Gltf().add(square(), material, translate(-1, 0, 0)).add(square(), material, translate(1, 0, 0))
+
+
+class LightLinks(FloorTest):
+    def test_each_kind_of_light_lights_only_its_objects(self):
+        scene = named(halves(), "floor/left", "floor/right")
+        for light, expected in LIGHTS:
+            with self.subTest(light["type"]):
+                found = self.irradiance(scene, light | {"illuminates": ["*/l?ft"]}, spp=256)
+                self.assertEqual(found[~IS_LEFT].max(), 0)
+                self.assert_converged(found, expected * IS_LEFT)
+
+    def test_linked_and_unlinked_lights_add_up(self):
+        scene = named(halves(), "left", "right")
+        (sphere, from_sphere), (point, from_lamp), (sun, from_sun), _ = LIGHTS
+        point = point | {"position": LAMP * [0, 0.4, 0], "intensity": 1}
+        sun = sun | {"illuminates": ["*", "!right"], "shadowed_by": []}
+        lights = [sphere | {"illuminates": ["!left"]}, point, sun]
+        expected = numpy.where(IS_LEFT, from_sun, from_sphere) + from_point(point["position"])
+        self.assert_converged(self.irradiance(scene, *lights, spp=2048), expected)
+
+    def test_a_bright_light_takes_no_samples_from_objects_that_it_passes_by(self):
+        scene = named(halves(), "left", "right")
+        point, expected = LIGHTS[1]
+        rim = point | {"intensity": 1e6, "illuminates": ["right"]}
+        self.assert_exact(self.irradiance(scene, point, rim, spp=1)[IS_LEFT], expected[IS_LEFT])
+
+    def mirrored(self, light, roughness=0):
+        scene = named(halves(metal(roughness)), "left", "right")
+        lights = [{"type": "environment"}, {"type": "disk", "center": [0, 2, 0], "radius": 99, "radiance": 7} | light]
+        return self.render(scene, camera=FROM_ABOVE, filter=SHARP, lights=lights, resolution=(2, 1))["G"]
+
+    def test_a_mirror_shows_what_lies_behind_a_light_that_it_is_not_to_show(self):
+        self.assert_exact(self.mirrored({"illuminates": ["left"]}), [[7, 1]], 1e-3)
+        self.assert_exact(self.mirrored({"visible_in_reflections": False}), [[1, 1]], 1e-3)
+        self.assertLess(self.mirrored({"visible_in_reflections": False}, roughness=0.3).max(), 0.01)
+
+    def test_a_light_that_is_hidden_from_reflections_still_lights_diffuse_surfaces(self):
+        for light, expected in LIGHTS:
+            with self.subTest(light["type"]):
+                found = self.irradiance(self.floor(), light | {"visible_in_reflections": False}, spp=256)
+                self.assert_converged(found, expected)
+
+
+class ShadowLinks(FloorTest):
+    def test_each_kind_of_light_shines_through_the_objects_that_do_not_shadow_it(self):
+        scene = self.floor().add(square(), lambert(0), translate(0, 0.6, 0) @ scale(999))
+        named(scene, "floor", "roof")
+        for light, expected in LIGHTS:
+            with self.subTest(light["type"]):
+                self.assertLess(self.irradiance(scene, light | {"shadowed_by": ["roof"]}).mean(), 0.01)
+                for floor in (scene, named(self.floor().add(cube(), lambert(0), translate(0, -9, 0)), "floor", "roof")):
+                    found = self.irradiance(floor, light | {"shadowed_by": ["!roof"]}, spp=256)
+                    self.assert_converged(found, expected)
+
+    def test_two_lights_have_blockers_of_their_own(self):
+        scene = self.floor().add(square(), lambert(0), translate(-1, 0.6, 0), translate(1, 0.7, 0))
+        named(scene, "floor", "left", "right")
+        suns = [
+            {"type": "distant", "irradiance": 3, "shadowed_by": ["left"]},
+            {"type": "distant", "irradiance": 5, "shadowed_by": ["right"]},
+        ]
+        self.assert_converged(self.irradiance(scene, *suns, spp=256), numpy.where(IS_LEFT, 5, 3))
+
+    def test_the_shapes_of_lights_are_an_object(self):
+        card = {"type": "disk", "center": [0, 0.7, 0], "radius": 9, "radiance": 0}
+        point, expected = LIGHTS[1]
+        self.assertEqual(self.irradiance(self.floor(), point | {"shadowed_by": ["lights"]}, card).max(), 0)
+        self.assert_exact(self.irradiance(self.floor(), point | {"shadowed_by": ["!lights"]}, card), expected)
+
+
+class Objects(MadeSceneTest):
+    def card_over_floor(self, *objects, emission=0):
+        """The colour and alpha of two pixels. The card covers the left one, and shades the right."""
+        scene = Gltf().add(square(), lambert(ALBEDO), scale(9))
+        scene.add(square().inside_out(), lambert(0, emission), translate(-0.5, 0.5, 0) @ scale(0.25))
+        sun = {"type": "distant", "direction": [2, -1, 0], "irradiance": math.pi * math.sqrt(5) / ALBEDO}
+        shot = {"camera": FROM_ABOVE, "filter": SHARP, "resolution": (2, 1), "bounces": 1}
+        image = self.render(named(scene, "floor", "card"), lights=[sun], objects=objects, **shot)
+        return image["G"][0].round(3).tolist(), image["A"][0].tolist()
+
+    def test_hidden_objects_and_holdouts(self):
+        self.assertEqual(self.card_over_floor(), ([0, 0], [1, 1]))
+        self.assertEqual(self.card_over_floor({"name": "card", "visible": False}), ([1, 1], [1, 1]))
+        self.assertEqual(self.card_over_floor({"name": "c*", "visible_to_camera": False}), ([1, 0], [1, 1]))
+        self.assertEqual(self.card_over_floor({"name": "card", "holdout": True}), ([0, 0], [0, 1]))
+        all_but_the_floor = ({"name": "*", "visible": False}, {"name": "floor", "visible": True})
+        self.assertEqual(self.card_over_floor(*all_but_the_floor), ([1, 1], [1, 1]))
+
+    def test_a_hidden_emitter_gives_no_light_and_the_others_give_all_theirs(self):
+        scene = Gltf().add(square(), lambert(ALBEDO), scale(9))
+        for height, emission in ((2, 100), (3, 4)):
+            where = translate(0, height, 0) @ scale(999)
+            scene.add(square().inside_out(), lambert(0, emission), where, instanced=height == 2)
+        shot = {"camera": FROM_ABOVE, "resolution": (8, 8), "bounces": 1, "spp": 256}
+        named(scene, "floor", "low", "high")
+        for hidden, radiance in ((["low"], 4), (["high"], 100), (["low", "high"], 0)):
+            objects = [{"name": name, "visible": False} for name in hidden]
+            found = self.render(scene, objects=objects, **shot)["G"].mean()
+            self.assertAlmostEqual(found, ALBEDO * radiance, delta=0.005 * radiance)
+
+
+class Patterns(MadeSceneTest):
+    def assert_refused(self, said, **shot):
+        self.assert_fails(["render", "scene", "--shot", self.write_shot(**shot), "-o", "no.exr"], said)
+
+    def bake(self, *names):
+        scene = Gltf().add(square(), lambert(0.5), *(translate(3 * i, 0, 0) for i in range(len(names))))
+        self.ferry("bake", named(scene, *names).write(self.folder), "-o", "scene")
+
+    def alpha(self, name):
+        """Of the first object, when those that match are hidden."""
+        shot = {"camera": FROM_ABOVE, "filter": SHARP, "resolution": (1, 1)}
+        return self.render("scene", objects=[{"name": name, "visible": False}], **shot)["A"][0, 0]
+
+    def test_a_pattern_that_matches_nothing_is_refused(self):
+        self.bake("what?", "boat")
+        self.assert_refused('"baot*" in "objects" matches no object', objects=[{"name": "baot*"}])
+        sky = {"type": "environment", "shadowed_by": ["!ship"]}
+        self.assert_refused('"ship" in "shadowed_by" matches no object', lights=[sky])
+        listed = json.loads(self.ferry("shot", "scene", "--objects").stdout)["objects"]
+        self.assertIn({"name": "what\\?"}, listed)
+        self.assertEqual(self.alpha("what\\?"), 0)
+
+    def test_objects_beyond_the_list_go_by_their_whole_names(self):
+        self.bake("zebra", "ant 1", *(f"midge {i}" for i in range(8200)))
+        self.assertEqual([self.alpha(name) for name in ("zebra", "*", "ant *")], [0, 0, 1])
+        for pattern in ("z*", "midge *", "*a"):
+            self.assert_refused("does not list by name", objects=[{"name": pattern}])
+
+    def test_so_do_those_with_long_names(self):
+        long_name = "/set/" + "é" * 100
+        self.bake(long_name, "/set/chair", "/hero/hat")
+        self.assertEqual([self.alpha(name) for name in (long_name, "/hero/*")], [0, 1])
+        self.assert_refused("does not list by name", objects=[{"name": "/set/*"}])
+
+
+def crowd(with_ghosts):
+    """Loose meshes, instances of a small prototype, and instances of one that the bake cuts."""
+    random = numpy.random.default_rng(1)
+    scene, names = Gltf().add(square(40), lambert(0.6), scale(9)), ["ground"]
+    for kind in ("hero", "extra", "ghost")[: 3 if with_ghosts else 2]:
+        for shape, material, count in ((ball(20), metal(0.3), 1), (cube(), lambert(0.7, 1), 30), (ball(70), lambert(0.8), 9)):
+            places = random.uniform((-4, 0, -4), (4, 2, 4), (count, 3))
+            scene.add(shape, material, *(translate(*at) @ rotate(30, 1, 1, 0) @ scale(0.4) for at in places))
+            names += [f"{kind} {len(names) + i}" for i in range(count)]
+    return named(scene, *names)
+
+
+class OnAFarm(FarmTest, MadeSceneTest):
+    processors = 4
+    VIEW = {"camera": camera((0, 6, 9), (0, 0, 0)), "resolution": (96, 64), "spp": 16}
+
+    def bake(self, name, region_size, with_ghosts=True):
+        self.ferry("bake", crowd(with_ghosts).write(self.folder), "-o", name, "--region-size", region_size)
+
+    def test_a_hidden_object_is_as_if_it_had_not_been_baked(self):
+        self.bake("with", "32KB")
+        self.bake("without", "32KB", with_ghosts=False)
+        shot = self.VIEW | {"lights": [{"type": "environment"}]}
+        hidden = self.render("with", objects=[{"name": "ghost *", "visible": False}], **shot)
+        numpy.testing.assert_array_equal(hidden.rgb, self.render("without", **shot).rgb)
+
+    def test_every_control_gives_the_same_bits_in_any_regions(self):
+        self.bake("whole", "64MB")
+        self.bake("cut", "32KB")
+        lights = [
+            {"type": "sphere", "center": [0, 5, 0], "radiance": 9, "illuminates": ["hero *"], "temperature": 2500},
+            {"type": "distant", "look_at": [1, -2, 0], "irradiance": 2, "angle": 5, "shadowed_by": ["!extra *"]},
+            {"type": "environment", "group": "fill", "illuminates": ["!hero 1?"], "visible_in_reflections": False},
+        ]
+        objects = [
+            {"name": "ghost *", "visible": False},
+            {"name": "*1", "visible_to_camera": False},
+            {"name": "*2", "holdout": True},
+        ]
+        groups = [{"name": "fill", "gain": 0.3}, {"name": "default", "tint": [1, 2, 1]}]
+        shot = ("--shot", self.write_shot(lights=lights, objects=objects, groups=groups, **self.VIEW), *ALL_AOVS)
+        reference = self.reference("whole", *shot, "--no-merged-tree")
+        self.assert_same_image(self.reference("cut", *shot, "--stats", "local.json", name="cut.exr"), reference)
+        self.assertGreater(json.loads((self.folder / "local.json").read_text())["merged_rays"], 10_000)
+        self.start_farm(4, replicas="off")
+        stats = self.assert_farm_renders(("cut", *shot), reference)
+        self.assertGreater(stats["hops"], stats["paths"])
+        self.farm.up("--replicas", "on")
+        self.assert_farm_renders(("cut", *shot), reference)
