@@ -92,6 +92,17 @@ class ShadowLinks(FloorTest):
         ]
         self.assert_converged(self.irradiance(scene, *suns, spp=256), numpy.where(IS_LEFT, 5, 3))
 
+    def test_a_pane_that_does_not_shadow_a_light_does_not_dim_it(self):
+        scene = self.floor()
+        for height, clearness in ((0.6, 0.5), (0.7, 0.2)):
+            pane = {
+                "pbrMetallicRoughness": {"baseColorFactor": [clearness] * 3 + [1], "metallicFactor": 0, "roughnessFactor": 0},
+                "extensions": {"KHR_materials_transmission": {"transmissionFactor": 1}, "KHR_materials_ior": {"ior": 1}},
+            }
+            scene.add(square(), pane, translate(0, height, 0) @ scale(9))
+        sun = {"type": "distant", "irradiance": 1, "shadowed_by": ["!dark"]}
+        self.assert_exact(self.irradiance(named(scene, "floor", "light", "dark"), sun), 0.5, 1e-3)
+
     def test_the_shapes_of_lights_are_an_object(self):
         card = {"type": "disk", "center": [0, 0.7, 0], "radius": 9, "radiance": 0}
         point, expected = LIGHTS[1]
