@@ -4,6 +4,7 @@
 #include <malloc.h>
 
 #include <deque>
+#include <thread>
 
 #include "net/tcp_transport.h"
 
@@ -66,6 +67,40 @@ void make_links(benchmark::State& state) {
   state.SetItemsProcessed(state.iterations() * 400);
 }
 BENCHMARK(make_links)->ArgName("keyed")->DenseRange(0, 1);
+
+// A thousand nodes dial one at the same moment, as when a farm starts. They run on another thread,
+// so the CPU time is the listener's alone, and the real time is how long the last of them waits.
+void storm_of_handshakes(benchmark::State& state) {
+  constexpr int kDiallers = 1000;
+  const LinkOptions options{.key =
+                                state.range(0) != 0 ? std::optional(draw_secret()) : std::nullopt};
+  AsioRuntime own_loop("listener", 1);
+  AsioRuntime other_loop("diallers", 1);
+  TcpTransport hub(own_loop, {"127.0.0.1"}, "127.0.0.1", options);
+  int awaited = 0;
+  hub.listen({[&](ByteView) {
+    if (--awaited == 0) own_loop.stop();
+  }});
+  std::deque<TcpTransport> diallers;
+  while (diallers.size() < kDiallers) {
+    diallers.emplace_back(other_loop, HostPort{"127.0.0.1"}, "127.0.0.1", options)
+        .listen({[](ByteView) {}, [](const Address&) { FERRY_ASSERT(false); }});
+  }
+  std::thread others([&] { other_loop.run(); });
+  for ([[maybe_unused]] const auto round : state) {
+    awaited = kDiallers;
+    other_loop.post([&] {
+      for (TcpTransport& dialler : diallers) {
+        dialler.disconnect(hub.address());
+        dialler.send(hub.address(), {});
+      }
+    });
+    own_loop.run();
+  }
+  other_loop.stop();
+  others.join();
+}
+BENCHMARK(storm_of_handshakes)->ArgName("keyed")->DenseRange(0, 1)->Unit(benchmark::kMillisecond);
 
 }  // namespace
 }  // namespace ferry

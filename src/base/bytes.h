@@ -27,6 +27,8 @@ ByteView bytes_of(const std::vector<T>& items) {
 }
 inline ByteView bytes_of(std::string_view text) { return bytes_of(std::span<const char>(text)); }
 
+inline void append(Bytes& out, ByteView more) { out.insert(out.end(), more.begin(), more.end()); }
+
 template <typename... Items>
 size_t allocated_bytes(const std::vector<Items>&... vectors) {
   return ((vectors.capacity() * sizeof(Items)) + ...);

@@ -1,7 +1,7 @@
 #include "net/crypto.h"
 
 #include <fmt/format.h>
-#include <openssl/hmac.h>
+#include <openssl/evp.h>
 #include <openssl/rand.h>
 #include <openssl/sha.h>
 
@@ -21,13 +21,6 @@ Bits256 sha256(ByteView bytes) {
   Bits256 digest;
   checked(SHA256(bytes.data(), bytes.size(), digest.data()));
   return digest;
-}
-
-Bits256 hmac_sha256(const Bits256& key, ByteView bytes) {
-  Bits256 code;
-  checked(HMAC(EVP_sha256(), key.data(), static_cast<int>(key.size()), bytes.data(), bytes.size(),
-               code.data(), nullptr));
-  return code;
 }
 
 bool same_secret(const Bits256& a, const Bits256& b) {

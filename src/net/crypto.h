@@ -14,7 +14,6 @@ using Bits256 = std::array<uint8_t, 32>;
 // Fit for a key.
 Bits256 draw_secret();
 Bits256 sha256(ByteView bytes);
-Bits256 hmac_sha256(const Bits256& key, ByteView bytes);
 // Takes the same time wherever they differ.
 bool same_secret(const Bits256& a, const Bits256& b);
 

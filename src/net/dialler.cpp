@@ -3,6 +3,7 @@
 #include <netinet/tcp.h>
 
 #include <array>
+#include <bit>
 
 #include "net/host_port.h"
 #include "net/socket_options.h"
@@ -16,8 +17,6 @@ using asio::ip::tcp;
 constexpr std::chrono::milliseconds kPatience = 4s;
 constexpr Duration kRedialPause = 100ms;
 constexpr Duration kSweepPeriod = 1s;
-constexpr size_t kMaxFramesPerWrite = 64;
-constexpr size_t kPiecesPerFrame = 4;
 constexpr int kLargestSegment = 65535;
 
 // Nothing unless the address is in numbers, and so needs no name server.
@@ -28,13 +27,19 @@ std::optional<tcp::endpoint> numeric_endpoint(const HostPort& address) {
   return tcp::endpoint(host, address.port);
 }
 
+// Returns how much the socket took, or nothing if the connection has failed.
+std::optional<size_t> write_some(tcp::socket& socket, ByteView bytes, int flags = 0) {
+  const ssize_t count =
+      send(socket.native_handle(), bytes.data(), bytes.size(), MSG_DONTWAIT | MSG_NOSIGNAL | flags);
+  if (count >= 0) return count;
+  if (errno == EAGAIN || errno == EINTR) return 0;
+  return std::nullopt;
+}
+
 }  // namespace
 
-Dialler::Dialler(AsioRuntime& runtime, int buffer_bytes, std::optional<Handshake> handshake)
-    : runtime_(runtime),
-      buffer_bytes_(buffer_bytes),
-      handshake_(std::move(handshake)),
-      resolver_(runtime.loop()) {
+Dialler::Dialler(AsioRuntime& runtime, int buffer_bytes, const LinkTls* tls)
+    : runtime_(runtime), buffer_bytes_(buffer_bytes), tls_(tls), resolver_(runtime.loop()) {
   lifetime_.every(runtime, kSweepPeriod, [this] { close_unused(); });
 }
 
@@ -48,7 +53,7 @@ void Dialler::send(const Address& to, Bytes message) {
   link.idle_sweeps = 0;
   link.backlog += message.size();
   backlog_ += message.size();
-  link.frames.push_back({static_cast<FrameLength>(message.size()), std::move(message)});
+  link.messages.push_back(std::move(message));
   if (link.state != Link::State::kIdle) return;
   link.state = Link::State::kWriting;
   runtime_.after({}, link.lifetime.guard([this, &link] { write(link); }));
@@ -72,7 +77,8 @@ size_t Dialler::backlog(const Address& to) const {
 Dialler::Link& Dialler::add_link(const Address& to, Duration pause) {
   Link& link = links_.try_emplace(to, runtime_.loop(), to).first->second;
   runtime_.after(pause, link.lifetime.guard([this, &link] {
-    link.frames.empty() ? disconnect(link.to) : dial(link);
+    if (link.messages.empty()) return disconnect(link.to);
+    dial(link);
   }));
   return link;
 }
@@ -107,7 +113,8 @@ void Dialler::connect(Link& link, Endpoints endpoints) {
   }
   link.socket.async_connect(
       first, link.lifetime.guard([this, &link, rest = std::move(endpoints)](std::error_code error) {
-        error ? connect(link, rest) : greet(link);
+        if (error) return connect(link, rest);
+        greet(link);
       }));
 }
 
@@ -115,31 +122,32 @@ void Dialler::greet(Link& link) {
   set_option(link.socket, IPPROTO_TCP, TCP_NODELAY, 1);
   set_option(link.socket, IPPROTO_TCP, TCP_USER_TIMEOUT, static_cast<int>(kPatience.count()));
   set_option(link.socket, SOL_SOCKET, SO_SNDBUF, buffer_bytes_);
-  const auto say = [&](const auto& words, size_t size, int flags) {
-    return ::send(link.socket.native_handle(), &words, size, MSG_DONTWAIT | MSG_NOSIGNAL | flags) ==
-           static_cast<ssize_t>(size);
-  };
-  if (!handshake_) return say(kHello.front(), kHello.size(), MSG_MORE) ? begin(link) : fail(link);
-  const Greeting greeting = handshake_->greet();
-  say(greeting, sizeof(greeting), 0) ? await_challenge(link, greeting) : fail(link);
+  if (tls_ == nullptr) return begin(link);
+  link.tls = tls_->dial(link.to);
+  shake_hands(link, {});
 }
 
-void Dialler::await_challenge(Link& link, const Greeting& sent) {
-  const auto judge = [this, &link, sent](std::error_code) {
-    Challenge challenge{};
-    const ssize_t count =
-        recv(link.socket.native_handle(), &challenge, sizeof(challenge), MSG_DONTWAIT);
-    if (count < 0 && errno == EAGAIN) return await_challenge(link, sent);
-    if (count == sizeof(challenge)) link.cipher = handshake_->conclude(sent, challenge, link.to);
-    if (link.cipher) return begin(link);
-    runtime_.warn(
-        "{} did not prove that it is that node of this farm; have both the same farm.key?",
-        LogField("peer", link.to));
-    fail(link);
-  };
-  // The socket is not readable until all of it has come.
-  set_option(link.socket, SOL_SOCKET, SO_RCVLOWAT, static_cast<int>(sizeof(Challenge)));
-  link.socket.async_wait(tcp::socket::wait_read, link.lifetime.guard(judge));
+void Dialler::shake_hands(Link& link, ByteView input) {
+  Bytes output;
+  if (!link.tls->receive(input, output, [](ByteView) { return false; })) return refuse(link);
+  // The handshake fits in any socket's buffer. Its last part waits to share a packet with frames.
+  const int flags = link.tls->is_established() ? MSG_MORE : 0;
+  if (write_some(link.socket, output, flags) != output.size()) return fail(link);
+  if (link.tls->is_established()) return begin(link);
+  link.socket.async_wait(
+      tcp::socket::wait_read, link.lifetime.guard([this, &link](std::error_code) {
+        std::array<uint8_t, 1024> answer;
+        const ssize_t count =
+            recv(link.socket.native_handle(), answer.data(), answer.size(), MSG_DONTWAIT);
+        if (count == 0 || (count < 0 && errno != EAGAIN && errno != EINTR)) return refuse(link);
+        shake_hands(link, ByteView(answer).first(std::max<ssize_t>(count, 0)));
+      }));
+}
+
+void Dialler::refuse(Link& link) {
+  runtime_.warn("{} did not prove that it is that node of this farm; have both the same farm.key?",
+                LogField("peer", link.to));
+  fail(link);
 }
 
 void Dialler::begin(Link& link) {
@@ -151,36 +159,14 @@ void Dialler::begin(Link& link) {
   write(link);
 }
 
+// What the socket did not take last time goes first. Only when that has gone are more messages
+// framed, so that a link holds no more than one write's bytes besides its messages.
 void Dialler::write(Link& link) {
-  std::array<iovec, kPiecesPerFrame * kMaxFramesPerWrite> pieces;
-  msghdr gathered{.msg_iov = pieces.data()};
-  size_t skipped = link.written;
-  size_t offered = 0;
-  const auto gather = [&](void* data, size_t size) {
-    const size_t skip = std::min(skipped, size);
-    skipped -= skip;
-    offered += size - skip;
-    pieces[gathered.msg_iovlen++] = {static_cast<uint8_t*>(data) + skip, size - skip};
-  };
-  for (Frame& frame : link.frames) {
-    // No more is sealed in one turn than the kernel could take.
-    if (gathered.msg_iovlen == pieces.size() || offered > size_t{2} * buffer_bytes_) break;
-    if (link.cipher && !frame.tags) {
-      frame.tags = {
-          link.cipher->seal({reinterpret_cast<uint8_t*>(&frame.length), sizeof(frame.length)}),
-          link.cipher->seal(frame.message)};
-    }
-    gather(&frame.length, sizeof(frame.length));
-    if (frame.tags) gather(frame.tags->front().data(), sizeof(LinkCipher::Tag));
-    gather(frame.message.data(), frame.message.size());
-    if (frame.tags) gather(frame.tags->back().data(), sizeof(LinkCipher::Tag));
-  }
-
-  const ssize_t count =
-      sendmsg(link.socket.native_handle(), &gathered, MSG_DONTWAIT | MSG_NOSIGNAL);
-  if (count < 0 && errno != EAGAIN && errno != EINTR) return fail(link);
-  if (count > 0) discard_written(link, count);
-  if (link.frames.empty()) {
+  const ByteView bytes = link.unsent.empty() ? take_frames(link) : ByteView(link.unsent);
+  const std::optional<size_t> count = write_some(link.socket, bytes);
+  if (!count) return fail(link);
+  keep_unsent(link, bytes.subspan(*count));
+  if (link.unsent.empty() && link.messages.empty()) {
     link.state = Link::State::kIdle;
     link.deadline.cancel();
     return;
@@ -190,17 +176,38 @@ void Dialler::write(Link& link) {
                          link.lifetime.guard([this, &link](std::error_code) { write(link); }));
 }
 
-void Dialler::discard_written(Link& link, size_t count) {
-  const size_t framing = sizeof(FrameLength) + (link.cipher ? 2 * sizeof(LinkCipher::Tag) : 0);
-  link.written += count;
-  while (!link.frames.empty()) {
-    const size_t length = link.frames.front().message.size();
-    if (link.written < framing + length) return;
-    link.written -= framing + length;
-    link.backlog -= length;
-    backlog_ -= length;
-    link.frames.pop_front();
+// Takes as much from the link's messages as the kernel could hold, and returns it as it will be on
+// the wire. The result lasts until the next call.
+ByteView Dialler::take_frames(Link& link) {
+  const size_t most = size_t{2} * buffer_bytes_;
+  const std::string_view hello = link.has_said_hello ? "" : kHello;
+  frames_.assign(hello.begin(), hello.end());
+  link.has_said_hello = true;
+  while (!link.messages.empty() && frames_.size() + sizeof(FrameLength) < most) {
+    const Bytes& message = link.messages.front();
+    if (link.framed == 0) {
+      const auto length = static_cast<FrameLength>(message.size());
+      append(frames_, std::bit_cast<std::array<uint8_t, sizeof(length)>>(length));
+    }
+    const size_t count = std::min(message.size() - link.framed, most - frames_.size());
+    append(frames_, ByteView(message).subspan(link.framed, count));
+    link.framed += count;
+    if (link.framed < message.size()) break;
+    link.framed = 0;
+    link.backlog -= message.size();
+    backlog_ -= message.size();
+    link.messages.pop_front();
   }
+  if (!link.tls) return frames_;
+  records_.clear();
+  link.tls->encrypt(frames_, records_);
+  return records_;
+}
+
+void Dialler::keep_unsent(Link& link, ByteView bytes) {
+  link.backlog += bytes.size() - link.unsent.size();
+  backlog_ += bytes.size() - link.unsent.size();
+  link.unsent = Bytes(bytes.begin(), bytes.end());
 }
 
 // TCP_USER_TIMEOUT covers a peer that is gone. This also covers one that has stopped reading.

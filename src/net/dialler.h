@@ -6,7 +6,7 @@
 #include <unordered_map>
 
 #include "net/framing.h"
-#include "net/handshake.h"
+#include "net/link_tls.h"
 #include "runtime/asio_runtime.h"
 
 namespace ferry {
@@ -18,7 +18,8 @@ class Dialler {
  public:
   static constexpr size_t kLinksKeptOpen = 100;
 
-  Dialler(AsioRuntime& runtime, int buffer_bytes, std::optional<Handshake> handshake);
+  // `tls` is null on a farm without secrets.
+  Dialler(AsioRuntime& runtime, int buffer_bytes, const LinkTls* tls);
 
   void report_to(std::function<void(const Address&)> on_broken);
 
@@ -29,11 +30,6 @@ class Dialler {
   size_t backlog(const Address& to) const;
 
  private:
-  struct Frame {
-    FrameLength length = 0;
-    Bytes message;
-    std::optional<std::array<LinkCipher::Tag, 2>> tags;  // Once those two have been sealed.
-  };
   struct Link {
     enum class State { kDialling, kIdle, kWriting };
 
@@ -44,9 +40,11 @@ class Dialler {
     asio::ip::tcp::socket socket;
     asio::steady_timer deadline;
     State state = State::kDialling;
-    std::optional<LinkCipher> cipher;
-    std::deque<Frame> frames;
-    size_t written = 0;  // Of the first frame.
+    std::unique_ptr<TlsSession> tls;
+    bool has_said_hello = false;
+    std::deque<Bytes> messages;
+    size_t framed = 0;  // The bytes of the first message that have been taken for writing.
+    Bytes unsent;       // What the socket must take next, as it will be on the wire.
     size_t backlog = 0;
     uint32_t idle_sweeps = 0;
     Lifetime lifetime;
@@ -57,21 +55,25 @@ class Dialler {
   void dial(Link& link);
   void connect(Link& link, Endpoints endpoints);
   void greet(Link& link);
-  void await_challenge(Link& link, const Greeting& sent);
+  void shake_hands(Link& link, ByteView input);
+  void refuse(Link& link);
   void begin(Link& link);
   void write(Link& link);
-  void discard_written(Link& link, size_t count);
+  ByteView take_frames(Link& link);
+  void keep_unsent(Link& link, ByteView bytes);
   void set_deadline(Link& link);
   void fail(Link& link);
   void close_unused();
 
   AsioRuntime& runtime_;
   const int buffer_bytes_;
-  const std::optional<Handshake> handshake_;
+  const LinkTls* const tls_;
   asio::ip::tcp::resolver resolver_;  // It has a thread of its own, from the first name on.
   std::function<void(const Address&)> on_broken_;
   std::unordered_map<Address, Link> links_;
   size_t backlog_ = 0;
+  Bytes frames_;  // These two are scratch space for one write.
+  Bytes records_;
   uint8_t unwanted_ = 0;
   Lifetime lifetime_;
 };

@@ -1,12 +1,12 @@
 #pragma once
 
 #include <functional>
+#include <string_view>
 
-#include "net/link_cipher.h"
+#include "base/bytes.h"
 
 // A connection carries a hello, and then frames: each is a length and a message of that length.
-// On a farm with a key, a handshake takes the hello's place, and the length and the message are
-// each sealed and followed by their tag. So not even a length is believed before it is proven.
+// On a farm with secrets, all of this travels inside TLS (link_tls.h).
 namespace ferry {
 
 // Its digit is the version of this framing. What messages mean is versioned by the kernel
@@ -19,9 +19,6 @@ using FrameLength = uint32_t;
 // as has arrived, whatever length it claims.
 class FrameReader {
  public:
-  FrameReader() = default;
-  explicit FrameReader(LinkCipher cipher) : cipher_(std::move(cipher)) {}
-
   // False if the stream is not Ferry's, after which it must not be fed again.
   bool feed(ByteView bytes, const std::function<void(ByteView)>& on_message);
 
@@ -30,12 +27,8 @@ class FrameReader {
   size_t held_bytes() const { return partial_.capacity(); }
 
  private:
-  bool feed_plain(ByteView bytes, const std::function<void(ByteView)>& on_message);
-  bool feed_sealed(ByteView bytes, const std::function<void(ByteView)>& on_message);
   void keep(ByteView bytes, size_t frame_bytes);
 
-  std::optional<LinkCipher> cipher_;
-  std::optional<FrameLength> sealed_length_;  // Of the message that comes next.
   size_t greeted_bytes_ = 0;
   bool has_begun_ = false;
   Bytes partial_;

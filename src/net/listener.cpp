@@ -1,7 +1,5 @@
 #include "net/listener.h"
 
-#include <cstring>
-
 namespace ferry {
 namespace {
 
@@ -15,12 +13,12 @@ Listener::Listener(AsioRuntime& runtime, const HostPort& bind_to, const Limits& 
     : runtime_(runtime),
       acceptor_(runtime.loop(), bind_to, limits.buffer_bytes),
       strangers_(kMostStrangers, 0),
-      challenged_(limits.peers / 2, 0),
+      handshakes_(limits.handshakes, 0),
       peers_(limits.peers, limits.unfinished_bytes),
       buffer_(size_t{2} * limits.buffer_bytes) {}
 
-void Listener::start(std::optional<Handshake> handshake, std::function<void(ByteView)> on_message) {
-  handshake_ = std::move(handshake);
+void Listener::start(const LinkTls* tls, std::function<void(ByteView)> on_message) {
+  tls_ = tls;
   on_message_ = std::move(on_message);
   acceptor_.open({std::bind_front(&Listener::admit, this), [this](const std::string& why) {
                     runtime_.warn("cannot accept a connection: {}", why);
@@ -29,7 +27,7 @@ void Listener::start(std::optional<Handshake> handshake, std::function<void(Byte
 
 void Listener::admit(tcp::socket socket, const std::string& from) {
   const auto connection = connections_.emplace(connections_.end(), std::move(socket), from);
-  if (!handshake_) connection->frames.emplace();
+  if (tls_ != nullptr) connection->tls = tls_->accept();
   connection->slot.emplace([this, connection] {
     runtime_.warn("closed a connection from {} to make room for others",
                   LogField("peer", connection->from));
@@ -52,43 +50,39 @@ void Listener::read(Place connection) {
     return;
   }
   const ByteView bytes = ByteView(buffer_).first(std::max<ssize_t>(count, 0));
-  if (!(connection->frames ? hear_frames(*connection, bytes) : hear_greeting(*connection, bytes))) {
+  if (!(connection->tls ? hear_records(*connection, bytes) : hear_frames(*connection, bytes))) {
     runtime_.warn("closed a connection from {}, which {}", LogField("peer", connection->from),
-                  handshake_ ? "did not prove that it has the farm's key"
-                             : "does not speak Ferry's protocol, or has --secrets");
+                  connection->tls
+                      ? "did not prove that it has the farm's key, or dialled another address"
+                      : "does not speak Ferry's protocol, or has --secrets");
     connections_.erase(connection);
     return;
   }
   connection->socket.async_wait(
       tcp::socket::wait_read,
       connection->lifetime.guard([this, connection](std::error_code) { read(connection); }));
-  if (connection->slot->is_in(peers_)) connection->slot->hold(connection->frames->held_bytes());
+  if (!connection->slot->is_in(peers_)) return;
+  connection->slot->hold(connection->frames.held_bytes() +
+                         (connection->tls ? connection->tls->held_bytes() : 0));
 }
 
-// An honest dialler says no more until it is answered.
-bool Listener::hear_greeting(Connection& connection, ByteView bytes) {
-  Greeting greeting{};
-  Bytes& heard = connection.greeting;
-  if (heard.size() + bytes.size() > sizeof(greeting)) return false;
-  heard.insert(heard.end(), bytes.begin(), bytes.end());
-  if (!kKeyedHello.starts_with(text_of(heard).substr(0, kKeyedHello.size()))) return false;
-  if (heard.size() < sizeof(greeting)) return true;
-
-  std::memcpy(&greeting, std::exchange(heard, {}).data(), sizeof(greeting));
-  std::optional<Handshake::Answer> answer = handshake_->answer(greeting);
-  if (!answer) return false;
-  connection.frames.emplace(std::move(answer->cipher));
-  connection.slot->enter(challenged_, connection.from);
-  return send(connection.socket.native_handle(), &answer->challenge, sizeof(Challenge),
-              MSG_NOSIGNAL) == sizeof(Challenge);
+bool Listener::hear_records(Connection& connection, ByteView bytes) {
+  Bytes answer;
+  const auto on_plaintext = [&](ByteView plaintext) { return hear_frames(connection, plaintext); };
+  if (!connection.tls->receive(bytes, answer, on_plaintext)) return false;
+  if (connection.slot->is_in(strangers_) && connection.tls->has_keyed_hello())
+    connection.slot->enter(handshakes_, connection.from);
+  // The only answer is the listener's part of the handshake, which fits in any socket's buffer.
+  return answer.empty() || send(connection.socket.native_handle(), answer.data(), answer.size(),
+                                MSG_NOSIGNAL) == std::ssize(answer);
 }
 
 bool Listener::hear_frames(Connection& connection, ByteView bytes) {
-  const bool sound = connection.frames->feed(bytes, [&](ByteView message) {
+  const bool sound = connection.frames.feed(bytes, [&](ByteView message) {
     connection.slot->hold(0);
     on_message_(message);
   });
-  if (sound && connection.time_to_prove && connection.frames->has_begun()) {
+  if (sound && connection.time_to_prove && connection.frames.has_begun()) {
     connection.time_to_prove.reset();
     connection.slot->enter(peers_, connection.from);
   }

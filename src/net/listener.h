@@ -3,20 +3,22 @@
 #include "net/acceptor.h"
 #include "net/connection_limiter.h"
 #include "net/framing.h"
-#include "net/handshake.h"
+#include "net/link_tls.h"
 #include "runtime/asio_runtime.h"
 
 namespace ferry {
 
 // The receiving half of TcpTransport. All connections are read through one buffer, so an idle one
-// takes little. One that talks nonsense, or is slow to prove itself, is closed. Until it has, it
-// holds a hundred bytes of what it sent, and can take the place of no connection that has.
+// takes little memory. A connection that talks nonsense, or is slow to prove itself, is closed.
+// Strangers, handshakes and peers each have a limit of their own, so a connection can never take
+// the place of one that has got further.
 class Listener {
  public:
   static constexpr size_t kMostStrangers = 128;
 
   struct Limits {
     int buffer_bytes = 0;  // The kernel's, for each connection.
+    size_t handshakes = 0;
     size_t peers = 0;
     uint64_t unfinished_bytes = 0;  // Of all the messages that are on their way in.
   };
@@ -24,8 +26,8 @@ class Listener {
   Listener(AsioRuntime& runtime, const HostPort& bind_to, const Limits& limits);
 
   uint16_t port() const { return acceptor_.port(); }
-  // Without a handshake, whoever says hello is a peer.
-  void start(std::optional<Handshake> handshake, std::function<void(ByteView)> on_message);
+  // Without TLS, whoever says hello is a peer.
+  void start(const LinkTls* tls, std::function<void(ByteView)> on_message);
 
  private:
   struct Connection {
@@ -34,8 +36,8 @@ class Listener {
 
     asio::ip::tcp::socket socket;
     std::string from;
-    Bytes greeting;
-    std::optional<FrameReader> frames;  // Once it has been challenged, if it needs to be.
+    std::unique_ptr<TlsSession> tls;
+    FrameReader frames;
     std::optional<ConnectionLimiter::Slot> slot;
     std::unique_ptr<asio::steady_timer> time_to_prove;
     Lifetime lifetime;
@@ -44,15 +46,15 @@ class Listener {
 
   void admit(asio::ip::tcp::socket socket, const std::string& from);
   void read(Place connection);
-  bool hear_greeting(Connection& connection, ByteView bytes);
+  bool hear_records(Connection& connection, ByteView bytes);
   bool hear_frames(Connection& connection, ByteView bytes);
 
   AsioRuntime& runtime_;
   Acceptor acceptor_;
-  std::optional<Handshake> handshake_;
+  const LinkTls* tls_ = nullptr;
   std::function<void(ByteView)> on_message_;
   ConnectionLimiter strangers_;
-  ConnectionLimiter challenged_;
+  ConnectionLimiter handshakes_;
   ConnectionLimiter peers_;
   std::list<Connection> connections_;
   Bytes buffer_;

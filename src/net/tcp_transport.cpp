@@ -20,6 +20,7 @@ int buffer_bytes(uint64_t socket_bytes) {
 Listener::Limits listener_limits(uint64_t socket_bytes) {
   constexpr uint64_t kIdleLinkBytes = 4 * kKilobyte;  // Most of it is the kernel's.
   return {.buffer_bytes = buffer_bytes(socket_bytes),
+          .handshakes = std::clamp<size_t>(socket_bytes / TlsSession::kHandshakeBytes, 128, 8192),
           .peers = std::clamp<size_t>(socket_bytes / kIdleLinkBytes, 2048, 16384),
           .unfinished_bytes = std::clamp(socket_bytes, 16 * kMegabyte, 256 * kMegabyte)};
 }
@@ -31,8 +32,8 @@ TcpTransport::TcpTransport(AsioRuntime& runtime, const HostPort& bind_to,
     : listener_(
           std::make_unique<Listener>(runtime, bind_to, listener_limits(options.socket_bytes))),
       address_(HostPort{advertised_host, listener_->port()}.text()) {
-  if (options.key) handshake_.emplace(*options.key, address_, options.aliases);
-  dialler_ = std::make_unique<Dialler>(runtime, buffer_bytes(options.socket_bytes), handshake_);
+  if (options.key) tls_ = std::make_unique<LinkTls>(*options.key, address_, options.aliases);
+  dialler_ = std::make_unique<Dialler>(runtime, buffer_bytes(options.socket_bytes), tls_.get());
   prober_ = std::make_unique<PortProber>(runtime);
   raise_open_file_limit();
 }
@@ -40,7 +41,7 @@ TcpTransport::TcpTransport(AsioRuntime& runtime, const HostPort& bind_to,
 TcpTransport::~TcpTransport() = default;
 
 void TcpTransport::listen(Handlers handlers) {
-  listener_->start(handshake_, std::move(handlers.on_message));
+  listener_->start(tls_.get(), std::move(handlers.on_message));
   dialler_->report_to(std::move(handlers.on_broken));
 }
 

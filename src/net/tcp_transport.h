@@ -1,7 +1,7 @@
 #pragma once
 
-#include "net/handshake.h"
 #include "net/host_port.h"
+#include "net/link_tls.h"
 #include "net/transport.h"
 #include "runtime/asio_runtime.h"
 
@@ -15,9 +15,9 @@ struct LinkOptions {
   // The kernel's buffers for 128 connections each way take this at most, and that only if all are
   // stalled at once. The limits on peers and on unfinished messages follow from it.
   uint64_t socket_bytes = 64 * kMegabyte;
-  // With the farm's key, it talks only to nodes that prove theirs, and seals all that it sends.
+  // With the farm's key, every link is TLS, and only nodes with the same key can make one.
   std::optional<Bits256> key;
-  std::vector<Address> aliases;  // See Handshake.
+  std::vector<Address> aliases;  // See LinkTls.
 };
 
 // The Transport of a real process. A connection carries messages one way, from the node that
@@ -25,6 +25,10 @@ struct LinkOptions {
 // Destroy it before its runtime, while the loop is not running.
 class TcpTransport final : public Transport {
  public:
+  // The heap that a worker should set aside for TLS. A worker keeps about a hundred links each way,
+  // and the busiest of a thousand has been seen with twice that.
+  static constexpr uint64_t kTlsBytes = 400 * TlsSession::kEstablishedBytes;
+
   // Binds at once, or throws Failure. Port 0 takes any that is free.
   TcpTransport(AsioRuntime& runtime, const HostPort& bind_to, const std::string& advertised_host,
                const LinkOptions& options = {});
@@ -39,9 +43,9 @@ class TcpTransport final : public Transport {
   size_t backlog(const Address& to) const override;
 
  private:
+  std::unique_ptr<const LinkTls> tls_;  // Null without a key.
   std::unique_ptr<Listener> listener_;
   Address address_;
-  std::optional<Handshake> handshake_;
   std::unique_ptr<Dialler> dialler_;
   std::unique_ptr<PortProber> prober_;
 };

@@ -14,12 +14,12 @@ constexpr uint64_t kMostKeptTiles = 1 << 20;  // A whole plan is one message.
 
 }  // namespace
 
-MemoryBudget::MemoryBudget(uint64_t cap, uint32_t threads) {
+MemoryBudget::MemoryBudget(uint64_t cap, uint32_t threads, uint64_t tls_bytes) {
   const uint64_t percent = (cap - min(cap / 4 * 3, kProgramBytes + threads * kThreadBytes)) / 100;
   scene = 58 * percent;
   frames = 36 * percent;
   shot_cache = min(2 * percent, 256 * kMegabyte);
-  pages = 16 * percent;
+  pages = 16 * percent - min(tls_bytes, 8 * percent);
   // With this much a home can keep every ray that its window allows.
   rays = min(7 * percent, 128 * kMegabyte * threads);
   sending = min(rays / 3, 12 * kMegabyte * threads);

@@ -10,7 +10,9 @@ namespace ferry {
 struct MemoryBudget {
   static constexpr uint64_t kLeastCap = 48 * kMegabyte;
 
-  MemoryBudget(uint64_t cap, uint32_t threads);
+  // `tls_bytes` is the heap that the links of a farm with secrets take. It comes out of `pages`,
+  // on which none of the leader's decisions depends.
+  MemoryBudget(uint64_t cap, uint32_t threads, uint64_t tls_bytes = 0);
 
   // The most that a shot takes, which is while it is parsed and its lights are made ready.
   static uint64_t frame_bytes(const Shot& shot, uint64_t json_bytes, uint64_t table_lights,

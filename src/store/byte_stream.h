@@ -15,8 +15,6 @@ void put(Bytes& out, const T& record, size_t size = sizeof(T)) {
   std::memcpy(out.data() + out.size() - size, &record, size);
 }
 
-inline void append(Bytes& out, ByteView more) { out.insert(out.end(), more.begin(), more.end()); }
-
 // Seven bits a byte, the lowest first; the eighth says that more follow.
 template <size_t kCount>
 void put_varints(Bytes& out, const std::array<uint32_t, kCount>& numbers) {

@@ -21,6 +21,7 @@ struct WorkerOptions {
   uint64_t kernel = 0;   // kernel_probe()
   // It may not join this farm, for the reason given.
   std::function<void(const std::string&)> on_refused;
+  uint64_t tls_bytes = 0;  // The part of `memory` that the transport needs for TLS.
   // The width of the relay grid. With this, a worker has 39 links among 400, and 64 among 1,000.
   uint32_t grid_columns = 24;
   TracerFactory make_tracer;  // If set, it is used in place of BundleTracer.

@@ -3,14 +3,15 @@
 #include "base/error.h"
 #include "fuzz/fuzzer.h"
 #include "net/framing.h"
+#include "net/link_tls.h"
 #include "store/byte_stream.h"
 
 namespace ferry::fuzz {
 namespace {
 
 // And whether the stream was Ferry's.
-std::pair<std::vector<Bytes>, bool> messages_in(ByteView stream, size_t piece_bytes,
-                                                FrameReader frames) {
+std::pair<std::vector<Bytes>, bool> messages_in(ByteView stream, size_t piece_bytes) {
+  FrameReader frames;
   std::vector<Bytes> messages;
   for (size_t fed = 0; fed < stream.size();) {
     const ByteView piece = stream.subspan(fed, std::min(piece_bytes, stream.size() - fed));
@@ -22,37 +23,26 @@ std::pair<std::vector<Bytes>, bool> messages_in(ByteView stream, size_t piece_by
   return {messages, true};
 }
 
-// The same frames, right or wrong, from a node that has the key.
-Bytes sealed(ByteView frames) {
-  LinkCipher cipher({});
-  Bytes stream;
-  const auto add = [&](ByteView plain) {
-    Bytes record = copy_of(plain);
-    const LinkCipher::Tag tag = cipher.seal(record);
-    append(stream, record);
-    put(stream, tag);
-  };
-  for (ByteReader reader(frames); reader.rest().size() >= sizeof(FrameLength);) {
-    const auto length = ByteReader(reader).get<FrameLength>();
-    add(reader.take(sizeof length));
-    if (length > reader.rest().size()) break;
-    add(reader.take(length));
+// Whatever a stranger says to a listener with the farm's key, it is not answered, and none of it
+// is passed on.
+void expect_to_stay_a_stranger(ByteView stream, size_t piece_bytes) {
+  static const LinkTls node({}, "node:1", {});
+  const std::unique_ptr<TlsSession> session = node.accept();
+  for (size_t fed = 0; fed < stream.size(); fed += piece_bytes) {
+    Bytes answer;
+    const ByteView piece = stream.subspan(fed, std::min(piece_bytes, stream.size() - fed));
+    if (!session->receive(piece, answer, [](ByteView) -> bool { std::abort(); })) return;
+    FERRY_ASSERT(answer.empty() && !session->has_keyed_hello());
+    FERRY_ASSERT(session->held_bytes() <= TlsSession::kMaxClientHelloBytes);
   }
-  return stream;
 }
 
 void attempt(ByteView input) {
   ByteReader reader(input);
   const size_t piece_bytes = 1 + reader.get<uint8_t>();
-  const ByteView plain = reader.rest();
-  const auto whole = messages_in(plain, plain.size(), {});
-  FERRY_ASSERT(messages_in(plain, piece_bytes, {}) == whole);
-
-  const auto with_key = [] { return FrameReader(LinkCipher({})); };
-  FERRY_ASSERT(messages_in(plain, piece_bytes, with_key()).first.empty());
-  if (!text_of(plain).starts_with(kHello)) return;
-  const Bytes stream = sealed(plain.subspan(kHello.size()));
-  FERRY_ASSERT(messages_in(stream, piece_bytes, with_key()) == whole);
+  const ByteView stream = reader.rest();
+  FERRY_ASSERT(messages_in(stream, piece_bytes) == messages_in(stream, stream.size()));
+  expect_to_stay_a_stranger(stream, piece_bytes);
 }
 
 std::vector<Bytes> seeds() {
@@ -62,7 +52,9 @@ std::vector<Bytes> seeds() {
     put(input, length);
     append(input, Bytes(length, 'x'));
   }
-  return {input};
+  Bytes client_hello{255};
+  LinkTls({1}, "stranger:1", {}).dial("node:1")->receive({}, client_hello, {});
+  return {input, client_hello};
 }
 
 }  // namespace

@@ -36,50 +36,6 @@ TEST(FrameReader, GivesTheSameMessagesHoweverTheStreamIsCut) {
   }
 }
 
-Bytes sealed_stream(const Bits256& key, const std::vector<Bytes>& messages) {
-  LinkCipher cipher(key);
-  Bytes stream;
-  for (const Bytes& message : messages) {
-    Bytes length;
-    put(length, static_cast<FrameLength>(message.size()));
-    for (Bytes record : {length, message}) {
-      const LinkCipher::Tag tag = cipher.seal(record);
-      append(stream, record);
-      append(stream, tag);
-    }
-  }
-  return stream;
-}
-
-TEST(FrameReader, OpensASealedStreamHoweverItIsCutAndNothingAfterAChangedBit) {
-  const Bits256 key = draw_secret();
-  const std::vector<Bytes> messages{noise(30), {}, noise(1)};
-  const Bytes stream = sealed_stream(key, messages);
-  EXPECT_EQ(text_of(stream).find(text_of(messages[0])), std::string::npos);
-  std::vector<Bytes> read;
-  const auto keep = [&](ByteView got) { read.emplace_back(got.begin(), got.end()); };
-  for (size_t place = 0; place < stream.size(); ++place) {
-    FrameReader reader{LinkCipher(key)};
-    ASSERT_TRUE(reader.feed(ByteView(stream).first(place), keep));
-    const std::vector<Bytes> before = read;
-    ASSERT_TRUE(reader.feed(ByteView(stream).subspan(place), keep));
-    EXPECT_EQ(std::exchange(read, {}), messages);
-
-    Bytes changed = stream;
-    changed[place] ^= 1;
-    EXPECT_FALSE(FrameReader(LinkCipher(key)).feed(changed, keep));
-    EXPECT_EQ(std::exchange(read, {}), before);
-  }
-}
-
-TEST(FrameReader, RefusesASealedFrameThatIsRepeated) {
-  const Bits256 key = draw_secret();
-  const Bytes frame = sealed_stream(key, {noise(5)});
-  FrameReader reader{LinkCipher(key)};
-  EXPECT_TRUE(reader.feed(frame, [](ByteView) {}));
-  EXPECT_FALSE(reader.feed(frame, expect_none));
-}
-
 TEST(FrameReader, TakesNoMemoryOnAPeersWord) {
   FrameReader reader;
   EXPECT_TRUE(reader.feed(hello_and_length(Transport::kMaxMessageBytes), expect_none));

@@ -289,7 +289,7 @@ TEST_F(KeyedTransportTest, AFloodOfStrangersDisplacesOnlyStrangers) {
   ASSERT_TRUE(arrives(sender, receiver, receiver.address()));
   std::deque<File> flood;
   while (flood.size() < 4 * Listener::kMostStrangers) {
-    flood.push_back(connect_and_say(receiver.port(), kKeyedHello));
+    flood.push_back(connect_and_say(receiver.port(), "\x16\x03\x01"));
   }
   Node newcomer(runtime, 0, farm);
   ASSERT_TRUE(arrives(newcomer.listening(), receiver, receiver.address()));

@@ -10,13 +10,26 @@ import os
 import resource
 import select
 import socket
+import ssl
 import sys
+
+
+def client_hello():
+    """Returns the first flight of an ordinary TLS client, which has no key of the farm's."""
+    flight = ssl.MemoryBIO()
+    client = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT).wrap_bio(
+        ssl.MemoryBIO(), flight, server_hostname="node"
+    )
+    with contextlib.suppress(ssl.SSLWantReadError):
+        client.do_handshake()
+    return flight.read()
+
 
 KEPT_OPEN = 1500  # At each port.
 OPENINGS = [
     b"",
-    b"ferry/k\n",
-    b"ferry/k\n" + os.urandom(64),
+    client_hello()[:100],
+    client_hello(),
     b"ferry/1\n\x00\x00\x00\x01" + bytes(60000),
     b"\x16\x03\x01\x3f\xff\x01\x00\x3f\x00" + bytes(9000),  # Most of a TLS record.
     b"POST /v1/jobs HTTP/1.1\r\nContent-Length: 40000000\r\n\r\n",

@@ -74,7 +74,8 @@ void run_worker(const WorkerCommand& command) {
   const auto give_up = [&runtime](const std::string& reason) {
     runtime.post([reason] { throw Failure("the farm refuses this worker: {}", reason); });
   };
-  Worker worker({node.name, command.domain, command.coordinators, memory, threads, kernel, give_up},
+  Worker worker({node.name, command.domain, command.coordinators, memory, threads, kernel, give_up,
+                 key ? TcpTransport::kTlsBytes : 0},
                 runtime, transport, disk);
   run_until_stopped(runtime,
                     fmt::format("at {}, with {} and {} thread(s); kernel {:016x}",
