@@ -120,7 +120,7 @@ the commits that it cites.
 | [time-accounting](time-accounting.md) † | How does `ferry explain` know where time went? | CPU timers sample what each thread is doing. | Within one point of `perf`, for about 0.1% of the time |
 | [pipeline](pipeline.md) | How do the API's description and clients stay true? | OpenAPI is generated, and completion asks the program. | - |
 | [metrics](metrics.md) | Where do workers' metrics come from? | They ride on heartbeats, and the leader serves them. | 27 ms to write the page for 1,000 workers |
-| [security](security.md) | How are links between nodes protected? | By a handshake of two HMACs, and then AES-GCM. | 2.5 KB for an idle link, against 29 KB with TLS |
+| [security](security.md) | How are links between nodes protected? | By TLS 1.3, with the farm's key as its pre-shared key. It replaced a handshake of our own. | 14 KB for each end of a link, and 0.4 ms to open it |
 | [deployment](deployment.md) | How is a farm configured and run? | By one TOML file, under systemd or Slurm. | - |
 | [local-farm](local-farm.md) | How do many farms share one machine? | Each takes blocks of ports, and a loopback address for etcd. | 60 workers start in 4 s |
 | [build-and-bundle](build-and-bundle.md) | How does Ferry run with nothing installed? | A static launcher starts the bundled loader. | - |

@@ -1,8 +1,54 @@
-# Security: what to seal, how to serve HTTP, and whom to turn away
+# Security: how links are protected, how to serve HTTP, and whom to turn away
+
+**Decision.** Links between nodes are TLS 1.3, with the farm's key as the pre-shared key and an X25519 exchange (c2b5e85). Strangers compete
+for connections only with each other. 2027-01-05. **Status:** in use. "The first design for links" describes what TLS replaced.
 
 Figures are from one machine with a load of 20 or more on 32 cores, so times are CPU times unless they say not.
 
-## Links between nodes
+## TLS between nodes
+
+**The problem.** The first design was a handshake and a record layer of our own. A review found no flaw in it. But it had no forward
+secrecy, nobody else had ever examined it, and a studio's security review would have stopped there. It had won on memory, for workers of 96 MB,
+which are a test rig: on a studio's workers the difference is a few megabytes in 16 GB.
+
+**A pre-shared key, not certificates.** With certificates, each worker would need one for its own address, and each handshake two signatures. With
+the farm's key, a worker still needs one file, and the same file everywhere. That alone cannot show *which* node has answered, so the key's identity names the
+address that was dialled. This was chosen by argument.
+
+**What a stranger costs.** The first trial had counted it against TLS that OpenSSL would do a key exchange for any stranger. That was a wrong guess:
+with no certificate to fall back on, OpenSSL checks the key's binder first, and stops there. But it does allocate over 40 KB before it has read a byte, and a client can
+make it wait by asking for another group. So the listener collects the first record itself, up to 1 KB, and closes the connection unless that one record was made with the key.
+
+`transport_bench`, to 400 peers over loopback, as the CPU time of both ends. The ranges are of three runs each, taken alternately, of 3244dbd and c2b5e85:
+
+| | Our handshake | TLS 1.3 | No secrets, before | No secrets, after |
+|---|---|---|---|---|
+| A message of 64 bytes | 14 to 19 µs | 18 to 20 µs | 15 to 19 µs | 13 to 20 µs |
+| Of 4 KB | 19 to 23 µs | 26 to 35 µs | 23 to 24 µs | 16 to 21 µs |
+| Of 64 KB | 118 to 142 µs | 115 to 154 µs | 97 to 126 µs | 46 to 77 µs |
+| Heap for both ends of an idle link | 4.9 KB | 30.7 KB | 2.5 KB | 2.3 KB |
+| Opening a link | 129 to 139 µs | 417 to 701 µs | 86 to 98 µs | 77 to 90 µs |
+| A listener's time when 1,000 nodes dial it at once | not measured | 222 to 235 ms | not measured | 20 to 24 ms |
+
+A message of 4 KB costs about 8 µs more, which is 0.03 s for each of 400 workers in a frame of 1.5 M messages. The storm of handshakes is spread over the loop's turns, one connection a turn,
+so other messages are served between them. A handshake in progress takes 43 KB at each end, and a listener keeps as many as fit in its share for sockets.
+
+On a secure farm of 64 workers of 96 MB, on one busy machine, with a harbor of 1.3 GB (three runs each):
+
+| | Our handshake | TLS 1.3 |
+|---|---|---|
+| The workers' CPU seconds in a first frame of `aerial` | 21.5, 24.8, 26.2 | 29.3, 26.3, 26.3 |
+| In the second | 16.9, 20.8, 20.5 | 19.9, 21.7, 21.1 |
+| The largest worker's peak | 67.5, 69.4, 67.7 MB | 70.7, 71.1, 72.2 MB |
+
+**Memory.** At the thousand size the largest worker had reached 88 MB of its 96, and an earlier run had seen one with 394 files open. So a worker with secrets
+takes 400 links' worth, 6 MB, out of its texture pages. The scenes' share was left alone because the leader computes it too, and admits scenes by it. The reserve is
+an estimate and not a limit: a worker still accepts 2,048 peers, since closing a link that is in use loses rays.
+
+**The checksum stays.** TLS makes the checksum on each message redundant, but only on a farm with secrets. Dropping it there would give the simulator, which damages messages,
+a different path from the one that studios run, to save a hash that is several times faster than the cipher.
+
+## The first design for links
 
 Nodes had to prove the farm's key. The question was what follows. With nothing, whoever can inject a packet can
 change an image in silence, and anyone can read the scene. Three ways were built: bare frames, TLS 1.3 with the key as
@@ -44,7 +90,7 @@ OpenSSL and Boost.Beast's parser. Beast's limit on a head starts again with each
 
 Refusing the newcomer gives the port to whoever fills it first. Dropping the oldest lets a fast flood push out an honest
 peer in mid-handshake. So strangers have seats of their own, the address with the most loses one, and the kernel holds a
-connection back until it has spoken (`TCP_DEFER_ACCEPT`). A greeting carries a code under the farm's key, so an honest node
+connection back until it has spoken (`TCP_DEFER_ACCEPT`). A ClientHello carries a code under the farm's key, so an honest node
 leaves the strangers' seats in the turn in which it is accepted, even if the flood comes from its own address.
 
 The same frame, with `tests/system/strangers.py` at every port from the farm's own address, 90,000 to 105,000 connections in 13 s:

@@ -206,8 +206,8 @@ TEST_F(LinkTlsTest, TakesNoMoreMemoryThanItDeclares) {
   const auto heap_per_end = [&](const std::function<void(End&, End&)>& advance) {
     const size_t before = mallinfo2().uordblks;
     for (size_t link = 0; link < kLinks; ++link) {
-      End& from = ends.emplace_back(a.dial("b:1"));
-      advance(from, ends.emplace_back(b.accept()));
+      End& from = ends.emplace_back(End{a.dial("b:1")});
+      advance(from, ends.emplace_back(End{b.accept()}));
     }
     return (mallinfo2().uordblks - before) / (2 * kLinks);
   };
