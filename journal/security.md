@@ -13,7 +13,7 @@ which are a test rig: on a studio's workers the difference is a few megabytes in
 
 **A pre-shared key, not certificates.** With certificates, each worker would need one for its own address, and each handshake two signatures. With
 the farm's key, a worker still needs one file, and the same file everywhere. That alone cannot show *which* node has answered, so the key's identity names the
-address that was dialled. This was chosen by argument.
+address that was dialled. This was chosen by argument. `openssl s_client -groups X25519 -psk KEY -psk_identity ...` completes a handshake with a worker.
 
 **What a stranger costs.** The first trial had counted it against TLS that OpenSSL would do a key exchange for any stranger. That was a wrong guess:
 with no certificate to fall back on, OpenSSL checks the key's binder first, and stops there. But it does allocate over 40 KB before it has read a byte, and a client can
