@@ -88,6 +88,7 @@ the commits that it cites.
 | [material](material.md) | How is a layered material evaluated? | In closed form, with no random walk. | Within 4% of a walk for a smooth coat |
 | [eight-hits-at-once](eight-hits-at-once.md) | Can shading use SIMD and keep its bits? | Yes, with one hit in each lane. | Whole frames 1.22 to 1.30 times as fast |
 | [light-tree](light-tree.md) | How is one light chosen from 100,000? | By a tree that weighs each cluster's mean light, and not a bound on it. | Noise of 0.22, down from 1.04 |
+| [linking](linking.md) | How are lights linked to objects, and objects hidden, with no bake? | By one filter in the hit test, and a light tree for each list of objects. | Under 1% more instructions in a shot that links nothing |
 | [textures](textures.md) | How are textures stored and filtered? | In pages of 32 x 32 texels, at a level that the ray chooses. | One sample a pixel reads 2 to 13% of the harbor's textures |
 | [fireflies](fireflies.md) | How are fireflies removed? | By a clamp that each path carries, and by regularization. | The waterfront loses 4.4% of its light |
 | [thin-glass](thin-glass.md) | How does light pass a pane, in any order of regions? | A shadow ray notes the pane, and is then retraced in order. | n + 1 more rays through n panes, and no noise |
@@ -121,7 +122,7 @@ the commits that it cites.
 | [time-accounting](time-accounting.md) † | How does `ferry explain` know where time went? | CPU timers sample what each thread is doing. | Within one point of `perf`, for about 0.1% of the time |
 | [pipeline](pipeline.md) | How do the API's description and clients stay true? | OpenAPI is generated, and completion asks the program. | - |
 | [metrics](metrics.md) | Where do workers' metrics come from? | They ride on heartbeats, and the leader serves them. | 27 ms to write the page for 1,000 workers |
-| [security](security.md) | How are links between nodes protected? | By a handshake of two HMACs, and then AES-GCM. | 2.5 KB for an idle link, against 29 KB with TLS |
+| [security](security.md) | How are links between nodes protected? | By TLS 1.3, with the farm's key as its pre-shared key. It replaced a handshake of our own. | 14 KB for each end of a link, and 0.4 ms to open it |
 | [deployment](deployment.md) | How is a farm configured and run? | By one TOML file, under systemd or Slurm. | - |
 | [local-farm](local-farm.md) | How do many farms share one machine? | Each takes blocks of ports, and a loopback address for etcd. | 60 workers start in 4 s |
 | [build-and-bundle](build-and-bundle.md) | How does Ferry run with nothing installed? | A static launcher starts the bundled loader. | - |
