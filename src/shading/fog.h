@@ -36,6 +36,8 @@ class FogProfile {
 
   FogProfile(const Fog& fog, const Ray& ray);
 
+  // Beyond this distance there is no fog.
+  double end() const { return starts_above_ || fog_.falloff_ > 0 ? kFar : crossing_; }
   double density_at(double distance) const;
   // The optical depth: the integral of the density from the ray's origin.
   double depth_at(double distance) const;

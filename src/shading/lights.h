@@ -11,6 +11,14 @@
 
 namespace ferry {
 
+// One light, chosen for the whole of a segment.
+struct ChosenLight {
+  double probability = 0;                 // Zero if there is none.
+  uint32_t index = 0;                     // Of an emitter or, with no outline, an infinite light.
+  std::optional<EmitterOutline> outline;  // Unless it is infinitely far away.
+  bool is_sky = false;                    // It is an environment.
+};
+
 // Every light of a frame: the shot's, and the scene's light table. It is built by each worker, and
 // its answers are pure functions of what it was built from. It is safe to share between threads.
 class Lights {
@@ -31,6 +39,15 @@ class Lights {
   // too often or never. So `u_choice` is two numbers, whose bits are put end to end.
   LightSamples sample(Mask lanes, const Receivers& receivers, WideVec2 u_point, WideVec2 u_choice,
                       PerLane<LightOrigin>& origins) const;
+
+  // For fog, which chooses its light first and then the point that is to receive it. The densities
+  // of these samples and emissions leave the choice out. `emission` is only for skies.
+  PerLane<ChosenLight> choose(Mask lanes, const PerLane<LightSegment>& segments, LinkMask unlinked,
+                              WideVec2 u_choice) const;
+  LightSamples sample(Mask lanes, const PerLane<ChosenLight>& chosen, const Receivers& receivers,
+                      WideVec2 u_point, PerLane<LightOrigin>& origins) const;
+  Emissions emission(Mask lanes, const PerLane<ChosenLight>& chosen, const Receivers& receivers,
+                     const WideVec3& direction) const;
 
   // The shot's area lights, as geometry. Rays have unit directions.
   std::optional<AreaLightHit> intersect(const Ray& ray, float limit = kInfinity,

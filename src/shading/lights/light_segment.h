@@ -10,6 +10,7 @@ struct LightSegment {
   Vec3f direction;    // Of unit length.
   float length = 0;   // Finite.
   float density = 0;  // A typical one, for guessing how much light the fog scatters and hides.
+  float opacity = 0;  // The share of the ray that the fog stops.
 };
 
 // Roughly where an emitter is and where it shines.
@@ -20,8 +21,8 @@ struct EmitterOutline {
   float angle = 0;  // From the axis, in radians. It sheds no light beyond that.
 };
 
-// Equiangular sampling (Kulla and Fajardo 2012): distances along a segment that are evenly spread as
-// seen from an emitter, so that their density falls off as its light does. For a spot light they
+// Equiangular sampling (Kulla and Fajardo 2012): distances along a segment that are evenly spread
+// as seen from an emitter, so that their density falls off as its light does. For a spot light they
 // keep to where the segment crosses its cone. It may miss some of the light, and so must be mixed
 // with a strategy that covers the whole segment.
 class EquiangularDistances {
