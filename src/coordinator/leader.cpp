@@ -33,7 +33,7 @@ Leader::Leader(const CoordinatorOptions& options, Runtime& runtime, Endpoint& en
       blob_gc_(context_, membership_, directory_),
       library_(context_, membership_, directory_, entries),
       builder_(context_, membership_, directory_, library_),
-      board_(context_, membership_, directory_, library_, entries),
+      board_(context_, membership_, directory_, library_, entries, [this] { review_jobs_soon(); }),
       drainer_(context_, membership_, directory_, library_, board_),
       desk_(context_, membership_, directory_, library_, builder_, board_, drainer_),
       elected_at_(runtime.now()) {
@@ -102,8 +102,10 @@ void Leader::take_reports(Membership::Member& member, const pb::Heartbeat& heart
   }
   for (const pb::JobReport& report : heartbeat.jobs()) {
     const auto job = board_.jobs().find(job_number(report.job()));
-    if (job != board_.jobs().end() && job->second.id() == report.job())
-      job->second.hear(worker, report);
+    if (job == board_.jobs().end() || job->second.id() != report.job()) continue;
+    const bool may_have_been_done = job->second.may_be_done();
+    job->second.hear(worker, report);
+    if (job->second.may_be_done() && !may_have_been_done) review_jobs_soon();
   }
 }
 
@@ -174,6 +176,16 @@ void Leader::review_jobs() {
   board_.review(builder_.wants_the_farm());
   builder_.review(board_.is_idle());
   send_urgent_plans();
+}
+
+// An artist waits for a job's start and for its end, so neither waits for the next tick.
+void Leader::review_jobs_soon() {
+  if (!settled_ || will_review_jobs_) return;
+  will_review_jobs_ = true;
+  context_.runtime.after({}, lifetime_.guard([this] {
+    will_review_jobs_ = false;
+    review_jobs();
+  }));
 }
 
 void Leader::review_storage() {

@@ -26,6 +26,7 @@ class Leader {
   bool settle();
   void tick();
   void review_jobs();
+  void review_jobs_soon();
   void review_storage();
   bool hang_up_on_the_lost();
   void send_urgent_plans(size_t first = 0);
@@ -46,6 +47,7 @@ class Leader {
   // Until the workers have had time to report, it neither plans nor answers.
   bool settled_ = false;
   bool farm_recorded_ = false;
+  bool will_review_jobs_ = false;
   Instant elected_at_;
   std::map<WorkerNumber, std::pair<Address, uint32_t>> in_touch_;  // With each one's session.
   uint64_t membership_revision_ = 0;

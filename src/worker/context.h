@@ -25,7 +25,8 @@ struct ClusterView {
   WorkerNumber number = kNoWorker;
   uint16_t session = 0;
   std::map<WorkerNumber, Peer> live_workers;  // The workers that are up.
-  std::vector<uint32_t> lineup;  // The numbers of the jobs being traced, the preferred first.
+  std::vector<uint32_t> lineup;      // The numbers of the jobs being traced, the preferred first.
+  std::vector<uint32_t> brief_jobs;  // Those of them that have little work left.
 
   // Null if it is not up.
   const Address* address_of(uint32_t worker) const {

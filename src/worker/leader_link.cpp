@@ -74,7 +74,7 @@ void LeaderLink::beat_soon() {
   beat_by(last_beat_ + heartbeat_spacing(context_.cluster.live_workers.size()));
 }
 
-void LeaderLink::beat_now() { beat_by(last_beat_ + heartbeat_spacing(0)); }
+void LeaderLink::beat_now() { beat_by(context_.runtime.now()); }
 
 void LeaderLink::beat_by(Instant time) {
   if (time >= beat_due_) return;

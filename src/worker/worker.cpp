@@ -115,8 +115,10 @@ class Worker::Parts {
     cluster.number = static_cast<WorkerNumber>(plan.number());
     cluster.session = static_cast<uint16_t>(plan.session());
     if (plan.has_live_workers()) apply(plan.live_workers(), plan.since() == 0);
-    if (plan.has_lineup())
+    if (plan.has_lineup()) {
       cluster.lineup.assign(plan.lineup().jobs().begin(), plan.lineup().jobs().end());
+      cluster.brief_jobs.assign(plan.lineup().brief().begin(), plan.lineup().brief().end());
+    }
     if (plan.has_job_list()) apply(plan.job_list());
     if (plan.has_catalog()) apply(plan.catalog());
     for (const pb::ScenePlan& scene : plan.scenes()) {

@@ -225,7 +225,9 @@ void ApiHandler::store_shot(const Submission& submission, const Reply& reply) {
       reply.catching([this, submission, reply](const std::string& error) {
         if (!error.empty()) return reply.try_again(error);
         const std::optional<uint32_t> twin = board_.number_for(submission.record.request_key());
-        show_job(twin ? *twin : board_.add(submission.record, submission.superseded), reply);
+        show_job(
+            twin ? *twin : board_.add(submission.record, submission.superseded, submission.shot),
+            reply);
       }));
 }
 

@@ -15,6 +15,7 @@ constexpr double kLastSeconds = 2;
 constexpr Duration kPublishPeriod = 100ms;
 constexpr Duration kBlobPatience = 2s;
 constexpr double kNearlyDone = 0.95;
+constexpr size_t kMaxShotBytesInAPlan = 16 * kKilobyte;
 
 }  // namespace
 
@@ -41,6 +42,10 @@ Job::Job(LeaderContext& context, const Membership& membership, const BlobDirecto
   record_.set_least_samples(std::ranges::min(film_->recorded()));
   record_.set_progress(film_->progress());
   intended_ = record_;
+}
+
+void Job::offer_shot(ByteView text) {
+  if (text.size() <= kMaxShotBytesInAPlan) shot_text_ = text_of(text);
 }
 
 void Job::open() {
@@ -121,6 +126,7 @@ bool Job::review(const Job* refined) {
   if (has_ended() && !tracing_ && !membership_.all_have_reported_on(record_.number())) return false;
   const Instant now = context_.runtime.now();
   incidents_.review(tracing_ && !is_ending(), intended_);
+  if (!tracing_ || film_->is_started()) std::string().swap(shot_text_);
   const bool has_news = review_keepers();
   // No worker would hear of it more often than this.
   const Duration period =
@@ -410,6 +416,7 @@ void Job::add_to_plan(WorkerNumber worker, uint64_t since, pb::Plan& whole) cons
   plan.set_job(id_);
   plan.set_scene(record_.scene());
   *plan.mutable_shot() = record_.shot();
+  if (revision_ > since) plan.set_shot_text(shot_text_);
   *plan.mutable_images() = record_.images();
   plan.set_samples(shot_->samples);
   plan.set_refines(refined_);

@@ -36,6 +36,9 @@ class Job {
   // This leader has taken the job over from another.
   void note_election();
 
+  // The plans of a job that starts at once carry its shot, if that is small.
+  void offer_shot(ByteView text);
+
   bool is_open() const { return film_ != nullptr; }
   // Does nothing if it is open already.
   void open();
@@ -89,6 +92,8 @@ class Job {
   // It has none while it has an obstacle.
   const std::optional<Estimate>& estimate() const { return estimate_; }
   bool is_tracing() const { return tracing_; }
+  // Whether enough final states have been reported that every tile may have its copies.
+  bool may_be_done() const { return is_open() && film_->may_be_done(); }
   bool is_missing_a_blob() const { return missing_blob_.has_value(); }
   bool has_ended() const { return record_.ending() != pb::JobRecord::NONE; }
   bool is_ending() const { return intended_.ending() != pb::JobRecord::NONE; }
@@ -123,6 +128,7 @@ class Job {
   const JobId id_;
   const BlobHold blobs_;
   std::unique_ptr<const Shot> shot_;  // Without its lights.
+  std::string shot_text_;             // Whole, until a tile has a state or the job has to wait.
   std::string view_;
   JobId refined_ = 0;
   pb::JobRecord record_;

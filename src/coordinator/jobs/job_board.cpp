@@ -15,8 +15,12 @@ constexpr int64_t kUntracedTilesPerTick = 16'000;
 
 JobBoard::JobBoard(LeaderContext& context, const Membership& membership,
                    const BlobDirectory& directory, SceneLibrary& library,
-                   const Election::Entries& entries)
-    : context_(context), membership_(membership), directory_(directory), library_(library) {
+                   const Election::Entries& entries, std::function<void()> on_new_job)
+    : context_(context),
+      membership_(membership),
+      directory_(directory),
+      library_(library),
+      on_new_job_(std::move(on_new_job)) {
   for (pb::JobRecord& record : parse_records<pb::JobRecord>(entries, Job::kPrefix)) {
     const auto counts = parse_records<pb::CountsRecord>(entries, Job::counts_key(record.number()));
     unloaded_.emplace_back(std::move(record), counts.empty() ? pb::CountsRecord() : counts[0]);
@@ -86,7 +90,8 @@ void JobBoard::check_room(const pb::JobRecord& record, uint32_t superseded) cons
   retention_.check_room_for(record, superseded, being_recorded_);
 }
 
-uint32_t JobBoard::add(pb::JobRecord record, uint32_t superseded) {
+uint32_t JobBoard::add(pb::JobRecord record, uint32_t superseded,
+                       const std::shared_ptr<const Bytes>& shot) {
   check_room(record, superseded);
   const uint32_t number = context_.farm.next_job();
   record.set_number(number);
@@ -102,9 +107,11 @@ uint32_t JobBoard::add(pb::JobRecord record, uint32_t superseded) {
   std::function<void()> retire = [] {};
   if (const auto old = jobs_.find(superseded); old != jobs_.end())
     retire = old->second.supersede(number, writes);
-  context_.election.write(std::move(writes), [this, number, retire] {
+  context_.election.write(std::move(writes), [this, number, retire, shot] {
     retire();
     put_on_board(being_recorded_.extract(number).mapped(), {});
+    if (shot) jobs_.at(number).offer_shot(*shot);
+    on_new_job_();
   });
   return number;
 }

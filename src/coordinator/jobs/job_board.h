@@ -10,8 +10,10 @@ namespace ferry {
 // etcd has it, and leaves only long after it has ended.
 class JobBoard {
  public:
+  // `on_new_job` is called when a submitted job has come on the board, and awaits a review.
   JobBoard(LeaderContext& context, const Membership& membership, const BlobDirectory& directory,
-           SceneLibrary& library, const Election::Entries& entries);
+           SceneLibrary& library, const Election::Entries& entries,
+           std::function<void()> on_new_job);
 
   // Puts a few more of etcd's jobs on the board. Nothing else may be used until it returns true.
   bool load_some();
@@ -30,8 +32,10 @@ class JobBoard {
   // Throws NoRoom, or BadInput. `superseded` is a job whose place it takes, or zero.
   void check_room(const pb::JobRecord& record, uint32_t superseded) const;
   // Numbers the job and starts to record it, in one write with the end of the job that it
-  // supersedes. It is on the board by the time a later write has landed.
-  uint32_t add(pb::JobRecord record, uint32_t superseded);
+  // supersedes. It is on the board by the time a later write has landed. `shot` is the text of its
+  // shot, if the caller has that.
+  uint32_t add(pb::JobRecord record, uint32_t superseded,
+               const std::shared_ptr<const Bytes>& shot = nullptr);
   // Expires a job that has ended.
   void forget(uint32_t number);
 
@@ -54,6 +58,7 @@ class JobBoard {
   const Membership& membership_;
   const BlobDirectory& directory_;
   SceneLibrary& library_;
+  const std::function<void()> on_new_job_;
   std::deque<std::pair<pb::JobRecord, pb::CountsRecord>> unloaded_;
   std::map<uint32_t, Job> jobs_;
   JobList list_{context_};

@@ -14,9 +14,18 @@ constexpr double kSlice = 0.5;
 constexpr double kMostLead = 2 * kHorizon;
 // A lesser ratio between two jobs' work could be an error of the estimates.
 constexpr double kClearlyMore = 1.5;
+// A job that goes first for its preview has the farm for its later passes too, until its last
+// tile has a sample and the leader has heard so. A preview therefore counts as at least this much
+// work, and a draft that will end sooner stays ahead of it.
+constexpr double kLeastPreviewWork = kHorizon / 3;
+// An artist whose longer jobs have used up the horizon may borrow this much more for brief ones.
+constexpr double kCreditForBriefJobs = kHorizon / 2;
+
+bool is_brief(const Claim& claim) { return claim.work_left < FairShare::kBriefWork; }
 
 double work_to_goal(const Claim& claim) {
-  return claim.work_to_preview > 0 ? claim.work_to_preview : claim.work_left;
+  if (claim.work_to_preview == 0) return claim.work_left;
+  return min(claim.work_left, max(claim.work_to_preview, kLeastPreviewWork));
 }
 
 // By priority, and then as they are, except that a job overtakes those with clearly more work.
@@ -82,12 +91,16 @@ std::vector<Place> FairShare::line_up(std::span<const Claim> claims) {
     forecast.add_artist(lead);
     for (size_t ahead = 0; ahead < queue.size(); ++ahead) {
       const Claim& claim = *queue[ahead];
-      const double start = ahead < kJobsInHand ? lead + work_to_goal(claim)
+      const double start = ahead < kJobsInHand ? lead + claim.work_to_preview
                                                : levels.at(queue[ahead - kJobsInHand]->job).second;
       levels[claim.job] = {start, forecast.add_job(claim.work_left)};
     }
     put_in_order(std::span(queue).first(min(queue.size(), kJobsInHand)), work_to_goal);
     double mark = lead - (artist == first_artist_ ? kSlice : 0);
+    if (is_brief(*queue.front())) {
+      marks.emplace_back(mark - kCreditForBriefJobs, queue.front());
+      queue.erase(queue.begin());
+    }
     for (const Claim* claim : queue)
       marks.emplace_back(mark += min(work_to_goal(*claim), kHorizon), claim);
   }
@@ -99,7 +112,8 @@ std::vector<Place> FairShare::line_up(std::span<const Claim> claims) {
   std::vector<Place> line;
   for (const auto& [mark, claim] : marks) {
     const auto [start, end] = levels.at(claim->job);
-    line.push_back({claim->job, mark, forecast.work_below(start), forecast.work_below(end)});
+    line.push_back(
+        {claim->job, mark, forecast.work_below(start), forecast.work_below(end), is_brief(*claim)});
   }
   return line;
 }

@@ -26,6 +26,7 @@ struct Place {
   // before it ends.
   double starts_after = 0;
   double ends_after = 0;
+  bool is_brief = false;
 };
 
 // Puts jobs in the order in which workers are to prefer them.
@@ -38,6 +39,8 @@ class FairShare {
  public:
   // A goal that is further off than this counts as no nearer than any other.
   static constexpr double kHorizon = 12;
+  // A job with less work than this is brief, as each coarse picture of live lighting is.
+  static constexpr double kBriefWork = 0.25;
   // So many of one artist's jobs may be traced together: the first in line.
   static constexpr size_t kJobsInHand = 4;
 

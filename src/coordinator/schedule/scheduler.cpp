@@ -176,7 +176,9 @@ Scheduler::Cast Scheduler::choose_cast(const Waits& waits) const {
 
 void Scheduler::follow(const Cast& cast, const Waits& waits) {
   std::vector<uint32_t> lineup;
-  std::set<std::string_view> scenes;
+  std::vector<uint32_t> brief;
+  // Each scene's replicas are chosen for its first job, unless that is brief and another is not.
+  std::map<std::string_view, size_t> first_places;
   for (size_t place = 0; place < line_.size(); ++place) {
     Job& job = *line_[place];
     const uint32_t number = places_[place].job;
@@ -187,12 +189,17 @@ void Scheduler::follow(const Cast& cast, const Waits& waits) {
     job.set_tracing(true, "");
     starts_.try_emplace(number, Start{job.effort().thread_seconds, job.film().progress()});
     lineup.push_back(number);
-    const std::string& scene = job.record().scene();
-    if (scenes.insert(scene).second) library_.scenes().at(scene).set_view(job.view());
+    if (places_[place].is_brief) brief.push_back(number);
+    size_t& first = first_places.try_emplace(job.record().scene(), place).first->second;
+    if (places_[first].is_brief && !places_[place].is_brief) first = place;
   }
-  for (auto& [id, scene] : library_.scenes()) scene.set_traced(scenes.contains(id));
-  if (lineup == lineup_) return;
+  for (auto& [id, scene] : library_.scenes()) {
+    if (first_places.contains(id)) scene.set_view(line_[first_places.at(id)]->view());
+    scene.set_traced(first_places.contains(id));
+  }
+  if (lineup == lineup_ && brief == brief_) return;
   lineup_ = std::move(lineup);
+  brief_ = std::move(brief);
   lineup_revision_ = context_.stamp_urgent();
   std::erase_if(starts_,
                 [&](const auto& start) { return !std::ranges::count(lineup_, start.first); });
@@ -230,8 +237,9 @@ bool Scheduler::make_room(size_t place, Cast& cast) const {
 }
 
 void Scheduler::add_to_plan(uint64_t since, pb::Plan& plan) const {
-  if (lineup_revision_ > since)
-    plan.mutable_lineup()->mutable_jobs()->Add(lineup_.begin(), lineup_.end());
+  if (lineup_revision_ <= since) return;
+  plan.mutable_lineup()->mutable_jobs()->Add(lineup_.begin(), lineup_.end());
+  plan.mutable_lineup()->mutable_brief()->Add(brief_.begin(), brief_.end());
 }
 
 }  // namespace ferry

@@ -55,6 +55,7 @@ class Scheduler {
   std::map<uint32_t, Start> starts_;
   std::map<std::string, Effort> effort_by_scene_;
   std::vector<uint32_t> lineup_;
+  std::vector<uint32_t> brief_;  // Of the lineup.
   uint64_t lineup_revision_ = 1;
 };
 

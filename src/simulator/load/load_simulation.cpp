@@ -13,6 +13,7 @@ namespace {
 constexpr Duration kStep = 50ms;
 constexpr Duration kLongestRound = 600s;
 constexpr Duration kPauseBetweenRounds = 2s;
+constexpr Duration kPauseBetweenDrafts = 1s;
 constexpr Duration kLinkOutage = 100ms;
 
 Scenario farm_for(const LoadScenario& load) {
@@ -38,6 +39,13 @@ size_t modelled_size(ByteView message) {
       envelope.ParseFromArray(message.data(), static_cast<int>(message.size() - kTrailerBytes)) &&
       !envelope.response().data().empty();
   return is_region ? message.size() * kRegionScale : message.size();
+}
+
+std::vector<std::string> views_of(const std::string& round) {
+  std::vector<std::string> views;
+  std::istringstream names(round);
+  for (std::string view; std::getline(names, view, '+');) views.push_back(view);
+  return views;
 }
 
 class LoadSimulation {
@@ -67,6 +75,7 @@ class LoadSimulation {
       pass(kPauseBetweenRounds);
       run_round(round, &round == &load_.rounds.back() ? load_.fault : LoadScenario::Fault::kNone);
     }
+    if (load_.drafts.count > 0) run_drafts();
     return reports_;
   }
 
@@ -115,17 +124,35 @@ class LoadSimulation {
     pass(5s);
   }
 
-  uint32_t submit(const std::string& view) {
-    const auto number = static_cast<uint32_t>(reports_.size());
-    reports_.push_back({view});
+  uint32_t submit(const Shot& shot, const std::string& artist) {
     pb::ApiRequest request;
     pb::SubmitRequest& job = *request.mutable_submit();
-    job.set_request_key(std::to_string(number));
-    job.set_artist(fmt::format("artist{}", number));
+    job.set_request_key(std::to_string(shot.seed));
+    job.set_artist(artist);
     job.set_scene(model_scene().name);
-    job.set_shot(shot_to_json(
-        TrafficModel::named(view).shot(load_.width, load_.height, load_.samples, number)));
+    job.set_shot(shot_to_json(shot));
     return ask(request).job().job();
+  }
+
+  // Each frame is another artist's.
+  uint32_t submit_final(const std::string& view) {
+    const uint32_t seed = next_seed_++;
+    return submit(TrafficModel::named(view).shot(load_.width, load_.height, load_.samples, seed),
+                  fmt::format("artist{}", seed));
+  }
+
+  void run_drafts() {
+    const LoadScenario::Drafts& drafts = load_.drafts;
+    pass(kPauseBetweenRounds);
+    for (const std::string& view : views_of(drafts.beside)) submit_final(view);
+    const std::string view = views_of(load_.rounds.front()).front();
+    for (uint32_t i = 0; i < drafts.count; ++i) {
+      pass(kPauseBetweenDrafts);
+      const Time start = timeline_.now();
+      const Shot shot =
+          TrafficModel::named(view).shot(drafts.width, drafts.height, drafts.samples, next_seed_++);
+      await(submit(shot, "drafter"), start, reports_.emplace_back(FrameReport{"draft"}));
+    }
   }
 
   void run_round(const std::string& round, LoadScenario::Fault fault) {
@@ -133,8 +160,10 @@ class LoadSimulation {
     const double busy_before = busy_seconds();
     const size_t first = reports_.size();
     std::vector<uint32_t> jobs;
-    std::istringstream views(round);
-    for (std::string view; std::getline(views, view, '+');) jobs.push_back(submit(view));
+    for (const std::string& view : views_of(round)) {
+      reports_.push_back({view});
+      jobs.push_back(submit_final(view));
+    }
     longest_queue_ = 0;
     watch(jobs.front(), fault, start);
     for (size_t i = 0; i < jobs.size(); ++i) await(jobs[i], start, reports_[first + i]);
@@ -159,7 +188,7 @@ class LoadSimulation {
     report.preview_seconds = info.previewed_at() - info.submitted_at();
     report.hops_a_path =
         static_cast<double>(info.counters().hops()) / static_cast<double>(info.paths());
-    report.share_traced_again = share_started(job) - 1;
+    report.share_traced_again = paths_started(job) / static_cast<double>(info.paths()) - 1;
     report.counters = info.counters();
   }
 
@@ -169,7 +198,7 @@ class LoadSimulation {
     for (const Machine* machine : farm_.remaining(Machine::Role::kWorker))
       longest = max(longest, machine->running->worker->queued_ray_bytes());
     longest_queue_ = max(longest_queue_, longest);
-    const double started = share_started(job);
+    const double started = paths_started(job) / load_.width / load_.height / load_.samples;
     timeline_.log("load", "{:.2f} s: {:.1f}% started, {:.0f} s of work, longest queue {}",
                   seconds(timeline_.now() - start), 100 * started, busy_seconds(),
                   format_size(longest));
@@ -211,10 +240,10 @@ class LoadSimulation {
     return *std::ranges::max(farm_.remaining(Machine::Role::kWorker), {}, guest_rays);
   }
 
-  double share_started(uint32_t job) {
+  double paths_started(uint32_t job) {
     uint64_t total = 0;
     for (const auto& [machine, work] : work_[job]) total += work.started_paths;
-    return static_cast<double>(total) / load_.width / load_.height / load_.samples;
+    return static_cast<double>(total);
   }
 
   // Of the workers that are left.
@@ -234,6 +263,7 @@ class LoadSimulation {
   Client client_;
   std::vector<FrameReport> reports_;
   uint32_t round_ = 0;
+  uint32_t next_seed_ = 0;
   uint64_t longest_queue_ = 0;
 };
 

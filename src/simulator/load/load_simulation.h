@@ -33,6 +33,17 @@ struct LoadScenario {
   // It strikes in the last round, when this share of the first frame's paths have been started.
   Fault fault = Fault::kNone;
   double fault_at = 0.5;
+
+  // After the rounds, another artist sends small frames of the first view, one at a time.
+  struct Drafts {
+    uint32_t count = 0;
+    uint32_t width = 960;
+    uint32_t height = 540;
+    uint32_t samples = 16;
+    // A round that is submitted first. It is neither awaited nor reported.
+    std::string beside;
+  };
+  Drafts drafts;
 };
 
 struct FrameReport {

@@ -30,6 +30,11 @@ void add_options(CLI::App& app, LoadScenario& load) {
   app.add_option("--fault", load.fault, "What strikes the last round")
       ->transform(CLI::CheckedTransformer(faults));
   app.add_option("--at", load.fault_at, "The share of its paths that have been started by then");
+  app.add_option("--drafts", load.drafts.count, "Small frames to send after the rounds");
+  app.add_option("--draft-width", load.drafts.width);
+  app.add_option("--draft-height", load.drafts.height);
+  app.add_option("--draft-spp", load.drafts.samples);
+  app.add_option("--beside", load.drafts.beside, "A round that runs beside the drafts");
 }
 
 void print(const std::vector<FrameReport>& reports, bool with_counters) {

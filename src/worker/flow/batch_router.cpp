@@ -30,8 +30,8 @@ bool are_far_apart(Duration a, Duration b) { return std::max(a, b) > 2 * std::mi
 
 }  // namespace
 
-// A batch is parcels, and then this. A parcel is its worker's number, then runs and then letters,
-// each after their length. Times are in microseconds.
+// A batch is parcels, and then this. A parcel is its worker's number, a byte that says whether it
+// is urgent, and then runs and letters, each after their length. Times are in microseconds.
 struct __attribute__((packed)) BatchRouter::Trailer {
   uint64_t farm = 0;
   WorkerNumber sender = kNoWorker;  // None over a shortcut, which is not paced.
@@ -53,7 +53,8 @@ size_t BatchRouter::add(WorkerNumber to, const Run& run) {
   const size_t before = parcel.size();
   run.write(parcel.runs);
   const size_t added = parcel.size() - before;
-  note_added(parcel.link, added);
+  parcel.is_urgent |= std::ranges::count(urgent_jobs_, run.ticket.job) > 0;
+  note_added(parcel.link, added, parcel.is_urgent);
   return added;
 }
 
@@ -62,7 +63,9 @@ bool BatchRouter::add(const Address& to, ByteView letter) {
   if (number == numbers_.end()) return false;
   Parcel& parcel = open_parcel(number->second);
   put_with_length(parcel.letters, letter);
-  note_added(parcel.link, sizeof(uint32_t) + letter.size());
+  // A letter does not say which job it is for.
+  parcel.is_urgent |= !urgent_jobs_.empty();
+  note_added(parcel.link, sizeof(uint32_t) + letter.size(), parcel.is_urgent);
   return true;
 }
 
@@ -80,9 +83,11 @@ WorkerNumber BatchRouter::first_hop(WorkerNumber to) const {
   return to < first_hops_.size() ? first_hops_[to] : to;
 }
 
-void BatchRouter::note_added(WorkerNumber peer, size_t bytes) {
+void BatchRouter::note_added(WorkerNumber peer, size_t bytes, bool is_urgent) {
   Link& link = links_[peer];
-  if (link.bytes == 0) look_by(due(link));
+  const bool is_due_sooner = link.bytes == 0 || (is_urgent && !link.is_urgent);
+  link.is_urgent |= is_urgent;
+  if (is_due_sooner) look_by(due(link));
   link.bytes += bytes;
   bytes_ += bytes;
   if (link.bytes >= kFullBatchBytes) flush(peer);
@@ -124,9 +129,11 @@ void BatchRouter::hear(const Trailer& trailer, bool has_parcels) {
 void BatchRouter::unpack(ByteReader& parcels) {
   const ByteView start = parcels.rest();
   const auto to = parcels.get<WorkerNumber>();
+  const bool is_urgent = parcels.get<uint8_t>() != 0;
   ByteReader runs(take_with_length(parcels));
   ByteReader letters(take_with_length(parcels));
-  if (to != cluster_.number) return relay(to, start.first(start.size() - parcels.rest().size()));
+  if (to != cluster_.number)
+    return relay(to, start.first(start.size() - parcels.rest().size()), is_urgent);
   while (!runs.empty()) take(Run::read(runs));
   while (!letters.empty()) endpoint_.open_letter(take_with_length(letters));
 }
@@ -152,10 +159,10 @@ bool BatchRouter::is_stalled(WorkerNumber to) const {
 }
 
 // A relay cannot hold its senders back, so it drops what a stalled link would pile up.
-void BatchRouter::relay(WorkerNumber to, ByteView parcel) {
+void BatchRouter::relay(WorkerNumber to, ByteView parcel, bool is_urgent) {
   if (is_stalled(to)) return report_loss();
   append(links_[to].relayed, parcel);
-  note_added(to, parcel.size());
+  note_added(to, parcel.size(), is_urgent);
 }
 
 void BatchRouter::on_live_workers_change() {
@@ -194,6 +201,11 @@ void BatchRouter::set_activity(bool is_idle, bool is_in_a_hurry) {
   is_in_a_hurry_ = is_in_a_hurry;
 }
 
+void BatchRouter::set_urgent_jobs(std::span<const uint32_t> jobs, bool is_idle) {
+  urgent_jobs_.assign(jobs.begin(), jobs.end());
+  urgent_idle_share_.set_idle(runtime_.now(), is_idle);
+}
+
 void BatchRouter::flush(WorkerNumber peer) {
   Link& link = links_.at(peer);
   const bool has_parcels = link.bytes > 0;
@@ -208,6 +220,7 @@ void BatchRouter::flush(WorkerNumber peer) {
     }
   }
   bytes_ -= std::exchange(link.bytes, 0);
+  link.is_urgent = false;
   if (has_parcels && batch.empty()) return;
   link.last_sent = runtime_.now();
   link.told = spacing();
@@ -243,6 +256,7 @@ void BatchRouter::pack(WorkerNumber to, Bytes& batch) {
   const Parcel parcel = std::exchange(parcels_[to], {});
   batch.reserve(batch.size() + parcel.size() + 64);
   put(batch, to);
+  put(batch, static_cast<uint8_t>(parcel.is_urgent));
   put_with_length(batch, parcel.runs);
   put_with_length(batch, parcel.letters);
 }
@@ -270,13 +284,19 @@ uint32_t BatchRouter::stamp() const {
 }
 
 Duration BatchRouter::spacing() const {
-  return FlushPolicy{options_.threads, links_.size(), idle_share_.at(runtime_.now()),
-                     is_in_a_hurry_, round_trip_}
+  if (urgent_jobs_.empty()) return spacing(idle_share_, is_in_a_hurry_);
+  return spacing(urgent_idle_share_, true);
+}
+
+Duration BatchRouter::spacing(const IdleShare& idle_share, bool is_in_a_hurry) const {
+  return FlushPolicy{options_.threads, links_.size(), idle_share.at(runtime_.now()), is_in_a_hurry,
+                     round_trip_}
       .spacing();
 }
 
 Instant BatchRouter::due(const Link& link) const {
-  return link.last_sent + std::max(spacing(), link.asked);
+  const Duration own = link.is_urgent ? spacing() : spacing(idle_share_, is_in_a_hurry_);
+  return link.last_sent + std::max(own, link.asked);
 }
 
 // Looks are some way apart, so that each sends several batches for one waking of the loop.

@@ -13,6 +13,9 @@ namespace ferry {
 // leaves when it is full, or when the FlushPolicy of both ends of its link allows. Each batch tells
 // the receiver the sender's spacing, and times the round trip.
 //
+// A parcel is urgent if it has a run of an urgent job. A link with such a parcel is paced as if the
+// urgent jobs had the worker to themselves, so a draft's rays do not wait with a final's.
+//
 // A parcel goes by way of the relay grid, unless it is heavy enough to pay for a message of its
 // own. It is relayed once at most.
 //
@@ -41,6 +44,8 @@ class BatchRouter {
   void on_live_workers_change();
   // What the FlushPolicy needs to know of the worker.
   void set_activity(bool is_idle, bool is_in_a_hurry);
+  // The numbers of the urgent jobs, and whether the worker has nothing of theirs to trace.
+  void set_urgent_jobs(std::span<const uint32_t> jobs, bool is_idle);
   void on_broken(const Address& peer);
   // Tells all the workers soon, this one included. Reports that come close together are merged.
   void report_loss();
@@ -55,6 +60,7 @@ class BatchRouter {
     Bytes runs;
     Bytes letters;
     WorkerNumber link = kNoWorker;  // For which it waits.
+    bool is_urgent = false;
 
     size_t size() const { return runs.size() + letters.size(); }
   };
@@ -62,6 +68,7 @@ class BatchRouter {
     std::vector<WorkerNumber> parcels;
     Bytes relayed;  // Other workers' parcels, as they came.
     size_t bytes = 0;
+    bool is_urgent = false;  // One of those parcels is.
     Instant last_sent;
     Instant last_used;                     // For a parcel, either way.
     Duration asked{};                      // The spacing that the peer can afford,
@@ -72,10 +79,10 @@ class BatchRouter {
   Parcel& open_parcel(WorkerNumber to);
   WorkerNumber first_hop(WorkerNumber to) const;
   void take(const Run& run);
-  void note_added(WorkerNumber peer, size_t bytes);
+  void note_added(WorkerNumber peer, size_t bytes, bool is_urgent);
   void hear(const Trailer& trailer, bool has_parcels);
   void unpack(ByteReader& parcels);
-  void relay(WorkerNumber to, ByteView parcel);
+  void relay(WorkerNumber to, ByteView parcel, bool is_urgent);
 
   void flush(WorkerNumber peer);
   void take_shortcut(WorkerNumber to);
@@ -84,7 +91,8 @@ class BatchRouter {
   void send(WorkerNumber peer, Bytes batch, const Link* link);
 
   uint32_t stamp() const;
-  Duration spacing() const;
+  Duration spacing() const;  // The least, which is what the peers are told.
+  Duration spacing(const IdleShare& idle_share, bool is_in_a_hurry) const;
   Instant due(const Link& link) const;
   void look_by(Instant time);
   void look();
@@ -97,6 +105,8 @@ class BatchRouter {
 
   IdleShare idle_share_;
   bool is_in_a_hurry_ = false;
+  std::vector<uint32_t> urgent_jobs_;
+  IdleShare urgent_idle_share_;
   std::unordered_map<Address, WorkerNumber> numbers_;
   std::vector<WorkerNumber> first_hops_;       // By the worker that they lead to,
   std::vector<Parcel> parcels_;                // as are these.

@@ -54,6 +54,10 @@ void JobLoader::apply(const pb::JobPlan& plan) {
   if (find(plan.job()) != nullptr) return;
   Job& job = jobs_[job_number(plan.job())] = {plan, {plan.job()}};
   job.plan.clear_tiles();
+  job.plan.clear_shot_text();
+  const ByteView text = bytes_of(plan.shot_text());
+  if (const BlobId id = BlobId::of(text); id.hex() == plan.shot().id())
+    job.blobs[id] = std::make_shared<const Bytes>(text.begin(), text.end());
 }
 
 void JobLoader::forget_job(JobId job) {
@@ -188,10 +192,13 @@ std::vector<uint32_t> JobLoader::lineup() const {
 }
 
 std::optional<uint32_t> JobLoader::first_job_of(const LoadedScene& scene) const {
+  std::optional<uint32_t> first_brief;
   for (const uint32_t job : lineup()) {
-    if (ready(job)->scene.get() == &scene) return job;
+    if (ready(job)->scene.get() != &scene) continue;
+    if (std::ranges::count(context_.cluster.brief_jobs, job) == 0) return job;
+    if (!first_brief) first_brief = job;
   }
-  return std::nullopt;
+  return first_brief;
 }
 
 std::vector<JobId> JobLoader::planned() const {

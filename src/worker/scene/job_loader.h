@@ -47,6 +47,7 @@ class JobLoader {
   std::vector<JobId> planned() const;
   // The numbers of the jobs that are ready, the preferred first.
   std::vector<uint32_t> lineup() const;
+  // The job for which the scene's replicas are chosen. Brief jobs come last for this.
   std::optional<uint32_t> first_job_of(const LoadedScene& scene) const;
   // It has jobs, and none is ready.
   bool is_preparing() const;

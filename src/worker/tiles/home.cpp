@@ -66,9 +66,11 @@ void Home::review() {
   inbox_.drop_if([&](const Ticket& ticket) {
     return ticket.home == context_.cluster.number && find(ticket) == tasks_.end();
   });
-  is_finishing_a_job_ = std::ranges::any_of(loader_.planned(), [&](JobId job) {
-    return scheduler_.paths_left(job) < kLastPathsPerThread * context_.options.threads;
-  });
+  urgent_jobs_.clear();
+  for (const JobId job : loader_.planned()) {
+    if (scheduler_.paths_left(job) < kLastPathsPerThread * context_.options.threads)
+      urgent_jobs_.push_back(job_number(job));
+  }
   if (!loader_.planned().empty()) wake_();
 }
 
@@ -202,6 +204,13 @@ uint64_t Home::deferred_bytes() const {
   uint64_t bytes = 0;
   for (const auto& [job, holding] : holdings_) bytes += holding.deferred_bytes();
   return bytes;
+}
+
+bool Home::has_deferred_urgent_rays() const {
+  return std::ranges::any_of(urgent_jobs_, [&](uint32_t job) {
+    const auto holding = holdings_.find(job);
+    return holding != holdings_.end() && holding->second.deferred_bytes() > 0;
+  });
 }
 
 uint64_t Home::free_ray_memory() const {

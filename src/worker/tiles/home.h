@@ -41,9 +41,12 @@ class Home {
   uint64_t deferred_bytes() const;
   // What is left of the memory that the inbox shares with the deferred rays.
   uint64_t free_ray_memory() const;
-  // Whether it will soon have no paths of some job to start, unless its rays come back: because the
-  // job is small or nearly done, or because the window is half full.
-  bool is_short_of_work() const { return is_finishing_a_job_ || credit_out_ > window_ / 2; }
+  // Whether it will soon be unable to start paths, unless its rays come back.
+  bool is_short_of_credit() const { return credit_out_ > window_ / 2; }
+  // The numbers of the jobs that are small or nearly done. Each will end when its rays come back,
+  // so any delay to them is a delay to an artist.
+  std::span<const uint32_t> urgent_jobs() const { return urgent_jobs_; }
+  bool has_deferred_urgent_rays() const;
 
  private:
   struct Task {
@@ -110,7 +113,7 @@ class Home {
   uint32_t next_attempt_ = 0;
   uint32_t first_unsuspected_ = 0;  // Earlier attempts were out when some loss was reported.
   Instant last_worker_lost_;
-  bool is_finishing_a_job_ = false;
+  std::vector<uint32_t> urgent_jobs_;
   bool will_release_ = false;
   Lifetime lifetime_;
 };

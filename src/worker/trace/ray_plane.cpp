@@ -15,7 +15,7 @@ constexpr Duration kShortTurnSpacing = 4ms;
 constexpr Duration kPreviewHurry = 500ms;
 // A job with this many samples takes so small a share of its time for its first pass that the pass
 // may go out of turn.
-constexpr uint32_t kLeastSamplesToPreviewFirst = 16;
+constexpr uint32_t kLeastSamplesToPreviewFirst = 8;
 
 // The jobs that are ready, in their order, except that first passes come before later ones.
 // Otherwise the job in front would run on at full speed while a few of its tiles lack their first
@@ -113,12 +113,14 @@ void RayPlane::pump() {
   meter_.wait(context_.runtime.now(), cause_of_waiting());
   // Idle time is not worth spending on messages while rays are waiting for a congested worker.
   router_.set_activity(meter_.turns() == 0 && home_.deferred_bytes() == 0, is_in_a_hurry());
+  router_.set_urgent_jobs(home_.urgent_jobs(),
+                          urgent_turns_ == 0 && !home_.has_deferred_urgent_rays());
 }
 
 // Whether delay to rays and pages would delay an artist, or soon idle a thread.
 bool RayPlane::is_in_a_hurry() const {
-  return context_.runtime.now() - last_preview_turn_ < kPreviewHurry || home_.is_short_of_work() ||
-         pages_.waiting_memory() > context_.budget.parked_rays() / 2;
+  return context_.runtime.now() - last_preview_turn_ < kPreviewHurry ||
+         home_.is_short_of_credit() || pages_.waiting_memory() > context_.budget.parked_rays() / 2;
 }
 
 Wait RayPlane::cause_of_waiting() const {
@@ -193,12 +195,15 @@ void RayPlane::trace(const LoadedJob& job, std::vector<Bundle> bundles,
       static_cast<double>(taken - started) / static_cast<double>(max<size_t>(taken + started, 1));
   if (parked) bundles.insert(bundles.begin(), std::move(parked->hits));
   meter_.begin_turn(context_.runtime.now());
+  const bool is_urgent = std::ranges::count(home_.urgent_jobs(), job_number(job.id)) > 0;
+  if (is_urgent) ++urgent_turns_;
   context_.runtime.offload(
       Runtime::Pool::kCompute,
       [tracer, parked, routes = job.routes, bundles = std::move(bundles)] {
         return tracer->trace(bundles, *routes, parked ? &parked->texels : nullptr);
       },
-      [this, job, tracer, taken, guest_share](Result<TraceOutput> result) {
+      [this, job, tracer, taken, guest_share, is_urgent](Result<TraceOutput> result) {
+        if (is_urgent) --urgent_turns_;
         FERRY_ASSERT(result.value.has_value());
         meter_.end_turn(context_.runtime.now(), taken, result.value->rays);
         const Duration busy = meter_.busy(context_.runtime.now());

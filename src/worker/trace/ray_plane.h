@@ -60,6 +60,7 @@ class RayPlane {
   ThreadMeter meter_;
   CongestionControl congestion_;
   Duration busy_noted_{};
+  uint32_t urgent_turns_ = 0;  // Of those under way.
   bool will_pump_ = false;
   bool will_pump_later_ = false;
   Instant next_short_turn_;
