@@ -10,7 +10,8 @@ namespace {
 constexpr double kStep = 0.05;
 constexpr double kHorizon = FairShare::kHorizon;
 
-// A farm that gives all its time to the first in line.
+// A farm that gives all its time to the first in line, except that its workers take the first
+// passes of the jobs in hand before all else.
 class IdealFarm {
  public:
   uint32_t submit(const std::string& artist, double work, int32_t priority = 0) {
@@ -35,11 +36,21 @@ class IdealFarm {
   std::map<uint32_t, double> ended_at;
 
  private:
+  std::vector<Claim>::iterator next_to_trace(const std::vector<Place>& places) {
+    std::map<std::string, size_t> in_hand;
+    for (const Place& place : places) {
+      const auto claim = std::ranges::find(claims_, place.job, &Claim::job);
+      if (++in_hand[claim->artist] <= FairShare::kJobsInHand && claim->work_to_preview > 0)
+        return claim;
+    }
+    return std::ranges::find(claims_, places[0].job, &Claim::job);
+  }
+
   void step() {
     now += kStep;
     const std::vector<Place> places = line();
     if (places.empty()) return;
-    const auto first = std::ranges::find(claims_, places[0].job, &Claim::job);
+    const auto first = next_to_trace(places);
     share_.charge(first->artist, kStep);
     had[first->artist] += kStep;
     first->work_to_preview = std::max(0.0, first->work_to_preview - kStep);
@@ -70,6 +81,21 @@ TEST(FairShare, ADraftHasTheWholeFarmBesideAnyonesFinal) {
   farm.run(60);
   EXPECT_NEAR(farm.finish(farm.submit("newcomer", 2)), 2, 2 * kStep);
   EXPECT_NEAR(farm.finish(farm.submit("3", 2)), 2, 2 * kStep);
+}
+
+TEST(FairShare, ADraftStaysAheadOfFinalsThatOnlyLackTheirPreviews) {
+  const std::vector<Claim> claims = {{1, "ann", 0, 10, 0.01}, {2, "bob", 0, 1, 0}};
+  EXPECT_EQ(FairShare().line_up(claims).at(0).job, 2);
+}
+
+TEST(FairShare, ABriefJobGoesFirstThoughItsArtistHasUsedUpTheHorizon) {
+  const std::vector<Claim> claims = {{1, "ann", 0, 100, 0}, {2, "bob", 0, 0.05, 0.05}};
+  for (const auto& [lead, first] : {std::pair{kHorizon + 1, 2U}, {2 * kHorizon, 1U}}) {
+    FairShare share;
+    share.line_up(claims);
+    share.charge("bob", lead);
+    EXPECT_EQ(share.line_up(claims).at(0).job, first) << lead;
+  }
 }
 
 TEST(FairShare, AFinalGetsItsPreviewAtOnceAndThenOnlyItsShare) {

@@ -109,6 +109,33 @@ TEST(BatchRouter, DeliversEveryRunOnceOverFewLinksWhateverTheShapeOfTheGrid) {
   }
 }
 
+TEST(BatchRouter, AnUrgentRunOvertakesOnBusyWorkersAndTheOthersStayBatched) {
+  constexpr uint32_t kDraft = 7;
+  LiveWorkers live_workers(25, kGrid);
+  for (LiveWorkers::Node& node : live_workers.nodes) {
+    node.router.set_activity(false, false);
+    node.router.set_urgent_jobs(std::array{kDraft}, true);
+  }
+  const auto talk = [&](Duration time) {
+    for (; time > 0ms; time -= 2ms) {
+      for (WorkerNumber from = 0; from < 25; ++from) {
+        for (WorkerNumber to = 0; to < 25; ++to) live_workers.send(from, to, 1);
+      }
+      live_workers.pass(2ms);
+    }
+  };
+  talk(200ms);
+  BatchRouter& sender = live_workers.nodes[0].router;
+  const uint64_t sent = sender.messages_sent();
+  // The last worker shares neither row nor column with the first, so a relay must hurry too.
+  for (WorkerNumber mark = 100; mark < 110; ++mark) {
+    sender.add(24, {{.job = kDraft, .home = mark}, RunKind::kRays, Bytes(50)});
+    talk(20ms);
+    EXPECT_EQ(live_workers.nodes[24].bytes_from[mark], 50);
+  }
+  EXPECT_LE(sender.messages_sent() - sent, 10 + 8);
+}
+
 TEST(BatchRouter, IdleSendersDoNotSwampABusyReceiver) {
   for (const bool is_grid : {kMesh, kGrid}) {
     LiveWorkers live_workers(64, is_grid);
