@@ -224,10 +224,9 @@ void ApiHandler::store_shot(const Submission& submission, const Reply& reply) {
       submission.shot, submission.record.shot(),
       reply.catching([this, submission, reply](const std::string& error) {
         if (!error.empty()) return reply.try_again(error);
-        const std::optional<uint32_t> twin = board_.number_for(submission.record.request_key());
-        show_job(
-            twin ? *twin : board_.add(submission.record, submission.superseded, submission.shot),
-            reply);
+        std::optional<uint32_t> job = board_.number_for(submission.record.request_key());
+        if (!job) job = board_.add(submission.record, submission.superseded, submission.shot);
+        show_job(*job, reply);
       }));
 }
 

@@ -2,6 +2,7 @@
 
 #include <limits>
 #include <numeric>
+#include <ranges>
 #include <set>
 
 #include "coordinator/scenes/dealing_order.h"
@@ -122,9 +123,31 @@ void add_inheritances(const SceneIndex& scene, const Placement& placement, const
   }
 }
 
-uint64_t needed_after_a_loss(const Burden& burden) {
-  const uint64_t all = burden.memory + burden.inheritance;
-  return all - all / kBearableShortfall;
+// The least room for geometry with which a worker can bear this.
+uint64_t room_needed(const Burden& burden) {
+  const uint64_t after_a_loss = burden.memory + burden.inheritance;
+  return max(burden.memory, after_a_loss - after_a_loss / kBearableShortfall);
+}
+
+// In whole megabytes.
+uint64_t cap_with_room(uint64_t room, uint32_t threads) {
+  const auto caps = std::views::iota(uint32_t{1}, uint32_t{1} << 30);
+  return kMegabyte * *std::ranges::partition_point(caps, [&](uint32_t megabytes) {
+           return MemoryBudget(megabytes * kMegabyte, threads).scene < room;
+         });
+}
+
+// How many workers would each need no more than `room`, if they were dealt regions as evenly as
+// these. More workers divide only the regions, so there may be no such number.
+std::optional<size_t> enough_workers(const Burden& burden, size_t workers, uint64_t room) {
+  const uint64_t regions = (burden.memory - burden.undivided) * workers;
+  for (size_t more = workers + 1; more <= kMaxWorkers; ++more) {
+    const uint64_t share = divide_up<uint64_t>(regions, more);
+    Burden smaller{.memory = burden.undivided + share};
+    if (more > 2) smaller.inheritance = share / min(more - 1, kSecondRuns);
+    if (room_needed(smaller) <= room) return more;
+  }
+  return std::nullopt;
 }
 
 // Whether the farm may soon have more room without anyone adding to it.
@@ -136,22 +159,18 @@ bool has_absent_workers(const Membership& membership) {
   });
 }
 
-// Workers divide only the regions, so more of them may be no remedy.
 std::string describe_shortage(const Burden& burden, uint64_t all_memory,
                               const Membership::Member& member, size_t workers) {
   const uint64_t room = member.budget().scene;
-  const uint64_t needed = burden.memory + (burden.memory > room ? 0 : burden.inheritance);
-  std::string remedy = "give the workers more memory";
-  if (burden.undivided < room) {
-    const uint64_t regions = (burden.memory - burden.undivided) * workers;
-    const uint64_t enough = max<uint64_t>(divide_up(regions, room - burden.undivided), workers) + 1;
-    remedy = fmt::format("add workers to make {} or more, or give them more memory", enough);
-  }
+  const uint64_t needed = room_needed(burden);
+  std::string remedy = fmt::format("give it a cap of {}MB or more",
+                                   cap_with_room(needed, member.record.threads()) / kMegabyte);
+  if (const std::optional<size_t> enough = enough_workers(burden, workers, room))
+    remedy = fmt::format("add workers to make {} or more, or {}", *enough, remedy);
   return fmt::format(
       "the farm cannot hold the scene: its geometry needs {} of memory over {} workers, and {} on "
       "{}{}, whose cap of {} leaves {} for geometry. More workers would not divide {} of that, "
-      "which "
-      "is the index, small prototypes and masks; {}",
+      "which is the index, small prototypes and masks; {}",
       format_size(all_memory), workers, format_size(needed), member.record.name(),
       needed > burden.memory ? " if another worker is lost" : "",
       format_size(member.record.memory()), format_size(room), format_size(burden.undivided),
@@ -232,12 +251,18 @@ void check_capacity(const std::map<WorkerNumber, Burden>& burdens, const Members
     by_volume[membership[worker].volume] += burden.disk;
     all_memory += burden.memory;
   }
-  for (const auto& [worker, burden] : burdens) {
+  // The worker that lacks most comes first, so that a refusal's advice is enough for them all.
+  std::vector<std::pair<WorkerNumber, Burden>> neediest_first(burdens.begin(), burdens.end());
+  std::ranges::stable_sort(neediest_first, std::greater(), [&](const auto& entry) {
+    return static_cast<double>(room_needed(entry.second)) /
+           static_cast<double>(membership[entry.first].budget().scene + 1);
+  });
+  for (const auto& [worker, burden] : neediest_first) {
     const Membership::Member& member = membership[worker];
     // The membership has yet to leave it out.
     if (member.cannot_write)
       throw RefusedForNow("the disk of {} has just filled or failed", member.record.name());
-    if (max(burden.memory, needed_after_a_loss(burden)) > member.budget().scene) {
+    if (room_needed(burden) > member.budget().scene) {
       const std::string shortage =
           describe_shortage(burden, all_memory, member, membership.writable().size());
       if (has_absent_workers(membership))

@@ -105,7 +105,8 @@ std::map<BlobId, Holders> holders_by_blob(const SceneIndex* scene, const Placeme
 PlacementChoice::PlacementChoice(const SceneIndex& scene, Placement fresh,
                                  const std::map<BlobId, Holders>& before,
                                  const WorkerSnapshot& workers, const BlobLocations& locations)
-    : fresh_(std::move(fresh)),
+    : workers_(workers.writable),
+      fresh_(std::move(fresh)),
       sticky_(keep_incumbents(scene, fresh_,
                               find_incumbents(scene, fresh_, before, workers.writable, locations),
                               std::bind_front(&WorkerSnapshot::are_apart, &workers))) {

@@ -31,10 +31,14 @@ class PlacementChoice {
   PlacementChoice(const SceneIndex& scene, Placement fresh, const std::map<BlobId, Holders>& before,
                   const WorkerSnapshot& workers, const BlobLocations& locations);
 
+  // Whether workers have come or gone since it was made. It would then be judged unfairly: a scene
+  // dealt over three workers must not be refused for good by a farm that has four again.
+  bool is_stale(const Membership& membership) const { return workers_ != membership.writable(); }
   // The one that copies less, unless the workers cannot bear it. Throws as check_capacity does.
   const Placement& best_that_fits(const Membership& membership) const;
 
  private:
+  std::vector<WorkerNumber> workers_;
   Placement fresh_;
   Placement sticky_;
   std::map<WorkerNumber, Burden> fresh_burdens_;

@@ -225,6 +225,7 @@ void SceneLibrary::place(const Push& push) {
     earlier = scenes_.at(push.last_version->id().hex()).placement();
   const auto choose = [this, push](const Result<PlacementChoice>& choice) {
     if (!choice.value) throw BadInput("{}", choice.error);
+    if (choice.value->is_stale(membership_)) return place(push);
     if (is_late(push.request, push.index->id().hex(), push.reply)) return;
     if (!scenes_.contains(push.index->id().hex()))
       add(*push.index, push.request.name(), choice.value->best_that_fits(membership_));

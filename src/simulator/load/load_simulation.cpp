@@ -14,6 +14,7 @@ constexpr Duration kStep = 50ms;
 constexpr Duration kLongestRound = 600s;
 constexpr Duration kPauseBetweenRounds = 2s;
 constexpr Duration kPauseBetweenDrafts = 1s;
+constexpr uint32_t kSamplesBesideDrafts = 256;
 constexpr Duration kLinkOutage = 100ms;
 
 Scenario farm_for(const LoadScenario& load) {
@@ -135,16 +136,17 @@ class LoadSimulation {
   }
 
   // Each frame is another artist's.
-  uint32_t submit_final(const std::string& view) {
+  uint32_t submit_final(const std::string& view, uint32_t samples) {
     const uint32_t seed = next_seed_++;
-    return submit(TrafficModel::named(view).shot(load_.width, load_.height, load_.samples, seed),
+    return submit(TrafficModel::named(view).shot(load_.width, load_.height, samples, seed),
                   fmt::format("artist{}", seed));
   }
 
   void run_drafts() {
     const LoadScenario::Drafts& drafts = load_.drafts;
     pass(kPauseBetweenRounds);
-    for (const std::string& view : views_of(drafts.beside)) submit_final(view);
+    for (const std::string& view : views_of(drafts.beside))
+      submit_final(view, kSamplesBesideDrafts);
     const std::string view = views_of(load_.rounds.front()).front();
     for (uint32_t i = 0; i < drafts.count; ++i) {
       pass(kPauseBetweenDrafts);
@@ -162,7 +164,7 @@ class LoadSimulation {
     std::vector<uint32_t> jobs;
     for (const std::string& view : views_of(round)) {
       reports_.push_back({view});
-      jobs.push_back(submit_final(view));
+      jobs.push_back(submit_final(view, load_.samples));
     }
     longest_queue_ = 0;
     watch(jobs.front(), fault, start);

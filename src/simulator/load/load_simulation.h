@@ -40,7 +40,7 @@ struct LoadScenario {
     uint32_t width = 960;
     uint32_t height = 540;
     uint32_t samples = 16;
-    // A round that is submitted first. It is neither awaited nor reported.
+    // A round of long frames that is submitted first. It is neither awaited nor reported.
     std::string beside;
   };
   Drafts drafts;

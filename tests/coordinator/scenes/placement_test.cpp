@@ -122,8 +122,33 @@ TEST(Placement, RefusesWhatWouldThrashAfterALossAndSaysWhatWouldHelp) {
   EXPECT_THAT(refusal({.memory = room, .inheritance = room / 2}),
               AllOf(HasSubstr("if another worker is lost"), HasSubstr("make 4 or more")));
   EXPECT_THAT(refusal({.memory = 2 * room - 99, .undivided = room / 2}),
-              HasSubstr("make 10 or more"));
+              HasSubstr("make 9 or more"));
   EXPECT_THAT(refusal({.memory = 2 * room, .undivided = room}), Not(HasSubstr("add workers")));
+}
+
+TEST(Placement, ARefusalAdvisesTheLeastCapThatEveryWorkerCouldDoWith) {
+  TestMembership membership({"a", "b", "c"});
+  const auto burden = [](uint64_t memory) {
+    return Burden{.memory = memory * kMegabyte, .inheritance = memory * kMegabyte / 2};
+  };
+  const auto refusal_at = [&](uint64_t cap) -> std::string {
+    for (const WorkerNumber worker : {0, 1, 2}) {
+      membership.heartbeat(worker).mutable_worker()->set_memory(cap * kMegabyte);
+      membership.restart(worker);
+    }
+    try {
+      check_capacity({{0, burden(700)}, {1, burden(800)}, {2, burden(750)}}, membership.get());
+      return "";
+    } catch (const BadInput& error) {
+      return error.what();
+    }
+  };
+  const std::string refusal = refusal_at(1024);
+  const std::string words = "give it a cap of ";
+  ASSERT_THAT(refusal, HasSubstr(words));
+  const uint64_t advised = std::stoull(refusal.substr(refusal.find(words) + words.size()));
+  EXPECT_EQ(refusal_at(advised), "");
+  EXPECT_NE(refusal_at(advised - 1), "");
 }
 
 TEST(Placement, RefusesOnlyForNowWhileAWorkerIsBrieflyDown) {
