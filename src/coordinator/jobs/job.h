@@ -79,6 +79,9 @@ class Job {
   void end(pb::JobRecord::Ending ending, const std::string& failure);
   // Cancels it as part of another write. Call what it returns when that has landed.
   std::function<void()> supersede(uint32_t successor, Election::Writes& writes);
+  // The job that was submitted to supersede it, even after its end. Zero if the farm has none.
+  uint32_t next_try() const { return next_try_; }
+  void set_next_try(uint32_t number) { next_try_ = number; }
   // Throws Conflict.
   void change(const pb::JobChange& change);
 
@@ -131,6 +134,7 @@ class Job {
   std::string shot_text_;             // Whole, until a tile has a state or the job has to wait.
   std::string view_;
   JobId refined_ = 0;
+  uint32_t next_try_ = 0;
   pb::JobRecord record_;
   pb::JobRecord intended_;  // The record once all the writes under way have landed.
   TileReports reports_;

@@ -200,7 +200,7 @@ void Scheduler::follow(const Cast& cast, const Waits& waits) {
   if (lineup == lineup_ && brief == brief_) return;
   lineup_ = std::move(lineup);
   brief_ = std::move(brief);
-  lineup_revision_ = context_.stamp_urgent();
+  lineup_revision_ = context_.plan.stamp_urgent();
   std::erase_if(starts_,
                 [&](const auto& start) { return !std::ranges::count(lineup_, start.first); });
 }
