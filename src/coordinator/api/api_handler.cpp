@@ -218,13 +218,13 @@ void ApiHandler::secure_blobs(const Submission& submission, const Reply& reply) 
 void ApiHandler::store_shot(const Submission& submission, const Reply& reply) {
   // A worker may have gone while the holders of the images were asked.
   if (!board_.number_for(submission.record.request_key())) membership_.require_writers();
-  directory_.store_common(submission.shot, submission.record.shot(),
-                          reply.catching([this, submission, reply](const std::string& error) {
-                            if (!error.empty()) return reply.try_again(error);
-                            const std::optional<uint32_t> twin =
-                                board_.number_for(submission.record.request_key());
-                            show_job(twin ? *twin : board_.add(submission.record), reply);
-                          }));
+  const auto record_job = [this, submission, reply](const std::string& error) {
+    if (!error.empty()) return reply.try_again(error);
+    std::optional<uint32_t> job = board_.number_for(submission.record.request_key());
+    if (!job) job = board_.add(submission.record, submission.shot);
+    show_job(*job, reply);
+  };
+  directory_.store_common(submission.shot, submission.record.shot(), reply.catching(record_job));
 }
 
 // An artist may take away a name of their own, and the images of their own jobs.

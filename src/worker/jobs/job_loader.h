@@ -23,7 +23,7 @@ class JobLoader {
   std::vector<JobId> planned() const;
   // The numbers of the jobs that are ready, the preferred first.
   std::vector<uint32_t> lineup() const;
-  // Whether no job of the same scene is ready and comes before this one.
+  // Whether no job of the same scene is ready and comes before this one. Brief jobs count as last.
   bool is_first_of_its_scene(const LoadedJob& job) const;
   // Whether there are jobs, and none is ready.
   bool is_preparing() const;

@@ -15,7 +15,14 @@ constexpr Duration kShortTurnSpacing = 4ms;
 constexpr Duration kPreviewHurry = 500ms;
 // A job with this many samples takes so small a share of its time for its first pass that the pass
 // may go out of turn.
-constexpr uint32_t kLeastSamplesToPreviewFirst = 16;
+constexpr uint32_t kLeastSamplesToPreviewFirst = 8;
+
+// Whether one job's first pass may go before the later passes of another that is ahead in line.
+// A draft is not overtaken by a first pass that is nearly as large as the whole draft.
+bool may_overtake(const Shot& shot, const Shot& ahead) {
+  return shot.samples >= kLeastSamplesToPreviewFirst &&
+         2 * shot.window().area() < ahead.window().area() * ahead.samples;
+}
 
 // The jobs that are ready, in their order, except that first passes come before later ones.
 // Otherwise the job in front would run on at full speed while a few of its tiles lack their first
@@ -23,11 +30,15 @@ constexpr uint32_t kLeastSamplesToPreviewFirst = 16;
 std::vector<uint32_t> previews_first(const JobLoader& loader, auto has_first_pass_work) {
   std::vector<uint32_t> lineup = loader.lineup();
   if (lineup.size() < 2) return lineup;
-  std::stable_partition(lineup.begin(), lineup.end(), [&, front = lineup.front()](uint32_t number) {
-    const LoadedJob& job = *loader.ready(number);
-    return (number == front || job.frame->shot.samples >= kLeastSamplesToPreviewFirst) &&
-           has_first_pass_work(job);
-  });
+  const auto shot_of = [&](uint32_t job) -> const Shot& { return loader.ready(job)->frame->shot; };
+  auto first_free = lineup.begin();  // First passes keep their order among themselves.
+  for (auto job = lineup.begin(); job != lineup.end(); ++job) {
+    if (!has_first_pass_work(*loader.ready(*job))) continue;
+    auto place = job;
+    while (place != first_free && may_overtake(shot_of(*job), shot_of(place[-1]))) --place;
+    std::rotate(place, job, job + 1);
+    first_free = place + 1;
+  }
   return lineup;
 }
 
@@ -103,12 +114,14 @@ void RayPlane::pump() {
   meter_.wait(context_.runtime.now(), cause_of_waiting());
   // Idle time is not worth spending on messages while rays are waiting for a congested worker.
   router_.set_activity(meter_.turns() == 0 && home_.deferred_bytes() == 0, is_in_a_hurry());
+  router_.set_urgent_jobs(home_.urgent_jobs(),
+                          urgent_turns_ == 0 && !home_.has_deferred_urgent_rays());
 }
 
 // Whether delay to rays and pages would delay an artist, or soon idle a thread.
 bool RayPlane::is_in_a_hurry() const {
-  return context_.runtime.now() - last_preview_turn_ < kPreviewHurry || home_.is_short_of_work() ||
-         pages_.waiting_memory() > context_.budget.parked_rays() / 2;
+  return context_.runtime.now() - last_preview_turn_ < kPreviewHurry ||
+         home_.is_short_of_credit() || pages_.waiting_memory() > context_.budget.parked_rays() / 2;
 }
 
 Wait RayPlane::cause_of_waiting() const {
@@ -182,12 +195,15 @@ void RayPlane::trace(const LoadedJob& job, std::vector<Bundle> bundles,
   if (parked) bundles.insert(bundles.begin(), std::move(parked->hits));
   const std::shared_ptr<const Routes> routes = current_routes(job, context_.cluster);
   meter_.begin_turn(context_.runtime.now());
+  const bool is_urgent = std::ranges::count(home_.urgent_jobs(), job_number(job.id)) > 0;
+  if (is_urgent) ++urgent_turns_;
   context_.runtime.offload(
       Runtime::Pool::kCompute,
       [tracer, parked, routes, bundles = std::move(bundles)] {
         return tracer->trace(bundles, *routes, parked ? &parked->texels : nullptr);
       },
-      [this, job, routes, tracer, taken, guest_share](Result<TraceOutput> result) {
+      [this, job, routes, tracer, taken, guest_share, is_urgent](Result<TraceOutput> result) {
+        if (is_urgent) --urgent_turns_;
         FERRY_ASSERT(result.value.has_value());
         meter_.end_turn(context_.runtime.now(), taken, result.value->rays);
         const Duration busy = meter_.busy(context_.runtime.now());
