@@ -15,8 +15,12 @@ constexpr int64_t kUntracedTilesPerTick = 16'000;
 
 JobBoard::JobBoard(LeaderContext& context, const Membership& membership,
                    const BlobDirectory& directory, SceneLibrary& library,
-                   const Election::Entries& entries)
-    : context_(context), membership_(membership), directory_(directory), library_(library) {
+                   const Election::Entries& entries, std::function<void()> on_new_job)
+    : context_(context),
+      membership_(membership),
+      directory_(directory),
+      library_(library),
+      on_new_job_(std::move(on_new_job)) {
   for (pb::JobRecord& record : parse_records<pb::JobRecord>(entries, Job::kPrefix)) {
     const auto counts = parse_records<pb::CountsRecord>(entries, Job::counts_key(record.number()));
     unloaded_.emplace_back(std::move(record), counts.empty() ? pb::CountsRecord() : counts[0]);
@@ -89,7 +93,7 @@ void JobBoard::check_room(const pb::JobRecord& record) const {
   retention_.check_room_for(record, being_recorded_);
 }
 
-uint32_t JobBoard::add(pb::JobRecord record) {
+uint32_t JobBoard::add(pb::JobRecord record, const std::shared_ptr<const Bytes>& shot) {
   check_room(record);
   const uint32_t number = context_.farm.next_job();
   record.set_number(number);
@@ -105,9 +109,11 @@ uint32_t JobBoard::add(pb::JobRecord record) {
   if (const auto old = jobs_.find(record.supersedes()); old != jobs_.end())
     retire = old->second.supersede(number, writes);
   being_recorded_[number] = std::move(record);
-  context_.election.write(std::move(writes), [this, number, retire] {
+  context_.election.write(std::move(writes), [this, number, retire, shot] {
     retire();
     put_on_board(being_recorded_.extract(number).mapped(), {});
+    if (shot) jobs_.at(number).offer_shot(*shot);
+    on_new_job_();
   });
   return number;
 }

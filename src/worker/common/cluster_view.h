@@ -24,7 +24,8 @@ struct ClusterView {
   WorkerNumber number = kNoWorker;
   uint16_t session = 0;
   std::map<WorkerNumber, Peer> live_workers;  // The workers that are up.
-  std::vector<uint32_t> lineup;  // The numbers of the jobs being traced, the preferred first.
+  std::vector<uint32_t> lineup;      // The numbers of the jobs being traced, the preferred first.
+  std::vector<uint32_t> brief_jobs;  // Those of them that have little work left.
 
   // Whether the farm is tracing any job.
   bool is_tracing() const { return !lineup.empty(); }
