@@ -34,6 +34,15 @@ bool is_cut_out(const ResidentRegion& resident, const Region& geometry,
                 const RegionTriangle& triangle, TriangleId id, const Ray& world_ray,
                 const Ray& object_ray);
 
+// Whether a surface is thin-walled glass, as baked or by the shot's overrides. The filter may be
+// null.
+inline bool is_sheet(const Region& region, const RegionSurface& surface,
+                     const ObjectFilter* filter) {
+  return region.is_sheet(surface) ||
+         (filter != nullptr && filter->sheets != nullptr &&
+          filter->sheets->makes_sheet(region.materials[surface.material].name));
+}
+
 // Replaces `hit` if a region of the world has a lesser one, or the same one. It leaves out the
 // instances of cut prototypes, which need other regions.
 void intersect(const SiteGeometry& geometry, const TriangleRay& ray, Hit& hit);

@@ -102,7 +102,8 @@ class ObjectRules::Builder {
   uint64_t comparisons_ = 0;
 };
 
-ObjectRules::ObjectRules(const Shot& shot, const NameList& objects) {
+ObjectRules::ObjectRules(const Shot& shot, const NameList& objects,
+                         const MaterialOverrides& materials) {
   Builder builder(*this, objects);
   for (const ObjectSetting& setting : shot.objects) builder.apply(setting);
   builder.apply(LinkSets(shot.lights, &Light::illuminates), "illuminates", &Traits::unlinked);
@@ -115,13 +116,24 @@ ObjectRules::ObjectRules(const Shot& shot, const NameList& objects) {
   };
   note(of_the_rest_);
   for (const auto& entry : by_name_) note(entry.second);
-  for (uint32_t kind = 0; kind < filters_.size(); ++kind) filters_[kind] = {this, 1U << kind};
+  const MaterialOverrides* sheets = materials.makes_sheets() ? &materials : nullptr;
+  for (uint32_t kind = 0; kind < filters_.size(); ++kind)
+    filters_[kind] = {this, sheets, 1U << kind};
 }
 
 bool ObjectRules::shot_lights_block(uint32_t blockers) const {
   static const NameId kLights = name_id(kNameOfShotLights);
+  return blocks(kLights, blockers);
+}
+
+bool ObjectRules::fog_blocks(uint32_t blockers) const {
+  static const NameId kFog = name_id(kNameOfFog);
+  return blockers == 0 || blocks(kFog, blockers);
+}
+
+bool ObjectRules::blocks(NameId object, uint32_t blockers) const {
   const auto set = static_cast<LinkSet>(min<uint32_t>(blockers, LinkSets::kMost));
-  return (traits_of(kLights).unblocked & mask_of(set)) == 0;
+  return (traits_of(object).unblocked & mask_of(set)) == 0;
 }
 
 // A row has room for all but one bit of its object's id.

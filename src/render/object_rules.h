@@ -5,6 +5,7 @@
 #include "scene/scene_names.h"
 #include "shading/emissive_triangle.h"
 #include "shading/lights/link_sets.h"
+#include "shading/material_overrides.h"
 
 namespace ferry {
 
@@ -16,6 +17,8 @@ struct ObjectFilter {
   bool ignores(NameId object) const;
 
   const ObjectRules* rules;
+  // Not null if the shot turns some materials into sheets of glass, which shadow rays must pass.
+  const MaterialOverrides* sheets;
   uint32_t kind;  // One bit.
 };
 
@@ -24,7 +27,8 @@ struct ObjectFilter {
 class ObjectRules {
  public:
   // Throws BadInput if a pattern matches no object, or may match one that `objects` does not list.
-  ObjectRules(const Shot& shot, const NameList& objects);
+  // `materials` must outlive this.
+  ObjectRules(const Shot& shot, const NameList& objects, const MaterialOverrides& materials);
   ObjectRules(const ObjectRules&) = delete;
   ObjectRules& operator=(const ObjectRules&) = delete;
 
@@ -33,11 +37,14 @@ class ObjectRules {
   const ObjectFilter* bounce_filter() const { return filter(kOtherRay); }
   // A set that the shot lacks, which only a damaged ray can name, counts as the last possible one.
   const ObjectFilter* shadow_filter(uint32_t blockers) const {
-    return filter(min<uint32_t>(blockers, LinkSets::kMost));
+    const uint32_t kind = min<uint32_t>(blockers, LinkSets::kMost);
+    return filters_[kind].sheets != nullptr ? &filters_[kind] : filter(kind);
   }
 
-  // Whether the shapes of the shot's area lights are among a set of blockers.
+  // Whether the shapes of the shot's area lights are among a set of blockers, and whether its fog
+  // is.
   bool shot_lights_block(uint32_t blockers) const;
+  bool fog_blocks(uint32_t blockers) const;
 
   bool has_holdouts() const { return has_holdouts_; }
   bool is_holdout(NameId object) const { return traits_of(object).is_holdout; }
@@ -72,6 +79,7 @@ class ObjectRules {
     const auto found = by_name_.find(object);
     return found == by_name_.end() ? of_the_rest_ : found->second;
   }
+  bool blocks(NameId object, uint32_t blockers) const;
   const ObjectFilter* filter(uint32_t kind) const {
     return (kinds_in_use_ >> kind & 1) != 0 ? &filters_[kind] : nullptr;
   }

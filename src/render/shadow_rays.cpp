@@ -18,7 +18,7 @@ bool cast_shadow(const Frame& frame, ShadowRay shadow, SampledLight light, LaneT
   if (traits.casts_shadows && shadow.extras.medium != 0) {
     color *= frame.materials.transmittance(shadow.extras.medium, shadow.distance);
   } else if (traits.casts_shadows && frame.fog.is_there() &&
-             frame.objects.blocks(name_id(kNameOfFog), traits.blockers)) {
+             frame.objects.fog_blocks(traits.blockers)) {
     color *= frame.fog.transmittance(shadow.ray, shadow.distance);
   }
   shadow.extras.medium = 0;

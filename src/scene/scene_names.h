@@ -45,7 +45,8 @@ struct SceneNames {
 
 // All of a shot's area lights are one object.
 inline constexpr std::string_view kNameOfShotLights = "lights";
+inline constexpr std::string_view kNameOfFog = "fog";
 // What a shot adds to its scene, and lights can be linked to.
-inline constexpr std::string_view kNamesOfShotObjects[] = {kNameOfShotLights};
+inline constexpr std::string_view kNamesOfShotObjects[] = {kNameOfShotLights, kNameOfFog};
 
 }  // namespace ferry

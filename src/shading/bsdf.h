@@ -23,6 +23,12 @@ class Bsdf {
   Bsdf(Mask lanes, const PerLane<SurfaceParameters>& surfaces, const WideVec3& wo,
        Mask from_outside, Mask panes = false);
 
+  // Gives diffuse reflection a normal of its own in some lanes. It still reflects only above z = 0.
+  void tilt_diffuse(Mask lanes, const WideVec3& normal) {
+    layers_.diffuse.tilted = lanes;
+    layers_.diffuse.normal = normal;
+  }
+
   // Leaves out delta lobes.
   BsdfValues evaluate(const WideVec3& wi) const;
   WideRgb evaluate_diffuse(const WideVec3& wi) const { return layers_.diffuse.evaluate(wi).value; }

@@ -2,6 +2,7 @@
 
 #include <optional>
 
+#include "base/math/basis.h"
 #include "shading/directional_albedo.h"
 #include "shading/lobe.h"
 
@@ -33,6 +34,9 @@ struct DiffuseLobe {
   WideRgb transmitted;
   std::optional<Interface> specular;
   std::optional<Interface> coat;
+  // In the `tilted` lanes, reflection follows the cosine to this normal and not to +z.
+  Mask tilted = false;
+  WideVec3 normal;
 
   Floats importance() const { return average(bare + coated + transmitted); }
   static Floats alpha() { return 1; }
@@ -48,7 +52,9 @@ inline Floats DiffuseLobe::transmission_chance() const {
 }
 
 inline BsdfValues DiffuseLobe::evaluate(const WideVec3& wi) const {
-  const Floats lambert = abs(wi.z) * kInversePi;
+  Floats lambert = abs(wi.z) * kInversePi;
+  if (any(tilted))
+    lambert = select(tilted && wi.z > 0, max(0, dot(wi, normal)) * kInversePi, lambert);
   WideRgb albedo = bare;
   if (specular) albedo *= specular->exit_profile(wi.z);
   if (coat) albedo += coated * coat->exit_profile(wi.z);
@@ -59,7 +65,10 @@ inline BsdfValues DiffuseLobe::evaluate(const WideVec3& wi) const {
 
 inline LobeSamples DiffuseLobe::sample(WideVec2 u, Floats u_side) const {
   const WideVec3 wi = sample_cosine_hemisphere(u);
-  return {true, select(u_side < transmission_chance(), other_side(wi), wi)};
+  const Mask through = u_side < transmission_chance();
+  if (!any(tilted)) return {true, select(through, other_side(wi), wi)};
+  const WideVec3 reflected = select(tilted, BasisOf<Floats>::around(normal).to_world(wi), wi);
+  return {through || !tilted || reflected.z > 0, select(through, other_side(wi), reflected)};
 }
 
 }  // namespace ferry

@@ -41,18 +41,18 @@ Json between(const Json& from, const Json& to, double past, double span, const P
   return list;
 }
 
-Json value_at(const Json& keys, int frame, const Place& place) {
+Json value_at(const Json& keys, double frame, const Place& place) {
   const std::map<int, const Json*> by_frame = read_keys(keys, place);
-  const auto after = by_frame.upper_bound(frame);
+  const auto after = by_frame.upper_bound(static_cast<int>(std::floor(min(frame, 0x1p31 - 1))));
   if (after == by_frame.begin()) return *after->second;
   const auto [start, value] = *std::prev(after);
   if (start == frame || after == by_frame.end()) return *value;
-  return between(*value, *after->second, 1.0 * frame - start, 1.0 * after->first - start, place);
+  return between(*value, *after->second, frame - start, 1.0 * after->first - start, place);
 }
 
 }  // namespace
 
-Json at_frame(const Json& json, int frame, const Place& place) {
+Json at_frame(const Json& json, double frame, const Place& place) {
   if (json.is_object() && json.size() == 1 && json.contains("keys"))
     return value_at(json["keys"], frame, place / "keys");
   if (!json.is_structured()) return json;

@@ -1,7 +1,13 @@
 #include "shading/material_overrides.h"
 
+#include "base/math/elementary.h"
+
 namespace ferry {
 namespace {
+
+// These keep an optical depth finite, for a colour of zero and for a ray that never ends.
+constexpr float kLeastLeft = 1e-6f;
+constexpr float kFarthest = 1e24f;
 
 // Onto another override, or onto a surface's parameters.
 void lay_over(const MaterialOverride& above, auto& below) {
@@ -16,25 +22,58 @@ void lay_over(const MaterialOverride& above, auto& below) {
   take(above.transmission_weight, below.transmission_weight);
   take(above.coat_weight, below.coat_weight);
   take(above.coat_roughness, below.coat_roughness);
+  take(above.thin_walled, below.thin_walled);
+  if constexpr (std::is_same_v<decltype(below), MaterialOverride&>) {
+    take(above.transmission_color, below.transmission_color);
+    take(above.transmission_depth, below.transmission_depth);
+  }
 }
 
 }  // namespace
 
-MaterialOverrides::MaterialOverrides(std::span<const MaterialOverride> overrides)
+MaterialOverrides::MaterialOverrides(std::span<const MaterialOverride> overrides,
+                                     const ColorConversion& colors)
     : is_empty_(overrides.empty()) {
   for (const MaterialOverride& one : overrides) {
     if (one.name == MaterialOverride::kEvery) {
-      lay_over(one, of_the_rest_);
-      for (auto& entry : by_name_) lay_over(one, entry.second);
+      lay_over(one, of_the_rest_.values);
+      for (auto& entry : by_name_) lay_over(one, entry.second.values);
     } else {
-      lay_over(one, by_name_.try_emplace(name_id(one.name), of_the_rest_).first->second);
+      lay_over(one, by_name_.try_emplace(name_id(one.name), of_the_rest_).first->second.values);
     }
   }
+  finish(of_the_rest_, colors);
+  for (auto& entry : by_name_) finish(entry.second, colors);
 }
 
-void MaterialOverrides::apply(NameId name, SurfaceParameters& parameters) const {
+void MaterialOverrides::finish(Entry& entry, const ColorConversion& colors) {
+  static_assert(kMaxMaterialOverrides < std::numeric_limits<Medium>::max());
+  const MaterialOverride& values = entry.values;
+  makes_sheets_ = makes_sheets_ || values.thin_walled.value_or(false);
+  if (values.transmission_color.value_or(Rgb::gray(1)) == Rgb::gray(1)) return;
+  const Rgb left = colors(*values.transmission_color);
+  Rgb& absorption = absorptions_.emplace_back();
+  for (int i = 0; i < 3; ++i) {
+    absorption[i] =
+        -elementary::log(clamp(left[i], kLeastLeft, 1.0f)) / values.transmission_depth.value_or(1);
+  }
+  entry.medium = static_cast<Medium>(absorptions_.size());
+}
+
+const MaterialOverrides::Entry& MaterialOverrides::entry_of(NameId name) const {
   const auto found = by_name_.find(name);
-  lay_over(found == by_name_.end() ? of_the_rest_ : found->second, parameters);
+  return found == by_name_.end() ? of_the_rest_ : found->second;
+}
+
+Medium MaterialOverrides::apply(NameId name, SurfaceParameters& parameters) const {
+  const Entry& entry = entry_of(name);
+  lay_over(entry.values, parameters);
+  return parameters.thin_walled == 0 && parameters.transmission_weight > 0 ? entry.medium : 0;
+}
+
+Rgb MaterialOverrides::transmittance(Medium medium, float distance) const {
+  const Rgb depth = absorptions_.at(medium - 1) * min(distance, kFarthest);
+  return {elementary::exp(-depth.r), elementary::exp(-depth.g), elementary::exp(-depth.b)};
 }
 
 }  // namespace ferry

@@ -4,26 +4,49 @@
 #include <span>
 
 #include "base/name_id.h"
-#include "shading/shot.h"
+#include "shading/color_conversion.h"
 #include "shading/surface_parameters.h"
 
 namespace ferry {
+
+// The inside of a solid that absorbs light, by its number in one shot. Zero is the air.
+using Medium = uint16_t;
 
 // A shot's changes to the scene's materials. They leave emission and cut-outs alone, because the
 // light table and the shadow rays depend on those.
 class MaterialOverrides {
  public:
   // Where two give the same value, the later wins.
-  explicit MaterialOverrides(std::span<const MaterialOverride> overrides);
+  MaterialOverrides(std::span<const MaterialOverride> overrides, const ColorConversion& colors);
 
   bool empty() const { return is_empty_; }
-  // `parameters` are the material's, after its textures.
-  void apply(NameId name, SurfaceParameters& parameters) const;
+  // `parameters` are the material's, after its textures. Returns what lies inside the surface, if
+  // that is solid glass which absorbs.
+  Medium apply(NameId name, SurfaceParameters& parameters) const;
+
+  // Whether the shot makes any material thin-walled, and whether it makes this one so.
+  bool makes_sheets() const { return makes_sheets_; }
+  bool makes_sheet(NameId name) const { return entry_of(name).values.thin_walled.value_or(false); }
+
+  // Media are numbered from one to this.
+  size_t medium_count() const { return absorptions_.size(); }
+  // By Beer and Lambert's law. The distance may be infinite.
+  Rgb transmittance(Medium medium, float distance) const;
 
  private:
+  struct Entry {
+    MaterialOverride values;
+    Medium medium = 0;
+  };
+
+  const Entry& entry_of(NameId name) const;
+  void finish(Entry& entry, const ColorConversion& colors);
+
   bool is_empty_;
-  MaterialOverride of_the_rest_;
-  std::map<NameId, MaterialOverride> by_name_;
+  bool makes_sheets_ = false;
+  Entry of_the_rest_;
+  std::map<NameId, Entry> by_name_;
+  std::vector<Rgb> absorptions_;  // Of each medium, for a unit of length.
 };
 
 }  // namespace ferry

@@ -13,6 +13,16 @@
 // docs/shots.md describes the JSON form.
 namespace ferry {
 
+// How much the camera's settings change while its shutter is open.
+struct CameraMotion {
+  Vec3d position;
+  Vec3d look_at;
+  Vec3d up;
+  double fov = 0;
+
+  friend bool operator==(const CameraMotion&, const CameraMotion&) = default;
+};
+
 struct CameraSettings {
   enum class FovAxis { kVertical, kHorizontal, kShorter };
 
@@ -26,6 +36,7 @@ struct CameraSettings {
   double focus_distance = 1;
   double orthographic_height = 0;  // Above zero, rays are parallel and this is the view's height.
   double exposure = 1;             // Multiplies all light.
+  CameraMotion motion;
 };
 
 struct PixelFilter {
@@ -142,6 +153,10 @@ struct MaterialOverride {
   std::optional<float> transmission_weight;
   std::optional<float> coat_weight;
   std::optional<float> coat_roughness;
+  std::optional<bool> thin_walled;
+  // What is left of white light that has gone so far through solid glass. No baked glass absorbs.
+  std::optional<Rgb> transmission_color;
+  std::optional<float> transmission_depth;
 };
 
 struct FogSettings {

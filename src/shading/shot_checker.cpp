@@ -196,9 +196,10 @@ class Checker {
       if (value.size() > kMaxShotText) place.fail("may be at most {} bytes long", kMaxShotText);
     } else if constexpr (std::ranges::range<Value>) {
       for (size_t i = 0; i < value.size(); ++i) check(value[i], place[i], rule);
-    } else if constexpr (Is<Value, CameraSettings> || Is<Value, PixelFilter> ||
-                         Is<Value, FogSettings> || Is<Value, Light> || Is<Value, GroupSetting> ||
-                         Is<Value, ObjectSetting> || Is<Value, MaterialOverride>) {
+    } else if constexpr (Is<Value, CameraSettings> || Is<Value, CameraMotion> ||
+                         Is<Value, PixelFilter> || Is<Value, FogSettings> || Is<Value, Light> ||
+                         Is<Value, GroupSetting> || Is<Value, ObjectSetting> ||
+                         Is<Value, MaterialOverride>) {
       check_record(value, place);
     }
   }

@@ -87,6 +87,13 @@ concept Is = std::is_same_v<std::remove_const_t<T>, Record>;
 
 // Each `describe` calls field(key, value, rule) for every key of a record, const or not.
 
+void describe(Is<CameraMotion> auto& motion, auto& field) {
+  field("position", motion.position, {});
+  field("look_at", motion.look_at, {});
+  field("up", motion.up, {});
+  field("fov", motion.fov, {-180, 180});
+}
+
 void describe(Is<CameraSettings> auto& camera, auto& field) {
   field("position", camera.position, {});
   field("look_at", camera.look_at, {});
@@ -98,6 +105,9 @@ void describe(Is<CameraSettings> auto& camera, auto& field) {
   field("focus_distance", camera.focus_distance, kLength);
   field("orthographic_height", camera.orthographic_height, {0});
   field("exposure", camera.exposure, {0});
+  if (!std::is_const_v<std::remove_reference_t<decltype(camera)>> ||
+      camera.motion != CameraMotion{})
+    field("motion", camera.motion, {});
 }
 
 void describe(Is<PixelFilter> auto& filter, auto& field) {
@@ -201,6 +211,9 @@ void describe(Is<MaterialOverride> auto& material, auto& field) {
   field("transmission_weight", material.transmission_weight, kShare);
   field("coat_weight", material.coat_weight, kShare);
   field("coat_roughness", material.coat_roughness, kShare);
+  field("thin_walled", material.thin_walled, {});
+  field("transmission_color", material.transmission_color, kShare);
+  field("transmission_depth", material.transmission_depth, kLength);
 }
 
 void describe(Is<FogSettings> auto& fog, auto& field) {

@@ -127,6 +127,7 @@ void read(const Json& json, const Place& place, Aovs& aovs) {
   }
 }
 
+void read(const Json& json, const Place& place, CameraMotion& motion);
 void read(const Json& json, const Place& place, CameraSettings& camera);
 void read(const Json& json, const Place& place, PixelFilter& filter);
 void read(const Json& json, const Place& place, FogSettings& fog);
@@ -183,6 +184,10 @@ void read_record(const Json& json, const Place& place, auto& record) {
   ObjectReader object(json, place);
   shot_fields::describe(record, object);
   object.finish();
+}
+
+void read(const Json& json, const Place& place, CameraMotion& motion) {
+  read_record(json, place, motion);
 }
 
 void read(const Json& json, const Place& place, CameraSettings& camera) {
@@ -280,6 +285,16 @@ void read(const Json& json, const Place& place, Light& light) {
   object.finish();
 }
 
+// Adds to the camera's motion how far its keys will have taken it when the shutter closes.
+void follow_keys(const Json& keyed, double closing, const Place& place, CameraSettings& camera) {
+  CameraSettings end = camera;
+  read(at_frame(keyed, closing, place), place, end);
+  camera.motion.position += end.position - camera.position;
+  camera.motion.look_at += end.look_at - camera.look_at;
+  camera.motion.up += end.up - camera.up;
+  camera.motion.fov += end.fov - camera.fov;
+}
+
 }  // namespace
 
 Shot parse_shot(std::string_view json, const std::string& source, const Shot& defaults,
@@ -301,6 +316,7 @@ Shot parse_shot(std::string_view json, const std::string& source, const Shot& de
   // Those of the lights have been taken, so a list here would be one that was keyed whole.
   if (document.is_object() && document.contains("lights") && !document["lights"].is_array())
     wrong_kind(document["lights"], place / "lights", "a list");
+  const Json keyed_camera = document.is_object() ? document.value("camera", Json()) : Json();
   if (frame) document = at_frame(document, *frame, place);
   ObjectReader object(document, place);
   std::optional<std::string> base;
@@ -311,6 +327,11 @@ Shot parse_shot(std::string_view json, const std::string& source, const Shot& de
   std::string schema;  // For editors, which then check and complete the file.
   object("$schema", schema, {});
   shot_fields::describe(shot, object);
+  double shutter = 0;
+  object("shutter", shutter, {});
+  if (shutter < 0 || shutter > 1) (place / "shutter").fail("must be from 0 to 1");
+  if (frame && shutter > 0 && !keyed_camera.is_null())
+    follow_keys(keyed_camera, *frame + shutter, place / "camera", shot.camera);
   object.finish();
   if (document.contains("lights")) shot.lights = std::move(lights);
   check_shot(shot, source);

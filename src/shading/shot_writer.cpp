@@ -59,6 +59,10 @@ class Writer {
     write_object([&] { shot_fields::describe(fog, *this); });
   }
 
+  void write(const CameraMotion& motion) {
+    write_object([&] { shot_fields::describe(motion, *this); });
+  }
+
   void write(const PixelFilter& filter) {
     write_object([&] { shot_fields::describe(filter, *this); });
   }

@@ -214,10 +214,18 @@ class MaterialReader {
     const Json volume = json_.extension("KHR_materials_volume");
     const double thickness = volume["thicknessFactor"].number_or(0);
     surface_.thin_walled = thickness > 0 ? 0 : 1;
+    if (thickness <= 0) {
+      warn(glass,
+           "glass with no thickness in KHR_materials_volume, as Blender exports it, is a thin "
+           "sheet: right for a window, but a closed shape looks like a bubble. To make it solid, "
+           "give it \"thin_walled\": false in a shot's \"materials\"");
+    }
     const double distance = volume["attenuationDistance"].number_or(0);
     const Rgb attenuation = volume["attenuationColor"].color_or(kWhite);
     if (thickness <= 0 || distance <= 0 || attenuation == kWhite) return;
-    warn(volume, "absorption in a volume is approximated as a tint, for the stated thickness");
+    warn(volume,
+         "absorption in a volume is approximated as a tint, for the stated thickness. A shot's "
+         "\"transmission_color\" makes it exact");
     const auto depth = static_cast<float>(min(thickness / distance, 1e6));
     for (int i = 0; i < 3; ++i) surface_.base_color[i] *= elementary::pow(attenuation[i], depth);
   }

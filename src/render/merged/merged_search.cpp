@@ -22,7 +22,7 @@ bool MergedSearch::passes_close_look(const MergedTriangle& triangle, bool is_tie
                  ray_.ray)) {
     return false;
   }
-  if (goal_ == Goal::kAnyHit && location.geometry->is_sheet(surface)) {
+  if (goal_ == Goal::kAnyHit && is_sheet(*location.geometry, surface, cast_->filter)) {
     cast_->hit.site = Hit::kSheets;
     return false;
   }
