@@ -107,9 +107,7 @@ void ImageAssembler::take(const pb::TilePixels& pixels, std::span<const uint32_t
 // Of an ordinary picture, this decompresses only about one tile in twenty.
 void ImageAssembler::check_darkness(uint32_t tile, ByteView data) {
   if (darkness_.has_seen_enough()) return;
-  Image piece{.width = image_.width, .height = image_.height, .window = tiles_.rect(tile)};
-  for (const auto& channel : image_.channels) piece.channels[channel.first];
-  piece.allocate();
+  Image piece = image_.blank(tiles_.rect(tile));
   decompress_exr_tile(data, piece.window, piece);
   darkness_.add(piece);
 }

@@ -45,7 +45,7 @@ class Packet {
 
 Bytes create_image(const std::string& name, const Image& image) {
   Packet packet(Type::kCreateImage, true, name);
-  packet.add(std::array{image.width, image.height});
+  packet.add(std::array{image.width + 2 * image.overscan[0], image.height + 2 * image.overscan[1]});
   packet.add_channel_names(image);
   return std::move(packet).finish();
 }

@@ -22,6 +22,7 @@
 
 #include "base/error.h"
 #include "base/system/file.h"
+#include "render/half_float.h"
 
 namespace ferry {
 namespace {
@@ -56,36 +57,68 @@ void start_threads() {
   });
 }
 
-Imath::Box2i box_of(const PixelRect& rect) {
-  return {{static_cast<int>(rect.x0), static_cast<int>(rect.y0)},
-          {static_cast<int>(rect.x1) - 1, static_cast<int>(rect.y1) - 1}};
+// In a file the frame starts at zero, so its overscan has negative coordinates.
+Imath::Box2i box_of(const PixelRect& rect, Overscan overscan = {}) {
+  const Imath::V2i origin(static_cast<int>(overscan[0]), static_cast<int>(overscan[1]));
+  return {Imath::V2i(static_cast<int>(rect.x0), static_cast<int>(rect.y0)) - origin,
+          Imath::V2i(static_cast<int>(rect.x1) - 1, static_cast<int>(rect.y1) - 1) - origin};
+}
+
+Overscan overscan_of(const Imath::Box2i& box) {
+  return {static_cast<uint32_t>(max<int64_t>(0, -int64_t{box.min.x})),
+          static_cast<uint32_t>(max<int64_t>(0, -int64_t{box.min.y}))};
 }
 
 PixelRect rect_of(const Imath::Box2i& box) {
-  constexpr int kLimit = kMaxResolution;
-  if (box.min.x < 0 || box.min.y < 0 || box.max.x >= kLimit || box.max.y >= kLimit) {
-    throw BadInput("its pixels lie outside 0 to {}", kLimit - 1);
-  }
-  return {static_cast<uint32_t>(box.min.x), static_cast<uint32_t>(box.min.y),
-          static_cast<uint32_t>(box.max.x + 1), static_cast<uint32_t>(box.max.y + 1)};
+  const auto [left, top] = overscan_of(box);
+  const int64_t x1 = int64_t{box.max.x} + 1 + left;
+  const int64_t y1 = int64_t{box.max.y} + 1 + top;
+  if (max<int64_t>(max(x1, y1), max(left, top)) > kMaxResolution)
+    throw BadInput("its pixels lie outside 0 to {}", kMaxResolution - 1);
+  return {static_cast<uint32_t>(max(box.min.x, 0)), static_cast<uint32_t>(max(box.min.y, 0)),
+          static_cast<uint32_t>(x1), static_cast<uint32_t>(y1)};
 }
 
-Imf::FrameBuffer frame_buffer_of(const Image& image) {
+// OpenEXR converts halves to floats when it reads, but does not convert when it writes.
+using Halves = std::map<std::string, std::vector<uint16_t>>;
+
+Halves halves_of(const Image& image) {
+  Halves halves;
+  for (const std::string& name : image.half_channels)
+    std::ranges::transform(image.channels.at(name), std::back_inserter(halves[name]), half_bits);
+  return halves;
+}
+
+Imf::FrameBuffer frame_buffer_of(const Image& image, const Halves& halves = {}) {
+  const Imath::Box2i window = box_of(image.window, image.overscan);
   Imf::FrameBuffer buffer;
   for (const auto& [name, values] : image.channels) {
     FERRY_ASSERT(values.size() == image.window.area());
-    buffer.insert(name, Imf::Slice::Make(Imf::FLOAT, values.data(), box_of(image.window)));
+    if (halves.contains(name)) {
+      buffer.insert(name, Imf::Slice::Make(Imf::HALF, halves.at(name).data(), window));
+    } else {
+      buffer.insert(name, Imf::Slice::Make(Imf::FLOAT, values.data(), window));
+    }
   }
   return buffer;
 }
 
+void add_color_space(const ColorSpaceFacts& space, Imf::Header& header) {
+  header.insert("colorInteropID", Imf::StringAttribute(space.interop_id));
+  if (!space.chromaticities) return;
+  const Chromaticities& xy = *space.chromaticities;
+  Imf::addChromaticities(header, {{xy[0], xy[1]}, {xy[2], xy[3]}, {xy[4], xy[5]}, {xy[6], xy[7]}});
+}
+
 Imf::Header header_of(const Image& image) {
-  Imf::Header header(box_of({0, 0, image.width, image.height}), box_of(image.window));
+  Imf::Header header(box_of({0, 0, image.width, image.height}),
+                     box_of(image.window, image.overscan));
   // Zip is 30% smaller, and takes four times as long: journal/exr-output.md.
   header.compression() = Imf::RLE_COMPRESSION;
-  Imf::addChromaticities(header, Imf::Chromaticities());
+  add_color_space(image.converted_to.value_or(facts_of(image.color_space)), header);
   for (const auto& [name, values] : image.channels) {
-    header.channels().insert(name, Imf::Channel(Imf::FLOAT));
+    header.channels().insert(
+        name, Imf::Channel(image.half_channels.contains(name) ? Imf::HALF : Imf::FLOAT));
   }
   for (const auto& [name, value] : image.attributes) {
     if (const int* number = std::get_if<int>(&value)) {
@@ -99,9 +132,13 @@ Imf::Header header_of(const Image& image) {
 
 // With room for the pixels.
 Image image_of(const Imf::Header& header) {
+  if (header.displayWindow().min != Imath::V2i(0, 0))
+    throw BadInput("its display window does not start at 0,0");
   const PixelRect frame = rect_of(header.displayWindow());
-  if (frame.x0 != 0 || frame.y0 != 0) throw BadInput("its display window does not start at 0,0");
-  Image image{.width = frame.x1, .height = frame.y1, .window = rect_of(header.dataWindow())};
+  Image image{.width = frame.x1,
+              .height = frame.y1,
+              .window = rect_of(header.dataWindow()),
+              .overscan = overscan_of(header.dataWindow())};
   for (auto channel = header.channels().begin(); channel != header.channels().end(); ++channel) {
     if ((image.channels.size() + 1) * image.window.area() > kMaxValues) {
       throw BadInput("it holds more than {} values", kMaxValues);
@@ -135,7 +172,8 @@ Bytes encode_exr(const Image& image) {
   {
     MemoryOutput stream(bytes);
     Imf::OutputFile file(stream, header_of(image));
-    file.setFrameBuffer(frame_buffer_of(image));
+    const Halves halves = halves_of(image);
+    file.setFrameBuffer(frame_buffer_of(image, halves));
     file.writePixels(static_cast<int>(image.window.height()));
   }
   return bytes;

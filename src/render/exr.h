@@ -5,7 +5,8 @@
 #include "base/bytes.h"
 #include "render/image.h"
 
-// 32-bit float, lossless, with Rec. 709 chromaticities. A crop is the data window.
+// Lossless EXR files that name their colour space. The frame is the display window, and a crop or
+// an overscan is the data window.
 namespace ferry {
 
 Bytes encode_exr(const Image& image);

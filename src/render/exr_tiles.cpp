@@ -9,6 +9,7 @@
 #include "base/error.h"
 #include "base/units.h"
 #include "render/exr.h"
+#include "render/half_float.h"
 
 namespace ferry {
 namespace {
@@ -69,18 +70,47 @@ Bytes inflated(ByteView data, size_t size) {
   return bytes;
 }
 
+size_t pixel_bytes(const Image& image) {
+  return image.channels.size() * sizeof(float) - image.half_channels.size() * sizeof(uint16_t);
+}
+
+// Each of these two returns the end of the bytes that it used.
+uint8_t* write_row(std::span<const float> row, bool as_halves, uint8_t* out) {
+  if (!as_halves) return std::ranges::copy(bytes_of(row), out).out;
+  for (const float value : row) {
+    const uint16_t half = half_bits(value);
+    std::memcpy(out, &half, sizeof(half));
+    out += sizeof(half);
+  }
+  return out;
+}
+
+const uint8_t* read_row(const uint8_t* in, bool as_halves, std::span<float> row) {
+  if (!as_halves) {
+    std::memcpy(row.data(), in, row.size_bytes());
+    return in + row.size_bytes();
+  }
+  for (float& value : row) {
+    uint16_t half = 0;
+    std::memcpy(&half, in, sizeof(half));
+    in += sizeof(half);
+    value = float_of_half(half);
+  }
+  return in;
+}
+
 }  // namespace
 
 // The values go row by row, and within a row channel by channel. A tile that deflate cannot shrink
 // is stored as it is, which a reader tells from its size.
 Bytes compress_exr_tile(const Image& tile) {
   const size_t width = tile.window.width();
-  Bytes raw;
-  raw.reserve(tile.window.area() * tile.channels.size() * sizeof(float));
+  Bytes raw(tile.window.area() * pixel_bytes(tile));
+  uint8_t* next = raw.data();
   for (size_t row = 0; row < tile.window.height(); ++row) {
     for (const auto& [name, values] : tile.channels) {
-      const ByteView line = bytes_of(std::span(values).subspan(row * width, width));
-      raw.insert(raw.end(), line.begin(), line.end());
+      next = write_row(std::span(values).subspan(row * width, width),
+                       tile.half_channels.contains(name), next);
     }
   }
   const auto deflater =
@@ -93,15 +123,14 @@ Bytes compress_exr_tile(const Image& tile) {
 }
 
 void decompress_exr_tile(ByteView data, const PixelRect& rect, Image& image) {
-  const size_t row_bytes = rect.width() * sizeof(float);
-  const size_t size = row_bytes * rect.height() * image.channels.size();
+  const size_t size = rect.area() * pixel_bytes(image);
   const Bytes raw =
       data.size() == size ? Bytes(data.begin(), data.end()) : unfiltered(inflated(data, size));
   const uint8_t* next = raw.data();
   for (uint32_t y = rect.y0; y < rect.y1; ++y) {
     for (auto& [name, values] : image.channels) {
-      std::memcpy(&values[image.place_of(rect.x0, y)], next, row_bytes);
-      next += row_bytes;
+      next = read_row(next, image.half_channels.contains(name),
+                      std::span(values).subspan(image.place_of(rect.x0, y), rect.width()));
     }
   }
 }

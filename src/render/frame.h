@@ -5,6 +5,7 @@
 #include "render/film.h"
 #include "scene/scene_index.h"
 #include "shading/camera.h"
+#include "shading/color_conversion.h"
 #include "shading/lights.h"
 #include "shading/material_overrides.h"
 
@@ -18,9 +19,17 @@ struct Frame {
 
   Frame(std::shared_ptr<const SceneIndex> scene, Shot shot, const BlobLoader& load_blob);
 
+  // The pixel that a sampler is made for. It is counted from the frame's corner, and wraps round in
+  // the overscan, so that a pixel has the same samples with any overscan.
+  Pixel sampler_pixel(Pixel pixel) const {
+    const auto [left, top] = shot.overscan_in_use();
+    return {static_cast<uint16_t>(pixel.x - left), static_cast<uint16_t>(pixel.y - top)};
+  }
+
   std::shared_ptr<const SceneIndex> scene;
   Shot shot;
   FilmLayout film;
+  ColorConversion colors{shot};
   Camera camera;
   Lights lights;
   MaterialOverrides materials;

@@ -1,6 +1,9 @@
 #include "render/image.h"
 
+#include <algorithm>
+
 #include "base/error.h"
+#include "render/half_float.h"
 
 namespace ferry {
 
@@ -8,6 +11,24 @@ ChannelTriple color_channels(std::string_view layer) {
   if (layer.empty()) return {"R", "G", "B"};
   const std::string name(layer);
   return {name + ".R", name + ".G", name + ".B"};
+}
+
+Image Image::blank(const PixelRect& other_window) const {
+  Image image{width,         height,       other_window,        overscan,
+              color_space,   converted_to, has_transparent_sky, {},
+              half_channels, attributes};
+  for (const auto& [name, values] : channels) image.channels[name].resize(other_window.area());
+  return image;
+}
+
+void Image::round_halves(const PixelRect& rect) {
+  for (const std::string& name : half_channels) {
+    std::vector<float>& values = channels.at(name);
+    for (uint32_t y = rect.y0; y < rect.y1; ++y) {
+      for (float& value : std::span(values).subspan(place_of(rect.x0, y), rect.width()))
+        value = float_of_half(half_bits(value));
+    }
+  }
 }
 
 std::vector<Rgb> Image::colors(const ChannelTriple& names) const {
@@ -30,21 +51,20 @@ void Image::set_colors(const ChannelTriple& names, std::span<const Rgb> colors) 
 
 bool Image::remove_layer(std::string_view layer) {
   const std::string prefix = std::string(layer) + '.';
-  const auto is_of_layer = [&](const auto& channel) { return channel.first.starts_with(prefix); };
-  return std::erase_if(channels, is_of_layer) > 0;
+  std::erase_if(half_channels, [&](const std::string& name) { return name.starts_with(prefix); });
+  return std::erase_if(channels, [&](const auto& one) { return one.first.starts_with(prefix); }) >
+         0;
 }
 
 Image cropped(const Image& image, const PixelRect& rect) {
   const PixelRect& window = image.window;
   FERRY_ASSERT(rect.x0 >= window.x0 && rect.y0 >= window.y0 && rect.x1 <= window.x1 &&
                rect.y1 <= window.y1);
-  Image part{image.width, image.height, rect};
+  Image part = image.blank(rect);
   for (const auto& [name, values] : image.channels) {
-    std::vector<float>& kept = part.channels[name];
-    for (uint32_t y = rect.y0; y < rect.y1; ++y) {
-      const float* row = &values[image.place_of(rect.x0, y)];
-      kept.insert(kept.end(), row, row + rect.width());
-    }
+    float* kept = part.channels.at(name).data();
+    for (uint32_t y = rect.y0; y < rect.y1; ++y)
+      kept = std::copy_n(&values[image.place_of(rect.x0, y)], rect.width(), kept);
   }
   return part;
 }

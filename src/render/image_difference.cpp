@@ -1,6 +1,6 @@
 #include "render/image_difference.h"
 
-#include <fmt/core.h>
+#include <fmt/format.h>
 
 #include <algorithm>
 #include <bit>
@@ -36,12 +36,17 @@ ChannelDifference compare(std::span<const float> a, std::span<const float> b,
   return difference;
 }
 
-std::string format_window(const PixelRect& window) {
-  return fmt::format("{},{},{},{}", window.x0, window.y0, window.x1, window.y1);
+// As the file has it, with the frame's top left at zero.
+std::array<int64_t, 4> data_window(const Image& image) {
+  const int64_t left = image.overscan[0];
+  const int64_t top = image.overscan[1];
+  const PixelRect& window = image.window;
+  return {window.x0 - left, window.y0 - top, window.x1 - left, window.y1 - top};
 }
 
 void describe_pixels(const Image& a, const Image& b, std::vector<std::string>& lines) {
   const PixelRect& window = a.window;
+  const std::array<int64_t, 4> corner = data_window(a);
   std::vector<bool> differing(window.area());
   for (const auto& channel : a.channels) {
     if (!b.channels.contains(channel.first)) continue;
@@ -50,8 +55,9 @@ void describe_pixels(const Image& a, const Image& b, std::vector<std::string>& l
     const ChannelDifference difference = compare(in_a, in_b, differing);
     if (difference.count == 0) continue;
     const auto pixel = [&](size_t i) {
-      return fmt::format("at {},{} ({} against {})", window.x0 + i % window.width(),
-                         window.y0 + i / window.width(), in_a[i], in_b[i]);
+      return fmt::format("at {},{} ({} against {})",
+                         corner[0] + static_cast<int64_t>(i % window.width()),
+                         corner[1] + static_cast<int64_t>(i / window.width()), in_a[i], in_b[i]);
     };
     lines.push_back(fmt::format("channel {}: {} of {} pixels differ, first {}, most {}",
                                 channel.first, difference.count, window.area(),
@@ -81,11 +87,11 @@ std::vector<std::string> describe_differences(const Image& a, const Image& b) {
   }
   describe_extra_channels(a, "first", b, lines);
   describe_extra_channels(b, "second", a, lines);
-  if (a.window == b.window) {
+  if (data_window(a) == data_window(b)) {
     describe_pixels(a, b, lines);
   } else {
-    lines.push_back(fmt::format("data window: {} against {}", format_window(a.window),
-                                format_window(b.window)));
+    lines.push_back(fmt::format("data window: {} against {}", fmt::join(data_window(a), ","),
+                                fmt::join(data_window(b), ",")));
   }
   return lines;
 }

@@ -12,10 +12,12 @@ namespace {
 
 using Encoder = Bytes (*)(const Image&);
 
+Bytes encode_tone_mapped(const Image& image) { return encode_png(image, tone_mapped(image)); }
+
 Encoder encoder_for(const std::filesystem::path& path) {
   const std::string extension = path.extension();
   if (is_exr_name(path)) return encode_exr;
-  if (::strcasecmp(extension.c_str(), ".png") == 0) return encode_png;
+  if (::strcasecmp(extension.c_str(), ".png") == 0) return encode_tone_mapped;
   throw BadInput("{}: the name must end in .exr, for every channel in full, or .png, for a picture",
                  path.string());
 }

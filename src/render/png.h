@@ -5,8 +5,20 @@
 
 namespace ferry {
 
-// The beauty of the image's window, tone mapped, as 8-bit colour that is marked as sRGB. It is
-// opaque, since the sky shows where alpha is zero.
-Bytes encode_png(const Image& image);
+// What a display is sent for an image's window: values from 0 to 1, in the display's own encoding.
+struct Picture {
+  std::vector<Rgb> colors;
+  bool is_srgb = true;
+};
+
+// The denoised layer if there is one, and else the beauty. Under a transparent sky it is divided by
+// alpha, because a PNG's colours are not premultiplied.
+std::vector<Rgb> light_to_show(const Image& image);
+
+// The picture by Ferry's own tone curve, for an sRGB display.
+Picture tone_mapped(const Image& image);
+
+// Eight bits a channel. The file has the image's alpha only if its sky is transparent.
+Bytes encode_png(const Image& image, const Picture& picture);
 
 }  // namespace ferry

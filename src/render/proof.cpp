@@ -32,8 +32,9 @@ uint16_t upper_half(float value) {
 std::vector<std::string> layers_of(const Shot& shot) {
   const FilmLayout layout(shot);
   std::vector<std::string> layers;
-  for (const std::string& channel : layout.names()) {
-    if (layers.empty() || layers.back() != layer_of(channel)) layers.push_back(layer_of(channel));
+  for (const FilmLayout::Channel& channel : layout.channels()) {
+    const std::string layer = layer_of(channel.name);
+    if (layers.empty() || layers.back() != layer) layers.push_back(layer);
   }
   if (layout.has_mattes()) layers.emplace_back("cryptomatte");
   return layers;
@@ -45,9 +46,11 @@ PreviewEncoder::PreviewEncoder(const Shot& shot, const std::string& layer, uint3
     throw BadInput("the shot has no such layer; it has {}", fmt::join(layers, ", "));
   if (!std::has_single_bit(step) || step > kMostStep)
     throw BadInput("the step must be a power of two, from 1 to {}", kMostStep);
-  for (size_t channel = 0; channel < layout_.names().size(); ++channel) {
-    if (layer_of(layout_.names()[channel]) == layer) channels_.push_back(channel);
+  for (size_t channel = 0; channel < layout_.channels().size(); ++channel) {
+    if (layer_of(layout_.channels()[channel].name) == layer) channels_.push_back(channel);
   }
+  if (!channels_.empty() && layout_.channels()[channels_.front()].name.ends_with('R'))
+    color_space_ = shot.color_space;
   if (channels_.size() == 1) channels_.assign(3, size_t{channels_.front()});
 }
 
@@ -67,7 +70,7 @@ std::vector<Rgb> PreviewEncoder::means(const TileSums& tile, uint32_t samples) c
   const PixelRect& rect = tile.rect();
   const TileGrid squares({0, 0, rect.width(), rect.height()}, step_);
   std::vector<Sum> total(tile.channel_count());
-  std::vector<float> values(layout_.names().size());
+  std::vector<float> values(layout_.channels().size());
   std::vector<Rgb> colours(squares.count());
   for (uint32_t place = 0; place < squares.count(); ++place) {
     const PixelRect square = squares.rect(place);
@@ -79,7 +82,8 @@ std::vector<Rgb> PreviewEncoder::means(const TileSums& tile, uint32_t samples) c
       }
     }
     layout_.develop(total.data(), samples * static_cast<uint32_t>(square.area()), values);
-    colours[place] = {values[channels_[0]], values[channels_[1]], values[channels_[2]]};
+    colours[place] =
+        to_rec709({values[channels_[0]], values[channels_[1]], values[channels_[2]]}, color_space_);
   }
   return colours;
 }

@@ -4,14 +4,15 @@
 
 namespace ferry {
 
-// What there is to see of a shot: "beauty", "alpha", and then those that it asks for of "albedo",
-// "normal", "depth", "light_GROUP" and "cryptomatte".
+// What there is to see of a shot: "beauty", "alpha", and then the AOVs that it asks for, with
+// "light_GROUP" for each light group.
 std::vector<std::string> layers_of(const Shot& shot);
 
 // Makes proofs. A proof is one layer of a tile, small enough to send to everyone who is watching:
 // the mean of each square of `step` pixels a side, in rows, as three linear values. Each value is
 // the upper half of a float, so it has a float's range and is within 0.4%. A layer with one channel
-// repeats it, and a Cryptomatte has a colour for each object.
+// repeats it, and a Cryptomatte has a colour for each object. Colours are in Rec. 709, whatever
+// space the shot is rendered in.
 class PreviewEncoder {
  public:
   static constexpr uint32_t kMostStep = 8;
@@ -27,8 +28,9 @@ class PreviewEncoder {
   std::vector<Rgb> object_colours(const TileSums& tile, uint32_t samples) const;
 
   FilmLayout layout_;
-  std::vector<size_t> channels_;  // Places among the layout's names. A Cryptomatte has none.
+  std::vector<size_t> channels_;  // Places among the layout's channels. A Cryptomatte has none.
   uint32_t step_;
+  ColorSpace color_space_ = ColorSpace::kRec709;  // Of the layer, if it is a colour.
 };
 
 }  // namespace ferry

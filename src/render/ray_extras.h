@@ -1,7 +1,8 @@
 #pragma once
 
-#include <array>
 #include <cstdint>
+
+#include "render/pass_split.h"
 
 namespace ferry {
 
@@ -11,7 +12,7 @@ namespace ferry {
 struct RayExtras {
   uint16_t link = 0;  // A path's link class, or a shadow ray's set of blockers.
 
-  std::array<uint16_t, 3> passes{};  // How the ray's light is split among the film's passes.
+  PassSplit passes;
 
   uint16_t medium = 0;  // What the ray is travelling through; zero is the air.
   uint16_t panes = 0;

@@ -105,15 +105,15 @@ ReferenceResult Reference::render(const Frame& frame, const OnTile& on_tile) {
 
 std::vector<Image> Reference::render_crops(const Frame& frame, std::span<const PixelRect> crops,
                                            const std::function<void(double)>& on_progress) {
-  Shot shot = frame.shot;
+  const Shot& shot = frame.shot;
+  const Image header = image_header(shot, frame.scene->id());
   std::vector<Image> images;
   std::vector<std::pair<size_t, PixelRect>> tiles;  // Each with the number of its image.
   for (const PixelRect& crop : crops) {
     const TileGrid grid(crop, tile_side(shot.samples, kPathsPerTileOfACrop));
     for (uint32_t tile = 0; tile < grid.count(); ++tile)
       tiles.emplace_back(images.size(), grid.rect(tile));
-    shot.crop = crop;
-    images.push_back(blank_image(shot, frame.scene->id()));
+    images.push_back(header.blank(crop));
   }
   if (!regions_) make_caches(*frame.scene);
 

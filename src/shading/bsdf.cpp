@@ -43,6 +43,10 @@ Bsdf::Bsdf(Mask lanes, const PerLane<SurfaceParameters>& surfaces, const WideVec
   return sum;
 }
 
+WideRgb Bsdf::evaluate_diffuse(const WideVec3& wi) const {
+  return select(spreading(layers_.diffuse), layers_.diffuse.evaluate(wi).value, WideRgb{});
+}
+
 BsdfSamples Bsdf::sample(WideVec2 u_direction, Floats u_lobe) const {
   Mask found;
   WideVec3 wi = shading_normal();

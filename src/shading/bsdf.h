@@ -24,6 +24,8 @@ class Bsdf {
 
   // Leaves out delta lobes.
   BsdfValues evaluate(const WideVec3& wi) const;
+  // The part of that value which the diffuse lobe reflects or transmits.
+  WideRgb evaluate_diffuse(const WideVec3& wi) const;
   BsdfSamples sample(WideVec2 u_direction, Floats u_lobe) const;
 
   // Whether `evaluate` can be other than zero at all, and whether it can for wi.z < 0.

@@ -22,8 +22,8 @@ Camera::Camera(const Shot& shot, Vec3d scene_origin)
       forward_(normalize(shot.camera.look_at - shot.camera.position)),
       right_(normalize(cross(forward_, normalize(shot.camera.up)))),
       up_(cross(right_, forward_)),
-      half_width_(shot.width / 2.0),
-      half_height_(shot.height / 2.0),
+      center_x_(shot.width / 2.0 + shot.overscan_in_use()[0]),
+      center_y_(shot.height / 2.0 + shot.overscan_in_use()[1]),
       lens_radius_(shot.camera.lens_radius),
       focus_distance_(shot.camera.focus_distance),
       orthographic_(shot.camera.orthographic_height > 0),
@@ -33,8 +33,8 @@ Camera::Camera(const Shot& shot, Vec3d scene_origin)
 
 Ray Camera::ray(uint32_t pixel_x, uint32_t pixel_y, Vec2f u_filter, Vec2f u_lens) const {
   const Vec2f offset = filter_.offset(u_filter);
-  const Vec3d on_film = right_ * ((pixel_x + 0.5 + offset.x - half_width_) * pixel_size_) -
-                        up_ * ((pixel_y + 0.5 + offset.y - half_height_) * pixel_size_);
+  const Vec3d on_film = right_ * ((pixel_x + 0.5 + offset.x - center_x_) * pixel_size_) -
+                        up_ * ((pixel_y + 0.5 + offset.y - center_y_) * pixel_size_);
   Vec3d origin = orthographic_ ? position_ + on_film : position_;
   Vec3d direction = orthographic_ ? forward_ : forward_ + on_film;
   if (lens_radius_ > 0) {

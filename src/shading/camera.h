@@ -26,8 +26,8 @@ class Camera {
   Vec3d forward_;
   Vec3d right_;
   Vec3d up_;
-  double half_width_;  // Of the image, in pixels.
-  double half_height_;
+  double center_x_;  // Of the frame, in pixels.
+  double center_y_;
   double lens_radius_;
   double focus_distance_;
   bool orthographic_;

@@ -8,6 +8,7 @@
 
 #include "base/math/rgb.h"
 #include "base/math/transform.h"
+#include "shading/color_space.h"
 
 // What an artist changes between frames. Positions are in the source's own coordinates, in double.
 // docs/shots.md describes the JSON form.
@@ -148,9 +149,17 @@ struct Aovs {
   bool depth = false;
   bool light_groups = false;
   bool cryptomatte = false;
+  bool position = false;
+  bool diffuse = false;
+  bool specular = false;
+  bool emission = false;
 };
 
+// The pixels that are rendered beyond each side of the frame: left and right, then above and below.
+using Overscan = std::array<uint32_t, 2>;
+
 inline constexpr uint32_t kMaxResolution = 32768;
+inline constexpr uint32_t kMaxOverscan = 4096;
 inline constexpr uint32_t kMaxBounces = 255;
 inline constexpr size_t kMaxEmitters = 1'000'000;  // Each triangle of a mesh light is one.
 inline constexpr size_t kMaxInfiniteLights = 32;   // Distant lights and environments together.
@@ -172,8 +181,17 @@ struct Shot {
   Aovs aovs;
   std::vector<MaterialOverride> materials;
   std::vector<GroupSetting> groups;
+  Overscan overscan{};
+  bool transparent_sky = false;
+  bool half_floats = false;
+  ColorSpace color_space = ColorSpace::kRec709;
+  bool convert_colors = true;  // If not, the scene's and the shot's are in `color_space` already.
 
-  PixelRect window() const { return crop.value_or(PixelRect{0, 0, width, height}); }
+  Overscan overscan_in_use() const { return crop ? Overscan{} : overscan; }
+  // The pixels to render. Inside Ferry they are counted from the top left of the overscan in use.
+  PixelRect window() const {
+    return crop.value_or(PixelRect{0, 0, width + 2 * overscan[0], height + 2 * overscan[1]});
+  }
 };
 
 }  // namespace ferry

@@ -123,7 +123,10 @@ void check_groups(const Shot& shot, const Place& place) {
 
 void check_relations(const Shot& shot, const Place& place) {
   const auto [x0, y0, x1, y1] = shot.window();
-  if (x0 >= x1 || y0 >= y1 || x1 > shot.width || y1 > shot.height) {
+  if (!shot.crop && max(x1, y1) > kMaxResolution)
+    (place / "overscan")
+        .fail("makes the image {}x{}, but a side may be at most {}", x1, y1, kMaxResolution);
+  if (shot.crop && (x0 >= x1 || y0 >= y1 || x1 > shot.width || y1 > shot.height)) {
     (place / "crop")
         .fail("{},{},{},{} must hold at least one pixel, and lie inside the {}x{} frame", x0, y0,
               x1, y1, shot.width, shot.height);

@@ -68,6 +68,10 @@ inline Names names_of(PixelFilter::Shape) {
   static constexpr std::string_view kNames[] = {"box", "triangle", "gaussian"};
   return kNames;
 }
+inline Names names_of(ColorSpace) {
+  static constexpr std::string_view kNames[] = {"rec709", "acescg"};
+  return kNames;
+}
 inline Names names_of(EnvironmentLight::Mapping) {
   static constexpr std::string_view kNames[] = {"latitude_longitude", "equal_area"};
   return kNames;
@@ -77,10 +81,12 @@ inline Names names_of(EnvironmentLight::Mapping) {
 inline constexpr std::string_view kLightTypes[] = {"point",  "spot", "distant",   "environment",
                                                    "sphere", "disk", "rectangle", "mesh"};
 
-inline constexpr std::string_view kAovNames[] = {"albedo", "normal", "depth", "light_groups",
-                                                 "cryptomatte"};
-inline constexpr bool Aovs::*kAovFlags[] = {&Aovs::albedo, &Aovs::normal, &Aovs::depth,
-                                            &Aovs::light_groups, &Aovs::cryptomatte};
+inline constexpr std::string_view kAovNames[] = {"albedo",   "normal",       "depth",
+                                                 "position", "diffuse",      "specular",
+                                                 "emission", "light_groups", "cryptomatte"};
+inline constexpr bool Aovs::*kAovFlags[] = {
+    &Aovs::albedo,   &Aovs::normal,   &Aovs::depth,        &Aovs::position,   &Aovs::diffuse,
+    &Aovs::specular, &Aovs::emission, &Aovs::light_groups, &Aovs::cryptomatte};
 
 template <typename T, typename Record>
 concept Is = std::is_same_v<std::remove_const_t<T>, Record>;
@@ -205,7 +211,12 @@ void describe(Is<Shot> auto& shot, auto& field) {
   field("clamp", shot.clamp, kBrightness);
   field("regularize", shot.regularize, {});
   field("crop", shot.crop, {0, kMaxResolution});
+  field("overscan", shot.overscan, {0, kMaxOverscan});
   field("aovs", shot.aovs, {});
+  field("transparent_sky", shot.transparent_sky, {});
+  field("half_floats", shot.half_floats, {});
+  field("color_space", shot.color_space, {});
+  field("convert_colors", shot.convert_colors, {});
   field("filter", shot.filter, {});
   field("camera", shot.camera, {});
   field("lights", shot.lights, {});

@@ -4,7 +4,7 @@
 
 namespace ferry {
 
-// Linear light, or a factor on it, in Rec. 709 primaries.
+// Linear light, or a factor on it, in Rec. 709 primaries until shading converts it to the shot's.
 template <typename T>
 struct RgbOf {
   T r = 0;

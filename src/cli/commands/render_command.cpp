@@ -100,6 +100,7 @@ void render_frame(const RenderOptions& options, const SceneFolder& folder, Refer
   const Frame frame(folder.index(), chosen.shot,
                     [&](const BlobId& id) { return load_shot_blob(chosen, folder, id); });
   const std::string output = numbered(options.output, number);
+  options.finishing.check(output, frame.shot.color_space);
   Viewer* viewer = options.display.viewer();
   if (viewer != nullptr) viewer->begin(output, blank_image(frame.shot, frame.scene->id()));
   ReferenceResult result = trace(frame, reference, viewer);
@@ -121,7 +122,6 @@ void render(const RenderOptions& options) {
   Clock::time_point start = Clock::now();
   options.frames.check_output(options.output);
   if (!options.stats.empty()) options.frames.check_output(options.stats);
-  options.finishing.check();
   const uint64_t memory = options.memory > 0 ? options.memory : memory_limit() / 4 * 3;
 
   const LocalScene scene(options.scene, {memory});

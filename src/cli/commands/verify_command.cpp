@@ -74,7 +74,7 @@ std::vector<Crop> draw_crops(const Shot& shot, const VerifyOptions& options) {
   return crops;
 }
 
-Image fetch_tile(FarmClient& farm, const pb::JobInfo& job, Shot shot, uint32_t tile) {
+Image fetch_tile(FarmClient& farm, const pb::JobInfo& job, const Shot& shot, uint32_t tile) {
   pb::ApiRequest request;
   request.mutable_tiles()->set_job(job.job());
   request.mutable_tiles()->add_tiles(tile);
@@ -83,11 +83,10 @@ Image fetch_tile(FarmClient& farm, const pb::JobInfo& job, Shot shot, uint32_t t
   const std::optional<TileStateName> name = check_tile_state(state);
   if (!name || name->tile != tile) throw RefusedForNow("tile {} did not arrive whole", tile);
 
-  shot.crop = film_tiles(shot).rect(tile);
   const FilmLayout layout(shot);
-  TileSums sums(*shot.crop, layout.channel_count());
+  TileSums sums(film_tiles(shot).rect(tile), layout.channel_count());
   add_tile_state(state, sums);
-  Image image = blank_image(shot, blob_id(job.scene()));
+  Image image = image_header(shot, blob_id(job.scene())).blank(sums.rect());
   develop(layout, sums, name->samples, image);
   return image;
 }
@@ -99,6 +98,8 @@ std::vector<Image> crops_to_check(FarmClient& farm, const pb::JobInfo& job, cons
   if (!path.empty()) file = read_exr(path);
   if (file && file->window != shot.window())
     throw Failure("{}: its data window is not that of job {}", path, job.job());
+  if (file && file->attributes.contains(kOcioSpaceAttribute))
+    throw BadInput("{}: was converted by --ocio-space, so it no longer has the farm's bits", path);
   if (file && file->remove_layer(kDenoisedLayer))
     fmt::print("The layer `{}` is an estimate, and is not checked.\n", kDenoisedLayer);
   std::vector<Image> images;

@@ -33,17 +33,21 @@ fs::path find_etcd() {
                 beside.string());
 }
 
-fs::path find_in_wheels(const std::string& group, const std::string& file) {
+fs::path wheel_environment(const std::string& group) {
   const char* const chosen = std::getenv("FERRY_WHEELS");
   const fs::path wheels = chosen != nullptr ? chosen : own_program().parent_path() / "wheels";
-  if (fs::exists(wheels / group / "installed")) {
-    for (const fs::directory_entry& python : fs::directory_iterator(wheels / group / "lib"))
-      return python.path() / "site-packages" / file;
-  }
+  if (fs::exists(wheels / group / "installed")) return wheels / group;
   throw Failure(
       "the optional part '{0}' is not in {1}. In Ferry's source folder, run `./run wheels {0}`, "
       "which installs it in build/wheels. FERRY_WHEELS names another folder for both",
       group, wheels.string());
+}
+
+fs::path wheel_packages(const std::string& group) {
+  const fs::path versions = wheel_environment(group) / "lib";
+  const fs::directory_iterator python(versions);
+  if (python == fs::directory_iterator()) throw Failure("{} is empty", versions.string());
+  return python->path() / "site-packages";
 }
 
 std::vector<std::string> as_typed(std::vector<std::string> command_line) {

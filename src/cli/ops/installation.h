@@ -13,9 +13,11 @@ std::filesystem::path own_program();
 // The etcd beside this program, or else the first on PATH. Throws Failure.
 std::filesystem::path find_etcd();
 
-// A file among the Python packages that `./run wheels GROUP` installs, in FERRY_WHEELS or else in
-// the folder `wheels` beside this program. Throws Failure, saying what to run.
-std::filesystem::path find_in_wheels(const std::string& group, const std::string& file);
+// The virtual environment that `./run wheels GROUP` makes, in FERRY_WHEELS or else in the folder
+// `wheels` beside this program, and the folder of its packages. Both throw Failure, saying what to
+// run.
+std::filesystem::path wheel_environment(const std::string& group);
+std::filesystem::path wheel_packages(const std::string& group);
 
 // The command that started a process, given its command line, which a bundle's launcher rewrites.
 std::vector<std::string> as_typed(std::vector<std::string> command_line);

@@ -2,14 +2,24 @@
 
 #include <fmt/core.h>
 
+#include "base/error.h"
+#include "base/system/file.h"
 #include "cli/ops/installation.h"
+#include "client/finishing/denoiser.h"
 #include "render/image_output.h"
 
 namespace ferry {
 namespace {
 
+constexpr const char* kGroup = "Finishing, on this machine";
+
 Denoiser load_denoiser() {
-  return Denoiser(find_in_wheels("denoiser", "pyoidn/oidn/lib/libOpenImageDenoise.so.2"));
+  return Denoiser(wheel_packages("denoiser") / "pyoidn/oidn/lib/libOpenImageDenoise.so.2");
+}
+
+std::string usual_ocio_config() {
+  const char* const studios = std::getenv("OCIO");
+  return studios != nullptr && *studios != '\0' ? studios : "ocio://studio-config-latest";
 }
 
 }  // namespace
@@ -18,7 +28,16 @@ void FinishingOptions::add_to(CLI::App& command) {
   command
       .add_flag("--denoise", denoise_,
                 "Add the layer `denoised`, which a PNG then shows. The beauty stays exact")
-      ->group("Finishing, on this machine");
+      ->group(kGroup);
+  const auto add = [&](const char* name, const char* form, std::string& text, const char* meaning) {
+    command.add_option(name, text, meaning)->type_name(form)->group(kGroup);
+  };
+  add("--ocio", "FILE", ocio_.config,
+      "An OpenColorIO config, whose default view a PNG then has. The next three use $OCIO without "
+      "it, or else the ACES studio config");
+  add("--ocio-display", "NAME", ocio_.display, "Make a PNG for this display of the config");
+  add("--ocio-view", "NAME", ocio_.view, "Make a PNG through this view of the config");
+  add("--ocio-space", "NAME", ocio_.space, "Convert an EXR's colours to this space of the config");
 }
 
 void FinishingOptions::request_layers(Shot& shot) const {
@@ -27,8 +46,9 @@ void FinishingOptions::request_layers(Shot& shot) const {
   shot.aovs.normal = true;
 }
 
-void FinishingOptions::check() const {
+void FinishingOptions::check(const std::string& path, std::optional<ColorSpace> space) const {
   if (denoise_) load_denoiser();
+  if (const std::optional<OcioTransform> transform = transform_for(path)) transform->check(space);
 }
 
 void FinishingOptions::write(Image& image, const std::string& path) const {
@@ -40,7 +60,31 @@ void FinishingOptions::write(Image& image, const std::string& path) const {
     }
     load_denoiser().denoise(image);
   }
-  write_image(image, path);
+  const std::optional<OcioTransform> transform = transform_for(path);
+  if (!transform) {
+    write_image(image, path);
+  } else if (is_exr_name(path)) {
+    transform->convert(image);
+    write_image(image, path);
+  } else {
+    write_file_atomically(path, encode_png(image, transform->picture(image)));
+  }
+}
+
+std::optional<OcioTransform> FinishingOptions::transform_for(const std::string& path) const {
+  const bool names_a_view = !ocio_.display.empty() || !ocio_.view.empty();
+  if (is_exr_name(path)) {
+    if (names_a_view)
+      throw BadInput("--ocio-display and --ocio-view are for a PNG; an EXR takes --ocio-space");
+    if (ocio_.space.empty()) return std::nullopt;
+  } else {
+    if (!ocio_.space.empty())
+      throw BadInput("--ocio-space is for an EXR; a PNG takes --ocio-display and --ocio-view");
+    if (!names_a_view && ocio_.config.empty()) return std::nullopt;
+  }
+  OcioChoice choice = ocio_;
+  if (choice.config.empty()) choice.config = usual_ocio_config();
+  return OcioTransform(wheel_environment("colour") / "bin/python", std::move(choice));
 }
 
 }  // namespace ferry

@@ -10,6 +10,7 @@
 #include "base/system/file.h"
 #include "cli/options/options.h"
 #include "import/shot_files.h"
+#include "shading/shot_fields.h"
 #include "shading/shot_json.h"
 
 namespace ferry {
@@ -72,7 +73,7 @@ void ShotOptions::add_to(CLI::App& command) {
   };
   add("--shot", "NAME|FILE.json", "One of the scene's shots, or changes to its default shot",
       [this](Text text) { shot_ = text; });
-  add("--resolution", "WxH", "Size of the frame; a shot's own crop is scaled with it",
+  add("--resolution", "WxH", "Size of the frame; a shot's crop and overscan are scaled with it",
       [this](Text text) {
         const std::vector<uint32_t> sides = parse_pixels(text, "WxH", 'x', 1);
         resolution_ = {sides[0], sides[1]};
@@ -89,7 +90,7 @@ void ShotOptions::add_to(CLI::App& command) {
         const std::vector<uint32_t> ends = parse_pixels(text, "X0,Y0,X1,Y1", ',', 0);
         crop_ = {ends[0], ends[1], ends[2], ends[3]};
       });
-  add("--aovs", "albedo|normal|depth|light_groups|cryptomatte,",
+  add("--aovs", fmt::format("{},", fmt::join(shot_fields::kAovNames, "|")),
       "Extra channels, with commas between", [this](Text text) { aovs_ = parse_aovs(text); });
 }
 
@@ -106,6 +107,8 @@ void ShotOptions::override_settings(Shot& shot) const {
   if (resolution_) {
     const auto [width, height] = *resolution_;
     if (shot.crop) shot.crop = scale_crop(shot, *shot.crop, width, height);
+    shot.overscan = {divide_up(shot.overscan[0] * width, shot.width),
+                     divide_up(shot.overscan[1] * height, shot.height)};
     shot.width = width;
     shot.height = height;
   }

@@ -84,7 +84,7 @@ void Delivery::add_to(CLI::App& command) {
 void Delivery::check_outputs(const FramesOption& frames) const {
   if (!output_.empty()) {
     frames.check_output(output_);
-    finishing_.check();
+    finishing_.check(output_);
   }
   if (!stats_.empty()) frames.check_output(stats_);
 }

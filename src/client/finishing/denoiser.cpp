@@ -109,7 +109,10 @@ void Denoiser::denoise(Image& image) const {
   oidn.commit_filter(filter.get());
   oidn.execute_filter(filter.get());
   oidn.check(device.get());
-  image.set_colors(color_channels(kDenoisedLayer), result);
+
+  const ChannelTriple names = color_channels(kDenoisedLayer);
+  image.set_colors(names, result);
+  if (image.half_channels.contains("R")) image.half_channels.insert(names.begin(), names.end());
 }
 
 }  // namespace ferry

@@ -15,8 +15,8 @@ namespace {
 constexpr Duration kFirstTileTimeout = 400ms;
 constexpr Duration kTileTimeout = 3s;
 constexpr uint32_t kTileRounds = 6;
-// The pixels of all the bands in hand. One of a 4K frame with every AOV and group has 37 MB.
-constexpr uint64_t kBandBytes = 40 * kMegabyte;
+// The pixels of all the bands in hand. One of a 4K frame with every AOV and group has 41 MB.
+constexpr uint64_t kBandBytes = 42 * kMegabyte;
 
 std::set<uint32_t> tiles_in(const google::protobuf::RepeatedField<uint32_t>& tiles) {
   if (tiles.size() > kMaxTilesPerRequest)
@@ -24,8 +24,8 @@ std::set<uint32_t> tiles_in(const google::protobuf::RepeatedField<uint32_t>& til
   return {tiles.begin(), tiles.end()};
 }
 
-uint64_t developed_bytes(const Shot& shot) {
-  return shot.window().area() * image_header(shot, {}).channels.size() * sizeof(float);
+uint64_t developed_bytes(const Shot& shot, const PixelRect& rect) {
+  return rect.area() * image_header(shot, {}).channels.size() * sizeof(float);
 }
 
 pb::GatewayQuery locate_tiles(uint32_t job, const std::set<uint32_t>& tiles) {
@@ -54,7 +54,7 @@ struct ImageApi::Band {
   // Blocks.
   void develop_states(const pb::ApiResponse& response) {
     const FilmLayout layout(shot);
-    if (image.channels.empty()) image = blank_image(shot, scene);
+    if (image.channels.empty()) image = image_header(shot, scene).blank(rect);
     for (const std::string& state : response.states()) {
       const TileStateName name = name_of_tile_state(bytes_of(state));
       TileSums sums(tiles.rect(name.tile), layout.channel_count());
@@ -73,7 +73,8 @@ struct ImageApi::Band {
 
   uint32_t job;
   BlobId scene;
-  Shot shot;       // Cropped to the band.
+  Shot shot;
+  PixelRect rect;
   TileGrid tiles;  // Of the whole frame.
   uint32_t end_tile;
   uint64_t bytes;
@@ -112,15 +113,14 @@ void ImageApi::send_band(const pb::BandRequest& request, const Reply& reply) {
 
 void ImageApi::start_band(const pb::BandRequest& request, const pb::TileLocations& job,
                           const Reply& reply) {
-  Shot shot = shot_of(job);
-  const PixelRect window = shot.window();
+  const Shot shot = shot_of(job);
   const TileGrid tiles = film_tiles(shot);
   if (request.band() >= tiles.rows()) throw BadInput("the job has no band {}", request.band());
   const uint32_t first = request.band() * tiles.columns();
-  shot.crop = tiles.rect(first);
-  shot.crop->x1 = window.x1;
+  PixelRect rect = tiles.rect(first);
+  rect.x1 = shot.window().x1;
 
-  const uint64_t bytes = developed_bytes(shot);
+  const uint64_t bytes = developed_bytes(shot, rect);
   if (bytes > kBandBytes) {
     throw BadInput(
         "the frame is too wide for a coordinator to develop; use `ferry wait {} -o FILE`",
@@ -134,7 +134,7 @@ void ImageApi::start_band(const pb::BandRequest& request, const pb::TileLocation
   if (in_hand > kBandBytes) return reply.refuse("other images are being developed", 1s);
 
   const auto band = std::make_shared<Band>(
-      Band{request.job(), blob_id(job.index()), shot, tiles, first + tiles.columns(), bytes});
+      Band{request.job(), blob_id(job.index()), shot, rect, tiles, first + tiles.columns(), bytes});
   bands_.push_back(band);
   if (request.band() > 0 || !shot.aovs.cryptomatte) return develop_band(band, first, reply);
   blobs_.load(job.index(), reply, [this, band, reply](Bytes index) {

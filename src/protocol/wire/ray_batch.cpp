@@ -13,7 +13,8 @@ constexpr int kKindBits = 3;
 // credit, and then the sums.
 constexpr int kPlaceBits = 10;
 static_assert(kTileSide * kTileSide == 1 << kPlaceBits);
-static_assert(FilmLayout::kMaxChannels < 1 << (16 - kPlaceBits));
+// The largest number that there is room for stands for all the sums that a pixel has.
+constexpr uint32_t kAllSums = (1 << (16 - kPlaceBits)) - 1;
 
 }  // namespace
 
@@ -75,8 +76,9 @@ bool ResultMerger::take(Bytes& records) {
   const bool has_mattes = !mattes_.empty();
   put_varints<1>(records, {static_cast<uint32_t>(touched_.size() << 1 | size_t{has_mattes})});
   for (const size_t place : touched_) {
-    const size_t channels = std::exchange(channels_[place], 0);
-    put(records, static_cast<uint16_t>(place | channels << kPlaceBits));
+    const uint32_t code = min<uint32_t>(std::exchange(channels_[place], 0), kAllSums);
+    const uint32_t channels = code == kAllSums ? layout_.channel_count() : code;
+    put(records, static_cast<uint16_t>(place | code << kPlaceBits));
     put_varints<1>(records, {std::exchange(credits_[place], 0)});
     Sum* sums = &sums_[place * layout_.channel_count()];
     for (size_t i = 0; i < channels; ++i) put_sum(records, std::exchange(sums[i], 0));
@@ -97,7 +99,8 @@ uint64_t add_results(ByteView records, uint32_t top, TileSums& sums,
       const uint32_t head = reader.get<uint16_t>();
       const uint32_t x = rect.x0 + head % kTileSide;
       const uint32_t y = rect.y0 - top + head / kTileSide % kTileSide;
-      const uint32_t channels = head >> kPlaceBits;
+      const uint32_t code = head >> kPlaceBits;
+      const uint32_t channels = code == kAllSums ? sums.channel_count() : code;
       if (x >= rect.x1 || y < rect.y0 || y >= rect.y1 || channels > sums.channel_count()) {
         throw BadInput("a result lies outside its tile");
       }

@@ -216,7 +216,7 @@ void BundleTracer::settle_shadows() {
     if (next == kNoSite) {
       outbox_.add_credit(attempt, shadow.pixel, 1);
       if (arrives(*frame_, shadow, cast.hit))
-        outbox_.add_light(attempt, shadow.pixel, shadow.light);
+        outbox_.add_light(attempt, shadow.pixel, shadow.contribution());
     } else if (route_to(next) == self_) {
       waiting_.seat(next).shadows.add(attempt, shadow, cast);
     } else {

@@ -19,8 +19,8 @@ function floatsOf(base64) {
 
 // A shot's window, cut into tiles that are numbered in rows.
 export class Grid {
-  constructor({resolution, crop}) {
-    const [x0, y0, x1, y1] = crop ?? [0, 0, ...resolution];
+  constructor({resolution: [width, height], crop, overscan: [left, top] = [0, 0]}) {
+    const [x0, y0, x1, y1] = crop ?? [-left, -top, width + left, height + top];
     Object.assign(this, {x0, y0, width: x1 - x0, height: y1 - y0});
     this.columns = Math.ceil(this.width / TILE_SIDE);
     this.rows = Math.ceil(this.height / TILE_SIDE);

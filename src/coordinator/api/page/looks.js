@@ -56,8 +56,15 @@ function depth(middle) {
   };
 }
 
+// What the camera looks at is middle gray, and x, y and z add red, green and blue.
+function position(middle, reach) {
+  const channel = (x, axis) => plain(0.5 + (x - middle[axis]) / reach);
+  return (x, y, z) => x || y || z ? pack(channel(x, 0), channel(y, 1), channel(z, 2)) : pack(0, 0, 0);
+}
+
 export function lookOf(layer, stops, camera) {
   const gain = 2 ** stops;
+  const distance = Math.hypot(...camera.position.map((x, i) => x - camera.look_at[i]));
   switch (layer) {
     case 'alpha':
       return (a) => pack(plain(a * gain), plain(a * gain), plain(a * gain));
@@ -67,7 +74,9 @@ export function lookOf(layer, stops, camera) {
     case 'normal':
       return (x, y, z) => pack(plain((x + 1) / 2), plain((y + 1) / 2), plain((z + 1) / 2));
     case 'depth':
-      return depth(gain * Math.hypot(...camera.position.map((x, i) => x - camera.look_at[i])));
+      return depth(gain * distance);
+    case 'position':
+      return position(camera.look_at, distance / gain);
     default:
       return toneMap(gain);
   }

@@ -1,0 +1,104 @@
+#include "client/finishing/ocio_transform.h"
+
+#include <spawn.h>
+#include <sys/mman.h>
+#include <sys/wait.h>
+#include <tbb/task_arena.h>
+#include <unistd.h>
+
+#include <cstring>
+#include <nlohmann/json.hpp>
+
+#include "base/error.h"
+#include "base/system/file.h"
+
+namespace ferry {
+
+extern const char* const kOcioScript;
+
+namespace {
+
+File file_in_memory(const char* name) {
+  const int descriptor = memfd_create(name, MFD_CLOEXEC);
+  if (descriptor < 0) throw Failure("cannot make a file in memory: {}", std::strerror(errno));
+  return {name, descriptor};
+}
+
+void run_to_its_end(std::vector<std::string> command, const File& input, const File& output) {
+  std::vector<char*> arguments(command.size() + 1);
+  for (size_t i = 0; i < command.size(); ++i) arguments[i] = command[i].data();
+  posix_spawn_file_actions_t actions;
+  posix_spawn_file_actions_init(&actions);
+  posix_spawn_file_actions_adddup2(&actions, input.descriptor(), STDIN_FILENO);
+  posix_spawn_file_actions_adddup2(&actions, output.descriptor(), STDOUT_FILENO);
+  pid_t child = 0;
+  const int error = posix_spawn(&child, arguments[0], &actions, nullptr, arguments.data(), environ);
+  posix_spawn_file_actions_destroy(&actions);
+  if (error != 0) throw Failure("cannot run {}: {}", command[0], std::strerror(error));
+
+  int status = 0;
+  while (waitpid(child, &status, 0) < 0 && errno == EINTR) {
+  }
+  if (status != 0) throw Failure("OpenColorIO failed, in {}", command[0]);
+}
+
+// Cryptomatte's channels are named like colours, but hold ids.
+std::vector<ChannelTriple> color_layers(const Image& image) {
+  std::vector<ChannelTriple> layers = {color_channels("")};
+  for (const auto& [name, values] : image.channels) {
+    if (name.ends_with(".R") && !name.starts_with("Crypto"))
+      layers.push_back(color_channels(name.substr(0, name.size() - 2)));
+  }
+  return layers;
+}
+
+}  // namespace
+
+void OcioTransform::check(std::optional<ColorSpace> source) const { run(source, {}); }
+
+Picture OcioTransform::picture(const Image& image) const {
+  Picture picture{.colors = light_to_show(image)};
+  picture.is_srgb = run(image.color_space, picture.colors).at("is_srgb");
+  return picture;
+}
+
+void OcioTransform::convert(Image& image) const {
+  nlohmann::json answer;
+  for (const ChannelTriple& layer : color_layers(image)) {
+    std::vector<Rgb> colors = image.colors(layer);
+    answer = run(image.color_space, colors);
+    image.set_colors(layer, colors);
+  }
+  ColorSpaceFacts& space = image.converted_to.emplace(ColorSpaceFacts{answer.at("interop_id")});
+  if (answer.contains("chromaticities"))
+    space.chromaticities = answer["chromaticities"].get<Chromaticities>();
+  image.attributes[kOcioSpaceAttribute] = choice_.space;
+}
+
+nlohmann::json OcioTransform::run(std::optional<ColorSpace> source, std::span<Rgb> colors) const {
+  const nlohmann::json request = {{"config", choice_.config},
+                                  {"display", choice_.display},
+                                  {"view", choice_.view},
+                                  {"space", choice_.space},
+                                  {"source", source ? facts_of(*source).interop_id : ""},
+                                  {"threads", tbb::this_task_arena::max_concurrency()}};
+  const std::span<uint8_t> bytes(reinterpret_cast<uint8_t*>(colors.data()), colors.size_bytes());
+  File pixels = file_in_memory("pixels");
+  pixels.write_at(0, bytes);
+  const File output = file_in_memory("answer");
+  // With -I, a studio's PYTHONPATH cannot bring in another version of the library.
+  run_to_its_end({python_, "-I", "-c", kOcioScript,
+                  request.dump(-1, ' ', false, nlohmann::json::error_handler_t::replace)},
+                 pixels, output);
+
+  Bytes text(output.size());
+  output.read_at(0, text);
+  nlohmann::json answer = nlohmann::json::parse(text);
+  if (answer.contains("error"))
+    throw BadInput("the OpenColorIO config {}: {}", choice_.config,
+                   answer["error"].get<std::string>());
+  pixels.read_at(0, bytes);
+  return answer;
+}
+
+}  // namespace ferry

@@ -1,0 +1,39 @@
+#pragma once
+
+#include "shading/shot.h"
+#include "shading/surface_parameters.h"
+
+namespace ferry {
+
+// Takes the colours of a scene and a shot, which are in Rec. 709, into the shot's colour space.
+// Each is converted where shading uses it, after its textures, so one bake serves both spaces. In a
+// shot that needs no conversion, every colour keeps its bits.
+class ColorConversion {
+ public:
+  explicit ColorConversion(const Shot& shot)
+      : is_needed_(shot.color_space == ColorSpace::kAcescg && shot.convert_colors) {}
+
+  bool is_needed() const { return is_needed_; }
+
+  template <typename T>
+  RgbOf<T> operator()(const RgbOf<T>& color) const {
+    return is_needed_ ? acescg_from_rec709(color) : color;
+  }
+
+  // Emission is left alone, since it is converted with the light of every other source.
+  void convert_reflectances(SurfaceParameters& surface) const {
+    for (Rgb* color : {&surface.base_color, &surface.specular_color, &surface.diffuse_transmission})
+      *color = (*this)(saturate(*color));
+  }
+
+  // The factor that a texel is on an emitter's radiance, once that radiance has been converted.
+  Rgb tint(Rgb texel, Rgb radiance) const {
+    if (!is_needed_) return texel;
+    return acescg_from_rec709(radiance * texel) / acescg_from_rec709(radiance);
+  }
+
+ private:
+  bool is_needed_;
+};
+
+}  // namespace ferry
