@@ -1,5 +1,7 @@
 #pragma once
 
+#include <span>
+
 #include "shading/shot.h"
 #include "shading/surface_parameters.h"
 
@@ -13,17 +15,18 @@ class ColorConversion {
   explicit ColorConversion(const Shot& shot)
       : is_needed_(shot.color_space == ColorSpace::kAcescg && shot.convert_colors) {}
 
-  bool is_needed() const { return is_needed_; }
-
   template <typename T>
   RgbOf<T> operator()(const RgbOf<T>& color) const {
     return is_needed_ ? acescg_from_rec709(color) : color;
   }
 
   // Emission is left alone, since it is converted with the light of every other source.
-  void convert_reflectances(SurfaceParameters& surface) const {
-    for (Rgb* color : {&surface.base_color, &surface.specular_color, &surface.diffuse_transmission})
-      *color = (*this)(saturate(*color));
+  void convert_reflectances(std::span<SurfaceParameters> surfaces) const {
+    if (!is_needed_) return;
+    for (SurfaceParameters& one : surfaces) {
+      for (Rgb* color : {&one.base_color, &one.specular_color, &one.diffuse_transmission})
+        *color = acescg_from_rec709(saturate(*color));
+    }
   }
 
   // The factor that a texel is on an emitter's radiance, once that radiance has been converted.
