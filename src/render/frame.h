@@ -3,6 +3,7 @@
 #include <memory>
 
 #include "render/film.h"
+#include "render/object_rules.h"
 #include "scene/scene_index.h"
 #include "shading/camera.h"
 #include "shading/color_conversion.h"
@@ -31,6 +32,7 @@ struct Frame {
   FilmLayout film;
   ColorConversion colors{shot};
   Camera camera;
+  ObjectRules objects;
   Lights lights;
   MaterialOverrides materials;
 };

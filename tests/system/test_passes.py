@@ -53,6 +53,8 @@ class Passes(MadeSceneTest):
         diffuse, specular, _ = self.passes(floor, **FROM_ABOVE, lights=[sun])
         numpy.testing.assert_allclose(specular, 0.04 / (4 * numpy.pi * 0.1**4), rtol=0.01)
         numpy.testing.assert_allclose(diffuse, 0.5 / numpy.pi, rtol=0.03)
+        matte = self.passes(floor, **FROM_ABOVE, lights=[sun | {"visible_in_reflections": False}])
+        numpy.testing.assert_allclose(matte[:2], [diffuse, 0 * specular], rtol=1e-3)
 
     def test_the_surface_that_the_camera_sees_decides(self):
         """Above the camera is a rough mirror, a matte ceiling or a pane, and a lamp lights it."""
