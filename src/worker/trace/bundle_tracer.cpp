@@ -231,7 +231,7 @@ void BundleTracer::settle_shadows() {
 void BundleTracer::end_shadow(Attempt attempt, const ShadowRay& shadow, const Hit& hit) {
   if (arrives(*frame_, shadow, hit)) {
     if (hit.site == Hit::kSheets) return launch(attempt, retrace(shadow));
-    outbox_.add_light(attempt, shadow.pixel, shadow.light);
+    outbox_.add_light(attempt, shadow.pixel, shadow.contribution());
   }
   outbox_.add_credit(attempt, shadow.pixel, 1);
 }
