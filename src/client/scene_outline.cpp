@@ -31,7 +31,8 @@ void SceneOutline::check_names(const Shot& shot, const std::string& source) cons
         source, material.name);
   }
   try {
-    const ObjectRules rules(shot, names.objects);
+    const MaterialOverrides materials(shot.materials, ColorConversion(shot));
+    const ObjectRules rules(shot, names.objects, materials);
   } catch (const BadInput& error) {
     throw BadInput("{}: {}", source, error.what());
   }

@@ -19,7 +19,8 @@ Frame::Frame(std::shared_ptr<const SceneIndex> index, Shot settings, const BlobL
       shot(std::move(settings)),
       film(shot),
       camera(shot, scene->origin()),
-      objects(shot, scene->names().objects),
+      materials(shot.materials, colors),
+      objects(shot, scene->names().objects, materials),
       lights(
           shot.lights, scene->lights(), scene->origin(),
           [&](const std::string& image) {
@@ -27,7 +28,7 @@ Frame::Frame(std::shared_ptr<const SceneIndex> index, Shot settings, const BlobL
           },
           LightControls(shot),
           [this](const EmissiveTriangle& row) { return !objects.may_hide(row); }),
-      materials(shot.materials) {}
+      fog(shot.fog, scene->origin(), scene->bounds()) {}
 
 std::vector<BlobId> shot_blobs(const Shot& shot) {
   std::vector<BlobId> blobs;

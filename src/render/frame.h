@@ -7,6 +7,7 @@
 #include "scene/scene_index.h"
 #include "shading/camera.h"
 #include "shading/color_conversion.h"
+#include "shading/fog.h"
 #include "shading/lights.h"
 #include "shading/material_overrides.h"
 
@@ -27,14 +28,18 @@ struct Frame {
     return {static_cast<uint16_t>(pixel.x - left), static_cast<uint16_t>(pixel.y - top)};
   }
 
+  // Whether anything dims a ray between surfaces.
+  bool has_media() const { return fog.is_there() || materials.medium_count() > 0; }
+
   std::shared_ptr<const SceneIndex> scene;
   Shot shot;
   FilmLayout film;
   ColorConversion colors{shot};
   Camera camera;
+  MaterialOverrides materials;
   ObjectRules objects;
   Lights lights;
-  MaterialOverrides materials;
+  Fog fog;
 };
 
 // The blobs that a shot's lights name, each once. Throws BadInput if one still names a file.

@@ -1,8 +1,13 @@
 #pragma once
 
+#include "base/sampling/sampler.h"
+#include "render/random_numbers.h"
 #include "render/shade.h"
 
 namespace ferry {
+
+// How much a bounce widens the ray cone, in radians for each unit of roughness.
+inline constexpr float kSpreadPerRoughness = 0.25f;
 
 // Up to eight landings, with their paths side by side. Spare lanes repeat the first.
 struct Packet {
@@ -27,6 +32,25 @@ struct Packet {
   // With light sampling, for what the ray has met.
   Mask competes() const { return pdf > 0; }
 
+  WideSampler sampler(const Frame& frame) const {
+    return {frame.shot.seed,
+            gather([&](int lane) { return frame.sampler_pixel(paths[lane]->pixel).x; }),
+            gather([&](int lane) { return frame.sampler_pixel(paths[lane]->pixel).y; }),
+            gather(paths, &PathRay::sample)};
+  }
+  // The sampler's group for one kind of decision at this bounce.
+  Words numbers(uint32_t first_group) const { return first_group + (bounce << 1); }
+
+  // Russian roulette: the chance that a next ray which would carry this much is cast.
+  Floats survival(const WideRgb& carried, Floats factor) const {
+    constexpr uint32_t kFirstRouletteBounce = 3;
+    return select(bounce + 1 < kFirstRouletteBounce, 1,
+                  min(1, sqrt(max_component(carried)) * factor));
+  }
+
+  // Dims each ray by the fog, or the solid, that it has come through.
+  void cross_media(const Frame& frame);
+
   Mask live;
   PerLane<Landing*> landings;
   PerLane<const PathRay*> paths;
@@ -34,6 +58,9 @@ struct Packet {
   Floats distance;
   Words bounce;
   WideRgb throughput;
+  // The share of the landing's own light that gets through the fog. It is no part of `throughput`,
+  // because a next ray leaves the landing only that often.
+  Floats through_fog = 1;
   Floats pdf;
   Floats cone_spread;
   Floats cone_width;  // Where it has landed.

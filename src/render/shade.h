@@ -47,13 +47,15 @@ class Shader {
   enum Kind : uint8_t { kSky, kShotLight, kTriangle, kInstanced, kRetraced, kKindCount };
 
   Kind classify(Landing& landing) const;
+  template <typename Shade>
+  void through_media(Packet& packet, Shade shade_landings);
   void shade_sky(const Packet& packet);
   void shade_shot_lights(const Packet& packet);
   template <typename Shade>
   void with_triangles(std::span<Landing* const> batch, Shade shade_packet);
   Mask apply_materials(const Packet& packet, const Surfaces& surfaces);
   void dim_shadows(const Packet& packet, const PerLane<HitTriangle>& triangles);
-  void shade_triangles(Packet&& packet, const PerLane<HitTriangle>& triangles);
+  void shade_triangles(Packet& packet, const PerLane<HitTriangle>& triangles);
   void scatter(const Packet& packet, Mask lacking, const SurfacePoints& point,
                const Emissions& emission, const PerLane<NameId>& objects);
   void cross_last_panes(const Packet& packet, Mask lanes, const SurfacePoints& point) const;

@@ -99,7 +99,7 @@ Mask Texturing::apply(Mask lanes, const Surfaces& surfaces, Floats width, Mask i
   }
   result.normal = surfaces.smooth_normal;
   result.bulge = surfaces.bulge;
-  result.panes = false;
+  result.panes = result.bumped = false;
   if (purposes_.empty()) return false;
 
   read_the_rest();
@@ -117,6 +117,7 @@ Mask Texturing::apply(Mask lanes, const Surfaces& surfaces, Floats width, Mask i
     }
   }
   result.normal = gather([&](int lane) { return normals[lane]; });
+  result.bumped = length_squared(result.normal - surfaces.smooth_normal) > 0;
   return Mask::of_bits(lacking);
 }
 

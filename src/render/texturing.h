@@ -28,9 +28,11 @@ Floats uv_density(const WideVec3& u_gradient, const WideVec3& v_gradient);
 // Eight surfaces after their textures.
 struct TexturedSurfaces {
   PerLane<SurfaceParameters> parameters;
-  WideVec3 normal;  // For shading; outside.
-  Floats bulge;     // As in Surfaces.
-  Mask panes;       // Sheets of glass that were smooth until `regularize` made them rough.
+  WideVec3 normal;          // For shading; outside.
+  Floats bulge;             // As in Surfaces.
+  PerLane<Medium> media{};  // What lies inside each.
+  Mask bumped;              // A bump map or a normal map has changed `normal`.
+  Mask panes;               // Sheets of glass that were smooth until `regularize` made them rough.
 };
 
 // Makes the lookups of eight hits together, and remembers them for any hit that lacks a page.

@@ -198,6 +198,8 @@ struct Aovs {
 // The pixels that are rendered beyond each side of the frame: left and right, then above and below.
 using Overscan = std::array<uint32_t, 2>;
 
+inline constexpr double kLeastFov = 1e-4;
+inline constexpr double kMostFov = 179.9;
 inline constexpr uint32_t kMaxResolution = 32768;
 inline constexpr uint32_t kMaxOverscan = 4096;
 inline constexpr uint32_t kMaxBounces = 255;

@@ -105,7 +105,7 @@ void describe(Is<CameraSettings> auto& camera, auto& field) {
   field("look_at", camera.look_at, {});
   field("up", camera.up, {});
   field("mirrored", camera.mirrored, {});
-  field("fov", camera.fov, {1e-4, 179.9});
+  field("fov", camera.fov, {kLeastFov, kMostFov});
   field("fov_axis", camera.fov_axis, {});
   field("lens_radius", camera.lens_radius, {0});
   field("focus_distance", camera.focus_distance, kLength);

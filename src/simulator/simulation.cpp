@@ -256,8 +256,8 @@ class Simulation {
 
   void note_useful_rays(const pb::JobInfo& job, const Shot& shot) {
     const pb::JobCounters& counters = job.counters();
-    const auto rays = static_cast<int64_t>(counters.rays() -
-                                           counters.retried_paths() * path_credit(0, shot.bounces));
+    const auto rays =
+        static_cast<int64_t>(counters.rays() - counters.retried_paths() * path_credit(0, shot));
     int64_t& most = useful_rays_.try_emplace(job.job(), rays).first->second;
     if (rays > std::exchange(most, max(most, rays))) ++new_highs_;
   }

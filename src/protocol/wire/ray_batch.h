@@ -42,14 +42,15 @@ struct Run {
 };
 
 // A path starts with one credit for every ray that it could cast, and a shadow ray holds one.
-constexpr uint32_t path_credit(uint32_t bounce, uint32_t bounces) {
-  return 1 + 2 * (bounces - min(bounce, bounces));
+// Each bounce casts a shadow ray and a next ray, and in fog a second shadow ray.
+inline uint32_t path_credit(uint32_t bounce, const Shot& shot) {
+  return 1 + (shot.fog.density > 0 ? 3 : 2) * (shot.bounces - min(bounce, shot.bounces));
 }
 
 // A path may cross panes after its last bounce, and a retraced shadow ray does nothing else. One
 // ray then replaces one, so a single credit is enough.
 inline uint32_t path_credit(const PathRay& path, const Shot& shot) {
-  return path.is_retraced_shadow() ? 1 : path_credit(path.bounce, shot.bounces);
+  return path.is_retraced_shadow() ? 1 : path_credit(path.bounce, shot);
 }
 
 // What some rays of one attempt gave, merged by pixel.

@@ -50,7 +50,7 @@ TraceOutput ModelTracer::trace(std::span<const Bundle> bundles, const Routes& ro
 void ModelTracer::start_paths(Attempt attempt, const PathRange& range) {
   work_.started_paths += range.paths;
   const uint32_t end = range.first_path + range.paths;
-  const uint32_t whole_credit = path_credit(0, frame_->shot.bounces);
+  const uint32_t whole_credit = path_credit(0, frame_->shot);
   for (uint32_t path = range.first_path; path < end;) {
     const uint32_t place = path / range.samples;
     const Pixel pixel{static_cast<uint16_t>(range.tile.x0 + place % range.tile.width()),
@@ -83,8 +83,8 @@ void ModelTracer::resume_paths(Attempt attempt, ByteView records) {
     const Cursor cursor = RayRecord::read(reader, path, hit, carried);
     const Stretch end = follow(path.pixel, path.sample, {path.bounce, cursor.site}, 1, false);
     steps_ += end.steps - path.bounce;
-    const uint32_t credit = path_credit(path.bounce, frame_->shot.bounces) -
-                            forward(attempt, path.pixel, path.sample, end);
+    const uint32_t credit =
+        path_credit(path.bounce, frame_->shot) - forward(attempt, path.pixel, path.sample, end);
     if (credit > 0) outbox_.add_credit(attempt, path.pixel, credit);
   }
 }
@@ -112,7 +112,7 @@ uint32_t ModelTracer::forward(Attempt attempt, Pixel pixel, uint16_t sample, Str
   path.bounce = end.steps;
   outbox_.forward(attempt, routes_->workers[end.region], path, Hit{},
                   Cursor{end.region, kInfinity});
-  return path_credit(end.steps, frame_->shot.bounces);
+  return path_credit(end.steps, frame_->shot);
 }
 
 }  // namespace ferry::simulator

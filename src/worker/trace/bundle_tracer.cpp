@@ -113,6 +113,8 @@ void BundleTracer::unpack(Attempt attempt, ByteView records) {
     }
     const Cursor cursor = RayRecord::read(reader, path, hit, caster_.carried());
     if (path.scatterings() > frame_->shot.bounces) throw Failure("a ray has bounced too often");
+    if (path.extras.medium > frame_->materials.medium_count())
+      throw Failure("a ray is in no medium that the shot has");
     if (path.extras.retraced_group > frame_->film.groups().names().size())
       throw Failure("a ray's light is of no group that the shot has");
     if (path.bounce == 0) path = start_path(*frame_, path.pixel, path.sample);
@@ -150,6 +152,11 @@ void BundleTracer::resume_unborn(Attempt attempt, const PathRay& path) {
 void BundleTracer::launch(Attempt attempt, const PathRay& path, const Cursor& cursor) {
   ++output_.rays;
   paths_.add(attempt, path, Cast::of_path(*frame_, path, {}, cursor));
+}
+
+void BundleTracer::launch(Attempt attempt, const ShadowRay& shadow, const Cursor& cursor) {
+  ++output_.rays;
+  shadows_.add(attempt, shadow, Cast::of_shadow(*frame_, shadow, cursor));
 }
 
 // Until there are fewer rays than that of either kind.
@@ -283,8 +290,8 @@ void BundleTracer::carry_on(Attempt attempt, const Landing& landing) {
   const PathRay& path = *landing.path;
   const Scatter& scatter = landing.scatter;
   const uint32_t held = path_credit(path, frame_->shot);
-  const uint32_t passed_on =
-      (scatter.shadow ? 1 : 0) + (scatter.next ? path_credit(*scatter.next, frame_->shot) : 0);
+  const uint32_t passed_on = (scatter.shadow ? 1 : 0) + (scatter.fog_shadow ? 1 : 0) +
+                             (scatter.next ? path_credit(*scatter.next, frame_->shot) : 0);
   // Light that went home without credit could arrive after its pixel was taken to be complete.
   FERRY_ASSERT(passed_on < held || (passed_on == held && scatter.light.color == Rgb{}));
   outbox_.add_credit(attempt, path.pixel, held - passed_on);
@@ -296,10 +303,8 @@ void BundleTracer::carry_on(Attempt attempt, const Landing& landing) {
   const auto first_cursor = [&] {
     return own != nullptr ? caster_.start_in_instance(*own, landing.hit.site) : Cursor{};
   };
-  if (const std::optional<ShadowRay>& shadow = scatter.shadow) {
-    ++output_.rays;
-    shadows_.add(attempt, *shadow, Cast::of_shadow(*frame_, *shadow, first_cursor()));
-  }
+  if (scatter.shadow) launch(attempt, *scatter.shadow, first_cursor());
+  if (scatter.fog_shadow) launch(attempt, *scatter.fog_shadow, {});
   if (scatter.next) launch(attempt, *scatter.next, first_cursor());
 }
 

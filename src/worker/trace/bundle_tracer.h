@@ -34,6 +34,7 @@ class BundleTracer final : public Tracer,
   void resume(Attempt attempt, const Record& record, const Cast& cast, Wave<Record>& wave);
   void resume_unborn(Attempt attempt, const PathRay& path);
   void launch(Attempt attempt, const PathRay& path, const Cursor& cursor = {});
+  void launch(Attempt attempt, const ShadowRay& shadow, const Cursor& cursor);
   void run_waves_of(size_t least);
   void serve_waiting(uint64_t evictions_before);
   template <typename Record>

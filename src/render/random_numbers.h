@@ -1,0 +1,18 @@
+#pragma once
+
+#include <cstdint>
+
+// Which group of a Sampler's numbers each decision draws. Those that are made at every bounce take
+// every second group from the one that is given here.
+namespace ferry {
+
+inline constexpr uint32_t kCameraNumbers = 0;
+inline constexpr uint32_t kShutterNumbers = 1024;
+
+inline constexpr uint32_t kLightNumbers = 1;
+inline constexpr uint32_t kBsdfNumbers = 2;
+inline constexpr uint32_t kFogPlaceNumbers = 1025;
+inline constexpr uint32_t kFogLightNumbers = 1026;
+inline constexpr uint32_t kFogPhaseNumbers = 2049;
+
+}  // namespace ferry
