@@ -78,8 +78,11 @@ std::shared_ptr<const Material> make_material(const Look& look, AssetKey texture
 
 TexelImage paint_texture(const Swatch& swatch, uint32_t side) {
   const auto pattern = recipe_of(swatch.finish).pattern;
-  NoiseRows broad_rows(side, {4, 4, 5, 0.65f}, hash_of(swatch.key, 0));
-  NoiseRows fine_rows(side, {29, 29, 6, 0.65f}, hash_of(swatch.key, 1));
+  // A hillside runs across many parts, so its bushes must stand in the same places in all of their
+  // textures. Only the faint streaks are each part's own.
+  const uint64_t layout = swatch.finish == Finish::kScrub ? 0 : swatch.key;
+  NoiseRows broad_rows(side, {4, 4, 5, 0.65f}, hash_of(layout, 0));
+  NoiseRows fine_rows(side, {29, 29, 6, 0.65f}, hash_of(layout, 1));
   NoiseRows streak_rows(side, {23, 2, 4, 0.7f}, hash_of(swatch.key, 2));
 
   TexelImage image = {side, side, texture_format(swatch.finish), {}};

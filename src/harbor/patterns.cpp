@@ -128,7 +128,8 @@ Rgba scrub(const Texel& texel) {
   const Rgb grass =
       mix(Rgb{0.5f, 0.58f, 0.24f}, Rgb{0.9f, 0.78f, 0.44f}, ramp(0.4f, 0.75f, texel.broad));
   const float bushes = ramp(0.46f, 0.56f, texel.fine + 0.6f * (0.5f - texel.broad));
-  return {mix(grass, Rgb{0.2f, 0.32f, 0.14f}, bushes), bushes * texel.fine};
+  return {mix(grass * (0.99f + 0.02f * texel.streaks), Rgb{0.2f, 0.32f, 0.14f}, bushes),
+          bushes * texel.fine};
 }
 
 Rgba ripples(const Texel& texel) {
