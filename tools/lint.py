@@ -10,6 +10,7 @@ import subprocess
 import sys
 import time
 
+from check_control_flow import check_control_flow
 from check_layers import check_layers
 
 MAX_LINES = 600
@@ -56,6 +57,10 @@ def check_libm(root):
     libraries = sorted(root.glob("build/src/*/libferry_*.a"))
     if not libraries:
         yield "build/ holds no libraries to check"
+    built = {library.parent.name for library in libraries}
+    for layer in sorted(root.glob("src/*/CMakeLists.txt")):
+        if layer.parent.name not in built:
+            yield f"src/{layer.parent.name} has not been built, so it cannot be checked"
     for library in libraries:
         command = ["nm", "--undefined-only", "--print-file-name", library.relative_to(root)]
         for line in subprocess.check_output(command, cwd=root, text=True).splitlines():
@@ -85,6 +90,7 @@ def check_tidy(root):
 
 CHECKS = {
     "layers": check_layers,
+    "control": check_control_flow,
     "length": check_length,
     "libm": check_libm,
     "format": check_format,

@@ -88,7 +88,11 @@ void scan(Pile<T>& pile, Scan mode, BakeBudget& budget, Visit visit) {
   for_each_index(pile.batch_count(), budget.lanes_for(kMemory), [&](size_t batch) {
     budget.run(kMemory, what, [&] {
       std::vector<T> records;
-      mode == Scan::kKeep ? pile.read(batch, records) : pile.take(batch, records);
+      if (mode == Scan::kKeep) {
+        pile.read(batch, records);
+      } else {
+        pile.take(batch, records);
+      }
       visit(std::span<const T>(records));
     });
   });

@@ -148,8 +148,11 @@ void BakeRound::hear(uint32_t worker, const pb::BakeOutcome& outcome) {
   const std::lock_guard lock(mutex_);
   if (std::erase(workers_.at(worker).ready, outcome.task()) == 0) return;
   if (outcome.has_bad_input()) throw BadInput("{}: {}", plan_.source_name(), outcome.bad_input());
-  outcome.has_part() ? handlers_.on_baked(outcome.task(), outcome.part())
-                     : handlers_.on_trouble(worker, outcome.failure());
+  if (outcome.has_part()) {
+    handlers_.on_baked(outcome.task(), outcome.part());
+  } else {
+    handlers_.on_trouble(worker, outcome.failure());
+  }
 }
 
 pb::ApiRequest BakeRound::request_for(uint32_t worker, pb::BakeWork work) const {

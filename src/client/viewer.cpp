@@ -42,7 +42,10 @@ struct Picture {
   }
   // Empty at the end of a round.
   Bytes next_packet() {
-    if (!std::exchange(is_created, true)) return tev::create_image(name, image);
+    if (!is_created) {
+      is_created = true;
+      return tev::create_image(name, image);
+    }
     const auto tile = stale.lower_bound(std::exchange(next, 0));
     if (tile == stale.end()) return {};
     next = stale.extract(tile).value() + 1;

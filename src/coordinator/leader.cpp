@@ -123,8 +123,8 @@ void Leader::serve(const pb::Request& request, const Endpoint::Respond& respond)
 }
 
 void Leader::handle(const pb::ApiRequest& request, const Reply& reply) {
-  settled_ ? api_.handle(request, reply)
-           : reply.try_again("the new leader is waiting for the workers to report");
+  if (!settled_) return reply.try_again("the new leader is waiting for the workers to report");
+api_.handle(request, reply);
 }
 
 void Leader::describe(pb::CoordinatorInfo& info) const {

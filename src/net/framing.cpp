@@ -62,7 +62,8 @@ bool FrameReader::feed_sealed(ByteView bytes, const std::function<void(ByteView)
     record.resize(size);
     if (!cipher_->open(record, tag)) return false;
     has_begun_ = true;
-    if (std::exchange(sealed_length_, std::nullopt)) {
+    if (sealed_length_) {
+      sealed_length_.reset();
       on_message(record);
     } else {
       std::memcpy(&sealed_length_.emplace(), record.data(), sizeof(FrameLength));

@@ -51,7 +51,8 @@ void develop_cryptomatte(const Mattes& mattes, const PixelRect& rect, uint32_t s
   std::optional<Pixel> last;
   size_t rank = 0;
   for (const Mattes::Cover& cover : mattes.ranked()) {
-    rank = std::exchange(last, cover.pixel) == cover.pixel ? rank + 1 : 0;
+    rank = cover.pixel == last ? rank + 1 : 0;
+    last = cover.pixel;
     if (rank >= kRanks) continue;
     const size_t place = image.place_of(cover.pixel.x, cover.pixel.y);
     planes[2 * rank][place] = std::bit_cast<float>(cover.object);

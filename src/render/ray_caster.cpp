@@ -162,7 +162,10 @@ inline void RayCaster::arrive(int place) {
   Slot& slot = slots_[place];
   const Site site = slot.itinerary.arrive();
   if ((stages_.leaving & bit(place)) != 0) {
-    if (site == kNoSite) return void(stages_.choosing |= bit(place));
+    if (site == kNoSite) {
+      stages_.choosing |= bit(place);
+      return;
+    }
     stages_.leaving &= ~bit(place);
     return stop(slot, slot.itinerary.entry(), slot.passed);
   }

@@ -106,4 +106,25 @@ class Lifetime {
   std::shared_ptr<const bool> token_ = std::make_shared<bool>();
 };
 
+// Runs a task once after a delay, however often it is asked to meanwhile. So a burst of events that
+// each call for the same work costs one run of it. The task does not run once the timer has gone.
+class CoalescingTimer {
+ public:
+  // Does nothing if a task is pending. The task itself may start the timer again.
+  template <typename Task>
+  void start(Runtime& runtime, Duration delay, Task task) {
+    if (is_pending_) return;
+    is_pending_ = true;
+    runtime.after(delay, lifetime_.guard([this, task = std::move(task)] {
+      is_pending_ = false;
+      task();
+    }));
+  }
+  bool is_pending() const { return is_pending_; }
+
+ private:
+  bool is_pending_ = false;
+  Lifetime lifetime_;
+};
+
 }  // namespace ferry

@@ -83,7 +83,9 @@ RegionCache::~RegionCache() {
   recall_loan();
   account_companions(charged_assets_, -1);
   for (uint32_t region = 0; region < entries_.size(); ++region) {
-    if (std::exchange(entries_[region].region, nullptr)) account(region, -1);
+    if (!entries_[region].region) continue;
+    entries_[region].region = nullptr;
+    account(region, -1);
   }
 }
 

@@ -124,8 +124,9 @@ SceneIndex::SceneIndex(Bytes blob, const std::string& name)
   assets_by_key_.resize(std::bit_ceil(assets_.size() * 4 + 1));
   for (uint32_t index = 0; index < assets_.size(); ++index) {
     const Asset& asset = assets_[index].asset;
-    reader.require(std::exchange(assets_by_key_[place_of(asset.key)], index + 1) == 0 &&
-                       assets_[index].home < max<size_t>(regions_.size(), 1) &&
+    const bool is_new = assets_by_key_[place_of(asset.key)] == 0;
+    assets_by_key_[place_of(asset.key)] = index + 1;
+    reader.require(is_new && assets_[index].home < max<size_t>(regions_.size(), 1) &&
                        (asset.kind != AssetKind::kTexture || is_sound_texture(asset)),
                    "an asset's record makes no sense");
   }

@@ -283,8 +283,11 @@ Shot parse_shot(std::string_view json, const std::string& source, const Shot& de
     if (index == kMaxEmitters) (place / "lights").fail("there may be at most {}", kMaxEmitters);
     const Place list = place / "lights";
     Light& light = lights.emplace_back();
-    frame ? read(at_frame(item, *frame, list[index]), list[index], light)
-          : read(item, list[index], light);
+    if (frame) {
+      read(at_frame(item, *frame, list[index]), list[index], light);
+    } else {
+      read(item, list[index], light);
+    }
   };
   Json document = parse_strict_json(json, source, {"lights", take_light});
   // Those of the lights have been taken, so a list here would be one that was keyed whole.

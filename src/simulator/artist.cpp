@@ -178,7 +178,11 @@ void Artist::hear(const Exchange& exchange) {
     return timeline_.after(pause, [this] { step(); });
   }
   if (exchange.is_ok()) {
-    was_upload ? advance_upload() : advance(exchange.response);
+    if (was_upload) {
+      advance_upload();
+    } else {
+      advance(exchange.response);
+    }
   } else {
     wanted_.clear();
     if (phase_ > Phase::kWatch) phase_ = Phase::kWatch;

@@ -53,8 +53,9 @@ void Client::hand_over(Machine& machine, const std::shared_ptr<Call>& call) {
       throw Violation("a coordinator never answered {}", summary(call->exchange.request));
   });
   const auto take_answer = [this, call](pb::ApiResponse answer) {
-    if (std::exchange(call->answered, true))
+    if (call->answered)
       throw Violation("a coordinator answered twice to {}", summary(call->exchange.request));
+    call->answered = true;
     timeline_.after(timeline_.spread(100us, 4ms),
                     [this, call, answer = std::move(answer)] { finish(*call, answer); });
   };

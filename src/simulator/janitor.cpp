@@ -39,7 +39,9 @@ void Janitor::remove_something() {
     Order& order = orders_[i];
     if (!order.is_delivered || order.scene.index->id().hex() != scene.id()) continue;
     jobs.push_back(order.job);
-    if (std::exchange(order.is_discarded, true) || ++reorders_ > kMaxReorders) continue;
+    if (order.is_discarded) continue;
+    order.is_discarded = true;
+    if (++reorders_ > kMaxReorders) continue;
     const bool aims = timeline_.random().chance(0.7f);
     reorder_(order,
              aims ? BlobHolds::kGrace + timeline_.between(0s, 400ms) : timeline_.between(0s, 10s));

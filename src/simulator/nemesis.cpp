@@ -96,7 +96,8 @@ void Nemesis::inflict(Fault fault, Machine& worker, Machine& leader) {
     case Fault::kCrashInWrite: return crash_in_write(worker);
     case Fault::kLoseWorker: return lose_worker(worker);
     case Fault::kLoseLeader:
-      return farm_.remaining(kCoordinator).size() > 1 ? farm_.lose(leader) : crash(leader);
+      if (farm_.remaining(kCoordinator).size() > 1) return farm_.lose(leader);
+      return crash(leader);
     case Fault::kLoseRegion: return lose_region();
     case Fault::kBlackout: return black_out();
     case Fault::kPauseWorker: return pause(worker);
@@ -232,7 +233,11 @@ void Nemesis::lose_region() {
   const bool for_good = timeline_.random().chance(0.5f);
   for (Machine* machine : farm_.remaining(kWorker)) {
     if (!machine->disk.files().contains(file)) continue;
-    for_good ? lose_worker(*machine) : crash(*machine);
+    if (for_good) {
+      lose_worker(*machine);
+    } else {
+      crash(*machine);
+    }
   }
 }
 

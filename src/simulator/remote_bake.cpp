@@ -64,7 +64,8 @@ bool RemoteBake::hear(const pb::ApiResponse& response) {
     restart();
     return false;
   }
-  if (!std::exchange(has_asked_, true)) {
+  if (!has_asked_) {
+    has_asked_ = true;
     bakers_.clear();
     for (const pb::BakerInfo& baker : response.bakers()) bakers_.push_back(baker.worker());
     for (uint32_t task = 0; task < tasks_.size(); ++task) wanted_.push_back(task);

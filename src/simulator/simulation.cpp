@@ -259,7 +259,8 @@ class Simulation {
     const auto rays = static_cast<int64_t>(counters.rays() -
                                            counters.retried_paths() * path_credit(0, shot.bounces));
     int64_t& most = useful_rays_.try_emplace(job.job(), rays).first->second;
-    if (rays > std::exchange(most, max(most, rays))) ++new_highs_;
+    if (rays > most) ++new_highs_;
+    most = max(most, rays);
   }
 
   std::string missing_workers() {

@@ -34,8 +34,11 @@ void Wrangler::look() {
     const pb::WorkerInfo& worker =
         status_.workers(static_cast<int>(random.below(status_.workers_size())));
     const bool is_news = timeline_.now() - exchange.asked < 100ms;
-    worker.drained() && is_news&& random.chance(0.6f) ? retire(worker.name())
-                                                      : change_worker(worker);
+    if (worker.drained() && is_news && random.chance(0.6f)) {
+      retire(worker.name());
+    } else {
+      change_worker(worker);
+    }
   });
 }
 

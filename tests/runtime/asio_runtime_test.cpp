@@ -27,6 +27,21 @@ TEST(AsioRuntime, RunsTasksInOrderOfTimeAndNeverEarly) {
   EXPECT_GT(start - Instant{}, 24h);
 }
 
+TEST(CoalescingTimer, RunsOnceForABurstAndNotAfterItHasGone) {
+  AsioRuntime runtime("test", 1);
+  std::vector<int> runs;
+  CoalescingTimer timer;
+  CoalescingTimer().start(runtime, {}, [&] { runs.push_back(-1); });
+  for (const int number : {1, 2}) {
+    timer.start(runtime, 1ms, [&, number] {
+      runs.push_back(number);
+      timer.start(runtime, 1ms, [&] { runs.push_back(3); });
+    });
+  }
+  ASSERT_TRUE(run_until(runtime, [&] { return !timer.is_pending(); }));
+  EXPECT_THAT(runs, ElementsAre(1, 3));
+}
+
 TEST(AsioRuntime, KeepsEveryOneOfManyTimers) {
   AsioRuntime runtime("test", 1);
   int left = 100'000;

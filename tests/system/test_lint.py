@@ -59,6 +59,25 @@ class Lint(FerryTest):
         self.write("src/misc/a.h", "")
         self.assertIn("in no layer", self.lint("layers", expect=1))
 
+    def test_control_flow(self):
+        sound = """int f(int a) {  // if (std::exchange(a, 0)) a ? g() : h();
+          switch (a) { case E::kOne: return a ? 1 : 2; }
+          for (int b : std::exchange(list, {})) table[b ? 0 : 1].add(a ? "?" : "!");
+          return a > 0 ? a : -a;
+        }
+        void g(int a) { run([&] { return a ? 1 : 2; }); a = a ? 1 : 2; }
+        """
+        for statement in (
+            "a ? g() : h();",
+            "if (b) return a ? g() : h();",
+            "run([&] { a ? g() : h(); });",
+            "if (b && std::exchange(a, 1) > 0) g();",
+            "changed |= std::exchange(a, b) != b;",
+        ):
+            with self.subTest(statement):
+                broken = f"{sound}void h(int a, int b) {{ {statement} }}"
+                self.assert_catches("control", "src/base/a.cpp", sound, broken, "a.cpp:7")
+
     def test_length(self):
         self.assert_catches("length", "tests/a.py", "\n" * 600, "\n" * 601, "601 lines")
 
@@ -71,6 +90,8 @@ class Lint(FerryTest):
         source = "#include <math.h>\nfloat f(float x) { return %s; }"
         sound, broken = source % "sqrtf(x)", source % "powf(x, x)"
         self.assert_catches("libm", "a.cpp", sound, broken, "calls powf", build)
+        self.write("src/simulator/CMakeLists.txt", "")
+        self.assertIn("src/simulator has not been built", self.lint("libm", expect=1))
 
     def test_format(self):
         self.require("clang-format")

@@ -93,8 +93,13 @@ void add_completion_command(CLI::App& program) {
   command.footer(
       "The Debian package installs all three. Without it, put `source <(ferry completion bash)`\n"
       "in ~/.bashrc, or the same for zsh in ~/.zshrc, after compinit.");
-  command.callback(
-      [shell, next, &program] { next->empty() ? print_script(*shell) : print_next(program); });
+  command.callback([shell, next, &program] {
+    if (next->empty()) {
+      print_script(*shell);
+    } else {
+      print_next(program);
+    }
+  });
 }
 
 }  // namespace ferry

@@ -42,13 +42,21 @@ void print_json(const google::protobuf::Message& message) {
 void show_job(const JobOptions& options, bool json) {
   FarmClient farm = options.farm.connect();
   const pb::JobInfo job = look_up_job(farm, options.job);
-  json ? print_json(job) : fmt::print("{}", report_job(job));
+  if (json) {
+    print_json(job);
+  } else {
+    fmt::print("{}", report_job(job));
+  }
 }
 
 void show_farm(const FarmOption& option, bool json) {
   FarmClient farm = option.connect();
   const pb::FarmInfo info = look_up_farm(farm);
-  json ? print_json(info) : fmt::print("{}", report_farm(info));
+  if (json) {
+    print_json(info);
+  } else {
+    fmt::print("{}", report_farm(info));
+  }
 }
 
 void explain(const JobOptions& options, bool json) {
@@ -122,7 +130,11 @@ void add_status_command(CLI::App& program) {
   const CLI::Option* json = command.add_flag("--json")->description("Print JSON");
   options->farm.add_to(command);
   command.callback([options, job, json] {
-    job->empty() ? show_farm(options->farm, !json->empty()) : show_job(*options, !json->empty());
+    if (job->empty()) {
+      show_farm(options->farm, !json->empty());
+    } else {
+      show_job(*options, !json->empty());
+    }
   });
 }
 

@@ -123,7 +123,11 @@ void add_remove_command(CLI::App& program) {
   command.callback([options] {
     if (options->scene.empty() && !options->unused)
       throw BadInput("name a scene, or give --unused; see `ferry remove --help`");
-    options->unused ? remove_unused(options->farm) : remove_scene(*options);
+    if (options->unused) {
+      remove_unused(options->farm);
+    } else {
+      remove_scene(*options);
+    }
   });
 }
 

@@ -89,9 +89,11 @@ int try_socket(const HostPort& address, int (*action)(int, const sockaddr*, sock
 void check_cores(uint32_t threads, Findings& findings) {
   const auto cores = static_cast<uint32_t>(tbb::info::default_concurrency());
   const std::string what = fmt::format("{} thread(s) on {} core(s) with AVX2", threads, cores);
-  threads > cores
-      ? findings.warning("cpu", what, "Lower --threads, or it will be given more than it can trace")
-      : findings.fine("cpu", what);
+  if (threads > cores) {
+    findings.warning("cpu", what, "Lower --threads, or it will be given more than it can trace");
+  } else {
+    findings.fine("cpu", what);
+  }
 }
 
 void check_memory(std::optional<uint64_t> cap, uint32_t threads, Findings& findings) {
@@ -126,11 +128,13 @@ void check_open_files(Findings& findings) {
   rlimit limit{};
   getrlimit(RLIMIT_NOFILE, &limit);
   const std::string what = fmt::format("up to {} open files", limit.rlim_max);
-  limit.rlim_max < kLeastOpenFiles
-      ? findings.warning("limits", what,
-                         fmt::format("Allow {} (LimitNOFILE, or ulimit -Hn): each peer takes two",
-                                     kLeastOpenFiles))
-      : findings.fine("limits", what);
+  if (limit.rlim_max < kLeastOpenFiles) {
+    findings.warning(
+        "limits", what,
+        fmt::format("Allow {} (LimitNOFILE, or ulimit -Hn): each peer takes two", kLeastOpenFiles));
+  } else {
+    findings.fine("limits", what);
+  }
 }
 
 void check_disk(const fs::path& folder, Findings& findings) try {
@@ -140,13 +144,18 @@ void check_disk(const fs::path& folder, Findings& findings) try {
   const double sync = seconds_to_sync(there);
   const uint64_t free = fs::space(there).available;
   const std::string space = fmt::format("{} has {} free", there.string(), format_size(free));
-  free < kLowDisk ? findings.warning("disk", space, "Make room; docs/operations.md says how much")
-                  : findings.fine("disk", space);
+  if (free < kLowDisk) {
+    findings.warning("disk", space, "Make room; docs/operations.md says how much");
+  } else {
+    findings.fine("disk", space);
+  }
   const std::string speed = fmt::format("takes {:.1f} ms", 1000 * sync);
-  sync > kSlowSync
-      ? findings.warning("fsync", speed,
-                         "Previews wait for it, and etcd may lose its leader: use an SSD")
-      : findings.fine("fsync", speed);
+  if (sync > kSlowSync) {
+    findings.warning("fsync", speed,
+                     "Previews wait for it, and etcd may lose its leader: use an SSD");
+  } else {
+    findings.fine("fsync", speed);
+  }
 } catch (const std::runtime_error& error) {
   findings.problem("disk", error.what(),
                    "Give the folder to the user that runs the node, and ask as that user");

@@ -26,7 +26,10 @@ const CLI::Option* option_with_value(const CLI::App& command, const std::string&
 Place place_after(const CLI::App& program, std::span<const std::string> typed) {
   Place place{&program};
   for (const std::string& word : typed) {
-    if (std::exchange(place.awaited, nullptr) != nullptr) continue;
+    if (place.awaited != nullptr) {
+      place.awaited = nullptr;
+      continue;
+    }
     const auto named = place.command->get_subcommands(
         [&](const CLI::App* command) { return command->get_name() == word; });
     if (!named.empty()) {

@@ -57,7 +57,11 @@ bool RegionHeatMap::join(const std::string& id, const Reply& reply) {
   const auto found = surveys_.find(id);
   if (found == surveys_.end()) return false;
   Survey& survey = found->second;
-  survey.waiting.empty() ? answer(survey.atlas, reply) : survey.waiting.push_back(reply);
+  if (survey.waiting.empty()) {
+    answer(survey.atlas, reply);
+  } else {
+    survey.waiting.push_back(reply);
+  }
   return true;
 }
 

@@ -37,7 +37,11 @@ void Drainer::apply(const pb::WorkerChange& change, WorkerNumber worker) {
   if (forgets && membership_.seems_to_run(worker))
     throw RefusedForNow("{} is running; drain it and stop it first", record.name());
   if (drains && !record.draining() && membership_.is_up(worker)) check_can_drain(worker);
-  forgets ? membership_.forget(worker) : membership_.set_draining(worker, drains);
+  if (forgets) {
+    membership_.forget(worker);
+  } else {
+    membership_.set_draining(worker, drains);
+  }
 }
 
 void Drainer::check_can_drain(WorkerNumber worker) const {
@@ -71,9 +75,8 @@ void Drainer::review() {
   });
   if (membership_.leaving().empty()) return;
   const Instant now = context_.runtime.now();
-  const bool changed =
-      std::exchange(membership_revision_, membership_.revision()) != membership_.revision();
-  if (!changed && now - last_review_ < kReviewPeriod) return;
+  if (membership_revision_ == membership_.revision() && now - last_review_ < kReviewPeriod) return;
+  membership_revision_ = membership_.revision();
   last_review_ = now;
   for (const WorkerNumber worker : membership_.leaving())
     membership_.set_needed_for(worker, need_for(worker));

@@ -327,7 +327,8 @@ void Job::set_tracing(bool tracing, std::string waiting_for) {
     intended_.set_started_at(context_.runtime.unix_seconds());
   // A loss that stops the job is noted before it stops.
   incidents_.review(tracing_ && !is_ending(), intended_);
-  if (std::exchange(tracing_, tracing) != tracing) revision_ = context_.plan.stamp_urgent();
+  if (tracing != tracing_) revision_ = context_.plan.stamp_urgent();
+  tracing_ = tracing;
 }
 
 std::string Job::reason() const {

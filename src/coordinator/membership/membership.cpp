@@ -173,7 +173,11 @@ void Membership::review() {
   for (Member& member : members_) {
     const auto number = static_cast<WorkerNumber>(member.record.number());
     const bool leaves = member.up && drains && is_draining(number);
-    leaves ? leaving.push_back(number) : member.needed_for.reset();
+    if (leaves) {
+      leaving.push_back(number);
+    } else {
+      member.needed_for.reset();
+    }
     if (!member.up) continue;
     up.push_back(number);
     if (!leaves && !member.cannot_write) writable.push_back(number);
@@ -185,7 +189,8 @@ void Membership::review() {
   const uint32_t copies = alone ? 1 : 2;
   const bool same = up == up_ && writable == writable_ && leaving == leaving_ && slow == slow_ &&
                     copies == copies_;
-  if (!std::exchange(live_workers_changed_, false) && same) return;
+  if (same && !live_workers_changed_) return;
+  live_workers_changed_ = false;
   copies_ = copies;
   up_ = std::move(up);
   writable_ = std::move(writable);
@@ -320,8 +325,11 @@ pb::LiveWorkers Membership::live_workers(uint64_t since) const {
   pb::LiveWorkers live_workers;
   for (const Member& member : members_) {
     if (member.listing_revision <= since) continue;
-    member.listing ? void(*live_workers.add_peers() = *member.listing)
-                   : live_workers.add_gone(member.record.number());
+    if (member.listing) {
+      *live_workers.add_peers() = *member.listing;
+    } else {
+      live_workers.add_gone(member.record.number());
+    }
   }
   return live_workers;
 }

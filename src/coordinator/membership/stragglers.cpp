@@ -58,7 +58,8 @@ WorkerNumber Stragglers::review(Instant now) {
   const double usual_share = median(&Gauge::cpu_share);
 
   for (auto& [worker, gauge] : gauges_) {
-    if (std::exchange(gauge.judged, true)) continue;
+    if (gauge.judged) continue;
+    gauge.judged = true;
     const bool lags = gauge.saturated && gauge.speed * kSlowness < usual_speed &&
                       gauge.cpu_share < kStarvedShare * usual_share;
     gauge.strikes = lags ? gauge.strikes + 1 : 0;

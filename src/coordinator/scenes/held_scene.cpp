@@ -147,7 +147,10 @@ size_t HeldScene::review_shares() {
     return 0;
   next_sharing_ = now + kSharingPeriod;
   // Workers that join together are given their parts together.
-  if (std::exchange(steady_revision_, membership_.revision()) != membership_.revision()) return 0;
+  if (steady_revision_ != membership_.revision()) {
+    steady_revision_ = membership_.revision();
+    return 0;
+  }
   for (const auto& [name, worker] : membership_.known()) {
     const std::span<const uint32_t> planned = copies_.regions_of(worker);
     const bool is_awaited = membership_.can_write(worker)

@@ -41,7 +41,8 @@ void HotRegionBalancer::hear(WorkerNumber worker, const pb::Traffic& traffic) {
     const auto assignee = std::ranges::find(assignees, worker, &Assignee::worker);
     if (assignee == assignees.end()) continue;
     const bool ready = std::ranges::count(traffic.assigned_at_hand(), region) > 0;
-    changed_ |= std::exchange(assignee->ready, ready) != ready;
+    if (ready != assignee->ready) changed_ = true;
+    assignee->ready = ready;
   }
 }
 
@@ -66,7 +67,8 @@ void HotRegionBalancer::forget_worker(WorkerNumber worker) {
 }
 
 void HotRegionBalancer::set_view(const std::string& view) {
-  if (std::exchange(view_, view) != view) fade(kFadingOfAView);
+  if (view != view_) fade(kFadingOfAView);
+  view_ = view;
 }
 
 bool HotRegionBalancer::review(const Farm& farm, Instant now) {
@@ -84,7 +86,8 @@ bool HotRegionBalancer::review(const Farm& farm, Instant now) {
     last_deal_ = now;
     deal(farm);
   }
-  if (!std::exchange(changed_, false)) return false;
+  if (!changed_) return false;
+  changed_ = false;
   plan_.Clear();
   for (const auto& [region, assignees] : assignees_) {
     for (const Assignee& assignee : assignees) {

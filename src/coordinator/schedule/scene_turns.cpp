@@ -141,7 +141,8 @@ SceneTurns::Scene* SceneTurns::choose_guest(Instant now) {
     if (would_visit(scene) && (now - scene.last_visit < stay || !may_stop(scene, now)))
       return &scene;
   }
-  const bool in_round = !std::exchange(guest_, "").empty();
+  const bool in_round = !guest_.empty();
+  guest_.clear();
   const auto is_in_mid_stride = [&](const auto& entry) {
     return entry.second.is_seated && !may_stop(entry.second, now);
   };

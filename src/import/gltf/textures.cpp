@@ -94,7 +94,11 @@ std::optional<TextureBinding> Textures::bind(const Json& info, TextureTarget tar
 void Textures::add_image(AssetKey key, const Json& image, TextureTarget target,
                          const Recoding& recoding) {
   const auto add = [&](const ImageSource& source) {
-    target == TextureTarget::kAlpha ? sink_.add_mask(source) : sink_.add_texture(source);
+    if (target == TextureTarget::kAlpha) {
+      sink_.add_mask(source);
+    } else {
+      sink_.add_texture(source);
+    }
   };
   const bool keeps_range = is_color(target) && !recoding.apply;
   const ImageUse use{keeps_range ? ImageUse::Kind::kColor : ImageUse::Kind::kBytes,

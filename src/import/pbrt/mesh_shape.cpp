@@ -18,7 +18,11 @@ void check_arrays(const Statement& shape, ShapeArrays& arrays) {
     if (vertices != (of_quads ? 4 : 3)) {
       shape.place().fail("a {} needs \"integer indices\"", shape.type());
     }
-    of_quads ? arrays.quads.push_back({0, 1, 2, 3}) : mesh.triangles.push_back({0, 1, 2});
+    if (of_quads) {
+      arrays.quads.push_back({0, 1, 2, 3});
+    } else {
+      mesh.triangles.push_back({0, 1, 2});
+    }
   }
   if (arrays.highest_index >= vertices) {
     arrays.highest_index_place.fail("vertex index {} is out of range; \"P\" has {} vertices",

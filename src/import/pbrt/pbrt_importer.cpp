@@ -147,7 +147,8 @@ class Interpreter {
     } else if (directive == "ObjectEnd") {
       state_ = end_block("Object", place);
     } else if (directive == "WorldBegin") {
-      if (std::exchange(in_world_, true)) place.fail("there is already a WorldBegin");
+      if (in_world_) place.fail("there is already a WorldBegin");
+      in_world_ = true;
       state_.to_world = coordinate_systems_["world"] = {};
       state_.moves_start = true;
     } else if (directive == "Include") {

@@ -237,7 +237,11 @@ void WorldBuilder::add_mesh(MeshRecipe recipe, const ShapeSetting& setting) {
     }
     if (source->run_count() > 0) send_run(*source, 0);
   };
-  job->recipe.is_quick ? send_all() : tasks_.run(send_all);
+  if (job->recipe.is_quick) {
+    send_all();
+  } else {
+    tasks_.run(send_all);
+  }
 }
 
 AssetKey WorldBuilder::define_object(const std::string& name, const Place& place) {

@@ -186,7 +186,8 @@ class WebServer::Connection {
 
   void discard() {
     const Channel::Progress progress = channel_.read(impl_.buffer);
-    progress.bytes > 0 ? soon(&Connection::discard) : wait_or_close(progress, &Connection::discard);
+    if (progress.bytes > 0) return soon(&Connection::discard);
+wait_or_close(progress, &Connection::discard);
   }
 
   // After the others have had their turn.
@@ -215,7 +216,9 @@ class WebServer::Connection {
   void watch_deadline() {
     timer_.expires_at(deadline_);
     timer_.async_wait(lifetime_.guard([this](std::error_code superseded) {
-      if (!superseded) Clock::now() < deadline_ ? watch_deadline() : close();
+      if (superseded) return;
+if (Clock::now() < deadline_) return watch_deadline();
+close();
     }));
   }
 

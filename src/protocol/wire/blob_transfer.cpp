@@ -32,7 +32,11 @@ struct Download : std::enable_shared_from_this<Download> {
     sink(offset, std::move(*response.mutable_data()),
          [self = shared_from_this(), end](const std::string& error) {
            if (!error.empty()) return self->try_next_source(error);
-           end == self->blob.bytes() ? self->done("") : self->request(end);
+           if (end == self->blob.bytes()) {
+             self->done("");
+           } else {
+             self->request(end);
+           }
          });
   }
 

@@ -137,7 +137,11 @@ class Packer {
   }
   void put(const PlainData auto& field) { put(&field, sizeof(field)); }
   void put_number(uint32_t number) {
-    is_wide_ ? put(number + 1) : put(static_cast<uint16_t>(number + 1));
+    if (is_wide_) {
+      put(number + 1);
+    } else {
+      put(static_cast<uint16_t>(number + 1));
+    }
   }
   void put_cursor(Cursor cursor) {
     put_number(cursor.site);

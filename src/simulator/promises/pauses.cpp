@@ -36,7 +36,10 @@ class Pauses final : public Promise {
         (paused || !job->lost_tiles().empty())) {
       throw Violation("a single failure has stopped job {}: {}", job->job(), job->reason());
     }
-    if (has_ended(*job)) return void(watched_.erase(exchange.order->key));
+    if (has_ended(*job)) {
+      watched_.erase(exchange.order->key);
+      return;
+    }
     if (truth_.nemesis.calm() < kGrace + (now - exchange.asked)) return;
 
     if (paused && exchange.asked - watch.last_lacked_a_blob > kGrace)

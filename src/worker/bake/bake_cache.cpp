@@ -118,7 +118,8 @@ std::vector<BakeCache::MissingBlob> BakeCache::next_doubts() {
 }
 
 void BakeCache::sweep() {
-  if (const std::lock_guard lock(mutex_); sizes_.empty() || std::exchange(sweeping_, true)) return;
+  if (const std::lock_guard lock(mutex_); sizes_.empty() || sweeping_) return;
+  sweeping_ = true;
   context_.runtime.offload(
       Runtime::Pool::kDisk, [this] { return next_doubts(); },
       [this](Result<std::vector<MissingBlob>> result) {

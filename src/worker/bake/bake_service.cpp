@@ -112,7 +112,11 @@ void BakeService::serve(pb::BakeWork work, const Endpoint::Respond& respond) {
     return respond(error_response("too many bakes are under way"));
   Round& round = rounds_[work.round()];
   round.last_heard = context_.runtime.now();
-  work.chunks().empty() ? respond(take_orders(work, round)) : store(std::move(work), respond);
+  if (work.chunks().empty()) {
+    respond(take_orders(work, round));
+  } else {
+    store(std::move(work), respond);
+  }
 }
 
 void BakeService::store(pb::BakeWork work, const Endpoint::Respond& respond) {
@@ -230,7 +234,10 @@ void BakeService::review() {
                    return context_.runtime.now() - entry.second.last_heard > kRoundSilence;
                  }) > 0;
   std::erase_if(waiting_, [&](const Order& order) { return !rounds_.contains(order.name.first); });
-  if (std::exchange(has_strays_, false)) remove_stray_chunks();
+  if (has_strays_) {
+    has_strays_ = false;
+    remove_stray_chunks();
+  }
   start_waiting();
 }
 

@@ -132,12 +132,9 @@ void BatchRouter::unpack(ByteReader& parcels) {
 }
 
 void BatchRouter::take(const Run& run) {
-  if (run.kind == RunKind::kSomethingLost && !will_doubt_calls_) {
-    will_doubt_calls_ = true;
-    runtime_.after(kLossReportSpacing, [this] {
-      will_doubt_calls_ = false;
-      endpoint_.doubt_calls_in_batches(kCallPatienceAfterALoss);
-    });
+  if (run.kind == RunKind::kSomethingLost) {
+    call_doubt_.start(runtime_, kLossReportSpacing,
+                      [this] { endpoint_.doubt_calls_in_batches(kCallPatienceAfterALoss); });
   }
   on_run_(run);
 }
@@ -168,7 +165,8 @@ void BatchRouter::on_live_workers_change() {
       first_hops_.push_back(next_on_grid(cluster_, options_.grid_columns, to));
     }
   }
-  if (std::exchange(owes_a_stranger_, false)) report_loss();
+  if (owes_a_stranger_) report_loss();
+  owes_a_stranger_ = false;
 }
 
 void BatchRouter::on_broken(const Address& peer) {
@@ -176,10 +174,7 @@ void BatchRouter::on_broken(const Address& peer) {
 }
 
 void BatchRouter::report_loss() {
-  if (will_report_loss_) return;
-  will_report_loss_ = true;
-  runtime_.after(kLossReportSpacing, [this] {
-    will_report_loss_ = false;
+  loss_report_.start(runtime_, kLossReportSpacing, [this] {
     if (cluster_.lineup.empty()) return;
     const Run report{.kind = RunKind::kSomethingLost};
     take(report);

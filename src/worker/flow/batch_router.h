@@ -104,8 +104,8 @@ class BatchRouter {
   std::map<WorkerNumber, Instant> shortcuts_;  // Links off the grid, and when each was last taken.
   size_t bytes_ = 0;
   Duration round_trip_{};
-  bool will_report_loss_ = false;
-  bool will_doubt_calls_ = false;
+  CoalescingTimer loss_report_;
+  CoalescingTimer call_doubt_;
   bool owes_a_stranger_ = false;  // It dropped something for a worker that it had not heard of.
   Instant last_look_;
   std::optional<Instant> next_look_;

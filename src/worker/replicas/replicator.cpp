@@ -64,10 +64,12 @@ ReplicaSize Replicator::room() const {
 }
 
 void Replicator::put_first(const LoadedJob& job) {
-  if (std::exchange(first_job_, job_number(job.id)) == job_number(job.id)) return;
+  if (first_job_ == job_number(job.id)) return;
+  first_job_ = job_number(job.id);
   scene_->regions.reset_reread_bytes();
   const std::string view = view_of(job.frame->shot);
-  if (std::exchange(view_, view) != view) policy_.change_view();
+  if (view != view_) policy_.change_view();
+  view_ = view;
 }
 
 // Each sender picks one of a region's assignees by its own number, which spreads the rays evenly.
@@ -93,7 +95,8 @@ void Replicator::apply(const pb::ReplicaAssignments& plan) {
     }
   }
   policy_.set_assigned(assigned_);
-  changed_ |= std::exchange(route_overrides_, route_overrides) != route_overrides;
+  if (route_overrides != route_overrides_) changed_ = true;
+  route_overrides_ = std::move(route_overrides);
   review_soon();
   publish();
 }
@@ -130,11 +133,7 @@ pb::RegionSurvey Replicator::survey() const {
 }
 
 void Replicator::review_soon() {
-  if (std::exchange(will_review_, true)) return;
-  context_.runtime.after(kReviewPeriod, lifetime_.guard([this] {
-    will_review_ = false;
-    review();
-  }));
+  next_review_.start(context_.runtime, kReviewPeriod, [this] { review(); });
 }
 
 // The time since the last review in which the threads had nothing of the first job to trace.
@@ -148,7 +147,8 @@ Duration Replicator::take_stalled_time() {
 void Replicator::review() {
   policy_.note_stall(take_stalled_time(), retried_.take());
   if (const auto servers = planned_.servers(index_)) {
-    if (std::exchange(servers_, servers) != servers) {
+    if (servers != servers_) {
+      servers_ = servers;
       std::vector<bool> served;
       for (const WorkerNumber server : *servers)
         served.push_back(server == context_.cluster.number);

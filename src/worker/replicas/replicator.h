@@ -85,7 +85,7 @@ class Replicator {
   bool changed_ = false;  // Since `publish`.
   Instant last_told_;
   size_t fetches_ = 0;
-  bool will_review_ = false;
+  CoalescingTimer next_review_;
   Lifetime lifetime_;
 };
 

@@ -139,7 +139,9 @@ bool SceneMemory::drop_least_useful() {
 bool SceneMemory::drop_all() {
   if (!demand_.scenes.empty()) return false;
   pages_.shrink_to(0);
-  return !std::exchange(scenes_, {}).empty();
+  const bool had_any = !scenes_.empty();
+  scenes_.clear();
+  return had_any;
 }
 
 void SceneMemory::lend_to_pages() {

@@ -41,7 +41,8 @@ void Health::ping_suspects() {
   pb::Request request;
   request.mutable_ping();
   for (auto& [number, suspect] : suspects_) {
-    if (std::exchange(suspect.is_asked, true)) continue;
+    if (suspect.is_asked) continue;
+    suspect.is_asked = true;
     context_.endpoint.call(suspect.peer.address, request, context_.cluster.stretched(kPingPatience),
                            [this, asked = number](const pb::Response& response) {
                              const auto found = suspects_.find(asked);

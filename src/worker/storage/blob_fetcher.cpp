@@ -222,12 +222,8 @@ bool BlobFetcher::answer(Reader& reader) {
 
 void BlobFetcher::answer_readers() {
   readers_.remove_if([this](Reader& reader) { return answer(reader); });
-  if (readers_.empty() || will_answer_) return;
-  will_answer_ = true;
-  context_.runtime.after(kAnswerPeriod, [this] {
-    will_answer_ = false;
-    answer_readers();
-  });
+  if (!readers_.empty())
+    next_answers_.start(context_.runtime, kAnswerPeriod, [this] { answer_readers(); });
 }
 
 }  // namespace ferry

@@ -74,7 +74,7 @@ class BlobFetcher {
   std::list<Blob> cache_;  // The most recently used first.
   uint64_t cached_bytes_ = 0;
   std::list<Reader> readers_;
-  bool will_answer_ = false;
+  CoalescingTimer next_answers_;
   Lifetime lifetime_;
 };
 

@@ -88,11 +88,7 @@ void BlobService::start_waiting() {
     start(std::move(chunk_reads_.front()));
     chunk_reads_.pop_front();
   }
-  if (chunk_reads_.empty() || std::exchange(will_look_again_, true)) return;
-  context_.runtime.after(2ms, [this] {
-    will_look_again_ = false;
-    start_waiting();
-  });
+  if (!chunk_reads_.empty()) next_look_.start(context_.runtime, 2ms, [this] { start_waiting(); });
 }
 
 }  // namespace ferry

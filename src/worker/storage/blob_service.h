@@ -27,7 +27,7 @@ class BlobService {
   const WorkerContext& context_;
   std::deque<Call> chunk_reads_;
   uint64_t bytes_in_hand_ = 0;
-  bool will_look_again_ = false;
+  CoalescingTimer next_look_;
 };
 
 }  // namespace ferry

@@ -51,8 +51,9 @@ void PageServer::serve(const pb::ReadPages& request, Endpoint::Respond respond) 
   if (waiting_.size() >= PageQueues::kMaxCallsAtAHolder)
     return call.respond(error_response("too many reads are waiting"));
   waiting_.push_back(std::move(call));
-  if (!std::exchange(is_under_way_, true))
-    context_.runtime.after(kGathering, [this] { start_reading(); });
+  if (is_under_way_) return;
+  is_under_way_ = true;
+  context_.runtime.after(kGathering, [this] { start_reading(); });
 }
 
 // Nothing, if this worker is to serve the page.
@@ -70,8 +71,9 @@ std::optional<WorkerNumber> PageServer::refer(const pb::ReadPages& request, cons
     referrals_.note_served(name, asker, now);
     return std::nullopt;
   }
-  if (now - std::exchange(last_referral_, now) > 1min)
+  if (now - last_referral_ > 1min)
     context_.runtime.info("many workers want its textures, so it refers them to each other");
+  last_referral_ = now;
   return peer;
 }
 

@@ -159,13 +159,8 @@ void FilmKeeper::serve(const pb::ReadTiles& request, const Endpoint::Respond& re
 // However many clients fetch images at once, only a request or two of states are in memory.
 void FilmKeeper::start_reads() {
   while (!waiting_reads_.empty() && states_in_hand_ < kMaxTilesPerRequest) {
-    if (context_.endpoint.transport().backlog() > 2 * context_.budget.sending) {
-      if (std::exchange(will_look_again_, true)) return;
-      return context_.runtime.after(2ms, [this] {
-        will_look_again_ = false;
-        start_reads();
-      });
-    }
+    if (context_.endpoint.transport().backlog() > 2 * context_.budget.sending)
+      return next_look_.start(context_.runtime, 2ms, [this] { start_reads(); });
     read(waiting_reads_.front().first, waiting_reads_.front().second);
     waiting_reads_.pop_front();
   }

@@ -68,7 +68,7 @@ class FilmKeeper {
   int fetches_ = 0;
   std::deque<std::pair<pb::ReadTiles, Endpoint::Respond>> waiting_reads_;
   int states_in_hand_ = 0;
-  bool will_look_again_ = false;
+  CoalescingTimer next_look_;
   Lifetime lifetime_;
 };
 

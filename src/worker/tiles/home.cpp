@@ -270,9 +270,7 @@ void Home::defer(Tasks::iterator task, const Run& run) {
   }
   holding.deferred[run.ticket.pass()].add({run.ticket, RunKind::kRays, run.records});
   ++task->second.deferred_runs;
-  if (will_release_) return;
-  will_release_ = true;
-  context_.runtime.after(kReleasePeriod, [this] { release_deferred(); });
+  next_release_.start(context_.runtime, kReleasePeriod, [this] { release_deferred(); });
 }
 
 void Home::release_deferred() {
@@ -292,8 +290,8 @@ void Home::release_deferred() {
     }
   }
   wake_();
-  will_release_ = deferred_bytes() > 0;
-  if (will_release_) context_.runtime.after(kReleasePeriod, [this] { release_deferred(); });
+  if (deferred_bytes() > 0)
+    next_release_.start(context_.runtime, kReleasePeriod, [this] { release_deferred(); });
 }
 
 void Home::on_worker_lost() {

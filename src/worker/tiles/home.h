@@ -112,7 +112,7 @@ class Home {
   uint32_t first_unsuspected_ = 0;  // Earlier attempts were out when some loss was reported.
   Instant last_worker_lost_;
   bool is_finishing_a_job_ = false;
-  bool will_release_ = false;
+  CoalescingTimer next_release_;
 };
 
 }  // namespace ferry

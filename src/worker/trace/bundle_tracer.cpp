@@ -46,7 +46,11 @@ TraceOutput BundleTracer::trace(std::span<const Bundle> bundles, const Routes& r
     for (const Bundle& bundle : bundles) {
       bundle.for_each_share([&](const Ticket& ticket, ByteView records) {
         const Attempt attempt = outbox_.enter(ticket);
-        records.empty() ? start_paths(attempt, bundle.starts()) : unpack(attempt, records);
+        if (records.empty()) {
+          start_paths(attempt, bundle.starts());
+        } else {
+          unpack(attempt, records);
+        }
       });
     }
     run_waves_of(1);

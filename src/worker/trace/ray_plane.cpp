@@ -79,15 +79,12 @@ void RayPlane::send_to_home(const Run& run) {
   stats_.counters(run.ticket.job).result_bytes += router_.add(run.ticket.home, run);
 }
 
-void RayPlane::wake() { pump_after({}); }
+void RayPlane::wake() {
+  pump_now_.start(context_.runtime, {}, [this] { pump(); });
+}
 
 void RayPlane::pump_after(Duration delay) {
-  bool& is_due = delay == Duration{} ? will_pump_ : will_pump_later_;
-  if (std::exchange(is_due, true)) return;
-  context_.runtime.after(delay, [this, &is_due] {
-    is_due = false;
-    pump();
-  });
+  pump_later_.start(context_.runtime, delay, [this] { pump(); });
 }
 
 // Two turns for each thread, so that a thread never waits for the loop.
@@ -199,7 +196,7 @@ void RayPlane::trace(const LoadedJob& job, std::vector<Bundle> bundles,
         const LoadedJob* current = loader_.ready(tracer->job());
         if (current != nullptr && tracer->serves(*current)) spare_tracers_.push_back(tracer);
         finish_turn(job, *routes, std::move(*result.value), time);
-        if (!will_pump_) pump();
+        if (!pump_now_.is_pending()) pump();
       });
 }
 

@@ -58,8 +58,8 @@ class RayPlane {
   ThreadMeter meter_;
   CongestionControl congestion_;
   Duration busy_noted_{};
-  bool will_pump_ = false;
-  bool will_pump_later_ = false;
+  CoalescingTimer pump_now_;
+  CoalescingTimer pump_later_;
   Instant next_short_turn_;
   Instant last_preview_turn_;
   std::set<uint32_t> stray_jobs_;  // Had rays here, and were not in the plan, at the last look.

@@ -57,8 +57,11 @@ std::vector<std::string> command_for(const MemberSettings& settings, Cluster clu
        // The gate's check is stricter. This one would let a member be removed and then refuse its
        // successor for seconds, in which the cluster could spare no other.
        "--strict-reconfig-check=false"});
-  settings.secrets ? require_tls(*settings.secrets, command)
-                   : shut_out_browsers(self.client, command);
+  if (settings.secrets) {
+    require_tls(*settings.secrets, command);
+  } else {
+    shut_out_browsers(self.client, command);
+  }
   return command;
 }
 

@@ -56,8 +56,11 @@ void FarmRecord::write() const {
                    {"etcd_peers", etcd_peers}});
   for (const FarmProcess& process : processes) json["processes"].push_back(json_of(process));
   const std::string text = json.dump(2) + "\n";
-  settings.secure ? write_secret_file(path_in(dir), text)
-                  : write_file_atomically(path_in(dir), bytes_of(text));
+  if (settings.secure) {
+    write_secret_file(path_in(dir), text);
+  } else {
+    write_file_atomically(path_in(dir), bytes_of(text));
+  }
 }
 
 std::optional<Tls> FarmRecord::tls() const {
