@@ -56,7 +56,7 @@ fell or a lost job. All of these are failures to finish, to repair or to say so.
 
 ## That it can fail
 
-`tests/planted/simulate.sh` plants each of these in turn. At ecb4c3c, in 300 seeds:
+`./run planted` plants each of these in turn. At ecb4c3c, in 300 seeds:
 
 | Planted | Seeds that failed | The first was caught by |
 |---|---|---|

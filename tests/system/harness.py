@@ -121,6 +121,12 @@ class FerryTest(unittest.TestCase):
             self.assertIn(str(mention), stderr)
         self.assertEqual(self.files(), before)
 
+    def assert_memory_under(self, peak, cap):
+        """A sanitizer's own memory counts toward the peak, so a sanitized build has no cap."""
+        self.assertGreater(peak, 0)
+        if "FERRY_SANITIZED" not in os.environ:
+            self.assertLess(peak, cap)
+
     def files(self):
         """Everything in the test's folder, hidden or not."""
         return sorted(str(path.relative_to(self.folder)) for path in self.folder.rglob("*"))

@@ -32,7 +32,7 @@ class FarmBakeTest(FarmTest):
     def assert_workers_stayed_under(self, cap):
         for worker in self.farm.processes("worker"):
             status = pathlib.Path(f"/proc/{worker['pid']}/status").read_text()
-            self.assertLess(int(re.search(r"VmHWM:\s*(\d+)", status)[1]) * 1024, cap)
+            self.assert_memory_under(int(re.search(r"VmHWM:\s*(\d+)", status)[1]) * 1024, cap)
 
     def assert_is_the_scene(self, said, source, *options):
         self.assertIn(self.baked_id(source, *options), said)

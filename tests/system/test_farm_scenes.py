@@ -44,7 +44,7 @@ class MoreThanFit(FarmTest):
             self.await_status(job, lambda s: s["progress"] > waiting["progress"], "its next turn")
         for scene in scenes:
             stats = self.assert_farm_renders((scene, "--shot", "aerial", *DRAFT), f"{scene}.exr")
-            self.assertIn(stats["peak_worker_bytes"], range(1, cap))
+            self.assert_memory_under(stats["peak_worker_bytes"], cap)
 
 
 class Removal(FarmTest):

@@ -93,6 +93,18 @@ class Lint(FerryTest):
         self.write("src/simulator/CMakeLists.txt", "")
         self.assertIn("src/simulator has not been built", self.lint("libm", expect=1))
 
+    def test_a_strict_run_refuses_a_skipped_test(self):
+        for code in 0, 77:
+            self.write(
+                "CTestTestfile.cmake",
+                f"""add_test(a /bin/sh -c "echo test_a ... skipped no scene; exit {code}")
+                set_tests_properties(a PROPERTIES SKIP_RETURN_CODE 77)""",
+            )
+            self.ferry("--output-junit", "results.xml", program="ctest")
+            arguments = ("-B", ROOT / "tools/refuse_skips.py", "results.xml")
+            said = self.ferry(*arguments, program=sys.executable, expect=int(code == 77)).stderr
+        self.assertIn("a was skipped: no scene", said)
+
     def test_format(self):
         self.require("clang-format")
         shutil.copy(ROOT / ".clang-format", self.folder)
