@@ -2,7 +2,6 @@
 
 #include <algorithm>
 #include <cstring>
-#include <utility>
 
 #include "net/transport.h"
 
@@ -19,10 +18,6 @@ size_t frame_size(ByteView start) {
 }  // namespace
 
 bool FrameReader::feed(ByteView bytes, const std::function<void(ByteView)>& on_message) {
-  return cipher_ ? feed_sealed(bytes, on_message) : feed_plain(bytes, on_message);
-}
-
-bool FrameReader::feed_plain(ByteView bytes, const std::function<void(ByteView)>& on_message) {
   const size_t hello_bytes = std::min(bytes.size(), kHello.size() - greeted_bytes_);
   if (!kHello.substr(greeted_bytes_).starts_with(text_of(bytes.first(hello_bytes)))) return false;
   greeted_bytes_ += hello_bytes;
@@ -46,31 +41,6 @@ bool FrameReader::feed_plain(ByteView bytes, const std::function<void(ByteView)>
     }
     bytes = bytes.subspan(piece.size());
   }
-}
-
-bool FrameReader::feed_sealed(ByteView bytes, const std::function<void(ByteView)>& on_message) {
-  while (!bytes.empty()) {
-    LinkCipher::Tag tag;
-    const size_t size = sealed_length_.value_or(sizeof(FrameLength));
-    const size_t count = std::min(bytes.size(), size + tag.size() - partial_.size());
-    keep(bytes.first(count), size + tag.size());
-    bytes = bytes.subspan(count);
-    if (partial_.size() < size + tag.size()) break;
-
-    Bytes record = std::exchange(partial_, {});
-    std::memcpy(tag.data(), &record[size], tag.size());
-    record.resize(size);
-    if (!cipher_->open(record, tag)) return false;
-    has_begun_ = true;
-    if (sealed_length_) {
-      sealed_length_.reset();
-      on_message(record);
-    } else {
-      std::memcpy(&sealed_length_.emplace(), record.data(), sizeof(FrameLength));
-      if (*sealed_length_ > Transport::kMaxMessageBytes) return false;
-    }
-  }
-  return true;
 }
 
 void FrameReader::keep(ByteView bytes, size_t frame_bytes) {
