@@ -1,0 +1,78 @@
+#include "coordinator/jobs/job.h"
+
+#include <gmock/gmock.h>
+
+#include "coordinator/leader_parts.h"
+
+namespace ferry::testing {
+namespace {
+
+class JobTest : public ::testing::Test {
+ protected:
+  JobTest() { leader_.run_for(1s); }
+
+  void report_state(WorkerNumber worker, uint32_t samples) {
+    pb::JobReport report;
+    report.add_tiles(0);
+    report.add_samples(samples);
+    job_.hear(worker, report);
+  }
+
+  static pb::JobChange pause_at_version(uint32_t version, bool paused) {
+    pb::JobChange change;
+    change.set_version(version);
+    change.set_paused(paused);
+    return change;
+  }
+
+  LeaderParts leader_;
+  Job& job_ = leader_.add_job("ann", 16);
+};
+
+TEST_F(JobTest, ShowsACountOnlyOnceTwoWorkersHaveItAndNeverALowerOne) {
+  report_state(0, 4);
+  leader_.run_for(2s);
+  EXPECT_EQ(job_.info(true).counts(0), 0);
+  report_state(1, 4);
+  leader_.run_for(2s);
+  EXPECT_EQ(job_.info(true).counts(0), 4);
+  for (const WorkerNumber worker : {0, 1}) report_state(worker, 1);
+  leader_.run_for(2s);
+  EXPECT_EQ(job_.info(true).counts(0), 4);
+}
+
+TEST_F(JobTest, IsDoneOnlyOnceEtcdHasItsLastCountAndCannotThenBeCancelled) {
+  for (const WorkerNumber worker : {0, 1}) report_state(worker, 16);
+  job_.review(nullptr);
+  ASSERT_TRUE(job_.is_ending());
+  EXPECT_EQ(job_.info(true).state(), pb::JobInfo::RUNNING);
+  EXPECT_EQ(job_.info(true).counts(0), 0);
+  job_.end(pb::JobRecord::CANCELLED, "");
+  leader_.run_for(1s);
+  EXPECT_EQ(job_.info(true).state(), pb::JobInfo::DONE);
+  EXPECT_EQ(job_.info(true).counts(0), 16);
+}
+
+TEST_F(JobTest, TakesAChangeTwiceButRefusesOneThatIsOutOfDate) {
+  job_.change(pause_at_version(0, true));
+  job_.change(pause_at_version(0, true));
+  EXPECT_THROW(job_.change(pause_at_version(0, false)), Conflict);
+  leader_.run_for(1s);
+  EXPECT_EQ(job_.info(false).state(), pb::JobInfo::PAUSED);
+  EXPECT_FALSE(job_.is_tracing());
+}
+
+TEST_F(JobTest, PausesWhileARegionHasNoCopyAndSaysWhich) {
+  leader_.report_regions(1, {0});
+  leader_.report_regions(2, {2});
+  leader_.run_for(5s);
+  EXPECT_FALSE(job_.is_tracing());
+  EXPECT_EQ(job_.info(false).state(), pb::JobInfo::PAUSED);
+  EXPECT_THAT(job_.info(false).reason(), ::testing::HasSubstr("no copy of region 1"));
+  leader_.report_regions(2, {1, 2});
+  leader_.run_for(1s);
+  EXPECT_EQ(job_.info(false).state(), pb::JobInfo::RUNNING);
+}
+
+}  // namespace
+}  // namespace ferry::testing

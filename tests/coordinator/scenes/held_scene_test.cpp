@@ -1,0 +1,59 @@
+#include "coordinator/scenes/held_scene.h"
+
+#include <gmock/gmock.h>
+
+#include "coordinator/leader_parts.h"
+
+namespace ferry::testing {
+namespace {
+
+using ::testing::Contains;
+using ::testing::Each;
+using ::testing::Ne;
+
+class HeldSceneTest : public ::testing::Test {
+ protected:
+  HeldSceneTest() {
+    leader_.add_job("ann");
+    leader_.run_for(1s);
+  }
+
+  pb::Plan plan_for(WorkerNumber worker, uint64_t since = 0) {
+    pb::Plan plan;
+    leader_.scene().add_to_plan(worker, since, plan);
+    return plan;
+  }
+
+  std::vector<WorkerNumber> servers() {
+    std::vector<WorkerNumber> table;
+    apply_server_changes(plan_for(0).servers(0), table);
+    return table;
+  }
+
+  LeaderParts leader_;
+};
+
+TEST_F(HeldSceneTest, ARegionIsServedOnlyByAWorkerThatHasAllOfIt) {
+  ASSERT_EQ(servers()[1], 1);
+  leader_.report_regions(1, {0});
+  EXPECT_EQ(servers()[1], 2);
+  EXPECT_TRUE(leader_.scene().is_whole());
+}
+
+TEST_F(HeldSceneTest, ADeadWorkersRaysMoveAtOnceAndItsCopiesOnlyAfterADelay) {
+  leader_.workers.silence(1);
+  leader_.run_for(200ms);
+  EXPECT_THAT(servers(), Each(Ne(1)));
+  EXPECT_THAT(plan_for(0).scenes(0).regions(), Each(Ne(1)));
+  leader_.run_for(kRepairDelay);
+  EXPECT_THAT(plan_for(0).scenes(0).regions(), Contains(1));
+}
+
+TEST_F(HeldSceneTest, AWorkerThatIsUpToDateIsSentNothing) {
+  const uint64_t revision = leader_.context.plan.revision();
+  leader_.run_for(5s);
+  EXPECT_EQ(plan_for(0, revision).ByteSizeLong(), 0);
+}
+
+}  // namespace
+}  // namespace ferry::testing

@@ -1,0 +1,84 @@
+#include "worker/textures/page_fetcher.h"
+
+#include <gmock/gmock.h>
+
+#include "worker/worker_parts.h"
+
+namespace ferry::testing {
+namespace {
+
+// Worker 0 has the textures, and worker 1 has hits that need their first pages.
+class PageFetcherTest : public ::testing::Test {
+ protected:
+  PageFetcherTest() {
+    worker_.trace(row_of_tiles(1, 1), {0});
+    server_.serve_pages = [this](const pb::ReadPages& request) {
+      pb::Response response;
+      for (ByteReader names(bytes_of(request.names())); !names.empty(); ++pages_asked_for_) {
+        const auto name = names.get<PageName>();
+        Bytes page = server_.blobs.read_range(name.texture, name.offset, name.bytes);
+        if (pages_asked_for_ < pages_to_damage_) page.front() ^= 1;
+        response.mutable_data()->append(text_of(page));
+      }
+      return response;
+    };
+  }
+
+  ParkedHit hit_of_attempt(uint32_t attempt) const {
+    const auto assets = worker_.scene.index->assets();
+    const auto texture = std::ranges::find(assets, AssetKind::kTexture,
+                                           [](const auto& record) { return record.asset.kind; });
+    TexelRead read{static_cast<uint32_t>(texture - assets.begin())};
+    PerLane<const TextureShape*> shapes;
+    shapes.fill(&texture->asset.shape);
+    const TextureBinding binding;
+    PerLane<const TextureBinding*> bindings;
+    bindings.fill(&binding);
+    read.quad = locate_texels(shapes, bindings, {}, {}).front();
+    return {.ticket = {.job = WorkerParts::kJobNumber, .attempt = attempt}, .reads = {read}};
+  }
+
+  World world_;
+  WorkerParts server_{world_, 0};
+  WorkerParts worker_{world_, 1};
+  size_t pages_asked_for_ = 0;
+  size_t pages_to_damage_ = 0;
+  std::vector<uint32_t> lost_attempts_;
+  PageFetcher fetcher_{
+      worker_.context,
+      worker_.stats,
+      worker_.loader,
+      worker_.memory.pages(),
+      {[] {}, [this](const Ticket& ticket) { lost_attempts_.push_back(ticket.attempt); }, {}}};
+};
+
+TEST_F(PageFetcherTest, AsksForAPageOnceHoweverManyHitsWantIt) {
+  fetcher_.park({hit_of_attempt(1), hit_of_attempt(2)});
+  fetcher_.park({hit_of_attempt(3)});
+  EXPECT_EQ(fetcher_.take_ready(10), nullptr);
+  world_.run_for(100ms);
+  fetcher_.park({hit_of_attempt(4)});
+  EXPECT_EQ(fetcher_.take_ready(10)->hits.ray_count(), 4);
+  EXPECT_EQ(pages_asked_for_, 1);
+  EXPECT_EQ(fetcher_.waiting_memory(), 0);
+}
+
+TEST_F(PageFetcherTest, AsksAgainForAPageThatFailsItsChecksum) {
+  pages_to_damage_ = 2;
+  fetcher_.park({hit_of_attempt(1)});
+  world_.run_for(1s);
+  EXPECT_NE(fetcher_.take_ready(10), nullptr);
+  EXPECT_EQ(pages_asked_for_, 3);
+}
+
+TEST_F(PageFetcherTest, TellsEachHomeOnceWhenAPageGoesOnFailing) {
+  pages_to_damage_ = 1'000'000;
+  fetcher_.park({hit_of_attempt(1), hit_of_attempt(2), hit_of_attempt(1)});
+  world_.run_for(1min);
+  EXPECT_THAT(lost_attempts_, ::testing::ElementsAre(1, 2));
+  EXPECT_EQ(fetcher_.take_ready(10), nullptr);
+  EXPECT_EQ(fetcher_.waiting_hits(), 0);
+}
+
+}  // namespace
+}  // namespace ferry::testing

@@ -1,0 +1,134 @@
+#include "worker/tiles/home.h"
+
+#include <gmock/gmock.h>
+
+#include "worker/worker_parts.h"
+
+namespace ferry::testing {
+namespace {
+
+constexpr JobId kJob = WorkerParts::kJob;
+constexpr std::array kLineup{WorkerParts::kJobNumber};
+
+class HomeTest : public ::testing::Test {
+ protected:
+  struct Started {
+    Ticket ticket;
+    PathRange range;
+  };
+
+  // Has the home start all the paths that it will, and takes them as a compute thread would.
+  static std::vector<Started> start_paths(WorkerParts& worker) {
+    worker.home.feed(1 << 30, kLineup);
+    std::vector<Started> started;
+    for (const Bundle& bundle : worker.inbox.take(1 << 30, kLineup))
+      bundle.for_each_share([&](const Ticket& ticket, ByteView) {
+        started.push_back({ticket, bundle.starts()});
+      });
+    return started;
+  }
+
+  static void send_credit_home(WorkerParts& worker, std::span<const Started> started) {
+    for (const auto& [ticket, range] : started) {
+      ResultMerger merger(worker.shot);
+      for (uint32_t path = range.first_path; path < range.first_path + range.paths; ++path) {
+        const uint32_t pixel = path / range.samples;
+        merger.add_credit({static_cast<uint16_t>(range.tile.x0 + pixel % range.tile.width()),
+                           static_cast<uint16_t>(range.tile.y0 + pixel / range.tile.width())},
+                          path_credit(0, worker.shot.bounces));
+      }
+      Bytes records;
+      merger.take(records);
+      worker.home.receive({ticket, RunKind::kResults, records});
+    }
+    worker.world.run_for(100ms);
+  }
+
+  static uint64_t count_paths(std::span<const Started> started) {
+    uint64_t paths = 0;
+    for (const Started& some : started) paths += some.range.paths;
+    return paths;
+  }
+
+  // Starts the one piece of a frame, and finishes all but its last bundle, which it returns.
+  Started leave_one_bundle_out() {
+    worker_.trace(row_of_tiles(1, 1), {0});
+    const std::vector<Started> started = start_paths(worker_);
+    send_credit_home(worker_, std::span(started).first(started.size() - 1));
+    return started.back();
+  }
+
+  void wait(Duration duration) {
+    world_.run_for(duration);
+    worker_.home.check_deadlines();
+  }
+
+  World world_;
+  WorkerParts worker_{world_, 0};
+  const JobCounters& counters_ = worker_.stats.counters(WorkerParts::kJobNumber);
+};
+
+TEST_F(HomeTest, HandsAPieceOverWhenItsLastCreditIsBack) {
+  const Started last = leave_one_bundle_out();
+  EXPECT_EQ(worker_.keeper.progress(kJob, 0), 0);
+  EXPECT_EQ(worker_.home.paths_out(), last.range.paths);
+  send_credit_home(worker_, {&last, 1});
+  EXPECT_EQ(worker_.keeper.progress(kJob, 0), 1);
+  EXPECT_EQ(worker_.home.paths_out(), 0);
+}
+
+TEST_F(HomeTest, RetriesOnlyTheMissingPathsAfterALossAndIgnoresTheirLateResults) {
+  const Started lost = leave_one_bundle_out();
+  wait(3s);
+  EXPECT_EQ(counters_.retried_paths, 0) << "silence alone may only be a long queue";
+  worker_.home.receive({.kind = RunKind::kSomethingLost});
+  wait(3s);
+  const std::vector<Started> again = start_paths(worker_);
+  EXPECT_EQ(count_paths(again), lost.range.paths);
+  EXPECT_EQ(counters_.dropped_paths, lost.range.paths);
+
+  send_credit_home(worker_, {&lost, 1});
+  EXPECT_EQ(worker_.keeper.progress(kJob, 0), 0);
+  send_credit_home(worker_, again);
+  EXPECT_EQ(worker_.keeper.progress(kJob, 0), 1);
+}
+
+TEST_F(HomeTest, RetriesInTheEndEvenIfNobodyReportsALoss) {
+  const Started lost = leave_one_bundle_out();
+  wait(1min);
+  EXPECT_EQ(counters_.timed_out_paths, lost.range.paths);
+}
+
+TEST_F(HomeTest, StartsNoMorePathsThanItsWindowUntilSomeComeBack) {
+  WorkerParts small(world_, 1, 16 * kMegabyte);
+  small.trace(row_of_tiles(4, 256), {0, 1, 2, 3});
+  const std::vector<Started> started = start_paths(small);
+  EXPECT_GT(count_paths(started), 0);
+  EXPECT_LT(count_paths(started), 4 * 32 * 32 * 256 / 10);
+  EXPECT_TRUE(small.home.is_short_of_work());
+  EXPECT_EQ(count_paths(start_paths(small)), 0);
+  send_credit_home(small, {&started.back(), 1});
+  EXPECT_THAT(count_paths(start_paths(small)),
+              ::testing::AllOf(::testing::Gt(0), ::testing::Le(started.back().range.paths)));
+}
+
+TEST_F(HomeTest, ShedsAnAttemptWhoseReturnedRaysDoNotFit) {
+  const Started out = leave_one_bundle_out();
+  const Bytes too_many(worker_.home.free_ray_memory() + 1);
+  worker_.home.receive({out.ticket, RunKind::kReturned, too_many});
+  EXPECT_EQ(worker_.home.deferred_bytes(), 0);
+  EXPECT_EQ(counters_.shed_paths, out.range.paths);
+}
+
+TEST_F(HomeTest, LetsGoOfEverythingWhenTheJobEnds) {
+  worker_.trace(row_of_tiles(2, 4), {0, 1});
+  worker_.home.feed(1 << 30, kLineup);
+  ASSERT_GT(worker_.inbox.unstarted_paths(), 0);
+  worker_.loader.forget_job(kJob);
+  worker_.home.review();
+  EXPECT_EQ(worker_.inbox.memory(), 0);
+  EXPECT_EQ(worker_.home.paths_out(), 0);
+}
+
+}  // namespace
+}  // namespace ferry::testing

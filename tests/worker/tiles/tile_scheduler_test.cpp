@@ -1,0 +1,106 @@
+#include "worker/tiles/tile_scheduler.h"
+
+#include <gmock/gmock.h>
+
+#include "worker/worker_parts.h"
+
+namespace ferry::testing {
+namespace {
+
+constexpr JobId kJob = WorkerParts::kJob;
+
+class TileSchedulerTest : public ::testing::Test {
+ protected:
+  // Asks for one piece, as a thief with nothing left of its own does.
+  std::optional<Piece> steal(WorkerNumber thief, uint32_t before_pass = kNoPass,
+                             float share_left = 0) {
+    pb::Steal request;
+    request.set_job(kJob);
+    request.set_thief(thief);
+    request.set_before_pass(before_pass);
+    request.set_share_left(share_left);
+    request.set_paths(1);
+    const pb::Response response = scheduler_.serve(request);
+    if (response.pieces().empty()) return std::nullopt;
+    return Piece::from(response.pieces(0), 0);
+  }
+
+  void finish(const Piece& piece) {
+    scheduler_.add(piece, keeper_.blank_sums(piece));
+    world_.run_for(50ms);
+  }
+
+  World world_;
+  WorkerParts keeper_{world_, 0};
+  TileScheduler& scheduler_ = keeper_.scheduler;
+};
+
+TEST_F(TileSchedulerTest, GivesOutEveryPathOnceAndEachPassBeforeTheNext) {
+  keeper_.trace(row_of_tiles(3, 64), {0, 2});
+  std::vector<uint32_t> passes;
+  std::map<uint32_t, uint64_t> paths;
+  while (const std::optional<Piece> piece = scheduler_.take(kJob)) {
+    passes.push_back(pass_of(piece->first_sample, 64));
+    paths[piece->tile] += piece->paths(keeper_.shot);
+    finish(*piece);
+  }
+  EXPECT_TRUE(std::ranges::is_sorted(passes));
+  EXPECT_EQ(paths, (std::map<uint32_t, uint64_t>{{0, 32 * 32 * 64}, {2, 32 * 32 * 64}}));
+  EXPECT_EQ(keeper_.keeper.progress(kJob, 2), 64);
+}
+
+TEST_F(TileSchedulerTest, ATileAdvancesOnlyInOrderAndOnlyByWholeUnits) {
+  keeper_.trace(row_of_tiles(1, 16), {0});
+  std::vector<Piece> pieces;
+  while (const std::optional<Piece> piece = scheduler_.take(kJob)) pieces.push_back(*piece);
+  const Piece first = pieces.front();
+  const Piece last = pieces.back();
+  ASSERT_GT(last.top, 0) << "the last unit should have several pieces";
+  for (const Piece& piece : std::span(pieces).subspan(1, pieces.size() - 2)) finish(piece);
+  EXPECT_EQ(keeper_.keeper.progress(kJob, 0), 0);
+  finish(first);
+  world_.run_for(1s);
+  EXPECT_EQ(keeper_.keeper.progress(kJob, 0), last.first_sample);
+  finish(last);
+  EXPECT_EQ(keeper_.keeper.progress(kJob, 0), 16);
+}
+
+TEST_F(TileSchedulerTest, ThievesTakeFromTheFarEndOfThePatch) {
+  keeper_.trace(row_of_tiles(4, 1), {0, 1, 2, 3});
+  EXPECT_EQ(steal(1).value().tile, 3);
+  EXPECT_EQ(scheduler_.take(kJob).value().tile, 0);
+}
+
+TEST_F(TileSchedulerTest, GivesOnlyToAThiefThatIsAheadAndIsUp) {
+  keeper_.trace(row_of_tiles(4, 4), {0, 1, 2, 3});
+  EXPECT_FALSE(steal(1, 0, 1)) << "it is in the same pass, with as much left";
+  EXPECT_FALSE(steal(9));
+  EXPECT_TRUE(steal(1, 1, 1)) << "it is in a later pass";
+  EXPECT_TRUE(steal(1, 0, 0.5F)) << "it has less left";
+}
+
+TEST_F(TileSchedulerTest, AnOverduePieceIsGivenOutAgainAndCountsOnce) {
+  keeper_.trace(row_of_tiles(1, 1), {0});
+  const Piece stolen = steal(1).value();
+  world_.run_for(200ms);
+  EXPECT_FALSE(steal(2));
+  world_.run_for(20s);
+  EXPECT_FALSE(steal(1)) << "the slow thief would be no faster a second time";
+  const Piece again = steal(2).value();
+  EXPECT_EQ(keeper_.stats.counters(1).speculated_paths, stolen.paths(keeper_.shot));
+  scheduler_.add(again, keeper_.blank_sums(again));
+  EXPECT_FALSE(scheduler_.wants(stolen));
+}
+
+TEST_F(TileSchedulerTest, ADeadThiefsPieceIsFreeAtOnce) {
+  keeper_.trace(row_of_tiles(1, 1), {0});
+  ASSERT_TRUE(steal(1));
+  scheduler_.review();
+  EXPECT_FALSE(scheduler_.take(kJob));
+  keeper_.context.cluster.live_workers.erase(1);
+  scheduler_.review();
+  EXPECT_TRUE(scheduler_.take(kJob));
+}
+
+}  // namespace
+}  // namespace ferry::testing

@@ -1,0 +1,70 @@
+#include "worker/tiles/work_stealer.h"
+
+#include <gmock/gmock.h>
+
+#include "worker/worker_parts.h"
+
+namespace ferry::testing {
+namespace {
+
+constexpr JobId kJob = WorkerParts::kJob;
+
+// Worker 0 has a tile to trace, worker 1 has none, and worker 2 steals.
+class WorkStealerTest : public ::testing::Test {
+ protected:
+  WorkStealerTest() {
+    busy_.trace(row_of_tiles(1, 1), {0});
+    idle_.trace(row_of_tiles(1, 1), {});
+  }
+
+  // Looks for work every millisecond, as a home with nothing to do might.
+  void look_for(Duration duration, uint32_t own_pass = kNoPass) {
+    for (; duration > 0ms; duration -= 1ms) {
+      thief_.stealer.look_for_work(std::array{Rank{kJob, own_pass}});
+      world_.run_for(1ms);
+    }
+  }
+
+  World world_;
+  WorkerParts busy_{world_, 0};
+  WorkerParts idle_{world_, 1};
+  WorkerParts thief_{world_, 2};
+};
+
+TEST_F(WorkStealerTest, PassesOverAKeeperThatRefusesAndReturnsTheSumsToTheOneThatGave) {
+  thief_.trace(row_of_tiles(1, 1), {}, {1, 0});
+  look_for(20ms);
+  EXPECT_EQ(idle_.steals_heard, 1);
+  const Piece piece = thief_.stealer.take().value();
+  thief_.stealer.give_back(piece, thief_.blank_sums(piece));
+  world_.run_for(100ms);
+  EXPECT_EQ(busy_.keeper.progress(kJob, 0), 1);
+}
+
+TEST_F(WorkStealerTest, AsksAKeeperThatKeepsRefusingLessAndLessOften) {
+  thief_.trace(row_of_tiles(1, 1), {}, {1});
+  look_for(1s);
+  const size_t at_first = idle_.steals_heard;
+  look_for(1s);
+  EXPECT_LT(at_first, 20);
+  EXPECT_GT(idle_.steals_heard, at_first);
+  EXPECT_LT(idle_.steals_heard - at_first, at_first / 2);
+}
+
+TEST_F(WorkStealerTest, StealsNothingWhileItsOwnTilesLackTheirFirstSample) {
+  thief_.trace(row_of_tiles(1, 1), {}, {0});
+  look_for(100ms, 0);
+  EXPECT_EQ(busy_.steals_heard, 0);
+}
+
+TEST_F(WorkStealerTest, DropsThePiecesOfAKeeperThatHasDied) {
+  thief_.trace(row_of_tiles(1, 1), {}, {0});
+  look_for(20ms);
+  ASSERT_GT(busy_.stats.counters(1).stolen_paths, 0);
+  thief_.context.cluster.live_workers.erase(0);
+  thief_.stealer.review();
+  EXPECT_FALSE(thief_.stealer.take());
+}
+
+}  // namespace
+}  // namespace ferry::testing
