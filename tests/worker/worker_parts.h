@@ -18,9 +18,8 @@ struct WorkerParts {
 
   static Address address_of(WorkerNumber worker) { return fmt::format("worker-{}", worker); }
 
-  WorkerParts(World& its_world, WorkerNumber number, uint64_t memory_cap = kGigabyte)
+  WorkerParts(World& its_world, WorkerNumber number)
       : world(its_world),
-        options{.memory = memory_cap},
         transport(world.timeline, world.network, process, address_of(number)),
         disk(world.timeline, ledger, number) {
     context.cluster.number = number;
@@ -84,7 +83,7 @@ struct WorkerParts {
   World& world;
   const simulator::ToyScene& scene = simulator::toy_scenes().front();
   Shot shot;
-  WorkerOptions options;
+  WorkerOptions options{.memory = kGigabyte};
   simulator::Process process{world.timeline, world.hardware, 0, [](const std::string&) {}};
   simulator::SimulatedTransport transport;
   simulator::Ledger ledger{world.timeline};

@@ -226,7 +226,7 @@ void Replicator::finish(uint32_t region, FetchedReplica fetched) {
     replica_cache_.fill(region, std::move(fetched.region));
     changed_ = true;
   } else {
-    replica_cache_.drop(region);
+    drop(region);
     policy_.forget(region);
   }
   buy();

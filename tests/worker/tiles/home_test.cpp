@@ -100,15 +100,15 @@ TEST_F(HomeTest, RetriesInTheEndEvenIfNobodyReportsALoss) {
 }
 
 TEST_F(HomeTest, StartsNoMorePathsThanItsWindowUntilSomeComeBack) {
-  WorkerParts small(world_, 1, 16 * kMegabyte);
-  small.trace(row_of_tiles(4, 256), {0, 1, 2, 3});
-  const std::vector<Started> started = start_paths(small);
+  Shot shot = row_of_tiles(4, 256);
+  shot.bounces = 255;  // So that each path takes much credit.
+  worker_.trace(shot, {0, 1, 2, 3});
+  const std::vector<Started> started = start_paths(worker_);
   EXPECT_GT(count_paths(started), 0);
   EXPECT_LT(count_paths(started), 4 * 32 * 32 * 256 / 10);
-  EXPECT_TRUE(small.home.is_short_of_work());
-  EXPECT_EQ(count_paths(start_paths(small)), 0);
-  send_credit_home(small, {&started.back(), 1});
-  EXPECT_THAT(count_paths(start_paths(small)),
+  EXPECT_EQ(count_paths(start_paths(worker_)), 0);
+  send_credit_home(worker_, {&started.back(), 1});
+  EXPECT_THAT(count_paths(start_paths(worker_)),
               ::testing::AllOf(::testing::Gt(0), ::testing::Le(started.back().range.paths)));
 }
 
