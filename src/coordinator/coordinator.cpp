@@ -10,13 +10,13 @@ Coordinator::Coordinator(CoordinatorOptions options, Runtime& runtime, Transport
   Endpoint::Handlers on_wire;
   on_wire.on_request = [this](const pb::Request& request, const Endpoint::Respond& respond) {
     if (!leader_) return respond(error_response("this coordinator does not lead"));
-leader_->serve(request, respond);
+    leader_->serve(request, respond);
   };
   on_wire.on_notice = [this](const pb::Envelope& notice) {
     if (!notice.has_heartbeat()) return;
     if (!leader_) return election_->hear_orphan(notice.from(), 1ms * notice.heartbeat().unled_ms());
     if (notice.heartbeat().term() > election_->term()) return election_->resign();
-leader_->hear(notice.from(), notice.heartbeat());
+    leader_->hear(notice.from(), notice.heartbeat());
   };
   endpoint_ = std::make_unique<Endpoint>(runtime, transport, std::move(on_wire));
 

@@ -126,7 +126,7 @@ void Leader::serve(const pb::Request& request, const Endpoint::Respond& respond)
 
 void Leader::handle(const pb::ApiRequest& request, const Reply& reply) {
   if (!settled_) return reply.try_again("the new leader is waiting for the workers to report");
-api_.handle(request, reply);
+  api_.handle(request, reply);
 }
 
 void Leader::describe(pb::CoordinatorInfo& info) const {

@@ -216,7 +216,7 @@ void Election::send(const Transaction& transaction, size_t count) {
     if (!outcome && term_ == term)
       return runtime_.after(50ms, [this, transaction, count, term] {
         if (term_ == term) return send(transaction, count);
-in_flight_ = false;
+        in_flight_ = false;
       });
     if (outcome && !outcome->succeeded) resign();
     for (size_t i = 0; i < count && term_ == term; ++i) {

@@ -187,7 +187,7 @@ class WebServer::Connection {
   void discard() {
     const Channel::Progress progress = channel_.read(impl_.buffer);
     if (progress.bytes > 0) return soon(&Connection::discard);
-wait_or_close(progress, &Connection::discard);
+    wait_or_close(progress, &Connection::discard);
   }
 
   // After the others have had their turn.
@@ -217,8 +217,8 @@ wait_or_close(progress, &Connection::discard);
     timer_.expires_at(deadline_);
     timer_.async_wait(lifetime_.guard([this](std::error_code superseded) {
       if (superseded) return;
-if (Clock::now() < deadline_) return watch_deadline();
-close();
+      if (Clock::now() < deadline_) return watch_deadline();
+      close();
     }));
   }
 
