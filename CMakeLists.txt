@@ -10,7 +10,7 @@ include(cmake/layers.cmake)
 
 # From the bottom up. A layer may include only those that it names in its own CMakeLists.txt.
 foreach(layer base geometry shading scene render bake import harbor
-              runtime net page store protocol worker coordinator client simulator cli)
+              runtime net page store protocol worker coordinator client live simulator cli)
   if(EXISTS ${PROJECT_SOURCE_DIR}/src/${layer}/CMakeLists.txt)
     add_subdirectory(src/${layer})
   endif()

@@ -102,6 +102,10 @@ class Bench:
         command = [self.options.ferry.resolve(), *map(str, arguments)]
         return subprocess.run(command, stdout=subprocess.PIPE, text=True, check=True).stdout
 
+    def succeeds(self, *arguments):
+        command = [self.options.ferry.resolve(), *map(str, arguments)]
+        return subprocess.run(command, stdout=sys.stderr).returncode == 0
+
     def status(self, farm, *job):
         return json.loads(self.ferry("status", *job, "--json", "--farm", farm))
 

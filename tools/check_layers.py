@@ -12,7 +12,7 @@ ROWS = [
     ["import", "bake", "harbor"],
     ["protocol", "store", "net", "page", "runtime"],
     ["coordinator", "worker", "client"],
-    ["simulator"],
+    ["live", "simulator"],
     ["cli"],
 ]
 HEIGHTS = {layer: height for height, row in enumerate(ROWS) for layer in row}

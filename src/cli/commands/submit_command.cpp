@@ -24,16 +24,6 @@ struct SubmitOptions {
   bool supersede = false;
 };
 
-// Returns the scene's id.
-std::string push_if_needed(FarmClient& farm, const SubmitOptions& options) {
-  const auto check = [&](std::span<const NamedShot> shots) { options.shot.choose(shots); };
-  return push_from_disk(farm, {.path = options.scene,
-                               .even_if_held = false,
-                               .check_shots = check,
-                               .muted_warnings = options.shot.moot_warnings()})
-      .id();
-}
-
 // It names the scene by its id, as a name could come to mean another scene between two tries.
 uint32_t place(FarmClient& farm, const SceneOutline& scene, FrameNumber frame,
                const SubmitOptions& options) {
@@ -82,7 +72,12 @@ void submit(const SubmitOptions& options) {
   FarmClient farm = options.order.connect(options.frames);
   std::string name = options.scene;
   if (is_local_scene(name)) {
-    name = push_if_needed(farm, options);
+    const auto check = [&](std::span<const NamedShot> shots) { options.shot.choose(shots); };
+    name = push_from_disk(farm, {.path = name,
+                                 .even_if_held = false,
+                                 .check_shots = check,
+                                 .muted_warnings = options.shot.moot_warnings()})
+               .id();
     start = Clock::now();
   }
   submit_frames(farm, find_on_farm(farm, options.order.farm(), name), start, options);

@@ -1,30 +1,14 @@
 #include "cli/options/order_options.h"
 
-#include <pwd.h>
-#include <unistd.h>
-
 #include "cli/commands/farm_scenes.h"
 #include "cli/signals.h"
 
 namespace ferry {
-namespace {
-
-std::string user_name() {
-  if (const passwd* user = ::getpwuid(::getuid())) return user->pw_name;
-  return std::to_string(::getuid());
-}
-
-}  // namespace
-
 void OrderOptions::add_to(CLI::App& command) {
   delivery_.add_to(command);
   command.add_flag("--detach", detach_, "Print the job's number and return; see `ferry wait`")
       ->excludes("--output", "--stats", "--display");
-  command
-      .add_option(
-          "--artist", artist_,
-          "Whose job it is (default: your user name). With a token, it is always the token's")
-      ->type_name("NAME");
+  artist_.add_to(command);
   command
       .add_option("--priority", priority_, "Among your own jobs, higher goes first (default: 0)")
       ->type_name("N");
@@ -43,7 +27,7 @@ FarmClient OrderOptions::connect(const FramesOption& frames) const {
 pb::SubmitRequest OrderOptions::request(FrameNumber frame) const {
   pb::SubmitRequest request;
   request.set_request_key(frame ? fmt::format("{}.{}", request_key_, *frame) : request_key_);
-  request.set_artist(artist_.empty() ? user_name() : artist_);
+  request.set_artist(artist_.name());
   request.set_priority(priority_);
   return request;
 }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "cli/options/artist_option.h"
 #include "cli/output/delivery.h"
 #include "client/uploads.h"
 
@@ -28,7 +29,7 @@ class OrderOptions {
  private:
   Delivery delivery_;
   bool detach_ = false;
-  std::string artist_;
+  ArtistOption artist_;
   int32_t priority_ = 0;
   std::string request_key_ = draw_request_key();
   FarmOption farm_;

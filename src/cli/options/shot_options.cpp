@@ -13,6 +13,7 @@
 #include "import/default_shot.h"
 #include "import/shot_files.h"
 #include "shading/shot_json.h"
+#include "shading/shot_size.h"
 
 namespace ferry {
 namespace {
@@ -32,24 +33,25 @@ std::vector<uint32_t> parse_pixels(std::string_view text, std::string_view form,
   return numbers;
 }
 
-// The same part of the picture, rounded outward so that it keeps at least one pixel.
-PixelRect scale_crop(const Shot& shot, const PixelRect& crop, uint32_t width, uint32_t height) {
-  return {crop.x0 * width / shot.width, crop.y0 * height / shot.height,
-          (crop.x1 * width + shot.width - 1) / shot.width,
-          (crop.y1 * height + shot.height - 1) / shot.height};
+Shot parse_shot_file(std::string_view text, const std::string& path,
+                     std::span<const NamedShot> scene_shots, FrameNumber frame) {
+  const Shot defaults = named_shot(scene_shots, scene_shots.front().name);
+  const int at = frame.value_or(std::numeric_limits<int>::min());
+  const std::string source = frame ? fmt::format("{}, at frame {}", path, *frame) : path;
+  const auto find_base = [&](const std::string& name) { return named_shot(scene_shots, name); };
+  return parse_shot(text, source, defaults, at, find_base);
+}
+
+bool names_a_file(const std::string& choice, std::span<const NamedShot> scene_shots) {
+  return (choice.ends_with(".json") || choice.find('/') != std::string::npos) &&
+         std::ranges::count(scene_shots, choice, &NamedShot::name) == 0;
 }
 
 ChosenShot find_shot(const std::string& choice, std::span<const NamedShot> scene_shots,
                      FrameNumber frame) {
-  const bool is_file = (choice.ends_with(".json") || choice.find('/') != std::string::npos) &&
-                       std::ranges::count(scene_shots, choice, &NamedShot::name) == 0;
-  if (!is_file) return {choice, named_shot(scene_shots, choice)};
-  const Shot defaults = named_shot(scene_shots, scene_shots.front().name);
-  const int at = frame.value_or(std::numeric_limits<int>::min());
-  const std::string source = frame ? fmt::format("{}, at frame {}", choice, *frame) : choice;
-  const auto find_base = [&](const std::string& name) { return named_shot(scene_shots, name); };
+  if (!names_a_file(choice, scene_shots)) return {choice, named_shot(scene_shots, choice)};
   return {
-      choice, parse_shot(text_of(read_file(choice)), source, defaults, at, find_base), {}, true};
+      choice, parse_shot_file(text_of(read_file(choice)), choice, scene_shots, frame), {}, true};
 }
 
 }  // namespace
@@ -112,6 +114,21 @@ ChosenShot ShotOptions::choose(std::span<const NamedShot> scene_shots, FrameNumb
   return chosen;
 }
 
+std::filesystem::path ShotOptions::file(std::span<const NamedShot> scene_shots) const {
+  const std::string& choice = shot_.value();
+  if (names_a_file(choice, scene_shots)) return choice;
+  throw BadInput(
+      R"(--shot: give a .json file. To start from the scene's shot '{0}', put {{"base": "{0}"}} in it)",
+      choice);
+}
+
+Shot ShotOptions::read(std::string_view text, std::span<const NamedShot> scene_shots) const {
+  Shot shot = parse_shot_file(text, shot_.value(), scene_shots, {});
+  override_settings(shot);
+  check_shot(shot, "the shot options");
+  return shot;
+}
+
 std::vector<std::string> ShotOptions::moot_warnings() const {
   if (!shot_ || !std::filesystem::is_regular_file(*shot_)) return {};
   // Only the first two levels are kept, since a file may have a million lights.
@@ -128,12 +145,7 @@ std::vector<std::string> ShotOptions::moot_warnings() const {
 }
 
 void ShotOptions::override_settings(Shot& shot) const {
-  if (resolution_) {
-    const auto [width, height] = *resolution_;
-    if (shot.crop) shot.crop = scale_crop(shot, *shot.crop, width, height);
-    shot.width = width;
-    shot.height = height;
-  }
+  if (resolution_) set_resolution(shot, resolution_->width, resolution_->height);
   if (crop_) shot.crop = crop_;
   shot.samples = samples_.value_or(shot.samples);
   shot.bounces = bounces_.value_or(shot.bounces);

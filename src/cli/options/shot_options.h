@@ -35,6 +35,11 @@ class ShotOptions {
 
   // A still is at the shot's first keys. Throws BadInput.
   ChosenShot choose(std::span<const NamedShot> scene_shots, FrameNumber frame = {}) const;
+  // These two are for a caller that reads the file itself, so --shot must have been given. The shot
+  // still names its images by their paths. They throw BadInput.
+  std::filesystem::path file(std::span<const NamedShot> scene_shots) const;
+  Shot read(std::string_view text, std::span<const NamedShot> scene_shots) const;
+
   // The warnings of a bake that do not concern this shot, since its file has its own camera or
   // lights.
   std::vector<std::string> moot_warnings() const;

@@ -4,6 +4,7 @@
 const propertiesOf = new WeakMap();
 
 // Describes an element. A child is a description, a string, a number, a list, or false for none.
+// The property '.value' is what an input holds now, and must come after its limits.
 export function h(tag, properties, ...children) {
   return {tag, properties, children};
 }
@@ -34,7 +35,8 @@ function update(element, {properties, children}) {
   propertiesOf.set(element, properties);
   for (const name in {...before, ...properties}) {
     const value = properties[name] ?? null;
-    if (value === before[name]) continue;
+    if (name === '.value' && element.value !== value) element.value = value;
+    if (name === '.value' || value === before[name]) continue;
     if (name.startsWith('on')) {
       element[name] = value;
     } else if (name === 'style') {

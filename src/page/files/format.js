@@ -1,4 +1,6 @@
-// Numbers as people read them. JSON has 64-bit ones as strings, so these take either.
+// Numbers and messages as people read them. JSON has 64-bit numbers as strings, so these take either.
+
+import {h} from './dom.js';
 
 function scaled(number, base, units) {
   let value = Number(number);
@@ -22,6 +24,12 @@ export function duration(seconds) {
 export function time(unixSeconds) {
   const style = {weekday: 'short', hour: '2-digit', minute: '2-digit', hourCycle: 'h23'};
   return new Date(1000 * unixSeconds).toLocaleString(undefined, style);
+}
+
+// One of Ferry's own messages, in which a command is between backquotes.
+export function sentence(message) {
+  const capitalized = message.replace(/^./, (letter) => letter.toUpperCase());
+  return capitalized.split('`').map((part, i) => i % 2 ? h('code', {}, part) : part);
 }
 
 // So that worker-9 comes before worker-10.

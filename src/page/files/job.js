@@ -4,8 +4,8 @@ import {ask, complain, lookAtFarm, poll} from './api.js';
 import {facts, h, meter, show} from './dom.js';
 import {download} from './download.js';
 import {Film, Grid, TILE_SIDE} from './film.js';
-import {count, duration, percent, plural, time} from './format.js';
-import {badge, controls, hasEnded, outlookOf, reasonOf, titleOf} from './job_parts.js';
+import {count, duration, percent, plural, sentence, time} from './format.js';
+import {badge, controls, hasEnded, outlookOf, titleOf} from './job_parts.js';
 import {lookOf} from './looks.js';
 import {Viewer} from './viewer.js';
 
@@ -164,7 +164,7 @@ class JobView {
     show(this.#main.querySelector('aside'),
         h('h1', {}, `Job ${job.job}`, badge(job)),
         h('p', {class: 'title'}, titleOf(job)),
-        h('p', {class: `reason ${job.state.toLowerCase()}`}, reasonOf(job)),
+        h('p', {class: `reason ${job.state.toLowerCase()}`}, sentence(job.reason)),
         meter(job.progress, job.state.toLowerCase()),
         h('p', {class: 'apart'}, percent(job.progress), h('span', {class: 'dim'}, outlookOf(job))),
         h('div', {}, !hasEnded(job) && controls(job, this.#signal, (news) => this.takeNews(news))),

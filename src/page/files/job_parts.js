@@ -14,12 +14,6 @@ export function badge(job) {
   return h('span', {class: `badge ${state}`}, state);
 }
 
-// The farm's own sentence, in which a command is between backquotes.
-export function reasonOf(job) {
-  const sentence = job.reason.replace(/^./, (letter) => letter.toUpperCase());
-  return sentence.split('`').map((part, i) => i % 2 ? h('code', {}, part) : part);
-}
-
 export function outlookOf(job) {
   if (job.state === 'DONE') return `took ${duration(job.ended_at - job.submitted_at)}`;
   if (job.starts_in_s > 0) return `starts in ${duration(job.starts_in_s)}`;

@@ -2,8 +2,8 @@
 
 import {lookAtFarm, poll} from './api.js';
 import {h, meter, show} from './dom.js';
-import {byName, percent, plural, time} from './format.js';
-import {badge, controls, hasEnded, outlookOf, reasonOf, titleOf} from './job_parts.js';
+import {byName, percent, plural, sentence, time} from './format.js';
+import {badge, controls, hasEnded, outlookOf, titleOf} from './job_parts.js';
 
 const PERIOD_MS = 2000;
 const ENDED_JOBS_SHOWN = 3;
@@ -33,7 +33,7 @@ export function queueView(main, signal) {
     const link = {href: `#/jobs/${job.job}`};
     return h('tr', {id: `job-${job.job}`},
         h('td', {class: 'number'}, h('a', link, job.job)),
-        h('td', {class: 'title'}, h('a', link, titleOf(job)), h('p', {class: 'dim'}, reasonOf(job))),
+        h('td', {class: 'title'}, h('a', link, titleOf(job)), h('p', {class: 'dim'}, sentence(job.reason))),
         h('td', {class: 'state'}, badge(job)),
         h('td', {class: 'progress'}, meter(job.progress, job.state.toLowerCase()),
             percent(job.progress)),

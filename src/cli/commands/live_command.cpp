@@ -1,0 +1,101 @@
+#include <thread>
+
+#include "cli/commands/commands.h"
+#include "cli/commands/farm_scenes.h"
+#include "cli/options/artist_option.h"
+#include "cli/options/shot_options.h"
+#include "cli/signals.h"
+#include "import/shot_files.h"
+#include "live/live_server.h"
+
+namespace ferry {
+namespace {
+
+constexpr std::chrono::milliseconds kPollPeriod{10};
+
+struct LiveOptions {
+  std::string scene;
+  ShotOptions shot;
+  ArtistOption artist;
+  FarmOption farm;
+  uint16_t port = 0;
+};
+
+// Only now may a silent farm end the command. Later, an outage of any length is waited out.
+SceneOutline find_scene(const LiveOptions& options) {
+  FarmClient farm = options.farm.connect();
+  std::string name = options.scene;
+  if (is_local_scene(name)) {
+    const auto check = [&](std::span<const NamedShot> shots) { options.shot.file(shots); };
+    name = push_from_disk(farm, {.path = name,
+                                 .even_if_held = false,
+                                 .check_shots = check,
+                                 .muted_warnings = options.shot.moot_warnings()})
+               .id();
+  }
+  return find_on_farm(farm, options.farm, name);
+}
+
+Session::Options session_options(const LiveOptions& options, const SceneOutline& scene) {
+  const std::filesystem::path file = options.shot.file(scene.shots);
+  const auto read_shot = [&, file, files = ShotFileCache()](std::string_view text) mutable {
+    LoadedShot loaded{options.shot.read(text, scene.shots)};
+    scene.check_materials(loaded.shot, file);
+    loaded.files = files.load(loaded.shot, file.parent_path());
+    return loaded;
+  };
+  pb::SubmitRequest order;
+  order.set_scene(scene.id);
+  order.set_artist(options.artist.name());
+  // With another name than `ferry submit` would give it, --supersede does not take it for a try.
+  order.set_shot_name(ChosenShot{.name = file, .is_from_file = true}.label() + " (live)");
+  return {file, read_shot, std::move(order), std::filesystem::path(options.scene).filename(),
+          scene.names.objects};
+}
+
+void live(const LiveOptions& options) {
+  const SceneOutline scene = find_scene(options);
+  FarmClient farm = options.farm.connect(FarmOption::Waiting::kForEver);
+  farm.expect_bulk_data();
+  Session session(farm, session_options(options, scene));
+  LiveServer server(session, options.port);
+  const OnInterruption farewell([&] {
+    if (const std::string note = session.close(); !note.empty()) fmt::print(stderr, "\n{}\n", note);
+  });
+  fmt::print(stderr, "Open this in a browser. Each save of {} renders again, and Ctrl-C ends it.\n",
+             options.shot.file(scene.shots).string());
+  fmt::print("{}\n", server.url());
+  std::fflush(stdout);
+  while (true) {
+    if (const std::string error = session.poll_file(); !error.empty())
+      fmt::print(stderr, "warning: {}; the picture stays as it was\n", error);
+    server.release_old_waiters();
+    std::this_thread::sleep_for(kPollPeriod);
+  }
+}
+
+}  // namespace
+
+void add_live_command(CLI::App& program) {
+  const auto options = std::make_shared<LiveOptions>();
+  CLI::App& command =
+      *program.add_subcommand("live", "Light a shot in a browser, and see each change at once");
+  command.add_option("SCENE", options->scene, "As for `ferry submit`")
+      ->type_name("NAME|PATH")
+      ->required();
+  options->shot.add_to(command);
+  command.get_option("--shot")
+      ->description("The shot file to follow and to save to. It need not exist yet")
+      ->type_name("FILE.json")
+      ->required();
+  command.remove_option(command.get_option("--aovs"));
+  command
+      .add_option("--port", options->port, "Of the page, on 127.0.0.1 (default: any that is free)")
+      ->type_name("N");
+  options->artist.add_to(command);
+  options->farm.add_to(command);
+  command.footer("Options such as --spp change what is shown, but are never saved in the file.");
+  command.callback([options] { live(*options); });
+}
+
+}  // namespace ferry

@@ -1,0 +1,38 @@
+#pragma once
+
+#include <mutex>
+
+#include "base/bytes.h"
+#include "client/farm_client.h"
+#include "shading/shot.h"
+
+namespace ferry {
+
+// A shot, with the blobs of the images that it brings.
+struct LoadedShot {
+  Shot shot;
+  std::shared_ptr<const std::vector<Bytes>> files = std::make_shared<const std::vector<Bytes>>();
+};
+
+// Submits transient jobs, each of which supersedes the last. So however many it submits, the farm
+// traces one and keeps one. It is safe to share between threads.
+class JobChain {
+ public:
+  // `order` has what all the jobs share: their scene, artist and name.
+  JobChain(FarmClient& farm, pb::SubmitRequest order) : farm_(farm), order_(std::move(order)) {}
+
+  // Returns once the job is acknowledged. `is_wanted` is asked when no other submit can come
+  // between; if it says no, nothing is submitted.
+  std::optional<pb::JobInfo> submit(const LoadedShot& shot, const std::function<bool()>& is_wanted);
+  // Cancels the last job, and submits no more. It gives up within seconds if the farm is silent.
+  void close();
+
+ private:
+  FarmClient& farm_;
+  const pb::SubmitRequest order_;
+  std::timed_mutex mutex_;
+  std::atomic<uint32_t> last_ = 0;
+  std::atomic<bool> is_closed_ = false;
+};
+
+}  // namespace ferry

@@ -1,0 +1,77 @@
+#include "live/screen.h"
+
+#include "protocol/view.h"
+
+namespace ferry {
+namespace {
+
+std::string view_without_mix(Shot shot) {
+  shot.camera.exposure = 1;
+  return view_of(shot);
+}
+
+uint64_t content_of(const Edit& edit, bool is_region) {
+  Shot shot = edit.whole.shot;
+  if (is_region) shot.crop = edit.region;
+  return hash_without_mix(std::move(shot));
+}
+
+}  // namespace
+
+void Screen::prepare(Edit& edit) {
+  const Mix wanted = mix_of(edit.whole.shot);
+  if (wanted != mix_) develop_again();
+  mix_ = wanted;
+  std::erase_if(soloed_, [&](const std::string& group) { return !mix_.contains(group); });
+  view_ = view_without_mix(edit.whole.shot);
+  chosen_region_ = edit.region;
+
+  const auto shows_it = [&](const Layer& layer, bool is_region) {
+    return layer.picture && layer.content == content_of(edit, is_region) && layer.picture->can_show(mix_);
+  };
+  if (edit.region && shows_it(region_, true)) {
+    region_.edit = edit.number;
+    edit.paths_shown = region_.picture->paths();
+  } else if (shows_it(frame_, false)) {
+    frame_.edit = edit.number;
+    region_ = {};
+    const Shot& shot = edit.whole.shot;
+    if (!edit.region) {
+      edit.paths_shown = frame_.picture->paths();
+    } else if (!shot.crop) {  // Otherwise the region may lie outside the picture.
+      edit.paths_shown = frame_.picture->paths() * edit.region->area() / shot.window().area();
+    }
+  }
+  edit.needs_backdrop = edit.region && frame_.view != view_;
+}
+
+bool Screen::show(const Edit& edit, Picture picture, bool is_region) {
+  Layer& layer = is_region ? region_ : frame_;
+  if (edit.number < max(layer.edit, frame_.edit)) return false;
+  if (is_region && edit.region != chosen_region_) return false;
+  layer = {std::make_shared<const Picture>(std::move(picture)), edit.number,
+           content_of(edit, is_region), view_without_mix(edit.whole.shot), ++serial_};
+  // The region's picture stays until one of the whole frame has covered it.
+  if (!is_region && region_.edit < edit.number) region_ = {};
+  return true;
+}
+
+void Screen::solo(std::set<std::string> groups) {
+  soloed_ = std::move(groups);
+  develop_again();
+}
+
+Mix Screen::mix() const {
+  Mix mix = mix_;
+  for (auto& [group, factor] : mix) {
+    if (!soloed_.empty() && !soloed_.contains(group)) factor = {};
+  }
+  return mix;
+}
+
+void Screen::develop_again() {
+  frame_.serial = ++serial_;
+  region_.serial = ++serial_;
+}
+
+}  // namespace ferry

@@ -1,0 +1,288 @@
+#include "live/session.h"
+
+#include "base/system/file.h"
+#include "live/shot_summary.h"
+#include "shading/light_groups.h"
+
+namespace ferry {
+namespace {
+
+namespace fs = std::filesystem;
+using Json = nlohmann::json;
+
+constexpr size_t kMostUndos = 100;
+constexpr size_t kLongestFileName = 100;
+
+std::string first_text_of(const fs::path& file) {
+  return fs::exists(file) ? std::string(text_of(read_file(file))) : "{}\n";
+}
+
+// The only layers that a picture needs are those of the groups, if there are neither too many nor
+// just one.
+void choose_layers(Shot& shot) {
+  shot.aovs = {.light_groups = true};
+  const size_t groups = LightGroups(shot).names().size();
+  shot.aovs.light_groups = groups > 1 && groups <= LightGroups::kMost;
+}
+
+bool lies_in(const PixelRect& rect, const Shot& shot) {
+  return rect.x0 < rect.x1 && rect.x1 <= shot.width && rect.y0 < rect.y1 && rect.y1 <= shot.height;
+}
+
+// The page may name a shot file in the same folder, and nothing else.
+void check_file_name(const std::string& name) {
+  const auto is_plain = [](unsigned char letter) {
+    return (letter < 0x80 && std::isalnum(letter) != 0) || letter == '-' || letter == '_' ||
+           letter == '.';
+  };
+  if (name.size() > kLongestFileName || !name.ends_with(".json") || name.starts_with('.') ||
+      !std::ranges::all_of(name, is_plain)) {
+    throw BadInput("a name must be of letters, digits, '.', '-' and '_', and end in .json");
+  }
+}
+
+Json describe(const Screen::Layer& layer) {
+  if (!layer.picture) return nullptr;
+  const PixelRect& window = layer.picture->image.window;
+  return {{"serial", layer.serial},
+          {"edit", layer.edit},
+          {"size", {window.width(), window.height()}},
+          {"spp", layer.picture->samples}};
+}
+
+// A snapshot is never mixed again, so it keeps only what it shows.
+Session::Print flattened(Screen::Layer layer, const Mix& mix) {
+  if (layer.picture) layer.picture = std::make_shared<const Picture>(layer.picture->remixed(mix));
+  return {std::move(layer), mix};
+}
+
+}  // namespace
+
+Session::Session(FarmClient& farm, Options options)
+    : options_(std::move(options)),
+      file_(options_.file, first_text_of(options_.file)),
+      saved_(file_.text(), options_.read_shot(file_.text()).shot),
+      picker_(farm, options_.order, options_.objects),
+      previewer_(farm, options_.order,
+                 {.on_picture =
+                      [this](const Edit& edit, Picture picture, bool is_region) {
+                        const std::lock_guard lock(mutex_);
+                        if (screen_.show(edit, std::move(picture), is_region)) announce();
+                      },
+                  .on_news = std::bind_front(&Session::take_news, this)}) {
+  const std::lock_guard lock(mutex_);
+  adopt(saved_);
+}
+
+Json Session::state() const {
+  const std::lock_guard lock(mutex_);
+  Json state = {
+      {"version", version_.load()},
+      {"scene", options_.scene_name},
+      {"file", options_.file.filename().string()},
+      {"file_error", file_error_},
+      {"unsaved", is_unsaved_},
+      {"can_undo", !undone_to_.empty()},
+      {"edit", edit_},
+      {"shot", summary_},
+      {"changes", copy_.changes()},
+      {"region", nullptr},
+      {"solo", screen_.soloed()},
+      {"progress", progress_},
+      {"pictures", {{"frame", describe(screen_.frame())}, {"region", describe(screen_.region())}}},
+      {"snapshots", Json::array()}};
+  if (region_) state["region"] = {region_->x0, region_->y0, region_->x1, region_->y1};
+  for (const auto& [id, snapshot] : snapshots_) {
+    state["snapshots"].push_back({{"id", id},
+                                  {"frame", describe(snapshot.frame.layer)},
+                                  {"region", describe(snapshot.region.layer)}});
+  }
+  return state;
+}
+
+void Session::set_on_change(std::function<void()> on_change) {
+  const std::lock_guard lock(mutex_);
+  on_change_ = std::move(on_change);
+}
+
+Session::Print Session::print(uint32_t id, bool is_region) const {
+  const std::lock_guard lock(mutex_);
+  if (id != 0) return is_region ? snapshot(id).region : snapshot(id).frame;
+  return {is_region ? screen_.region() : screen_.frame(), screen_.mix()};
+}
+
+std::string Session::poll_file() {
+  const std::lock_guard lock(mutex_);
+  return read_file_if_saved();
+}
+
+std::string Session::read_file_if_saved() try {
+  const std::optional<std::string> text = file_.poll();
+  if (!text) return {};
+  const Shot shot = options_.read_shot(*text).shot;
+  saved_ = WorkingCopy(*text, shot);
+  WorkingCopy rebased = copy_;
+  rebased.rebase(*text, shot);
+  file_error_.clear();
+  undone_to_.clear();
+  gesture_.clear();
+  try {
+    adopt(std::move(rebased));
+  } catch (const BadInput&) {
+    adopt(saved_);  // The page's changes make no sense with this text, as when a light is now at
+                    // its target.
+  }
+  return {};
+} catch (const Error& error) {
+  if (file_error_ == error.what()) return {};
+  file_error_ = error.what();
+  announce();
+  return file_error_;
+}
+
+void Session::change(const Json& patch, const std::string& gesture) {
+  const std::lock_guard lock(mutex_);
+  WorkingCopy changed = copy_;
+  changed.change(patch);
+  adopt_undoably(std::move(changed), gesture);
+}
+
+void Session::undo() {
+  const std::lock_guard lock(mutex_);
+  if (undone_to_.empty()) throw BadInput("there is nothing to undo");
+  adopt(undone_to_.back());
+  undone_to_.pop_back();
+  gesture_.clear();
+}
+
+void Session::revert() {
+  const std::lock_guard lock(mutex_);
+  adopt_undoably(saved_, "");
+}
+
+void Session::set_region(std::optional<PixelRect> region) {
+  const std::lock_guard lock(mutex_);
+  if (region && !lies_in(*region, shot_.shot))
+    throw BadInput("a region must lie in the frame, and hold a pixel");
+  region_ = region;
+  render();
+}
+
+void Session::solo(std::set<std::string> groups) {
+  const std::lock_guard lock(mutex_);
+  screen_.solo(std::move(groups));
+  announce();
+}
+
+void Session::save(const std::string& name) {
+  const std::lock_guard lock(mutex_);
+  read_file_if_saved();
+  const std::string text = copy_.text();
+  if (!name.empty()) {
+    check_file_name(name);
+    const fs::path path = options_.file.parent_path() / name;
+    if (fs::exists(fs::symlink_status(path))) throw BadInput("there is a {} already", name);
+    return write_file_atomically(path, bytes_of(text));
+  }
+  if (!file_error_.empty())
+    throw BadInput(
+        "saving would undo what you have typed in the file; mend that first, or save a copy");
+  file_.save(text);
+  copy_ = saved_ = WorkingCopy(text, shot_.shot);
+  is_unsaved_ = false;
+  announce();
+}
+
+void Session::take_snapshot() {
+  const std::lock_guard lock(mutex_);
+  if (max(screen_.frame().edit, screen_.region().edit) != edit_)
+    throw BadInput("the picture of the last change has yet to come");
+  if (snapshots_.size() == kMostSnapshots)
+    throw BadInput("there may be {} snapshots; remove one first", kMostSnapshots);
+  const Mix mix = screen_.mix();
+  snapshots_.emplace(++last_snapshot_, Snapshot{copy_, flattened(screen_.frame(), mix),
+                                                flattened(screen_.region(), mix)});
+  announce();
+}
+
+void Session::restore_snapshot(uint32_t id) {
+  const std::lock_guard lock(mutex_);
+  adopt_undoably(snapshot(id).copy, "");
+}
+
+void Session::drop_snapshot(uint32_t id) {
+  const std::lock_guard lock(mutex_);
+  snapshots_.erase(id);
+  announce();
+}
+
+std::optional<Pick> Session::pick(uint32_t x, uint32_t y) {
+  std::unique_lock lock(mutex_);
+  const Shot shot = shot_.shot;
+  lock.unlock();
+  return picker_.pick(shot, x, y);
+}
+
+std::string Session::close() try {
+  previewer_.close();
+  const std::lock_guard lock(mutex_);
+  if (!is_unsaved_) return {};
+  const fs::path path = fs::path(options_.file).replace_extension(".unsaved.json");
+  write_file_atomically(path, bytes_of(copy_.text()));
+  return fmt::format("The page's last changes were not saved, so they are in {}.", path.string());
+} catch (const Error& error) {
+  return fmt::format("The page's last changes are lost: {}.", error.what());
+}
+
+// Throws before it has changed anything.
+void Session::adopt(WorkingCopy copy) {
+  const std::string text = copy.text();
+  LoadedShot next = options_.read_shot(text);
+  choose_layers(next.shot);
+  if (next.shot.width != shot_.shot.width || next.shot.height != shot_.shot.height) region_.reset();
+  shot_ = std::move(next);
+  copy_ = std::move(copy);
+  summary_ = summarize_shot(shot_.shot, copy_);
+  is_unsaved_ = text != saved_.text();
+  render();
+}
+
+void Session::adopt_undoably(WorkingCopy copy, const std::string& gesture) {
+  WorkingCopy before = copy_;
+  adopt(std::move(copy));
+  if (gesture.empty() || gesture != gesture_) undone_to_.push_back(std::move(before));
+  if (undone_to_.size() > kMostUndos) undone_to_.pop_front();
+  gesture_ = gesture;
+}
+
+void Session::render() {
+  Edit edit{++edit_, shot_, region_};
+  screen_.prepare(edit);
+  previewer_.render(std::move(edit));
+  progress_ = {{"job", 0}, {"done", 0}, {"is_over", false}, {"trouble", ""}};
+  announce();
+}
+
+void Session::take_news(const Edit& edit, const Previewer::News& news) {
+  const std::lock_guard lock(mutex_);
+  const Json progress = {{"job", news.job},
+                         {"done", news.progress},
+                         {"is_over", news.is_over},
+                         {"trouble", news.trouble}};
+  if (edit.number != edit_ || progress == progress_) return;
+  progress_ = progress;
+  announce();
+}
+
+const Session::Snapshot& Session::snapshot(uint32_t id) const {
+  const auto found = snapshots_.find(id);
+  if (found == snapshots_.end()) throw BadInput("there is no snapshot {}", id);
+  return found->second;
+}
+
+void Session::announce() {
+  ++version_;
+  on_change_();
+}
+
+}  // namespace ferry

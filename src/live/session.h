@@ -1,0 +1,107 @@
+#pragma once
+
+#include <deque>
+
+#include "live/preview/picker.h"
+#include "live/screen.h"
+#include "live/shot_file/file_watcher.h"
+#include "live/shot_file/working_copy.h"
+
+namespace ferry {
+
+// One artist's work on one shot file. It holds all the state of `ferry live`, so that a page may be
+// reloaded or opened twice. A change from the page or the file is made only if the result is a
+// valid shot; otherwise the shot and its picture stay as they were. It is safe to share between
+// threads.
+class Session {
+ public:
+  static constexpr size_t kMostSnapshots = 16;
+
+  struct Options {
+    std::filesystem::path file;                                  // It need not exist yet.
+    std::function<LoadedShot(std::string_view text)> read_shot;  // Throws BadInput.
+    pb::SubmitRequest order;                                     // See JobChain.
+    std::string scene_name;
+    NameList objects;
+  };
+
+  // A picture, and all that is needed to develop it without holding the session up.
+  struct Print {
+    Screen::Layer layer;
+    Mix mix;
+  };
+
+  // Starts to render. Throws BadInput if the file is not a valid shot.
+  Session(FarmClient& farm, Options options);
+
+  // All that the page shows but the pixels. Its "version" rises with each change.
+  nlohmann::json state() const;
+  uint64_t version() const { return version_; }
+  // It is called after each change, on any thread and with the session locked.
+  void set_on_change(std::function<void()> on_change);
+  // Of the screen if `snapshot` is zero. Throws BadInput if there is no such snapshot.
+  Print print(uint32_t snapshot, bool is_region) const;
+
+  // Renders the file again if it has been saved. Returns what is wrong with it, if that is news.
+  std::string poll_file();
+
+  // Each of these throws BadInput if it cannot be done. Changes of the same `gesture`, such as the
+  // steps of one drag, are undone together.
+  void change(const nlohmann::json& patch, const std::string& gesture);
+  void undo();
+  void revert();
+  void set_region(std::optional<PixelRect> region);
+  void solo(std::set<std::string> groups);
+  // Writes the file; or, given a name, a new file beside it.
+  void save(const std::string& name);
+  void take_snapshot();
+  void restore_snapshot(uint32_t id);
+  void drop_snapshot(uint32_t id);
+
+  std::optional<Pick> pick(uint32_t x, uint32_t y);
+  // Cancels its job. If there are unsaved changes, it writes them to a file beside the shot's, and
+  // returns a sentence that says so.
+  std::string close();
+
+ private:
+  struct Snapshot {
+    WorkingCopy copy;
+    Print frame;
+    Print region;
+  };
+
+  void adopt(WorkingCopy copy);
+  void adopt_undoably(WorkingCopy copy, const std::string& gesture);
+  void render();
+  std::string read_file_if_saved();
+  void take_news(const Edit& edit, const Previewer::News& news);
+  const Snapshot& snapshot(uint32_t id) const;
+  void announce();
+
+  const Options options_;
+  mutable std::mutex mutex_;
+  std::atomic<uint64_t> version_ = 0;
+  std::function<void()> on_change_ = [] {};
+
+  FileWatcher file_;
+  std::string file_error_;
+  WorkingCopy saved_;  // The last valid text of the file.
+  WorkingCopy copy_ = saved_;
+  std::deque<WorkingCopy> undone_to_;  // The last is what `undo` goes back to.
+  std::string gesture_;
+  LoadedShot shot_;  // What `copy_` means.
+  nlohmann::json summary_;
+  bool is_unsaved_ = false;
+  std::optional<PixelRect> region_;
+  uint64_t edit_ = 0;
+
+  Screen screen_;
+  nlohmann::json progress_;
+  std::map<uint32_t, Snapshot> snapshots_;
+  uint32_t last_snapshot_ = 0;
+
+  Picker picker_;
+  Previewer previewer_;  // Last, because its threads use the rest.
+};
+
+}  // namespace ferry

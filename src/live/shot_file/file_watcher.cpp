@@ -1,0 +1,46 @@
+#include "live/shot_file/file_watcher.h"
+
+#include <sys/stat.h>
+
+#include "base/system/file.h"
+
+namespace ferry {
+namespace {
+
+namespace fs = std::filesystem;
+
+// Two saves within one tick of a file system's clock may leave the same stamp. So for this long
+// after a change, the text itself is compared.
+constexpr std::chrono::seconds kCoarsestTick{2};
+
+}  // namespace
+
+std::optional<std::string> FileWatcher::poll() {
+  struct stat status {};
+  if (::stat(path_.c_str(), &status) != 0 || status.st_size == 0) return std::nullopt;
+  const std::array<int64_t, 4> stamp = {static_cast<int64_t>(status.st_ino), status.st_size,
+                                        status.st_ctim.tv_sec, status.st_ctim.tv_nsec};
+  if (stamp != stamp_) {
+    stamp_ = stamp;
+    stamped_at_ = Clock::now();
+  } else if (Clock::now() - stamped_at_ > kCoarsestTick) {
+    return std::nullopt;
+  }
+  const Bytes bytes = read_file(path_);
+  if (bytes.empty() || text_of(bytes) == text_) return std::nullopt;
+  text_ = text_of(bytes);
+  return text_;
+}
+
+void FileWatcher::save(std::string text) {
+  const fs::path target = fs::weakly_canonical(path_);
+  const fs::file_status before = fs::status(target);
+  AtomicFile file(target);
+  file.draft().append(bytes_of(text));
+  if (fs::exists(before))
+    ::fchmod(file.draft().descriptor(), static_cast<mode_t>(before.permissions()));
+  file.commit();
+  text_ = std::move(text);
+}
+
+}  // namespace ferry

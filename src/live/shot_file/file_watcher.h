@@ -1,0 +1,38 @@
+#pragma once
+
+#include <array>
+#include <chrono>
+#include <filesystem>
+#include <optional>
+#include <string>
+
+namespace ferry {
+
+// Notices when a file has been saved. It polls the path, which unlike inotify also works when an
+// editor saves by renaming, when the path is a link, and when another machine writes over NFS.
+class FileWatcher {
+ public:
+  // `text` is what the caller takes the file to hold.
+  FileWatcher(std::filesystem::path path, std::string text)
+      : path_(std::move(path)), text_(std::move(text)) {}
+
+  // The file's text, if that is not what it was. A file that is missing or empty is taken to be in
+  // the middle of a save, and is no news. Throws an Error if the file cannot be read.
+  std::optional<std::string> poll();
+  // Writes the file whole, with the permissions that it has, and through any link to it.
+  void save(std::string text);
+
+  // As last read or saved.
+  const std::string& text() const { return text_; }
+  const std::filesystem::path& path() const { return path_; }
+
+ private:
+  using Clock = std::chrono::steady_clock;
+
+  const std::filesystem::path path_;
+  std::string text_;
+  std::array<int64_t, 4> stamp_{};  // The file's inode and size, and when it last changed.
+  Clock::time_point stamped_at_;
+};
+
+}  // namespace ferry

@@ -1,0 +1,22 @@
+#pragma once
+
+#include <nlohmann/json.hpp>
+#include <string>
+#include <string_view>
+
+// Changes the text of a JSON document as a person would, so that its comments, its layout and the
+// spelling of its other values stay as they are. The text must be valid JSON, comments aside.
+namespace ferry {
+
+// The text of the value at `path`, which must exist.
+std::string_view json_text_at(std::string_view text, const nlohmann::json::json_pointer& path);
+
+// Replaces the value at `path`. If there is none, it is added at the end of its object or list,
+// which must exist.
+void set_json_text(std::string& text, const nlohmann::json::json_pointer& path,
+                   std::string_view value);
+
+// On one line, with a space after each comma and colon.
+std::string to_json_text(const nlohmann::json& value);
+
+}  // namespace ferry

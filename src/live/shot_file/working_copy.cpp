@@ -1,0 +1,191 @@
+#include "live/shot_file/working_copy.h"
+
+#include <fmt/format.h>
+
+#include "base/error.h"
+#include "live/shot_file/json_text.h"
+#include "shading/shot_json.h"
+
+namespace ferry {
+namespace {
+
+using Json = nlohmann::json;
+using Path = Json::json_pointer;
+
+const Json& member(const Json& object, const std::string& key) {
+  static const Json kNone;
+  return object.contains(key) ? object[key] : kNone;
+}
+
+void check_values(const Json& values) {
+  if (!values.is_object() && !values.is_null()) throw BadInput("a change must be an object");
+  for (const Json& value : values) {
+    const bool is_plain = value.is_array() ? std::ranges::all_of(value, &Json::is_number)
+                                           : value.is_primitive() && !value.is_string();
+    if (!is_plain) throw BadInput("a change may set only numbers, lists of them, true and false");
+  }
+}
+
+void drop_empty_objects(Json& object) {
+  for (auto entry = object.begin(); entry != object.end();) {
+    if (entry->is_object()) drop_empty_objects(*entry);
+    entry = entry->is_object() && entry->empty() ? object.erase(entry) : std::next(entry);
+  }
+}
+
+// Of the last item with that name, which is the one that counts.
+std::optional<size_t> index_of_name(const Json& list, const Json& name) {
+  for (size_t index = list.is_array() ? list.size() : 0; index-- > 0;) {
+    if (member(list[index], "name") == name) return index;
+  }
+  return std::nullopt;
+}
+
+// Where a light of the old list is in the new: the same light, or else the only one of its name, or
+// else the one in its place if nothing has been added or removed.
+std::optional<size_t> follow_light(const Json& before, size_t index, const Json& after) {
+  const Json& light = before[index];
+  if (index < after.size() && after[index] == light) return index;
+  if (const auto same = std::find(after.begin(), after.end(), light); same != after.end())
+    return same - after.begin();
+  const Json& name = member(light, "name");
+  const auto has_the_name = [&](const Json& other) { return member(other, "name") == name; };
+  std::optional<size_t> found;
+  if (!name.is_null() && std::count_if(after.begin(), after.end(), has_the_name) == 1) {
+    found = index_of_name(after, name);
+  } else if (before.size() == after.size() && has_the_name(after[index])) {
+    found = index;
+  }
+  if (found && member(after[*found], "type") != member(light, "type")) return std::nullopt;
+  return found;
+}
+
+Json without_conflicts(Json values, const Json& before, const Json& after) {
+  for (auto value = values.begin(); value != values.end();) {
+    const bool is_changed = member(before, value.key()) != member(after, value.key());
+    value = is_changed ? values.erase(value) : std::next(value);
+  }
+  return values;
+}
+
+// A still shows each animated value at its first key, so that is the place to change.
+Path at_first_key(const Json& document, Path path) {
+  if (!document.contains(path) || !document[path].contains("keys")) return path;
+  std::optional<int> first;
+  std::string spelling;
+  for (const auto& key : document[path]["keys"].items()) {
+    const int frame = std::stoi(key.key());
+    if (first && frame > *first) continue;
+    first = frame;
+    spelling = key.key();
+  }
+  return path / "keys" / spelling;
+}
+
+void set_values(std::string& text, const Json& document, const Path& object, const Json& values) {
+  for (const auto& value : values.items()) {
+    set_json_text(text, at_first_key(document, at_first_key(document, object) / value.key()),
+                  to_json_text(value.value()));
+  }
+}
+
+void set_groups(std::string& text, const Json& document, const Json& changes) {
+  const Path list = at_first_key(document, Path("/groups"));
+  size_t count = document[list].size();
+  for (const auto& group : changes.items()) {
+    std::optional<size_t> index = index_of_name(document[list], group.key());
+    if (!index) {
+      index = count++;
+      set_json_text(text, list / *index, to_json_text({{"name", group.key()}}));
+    }
+    set_values(text, document, list / *index, group.value());
+  }
+}
+
+}  // namespace
+
+WorkingCopy::WorkingCopy(std::string text, const Shot& shot) {
+  Base base{.document = Json::parse(text, nullptr, true, /*ignore_comments=*/true)};
+  base.text = std::move(text);
+  const std::string complete = shot_to_json(shot);
+  for (const std::string key : {"camera", "lights", "groups"}) {
+    if (base.document.contains(key)) continue;
+    base.inherited[key] = key == "camera" ? "{}" : json_text_at(complete, Path() / key);
+    base.document[key] = Json::parse(base.inherited[key]);
+  }
+  base_ = std::make_shared<const Base>(std::move(base));
+}
+
+void WorkingCopy::change(const Json& patch) {
+  if (!patch.is_object()) throw BadInput("the changes must be an object");
+  for (const auto& [part, items] : patch.items()) {
+    if (part == "camera") {
+      check_values(items);
+      continue;
+    }
+    if ((part != "lights" && part != "groups") || !(items.is_object() || items.is_null()))
+      throw BadInput("the page may change only the camera, lights and groups");
+    for (const auto& [item, values] : items.items()) {
+      check_values(values);
+      const size_t index = std::strtoul(item.c_str(), nullptr, 10);
+      const bool is_a_light =
+          std::to_string(index) == item && index < base_->document["lights"].size();
+      if (part == "lights" && !is_a_light) throw BadInput("the shot has no light {:.20}", item);
+    }
+  }
+  changes_.merge_patch(patch);
+  drop_empty_objects(changes_);
+}
+
+void WorkingCopy::rebase(std::string text, const Shot& shot) {
+  WorkingCopy next(std::move(text), shot);
+  const Json& before = base_->document;
+  const Json& after = next.base_->document;
+  if (member(before, "base") != member(after, "base")) changes_.clear();
+
+  if (changes_.contains("camera"))
+    next.changes_["camera"] =
+        without_conflicts(changes_["camera"], before["camera"], after["camera"]);
+  for (const auto& light : member(changes_, "lights").items()) {
+    const size_t index = std::stoul(light.key());
+    if (const std::optional<size_t> now = follow_light(before["lights"], index, after["lights"])) {
+      next.changes_["lights"][std::to_string(*now)] =
+          without_conflicts(light.value(), before["lights"][index], after["lights"][*now]);
+    }
+  }
+  for (const auto& group : member(changes_, "groups").items()) {
+    const auto setting = [&](const Json& document) {
+      const std::optional<size_t> index = index_of_name(document["groups"], group.key());
+      return index ? document["groups"][*index] : Json();
+    };
+    const auto is_in_it = [&](const Light& light) { return light.group == group.key(); };
+    if (group.key() != "default" && std::ranges::none_of(shot.lights, is_in_it)) continue;
+    next.changes_["groups"][group.key()] =
+        without_conflicts(group.value(), setting(before), setting(after));
+  }
+  drop_empty_objects(next.changes_);
+  *this = std::move(next);
+}
+
+std::string WorkingCopy::text() const {
+  std::string text = base_->text;
+  const Json& document = base_->document;
+  for (const auto& [key, value] : base_->inherited) {
+    if (changes_.contains(key)) set_json_text(text, Path() / key, value);
+  }
+  set_values(text, document, Path("/camera"), member(changes_, "camera"));
+  for (const auto& light : member(changes_, "lights").items())
+    set_values(text, document, Path("/lights") / light.key(), light.value());
+  set_groups(text, document, member(changes_, "groups"));
+  return text;
+}
+
+Json WorkingCopy::stated_light(size_t index) const {
+  const Json& document = base_->document;
+  Json light = document[at_first_key(document, Path("/lights") / index)];
+  for (const auto& value : member(member(changes_, "lights"), std::to_string(index)).items())
+    light[value.key()] = value.value();
+  return light;
+}
+
+}  // namespace ferry

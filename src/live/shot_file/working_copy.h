@@ -1,0 +1,47 @@
+#pragma once
+
+#include <memory>
+#include <nlohmann/json.hpp>
+
+#include "shading/shot.h"
+
+namespace ferry {
+
+// The text of a shot file, and the changes that the page has made to it and not yet saved. It is
+// cheap to copy, so undoing and snapshots keep whole ones.
+//
+// Changes are a JSON merge patch, with lights by their index and groups by their name:
+//
+//     {"camera": {"fov": 30}, "lights": {"2": {"exposure": 1}}, "groups": {"sun": {"gain": 0.5}}}
+//
+// A null takes a change back. No value may be a string, so the page cannot name a file.
+class WorkingCopy {
+ public:
+  // `shot` is what the text means. It has the lights and groups that the text leaves to the scene.
+  WorkingCopy(std::string text, const Shot& shot);
+
+  // Throws BadInput if the patch is not of the form above. Whether the result is a valid shot is
+  // for the reader of `text` to say.
+  void change(const nlohmann::json& patch);
+  // The file has been saved by another program. A change stays unless the file has changed the same
+  // value, and follows its light if that has moved in the list.
+  void rebase(std::string text, const Shot& shot);
+
+  // The file with the changes made. A value that has keys is changed at its first key.
+  std::string text() const;
+  const nlohmann::json& changes() const { return changes_; }
+  // A light as the file states it, with the changes made.
+  nlohmann::json stated_light(size_t index) const;
+
+ private:
+  struct Base {
+    std::string text;
+    nlohmann::json document;  // It has a camera, lights and groups, even if the text has not.
+    std::map<std::string, std::string> inherited;  // The text of each of those that it had to add.
+  };
+
+  std::shared_ptr<const Base> base_;
+  nlohmann::json changes_ = nlohmann::json::object();
+};
+
+}  // namespace ferry

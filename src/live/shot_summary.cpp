@@ -1,0 +1,65 @@
+#include "live/shot_summary.h"
+
+#include "shading/light_groups.h"
+#include "shading/shot_json.h"
+
+namespace ferry {
+namespace {
+
+using Json = nlohmann::json;
+
+constexpr size_t kMostGroups = 32;
+constexpr size_t kMostLightsOfAGroup = 24;
+
+// All its keys as Ferry reads them, and those of the file that reading folds into others.
+Json summarize_light(Light light, size_t index, const WorkingCopy& copy) {
+  if (auto* area = std::get_if<AreaLight>(&light.source)) {
+    if (auto* mesh = std::get_if<MeshShape>(&area->shape)) *mesh = {};
+  }
+  Json summary = Json::parse(shot_to_json({.lights = {std::move(light)}}))["lights"][0];
+  summary["index"] = index;
+  const Json stated = copy.stated_light(index);
+  for (const char* key : {"look_at", "rotation"}) {
+    if (stated.contains(key)) summary[key] = stated[key];
+  }
+  return summary;
+}
+
+}  // namespace
+
+Json summarize_shot(const Shot& shot, const WorkingCopy& copy) {
+  std::map<std::string, Json> groups;
+  const auto group_named = [&](std::string_view name) -> Json* {
+    if (groups.size() == kMostGroups && !groups.contains(std::string(name))) return nullptr;
+    Json& group = groups[std::string(name)];
+    if (group.is_null())
+      group = {{"name", name},
+               {"gain", 1},
+               {"tint", {1, 1, 1}},
+               {"count", 0},
+               {"lights", Json::array()}};
+    return &group;
+  };
+  group_named(LightGroups::kDefault);
+  for (size_t index = 0; index < shot.lights.size(); ++index) {
+    Json* group = group_named(LightGroups::name_of(shot.lights[index]));
+    if (group == nullptr) continue;
+    (*group)["count"] = (*group)["count"].get<size_t>() + 1;
+    if ((*group)["lights"].size() < kMostLightsOfAGroup)
+      (*group)["lights"].push_back(summarize_light(shot.lights[index], index, copy));
+  }
+  for (const GroupSetting& setting : shot.groups) {
+    if (Json* group = group_named(setting.name))
+      group->update(
+          {{"gain", setting.gain}, {"tint", {setting.tint.r, setting.tint.g, setting.tint.b}}});
+  }
+
+  Json summary = {{"resolution", {shot.width, shot.height}},
+                  {"spp", shot.samples},
+                  {"camera", Json::parse(camera_to_json(shot.camera))},
+                  {"groups", Json::array()}};
+  for (auto& entry : groups) summary["groups"].push_back(std::move(entry.second));
+  return summary;
+}
+
+}  // namespace ferry

@@ -1,0 +1,80 @@
+// Moves of a shot's camera. Each takes the camera and returns the keys that change.
+
+import {add, cross, dot, length, normalize, rotate, rounded, scale, subtract} from './vectors.js';
+
+// How near an orbit may come to looking straight up or down, in radians.
+const LEAST_TILT = 0.02;
+
+// As in shading/camera.cpp.
+function axesOf(camera) {
+  const forward = normalize(subtract(camera.look_at, camera.position));
+  const right = normalize(cross(forward, camera.up));
+  return {forward, right: scale(right, camera.mirrored ? -1 : 1), up: cross(right, forward)};
+}
+
+// The size of a pixel, at a distance in front of the lens.
+function pixelSize(camera, [width, height], distance) {
+  if (camera.orthographic_height > 0) return camera.orthographic_height / height;
+  const side = {horizontal: width, vertical: height, shorter: Math.min(width, height)};
+  return 2 * distance * Math.tan(camera.fov * Math.PI / 360) / side[camera.fov_axis];
+}
+
+export const distanceOf = (camera) => length(subtract(camera.look_at, camera.position));
+
+// The axis of the world that is nearest to the camera's up.
+function worldUp({up}) {
+  const nearest = up.map(Math.abs).indexOf(Math.max(...up.map(Math.abs)));
+  return up.map((x, axis) => axis === nearest ? Math.sign(x) : 0);
+}
+
+// As on a turntable about `look_at`, so the horizon stays level. The angles are in radians.
+export function orbit(camera, sideways, upward) {
+  const up = worldUp(camera);
+  const offset = subtract(camera.position, camera.look_at);
+  const tilt = Math.acos(dot(normalize(offset), up));
+  const newTilt = Math.min(Math.max(tilt - upward, LEAST_TILT), Math.PI - LEAST_TILT);
+  const tilted = rotate(offset, normalize(cross(up, offset)), newTilt - tilt);
+  const turned = rotate(tilted, up, camera.mirrored ? sideways : -sideways);
+  const position = rounded(add(camera.look_at, turned), length(offset));
+  return String(up) === String(camera.up) ? {position} : {position, up};
+}
+
+// What the camera looks at moves by so many pixels of the frame.
+export function pan(camera, resolution, x, y) {
+  const {right, up} = axesOf(camera);
+  const distance = distanceOf(camera);
+  const size = pixelSize(camera, resolution, distance);
+  const shift = add(scale(right, -x * size), scale(up, y * size));
+  return {position: rounded(add(camera.position, shift), distance),
+    look_at: rounded(add(camera.look_at, shift), distance)};
+}
+
+// A factor below one goes nearer.
+export function dolly(camera, factor) {
+  if (camera.orthographic_height > 0) {
+    return {orthographic_height: Number((camera.orthographic_height * factor).toPrecision(4))};
+  }
+  const offset = scale(subtract(camera.position, camera.look_at), factor);
+  return {position: rounded(add(camera.look_at, offset), length(offset))};
+}
+
+// The point becomes the middle of the picture, the plane of focus, and what orbits turn about.
+export function centerOn(camera, point) {
+  const distance = length(subtract(point, camera.position));
+  const focus = camera.lens_radius > 0 && {focus_distance: Number(distance.toPrecision(5))};
+  return {look_at: rounded(point, distance), ...focus};
+}
+
+// The direction in which the camera sees a point.
+export const viewOf = (camera, point) => camera.orthographic_height > 0 ?
+    axesOf(camera).forward : normalize(subtract(point, camera.position));
+
+// Where a point is in the frame, in pixels. Null if it is behind the camera.
+export function project(camera, resolution, point) {
+  const {forward, right, up} = axesOf(camera);
+  const offset = subtract(point, camera.position);
+  if (dot(offset, forward) <= 0) return null;
+  const size = pixelSize(camera, resolution, dot(offset, forward));
+  return {x: resolution[0] / 2 + dot(offset, right) / size,
+    y: resolution[1] / 2 - dot(offset, up) / size};
+}

@@ -1,0 +1,179 @@
+// The page of `ferry live` (docs/live.md). It is drawn afresh from the session's state and its own.
+
+import {choice, h, meter, show} from '../dom.js';
+import {sentence} from '../format.js';
+import {listenForKeys} from '../keys.js';
+import {project} from './camera.js';
+import {labelOf, placeOf} from './lights.js';
+import {panel, toggleSolo} from './panel.js';
+import {Pictures} from './pictures.js';
+import {Pointer} from './pointer.js';
+import {act, follow, session} from './session.js';
+import {Snapshots} from './snapshots.js';
+import {Stage} from './stage.js';
+
+const NOTICE_MS = 5000;
+const TOOLS = {camera: 'Camera', aim: 'Aim', highlight: 'Highlight', region: 'Region'};
+const HINTS = {
+  camera: 'Drag to orbit, Shift-drag to pan, scroll to dolly. Click to name, double-click to centre.',
+  aim: 'Click a surface to point the chosen light at it.',
+  highlight: 'Click a surface to move the chosen light’s reflection there.',
+  region: 'Drag around the part to refine. Click to refine all again.',
+};
+
+const allLights = () => session.state.shot.groups.flatMap((group) => group.lights);
+
+// What only this page knows.
+const view = {
+  tool: 'camera',
+  lightIndex: null,
+  opened: new Map(),  // Whether a group's lights are listed, once the artist has said.
+  compared: [],       // The ids of snapshots.
+  wipe: 0.5,
+  draggedRegion: null,
+  pick: null,
+  notice: null,
+  get light() {
+    return allLights().find((light) => light.index === this.lightIndex);
+  },
+};
+
+const element = (id) => document.getElementById(id);
+const live = new Pictures(0, redraw);
+const snapshots = new Snapshots(view, redraw);
+const stage = new Stage(describeStage, showProgress);
+new Pointer(stage, view, redraw);
+
+function describeStage() {
+  if (!session.state) return null;
+  const {shot: {resolution, camera}, region} = session.state;
+  const isAiming = view.tool === 'aim' || view.tool === 'highlight';
+  const markers = allLights().flatMap((light) => {
+    const isChosen = light.index === view.lightIndex;
+    const at = (isChosen || isAiming) && placeOf(light) && project(camera, resolution, placeOf(light));
+    const isInView = at && at.x >= 0 && at.y >= 0 && at.x <= resolution[0] && at.y <= resolution[1];
+    return isInView ? {...at, isChosen, label: labelOf(light)} : [];
+  });
+  return {resolution, sides: snapshots.sides(live), wipe: view.wipe, markers, pick: view.pick,
+    region: view.draggedRegion ?? region};
+}
+
+// This tells of the pixels that have been drawn, which may trail the session's.
+function showProgress() {
+  const {edit, progress, region, shot} = session.state;
+  const picture = (region && live.region?.edit >= live.frame?.edit && live.region) || live.frame;
+  const footer = document.querySelector('footer');
+  footer.dataset.edit = picture?.edit ?? 0;
+  footer.ariaBusy = !progress.is_over || !live.isUpToDate;
+  const size = picture && `${picture.bitmap.width} × ${picture.bitmap.height}`;
+  show(footer,
+      h('span', {}, picture ? `${size} · ${picture.spp} of ${shot.spp} spp` : 'Waiting for the first picture',
+          picture?.edit < edit && h('span', {class: 'dim'}, ' · of an earlier change')),
+      h('span', {class: 'dim'}, HINTS[view.tool]));
+  show(element('progress'), meter(progress.done, progress.is_over ? 'done' : 'running'));
+}
+
+function tell(text, kind) {
+  const notice = view.notice = {text, kind};
+  setTimeout(() => view.notice === notice && update({notice: null}), NOTICE_MS);
+  redraw();
+}
+
+function update(fields) {
+  Object.assign(view, fields);
+  redraw();
+}
+
+async function save() {
+  if (await act('save')) tell(`saved ${session.state.file}`, 'done');
+}
+
+async function saveCopy() {
+  const typed = prompt('Save a copy beside the shot file, as:', session.state.file.replace(/(\.json)?$/, '-2.json'));
+  const name = typed?.replace(/(\.json)?$/, '.json');
+  if (typed && await act('save', {name})) tell(`saved ${name}`, 'done');
+}
+
+function chooseNextLight(step) {
+  const lights = allLights();
+  const place = lights.indexOf(view.light);
+  const next = lights.at(place < 0 ? Math.min(step, 0) : (place + step) % lights.length);
+  if (!next) return;
+  view.opened.set(next.group || 'default', true);
+  update({lightIndex: next.index});
+}
+
+function clear() {
+  const {region, solo} = session.state;
+  if (region) act('region', {region: null});
+  if (solo.length > 0) act('solo', {groups: []});
+  update({tool: 'camera', compared: [], pick: null});
+}
+
+function showNotices() {
+  const {file_error: fileError, progress} = session.state ?? {};
+  const notices = [
+    session.trouble && {text: session.trouble, kind: 'failed'},
+    fileError && {text: `\`${fileError}\``, kind: 'failed'},
+    progress?.trouble && {text: progress.trouble, kind: 'paused'},
+    view.notice,
+  ];
+  show(element('notices'), notices.filter(Boolean).map(({text, kind}) =>
+    h('p', {class: `reason ${kind}`}, sentence(text))));
+}
+
+function redraw() {
+  showNotices();
+  const {state} = session;
+  if (!state) return;
+  const button = (label, title, onclick, disabled) => h('button', {title, onclick, disabled}, label);
+  document.title = `${state.unsaved ? '• ' : ''}${state.file} · Ferry live`;
+  show(element('title'), state.scene, h('span', {class: 'dim'}, '/'), state.file,
+      state.unsaved && h('span', {class: 'badge paused'}, 'unsaved'));
+  show(element('file'),
+      button('Undo', 'Ctrl+Z', () => act('undo'), !state.can_undo),
+      button('Revert', 'Go back to what the file says', () => act('revert'), !state.unsaved),
+      button('Save a copy…', 'Ctrl+Shift+S', saveCopy),
+      h('button', {class: state.unsaved && 'primary', title: 'Ctrl+S', onclick: save}, 'Save'));
+  show(element('tools'),
+      choice(TOOLS, view.tool, (tool) => update({tool})),
+      h('span', {}, state.region !== null && button('Whole frame', 'Esc', () => act('region', {region: null}))),
+      button('Keys', '?', () => element('keys').showModal()));
+  element('overlay').dataset.tool = view.tool;
+  show(document.querySelector('aside'), panel(state, view, redraw));
+  show(element('snapshots'), snapshots.strip());
+  snapshots.drawThumbnails();
+  stage.drawSoon();
+}
+
+const tool = (name) => () => update({tool: name});
+listenForKeys(element('keys'), new AbortController().signal, [
+  [['c'], 'Move the camera, and name objects', tool('camera')],
+  [['a'], 'Aim the chosen light', tool('aim')],
+  [['h'], 'Place the chosen light’s highlight', tool('highlight')],
+  [['r'], 'Drag a region, as Ctrl-drag always does', tool('region')],
+  [['[', ']'], 'Choose the previous or next light', (key) => chooseNextLight(key === '[' ? -1 : 1)],
+  [[...'123456789'], 'Solo a group', (key) => {
+    const group = session.state.shot.groups[key - 1];
+    if (group) toggleSolo(group.name);
+  }],
+  [['s'], 'Take a snapshot', () => act('snapshot')],
+  [['w'], 'Wipe against the last snapshot', () => snapshots.toggleLatest()],
+  [['x'], 'Flip between the two sides of the wipe', () => update({wipe: view.wipe < 1 ? 1 : 0})],
+  [['Escape'], 'Show the whole live picture again', clear],
+  [['Ctrl+z'], 'Undo', () => act('undo')],
+  [['Ctrl+s'], 'Save the shot file', save],
+  [['Ctrl+Shift+s'], 'Save a copy', saveCopy],
+]);
+
+session.addEventListener('complaint', ({detail}) => tell(detail, 'paused'));
+session.addEventListener('state', () => {
+  if (session.state) {
+    live.catchUp(session.state.pictures);
+    snapshots.catchUp();
+  }
+  redraw();
+});
+// Another run of `ferry live` on the same port has another secret.
+addEventListener('hashchange', () => location.reload());
+follow();

@@ -1,0 +1,139 @@
+// The controls beside the frame: the camera, the mixer with each group's lights, and the last pick.
+
+import {facts, h} from '../dom.js';
+import {labelOf} from './lights.js';
+import {act, change, newGesture, session} from './session.js';
+
+const MOST_STOPS = 6;
+// Groups with no more lights than this list them at once.
+const FEW_LIGHTS = 6;
+
+const signed = (stops) => `${stops > 0 ? '+' : ''}${stops.toFixed(1)}`;
+const factorOf = (stops) => Number((2 ** stops).toPrecision(4));
+const toSrgb = (x) => x <= 0.0031308 ? 12.92 * x : 1.055 * x ** (1 / 2.4) - 0.055;
+const toLinear = (x) => x <= 0.04045 ? x / 12.92 : ((x + 0.055) / 1.055) ** 2.4;
+
+const hexOf = (colour) => '#' + colour.map((x) =>
+  Math.round(255 * toSrgb(Math.min(x, 1))).toString(16).padStart(2, '0')).join('');
+const colourOf = (hex) => hex.match(/\w\w/g).map((digits) =>
+  Number(toLinear(parseInt(digits, 16) / 255).toFixed(3)));
+
+// The input that the artist is moving. It keeps its own value, since the shot's trails behind.
+let held = null;
+
+// `changes` makes the change for a value. Null takes the change back, as a double click does.
+function input(name, properties, value, changes) {
+  return h('input', {
+    ...properties,
+    'aria-label': name,
+    '.value': held?.name === name ? held.value : String(value),
+    oninput: ({target}) => {
+      held = {name, value: target.value, gesture: held?.name === name ? held.gesture : newGesture()};
+      change(changes(target.value), held.gesture);
+    },
+    onchange: () => held = null,
+    ondblclick: () => change(changes(null)),
+  });
+}
+
+// `subject` wraps some keys into a whole change. The scale turns the slider's place into the key's
+// value.
+function slider(name, subject, key, {min, max, step, place, text, scale = (x) => x}) {
+  const changes = (at) => subject({[key]: at === null ? null : scale(Number(at))});
+  const title = 'Double-click for the value in the file';
+  return [input(name, {type: 'range', min, max, step, title}, place, changes), h('output', {}, text)];
+}
+
+const row = (label, ...controls) => h('label', {class: 'row'}, h('span', {class: 'dim'}, label), controls);
+
+// A slider in stops, for a key that is a factor.
+function inStops(factor, most = MOST_STOPS) {
+  const stops = Math.log2(factor);
+  const reach = factor > 0 ? Math.max(most, Math.ceil(Math.abs(stops))) : most;
+  return {min: -reach, max: reach, step: 0.1, place: Math.max(stops, -reach),
+    text: factor > 0 ? signed(stops) : 'off', scale: factorOf};
+}
+
+function cameraControls({camera}, changes) {
+  const subject = (keys) => ({camera: keys});
+  return h('section', {},
+      h('h2', {}, 'Camera', 'camera' in changes &&
+          h('button', {class: 'small', onclick: () => change({camera: null})}, 'Reset')),
+      row('Exposure', slider('Camera exposure', subject, 'exposure', inStops(camera.exposure, 8))),
+      camera.orthographic_height === 0 && row('Field of view', slider('Field of view', subject, 'fov',
+          {min: 2, max: 140, step: 0.5, place: camera.fov, text: `${Math.round(camera.fov)}°`})));
+}
+
+function lightControls(light, changes) {
+  const subject = (keys) => ({lights: {[light.index]: keys}});
+  const {exposure = 0, temperature, rotation = 0} = light;
+  const toggle = (label, key) => h('button', {class: 'small', 'aria-pressed': String(light[key] ?? true),
+    onclick: () => change(subject({[key]: !(light[key] ?? true)}))}, label);
+  return h('div', {class: 'light'},
+      row('Exposure', slider('Light exposure', subject, 'exposure',
+          {min: -8, max: 8, step: 0.1, place: exposure, text: signed(exposure)})),
+      row('Kelvin', slider('Temperature', subject, 'temperature',
+          {min: 1500, max: 12000, step: 50, place: temperature ?? 6500, text: temperature ?? '–'})),
+      light.type === 'environment' && light.image && row('Rotation', slider('Rotation', subject, 'rotation',
+          {min: -180, max: 180, step: 1, place: (rotation + 540) % 360 - 180, text: `${rotation}°`})) || false,
+      h('div', {class: 'controls'}, toggle('Visible', 'visible_to_camera'), toggle('Shadows', 'casts_shadows'),
+          light.index in (changes.lights ?? {}) &&
+              h('button', {class: 'small', onclick: () => change(subject(null))}, 'Reset')));
+}
+
+// With `alone`, it takes the place of any others that are soloed.
+export function toggleSolo(name, alone = true) {
+  const {solo} = session.state;
+  const others = alone ? [] : solo.filter((other) => other !== name);
+  const wasOn = solo.includes(name) && (!alone || solo.length === 1);
+  act('solo', {groups: wasOn ? others : [...others, name]});
+}
+
+function groupControls(group, {solo, changes}, view, redraw) {
+  const subject = (keys) => ({groups: {[group.name]: keys}});
+  const isOpen = view.opened.get(group.name) ?? group.count <= FEW_LIGHTS;
+  const toggleList = () => {
+    view.opened.set(group.name, !isOpen);
+    redraw();
+  };
+  const listed = (light) => [
+    h('button', {class: 'item', 'aria-pressed': String(light.index === view.lightIndex), onclick: () => {
+      view.lightIndex = light.index === view.lightIndex ? null : light.index;
+      redraw();
+    }}, labelOf(light), h('span', {class: 'dim'}, light.type)),
+    light.index === view.lightIndex && lightControls(light, changes),
+  ];
+  const unlisted = group.count - group.lights.length;
+  return h('div', {class: `group ${solo.length > 0 && !solo.includes(group.name) ? 'silent' : ''}`},
+      h('div', {class: 'row'},
+          h('button', {class: 'name', 'aria-expanded': String(isOpen), disabled: group.count === 0,
+            title: `${group.name}: ${group.count} of the shot’s lights`, onclick: toggleList}, group.name),
+          slider(`Gain of ${group.name}`, subject, 'gain', inStops(group.gain)),
+          input(`Tint of ${group.name}`, {type: 'color', title: 'Tint'}, hexOf(group.tint),
+              (hex) => subject({tint: hex && colourOf(hex)})),
+          h('button', {class: 'small', title: `Solo ${group.name}`, 'aria-pressed': String(solo.includes(group.name)),
+            onclick: ({shiftKey}) => toggleSolo(group.name, !shiftKey)}, 'S')),
+      h('div', {class: 'list'}, isOpen && [group.lights.map(listed),
+        unlisted > 0 && h('p', {class: 'dim'}, `and ${unlisted.toLocaleString('en')} more`)]));
+}
+
+function pickFacts({object, position, normal}) {
+  const numbers = (vector) => vector.map((x) => Number(x.toPrecision(5)));
+  const copyable = (text, copied) => h('button',
+      {class: 'copy', title: 'Copy', onclick: () => navigator.clipboard.writeText(copied)}, text);
+  const list = (vector) => copyable(vector.join(', '), `[${vector.join(', ')}]`);
+  return h('section', {id: 'pick'}, h('h2', {}, 'Picked'), facts([
+    ['Object', copyable(object, JSON.stringify(object))],
+    ['Position', list(numbers(position))],
+    ['Normal', list(normal.map((x) => Number(x.toFixed(2))))],
+  ]));
+}
+
+export function panel(state, view, redraw) {
+  return [
+    cameraControls(state.shot, state.changes),
+    h('section', {id: 'mixer'}, h('h2', {}, 'Lights'),
+        state.shot.groups.map((group) => groupControls(group, state, view, redraw))),
+    Boolean(view.pick?.object) && pickFacts(view.pick),
+  ];
+}

@@ -1,0 +1,119 @@
+#include "live/shot_file/working_copy.h"
+
+#include <gtest/gtest.h>
+
+#include "base/error.h"
+#include "shading/shot_json.h"
+
+namespace ferry {
+namespace {
+
+using Json = nlohmann::json;
+
+Shot read(const std::string& text) {
+  const Shot scenes_own{.lights = {{.name = "bulb", .source = PointLight{{0, 2, 0}, Rgb::gray(5)}}}};
+  return parse_shot(text, "the test", scenes_own, std::numeric_limits<int>::min());
+}
+
+WorkingCopy changed(const std::string& text, const char* patch) {
+  WorkingCopy copy(text, read(text));
+  copy.change(Json::parse(patch));
+  return copy;
+}
+
+Json rebased(const std::string& before, const char* patch, const std::string& after) {
+  WorkingCopy copy = changed(before, patch);
+  copy.rebase(after, read(after));
+  return copy.changes();
+}
+
+TEST(WorkingCopy, OnlyTheChangedValuesAreRewritten) {
+  const std::string text = R"(// "camera": { is no key here.
+{
+  "spp": 16 ,
+  "camera": { "fov" /* } */ : 3.0e1, "position": [1, /* ] */ 2, 3]},
+  "lights": [
+    {"type": "point", "name": "a \"}] // b", "position": [0, 0, 0], "intensity": 1},
+    {
+      "type": "spot", "group": "key", "position": [0, 1, 0],
+      "intensity": 2  // Too dim?
+    }
+  ]
+})";
+  const std::string expected = R"(// "camera": { is no key here.
+{
+  "spp": 16 ,
+  "camera": { "fov" /* } */ : 3.0e1, "position": [4, 5, 6.5], "up": [0, 0, 1]},
+  "lights": [
+    {"type": "point", "name": "a \"}] // b", "position": [0, 0, 0], "intensity": 7},
+    {
+      "type": "spot", "group": "key", "position": [0, 1, 0],
+      "intensity": 2,  // Too dim?
+      "casts_shadows": false
+    }
+  ],
+  "groups": [{"name": "key", "gain": 0.5}]
+})";
+  EXPECT_EQ(changed(text, R"({"camera": {"position": [4, 5, 6.5], "up": [0, 0, 1]},
+                              "lights": {"0": {"intensity": 7}, "1": {"casts_shadows": false}},
+                              "groups": {"key": {"gain": 0.5}}})").text(),
+            expected);
+}
+
+TEST(WorkingCopy, AFileFromWindowsKeepsItsMarkAndItsLineEnds) {
+  const std::string mark = "\xef\xbb\xbf";
+  EXPECT_EQ(changed(mark + "{\r\n\t\"spp\": 4 // Few.\r\n}", R"({"camera": {"fov": 9}})").text(),
+            mark + "{\r\n\t\"spp\": 4, // Few.\r\n\t\"camera\": {\"fov\": 9}\r\n}");
+}
+
+TEST(WorkingCopy, TheScenesLightsAreWrittenOutOnlyOnceOneIsChanged) {
+  EXPECT_EQ(changed("{}", R"({"camera": {"fov": 9}})").text(), "{\n  \"camera\": {\"fov\": 9}\n}");
+  const Shot shot = read(changed("{}", R"({"lights": {"0": {"exposure": 2}}})").text());
+  ASSERT_EQ(shot.lights.size(), 1);
+  EXPECT_EQ(shot.lights[0].name, "bulb");
+  EXPECT_EQ(shot.lights[0].exposure, 2);
+}
+
+TEST(WorkingCopy, AnAnimatedValueIsChangedAtItsFirstKey) {
+  EXPECT_EQ(changed(R"({"camera": {"fov": {"keys": {"10": 30, "9": 20}}}})", R"({"camera": {"fov": 5}})").text(),
+            R"({"camera": {"fov": {"keys": {"10": 30, "9": 5}}}})");
+  EXPECT_EQ(changed(R"({"camera": {"keys": {"1": {"fov": 1}, "2": {"fov": 2}}}})", R"({"camera": {"fov": 5}})").text(),
+            R"({"camera": {"keys": {"1": {"fov": 5}, "2": {"fov": 2}}}})");
+}
+
+TEST(WorkingCopy, ANullTakesAChangeBack) {
+  WorkingCopy copy = changed("{}", R"({"lights": {"0": {"exposure": 2}}})");
+  copy.change(Json::parse(R"({"lights": {"0": {"exposure": null}}})"));
+  EXPECT_EQ(copy.text(), "{}");
+}
+
+TEST(WorkingCopy, ThePageCanNeitherNameAFileNorReachOutsideTheShot) {
+  for (const char* patch :
+       {R"({"lights": {"0": {"image": "/etc/passwd"}}})", R"({"lights": {"0": {"image": ["x"]}}})",
+        R"({"lights": {"0": {"image": {"keys": {"1": "x"}}}}})", R"({"lights": {"1": {"exposure": 1}}})",
+        R"({"lights": {"-0": {"exposure": 1}}})", R"({"lights": [{"exposure": 1}]})", R"({"camera": 1})",
+        R"({"materials": {"0": {}}})", "[]"}) {
+    EXPECT_THROW(changed("{}", patch), BadInput) << patch;
+  }
+}
+
+TEST(WorkingCopy, ASaveOfTheFileWinsOnlyWhereItChangedTheSameValue) {
+  EXPECT_EQ(rebased(R"({"camera": {"fov": 30}})",
+                    R"({"camera": {"fov": 5, "position": [1, 1, 1]}, "groups": {"default": {"gain": 2}}})",
+                    R"({"camera": {"fov": 31}, "spp": 3})"),
+            Json::parse(R"({"camera": {"position": [1, 1, 1]}, "groups": {"default": {"gain": 2}}})"));
+}
+
+TEST(WorkingCopy, AChangeFollowsItsLightOrGoesWithIt) {
+  const auto shot = [](const std::string& lights) { return R"({"lights": [)" + lights + "]}"; };
+  const std::string sky = R"({"type": "environment"})";
+  const std::string key = R"({"type": "distant", "name": "key", "group": "g", "irradiance": 1})";
+  const std::string brighter = R"({"type": "distant", "name": "key", "irradiance": 2})";
+  const char* patch = R"({"lights": {"0": {"exposure": 1}}, "groups": {"g": {"gain": 2}}})";
+  EXPECT_EQ(rebased(shot(key), patch, shot(sky + "," + brighter)), Json::parse(R"({"lights": {"1": {"exposure": 1}}})"));
+  EXPECT_EQ(rebased(shot(key), patch, shot(sky)), Json::object());
+  EXPECT_EQ(rebased(shot(sky), R"({"lights": {"0": {"exposure": 1}}})", shot(key + "," + sky)), Json::parse(R"({"lights": {"1": {"exposure": 1}}})"));
+}
+
+}  // namespace
+}  // namespace ferry
