@@ -13,9 +13,28 @@ struct Cast {
   static Cast of_path(const Ray& ray, const Hit& so_far, Cursor cursor = {}) {
     return {ray, so_far, cursor, Goal::kClosestHit};
   }
-  // It is blocked if its hit becomes a triangle.
+  // It is blocked if its hit becomes a triangle. Sheets of glass only mark it: see panes.h.
   static Cast of_shadow(const ShadowRay& shadow, Cursor cursor = {}) {
-    return {shadow.ray, {.distance = shadow.distance}, cursor, Goal::kAnyHit};
+    const Site met = shadow.extras.panes != 0 ? Hit::kSheets : kNoSite;
+    return {shadow.ray, {.distance = shadow.distance, .site = met}, cursor, Goal::kAnyHit};
+  }
+  // These two also pass through the objects that the frame's shot hides from such a ray.
+  static Cast of_path(const Frame& frame, const PathRay& path, const Hit& so_far,
+                      Cursor cursor = {}) {
+    Cast cast = of_path(path.ray, so_far, cursor);
+    if (path.is_retraced_shadow()) {
+      cast.filter = frame.objects.shadow_filter(path.extras.link);
+    } else if (path.bounce == 0) {
+      cast.filter = frame.objects.camera_filter();
+    } else {
+      cast.filter = frame.objects.bounce_filter();
+    }
+    return cast;
+  }
+  static Cast of_shadow(const Frame& frame, const ShadowRay& shadow, Cursor cursor = {}) {
+    Cast cast = of_shadow(shadow, cursor);
+    cast.filter = frame.objects.shadow_filter(shadow.extras.link);
+    return cast;
   }
 
   // Nothing has been searched yet.
@@ -30,6 +49,7 @@ struct Cast {
   // The sites of a merged tree have been searched, with all their instances, and `hit` is the best
   // in them.
   bool skips_merged = false;
+  const ObjectFilter* filter = nullptr;  // Null if every object counts.
 };
 
 // Gives a RayCaster its regions. It is asked once for each visit.

@@ -84,12 +84,21 @@ class Region : public RegionArrays<ViewedArray> {
     return {vertices[triangle.vertices[0]].position, vertices[triangle.vertices[1]].position,
             vertices[triangle.vertices[2]].position};
   }
+  // `placed_as` is the object of the instance's Pose, or zero outside any instance.
+  NameId object_of(const RegionSurface& surface, NameId placed_as) const {
+    return placed_as != 0 ? placed_as : materials[surface.material].object;
+  }
   std::array<Vec2f, 3> corner_uvs(const RegionTriangle& triangle) const {
     if (uvs.empty()) return {};
     return {uvs[triangle.vertices[0]], uvs[triangle.vertices[1]], uvs[triangle.vertices[2]]};
   }
+  // Whether it was baked as thin-walled glass. Most regions can answer without reading a material.
+  bool is_sheet(const RegionSurface& surface) const {
+    return has_sheets_ && materials[surface.material].parameters.thin_walled != 0;
+  }
 
  private:
+  bool has_sheets_ = false;
   SettledBytes blob_;
 };
 

@@ -3,7 +3,7 @@
 
 #include "cli/commands/commands.h"
 #include "cli/commands/farm_scenes.h"
-#include "cli/options/order_options.h"
+#include "cli/commands/order_options.h"
 #include "cli/options/shot_options.h"
 #include "client/jobs.h"
 #include "shading/shot_json.h"
@@ -29,7 +29,7 @@ uint32_t place(FarmClient& farm, const SceneOutline& scene, FrameNumber frame,
                const SubmitOptions& options) {
   ChosenShot chosen = options.shot.choose(scene.shots, frame);
   options.order.finishing().request_layers(chosen.shot);
-  scene.check_materials(chosen.shot, chosen.name);
+  scene.check_names(chosen.shot, chosen.name);
   pb::SubmitRequest request = options.order.request(frame);
   request.set_scene(scene.id);
   request.set_shot(shot_to_json(chosen.shot));
