@@ -68,14 +68,23 @@ class Artist:
     def __init__(self, bench, farm):
         options = bench.options
         self.bench, self.farm, self.dice = bench, farm, random.Random(options.seed)
-        self.shot = json.loads(bench.ferry("shot", bench.scene, "--shot", options.shot, "--farm", farm))
+        self.shot = json.loads(
+            bench.ferry("shot", bench.scene, "--shot", options.shot, "--farm", farm)
+        )
         self.shot |= {"spp": int(options.spp), "bounces": options.bounces, "crop": None}
         self.shot["resolution"] = [int(side) for side in options.resolution.split("x")]
         self.first_position = self.shot["camera"]["position"]
         self.file = bench.folder / "live.json"
         self.file.write_text(json.dumps(self.shot))
         self.session = LiveSession(
-            options.ferry.resolve(), bench.scene, "--shot", self.file, "--farm", farm, "--artist", "lighter"
+            options.ferry.resolve(),
+            bench.scene,
+            "--shot",
+            self.file,
+            "--farm",
+            farm,
+            "--artist",
+            "lighter",
         )
         self.samples = []  # Of pictures to check: the file's name, and its shot.
 
@@ -140,7 +149,9 @@ class Artist:
             again = bench.folder / "again.exr"
             wrong += not (
                 bench.succeeds("diff", image, again)
-                and bench.succeeds("verify", job, "--crops", 1, "--image", again, "--farm", self.farm)
+                and bench.succeeds(
+                    "verify", job, "--crops", 1, "--image", again, "--farm", self.farm
+                )
             )
         return wrong
 
@@ -154,10 +165,18 @@ def turned(vector, degrees):
 
 def latencies(edits, drawn):
     """An edit is on the screen once a picture of it, or of a later one, is."""
-    waits = sorted(next(at for shown, at in drawn if shown >= edit) - start for edit, start in edits)
+    waits = sorted(
+        next(at for shown, at in drawn if shown >= edit) - start for edit, start in edits
+    )
     shown = sum(edits[0][0] <= edit <= edits[-1][0] for edit, _ in drawn)
     p95 = waits[math.ceil(0.95 * len(waits)) - 1]
-    return {"edits": len(waits), "pictures": shown, "median_s": statistics.median(waits), "p95_s": p95, "worst_s": waits[-1]}
+    return {
+        "edits": len(waits),
+        "pictures": shown,
+        "median_s": statistics.median(waits),
+        "p95_s": p95,
+        "worst_s": waits[-1],
+    }
 
 
 @contextlib.contextmanager
@@ -182,7 +201,9 @@ def beside_a_final(bench, farm):
         yield lambda: 0
         return
     frame = ("--shot", bench.options.final, "--resolution", "3840x2160", "--spp", 4096)
-    job = int(bench.ferry("submit", bench.scene, *frame, "--artist", "other", "--detach", "--farm", farm))
+    job = int(
+        bench.ferry("submit", bench.scene, *frame, "--artist", "other", "--detach", "--farm", farm)
+    )
     try:
         harbor_bench.wait_until(lambda: bench.status(farm, job)["least_samples"], "the final")
         yield lambda: bench.status(farm, job)["counters"]["finished_paths"]
@@ -195,7 +216,9 @@ def footprint(bench, farm):
     leader = farm.leader()[0]
     status = pathlib.Path(f"/proc/{leader['pid']}/status").read_text()
     files = [
-        file for worker in farm.processes("worker") for file in pathlib.Path(worker["data_dir"]).rglob("*")
+        file
+        for worker in farm.processes("worker")
+        for file in pathlib.Path(worker["data_dir"]).rglob("*")
     ]
     database = pathlib.Path(farm.processes("etcd")[0]["data_dir"]).rglob("db")
     seen = bench.status(farm.file)
@@ -259,7 +282,12 @@ def measure(bench):
 def print_table(rows):
     print("".join(f"{key:>14}" for key in rows[0]))
     for row in rows:
-        print("".join(f"{value:>14.3f}" if isinstance(value, float) else f"{value:>14}" for value in row.values()))
+        print(
+            "".join(
+                f"{value:>14.3f}" if isinstance(value, float) else f"{value:>14}"
+                for value in row.values()
+            )
+        )
 
 
 def report(figures, limit):
@@ -268,10 +296,16 @@ def report(figures, limit):
     print_table([{"kind": name} | row for name, row in figures["latency"].items()])
     rates = figures["final_paths_a_second"]
     if rates["alone"]:
-        shares = (f"{rate / rates['alone']:.0%} during {name}" for name, rate in rates.items() if name != "alone")
+        shares = (
+            f"{rate / rates['alone']:.0%} during {name}"
+            for name, rate in rates.items()
+            if name != "alone"
+        )
         print(f"The final had {rates['alone']:,.0f} paths a second alone, and {', '.join(shares)}.")
     p95 = max(figures["latency"][name]["p95_s"] for name in ("relight", "orbit"))
-    print(f"{figures['wrong']} of {figures['checked']} pictures were wrong. The p95 was {p95:.3f} s.")
+    print(
+        f"{figures['wrong']} of {figures['checked']} pictures were wrong. The p95 was {p95:.3f} s."
+    )
     return figures["wrong"] == 0 and p95 <= limit
 
 

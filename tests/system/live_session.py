@@ -75,7 +75,9 @@ class LiveSession:
         deadline, state = time.monotonic() + seconds, self.ask("state")
         while not condition(state):
             if time.monotonic() > deadline:
-                raise RuntimeError(f"waited {seconds} s in vain; the session has {state['progress']}")
+                raise RuntimeError(
+                    f"waited {seconds} s in vain; the session has {state['progress']}"
+                )
             state = self.ask("state", after=state["version"])
         return state
 

@@ -72,7 +72,9 @@ class Files(LiveTest):
         self.set_up()
         self.assert_ends_as_the_file(1)
         self.assert_ends_as_the_file(self.edit_file(SHOT.replace("20}", "30}")))
-        self.assert_ends_as_the_file(self.edit_file(SHOT.replace("20}", "40}"), pathlib.Path.write_text))
+        self.assert_ends_as_the_file(
+            self.edit_file(SHOT.replace("20}", "40}"), pathlib.Path.write_text)
+        )
         self.file.rename(self.folder / "shots/backup")
         self.assert_ends_as_the_file(self.edit_file(SHOT, pathlib.Path.write_text))
 
@@ -94,12 +96,12 @@ class Files(LiveTest):
 
     def test_the_pages_changes_outlast_a_save_of_the_file_and_the_end_of_the_session(self):
         self.set_up()
-        self.file.chmod(0o640)
         self.live.change(camera={"fov": 30}, groups={"key": {"gain": 2}})
         with self.assertRaisesRegex(Refusal, "camera.fov: must be"):
             self.live.change(camera={"fov": -1})
         edit = self.edit_file(SHOT.replace('"spp": 4', '"spp": 3'))
         self.live.await_picture(edit)
+        self.file.chmod(0o640)
         self.live.ask("save")
         saved = SHOT.replace('"spp": 4', '"spp": 3').replace('"fov": 40', '"fov": 30')
         saved = saved.replace("  ]\n", '  ],\n  "groups": [{"name": "key", "gain": 2}]\n')
@@ -108,7 +110,9 @@ class Files(LiveTest):
 
         self.live.change(camera={"fov": 20})
         self.edit_file(saved.replace('"spp": 3', '"spp": 65536'))
-        self.live.await_state(lambda state: state["progress"]["done"] > 0 and state["shot"]["spp"] > 3)
+        self.live.await_state(
+            lambda state: state["progress"]["done"] > 0 and state["shot"]["spp"] > 3
+        )
         self.live.process.send_signal(signal.SIGINT)
         self.live.process.wait()
         self.assertIn('"fov": 20', (self.folder / "shots/shot.unsaved.json").read_text())
@@ -124,7 +128,8 @@ class Files(LiveTest):
             {"Ferry-Secret": 64 * "0"},
             secret | {"Origin": "http://elsewhere.example"},
             secret | {"Origin": "http://127.0.0.1:1"},
-            secret | {"Host": f"rebound.example:{port}", "Origin": f"http://rebound.example:{port}"},
+            secret
+            | {"Host": f"rebound.example:{port}", "Origin": f"http://rebound.example:{port}"},
         ):
             self.assertEqual(live.exchange("change", change, headers)[0].status, 403, headers)
         self.assertEqual(live.ask("state")["edit"], 1)
@@ -210,13 +215,17 @@ class Page(LiveTest):
         self.addCleanup(lambda: self.assertEqual(browser.faults(), []))
         browser.driver.get(self.live.url)
         browser.await_frame()
-        browser.run("document.querySelector('.frame').style.cssText = 'flex: none; width: 424px; height: 224px'")
+        browser.run(
+            "document.querySelector('.frame').style.cssText = 'flex: none; width: 424px; height: 224px'"
+        )
         wait_until(lambda: browser.picture().shape == (200, 400, 3), "the frame at its own size")
 
     def at(self, x, y):
         """Begins some actions at a pixel of the frame."""
         canvas = self.browser.find("#overlay")
-        return ActionChains(self.browser.driver, 20).move_to_element_with_offset(canvas, x - 200, y - 100)
+        return ActionChains(self.browser.driver, 20).move_to_element_with_offset(
+            canvas, x - 200, y - 100
+        )
 
     def act(self, actions, changes=lambda state: True):
         """Returns the state once they have made an edit, and its last picture has been drawn."""
@@ -235,7 +244,9 @@ class Page(LiveTest):
         return read_png(self.folder / "reference.png")
 
     def save(self):
-        ActionChains(self.browser.driver).key_down(Keys.CONTROL).send_keys("s").key_up(Keys.CONTROL).perform()
+        ActionChains(self.browser.driver).key_down(Keys.CONTROL).send_keys("s").key_up(
+            Keys.CONTROL
+        ).perform()
         self.live.await_state(lambda state: not state["unsaved"])
         return json.loads(self.file.read_text().partition("\n")[2])
 
@@ -248,24 +259,27 @@ class Page(LiveTest):
         self.open_page()
         self.await_picture(self.rendered(), "the first picture")
 
-        def pick(x, y):
-            self.at(x, y).click().perform()
-            return self.live.ask("pick", x=x, y=y)
-
         # The wall is 6 from the lens, where a pixel is 12 tan(20 degrees) / 200 across.
-        wall, size = pick(220, 80), 0.06 * numpy.tan(numpy.radians(20))
-        numpy.testing.assert_allclose(wall["position"], (20.5 * size, 1 + 19.5 * size, -1), atol=1e-3)
-        self.browser.await_text("#pick", "wall")
+        wall, size = self.live.ask("pick", x=220, y=80), 0.06 * numpy.tan(numpy.radians(20))
+        numpy.testing.assert_allclose(
+            wall["position"], (20.5 * size, 1 + 19.5 * size, -1), atol=1e-3
+        )
         self.assertIsNone(self.live.ask("pick", x=5, y=5))
+        self.at(220, 80).click().perform()
+        self.browser.await_text("#pick", "wall")
 
         self.type("]a")
         key = self.act(self.at(220, 80).click())["changes"]["lights"]["0"]
         toward = numpy.subtract(wall["position"], (2, 3, 2))
-        numpy.testing.assert_allclose(key["direction"], toward / numpy.linalg.norm(toward), atol=0.01)
+        numpy.testing.assert_allclose(
+            key["direction"], toward / numpy.linalg.norm(toward), atol=0.01
+        )
         self.type("h")
         key = self.act(self.at(220, 80).click())["changes"]["lights"]["0"]
         mirrored = numpy.subtract(wall["position"], (0, 1, 5)) * (1, 1, -1)
-        numpy.testing.assert_allclose(key["direction"], -mirrored / numpy.linalg.norm(mirrored), atol=0.01)
+        numpy.testing.assert_allclose(
+            key["direction"], -mirrored / numpy.linalg.norm(mirrored), atol=0.01
+        )
 
         # What the camera looks at is 5 away, and follows the pointer.
         self.type("c")
@@ -276,12 +290,18 @@ class Page(LiveTest):
         offset = numpy.subtract(self.act(orbit)["shot"]["camera"]["position"], camera["look_at"])
         self.assertAlmostEqual(numpy.linalg.norm(offset), 5, 2)
         self.assertTrue(offset[0] < -1 and offset[1] > 0.5, offset)
-        wheel = ActionChains(self.browser.driver).scroll_from_origin(ScrollOrigin.from_element(self.browser.find("#overlay")), 0, -200)
+        wheel = ActionChains(self.browser.driver).scroll_from_origin(
+            ScrollOrigin.from_element(self.browser.find("#overlay")), 0, -200
+        )
         nearer = numpy.subtract(self.act(wheel)["shot"]["camera"]["position"], camera["look_at"])
         self.assertLess(numpy.linalg.norm(nearer), 4.5)
 
         self.browser.press("Undo")
-        self.live.await_state(lambda state: numpy.allclose(state["shot"]["camera"]["position"], offset + camera["look_at"]))
+        self.live.await_state(
+            lambda state: numpy.allclose(
+                state["shot"]["camera"]["position"], offset + camera["look_at"]
+            )
+        )
         self.assertEqual(self.save()["lights"][0]["direction"], key["direction"])
         self.await_picture(self.rendered(), "the picture of what was saved")
 
@@ -336,9 +356,13 @@ class Page(LiveTest):
 
 def tone_mapped(image, **gains):
     """The sum of some groups' layers, as the 8-bit sRGB of docs/pictures.md."""
-    layer = lambda group: numpy.stack([image[f"light_{group}.{c}"] for c in "RGB"], axis=-1)  # noqa: E731
+    layer = lambda group: numpy.stack(
+        [image[f"light_{group}.{c}"] for c in "RGB"], axis=-1
+    )  # noqa: E731
     light = sum(gain * layer(group).astype(float) for group, gain in gains.items())
     curve = 0.18 * ((0.92 * light + 0.08 * light.mean(axis=-1, keepdims=True)) / 0.18) ** 1.4
     film = curve / (curve + 0.82)
     shown = ((film - 0.08 * film.mean(axis=-1, keepdims=True)) / 0.92).clip(0, 1)
-    return numpy.rint(255 * numpy.where(shown <= 0.0031308, 12.92 * shown, 1.055 * shown ** (1 / 2.4) - 0.055))
+    return numpy.rint(
+        255 * numpy.where(shown <= 0.0031308, 12.92 * shown, 1.055 * shown ** (1 / 2.4) - 0.055)
+    )

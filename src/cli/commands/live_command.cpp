@@ -2,9 +2,9 @@
 
 #include "cli/commands/commands.h"
 #include "cli/commands/farm_scenes.h"
+#include "cli/ops/signals.h"
 #include "cli/options/artist_option.h"
 #include "cli/options/shot_options.h"
-#include "cli/signals.h"
 #include "import/shot_files.h"
 #include "live/live_server.h"
 
@@ -40,7 +40,7 @@ Session::Options session_options(const LiveOptions& options, const SceneOutline&
   const std::filesystem::path file = options.shot.file(scene.shots);
   const auto read_shot = [&, file, files = ShotFileCache()](std::string_view text) mutable {
     LoadedShot loaded{options.shot.read(text, scene.shots)};
-    scene.check_materials(loaded.shot, file);
+    scene.check_names(loaded.shot, file);
     loaded.files = files.load(loaded.shot, file.parent_path());
     return loaded;
   };

@@ -19,6 +19,7 @@ Shot probe_of(const Shot& shot, uint32_t x, uint32_t y) {
              .bounces = 0,
              .crop = PixelRect{x, y, x + 1, y + 1},
              .aovs = {.normal = true, .depth = true, .cryptomatte = true}};
+  probe.objects = shot.objects;
   probe.camera.lens_radius = 0;
   check_shot(probe, "the pixel to pick");
   return probe;
