@@ -106,10 +106,12 @@ Vec3f PhaseFunction::sample(Vec3f before, Vec2f u) const {
   // The usual inversion, multiplied out so that it holds where the anisotropy is zero.
   const double g = anisotropy;
   const double x = 2.0 * u.x - 1;
-  const double cosine = (x + g) / (1 + g * x) + g * (1 - g * g) * (1 - x * x) / (2 * square(1 + g * x));
+  const double cosine =
+      (x + g) / (1 + g * x) + g * (1 - g * g) * (1 - x * x) / (2 * square(1 + g * x));
   const auto sine = to_float(std::sqrt(max(0.0, 1 - cosine * cosine)));
   const elementary::SinCos<float> around = elementary::sin_cos_turns(u.y);
-  return normalize(BasisOf<float>::around(before).to_world({sine * around.cos, sine * around.sin, to_float(cosine)}));
+  return normalize(BasisOf<float>::around(before).to_world(
+      {sine * around.cos, sine * around.sin, to_float(cosine)}));
 }
 
 }  // namespace ferry

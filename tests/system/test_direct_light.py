@@ -250,6 +250,15 @@ class ShadingNormals(FloorTest):
         u, v = numpy.meshgrid(*2 * [(numpy.arange(64) + 0.5) / 64])
         self.assert_normal(self.bumpy_floor(0.8 * u + 2.4 * (1 - v)), numpy.array([-0.2, 1, -0.3]))
 
+    def test_a_steep_bump_is_lit_by_its_own_normal(self):
+        """It is too steep to mirror the camera above the floor, which must not matter to diffuse light."""
+        u, _ = numpy.meshgrid(*2 * [(numpy.arange(64) + 0.5) / 64])
+        normal = unit(numpy.array([-3, 1, 0]))
+        for toward in unit(numpy.array([[0, 1, 0], [-2, 1, 1], [1, 2, 0]])):
+            sun = {"type": "distant", "direction": -toward, "irradiance": 1}
+            found = self.irradiance(self.bumpy_floor(12 * u), sun)
+            numpy.testing.assert_allclose(found, max(normal @ toward, 0), atol=1e-3)
+
     def test_ridges_as_fine_as_the_pixels_keep_their_slopes(self):
         # Each flank is at 45 degrees, and three quarters of a pixel wide.
         ridges = numpy.tile(abs((numpy.arange(512) + 0.5) % 16 - 8) * 4 / 512, (1024, 1))

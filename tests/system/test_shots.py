@@ -22,6 +22,10 @@ Shape "trianglemesh" "point3 P" [-99 0 -99  0 0 99  99 0 -99] "integer indices" 
 """
 
 
+def example_with(key):
+    return next(example for example in EXAMPLES if f'"{key}"' in json.dumps(example))
+
+
 def resolved(rule):
     return resolved(SCHEMA["$defs"][rule["$ref"].split("/")[-1]]) if "$ref" in rule else rule
 
@@ -31,10 +35,13 @@ def records():
     yield SCHEMA, {}, lambda record: record
     for key in ("camera", "filter"):
         yield SCHEMA["properties"][key], {}, lambda record, key=key: {key: record}
+    yield SCHEMA["properties"]["fog"], {"density": 0.1}, lambda record: {"fog": record}
+    motion = SCHEMA["properties"]["camera"]["properties"]["motion"]
+    yield motion, {}, lambda record: {"camera": {"motion": record}}
     yield SCHEMA["$defs"]["material"], {"name": "*"}, lambda record: {"materials": [record]}
     yield SCHEMA["$defs"]["group_setting"], {"name": "default"}, lambda record: {"groups": [record]}
     yield SCHEMA["$defs"]["object"], {"name": "*"}, lambda record: {"objects": [record]}
-    lights = {light["type"]: light for light in EXAMPLES[2]["lights"]}
+    lights = {light["type"]: light for light in example_with("triangles")["lights"]}
     lights["spot"] = lights["spot"] | {"inner_angle": 0, "outer_angle": 180}
     for rule in map(resolved, SCHEMA["properties"]["lights"]["items"]["oneOf"]):
         yield rule, lights[rule["properties"]["type"]["const"]], lambda light: {"lights": [light]}
@@ -115,7 +122,7 @@ class Shots(FerryTest):
         sky = numpy.zeros((4, 8))
         sky[:, 3:5] = 1  # Toward -z.
         write_exr(self.folder / "sky.exr", {name: sky for name in "RGB"})
-        shot = EXAMPLES[3] | {"resolution": [1, 1], "spp": 1}
+        shot = example_with("rotation") | {"resolution": [1, 1], "spp": 1}
         for x, expected in ((-1, 0.5), (1, 0)):
             shot["camera"] = {"position": [0, 1, 0], "look_at": [x, 1.1, 0], "fov": 1}
             self.assertEqual(self.render(shot).returncode, 0)

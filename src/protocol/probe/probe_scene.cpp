@@ -96,7 +96,11 @@ std::vector<Shot> probe_shots(const std::string& sky) {
   Shot plan = pinhole;
   plan.camera = {.position = {1, 9, 1}, .look_at = {}, .orthographic_height = 12};
   plan.filter = {PixelFilter::Shape::kBox, 0.5};
-  return {lens, pinhole, plan};
+  Shot misty = pinhole;
+  misty.camera.motion = {.position = {0.2, 0, 0}, .fov = 3};
+  misty.fog = {.density = 0.1, .color = Rgb::gray(0.9f), .anisotropy = 0.5f, .falloff = 2};
+  misty.materials = {{.name = "*", .transmission_color = Rgb{0.3f, 0.6f, 0.9f}}};
+  return {lens, pinhole, plan, misty};
 }
 
 // An octahedron. Every other one is smooth.

@@ -11,13 +11,16 @@ constexpr double kRadiiToPoint = 100;
 
 }  // namespace
 
-EquiangularDistances::EquiangularDistances(const LightSegment& segment, const EmitterOutline& emitter) {
+EquiangularDistances::EquiangularDistances(const LightSegment& segment,
+                                           const EmitterOutline& emitter) {
   const Vec3d direction = to_double(segment.direction);
   const Vec3d to_center = to_double(emitter.center) - to_double(segment.origin);
   nearest_ = dot(to_center, direction);
   const Vec3d to_nearest = direction * nearest_ - to_center;
   // The last term is the rounding of a position, within which no point can be placed.
-  gap_ = std::sqrt(length_squared(to_nearest) + square(emitter.radius / 2.0) + 0x1p-46 * length_squared(to_center)) + 1e-30;
+  gap_ = std::sqrt(length_squared(to_nearest) + square(emitter.radius / 2.0) +
+                   0x1p-46 * length_squared(to_center)) +
+         1e-30;
   first_ = elementary::atan2(-nearest_, gap_);
   last_ = elementary::atan2(segment.length - nearest_, gap_);
   from_ = 0;
@@ -27,7 +30,8 @@ EquiangularDistances::EquiangularDistances(const LightSegment& segment, const Em
 }
 
 // The cosine from the cone's axis is `peak` times that of the angle from `middle`.
-void EquiangularDistances::clip_to_cone(Vec3d to_nearest, Vec3d direction, const EmitterOutline& emitter) {
+void EquiangularDistances::clip_to_cone(Vec3d to_nearest, Vec3d direction,
+                                        const EmitterOutline& emitter) {
   const double across = dot(to_double(emitter.axis), to_nearest);
   const double along = dot(to_double(emitter.axis), direction);
   const double peak = std::sqrt(square(across) + square(along));

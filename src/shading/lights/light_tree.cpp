@@ -80,9 +80,8 @@ Floats cos_emitted(const LightNode& node, Floats cos_off_axis, Floats sin_reach)
   const Mask is_outside = sin_reach < 1;
   const Angles reach = {select(is_outside, Angles::other_leg(sin_reach), -1),
                         select(is_outside, sin_reach, 0)};
-  const Angles from_center =
-      Angles::of_cosine(kCosineSlack + cos_off_axis)
-          .reduced_by(Angles::of_cosine(decode(node.cos_spread)));
+  const Angles from_center = Angles::of_cosine(kCosineSlack + cos_off_axis)
+                                 .reduced_by(Angles::of_cosine(decode(node.cos_spread)));
   const Floats at_best = from_center.reduced_by(reach).cos;
   const Floats guess = max(0, from_center.cos) * 0.75f + at_best * 0.25f;
   return select(at_best >= decode(node.cos_fade), max(kTiny, guess), 0);
@@ -107,7 +106,9 @@ Floats importance_of_children(const LightNode& node, const Receiver& receiver) {
   const ChildBoxes boxes(node, receiver.position);
   const Floats intensity = decode(node.intensity);
   const Floats inverse_distance = 1 / boxes.distance;
-  const Floats emitted = cos_emitted(node, -(dot(decode(node.axis), boxes.center) * inverse_distance), boxes.radius * inverse_distance);
+  const Floats emitted =
+      cos_emitted(node, -(dot(decode(node.axis), boxes.center) * inverse_distance),
+                  boxes.radius * inverse_distance);
   const Floats received = cos_received(receiver, boxes);
   const Floats importance = intensity / (boxes.nearest * boxes.farthest) * (emitted * received);
   return select(min(min(intensity, emitted), received) > 0, max(kTiny, importance), 0);
@@ -123,19 +124,26 @@ Floats importance_of_children(const LightNode& node, const LightSegment& segment
   const Floats first = -dot(center, direction);
   const Floats last = first + segment.length;
   const WideVec3 to_line = -(center + direction * first);
-  const Floats squared_gap = max(length_squared(to_line), 0x1p-46f * length_squared(center) + 0x1p-60f);
+  const Floats squared_gap =
+      max(length_squared(to_line), 0x1p-46f * length_squared(center) + 0x1p-60f);
   const auto distance_to = [&](Floats place) { return sqrt(squared_gap + square(place)); };
 
   const Floats across = dot(decode(node.axis), to_line);
   const Floats along = dot(decode(node.axis), direction);
-  const auto cosine_at = [&](Floats place) { return (across + along * place) / distance_to(place); };
-  const Floats peak = min(max(select(across > 0, along * squared_gap / across, first), first), last);
+  const auto cosine_at = [&](Floats place) {
+    return (across + along * place) / distance_to(place);
+  };
+  const Floats peak =
+      min(max(select(across > 0, along * squared_gap / across, first), first), last);
   const Floats nearest = min(max(0, first), last);
-  const Floats emitted = cos_emitted(node, max(cosine_at(peak), max(cosine_at(first), cosine_at(last))), radius / distance_to(nearest));
+  const Floats emitted =
+      cos_emitted(node, max(cosine_at(peak), max(cosine_at(first), cosine_at(last))),
+                  radius / distance_to(nearest));
 
   const Floats gap = sqrt(squared_gap + square(radius / 2));
   const Floats angle = elementary::atan2(gap * segment.length, square(gap) + first * last);
-  const Floats depth = min(segment.density * max(0, nearest - first + distance_to(nearest) - 2 * radius), 1e6f);
+  const Floats depth =
+      min(segment.density * max(0, nearest - first + distance_to(nearest) - 2 * radius), 1e6f);
   const Floats intensity = decode(node.intensity);
   const Floats importance = intensity * emitted * angle / (gap * (1 + depth + square(depth) / 2));
   return select(min(intensity, emitted) > 0, max(kTiny, importance), 0);
@@ -201,9 +209,11 @@ class Lottery {
   return transposed(of_lane);
 }
 
-PerLane<Floats> LightTree::importances(Mask lanes, Words nodes, const PerLane<LightSegment>& segments) const {
+PerLane<Floats> LightTree::importances(Mask lanes, Words nodes,
+                                       const PerLane<LightSegment>& segments) const {
   PerLane<Floats> of_lane;
-  for (const int lane : lanes) of_lane[lane] = importance_of_children(nodes_[nodes[lane]], segments[lane]);
+  for (const int lane : lanes)
+    of_lane[lane] = importance_of_children(nodes_[nodes[lane]], segments[lane]);
   return transposed(of_lane);
 }
 
@@ -217,7 +227,7 @@ LightTree::Survey LightTree::survey_for(Mask lanes, const Lit& lit) const {
 
 template <typename Lit>
 LightTree::Choices LightTree::choose_for(Mask lanes, const Lit& lit, const Survey& survey,
-                                     Doubles u) const {
+                                         Doubles u) const {
   Doubles probability = 1;
   Words reached = 0;
   Mask descending = lanes;
@@ -247,11 +257,13 @@ LightTree::Survey LightTree::survey(Mask lanes, const PerLane<LightSegment>& seg
   return survey_for(lanes, segments);
 }
 
-LightTree::Choices LightTree::choose(Mask lanes, const Receivers& receivers, const Survey& survey, Doubles u) const {
+LightTree::Choices LightTree::choose(Mask lanes, const Receivers& receivers, const Survey& survey,
+                                     Doubles u) const {
   return choose_for(lanes, receivers, survey, u);
 }
 
-LightTree::Choices LightTree::choose(Mask lanes, const PerLane<LightSegment>& segments, const Survey& survey, Doubles u) const {
+LightTree::Choices LightTree::choose(Mask lanes, const PerLane<LightSegment>& segments,
+                                     const Survey& survey, Doubles u) const {
   return choose_for(lanes, segments, survey, u);
 }
 
@@ -260,7 +272,8 @@ EmitterOutline LightTree::outline_of(uint32_t emitter) const {
   const int lane = static_cast<int>(slots_[emitter] % LightNode::kWidth);
   return {in_lane(decode(node.center), lane), length(decode(node.half_extent))[lane],
           in_lane(decode(node.axis), lane),
-          elementary::acos(decode(node.cos_spread)[lane] - kCosineSlack) + elementary::acos(decode(node.cos_fade)[lane])};
+          elementary::acos(decode(node.cos_spread)[lane] - kCosineSlack) +
+              elementary::acos(decode(node.cos_fade)[lane])};
 }
 
 Doubles LightTree::probability(Mask lanes, const Receivers& receivers, const Survey& survey,

@@ -64,7 +64,8 @@ class LightTree {
   // The same for fog, by the light that each emitter sheds on the whole of a segment. The survey's
   // `irradiance` is then the integral of that along the segment.
   Survey survey(Mask lanes, const PerLane<LightSegment>& segments) const;
-  Choices choose(Mask lanes, const PerLane<LightSegment>& segments, const Survey& survey, Doubles u) const;
+  Choices choose(Mask lanes, const PerLane<LightSegment>& segments, const Survey& survey,
+                 Doubles u) const;
   // Of an emitter that has been chosen.
   EmitterOutline outline_of(uint32_t emitter) const;
 

@@ -66,6 +66,13 @@ TEST(KernelProbe, ShowsEveryKindOfLight) {
   EXPECT_EQ(kinds.size(), std::variant_size_v<decltype(Light::source)>);
 }
 
+TEST(KernelProbe, ShowsFogMotionAndAbsorption) {
+  EXPECT_TRUE(shows([](ProbeScene& scene) { scene.shots.back().fog.falloff += 1e-3; }));
+  EXPECT_TRUE(shows([](ProbeScene& scene) { scene.shots.back().camera.motion.fov += 1e-3; }));
+  EXPECT_TRUE(shows(
+      [](ProbeScene& scene) { scene.shots.back().materials[0].transmission_depth = 1.001f; }));
+}
+
 TEST(KernelProbe, ShowsEveryCamerasFilter) {
   for (size_t i = 0; i < ProbeScene().shots.size(); ++i) {
     EXPECT_TRUE(shows([&](ProbeScene& scene) { scene.shots[i].filter.radius += 1e-3; })) << i;
