@@ -30,7 +30,8 @@ class LeaderLink {
   // The report has changed, and should go soon.
   void touch_scene(const std::string& scene);
   void touch_job(JobId job);
-  // Sends the reports that have changed without the wait that a big farm otherwise has.
+  // Sends the reports that have changed without the wait that a big farm otherwise has. It is
+  // called twice for each job, unless the leader deals the job's tiles anew.
   void beat_now();
   // The leader has not had this report, and need not have it soon.
   void defer_job(JobId job) { deferred_.insert(job); }

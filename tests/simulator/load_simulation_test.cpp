@@ -27,6 +27,7 @@ TEST(LoadSimulation, ALostMachineCostsOnlyThePixelsThatWaitedForIt) {
   const std::vector<FrameReport> frames = simulate_load(load);
   EXPECT_GT(frames[1].counters.lost_worker_paths(), 0U);
   EXPECT_EQ(frames[1].counters.timed_out_paths(), 0U);
+  EXPECT_GT(frames[1].retries.lost_worker(), 0);
   EXPECT_LT(frames[1].share_traced_again, 0.2);
   EXPECT_LT(frames[1].seconds, frames[0].seconds + 5);
 }

@@ -73,7 +73,7 @@ WebServer::Admission admit_to(const PageFile& file, const std::optional<pb::Call
 HttpServer::HttpServer(const HostPort& bind_to, const std::optional<Security>& security,
                        Handler handle)
     : handle_(std::move(handle)),
-      tokens_(security ? std::optional(security->tokens) : std::nullopt),
+      tokens_(security ? std::make_optional<TokenCache>(security->tokens) : std::nullopt),
       server_(bind_to,
               {.tls = security ? security->tls.server_context(Tls::Clients::kAnyone) : nullptr,
                .slots = kSlots,

@@ -1,7 +1,7 @@
 #pragma once
 
 #include "coordinator/coordinator.h"
-#include "coordinator/http/token_store.h"
+#include "coordinator/http/token_cache.h"
 #include "net/tls.h"
 #include "net/web/server.h"
 
@@ -33,7 +33,7 @@ class HttpServer {
                              const std::optional<pb::Caller>& caller) const;
 
   const Handler handle_;
-  const std::optional<TokenStore> tokens_;
+  const std::optional<TokenCache> tokens_;
   WebServer server_;
 };
 

@@ -54,10 +54,11 @@ std::vector<TokenStore::Entry> TokenStore::entries() const {
   return entries;
 }
 
-std::optional<pb::Caller> TokenStore::bearer_of(std::string_view token) const {
+std::optional<pb::Caller> TokenStore::bearer_among(std::span<const Entry> entries,
+                                                   std::string_view token) {
   const Bits256 digest = sha256(bytes_of(token));
   std::optional<pb::Caller> bearer;
-  for (const Entry& entry : entries()) {
+  for (const Entry& entry : entries) {
     if (same_secret(entry.digest, digest)) bearer = entry.bearer;
   }
   return bearer;

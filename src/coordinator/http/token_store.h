@@ -23,7 +23,11 @@ class TokenStore {
   const std::filesystem::path& file() const { return file_; }
   std::vector<Entry> entries() const;
   // In a time that says nothing of how near the token came to one.
-  std::optional<pb::Caller> bearer_of(std::string_view token) const;
+  static std::optional<pb::Caller> bearer_among(std::span<const Entry> entries,
+                                                std::string_view token);
+  std::optional<pb::Caller> bearer_of(std::string_view token) const {
+    return bearer_among(entries(), token);
+  }
 
   // The token itself is returned, and kept nowhere.
   std::string issue(const pb::Caller& bearer) const;

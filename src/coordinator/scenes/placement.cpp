@@ -2,7 +2,6 @@
 
 #include <limits>
 #include <numeric>
-#include <ranges>
 #include <set>
 
 #include "coordinator/scenes/dealing_order.h"
@@ -131,10 +130,11 @@ uint64_t room_needed(const Burden& burden) {
 
 // In whole megabytes.
 uint64_t cap_with_room(uint64_t room, uint32_t threads) {
-  const auto caps = std::views::iota(uint32_t{1}, uint32_t{1} << 30);
-  return kMegabyte * *std::ranges::partition_point(caps, [&](uint32_t megabytes) {
-           return MemoryBudget(megabytes * kMegabyte, threads).scene < room;
-         });
+  uint64_t too_small = 0;
+  for (uint64_t step = kMegabyte << 30; step >= kMegabyte; step /= 2) {
+    if (MemoryBudget(too_small + step, threads).scene < room) too_small += step;
+  }
+  return too_small + kMegabyte;
 }
 
 // How many workers would each need no more than `room`, if they were dealt regions as evenly as

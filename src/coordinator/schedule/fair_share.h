@@ -40,7 +40,7 @@ class FairShare {
   // A goal that is further off than this counts as no nearer than any other.
   static constexpr double kHorizon = 12;
   // A job with less work than this is brief, as each coarse picture of live lighting is.
-  static constexpr double kBriefWork = 0.25;
+  static constexpr double kBriefWork = 0.5;
   // So many of one artist's jobs may be traced together: the first in line.
   static constexpr size_t kJobsInHand = 4;
 

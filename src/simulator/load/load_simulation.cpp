@@ -192,6 +192,8 @@ class LoadSimulation {
         static_cast<double>(info.counters().hops()) / static_cast<double>(info.paths());
     report.share_traced_again = paths_started(job) / static_cast<double>(info.paths()) - 1;
     report.counters = info.counters();
+    request.mutable_explain()->set_job(job);
+    report.retries = ask(request).explanation().retries();
   }
 
   // Runs beside the client, which may be waiting for a leader, until the round ends.

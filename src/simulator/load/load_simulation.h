@@ -5,6 +5,7 @@
 
 #include "base/units.h"
 #include "protocol/control.pb.h"
+#include "protocol/explanation.pb.h"
 #include "simulator/timeline.h"
 
 namespace ferry::simulator {
@@ -56,6 +57,7 @@ struct FrameReport {
   double share_traced_again = 0;
   uint64_t longest_queue_bytes = 0;
   pb::JobCounters counters;
+  pb::Explanation::Retries retries;  // As `ferry explain` is told of them.
 };
 
 // Throws a Violation if a round takes ten minutes.

@@ -2,6 +2,7 @@
 
 #include "base/system/activity.h"
 #include "worker/trace/bundle_tracer.h"
+#include "worker/trace/previews_first.h"
 
 namespace ferry {
 namespace {
@@ -13,32 +14,19 @@ constexpr size_t kPathsPerTurn = 1024;
 constexpr Duration kShortTurnSpacing = 4ms;
 // An artist waits for the first pass, so a worker hurries for this long after tracing some of it.
 constexpr Duration kPreviewHurry = 500ms;
-// A job with this many samples takes so small a share of its time for its first pass that the pass
-// may go out of turn.
-constexpr uint32_t kLeastSamplesToPreviewFirst = 8;
 
-// Whether one job's first pass may go before the later passes of another that is ahead in line.
-// A draft is not overtaken by a first pass that is nearly as large as the whole draft.
-bool may_overtake(const Shot& shot, const Shot& ahead) {
-  return shot.samples >= kLeastSamplesToPreviewFirst &&
-         2 * shot.window().area() < ahead.window().area() * ahead.samples;
-}
-
-// The jobs that are ready, in their order, except that first passes come before later ones.
-// Otherwise the job in front would run on at full speed while a few of its tiles lack their first
-// sample, and several new jobs would wait for their previews one after another.
+// The jobs that are ready, in the order in which to take their work.
 std::vector<uint32_t> previews_first(const JobLoader& loader, auto has_first_pass_work) {
   std::vector<uint32_t> lineup = loader.lineup();
   if (lineup.size() < 2) return lineup;
-  const auto shot_of = [&](uint32_t job) -> const Shot& { return loader.ready(job)->frame->shot; };
-  auto first_free = lineup.begin();  // First passes keep their order among themselves.
-  for (auto job = lineup.begin(); job != lineup.end(); ++job) {
-    if (!has_first_pass_work(*loader.ready(*job))) continue;
-    auto place = job;
-    while (place != first_free && may_overtake(shot_of(*job), shot_of(place[-1]))) --place;
-    std::rotate(place, job, job + 1);
-    first_free = place + 1;
+  std::vector<JobInLine> line;
+  for (const uint32_t number : lineup) {
+    const LoadedJob& job = *loader.ready(number);
+    const Shot& shot = job.frame->shot;
+    line.push_back({number, shot.window().area(), shot.samples, has_first_pass_work(job)});
   }
+  put_previews_first(line);
+  std::ranges::transform(line, lineup.begin(), &JobInLine::number);
   return lineup;
 }
 

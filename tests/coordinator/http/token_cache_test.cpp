@@ -1,0 +1,48 @@
+#include "coordinator/http/token_cache.h"
+
+#include <gtest/gtest.h>
+#include <sys/stat.h>
+
+#include <fstream>
+#include <thread>
+
+#include "base/error.h"
+#include "base/system/file.h"
+#include "support/temporary_folder.h"
+
+namespace ferry::testing {
+namespace {
+
+// To open a named pipe blocks until somebody writes to it, as a read from a hung disk does.
+TEST(TokenCache, KeepsTheLastTokensWhileTheDiskHangsAndThenFollowsTheFileAgain) {
+  const TemporaryFolder folder;
+  const TokenStore store(folder / "tokens");
+  write_file_atomically(store.file(), {});
+  pb::Caller ann;
+  ann.set_name("ann");
+  const std::string token = store.issue(ann);
+  const TokenCache cache(store);
+  EXPECT_TRUE(cache.bearer_of(token));
+  EXPECT_FALSE(cache.bearer_of("unknown"));
+
+  std::filesystem::rename(store.file(), folder / "saved");
+  ASSERT_EQ(mkfifo(store.file().c_str(), 0600), 0);
+  for (int i = 0; i < 1000; ++i) ASSERT_TRUE(cache.bearer_of(token));
+  EXPECT_THROW(cache.bearer_of("unknown"), Failure);
+
+  std::filesystem::rename(store.file(), folder / "pipe");
+  std::filesystem::rename(folder / "saved", store.file());
+  store.revoke("ann");
+  std::ofstream(folder / "pipe").close();
+  const auto is_revoked = [&] {
+    try {
+      return !cache.bearer_of(token);
+    } catch (const Failure&) {
+      return false;
+    }
+  };
+  while (!is_revoked()) std::this_thread::yield();
+}
+
+}  // namespace
+}  // namespace ferry::testing
