@@ -197,12 +197,14 @@ class Studio(harbor_bench.Bench):
         return alone
 
     def resident_bytes(self):
-        """The most of any worker, and of any coordinator. Nothing is known of other machines."""
+        """The most of any worker, and of any coordinator. Nothing is known of other machines.
+        The program's own pages are left out, as a cgroup charges them to whoever read them first."""
 
         def of(process):
             with contextlib.suppress(OSError):
-                pages = pathlib.Path(f"/proc/{process['pid']}/statm").read_text().split()[1]
-                return int(pages) * 4096
+                statm = pathlib.Path(f"/proc/{process['pid']}/statm").read_text()
+                _, resident, shared, *_ = map(int, statm.split())
+                return (resident - shared) * 4096
             return 0
 
         roles = ("worker", "coordinator") if self.local else ()

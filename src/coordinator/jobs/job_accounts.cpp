@@ -22,6 +22,8 @@ void add_timeline(const pb::JobRecord& record, std::vector<double> staging_secon
   timeline.set_ready(timeline.started() + staging_seconds[staging_seconds.size() / 2]);
 }
 
+}  // namespace
+
 void add_retries(const pb::JobCounters& counters, uint64_t paths, pb::Explanation& explanation) {
   const uint64_t started = paths + counters.retried_paths();
   explanation.set_retried_share(fraction(counters.retried_paths(), started));
@@ -33,8 +35,6 @@ void add_retries(const pb::JobCounters& counters, uint64_t paths, pb::Explanatio
   retries.set_timed_out(fraction(counters.timed_out_paths(), started));
   explanation.set_returned_share(fraction(counters.returned_rays(), counters.hops()));
 }
-
-}  // namespace
 
 void JobAccounts::hear(WorkerNumber worker, const pb::JobReport& report) {
   if (report.counters().cpu_microseconds() == 0 || summary_) return;

@@ -52,4 +52,7 @@ class JobAccounts {
   std::unique_ptr<pb::JobInfo> summary_;
 };
 
+// Says which share of a job's `paths` were traced again, and for which causes.
+void add_retries(const pb::JobCounters& counters, uint64_t paths, pb::Explanation& explanation);
+
 }  // namespace ferry

@@ -1,0 +1,22 @@
+#include "coordinator/jobs/job_accounts.h"
+
+#include <gtest/gtest.h>
+
+namespace ferry {
+namespace {
+
+TEST(JobAccounts, ExplainsEachCauseOfRetriesAsAShareOfThePathsStarted) {
+  pb::JobCounters counters;
+  counters.set_retried_paths(400);
+  counters.set_shed_paths(300);
+  counters.set_lost_worker_paths(100);
+  pb::Explanation explanation;
+  add_retries(counters, 600, explanation);
+  EXPECT_DOUBLE_EQ(explanation.retried_share(), 0.4);
+  EXPECT_DOUBLE_EQ(explanation.retries().shed(), 0.3);
+  EXPECT_DOUBLE_EQ(explanation.retries().lost_worker(), 0.1);
+  EXPECT_EQ(explanation.retries().timed_out(), 0);
+}
+
+}  // namespace
+}  // namespace ferry
