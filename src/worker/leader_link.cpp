@@ -4,6 +4,8 @@ namespace ferry {
 namespace {
 
 constexpr Duration kBeatPeriod = 400ms;
+// Enough for the preview and the end of two jobs.
+constexpr int kEarlyBeatsInABurst = 4;
 // After this long without a plan, heartbeats go to every coordinator.
 constexpr Duration kLeaderSilence = 1s;
 // Several chunks, so that a leader that is reading a blob from here still hears heartbeats.
@@ -74,7 +76,15 @@ void LeaderLink::beat_soon() {
   beat_by(last_beat_ + heartbeat_spacing(context_.cluster.live_workers.size()));
 }
 
-void LeaderLink::beat_now() { beat_by(context_.runtime.now()); }
+// A token bucket, which gains one token in each usual spacing.
+void LeaderLink::beat_now() {
+  const Instant now = context_.runtime.now();
+  const Duration spacing = heartbeat_spacing(context_.cluster.live_workers.size());
+  const Instant refilled = std::max(early_beats_refilled_, now) + spacing;
+  if (refilled > now + kEarlyBeatsInABurst * spacing) return beat_soon();
+  early_beats_refilled_ = refilled;
+  beat_by(now);
+}
 
 void LeaderLink::beat_by(Instant time) {
   if (time >= beat_due_) return;

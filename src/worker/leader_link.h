@@ -30,8 +30,8 @@ class LeaderLink {
   // The report has changed, and should go soon.
   void touch_scene(const std::string& scene);
   void touch_job(JobId job);
-  // Sends the reports that have changed without the wait that a big farm otherwise has. It is
-  // called twice for each job, unless the leader deals the job's tiles anew.
+  // Sends the reports that have changed without the wait that a big farm otherwise has. After a
+  // short burst it waits as usual, so a flood of small jobs at most doubles the heartbeats.
   void beat_now();
   // The leader has not had this report, and need not have it soon.
   void defer_job(JobId job) { deferred_.insert(job); }
@@ -62,6 +62,7 @@ class LeaderLink {
   uint64_t last_page_ = 0;  // The sequence number at which the last page of those ended.
   Instant last_beat_;
   Instant last_plan_;
+  Instant early_beats_refilled_;
   Instant beat_due_ = Instant::max();
   std::function<void()> on_farewell_;  // Once it has said goodbye.
   Lifetime lifetime_;
