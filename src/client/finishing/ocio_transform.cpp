@@ -56,10 +56,10 @@ std::vector<ChannelTriple> color_layers(const Image& image) {
 
 void OcioTransform::check(std::optional<ColorSpace> source) const { run(source, {}); }
 
-Picture OcioTransform::picture(const Image& image) const {
-  Picture picture{.colors = light_to_show(image)};
-  picture.is_srgb = run(image.color_space, picture.colors).at("is_srgb");
-  return picture;
+DisplaySignal OcioTransform::view(const Image& image) const {
+  DisplaySignal signal{.colors = light_to_show(image)};
+  signal.is_srgb = run(image.color_space, signal.colors).at("is_srgb");
+  return signal;
 }
 
 void OcioTransform::convert(Image& image) const {

@@ -30,7 +30,7 @@ class OcioTransform {
   void check(std::optional<ColorSpace> source) const;
 
   // The picture on the chosen display, through the chosen view.
-  Picture picture(const Image& image) const;
+  DisplaySignal view(const Image& image) const;
   // Converts every layer of colours to the chosen space, and leaves the data layers alone.
   void convert(Image& image) const;
 
