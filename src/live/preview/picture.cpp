@@ -18,14 +18,19 @@ struct Layer {
       : red(image.channels.at(prefix + "R").data()),
         green(image.channels.at(prefix + "G").data()),
         blue(image.channels.at(prefix + "B").data()),
-        factor(times) {}
+        factor(times),
+        space(image.color_space) {}
 
-  Rgb operator[](size_t pixel) const { return Rgb{red[pixel], green[pixel], blue[pixel]} * factor; }
+  // In Rec. 709, as the factor is.
+  Rgb operator[](size_t pixel) const {
+    return to_rec709({red[pixel], green[pixel], blue[pixel]}, space) * factor;
+  }
 
   const float* red;
   const float* green;
   const float* blue;
   Rgb factor;
+  ColorSpace space;
 };
 
 bool has_layer(const Image& image, const std::string& group) {
