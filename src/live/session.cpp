@@ -18,8 +18,9 @@ std::string first_text_of(const fs::path& file) {
 }
 
 // The only layers that a picture needs are those of the groups, if there are neither too many nor
-// just one.
+// just one. The page shows the frame without its overscan.
 void choose_layers(Shot& shot) {
+  shot.overscan = {};
   shot.aovs = {.light_groups = true};
   const size_t groups = LightGroups(shot).names().size();
   shot.aovs.light_groups = groups > 1 && groups <= LightGroups::kMost;

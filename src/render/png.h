@@ -6,7 +6,7 @@
 namespace ferry {
 
 // What a display is sent for an image's window: values from 0 to 1, in the display's own encoding.
-struct Picture {
+struct DisplaySignal {
   std::vector<Rgb> colors;
   bool is_srgb = true;
 };
@@ -16,9 +16,9 @@ struct Picture {
 std::vector<Rgb> light_to_show(const Image& image);
 
 // The picture by Ferry's own tone curve, for an sRGB display.
-Picture tone_mapped(const Image& image);
+DisplaySignal tone_mapped(const Image& image);
 
 // Eight bits a channel. The file has the image's alpha only if its sky is transparent.
-Bytes encode_png(const Image& image, const Picture& picture);
+Bytes encode_png(const Image& image, const DisplaySignal& signal);
 
 }  // namespace ferry

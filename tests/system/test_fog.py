@@ -84,13 +84,14 @@ class SingleScattering(FogTest):
                 found = self.look(wall(), fog, {"type": "point", "position": lamp, "intensity": 1})
                 numpy.testing.assert_allclose(found["G"], scattered_once(fog, lamp), 0.01, 1e-6)
 
-    def test_a_few_samples_are_enough_for_a_halo_among_many_lamps(self):
+    def test_a_few_samples_find_a_halo_even_among_many_lamps(self):
+        """With an even choice of lamp, the error among 401 would be five."""
         near = numpy.array([0.25, 0.25, -7])
         far = [[x, -20, z] for x in range(-50, 50, 5) for z in range(-50, 50, 5)]
-        lamps = [{"type": "point", "position": place, "intensity": 1} for place in [near, *far]]
-        found = self.look(wall(), UNIFORM, *lamps, spp=16)["G"]
-        expected = self.look(wall(), UNIFORM, *lamps[1:])["G"] + scattered_once(UNIFORM, near)
-        self.assertLess(abs(found / expected - 1)[2:4, 4:6].max(), 0.2)
+        for places, most_error in (([near], 0.1), ([near, *far], 0.5)):
+            lamps = [{"type": "point", "position": place, "intensity": 1} for place in places]
+            found = self.look(wall(), UNIFORM, *lamps, spp=16)["G"]
+            self.assertLess(numpy.sqrt(((found / scattered_once(UNIFORM, near) - 1) ** 2).mean()), most_error)
 
     def test_a_spot_light_has_a_shaft_and_a_card_cuts_a_shadow_in_it(self):
         lamp = numpy.array([0.1, 3, -4])

@@ -67,7 +67,7 @@ void FinishingOptions::write(Image& image, const std::string& path) const {
     transform->convert(image);
     write_image(image, path);
   } else {
-    write_file_atomically(path, encode_png(image, transform->picture(image)));
+    write_file_atomically(path, encode_png(image, transform->view(image)));
   }
 }
 
