@@ -28,9 +28,6 @@ struct Frame {
     return {static_cast<uint16_t>(pixel.x - left), static_cast<uint16_t>(pixel.y - top)};
   }
 
-  // Whether anything dims a ray between surfaces.
-  bool has_media() const { return fog.is_there() || materials.medium_count() > 0; }
-
   std::shared_ptr<const SceneIndex> scene;
   Shot shot;
   FilmLayout film;
@@ -40,6 +37,10 @@ struct Frame {
   ObjectRules objects;
   Lights lights;
   Fog fog;
+  // Whether anything dims a ray between surfaces.
+  bool has_media = fog.is_there() || materials.medium_count() > 0;
+  // If not, a ray that leaves a surface has no link, no passes and no medium.
+  bool needs_ray_extras = objects.has_light_links() || film.has_passes() || has_media;
 };
 
 // The blobs that a shot's lights name, each once. Throws BadInput if one still names a file.

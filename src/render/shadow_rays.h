@@ -16,10 +16,40 @@ struct LaneTexturing {
   int lane;
 };
 
+// The share of a shadow ray's light that gets through the fog or the solid that it starts in. No
+// shadow ray that arrives has left that medium, so all this dimming is known at its birth.
+Rgb transmittance_along(const Frame& frame, Ray ray, float distance, Medium medium,
+                        LinkSet blockers);
+
 // Completes a shadow ray that carries the light as if nothing lay between. It applies the light's
 // texture and controls, what the ray travels through, and the shot's clamp. The ray then goes into
 // `slot`, unless it is black or its light casts no shadows. Returns false if a page was lacking.
-bool cast_shadow(const Frame& frame, ShadowRay shadow, SampledLight light, LaneTexturing textures,
-                 Landing& landing, std::optional<ShadowRay>& slot);
+[[gnu::always_inline]] inline bool cast_shadow(const Frame& frame, ShadowRay shadow,
+                                               SampledLight light, LaneTexturing textures,
+                                               Landing& landing, std::optional<ShadowRay>& slot) {
+  const LightTraits& traits = light.origin.traits;
+  Rgb& color = shadow.light.color;
+  shadow.light.group = traits.group;
+  shadow.extras.link = traits.blockers;
+  if (light.origin.texture != nullptr) {
+    const std::optional<Rgb> texel = textures.texturing.look_up(textures.lane, light.origin);
+    if (!texel) return false;
+    color *= frame.colors.tint(*texel, light.radiance);
+  }
+  if (frame.has_media && traits.casts_shadows) {
+    color *= transmittance_along(frame, shadow.ray, shadow.distance, shadow.extras.medium,
+                                 traits.blockers);
+  }
+  shadow.extras.medium = 0;
+
+  color = landing.clamp.admit(color, landing.path->bounce + 1, frame.shot.clamp);
+  if (is_black(color)) return true;
+  if (traits.casts_shadows) {
+    slot = shadow;
+  } else {
+    landing.scatter.add_light(shadow.contribution());
+  }
+  return true;
+}
 
 }  // namespace ferry
