@@ -69,6 +69,26 @@ harbor at 960 x 540 with one.
 
 A quarter gets nearly all there is to get, and beyond it the bytes double with each level.
 
+## Steep bumps are lit by their own normals
+
+A tester's bump-mapped floor was 53% off pbrt's, and filtering was suspected. But the table above stops moving at a quarter, while the bread bin stays
+a fifth too bright. There was a second cause. Ferry leans a shading normal back until its mirror direction clears the true surface, and the diffuse lobe
+used that normal too, so a steep bump got the light of a gentle one. The diffuse lobe now keeps the bump's own normal, and a plane with a slope of three
+matches Lambert's law to 0.001.
+
+The tester's floor was not at hand. These are the red of the kitchen's two bump maps, over pbrt's, with 4,096 samples and each object's whole
+Cryptomatte:
+
+| | Bread bin | Its mean error | Cushion | Its mean error |
+|---|---|---|---|---|
+| The leaned normal (3244dbd) | 1.09 | 0.14 | 1.01 | 0.19 |
+| **The bump's own normal** | 1.02 | 0.08 | 0.80 | 0.24 |
+| The same, leaning straight toward the true normal | 1.02 | 0.08 | 0.73 | 0.29 |
+| The same, and turning every lobe's normal that faces away | 1.02 | 0.08 | 0.81 | 0.24 |
+
+The cushion got worse, and is not explained. Its bumps are a metre high, so nearly all its normals lie flat along the surface. pbrt lets light through
+such a surface and Ferry does not, which may be the difference.
+
 We expected the bread bin's lettering to come right too, and it moved away from pbrt's. Its map is a
 set of cliffs. A finer level makes their dark flanks thinner, while pbrt's letters are dark right
 across. Our guess, not tested, is that pbrt's finite differences widen the flanks and that it turns
