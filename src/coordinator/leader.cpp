@@ -3,7 +3,6 @@
 namespace ferry {
 namespace {
 
-constexpr Duration kTick = 20ms;
 constexpr Duration kSettlingTime = 3s;
 constexpr uint32_t kMaxForgottenJobs = 1 << 20;
 constexpr size_t kPlansAtOnce = 32;
@@ -48,7 +47,7 @@ void Leader::load_jobs() {
   is_loaded_ = true;
   // Workers that are still answered by the last leader would not look for another.
   for (const auto& entry : membership_.known()) send_plan(membership_[entry.second]);
-  lifetime_.every(context_.runtime, kTick, [this] { tick(); });
+  lifetime_.every(context_.runtime, kLeaderTick, [this] { tick(); });
 }
 
 void Leader::hear(const Address& from, const pb::Heartbeat& heartbeat) {

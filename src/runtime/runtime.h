@@ -20,6 +20,11 @@ using Instant = std::chrono::time_point<std::chrono::steady_clock, Duration>;
 
 inline double seconds(Duration duration) { return std::chrono::duration<double>(duration).count(); }
 
+// Exponential backoff: `first`, doubled for each of the first four failures.
+inline Duration backed_off(Duration first, uint32_t failures) {
+  return first * (1 << std::min(failures, 4U));
+}
+
 // What some work gave, or the message of the Error that it threw.
 template <typename T>
 struct Result {
@@ -70,6 +75,17 @@ class Runtime {
         [result, done = std::move(done)]() mutable { done(std::move(*result)); });
   }
 
+  // For work that gives no value. `done` is handed the message of its Error, or an empty string.
+  void try_in(Pool pool, Task work, std::function<void(const std::string& error)> done) {
+    offload(
+        pool,
+        [work = std::move(work)] {
+          work();
+          return true;
+        },
+        [done = std::move(done)](const Result<bool>& result) { done(result.error); });
+  }
+
   template <typename... Args>
   void info(fmt::format_string<Args...> format, Args&&... args) {
     write_log(LogEntry::of(LogEntry::Level::kInfo, format, std::forward<Args>(args)...));
@@ -79,6 +95,16 @@ class Runtime {
     write_log(LogEntry::of(LogEntry::Level::kWarning, format, std::forward<Args>(args)...));
   }
 };
+
+// Joins calls that run side by side. `done` runs at the `count`th call of the result, or of its
+// copies.
+inline Runtime::Task countdown(size_t count, Runtime::Task done) {
+  const auto shared = std::make_shared<std::pair<size_t, Runtime::Task>>(count, std::move(done));
+  return [shared] {
+    FERRY_ASSERT(shared->first > 0);
+    if (--shared->first == 0) shared->second();
+  };
+}
 
 // Keeps callbacks from reaching an object that has gone. The object has one as a member.
 class Lifetime {

@@ -41,7 +41,7 @@ mkdir -p "$copy"
 trap 'rm -rf "$copy"' EXIT
 git ls-files -z --cached --others --exclude-standard | xargs -0 cp --parents --target-directory "$copy"
 in_copy git init --quiet
-in_copy cmake --preset release -DFERRY_TESTS=OFF >/dev/null
+in_copy cmake --preset release -DFERRY_TESTS=OFF -DCMAKE_COMPILE_WARNING_AS_ERROR="${FERRY_STRICT:-OFF}" >/dev/null
 build_simulator
 cp "$copy/build/ferry_simulator" "$copy/sound_simulator"
 

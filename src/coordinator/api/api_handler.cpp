@@ -6,7 +6,6 @@
 namespace ferry {
 namespace {
 
-constexpr size_t kMaxLabelLength = 200;
 constexpr Duration kUploadTime = 5min;
 
 }  // namespace
@@ -106,11 +105,11 @@ void ApiHandler::dispatch(const pb::ApiRequest& request, const Reply& reply) {
 void ApiHandler::submit(const pb::SubmitRequest& request, const Reply& reply) {
   if (request.request_key().empty() ||
       std::max({request.request_key().size(), request.artist().size(),
-                request.shot_name().size()}) > kMaxLabelLength) {
+                request.shot_name().size()}) > kMaxNameLength) {
     throw BadInput(
         "a job needs a request key, and that and the names of its artist and shot may have {} "
         "characters at most",
-        kMaxLabelLength);
+        kMaxNameLength);
   }
   if (request.refines() != 0) return refine(request, reply);
   const BlobId shot_id = BlobId::of(bytes_of(request.shot()));

@@ -6,7 +6,6 @@
 namespace ferry {
 namespace {
 
-constexpr Duration kSearchTimeout = 10s;
 // What an interrupted bake has made is kept this long, for the same command to find.
 constexpr Duration kTimeToResume = 1h;
 constexpr size_t kMaxBakes = 256;
@@ -101,7 +100,7 @@ void BakeApi::ask_workers(const pb::FindBakedRequest& request, const Reply& repl
                           [choose, response = std::move(response)](bool) { choose(response); });
     };
     ++search->calls;
-    context_.endpoint.call(membership_[worker].record.address(), call, kSearchTimeout,
+    context_.endpoint.call(membership_[worker].record.address(), call, kSlowCallTimeout,
                            lifetime_.guard(hear));
   }
   count_one();

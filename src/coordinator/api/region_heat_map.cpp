@@ -5,7 +5,7 @@ namespace {
 
 constexpr size_t kMaxSurveys = 8;
 constexpr size_t kMaxCalls = 64;
-constexpr Duration kCallTimeout = 2s;
+constexpr Duration kSurveyTimeout = 2s;
 constexpr Duration kShelfLife = 2s;
 
 pb::RegionAtlas places_in(const SceneIndex& index) {
@@ -82,7 +82,7 @@ void RegionHeatMap::advance(const std::string& id) {
     pb::Request request;
     request.mutable_survey_regions()->set_scene(id);
     context_.endpoint.call(membership_[survey.unasked.back()].record.address(), std::move(request),
-                           kCallTimeout,
+                           kSurveyTimeout,
                            lifetime_.guard([this, id, &survey](const pb::Response& response) {
                              add(response.survey(), survey.atlas);
                              --survey.calls;

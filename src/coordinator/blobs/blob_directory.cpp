@@ -3,16 +3,13 @@
 namespace ferry {
 namespace {
 
-constexpr Duration kTick = 20ms;
-constexpr Duration kVouchTimeout = 3s;
 constexpr size_t kSourcesGiven = 3;
-constexpr size_t kBlobsPerTick = 8 * kMaxIdsPerCall;
 
 }  // namespace
 
 BlobDirectory::BlobDirectory(LeaderContext& context, const Membership& membership)
     : context_(context), membership_(membership), listings_(context, membership, table_) {
-  lifetime_.every(context.runtime, kTick, [this] { tick(); });
+  lifetime_.every(context.runtime, kLeaderTick, [this] { tick(); });
 }
 
 void BlobDirectory::tick() {
@@ -27,7 +24,7 @@ void BlobDirectory::tick() {
 
 // The tasks take turns, so that a small push does not wait for a large one.
 void BlobDirectory::run_steps() {
-  while (!long_tasks_.empty() && blobs_stepped_ < kBlobsPerTick) {
+  while (!long_tasks_.empty() && blobs_stepped_ < kIdsPerTick) {
     Step step = std::move(long_tasks_.front());
     long_tasks_.pop_front();
     if (const std::optional<size_t> blobs = step()) {
@@ -108,26 +105,23 @@ void BlobDirectory::confirm(const std::vector<BlobId>& ids,
 
 void BlobDirectory::ask_to_vouch(const std::map<WorkerNumber, std::vector<BlobId>>& questions,
                                  Proof proof, std::function<void(Vouchers)> done) {
-  struct Round {
-    size_t left;
-    std::function<void(Vouchers)> done;
-    Vouchers vouchers;
-  };
   if (questions.empty()) return done({});
-  const auto round = std::make_shared<Round>(Round{questions.size(), std::move(done)});
+  const auto vouchers = std::make_shared<Vouchers>();
+  const auto count_one = countdown(
+      questions.size(), [vouchers, done = std::move(done)] { done(std::move(*vouchers)); });
   for (const auto& [worker, ids] : questions) {
     pb::Request request;
     request.mutable_vouch()->set_ids(pack_ids(ids));
     request.mutable_vouch()->set_only_checked(proof == Proof::kChecked);
     const pb::WorkerRecord& record = membership_[worker].record;
-    const auto hear = [this, round, worker = worker,
+    const auto hear = [this, vouchers, count_one, worker = worker,
                        session = record.session()](const pb::Response& response) {
       if (membership_[worker].record.session() == session) {
-        for (const BlobId& id : unpack_ids(response.data())) round->vouchers[id].push_back(worker);
+        for (const BlobId& id : unpack_ids(response.data())) (*vouchers)[id].push_back(worker);
       }
-      if (--round->left == 0) round->done(std::move(round->vouchers));
+      count_one();
     };
-    context_.endpoint.call(record.address(), std::move(request), kVouchTimeout,
+    context_.endpoint.call(record.address(), std::move(request), kListingTimeout,
                            lifetime_.guard(hear));
   }
 }
@@ -214,22 +208,20 @@ void BlobDirectory::store_common(const std::shared_ptr<const Bytes>& blob, const
                                  const TransferDone& done) {
   const Workers workers = choose_holders(name);
   if (workers.size() < membership_.copies()) return done("too few workers can write");
-  struct Sending {
-    size_t left;
-    std::string error;
-  };
-  const auto sending = std::make_shared<Sending>(Sending{workers.size()});
+  const auto failure = std::make_shared<std::string>();
+  const auto count_one = countdown(workers.size(), [this, workers, failure, done] {
+    if (!failure->empty()) return done(*failure);
+    catch_up(workers, [done](bool /*all_answered*/) { done(""); });
+  });
   for (const WorkerNumber worker : workers) {
     const pb::WorkerRecord& record = membership_[worker].record;
-    const auto hear = [this, worker, session = record.session(), workers, sending,
-                       done](const std::string& error) {
+    const auto hear = [this, worker, session = record.session(), failure,
+                       count_one](const std::string& error) {
       if (!error.empty() || membership_[worker].record.session() != session) {
-        sending->error = fmt::format("worker {}: {}", membership_[worker].record.name(),
-                                     error.empty() ? "restarted" : error);
+        *failure = fmt::format("worker {}: {}", membership_[worker].record.name(),
+                               error.empty() ? "restarted" : error);
       }
-      if (--sending->left > 0) return;
-      if (!sending->error.empty()) return done(sending->error);
-      catch_up(workers, [done](bool /*all_answered*/) { done(""); });
+      count_one();
     };
     upload_blob(context_.endpoint, record.address(), name, blob, lifetime_.guard(hear));
   }

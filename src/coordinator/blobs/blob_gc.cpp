@@ -3,7 +3,6 @@
 namespace ferry {
 namespace {
 
-constexpr Duration kCallTimeout = 10s;
 constexpr Duration kLeastGap = 2s;
 // Between sweeps, when the last found nothing and nothing has been let go since.
 constexpr Duration kRest = 30s;
@@ -39,7 +38,7 @@ void BlobGc::take_offer(const Page& page) {
   request.mutable_offer_spare();
   if (page.after) request.mutable_offer_spare()->set_after(pack_ids({*page.after}));
   context_.endpoint.call(
-      membership_[page.worker].record.address(), std::move(request), kCallTimeout,
+      membership_[page.worker].record.address(), std::move(request), kSlowCallTimeout,
       lifetime_.guard([this, worker = page.worker](const pb::Response& response) {
         judge(worker, response.offer());
       }));
@@ -87,7 +86,7 @@ void BlobGc::carry_out(const Verdict& verdict) {
     request.mutable_discard()->set_number(verdict.offer);
     request.mutable_discard()->set_spare(pack_ids(verdict.condemned));
     context_.endpoint.call(
-        membership_[verdict.worker].record.address(), std::move(request), kCallTimeout,
+        membership_[verdict.worker].record.address(), std::move(request), kSlowCallTimeout,
         lifetime_.guard([this, verdict](const pb::Response&) { end_page(verdict); }));
   });
 }

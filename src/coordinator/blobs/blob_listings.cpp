@@ -1,12 +1,8 @@
 #include "coordinator/blobs/blob_listings.h"
 
-#include "protocol/wire/blob_transfer.h"
-
 namespace ferry {
 namespace {
 
-constexpr Duration kCallTimeout = 3s;
-constexpr size_t kIdsPerTick = 8 * kMaxIdsPerCall;
 // A call costs the leader about as much as taking in this many ids.
 constexpr size_t kCallCost = 64;
 
@@ -80,7 +76,7 @@ void BlobListings::ask(WorkerNumber worker) {
   request.mutable_list_blobs()->set_cursor(listing.cursor);
   request.mutable_list_blobs()->set_withdraw_offer(std::exchange(listing.withdraws, false));
   std::ranges::move(std::exchange(listing.next_waits, {}), std::back_inserter(listing.waits));
-  context_.endpoint.call(membership_[worker].record.address(), std::move(request), kCallTimeout,
+  context_.endpoint.call(membership_[worker].record.address(), std::move(request), kListingTimeout,
                          listing.session->guard([this, worker](const pb::Response& response) {
                            hear(worker, response);
                          }));

@@ -4,8 +4,14 @@
 
 #include "coordinator/blobs/blob_table.h"
 #include "coordinator/membership/membership.h"
+#include "protocol/wire/blob_transfer.h"
 
 namespace ferry {
+
+// For the calls that ask a worker which blobs it has. It answers them from memory.
+inline constexpr Duration kListingTimeout = 3s;
+// The budget of one tick, for listings, and again for the directory's long tasks.
+inline constexpr size_t kIdsPerTick = 8 * kMaxIdsPerCall;
 
 // Keeps a BlobTable equal to the workers' disks. A heartbeat says how often the worker's blobs have
 // changed, and the leader then asks that worker for the changes, a page at a time. The first

@@ -180,6 +180,7 @@ void JobBoard::expire() {
 // Workers drop its tiles when it leaves the list of jobs. If the erasure is then lost with this
 // term, the next leader finds a job with no tiles.
 void JobBoard::forget(uint32_t number) {
+  FERRY_ASSERT(jobs_.at(number).has_ended());
   const pb::JobRecord& record = jobs_.at(number).record();
   library_.scenes().at(record.scene()).unpin(number);
   numbers_by_key_.erase(record.request_key());

@@ -2,11 +2,12 @@
 
 #include <algorithm>
 
+#include "coordinator/config/options.h"
+
 namespace ferry {
 namespace {
 
 constexpr size_t kMaxRefusals = 16;
-constexpr size_t kMaxNameBytes = 200;
 constexpr Duration kRefusalMemory = 5min;
 
 void add(double duration, pb::Durations& durations) {
@@ -49,7 +50,7 @@ void Logbook::note_job(const pb::JobRecord& before, const pb::JobRecord& after) 
 
 void Logbook::note_refusal(const std::string& worker, const std::string& reason) {
   pb::RefusedWorker refusal;
-  refusal.set_name(worker.size() <= kMaxNameBytes ? worker : "(a name too long)");
+  refusal.set_name(worker.size() <= kMaxNameLength ? worker : "(a name too long)");
   refusal.set_reason(reason);
   runtime_.warn("worker {} is refused: {}", LogField("worker", refusal.name()), reason);
   std::erase_if(refusals_,

@@ -11,6 +11,11 @@ namespace ferry {
 // progress never wait for this: they move at once.
 inline constexpr Duration kRepairDelay = 10s;
 
+// How often a leader reviews its state.
+inline constexpr Duration kLeaderTick = 20ms;
+// Of a scene, an artist, a shot or a request's key.
+inline constexpr size_t kMaxNameLength = 200;
+
 struct CoordinatorOptions {
   std::string name;     // Unique in the farm.
   std::string url;      // Of its HTTP API.

@@ -123,6 +123,7 @@ bool FilmLedger::mend(bool wait_for_the_absent) {
         !membership_.is_slow(tile.second)) {
       std::swap(tile.first, tile.second);
     }
+    FERRY_ASSERT(tile.second == kNoWorker || membership_.are_apart(tile.first, tile.second));
     changed |= std::pair(tile.first, tile.second) != before;
   }
   return changed;

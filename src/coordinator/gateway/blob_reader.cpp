@@ -6,7 +6,6 @@ namespace ferry {
 namespace {
 
 constexpr size_t kMostRegionsRemembered = 1 << 17;
-constexpr Duration kReadTimeout = 5s;
 
 pb::Request read_for(const pb::DownloadRequest& request) {
   if (request.bytes() > kBlobChunkBytes)
@@ -74,7 +73,7 @@ void BlobReader::read_from_any(std::vector<Address> sources, const pb::Request& 
                                const Reply& reply) {
   const Address source = sources.front();
   sources.erase(sources.begin());
-  context_.endpoint.call(source, read, kReadTimeout, [=, this](pb::Response response) {
+  context_.endpoint.call(source, read, kCallTimeout, [=, this](pb::Response response) {
     if (response.error().empty()) {
       pb::ApiResponse answer;
       answer.set_data(std::move(*response.mutable_data()));

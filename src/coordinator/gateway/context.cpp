@@ -3,8 +3,6 @@
 namespace ferry {
 namespace {
 
-constexpr Duration kLeaderTimeout = 5s;
-
 Endpoint::Handlers refusing_all_calls() {
   return {
       .on_request = [](const pb::Request&,
@@ -35,7 +33,7 @@ void GatewayContext::ask_leader(pb::GatewayQuery query, const Reply& reply, With
       throw Failure("the leader's refusal cannot be read");
     reply.send(std::move(refusal));
   };
-  endpoint.call(leader_, std::move(request), kLeaderTimeout, reply.catching(hear));
+  endpoint.call(leader_, std::move(request), kCallTimeout, reply.catching(hear));
 }
 
 }  // namespace ferry

@@ -9,7 +9,6 @@ struct Relay {
   pb::Request write;
   pb::NoteUpload note;
   bool is_last_chunk = false;
-  int calls_left = 0;
   std::string error;
 };
 
@@ -24,12 +23,13 @@ void finish(GatewayContext& context, const Relay& relay, const Reply& reply) {
 
 void write_to_targets(GatewayContext& context, const std::shared_ptr<Relay>& relay,
                       const Reply& reply) {
-  relay->calls_left = relay->note.targets_size();
+  const auto count_one = countdown(relay->note.targets().size(),
+                                   [&context, relay, reply] { finish(context, *relay, reply); });
   for (const pb::UploadTarget& target : relay->note.targets()) {
-    const auto hear = [&context, relay, reply, name = target.name()](const pb::Response& response) {
+    const auto hear = [relay, count_one, name = target.name()](const pb::Response& response) {
       if (!response.error().empty())
         relay->error = fmt::format("worker {}: {}", name, response.error());
-      if (--relay->calls_left == 0) finish(context, *relay, reply);
+      count_one();
     };
     context.endpoint.call(target.address(), relay->write, kChunkTimeout, hear);
   }

@@ -13,7 +13,7 @@ namespace {
 
 constexpr std::string_view kTokenPrefix = "ferry_";  // So that one that has leaked can be spotted.
 constexpr size_t kMaxTokens = 1024;
-constexpr size_t kMaxNameLength = 64;
+constexpr size_t kMaxBearerLength = 64;
 constexpr std::array<std::string_view, pb::Caller::Role_ARRAYSIZE> kRoleNames = {"viewer", "artist",
                                                                                  "operator"};
 
@@ -23,8 +23,8 @@ void check_name(const std::string& name) {
   const auto is_plain = [](unsigned char letter) {
     return std::isalnum(letter) || std::string_view("._-@").find(letter) != std::string_view::npos;
   };
-  if (name.empty() || name.size() > kMaxNameLength || !std::ranges::all_of(name, is_plain)) {
-    throw BadInput("a name must have from 1 to {} letters, digits and . _ - @", kMaxNameLength);
+  if (name.empty() || name.size() > kMaxBearerLength || !std::ranges::all_of(name, is_plain)) {
+    throw BadInput("a name must have from 1 to {} letters, digits and . _ - @", kMaxBearerLength);
   }
 }
 

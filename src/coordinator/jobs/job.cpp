@@ -222,6 +222,7 @@ void Job::record_counts() {
 }
 
 void Job::intend_ending(pb::JobRecord::Ending ending) {
+  FERRY_ASSERT(!is_ending());
   intended_.set_ending(ending);
   intended_.set_ending_order(context_.farm.next_ending());
   intended_.set_ended_at(context_.runtime.unix_seconds());
@@ -230,6 +231,8 @@ void Job::intend_ending(pb::JobRecord::Ending ending) {
 std::function<void()> Job::add_record_to(Election::Writes& writes) {
   writes[record_key(record_.number())] = intended_.SerializeAsString();
   return lifetime_.guard([this, record = intended_] {
+    FERRY_ASSERT(!has_ended() || record.ending() == record_.ending());
+    FERRY_ASSERT(record.least_samples() >= record_.least_samples());
     if (!has_ended()) ended_since_ = context_.runtime.now();
     if (record_.paused() && !record.paused()) waiting_for_ = kNotYetPlaced;
     context_.logbook.note_job(record_, record);

@@ -97,7 +97,6 @@ class Job {
   bool is_tracing() const { return tracing_; }
   // Whether enough final states have been reported that every tile may have its copies.
   bool may_be_done() const { return is_open() && film_->may_be_done(); }
-  bool is_missing_a_blob() const { return missing_blob_.has_value(); }
   bool has_ended() const { return record_.ending() != pb::JobRecord::NONE; }
   bool is_ending() const { return intended_.ending() != pb::JobRecord::NONE; }
   // When this leader first knew that it had.

@@ -192,8 +192,6 @@ void HeldScene::publish_servers() {
   servers_revision_ = context_.plan.stamp();
 }
 
-void HeldScene::replace_absent_holders() { copies_.replace_absent_holders(); }
-
 void HeldScene::await_copies() {
   if (record_.state() == pb::SceneRecord::COPYING) return;
   record_.set_state(pb::SceneRecord::COPYING);

@@ -29,7 +29,7 @@ class HeldScene {
   bool is_traced() const { return traced_; }
 
   // A client has the blobs at hand, so there is no reason to wait for holders that are down.
-  void replace_absent_holders();
+  void replace_absent_holders() { copies_.replace_absent_holders(); }
   // Moves to COPYING, from which `review` goes on to HELD.
   void await_copies();
   void set_name(const std::string& name);

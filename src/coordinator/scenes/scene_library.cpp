@@ -11,7 +11,6 @@ namespace {
 const std::string kNamePrefix = "names/";
 
 constexpr size_t kMaxNames = 4 * SceneLibrary::kMaxScenes;
-constexpr size_t kMaxNameLength = 200;
 constexpr uint64_t kMaxIndexBytes = 512 * kMegabyte;
 constexpr size_t kVersionSlots = 4096;
 constexpr size_t kIndicesKept = 4;

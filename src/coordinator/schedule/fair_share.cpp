@@ -7,19 +7,18 @@
 namespace ferry {
 namespace {
 
-constexpr double kHorizon = FairShare::kHorizon;
 // Whoever is first stays so until this far past the next, since every change cools the caches.
 constexpr double kSlice = 0.5;
 // Nobody saves up or owes more than this, as they would beside a job that cannot fill the farm.
-constexpr double kMostLead = 2 * kHorizon;
+constexpr double kMostLead = 2 * FairShare::kHorizon;
 // A lesser ratio between two jobs' work could be an error of the estimates.
 constexpr double kClearlyMore = 1.5;
 // A job that goes first for its preview has the farm for its later passes too, until its last
 // tile has a sample and the leader has heard so. A preview therefore counts as at least this much
 // work, and a draft that will end sooner stays ahead of it.
-constexpr double kLeastPreviewWork = kHorizon / 3;
+constexpr double kLeastPreviewWork = FairShare::kHorizon / 3;
 // An artist whose longer jobs have used up the horizon may borrow this much more for brief ones.
-constexpr double kCreditForBriefJobs = kHorizon / 2;
+constexpr double kCreditForBriefJobs = FairShare::kHorizon / 2;
 
 bool is_brief(const Claim& claim) { return claim.work_left < FairShare::kBriefWork; }
 
@@ -64,8 +63,9 @@ class Forecast {
     double work = 0;
     for (const std::vector<double>& levels : levels_) {
       const auto unfinished = std::upper_bound(levels.begin() + 1, levels.end(), level);
-      const double reached =
-          unfinished == levels.end() ? levels.back() : max(unfinished[-1], level - kHorizon);
+      const double reached = unfinished == levels.end()
+                                 ? levels.back()
+                                 : max(unfinished[-1], level - FairShare::kHorizon);
       work += reached - levels.front();
     }
     return work;
@@ -102,7 +102,7 @@ std::vector<Place> FairShare::line_up(std::span<const Claim> claims) {
       queue.erase(queue.begin());
     }
     for (const Claim* claim : queue)
-      marks.emplace_back(mark += min(work_to_goal(*claim), kHorizon), claim);
+      marks.emplace_back(mark += min(work_to_goal(*claim), FairShare::kHorizon), claim);
   }
   std::ranges::stable_sort(marks, {}, [](const auto& entry) {
     return std::pair(entry.first, -int64_t{entry.second->priority});

@@ -8,6 +8,12 @@
 
 namespace ferry {
 
+// For a call that has no reason for a timeout of its own. A dead peer's calls fail sooner, as soon
+// as it is known to be dead. The longer is for calls that may queue behind a busy worker's disk or
+// rays.
+inline constexpr Duration kCallTimeout = 5s;
+inline constexpr Duration kSlowCallTimeout = 10s;
+
 // A node's end of the wire: notices, calls with replies, and batches of rays. Every message carries
 // a checksum, because TCP's is too weak for a frame's traffic; what fails it, or cannot be parsed,
 // is dropped like any lost message. A node may address itself.
@@ -69,5 +75,8 @@ class Endpoint {
 };
 
 pb::Response error_response(const std::string& error);
+inline pb::Response response_of(Result<pb::Response> result) {
+  return result.value ? std::move(*result.value) : error_response(result.error);
+}
 
 }  // namespace ferry

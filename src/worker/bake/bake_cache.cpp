@@ -91,9 +91,7 @@ void BakeCache::serve(const pb::FindReceipts& request, const Endpoint::Respond& 
         }
         return response;
       },
-      [respond](Result<pb::Response> result) {
-        respond(result.value ? std::move(*result.value) : error_response(result.error));
-      });
+      [respond](Result<pb::Response> result) { respond(response_of(std::move(result))); });
 }
 
 std::vector<BakeCache::MissingBlob> BakeCache::next_doubts() {
@@ -144,7 +142,7 @@ void BakeCache::settle(std::vector<MissingBlob> doubts) {
         },
         [this] { sweeping_ = false; });
   };
-  context_.endpoint.call(context_.cluster.leader, std::move(request), kSweepPeriod,
+  context_.endpoint.call(context_.cluster.leader, std::move(request), kCallTimeout,
                          forget_the_lost);
 }
 

@@ -127,18 +127,17 @@ void BakeService::store(pb::BakeWork work, const Endpoint::Respond& respond) {
   if (bytes_in_hand_ > context_.budget.sending + 2 * kMaxChunkBytes)
     return respond(error_response("too many writes are waiting"));
   bytes_in_hand_ += bytes;
-  context_.runtime.offload(
+  context_.runtime.try_in(
       Runtime::Pool::kDisk,
       [&disk = disk_, bytes, work = std::move(work)] {
         require_room(disk, bytes);
         for (const pb::SourceChunk& chunk : work.chunks())
           write_chunk(disk, {work.round(), chunk.task()}, bytes_of(chunk.data()));
-        return true;
       },
-      [this, round, bytes, respond](const Result<bool>& result) {
+      [this, round, bytes, respond](const std::string& error) {
         bytes_in_hand_ -= bytes;
         has_strays_ |= !rounds_.contains(round);
-        respond(error_response(result.error));
+        respond(error_response(error));
       });
 }
 

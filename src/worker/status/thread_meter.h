@@ -24,6 +24,7 @@ class ThreadMeter {
   // `taken` rays came from the queue, and `born` more were cast on the way.
   void end_turn(Instant now, uint64_t taken, uint64_t born) {
     advance(now);
+    FERRY_ASSERT(turns_ > 0);
     --turns_;
     taken_now_ += taken;
     rays_ += taken + born;

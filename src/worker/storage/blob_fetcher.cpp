@@ -5,7 +5,6 @@
 namespace ferry {
 namespace {
 
-constexpr Duration kCallTimeout = 5s;
 // A holder sends a blob as small as this about as quickly as it would send a referral.
 constexpr uint64_t kLeastReferredBytes = 16 * kKilobyte;
 constexpr size_t kMaxReaders = 256;
@@ -98,18 +97,16 @@ void BlobFetcher::store(const pb::BlobRef& blob, const Sources& sources, const T
     done(error);
   };
   if (const Blob bytes = in_memory(id)) {
-    return context_.runtime.offload(
-        Runtime::Pool::kDisk, [&blobs = context_.blobs, bytes] { return blobs.put(*bytes); },
-        [finish](const Result<BlobId>& result) { finish(result.error); });
+    return context_.runtime.try_in(
+        Runtime::Pool::kDisk, [&blobs = context_.blobs, bytes] { blobs.put(*bytes); }, finish);
   }
   const auto write = [this, blob](uint64_t offset, std::string chunk, const TransferDone& resume) {
-    context_.runtime.offload(
+    context_.runtime.try_in(
         Runtime::Pool::kDisk,
         [&blobs = context_.blobs, blob, offset, chunk = std::move(chunk)] {
           blobs.write_chunk(blob_id(blob), blob.bytes(), offset, bytes_of(chunk));
-          return true;
         },
-        [resume](const Result<bool>& result) { resume(result.error); });
+        resume);
   };
   find_sources(blob, sources, [this, blob, write, finish](Sources found) {
     stream_blob(context_.endpoint, blob, std::move(found), write, finish);

@@ -12,13 +12,9 @@ constexpr Duration kUploadPatience = 10min;
 BlobGcAgent::BlobGcAgent(const WorkerContext& context, const BlobSync& blob_sync)
     : context_(context), blob_sync_(blob_sync) {
   lifetime_.every(context.runtime, kUploadPatience, [this] {
-    context_.runtime.offload(
-        Runtime::Pool::kDisk,
-        [&blobs = context_.blobs] {
-          blobs.drop_stalled_uploads();
-          return true;
-        },
-        [](const Result<bool>&) {});
+    context_.runtime.try_in(
+        Runtime::Pool::kDisk, [&blobs = context_.blobs] { blobs.drop_stalled_uploads(); },
+        [](const std::string&) {});
   });
 }
 
@@ -47,13 +43,12 @@ pb::Response BlobGcAgent::vouch(const pb::Vouch& request) {
 }
 
 void BlobGcAgent::discard(const pb::Offer& condemned, const Endpoint::Respond& respond) {
-  context_.runtime.offload(
+  context_.runtime.try_in(
       Runtime::Pool::kDisk,
       [&blobs = context_.blobs, ids = unpack_ids(condemned.spare()), offer = condemned.number()] {
         for (const BlobId& id : ids) blobs.discard(id, offer);
-        return true;
       },
-      [respond](const Result<bool>& result) { respond(error_response(result.error)); });
+      [respond](const std::string& error) { respond(error_response(error)); });
 }
 
 }  // namespace ferry

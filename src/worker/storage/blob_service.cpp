@@ -74,7 +74,7 @@ void BlobService::start(Call call) {
       },
       [this, bytes, respond = std::move(call.respond)](Result<pb::Response> result) {
         bytes_in_hand_ -= bytes;
-        respond(result.value ? std::move(*result.value) : error_response(result.error));
+        respond(response_of(std::move(result)));
         start_waiting();
       });
 }

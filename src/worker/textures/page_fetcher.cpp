@@ -42,6 +42,7 @@ void PageFetcher::park(std::vector<ParkedHit> hits) {
 }
 
 void PageFetcher::release(const ParkedHit& hit) {
+  FERRY_ASSERT(hits_ > 0 && hit.memory() <= memory_);
   memory_ -= hit.memory();
   --hits_;
 }

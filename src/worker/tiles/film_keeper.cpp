@@ -9,7 +9,6 @@ namespace {
 constexpr int kMaxFetches = 4;
 constexpr int kTilesPerFetch = 8;
 constexpr size_t kMaxWaitingReads = 1024;
-constexpr Duration kFetchTimeout = 10s;
 
 pb::Response as_they_are(std::span<const TileStore::State> states) {
   pb::Response response;
@@ -107,6 +106,7 @@ const pb::TilePlan* FilmKeeper::plan_of(JobId job, uint32_t tile) const {
 
 void FilmKeeper::commit(const TileStateName& from, uint32_t end,
                         const std::shared_ptr<TileSums>& unit, const std::function<void()>& done) {
+  FERRY_ASSERT(from.samples < end);
   const TileStateName name{from.job, from.tile, end};
   store_.get(from, [this, from, name, unit, done](const TileStore::State& before) {
     if (from.samples > 0 && !before) return done();
@@ -167,29 +167,23 @@ void FilmKeeper::start_reads() {
 }
 
 void FilmKeeper::read(const pb::ReadTiles& request, const Endpoint::Respond& respond) {
-  struct Gathering {
-    pb::ReadTiles request;
-    std::vector<TileStore::State> states;
-    int left;
-  };
   const int count = request.tiles_size();
   states_in_hand_ += count;
-  const auto finish = [this, count, respond](pb::Response response) {
-    respond(std::move(response));
+  const auto finish = [this, count, respond](Result<pb::Response> result) {
+    respond(response_of(std::move(result)));
     states_in_hand_ -= count;
     start_reads();
   };
-  const auto gathering = std::make_shared<Gathering>(Gathering{request, {}, count});
-  const auto take = [this, gathering, finish](const TileStore::State& state) {
-    if (state) gathering->states.push_back(state);
-    if (--gathering->left > 0) return;
-    if (!needs_developing(gathering->request)) return finish(as_they_are(gathering->states));
+  const auto states = std::make_shared<std::vector<TileStore::State>>();
+  const auto count_one = countdown(count, [this, request, states, finish] {
+    if (!needs_developing(request)) return finish({as_they_are(*states)});
     context_.runtime.offload(
-        Runtime::Pool::kDisk,
-        [gathering] { return develop_states(gathering->states, gathering->request); },
-        [finish](Result<pb::Response> result) {
-          finish(result.value ? std::move(*result.value) : error_response(result.error));
-        });
+        Runtime::Pool::kDisk, [request, states] { return develop_states(*states, request); },
+        finish);
+  });
+  const auto take = [states, count_one](const TileStore::State& state) {
+    if (state) states->push_back(state);
+    count_one();
   };
   for (int i = 0; i < count; ++i)
     store_.get({request.job(), request.tiles(i), request.samples(i)}, take);
@@ -244,7 +238,7 @@ void FilmKeeper::fetch_wanted() {
       for (const std::string& state : response.states()) receive_for(job, owner, bytes_of(state));
       fetch_wanted();
     };
-    context_.endpoint.call(*source, std::move(request), kFetchTimeout, take);
+    context_.endpoint.call(*source, std::move(request), kSlowCallTimeout, take);
   }
 }
 

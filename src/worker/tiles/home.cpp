@@ -30,7 +30,6 @@ constexpr uint64_t kLeastReleasePerThread = 512;  // Rays, for each pass that ha
 // it is not spent on rays that wait behind more urgent ones. Each restart doubles both.
 constexpr Duration kPatienceAfterALoss = 1s;
 constexpr Duration kPatience = 12s;
-constexpr uint32_t kMaxDoublings = 4;
 // Losses are put down to a worker's death for this long after it.
 constexpr Duration kAftermath = 5s;
 
@@ -309,7 +308,24 @@ void Home::on_worker_lost() {
   for (auto& [number, task] : tasks_) task.restarts = 0;
 }
 
+// The credit and the memory of the tasks are also counted by job and in total, for speed.
+void Home::check_invariants() const {
+  std::map<uint32_t, uint64_t> credit_by_job;
+  uint64_t credit = 0;
+  uint64_t sums_bytes = 0;
+  for (const auto& [number, task] : tasks_) {
+    FERRY_ASSERT(task.ticket.attempt == number);
+    FERRY_ASSERT(startable_.contains(number) || !task.attempt.has_paths_to_start());
+    credit_by_job[task.ticket.job] += task.attempt.credit_out();
+    credit += task.attempt.credit_out();
+    sums_bytes += task.attempt.sums().sums().size_bytes();
+  }
+  for (const auto& [job, holding] : holdings_) FERRY_ASSERT(holding.credit == credit_by_job[job]);
+  FERRY_ASSERT(credit == credit_out_ && sums_bytes == sums_bytes_);
+}
+
 void Home::check_deadlines() {
+  check_invariants();
   const Instant now = context_.runtime.now();
   Instant oldest = now;
   for (const auto& [number, task] : tasks_) oldest = std::min(oldest, task.opened_at);
@@ -319,12 +335,12 @@ void Home::check_deadlines() {
     const Task& own = task->second;
     if (own.attempt.credit_out() == 0 || own.deferred_runs > 0) continue;
     const Duration silence = now - own.last_news;
-    const int doublings = 1 << min(own.restarts, kMaxDoublings);
-    if (task->first < first_unsuspected_ && silence >= kPatienceAfterALoss * doublings) {
+    if (task->first < first_unsuspected_ &&
+        silence >= backed_off(kPatienceAfterALoss, own.restarts)) {
       const bool follows_a_death = now - last_worker_lost_ < kAftermath;
       restart(task, follows_a_death ? &JobCounters::lost_worker_paths : &JobCounters::dropped_paths,
               false);
-    } else if (silence >= kPatience * doublings) {
+    } else if (silence >= backed_off(kPatience, own.restarts)) {
       context_.runtime.warn("tile {} of job {} heard nothing for {:.1f} s, and starts again",
                             LogField("tile", own.piece.tile), LogField("job", own.ticket.job),
                             seconds(silence));

@@ -92,6 +92,7 @@ class Home {
   void relax_window(Holding& holding) const;
   void defer(Tasks::iterator task, const Run& run);
   void release_deferred();
+  void check_invariants() const;
   void restart(Tasks::iterator task, RetryCounter cause, bool backs_off);
   void close(Tasks::iterator task);
   void release_credit(uint32_t job, uint64_t credit);

@@ -19,7 +19,6 @@ constexpr int kLateness = 3;
 constexpr Duration kFirstStolenTime = 500ms;
 constexpr Duration kLeastStolenTime = 80ms;
 constexpr Duration kMostStolenTime = 4s;
-constexpr uint32_t kMaxDoublings = 4;
 
 }  // namespace
 
@@ -165,7 +164,7 @@ bool TileScheduler::is_overdue(const Slot& slot, Taker taker) const {
   // the same servers.
   if (slot.is_here || slot.thief == taker.number) return false;
   const Duration usual = std::max({stolen_time_, taker.piece_time, own_piece_time_});
-  const Duration patience = kLateness * usual * (1 << min(slot.times_given - 1, kMaxDoublings));
+  const Duration patience = backed_off(kLateness * usual, slot.times_given - 1);
   return context_.runtime.now() - slot.given_at >= patience;
 }
 
@@ -194,6 +193,7 @@ std::optional<Piece> TileScheduler::give(Taker taker, Rank bound) {
 
   Unit& unit = units_.at(choice->unit);
   Slot& slot = unit.slots[choice->slot];
+  FERRY_ASSERT(!slot.is_done && !slot.is_here && !unit.committing);
   const WorkerNumber self = context_.cluster.number;
   if (taker.number == self) {
     slot.is_here = true;

@@ -8,7 +8,6 @@ namespace {
 
 constexpr uint32_t kPathsPerThread = 2048;
 constexpr size_t kMaxPiecesInHand = 256;
-constexpr Duration kCallTimeout = 10s;
 // A keeper that is slow to answer holds up the next question no longer than this.
 constexpr Duration kAnswerPatience = 100ms;
 // A keeper that refused is asked again after the longer, or at once from a later pass. A worker
@@ -95,7 +94,7 @@ void WorkStealer::ask(const Victim& victim, uint32_t own_pass) {
   if (Refusal& refusal = refusals_[victim]; refusal.own_pass < own_pass || refusal.times == 0)
     refusal = {own_pass};
   context_.endpoint.call(*context_.cluster.address_of(victim.second), std::move(request),
-                         kCallTimeout,
+                         kSlowCallTimeout,
                          [this, victim](const pb::Response& response) { hear(victim, response); });
 }
 
