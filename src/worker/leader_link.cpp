@@ -6,9 +6,9 @@ namespace {
 constexpr Duration kBeatPeriod = 400ms;
 // After this long without a plan, heartbeats go to every coordinator.
 constexpr Duration kLeaderSilence = 1s;
-// Several chunks, so that a leader that is reading a blob from here still hears heartbeats.
+// Heartbeats are skipped above this backlog. It allows for a blob that the leader is reading.
 constexpr uint64_t kMaxBacklog = 4 * kBlobChunkBytes;
-// A page has about this many tile states, and each job counts as so many more.
+// A page of reports has about this many tile states. Each job counts as kStatesForAJob more.
 constexpr int kStatesInAPage = 4096;
 constexpr int kStatesForAJob = 16;
 

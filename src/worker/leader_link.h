@@ -6,12 +6,12 @@
 
 namespace ferry {
 
-// A worker's half of its talk with the leader. Each heartbeat carries the reports that the leader
-// has not acknowledged, so a lost message, a restart or a new leader needs no special case. Plans
-// from any but the newest term are ignored.
+// A worker's side of its exchange with the leader: it sends heartbeats and receives plans. Each
+// heartbeat repeats the reports that the leader has not acknowledged, so a lost message, a restart
+// or a new leader needs no special case. Plans from an older term are ignored.
 //
-// A leader that knows nothing of this worker is told of its finished jobs a page at a time, the
-// newest first, so that no heartbeat is large however many images the farm keeps.
+// A leader that knows nothing of this worker is told of its finished jobs a page at a time, newest
+// first, so that heartbeats stay small however many images the farm keeps.
 class LeaderLink {
  public:
   struct Handlers {
@@ -19,7 +19,7 @@ class LeaderLink {
     std::function<void(pb::Heartbeat&)> describe_health;
     std::function<pb::SceneReport(const std::string& scene)> report_scene;
     std::function<pb::JobReport(JobId)> report_job;
-    // The leader has none of the reports on jobs, so each must be touched or deferred again.
+    // The leader has lost all job reports. Call `touch_job` or `defer_job` for each job again.
     std::function<void()> on_reports_lost;
   };
 
@@ -27,17 +27,17 @@ class LeaderLink {
 
   void receive(const Address& from, const pb::Plan& plan);
 
-  // The report has changed, and should go soon.
+  // These two mark a report as changed, so that it is sent soon.
   void touch_scene(const std::string& scene);
   void touch_job(JobId job);
-  // Sends the reports that have changed without the wait that a big farm otherwise has.
+  // Sends a heartbeat now, without the spacing that heartbeats have on a big farm.
   void beat_now();
-  // The leader has not had this report, and need not have it soon.
+  // Queues a finished job's report, to be sent in a later page.
   void defer_job(JobId job) { deferred_.insert(job); }
   bool is_deferred(JobId job) const { return deferred_.contains(job); }
   void forget_scene(const std::string& scene) { scenes_.erase(scene); }
   void forget_job(JobId job);
-  // Whether the leader of the newest term has yet to say how things should be.
+  // Whether no plan has come yet from the newest leader.
   bool awaits_first_plan() const { return revision_ == 0; }
 
   void say_goodbye(std::function<void()> on_heard);
@@ -55,14 +55,14 @@ class LeaderLink {
   uint64_t revision_ = 0;
   uint64_t sequence_ = 1;
   uint64_t acknowledged_ = 0;
-  std::map<std::string, uint64_t> scenes_;  // When each report last changed.
-  std::map<JobId, uint64_t> jobs_;          // The same, until it is acknowledged.
+  std::map<std::string, uint64_t> scenes_;  // The sequence number of each report's last change.
+  std::map<JobId, uint64_t> jobs_;          // Likewise, but only until the change is acknowledged.
   std::set<JobId> deferred_;
-  uint64_t last_page_ = 0;  // The sequence number at which the last page of those ended.
+  uint64_t last_page_ = 0;  // The sequence number that ended the last page of deferred reports.
   Instant last_beat_;
   Instant last_plan_;
   Instant beat_due_ = Instant::max();
-  std::function<void()> on_farewell_;  // Once it has said goodbye.
+  std::function<void()> on_farewell_;  // Set once the worker has said goodbye.
   Lifetime lifetime_;
 };
 

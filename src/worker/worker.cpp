@@ -129,7 +129,7 @@ class Worker::Parts {
     if (plan.has_catalog()) apply(plan.catalog());
     for (const pb::ScenePlan& scene : plan.scenes()) {
       storage_.sync().apply(scene);
-      // The leader may have passed over the last report, before it knew the scene.
+      // The leader may have ignored the last report, if it did not know the scene yet.
       link_.touch_scene(scene.index().id());
       scenes_.apply(scene);
     }
@@ -148,20 +148,19 @@ class Worker::Parts {
     review_tracing();
   }
 
-  // Follows a change to the jobs that are ready. No step touches the disk or waits, and none costs
-  // more for the finished jobs that the worker keeps.
+  // Runs after any change to the jobs that are ready. No review touches the disk or waits, and none
+  // costs more when the worker keeps more finished jobs. Each one's cost is noted beside it.
   void review_tracing() {
-    replicators_.review();  // A step for each loaded scene.
+    replicators_.review();  // O(loaded scenes)
     review_pieces();
-    rays_
-        .review();  // A step for each job. It is last, so that it traces only what is still wanted.
+    rays_.review();  // O(jobs). It is last, so that it traces only what is still wanted.
   }
 
   // The home asks the other two whether each of its pieces is still wanted, so it comes last.
   void review_pieces() {
-    scheduler_.review();  // A step for each of this keeper's tiles of the jobs being traced.
-    stealer_.review();    // A step for each victim that has refused it.
-    home_.review();       // A step for each open attempt, and for each bundle in the inbox.
+    scheduler_.review();  // O(this keeper's tiles in the jobs being traced)
+    stealer_.review();    // O(victims that have refused)
+    home_.review();       // O(open attempts + bundles in the inbox)
   }
 
   void apply(const pb::LiveWorkers& live_workers, bool is_whole) {

@@ -9,17 +9,19 @@
 
 namespace ferry {
 
-// Holds regions and tiles, and traces rays. It starts at once, and works for as long as the loop
-// runs. Stop the runtime, its pools too, before destroying it. It may be killed at any moment.
+// The worker role: it stores regions and tiles, and traces rays. It starts when it is constructed,
+// and works for as long as the loop runs. Stop the runtime and its pools before destroying it. The
+// process may be killed at any moment without harm to any image.
 class Worker {
  public:
   Worker(WorkerOptions options, Runtime& runtime, Transport& transport, Disk& disk);
   ~Worker();
 
-  // Tells the leader that it is about to stop, so that nobody waits for it. There may be no answer.
+  // Tells the leader that this worker is about to stop, so that nobody waits for a timeout.
+  // `on_heard` may never be called.
   void say_goodbye(std::function<void()> on_heard);
 
-  // What the rays that wait for a thread take. It is never more than MemoryBudget::rays.
+  // The memory of the rays that wait for a thread. It never exceeds MemoryBudget::rays.
   uint64_t queued_ray_bytes() const;
 
  private:

@@ -26,7 +26,7 @@ BakeCache::BakeCache(const WorkerContext& context, Disk& disk) : context_(contex
   lifetime_.every(context.runtime, kSweepPeriod, [this] { sweep(); });
 }
 
-// The kernel's probe covers the baker.
+// The kernel probe's hash changes with the baker's output, so another baker's receipts fail this.
 BlobId BakeCache::seal(const BlobId& key, ByteView part) const {
   const BlobId id = BlobId::of(part);
   return {hash_of(id.high, key.high, context_.options.kernel), hash_of(id.low, key.low)};
@@ -40,7 +40,7 @@ void BakeCache::write(const BlobId& key, ByteView part) {
   std::unique_lock lock(mutex_);
   if (sizes_.try_emplace(key, receipt.size()).second) bytes_ += receipt.size();
   while (sizes_.size() > kMaxReceipts || bytes_ > kMaxBytes) {
-    // The next key is as good as one drawn by lot.
+    // Keys are hashes, so evicting the next key is random eviction.
     const auto next = sizes_.upper_bound(key);
     const BlobId other = (next == sizes_.end() ? sizes_.begin() : next)->first;
     lock.unlock();
@@ -63,7 +63,7 @@ std::optional<Bytes> BakeCache::read(const BlobId& key) {
     if (sealed == seal(key, reader.rest()))
       return Bytes(reader.rest().begin(), reader.rest().end());
   } catch (const Error& unreadable) {
-    // It is no loss.
+    // An unreadable receipt is just a cache miss.
   }
   forget(key);
   return std::nullopt;
@@ -126,7 +126,7 @@ void BakeCache::sweep() {
       });
 }
 
-// The blob may only have moved to another worker.
+// Asks the leader about each missing blob, since it may only have moved to another worker.
 void BakeCache::settle(std::vector<MissingBlob> doubts) {
   pb::Request request;
   for (const auto& [key, blob] : doubts) request.mutable_locate_blobs()->add_ids(blob.hex());

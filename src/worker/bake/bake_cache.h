@@ -4,23 +4,24 @@
 
 namespace ferry {
 
-// What each task that this worker has baked gave, by the task's key, so that it need not be baked
-// again. It is only a cache: a receipt may be lost, or name blobs that are gone. One is forgotten
-// soon after the farm has let go of any of its blobs, or when the cache is full.
+// Remembers the result of each bake task that this worker has run, so that the task need not run
+// again. An entry, called a receipt, maps the task's key to the encoded part that it made. This is
+// only a cache: a receipt may be lost, or may name blobs that are gone. A receipt is deleted soon
+// after the farm has lost any of its blobs, or when the cache is full.
 class BakeCache {
  public:
   BakeCache(const WorkerContext& context, Disk& disk);
 
-  // On any thread. `part` is encoded, and its blobs are stored.
+  // Records an encoded part whose blobs are already stored. Any thread may call this.
   void write(const BlobId& key, ByteView part);
   void serve(const pb::FindReceipts& request, const Endpoint::Respond& respond);
   uint64_t bytes() const { return bytes_; }
 
  private:
-  // A receipt, and one of its blobs that is not on this disk.
+  // A receipt's key, and one of the receipt's blobs that is not on this disk.
   using MissingBlob = std::pair<BlobId, BlobId>;
 
-  // These three block. A receipt that is damaged, or from another baker, is forgotten.
+  // These three block on the disk. They delete a receipt that is damaged or from another baker.
   std::optional<Bytes> read(const BlobId& key);
   void forget(const BlobId& key);
   std::vector<MissingBlob> next_doubts();

@@ -10,7 +10,7 @@ namespace {
 const std::string kFolder = "chunks";
 
 constexpr size_t kMaxRounds = 64;
-// For orders that wait, and outcomes that no client has yet seen.
+// The memory limit for queued orders, and for outcomes that no client has fetched yet.
 constexpr uint64_t kMaxHeldBytes = 4 * kMegabyte;
 
 std::string prefix_of(uint64_t round) { return fmt::format("{:016x}", round); }
@@ -27,7 +27,7 @@ void write_chunk(Disk& disk, const std::pair<uint64_t, uint32_t>& name, ByteView
   disk.write_at(file_of(name, BlobId::of(chunk)), 0, file);
 }
 
-// Nothing of it was synced, so any of it may be wrong.
+// Chunks are written without a sync, so each is checked against its hash when it is read.
 Bytes read_chunk(const Disk& disk, const std::string& file, const BlobId& id) {
   try {
     uint32_t size = 0;
@@ -36,7 +36,7 @@ Bytes read_chunk(const Disk& disk, const std::string& file, const BlobId& id) {
     disk.read_at(file, sizeof(size), chunk);
     if (BlobId::of(chunk) == id) return chunk;
   } catch (const BadInput& missing) {
-    // The source is not to blame.
+    // A chunk that cannot be read is this worker's fault, so it must not be reported as bad input.
   }
   throw Failure("a chunk of the source was lost");
 }
@@ -45,7 +45,7 @@ void require_room(const Disk& disk, uint64_t bytes) {
   if (disk.space().free_bytes < bytes + kDiskReserve) throw Failure("its disk is full");
 }
 
-// Where a task's blobs go. What cannot be stored is never taken for a fault in the input.
+// Stores a task's blobs. It reports a disk error as a Failure, so that the input is not blamed.
 class Output final : public BlobSink {
  public:
   Output(BlobStore& blobs, Disk& disk, std::string scratch)
@@ -62,7 +62,7 @@ class Output final : public BlobSink {
   BlobId put_in_pieces(uint64_t size, const FillBlob& fill) override {
     if (size <= kBlobChunkBytes) return BlobSink::put_in_pieces(size, fill);
     require_room(disk_, 2 * size);
-    // Each has a hash, so that the disk cannot change the blob before it has an id.
+    // Each piece is hashed, to detect damage in the scratch file before the blob has its own id.
     std::map<uint64_t, std::pair<size_t, BlobId>> pieces;
     fill([&](uint64_t offset, ByteView bytes) {
       disk_.write_at(scratch_, offset, bytes);
@@ -141,7 +141,7 @@ void BakeService::store(pb::BakeWork work, const Endpoint::Respond& respond) {
       });
 }
 
-// The client repeats an order until it has its outcome, so one may be passed over for now.
+// The client repeats an order until it has the outcome, so an order can be ignored when busy.
 pb::Response BakeService::take_orders(const pb::BakeWork& work, Round& round) {
   if (work.orders_size() > kMaxOrdersPerRequest) throw BadInput("there are too many orders");
   std::erase_if(round.outcomes, [&](const auto& entry) {
@@ -176,8 +176,8 @@ uint64_t BakeService::bytes_held() const {
   return bytes;
 }
 
-// Rays must never wait for a task. So beside a frame there is one at a time, on a thread that
-// traces none.
+// Rays must never wait for a bake. So while a job is traced, one task runs at a time, on a disk
+// thread.
 void BakeService::start_waiting() {
   const bool is_tracing = context_.cluster.is_tracing();
   while (!waiting_.empty() && running_ < (is_tracing ? 1 : context_.options.threads)) {
@@ -200,7 +200,7 @@ void BakeService::start_waiting() {
 pb::BakeOutcome BakeService::run(const Order& order) {
   pb::BakeOutcome outcome;
   outcome.set_task(order.name.second);
-  give_back_free_memory();  // What the scenes have just let go of.
+  give_back_free_memory();  // The scenes have just freed memory for this task.
   try {
     const auto read = [&](size_t index) {
       return read_chunk(disk_, file_of(order.name, order.chunks[index]), order.chunks[index]);
@@ -240,7 +240,8 @@ void BakeService::review() {
   start_waiting();
 }
 
-// The folder is listed first, since a round that starts meanwhile must keep its chunks.
+// The folder is listed before the rounds are read, so that a round that starts meanwhile keeps its
+// chunks.
 void BakeService::remove_stray_chunks() {
   const auto remove = [this](Result<std::vector<Disk::Entry>> listed) {
     has_strays_ |= !listed.value;
@@ -256,7 +257,7 @@ void BakeService::remove_stray_chunks() {
         [&disk = disk_, strays = std::move(*listed.value)] {
           for (const Disk::Entry& entry : strays) disk.remove(kFolder + "/" + entry.name);
         },
-        [this, any] { has_strays_ |= any; });  // A disk may fail to remove them.
+        [this, any] { has_strays_ |= any; });  // Look again: removal may have failed.
   };
   context_.runtime.offload(
       Runtime::Pool::kDisk, [&disk = disk_] { return disk.list(kFolder); }, remove);

@@ -8,9 +8,10 @@
 
 namespace ferry {
 
-// Keeps the chunks of source that clients send, and runs their tasks onto this worker's disk. A
-// task borrows its memory from the scenes, and runs beside any frame. A chunk is deleted once its
-// task has run, or its round has ended or fallen silent, or the worker has restarted.
+// Stores the chunks of source files that clients send, and runs their bake tasks, which write blobs
+// to this worker's disk. A task borrows its memory from the scenes, and can run while a frame is
+// traced. A chunk is deleted once its task has run, its round has ended or timed out, or the worker
+// has restarted.
 class BakeService {
  public:
   BakeService(const WorkerContext& context, Disk& disk, MemoryBroker& broker);
@@ -27,7 +28,7 @@ class BakeService {
   };
   struct Round {
     Instant last_heard;
-    // The orders that it has taken. Nothing until one has been run.
+    // By task number. An outcome is empty until its task has run.
     std::map<uint32_t, std::optional<pb::BakeOutcome>> outcomes;
   };
 

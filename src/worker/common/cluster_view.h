@@ -9,7 +9,7 @@
 
 namespace ferry {
 
-// A worker's place in the farm, as the newest leader last described it.
+// What a worker knows of the farm and of its own place in it, from the newest leader's plans.
 struct ClusterView {
   struct Peer {
     Address address;
@@ -23,20 +23,19 @@ struct ClusterView {
   uint64_t farm = 0;
   WorkerNumber number = kNoWorker;
   uint16_t session = 0;
-  std::map<WorkerNumber, Peer> live_workers;  // The workers that are up.
-  std::vector<uint32_t> lineup;      // The numbers of the jobs being traced, the preferred first.
-  std::vector<uint32_t> brief_jobs;  // Those of them that have little work left.
+  std::map<WorkerNumber, Peer> live_workers;
+  std::vector<uint32_t> lineup;      // The numbers of the jobs being traced, by priority.
+  std::vector<uint32_t> brief_jobs;  // The jobs of the lineup that have little work left.
 
-  // Whether the farm is tracing any job.
   bool is_tracing() const { return !lineup.empty(); }
-  // Null if the worker is not up.
+  // Returns null if the worker is not up.
   const Address* address_of(uint32_t worker) const {
     const auto found = live_workers.find(static_cast<WorkerNumber>(worker));
     return found == live_workers.end() ? nullptr : &found->second.address;
   }
 
-  // Scales a timeout that suits a small farm to this one. On a big farm messages wait longer for
-  // each other, some link is always slow, and a false alarm costs every worker its attempts.
+  // Scales a timeout that suits a small farm to this farm's size. On a big farm messages queue for
+  // longer, some link is always slow, and a false timeout makes every worker retry its work.
   Duration stretched(Duration timeout) const {
     return timeout * static_cast<int>(clamp<size_t>(live_workers.size(), 40, 200)) / 40;
   }

@@ -8,9 +8,9 @@
 
 namespace ferry {
 
-// The surroundings of a worker's parts: its clock, network and disk, and what it has been told of
-// the farm. The context outlives the parts, which get it as const, so no part can reach another
-// through it. Only Worker and LeaderLink change `cluster`.
+// What every part of a worker is given: the clock, network and disk, and the view of the farm. It
+// holds no parts, so they cannot reach each other through it. It outlives them, and only Worker and
+// LeaderLink change `cluster`.
 struct WorkerContext {
   const WorkerOptions& options;
   Runtime& runtime;

@@ -15,9 +15,9 @@ struct WorkerOptions {
   std::string domain;  // Workers with the same label may fail together.
   std::vector<Address> coordinators;
   uint64_t memory = 0;   // At least MemoryBudget::kLeastCap.
-  uint32_t threads = 1;  // Those of the runtime's compute pool.
-  uint64_t kernel = 0;   // kernel_probe()
-  // It may not join this farm, for the reason given.
+  uint32_t threads = 1;  // The size of the runtime's compute pool.
+  uint64_t kernel = 0;   // This build's result of kernel_probe().
+  // Called, with the reason, if the leader refuses to let this worker join.
   std::function<void(const std::string&)> on_refused;
   uint64_t tls_bytes = 0;  // The part of `memory` that the transport needs for TLS.
   // The width of the relay grid. With this, a worker has 39 links among 400, and 64 among 1,000.

@@ -8,12 +8,12 @@ namespace ferry {
 namespace {
 
 constexpr size_t kFullBatchBytes = 56 * kKilobyte;
-// To carry this much a second time costs as much as a message.
+// Relaying a parcel of this size costs as much CPU time as sending it in a message of its own.
 constexpr size_t kHeavyParcelBytes = 16 * kKilobyte;
 constexpr size_t kMaxShortcuts = 32;
 constexpr Duration kShortcutMemory = 5s;
 constexpr Duration kLinkMemory = 750ms;
-// While any link is in use, the spacing is judged afresh this often.
+// While any link is in use, the spacing is recomputed this often.
 constexpr Duration kReviewPeriod = 20ms;
 constexpr Duration kLossReportSpacing = 200ms;
 constexpr Duration kCallPatienceAfterALoss = 1s;
@@ -25,19 +25,20 @@ void put_with_length(Bytes& out, ByteView bytes) {
 
 ByteView take_with_length(ByteReader& reader) { return reader.take(reader.get<uint32_t>()); }
 
-// Whether it is worth a message to put the peer right.
+// Whether two spacings differ enough to be worth a message that updates the peer.
 bool are_far_apart(Duration a, Duration b) { return std::max(a, b) > 2 * std::min(a, b) + 5ms; }
 
 }  // namespace
 
-// A batch is parcels, and then this. A parcel is its worker's number, a byte that says whether it
-// is urgent, and then runs and letters, each after their length. Times are in microseconds.
+// On the wire a batch is its parcels, followed by this trailer. A parcel is its destination's
+// number, a byte that says whether it is urgent, and then its runs and its calls, each preceded by
+// their length. Times are in microseconds.
 struct __attribute__((packed)) BatchRouter::Trailer {
   uint64_t farm = 0;
-  WorkerNumber sender = kNoWorker;  // None over a shortcut, which is not paced.
+  WorkerNumber sender = kNoWorker;  // kNoWorker on a shortcut, which is not paced.
   uint32_t spacing = 0;
   uint32_t stamp = 0;
-  uint32_t echo = 0;  // The receiver's last stamp, plus the time since that came. Zero if none.
+  uint32_t echo = 0;  // The receiver's last stamp plus its age, or zero. It gives the round trip.
 };
 
 BatchRouter::BatchRouter(Runtime& runtime, Endpoint& endpoint, const ClusterView& cluster,
@@ -63,7 +64,7 @@ bool BatchRouter::add(const Address& to, ByteView letter) {
   if (number == numbers_.end()) return false;
   Parcel& parcel = open_parcel(number->second);
   put_with_length(parcel.letters, letter);
-  // A letter does not say which job it is for.
+  // A call does not say which job it is for, so it is urgent if any job is.
   parcel.is_urgent |= !urgent_jobs_.empty();
   note_added(parcel.link, sizeof(uint32_t) + letter.size(), parcel.is_urgent);
   return true;
@@ -155,7 +156,7 @@ bool BatchRouter::is_stalled(WorkerNumber to) const {
   });
 }
 
-// A relay cannot hold its senders back, so it drops what a stalled link would pile up.
+// A relay has no backpressure on its senders, so it drops parcels for a link that has stalled.
 void BatchRouter::relay(WorkerNumber to, ByteView parcel, bool is_urgent) {
   if (is_stalled(to)) return report_loss();
   append(links_[to].relayed, parcel);
@@ -294,7 +295,7 @@ Instant BatchRouter::due(const Link& link) const {
   return link.last_sent + std::max(own, link.asked);
 }
 
-// Looks are some way apart, so that each sends several batches for one waking of the loop.
+// Schedules `look`. Looks are spaced out, so that one wake-up of the loop sends several batches.
 void BatchRouter::look_by(Instant time) {
   const Instant now = runtime_.now();
   time = std::clamp(std::max(time, last_look_ + spacing() / 8), now, now + kReviewPeriod);

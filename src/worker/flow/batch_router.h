@@ -8,24 +8,23 @@
 
 namespace ferry {
 
-// Carries runs and letters (small envelopes) between workers in as few messages as will do. All
-// that is for one worker is a parcel, and all the parcels that take one link are a batch. A batch
-// leaves when it is full, or when the FlushPolicy of both ends of its link allows. Each batch tells
-// the receiver the sender's spacing, and times the round trip.
+// Coalesces runs and small calls between workers into few messages. Everything that waits for one
+// worker is a parcel, and the parcels that take the same link are a batch. A batch leaves when it
+// is full, or when the FlushPolicy at both ends of its link allows. Each batch tells the receiver
+// the sender's spacing, and measures the round trip.
 //
-// A parcel is urgent if it has a run of an urgent job. A link with such a parcel is paced as if the
-// urgent jobs had the worker to themselves, so a draft's rays do not wait with a final's.
+// A parcel is urgent if it has a run of an urgent job. Its link is then paced as if only the urgent
+// jobs were running, so that a draft's rays do not wait as long as a final's.
 //
-// A parcel goes by way of the relay grid, unless it is heavy enough to pay for a message of its
-// own. It is relayed once at most.
+// A parcel is relayed once at most, on the grid of relay_grid.h. One that is large enough to be
+// worth a message of its own goes direct.
 //
-// Anything may be lost, like any message, but not in silence. A sender cannot know whose rays a
-// broken link held, so it tells every worker that something was lost, with a kSomethingLost run.
-// A report that is lost causes another in the same way.
+// Any batch may be lost, but a loss is always reported. A sender cannot know whose rays a broken
+// link held, so it sends every worker a kSomethingLost run. Losing that report causes another.
 class BatchRouter {
  public:
   struct Options {
-    uint64_t memory = 0;  // For all that waits here or in the transport.
+    uint64_t memory = 0;  // The limit on bytes that wait here or in the transport.
     uint32_t threads = 1;
     uint32_t grid_columns = 1;
   };
@@ -33,23 +32,24 @@ class BatchRouter {
   BatchRouter(Runtime& runtime, Endpoint& endpoint, const ClusterView& cluster,
               const Options& options, std::function<void(const Run&)> on_run);
 
-  // Gives the bytes that the run adds.
+  // Queues a run, and returns the number of bytes that it adds.
   size_t add(WorkerNumber to, const Run& run);
-  // False if no worker that is up has that address.
+  // Queues a small call or reply. Returns false if no live worker has that address.
   bool add(const Address& to, ByteView letter);
-  // Sends what waits for that worker straight there, unless that would take too many links.
+  // Sends the worker's parcel now and directly, unless that would open too many links.
   void send_at_once(WorkerNumber to);
   void receive(ByteView batch);
 
   void on_live_workers_change();
-  // What the FlushPolicy needs to know of the worker.
+  // These two tell the router what its FlushPolicy needs to know of the worker.
   void set_activity(bool is_idle, bool is_in_a_hurry);
-  // The numbers of the urgent jobs, and whether the worker has nothing of theirs to trace.
+  // `is_idle` says whether the worker has no rays of these jobs to trace.
   void set_urgent_jobs(std::span<const uint32_t> jobs, bool is_idle);
   void on_broken(const Address& peer);
-  // Tells all the workers soon, this one included. Reports that come close together are merged.
+  // Soon tells every worker, this one included, that rays may have been lost. Reports that come
+  // close together are merged.
   void report_loss();
-  // Whether so much waits to go that more, which this worker cannot hold back, must be dropped.
+  // Whether the backlog toward `to` is so large that rays passing through here must be dropped.
   bool is_stalled(WorkerNumber to) const;
 
   uint64_t messages_sent() const { return messages_sent_; }
@@ -59,21 +59,21 @@ class BatchRouter {
   struct Parcel {
     Bytes runs;
     Bytes letters;
-    WorkerNumber link = kNoWorker;  // For which it waits.
+    WorkerNumber link = kNoWorker;  // The first hop, whose batch it waits for.
     bool is_urgent = false;
 
     size_t size() const { return runs.size() + letters.size(); }
   };
   struct Link {
     std::vector<WorkerNumber> parcels;
-    Bytes relayed;  // Other workers' parcels, as they came.
+    Bytes relayed;  // Other workers' parcels, which are passed on unchanged.
     size_t bytes = 0;
-    bool is_urgent = false;  // One of those parcels is.
+    bool is_urgent = false;  // Whether any of its parcels is urgent.
     Instant last_sent;
-    Instant last_used;                     // For a parcel, either way.
-    Duration asked{};                      // The spacing that the peer can afford,
-    Duration told{};                       // and that it believes this worker can.
-    std::optional<uint32_t> clock_offset;  // The peer's last stamp, less this worker's on arrival.
+    Instant last_used;                     // When a parcel last crossed it, in either direction.
+    Duration asked{};                      // The spacing between batches that the peer asked for.
+    Duration told{};                       // The spacing that this worker last asked of the peer.
+    std::optional<uint32_t> clock_offset;  // The peer's clock minus this worker's.
   };
 
   Parcel& open_parcel(WorkerNumber to);
@@ -91,7 +91,7 @@ class BatchRouter {
   void send(WorkerNumber peer, Bytes batch, const Link* link);
 
   uint32_t stamp() const;
-  Duration spacing() const;  // The least, which is what the peers are told.
+  Duration spacing() const;  // The shortest spacing, which is the one told to peers.
   Duration spacing(const IdleShare& idle_share, bool is_in_a_hurry) const;
   Instant due(const Link& link) const;
   void look_by(Instant time);
@@ -108,15 +108,16 @@ class BatchRouter {
   std::vector<uint32_t> urgent_jobs_;
   IdleShare urgent_idle_share_;
   std::unordered_map<Address, WorkerNumber> numbers_;
-  std::vector<WorkerNumber> first_hops_;       // By the worker that they lead to,
-  std::vector<Parcel> parcels_;                // as are these.
-  std::map<WorkerNumber, Link> links_;         // Those in use lately.
-  std::map<WorkerNumber, Instant> shortcuts_;  // Links off the grid, and when each was last taken.
+  std::vector<WorkerNumber> first_hops_;       // Indexed by destination.
+  std::vector<Parcel> parcels_;                // Indexed by destination.
+  std::map<WorkerNumber, Link> links_;         // Only the links in recent use.
+  std::map<WorkerNumber, Instant> shortcuts_;  // When each link off the grid was last used.
   size_t bytes_ = 0;
   Duration round_trip_{};
   CoalescingTimer loss_report_;
   CoalescingTimer call_doubt_;
-  bool owes_a_stranger_ = false;  // It dropped something for a worker that it had not heard of.
+  // Whether it dropped a message for or from a worker not yet known.
+  bool owes_a_stranger_ = false;
   Instant last_look_;
   std::optional<Instant> next_look_;
   uint64_t messages_sent_ = 0;

@@ -3,10 +3,10 @@
 namespace ferry {
 namespace {
 
-// A queue is long if it has more rays than were traced in the meter's last period, and more than
-// this for each thread. It is short below a quarter of that, and takes no more at twice that.
+// A queue is long if it has more rays than the worker traced in the ThreadMeter's last period, and
+// more than this many a thread. It is short below a quarter of that length, and full at twice it.
 constexpr uint64_t kLeastLongQueuePerThread = 8192;
-// The first windows of all the workers add up to this many rays for each of a receiver's threads.
+// The initial send windows of all senders add up to this many rays for each receiving thread.
 constexpr uint64_t kFirstInflowPerThread = 200'000;
 
 }  // namespace
@@ -15,7 +15,7 @@ struct __attribute__((packed)) CongestionControl::Probe {
   WorkerNumber sender = kNoWorker;
   uint64_t position = 0;
   uint8_t is_urgent = 0;
-  QueueLength queue = QueueLength::kShort;  // In an echo.
+  QueueLength queue = QueueLength::kShort;  // Set only in an echo.
 };
 
 CongestionControl::CongestionControl(const WorkerContext& context, JobStats& stats,
@@ -69,7 +69,7 @@ void CongestionControl::forget_jobs_if(const std::function<bool(uint32_t job)>& 
 
 void CongestionControl::admit(const Run& rays, uint64_t free_memory) {
   const uint64_t pool = context_.budget.queued_rays();
-  // Some of the free memory is left for the home's own rays, which may be on their way back.
+  // Half of the free memory is kept for this home's own rays, which may be on their way back.
   uint64_t room = min(pool - min(pool, inbox_.memory()), free_memory / 2);
   if (inbox_.rays_before(rays.ticket, context_.cluster.lineup) >= 2 * long_queue()) room = 0;
   ByteView rest = rays.records;

@@ -8,12 +8,13 @@
 
 namespace ferry {
 
-// Decides which rays may leave for a peer, and which may join this worker's queue. Any other ray is
-// returned to its home, which has room for it. So congestion costs time but destroys no work, and a
-// hot worker holds up no ray that is for another.
+// Applies backpressure to rays. It decides which rays may leave for a peer, and which may join this
+// worker's inbox. Any other ray is returned to its home, which keeps room for it. So congestion
+// costs time but destroys no work, and one overloaded worker delays no ray that is bound for
+// another.
 //
-// Only the rays that would be traced first count as a ray's queue, and each pass of each job has
-// its own windows. So less urgent work delays neither a draft nor a first preview.
+// A ray's queue counts only the rays that would be traced before it, and each pass of each job has
+// its own send windows. So less urgent work delays neither a draft nor a first preview.
 class CongestionControl {
  public:
   // `to_own_home` takes returned rays whose home is this worker.
@@ -22,7 +23,7 @@ class CongestionControl {
                     std::function<void(const Run&)> to_own_home);
 
   void forward(WorkerNumber to, const Run& rays);
-  // A run of kRays, kProbe or kEcho. Rays may take up to `free_memory`. Throws BadInput.
+  // Takes a run of kRays, kProbe or kEcho. Its rays may use up to `free_memory`. Throws BadInput.
   void receive(const Run& run, uint64_t free_memory);
   void forget_jobs_if(const std::function<bool(uint32_t job)>& has_ended);
 

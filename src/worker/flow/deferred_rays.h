@@ -7,21 +7,21 @@
 
 namespace ferry {
 
-// The rays of one pass of a job that wait at their home, first in first out, because the worker
-// that they need is congested. A released ray is routed afresh, so it benefits from any replica
-// that has come meanwhile. If it is still blocked it comes back here, and the number released at a
-// time follows the number that get through, so that little CPU time goes into such circling.
+// A FIFO queue, at a home, of the rays of one pass of a job whose next worker is congested. A
+// released ray is routed afresh, so it can use any replica that has arrived meanwhile. If it is
+// still blocked it comes back here. The number released follows the number that got through last
+// time, so that little CPU time is wasted on retries.
 class DeferredRays {
  public:
   void add(const Run& run);
-  // To be called at a steady pace. It releases at least `least` rays, if it has them, but stops
-  // once it has released `most_bytes`.
+  // Passes at least `least` rays to `take` if there are so many, but stops after `most_bytes`. Call
+  // it at a steady pace.
   void release(size_t least, size_t most_bytes, const std::function<void(const Run&)>& take);
 
   size_t bytes() const { return bytes_; }
 
  private:
-  std::deque<Bytes> chunks_;  // Of whole runs.
+  std::deque<Bytes> chunks_;  // Each holds whole runs.
   size_t bytes_ = 0;
   size_t rays_ = 0;
   size_t rays_at_last_release_ = 0;

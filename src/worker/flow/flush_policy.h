@@ -19,7 +19,7 @@ struct FlushPolicy {
   static constexpr Duration kLongestSpacing = 500ms;
 
   uint32_t threads = 1;
-  size_t links = 0;  // In use.
+  size_t links = 0;  // The number of links in use.
   double idle_share = 0;
   bool is_in_a_hurry = false;
   Duration round_trip{};

@@ -5,25 +5,24 @@
 
 namespace ferry {
 
-// How full a worker's queue is, for rays of some urgency.
+// How many rays a receiver would trace before a sender's next ray.
 enum class QueueLength : uint8_t { kShort, kMiddling, kLong };
 
-// How many rays of one pass of a job may be on their way to one peer. The sender puts a probe
-// behind its rays now and then, and the peer echoes it with the length of its queue. An echo
-// confirms all the rays before its probe, so the peer keeps no state and a lost message leaks
-// nothing. Once a round trip the window is
+// A congestion window, as in TCP: the number of rays of one pass of a job that may be in flight to
+// one peer. Now and then the sender puts a probe behind its rays, and the peer echoes it with its
+// QueueLength. An echo acknowledges all the rays before its probe, so the peer keeps no state and a
+// lost message leaks nothing. Once a round trip the window is
+// - halved, if the queue is long;
+// - grown by a fifth, if the queue is middling and the window held rays back;
+// - multiplied by four, if the queue is short and the window held rays back.
 //
-//   halved            if the queue is long,
-//   grown by a fifth  if it is middling and the window held rays back,
-//   made fourfold     if it is short and the window held rays back.
-//
-// Only an echo lets more rays go, so a peer that cannot keep up with its sockets, or is dead, gets
+// Only an echo lets more rays go, so a peer that is dead, or cannot keep up with its sockets, gets
 // one window from each sender and no more.
 class SendWindow {
  public:
   struct Grant {
     uint64_t rays = 0;
-    std::optional<uint64_t> probe;  // The position of a probe that is to follow them.
+    std::optional<uint64_t> probe;  // If set, a probe with this position must follow the rays.
     bool is_urgent = false;         // The probe and its echo should not wait for a batch.
   };
 
@@ -62,7 +61,7 @@ class SendWindow {
   static constexpr Duration kProbePatience = 1s;
 
   uint64_t size_;
-  // These four count rays from the first that was sent.
+  // These four are positions in the stream of rays, like TCP's sequence numbers.
   uint64_t sent_ = 0;
   uint64_t probed_ = 0;
   uint64_t confirmed_ = 0;

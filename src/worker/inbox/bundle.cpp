@@ -8,7 +8,7 @@ constexpr size_t kMostSpareBytes = 768;
 }  // namespace
 
 void Bundle::add(const Ticket& ticket, ByteView records, size_t count) {
-  // The memory that a few more rays take must be about their own size, and not the bundle's.
+  // Grow by little. Doubling would let a few more rays take a whole bundle's worth of memory.
   const size_t size = rays_.size() + records.size();
   if (size > rays_.capacity()) rays_.reserve(size + min(rays_.size(), kMostSpareBytes));
   append(rays_, records);

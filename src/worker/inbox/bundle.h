@@ -8,10 +8,10 @@
 
 namespace ferry {
 
-// What a waiting ray takes, with its share of the bookkeeping.
+// The memory that a queued ray takes, with its share of the bookkeeping.
 inline constexpr uint64_t kTypicalRayBytes = 64;
 
-// Some of a unit's paths, not yet started. They are numbered through each pixel's samples in turn.
+// A range of paths that have not started. Paths are numbered pixel by pixel, then by sample.
 struct PathRange {
   PixelRect tile;
   uint32_t first_sample = 0;
@@ -20,7 +20,8 @@ struct PathRange {
   uint32_t paths = 0;
 };
 
-// Work on one job: rays of any of its attempts, or paths of one attempt to start.
+// An entry of the inbox. It holds either encoded rays of one job, from any of the job's attempts,
+// or a range of one attempt's paths to start.
 class Bundle {
  public:
   Bundle() = default;
@@ -28,12 +29,12 @@ class Bundle {
       : shares_{{ticket}}, starts_(starts), ray_count_(starts.paths) {}
 
   void add(const Ticket& ticket, ByteView records, size_t count);
-  // A hit that is final. It has an instance if it is in a part of a cut prototype.
+  // Adds a path whose hit is final. `instance` is given if the hit is in a part of a cut prototype.
   void add(const Ticket& ticket, const PathRay& path, const Hit& hit,
            const CarriedInstance* instance = nullptr);
   void drop_if(const std::function<bool(const Ticket&)>& is_useless);
 
-  // Calls `visit(ticket, records)`. An attempt may have several shares.
+  // Calls `visit(ticket, records)` for each stretch of rays that have the same ticket.
   template <typename Visit>
   void for_each_share(Visit visit) const {
     ByteReader rays(rays_);

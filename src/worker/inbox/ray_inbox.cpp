@@ -3,7 +3,7 @@
 namespace ferry {
 namespace {
 
-// Small enough that a turn can be cut to size, even of camera rays.
+// Bundles are small, so that a turn can be given nearly the number of rays that it wants.
 constexpr size_t kBundleBytes = 7 * kKilobyte;
 
 }  // namespace

@@ -8,26 +8,26 @@
 
 namespace ferry {
 
-// The work that waits for a compute thread, sorted by job and age, and then in the order that it
-// came. Attempts of one age share their bundles, so a run of one ray costs little more than a copy.
+// The priority queue of work that waits for a compute thread. It is ordered by job, then by the
+// ticket's age, then by arrival. Attempts of the same age share bundles, so adding a run of one ray
+// costs little more than a copy.
 class RayInbox {
  public:
   void add(const Ticket& ticket, ByteView rays);
   void add(const Ticket& ticket, const PathRange& starts);
 
-  // About `rays` rays of the first of `jobs` that has any, or nothing. Old work goes first. But one
-  // turn in four starts with whatever of theirs has waited longest, so that no ray waits without
-  // limit.
+  // Removes about `rays` rays of the first of `jobs` that has any. To prevent starvation, one call
+  // in four starts instead with the bundle of these jobs that has waited longest.
   std::vector<Bundle> take(size_t rays, std::span<const uint32_t> jobs);
 
-  // How many of the first `jobs` have fewer than `rays` rays here between them.
+  // Returns the length of the longest prefix of `jobs` that has fewer than `rays` rays here.
   size_t jobs_with_fewer(size_t rays, std::span<const uint32_t> jobs) const;
   bool has_rays(size_t rays, std::span<const uint32_t> jobs) const {
     return jobs_with_fewer(rays, jobs) < jobs.size();
   }
 
-  // The rays that would be taken before a new one of this ticket: those of the jobs before its own
-  // in `lineup`, and those of its own job's passes up to its own.
+  // Counts the rays that would be taken before a new ray with this ticket: those of earlier jobs in
+  // `lineup`, and those of its own job in its pass or an earlier one.
   size_t rays_before(const Ticket& ticket, std::span<const uint32_t> lineup) const;
 
   void drop_if(const std::function<bool(const Ticket&)>& is_useless);
@@ -57,7 +57,7 @@ class RayInbox {
   void account(const Bundle& bundle, int sign);
 
   Bundles bundles_;
-  std::map<uint32_t, Holding> holdings_;  // Of the jobs that have any.
+  std::map<uint32_t, Holding> holdings_;  // Only for jobs that have work here.
   uint64_t next_serial_ = 0;
   uint64_t turns_ = 0;
   size_t memory_ = 0;

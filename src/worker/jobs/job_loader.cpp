@@ -9,7 +9,7 @@ namespace ferry {
 namespace {
 
 constexpr Duration kPauseAfterFailedFetch = 500ms;
-// A frame of this size takes about as long to build as a thread takes to trace a bundle of rays.
+// Building a frame of this size takes about as long as a turn of a compute thread.
 constexpr uint64_t kLargeFrameBytes = 4 * kMegabyte;
 
 std::vector<pb::BlobRef> blobs_of(const pb::JobPlan& plan) {
@@ -123,7 +123,7 @@ JobLoader::Job* JobLoader::find(JobId job) {
   return found != jobs_.end() && found->second.plan.job() == job ? &found->second : nullptr;
 }
 
-// The memory that each job takes while it is loaded has been set aside by `review`.
+// `review` has already reserved the memory that these jobs take once they are loaded.
 void JobLoader::load_jobs() {
   for (const uint32_t number : context_.cluster.lineup) {
     if (!is_planned(number)) continue;
@@ -160,7 +160,7 @@ bool JobLoader::fetch_blobs(Job& job) {
   return has_all;
 }
 
-// The job's report names one blob that it cannot get, until that one has come.
+// The job's report names the first blob that could not be fetched, until that blob arrives.
 void JobLoader::note_fetch(Job& job, const pb::BlobRef& blob, const std::string& error) {
   if (error.empty() && job.waiting_for == blob.id()) {
     job.waiting_for.clear();
@@ -174,7 +174,8 @@ void JobLoader::note_fetch(Job& job, const pb::BlobRef& blob, const std::string&
   on_change_(job.plan.job());
 }
 
-// Every worker keeps the index on its disk, so it is fetched to there, unless the disk refuses it.
+// Every worker keeps the index on its disk, so it is fetched to the disk. If that fails, it is
+// fetched into memory.
 void JobLoader::load_scene(const pb::BlobRef& index) {
   if (!loading_scenes_.insert(index.id()).second) return;
   const auto open = [this, index](const Result<BlobFetcher::Blob>& fetched) {
@@ -203,7 +204,7 @@ void JobLoader::open_scene(const pb::BlobRef& index, std::function<Bytes()> read
         [bytes = std::make_shared<Bytes>(std::move(*result.value)), name = "scene " + index.id(),
          &memory = memory_] {
           const ScopedActivity doing(Activity::kLoading);
-          give_back_free_memory();  // Of regions that made way, which pages could not use.
+          give_back_free_memory();  // Return the memory of evicted regions to the system.
           return memory.load(std::make_shared<SceneIndex>(std::move(*bytes), name));
         },
         add);
@@ -222,8 +223,8 @@ void JobLoader::end_scene_load(const pb::BlobRef& index, const std::string& fetc
   });
 }
 
-// A large frame is built on a thread that traces no rays, so that other jobs go on. Those threads
-// are few, so it has one of them at most.
+// A large frame is built on a disk thread, so that other jobs go on tracing. There are few disk
+// threads, so only one large frame is built at a time.
 void JobLoader::build_frame(Job& job, const std::shared_ptr<LoadedScene>& scene) {
   const bool is_large = job.plan.frame_bytes() >= kLargeFrameBytes;
   if (is_large && is_building_large_frame_) return;

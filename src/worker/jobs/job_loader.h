@@ -4,8 +4,8 @@
 
 namespace ferry {
 
-// Makes the jobs that the plan says to trace ready to be traced. They are loaded side by side, so a
-// draft does not wait for another job's large or missing image.
+// Loads the scene, shot and images of each job that the plan says to trace, and builds its Frame.
+// Jobs load concurrently, so a draft does not wait for another job's large or missing image.
 class JobLoader {
  public:
   // `on_change` is called when a job has become ready, or its report has changed.
@@ -14,16 +14,16 @@ class JobLoader {
 
   void apply(const pb::JobPlan& plan);
   void forget_job(JobId job);
-  // Sets memory aside for the jobs, and starts on whatever they lack. Call it after each plan.
+  // Reserves memory for the jobs, and starts to load whatever they lack. Call it after each plan.
   void review();
 
-  // By job number.
+  // These two take a job's number. `ready` returns null until the job can be traced.
   bool is_planned(uint32_t job) const { return jobs_.contains(job); }
   const LoadedJob* ready(uint32_t job) const;
   std::vector<JobId> planned() const;
-  // The numbers of the jobs that are ready, the preferred first.
+  // Returns the numbers of the jobs that are ready, by priority.
   std::vector<uint32_t> lineup() const;
-  // Whether no job of the same scene is ready and comes before this one. Brief jobs count as last.
+  // Whether the job has the highest priority among its scene's ready jobs. Brief jobs count last.
   bool is_first_of_its_scene(const LoadedJob& job) const;
   // Whether there are jobs, and none is ready.
   bool is_preparing() const;
@@ -38,10 +38,10 @@ class JobLoader {
  private:
   using Blobs = std::map<BlobId, BlobFetcher::Blob>;
   struct Job {
-    pb::JobPlan plan;  // Without its tiles.
+    pb::JobPlan plan;  // Its list of tiles is cleared.
     LoadedJob loaded;
-    // Its shot and images. Once its frame is built it keeps those that are not on this disk, for
-    // the peers that are referred here.
+    // The job's shot and images. Once the frame is built, only those that are not on this disk are
+    // kept, so that peers who are referred here can fetch them.
     Blobs blobs;
     std::set<BlobId> requested;
     bool is_building = false;
@@ -51,7 +51,7 @@ class JobLoader {
   };
 
   void load_jobs();
-  // True if the job has them all.
+  // Returns true if the job already has all its blobs.
   bool fetch_blobs(Job& job);
   void note_fetch(Job& job, const pb::BlobRef& blob, const std::string& error);
   void load_scene(const pb::BlobRef& index);

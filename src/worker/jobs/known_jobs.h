@@ -7,12 +7,13 @@
 
 namespace ferry {
 
-// The jobs of which a worker has states or plans, kept in step with the leader's list of jobs.
+// The set of jobs for which a worker has tile states or a plan. Comparing it with the leader's list
+// shows which jobs have closed, and which have expired and can be deleted.
 class KnownJobs {
  public:
   struct Changes {
     std::vector<JobId> closed;   // They have no plan any more.
-    std::vector<JobId> expired;  // The farm no longer keeps them.
+    std::vector<JobId> expired;  // The farm no longer keeps their images.
   };
 
   void add_stored(JobId job);
@@ -21,13 +22,13 @@ class KnownJobs {
 
   const std::set<JobId>& all() const { return all_; }
   bool is_open(JobId job) const { return open_.contains(job); }
-  // The highest that any leader has told it, or that its disk implies.
+  // A lower bound on the next job's number, from the leaders' lists and from this worker's disk.
   uint32_t next_job() const { return next_job_; }
 
  private:
   std::set<JobId> all_;
   std::set<JobId> open_;
-  // The leader does not list these, and has not given out their numbers yet either.
+  // Jobs that the leader does not list. Each expires once the leader's next number has passed it.
   std::set<JobId> unlisted_;
   uint32_t next_job_ = 0;
 };

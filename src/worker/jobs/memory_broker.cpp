@@ -5,7 +5,7 @@
 namespace ferry {
 namespace {
 
-// The caches evict regions and pages without telling the broker, so it looks this often.
+// The caches evict regions and pages without telling the broker, so the broker polls.
 constexpr Duration kIdleReviewPeriod = 100ms;
 
 }  // namespace

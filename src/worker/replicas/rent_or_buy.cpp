@@ -10,11 +10,11 @@ namespace {
 
 // A replica's visits count this many times against a region that would displace it.
 constexpr float kHysteresis = 2;
-// A replica is cold below this part of the visits that would buy it.
+// A replica is cold when it has less than this share of the visits that would buy it.
 constexpr float kColdShare = 1.0F / 32;
 constexpr float kVisitsInARetry = 0.25F;
-// What it costs to forward a ray. Few rays cannot be to blame for a long stall, so each retry pays
-// for no more than this many visits.
+// The CPU time that forwarding a ray costs. A few rays cannot be to blame for a long stall, so a
+// stall adds at most kMostVisitsInARetry visits for each retry.
 constexpr Duration kVisitTime = 4us;
 constexpr float kMostVisitsInARetry = 16;
 constexpr float kAssignedVisits = 1e15F;

@@ -11,8 +11,8 @@ namespace ferry {
 //
 // A region is bought once its recent visits would have paid for the copy, and for twice the visits
 // of any replicas that it displaces. So copying never costs much more than the forwarding that it
-// replaces, and a steady view settles. Visits fade only while the worker traces, so an idle farm
-// forgets nothing.
+// replaces, and the choice is stable for a steady view. Visit counts decay only while the worker
+// traces, so an idle farm forgets nothing.
 class RentOrBuy {
  public:
   // Visits count half as much after the worker has traced for this long.
@@ -28,31 +28,31 @@ class RentOrBuy {
   void note_visits(uint32_t region, uint32_t count) {
     visits_[region] += static_cast<float>(count);
   }
-  // Deferred rays were tried again in vain. Each is tried several times, so a retry counts for
-  // less.
+  // Counts deferred rays that were retried and are still blocked. A ray may be retried several
+  // times, so a retry counts for less than a visit.
   void note_retries(uint32_t region, uint32_t count);
   void note_work(Duration time);
-  // The threads lacked work for so long, while rays for these regions were retried in vain. That
-  // time is rent too, so a worker that is held up by a congested server spends its wait on copying.
+  // Counts the time for which threads were idle while rays for these regions were blocked. That
+  // time is rent too, so a worker that waits for a congested server copies the region sooner.
   void note_stall(Duration time, std::span<const RegionVisits> retries);
-  // If the cache is full, the visits so far now count for no more than would have paid for it once.
-  // So even a draft can displace the replicas of a view that was traced for long.
+  // If the cache is full, scales all visit counts down to what would have paid for the cache once.
+  // So even a draft can displace the replicas of a view that was traced for a long time.
   void change_view();
-  // The regions that the leader has assigned come before all others.
+  // The regions that the leader has assigned to this worker are bought before all others.
   void set_assigned(std::span<const uint32_t> regions);
-  // A copy failed, and has to be earned again.
+  // Resets a region's visits after its copy has failed, so that it is not retried at once.
   void forget(uint32_t region);
 
-  // Draws up the list from which `next` takes, the most visits for each byte first.
+  // Ranks the candidates from which `next` chooses, by visits per byte.
   void review(ReplicaSize limit);
-  // After the purchase the cache is within the limit. Only replicas that have come are displaced.
+  // Returns the next region to copy, and the replicas to evict so that the cache fits `limit`.
   std::optional<Purchase> next(ReplicaSize limit);
   // Whether three quarters of the room were in use at the last review.
   bool is_full() const { return is_full_; }
 
-  // The replicas that have come, with the fewest visits for each byte first.
+  // Returns the replicas that have arrived, those with the fewest visits per byte first.
   std::vector<uint32_t> eviction_order() const;
-  // Whether its visits have fallen far below those that would buy it.
+  // Whether the region's visits have fallen far below the number that would buy it.
   bool is_cold(uint32_t region) const;
 
  private:
@@ -66,7 +66,7 @@ class RentOrBuy {
   std::vector<float> visits_;
   std::vector<bool> assigned_;
   Duration work_since_fading_{};
-  std::vector<uint32_t> candidates_;  // The best last.
+  std::vector<uint32_t> candidates_;  // The best is last.
   bool is_full_ = false;
 };
 

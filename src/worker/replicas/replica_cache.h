@@ -6,8 +6,9 @@
 
 namespace ferry {
 
-// The replicas that a worker has or is fetching, and what they take. A prototype or mask is counted
-// once however many of them use it, and is no copy if the worker serves a region that uses it.
+// The replicas that a worker has or is fetching, and the memory that they take. A region's
+// companions are the prototypes and masks that must be loaded with it. A companion is counted once
+// however many replicas use it, and is not counted as copied if a served region uses it too.
 class ReplicaCache {
  public:
   explicit ReplicaCache(const SceneIndex& scene);
@@ -15,14 +16,14 @@ class ReplicaCache {
   // For each region, whether this worker serves it.
   void set_served(const std::vector<bool>& served);
   bool is_served(uint32_t region) const { return served_[region]; }
-  // Of the served regions and their companions.
+  // The size of the served regions and their companions.
   uint64_t served_bytes() const { return served_bytes_; }
   // The assets that both a replica and a served region use.
   std::vector<uint32_t> native_companions() const;
-  // The replicas that have come of regions that it now serves.
+  // Returns the replicas of regions that this worker has since become the server of.
   std::vector<uint32_t> needless() const;
 
-  // It is served, or its replica has come.
+  // Whether this worker serves the region, or its replica has arrived.
   bool is_at_hand(uint32_t region) const;
 
   void reserve(uint32_t region);
@@ -32,13 +33,13 @@ class ReplicaCache {
   const SceneIndex& scene() const { return scene_; }
   const Replicas& replicas() const { return replicas_; }
   ReplicaSize size() const { return size_; }
-  // Without its companions.
+  // The size of the region without its companions.
   ReplicaSize bare_size_of(uint32_t region) const;
-  // What reserving the region would add.
+  // How much `size` would grow if the region were reserved.
   ReplicaSize size_of(uint32_t region) const;
-  // Null unless a replica that has come uses it.
+  // Returns null unless a replica that has arrived uses the asset.
   std::shared_ptr<const Companion> companion(uint32_t asset) const;
-  // Of a replica or a companion that has come.
+  // Finds the blob of a replica or companion that has arrived.
   std::optional<ByteView> find_blob(const BlobId& id) const;
 
  private:
@@ -55,7 +56,7 @@ class ReplicaCache {
   uint64_t served_bytes_ = 0;
   Replicas replicas_;
   std::map<uint32_t, Shared> companions_;
-  std::map<BlobId, ByteView> blobs_;  // Into the replicas and companions that have come.
+  std::map<BlobId, ByteView> blobs_;  // Views of the replicas and companions that have arrived.
   ReplicaSize size_;
 };
 

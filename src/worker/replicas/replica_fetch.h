@@ -6,13 +6,13 @@
 namespace ferry {
 
 struct FetchedReplica {
-  std::shared_ptr<const ResidentRegion> region;  // Null if it could not be had.
+  std::shared_ptr<const ResidentRegion> region;  // Null if the fetch failed.
   uint64_t bytes_from_peers = 0;
 };
 
-// Gets a region, and those of its companions that are not at hand, from this worker's own disk or
-// along the referral tree of `server`. Every blob is checked against its id. `done` is called once,
-// and never from inside this. Peers can fetch the blobs from here until it has returned.
+// Fetches a region, and those of its companions that are not in memory, from this worker's own disk
+// or along the referral tree of `server`. Every blob is checked against its id. `done` is called
+// once, asynchronously. Peers can fetch the blobs from this worker until `done` has returned.
 void fetch_replica(const WorkerContext& context, BlobFetcher& fetcher,
                    const std::shared_ptr<LoadedScene>& scene, const ReplicaCache& replica_cache,
                    uint32_t region, const Address& server,

@@ -7,7 +7,7 @@ namespace {
 
 constexpr Duration kReviewPeriod = 50ms;
 constexpr size_t kMaxFetches = 4;
-// Of the turns of jobs that are not first, one in so many counts.
+// Only one in this many turns of the later jobs is counted.
 constexpr uint64_t kLaterTurnsForOne = 8;
 
 }  // namespace
@@ -169,7 +169,7 @@ void Replicator::trim() {
   publish();
 }
 
-// Makes the changes to the replicas count, for the next turn's routes and for the memory budget.
+// Applies the changes to the replicas to the next turn's routes and to the memory budget.
 void Replicator::publish() {
   if (!changed_) return;
   changed_ = false;
@@ -181,8 +181,8 @@ void Replicator::publish() {
   memory_.budget_regions();
 }
 
-// Replicas of other views stay, so that their artists find them warm. But beyond half of the room
-// the cold ones give way, because texture pages and the merged tree can use what is spare.
+// Replicas of other views stay, so that their artists find them warm. But cold replicas are evicted
+// down to half of the room, because texture pages and the merged tree can use that memory.
 void Replicator::evict() {
   for (const uint32_t region : replica_cache_.needless()) drop(region);
   const ReplicaSize limit = room();
@@ -213,7 +213,7 @@ void Replicator::buy() {
                   lifetime_.guard([this, region](FetchedReplica fetched) {
                     finish(region, std::move(fetched));
                   }));
-    // The routes would keep what was displaced in memory.
+    // Until they are rebuilt, the routes keep the displaced replicas in memory.
     if (!purchase->displaced.empty()) publish();
   }
 }

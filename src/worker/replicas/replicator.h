@@ -10,24 +10,23 @@
 
 namespace ferry {
 
-// Keeps copies in memory of the regions that this worker's rays need most, so that they need not
-// leave. It also copies those that the leader assigns to it
-// (coordinator/scenes/hot_region_balancer.h). Replicas only save time: none counts as a copy of
-// anything, and one that cannot be had is done without. There is one of these for each scene that
-// is loaded.
+// Keeps replicas in memory of the regions that this worker's rays need most, so that those rays
+// need not leave. It also copies the regions that the leader assigns to this worker
+// (coordinator/scenes/hot_region_balancer.h). Replicas only save time: they are not durable copies,
+// and if one cannot be fetched, rays go to the region's server. Each loaded scene has a Replicator.
 //
-// Replicas are chosen mainly for the scene's first job in line. The other jobs only fill the time
-// that it leaves, and it leaves most when it is stuck at one server. If their rays counted in full,
-// they would then keep the cache to themselves and make the farm look evenly busy.
+// Replicas are chosen mainly for the scene's first job in the lineup. Later jobs run when the first
+// is blocked on a congested server. If their rays counted in full, they would take over the cache
+// just then, and would hide the congestion from the leader.
 class Replicator {
  public:
-  // What one turn of a compute thread showed.
+  // The measurements of one turn of a compute thread.
   struct Turn {
     const LoadedJob& job;
-    bool is_first_job;  // Of those of this scene.
+    bool is_first_job;  // Whether the job is first in the lineup among this scene's jobs.
     const Routes& routes;
     std::span<const RegionVisits> visits;
-    std::span<const RegionVisits> retries;  // By rays that came in, and had to leave again.
+    std::span<const RegionVisits> retries;  // By incoming rays that had to leave again at once.
     Duration time;
     double guest_share;  // The part of `time` that went on rays from other workers.
   };
@@ -45,7 +44,6 @@ class Replicator {
   void describe(pb::Heartbeat& heartbeat);
   pb::RegionSurvey survey() const;
 
-  // Of a replica that has come.
   std::optional<ByteView> find_blob(const BlobId& id) const { return replica_cache_.find_blob(id); }
 
  private:
@@ -72,17 +70,18 @@ class Replicator {
   std::shared_ptr<const ServerTable> servers_;
   std::vector<uint32_t> assigned_;
   RouteOverrides route_overrides_;
-  std::vector<uint64_t> traced_;  // The rays in each region, on this worker.
-  VisitCounter retried_;  // This and the next are of the farm's first job, since the last review.
+  std::vector<uint64_t> traced_;  // The rays traced here, by region.
+  VisitCounter retried_;  // This and the next cover the lineup's first job, since the last review.
   Duration first_job_time_{};
   Instant last_review_;
-  VisitCounter forwarded_;  // This and the next two are since the leader was last told.
+  // This and the next two cover the time since the last report to the leader.
+  VisitCounter forwarded_;
   Duration busy_{};
   Duration guest_time_{};
   uint32_t first_job_ = 0;
-  std::string view_;  // That job's.
+  std::string view_;  // The view of `first_job_`.
   uint64_t later_turns_ = 0;
-  bool changed_ = false;  // Since `publish`.
+  bool changed_ = false;  // Whether there are changes to publish.
   Instant last_told_;
   size_t fetches_ = 0;
   CoalescingTimer next_review_;

@@ -4,17 +4,17 @@
 
 namespace ferry {
 
-// A Replicator for each scene that is in memory, and the way to the right one.
+// Holds a Replicator for each scene that is in memory.
 class Replicators {
  public:
   Replicators(const WorkerContext& context, JobStats& stats, BlobFetcher& fetcher,
               const PlannedScenes& planned, SceneMemory& memory);
 
-  // Lets go of the scenes that have left memory, and takes up the assignments of new ones.
+  // Drops the Replicators of scenes that have left memory, and gives new scenes their assignments.
   void review();
   // Evicts the replicas for which there is no longer room.
   void trim();
-  // Null if the scene is not in memory.
+  // Returns null if the scene is not in memory.
   Replicator* find(const std::string& scene);
 
   void apply(const pb::ReplicaAssignments& plan);
@@ -31,7 +31,7 @@ class Replicators {
   SceneMemory& memory_;
   std::map<std::string, Replicator> replicators_;
   std::map<std::string, pb::ReplicaAssignments>
-      assignments_;  // One may come before its scene is loaded.
+      assignments_;  // Kept, since a scene may load later.
 };
 
 }  // namespace ferry

@@ -15,13 +15,13 @@ struct Routes;
 using ServerTable = std::vector<WorkerNumber>;
 // Regions whose rays go to a worker with an assigned replica, in place of their server.
 using RouteOverrides = std::vector<std::pair<uint32_t, WorkerNumber>>;
-// By region. A replica is null while it is being fetched.
+// Indexed by region. A replica is null while it is being fetched.
 using Replicas = std::map<uint32_t, std::shared_ptr<const ResidentRegion>>;
 
 // The memory that some replicas take, in bytes.
 struct ReplicaSize {
-  uint64_t copied = 0;    // What the worker would not have without replicas.
-  uint64_t resident = 0;  // All that they keep in memory.
+  uint64_t copied = 0;    // Leaves out the companions that served regions need anyway.
+  uint64_t resident = 0;  // Includes those companions.
 
   bool fits(ReplicaSize limit) const {
     return copied <= limit.copied && resident <= limit.resident;
@@ -44,15 +44,15 @@ struct LoadedScene {
   RegionCache regions;
   const PageCache& pages;
 
-  // Only the loop may use the rest. The scene's Replicator keeps it up to date.
+  // Only the loop may use the members below. The scene's Replicator keeps them up to date.
   Replicas replicas;
-  uint64_t served_bytes = 0;   // Of the regions that this worker serves, with their companions.
-  uint64_t replica_bytes = 0;  // Without the companions that they share with those regions.
+  uint64_t served_bytes = 0;   // The size of the regions served here, with their companions.
+  uint64_t replica_bytes = 0;  // ReplicaSize::copied, for all the replicas.
   RouteOverrides route_overrides;
   std::shared_ptr<const Routes> routes;  // Cached by `current_routes`. Null when out of date.
 };
 
-// All that tracing a job's rays needs. A copy is a snapshot, which any thread may use.
+// Everything that is needed to trace a job's rays. A copy is a snapshot that any thread may use.
 struct LoadedJob {
   JobId id = 0;
   std::shared_ptr<LoadedScene> scene;

@@ -10,7 +10,7 @@ class PlannedScenes {
  public:
   struct Scene {
     pb::BlobRef index;
-    ServerTable table;  // As the leader last left it, since it sends only changes.
+    ServerTable table;  // Kept between plans, because the leader sends only changes.
     // A snapshot of `table` while the scene is being traced, and otherwise empty.
     std::shared_ptr<const ServerTable> servers = std::make_shared<ServerTable>();
     uint64_t replica_bytes = 0;  // The most that this worker's replicas of it may take.
@@ -21,9 +21,9 @@ class PlannedScenes {
   // Forgets the scenes that are not in the catalog, and returns their ids.
   std::vector<std::string> apply(const pb::Catalog& catalog);
 
-  // Null if the farm has no such scene.
+  // Returns null if the farm has no such scene.
   const Scene* find(const std::string& id) const;
-  // Null unless the scene is being traced.
+  // Returns null unless the scene is being traced.
   std::shared_ptr<const ServerTable> servers(const SceneIndex& index) const;
 
  private:

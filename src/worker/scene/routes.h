@@ -5,12 +5,14 @@
 
 namespace ferry {
 
-// Where one worker takes a ray that needs each region. It never changes, and keeps its replicas
-// alive, so a compute thread may go on using it after the worker has dropped them.
+// A worker's routing table: where it sends a ray that needs each region. It is an immutable
+// snapshot that keeps its replicas alive, so a compute thread may use it after the worker has
+// evicted them.
 struct Routes {
-  // This worker, if it serves the region or has a replica. Otherwise an assignee, or the server.
+  // By region: this worker if it serves or replicates the region, or else an assignee or the
+  // server.
   std::vector<WorkerNumber> workers;
-  // Null for most.
+  // By region. Null where this worker has no replica.
   std::vector<std::shared_ptr<const ResidentRegion>> replicas;
   std::shared_ptr<const ServerTable> servers;  // The table from which these routes were made.
 };

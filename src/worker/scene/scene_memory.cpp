@@ -5,21 +5,20 @@
 namespace ferry {
 namespace {
 
-// Replicas leave one part in so many of the spare room to texture pages and the merged tree.
+// Replicas leave an eighth of the spare room to texture pages and the merged tree.
 constexpr uint64_t kSpareShare = 8;
-// Replicas may have one part in so many of the room even if the served regions need all of it. To
-// read some of those from disk costs far less than to send every ray for a hot region to one
-// worker.
+// Replicas may have an eighth of the room even if the served regions need all of it. Reading some
+// served regions from disk costs far less than sending every ray for a hot region to one worker.
 constexpr uint64_t kLeastReplicaShare = 8;
-// That is not so if a frame uses all the served regions, as one of scattered instances does. So
-// replicas give up a byte of that share for every so many that are read again, down to an eighth.
+// That trade is a bad one if a frame uses all the served regions, as scattered instances do. So the
+// replicas' share shrinks by a byte for every eight bytes read again, down to an eighth of itself.
 constexpr uint64_t kRereadBytesPerReplicaByte = 8;
 
 uint64_t page_bytes(const MemoryBudget& budget, uint64_t spare) {
   return budget.pages + spare / 4 * 3;
 }
 
-// What it takes with none of its own regions in memory.
+// The memory that a scene takes with none of its served regions loaded.
 uint64_t fixed_bytes(const LoadedScene& scene) {
   return bytes_when_empty(*scene.index) + scene.replica_bytes;
 }
@@ -82,8 +81,8 @@ SceneMemory::Use SceneMemory::use_of(bool idle) const {
   return use;
 }
 
-// Busy scenes share what their served regions leave, and idle ones share what is left after that.
-// Within either group a scene has an equal part, or whatever the others do not use.
+// Busy scenes share what their served regions leave, and idle scenes share what is left after that.
+// Within either group a scene gets an equal part, or more if the others do not use theirs.
 ReplicaSize SceneMemory::room_for_replicas(const LoadedScene& scene) const {
   const bool idle = is_idle(scene.index->id().hex());
   const Use group = use_of(idle);

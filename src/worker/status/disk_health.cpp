@@ -50,8 +50,8 @@ void DiskHealth::describe(pb::Heartbeat& heartbeat) {
   const uint64_t failures = context_.blobs.write_failures() + tiles_.write_failures();
   if (failures != write_failures_) last_write_failure_ = context_.runtime.now();
   write_failures_ = failures;
-  // The leader stops counting a region as awaited once it is reported, which may be a second before
-  // the disk is measured again.
+  // Subtract the blobs stored since the last measurement, which may be a second old. The leader
+  // stops reserving space for a region as soon as the region is reported.
   const uint64_t blob_bytes = context_.blobs.bytes();
   const uint64_t stored_since = blob_bytes - std::min(blob_bytes, blob_bytes_when_measured_);
   heartbeat.set_free_bytes(space_.free_bytes - std::min(space_.free_bytes, stored_since));
@@ -64,8 +64,8 @@ void DiskHealth::describe(pb::Heartbeat& heartbeat) {
   heartbeat.set_recent_disk_wait_ms(static_cast<uint32_t>(recent_wait() / 1ms));
 }
 
-// A wait may grow only so much from one sample to the next. Time for which the whole process was
-// paused in the middle of a call is then not blamed on the disk.
+// The wait may grow by only two sample periods from one sample to the next. So if the whole process
+// is paused in the middle of a call, the pause is not blamed on the disk.
 void DiskHealth::sample_wait() {
   const Duration wait = std::min<Duration>(disk_.longest_wait(), waits_.back() + 2 * kSamplePeriod);
   const bool was_stalled = recent_wait() >= kLeastDiskTimeout;

@@ -15,7 +15,7 @@ namespace ferry {
 // is probed every second until it has behaved for a while.
 class DiskHealth {
  public:
-  // Blocks, to measure the free space.
+  // The constructor blocks, to measure the free space.
   DiskHealth(const WorkerContext& context, Disk& disk, const TileStore& tiles);
 
   void describe(pb::Heartbeat& heartbeat);

@@ -5,9 +5,9 @@
 
 namespace ferry {
 
-// What a worker can tell the leader of its own troubles: its speed, and the peers it cannot reach.
-// A broken connection does not say which end is at fault, so it pings that peer and a few others,
-// and goes on pinging each until it answers.
+// Reports a worker's speed, and the peers that it cannot reach, to the leader's failure detector. A
+// broken connection does not show which end is at fault. So the worker pings that peer and a few
+// others at random, and goes on pinging each until it answers.
 class Health {
  public:
   Health(const WorkerContext& context, const ThreadMeter& meter);

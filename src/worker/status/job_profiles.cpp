@@ -7,7 +7,7 @@
 namespace ferry {
 namespace {
 
-// The message has a field for each entry, in the same order.
+// Sets each field of `message` to `now` minus `before`. The fields are in the arrays' order.
 void set_differences(std::span<const double> now, std::span<const double> before,
                      google::protobuf::Message& message) {
   const google::protobuf::Descriptor& type = *message.GetDescriptor();
@@ -32,7 +32,7 @@ void JobProfiles::charge(std::span<const uint32_t> jobs, Instant now, const Runt
   pb::TimeSpent spent;
   set_differences(usage.activities, last_usage_.activities, *spent.mutable_working());
   set_differences(waits, last_waits_, *spent.mutable_waiting());
-  // With a moment more each, they share equally a time in which none had a turn.
+  // The extra microsecond makes jobs share equally a period in which none of them had a turn.
   Duration turns{};
   for (const uint32_t job : jobs) turns += sheets_[job].unshared += 1us;
   for (const uint32_t job : jobs) {

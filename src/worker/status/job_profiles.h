@@ -9,16 +9,17 @@
 
 namespace ferry {
 
-// Where this worker's time went for each job, and which regions its rays visited most. The clocks
-// cannot tell jobs apart, so those that are traced together share the time as they did the turns.
+// Profiles each job on this worker: where the time went, and which regions its rays visited most.
+// The clocks cannot tell jobs apart, so jobs that are traced together share the time in proportion
+// to the length of their turns.
 class JobProfiles {
  public:
   static constexpr size_t kHotRegions = 16;
 
   explicit JobProfiles(uint32_t threads) : threads_(threads) {}
 
-  // Shares all the time since the last call among `jobs`, by their numbers. Of any other job only
-  // the hottest regions are kept, so a finished one takes a few hundred bytes.
+  // Divides the time since the last call among `jobs`, which are job numbers. For every other job
+  // only the hottest regions are kept, so a finished job takes a few hundred bytes.
   void charge(std::span<const uint32_t> jobs, Instant now, const Runtime::Usage& usage,
               const WaitSeconds& waits);
   void count_turn(uint32_t job, Duration length) { sheets_[job].unshared += length; }
@@ -32,8 +33,8 @@ class JobProfiles {
   struct Sheet {
     pb::TimeSpent sampled;
     double cpu_seconds = 0;
-    double thread_seconds = 0;  // What the compute threads could have done.
-    Duration unshared{};        // Its turns since the last charge.
+    double thread_seconds = 0;  // Wall time multiplied by the number of compute threads.
+    Duration unshared{};        // The length of its turns since the last charge.
     uint64_t all_visits = 0;
     Visits visits;
   };

@@ -30,8 +30,8 @@ struct JobCounters {
   Duration busy{};
 };
 
-// A worker's figures for each job, which its reports carry to the leader. They are for people to
-// read, and nothing in the worker decides anything by them. Jobs are named by their numbers.
+// A worker's statistics for each job, which its reports carry to the leader. They are for people to
+// read: no decision in the worker depends on them. Jobs are named by their numbers.
 class JobStats {
  public:
   explicit JobStats(uint32_t threads) : profiles_(threads) {}
@@ -40,7 +40,7 @@ class JobStats {
   const std::map<uint32_t, JobCounters>& all_counters() const { return counters_; }
   JobProfiles& profiles() { return profiles_; }
 
-  // Shares the time, and the messages, since the last call among `jobs`. Nothing in a worker polls,
+  // Divides the time and the messages since the last call among `jobs`. Nothing in a worker polls,
   // so all its CPU time is work on the jobs that it traces.
   void charge(std::span<const JobId> jobs, Instant now, const Runtime::Usage& usage,
               const WaitSeconds& waits, uint64_t messages_sent);

@@ -5,13 +5,13 @@
 
 namespace ferry {
 
-// What a worker uses and has done, for operators. It rides on the heartbeat, so that a worker needs
-// no port for metrics. No count ever falls while the process lives.
+// A worker's metrics for operators. They travel in the heartbeat, so a worker needs no port for
+// metrics. The counters never fall while the process lives.
 class ProcessMetrics {
  public:
   ProcessMetrics(const WorkerContext& context, const JobStats& stats);
 
-  // Before a job's tally is forgotten.
+  // Adds a job's counters to the totals. Call it before they are forgotten.
   void retire(const JobCounters& tally);
   void describe(pb::Heartbeat& heartbeat) const;
 

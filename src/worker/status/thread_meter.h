@@ -9,8 +9,8 @@ namespace ferry {
 enum class Wait : uint8_t { kForRays, kForScene, kForPages, kForNetwork };
 using WaitSeconds = std::array<double, 4>;
 
-// How fast a worker's compute threads get through rays, by the clock on the wall. So it shows a
-// machine that is throttled or shared, which CPU time would hide.
+// Measures the throughput and idle time of a worker's compute threads. It uses wall time, so it
+// reveals a machine that is throttled or shared, which CPU time would hide.
 class ThreadMeter {
  public:
   static constexpr Duration kPeriod = 200ms;
@@ -30,22 +30,21 @@ class ThreadMeter {
     rays_ += taken + born;
   }
 
-  // From now on, threads without a turn are waiting for this.
+  // Charges the threads' idle time to `cause` from now on.
   void wait(Instant now, Wait cause) {
     advance(now);
     cause_ = cause;
   }
-  // Since the start, summed over the threads.
+  // The idle time since the start, summed over the threads.
   const WaitSeconds& waits(Instant now) {
     advance(now);
     return waits_;
   }
 
   uint32_t turns() const { return turns_; }
-  // About how many queued rays it has got through in a period, lately.
+  // About how many rays the threads have recently taken from the inbox in one kPeriod.
   uint64_t taken_in_a_period() const { return max(taken_now_, taken_before_); }
-  // Both since the start. The time is that for which threads had work, summed over them, with that
-  // of turns which have not ended.
+  // Both are totals since the start. Busy time is summed over the threads, and includes open turns.
   uint64_t rays() const { return rays_; }
   Duration busy(Instant now) const { return busy_ + (now - last_change_) * min(turns_, threads_); }
 

@@ -12,8 +12,8 @@ constexpr Duration kLongestWait = kChunkTimeout / 2;
 constexpr Duration kAnswerPeriod = 2ms;
 constexpr size_t kMaxCachedBlobs = 64;
 
-// A list of holders may be older than the news that one of them is down, and a frozen worker costs
-// a whole timeout for each blob. Such a holder goes last; it may only be too new to be listed.
+// Puts live holders first. The list may be older than the news that a holder is down, and a frozen
+// holder costs a whole timeout for each blob. The others are kept, since they may have just joined.
 BlobFetcher::Sources live_first(BlobFetcher::Sources holders, const ClusterView& cluster) {
   std::stable_partition(holders.begin(), holders.end(), [&](const Address& holder) {
     return std::ranges::any_of(cluster.live_workers,
@@ -190,8 +190,8 @@ void BlobFetcher::serve(pb::Request request, Endpoint::Respond respond) {
   answer_readers();
 }
 
-// False if the reader must wait, for its chunk or for room to send it. A chunk is passed on before
-// its blob can be checked, which each receiver does for itself.
+// Returns false if the reader must wait, for its chunk or for room to send it. A chunk is passed on
+// before its blob can be checked, so each receiver checks the whole blob for itself.
 bool BlobFetcher::answer(Reader& reader) {
   const pb::ReadBlob& read = reader.request.read_blob();
   const BlobId id = blob_id(read.blob());

@@ -8,12 +8,12 @@
 
 namespace ferry {
 
-// Brings blobs from other workers, into memory or onto this worker's disk. However many want one
-// blob, it costs its holder two copies: the holder refers the others to each other (ReferralTree).
+// Fetches blobs from other workers, into memory or onto this worker's disk. However many workers
+// want a blob, its holder sends it only twice, and refers the others to each other (ReferralTree).
 // A worker passes each chunk on as it arrives in memory, or the whole blob once it is on disk. If
-// its parent fails, it tries the next ancestor, and in the end every holder.
+// its parent in the tree fails, it tries the next ancestor, and in the end every holder.
 //
-// A blob is fetched once, however many parts of the worker ask for it meanwhile.
+// Concurrent requests for one blob within a worker share one fetch.
 class BlobFetcher {
  public:
   using Blob = std::shared_ptr<const Bytes>;
@@ -22,33 +22,33 @@ class BlobFetcher {
 
   BlobFetcher(const WorkerContext& context, BlobService& disk_service);
 
-  // From memory, this disk or a peer; checked against its id. Peers can fetch it from here for as
-  // long as the caller keeps it. `done` is never called from inside this.
-  // With no `holders`, it asks the leader for them. Those that are named are taken to be busy, and
-  // are spared even the smallest blob if a peer has it.
+  // Loads a blob from memory, this disk or a peer, and checks it against its id. Peers can fetch it
+  // from here for as long as the caller keeps it. `done` is called asynchronously. Without
+  // `holders`, the leader is asked for them. Holders that the caller names are assumed to be busy,
+  // so they are asked for a referral even if the blob is small.
   void load(const pb::BlobRef& blob, const Loaded& done, const Sources& holders = {});
   // Peers can also fetch the blobs that `find` finds in memory, such as those of replicas.
   void also_serve(std::function<std::optional<ByteView>(const BlobId&)> find) {
     find_elsewhere_ = std::move(find);
   }
-  // Keeps a blob in memory for the next job, in place of those that were least recently used.
+  // Keeps a blob in an LRU cache in memory, for the next job.
   void cache(const Blob& blob);
   uint64_t cached_bytes() const { return cached_bytes_; }
 
   // Succeeds once the blob is synced on this disk. With no `sources`, it asks the leader for them.
   void store(const pb::BlobRef& blob, const Sources& sources, const TransferDone& done);
-  // Asks the leader. A blob that it knows no holder of, other than this worker, has no sources.
+  // Asks the leader for each blob's holders, and leaves this worker out of the answer.
   void locate(const std::vector<pb::BlobRef>& blobs,
               std::function<void(std::vector<Sources>)> done);
 
   pb::Response refer(const pb::FindPeers& request);
   void copy(const pb::CopyBlob& request, const Endpoint::Respond& respond);
-  // For read_blob.
+  // Answers a peer's read_blob call.
   void serve(pb::Request request, Endpoint::Respond respond);
 
  private:
   struct Arrival {
-    std::shared_ptr<Bytes> received;  // So far. Null if it is going to the disk.
+    std::shared_ptr<Bytes> received;  // The bytes so far, or null if they go to the disk.
     std::vector<Runtime::Task> followers;
   };
   struct Reader {

@@ -4,8 +4,9 @@
 
 namespace ferry {
 
-// A worker's side of collecting blobs (coordinator/blobs/blob_gc.h). It deletes only what its own
-// plan does not want, the leader has then named, and it has not vouched for in between.
+// A worker's side of the garbage collection of blobs (coordinator/blobs/blob_gc.h). It deletes a
+// blob only if its own plan does not want it, the leader has then confirmed that it is garbage, and
+// the worker has not vouched for it in between.
 class BlobGcAgent {
  public:
   BlobGcAgent(const WorkerContext& context, const BlobSync& blob_sync);

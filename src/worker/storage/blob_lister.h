@@ -4,10 +4,9 @@
 
 namespace ferry {
 
-// Tells the leader which blobs this worker has, as pages of changes (coordinator/blobs/
-// blob_listings.h). Each page ends with a cursor that the leader shows to get the next. If it shows
-// the one before, the last page was lost, and its blobs are told again. Any other cursor is from a
-// leader that knows nothing, which is told everything.
+// Tells the leader's BlobListings which blobs this worker has, as pages of changes. Each page ends
+// with a cursor, which the leader sends back to get the next page. If it sends the previous cursor,
+// the last page was lost, and is repeated. Any other cursor starts a full listing.
 class BlobLister {
  public:
   explicit BlobLister(const WorkerContext& context) : context_(context) {}

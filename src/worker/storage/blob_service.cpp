@@ -18,8 +18,8 @@ uint64_t memory_for(const pb::Request& request) {
   return request.write_blob().data().size();
 }
 
-// Only the reader can check a blob of many chunks, and it would never tell this worker of a
-// failure. So such a blob is scrubbed again once it has been copied.
+// A blob of many chunks is checked only by its reader, who does not report damage to this worker.
+// So the blob is scrubbed again after its last chunk has been read.
 std::string read_chunk(BlobStore& blobs, const pb::ReadBlob& request) {
   const ScopedActivity doing(Activity::kLoading);
   const BlobId id = blob_id(request.blob());

@@ -6,13 +6,13 @@
 
 namespace ferry {
 
-// Answers the calls that read or write a worker's blobs. However many peers ask at once, it has
-// only a few answers in memory: the other calls wait.
+// Answers the calls that read or write the blobs on a worker's disk. However many peers ask at
+// once, only a few answers are in memory, and the other calls wait.
 class BlobService {
  public:
   explicit BlobService(const WorkerContext& context) : context_(context) {}
 
-  // For write_blob and read_blob.
+  // Takes a write_blob, read_blob or read_range call.
   void serve(pb::Request request, Endpoint::Respond respond);
 
  private:

@@ -84,7 +84,7 @@ std::vector<BlobSync::RegionBlobs> BlobSync::list_blobs(const SceneIndex& index,
   return listed;
 }
 
-// One at a time, since each needs its index in memory for a moment.
+// Scenes are listed one at a time, since each needs its index in memory for a moment.
 void BlobSync::list_next_scene() {
   const auto next = std::ranges::find_if(scenes_, [&](const auto& entry) {
     return !entry.second.listed && context_.blobs.has(entry.second.common[0].id);
@@ -93,7 +93,7 @@ void BlobSync::list_next_scene() {
   listing_ = true;
   const Blob& blob = next->second.common[0];
   std::shared_ptr<const SceneIndex> loaded = index_memory_.find(next->first);
-  // An index takes half as much again as its blob. If there is no such room, it must still be read.
+  // A parsed index takes 1.5 times its blob's size. It is read even if that cannot be borrowed.
   const uint64_t needed = blob.bytes + blob.bytes / 2;
   const uint64_t borrowed = !loaded && index_memory_.borrow(needed) ? needed : 0;
   context_.runtime.offload(
@@ -101,7 +101,7 @@ void BlobSync::list_next_scene() {
       [&blobs = context_.blobs, id = blob.id, loaded = std::move(loaded),
        planned = next->second.planned] {
         if (loaded) return list_blobs(*loaded, planned);
-        give_back_free_memory();  // Of the regions that made way.
+        give_back_free_memory();  // Return the memory of evicted regions to the system.
         return list_blobs(SceneIndex(blobs.read(id), blobs.name_of(id)), planned);
       },
       [this, borrowed, id = next->first,
@@ -138,7 +138,7 @@ void BlobSync::update_reports() {
   }
 }
 
-// From a random place in the list, so that blobs that cannot be had do not hold up the rest.
+// Starts at a random place in the list, so that unavailable blobs cannot starve the others.
 std::vector<pb::BlobRef> BlobSync::lacking() const {
   std::vector<Blob> blobs;
   const auto consider = [&](const std::vector<Blob>& wanted) {

@@ -8,13 +8,13 @@
 
 namespace ferry {
 
-// Makes a worker's disk hold what the plan says it should: its regions of each scene, with their
-// assets, and each scene's index and images. It compares and fetches over and over, so a first
-// copy, a repair and the return of an old or empty disk are all the same thing.
+// Reconciles a worker's disk with the plan, which gives it some regions of each scene, with their
+// assets, and each scene's index and images. It repeatedly fetches whatever is missing, so a first
+// copy, a repair and a restart with an old or empty disk all run the same code.
 class BlobSync {
  public:
-  // Listing a scene's blobs takes its index, which may be a fifth of a small worker's memory. So it
-  // uses the copy that is loaded for tracing, or else borrows room for one from the scenes.
+  // Listing a scene's blobs needs its index, which may take a fifth of a small worker's memory. So
+  // BlobSync uses the index that is loaded for tracing, or else borrows memory from the scenes.
   struct IndexMemory {
     std::function<std::shared_ptr<const SceneIndex>(const std::string& scene)> find;
     std::function<bool(uint64_t bytes)> borrow;
@@ -28,7 +28,7 @@ class BlobSync {
   void forget_scene(const std::string& scene) { scenes_.erase(scene); }
 
   pb::SceneReport report(const std::string& scene) const;
-  // All that the plan wants on this disk, or nothing while that is being worked out.
+  // Returns every blob that the plan wants on this disk, or nothing while that is not yet known.
   std::optional<std::set<BlobId>> wanted() const;
 
  private:
@@ -41,10 +41,10 @@ class BlobSync {
     std::vector<Blob> blobs;
   };
   struct Scene {
-    std::vector<Blob> common;  // The index first.
+    std::vector<Blob> common;  // The blobs that every worker holds. The index is first.
     std::vector<uint32_t> planned;
     bool repair = false;
-    bool listed = false;  // Whether `regions` follows from `planned`.
+    bool listed = false;  // Whether `regions` is up to date with `planned`.
     std::vector<RegionBlobs> regions;
     pb::SceneReport report;
   };
@@ -69,13 +69,13 @@ class BlobSync {
   std::function<void(const std::string&)> on_change_;
   std::map<std::string, Scene> scenes_;
 
-  bool stale_ = false;  // The reports may no longer be true.
+  bool stale_ = false;  // Whether the reports may be out of date.
   uint64_t changes_seen_ = 0;
   bool listing_ = false;
 
-  bool satisfied_ = false;  // Nothing was lacking when the reports were made.
+  bool satisfied_ = false;  // Whether no blob was lacking at the last look.
   std::deque<Fetch> round_;
-  int fetching_ = 0;  // Calls under way for the round.
+  int fetching_ = 0;  // The number of calls under way for this round.
   bool had_failure_ = false;
   Instant next_round_;
   Lifetime lifetime_;

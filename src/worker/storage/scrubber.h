@@ -4,10 +4,9 @@
 
 namespace ferry {
 
-// Reads a worker's blobs in the background, so that a copy that has rotted is replaced before it is
-// the last. Those that are in doubt, or unread since a restart, are read as fast as the disk
-// allows. The rest are patrolled for ever, slowly, and more slowly still while a frame is being
-// traced.
+// Verifies a worker's blobs in the background, so that a damaged copy is replaced while another
+// still exists. Blobs that are in doubt, or unread since a restart, are read as fast as the disk
+// allows. The rest are read in an endless slow cycle, which slows further while a job is traced.
 class Scrubber {
  public:
   explicit Scrubber(const WorkerContext& context);

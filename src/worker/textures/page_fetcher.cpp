@@ -8,11 +8,11 @@
 namespace ferry {
 namespace {
 
-// Enough to keep disks and links busy through a round trip in batches.
+// This many pages in flight keep disks and links busy during a batched round trip.
 constexpr size_t kPagesOutPerThread = 2048;
-// Each failure doubles it. The first is well under the silence after which a home gives up.
+// Each failure doubles the timeout. It starts well below the time after which a home retries.
 constexpr Duration kFirstTimeout = 2s;
-// A page is given up once it has failed this often, and for as long as that first timeout.
+// A page is given up once it has failed this many times, over at least kFirstTimeout.
 constexpr int kMaxFailures = 4;
 constexpr Duration kPauseAfterAFailure = 100ms;
 
@@ -47,7 +47,7 @@ void PageFetcher::release(const ParkedHit& hit) {
   --hits_;
 }
 
-// All the pages that a hit lacks are wanted at once, and it waits with one of them.
+// Requests all the pages that the hit lacks, and queues the hit on one of them.
 void PageFetcher::place(ParkedHit hit) {
   const LoadedJob* job = loader_.ready(hit.ticket.job);
   if (job == nullptr) return release(hit);
@@ -184,7 +184,7 @@ void PageFetcher::condemn(const PageName& name) {
   }
 }
 
-// Only one is followed for a page.
+// A page follows one referral at most.
 void PageFetcher::follow_referral(const PageName& name, WorkerNumber peer) {
   Wanted& wanted = wanted_.at(name);
   if (wanted.mode != pb::ReadPages::MAY_REFER) return fail(name);
@@ -209,7 +209,7 @@ void PageFetcher::accept(const PageName& name, ByteView page) {
 void PageFetcher::fail(const PageName& name) {
   Wanted& wanted = wanted_.at(name);
   const Instant now = context_.runtime.now();
-  // A peer that was named may simply not have the page.
+  // A miss at a referred peer is not a failure, since that peer may have evicted the page.
   if (wanted.mode != pb::ReadPages::IF_CACHED && wanted.failures++ == 0) wanted.first_failure = now;
   wanted.mode = pb::ReadPages::MUST_SERVE;
   if (wanted.failures >= kMaxFailures &&

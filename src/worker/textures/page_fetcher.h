@@ -10,11 +10,11 @@
 
 namespace ferry {
 
-// Gets the texture pages that parked hits are waiting for, from the workers that serve the regions
-// they are stored with, this one included, or from a peer that such a worker names. A page is asked
-// for once however many hits want it, and a hit waits for its own pages only. Every hit comes back
-// ready or is reported lost, unless its job stops. A busy source only delays hits: they are lost
-// only if their page has gone on failing for seconds.
+// Fetches the texture pages that parked hits wait for. A page comes from the server of the region
+// that its texture is stored with, which may be this worker, or from a peer to which that server
+// refers. A page is requested once however many hits want it, and a hit waits only for its own
+// pages. Every hit becomes ready or is reported lost, unless its job stops. A busy source only
+// delays hits: they are lost only if their page has failed repeatedly for seconds.
 class PageFetcher {
  public:
   // Hits of one job that can now be shaded.
@@ -25,7 +25,7 @@ class PageFetcher {
   struct Handlers {
     std::function<void()> on_change;
     std::function<void(const Ticket&)> on_lost;
-    // The job needs a page that was pushed wrong, so that no asking can help.
+    // The job needs a page that was already malformed when it was pushed, so no retry can help.
     std::function<void(JobId, const std::string& reason)> on_malformed;
   };
 
@@ -33,7 +33,7 @@ class PageFetcher {
               PageCache& cache, Handlers handlers);
 
   void park(std::vector<ParkedHit> hits);
-  // Up to `most` hits, or null. Their job is ready.
+  // Returns up to `most` hits of one job that is ready, or null if there are none.
   std::shared_ptr<Ready> take_ready(size_t most);
 
   size_t waiting_memory() const { return memory_; }
@@ -41,12 +41,12 @@ class PageFetcher {
 
  private:
   struct Wanted {
-    uint32_t job = 0;    // For which it is fetched,
-    uint32_t asset = 0;  // and of that job's scene.
+    uint32_t job = 0;    // The job for which the page is fetched.
+    uint32_t asset = 0;  // The texture's number in that job's scene.
     int failures = 0;
     Instant first_failure;
     pb::ReadPages::Mode mode = pb::ReadPages::MAY_REFER;
-    WorkerNumber referral = kNoWorker;  // Who to ask, in the mode IF_CACHED.
+    WorkerNumber referral = kNoWorker;  // The peer to ask, in the mode IF_CACHED.
     std::vector<ParkedHit> hits;
   };
 
@@ -69,11 +69,11 @@ class PageFetcher {
   PageCache& cache_;
   Handlers handlers_;
   std::map<PageName, Wanted> wanted_;  // Each is in `unasked_`, in `queues_` or in a call.
-  std::deque<PageName> unasked_;       // Its source has yet to be chosen.
+  std::deque<PageName> unasked_;       // The pages whose source has not been chosen yet.
   PageQueues queues_;
   std::deque<ParkedHit> ready_;
   size_t hits_ = 0;
-  size_t memory_ = 0;  // Of all the hits here.
+  size_t memory_ = 0;
 };
 
 }  // namespace ferry

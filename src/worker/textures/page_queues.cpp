@@ -3,7 +3,7 @@
 namespace ferry {
 namespace {
 
-// A holder keeps calls of two modes waiting: those that it may refer, and those that it must serve.
+// A holder queues calls in two modes, MAY_REFER and MUST_SERVE, so each mode gets half its queue.
 size_t most_calls_to_a_source(size_t workers) {
   return max<size_t>(PageQueues::kMaxCallsAtAHolder / 2 / max<size_t>(workers, 1), 1);
 }

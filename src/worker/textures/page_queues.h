@@ -12,10 +12,9 @@
 
 namespace ferry {
 
-// Backpressure on texture pages. A worker has only a few calls out to each source, so few that the
-// calls of the whole farm fit in the queue of the one holder that everybody wants. The other pages
-// wait here, where no timeout runs and they hold up no other source's, and then leave in full
-// calls.
+// Applies backpressure to requests for texture pages. A worker has only a few calls in flight to
+// each source, so that the whole farm's calls fit in the queue of one popular holder. Other pages
+// wait here, where no timeout runs and they block no other source, and then leave in full calls.
 class PageQueues {
  public:
   using Source = std::pair<WorkerNumber, pb::ReadPages::Mode>;
@@ -28,7 +27,7 @@ class PageQueues {
   static constexpr size_t kMaxCallsAtAHolder = 4096;
 
   void add(const Source& source, const PageName& page);
-  // The next call that may be made, on a farm of so many workers. Follow it with `finish`.
+  // Returns the next call that may be made on a farm of that size. Call `finish` when it ends.
   std::optional<Call> start(size_t workers);
   void finish(const Call& call);
 
@@ -41,8 +40,8 @@ class PageQueues {
   };
 
   std::map<Source, Queue> queues_;
-  std::set<Source> changed_;  // Those that may be able to start a call.
-  Source last_;               // Sources take turns, from the one after this.
+  std::set<Source> changed_;  // The sources that may be able to start a call.
+  Source last_;               // Sources are served round robin, starting after this one.
   size_t pages_in_calls_ = 0;
 };
 

@@ -5,7 +5,7 @@ namespace {
 
 constexpr Duration kBurstPeriod = 4s;
 constexpr size_t kRememberedPages = 1 << 15;
-// To one worker, for one page. So the holder serves one asker in sixteen, and no peer is swamped.
+// The most referrals to one worker for one page. The holder so serves one asker in sixteen.
 constexpr uint16_t kMaxReferrals = 15;
 
 uint64_t hash_of(const PageName& page) { return ferry::hash_of(page.texture.low, page.offset); }

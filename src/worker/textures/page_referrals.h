@@ -6,15 +6,15 @@
 
 namespace ferry {
 
-// Keeps the holder of a texture that the whole farm wants from sending it to every worker. While it
-// serves more than its allowance, it sends most askers of a page on to the last one that got it. A
-// referral costs the asker a round trip, so a holder within its allowance makes none.
+// Saves the holder of a popular texture from sending it to every worker. While the holder is over
+// its rate limit, it refers most askers of a page to the last worker that got that page. A referral
+// costs the asker a round trip, so a holder under the limit makes none.
 class PageReferrals {
  public:
-  // It allows `burst` bytes at once, and as many again every few seconds.
+  // The limit is a token bucket of `burst` bytes, which refills in a few seconds.
   explicit PageReferrals(uint64_t burst) : burst_(static_cast<double>(burst)) {}
 
-  // Who should have the page, or kNoWorker if the holder is to serve it.
+  // Returns a peer that probably has the page, or kNoWorker if the holder must serve it.
   WorkerNumber refer(const PageName& page, WorkerNumber asker, Instant now);
   void note_served(const PageName& page, WorkerNumber asker, Instant now);
 
@@ -28,9 +28,9 @@ class PageReferrals {
   double recent_bytes(Instant now) const;
 
   double burst_;
-  double bytes_ = 0;  // Served, less what the time since has paid for.
+  double bytes_ = 0;  // The bytes served recently, as of `counted_at_`.
   Instant counted_at_;
-  std::vector<Served> served_;  // By a hash of the page. A newer one takes an older one's place.
+  std::vector<Served> served_;  // A hash table of pages, in which a collision overwrites.
 };
 
 }  // namespace ferry

@@ -10,7 +10,7 @@ namespace ferry {
 namespace {
 
 constexpr size_t kMaxPagesRead = 256;
-// A read that has the disk's thread to itself costs five times as much, so each waits for company.
+// A page that is read alone costs five times as much, so calls wait this long to form a batch.
 constexpr Duration kGathering = 4ms;
 
 std::vector<PageName> names_in(const pb::ReadPages& request) {
@@ -56,7 +56,7 @@ void PageServer::serve(const pb::ReadPages& request, Endpoint::Respond respond) 
   context_.runtime.after(kGathering, [this] { start_reading(); });
 }
 
-// Nothing, if this worker is to serve the page.
+// Returns the peer to refer the asker to, kNoWorker for a miss, or nothing to serve the page here.
 std::optional<WorkerNumber> PageServer::refer(const pb::ReadPages& request, const PageName& name) {
   const auto asker = static_cast<WorkerNumber>(request.asker());
   if (asker == context_.cluster.number) return std::nullopt;
@@ -98,7 +98,7 @@ void PageServer::start_reading() {
   if (is_link_full()) return context_.runtime.after(kGathering, [this] { start_reading(); });
   const auto calls = std::make_shared<std::vector<Call>>();
   const size_t most = min(kMaxPagesRead, context_.budget.sending / 2 / kMaxPageBytes);
-  // In a crowd most calls find that their pages have been read for an earlier one.
+  // When many workers want a page, most calls find that an earlier call has had it read.
   for (size_t pages = 0; pages <= most && !waiting_.empty() && !is_link_full();) {
     Call call = std::move(waiting_.front());
     waiting_.pop_front();

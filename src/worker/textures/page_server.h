@@ -8,9 +8,9 @@
 
 namespace ferry {
 
-// Answers calls for texture pages, from the cache if it can. What several calls need from the disk
-// is read together, and kept for the next worker that asks. However many ask at once, it has only a
-// few answers in memory.
+// Answers calls for texture pages, from the page cache if it can. The pages that several calls need
+// from the disk are read together, and cached for the next worker that asks. However many workers
+// ask at once, only a few answers are in memory.
 class PageServer {
  public:
   PageServer(const WorkerContext& context, PageCache& cache)
@@ -22,9 +22,10 @@ class PageServer {
   struct Call {
     std::vector<PageName> names;
     Endpoint::Respond respond;
-    pb::Response response;  // With its referrals, whose pages are not among `names`.
+    pb::Response response;  // It has the referrals. Referred pages are not in `names`.
     std::string pages;
-    std::vector<std::pair<PageName, size_t>> lacking;  // Each with its place in `pages`.
+    // Cache misses, and their offsets in `pages`.
+    std::vector<std::pair<PageName, size_t>> lacking;
     std::string error;
     std::string malformed;
 
@@ -45,7 +46,7 @@ class PageServer {
   PageReferrals referrals_;
   Instant last_referral_;
   std::deque<Call> waiting_;
-  bool is_under_way_ = false;  // The disk is reading, or a timer is set.
+  bool is_under_way_ = false;  // Whether a disk read or a timer is pending.
 };
 
 }  // namespace ferry

@@ -8,19 +8,19 @@
 
 namespace ferry {
 
-// A hit that lacked a texture page. It keeps the texels of each lookup as soon as it has seen their
-// page, so no page has to stay for it, and it gets shaded however small the cache is.
+// A hit whose shading lacked a texture page. It copies the texels of each lookup as soon as their
+// page arrives. So no page is pinned for it, and it gets shaded however small the cache is.
 struct ParkedHit {
   Ticket ticket;
   PathRay path;
   Hit hit;
   std::vector<TexelRead> reads;
-  std::optional<CarriedInstance> instance;  // If the hit is in a part of a cut prototype.
+  std::optional<CarriedInstance> instance;  // Set if the hit is in a part of a cut prototype.
 
   size_t memory() const { return 2 * sizeof(ParkedHit) + allocated_bytes(reads); }
 };
 
-// The texels that parked hits bring back with them.
+// The texels that parked hits have collected, which shading uses if the page has left the cache.
 class HeldTexels {
  public:
   void add(const TexelRead& read) { texels_[key_of(read.asset, read.quad)] = read.texels.value(); }

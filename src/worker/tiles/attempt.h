@@ -4,24 +4,24 @@
 
 namespace ferry {
 
-// The paths of one piece that a home has started, and what has come back of them.
+// A home's record of one piece: the paths that it has started, and the results that have come back.
 //
 // Credit is counted for each pixel, and a pixel's sums are final once all its credit is back. So
-// after a loss only the pixels that were still waiting are traced again. The caller must then give
-// the attempt a new ticket, and add no more results of the old one.
+// after a loss, `restart` traces again only the pixels that were still waiting. The caller must
+// then give the attempt a new ticket, and must add no more results of the old one.
 class Attempt {
  public:
   Attempt(const PixelRect& rect, uint32_t top, uint32_t first_sample, uint32_t samples,
           uint32_t credit_per_path, uint32_t channels);
 
   bool has_paths_to_start() const { return next_path_ < paths(); }
-  // The next paths, at most `most` of them. It must have some to start.
+  // Starts at most `most` more paths. There must be some left to start.
   PathRange start(uint32_t most);
 
-  // Takes the records of a kResults run. If they are malformed it throws BadInput, and then
-  // believes nothing that it has summed: the next `restart` covers every pixel.
+  // Adds the records of a kResults run. If they are malformed it throws BadInput, and all its sums
+  // become suspect, so the next `restart` covers every pixel.
   void add(ByteView records);
-  // Forgets the pixels that are not final, and gives the number of their paths that were started.
+  // Clears the pixels that are not final, and returns how many of their paths had been started.
   uint32_t restart();
 
   bool is_complete() const { return !has_paths_to_start() && credit_out_ == 0 && !is_spoiled_; }
@@ -38,7 +38,7 @@ class Attempt {
   const uint32_t samples_;
   const uint32_t credit_per_path_;
   TileSums sums_;
-  std::vector<uint32_t> credit_due_;  // For each pixel, counting that of paths not yet started.
+  std::vector<uint32_t> credit_due_;  // By pixel, including the credit of unstarted paths.
   uint32_t next_path_ = 0;
   uint64_t credit_out_ = 0;
   bool is_spoiled_ = false;

@@ -8,7 +8,7 @@
 
 namespace ferry {
 
-// The keepers from which a worker has most recently stolen work, for each of the most recent views.
+// Remembers the keepers from which this worker last stole work, for each of a few recent views.
 class FamiliarVictims {
  public:
   static constexpr size_t kMaxViews = 16;
@@ -24,7 +24,7 @@ class FamiliarVictims {
     if (views_.size() > kMaxViews) views_.pop_back();
   }
 
-  // The most recent first.
+  // Returns the view's victims, the most recent first.
   std::vector<WorkerNumber> of(const std::string& view) const {
     const auto found = std::ranges::find(views_, view, &View::name);
     if (found == views_.end()) return {};

@@ -57,7 +57,8 @@ void FilmKeeper::apply(const pb::JobPlan& plan) {
   fetch_wanted();
 }
 
-// A tile that is being traced again has not reached its recorded count, and needs its last state.
+// Deletes the states below each tile's recorded count. A tile whose recorded state was lost is
+// being traced again and is below that count, so it keeps its latest state.
 void FilmKeeper::drop_old_states(JobId job) {
   for (const pb::TilePlan& tile : films_.at(job).tiles) {
     const uint32_t progress = max(store_.highest(job, tile.tile()), tile.best());
@@ -156,7 +157,7 @@ void FilmKeeper::serve(const pb::ReadTiles& request, const Endpoint::Respond& re
   start_reads();
 }
 
-// However many clients fetch images at once, only a request or two of states are in memory.
+// However many clients fetch images at once, only the states of a request or two are in memory.
 void FilmKeeper::start_reads() {
   while (!waiting_reads_.empty() && states_in_hand_ < kMaxTilesPerRequest) {
     if (context_.endpoint.transport().backlog() > 2 * context_.budget.sending)

@@ -7,45 +7,49 @@
 
 namespace ferry {
 
-// Keeps a worker's tiles. A first keeper adds each finished unit [a, b) to the state at a, and to
-// no other, and sends the new state to the second. Either fetches any state that the leader says is
-// better than its own, and neither drops the recorded one until a later one is recorded. A job
-// that refines another starts each tile in that way, from the other's last state.
+// Stores the states of the tiles that this worker keeps. A tile's first keeper adds each finished
+// unit [a, b) only to the state at a, so that every sample counts once, and sends the new state to
+// the second keeper. Both keepers fetch any state that the leader says is further on than their
+// own. Neither deletes the recorded state until a later one is recorded. A job that refines another
+// starts each tile by fetching the other job's last state.
 class FilmKeeper {
  public:
   FilmKeeper(const WorkerContext& context, Disk& disk, std::function<void(JobId)> on_change);
 
   void apply(const pb::JobPlan& plan);
-  // Keeps the job's states, and has nothing more to do for it until it is in a plan again.
+  // Stops all work for the job until it is in a plan again. Its states are kept.
   void close_job(JobId job) { films_.erase(job); }
   void forget_job(JobId job);
 
-  // Those whose units this worker is home to, in the order of the plan.
+  // Returns the tiles that this worker is first keeper of, in the order of the plan.
   std::span<const uint32_t> own_tiles(JobId job) const;
-  // The count from which a tile's next unit starts: the best state that is here, or is on its way.
+  // The sample count at which the tile's next unit starts: that of the furthest state that is here
+  // or is being fetched.
   uint32_t progress(JobId job, uint32_t tile) const;
   bool can_commit(const TileStateName& from) const { return from.samples == 0 || store_.has(from); }
   // Whether this worker has just done its part of the job's first preview, or of its final image.
   bool has_reached_a_goal(JobId job);
-  // Whether the disk is keeping up.
+  // Whether the disk is keeping up with the states that are committed.
   bool has_room() const { return store_.unsynced_bytes() < context_.budget.units / 3; }
 
-  // Makes the state at `end` from the one named and the unit's sums. `done` is called either way.
+  // Adds the unit's sums to the state `from`, and stores the result as the state at `end`. `done`
+  // is called whether or not that succeeds.
   void commit(const TileStateName& from, uint32_t end, const std::shared_ptr<TileSums>& unit,
               const std::function<void()>& done);
-  // A state from a peer. One that is damaged, or not wanted here, is ignored.
+  // Stores a state from a peer, unless it is damaged or not wanted here.
   void receive(ByteView state);
-  // Answers with the states that it has, or with proofs of them.
+  // Answers with those of the requested states that are here, or with their proofs or pixels.
   void serve(const pb::ReadTiles& request, const Endpoint::Respond& respond);
 
   void describe(JobId job, pb::JobReport& report) const;
-  // Adds the tiles that it is first keeper of, so that a new leader can leave them here.
+  // Reports the tiles that this worker is first keeper of, so that a new leader can leave them
+  // here.
   void describe_duties(JobId job, pb::JobReport& report) const;
   const TileStore& store() const { return store_; }
 
  private:
   struct Film {
-    std::vector<pb::TilePlan> tiles;  // Sorted.
+    std::vector<pb::TilePlan> tiles;  // Sorted by tile number.
     std::vector<uint32_t> own;
     JobId refines = 0;
     uint32_t samples = 0;

@@ -7,30 +7,31 @@ namespace {
 
 constexpr size_t kTasksPerThread = 128;
 constexpr uint64_t kPathsPerBundle = 128;
-// One piece in so many is of the job that has gone longest without, so that none stands still.
+// To prevent starvation, one piece in this many goes to the job that has waited longest for one.
 constexpr uint64_t kPiecesInARound = 16;
 
 // This much credit lets a thread work on for about a second while its rays are away.
 constexpr uint64_t kWindowPerThread = 1 << 20;
-// A credit is seldom a ray, and a home starts no paths while many rays are deferred. So a home with
-// little memory has out up to this many times the credit that it could store as rays.
+// Most credit never becomes a ray, and a home starts no paths while many rays are deferred. So a
+// home with little memory may have this many times more credit out than it could store as rays.
 constexpr uint64_t kOvercommitment = 8;
-// Enough to undo the overcommitment even for rays that carry instances, which are six times as big.
+// Six halvings undo the overcommitment even for rays that carry instances, which are six times as
+// big.
 constexpr uint32_t kMaxWindowHalvings = 6;
 constexpr Duration kHalvingMemory = 5s;
 
-// About a second's work.
+// A job is urgent once it has fewer paths than this left here, which is about a second's work.
 constexpr uint64_t kLastPathsPerThread = 1 << 17;
 
 constexpr Duration kReleasePeriod = 25ms;
-constexpr uint64_t kLeastReleasePerThread = 512;  // Rays, for each pass that has any.
+constexpr uint64_t kLeastReleasePerThread = 512;  // In rays, for each pass that has deferred rays.
 
-// An attempt that has credit out, and hears nothing for this long, has lost some: after a report of
-// a loss somewhere, and with no such report. The second is only a last resort, and is long so that
-// it is not spent on rays that wait behind more urgent ones. Each restart doubles both.
+// An attempt that has credit out restarts if it hears nothing for this long. The first timeout
+// applies after a loss has been reported. The second is a last resort, and is long so that it does
+// not expire on rays that are queued behind more urgent ones. Each restart doubles both.
 constexpr Duration kPatienceAfterALoss = 1s;
 constexpr Duration kPatience = 12s;
-// Losses are put down to a worker's death for this long after it.
+// For this long after a worker's death, the statistics blame retries on that death.
 constexpr Duration kAftermath = 5s;
 
 }  // namespace
@@ -56,7 +57,7 @@ void Home::review() {
   std::erase_if(holdings_, [&](const auto& entry) {
     return entry.second.tasks == 0 && !loader_.is_planned(entry.first);
   });
-  // Paths that wait to start keep the home from starting others, even if their job has ended.
+  // Unstarted paths in the inbox stop `feed` from starting others, so drop those of closed tasks.
   inbox_.drop_if([&](const Ticket& ticket) {
     return ticket.home == context_.cluster.number && find(ticket) == tasks_.end();
   });
@@ -92,8 +93,8 @@ void Home::feed(size_t paths, std::span<const uint32_t> lineup) {
   }
 }
 
-// What is stolen goes first, since others wait for it. It asks for more of any job up to the
-// first that its own keeper has work for.
+// Stolen pieces go first, since their keepers wait for them. This also asks the stealer for more
+// work, of each job up to the first for which this worker's own scheduler has some.
 std::optional<Piece> Home::next_piece(const Candidates& candidates) {
   std::optional<Piece> piece = take_starved(candidates);
   if (!piece) piece = stealer_.take();
@@ -265,8 +266,8 @@ void Home::relax_window(Holding& holding) const {
   holding.last_shed = now;
 }
 
-// Only an overcommitted home can lack the room. It then gives the job less credit for some
-// seconds, so shedding cannot feed on itself.
+// Only an overcommitted home can lack the room to defer rays. It then sheds the attempt, and halves
+// the job's window for some seconds, so that shedding does not repeat.
 void Home::defer(Tasks::iterator task, const Run& run) {
   Holding& holding = holdings_[run.ticket.job];
   if (run.records.size() > free_ray_memory()) {
@@ -304,11 +305,11 @@ void Home::release_deferred() {
 
 void Home::on_worker_lost() {
   last_worker_lost_ = context_.runtime.now();
-  // Their setbacks were most likely that worker's doing.
+  // The lost worker probably caused the earlier restarts, so reset the backoff.
   for (auto& [number, task] : tasks_) task.restarts = 0;
 }
 
-// The credit and the memory of the tasks are also counted by job and in total, for speed.
+// Credit and memory are counted by task, by job and in total. The three counts must agree.
 void Home::check_invariants() const {
   std::map<uint32_t, uint64_t> credit_by_job;
   uint64_t credit = 0;

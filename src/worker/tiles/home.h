@@ -9,40 +9,41 @@
 
 namespace ferry {
 
-// Traces pieces, its own keeper's or stolen ones: it starts their paths, sums what comes back, and
-// hands a piece over when all its credit is home.
+// Traces pieces, which come from this worker's TileScheduler or are stolen. A home starts a piece's
+// paths, sums the light that comes back, and hands the piece over when all its credit is back.
 //
-// It has a fixed window of credit, which follows from its memory, and keeps any of its rays that
-// another worker has no room for. So congestion delays rays but does not destroy them.
+// A fixed window of credit, set by the worker's memory, limits the rays that a home has in flight.
+// The home stores any of its rays that another worker has no room for, so congestion delays rays
+// but does not destroy them.
 //
-// A ray is never sent twice. If some may have been lost, their attempt goes on under a new ticket,
-// so that late results find nothing to add to, and starts its unfinished pixels afresh.
+// A ray is never sent twice. If some may have been lost, their attempt takes a new ticket, so that
+// late results are ignored, and traces its unfinished pixels again.
 class Home {
  public:
   // `wake` asks for `feed` to be called soon.
   Home(const WorkerContext& context, JobStats& stats, const JobLoader& loader,
        TileScheduler& scheduler, WorkStealer& stealer, RayInbox& inbox, std::function<void()> wake);
 
-  // Drops the pieces that their keepers no longer want, and looks for more.
+  // Drops the pieces that their keepers no longer want, and asks to be fed.
   void review();
   // Restarts the attempts that have been silent for too long. Call it a few times a second.
   void check_deadlines();
   bool has_first_pass_work(JobId job) const { return scheduler_.next_pass(job) == 0; }
-  // Starts paths until the inbox has `paths` of them waiting, or the window is full. It takes its
-  // pieces from the first job in `lineup` that has any. Rays that can be traced only here go before
-  // pieces that anyone could steal. So if that many rays wait, of a job and those before it, it
-  // takes no more pieces of that job, except for the first preview.
+  // Starts paths until `paths` of them wait in the inbox, or the window is full. New pieces come
+  // from the first job in `lineup` that has any. Rays in the inbox can be traced only here, while
+  // any worker could steal a piece. So once a job and those before it have `paths` rays waiting, no
+  // more of its pieces are taken, except for its first preview.
   void feed(size_t paths, std::span<const uint32_t> lineup);
-  // Any run but kRays.
+  // Takes a run of results or returned rays, or a report of a loss.
   void receive(const Run& run);
   void on_worker_lost();
 
-  // Roughly: it counts whole paths' worth of credit.
+  // Estimates the paths in flight, from the credit that is out.
   uint64_t paths_out() const;
   uint64_t deferred_bytes() const;
   // What is left of the memory that the inbox shares with the deferred rays.
   uint64_t free_ray_memory() const;
-  // Whether it will soon be unable to start paths, unless its rays come back.
+  // Whether the home will soon be unable to start paths, unless its rays come back.
   bool is_short_of_credit() const { return credit_out_ > window_ / 2; }
   // The numbers of the jobs that are small or nearly done. Each will end when its rays come back,
   // so any delay to them is a delay to an artist.
@@ -61,21 +62,21 @@ class Home {
     uint32_t deferred_runs = 0;
   };
   using Tasks = std::map<uint32_t, Task>;  // By the number of the attempt.
-  // What a job's tasks take of the pools.
+  // One job's share of the home's credit, memory and tasks.
   struct Holding {
     uint64_t credit = 0;
     uint64_t sums_bytes = 0;
     uint64_t tasks = 0;
-    uint64_t last_served = 0;  // When it last had a piece, by the count of pieces taken.
+    uint64_t last_served = 0;  // The value of `pieces_taken_` at the job's last piece.
     uint32_t window_halvings = 0;
-    Instant last_shed;                          // Or when a halving was last undone.
+    Instant last_shed;  // When `window_halvings` last changed, or rays were shed.
     std::map<uint32_t, DeferredRays> deferred;  // By pass.
 
     uint64_t deferred_bytes() const;
   };
   struct Candidates {
     std::span<const uint32_t> lineup;
-    size_t unswamped = 0;  // So many of the first jobs have less than a turn of rays waiting.
+    size_t unswamped = 0;  // The first this many jobs have less than a turn of rays waiting.
   };
   using RetryCounter = uint64_t JobCounters::*;
 
@@ -113,7 +114,7 @@ class Home {
   uint64_t sums_bytes_ = 0;
   uint64_t credit_out_ = 0;
   uint32_t next_attempt_ = 0;
-  uint32_t first_unsuspected_ = 0;  // Earlier attempts were out when some loss was reported.
+  uint32_t first_unsuspected_ = 0;  // Attempts below this number were out when a loss was reported.
   Instant last_worker_lost_;
   std::vector<uint32_t> urgent_jobs_;
   CoalescingTimer next_release_;

@@ -11,9 +11,9 @@ struct Piece {
   JobId job = 0;
   uint32_t tile = 0;
   uint32_t first_sample = 0;
-  uint32_t top = 0;  // Within the tile.
+  uint32_t top = 0;  // The first row, counted within the tile.
   uint32_t rows = 0;
-  uint16_t age = 0;  // For its tickets.
+  uint16_t age = 0;  // Orders its rays in every inbox. See Ticket.
   WorkerNumber keeper = kNoWorker;
 
   static Piece from(const pb::Piece& piece, WorkerNumber keeper) {
@@ -30,7 +30,7 @@ struct Piece {
     piece.set_age(age);
   }
 
-  // What follows holds only of a piece that is.
+  // Whether the piece lies within the shot. The methods below require that it does.
   bool is_part_of(const Shot& shot) const {
     return tile < film_tiles(shot).count() && first_sample < shot.samples && rows > 0 &&
            uint64_t{top} + rows <= film_tiles(shot).rect(tile).height();
@@ -47,7 +47,7 @@ struct Piece {
   }
 };
 
-// Within a job, work of a lesser rank goes first, across the whole farm.
+// Orders the work of one job across the whole farm: an earlier pass goes first.
 struct Rank {
   JobId job = 0;
   uint32_t pass = kNoPass;

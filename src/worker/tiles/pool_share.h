@@ -10,9 +10,9 @@ struct PoolUse {
   uint64_t all = 0;
 };
 
-// How much more one of so many jobs may take. The last quarter of the pool is only for those that
-// have less than an equal share. So a job alone has it all, and one that is held up cannot hold up
-// the others.
+// Returns how much more of a pool one job may take when `jobs` jobs share it. The last quarter of
+// the pool is reserved for jobs that have less than an equal share. So a job that is alone can use
+// it all, and a job that is blocked cannot block the others.
 constexpr uint64_t room_in_pool(uint64_t pool, PoolUse use, uint64_t jobs) {
   const auto below = [](uint64_t limit, uint64_t used) { return limit - min(limit, used); };
   const uint64_t common = below(pool - pool / 4, use.all);

@@ -7,14 +7,14 @@
 namespace ferry {
 namespace {
 
-// Some tens of milliseconds: long enough to be worth a message, and little to lose or to wait for.
+// A piece takes tens of milliseconds: enough to be worth a message, but little to lose or wait for.
 constexpr uint64_t kPathsInAPiece = 4096;
 constexpr uint64_t kRaysInAPath = 16;
 constexpr size_t kUnitsPerThread = 64;
 constexpr int kMaxPiecesInASteal = 64;
 
-// A stolen piece is overdue after this many times as long as others take, and as the taker's and
-// the keeper's own pieces do. Each speculation doubles that.
+// A stolen piece is overdue after this many times the usual time for a piece, as measured on stolen
+// pieces, on the taker's own and on the keeper's own. Each speculation doubles the wait.
 constexpr int kLateness = 3;
 constexpr Duration kFirstStolenTime = 500ms;
 constexpr Duration kLeastStolenTime = 80ms;
@@ -43,8 +43,9 @@ void TileScheduler::review() {
   last_review_ += elapsed;
   const std::vector<uint32_t>& lineup = context_.cluster.lineup;
   for (auto& [from, unit] : units_) {
-    // The rays of a job that is not first wait behind others wherever they go, so its pieces age
-    // slowly. Otherwise most of them would be overdue when its turn comes.
+    // The rays of a job that is not first queue behind others everywhere, so its pieces age at an
+    // eighth of the rate. Otherwise most of them would be overdue by the time that the job is
+    // first.
     const bool is_first = !lineup.empty() && lineup.front() == job_number(from.job);
     for (Slot& slot : unit.slots) {
       if (!is_first) slot.given_at += std::min(elapsed, last_review_ - slot.given_at) * 7 / 8;
@@ -67,7 +68,7 @@ void TileScheduler::plan_units(const LoadedJob& job) {
           {{job.id, pass_of(next.samples, shot.samples)}, position, next.tile, next.samples});
     }
   }
-  // The others do not follow on from any state here, so they could hold their buffers for ever.
+  // Drop the units that do not follow on from any state here. They could never be committed.
   std::erase_if(units_, [&](const auto& entry) {
     return entry.first.job == job.id && !entry.second.committing && !in_line.contains(entry.first);
   });
@@ -160,8 +161,8 @@ std::optional<TileScheduler::Choice> TileScheduler::choose(Taker taker, Rank bou
 }
 
 bool TileScheduler::is_overdue(const Slot& slot, Taker taker) const {
-  // The keeper's own home recovers from losses by itself, and a second runner would only wait for
-  // the same servers.
+  // The keeper's own home retries its losses by itself, and a second worker would only wait for the
+  // same servers.
   if (slot.is_here || slot.thief == taker.number) return false;
   const Duration usual = std::max({stolen_time_, taker.piece_time, own_piece_time_});
   const Duration patience = backed_off(kLateness * usual, slot.times_given - 1);
@@ -212,8 +213,8 @@ std::optional<Piece> TileScheduler::give(Taker taker, Rank bound) {
       choice->unit.job, choice->unit.tile, choice->unit.samples, top, rows, unit.age, self};
 }
 
-// The home works from the front of its tiles and thieves from the back, each keeping to the tiles
-// that it has begun.
+// As in a work-stealing deque, the home takes tiles from the front and thieves take them from the
+// back. Each thief keeps to the tiles that it has begun.
 std::set<TileScheduler::NextUnit>::const_iterator TileScheduler::unit_to_open(WorkerNumber taker,
                                                                               Rank rank) const {
   const auto front = next_units_.lower_bound({rank});
@@ -237,7 +238,7 @@ TileStateName TileScheduler::open(const NextUnit& next, WorkerNumber taker) {
   if (end < shot.samples)
     next_units_.insert({{job, pass_of(end, shot.samples)}, next.position, next.tile, end});
 
-  // A piece is also no more than a small worker has room for.
+  // A small worker cuts smaller pieces, so that a piece's rays fit in its memory.
   const PixelRect rect = film_tiles(shot).rect(next.tile);
   const uint64_t paths =
       min(kPathsInAPiece, context_.budget.rays / kTypicalRayBytes / kRaysInAPath);
@@ -258,7 +259,7 @@ TileStateName TileScheduler::open(const NextUnit& next, WorkerNumber taker) {
   return from;
 }
 
-// A piece that was cut by another keeper, or in another life, is as good if it is the same rows.
+// A piece that another keeper or an earlier session cut is accepted if it has the same rows.
 bool TileScheduler::wants(const Piece& piece) const {
   const auto found = units_.find({piece.job, piece.tile, piece.first_sample});
   if (found == units_.end()) return false;
@@ -289,7 +290,7 @@ void TileScheduler::receive(const pb::TracedPiece& traced) {
 
   const Slot& slot = unit.slots[piece.top / unit.rows_in_a_piece];
   if (slot.times_given > 0) {
-    // Quick to rise, since speculation that begins too soon is wasted.
+    // The average rises faster than it falls, since speculation that begins too soon is wasted.
     const Duration out = context_.runtime.now() - slot.given_at;
     stolen_time_ = std::clamp(stolen_time_ + (out - stolen_time_) / (out > stolen_time_ ? 2 : 4),
                               kLeastStolenTime, kMostStolenTime);

@@ -7,11 +7,11 @@
 
 namespace ferry {
 
-// The units of the tiles that a worker is first keeper of. It cuts them into pieces, gives those to
-// its own home or to thieves, and commits a unit when every piece has come back.
+// Schedules the work of the tiles that this worker is first keeper of. It cuts each unit into
+// pieces, gives them to this worker's home or to thieves, and commits the unit once all are back.
 //
-// A piece is added to its unit once, by whoever brings it first. So a stolen piece that is overdue
-// is simply given out again. This speculation covers both a slow thief and a piece that was lost.
+// Only the first result for a piece is added to its unit. So a stolen piece that is overdue can
+// simply be given out again. This speculative execution covers both a slow thief and a lost piece.
 class TileScheduler {
  public:
   // `wake` is called when there may be a piece to take.
@@ -20,38 +20,37 @@ class TileScheduler {
 
   // Works out what is left to do, from the plan and the keeper's states.
   void review();
-  // Hands over each traced unit whose tile has reached the unit's first sample.
+  // Commits each fully traced unit whose tile has reached the unit's first sample.
   void commit_traced();
 
-  // For this worker's own home, which must see it through unless it stops being wanted.
+  // Gives a piece to this worker's own home, which must finish it for as long as `wants` is true.
   std::optional<Piece> take(JobId job);
-  // The pass of what `take` would give; kNoPass if nothing.
+  // The pass of the piece that `take` would give, or kNoPass if there is none.
   uint32_t next_pass(JobId job) const;
-  // Of the samples of this keeper's tiles, those that nobody has begun.
+  // The share of the samples of this keeper's tiles that nobody has begun.
   float share_left(JobId job) const;
-  // The paths of those samples, counting every tile as whole.
+  // The number of paths in those samples, as if every tile were full size.
   uint64_t paths_left(JobId job) const;
   bool wants(const Piece& piece) const;
   void add(const Piece& piece, const TileSums& sums);
 
-  // To a thief that is in a later pass, or if more than the share that it names is left.
+  // Gives pieces to a thief that is in a later pass, or that has a smaller share of its work left.
   pb::Response serve(const pb::Steal& request);
-  // Throws BadInput.
+  // Adds the result of a stolen piece. Throws BadInput.
   void receive(const pb::TracedPiece& traced);
 
-  // How long this worker's own pieces have lately been taking. A worker speculates only on a piece
-  // that has been out well over that, because when rays wait for a congested or dead worker, all
-  // are slow.
+  // How long this worker's own pieces have lately taken. A piece is overdue only well after that,
+  // because when rays wait for a congested or dead worker, every piece is slow.
   Duration own_piece_time() const { return own_piece_time_; }
   void note_oldest_own_piece(Duration age) {
     own_piece_time_ = std::max(age, own_piece_time_ * 3 / 4);
   }
 
  private:
-  // One that has not been opened.
+  // A tile's next unit, of which no piece has been given out yet.
   struct NextUnit {
     Rank rank;
-    uint32_t position = 0;  // Among this keeper's tiles.
+    uint32_t position = 0;  // The tile's place among this keeper's tiles.
     uint32_t tile = 0;
     uint32_t first = 0;
 
@@ -60,7 +59,7 @@ class TileScheduler {
   struct Slot {
     bool is_done = false;
     bool is_here = false;
-    WorkerNumber thief = kNoWorker;  // The latest.
+    WorkerNumber thief = kNoWorker;  // The last worker that stole the piece.
     uint32_t times_given = 0;
     Instant given_at;
   };
@@ -68,14 +67,14 @@ class TileScheduler {
     Rank rank;
     uint64_t bytes = 0;
     uint16_t age = 0;
-    uint32_t end = 0;  // Sample.
+    uint32_t end = 0;  // One past its last sample.
     uint32_t rows_in_a_piece = 0;
     WorkerNumber opened_by = kNoWorker;
     std::shared_ptr<TileSums> sums;
     std::vector<Slot> slots;
     bool committing = false;
   };
-  // Within a pass, a taker keeps to tiles that nobody else is tracing for as long as there are any.
+  // The order of choice within a pass. A taker prefers tiles that nobody else is tracing.
   enum class Preference { kItsOwnUnit, kNewUnit, kAnothersUnit, kSpeculation };
   struct Taker {
     WorkerNumber number = kNoWorker;
@@ -90,7 +89,7 @@ class TileScheduler {
 
   Taker own_home() const { return {context_.cluster.number, own_piece_time_}; }
   void plan_units(const LoadedJob& job);
-  // Of the bound's job, in an earlier pass.
+  // Chooses a piece of `bound.job` from a pass before `bound.pass`.
   std::optional<Choice> choose(Taker taker, Rank bound) const;
   bool is_overdue(const Slot& slot, Taker taker) const;
   bool has_room_for(JobId job) const;
@@ -104,7 +103,7 @@ class TileScheduler {
   FilmKeeper& keeper_;
   std::function<void()> wake_;
   std::set<NextUnit> next_units_;        // One for each unfinished tile.
-  std::map<TileStateName, Unit> units_;  // By the state that each adds to.
+  std::map<TileStateName, Unit> units_;  // Keyed by the state to which each unit is added.
   Instant last_review_;
   Duration own_piece_time_{};
   Duration stolen_time_;  // How long stolen pieces have lately been out.

@@ -8,10 +8,11 @@ namespace {
 
 constexpr uint32_t kPathsPerThread = 2048;
 constexpr size_t kMaxPiecesInHand = 256;
-// A keeper that is slow to answer holds up the next question no longer than this.
+// If a victim has not answered after this long, the next one is asked too.
 constexpr Duration kAnswerPatience = 100ms;
-// A keeper that refused is asked again after the longer, or at once from a later pass. A worker
-// with none of that job's work starts at the shorter and doubles it.
+// A victim that refused is asked again after kLongestRest, or as soon as this worker reaches a
+// later pass. A worker that has run out of the job's work backs off exponentially from
+// kShortestRest.
 constexpr Duration kShortestRest = 25ms;
 constexpr Duration kLongestRest = 800ms;
 
@@ -53,8 +54,8 @@ void WorkStealer::look_for_work(std::span<const Rank> wishes) {
   }
 }
 
-// The first that may be asked now. A worker with no work of its own asks so often that it might
-// never reach the end of its list, so it prefers those that have refused least.
+// Returns the first victim that may be asked now. A worker with no work of its own asks so often
+// that it might never reach the end of its list, so it prefers the victims that have refused least.
 std::optional<WorkerNumber> WorkStealer::choose_victim(JobId job, uint32_t own_pass) {
   std::vector<WorkerNumber> workers = familiar_.of(view_of_job(job));
   workers.insert(workers.end(), suggested_[job].begin(), suggested_[job].end());

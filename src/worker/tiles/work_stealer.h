@@ -8,10 +8,10 @@
 
 namespace ferry {
 
-// Gets a home work from keepers that are behind its own, so that the whole farm finishes each pass
-// together whatever the tiles cost and however fast the machines are. It first asks
-// those that have given it work in this view before, because it has the replicas and texture pages
-// that their tiles need, and then those that the leader suggests.
+// Steals pieces for this worker's home from keepers that are further behind. So the whole farm
+// finishes each pass together, whatever the tiles cost and however fast the machines are. It first
+// asks earlier victims in the same view, because it already has the replicas and texture pages that
+// their tiles need. Then it asks the victims that the leader suggests.
 class WorkStealer {
  public:
   // `wake` is called when a piece has come, or it is time to ask again.
@@ -21,18 +21,18 @@ class WorkStealer {
   void apply(const pb::JobPlan& plan);
   void review();
 
-  // Asks for work, unless it has some in hand or on its way. `wishes` are the jobs to ask for, in
-  // order, each with the pass that the home's own keeper is in.
+  // Asks a victim for work, unless some is in hand or on its way. `wishes` lists the jobs to ask
+  // for, by priority, each with the pass that this worker's own tiles are in.
   void look_for_work(std::span<const Rank> wishes);
   std::optional<Piece> take();
-  // Whether its keeper could still have a use for it.
+  // Whether the piece's keeper could still use its result.
   bool is_wanted(const Piece& piece) const;
   void give_back(const Piece& piece, const TileSums& sums);
 
  private:
   using Victim = std::pair<JobId, WorkerNumber>;
   struct Refusal {
-    uint32_t own_pass = 0;  // When it asked.
+    uint32_t own_pass = 0;  // The pass that this worker was in when it asked.
     uint32_t times = 0;
     Instant ask_again_at;
   };

@@ -6,10 +6,10 @@
 namespace ferry {
 namespace {
 
-// Beyond this, a ray has its region read at once.
+// If this many rays already wait for regions on disk, the next ray's region is read at once.
 constexpr size_t kMostWaiting = 4096;
 
-// A hit may have come from another worker.
+// Checks a hit's numbers against its region, since the hit may have come from another worker.
 bool has_hit(const SiteGeometry& geometry, const Hit& hit) {
   const Region& region = geometry.region.geometry();
   if (geometry.pose != nullptr || hit.instance == Hit::kNone)
@@ -69,9 +69,9 @@ TraceOutput BundleTracer::trace(std::span<const Bundle> bundles, const Routes& r
   return std::exchange(output_, {});
 }
 
-// A pixel's samples nearly all start in one region. If the first starts on another worker they are
-// all sent there unborn, so that only that worker makes them and reads the map for them. Once a
-// pixel starts here its neighbours are taken to, which makes this free for paths that stay.
+// A pixel's samples nearly all start in the same region. If the first sample's region is on another
+// worker, all are sent there unborn: as a pixel and a sample, from which that worker makes the ray.
+// Once one pixel starts here, the rest of the range is assumed to, so local paths pay nothing.
 void BundleTracer::start_paths(Attempt attempt, const PathRange& range) {
   const ScopedActivity doing(Activity::kTracing);
   std::optional<uint32_t> abroad;
@@ -130,8 +130,8 @@ void BundleTracer::unpack(Attempt attempt, ByteView records) {
   }
 }
 
-// A ray that was deferred may be tried many times before its region has come or its server has
-// room. Until then it is not cast, and counts as a retry and not as another visit.
+// A deferred ray may be retried many times before a replica arrives or its server has room. Until
+// then it is not cast, and counts as a retry and not as another visit.
 template <typename Record>
 void BundleTracer::resume(Attempt attempt, const Record& record, const Cast& cast,
                           Wave<Record>& wave) {
@@ -156,7 +156,7 @@ void BundleTracer::launch(Attempt attempt, const PathRay& path, const Cursor& cu
   paths_.add(attempt, path, Cast::of_path(*frame_, path, {}, cursor));
 }
 
-// Until there are fewer rays than that of either kind.
+// Casts and shades until fewer than `least` paths, and fewer than `least` shadow rays, are left.
 void BundleTracer::run_waves_of(size_t least) {
   while (paths_.size() + landed_.size() >= least || shadows_.size() >= least) {
     const ScopedActivity doing(Activity::kTracing);
@@ -164,15 +164,15 @@ void BundleTracer::run_waves_of(size_t least) {
     settle_paths();
     settle_shadows();
     shade_landed();
-    // The waves now hold only new rays, so the table does not grow with the length of a turn.
+    // The waves now hold only new rays. Clearing the table keeps it from growing through a turn.
     if (waiting_.size() == 0) caster_.carried().forget_hits();
   }
 }
 
-// While regions are being evicted, a read for only a few rays would displace a region that others
-// need. So then only the largest groups are served, a quarter of the rays, and the rest go back to
-// this worker's inbox to gather company. At least one group is always served. See
-// journal/short-of-memory.md.
+// Reads the regions that rays wait for, the most wanted first. While regions are being evicted, a
+// read for a few rays would displace a region that more rays need. So then only a quarter of the
+// rays are served, in at least one group, and the rest go back to the inbox until more rays join
+// them. See journal/short-of-memory.md.
 void BundleTracer::serve_waiting(uint64_t evictions_before) {
   const size_t enough = divide_up<size_t>(waiting_.size(), 4);
   for (size_t served = 0; waiting_.size() > 0;) {
@@ -307,7 +307,8 @@ void BundleTracer::carry_on(Attempt attempt, const Landing& landing) {
   if (scatter.next) launch(attempt, *scatter.next, first_cursor());
 }
 
-// Null unless the hit is in a cut instance, and the rays that leave it would have to hop at once.
+// Returns the cut instance that was hit if the rays leaving it would otherwise hop at once, or
+// null.
 const CarriedInstance* BundleTracer::instance_to_search_first(const Landing& landing) {
   const CarriedInstance* instance = caster_.carried().instance_of(landing.hit, map_);
   const Scatter& scatter = landing.scatter;
@@ -316,7 +317,7 @@ const CarriedInstance* BundleTracer::instance_to_search_first(const Landing& lan
   return first_region_if_abroad(ray) ? instance : nullptr;
 }
 
-// A wave that fails half way leaves no telling which rays were done, so the whole turn is lost.
+// After an error in mid-wave it is not known which rays were done, so the whole turn is lost.
 void BundleTracer::give_up(std::span<const Bundle> bundles, const Error& error) {
   output_ = {.error = error.what(), .error_is_final = error.exit_code() == BadInput::kExitCode};
   paths_.clear();
@@ -336,7 +337,7 @@ WorkerNumber BundleTracer::route_to(Site site) const {
   return routes_->workers[site];
 }
 
-// Of one that this worker traces.
+// Whether a ray must be set aside until this local region has been read from disk.
 bool BundleTracer::must_wait_for(uint32_t region) {
   return !routes_->replicas[region] && !regions_.hold_if_resident(region) && region != admitted_ &&
          waiting_.size() < kMostWaiting;

@@ -7,11 +7,13 @@
 
 namespace ferry {
 
-// Carries rays as far as this worker's regions allow, on a compute thread. They go in waves, of any
-// attempts together: all are cast, then all are shaded. Those that need a region from disk come
-// last, region by region. Every ray that comes in leaves as exactly one of: a ray for another
-// worker, a parked hit, or credit for its home. If that cannot be done, its attempt is reported
-// lost. An unreachable region is never a miss.
+// Traces rays as far as this worker's regions allow, on a compute thread. Rays of all attempts go
+// together in waves: a whole wave is cast, and then shaded. Rays that need a region from disk are
+// traced last, region by region.
+//
+// Every ray that comes in leaves as exactly one of: a ray for another worker, a parked hit, or
+// credit for its home. Otherwise its attempt is reported lost. A region that cannot be reached is
+// never treated as a miss.
 class BundleTracer final : public Tracer,
                            private ShadingSource,
                            private RegionGate,
@@ -73,11 +75,11 @@ class BundleTracer final : public Tracer,
   const Routes* routes_ = nullptr;
   const HeldTexels* held_ = nullptr;
   Wave<PathRay> paths_;
-  Wave<PathRay> landed_;  // Those that wait to be shaded.
+  Wave<PathRay> landed_;  // The paths whose hits are final, and wait to be shaded.
   std::vector<Landing> landings_;
   Wave<ShadowRay> shadows_;
   WaitingRoom waiting_;
-  std::optional<uint32_t> admitted_;  // The region that is read when it is needed.
+  std::optional<uint32_t> admitted_;  // The one region that may now be read from disk.
   TraceOutbox outbox_;
   TraceOutput output_;
 };

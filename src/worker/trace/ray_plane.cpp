@@ -9,7 +9,7 @@ namespace {
 // A turn on a compute thread is a few milliseconds' work.
 constexpr size_t kRaysPerTurn = 2048;
 constexpr size_t kPathsPerTurn = 1024;
-// A turn costs two wake-ups and starts with cold caches, so a trickle of rays is left to gather.
+// A turn costs two wake-ups and starts with cold caches, so turns of few rays are spaced out.
 constexpr Duration kShortTurnSpacing = 4ms;
 // An artist waits for the first pass, so a worker hurries for this long after tracing some of it.
 constexpr Duration kPreviewHurry = 500ms;
@@ -98,7 +98,7 @@ void RayPlane::pump_after(Duration delay) {
   pump_later_.start(context_.runtime, delay, [this] { pump(); });
 }
 
-// Two turns for each thread, so that a thread never waits for the loop.
+// Keeps two turns queued for each compute thread, so that a thread never waits for the loop.
 void RayPlane::pump() {
   const ScopedActivity doing(Activity::kForwarding);
   while (meter_.turns() < 2 * context_.options.threads) {
@@ -123,7 +123,8 @@ bool RayPlane::is_in_a_hurry() const {
 
 Wait RayPlane::cause_of_waiting() const {
   if (loader_.is_preparing()) return Wait::kForScene;
-  // A few hits are nearly always parked. They are to blame only if they hold up the home.
+  // A few hits are nearly always parked. Pages are blamed only if enough are parked to block the
+  // home.
   const bool are_many = !has_room_to_park() || pages_.waiting_hits() * 2 > home_.paths_out();
   return are_many ? Wait::kForPages : Wait::kForRays;
 }
@@ -186,7 +187,7 @@ void RayPlane::trace(const LoadedJob& job, std::vector<Bundle> bundles,
     taken += bundle.ray_count();
     started += bundle.starts().paths;
   }
-  // A whole path is about twice the work of the rest of one.
+  // A path that starts here is about twice the work of a ray that arrives from a peer.
   const double guest_share =
       static_cast<double>(taken - started) / static_cast<double>(max<size_t>(taken + started, 1));
   if (parked) bundles.insert(bundles.begin(), std::move(parked->hits));
@@ -246,7 +247,8 @@ void RayPlane::finish_turn(const LoadedJob& job, const Routes& routes, TraceOutp
   pages_.park(std::move(output.parked));
 }
 
-// Rays can come before the plan that announces their job, so they are given a while.
+// Drops the rays of jobs that have no plan. Rays can arrive before their job's plan, so they are
+// dropped only at the second look.
 void RayPlane::drop_strays() {
   const std::set<uint32_t> suspects = std::exchange(stray_jobs_, {});
   std::set<Ticket> dropped;

@@ -10,20 +10,21 @@
 
 namespace ferry {
 
-// Moves rays through a worker: from peers and its own home, through the compute threads, and out.
+// The worker's data plane. It takes rays from peers and from this worker's home, runs them through
+// the compute threads in turns, and sends on what comes out.
 //
-// Its memory is bounded whatever the peers send, and it never refuses a message, so the cycles in
-// the ray graph cannot deadlock. Tracing stops while too much waits to leave or is parked, so that
-// all pressure ends up in the inbox. CongestionControl keeps that short.
+// Its memory is bounded whatever the peers send, and it never stops reading, so rays that travel in
+// cycles among workers cannot deadlock. It stops tracing while too much is parked or waits to be
+// sent. All backpressure therefore ends in the inbox, which CongestionControl keeps short.
 class RayPlane {
  public:
   RayPlane(const WorkerContext& context, JobStats& stats, JobLoader& loader, PageCache& page_cache,
            BatchRouter& router, RayInbox& inbox, Home& home, Replicators& replicators);
 
   void receive(const Run& run);
-  // Lets go of what it holds for jobs that have ended, and looks for work.
+  // Frees what it holds for jobs that have ended, and looks for work.
   void review();
-  // There may be something new to trace.
+  // Looks for work soon. Call it when there may be something new to trace.
   void wake();
 
   const ThreadMeter& meter() const { return meter_; }
@@ -58,12 +59,12 @@ class RayPlane {
   ThreadMeter meter_;
   CongestionControl congestion_;
   Duration busy_noted_{};
-  uint32_t urgent_turns_ = 0;  // Of those under way.
+  uint32_t urgent_turns_ = 0;  // How many of the turns under way are of urgent jobs.
   CoalescingTimer pump_now_;
   CoalescingTimer pump_later_;
   Instant next_short_turn_;
   Instant last_preview_turn_;
-  std::set<uint32_t> stray_jobs_;  // Had rays here, and were not in the plan, at the last look.
+  std::set<uint32_t> stray_jobs_;  // Jobs that had rays here but no plan at the last look.
   Lifetime lifetime_;
 };
 

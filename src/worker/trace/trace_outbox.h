@@ -5,10 +5,10 @@
 
 namespace ferry {
 
-// Runs, and whom they are for. Their records lie end to end in one buffer.
+// A list of runs, each with its destination. Their records lie end to end in one buffer.
 class RunBuffer {
  public:
-  // The next run's records are to be appended to this.
+  // Append a run's records to this, and then call `end_run`.
   Bytes& records() { return records_; }
   void end_run(WorkerNumber to, const Ticket& ticket, RunKind kind) {
     labels_.push_back({ticket, to, kind, static_cast<uint32_t>(records_.size())});
@@ -36,19 +36,19 @@ class RunBuffer {
   std::vector<Label> labels_;
 };
 
-// Takes what a turn gives, for any attempts in any order, and sorts it into few runs: for each
-// attempt, one of results and one of rays for each worker. On a big farm most attempts have only a
-// ray or two in a turn, so nothing here is allocated for an attempt or a run.
+// Collects a turn's output, for any attempts in any order, and sorts it into few runs. Each attempt
+// gets one run of results, and one run of rays for each destination. On a big farm most attempts
+// have only a ray or two in a turn, so nothing is allocated for each attempt or run.
 class TraceOutbox {
  public:
-  using Attempt = uint32_t;  // Stands for a ticket, until the bag is emptied.
+  using Attempt = uint32_t;  // An index that stands for a ticket until `take` or `clear`.
 
   explicit TraceOutbox(const Shot& shot) : merger_(shot) {}
 
   Attempt enter(const Ticket& ticket);
   const Ticket& ticket(Attempt attempt) const { return accounts_[attempt].ticket; }
 
-  // For one ray that has ended.
+  // Returns the credit of a ray that has ended.
   void add_credit(Attempt attempt, Pixel pixel, uint32_t credit) {
     Account& account = accounts_[attempt];
     if (account.last_credit != kNoEntry && credits_[account.last_credit].pixel == pixel) {
@@ -64,7 +64,7 @@ class TraceOutbox {
     link(first_hits_, accounts_[attempt].last_first_hit, pixel, hit);
   }
   void report_lost(Attempt attempt) { accounts_[attempt].is_lost = true; }
-  // `ray` is what RayRecord::write takes. One that is for no worker loses its attempt.
+  // `ray` is the arguments of RayRecord::write. If `to` is kNoWorker, the attempt is reported lost.
   template <typename... Ray>
   void forward(Attempt attempt, WorkerNumber to, const Ray&... ray) {
     if (to == kNoWorker) return report_lost(attempt);
@@ -92,10 +92,10 @@ class TraceOutbox {
   struct Entry {
     Pixel pixel;
     Value value;
-    uint32_t previous;  // Of the same attempt.
+    uint32_t previous;  // The same attempt's previous entry.
   };
   struct Departure {
-    uint64_t run;  // The worker, and below it the attempt.
+    uint64_t run;  // The destination in the high half, and the attempt in the low half.
     uint32_t start;
     uint32_t bytes;
   };
@@ -109,7 +109,7 @@ class TraceOutbox {
   void post_results(const Account& account, RunBuffer& post);
 
   std::vector<Account> accounts_;
-  // By a hash of the ticket. A collision only opens a second account.
+  // A cache from a ticket's hash to its index. A collision only opens a second account.
   std::array<Attempt, 4096> recent_{};
   std::vector<Entry<uint32_t>> credits_;
   std::vector<Entry<Contribution>> lights_;

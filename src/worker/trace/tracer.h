@@ -12,10 +12,10 @@ struct TraceOutput {
   RunBuffer post;
   std::vector<ParkedHit> parked;
   std::vector<RegionVisits> visits;
-  std::vector<RegionVisits> retries;  // Of rays that came in, and need a region that is elsewhere.
-  uint64_t rays = 0;                  // That were born here.
+  std::vector<RegionVisits> retries;  // By incoming rays whose next region is elsewhere.
+  uint64_t rays = 0;                  // The number of rays that started in this turn.
   uint64_t merged_rays = 0;
-  // If the Error was BadInput, the job's own data is wrong and no retry can help.
+  // An error is final if it was BadInput: the job's own data is wrong, and no retry can help.
   std::string error;
   bool error_is_final = false;
 };
@@ -29,7 +29,7 @@ class Tracer {
   virtual uint32_t job() const = 0;
   // Whether the tracer can be used again, for this job.
   virtual bool serves(const LoadedJob& job) const = 0;
-  // `held` is null unless some of the rays are parked hits whose pages have come.
+  // `held` is null unless some of the rays are parked hits whose pages have arrived.
   virtual TraceOutput trace(std::span<const Bundle> bundles, const Routes& routes,
                             const HeldTexels* held) = 0;
 };
