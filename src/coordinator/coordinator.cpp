@@ -44,7 +44,7 @@ void Coordinator::handle(pb::ApiRequest request, Reply::Answer answer) {
   runtime_.after(Reply::kTimeout, [this, number] {
     turn_away(number, "the leader could not get an answer in time");
   });
-  // They could be of any size, and parts of a request are copied into etcd.
+  // Unknown fields could be of any size, and parts of a request are copied into etcd.
   request.DiscardUnknownFields();
   leader_->handle(request, Reply([this, number](pb::ApiResponse response) {
                     respond(number, std::move(response));

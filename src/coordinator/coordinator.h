@@ -13,15 +13,16 @@ class Election;
 class Endpoint;
 class Leader;
 
-// Stands for election, and leads the farm while it holds the term. It keeps nothing of its own, so
-// it needs no disk. Stop the runtime, its pools too, before destroying it.
+// The coordinator role: it stands for election, and runs a Leader while it holds the term. All its
+// durable state is in etcd, so it needs no disk. Stop the runtime and its pools before destroying
+// it.
 class Coordinator {
  public:
   Coordinator(CoordinatorOptions options, Runtime& runtime, Transport& transport,
               Metadata& metadata);
   ~Coordinator();
 
-  // On the loop. Answers exactly once, perhaps before it returns, and within half a minute.
+  // Call it on the loop. It answers exactly once, perhaps before it returns, and within 30 seconds.
   void handle(pb::ApiRequest request, Reply::Answer answer);
 
  private:

@@ -8,7 +8,7 @@ constexpr uint32_t kMaxForgottenJobs = 1 << 20;
 constexpr size_t kPlansAtOnce = 32;
 constexpr uint64_t kMaxPlanBacklog = 16 * kMegabyte;
 
-// A farm takes this program's kernel only while no job is unfinished, so no image mixes two.
+// A farm adopts this build's kernel only while no job is unfinished, so that no image mixes two.
 FarmState load_farm(const CoordinatorOptions& options, Runtime& runtime,
                     const Election::Entries& entries) {
   pb::FarmRecord farm;
@@ -45,7 +45,7 @@ void Leader::load_jobs() {
   if (!board_.load_some())
     return context_.runtime.after({}, lifetime_.guard([this] { load_jobs(); }));
   is_loaded_ = true;
-  // Workers that are still answered by the last leader would not look for another.
+  // Announce the new term. Workers that the last leader still answers would not look for another.
   for (const auto& entry : membership_.known()) send_plan(membership_[entry.second]);
   lifetime_.every(context_.runtime, kLeaderTick, [this] { tick(); });
 }
@@ -64,7 +64,7 @@ void Leader::hear(const Address& from, const pb::Heartbeat& heartbeat) {
     context_.endpoint.notify(from, std::move(envelope));
   }
   if (member == nullptr) return;
-  // Should etcd ever forget a job, its number must not come to name another artist's image.
+  // If etcd has lost a job, its number must not be reused, or it would name another artist's image.
   const uint32_t next_job = context_.farm.next_job();
   if (heartbeat.next_job() > next_job && heartbeat.next_job() - next_job < kMaxForgottenJobs) {
     context_.runtime.warn("worker {} knows of job {}, which etcd does not",
@@ -146,16 +146,14 @@ bool Leader::settle() {
          (all_reported || context_.runtime.now() - elected_at_ >= kSettlingTime);
 }
 
-// A tick reconciles each part with those before it in this table. Heartbeats wait while a review
-// runs, so none may take a step for every blob, or for every tile of the finished jobs. Whatever
-// is that large has a budget for each tick, and goes on in the next.
+// A tick reconciles each part with those above it in this table. Heartbeats wait while a review
+// runs, so no review may visit every blob, or every tile of the finished jobs. Work of that size
+// has a budget for each tick, and continues in the next.
 //
-//   review      decides                       may cost, in one tick
-//   membership  which workers are up          a step for each worker
-//   library     servers and copies of regions the traced scenes' regions, and a budget of others'
-//   jobs        the lineup, keepers, counts   a step for each open job, and a budget of tiles
-//   storage     expiry, repair, garbage       a budget of tiles and blobs, and at times a step for
-//                                             each job that is kept
+// - membership decides which workers are up, in O(workers).
+// - library decides regions' servers and copies, in O(traced scenes' regions) plus a budget.
+// - jobs decides the lineup, keepers and counts, in O(open jobs) plus a budget of tiles.
+// - storage expires, repairs and collects, within budgets, and at times in O(kept jobs).
 //
 // tests/simulator/leader_work_test.cpp holds a leader of the studio's size to these costs.
 void Leader::tick() {
@@ -173,8 +171,8 @@ void Leader::tick() {
   }
 
   // When a worker dies, the others must know at once where its rays are to go. So the new servers
-  // are sent before anything else is looked at. The other reviews are callbacks of their own, and
-  // the sockets have a turn before each.
+  // are sent before anything else is reviewed. The other reviews are separate callbacks, so that
+  // the loop can serve its sockets in between.
   library_.review();
   if (has_shrunk) send_urgent_plans();
   context_.runtime.after({}, lifetime_.guard([this] {
@@ -213,7 +211,8 @@ void Leader::send_urgent_plans(size_t first) {
     context_.runtime.after({}, lifetime_.guard([this, next] { send_urgent_plans(next); }));
 }
 
-// True if there were any.
+// Closes the connections to workers that have gone down or restarted. Returns true if there were
+// any.
 bool Leader::hang_up_on_the_lost() {
   const size_t lost_count = std::erase_if(in_touch_, [&](const auto& entry) {
     const bool lost = !membership_.is_up(entry.first) ||

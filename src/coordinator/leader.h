@@ -6,9 +6,9 @@
 
 namespace ferry {
 
-// One term of leadership. It starts from what etcd holds and what the workers report, and from then
-// on compares how things are with how they should be, many times a second. It never touches a ray,
-// so the workers go on tracing while there is no leader.
+// One term of leadership. The leader starts from what etcd holds and what the workers report. From
+// then on it is a reconciliation loop: many times a second it compares how things are with how they
+// should be. It never touches a ray, so the workers go on tracing while there is no leader.
 class Leader {
  public:
   Leader(const CoordinatorOptions& options, Runtime& runtime, Endpoint& endpoint,
@@ -43,13 +43,14 @@ class Leader {
   ApiHandler api_;
   GatewayApi gateways_{context_, membership_, directory_, library_, board_, api_.bakes()};
 
-  bool is_loaded_ = false;  // Until then it would lose reports, so it hears no heartbeat.
+  bool is_loaded_ = false;  // Heartbeats are ignored until all the jobs are loaded.
   // Until the workers have had time to report, it neither plans nor answers.
   bool settled_ = false;
   bool farm_recorded_ = false;
   CoalescingTimer jobs_review_;
   Instant elected_at_;
-  std::map<WorkerNumber, std::pair<Address, uint32_t>> in_touch_;  // With each one's session.
+  // Each live worker's address and session.
+  std::map<WorkerNumber, std::pair<Address, uint32_t>> in_touch_;
   uint64_t membership_revision_ = 0;
   Lifetime lifetime_;
 };

@@ -4,21 +4,21 @@
 
 #include "protocol/api/http_api.h"
 
-// What the `access` column of the table of routes means. A request with no caller comes from a farm
-// without tokens, where anyone may do anything.
+// Authorization: whether the caller's role may use a route with this `access`. A request with no
+// caller comes from a farm without tokens, where anyone may do anything.
 namespace ferry {
 
 bool may_use(const pb::Caller& caller, Access access);
 
-// Makes the request the caller's, whatever it said. A job gets their name as its artist, and its
-// request key cannot be anyone else's. An artist's scene is named "ARTIST/NAME", so that only an
-// operator can change what a plain name means.
+// Stamps the request with the authenticated caller, whatever the client wrote. A job gets the
+// caller as its artist, and its request key is prefixed so that it cannot match another artist's.
+// An artist's scene is named "ARTIST/NAME", so only an operator can change what a plain name means.
 void sign(pb::ApiRequest& request, const pb::Caller& caller);
 
-// The job that must be the caller's own, if there is one. Only the leader knows whose it is.
+// Returns the job that the caller must own to make this request, if any. The leader checks that.
 std::optional<uint32_t> job_to_own(const pb::ApiRequest& request);
 
-// What an artist's scene of that name is called on the farm.
+// Returns "ARTIST/NAME", the name under which the farm keeps an artist's scene.
 std::string own_scene_name(const pb::Caller& caller, const std::string& name);
 
 }  // namespace ferry

@@ -40,7 +40,7 @@ void ApiHandler::handle(const pb::ApiRequest& request, const Reply& reply) {
   }));
 }
 
-// A caller's own scene hides the farm's of the same name, but never an id.
+// Resolves a scene's name. The caller's own scene shadows a farm-wide one of the same name.
 std::string ApiHandler::scene_meant(const pb::ApiRequest& request, const std::string& scene) const {
   if (!request.has_caller() || library_.scenes().contains(scene)) return scene;
   const std::string own = own_scene_name(request.caller(), scene);
@@ -120,14 +120,14 @@ void ApiHandler::submit(const pb::SubmitRequest& request, const Reply& reply) {
     throw BadInput("the request key belongs to job {}, which has another shot; use a new key",
                    *number);
   }
-  // A shot that the farm has lost is taken in even from a repeat, or when the queue is full.
+  // If the farm has lost this shot, it is stored again even on a repeated request or a full queue.
   if (!board_.awaits_shot(shot_id)) {
     if (number) return show_job(*number, reply);
     pb::JobRecord least;
     least.set_artist(request.artist());
     least.set_supersedes(request.supersedes());
     *least.mutable_shot() = blob_ref(shot_id, 0);
-    // A farm with too few writers refuses further on, for that reason.
+    // With too few writers the request is refused further on, with that as the reason.
     if (membership_.can_take_new_data()) board_.check_room(least);
   }
   if (request.shot().size() > kMaxSubmittedShotBytes) {
@@ -151,7 +151,7 @@ void ApiHandler::submit(const pb::SubmitRequest& request, const Reply& reply) {
       })));
 }
 
-// The finished job has kept all the blobs that the new one needs.
+// A refinement needs no uploads, because the finished job has kept all the blobs.
 void ApiHandler::refine(const pb::SubmitRequest& request, const Reply& reply) {
   if (const std::optional<uint32_t> number = board_.number_for(request.request_key())) {
     const auto twin = board_.jobs().find(*number);
@@ -170,8 +170,8 @@ void ApiHandler::refine(const pb::SubmitRequest& request, const Reply& reply) {
   show_job(board_.add(draft_refinement(request, finished)), reply);
 }
 
-// Until the answer, by when the job holds them. If some are wanted, until the client has had time
-// to send them and ask again.
+// Keeps the job's blobs from garbage collection until the reply, when the job itself holds them. If
+// the reply asks for uploads, they are kept until the client has had time to send them.
 Reply ApiHandler::holding_blobs(const pb::JobRecord& record, const Reply& reply) {
   return Reply(lifetime_.guard([this, key = record.request_key(), reply,
                                 hold = context_.holds.hold(job_blobs(record), record.transient())](
@@ -226,7 +226,7 @@ void ApiHandler::store_shot(const Submission& submission, const Reply& reply) {
   directory_.store_common(submission.shot, submission.record.shot(), reply.catching(record_job));
 }
 
-// An artist may take away a name of their own, and the images of their own jobs.
+// An artist may remove only their own names for a scene, and only their own jobs' images.
 void ApiHandler::remove(const pb::ApiRequest& request, const Reply& reply) {
   const pb::RemoveRequest& removal = request.remove();
   const std::string id = blob_id(removal.scene()).hex();

@@ -8,8 +8,8 @@
 
 namespace ferry {
 
-// Answers clients. Whatever it tells them of a job comes after a linearizable read, so a deposed
-// leader that does not yet know it can never show a count that has since been passed.
+// Answers clients' API requests at the leader. Every answer about a job waits for a linearizable
+// read of etcd. So a leader that has been deposed without knowing it can never show a stale count.
 class ApiHandler {
  public:
   ApiHandler(LeaderContext& context, const Membership& membership, BlobDirectory& directory,
@@ -48,7 +48,7 @@ class ApiHandler {
   BakeApi bakes_;
   RegionHeatMap heat_maps_;
   JobWatcher watcher_{context_, board_, [this](uint32_t job) { return describe_job(job); }};
-  std::map<std::string, Upload> uploads_;  // By request key.
+  std::map<std::string, Upload> uploads_;  // Images that clients are about to send, by request key.
   Lifetime lifetime_;
 };
 

@@ -3,7 +3,7 @@
 namespace ferry {
 namespace {
 
-// The gateway passes a refusal on to its client as it is.
+// Wraps a refusal in a gateway's answer. The gateway passes it to its client unchanged.
 Reply refusals_to(const Endpoint::Respond& respond) {
   return Reply([respond](const pb::ApiResponse& refusal) {
     pb::Response response;
@@ -28,8 +28,8 @@ void GatewayApi::serve(const pb::GatewayQuery& query, const Endpoint::Respond& r
   })();
 }
 
-// A deposed leader that does not yet know it could give a count that has since been passed, so the
-// answer waits for a linearizable read. A final count can never be passed, and needs none.
+// A leader that has been deposed without knowing it could give a stale count, so the answer waits
+// for a linearizable read. A final count can never go stale, and is answered at once.
 void GatewayApi::locate_tiles(const pb::LocateTiles& request, const Endpoint::Respond& respond) {
   if (are_final(request)) return respond(tile_locations(request));
   context_.election.confirm(refusals_to(respond).catching(

@@ -5,8 +5,8 @@
 
 namespace ferry {
 
-// The leader's side of the gateways: it tells them where tiles and blobs are, and where uploads are
-// to go. None of the data itself comes here.
+// Answers the gateways' questions at the leader: where tiles and blobs are, and where uploads are
+// to go. The data itself never passes through the leader.
 class GatewayApi {
  public:
   GatewayApi(LeaderContext& context, const Membership& membership, BlobDirectory& directory,

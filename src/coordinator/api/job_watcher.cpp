@@ -15,7 +15,7 @@ void JobWatcher::watch(const pb::WatchRequest& request, const Reply& reply) {
 
 void JobWatcher::review(const std::shared_ptr<Watch>& watch, bool is_due) {
   if (watch->is_answered) return;
-  watch->is_answered = true;  // By the error, if one is thrown.
+  watch->is_answered = true;  // If the step below throws, the error is the answer.
   watch->reply.catching([&] {
     const uint32_t job = watch->request.job();
     if (is_due || etag_of(board_.find(job)) != watch->request.etag())

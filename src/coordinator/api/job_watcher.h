@@ -5,11 +5,11 @@
 
 namespace ferry {
 
-// Long polling of a job: a client hears of new counts, or of the job's end, the moment that etcd
-// has them, and asks no more often than they change.
+// Serves long polls of a job. A client hears of new counts, or of the job's end, as soon as etcd
+// has them, and so asks no more often than they change.
 class JobWatcher {
  public:
-  // The longest that a request waits. It is less than a client waits before it suspects the leader.
+  // A request waits this long at most, which is less than a client waits before it tries elsewhere.
   static constexpr Duration kMostWait = 400ms;
 
   using Describe = std::function<pb::ApiResponse(uint32_t job)>;
@@ -17,10 +17,10 @@ class JobWatcher {
   JobWatcher(LeaderContext& context, JobBoard& board, Describe describe)
       : context_(context), board_(board), describe_(std::move(describe)) {}
 
-  // Changes whenever the job's recorded counts or its ending do. It is the same under any leader.
+  // A hash of the job's recorded counts and its ending. It is the same under any leader.
   static uint32_t etag_of(const Job& job);
 
-  // To be asked only after a linearizable read. Whatever the leader learns later is newer still.
+  // Answers when the job's etag differs from the request's. Call it after a linearizable read.
   void watch(const pb::WatchRequest& request, const Reply& reply);
 
  private:

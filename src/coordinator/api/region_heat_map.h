@@ -4,8 +4,8 @@
 
 namespace ferry {
 
-// Finds how hot each region of a scene is, and how many have copied it, by asking every worker. It
-// does so only when a client wants to know, and one survey serves all who ask at about that time.
+// Surveys the workers for how many visits and replicas each region of a scene has, for the web
+// page. A survey runs only when a client asks, and serves all who ask at about the same time.
 class RegionHeatMap {
  public:
   RegionHeatMap(LeaderContext& context, const Membership& membership, SceneLibrary& library)
@@ -19,7 +19,7 @@ class RegionHeatMap {
     pb::RegionAtlas atlas;
     std::vector<WorkerNumber> unasked;
     size_t calls = 0;
-    std::vector<Reply> waiting;  // None once it is complete.
+    std::vector<Reply> waiting;  // Empty once the survey is complete.
   };
 
   void begin(const std::string& id, pb::RegionAtlas places, const Reply& reply);

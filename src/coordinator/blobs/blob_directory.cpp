@@ -22,7 +22,7 @@ void BlobDirectory::tick() {
   run_steps();
 }
 
-// The tasks take turns, so that a small push does not wait for a large one.
+// The tasks run round robin, so that a small push does not wait for a large one.
 void BlobDirectory::run_steps() {
   while (!long_tasks_.empty() && blobs_stepped_ < kIdsPerTick) {
     Step step = std::move(long_tasks_.front());

@@ -4,9 +4,9 @@ namespace ferry {
 namespace {
 
 constexpr Duration kLeastGap = 2s;
-// Between sweeps, when the last found nothing and nothing has been let go since.
+// The pause between sweeps, if the last found nothing and no blob has been released since.
 constexpr Duration kRest = 30s;
-// For one page. The surplus that needs other witnesses is left for the next sweep.
+// The most workers asked to vouch for one page. Any other surplus is left for the next sweep.
 constexpr size_t kMaxWitnesses = 128;
 
 }  // namespace
@@ -77,7 +77,8 @@ void BlobGc::judge(WorkerNumber worker, const pb::Offer& offer) {
   directory_.ask_to_vouch(questions, BlobDirectory::Proof::kChecked, lifetime_.guard(add_surplus));
 }
 
-// Nothing goes until etcd has all that the verdict rests on, and has shown that this still leads.
+// Nothing is deleted until the writes behind the verdict are in etcd, and etcd has confirmed the
+// term.
 void BlobGc::carry_out(const Verdict& verdict) {
   if (verdict.condemned.empty()) return end_page(verdict);
   copies_taken_ += verdict.condemned.size();
@@ -91,7 +92,7 @@ void BlobGc::carry_out(const Verdict& verdict) {
   });
 }
 
-// The next page would withdraw this one's offer, so it waits until now.
+// Asking for the next page withdraws this page's offer, so it is not asked for until now.
 void BlobGc::end_page(const Verdict& verdict) {
   for (const BlobId& id : verdict.maybe_surplus) maybe_surplus_.erase(id);
   if (verdict.next_page_after) {

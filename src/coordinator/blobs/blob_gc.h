@@ -4,18 +4,19 @@
 
 namespace ferry {
 
-// Garbage collection of the workers' blobs. A sweep visits one worker a tick. The worker offers a
-// page of the blobs that its plan does not want. Of those, the leader takes the garbage
-// (blob_holds.h), and the surplus: the copies of blobs for which two other workers vouch after the
-// offer. docs/protocol.md says why nothing else is lost.
+// Collects garbage on the workers' disks. A sweep visits one worker a tick, and the worker offers a
+// page of the blobs that its plan does not want. The leader has two kinds deleted: garbage, which
+// nothing holds (BlobHolds), and surplus, for which two other workers vouch after the offer.
+// docs/protocol.md shows why this never deletes a needed copy.
 class BlobGc {
  public:
   BlobGc(LeaderContext& context, const Membership& membership, BlobDirectory& directory);
 
-  // Once a tick.
+  // Call it once a tick.
   void review();
 
-  // Whether a blob is as safe without its copy in one failure domain, given its vouchers' domains.
+  // Whether a copy in `domain` can go without making its blob less safe, given the vouchers'
+  // domains.
   static bool is_surplus(const std::string& domain, std::span<const std::string> vouchers);
 
  private:
@@ -41,11 +42,11 @@ class BlobGc {
   LeaderContext& context_;
   const Membership& membership_;
   BlobDirectory& directory_;
-  std::deque<Page> pages_;   // That have yet to be asked for.
-  size_t workers_left_ = 0;  // In the sweep that is under way.
-  size_t copies_taken_ = 0;  // By that sweep.
-  // By the pages under way. Two workers that vouched for each other would both withdraw their
-  // offers.
+  std::deque<Page> pages_;  // The pages that have not been asked for yet.
+  size_t workers_left_ = 0;
+  size_t copies_taken_ = 0;  // The copies condemned in the current sweep.
+  // The blobs for which vouchers are being asked. Each is judged for one worker at a time, because
+  // two workers that vouched for each other would both withdraw their offers.
   std::set<BlobId> maybe_surplus_;
   Instant last_start_;
   Instant not_before_;

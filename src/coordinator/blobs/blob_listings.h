@@ -8,15 +8,15 @@
 
 namespace ferry {
 
-// For the calls that ask a worker which blobs it has. It answers them from memory.
+// The timeout of calls that ask a worker which blobs it has. The worker answers from memory.
 inline constexpr Duration kListingTimeout = 3s;
-// The budget of one tick, for listings, and again for the directory's long tasks.
+// The most ids handled in one tick by the listings, and again by the directory's long tasks.
 inline constexpr size_t kIdsPerTick = 8 * kMaxIdsPerCall;
 
-// Keeps a BlobTable equal to the workers' disks. A heartbeat says how often the worker's blobs have
-// changed, and the leader then asks that worker for the changes, a page at a time. The first
-// listing of a term or session is all of the worker's blobs. The leader sets the pace, so however
-// many workers have news, it takes in a bounded number of ids a tick.
+// Keeps a BlobTable in step with the workers' disks. Each heartbeat has a count of the changes to
+// the worker's blobs. When it rises, the leader pulls the changes, a page at a time. The first
+// listing of a term or session has all the worker's blobs. Because the leader pulls, it takes in a
+// bounded number of ids a tick however many workers have changes.
 class BlobListings {
  public:
   // `all_answered` is false if a worker was down, restarted, or did not answer.
@@ -27,13 +27,13 @@ class BlobListings {
   BlobListings(LeaderContext& context, const Membership& membership, BlobTable& table)
       : context_(context), membership_(membership), table_(table) {}
 
-  // Once a tick. It renews the allowance of ids, and asks the workers that have news.
+  // Call it once a tick. It renews the budget of ids, and asks the workers that have changes.
   void review();
   void forget_worker(WorkerNumber worker);
 
   // Calls back when the table has all that these workers had at the time of this call.
   void catch_up(std::span<const WorkerNumber> workers, Offers offers, Done done);
-  // The workers that are up, and have neither finished their first listing nor failed to.
+  // Returns the live workers whose first listing has neither finished nor failed.
   std::vector<WorkerNumber> unlisted() const;
 
  private:
@@ -45,12 +45,12 @@ class BlobListings {
   using Waits = std::vector<std::shared_ptr<Wait>>;
   struct Listing {
     uint64_t cursor = 0;
-    std::optional<uint64_t> changes;  // The worker's count, when the table last had all of them.
-    bool is_under_way = false;        // It is in the queue, or being asked.
-    bool has_more = true;             // The last page was not the end.
+    std::optional<uint64_t> changes;  // The worker's count of changes at its last full listing.
+    bool is_under_way = false;        // Whether the worker is queued, or is being asked.
+    bool has_more = true;             // Whether more pages follow the last one.
     bool has_failed = false;
     bool withdraws = false;
-    Waits next_waits;  // They came after the last call was sent, so its answer is too old for them.
+    Waits next_waits;  // Callers that came after the last call was sent, and need the next.
     Waits waits;
     std::shared_ptr<Lifetime> session = std::make_shared<Lifetime>();
   };

@@ -8,14 +8,14 @@
 
 namespace ferry {
 
-// Which workers have a copy of each blob. No operation takes time in proportion to the whole table:
-// it is split into shards that grow and are scanned one at a time, and a worker's copies are
-// forgotten by raising its generation, and erased when their shard is next scanned.
+// Records which workers have a copy of each blob. No operation takes time in proportion to the
+// whole table. It is split into shards that grow and are scanned one at a time. A worker's copies
+// are forgotten by raising its generation, and are erased when their shard is next scanned.
 class BlobTable {
  public:
   static constexpr size_t kShards = 256;
 
-  // A copy in doubt could not be read. It is no source, but may yet turn out to be whole.
+  // A copy is in doubt if a read of it failed. It is not used as a source, but may yet prove sound.
   enum class State : uint8_t { kSound, kInDoubt, kGone };
   struct Copy {
     WorkerNumber worker;
@@ -40,7 +40,7 @@ class BlobTable {
   std::vector<uint32_t> generations_ = std::vector<uint32_t>(kMaxWorkers);
 };
 
-// Where some blobs were at one moment. It is a value, so it can be used off the leader's loop.
+// A snapshot of some blobs' holders, which can be used off the leader's loop.
 class BlobLocations {
  public:
   using Entry = std::pair<BlobId, WorkerNumber>;

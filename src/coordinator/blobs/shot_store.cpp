@@ -10,7 +10,7 @@ constexpr Duration kCopyTimeout = 30s;
 // After a copy, the leader must hear that the worker has the blob, or that its disk has failed.
 constexpr Duration kTimeToReport = 1s;
 
-// Without the images of the scene, which are kept with the scene.
+// Returns the sizes of a job's shot and images, except the images that belong to its scene.
 std::map<BlobId, uint64_t> own_blobs(const pb::JobRecord& job) {
   std::map<BlobId, uint64_t> sizes = {{blob_id(job.shot()), job.shot().bytes()}};
   for (int i = static_cast<int>(job.scene_images()); i < job.images_size(); ++i)
@@ -69,7 +69,7 @@ void ShotStore::review() {
   }
 }
 
-// It does not wait for a holder that is down. Should that come back, its copy is surplus.
+// Repair does not wait for a holder that is down. If it returns, its copy is collected as surplus.
 void ShotStore::repair(const pb::BlobRef& blob) {
   const BlobId id = blob_id(blob);
   const std::vector<Address> sources = directory_.sources(id);

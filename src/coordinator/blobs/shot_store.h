@@ -6,9 +6,10 @@
 
 namespace ferry {
 
-// The shots of the jobs that the farm keeps, and the images that those shots brought. Each is on
-// the disks of two workers; the others have it only in memory, while they trace its job. This
-// counts their bytes, and has a lost copy made again. Jobs that share a blob share its copies.
+// Tracks the shots of the jobs that the farm keeps, and the images that those shots brought. Each
+// is on the disks of two workers, and other workers have it only in memory while they trace its
+// job. The store counts their bytes, and has lost copies replaced. Jobs that share a blob share its
+// copies.
 class ShotStore {
  public:
   ShotStore(LeaderContext& context, const Membership& membership, const BlobDirectory& directory)
@@ -17,14 +18,14 @@ class ShotStore {
   void add(const pb::JobRecord& job);
   void remove(const pb::JobRecord& job);
 
-  // All these are of one copy.
+  // This and the next two count the bytes of one copy.
   uint64_t bytes() const { return bytes_; }
-  // What a new job would add.
+  // The bytes that a new job would add.
   uint64_t bytes_wanted_by(const pb::JobRecord& job) const;
   // A blob is charged to the newest job that has it, which is likely to be the last to expire.
   uint64_t bytes_charged_to(const pb::JobRecord& job) const;
 
-  // Once a tick. It looks at the copies of the next few blobs.
+  // Call it once a tick. It checks the copies of the next few blobs.
   void review();
 
  private:

@@ -5,11 +5,11 @@
 namespace ferry {
 namespace {
 
-// Something that there is only so much of.
+// A limited resource, and the leases on it.
 class Resource {
  public:
   struct Shortage {
-    uint64_t held;  // By the artist, or else by everyone.
+    uint64_t held;  // By the artist if `is_own`, or else by everyone.
     bool is_own;
     Duration lasts;
   };

@@ -5,24 +5,24 @@
 #include "coordinator/common/refusals.h"
 #include "coordinator/config/job_limits.h"
 
-// Whether a new job fits. It needs three things: a place in the queue until it ends, and a place on
-// the board and room for its image until that has been kept for the promised time.
+// Admission control. A new job needs a place in the queue until it ends. It also needs a place on
+// the board, and room for its image, until the image has been kept for the promised time.
 //
-// One rule shares out each of them: an artist may take more only while holding less than is left.
-// So one flood takes half at most, n floods leave 1/(n + 1), and an artist who holds nothing is
-// refused only by a farm that is full.
+// One rule shares out each resource: an artist may take more only while holding less than is free.
+// So one artist who floods the farm takes half at most, n such artists leave 1/(n + 1), and an
+// artist who holds nothing is refused only by a farm that is full.
 namespace ferry {
 
-// A job to which the farm still owes something.
+// A job that is unfinished, or whose image must still be kept.
 struct Tenant {
   std::string_view artist;
   uint64_t image_bytes = 0;
-  std::optional<Duration> ends_in;  // A guess. Nothing if it has ended.
-  Duration kept_for{};              // From its end or from now, whichever is later.
+  std::optional<Duration> ends_in;  // An estimate, or nothing if the job has ended.
+  Duration kept_for{};              // How long its image must be kept, after its end or from now.
   uint64_t tiles = 0;
 };
 
-// Throws NoRoom, with the time by which enough tenants should have left.
+// Throws NoRoom if the new job does not fit, with an estimate of when it will.
 void check_room(std::span<const Tenant> tenants, std::string_view artist, uint64_t image_bytes,
                 uint64_t tiles, const JobLimits& limits);
 

@@ -4,10 +4,10 @@ namespace ferry {
 namespace {
 
 constexpr Duration kExpiryPeriod = 500ms;
-// To load a record takes about as long as going over this many tiles.
+// Loading a job's record takes about as long as reviewing this many tiles.
 constexpr int64_t kTilesToLoadAJob = 64;
 constexpr size_t kMaxExpiredAtOnce = 128;
-// The most tiles that one tick goes over: four 4K frames that are being traced, and two others.
+// The most tiles reviewed in one tick: those of four traced 4K frames, and of two others.
 constexpr int64_t kTracedTilesPerTick = 32'000;
 constexpr int64_t kUntracedTilesPerTick = 16'000;
 
@@ -136,7 +136,7 @@ void JobBoard::review(bool hold_new) {
   review_in_turn(false, kUntracedTilesPerTick, untraced_cursor_);
 }
 
-// Goes on from where the last tick stopped, until so many tiles have been gone over.
+// Reviews jobs round robin from where the last tick stopped, until the budget of tiles is spent.
 void JobBoard::review_in_turn(bool traced, int64_t tiles, uint32_t& cursor) {
   const std::map<uint32_t, Job*>& open = open_.jobs();
   auto next = open.upper_bound(cursor);
@@ -177,8 +177,8 @@ void JobBoard::expire() {
   for (const uint32_t number : expired) forget(number);
 }
 
-// Workers drop its tiles when it leaves the list of jobs. If the erasure is then lost with this
-// term, the next leader finds a job with no tiles.
+// Workers delete a job's tiles when it leaves the job list. If this term ends before the erasure
+// commits, the next leader finds a job with no tiles.
 void JobBoard::forget(uint32_t number) {
   FERRY_ASSERT(jobs_.at(number).has_ended());
   const pb::JobRecord& record = jobs_.at(number).record();

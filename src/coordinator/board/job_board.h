@@ -6,34 +6,35 @@
 
 namespace ferry {
 
-// Every job that the farm remembers, and which of them are being traced. A job enters only once
-// etcd has it, and leaves only when `Retention` lets it.
+// Holds every job that the farm remembers, and has them scheduled, reviewed and expired. A job
+// enters only once etcd has it, and leaves only when Retention allows.
 class JobBoard {
  public:
-  // `on_new_job` is called when a submitted job has come on the board, and awaits a review.
+  // `on_new_job` is called when a submitted job is on the board and needs its first review.
   JobBoard(LeaderContext& context, const Membership& membership, const BlobDirectory& directory,
            SceneLibrary& library, const Election::Entries& entries,
            std::function<void()> on_new_job);
 
-  // Puts a few more of etcd's jobs on the board. Nothing else may be used until it returns true.
+  // Loads a few more of etcd's jobs. No other method may be used until this has returned true.
   bool load_some();
 
-  // Most of these are closed.
+  // All the jobs, most of which are closed. See Job.
   std::map<uint32_t, Job>& jobs() { return jobs_; }
   const std::map<uint32_t, Job*>& open_jobs() const { return open_.jobs(); }
-  // Opens the job. Throws NotFound, or NotYetKnown while workers have yet to report its image.
+  // Opens the job and returns it. Throws NotFound, or NotYetKnown until workers have reported on
+  // it.
   Job& find(uint32_t number);
-  // Of a job that is recorded, or is being.
+  // Finds the job with this request key, among those that are recorded or being recorded.
   std::optional<uint32_t> number_for(const std::string& request_key) const;
 
-  // Whether some open job has this shot, and no copy is up of it or of an image that it names.
+  // Whether an open job has this shot, and the shot or one of its images has no live copy.
   bool awaits_shot(const BlobId& shot) const;
 
-  // Throws NoRoom, or BadInput. A job takes the place of the one that it supersedes.
+  // Throws NoRoom or BadInput. A job can use the place in the queue of the job that it supersedes.
   void check_room(const pb::JobRecord& record) const;
-  // Numbers the job and starts to record it, in one write with the end of the job that it
-  // supersedes. It is on the board by the time a later write has landed. `shot` is the text of its
-  // shot, if the caller has that.
+  // Numbers the job and starts to write it to etcd, in one transaction with the cancellation of the
+  // job that it supersedes. It is on the board once any later write has committed. `shot` is the
+  // text of its shot, if the caller has it.
   uint32_t add(pb::JobRecord record, const std::shared_ptr<const Bytes>& shot = nullptr);
   // Expires a job that has ended.
   void forget(uint32_t number);
@@ -62,7 +63,7 @@ class JobBoard {
   std::map<uint32_t, Job> jobs_;
   JobList list_{context_};
   OpenJobs open_{context_, membership_, jobs_, list_};
-  // The last jobs that were reviewed, of those being traced and of the others.
+  // The last traced job and the last untraced job to be reviewed.
   uint32_t traced_cursor_ = 0;
   uint32_t untraced_cursor_ = 0;
   std::map<std::string, uint32_t> numbers_by_key_;

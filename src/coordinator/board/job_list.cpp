@@ -30,7 +30,7 @@ void JobList::note(JobId job, bool is_added) {
 
 void JobList::set_open(uint32_t number, bool is_open) {
   if (is_open) {
-    // Workers act only on a job's leaving the list, so this can wait for the next change.
+    // Workers act only when a job closes, so an opening need not cause a new plan.
     open_.insert(number);
   } else {
     open_.erase(number);

@@ -11,8 +11,8 @@ constexpr size_t kMaxRepairs = 32;
 // A repair that cannot be done makes way for others after this long, and is tried again later.
 constexpr Duration kRepairTime = 20s;
 constexpr Duration kRepairRetry = 60s;
-// In one tick, the audit looks at this many jobs and this many tiles: eight 4K frames. To open a
-// job counts as four audits of it.
+// In one tick the audit covers at most this many jobs, and this many tiles, which is eight 4K
+// frames. Opening a job costs as much as four audits of it.
 constexpr size_t kJobsPerTick = 64;
 constexpr int64_t kTilesPerTick = 65'536;
 constexpr int64_t kAuditsPerOpening = 4;
@@ -96,7 +96,8 @@ void OpenJobs::close_some() {
 }
 
 void OpenJobs::audit_some() {
-  // The jobs that have expired do not count, or transient ones would soon push out all others.
+  // Count back over the jobs that are kept. By job numbers, transient jobs would push out all
+  // others.
   const uint32_t accounted = jobs_with_accounts(membership_.known().size());
   const uint32_t first_accounted =
       all_.size() > accounted ? std::prev(all_.end(), accounted)->first : 0;

@@ -5,12 +5,12 @@
 
 namespace ferry {
 
-// Decides which jobs are open, which are the only ones that the leader spends time on.
+// Decides which jobs are open. The leader spends time only on open jobs.
 //
 // A job is open until it has ended, and afterwards while clients read it or its tiles need repair.
-// When a worker comes or goes, the finished images are audited in turn, a few in each tick. Those
-// that are short of copies are opened, a few dozen at a time, and their keepers then copy the tiles
-// as they do for any job. So a tick costs the same however many images the farm keeps.
+// When a worker comes or goes, the finished images are audited, a few in each tick. Those that are
+// short of copies are opened, a few dozen at a time, and their keepers then copy the tiles as they
+// do for any job. So a tick costs the same however many images the farm keeps.
 class OpenJobs {
  public:
   OpenJobs(LeaderContext& context, const Membership& membership, std::map<uint32_t, Job>& all,
@@ -24,10 +24,10 @@ class OpenJobs {
   // Closes the finished job that was used least recently, if too many are open.
   void make_room();
   void forget(uint32_t number);
-  // Closes the jobs that are at rest, and opens some that need repair.
+  // Closes the jobs that need nothing more, and opens some that need repair.
   void review();
 
-  // The patches of the last job of this view. Null if the leader remembers none.
+  // Returns the patches of the last job with this view, or null if the leader remembers none.
   const Patches* patches_for(const std::string& view) const;
 
  private:
@@ -47,13 +47,13 @@ class OpenJobs {
   std::map<uint32_t, Job>& all_;
   JobList& list_;
   std::map<uint32_t, Job*> open_;
-  std::map<uint32_t, Stay> stays_;  // Of the same jobs.
-  // Jobs whose repair took too long, and when to try again if nothing changes before.
+  std::map<uint32_t, Stay> stays_;  // One for each open job.
+  // When to retry each job whose repair timed out, unless its copies change before then.
   std::map<uint32_t, Instant> retry_at_;
-  uint32_t cursor_ = 0;     // The last job that the audit came to. It goes from new to old.
-  size_t repairs_ = 0;      // The jobs that are open and need attention.
-  int64_t tiles_left_ = 0;  // Of this tick's budget.
-  std::deque<std::pair<std::string, Patches>> views_;  // Of closed jobs, the newest first.
+  uint32_t cursor_ = 0;     // The last job audited. The audit goes from new jobs to old.
+  size_t repairs_ = 0;      // The number of finished jobs that are open for repair.
+  int64_t tiles_left_ = 0;  // What is left of this tick's budget.
+  std::deque<std::pair<std::string, Patches>> views_;  // Closed jobs' patches, newest first.
 };
 
 }  // namespace ferry

@@ -3,15 +3,16 @@
 namespace ferry {
 namespace {
 
-// For a job that is transient, was cancelled or has failed: time enough to hear how it ended.
+// A transient, cancelled or failed job is kept just long enough for its client to see how it ended.
 constexpr Duration kKeptBriefly = 5min;
 // There are two copies of a tile, and two states of each while it is traced.
 constexpr uint64_t kDiskBytesPerImageByte = 4;
-constexpr uint64_t kLargestDisk = uint64_t{1} << 50;  // So that their sum cannot overflow.
+constexpr uint64_t kLargestDisk = uint64_t{1} << 50;  // A cap, so that sums cannot overflow.
 // With less room than this, for longer than images are kept, the farm counts as full.
 constexpr uint64_t kLeastUsefulRoom = 4 * kMegabyte;
 constexpr Duration kLeastTimeFull = 10s;
-// A job may be cancelled at any time, so it is worth asking again after this.
+// The longest wait that a refusal suggests for a running job, since it may be cancelled at any
+// time.
 constexpr double kMostSecondsGuessed = 60;
 
 bool never_started(const Job& job) { return job.has_ended() && job.record().started_at() == 0; }
@@ -34,8 +35,8 @@ uint64_t Retention::bytes_of(const Job& job) const {
   return image_bytes(job) + shots_.bytes_charged_to(job.record());
 }
 
-// How many more bytes of images and shots the disks could take. A disk that is full counts, with
-// nothing to spare. But while nearly all the workers are down, the farm cannot tell.
+// Returns how many more bytes of images and shots the disks could take, or nothing while too many
+// workers are down to tell.
 std::optional<uint64_t> Retention::spare_room() const {
   std::vector<WorkerNumber> workers = membership_.up();
   std::erase_if(workers, [&](WorkerNumber worker) { return !membership_.is_staying(worker); });
@@ -48,7 +49,7 @@ std::optional<uint64_t> Retention::spare_room() const {
     if (membership_[worker].free_bytes > kDiskReserveOfJobs)
       domains.insert(membership_[worker].record.domain());
   }
-  std::map<std::string_view, uint64_t> spare;  // In each place that can have one of two copies.
+  std::map<std::string_view, uint64_t> spare;  // By domain, or by worker if there is one domain.
   uint64_t all = 0;
   uint64_t most = 0;
   for (const WorkerNumber worker : workers) {
@@ -73,7 +74,7 @@ JobLimits Retention::limits() const {
     limits.image_bytes = min(limits.image_bytes, *room);
   }
   if (!membership_.can_take_new_data()) return limits;
-  // Second copies are spread evenly, so the smallest worker stands for all.
+  // Second copies are spread evenly, so the smallest worker sets the limit.
   const std::vector<WorkerNumber>& keepers = membership_.writable();
   for (const WorkerNumber worker : keepers)
     limits.tiles = min(limits.tiles, membership_[worker].budget().kept_tiles * keepers.size() /
@@ -111,8 +112,8 @@ void Retention::check_room_for(const pb::JobRecord& record,
   check_room(tenants, record.artist(), bytes, record.tiles(), limits());
 }
 
-// Blobs that the leader cannot account for are kept for a day, in case etcd has forgotten a scene.
-// But they may be the shots of jobs that an earlier leader expired, and must not stop the farm.
+// Blobs that the leader cannot account for are kept for a day, in case etcd has lost a scene. But
+// they may be the shots of jobs that an earlier leader expired, so they go early if disks are full.
 void Retention::give_up_strays_if_full() {
   const Instant now = context_.runtime.now();
   if (spare_room().value_or(kLeastUsefulRoom) >= kLeastUsefulRoom) last_room_ = now;
@@ -129,7 +130,8 @@ std::vector<uint32_t> Retention::review() {
     if (entry.second.has_ended()) ended.push_back(&entry.second);
   }
   std::ranges::sort(ended, {}, [](const Job* job) { return job->record().ending_order(); });
-  // It is recorded with the next job, and spares the next leader from starting their time again.
+  // This mark is recorded with the next job, so that a new leader need not restart these jobs'
+  // timers.
   for (const Job* job : ended) {
     if (kept_for(*job) > Duration{}) break;
     context_.farm.raise_kept_long_enough(job->record().ending_order());

@@ -6,13 +6,13 @@
 
 namespace ferry {
 
-// What the farm owes the jobs that it has, and so what room is left for more. Nothing goes before
-// its time: new jobs are refused instead. What has had its time stays too, until the farm is half
-// full, and then the oldest goes first. Time is counted by the leader's steady clock, so a change
-// of leader can only lengthen it. A transient job does not stay beyond its time.
+// Decides how long finished jobs are kept, and so how much room is left for new ones. No image is
+// deleted before its promised time: new jobs are refused instead. After that time an image stays
+// until the farm is half full, and then the oldest goes first. A transient job goes at once. Time
+// is measured by the leader's steady clock, so a change of leader can only lengthen it.
 //
-// A job takes room for its image, and for its shot and the images that the shot brought. The room
-// is what the workers' disks have to spare, so jobs expire whatever it is that fills the disks.
+// A job takes room for its image, its shot and the images that the shot brought. The room is what
+// the workers' disks have to spare, so jobs expire no matter what is filling the disks.
 class Retention {
  public:
   Retention(LeaderContext& context, const Membership& membership,
@@ -21,11 +21,11 @@ class Retention {
 
   // For how much longer a job that has ended must be kept.
   Duration kept_for(const Job& job) const;
-  // Throws NoRoom, or BadInput if the image could never fit. `arriving` are accepted, and not yet
-  // on the board.
+  // Throws NoRoom, or BadInput if the image could never fit. `arriving` has the jobs that are
+  // accepted but not yet on the board.
   void check_room_for(const pb::JobRecord& record,
                       const std::map<uint32_t, pb::JobRecord>& arriving) const;
-  // The jobs that should go now.
+  // Returns the jobs that should expire now.
   std::vector<uint32_t> review();
   pb::RoomInfo info() const;
 

@@ -7,7 +7,7 @@ namespace {
 
 constexpr size_t kIdsPerTick = 4096;
 constexpr size_t kEntriesAgedPerTick = 256;
-constexpr Duration kTransientMemory = 5min;  // Many sweeps of the largest farm.
+constexpr Duration kTransientMemory = 5min;  // Enough for many sweeps of the largest farm.
 
 }  // namespace
 
@@ -58,7 +58,7 @@ size_t BlobHolds::advance() {
   const size_t count = table_->apply(change, kIdsPerTick);
   if (change.applied == change.ids->size()) {
     table_->changes.pop_front();
-    // A sweep in the meantime took nothing for garbage.
+    // No blob was garbage during the change, so another sweep is due.
     table_->last_ripening = table_->now() + kGrace;
   }
   return count;
@@ -90,7 +90,7 @@ bool BlobHolds::is_garbage(const BlobId& id) {
          now >= entry.garbage_from;
 }
 
-// Those that have long been garbage. One that turns up again is a stray.
+// Drops the entries of blobs that have long been garbage. One that turns up again is a stray.
 void BlobHolds::forget_old_garbage() {
   const Instant now = table_->now();
   const Duration memory = std::max<Duration>(keep_strays_, 1h);

@@ -9,16 +9,18 @@
 
 namespace ferry {
 
-// Blobs are not garbage while it, or a copy of it, lives.
+// A reference count on some blobs. They are not garbage while any copy of the hold exists.
 using BlobHold = std::shared_ptr<const void>;
 
-// Which blobs the leader needs: those of its scenes and jobs, and of whatever it is in the middle
-// of. Whoever would rely on a blob holds it first, and only then writes it or asks who has it.
+// The roots of garbage collection: the blobs of the leader's scenes and jobs, and of the operations
+// that it has under way. Code that will rely on a blob holds it first, and only then writes it or
+// asks who has it.
 //
-// A blob that has been let go is garbage after a moment. One that this leader has never held is a
-// stray. It may be an upload, or belong to a scene that etcd has forgotten, so it is kept long.
+// A blob becomes garbage a few seconds after its last hold is released. A blob that this leader has
+// never held is a stray. A stray may be an upload, or belong to a scene that etcd has lost, so it
+// is kept for a long time.
 //
-// A hold on a whole scene takes many ticks to enter or release. Meanwhile every blob is held.
+// A hold on a whole scene takes many ticks to apply or release. Meanwhile no blob is garbage.
 class BlobHolds {
  public:
   static constexpr Duration kGrace = 3s;
@@ -26,22 +28,21 @@ class BlobHolds {
 
   BlobHolds(Clock now, Duration keep_strays);
 
-  // The blobs of transient jobs come in thousands, so once they are garbage they are soon
-  // forgotten.
+  // Transient jobs have blobs by the thousand, so their entries are dropped soon after release.
   BlobHold hold(std::vector<BlobId> ids, bool is_transient = false);
-  // For one who does not know its ids yet.
+  // Stops all collection, for a caller that does not know its blobs' ids yet.
   BlobHold hold_everything();
-  // Those that are asked about in the next minute are garbage at once.
+  // For the next minute, any stray that `is_garbage` is asked about is garbage at once.
   void give_up_strays();
 
-  // Once a tick. It goes on with the large holds, and returns how many blobs that was.
+  // Call it once a tick. It applies part of a large hold or release, and returns how many blobs.
   size_t advance();
 
-  // By its id, and not merely as part of everything.
+  // Whether the blob is held by its id. `hold_everything` does not count.
   bool is_held(const BlobId& id) const;
-  // A stray's time starts when it is first asked about.
+  // A stray's grace period starts when it is first asked about.
   bool is_garbage(const BlobId& id);
-  // When the last blob to be let go became garbage, or will.
+  // When the most recently released blob became garbage, or will.
   Instant last_ripening() const { return table_->last_ripening; }
 
  private:
@@ -57,7 +58,7 @@ class BlobHolds {
     bool is_transient = false;
     size_t applied = 0;
   };
-  // A hold may outlive the leader.
+  // The table is shared, because a hold may outlive the leader.
   struct Table {
     void start(Change change);
     size_t apply(Change& change, size_t most);

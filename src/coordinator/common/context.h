@@ -11,8 +11,9 @@
 
 namespace ferry {
 
-// The surroundings of a leader's parts, for one term, and the little state that parts of several
-// folders must share. None of that state refers to a part, so no part can reach another through it.
+// What every part of a leader is given for one term: the clock, network and election, and the
+// little state that several folders share. It holds no parts, so they cannot reach each other
+// through it.
 struct LeaderContext {
   const CoordinatorOptions& options;
   Runtime& runtime;

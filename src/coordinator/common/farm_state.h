@@ -6,8 +6,8 @@
 
 namespace ferry {
 
-// The farm's identity and its counters, which etcd keeps in one record. No counter can fall.
-// Whoever relies on a new value writes `serialized()` in the same transaction as their own change.
+// The farm's identity and its counters, which etcd keeps in one record. No counter can fall. Code
+// that relies on a new value must write `serialized()` in the same transaction as its own change.
 class FarmState {
  public:
   static constexpr const char* kKey = "farm";
@@ -29,7 +29,7 @@ class FarmState {
   // Jobs are numbered a second time as they end, which is the order in which they expire.
   uint64_t next_ending() { return ++last_ending_; }
   void note_ending(uint64_t order) { last_ending_ = std::max(last_ending_, order); }
-  // The jobs that ended up to this one have been kept for as long as was promised.
+  // The jobs up to this place in that order have been kept for as long as was promised.
   uint64_t kept_long_enough() const { return record_.kept_long_enough(); }
   void raise_kept_long_enough(uint64_t order) {
     record_.set_kept_long_enough(std::max(kept_long_enough(), order));

@@ -8,16 +8,16 @@
 
 namespace ferry {
 
-// What one leader has seen happen, for operators. Nothing that the farm does depends on it.
+// Logs and counts the events of one term, for operators. No decision depends on it.
 class Logbook {
  public:
-  // The upper bounds of a pb::Durations' buckets, in seconds. A last one takes the rest.
+  // The upper bounds of the histograms' buckets, in seconds. One more bucket takes the rest.
   static constexpr std::array<double, 12> kBounds{0.5, 1,   2,   5,   10,   20,
                                                   60,  120, 300, 900, 3600, 4 * 3600};
 
   explicit Logbook(Runtime& runtime);
 
-  // Once etcd has `after` in place of `before`.
+  // Call it once etcd has replaced the job's record `before` with `after`.
   void note_job(const pb::JobRecord& before, const pb::JobRecord& after);
   void note_refusal(const std::string& worker, const std::string& reason);
 
@@ -26,7 +26,7 @@ class Logbook {
  private:
   Runtime& runtime_;
   pb::Logbook jobs_;
-  std::deque<std::pair<Instant, pb::RefusedWorker>> refusals_;  // The latest last.
+  std::deque<std::pair<Instant, pb::RefusedWorker>> refusals_;  // The newest is last.
 };
 
 }  // namespace ferry

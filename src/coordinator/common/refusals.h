@@ -7,22 +7,22 @@
 // The errors with which a leader refuses a request. Reply turns each into the status of an answer.
 namespace ferry {
 
-// Names a scene or job that the farm does not have.
+// The request names a scene or job that the farm does not have.
 struct NotFound : BadInput {
   using BadInput::BadInput;
 };
 
-// Asks for a change to something that has been changed since the client looked.
+// The request changes something that has changed since the client read it.
 struct Conflict : RefusedForNow {
   using RefusedForNow::RefusedForNow;
 };
 
-// Asks for what the leader will know in a moment. Clients repeat such a request by themselves.
+// The leader will know the answer in a moment. Clients retry such a request by themselves.
 struct NotYetKnown : RefusedForNow {
   using RefusedForNow::RefusedForNow;
 };
 
-// Asks for more than the farm has room for.
+// The request needs more than the farm has room for.
 struct NoRoom : RefusedForNow {
   NoRoom(const std::string& why, std::chrono::seconds wait)
       : RefusedForNow("{}; try again in {} s", why, wait.count()), retry_after(wait) {}

@@ -6,7 +6,8 @@
 
 namespace ferry {
 
-// The way back to a client, through any number of asynchronous steps. Only the first answer counts.
+// A handle for answering a client, which can be copied through any number of asynchronous steps.
+// Only the first answer counts.
 class Reply {
  public:
   using Answer = std::function<void(pb::ApiResponse)>;
@@ -25,7 +26,7 @@ class Reply {
     response.set_retry_after_seconds(static_cast<uint32_t>(retry_after.count()));
     send(std::move(response));
   }
-  // For a step that went wrong through no fault of the request. The client will repeat it.
+  // Reports a failure that is not the request's fault. The client will retry.
   void try_again(const std::string& why) const { fail(pb::ApiResponse::UNAVAILABLE, why); }
 
   // Wraps a step so that an Error which it throws becomes the answer.

@@ -11,11 +11,11 @@ struct JobLimits {
   static constexpr uint32_t kMostJobs = 16'384;
 
   uint32_t unfinished_jobs = 256;
-  uint32_t jobs = 4096;                     // With those that have ended.
-  uint64_t image_bytes = 1024 * kGigabyte;  // Of one copy. The workers' disks may allow less.
-  uint64_t tiles = uint64_t{1} << 25;       // Of all images. The workers' memory may allow fewer.
-  // After its job is done, an image is kept for this long whatever else is submitted. Then it is
-  // kept until its room is wanted.
+  uint32_t jobs = 4096;                     // Including those that have ended.
+  uint64_t image_bytes = 1024 * kGigabyte;  // For one copy. The disks may allow less.
+  uint64_t tiles = uint64_t{1} << 25;       // For all images. The workers' memory may allow fewer.
+  // An image is kept for this long after its job is done, whatever else is submitted. After that it
+  // is kept until its room is needed.
   Duration keep_images = 1h;
 };
 

@@ -13,18 +13,18 @@ inline constexpr Duration kRepairDelay = 10s;
 
 // How often a leader reviews its state.
 inline constexpr Duration kLeaderTick = 20ms;
-// Of a scene, an artist, a shot or a request's key.
+// The limit for the name of a scene, an artist or a shot, and for a request key.
 inline constexpr size_t kMaxNameLength = 200;
 
 struct CoordinatorOptions {
   std::string name;     // Unique in the farm.
-  std::string url;      // Of its HTTP API.
-  uint64_t kernel = 0;  // kernel_probe()
+  std::string url;      // The URL of its HTTP API.
+  uint64_t kernel = 0;  // This build's result of kernel_probe().
   JobLimits limits;
   ReplicaAllowance replicas;
-  Duration keep_unused = 24h;  // For scenes that have no name, and blobs that belong to none.
-  Address address;             // At which it listens to nodes.
-  // Told the `address` of whichever coordinator leads, whenever that changes.
+  Duration keep_unused = 24h;  // How long unnamed scenes and stray blobs are kept.
+  Address address;             // Where it listens for workers and other coordinators.
+  // Called with the leader's `address` whenever the leader changes.
   std::function<void(const Address&)> on_leader = [](const Address&) {};
 };
 

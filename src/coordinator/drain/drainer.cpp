@@ -93,7 +93,8 @@ std::string Drainer::need_for(WorkerNumber worker) {
 
   if (membership_[worker].unreported_below > 0) return "it has yet to say all that it has";
 
-  // Reports leave out the jobs' shots, and the pieces of regions that are not whole.
+  // Reports leave out the jobs' shots and the blobs of incomplete regions, so those are counted
+  // here.
   count_blobs();
   if (!counts_.contains(worker) || !counts_.at(worker)->blobs)
     return "its copies are being counted";
@@ -105,8 +106,8 @@ std::string Drainer::need_for(WorkerNumber worker) {
       blobs);
 }
 
-// A copy that has been offered for collection may be about to go on the word of a worker that is
-// now leaving. So all offers are withdrawn first.
+// Another worker's copy may be about to be deleted as surplus because a leaving worker vouched for
+// the blob. So all offers to delete are withdrawn before the count.
 void Drainer::count_blobs() {
   if (context_.runtime.now() < next_count_) return;
   next_count_ = Instant::max();

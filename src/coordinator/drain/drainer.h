@@ -4,9 +4,9 @@
 
 namespace ferry {
 
-// Drains workers and forgets them. A drain moves nothing itself: the membership stops counting the
-// worker's copies, and the repairs that would follow its loss happen while it is still there to be
-// read. This finds out when they are over.
+// Drains workers, and forgets them. A drain moves nothing itself. The membership stops counting the
+// worker's copies, so the usual repairs run while the worker can still be read. The Drainer finds
+// out when those repairs are complete.
 class Drainer {
  public:
   Drainer(LeaderContext& context, Membership& membership, BlobDirectory& directory,
@@ -35,10 +35,10 @@ class Drainer {
   uint64_t membership_revision_ = 0;
   Instant last_review_;
   Instant next_count_;
-  // For the workers that have been leaving since before the last count began.
+  // The count for a worker that was already leaving when the last count began.
   struct Count {
     uint32_t session;
-    std::optional<size_t> blobs;  // That rely on it. Nothing until the first count has ended.
+    std::optional<size_t> blobs;  // The blobs that rely on it, once a count has ended.
   };
   std::map<WorkerNumber, std::shared_ptr<Count>> counts_;
   Lifetime lifetime_;

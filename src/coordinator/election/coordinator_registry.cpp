@@ -21,7 +21,7 @@ std::vector<std::string> CoordinatorRegistry::urls() const {
   return urls;
 }
 
-// A signature is new each time, so no two clocks need agree.
+// The value is random each time, so liveness is judged without comparing clocks.
 void CoordinatorRegistry::sign() {
   Transaction transaction{.writes = {{key_, std::to_string(runtime_.random())}},
                           .read_prefixes = {kPrefix}};

@@ -6,9 +6,9 @@
 
 namespace ferry {
 
-// Which coordinators are running, so that a browser that was given one URL has somewhere to go when
-// that one dies. Each signs a list in etcd every few seconds, and strikes off those that have
-// stopped. Nothing else rests on it. Used on the loop.
+// Lists the coordinators that are running, so that a browser that was given one URL can fail over
+// to another. Each coordinator rewrites its own key in etcd every few seconds, and deletes the keys
+// that have stopped changing. Nothing else depends on the list. Use it only on the loop.
 class CoordinatorRegistry {
  public:
   CoordinatorRegistry(const CoordinatorOptions& options, Runtime& runtime, Metadata& metadata);

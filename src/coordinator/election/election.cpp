@@ -12,9 +12,9 @@ const std::string kDataPrefix = "/ferry/data/";
 constexpr Duration kTick = 100ms;
 constexpr Duration kBeatPeriod = 350ms;
 constexpr Duration kProbeAfter = 800ms;
-// For a leader whose process is still there.
+// A leader whose process still runs is replaced after this much silence.
 constexpr Duration kTakeoverSilence = 4600ms;
-// Longer than etcd takes to replace a leader of its own.
+// A leader resigns after this long without etcd. That is longer than etcd's own elections take.
 constexpr Duration kResignationSilence = 5s;
 constexpr Duration kOrphanTime = 5s;
 constexpr Duration kOrphanSilence = 2s;
@@ -67,8 +67,7 @@ void Election::tick() {
                      [this](std::optional<TransactionOutcome> outcome) {
                        in_flight_ = false;
                        if (!outcome) {
-                         // The leader may be as cut off from etcd as this one, so the silence
-                         // proves nothing.
+                         // The leader may be cut off from etcd too, so its silence proves nothing.
                          seen_since_ = runtime_.now();
                          orphans_.clear();
                        } else if (const auto held = outcome->entries.find(kLeaderKey);
@@ -80,7 +79,8 @@ void Election::tick() {
                      });
 }
 
-// It goes on while a read of the key waits, since etcd may have lost a member with the leader.
+// Probes go on while a read of the key is waiting, since an etcd member may have died with the
+// leader.
 void Election::probe_leader() {
   if (term_ != 0 || !seen_ || seen_->empty() || runtime_.now() < probe_at_) return;
   probe_at_ = runtime_.now() + kProbeAfter;
@@ -91,8 +91,8 @@ void Election::probe_leader() {
 
 void Election::observe(const std::optional<std::string>& held) {
   if (!held) return claim(held);
-  // This coordinator's own former life, or its own claim whose answer was lost, need not be waited
-  // for.
+  // There is no need to wait for this coordinator's own earlier process, or for its own claim whose
+  // answer was lost.
   const bool own = *held == last_claim_ ||
                    (!seen_ && held->ends_with(fmt::format(" {} {}", options_.name, options_.url)));
   if (Mark(*held).term != Mark(seen_.value_or("")).term) orphans_.clear();
@@ -114,7 +114,8 @@ void Election::note_leader(const Address& address) {
   options_.on_leader(address);
 }
 
-// A busy leader may answer so slowly that its workers keep calling, but it does answer.
+// A busy leader may answer so slowly that its workers call the standbys too. `unled` stays short
+// then.
 void Election::hear_orphan(const Address& worker, Duration unled) {
   const Instant now = runtime_.now();
   Orphan& orphan = orphans_.try_emplace(worker, Orphan{now}).first->second;
@@ -181,7 +182,7 @@ void Election::resign() {
   handlers_.on_deposed();
 }
 
-// All that waits goes in one transaction, as far as etcd's limits allow.
+// Group commit: all waiting writes go in one transaction, as far as etcd's limits allow.
 void Election::send_pending() {
   if (in_flight_ || pending_.empty()) return;
   ++sequence_;
@@ -211,7 +212,7 @@ void Election::send(const Transaction& transaction, size_t count) {
                                    term = term_](const std::optional<TransactionOutcome>& outcome) {
     if (!outcome && runtime_.now() - last_asked_ >= kResignationSilence) {
       resign();
-      seen_.reset();  // If nobody has taken over meanwhile, there is nobody to wait for.
+      seen_.reset();  // If nobody has taken over, this one may claim again at once.
     }
     if (!outcome && term_ == term)
       return runtime_.after(50ms, [this, transaction, count, term] {

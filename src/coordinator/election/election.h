@@ -8,20 +8,22 @@
 
 namespace ferry {
 
-// Who leads, and the leader's only way to write.
+// Leader election over etcd, and the leader's only way to write there.
 //
-// One key holds "term, sequence number, workers, address, name, URL". The leader raises the
-// sequence number with every write, and a few times a second besides. A standby that sees the key
-// stand still takes the next term by compare-and-set. Each write is conditional on the key sorting
-// before its own successor. So nothing that a deposed leader writes can land, and neither can a
-// delayed write after a later one, which makes it safe to repeat a write whose outcome is unknown.
-// Timing decides only how soon a takeover happens.
+// One key holds the term, a sequence number, and the leader's worker count, address, name and URL.
+// The leader raises the sequence number with every write, and a few times a second besides. A
+// standby that sees the key stop changing takes the next term by compare-and-set.
 //
-// A leader whose key stands still is probed. If its process is gone it is replaced at once. If it
-// is there it may only be busy, and has several seconds more before it is taken to be wedged.
+// The key is also a fencing token. Each write commits only if the key is not yet past that write's
+// own term and sequence number. So a deposed leader's writes fail, and so does a delayed write that
+// arrives after a later one, which makes it safe to retry a write whose outcome is unknown. Timing
+// affects only how soon a takeover happens, never safety.
 //
-// A leader is no use without both etcd and the workers. One that cannot reach etcd resigns, and one
-// that many workers cannot reach is replaced by a standby that they can.
+// When the key stops changing, standbys probe the leader's port. If its process is gone, it is
+// replaced at once. Otherwise it may only be busy, and gets several more seconds.
+//
+// A leader needs both etcd and the workers. One that cannot reach etcd resigns, and one that many
+// workers cannot reach is replaced by a standby that they can reach.
 class Election {
  public:
   using Entries = std::map<std::string, std::string>;
@@ -35,25 +37,24 @@ class Election {
   Election(const CoordinatorOptions& options, Runtime& runtime, Metadata& metadata,
            Transport& transport, Handlers handlers);
 
-  uint64_t term() const { return term_; }  // Zero unless this one leads.
+  uint64_t term() const { return term_; }  // Zero unless this coordinator leads.
   const std::string& leader_url() const { return leader_url_; }
 
-  // Writes land in order, each whole. If the term ends first, `done` is never called.
+  // Writes commit in order, each atomically. If the term ends first, `done` is never called.
   void write(Writes writes, std::function<void()> done);
-  // Calls back once earlier writes have landed, and this was still the leader at some moment after
-  // the call. What it then has in memory is as good as a linearizable read.
+  // Calls back once all earlier writes have committed, and etcd has confirmed that this coordinator
+  // still led at some moment after the call. Reading the leader's memory is then linearizable.
   void confirm(std::function<void()> done) { write({}, std::move(done)); }
-  // Calls back once the next transaction has landed and its writers have been told. It asks for
-  // none.
+  // Calls back after the next transaction has committed and its callbacks have run. It starts none.
   void after_next_write(std::function<void()> done) { observers_.push_back(std::move(done)); }
-  // The size of the values of all records, once the writes under way have landed.
+  // The total size of the records' values, including the writes under way.
   uint64_t record_bytes() const { return record_bytes_; }
-  // On hearing of a newer term.
+  // Ends this coordinator's term. Call it on hearing of a newer one.
   void resign();
 
-  // For the leader to tell the standbys how many workers it has.
+  // Sets the number of workers that the leader publishes in its key.
   void set_workers(size_t workers) { workers_ = workers; }
-  // For a standby: a worker calls on it only while no leader answers, which has been for `unled`.
+  // Tells a standby of an orphan: a worker that has had no answer from any leader for `unled`.
   void hear_orphan(const Address& worker, Duration unled);
 
  private:
@@ -86,9 +87,9 @@ class Election {
   bool in_flight_ = false;
 
   std::optional<std::string> seen_;
-  Instant seen_since_;  // Not counting time in which etcd did not answer.
+  Instant seen_since_;  // When the key last changed, or etcd last failed to answer.
   Instant probe_at_;
-  bool leader_is_gone_ = false;  // By a probe since the key last changed.
+  bool leader_is_gone_ = false;  // Whether a probe has failed since the key last changed.
   std::string last_claim_;
   std::string leader_url_;
   Address leader_address_;
@@ -106,7 +107,7 @@ class Election {
   Lifetime lifetime_;
 };
 
-// The records whose keys start with `prefix`.
+// Parses the records whose keys start with `prefix`.
 template <typename Record>
 std::vector<Record> parse_records(const Election::Entries& entries, const std::string& prefix) {
   std::vector<Record> records;

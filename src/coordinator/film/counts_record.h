@@ -5,7 +5,7 @@
 
 #include "protocol/records.pb.h"
 
-// Each tile's sample count as etcd holds it: 2 KB for a 4K frame in the middle of a pass.
+// Encodes each tile's sample count for etcd. A 4K frame in the middle of a pass takes 2 KB.
 namespace ferry {
 
 pb::CountsRecord encode_counts(std::span<const uint32_t> counts);

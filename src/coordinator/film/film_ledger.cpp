@@ -82,7 +82,8 @@ void FilmLedger::deal() {
   }
 }
 
-// The worker with the best state comes first, then an absent one that has the recorded state.
+// Prefers the worker with the best state, and then a briefly absent one that has the recorded
+// state.
 WorkerNumber FilmLedger::choose_keeper(uint32_t place, WorkerNumber other,
                                        bool wait_for_the_absent) const {
   const uint32_t index = patches_.order()[place];
@@ -203,7 +204,7 @@ FilmLedger::Copy FilmLedger::inheritance(const FilmLedger* refined, uint32_t til
   return theirs.samples > best_copy(tiles_[tile], anyone).samples ? theirs : Copy{};
 }
 
-// Both keepers have the recorded state, and nobody has any other.
+// Whether both keepers have the recorded state, and nobody has any other state.
 bool FilmLedger::is_at_rest(uint32_t index) const {
   const Tile& tile = tiles_[index];
   const auto is_served = [&](WorkerNumber keeper) {
@@ -279,7 +280,7 @@ void FilmLedger::count_what_is_left(std::span<const uint32_t> counts) {
   }
 }
 
-// In the order of the homes' patches, since `deal` goes by their numbers.
+// The result is in the order of the patches, because `deal` gives them out by worker number.
 std::vector<Backlog> FilmLedger::backlogs(std::span<const uint32_t> counts) const {
   std::vector<Backlog> backlogs(membership_.size());
   for (uint32_t index = 0; index < tiles_.size(); ++index) {

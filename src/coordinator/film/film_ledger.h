@@ -9,32 +9,33 @@
 namespace ferry {
 
 // The leader's view of one job's tiles: who keeps each, which states are on whose disks, and which
-// count has been recorded. Only the recorded counts are in etcd. The rest comes from the workers'
-// reports, and may be chosen afresh by any leader, since states with equal counts are equal.
+// count has been recorded. Only the recorded counts are in etcd. The rest is rebuilt from the
+// workers' reports. Any leader may choose keepers afresh, since states with equal counts are equal.
 class FilmLedger {
  public:
   // `recorded` is empty, or has a count for each tile.
   FilmLedger(const Membership& membership, const TileGrid& grid, uint32_t samples,
              std::vector<uint32_t> recorded);
 
-  // Takes the tile states in a worker's report, in place of those in its last.
+  // Replaces the worker's tile states with those in its new report.
   void hear(WorkerNumber worker, const pb::JobReport& report);
-  // Leaves the tiles that have no keepers yet with those that the last leader chose.
+  // For a new leader: takes the keepers that the worker reports for tiles that have none yet.
   void adopt_keepers(WorkerNumber worker, const pb::JobReport& report);
   bool has_keepers_for_most() const;
 
-  // Gives each home a compact patch of the screen.
+  // Chooses the first keepers, so that each home gets a compact patch of the image.
   void deal();
   Patches& patches() { return patches_; }
   const Patches& patches() const { return patches_; }
-  // Replaces keepers that cannot serve, preferring workers that have the tile. True if any changed.
+  // Replaces keepers that cannot serve, preferring workers that already have the tile. Returns true
+  // if any keeper changed.
   bool mend(bool wait_for_the_absent);
 
   const std::vector<uint32_t>& recorded() const { return recorded_; }
-  // For each tile, the highest count that is synced on enough workers, or else the recorded one.
+  // Returns each tile's highest count that is synced on enough workers, or else its recorded count.
   std::vector<uint32_t> recordable() const;
-  // These two take no time. While they are false, `recordable` cannot give every tile a first
-  // sample, or its last.
+  // Two O(1) tests that save calls to `recordable`. While they are false, it cannot give every tile
+  // its first sample, or its last.
   bool may_have_a_preview() const { return states_ >= tiles_.size() * membership_.copies(); }
   bool may_be_done() const { return final_states_ >= tiles_.size() * membership_.copies(); }
   void set_recorded(std::vector<uint32_t> counts);
@@ -42,23 +43,23 @@ class FilmLedger {
   // The workers that are up and have the tile's recorded state.
   std::vector<WorkerNumber> holders(uint32_t tile) const;
   std::vector<uint32_t> lost_tiles() const;
-  // The tiles that would lose samples or a copy with a worker that is leaving.
+  // Counts the tiles that would lose samples or a copy if this worker left.
   size_t count_relying_on(WorkerNumber worker) const;
   bool has_every_final_state() const;
   bool is_started() const { return states_ > 0; }
   double progress() const { return progress_; }
   double share_done(const std::vector<uint32_t>& counts) const;
 
-  // Takes the picture from which `plan_for` answers, and marks what has changed with `revision`. A
-  // tile that is behind the same tile of `refined`, if that is not null, is to start from there.
-  // Unless the job `is_traced`, tiles whose keepers have nothing to fetch or drop are left out.
+  // Takes the snapshot from which `plan_for` answers, and stamps its changes with `revision`. If
+  // `refined` is not null, a tile that is behind the same tile there starts from that state. Unless
+  // the job `is_traced`, tiles whose keepers have nothing to fetch or delete are left out.
   void publish(const FilmLedger* refined, uint64_t revision, bool is_traced);
-  // These two are as of then, and count the samples that are on any disk.
+  // These two are as of the last `publish`. They count a sample as done once it is on any disk.
   uint64_t paths_left() const { return paths_left_; }
   uint64_t pixels_without_a_sample() const { return pixels_without_a_sample_; }
-  // When the worker's part of the plan last changed. Zero if it has never had one.
+  // The revision at which the worker's part of the plan last changed, or zero if it never had one.
   uint64_t revision_for(WorkerNumber worker) const;
-  // Adds what has changed for the worker after that revision.
+  // Adds to `plan` what has changed for the worker since that revision.
   void plan_for(WorkerNumber worker, uint64_t since, pb::JobPlan& plan) const;
 
  private:
@@ -71,7 +72,7 @@ class FilmLedger {
   struct Tile {
     WorkerNumber first = kNoWorker;
     WorkerNumber second = kNoWorker;
-    boost::container::small_vector<Copy, 4> copies;  // Two keepers, with two states each.
+    boost::container::small_vector<Copy, 4> copies;  // Usually two keepers, with two states each.
   };
   struct Duty {
     uint32_t tile;
@@ -85,26 +86,26 @@ class FilmLedger {
   };
   // One worker's part of the plan.
   struct Assignment {
-    // Marks with `now` the duties that differ from the last.
+    // Takes new duties, and stamps those that have changed with the revision `now`.
     void replace(std::vector<Duty> next, uint64_t now);
 
     std::vector<Duty> duties;
-    std::vector<uint64_t> changed_at;  // Of each duty.
-    uint64_t listed_at = 0;            // When it last gained or lost a tile, or a kind of duty.
-    uint64_t revision = 0;             // When anything last changed.
+    std::vector<uint64_t> changed_at;  // The revision of each duty.
+    uint64_t listed_at = 0;  // When the list of tiles, or a tile's kind of duty, last changed.
+    uint64_t revision = 0;   // When anything last changed.
     std::vector<WorkerNumber> victims;
   };
 
-  // The highest state that an accepted worker has, of those that are up.
+  // Returns the tile's highest state among the live workers that `accepts` allows.
   template <typename Accepts>
   Copy best_copy(const Tile& tile, Accepts accepts) const;
   uint32_t best_count(const Tile& tile) const;
   WorkerNumber choose_keeper(uint32_t place, WorkerNumber other, bool wait_for_the_absent) const;
   bool is_at_rest(uint32_t tile) const;
 
-  // Nothing, unless it is better than any of `tile`'s own.
+  // Returns the refined job's best state of the tile, if that is ahead of this job's own.
   Copy inheritance(const FilmLedger* refined, uint32_t tile) const;
-  // Both take each tile's best count.
+  // `counts` has each tile's best count.
   std::vector<Backlog> backlogs(std::span<const uint32_t> counts) const;
   void count_what_is_left(std::span<const uint32_t> counts);
 

@@ -22,7 +22,7 @@ void Patches::inherit(const Patches& earlier) {
 }
 
 std::vector<WorkerNumber> Patches::deal(std::span<const Home> homes) {
-  std::vector<double> pixels = {0};  // Of the first 0, 1, 2... tiles.
+  std::vector<double> pixels = {0};  // The prefix sums of the tiles' areas.
   for (const uint32_t tile : order_)
     pixels.push_back(pixels.back() + static_cast<double>(grid_.rect(tile).area()));
   const auto nearest_boundary = [&](double mark) {

@@ -5,10 +5,10 @@
 namespace ferry {
 namespace {
 
-// A keeper is suggested to one more worker for each so many paths that it has left.
+// A keeper is suggested to one more thief for every this many paths that it has left.
 constexpr uint64_t kPathsPerThief = 1024;
 
-// A keeper is behind by what it has beyond this much of the farm's average.
+// A keeper's lag is the work that it has left beyond this fraction of the farm's average share.
 constexpr double kLead = 0.9;
 
 double share_left(std::span<const Backlog> backlogs) {
@@ -21,7 +21,8 @@ double share_left(std::span<const Backlog> backlogs) {
   return static_cast<double>(left) / static_cast<double>(all);
 }
 
-// Lays the keepers' weights end to end, and finds who is at a share of the way along.
+// Weighted sampling: lays the keepers' weights end to end, and finds the keeper at a given
+// fraction.
 class Lottery {
  public:
   template <typename Weight>
@@ -73,7 +74,7 @@ std::map<WorkerNumber, std::vector<WorkerNumber>> suggest_victims(
   // Thieves take from the end of a patch, which adjoins the next.
   suggest_to_each([](size_t place) { return place - 1; });
   suggest_to_each([](size_t place) { return place + 1; });
-  // The second round is half the screen away, lest all who are paired with a keeper be behind too.
+  // The second round looks half the image away, in case a lagging keeper's neighbours all lag too.
   const size_t halves = 2 * backlogs.size();
   for (const size_t shift : {size_t{1}, 1 + halves / 2}) {
     for (const Lottery* lottery : {&by_pass, &by_paths})

@@ -5,7 +5,7 @@
 namespace ferry {
 namespace {
 
-// Each state is written as the bits in which its tile and count differ from the last state's.
+// Writes each state as two varints: its tile and its count, XORed with those of the state before.
 Bytes pack(const pb::JobReport& report) {
   const int count = min(report.tiles_size(), report.samples_size());
   Bytes bytes;
@@ -83,7 +83,7 @@ size_t TileReports::count_on(WorkerNumber worker) const {
 TileReports::Findings TileReports::audit(std::span<const uint32_t> recorded,
                                          const Membership& membership) const {
   struct Tile {
-    WorkerNumber counted = kNoWorker;  // The first whose copy counts.
+    WorkerNumber counted = kNoWorker;  // The first holder whose copy counts.
     bool is_readable = false;
     bool has_two_copies = false;
     bool has_another_state = false;

@@ -11,18 +11,18 @@ class TileReports {
  public:
   struct Findings {
     bool has_lost_tiles = false;
-    // Some tile that is not lost has too few copies, or a state other than the recorded one.
+    // Whether some surviving tile has too few copies, or a state other than the recorded one.
     bool needs_repair = false;
   };
 
-  // Takes the place of the worker's last report. True if the states differ from that one's.
+  // Replaces the worker's last report. Returns true if its states have changed.
   bool hear(WorkerNumber worker, const pb::JobReport& report);
   // Calls back with each worker's last report, which has only the states.
   void replay(const std::function<void(WorkerNumber, const pb::JobReport&)>& hear) const;
   size_t count_on(WorkerNumber worker) const;
 
-  // Takes time in proportion to the states. A worker that is briefly down still counts as a copy,
-  // unless some worker is leaving and needs to know that it may.
+  // Finds lost tiles and missing copies, in O(states). A briefly absent worker still counts as a
+  // copy, except during a drain, which must know that the leaving worker is not needed.
   Findings audit(std::span<const uint32_t> recorded, const Membership& membership) const;
 
  private:
@@ -34,7 +34,7 @@ class TileReports {
   ByteView packed(WorkerNumber worker) const;
   void compact();
 
-  Bytes log_;                   // Reports are appended, and replaced ones dropped now and then.
+  Bytes log_;                   // An append-only log of reports, which is compacted now and then.
   std::vector<Extent> latest_;  // By worker.
   size_t live_bytes_ = 0;
 };

@@ -29,7 +29,8 @@ void BlobReader::send(const pb::DownloadRequest& request, const Reply& reply) {
   locate(
       blob, reply,
       [this, read = read_for(request), copy = request.copy(), reply](std::vector<Address> sources) {
-        // The leader lists holders in any order, and each number must mean another copy.
+        // The leader lists holders in any order. Sorting makes each value of `copy` mean a
+        // different one.
         std::ranges::sort(sources);
         std::rotate(sources.begin(),
                     sources.begin() + static_cast<ptrdiff_t>(copy % sources.size()), sources.end());

@@ -4,15 +4,15 @@
 
 namespace ferry {
 
-// Reads blobs, or parts of them, from the workers that have them. It remembers which workers hold
-// each region until they fail it, so many small reads cost the leader few questions.
+// Reads blobs, or ranges of them, from their holders. It caches each region's holders until one of
+// them fails a read, so that many small reads cost the leader few lookups.
 class BlobReader {
  public:
   explicit BlobReader(GatewayContext& context) : context_(context) {}
 
-  // A part of one, for a client, which checks it.
+  // Sends a range of a blob to a client, which checks it.
   void send(const pb::DownloadRequest& request, const Reply& reply);
-  // A whole blob that belongs to no region, checked against its id. `reply` gets any failure.
+  // Loads a whole blob that belongs to no region, and checks its id. Failures go to `reply`.
   void load(const pb::BlobRef& blob, const Reply& reply, const std::function<void(Bytes)>& then);
 
  private:

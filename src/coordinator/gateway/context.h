@@ -13,7 +13,7 @@ class GatewayContext {
 
   GatewayContext(Runtime& runtime, Transport& transport);
 
-  // Calls that wait for the former leader fail at once.
+  // Calls that are waiting for the former leader fail at once.
   void set_leader(const Address& leader);
   // If the leader refuses or does not answer, the client is told so and `then` is never called.
   // An Error that `then` throws also becomes the client's answer.

@@ -10,12 +10,12 @@
 namespace ferry {
 namespace {
 
-// The first round soon turns to a tile's other holder, since a machine that has lost power is
-// silent for seconds before the leader knows. Later rounds allow for keepers that are only busy.
+// The first round times out quickly and tries each tile's other holder, since a machine that has
+// lost power is silent for seconds before the leader knows. Later rounds wait for busy keepers.
 constexpr Duration kFirstTileTimeout = 400ms;
 constexpr Duration kTileTimeout = 3s;
 constexpr uint32_t kTileRounds = 6;
-// The pixels of all the bands in hand. One of a 4K frame with every AOV and group has 37 MB.
+// The memory for all bands in progress. A 4K frame's band with every AOV and group takes 37 MB.
 constexpr uint64_t kBandBytes = 40 * kMegabyte;
 
 std::set<uint32_t> tiles_in(const google::protobuf::RepeatedField<uint32_t>& tiles) {
@@ -41,7 +41,7 @@ Shot shot_of(const pb::TileLocations& job) { return parse_shot(job.bare_shot(), 
 
 struct ImageApi::Gathering {
   uint32_t job;
-  std::set<uint32_t> tiles;  // Still to get.
+  std::set<uint32_t> tiles;  // Those still to be fetched.
   Reply reply;
   std::optional<pb::ProofOrder> proof;
   bool as_pixels = false;
@@ -51,7 +51,7 @@ struct ImageApi::Gathering {
 };
 
 struct ImageApi::Band {
-  // Blocks.
+  // This is too slow to run on the loop.
   void develop_states(const pb::ApiResponse& response) {
     const FilmLayout layout(shot);
     if (image.channels.empty()) image = blank_image(shot, scene);
@@ -77,7 +77,7 @@ struct ImageApi::Band {
   TileGrid tiles;  // Of the whole frame.
   uint32_t end_tile;
   uint64_t bytes;
-  Bytes index;  // If the band is to name the scene's objects.
+  Bytes index;  // Loaded only if the band needs a Cryptomatte manifest.
   Image image;
 };
 
@@ -143,7 +143,7 @@ void ImageApi::start_band(const pb::BandRequest& request, const pb::TileLocation
   });
 }
 
-// A request's worth of states at a time.
+// Fetches and develops the band's tiles, one request's worth at a time.
 void ImageApi::develop_band(const std::shared_ptr<Band>& band, uint32_t first_tile,
                             const Reply& reply) {
   const uint32_t end = min<uint32_t>(first_tile + kMaxTilesPerRequest, band->end_tile);
@@ -169,8 +169,8 @@ void ImageApi::develop_band(const std::shared_ptr<Band>& band, uint32_t first_ti
   gather(gathering);
 }
 
-// A keeper may drop a state just as it is asked for, once a later one is recorded. The next round
-// then asks for that one.
+// Starts a round of reads. A keeper may delete a state just as it is asked for, because a later one
+// has been recorded. The next round then asks for the later one.
 void ImageApi::gather(const std::shared_ptr<Gathering>& gathering) {
   context_.ask_leader(locate_tiles(gathering->job, gathering->tiles), gathering->reply,
                       [this, gathering](const pb::GatewayAnswer& answer) {
@@ -182,7 +182,7 @@ void ImageApi::ask_holders(const std::shared_ptr<Gathering>& gathering,
                            const pb::TileLocations& found) {
   if (std::optional<pb::ProofOrder>& proof = gathering->proof) {
     proof->set_bare_shot(found.bare_shot());
-    // The keepers are to be asked for nothing that they would refuse.
+    // This throws for a bad layer or step, before any keeper is asked.
     const PreviewEncoder trial(shot_of(found), proof->layer(), proof->step());
   }
   gathering->tiles.clear();

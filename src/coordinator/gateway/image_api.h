@@ -5,9 +5,9 @@
 
 namespace ferry {
 
-// Gets a job's pixels from their keepers for a client: as states, as the tiles of an EXR, as
-// proofs, or as a band of an EXR. Every tile is at the count that the leader gave as recorded after
-// the request was made. It keeps none of them, and develops none on its loop.
+// Fetches a job's pixels from their keepers for a client: as states, as the tiles of an EXR, as
+// proofs, or as a band of an EXR. Each tile is at the count that the leader reported as recorded
+// after the request was made. It caches nothing, and does no pixel work on its loop.
 class ImageApi {
  public:
   ImageApi(GatewayContext& context, BlobReader& blobs);
@@ -31,7 +31,7 @@ class ImageApi {
   GatewayContext& context_;
   BlobReader& blobs_;
   TileReader tiles_;
-  std::vector<std::weak_ptr<Band>> bands_;  // Being developed.
+  std::vector<std::weak_ptr<Band>> bands_;  // The bands that are being developed.
 };
 
 }  // namespace ferry

@@ -7,16 +7,16 @@
 
 namespace ferry {
 
-// Asks keepers for tiles, each for only a few requests' worth at a time. The rest wait here, where
-// no timeout runs. In a keeper's own queue a crowd's reads would all be answered too late, and
-// asked again, and a keeper that was only busy would seem dead.
+// Applies backpressure to reads of tiles: each keeper has only a few requests in flight. The rest
+// wait here, where no timeout runs. If they waited at the keeper, a crowd's reads would all time
+// out and be retried, and a keeper that was only busy would seem dead.
 class TileReader {
  public:
   explicit TileReader(Endpoint& endpoint) : endpoint_(endpoint) {}
 
-  // `reply` is called once, and later. A read that fails takes with it those that wait for the same
-  // keeper with no longer a timeout, so that they can go to another at once. Throws RefusedForNow
-  // if too many wait.
+  // `reply` is called once, asynchronously. When a read fails, so do those queued for the same
+  // keeper with the same or a shorter timeout, so that they can try another keeper at once. Throws
+  // RefusedForNow if too many reads are queued.
   void read(const Address& keeper, pb::ReadTiles request, Duration timeout, Endpoint::Reply reply);
 
  private:

@@ -43,7 +43,7 @@ void relay_upload(GatewayContext& context, pb::UploadRequest upload, const Reply
   const pb::BlobChunk& chunk = upload.chunk();
   if (chunk.data().size() > kBlobChunkBytes)
     throw BadInput("a chunk may be {} at most", format_size(kBlobChunkBytes));
-  blob_id(chunk.blob());  // Throws BadInput if it is no id.
+  blob_id(chunk.blob());  // Throws BadInput if the id is malformed.
   const auto relay = std::make_shared<Relay>();
   relay->is_last_chunk = chunk.offset() + chunk.data().size() == chunk.blob().bytes();
   *relay->write.mutable_write_blob() = std::move(*upload.mutable_chunk());

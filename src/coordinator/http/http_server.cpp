@@ -15,7 +15,7 @@ constexpr uint64_t kBufferedBytes = 256 * kMegabyte;
 constexpr uint32_t kHelpers = 4;
 constexpr int kMethodNotAllowed = 405;
 
-// Another view of what a route answers, for whoever may see that.
+// A URL that shows a route's answer in another format, with that route's access rules.
 struct Page {
   std::string_view path;
   std::string_view route;

@@ -14,7 +14,7 @@
 namespace ferry {
 namespace {
 
-// One scrape's worth. Values given under the same name and labels add up.
+// The metrics of one scrape. Values given under the same name and labels add up.
 class Page {
  public:
   using Labels = prometheus::Labels;

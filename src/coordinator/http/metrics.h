@@ -6,8 +6,9 @@
 
 namespace ferry {
 
-// For Prometheus. Every coordinator tells of itself, and only the leader of the farm, so a sum over
-// all of them counts nothing twice. docs/monitoring.md lists the names.
+// Formats the metrics for Prometheus. Every coordinator reports on itself, and only the leader
+// reports on the farm, so a sum over all of them counts nothing twice. docs/monitoring.md lists
+// them.
 std::string metrics_page(const pb::ApiResponse& answer);
 
 }  // namespace ferry

@@ -11,14 +11,15 @@
 namespace ferry {
 namespace {
 
-constexpr std::string_view kTokenPrefix = "ferry_";  // So that one that has leaked can be spotted.
+// The prefix lets scanners spot a leaked token.
+constexpr std::string_view kTokenPrefix = "ferry_";
 constexpr size_t kMaxTokens = 1024;
 constexpr size_t kMaxBearerLength = 64;
 constexpr std::array<std::string_view, pb::Caller::Role_ARRAYSIZE> kRoleNames = {"viewer", "artist",
                                                                                  "operator"};
 
-// A name is put before request keys and scenes' names, so it must not contain what follows it
-// there.
+// A name prefixes request keys and scene names, so it must not contain their separators, ':' and
+// '/'.
 void check_name(const std::string& name) {
   const auto is_plain = [](unsigned char letter) {
     return std::isalnum(letter) || std::string_view("._-@").find(letter) != std::string_view::npos;

@@ -49,7 +49,7 @@ void IncidentLog::note_loss(WorkerNumber worker, pb::JobRecord& record) const {
   if (incident->names_size() < kMostNames) incident->add_names(membership_[worker].record.name());
 }
 
-// Null if the record has no room.
+// Returns null if the record has no room for another incident.
 pb::Incident* IncidentLog::add(pb::Incident::Kind kind, pb::JobRecord& record) const {
   if (record.incidents_size() >= kMostIncidents) return nullptr;
   pb::Incident* incident = record.add_incidents();

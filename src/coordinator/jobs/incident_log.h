@@ -4,8 +4,8 @@
 
 namespace ferry {
 
-// Notes in a job's record what befell the farm while the job was being traced, for `ferry explain`.
-// The notes reach etcd with the job's next counts, so they outlast the leader.
+// Notes in a job's record the elections and lost workers that affected it, for `ferry explain`. The
+// notes reach etcd with the job's next counts, so they outlast the leader.
 class IncidentLog {
  public:
   // A record keeps its first incidents, and names the first few workers of each.
@@ -15,7 +15,7 @@ class IncidentLog {
   IncidentLog(const LeaderContext& context, const Membership& membership)
       : context_(context), membership_(membership) {}
 
-  // For an unfinished job that this leader found in etcd.
+  // Call it for each unfinished job that a new leader finds in etcd.
   void note_election(pb::JobRecord& record) const;
   // Notes the workers that have gone down or restarted since the last review.
   void review(bool is_tracing, pb::JobRecord& record);

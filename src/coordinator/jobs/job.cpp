@@ -9,7 +9,7 @@ namespace ferry {
 namespace {
 
 constexpr Duration kRecordPeriod = 500ms;
-// Near the end, so that the client has few tiles left to fetch after the last.
+// Counts are recorded more often near the end, so that the client has few tiles left to fetch.
 constexpr Duration kLastRecordPeriod = 100ms;
 constexpr double kLastSeconds = 2;
 constexpr Duration kPublishPeriod = 100ms;
@@ -34,7 +34,7 @@ Job::Job(LeaderContext& context, const Membership& membership, const BlobDirecto
   context.farm.note_ending(record.ending_order());
   if (!has_ended()) revision_ = context.plan.stamp_urgent();
   if (has_ended() && record.samples() > 0) return;
-  // A new record has no summary yet, and neither has one from an older version of Ferry.
+  // Fill in the record's summary, which a new record and one from an older version of Ferry lack.
   open();
   record_.set_samples(shot_->samples);
   record_.set_pixels(shot_->window().area());
@@ -128,7 +128,7 @@ bool Job::review(const Job* refined) {
   incidents_.review(tracing_ && !is_ending(), intended_);
   if (!tracing_ || film_->is_started()) std::string().swap(shot_text_);
   const bool has_news = review_keepers();
-  // No worker would hear of it more often than this.
+  // Publishing more often than workers send heartbeats would be wasted.
   const Duration period =
       std::max<Duration>(kPublishPeriod, heartbeat_spacing(membership_.up().size()));
   const bool publishes = has_news || (unpublished_ && now - last_published_ >= period);
@@ -149,7 +149,7 @@ bool Job::review(const Job* refined) {
   return publishes || records;
 }
 
-// True if the workers or the keepers have changed.
+// Returns true if the membership or the keepers have changed.
 bool Job::review_keepers() {
   const Instant now = context_.runtime.now();
   bool changed = false;
@@ -164,7 +164,7 @@ bool Job::review_keepers() {
     dealt_at_ = now;
     changed = true;
   }
-  // A worker that has come gets a patch. When one goes, only its own tiles move.
+  // A worker that has joined gets a patch. When one leaves, only its own tiles move.
   if (tracing_ && !std::ranges::includes(dealt_to_, membership_.homes())) {
     if (!was_ever_dealt()) dealt_at_ = now;
     film_->deal();
@@ -180,15 +180,14 @@ bool Job::review_keepers() {
   return changed;
 }
 
-// At the pace so far.
+// Estimates the time left from the pace so far.
 double Job::seconds_left() const {
   const double done = film_->progress();
   if (done == 0 || !was_ever_dealt()) return std::numeric_limits<double>::infinity();
   return seconds(context_.runtime.now() - dealt_at_) * (1 - done) / done;
 }
 
-// The first preview and the last count are what an artist waits for, so they do not wait their
-// turn.
+// An artist waits for the first preview and the last count, so those are recorded without delay.
 bool Job::may_record() const {
   return is_time_to_record() || film_->may_be_done() ||
          (intended_.previewed_at() == 0 && film_->may_have_a_preview());
@@ -275,7 +274,7 @@ std::function<void()> Job::supersede(uint32_t successor, Election::Writes& write
   return add_record_to(writes);
 }
 
-// Even a change that alters nothing raises the version, and so shuts out those still on their way.
+// Even a change that alters nothing raises the version, so that delayed older changes are refused.
 void Job::change(const pb::JobChange& change) {
   if (is_ending()) return;
   const bool paused = change.has_paused() ? change.paused() : intended_.paused();
@@ -291,7 +290,7 @@ void Job::change(const pb::JobChange& change) {
   save(std::nullopt);
 }
 
-// A job whose shot cannot be found makes way for others.
+// A job whose shot or image cannot be found is paused, to make way for others.
 void Job::notice_missing_blobs() {
   if (missing_blob_ && !directory_.holders(*missing_blob_).empty()) missing_blob_.reset();
   for (const auto& [worker, stuck] : stuck_) {
@@ -429,7 +428,7 @@ void Job::add_to_plan(WorkerNumber worker, uint64_t since, pb::Plan& whole) cons
   plan.set_refines(refined_);
   plan.set_tracing(tracing_);
   plan.set_frame_bytes(record_.frame_bytes());
-  // Until its turn to be reviewed has come, the workers keep the tiles that the last leader gave
+  // Until this leader first reviews the job, the workers keep the tiles that the last leader gave
   // them.
   plan.set_amends_tiles(last_published_ == Instant{});
   film_->plan_for(worker, since, plan);

@@ -9,11 +9,11 @@
 namespace ferry {
 
 // One acknowledged job, at the leader. Clients are shown only what etcd already has: the counts and
-// the ending change here when their write has landed, and not before.
+// the ending change here when their write has committed, and not before.
 //
-// A job is open or closed. An open one has a ledger of its tiles, is reviewed, and is in the plans.
-// A closed one has ended, and is only its record and its keepers' packed reports, so it costs no
-// time. What needs the shot or the film may be asked only of an open job.
+// A job is open or closed. An open job has a FilmLedger, is reviewed, and is in the workers' plans.
+// A closed job has ended, and is only its record and its keepers' packed reports, so it costs no
+// time. Methods that need the shot or the film may be called only on an open job.
 class Job {
  public:
   // In seconds from now.
@@ -33,16 +33,16 @@ class Job {
 
   void hear(WorkerNumber worker, const pb::JobReport& report);
   void forget_worker(WorkerNumber worker);
-  // This leader has taken the job over from another.
+  // Notes that this leader has taken the job over from another.
   void note_election();
 
-  // The plans of a job that starts at once carry its shot, if that is small.
+  // Lets the job's first plans carry a small shot, which saves every worker a fetch.
   void offer_shot(ByteView text);
 
   bool is_open() const { return film_ != nullptr; }
   // Does nothing if it is open already.
   void open();
-  // It has ended, and nothing is being traced or recorded for it.
+  // Whether the job has ended, and nothing is being traced or recorded for it.
   bool can_close() const;
   void close();
   void summarize_accounts() { accounts_.summarize(); }
@@ -51,55 +51,56 @@ class Job {
   bool is_due_for_audit() const;
   // Counts the copies of a job that has ended.
   void audit();
-  // By the last audit: some tile must be copied, or traced again.
+  // Whether the last audit found a tile that must be copied, or traced again.
   bool needs_attention() const;
-  // The tiles that a worker which is leaving may still be needed for.
+  // Counts the tiles for which a leaving worker may still be needed.
   size_t count_relying_on(WorkerNumber worker) const;
 
-  // Keeps the tiles with keepers that can serve, records new counts, and ends the job when they are
-  // final. `refined` is the job that its record names, while the farm has that. True if it went
-  // over the tiles, which is the only part that takes time.
+  // Replaces lost keepers, records new counts, and ends the job once they are final. `refined` is
+  // the job that this one refines, or null. Returns true if it went over all the tiles, which is
+  // the only costly part.
   bool review(const Job* refined);
 
-  // It is unfinished, or is done and has lost tiles that must be traced again.
+  // Whether the job is unfinished, or is done but has lost tiles that must be traced again.
   bool needs_tracing() const;
-  // Still to be traced for its first preview, or after that for the whole image.
+  // The paths still to trace for the first preview, or after that for the whole image.
   uint64_t paths_awaited() const;
-  // Why it could not be traced even on an idle farm, or nothing.
+  // Returns why the job could not be traced even on an idle farm, or an empty string.
   std::string obstacle() const;
   // `waiting_for` is why a job that needs tracing is not being traced.
   void set_tracing(bool tracing, std::string waiting_for);
   void set_estimate(std::optional<Estimate> estimate) { estimate_ = estimate; }
-  // Of the same scene, through the same camera and pixels.
+  // Identifies the scene, camera and crop. Jobs with the same view send their rays to the same
+  // places.
   const std::string& view() const { return view_; }
-  // Before it is first traced, takes over what an earlier job learned of the view.
+  // Starts from the patches of an earlier job with the same view. Call it before the job is traced.
   void inherit_patches(const Patches& earlier) { film_->patches().inherit(earlier); }
   bool was_ever_dealt() const { return dealt_at_ != Instant{}; }
-  // The first ending stands.
+  // Does nothing if the job is already ending.
   void end(pb::JobRecord::Ending ending, const std::string& failure);
-  // Cancels it as part of another write. Call what it returns when that has landed.
+  // Adds this job's cancellation to `writes`. Call the returned function once they have committed.
   std::function<void()> supersede(uint32_t successor, Election::Writes& writes);
-  // The job that was submitted to supersede it, even after its end. Zero if the farm has none.
+  // The job that was submitted to supersede this one, even after it had ended, or zero.
   uint32_t next_try() const { return next_try_; }
   void set_next_try(uint32_t number) { next_try_ = number; }
-  // Throws Conflict.
+  // Pauses, resumes or reprioritises the job. Throws Conflict if the change's version is stale.
   void change(const pb::JobChange& change);
 
   JobId id() const { return id_; }
   const pb::JobRecord& record() const { return record_; }
-  const Shot& shot() const { return *shot_; }  // Bare.
+  const Shot& shot() const { return *shot_; }  // The bare shot, which has no lights.
   const HeldScene& scene() const { return scene_; }
   const FilmLedger& film() const { return *film_; }
   const Effort& effort() const { return accounts_.effort(); }
   Effort take_unpaid_effort() { return accounts_.take_unpaid_effort(); }
-  // It has none while it has an obstacle.
+  // A job has no estimate while it has an obstacle.
   const std::optional<Estimate>& estimate() const { return estimate_; }
   bool is_tracing() const { return tracing_; }
   // Whether enough final states have been reported that every tile may have its copies.
   bool may_be_done() const { return is_open() && film_->may_be_done(); }
   bool has_ended() const { return record_.ending() != pb::JobRecord::NONE; }
   bool is_ending() const { return intended_.ending() != pb::JobRecord::NONE; }
-  // When this leader first knew that it had.
+  // When this leader first knew that the job had ended.
   Instant ended_since() const { return ended_since_; }
   pb::JobInfo info(bool in_detail) const;
   pb::Explanation explain() const;
@@ -129,17 +130,17 @@ class Job {
   const HeldScene& scene_;
   const JobId id_;
   const BlobHold blobs_;
-  std::unique_ptr<const Shot> shot_;  // Without its lights.
-  std::string shot_text_;             // Whole, until a tile has a state or the job has to wait.
+  std::unique_ptr<const Shot> shot_;
+  std::string shot_text_;  // The full shot, until a tile has a state or the job has to wait.
   std::string view_;
   JobId refined_ = 0;
   uint32_t next_try_ = 0;
   pb::JobRecord record_;
-  pb::JobRecord intended_;  // The record once all the writes under way have landed.
+  pb::JobRecord intended_;  // What `record_` will be once the writes under way have committed.
   TileReports reports_;
   std::unique_ptr<FilmLedger> film_;
-  pb::CountsRecord counts_;  // As etcd has them.
-  uint64_t audited_at_ = 0;  // The membership's revision of copies.
+  pb::CountsRecord counts_;  // The counts as etcd has them.
+  uint64_t audited_at_ = 0;  // Membership::copies_revision at the last audit.
   TileReports::Findings findings_;
   Instant ended_since_;
 
@@ -155,7 +156,7 @@ class Job {
   std::optional<BlobId> missing_blob_;
 
   std::vector<WorkerNumber> dealt_to_;
-  Instant dealt_at_;  // For the first time.
+  Instant dealt_at_;  // When its tiles were first dealt.
   uint64_t membership_revision_ = 0;
   bool unmended_ = true;
   bool unpublished_ = true;
@@ -163,7 +164,7 @@ class Job {
   bool recording_ = false;
   Instant last_published_;
   Instant last_recorded_;
-  uint64_t revision_ = 0;  // Of what every worker is told.
+  uint64_t revision_ = 0;  // When the part of the plan that all workers get last changed.
   Lifetime lifetime_;
 };
 

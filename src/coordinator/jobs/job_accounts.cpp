@@ -9,7 +9,8 @@ double fraction(uint64_t part, uint64_t whole) {
   return static_cast<double>(part) / static_cast<double>(max<uint64_t>(whole, 1));
 }
 
-// A worker's threads all wait for the scene together, and only at the start.
+// A worker's threads all wait for the scene together, at the start, so that wait shows when it was
+// ready.
 void add_timeline(const pb::JobRecord& record, std::vector<double> staging_seconds,
                   pb::Explanation::Timeline& timeline) {
   const auto since_submit = [&](double at) { return max(0.0, at - record.submitted_at()); };

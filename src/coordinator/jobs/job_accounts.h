@@ -16,8 +16,8 @@ struct Effort {
   }
 };
 
-// What the workers say that they did for one job. It is kept in memory only: a new leader hears it
-// all again, apart from what died with a worker's process.
+// Sums the workers' statistics for one job. They are kept only in memory. A new leader hears them
+// all again, except those of worker processes that have died.
 class JobAccounts {
  public:
   static constexpr size_t kHotRegions = 10;

@@ -8,7 +8,7 @@ namespace ferry {
 namespace {
 
 constexpr uint64_t kUsualSumBytes = 8;
-// So that the most jobs and scenes that a farm keeps take less than etcd's quota of 2 GB.
+// With this limit, the most jobs and scenes that a farm keeps fit in etcd's quota of 2 GB.
 constexpr size_t kMaxRecordBytes = 32 * kKilobyte;
 
 pb::JobRecord signed_record(const pb::SubmitRequest& request) {
@@ -62,7 +62,7 @@ pb::JobRecord draft_record(const pb::SubmitRequest& request, const pb::SceneReco
         "the shot names {} images, and with its settings that is more than a farm records",
         record.images_size());
   }
-  // Once it is recorded, every leader to come must be able to read it.
+  // Check that it parses, since every later leader must be able to read the record.
   parse_shot(record.bare_shot(), "the shot, as the farm would record it");
   return record;
 }

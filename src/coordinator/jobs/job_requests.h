@@ -2,7 +2,7 @@
 
 #include "coordinator/jobs/job.h"
 
-// All of a job's record that follows from a request. Both throw BadInput.
+// These two build a new job's record from its request. Both throw BadInput.
 namespace ferry {
 
 pb::JobRecord draft_record(const pb::SubmitRequest& request, const pb::SceneRecord& scene);

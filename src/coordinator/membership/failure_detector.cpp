@@ -7,17 +7,17 @@
 namespace ferry {
 namespace {
 
-// Most of what the farm traces while a worker is dead and not known to be must be traced again. So
-// one that misses a heartbeat is probed, and is down at once if its process is not there. One that
-// is only busy has the whole of kSilenceLimit.
+// Most of what the farm traces while a death goes unnoticed must be traced again. So a worker that
+// misses a heartbeat is probed, and is down at once if its process is gone. One that is only busy
+// has the whole of kSilenceLimit.
 constexpr Duration kProbeAfter = 800ms;
-// Longer, because plans can be big and wait their turn.
+// How long a worker may go without a plan. It is longer, because plans can be big and be queued.
 constexpr Duration kDeafnessLimit = 6s;
 // Reports of broken links are gathered for this long, so that the worker at fault stands out.
 constexpr Duration kBlameWindow = 1s;
-// Long enough for it to try its accusers. It then sits out for as long as any of them is silent.
+// A quarantine lasts long enough to ping the accusers, and is extended while any of them is silent.
 constexpr Duration kBenchTime = 4s;
-// A review that comes this long after the last shows that the leader itself stood still.
+// A review that comes this long after the last shows that the leader itself was paused.
 constexpr Duration kLateReview = 250ms;
 constexpr size_t kMaxWorkersProbedTogether = 32;
 constexpr int kProbesPerReview = 32;
@@ -47,7 +47,7 @@ void FailureDetector::review() {
 }
 
 void FailureDetector::review_member(Member& member, Instant now, Duration gap) {
-  // If the leader itself stood still, that time is not the workers' silence.
+  // Time for which the leader itself was paused does not count as the workers' silence.
   if (member.up && gap > kLateReview) {
     member.last_heard = std::min(now, member.last_heard + gap);
     member.last_in_touch = std::min(now, member.last_in_touch + gap);
@@ -92,8 +92,8 @@ void FailureDetector::probe(Member& member) {
   context_.endpoint.transport().probe(member.record.address(), lifetime_.guard(judge));
 }
 
-// Rays need a way between every two workers. When two that the leader hears cannot reach each
-// other, the one with more broken links sits out until it can reach the live workers again.
+// Rays need a path between every two workers. When two that the leader hears cannot reach each
+// other, the one with more broken links is quarantined until it can reach the live workers again.
 void FailureDetector::bench_a_cut_off_worker() {
   const Instant now = context_.runtime.now();
   const auto is_heard = [&](uint32_t worker) {
@@ -118,7 +118,7 @@ void FailureDetector::bench_a_cut_off_worker() {
       }
     }
   }
-  // The one at fault may be the last left standing, and keep out more workers than are up.
+  // The faulty worker may be the last one up, and keep more workers in quarantine than are up.
   for (const auto& [worker, benched] : kept_out_by) {
     if (std::ssize(benched) > std::ranges::count(members_, true, &Member::up))
       broken.try_emplace(worker, benched);

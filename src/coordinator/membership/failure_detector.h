@@ -5,12 +5,13 @@
 
 namespace ferry {
 
-// Decides which workers are up. One is down if its process is gone, if it has been silent or deaf
-// for some seconds, if its disk hangs, or if it and its peers cannot reach each other.
+// Decides which workers are up. A worker is down if its process is gone, if for some seconds it has
+// sent no heartbeat or received no plan, if its disk hangs, or if it and its peers cannot reach
+// each other.
 //
-// A mistake costs time and nothing else, but so does every moment for which a death goes unnoticed.
-// Silence alone cannot tell a dead worker from a busy one, so a silent worker's port is probed: its
-// kernel answers for it however busy it is.
+// A false alarm costs only time, but so does every moment for which a death goes unnoticed. Silence
+// alone cannot tell a dead worker from a busy one. So a silent worker's port is probed: the
+// operating system accepts the connection however busy the process is.
 class FailureDetector {
  public:
   static constexpr Duration kSilenceLimit = 3s;
@@ -21,7 +22,7 @@ class FailureDetector {
   void hear(Member& member, const pb::Heartbeat& heartbeat);
   // Sets each member's `up`.
   void review();
-  // It is up, or is down for a reason other than having stopped.
+  // Whether the worker is up, or is down although its process still runs.
   bool seems_to_run(const Member& member) const;
 
  private:

@@ -9,13 +9,13 @@ namespace ferry {
 // What the leader knows of one worker.
 struct Member {
   pb::WorkerRecord record;
-  bool recorded = false;  // etcd has this session.
+  bool recorded = false;  // Whether etcd has this session.
   bool up = false;
   Instant last_heard;
   Instant last_in_touch;  // When it last had a plan from this leader.
   Instant down_since;
-  bool probed = false;   // Both since it was last heard.
-  bool is_gone = false;  // The probe did not find its process.
+  bool probed = false;   // Whether it has been probed since it was last heard.
+  bool is_gone = false;  // Whether that probe found its process gone.
   bool said_goodbye = false;
   std::vector<uint64_t> former_incarnations;
 
@@ -26,25 +26,25 @@ struct Member {
   bool cannot_write = false;
   Duration disk_wait{};
   Duration recent_disk_wait{};
-  bool disk_hangs = false;  // It is kept down, since any of its threads may be stuck.
+  bool disk_hangs = false;  // Such a worker is kept down, since its threads may be stuck.
   pb::ProcessMetrics metrics;
   double clock_offset = 0;
   std::vector<uint32_t> unreachable;
-  std::vector<uint32_t> accusers;  // The other ends of the links for which it was last benched.
+  std::vector<uint32_t> accusers;  // The peers that it could not reach when it was quarantined.
   Instant benched_until;
 
-  // While it is leaving: what the farm still needs it for. Nothing until that has been looked
-  // into.
+  // While the worker is leaving: why the farm still needs it, or an empty string once it is
+  // drained. It has no value until the Drainer has looked.
   std::optional<std::string> needed_for;
 
-  std::optional<pb::Peer> listing;  // In the live workers,
-  uint64_t listing_revision = 0;    // and when that last changed.
+  std::optional<pb::Peer> listing;  // Its entry in the list of live workers.
+  uint64_t listing_revision = 0;    // When that entry last changed.
 
-  // Its talk with this leader.
-  uint64_t reported = 0;            // The sequence number of its reports.
+  // The state of its exchange of heartbeats and plans with this leader.
+  uint64_t reported = 0;            // The sequence number of the last reports taken from it.
   uint32_t unreported_below = ~0U;  // It has yet to report on some jobs below this number.
-  uint64_t sent = 0;                // The revision that it was last sent,
-  uint64_t expected = 0;            // and that its next heartbeat should show.
+  uint64_t sent = 0;                // The revision of the last plan sent to it.
+  uint64_t expected = 0;            // The revision that its next heartbeat should show.
 
   bool is_drained() const { return needed_for && needed_for->empty(); }
   MemoryBudget budget() const { return {record.memory(), record.threads()}; }

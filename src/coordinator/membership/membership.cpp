@@ -47,7 +47,7 @@ Membership::Member* Membership::hear(const pb::Heartbeat& heartbeat) {
   Member& member = members_[number];
   const Instant now = context_.runtime.now();
   if (claimed.incarnation() != member.record.incarnation()) {
-    // Of two that run under one name, the first keeps it.
+    // If two processes run under one name, the first keeps it.
     const bool is_rival = claimed.address() != member.record.address() && !member.said_goodbye;
     const bool is_over = std::ranges::count(member.former_incarnations, claimed.incarnation()) > 0;
     if ((is_rival || is_over) && now - member.last_heard < FailureDetector::kSilenceLimit)

@@ -9,29 +9,30 @@ namespace ferry {
 
 // The workers that the farm knows, and which of them are up and may be given copies and work.
 //
-// The number of a worker that is forgotten goes to the next that joins, whose sessions count on
-// from the last. To everyone else that is a restart with an empty disk, which is always safe.
+// A forgotten worker's number goes to the next that joins, whose sessions count on from the last.
+// To everyone else that looks like a restart with an empty disk, which is always safe.
 class Membership {
  public:
   using Member = ferry::Member;
 
-  // `on_restart` is told of a worker whose earlier reports no longer hold.
+  // `on_restart` is called for a worker whose earlier reports no longer hold.
   Membership(LeaderContext& context, const Election::Entries& entries,
              std::function<void(WorkerNumber)> on_restart);
 
-  // Null for a heartbeat from a life that is over. Throws BadInput if the worker may not join.
+  // Returns null for a heartbeat from a replaced process. Throws BadInput if the worker may not
+  // join.
   Member* hear(const pb::Heartbeat& heartbeat);
-  // Settles who is up. The accessors below change only here.
+  // Decides who is up. The answers of the accessors below change only here.
   void review();
 
-  // Both are in etcd by the time a later write has landed.
+  // These two changes are in etcd once any later write has committed.
   void set_draining(WorkerNumber worker, bool draining);
   void forget(WorkerNumber worker);
   void set_needed_for(WorkerNumber worker, std::string need);
 
-  // Every number is below this.
+  // One more than the highest worker number.
   size_t size() const { return members_.size(); }
-  // By name. Those that are forgotten are left out.
+  // The workers' numbers by name, without those that are forgotten.
   const std::map<std::string, WorkerNumber>& known() const { return numbers_; }
   Member& operator[](WorkerNumber worker) { return members_[worker]; }
   const Member& operator[](WorkerNumber worker) const { return members_[worker]; }
@@ -45,14 +46,14 @@ class Membership {
     return static_cast<double>(members_[worker].free_bytes) -
            static_cast<double>(context_.awaited_bytes[worker]) - static_cast<double>(kDiskReserve);
   }
-  // Those whose heartbeats arrive, up or not.
+  // Counts the workers whose heartbeats arrive, whether or not they are up.
   size_t count_heard() const;
   bool seems_to_run(WorkerNumber worker) const { return detector_.seems_to_run(members_[worker]); }
   bool is_briefly_down(WorkerNumber worker) const;
   // Whether every worker that is up, or may be about to come up, has said what it has of this job.
   bool all_have_reported_on(uint32_t job) const { return job >= unreported_below_; }
-  // Changes whenever a copy may have ceased to count: with `revision`, and when a worker is no
-  // longer only briefly down.
+  // Changes whenever a copy may have stopped counting: when `revision` changes, and when a worker
+  // has been down for more than kRepairDelay.
   uint64_t copies_revision() const { return copies_revision_; }
   const std::vector<WorkerNumber>& up() const { return up_; }
   const std::vector<WorkerNumber>& writable() const { return writable_; }
@@ -60,32 +61,33 @@ class Membership {
   // is not writable. Its copies may be read, but are not counted.
   const std::vector<WorkerNumber>& leaving() const { return leaving_; }
   bool is_staying(uint32_t worker) const { return is_up(worker) && !traits_[worker].leaving; }
-  // Whether the rest are two at least, and in two domains if they are with these.
+  // Whether the farm could do without these workers: two must remain, in two domains if it had two.
   bool can_spare(const std::function<bool(WorkerNumber)>& is_spared) const;
   // A slow worker keeps its copies, but is given rays and units only if nobody else can take them.
   bool is_slow(WorkerNumber worker) const { return is_up(worker) && traits_[worker].slow; }
-  // The writable workers that are not slow, unless all are.
+  // The writable workers that are not slow, or all of them if all are slow.
   const std::vector<WorkerNumber>& homes() const { return homes_; }
 
-  // How many copies anything must have before it counts as saved. It is two, unless the farm has
-  // only one place to put them: because it has two workers at most, or has been down to one for a
-  // while.
+  // How many copies anything must have before it counts as saved. It is two, unless only one worker
+  // can write, and the farm either knows two workers at most or has been down to one for a while.
   uint32_t copies() const { return copies_; }
-  // What it already has may go on with one copy, but a farm that has known two workers never
-  // acknowledges a new job or scene on one. The second throws RefusedForNow.
+  // Existing data may live on with one copy, but a farm that has known two workers never
+  // acknowledges a new job or scene on one. `require_writers` throws RefusedForNow in that case.
   bool can_take_new_data() const { return writable_.size() >= (numbers_.size() > 1 ? 2 : 1); }
   void require_writers() const;
   // Whether copies on these two count as two: they differ in domain, if the farm has more than one.
   bool are_apart(WorkerNumber a, WorkerNumber b) const {
     return a != b && (!has_domains_ || traits_[a].domain != traits_[b].domain);
   }
-  // How many copies these make: 0, 1 or 2.
+  // How many independent copies these holders make: 0, 1 or 2.
   uint32_t copies_among(std::span<const WorkerNumber> workers) const;
-  // A writable worker that is apart from `other`, which may be kNoWorker. The same `lot` gives the
-  // same one, and consecutive lots go round them all. kNoWorker if there is none.
+  // Picks a writable worker that is apart from `other`, which may be kNoWorker. The same `lot`
+  // gives the same worker, and consecutive lots go round them all. Returns kNoWorker if there is
+  // none.
   WorkerNumber pick(uint64_t lot, WorkerNumber other) const;
 
-  // A hash of all that decides whether the worker's copies count, and whether it may get more.
+  // A hash of everything that decides whether the worker's copies count, and whether it may get
+  // more.
   uint64_t standing(WorkerNumber worker) const;
 
   // Changes whenever `up`, `writable`, `leaving` or `homes` does.
@@ -94,7 +96,7 @@ class Membership {
   pb::WorkerInfo info(WorkerNumber worker) const;
 
  private:
-  // What is asked about a worker for every tile and region, kept close together.
+  // The facts that are looked up for every tile and region, packed together for the CPU's cache.
   struct Traits {
     bool up = false;
     bool writable = false;

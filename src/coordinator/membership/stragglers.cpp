@@ -7,13 +7,13 @@ namespace ferry {
 namespace {
 
 constexpr Duration kMeasurement = 1500ms;
-// With fewer, a worker that is mostly idle seems slower than it is.
+// With fewer rays than this, a worker that is mostly idle seems slower than it is.
 constexpr uint64_t kLeastRays = 500;
 constexpr size_t kLeastWitnesses = 3;
 constexpr double kSaturation = 0.8;
-// Some regions cost twice or three times as much to trace as others.
+// A straggler is this many times slower than the median. Regions alone can make it two or three.
 constexpr double kSlowness = 4;
-// Against the median, since all the workers of a farm may be sharing cores.
+// Its share of CPU time is compared with the median, since all the workers may be sharing cores.
 constexpr double kStarvedShare = 0.5;
 // One slow measurement may only be cold caches.
 constexpr uint32_t kStrikes = 2;
@@ -44,10 +44,11 @@ WorkerNumber Stragglers::review(Instant now) {
     if (now < gauge.slow_until) ++relieved;
     if (gauge.measured && now - gauge.since < 2 * kMeasurement) witnesses.push_back(&gauge);
   }
-  // A very slow worker holds everyone's credit, and leaves the others too few rays to measure well.
+  // A very slow worker holds everyone's credit, and can leave the others too few rays to measure.
+  // So unreliable measurements are dropped only if enough others remain.
   if (static_cast<size_t>(std::ranges::count_if(witnesses, &Gauge::reliable)) >= kLeastWitnesses)
     std::erase_if(witnesses, [](const Gauge* gauge) { return !gauge->reliable; });
-  // Relieving many would only move the trouble.
+  // Relieving many workers would only overload the rest.
   if (witnesses.size() < kLeastWitnesses || relieved > gauges_.size() / 8) return kNoWorker;
   const auto median = [&](double Gauge::*figure) {
     const auto middle = witnesses.begin() + std::ssize(witnesses) / 2;

@@ -7,18 +7,18 @@
 
 namespace ferry {
 
-// Finds workers that hold a frame up: those that always have work, and get through it several times
-// more slowly than the rest, because their threads are kept from running. One that has its cores is
-// not slow however few rays it traces: its rays are costly, and would be as costly elsewhere. One
-// that is slow but keeps up does no harm, and is left alone. A worker that has been relieved of its
-// work cannot be measured, so it is tried again after a while, and after twice as long each time.
+// Finds stragglers: workers that always have work, and get through it several times more slowly
+// than the rest, because their threads get little CPU time. A worker that has its cores is not slow
+// however few rays it traces, since its rays would be as costly elsewhere. One that is slow but
+// keeps up is left alone. A straggler is relieved of its work, and so cannot be measured. It is
+// tried again after a while, with exponential backoff.
 class Stragglers {
  public:
   // Since the worker started.
   struct Totals {
     uint64_t rays = 0;
-    Duration busy{};  // For which its threads had work,
-    Duration cpu{};   // and for which they ran.
+    Duration busy{};  // The time for which its threads had work.
+    Duration cpu{};   // The time for which they ran.
   };
 
   void hear(WorkerNumber worker, uint32_t threads, Totals totals, Instant now);
@@ -30,19 +30,19 @@ class Stragglers {
 
  private:
   struct Gauge {
-    // Where the current measurement began.
+    // The time and the totals at which the current measurement began.
     Instant since;
     Totals totals;
 
-    // The last complete one.
-    bool measured = false;  // It had some work.
-    bool reliable = false;  // It had much.
-    double speed = 0;       // Rays for each second of a thread.
+    // The results of the last complete measurement.
+    bool measured = false;  // Whether it had any work.
+    bool reliable = false;  // Whether it had enough work for a good measurement.
+    double speed = 0;       // In rays a thread-second.
     bool saturated = false;
-    double cpu_share = 0;  // Of the time for which it had work.
+    double cpu_share = 0;  // CPU time over busy time.
     bool judged = true;
 
-    uint32_t strikes = 0;  // Measurements in a row.
+    uint32_t strikes = 0;  // The number of slow measurements in a row.
     uint32_t times_slow = 0;
     Instant slow_until;
   };

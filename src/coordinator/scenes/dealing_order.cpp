@@ -47,7 +47,7 @@ std::vector<uint32_t> dealing_order(const SceneIndex& scene) {
     (scene.map().is_part(region) ? parts : world).push_back(region);
   if (parts.empty()) return world;
 
-  // The two are shuffled together, each region by how far through its own list it is.
+  // Interleave the two lists, placing each region by how far through its own list it is.
   std::vector<std::pair<double, uint32_t>> places;
   for (const std::vector<uint32_t>& list : {world, order_of_parts(scene, parts)}) {
     const double total = bytes_of_all(scene, list);

@@ -4,13 +4,13 @@
 
 namespace ferry {
 
-// A scene's regions in the order in which they are dealt to workers, so that any run of it has
-// about its share of the work as well as of the bytes.
+// Orders a scene's regions for dealing to workers, so that any stretch of the list has about its
+// share of the work as well as of the bytes.
 //
-// Neighbours stay together, because a ray that crosses between them then needs no hop. But the
-// world's regions see every ray, and a small prototype may be hit as often as one that is a
-// thousand times its size. So a run has three stretches of neighbours: one of the world, one of the
-// small prototypes and one of the large. See journal/instances.md.
+// Neighbours stay together, because a ray that crosses between them then needs no hop. But work
+// does not follow size: the world's regions see every ray, and a small prototype may be hit as
+// often as one a thousand times its size. So each stretch interleaves three runs of neighbours:
+// from the world, the small prototypes and the large ones. See journal/instances.md.
 std::vector<uint32_t> dealing_order(const SceneIndex& scene);
 
 }  // namespace ferry

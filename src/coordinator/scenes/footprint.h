@@ -7,19 +7,19 @@
 
 namespace ferry {
 
-// The little of a scene's index that says how much memory the scene takes on each worker.
+// The small part of a scene's index that says how much memory the scene takes on each worker.
 class Footprint {
  public:
   struct Share {
     uint64_t regions = 0;
-    uint64_t companions = 0;  // The prototypes and masks of those, once each.
+    uint64_t companions = 0;  // Their prototypes and masks, each counted once.
   };
 
   explicit Footprint(const SceneIndex& scene);
 
   // What the scene takes on every worker before any region is read.
   uint64_t empty_bytes() const { return empty_bytes_; }
-  // For each worker that serves any region, when all of them are in memory.
+  // Returns the memory that each server needs to keep all its regions loaded.
   std::map<WorkerNumber, Share> shares(std::span<const WorkerNumber> servers) const;
 
  private:

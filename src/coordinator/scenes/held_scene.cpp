@@ -11,7 +11,7 @@ namespace {
 constexpr Duration kReportingTime = 2s;
 constexpr Duration kUseRecordPeriod = 10min;
 constexpr Duration kSharingPeriod = 1s;
-// While regions move, the placement is recorded and the scene's memory reckoned this often at most.
+// While regions move, the placement is saved and `fullness` is recomputed this often at most.
 constexpr Duration kPlacementPeriod = 1s;
 constexpr size_t kMendingPerReview = 16'384;
 constexpr double kFullnessTolerance = 0.05;
@@ -139,14 +139,14 @@ void HeldScene::note_forgotten_holders() {
   if (record_.forgotten_holders_size() != before) save();
 }
 
-// One round of moves at a time, and only while every copy is where it should be.
+// Rebalances regions onto new workers, one round at a time, and only while no copy is missing.
 size_t HeldScene::review_shares() {
   const Instant now = context_.runtime.now();
   if (shared_at_revision_ == membership_.revision() || !is_held() || !copies_.is_mended() ||
       now < next_sharing_)
     return 0;
   next_sharing_ = now + kSharingPeriod;
-  // Workers that join together are given their parts together.
+  // Wait for a steady membership, so that workers that join together get their shares together.
   if (steady_revision_ != membership_.revision()) {
     steady_revision_ = membership_.revision();
     return 0;
@@ -186,7 +186,8 @@ size_t HeldScene::survey() {
   return looked_at;
 }
 
-// Only a change of workers is urgent. A region that moves stays with its last server for a while.
+// This is not urgent, because a region that moves stays with its last server for a while. A change
+// of workers makes the plan urgent by itself.
 void HeldScene::publish_servers() {
   if (!server_log_.update(copies_.servers(), context_.plan.revision() + 1)) return;
   servers_revision_ = context_.plan.stamp();
@@ -225,8 +226,8 @@ void HeldScene::hold_blobs(const SceneIndex& index) {
   blobs_ = context_.holds.hold(blobs_of(index));
 }
 
-// A new leader goes by the last one's figure until it has read the index, or it would stop scenes
-// that are being traced side by side. Without a figure, the scene is taken to fill the workers.
+// A new leader uses the recorded figure until it has read the index, or it would stop scenes that
+// are being traced side by side. Without a figure, the scene is assumed to fill the workers.
 double HeldScene::fullness() {
   if (!footprint_) return record_.fullness() > 0 ? record_.fullness() : 1;
   const Instant now = context_.runtime.now();

@@ -9,8 +9,8 @@
 
 namespace ferry {
 
-// The leader's view of one scene: where each region should be, where it really is, and so who takes
-// its rays. A region is served only by a worker that is up and has reported every blob of it.
+// The leader's view of one scene: where each region should be, where it really is, and so which
+// worker serves it. A region is served only by a worker that is up and has reported all its blobs.
 class HeldScene {
  public:
   static constexpr const char* kPrefix = "scenes/";
@@ -21,24 +21,24 @@ class HeldScene {
   void hear(WorkerNumber worker, const pb::SceneReport& report);
   void hear(WorkerNumber worker, const pb::Traffic& traffic) { balancer_.hear(worker, traffic); }
   void forget_worker(WorkerNumber worker);
-  // Chooses servers, replaces lost holders, gives newcomers their part, and notices when the scene
-  // has become held. Returns about how many regions it looked at.
+  // Chooses servers, replaces lost holders, gives new workers their share, and notices when the
+  // scene is fully copied. Returns about how many regions it looked at.
   size_t review();
-  // Only chooses servers. It returns the same.
+  // Only chooses servers. It also returns how many regions it looked at.
   size_t survey();
   bool is_traced() const { return traced_; }
 
-  // A client has the blobs at hand, so there is no reason to wait for holders that are down.
+  // Replaces holders that are down without the usual wait, because a client is here with the blobs.
   void replace_absent_holders() { copies_.replace_absent_holders(); }
-  // Moves to COPYING, from which `review` goes on to HELD.
+  // Moves the scene to the state COPYING, from which `review` moves it on to HELD.
   void await_copies();
   void set_name(const std::string& name);
   // Only the first is kept.
   void set_origin(const pb::HarborOrigin& origin);
   void set_traced(bool traced);
-  // That of its first job in line.
+  // Sets the view of the scene's first job in the lineup.
   void set_view(const std::string& view) { balancer_.set_view(view); }
-  // Until this, its blobs cannot be told from garbage, so none is collected.
+  // Until this is called the scene's blobs cannot be told from garbage, so nothing is collected.
   void hold_blobs(const SceneIndex& index);
   void note_use();
   void set_removed(bool removed);
@@ -48,29 +48,29 @@ class HeldScene {
   void unpin(uint32_t job) { pins_.erase(job); }
   bool is_pinned() const { return !pins_.empty(); }
   bool knows_its_blobs() const { return footprint_.has_value(); }
-  // How much of its memory for scenes this one can take, on the worker where that is most.
+  // The largest fraction of any worker's scene memory that this scene needs.
   double fullness();
-  // Empty unless some worker cannot keep all the regions that it serves in memory. It is as fresh
-  // as the last call of `fullness`.
+  // A warning if some worker cannot keep all its served regions in memory, as of the last
+  // `fullness`.
   const std::string& shortage() const { return shortage_; }
   // By this leader's clock, and so no earlier than its election.
   Instant last_use() const { return last_use_; }
-  // A worker with an older plan may be reporting blobs that it has deleted since.
+  // A report from before this revision is ignored: the worker may have deleted those blobs since.
   uint64_t first_revision() const { return first_revision_; }
 
   const pb::SceneRecord& record() const { return record_; }
   const Placement& placement() const { return copies_.placement(); }
   const Holders& holders(uint32_t region) const { return copies_.placement()[region]; }
-  // Those of them that are up, and have all of it.
+  // Returns the region's holders that are up and have all its blobs.
   Holders sound_holders(uint32_t region) const { return copies_.sound_holders(region); }
-  // Every blob has a copy that is up.
+  // Whether every blob of the scene has a copy on a live worker.
   bool is_whole() const { return lost_regions().empty() && common_copies_ > 0; }
   bool has_its_index() const { return common_copies_ > 0; }
   bool is_held() const { return record_.state() == pb::SceneRecord::HELD && is_whole(); }
-  // Not whole, and for longer than workers take to report.
+  // Whether the scene has not been whole for longer than workers take to report.
   bool is_missing_blobs() const;
   const std::vector<uint32_t>& lost_regions() const { return copies_.lost(); }
-  // The regions that would be short of copies without a worker that is leaving.
+  // Counts the regions that would be short of copies if this worker left.
   size_t count_relying_on(WorkerNumber worker) const;
   std::string describe_loss() const;
   pb::SceneInfo info() const;
@@ -92,7 +92,7 @@ class HeldScene {
   const Membership& membership_;
   pb::SceneRecord record_;
   RegionCopies copies_;
-  uint64_t saved_revision_ = 0;  // Of the placement.
+  uint64_t saved_revision_ = 0;  // The placement's revision when it was last saved.
   std::set<WorkerNumber> with_common_;
 
   ServerTableLog server_log_;
@@ -102,7 +102,7 @@ class HeldScene {
   bool has_ready_assignee_ = false;
   uint32_t common_copies_ = 0;
   Instant last_whole_;
-  uint64_t shared_at_revision_;  // Of the membership, when every worker last had its part.
+  uint64_t shared_at_revision_;  // The membership's revision when shares were last level.
   uint64_t steady_revision_ = 0;
   Instant next_sharing_;
   bool traced_ = false;
@@ -120,7 +120,7 @@ class HeldScene {
 
   bool common_is_counted_ = false;
   uint64_t membership_revision_ = 0;
-  uint64_t revision_;  // Of what every worker is told.
+  uint64_t revision_;  // When the part of the plan that all workers get last changed.
 };
 
 }  // namespace ferry

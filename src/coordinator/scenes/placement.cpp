@@ -11,9 +11,9 @@
 namespace ferry {
 namespace {
 
-// A worker's regions go to their second holders in this many runs at most.
+// The second copies of one worker's regions are spread over at most this many peers.
 constexpr size_t kSecondRuns = 32;
-// A worker that lacks one part in so many of what it needs is hardly slower. One that lacks a
+// A worker that lacks an eighth of the memory that it needs is hardly slower. One that lacks a
 // quarter takes twice as long. See journal/short-of-memory.md.
 constexpr uint64_t kBearableShortfall = 8;
 
@@ -30,7 +30,8 @@ class Ring {
     return workers_[std::lower_bound(ends_.begin(), ends_.end() - 1, turn) - ends_.begin()];
   }
 
-  // Who is that part of the way from the end of the worker's arc round to its start.
+  // Returns the worker at the fraction `part` of the way round the circle outside this worker's
+  // arc.
   WorkerNumber beyond(WorkerNumber worker, double part) const {
     const size_t place =
         std::lower_bound(workers_.begin(), workers_.end() - 1, worker) - workers_.begin();
@@ -57,8 +58,8 @@ std::vector<WorkerNumber> deal_runs(const SceneIndex& scene, const Ring& ring) {
   return firsts;
 }
 
-// As Membership::pick, but with odds in proportion to memory, among those with that much disk to
-// spare.
+// Like Membership::pick, but weighted by memory, and among workers with `least_spare` bytes of
+// disk.
 WorkerNumber pick_by_size(const Membership& membership, uint64_t lot, WorkerNumber other,
                           double least_spare = std::numeric_limits<double>::lowest()) {
   WorkerNumber chosen = kNoWorker;
@@ -87,7 +88,7 @@ WorkerNumber pick_stand_in(const Membership& membership, uint64_t lot, WorkerNum
   return chosen;
 }
 
-// How many of these count as separate copies, up to two, and the place of the last that counts.
+// Returns how many independent copies these holders make, up to two, and the index of the last.
 std::pair<uint32_t, size_t> count_copies(const Holders& holders, const Membership& membership,
                                          const std::function<bool(WorkerNumber)>& counts) {
   const auto first = std::ranges::find_if(holders, counts);
@@ -123,13 +124,13 @@ void add_inheritances(const SceneIndex& scene, const Placement& placement, const
   }
 }
 
-// The least room for geometry with which a worker can bear this.
+// The least memory for geometry with which a worker can bear this burden.
 uint64_t room_needed(const Burden& burden) {
   const uint64_t after_a_loss = burden.memory + burden.inheritance;
   return max(burden.memory, after_a_loss - after_a_loss / kBearableShortfall);
 }
 
-// In whole megabytes.
+// The least --memory, in whole megabytes, that leaves `room` for geometry.
 uint64_t cap_with_room(uint64_t room, uint32_t threads) {
   const auto caps = std::views::iota(uint32_t{1}, uint32_t{1} << 30);
   return kMegabyte * *std::ranges::partition_point(caps, [&](uint32_t megabytes) {
@@ -259,7 +260,7 @@ void check_capacity(const std::map<WorkerNumber, Burden>& burdens, const Members
   });
   for (const auto& [worker, burden] : neediest_first) {
     const Membership::Member& member = membership[worker];
-    // The membership has yet to leave it out.
+    // The membership has not yet taken this worker off the writable list.
     if (member.cannot_write)
       throw RefusedForNow("the disk of {} has just filled or failed", member.record.name());
     if (room_needed(burden) > member.budget().scene) {

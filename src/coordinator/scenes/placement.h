@@ -6,13 +6,13 @@
 namespace ferry {
 
 // The workers that are to hold one region with its assets, best first. The first two keep their
-// places while they are down, so that one that comes back finds its own. Any more stand in for
-// them, or are handing the region over.
+// places while they are down, so that a worker that returns gets its own regions back. Any others
+// are stand-ins for them, or are handing the region over.
 using Holders = std::vector<WorkerNumber>;
 using Placement = std::vector<Holders>;
 
 inline constexpr size_t kMaxHolders = 4;
-// Keeps a scene's record within what etcd takes at once.
+// This limit keeps a scene's record within the size of one etcd transaction.
 inline constexpr size_t kMaxPlacedRegions = 100'000;
 
 // Gives each worker a run of the dealing order, in proportion to its size, unless `firsts`
@@ -21,7 +21,7 @@ inline constexpr size_t kMaxPlacedRegions = 100'000;
 Placement place_regions(const SceneIndex& scene, const Membership& membership,
                         std::span<const WorkerNumber> firsts);
 
-// What a scene asks of each worker.
+// The memory and disk that a scene needs on one worker.
 struct Burden {
   uint64_t memory = 0;
   uint64_t disk = 0;
@@ -34,14 +34,14 @@ struct Burden {
 std::map<WorkerNumber, Burden> burdens_of(
     const SceneIndex& scene, const Placement& placement,
     const std::function<bool(const BlobId&, WorkerNumber)>& has);
-// Throws BadInput, with the figures and what to do, unless the workers can bear them. The memory
-// must fit, and after the loss of any one worker it may be an eighth short at most. A lack of
-// memory is RefusedForNow while some workers are briefly down or take no data.
+// Throws BadInput, with the figures and a remedy, unless the workers can bear these burdens. The
+// memory must fit, and after the loss of any one worker it may be an eighth short at most. While
+// some workers are briefly down or cannot write, a lack of memory throws RefusedForNow instead.
 void check_capacity(const std::map<WorkerNumber, Burden>& burdens, const Membership& membership);
 
-// Adds stand-ins for holders that are lost or leaving, and lets go of those that are no longer
-// needed. `is_whole` says whether a worker has all of the region. True if anything changed.
-// A stand-in has disk to spare for `region_bytes`, or if no worker has, comes nearest to that.
+// Adds stand-ins for holders that are lost or leaving, and drops those that are no longer needed.
+// `is_whole` says whether a worker has all of the region. A stand-in is a worker with
+// `region_bytes` of disk to spare, or else the one with most. Returns true if anything changed.
 bool mend_holders(Holders& holders, uint32_t region, uint64_t region_bytes,
                   const Membership& membership, bool wait_for_the_absent,
                   const std::function<bool(WorkerNumber)>& is_whole);

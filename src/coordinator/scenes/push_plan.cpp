@@ -10,7 +10,7 @@ namespace {
 
 constexpr int kMaxWanted = 8192;
 
-// Every worker keeps these, as it does the index.
+// Whether every worker keeps this asset, as it does the index.
 bool is_common(const SceneIndex& scene, const SceneIndex::AssetRecord& record) {
   return record.asset.kind == AssetKind::kShotImage || record.home >= scene.regions().size();
 }

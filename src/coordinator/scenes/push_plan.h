@@ -3,11 +3,11 @@
 #include "coordinator/blobs/blob_table.h"
 #include "coordinator/scenes/placement.h"
 
-// The parts of a push whose work grows with the scene's blobs. They take only values, so the leader
-// runs them off its loop.
+// This file has the steps of a push whose work grows with the number of blobs. They take only
+// values, so the leader can run them off its loop.
 namespace ferry {
 
-// What they need to know of the workers.
+// A copy of what those steps need to know of the membership.
 struct WorkerSnapshot {
   explicit WorkerSnapshot(const Membership& membership);
 
@@ -20,21 +20,22 @@ struct WorkerSnapshot {
   bool has_domains = false;
 };
 
-// The index, the regions and the assets.
+// Returns the ids of the index, the regions and the assets.
 std::vector<BlobId> blobs_of(const SceneIndex& scene);
 // The holders of each region, by its blob. Empty if there is no scene, or no placement.
 std::map<BlobId, Holders> holders_by_blob(const SceneIndex* scene, const Placement& placement);
 
-// Two ways to place a new scene: evenly (`fresh`), or so that little has to be copied.
+// Compares two ways to place a new scene: evenly (`fresh`), or so that little has to be copied.
 class PlacementChoice {
  public:
   PlacementChoice(const SceneIndex& scene, Placement fresh, const std::map<BlobId, Holders>& before,
                   const WorkerSnapshot& workers, const BlobLocations& locations);
 
-  // Whether workers have come or gone since it was made. It would then be judged unfairly: a scene
-  // dealt over three workers must not be refused for good by a farm that has four again.
+  // Whether workers have come or gone since the choice was made. It must then be made again, so
+  // that a scene dealt over three workers is not refused by a farm that has four again.
   bool is_stale(const Membership& membership) const { return workers_ != membership.writable(); }
-  // The one that copies less, unless the workers cannot bear it. Throws as check_capacity does.
+  // Returns the placement that copies less, if it fits, or else the even one. Throws as
+  // check_capacity.
   const Placement& best_that_fits(const Membership& membership) const;
 
  private:

@@ -5,7 +5,7 @@
 namespace ferry {
 namespace {
 
-// To choose a stand-in takes as long as to look at one region for each so many workers.
+// Choosing a stand-in costs as much as looking at one region for every this many workers.
 constexpr size_t kWorkersWeighedPerUnit = 8;
 
 }  // namespace
@@ -105,7 +105,7 @@ void RegionCopies::notice_changed_workers() {
     own.standing = standing;
     for (const uint32_t region : own.planned) touch(region);
   }
-  // A worker that has come may be the stand-in that these have lacked.
+  // A worker that has joined may be the stand-in that these regions lacked.
   for (uint32_t region = 0; region < placement_.size(); ++region) {
     if (is_short_[region] || placement_[region].size() < 2) unmended_.add(region);
   }

@@ -6,12 +6,12 @@
 
 namespace ferry {
 
-// Where one scene's regions should be, where the workers say that they are, and so who serves each.
-// It looks again only at the regions that a report, a move or a change to one of their holders
-// touches, so its work follows what has changed and not the size of the scene.
+// Tracks where one scene's regions should be and where the workers report them, and from that
+// chooses each region's server. It is incremental: it revisits only the regions that a report, a
+// move or a change of holder touches, so its work does not grow with the size of the scene.
 //
-// For as long as it lives, it counts each copy that is planned but not reported, at the size of the
-// average region, in the context's `awaited_bytes`. So all scenes together deal a disk's room once.
+// It counts each copy that is planned but not yet reported in the context's `awaited_bytes`, at the
+// size of an average region. So two scenes cannot both be promised the same free disk space.
 class RegionCopies {
  public:
   RegionCopies(LeaderContext& context, const Membership& membership, Placement placement,
@@ -20,14 +20,14 @@ class RegionCopies {
   RegionCopies& operator=(const RegionCopies&) = delete;
   ~RegionCopies();
 
-  // `whole` takes the place of the worker's last report.
+  // Replaces the worker's last report with `whole`, the regions of which it has every blob.
   void hear(WorkerNumber worker, std::vector<uint32_t> whole);
   // Brings the servers and the counts below up to date. Returns how many regions it looked at.
   size_t survey();
-  // Replaces lost holders and lets go of spare ones, until it has done about so much work, in the
-  // same unit. It returns the work done, and goes on at the next call.
+  // Replaces lost holders and drops spare ones, for about `most_work` regions' worth of time. It
+  // returns the work done, and continues at the next call.
   size_t mend(size_t most_work);
-  // The same for every region at once, without waiting for holders that are briefly down.
+  // Mends every region at once, without waiting for holders that are briefly down.
   void replace_absent_holders();
   void move_to(const Placement& placement);
   bool is_mended() const { return unmended_.empty(); }
@@ -35,7 +35,7 @@ class RegionCopies {
   const Placement& placement() const { return placement_; }
   // Changes with the placement.
   uint64_t revision() const { return revision_; }
-  // The regions that the worker is to hold, in order, and when that last changed.
+  // The regions that the worker is to hold, sorted, and the revision at which they last changed.
   std::span<const uint32_t> regions_of(WorkerNumber worker) const;
   uint64_t revision_for(WorkerNumber worker) const;
 
@@ -49,19 +49,19 @@ class RegionCopies {
   const std::vector<WorkerNumber>& servers() const { return servers_; }
   const std::vector<uint32_t>& lost() const { return lost_; }
   uint32_t count_short_of_copies() const { return short_of_copies_; }
-  // The names of forgotten workers that were found to be holders of lost regions, since the last
+  // Returns the forgotten workers that were found to be holders of lost regions since the last
   // call.
   std::set<std::string> take_forgotten_holders() { return std::exchange(forgotten_holders_, {}); }
 
  private:
   struct Holding {
-    std::vector<uint32_t> planned;  // Both sorted.
+    std::vector<uint32_t> planned;  // This and the next are sorted.
     std::vector<uint32_t> whole;
     int64_t awaited = 0;  // How many are planned and not whole.
     uint64_t revision = 0;
-    uint64_t standing = 0;  // The membership's, when it was last looked at.
+    uint64_t standing = 0;  // Membership::standing when the worker was last looked at.
   };
-  // Regions that wait for something, each once.
+  // A work list of regions, without duplicates.
   class Queue {
    public:
     explicit Queue(size_t regions) : is_queued_(regions) {}

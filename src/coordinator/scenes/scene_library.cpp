@@ -19,11 +19,11 @@ constexpr size_t kRegionsPerTick = 32'768;
 constexpr Duration kDropPeriod = 250ms;
 constexpr Duration kPauseAfterLostIndex = 2s;
 constexpr Duration kReadingTime = 1min;
-// A push that is under way asks again well within this.
+// A push that is under way sends another request well within this time.
 constexpr Duration kMomentAgo = 5min;
 
-// A message cannot carry a name that is not UTF-8, nor could a shot or a manifest. The conversion
-// drops every byte that is not.
+// A protobuf string cannot carry a name that is not UTF-8, so such names are left out. The
+// conversion drops invalid bytes, so a name is valid if it comes back unchanged.
 void list(const NameList& names, google::protobuf::RepeatedPtrField<std::string>& listed) {
   for (const std::string_view entry : names.entries()) {
     const std::string name(entry);
@@ -135,7 +135,7 @@ void SceneLibrary::drop_unwanted() {
     const auto& [id, scene] = entry;
     const bool is_stale =
         !named.contains(id) && now - scene.last_use() >= context_.options.keep_unused;
-    // Its blobs would be left behind as strays.
+    // Wait for its index to be read, or its blobs would be left behind as strays.
     const bool is_being_read =
         !scene.knows_its_blobs() && scene.has_its_index() && now - scene.last_use() < kReadingTime;
     if (scene.is_pinned() || is_being_read || !(scene.record().removed() || is_stale)) return false;
@@ -283,7 +283,7 @@ size_t SceneLibrary::slot_of(const std::string& name_or_id) const {
   return BlobId::of(bytes_of(name_or_id)).low % changed_at_.size();
 }
 
-// Even for a change that alters nothing, so as to shut out the copies of it that are on their way.
+// Even a change that alters nothing raises the version, so that delayed duplicates are refused.
 void SceneLibrary::raise_version(const std::vector<std::string>& changed,
                                  Election::Writes& writes) {
   context_.farm.raise_scenes_version();

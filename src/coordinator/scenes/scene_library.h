@@ -6,12 +6,12 @@
 
 namespace ferry {
 
-// The scenes of the farm, their names, and the pushing of new ones. A push keeps no state: each
-// request is answered from what the workers have at that moment, so it can be resumed by any client
+// Holds the farm's scenes and their names, and answers pushes of new scenes. A push is stateless:
+// each request is answered from what the workers have at that moment, so any client can resume it
 // with any leader.
 //
-// A scene leaves when no job pins it, if it has been removed, or has had no name and no use for a
-// long while. That is how older versions and abandoned pushes go.
+// A scene that no job pins leaves the farm once it has been removed, or has had no name and no use
+// for a long time. That is how older versions and abandoned pushes are cleaned up.
 class SceneLibrary {
  public:
   static constexpr uint32_t kMaxScenes = 1024;
@@ -21,34 +21,35 @@ class SceneLibrary {
                const Election::Entries& entries);
 
   std::map<std::string, HeldScene>& scenes() { return scenes_; }
-  // By name or id, of those that have ever been held and are not removed. Throws NotFound.
+  // Finds a scene by name or id, if it has ever been held and is not removed. Throws NotFound.
   HeldScene& find(const std::string& scene);
   bool has_name(const std::string& name) const { return ids_by_name_.contains(name); }
   std::vector<std::string> names_of(const std::string& id) const;
   pb::SceneInfo info(const HeldScene& scene) const;
 
-  // For a new leader, which changes nothing yet. True once it has found the servers of every scene.
+  // Lets a new leader find every scene's servers without changing anything. Returns true when done.
   bool survey();
-  // Reviews each scene, and lets go of those whose time has come.
+  // Reviews each scene, and drops those that are no longer wanted.
   void review();
   void add_to_plan(WorkerNumber worker, uint64_t since, pb::Plan& plan) const;
 
   void push(const pb::PushRequest& request, const Reply& reply);
   void describe(const std::string& scene, const Reply& reply);
-  // From the workers, unless it was used lately. If it cannot be had, `reply` is told instead.
+  // Loads an index from a small cache, or else from the workers. A failure goes to `reply`.
   void load_index(const pb::BlobRef& blob, const Reply& reply, const WithIndex& then);
   // For a scene whose blobs are on the workers already, each region's on `firsts`. Nothing happens
   // if the farm knows the scene.
   HeldScene& adopt(const std::shared_ptr<const SceneIndex>& index, const std::string& name,
                    std::span<const WorkerNumber> firsts);
 
-  // Takes that name from it, or all if none is given. With its last name it is removed.
+  // Removes one of the scene's names, or all if `name` is empty. The scene goes with its last name.
   void remove(HeldScene& scene, const std::string& name);
-  // Those with no name, apart from any that were in use a moment ago.
+  // Removes the scenes that have no name, except any that are being pushed.
   void remove_nameless();
 
-  // If the request was sent before a change to its name, or to the scene `id`, it says so to
-  // `reply`. Changes to others do not count, or a busy farm would never finish a push.
+  // Optimistic concurrency control: if the request's version is from before a change to its name or
+  // to the scene `id`, this answers with a conflict and returns true. Changes to other scenes do
+  // not count, or a busy farm would never finish a push.
   bool is_late(const auto& request, const std::string& id, const Reply& reply) const {
     const uint64_t least = max(changed_at_[slot_of(request.name())], changed_at_[slot_of(id)]);
     const bool late = request.has_version() && (request.version() < least ||
@@ -88,7 +89,7 @@ class SceneLibrary {
   std::map<std::string, HeldScene> scenes_;
   uint64_t catalog_revision_ = 1;  // When a scene last came or went.
   std::map<std::string, std::string> ids_by_name_;
-  // The version of the last change to the names and ids of each slot, or else this leader's first.
+  // A hash table from names and ids to the version of their last change, or this leader's first.
   std::vector<uint64_t> changed_at_;
   std::deque<std::shared_ptr<const SceneIndex>> recent_indices_;
   std::string last_learned_;

@@ -20,7 +20,7 @@ struct Stake {
   double surplus() const { return static_cast<double>(regions.size()) - due; }
 };
 
-// The place of the first or second holder that counts; past the end if there is none.
+// Returns the index of the first (rank 0) or second writable holder, or the size if there is none.
 size_t place_of(const Holders& holders, size_t rank, const Membership& membership) {
   size_t place = 0;
   while (place < holders.size() && !(membership.can_write(holders[place]) && rank-- == 0)) ++place;
@@ -92,7 +92,8 @@ std::vector<double> fair_shares(const Membership& membership, uint64_t bytes,
     weights.push_back(static_cast<double>(member.budget().scene) + 1);
     most.push_back(kUsableDisk * room / (membership.copies() * (static_cast<double>(bytes) + 1)));
   }
-  // If it is to fit at all, that is because the disks have much of it already.
+  // The free space alone is too little, so the scene fits only if the disks have much of it
+  // already.
   if (std::accumulate(most.begin(), most.end(), 0.0) < 1) most.assign(most.size(), 1);
 
   std::vector<size_t> tightest_first(weights.size());

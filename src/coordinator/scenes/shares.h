@@ -2,19 +2,21 @@
 
 #include "coordinator/scenes/placement.h"
 
-// How much of a scene each worker is due, and how one that has too little comes by it.
+// This file decides each worker's fair share of a scene, and rebalances regions toward those
+// shares.
 namespace ferry {
 
-// For each writable worker in turn, and adding up to one: in proportion to its memory, as far as
-// its disk allows. `bytes` is one copy of the scene, and `held` what workers have of it already.
+// Returns the writable workers' shares, which add up to one. Each is in proportion to the worker's
+// memory, as far as its disk allows. `bytes` is one copy of the scene, and `held` is what each
+// worker already has of it.
 std::vector<double> fair_shares(const Membership& membership, uint64_t bytes,
                                 const std::map<WorkerNumber, uint64_t>& held = {});
 
-// Brings each worker that has under half its share up to the whole of it, with runs of regions from
-// those that have most too many. It levels the first copies, which take the rays, or if they are
-// level the second. A new holder is put ahead of the old ones, so `mend_holders` lets one of those
-// go only once it is whole. Every writable holder must be whole. Returns how many regions are to
-// move. No worker is given more than its disk can spare.
+// Brings each worker that has under half its share up to all of it, with runs of regions from the
+// workers that are furthest over theirs. It levels the first copies, which take the rays, or the
+// second copies if the first are level. A new holder is put ahead of the old ones, so
+// `mend_holders` drops an old one only once the new one has the region. No worker gets more than
+// its disk can spare. Every writable holder must be whole. Returns the number of regions that move.
 size_t level_shares(Placement& placement, uint64_t bytes, const Membership& membership);
 
 }  // namespace ferry

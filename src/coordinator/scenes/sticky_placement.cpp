@@ -6,7 +6,7 @@ namespace {
 // How far over its share a worker may be, to save a copy.
 constexpr int64_t kSlackPercent = 15;
 
-// What each worker may yet be first holder of.
+// How many more bytes each worker may be first holder of.
 class Room {
  public:
   Room(const SceneIndex& scene, const Placement& fresh) : regions_(scene.regions()) {
@@ -36,7 +36,7 @@ std::vector<WorkerNumber> choose_firsts(const SceneIndex& scene, const Placement
                                         const Placement& incumbents) {
   Room room(scene, fresh);
   std::vector<WorkerNumber> firsts(fresh.size(), kNoWorker);
-  // Those with both their copies have the most to lose.
+  // Regions that already have both copies choose first, since moving them costs most.
   for (const size_t least_copies : {2, 1}) {
     for (size_t region = 0; region < fresh.size(); ++region) {
       const Holders& holders = incumbents[region];

@@ -7,9 +7,9 @@
 namespace ferry {
 namespace {
 
-// Whoever is first stays so until this far past the next, since every change cools the caches.
+// The first artist stays first until this far past the next, since every switch cools the caches.
 constexpr double kSlice = 0.5;
-// Nobody saves up or owes more than this, as they would beside a job that cannot fill the farm.
+// Leads are capped both ways. They would grow without limit beside a job that cannot fill the farm.
 constexpr double kMostLead = 2 * FairShare::kHorizon;
 // A lesser ratio between two jobs' work could be an error of the estimates.
 constexpr double kClearlyMore = 1.5;
@@ -27,7 +27,8 @@ double work_to_goal(const Claim& claim) {
   return min(claim.work_left, max(claim.work_to_preview, kLeastPreviewWork));
 }
 
-// By priority, and then as they are, except that a job overtakes those with clearly more work.
+// Sorts by priority and keeps the order otherwise, except that a job overtakes those with clearly
+// more work.
 template <typename Work>
 void put_in_order(std::span<const Claim*> claims, Work work) {
   std::ranges::stable_sort(claims, std::greater(), &Claim::priority);
@@ -41,8 +42,8 @@ void put_in_order(std::span<const Claim*> claims, Work work) {
   }
 }
 
-// One artist's jobs, in the order that they are to end. The oldest of the most urgent stays in hand
-// however many overtake it.
+// Sorts one artist's jobs into the order in which they are to end. To prevent starvation, the
+// oldest job of the highest priority stays among the first kJobsInHand.
 void arrange(std::vector<const Claim*>& queue) {
   const Claim* eldest = std::ranges::max(queue, {}, &Claim::priority);
   put_in_order(queue, [](const Claim& claim) { return claim.work_left; });
@@ -51,12 +52,12 @@ void arrange(std::vector<const Claim*>& queue) {
     std::rotate(queue.begin() + hand - 1, place, place + 1);
 }
 
-// How the line will move if no other job comes. Jobs end in the order of the lead that each takes
-// its artist to, so the time until one ends is all the work that is done below that level.
+// Predicts how the queue will move if no other job comes. Jobs end in the order of the lead to
+// which each takes its artist, so the time until one ends is all the work done below that level.
 class Forecast {
  public:
   void add_artist(double lead) { levels_.push_back({lead}); }
-  // For the last artist. Returns the level at which it ends.
+  // Adds a job of the last artist added, and returns the level at which it ends.
   double add_job(double work) { return levels_.back().emplace_back(levels_.back().back() + work); }
 
   double work_below(double level) const {

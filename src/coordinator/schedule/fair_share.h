@@ -17,10 +17,10 @@ struct Claim {
   double work_to_preview = 0;  // Zero once every pixel has a sample.
 };
 
-// Where a job stands in the line.
+// A job's place in the order, and a forecast of its start and end.
 struct Place {
   uint32_t job = 0;
-  // What its artist will have had, over a fair share, when the job has reached its next goal.
+  // The sort key: its artist's lead over a fair share once the job has reached its next goal.
   double mark = 0;
   // If no other job comes, the work that the farm does before this one's artist gets to it, and
   // before it ends.
@@ -29,10 +29,10 @@ struct Place {
   bool is_brief = false;
 };
 
-// Puts jobs in the order in which workers are to prefer them.
+// Puts jobs in the order in which workers are to prefer them, by fair queueing among artists.
 //
 // The farm's time is owed equally to the artists who want it, however many jobs they have and at
-// whatever priority. But each may have it a few seconds early, if that reaches a goal: a first
+// whatever priority. But an artist may borrow a few seconds if that reaches a goal: a first
 // preview, or the end of a job. So a draft has the whole farm at once and its artist pays it back
 // afterwards, long frames take turns, and nobody falls far behind an equal share.
 class FairShare {
@@ -54,8 +54,8 @@ class FairShare {
 
   void settle(const Queues& queues);
 
-  // How much more each artist has had than a fair share. One who has no job stays until that is
-  // paid back.
+  // Each artist's lead: the time had beyond a fair share. It outlasts their jobs until it is
+  // repaid.
   std::map<std::string, double> leads_;
   std::string first_artist_;
 };

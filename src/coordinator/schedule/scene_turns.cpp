@@ -63,7 +63,7 @@ void SceneTurns::take_claims(std::span<const Claim> claims, Instant now) {
     const bool has_ended_a_job = !earlier.at(id).traced_jobs.empty();
     scene.has_progress = !scene.traced_jobs.empty() && (scene.has_progress || has_ended_a_job);
     if (scene.traced_jobs.empty()) scene.last_still = now;
-    // The time that it stands still for a guest is not taken from its turn.
+    // The time for which it is paused for a guest is not taken from its turn.
     if (scene.is_seated && !scene.is_open) scene.since += now - last_review_;
   }
   last_review_ = now;
@@ -77,7 +77,7 @@ bool SceneTurns::may_stop(const Scene& scene, Instant now) {
   return scene.traced_jobs.empty() || scene.has_progress || now - scene.last_still >= kLongestTurn;
 }
 
-// Those without a seat: the overdue in the order that they came, and then the rest by their claims.
+// Returns the scenes without a seat: the overdue in the order they came, then the rest by rank.
 std::vector<SceneTurns::Scene*> SceneTurns::queue(Instant now) {
   std::vector<Scene*> queue;
   for (auto& [id, scene] : scenes_) {
@@ -89,7 +89,7 @@ std::vector<SceneTurns::Scene*> SceneTurns::queue(Instant now) {
   return queue;
 }
 
-// Nobody gives up a seat unless that makes enough room. One scene alone always fits.
+// Seats `next` if unseating others makes enough room for it. One scene alone always fits.
 bool SceneTurns::seat(Scene& next, Size room, Instant now) {
   std::vector<Scene*> yielding;
   std::optional<Size> kept;
@@ -118,7 +118,7 @@ bool SceneTurns::seat(Scene& next, Size room, Instant now) {
   return true;
 }
 
-// A scene that fits in what is left is traced too, but has no turn to hold up the queue with.
+// An unseated scene that fits in the memory left over is traced too, but holds no seat.
 void SceneTurns::open_what_fits(Scene* guest, Size room) {
   std::vector<Scene*> order;
   for (auto& entry : scenes_) order.push_back(&entry.second);
@@ -132,7 +132,7 @@ void SceneTurns::open_what_fits(Scene* guest, Size room) {
   }
 }
 
-// Each visits once in a round, and stays until the jobs that it has started are done.
+// Each scene visits once in a round, and stays until the jobs that it has started are done.
 SceneTurns::Scene* SceneTurns::choose_guest(Instant now) {
   const auto would_visit = [](const Scene& scene) { return !scene.is_open && scene.has_small_job; };
   if (const auto guest = scenes_.find(guest_); guest != scenes_.end()) {
@@ -151,7 +151,7 @@ SceneTurns::Scene* SceneTurns::choose_guest(Instant now) {
   if (!in_round) round_start_ = now;
   Scene* next = nullptr;
   for (auto& [id, scene] : scenes_) {
-    // One whose jobs come and go must not keep a round from ending.
+    // A scene whose jobs come and go must not keep a round from ending.
     const bool has_had_its_visit = scene.last_visit >= round_start_ || scene.since > round_start_;
     if (!would_visit(scene) || has_had_its_visit || (next != nullptr && next->rank < scene.rank))
       continue;

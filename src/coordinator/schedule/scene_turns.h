@@ -10,20 +10,21 @@
 
 namespace ferry {
 
-// Decides which scenes may be traced now. All may, if they fit in the workers' memory together.
-// Otherwise they would evict each other's regions with every turn of rays, so they take turns, each
-// long enough to pay for loading its scene.
+// Time-slices scenes that do not fit in the workers' memory together, since they would keep
+// evicting each other's regions. Each scene gets a turn that is long enough to pay for loading it.
+// Scenes that do fit together are all traced at once.
 //
-// A scene keeps its seat past its turn while it has the better claim, but not against one that is
-// overdue, and those that are overdue are seated in the order that they came. So no scene waits
-// for a seat for more than kPatience turns, and one for each other scene. Guests can double that.
+// A scene that has its turn is seated. It stays seated after the turn while it has the better
+// claim, but yields to a scene that is overdue. Overdue scenes are seated in the order in which
+// they came. So a scene waits for at most kPatience turns, plus one turn for each other scene.
 //
-// A small job would wait far longer than it works. So the scenes that have one are guests, one
-// after another, for their small jobs alone. A seated scene that does not fit beside the guest
-// stands still meanwhile, and after such a round is left in peace for as long as the round took.
+// A small job would wait far longer than it works. So scenes with small jobs are let in as guests,
+// one after another, for those jobs alone. A seated scene that does not fit beside the guest is
+// paused, and then runs undisturbed for as long as the round of guests took. So guests can double
+// the waits above.
 //
-// To stop a job wastes its open units. So whatever the time, a scene is not stopped before it has
-// something to show, or has had kLongestTurn for that.
+// Stopping a job wastes its open units. So a scene is never stopped before it has recorded some
+// progress, or has had kLongestTurn to do so.
 class SceneTurns {
  public:
   static constexpr int kPatience = 3;
@@ -32,7 +33,7 @@ class SceneTurns {
   // A guest starts no job after this long.
   static constexpr Duration kVisit = 500ms;
 
-  // What a scene takes on a worker, or what a worker has for that.
+  // The memory that a scene takes on a worker, or that a worker has for scenes.
   struct Size {
     uint64_t bytes = 0;
     uint64_t index_bytes = 0;  // The part that cannot be evicted.
@@ -47,11 +48,11 @@ class SceneTurns {
     Size size;
     bool is_small = false;
     bool is_tracing = false;
-    bool has_progress = false;  // Since it was last started.
+    bool has_progress = false;  // Whether it has recorded samples since it was last started.
   };
 
-  // `claims` has every job that could be traced, the best first. Gives the reason for each that
-  // may not be, even if it is now.
+  // `claims` has every job that could be traced, best first. Returns the reason for each job that
+  // must wait or stop.
   std::map<uint32_t, std::string> review(std::span<const Claim> claims, Size room, Instant now);
 
   static Duration turn_for(Size scene);
@@ -60,18 +61,18 @@ class SceneTurns {
   struct Scene {
     std::string name;
     Size size;
-    size_t rank = 0;  // Of its best claim.
+    size_t rank = 0;  // The rank of its best claim.
     bool has_small_job = false;
     bool traces_small_job = false;
 
     bool is_seated = false;
-    Instant since;       // It was seated, or began to wait for that.
-    Instant last_visit;  // As a guest.
+    Instant since;       // When it was seated, or began to wait for a seat.
+    Instant last_visit;  // When it was last let in as a guest.
     bool is_open = false;
 
     std::set<uint32_t> traced_jobs;
-    Instant last_still;         // When none was.
-    bool has_progress = false;  // Since then.
+    Instant last_still;         // When none of its jobs was last being traced.
+    bool has_progress = false;  // Whether it has recorded samples since then.
   };
 
   void take_claims(std::span<const Claim> claims, Instant now);

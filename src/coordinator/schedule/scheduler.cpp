@@ -6,17 +6,17 @@ namespace {
 constexpr size_t kMaxTracedJobs = 16;
 // To stop a job wastes its open units, so another must deserve its room by this much more.
 constexpr double kClearlyAhead = FairShare::kHorizon / 3;
-// Of each thread's time: too little to mind losing.
+// A job that has had less than this of each thread's time can be stopped at little loss.
 constexpr double kSlightSeconds = 0.1;
 // A second or two of the farm's work.
 constexpr double kSmallJobPathsPerThread = 250'000;
 
-// A job's paths are thought to cost what its scene's do, and those this, until each thread has
-// traced about so many.
+// The prior for a path's cost. A job starts from its scene's cost, and a scene from this one. The
+// prior weighs as much as kTellingPaths measured paths for each thread.
 constexpr double kUsualSecondsAPath = 10e-6;
 constexpr double kTellingPaths = 4096;
 constexpr double kUtilisationMemorySeconds = 10;
-// Of making a job ready, or of syncing and recording its last tiles.
+// The time to load a job, or to sync and record its last tiles.
 constexpr double kOverheadSeconds = 0.2;
 constexpr double kLeastUtilisation = 0.05;
 
@@ -51,8 +51,8 @@ void Scheduler::review(const std::map<uint32_t, Job*>& jobs, bool hold_new) {
   follow(choose_cast(waits), waits);
 }
 
-// Charges artists for the time that their jobs have had, and puts those that could be traced in
-// order. The others are stopped, and told their obstacles.
+// Charges artists for the time that their jobs have had, and orders the jobs that could be traced.
+// The others are stopped, with their obstacle as the reason.
 void Scheduler::line_up(const std::map<uint32_t, Job*>& jobs) {
   std::vector<Job*> wanting;
   std::vector<uint32_t> numbers;
@@ -127,7 +127,7 @@ double Scheduler::threads() const {
 Scheduler::Waits Scheduler::waits_for_memory() {
   std::vector<SceneTurns::Claim> claims;
   if (line_.empty()) return turns_.review(claims, {}, context_.runtime.now());
-  // The smallest worker stands for all.
+  // The smallest worker sets the limit.
   const MemoryBudget least =
       membership_[std::ranges::min(membership_.up(), {}, [&](WorkerNumber worker) {
         return membership_[worker].record.memory();
@@ -205,8 +205,8 @@ void Scheduler::follow(const Cast& cast, const Waits& waits) {
                 [&](const auto& start) { return !std::ranges::count(lineup_, start.first); });
 }
 
-// A job that has been worked on runs until it has something to show. So however slow the farm is,
-// jobs cannot take turns for ever without progress.
+// A job that has had real work runs until it has recorded some progress. So however slow the farm
+// is, jobs cannot preempt each other for ever without progress.
 bool Scheduler::may_stop(const Job& job) const {
   const Start& start = starts_.at(job.record().number());
   return job.effort().thread_seconds - start.thread_seconds < kSlightSeconds * threads() ||
@@ -217,7 +217,8 @@ bool Scheduler::has_progress(const Job& job) const {
   return job.film().progress() > starts_.at(job.record().number()).progress;
 }
 
-// Adds the job to the cast, in place of the last in line if need be. False if it cannot.
+// Adds a job to the running set, preempting the last in line if need be. Returns false if it
+// cannot.
 bool Scheduler::make_room(size_t place, Cast& cast) const {
   Cast next = cast;
   next.insert(place);

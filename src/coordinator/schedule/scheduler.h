@@ -8,8 +8,8 @@
 namespace ferry {
 
 // Decides which jobs the workers have ready to trace, and in what order they prefer them. A worker
-// turns to a later job whenever the earlier ones have nothing for it, so every frame's tail is
-// filled. Nothing here is recorded: under a new leader all artists start level.
+// turns to a later job whenever the earlier ones have nothing for it, so it is not idle during the
+// tail of a frame. Nothing here is recorded: under a new leader all artists start level.
 class Scheduler {
  public:
   Scheduler(LeaderContext& context, const Membership& membership, SceneLibrary& library)
@@ -21,12 +21,12 @@ class Scheduler {
   void add_to_plan(uint64_t since, pb::Plan& plan) const;
 
  private:
-  // What a job had when it was last started.
+  // A job's effort and progress when it was last started.
   struct Start {
     double thread_seconds = 0;
     double progress = 0;
   };
-  using Cast = std::set<size_t>;  // Places in the line.
+  using Cast = std::set<size_t>;  // The jobs to trace, as indices into `line_`.
   // Why some jobs must wait even if the workers have room for them, by their numbers.
   using Waits = std::map<uint32_t, std::string>;
 
@@ -47,15 +47,15 @@ class Scheduler {
   SceneLibrary& library_;
   FairShare fair_share_;
   SceneTurns turns_;
-  std::vector<uint32_t> wanting_;  // The numbers of the jobs in the line, rising.
+  std::vector<uint32_t> wanting_;  // The numbers of the jobs in `line_`, sorted.
   std::vector<Job*> line_;
-  std::vector<Place> places_;  // Of the same jobs.
+  std::vector<Place> places_;  // One for each job in `line_`.
   Instant lined_up_at_ = context_.runtime.now();
-  double utilisation_ = 1;  // Lately, while there was work.
+  double utilisation_ = 1;  // The recent share of the farm's time in use, while it had work.
   std::map<uint32_t, Start> starts_;
   std::map<std::string, Effort> effort_by_scene_;
   std::vector<uint32_t> lineup_;
-  std::vector<uint32_t> brief_;  // Of the lineup.
+  std::vector<uint32_t> brief_;  // The jobs of the lineup that are brief.
   uint64_t lineup_revision_ = 1;
 };
 
