@@ -69,6 +69,11 @@ def check_libm(root):
                 yield f"{place} calls {symbol}, whose bits vary by CPU; use base/math/elementary.h"
 
 
+def check_planted(root):
+    patches = sorted(root.glob("tests/planted/*.patch"))
+    return complaints(root, (["git", "apply", "--check", "--verbose", patch] for patch in patches))
+
+
 def check_scripts(root):
     shell = [path for path in ("run", ".ci/run") if (root / path).exists()]
     commands = [["shellcheck", "-x", path] for path in shell + code_files(root, ".sh")]
@@ -94,6 +99,7 @@ CHECKS = {
     "length": check_length,
     "libm": check_libm,
     "format": check_format,
+    "planted": check_planted,
     "scripts": check_scripts,
     "tidy": check_tidy,
 }

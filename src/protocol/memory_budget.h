@@ -6,7 +6,7 @@
 namespace ferry {
 
 // How a worker divides its memory cap. The leader uses the same figures to refuse what cannot fit.
-// What is left over is slack, for the allocator and work in the threads' hands.
+// What is left over is slack, for the allocator and for the work that threads have in hand.
 struct MemoryBudget {
   static constexpr uint64_t kLeastCap = 48 * kMegabyte;
 
@@ -14,26 +14,26 @@ struct MemoryBudget {
   // on which none of the leader's decisions depends.
   MemoryBudget(uint64_t cap, uint32_t threads, uint64_t tls_bytes = 0);
 
-  // The most that a shot takes, which is while it is parsed and its lights are made ready.
+  // The peak memory of a shot, which is reached while it is parsed and its lights are built.
   static uint64_t frame_bytes(const Shot& shot, uint64_t json_bytes, uint64_t table_lights,
                               uint64_t image_bytes);
 
-  // The parts of `rays`. One is for hits that wait for texture pages. The rest is shared by rays
-  // that wait for a thread, up to their own limit, and those that wait for a congested worker.
+  // The parts of `rays`. A quarter is for parked hits. The rest is shared by the inbox, which has a
+  // limit of its own, and the deferred rays.
   uint64_t parked_rays() const { return rays / 4; }
   uint64_t unparked_rays() const { return rays - parked_rays(); }
   uint64_t queued_rays() const { return rays / 2; }
 
   uint64_t scene;       // The index, the frames and the regions.
-  uint64_t frames;      // The most of that which frames may take.
-  uint64_t shot_cache;  // The most of it for the images of earlier jobs.
-  uint64_t pages;    // The least that the texture cache has. It also has what the scene never uses.
-  uint64_t rays;     // All that wait on this worker.
-  uint64_t sending;  // Waiting to leave.
-  uint64_t units;    // The sums of units, and tile states on their way to the disk.
-  uint64_t sockets;  // The kernel's buffers, which are nearly always empty.
-  uint64_t kept_tiles;  // A count. The states are on disk, and their records take up to half of
-                        // `sockets`.
+  uint64_t frames;      // The most of `scene` that frames may take.
+  uint64_t shot_cache;  // The most of `scene` for caching earlier jobs' images.
+  uint64_t pages;       // The page cache's least size. It also borrows what scenes never use.
+  uint64_t rays;        // All the rays that wait on this worker.
+  uint64_t sending;     // Messages that are waiting to leave.
+  uint64_t units;       // The sums of units, and tile states on their way to the disk.
+  uint64_t sockets;     // The kernel's buffers, which are nearly always empty.
+  // How many tiles it can keep. Their states are on disk, but their records use half of `sockets`.
+  uint64_t kept_tiles;
 };
 
 // What a loaded scene takes before any region is read: its index, and the tables that the caches,

@@ -7,9 +7,9 @@
 // The order in which a frame's samples are traced, on which the leader and all workers agree.
 namespace ferry {
 
-// A unit is one tile's samples from `first` up to this: 1, 4, 8, 16, 32, and then every 32. The
-// steps are the same for every tile and every home, so whoever traces a tile again passes through
-// the same counts.
+// Returns the end of the unit that starts at sample `first`. Units end at 1, 4, 8, 16, 32, and then
+// every 32 samples. The steps are the same for every tile and every worker, so whoever traces a
+// tile again passes through the same counts.
 constexpr uint32_t unit_end(uint32_t first, uint32_t samples) {
   constexpr uint32_t kRound = Mattes::kSamplesInARound;
   if (first >= kRound) return min((first / kRound + 1) * kRound, samples);
@@ -18,13 +18,13 @@ constexpr uint32_t unit_end(uint32_t first, uint32_t samples) {
 
 inline constexpr uint32_t kLastPass = 16;
 inline constexpr uint32_t kNoPass = kLastPass + 1;
-// A ticket's age is its pass, and then which part of its keeper's tiles it is in.
+// A ticket's age is its pass, times this, plus which sixteenth of its keeper's tiles it is in.
 inline constexpr uint32_t kAgesInAPass = 16;
 
-// The pass of the unit that starts at `first`; kNoPass if there is none. The farm takes every tile
-// through one pass before the next. Pass 0 is the first sample, and each later one about quadruples
-// the count. So previews refine evenly, and yet tiles become final all through the last three
-// quarters of the frame, to be fetched while the rest is traced.
+// Returns the pass of the unit that starts at `first`, or kNoPass if there is none. The farm takes
+// every tile through one pass before the next. Pass 0 is the first sample, and each later pass
+// about quadruples the count. So previews refine evenly, and yet tiles become final all through the
+// last three quarters of the frame, and can be fetched while the rest is traced.
 constexpr uint32_t pass_of(uint32_t first, uint32_t samples) {
   if (first >= samples) return kNoPass;
   if (first == 0) return 0;

@@ -11,7 +11,7 @@ namespace ferry {
 // changes since its last plan, or the whole table if that plan is too old.
 class ServerTableLog {
  public:
-  // False if the table is as it was, and then `revision` is not used.
+  // Logs the differences under `revision`. Returns false if there are none.
   bool update(const std::vector<WorkerNumber>& servers, uint64_t revision);
   void add_changes(uint64_t since, pb::ServerChanges& changes) const;
 
@@ -22,7 +22,7 @@ class ServerTableLog {
   uint64_t changes_known_since_ = 0;
 };
 
-// The worker's side. Throws BadInput if a run is not in the table.
+// Applies changes at a worker. Throws BadInput if a range is outside the table.
 void apply_server_changes(const pb::ServerChanges& changes, std::vector<WorkerNumber>& servers);
 
 }  // namespace ferry

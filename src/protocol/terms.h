@@ -15,14 +15,15 @@ using WorkerNumber = uint16_t;
 inline constexpr WorkerNumber kNoWorker = 0xffff;
 inline constexpr size_t kMaxWorkers = 8192;
 
-// A job's number, then a hash of all that its pixels depend on. So a tile state left on a disk by
-// another farm's job of the same number can never be taken for one of this job's.
+// A job's number in the high half, and a hash of all that its pixels depend on in the low half. So
+// a tile state that another farm's job of the same number left on a disk is never mistaken for
+// ours.
 using JobId = uint64_t;
 JobId job_id(const pb::JobRecord& job);
 constexpr uint32_t job_number(JobId id) { return static_cast<uint32_t>(id >> 32); }
 
-// What each worker did for a job is remembered, by it and by the leader, until the job has finished
-// and this many newer ones have been submitted. So the leader holds 65,536 accounts or so.
+// Workers and the leader keep each worker's statistics for a job until it has finished and this
+// many newer jobs have been submitted. That limits the leader to about 65,536 such accounts.
 constexpr uint32_t jobs_with_accounts(size_t workers) {
   return static_cast<uint32_t>(65'536 / max<size_t>(workers, 1));
 }
@@ -31,7 +32,7 @@ inline constexpr uint64_t kBlobChunkBytes = kMegabyte;
 inline constexpr size_t kMaxIdsPerCall = 2048;
 // Scenes and bakes leave this much of each disk free, for jobs and repairs.
 inline constexpr uint64_t kDiskReserve = 64 * kMegabyte;
-// Jobs leave this much, so that a worker does not come to count its disk as full.
+// Jobs leave this much free, so that a worker never reports its disk as full because of them.
 inline constexpr uint64_t kDiskReserveOfJobs = 16 * kMegabyte;
 inline constexpr uint64_t kMaxSubmittedShotBytes = 24 * kMegabyte;
 inline constexpr int kMaxTilesPerRequest = 64;
@@ -44,7 +45,8 @@ inline TileGrid film_tiles(const Shot& shot) { return {shot.window(), kTileSide}
 inline constexpr std::chrono::seconds kLeastDiskTimeout{8};
 
 // The least time between a worker's heartbeats, unless it has finished something that an artist
-// waits for. News travels at once on a small farm. On a big one the leader gets 2,000 a second.
+// waits for. On a small farm news travels at once. On a big one the leader gets about 2,000 a
+// second.
 constexpr std::chrono::milliseconds heartbeat_spacing(size_t workers) {
   return std::chrono::milliseconds(min<size_t>(400, 20 + workers / 2));
 }
@@ -56,10 +58,10 @@ constexpr std::chrono::milliseconds traffic_period(size_t workers) {
   return std::chrono::milliseconds(100 + 3 * workers);
 }
 
-// Throw BadInput if the text is not an id.
+// These two throw BadInput if the text is not an id.
 BlobId blob_id(const std::string& hex);
 inline BlobId blob_id(const pb::BlobRef& blob) { return blob_id(blob.id()); }
-// Its shot, and the images that it names.
+// Returns the ids of a job's shot, and of the images that the shot names.
 std::vector<BlobId> job_blobs(const pb::JobRecord& job);
 pb::BlobRef blob_ref(const BlobId& id, uint64_t bytes);
 

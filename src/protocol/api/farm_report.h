@@ -4,10 +4,10 @@
 
 #include "protocol/api.pb.h"
 
-// What the API says, as plain text for people: the same in a terminal and in a browser.
+// Formats the API's answers as plain text, the same for a terminal and for a browser.
 namespace ferry {
 
-std::string state_name(pb::JobInfo::State state);  // "running"
+std::string state_name(pb::JobInfo::State state);  // For example, "running".
 
 // Tables of the workers, the scenes and the jobs.
 std::string report_farm(const pb::FarmInfo& farm);

@@ -33,10 +33,10 @@ enum class ServedBy {
 
 struct Route {
   std::string_view method;
-  // A {field} in it is a field of the request. The others are a GET's query, or a POST's body.
+  // Each {field} in the path is a field of the request. Other fields go in the query or the body.
   std::string_view path;
   pb::ApiRequest::RequestCase request;
-  // The one field of ApiResponse that a success consists of; zero if it may have several.
+  // The field of ApiResponse that is the whole body of a success, or zero to send all of it.
   int answer_field;
   size_t max_body_bytes;
   Access access = Access::kOperator;
@@ -57,13 +57,13 @@ struct HttpResponse {
 };
 
 std::span<const Route> all_routes();
-// Null if there is none.
+// Returns null if no route matches.
 const Route* find_route(std::string_view method, std::string_view target);
 const Route& route_of(const pb::ApiRequest& request);
 bool is_for_a_gateway(const pb::ApiRequest& request);
 
-// The client's half, in protobuf. What does not parse did not come from a coordinator, and so is
-// UNAVAILABLE.
+// The client's half, which uses protobuf. A response that does not parse did not come from a
+// coordinator, and so decodes as UNAVAILABLE.
 HttpRequest encode_request(const pb::ApiRequest& request);
 pb::ApiResponse decode_response(const Route& route, const HttpResponse& response);
 

@@ -5,10 +5,10 @@
 
 namespace ferry {
 
-// Rows of cells. None has more than the first.
+// Rows of cells. No row is longer than the first.
 using Table = std::vector<std::vector<std::string>>;
 
-// A line for each row, with the columns lined up.
+// Formats a table with a line for each row, and the columns lined up.
 std::string align(const Table& table);
 
 }  // namespace ferry

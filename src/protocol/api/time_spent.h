@@ -5,7 +5,7 @@
 // Arithmetic on the seconds of explanation.proto.
 namespace ferry {
 
-// The sum of its fields, which are all seconds, or messages of seconds.
+// Sums a message's fields, which must all be seconds or messages of seconds.
 double total_seconds(const google::protobuf::Message& times);
 
 void add_seconds(const google::protobuf::Message& times, double weight,

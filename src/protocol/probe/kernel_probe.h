@@ -9,8 +9,9 @@ struct ProbeScene;
 // Raise it with any change to the messages that an older node would misread.
 inline constexpr uint32_t kProtocolVersion = 32;
 
-// Equal on two nodes only if they speak the same protocol, and bake and render the probe scene to
-// the same bits. It catches another version, a miscompiled build and a faulty CPU alike.
+// Returns a hash that is equal on two nodes only if they speak the same protocol, and bake and
+// render the probe scene to the same bits. It catches another version, a miscompiled build and a
+// faulty CPU alike.
 uint64_t kernel_probe();
 
 struct ProbeHashes {

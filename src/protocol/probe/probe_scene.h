@@ -20,7 +20,7 @@ struct ProbeScene {
 
   // The floor, and the stones that are not instances.
   std::vector<Mesh> meshes() const;
-  // The first stone is an instance of this, placed so.
+  // The first stone is an instance of this prototype, with the transform below.
   Mesh prototype() const;
   static Transform prototype_to_world();
 };

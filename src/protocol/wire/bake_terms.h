@@ -17,7 +17,7 @@ inline constexpr std::chrono::seconds kRoundSilence{60};
 // The most that a worker lends to one task.
 inline uint64_t task_memory(const MemoryBudget& budget) { return budget.scene / 2; }
 
-// Throws BadInput if there are more.
+// Throws BadInput if there are more than `most` ids.
 inline std::vector<BlobId> unpack_ids(const std::string& packed, size_t most) {
   if (packed.size() > most * sizeof(BlobId)) throw BadInput("a list may have {} ids at most", most);
   return unpack_ids(packed);

@@ -9,29 +9,29 @@ namespace ferry {
 
 inline constexpr Duration kChunkTimeout = 20s;
 
-// Called once. The text is empty if all went well.
+// Called once, with an empty string on success.
 using TransferDone = std::function<void(const std::string& error)>;
-// Must call `resume` when it is ready for the next chunk, or has failed.
+// Takes one chunk. It must call `resume` when it is ready for the next, or has failed.
 using ChunkSink = std::function<void(uint64_t offset, std::string chunk, TransferDone resume)>;
 
-// From the first of `sources` that gives all of it; after a failure it starts again from zero.
+// Streams a blob from the first of `sources` that gives all of it. Each source starts from zero.
 void stream_blob(Endpoint& endpoint, const pb::BlobRef& blob, std::vector<Address> sources,
                  ChunkSink sink, TransferDone done);
 
-// Into `bytes`, which must outlive the transfer. It has whole chunks whenever `on_chunk` is called,
-// and has been checked against its id, off the loop, if the transfer succeeds.
+// Downloads a blob into `bytes`, which must outlive the transfer. `on_chunk` is called as whole
+// chunks arrive. On success the blob has been checked against its id, off the loop.
 void download_into(Endpoint& endpoint, const pb::BlobRef& blob, std::vector<Address> sources,
                    Bytes& bytes, std::function<void()> on_chunk, TransferDone done);
 
-// The same, for a caller that wants only the whole.
+// Downloads a blob and checks it, for a caller that has no use for a part.
 void download_blob(Endpoint& endpoint, const pb::BlobRef& blob, std::vector<Address> sources,
                    std::function<void(Result<Bytes>)> done);
 
-// Succeeds once the worker has checked and synced it.
+// Succeeds once the worker has checked and synced the blob.
 void upload_blob(Endpoint& endpoint, const Address& to, const pb::BlobRef& name,
                  const std::shared_ptr<const Bytes>& blob, const TransferDone& done);
 
-// Ids end to end, as calls carry them. Unpacking ignores a part of one at the end.
+// These two convert between ids and the packed bytes that calls carry. A partial id is ignored.
 std::string pack_ids(const std::vector<BlobId>& ids);
 std::vector<BlobId> unpack_ids(const std::string& packed);
 

@@ -8,15 +8,14 @@
 
 namespace ferry {
 
-// For a call that has no reason for a timeout of its own. A dead peer's calls fail sooner, as soon
-// as it is known to be dead. The longer is for calls that may queue behind a busy worker's disk or
-// rays.
+// The default timeouts of calls. The longer is for calls that may queue behind a busy worker's disk
+// or rays. Calls to a dead peer fail sooner, as soon as it is known to be dead.
 inline constexpr Duration kCallTimeout = 5s;
 inline constexpr Duration kSlowCallTimeout = 10s;
 
-// A node's end of the wire: notices, calls with replies, and batches of rays. Every message carries
-// a checksum, because TCP's is too weak for a frame's traffic; what fails it, or cannot be parsed,
-// is dropped like any lost message. A node may address itself.
+// A node's RPC layer, over a Transport. It carries one-way notices, calls with replies, and batches
+// of rays. Every message has a checksum, because TCP's is too weak for a frame's volume of traffic.
+// A message that fails it, or cannot be parsed, is dropped as if lost. A node may address itself.
 class Endpoint {
  public:
   using Respond = std::function<void(pb::Response)>;
@@ -28,7 +27,7 @@ class Endpoint {
     std::function<void(const pb::Envelope&)> on_notice;
     std::function<void(ByteView)> on_batch;
     std::function<void(const Address&)> on_broken;
-    // Takes a letter, which is an envelope that is to travel in a batch, unless it cannot.
+    // Queues a letter, which is an envelope that travels in a batch. Returns false if it cannot.
     std::function<bool(const Address&, ByteView)> carry;
     std::function<void()> on_damaged;  // A message has failed its checksum.
   };
@@ -39,16 +38,17 @@ class Endpoint {
   Transport& transport() const { return transport_; }
 
   void notify(const Address& to, pb::Envelope notice);
-  // `reply` is called exactly once, and never from inside this.
+  // `reply` is called exactly once, asynchronously.
   void call(const Address& to, pb::Request request, Duration timeout, Reply reply);
-  // The same between workers, for many small calls: it and its reply wait to travel in batches.
+  // Like `call`, for many small calls between workers: the call and its reply travel in batches.
   void call_in_batch(const Address& to, pb::Request request, Duration timeout, Reply reply);
   void send_batch(const Address& to, Bytes batch);
   void open_letter(ByteView letter);
-  // For a node that is given up for lost: fails the calls to it, and drops what waits to go. Calls
-  // in batches fail too, since it may have been their relay.
+  // Gives a node up for lost: fails the calls to it, and drops what waits to be sent. All calls in
+  // batches fail too, since it may have been their relay.
   void hang_up(const Address& to);
-  // Fails those of the calls now in batches that are not answered within `patience`.
+  // After a reported loss: fails the calls now in batches unless they are answered within
+  // `patience`.
   void doubt_calls_in_batches(Duration patience);
 
  private:
@@ -70,7 +70,7 @@ class Endpoint {
   Runtime& runtime_;
   Transport& transport_;
   Handlers handlers_;
-  uint64_t next_call_;  // From a random start, so that a reply to a former life matches nothing.
+  uint64_t next_call_;  // It starts at random, so that replies to an earlier process match nothing.
   std::map<uint64_t, Call> calls_;
 };
 

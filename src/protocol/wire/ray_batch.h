@@ -3,17 +3,18 @@
 #include "protocol/terms.h"
 #include "store/byte_stream.h"
 
-// The ray plane's messages. A batch (worker/flow/batch_router.h) has runs, of any jobs and kinds. A
-// run is a header and the records of one attempt. Readers throw BadInput on what is malformed.
+// The messages that carry rays and results. A batch (worker/flow/batch_router.h) has runs of any
+// jobs and kinds. A run is a header and the records of one attempt. Readers throw BadInput on
+// malformed bytes.
 namespace ferry {
 
-// Names an attempt, and says where its light must go. Lesser tickets are older work.
+// Names an attempt, and says which home its light must go to. A lesser ticket is older work.
 struct Ticket {
-  uint32_t job = 0;  // Its number.
-  // The unit's place in its home's order, which needs no clock and is kept across retries.
+  uint32_t job = 0;  // The job's number.
+  // The priority of its rays in every inbox (schedule.h). It needs no clock, and survives retries.
   uint16_t age = 0;
   WorkerNumber home = 0;
-  uint16_t session = 0;  // The home's: a restart cannot repeat a ticket.
+  uint16_t session = 0;  // The home's session, so that a restart cannot repeat a ticket.
   uint32_t attempt = 0;
 
   uint32_t pass() const { return min<uint32_t>(age / kAgesInAPass, kLastPass); }
@@ -24,9 +25,9 @@ struct Ticket {
 enum class RunKind : uint8_t {
   kRays,           // RayRecords.
   kResults,        // For the home: credit, and the light that goes with it.
-  kReturned,       // For the home: RayRecords that cannot go on yet, and that it is to keep.
+  kReturned,       // For the home: RayRecords that met congestion, which it is to defer.
   kLost,           // For the home: some of the attempt's rays could not be traced.
-  kSomethingLost,  // For every home, with no ticket: some message was dropped, whosever it was.
+  kSomethingLost,  // For every home, with no ticket: a message was dropped, and may have had rays.
   kProbe,  // Asks for a kEcho, which says how long the queue is (worker/flow/send_window.h).
   kEcho,
 };
@@ -41,7 +42,8 @@ struct Run {
   static Run read(ByteReader& reader);
 };
 
-// A path starts with one credit for every ray that it could cast, and a shadow ray holds one.
+// A path starts with one credit for every ray that it could cast. This returns the credit that it
+// still holds at a given bounce. A shadow ray holds one.
 constexpr uint32_t path_credit(uint32_t bounce, uint32_t bounces) {
   return 1 + 2 * (bounces - min(bounce, bounces));
 }
@@ -52,7 +54,7 @@ inline uint32_t path_credit(const PathRay& path, const Shot& shot) {
   return path.is_retraced_shadow() ? 1 : path_credit(path.bounce, shot.bounces);
 }
 
-// What some rays of one attempt gave, merged by pixel.
+// Merges the results of some rays of one attempt by pixel, into the records of a kResults run.
 class ResultMerger {
  public:
   explicit ResultMerger(const Shot& shot);
@@ -61,11 +63,11 @@ class ResultMerger {
   void add_light(Pixel pixel, const Contribution& light);
   void add_first_hit(Pixel pixel, const FirstHit& hit);
 
-  // Appends the records of a kResults run, and starts afresh. False if there was nothing.
+  // Appends the records, and starts afresh. Returns false if there were none.
   bool take(Bytes& records);
 
  private:
-  // `add(sums)` returns how many of the pixel's it spans.
+  // `add(sums)` adds to the pixel's sums, and returns how many channels it spans.
   void add_to(Pixel pixel, auto add);
   uint16_t touch(Pixel pixel);
 
@@ -73,14 +75,14 @@ class ResultMerger {
   FilmLayout layout_;
   std::vector<Sum> sums_;
   std::vector<uint32_t> credits_;
-  std::vector<uint8_t> channels_;  // How many of each pixel's are in use.
+  std::vector<uint8_t> channels_;  // How many of each pixel's channels are in use.
   std::vector<uint16_t> touched_;
   Mattes mattes_;
 };
 
-// Adds the records of a kResults run to the sums of a tile's rows from `top` on. Unless
-// `credit_due` is empty, each pixel's credit is taken from it, and must not be more than is due.
-// It returns the credit of them all.
+// Adds the records of a kResults run to the sums of a tile's rows from `top` on, and returns their
+// total credit. Unless `credit_due` is empty, each pixel's credit is subtracted from it, and must
+// not exceed it.
 uint64_t add_results(ByteView records, uint32_t top, TileSums& sums,
                      std::span<uint32_t> credit_due = {});
 

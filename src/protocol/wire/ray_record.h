@@ -30,7 +30,7 @@ struct RayRecord {
     size_t rays = 0;
   };
 
-  // What a ray has of its tracer's CarriedInstances. Either may be null.
+  // The entries of the tracer's CarriedInstances that travel with a ray. Either may be null.
   struct Instances {
     const CarriedInstance* hit;
     const PendingInstances* pending;
@@ -41,13 +41,13 @@ struct RayRecord {
   static void write(Bytes& out, const ShadowRay& shadow, Cursor cursor, Instances instances = {});
 
   static bool is_shadow(const ByteReader& reader);
-  // A cursor that names no site means that the hit is final or, if there is none, that the ray has
-  // yet to be cast. Of a camera ray, only the pixel and the sample are filled in.
-  // Its instances are added to `carried`, and the hit and the cursor get their numbers there.
+  // These two decode a ray. If the cursor names no site, the hit is final, or there is no hit and
+  // the ray has yet to be cast. A camera ray gets only its pixel and sample. The ray's instances
+  // are added to `carried`, and the hit and the cursor refer to them there.
   static Cursor read(ByteReader& reader, PathRay& path, Hit& hit, CarriedInstances& carried);
   static Cursor read(ByteReader& reader, ShadowRay& shadow, CarriedInstances& carried);
 
-  // The fewest whole records that have `bytes` between them, or else all.
+  // Measures the shortest prefix of whole records that has at least `bytes`, or else all of them.
   static Extent measure(ByteView records, size_t bytes);
 };
 

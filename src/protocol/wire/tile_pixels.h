@@ -3,15 +3,15 @@
 #include "protocol/control.pb.h"
 #include "store/tile_state.h"
 
-// A tile as its keeper sends it to a client: developed, and compressed as an EXR file holds it. Its
-// checksum covers the job's number, the tile's and the count, from the keeper to the client.
+// Encodes a tile as its keeper sends it to a client: developed, and compressed as in an EXR file.
+// An end-to-end checksum covers the pixels, the job's number, the tile's number and the count.
 namespace ferry {
 
 class TilePixelsEncoder {
  public:
   explicit TilePixelsEncoder(const Shot& shot);
 
-  // `sums` has that many samples of that tile.
+  // `sums` must be the state that `name` names.
   pb::TilePixels encode(const TileStateName& name, const TileSums& sums);
 
  private:
