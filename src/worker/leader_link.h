@@ -30,7 +30,8 @@ class LeaderLink {
   // These two mark a report as changed, so that it is sent soon.
   void touch_scene(const std::string& scene);
   void touch_job(JobId job);
-  // Sends a heartbeat now, without the spacing that heartbeats have on a big farm.
+  // Sends a heartbeat now, without the spacing that heartbeats have on a big farm. A token bucket
+  // limits this, so a flood of small jobs at most doubles the heartbeats.
   void beat_now();
   // Queues a finished job's report, to be sent in a later page.
   void defer_job(JobId job) { deferred_.insert(job); }
@@ -61,6 +62,7 @@ class LeaderLink {
   uint64_t last_page_ = 0;  // The sequence number that ended the last page of deferred reports.
   Instant last_beat_;
   Instant last_plan_;
+  Instant early_beats_refilled_;
   Instant beat_due_ = Instant::max();
   std::function<void()> on_farewell_;  // Set once the worker has said goodbye.
   Lifetime lifetime_;
