@@ -1,8 +1,9 @@
 # The journal
 
 Each entry records one design decision: the problem, the options that were tried, their figures and commits, and the wrong
-guesses. [docs/](../docs/architecture.md) says how Ferry works now, and the journal says why. An entry that later work has
-overtaken says so at its top, and this page marks it with †.
+guesses. [docs/](../docs/architecture.md) says how Ferry works now, and the journal says why. Each entry opens with its decision (or,
+for a measurement, its finding), its date and its status. If later work has changed or overtaken it, it says so next, and this page
+marks it with †.
 
 Start with [forwarding-rays](forwarding-rays.md), [exact-hits](exact-hits.md), [film-and-counts](film-and-counts.md),
 [flow-control](flow-control.md) and [new-views](new-views.md).

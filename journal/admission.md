@@ -1,5 +1,9 @@
 # Who gets in, and how long images stay
 
+**Decision.** An artist may take more of the queue, the job list or the image space only while holding less than is free. An image
+is kept for its stated time, and new jobs are refused instead.
+**Date:** 2027-01-04. **Status:** in use.
+
 The farm refused work at 256 unfinished jobs, whoever had them, and named no time to come back. An image was kept for an
 hour "unless 1,024 newer ones have ended", so anyone's burst could take it sooner. These choices were reasoned, not
 measured: no alternative was built.

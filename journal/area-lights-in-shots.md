@@ -1,5 +1,8 @@
 # pbrt's area lights go in the shot
 
+**Decision.** The pbrt importer puts area lights in the shot, and not in the baked geometry, so moving one needs no new bake.
+**Date:** 2027-01-04. **Status:** in use.
+
 An artist moves a light and submits again, and that should send next to nothing to the farm. In
 pbrt an area light is a shape like any other, so the plain reading is to bake it as emissive
 triangles. The other is to lift it out of the geometry, into the shot.

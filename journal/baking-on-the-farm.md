@@ -1,5 +1,9 @@
 # Baking on the farm
 
+**Decision.** The client reads the source and deals its triangles into cells. The workers bake the cells, and only cells that have
+changed are sent again.
+**Date:** 2027-01-04. **Status:** in use.
+
 No machine may need room for the scene, no server may open a client's path, and after an edit to 1% of
 the geometry in one place, under 10% may be sent, baked or copied again. The code is `src/bake/bake_plan.cpp`,
 `client/farm_bake.cpp` and `worker/bake/bake_service.cpp`; [protocol.md](../docs/protocol.md#a-bake) has the steps.

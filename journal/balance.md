@@ -1,8 +1,9 @@
 # Keeping every worker busy
 
-**Decision (in force, amended 2027-01-05).** Workers steal pieces from keepers that are behind, and a piece that is overdue is given
+**Decision.** Workers steal pieces from keepers that are behind, and a piece that is overdue is given
 out again. This entry calls those "lending" and "racing". Learned patches have since gone
 ([balancing-controllers.md](balancing-controllers.md)), and a thief now keeps to the same victims ([new-views.md](new-views.md)).
+**Date:** 2027-01-04, amended 2027-01-05. **Status:** in use.
 
 **Problem.** A tile's home was its keeper, fixed for the frame, and every home had as many tiles. On the
 standard harbor with replicas (9f13ab4, 16 spp) workers were idle for 19 to 37% of a warm outdoor frame,

@@ -1,7 +1,8 @@
 # Which balancing controllers pay
 
-**Decision (2027-01-05, in force).** Learned patches, the scattered order of tiles and foresight in buying replicas are deleted.
+**Decision.** Learned patches, the scattered order of tiles and foresight in buying replicas are deleted.
 Assigned replicas, fading at a change of view, the leader's suggestions of victims, and speculation stay.
+**Date:** 2027-01-05. **Status:** in use.
 
 ## The problem
 

@@ -1,5 +1,8 @@
 # The baseline
 
+**Finding.** Before any tuning, a farm took 3 to 24 times as long as one process. Imbalance cost most, and forwarding came second.
+**Date:** 2027-01-04. **Status:** overtaken by later work.
+
 **Since this was written,** this is the farm before any tuning, and [speed.md](speed.md) and [new-views.md](new-views.md) have
 later figures.
 

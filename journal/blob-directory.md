@@ -1,7 +1,8 @@
 # Knowing where blobs are, without a census
 
-**Decision:** the leader follows each worker's blobs as pages of changes, at its own pace, and a request asks only the
-holders of the blobs in question. 2027-01-05. In force since 60a49dd.
+**Decision.** The leader follows each worker's blobs as pages of changes, at its own pace, and a request asks only the
+holders of the blobs in question.
+**Date:** 2027-01-05. **Status:** in use since 60a49dd.
 [docs/protocol.md](../docs/protocol.md#where-blobs-are) describes it.
 
 ## The problem

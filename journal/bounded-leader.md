@@ -2,7 +2,7 @@
 
 **Decision.** A finished job is closed: the leader keeps its record and its keepers' packed reports, and repairs images from a
 queue. Scenes are surveyed by their changes. Plans carry changes. Every review has a limit for each tick.
-**Date.** 2027-01-05. **Status.** In use.
+**Date:** 2027-01-05. **Status:** in use.
 
 ## The problem
 

@@ -1,5 +1,9 @@
 # The build and the bundle
 
+**Decision.** The bundle is a folder with Ferry's libraries and their loader, which a static launcher starts. It runs on a machine
+with nothing installed.
+**Date:** 2027-01-04. **Status:** in use.
+
 ## Compiling commands
 
 CLI11 is all headers, and every command's file pays for it. CPU seconds of user time to compile

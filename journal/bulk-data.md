@@ -1,7 +1,8 @@
 # Bulk data goes through a gateway on every coordinator
 
 **Decision.** Images, uploads and reads of blobs are carried by a gateway that every coordinator runs, standbys too, on a
-loop and connections of its own. Clients still never talk to workers. 2027-01-05. Adopted.
+loop and connections of its own. Clients still never talk to workers.
+**Date:** 2027-01-05. **Status:** in use.
 
 ## The problem
 

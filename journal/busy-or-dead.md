@@ -2,7 +2,7 @@
 
 **Decision.** A silent node's port is probed with a bare TCP connection. If its kernel accepts, the node is only busy and is given
 several seconds. If not, it is dead at once. A new leader changes nothing that works. A worker is slow only if it is starved of CPU.
-**Date.** 2027-01-05. **Status.** In use.
+**Date:** 2027-01-05. **Status:** in use.
 
 ## The problem
 

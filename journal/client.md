@@ -1,5 +1,9 @@
 # The client: finding the leader, and fetching the image
 
+**Decision.** A client tells a frozen coordinator from a slow one by probing it on a second connection, and tries each coordinator
+briefly when it starts.
+**Date:** 2027-01-04. **Status:** in use, with the changes below.
+
 **Since this was written,** images now come through gateways and not the leader's loop ([bulk-data.md](bulk-data.md)), as
 compressed tiles that are written while the frame renders ([exr-output.md](exr-output.md)).
 

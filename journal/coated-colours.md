@@ -1,5 +1,9 @@
 # The colour under a coat
 
+**Decision.** The pbrt importer fits a spectrum to a coated material's colour, because pbrt is spectral and an RGB coat would look
+redder.
+**Date:** 2027-01-04. **Status:** in use.
+
 The first render of coffee (ec74528) had 1.040 times the reference's mean luminance, which passes.
 But side by side its orange plastic was plainly redder, while the gray floor, which has the same
 coat, matched to 1%.

@@ -1,5 +1,9 @@
 # Collecting blobs
 
+**Decision.** A worker offers the blobs that its plan does not want, and the leader chooses which to delete. Any later use of a blob
+withdraws the offer.
+**Date:** 2027-01-04. **Status:** in use, with the changes below.
+
 **Since this was written,** the sweep is now incremental, and a copy is surplus only if two other holders vouch for it
 ([blob-directory.md](blob-directory.md)).
 

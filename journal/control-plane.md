@@ -1,5 +1,8 @@
 # State, not events; and one fenced key
 
+**Decision.** The leader and the workers exchange state, not commands. One key in etcd elects the leader and fences its writes.
+**Date:** 2027-01-04. **Status:** in use, with the changes below.
+
 **Since this was written,** the leader no longer asks every worker where a blob is, but keeps a directory
 ([blob-directory.md](blob-directory.md)).
 

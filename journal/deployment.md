@@ -1,5 +1,8 @@
 # The config file, the units and the Slurm script
 
+**Decision.** One TOML file configures every role, with the commands' own options as its keys. A farm runs under systemd or Slurm.
+**Date:** 2027-01-04. **Status:** in use.
+
 **The config file** has no list of keys: it sets the commands' own options, so the two cannot drift. It was first read
 by CLI11 2.1 (5882eb1). That reader takes a list whose `[` ends the line for a value, and then its items for keys: the
 first test failed with `[worker."127.0.0] is not [etcd], [coordinator] or [worker]`. toml++ (692a033) reads all of TOML and gives

@@ -1,5 +1,9 @@
 # Showing a render in tev
 
+**Decision.** A thread keeps its own copy of the picture and a set of stale tiles, so a slow or absent viewer cannot slow the
+render.
+**Date:** 2027-01-04. **Status:** in use.
+
 **The problem.** A viewer may be absent, slow or closed, and the render must not notice. A queue of packets would
 grow without bound behind a slow one, and would have nothing for one that starts late. So a thread keeps its own copy
 of the picture and a set of the tiles that are stale in the viewer. Tracing threads only copy into it. The thread

@@ -1,5 +1,8 @@
 # A draft beside a final
 
+**Decision.** Replicas are chosen for a scene's first job in line, so a final's rays cannot take the cache from a draft.
+**Date:** 2027-01-04. **Status:** in use, with the changes below.
+
 **Since this was written,** a hot server now returns rays to their home ([flow-control.md](flow-control.md)), and replicas have
 room for several views ([new-views.md](new-views.md)), so these figures are of an older farm.
 

@@ -1,5 +1,8 @@
 # Eight hits at once
 
+**Decision.** Hits are shaded eight at a time, one in each SIMD lane, so that no hit's bits depend on its neighbours.
+**Date:** 2027-01-04. **Status:** in use.
+
 Once rays were cast in waves, shading was 42% of the kitchen's time and 30 to 46% of the harbor's. No
 function had more than 9%. The time went into long chains of divisions and roots, branches that a
 random number decides, and one wait for memory after another.

@@ -1,5 +1,8 @@
 # An etcd member that comes back with the wrong disk
 
+**Finding.** An etcd member that comes back with an old or empty disk either exits, or votes and can lose an acknowledged write.
+**Date:** 2027-01-04. **Status:** overtaken by later work.
+
 **Since this was written,** the case that this entry leaves open, an old disk with no quorum to ask, is closed by the rules in
 [etcd-members.md](etcd-members.md).
 

@@ -1,5 +1,8 @@
 # An etcd member with an empty, old or damaged disk
 
+**Decision.** `ferry etcd` holds back a member whose disk may be old, empty or damaged, until its vote can do no harm.
+**Date:** 2027-01-04. **Status:** in use.
+
 **The problem.** The history checker restarted a member on an empty folder. Under a leader it exited for
 ever. With no leader it voted, elected a member that lagged, and three acknowledged jobs vanished
 (`etcd-amnesia`). [protocol.md](../docs/protocol.md#an-etcd-member-that-has-forgotten) has the rules that

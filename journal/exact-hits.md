@@ -1,5 +1,8 @@
 # Exact hits
 
+**Decision.** Ferry has its own triangle test, whose result no tree, partition or CPU can change. It does not use Embree.
+**Date:** 2027-01-04. **Status:** in use.
+
 A ray must find the same hit however the scene is cut and whichever machine traces it, or two copies
 of a sample would differ and no ray could be traced again.
 

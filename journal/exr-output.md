@@ -1,7 +1,8 @@
 # Writing the image
 
 **Decision.** On a farm, keepers develop and compress each final tile, and the client appends it as it is to a tiled EXR while the frame still
-renders. `ferry render`, `ferry preview` and the web page, which have the whole image at hand, write run-length coded scan lines. 2027-01-05. Adopted.
+renders. `ferry render`, `ferry preview` and the web page, which have the whole image at hand, write run-length coded scan lines.
+**Date:** 2027-01-05. **Status:** in use.
 
 ## From a farm
 

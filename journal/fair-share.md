@@ -1,5 +1,8 @@
 # Sharing the farm among artists
 
+**Decision.** Artists share the farm by fair queueing, with a head start for a job that is near its first preview or its end.
+**Date:** 2027-01-04. **Status:** in use, with the changes below.
+
 **Since this was written,** the policy stands, but its figures predate replicas that stay warm across views, and first passes that
 go before all other work ([new-views.md](new-views.md)).
 

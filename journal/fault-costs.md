@@ -1,5 +1,8 @@
 # What a fault costs
 
+**Finding.** On 32 workers, every kind of fault cost less time than its limit.
+**Date:** 2027-01-04. **Status:** overtaken by later work.
+
 **Since this was written,** these figures predate quicker news of a death ([busy-or-dead.md](busy-or-dead.md)) and retries by
 pixel ([lost-rays.md](lost-rays.md)), which have the later ones.
 

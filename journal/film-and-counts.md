@@ -1,5 +1,8 @@
 # The film needs no consensus; only its counts do
 
+**Decision.** Two workers keep each tile's exact sums, and etcd records only its sample count.
+**Date:** 2027-01-04. **Status:** in use, with the changes below.
+
 **Since this was written,** a new leader leaves tiles with their keepers ([busy-or-dead.md](busy-or-dead.md)), and a worker's
 table of states now has a limit (`protocol/memory_budget.h`).
 

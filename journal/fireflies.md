@@ -1,6 +1,6 @@
 # Fireflies: a clamp for each path, and regularization from the ray cone
 
-**Decision:** a shot may ask for `clamp` and `regularize`. The clamp is a budget that the path carries, and regularization raises
+**Decision.** A shot may ask for `clamp` and `regularize`. The clamp is a budget that the path carries, and regularization raises
 roughness to 0.4. The harbor's shots ask for both, with a clamp of 10. **Date:** 2027-01-05. **Status:** in use.
 
 ## The problem

@@ -1,5 +1,8 @@
 # Rays go to the geometry
 
+**Decision.** Rays move to the geometry, from worker to worker and with no traversal stack.
+**Date:** 2027-01-04. **Status:** in use, with the changes below.
+
 **Since this was written,** the relay grid ([transport.md](transport.md)) and replicas ([replicas.md](replicas.md)), which this
 entry calls open or missing, have been built.
 

@@ -1,5 +1,8 @@
 # Fuzzing, sanitizers and a siege
 
+**Decision.** Fuzzers cover the input formats and the wire, and run under the sanitizers.
+**Date:** 2027-01-04. **Status:** in use.
+
 An artist can push any bytes under a right checksum, and a crash on them takes every worker that
 traces the scene. Before this, blobs had been tried only with single flipped bits.
 

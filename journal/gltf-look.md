@@ -1,5 +1,8 @@
 # Making a glTF file's first render look right
 
+**Decision.** A glTF file with no lights gets default ones, and its units pass through unchanged.
+**Date:** 2027-01-04. **Status:** in use.
+
 ## Default lights
 
 The first rule gave a uniform sky and a small sun to a file in which nothing emits (22458ae). ToyCar

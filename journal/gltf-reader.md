@@ -1,5 +1,8 @@
 # Reading glTF
 
+**Decision.** Ferry has its own glTF reader, which reads buffers by range. tinygltf holds whole buffers in memory.
+**Date:** 2027-01-04. **Status:** in use.
+
 ## Not tinygltf
 
 The design named tinygltf. But a scene ten times `--memory` must bake within it, and tinygltf keeps

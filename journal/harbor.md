@@ -1,5 +1,8 @@
 # The harbor
 
+**Decision.** Tests and benchmarks use a generated city, of any size from 10 MB to 1.5 TB, whose parts all have the same budget.
+**Date:** 2027-01-04. **Status:** in use, with the changes below.
+
 **Since this was written,** the hops below are estimates for replicas of 2% of the geometry, which have since been built and given
 all free memory ([new-views.md](new-views.md)).
 

@@ -1,5 +1,8 @@
 # The history checker
 
+**Decision.** What real clients send and get back is recorded under faults, and checked against each promise.
+**Date:** 2027-01-04. **Status:** in use.
+
 The simulator and the model share their authors' idea of Ferry. [tools/history](../tools/history/README.md)
 was written from the promises and the documents, without reading the source, and sees only what a
 client sees.

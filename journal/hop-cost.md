@@ -1,5 +1,8 @@
 # What a hop costs
 
+**Decision.** Turns and messages are large, because most of a hop's cost was in waking threads.
+**Date:** 2027-01-04. **Status:** in use, with the changes below.
+
 **Since this was written,** slack and the windows that busy workers cut have been replaced by send windows and returned rays
 ([flow-control.md](flow-control.md)), and by one flush policy ([transport.md](transport.md)).
 

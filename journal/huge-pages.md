@@ -1,5 +1,8 @@
 # Huge pages, and the kernel's last tenth
 
+**Decision.** Regions use huge pages until the cache first has to evict.
+**Date:** 2027-01-04. **Status:** in use.
+
 **Problem.** With every core busy the kitchen ran at 0.93 of Cycles' speed ([beside-cycles.md](beside-cycles.md)).
 
 Speeds are ratios of CPU time between programs that took turns of 60 ms on one core of a busy machine, the median of

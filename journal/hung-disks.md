@@ -1,6 +1,6 @@
 # A worker whose disk hangs is down
 
-**Decision:** workers time their own disk calls, and the leader holds down a worker whose call has waited far longer than is usual on
+**Decision.** Workers time their own disk calls, and the leader holds down a worker whose call has waited far longer than is usual on
 the farm. **Date:** 2027-01-05. **Status:** in use.
 
 ## The problem

@@ -1,6 +1,6 @@
 # Why two of a thousand workers passed their memory cap
 
-**Decision:** a worker never holds a second, uncounted copy of a scene's index, and counts the tables that it derives from it.
+**Decision.** A worker never holds a second, uncounted copy of a scene's index, and counts the tables that it derives from it.
 **Date:** 2027-01-05. **Status:** in use. Not yet run again on 1,000 workers.
 
 ## The problem

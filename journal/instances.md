@@ -1,8 +1,9 @@
 # Instanced scenes divide among the workers
 
-**Decision (2027-01-05, in use).** Instances are listed only in the regions where they stand. Nearly every prototype is cut into
+**Decision.** Instances are listed only in the regions where they stand. Nearly every prototype is cut into
 regions of its own, its parts, which are placed, cached and replicated like any other. A ray takes the transforms of up to four
 instances with it, and goes from one part's holder to the next. No node needs all the prototypes or all the instances.
+**Date:** 2027-01-05. **Status:** in use.
 
 ## The problem
 

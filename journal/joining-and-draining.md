@@ -1,5 +1,9 @@
 # Workers that come and go
 
+**Decision.** A worker that joins takes runs of regions from the others. A drain stops counting a worker's copies, and the ordinary
+repairs do the rest.
+**Date:** 2027-01-04. **Status:** in use, with the changes below.
+
 **Since this was written,** the census has been replaced by a directory ([blob-directory.md](blob-directory.md)), and a lost
 worker now costs only the unfinished pixels of some attempts ([lost-rays.md](lost-rays.md)).
 

@@ -1,5 +1,8 @@
 # The kernel's speed
 
+**Decision.** Stalls on narrow stores were removed from the kernel. Most other ideas for speeding it up lost.
+**Date:** 2027-01-04. **Status:** in use.
+
 The kitchen was just under its target of 150,000 paths/s/core, and the harbor much slower. The
 profile was flat: the regions' trees took 32%, the itinerary 22%, and nothing else over 9%.
 

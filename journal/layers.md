@@ -1,5 +1,8 @@
 # Light groups, Cryptomatte and more samples, with the same bits
 
+**Decision.** Light groups, Cryptomatte and refinement are all summed in integers, in rounds of samples that every home shares.
+**Date:** 2027-01-04. **Status:** in use.
+
 **Problem.** Each of these adds something to a pixel that must come out the same from any farm. The options below
 were weighed by argument, and only the chosen ones were built (bbeed9d, 705e982).
 

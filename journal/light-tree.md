@@ -1,5 +1,8 @@
 # Choosing a light
 
+**Decision.** A light is chosen by a tree that weighs each cluster by its mean light, and not by an upper bound.
+**Date:** 2027-01-04. **Status:** in use.
+
 Each bounce sends one shadow ray, so it must choose one of up to a million lights well, in a small
 part of a path's time.
 

@@ -1,7 +1,8 @@
 # Simulating frames of real size
 
 **Decision.** `ferry_load_simulator` runs the real roles with a model in place of the tracer, and charges CPU time for turns, for the loop and for
-messages. 2027-01-05. **Status:** in use, in three tests and for experiments.
+messages.
+**Date:** 2027-01-05. **Status:** in use, in three tests and for experiments.
 
 **The problem.** The [simulator](simulator.md) really traces its rays, so its frames have a dozen tiles, and its loop costs nothing. Storms,
 idleness and the cost of a loss appeared only on 200 real machines.

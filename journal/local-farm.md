@@ -1,5 +1,8 @@
 # Many local farms on one machine
 
+**Decision.** Each local farm takes its own blocks of ports, and its own loopback address for etcd.
+**Date:** 2027-01-04. **Status:** in use.
+
 Tests start many farms at once, kill their processes and start them again, so a farm must neither
 lose its ports to another nor mistake another's process for its own. These choices were reasoned, not
 measured against others.

@@ -1,7 +1,8 @@
 # What a lost ray costs
 
 **Decision.** Whoever may have lost a message tells every home. A home then traces again only the unfinished *pixels* of those attempts that
-fall silent for a second. 2027-01-05. **Status:** in use.
+fall silent for a second.
+**Date:** 2027-01-05. **Status:** in use.
 
 ## The problem
 

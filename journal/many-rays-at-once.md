@@ -1,5 +1,8 @@
 # Many rays at once
 
+**Decision.** The caster keeps 64 rays in flight and prefetches each one's next step, to hide the waits for memory.
+**Date:** 2027-01-04. **Status:** in use, with the changes below.
+
 **Since this was written,** the caster described here now takes only the rays that the merged tree cannot finish
 ([merged-tree.md](merged-tree.md)).
 

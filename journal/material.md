@@ -1,5 +1,8 @@
 # The material: a closed form for layers
 
+**Decision.** A layered material is evaluated in closed form, with no random walk.
+**Date:** 2027-01-04. **Status:** in use.
+
 One material has to serve pbrt's scenes and glTF's, about six times a path. pbrt evaluates a coat
 by a random walk inside it. That needs an unbounded supply of random numbers and gives a noisy pdf,
 so Ferry sums the walk in closed form: each layer is lit by what the one above does not reflect, and

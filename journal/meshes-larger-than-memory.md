@@ -1,5 +1,8 @@
 # Reading a mesh that is larger than memory
 
+**Decision.** A huge mesh's arrays spill to disk, and are read back in runs of triangles.
+**Date:** 2027-01-04. **Status:** in use.
+
 The baker takes meshes in runs of 65,536 triangles, each with its own vertices. In a PLY file or a
 pbrt `trianglemesh` any triangle may use any vertex, and the indices may even come first.
 

@@ -1,5 +1,8 @@
 # Where metrics come from
 
+**Decision.** Workers' metrics travel in their heartbeats, and the leader serves them to Prometheus.
+**Date:** 2027-01-04. **Status:** in use.
+
 **Problem.** Operators want each worker's load, memory and disk, on farms of up to 1,000 workers with caps as low as
 96 MB, where every port needs TLS, tokens and limits.
 

@@ -1,8 +1,9 @@
 # A new view on a big farm
 
-**Decision (2027-01-05, in force).** Replicas use whatever memory a worker has free, and stay there while there is room. Each
+**Decision.** Replicas use whatever memory a worker has free, and stay there while there is room. Each
 worker still chooses its own by rent or buy. A congested worker returns rays to their home, and a thief keeps to the victims
 whose replicas it has. The leader plans neither replicas nor patches.
+**Date:** 2027-01-05. **Status:** in use.
 
 ## The problem
 

@@ -1,5 +1,8 @@
 # Cutting a scene into regions
 
+**Decision.** Regions are cut at planes that come from a sample of the scene and snap to a grid, so that an edit moves few of them.
+**Date:** 2027-01-04. **Status:** in use.
+
 The cut must be the same in memory and on disk, move little when the scene is edited, end on any
 input, and send few rays to regions that they do not hit. The code is `src/bake/split.cpp`,
 `partition.cpp` and `src/geometry/cover.cpp`.

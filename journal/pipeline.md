@@ -1,5 +1,8 @@
 # The API's description, the Python client, and completion
 
+**Decision.** The OpenAPI description is generated from the routes, and shell completion asks the program, so neither can go stale.
+**Date:** 2027-01-04. **Status:** in use.
+
 These were chosen by argument. Nothing here was measured against its alternative.
 
 **OpenAPI is generated.** A document written by hand could be checked for its routes, but not cheaply for its

@@ -1,5 +1,8 @@
 # Rays by region
 
+**Decision.** Rays that need a region from disk are set aside, so that one read serves them all.
+**Date:** 2027-01-04. **Status:** in use.
+
 **Problem.** A worker that inherits more regions than fit reads them from its disk as rays need them. A wave of 256
 rays needs a region to hit, to shade and to leave it, and a small cache had dropped it each time.
 

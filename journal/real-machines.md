@@ -1,5 +1,8 @@
 # On real machines
 
+**Finding.** From 16 machines to 64, warm frames scale and first frames fall short.
+**Date:** 2027-01-04. **Status:** overtaken by later work.
+
 **Since this was written,** Ferry has since run on 400 workers ([new-views.md](new-views.md)), with another flow control and no
 full mesh ([transport.md](transport.md)).
 

@@ -1,8 +1,9 @@
 # Replicas of hot regions
 
-**Decision (in force, amended 2027-01-05).** Each worker chooses its replicas by rent or buy, and the leader assigns more for servers
+**Decision.** Each worker chooses its replicas by rent or buy, and the leader assigns more for servers
 that are still overloaded. This entry calls the workers that hold those "deputies". The limit of 2%, buying sooner and the scattered
 order have since gone: see [new-views.md](new-views.md) and [balancing-controllers.md](balancing-controllers.md).
+**Date:** 2027-01-04, amended 2027-01-05. **Status:** in use.
 
 **The problem.** With each region traced by one worker, the busiest of 32 did 2 to 20 times the mean's work,
 and a frame took 3 to 24 times as long as in one process ([baseline.md](baseline.md)).

@@ -1,7 +1,8 @@
 # Security: how links are protected, how to serve HTTP, and whom to turn away
 
 **Decision.** Links between nodes are TLS 1.3, with the farm's key as the pre-shared key and an X25519 exchange (c2b5e85). Strangers compete
-for connections only with each other. 2027-01-05. **Status:** in use. "The first design for links" describes what TLS replaced.
+for connections only with each other.
+**Date:** 2027-01-05. **Status:** in use. "The first design for links" describes what TLS replaced.
 
 Figures are from one machine with a load of 20 or more on 32 cores, so times are CPU times unless they say not.
 

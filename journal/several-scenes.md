@@ -1,5 +1,8 @@
 # Several scenes in a farm's memory
 
+**Decision.** Scenes share one pool of memory on each worker, and take turns when they do not fit together.
+**Date:** 2027-01-04. **Status:** in use.
+
 A worker had one scene loaded, and the leader traced one at a time. So a draft of one scene waited for a final of
 another, however long. All figures are from a machine that was busy with other work: trust the bytes, and of the
 times only large differences.

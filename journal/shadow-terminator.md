@@ -1,6 +1,6 @@
 # The shadow terminator
 
-**Decision:** only a shadow ray that the flat triangle would have refused starts from the curved surface. **Date:** 2027-01-05.
+**Decision.** Only a shadow ray that the flat triangle would have refused starts from the curved surface. **Date:** 2027-01-05.
 **Status:** in use.
 
 A smooth, coarse sphere had a faceted edge to its shadow. Near that edge a light is above the horizon of the interpolated normal, and

@@ -1,7 +1,8 @@
 # A worker that is short of memory
 
-**Decision (2027-01-05, in use).** A farm refuses a scene if one lost worker would leave another more than an eighth short of memory. A worker that is short
+**Decision.** A farm refuses a scene if one lost worker would leave another more than an eighth short of memory. A worker that is short
 anyway evicts little at a time, reads regions only for its largest groups of waiting rays, and gives up replicas. `ferry status` names it.
+**Date:** 2027-01-05. **Status:** in use.
 
 ## The problem
 

@@ -1,7 +1,8 @@
 # Shots on disk, and a farm that empties itself
 
-**Decision:** a job's shot and its images are kept on two workers, and count against the same limit as its image. That limit follows
-the free space of every disk that is up, full ones too. 2027-01-05. In force since 60a49dd.
+**Decision.** A job's shot and its images are kept on two workers, and count against the same limit as its image. That limit follows
+the free space of every disk that is up, full ones too.
+**Date:** 2027-01-05. **Status:** in use since 60a49dd.
 [docs/operations.md](../docs/operations.md#what-is-stored-and-what-bounds-it) lists all that is stored.
 
 ## The problem

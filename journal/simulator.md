@@ -1,5 +1,8 @@
 # The simulator
 
+**Decision.** The real roles run on a seeded clock, network and disk, with random faults and a checker for each promise.
+**Date:** 2027-01-04. **Status:** in use, with the changes below.
+
 **Since this was written,** shedding at busy workers has been replaced by returned rays ([flow-control.md](flow-control.md)), and
 the faults and planted bugs have grown, so the counts below are those of the commits that they cite.
 

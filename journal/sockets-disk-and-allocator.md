@@ -1,5 +1,8 @@
 # Sockets, disk and allocator under a hard cap
 
+**Decision.** Socket buffers, the page cache and the allocator all count against a worker's memory cap, so each of them is bounded.
+**Date:** 2027-01-04. **Status:** in use.
+
 A worker's cap covers its socket buffers, its page cache and whatever its allocator has not given
 back. Each of the three grows by default. All figures are from a virtual machine that was busy with
 other work, so they are CPU times, and differences under a third mean little.

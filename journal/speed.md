@@ -1,5 +1,8 @@
 # Against one process
 
+**Finding.** Once its replicas are warm, a farm of 32 workers takes 1.16 to 1.33 times as long as one process.
+**Date:** 2027-01-04. **Status:** overtaken by later work.
+
 **Since this was written,** these figures predate the merged tree ([merged-tree.md](merged-tree.md)), the present flow control
 ([flow-control.md](flow-control.md)) and replicas beyond 2% of the geometry ([new-views.md](new-views.md)).
 

@@ -1,5 +1,8 @@
 # How the protocol is modelled
 
+**Decision.** The steps on which the promises rest have small Spin models, which are searched exhaustively.
+**Date:** 2027-01-04. **Status:** in use.
+
 **Problem.** The simulator tries some orders of events. For the few steps on which the promises rest we
 want all of them, in CI, within a minute and 4 GB.
 

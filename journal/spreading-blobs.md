@@ -1,7 +1,8 @@
 # Spreading a blob to a crowd
 
-**Decision:** a blob's holder arranges those who want it into a binary tree, and each passes chunks on as they arrive. Jobs are loaded
-side by side. 2027-01-05. In force since 60a49dd.
+**Decision.** A blob's holder arranges those who want it into a binary tree, and each passes chunks on as they arrive. Jobs are loaded
+side by side.
+**Date:** 2027-01-05. **Status:** in use since 60a49dd.
 
 ## The problem
 

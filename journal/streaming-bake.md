@@ -1,5 +1,8 @@
 # Baking within a fixed memory
 
+**Decision.** The baker divides cells on disk, and each task waits until its memory is free.
+**Date:** 2027-01-04. **Status:** in use.
+
 A scene ten times `--memory` must bake within it, on all cores, when every file spans the scene.
 Figures are from a 32-core virtual machine on ext4 that other work kept busy, so they are CPU time,
 the kernel's included. `bench/bake.py` repeats the last table.

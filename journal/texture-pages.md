@@ -1,5 +1,8 @@
 # Texture pages under replicas
 
+**Decision.** A worker fetches a texture page that it lacks, and parks the hit meanwhile. It does not send the hit to the page.
+**Date:** 2027-01-04. **Status:** in use.
+
 **Problem.** A replica carries no textures, so most hits are shaded on a worker that does not hold their
 pages. Each miss went by a call of its own group, was read from the holder's disk again for each asker, and
 pinned its page. The cache had 14% of the cap.

@@ -1,5 +1,8 @@
 # Textures
 
+**Decision.** Textures are stored in pages of 32 x 32 texels, and the ray alone chooses the MIP level.
+**Date:** 2027-01-04. **Status:** in use.
+
 Texels are more than half of the harbor's bytes, and a worker that lacks one must fetch it before
 the path can go on. So a frame should read few, and a lookup should need one small thing.
 

@@ -3,7 +3,7 @@
 **Decision.** A shadow ray passes sheets of glass and only notes that it met one. If nothing opaque blocks it, it is traced again as
 a path that lands on each sheet in turn and is dimmed there. Paths that go straight through a pane keep competing with light sampling.
 
-**Date.** 2027-01-05. **Status.** In use since f77a5bc.
+**Date:** 2027-01-05. **Status:** in use since f77a5bc.
 
 ## The problem
 

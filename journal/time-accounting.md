@@ -1,5 +1,8 @@
 # Accounting for time, and timing the farm
 
+**Decision.** CPU timers sample what each thread is doing, and `ferry explain` reports the result.
+**Date:** 2027-01-04. **Status:** in use, with the changes below.
+
 **Since this was written,** the accounting stands, but the farm's times predate the merged tree
 ([merged-tree.md](merged-tree.md)), divided prototypes ([instances.md](instances.md)) and replicas beyond 2%
 ([new-views.md](new-views.md)).

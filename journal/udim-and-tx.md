@@ -1,5 +1,8 @@
 # UDIM sets and .tx files
 
+**Decision.** A triangle's UDIM tile is chosen at import, where triangles are cut at the tiles' borders.
+**Date:** 2027-01-04. **Status:** in use.
+
 **The problem.** A set is many images behind one name, and a material's binding names one image.
 
 **Choosing the tile at each lookup** is what most renderers do. It was thought through and not built. A cut-out's

@@ -1,7 +1,8 @@
 # Checking an image whose scene fits on no one disk
 
 **Decision.** `ferry verify` renders many small crops with the reference loop, on 64 threads that each block on the farm for the regions and
-texture pages that they need. 2027-01-05. Adopted.
+texture pages that they need.
+**Date:** 2027-01-05. **Status:** in use.
 
 ## The problem
 

@@ -1,5 +1,8 @@
 # The web page
 
+**Decision.** A browser's previews are developed on the keepers, at the size at which they are shown.
+**Date:** 2027-01-04. **Status:** in use, with the changes below.
+
 **Since this was written,** the previews and downloads that this entry charges to the leader now pass through a gateway
 ([bulk-data.md](bulk-data.md)).
 
