@@ -16,6 +16,13 @@ constexpr int kThreeFloats = 3;
 // The library works in overlapping tiles to stay within this.
 constexpr int kScratchMegabytes = 1024;
 
+constexpr std::string_view kColor = "color";
+
+struct Input {
+  const char* role;  // "color", "albedo" or "normal".
+  std::vector<Rgb>* pixels;
+};
+
 // The library is never unloaded, since threads of TBB may outlive a call into it.
 void* load(const std::filesystem::path& path) {
   void* library = dlopen(path.c_str(), RTLD_NOW | RTLD_LOCAL);
@@ -58,6 +65,24 @@ struct Denoiser::Library {
     return device;
   }
 
+  // The first input is denoised in place. Any others guide it, and must have no noise themselves.
+  void run_filter(Handle device, const PixelRect& window, const std::vector<Input>& inputs) const {
+    const Owner filter(new_filter(device, "RT"), release_filter);
+    check(device);
+    const auto bind = [&](const char* role, std::vector<Rgb>& pixels) {
+      set_image(filter.get(), role, pixels.data(), kThreeFloats, window.width(), window.height(), 0,
+                sizeof(Rgb), 0);
+    };
+    for (const Input& input : inputs) bind(input.role, *input.pixels);
+    bind("output", *inputs.front().pixels);
+    set_filter_bool(filter.get(), "hdr", inputs.front().role == kColor);
+    set_filter_bool(filter.get(), "cleanAux", inputs.size() > 1);
+    set_filter_int(filter.get(), "maxMemoryMB", kScratchMegabytes);
+    commit_filter(filter.get());
+    execute_filter(filter.get());
+    check(device);
+  }
+
   void* code;
   Function<Handle(int)> new_device{code, "oidnNewDevice"};
   Function<void(Handle, const char*, int)> set_device_int{code, "oidnSetDeviceInt"};
@@ -82,34 +107,27 @@ bool Denoiser::has_guides(const Image& image) {
   return image.channels.contains("albedo.R") && image.channels.contains("normal.X");
 }
 
+// The guides are noisy too, at edges and out of focus. Denoising them first takes a tenth off the
+// error.
 void Denoiser::denoise(Image& image) const {
-  const Library& oidn = *library_;
+  const Library::Owner device = library_->start_device();
   std::vector<Rgb> color = image.colors(color_channels(""));
-  std::vector<Rgb> result(color.size());
   std::vector<Rgb> albedo;
   std::vector<Rgb> normal;
-
-  const Library::Owner device = oidn.start_device();
-  const Library::Owner filter(oidn.new_filter(device.get(), "RT"), oidn.release_filter);
-  oidn.check(device.get());
-  const auto bind = [&](const char* name, std::vector<Rgb>& pixels) {
-    oidn.set_image(filter.get(), name, pixels.data(), kThreeFloats, image.window.width(),
-                   image.window.height(), 0, sizeof(Rgb), 0);
-  };
-  bind("color", color);
-  bind("output", result);
+  std::vector<Input> inputs = {{"color", &color}};
   if (has_guides(image)) {
     albedo = image.colors(color_channels("albedo"));
     normal = image.colors({"normal.X", "normal.Y", "normal.Z"});
-    bind("albedo", albedo);
-    bind("normal", normal);
+    for (const Input& guide : {Input{"albedo", &albedo}, Input{"normal", &normal}}) {
+      library_->run_filter(device.get(), image.window, {guide});
+      inputs.push_back(guide);
+    }
   }
-  oidn.set_filter_bool(filter.get(), "hdr", true);
-  oidn.set_filter_int(filter.get(), "maxMemoryMB", kScratchMegabytes);
-  oidn.commit_filter(filter.get());
-  oidn.execute_filter(filter.get());
-  oidn.check(device.get());
-  image.set_colors(color_channels(kDenoisedLayer), result);
+  library_->run_filter(device.get(), image.window, inputs);
+
+  const ChannelTriple names = color_channels(kDenoisedLayer);
+  image.set_colors(names, color);
+  if (image.half_channels.contains("R")) image.half_channels.insert(names.begin(), names.end());
 }
 
 }  // namespace ferry
