@@ -6,7 +6,6 @@ namespace ferry {
 namespace {
 
 constexpr size_t kMostRegionsRemembered = 1 << 17;
-constexpr Duration kReadTimeout = 5s;
 
 pb::Request read_for(const pb::DownloadRequest& request) {
   if (request.bytes() > kBlobChunkBytes)
@@ -30,7 +29,8 @@ void BlobReader::send(const pb::DownloadRequest& request, const Reply& reply) {
   locate(
       blob, reply,
       [this, read = read_for(request), copy = request.copy(), reply](std::vector<Address> sources) {
-        // The leader lists holders in any order, and each number must mean another copy.
+        // The leader lists holders in any order. Sorting makes each value of `copy` mean a
+        // different one.
         std::ranges::sort(sources);
         std::rotate(sources.begin(),
                     sources.begin() + static_cast<ptrdiff_t>(copy % sources.size()), sources.end());
@@ -74,7 +74,7 @@ void BlobReader::read_from_any(std::vector<Address> sources, const pb::Request& 
                                const Reply& reply) {
   const Address source = sources.front();
   sources.erase(sources.begin());
-  context_.endpoint.call(source, read, kReadTimeout, [=, this](pb::Response response) {
+  context_.endpoint.call(source, read, kCallTimeout, [=, this](pb::Response response) {
     if (response.error().empty()) {
       pb::ApiResponse answer;
       answer.set_data(std::move(*response.mutable_data()));

@@ -9,7 +9,6 @@ namespace {
 constexpr int kMaxFetches = 4;
 constexpr int kTilesPerFetch = 8;
 constexpr size_t kMaxWaitingReads = 1024;
-constexpr Duration kFetchTimeout = 10s;
 
 pb::Response as_they_are(std::span<const TileStore::State> states) {
   pb::Response response;
@@ -58,7 +57,8 @@ void FilmKeeper::apply(const pb::JobPlan& plan) {
   fetch_wanted();
 }
 
-// A tile that is being traced again has not reached its recorded count, and needs its last state.
+// Deletes the states below each tile's recorded count. A tile whose recorded state was lost is
+// being traced again and is below that count, so it keeps its latest state.
 void FilmKeeper::drop_old_states(JobId job) {
   for (const pb::TilePlan& tile : films_.at(job).tiles) {
     const uint32_t progress = max(store_.highest(job, tile.tile()), tile.best());
@@ -107,6 +107,7 @@ const pb::TilePlan* FilmKeeper::plan_of(JobId job, uint32_t tile) const {
 
 void FilmKeeper::commit(const TileStateName& from, uint32_t end,
                         const std::shared_ptr<TileSums>& unit, const std::function<void()>& done) {
+  FERRY_ASSERT(from.samples < end);
   const TileStateName name{from.job, from.tile, end};
   store_.get(from, [this, from, name, unit, done](const TileStore::State& before) {
     if (from.samples > 0 && !before) return done();
@@ -156,7 +157,7 @@ void FilmKeeper::serve(const pb::ReadTiles& request, const Endpoint::Respond& re
   start_reads();
 }
 
-// However many clients fetch images at once, only a request or two of states are in memory.
+// However many clients fetch images at once, only the states of a request or two are in memory.
 void FilmKeeper::start_reads() {
   while (!waiting_reads_.empty() && states_in_hand_ < kMaxTilesPerRequest) {
     if (context_.endpoint.transport().backlog() > 2 * context_.budget.sending)
@@ -167,29 +168,23 @@ void FilmKeeper::start_reads() {
 }
 
 void FilmKeeper::read(const pb::ReadTiles& request, const Endpoint::Respond& respond) {
-  struct Gathering {
-    pb::ReadTiles request;
-    std::vector<TileStore::State> states;
-    int left;
-  };
   const int count = request.tiles_size();
   states_in_hand_ += count;
-  const auto finish = [this, count, respond](pb::Response response) {
-    respond(std::move(response));
+  const auto finish = [this, count, respond](Result<pb::Response> result) {
+    respond(response_of(std::move(result)));
     states_in_hand_ -= count;
     start_reads();
   };
-  const auto gathering = std::make_shared<Gathering>(Gathering{request, {}, count});
-  const auto take = [this, gathering, finish](const TileStore::State& state) {
-    if (state) gathering->states.push_back(state);
-    if (--gathering->left > 0) return;
-    if (!needs_developing(gathering->request)) return finish(as_they_are(gathering->states));
+  const auto states = std::make_shared<std::vector<TileStore::State>>();
+  const auto count_one = countdown(count, [this, request, states, finish] {
+    if (!needs_developing(request)) return finish({as_they_are(*states)});
     context_.runtime.offload(
-        Runtime::Pool::kDisk,
-        [gathering] { return develop_states(gathering->states, gathering->request); },
-        [finish](Result<pb::Response> result) {
-          finish(result.value ? std::move(*result.value) : error_response(result.error));
-        });
+        Runtime::Pool::kDisk, [request, states] { return develop_states(*states, request); },
+        finish);
+  });
+  const auto take = [states, count_one](const TileStore::State& state) {
+    if (state) states->push_back(state);
+    count_one();
   };
   for (int i = 0; i < count; ++i)
     store_.get({request.job(), request.tiles(i), request.samples(i)}, take);
@@ -244,7 +239,7 @@ void FilmKeeper::fetch_wanted() {
       for (const std::string& state : response.states()) receive_for(job, owner, bytes_of(state));
       fetch_wanted();
     };
-    context_.endpoint.call(*source, std::move(request), kFetchTimeout, take);
+    context_.endpoint.call(*source, std::move(request), kSlowCallTimeout, take);
   }
 }
 
