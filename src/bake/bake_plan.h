@@ -1,11 +1,10 @@
 #pragma once
 
 #include "bake/bake_options.h"
-#include "bake/bake_task.h"
 #include "bake/cell_tree.h"
 #include "bake/inventory.h"
 #include "bake/scene_sink.h"
-#include "scene/scene_index.h"
+#include "bake/task_plan.h"
 
 namespace ferry {
 
@@ -13,7 +12,7 @@ namespace ferry {
 // where the Baker keeps the scene on disk, this keeps none of it, and reads the source again for
 // each step: to survey it, to sample it, to sum up each task, and to send those that are wanted.
 // It works on the threads of the calling TBB arena. See journal/baking-on-the-farm.md.
-class BakePlan {
+class BakePlan final : public TaskPlan {
  public:
   enum class Step { kSurveying, kSampling, kSumming, kSending };
 
@@ -25,24 +24,16 @@ class BakePlan {
     // From many threads. The fraction is of the step, and zero while surveying.
     std::function<void(Step, double)> on_progress = [](Step, double) {};
   };
-  // These two are called from many threads.
-  using TakeChunk = std::function<void(size_t task, Bytes chunk)>;
-  using TaskSent = std::function<void(size_t task)>;
 
   // Cells are cut to fit `task_memory` if they can be.
   BakePlan(Source source, const BakeOptions& options, uint64_t task_memory, BlobSink& shot_images);
 
-  // Neighbours in space are neighbours here. Some cells may be empty.
-  const std::vector<BakeTask>& tasks() const { return tasks_; }
-  const std::string& source_name() const { return source_.name; }
-  // For a message about a task that is too large.
-  std::string describe(size_t task) const;
-
-  // Hands over the chunks of some tasks, and tells of each task once all of its are taken.
-  void send(std::span<const size_t> wanted, const TakeChunk& take, const TaskSent& sent);
-
-  // One part for each task. The result lacks only its shots.
-  SceneDescription join(std::span<const ScenePart> parts) const;
+  const std::vector<BakeTask>& tasks() const override { return tasks_; }
+  std::string source_name() const override { return source_.name; }
+  std::string describe(size_t task) const override;
+  void send(std::span<const size_t> wanted, const TakeChunk& take, const TaskSent& sent) override;
+  // The result lacks only its shots.
+  SceneDescription join(std::span<const ScenePart> parts) const override;
 
  private:
   // The world, or a prototype.

@@ -24,6 +24,7 @@ uint64_t room_of(const BakeTask& task) {
 }
 
 bool makes_sense(const BakeTask& task) {
+  if (task.kind == BakeTask::Kind::kGenerated) return true;  // The generator checks its recipe.
   if (task.is_image()) {
     return texels_of(task) > 0 && max(task.shape.width, task.shape.height) <= kMaxTextureSide &&
            task.shape.format <= TexelFormat::kFloat;
@@ -103,6 +104,7 @@ BlobId BakeTask::key() const {
 }
 
 uint64_t BakeTask::memory() const {
+  if (kind == Kind::kGenerated) return kGeneratorMemory;
   if (kind == Kind::kTexture) return kChunkMemory + TextureEncoder::memory(shape);
   // Its coverage and the halves of that, or else its blob.
   if (kind == Kind::kMask) return kChunkMemory + 2 * texels_of(*this);
@@ -116,11 +118,17 @@ uint64_t BakeTask::memory() const {
 }
 
 uint64_t BakeTask::weight() const {
+  if (kind == Kind::kGenerated) return generated_bytes;
   if (is_image()) return shape.blob_bytes();
   return triangles * kTypicalTriangleBytes + instances * kTypicalInstanceBytes;
 }
 
-ScenePart run_task(const BakeTask& task, size_t chunks, const ChunkReader& read, BlobSink& blobs) {
+ScenePart run_task(const BakeTask& task, size_t chunks, const ChunkReader& read, BlobSink& blobs,
+                   const Generator& generator) {
+  if (task.kind == BakeTask::Kind::kGenerated) {
+    if (!generator) throw BadInput("there is no generator to run the task");
+    return generator(task, blobs);
+  }
   return task.is_image() ? bake_image(task, chunks, read, blobs)
                          : bake_items(task, chunks, read, blobs);
 }

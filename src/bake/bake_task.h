@@ -1,8 +1,10 @@
 #pragma once
 
+#include <array>
 #include <functional>
 
 #include "bake/split.h"
+#include "base/units.h"
 #include "scene/blobs.h"
 #include "scene/scene_part.h"
 
@@ -16,6 +18,7 @@ struct BakeTask {
     kPrototype,  // Gives one region, however large.
     kTexture,    // These two give one asset, without a key.
     kMask,
+    kGenerated,  // Gives what a Generator makes of its recipe. It has no chunks.
   };
 
   // Throws BadInput unless the bytes are a task that makes sense.
@@ -31,6 +34,7 @@ struct BakeTask {
 
   BlobId digest;  // Of all that is in its chunks, however that is divided among them.
   uint64_t region_size = 0;
+  std::array<uint64_t, 4> recipe{};  // Only the Generator knows what these mean.
   Cell cell;
   Kind kind = Kind::kCell;
   TextureShape shape;
@@ -40,16 +44,23 @@ struct BakeTask {
   uint64_t triangles = 0;
   uint64_t instances = 0;
   uint64_t most_distinct = 0;  // Of either, without their copies.
+  uint64_t generated_bytes = 0;
 };
-static_assert(sizeof(BakeTask) == 96);
+static_assert(sizeof(BakeTask) == 136);
 
 // An image's chunks are its texels, in order. Any other task's are as in source_chunk.h.
 inline constexpr size_t kMaxChunkBytes = 1 << 20;
 
+// Makes a part of a procedural scene, as a pure function of the task. It may be called from many
+// threads, takes `kGeneratorMemory` at most on each, and throws BadInput for a recipe that is
+// wrong.
+using Generator = std::function<ScenePart(const BakeTask&, BlobSink&)>;
+inline constexpr uint64_t kGeneratorMemory = 48 * kMegabyte;
+
 // Runs a task on the calling thread. Nothing is trusted: it throws BadInput unless the chunks are
 // sound, and are what the task says.
 ScenePart run_task(const BakeTask& task, size_t chunks, const std::function<Bytes(size_t)>& read,
-                   BlobSink& blobs);
+                   BlobSink& blobs, const Generator& generator = {});
 
 // All that a part has stored.
 std::vector<BlobId> blobs_of(const ScenePart& part);

@@ -16,8 +16,10 @@ constexpr size_t kSendingLanes = 6;
 // A request costs as much as some tens of kilobytes, and chunks may be far smaller.
 constexpr uint64_t kAmpleRequestBytes = 256 * kKilobyte;
 constexpr uint64_t kMostGatheredBytes = 4 * kMegabyte;
-constexpr size_t kAskingLanes = 2;
+constexpr size_t kAskingLanes = 16;
+// Each request costs the leader a call or two, so the pause grows with the workers that are asked.
 constexpr auto kAskingPause = 20ms;
+constexpr auto kAskingPausePerWorker = 500us;
 constexpr auto kKeepAlive = kRoundSilence / 6;
 // A worker that is up may be busy, or be about to be called down.
 constexpr auto kWorkerPatience = 10s;
@@ -31,7 +33,7 @@ uint64_t draw_number() {
   return high << 32 | random();
 }
 
-BakeRound::BakeRound(FarmClient& farm, uint64_t bake, BakePlan& plan,
+BakeRound::BakeRound(FarmClient& farm, uint64_t bake, TaskPlan& plan,
                      const std::map<size_t, uint32_t>& workers, Handlers handlers)
     : farm_(farm), plan_(plan), handlers_(std::move(handlers)), bake_(bake) {
   deliveries_.set_capacity(2);
@@ -123,6 +125,7 @@ void BakeRound::follow_workers() {
     if (error_ || (all_sent_ && due.empty())) return;
     lock.unlock();
     side_by_side(due.size(), kAskingLanes, [&](size_t index) { ask_for_outcomes(due[index]); });
+    std::this_thread::sleep_for(due.size() * kAskingPausePerWorker);
   }
 }
 
@@ -148,8 +151,8 @@ void BakeRound::hear(uint32_t worker, const pb::BakeOutcome& outcome) {
   const std::lock_guard lock(mutex_);
   if (std::erase(workers_.at(worker).ready, outcome.task()) == 0) return;
   if (outcome.has_bad_input()) throw BadInput("{}: {}", plan_.source_name(), outcome.bad_input());
-  outcome.has_part() ? handlers_.on_baked(outcome.task(), outcome.part())
-                     : handlers_.on_trouble(worker, outcome.failure());
+  if (!outcome.has_part()) return handlers_.on_trouble(worker, outcome.failure());
+  handlers_.on_baked(outcome.task(), outcome.part());
 }
 
 pb::ApiRequest BakeRound::request_for(uint32_t worker, pb::BakeWork work) const {
@@ -183,9 +186,14 @@ std::optional<pb::ApiResponse> BakeRound::ask(uint32_t worker, pb::BakeWork work
 void BakeRound::end() {
   pb::BakeWork work;
   work.set_ends(true);
-  for (const auto& [number, worker] : workers_) {
-    if (farm_.ask_once(request_for(number, work)).status() == pb::ApiResponse::UNAVAILABLE) return;
-  }
+  std::vector<uint32_t> numbers;
+  for (const auto& entry : workers_) numbers.push_back(entry.first);
+  std::atomic<bool> is_heard = true;
+  side_by_side(numbers.size(), kAskingLanes, [&](size_t index) {
+    if (is_heard &&
+        farm_.ask_once(request_for(numbers[index], work)).status() == pb::ApiResponse::UNAVAILABLE)
+      is_heard = false;
+  });
 }
 
 }  // namespace ferry

@@ -2,7 +2,7 @@
 
 #include <tbb/concurrent_queue.h>
 
-#include "bake/bake_plan.h"
+#include "bake/task_plan.h"
 #include "client/farm_client.h"
 
 namespace ferry {
@@ -22,7 +22,7 @@ class BakeRound {
   };
 
   // `workers` has the tasks that are wanted, and who is to run each.
-  BakeRound(FarmClient& farm, uint64_t bake, BakePlan& plan,
+  BakeRound(FarmClient& farm, uint64_t bake, TaskPlan& plan,
             const std::map<size_t, uint32_t>& workers, Handlers handlers);
 
   // Throws BadInput if a task says that the source is at fault.
@@ -60,7 +60,7 @@ class BakeRound {
   void end();
 
   FarmClient& farm_;
-  BakePlan& plan_;
+  TaskPlan& plan_;
   const Handlers handlers_;
   const uint64_t bake_;
   const uint64_t round_ = draw_number();

@@ -4,6 +4,7 @@
 #include <set>
 #include <thread>
 
+#include "bake/partition.h"
 #include "client/bake_round.h"
 #include "protocol/wire/bake_terms.h"
 
@@ -20,6 +21,14 @@ constexpr double kReadingShare = 0.15;
 constexpr double kSendingShare = 0.3;
 
 bool is_empty(const BakeTask& task) { return task.weight() == 0; }
+
+uint64_t memory_lent(const pb::BakerInfo& baker, const BakeTask& task) {
+  return task.kind == BakeTask::Kind::kGenerated ? baker.idle_memory() : baker.task_memory();
+}
+
+bool can_run(const pb::BakerInfo& baker, const BakeTask& task) {
+  return task.memory() <= memory_lent(baker, task);
+}
 
 uint64_t bytes_of_blobs(const ScenePart& part) {
   uint64_t bytes = 0;
@@ -61,7 +70,7 @@ std::map<size_t, uint32_t> deal_tasks(std::span<const BakeTask> tasks,
     dealt += weight;
     for (size_t step = 0; step < bakers.size() && !workers.contains(task); ++step) {
       const pb::BakerInfo& baker = bakers[(turn + step) % bakers.size()];
-      if (tasks[task].memory() <= baker.task_memory()) workers[task] = baker.worker();
+      if (can_run(baker, tasks[task])) workers[task] = baker.worker();
     }
   }
   return workers;
@@ -78,7 +87,16 @@ FarmBake::FarmBake(FarmClient& farm, BakePlan::Source source, const BakeOptions&
     : farm_(farm),
       number_(draw_number()),
       on_progress_(std::move(on_progress)),
-      plan_(watched(std::move(source)), options, least_task_memory(), own_) {}
+      plan_(std::make_unique<BakePlan>(watched(std::move(source)), options, least_task_memory(),
+                                       own_)) {}
+
+FarmBake::FarmBake(FarmClient& farm, std::unique_ptr<TaskPlan> plan, OnProgress on_progress)
+    : farm_(farm),
+      number_(draw_number()),
+      on_progress_(std::move(on_progress)),
+      plan_(std::move(plan)) {
+  find_baked({});
+}
 
 BakePlan::Source FarmBake::watched(BakePlan::Source source) {
   source.on_progress = [this](Step step, double fraction) {
@@ -97,10 +115,10 @@ void FarmBake::show(const std::function<void(BakeProgress&)>& change) {
   on_progress_(progress_);
 }
 
-pb::ApiResponse FarmBake::find_baked(const std::vector<BlobId>& keys) {
+pb::ApiResponse FarmBake::find_baked(pb::FindBakedRequest search) {
   pb::ApiRequest request;
+  *request.mutable_find_baked() = std::move(search);
   request.mutable_find_baked()->set_bake(number_);
-  request.mutable_find_baked()->set_keys(pack_ids(keys));
   pb::ApiResponse response = farm_.call(request);
   bakers_.assign(response.bakers().begin(), response.bakers().end());
   if (bakers_.empty()) throw RefusedForNow("the farm has no worker that can write");
@@ -113,11 +131,13 @@ uint64_t FarmBake::least_task_memory() {
 }
 
 std::string FarmBake::obstacle() const {
-  const uint64_t most = std::ranges::max(bakers_, {}, &pb::BakerInfo::task_memory).task_memory();
-  for (size_t task = 0; task < plan_.tasks().size(); ++task) {
-    if (const uint64_t memory = plan_.tasks()[task].memory(); memory > most) {
+  for (size_t task = 0; task < plan_->tasks().size(); ++task) {
+    const auto lent = [&](const pb::BakerInfo& b) { return memory_lent(b, plan_->tasks()[task]); };
+    const uint64_t memory = plan_->tasks()[task].memory();
+    if (std::ranges::none_of(bakers_, [&](const pb::BakerInfo& b) { return lent(b) >= memory; })) {
+      const uint64_t most = lent(std::ranges::max(bakers_, {}, lent));
       return fmt::format("{} needs {} of memory, and no worker lends more than {}",
-                         plan_.describe(task), format_size(memory), format_size(most));
+                         plan_->describe(task), format_size(memory), format_size(most));
     }
   }
   return {};
@@ -127,8 +147,8 @@ std::string FarmBake::obstacle() const {
 std::vector<size_t> FarmBake::unmade() const {
   std::vector<size_t> wanted;
   std::set<BlobId> keys;
-  for (size_t index = 0; index < plan_.tasks().size(); ++index) {
-    const BakeTask& task = plan_.tasks()[index];
+  for (size_t index = 0; index < plan_->tasks().size(); ++index) {
+    const BakeTask& task = plan_->tasks()[index];
     if (!is_empty(task) && !made_.contains(task.key()) && keys.insert(task.key()).second)
       wanted.push_back(index);
   }
@@ -136,22 +156,38 @@ std::vector<size_t> FarmBake::unmade() const {
 }
 
 void FarmBake::note_made(size_t task, const std::string& part, uint32_t worker) {
-  made_[plan_.tasks()[task].key()] = {
+  made_[plan_->tasks()[task].key()] = {
       decode_part(Bytes(part.begin(), part.end()), "a part of the scene"), worker};
 }
 
+// Each request has keys from all over the scene. If the first finds nothing, the rest would find
+// too little to be worth a call to every worker.
 void FarmBake::look_for_receipts() {
   const std::vector<size_t> wanted = unmade();
-  for (size_t first = 0; first < wanted.size(); first += kMaxKeysPerRequest) {
+  const size_t requests = divide_up(wanted.size(), kMaxKeysPerRequest);
+  for (size_t first = 0; first < requests; ++first) {
     std::vector<BlobId> keys;
-    for (size_t i = first; i < min(wanted.size(), first + kMaxKeysPerRequest); ++i)
-      keys.push_back(plan_.tasks()[wanted[i]].key());
-    const pb::ApiResponse response = find_baked(keys);
+    for (size_t i = first; i < wanted.size(); i += requests)
+      keys.push_back(plan_->tasks()[wanted[i]].key());
+    pb::FindBakedRequest search;
+    search.set_keys(pack_ids(keys));
+    const pb::ApiResponse response = find_baked(std::move(search));
+    if (first == 0 && response.outcomes().empty()) return;
     for (const pb::BakeOutcome& found : response.outcomes()) {
       if (found.task() < keys.size())
-        note_made(wanted[first + found.task()], found.part(), found.worker());
+        note_made(wanted[first + found.task() * requests], found.part(), found.worker());
     }
   }
+}
+
+// Only generated tasks are counted, since only their sizes are known well enough to refuse a scene.
+void FarmBake::check_room_for(std::span<const size_t> wanted) {
+  pb::FindBakedRequest scene;
+  for (const BakeTask& task : plan_->tasks())
+    scene.set_geometry_bytes(scene.geometry_bytes() + task.triangles * kTypicalTriangleBytes);
+  for (const size_t task : wanted)
+    scene.set_new_bytes(scene.new_bytes() + plan_->tasks()[task].generated_bytes);
+  if (scene.new_bytes() > 0) find_baked(std::move(scene));
 }
 
 // Regions stay where they are baked, so cells are dealt evenly by themselves.
@@ -166,14 +202,19 @@ std::map<size_t, uint32_t> FarmBake::deal(std::span<const size_t> wanted) const 
       return (task.kind == BakeTask::Kind::kCell) == of_cells;
     };
     std::map<uint32_t, uint64_t> made;
-    for (const BakeTask& task : plan_.tasks()) {
+    for (const BakeTask& task : plan_->tasks()) {
       if (const auto found = made_.find(task.key()); found != made_.end() && is_meant(task))
         made[found->second.worker] += task.weight();
     }
     std::vector<size_t> meant;
     std::ranges::copy_if(wanted, std::back_inserter(meant),
-                         [&](size_t task) { return is_meant(plan_.tasks()[task]); });
-    workers.merge(deal_tasks(plan_.tasks(), meant, trusted, made));
+                         [&](size_t task) { return is_meant(plan_->tasks()[task]); });
+    std::vector<pb::BakerInfo> able = trusted;
+    std::erase_if(able, [&](const pb::BakerInfo& baker) {
+      return std::ranges::none_of(meant,
+                                  [&](size_t t) { return can_run(baker, plan_->tasks()[t]); });
+    });
+    if (!able.empty()) workers.merge(deal_tasks(plan_->tasks(), meant, able, made));
   }
   return workers;
 }
@@ -182,7 +223,7 @@ void FarmBake::run_round(std::span<const size_t> wanted) {
   const std::map<size_t, uint32_t> workers = deal(wanted);
   troubles_.clear();
   double weight = 0;
-  for (const size_t task : wanted) weight += static_cast<double>(plan_.tasks()[task].weight());
+  for (const size_t task : wanted) weight += static_cast<double>(plan_->tasks()[task].weight());
   const double left = 1 - progress_.fraction;
   double sending = 0;  // Chunks are about as large as what is baked from them.
 
@@ -195,7 +236,7 @@ void FarmBake::run_round(std::span<const size_t> wanted) {
     });
   };
   const auto on_baked = [&](size_t index, const std::string& part) {
-    const BakeTask& task = plan_.tasks()[index];
+    const BakeTask& task = plan_->tasks()[index];
     note_made(index, part, workers.at(index));
     show([&](BakeProgress& progress) {
       progress.activity = "baking";
@@ -204,7 +245,7 @@ void FarmBake::run_round(std::span<const size_t> wanted) {
     });
   };
   const auto on_trouble = [&](uint32_t worker, const std::string& why) { troubles_[worker] = why; };
-  BakeRound(farm_, number_, plan_, workers, {on_sent, on_baked, on_trouble}).run();
+  BakeRound(farm_, number_, *plan_, workers, {on_sent, on_baked, on_trouble}).run();
 }
 
 void FarmBake::make_the_rest() {
@@ -217,6 +258,7 @@ void FarmBake::make_the_rest() {
                           troubles_.empty() ? obstacle() : troubles_.begin()->second);
     }
     std::this_thread::sleep_for(fruitless * 1s);
+    check_room_for(wanted);
     run_round(wanted);
     fruitless = unmade().size() < wanted.size() ? 0 : fruitless + 1;
   }
@@ -225,9 +267,9 @@ void FarmBake::make_the_rest() {
 SceneDescription FarmBake::bake() {
   make_the_rest();
   std::vector<ScenePart> parts;
-  for (const BakeTask& task : plan_.tasks())
+  for (const BakeTask& task : plan_->tasks())
     parts.push_back(is_empty(task) ? ScenePart{} : made_.at(task.key()).part);
-  return plan_.join(parts);
+  return plan_->join(parts);
 }
 
 pb::SceneInfo FarmBake::push(Bytes index, const std::string& name,

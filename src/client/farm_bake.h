@@ -31,10 +31,12 @@ class FarmBake {
   // Reads the source, on the threads of the calling TBB arena. It sends nothing yet.
   FarmBake(FarmClient& farm, BakePlan::Source source, const BakeOptions& options,
            OnProgress on_progress);
+  // For generated tasks, which need no source.
+  FarmBake(FarmClient& farm, std::unique_ptr<TaskPlan> plan, OnProgress on_progress);
 
   // Why no worker can run one of the tasks; empty if they all can be run.
   std::string obstacle() const;
-  // The result lacks only its shots.
+  // Returns what the plan joins from the parts.
   SceneDescription bake();
   // Returns once the scene is held. Any blob that has been lost meanwhile is baked again.
   pb::SceneInfo push(Bytes index, const std::string& name, const OnUploadProgress& on_progress);
@@ -57,7 +59,8 @@ class FarmBake {
 
   BakePlan::Source watched(BakePlan::Source source);
   uint64_t least_task_memory();
-  pb::ApiResponse find_baked(const std::vector<BlobId>& keys);
+  pb::ApiResponse find_baked(pb::FindBakedRequest search);
+  void check_room_for(std::span<const size_t> wanted);
   std::vector<size_t> unmade() const;
   void look_for_receipts();
   std::map<size_t, uint32_t> deal(std::span<const size_t> wanted) const;
@@ -73,7 +76,7 @@ class FarmBake {
   BakeProgress progress_;
   std::vector<pb::BakerInfo> bakers_;
   Kept own_;  // The shots' images, and then the index.
-  BakePlan plan_;
+  const std::unique_ptr<TaskPlan> plan_;
   std::map<BlobId, Made> made_;               // By key.
   std::map<uint32_t, std::string> troubles_;  // Of the last round, by worker.
 };

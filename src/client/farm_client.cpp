@@ -71,11 +71,9 @@ FarmClient::FarmClient(Options options)
 FarmClient::~FarmClient() = default;
 
 pb::ApiResponse FarmClient::ask(const pb::ApiRequest& request) {
-  if (!request.has_push() && !request.has_generate() && !request.has_remove())
-    return ask_the_leader(request);
+  if (!request.has_push() && !request.has_remove()) return ask_the_leader(request);
   for (pb::ApiRequest versioned = request;;) {
     if (request.has_push()) versioned.mutable_push()->set_version(scenes_version_);
-    if (request.has_generate()) versioned.mutable_generate()->set_version(scenes_version_);
     if (request.has_remove()) versioned.mutable_remove()->set_version(scenes_version_);
     pb::ApiResponse response = ask_the_leader(versioned);
     if (response.status() != pb::ApiResponse::CONFLICT) return response;

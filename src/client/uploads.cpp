@@ -163,15 +163,6 @@ pb::ApiResponse push_index(FarmClient& farm, std::span<const Bytes> blobs, const
       });
 }
 
-pb::SceneInfo generate_harbor(FarmClient& farm, const pb::HarborRecipe& recipe,
-                              const std::string& name, const OnUploadProgress& on_progress) {
-  pb::ApiRequest request;
-  *request.mutable_generate()->mutable_recipe() = recipe;
-  request.mutable_generate()->set_name(name);
-  const BlobsInMemory none({});
-  return Uploader(farm, none, on_progress).repeat_until_content(request).scene();
-}
-
 pb::JobInfo submit_job(FarmClient& farm, pb::SubmitRequest submit, std::span<const Bytes> images) {
   if (submit.shot().size() > kMaxSubmittedShotBytes) {
     throw BadInput("the shot takes {} and a farm accepts {}; bake its mesh lights into the scene",

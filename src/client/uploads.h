@@ -18,11 +18,9 @@ struct UploadProgress {
 // Called from several threads, one at a time.
 using OnUploadProgress = std::function<void(const UploadProgress&)>;
 
-// These two return once the scene is held.
+// Returns once the scene is held.
 pb::SceneInfo push_scene(FarmClient& farm, const SceneFolder& folder, const std::string& name,
                          const OnUploadProgress& on_progress);
-pb::SceneInfo generate_harbor(FarmClient& farm, const pb::HarborRecipe& recipe,
-                              const std::string& name, const OnUploadProgress& on_progress);
 
 // For a scene that is on the workers already, but for `blobs`, of which its index is the last. It
 // returns the answer that has the scene held, or that wants some other blob.

@@ -32,10 +32,9 @@ Leader::Leader(const CoordinatorOptions& options, Runtime& runtime, Endpoint& en
       directory_(context_, membership_),
       blob_gc_(context_, membership_, directory_),
       library_(context_, membership_, directory_, entries),
-      builder_(context_, membership_, directory_, library_),
       board_(context_, membership_, directory_, library_, entries),
       drainer_(context_, membership_, directory_, library_, board_),
-      api_(context_, membership_, directory_, library_, builder_, board_, drainer_),
+      api_(context_, membership_, directory_, library_, board_, drainer_),
       elected_at_(runtime.now()) {
   election.write({{FarmState::kKey, context_.farm.serialized()}},
                  [this] { farm_recorded_ = true; });
@@ -183,8 +182,7 @@ void Leader::tick() {
 }
 
 void Leader::review_jobs() {
-  board_.review(builder_.wants_the_farm());
-  builder_.review(board_.is_idle());
+  board_.review();
   send_urgent_plans();
 }
 

@@ -36,7 +36,6 @@ class Leader {
   BlobDirectory directory_;
   BlobGc blob_gc_;
   SceneLibrary library_;
-  HarborBuilder builder_;
   JobBoard board_;
   Drainer drainer_;
   ApiHandler api_;

@@ -13,6 +13,8 @@ struct HarborOptions {
   uint64_t triangles = 0;           // Unique ones. Zero: as many as suit the size.
   uint64_t seed = 0;
   uint64_t region_size = 0;  // Zero: default_region_size of the scene's geometry.
+
+  bool operator==(const HarborOptions&) const = default;
 };
 
 // A harbor city, generated straight to baked form. Every part is a pure function of the options and

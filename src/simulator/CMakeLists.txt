@@ -1,4 +1,4 @@
-ferry_layer(simulator USES worker coordinator bake)
+ferry_layer(simulator USES worker coordinator harbor)
 
 add_executable(ferry_simulator_program main.cpp)
 set_target_properties(ferry_simulator_program PROPERTIES OUTPUT_NAME ferry_simulator)

@@ -2,7 +2,6 @@
 
 #include <algorithm>
 
-#include "protocol/harbor_recipe.h"
 #include "render/proof.h"
 
 namespace ferry::simulator {
@@ -114,9 +113,6 @@ pb::ApiRequest Artist::next_request() {
     *request.mutable_upload() = upload(wanted_.back());
   } else if (phase_ == Phase::kPush && !bake_.is_done()) {
     request = bake_.next_request();
-  } else if (phase_ == Phase::kPush && order_.scene.recipe) {
-    *request.mutable_generate()->mutable_recipe() = harbor_recipe(*order_.scene.recipe);
-    request.mutable_generate()->set_name(order_.scene.name);
   } else if (phase_ == Phase::kPush) {
     const SceneIndex& index = *order_.scene.index;
     *request.mutable_push()->mutable_index() = blob_ref(index.id(), index.blob().size());

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include "harbor/harbor_plan.h"
 
 #include "base/math/math.h"
 #include "simulator/hoarder.h"
@@ -74,6 +75,7 @@ void Farm::start(Machine& machine) {
   }
   WorkerOptions options{machine.name,   machine.domain,           {},
                         machine.memory, machine.hardware.threads, kKernel};
+  options.generator = harbor_generator();
   for (uint32_t i = 0; i < scenario_.coordinators; ++i)
     options.coordinators.push_back(machines_[i].name);
   options.on_refused = [this, &machine](const std::string& why) {

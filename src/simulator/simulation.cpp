@@ -231,7 +231,7 @@ class Simulation {
       nemesis_.tempt();
     }
     sightings_.note(Sighting::kHarbor,
-                    exchange.request.has_generate() && exchange.response.scene().held());
+                    exchange.request.push().name() == "harbor" && exchange.response.scene().held());
     if (exchange.is_ok() && exchange.request.bake().work().chunks_size() > 0)
       nemesis_.aim_at_bakers();
     for (const pb::BakeOutcome& outcome : exchange.response.outcomes()) {

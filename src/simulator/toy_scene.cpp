@@ -5,6 +5,7 @@
 
 #include "bake/bake_plan.h"
 #include "bake/part_baker.h"
+#include "harbor/harbor_plan.h"
 #include "protocol/terms.h"
 #include "scene/image_blob.h"
 #include "shading/shot_json.h"
@@ -182,12 +183,13 @@ ToyScene plan_yard() {
 }
 
 ToyScene bake_harbor() {
-  ToyScene scene{.name = "harbor", .recipe = HarborOptions{.size = 10 * kMegabyte}};
-  const Harbor harbor(*scene.recipe);
-  ScenePart whole;
-  for (uint32_t part = 0; part < harbor.part_count(); ++part)
-    whole.join(harbor.make_part(part, scene.blobs));
-  add_index(scene, harbor.describe(std::move(whole)));
+  ToyScene scene{.name = "harbor"};
+  const HarborPlan plan({.size = 10 * kMegabyte});
+  const Generator generate = harbor_generator();
+  std::vector<ScenePart> parts;
+  for (const BakeTask& task : plan.tasks())
+    scene.tasks.push_back({task, {}, encode_part(parts.emplace_back(generate(task, scene.blobs)))});
+  add_index(scene, plan.join(parts));
   return scene;
 }
 
@@ -250,7 +252,7 @@ Shot draw_shot(const ToyScene& scene, uint32_t tiles, uint32_t rows, Random& ran
   Shot shot;
   shot.camera.position = {random.uniform(-6, 6), random.uniform(2, 8), 11};
   shot.camera.look_at = to_double(draw_spot(random, 2));
-  if (scene.recipe) shot.camera = parse_shot(scene.index->shots()[0].json, scene.name).camera;
+  if (scene.name == "harbor") shot.camera = parse_shot(scene.index->shots()[0].json, scene.name).camera;
   shot.camera.fov = random.chance(0.3f) ? 2 : 70;  // A narrow view makes one region hot.
   shot.camera.fov_axis = CameraSettings::FovAxis::kHorizontal;
   shot.lights = draw_lights(random, images);

@@ -4,7 +4,6 @@
 
 #include "bake/bake_task.h"
 #include "base/sampling/random.h"
-#include "harbor/harbor.h"
 #include "scene/scene_index.h"
 #include "shading/shot.h"
 
@@ -36,8 +35,7 @@ struct ToyScene {
   std::string name;
   BlobShelf blobs;  // The index too.
   std::shared_ptr<const SceneIndex> index;
-  std::optional<HarborOptions> recipe;  // For one that is generated on the farm, and not pushed.
-  std::vector<ToyTask> tasks;           // For one that is baked there.
+  std::vector<ToyTask> tasks;  // For one that is baked or generated on the farm.
 };
 
 // A few, baked once. Some of their blobs are the same.

@@ -1,7 +1,6 @@
 #include "worker/worker.h"
 
 #include "worker/bake/bake_service.h"
-#include "worker/bake/part_maker.h"
 #include "worker/jobs/known_jobs.h"
 #include "worker/leader_link.h"
 #include "worker/status/disk_health.h"
@@ -59,7 +58,6 @@ class Worker::Parts {
         home_(context_, stats_, loader_, scheduler_, stealer_, inbox_, [this] { rays_.wake(); }),
         rays_(context_, stats_, loader_, memory_.pages(), router_, inbox_, home_, replicators_),
         page_server_(context_, memory_.pages()),
-        part_maker_(context_, broker_),
         bakes_(context_, disk, broker_),
         scrubber_(context_),
         disk_health_(context_, disk, keeper_.store()),
@@ -94,7 +92,6 @@ class Worker::Parts {
       case pb::Request::kReadPages: return page_server_.serve(request.read_pages(), respond);
       case pb::Request::kReadTiles: return keeper_.serve(request.read_tiles(), respond);
       case pb::Request::kSteal: return respond(scheduler_.serve(request.steal()));
-      case pb::Request::kMakePart: return part_maker_.serve(request.make_part(), respond);
       case pb::Request::kBake: return bakes_.serve(std::move(*request.mutable_bake()), respond);
       case pb::Request::kFindReceipts:
         return bakes_.receipts().serve(request.find_receipts(), respond);
@@ -293,7 +290,6 @@ class Worker::Parts {
   Home home_;
   RayPlane rays_;
   PageServer page_server_;
-  PartMaker part_maker_;
   BakeService bakes_;
   Scrubber scrubber_;
   DiskHealth disk_health_;

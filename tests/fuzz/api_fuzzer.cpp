@@ -74,7 +74,7 @@ std::vector<Bytes> seeds() {
                   "GET /v1/jobs/1/pixels?tiles=0,1\nGET /v1/jobs/1/watch?etag=1\n"
                   "GET /v1/scenes/specimen/regions\nGET /v1/leader\n"
                   "POST /v1/jobs/1/cancel\n"
-                  R"(POST /v1/harbors {"name": "harbor", "recipe": {"size": 1}})")};
+                  R"(POST /v1/bakes {"bake": "1", "geometry_bytes": "1", "new_bytes": "1"})")};
 }
 
 // Changes a field of one request, or adds one of any kind that the API has.

@@ -76,7 +76,7 @@ class HostileClient(FarmTest):
             ("/v1/jobs", submit | {"shot": '{"resolution": [65535, 65535]}'}, 400),
             ("/v1/jobs", field(1, b"\xff") + field(2, b"harbor"), 400),
             ("/v1/scenes", {"name": "x", "index": {"id": index, "bytes": 2**60}}, 400),
-            ("/v1/harbors", {"name": "x", "recipe": {"size": 2**64 - 1}}, 400),
+            ("/v1/bakes", {"geometry_bytes": 2**64 - 1, "new_bytes": 2**64 - 1}, 400),
             ("/v1/blobs", {"chunk": wild_chunk}, 500),
         ]:
             with self.subTest(path=path, body=str(body)[:80]):

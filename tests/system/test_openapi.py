@@ -100,8 +100,7 @@ class RealAnswers(FarmTest):
 
     def finish_a_job(self):
         """Returns the scene's id and the job's number."""
-        harbor = {"name": "harbor", "recipe": {"size": "20000000"}}
-        wait_until(lambda: self.ask("generate", harbor)["held"], "the harbor")
+        self.ferry("generate", "harbor", "--size", "20MB", "--name", "harbor")
         scene = self.ask("scene", scene="harbor")
         shot = json.loads(scene["shots"][0]["json"]) | {"resolution": [64, 36], "spp": 2}
         order = {"request_key": "k", "scene": "harbor", "shot": json.dumps(shot)}

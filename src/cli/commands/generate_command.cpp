@@ -7,8 +7,8 @@
 #include "cli/options/farm_option.h"
 #include "cli/options/options.h"
 #include "cli/output/progress_bar.h"
-#include "harbor/harbor.h"
-#include "protocol/harbor_recipe.h"
+#include "client/farm_bake.h"
+#include "harbor/harbor_plan.h"
 #include "scene/scene_folder.h"
 
 namespace ferry {
@@ -60,11 +60,23 @@ void generate_to_folder(const GenerateOptions& options) {
 }
 
 void generate_on_farm(const GenerateOptions& options) {
+  auto plan = std::make_unique<HarborPlan>(options.harbor);
   FarmClient farm = options.farm.connect();
   ProgressBar bar("Generating");
-  const pb::SceneInfo scene = generate_harbor(
-      farm, harbor_recipe(options.harbor), options.name.empty() ? options.scene : options.name,
-      [&](const UploadProgress& progress) { bar.update(progress.fraction); });
+  FarmBake bake(farm, std::move(plan),
+                [&](const BakeProgress& progress) { bar.update(progress.fraction); });
+  if (const std::string obstacle = bake.obstacle(); !obstacle.empty()) {
+    throw BadInput(
+        "{}; give the workers more memory, or generate the harbor into a folder and push it",
+        obstacle);
+  }
+  Bytes index = encode_index(bake.bake());
+  // Nothing was sent, so the bar has that share left for the workers' copying.
+  const double baked = bake.progress().fraction;
+  const pb::SceneInfo scene = bake.push(
+      std::move(index), options.name.empty() ? options.scene : options.name,
+      [&](const UploadProgress& copied) { bar.update(baked + (1 - baked) * copied.fraction); });
+  bake.release();
   bar.finish();
   announce_scene(scene);
 }

@@ -8,6 +8,7 @@
 #include "cli/commands/commands.h"
 #include "cli/options/node_options.h"
 #include "cli/options/options.h"
+#include "harbor/harbor_plan.h"
 #include "net/tcp_transport.h"
 #include "protocol/memory_budget.h"
 #include "protocol/probe/kernel_probe.h"
@@ -75,7 +76,7 @@ void run_worker(const WorkerCommand& command) {
     runtime.post([reason] { throw Failure("the farm refuses this worker: {}", reason); });
   };
   Worker worker({node.name, command.domain, command.coordinators, memory, threads, kernel, give_up,
-                 key ? TcpTransport::kTlsBytes : 0},
+                 key ? TcpTransport::kTlsBytes : 0, harbor_generator()},
                 runtime, transport, disk);
   run_until_stopped(runtime,
                     fmt::format("at {}, with {} and {} thread(s); kernel {:016x}",

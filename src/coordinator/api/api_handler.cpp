@@ -17,13 +17,12 @@ struct ApiHandler::Submission {
 };
 
 ApiHandler::ApiHandler(LeaderContext& context, const Membership& membership,
-                       BlobDirectory& directory, SceneLibrary& library, HarborBuilder& builder,
-                       JobBoard& board, Drainer& drainer)
+                       BlobDirectory& directory, SceneLibrary& library, JobBoard& board,
+                       Drainer& drainer)
     : context_(context),
       membership_(membership),
       directory_(directory),
       library_(library),
-      builder_(builder),
       board_(board),
       drainer_(drainer),
       bakes_(context, membership, directory),
@@ -55,7 +54,6 @@ void ApiHandler::dispatch(const pb::ApiRequest& request, const Reply& reply) {
   switch (request.request_case()) {
     case pb::ApiRequest::kPush: return library_.push(request.push(), reply);
     case pb::ApiRequest::kFindBaked: return bakes_.find_baked(request.find_baked(), reply);
-    case pb::ApiRequest::kGenerate: return builder_.generate(request.generate(), reply);
     case pb::ApiRequest::kScene:
       return library_.describe(scene_meant(request, request.scene().scene()), reply);
     case pb::ApiRequest::kRemove:

@@ -4,7 +4,7 @@
 #include "coordinator/api/job_watcher.h"
 #include "coordinator/api/region_heat_map.h"
 #include "coordinator/drain/drainer.h"
-#include "coordinator/scenes/harbor_builder.h"
+#include "coordinator/scenes/scene_library.h"
 
 namespace ferry {
 
@@ -13,7 +13,7 @@ namespace ferry {
 class ApiHandler {
  public:
   ApiHandler(LeaderContext& context, const Membership& membership, BlobDirectory& directory,
-             SceneLibrary& library, HarborBuilder& builder, JobBoard& board, Drainer& drainer);
+             SceneLibrary& library, JobBoard& board, Drainer& drainer);
 
   void handle(const pb::ApiRequest& request, const Reply& reply);
   pb::FarmInfo describe_farm() const;
@@ -42,7 +42,6 @@ class ApiHandler {
   const Membership& membership_;
   BlobDirectory& directory_;
   SceneLibrary& library_;
-  HarborBuilder& builder_;
   JobBoard& board_;
   Drainer& drainer_;
   BakeApi bakes_;

@@ -1,6 +1,7 @@
 #include "coordinator/api/bake_api.h"
 
 #include "bake/bake_task.h"
+#include "coordinator/scenes/placement.h"
 #include "protocol/wire/bake_terms.h"
 
 namespace ferry {
@@ -10,6 +11,25 @@ constexpr Duration kSearchTimeout = 10s;
 // What an interrupted bake has made is kept this long, for the same command to find.
 constexpr Duration kTimeToResume = 1h;
 constexpr size_t kMaxBakes = 256;
+constexpr size_t kPartsReleasedAtOnce = 128;
+
+// Throws as check_capacity does. It can only estimate, since the scene has no regions yet.
+void check_room_for(const pb::FindBakedRequest& scene, const Membership& membership) {
+  double all_memory = 0;
+  for (const WorkerNumber worker : membership.writable())
+    all_memory += static_cast<double>(membership[worker].budget().scene);
+  std::map<WorkerNumber, Burden> burdens;
+  for (const WorkerNumber worker : membership.writable()) {
+    const auto share_of = [&](uint64_t bytes) {
+      return static_cast<uint64_t>(static_cast<double>(min(bytes, kGigabyte * kMegabyte)) *
+                                   static_cast<double>(membership[worker].budget().scene) /
+                                   all_memory);
+    };
+    burdens[worker] = {share_of(scene.geometry_bytes()),
+                       share_of(scene.new_bytes()) * membership.copies()};
+  }
+  check_capacity(burdens, membership);
+}
 
 }  // namespace
 
@@ -30,16 +50,30 @@ BakeApi::BakeApi(LeaderContext& context, const Membership& membership, BlobDirec
   lifetime_.every(context.runtime, 1s, [this] {
     const Duration kept =
         std::clamp<Duration>(context_.options.keep_unused, kRoundSilence, kTimeToResume);
-    std::erase_if(bakes_, [&](const auto& entry) {
-      return context_.runtime.now() - entry.second.last_heard > kept;
-    });
+    for (auto next = bakes_.begin(); next != bakes_.end();) {
+      const auto& [number, bake] = *next++;
+      if (context_.runtime.now() - bake.last_heard > kept) forget(number);
+    }
   });
+}
+
+void BakeApi::forget(uint64_t bake) {
+  if (auto entry = bakes_.extract(bake))
+    release(std::make_shared<Holds>(std::move(entry.mapped().holds)));
+}
+
+// A bake may hold hundreds of thousands of blobs, so they are let go over many callbacks.
+void BakeApi::release(const std::shared_ptr<Holds>& holds) {
+  for (size_t i = 0; i < kPartsReleasedAtOnce && !holds->empty(); ++i) holds->erase(holds->begin());
+  if (!holds->empty())
+    context_.runtime.after(10ms, lifetime_.guard([this, holds] { release(holds); }));
 }
 
 void BakeApi::hear_of(uint64_t bake) {
   if (bakes_.size() == kMaxBakes && !bakes_.contains(bake)) {
-    bakes_.erase(
-        std::ranges::min_element(bakes_, {}, [](const auto& e) { return e.second.last_heard; }));
+    forget(std::ranges::min_element(bakes_, {}, [](const auto& e) {
+             return e.second.last_heard;
+           })->first);
   }
   bakes_[bake].last_heard = context_.runtime.now();
 }
@@ -54,11 +88,12 @@ void BakeApi::hold(uint64_t bake, std::vector<BlobId> part) {
 
 void BakeApi::find_baked(const pb::FindBakedRequest& request, const Reply& reply) {
   if (request.is_over()) {
-    bakes_.erase(request.bake());
+    forget(request.bake());
     return reply.send({});
   }
   unpack_ids(request.keys(), kMaxKeysPerRequest);
   if (membership_.writable().empty()) membership_.require_writers();
+  if (request.new_bytes() > 0) check_room_for(request, membership_);
   hear_of(request.bake());
   if (request.keys().empty()) return ask_workers(request, reply);
   directory_.when_complete(
@@ -73,6 +108,7 @@ void BakeApi::ask_workers(const pb::FindBakedRequest& request, const Reply& repl
       pb::BakerInfo& baker = *search->response.add_bakers();
       baker.set_worker(worker);
       baker.set_task_memory(task_memory(membership_[worker].budget()));
+      baker.set_idle_memory(idle_memory(membership_[worker].budget()));
     }
     reply.send(std::move(search->response));
   };

@@ -22,11 +22,14 @@ class BakeApi {
 
  private:
   struct Search;
+  using Holds = std::map<BlobId, BlobHold>;  // By the hash of a part's ids.
   struct Bake {
     Instant last_heard;
-    std::map<BlobId, BlobHold> holds;  // By the hash of a part's ids.
+    Holds holds;
   };
 
+  void forget(uint64_t bake);
+  void release(const std::shared_ptr<Holds>& holds);
   void ask_workers(const pb::FindBakedRequest& request, const Reply& reply);
 
   LeaderContext& context_;

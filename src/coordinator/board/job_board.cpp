@@ -124,8 +124,8 @@ void JobBoard::review_storage() {
   open_.review();
 }
 
-void JobBoard::review(bool hold_new) {
-  scheduler_.review(open_.jobs(), hold_new);
+void JobBoard::review() {
+  scheduler_.review(open_.jobs());
   review_in_turn(true, kTracedTilesPerTick, traced_cursor_);
   review_in_turn(false, kUntracedTilesPerTick, untraced_cursor_);
 }
@@ -150,11 +150,6 @@ void JobBoard::review_in_turn(bool traced, int64_t tiles, uint32_t& cursor) {
     }
     if (job.review(refined)) tiles -= job.record().tiles();
   }
-}
-
-bool JobBoard::is_idle() const {
-  return std::ranges::none_of(open_.jobs(),
-                              [](const auto& entry) { return entry.second->is_tracing(); });
 }
 
 void JobBoard::add_to_plan(WorkerNumber worker, uint64_t since, pb::Plan& plan) const {

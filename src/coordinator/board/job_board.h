@@ -38,11 +38,9 @@ class JobBoard {
   pb::JobInfo info(const Job& job, bool in_detail) const;
   pb::RoomInfo room() const { return retention_.info(); }
 
-  // While `hold_new` is set, no further job starts.
-  void review(bool hold_new);
+  void review();
   // Expires jobs, closes those that are at rest, and repairs the copies of their images and shots.
   void review_storage();
-  bool is_idle() const;
   void add_to_plan(WorkerNumber worker, uint64_t since, pb::Plan& plan) const;
 
  private:

@@ -204,12 +204,6 @@ void HeldScene::set_name(const std::string& name) {
   save();
 }
 
-void HeldScene::set_origin(const pb::HarborOrigin& origin) {
-  if (record_.has_origin()) return;
-  *record_.mutable_origin() = origin;
-  save();
-}
-
 void HeldScene::set_traced(bool traced) {
   if (traced) note_use();
   if (traced_ == traced) return;

@@ -33,8 +33,6 @@ class HeldScene {
   // Moves to COPYING, from which `review` goes on to HELD.
   void await_copies();
   void set_name(const std::string& name);
-  // Only the first is kept.
-  void set_origin(const pb::HarborOrigin& origin);
   void set_traced(bool traced);
   // That of its first job in line.
   void set_view(const std::string& view) { balancer_.set_view(view); }

@@ -160,8 +160,7 @@ std::string describe_shortage(const Burden& burden, uint64_t all_memory,
 
 }  // namespace
 
-Placement place_regions(const SceneIndex& scene, const Membership& membership,
-                        std::span<const WorkerNumber> firsts) {
+Placement place_regions(const SceneIndex& scene, const Membership& membership) {
   if (scene.regions().size() > kMaxPlacedRegions) {
     throw BadInput(
         "the scene has {} regions, and a farm places {} at most; bake it with a larger "
@@ -170,8 +169,7 @@ Placement place_regions(const SceneIndex& scene, const Membership& membership,
   }
   if (membership.writable().empty()) membership.require_writers();
   const Ring ring(scene, membership);
-  const std::vector<WorkerNumber> dealt =
-      firsts.empty() ? deal_runs(scene, ring) : std::vector(firsts.begin(), firsts.end());
+  const std::vector<WorkerNumber> dealt = deal_runs(scene, ring);
 
   std::map<WorkerNumber, size_t> totals;
   std::map<WorkerNumber, size_t> seen;

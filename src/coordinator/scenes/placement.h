@@ -15,11 +15,9 @@ inline constexpr size_t kMaxHolders = 4;
 // Keeps a scene's record within what etcd takes at once.
 inline constexpr size_t kMaxPlacedRegions = 100'000;
 
-// Gives each worker a run of the dealing order, in proportion to its size, unless `firsts`
-// names each region's first holder. A worker's second copies are spread over many peers, so that
-// its loss burdens none of them much.
-Placement place_regions(const SceneIndex& scene, const Membership& membership,
-                        std::span<const WorkerNumber> firsts);
+// Gives each worker a run of the dealing order, in proportion to its size. A worker's second copies
+// are spread over many peers, so that its loss burdens none of them much.
+Placement place_regions(const SceneIndex& scene, const Membership& membership);
 
 // What a scene asks of each worker.
 struct Burden {

@@ -31,6 +31,13 @@ void list(const NameList& names, google::protobuf::RepeatedPtrField<std::string>
   }
 }
 
+void check_name(const std::string& name) {
+  const bool printable = std::ranges::none_of(name, [](unsigned char c) { return c < ' '; });
+  if (name.empty() || name.size() > kMaxNameLength || !printable) {
+    throw BadInput("a scene's name must have from 1 to {} printable characters", kMaxNameLength);
+  }
+}
+
 }  // namespace
 
 SceneLibrary::SceneLibrary(LeaderContext& context, const Membership& membership,
@@ -45,13 +52,6 @@ SceneLibrary::SceneLibrary(LeaderContext& context, const Membership& membership,
   }
   for (const auto& [key, id] : entries) {
     if (key.starts_with(kNamePrefix)) ids_by_name_[key.substr(kNamePrefix.size())] = id;
-  }
-}
-
-void SceneLibrary::check_name(const std::string& name) {
-  const bool printable = std::ranges::none_of(name, [](unsigned char c) { return c < ' '; });
-  if (name.empty() || name.size() > kMaxNameLength || !printable) {
-    throw BadInput("a scene's name must have from 1 to {} printable characters", kMaxNameLength);
   }
 }
 
@@ -240,7 +240,7 @@ void SceneLibrary::place(const Push& push) {
   context_.runtime.offload(
       Runtime::Pool::kDisk,
       [index = push.index, last_version = push.last_version, locations = push.locations,
-       fresh = place_regions(*push.index, membership_, {}), earlier = std::move(earlier),
+       fresh = place_regions(*push.index, membership_), earlier = std::move(earlier),
        workers = WorkerSnapshot(membership_)] {
         return PlacementChoice(*index, fresh, holders_by_blob(last_version.get(), earlier), workers,
                                *locations);
@@ -313,20 +313,8 @@ void SceneLibrary::answer_push(HeldScene& scene, const pb::PushRequest& request,
                           [reply, response = std::move(response)] { reply.send(response); });
 }
 
-HeldScene& SceneLibrary::adopt(const std::shared_ptr<const SceneIndex>& index,
-                               const std::string& name, std::span<const WorkerNumber> firsts) {
-  if (!scenes_.contains(index->id().hex()))
-    add(*index, name, place_regions(*index, membership_, firsts));
-  HeldScene& scene = scenes_.at(index->id().hex());
-  scene.hold_blobs(*index);
-  scene.note_use();
-  scene.set_removed(false);
-  scene.await_copies();
-  return scene;
-}
-
-HeldScene& SceneLibrary::add(const SceneIndex& index, const std::string& name,
-                             const Placement& placement) {
+void SceneLibrary::add(const SceneIndex& index, const std::string& name,
+                       const Placement& placement) {
   if (scenes_.size() >= kMaxScenes)
     throw BadInput("the farm already holds {} scenes, which is its limit; see `ferry remove`",
                    kMaxScenes);
@@ -349,9 +337,8 @@ HeldScene& SceneLibrary::add(const SceneIndex& index, const std::string& name,
   context_.election.write({{HeldScene::kPrefix + index.id().hex(), record.SerializeAsString()}},
                           [] {});
   catalog_revision_ = context_.plan.stamp_urgent();
-  return scenes_
-      .try_emplace(index.id().hex(), context_, membership_, std::move(record), catalog_revision_)
-      .first->second;
+  scenes_.try_emplace(index.id().hex(), context_, membership_, std::move(record),
+                      catalog_revision_);
 }
 
 void SceneLibrary::describe(const std::string& scene, const Reply& reply) {

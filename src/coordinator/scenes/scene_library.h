@@ -37,10 +37,6 @@ class SceneLibrary {
   void describe(const std::string& scene, const Reply& reply);
   // From the workers, unless it was used lately. If it cannot be had, `reply` is told instead.
   void load_index(const pb::BlobRef& blob, const Reply& reply, const WithIndex& then);
-  // For a scene whose blobs are on the workers already, each region's on `firsts`. Nothing happens
-  // if the farm knows the scene.
-  HeldScene& adopt(const std::shared_ptr<const SceneIndex>& index, const std::string& name,
-                   std::span<const WorkerNumber> firsts);
 
   // Takes that name from it, or all if none is given. With its last name it is removed.
   void remove(HeldScene& scene, const std::string& name);
@@ -56,8 +52,6 @@ class SceneLibrary {
     if (late) tell_the_version(reply);
     return late;
   }
-
-  static void check_name(const std::string& name);
 
  private:
   // One request of a push, on its way through the steps that are too long for the loop.
@@ -75,7 +69,7 @@ class SceneLibrary {
   void list_needs(const Push& push);
   void learn_blobs();
   void drop_unwanted();
-  HeldScene& add(const SceneIndex& index, const std::string& name, const Placement& placement);
+  void add(const SceneIndex& index, const std::string& name, const Placement& placement);
   void tell_the_version(const Reply& reply) const;
   size_t slot_of(const std::string& name_or_id) const;
   void raise_version(const std::vector<std::string>& changed, Election::Writes& writes);

@@ -40,13 +40,9 @@ uint64_t frame_memory(const Membership& membership) {
   return least;
 }
 
-void Scheduler::review(const std::map<uint32_t, Job*>& jobs, bool hold_new) {
+void Scheduler::review(const std::map<uint32_t, Job*>& jobs) {
   line_up(jobs);
   Waits waits = waits_for_memory();
-  for (const Job* job : line_) {
-    if (hold_new && !job->is_tracing())
-      waits[job->record().number()] = "the workers are generating a scene";
-  }
   limit_jobs_per_artist(waits);
   follow(choose_cast(waits), waits);
 }

@@ -15,9 +15,8 @@ class Scheduler {
   Scheduler(LeaderContext& context, const Membership& membership, SceneLibrary& library)
       : context_(context), membership_(membership), library_(library) {}
 
-  // Tells each open job whether it is traced or why not, and when it may end. While `hold_new` is
-  // set, no further job starts.
-  void review(const std::map<uint32_t, Job*>& jobs, bool hold_new);
+  // Tells each open job whether it is traced or why not, and when it may end.
+  void review(const std::map<uint32_t, Job*>& jobs);
   void add_to_plan(uint64_t since, pb::Plan& plan) const;
 
  private:

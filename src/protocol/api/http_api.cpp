@@ -33,7 +33,6 @@ constexpr Route kRoutes[] = {
     {"POST", "/v1/scenes", Request::kPush, 0, kSmallBody, kOwnSceneName},
     {"POST", "/v1/bakes", Request::kFindBaked, 0, kSmallBody, kArtist},
     {"POST", "/v1/bakes/work", Request::kBake, 0, 2 * kBlobChunkBytes, kArtist, kGateway},
-    {"POST", "/v1/harbors", Request::kGenerate, Response::kSceneFieldNumber, kSmallBody, kOperator},
     {"GET", "/v1/scenes/{scene}", Request::kScene, Response::kSceneFieldNumber, 0, kAnyToken},
     {"GET", "/v1/scenes/{scene}/regions", Request::kRegions, Response::kAtlasFieldNumber, 0,
      kAnyToken},

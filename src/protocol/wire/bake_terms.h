@@ -6,7 +6,7 @@
 // The limits of baking on a farm, on which clients, the leader and workers agree.
 namespace ferry {
 
-inline constexpr size_t kMaxKeysPerRequest = 2048;
+inline constexpr size_t kMaxKeysPerRequest = 512;  // The leader sends them to every worker.
 inline constexpr int kMaxOrdersPerRequest = 32;
 inline constexpr int kMaxChunksPerRequest = 256;
 inline constexpr size_t kMaxChunksPerTask = 1 << 15;
@@ -16,6 +16,9 @@ inline constexpr std::chrono::seconds kRoundSilence{60};
 
 // The most that a worker lends to one task.
 inline uint64_t task_memory(const MemoryBudget& budget) { return budget.scene / 2; }
+// A source can be cut into smaller tasks, or baked by the client, but a generator needs a fixed
+// amount. So a small worker runs a generated task alone, with all the memory that frames would use.
+inline uint64_t idle_memory(const MemoryBudget& budget) { return budget.scene + budget.pages; }
 
 // Throws BadInput if there are more.
 inline std::vector<BlobId> unpack_ids(const std::string& packed, size_t most) {

@@ -83,7 +83,7 @@ pb::SceneReport ScriptedBlobs::report(const std::string& scene) const {
   return report;
 }
 
-pb::Response ScriptedBlobs::make_part(uint32_t index) {
+Bytes ScriptedBlobs::make_part(uint32_t index) {
   ScenePart part;
   if (index == 0) part.assets = real_skies();
   const uint32_t row = index / kRegionsInARow;
@@ -99,9 +99,7 @@ pb::Response ScriptedBlobs::make_part(uint32_t index) {
   if (!held_.contains(region.blob)) ++content_.region_copies[region.blob];
   add(region.blob);
   for (const Asset& asset : part.assets) add(asset.blob);
-  pb::Response response;
-  response.set_data(std::string(text_of(encode_part(part))));
-  return response;
+  return encode_part(part);
 }
 
 // A cursor is one more than the blobs that have been listed.
@@ -120,7 +118,11 @@ pb::Response ScriptedBlobs::list(uint64_t cursor) const {
 
 pb::Response ScriptedBlobs::serve(const pb::Request& request) {
   pb::Response response;
-  if (request.has_make_part()) return make_part(request.make_part().part());
+  for (const pb::BakeOrder& order : request.bake().orders()) {
+    pb::BakeOutcome& outcome = *response.add_outcomes();
+    outcome.set_task(order.task());
+    outcome.set_part(std::string(text_of(make_part(order.task()))));
+  }
   if (request.has_list_blobs()) return list(request.list_blobs().cursor());
   if (request.has_write_blob()) {
     const pb::BlobChunk& chunk = request.write_blob();

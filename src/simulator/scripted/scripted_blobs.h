@@ -20,7 +20,7 @@ struct ScriptedContent {
 };
 
 // A scripted worker's blobs. It copies the regions that its plan gives it at a steady pace, and
-// answers the leader's calls about blobs and parts of a harbor.
+// answers calls about blobs and orders for parts of a harbor.
 class ScriptedBlobs {
  public:
   explicit ScriptedBlobs(ScriptedContent& content) : content_(content) {}
@@ -41,7 +41,7 @@ class ScriptedBlobs {
     bool is_complete = false;
   };
 
-  pb::Response make_part(uint32_t part);
+  Bytes make_part(uint32_t part);
   pb::Response list(uint64_t cursor) const;
   const std::vector<BlobId>& blobs_of(const std::string& scene, uint32_t region);
 

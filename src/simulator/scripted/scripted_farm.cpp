@@ -1,6 +1,9 @@
 #include "simulator/scripted/scripted_farm.h"
 
 #include "coordinator/jobs/job_requests.h"
+#include "harbor/harbor_plan.h"
+#include "protocol/api/http_api.h"
+#include "protocol/wire/bake_terms.h"
 #include "shading/shot_json.h"
 
 namespace ferry::simulator {
@@ -107,8 +110,13 @@ pb::ApiResponse ScriptedFarm::ask(const pb::ApiRequest& request) {
     MeteredCoordinator* coordinator = leader();
     if (coordinator == nullptr) continue;
     const auto answer = std::make_shared<std::optional<pb::ApiResponse>>();
-    coordinator->handle(request,
-                        [answer](pb::ApiResponse response) { *answer = std::move(response); });
+    const auto keep = [answer](pb::ApiResponse response) { *answer = std::move(response); };
+    if (is_for_a_gateway(request)) {
+      gateway_.set_leader(etcd_.last_writer());
+      gateway_process_.run([this, request, keep] { gateway_.handle(request, keep); });
+    } else {
+      coordinator->handle(request, keep);
+    }
     run_until([&] { return answer->has_value(); }, 30s, 1ms);
     const pb::ApiResponse& response = answer->value();
     if (response.status() == pb::ApiResponse::OK) return response;
@@ -130,15 +138,49 @@ pb::FarmInfo ScriptedFarm::status() {
   return ask(request).farm();
 }
 
+// It asks the leader what `ferry generate` would, but every order is answered at once.
 void ScriptedFarm::generate_harbor(const std::string& name, uint64_t bytes, uint64_t triangles,
                                    uint32_t textures_per_region) {
   script_.content.textures_per_region = textures_per_region;
+  const HarborPlan plan({bytes, triangles});
+  std::vector<BlobId> keys;
+  for (const BakeTask& task : plan.tasks()) keys.push_back(task.key());
+  pb::ApiRequest search;
+  keys.resize(min(keys.size(), kMaxKeysPerRequest));
+  search.mutable_find_baked()->set_keys(pack_ids(keys));
+  const pb::ApiResponse found = ask(search);
+
+  std::vector<ScenePart> parts;
+  for (int baker = 0; baker < found.bakers_size(); ++baker) {
+    const size_t end = plan.tasks().size() * (baker + 1) / found.bakers_size();
+    while (parts.size() < end) {
+      pb::ApiRequest request;
+      request.mutable_bake()->set_worker(found.bakers(baker).worker());
+      for (size_t task = parts.size(); task < min(end, parts.size() + kMaxOrdersPerRequest); ++task)
+        request.mutable_bake()->mutable_work()->add_orders()->set_task(static_cast<uint32_t>(task));
+      const pb::ApiResponse response = ask(request);
+      for (const pb::BakeOutcome& outcome : response.outcomes())
+        parts.push_back(decode_part(Bytes(outcome.part().begin(), outcome.part().end()), "a part"));
+    }
+  }
+  push(name, encode_index(plan.join(parts)));
+  search.mutable_find_baked()->set_is_over(true);
+  ask(search);
+}
+
+void ScriptedFarm::push(const std::string& name, const Bytes& index) {
   pb::ApiRequest request;
-  request.mutable_generate()->set_name(name);
-  request.mutable_generate()->mutable_recipe()->set_size(bytes);
-  request.mutable_generate()->mutable_recipe()->set_triangles(triangles);
+  pb::BlobChunk& chunk = *request.mutable_upload()->mutable_chunk();
+  const pb::BlobRef blob = *chunk.mutable_blob() = blob_ref(BlobId::of(index), index.size());
+  for (size_t offset = 0; offset < index.size(); offset += kBlobChunkBytes) {
+    chunk.set_offset(offset);
+    chunk.set_data(&index[offset], min<size_t>(kBlobChunkBytes, index.size() - offset));
+    ask(request);
+  }
+  *request.mutable_push()->mutable_index() = blob;
+  request.mutable_push()->set_name(name);
   if (!run_until([&] { return ask(request).scene().held(); }, 10min, 500ms))
-    throw Violation("the harbor is still not held");
+    throw Violation("the scene is still not held");
 }
 
 pb::SubmitRequest ScriptedFarm::order(Frame frame) {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "coordinator/gateway/gateway.h"
 #include "simulator/scripted/metered_coordinator.h"
 #include "simulator/scripted/scripted_worker.h"
 
@@ -57,12 +58,18 @@ class ScriptedFarm {
 
  private:
   pb::SubmitRequest order(Frame frame);
+  void push(const std::string& name, const Bytes& index);
 
   Timeline timeline_;
   Network network_;
   MetadataCluster etcd_;
   LoopCost cost_;
   Script script_;
+  // A gateway has a loop of its own, so its work is no part of the leader's cost.
+  Hardware gateway_hardware_;
+  Process gateway_process_{timeline_, gateway_hardware_, 0, [](const std::string&) {}};
+  SimulatedTransport gateway_transport_{timeline_, network_, gateway_process_, "gateway"};
+  Gateway gateway_{gateway_process_, gateway_transport_};
   std::array<std::unique_ptr<MeteredCoordinator>, 2> coordinators_;
   std::vector<std::unique_ptr<ScriptedWorker>> workers_;
   uint32_t finished_tiles_ = 0;

@@ -153,7 +153,9 @@ pb::Response BakeService::take_orders(const pb::BakeWork& work, Round& round) {
       Order order{{work.round(), given.task()},
                   BakeTask::decode(bytes_of(given.definition())),
                   unpack_ids(given.chunks(), kMaxChunksPerTask)};
-      if (order.task.memory() > task_memory(context_.budget))
+      const MemoryBudget budget(context_.options.memory, context_.options.threads);
+      const bool is_generated = order.task.kind == BakeTask::Kind::kGenerated;
+      if (order.task.memory() > (is_generated ? idle_memory(budget) : task_memory(budget)))
         throw BadInput("a task needs more memory than this worker lends");
       waiting_.push_back(std::move(order));
       round.outcomes[given.task()];
@@ -174,12 +176,17 @@ uint64_t BakeService::bytes_held() const {
 }
 
 // Rays must never wait for a task. So beside a frame there is one at a time, on a thread that
-// traces none.
+// traces none. A task that is too large to run beside a frame waits to have the worker alone.
 void BakeService::start_waiting() {
   const bool is_tracing = context_.cluster.is_tracing();
   while (!waiting_.empty() && running_ < (is_tracing ? 1 : context_.options.threads)) {
-    const uint64_t memory = waiting_.front().task.memory();
-    if (!broker_.reserve(memory)) return;
+    uint64_t memory = waiting_.front().task.memory();
+    if (memory > task_memory(context_.budget)) {
+      if (is_tracing || running_ > 0) return;
+      memory = broker_.reserve_all();
+    } else if (!broker_.reserve(memory)) {
+      return;
+    }
     const Name name = waiting_.front().name;
     ++running_;
     context_.runtime.offload(
@@ -203,7 +210,8 @@ pb::BakeOutcome BakeService::run(const Order& order) {
       return read_chunk(disk_, file_of(order.name, order.chunks[index]), order.chunks[index]);
     };
     Output output(context_.blobs, disk_, file_of(order.name, {}));
-    const Bytes part = encode_part(run_task(order.task, order.chunks.size(), read, output));
+    const Bytes part = encode_part(
+        run_task(order.task, order.chunks.size(), read, output, context_.options.generator));
     if (part.size() > kMaxPartBytes) throw BadInput("its regions are too many; make them larger");
     receipts_.write(order.task.key(), part);
     outcome.set_part(part.data(), part.size());

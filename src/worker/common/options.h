@@ -2,6 +2,7 @@
 
 #include <memory>
 
+#include "bake/bake_task.h"
 #include "net/transport.h"
 
 namespace ferry {
@@ -20,6 +21,7 @@ struct WorkerOptions {
   // It may not join this farm, for the reason given.
   std::function<void(const std::string&)> on_refused;
   uint64_t tls_bytes = 0;  // The part of `memory` that the transport needs for TLS.
+  Generator generator;     // For bake tasks that have a recipe in place of a source.
   // The width of the relay grid. With this, a worker has 39 links among 400, and 64 among 1,000.
   uint32_t grid_columns = 24;
   TracerFactory make_tracer;  // If set, it is used in place of BundleTracer.

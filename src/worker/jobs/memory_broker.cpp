@@ -29,6 +29,13 @@ bool MemoryBroker::reserve(uint64_t bytes) {
   return true;
 }
 
+uint64_t MemoryBroker::reserve_all() {
+  if (memory_.drop_all()) reclaim();
+  const uint64_t bytes = memory_.room_to_reserve();
+  reserve(bytes);
+  return bytes;
+}
+
 void MemoryBroker::release(uint64_t bytes) {
   FERRY_ASSERT(bytes <= reserved_);
   reserved_ -= bytes;
@@ -40,10 +47,6 @@ void MemoryBroker::unload(const std::string& scene) {
   job_demand_.scenes.erase(scene);
   divide();
   if (memory_.drop(scene)) reclaim();
-}
-
-void MemoryBroker::unload_all() {
-  if (memory_.drop_all()) reclaim();
 }
 
 void MemoryBroker::divide() { memory_.divide({job_demand_.scenes, job_demand_.bytes + reserved_}); }

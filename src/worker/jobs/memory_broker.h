@@ -13,13 +13,14 @@ class MemoryBroker {
   void set_job_demand(SceneMemory::Demand demand);
   // Takes memory from the regions and pages. Returns false if the jobs' frames leave too little.
   bool reserve(uint64_t bytes);
+  // Frees the memory of all scenes and pages, and reserves as much as can be. Returns how much that
+  // is. No job may be being traced.
+  uint64_t reserve_all();
   // Ends a reservation. The memory must already be back with the operating system.
   void release(uint64_t bytes);
 
   // Frees the memory of a scene that the farm no longer has.
   void unload(const std::string& scene);
-  // Frees the memory of all scenes, unless a job needs one.
-  void unload_all();
 
  private:
   void divide();

@@ -30,7 +30,7 @@ bool always(WorkerNumber) { return true; }
 TEST(Placement, GivesEachWorkerOneRunAndSpreadsItsCopiesOverOtherDomains) {
   const TestMembership membership({"a", "a", "b", "b", "c", "c"});
   const BakedScene scene = long_scene();
-  const auto placement = place_regions(*scene.index(), membership.get(), {});
+  const auto placement = place_regions(*scene.index(), membership.get());
   ASSERT_GE(placement.size(), 60);
   EXPECT_TRUE(std::ranges::is_sorted(placement, {}, [](const Holders& h) { return h[0]; }));
 
@@ -71,7 +71,7 @@ TEST(Placement, GivesEachWorkerItsShareOfTheWorldAndOfThePrototypes) {
   const TestMembership membership({"a", "b", "c", "d", "e", "f", "g", "h"});
   const BakedScene scene = row_of_instances();
   const SceneIndex& index = *scene.index();
-  const auto placement = place_regions(index, membership.get(), {});
+  const auto placement = place_regions(index, membership.get());
   std::map<uint32_t, double> sizes;
   for (uint32_t region = 0; region < placement.size(); ++region)
     sizes[index.map().tree_of_region(region)] += index.regions()[region].bytes;
@@ -96,7 +96,7 @@ TEST(Placement, NeedsLessOfEachWorkerTheMoreThereAre) {
   for (const size_t workers : {3, 12, 48}) {
     std::vector<std::string> domains(workers);
     for (size_t i = 0; i < workers; ++i) domains[i] = std::to_string(i);
-    const auto placement = place_regions(index, TestMembership(domains).get(), {});
+    const auto placement = place_regions(index, TestMembership(domains).get());
     const double share = static_cast<double>(index.geometry_bytes()) / workers;
     for (const auto& [worker, burden] :
          burdens_of(index, placement, [](auto...) { return false; })) {
@@ -179,7 +179,7 @@ class Incumbents : public ::testing::Test {
 
   const TestMembership membership{{"a", "a", "b", "c"}};
   const BakedScene scene = long_scene();
-  const ferry::Placement fresh = place_regions(*scene.index(), membership.get(), {});
+  const ferry::Placement fresh = place_regions(*scene.index(), membership.get());
 };
 
 TEST_F(Incumbents, KeepTheirRegionsWhereAFreshDealWouldShiftThem) {
