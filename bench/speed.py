@@ -80,7 +80,6 @@ def folder_for_these_pixels(options):
 
 class SpeedBench(Bench):
     oom_kills = 0
-    coolings = 98
 
     def render_command(self, scene, frame):
         return (*super().render_command(scene, frame), "--preload")
@@ -117,11 +116,14 @@ class SpeedBench(Bench):
         }
 
     def cool_down(self, farm):
-        """A worker drops every scene from memory before it makes its part of a new harbor."""
-        self.coolings += 1
+        """A restart empties a worker's memory. A frame of another scene opens its links again."""
+        for worker in farm.processes("worker"):
+            farm.kill(worker)
+            farm.restart(worker)
+        self.settle(farm)
         where = ("--name", "other", "--farm", farm.file)
         size = f"{4 * int(self.options.workers) + 20}MB"
-        self.ferry("generate", "harbor", "--size", size, "--seed", self.coolings, *where)
+        self.ferry("generate", "harbor", "--size", size, "--seed", 99, *where)
         self.ferry("submit", "other", "--resolution", "320x180", "--spp", 1, "--farm", farm.file)
 
     def warm_up(self, farm, frame):

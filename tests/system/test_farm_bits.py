@@ -91,6 +91,14 @@ class GeneratedOnTheFarm(FarmTest):
             self.assert_farm_renders((name, *FRAME), reference)
         self.assertIn("Sent nothing", self.ferry("push", folder).stderr)
 
+    def test_it_does_not_wait_for_a_frame_to_end(self):
+        self.start_farm(3, memory="256MB")
+        job = self.detach(self.make_harbor(), "--resolution", "640x360", "--spp", 60000)
+        wait_until(lambda: self.status()["jobs"][0]["state"] == "running", "the frame")
+        self.ferry("generate", "harbor", "--size", "10MB", "--seed", 5, "--name", "town")
+        self.assertEqual(self.status()["jobs"][0]["state"], "running")
+        self.ferry("cancel", job)
+
 
 class Previews(FarmTest):
     def test_a_tile_with_count_n_is_the_reference_at_n_samples(self):

@@ -53,6 +53,30 @@ class Push(FarmTest):
         self.ferry(*generate)
         self.assertIn(stored(), range(before, before * 11 // 10))
 
+    def test_the_smallest_workers_that_can_generate_restore_only_the_lost_parts(self):
+        def receipts(workers):
+            return {
+                (receipt, receipt.stat().st_mtime_ns)
+                for worker in workers
+                for receipt in self.farm.folder.glob(f"**/{worker['name']}/receipts/*")
+            }
+
+        def scene():
+            return self.status()["scenes"][0]
+
+        generate = ("generate", "harbor", "--size", "40MB", "--name", "harbor")
+        workers = self.start_farm(4, memory="96MB").processes("worker")
+        self.ferry(*generate)
+        whole, kept, lost = scene(), receipts(workers[2:]), receipts(workers[:2])
+        for worker in workers[:2]:
+            self.farm.kill(worker)
+        wait_until(lambda: scene()["lost_regions"] > 0, "the loss")
+
+        self.ferry(*generate)
+        self.assertEqual((scene()["id"], scene()["lost_regions"]), (whole["id"], 0))
+        self.assertTrue(kept and kept < receipts(workers[2:]))
+        self.assertEqual(len(receipts(workers[2:])), len(kept) + len(lost))
+
     def test_sends_only_what_is_new(self):
         for name, height in (("first", 0), ("second", 0.1)):
             scene = Gltf()
@@ -135,6 +159,8 @@ class Refusals(FarmTest, MadeSceneTest):
         self.assertRegex(self.ferry(*generate, expect=2).stderr, r"\d [GT]B.*workers")
 
         self.start_farm(1, memory="64MB")
+        small = self.ferry("generate", "harbor", "--name", "small", expect=2)
+        self.assertRegex(small.stderr, "needs 48 MB.*into a folder")
         scene = self.make_harbor("baked", "400MB", "--triangles", "5M")
         self.assertRegex(self.ferry("push", scene, expect=2).stderr, r"\d MB.*workers")
         self.assertEqual(self.status()["scenes"], [])
