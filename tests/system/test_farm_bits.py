@@ -5,6 +5,7 @@ import json
 import numpy
 from farm import ALL_AOVS, FarmTest
 from harness import SCENES, read_exr
+from local_farm import wait_until
 from made_scenes import MadeSceneTest
 from test_same_bits import FAR, hostile_scene, hostile_shot
 

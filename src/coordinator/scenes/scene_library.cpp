@@ -26,7 +26,8 @@ constexpr Duration kMomentAgo = 5min;
 // A message cannot carry a name that is not UTF-8, nor could a shot or a manifest. The conversion
 // drops every byte that is not.
 void list(const NameList& names, google::protobuf::RepeatedPtrField<std::string>& listed) {
-  for (const std::string& name : names.all()) {
+  for (const std::string_view entry : names.entries()) {
+    const std::string name(entry);
     if (boost::locale::conv::utf_to_utf<char>(name) == name) *listed.Add() = name;
   }
 }
@@ -232,6 +233,7 @@ void SceneLibrary::place(const Push& push) {
     earlier = scenes_.at(push.last_version->id().hex()).placement();
   const auto choose = [this, push](const Result<PlacementChoice>& choice) {
     if (!choice.value) throw BadInput("{}", choice.error);
+    if (choice.value->is_stale(membership_)) return place(push);
     if (is_late(push.request, push.index->id().hex(), push.reply)) return;
     if (!scenes_.contains(push.index->id().hex()))
       add(*push.index, push.request.name(), choice.value->best_that_fits(membership_));
