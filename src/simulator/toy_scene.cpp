@@ -252,7 +252,8 @@ Shot draw_shot(const ToyScene& scene, uint32_t tiles, uint32_t rows, Random& ran
   Shot shot;
   shot.camera.position = {random.uniform(-6, 6), random.uniform(2, 8), 11};
   shot.camera.look_at = to_double(draw_spot(random, 2));
-  if (scene.name == "harbor") shot.camera = parse_shot(scene.index->shots()[0].json, scene.name).camera;
+  if (scene.name == "harbor")
+    shot.camera = parse_shot(scene.index->shots()[0].json, scene.name).camera;
   shot.camera.fov = random.chance(0.3f) ? 2 : 70;  // A narrow view makes one region hot.
   shot.camera.fov_axis = CameraSettings::FovAxis::kHorizontal;
   shot.lights = draw_lights(random, images);

@@ -160,7 +160,7 @@ class Refusals(FarmTest, MadeSceneTest):
 
         self.start_farm(1, memory="64MB")
         small = self.ferry("generate", "harbor", "--name", "small", expect=2)
-        self.assertRegex(small.stderr, "needs 48 MB.*into a folder")
+        self.assertRegex(small.stderr, "needs 48.0 MB.*into a folder")
         scene = self.make_harbor("baked", "400MB", "--triangles", "5M")
         self.assertRegex(self.ferry("push", scene, expect=2).stderr, r"\d MB.*workers")
         self.assertEqual(self.status()["scenes"], [])
