@@ -1,7 +1,8 @@
 #pragma once
 
-#include <array>
 #include <cstdint>
+
+#include "render/pass_split.h"
 
 namespace ferry {
 
@@ -13,7 +14,7 @@ struct RayExtras {
   // the LinkSet of the objects that can block it.
   uint16_t link = 0;
 
-  std::array<uint16_t, 3> passes{};  // How the ray's light is split among the film's passes.
+  PassSplit passes;
 
   uint16_t medium = 0;  // What the ray is travelling through; zero is the air.
 
