@@ -5,6 +5,7 @@ import json
 import numpy
 from farm import ALL_AOVS, FarmTest
 from harness import SCENES, read_exr
+from local_farm import wait_until
 from made_scenes import MadeSceneTest
 from test_same_bits import FAR, hostile_scene, hostile_shot
 
@@ -90,6 +91,14 @@ class GeneratedOnTheFarm(FarmTest):
         for name in ("town", scene):
             self.assert_farm_renders((name, *FRAME), reference)
         self.assertIn("Sent nothing", self.ferry("push", folder).stderr)
+
+    def test_it_does_not_wait_for_a_frame_to_end(self):
+        self.start_farm(3, memory="256MB")
+        job = self.detach(self.make_harbor(), "--resolution", "640x360", "--spp", 60000)
+        wait_until(lambda: self.status()["jobs"][0]["state"] == "running", "the frame")
+        self.ferry("generate", "harbor", "--size", "10MB", "--seed", 5, "--name", "town")
+        self.assertEqual(self.status()["jobs"][0]["state"], "running")
+        self.ferry("cancel", job)
 
 
 class Previews(FarmTest):
