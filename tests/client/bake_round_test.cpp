@@ -5,6 +5,7 @@
 #include <future>
 #include <set>
 
+#include "bake/bake_plan.h"
 #include "protocol/wire/bake_terms.h"
 #include "support/fake_coordinator.h"
 #include "support/hostile_scene.h"

@@ -6,7 +6,6 @@
 namespace ferry {
 namespace {
 
-constexpr size_t kMaxLabelLength = 200;
 constexpr Duration kUploadTime = 5min;
 
 }  // namespace
@@ -17,13 +16,12 @@ struct ApiHandler::Submission {
 };
 
 ApiHandler::ApiHandler(LeaderContext& context, const Membership& membership,
-                       BlobDirectory& directory, SceneLibrary& library, HarborBuilder& builder,
-                       JobBoard& board, Drainer& drainer)
+                       BlobDirectory& directory, SceneLibrary& library, JobBoard& board,
+                       Drainer& drainer)
     : context_(context),
       membership_(membership),
       directory_(directory),
       library_(library),
-      builder_(builder),
       board_(board),
       drainer_(drainer),
       bakes_(context, membership, directory),
@@ -41,7 +39,7 @@ void ApiHandler::handle(const pb::ApiRequest& request, const Reply& reply) {
   }));
 }
 
-// A caller's own scene hides the farm's of the same name, but never an id.
+// Resolves a scene's name. The caller's own scene shadows a farm-wide one of the same name.
 std::string ApiHandler::scene_meant(const pb::ApiRequest& request, const std::string& scene) const {
   if (!request.has_caller() || library_.scenes().contains(scene)) return scene;
   const std::string own = own_scene_name(request.caller(), scene);
@@ -55,7 +53,6 @@ void ApiHandler::dispatch(const pb::ApiRequest& request, const Reply& reply) {
   switch (request.request_case()) {
     case pb::ApiRequest::kPush: return library_.push(request.push(), reply);
     case pb::ApiRequest::kFindBaked: return bakes_.find_baked(request.find_baked(), reply);
-    case pb::ApiRequest::kGenerate: return builder_.generate(request.generate(), reply);
     case pb::ApiRequest::kScene:
       return library_.describe(scene_meant(request, request.scene().scene()), reply);
     case pb::ApiRequest::kRemove:
@@ -106,11 +103,11 @@ void ApiHandler::dispatch(const pb::ApiRequest& request, const Reply& reply) {
 void ApiHandler::submit(const pb::SubmitRequest& request, const Reply& reply) {
   if (request.request_key().empty() ||
       std::max({request.request_key().size(), request.artist().size(),
-                request.shot_name().size()}) > kMaxLabelLength) {
+                request.shot_name().size()}) > kMaxNameLength) {
     throw BadInput(
         "a job needs a request key, and that and the names of its artist and shot may have {} "
         "characters at most",
-        kMaxLabelLength);
+        kMaxNameLength);
   }
   if (request.refines() != 0) return refine(request, reply);
   const BlobId shot_id = BlobId::of(bytes_of(request.shot()));
@@ -121,14 +118,14 @@ void ApiHandler::submit(const pb::SubmitRequest& request, const Reply& reply) {
     throw BadInput("the request key belongs to job {}, which has another shot; use a new key",
                    *number);
   }
-  // A shot that the farm has lost is taken in even from a repeat, or when the queue is full.
+  // If the farm has lost this shot, it is stored again even on a repeated request or a full queue.
   if (!board_.awaits_shot(shot_id)) {
     if (number) return show_job(*number, reply);
     pb::JobRecord least;
     least.set_artist(request.artist());
     least.set_supersedes(request.supersedes());
     *least.mutable_shot() = blob_ref(shot_id, 0);
-    // A farm with too few writers refuses further on, for that reason.
+    // With too few writers the request is refused further on, with that as the reason.
     if (membership_.can_take_new_data()) board_.check_room(least);
   }
   if (request.shot().size() > kMaxSubmittedShotBytes) {
@@ -152,7 +149,7 @@ void ApiHandler::submit(const pb::SubmitRequest& request, const Reply& reply) {
       })));
 }
 
-// The finished job has kept all the blobs that the new one needs.
+// A refinement needs no uploads, because the finished job has kept all the blobs.
 void ApiHandler::refine(const pb::SubmitRequest& request, const Reply& reply) {
   if (const std::optional<uint32_t> number = board_.number_for(request.request_key())) {
     const auto twin = board_.jobs().find(*number);
@@ -171,8 +168,8 @@ void ApiHandler::refine(const pb::SubmitRequest& request, const Reply& reply) {
   show_job(board_.add(draft_refinement(request, finished)), reply);
 }
 
-// Until the answer, by when the job holds them. If some are wanted, until the client has had time
-// to send them and ask again.
+// Keeps the job's blobs from garbage collection until the reply, when the job itself holds them. If
+// the reply asks for uploads, they are kept until the client has had time to send them.
 Reply ApiHandler::holding_blobs(const pb::JobRecord& record, const Reply& reply) {
   return Reply(lifetime_.guard([this, key = record.request_key(), reply,
                                 hold = context_.holds.hold(job_blobs(record), record.transient())](
@@ -227,7 +224,7 @@ void ApiHandler::store_shot(const Submission& submission, const Reply& reply) {
   directory_.store_common(submission.shot, submission.record.shot(), reply.catching(record_job));
 }
 
-// An artist may take away a name of their own, and the images of their own jobs.
+// An artist may remove only their own names for a scene, and only their own jobs' images.
 void ApiHandler::remove(const pb::ApiRequest& request, const Reply& reply) {
   const pb::RemoveRequest& removal = request.remove();
   const std::string id = blob_id(removal.scene()).hex();

@@ -11,7 +11,6 @@ namespace {
 const std::string kNamePrefix = "names/";
 
 constexpr size_t kMaxNames = 4 * SceneLibrary::kMaxScenes;
-constexpr size_t kMaxNameLength = 200;
 constexpr uint64_t kMaxIndexBytes = 512 * kMegabyte;
 constexpr size_t kVersionSlots = 4096;
 constexpr size_t kIndicesKept = 4;
@@ -20,15 +19,22 @@ constexpr size_t kRegionsPerTick = 32'768;
 constexpr Duration kDropPeriod = 250ms;
 constexpr Duration kPauseAfterLostIndex = 2s;
 constexpr Duration kReadingTime = 1min;
-// A push that is under way asks again well within this.
+// A push that is under way sends another request well within this time.
 constexpr Duration kMomentAgo = 5min;
 
-// A message cannot carry a name that is not UTF-8, nor could a shot or a manifest. The conversion
-// drops every byte that is not.
+// A protobuf string cannot carry a name that is not UTF-8, so such names are left out. The
+// conversion drops invalid bytes, so a name is valid if it comes back unchanged.
 void list(const NameList& names, google::protobuf::RepeatedPtrField<std::string>& listed) {
   for (const std::string_view entry : names.entries()) {
     const std::string name(entry);
     if (boost::locale::conv::utf_to_utf<char>(name) == name) *listed.Add() = name;
+  }
+}
+
+void check_name(const std::string& name) {
+  const bool printable = std::ranges::none_of(name, [](unsigned char c) { return c < ' '; });
+  if (name.empty() || name.size() > kMaxNameLength || !printable) {
+    throw BadInput("a scene's name must have from 1 to {} printable characters", kMaxNameLength);
   }
 }
 
@@ -46,13 +52,6 @@ SceneLibrary::SceneLibrary(LeaderContext& context, const Membership& membership,
   }
   for (const auto& [key, id] : entries) {
     if (key.starts_with(kNamePrefix)) ids_by_name_[key.substr(kNamePrefix.size())] = id;
-  }
-}
-
-void SceneLibrary::check_name(const std::string& name) {
-  const bool printable = std::ranges::none_of(name, [](unsigned char c) { return c < ' '; });
-  if (name.empty() || name.size() > kMaxNameLength || !printable) {
-    throw BadInput("a scene's name must have from 1 to {} printable characters", kMaxNameLength);
   }
 }
 
@@ -136,7 +135,7 @@ void SceneLibrary::drop_unwanted() {
     const auto& [id, scene] = entry;
     const bool is_stale =
         !named.contains(id) && now - scene.last_use() >= context_.options.keep_unused;
-    // Its blobs would be left behind as strays.
+    // Wait for its index to be read, or its blobs would be left behind as strays.
     const bool is_being_read =
         !scene.knows_its_blobs() && scene.has_its_index() && now - scene.last_use() < kReadingTime;
     if (scene.is_pinned() || is_being_read || !(scene.record().removed() || is_stale)) return false;
@@ -242,7 +241,7 @@ void SceneLibrary::place(const Push& push) {
   context_.runtime.offload(
       Runtime::Pool::kDisk,
       [index = push.index, last_version = push.last_version, locations = push.locations,
-       fresh = place_regions(*push.index, membership_, {}), earlier = std::move(earlier),
+       fresh = place_regions(*push.index, membership_), earlier = std::move(earlier),
        workers = WorkerSnapshot(membership_)] {
         return PlacementChoice(*index, fresh, holders_by_blob(last_version.get(), earlier), workers,
                                *locations);
@@ -284,7 +283,7 @@ size_t SceneLibrary::slot_of(const std::string& name_or_id) const {
   return BlobId::of(bytes_of(name_or_id)).low % changed_at_.size();
 }
 
-// Even for a change that alters nothing, so as to shut out the copies of it that are on their way.
+// Even a change that alters nothing raises the version, so that delayed duplicates are refused.
 void SceneLibrary::raise_version(const std::vector<std::string>& changed,
                                  Election::Writes& writes) {
   context_.farm.raise_scenes_version();
@@ -315,20 +314,8 @@ void SceneLibrary::answer_push(HeldScene& scene, const pb::PushRequest& request,
                           [reply, response = std::move(response)] { reply.send(response); });
 }
 
-HeldScene& SceneLibrary::adopt(const std::shared_ptr<const SceneIndex>& index,
-                               const std::string& name, std::span<const WorkerNumber> firsts) {
-  if (!scenes_.contains(index->id().hex()))
-    add(*index, name, place_regions(*index, membership_, firsts));
-  HeldScene& scene = scenes_.at(index->id().hex());
-  scene.hold_blobs(*index);
-  scene.note_use();
-  scene.set_removed(false);
-  scene.await_copies();
-  return scene;
-}
-
-HeldScene& SceneLibrary::add(const SceneIndex& index, const std::string& name,
-                             const Placement& placement) {
+void SceneLibrary::add(const SceneIndex& index, const std::string& name,
+                       const Placement& placement) {
   if (scenes_.size() >= kMaxScenes)
     throw BadInput("the farm already holds {} scenes, which is its limit; see `ferry remove`",
                    kMaxScenes);
@@ -351,9 +338,8 @@ HeldScene& SceneLibrary::add(const SceneIndex& index, const std::string& name,
   context_.election.write({{HeldScene::kPrefix + index.id().hex(), record.SerializeAsString()}},
                           [] {});
   catalog_revision_ = context_.plan.stamp_urgent();
-  return scenes_
-      .try_emplace(index.id().hex(), context_, membership_, std::move(record), catalog_revision_)
-      .first->second;
+  scenes_.try_emplace(index.id().hex(), context_, membership_, std::move(record),
+                      catalog_revision_);
 }
 
 void SceneLibrary::describe(const std::string& scene, const Reply& reply) {
