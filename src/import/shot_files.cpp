@@ -1,26 +1,31 @@
 #include "import/shot_files.h"
 
+#include <map>
 #include <set>
 
+#include "import/ies_file.h"
 #include "import/image_file.h"
 #include "scene/image_blob.h"
+#include "shading/shot_images.h"
 
 namespace ferry {
 
 std::vector<Bytes> load_shot_files(Shot& shot, const std::filesystem::path& base) {
   std::vector<Bytes> blobs;
   std::set<BlobId> loaded;
-  for (Light& light : shot.lights) {
-    auto* environment = std::get_if<EnvironmentLight>(&light.source);
-    if (environment == nullptr || environment->image.empty()) continue;
-    if (parse_blob_reference(environment->image)) continue;
-
-    const ByteSource file = ByteSource::of_file(base / environment->image);
-    Bytes blob = encode_image_blob(decode_image(file, kColorImage));
-    const BlobId id = BlobId::of(blob);
-    environment->image = blob_reference(id);
-    if (loaded.insert(id).second) blobs.push_back(std::move(blob));
-  }
+  std::map<std::pair<std::string, ShotFile>, BlobId> blob_of_file;  // Many lights may share a file.
+  for_each_image(shot, [&](std::string& name, ShotFile kind) {
+    if (parse_blob_reference(name)) return;
+    const auto [entry, is_new] = blob_of_file.try_emplace({name, kind});
+    if (is_new) {
+      const ByteSource file = ByteSource::of_file(base / name);
+      Bytes blob = encode_image_blob(
+          kind == ShotFile::kIesProfile ? decode_ies(file) : decode_image(file, kColorImage));
+      entry->second = BlobId::of(blob);
+      if (loaded.insert(entry->second).second) blobs.push_back(std::move(blob));
+    }
+    name = blob_reference(entry->second);
+  });
   return blobs;
 }
 

@@ -1,8 +1,9 @@
 #include "render/frame.h"
 
-#include <algorithm>
+#include <set>
 
 #include "scene/image_blob.h"
+#include "shading/shot_images.h"
 
 namespace ferry {
 namespace {
@@ -31,12 +32,11 @@ Frame::Frame(std::shared_ptr<const SceneIndex> index, Shot settings, const BlobL
 
 std::vector<BlobId> shot_blobs(const Shot& shot) {
   std::vector<BlobId> blobs;
-  for (const Light& light : shot.lights) {
-    const auto* environment = std::get_if<EnvironmentLight>(&light.source);
-    if (environment == nullptr || environment->image.empty()) continue;
-    const BlobId id = blob_named(environment->image);
-    if (std::ranges::find(blobs, id) == blobs.end()) blobs.push_back(id);
-  }
+  std::set<BlobId> seen;
+  for_each_image(shot, [&](const std::string& image, ShotFile /*kind*/) {
+    const BlobId id = blob_named(image);
+    if (seen.insert(id).second) blobs.push_back(id);
+  });
   return blobs;
 }
 

@@ -1,6 +1,8 @@
 #pragma once
 
 #include <functional>
+#include <map>
+#include <memory>
 #include <span>
 
 #include "shading/emissive_triangle.h"
@@ -15,7 +17,7 @@ namespace ferry {
 // its answers are pure functions of what it was built from. It is safe to share between threads.
 class Lights {
  public:
-  // Gives the image that an EnvironmentLight names.
+  // Gives the image that a light names.
   using ImageLoader = std::function<TexelImage(const std::string& image)>;
 
   // Says whether a row of the table is to be sampled.
@@ -70,6 +72,7 @@ class Lights {
   uint32_t first_lamp() const { return areas_.size(); }
   uint32_t first_row() const { return first_lamp() + static_cast<uint32_t>(lamps_.size()); }
 
+  void add_spot(const SpotLight& spot, Vec3d scene_origin, const ImageLoader& load_image);
   void build_trees(size_t receiver_sets, const RowFilter& keeps_row);
   LightTraits traits_of(uint32_t emitter) const;
   LightSamples sample_emitters(Mask lanes, Words emitters, const Receivers& receivers, WideVec2 u,
@@ -79,6 +82,9 @@ class Lights {
   float pdf_with_choice(float pdf, uint32_t emitter, const Receiver& receiver) const;
 
   AreaLights areas_;
+  // By the name of the image. Lamps point to these, so a Lights may be moved but not copied.
+  std::map<std::string, std::unique_ptr<const Gobo>> gobos_;
+  std::map<std::string, std::unique_ptr<const IesProfile>> profiles_;
   std::vector<Lamp> lamps_;
   std::vector<LightTraits> lamp_traits_;
   std::span<const EmissiveTriangle> table_;

@@ -43,6 +43,9 @@ void check_relations(const SpotLight& light, const Place& place) {
     (place / "inner_angle")
         .fail("must be at most outer_angle, {}, not {}", light.outer_angle, light.inner_angle);
   }
+  if (!light.gobo.empty() && !(light.outer_angle > 0 && light.outer_angle < 90))
+    (place / "outer_angle")
+        .fail("must be above 0 and below 90 with a gobo, not {}", light.outer_angle);
 }
 
 void check_relations(const DistantLight& light, const Place& place) {

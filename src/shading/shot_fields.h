@@ -116,6 +116,13 @@ void describe(Is<SpotLight> auto& light, auto& field) {
   field("intensity", light.intensity, required(kBrightness));
   field("inner_angle", light.inner_angle, {0, 180});
   field("outer_angle", light.outer_angle, {0, 180});
+  constexpr bool kIsBeingRead = !std::is_const_v<std::remove_reference_t<decltype(light)>>;
+  if (kIsBeingRead || light.radius != 0) field("radius", light.radius, {0});
+  if (!kIsBeingRead && light.ies.empty() && light.gobo.empty()) return;
+  field("ies", light.ies, {});
+  field("ies_normalized", light.ies_normalized, {});
+  field("gobo", light.gobo, {});
+  field("up", light.up, {});
 }
 
 void describe(Is<DistantLight> auto& light, auto& field) {

@@ -272,6 +272,9 @@ void read(const Json& json, const Place& place, Light& light) {
   const Json* type = object.find("type");
   if (!type) place.fail("needs a \"type\": one of {}", fmt::join(shot_fields::kLightTypes, ", "));
   light.source = kDefaults[read_choice(*type, shot_fields::kLightTypes, place / "type")];
+  // A profile has its own falloff, so no cone cuts it unless the shot gives one.
+  if (auto* spot = std::get_if<SpotLight>(&light.source); spot != nullptr && json.contains("ies"))
+    spot->inner_angle = spot->outer_angle = 180;
   shot_fields::describe(light, object);
   std::visit([&](auto& source) { read_turn(object, place, source); }, light.source);
   object.finish();

@@ -1,51 +1,108 @@
 #include "shading/lights/lamp.h"
 
+#include "base/math/basis.h"
+#include "base/sampling/warp.h"
+#include "shading/lights/aim.h"
 #include "shading/lights/versine.h"
 
 namespace ferry {
+namespace {
+
+// A way from a receiver to a lamp.
+struct Approach {
+  Vec3f direction;
+  float distance;
+  float squared_distance;  // That at which a point light would give the same irradiance.
+};
+
+// From the way to a ball's centre, one to anywhere on it, evenly over its cone. From inside, the
+// ball counts as a point that is no nearer than its radius.
+Approach spread_over_ball(const Approach& center, float radius, Vec2f u) {
+  if (center.distance <= radius) return {center.direction, center.distance, square(radius)};
+  const float sine = radius / center.distance;
+  const float one_plus_cosine = 1 + safe_sqrt(1 - square(sine));
+  const Vec3f local = sample_cone(u, square(sine) / one_plus_cosine);
+  const float half_chord = safe_sqrt(square(sine) - (square(local.x) + square(local.y)));
+  return {Basis::around(center.direction).to_world(local),
+          center.distance * max(0.0f, local.z - half_chord),
+          center.squared_distance * one_plus_cosine / 2};
+}
+
+}  // namespace
 
 Lamp::Lamp(const PointLight& light, Vec3d scene_origin)
     : position_(to_float(light.position - scene_origin)), intensity_(light.intensity) {}
 
-Lamp::Lamp(const SpotLight& light, Vec3d scene_origin)
+Lamp::Lamp(const SpotLight& light, Vec3d scene_origin, BeamShape shape)
     : position_(to_float(light.position - scene_origin)),
+      radius_(static_cast<float>(light.radius)),
       intensity_(light.intensity),
       axis_(to_float(normalize(light.direction))),
+      up_(to_float(Aim(light.direction, light.up).up)),
       inner_(versine_of_degrees(light.inner_angle)),
-      outer_(versine_of_degrees(light.outer_angle)) {}
+      outer_(versine_of_degrees(light.outer_angle)),
+      shape_(shape) {
+  if (shape.profile != nullptr && light.ies_normalized)
+    intensity_ = scaled_light(intensity_, Rgb::gray(1 / max(shape.profile->peak(), 1e-12f)));
+}
 
-std::optional<LightSample> Lamp::sample(const Receiver& receiver) const {
+std::optional<LightSample> Lamp::sample(const Receiver& receiver, Vec2f u) const {
   const Vec3f offset = position_ - receiver.position;
   const float squared_distance = length_squared(offset);
   if (!std::isnormal(squared_distance)) return std::nullopt;
   const float distance = std::sqrt(squared_distance);
-  const Vec3f direction = offset / distance;
+  Approach approach{offset / distance, distance, squared_distance};
+  if (radius_ > 0) approach = spread_over_ball(approach, radius_, u);
 
-  const float off_axis = versine_between(axis_, -direction);
-  float falloff = 1;
-  if (off_axis > inner_) {
-    if (off_axis >= outer_) return std::nullopt;
-    const float t = (outer_ - off_axis) / (outer_ - inner_);
-    falloff = t * t * (3 - 2 * t);
-  }
+  const float falloff = cone_falloff(-approach.direction);
+  if (falloff == 0) return std::nullopt;
+  const Rgb intensity = scaled_light(intensity_, shaping(-approach.direction));
   // Stopping a little short lets a lamp be put right on a wall.
-  return LightSample{.direction = direction,
-                     .distance = distance * (1 - 0x1p-14f),
-                     .radiance = intensity_ * (falloff / squared_distance),
+  return LightSample{.direction = approach.direction,
+                     .distance = approach.distance * (1 - 0x1p-14f),
+                     .radiance = intensity * (falloff / approach.squared_distance),
                      .pdf = 1,
                      .is_delta = true};
 }
 
+float Lamp::cone_falloff(Vec3f outward) const {
+  const float off_axis = versine_between(axis_, outward);
+  if (off_axis <= inner_) return 1;
+  if (off_axis >= outer_) return 0;
+  const float t = (outer_ - off_axis) / (outer_ - inner_);
+  return t * t * (3 - 2 * t);
+}
+
+Rgb Lamp::shaping(Vec3f outward) const {
+  Rgb factor = Rgb::gray(1);
+  if (shape_.gobo == nullptr && shape_.profile == nullptr) return factor;
+  const Vec3f local{dot(outward, cross(axis_, up_)), dot(outward, up_), dot(outward, axis_)};
+  if (shape_.gobo != nullptr) {
+    const float outer_tangent = std::sqrt(outer_ * (2 - outer_)) / (1 - outer_);
+    factor = shape_.gobo->color(Vec2f{local.x, local.y} * (1 / (local.z * outer_tangent)));
+  }
+  if (shape_.profile == nullptr) return factor;
+  return scaled_light(factor, Rgb::gray(shape_.layer->share_of(shape_.profile->candelas(local))));
+}
+
 EmitterBounds Lamp::bounds() const {
   const auto angle = [](float versine) { return elementary::acos(1.0 - versine); };
-  const double outer = angle(outer_);
+  double outer = angle(outer_);
   // Half way through the falloff it is still half as bright.
-  const double spread = max(angle((inner_ + outer_) / 2), outer - std::numbers::pi / 2);
-  return {.box = {position_, position_},
+  double spread = max(angle((inner_ + outer_) / 2), outer - std::numbers::pi / 2);
+  double intensity = average(intensity_);
+  if (shape_.gobo != nullptr) intensity *= shape_.gobo->mean();
+  if (shape_.layer != nullptr) {
+    outer = min(outer, shape_.layer->angle);
+    spread = min(spread, outer);
+    intensity *= shape_.layer->mean;
+  }
+  const Vec3f reach{radius_, radius_, radius_};
+  return {.box = {position_ - reach, position_ + reach},
           .axis = axis_,
           .cos_spread = static_cast<float>(elementary::cos(spread)),
           .cos_fade = static_cast<float>(elementary::cos(outer - spread)),
-          .intensity = average(intensity_)};
+          .intensity = intensity};
 }
 
 }  // namespace ferry

@@ -1,0 +1,42 @@
+#include "shading/lights/gobo.h"
+
+#include "base/bytes.h"
+#include "base/error.h"
+
+namespace ferry {
+
+Gobo::Gobo(TexelImage image, const std::string& name) : image_(std::move(image)) {
+  for (const uint32_t texel : image_.texels) {
+    const Rgb color = decode_texel(image_.format, texel).color;
+    if (!is_finite(color) || min(min(color.r, color.g), color.b) < 0)
+      throw BadInput("{}: a gobo's texels must be finite and not negative", name);
+    mean_ += double{color.r} + color.g + color.b;
+  }
+  mean_ /= 3.0 * static_cast<double>(image_.texels.size());
+}
+
+Rgb Gobo::color(Vec2f point) const {
+  struct Between {
+    uint32_t first;
+    uint32_t second;
+    float share;
+  };
+  const auto between = [half = static_cast<float>(min(image_.width, image_.height)) / 2](
+                           float from_middle, uint32_t size) {
+    const auto last = static_cast<float>(size - 1);
+    const float place = last / 2 + from_middle * half;
+    const float inside = place > 0 ? min(place, last) : 0;
+    const uint32_t first = min(static_cast<uint32_t>(inside), size - 1);
+    return Between{first, min(first + 1, size - 1), inside - static_cast<float>(first)};
+  };
+  const Between x = between(point.x, image_.width);
+  const Between y = between(-point.y, image_.height);
+  const auto in_row = [&](uint32_t row) {
+    return image_.at(x.first, row).color * (1 - x.share) + image_.at(x.second, row).color * x.share;
+  };
+  return in_row(y.first) * (1 - y.share) + in_row(y.second) * y.share;
+}
+
+size_t Gobo::resident_bytes() const { return allocated_bytes(image_.texels); }
+
+}  // namespace ferry
