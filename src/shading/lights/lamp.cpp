@@ -92,7 +92,9 @@ EmitterBounds Lamp::bounds() const {
   double spread = max(angle((inner_ + outer_) / 2), outer - std::numbers::pi / 2);
   double intensity = average(intensity_);
   if (shape_.gobo != nullptr) intensity *= shape_.gobo->mean();
+  uint32_t tier = 0;
   if (shape_.layer != nullptr) {
+    tier = static_cast<uint32_t>(shape_.layer - shape_.profile->layers().data());
     outer = min(outer, shape_.layer->angle);
     spread = min(spread, outer);
     intensity *= shape_.layer->mean;
@@ -102,7 +104,8 @@ EmitterBounds Lamp::bounds() const {
           .axis = axis_,
           .cos_spread = static_cast<float>(elementary::cos(spread)),
           .cos_fade = static_cast<float>(elementary::cos(outer - spread)),
-          .intensity = intensity};
+          .intensity = intensity,
+          .tier = tier};
 }
 
 }  // namespace ferry

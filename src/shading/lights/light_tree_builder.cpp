@@ -27,6 +27,7 @@ struct Tally {
 
 struct Item : Tally {
   uint32_t emitter;
+  uint32_t tier;
 };
 
 struct Group {
@@ -84,19 +85,26 @@ Split best_split(std::span<const Item> items, int axis) {
   return split;
 }
 
-// Puts the left side's items first, and says how many they are.
+// Puts the left side's items first, and says how many they are. It is not std::partition, whose
+// order differs from one library to the next.
+size_t put_first(std::span<Item> items, auto is_on_left) {
+  size_t on_left = 0;
+  for (Item& item : items) {
+    if (is_on_left(item)) std::swap(item, items[on_left++]);
+  }
+  return on_left;
+}
+
 size_t divide(std::span<Item> items, bool by_cost) {
+  const uint32_t tier = items.front().tier;
+  const auto is_of_tier = [&](const Item& item) { return item.tier == tier; };
+  if (!std::ranges::all_of(items, is_of_tier)) return put_first(items, is_of_tier);
   Split best;
   for (int axis = 0; by_cost && axis < 3; ++axis) {
     if (const Split split = best_split(items, axis); split.cost < best.cost) best = split;
   }
   if (best.first_right_bin == 0) return items.size() / 2;
-  // Not std::partition, whose order differs from one library to the next.
-  size_t on_left = 0;
-  for (Item& item : items) {
-    if (best.bin(item) < best.first_right_bin) std::swap(item, items[on_left++]);
-  }
-  return on_left;
+  return put_first(items, [&](const Item& item) { return best.bin(item) < best.first_right_bin; });
 }
 
 // The children of one node. Groups too big for a node of their own are divided, the costliest
@@ -194,7 +202,7 @@ LightTree::LightTree(std::span<const EmitterBounds> emitters)
     const EmitterBounds& emitter = emitters[i];
     if (!(emitter.intensity > 0)) continue;
     const auto share = static_cast<float>(max(kLeastShare, emitter.intensity / intensity_));
-    items.push_back({{emitter.box, share}, i});
+    items.push_back({{emitter.box, share}, i, emitter.tier});
   }
   if (items.empty()) return;
 
