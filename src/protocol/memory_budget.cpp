@@ -1,7 +1,5 @@
 #include "protocol/memory_budget.h"
 
-#include "shading/lights/ies_profile.h"
-
 namespace ferry {
 namespace {
 
@@ -37,8 +35,6 @@ uint64_t MemoryBudget::frame_bytes(const Shot& shot, uint64_t json_bytes, uint64
     const auto* area = std::get_if<AreaLight>(&light.source);
     const auto* mesh = area != nullptr ? std::get_if<MeshShape>(&area->shape) : nullptr;
     emitters += mesh != nullptr ? mesh->triangles.size() : 1;
-    const auto* spot = std::get_if<SpotLight>(&light.source);
-    if (spot != nullptr && !spot->ies.empty()) emitters += IesProfile::kMostLayers - 1;
   }
   return max(emitters * kEmitterBytes, json_bytes * kParsingFactor) + image_bytes * 3;
 }

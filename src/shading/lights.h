@@ -72,7 +72,6 @@ class Lights {
   uint32_t first_lamp() const { return areas_.size(); }
   uint32_t first_row() const { return first_lamp() + static_cast<uint32_t>(lamps_.size()); }
 
-  void add_spot(const SpotLight& spot, Vec3d scene_origin, const ImageLoader& load_image);
   void build_trees(size_t receiver_sets, const RowFilter& keeps_row);
   LightTraits traits_of(uint32_t emitter) const;
   LightSamples sample_emitters(Mask lanes, Words emitters, const Receivers& receivers, WideVec2 u,

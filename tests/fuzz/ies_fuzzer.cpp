@@ -1,4 +1,4 @@
-// Any IES file is refused, or gives a profile whose layers have light and add up to it.
+// Any IES file is refused, or gives a profile that is finite, and within its peak.
 
 #include "base/error.h"
 #include "fuzz/fuzzer.h"
@@ -14,15 +14,9 @@ IesProfile profile_of(const TexelImage& image) noexcept { return {image, "the pr
 void attempt(ByteView input) {
   const IesProfile profile =
       profile_of(decode_ies(ByteSource::of_memory(copy_of(input), "input.ies")));
-  for (const Vec3f direction : {Vec3f{0, 0, 1}, Vec3f{0, 0, -1}, Vec3f{0.6f, -0.0f, 0.8f}}) {
-    const float candelas = profile.candelas(direction);
-    float sum = 0;
-    for (const IesProfile::Layer& layer : profile.layers()) {
-      FERRY_ASSERT(layer.mean >= 0 && std::isfinite(layer.mean));
-      sum += layer.share_of(candelas);
-    }
-    FERRY_ASSERT(std::abs(sum - candelas) <= 1e-5f * profile.peak() + 1e-30f);
-  }
+  FERRY_ASSERT(std::isfinite(profile.mean()) && (profile.mean() > 0) == (profile.peak() > 0));
+  for (const Vec3f direction : {Vec3f{0, 0, 1}, Vec3f{0, 0, -1}, Vec3f{0.6f, -0.0f, 0.8f}})
+    FERRY_ASSERT(profile.candelas(direction) <= 2 * profile.peak());
 }
 
 std::vector<Bytes> seeds() {

@@ -13,9 +13,7 @@ struct EmitterBounds {
   float cos_spread = -1;
   float cos_fade = 1;
   double intensity = 0;  // Radiant intensity within the spread, averaged over the channels.
-  // Emitters of different tiers share no node but the highest, however close they are. That keeps
-  // the cones of narrow beams from being lost in those of the wide ones around them.
-  uint32_t tier = 0;
+  bool is_shaped = false;  // If so, that is only its mean: see LightTree::Shaping.
 };
 
 }  // namespace ferry

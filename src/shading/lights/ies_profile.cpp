@@ -1,6 +1,6 @@
 #include "shading/lights/ies_profile.h"
 
-#include <algorithm>
+#include <numeric>
 
 #include "base/bytes.h"
 #include "base/error.h"
@@ -10,10 +10,6 @@ namespace ferry {
 namespace {
 
 constexpr float kMostCandelas = 1e12f;
-// Where a layer may start, as shares of the peak.
-constexpr std::array<float, IesProfile::kMostLayers - 1> kLevels = {1.0f / 64, 1.0f / 8};
-// It does so only if its cone is at most this share of the one below.
-constexpr double kMostOfLowerCone = 0.5;
 
 // A cone's solid angle over 2 pi.
 double versine(double angle) { return 2 * square(elementary::sin(angle / 2)); }
@@ -31,16 +27,13 @@ IesProfile::IesProfile(const TexelImage& image, const std::string& name)
       throw BadInput("{}: has an intensity of {}", name, value);
     peak_ = max(peak_, value);
   }
-  if (peak_ == 0) return;
-
-  layers_.push_back({0, peak_, angle_above(0)});
-  for (const float share : kLevels) {
-    const Layer upper{peak_ * share, peak_, angle_above(peak_ * share)};
-    if (versine(upper.angle) > kMostOfLowerCone * versine(layers_.back().angle)) continue;
-    layers_.back().top = upper.bottom;
-    layers_.push_back(upper);
+  double integral = 0;
+  for (uint32_t index = 0; index < rows_; ++index) {
+    const double sum = std::accumulate(row(index).begin(), row(index).end(), 0.0);
+    if (sum > 0) reach_ = angle_of_row(index + 1);
+    integral += sum / columns_ * (versine(angle_of_row(index + 0.5)) - versine(angle_of_row(index - 0.5)));
   }
-  for (Layer& layer : layers_) layer.mean = mean_of(layer);
+  if (reach_ > 0) mean_ = integral / versine(reach_);
 }
 
 float IesProfile::candelas(Vec3f direction) const {
@@ -57,28 +50,10 @@ float IesProfile::candelas(Vec3f direction) const {
   return mix(in_row(upper), in_row(upper + 1), y - static_cast<float>(upper));
 }
 
-size_t IesProfile::resident_bytes() const { return allocated_bytes(values_, layers_); }
+size_t IesProfile::resident_bytes() const { return allocated_bytes(values_); }
 
 double IesProfile::angle_of_row(double index) const {
   return std::numbers::pi * clamp(index / (rows_ - 1), 0.0, 1.0);
-}
-
-// The angle beyond which no direction is brighter than the level.
-double IesProfile::angle_above(float level) const {
-  uint32_t end = rows_;
-  while (end > 0 && std::ranges::max(row(end - 1)) <= level) --end;
-  return angle_of_row(end);
-}
-
-double IesProfile::mean_of(const Layer& layer) const {
-  double integral = 0;
-  for (uint32_t index = 0; index < rows_; ++index) {
-    double sum = 0;
-    for (const float value : row(index)) sum += layer.share_of(value);
-    integral +=
-        sum / columns_ * (versine(angle_of_row(index + 0.5)) - versine(angle_of_row(index - 0.5)));
-  }
-  return integral / versine(layer.angle);
 }
 
 }  // namespace ferry

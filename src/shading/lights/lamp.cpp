@@ -82,7 +82,11 @@ Rgb Lamp::shaping(Vec3f outward) const {
     factor = shape_.gobo->color(Vec2f{local.x, local.y} * (1 / (local.z * outer_tangent)));
   }
   if (shape_.profile == nullptr) return factor;
-  return scaled_light(factor, Rgb::gray(shape_.layer->share_of(shape_.profile->candelas(local))));
+  return scaled_light(factor, Rgb::gray(shape_.profile->candelas(local)));
+}
+
+double Lamp::mean_shaping() const {
+  return (shape_.gobo != nullptr ? shape_.gobo->mean() : 1) * (shape_.profile != nullptr ? shape_.profile->mean() : 1);
 }
 
 EmitterBounds Lamp::bounds() const {
@@ -90,22 +94,29 @@ EmitterBounds Lamp::bounds() const {
   double outer = angle(outer_);
   // Half way through the falloff it is still half as bright.
   double spread = max(angle((inner_ + outer_) / 2), outer - std::numbers::pi / 2);
-  double intensity = average(intensity_);
-  if (shape_.gobo != nullptr) intensity *= shape_.gobo->mean();
-  uint32_t tier = 0;
-  if (shape_.layer != nullptr) {
-    tier = static_cast<uint32_t>(shape_.layer - shape_.profile->layers().data());
-    outer = min(outer, shape_.layer->angle);
+  if (shape_.profile != nullptr) {
+    outer = min(outer, shape_.profile->reach());
     spread = min(spread, outer);
-    intensity *= shape_.layer->mean;
   }
   const Vec3f reach{radius_, radius_, radius_};
   return {.box = {position_ - reach, position_ + reach},
           .axis = axis_,
           .cos_spread = static_cast<float>(elementary::cos(spread)),
           .cos_fade = static_cast<float>(elementary::cos(outer - spread)),
-          .intensity = intensity,
-          .tier = tier};
+          .intensity = average(intensity_) * mean_shaping(),
+          .is_shaped = shape_.gobo != nullptr || shape_.profile != nullptr};
+}
+
+// The ball's centre stands for all of it, so the larger the ball looks, the less that is trusted.
+float Lamp::brightness_toward(Vec3f point) const {
+  constexpr float kLeastDoubt = 1.0f / 256;
+  constexpr float kDoubtPerRadian = 4;
+  const Vec3f offset = point - position_;
+  const float distance = length(offset);
+  if (!std::isnormal(distance)) return 1;
+  const float doubt = min(1.0f, kLeastDoubt + kDoubtPerRadian * radius_ / distance);
+  const double from_center = average(shaping(offset / distance)) / mean_shaping();
+  return mix(static_cast<float>(min(from_center, 1e9)), 1.0f, doubt);
 }
 
 }  // namespace ferry

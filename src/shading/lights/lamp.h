@@ -8,11 +8,10 @@
 
 namespace ferry {
 
-// What shapes a spot's beam within its cone. Any may be null, and all must outlive the lamp.
+// What shapes a spot's beam within its cone. Either may be null, and both must outlive the lamp.
 struct BeamShape {
   const Gobo* gobo = nullptr;
   const IesProfile* profile = nullptr;
-  const IesProfile::Layer* layer = nullptr;  // The part of that profile which the lamp emits.
 };
 
 // A light that no ray can meet: a spot light, or a point light, which is a spot that never falls
@@ -26,11 +25,15 @@ class Lamp {
   // The sample counts as a delta light's, since it has no rival.
   std::optional<LightSample> sample(const Receiver& receiver, Vec2f u) const;
   EmitterBounds bounds() const;
+  // For a lamp whose bounds are shaped: about how many times their intensity it sheds toward a
+  // point. It is above zero.
+  float brightness_toward(Vec3f point) const;
 
  private:
   // The factor on the intensity, for light that leaves in this direction.
   float cone_falloff(Vec3f outward) const;
   Rgb shaping(Vec3f outward) const;
+  double mean_shaping() const;
 
   Vec3f position_;
   float radius_ = 0;

@@ -163,11 +163,21 @@ class Lottery {
 
 }  // namespace
 
+[[gnu::noinline]] Floats LightTree::shaping_of_children(const LightNode& node, Vec3f point) const {
+  return gather([&](int lane) {
+    if ((node.shaped_lanes >> lane & 1) == 0) return 1.0f;
+    return shaping_(node.child[lane] & ~LightNode::kEmitter, point);
+  });
+}
+
 [[gnu::flatten]] PerLane<Floats> LightTree::importances(Mask lanes, Words nodes,
                                                         const Receivers& receivers) const {
   PerLane<Floats> of_lane;
   for (const int lane : lanes) {
-    of_lane[lane] = importance_of_children(nodes_[nodes[lane]], in_lane(receivers, lane));
+    const LightNode& node = nodes_[nodes[lane]];
+    of_lane[lane] = importance_of_children(node, in_lane(receivers, lane));
+    if (node.shaped_lanes != 0) [[unlikely]]
+      of_lane[lane] = min(of_lane[lane] * shaping_of_children(node, in_lane(receivers.position, lane)), std::numeric_limits<float>::max());
   }
   return transposed(of_lane);
 }

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <array>
+#include <functional>
 #include <span>
 #include <vector>
 
@@ -29,6 +30,7 @@ struct alignas(32) LightNode {
   Lanes<int16_t> cos_fade;
   Lanes<uint32_t> child;
   uint32_t parent_slot;
+  uint32_t shaped_lanes;  // A bit for each child that is a shaped emitter.
 };
 static_assert(sizeof(LightNode) == 288);
 
@@ -49,9 +51,13 @@ class LightTree {
     Doubles irradiance;          // A guess at that from all emitters, with nothing in the way.
   };
 
+  // How many times its mean intensity a shaped emitter sheds toward a point, which must be above
+  // zero. A node weighs such a child by that, since no cone describes a gobo or an IES profile.
+  using Shaping = std::function<float(uint32_t emitter, Vec3f point)>;
+
   LightTree() = default;
   // The tree depends on the emitters and their order alone.
-  explicit LightTree(std::span<const EmitterBounds> emitters);
+  explicit LightTree(std::span<const EmitterBounds> emitters, Shaping shaping = {});
 
   // Lanes that are left out find nothing.
   Survey survey(Mask lanes, const Receivers& receivers) const;
@@ -65,7 +71,9 @@ class LightTree {
  private:
   // Of the children of one node for each lane.
   PerLane<Floats> importances(Mask lanes, Words nodes, const Receivers& receivers) const;
+  Floats shaping_of_children(const LightNode& node, Vec3f point) const;
 
+  Shaping shaping_;
   std::vector<LightNode> nodes_;  // The root is first.
   std::vector<uint32_t> slots_;   // Of each emitter. A dark one has none.
   double intensity_ = 0;

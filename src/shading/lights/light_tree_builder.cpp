@@ -27,7 +27,6 @@ struct Tally {
 
 struct Item : Tally {
   uint32_t emitter;
-  uint32_t tier;
 };
 
 struct Group {
@@ -85,26 +84,19 @@ Split best_split(std::span<const Item> items, int axis) {
   return split;
 }
 
-// Puts the left side's items first, and says how many they are. It is not std::partition, whose
-// order differs from one library to the next.
-size_t put_first(std::span<Item> items, auto is_on_left) {
-  size_t on_left = 0;
-  for (Item& item : items) {
-    if (is_on_left(item)) std::swap(item, items[on_left++]);
-  }
-  return on_left;
-}
-
+// Puts the left side's items first, and says how many they are.
 size_t divide(std::span<Item> items, bool by_cost) {
-  const uint32_t tier = items.front().tier;
-  const auto is_of_tier = [&](const Item& item) { return item.tier == tier; };
-  if (!std::ranges::all_of(items, is_of_tier)) return put_first(items, is_of_tier);
   Split best;
   for (int axis = 0; by_cost && axis < 3; ++axis) {
     if (const Split split = best_split(items, axis); split.cost < best.cost) best = split;
   }
   if (best.first_right_bin == 0) return items.size() / 2;
-  return put_first(items, [&](const Item& item) { return best.bin(item) < best.first_right_bin; });
+  // Not std::partition, whose order differs from one library to the next.
+  size_t on_left = 0;
+  for (Item& item : items) {
+    if (best.bin(item) < best.first_right_bin) std::swap(item, items[on_left++]);
+  }
+  return on_left;
 }
 
 // The children of one node. Groups too big for a node of their own are divided, the costliest
@@ -191,8 +183,8 @@ void store(const EmitterBounds& bounds, LightNode& node, uint32_t lane) {
 
 }  // namespace
 
-LightTree::LightTree(std::span<const EmitterBounds> emitters)
-    : slots_(emitters.size(), LightNode::kNoSlot) {
+LightTree::LightTree(std::span<const EmitterBounds> emitters, Shaping shaping)
+    : shaping_(std::move(shaping)), slots_(emitters.size(), LightNode::kNoSlot) {
   FERRY_ASSERT(emitters.size() < LightNode::kNoSlot / LightNode::kWidth);
   for (const EmitterBounds& emitter : emitters) intensity_ += emitter.intensity;
   FERRY_ASSERT(std::isfinite(intensity_));
@@ -202,7 +194,7 @@ LightTree::LightTree(std::span<const EmitterBounds> emitters)
     const EmitterBounds& emitter = emitters[i];
     if (!(emitter.intensity > 0)) continue;
     const auto share = static_cast<float>(max(kLeastShare, emitter.intensity / intensity_));
-    items.push_back({{emitter.box, share}, i, emitter.tier});
+    items.push_back({{emitter.box, share}, i});
   }
   if (items.empty()) return;
 
@@ -220,6 +212,7 @@ LightTree::LightTree(std::span<const EmitterBounds> emitters)
       const uint32_t slot = index * LightNode::kWidth + lane;
       store(enclose(group, emitters), node, lane);
       if (group.items.size() == 1) {
+        if (emitters[group.items[0].emitter].is_shaped) node.shaped_lanes |= 1U << lane;
         node.child[lane++] = LightNode::kEmitter | group.items[0].emitter;
         slots_[group.items[0].emitter] = slot;
       } else {
