@@ -9,6 +9,18 @@
 #include "shading/shot_images.h"
 
 namespace ferry {
+namespace {
+
+// Each place where the shot names a file by its path.
+std::vector<std::string*> paths_in(Shot& shot) {
+  std::vector<std::string*> paths;
+  for_each_image(shot, [&](std::string& name, ShotFile /*kind*/) {
+    if (!parse_blob_reference(name)) paths.push_back(&name);
+  });
+  return paths;
+}
+
+}  // namespace
 
 std::vector<Bytes> load_shot_files(Shot& shot, const std::filesystem::path& base) {
   std::vector<Bytes> blobs;
@@ -27,6 +39,23 @@ std::vector<Bytes> load_shot_files(Shot& shot, const std::filesystem::path& base
     name = blob_reference(entry->second);
   });
   return blobs;
+}
+
+ShotFileCache::Blobs ShotFileCache::load(Shot& shot, const std::filesystem::path& base) {
+  const std::vector<std::string*> paths = paths_in(shot);
+  decltype(files_) files;
+  for (const std::string* path : paths) {
+    std::error_code ignored;  // Loading a file that is missing says so better.
+    files.emplace_back(base / *path, std::filesystem::last_write_time(base / *path, ignored));
+  }
+  if (files != files_) {
+    blobs_ = std::make_shared<const std::vector<Bytes>>(load_shot_files(shot, base));
+    files_ = std::move(files);
+    references_.clear();
+    for (const std::string* path : paths) references_.push_back(*path);
+  }
+  for (size_t index = 0; index < paths.size(); ++index) *paths[index] = references_[index];
+  return blobs_;
 }
 
 }  // namespace ferry
