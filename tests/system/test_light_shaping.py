@@ -75,10 +75,9 @@ class Profiles(FloorTest):
         places = [numpy.array([x + 0.1, 2.5, z - 0.2]) for x in range(-6, 7) for z in range(-6, 7)]
         lights = [SPOT | {"position": place, "ies": "a.ies", "intensity": 1000} for place in places]
         expected = sum(from_point(at) * downlight_toward(unit(floor_points() - at)) for at in places)
-        self.assert_converged(self.irradiance(self.floor(), *lights, spp=4096), expected)
-        noise = (self.irradiance(self.floor(), *lights, spp=1) / expected).std()
-        print(noise)
-        self.assertLess(noise, 1.5)
+        self.assert_converged(self.irradiance(self.floor(), *lights, spp=1024), expected)
+        # A tree that knew only each lamp's cone and mean would give 0.16.
+        self.assertLess((self.irradiance(self.floor(), *lights, spp=64) / expected).std(), 0.07)
 
     def test_a_bad_file_is_refused_by_name(self):
         scene = self.floor().write(self.folder)

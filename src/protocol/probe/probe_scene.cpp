@@ -93,6 +93,8 @@ std::vector<Shot> probe_shots(const std::string& sky) {
   pinhole.regularize = true;
   pinhole.lights.front().exposure = 0.7f;
   pinhole.lights.back().casts_shadows = false;
+  pinhole.lights.front().temperature = 2700;
+  pinhole.lights[1].source = SpotLight{{2, 4, 0}, {0, -1, 0}, {6, 5, 3}, 15, 50, 0.3, "", sky};
   Shot plan = pinhole;
   plan.camera = {.position = {1, 9, 1}, .look_at = {}, .orthographic_height = 12};
   plan.filter = {PixelFilter::Shape::kBox, 0.5};
