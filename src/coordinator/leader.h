@@ -47,7 +47,7 @@ class Leader {
   // Until the workers have had time to report, it neither plans nor answers.
   bool settled_ = false;
   bool farm_recorded_ = false;
-  bool will_review_jobs_ = false;
+  CoalescingTimer jobs_review_;
   Instant elected_at_;
   std::map<WorkerNumber, std::pair<Address, uint32_t>> in_touch_;  // With each one's session.
   uint64_t membership_revision_ = 0;

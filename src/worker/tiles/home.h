@@ -115,7 +115,7 @@ class Home {
   uint32_t first_unsuspected_ = 0;  // Earlier attempts were out when some loss was reported.
   Instant last_worker_lost_;
   std::vector<uint32_t> urgent_jobs_;
-  bool will_release_ = false;
+  CoalescingTimer next_release_;
 };
 
 }  // namespace ferry
