@@ -43,19 +43,35 @@ std::vector<Bytes> load_shot_files(Shot& shot, const std::filesystem::path& base
 
 ShotFileCache::Blobs ShotFileCache::load(Shot& shot, const std::filesystem::path& base) {
   const std::vector<std::string*> paths = paths_in(shot);
-  decltype(files_) files;
-  for (const std::string* path : paths) {
-    std::error_code ignored;  // Loading a file that is missing says so better.
-    files.emplace_back(base / *path, std::filesystem::last_write_time(base / *path, ignored));
-  }
+  std::vector<std::filesystem::path> files;
+  files.reserve(paths.size());
+  for (const std::string* path : paths) files.push_back(base / *path);
   if (files != files_) {
-    blobs_ = std::make_shared<const std::vector<Bytes>>(load_shot_files(shot, base));
     files_ = std::move(files);
+    write_times_.clear();
+    for (const std::filesystem::path& file : files_) write_times_.try_emplace(file);
+    blobs_ = nullptr;
+  }
+  poll();
+  if (!blobs_) {
+    blobs_ = std::make_shared<const std::vector<Bytes>>(load_shot_files(shot, base));
     references_.clear();
     for (const std::string* path : paths) references_.push_back(*path);
   }
   for (size_t index = 0; index < paths.size(); ++index) *paths[index] = references_[index];
   return blobs_;
+}
+
+bool ShotFileCache::poll() {
+  bool has_changed = false;
+  for (auto& [file, known] : write_times_) {
+    std::error_code ignored;  // Loading a file that is missing says so better.
+    const auto written = std::filesystem::last_write_time(file, ignored);
+    if (written != known) has_changed = true;
+    known = written;
+  }
+  if (has_changed) blobs_ = nullptr;
+  return has_changed;
 }
 
 }  // namespace ferry

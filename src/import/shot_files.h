@@ -1,6 +1,7 @@
 #pragma once
 
 #include <filesystem>
+#include <map>
 #include <memory>
 #include <vector>
 
@@ -9,8 +10,8 @@
 
 namespace ferry {
 
-// Loads every image that the shot names by a path, which may be relative to `base`, and makes the
-// shot name its blob instead. Returns those blobs, each once.
+// Loads every image and IES profile that the shot names by a path, which may be relative to `base`,
+// and makes the shot name its blob instead. Returns those blobs, each once.
 std::vector<Bytes> load_shot_files(Shot& shot, const std::filesystem::path& base);
 
 // Does the same for one shot after another, but decodes nothing while they name the same files and
@@ -21,10 +22,15 @@ class ShotFileCache {
 
   Blobs load(Shot& shot, const std::filesystem::path& base);
 
+  // Whether a file that the last shot named has been written, made or removed. Each change is
+  // reported once, and also if that shot could not be loaded.
+  bool poll();
+
  private:
-  std::vector<std::pair<std::filesystem::path, std::filesystem::file_time_type>> files_;
-  std::vector<std::string> references_;  // To the blob of each of those.
-  Blobs blobs_ = std::make_shared<const std::vector<Bytes>>();
+  std::vector<std::filesystem::path> files_;  // One for each place where the shot names a file.
+  std::map<std::filesystem::path, std::filesystem::file_time_type> write_times_;
+  std::vector<std::string> references_;  // To the blob of each of `files_`.
+  Blobs blobs_;                          // Null if the files have to be loaded again.
 };
 
 }  // namespace ferry

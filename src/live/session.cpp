@@ -117,14 +117,14 @@ std::string Session::poll_file() {
 }
 
 std::string Session::read_file_if_saved() try {
-  const std::optional<std::string> text = file_.poll();
-  if (!text) return {};
-  const Shot shot = options_.read_shot(*text).shot;
-  saved_ = WorkingCopy(*text, shot);
+  if (!file_.poll() && !options_.poll_named_files()) return {};
+  const std::string& text = file_.text();
+  const Shot shot = options_.read_shot(text).shot;
+  if (text != saved_.text()) undone_to_.clear();
+  saved_ = WorkingCopy(text, shot);
   WorkingCopy rebased = copy_;
-  rebased.rebase(*text, shot);
+  rebased.rebase(text, shot);
   file_error_.clear();
-  undone_to_.clear();
   gesture_.clear();
   try {
     adopt(std::move(rebased));

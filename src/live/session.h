@@ -20,6 +20,7 @@ class Session {
   struct Options {
     std::filesystem::path file;                                  // It need not exist yet.
     std::function<LoadedShot(std::string_view text)> read_shot;  // Throws BadInput.
+    std::function<bool()> poll_named_files;                      // See ShotFileCache::poll.
     pb::SubmitRequest order;                                     // See JobChain.
     std::string scene_name;
     NameList objects;
@@ -42,7 +43,8 @@ class Session {
   // Of the screen if `snapshot` is zero. Throws BadInput if there is no such snapshot.
   Print print(uint32_t snapshot, bool is_region) const;
 
-  // Renders the file again if it has been saved. Returns what is wrong with it, if that is news.
+  // Renders the file again if it, or a file that it names, has been saved. Returns what is wrong
+  // with it, if that is news.
   std::string poll_file();
 
   // Each of these throws BadInput if it cannot be done. Changes of the same `gesture`, such as the

@@ -17,6 +17,7 @@ from live_session import LiveSession, Refusal, save_by_rename
 from local_farm import wait_until
 from selenium.webdriver import ActionChains, Keys
 from selenium.webdriver.common.actions.wheel_input import ScrollOrigin
+from test_light_shaping import DOWNLIGHT, ies
 
 # A floor at y = 0, and on it a wall at z = -1 from x = -1 to 1.
 SCENE = """
@@ -88,11 +89,28 @@ class Files(LiveTest):
         self.assertIn('"spp": 0', self.file.read_text())
 
         sky = self.folder / "shots/sky.exr"
-        for colour in (0.2, 0.6):
-            write_exr(sky, {name: numpy.full((4, 8), colour) for name in "RGB"})
-            text = SHOT.replace('"radiance": 0.3', f'"image": "sky.exr", "rotation": {colour}')
-            self.assert_ends_as_the_file(self.edit_file(text))
-            self.assertEqual(self.live.ask("state")["file_error"], "")
+        write_exr(sky, {name: numpy.full((4, 8), 0.2) for name in "RGB"})
+        edit = self.edit_file(SHOT.replace('"radiance": 0.3', '"image": "sky.exr"'))
+        self.assert_ends_as_the_file(edit)
+        write_exr(self.folder / "new.exr", {name: numpy.full((4, 8), 0.6) for name in "RGB"})
+        (self.folder / "new.exr").rename(sky)
+        self.assert_ends_as_the_file(edit + 1)
+        self.assertEqual(self.live.ask("state")["file_error"], "")
+
+    def test_saving_a_gobo_or_an_ies_profile_renders_again(self):
+        self.set_up()
+        gobo, profile = self.folder / "shots/gobo.exr", self.folder / "shots/beam.ies"
+        write_exr(gobo, {name: numpy.eye(8) for name in "RGB"})
+        edit = self.edit_file(SHOT.replace("20}", '20, "gobo": "gobo.exr", "ies": "beam.ies", "outer_angle": 60, "inner_angle": 50}'))
+        self.live.await_state(lambda state: "beam.ies" in state["file_error"])
+        save_by_rename(profile, ies([DOWNLIGHT]))
+        self.assert_ends_as_the_file(edit)
+        save_by_rename(profile, ies([DOWNLIGHT[::-1]]))
+        self.assert_ends_as_the_file(edit + 1)
+        write_exr(self.folder / "new.exr", {name: 1 - numpy.eye(8) for name in "RGB"})
+        (self.folder / "new.exr").rename(gobo)
+        self.assert_ends_as_the_file(edit + 2)
+        self.assertEqual(self.live.ask("state")["file_error"], "")
 
     def test_the_pages_changes_outlast_a_save_of_the_file_and_the_end_of_the_session(self):
         self.set_up()

@@ -38,10 +38,11 @@ SceneOutline find_scene(const LiveOptions& options) {
 
 Session::Options session_options(const LiveOptions& options, const SceneOutline& scene) {
   const std::filesystem::path file = options.shot.file(scene.shots);
-  const auto read_shot = [&, file, files = ShotFileCache()](std::string_view text) mutable {
+  const auto files = std::make_shared<ShotFileCache>();
+  const auto read_shot = [&, file, files](std::string_view text) {
     LoadedShot loaded{options.shot.read(text, scene.shots)};
     scene.check_names(loaded.shot, file);
-    loaded.files = files.load(loaded.shot, file.parent_path());
+    loaded.files = files->load(loaded.shot, file.parent_path());
     return loaded;
   };
   pb::SubmitRequest order;
@@ -49,7 +50,11 @@ Session::Options session_options(const LiveOptions& options, const SceneOutline&
   order.set_artist(options.artist.name());
   // With another name than `ferry submit` would give it, --supersede does not take it for a try.
   order.set_shot_name(ChosenShot{.name = file, .is_from_file = true}.label() + " (live)");
-  return {file, read_shot, std::move(order), std::filesystem::path(options.scene).filename(),
+  return {file,
+          read_shot,
+          [files] { return files->poll(); },
+          std::move(order),
+          std::filesystem::path(options.scene).filename(),
           scene.names.objects};
 }
 

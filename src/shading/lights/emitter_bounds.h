@@ -12,7 +12,7 @@ struct EmitterBounds {
   Vec3f axis{0, 0, 1};
   float cos_spread = -1;
   float cos_fade = 1;
-  double intensity = 0;  // Radiant intensity within the spread, averaged over the channels.
+  double intensity = 0;    // Radiant intensity within the spread, averaged over the channels.
   bool is_shaped = false;  // If so, that is only its mean: see LightTree::Shaping.
 };
 

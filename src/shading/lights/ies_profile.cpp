@@ -31,7 +31,8 @@ IesProfile::IesProfile(const TexelImage& image, const std::string& name)
   for (uint32_t index = 0; index < rows_; ++index) {
     const double sum = std::accumulate(row(index).begin(), row(index).end(), 0.0);
     if (sum > 0) reach_ = angle_of_row(index + 1);
-    integral += sum / columns_ * (versine(angle_of_row(index + 0.5)) - versine(angle_of_row(index - 0.5)));
+    integral +=
+        sum / columns_ * (versine(angle_of_row(index + 0.5)) - versine(angle_of_row(index - 0.5)));
   }
   if (reach_ > 0) mean_ = integral / versine(reach_);
 }

@@ -86,7 +86,8 @@ Rgb Lamp::shaping(Vec3f outward) const {
 }
 
 double Lamp::mean_shaping() const {
-  return (shape_.gobo != nullptr ? shape_.gobo->mean() : 1) * (shape_.profile != nullptr ? shape_.profile->mean() : 1);
+  return (shape_.gobo != nullptr ? shape_.gobo->mean() : 1) *
+         (shape_.profile != nullptr ? shape_.profile->mean() : 1);
 }
 
 EmitterBounds Lamp::bounds() const {

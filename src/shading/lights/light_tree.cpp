@@ -177,7 +177,9 @@ class Lottery {
     const LightNode& node = nodes_[nodes[lane]];
     of_lane[lane] = importance_of_children(node, in_lane(receivers, lane));
     if (node.shaped_lanes != 0) [[unlikely]]
-      of_lane[lane] = min(of_lane[lane] * shaping_of_children(node, in_lane(receivers.position, lane)), std::numeric_limits<float>::max());
+      of_lane[lane] =
+          min(of_lane[lane] * shaping_of_children(node, in_lane(receivers.position, lane)),
+              std::numeric_limits<float>::max());
   }
   return transposed(of_lane);
 }
