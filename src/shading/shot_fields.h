@@ -118,7 +118,8 @@ void describe(Is<SpotLight> auto& light, auto& field) {
   field("outer_angle", light.outer_angle, {0, 180});
   constexpr bool kIsBeingRead = !std::is_const_v<std::remove_reference_t<decltype(light)>>;
   if (kIsBeingRead || light.radius != 0) field("radius", light.radius, {0});
-  if (!kIsBeingRead && light.ies.empty() && light.gobo.empty()) return;
+  const bool is_plain = light.ies.empty() && light.gobo.empty() && light.up == SpotLight{}.up;
+  if (!kIsBeingRead && is_plain) return;
   field("ies", light.ies, {});
   field("ies_normalized", light.ies_normalized, {});
   field("gobo", light.gobo, {});
