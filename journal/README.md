@@ -1,8 +1,9 @@
 # The journal
 
 Each entry records one design decision: the problem, the options that were tried, their figures and commits, and the wrong
-guesses. [docs/](../docs/architecture.md) says how Ferry works now, and the journal says why. An entry that later work has
-overtaken says so at its top, and this page marks it with †.
+guesses. [docs/](../docs/architecture.md) says how Ferry works now, and the journal says why. Each entry opens with its decision (or,
+for a measurement, its finding), its date and its status. If later work has changed or overtaken it, it says so next, and this page
+marks it with †.
 
 Start with [forwarding-rays](forwarding-rays.md), [exact-hits](exact-hits.md), [film-and-counts](film-and-counts.md),
 [flow-control](flow-control.md) and [new-views](new-views.md).
@@ -115,6 +116,8 @@ the commits that it cites.
 | Entry | Question | Answer | Key number |
 |---|---|---|---|
 | [bulk-data](bulk-data.md) | How do images and uploads avoid the leader's loop? | Through a gateway on every coordinator. | A 4K fetch takes 0.04 s of that loop, down from 0.21 |
+| [passes](passes.md) | How is light divided into diffuse and specular, with no extra rays? | Each ray carries the share that the first surface gave it. | The passes add up to the beauty exactly |
+| [colour-spaces](colour-spaces.md) | What is rendered in which space? | Colours are baked in Rec. 709, and converted as they are shaded. OpenColorIO acts on the client. | - |
 | [exr-output](exr-output.md) | How soon after the last sample is the file written? | Keepers compress tiles, and the client appends them during the frame. | 0.05 to 0.07 s added to a 4K frame on a local farm |
 | [verify](verify.md) | How is an image checked if its scene fits on no disk? | The reference renders small crops, and reads the scene from the farm. | 13 s for a 4K frame of 2 G triangles |
 | [client](client.md) † | How does a client get past a frozen coordinator? | It probes on a second connection, and tries each coordinator briefly at its start. | 0.23 s, down from 3.0 |

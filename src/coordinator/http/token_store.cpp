@@ -11,20 +11,21 @@
 namespace ferry {
 namespace {
 
-constexpr std::string_view kTokenPrefix = "ferry_";  // So that one that has leaked can be spotted.
+// The prefix lets scanners spot a leaked token.
+constexpr std::string_view kTokenPrefix = "ferry_";
 constexpr size_t kMaxTokens = 1024;
-constexpr size_t kMaxNameLength = 64;
+constexpr size_t kMaxBearerLength = 64;
 constexpr std::array<std::string_view, pb::Caller::Role_ARRAYSIZE> kRoleNames = {"viewer", "artist",
                                                                                  "operator"};
 
-// A name is put before request keys and scenes' names, so it must not contain what follows it
-// there.
+// A name prefixes request keys and scene names, so it must not contain their separators, ':' and
+// '/'.
 void check_name(const std::string& name) {
   const auto is_plain = [](unsigned char letter) {
     return std::isalnum(letter) || std::string_view("._-@").find(letter) != std::string_view::npos;
   };
-  if (name.empty() || name.size() > kMaxNameLength || !std::ranges::all_of(name, is_plain)) {
-    throw BadInput("a name must have from 1 to {} letters, digits and . _ - @", kMaxNameLength);
+  if (name.empty() || name.size() > kMaxBearerLength || !std::ranges::all_of(name, is_plain)) {
+    throw BadInput("a name must have from 1 to {} letters, digits and . _ - @", kMaxBearerLength);
   }
 }
 
@@ -54,10 +55,11 @@ std::vector<TokenStore::Entry> TokenStore::entries() const {
   return entries;
 }
 
-std::optional<pb::Caller> TokenStore::bearer_of(std::string_view token) const {
+std::optional<pb::Caller> TokenStore::bearer_among(std::span<const Entry> entries,
+                                                   std::string_view token) {
   const Bits256 digest = sha256(bytes_of(token));
   std::optional<pb::Caller> bearer;
-  for (const Entry& entry : entries()) {
+  for (const Entry& entry : entries) {
     if (same_secret(entry.digest, digest)) bearer = entry.bearer;
   }
   return bearer;
