@@ -1,6 +1,6 @@
 # Shaped spots: the light tree asks each one how bright it really is
 
-**Decision:** a spot may have a radius, an IES profile and a gobo. It stays a light that no ray can meet. Where such a spot is the child of a
+**Decision.** A spot may have a radius, an IES profile and a gobo. It stays a light that no ray can meet. Where such a spot is the child of a
 node in the light tree, the node weighs it by its true beam toward the receiver. **Date:** 2027-01-05. **Status:** in use.
 
 ## The problem
@@ -19,7 +19,7 @@ downlights, 2.5 high and 1 apart, as in `tests/system/test_light_shaping.py`. On
 | One cone, at the profile's mean | 0.037 | 0.157 | 2fe11f4, with its layers off |
 | The profile cut by value into three layers, each an emitter with its own cone | 0.068 | 0.277 | 2fe11f4 |
 | The same, with each layer in a subtree of its own | 0.066 | 0.110 | 13304ed |
-| **One emitter, weighed by its true beam in the last node** | **0.009** | **0.042** | This entry's |
+| **One emitter, weighed by its true beam in the last node** | **0.009** | **0.042** | 98fa303 |
 
 Layers were the first guess, because they need no change to the tree. They made things worse. The tree groups emitters by place, so a lamp's layers
 shared a node, and the choice among lamps moved up to nodes whose cones were wide. Layers also do nothing for a gobo.
@@ -38,3 +38,9 @@ The price is that a large spot's highlight on a nearly smooth surface is noisy. 
 
 The client reads the file and resamples it to a regular grid of candelas, which travels as an image blob. So the farm gained no new kind of blob, no
 worker parses the text, and a profile's size does not depend on its file. Types A and B are refused, since we had no reference to check their axes against.
+
+The parser ran 78,000 inputs from libFuzzer, under the address and undefined-behaviour sanitizers, with no finding.
+
+## The cost
+
+Every point and spot is 36 bytes larger, shaped or not: 147 bytes with its share of the tree. A worker's budget already allowed 400.

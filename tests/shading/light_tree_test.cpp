@@ -73,7 +73,7 @@ TEST(LightTree, ManyLampsAddUp) {
   Uniform uniform;
   const std::vector<SpotLight> spots = scattered_spots(100'000, uniform);
   const Lights lights = make_lights({spots.begin(), spots.end()});
-  EXPECT_LT(lights.resident_bytes(), 120 * spots.size());
+  EXPECT_LT(lights.resident_bytes(), 150 * spots.size());
   for (const Receiver& receiver :
        {Receiver{{0, -22, 0}, {0, 1, 0}}, {{90, 0, 0}, {-0.6f, 0.8f, 0}}}) {
     double exact = 0;
@@ -133,7 +133,7 @@ TEST(LightTree, EveryEmitterThatCanLightAReceiverHasAChance) {
       return sample && dot(sample->direction, receiver.normal) > -Receiver::kNormalError;
     };
     for (uint32_t i = 0; i < emitters.size(); ++i) {
-      if (i % 2 == 0 ? can_light(lamps[i / 2].sample(receiver))
+      if (i % 2 == 0 ? can_light(lamps[i / 2].sample(receiver, {}))
                      : can_light(sample_alone(triangles[i / 2], receiver, uniform.pair()))) {
         ASSERT_GT(tree.probability(kOne, widen(receiver), survey, i)[0], 0) << trial << " " << i;
       }

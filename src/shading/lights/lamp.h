@@ -20,7 +20,7 @@ struct BeamShape {
 class Lamp {
  public:
   Lamp(const PointLight& light, Vec3d scene_origin);
-  Lamp(const SpotLight& light, Vec3d scene_origin, BeamShape shape);
+  Lamp(const SpotLight& light, Vec3d scene_origin, BeamShape shape = {});
 
   // The sample counts as a delta light's, since it has no rival.
   std::optional<LightSample> sample(const Receiver& receiver, Vec2f u) const;
