@@ -33,8 +33,6 @@ class HeldScene {
   // Moves the scene to the state COPYING, from which `review` moves it on to HELD.
   void await_copies();
   void set_name(const std::string& name);
-  // Only the first is kept.
-  void set_origin(const pb::HarborOrigin& origin);
   void set_traced(bool traced);
   // Sets the view of the scene's first job in the lineup.
   void set_view(const std::string& view) { balancer_.set_view(view); }
