@@ -1,6 +1,7 @@
 #pragma once
 
 #include <array>
+#include <functional>
 #include <span>
 #include <vector>
 
@@ -30,6 +31,7 @@ struct alignas(32) LightNode {
   Lanes<int16_t> cos_fade;
   Lanes<uint32_t> child;
   uint32_t parent_slot;
+  uint32_t shaped_lanes;  // A bit for each child that is a shaped emitter.
 };
 static_assert(sizeof(LightNode) == 288);
 
@@ -50,9 +52,13 @@ class LightTree {
     Doubles irradiance;          // A guess at that from all emitters, with nothing in the way.
   };
 
+  // How many times its mean intensity a shaped emitter sheds toward a point, which must be above
+  // zero. A node weighs such a child by that, since no cone describes a gobo or an IES profile.
+  using Shaping = std::function<float(uint32_t emitter, Vec3f point)>;
+
   LightTree() = default;
   // The tree depends on the emitters and their order alone.
-  explicit LightTree(std::span<const EmitterBounds> emitters);
+  explicit LightTree(std::span<const EmitterBounds> emitters, Shaping shaping = {});
 
   // Lanes that are left out find nothing.
   Survey survey(Mask lanes, const Receivers& receivers) const;
@@ -80,7 +86,9 @@ class LightTree {
   Survey survey_for(Mask lanes, const Lit& lit) const;
   template <typename Lit>
   Choices choose_for(Mask lanes, const Lit& lit, const Survey& survey, Doubles u) const;
+  Floats shaping_of_children(const LightNode& node, Vec3f point) const;
 
+  Shaping shaping_;
   std::vector<LightNode> nodes_;  // The root is first.
   std::vector<uint32_t> slots_;   // Of each emitter. A dark one has none.
   double intensity_ = 0;
