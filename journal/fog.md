@@ -56,3 +56,4 @@ include linking, thin glass, passes and colour spaces.
 |---|---|---|---|
 | With `cast_shadow` inlined | +3.1% | +2.8% | +1.4% |
 | Filling in a ray's extras only if the frame needs them | +2.5% | +2.5% | +1.2% |
+| And with IES profiles and gobos merged | +2.7% | +2.9% | +1.2% |
