@@ -64,3 +64,9 @@ and compressed bodies. It waits for the connection to close before it serves a P
 length, which is what `curl -X POST` sends. And it keeps a thread for each open connection, so the
 server has 256: enough for 30 artists, and no defence against someone who means harm. Its server has since
 been replaced ([security.md](security.md)).
+
+Its client has gone too, on 2027-01-05, so that the program has one HTTP library. `net/web/client.cpp` parses with Boost.Beast, as the
+server does, and shares the server's TLS code. That removed three workarounds: the library's certificate check had to be turned off,
+its timeouts had to be set again on a socket that was already open, and a request that was stopped early would reconnect. The tests
+still use cpp-httplib, as a client that shares no code with the server. Using libmicrohttpd for the server
+was not tried, since the client would still need a second library.

@@ -84,7 +84,7 @@ market at 320 x 180 x 16 makes 7.5 million hops and sends 360 MB. It took 19.5, 
 ## cpp-httplib's server had to go
 
 It keeps a thread for each connection and has no deadline for a request, only for each read. So 256 slow connections
-would take all its threads, token or no token. Its client is still used. The server is now one Asio thread with
+would take all its threads, token or no token. Its client went later ([client.md](client.md)). The server is now one Asio thread with
 OpenSSL and Boost.Beast's parser. Beast's limit on a head starts again with each piece that it is fed, so we count too.
 
 ## A full port

@@ -1,4 +1,5 @@
 find_package(GTest REQUIRED)
+pkg_check_modules(httplib REQUIRED IMPORTED_TARGET cpp-httplib)
 
 # One program a layer: tests/LAYER/*.cpp makes LAYER_test. Each may use tests/support, and
 # any layer to set its scene up.
@@ -19,6 +20,7 @@ foreach(layer ${layers})
       DISCOVERY_TIMEOUT 60 NO_PRETTY_VALUES)
   endif()
 endforeach()
+target_link_libraries(coordinator_test PRIVATE PkgConfig::httplib)
 add_dependencies(store_test ferry)  # Which starts its etcd members.
 
 add_subdirectory(fuzz)

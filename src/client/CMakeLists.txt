@@ -1,5 +1,5 @@
 ferry_layer(client USES protocol
-  PRIVATE PkgConfig::httplib nlohmann_json::nlohmann_json TBB::tbb ${CMAKE_DL_LIBS})
+  PRIVATE nlohmann_json::nlohmann_json TBB::tbb ${CMAKE_DL_LIBS})
 
 file(READ finishing/ocio_transform.py ocio_script)
 set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS finishing/ocio_transform.py)

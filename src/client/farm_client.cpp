@@ -1,13 +1,13 @@
 #include "client/farm_client.h"
 
 #include <fmt/format.h>
-#include <httplib.h>
 
 #include <future>
+#include <set>
+#include <thread>
 
 #include "base/error.h"
 #include "base/units.h"
-#include "net/web/client.h"
 #include "protocol/api/http_api.h"
 
 namespace ferry {
@@ -30,33 +30,6 @@ constexpr size_t kMostIdleConnections = 64;
 constexpr auto kRetryPause = 50ms;
 constexpr auto kSilentTrouble = 2s;
 constexpr auto kReportInterval = 30s;
-
-const char* describe(httplib::Error error) {
-  if (error == httplib::Error::Connection) return "cannot connect";
-  if (error != httplib::Error::SSLConnection) return "it does not answer";
-  return "it does not show a certificate for that host from this farm's authority";
-}
-
-pb::ApiResponse exchange(httplib::Client& connection, const pb::ApiRequest& request) {
-  const HttpRequest http = encode_request(request);
-  const httplib::Headers headers = {{"Accept", kProtobufMediaType}};
-  httplib::Result result =
-      http.method == "GET" ? connection.Get(http.target, headers)
-                           : connection.Post(http.target, headers, http.body, kProtobufMediaType);
-  if (result) return decode_response(route_of(request), {result->status, std::move(result->body)});
-  return api_refusal(pb::ApiResponse::UNAVAILABLE, describe(result.error()));
-}
-
-void set_timeouts(httplib::Client& connection, std::chrono::milliseconds timeout) {
-  connection.set_connection_timeout(std::min<std::chrono::milliseconds>(timeout, kConnectTimeout));
-  connection.set_read_timeout(timeout);
-  connection.set_write_timeout(timeout);
-  // The library gives them to a socket only when it opens one.
-  if (!connection.is_socket_open()) return;
-  const timeval limit{timeout.count() / 1000, timeout.count() % 1000 * 1000};
-  for (const int option : {SO_RCVTIMEO, SO_SNDTIMEO})
-    setsockopt(connection.socket(), SOL_SOCKET, option, &limit, sizeof(limit));
-}
 
 }  // namespace
 
@@ -103,28 +76,32 @@ pb::ApiResponse FarmClient::ask_the_leader(const pb::ApiRequest& request) {
   }
 }
 
-FarmClient::Connection FarmClient::connect(const std::string& url,
-                                           std::chrono::milliseconds timeout) const {
-  Connection connection = web_client(address_in(url, tls_), tls_);
-  if (tls_) connection->set_bearer_token_auth(options_.farm.token);
-  connection->set_keep_alive(true);
-  connection->set_url_encode(false);
-  set_timeouts(*connection, timeout);
-  return connection;
+FarmClient::Connection FarmClient::connect(const std::string& url) const {
+  return std::make_unique<WebClient>(address_in(url, tls_), tls_);
+}
+
+pb::ApiResponse FarmClient::exchange(WebClient& connection, const pb::ApiRequest& request,
+                                     std::chrono::milliseconds timeout) const {
+  HttpRequest http = encode_request(request);
+  WebRequest web{http.method, http.target, std::move(http.body), {{"Accept", kProtobufMediaType}}};
+  if (web.method != "GET") web.headers["Content-Type"] = kProtobufMediaType;
+  if (tls_) web.headers["Authorization"] = "Bearer " + options_.farm.token;
+  WebResponse response = connection.send(
+      web, {std::min<std::chrono::milliseconds>(timeout, kConnectTimeout), timeout});
+  return decode_response(route_of(request), {response.status, std::move(response.body)});
 }
 
 // The connection is kept, which saves the next request a handshake.
-FarmClient::Presence FarmClient::probe(const std::string& url, std::chrono::milliseconds timeout) {
+FarmClient::Presence FarmClient::probe(const std::string& url,
+                                       std::chrono::milliseconds timeout) try {
   pb::ApiRequest request;
   request.mutable_leader();
-  Connection connection = connect(url, timeout);
-  const httplib::Result result =
-      connection->Get(encode_request(request).target, {{"Accept", kProtobufMediaType}});
-  if (!result) return Presence::kSilent;
-  const pb::ApiResponse answer = decode_response(route_of(request), {result->status, result->body});
-  set_timeouts(*connection, kAnswerTimeout);
+  Connection connection = connect(url);
+  const pb::ApiResponse answer = exchange(*connection, request, timeout);
   keep_connection(url, std::move(connection));
   return answer.status() == pb::ApiResponse::UNAVAILABLE ? Presence::kStandsBy : Presence::kLeads;
+} catch (const Failure&) {
+  return Presence::kSilent;
 }
 
 bool FarmClient::open_connections(const std::string& url) {
@@ -137,23 +114,24 @@ bool FarmClient::open_connections(const std::string& url) {
 // No one timeout tells a frozen coordinator from a slow disk, so a late answer is awaited only
 // while its coordinator can show, on another connection, that it still leads. A gateway need only
 // answer.
-pb::ApiResponse FarmClient::exchange_while_alive(httplib::Client& connection,
-                                                 const std::string& url,
-                                                 const pb::ApiRequest& request) {
+pb::ApiResponse FarmClient::exchange_while_alive(WebClient& connection, const std::string& url,
+                                                 const pb::ApiRequest& request) try {
   if (is_suspect(url) && probe(url, kGlanceTimeout) == Presence::kSilent)
     return api_refusal(pb::ApiResponse::UNAVAILABLE, "it does not answer");
-  auto answer = std::async(std::launch::async, [&] { return exchange(connection, request); });
+  auto answer =
+      std::async(std::launch::async, [&] { return exchange(connection, request, kAnswerTimeout); });
   const std::chrono::milliseconds timeout =
       request.has_watch() || request.has_pixels() ? kShortProbeTimeout : kProbeTimeout;
   const Presence needed = is_for_a_gateway(request) ? Presence::kStandsBy : Presence::kLeads;
   while (answer.wait_for(kProbeInterval) != std::future_status::ready) {
     if (probe(url, timeout) >= needed) continue;
     suspect(url);
-    // The library would reconnect if stopped before it had sent.
-    do connection.stop();
-    while (answer.wait_for(kRetryPause) != std::future_status::ready);
+    connection.abort();
+    break;
   }
   return answer.get();
+} catch (const Failure& failure) {
+  return api_refusal(pb::ApiResponse::UNAVAILABLE, failure.what());
 }
 
 void FarmClient::suspect(const std::string& url) {
@@ -227,7 +205,7 @@ FarmClient::Connection FarmClient::take_connection(const std::string& url) {
   std::unique_lock lock(idle_mutex_);
   auto idle = idle_.extract(url);
   lock.unlock();
-  return idle ? std::move(idle.mapped()) : connect(url, kAnswerTimeout);
+  return idle ? std::move(idle.mapped()) : connect(url);
 }
 
 void FarmClient::keep_connection(const std::string& url, Connection connection) {

@@ -12,11 +12,8 @@
 
 #include "client/farm_address.h"
 #include "client/gateway_picker.h"
+#include "net/web/client.h"
 #include "protocol/api.pb.h"
-
-namespace httplib {
-class Client;
-}
 
 namespace ferry {
 
@@ -55,14 +52,17 @@ class FarmClient {
   static pb::ApiResponse accepted(pb::ApiResponse response);
 
  private:
-  using Connection = std::unique_ptr<httplib::Client>;
+  using Connection = std::unique_ptr<WebClient>;
   enum class Presence { kSilent, kStandsBy, kLeads };
 
   pb::ApiResponse ask_the_leader(const pb::ApiRequest& request);
-  Connection connect(const std::string& url, std::chrono::milliseconds timeout) const;
+  Connection connect(const std::string& url) const;
+  // Throws Failure if no answer comes.
+  pb::ApiResponse exchange(WebClient& connection, const pb::ApiRequest& request,
+                           std::chrono::milliseconds timeout) const;
   Presence probe(const std::string& url, std::chrono::milliseconds timeout);
   bool open_connections(const std::string& url);
-  pb::ApiResponse exchange_while_alive(httplib::Client& connection, const std::string& url,
+  pb::ApiResponse exchange_while_alive(WebClient& connection, const std::string& url,
                                        const pb::ApiRequest& request);
   void suspect(const std::string& url);
   bool is_suspect(const std::string& url);

@@ -1,3 +1,3 @@
 ferry_layer(net USES runtime
-  PRIVATE Boost::headers nlohmann_json::nlohmann_json PkgConfig::httplib PkgConfig::openssl
+  PRIVATE Boost::headers nlohmann_json::nlohmann_json PkgConfig::openssl
           spdlog::spdlog Threads::Threads)

@@ -53,6 +53,7 @@ void Tls::set_up(SSL_CTX& context) const {
   checked(SSL_CTX_set_cipher_list(&context, kCiphers));
   checked(SSL_CTX_set1_groups_list(&context, kKeyExchanges));
   SSL_CTX_set_options(&context, SSL_OP_NO_RENEGOTIATION | SSL_OP_NO_TICKET);
+  SSL_CTX_set_mode(&context, SSL_MODE_ENABLE_PARTIAL_WRITE);
   checked(X509_STORE_add_cert(SSL_CTX_get_cert_store(&context), authority_.get()));
   if (!certificate_) return;
   checked(SSL_CTX_use_certificate(&context, certificate_.get()));
@@ -71,7 +72,7 @@ std::shared_ptr<SSL_CTX> Tls::server_context(Clients clients) const {
   FERRY_ASSERT(certificate_);
   std::shared_ptr<SSL_CTX> context = owned(SSL_CTX_new(TLS_server_method()), SSL_CTX_free);
   set_up(*context);
-  SSL_CTX_set_mode(context.get(), SSL_MODE_RELEASE_BUFFERS | SSL_MODE_ENABLE_PARTIAL_WRITE);
+  SSL_CTX_set_mode(context.get(), SSL_MODE_RELEASE_BUFFERS);
   // Nothing is kept for a client that has gone.
   SSL_CTX_set_session_cache_mode(context.get(), SSL_SESS_CACHE_OFF);
   SSL_CTX_set_num_tickets(context.get(), 0);

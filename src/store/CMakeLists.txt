@@ -1,2 +1,2 @@
 ferry_layer(store USES net render
-  PRIVATE nlohmann_json::nlohmann_json PkgConfig::httplib)
+  PRIVATE nlohmann_json::nlohmann_json)

@@ -1,7 +1,5 @@
 #include "store/etcd_metadata.h"
 
-#include <httplib.h>
-
 #include <nlohmann/json.hpp>
 
 #include "net/crypto.h"
@@ -82,17 +80,14 @@ TransactionOutcome decode(const std::string& body) try {
   throw Failure("its answer makes no sense: {}", error.what());
 }
 
-TransactionOutcome ask(httplib::Client& member, const Transaction& transaction, Duration patience) {
-  member.set_keep_alive(true);
-  member.set_connection_timeout(kPatience);
-  member.set_write_timeout(kPatience);
-  member.set_read_timeout(patience);
-  const httplib::Result result = member.Post("/v3/kv/txn", encode(transaction), "application/json");
-  if (!result) throw Failure("no answer ({})", httplib::to_string(result.error()));
-  if (result->status != 200) {
-    throw Failure("status {}: {}", result->status, result->body.substr(0, kMaxQuotedBytes));
+TransactionOutcome ask(WebClient& member, const Transaction& transaction, Duration patience) {
+  const WebResponse response = member.send(
+      {"POST", "/v3/kv/txn", encode(transaction), {{"Content-Type", "application/json"}}},
+      {kPatience, patience});
+  if (response.status != 200) {
+    throw Failure("status {}: {}", response.status, response.body.substr(0, kMaxQuotedBytes));
   }
-  return decode(result->body);
+  return decode(response.body);
 }
 
 }  // namespace
@@ -135,7 +130,7 @@ EtcdMetadata::Connection EtcdMetadata::take_connection() {
   std::erase_if(idle_, [this](const Idle& idle) {
     return idle.member != current_ || runtime_.now() - idle.since > kLongestRest;
   });
-  if (idle_.empty()) return web_client(address_in(members_[current_], tls_), tls_);
+  if (idle_.empty()) return std::make_shared<WebClient>(address_in(members_[current_], tls_), tls_);
   Connection connection = std::move(idle_.back().connection);
   idle_.pop_back();
   return connection;

@@ -18,7 +18,7 @@ class EtcdMetadata final : public Metadata {
   void transact(Transaction transaction, Done done) override;
 
  private:
-  using Connection = std::shared_ptr<httplib::Client>;
+  using Connection = std::shared_ptr<WebClient>;
   struct Idle {
     Connection connection;
     size_t member;

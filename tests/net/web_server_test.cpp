@@ -1,5 +1,4 @@
 #include <gmock/gmock.h>
-#include <httplib.h>
 
 #include <deque>
 
@@ -116,10 +115,12 @@ class TlsTest : public ::testing::Test {
   }
 
   static bool talk(const Tls& client, const Tls& server, Tls::Clients clients,
-                   const std::string& host = "127.0.0.1") {
+                   const std::string& host = "127.0.0.1") try {
     const WebServer running = serving({server.server_context(clients)});
-    const auto answer = web_client({host, running.port()}, client)->Post("/", "hi", "text/plain");
-    return answer && answer->body == "hi";
+    return WebClient({host, running.port()}, client).send({"POST", "/", "hi"}, {5s, 5s}).body ==
+           "hi";
+  } catch (const Failure&) {
+    return false;
   }
 
   const CertifiedKey authority = create_ca();

@@ -1,13 +1,14 @@
 #include "net/web/channel.h"
 
 #include <openssl/ssl.h>
+#include <sys/socket.h>
 
 #include "net/openssl.h"
 
 namespace ferry {
 namespace {
 
-using Socket = asio::ip::tcp::socket;
+using Socket = asio::socket_base;
 
 Channel::Progress plain_progress(ssize_t outcome, Socket::wait_type wait) {
   if (outcome >= 0) return {static_cast<size_t>(outcome)};
@@ -17,24 +18,29 @@ Channel::Progress plain_progress(ssize_t outcome, Socket::wait_type wait) {
 
 }  // namespace
 
-Channel::Channel(Socket socket, SSL_CTX* tls) : socket_(std::move(socket)) {
+Channel::Channel(int socket, SSL_CTX* tls, End end) : socket_(socket) {
   if (tls == nullptr) return;
   tls_ = owned(SSL_new(tls), SSL_free);
-  checked(SSL_set_fd(tls_.get(), socket_.native_handle()));
-  SSL_set_accept_state(tls_.get());
+  checked(SSL_set_fd(tls_.get(), socket_));
+  if (end == End::kServer) {
+    SSL_set_accept_state(tls_.get());
+  } else {
+    SSL_set_connect_state(tls_.get());
+  }
 }
+
+Channel::Progress Channel::shake_hands() { return tls_progress(SSL_do_handshake(tls_.get())); }
 
 Channel::Progress Channel::read(std::span<char> into) {
   if (tls_) return tls_progress(SSL_read(tls_.get(), into.data(), static_cast<int>(into.size())));
-  return plain_progress(recv(socket_.native_handle(), into.data(), into.size(), 0),
-                        Socket::wait_read);
+  return plain_progress(recv(socket_, into.data(), into.size(), 0), Socket::wait_read);
 }
 
 Channel::Progress Channel::write(std::string_view bytes) {
   if (tls_) {
     return tls_progress(SSL_write(tls_.get(), bytes.data(), static_cast<int>(bytes.size())));
   }
-  return plain_progress(send(socket_.native_handle(), bytes.data(), bytes.size(), MSG_NOSIGNAL),
+  return plain_progress(send(socket_, bytes.data(), bytes.size(), MSG_NOSIGNAL),
                         Socket::wait_write);
 }
 

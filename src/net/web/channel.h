@@ -2,13 +2,14 @@
 
 #include <openssl/types.h>
 
-#include <asio/ip/tcp.hpp>
+#include <asio/socket_base.hpp>
+#include <memory>
 #include <optional>
 #include <span>
 
 namespace ferry {
 
-// A server's end of a connection, with TLS or without. Nothing here blocks.
+// One end of a connection, with TLS or without, on a non-blocking socket that the caller owns.
 class Channel {
  public:
   // With no bytes and nothing to wait for, the connection is over.
@@ -17,11 +18,14 @@ class Channel {
     std::optional<asio::socket_base::wait_type> wait;
   };
 
-  Channel(asio::ip::tcp::socket socket, SSL_CTX* tls);
+  enum class End { kServer, kClient };
 
-  asio::ip::tcp::socket& socket() { return socket_; }
+  // `tls` is null for plain text.
+  Channel(int socket, SSL_CTX* tls, End end);
 
-  // The first reads shake hands.
+  // Counts as one byte of progress once the TLS handshake is complete. Reads and writes also
+  // shake hands if they must.
+  Progress shake_hands();
   Progress read(std::span<char> into);
   // After a wait, call it again with the same bytes.
   Progress write(std::string_view bytes);
@@ -29,7 +33,7 @@ class Channel {
  private:
   Progress tls_progress(int outcome) const;
 
-  asio::ip::tcp::socket socket_;
+  int socket_;
   std::shared_ptr<SSL> tls_;
 };
 

@@ -21,6 +21,14 @@ struct RequestHead {
   std::optional<uint64_t> body_bytes;  // If it says.
 };
 
+// A request as WebClient sends it. The client adds the Host and Content-Length headers.
+struct WebRequest {
+  std::string method;
+  std::string target;  // The path and query, percent-encoded.
+  std::string body;
+  std::map<std::string, std::string> headers;
+};
+
 struct WebResponse {
   int status = 200;
   std::string body;

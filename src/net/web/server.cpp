@@ -76,7 +76,8 @@ class WebServer::Connection {
   Connection(Impl& impl, tcp::socket socket, std::string from)
       : impl_(impl),
         from_(std::move(from)),
-        channel_(std::move(socket), impl.options.tls.get()),
+        socket_(std::move(socket)),
+        channel_(socket_.native_handle(), impl.options.tls.get(), Channel::End::kServer),
         timer_(impl.loop) {}
 
   void start(Place place) {
@@ -179,7 +180,7 @@ class WebServer::Connection {
 
   // To close with a body unread would reset the connection, and lose the answer on its way.
   void linger() {
-    ::shutdown(channel_.socket().native_handle(), SHUT_WR);
+    ::shutdown(socket_.native_handle(), SHUT_WR);
     set_deadline(kLingerTime);
     discard();
   }
@@ -197,8 +198,8 @@ class WebServer::Connection {
 
   void wait_or_close(const Channel::Progress& progress, Step step) {
     if (!progress.wait) return close();
-    channel_.socket().async_wait(
-        *progress.wait, lifetime_.guard([this, step](std::error_code) { (this->*step)(); }));
+    socket_.async_wait(*progress.wait,
+                       lifetime_.guard([this, step](std::error_code) { (this->*step)(); }));
   }
 
   void set_deadline(Duration patience) {
@@ -224,13 +225,14 @@ class WebServer::Connection {
 
   void close() {
     // A reset, so that the kernel too lets go of what was not read.
-    if (!output_.empty()) set_option(channel_.socket(), SOL_SOCKET, SO_LINGER, ::linger{1, 0});
+    if (!output_.empty()) set_option(socket_, SOL_SOCKET, SO_LINGER, ::linger{1, 0});
     impl_.connections.erase(place_);
   }
 
   Impl& impl_;
   const std::string from_;
   Place place_;
+  tcp::socket socket_;
   Channel channel_;
   ConnectionLimiter::Slot slot_{[this] { close(); }};
   asio::steady_timer timer_;

@@ -16,7 +16,7 @@ namespace ferry {
 // An HTTP/1.1 server that expects to be attacked. One thread moves all the bytes, so a slow
 // connection holds up nobody. A connection is a stranger until the authorizer has admitted a
 // request from it, and no stranger's body is kept. Strangers compete for seats only with each
-// other, and clients with clients (room.h). Every step has a deadline.
+// other, and clients with clients (connection_limiter.h). Every step has a deadline.
 class WebServer {
  public:
   // To be called once at most, from any thread, even after the server is gone. The response is

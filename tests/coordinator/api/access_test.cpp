@@ -96,8 +96,9 @@ TEST_F(AccessTest, NothingIsOpenWithoutAGoodToken) {
 }
 
 TEST_F(AccessTest, ABrowserIsAskedForTheTokenAndLendsItToNoOtherSite) {
-  const auto browser = web_client(HostPort{"127.0.0.1", static_cast<uint16_t>(server.port())},
-                                  Tls(authority.certificate));
+  const auto browser = std::make_unique<httplib::Client>(server.url());
+  browser->enable_server_certificate_verification(false);  // OpenSSL verifies it instead.
+  Tls(authority.certificate).set_up_client(*browser->ssl_context(), "127.0.0.1");
   const httplib::Result challenged = browser->Get("/");
   EXPECT_EQ(challenged->status, 401);
   EXPECT_THAT(challenged->get_header_value("WWW-Authenticate"), ::testing::StartsWith("Basic "));

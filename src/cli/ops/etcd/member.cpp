@@ -1,7 +1,5 @@
 #include "cli/ops/etcd/member.h"
 
-#include <httplib.h>
-
 #include <nlohmann/json.hpp>
 
 #include "base/error.h"
@@ -14,23 +12,17 @@ using nlohmann::json;
 
 constexpr const char* kNoBound = "AA==";  // A zero byte, in base64.
 
-std::unique_ptr<httplib::Client> connect(const HostPort& address, const std::optional<Tls>& tls,
-                                         std::chrono::seconds patience) {
-  auto client = web_client(address, tls);
-  client->set_connection_timeout(1s);
-  client->set_read_timeout(patience);
-  return client;
-}
-
-json ask(const EtcdMember& member, const std::string& verb, const json& request) {
-  const httplib::Result result = connect(member.client, member.tls, 3s)
-                                     ->Post("/v3/" + verb, request.dump(), "application/json");
-  if (!result) throw Failure("{} does not answer", member.name);
-  json answer = json::parse(result->body, nullptr, false);
-  if (result->status != 200 || !answer.contains("header")) {
-    throw Failure("{} answers {}", member.name, result->body);
-  }
+json ask(const EtcdMember& member, const std::string& verb, const json& request) try {
+  const WebResponse response =
+      WebClient(member.client, member.tls)
+          .send({"POST", "/v3/" + verb, request.dump(), {{"Content-Type", "application/json"}}},
+                {1s, 3s});
+  json answer = json::parse(response.body, nullptr, false);
+  if (response.status != 200 || !answer.contains("header"))
+    throw Failure("it answers {}", response.body);
   return answer;
+} catch (const Failure& failure) {
+  throw Failure("{}: {}", member.name, failure.what());
 }
 
 }  // namespace
@@ -81,10 +73,13 @@ void EtcdMember::add_at(const std::string& url) const {
   ask(*this, "cluster/member/add", {{"peerURLs", json::array({url})}});
 }
 
-std::optional<std::string> EtcdMember::fetch(const HostPort& port, const std::string& path) const {
-  const httplib::Result result = connect(port, tls, 1s)->Get(path);
-  if (!result || result->status != 200) return std::nullopt;
-  return result->body;
+std::optional<std::string> EtcdMember::fetch(const HostPort& port, const std::string& path) const
+    try {
+  const WebResponse response = WebClient(port, tls).send({"GET", path}, {1s, 1s});
+  if (response.status != 200) return std::nullopt;
+  return response.body;
+} catch (const Failure&) {
+  return std::nullopt;
 }
 
 }  // namespace ferry

@@ -1,7 +1,5 @@
 #include "cli/ops/local_farm/readiness.h"
 
-#include <httplib.h>
-
 #include <nlohmann/json.hpp>
 #include <set>
 
@@ -33,13 +31,15 @@ std::optional<Holdup> find_holdup(const FarmRecord& farm) {
   for (const FarmProcess& process : farm.processes) {
     if (process.role != "coordinator") continue;
     coordinator = &process;
-    const auto client = web_client(address_in(*url++, tls), tls);
-    if (tls) client->set_bearer_token_auth(farm.address.token);
-    client->set_connection_timeout(kPatience);
-    client->set_read_timeout(kPatience);
-    const httplib::Result answer = client->Get("/v1/farm");
-    if (!answer) return Holdup{process, "does not answer"};
-    if (answer->status == 200) up = workers_that_are_up(answer->body);
+    WebRequest request{"GET", "/v1/farm"};
+    if (tls) request.headers["Authorization"] = "Bearer " + farm.address.token;
+    try {
+      const WebResponse answer =
+          WebClient(address_in(*url++, tls), tls).send(request, {kPatience, kPatience});
+      if (answer.status == 200) up = workers_that_are_up(answer.body);
+    } catch (const Failure&) {
+      return Holdup{process, "does not answer"};
+    }
   }
   FERRY_ASSERT(coordinator != nullptr);
   if (!up) return Holdup{*coordinator, "finds no leader"};
