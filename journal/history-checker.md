@@ -99,7 +99,7 @@ failure was due to that. No image was wrong, no count fell, and no acknowledged 
 | 5 | If a worker freezes, or its disk hangs, while others are copying from it, all copying slows to about a region a second. Regions stayed on one copy for 290 s, until the disk answered, a `generate` hung for 150 s, and pushes exited 75. Frames went on | Both cases by hand are repaired within 23 s (75699ee). Seed 7302 was not run again |
 | A | With secrets, the hoard used the auditor's token, so its jobs broke `one_key_one_job` | It has its own |
 | B | `saved_data_stays` missed the stalled repairs of 5, as it read only a listing from after the lasting fault | It also fails on `unrepaired` |
-| C | A lasting fault does not wait for earlier repairs. One worker was frozen for good 9 s after another's disk was emptied, with 375 regions still on one copy. Jobs paused and named it, as they should, until a push | **Not mended.** Do not combine `--lasting` with faults that destroy disks |
+| C | A lasting fault does not wait for earlier repairs. One worker was frozen for good 9 s after another's disk was emptied, with 375 regions still on one copy. Jobs paused and named it, as they should, until a push | A lasting fault now waits for those repairs, and the trial fails if they take over 120 s |
 
 To repeat 5 at 208ec5b, generate six harbors of 10 MB with regions of 64 KB on five workers. Send one worker SIGSTOP, drain it for 8 s, undo the
 drain, and watch `regions_short_of_copies`: it was 385 after 8 s and 348 after 43 s. With a hung disk it was 387 after 43 s, and

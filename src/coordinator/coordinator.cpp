@@ -27,8 +27,7 @@ Coordinator::Coordinator(CoordinatorOptions options, Runtime& runtime, Transport
   };
   on_vote.on_deposed = [this] {
     leader_.reset();
-    while (!unanswered_.empty())
-      turn_away(unanswered_.begin()->first, "this coordinator no longer leads");
+    pending_.turn_away_all("this coordinator no longer leads");
   };
   election_ =
       std::make_unique<Election>(options_, runtime, metadata, transport, std::move(on_vote));
@@ -38,32 +37,18 @@ Coordinator::~Coordinator() = default;
 
 void Coordinator::handle(pb::ApiRequest request, Reply::Answer answer) {
   if (request.has_coordinator()) return answer(describe_self());
-  const uint64_t number = next_request_++;
-  unanswered_[number] = {request.request_case(), std::move(answer)};
-  if (!leader_) return turn_away(number, "this coordinator does not lead");
-  runtime_.after(Reply::kTimeout, [this, number] {
-    turn_away(number, "the leader could not get an answer in time");
-  });
+  const Reply reply = pending_.add(
+      [this, kind = request.request_case(), answer = std::move(answer)](pb::ApiResponse response) {
+        ++answered_[{kind, response.status()}];
+        if (response.status() == pb::ApiResponse::UNAVAILABLE &&
+            election_->leader_url() != options_.url)
+          response.set_leader_url(election_->leader_url());
+        answer(std::move(response));
+      });
+  if (!leader_) return reply.try_again("this coordinator does not lead");
   // Unknown fields could be of any size, and parts of a request are copied into etcd.
   request.DiscardUnknownFields();
-  leader_->handle(request, Reply([this, number](pb::ApiResponse response) {
-                    respond(number, std::move(response));
-                  }));
-}
-
-void Coordinator::respond(uint64_t request, pb::ApiResponse response) {
-  const auto entry = unanswered_.extract(request);
-  if (!entry) return;
-  ++answered_[{entry.mapped().kind, response.status()}];
-  entry.mapped().answer(std::move(response));
-}
-
-void Coordinator::turn_away(uint64_t request, const std::string& why) {
-  pb::ApiResponse response;
-  response.set_status(pb::ApiResponse::UNAVAILABLE);
-  response.set_message(why);
-  if (election_->leader_url() != options_.url) response.set_leader_url(election_->leader_url());
-  respond(request, std::move(response));
+  leader_->handle(request, reply);
 }
 
 pb::ApiResponse Coordinator::describe_self() const {

@@ -26,13 +26,6 @@ class Coordinator {
   void handle(pb::ApiRequest request, Reply::Answer answer);
 
  private:
-  struct Question {
-    pb::ApiRequest::RequestCase kind;
-    Reply::Answer answer;
-  };
-
-  void respond(uint64_t request, pb::ApiResponse response);
-  void turn_away(uint64_t request, const std::string& why);
   pb::ApiResponse describe_self() const;
 
   CoordinatorOptions options_;
@@ -40,8 +33,7 @@ class Coordinator {
   std::unique_ptr<Endpoint> endpoint_;
   std::unique_ptr<Election> election_;
   std::unique_ptr<Leader> leader_;
-  std::map<uint64_t, Question> unanswered_;
-  uint64_t next_request_ = 0;
+  PendingReplies pending_{runtime_, "the leader could not get an answer in time"};
   uint64_t elections_won_ = 0;
   // Refusals of a submit are listed from the start, or Prometheus would not see the first as a
   // rise.

@@ -153,4 +153,27 @@ class CoalescingTimer {
   Lifetime lifetime_;
 };
 
+// Runs a task at the earliest of the times that it has been set for, and is then unset.
+class Alarm {
+ public:
+  Alarm(Runtime& runtime, Runtime::Task task) : runtime_(runtime), task_(std::move(task)) {}
+
+  void ring_by(Instant time) {
+    if (time >= due_) return;
+    due_ = time;
+    runtime_.after(std::max(Duration{}, time - runtime_.now()), lifetime_.guard([this, time] {
+      if (due_ != time) return;
+      unset();
+      task_();
+    }));
+  }
+  void unset() { due_ = Instant::max(); }
+
+ private:
+  Runtime& runtime_;
+  const Runtime::Task task_;
+  Instant due_ = Instant::max();
+  Lifetime lifetime_;
+};
+
 }  // namespace ferry

@@ -206,7 +206,7 @@ bool Farm::seems_at_hand(const BlobId& blob) const {
 void Farm::hear(const Machine& machine, const std::string& line) {
   const auto says = [&](const char* words) { return line.find(words) != std::string::npos; };
   timeline_.log(machine.name, "{}", line);
-  sightings_.note(Sighting::kBench, says("cannot reach each other"));
+  sightings_.note(Sighting::kQuarantine, says("cannot reach each other"));
   sightings_.note(Sighting::kSceneGone, says("leaves the farm"));
   sightings_.note(Sighting::kCollection, says("unused copies of blobs"));
   sightings_.note(Sighting::kMove, says("that have too few"));

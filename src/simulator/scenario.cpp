@@ -80,6 +80,21 @@ void make_memory_tight(Scenario& scenario) {
     scenario.faults.reset(static_cast<size_t>(fault));
 }
 
+// One slow worker that can hold either of the two largest toy scenes, but not both.
+void make_rivals(Scenario& scenario) {
+  scenario.has_rivals = true;
+  scenario.generates_harbor = scenario.bakes = false;
+  scenario.workers = 1;
+  scenario.artists = max(scenario.artists, 2U);
+  scenario.compute_time = 150ms;
+  scenario.max_waiting_jobs = 256;
+  const SceneIndex& largest = *toy_scenes().back().index;
+  scenario.memory = kMegabyte / 2;
+  while (MemoryBudget(scenario.memory, Hardware::kMaxThreads).scene <
+         bytes_when_empty(largest) + largest.geometry_bytes())
+    scenario.memory += kKilobyte;
+}
+
 // A few workers that are quick with large shots. The faults must leave them and the scene whole.
 void make_a_hoard(Scenario& scenario) {
   scenario.has_hoarder = true;
@@ -135,14 +150,15 @@ Scenario Variation::scenario() const {
   if (flood) make_a_flood(drawn);
   if (tight) make_memory_tight(drawn);
   if (hoarder) make_a_hoard(drawn);
+  if (rivals) make_rivals(drawn);
   return drawn;
 }
 
 std::string Variation::replay_command() const {
-  return fmt::format("ferry_simulator --verbose --seed {}{}{}{}{}{}{}{}{}{}", seed,
+  return fmt::format("ferry_simulator --verbose --seed {}{}{}{}{}{}{}{}{}{}{}", seed,
                      janitor ? " --janitor" : "", wrangler ? " --wrangler" : "",
                      bakes ? " --bakes" : "", flood ? " --flood" : "", tight ? " --tight" : "",
-                     hoarder ? " --hoarder" : "",
+                     hoarder ? " --hoarder" : "", rivals ? " --rivals" : "",
                      workers > 0 ? fmt::format(" --workers {}", workers) : "",
                      faults.empty() ? "" : " --faults " + faults,
                      memory > 0 ? fmt::format(" --memory {}", memory) : "");

@@ -75,8 +75,9 @@ struct Scenario {
   bool has_wrangler = false;
   bool has_flood = false;  // The first artist submits many jobs at once, and all use one scene.
   bool has_hoarder = false;
-  bool is_tight = false;  // Every artist uses the grove, which nearly fills the farm.
-  bool bakes = false;     // Every other artist has the farm bake a source.
+  bool is_tight = false;    // Every artist uses the grove, which nearly fills the farm.
+  bool has_rivals = false;  // The artists use two scenes, which do not fit in memory together.
+  bool bakes = false;       // Every other artist has the farm bake a source.
 
   std::bitset<kFaultNames.size()> faults;
   Duration storm{};      // How long faults keep coming,
@@ -99,6 +100,7 @@ struct Variation {
   bool flood = false;
   bool tight = false;
   bool hoarder = false;
+  bool rivals = false;
 };
 
 }  // namespace ferry::simulator

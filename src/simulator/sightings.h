@@ -45,7 +45,7 @@ enum class Sighting {
   kThawedDisk,
   kSlowDisk,
   kBusyDisks,
-  kBench,
+  kQuarantine,
   kHarbor,
   kBakedTask,
   kFailedTask,

@@ -161,7 +161,7 @@ class Simulation {
         const uint32_t rows = 1 + random.below(scenario_.most_rows);
         Order& order =
             orders_.emplace_back(fmt::format("artist{}/{}", artist, i), scene, tiles, rows, random);
-        place(order, floods ? std::optional(Duration{}) : std::nullopt);
+        place(order, floods || scenario_.has_rivals ? std::optional(Duration{}) : std::nullopt);
       }
     }
   }
@@ -192,6 +192,7 @@ class Simulation {
   // Unless memory is meant to be tight, it is one that any worker could hold alone.
   const ToyScene& choose_scene(uint32_t artist) {
     if (scenario_.is_tight) return toy_grove();
+    if (scenario_.has_rivals) return toy_scenes().last(2)[artist % 2];
     if (artist == 0 && scenario_.generates_harbor) return toy_harbor();
     if (artist % 2 == 0 && scenario_.bakes) return toy_source();
     if (scenario_.has_flood) return toy_scenes().front();

@@ -73,7 +73,7 @@ void LeaderLink::say_goodbye(std::function<void()> on_heard) {
 }
 
 void LeaderLink::beat_soon() {
-  beat_by(last_beat_ + heartbeat_spacing(context_.cluster.live_workers.size()));
+  next_beat_.ring_by(last_beat_ + heartbeat_spacing(context_.cluster.live_workers.size()));
 }
 
 // A token bucket, which gains one token in each usual spacing.
@@ -83,15 +83,7 @@ void LeaderLink::beat_now() {
   const Instant refilled = std::max(early_beats_refilled_, now) + spacing;
   if (refilled > now + kEarlyBeatsInABurst * spacing) return beat_soon();
   early_beats_refilled_ = refilled;
-  beat_by(now);
-}
-
-void LeaderLink::beat_by(Instant time) {
-  if (time >= beat_due_) return;
-  beat_due_ = time;
-  context_.runtime.after(std::max(Duration{}, time - context_.runtime.now()), [this, time] {
-    if (beat_due_ == time) beat();
-  });
+  next_beat_.ring_by(now);
 }
 
 void LeaderLink::add_reports(pb::Heartbeat& heartbeat) {
@@ -112,7 +104,7 @@ void LeaderLink::add_reports(pb::Heartbeat& heartbeat) {
 }
 
 void LeaderLink::beat() {
-  beat_due_ = Instant::max();
+  next_beat_.unset();
   const WorkerOptions& options = context_.options;
   pb::Envelope envelope;
   pb::Heartbeat& heartbeat = *envelope.mutable_heartbeat();

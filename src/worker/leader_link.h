@@ -45,7 +45,6 @@ class LeaderLink {
 
  private:
   void beat_soon();
-  void beat_by(Instant time);
   void beat();
   void add_reports(pb::Heartbeat& heartbeat);
 
@@ -63,7 +62,7 @@ class LeaderLink {
   Instant last_beat_;
   Instant last_plan_;
   Instant early_beats_refilled_;
-  Instant beat_due_ = Instant::max();
+  Alarm next_beat_{context_.runtime, [this] { beat(); }};
   std::function<void()> on_farewell_;  // Set once the worker has said goodbye.
   Lifetime lifetime_;
 };

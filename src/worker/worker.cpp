@@ -5,7 +5,6 @@
 #include "worker/leader_link.h"
 #include "worker/status/disk_health.h"
 #include "worker/status/health.h"
-#include "worker/status/process_metrics.h"
 #include "worker/storage/scrubber.h"
 #include "worker/storage/worker_storage.h"
 #include "worker/textures/page_server.h"
@@ -61,7 +60,7 @@ class Worker::Parts {
         bakes_(context_, disk, broker_),
         scrubber_(context_),
         disk_health_(context_, disk, keeper_.store()),
-        health_(context_, rays_.meter()) {
+        health_(context_, rays_.meter(), stats_) {
     for (const JobId job : keeper_.store().jobs()) jobs_.add_stored(job);
     lifetime_.every(runtime, 250ms, [this] {
       home_.check_deadlines();
@@ -194,20 +193,10 @@ class Worker::Parts {
     for (const JobId job : changes.expired) {
       keeper_.forget_job(job);
       link_.forget_job(job);
-      forget_account(job_number(job));
+      stats_.forget(job_number(job));
     }
     const uint32_t accounted = jobs_with_accounts(context_.cluster.live_workers.size());
-    std::vector<uint32_t> old;
-    for (const auto& [number, counters] : stats_.all_counters()) {
-      if (number + accounted >= list.next_job()) break;
-      if (!std::ranges::binary_search(list.open(), number)) old.push_back(number);
-    }
-    for (const uint32_t number : old) forget_account(number);
-  }
-
-  void forget_account(uint32_t job) {
-    metrics_.retire(stats_.counters(job));
-    stats_.forget(job);
+    stats_.forget_before(list.next_job() - min(list.next_job(), accounted), list.open());
   }
 
   void apply(const pb::Catalog& catalog) {
@@ -224,7 +213,6 @@ class Worker::Parts {
     charge_jobs();
     health_.describe(heartbeat);
     replicators_.describe(heartbeat);
-    metrics_.describe(heartbeat);
     pb::DiskUse& use = *heartbeat.mutable_disk_use();
     use.set_temporary(use.temporary() + bakes_.receipts().bytes());
     heartbeat.set_blob_changes(blobs_.changes());
@@ -295,7 +283,6 @@ class Worker::Parts {
   Scrubber scrubber_;
   DiskHealth disk_health_;
   Health health_;
-  ProcessMetrics metrics_{context_, stats_};
 
   KnownJobs jobs_;
   Lifetime lifetime_;

@@ -52,7 +52,7 @@ struct LeaderParts {
     pb::SubmitRequest request;
     request.set_artist(artist);
     request.set_shot(shot_to_json({.width = kTileSide, .height = kTileSide, .samples = samples}));
-    pb::JobRecord record = draft_record(request, scene().record());
+    pb::JobRecord record = new_job_record(request, scene().record());
     record.set_number(static_cast<uint32_t>(jobs.size() + 1));
     Job& job = owned_jobs.emplace_back(context, membership, directory, scene(), record,
                                        pb::CountsRecord());

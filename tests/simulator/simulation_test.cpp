@@ -89,12 +89,17 @@ TEST(Simulation, ChangesJobsAndWorkersThroughFaults) {
                        {kPauseByRequest, kConflict, kDrain, kRetirement, kMove, kTakeover});
 }
 
+TEST(Simulation, KeepsThePromisesOnOneSmallWorker) {
+  expect_promises_kept({.workers = 1, .memory = kMegabyte / 2}, 20, {kFrame});
+}
+
 TEST(Simulation, TakesScenesInTurnsWhenTheyDoNotFit) {
-  expect_promises_kept({.workers = 1, .memory = kMegabyte / 2}, 20, {kTurn});
+  for (uint64_t first = 1; first <= 20; first += 4)
+    expect_promises_kept({.seed = first, .rivals = true}, 4, {kTurn});
 }
 
 TEST(Simulation, GetsRoundAWorkerThatStaysCutOff) {
-  expect_promises_kept({.faults = "outcast"}, 30, {kBench});
+  expect_promises_kept({.faults = "outcast"}, 30, {kQuarantine});
 }
 
 TEST(Simulation, ReturnsRaysThatASlowWorkerCannotTake) {

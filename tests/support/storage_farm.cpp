@@ -85,7 +85,8 @@ void StorageFarm::tick() {
   const uint64_t before = context.blob_steps;
   for (size_t worker = ticks_++ % kTicksPerHeartbeat; worker < nodes_.size();
        worker += kTicksPerHeartbeat) {
-    if (nodes_[worker]) hear(static_cast<WorkerNumber>(worker));
+    if (nodes_[worker] && !nodes_[worker]->process.is_paused())
+      hear(static_cast<WorkerNumber>(worker));
   }
   membership.review();
   gc.review();

@@ -50,6 +50,14 @@ class Disks(HistoryTest):
         self.assertEqual((kinds["outage"], kinds["restored"]), (1, 1))
 
 
+class LastingFreeze(HistoryTest):
+    processors = 4
+
+    def test_a_worker_that_freezes_for_good_once_an_emptied_disk_is_repaired(self):
+        options = ("--overlap", 0, "--lasting", "pause:worker")
+        self.assert_promises_hold(7502, ["empty-disk"], *options)
+
+
 class Partitions(HistoryTest):
     processors = 4
 

@@ -137,6 +137,17 @@ class Nemesis:
     def await_copies(self):
         eventually(self.is_whole)
 
+    def await_repairs(self):
+        """A lasting fault is itself a loss, so it must wait until earlier losses are repaired.
+
+        The farm has the usual time for that, and the record says so if it takes longer.
+        """
+        if not self.has_destroyed:
+            return
+        self.await_copies()
+        if self.short_of_copies(self.studio.scenes.copy(), self.present("worker")):
+            self.record.add("unrepaired")
+
     def audit(self):
         """Once the farm has healed: is every node back, and every blob on two disks?"""
         self.revive()

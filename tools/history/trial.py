@@ -75,6 +75,7 @@ def make_history(options, faults):
                     with Load(studio, options).running():
                         nemesis.run(faults, None if options.once else options.seconds)
                         if options.lasting:
+                            nemesis.await_repairs()
                             lasting.enter_context(nemesis.inflict(options.lasting))
                             time.sleep(20)
                     settle(studio)

@@ -46,56 +46,51 @@ std::string ApiHandler::scene_meant(const pb::ApiRequest& request, const std::st
   return library_.has_name(own) ? own : scene;
 }
 
+// The requests named here either confirm the term at a later step of their own, or need not.
 void ApiHandler::dispatch(const pb::ApiRequest& request, const Reply& reply) {
-  const auto once_confirmed = [&](auto step) {
-    context_.election.confirm(reply.catching(std::move(step)));
-  };
   switch (request.request_case()) {
     case pb::ApiRequest::kPush: return library_.push(request.push(), reply);
     case pb::ApiRequest::kFindBaked: return bakes_.find_baked(request.find_baked(), reply);
     case pb::ApiRequest::kScene:
       return library_.describe(scene_meant(request, request.scene().scene()), reply);
-    case pb::ApiRequest::kRemove:
-      return once_confirmed([this, request, reply] { remove(request, reply); });
+    case pb::ApiRequest::kJob: return show_job(request.job().job(), reply);
+    case pb::ApiRequest::kRegions:
+      return heat_maps_.send(scene_meant(request, request.regions().scene()), reply);
     case pb::ApiRequest::kTidy:
       library_.remove_nameless();
       context_.holds.give_up_strays();
-      return once_confirmed([this, request, reply] { show_farm(request.caller(), reply); });
+      break;
+    default: break;
+  }
+  context_.election.confirm(reply.catching([this, request = request, reply]() mutable {
+    dispatch_confirmed(std::move(request), reply);
+  }));
+}
+
+// etcd has just confirmed that this coordinator leads.
+void ApiHandler::dispatch_confirmed(pb::ApiRequest request, const Reply& reply) {
+  switch (request.request_case()) {
+    case pb::ApiRequest::kRemove: return remove(request, reply);
     case pb::ApiRequest::kSubmit:
-      return once_confirmed([this, signed_request = request, reply]() mutable {
-        pb::SubmitRequest& order = *signed_request.mutable_submit();
-        order.set_scene(scene_meant(signed_request, order.scene()));
-        submit(order, reply);
-      });
-    case pb::ApiRequest::kJob: return show_job(request.job().job(), reply);
-    case pb::ApiRequest::kWatch:
-      return once_confirmed(
-          [this, watch = request.watch(), reply] { watcher_.watch(watch, reply); });
+      request.mutable_submit()->set_scene(scene_meant(request, request.submit().scene()));
+      return submit(request.submit(), reply);
+    case pb::ApiRequest::kWatch: return watcher_.watch(request.watch(), reply);
     case pb::ApiRequest::kCancel:
-      return once_confirmed([this, number = request.cancel().job(), reply] {
-        board_.find(number).end(pb::JobRecord::CANCELLED, "");
-        show_job(number, reply);
-      });
+      board_.find(request.cancel().job()).end(pb::JobRecord::CANCELLED, "");
+      return show_job(request.cancel().job(), reply);
     case pb::ApiRequest::kChange:
-      return once_confirmed([this, change = request.change(), reply] {
-        board_.find(change.job()).change(change);
-        show_job(change.job(), reply);
-      });
-    case pb::ApiRequest::kChangeWorker:
-      return once_confirmed(
-          [this, change = request.change_worker(), reply] { drainer_.change(change, reply); });
-    case pb::ApiRequest::kRegions:
-      return heat_maps_.send(scene_meant(request, request.regions().scene()), reply);
-    case pb::ApiRequest::kExplain:
-      return once_confirmed([this, number = request.explain().job(), reply] {
-        pb::ApiResponse response;
-        *response.mutable_job() = board_.find(number).info(false);
-        *response.mutable_explanation() = board_.find(number).explain();
-        reply.send(std::move(response));
-      });
-    case pb::ApiRequest::kLeader: return once_confirmed([reply] { reply.send({}); });
-    case pb::ApiRequest::kFarm:
-      return once_confirmed([this, request, reply] { show_farm(request.caller(), reply); });
+      board_.find(request.change().job()).change(request.change());
+      return show_job(request.change().job(), reply);
+    case pb::ApiRequest::kChangeWorker: return drainer_.change(request.change_worker(), reply);
+    case pb::ApiRequest::kExplain: {
+      pb::ApiResponse response;
+      *response.mutable_job() = board_.find(request.explain().job()).info(false);
+      *response.mutable_explanation() = board_.find(request.explain().job()).explain();
+      return reply.send(std::move(response));
+    }
+    case pb::ApiRequest::kLeader: return reply.send({});
+    case pb::ApiRequest::kTidy:
+    case pb::ApiRequest::kFarm: return show_farm(request.caller(), reply);
     default: throw BadInput("the request is empty");
   }
 }
@@ -136,16 +131,16 @@ void ApiHandler::submit(const pb::SubmitRequest& request, const Reply& reply) {
 
   const auto shot = std::make_shared<const Bytes>(request.shot().begin(), request.shot().end());
   context_.runtime.offload(
-      Runtime::Pool::kCompute, [request, scene] { return draft_record(request, scene); },
-      lifetime_.guard(reply.catching([this, shot, reply](const Result<pb::JobRecord>& draft) {
-        if (!draft.value) throw BadInput("{}", draft.error);
-        if (draft.value->frame_bytes() > frame_memory(membership_)) {
+      Runtime::Pool::kCompute, [request, scene] { return new_job_record(request, scene); },
+      lifetime_.guard(reply.catching([this, shot, reply](const Result<pb::JobRecord>& record) {
+        if (!record.value) throw BadInput("{}", record.error);
+        if (record.value->frame_bytes() > frame_memory(membership_)) {
           throw BadInput(
               "the shot's lights and images need about {} on every worker, and the smallest has {} "
               "for them; use fewer lights or smaller images, or give the workers more memory",
-              format_size(draft.value->frame_bytes()), format_size(frame_memory(membership_)));
+              format_size(record.value->frame_bytes()), format_size(frame_memory(membership_)));
         }
-        secure_blobs({*draft.value, shot}, holding_blobs(*draft.value, reply));
+        secure_blobs({*record.value, shot}, holding_blobs(*record.value, reply));
       })));
 }
 
@@ -165,7 +160,7 @@ void ApiHandler::refine(const pb::SubmitRequest& request, const Reply& reply) {
   if (finished.record().kernel() != context_.farm.kernel())
     throw BadInput("job {} was rendered by another version of Ferry; submit its shot again",
                    request.refines());
-  show_job(board_.add(draft_refinement(request, finished)), reply);
+  show_job(board_.add(new_refinement_record(request, finished)), reply);
 }
 
 // Keeps the job's blobs from garbage collection until the reply, when the job itself holds them. If

@@ -57,4 +57,35 @@ class Reply {
   Answer answer_;
 };
 
+// The requests that have not been answered yet. Each is answered exactly once: through its Reply,
+// or else with a request to try again, after Reply::kTimeout or at `turn_away_all`.
+class PendingReplies {
+ public:
+  PendingReplies(Runtime& runtime, const std::string& why_overdue) : runtime_(runtime) {
+    lifetime_.every(runtime, 1s, [this, why_overdue] { turn_away(runtime_.now(), why_overdue); });
+  }
+
+  Reply add(Reply::Answer answer) {
+    pending_[++last_number_] = {runtime_.now() + Reply::kTimeout, std::move(answer)};
+    return reply_to(last_number_);
+  }
+  void turn_away_all(const std::string& why) { turn_away(Instant::max(), why); }
+
+ private:
+  Reply reply_to(uint64_t number) {
+    return Reply([this, number](pb::ApiResponse response) {
+      if (const auto entry = pending_.extract(number)) entry.mapped().second(std::move(response));
+    });
+  }
+  void turn_away(Instant due, const std::string& why) {
+    while (!pending_.empty() && pending_.begin()->second.first <= due)
+      reply_to(pending_.begin()->first).try_again(why);
+  }
+
+  Runtime& runtime_;
+  std::map<uint64_t, std::pair<Instant, Reply::Answer>> pending_;  // With their deadlines.
+  uint64_t last_number_ = 0;
+  Lifetime lifetime_;
+};
+
 }  // namespace ferry

@@ -5,26 +5,11 @@
 
 namespace ferry {
 
-Gateway::Gateway(Runtime& runtime, Transport& transport) : context_(runtime, transport) {
-  lifetime_.every(runtime, 1s, [this] { turn_away_the_overdue(); });
-}
+Gateway::Gateway(Runtime& runtime, Transport& transport) : context_(runtime, transport) {}
 
 void Gateway::handle(pb::ApiRequest request, Reply::Answer answer) {
-  const uint64_t number = next_request_++;
-  unanswered_[number] = {context_.runtime.now() + Reply::kTimeout, std::move(answer)};
-  const Reply reply = reply_to(number);
+  const Reply reply = pending_.add(std::move(answer));
   reply.catching([&] { dispatch(std::move(request), reply); })();
-}
-
-Reply Gateway::reply_to(uint64_t number) {
-  return Reply([this, number](pb::ApiResponse response) {
-    if (const auto entry = unanswered_.extract(number)) entry.mapped().answer(std::move(response));
-  });
-}
-
-void Gateway::turn_away_the_overdue() {
-  while (!unanswered_.empty() && unanswered_.begin()->second.deadline <= context_.runtime.now())
-    reply_to(unanswered_.begin()->first).try_again("the workers did not answer in time");
 }
 
 void Gateway::dispatch(pb::ApiRequest request, const Reply& reply) {

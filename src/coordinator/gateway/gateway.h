@@ -24,21 +24,12 @@ class Gateway {
   void handle(pb::ApiRequest request, Reply::Answer answer);
 
  private:
-  struct Question {
-    Instant deadline;
-    Reply::Answer answer;
-  };
-
   void dispatch(pb::ApiRequest request, const Reply& reply);
-  Reply reply_to(uint64_t number);
-  void turn_away_the_overdue();
 
   GatewayContext context_;
   BlobReader blobs_{context_};
   ImageApi images_{context_, blobs_};
-  std::map<uint64_t, Question> unanswered_;  // Requests are numbered in deadline order.
-  uint64_t next_request_ = 0;
-  Lifetime lifetime_;
+  PendingReplies pending_{context_.runtime, "the workers did not answer in time"};
 };
 
 }  // namespace ferry

@@ -67,14 +67,14 @@ void JobAccounts::add_counters(pb::JobInfo& info) const {
   const google::protobuf::Reflection& fields = *pb::JobCounters::GetReflection();
   std::map<WorkerNumber, uint64_t> cpu;
   uint64_t peak = 0;
-  for (const auto& [life, account] : accounts_) {
+  for (const auto& [session, account] : accounts_) {
     const pb::JobCounters& counters = account.counters;
     for (int i = 0; i < pb::JobCounters::descriptor()->field_count(); ++i) {
       const auto* field = pb::JobCounters::descriptor()->field(i);
       fields.SetUInt64(&total, field,
                        fields.GetUInt64(total, field) + fields.GetUInt64(counters, field));
     }
-    cpu[life.first] += counters.cpu_microseconds();
+    cpu[session.first] += counters.cpu_microseconds();
     peak = max(peak, counters.peak_bytes());
   }
   total.set_peak_bytes(peak);
@@ -88,11 +88,11 @@ pb::Explanation JobAccounts::explain(const pb::JobRecord& record, uint64_t paths
                                      const HeldScene& scene) const {
   pb::Explanation explanation;
   std::vector<double> staging_seconds;
-  for (const auto& [life, account] : accounts_) {
+  for (const auto& [session, account] : accounts_) {
     const pb::TimeSpent& time = account.profile.time();
     add_seconds(time, 1, *explanation.mutable_time());
     staging_seconds.push_back(time.waiting().for_scene() /
-                              max(membership_[life.first].record.threads(), 1U));
+                              max(membership_[session.first].record.threads(), 1U));
   }
   add_timeline(record, std::move(staging_seconds), *explanation.mutable_timeline());
   *explanation.mutable_incidents() = record.incidents();
@@ -106,10 +106,10 @@ pb::Explanation JobAccounts::explain(const pb::JobRecord& record, uint64_t paths
 
 void JobAccounts::add_workers(pb::Explanation& explanation) const {
   std::map<WorkerNumber, pb::Explanation::Worker> workers;
-  for (const auto& [life, account] : accounts_) {
-    pb::Explanation::Worker& worker = workers[life.first];
-    worker.set_name(membership_[life.first].record.name());
-    worker.set_is_slow(membership_.is_slow(life.first));
+  for (const auto& [session, account] : accounts_) {
+    pb::Explanation::Worker& worker = workers[session.first];
+    worker.set_name(membership_[session.first].record.name());
+    worker.set_is_slow(membership_.is_slow(session.first));
     worker.set_rays(worker.rays() + account.counters.rays());
     worker.set_hops(worker.hops() + account.counters.hops());
     add_seconds(account.profile.time(), 1, *worker.mutable_time());
@@ -129,15 +129,15 @@ void JobAccounts::add_hot_regions(const HeldScene& scene, pb::Explanation& expla
   };
   std::map<uint32_t, Heat> by_region;
   uint64_t all_visits = 0;
-  for (const auto& [life, account] : accounts_) {
-    const pb::JobProfile& sheet = account.profile;
-    all_visits += sheet.visits();
-    for (int i = 0; i < min(sheet.hot_regions_size(), sheet.hot_visits_size()); ++i) {
-      if (sheet.hot_regions(i) >= scene.record().regions()) continue;
-      Heat& heat = by_region[sheet.hot_regions(i)];
-      heat.region = sheet.hot_regions(i);
-      heat.visits += sheet.hot_visits(i);
-      heat.tracers.insert(life.first);
+  for (const auto& [session, account] : accounts_) {
+    const pb::JobProfile& profile = account.profile;
+    all_visits += profile.visits();
+    for (int i = 0; i < min(profile.hot_regions_size(), profile.hot_visits_size()); ++i) {
+      if (profile.hot_regions(i) >= scene.record().regions()) continue;
+      Heat& heat = by_region[profile.hot_regions(i)];
+      heat.region = profile.hot_regions(i);
+      heat.visits += profile.hot_visits(i);
+      heat.tracers.insert(session.first);
     }
   }
   std::vector<Heat> hottest;

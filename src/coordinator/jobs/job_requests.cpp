@@ -23,7 +23,7 @@ pb::JobRecord signed_record(const pb::SubmitRequest& request) {
 
 }  // namespace
 
-pb::JobRecord draft_record(const pb::SubmitRequest& request, const pb::SceneRecord& scene) {
+pb::JobRecord new_job_record(const pb::SubmitRequest& request, const pb::SceneRecord& scene) {
   Shot shot = parse_shot(request.shot(), "the shot");
   if (const TileGrid tiles = film_tiles(shot); tiles.count() > kMaxTiles) {
     throw BadInput(
@@ -67,7 +67,7 @@ pb::JobRecord draft_record(const pb::SubmitRequest& request, const pb::SceneReco
   return record;
 }
 
-pb::JobRecord draft_refinement(const pb::SubmitRequest& request, const Job& finished) {
+pb::JobRecord new_refinement_record(const pb::SubmitRequest& request, const Job& finished) {
   const pb::JobRecord& old = finished.record();
   Shot shot = finished.shot();
   if (old.ending() != pb::JobRecord::DONE)

@@ -16,7 +16,7 @@ constexpr Duration kDeafnessLimit = 6s;
 // Reports of broken links are gathered for this long, so that the worker at fault stands out.
 constexpr Duration kBlameWindow = 1s;
 // A quarantine lasts long enough to ping the accusers, and is extended while any of them is silent.
-constexpr Duration kBenchTime = 4s;
+constexpr Duration kQuarantineTime = 4s;
 // A review that comes this long after the last shows that the leader itself was paused.
 constexpr Duration kLateReview = 250ms;
 constexpr size_t kMaxWorkersProbedTogether = 32;
@@ -41,7 +41,7 @@ void FailureDetector::review() {
   const Instant now = context_.runtime.now();
   const Duration gap = now - std::exchange(last_review_, now);
   probes_left_ = kProbesPerReview;
-  bench_a_cut_off_worker();
+  quarantine_a_cut_off_worker();
   find_hung_disks();
   for (Member& member : members_) review_member(member, now, gap);
 }
@@ -60,7 +60,7 @@ void FailureDetector::review_member(Member& member, Instant now, Duration gap) {
     probe_domain_of(member);
   const bool is_up = member.recorded && !member.is_gone && !member.said_goodbye &&
                      !member.disk_hangs && now - member.last_heard < kSilenceLimit &&
-                     now - member.last_in_touch < kDeafnessLimit && now >= member.benched_until;
+                     now - member.last_in_touch < kDeafnessLimit && now >= member.quarantined_until;
   if (is_up == member.up) return;
   context_.runtime.info("worker {} is {}", LogField("worker", member.record.name()),
                         LogField("state", is_up ? "up" : "down"));
@@ -94,7 +94,7 @@ void FailureDetector::probe(Member& member) {
 
 // Rays need a path between every two workers. When two that the leader hears cannot reach each
 // other, the one with more broken links is quarantined until it can reach the live workers again.
-void FailureDetector::bench_a_cut_off_worker() {
+void FailureDetector::quarantine_a_cut_off_worker() {
   const Instant now = context_.runtime.now();
   const auto is_heard = [&](uint32_t worker) {
     return now - members_[worker].last_heard < kSilenceLimit / 2;
@@ -112,16 +112,16 @@ void FailureDetector::bench_a_cut_off_worker() {
       if (member.up) {
         broken[worker].push_back(peer);
         broken[peer].push_back(worker);
-      } else if (now < member.benched_until) {
-        member.benched_until = std::max(member.benched_until, now + kBlameWindow);
+      } else if (now < member.quarantined_until) {
+        member.quarantined_until = std::max(member.quarantined_until, now + kBlameWindow);
         kept_out_by[peer].push_back(worker);
       }
     }
   }
   // The faulty worker may be the last one up, and keep more workers in quarantine than are up.
-  for (const auto& [worker, benched] : kept_out_by) {
-    if (std::ssize(benched) > std::ranges::count(members_, true, &Member::up))
-      broken.try_emplace(worker, benched);
+  for (const auto& [worker, quarantined] : kept_out_by) {
+    if (std::ssize(quarantined) > std::ranges::count(members_, true, &Member::up))
+      broken.try_emplace(worker, quarantined);
   }
   if (broken.empty()) return links_broken_since_.reset();
   if (!links_broken_since_) links_broken_since_ = now;
@@ -132,7 +132,7 @@ void FailureDetector::bench_a_cut_off_worker() {
   Member& worst = members_[number];
   context_.runtime.warn("worker {} and its peers cannot reach each other",
                         LogField("worker", worst.record.name()));
-  worst.benched_until = now + kBenchTime;
+  worst.quarantined_until = now + kQuarantineTime;
   peers.resize(min(peers.size(), kMaxAccusers));
   worst.accusers = peers;
   links_broken_since_.reset();

@@ -29,7 +29,7 @@ class FailureDetector {
   void review_member(Member& member, Instant now, Duration gap);
   void probe_domain_of(Member& member);
   void probe(Member& member);
-  void bench_a_cut_off_worker();
+  void quarantine_a_cut_off_worker();
   void find_hung_disks();
 
   LeaderContext& context_;

@@ -31,7 +31,7 @@ struct Member {
   double clock_offset = 0;
   std::vector<uint32_t> unreachable;
   std::vector<uint32_t> accusers;  // The peers that it could not reach when it was quarantined.
-  Instant benched_until;
+  Instant quarantined_until;
 
   // While the worker is leaving: why the farm still needs it, or an empty string once it is
   // drained. It has no value until the Drainer has looked.

@@ -104,7 +104,7 @@ void Membership::admit(Member& member, const pb::WorkerRecord& claimed) {
   member.recorded = member.said_goodbye = false;
   member.reported = member.sent = member.expected = 0;
   member.unreported_below = unreported_below_ = ~0U;
-  member.benched_until = {};
+  member.quarantined_until = {};
   member.needed_for.reset();
   live_workers_changed_ = true;
   const auto number = static_cast<WorkerNumber>(record.number());
@@ -311,7 +311,7 @@ WorkerNumber Membership::pick(uint64_t lot, WorkerNumber other) const {
   return apart.empty() ? kNoWorker : apart[hash_of(lot) % apart.size()];
 }
 
-uint64_t Membership::standing(WorkerNumber worker) const {
+uint64_t Membership::state_hash(WorkerNumber worker) const {
   const Traits& traits = traits_[worker];
   uint64_t flags = 1;
   for (const bool flag :
@@ -366,7 +366,7 @@ pb::WorkerInfo Membership::info(WorkerNumber worker) const {
   } else if (info.disk_hangs()) {
     info.set_trouble(
         fmt::format("its disk hangs: a call has waited for {:.0f} s", info.disk_wait_s()));
-  } else if (context_.runtime.now() < member.benched_until) {
+  } else if (context_.runtime.now() < member.quarantined_until) {
     info.set_trouble("it and its peers cannot reach each other");
   } else if (member.up && member.cannot_write) {
     info.set_trouble("its disk is full or failing");

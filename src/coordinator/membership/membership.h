@@ -88,7 +88,7 @@ class Membership {
 
   // A hash of everything that decides whether the worker's copies count, and whether it may get
   // more.
-  uint64_t standing(WorkerNumber worker) const;
+  uint64_t state_hash(WorkerNumber worker) const;
 
   // Changes whenever `up`, `writable`, `leaving` or `homes` does.
   uint64_t revision() const { return revision_; }

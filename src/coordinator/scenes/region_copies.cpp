@@ -100,9 +100,9 @@ void RegionCopies::notice_changed_workers() {
   membership_revision_ = membership_.copies_revision();
   for (size_t worker = 0; worker < min(holdings_.size(), membership_.size()); ++worker) {
     Holding& own = holdings_[worker];
-    const uint64_t standing = membership_.standing(static_cast<WorkerNumber>(worker));
-    if (own.standing == standing) continue;
-    own.standing = standing;
+    const uint64_t state_hash = membership_.state_hash(static_cast<WorkerNumber>(worker));
+    if (own.state_hash == state_hash) continue;
+    own.state_hash = state_hash;
     for (const uint32_t region : own.planned) touch(region);
   }
   // A worker that has joined may be the stand-in that these regions lacked.

@@ -59,7 +59,7 @@ class RegionCopies {
     std::vector<uint32_t> whole;
     int64_t awaited = 0;  // How many are planned and not whole.
     uint64_t revision = 0;
-    uint64_t standing = 0;  // Membership::standing when the worker was last looked at.
+    uint64_t state_hash = 0;  // Membership::state_hash when the worker was last looked at.
   };
   // A work list of regions, without duplicates.
   class Queue {

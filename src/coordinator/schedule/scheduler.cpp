@@ -44,7 +44,7 @@ void Scheduler::review(const std::map<uint32_t, Job*>& jobs) {
   line_up(jobs);
   Waits waits = waits_for_memory();
   limit_jobs_per_artist(waits);
-  follow(choose_cast(waits), waits);
+  follow(choose_running(waits), waits);
 }
 
 // Charges artists for the time that their jobs have had, and orders the jobs that could be traced.
@@ -157,20 +157,20 @@ void Scheduler::limit_jobs_per_artist(Waits& waits) const {
   }
 }
 
-Scheduler::Cast Scheduler::choose_cast(const Waits& waits) const {
-  Cast cast;
+Scheduler::Running Scheduler::choose_running(const Waits& waits) const {
+  Running running;
   for (size_t place = 0; place < line_.size(); ++place) {
-    if (line_[place]->is_tracing() && !waits.contains(places_[place].job)) cast.insert(place);
+    if (line_[place]->is_tracing() && !waits.contains(places_[place].job)) running.insert(place);
   }
   // Nothing overtakes a job that lacks room, or small frames would keep a big one out for ever.
   for (size_t place = 0; place < line_.size(); ++place) {
-    if (cast.contains(place) || waits.contains(places_[place].job)) continue;
-    if (!make_room(place, cast)) break;
+    if (running.contains(place) || waits.contains(places_[place].job)) continue;
+    if (!make_room(place, running)) break;
   }
-  return cast;
+  return running;
 }
 
-void Scheduler::follow(const Cast& cast, const Waits& waits) {
+void Scheduler::follow(const Running& running, const Waits& waits) {
   std::vector<uint32_t> lineup;
   std::vector<uint32_t> brief;
   // Each scene's replicas are chosen for its first job, unless that is brief and another is not.
@@ -178,7 +178,7 @@ void Scheduler::follow(const Cast& cast, const Waits& waits) {
   for (size_t place = 0; place < line_.size(); ++place) {
     Job& job = *line_[place];
     const uint32_t number = places_[place].job;
-    if (!cast.contains(place)) {
+    if (!running.contains(place)) {
       job.set_tracing(false, waits.contains(number) ? waits.at(number) : no_room_at(place));
       continue;
     }
@@ -215,8 +215,8 @@ bool Scheduler::has_progress(const Job& job) const {
 
 // Adds a job to the running set, preempting the last in line if need be. Returns false if it
 // cannot.
-bool Scheduler::make_room(size_t place, Cast& cast) const {
-  Cast next = cast;
+bool Scheduler::make_room(size_t place, Running& running) const {
+  Running next = running;
   next.insert(place);
   const auto fits = [&] {
     uint64_t bytes = 0;
@@ -224,12 +224,12 @@ bool Scheduler::make_room(size_t place, Cast& cast) const {
     return next.size() == 1 ||
            (next.size() <= kMaxTracedJobs && bytes <= frame_memory(membership_));
   };
-  for (auto last = cast.rbegin(); !fits(); ++last) {
-    if (last == cast.rend() || places_[*last].mark < places_[place].mark + kClearlyAhead)
+  for (auto last = running.rbegin(); !fits(); ++last) {
+    if (last == running.rend() || places_[*last].mark < places_[place].mark + kClearlyAhead)
       return false;
     if (may_stop(*line_[*last])) next.erase(*last);
   }
-  cast = std::move(next);
+  running = std::move(next);
   return true;
 }
 

@@ -25,7 +25,7 @@ class Scheduler {
     double thread_seconds = 0;
     double progress = 0;
   };
-  using Cast = std::set<size_t>;  // The jobs to trace, as indices into `line_`.
+  using Running = std::set<size_t>;  // The jobs to trace, as indices into `line_`.
   // Why some jobs must wait even if the workers have room for them, by their numbers.
   using Waits = std::map<uint32_t, std::string>;
 
@@ -35,11 +35,11 @@ class Scheduler {
   double threads() const;
   Waits waits_for_memory();
   void limit_jobs_per_artist(Waits& waits) const;
-  Cast choose_cast(const Waits& waits) const;
-  void follow(const Cast& cast, const Waits& waits);
+  Running choose_running(const Waits& waits) const;
+  void follow(const Running& running, const Waits& waits);
   bool may_stop(const Job& job) const;
   bool has_progress(const Job& job) const;
-  bool make_room(size_t place, Cast& cast) const;
+  bool make_room(size_t place, Running& running) const;
 
   LeaderContext& context_;
   const Membership& membership_;

@@ -44,7 +44,7 @@ TraceOutput ModelTracer::trace(std::span<const Bundle> bundles, const Routes& ro
       kTurnMicroseconds + static_cast<double>(steps_) * model_.step_microseconds() +
       static_cast<double>(hops) * kHopMicroseconds)));
   return {
-      .post = outbox_.take(), .visits = visits_.take(), .retries = retries_.take(), .rays = steps_};
+      .runs = outbox_.take(), .visits = visits_.take(), .retries = retries_.take(), .rays = steps_};
 }
 
 void ModelTracer::start_paths(Attempt attempt, const PathRange& range) {

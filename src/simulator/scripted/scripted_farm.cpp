@@ -216,7 +216,7 @@ void ScriptedFarm::add_finished_jobs(uint32_t count, Frame frame) {
   const auto scene =
       parse_records<pb::SceneRecord>(etcd_.entries(), kDataPrefix + HeldScene::kPrefix).at(0);
   for (uint32_t i = 0; i < count; ++i) {
-    pb::JobRecord record = draft_record(order(frame), scene);
+    pb::JobRecord record = new_job_record(order(frame), scene);
     record.set_number(farm.next_job());
     farm.set_next_job(record.number() + 1);
     record.set_ending(pb::JobRecord::DONE);

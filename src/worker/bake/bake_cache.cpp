@@ -27,14 +27,14 @@ BakeCache::BakeCache(const WorkerContext& context, Disk& disk) : context_(contex
 }
 
 // The kernel probe's hash changes with the baker's output, so another baker's receipts fail this.
-BlobId BakeCache::seal(const BlobId& key, ByteView part) const {
+BlobId BakeCache::checksum_of(const BlobId& key, ByteView part) const {
   const BlobId id = BlobId::of(part);
   return {hash_of(id.high, key.high, context_.options.kernel), hash_of(id.low, key.low)};
 }
 
 void BakeCache::write(const BlobId& key, ByteView part) {
   Bytes receipt;
-  put(receipt, seal(key, part));
+  put(receipt, checksum_of(key, part));
   append(receipt, part);
   forget(key);
   std::unique_lock lock(mutex_);
@@ -59,8 +59,8 @@ std::optional<Bytes> BakeCache::read(const BlobId& key) {
   try {
     disk_.read_at(file_of(key), 0, receipt);
     ByteReader reader(receipt);
-    const auto sealed = reader.get<BlobId>();
-    if (sealed == seal(key, reader.rest()))
+    const auto checksum = reader.get<BlobId>();
+    if (checksum == checksum_of(key, reader.rest()))
       return Bytes(reader.rest().begin(), reader.rest().end());
   } catch (const Error& unreadable) {
     // An unreadable receipt is just a cache miss.
@@ -94,7 +94,7 @@ void BakeCache::serve(const pb::FindReceipts& request, const Endpoint::Respond& 
       [respond](Result<pb::Response> result) { respond(response_of(std::move(result))); });
 }
 
-std::vector<BakeCache::MissingBlob> BakeCache::next_doubts() {
+std::vector<BakeCache::MissingBlob> BakeCache::find_missing_blobs() {
   std::vector<BlobId> keys;
   std::unique_lock lock(mutex_);
   for (auto i = sizes_.upper_bound(swept_to_); i != sizes_.end() && keys.size() < kSweptAtOnce; ++i)
@@ -102,24 +102,24 @@ std::vector<BakeCache::MissingBlob> BakeCache::next_doubts() {
   swept_to_ = keys.size() < kSweptAtOnce ? BlobId{} : keys.back();
   lock.unlock();
 
-  std::vector<MissingBlob> doubts;
+  std::vector<MissingBlob> missing;
   for (const BlobId& key : keys) {
     const std::optional<Bytes> part = read(key);
     if (!part) continue;
     const std::vector<BlobId> blobs = blobs_of(decode_part(*part, "a receipt"));
     const auto absent =
         std::ranges::find_if(blobs, [&](const BlobId& id) { return !context_.blobs.has(id); });
-    if (absent != blobs.end()) doubts.emplace_back(key, *absent);
+    if (absent != blobs.end()) missing.emplace_back(key, *absent);
     if (blobs.empty()) forget(key);
   }
-  return doubts;
+  return missing;
 }
 
 void BakeCache::sweep() {
   if (const std::lock_guard lock(mutex_); sizes_.empty() || sweeping_) return;
   sweeping_ = true;
   context_.runtime.offload(
-      Runtime::Pool::kDisk, [this] { return next_doubts(); },
+      Runtime::Pool::kDisk, [this] { return find_missing_blobs(); },
       [this](Result<std::vector<MissingBlob>> result) {
         sweeping_ = result.value && !result.value->empty();
         if (sweeping_) settle(std::move(*result.value));
@@ -127,13 +127,13 @@ void BakeCache::sweep() {
 }
 
 // Asks the leader about each missing blob, since it may only have moved to another worker.
-void BakeCache::settle(std::vector<MissingBlob> doubts) {
+void BakeCache::settle(std::vector<MissingBlob> missing) {
   pb::Request request;
-  for (const auto& [key, blob] : doubts) request.mutable_locate_blobs()->add_ids(blob.hex());
-  const auto forget_the_lost = [this, doubts = std::move(doubts)](const pb::Response& response) {
+  for (const auto& [key, blob] : missing) request.mutable_locate_blobs()->add_ids(blob.hex());
+  const auto forget_the_lost = [this, missing = std::move(missing)](const pb::Response& response) {
     std::vector<BlobId> lost;
-    for (int i = 0; i < min(response.sources_size(), static_cast<int>(doubts.size())); ++i) {
-      if (response.sources(i).addresses().empty()) lost.push_back(doubts[i].first);
+    for (int i = 0; i < min(response.sources_size(), static_cast<int>(missing.size())); ++i) {
+      if (response.sources(i).addresses().empty()) lost.push_back(missing[i].first);
     }
     context_.runtime.run_in(
         Runtime::Pool::kDisk,

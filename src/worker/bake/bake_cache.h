@@ -24,11 +24,11 @@ class BakeCache {
   // These three block on the disk. They delete a receipt that is damaged or from another baker.
   std::optional<Bytes> read(const BlobId& key);
   void forget(const BlobId& key);
-  std::vector<MissingBlob> next_doubts();
+  std::vector<MissingBlob> find_missing_blobs();
 
-  BlobId seal(const BlobId& key, ByteView part) const;
+  BlobId checksum_of(const BlobId& key, ByteView part) const;
   void sweep();
-  void settle(std::vector<MissingBlob> doubts);
+  void settle(std::vector<MissingBlob> missing);
 
   const WorkerContext& context_;
   Disk& disk_;

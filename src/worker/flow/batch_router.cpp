@@ -298,17 +298,12 @@ Instant BatchRouter::due(const Link& link) const {
 // Schedules `look`. Looks are spaced out, so that one wake-up of the loop sends several batches.
 void BatchRouter::look_by(Instant time) {
   const Instant now = runtime_.now();
-  time = std::clamp(std::max(time, last_look_ + spacing() / 8), now, now + kReviewPeriod);
-  if (next_look_ && *next_look_ <= time) return;
-  next_look_ = time;
-  runtime_.after(time - now, [this, time] {
-    if (next_look_ == time) look();
-  });
+  next_look_.ring_by(
+      std::clamp(std::max(time, last_look_ + spacing() / 8), now, now + kReviewPeriod));
 }
 
 void BatchRouter::look() {
   const Instant now = last_look_ = runtime_.now();
-  next_look_.reset();
   std::erase_if(links_, [&](const auto& entry) {
     return entry.second.bytes == 0 && now - entry.second.last_used > kLinkMemory;
   });

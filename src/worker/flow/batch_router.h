@@ -119,7 +119,7 @@ class BatchRouter {
   // Whether it dropped a message for or from a worker not yet known.
   bool owes_a_stranger_ = false;
   Instant last_look_;
-  std::optional<Instant> next_look_;
+  Alarm next_look_{runtime_, [this] { look(); }};
   uint64_t messages_sent_ = 0;
 };
 

@@ -11,9 +11,22 @@ constexpr size_t kWitnesses = 3;
 
 }  // namespace
 
-Health::Health(const WorkerContext& context, const ThreadMeter& meter)
+Health::Health(const WorkerContext& context, const ThreadMeter& meter, const JobStats& stats)
     : context_(context), meter_(meter) {
   lifetime_.every(context.runtime, kPingPeriod, [this] { ping_suspects(); });
+  measure(stats);
+  lifetime_.every(context.runtime, 1s, [this, &stats] { measure(stats); });
+}
+
+void Health::measure(const JobStats& stats) {
+  const Runtime::Usage usage = context_.runtime.usage();
+  const Duration elapsed = context_.runtime.now() - measured_at_;
+  const double busy_cores = (usage.cpu_seconds - metrics_.cpu_seconds()) / seconds(elapsed);
+  measured_at_ += elapsed;
+  metrics_ = stats.totals();
+  metrics_.set_resident_bytes(usage.resident_bytes);
+  metrics_.set_cpu_seconds(usage.cpu_seconds);
+  metrics_.set_busy_cores(busy_cores);
 }
 
 void Health::note_broken(const Address& peer) {
@@ -55,6 +68,8 @@ void Health::ping_suspects() {
 
 void Health::describe(pb::Heartbeat& heartbeat) {
   const Instant now = context_.runtime.now();
+  *heartbeat.mutable_metrics() = metrics_;
+  heartbeat.set_unix_seconds(context_.runtime.unix_seconds());
   heartbeat.set_rays_traced(meter_.rays());
   heartbeat.set_busy_microseconds(meter_.busy(now).count());
   heartbeat.set_cpu_microseconds(static_cast<uint64_t>(context_.runtime.usage().cpu_seconds * 1e6));

@@ -34,44 +34,44 @@ void JobProfiles::charge(std::span<const uint32_t> jobs, Instant now, const Runt
   set_differences(waits, last_waits_, *spent.mutable_waiting());
   // The extra microsecond makes jobs share equally a period in which none of them had a turn.
   Duration turns{};
-  for (const uint32_t job : jobs) turns += sheets_[job].unshared += 1us;
+  for (const uint32_t job : jobs) turns += profiles_[job].unshared += 1us;
   for (const uint32_t job : jobs) {
-    Sheet& sheet = sheets_[job];
-    const double share = seconds(std::exchange(sheet.unshared, {})) / seconds(turns);
-    add_seconds(spent, share, sheet.sampled);
-    sheet.cpu_seconds += share * (usage.cpu_seconds - last_usage_.cpu_seconds);
-    sheet.thread_seconds += share * threads_ * seconds(now - last_charged_);
+    Profile& profile = profiles_[job];
+    const double share = seconds(std::exchange(profile.unshared, {})) / seconds(turns);
+    add_seconds(spent, share, profile.sampled);
+    profile.cpu_seconds += share * (usage.cpu_seconds - last_usage_.cpu_seconds);
+    profile.thread_seconds += share * threads_ * seconds(now - last_charged_);
   }
   last_charged_ = now;
   last_usage_ = usage;
   last_waits_ = waits;
 
-  for (auto& [job, sheet] : sheets_) {
-    if (sheet.visits.size() <= kHotRegions || std::ranges::count(jobs, job) > 0) continue;
-    const auto kept = hottest(sheet.visits);
-    sheet.visits = Visits(kept.begin(), kept.end());
+  for (auto& [job, profile] : profiles_) {
+    if (profile.visits.size() <= kHotRegions || std::ranges::count(jobs, job) > 0) continue;
+    const auto kept = hottest(profile.visits);
+    profile.visits = Visits(kept.begin(), kept.end());
   }
 }
 
 void JobProfiles::count_visits(uint32_t job, uint32_t region, uint64_t visits) {
-  Sheet& sheet = sheets_[job];
-  sheet.all_visits += visits;
-  sheet.visits[region] += visits;
+  Profile& profile = profiles_[job];
+  profile.all_visits += visits;
+  profile.visits[region] += visits;
 }
 
 pb::JobProfile JobProfiles::report(uint32_t job) const {
   pb::JobProfile report;
-  const auto found = sheets_.find(job);
-  if (found == sheets_.end()) return report;
-  const Sheet& sheet = found->second;
+  const auto found = profiles_.find(job);
+  if (found == profiles_.end()) return report;
+  const Profile& profile = found->second;
 
-  pb::TimeSpent& time = *report.mutable_time() = sheet.sampled;
-  const double unsampled = max(0.0, sheet.cpu_seconds - total_seconds(time.working()));
+  pb::TimeSpent& time = *report.mutable_time() = profile.sampled;
+  const double unsampled = max(0.0, profile.cpu_seconds - total_seconds(time.working()));
   time.mutable_working()->set_other(time.working().other() + unsampled);
-  time.set_held_up(max(0.0, sheet.thread_seconds - total_seconds(time)));
+  time.set_held_up(max(0.0, profile.thread_seconds - total_seconds(time)));
 
-  report.set_visits(sheet.all_visits);
-  for (const auto& [region, visits] : hottest(sheet.visits)) {
+  report.set_visits(profile.all_visits);
+  for (const auto& [region, visits] : hottest(profile.visits)) {
     report.add_hot_regions(region);
     report.add_hot_visits(visits);
   }

@@ -22,15 +22,15 @@ class JobProfiles {
   // only the hottest regions are kept, so a finished job takes a few hundred bytes.
   void charge(std::span<const uint32_t> jobs, Instant now, const Runtime::Usage& usage,
               const WaitSeconds& waits);
-  void count_turn(uint32_t job, Duration length) { sheets_[job].unshared += length; }
+  void count_turn(uint32_t job, Duration length) { profiles_[job].unshared += length; }
   void count_visits(uint32_t job, uint32_t region, uint64_t visits);
-  void forget(uint32_t job) { sheets_.erase(job); }
+  void forget(uint32_t job) { profiles_.erase(job); }
 
   pb::JobProfile report(uint32_t job) const;
 
  private:
   using Visits = std::unordered_map<uint32_t, uint64_t>;
-  struct Sheet {
+  struct Profile {
     pb::TimeSpent sampled;
     double cpu_seconds = 0;
     double thread_seconds = 0;  // Wall time multiplied by the number of compute threads.
@@ -40,7 +40,7 @@ class JobProfiles {
   };
 
   uint32_t threads_;
-  std::map<uint32_t, Sheet> sheets_;
+  std::map<uint32_t, Profile> profiles_;
   Instant last_charged_;
   Runtime::Usage last_usage_;
   WaitSeconds last_waits_{};

@@ -3,6 +3,18 @@
 #include "protocol/api/time_spent.h"
 
 namespace ferry {
+namespace {
+
+void add(const JobCounters& job, pb::ProcessMetrics& totals) {
+  totals.set_rays(totals.rays() + job.rays);
+  totals.set_hops(totals.hops() + job.hops);
+  totals.set_sent_bytes(totals.sent_bytes() + job.ray_bytes + job.result_bytes);
+  totals.set_fetched_bytes(totals.fetched_bytes() + job.replica_bytes + job.texture_bytes);
+  totals.set_retried_paths(totals.retried_paths() + job.retried_paths);
+  totals.set_shed_paths(totals.shed_paths() + job.shed_paths);
+}
+
+}  // namespace
 
 void JobStats::charge(std::span<const JobId> jobs, Instant now, const Runtime::Usage& usage,
                       const WaitSeconds& waits, uint64_t messages_sent) {
@@ -21,34 +33,47 @@ void JobStats::describe(uint32_t job, pb::JobReport& report) const {
   if (!counters_.contains(job)) return;
   *report.mutable_profile() = profiles_.report(job);
   const double cpu_seconds = total_seconds(report.profile().time().working());
-  const JobCounters& tally = counters_.at(job);
+  const JobCounters& own = counters_.at(job);
   pb::JobCounters& counters = *report.mutable_counters();
-  counters.set_rays(tally.rays);
-  counters.set_merged_rays(tally.merged_rays);
-  counters.set_hops(tally.hops);
-  counters.set_messages(tally.messages);
-  counters.set_ray_bytes(tally.ray_bytes);
-  counters.set_result_bytes(tally.result_bytes);
-  counters.set_replica_bytes(tally.replica_bytes);
-  counters.set_texture_bytes(tally.texture_bytes);
-  counters.set_retried_paths(tally.retried_paths);
-  counters.set_shed_paths(tally.shed_paths);
-  counters.set_lost_worker_paths(tally.lost_worker_paths);
-  counters.set_dropped_paths(tally.dropped_paths);
-  counters.set_untraceable_paths(tally.untraceable_paths);
-  counters.set_timed_out_paths(tally.timed_out_paths);
-  counters.set_returned_rays(tally.returned_rays);
+  counters.set_rays(own.rays);
+  counters.set_merged_rays(own.merged_rays);
+  counters.set_hops(own.hops);
+  counters.set_messages(own.messages);
+  counters.set_ray_bytes(own.ray_bytes);
+  counters.set_result_bytes(own.result_bytes);
+  counters.set_replica_bytes(own.replica_bytes);
+  counters.set_texture_bytes(own.texture_bytes);
+  counters.set_retried_paths(own.retried_paths);
+  counters.set_shed_paths(own.shed_paths);
+  counters.set_lost_worker_paths(own.lost_worker_paths);
+  counters.set_dropped_paths(own.dropped_paths);
+  counters.set_untraceable_paths(own.untraceable_paths);
+  counters.set_timed_out_paths(own.timed_out_paths);
+  counters.set_returned_rays(own.returned_rays);
   counters.set_cpu_microseconds(static_cast<uint64_t>(cpu_seconds * 1e6));
-  counters.set_stolen_paths(tally.stolen_paths);
-  counters.set_speculated_paths(tally.speculated_paths);
-  counters.set_busy_microseconds(static_cast<uint64_t>(tally.busy.count()));
-  counters.set_finished_paths(tally.finished_paths);
-  counters.set_peak_bytes(tally.peak_bytes);
+  counters.set_stolen_paths(own.stolen_paths);
+  counters.set_speculated_paths(own.speculated_paths);
+  counters.set_busy_microseconds(static_cast<uint64_t>(own.busy.count()));
+  counters.set_finished_paths(own.finished_paths);
+  counters.set_peak_bytes(own.peak_bytes);
+}
+
+void JobStats::forget_before(uint32_t end, std::span<const uint32_t> kept) {
+  for (auto next = counters_.begin(); next != counters_.end() && next->first < end;) {
+    const uint32_t job = next++->first;
+    if (!std::ranges::binary_search(kept, job)) forget(job);
+  }
 }
 
 void JobStats::forget(uint32_t job) {
-  counters_.erase(job);
+  if (const auto entry = counters_.extract(job)) add(entry.mapped(), forgotten_);
   profiles_.forget(job);
+}
+
+pb::ProcessMetrics JobStats::totals() const {
+  pb::ProcessMetrics totals = forgotten_;
+  for (const auto& entry : counters_) add(entry.second, totals);
+  return totals;
 }
 
 }  // namespace ferry

@@ -206,9 +206,9 @@ std::optional<Piece> TileScheduler::give(Taker taker, Rank bound) {
   const uint32_t rows = min(unit.rows_in_a_piece, unit.sums->rect().height() - top);
   const uint64_t paths =
       uint64_t{rows} * unit.sums->rect().width() * (unit.end - choice->unit.samples);
-  JobCounters& tally = stats_.counters(job_number(choice->unit.job));
-  if (taker.number != self) tally.stolen_paths += paths;
-  if (slot.times_given++ > 0) tally.speculated_paths += paths;
+  JobCounters& counters = stats_.counters(job_number(choice->unit.job));
+  if (taker.number != self) counters.stolen_paths += paths;
+  if (slot.times_given++ > 0) counters.speculated_paths += paths;
   return Piece{
       choice->unit.job, choice->unit.tile, choice->unit.samples, top, rows, unit.age, self};
 }

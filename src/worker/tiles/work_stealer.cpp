@@ -44,7 +44,7 @@ void WorkStealer::look_for_work(std::span<const Rank> wishes) {
   const Instant now = context_.runtime.now();
   if (!in_hand_.empty() || wishes.empty()) return;
   if (!being_asked_.empty() && now < asked_at_ + kAnswerPatience)
-    return wake_at(asked_at_ + kAnswerPatience);
+    return alarm_.ring_by(asked_at_ + kAnswerPatience);
 
   for (const auto [job, own_pass] : wishes) {
     // The leader suggests nobody to a worker that is slow or leaving.
@@ -68,7 +68,7 @@ std::optional<WorkerNumber> WorkStealer::choose_victim(JobId job, uint32_t own_p
     if (found == refusals_.end() || found->second.own_pass < own_pass) return worker;
     const Refusal& refusal = found->second;
     if (context_.runtime.now() < refusal.ask_again_at) {
-      if (own_pass == kNoPass) wake_at(refusal.ask_again_at);
+      if (own_pass == kNoPass) alarm_.ring_by(refusal.ask_again_at);
     } else if (own_pass != kNoPass) {
       return worker;
     } else if (!best || refusal.times < fewest_refusals) {
@@ -131,13 +131,6 @@ const std::string& WorkStealer::view_of_job(JobId job) {
     entry->second = frame.scene->id().hex() + view_of(frame.shot);
   }
   return entry->second;
-}
-
-void WorkStealer::wake_at(Instant time) {
-  const Instant now = context_.runtime.now();
-  if (alarm_ > now && alarm_ <= time) return;
-  alarm_ = time;
-  context_.runtime.after(time - now, wake_);
 }
 
 std::optional<Piece> WorkStealer::take() {

@@ -41,7 +41,6 @@ class WorkStealer {
   void ask(const Victim& victim, uint32_t own_pass);
   void hear(const Victim& victim, const pb::Response& response);
   const std::string& view_of_job(JobId job);
-  void wake_at(Instant time);
 
   const WorkerContext& context_;
   const JobLoader& loader_;
@@ -53,7 +52,7 @@ class WorkStealer {
   std::map<Victim, Refusal> refusals_;
   std::set<Victim> being_asked_;
   Instant asked_at_;
-  Instant alarm_;
+  Alarm alarm_{context_.runtime, wake_};
   std::deque<Piece> in_hand_;
 };
 

@@ -65,7 +65,7 @@ TraceOutput BundleTracer::trace(std::span<const Bundle> bundles, const Routes& r
   caster_.set_tree(nullptr);
   output_.merged_rays = caster_.take_merged_rays();
   caster_.carried().clear();
-  output_.post = outbox_.take();
+  output_.runs = outbox_.take();
   return std::exchange(output_, {});
 }
 
@@ -206,7 +206,7 @@ void BundleTracer::settle_paths() {
     if (next == kNoSite) {
       land(paths_.attempts[i], paths_.records[i], cast.hit);
     } else if (route_to(next) == self_) {
-      waiting_.seat(next).paths.add(paths_.attempts[i], paths_.records[i], cast);
+      waiting_.group_to_join(next).paths.add(paths_.attempts[i], paths_.records[i], cast);
     } else {
       forward(paths_.attempts[i], route_to(next), paths_.records[i], cast);
     }
@@ -224,7 +224,7 @@ void BundleTracer::settle_shadows() {
     if (next == kNoSite) {
       end_shadow(attempt, shadow, cast.hit);
     } else if (route_to(next) == self_) {
-      waiting_.seat(next).shadows.add(attempt, shadow, cast);
+      waiting_.group_to_join(next).shadows.add(attempt, shadow, cast);
     } else {
       forward(attempt, route_to(next), shadow, cast);
     }
@@ -261,7 +261,7 @@ void BundleTracer::land(Attempt attempt, const PathRay& path, const Hit& hit) {
   if (hit.is_triangle() && route_to(hit.site) != self_)
     return forward(attempt, route_to(hit.site), path, cast);
   const bool waits = hit.is_triangle() && must_wait_for(hit.site);
-  (waits ? waiting_.seat(hit.site).landed : landed_).add(attempt, path, cast);
+  (waits ? waiting_.group_to_join(hit.site).landed : landed_).add(attempt, path, cast);
 }
 
 void BundleTracer::shade_landed() {

@@ -208,10 +208,10 @@ void RayPlane::trace(const LoadedJob& job, std::vector<Bundle> bundles,
 void RayPlane::finish_turn(const LoadedJob& job, const Routes& routes, TraceOutput output,
                            Duration length) {
   const ScopedActivity doing(Activity::kForwarding);
-  JobCounters& tally = stats_.counters(job_number(job.id));
-  tally.rays += output.rays;
-  tally.merged_rays += output.merged_rays;
-  tally.busy += length;
+  JobCounters& counters = stats_.counters(job_number(job.id));
+  counters.rays += output.rays;
+  counters.merged_rays += output.merged_rays;
+  counters.busy += length;
   stats_.profiles().count_turn(job_number(job.id), length);
   for (const auto [region, count] : output.visits) {
     if (routes.workers[region] == context_.cluster.number)
@@ -223,7 +223,7 @@ void RayPlane::finish_turn(const LoadedJob& job, const Routes& routes, TraceOutp
     context_.runtime.warn("some rays of job {} are lost: {}", LogField("job", job_number(job.id)),
                           output.error);
   }
-  output.post.for_each_run([&](WorkerNumber to, const Run& run) {
+  output.runs.for_each_run([&](WorkerNumber to, const Run& run) {
     if (run.kind == RunKind::kRays && to == context_.cluster.number) {
       congestion_.receive(run, home_.free_ray_memory());
     } else if (run.kind == RunKind::kRays) {

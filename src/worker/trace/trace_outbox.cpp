@@ -15,12 +15,12 @@ TraceOutbox::Attempt TraceOutbox::enter(const Ticket& ticket) {
 }
 
 RunBuffer TraceOutbox::take() {
-  RunBuffer post;
-  post.records().reserve(2 * leaving_.size());
-  post_rays(post);
-  for (const Account& account : accounts_) post_results(account, post);
+  RunBuffer runs;
+  runs.records().reserve(2 * leaving_.size());
+  write_rays(runs);
+  for (const Account& account : accounts_) write_results(account, runs);
   clear();
-  return post;
+  return runs;
 }
 
 void TraceOutbox::clear() {
@@ -29,30 +29,30 @@ void TraceOutbox::clear() {
   lights_.clear();
   first_hits_.clear();
   leaving_.clear();
-  drainer_.clear();
+  departures_.clear();
 }
 
-void TraceOutbox::post_rays(RunBuffer& post) {
-  std::ranges::sort(drainer_, {}, &Departure::run);
-  for (size_t i = 0; i < drainer_.size(); ++i) {
-    const auto [run, start, bytes] = drainer_[i];
-    append(post.records(), ByteView(leaving_).subspan(start, bytes));
-    if (i + 1 < drainer_.size() && drainer_[i + 1].run == run) continue;
-    post.end_run(static_cast<WorkerNumber>(run >> 32), ticket(static_cast<Attempt>(run)),
+void TraceOutbox::write_rays(RunBuffer& runs) {
+  std::ranges::sort(departures_, {}, &Departure::run);
+  for (size_t i = 0; i < departures_.size(); ++i) {
+    const auto [run, start, bytes] = departures_[i];
+    append(runs.records(), ByteView(leaving_).subspan(start, bytes));
+    if (i + 1 < departures_.size() && departures_[i + 1].run == run) continue;
+    runs.end_run(static_cast<WorkerNumber>(run >> 32), ticket(static_cast<Attempt>(run)),
                  RunKind::kRays);
   }
 }
 
-void TraceOutbox::post_results(const Account& account, RunBuffer& post) {
-  if (account.is_lost) return post.end_run(account.ticket.home, account.ticket, RunKind::kLost);
+void TraceOutbox::write_results(const Account& account, RunBuffer& runs) {
+  if (account.is_lost) return runs.end_run(account.ticket.home, account.ticket, RunKind::kLost);
   for (uint32_t i = account.last_credit; i != kNoEntry; i = credits_[i].previous)
     merger_.add_credit(credits_[i].pixel, credits_[i].value);
   for (uint32_t i = account.last_light; i != kNoEntry; i = lights_[i].previous)
     merger_.add_light(lights_[i].pixel, lights_[i].value);
   for (uint32_t i = account.last_first_hit; i != kNoEntry; i = first_hits_[i].previous)
     merger_.add_first_hit(first_hits_[i].pixel, first_hits_[i].value);
-  if (merger_.take(post.records()))
-    post.end_run(account.ticket.home, account.ticket, RunKind::kResults);
+  if (merger_.take(runs.records()))
+    runs.end_run(account.ticket.home, account.ticket, RunKind::kResults);
 }
 
 }  // namespace ferry

@@ -70,11 +70,11 @@ class TraceOutbox {
     if (to == kNoWorker) return report_lost(attempt);
     const auto start = static_cast<uint32_t>(leaving_.size());
     RayRecord::write(leaving_, ray...);
-    drainer_.push_back(
+    departures_.push_back(
         {uint64_t{to} << 32 | attempt, start, static_cast<uint32_t>(leaving_.size()) - start});
   }
 
-  size_t forwarded() const { return drainer_.size(); }
+  size_t forwarded() const { return departures_.size(); }
   RunBuffer take();
   void clear();
 
@@ -105,8 +105,8 @@ class TraceOutbox {
     entries.push_back({pixel, value, last});
     last = static_cast<uint32_t>(entries.size() - 1);
   }
-  void post_rays(RunBuffer& post);
-  void post_results(const Account& account, RunBuffer& post);
+  void write_rays(RunBuffer& runs);
+  void write_results(const Account& account, RunBuffer& runs);
 
   std::vector<Account> accounts_;
   // A cache from a ticket's hash to its index. A collision only opens a second account.
@@ -115,7 +115,7 @@ class TraceOutbox {
   std::vector<Entry<Contribution>> lights_;
   std::vector<Entry<FirstHit>> first_hits_;
   Bytes leaving_;
-  std::vector<Departure> drainer_;
+  std::vector<Departure> departures_;
   ResultMerger merger_;
 };
 

@@ -9,7 +9,7 @@
 namespace ferry {
 
 struct TraceOutput {
-  RunBuffer post;
+  RunBuffer runs;
   std::vector<ParkedHit> parked;
   std::vector<RegionVisits> visits;
   std::vector<RegionVisits> retries;  // By incoming rays whose next region is elsewhere.

@@ -47,7 +47,7 @@ class WaitingRoom {
   size_t size() const { return size_; }
 
   // The caller adds one ray to it.
-  Group& seat(uint32_t region) {
+  Group& group_to_join(uint32_t region) {
     ++size_;
     return groups_[region];
   }

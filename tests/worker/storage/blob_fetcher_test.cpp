@@ -95,6 +95,36 @@ TEST_F(BlobFetcherTest, AHolderThatHasGoneDownIsNotWaitedFor) {
   EXPECT_EQ(farm_[1].calls[pb::Request::kReadBlob], 0);
 }
 
+TEST_F(BlobFetcherTest, ABlobWhoseOnlyHolderIsFrozenFailsInTimeAndHoldsUpNoOther) {
+  const pb::BlobRef other = blob_ref(farm_[1].blobs.put(noise(100)), 100);
+  farm_.run_for(1s);
+  farm_[0].process.pause();
+  BlobFetcher& fetcher = farm_[2].storage.fetcher();
+  std::vector<std::string> errors;
+  const auto note = [&](const std::string& error) { errors.push_back(error); };
+
+  // The leader still names the frozen holder, and the second request waits behind the first.
+  fetcher.store(blob_, {}, note);
+  fetcher.load(blob_, [&](const Result<BlobFetcher::Blob>& result) { note(result.error); });
+  fetcher.store(other, {}, [](const std::string& error) { EXPECT_EQ(error, ""); });
+  farm_.run_for(1s);
+  EXPECT_TRUE(farm_[2].blobs.has(blob_id(other)));
+  farm_.run_for(kCallTimeout + kChunkTimeout);
+  EXPECT_EQ(errors.size(), 2);
+
+  // The leader now knows that the holder is down, so a fetch fails without a timeout.
+  fetcher.store(blob_, {}, note);
+  farm_.run_for(100ms);
+  ASSERT_EQ(errors.size(), 3);
+  EXPECT_EQ(std::ranges::count(errors, ""), 0);
+  EXPECT_FALSE(farm_[2].blobs.has(blob_id(blob_)));
+
+  farm_[0].process.resume();
+  ASSERT_TRUE(farm_.run_until([&] { return farm_.membership.is_up(0); }));
+  store(2);
+  EXPECT_TRUE(farm_.run_until([&] { return farm_[2].blobs.has(blob_id(blob_)); }));
+}
+
 TEST_F(BlobFetcherTest, TheCacheSparesTheNextJobAFetchAndKeepsToItsBudget) {
   BlobFetcher& fetcher = farm_[1].storage.fetcher();
   for (int job = 0; job < 2; ++job) {

@@ -47,7 +47,7 @@ class LoneWorker final : private BlobSource {
     merged_rays += output.merged_rays;
     ++turns;
     Bundle requeued;
-    output.post.for_each_run([&](WorkerNumber, const Run& run) {
+    output.runs.for_each_run([&](WorkerNumber, const Run& run) {
       if (run.kind == RunKind::kRays) {
         requeued.add(run.ticket, run.records,
                      RayRecord::measure(run.records, run.records.size()).rays);
@@ -105,7 +105,7 @@ TEST(BundleTracer, ARayThatIsTriedAgainInVainCountsNoSecondVisit) {
   BundleTracer tracer(job, 0);
   const auto rays_of = [](const TraceOutput& output) {
     Bundle rays;
-    output.post.for_each_run([&](WorkerNumber, const ferry::Run& run) {
+    output.runs.for_each_run([&](WorkerNumber, const ferry::Run& run) {
       if (run.kind != RunKind::kRays) return;
       rays.add(run.ticket, run.records, RayRecord::measure(run.records, run.records.size()).rays);
     });
