@@ -196,7 +196,8 @@ class Worker::Parts {
       stats_.forget(job_number(job));
     }
     const uint32_t accounted = jobs_with_accounts(context_.cluster.live_workers.size());
-    stats_.forget_before(list.next_job() - min(list.next_job(), accounted), list.open());
+    const uint32_t end = list.next_job() - min(list.next_job(), accounted);
+    stats_.forget_before(end, {list.open().data(), static_cast<size_t>(list.open_size())});
   }
 
   void apply(const pb::Catalog& catalog) {

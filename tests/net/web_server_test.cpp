@@ -1,7 +1,9 @@
 #include <gmock/gmock.h>
 
+#include <csignal>
 #include <deque>
 
+#include "base/error.h"
 #include "net/authority.h"
 #include "net/web/client.h"
 #include "net/web/request_parser.h"

@@ -95,6 +95,20 @@ TEST_F(BlobFetcherTest, AHolderThatHasGoneDownIsNotWaitedFor) {
   EXPECT_EQ(farm_[1].calls[pb::Request::kReadBlob], 0);
 }
 
+TEST_F(BlobFetcherTest, TheCacheSparesTheNextJobAFetchAndKeepsToItsBudget) {
+  BlobFetcher& fetcher = farm_[1].storage.fetcher();
+  for (int job = 0; job < 2; ++job) {
+    load(1);
+    ASSERT_TRUE(farm_.run_until([&] { return !loaded_.empty(); }));
+    fetcher.cache(loaded_[0]);
+    loaded_.clear();
+  }
+  EXPECT_EQ(farm_[0].bytes_served, bytes_.size());
+  for (int image = 0; image < 30; ++image) fetcher.cache(std::make_shared<Bytes>(kMegabyte));
+  EXPECT_LE(fetcher.cached_bytes(), farm_[1].context.budget.shot_cache);
+  EXPECT_GT(fetcher.cached_bytes(), farm_[1].context.budget.shot_cache - kMegabyte);
+}
+
 TEST_F(BlobFetcherTest, ABlobWhoseOnlyHolderIsFrozenFailsInTimeAndHoldsUpNoOther) {
   const pb::BlobRef other = blob_ref(farm_[1].blobs.put(noise(100)), 100);
   farm_.run_for(1s);
@@ -123,20 +137,6 @@ TEST_F(BlobFetcherTest, ABlobWhoseOnlyHolderIsFrozenFailsInTimeAndHoldsUpNoOther
   ASSERT_TRUE(farm_.run_until([&] { return farm_.membership.is_up(0); }));
   store(2);
   EXPECT_TRUE(farm_.run_until([&] { return farm_[2].blobs.has(blob_id(blob_)); }));
-}
-
-TEST_F(BlobFetcherTest, TheCacheSparesTheNextJobAFetchAndKeepsToItsBudget) {
-  BlobFetcher& fetcher = farm_[1].storage.fetcher();
-  for (int job = 0; job < 2; ++job) {
-    load(1);
-    ASSERT_TRUE(farm_.run_until([&] { return !loaded_.empty(); }));
-    fetcher.cache(loaded_[0]);
-    loaded_.clear();
-  }
-  EXPECT_EQ(farm_[0].bytes_served, bytes_.size());
-  for (int image = 0; image < 30; ++image) fetcher.cache(std::make_shared<Bytes>(kMegabyte));
-  EXPECT_LE(fetcher.cached_bytes(), farm_[1].context.budget.shot_cache);
-  EXPECT_GT(fetcher.cached_bytes(), farm_[1].context.budget.shot_cache - kMegabyte);
 }
 
 // In simulated time. One transfer takes 25 ms.
