@@ -11,7 +11,7 @@
 
 namespace ferry {
 
-// Memory that tasks take turns to use. It, and not the number of threads, limits how many run.
+// A semaphore on memory. It, and not the number of threads, limits how many bake tasks run at once.
 class BakeBudget {
  public:
   // `limit` is the whole process's, and `available` what tasks may use of it.

@@ -10,8 +10,9 @@
 
 namespace ferry {
 
-// A share of a bake that needs nothing but its own chunks of the source, so that any machine can do
-// it. What it gives follows from its key, so it need never be done twice. It travels as it lies.
+// A share of a bake that needs nothing but its own chunks of the source, so that any machine can
+// run it. Its result is a function of its key, so it need never be run twice. It is sent as raw
+// bytes.
 struct BakeTask {
   enum class Kind : uint32_t {
     kCell,       // Gives its regions.

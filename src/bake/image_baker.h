@@ -9,7 +9,7 @@
 
 namespace ferry {
 
-// A scene's textures and masks. They wait undecoded until the importer has given up its memory.
+// Bakes a scene's textures and masks. They stay undecoded until the importer has freed its memory.
 class ImageBaker {
  public:
   // Safe from many threads.

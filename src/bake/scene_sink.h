@@ -6,9 +6,10 @@
 
 namespace ferry {
 
-// What an importer pours a scene into. Calls may come from many threads and in any order, and the
+// Receives a scene from an importer. Calls may come from many threads and in any order, and the
 // baked scene does not depend on that order. A call throws an Error if its data is bad (an index
-// out of range, a number that is not finite) or the disk is full; `place` starts that message.
+// out of range, a number that is not finite) or the disk is full. `place` starts that error's
+// message.
 class SceneSink {
  public:
   // A Mesh may have no more triangles than this, nor three times as many vertices.

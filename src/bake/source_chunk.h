@@ -9,7 +9,7 @@ namespace ferry {
 
 inline constexpr size_t kMaxChunkItems = 8192;
 
-// Sums up items in a way that depends neither on their order nor on how materials are numbered.
+// A hash of some items that depends neither on their order nor on how materials are numbered.
 struct ItemDigest {
   void add(const LooseTriangle& triangle, const BakedMaterial& material);
   void add(const Instance& instance, const BakedPrototype& prototype);

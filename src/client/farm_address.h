@@ -9,7 +9,7 @@
 
 namespace ferry {
 
-// Where a farm is, and what gets a client in: what a farm file holds.
+// The contents of a farm file: where a farm is, and the credentials that let a client in.
 struct FarmAddress {
   // `farm` is the path of a farm file or of a farm.json's folder, or URLs separated by commas.
   // Throws BadInput.

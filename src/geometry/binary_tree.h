@@ -10,9 +10,10 @@ namespace ferry {
 // How a build chooses its splits.
 enum class Heuristic : uint8_t {
   kPlain,
-  // For boxes of very different sizes, crowded into a small part of their bounds, as a map's are.
-  // It looks at four times as many planes, and a side costs the root of its leaves, which parts a
-  // few large boxes from many small ones sooner. See journal/many-rays-at-once.md.
+  // For boxes of very different sizes that crowd into a small part of their bounds, as a map's do.
+  // It tries four times as many planes, and charges each side the square root of its number of
+  // leaves, which separates a few large boxes from many small ones sooner. See
+  // journal/many-rays-at-once.md.
   kUneven,
 };
 
@@ -20,7 +21,7 @@ enum class Heuristic : uint8_t {
 struct BinaryTree {
   struct Node {
     Box box;
-    uint32_t first_item;  // Into `order`.
+    uint32_t first_item;  // An index into `order`.
     uint32_t item_count;
     uint32_t left;  // The right child follows it. Zero in a leaf.
 

@@ -9,8 +9,8 @@
 
 namespace ferry {
 
-// Up to eight children, whose boxes are 8-bit steps from the node's corner and contain the true
-// ones after decoding. The root is node 0, and children come after their parent.
+// A compressed BVH node with up to eight children. A child's box is stored as 8-bit steps from the
+// node's corner, rounded outward. The root is node 0, and children come after their parent.
 struct BvhNode {
   static constexpr int kWidth = 8;
   static constexpr uint8_t kNoChild = 0xff;
@@ -26,7 +26,7 @@ struct BvhNode {
   float plane(int axis, int steps) const {
     return corner[axis] + static_cast<float>(steps) * step[axis];
   }
-  // Those that have a child.
+  // A bit for each lane that has a child.
   uint64_t lane_mask() const {
     return bits_where(0xff, [&](int lane) { return offset[lane] != kNoChild; });
   }
@@ -126,7 +126,7 @@ Walk walk_bvh(std::span<const BvhNode> nodes, const SlabRay& ray, const float& l
   }
 }
 
-// Whether walking these nodes stays inside them, inside `item_count` items and inside the stack.
+// Whether a walk of these nodes stays within the array, the `item_count` items and the stack.
 bool is_sound_bvh(std::span<const BvhNode> nodes, size_t item_count,
                   uint32_t leaf_items = kMaxLeafItems);
 

@@ -17,7 +17,7 @@ struct BvhOptions {
 
 struct Bvh {
   std::vector<BvhNode> nodes;   // Empty if there are no items.
-  std::vector<uint32_t> order;  // Leaves address items in this order: order[place] is the input's.
+  std::vector<uint32_t> order;  // The input index of each item, in the order of the leaves.
   std::vector<Box> cover;       // A few tight boxes; each item's box lies inside one of them.
 };
 

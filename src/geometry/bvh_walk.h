@@ -5,8 +5,8 @@
 
 namespace ferry {
 
-// What a ray has still to visit in a tree, nearest first. No step branches on what the ray meets,
-// so that a CPU can overlap the steps of different rays. See journal/many-rays-at-once.md.
+// A ray's BVH traversal stack, with the nearest entry on top. No step branches on what the ray
+// meets, so that a CPU can overlap the steps of different rays. See journal/many-rays-at-once.md.
 class BvhWalk {
  public:
   // Neither a node nor a leaf: its count is more than any leaf's.
@@ -14,8 +14,8 @@ class BvhWalk {
 
   void clear() { size_ = 0; }
 
-  // `pop` will give the tree's root, and kEnd once the tree is done. Then it goes on with what was
-  // there before, which may be part of one other tree.
+  // Starts a tree. `pop` will give its root, and kEnd once the tree is done. The walk then goes on
+  // with what was on the stack before, which may be part of one other tree.
   void begin_tree(bool is_empty) {
     const size_t size = make_room();
     keys_[size] = keys_[size + 1] = 0;
@@ -33,10 +33,10 @@ class BvhWalk {
   }
 
   BvhLink pop() { return {links_[--size_]}; }
-  // Straight after `pop`: the ray does not enter what that gave before this distance.
+  // The distance at which the ray enters the link that was just popped, or a little less.
   float last_entry() { return std::bit_cast<float>(keys_[size_] & ~kLaneBits); }
 
-  // Adds the children that the ray enters. Their links may be any words.
+  // Pushes the children that the ray enters, sorted by distance. Their links may be any words.
   void open(const CrossedChildren& crossed) {
     const size_t size = make_room();
     const __m256i entries =
@@ -49,8 +49,8 @@ class BvhWalk {
     size_ = size + std::popcount(crossed.mask());
   }
 
-  // The same, in a given order. Each four bits of `order` name a lane, and the highest is popped
-  // first.
+  // Pushes them in a given order instead. Each four bits of `order` name a lane, and the highest is
+  // popped first.
   void open(const CrossedChildren& crossed, uint32_t order) {
     const size_t size = make_room();
     const __m256i lanes = _mm256_srlv_epi32(_mm256_set1_epi32(static_cast<int>(order)),
@@ -65,7 +65,7 @@ class BvhWalk {
     size_ = size + std::popcount(mask);
   }
 
-  // Forgets what the ray enters only after `limit`, which is not negative.
+  // Removes the entries that the ray enters only after `limit`, which must not be negative.
   void cut_at(float limit) {
     const __m256i last_key = _mm256_set1_epi32(std::bit_cast<int32_t>(limit) | kLaneBits);
     const size_t size = size_;
@@ -85,7 +85,7 @@ class BvhWalk {
   // A key is the bits of an entry distance. The last three may hold the child's lane instead.
   static constexpr int kLaneBits = 7;
 
-  // For eight more. Returns the size, which the depth of the trees bounds.
+  // Makes room for eight more entries, and returns the size. The trees' depth bounds the size.
   size_t make_room() {
     if (size_ + 8 > links_.size()) [[unlikely]] {
       links_.grow();

@@ -38,7 +38,7 @@ class Collapse {
  private:
   // Both are indexed by how many lanes of its parent a subtree may fill.
   using Costs = std::array<float, kWidth + 1>;
-  // How many of them go to its left child. Zero: it stays whole, in one lane.
+  // How many of those lanes go to its left child. Zero means that it stays whole, in one lane.
   using Plan = std::array<uint8_t, kWidth + 1>;
 
   // Leaves share the first plan, which stays empty. Left children are the odd nodes.

@@ -8,11 +8,11 @@
 
 namespace ferry {
 
-// Where an instance stands and what it is called: all that shading a hit needs to know of it.
+// An instance's transform and name, which is all that shading a hit needs to know of it.
 struct Pose {
   Matrix3f to_object;
   Vec3f position;
-  NameId object = 0;  // If zero, its triangles are of the objects that they are in the prototype.
+  NameId object = 0;  // If zero, its triangles keep the object names of the prototype.
 
   // The direction is not normalised, so that distances mean the same in both spaces.
   Ray in_object_space(const Ray& ray) const {
@@ -33,8 +33,8 @@ struct Instance {
   Pose pose;
   uint32_t unused = 0;
 
-  // Nothing if `to_world` is singular, or puts the prototype out of range. `object_bounds` is the
-  // union of the own boxes of the prototype's triangles.
+  // Returns nothing if `to_world` is singular, or puts the prototype out of range. `object_bounds`
+  // is the union of the own boxes (triangle.h) of the prototype's triangles.
   static std::optional<Instance> place(uint64_t id, uint64_t prototype, const Box& object_bounds,
                                        const Transform& to_world);
 };

@@ -17,7 +17,7 @@ using Ray = RayOf<float>;
 // elsewhere in the scene; geometry that is not instanced has instance zero.
 using TriangleId = uint64_t;
 
-// The factor keeps instance a of mesh b apart from instance b of mesh a.
+// The factor of 3 keeps instance a of mesh b distinct from instance b of mesh a.
 constexpr TriangleId triangle_id(uint64_t instance, uint64_t mesh, uint32_t index) {
   return 3 * scramble(instance) + scramble(mesh) + index;
 }

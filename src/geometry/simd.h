@@ -12,15 +12,15 @@
 namespace ferry {
 
 using Float8 = __m256;
-using Float4 = __m128;    // The three axes, and a lane that means nothing.
-using Double4 = __m256d;  // The same.
+using Float4 = __m128;    // The three axes, and an unused lane.
+using Double4 = __m256d;  // Likewise.
 
 inline Float4 to_lanes(Vec3f v) { return _mm_setr_ps(v.x, v.y, v.z, 0); }
 inline Float4 abs4(Float4 v) { return _mm_andnot_ps(_mm_set1_ps(-0.0f), v); }
-// (y, z, x)
+// Rotates the axes to (y, z, x).
 inline Float4 turned(Float4 v) { return _mm_permute_ps(v, 0xc9); }
 inline Double4 turned(Double4 v) { return _mm256_permute4x64_pd(v, 0xc9); }
-// Of the three axes, in each of their lanes.
+// These two put the greatest, or least, of the three axes in each of their lanes.
 inline Float4 greatest(Float4 v) {
   return _mm_max_ps(_mm_max_ps(v, turned(v)), _mm_permute_ps(v, 0xd2));
 }
@@ -51,7 +51,7 @@ inline void prefetch(const void* address) {
   asm volatile("");
 }
 
-// Every cache line of these bytes, however they are aligned.
+// Prefetches every cache line of these bytes, however they are aligned.
 template <size_t kBytes>
 void prefetch_all(const void* first) {
 #pragma GCC unroll 4
@@ -61,7 +61,7 @@ void prefetch_all(const void* first) {
   prefetch(static_cast<const char*>(first) + kBytes - 1);
 }
 
-// Greatest first, by a bitonic network.
+// Sorts eight keys, greatest first, by a bitonic network.
 inline __m256i sorted_down(__m256i keys) {
   const auto exchange = [&]<int kLesserLanes>(__m256i partners) {
     keys = _mm256_blend_epi32(_mm256_max_epi32(keys, partners), _mm256_min_epi32(keys, partners),

@@ -14,7 +14,7 @@ struct Interval {
 
   bool empty() const { return !(near <= far); }
   float clamp(float t) const { return ferry::clamp(t, near, far); }
-  // How far t may be, and still be at or before `limit` once it is clamped.
+  // The greatest t that is still at or before `limit` once it is clamped to the interval.
   float unclamped_limit(float limit) const { return limit >= far ? kInfinity : limit; }
 };
 

@@ -14,8 +14,8 @@ template <Real T>
 using CornersOf = std::array<Vec3<T>, 3>;
 using Corners = CornersOf<float>;
 
-// What every tree, region and map box that leads to the triangle must contain. A box may be cut
-// into closed pieces, provided that every piece is kept.
+// A triangle's own box: its padded bounds. Every tree, region and map box that leads to the
+// triangle must contain it. It may be cut into closed pieces, provided that every piece is kept.
 inline Box own_box(const Corners& p) {
   return padded({min(min(p[0], p[1]), p[2]), max(max(p[0], p[1]), p[2])});
 }
@@ -25,8 +25,7 @@ struct TriangleRay {
   TriangleRay() = default;
   explicit TriangleRay(const Ray& source) { aim(source); }
 
-  // In place, and in registers: a vector that is read back from narrower stores has to wait for
-  // them.
+  // Sets the ray in place, working in registers to avoid store-forwarding stalls.
   void aim(const Ray& source) {
     const Float4 d = to_lanes(source.direction);
     ray = source;
@@ -84,7 +83,7 @@ struct CornerLanes {
   Float4 a, b, c;
 };
 
-// Step 2.
+// Step 2: the interval in which the ray is inside the triangle's own box.
 inline Interval cross_own_box(const TriangleRay& ray, const CornerLanes& p) {
   const Float4 lower = _mm_min_ps(_mm_min_ps(p.a, p.b), p.c);
   const Float4 upper = _mm_max_ps(_mm_max_ps(p.a, p.b), p.c);

@@ -8,8 +8,8 @@
 
 namespace ferry {
 
-// A listening socket. The kernel keeps a connection to itself until it has said something, so a
-// silent one costs nothing here, and an honest one can be judged as soon as it is accepted.
+// A listening socket. The kernel holds a connection back until it has sent something, so a silent
+// one costs nothing here, and an honest one can be judged as soon as it is accepted.
 class Acceptor {
  public:
   struct Handlers {
@@ -18,7 +18,7 @@ class Acceptor {
     std::function<void(const std::string& why)> on_trouble = [](const std::string&) {};
   };
 
-  // Throws Failure. Port 0 takes any that is free. With no size of buffer, the kernel chooses.
+  // Throws Failure. Port 0 takes any free port. Without `buffer_bytes`, the kernel chooses.
   Acceptor(asio::io_context& loop, const HostPort& bind_to, std::optional<int> buffer_bytes);
 
   uint16_t port() const { return port_; }

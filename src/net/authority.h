@@ -12,11 +12,12 @@ struct CertifiedKey {
   std::string key;
 };
 
-// Good for 20 years.
+// Makes a certificate authority that is valid for 20 years.
 CertifiedKey create_ca();
 
-// Good for 10 years, as a server and as a client, under each of those names and addresses, and as
-// 127.0.0.1. Throws BadInput if one is neither.
+// Makes a certificate that is valid for 10 years, as a server and as a client, for each of these
+// names and addresses and for 127.0.0.1. Throws BadInput if a host is neither a name nor an
+// address.
 CertifiedKey certify_hosts(const CertifiedKey& authority, const std::vector<std::string>& hosts);
 
 }  // namespace ferry

@@ -8,13 +8,14 @@
 
 namespace ferry {
 
-// A limit on connections, and on the memory that they hold, which never turns a newcomer away:
-// whoever could fill the room would then own it. Instead, the party with the most seats loses the
-// one that has been quiet the longest. For memory, the one goes that has held the most for longest.
+// Limits connections, and the memory that they hold, without ever refusing a new one. Otherwise an
+// attacker who filled the limit first would keep it. When the slots run out, the party with the
+// most loses its quietest connection. When memory runs out, the connection that has held the most
+// for the longest is evicted.
 class ConnectionLimiter {
  public:
-  // A connection has one, in one room at a time. Entering and holding may evict anyone, the caller
-  // included, who is out of the room by the time that it is told.
+  // One connection's place in a limiter. `enter` and `hold` may evict any connection, the caller's
+  // included. An evicted slot has left the limiter by the time that `on_evicted` is called.
   class Slot {
    public:
     explicit Slot(std::function<void()> on_evicted) : on_evicted_(std::move(on_evicted)) {}
@@ -25,7 +26,7 @@ class ConnectionLimiter {
     bool is_in(const ConnectionLimiter& limiter) const { return limiter_ == &limiter; }
     // A party is an address, or a person.
     void enter(ConnectionLimiter& limiter, const std::string& party);
-    // All that it holds now. This is also its sign of life.
+    // Sets the memory that the connection holds now, and marks it as active.
     void hold(uint64_t bytes);
     void leave();
 
@@ -40,7 +41,7 @@ class ConnectionLimiter {
     std::chrono::steady_clock::time_point held_since_;
   };
 
-  // It must outlive its seats.
+  // The limiter must outlive its slots.
   ConnectionLimiter(size_t slots, uint64_t bytes) : free_slots_(slots), most_bytes_(bytes) {}
 
  private:

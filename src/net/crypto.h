@@ -11,10 +11,10 @@ namespace ferry {
 
 using Bits256 = std::array<uint8_t, 32>;
 
-// Fit for a key.
+// Returns random bits that are strong enough for a key.
 Bits256 draw_secret();
 Bits256 sha256(ByteView bytes);
-// Takes the same time wherever they differ.
+// Compares in constant time.
 bool same_secret(const Bits256& a, const Bits256& b);
 
 std::string to_base64(std::string_view plain);

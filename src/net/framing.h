@@ -19,7 +19,7 @@ using FrameLength = uint32_t;
 // as has arrived, whatever length it claims.
 class FrameReader {
  public:
-  // False if the stream is not Ferry's, after which it must not be fed again.
+  // Returns false if the stream is not Ferry's, after which it must not be fed again.
   bool feed(ByteView bytes, const std::function<void(ByteView)>& on_message);
 
   // Whether it has had the length of a first frame.

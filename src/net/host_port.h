@@ -18,7 +18,7 @@ struct HostPort {
 
 std::string own_host_name();
 
-// By its text alone, since a name server may say anything.
+// Judges by the text alone, since a name server may answer anything.
 bool is_loopback(const std::string& host);
 
 }  // namespace ferry

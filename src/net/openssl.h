@@ -9,7 +9,7 @@
 // For the few files that call OpenSSL.
 namespace ferry {
 
-// For calls that fail only for want of memory or entropy. They give zero or null if so.
+// Checks a call that fails only for lack of memory or entropy, by returning zero or null.
 template <typename Outcome>
 Outcome checked(Outcome outcome) {
   if (outcome) return outcome;

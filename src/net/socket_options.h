@@ -4,7 +4,7 @@
 
 namespace ferry {
 
-// A kernel that lacks an option gives a connection that is worse, not one that is wrong.
+// Errors are ignored, since a missing option makes a connection slower but never wrong.
 template <typename Socket, typename Value>
 void set_option(Socket& socket, int level, int option, const Value& value) {
   setsockopt(socket.native_handle(), level, option, &value, sizeof(value));

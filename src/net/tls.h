@@ -11,7 +11,8 @@ namespace ferry {
 // and no other, not even the system's. Cheap to copy, and safe to share between threads.
 class Tls {
  public:
-  // All are PEM. An end that only asks has no certificate or key. Throws BadInput.
+  // All three are PEM. A client that shows no certificate needs only the authority. Throws
+  // BadInput.
   explicit Tls(std::string_view authority, std::string_view certificate = {},
                std::string_view key = {});
 

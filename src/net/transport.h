@@ -21,14 +21,14 @@ class Transport {
 
   struct Handlers {
     std::function<void(ByteView message)> on_message;
-    // A connection to there could not be made, or failed with messages on it, or has carried
-    // nothing that was waiting for a few seconds. What was waiting is dropped.
+    // Called when a connection to that address could not be made, failed with messages on it, or
+    // has been stalled for a few seconds. The messages that were waiting for it are dropped.
     std::function<void(const Address&)> on_broken;
   };
 
   virtual ~Transport() = default;
 
-  // By which other nodes reach this one.
+  // The address at which other nodes reach this one.
   virtual const Address& address() const = 0;
   virtual void listen(Handlers handlers) = 0;
 
@@ -41,7 +41,7 @@ class Transport {
   // is off or cut off is not. It sends no message.
   virtual void probe(const Address& to, std::function<void(bool is_there)> done) = 0;
 
-  // Bytes that were sent and still take up this node's memory.
+  // The bytes that were given to `send` and still take up this node's memory.
   virtual size_t backlog() const = 0;
   virtual size_t backlog(const Address& to) const = 0;
 };

@@ -6,8 +6,8 @@
 #include "render/path.h"
 #include "scene/step_queue.h"
 
-// What a ray takes with it when it leaves the region that lists some instances, for the workers
-// that hold the parts of their prototypes. See journal/instances.md.
+// This file has the state that a ray carries from the region that lists some instances to the
+// workers that hold the parts of their prototypes. See journal/instances.md.
 namespace ferry {
 
 // All that is needed to search the parts of an instance's prototype, and to shade a hit in them.
@@ -29,7 +29,7 @@ struct Crossing {
   float entry = 0;
   Interval inside{};  // Where the ray is within the bounds. It is worked out again after a hop.
 
-  // Whether anything that is left of it could lie at or before `limit`.
+  // Whether any part that is still to be searched could lie at or before `limit`.
   bool is_within(float limit) const {
     return inside.near <= min(inside.far, limit) && entry <= inside.unclamped_limit(limit);
   }
@@ -59,16 +59,16 @@ struct PendingInstances {
   std::array<Crossing, kMaxCrossings> slots;
 };
 
-// One tracer's table of these. A Hit or a Cursor names its entry by number, so that the rays which
-// meet no cut prototype pay nothing for them.
+// One tracer's table of carried and pending instances. A Hit or a Cursor names its entry by number,
+// so that rays which meet no cut prototype pay nothing for them.
 class CarriedInstances {
  public:
-  // The instance of a hit, which stays until `forget_hits` or `clear`.
+  // Adds the instance of a hit, which stays until `forget_hits` or `clear`.
   uint32_t add(const CarriedInstance& instance) {
     of_hits_.push_back(instance);
     return static_cast<uint32_t>(of_hits_.size() - 1);
   }
-  // Null unless the hit is in a part. Throws Failure if it is, and has no instance here.
+  // Returns null unless the hit is in a part. Throws Failure if its instance is not in the table.
   const CarriedInstance* instance_of(const Hit& hit, const SceneMap& map) const {
     if (hit.site >= map.region_count() || !map.is_part(hit.site)) return nullptr;
     if (hit.instance >= of_hits_.size()) throw Failure("a ray's hit lacks its instance");

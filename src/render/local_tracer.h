@@ -21,13 +21,14 @@ struct TraceCounts {
 // Whether hot regions are merged into one tree. That changes the speed, and never a pixel.
 enum class Merging : uint8_t { kOff, kOn };
 
-// Follows whole paths on one thread, and waits for whatever they need to be read from disk.
+// The single-machine renderer. It follows whole paths on one thread, and blocks while whatever they
+// need is read from disk.
 class LocalTracer final : private ShadingSource, private RegionGate, private RegionFinder {
  public:
   LocalTracer(const Frame& frame, const BlobSource& blobs, RegionCache& regions, PageCache& pages,
               Merging merging = Merging::kOff);
 
-  // Adds samples [first, end) of each of the tile's pixels, to those before them.
+  // Traces samples [first, end) of each of the tile's pixels, and adds them to its sums.
   void add_samples(uint32_t first, uint32_t end, TileSums& tile);
 
   Hit closest_hit(const Ray& ray);

@@ -26,7 +26,7 @@ class Mattes {
   };
 
   void add(const Cover& cover);
-  // To be called when it has just the samples [0, end) of every pixel.
+  // Ends a round. Call it when the mattes have exactly the samples [0, end) of every pixel.
   void settle(uint32_t end);
 
   bool empty() const { return covers_.empty(); }

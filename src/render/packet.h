@@ -24,7 +24,7 @@ struct Packet {
   }
 
   Scatter& result(int lane) const { return landings[lane]->scatter; }
-  // With light sampling, for what the ray has met.
+  // The lanes whose ray light sampling could also have chosen, so that MIS applies.
   Mask competes() const { return pdf > 0; }
 
   Mask live;

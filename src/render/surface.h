@@ -19,7 +19,7 @@ struct HitTriangle {
   const Pose* pose;  // Null unless it is in an instance.
 };
 
-// Starts all that Surfaces will read of these on its way from memory.
+// Prefetches everything that Surfaces will read of these triangles.
 void prefetch_surfaces(std::span<const HitTriangle> hits);
 
 // Eight hit triangles, brought into the world. Each is worked out afresh from the ray and the

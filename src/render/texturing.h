@@ -8,7 +8,7 @@ namespace ferry {
 struct TexelRead {
   uint32_t asset = 0;  // An index into the scene's assets.
   TexelQuad quad;
-  std::optional<Texels> texels;  // Nothing until its page has been at hand.
+  std::optional<Texels> texels;  // Empty until its page has been available.
 };
 
 // Where a path's texels come from. Each thread has its own.
@@ -16,7 +16,8 @@ class TexelSource {
  public:
   virtual ~TexelSource() = default;
 
-  // Fills in those whose page is at hand. No other level will do for the rest.
+  // Fills in the reads whose pages are available. Another MIP level is never substituted for the
+  // rest.
   virtual void read(std::span<TexelRead> reads) = 0;
 };
 

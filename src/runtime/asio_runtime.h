@@ -25,7 +25,7 @@ class AsioRuntime final : public Runtime {
   // Waits for the work that is running, and starts no more. Then the roles may be destroyed.
   void join_pools();
 
-  // These three and the log may be used from any thread.
+  // Any thread may call these three, and write to the log.
   void post(Task task);
   void stop();
   // Call it before the process exits, or the last lines of the log may be lost.

@@ -18,14 +18,14 @@ struct LogStyle {
   bool json = false;  // One object a line, in place of text for people.
 };
 
-// Lets a few of each warning through a minute, so that neither a failing disk nor a stranger can
-// flood a log, and no flood can hide another warning.
+// Rate-limits each kind of warning to a few a minute, so that neither a failing disk nor a stranger
+// can flood a log, and no flood can hide another warning.
 class WarningLimiter {
  public:
   static constexpr uint32_t kMostInAPeriod = 20;
   static constexpr Duration kPeriod = 1min;
 
-  // Nothing if this one is to be skipped; else how many like it were skipped since the last.
+  // Returns nothing if this warning is to be skipped, or else how many like it have been skipped.
   std::optional<uint64_t> admit(std::string_view event, Instant now);
 
  private:

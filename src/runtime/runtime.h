@@ -25,16 +25,16 @@ inline Duration backed_off(Duration first, uint32_t failures) {
   return first * (1 << std::min(failures, 4U));
 }
 
-// What some work gave, or the message of the Error that it threw.
+// The value that some work returned, or the message of the Error that it threw.
 template <typename T>
 struct Result {
   std::optional<T> value;
   std::string error;
 };
 
-// Time, threads and chance, as a role sees them. A role is a state machine on one thread, the loop:
-// everything here is called on it and calls back on it, never from inside the call. The loop must
-// not block, so all work that takes time is offloaded.
+// A role's source of time, threads and randomness, which the simulator can replace. A role is a
+// state machine on one thread, called the loop. Every method here is called on the loop, and every
+// callback runs on it, asynchronously. The loop must not block, so all slow work is offloaded.
 class Runtime {
  public:
   using Task = std::function<void()>;
@@ -59,7 +59,7 @@ class Runtime {
   virtual void run_in(Pool pool, Task work, Task done) = 0;
   virtual void write_log(const LogEntry& entry) = 0;
 
-  // As run_in, handing `done` the Result of `work`.
+  // Like `run_in`, but passes `done` the Result of `work`.
   template <typename Work, typename Done>
   void offload(Pool pool, Work work, Done done) {
     auto result = std::make_shared<Result<std::invoke_result_t<Work>>>();
@@ -75,7 +75,8 @@ class Runtime {
         [result, done = std::move(done)]() mutable { done(std::move(*result)); });
   }
 
-  // For work that gives no value. `done` is handed the message of its Error, or an empty string.
+  // Like `offload`, for work that returns nothing. `done` gets the error's message, or an empty
+  // string.
   void try_in(Pool pool, Task work, std::function<void(const std::string& error)> done) {
     offload(
         pool,
@@ -96,8 +97,8 @@ class Runtime {
   }
 };
 
-// Joins calls that run side by side. `done` runs at the `count`th call of the result, or of its
-// copies.
+// Joins `count` concurrent operations. Each calls the returned task once, and the last call runs
+// `done`.
 inline Runtime::Task countdown(size_t count, Runtime::Task done) {
   const auto shared = std::make_shared<std::pair<size_t, Runtime::Task>>(count, std::move(done));
   return [shared] {
@@ -106,7 +107,8 @@ inline Runtime::Task countdown(size_t count, Runtime::Task done) {
   };
 }
 
-// Keeps callbacks from reaching an object that has gone. The object has one as a member.
+// Keeps callbacks from reaching an object that has been destroyed. The object has one as a member,
+// and wraps its callbacks with `guard`.
 class Lifetime {
  public:
   Lifetime() = default;

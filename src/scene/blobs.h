@@ -15,9 +15,9 @@ class BlobSource {
 
   // The whole blob, checked against its id.
   virtual Bytes read(const BlobId& id) const = 0;
-  // A part, unchecked: texture pages carry their own checksums.
+  // Reads a range without checking it. Texture pages carry their own checksums.
   virtual void read_part(const BlobId& id, uint64_t offset, std::span<uint8_t> into) const = 0;
-  // What to call it in a message.
+  // The blob's name in error messages.
   virtual std::string name_of(const BlobId& id) const = 0;
 };
 

@@ -12,7 +12,7 @@ namespace ferry {
 Bytes encode_image_blob(const TexelImage& image);
 TexelImage decode_image_blob(ByteView blob, const std::string& name);
 
-// How a shot names such a blob, and back. Any other name is a file's path.
+// These two convert between a blob's id and its name in a shot. Any other name is a file's path.
 std::string blob_reference(const BlobId& id);
 std::optional<BlobId> parse_blob_reference(std::string_view image);
 

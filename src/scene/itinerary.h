@@ -12,17 +12,17 @@ namespace ferry {
 // Where a ray stopped on its itinerary.
 struct Cursor {
   static constexpr uint32_t kNoInstances = ~0U;
-  // In place of a site: the ray is searching its own instance, and has yet to start on the map.
+  // A value of `site` for a ray that is searching its own instance, and has not started on the map.
   static constexpr Site kOwnInstance = kMaxSites - 1;
 
-  Site site = kNoSite;  // The first that it has not finished.
+  Site site = kNoSite;  // The first site that the ray has not finished.
   // No later site starts before this, so a nearer hit is final and the map need not be read again.
   float clear = 0;
-  // It has visited every site that starts before this, so the map is read only from here on.
+  // The ray has visited every site that starts before this, so the map is read only from here on.
   float passed = 0;
-  // If it stopped among the site's cut instances, their number in the tracer's CarriedInstances.
+  // If the ray stopped among the site's cut instances, their number in CarriedInstances.
   uint32_t instances = kNoInstances;
-  // The id of a cut instance that it searches before all else, and so passes over later; or zero.
+  // The id of a cut instance that the ray searches first, and so skips later, or zero.
   uint64_t own_instance = 0;
 
   bool settles(float distance) const { return distance < clear || clear == kInfinity; }
@@ -47,20 +47,21 @@ class Itinerary {
     due_count_ = map.trees_[tree].node_count == 0 ? 0 : 1;
   }
 
-  // Straight after `start`: leaves out the sites that start before `distance`, in a time that does
-  // not grow with their number. See journal/long-itineraries.md.
+  // Call it straight after `start` to leave out the sites that start before `distance`. Its cost
+  // does not grow with their number. See journal/long-itineraries.md.
   void skip_to(float distance, float limit);
 
   // The next site that the ray enters at or before `limit`, or kNoSite. The limit may only fall.
   Site next(float limit);
 
-  // The rest is `next` in steps, for a caller that interleaves rays. None of them branches.
+  // The methods below are `next` in steps, for a caller that interleaves rays. None of them
+  // branches.
   bool is_node_due() const { return due_count_ != 0; }
   void fetch_node() const;
   void open_node(float limit);
-  // For when no node is due. False if the itinerary is over.
+  // Call it when no node is due. Returns false if the itinerary is over.
   bool choose(float limit);
-  // For when no node is due after that either. kNoSite means that it must choose again.
+  // Call it if no node is due after `choose` either. If it returns kNoSite, call `choose` again.
   Site arrive();
   float entry() const { return entry_; }
   size_t sites_met() const { return visited_.size(); }
@@ -99,7 +100,7 @@ inline void Itinerary::open_node(float limit) {
   const Float8 entry = broadcast(entry_);
   __m256i at_once =
       _mm256_castps_si256(_mm256_cmp_ps(crossed.entries, entry, _CMP_LE_OQ)) & is_node;
-  // The queue gives the same order, so it takes what there is no room for.
+  // The queue gives the same order, so it takes the nodes that `due_` has no room for.
   if (others > due_.size() - 2 * BvhNode::kWidth) [[unlikely]]
     at_once = _mm256_setzero_si256();
   due_count_ = others + store_lanes(targets, mask_of(at_once & ~crossed.missed), &due_[others]);

@@ -18,7 +18,7 @@ class PageCache {
   // Memory is touched only as pages arrive.
   explicit PageCache(uint64_t bytes);
 
-  // These are false if the page is not here.
+  // These return false if the page is not in the cache.
   bool read(const BlobId& texture, const TexelQuad& quad, Texels& texels) const;
   bool contains(const BlobId& texture, uint32_t offset) const {
     Texels ignored;
@@ -28,13 +28,14 @@ class PageCache {
 
   // The page must have passed is_intact_page.
   void insert(const BlobId& texture, uint32_t offset, ByteView page);
-  // It gives the memory back at once, and does nothing if it is smaller already.
+  // Frees memory at once. Does nothing if the cache is already that small.
   void shrink_to(uint64_t bytes);
-  // To the size that it was made with.
+  // Restores the size that the cache was made with.
   void grow_back();
 
   uint64_t resident_bytes() const;
-  // How many pages have ever come, and whether those since an earlier count would fill it.
+  // The number of pages ever inserted, and whether those since an earlier count would fill the
+  // cache.
   uint64_t arrivals() const;
   bool has_turned_over_since(uint64_t arrivals) const;
 

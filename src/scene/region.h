@@ -33,7 +33,7 @@ struct RegionSurface {
   static constexpr uint32_t kOpaque = ~0U;
 };
 
-// A material as one object wears it.
+// A material as it is bound to one object.
 struct RegionMaterial {
   NameId name;
   NameId object;
@@ -70,8 +70,8 @@ using RegionContents = RegionArrays<OwnedArray>;
 
 Bytes encode_region(const RegionContents& contents);
 
-// A region's blob, used where it lies. Construction checks every index in it, so that no blob can
-// lead a ray outside it; it throws BadInput with `name` otherwise.
+// A view of a region's blob, with no copy or decoding. The constructor checks every index in it, so
+// that no blob can lead a ray out of bounds, and throws BadInput with `name` otherwise.
 class Region : public RegionArrays<ViewedArray> {
  public:
   Region(SettledBytes blob, const std::string& name);

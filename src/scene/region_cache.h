@@ -19,7 +19,7 @@ class RegionCache;
 // region is. Safe on any thread.
 class RegionPool {
  public:
-  // It is told how much of the budget is unused whenever that changes, on any thread.
+  // Called, on any thread, with the unused part of the budget whenever that changes.
   using OnSpare = std::function<void(uint64_t bytes)>;
 
   explicit RegionPool(uint64_t budget, OnSpare on_spare = {})
@@ -58,7 +58,7 @@ class RegionCache {
       if (!held_[region]) hold(region, cache_.get(region));
       return *held_[region];
     }
-    // If so, `get` will not read the disk before the next `release`.
+    // If it returns true, `get` will not read the disk before the next `release`.
     bool hold_if_resident(uint32_t region) {
       return held_[region] || hold(region, cache_.find(region));
     }
@@ -69,7 +69,7 @@ class RegionCache {
     void release() {
       if (is_stale()) let_go();
     }
-    // For a reader that will now lie idle, and must not keep evicted regions in memory meanwhile.
+    // Releases everything, so that an idle reader keeps no evicted region in memory.
     void let_go();
 
    private:
@@ -86,9 +86,9 @@ class RegionCache {
       : RegionCache(scene, blobs, std::make_shared<RegionPool>(budget)) {}
   ~RegionCache();
 
-  // The pool has evicted everything that is as old as this cache's last use.
+  // Whether the pool has evicted everything that is as old as this cache's last use.
   bool is_cold() const;
-  // Of regions that had been evicted, since the count was last reset.
+  // The bytes of evicted regions that were read again, since the count was last reset.
   uint64_t reread_bytes() const { return reread_bytes_; }
   void reset_reread_bytes() { reread_bytes_ = 0; }
 
@@ -98,11 +98,10 @@ class RegionCache {
   void drop_merged_trees();
 
   using Read = std::function<Bytes(const BlobId&)>;
-  // A region that the caller keeps, outside the budget. It shares any companions that are in
-  // memory.
+  // Loads a region that the caller keeps, outside the budget. It shares any companions in memory.
   std::shared_ptr<const ResidentRegion> load(uint32_t region, const Read& read);
-  // From now on these companions count against the budget, once each, even while no cached region
-  // uses them. They are those that the caller's own regions keep in memory.
+  // Counts these companions against the budget, once each, even while no cached region uses them.
+  // They are the ones that the caller's own regions keep in memory.
   void charge_for(std::vector<uint32_t> assets);
 
  private:

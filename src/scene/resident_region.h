@@ -41,7 +41,7 @@ class ResidentRegion {
   const Region& prototype(AssetKey key) const { return *find(key)->prototype(); }
   const AlphaMask& mask(AssetKey key) const { return *find(key)->mask(); }
 
-  // Which must be one of its own.
+  // The key must be that of one of this region's companions.
   std::shared_ptr<const Companion> companion(AssetKey key) const;
 
  private:

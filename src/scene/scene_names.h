@@ -10,8 +10,9 @@
 namespace ferry {
 
 // The names of a scene's materials, or of its objects. Regions hold only their NameIds, so this
-// list is for people and for wildcards. Every node has it, so it leaves out long names and all past
-// a limit; which those are does not depend on the order of adding.
+// list is for people and for wildcards. Every node has it, so it leaves out long names, and all
+// names past a limit. Which ones are left out does not depend on the order in which they were
+// added.
 class NameList {
  public:
   static constexpr size_t kMost = 8192;

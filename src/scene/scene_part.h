@@ -44,8 +44,8 @@ struct SceneCounts {
   SceneCounts& operator+=(const SceneCounts& other);
 };
 
-// Some of a scene, whose blobs are already stored. Parts are made apart, on any thread or machine,
-// and joined in a fixed order.
+// A portion of a scene whose blobs are already stored. ScenePart objects are made independently, on
+// any thread or machine, and joined in a fixed order.
 struct ScenePart {
   // Neighbours in this order should be neighbours in space: runs of it go to one worker.
   std::vector<RegionSummary> regions;
@@ -61,7 +61,7 @@ struct ScenePart {
 
 inline constexpr size_t kMaxTableLights = 1 << 17;
 
-// The least come first into the light table: the most powerful, and of equals the lowest id.
+// Orders lights for the light table, least first: by falling power, and then by id.
 using LightPrecedence = std::pair<float, TriangleId>;
 LightPrecedence precedence_of(const EmissiveTriangle& light);
 

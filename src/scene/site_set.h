@@ -5,13 +5,13 @@
 
 namespace ferry {
 
-// The sites that one ray has met. Most rays meet only a few, and then no step branches on which.
+// The set of sites that one ray has met. For the few that most rays meet, a lookup has no branch.
 class SiteSet {
  public:
   void clear() { size_ = 0; }
   size_t size() const { return size_; }
 
-  // False if it was there already.
+  // Returns false if the site was already in the set.
   bool insert(Site site) {
     const size_t size = size_;
     if (size == sites_.size()) [[unlikely]]

@@ -5,9 +5,9 @@
 
 namespace ferry {
 
-// Gives up the least (distance, target) first. A ray has only a few steps pending, and sorting them
-// mispredicts at every turn, so they lie in no order and each `pop` scans them without a branch.
-// See journal/kernel-speed.md.
+// A priority queue of (distance, target), least first. A ray has only a few steps pending, and
+// sorting them mispredicts at every turn, so they are unordered and each `pop` scans them without a
+// branch. See journal/kernel-speed.md.
 class StepQueue {
  public:
   struct Step {
@@ -37,7 +37,7 @@ class StepQueue {
     size_ = size + 8 - std::popcount(mask);
   }
 
-  // If there is none, the distance is not a number.
+  // If the queue is empty, the distance is NaN.
   Step pop() {
     Key* const keys = keys_.data();
     const size_t size = size_;

@@ -5,8 +5,8 @@
 
 namespace ferry::simulator {
 
-// One client's way to the coordinators, in place of HTTP. Every answer that it gets is shown to a
-// witness. Where none comes, it makes up an UNAVAILABLE one and turns to another coordinator.
+// A simulated client's connection to the coordinators, in place of HTTP. Every answer is shown to
+// the checkers. If none comes, it reports UNAVAILABLE and turns to another coordinator.
 class Client {
  public:
   using Listener = std::function<void(const Exchange&)>;

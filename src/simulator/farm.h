@@ -45,7 +45,7 @@ struct Machine {
   Time suspect_until{};     // Till then, a leader may be right to do without it.
 };
 
-// The machines, what joins them, and the truth about them.
+// The simulated machines and their network, and the ground truth about them.
 class Farm {
  public:
   enum class Crash { kKill, kPowerLoss };

@@ -4,8 +4,8 @@
 
 namespace ferry::simulator {
 
-// Does the scenario's faults to the farm, and undoes them after a while. They overlap freely, so
-// second failures come during recovery.
+// The fault injector. It applies the scenario's faults to the farm, and undoes them after a while.
+// Faults overlap freely, so second failures come during recovery.
 class Nemesis {
  public:
   Nemesis(Timeline& timeline, const Scenario& scenario, Farm& farm, Sightings& sightings)

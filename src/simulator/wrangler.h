@@ -4,9 +4,9 @@
 
 namespace ferry::simulator {
 
-// Runs the farm by hand, and too busily: pauses, resumes and reprioritises jobs; buys workers of
-// other sizes; drains workers, thinks better of it, stops those that are drained, and forgets any
-// that are down. Many of its requests arrive again, much later.
+// Plays an overactive operator. It pauses, resumes and reprioritises jobs, adds workers of other
+// sizes, drains and undrains workers, stops those that are drained, and forgets any that are down.
+// Many of its requests are delivered again, much later.
 class Wrangler {
  public:
   Wrangler(Timeline& timeline, const Scenario& scenario, Farm& farm, std::deque<Order>& orders,

@@ -11,10 +11,10 @@
 
 namespace ferry {
 
-// A worker's blobs. One is listed only once it has been checked against its id and synced, and it
-// is unlisted the moment a read finds it damaged, so that the farm replaces it. Safe on any thread.
-// What reads, writes, scrubs or discards blocks, and throws Errors; the rest never touches the
-// disk.
+// The blobs on a worker's disk. A blob is listed only once it has been checked against its id and
+// synced. It is unlisted as soon as a read finds it damaged, so that the farm replaces it. Any
+// thread may use the store. Methods that read, write, scrub or discard block and throw Errors, and
+// the others never touch the disk.
 class BlobStore final : public BlobSource, public BlobSink {
  public:
   struct Part {
@@ -29,49 +29,50 @@ class BlobStore final : public BlobSource, public BlobSink {
     std::vector<BlobId> in_doubt;
     std::vector<BlobId> gone;
     bool are_all = false;
-    uint64_t count = 0;  // As `changes` was.
+    uint64_t count = 0;  // The value of `changes()` when these were taken.
   };
 
   explicit BlobStore(Disk& disk);
 
   bool has(const BlobId& id) const;
-  // Whether it has also been read whole since the last reason for doubt.
+  // Whether the blob is here, and has been verified since the last cause for doubt.
   bool is_checked(const BlobId& id) const;
-  // As `has`, for someone who may rely on the answer. So it withdraws any offer of the blob.
+  // Like `has`, for a caller that will rely on the answer. It withdraws any offer to delete the
+  // blob.
   bool vouch_for(const BlobId& id);
-  // In the order of ids, with its size.
+  // Returns the next blob in the order of ids, with its size.
   std::optional<std::pair<BlobId, uint64_t>> first_after(const BlobId& id) const;
   uint64_t changes() const { return changes_; }
-  // Of the files of blobs, those in doubt too.
+  // The size of all blob files, including those in doubt.
   uint64_t bytes() const { return bytes_; }
   uint64_t write_failures() const { return write_failures_; }
 
   // The present state of up to `most` blobs that have changed since they were last taken.
   Changes take_changes(size_t most);
   void report_again(std::span<const BlobId> ids);
-  // For someone who knows of none: the next changes are all the blobs that are here.
+  // Makes the next changes list every blob, for a leader that knows of none.
   void report_all_again();
 
   Bytes read(const BlobId& id) const override;
   void read_part(const BlobId& id, uint64_t offset, std::span<uint8_t> into) const override;
-  // As `read_part`, but a range that the blob does not have is the caller's fault, not the disk's.
+  // Like `read_part`, but a range outside the blob is blamed on the caller, and not on the disk.
   Bytes read_range(const BlobId& id, uint64_t offset, uint64_t bytes) const;
-  // Many small ones, faster than one by one. It never throws.
+  // Reads many small parts, faster than one by one. It never throws.
   void read_parts(std::span<Part> parts) const;
-  // For a part that could not be read, or makes no sense. True if no damage is to blame: the blob
-  // is intact, and has just those bytes there, or ends sooner. It reads all of the blob.
+  // Reads the whole blob, to find out why a part was unreadable or malformed. Returns true if the
+  // blob is intact, so that the fault was there when it was made.
   bool is_as_made(const Part& part) const;
   std::string name_of(const BlobId& id) const override { return "blob " + id.hex(); }
 
   BlobId put(ByteView blob) override;
-  // Chunks must come in order. The last one checks the whole, and commits it.
+  // Chunks must come in order. The last one verifies the whole blob and commits it.
   void write_chunk(const BlobId& id, uint64_t size, uint64_t offset, ByteView chunk);
 
-  // Stops listing a blob that looks damaged, until `scrub` has read all of it. The rest are then
+  // Unlists a blob that looks damaged, until `scrub` has verified it. All the others are then
   // scrubbed too.
   void doubt(const BlobId& id) const;
-  // Checks one blob that is in doubt, or has not been read since the start: it lists it or deletes
-  // it. False if there was none.
+  // Verifies one blob that is in doubt, or unread since the start, and lists or deletes it. Returns
+  // false if there was none.
   bool scrub();
   void scrub_again(const BlobId& id);
 
@@ -80,7 +81,7 @@ class BlobStore final : public BlobSource, public BlobSink {
   std::vector<BlobId> offer_spare(const std::set<BlobId>& wanted, uint64_t offer,
                                   const BlobId& after, size_t most);
   void withdraw_offer();
-  // Deletes a blob if it is still in that offer. False if it stays.
+  // Deletes a blob if it is still in that offer. Returns false if the blob stays.
   bool discard(const BlobId& id, uint64_t offer);
   // Deletes the unfinished uploads that have had no chunk since the last call.
   void drop_stalled_uploads();

@@ -31,7 +31,7 @@ void put_varints(Bytes& out, const std::array<uint32_t, kCount>& numbers) {
 void put_sum(Bytes& out, Sum sum);
 
 void put_mattes(Bytes& out, const Mattes& mattes);
-// All of its sums, and then its mattes.
+// Writes a tile's sums, and then its mattes.
 void put_tile(Bytes& out, const TileSums& tile);
 
 // Throws BadInput rather than read past the end.

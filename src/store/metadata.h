@@ -8,7 +8,7 @@
 
 namespace ferry {
 
-// All or nothing, and linearizable.
+// An atomic, linearizable transaction.
 struct Transaction {
   // etcd's limits, with room to spare.
   static constexpr size_t kMaxOperations = 100;
@@ -23,7 +23,8 @@ struct Transaction {
   };
 
   std::optional<Condition> condition;
-  // What follows happens only if the condition holds. A write without a value erases its key.
+  // The writes and reads happen only if the condition holds. A write without a value erases its
+  // key.
   std::map<std::string, std::optional<std::string>> writes;
   std::vector<std::string> read_prefixes;
 };
@@ -36,8 +37,8 @@ struct TransactionOutcome {
 // The store of everything that needs agreement: etcd. Used on the loop.
 class Metadata {
  public:
-  // Called once, within a few seconds. With nothing, the outcome is unknown: the transaction may
-  // have happened, and may still.
+  // Called once, within a few seconds. An empty outcome is unknown: the transaction may have
+  // committed, or may still.
   using Done = std::function<void(std::optional<TransactionOutcome>)>;
 
   virtual ~Metadata() = default;

@@ -18,13 +18,13 @@ struct TileStateName {
 
 Bytes encode_tile_state(const TileStateName& name, const TileSums& sums);
 
-// Nothing if the state fails its checksum.
+// Returns the state's name, or nothing if it fails its checksum.
 std::optional<TileStateName> check_tile_state(ByteView state);
 
-// The rest take a state that has passed the check.
+// The functions below take a state that has passed that check.
 TileStateName name_of_tile_state(ByteView state);
 
-// The same sums, as another job's.
+// Returns the same sums under another job's id.
 Bytes rename_tile_state(ByteView state, uint64_t job);
 
 // Throws BadInput if it is not of the tile's shape.

@@ -10,14 +10,14 @@
 
 namespace ferry {
 
-// The tile states that a worker keeps. Those that arrive while one file is being synced go into the
-// next file together, so a sync serves many. A state that was dropped may come back after a
-// restart, which does no harm. Used on the loop.
+// The tile states on a worker's disk. It uses group commit: states that arrive while one file is
+// being synced go into the next file together. A state that was dropped may come back after a
+// restart, which does no harm. Use it only on the loop.
 class TileStore {
  public:
   using State = std::shared_ptr<const Bytes>;
 
-  // Blocks, to read what the disk has. `on_change` is told of a job whose synced states changed.
+  // Blocks, to read what the disk has. `on_change` is called for a job whose synced states change.
   TileStore(Runtime& runtime, Disk& disk, std::function<void(uint64_t job)> on_change);
 
   // The state must have passed its check. It can be read at once, but counts as kept only when
@@ -31,7 +31,7 @@ class TileStore {
     const auto first = entries_.lower_bound({job});
     return first != entries_.end() && first->first.job == job;
   }
-  // Zero if it has none.
+  // The highest count that the store has for the tile, or zero.
   uint32_t highest(uint64_t job, uint32_t tile) const;
   uint32_t highest_synced(uint64_t job, uint32_t tile) const;
   std::vector<TileStateName> synced(uint64_t job) const;
@@ -39,13 +39,13 @@ class TileStore {
 
   void drop_below(const TileStateName& name);
   void drop_job(uint64_t job);
-  // Starts to read every state, one each `gap`, so that a damaged one is found; unless it is
-  // already doing so as fast. It does so by itself, quickly, after a restart or any damage.
+  // Starts to verify every state, one each `gap`, unless that is already under way as fast. The
+  // store also does this by itself, quickly, after a restart or any damage.
   void scrub(Duration gap);
-  // Tries again the files that the disk failed to read, and takes back their states.
+  // Retries the files that the disk failed to read, and restores their states.
   void reread();
 
-  // Of its files. One stays until the last of its states is dropped.
+  // The size of its files. A file stays until the last of its states is dropped.
   uint64_t bytes() const { return bytes_; }
   uint64_t unsynced_bytes() const { return unsynced_bytes_; }
   uint64_t write_failures() const { return write_failures_; }

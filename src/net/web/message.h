@@ -8,7 +8,7 @@ namespace ferry {
 
 // All of an HTTP request but its body.
 struct RequestHead {
-  // Empty if there is none.
+  // Returns an empty string if there is no such header.
   std::string header(const std::string& name) const {
     const auto found = headers.find(name);
     return found != headers.end() ? found->second : std::string();
@@ -18,7 +18,7 @@ struct RequestHead {
   std::string target;  // The path and query, percent-encoded.
   // The names are in lower case. One that is repeated has all its values, with commas between.
   std::map<std::string, std::string> headers;
-  std::optional<uint64_t> body_bytes;  // If it says.
+  std::optional<uint64_t> body_bytes;  // The Content-Length, if there is one.
 };
 
 // A request as WebClient sends it. The client adds the Host and Content-Length headers.

@@ -27,10 +27,10 @@ class WebServer {
     // Called on a helper. Neither it nor `compose` may throw.
     std::function<void(std::string body, const Respond&)> serve;
     uint64_t max_body_bytes = 0;
-    std::string client;  // Whose it is; by default, its address's.
+    std::string client;  // Who it counts against in the limiter. By default, its address.
   };
-  // Gives the whole answer, after which the connection is closed, or admits the request. It runs on
-  // the server's one thread, so it must be quick.
+  // The authorizer either gives the whole answer, after which the connection is closed, or admits
+  // the request. It runs on the server's one thread, so it must be quick.
   using Verdict = std::variant<WebResponse, Admission>;
   using Authorizer = std::function<Verdict(const RequestHead&)>;
 
@@ -40,7 +40,7 @@ class WebServer {
     // For what is on its way in or out, and as much again for the requests being served.
     uint64_t bytes = 2 * kMegabyte;
     uint32_t helpers = 1;
-    // For a handshake and a head. A body, either way, has this and a second for each 32 KB.
+    // The time allowed for a handshake and a head. A body gets this, plus a second for each 32 KB.
     std::chrono::milliseconds patience = std::chrono::seconds(10);
   };
 

@@ -90,9 +90,9 @@ class alignas(64) MergedSearch {
   void offer(const MergedLeaf& leaf, uint32_t lane, float distance, const MergedTree& tree,
              RegionFinder& regions);
 
-  // The rest are for when the search has ended.
+  // The methods below are for a search that has ended.
   Cast& cast() const { return *cast_; }
-  // It needed a region that is no longer in memory, and what it found means nothing.
+  // Whether it needed a region that is no longer in memory. Its result must then be ignored.
   bool has_failed() const { return has_failed_; }
   bool has_hit() const { return best_.leaf != nullptr; }
   const MergedTriangle& best() const { return best_; }

@@ -7,7 +7,7 @@ namespace ferry {
 // Gives one thread the regions that it can have without waiting for a disk or another machine.
 class RegionFinder {
  public:
-  // Null for any other. It stays valid until the thread's RegionCache::Reader is released.
+  // Returns null for any other region. A region stays valid until the thread's Reader is released.
   virtual const ResidentRegion* find(uint32_t region) = 0;
 
  protected:
