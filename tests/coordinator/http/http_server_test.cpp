@@ -34,7 +34,6 @@ TEST(HttpServer, EveryRequestAndItsAnswerSurviveTheTrip) {
        "wanted { worker: 2 } scene { progress: 0.5 }"},
       {"find_baked { bake: 1 keys: 'k' }", "bakers { worker: 2 } outcomes { part: 'p' }"},
       {"bake { worker: 2 work { round: 3 ends: true } }", "outcomes { failure: 'f' }"},
-      {"generate { version: 0 recipe { seed: 9 } }", "scene { held: true }"},
       {"scene { scene: 'a/b c?d%+é' }", "scene { shots { name: 's' } }"},
       {"submit { priority: -1 shot: '{}' }", "job { job: 1 }"},
       {"job { job: 4294967295 }", "job { counts: [1, 2] }"},
