@@ -174,7 +174,7 @@ TEST(BakeTask, MustMakeSense) {
   EXPECT_THROW(BakeTask::decode({}), BadInput);
   expect_refused({.region_size = 0});
   expect_refused({.region_size = 1, .cell = {Box{}}});
-  expect_refused({.region_size = 1, .kind = static_cast<BakeTask::Kind>(4)});
+  expect_refused({.region_size = 1, .kind = static_cast<BakeTask::Kind>(5)});
   expect_refused({.region_size = 1, .triangles = ~uint64_t{0}, .most_distinct = ~uint64_t{0}});
   expect_refused({.kind = BakeTask::Kind::kPrototype});
   expect_refused({.kind = BakeTask::Kind::kTexture, .shape = {1, kMaxTextureSide + 1}});

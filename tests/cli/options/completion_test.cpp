@@ -29,7 +29,7 @@ TEST(Completion, OffersCommandsAndTheirOptions) {
   EXPECT_THAT(words_after("sub"), ElementsAre("submit"));
   EXPECT_THAT(words_after("farm "), ElementsAre("up", "down"));
   EXPECT_THAT(words_after("farm down --d"), ElementsAre("--dir"));
-  EXPECT_THAT(words_after("diff a.exr b.exr "), ElementsAre("-h", "--help"));
+  EXPECT_THAT(words_after("diff a.exr b.exr "), ElementsAre("-h", "--help", "--ignore"));
   EXPECT_THAT(words_after("completion --"), ElementsAre("--help"));
 }
 
