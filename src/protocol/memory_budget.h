@@ -9,6 +9,10 @@ namespace ferry {
 // What is left over is slack, for the allocator and for the work that threads have in hand.
 struct MemoryBudget {
   static constexpr uint64_t kLeastCap = 48 * kMegabyte;
+  // Replicas may have one part in so many of `scene` even if the served regions need all of it. To
+  // read some of those from disk costs far less than to send every ray for a hot region to one
+  // worker.
+  static constexpr uint64_t kLeastReplicaShare = 8;
 
   // `tls_bytes` is the heap that the links of a farm with secrets take. It comes out of `pages`,
   // on which none of the leader's decisions depends.

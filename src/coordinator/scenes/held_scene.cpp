@@ -235,7 +235,7 @@ double HeldScene::fullness() {
     return *fullness_;
   fullness_is_stale_ = false;
   fullness_at_ = now;
-  fullness_ = 0;
+  fullness_ = bare_fullness_ = 0;
   std::vector<Shortage> shortages;
   for (const auto& [worker, share] : footprint_->shares(copies_.servers())) {
     const uint64_t abroad = record_.geometry_bytes() - min(record_.geometry_bytes(), share.regions);
@@ -243,6 +243,7 @@ double HeldScene::fullness() {
     const uint64_t needed = footprint_->empty_bytes() + share.regions + share.companions;
     const uint64_t room = max(membership_[worker].budget().scene, uint64_t{1});
     fullness_ = max(*fullness_, static_cast<double>(needed + copied) / static_cast<double>(room));
+    bare_fullness_ = max(*bare_fullness_, static_cast<double>(needed) / static_cast<double>(room));
     if (needed > room) shortages.push_back({membership_[worker].record.name(), needed, room});
   }
   shortage_ = describe(shortages);

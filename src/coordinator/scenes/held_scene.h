@@ -50,6 +50,9 @@ class HeldScene {
   bool knows_its_blobs() const { return footprint_.has_value(); }
   // The largest fraction of any worker's scene memory that this scene needs.
   double fullness();
+  // The same without replicas, as of the last `fullness`. It is empty until the index has been
+  // read.
+  std::optional<double> bare_fullness() const { return bare_fullness_; }
   // A warning if some worker cannot keep all its served regions in memory, as of the last
   // `fullness`.
   const std::string& shortage() const { return shortage_; }
@@ -110,6 +113,7 @@ class HeldScene {
   BlobHold blobs_;
   std::optional<Footprint> footprint_;
   std::optional<double> fullness_;
+  std::optional<double> bare_fullness_;
   std::string shortage_;
   bool fullness_is_stale_ = false;
   Instant fullness_at_;

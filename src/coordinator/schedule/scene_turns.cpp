@@ -12,6 +12,8 @@ namespace {
 // Regions are read, hashed and checked about this fast, and a turn spends a tenth of its time so.
 constexpr double kLoadedBytesPerSecond = 100 * kMegabyte;
 constexpr double kTurnOverLoading = 10;
+// Between two long rounds of guests, a seated scene has at least twice the time to load itself.
+constexpr int kTurnOverLeastRest = 5;
 
 }  // namespace
 
@@ -31,15 +33,16 @@ std::map<uint32_t, std::string> SceneTurns::review(std::span<const Claim> claims
   open_what_fits(nullptr, room);
   if (Scene* guest = choose_guest(now)) open_what_fits(guest, room);
   std::map<uint32_t, std::string> reasons;
-  for (const Claim& claim : claims) {
-    if (!admits(claim, now)) reasons[claim.job] = explain(claim);
+  for (size_t rank = 0; rank < claims.size(); ++rank) {
+    if (!admits(claims[rank], rank, now)) reasons[claims[rank].job] = explain(claims[rank]);
   }
   return reasons;
 }
 
 void SceneTurns::take_claims(std::span<const Claim> claims, Instant now) {
   std::map<std::string, Scene> earlier = std::exchange(scenes_, {});
-  for (const Claim& claim : claims) {
+  for (size_t rank = 0; rank < claims.size(); ++rank) {
+    const Claim& claim = claims[rank];
     const auto [entry, is_first] =
         scenes_.try_emplace(claim.scene, Scene{.since = now, .last_still = now});
     Scene& scene = entry->second;
@@ -48,12 +51,13 @@ void SceneTurns::take_claims(std::span<const Claim> claims, Instant now) {
       scene = before;
       scene.name = claim.scene_name;
       scene.size = claim.size;
-      scene.rank = scenes_.size();
-      scene.has_small_job = scene.traces_small_job = false;
+      scene.rank = rank;
+      scene.small_rank.reset();
+      scene.traces_small_job = false;
       scene.traced_jobs.clear();
     }
     before.traced_jobs.erase(claim.job);
-    scene.has_small_job |= claim.is_small;
+    if (claim.is_small && !scene.small_rank) scene.small_rank = rank;
     if (!claim.is_tracing) continue;
     scene.traced_jobs.insert(claim.job);
     scene.traces_small_job |= claim.is_small;
@@ -130,43 +134,64 @@ void SceneTurns::open_what_fits(Scene* guest, Size room) {
     scene->is_open = scene == order.front() || (size + scene->size).fits(room);
     if (scene->is_open) size = size + scene->size;
   }
+  std::ranges::stable_sort(order, {}, [](const Scene* scene) {
+    return std::pair(!scene->traces_small_job, scene->small_rank);
+  });
+  for (Scene* scene : order) {
+    scene->fits_without_replicas =
+        !scene->is_open && scene->small_rank &&
+        (size + scene->size).without_replicas().fits(room.without_replicas());
+    if (scene->fits_without_replicas) size = size + scene->size;
+  }
 }
 
 // Each scene visits once in a round, and stays until the jobs that it has started are done.
 SceneTurns::Scene* SceneTurns::choose_guest(Instant now) {
-  const auto would_visit = [](const Scene& scene) { return !scene.is_open && scene.has_small_job; };
   if (const auto guest = scenes_.find(guest_); guest != scenes_.end()) {
     Scene& scene = guest->second;
-    const Duration stay = scene.traces_small_job ? turn_for(scene.size) : kVisit;
-    if (would_visit(scene) && (now - scene.last_visit < stay || !may_stop(scene, now)))
+    const bool is_busy = scene.traces_small_job || scene.small_rank == 0;
+    const Duration stay = is_busy ? turn_for(scene.size) : kVisit;
+    if (scene.needs_a_visit() && (now - scene.last_visit < stay || !may_stop(scene, now)))
       return &scene;
   }
   const bool in_round = !guest_.empty();
   guest_.clear();
-  const auto is_in_mid_stride = [&](const auto& entry) {
-    return entry.second.is_seated && !may_stop(entry.second, now);
-  };
-  if (!in_round && (now < next_round_ || std::ranges::any_of(scenes_, is_in_mid_stride)))
-    return nullptr;
-  if (!in_round) round_start_ = now;
+  const Instant round_start = in_round ? round_start_ : now;
   Scene* next = nullptr;
   for (auto& [id, scene] : scenes_) {
     // A scene whose jobs come and go must not keep a round from ending.
-    const bool has_had_its_visit = scene.last_visit >= round_start_ || scene.since > round_start_;
-    if (!would_visit(scene) || has_had_its_visit || (next != nullptr && next->rank < scene.rank))
-      continue;
+    const bool has_had_its_visit = scene.last_visit >= round_start || scene.since > round_start;
+    if (!scene.needs_a_visit() || has_had_its_visit || !may_visit(scene, in_round, now)) continue;
+    if (next != nullptr && next->small_rank < scene.small_rank) continue;
     next = &scene;
     guest_ = id;
   }
-  if (next != nullptr) next->last_visit = now;
-  if (next == nullptr) next_round_ = now + (now - round_start_);
+  if (next != nullptr) {
+    next->last_visit = now;
+    round_start_ = round_start;
+  } else if (in_round) {
+    round_end_ = now;
+  }
   return next;
 }
 
-bool SceneTurns::admits(const Claim& claim, Instant now) const {
+bool SceneTurns::may_visit(const Scene& guest, bool in_round, Instant now) const {
+  const Duration round = round_end_ - round_start_;
+  return std::ranges::all_of(scenes_, [&](const auto& entry) {
+    const Scene& host = entry.second;
+    if (!host.is_seated) return true;
+    if (host.small_rank && host.small_rank < guest.small_rank) return false;
+    const Duration rest =
+        guest.small_rank == 0 ? std::min(round, turn_for(host.size) / kTurnOverLeastRest) : round;
+    return in_round || (may_stop(host, now) && now - round_end_ >= rest);
+  });
+}
+
+bool SceneTurns::admits(const Claim& claim, size_t rank, Instant now) const {
   const Scene& scene = scenes_.at(claim.scene);
-  if (claim.scene != guest_) return scene.is_open;
-  return claim.is_small && (claim.is_tracing || now - scene.last_visit < kVisit);
+  if (claim.scene != guest_)
+    return scene.is_open || (claim.is_small && scene.fits_without_replicas);
+  return claim.is_small && (claim.is_tracing || rank == 0 || now - scene.last_visit < kVisit);
 }
 
 std::string SceneTurns::explain(const Claim& claim) const {

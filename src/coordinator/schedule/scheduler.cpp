@@ -136,16 +136,22 @@ Scheduler::Waits Scheduler::waits_for_memory() {
   for (const Job* job : line_) {
     HeldScene& held = library_.scenes().at(job->record().scene());
     const pb::SceneRecord& scene = held.record();
-    const auto bytes = static_cast<uint64_t>(held.fullness() * static_cast<double>(least.scene));
+    const double fullness = held.fullness();
+    const double replicas = fullness - held.bare_fullness().value_or(fullness);
+    const auto bytes = [&](double part) {
+      return static_cast<uint64_t>(part * static_cast<double>(least.scene));
+    };
     claims.push_back({job->record().number(),
                       scene.index().id(),
                       scene.name(),
-                      {bytes, scene.index().bytes()},
+                      {bytes(fullness), scene.index().bytes(), bytes(replicas)},
                       job->paths_awaited() <= small_job_paths,
                       job->is_tracing(),
                       job->is_tracing() && has_progress(*job)});
   }
-  return turns_.review(claims, {least.scene, least.scene - least.frames}, context_.runtime.now());
+  const SceneTurns::Size room{least.scene, least.scene - least.frames,
+                              least.scene / MemoryBudget::kLeastReplicaShare};
+  return turns_.review(claims, room, context_.runtime.now());
 }
 
 // Jobs that wait for their scenes are passed over, so an artist's others can fill the farm.

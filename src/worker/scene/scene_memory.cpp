@@ -7,11 +7,8 @@ namespace {
 
 // Replicas leave an eighth of the spare room to texture pages and the merged tree.
 constexpr uint64_t kSpareShare = 8;
-// Replicas may have an eighth of the room even if the served regions need all of it. Reading some
-// served regions from disk costs far less than sending every ray for a hot region to one worker.
-constexpr uint64_t kLeastReplicaShare = 8;
-// That trade is a bad one if a frame uses all the served regions, as scattered instances do. So the
-// replicas' share shrinks by a byte for every eight bytes read again, down to an eighth of itself.
+// A frame of scattered instances uses all the served regions. So the replicas' least share shrinks
+// by a byte for every eight bytes read again, down to an eighth of itself.
 constexpr uint64_t kRereadBytesPerReplicaByte = 8;
 
 uint64_t page_bytes(const MemoryBudget& budget, uint64_t spare) {
@@ -94,7 +91,7 @@ ReplicaSize SceneMemory::room_for_replicas(const LoadedScene& scene) const {
   };
   const uint64_t spare = room() - min(room(), taken);
   const uint64_t most = spare - spare / kSpareShare;
-  uint64_t least = room() / kLeastReplicaShare;
+  uint64_t least = room() / MemoryBudget::kLeastReplicaShare;
   least -= min(least - least / 8, scene.regions.reread_bytes() / kRereadBytesPerReplicaByte);
   if (most < least) return {own_part(least), own_part(room() / 2)};
   return {own_part(most), own_part(most) + scene.served_bytes};
