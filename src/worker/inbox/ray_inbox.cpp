@@ -34,7 +34,8 @@ void RayInbox::add(const Ticket& ticket, const PathRange& starts) {
   account(bundles_[{ticket.job, ticket.age, next_serial_++}] = Bundle(ticket, starts), 1);
 }
 
-std::vector<Bundle> RayInbox::take(size_t rays, std::span<const uint32_t> jobs) {
+std::vector<Bundle> RayInbox::take(const std::function<size_t(uint32_t job)>& rays_of,
+ std::span<const uint32_t> jobs) {
   const size_t first = jobs_with_fewer(1, jobs);
   if (first == jobs.size()) return {};
   auto place = bundles_.lower_bound({jobs[first], 0, 0});
@@ -47,6 +48,7 @@ std::vector<Bundle> RayInbox::take(size_t rays, std::span<const uint32_t> jobs) 
 
   std::vector<Bundle> taken;
   const uint32_t job = place->first.job;
+  const size_t rays = rays_of(job);
   for (size_t count = 0; count < rays && place != bundles_.end() && place->first.job == job;) {
     account(place->second, -1);
     count += taken.emplace_back(std::move(bundles_.extract(place++).mapped())).ray_count();
@@ -75,6 +77,15 @@ size_t RayInbox::rays_before(const Ticket& ticket, std::span<const uint32_t> lin
     }
   }
   return rays;
+}
+
+size_t RayInbox::unstarted_paths(std::span<const uint32_t> jobs) const {
+  size_t paths = 0;
+  for (const uint32_t job : jobs) {
+    if (const auto held = holdings_.find(job); held != holdings_.end())
+      paths += held->second.unstarted_paths;
+  }
+  return paths;
 }
 
 bool RayInbox::has_first_pass(uint32_t job) const {
@@ -108,10 +119,10 @@ void RayInbox::account(const Bundle& bundle, int sign) {
   holding.memory += sign * bundle.memory();
   holding.rays += sign * bundle.ray_count();
   holding.rays_in_pass[bundle.pass()] += sign * bundle.ray_count();
+  holding.unstarted_paths += sign * size_t{bundle.starts().paths};
   if (holding.memory == 0) holdings_.erase(bundle.job());
   memory_ += sign * bundle.memory();
   ray_count_ += sign * bundle.ray_count();
-  unstarted_paths_ += sign * size_t{bundle.starts().paths};
 }
 
 }  // namespace ferry

@@ -16,9 +16,13 @@ class RayInbox {
   void add(const Ticket& ticket, ByteView rays);
   void add(const Ticket& ticket, const PathRange& starts);
 
-  // Removes about `rays` rays of the first of `jobs` that has any. To prevent starvation, one call
-  // in four starts instead with the bundle of these jobs that has waited longest.
-  std::vector<Bundle> take(size_t rays, std::span<const uint32_t> jobs);
+  // Removes about `rays_of(job)` rays of the first of `jobs` that has any. To prevent starvation,
+  // one call in four starts instead with the bundle of these jobs that has waited longest.
+  std::vector<Bundle> take(const std::function<size_t(uint32_t job)>& rays_of,
+                           std::span<const uint32_t> jobs);
+  std::vector<Bundle> take(size_t rays, std::span<const uint32_t> jobs) {
+    return take([rays](uint32_t) { return rays; }, jobs);
+  }
 
   // Returns the length of the longest prefix of `jobs` that has fewer than `rays` rays here.
   size_t jobs_with_fewer(size_t rays, std::span<const uint32_t> jobs) const;
@@ -36,7 +40,7 @@ class RayInbox {
   std::vector<uint32_t> jobs() const;
   size_t memory() const { return memory_; }
   size_t ray_count() const { return ray_count_; }
-  size_t unstarted_paths() const { return unstarted_paths_; }
+  size_t unstarted_paths(std::span<const uint32_t> jobs) const;
 
  private:
   struct Key {
@@ -51,6 +55,7 @@ class RayInbox {
   struct Holding {
     size_t memory = 0;
     size_t rays = 0;
+    size_t unstarted_paths = 0;
     std::array<size_t, kNoPass> rays_in_pass{};
   };
 
@@ -62,7 +67,6 @@ class RayInbox {
   uint64_t turns_ = 0;
   size_t memory_ = 0;
   size_t ray_count_ = 0;
-  size_t unstarted_paths_ = 0;
 };
 
 }  // namespace ferry

@@ -10,6 +10,10 @@ namespace {
 // A turn on a compute thread is a few milliseconds' work.
 constexpr size_t kRaysPerTurn = 2048;
 constexpr size_t kPathsPerTurn = 1024;
+// At each hop, an urgent job's ray waits for the turns that are under way. So the jobs behind it
+// take turns of this size. With more threads they are larger, or the loop could not keep up.
+constexpr size_t kRaysBehindAnUrgentJob = 256;
+constexpr size_t kRaysPerThreadBehindAnUrgentJob = 64;
 // A turn costs two wake-ups and starts with cold caches, so turns of few rays are spaced out.
 constexpr Duration kShortTurnSpacing = 4ms;
 // An artist waits for the first pass, so a worker hurries for this long after tracing some of it.
@@ -127,19 +131,27 @@ bool RayPlane::start_turn() {
   if (may_park) home_.feed(kPathsPerTurn, previews_first(loader_, has_pieces));
   const std::vector<uint32_t> lineup = previews_first(
       loader_, [&](const LoadedJob& job) { return inbox_.has_first_pass(job_number(job.id)); });
+  const auto rays_of = [&](uint32_t job) { return rays_in_a_turn(job, lineup); };
   if (const std::shared_ptr<PageFetcher::Ready> parked = pages_.take_ready(kRaysPerTurn)) {
     const uint32_t job = parked->hits.job();
     trace(*loader_.ready(job),
-          may_park ? inbox_.take(kRaysPerTurn, std::array{job}) : std::vector<Bundle>(), parked);
+          may_park ? inbox_.take(rays_of, std::array{job}) : std::vector<Bundle>(), parked);
     return true;
   }
   if (!may_park || !inbox_.has_rays(1, lineup)) return false;
   if (!inbox_.has_rays(kPathsPerTurn, lineup) && !may_start_short_turn()) return false;
-  std::vector<Bundle> bundles = inbox_.take(kRaysPerTurn, lineup);
+  std::vector<Bundle> bundles = inbox_.take(rays_of, lineup);
   if (bundles.front().pass() == 0) last_preview_turn_ = context_.runtime.now();
   const LoadedJob& job = *loader_.ready(bundles.front().job());
   trace(job, std::move(bundles), nullptr);
   return true;
+}
+
+size_t RayPlane::rays_in_a_turn(uint32_t job, std::span<const uint32_t> lineup) const {
+  const auto is_urgent = [&](uint32_t other) { return home_.is_urgent(other); };
+  if (getenv("NOSHORT") || std::none_of(lineup.begin(), std::ranges::find(lineup, job), is_urgent)) return kRaysPerTurn;
+  return clamp<size_t>(kRaysPerThreadBehindAnUrgentJob * context_.options.threads,
+                       kRaysBehindAnUrgentJob, kRaysPerTurn);
 }
 
 bool RayPlane::may_start_short_turn() {
@@ -181,7 +193,7 @@ void RayPlane::trace(const LoadedJob& job, std::vector<Bundle> bundles,
   if (parked) bundles.insert(bundles.begin(), std::move(parked->hits));
   const std::shared_ptr<const Routes> routes = current_routes(job, context_.cluster);
   meter_.begin_turn(context_.runtime.now());
-  const bool is_urgent = std::ranges::count(home_.urgent_jobs(), job_number(job.id)) > 0;
+  const bool is_urgent = home_.is_urgent(job_number(job.id));
   if (is_urgent) ++urgent_turns_;
   context_.runtime.offload(
       Runtime::Pool::kCompute,

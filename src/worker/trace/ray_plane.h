@@ -39,6 +39,7 @@ class RayPlane {
   Wait cause_of_waiting() const;
   bool has_room_to_park() const;
   bool start_turn();
+  size_t rays_in_a_turn(uint32_t job, std::span<const uint32_t> lineup) const;
   bool may_start_short_turn();
   std::shared_ptr<Tracer> take_tracer(const LoadedJob& job);
   void trace(const LoadedJob& job, std::vector<Bundle> bundles,
