@@ -79,15 +79,6 @@ size_t RayInbox::rays_before(const Ticket& ticket, std::span<const uint32_t> lin
   return rays;
 }
 
-size_t RayInbox::unstarted_paths(std::span<const uint32_t> jobs) const {
-  size_t paths = 0;
-  for (const uint32_t job : jobs) {
-    if (const auto held = holdings_.find(job); held != holdings_.end())
-      paths += held->second.unstarted_paths;
-  }
-  return paths;
-}
-
 bool RayInbox::has_first_pass(uint32_t job) const {
   const auto held = holdings_.find(job);
   return held != holdings_.end() && held->second.rays_in_pass[0] > 0;
@@ -119,10 +110,10 @@ void RayInbox::account(const Bundle& bundle, int sign) {
   holding.memory += sign * bundle.memory();
   holding.rays += sign * bundle.ray_count();
   holding.rays_in_pass[bundle.pass()] += sign * bundle.ray_count();
-  holding.unstarted_paths += sign * size_t{bundle.starts().paths};
   if (holding.memory == 0) holdings_.erase(bundle.job());
   memory_ += sign * bundle.memory();
   ray_count_ += sign * bundle.ray_count();
+  unstarted_paths_ += sign * size_t{bundle.starts().paths};
 }
 
 }  // namespace ferry

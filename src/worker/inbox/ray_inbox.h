@@ -40,7 +40,7 @@ class RayInbox {
   std::vector<uint32_t> jobs() const;
   size_t memory() const { return memory_; }
   size_t ray_count() const { return ray_count_; }
-  size_t unstarted_paths(std::span<const uint32_t> jobs) const;
+  size_t unstarted_paths() const { return unstarted_paths_; }
 
  private:
   struct Key {
@@ -55,7 +55,6 @@ class RayInbox {
   struct Holding {
     size_t memory = 0;
     size_t rays = 0;
-    size_t unstarted_paths = 0;
     std::array<size_t, kNoPass> rays_in_pass{};
   };
 
@@ -67,6 +66,7 @@ class RayInbox {
   uint64_t turns_ = 0;
   size_t memory_ = 0;
   size_t ray_count_ = 0;
+  size_t unstarted_paths_ = 0;
 };
 
 }  // namespace ferry

@@ -76,46 +76,31 @@ bool Home::is_wanted(const Piece& piece) const {
 }
 
 void Home::feed(size_t paths, std::span<const uint32_t> lineup) {
-  const auto feed_first = [&](size_t jobs) {
-    const std::span<const uint32_t> first = lineup.first(jobs);
-    feed_from({first, lineup.size(), inbox_.jobs_with_fewer(paths, first)}, paths);
-  };
-  if (!is_turn_of_the_starved() && !getenv("NOFEED")) {
-    for (size_t jobs = 1; jobs < lineup.size() && is_urgent(lineup[jobs - 1]); ++jobs)
-      feed_first(jobs);
-  }
-  feed_first(lineup.size());
-}
-
-void Home::feed_from(const Candidates& candidates, size_t paths) {
-  const auto wants_more = [&] { return inbox_.unstarted_paths(candidates.lineup) < paths; };
+  const Candidates candidates{lineup, inbox_.jobs_with_fewer(paths, lineup)};
   const auto start_all_that_fit = [&](Task& task) {
-    if (std::ranges::count(candidates.lineup, task.ticket.job) == 0) return;
-    while (wants_more()) {
-      if (!start_paths(task, candidates.all_jobs)) return;
+    while (inbox_.unstarted_paths() < paths) {
+      if (!start_paths(task, lineup.size())) return;
     }
   };
-  for (auto next = startable_.begin(); next != startable_.end() && wants_more();)
+  for (auto next = startable_.begin();
+       next != startable_.end() && inbox_.unstarted_paths() < paths;) {
     start_all_that_fit(tasks_.at(*next++));
-  while (wants_more() && credit_out_ < window_) {
+  }
+  while (inbox_.unstarted_paths() < paths && credit_out_ < window_) {
     Task* opened = open_task(candidates);
     if (opened == nullptr) return;
     start_all_that_fit(*opened);
   }
 }
 
-bool Home::is_turn_of_the_starved() const {
-  return pieces_taken_ % kPiecesInARound == kPiecesInARound - 1;
-}
-
 // Stolen pieces go first, since their keepers wait for them. This also asks the stealer for more
 // work, of each job up to the first for which this worker's own scheduler has some.
 std::optional<Piece> Home::next_piece(const Candidates& candidates) {
   std::optional<Piece> piece = take_starved(candidates);
-  if (!piece) piece = stealer_.take(candidates.lineup);
+  if (!piece) piece = stealer_.take();
   std::vector<Rank> wishes;
   for (size_t place = 0; place < candidates.lineup.size(); ++place) {
-    if (!has_room_for(candidates.lineup[place], candidates.all_jobs)) continue;
+    if (!has_room_for(candidates.lineup[place], candidates.lineup.size())) continue;
     const JobId job = loader_.ready(candidates.lineup[place])->id;
     const bool is_swamped = place >= candidates.unswamped;
     if (!piece && (!is_swamped || scheduler_.next_pass(job) == 0)) piece = scheduler_.take(job);
@@ -127,12 +112,12 @@ std::optional<Piece> Home::next_piece(const Candidates& candidates) {
 }
 
 std::optional<Piece> Home::take_starved(const Candidates& candidates) {
-  if (candidates.unswamped < 2 || !is_turn_of_the_starved()) return {};
+  if (candidates.unswamped < 2 || pieces_taken_ % kPiecesInARound != kPiecesInARound - 1) return {};
   std::vector<uint32_t> jobs(candidates.lineup.begin(),
                              candidates.lineup.begin() + candidates.unswamped);
   std::ranges::stable_sort(jobs, {}, [&](uint32_t job) { return holdings_[job].last_served; });
   for (const uint32_t job : jobs) {
-    if (!has_room_for(job, candidates.all_jobs)) continue;
+    if (!has_room_for(job, candidates.lineup.size())) continue;
     if (const std::optional<Piece> piece = scheduler_.take(loader_.ready(job)->id)) return piece;
   }
   return std::nullopt;

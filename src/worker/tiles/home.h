@@ -32,8 +32,7 @@ class Home {
   // Starts paths until `paths` of them wait in the inbox, or the window is full. New pieces come
   // from the first job in `lineup` that has any. Rays in the inbox can be traced only here, while
   // any worker could steal a piece. So once a job and those before it have `paths` rays waiting, no
-  // more of its pieces are taken, except for its first preview. Urgent jobs at the head of the lineup
-  // also interrupt the pieces that later jobs have open.
+  // more of its pieces are taken, except for its first preview.
   void feed(size_t paths, std::span<const uint32_t> lineup);
   // Takes a run of results or returned rays, or a report of a loss.
   void receive(const Run& run);
@@ -78,15 +77,12 @@ class Home {
   };
   struct Candidates {
     std::span<const uint32_t> lineup;
-    size_t all_jobs = 0;   // How many share the pools, whether they are candidates or not.
     size_t unswamped = 0;  // The first this many jobs have less than a turn of rays waiting.
   };
   using RetryCounter = uint64_t JobCounters::*;
 
   bool is_wanted(const Piece& piece) const;
-  void feed_from(const Candidates& candidates, size_t paths);
   std::optional<Piece> next_piece(const Candidates& candidates);
-  bool is_turn_of_the_starved() const;
   std::optional<Piece> take_starved(const Candidates& candidates);
   bool has_room_for(uint32_t job, size_t jobs);
   uint64_t room_in_window(uint32_t job, size_t jobs);

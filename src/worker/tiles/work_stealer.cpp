@@ -42,9 +42,7 @@ void WorkStealer::review() {
 
 void WorkStealer::look_for_work(std::span<const Rank> wishes) {
   const Instant now = context_.runtime.now();
-  const bool has_some =
-      std::ranges::find_first_of(in_hand_, wishes, {}, &Piece::job, &Rank::job) != in_hand_.end();
-  if (has_some || wishes.empty()) return;
+  if (!in_hand_.empty() || wishes.empty()) return;
   if (!being_asked_.empty() && now < asked_at_ + kAnswerPatience)
     return wake_at(asked_at_ + kAnswerPatience);
 
@@ -142,12 +140,10 @@ void WorkStealer::wake_at(Instant time) {
   context_.runtime.after(time - now, wake_);
 }
 
-std::optional<Piece> WorkStealer::take(std::span<const uint32_t> jobs) {
-  const auto found = std::ranges::find_first_of(
-      in_hand_, jobs, {}, [](const Piece& piece) { return job_number(piece.job); });
-  if (found == in_hand_.end()) return std::nullopt;
-  const Piece piece = *found;
-  in_hand_.erase(found);
+std::optional<Piece> WorkStealer::take() {
+  if (in_hand_.empty()) return std::nullopt;
+  const Piece piece = in_hand_.front();
+  in_hand_.pop_front();
   return piece;
 }
 

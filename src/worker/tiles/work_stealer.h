@@ -24,8 +24,7 @@ class WorkStealer {
   // Asks a victim for work, unless some is in hand or on its way. `wishes` lists the jobs to ask
   // for, by priority, each with the pass that this worker's own tiles are in.
   void look_for_work(std::span<const Rank> wishes);
-  // The oldest stolen piece of any of these jobs, by their numbers.
-  std::optional<Piece> take(std::span<const uint32_t> jobs);
+  std::optional<Piece> take();
   // Whether the piece's keeper could still use its result.
   bool is_wanted(const Piece& piece) const;
   void give_back(const Piece& piece, const TileSums& sums);

@@ -149,7 +149,7 @@ bool RayPlane::start_turn() {
 
 size_t RayPlane::rays_in_a_turn(uint32_t job, std::span<const uint32_t> lineup) const {
   const auto is_urgent = [&](uint32_t other) { return home_.is_urgent(other); };
-  if (getenv("NOSHORT") || std::none_of(lineup.begin(), std::ranges::find(lineup, job), is_urgent)) return kRaysPerTurn;
+  if (std::none_of(lineup.begin(), std::ranges::find(lineup, job), is_urgent)) return kRaysPerTurn;
   return clamp<size_t>(kRaysPerThreadBehindAnUrgentJob * context_.options.threads,
                        kRaysBehindAnUrgentJob, kRaysPerTurn);
 }

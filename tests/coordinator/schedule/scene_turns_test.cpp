@@ -13,7 +13,7 @@ namespace {
 constexpr Duration kTurn = SceneTurns::kLeastTurn;
 constexpr Duration kTick = 100ms;
 
-// Workers have room for 100 bytes, of which indices may take 10.
+// Workers have room for 100 bytes, of which indices may take 10 and replicas keep 12.
 class SceneTurnsTest : public ::testing::Test {
  protected:
   void claim(uint32_t job, const std::string& scene, uint64_t bytes, bool is_small = false,
@@ -33,7 +33,7 @@ class SceneTurnsTest : public ::testing::Test {
     std::set<uint32_t> traced;
     for (const Instant end = now_ + time; now_ < end;) {
       now_ += kTick;
-      reasons_ = turns_.review(claims_, {100, 10}, now_);
+      reasons_ = turns_.review(claims_, {100, 10, 12}, now_);
       traced.clear();
       for (SceneTurns::Claim& claim : claims_) {
         claim.is_tracing = !reasons_.contains(claim.job);
@@ -134,6 +134,38 @@ TEST_F(SceneTurnsTest, AFloodOfSmallJobsLeavesTheSeatedHalfTheTime) {
   }
   EXPECT_GE(ticks, 290);
   EXPECT_LE(ticks, 400);
+}
+
+TEST_F(SceneTurnsTest, ASmallJobStopsNobodyIfOnlyReplicasMustMakeWay) {
+  claim(1, "a", 60);
+  claim(2, "b", 60);
+  claim(3, "b", 60, true);
+  for (SceneTurns::Claim& claim : claims_) claim.size.replica_bytes = 16;
+  EXPECT_EQ(pass(), (Jobs{1, 3}));
+  for (SceneTurns::Claim& claim : claims_) claim.size.replica_bytes = 15;
+  EXPECT_EQ(pass(), Jobs{3});
+}
+
+TEST_F(SceneTurnsTest, AGuestWaitsForASmallJobWithABetterClaim) {
+  claim(1, "a", 80, true);
+  claim(2, "a", 80);
+  pass();
+  claim(3, "b", 80, true);
+  EXPECT_EQ(pass(1s), (Jobs{1, 2}));
+  finish(1);
+  EXPECT_EQ(pass(), Jobs{3});
+}
+
+TEST_F(SceneTurnsTest, TheBestClaimOfAllCutsShortTheRestAfterALongRound) {
+  claim(1, "a", 80);
+  claim(2, "b", 80, true);
+  EXPECT_EQ(pass(3s), Jobs{2});
+  finish(2);
+  pass();
+  claim(3, "b", 80, true);
+  put_first(3);
+  EXPECT_EQ(pass(kTurn / 5 - kTick), Jobs{1});
+  EXPECT_EQ(pass(), Jobs{3});
 }
 
 TEST_F(SceneTurnsTest, ASceneIsNotStoppedBeforeItHasSomethingToShow) {

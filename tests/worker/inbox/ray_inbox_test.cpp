@@ -127,7 +127,7 @@ TEST(RayInbox, AccountsForWhatItDropsFromBundlesThatAttemptsShare) {
   inbox.drop_if([](const Ticket& own) { return own.attempt >= 7; });
   EXPECT_EQ(inbox.ray_count(), 30 * 7 * 3);
   inbox.drop_if([](const Ticket&) { return true; });
-  EXPECT_EQ(inbox.memory() + inbox.unstarted_paths(Jobs{1, 2}), 0);
+  EXPECT_EQ(inbox.memory() + inbox.unstarted_paths(), 0);
 }
 
 }  // namespace

@@ -123,7 +123,7 @@ TEST_F(HomeTest, ShedsAnAttemptWhoseReturnedRaysDoNotFit) {
 TEST_F(HomeTest, LetsGoOfEverythingWhenTheJobEnds) {
   worker_.trace(row_of_tiles(2, 4), {0, 1});
   worker_.home.feed(1 << 30, kLineup);
-  ASSERT_GT(worker_.inbox.unstarted_paths(kLineup), 0);
+  ASSERT_GT(worker_.inbox.unstarted_paths(), 0);
   worker_.loader.forget_job(kJob);
   worker_.home.review();
   EXPECT_EQ(worker_.inbox.memory(), 0);

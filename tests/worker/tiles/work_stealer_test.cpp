@@ -8,7 +8,6 @@ namespace ferry::testing {
 namespace {
 
 constexpr JobId kJob = WorkerParts::kJob;
-constexpr std::array kLineup{WorkerParts::kJobNumber};
 
 // Worker 0 has a tile to trace, worker 1 has none, and worker 2 steals.
 class WorkStealerTest : public ::testing::Test {
@@ -36,7 +35,7 @@ TEST_F(WorkStealerTest, PassesOverAKeeperThatRefusesAndReturnsTheSumsToTheOneTha
   thief_.trace(row_of_tiles(1, 1), {}, {1, 0});
   look_for(20ms);
   EXPECT_EQ(idle_.steals_heard, 1);
-  const Piece piece = thief_.stealer.take(kLineup).value();
+  const Piece piece = thief_.stealer.take().value();
   thief_.stealer.give_back(piece, thief_.blank_sums(piece));
   world_.run_for(100ms);
   EXPECT_EQ(busy_.keeper.progress(kJob, 0), 1);
@@ -64,7 +63,7 @@ TEST_F(WorkStealerTest, DropsThePiecesOfAKeeperThatHasDied) {
   ASSERT_GT(busy_.stats.counters(1).stolen_paths, 0);
   thief_.context.cluster.live_workers.erase(0);
   thief_.stealer.review();
-  EXPECT_FALSE(thief_.stealer.take(kLineup));
+  EXPECT_FALSE(thief_.stealer.take());
 }
 
 }  // namespace
