@@ -1,9 +1,12 @@
 #include "import/shot_files.h"
 
+#include <map>
 #include <set>
 
+#include "import/ies_file.h"
 #include "import/image_file.h"
 #include "scene/image_blob.h"
+#include "shading/shot_images.h"
 
 namespace ferry {
 namespace {
@@ -11,11 +14,9 @@ namespace {
 // Each place where the shot names a file by its path.
 std::vector<std::string*> paths_in(Shot& shot) {
   std::vector<std::string*> paths;
-  for (Light& light : shot.lights) {
-    auto* environment = std::get_if<EnvironmentLight>(&light.source);
-    if (environment == nullptr || environment->image.empty()) continue;
-    if (!parse_blob_reference(environment->image)) paths.push_back(&environment->image);
-  }
+  for_each_image(shot, [&](std::string& name, ShotFile /*kind*/) {
+    if (!parse_blob_reference(name)) paths.push_back(&name);
+  });
   return paths;
 }
 
@@ -24,30 +25,53 @@ std::vector<std::string*> paths_in(Shot& shot) {
 std::vector<Bytes> load_shot_files(Shot& shot, const std::filesystem::path& base) {
   std::vector<Bytes> blobs;
   std::set<BlobId> loaded;
-  for (std::string* path : paths_in(shot)) {
-    Bytes blob = encode_image_blob(decode_image(ByteSource::of_file(base / *path), kColorImage));
-    const BlobId id = BlobId::of(blob);
-    *path = blob_reference(id);
-    if (loaded.insert(id).second) blobs.push_back(std::move(blob));
-  }
+  std::map<std::pair<std::string, ShotFile>, BlobId> blob_of_file;  // Many lights may share a file.
+  for_each_image(shot, [&](std::string& name, ShotFile kind) {
+    if (parse_blob_reference(name)) return;
+    const auto [entry, is_new] = blob_of_file.try_emplace({name, kind});
+    if (is_new) {
+      const ByteSource file = ByteSource::of_file(base / name);
+      Bytes blob = encode_image_blob(
+          kind == ShotFile::kIesProfile ? decode_ies(file) : decode_image(file, kColorImage));
+      entry->second = BlobId::of(blob);
+      if (loaded.insert(entry->second).second) blobs.push_back(std::move(blob));
+    }
+    name = blob_reference(entry->second);
+  });
   return blobs;
 }
 
 ShotFileCache::Blobs ShotFileCache::load(Shot& shot, const std::filesystem::path& base) {
   const std::vector<std::string*> paths = paths_in(shot);
-  decltype(files_) files;
-  for (const std::string* path : paths) {
-    std::error_code ignored;  // Loading a file that is missing says so better.
-    files.emplace_back(base / *path, std::filesystem::last_write_time(base / *path, ignored));
-  }
+  std::vector<std::filesystem::path> files;
+  files.reserve(paths.size());
+  for (const std::string* path : paths) files.push_back(base / *path);
   if (files != files_) {
-    blobs_ = std::make_shared<const std::vector<Bytes>>(load_shot_files(shot, base));
     files_ = std::move(files);
+    write_times_.clear();
+    for (const std::filesystem::path& file : files_) write_times_.try_emplace(file);
+    blobs_ = nullptr;
+  }
+  poll();
+  if (!blobs_) {
+    blobs_ = std::make_shared<const std::vector<Bytes>>(load_shot_files(shot, base));
     references_.clear();
     for (const std::string* path : paths) references_.push_back(*path);
   }
   for (size_t index = 0; index < paths.size(); ++index) *paths[index] = references_[index];
   return blobs_;
+}
+
+bool ShotFileCache::poll() {
+  bool has_changed = false;
+  for (auto& [file, known] : write_times_) {
+    std::error_code ignored;  // Loading a file that is missing says so better.
+    const auto written = std::filesystem::last_write_time(file, ignored);
+    if (written != known) has_changed = true;
+    known = written;
+  }
+  if (has_changed) blobs_ = nullptr;
+  return has_changed;
 }
 
 }  // namespace ferry

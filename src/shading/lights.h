@@ -1,6 +1,8 @@
 #pragma once
 
 #include <functional>
+#include <map>
+#include <memory>
 #include <span>
 
 #include "shading/emissive_triangle.h"
@@ -15,7 +17,7 @@ namespace ferry {
 // its answers are pure functions of what it was built from. It is safe to share between threads.
 class Lights {
  public:
-  // Gives the image that an EnvironmentLight names.
+  // Gives the image that a light names.
   using ImageLoader = std::function<TexelImage(const std::string& image)>;
 
   // Says whether a row of the table is to be sampled.
@@ -79,6 +81,9 @@ class Lights {
   float pdf_with_choice(float pdf, uint32_t emitter, const Receiver& receiver) const;
 
   AreaLights areas_;
+  // By the name of the image. Lamps point to these, so a Lights may be moved but not copied.
+  std::map<std::string, std::unique_ptr<const Gobo>> gobos_;
+  std::map<std::string, std::unique_ptr<const IesProfile>> profiles_;
   std::vector<Lamp> lamps_;
   std::vector<LightTraits> lamp_traits_;
   std::span<const EmissiveTriangle> table_;
