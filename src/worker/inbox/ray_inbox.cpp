@@ -35,7 +35,7 @@ void RayInbox::add(const Ticket& ticket, const PathRange& starts) {
 }
 
 std::vector<Bundle> RayInbox::take(const std::function<size_t(uint32_t job)>& rays_of,
- std::span<const uint32_t> jobs) {
+                                   std::span<const uint32_t> jobs) {
   const size_t first = jobs_with_fewer(1, jobs);
   if (first == jobs.size()) return {};
   auto place = bundles_.lower_bound({jobs[first], 0, 0});
