@@ -64,7 +64,7 @@ struct LeaderParts {
   void run_for(Duration duration) {
     for (; duration > 0ms; duration -= 200ms) {
       library.review();
-      scheduler.review(jobs, false);
+      scheduler.review(jobs);
       for (Job& job : owned_jobs) job.review(nullptr);
       workers.run_for(200ms);
     }
