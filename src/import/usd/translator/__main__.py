@@ -1,0 +1,38 @@
+"""Ferry's USD translator. It composes a stage with Pixar's library, and writes what the stage shows to
+standard output as the records that ../records.h describes.
+
+Its one argument is a `Request` in JSON. The same stage and request always give the same records.
+"""
+
+import json
+import os
+import signal
+import sys
+
+# The libraries read these as they load.
+os.environ["OPENBLAS_NUM_THREADS"] = "1"
+os.environ["USD_SHADE_MATERIAL_BINDING_API_CHECK"] = "allowMissingAPI"
+
+
+def main():
+    from request import Request
+    from stream import StageError, Stream
+    from translation import translate
+
+    # Ferry ends the translator, or closes its pipe, when it has no more use for it.
+    signal.signal(signal.SIGINT, signal.SIG_DFL)
+    signal.signal(signal.SIGPIPE, signal.SIG_DFL)
+    # Whatever a library prints must not get among the records.
+    output = os.fdopen(os.dup(sys.stdout.fileno()), "wb")
+    os.dup2(sys.stderr.fileno(), sys.stdout.fileno())
+
+    stream = Stream(output)
+    try:
+        translate(Request(**json.loads(sys.argv[1])), stream)
+    except StageError as error:
+        stream.write("error", text=str(error))
+    output.flush()
+    os._exit(0)  # Taking a large stage apart would only cost time.
+
+
+main()

@@ -1,0 +1,1 @@
+"""Opens a stage, chooses its variants, loads its payloads and walks its prims."""

@@ -1,0 +1,74 @@
+"""The variants that the command line chooses."""
+
+import dataclasses
+import re
+
+from pxr import Usd
+
+from stream import StageError
+
+WITH_PRIM = re.compile(r"(?P<prim>/[^{]+)\{(?P<name>[^=]+)=(?P<variant>[^}]+)\}")
+WITHOUT_PRIM = re.compile(r"(?P<name>[^=/{}]+)=(?P<variant>[^=/{}]+)")
+
+
+@dataclasses.dataclass
+class Choice:
+    text: str
+    name: str  # Of the variant set.
+    variant: str
+    prim: str | None = None  # None stands for every prim that has the variant.
+    offered: set = dataclasses.field(default_factory=set)  # The variants of the sets that have been seen.
+
+    @staticmethod
+    def parse(text):
+        match = WITH_PRIM.fullmatch(text) or WITHOUT_PRIM.fullmatch(text)
+        if not match:
+            raise StageError(f"--variant {text}: write SET=VARIANT, or /PRIM{{SET=VARIANT}}")
+        return Choice(text, **match.groupdict())
+
+
+class VariantChoices:
+    """They are written to the session layer, which overrules the stage's own. Later choices win."""
+
+    def __init__(self, texts):
+        self._choices = [Choice.parse(text) for text in texts]
+
+    def apply_under(self, root, stream):
+        if not self._choices:
+            return
+        stage = root.GetStage()
+        active = Usd.TraverseInstanceProxies(Usd.PrimIsActive)
+        paths = [root.GetPath()]
+        while paths:
+            path = paths.pop()
+            # A variant may bring further variant sets, or other children.
+            while self._change(stage.GetPrimAtPath(path), stream):
+                pass
+            paths += [child.GetPath() for child in stage.GetPrimAtPath(path).GetFilteredChildren(active)]
+
+    def check_all_were_found(self):
+        for choice in self._choices:
+            if choice.variant in choice.offered:
+                continue
+            if choice.offered:
+                raise StageError(f"--variant {choice.text}: the set has only {', '.join(sorted(choice.offered))}")
+            raise StageError(f"--variant {choice.text}: {choice.prim or 'the stage'} has no such variant set")
+
+    def _change(self, prim, stream):
+        """Makes one choice that the prim does not have yet, and returns whether there was one."""
+        for name in prim.GetVariantSets().GetNames() if prim.HasVariantSets() else ():
+            variants = prim.GetVariantSet(name)
+            offered = variants.GetVariantNames()
+            wanted = variants.GetVariantSelection()
+            for choice in self._choices:
+                if choice.name == name and choice.prim in (None, str(prim.GetPath())):
+                    choice.offered.update(offered)
+                    wanted = choice.variant if choice.variant in offered else wanted
+            if wanted == variants.GetVariantSelection():
+                continue
+            if prim.IsInstanceProxy():
+                stream.warn(prim.GetPath(), "--variant cannot change a prim that is inside an instance")
+                continue
+            with Usd.EditContext(prim.GetStage(), prim.GetStage().GetSessionLayer()):
+                return variants.SetVariantSelection(wanted)
+        return False

@@ -1,0 +1,1 @@
+"""Reads meshes, curves, simple shapes and point instancers."""

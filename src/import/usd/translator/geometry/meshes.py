@@ -1,0 +1,125 @@
+"""A mesh, as the fields of its record. Ferry subdivides and triangulates it."""
+
+import numpy
+from pxr import UsdGeom, UsdShade
+
+from geometry.points import points_of
+from geometry.primvars import Primvar
+
+
+def subsets_of(prim):
+    """Those that bind materials to faces."""
+    subsets = UsdShade.MaterialBindingAPI(prim).GetMaterialBindSubsets() if prim.IsA(UsdGeom.Mesh) else ()
+    return [subset.GetPrim() for subset in subsets if subset.GetElementTypeAttr().Get() == "face"]
+
+
+def read_mesh(context, primvars, prim, scope, looks):
+    """`looks` has the mesh's own, and then one for each of its subsets. It is None if the mesh is empty."""
+    points, is_posed = points_of(context, prim, scope)
+    faces = Faces(context, prim, len(points))
+    if not len(faces.sizes) or not len(points):
+        return None
+    parts = _parts_of(context, prim, len(faces.sizes))
+    scheme = context.get(prim, "subdivisionScheme")
+    fields = {
+        "points": points,
+        "face_sizes": faces.sizes,
+        "face_points": faces.points,
+        "holes": context.indices(prim, "holeIndices"),
+        "face_parts": parts,
+        "left_handed": context.get(prim, "orientation") == "leftHanded",
+        "scheme": scheme,
+    }
+    if scheme != "none":
+        fields |= _subdivision_rules(context, prim)
+    elif normals := primvars.built_in(prim, "normals"):
+        # USD's Python cannot skin normals. A posed mesh that had them is shaded smoothly instead.
+        fields["normals"] = faces.smooth_normals(points, fields["left_handed"]) if is_posed else faces.fit(normals, 3)
+
+    used = range(len(looks)) if parts is None else numpy.unique(parts)
+    uv_names = {part: looks[part].uv_primvars[0] for part in used if looks[part].uv_primvars}
+    uvs = {name: faces.fit(primvars.texture_coordinates(prim, name), 2) for name in dict.fromkeys(uv_names.values())}
+    fields["uvs"] = faces.merge({part: uvs[name] for part, name in uv_names.items()}, parts)
+    fields["colors"] = faces.merge({part: faces.fit(looks[part].colors, 3) for part in used}, parts)
+    return fields
+
+
+def _parts_of(context, prim, face_count):
+    """For each face, the index of its look; or None if there is only one."""
+    subsets = subsets_of(prim)
+    parts = numpy.zeros(face_count, numpy.uint32) if subsets else None
+    for number, subset in enumerate(subsets, 1):
+        faces = context.indices(subset, "indices")
+        if faces.size and faces.max() >= face_count:
+            context.warn(subset, "it names faces that its mesh does not have")
+        parts[faces[faces < face_count]] = number
+    return parts
+
+
+def _subdivision_rules(context, prim):
+    return {
+        "boundary": context.get(prim, "interpolateBoundary"),
+        "uv_rule": context.get(prim, "faceVaryingLinearInterpolation"),
+        "smooth_triangles": context.get(prim, "triangleSubdivisionRule") == "smooth",
+        "crease_points": context.indices(prim, "creaseIndices"),
+        "crease_lengths": context.indices(prim, "creaseLengths"),
+        "crease_sharpness": context.array(prim, "creaseSharpnesses", numpy.float32),
+        "corner_points": context.indices(prim, "cornerIndices"),
+        "corner_sharpness": context.array(prim, "cornerSharpnesses", numpy.float32),
+    }
+
+
+class Faces:
+    """Brings primvars of any interpolation to the stream's form: `values`, and `indices` into those for
+    each corner of each face. With no indices there is a value for each point."""
+
+    def __init__(self, context, prim, point_count):
+        self._context = context
+        self._prim = prim
+        self._point_count = point_count
+        self.sizes = context.indices(prim, "faceVertexCounts")
+        self.points = context.indices(prim, "faceVertexIndices")
+        if point_count and self.sizes.sum() != len(self.points):
+            raise ValueError(f"its faces have {self.sizes.sum()} corners, but it has {len(self.points)} indices")
+        if point_count and self.points.size and self.points.max() >= point_count:
+            raise ValueError(f"a face has the index {self.points.max()}, but there are {point_count} points")
+
+    def fit(self, primvar, width):
+        if primvar is None:
+            return None
+        needed = {"constant": 1, "uniform": len(self.sizes), "faceVarying": len(self.points)}
+        if primvar.count < needed.get(primvar.interpolation, self._point_count) or primvar.values.shape[1] != width:
+            self._context.warn(self._prim, "a primvar whose size does not fit its interpolation is ignored")
+            return None
+        values = primvar.values.astype(numpy.float32, copy=False)
+        if primvar.interpolation not in needed:
+            return {"values": Primvar("vertex", values, primvar.indices).flattened().values[: self._point_count]}
+        count = needed[primvar.interpolation]
+        indices = numpy.arange(count) if primvar.indices is None else primvar.indices[:count]
+        repeats = {"constant": len(self.points), "uniform": self.sizes, "faceVarying": 1}[primvar.interpolation]
+        return {"values": values, "indices": numpy.repeat(indices.astype(numpy.uint32), repeats)}
+
+    def merge(self, by_part, parts):
+        """One primvar for the mesh, from those that its parts need."""
+        by_part = {part: fitted for part, fitted in by_part.items() if fitted}
+        distinct = list({id(fitted): fitted for fitted in by_part.values()}.values())
+        if len(distinct) <= 1:
+            return next(iter(distinct), None)
+        corner_parts = numpy.repeat(parts, self.sizes)
+        indices = numpy.zeros(len(self.points), numpy.uint32)
+        first = 0
+        for part, fitted in by_part.items():
+            chosen = corner_parts == part
+            indices[chosen] = first + fitted.get("indices", self.points)[chosen]
+            first += len(fitted["values"])
+        return {"values": numpy.concatenate([fitted["values"] for fitted in by_part.values()]), "indices": indices}
+
+    def smooth_normals(self, points, left_handed):
+        """At each point, the sum of the normals of the corners there."""
+        sizes = self.sizes.astype(numpy.int64)
+        starts, lengths = numpy.repeat(numpy.cumsum(sizes) - sizes, sizes), numpy.repeat(sizes, sizes)
+        places = numpy.arange(len(self.points)) - starts
+        before, here, after = (points[self.points[starts + (places + step) % lengths]] for step in (-1, 0, 1))
+        normals = numpy.zeros_like(points)
+        numpy.add.at(normals, self.points, numpy.cross(after - here, before - here))
+        return {"values": -normals if left_handed else normals}

@@ -1,0 +1,92 @@
+"""Primvars, from a prim itself, from its ancestors or from a point instancer."""
+
+import contextlib
+import dataclasses
+
+import numpy
+from pxr import UsdGeom
+
+
+@dataclasses.dataclass(frozen=True)
+class Primvar:
+    interpolation: str
+    values: numpy.ndarray  # A row for each value.
+    indices: numpy.ndarray | None = None
+
+    @property
+    def is_constant(self):
+        return self.interpolation == "constant"
+
+    @property
+    def count(self):
+        """Of the elements that it gives a value."""
+        return len(self.values if self.indices is None else self.indices)
+
+    def flattened(self):
+        return self if self.indices is None else Primvar(self.interpolation, self.values[self.indices])
+
+
+class Primvars:
+    def __init__(self, context):
+        self._context = context
+        self._logs = []
+
+    def read(self, primvar):
+        """Of a UsdGeom.Primvar. It is None unless that holds numbers."""
+        if not primvar or not primvar.HasValue():
+            return None
+        values = numpy.asarray(self._context.value(primvar, ()))
+        if values.size == 0 or values.dtype.kind not in "biuf":
+            return None
+        rows = values.astype(numpy.float32, copy=False).reshape(len(values) if primvar.GetTypeName().isArray else 1, -1)
+        indices = numpy.asarray(primvar.GetIndices(self._context.time)) if primvar.IsIndexed() else None
+        if indices is not None and indices.size and not 0 <= indices.min() <= indices.max() < len(rows):
+            raise ValueError(f"{primvar.GetName()} has an index that is out of range")
+        found = Primvar(primvar.GetInterpolation(), rows, indices if indices is not None and indices.size else None)
+        if found.is_constant or len(rows) == 1:
+            return Primvar("constant", found.flattened().values[:1])
+        return found
+
+    def find(self, prim, name, scope, subset=None):
+        """The primvar that a material reads on a prim, or None."""
+        for log in self._logs:
+            log.add(name)
+        if subset and (own := self.read(UsdGeom.PrimvarsAPI(subset).GetPrimvar(name))) and own.is_constant:
+            return own
+        primvar = UsdGeom.PrimvarsAPI(prim).FindPrimvarWithInheritance(name)
+        if name in scope.instance_primvars:
+            prototype, value = scope.instance_primvars[name]
+            if not (primvar and primvar.HasAuthoredValue() and primvar.GetAttr().GetPath().HasPrefix(prototype)):
+                return Primvar("constant", value[None])
+        return self.read(primvar)
+
+    def texture_coordinates(self, prim, name):
+        """A prim that lacks the primvar of that name gives the first that is meant for textures."""
+        primvars = UsdGeom.PrimvarsAPI(prim)
+        found = self.read(primvars.FindPrimvarWithInheritance(name))
+        for other in primvars.GetPrimvarsWithAuthoredValues() if found is None else ():
+            if other.GetTypeName().role == "TextureCoordinate" or other.GetPrimvarName() in ("st", "st0", "uv"):
+                found = found or self.read(other)
+        if found is None or found.values.shape[1] < 2:
+            self._context.warn(prim, f'its material has images, but it has no texture coordinates "{name}"')
+            return None
+        return dataclasses.replace(found, values=found.values[:, :2])
+
+    def built_in(self, prim, name):
+        """Normals or widths, which may be a primvar or a plain attribute."""
+        if found := self.read(UsdGeom.PrimvarsAPI(prim).FindPrimvarWithInheritance(name)):
+            return found
+        values = self._context.array(prim, name, numpy.float32)
+        if values.size == 0:
+            return None
+        interpolation = prim.GetAttribute(name).GetMetadata("interpolation") or "vertex"
+        return Primvar(interpolation if len(values) > 1 else "constant", values.reshape(len(values), -1))
+
+    @contextlib.contextmanager
+    def logging(self):
+        """Gives a set, which gains the name of each primvar that is looked for meanwhile."""
+        self._logs.append(set())
+        try:
+            yield self._logs[-1]
+        finally:
+            self._logs.pop()

@@ -1,0 +1,13 @@
+"""What Ferry asks of the translator."""
+
+import dataclasses
+
+
+@dataclasses.dataclass(frozen=True)
+class Request:
+    file: str
+    frame: float | None = None  # A time code. None stands for the stage's first.
+    variants: list = ()  # Each is "SET=VARIANT" or "/PRIM{SET=VARIANT}".
+    camera: str = ""  # A prim's path.
+    memory: int = 1 << 30  # Above this many resident bytes, payloads that have been read are unloaded.
+    threads: int = 1

@@ -1,0 +1,1 @@
+"""Turns shading networks into Ferry's material."""

@@ -1,0 +1,46 @@
+"""The colour spaces that MaterialX and USD name, and the way from each to linear Rec. 709."""
+
+import numpy
+
+from shading import values
+
+PRIMARIES = {
+    "rec709": numpy.identity(3),
+    "ap1": [[1.70505, -0.62179, -0.08326], [-0.13026, 1.14080, -0.01055], [-0.02400, -0.12897, 1.15297]],
+    "p3": [[1.22494, -0.22494, 0], [-0.04206, 1.04206, 0], [-0.01964, -0.07864, 1.09827]],
+}
+SRGB_CURVE = "srgb"
+# By names in lower case: the curve, which is sRGB's or a gamma, and the primaries.
+SPACES = {
+    name: space
+    for names, space in [
+        ("raw data none identity linear lin_rec709 lin_srgb lin_rec709_scene", (1, "rec709")),
+        ("srgb srgb_texture srgb_tx srgb_rec709_scene", (SRGB_CURVE, "rec709")),
+        ("g22_rec709 gamma22 g22_rec709_scene", (2.2, "rec709")),
+        ("g18_rec709 gamma18 g18_rec709_scene", (1.8, "rec709")),
+        ("acescg lin_ap1 lin_ap1_scene", (1, "ap1")),
+        ("g22_ap1 g22_ap1_scene", (2.2, "ap1")),
+        ("lin_displayp3 lin_p3d65_scene", (1, "p3")),
+        ("srgb_displayp3 srgb_p3d65_scene", (SRGB_CURVE, "p3")),
+    ]
+    for name in names.split()
+}
+
+
+def find_space(context, prim, name):
+    """(curve, primaries), or None if no space is named or Ferry does not know it."""
+    if name and name != "auto" and name.lower() not in SPACES:
+        context.warn(prim, f'the colour space "{name}" is not known, and is ignored')
+    return SPACES.get(name.lower())
+
+
+def to_rec709(color, curve, primaries):
+    if curve == SRGB_CURVE:
+        bent = values.apply("power", values.divide(values.add(color, 0.055), 1.055), (2.4, 2.4, 2.4, 1))
+        decoded = values.mix(values.divide(color, 12.92), bent, values.apply("at_least", color, 0.04045))
+        color = values.mix(color, decoded, (1, 1, 1, 0))
+    elif curve != 1:
+        color = values.apply("power", color, (curve, curve, curve, 1))
+    matrix = numpy.identity(4)
+    matrix[:3, :3] = PRIMARIES[primaries]
+    return values.linear(color, matrix)

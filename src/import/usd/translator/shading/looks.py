@@ -1,0 +1,172 @@
+"""Finds the material of a prim, and writes each different one once."""
+
+import dataclasses
+
+from pxr import Sdf, UsdShade
+
+from geometry.primvars import Primvar
+from shading import textures, values
+from shading.network import Network, Shader, source_of
+from shading.surfaces import SURFACES, displacement_of, plain_surface
+from shot.lights import glow_of
+from stream import digest
+
+RENDER_CONTEXTS = ("mtlx", "")  # In order of preference.
+DEFAULT_COLOR = 0.5
+USES = {
+    "base_color": textures.COLOR,
+    "specular_color": textures.COLOR,
+    "emission": textures.EMISSION,
+    "normal": textures.NORMAL,
+    "alpha": textures.MASK,
+    "displacement": textures.HEIGHT,
+}  # Every other parameter is a number.
+
+
+@dataclasses.dataclass(frozen=True)
+class Look:
+    """A material, as it is on one prim."""
+
+    key: str  # Of its record.
+    uv_primvars: tuple  # The names of the texture coordinates that its images use.
+    colors: Primvar | None = None  # Its base colour, if a primvar makes that vary over the prim.
+
+
+class Looks:
+    def __init__(self, context, primvars, binding_purpose):
+        self._context = context
+        self._primvars = primvars
+        self._binding_purpose = binding_purpose
+        self._primvars_read = {}  # By each material, in the order of reading.
+        self._known = {}
+        self._written = set()
+
+    def binding_of(self, prim):
+        """The material that is bound to a prim, or None, and whether it overrules those of descendants."""
+        material, binding = UsdShade.MaterialBindingAPI(prim).ComputeBoundMaterial(self._binding_purpose)
+        if binding and not material and binding.GetTargets():
+            self._context.warn(prim, f"it is bound to {binding.GetTargets()[-1]}, which is not a material")
+        return material or None, bool(binding) and binding.GetMetadata("bindMaterialAs")
+
+    def of(self, gprim, scope, subset=None, may_vary=True):
+        """Unless the look `may_vary` over the prim, each primvar gives its mean."""
+        material, _ = self.binding_of(subset or gprim)
+        traits = (material and material.GetPath(), self._context.get(gprim, "doubleSided", False))
+        glow = glow_of(self._context, gprim)
+
+        def find(name):
+            primvar = self._primvars.find(gprim, name, scope, subset)
+            if may_vary or primvar is None or primvar.is_constant:
+                return primvar
+            self._context.warn(gprim, "the mean of a primvar that varies is used for all the points")
+            return Primvar("constant", primvar.flattened().values.mean(axis=0, keepdims=True))
+
+        def key_for(names):
+            found = [find(name) for name in names]
+            is_shared = glow is None and all(primvar is None or primvar.is_constant for primvar in found)
+            return (traits, digest([primvar and primvar.values for primvar in found])) if is_shared else None
+
+        if traits in self._primvars_read and (look := self._known.get(key_for(self._primvars_read[traits]))):
+            return look
+        reader = _PrimvarReader(self._context, gprim, find)
+        surface = self._read(material, reader)
+        if glow is not None:
+            surface["emission"] = glow
+        look = self._write(material, surface, reader, emits_both_sides=traits[1])
+        # Which primvars are read may depend on their values, so the list may grow.
+        names = self._primvars_read[traits] = sorted({*self._primvars_read.get(traits, ()), *reader.names})
+        if key := key_for(names):
+            self._known[key] = look
+        return look
+
+    def _read(self, material, reader):
+        network = Network(self._context, reader)
+        shaders = _shaders_of(material, network, "surface") if material else []
+        if known := [shader for shader in shaders if shader.category in SURFACES]:
+            surface = SURFACES[known[0].category](known[0])
+            for shader in _shaders_of(material, network, "displacement")[:1]:
+                height = displacement_of(shader)
+                if height is not None and not values.is_constant(height, 0):
+                    surface["displacement"] = height
+            if material.GetVolumeOutputs() and _shaders_of(material, network, "volume"):
+                self._context.warn(material.GetPrim(), "a material's volume is ignored")
+            return surface
+        if material:
+            text = "it has no UsdPreviewSurface, standard_surface or OpenPBR shader, so displayColor is used"
+            self._context.warn(material.GetPrim(), text)
+        color, opacity = reader("displayColor"), reader("displayOpacity")
+        return plain_surface(
+            values.lanes(DEFAULT_COLOR) if color is None else color, values.ONE if opacity is None else opacity
+        )
+
+    def _write(self, material, surface, reader, emits_both_sides):
+        inputs = {}
+        for name, value in surface.items():
+            try:
+                inputs[name] = textures.encode(value, USES.get(name, textures.NUMBER))
+            except textures.ProceduralTexture:
+                self._context.warn(material.GetPrim(), "patterns that are computed from uv are left out")
+        images = [image for encoded in inputs.values() for image in encoded.get("images", ())]
+        uv_primvars = tuple(dict.fromkeys(image["primvar"] for image in images))
+        if len(uv_primvars) > 1:
+            self._context.warn(material.GetPrim(), "all of a material's images are mapped by its first uv set")
+
+        color = surface["base_color"]
+        colors = None
+        if not images and color.ndim > 1:
+            colors = dataclasses.replace(reader.varying, values=color[:, :3])
+        fields = {
+            "name": _name_of(material) if material else "default",
+            "inputs": inputs | ({"base_color": {"factor": [1, 1, 1]}} if colors else {}),
+            "emits_both_sides": emits_both_sides,
+            "uses_palette": colors is not None,
+        }
+        key = digest(_without_paths(fields))
+        if key not in self._written:
+            self._written.add(key)
+            self._context.stream.write("material", key=key, place=str(material.GetPath() if material else "/"), **fields)
+        return Look(key, uv_primvars[:1], colors)
+
+
+class _PrimvarReader:
+    """Gives a network the primvars of one prim. Only those that are laid out alike may vary over it."""
+
+    def __init__(self, context, gprim, find):
+        self._context = context
+        self._gprim = gprim
+        self._find = find
+        self.names = []
+        self.varying = None
+
+    def __call__(self, name):
+        self.names.append(name)
+        primvar = self._find(name)
+        if primvar is None:
+            return None
+        if primvar.is_constant:
+            return values.lanes(primvar.values[0])
+        text = "a primvar that varies gives each triangle one colour; with images, or elsewhere, its mean is used"
+        self._context.warn(self._gprim, text)
+        primvar = primvar.flattened()
+        self.varying = self.varying or primvar
+        rows = values.lanes(primvar.values)
+        is_alike = (primvar.interpolation, len(rows)) == (self.varying.interpolation, len(self.varying.values))
+        return rows if is_alike else values.mean(rows)
+
+
+def _shaders_of(material, network, terminal):
+    outputs = (material.GetOutput(f"{context}:{terminal}".lstrip(":")) for context in RENDER_CONTEXTS)
+    return [Shader(network, source.GetPrim()) for source in map(source_of, outputs) if source]
+
+
+def _name_of(material):
+    """Its path in the layer that defines it, which every copy of an asset has in common."""
+    specs = (spec for spec in material.GetPrim().GetPrimStack() if spec.specifier == Sdf.SpecifierDef)
+    return str(next((spec.path for spec in specs), material.GetPath()).StripAllVariantSelections())
+
+
+def _without_paths(fields):
+    """Files go by their names alone, so that a stage bakes to the same scene in any folder."""
+    if isinstance(fields, dict):
+        return {name: _without_paths(value) for name, value in fields.items() if name != "path"}
+    return [_without_paths(value) for value in fields] if isinstance(fields, list) else fields

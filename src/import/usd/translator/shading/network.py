@@ -1,0 +1,103 @@
+"""Follows the connections of a material's shaders."""
+
+import re
+
+from pxr import Sdf, UsdShade
+
+from shading import values
+from shading.color_spaces import find_space, to_rec709
+from shading.nodes import NODES
+from stream import blaming
+
+# What follows a node's category in the name of its definition, as in ND_multiply_color3FA.
+TYPE_SUFFIX = re.compile(
+    r"_(float[234]?|color[34]|vector[234]?|integer|int|boolean|normal|point|string|filename|multioutput"
+    r"|surfaceshader|displacementshader)(FA|I|B|CF|VF)?(?=_|$)"
+)
+
+
+def source_of(port):
+    """The attribute that gives an input or an output its value, through any node graphs, or None."""
+    sources = UsdShade.Utils.GetValueProducingAttributes(port) if port else []
+    return sources[0] if sources else None
+
+
+def is_output(attribute):
+    return attribute.GetName().startswith("outputs:")
+
+
+class Network:
+    """The nodes of one material on one surface. `find_primvar(name)` gives a value, or None."""
+
+    def __init__(self, context, find_primvar):
+        self.context = context
+        self.find_primvar = find_primvar
+        self._outputs = {}
+
+    def evaluate(self, output):
+        """The value of a shader's output, or None if it cannot be had."""
+        path = output.GetPath()
+        if path not in self._outputs:
+            self._outputs[path] = None  # A node that feeds itself gets its input's default.
+            with blaming(path.GetPrimPath()):
+                self._outputs[path] = self._evaluate(Shader(self, output.GetPrim()), output.GetBaseName())
+        return self._outputs[path]
+
+    def _evaluate(self, shader, output):
+        if shader.category in NODES:
+            return NODES[shader.category](shader, output)
+        shader.warn(f"the node {shader.identifier or 'of this shader'} is not supported, and is bypassed")
+        passed_on = (shader.input(name) for name in ("in", "in1", "bg"))
+        return next((value for value in passed_on if value is not None), None)
+
+
+class Shader:
+    def __init__(self, network, prim):
+        self.network = network
+        self.context = network.context
+        self.prim = prim
+        self._shader = UsdShade.Shader(prim)
+        self.identifier = self._shader.GetShaderId() or ""
+        self.category = TYPE_SUFFIX.split(self.identifier.removeprefix("ND_"))[0]
+        self.types = [kind for kind, _ in TYPE_SUFFIX.findall(self.identifier)]
+
+    def warn(self, text):
+        self.context.warn(self.prim, text)
+
+    def source(self, name):
+        return source_of(self._shader.GetInput(name))
+
+    def setting(self, name, default=None):
+        """An input that cannot vary over a surface, such as a name, as USD gives it."""
+        source = self.source(name)
+        if source and is_output(source):
+            return Shader(self.network, source.GetPrim()).setting("value", default)
+        return self.context.value(source, default)
+
+    def input(self, name, default=None):
+        """An input as a value (values.py), with any colour in linear Rec. 709."""
+        source = self.source(name)
+        if source and is_output(source):
+            value = self.network.evaluate(source)
+        else:
+            value = self._constant(source)
+        if value is None and default is not None:
+            return values.lanes(default)
+        return value
+
+    def constant(self, name, default):
+        """An input that Ferry cannot take from an image."""
+        value = self.input(name, default)
+        if values.is_node(value):
+            self.warn(f"{name} cannot be a texture, so it has its default")
+            return values.lanes(default)
+        return values.mean(value)
+
+    def _constant(self, source):
+        value = self.context.value(source)
+        if value is None:
+            return None
+        if source.GetTypeName().role == Sdf.ValueRoleNames.Color and source.HasColorSpace():
+            if space := find_space(self.context, self.prim, source.GetColorSpace()):
+                return to_rec709(values.lanes(value), *space)
+        return values.lanes(value)

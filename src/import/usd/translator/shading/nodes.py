@@ -1,0 +1,268 @@
+"""The nodes of UsdPreviewSurface and of MaterialX that Ferry knows.
+
+NODES maps a node's category to a function of a `network.Shader` and an output's name, which gives that
+output's value (values.py).
+"""
+
+import math
+
+import numpy
+
+from composition.assets import locate_image
+from shading import values
+from shading.color_spaces import SRGB_CURVE, find_space, to_rec709
+from shading.values import add, apply, divide, lane, linear, mix, multiply, subtract
+
+DEFAULT_UV = "st"
+LANES = {name: index for names in ("rgba", "xyzw") for index, name in enumerate(names)}
+WRAPS = {"black": "black", "constant": "black", "clamp": "clamp", "mirror": "mirror"}
+LUMINANCE = (0.2126, 0.7152, 0.0722)
+
+
+def texture_coordinates(primvar=DEFAULT_UV):
+    return values.Node("uv", primvar=primvar)
+
+
+def coordinates_input(shader, name):
+    uv = shader.input(name)
+    return uv if values.is_node(uv) else texture_coordinates()
+
+
+def rotated(value, degrees, axis=(0, 0, 1)):
+    """Counter-clockwise, seen from the tip of the axis."""
+    x, y, z = axis = numpy.asarray(axis[:3]) / math.hypot(*axis[:3])
+    cos, sin = math.cos(math.radians(degrees)), math.sin(math.radians(degrees))
+    matrix = numpy.identity(4)
+    cross = numpy.array([[0, -z, y], [z, 0, -x], [-y, x, 0]])
+    matrix[:3, :3] = cos * numpy.identity(3) + sin * cross + (1 - cos) * numpy.outer(axis, axis)
+    return linear(value, matrix)
+
+
+def look_up(shader, uv, wraps, space, fallback):
+    """The texel of the shader's file, or None if that is missing."""
+    attribute = shader.source("file")
+    file = locate_image(shader.context, attribute)
+    if not file:
+        return None
+    source, matrix, offset = values.as_linear(uv)
+    if source.operation != "uv":
+        shader.warn("texture coordinates can only be moved, scaled and rotated; other changes are ignored")
+        source, matrix, offset = values.as_linear(texture_coordinates())
+    if space in (None, "auto"):
+        space = attribute.GetColorSpace() if space else "raw"
+    curve, primaries = find_space(shader.context, shader.prim, space) or (None, "rec709")
+    image = {
+        "file": file,
+        "srgb": None if curve is None else curve == SRGB_CURVE,  # None leaves it to what the image drives.
+        "primvar": source.details["primvar"],
+        "transform": [*matrix[:2, 0], *matrix[:2, 1], *offset[:2]],
+        "wraps": [WRAPS.get(shader.setting(name), "repeat") for name in wraps],
+        "gap": fallback.tolist(),
+    }
+    return to_rec709(values.Node("image", image=image), 1 if curve in (None, SRGB_CURVE) else curve, primaries)
+
+
+def uv_texture(shader, output):
+    fallback = shader.constant("fallback", (0, 0, 0, 1))
+    space = shader.setting("sourceColorSpace", "auto")
+    texel = look_up(shader, coordinates_input(shader, "st"), ("wrapS", "wrapT"), space, fallback)
+    value = fallback if texel is None else add(multiply(texel, shader.input("scale", 1)), shader.input("bias", 0))
+    return lane(value, LANES[output]) if output in LANES else value
+
+
+def image(shader, _):
+    uv = coordinates_input(shader, "texcoord")
+    if shader.category == "tiledimage":
+        uv = subtract(multiply(uv, shader.constant("uvtiling", 1)), shader.constant("uvoffset", 0))
+    default = shader.constant("default", 0)
+    space = "auto" if shader.types[0].startswith("color") else None
+    texel = look_up(shader, uv, ("uaddressmode", "vaddressmode"), space, default)
+    if texel is None:
+        return default
+    return lane(texel, 0) if shader.types[0] == "float" else texel
+
+
+def primvar(name_input, default_input):
+    def read(shader, _):
+        name = str(shader.setting(name_input, ""))
+        if shader.types[0] in ("float2", "vector2"):
+            return texture_coordinates(name or DEFAULT_UV)
+        value = shader.network.find_primvar(name) if name else None
+        return shader.input(default_input, 0) if value is None else value
+
+    return read
+
+
+def vertex_color(shader, _):
+    value = shader.network.find_primvar("displayColor")
+    return values.ZERO if value is None else value
+
+
+def texcoord(shader, _):
+    index = shader.setting("index", 0)
+    return texture_coordinates(f"{DEFAULT_UV}{index or ''}")
+
+
+def transform2d(shader, _):
+    scaled = multiply(coordinates_input(shader, "in"), shader.constant("scale", 1))
+    return add(rotated(scaled, shader.constant("rotation", 0)[0]), shader.constant("translation", 0))
+
+
+def place2d(shader, _):
+    """It moves the image, so the coordinates move the opposite way."""
+    pivot = shader.constant("pivot", 0)
+    steps = [
+        lambda uv: divide(uv, shader.constant("scale", 1)),
+        lambda uv: rotated(uv, -shader.constant("rotate", 0)[0]),
+        lambda uv: subtract(uv, shader.constant("offset", 0)),
+    ]
+    uv = subtract(coordinates_input(shader, "texcoord"), pivot)
+    for step in reversed(steps) if shader.setting("operationorder", 0) else steps:
+        uv = step(uv)
+    return add(uv, pivot)
+
+
+def normal_map(shader, _):
+    """Normals stay in tangent space, which is where Ferry wants them."""
+    x, y = shader.constant("scale", 1)[:2]
+    return multiply(subtract(multiply(shader.input("in", (0.5, 0.5, 1)), 2), 1), (x, y, 1))
+
+
+def length_of(shader):
+    return int(shader.types[0][-1]) if shader.types[0][-1].isdigit() else 3
+
+
+def magnitude(shader, _):
+    value = shader.input("in", 0)
+    return apply("power", values.dot(value, value, length_of(shader)), 0.5)
+
+
+def normalize(shader, output):
+    """A normal that is made from an image is normalized as it is shaded."""
+    value = shader.input("in", 0)
+    return value if values.is_node(value) else divide(value, magnitude(shader, output))
+
+
+def fraction(shader, low, high):
+    start = shader.input(low, 0)
+    return divide(subtract(shader.input("in", 0), start), subtract(shader.input(high, 1), start))
+
+
+def remap(shader, _):
+    value = fraction(shader, "inlow", "inhigh")
+    if not values.is_constant(gamma := shader.input("gamma", 1), 1):
+        value = apply("power", value, divide(1, gamma))
+    low, high = shader.input("outlow", 0), shader.input("outhigh", 1)
+    value = mix(low, high, value)
+    return values.clamp(value, low, high) if shader.setting("doclamp", False) else value
+
+
+def smoothstep(shader, _):
+    t = values.clamp(fraction(shader, "low", "high"))
+    return multiply(multiply(t, t), subtract(3, multiply(t, 2)))
+
+
+def contrast(shader, _):
+    return mix(shader.input("pivot", 0.5), shader.input("in", 0), shader.input("amount", 1))
+
+
+def luminance(shader, _):
+    return values.dot(shader.input("in", 0), shader.input("lumacoeffs", LUMINANCE))
+
+
+def swizzle(shader, _):
+    picks = [LANES.get(letter, letter) for letter in shader.setting("channels", "rgba")]
+    numbers = [float(pick) if pick in ("0", "1") else lane(shader.input("in", 0), pick) for pick in picks]
+    return values.combine(*(numbers * 4 if len(numbers) == 1 else numbers))
+
+
+def modulo(a, b):
+    return subtract(a, multiply(b, apply("floor", divide(a, b))))
+
+
+def choice(test):
+    def choose(shader, _):
+        weight = test(shader.input("value1", 1), shader.input("value2", 0))
+        return mix(shader.input("in2", 0), shader.input("in1", 0), weight)
+
+    return choose
+
+
+def binary(function, default):
+    return lambda shader, _: function(shader.input("in1", 0), shader.input("in2", default))
+
+
+def unary(function):
+    return lambda shader, _: function(shader.input("in", 0))
+
+
+def blend(function):
+    def over_background(shader, _):
+        back = shader.input("bg", 0)
+        return mix(back, function(shader.input("fg", 0), back), shader.input("mix", float(shader.category != "mix")))
+
+    return over_background
+
+
+def combine(shader, _):
+    return values.combine(*(shader.input(f"in{index + 1}", 0) for index in range(int(shader.category[-1]))))
+
+
+def separate(shader, output):
+    return lane(shader.input("in", 0), LANES[output[-1]])
+
+
+NODES = {
+    "UsdUVTexture": uv_texture,
+    "UsdPrimvarReader": primvar("varname", "fallback"),
+    "UsdTransform2d": transform2d,
+    "image": image,
+    "tiledimage": image,
+    "geompropvalue": primvar("geomprop", "default"),
+    "geomcolor": vertex_color,
+    "texcoord": texcoord,
+    "place2d": place2d,
+    "rotate2d": lambda shader, _: rotated(shader.input("in", 0), -shader.constant("amount", 0)[0]),
+    "rotate3d": lambda shader, _: rotated(
+        shader.input("in", 0), -shader.constant("amount", 0)[0], shader.constant("axis", (0, 1, 0))
+    ),
+    "normalmap": normal_map,
+    "normal": lambda *_: values.lanes((0, 0, 1)),
+    "tangent": lambda *_: values.lanes((1, 0, 0)),
+    "constant": lambda shader, _: shader.input("value", 0),
+    "dot": unary(lambda value: value),
+    "convert": unary(lambda value: value),
+    "add": binary(add, 0),
+    "subtract": binary(subtract, 0),
+    "multiply": binary(multiply, 1),
+    "divide": binary(divide, 1),
+    "modulo": binary(modulo, 1),
+    "power": binary(lambda a, b: apply("power", a, b), 1),
+    "min": binary(lambda a, b: apply("min", a, b), 0),
+    "max": binary(lambda a, b: apply("max", a, b), 0),
+    "dotproduct": binary(values.dot, 0),
+    "absval": unary(lambda value: apply("max", value, multiply(value, -1))),
+    "floor": unary(lambda value: apply("floor", value)),
+    "sqrt": unary(lambda value: apply("power", value, 0.5)),
+    "magnitude": magnitude,
+    "normalize": normalize,
+    "invert": lambda shader, _: subtract(shader.input("amount", 1), shader.input("in", 0)),
+    "clamp": lambda shader, _: values.clamp(shader.input("in", 0), shader.input("low", 0), shader.input("high", 1)),
+    "remap": remap,
+    "range": remap,
+    "smoothstep": smoothstep,
+    "contrast": contrast,
+    "luminance": luminance,
+    "saturate": lambda shader, out: mix(luminance(shader, out), shader.input("in", 0), shader.input("amount", 1)),
+    "mix": blend(lambda front, _: front),
+    "plus": blend(add),
+    "minus": blend(lambda front, back: subtract(back, front)),
+    "screen": blend(lambda front, back: mix(front, 1, back)),
+    "ifgreater": choice(lambda a, b: subtract(1, apply("at_least", b, a))),
+    "ifgreatereq": choice(lambda a, b: apply("at_least", a, b)),
+    "ifequal": choice(lambda a, b: multiply(apply("at_least", a, b), apply("at_least", b, a))),
+    "extract": lambda shader, _: lane(shader.input("in", 0), shader.setting("index", 0)),
+    "swizzle": swizzle,
+    **{f"separate{count}": separate for count in (2, 3, 4)},
+    **{f"combine{count}": combine for count in (2, 3, 4)},
+}

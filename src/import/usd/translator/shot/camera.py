@@ -1,0 +1,106 @@
+"""The camera, and the size of the frame."""
+
+import math
+
+import numpy
+from pxr import Sdf, Usd, UsdGeom
+
+from stream import StageError, blaming
+
+DEFAULT_WIDTH = 1280
+LENS_UNIT = 0.1  # USD gives apertures and focal lengths in tenths of the stage's unit.
+
+
+class Framing:
+    """The camera is the one that is asked for, or that of the render settings, or the stage's first."""
+
+    def __init__(self, context, settings, asked_for):
+        self._context = context
+        self._settings = settings
+        if asked_for and not (Sdf.Path.IsValidPathString(asked_for) and asked_for.startswith("/")):
+            raise StageError(f"--camera {asked_for}: give a prim's whole path, such as /World/camera")
+        # A hidden camera counts, unless it is in a payload: most tools hide their cameras.
+        cameras = (prim.GetPath() for prim in Usd.PrimRange.Stage(context.stage.usd) if prim.IsA(UsdGeom.Camera))
+        chosen = [Sdf.Path(asked_for)] if asked_for else settings.targets("camera")
+        self._path = chosen[0] if chosen else next(cameras, None)
+
+    @property
+    def has_camera(self):
+        return self._path is not None
+
+    def offer(self, camera):
+        self._path = self._path or camera.GetPath()
+
+    def shot_keys(self):
+        resolution = self._settings.get("resolution")
+        if not self.has_camera:
+            is_z_up = UsdGeom.GetStageUpAxis(self._context.stage.usd) == "Z"
+            return {"camera": {"up": [0, 0, 1] if is_z_up else [0, 1, 0]}} | (
+                self._window_keys(*resolution) if resolution else {}
+            )
+        prim = self._context.stage.find(self._path)
+        if not prim or not prim.IsA(UsdGeom.Camera):
+            raise StageError(f"{self._path}: there is no camera at this path")
+        with blaming(self._path):
+            aperture = [self._context.get(prim, f"{side}Aperture") for side in ("horizontal", "vertical")]
+            width, height = resolution or (DEFAULT_WIDTH, max(1, round(DEFAULT_WIDTH * aperture[1] / aperture[0])))
+            camera = self._pose(prim) | self._lens(prim, aperture, width / height)
+            self._warn_of_what_is_ignored(prim)
+            return {"camera": camera} | self._window_keys(width, height)
+
+    def _pose(self, prim):
+        for path in prim.GetPath().GetPrefixes():
+            xformable = UsdGeom.Xformable(prim.GetStage().GetPrimAtPath(path))
+            if xformable and xformable.TransformMightBeTimeVarying():
+                self._context.note_motion(prim)
+        right, up, back, position = numpy.array(UsdGeom.Camera(prim).ComputeLocalToWorldTransform(self._context.time))[:, :3]
+        return {
+            "position": position.tolist(),
+            "look_at": (position - back / math.hypot(*back)).tolist(),
+            "up": up.tolist(),
+            "mirrored": bool((numpy.cross(right, up) * back).sum() < 0),
+            "exposure": UsdGeom.Camera(prim).ComputeLinearExposureScale(self._context.time),
+        }
+
+    def _lens(self, prim, aperture, aspect):
+        def get(name):
+            return self._context.get(prim, name)
+
+        policy = self._settings.get("aspectRatioConformPolicy", "expandAperture")
+        is_wider = aspect > aperture[0] / aperture[1]
+        keeps_height = {"adjustApertureWidth": True, "adjustApertureHeight": False, "cropAperture": not is_wider}.get(
+            policy, is_wider
+        )
+        if get("projection") == "orthographic":
+            return {"orthographic_height": LENS_UNIT * (aperture[1] if keeps_height else aperture[0] / aspect)}
+        lens = {
+            # Rounded, since the last bit of an arc tangent depends on the CPU.
+            "fov": round(math.degrees(2 * math.atan(aperture[keeps_height] / (2 * get("focalLength")))), 10),
+            "fov_axis": "vertical" if keeps_height else "horizontal",
+        }
+        if get("focusDistance") > 0:
+            lens["focus_distance"] = get("focusDistance")
+            if get("fStop") > 0 and not self._settings.get("disableDepthOfField"):
+                lens["lens_radius"] = LENS_UNIT * get("focalLength") / (2 * get("fStop"))
+        return lens
+
+    def _window_keys(self, width, height):
+        left, bottom, right, top = self._settings.get("dataWindowNDC", (0, 0, 1, 1))
+        x0, y0, x1, y1 = (round(value) for value in (left * width, (1 - top) * height, right * width, (1 - bottom) * height))
+        keys = {"resolution": [width, height]}
+        if x0 < 0 or y0 < 0 or x1 > width or y1 > height:
+            keys["overscan"] = [max(0, -x0, x1 - width), max(0, -y0, y1 - height)]
+        elif (x0, y0, x1, y1) != (0, 0, width, height):
+            keys["crop"] = [x0, y0, x1, y1]
+        return keys
+
+    def _warn_of_what_is_ignored(self, prim):
+        context, settings = self._context, self._settings
+        if context.get(prim, "horizontalApertureOffset") or context.get(prim, "verticalApertureOffset"):
+            context.warn(prim, "the aperture's offset is ignored")
+        if settings.get("pixelAspectRatio", 1) != 1:
+            settings.warn("pixelAspectRatio is ignored: pixels are square")
+        is_open = context.get(prim, "shutter:close") > context.get(prim, "shutter:open")
+        blurs = is_open and not settings.get("disableMotionBlur") and not settings.get("instantaneousShutter")
+        if blurs and context.first_moving_prim:
+            context.stream.warn(context.first_moving_prim, "it moves while the shutter is open, and is not blurred")

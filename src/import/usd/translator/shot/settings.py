@@ -1,0 +1,66 @@
+"""The stage's render settings."""
+
+from pxr import Sdf, Usd, UsdRender
+
+from shading.color_spaces import SPACES
+
+# Render variables are named by no standard. These are the usual names, in lower case.
+AOVS = {
+    **dict.fromkeys(("albedo", "basecolor", "diffuse_albedo"), "albedo"),
+    **dict.fromkeys(("n", "nworld", "normal", "hitn"), "normal"),
+    **dict.fromkeys(("z", "depth", "cameradepth"), "depth"),
+    **dict.fromkeys(("p", "pworld", "position", "hitp"), "position"),
+    **dict.fromkeys(("cryptoobject", "crypto_object", "cryptoprimitives"), "cryptomatte"),
+    **{name: name for name in ("diffuse", "specular", "emission")},
+}
+BEAUTY = {"a", "alpha", "beauty", "c", "ci", "color", "rgb", "rgba", "c.*", "c.*[lo]"}
+
+
+class RenderSettings:
+    """Those that the stage names, or else its first. Their first product overrules them."""
+
+    def __init__(self, context):
+        self._context = context
+        self._prims = self._find()
+        self.purposes = {"default", *self.get("includedPurposes", ["render"])}
+        purposes = self.get("materialBindingPurposes") or ["full"]
+        self.binding_purpose = "" if purposes[0] == "allPurpose" else purposes[0]
+        self.shot_keys = {"aovs": self._aovs()}
+        space = self.get("renderingColorSpace", "")
+        if SPACES.get(space.lower()) == (1, "ap1"):
+            self.shot_keys["color_space"] = "acescg"
+
+    def get(self, name, default=None):
+        authored = (prim.GetAttribute(name) for prim in self._prims)
+        return self._context.value(next((a for a in authored if a and a.HasAuthoredValue()), None), default)
+
+    def targets(self, name):
+        found = (prim.GetRelationship(name) for prim in self._prims)
+        return next((targets for link in found if link and (targets := link.GetForwardedTargets())), [])
+
+    def warn(self, text):
+        self._context.warn(self._prims[0], text)
+
+    def _find(self):
+        stage = self._context.stage
+        if path := stage.usd.GetMetadata("renderSettingsPrimPath"):
+            settings = self._keep(Sdf.Path(path))
+        else:
+            settings = next((prim for prim in Usd.PrimRange.Stage(stage.usd) if prim.IsA(UsdRender.Settings)), None)
+        if not settings:
+            return []
+        products = UsdRender.Settings(settings).GetProductsRel().GetForwardedTargets()
+        return [prim for prim in [*map(self._keep, products[:1]), settings] if prim]
+
+    def _keep(self, path):
+        return self._context.stage.find(path, needed_by=Sdf.Path.absoluteRootPath)
+
+    def _aovs(self):
+        aovs = []
+        for variable in filter(None, map(self._keep, self.targets("orderedVars"))):
+            names = [self._context.get(variable, "sourceName", "").lower(), variable.GetName().lower()]
+            if known := [AOVS[name] for name in names if name in AOVS]:
+                aovs += known[:1]
+            elif not BEAUTY.intersection(names):
+                self._context.warn(variable, "render variables that Ferry does not have are left out")
+        return list(dict.fromkeys(aovs))

@@ -1,0 +1,63 @@
+"""The translator's output: records of a JSON header and a body of arrays. See ../records.h."""
+
+import contextlib
+import hashlib
+import json
+import struct
+
+import numpy
+from pxr import Tf
+
+
+class StageError(Exception):
+    """The stage is at fault. The message names the prim or the layer."""
+
+
+def describe(error):
+    """USD's own words for what went wrong, without the places in its source code."""
+    if isinstance(error, Tf.ErrorException):
+        return "; ".join(dict.fromkeys(" ".join(cause.commentary.split()) for cause in error.args))
+    return str(error)
+
+
+@contextlib.contextmanager
+def blaming(place):
+    """An attribute can hold a value of any type and size. One that cannot be used is an error at `place`."""
+    try:
+        yield
+    except (Tf.ErrorException, ArithmeticError, LookupError, RecursionError, TypeError, ValueError) as error:
+        raise StageError(f"{place}: {describe(error)}") from error
+
+
+def digest(*parts):
+    """A short name for JSON values and arrays, which is the same in every run."""
+    text = json.dumps(parts, sort_keys=True, default=lambda array: array.tolist())
+    return hashlib.blake2b(text.encode(), digest_size=12).hexdigest()
+
+
+class Stream:
+    def __init__(self, output):
+        self._output = output
+        self._warned = set()
+
+    def write(self, kind, **fields):
+        """Each numpy array among the fields, however deep, goes to the body as it is."""
+        arrays = []
+        size = 0
+
+        def move_to_body(array):
+            nonlocal size
+            arrays.append(numpy.ascontiguousarray(array))
+            size += array.nbytes
+            return {"offset": size - array.nbytes, "size": array.nbytes}
+
+        header = json.dumps({"kind": kind, **fields}, default=move_to_body, allow_nan=False).encode()
+        self._output.write(struct.pack("<QQ", len(header), size) + header)
+        for array in arrays:
+            self._output.write(array.reshape(-1).view(numpy.uint8))
+
+    def warn(self, place, text):
+        """Each text is given once, at the first place that has it."""
+        if text not in self._warned:
+            self._warned.add(text)
+            self.write("warning", place=str(place), text=text)

@@ -1,0 +1,33 @@
+"""The whole translation: the scene's records first, and then its shot."""
+
+from pxr import UsdGeom, Work
+
+from composition.stage import Stage
+from composition.traversal import Scope, Traversal
+from context import Context
+from prototypes import SceneWriter
+from shot.camera import Framing
+from shot.lights import place_lights
+from shot.settings import RenderSettings
+from stream import blaming
+
+
+def translate(request, stream):
+    Work.SetConcurrencyLimit(request.threads)
+    stage = Stage(request, stream)
+    context = Context(stage, stream, request.frame)
+    with blaming("its render settings"):
+        settings = RenderSettings(context)
+    framing = Framing(context, settings, request.camera)
+
+    traversal = Traversal(context, settings.purposes)
+    writer = SceneWriter(context, traversal, settings.binding_purpose)
+    for prim, scope in traversal.under(stage.usd.GetPseudoRoot(), Scope()):
+        if prim.IsA(UsdGeom.Camera):
+            framing.offer(prim)
+        writer.add_to_world(prim, scope)
+
+    lights, images = place_lights(context, writer.world.lights, writer.objects)
+    shot = settings.shot_keys | framing.shot_keys() | {"lights": lights}
+    stage.variants.check_all_were_found()
+    stream.write("shot", shot=shot, images=images, has_camera=framing.has_camera, is_animated=context.is_animated)
