@@ -3,11 +3,10 @@
 namespace ferry {
 namespace {
 
-constexpr Duration kCallTimeout = 10s;
 constexpr Duration kLeastGap = 2s;
-// Between sweeps, when the last found nothing and nothing has been let go since.
+// The pause between sweeps, if the last found nothing and no blob has been released since.
 constexpr Duration kRest = 30s;
-// For one page. The surplus that needs other witnesses is left for the next sweep.
+// The most workers asked to vouch for one page. Any other surplus is left for the next sweep.
 constexpr size_t kMaxWitnesses = 128;
 
 }  // namespace
@@ -39,7 +38,7 @@ void BlobGc::take_offer(const Page& page) {
   request.mutable_offer_spare();
   if (page.after) request.mutable_offer_spare()->set_after(pack_ids({*page.after}));
   context_.endpoint.call(
-      membership_[page.worker].record.address(), std::move(request), kCallTimeout,
+      membership_[page.worker].record.address(), std::move(request), kSlowCallTimeout,
       lifetime_.guard([this, worker = page.worker](const pb::Response& response) {
         judge(worker, response.offer());
       }));
@@ -78,7 +77,8 @@ void BlobGc::judge(WorkerNumber worker, const pb::Offer& offer) {
   directory_.ask_to_vouch(questions, BlobDirectory::Proof::kChecked, lifetime_.guard(add_surplus));
 }
 
-// Nothing goes until etcd has all that the verdict rests on, and has shown that this still leads.
+// Nothing is deleted until the writes behind the verdict are in etcd, and etcd has confirmed the
+// term.
 void BlobGc::carry_out(const Verdict& verdict) {
   if (verdict.condemned.empty()) return end_page(verdict);
   copies_taken_ += verdict.condemned.size();
@@ -87,12 +87,12 @@ void BlobGc::carry_out(const Verdict& verdict) {
     request.mutable_discard()->set_number(verdict.offer);
     request.mutable_discard()->set_spare(pack_ids(verdict.condemned));
     context_.endpoint.call(
-        membership_[verdict.worker].record.address(), std::move(request), kCallTimeout,
+        membership_[verdict.worker].record.address(), std::move(request), kSlowCallTimeout,
         lifetime_.guard([this, verdict](const pb::Response&) { end_page(verdict); }));
   });
 }
 
-// The next page would withdraw this one's offer, so it waits until now.
+// Asking for the next page withdraws this page's offer, so it is not asked for until now.
 void BlobGc::end_page(const Verdict& verdict) {
   for (const BlobId& id : verdict.maybe_surplus) maybe_surplus_.erase(id);
   if (verdict.next_page_after) {

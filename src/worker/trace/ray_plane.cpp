@@ -2,6 +2,7 @@
 
 #include "base/system/activity.h"
 #include "worker/trace/bundle_tracer.h"
+#include "worker/trace/previews_first.h"
 
 namespace ferry {
 namespace {
@@ -9,36 +10,23 @@ namespace {
 // A turn on a compute thread is a few milliseconds' work.
 constexpr size_t kRaysPerTurn = 2048;
 constexpr size_t kPathsPerTurn = 1024;
-// A turn costs two wake-ups and starts with cold caches, so a trickle of rays is left to gather.
+// A turn costs two wake-ups and starts with cold caches, so turns of few rays are spaced out.
 constexpr Duration kShortTurnSpacing = 4ms;
 // An artist waits for the first pass, so a worker hurries for this long after tracing some of it.
 constexpr Duration kPreviewHurry = 500ms;
-// A job with this many samples takes so small a share of its time for its first pass that the pass
-// may go out of turn.
-constexpr uint32_t kLeastSamplesToPreviewFirst = 8;
 
-// Whether one job's first pass may go before the later passes of another that is ahead in line.
-// A draft is not overtaken by a first pass that is nearly as large as the whole draft.
-bool may_overtake(const Shot& shot, const Shot& ahead) {
-  return shot.samples >= kLeastSamplesToPreviewFirst &&
-         2 * shot.window().area() < ahead.window().area() * ahead.samples;
-}
-
-// The jobs that are ready, in their order, except that first passes come before later ones.
-// Otherwise the job in front would run on at full speed while a few of its tiles lack their first
-// sample, and several new jobs would wait for their previews one after another.
+// The jobs that are ready, in the order in which to take their work.
 std::vector<uint32_t> previews_first(const JobLoader& loader, auto has_first_pass_work) {
   std::vector<uint32_t> lineup = loader.lineup();
   if (lineup.size() < 2) return lineup;
-  const auto shot_of = [&](uint32_t job) -> const Shot& { return loader.ready(job)->frame->shot; };
-  auto first_free = lineup.begin();  // First passes keep their order among themselves.
-  for (auto job = lineup.begin(); job != lineup.end(); ++job) {
-    if (!has_first_pass_work(*loader.ready(*job))) continue;
-    auto place = job;
-    while (place != first_free && may_overtake(shot_of(*job), shot_of(place[-1]))) --place;
-    std::rotate(place, job, job + 1);
-    first_free = place + 1;
+  std::vector<JobInLine> line;
+  for (const uint32_t number : lineup) {
+    const LoadedJob& job = *loader.ready(number);
+    const Shot& shot = job.frame->shot;
+    line.push_back({number, shot.window().area(), shot.samples, has_first_pass_work(job)});
   }
+  put_previews_first(line);
+  std::ranges::transform(line, lineup.begin(), &JobInLine::number);
   return lineup;
 }
 
@@ -98,7 +86,7 @@ void RayPlane::pump_after(Duration delay) {
   pump_later_.start(context_.runtime, delay, [this] { pump(); });
 }
 
-// Two turns for each thread, so that a thread never waits for the loop.
+// Keeps two turns queued for each compute thread, so that a thread never waits for the loop.
 void RayPlane::pump() {
   const ScopedActivity doing(Activity::kForwarding);
   while (meter_.turns() < 2 * context_.options.threads) {
@@ -123,7 +111,8 @@ bool RayPlane::is_in_a_hurry() const {
 
 Wait RayPlane::cause_of_waiting() const {
   if (loader_.is_preparing()) return Wait::kForScene;
-  // A few hits are nearly always parked. They are to blame only if they hold up the home.
+  // A few hits are nearly always parked. Pages are blamed only if enough are parked to block the
+  // home.
   const bool are_many = !has_room_to_park() || pages_.waiting_hits() * 2 > home_.paths_out();
   return are_many ? Wait::kForPages : Wait::kForRays;
 }
@@ -186,7 +175,7 @@ void RayPlane::trace(const LoadedJob& job, std::vector<Bundle> bundles,
     taken += bundle.ray_count();
     started += bundle.starts().paths;
   }
-  // A whole path is about twice the work of the rest of one.
+  // A path that starts here is about twice the work of a ray that arrives from a peer.
   const double guest_share =
       static_cast<double>(taken - started) / static_cast<double>(max<size_t>(taken + started, 1));
   if (parked) bundles.insert(bundles.begin(), std::move(parked->hits));
@@ -246,7 +235,8 @@ void RayPlane::finish_turn(const LoadedJob& job, const Routes& routes, TraceOutp
   pages_.park(std::move(output.parked));
 }
 
-// Rays can come before the plan that announces their job, so they are given a while.
+// Drops the rays of jobs that have no plan. Rays can arrive before their job's plan, so they are
+// dropped only at the second look.
 void RayPlane::drop_strays() {
   const std::set<uint32_t> suspects = std::exchange(stray_jobs_, {});
   std::set<Ticket> dropped;
