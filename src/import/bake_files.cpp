@@ -10,6 +10,7 @@
 #include "import/gltf/gltf_importer.h"
 #include "import/pbrt/pbrt_importer.h"
 #include "import/scene_digest.h"
+#include "import/usd/usd_importer.h"
 #include "scene/scene_folder.h"
 #include "shading/shot_json.h"
 
@@ -26,7 +27,7 @@ struct Format {
 constexpr Format kFormats[] = {{".pbrt", import_pbrt},
                                {".pbrt.gz", import_pbrt},
                                {".gltf", import_gltf},
-                               {".glb", import_gltf}};
+                               {".glb", import_gltf}, {".usd", import_usd}, {".usda", import_usd}, {".usdc", import_usd}, {".usdz", import_usd}};
 
 const Format* find_format(const fs::path& path) {
   std::string name = path.filename().string();
@@ -61,15 +62,14 @@ std::vector<std::string> shot_names(std::span<const fs::path> files) {
   return names;
 }
 
-std::vector<ImportedShot> import_all(std::span<const fs::path> files, SceneSink& sink,
-                                     Warnings& warnings) {
-  if (files.size() == 1) return {find_format(files[0])->import(files[0], sink, warnings)};
+std::vector<ImportedShot> import_all(std::span<const fs::path> files, SceneSink& sink, Warnings& warnings, const ImportOptions& options) {
+  if (files.size() == 1) return {find_format(files[0])->import(files[0], sink, warnings, options)};
   std::vector<ImportedShot> shots;
   uint64_t first_digest = 0;
   for (const fs::path& file : files) {
     using enum SceneDigest::Mode;
     SceneDigest digest(sink, shots.empty() ? kPassEverything : kShotOnly);
-    shots.push_back(find_format(file)->import(file, digest, warnings));
+    shots.push_back(find_format(file)->import(file, digest, warnings, options));
     if (shots.size() == 1) first_digest = digest.value();
     if (digest.value() != first_digest) {
       throw BadInput(
@@ -85,12 +85,12 @@ std::vector<ImportedShot> import_all(std::span<const fs::path> files, SceneSink&
 
 bool is_source_file(const fs::path& path) { return find_format(path) != nullptr; }
 
-SourceFiles::SourceFiles(std::span<const fs::path> files, Warnings& warnings)
-    : files_(files.begin(), files.end()), warnings_(warnings) {
+SourceFiles::SourceFiles(std::span<const fs::path> files, Warnings& warnings, ImportOptions options)
+    : files_(files.begin(), files.end()), warnings_(warnings), options_(std::move(options)) {
   FERRY_ASSERT(!files.empty());
   for (const fs::path& file : files) {
     if (!is_source_file(file)) {
-      throw BadInput("{}: Ferry can bake only .pbrt, .gltf and .glb files", file.string());
+      throw BadInput("{}: Ferry can bake only pbrt, glTF and USD files", file.string());
     }
   }
   shot_names_ = shot_names(files);
@@ -117,7 +117,7 @@ std::string SourceFiles::scene_name() const {
 }
 
 void SourceFiles::pour(SceneSink& sink) {
-  std::vector<ImportedShot> shots = import_all(files_, sink, warnings_);
+  std::vector<ImportedShot> shots = import_all(files_, sink, warnings_, options_);
   if (shots_.empty()) shots_ = std::move(shots);
 }
 
@@ -137,8 +137,8 @@ void SourceFiles::add_shots(SceneDescription& scene, Warnings& warnings) const {
 }
 
 BlobId bake_files(std::span<const fs::path> files, const fs::path& folder, BakeOptions options,
-                  Warnings& warnings) {
-  SourceFiles source(files, warnings);
+                  Warnings& warnings, const ImportOptions& import) {
+  SourceFiles source(files, warnings, import);
   options.already_held = resident_bytes();
   return tbb::task_arena(options.affordable_threads()).execute([&] {
     SceneFolderWriter writer(folder);

@@ -7,7 +7,7 @@
 
 namespace ferry {
 
-// Whether its name ends as a format's that Ferry reads: .pbrt, .pbrt.gz, .gltf or .glb.
+// Whether its name ends as that of a pbrt, glTF or USD file does.
 bool is_source_file(const std::filesystem::path& path);
 
 // The files of one scene. One gives the shot "default". Several must differ only in camera and
@@ -15,7 +15,7 @@ bool is_source_file(const std::filesystem::path& path);
 class SourceFiles {
  public:
   // Throws BadInput unless they are all source files.
-  SourceFiles(std::span<const std::filesystem::path> files, Warnings& warnings);
+  SourceFiles(std::span<const std::filesystem::path> files, Warnings& warnings, ImportOptions options = {});
 
   std::string scene_name() const;
   // It may be done again and again. The shots are those of the first time.
@@ -29,6 +29,7 @@ class SourceFiles {
 
   std::vector<std::filesystem::path> files_;
   Warnings& warnings_;
+  ImportOptions options_;
   std::vector<std::string> shot_names_;
   std::vector<ImportedShot> shots_;
 };
@@ -36,6 +37,6 @@ class SourceFiles {
 // Bakes source files into a scene folder, and returns the scene's id. The folder appears whole or
 // not at all. It measures `already_held` itself, and uses as many threads as the rest affords.
 BlobId bake_files(std::span<const std::filesystem::path> files, const std::filesystem::path& folder,
-                  BakeOptions options, Warnings& warnings);
+                  BakeOptions options, Warnings& warnings, const ImportOptions& import = {});
 
 }  // namespace ferry

@@ -22,8 +22,11 @@ Box world_bounds(const ScenePart& part) {
 // From the front, a little to the right and above, as near as has all the box in view.
 void frame(Shot& shot, const SceneDescription& scene) {
   const Box bounds = world_bounds(scene.whole);
-  const Vec3d back = normalize(Vec3d{0.45, 0.4, shot.camera.mirrored ? -1.0 : 1.0});
-  const Vec3d right = normalize(cross(Vec3d{0, 1, 0}, back));
+  const bool is_z_up = shot.camera.up == Vec3d{0, 0, 1};
+  const Vec3d zenith = is_z_up ? Vec3d{0, 0, 1} : Vec3d{0, 1, 0};
+  const Vec3d back = normalize(is_z_up ? Vec3d{0.45, -1, 0.4}
+                                       : Vec3d{0.45, 0.4, shot.camera.mirrored ? -1.0 : 1.0});
+  const Vec3d right = normalize(cross(zenith, back));
   const Vec3d up = cross(back, right);
   const double per_pixel = elementary::tan(radians(kFov / 2)) / min(shot.width, shot.height);
 
@@ -38,6 +41,7 @@ void frame(Shot& shot, const SceneDescription& scene) {
   const Vec3d center = scene.origin + to_double(bounds.center());
   shot.camera = {.position = center + back * distance,
                  .look_at = center,
+                 .up = zenith,
                  .mirrored = shot.camera.mirrored,
                  .fov = kFov,
                  .fov_axis = CameraSettings::FovAxis::kShorter,

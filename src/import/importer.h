@@ -2,6 +2,7 @@
 
 #include <filesystem>
 #include <mutex>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -31,17 +32,25 @@ class Warnings {
   bool overflowed_ = false;
 };
 
+// Which of the scenes that a file can stand for is wanted. A format ignores what it lacks.
+struct ImportOptions {
+  std::optional<double> frame;        // USD's time code. By default it is the file's first.
+  std::vector<std::string> variants;  // Each is "SET=VARIANT" or "/PRIM{SET=VARIANT}".
+  std::string camera;                 // A prim's path.
+};
+
 struct ImportedShot {
   Shot shot;  // It has only the lights that the file has; `bake_files` supplies the defaults.
-  bool has_camera = false;
+  bool has_camera = false;  // If not, only the camera's `up` counts, which is +y or +z.
   // Whether files of this format expect their viewer to light them, even if parts of them glow.
   bool emission_may_be_ornament = false;
+  bool is_animated = false;  // Whether another frame may give another scene or shot.
 };
 
 // Pours a file's geometry and textures into the sink, on the threads of the calling TBB arena, and
 // returns the rest. Throws BadInput with the file and the place. To read a file's shot without
 // baking it, pass a `SceneDigest` in the mode kShotOnly.
 using Importer = ImportedShot (*)(const std::filesystem::path& path, SceneSink& sink,
-                                  Warnings& warnings);
+                                  Warnings& warnings, const ImportOptions& options);
 
 }  // namespace ferry

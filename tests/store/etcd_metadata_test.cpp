@@ -6,7 +6,7 @@
 #include <algorithm>
 #include <csignal>
 
-#include "cli/ops/installation.h"
+#include "base/system/installation.h"
 #include "cli/ops/local_farm/etcd_members.h"
 #include "cli/ops/local_farm/farm_plan.h"
 #include "cli/ops/local_farm/processes.h"

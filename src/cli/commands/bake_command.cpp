@@ -14,6 +14,7 @@ struct BakeCommandOptions {
   std::vector<std::string> files;
   std::string output;
   BakeOptions bake;
+  ImportOptions import;
   ThreadsOption threads;
 };
 
@@ -21,7 +22,7 @@ void bake(const BakeCommandOptions& options) {
   const auto start = std::chrono::steady_clock::now();
   const std::vector<std::filesystem::path> files(options.files.begin(), options.files.end());
   Warnings warnings;
-  const BlobId id = bake_files(files, options.output, options.bake, warnings);
+  const BlobId id = bake_files(files, options.output, options.bake, warnings, options.import);
   const std::chrono::duration<double> elapsed = std::chrono::steady_clock::now() - start;
   print_warnings(warnings);
 
@@ -38,8 +39,8 @@ void bake(const BakeCommandOptions& options) {
 
 void add_bake_command(CLI::App& program) {
   const auto options = std::make_shared<BakeCommandOptions>();
-  CLI::App& command = *program.add_subcommand("bake", "Turn a pbrt-v4 or glTF file into a scene");
-  command.add_option("FILE", options->files, "A .pbrt, .gltf or .glb file, or several")
+  CLI::App& command = *program.add_subcommand("bake", "Turn a pbrt-v4, glTF or USD file into a scene");
+  command.add_option("FILE", options->files, "A pbrt, glTF or USD file, or several")
       ->type_name("FILE")
       ->required();
   command
@@ -47,6 +48,7 @@ void add_bake_command(CLI::App& program) {
       ->type_name("DIR")
       ->required();
   add_bake_options(command, options->bake);
+  add_import_options(command, options->import);
   options->threads.add_to(command);
   command.footer(
       "Several files must differ only in camera and lights. They become one scene, with a shot\n"

@@ -1,14 +1,9 @@
-#include <spawn.h>
-#include <sys/wait.h>
-#include <unistd.h>
-
-#include <array>
-
 #include "base/error.h"
 #include "cli/commands/commands.h"
 #include "cli/doctor/farm_checks.h"
 #include "cli/doctor/node_checks.h"
-#include "cli/ops/installation.h"
+#include "base/system/child_process.h"
+#include "base/system/installation.h"
 #include "cli/options/config_file.h"
 #include "cli/options/farm_option.h"
 #include "protocol/probe/kernel_probe.h"
@@ -26,18 +21,8 @@ struct DoctorCommand {
 void show_version(const std::filesystem::path& program) {
   fmt::print("{}:\n", program.string());
   std::fflush(stdout);
-  std::string name = program;
-  std::string flag = "--version";
-  const std::array<char*, 3> arguments{name.data(), flag.data(), nullptr};
-  pid_t child = 0;
-  if (const int error =
-          posix_spawn(&child, name.c_str(), nullptr, nullptr, arguments.data(), environ)) {
-    throw Failure("{}: cannot start: {}", name, std::generic_category().message(error));
-  }
-  int status = 0;
-  if (waitpid(child, &status, 0) != child || status != 0) {
-    throw Failure("{}: starts, and then fails", name);
-  }
+  if (ChildProcess({program, "--version"}).wait() != 0)
+    throw Failure("{}: starts, and then fails", program.string());
 }
 
 void show_installation() {

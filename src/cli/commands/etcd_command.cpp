@@ -4,7 +4,7 @@
 #include "cli/commands/commands.h"
 #include "cli/ops/etcd/gate.h"
 #include "cli/ops/etcd/member_folder.h"
-#include "cli/ops/installation.h"
+#include "base/system/installation.h"
 #include "cli/options/node_options.h"
 
 namespace ferry {

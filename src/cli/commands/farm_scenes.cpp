@@ -58,7 +58,7 @@ void report(const PushOrder& order, const Pushed& pushed, const BakeProgress& ba
 }
 
 pb::SceneInfo push_baked_here(FarmClient& farm, const PushOrder& order) {
-  const LocalScene local(order.path, order.bake, order.muted_warnings);
+  const LocalScene local(order.path, order.bake, order.import, order.muted_warnings);
   const SceneFolder& folder = local.folder();
   order.check_shots(folder.index()->shots());
   const Pushed pushed =
@@ -72,7 +72,7 @@ pb::SceneInfo push_baked_here(FarmClient& farm, const PushOrder& order) {
 std::optional<pb::SceneInfo> push_baked_there(FarmClient& farm, const PushOrder& order,
                                               const BakeOptions& options) {
   Warnings warnings(order.muted_warnings);
-  SourceFiles files({&order.path, 1}, warnings);
+  SourceFiles files({&order.path, 1}, warnings, order.import);
   std::once_flag checked;
   const auto pour = [&](SceneSink& sink) {
     files.pour(sink);
@@ -132,7 +132,7 @@ SceneOutline find_on_farm(FarmClient& farm, const FarmOption& option, const std:
   if (std::optional<SceneOutline> found = SceneOutline::look_up(farm, scene))
     return std::move(*found);
   throw BadInput(
-      "{}: is not a baked folder, a .pbrt, .gltf or .glb file, or a scene on the farm; {} lists "
+      "{}: is not a baked folder, a pbrt, glTF or USD file, or a scene on the farm; {} lists "
       "those",
       scene, option.suggest("scenes"));
 }

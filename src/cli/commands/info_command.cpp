@@ -24,6 +24,7 @@ constexpr size_t kMaxFaultsShown = 20;
 
 struct InfoOptions {
   std::string scene;
+  ImportOptions import;
   bool json = false;
   bool verify = false;
   ThreadsOption threads;
@@ -146,7 +147,7 @@ void print_for_people(const Json& info) {
 }
 
 void show_info(const InfoOptions& options) {
-  const LocalScene local(options.scene, {memory_limit() / 2});
+  const LocalScene local(options.scene, {memory_limit() / 2}, options.import);
   const SceneFolder& scene = local.folder();
   Json info = describe(scene);
   if (options.verify) info["verified_blobs"] = verify_blobs(scene);
@@ -162,11 +163,12 @@ void show_info(const InfoOptions& options) {
 void add_info_command(CLI::App& program) {
   const auto options = std::make_shared<InfoOptions>();
   CLI::App& command = *program.add_subcommand("info", "Describe a scene");
-  command.add_option("SCENE", options->scene, "A baked folder, or a .pbrt, .gltf or .glb file")
+  command.add_option("SCENE", options->scene, "A baked folder, or a pbrt, glTF or USD file")
       ->type_name("PATH")
       ->required();
   command.add_flag("--json", options->json, "Print JSON, with exact figures");
   command.add_flag("--verify", options->verify, "Read every blob and check it against its id");
+  add_import_options(command, options->import);
   options->threads.add_to(command);
   command.callback([options] { options->threads.run([&] { show_info(*options); }); });
 }

@@ -15,6 +15,7 @@ constexpr std::chrono::milliseconds kPollPeriod{10};
 
 struct LiveOptions {
   std::string scene;
+  ImportOptions import;
   ShotOptions shot;
   ArtistOption artist;
   FarmOption farm;
@@ -28,6 +29,7 @@ SceneOutline find_scene(const LiveOptions& options) {
   if (is_local_scene(name)) {
     const auto check = [&](std::span<const NamedShot> shots) { options.shot.file(shots); };
     name = push_from_disk(farm, {.path = name,
+.import = options.import,
                                  .even_if_held = false,
                                  .check_shots = check,
                                  .muted_warnings = options.shot.moot_warnings()})
@@ -94,6 +96,7 @@ void add_live_command(CLI::App& program) {
       ->type_name("N");
   options->artist.add_to(command);
   options->farm.add_to(command);
+  add_import_options(command, options->import);
   command.footer("Options such as --spp change what is shown, but are never saved in the file.");
   command.callback([options] { live(*options); });
 }

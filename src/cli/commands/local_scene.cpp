@@ -20,21 +20,21 @@ void print_warnings(const Warnings& warnings) {
   }
 }
 
-LocalScene::LocalScene(const fs::path& path, const BakeOptions& options,
+LocalScene::LocalScene(const fs::path& path, const BakeOptions& options, const ImportOptions& import,
                        const std::vector<std::string>& muted_warnings)
-    : folder_(baked(path, options, muted_warnings)) {}
+    : folder_(baked(path, options, import, muted_warnings)) {}
 
-fs::path LocalScene::baked(const fs::path& path, const BakeOptions& options,
+fs::path LocalScene::baked(const fs::path& path, const BakeOptions& options, const ImportOptions& import,
                            const std::vector<std::string>& muted_warnings) {
   if (SceneFolder::exists_at(path)) return path;
   if (!fs::exists(path)) throw BadInput("{}: there is no such file or folder", path.string());
   if (!is_source_file(path)) {
-    throw BadInput("{}: is neither a baked scene nor a .pbrt, .gltf or .glb file", path.string());
+    throw BadInput("{}: is neither a baked scene nor a pbrt, glTF or USD file", path.string());
   }
 
   const fs::path& parent = temporary_.emplace().path();
   Warnings warnings(muted_warnings);
-  bake_files({&path, 1}, parent / "scene", options, warnings);
+  bake_files({&path, 1}, parent / "scene", options, warnings, import);
   print_warnings(warnings);
   // What the bake freed would otherwise count against what comes next.
   malloc_trim(0);

@@ -27,13 +27,14 @@ void add_push_command(CLI::App& program) {
   const auto options = std::make_shared<PushOptions>();
   CLI::App& command = *program.add_subcommand("push", "Put a scene on a farm");
   command
-      .add_option("SCENE", options->order.path, "A baked folder, or a .pbrt, .gltf or .glb file")
+      .add_option("SCENE", options->order.path, "A baked folder, or a pbrt, glTF or USD file")
       ->type_name("PATH")
       ->required();
   command
       .add_option("--name", options->order.name, "What to call it there (default: its own name)")
       ->type_name("NAME");
   add_bake_options(command, options->order.bake);
+  add_import_options(command, options->order.import);
   options->farm.add_to(command);
   command.footer(
       "It sends only what the farm lacks, and returns once everything is on two workers' disks.\n"

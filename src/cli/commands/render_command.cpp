@@ -29,6 +29,7 @@ struct RenderOptions {
   std::string scene;
   std::string output;
   std::string stats;
+  ImportOptions import;
   ShotOptions shot;
   FramesOption frames;
   DisplayOption display;
@@ -124,7 +125,7 @@ void render(const RenderOptions& options) {
   if (!options.stats.empty()) options.frames.check_output(options.stats);
   const uint64_t memory = options.memory > 0 ? options.memory : memory_limit() / 4 * 3;
 
-  const LocalScene scene(options.scene, {memory}, options.shot.moot_warnings());
+  const LocalScene scene(options.scene, {memory}, options.import, options.shot.moot_warnings());
   // The room that an evicted region leaves in one arena is of no use to the threads of another.
   mallopt(M_ARENA_MAX, 1);
   SettledBytes::allow_huge_pages(memory);
@@ -141,12 +142,13 @@ void render(const RenderOptions& options) {
 void add_render_command(CLI::App& program) {
   const auto options = std::make_shared<RenderOptions>();
   CLI::App& command = *program.add_subcommand("render", "Render a frame on this machine");
-  command.add_option("SCENE", options->scene, "A baked folder, or a .pbrt, .gltf or .glb file")
+  command.add_option("SCENE", options->scene, "A baked folder, or a pbrt, glTF or USD file")
       ->type_name("PATH")
       ->required();
   add_image_option(command, options->output)->required();
   options->shot.add_to(command);
   options->frames.add_to(command);
+  add_import_options(command, options->import);
   options->display.add_to(command);
   options->finishing.add_to(command);
   options->threads.add_to(command);

@@ -2,6 +2,7 @@
 #include "cli/commands/commands.h"
 #include "cli/commands/farm_scenes.h"
 #include "cli/commands/local_scene.h"
+#include "cli/options/options.h"
 #include "cli/options/shot_options.h"
 #include "scene/name_pattern.h"
 #include "shading/shot_json.h"
@@ -11,6 +12,7 @@ namespace {
 
 struct ShotCommandOptions {
   std::string scene;
+  ImportOptions import;
   std::string name;
   bool materials = false;
   bool objects = false;
@@ -19,7 +21,7 @@ struct ShotCommandOptions {
 
 SceneOutline find_scene(const ShotCommandOptions& options) {
   if (is_local_scene(options.scene))
-    return SceneOutline::of(*LocalScene(options.scene, {memory_limit() / 2}).folder().index());
+    return SceneOutline::of(*LocalScene(options.scene, {memory_limit() / 2}, options.import).folder().index());
   FarmClient farm = options.farm.connect(FarmOption::Waiting::kForAWhile);
   return find_on_farm(farm, options.farm, options.scene);
 }
@@ -45,7 +47,7 @@ void add_shot_command(CLI::App& program) {
   CLI::App& command = *program.add_subcommand("shot", "Print a shot to start editing from");
   command
       .add_option("SCENE", options->scene,
-                  "A baked folder, a .pbrt, .gltf or .glb file, or a scene on the farm")
+                  "A baked folder, a pbrt, glTF or USD file, or a scene on the farm")
       ->type_name("NAME|PATH")
       ->required();
   command.add_option("--shot", options->name, "Which of the scene's shots (default: the first)")
@@ -53,6 +55,7 @@ void add_shot_command(CLI::App& program) {
   command.add_flag("--materials", options->materials,
                    "List the scene's materials, each as an override that changes nothing yet");
   command.add_flag("--objects", options->objects, "List the scene's objects in the same way");
+  add_import_options(command, options->import);
   options->farm.add_to(command);
   command.footer("Edit it, and give the file to `ferry render` or `ferry submit` as --shot.");
   command.callback([options] { print_shot(*options); });

@@ -18,6 +18,7 @@ constexpr size_t kFramesAhead = 3;
 
 struct SubmitOptions {
   std::string scene;
+  ImportOptions import;
   ShotOptions shot;
   FramesOption frames;
   OrderOptions order;
@@ -74,6 +75,7 @@ void submit(const SubmitOptions& options) {
   if (is_local_scene(name)) {
     const auto check = [&](std::span<const NamedShot> shots) { options.shot.choose(shots); };
     name = push_from_disk(farm, {.path = name,
+.import = options.import,
                                  .even_if_held = false,
                                  .check_shots = check,
                                  .muted_warnings = options.shot.moot_warnings()})
@@ -90,13 +92,14 @@ void add_submit_command(CLI::App& program) {
   CLI::App& command = *program.add_subcommand("submit", "Render a frame on a farm");
   command
       .add_option("SCENE", options->scene,
-                  "The name or id of a scene on the farm; or a baked folder, or a .pbrt, .gltf or "
-                  ".glb file, which is baked and pushed as needed")
+                  "The name or id of a scene on the farm; or a baked folder, or a pbrt, glTF or "
+                  "USD file, which is baked and pushed as needed")
       ->type_name("NAME|PATH")
       ->required();
   options->order.add_to(command);
   options->shot.add_to(command);
   options->frames.add_to(command);
+  add_import_options(command, options->import);
   command
       .add_flag(
           "--supersede", options->supersede,

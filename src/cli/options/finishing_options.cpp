@@ -4,7 +4,7 @@
 
 #include "base/error.h"
 #include "base/system/file.h"
-#include "cli/ops/installation.h"
+#include "base/system/installation.h"
 #include "client/finishing/denoiser.h"
 #include "render/image_output.h"
 

@@ -9,6 +9,8 @@
 #include "bake/bake_options.h"
 #include "base/error.h"
 #include "base/units.h"
+#include "import/importer.h"
+#include "import/parse_number.h"
 #include "coordinator/config/replica_allowance.h"
 #include "protocol/memory_budget.h"
 #include "render/image_output.h"
@@ -62,6 +64,24 @@ void add_bake_options(CLI::App& command, BakeOptions& options) {
   add_size_option(
       command, "--region-size", options.region_size,
       "Cut the geometry into pieces of this size (default: 256KB to 4MB, by the scene)");
+}
+
+void add_import_options(CLI::App& command, ImportOptions& options) {
+  command
+      .add_option("--variant", options.variants,
+                  "Choose a variant of a USD stage, wherever it has the set or on one prim, as in "
+                  "/World/car{paint=red}; it may be repeated")
+      ->type_name("SET=VARIANT")
+      ->allow_extra_args(false);
+  command.add_option("--camera", options.camera, "Look through this camera of a USD stage")
+      ->type_name("PRIM");
+  const auto set_time = [&options](const std::string& text) {
+    options.frame = parse_number<double>(text);
+    if (!options.frame || !std::isfinite(*options.frame)) throw BadInput("must be a number");
+  };
+  add_parsed_option(command, "--time", set_time,
+                    "Read a USD stage at this time code (default: its first)")
+      ->type_name("N");
 }
 
 void add_replicas_option(CLI::App& command, std::function<void(const std::string&)> take) {

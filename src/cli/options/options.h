@@ -10,6 +10,7 @@
 namespace ferry {
 
 struct BakeOptions;
+struct ImportOptions;
 
 // `take` gets the option's text. If it throws BadInput, the message gains the option's name.
 CLI::Option* add_parsed_option(CLI::App& command, const std::string& name,
@@ -27,6 +28,9 @@ CLI::Option* add_image_option(CLI::App& command, std::string& path);
 
 // --memory and --region-size.
 void add_bake_options(CLI::App& command, BakeOptions& options);
+
+// --variant, --camera and --time.
+void add_import_options(CLI::App& command, ImportOptions& options);
 
 // --replicas. `take` gets a text that ReplicaAllowance can parse.
 void add_replicas_option(CLI::App& command, std::function<void(const std::string&)> take);

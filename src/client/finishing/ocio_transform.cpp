@@ -1,46 +1,18 @@
 #include "client/finishing/ocio_transform.h"
 
-#include <spawn.h>
-#include <sys/mman.h>
-#include <sys/wait.h>
 #include <tbb/task_arena.h>
 #include <unistd.h>
 
-#include <cstring>
 #include <nlohmann/json.hpp>
 
 #include "base/error.h"
-#include "base/system/file.h"
+#include "base/system/child_process.h"
 
 namespace ferry {
 
 extern const char* const kOcioScript;
 
 namespace {
-
-File file_in_memory(const char* name) {
-  const int descriptor = memfd_create(name, MFD_CLOEXEC);
-  if (descriptor < 0) throw Failure("cannot make a file in memory: {}", std::strerror(errno));
-  return {name, descriptor};
-}
-
-void run_to_its_end(std::vector<std::string> command, const File& input, const File& output) {
-  std::vector<char*> arguments(command.size() + 1);
-  for (size_t i = 0; i < command.size(); ++i) arguments[i] = command[i].data();
-  posix_spawn_file_actions_t actions;
-  posix_spawn_file_actions_init(&actions);
-  posix_spawn_file_actions_adddup2(&actions, input.descriptor(), STDIN_FILENO);
-  posix_spawn_file_actions_adddup2(&actions, output.descriptor(), STDOUT_FILENO);
-  pid_t child = 0;
-  const int error = posix_spawn(&child, arguments[0], &actions, nullptr, arguments.data(), environ);
-  posix_spawn_file_actions_destroy(&actions);
-  if (error != 0) throw Failure("cannot run {}: {}", command[0], std::strerror(error));
-
-  int status = 0;
-  while (waitpid(child, &status, 0) < 0 && errno == EINTR) {
-  }
-  if (status != 0) throw Failure("OpenColorIO failed, in {}", command[0]);
-}
 
 // Cryptomatte's channels are named like colours, but hold ids.
 std::vector<ChannelTriple> color_layers(const Image& image) {
@@ -83,13 +55,14 @@ nlohmann::json OcioTransform::run(std::optional<ColorSpace> source, std::span<Rg
                                   {"source", source ? facts_of(*source).interop_id : ""},
                                   {"threads", tbb::this_task_arena::max_concurrency()}};
   const std::span<uint8_t> bytes(reinterpret_cast<uint8_t*>(colors.data()), colors.size_bytes());
-  File pixels = file_in_memory("pixels");
+  File pixels = create_file_in_memory("pixels");
   pixels.write_at(0, bytes);
-  const File output = file_in_memory("answer");
+  const File output = create_file_in_memory("answer");
   // With -I, a studio's PYTHONPATH cannot bring in another version of the library.
-  run_to_its_end({python_, "-I", "-c", kOcioScript,
-                  request.dump(-1, ' ', false, nlohmann::json::error_handler_t::replace)},
-                 pixels, output);
+  ChildProcess python({python_, "-I", "-c", kOcioScript,
+                       request.dump(-1, ' ', false, nlohmann::json::error_handler_t::replace)},
+                      {{STDIN_FILENO, &pixels}, {STDOUT_FILENO, &output}});
+  if (python.wait() != 0) throw Failure("OpenColorIO failed, in {}", python_.string());
 
   Bytes text(output.size());
   output.read_at(0, text);

@@ -5,6 +5,7 @@
 #include "import/gltf/extensions.h"
 #include "import/gltf/scene_plan.h"
 #include "import/gltf/shot.h"
+#include "import/invertible.h"
 
 namespace ferry {
 namespace gltf {
@@ -14,24 +15,6 @@ namespace {
 constexpr uint32_t kRunLength = 1 << 14;
 constexpr uint64_t kRunMemory = 6 * kMegabyte;
 static_assert(kRunLength <= SceneSink::kMaxMeshTriangles);
-
-// Files flatten a thing, or hide it, with a scale of zero, which has no inverse. What is flat is
-// given a trace of thickness, and what has no area left is nothing.
-std::optional<Transform> invertible(Transform transform) {
-  constexpr double kThickness = 1e-5;
-  Matrix3d& m = transform.linear;
-  const std::array columns{&m.x, &m.y, &m.z};
-  const std::array faces{cross(m.y, m.z), cross(m.z, m.x), cross(m.x, m.y)};
-  const Vec3d areas{length(faces[0]), length(faces[1]), length(faces[2])};
-  const int thinnest = max_axis(areas);
-  const double area = areas[thinnest];
-  if (area == 0) return std::nullopt;
-  const double side = std::sqrt(area);
-  if (std::abs(m.determinant()) < square(kThickness) * area * side) {
-    *columns[thinnest] += faces[thinnest] * (kThickness / side);
-  }
-  return transform;
-}
 
 uint32_t length_of(const PlannedMesh& mesh) { return mesh.primitive.triangle_count(); }
 uint32_t length_of(const PlannedInstances& instances) {
@@ -70,7 +53,7 @@ void pour(const std::vector<Item>& items, SceneSink& sink, BoundedTasks& tasks) 
 }  // namespace
 }  // namespace gltf
 
-ImportedShot import_gltf(const std::filesystem::path& path, SceneSink& sink, Warnings& warnings) {
+ImportedShot import_gltf(const std::filesystem::path& path, SceneSink& sink, Warnings& warnings, const ImportOptions&) {
   const gltf::Document document(path);
   gltf::check_extensions(document, warnings);
   if (document["animations"].size() > 0) {

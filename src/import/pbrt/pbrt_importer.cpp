@@ -334,7 +334,7 @@ class Interpreter {
 
 namespace ferry {
 
-ImportedShot import_pbrt(const std::filesystem::path& path, SceneSink& sink, Warnings& warnings) {
+ImportedShot import_pbrt(const std::filesystem::path& path, SceneSink& sink, Warnings& warnings, const ImportOptions&) {
   UdimSink tiled(sink);
   const pbrt::Context context{path.parent_path(), sink.scratch(), tiled, warnings};
   pbrt::Definitions definitions(

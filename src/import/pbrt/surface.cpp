@@ -35,17 +35,6 @@ Texture within_one(const Texture& texture, TextureUse use) {
       "saturate", use, [](Rgb c, Rgb, Rgb) { return saturate(c); }, texture);
 }
 
-void add_images(const Pattern& pattern, void (SceneSink::*add)(ImageSource), UdimSink& sink) {
-  (sink.*add)(pattern.source);
-  if (pattern.tiles.empty()) return;
-  UdimSink::Tiles keys;
-  for (const auto& [number, tile] : pattern.tiles) {
-    (sink.*add)(tile->source);
-    keys[number] = tile->source.key;
-  }
-  sink.add_set(pattern.source.key, std::move(keys));
-}
-
 // Fresnel's equations for unpolarised light, where a + ib is the index times cos(theta_t).
 float conductor_reflectance(double eta, double k, double cosine) {
   const double sine2 = 1 - square(cosine);

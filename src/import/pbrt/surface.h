@@ -1,6 +1,6 @@
 #pragma once
 
-#include "import/pbrt/texture.h"
+#include "import/texture.h"
 #include "import/udim_sink.h"
 
 namespace ferry::pbrt {

@@ -94,7 +94,7 @@ Texture TextureLibrary::build(Statement& statement, TextureUse use) {
     const Texture texture = get(statement, "tex", use, 1);
     const Texture scale =
         get(statement, "scale", use == TextureUse::kColor ? TextureUse::kNumber : use, 1);
-    if (!aligned(texture, scale)) statement.warn(context_, kResampled);
+    if (!aligned({texture, scale})) statement.warn(context_, kResampled);
     result = multiply(use, texture, scale);
   } else if (type == "mix" || type == "directionmix") {
     if (type != "mix") statement.warn(context_, " is approximated by an even mix");
@@ -122,7 +122,7 @@ Texture TextureLibrary::build(Statement& statement, TextureUse use) {
 
 Texture TextureLibrary::mixture(Statement& statement, TextureUse use, const Texture& a,
                                 const Texture& b, const Texture& amount) const {
-  if (!aligned(a, b, amount)) statement.warn(context_, kResampled);
+  if (!aligned({a, b, amount})) statement.warn(context_, kResampled);
   return blend(use, a, b, amount);
 }
 

@@ -2,7 +2,7 @@
 
 #include "import/pbrt/definitions.h"
 #include "import/pbrt/spectrum.h"
-#include "import/pbrt/texture.h"
+#include "import/texture.h"
 
 namespace ferry::pbrt {
 

@@ -6,7 +6,7 @@
 
 #include "base/hash.h"
 #include "cli/ops/etcd/member.h"
-#include "cli/ops/installation.h"
+#include "base/system/installation.h"
 #include "cli/ops/local_farm/memory_cgroup.h"
 
 namespace ferry {

@@ -14,7 +14,7 @@
 
 #include "base/error.h"
 #include "base/system/file.h"
-#include "cli/ops/installation.h"
+#include "base/system/installation.h"
 
 namespace ferry {
 namespace {

@@ -1,5 +1,7 @@
 """The whole translation: the scene's records first, and then its shot."""
 
+import json
+
 from pxr import UsdGeom, Work
 
 from composition.stage import Stage
@@ -30,4 +32,4 @@ def translate(request, stream):
     lights, images = place_lights(context, writer.world.lights, writer.objects)
     shot = settings.shot_keys | framing.shot_keys() | {"lights": lights}
     stage.variants.check_all_were_found()
-    stream.write("shot", shot=shot, images=images, has_camera=framing.has_camera, is_animated=context.is_animated)
+    stream.write("shot", shot=json.dumps(shot), images=images, has_camera=framing.has_camera, is_animated=context.is_animated)

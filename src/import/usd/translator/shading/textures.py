@@ -79,6 +79,7 @@ class _Program:
             raise ProceduralTexture
         if node.operation == "image":
             image = _image_for(node, self._use, reads_alpha=3 in wanted)
+            image["is_height"] = self._use == HEIGHT and wanted != [1] and wanted != [2]
             if image not in self._images:
                 self._images.append(image)
             return {"image": self._images.index(image)}

@@ -1,4 +1,4 @@
-#include "cli/ops/installation.h"
+#include "base/system/installation.h"
 
 #include <sys/auxv.h>
 #include <unistd.h>

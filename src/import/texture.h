@@ -1,8 +1,8 @@
 #pragma once
 
-#include "import/udim.h"
+#include "import/udim_sink.h"
 
-namespace ferry::pbrt {
+namespace ferry {
 
 // An image that is not made until the baker wants it.
 struct Pattern {
@@ -15,7 +15,7 @@ struct Pattern {
 };
 
 // All that Ferry's material can take for one input: a constant, or a constant times an image.
-// pbrt's texture graphs are folded into this form. A number has it in all three channels.
+// Graphs of textures are folded into this form. A number has it in all three channels.
 struct Texture {
   Rgb factor;
   std::shared_ptr<const Pattern> pattern;
@@ -29,20 +29,24 @@ struct Texture {
   TextureBinding binding(TextureTarget target) const;
 };
 
-// pbrt's v runs up an image, and Ferry's runs down it.
+// In pbrt and USD v runs up an image, and in Ferry it runs down.
 inline constexpr UvTransform kFlipV{{1, 0}, {0, -1}, {0, 1}};
 
 // What a texture is for. It decides how its image is decoded and stored.
 enum class TextureUse { kColor, kNumber, kCoverage };
 
-using TexelFunction = std::function<Rgb(Rgb, Rgb, Rgb)>;
+using TexelFunction = std::function<Rgb(std::span<const Rgba>)>;
 
-// A function of up to three textures, texel by texel. `operation` names it, for the result's key.
+// A function of textures, texel by texel. `operation` names it, for the result's key.
 // It is exact if the inputs are `aligned`; otherwise it holds the unit square of uv, and repeats.
 // UDIM sets are combined tile by tile. Throws BadInput if one meets any image but an aligned set.
 Texture combine(std::string_view operation, TextureUse use, const TexelFunction& function,
-                const Texture& a, const Texture& b = {}, const Texture& c = {});
-bool aligned(const Texture& a, const Texture& b, const Texture& c = {});
+                const std::vector<Texture>& inputs);
+// The same for the colours of up to three.
+Texture combine(std::string_view operation, TextureUse use,
+                const std::function<Rgb(Rgb, Rgb, Rgb)>& function, const Texture& a,
+                const Texture& b = {}, const Texture& c = {});
+bool aligned(const std::vector<Texture>& textures);
 
 Texture multiply(TextureUse use, const Texture& a, const Texture& b);
 Texture blend(TextureUse use, const Texture& a, const Texture& b, const Texture& amount);
@@ -51,4 +55,7 @@ Texture blend(TextureUse use, const Texture& a, const Texture& b, const Texture&
 std::shared_ptr<const Pattern> draw_pattern(AssetKey key, TextureUse use,
                                             std::function<Rgb(Vec2f)> color_at);
 
-}  // namespace ferry::pbrt
+// Gives the sink the pattern's image, and those of its tiles, as textures or as masks.
+void add_images(const Pattern& pattern, void (SceneSink::*add)(ImageSource), UdimSink& sink);
+
+}  // namespace ferry

@@ -1,4 +1,4 @@
-#include "import/pbrt/texture.h"
+#include "import/texture.h"
 
 #include <algorithm>
 #include <set>
@@ -6,13 +6,13 @@
 #include "base/error.h"
 #include "base/hash.h"
 
-namespace ferry::pbrt {
+namespace ferry {
 namespace {
 
 constexpr uint32_t kDrawnSize = 512;
 constexpr float kMaxResampledSize = 2048;
 
-using Inputs = std::array<Texture, 3>;
+using Inputs = std::vector<Texture>;
 
 uint64_t placement_hash(const Texture& texture) {
   return hash_bytes(bytes_of(std::span(&texture.transform, 1)), static_cast<int>(texture.wrap));
@@ -24,17 +24,19 @@ uint32_t wrap_index(float position, uint32_t size, Wrap wrap) {
   return static_cast<uint32_t>(clamp(position, 0.0f, end - 1));
 }
 
-Rgb bilinear(const TexelImage& image, Vec2f position, Wrap wrap) {
+Rgba between(Rgba a, Rgba b, float t) { return {mix(a.color, b.color, t), mix(a.alpha, b.alpha, t)}; }
+
+Rgba bilinear(const TexelImage& image, Vec2f position, Wrap wrap) {
   const float x = position.x * static_cast<float>(image.width) - 0.5f;
   const float y = position.y * static_cast<float>(image.height) - 0.5f;
   const float left = std::floor(x);
   const float top = std::floor(y);
   const auto row = [&](float at) {
     const uint32_t index = wrap_index(at, image.height, wrap);
-    return mix(image.at(wrap_index(left, image.width, wrap), index).color,
-               image.at(wrap_index(left + 1, image.width, wrap), index).color, x - left);
+    return between(image.at(wrap_index(left, image.width, wrap), index),
+                   image.at(wrap_index(left + 1, image.width, wrap), index), x - left);
   };
-  return mix(row(top), row(top + 1), y - top);
+  return between(row(top), row(top + 1), y - top);
 }
 
 template <typename ColorAt>
@@ -57,22 +59,26 @@ TexelImage draw(uint32_t width, uint32_t height, TextureUse use, const ColorAt& 
 
 TexelImage evaluate(const Inputs& inputs, const TexelFunction& function, TextureUse use,
                     uint32_t width, uint32_t height) {
-  const bool in_place = aligned(inputs[0], inputs[1], inputs[2]);
-  std::array<TexelImage, 3> images;
+  const bool in_place = aligned(inputs);
+  std::vector<TexelImage> images(inputs.size());
   for (size_t i = 0; i < inputs.size(); ++i) {
     if (inputs[i].pattern) images[i] = inputs[i].pattern->source.load();
   }
+  std::vector<Rgba> texels(inputs.size());
   return draw(width, height, use, [&](uint32_t x, uint32_t y, Vec2f center) {
-    const auto value = [&](size_t i) {
+    const auto texel = [&](size_t i) -> Rgba {
       const Texture& input = inputs[i];
-      if (!input.pattern) return input.factor;
-      if (in_place && images[i].width == width && images[i].height == height) {
-        return input.factor * images[i].at(x, y).color;
-      }
+      if (!input.pattern) return {Rgb::gray(1)};
+      if (in_place && images[i].width == width && images[i].height == height)
+        return images[i].at(x, y);
       const Vec2f position = in_place ? center : input.transform.point(kFlipV.point(center));
-      return input.factor * bilinear(images[i], position, input.wrap);
+      return bilinear(images[i], position, input.wrap);
     };
-    return function(value(0), value(1), value(2));
+    for (size_t i = 0; i < inputs.size(); ++i) {
+      texels[i] = texel(i);
+      texels[i].color *= inputs[i].factor;
+    }
+    return function(texels);
   });
 }
 
@@ -97,7 +103,7 @@ std::set<UdimNumber> tiles_to_combine(const Inputs& inputs) {
   std::set<UdimNumber> numbers;
   for (const Texture& input : inputs) {
     if (!input.pattern || is_image(input)) continue;
-    if (std::ranges::any_of(inputs, is_image) || !aligned(inputs[0], inputs[1], inputs[2])) {
+    if (std::ranges::any_of(inputs, is_image) || !aligned(inputs)) {
       throw BadInput(
           "{}: a UDIM set can be mixed or multiplied only with constants, and with other sets "
           "that are mapped the same way",
@@ -123,22 +129,27 @@ TextureBinding Texture::binding(TextureTarget target) const {
           .wrap_v = wrap};
 }
 
-bool aligned(const Texture& a, const Texture& b, const Texture& c) {
-  const auto agree = [](const Texture& x, const Texture& y) {
-    return !x.pattern || !y.pattern || placement_hash(x) == placement_hash(y);
-  };
-  return agree(a, b) && agree(a, c) && agree(b, c);
+bool aligned(const Inputs& textures) {
+  std::set<uint64_t> placements;
+  for (const Texture& texture : textures) {
+    if (texture.pattern) placements.insert(placement_hash(texture));
+  }
+  return placements.size() <= 1;
 }
 
 Texture combine(std::string_view operation, TextureUse use, const TexelFunction& function,
-                const Texture& a, const Texture& b, const Texture& c) {
-  const Inputs inputs = {a, b, c};
+                const Inputs& inputs) {
   const auto first = std::ranges::find_if(inputs, [](const Texture& t) { return !!t.pattern; });
-  if (first == inputs.end()) return {function(a.factor, b.factor, c.factor)};
+  if (first == inputs.end()) {
+    std::vector<Rgba> constants;
+    for (const Texture& input : inputs) constants.push_back({input.factor});
+    return {function(constants)};
+  }
 
-  const bool in_place = aligned(a, b, c);
+  const bool in_place = aligned(inputs);
   Pattern result;
-  result.source.key = hash_of(hash_text(operation), use, a.hash(), b.hash(), c.hash()) | 1;
+  result.source.key = hash_of(hash_text(operation), use);
+  for (const Texture& input : inputs) result.source.key = hash_of(result.source.key, input.hash()) | 1;
   result.source.name = first->pattern->source.name;
   for (const Texture& input : inputs) {
     if (!input.pattern) continue;
@@ -152,9 +163,9 @@ Texture combine(std::string_view operation, TextureUse use, const TexelFunction&
     result.steps += from.steps;
   }
   for (const UdimNumber number : tiles_to_combine(inputs)) {
-    result.tiles[number] = combine(operation, use, function, tile_of(a, number), tile_of(b, number),
-                                   tile_of(c, number))
-                               .pattern;
+    Inputs tiles;
+    for (const Texture& input : inputs) tiles.push_back(tile_of(input, number));
+    result.tiles[number] = combine(operation, use, function, tiles).pattern;
   }
   result.source.texels = uint64_t{result.width} * result.height;
   result.source.memory += sizeof(uint32_t) * result.source.texels;
@@ -163,6 +174,15 @@ Texture combine(std::string_view operation, TextureUse use, const TexelFunction&
   };
   return {Rgb::gray(1), std::make_shared<Pattern>(std::move(result)),
           in_place ? first->transform : kFlipV, in_place ? first->wrap : Wrap::kRepeat};
+}
+
+Texture combine(std::string_view operation, TextureUse use,
+                const std::function<Rgb(Rgb, Rgb, Rgb)>& function, const Texture& a,
+                const Texture& b, const Texture& c) {
+  const auto of_colors = [function](std::span<const Rgba> texels) {
+    return function(texels[0].color, texels[1].color, texels[2].color);
+  };
+  return combine(operation, use, of_colors, {a, b, c});
 }
 
 Texture multiply(TextureUse use, const Texture& a, const Texture& b) {
@@ -194,4 +214,15 @@ std::shared_ptr<const Pattern> draw_pattern(AssetKey key, TextureUse use,
   return std::make_shared<Pattern>(Pattern{source, kDrawnSize, kDrawnSize});
 }
 
-}  // namespace ferry::pbrt
+void add_images(const Pattern& pattern, void (SceneSink::*add)(ImageSource), UdimSink& sink) {
+  (sink.*add)(pattern.source);
+  if (pattern.tiles.empty()) return;
+  UdimSink::Tiles keys;
+  for (const auto& [number, tile] : pattern.tiles) {
+    (sink.*add)(tile->source);
+    keys[number] = tile->source.key;
+  }
+  sink.add_set(pattern.source.key, std::move(keys));
+}
+
+}  // namespace ferry

@@ -1,0 +1,25 @@
+#pragma once
+
+#include "base/math/transform.h"
+
+namespace ferry {
+
+// Files flatten a thing, or hide it, with a scale of zero, which has no inverse. What is flat is
+// given a trace of thickness, and what has no area left is nothing.
+inline std::optional<Transform> invertible(Transform transform) {
+  constexpr double kThickness = 1e-5;
+  Matrix3d& m = transform.linear;
+  const std::array columns{&m.x, &m.y, &m.z};
+  const std::array faces{cross(m.y, m.z), cross(m.z, m.x), cross(m.x, m.y)};
+  const Vec3d areas{length(faces[0]), length(faces[1]), length(faces[2])};
+  const int thinnest = max_axis(areas);
+  const double area = areas[thinnest];
+  if (area == 0) return std::nullopt;
+  const double side = std::sqrt(area);
+  if (std::abs(m.determinant()) < square(kThickness) * area * side) {
+    *columns[thinnest] += faces[thinnest] * (kThickness / side);
+  }
+  return transform;
+}
+
+}  // namespace ferry

@@ -1,0 +1,91 @@
+#include "import/usd/geometry.h"
+
+namespace ferry::usd {
+namespace {
+
+template <typename T>
+CornerValues<T> corner_values(const Record& record, const Json& json) {
+  return {record.array<T>(json["values"]), record.array<uint32_t>(json["indices"])};
+}
+
+template <typename T>
+Curves::Values<T> curve_values(const Record& record, const Json& json) {
+  if (!json) return {};
+  using enum Curves::Rate;
+  return {choose<Curves::Rate>(json["rate"], {{"constant", kConstant},
+                                              {"uniform", kUniform},
+                                              {"varying", kVarying},
+                                              {"vertex", kVertex}}),
+          record.array<T>(json["values"])};
+}
+
+void read_subdivision_rules(const Record& record, Cage& cage) {
+  const Json fields = record.fields();
+  using Boundary = Cage::Boundary;
+  using UvRule = Cage::UvRule;
+  cage.boundary = choose<Boundary>(fields["boundary"], {{"none", Boundary::kNone},
+                                                        {"edgeOnly", Boundary::kEdgeOnly},
+                                                        {"edgeAndCorner", Boundary::kEdgeAndCorner}});
+  cage.uv_rule = choose<UvRule>(fields["uv_rule"], {{"none", UvRule::kNone},
+                                                    {"cornersOnly", UvRule::kCornersOnly},
+                                                    {"cornersPlus1", UvRule::kCornersPlus1},
+                                                    {"cornersPlus2", UvRule::kCornersPlus2},
+                                                    {"boundaries", UvRule::kBoundaries},
+                                                    {"all", UvRule::kAll}});
+  cage.smooth_triangles = fields["smooth_triangles"].boolean_or(false);
+  cage.crease_points = record.array<uint32_t>(fields["crease_points"]);
+  cage.crease_lengths = record.array<uint32_t>(fields["crease_lengths"]);
+  cage.crease_sharpness = record.array<float>(fields["crease_sharpness"]);
+  cage.corner_points = record.array<uint32_t>(fields["corner_points"]);
+  cage.corner_sharpness = record.array<float>(fields["corner_sharpness"]);
+}
+
+// An instance gives its own name to all of its prototype, whose meshes need none.
+std::string object_of(const Json& fields) { return fields["into"] ? "/" : fields["place"].text(); }
+
+}  // namespace
+
+Cage read_cage(const Record& record, const Materials& materials) {
+  const Json fields = record.fields();
+  using enum Cage::Scheme;
+  Cage cage;
+  cage.scheme = choose<Cage::Scheme>(
+      fields["scheme"],
+      {{"none", kNone}, {"bilinear", kBilinear}, {"catmullClark", kCatmullClark}, {"loop", kLoop}});
+  if (cage.scheme != kNone) read_subdivision_rules(record, cage);
+  cage.left_handed = fields["left_handed"].boolean_or(false);
+  cage.points = record.array<Vec3f>(fields["points"]);
+  cage.face_sizes = record.array<uint32_t>(fields["face_sizes"]);
+  cage.face_points = record.array<uint32_t>(fields["face_points"]);
+  cage.holes = record.array<uint32_t>(fields["holes"]);
+  cage.uvs = corner_values<Vec2f>(record, fields["uvs"]);
+  cage.colors = corner_values<Rgb>(record, fields["colors"]);
+  cage.normals = corner_values<Vec3f>(record, fields["normals"]);
+  for (const Json& key : fields["materials"].elements()) cage.parts.push_back(materials.find(key));
+  cage.face_parts = record.array<uint32_t>(fields["face_parts"]);
+  cage.object = object_of(fields);
+  return cage;
+}
+
+Curves read_curves(const Record& record, const Materials& materials) {
+  const Json fields = record.fields();
+  using enum Curves::Basis;
+  using enum Curves::Ends;
+  return {
+      .basis = choose<Curves::Basis>(fields["basis"], {{"linear", kLinear},
+                                                       {"bezier", kBezier},
+                                                       {"bspline", kBspline},
+                                                       {"catmullRom", kCatmullRom}}),
+      .ends = choose<Curves::Ends>(
+          fields["ends"], {{"nonperiodic", kOpen}, {"periodic", kPeriodic}, {"pinned", kPinned}}),
+      .points = record.array<Vec3f>(fields["points"]),
+      .counts = record.array<uint32_t>(fields["counts"]),
+      .widths = curve_values<float>(record, fields["widths"]),
+      .normals = curve_values<Vec3f>(record, fields["normals"]),
+      .uvs = curve_values<Vec2f>(record, fields["uvs"]),
+      .colors = curve_values<Rgb>(record, fields["colors"]),
+      .material = materials.find(fields["materials"].at(0)).material,
+      .object = object_of(fields)};
+}
+
+}  // namespace ferry::usd

@@ -1,0 +1,50 @@
+#pragma once
+
+#include <map>
+
+#include "bake/scene_sink.h"
+#include "import/usd/records.h"
+
+namespace ferry::usd {
+
+// The prototypes of a stream. USD's may hold instances of others, and Ferry's may not. So an instance
+// in the world becomes one for its prototype's own meshes, and one for each that is nested in it.
+// The geometry is still stored once, and memory goes only to each prototype's own list.
+class Prototypes {
+ public:
+  static constexpr int kMaxDepth = 32;
+  static constexpr uint64_t kMaxInstances = uint64_t{1} << 36;
+
+  // It may keep `memory` for the lists.
+  Prototypes(SceneSink& sink, uint64_t memory) : sink_(sink), memory_(memory) {}
+
+  // The key of the prototype that a record of geometry is for, or zero for the world.
+  AssetKey receive_geometry(const Record& record);
+  void add_instances(const Record& record);
+
+ private:
+  struct Prototype;
+  struct Nested {
+    const Prototype* prototype;
+    std::vector<Transform> transforms;
+  };
+  struct Prototype {
+    AssetKey key = 0;
+    bool has_meshes = false;
+    bool is_placed = false;  // It may then change no more, which rules out cycles.
+    int depth = 0;
+    uint64_t instances = 0;  // That its nested ones come to.
+    std::vector<Nested> nested;
+  };
+
+  Prototype& open(const Json& name);
+  void place(const Prototype& prototype, const Transform& to_world, const std::string& place,
+             const std::string& object);
+
+  SceneSink& sink_;
+  uint64_t memory_;
+  uint64_t instances_ = 0;
+  std::map<std::string, Prototype> prototypes_;
+};
+
+}  // namespace ferry::usd

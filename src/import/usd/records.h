@@ -1,0 +1,74 @@
+#pragma once
+
+#include <cstring>
+#include <functional>
+#include <nlohmann/json.hpp>
+#include <optional>
+
+#include "base/bytes.h"
+#include "import/gltf/json.h"
+
+// The stream from the USD translator (translator/) to the baker. Each record is the size of its
+// header and the size of its body, as 64-bit little-endian numbers, then a JSON object, and then the
+// body. Wherever the header needs an array, it has {"offset", "size"} of some bytes of the body.
+//
+//   kind        what it holds                                                    read by
+//   material    a `key`, and `inputs` that are each a factor and a texture       materials.h
+//   mesh        USD's own arrays, for the prototype `into` or else the world     geometry.h
+//   curves      likewise                                                         geometry.h
+//   instances   `transforms` of a `prototype`, for the prototype `into` or else  prototypes.h
+//               the world
+//   warning     a `text`
+//   error       a `text`; the stream ends here
+//   shot        the camera, the settings and the lights; the stream ends here    stream.h
+//
+// A `place` is the path of a prim. A material comes before the records that name it, and a prototype
+// is complete before it is placed. Nothing in a stream is trusted: whatever is wrong is a BadInput.
+namespace ferry::usd {
+
+using gltf::Json;
+
+// Fills as much as it can, and returns how much that is. It is less only at the end of the stream.
+using ReadBytes = std::function<size_t(std::span<uint8_t>)>;
+
+class Record {
+ public:
+  // Nothing at the end of the stream, even if that is within a record. Throws BadInput if the
+  // record is larger than `limit`. Messages start with `file`.
+  static std::optional<Record> read(const ReadBytes& read_bytes, uint64_t limit,
+                                    const std::string& file);
+
+  Json fields() const { return {header_, place_}; }
+  const std::string& kind() const { return fields()["kind"].text(); }
+  const std::string& place() const { return place_; }  // "FILE: PRIM"
+  uint64_t size() const { return size_; }
+
+  // It is empty if the field is absent.
+  template <PlainData T>
+  std::vector<T> array(const Json& field) const {
+    const ByteView bytes = bytes_of_array(field, sizeof(T));
+    std::vector<T> items(bytes.size() / sizeof(T));
+    if (!items.empty()) std::memcpy(items.data(), bytes.data(), bytes.size());
+    return items;
+  }
+
+ private:
+  Record() = default;
+  ByteView bytes_of_array(const Json& field, size_t item_size) const;
+
+  nlohmann::json header_;
+  Bytes body_;
+  std::string place_;
+  uint64_t size_ = 0;
+};
+
+// The value that goes with a field's text.
+template <typename T>
+T choose(const Json& field, std::initializer_list<std::pair<std::string_view, T>> choices) {
+  for (const auto& [name, value] : choices) {
+    if (field.text() == name) return value;
+  }
+  field.fail("\"{:.40}\" is not known", field.text());
+}
+
+}  // namespace ferry::usd

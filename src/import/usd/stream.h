@@ -1,0 +1,14 @@
+#pragma once
+
+#include "import/importer.h"
+#include "import/usd/records.h"
+
+namespace ferry::usd {
+
+// Pours the records of a translator's stream into a sink, on the threads of the calling TBB arena
+// and within `memory`. It returns nothing if the stream ends before its shot does. Throws BadInput,
+// whose message starts with `file`.
+std::optional<ImportedShot> pour_stream(const ReadBytes& read_bytes, const std::string& file,
+                                        uint64_t memory, SceneSink& sink, Warnings& warnings);
+
+}  // namespace ferry::usd
