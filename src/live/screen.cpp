@@ -27,7 +27,8 @@ void Screen::prepare(Edit& edit) {
   chosen_region_ = edit.region;
 
   const auto shows_it = [&](const Layer& layer, bool is_region) {
-    return layer.picture && layer.content == content_of(edit, is_region) && layer.picture->can_show(mix_);
+    return layer.picture && layer.content == content_of(edit, is_region) &&
+           layer.picture->can_show(mix_);
   };
   if (edit.region && shows_it(region_, true)) {
     region_.edit = edit.number;

@@ -22,7 +22,11 @@ class ScreenTest : public testing::Test {
     return screen_.show(shown, {blank_image(shot, {}), shot.samples, mix_of(shot)}, is_region);
   }
 
-  Shot shot_{.lights = {{.source = PointLight{}, .group = "key"}}, .width = 40, .height = 20, .samples = 4, .aovs = {.light_groups = true}};
+  Shot shot_{.lights = {{.source = PointLight{}, .group = "key"}},
+             .width = 40,
+             .height = 20,
+             .samples = 4,
+             .aovs = {.light_groups = true}};
   Screen screen_;
   uint64_t edits_ = 0;
 };
@@ -83,9 +87,12 @@ TEST(Levels, TheFirstIsSmallAndTheLastIsTheShotIfAPageCanShowIt) {
     return found;
   };
   using Sizes = std::vector<std::array<uint32_t, 3>>;
-  EXPECT_EQ(sizes({.width = 1920, .height = 1080}), (Sizes{{240, 135, 1}, {640, 360, 2}, {1920, 1080, 64}}));
-  EXPECT_EQ(sizes({.width = 3840, .height = 2160}).back(), (std::array<uint32_t, 3>{1920, 1080, 64}));
-  EXPECT_EQ(sizes({.width = 3840, .height = 2160, .crop = PixelRect{7, 9, 107, 59}}), (Sizes{{100, 50, 1}, {100, 50, 64}}));
+  EXPECT_EQ(sizes({.width = 1920, .height = 1080}),
+            (Sizes{{240, 135, 1}, {640, 360, 2}, {1920, 1080, 64}}));
+  EXPECT_EQ(sizes({.width = 3840, .height = 2160}).back(),
+            (std::array<uint32_t, 3>{1920, 1080, 64}));
+  EXPECT_EQ(sizes({.width = 3840, .height = 2160, .crop = PixelRect{7, 9, 107, 59}}),
+            (Sizes{{100, 50, 1}, {100, 50, 64}}));
   EXPECT_EQ(sizes({.width = 8, .height = 8, .samples = 1}), (Sizes{{8, 8, 1}}));
 }
 

@@ -11,7 +11,8 @@ namespace {
 using Json = nlohmann::json;
 
 Shot read(const std::string& text) {
-  const Shot scenes_own{.lights = {{.name = "bulb", .source = PointLight{{0, 2, 0}, Rgb::gray(5)}}}};
+  const Shot scenes_own{
+      .lights = {{.name = "bulb", .source = PointLight{{0, 2, 0}, Rgb::gray(5)}}}};
   return parse_shot(text, "the test", scenes_own, std::numeric_limits<int>::min());
 }
 
@@ -56,7 +57,8 @@ TEST(WorkingCopy, OnlyTheChangedValuesAreRewritten) {
 })";
   EXPECT_EQ(changed(text, R"({"camera": {"position": [4, 5, 6.5], "up": [0, 0, 1]},
                               "lights": {"0": {"intensity": 7}, "1": {"casts_shadows": false}},
-                              "groups": {"key": {"gain": 0.5}}})").text(),
+                              "groups": {"key": {"gain": 0.5}}})")
+                .text(),
             expected);
 }
 
@@ -75,9 +77,13 @@ TEST(WorkingCopy, TheScenesLightsAreWrittenOutOnlyOnceOneIsChanged) {
 }
 
 TEST(WorkingCopy, AnAnimatedValueIsChangedAtItsFirstKey) {
-  EXPECT_EQ(changed(R"({"camera": {"fov": {"keys": {"10": 30, "9": 20}}}})", R"({"camera": {"fov": 5}})").text(),
-            R"({"camera": {"fov": {"keys": {"10": 30, "9": 5}}}})");
-  EXPECT_EQ(changed(R"({"camera": {"keys": {"1": {"fov": 1}, "2": {"fov": 2}}}})", R"({"camera": {"fov": 5}})").text(),
+  EXPECT_EQ(
+      changed(R"({"camera": {"fov": {"keys": {"10": 30, "9": 20}}}})", R"({"camera": {"fov": 5}})")
+          .text(),
+      R"({"camera": {"fov": {"keys": {"10": 30, "9": 5}}}})");
+  EXPECT_EQ(changed(R"({"camera": {"keys": {"1": {"fov": 1}, "2": {"fov": 2}}}})",
+                    R"({"camera": {"fov": 5}})")
+                .text(),
             R"({"camera": {"keys": {"1": {"fov": 5}, "2": {"fov": 2}}}})");
 }
 
@@ -90,18 +96,21 @@ TEST(WorkingCopy, ANullTakesAChangeBack) {
 TEST(WorkingCopy, ThePageCanNeitherNameAFileNorReachOutsideTheShot) {
   for (const char* patch :
        {R"({"lights": {"0": {"image": "/etc/passwd"}}})", R"({"lights": {"0": {"image": ["x"]}}})",
-        R"({"lights": {"0": {"image": {"keys": {"1": "x"}}}}})", R"({"lights": {"1": {"exposure": 1}}})",
-        R"({"lights": {"-0": {"exposure": 1}}})", R"({"lights": [{"exposure": 1}]})", R"({"camera": 1})",
-        R"({"materials": {"0": {}}})", "[]"}) {
+        R"({"lights": {"0": {"image": {"keys": {"1": "x"}}}}})",
+        R"({"lights": {"1": {"exposure": 1}}})", R"({"lights": {"-0": {"exposure": 1}}})",
+        R"({"lights": [{"exposure": 1}]})", R"({"camera": 1})", R"({"materials": {"0": {}}})",
+        "[]"}) {
     EXPECT_THROW(changed("{}", patch), BadInput) << patch;
   }
 }
 
 TEST(WorkingCopy, ASaveOfTheFileWinsOnlyWhereItChangedTheSameValue) {
-  EXPECT_EQ(rebased(R"({"camera": {"fov": 30}})",
-                    R"({"camera": {"fov": 5, "position": [1, 1, 1]}, "groups": {"default": {"gain": 2}}})",
-                    R"({"camera": {"fov": 31}, "spp": 3})"),
-            Json::parse(R"({"camera": {"position": [1, 1, 1]}, "groups": {"default": {"gain": 2}}})"));
+  EXPECT_EQ(
+      rebased(
+          R"({"camera": {"fov": 30}})",
+          R"({"camera": {"fov": 5, "position": [1, 1, 1]}, "groups": {"default": {"gain": 2}}})",
+          R"({"camera": {"fov": 31}, "spp": 3})"),
+      Json::parse(R"({"camera": {"position": [1, 1, 1]}, "groups": {"default": {"gain": 2}}})"));
 }
 
 TEST(WorkingCopy, AChangeFollowsItsLightOrGoesWithIt) {
@@ -110,9 +119,11 @@ TEST(WorkingCopy, AChangeFollowsItsLightOrGoesWithIt) {
   const std::string key = R"({"type": "distant", "name": "key", "group": "g", "irradiance": 1})";
   const std::string brighter = R"({"type": "distant", "name": "key", "irradiance": 2})";
   const char* patch = R"({"lights": {"0": {"exposure": 1}}, "groups": {"g": {"gain": 2}}})";
-  EXPECT_EQ(rebased(shot(key), patch, shot(sky + "," + brighter)), Json::parse(R"({"lights": {"1": {"exposure": 1}}})"));
+  EXPECT_EQ(rebased(shot(key), patch, shot(sky + "," + brighter)),
+            Json::parse(R"({"lights": {"1": {"exposure": 1}}})"));
   EXPECT_EQ(rebased(shot(key), patch, shot(sky)), Json::object());
-  EXPECT_EQ(rebased(shot(sky), R"({"lights": {"0": {"exposure": 1}}})", shot(key + "," + sky)), Json::parse(R"({"lights": {"1": {"exposure": 1}}})"));
+  EXPECT_EQ(rebased(shot(sky), R"({"lights": {"0": {"exposure": 1}}})", shot(key + "," + sky)),
+            Json::parse(R"({"lights": {"1": {"exposure": 1}}})"));
 }
 
 }  // namespace
