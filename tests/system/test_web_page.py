@@ -155,6 +155,56 @@ class Frames(PageTest):
         self.assertLess(min(fetched(1)), min(near))
 
 
+class Tries(PageTest):
+    processors = 4
+
+    def test_the_page_follows_a_new_try_and_flips_back_to_the_old(self):
+        self.set_up(2)
+        first = self.finished_job(*SMALL, "--aovs", "cryptomatte")
+        self.ferry("wait", first, "-o", "first.png")
+        old = read_png(self.folder / "first.png")
+        browser = self.browser
+        browser.open(self.url, f"jobs/{first}")
+        browser.await_frame()
+        ActionChains(browser.driver).send_keys("1").perform()
+        self.assert_shows(old)
+
+        # The old picture stays while the browser cannot fetch the new one.
+        browser.driver.execute_cdp_cmd("Network.enable", {})
+        browser.driver.execute_cdp_cmd("Network.setBlockedURLs", {"urls": ["*/proofs*"]})
+        second = self.detach(
+            "harbor", *SMALL, "--aovs", "cryptomatte", "--bounces", 1, "--supersede"
+        )
+        browser.await_text("h1", f"Job {second}")
+        browser.await_text(".badge", "done")
+        self.assertTrue(browser.driver.current_url.endswith(f"#/jobs/{second}"))
+        self.assertLessEqual(abs(browser.picture() - old).max(), 2)
+        browser.driver.execute_cdp_cmd("Network.setBlockedURLs", {"urls": []})
+        self.ferry("wait", second, "-o", "second.png")
+        self.assert_shows(read_png(self.folder / "second.png"))
+        for _ in ("having followed", "having been opened afresh"):
+            browser.press(f"Previous try (job {first})")
+            self.assert_shows(old)
+            browser.driver.refresh()
+            browser.press("1:1")
+
+        browser.choose("cryptomatte")
+        browser.await_frame()
+        ActionChains(browser.driver).move_to_element_with_offset(
+            browser.find("canvas"), -44, 29
+        ).perform()
+        browser.await_text("footer", "4 spp · water")
+
+        browser.open(self.url, "queue")
+        browser.find(f"#job-{second} canvas")
+        shown = f"return document.querySelector('#job-{first} canvas').getContext('2d').getImageData(0, 0, 128, 72).data"
+        wait_until(lambda: any(browser.run(shown)), "the thumbnail")
+        pixels = numpy.reshape(browser.run(shown), (-1, 4))
+        numpy.testing.assert_allclose(
+            pixels[pixels[:, 3] == 255, :3].mean(axis=0), old.mean(axis=(0, 1)), atol=25
+        )
+
+
 class Farm(PageTest):
     processors = 4
 

@@ -4,7 +4,7 @@
 const propertiesOf = new WeakMap();
 
 // Describes an element. A child is a description, a string, a number, a list, or false for none.
-// The property '.value' is what an input holds now, and must come after its limits.
+// The property '.value' is what an input or a list holds now.
 export function h(tag, properties, ...children) {
   return {tag, properties, children};
 }
@@ -35,7 +35,6 @@ function update(element, {properties, children}) {
   propertiesOf.set(element, properties);
   for (const name in {...before, ...properties}) {
     const value = properties[name] ?? null;
-    if (name === '.value' && element.value !== value) element.value = value;
     if (name === '.value' || value === before[name]) continue;
     if (name.startsWith('on')) {
       element[name] = value;
@@ -48,6 +47,9 @@ function update(element, {properties, children}) {
     }
   }
   show(element, children);
+  if ('.value' in properties && element.value !== properties['.value']) {
+    element.value = properties['.value'];
+  }
 }
 
 export function meter(share, kind = '') {

@@ -17,6 +17,23 @@ function floatsOf(base64) {
   return new Float32Array(words.buffer);
 }
 
+// A tile's proof through a look, at one pixel for each `step` of the frame. Without a proof it is clear.
+export function imageOf(proof, rect, step, look) {
+  const image = new ImageData(Math.ceil(rect.width / step), Math.ceil(rect.height / step));
+  if (!proof) return image;
+  const {values} = proof;
+  const pixels = new Int32Array(image.data.buffer);
+  const stride = Math.ceil(rect.width / proof.step);
+  const ratio = step / proof.step;
+  for (let y = 0, place = 0, {width, height} = image; y < height; ++y) {
+    for (let x = 0; x < width; ++x) {
+      const i = 3 * ((y * ratio | 0) * stride + (x * ratio | 0));
+      pixels[place++] = look(values[i], values[i + 1], values[i + 2]);
+    }
+  }
+  return image;
+}
+
 // A shot's window, cut into tiles that are numbered in rows.
 export class Grid {
   constructor({resolution, crop}) {
@@ -47,9 +64,21 @@ export class Grid {
 
 export class Film {
   proofs = new Map();
+  #standIns = new Map();
 
   constructor(layer) {
     this.layer = layer;
+  }
+
+  // The film of the next try, which has this one's proofs to show until it has its own.
+  successor() {
+    const film = new Film(this.layer);
+    film.#standIns = new Map([...this.#standIns, ...this.proofs]);
+    return film;
+  }
+
+  toShow(tile) {
+    return this.proofs.get(tile) ?? this.#standIns.get(tile);
   }
 
   samplesOf(tile) {
@@ -87,6 +116,7 @@ export class Film {
         const {proofs} = await ask(`/v1/jobs/${job.job}/proofs?${query}`, signal);
         for (const {tile, samples, values} of proofs) {
           this.proofs.set(tile, {samples, step, values: floatsOf(values)});
+          this.#standIns.delete(tile);
           onProof(tile);
         }
       } catch (error) {

@@ -1,4 +1,5 @@
-// One job: its frame as it refines, and beside that its state and what can be done to it.
+// One job: its frame as it refines, and beside that its state and what can be done to it. When another
+// try supersedes the job, the view goes on to that one.
 
 import {ask, complain, lookAtFarm, poll} from './api.js';
 import {facts, h, meter, show} from './dom.js';
@@ -6,7 +7,9 @@ import {download} from './download.js';
 import {Film, Grid, TILE_SIDE} from './film.js';
 import {count, duration, percent, plural, sentence, time} from './format.js';
 import {badge, controls, hasEnded, outlookOf, titleOf} from './job_parts.js';
+import {listenForKeys} from './keys.js';
 import {lookOf} from './looks.js';
+import {ObjectNames} from './object_names.js';
 import {Viewer} from './viewer.js';
 
 const JOB_PERIOD_MS = 1000;
@@ -14,7 +17,15 @@ const FILM_PERIOD_MS = 150;
 const FARM_PERIOD_MS = 20000;
 const MOST_STOPS = 8;
 
-const hasImage = (job) => job.state !== 'CANCELLED' && job.state !== 'FAILED';
+// A try that was superseded keeps the samples that it had.
+const hasImage = (job) =>
+  job.superseded_by > 0 || (job.state !== 'CANCELLED' && job.state !== 'FAILED');
+
+// Whether one's tiles can stand in for the other's.
+function isSameShape(job, other) {
+  const shapeOf = ({bare_shot: shot, layers}) => JSON.stringify([new Grid(JSON.parse(shot)), layers]);
+  return shapeOf(job) === shapeOf(other);
+}
 
 class JobView {
   #main;
@@ -24,6 +35,9 @@ class JobView {
   #grid;
   #viewer;
   #film = new Film('beauty');
+  #previous = null;  // The try before, as a job and its film, if the farm has it in the same shape.
+  #showsPrevious = false;
+  #objects = null;
   #fetching = new AbortController();
   #stops = 0;
   #pointed = null;
@@ -50,6 +64,42 @@ class JobView {
     this.#changeLook();
     signal.addEventListener('abort', () => this.#fetching.abort());
     poll(FILM_PERIOD_MS, signal, () => this.#catchUp());
+    this.#findPreviousTry();
+    const layers = this.#job.layers;
+    listenForKeys(document.querySelector('dialog'), signal, [
+      [['f'], 'Fit the frame', () => this.#viewer.fit()],
+      [['1'], 'Show its own pixels', () => this.#viewer.zoomTo(1)],
+      [['[', ']'], 'Half a stop darker or brighter', (key) => this.#expose(this.#stops + (key === '[' ? -0.5 : 0.5))],
+      [['l'], 'Next layer', () => this.#chooseLayer(layers[(layers.indexOf(this.#film.layer) + 1) % layers.length])],
+      [['c'], 'Sample counts', () => this.#toggleCounts()],
+      [['x'], 'Flip between this try and the one before', () => this.#flip()],
+    ]);
+  }
+
+  // The zoom, layer and exposure stay, and each old tile is shown until the new one has come. False
+  // if the new try has another shape.
+  goOnTo(job) {
+    if (!isSameShape(job, this.#job)) return false;
+    this.#previous = {job: this.#job, film: this.#film};
+    this.#film = this.#film.successor();
+    this.#job = job;
+    this.#shot = JSON.parse(job.bare_shot);
+    this.#changeLook();
+    this.#changeView();
+    return true;
+  }
+
+  async #findPreviousTry() {
+    const {job: number, previous_try: previous} = this.#job;
+    // It may have expired.
+    const job = previous > 0 && await ask(`/v1/jobs/${previous}`, this.#signal).catch(() => null);
+    if (!job || number !== this.#job.job || !hasImage(job) || !isSameShape(job, this.#job)) return;
+    this.#previous = {job, film: new Film(this.#film.layer)};
+    this.#showTools();
+  }
+
+  get #shown() {
+    return this.#showsPrevious ? this.#previous : {job: this.#job, film: this.#film};
   }
 
   // An answer that was overtaken by a change must not bring back the older version.
@@ -62,9 +112,10 @@ class JobView {
   }
 
   async #catchUp() {
-    if (!hasImage(this.#job)) return;
+    const {job, film} = this.#shown;
+    if (!hasImage(job)) return;
     const viewer = this.#viewer;
-    await this.#film.catchUp(this.#job, viewer.tiles, viewer.step, this.#fetching.signal,
+    await film.catchUp(job, viewer.tiles, viewer.step, this.#fetching.signal,
         (tile) => viewer.repaint(tile));
   }
 
@@ -77,37 +128,51 @@ class JobView {
   }
 
   #changeLook() {
-    this.#viewer.show(this.#film, lookOf(this.#film.layer, this.#stops, this.#shot.camera));
+    this.#viewer.show(this.#shown.film, lookOf(this.#film.layer, this.#stops, this.#shot.camera));
     this.#showTools();
     this.#showFooter();
   }
 
+  #chooseLayer(layer) {
+    this.#film = new Film(layer);
+    if (this.#previous) this.#previous.film = new Film(layer);
+    if (layer === 'cryptomatte') this.#objects ??= new ObjectNames(this.#job.scene, this.#signal);
+    this.#changeLook();
+    this.#changeView();
+  }
+
+  #expose(stops) {
+    this.#stops = Math.min(Math.max(stops, -MOST_STOPS), MOST_STOPS);
+    this.#changeLook();
+  }
+
+  #toggleCounts() {
+    this.#viewer.toggleCounts();
+    this.#showTools();
+  }
+
+  #flip() {
+    this.#showsPrevious = this.#previous !== null && !this.#showsPrevious;
+    this.#changeLook();
+    this.#changeView();
+  }
+
   #showTools() {
     const viewer = this.#viewer;
-    const chooseLayer = ({target}) => {
-      this.#film = new Film(target.value);
-      this.#changeLook();
-      this.#changeView();
-    };
-    const expose = (stops) => {
-      this.#main.querySelector('input').value = this.#stops = stops;
-      this.#changeLook();
-    };
-    const toggleCounts = () => {
-      viewer.toggleCounts();
-      this.#showTools();
-    };
     const button = (label, onclick, pressed) =>
       h('button', {onclick, 'aria-pressed': pressed?.toString()}, label);
     show(this.#main.querySelector('.bar'),
-        h('select', {'aria-label': 'Layer', onchange: chooseLayer},
-            this.#job.layers.map((layer) => h('option', {}, layer))),
+        h('select', {'aria-label': 'Layer', onchange: ({target}) => this.#chooseLayer(target.value),
+          '.value': this.#film.layer}, this.#job.layers.map((layer) => h('option', {}, layer))),
         h('label', {class: 'exposure', title: 'In stops. Double-click for none.'},
             h('span', {class: 'dim'}, 'Exposure'),
-            h('input', {type: 'range', min: -MOST_STOPS, max: MOST_STOPS, step: 0.25, value: 0,
-              oninput: ({target}) => expose(target.valueAsNumber), ondblclick: () => expose(0)}),
+            h('input', {type: 'range', min: -MOST_STOPS, max: MOST_STOPS, step: 0.25,
+              '.value': String(this.#stops), ondblclick: () => this.#expose(0),
+              oninput: ({target}) => this.#expose(target.valueAsNumber)}),
             h('output', {}, `${this.#stops > 0 ? '+' : ''}${this.#stops}`)),
-        button('Sample counts', toggleCounts, viewer.showsCounts),
+        button('Sample counts', () => this.#toggleCounts(), viewer.showsCounts),
+        h('span', {}, this.#previous !== null && button(`Previous try (job ${this.#previous.job.job})`,
+            () => this.#flip(), this.#showsPrevious)),
         h('span', {class: 'choice zoom'},
             button('Fit', () => viewer.fit(), viewer.fitted),
             button('1:1', () => viewer.zoomTo(1), !viewer.fitted && viewer.zoom === 1),
@@ -120,28 +185,30 @@ class JobView {
     const grid = this.#grid;
     const tile = Math.floor(y / TILE_SIDE) * grid.columns + Math.floor(x / TILE_SIDE);
     const place = `${grid.x0 + x}, ${grid.y0 + y}`;
-    const proof = this.#film.proofs.get(tile);
+    const proof = this.#shown.film.proofs.get(tile);
     if (!proof) return `${place} · no samples`;
     const [column, row] = [x, y].map((at) => Math.floor(at % TILE_SIDE / proof.step));
     const first = 3 * (row * Math.ceil(grid.rect(tile).width / proof.step) + column);
-    const values = Array.from(proof.values.subarray(first, first + 3), (x) => x.toPrecision(2));
-    return `${place} · ${proof.samples} spp · ${values.join(' ')}`;
+    const values = [...proof.values.subarray(first, first + 3)];
+    const object = this.#film.layer === 'cryptomatte' && this.#objects.withColour(values);
+    return `${place} · ${proof.samples} spp · ${object || values.map((x) => x.toPrecision(2)).join(' ')}`;
   }
 
   // The counts are of what is on the screen, which may trail the job's.
   #showFooter() {
     const {tiles, step, isPainted} = this.#viewer;
-    const {least, most} = this.#film.countsOf(tiles);
-    const isBehind = hasImage(this.#job) && this.#film.behind(this.#job, tiles, step).length > 0;
+    const {job, film} = this.#shown;
+    const {least, most} = film.countsOf(tiles);
+    const isBehind = hasImage(job) && film.behind(job, tiles, step).length > 0;
     const footer = this.#main.querySelector('footer');
     footer.ariaBusy = tiles.length === 0 || isBehind || !isPainted;
     show(footer,
         h('span', {}, most > 0 ?
             `${plural(tiles.length, 'tile')} in view, at ${least < most ? `${least} to ` : ''}` +
                 `${most} spp` :
-            hasImage(this.#job) ? 'No samples to show yet' : 'There is no image'),
+            hasImage(job) ? 'No samples to show yet' : 'There is no image'),
         h('span', {class: 'dim'}, this.#pointed ? this.#describePixel(this.#pointed) :
-            'Scroll to zoom, drag to move'));
+            'Scroll to zoom, drag to move, ? for keys'));
   }
 
   async #download() {
@@ -159,6 +226,7 @@ class JobView {
 
   #showPanel() {
     const job = this.#job;
+    const linkTo = (number) => h('a', {class: 'link', href: `#/jobs/${number}`}, `Job ${number}`);
     const isDownloading = this.#downloaded !== null;
     const rays = Number(job.counters?.rays ?? 0);
     show(this.#main.querySelector('aside'),
@@ -180,18 +248,33 @@ class JobView {
           job.previewed_at > 0 && ['First preview', duration(job.previewed_at - job.submitted_at)],
           rays > 0 && ['Rays', count(rays)],
           rays > 0 && ['Hops for each ray', (job.counters.hops / rays).toFixed(2)],
+          job.previous_try > 0 && ['Previous try', linkTo(job.previous_try)],
+          job.next_try > 0 && ['Next try', linkTo(job.next_try)],
           job.kept_seconds > 0 && ['Kept for', duration(job.kept_seconds)],
         ]),
         h('a', {class: 'link', href: `#/regions/${job.scene}`}, 'The scene’s regions'));
   }
 }
 
+// A job that had been superseded before it was opened is one that somebody wants to see.
 export function jobView(main, signal, number) {
   let view;
+  let follows;
   poll(FARM_PERIOD_MS, signal, () => lookAtFarm(signal));
   poll(JOB_PERIOD_MS, signal, async () => {
-    const job = await ask(`/v1/jobs/${number}`, signal);
+    let job = await ask(`/v1/jobs/${number}`, signal);
     view ??= new JobView(main, signal, job);
+    follows ??= job.next_try === 0;
     view.takeNews(job);
+    while (follows && job.next_try > 0) {
+      job = await ask(`/v1/jobs/${job.next_try}`, signal);
+      number = job.job;
+      if (view.goOnTo(job)) {
+        history.replaceState(null, '', `#/jobs/${number}`);
+        view.takeNews(job);
+      } else if (job.next_try === 0) {
+        location.replace(`#/jobs/${number}`);
+      }
+    }
   });
 }

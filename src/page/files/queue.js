@@ -4,8 +4,10 @@ import {lookAtFarm, poll} from './api.js';
 import {h, meter, show} from './dom.js';
 import {byName, percent, plural, sentence, time} from './format.js';
 import {badge, controls, hasEnded, outlookOf, titleOf} from './job_parts.js';
+import {THUMBNAIL_SIZE, drawThumbnails, fetchNextThumbnail} from './thumbnails.js';
 
 const PERIOD_MS = 2000;
+const THUMBNAIL_PERIOD_MS = 200;
 const ENDED_JOBS_SHOWN = 3;
 const MORE_JOBS = 50;
 
@@ -33,6 +35,8 @@ export function queueView(main, signal) {
     const link = {href: `#/jobs/${job.job}`};
     return h('tr', {id: `job-${job.job}`},
         h('td', {class: 'number'}, h('a', link, job.job)),
+        h('td', {class: 'picture'}, h('a', {...link, tabindex: -1, 'aria-hidden': 'true'}, h('canvas',
+            {class: 'thumbnail', ...THUMBNAIL_SIZE, 'data-job': job.state === 'DONE' && job.job}))),
         h('td', {class: 'title'}, h('a', link, titleOf(job)), h('p', {class: 'dim'}, sentence(job.reason))),
         h('td', {class: 'state'}, badge(job)),
         h('td', {class: 'progress'}, meter(job.progress, job.state.toLowerCase()),
@@ -63,8 +67,10 @@ export function queueView(main, signal) {
         farm.jobs.length > 0 ? byArtist(farm).map(section) :
             h('p', {class: 'card empty'}, 'No jobs yet. ', h('code', {}, 'ferry submit'),
                 ' adds one.'));
+    drawThumbnails(main);
   }
 
+  poll(THUMBNAIL_PERIOD_MS, signal, () => fetchNextThumbnail(main, signal));
   poll(PERIOD_MS, signal, async () => {
     farm = await lookAtFarm(signal);
     render();

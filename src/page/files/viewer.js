@@ -2,7 +2,7 @@
 // about as many pixels as the screen however big the frame is, and the sheet is drawn to scale.
 
 import {fitCanvas, pointOf} from './dom.js';
-import {MOST_STEP, TILE_SIDE} from './film.js';
+import {MOST_STEP, TILE_SIDE, imageOf} from './film.js';
 
 const MOST_ZOOM = 32;
 const MARGIN = 16;
@@ -158,21 +158,7 @@ export class Viewer {
   #paint(tile) {
     const {canvas, step, x: left, y: top} = this.#sheet;
     const rect = this.#grid.rect(tile);
-    const image = new ImageData(Math.ceil(rect.width / step), Math.ceil(rect.height / step));
-    const proof = this.#film.proofs.get(tile);
-    if (proof) {
-      const {values} = proof;
-      const look = this.#look;
-      const pixels = new Int32Array(image.data.buffer);
-      const stride = Math.ceil(rect.width / proof.step);
-      const ratio = step / proof.step;
-      for (let y = 0, place = 0, {width, height} = image; y < height; ++y) {
-        for (let x = 0; x < width; ++x) {
-          const i = 3 * ((y * ratio | 0) * stride + (x * ratio | 0));
-          pixels[place++] = look(values[i], values[i + 1], values[i + 2]);
-        }
-      }
-    }
+    const image = imageOf(this.#film.toShow(tile), rect, step, this.#look);
     canvas.getContext('2d').putImageData(image, (rect.x - left) / step, (rect.y - top) / step);
   }
 

@@ -1,0 +1,53 @@
+// Small pictures of finished jobs, for the queue. Each costs the keepers a reading of the whole
+// image, so they are fetched one at a time, only for rows that are in sight, and only once.
+
+import {Refusal, ask} from './api.js';
+import {Film, Grid, MOST_STEP, imageOf} from './film.js';
+import {lookOf} from './looks.js';
+
+export const THUMBNAIL_SIZE = {width: 128, height: 72};
+const MOST_KEPT = 200;
+
+const thumbnails = new Map();  // Null for a job that has no picture after all.
+
+async function fetchThumbnail(number, signal) {
+  const job = await ask(`/v1/jobs/${number}`, signal);
+  const shot = JSON.parse(job.bare_shot);
+  const [grid, film, look] = [new Grid(shot), new Film('beauty'), lookOf('beauty', 0, shot.camera)];
+  const sheet = new OffscreenCanvas(Math.ceil(grid.width / MOST_STEP), Math.ceil(grid.height / MOST_STEP));
+  await film.catchUp(job, [...job.counts.keys()], MOST_STEP, signal, (tile) => {
+    const rect = grid.rect(tile);
+    const image = imageOf(film.toShow(tile), rect, MOST_STEP, look);
+    sheet.getContext('2d').putImageData(image, rect.x / MOST_STEP, rect.y / MOST_STEP);
+  });
+  if (film.proofs.size === 0) return null;
+  const scale = Math.min(THUMBNAIL_SIZE.width / sheet.width, THUMBNAIL_SIZE.height / sheet.height);
+  return createImageBitmap(sheet, {resizeWidth: Math.ceil(sheet.width * scale),
+    resizeHeight: Math.ceil(sheet.height * scale), resizeQuality: 'high'});
+}
+
+const canvasesIn = (parent) => [...parent.querySelectorAll('canvas.thumbnail')];
+
+// Each canvas of the class "thumbnail" has its job's number as data-job, or none.
+export function drawThumbnails(parent) {
+  for (const canvas of canvasesIn(parent)) {
+    const bitmap = thumbnails.get(canvas.dataset.job);
+    const pen = canvas.getContext('2d');
+    pen.reset();
+    if (bitmap) pen.drawImage(bitmap, (canvas.width - bitmap.width) / 2, (canvas.height - bitmap.height) / 2);
+  }
+}
+
+export async function fetchNextThumbnail(parent, signal) {
+  const number = canvasesIn(parent).find((canvas) => {
+    const {top, bottom} = canvas.getBoundingClientRect();
+    return canvas.dataset.job && !thumbnails.has(canvas.dataset.job) && bottom > 0 && top < innerHeight;
+  })?.dataset.job;
+  if (!number) return;
+  thumbnails.set(number, await fetchThumbnail(number, signal).catch((error) => {
+    if (error instanceof Refusal) return null;
+    throw error;
+  }));
+  if (thumbnails.size > MOST_KEPT) thumbnails.delete(thumbnails.keys().next().value);
+  drawThumbnails(parent);
+}
