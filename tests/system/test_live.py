@@ -353,6 +353,25 @@ class Page(LiveTest):
         self.edit_file("{")
         self.browser.await_text("#notices", "shot.json:1:2")
 
+    def test_a_slider_follows_the_file_and_a_steep_camera_orbits_about_the_vertical(self):
+        steep = SHOT.replace("[0, 1, 5]", "[2, 6, 2]")
+        self.set_up(shot=steep.replace('"up": [0, 1, 0]', '"up": [-5, 4, -5]'))
+        self.open_page()
+        orbit = self.at(200, 100).click_and_hold().move_by_offset(60, 0).release()
+        camera = self.act(orbit)["shot"]["camera"]
+        self.assertEqual((camera["up"], camera["position"][1]), ([0, 1, 0], 6))
+
+        # A drag that ends where it began has "input" events, and no "change".
+        slider = self.browser.find("[aria-label='Gain of key']")
+        for stops in (1, 0):
+            script = "arguments[0].value = arguments[1]; arguments[0].dispatchEvent(new Event('input'))"
+            self.browser.run(script, slider, stops)
+            self.live.await_state(
+                lambda state: state["changes"].get("groups") == {"key": {"gain": 2**stops}}
+            )
+        self.edit_file(SHOT.replace('"spp"', '"groups": [{"name": "key", "gain": 8}], "spp"'))
+        wait_until(lambda: slider.get_property("value") == "3", "the slider to follow the file")
+
 
 def tone_mapped(image, **gains):
     """The sum of some groups' layers, as the 8-bit sRGB of docs/pictures.md."""

@@ -182,7 +182,10 @@ std::string WorkingCopy::text() const {
 
 Json WorkingCopy::stated_light(size_t index) const {
   const Json& document = base_->document;
-  Json light = document[at_first_key(document, Path("/lights") / index)];
+  const Path path = at_first_key(document, Path("/lights") / index);
+  Json light;
+  for (const auto& value : document[path].items())
+    light[value.key()] = document[at_first_key(document, path / value.key())];
   for (const auto& value : member(member(changes_, "lights"), std::to_string(index)).items())
     light[value.key()] = value.value();
   return light;

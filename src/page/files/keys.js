@@ -12,7 +12,8 @@ function legendOf(keys) {
   return keys.length > 2 ? [caps[0], '…', caps.at(-1)] : caps;
 }
 
-// Each binding is [keys, what they do, a function of the key]. They last until the signal.
+// Each binding is [keys, what they do, a function of the key]. They last until the signal. A key that
+// is held down acts once.
 export function listenForKeys(dialog, signal, bindings) {
   show(dialog, h('h2', {}, 'Keys'), h('dl', {}, bindings.map(([keys, meaning]) =>
     [h('dt', {}, legendOf(keys)), h('dd', {}, meaning)])));
@@ -24,6 +25,6 @@ export function listenForKeys(dialog, signal, bindings) {
         bindings.find(([keys]) => keys.includes(key))?.[2];
     if (!action) return;
     event.preventDefault();
-    action(key);
+    if (!event.repeat) action(key);
   }, {signal});
 }

@@ -4,6 +4,8 @@ import {add, cross, dot, length, normalize, rotate, rounded, scale, subtract} fr
 
 // How near an orbit may come to looking straight up or down, in radians.
 const LEAST_TILT = 0.02;
+// A camera whose horizon slopes by less than this is level.
+const MOST_ROLL = 0.01;
 
 // As in shading/camera.cpp.
 function axesOf(camera) {
@@ -21,19 +23,24 @@ function pixelSize(camera, [width, height], distance) {
 
 export const distanceOf = (camera) => length(subtract(camera.look_at, camera.position));
 
-// The axis of the world that is nearest to the camera's up.
-function worldUp({up}) {
-  const nearest = up.map(Math.abs).indexOf(Math.max(...up.map(Math.abs)));
-  return up.map((x, axis) => axis === nearest ? Math.sign(x) : 0);
+// A shot does not say which axis of its world is up. A level camera's horizon is square to that axis,
+// however steeply the camera looks down. Of several such axes, it is the nearest to the camera's `up`.
+function worldUp(camera) {
+  const {right} = axesOf(camera);
+  const axes = [0, 1, 2].sort((a, b) => Math.abs(camera.up[b]) - Math.abs(camera.up[a]));
+  const axis = axes.find((a) => Math.abs(right[a]) < MOST_ROLL && camera.up[a] !== 0) ?? axes[0];
+  return camera.up.map((x, other) => other === axis ? Math.sign(x) : 0);
 }
 
 // As on a turntable about `look_at`, so the horizon stays level. The angles are in radians.
 export function orbit(camera, sideways, upward) {
   const up = worldUp(camera);
   const offset = subtract(camera.position, camera.look_at);
-  const tilt = Math.acos(dot(normalize(offset), up));
+  const across = cross(up, offset);
+  const tilt = Math.atan2(length(across), dot(up, offset));
   const newTilt = Math.min(Math.max(tilt - upward, LEAST_TILT), Math.PI - LEAST_TILT);
-  const tilted = rotate(offset, normalize(cross(up, offset)), newTilt - tilt);
+  const hinge = normalize(length(across) > 0 ? across : cross(camera.up, offset));
+  const tilted = rotate(offset, hinge, newTilt - tilt);
   const turned = rotate(tilted, up, camera.mirrored ? sideways : -sideways);
   const position = rounded(add(camera.look_at, turned), length(offset));
   return String(up) === String(camera.up) ? {position} : {position, up};

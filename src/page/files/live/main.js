@@ -23,7 +23,7 @@ const HINTS = {
 
 const allLights = () => session.state.shot.groups.flatMap((group) => group.lights);
 
-// What only this page knows.
+// The state that only this page has. All the rest is the session's.
 const view = {
   tool: 'camera',
   lightIndex: null,
@@ -54,14 +54,17 @@ function describeStage() {
     const isInView = at && at.x >= 0 && at.y >= 0 && at.x <= resolution[0] && at.y <= resolution[1];
     return isInView ? {...at, isChosen, label: labelOf(light)} : [];
   });
-  return {resolution, sides: snapshots.sides(live), wipe: view.wipe, markers, pick: view.pick,
+  // The mark of a pick stays on its point when the camera moves.
+  const picked = view.pick?.position ? project(camera, resolution, view.pick.position) : view.pick;
+  const pick = picked && {...picked, label: view.pick.label};
+  return {resolution, sides: snapshots.sides(live), wipe: view.wipe, markers, pick,
     region: view.draggedRegion ?? region};
 }
 
 // This tells of the pixels that have been drawn, which may trail the session's.
 function showProgress() {
   const {edit, progress, region, shot} = session.state;
-  const picture = (region && live.region?.edit >= live.frame?.edit && live.region) || live.frame;
+  const picture = region && live.region && !(live.frame?.edit > live.region.edit) ? live.region : live.frame;
   const footer = document.querySelector('footer');
   footer.dataset.edit = picture?.edit ?? 0;
   footer.ariaBusy = !progress.is_over || !live.isUpToDate;
@@ -147,7 +150,7 @@ function redraw() {
 }
 
 const tool = (name) => () => update({tool: name});
-listenForKeys(element('keys'), new AbortController().signal, [
+const BINDINGS = [
   [['c'], 'Move the camera, and name objects', tool('camera')],
   [['a'], 'Aim the chosen light', tool('aim')],
   [['h'], 'Place the chosen light’s highlight', tool('highlight')],
@@ -164,16 +167,20 @@ listenForKeys(element('keys'), new AbortController().signal, [
   [['Ctrl+z'], 'Undo', () => act('undo')],
   [['Ctrl+s'], 'Save the shot file', save],
   [['Ctrl+Shift+s'], 'Save a copy', saveCopy],
-]);
+];
 
 session.addEventListener('complaint', ({detail}) => tell(detail, 'paused'));
 session.addEventListener('state', () => {
   if (session.state) {
-    live.catchUp(session.state.pictures);
+    // The snapshots come first, since the live pictures may redraw the page at once.
     snapshots.catchUp();
+    live.catchUp(session.state.pictures);
   }
   redraw();
 });
 // Another run of `ferry live` on the same port has another secret.
 addEventListener('hashchange', () => location.reload());
 follow();
+// The keys need a state to act on.
+while (!session.state) await new Promise((wake) => session.addEventListener('state', wake, {once: true}));
+listenForKeys(element('keys'), new AbortController().signal, BINDINGS);

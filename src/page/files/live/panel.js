@@ -2,7 +2,7 @@
 
 import {facts, h} from '../dom.js';
 import {labelOf} from './lights.js';
-import {act, change, newGesture, session} from './session.js';
+import {act, change, isPending, newGesture, session} from './session.js';
 
 const MOST_STOPS = 6;
 // Groups with no more lights than this list them at once.
@@ -18,20 +18,26 @@ const hexOf = (colour) => '#' + colour.map((x) =>
 const colourOf = (hex) => hex.match(/\w\w/g).map((digits) =>
   Number(toLinear(parseInt(digits, 16) / 255).toFixed(3)));
 
-// The input that the artist is moving. It keeps its own value, since the shot's trails behind.
-let held = null;
+// The input that the artist moved last. It keeps its own value until the shot's has caught up.
+let moved = null;
 
 // `changes` makes the change for a value. Null takes the change back, as a double click does.
 function input(name, properties, value, changes) {
+  const wasMoved = () => moved?.name === name;
+  const endGesture = () => {
+    if (wasMoved()) moved.hasEnded = true;
+  };
   return h('input', {
     ...properties,
     'aria-label': name,
-    '.value': held?.name === name ? held.value : String(value),
+    '.value': wasMoved() && isPending(moved.gesture) ? moved.value : String(value),
     oninput: ({target}) => {
-      held = {name, value: target.value, gesture: held?.name === name ? held.gesture : newGesture()};
-      change(changes(target.value), held.gesture);
+      const gesture = wasMoved() && !moved.hasEnded ? moved.gesture : newGesture();
+      moved = {name, value: target.value, gesture, hasEnded: false};
+      change(changes(target.value), gesture);
     },
-    onchange: () => held = null,
+    onchange: endGesture,
+    onpointerdown: endGesture,  // A drag that ends where it began has no "change".
     ondblclick: () => change(changes(null)),
   });
 }
@@ -74,19 +80,23 @@ function lightControls(light, changes) {
           {min: -8, max: 8, step: 0.1, place: exposure, text: signed(exposure)})),
       row('Kelvin', slider('Temperature', subject, 'temperature',
           {min: 1500, max: 12000, step: 50, place: temperature ?? 6500, text: temperature ?? '–'})),
-      light.type === 'environment' && light.image && row('Rotation', slider('Rotation', subject, 'rotation',
-          {min: -180, max: 180, step: 1, place: (rotation + 540) % 360 - 180, text: `${rotation}°`})) || false,
+      Boolean(light.image) && light.type === 'environment' && row('Rotation', slider('Rotation', subject, 'rotation',
+          {min: -180, max: 180, step: 1, place: (rotation + 540) % 360 - 180, text: `${rotation}°`})),
       h('div', {class: 'controls'}, toggle('Visible', 'visible_to_camera'), toggle('Shadows', 'casts_shadows'),
           light.index in (changes.lights ?? {}) &&
               h('button', {class: 'small', onclick: () => change(subject(null))}, 'Reset')));
 }
 
-// With `alone`, it takes the place of any others that are soloed.
-export function toggleSolo(name, alone = true) {
+// Shows that group alone, or all groups again if it was alone already.
+export function toggleSolo(name) {
   const {solo} = session.state;
-  const others = alone ? [] : solo.filter((other) => other !== name);
-  const wasOn = solo.includes(name) && (!alone || solo.length === 1);
-  act('solo', {groups: wasOn ? others : [...others, name]});
+  act('solo', {groups: solo.length === 1 && solo[0] === name ? [] : [name]});
+}
+
+// Adds the group to those that are soloed, or takes it out.
+function toggleAmongSoloed(name) {
+  const {solo} = session.state;
+  act('solo', {groups: solo.includes(name) ? solo.filter((other) => other !== name) : [...solo, name]});
 }
 
 function groupControls(group, {solo, changes}, view, redraw) {
@@ -112,7 +122,7 @@ function groupControls(group, {solo, changes}, view, redraw) {
           input(`Tint of ${group.name}`, {type: 'color', title: 'Tint'}, hexOf(group.tint),
               (hex) => subject({tint: hex && colourOf(hex)})),
           h('button', {class: 'small', title: `Solo ${group.name}`, 'aria-pressed': String(solo.includes(group.name)),
-            onclick: ({shiftKey}) => toggleSolo(group.name, !shiftKey)}, 'S')),
+            onclick: ({shiftKey}) => (shiftKey ? toggleAmongSoloed : toggleSolo)(group.name)}, 'S')),
       h('div', {class: 'list'}, isOpen && [group.lights.map(listed),
         unlisted > 0 && h('p', {class: 'dim'}, `and ${unlisted.toLocaleString('en')} more`)]));
 }

@@ -27,7 +27,7 @@ export class Pictures {
     this.#isFetching = true;
     try {
       for (let layer; (layer = this.#layerDue());) {
-        const picture = this.#wanted[layer] && await this.#fetch(layer);
+        const picture = this.#wanted[layer] ? await this.#fetch(layer) : null;
         this[layer]?.bitmap.close();
         this[layer] = picture;
         this.#onChange();
@@ -53,16 +53,18 @@ export class Pictures {
     }
   }
 
+  // A layer that has a newer picture, or that is no longer wanted.
   #layerDue() {
-    return LAYERS.find((layer) => this.#wanted[layer] ?
-        this.#wanted[layer].serial > (this[layer]?.serial ?? 0) : this[layer]);
+    return LAYERS.find((layer) => {
+      const [wanted, had] = [this.#wanted[layer], this[layer]];
+      return wanted ? wanted.serial > (had?.serial ?? 0) : had !== null;
+    });
   }
 
   async #fetch(layer) {
-    const response = await ask('picture', {snapshot: this.#snapshot, layer});
-    const header = JSON.parse(response.headers.get('Ferry-Picture'));
-    const pixels = new Uint8ClampedArray(await response.arrayBuffer());
-    const image = new ImageData(pixels, header.window[2] - header.window[0]);
+    const [header, bytes] = await ask('picture', {snapshot: this.#snapshot, layer}, async (response) =>
+      [JSON.parse(response.headers.get('Ferry-Picture')), await response.arrayBuffer()]);
+    const image = new ImageData(new Uint8ClampedArray(bytes), header.window[2] - header.window[0]);
     return {...header, bitmap: await createImageBitmap(image)};
   }
 }

@@ -5,9 +5,10 @@ import {centerOn, dolly, orbit, pan} from './camera.js';
 import {aim, labelOf, placeHighlight} from './lights.js';
 import {Refusal, act, ask, change, complain, currentCamera, newGesture, session} from './session.js';
 
-// All these are in the page's pixels.
+// Distances in the page's pixels.
 const LEAST_DRAG = 4;
 const WIPE_GRIP = 10;
+// How far the camera moves for each pixel that the pointer or the wheel does.
 const ORBIT_RADIANS = 0.004;
 const DOLLY_STOPS = 0.005;
 const WHEEL_STOPS = 0.0015;
@@ -40,7 +41,10 @@ export class Pointer {
       if (this.#press) this.#move(at);
     });
     on('pointerup', (event, at) => this.#release(event, at));
-    on('pointercancel', () => this.#press = view.draggedRegion = null);
+    on('pointercancel', () => {
+      this.#press = view.draggedRegion = null;
+      redraw();
+    });
     on('dblclick', (event, at) => view.tool === 'camera' && this.#pick(at, (pick) => {
       change({camera: centerOn(currentCamera(), pick.position)});
       view.pick = null;
@@ -82,9 +86,11 @@ export class Pointer {
         view.draggedRegion = [Math.min(...xs), Math.min(...ys), Math.max(...xs), Math.max(...ys)].map(Math.round);
       },
       end: async () => {
-        const [x0, y0, x1, y1] = view.draggedRegion;
-        if (x0 < x1 && y0 < y1) await act('region', {region: view.draggedRegion});
-        view.draggedRegion = null;
+        const region = view.draggedRegion;
+        const [x0, y0, x1, y1] = region;
+        if (x0 < x1 && y0 < y1) await act('region', {region});
+        // The artist may have begun another meanwhile.
+        if (view.draggedRegion === region) view.draggedRegion = null;
         this.#redraw();
       },
     };
@@ -123,12 +129,12 @@ export class Pointer {
     });
   }
 
-  // Names what is there, and unless that is the sky passes it on.
+  // Asks what is at that pixel, and shows its name. Unless it is the sky, `use` is then given the pick.
   #pick({x, y}, use) {
     const [width, height] = session.state.shot.resolution;
     if (x < 0 || y < 0 || x >= width || y >= height) return;
     this.#lastPick = this.#lastPick.then(async () => {
-      const pick = await (await ask('pick', {x: Math.floor(x), y: Math.floor(y)})).json();
+      const pick = await ask('pick', {x: Math.floor(x), y: Math.floor(y)});
       this.#view.pick = {x, y, label: pick?.object ?? 'the sky', ...pick};
       if (pick) use(pick);
     }).catch(complain).finally(this.#redraw);

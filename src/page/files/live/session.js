@@ -1,30 +1,37 @@
-// The way to `ferry live`, which holds all the state (live/session.h). Whoever listens for the event
-// "state" hears of each change, and for "complaint" of each refusal.
+// The page's connection to `ferry live`, which holds all the state (live/session.h). The event "state"
+// tells of each change, and the event "complaint" of each refusal.
 
 const RETRY_MS = 1000;
 
 export const session = Object.assign(new EventTarget(), {state: null, trouble: ''});
 
-let unsent = null;  // The changes that wait for the request before them, and their gesture.
-let unanswered = null;
-let lastRequest = Promise.resolve();
+// The requests that have no answer yet, oldest first. Only the first has been sent, so that they take
+// effect in order.
+const pending = [];
 
 export class Refusal extends Error {}
 
-export async function ask(route, request = {}) {
-  const response = await fetch(`/live/${route}`, {
-    method: 'POST',
-    headers: {'Ferry-Secret': location.hash.slice(1)},
-    body: JSON.stringify(request),
-  }).catch(() => {
-    throw new Refusal('`ferry live` has stopped. This is the last that it showed');
-  });
-  if (!response.ok) throw new Refusal((await response.json()).message);
-  return response;
+// `read` takes what is wanted from the response. Throws a Refusal if `ferry live` refuses the request,
+// or stops before the whole answer has come.
+export async function ask(route, request = {}, read = (response) => response.json()) {
+  let refusal;
+  try {
+    const response = await fetch(`/live/${route}`, {
+      method: 'POST',
+      headers: {'Ferry-Secret': location.hash.slice(1)},
+      body: JSON.stringify(request),
+    });
+    if (response.ok) return await read(response);
+    refusal = (await response.json()).message;
+  } catch {
+    refusal = '`ferry live` has stopped. This is the last that it showed';
+  }
+  throw new Refusal(refusal);
 }
 
+// Any other error is a bug of the page. It is reported and not thrown, so that later requests still go.
 export function complain(error) {
-  if (!(error instanceof Refusal)) throw error;
+  if (!(error instanceof Refusal)) return reportError(error);
   session.dispatchEvent(new CustomEvent('complaint', {detail: error.message}));
 }
 
@@ -32,14 +39,15 @@ function announce() {
   session.dispatchEvent(new Event('state'));
 }
 
-function take(state) {
+// Answers to different requests may arrive out of order.
+function keepIfNewer(state) {
   if (state.version > (session.state?.version ?? -1)) session.state = state;
 }
 
 export async function follow() {
   for (;;) {
     try {
-      take(await (await ask('state', {after: session.state?.version ?? 0})).json());
+      keepIfNewer(await ask('state', {after: session.state?.version ?? 0}));
       session.trouble = '';
     } catch (error) {
       session.trouble = error.message;
@@ -49,26 +57,26 @@ export async function follow() {
   }
 }
 
-// Requests go one at a time, so that they take effect in order. The result says if it succeeded.
-function enqueue(route, makeRequest) {
-  lastRequest = lastRequest.then(async () => {
+async function sendPending() {
+  while (pending.length > 0) {
+    const {route, request, resolve} = pending[0];
     try {
-      take(await (await ask(route, makeRequest())).json());
-      return true;
+      keepIfNewer(await ask(route, request));
+      resolve(true);
     } catch (error) {
       complain(error);
-      return false;
-    } finally {
-      unanswered = null;
-      announce();
+      resolve(false);
     }
-  });
-  return lastRequest;
+    pending.shift();
+    announce();
+  }
 }
 
+// Sends a request after all earlier ones. The result says whether it succeeded.
 export function act(route, request = {}) {
-  unsent = null;
-  return enqueue(route, () => request);
+  return new Promise((resolve) => {
+    if (pending.push({route, request, resolve}) === 1) sendPending();
+  });
 }
 
 function merge(into, changes) {
@@ -82,19 +90,22 @@ function merge(into, changes) {
 // Changes the shot (live/shot_file/working_copy.h). Changes of one gesture are undone together, and
 // those that come while a request is under way are sent as one.
 export function change(changes, gesture = newGesture()) {
-  if (unsent?.gesture === gesture) {
-    merge(unsent.changes, changes);
-    return;
+  const waiting = pending.length > 1 && pending.at(-1).request;
+  if (waiting.gesture === gesture) {
+    merge(waiting.changes, changes);
+  } else {
+    act('change', {changes: merge({}, changes), gesture});
   }
-  const request = unsent = {changes: merge({}, changes), gesture};
-  enqueue('change', () => {
-    if (unsent === request) unsent = null;
-    return unanswered = request;
-  });
 }
 
 export const newGesture = () => crypto.randomUUID();
 
-// With the changes that are still on their way, so that each step of a move builds on the last.
-export const currentCamera = () =>
-  ({...session.state.shot.camera, ...unanswered?.changes.camera, ...unsent?.changes.camera});
+// Whether the state has yet to show some change of that gesture.
+export const isPending = (gesture) => pending.some(({request}) => request.gesture === gesture);
+
+// The camera as it will be after the pending changes, so that each step of a move builds on the last.
+// A null asks for the file's value, which only `ferry live` knows.
+export function currentCamera() {
+  const changes = pending.flatMap(({request}) => Object.entries(request.changes?.camera ?? {}));
+  return {...session.state.shot.camera, ...Object.fromEntries(changes.filter(([, value]) => value !== null))};
+}
