@@ -12,6 +12,9 @@ install(DIRECTORY ${PROJECT_SOURCE_DIR}/examples DESTINATION ${doc}
   USE_SOURCE_PERMISSIONS PATTERN __pycache__ EXCLUDE)
 install(FILES ${deploy}/debian/copyright DESTINATION ${doc})
 install(FILES ${PROJECT_SOURCE_DIR}/python/ferry.py DESTINATION lib/python3/dist-packages)
+install(FILES ${PROJECT_SOURCE_DIR}/wheels.txt DESTINATION lib/ferry)
+install(FILES ${PROJECT_SOURCE_DIR}/tools/section_entries.awk DESTINATION lib/ferry/tools)
+install(PROGRAMS ${PROJECT_SOURCE_DIR}/tools/install_wheels.sh DESTINATION lib/ferry/tools)
 
 function(install_completion shell folder name)
   set(script ${PROJECT_BINARY_DIR}/completion.${shell})
@@ -35,7 +38,7 @@ set(CPACK_DEBIAN_PACKAGE_SECTION graphics)
 set(CPACK_DEBIAN_PACKAGE_SHLIBDEPS ON)
 set(CPACK_DEBIAN_PACKAGE_DEPENDS adduser)
 # Only three machines need it, and Debian starts an etcd wherever it is installed.
-set(CPACK_DEBIAN_PACKAGE_SUGGESTS "etcd-server, etcd-client, python3")
+set(CPACK_DEBIAN_PACKAGE_SUGGESTS "etcd-server, etcd-client, python3, python3-venv")
 set(CPACK_DEBIAN_PACKAGE_CONTROL_EXTRA conffiles postinst prerm postrm)
 list(TRANSFORM CPACK_DEBIAN_PACKAGE_CONTROL_EXTRA PREPEND ${deploy}/debian/)
 set(CPACK_DEBIAN_PACKAGE_CONTROL_STRICT_PERMISSION ON)

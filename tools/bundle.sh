@@ -6,6 +6,7 @@
 #   loaders/NAME     the C library's loader, under the name that `top` is to show
 #   lib/             shared libraries
 #   licenses/
+#   tools/           install_wheels.sh, which puts the optional parts of wheels.txt in wheels/
 set -euo pipefail
 
 build=$1
@@ -13,7 +14,7 @@ dist=$2
 draft=$(mktemp --directory "$dist.XXXXXX")
 trap 'rm -rf "$draft"' EXIT
 chmod 755 "$draft"
-mkdir "$draft"/{programs,loaders,lib,licenses}
+mkdir "$draft"/{programs,loaders,lib,licenses,tools}
 
 # The files that Debian says this one is licensed under. A package may list it without /usr.
 add_license() {
@@ -48,6 +49,8 @@ add_program "$(command -v etcd)"
 # The denoiser, which ferry may load later, asks for these parts of the C library by name.
 for library in /usr/lib/x86_64-linux-gnu/{libdl.so.2,libpthread.so.0}; do add_library "$library"; done
 cp "$(dirname "$0")/../LICENSE" "$draft/licenses/ferry"
+cp "$(dirname "$0")"/{install_wheels.sh,section_entries.awk} "$draft/tools/"
+cp "$(dirname "$0")/../wheels.txt" "$draft/"
 
 rm -rf "$dist"
 mv "$draft" "$dist"

@@ -1,11 +1,15 @@
 #!/usr/bin/env bash
 # install_wheels.sh GROUP...: gives each of those groups of wheels.txt a virtual environment that
 # holds exactly its wheels. The environments go in FERRY_WHEELS, which is build/wheels by default.
+# A bundle and the Debian package have a copy of this script, whose default is their own `wheels`.
 set -euo pipefail
 
 tools=$(dirname "$(realpath "$0")")
 list=$tools/../wheels.txt
-wheels=${FERRY_WHEELS:-$(dirname "$tools")/build/wheels}
+if [[ -f $tools/install_packages.sh ]]; then is_in_source=true; else is_in_source=false; fi
+wheels=$(dirname "$tools")/wheels
+if $is_in_source; then wheels=$(dirname "$tools")/build/wheels; fi
+wheels=${FERRY_WHEELS:-$wheels}
 
 fail() {
   echo "run: $*" >&2
@@ -24,9 +28,9 @@ install_group() {
   ((${#pins[@]} > 0)) || fail "wheels.txt has no group '$1'. It has: $(known_groups)"
   if [[ -f $folder/installed && $(<"$folder/installed") == "${pins[*]}" ]]; then return; fi
 
-  "$tools/install_packages.sh" wheels
+  if $is_in_source; then "$tools/install_packages.sh" wheels; fi
   echo "Installing ${pins[*]}"
-  /usr/bin/python3 -m venv --clear "$folder"
+  /usr/bin/python3 -m venv --clear "$folder" || fail "this needs Python 3.11 or later, with venv"
   "$folder/bin/pip" install --quiet --no-deps --only-binary :all: "${pins[@]}" ||
     fail "the wheels of '$1' could not be installed"
   echo "${pins[*]}" >"$folder/installed"

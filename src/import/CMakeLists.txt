@@ -5,3 +5,14 @@ find_package(ZLIB REQUIRED)
 ferry_layer(import USES bake
   PRIVATE JPEG::JPEG nlohmann_json::nlohmann_json PkgConfig::OpenEXR PkgConfig::png
           TIFF::TIFF ZLIB::ZLIB)
+
+set(translator ${CMAKE_CURRENT_SOURCE_DIR}/usd/translator)
+file(GLOB_RECURSE modules CONFIGURE_DEPENDS RELATIVE ${translator} ${translator}/*.py)
+list(TRANSFORM modules PREPEND ${translator}/ OUTPUT_VARIABLE module_paths)
+add_custom_command(
+  OUTPUT translator_archive.cpp
+  COMMAND ${CMAKE_COMMAND} "-DFILES=${modules}" -DROOT=${translator}
+          -P ${CMAKE_CURRENT_SOURCE_DIR}/usd/translator_archive.cmake
+  DEPENDS ${module_paths} usd/translator_archive.cmake
+  VERBATIM)
+target_sources(ferry_import PRIVATE translator_archive.cpp)

@@ -34,13 +34,22 @@ fs::path find_etcd() {
 }
 
 fs::path wheel_environment(const std::string& group) {
+  const fs::path beside = own_program().parent_path();
+  const fs::path packaged = beside.parent_path() / "lib/ferry";
+  const fs::path home = fs::exists(packaged / "wheels.txt") ? packaged : beside;
   const char* const chosen = std::getenv("FERRY_WHEELS");
-  const fs::path wheels = chosen != nullptr ? chosen : own_program().parent_path() / "wheels";
+  const fs::path wheels = chosen != nullptr ? chosen : home / "wheels";
   if (fs::exists(wheels / group / "installed")) return wheels / group;
-  throw Failure(
-      "the optional part '{0}' is not in {1}. In Ferry's source folder, run `./run wheels {0}`, "
-      "which installs it in build/wheels. FERRY_WHEELS names another folder for both",
-      group, wheels.string());
+
+  const fs::path installer = home / "tools/install_wheels.sh";
+  const std::string remedy =
+      fs::exists(installer)
+          ? fmt::format("Run `{} {}`, which installs it there", installer.string(), group)
+          : fmt::format(
+                "In Ferry's source folder, run `./run wheels {}`, which installs it in build/wheels",
+                group);
+  throw Failure("the optional part '{}' is not in {}. {}. FERRY_WHEELS names another folder for both",
+                group, wheels.string(), remedy);
 }
 
 fs::path wheel_packages(const std::string& group) {
