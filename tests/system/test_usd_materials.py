@@ -1,0 +1,192 @@
+"""UsdPreviewSurface and MaterialX, in a stage's own shaders and in .mtlx files."""
+
+import numpy
+from usd_stages import BLACK, BLUE, GREEN, RED, UsdTest, bound, cell, glowing, material, prim, shader, square
+
+STANDARD, OPEN_PBR = "ND_standard_surface_surfaceshader", "ND_open_pbr_surface_surfaceshader"
+QUARTERS = [[(0, 0, 255), (255, 255, 255)], [(255, 0, 0), (0, 255, 0)]]  # Red is at the origin of uv.
+WHITE = (1, 1, 1)
+SKY = [{"type": "environment", "radiance": 1}]
+
+
+def texture(file, *inputs, name="map"):
+    return shader(name, "UsdUVTexture", f"asset file = @{file}@", *inputs)
+
+
+def emitting(name, *nodes, source="map.rgb"):
+    return material(name, "UsdPreviewSurface", f"color3f emissiveColor <- {source}", nodes=nodes)
+
+
+class MaterialTest(UsdTest):
+    def row_of(self, *looks, **size):
+        """A square for each material, which must be named m0, m1 and so on."""
+        step = size.get("size", 1)
+        return self.stage(*looks, *(square(f"s{i}", i * step, 0, bound(f"/m{i}"), **size) for i in range(len(looks))))
+
+
+class PreviewSurface(MaterialTest):
+    def test_an_image_is_upright_and_is_moved_as_transform2d_says(self):
+        self.image("q.png", QUARTERS)
+        uv = shader("uv", "UsdPrimvarReader_float2", 'string varname = "st"')
+
+        def moved(name, *inputs, wrap="repeat"):
+            move = shader("move", "UsdTransform2d", "float2 in <- uv.result", *inputs)
+            return emitting(name, uv, move, texture("q.png", "float2 st <- move.result", f'token wrapS = "{wrap}"'))
+
+        looks = moved("m0"), moved("m1", "float rotation = 90"), moved("m2", "float2 translation = (0.5, 0)")
+        emission = self.emission(self.row_of(*looks, moved("m3", "float2 translation = (1, 0)", wrap="mirror"), size=2))
+        self.assert_row(emission, [RED, GREEN, GREEN, WHITE, GREEN, RED, GREEN, RED])
+        self.assert_row(emission, [BLUE, WHITE, RED, BLUE], y=1)
+
+    def test_colour_spaces_channels_scale_and_bias(self):
+        self.image("grey.png", [[(128, 128, 128, 64)]])
+        self.image("red.exr", [[(1, 0, 0)]])
+        in_acescg = shader("map", "UsdUVTexture", 'asset file = @red.exr@ (colorSpace = "lin_ap1_scene")')
+        emission = self.emission(
+            self.row_of(
+                emitting("m0", texture("grey.png")),
+                emitting("m1", texture("grey.png", 'token sourceColorSpace = "raw"')),
+                emitting("m2", texture("grey.png"), source="map.a"),
+                emitting("m3", texture("red.exr", "float4 scale = (2, 1, 1, 1)", "float4 bias = (1, 0, 0.5, 0)")),
+                emitting("m4", in_acescg),
+                emitting("m5", texture("lost.png", "float4 fallback = (0, 1, 0, 1)")),
+            )
+        )
+        self.assert_row(emission, [[0.216] * 3, [0.502] * 3, [0.251] * 3, (3, 0, 0.5), (1.705, 0, 0), GREEN])
+        self.assert_warned_once("/m5/map: ", "lost.png")
+
+    def test_udim_tiles_are_scaled_one_by_one_and_a_gap_has_the_fallback(self):
+        for number, color in {1001: (255, 0, 0), 1002: (0, 255, 0), 1011: (255, 255, 255)}.items():
+            self.image(f"t.{number}.png", [[color]])
+        look = emitting("m0", texture("t.<UDIM>.png", "float4 bias = (0, 0, 1, 0)", "float4 fallback = (0, 0, 0, 1)"))
+        emission = self.emission(self.row_of(look, size=2, uv_size=2))
+        self.assert_row(emission, [(1, 0, 1), (0, 1, 1)])
+        self.assert_row(emission, [(1, 1, 2), BLUE], y=1)
+
+    def test_opacity_is_a_cut_out_a_presence_or_glass(self):
+        self.image("leaf.png", [[(0, 0, 0, 100), (0, 0, 0, 150)]])
+
+        def faded(name, *inputs):
+            return material(name, "UsdPreviewSurface", *inputs, nodes=[texture("leaf.png")])
+
+        stage = self.row_of(
+            faded("m0", "float opacity <- map.a", "float opacityThreshold = 0.5"),
+            faded("m1", "float opacity <- map.a"),
+            faded("m2", "float opacity = 0.25", 'token opacityMode = "presence"'),
+            faded("m3", "float opacity = 0", "float roughness = 0"),
+            size=2,
+        )
+        image = self.render(stage, spp=2048, lights=SKY)
+        self.assert_row(image["A"], [0, 1, 100 / 255, 150 / 255, 0.25, 0.25, 1, 1], tolerance=0.04)
+        self.assertGreater(cell(image["R"], 6, 0), 0.4)  # Opaque, it would reflect 0.2.
+
+    def test_a_normal_map_tilts_toward_u_and_v(self):
+        self.image("tilt.png", [[(204, 128, 230), (128, 204, 230)]])
+
+        def tilted(name, green):
+            decode = f"float4 scale = (2, {2 * green}, 2, 1)", f"float4 bias = (-1, {-green}, -1, 0)"
+            return material(name, "UsdPreviewSurface", "normal3f normal <- map.rgb", nodes=[texture("tilt.png", *decode)])
+
+        image = self.render(self.row_of(tilted("m0", 1), tilted("m1", -1), size=2), aovs=["normal"])
+        normals = numpy.stack([image[f"normal.{axis}"] for axis in "XYZ"], -1)
+        self.assert_row(normals, [(0.6, 0, 0.8), (0, 0.6, 0.8), (0.6, 0, 0.8), (0, -0.6, 0.8)], tolerance=0.02)
+
+
+class MaterialX(MaterialTest):
+    def test_the_three_surfaces_agree_on_plastic_metal_and_coats(self):
+        self.image("rough.png", [[(0, 102, 0)]])
+        nodes = [texture("rough.png")]
+        color = "(0.7, 0.3, 0.1)"
+        names = {
+            "UsdPreviewSurface": ("diffuseColor", "metallic", "roughness", "clearcoat", "clearcoatRoughness"),
+            STANDARD: ("base_color", "metalness", "specular_roughness", "coat", "coat_roughness"),
+            OPEN_PBR: ("base_color", "base_metalness", "specular_roughness", "coat_weight", "coat_roughness"),
+        }
+        sun = [{"type": "distant", "direction": [0.3, 0, -1], "irradiance": 1}]
+        rows = []
+        for surface, (base, metal, rough, coat, coat_rough) in names.items():
+            common = [f"color3f {base} = {color}", "float coat_ior = 1.5", "float coat_darkening = 0"]
+            variations = [
+                [f"float {rough} = 0.4"],
+                [f"float {rough} <- map.g"],
+                [f"float {rough} = 0.4", f"float {metal} = 1"],
+                [f"float {rough} = 0.4", f"float {coat} = 1", f"float {coat_rough} = 0.3"],
+            ]
+            looks = [material(f"m{i}", surface, *common, *more, nodes=nodes) for i, more in enumerate(variations)]
+            image = self.render(self.row_of(*looks), lights=sun).rgb
+            rows.append(numpy.array([cell(image, x, 0) for x in range(4)]))
+        numpy.testing.assert_allclose(rows[1:], [rows[0]] * 2, rtol=1e-4)
+        plastic, textured, metal, coated = rows[0]
+        numpy.testing.assert_allclose(textured, plastic, rtol=1e-4)
+        self.assertGreater(metal[0], 2 * plastic[0])
+        self.assertGreater(coated[2], 1.1 * plastic[2])
+
+    def test_maths_nodes_give_the_same_for_an_image_as_for_a_constant(self):
+        self.image("value.exr", [[(0.25, 0.5, 0.75)]])
+        cases = [
+            ("multiply_color3FA", "color3f in1 <- x.out", "float in2 = 2", (0.5, 1, 1.5)),
+            ("multiply_color3", "color3f in1 <- x.out", "color3f in2 <- x.out", (0.0625, 0.25, 0.5625)),
+            ("subtract_color3", "color3f in1 = (1, 1, 2)", "color3f in2 <- x.out", (0.75, 0.5, 1.25)),
+            ("divide_color3", "color3f in1 = (1, 1, 1.5)", "color3f in2 <- x.out", (4, 2, 2)),
+            ("power_color3FA", "color3f in1 <- x.out", "float in2 = 0.5", (0.5, 0.707, 0.866)),
+            ("clamp_color3FA", "color3f in <- x.out", "float low = 0.3", "float high = 0.6", (0.3, 0.5, 0.6)),
+            ("mix_color3_color3", "color3f bg = (1, 1, 1)", "color3f fg = (5, 3, 1)", "color3f mix <- x.out", (2, 2, 1)),
+            ("remap_color3FA", "color3f in <- x.out", "float inlow = 0.25", "float outhigh = 3", (0, 1, 2)),
+            ("invert_color3", "color3f in <- x.out", (0.75, 0.5, 0.25)),
+            ("extract_color3", "color3f in <- x.out", "int index = 2", [0.75] * 3),
+            ("luminance_color3", "color3f in <- x.out", [0.465] * 3),
+            ("swizzle_color3_color3", "color3f in <- x.out", 'string channels = "b1r"', (0.75, 1, 0.25)),
+            ("smoothstep_color3", "color3f in <- x.out", (0.156, 0.5, 0.844)),
+            ("modulo_color3FA", "color3f in1 <- x.out", "float in2 = 0.375", (0.25, 0.125, 0)),
+            ("ifgreater_color3", "float value1 = 0", "color3f in2 <- x.out", (0.25, 0.5, 0.75)),
+            ("noise2d_color3", "color3f in <- x.out", (0.25, 0.5, 0.75)),
+        ]
+        for source in (
+            shader("x", "ND_image_color3", "asset file = @value.exr@"),
+            shader("x", "ND_constant_color3", "color3f value = (0.25, 0.5, 0.75)"),
+        ):
+            prims = []
+            for i, (node, *inputs, _) in enumerate(cases):
+                nodes = [source, shader("y", f"ND_{node}", *inputs)]
+                prims += [material(f"m{i}", STANDARD, "float emission = 1", "color3f emission_color <- y.out", nodes=nodes)]
+                prims += [square(f"s{i}", i % 8, i // 8, bound(f"/m{i}"))]
+            emission = self.emission(self.stage(*prims))
+            for y in range(2):
+                self.assert_row(emission, [case[-1] for case in cases[8 * y : 8 * y + 8]], y, tolerance=0.02)
+            self.assert_warned_once("/m15/y: ", "ND_noise2d_color3")
+
+    def test_a_referenced_file_is_composed_and_can_be_overridden(self):
+        self.image("library/maps/q.png", QUARTERS)
+        self.write(
+            "library/looks.mtlx",
+            """<materialx version="1.39" colorspace="lin_rec709">
+              <nodegraph name="graph" fileprefix="maps/">
+                <input name="gain" type="float" value="2"/>
+                <image name="map" type="color3">
+                  <input name="file" type="filename" value="q.png" colorspace="srgb_texture"/></image>
+                <multiply name="product" type="color3">
+                  <input name="in1" type="color3" nodename="map"/>
+                  <input name="in2" type="float" interfacename="gain"/></multiply>
+                <output name="color" type="color3" nodename="product"/>
+              </nodegraph>
+              <open_pbr_surface name="surface" type="surfaceshader">
+                <input name="emission_luminance" type="float" value="0.5"/>
+                <input name="emission_color" type="color3" nodegraph="graph" output="color"/>
+              </open_pbr_surface>
+              <surfacematerial name="glow" type="material">
+                <input name="surfaceshader" type="surfaceshader" nodename="surface"/></surfacematerial>
+            </materialx>""",
+        )
+        reference = "references = @library/looks.mtlx@</MaterialX/Materials/glow>"
+        looks = prim("", "m0", metadata=reference), prim("", "m1", "float inputs:emission_luminance = 1", metadata=reference)
+        self.assert_row(self.emission(self.row_of(*looks, size=2)), [RED, GREEN, (2, 0, 0), (0, 2, 0)])
+
+    def test_materialx_is_preferred_and_an_unknown_surface_falls_back(self):
+        def with_both(name, surface):
+            own = "token outputs:mtlx:surface.connect = <other.outputs:out>"
+            other = shader("other", surface, "float emission = 1", f"color3f emission_color = {GREEN}")
+            return glowing(name, RED).replace('def Shader "surface"', f'{own}\n{other}def Shader "surface"')
+
+        stage = self.row_of(with_both("m0", STANDARD), with_both("m1", "ND_lama_surface"), material("m2", "PxrSurface"))
+        self.assert_row(self.emission(stage), [GREEN, RED, BLACK])
+        self.assert_warned_once("/m2: ", "displayColor")
