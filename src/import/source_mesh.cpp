@@ -68,4 +68,12 @@ Mesh SourceMesh::run(size_t index) const {
   return mesh;
 }
 
+void SourceMesh::append(const Mesh& run) {
+  const auto first = static_cast<uint32_t>(positions.size());
+  for (const Vec3f position : run.positions) positions.push_back(position);
+  for (const Vec3f normal : run.normals) normals.push_back(normal);
+  for (const Vec2f uv : run.uvs) uvs.push_back(uv);
+  for (const auto& [a, b, c] : run.triangles) triangles.push_back({first + a, first + b, first + c});
+}
+
 }  // namespace ferry

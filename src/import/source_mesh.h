@@ -20,6 +20,8 @@ struct SourceMesh {
   }
   // Some of the triangles and the vertices that they use. The material is left unset.
   Mesh run(size_t index) const;
+  // It must have normals and uvs if, and only if, the earlier ones had.
+  void append(const Mesh& run);
 
   SpillArray<Vec3f> positions;
   SpillArray<Vec3f> normals;              // One for each position, or none.

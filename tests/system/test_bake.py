@@ -173,8 +173,8 @@ class BadInput(BakeTest):
         self.ferry("bake", self.scene("a.pbrt"), "-o", "out")
         self.scene("a.pbrt", world=WORLD + 'Include "a.pbrt"')
         self.refuses("a.pbrt:9", "include loop")
-        self.scene("a.pbrt", world=WORLD + 'Shape "curve"')
-        self.refuses("a.pbrt:9", "curve")
+        self.scene("a.pbrt", world=WORLD + 'Shape "cone"')
+        self.refuses("a.pbrt:9", "cone")
 
     def test_a_disk_that_fills(self):
         self.scene("a.pbrt")

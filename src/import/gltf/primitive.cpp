@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <cstring>
 
-#include "import/gltf/vertex_colors.h"
+#include "import/vertex_colors.h"
 
 namespace ferry::gltf {
 namespace {

@@ -2,7 +2,7 @@
 
 #include "base/math/elementary.h"
 #include "import/gltf/unique_keys.h"
-#include "import/gltf/vertex_colors.h"
+#include "import/vertex_colors.h"
 
 namespace ferry::gltf {
 namespace {

@@ -1,5 +1,6 @@
 #include "import/pbrt/mesh_shape.h"
 
+#include "import/pbrt/curve_shape.h"
 #include "import/pbrt/loop_subdivision.h"
 #include "import/ply.h"
 
@@ -83,7 +84,6 @@ MeshRecipe ply_recipe(Statement& shape, const Context& context) {
   const Place& place = shape.place();
   const std::string file_name = shape.string("filename");
   if (file_name.empty()) place.fail("a plymesh needs a \"string filename\"");
-  if (shape.find("displacement")) place.fail("Ferry cannot read a displaced plymesh");
   shape.accept({"edgelength"});
   const std::filesystem::path path = context.resolve(file_name, place);
   const auto make = [path, place, &context] {
@@ -99,6 +99,7 @@ MeshRecipe ply_recipe(Statement& shape, const Context& context) {
 MeshRecipe read_mesh_shape(Statement& shape, ShapeArrays arrays, const Context& context) {
   const std::string& type = shape.type();
   if (type == "plymesh") return ply_recipe(shape, context);
+  if (type == "curve") return read_curve_shape(shape, arrays, context);
   if (type != "trianglemesh" && type != "bilinearmesh" && type != "loopsubdiv") {
     shape.place().fail("Ferry cannot read the shape \"{}\"", printable(type));
   }

@@ -258,6 +258,11 @@ class Interpreter {
     setting.surface.coverage =
         multiply(TextureUse::kCoverage, setting.surface.coverage,
                  builders_->textures.get(shape, "alpha", TextureUse::kCoverage, 1));
+    if (shape.type() == "plymesh") {
+      if (const auto height = builders_->textures.find(shape, "displacement", TextureUse::kNumber)) {
+        setting.displacement = read_displacement(shape, *height, state_.to_world);
+      }
+    }
     if (Deferred<Emitter>* light = state_.area_light.get()) {
       if (!light->result) {
         light->result = make_emitter(light->statement, builders_->textures, context_);

@@ -52,7 +52,8 @@ double mean_triangle_area(const SourceMesh& source, const Transform& to_world) {
 }
 
 bool may_join_shot(const ShapeSetting& setting) {
-  return setting.emitter && setting.prototype == 0 && setting.surface.is_plain();
+  return setting.emitter && setting.prototype == 0 && setting.surface.is_plain() &&
+         !setting.displacement;
 }
 
 bool is_huge(double radius, const ShapeSetting& setting) {
@@ -222,20 +223,26 @@ void WorldBuilder::add_mesh(MeshRecipe recipe, const ShapeSetting& setting) {
       std::make_shared<const Job>(Job{std::move(recipe), setting.surface.to_material(context_.sink),
                                       setting.to_world, setting.prototype, setting.reversed});
 
-  const auto send_run = [this, job](const SourceMesh& source, size_t run) {
-    Mesh mesh = source.run(run);
+  const auto send = [this, job](Mesh mesh) {
     mesh.material = job->material;
     mesh.object = job->recipe.object;
     if (mesh.uvs.empty() && needs_uvs(*mesh.material)) add_default_uvs(mesh);
     orient(mesh, job->reversed);
     context_.sink.add_mesh(std::move(mesh), job->to_world, job->prototype, job->recipe.place);
   };
-  const auto send_all = [this, job, send_run] {
+  if (setting.displacement) {
+    // It may need all the importer's memory, so nothing else is read meanwhile.
+    tasks_.finish();
+    const std::shared_ptr<const SourceMesh> source = job->recipe.make();
+    const Workspace workspace{context_.sink.importer_memory(), context_.scratch};
+    return setting.place.blame([&] { displace(*source, *setting.displacement, workspace, send); });
+  }
+  const auto send_all = [this, job, send] {
     const std::shared_ptr<const SourceMesh> source = job->recipe.make();
     for (size_t run = 1; run < source->run_count(); ++run) {
-      tasks_.run([send_run, source, run] { send_run(*source, run); });
+      tasks_.run([send, source, run] { send(source->run(run)); });
     }
-    if (source->run_count() > 0) send_run(*source, 0);
+    if (source->run_count() > 0) send(source->run(0));
   };
   if (job->recipe.is_quick) {
     send_all();

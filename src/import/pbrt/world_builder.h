@@ -3,6 +3,7 @@
 #include <set>
 
 #include "import/bounded_tasks.h"
+#include "import/pbrt/displaced_mesh.h"
 #include "import/pbrt/light_source.h"
 #include "import/pbrt/mesh_shape.h"
 #include "import/pbrt/quadric.h"
@@ -18,6 +19,7 @@ struct ShapeSetting {
   AssetKey prototype = 0;
   Surface surface;
   const Emitter* emitter = nullptr;
+  std::optional<Displacement> displacement;
 };
 
 // Sends shapes and instances to the sink, and keeps back the area lights that can go in the shot.

@@ -1,10 +1,10 @@
-#include "import/gltf/vertex_colors.h"
+#include "import/vertex_colors.h"
 
 #include <utility>
 
 #include "base/hash.h"
 
-namespace ferry::gltf {
+namespace ferry {
 namespace {
 
 constexpr uint32_t kLevels = 64;
@@ -54,4 +54,4 @@ void paint_from_palette(Mesh& mesh, std::span<const float> colors, size_t channe
   }
 }
 
-}  // namespace ferry::gltf
+}  // namespace ferry

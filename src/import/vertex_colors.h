@@ -6,7 +6,7 @@
 
 // Baked vertices have no colour. But a mesh with no textures has its UVs to spare, so each of its
 // triangles can point at one texel of a palette of all colours, 64 levels a channel.
-namespace ferry::gltf {
+namespace ferry {
 
 ImageSource palette_image();
 
@@ -14,4 +14,4 @@ ImageSource palette_image();
 // `channels` linear values for each position, of which the first three count.
 void paint_from_palette(Mesh& mesh, std::span<const float> colors, size_t channels);
 
-}  // namespace ferry::gltf
+}  // namespace ferry

@@ -1,0 +1,102 @@
+#include "import/tessellation/dicing_rates.h"
+
+#include <set>
+
+#include "base/math/box.h"
+
+namespace ferry {
+namespace {
+
+// These two are shares of the mesh's size. If the mesh fills a frame 2,048 pixels wide, a segment
+// strays from the surface by half a pixel, and curvature makes none shorter than two pixels.
+constexpr double kMostStray = 1.0 / 4096;
+constexpr double kShortestSegment = 1.0 / 1024;
+// The normal turns by about this much along a segment, in radians, so that small parts are round.
+constexpr double kMostTurn = radians(15.0);
+// For each image, where a displacement gives no length for its edges.
+constexpr double kMostDisplacedTriangles = 1 << 21;
+
+double length_of(Vec2f v) { return length(Vec3d{v.x, v.y, 0}); }
+
+int rounded_up(double segments, int most) {
+  // An edge that is a whole number of segments long must not gain one from a rounding error.
+  return static_cast<int>(clamp<double>(std::ceil(segments - 1e-3), 1, most));
+}
+
+}  // namespace
+
+DicingRates::DicingRates(const Cage& cage, const FaceList& faces)
+    : is_curved_(cage.scheme != Cage::Scheme::kNone) {
+  Box box;
+  for (const uint32_t point : cage.face_points) box.add(cage.points[point]);
+  size_ = length(to_double(box.upper) - to_double(box.lower));
+
+  double triangles = 0;
+  std::set<const ImageSource*> images;
+  for (const uint32_t face : faces.drawn) {
+    const std::optional<Displacement>& displacement = cage.part_of(face).displacement;
+    if (!displacement || displacement->edge_length > 0) continue;
+    const uint32_t size = cage.face_sizes[face];
+    const auto uv = [&](uint32_t i) {
+      return cage.at_corner(cage.uvs, faces.first_corners[face] + i % size);
+    };
+    const auto rate = [&](uint32_t i) { return segments(*displacement, 0, uv(i + 1) - uv(i)); };
+    double longest = 0;
+    for (uint32_t i = 0; i < size; ++i) longest = max(longest, rate(i));
+    triangles += size == 4 ? 2 * max(rate(0), rate(2)) * max(rate(1), rate(3))
+                           : size * square(longest) / 2;
+    images.insert(displacement->place_of(uv(0)).image);
+  }
+  const double allowed = kMostDisplacedTriangles * static_cast<double>(images.size());
+  if (triangles > allowed) segments_per_texel_ = std::sqrt(allowed / triangles);
+}
+
+int DicingRates::of_line(const Line& line, const CagePart& part) const {
+  const int rate = is_curved_ ? rounded_up(segments_for_curvature(line), kMostForCurvature) : 1;
+  if (!part.displacement) return rate;
+  double wanted = 0;
+  for (size_t i = 1; i < line.size(); ++i) {
+    wanted += segments(*part.displacement, length(line[i].position - line[i - 1].position),
+                       line[i].uv - line[i - 1].uv);
+  }
+  return max(rate, rounded_up(wanted, kMostForDisplacement));
+}
+
+int DicingRates::of_twist(const std::array<Vec3d, 4>& corners) const {
+  const auto& [a, b, c, d] = corners;
+  const double stray = std::abs(dot(a - b + c - d, normalize_or(cross(c - a, d - b), {}))) / 4;
+  return rounded_up(std::sqrt(stray / (kMostStray * size_)), kMostForCurvature);
+}
+
+double DicingRates::segments(const Displacement& displacement, double length, Vec2f uv_step) const {
+  if (displacement.edge_length > 0) return length / displacement.edge_length;
+  return length_of(displacement.binding.transform.vector(uv_step)) * displacement.texels_across() *
+         segments_per_texel_;
+}
+
+// With n segments, the distance from a chord falls as 1 / n^2 and the turn along one as 1 / n.
+double DicingRates::segments_for_curvature(const Line& line) const {
+  const PatchPoint& start = line.front();
+  const Vec3d chord = line.back().position - start.position;
+  const Vec2f uv_chord = line.back().uv - start.uv;
+  double arc = 0;
+  double turn = 0;
+  double stray = 0;
+  for (size_t i = 1; i < line.size(); ++i) {
+    arc += length(line[i].position - line[i - 1].position);
+    if (line[i].normal != Vec3d{} && line[i - 1].normal != Vec3d{}) {
+      turn = max(turn, length(line[i].normal - line[i - 1].normal) * (line.size() - 1));
+    }
+    const Vec3d offset = line[i].position - start.position;
+    const double along = clamp(dot(offset, chord) / length_squared(chord), 0.0, 1.0);
+    stray = max(stray, length(offset - chord * along));
+    // A texture that slides along a straight line strays too.
+    if (uv_chord == Vec2f{}) continue;
+    const double slide = length_of(line[i].uv - start.uv - uv_chord * to_float(along));
+    stray = max(stray, min(slide / length_of(uv_chord), 1.0) * length(chord));
+  }
+  return min(max(std::sqrt(stray / (kMostStray * size_)), turn / kMostTurn),
+             arc / (kShortestSegment * size_));
+}
+
+}  // namespace ferry

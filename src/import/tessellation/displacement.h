@@ -1,0 +1,29 @@
+#pragma once
+
+#include "import/udim.h"
+
+namespace ferry {
+
+// Moves a surface along its normal, by `offset` plus `binding.strength` times a channel of an image.
+// Lengths are in the surface's own space.
+struct Displacement {
+  ImageSource image;  // With `tiles`, it shows only where there is no tile.
+  std::map<UdimNumber, ImageSource> tiles;
+  TextureBinding binding;
+  float offset = 0;
+  double edge_length = 0;  // Of the triangles. With zero, they are about as large as texels.
+
+  // Along one side of its largest image.
+  double texels_across() const;
+
+  struct Place {
+    const ImageSource* image;
+    Vec2<double> point;  // From 0 to 1 across the image, before wrapping.
+    Wrap wrap_u;
+    Wrap wrap_v;
+  };
+  // In the tile under that uv, or else in `image`.
+  Place place_of(Vec2f uv) const;
+};
+
+}  // namespace ferry

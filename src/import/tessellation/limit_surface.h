@@ -1,0 +1,15 @@
+#pragma once
+
+#include "import/tessellation/patch.h"
+
+namespace ferry {
+
+// No face may have more points than this, and no point more faces. The cost of one grows with the
+// square of that number.
+inline constexpr uint32_t kMostValence = 1024;
+
+// The limit surface of a sound cage, by OpenSubdiv. It refines no more than one face at a time, and
+// keeps about `cache_bytes` of what it has worked out for irregular faces.
+std::unique_ptr<PatchSource> limit_surface(const Cage& cage, uint64_t cache_bytes);
+
+}  // namespace ferry

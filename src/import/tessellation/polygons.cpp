@@ -1,0 +1,81 @@
+#include "import/tessellation/polygons.h"
+
+#include "import/polygon.h"
+#include "import/tessellation/face_list.h"
+
+namespace ferry {
+namespace {
+
+constexpr size_t kFacesPerBatch = 4096;
+// Clipping ears takes cubic time at worst, so a face with more points than this becomes a fan.
+constexpr uint32_t kMostClippedPoints = 4096;
+
+class FlatSurface final : public PatchSource {
+ public:
+  explicit FlatSurface(const Cage& triangles) : cage_(triangles) {}
+
+  bool has_patch(uint32_t /*face*/) const override { return true; }
+
+  Patch patch(uint32_t face) const override {
+    std::array<PatchPoint, 3> corners;
+    for (size_t i = 0, corner = size_t{3} * face; i < 3; ++i, ++corner) {
+      corners[i] = {.position = to_double(cage_.points[cage_.face_points[corner]]),
+                    .normal = normalize_or(to_double(cage_.at_corner(cage_.normals, corner)), {}),
+                    .uv = cage_.at_corner(cage_.uvs, corner),
+                    .color = cage_.at_corner(cage_.colors, corner)};
+    }
+    return [corners, outward = cage_.left_handed ? -1.0 : 1.0](PatchPlace place) {
+      const auto& [a, b, c] = corners;
+      const auto [u, v] = place;
+      const Vec3d du = b.position - a.position;
+      const Vec3d dv = c.position - a.position;
+      const Vec3d facet = normalize_or(cross(du, dv), {}) * outward;
+      return PatchPoint{
+          .position = a.position + du * u + dv * v,
+          .tangents = {du, dv},
+          .normal = normalize_or(a.normal * (1 - u - v) + b.normal * u + c.normal * v, facet),
+          .uv = a.uv + (b.uv - a.uv) * to_float(u) + (c.uv - a.uv) * to_float(v),
+          .uv_tangents = {b.uv - a.uv, c.uv - a.uv},
+          .color = a.color * to_float(1 - u - v) + b.color * to_float(u) + c.color * to_float(v)};
+    };
+  }
+
+ private:
+  const Cage& cage_;
+};
+
+}  // namespace
+
+std::vector<RunBuilder::Triangle> triangles_of(const Cage& cage, uint32_t first, uint32_t size) {
+  if (size == 3 || size > kMostClippedPoints) {
+    std::vector<RunBuilder::Triangle> fan;
+    for (uint32_t i = 2; i < size; ++i) fan.push_back({0, i - 1, i});
+    return fan;
+  }
+  std::vector<Vec3f> outline(size);
+  for (uint32_t i = 0; i < size; ++i) outline[i] = cage.points[cage.face_points[first + i]];
+  return triangulate_polygon(outline);
+}
+
+void output_polygons(const Cage& cage, const MeshOutput& output) {
+  const FaceList faces(cage);
+  const auto add_face = [&](uint32_t face, RunBuilder& builder) {
+    const uint32_t first = faces.first_corners[face];
+    const uint32_t size = cage.face_sizes[face];
+    builder.add(triangles_of(cage, first, size), size, [&](uint32_t i) {
+      return RunBuilder::Vertex{
+          cage.points[cage.face_points[first + i]], cage.at_corner(cage.normals, first + i),
+          cage.at_corner(cage.uvs, first + i), cage.at_corner(cage.colors, first + i)};
+    });
+  };
+  for_each_batch(faces.drawn.size(), kFacesPerBatch, SIZE_MAX, [&](size_t first, size_t end) {
+    build_faces(cage, std::span(faces.drawn).subspan(first, end - first),
+                !cage.normals.values.empty(), output, add_face);
+  });
+}
+
+std::unique_ptr<PatchSource> flat_surface(const Cage& triangles) {
+  return std::make_unique<FlatSurface>(triangles);
+}
+
+}  // namespace ferry

@@ -1,0 +1,17 @@
+#pragma once
+
+#include "import/tessellation/patch.h"
+
+// Sound cages that are not subdivided.
+namespace ferry {
+
+// Of the face that has `size` corners from `first` on, as numbers of those corners from zero.
+std::vector<RunBuilder::Triangle> triangles_of(const Cage& cage, uint32_t first, uint32_t size);
+
+// For a cage that is not displaced either.
+void output_polygons(const Cage& cage, const MeshOutput& output);
+
+// Of a cage of triangles, which must outlive it.
+std::unique_ptr<PatchSource> flat_surface(const Cage& triangles);
+
+}  // namespace ferry

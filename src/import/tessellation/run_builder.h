@@ -1,0 +1,54 @@
+#pragma once
+
+#include <span>
+
+#include "bake/source.h"
+
+namespace ferry {
+
+// Takes runs of triangles, each with its material and object. Several threads may call it at once.
+using MeshOutput = std::function<void(Mesh)>;
+
+// Gathers triangles into runs that are small enough for every thread to hold one.
+class RunBuilder {
+ public:
+  using Triangle = std::array<uint32_t, 3>;
+
+  struct Vertex {
+    Vec3f position;
+    Vec3f normal;
+    Vec2f uv;
+    Rgb color;
+  };
+
+  struct Style {
+    std::shared_ptr<const Material> material;
+    std::string_view object;
+    bool has_normals = false;
+    bool has_uvs = false;
+    bool uses_palette = false;  // The colours take the place of the uvs: see vertex_colors.h.
+    bool is_reversed = false;   // The triangles come clockwise.
+  };
+
+  RunBuilder(Style style, const MeshOutput& output) : style_(std::move(style)), output_(output) {}
+
+  // The triangles share `count` vertices. Each of those is made only when a run needs it.
+  void add(std::span<const Triangle> triangles, size_t count,
+           const std::function<Vertex(uint32_t)>& vertex_at);
+  // Gives out the last run.
+  void flush();
+
+ private:
+  const Style style_;
+  const MeshOutput& output_;
+  Mesh run_;
+  std::vector<float> colors_;
+  std::vector<uint32_t> places_in_run_;
+};
+
+// Calls `work(first, end)` for each batch of so many of `count` items, on at most `threads` threads
+// of the calling TBB arena. The batches are the same for any number of threads.
+void for_each_batch(size_t count, size_t batch, size_t threads,
+                    const std::function<void(size_t, size_t)>& work);
+
+}  // namespace ferry
