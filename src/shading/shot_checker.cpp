@@ -43,6 +43,9 @@ void check_relations(const SpotLight& light, const Place& place) {
     (place / "inner_angle")
         .fail("must be at most outer_angle, {}, not {}", light.outer_angle, light.inner_angle);
   }
+  if (!light.gobo.empty() && !(light.outer_angle > 0 && light.outer_angle < 90))
+    (place / "outer_angle")
+        .fail("must be above 0 and below 90 with a gobo, not {}", light.outer_angle);
 }
 
 void check_relations(const DistantLight& light, const Place& place) {
@@ -133,7 +136,10 @@ void check_links(const LinkSets& sets, std::string_view key, const Place& place)
 
 void check_relations(const Shot& shot, const Place& place) {
   const auto [x0, y0, x1, y1] = shot.window();
-  if (x0 >= x1 || y0 >= y1 || x1 > shot.width || y1 > shot.height) {
+  if (!shot.crop && max(x1, y1) > kMaxResolution)
+    (place / "overscan")
+        .fail("makes the image {}x{}, but a side may be at most {}", x1, y1, kMaxResolution);
+  if (shot.crop && (x0 >= x1 || y0 >= y1 || x1 > shot.width || y1 > shot.height)) {
     (place / "crop")
         .fail("{},{},{},{} must hold at least one pixel, and lie inside the {}x{} frame", x0, y0,
               x1, y1, shot.width, shot.height);

@@ -23,6 +23,15 @@ class Denoise(PictureTest):
         super().setUp()
         self.wheel_python("denoiser")
 
+    def by_intel(self, *options, **images):
+        command = [next(WHEELS.glob("denoiser/**/oidnDenoise")), "--device", "cpu", "--threads", "2"]
+        for role, values in images.items():
+            head = f"PF\n{values.shape[1]} {values.shape[0]}\n-1.0\n".encode()
+            command += [f"--{role}", self.write(f"{role}.pfm", head + values[::-1].tobytes())]
+        subprocess.run([*command, *options, "-o", "o.pfm"], cwd=self.folder, check=True, capture_output=True)
+        result = (self.folder / "o.pfm").read_bytes()[-values.nbytes :]
+        return numpy.frombuffer(result, "<f4").reshape(values.shape)[::-1]
+
     def test_a_noisy_furnace_becomes_its_closed_form(self):
         """In a box that emits 1 and reflects 0.7, the radiance is 1 / 0.3 everywhere."""
         box = Gltf().add(cube().inside_out(), lambert(0.7, emission=1))
@@ -34,15 +43,9 @@ class Denoise(PictureTest):
     def test_the_layer_is_what_intels_program_makes_of_the_beauty_and_the_guides(self):
         image = self.render(still_life(), "--denoise", "--crop", "3,5,44,30", **VIEW, spp=4, lights=LIGHTS)
         normal = numpy.stack([image[f"normal.{axis}"] for axis in "XYZ"], -1)
-        height, width, _ = normal.shape
-        command = [next(WHEELS.glob("denoiser/**/oidnDenoise")), "--device", "cpu", "-o", "o.pfm"]
-        for option, values in (("hdr", image.rgb), ("alb", layer(image, "albedo")), ("nrm", normal)):
-            head = f"PF\n{width} {height}\n-1.0\n".encode()
-            command += [f"--{option}", self.write(f"{option}.pfm", head + values[::-1].tobytes())]
-        subprocess.run([*command, "--threads", "2"], cwd=self.folder, check=True, capture_output=True)
-        expected = numpy.frombuffer((self.folder / "o.pfm").read_bytes()[-normal.nbytes :], "<f4")
-        found = layer(image, "denoised")
-        numpy.testing.assert_allclose(found, expected.reshape(found.shape)[::-1], rtol=1e-4)
+        guides = {"alb": self.by_intel(alb=layer(image, "albedo")), "nrm": self.by_intel(nrm=normal)}
+        expected = self.by_intel("--clean_aux", hdr=image.rgb, **guides)
+        numpy.testing.assert_allclose(layer(image, "denoised"), expected, rtol=1e-4)
 
     def test_the_beauty_stays_exact_and_a_png_shows_the_denoised_layer(self):
         shot = self.write_shot(**VIEW, spp=2, lights=LIGHTS)

@@ -4,16 +4,16 @@
 #include "coordinator/api/job_watcher.h"
 #include "coordinator/api/region_heat_map.h"
 #include "coordinator/drain/drainer.h"
-#include "coordinator/scenes/harbor_builder.h"
+#include "coordinator/scenes/scene_library.h"
 
 namespace ferry {
 
-// Answers clients. Whatever it tells them of a job comes after a linearizable read, so a deposed
-// leader that does not yet know it can never show a count that has since been passed.
+// Answers clients' API requests at the leader. Every answer about a job waits for a linearizable
+// read of etcd. So a leader that has been deposed without knowing it can never show a stale count.
 class ApiHandler {
  public:
   ApiHandler(LeaderContext& context, const Membership& membership, BlobDirectory& directory,
-             SceneLibrary& library, HarborBuilder& builder, JobBoard& board, Drainer& drainer);
+             SceneLibrary& library, JobBoard& board, Drainer& drainer);
 
   void handle(const pb::ApiRequest& request, const Reply& reply);
   pb::FarmInfo describe_farm() const;
@@ -42,13 +42,12 @@ class ApiHandler {
   const Membership& membership_;
   BlobDirectory& directory_;
   SceneLibrary& library_;
-  HarborBuilder& builder_;
   JobBoard& board_;
   Drainer& drainer_;
   BakeApi bakes_;
   RegionHeatMap heat_maps_;
   JobWatcher watcher_{context_, board_, [this](uint32_t job) { return describe_job(job); }};
-  std::map<std::string, Upload> uploads_;  // By request key.
+  std::map<std::string, Upload> uploads_;  // Images that clients are about to send, by request key.
   Lifetime lifetime_;
 };
 

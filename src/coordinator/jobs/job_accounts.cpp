@@ -9,7 +9,8 @@ double fraction(uint64_t part, uint64_t whole) {
   return static_cast<double>(part) / static_cast<double>(max<uint64_t>(whole, 1));
 }
 
-// A worker's threads all wait for the scene together, and only at the start.
+// A worker's threads all wait for the scene together, at the start, so that wait shows when it was
+// ready.
 void add_timeline(const pb::JobRecord& record, std::vector<double> staging_seconds,
                   pb::Explanation::Timeline& timeline) {
   const auto since_submit = [&](double at) { return max(0.0, at - record.submitted_at()); };
@@ -22,6 +23,8 @@ void add_timeline(const pb::JobRecord& record, std::vector<double> staging_secon
   timeline.set_ready(timeline.started() + staging_seconds[staging_seconds.size() / 2]);
 }
 
+}  // namespace
+
 void add_retries(const pb::JobCounters& counters, uint64_t paths, pb::Explanation& explanation) {
   const uint64_t started = paths + counters.retried_paths();
   explanation.set_retried_share(fraction(counters.retried_paths(), started));
@@ -33,8 +36,6 @@ void add_retries(const pb::JobCounters& counters, uint64_t paths, pb::Explanatio
   retries.set_timed_out(fraction(counters.timed_out_paths(), started));
   explanation.set_returned_share(fraction(counters.returned_rays(), counters.hops()));
 }
-
-}  // namespace
 
 void JobAccounts::hear(WorkerNumber worker, const pb::JobReport& report) {
   if (report.counters().cpu_microseconds() == 0 || summary_) return;
