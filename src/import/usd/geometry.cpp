@@ -62,6 +62,7 @@ Cage read_cage(const Record& record, const Materials& materials) {
   cage.colors = corner_values<Rgb>(record, fields["colors"]);
   cage.normals = corner_values<Vec3f>(record, fields["normals"]);
   for (const Json& key : fields["materials"].elements()) cage.parts.push_back(materials.find(key));
+  if (cage.parts.empty()) fields["materials"].fail("is empty");
   cage.face_parts = record.array<uint32_t>(fields["face_parts"]);
   cage.object = object_of(fields);
   return cage;

@@ -1,7 +1,6 @@
 #include "import/usd/stream.h"
 
-#include <tbb/task_arena.h>
-
+#include "base/units.h"
 #include "import/bounded_tasks.h"
 #include "import/image_file.h"
 #include "import/invertible.h"
@@ -11,6 +10,8 @@
 
 namespace ferry::usd {
 namespace {
+
+constexpr uint64_t kRunMemory = 8 * kMegabyte;  // For the triangles on their way to the sink.
 
 // Runs `work`, and starts the message of a BadInput with `place` unless it has that already.
 template <typename Work>
@@ -23,16 +24,28 @@ void blaming(const std::string& place, const Work& work) {
   }
 }
 
+// At least what `tessellate` needs, for a record of that size.
+uint64_t memory_for(const Curves&, uint64_t size) { return kRunMemory + size; }
+uint64_t memory_for(const Cage& cage, uint64_t size) {
+  constexpr uint64_t kPlainFactor = 8;
+  constexpr uint64_t kSubdividedFactor = 48;
+  if (std::ranges::any_of(cage.parts, [](const CagePart& part) { return !!part.displacement; }))
+    return UINT64_MAX;
+  return cage.scheme == Cage::Scheme::kNone ? kPlainFactor * size
+                                            : kRunMemory + kSubdividedFactor * size;
+}
+
 class StreamReader {
  public:
-  // A quarter of the memory is for the records that are being tessellated, and half for that work.
+  // One record may take a quarter of the memory, and so may the prototypes' lists. The rest is for
+  // tessellating.
   StreamReader(uint64_t memory, SceneSink& sink, Warnings& warnings)
-      : memory_(memory),
+      : work_memory_(memory / 2),
         sink_(sink),
         warnings_(warnings),
         materials_(sink_, warnings),
         prototypes_(sink, memory / 4),
-        tasks_(max<uint64_t>(memory / 2 / kSmallWorkMemory, 1) - 1) {}
+        tasks_(kMostTasks) {}
 
   void take(const Record& record) {
     const std::string& kind = record.kind();
@@ -74,16 +87,9 @@ class StreamReader {
   }
 
  private:
-  // Small records are tessellated side by side, each within this much. Any other is tessellated
-  // alone, though on all the threads.
-  static constexpr uint64_t kSmallWorkMemory = 16 * kMegabyte;
-  static constexpr uint64_t kSmallRecord = 256 * kKilobyte;
+  static constexpr size_t kMostTasks = 256;
 
-  static bool is_displaced(const Curves&) { return false; }
-  static bool is_displaced(const Cage& cage) {
-    return std::ranges::any_of(cage.parts, [](const CagePart& p) { return !!p.displacement; });
-  }
-
+  // Records are tessellated side by side, as long as the sum of what they may need fits.
   template <typename Geometry>
   void add_geometry(const Record& record, Geometry geometry) {
     const std::vector<Transform> given = record.array<Transform>(record.fields()["transform"]);
@@ -91,26 +97,27 @@ class StreamReader {
     const std::optional<Transform> transform = invertible(given.empty() ? Transform{} : given[0]);
     if (!transform) return;
 
-    const bool is_small = record.size() <= kSmallRecord && !is_displaced(geometry);
-    auto work = [this, geometry = std::move(geometry), transform = *transform, prototype,
-                 place = record.place()] {
+    const uint64_t memory = min(memory_for(geometry, record.size()), work_memory_);
+    if (promised_ + memory > work_memory_) tasks_.finish();
+    promised_ += memory;
+    tasks_.run([this, geometry = std::move(geometry), transform = *transform, prototype, memory,
+                place = record.place()] {
       const MeshOutput output = [&](Mesh mesh) {
         sink_.add_mesh(std::move(mesh), transform, prototype, place);
       };
       blaming(place, [&] {
         if constexpr (std::is_same_v<Geometry, Cage>) {
-          tessellate(geometry, memory_ / 2, output);
+          tessellate(geometry, {memory, sink_.scratch()}, output);
         } else {
           tessellate(geometry, output);
         }
       });
-    };
-    if (is_small) return tasks_.run(std::move(work));
-    tasks_.finish();
-    work();
+      promised_ -= memory;
+    });
   }
 
-  const uint64_t memory_;
+  const uint64_t work_memory_;
+  std::atomic<uint64_t> promised_ = 0;  // To the tasks that have not ended.
   UdimSink sink_;
   Warnings& warnings_;
   Materials materials_;
