@@ -24,10 +24,10 @@ struct Format {
   Importer import;
 };
 
-constexpr Format kFormats[] = {{".pbrt", import_pbrt},
-                               {".pbrt.gz", import_pbrt},
-                               {".gltf", import_gltf},
-                               {".glb", import_gltf}, {".usd", import_usd}, {".usda", import_usd}, {".usdc", import_usd}, {".usdz", import_usd}};
+constexpr Format kFormats[] = {{".pbrt", import_pbrt}, {".pbrt.gz", import_pbrt},
+                               {".gltf", import_gltf}, {".glb", import_gltf},
+                               {".usd", import_usd},   {".usda", import_usd},
+                               {".usdc", import_usd},  {".usdz", import_usd}};
 
 const Format* find_format(const fs::path& path) {
   std::string name = path.filename().string();
@@ -62,7 +62,8 @@ std::vector<std::string> shot_names(std::span<const fs::path> files) {
   return names;
 }
 
-std::vector<ImportedShot> import_all(std::span<const fs::path> files, SceneSink& sink, Warnings& warnings, const ImportOptions& options) {
+std::vector<ImportedShot> import_all(std::span<const fs::path> files, SceneSink& sink,
+                                     Warnings& warnings, const ImportOptions& options) {
   if (files.size() == 1) return {find_format(files[0])->import(files[0], sink, warnings, options)};
   std::vector<ImportedShot> shots;
   uint64_t first_digest = 0;

@@ -15,7 +15,8 @@ bool is_source_file(const std::filesystem::path& path);
 class SourceFiles {
  public:
   // Throws BadInput unless they are all source files.
-  SourceFiles(std::span<const std::filesystem::path> files, Warnings& warnings, ImportOptions options = {});
+  SourceFiles(std::span<const std::filesystem::path> files, Warnings& warnings,
+              ImportOptions options = {});
 
   std::string scene_name() const;
   // It may be done again and again. The shots are those of the first time.

@@ -73,7 +73,8 @@ void SourceMesh::append(const Mesh& run) {
   for (const Vec3f position : run.positions) positions.push_back(position);
   for (const Vec3f normal : run.normals) normals.push_back(normal);
   for (const Vec2f uv : run.uvs) uvs.push_back(uv);
-  for (const auto& [a, b, c] : run.triangles) triangles.push_back({first + a, first + b, first + c});
+  for (const auto& [a, b, c] : run.triangles)
+    triangles.push_back({first + a, first + b, first + c});
 }
 
 }  // namespace ferry

@@ -24,7 +24,9 @@ uint32_t wrap_index(float position, uint32_t size, Wrap wrap) {
   return static_cast<uint32_t>(clamp(position, 0.0f, end - 1));
 }
 
-Rgba between(Rgba a, Rgba b, float t) { return {mix(a.color, b.color, t), mix(a.alpha, b.alpha, t)}; }
+Rgba between(Rgba a, Rgba b, float t) {
+  return {mix(a.color, b.color, t), mix(a.alpha, b.alpha, t)};
+}
 
 Rgba bilinear(const TexelImage& image, Vec2f position, Wrap wrap) {
   const float x = position.x * static_cast<float>(image.width) - 0.5f;
@@ -149,7 +151,8 @@ Texture combine(std::string_view operation, TextureUse use, const TexelFunction&
   const bool in_place = aligned(inputs);
   Pattern result;
   result.source.key = hash_of(hash_text(operation), use);
-  for (const Texture& input : inputs) result.source.key = hash_of(result.source.key, input.hash()) | 1;
+  for (const Texture& input : inputs)
+    result.source.key = hash_of(result.source.key, input.hash()) | 1;
   result.source.name = first->pattern->source.name;
   for (const Texture& input : inputs) {
     if (!input.pattern) continue;

@@ -47,7 +47,8 @@ Cage drum(uint32_t sides, float sharpness) {
   add_face(cap);
   add_face({0, 1, sides + 1});
   add_face({0, sides + 1, sides});
-  for (uint32_t i = 1; i < sides; ++i) add_face({i, (i + 1) % sides, sides + (i + 1) % sides, sides + i});
+  for (uint32_t i = 1; i < sides; ++i)
+    add_face({i, (i + 1) % sides, sides + (i + 1) % sides, sides + i});
   cap.push_back(sides);
   cage.crease_points = cap;
   cage.crease_lengths = {sides + 1};
@@ -66,7 +67,8 @@ Cage grid(uint32_t cells, Scheme scheme) {
       if (x == cells || y == cells) continue;
       const uint32_t first = y * (cells + 1) + x;
       cage.face_sizes.push_back(4);
-      cage.face_points.insert(cage.face_points.end(), {first, first + 1, first + cells + 2, first + cells + 1});
+      cage.face_points.insert(cage.face_points.end(),
+                              {first, first + 1, first + cells + 2, first + cells + 1});
     }
   }
   return cage;
@@ -77,7 +79,8 @@ ImageSource image_of(uint32_t side, const std::function<float(float, float)>& he
     TexelImage image{side, side, TexelFormat::kFloat};
     const auto middle = [&](uint32_t i) { return (to_float(i) + 0.5f) / to_float(side); };
     for (uint32_t i = 0; i < side * side; ++i) {
-      image.texels.push_back(encode_texel(image.format, {Rgb::gray(height(middle(i % side), middle(i / side)))}));
+      image.texels.push_back(
+          encode_texel(image.format, {Rgb::gray(height(middle(i % side), middle(i / side)))}));
     }
     return image;
   };
@@ -85,7 +88,11 @@ ImageSource image_of(uint32_t side, const std::function<float(float, float)>& he
 }
 
 Displacement noise(uint32_t side) {
-  return {.image = image_of(side, [](float x, float y) { return to_float(static_cast<uint32_t>(hash_of(bits_of(x), bits_of(y)) % 100)); }),
+  return {.image = image_of(side,
+                            [](float x, float y) {
+                              return to_float(
+                                  static_cast<uint32_t>(hash_of(bits_of(x), bits_of(y)) % 100));
+                            }),
           .binding = {.strength = 0.001f}};
 }
 
@@ -101,7 +108,8 @@ TEST(Cage, ACubeBecomesTheKnownLimitSurface) {
     EXPECT_NEAR(surface.reach({0, 0, 1}), 68.0 / 81, 2e-3);
     EXPECT_NEAR(surface.volume(), 8 * 0.327552, 0.012);
     EXPECT_LT(surface.triangles(), 8000);
-    surface.for_each_vertex([](Vec3d p, Vec3d normal, Vec2f) { ASSERT_GT(dot(normalize(p), normal), 0.99); });
+    surface.for_each_vertex(
+        [](Vec3d p, Vec3d normal, Vec2f) { ASSERT_GT(dot(normalize(p), normal), 0.99); });
   }
 }
 
@@ -173,7 +181,8 @@ TEST(Displacement, TheHeightsAndNormalsAreThoseOfTheImage) {
   for (const Scheme scheme : {Scheme::kNone, Scheme::kCatmullClark}) {
     Cage cage = grid(2, scheme);
     const auto wave = [](float x, float) { return elementary::sin_cos_turns(x).sin; };
-    cage.parts[0].displacement = {.image = image_of(128, wave), .binding = {.strength = 0.1f}, .offset = 2};
+    cage.parts[0].displacement = {
+        .image = image_of(128, wave), .binding = {.strength = 0.1f}, .offset = 2};
     const Tessellated surface(cage);
     EXPECT_GE(surface.triangles(), 2 * 128 * 128);
     EXPECT_LE(surface.triangles(), 5 * 128 * 128);
@@ -209,7 +218,8 @@ TEST(Displacement, TilesNeedNotFitInMemoryTogether) {
                             .binding = {.transform = {{2, 0}, {0, -2}, {0, 1}}},
                             .edge_length = 0.01};
   for (const UdimNumber number : {1001, 1002, 1011}) {
-    displacement.tiles[number] = image_of(1024, [=](float, float y) { return to_float(1U * number) - 1000 + y; });
+    displacement.tiles[number] =
+        image_of(1024, [=](float, float y) { return to_float(1U * number) - 1000 + y; });
   }
   cage.parts[0].displacement = displacement;
   const Tessellated surface(cage, 7 * kMegabyte);
@@ -219,7 +229,8 @@ TEST(Displacement, TilesNeedNotFitInMemoryTogether) {
     const double tile = p.y < 0.5 ? (p.x < 0.5 ? 1 : 2) : 11;
     ASSERT_NEAR(p.z, min(p.x, p.y) > 0.5 ? -1 : tile + 1 - std::fmod(2 * p.y, 1), 1e-4);
   });
-  EXPECT_THAT([&] { Tessellated(cage, 3 * kMegabyte); }, ThrowsMessage<BadInput>(HasSubstr("--memory")));
+  EXPECT_THAT([&] { Tessellated(cage, 3 * kMegabyte); },
+              ThrowsMessage<BadInput>(HasSubstr("--memory")));
 }
 
 TEST(Displacement, AHugeImageMakesNoMoreThanTheLimitOfTriangles) {
@@ -227,7 +238,8 @@ TEST(Displacement, AHugeImageMakesNoMoreThanTheLimitOfTriangles) {
   cage.parts[0].displacement = noise(16);
   cage.parts[0].displacement->binding.transform = {{1e4, 0}, {0, 1e4}};
   std::atomic<size_t> triangles = 0;
-  tessellate(cage, {32 * kMegabyte, TemporaryFolder().path()}, [&](const Mesh& run) { triangles += run.triangles.size(); });
+  tessellate(cage, {32 * kMegabyte, TemporaryFolder().path()},
+             [&](const Mesh& run) { triangles += run.triangles.size(); });
   EXPECT_NEAR(triangles, 1 << 21, 1 << 16);
 }
 
@@ -256,7 +268,8 @@ TEST(Cage, APointBetweenOnlyTwoFacesOrTwiceInOneLeavesTheSurfaceClosed) {
   cage.uvs = {};
   cage.points.insert(cage.points.end(), {{-0.5f, -1, 1}, {0, -1, 1}, {0.5f, -1, 1}});
   cage.face_sizes = {7, 5, 7, 4, 4, 4};
-  cage.face_points = {4, 8, 9, 10, 5, 7, 6, 0, 2, 2, 3, 1, 0, 1, 5, 10, 9, 8, 4, 2, 6, 7, 3, 0, 4, 6, 2, 1, 3, 7, 5};
+  cage.face_points = {4, 8, 9, 10, 5, 7, 6, 0, 2, 2, 3, 1, 0, 1, 5, 10,
+                      9, 8, 4, 2,  6, 7, 3, 0, 4, 6, 2, 1, 3, 7, 5};
   cage.crease_points = {8, 9};
   cage.crease_lengths = {2};
   cage.crease_sharpness = {10};
@@ -272,7 +285,8 @@ Cage tangle(Random& random) {
             .uv_rule = static_cast<Cage::UvRule>(random.below(6)),
             .parts = {{}, {.displacement = noise(2)}}};
   const auto number = [&] { return to_float(static_cast<uint32_t>(random.below(3))); };
-  for (size_t i = 1 + random.below(9); i > 0; --i) cage.points.push_back({number(), number(), number()});
+  for (size_t i = 1 + random.below(9); i > 0; --i)
+    cage.points.push_back({number(), number(), number()});
   const auto point = [&] { return static_cast<uint32_t>(random.below(cage.points.size())); };
   for (size_t face = random.below(7); face > 0; --face) {
     cage.face_sizes.push_back(cage.scheme == Scheme::kLoop ? 3 : random.below(7));

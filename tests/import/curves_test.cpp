@@ -59,12 +59,15 @@ TEST(Curves, RibbonsFaceTheirNormalsAndTakeValuesAtEveryRate) {
   ribbons.counts = {2, 4};
   ribbons.normals = {Rate::kUniform, {{0, 1, 0}, {1, 0, 2}}};
   const std::pair<Curves::Values<float>, double> kCases[] = {
-      {{Rate::kUniform, {9, 2}}, 6}, {{Rate::kVarying, {9, 2, 0}}, 3}, {{Rate::kVertex, {9, 9, 0, 1, 2, 3}}, 4.5}};
+      {{Rate::kUniform, {9, 2}}, 6},
+      {{Rate::kVarying, {9, 2, 0}}, 3},
+      {{Rate::kVertex, {9, 9, 0, 1, 2, 3}}, 4.5}};
   for (const auto& [widths, area] : kCases) {
     ribbons.widths = widths;
     const Tessellated ribbon(ribbons);
     EXPECT_NEAR(ribbon.area(), area, 1e-5);
-    ribbon.for_each_triangle([](Vec3d a, Vec3d b, Vec3d c) { EXPECT_GE(cross(b - a, c - a).z, 0); });
+    ribbon.for_each_triangle(
+        [](Vec3d a, Vec3d b, Vec3d c) { EXPECT_GE(cross(b - a, c - a).z, 0); });
     ribbon.for_each_vertex([](Vec3d, Vec3d normal, Vec2f) { EXPECT_THAT(normal, is_at(0, 0, 1)); });
   }
   ribbons.widths.values.pop_back();
@@ -84,27 +87,33 @@ class PbrtTessellation : public PbrtTest {
 };
 
 TEST_F(PbrtTessellation, CurvesOfBothDegreesAndBases) {
-  const std::string arch = R"(Shape "curve" "float width" 0.001 "integer degree" 2 "point3 P" [0 0 0  1 2 0  2 0 0])";
+  const std::string arch =
+      R"(Shape "curve" "float width" 0.001 "integer degree" 2 "point3 P" [0 0 0  1 2 0  2 0 0])";
   gather(arch);
   EXPECT_NEAR(all.reach({0, 1, 0}), 1, 0.02);
   gather(arch + R"("string basis" "bspline")");
   EXPECT_NEAR(all.reach({0, 1, 0}), 1.5, 0.02);
   EXPECT_NEAR(all.reach({1, 0, 0}), 1.5, 0.002);
-  gather(R"(Shape "curve" "string type" "ribbon" "normal N" [0 0 1 0 0 1] "float width0" 2 "float width1" 0
+  gather(
+      R"(Shape "curve" "string type" "ribbon" "normal N" [0 0 1 0 0 1] "float width0" 2 "float width1" 0
             "point3 P" [0 0 0  1 0 0  2 0 0  3 0 0])");
   EXPECT_NEAR(all.area(), 3, 1e-5);
 }
 
 TEST_F(PbrtTessellation, APlyMeshIsDisplacedInItsOwnSpaceAndDicedInTheWorlds) {
-  write("square.ply",
-        "ply\nformat ascii 1.0\nelement vertex 4\nproperty float x\nproperty float y\nproperty float z\n"
-        "property float u\nproperty float v\nelement face 1\nproperty list uchar int vertex_indices\n"
-        "end_header\n0 0 0 0 0\n1 0 0 1 0\n1 1 0 1 1\n0 1 0 0 1\n4 0 1 2 3\n");
+  write(
+      "square.ply",
+      "ply\nformat ascii 1.0\nelement vertex 4\nproperty float x\nproperty float y\nproperty float "
+      "z\n"
+      "property float u\nproperty float v\nelement face 1\nproperty list uchar int vertex_indices\n"
+      "end_header\n0 0 0 0 0\n1 0 0 1 0\n1 1 0 1 1\n0 1 0 0 1\n4 0 1 2 3\n");
   write_image("ramp.pfm", {{1}, {0}});
-  gather(R"(Texture "ramp" "float" "imagemap" "string filename" "ramp.pfm" "float scale" 3 "string wrap" "clamp"
+  gather(
+      R"(Texture "ramp" "float" "imagemap" "string filename" "ramp.pfm" "float scale" 3 "string wrap" "clamp"
             Scale 10 10 10
             Shape "plymesh" "string filename" "square.ply" "texture displacement" "ramp" "float edgelength" 0.5)");
-  all.for_each_vertex([](Vec3d p, Vec3d, Vec2f) { ASSERT_NEAR(p.z, 3 * clamp(2 * p.y - 0.5, 0.0, 1.0), 1e-5); });
+  all.for_each_vertex(
+      [](Vec3d p, Vec3d, Vec2f) { ASSERT_NEAR(p.z, 3 * clamp(2 * p.y - 0.5, 0.0, 1.0), 1e-5); });
   EXPECT_GT(all.triangles(), 2 * 20 * 20);
   EXPECT_LT(all.triangles(), 2 * 30 * 30);
 }

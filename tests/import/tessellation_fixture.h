@@ -35,7 +35,8 @@ struct Tessellated {
       }
     }
   }
-  void for_each_vertex(const std::function<void(Vec3d position, Vec3d normal, Vec2f uv)>& take) const {
+  void for_each_vertex(
+      const std::function<void(Vec3d position, Vec3d normal, Vec2f uv)>& take) const {
     for (const Mesh& run : runs) {
       for (size_t i = 0; i < run.positions.size(); ++i) {
         take(to_double(run.positions[i]), run.normals.empty() ? Vec3d{} : to_double(run.normals[i]),

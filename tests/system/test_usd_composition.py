@@ -165,7 +165,7 @@ class BrokenStages(UsdTest):
         self.ferry("info", "baked", "--verify")
 
     def test_a_layer_that_cannot_be_read_is_named(self):
-        self.assert_refused(self.write("text.usda", '#usda 1.0\ndef Mesh "s" {\n  what\n'), "line 3")
+        self.assert_refused(self.write("text.usda", '#usda 1.0\ndef Mesh "s" {\n  what\n'), "text.usda:3")
         self.assert_refused(self.write("short.usdc", b"PXR-USDC" + bytes(200)))
         self.assert_refused(self.write("other.usdz", "no zip"))
         self.assert_refused(self.stage(prim("", "p", metadata="payload = @text.usda@</s>")), "text.usda", "/p")
@@ -200,7 +200,7 @@ class BrokenStages(UsdTest):
         self.assert_warned_once("/fog: volumes")
         self.assert_warned_once("/car/body: ", "not blurred")
         self.assert_warned_once("/wax/surface: subsurface")
-        self.assertEqual(len(self.warnings), 4)  # The other says that the stage has no light.
+        self.assertEqual(len(self.warnings), 3)
 
     def test_without_the_wheel_the_message_says_what_to_run(self):
         without = os.environ | {"FERRY_WHEELS": str(self.folder / "nowhere")}

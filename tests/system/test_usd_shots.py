@@ -72,7 +72,7 @@ class Lights(UsdTest):
                 'uniform pathExpression collection:lightLink:membershipExpression = "//s2"', "bool inputs:shadow:enable = 0"),
             sun("blue", BLUE),
         )
-        self.assert_row(self.render(stage).rgb, [RED, BLACK, (1, 1, 0)])
+        self.assert_row(self.render(stage, spp=512).rgb, [RED, BLACK, (1, 1, 0)])
         red = self.shot(stage)["lights"][0]
         self.assertEqual((red["name"], red["illuminates"], red["shadowed_by"]), ("/red", ["/set/s0", "/set/s2"], ["!/roof/s"]))
         self.assert_row(self.render(stage, lights=[red | {"illuminates": ["/set/s1"]}]).rgb, [BLACK, RED, BLACK])

@@ -46,10 +46,12 @@ fs::path wheel_environment(const std::string& group) {
       fs::exists(installer)
           ? fmt::format("Run `{} {}`, which installs it there", installer.string(), group)
           : fmt::format(
-                "In Ferry's source folder, run `./run wheels {}`, which installs it in build/wheels",
+                "In Ferry's source folder, run `./run wheels {}`, which installs it in "
+                "build/wheels",
                 group);
-  throw Failure("the optional part '{}' is not in {}. {}. FERRY_WHEELS names another folder for both",
-                group, wheels.string(), remedy);
+  throw Failure(
+      "the optional part '{}' is not in {}. {}. FERRY_WHEELS names another folder for both", group,
+      wheels.string(), remedy);
 }
 
 fs::path wheel_packages(const std::string& group) {

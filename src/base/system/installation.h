@@ -14,8 +14,8 @@ std::filesystem::path own_program();
 std::filesystem::path find_etcd();
 
 // The virtual environment that `./run wheels GROUP` makes, in FERRY_WHEELS or else in the folder
-// `wheels` beside this program or in the Debian package's lib/ferry, and the folder of its packages.
-// Both throw Failure, saying what to run.
+// `wheels` beside this program or in the Debian package's lib/ferry, and the folder of its
+// packages. Both throw Failure, saying what to run.
 std::filesystem::path wheel_environment(const std::string& group);
 std::filesystem::path wheel_packages(const std::string& group);
 

@@ -39,7 +39,8 @@ void bake(const BakeCommandOptions& options) {
 
 void add_bake_command(CLI::App& program) {
   const auto options = std::make_shared<BakeCommandOptions>();
-  CLI::App& command = *program.add_subcommand("bake", "Turn a pbrt-v4, glTF or USD file into a scene");
+  CLI::App& command =
+      *program.add_subcommand("bake", "Turn a pbrt-v4, glTF or USD file into a scene");
   command.add_option("FILE", options->files, "A pbrt, glTF or USD file, or several")
       ->type_name("FILE")
       ->required();

@@ -1,10 +1,10 @@
 #include <set>
 
 #include "base/error.h"
+#include "base/system/installation.h"
 #include "cli/commands/commands.h"
 #include "cli/ops/etcd/gate.h"
 #include "cli/ops/etcd/member_folder.h"
-#include "base/system/installation.h"
 #include "cli/options/node_options.h"
 
 namespace ferry {

@@ -4,6 +4,7 @@
 #include "cli/commands/farm_scenes.h"
 #include "cli/ops/signals.h"
 #include "cli/options/artist_option.h"
+#include "cli/options/options.h"
 #include "cli/options/shot_options.h"
 #include "import/shot_files.h"
 #include "live/live_server.h"
@@ -29,7 +30,7 @@ SceneOutline find_scene(const LiveOptions& options) {
   if (is_local_scene(name)) {
     const auto check = [&](std::span<const NamedShot> shots) { options.shot.file(shots); };
     name = push_from_disk(farm, {.path = name,
-.import = options.import,
+                                 .import = options.import,
                                  .even_if_held = false,
                                  .check_shots = check,
                                  .muted_warnings = options.shot.moot_warnings()})

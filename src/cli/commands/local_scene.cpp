@@ -20,11 +20,12 @@ void print_warnings(const Warnings& warnings) {
   }
 }
 
-LocalScene::LocalScene(const fs::path& path, const BakeOptions& options, const ImportOptions& import,
-                       const std::vector<std::string>& muted_warnings)
+LocalScene::LocalScene(const fs::path& path, const BakeOptions& options,
+                       const ImportOptions& import, const std::vector<std::string>& muted_warnings)
     : folder_(baked(path, options, import, muted_warnings)) {}
 
-fs::path LocalScene::baked(const fs::path& path, const BakeOptions& options, const ImportOptions& import,
+fs::path LocalScene::baked(const fs::path& path, const BakeOptions& options,
+                           const ImportOptions& import,
                            const std::vector<std::string>& muted_warnings) {
   if (SceneFolder::exists_at(path)) return path;
   if (!fs::exists(path)) throw BadInput("{}: there is no such file or folder", path.string());

@@ -22,13 +22,15 @@ void print_warnings(const Warnings& warnings);
 class LocalScene {
  public:
   // The bake's warnings are printed, but for those that are muted.
-  LocalScene(const std::filesystem::path& path, const BakeOptions& options, const ImportOptions& import,
- const std::vector<std::string>& muted_warnings = {});
+  LocalScene(const std::filesystem::path& path, const BakeOptions& options,
+             const ImportOptions& import, const std::vector<std::string>& muted_warnings = {});
 
   const SceneFolder& folder() const { return folder_; }
 
  private:
-  std::filesystem::path baked(const std::filesystem::path& path, const BakeOptions& options, const ImportOptions& import, const std::vector<std::string>& muted_warnings);
+  std::filesystem::path baked(const std::filesystem::path& path, const BakeOptions& options,
+                              const ImportOptions& import,
+                              const std::vector<std::string>& muted_warnings);
 
   std::optional<TemporaryDraft> temporary_;
   SceneFolder folder_;

@@ -26,8 +26,7 @@ void push(const PushOptions& options) {
 void add_push_command(CLI::App& program) {
   const auto options = std::make_shared<PushOptions>();
   CLI::App& command = *program.add_subcommand("push", "Put a scene on a farm");
-  command
-      .add_option("SCENE", options->order.path, "A baked folder, or a pbrt, glTF or USD file")
+  command.add_option("SCENE", options->order.path, "A baked folder, or a pbrt, glTF or USD file")
       ->type_name("PATH")
       ->required();
   command

@@ -21,7 +21,8 @@ struct ShotCommandOptions {
 
 SceneOutline find_scene(const ShotCommandOptions& options) {
   if (is_local_scene(options.scene))
-    return SceneOutline::of(*LocalScene(options.scene, {memory_limit() / 2}, options.import).folder().index());
+    return SceneOutline::of(
+        *LocalScene(options.scene, {memory_limit() / 2}, options.import).folder().index());
   FarmClient farm = options.farm.connect(FarmOption::Waiting::kForAWhile);
   return find_on_farm(farm, options.farm, options.scene);
 }

@@ -4,6 +4,7 @@
 #include "cli/commands/commands.h"
 #include "cli/commands/farm_scenes.h"
 #include "cli/commands/order_options.h"
+#include "cli/options/options.h"
 #include "cli/options/shot_options.h"
 #include "client/jobs.h"
 #include "shading/shot_json.h"
@@ -75,7 +76,7 @@ void submit(const SubmitOptions& options) {
   if (is_local_scene(name)) {
     const auto check = [&](std::span<const NamedShot> shots) { options.shot.choose(shots); };
     name = push_from_disk(farm, {.path = name,
-.import = options.import,
+                                 .import = options.import,
                                  .even_if_held = false,
                                  .check_shots = check,
                                  .muted_warnings = options.shot.moot_warnings()})

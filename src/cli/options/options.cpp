@@ -9,9 +9,9 @@
 #include "bake/bake_options.h"
 #include "base/error.h"
 #include "base/units.h"
+#include "coordinator/config/replica_allowance.h"
 #include "import/importer.h"
 #include "import/parse_number.h"
-#include "coordinator/config/replica_allowance.h"
 #include "protocol/memory_budget.h"
 #include "render/image_output.h"
 

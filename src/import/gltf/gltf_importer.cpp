@@ -53,7 +53,8 @@ void pour(const std::vector<Item>& items, SceneSink& sink, BoundedTasks& tasks) 
 }  // namespace
 }  // namespace gltf
 
-ImportedShot import_gltf(const std::filesystem::path& path, SceneSink& sink, Warnings& warnings, const ImportOptions&) {
+ImportedShot import_gltf(const std::filesystem::path& path, SceneSink& sink, Warnings& warnings,
+                         const ImportOptions&) {
   const gltf::Document document(path);
   gltf::check_extensions(document, warnings);
   if (document["animations"].size() > 0) {

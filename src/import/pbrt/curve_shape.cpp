@@ -15,7 +15,8 @@ std::vector<Vec3f> raise_degree(const std::vector<Vec3f>& points, bool is_bezier
     const Vec3f start = mix(points[i], points[i - 1], reach);
     const Vec3f end = mix(points[i], points[i + 1], reach);
     if (cubic.empty()) cubic.push_back(start);
-    cubic.insert(cubic.end(), {mix(points[i], start, 1.0f / 3), mix(points[i], end, 1.0f / 3), end});
+    cubic.insert(cubic.end(),
+                 {mix(points[i], start, 1.0f / 3), mix(points[i], end, 1.0f / 3), end});
   }
   return cubic;
 }

@@ -24,7 +24,8 @@ Displacement read_displacement(Statement& shape, const Texture& height, const Tr
                             .edge_length = edge_length / max(length(x), max(length(y), length(z)))};
   if (height.pattern) {
     displacement.image = height.pattern->source;
-    for (const auto& [number, tile] : height.pattern->tiles) displacement.tiles[number] = tile->source;
+    for (const auto& [number, tile] : height.pattern->tiles)
+      displacement.tiles[number] = tile->source;
     displacement.binding = height.binding(TextureTarget::kBump);
   }
   displacement.binding.strength = height.number();

@@ -1,7 +1,7 @@
 #pragma once
 
 #include "import/pbrt/statement.h"
-#include "import/pbrt/texture.h"
+#include "import/texture.h"
 #include "import/tessellation/cage.h"
 
 namespace ferry::pbrt {
@@ -9,8 +9,8 @@ namespace ferry::pbrt {
 // Heights are in the shape's own space, and its `edgelength` is in the world's.
 Displacement read_displacement(Statement& shape, const Texture& height, const Transform& to_world);
 
-// As in pbrt, a mesh that has no normals is displaced along smooth ones. Throws BadInput if it has no
-// uvs, or does not fit in memory.
+// As in pbrt, a mesh that has no normals is displaced along smooth ones. Throws BadInput if it has
+// no uvs, or does not fit in memory.
 void displace(const SourceMesh& mesh, const Displacement& displacement, Workspace workspace,
               const MeshOutput& output);
 

@@ -259,7 +259,8 @@ class Interpreter {
         multiply(TextureUse::kCoverage, setting.surface.coverage,
                  builders_->textures.get(shape, "alpha", TextureUse::kCoverage, 1));
     if (shape.type() == "plymesh") {
-      if (const auto height = builders_->textures.find(shape, "displacement", TextureUse::kNumber)) {
+      if (const auto height =
+              builders_->textures.find(shape, "displacement", TextureUse::kNumber)) {
         setting.displacement = read_displacement(shape, *height, state_.to_world);
       }
     }
@@ -339,7 +340,8 @@ class Interpreter {
 
 namespace ferry {
 
-ImportedShot import_pbrt(const std::filesystem::path& path, SceneSink& sink, Warnings& warnings, const ImportOptions&) {
+ImportedShot import_pbrt(const std::filesystem::path& path, SceneSink& sink, Warnings& warnings,
+                         const ImportOptions&) {
   UdimSink tiled(sink);
   const pbrt::Context context{path.parent_path(), sink.scratch(), tiled, warnings};
   pbrt::Definitions definitions(

@@ -95,7 +95,8 @@ void subdivide(const Cage& given, Workspace workspace, const MeshOutput& output)
   check_creases(given);
   set_aside_tables(given.face_points.size(), given.points.size(), workspace);
   const std::optional<Cage> mended = mended_for_subdivision(given);
-  if (mended) workspace.set_aside(mended->face_points.size() * kBytesPerCopiedCorner, "a mended copy");
+  if (mended)
+    workspace.set_aside(mended->face_points.size() * kBytesPerCopiedCorner, "a mended copy");
   const Cage& cage = mended ? *mended : given;
   if (cage.face_sizes.empty()) return;
   const uint64_t for_cache = min(workspace.memory / 8, kMostCacheBytes);
@@ -107,8 +108,8 @@ void subdivide(const Cage& given, Workspace workspace, const MeshOutput& output)
 
 void Workspace::set_aside(uint64_t bytes, std::string_view purpose) {
   if (bytes > memory) {
-    throw BadInput("tessellating the mesh needs {} for {}, and --memory leaves {}", format_size(bytes),
-                   purpose, format_size(memory));
+    throw BadInput("tessellating the mesh needs {} for {}, and --memory leaves {}",
+                   format_size(bytes), purpose, format_size(memory));
   }
   memory -= bytes;
 }

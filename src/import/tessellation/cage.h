@@ -78,8 +78,8 @@ struct Workspace {
 //
 // The triangles have no cracks: faces that share an edge have the same points along it, to the bit,
 // even across seams of uv and borders of parts. The triangles and their runs depend on the cage
-// alone, and not on threads, memory or a camera. Throws BadInput if an index or a count is wrong, or
-// if the work would need more memory than it has.
+// alone, and not on threads, memory or a camera. Throws BadInput if an index or a count is wrong,
+// or if the work would need more memory than it has.
 void tessellate(const Cage& cage, Workspace workspace, const MeshOutput& output);
 
 }  // namespace ferry

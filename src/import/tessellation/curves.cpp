@@ -62,7 +62,8 @@ class Sweep {
         total += length(strand_.position(span, t + 0.5) - strand_.position(span, t));
       }
     }
-    return static_cast<uint32_t>(clamp<double>(64 * std::sqrt(widest / total), kLeastSides, kMostSides));
+    return static_cast<uint32_t>(
+        clamp<double>(64 * std::sqrt(widest / total), kLeastSides, kMostSides));
   }
 
   // From how far the span turns and, for a ribbon, how far it twists.
@@ -76,14 +77,16 @@ class Sweep {
       turn += length(direction_within(span, to) - direction_within(span, from));
       twist += length(given_normal(span, to) - given_normal(span, from));
     }
-    return static_cast<int>(clamp<double>(std::ceil(max(turn, twist) / kMostTurn), 1, kMostSegments));
+    return static_cast<int>(
+        clamp<double>(std::ceil(max(turn, twist) / kMostTurn), 1, kMostSegments));
   }
 
   // A chord has a direction even where points coincide and the derivative is zero.
   Vec3d direction_within(int64_t span, double t) const {
     constexpr double kStep = 1.0 / 64;
     return normalize_or(
-        strand_.position(span, min(t + kStep, 1.0)) - strand_.position(span, max(t - kStep, 0.0)), {});
+        strand_.position(span, min(t + kStep, 1.0)) - strand_.position(span, max(t - kStep, 0.0)),
+        {});
   }
 
   // Where two spans meet at an angle, it lies between theirs.
@@ -120,7 +123,8 @@ class Sweep {
     // A prism is as wide as a cylinder, on average over all views, if their perimeters are equal.
     if (is_tube_) radius *= std::numbers::pi / sides_ / elementary::sin_cos_turns(0.5 / sides_).sin;
     const Rgb color = strand_.value(curves_.colors, span, t, {});
-    const float u = to_float((static_cast<double>(span) + t) / static_cast<double>(strand_.spans()));
+    const float u =
+        to_float((static_cast<double>(span) + t) / static_cast<double>(strand_.spans()));
     Ring ring;
     for (uint32_t i = 0; i <= sides_; ++i) {
       const double v = 1.0 * i / sides_;
@@ -135,7 +139,9 @@ class Sweep {
 
   // Closes a loop: the last ring takes the first one's points, from the nearest onward.
   void meet(const Ring& first, Ring& end) const {
-    const auto distance = [&](const Vertex& vertex) { return length(vertex.position - end[0].position); };
+    const auto distance = [&](const Vertex& vertex) {
+      return length(vertex.position - end[0].position);
+    };
     const size_t nearest = std::ranges::min_element(first, {}, distance) - first.begin();
     for (size_t i = 0; i < end.size(); ++i) {
       const Vertex& same = first[is_tube_ ? (nearest + i) % sides_ : i];
@@ -189,7 +195,8 @@ void tessellate(const Curves& curves, const MeshOutput& output) {
   for (size_t i = 0; i < curves.counts.size(); ++i, end = end.next()) {
     if (i % kCurvesPerBatch == 0) batch_starts.push_back(end);
   }
-  if (const size_t points = end.values_before(Curves::Rate::kVertex); points != curves.points.size()) {
+  if (const size_t points = end.values_before(Curves::Rate::kVertex);
+      points != curves.points.size()) {
     throw BadInput("the curves have {} points, and should have {}", curves.points.size(), points);
   }
   check_values("widths", curves.widths, end);

@@ -20,7 +20,8 @@ struct Curves {
   Basis basis = Basis::kBezier;
   Ends ends = Ends::kOpen;
   std::vector<Vec3f> points;
-  std::vector<uint32_t> counts;  // Of each curve's points. One with too few for a span is not drawn.
+  std::vector<uint32_t>
+      counts;  // Of each curve's points. One with too few for a span is not drawn.
 
   Values<float> widths;   // Without them, the width is one.
   Values<Vec3f> normals;  // With them the curves are ribbons, and without them tubes.
@@ -31,9 +32,9 @@ struct Curves {
   std::string object;
 };
 
-// Turns curves into triangles, on the threads of the calling TBB arena, each of which holds only one
-// run. A span has more segments the more it bends, and a tube more sides the thicker it is for its
-// length. Throws BadInput if a count is wrong.
+// Turns curves into triangles, on the threads of the calling TBB arena, each of which holds only
+// one run. A span has more segments the more it bends, and a tube more sides the thicker it is for
+// its length. Throws BadInput if a count is wrong.
 void tessellate(const Curves& curves, const MeshOutput& output);
 
 }  // namespace ferry

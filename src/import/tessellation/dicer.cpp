@@ -122,8 +122,8 @@ class Dicer {
     }
   }
 
-  // Settles the points and edges that the face owns, and the rates within it. Returns the bytes that
-  // it has allocated.
+  // Settles the points and edges that the face owns, and the rates within it. Returns the bytes
+  // that it has allocated.
   uint64_t settle_border(uint32_t face, HeightReader& heights) {
     const Patch patch = surface_.patch(face);
     const CagePart& part = cage_.part_of(face);
@@ -147,7 +147,8 @@ class Dicer {
       for (int i = 1; i < edge.rate; ++i) edge.points[i - 1] = position_at(1.0 * i / edge.rate);
       bytes += (edge.rate + 1) * sizeof(Vec3f);
     }
-    if (shape.GetType() == bfr::Parameterization::QUAD) inner_rates_[face] = quad_rates(patch, part);
+    if (shape.GetType() == bfr::Parameterization::QUAD)
+      inner_rates_[face] = quad_rates(patch, part);
     return bytes;
   }
 
@@ -207,9 +208,9 @@ class Dicer {
     const CagePart& part = cage_.part_of(face);
     builder.add(triangles, places.size(), [&](uint32_t index) {
       const PatchPoint point = patch(places[index]);
-      return RunBuilder::Vertex{index < border.size() ? border[index] : displaced(point, part, heights),
-                                to_float(displaced_normal(point, part, heights)), point.uv,
-                                point.color};
+      return RunBuilder::Vertex{
+          index < border.size() ? border[index] : displaced(point, part, heights),
+          to_float(displaced_normal(point, part, heights)), point.uv, point.color};
     });
   }
 
@@ -219,15 +220,16 @@ class Dicer {
   }
 
   // The slope is taken over one segment, so that it is that of the triangles.
-  Vec3d displaced_normal(const PatchPoint& point, const CagePart& part, HeightReader& heights) const {
+  Vec3d displaced_normal(const PatchPoint& point, const CagePart& part,
+                         HeightReader& heights) const {
     if (!part.displacement) return point.normal;
     const Displacement& displacement = *part.displacement;
     std::array<Vec3d, 2> level;
     std::array<Vec3d, 2> sloped;
     for (size_t i = 0; i < 2; ++i) {
-      const double rate =
-          clamp<double>(rates_.segments(displacement, length(point.tangents[i]), point.uv_tangents[i]),
-                        1, DicingRates::kMostForDisplacement);
+      const double rate = clamp<double>(
+          rates_.segments(displacement, length(point.tangents[i]), point.uv_tangents[i]), 1,
+          DicingRates::kMostForDisplacement);
       const Vec2f half_step = point.uv_tangents[i] * to_float(0.5 / rate);
       const double rise = heights.height(displacement, point.uv + half_step) -
                           heights.height(displacement, point.uv - half_step);
@@ -253,7 +255,8 @@ class Dicer {
 
 }  // namespace
 
-void dice(const Cage& cage, const PatchSource& surface, Workspace workspace, const MeshOutput& output) {
+void dice(const Cage& cage, const PatchSource& surface, Workspace workspace,
+          const MeshOutput& output) {
   workspace.set_aside(largest_image_bytes(cage), "an image of heights");
   Dicer dicer(cage, surface, workspace.scratch);
   dicer.settle_borders(workspace);

@@ -43,8 +43,8 @@ DicingRates::DicingRates(const Cage& cage, const FaceList& faces)
     const auto rate = [&](uint32_t i) { return segments(*displacement, 0, uv(i + 1) - uv(i)); };
     double longest = 0;
     for (uint32_t i = 0; i < size; ++i) longest = max(longest, rate(i));
-    triangles += size == 4 ? 2 * max(rate(0), rate(2)) * max(rate(1), rate(3))
-                           : size * square(longest) / 2;
+    triangles +=
+        size == 4 ? 2 * max(rate(0), rate(2)) * max(rate(1), rate(3)) : size * square(longest) / 2;
     images.insert(displacement->place_of(uv(0)).image);
   }
   const double allowed = kMostDisplacedTriangles * static_cast<double>(images.size());

@@ -20,7 +20,8 @@ class DicingRates {
   DicingRates(const Cage& cage, const FaceList& faces);
 
   int of_line(const Line& line, const CagePart& part) const;
-  // For both directions of a four-sided face, which may be twisted though all its lines are straight.
+  // For both directions of a four-sided face, which may be twisted though all its lines are
+  // straight.
   int of_twist(const std::array<Vec3d, 4>& corners) const;
   // How many segments a displacement wants over that much surface and uv, not rounded.
   double segments(const Displacement& displacement, double length, Vec2f uv_step) const;

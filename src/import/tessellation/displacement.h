@@ -4,8 +4,8 @@
 
 namespace ferry {
 
-// Moves a surface along its normal, by `offset` plus `binding.strength` times a channel of an image.
-// Lengths are in the surface's own space.
+// Moves a surface along its normal, by `offset` plus `binding.strength` times a channel of an
+// image. Lengths are in the surface's own space.
 struct Displacement {
   ImageSource image;  // With `tiles`, it shows only where there is no tile.
   std::map<UdimNumber, ImageSource> tiles;

@@ -7,7 +7,9 @@ namespace ferry {
 // Where each face of a sound cage has its corners, and which faces are drawn.
 struct FaceList {
   // It leaves out holes, faces of fewer than three points, and those that `is_drawn` refuses.
-  explicit FaceList(const Cage& cage, const std::function<bool(uint32_t)>& is_drawn = [](uint32_t) { return true; });
+  explicit FaceList(
+      const Cage& cage,
+      const std::function<bool(uint32_t)>& is_drawn = [](uint32_t) { return true; });
 
   std::vector<uint32_t> first_corners;
   std::vector<uint32_t> drawn;  // Those of one part come together.

@@ -55,7 +55,8 @@ double HeightReader::height(const Displacement& displacement, Vec2f uv) {
     const uint32_t row = wrapped(unwrapped, image_.height, place.wrap_v);
     return mix(texel(left, row), texel(right, row), x - std::floor(x));
   };
-  const double value = mix(along_row(std::floor(y)), along_row(std::floor(y) + 1), y - std::floor(y));
+  const double value =
+      mix(along_row(std::floor(y)), along_row(std::floor(y) + 1), y - std::floor(y));
   return displacement.offset + displacement.binding.strength * value;
 }
 

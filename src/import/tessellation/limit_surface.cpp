@@ -166,24 +166,26 @@ class LimitSurface final : public PatchSource {
       if (given.values.empty()) return {};
       if (given.indices.empty()) return {of_points, given.values};
       bfr::Surface<double> of_corners;
-      if (!factory_.InitFaceVaryingSurface(static_cast<int>(face), &of_corners, channel++)) return {};
+      if (!factory_.InitFaceVaryingSurface(static_cast<int>(face), &of_corners, channel++))
+        return {};
       return {of_corners, welded.values};
     };
     Interpolant uvs = interpolant(cage_.uvs, uvs_);
     Interpolant colors = interpolant(cage_.colors, colors_);
-    return [points = Interpolant(of_points, cage_.points), uvs = std::move(uvs),
-            colors = std::move(colors), outward = cage_.left_handed ? -1.0 : 1.0](PatchPlace place) {
-      const auto flat = [](Vec3d v) { return Vec2f{to_float(v.x), to_float(v.y)}; };
-      const auto [position, du, dv] = points.at(place);
-      const auto [uv, uv_du, uv_dv] = uvs.at(place);
-      const Vec3f color = to_float(colors.at(place)[0]);
-      return PatchPoint{.position = position,
-                        .tangents = {du, dv},
-                        .normal = normalize_or(cross(du, dv), {}) * outward,
-                        .uv = flat(uv),
-                        .uv_tangents = {flat(uv_du), flat(uv_dv)},
-                        .color = {color.x, color.y, color.z}};
-    };
+    return
+        [points = Interpolant(of_points, cage_.points), uvs = std::move(uvs),
+         colors = std::move(colors), outward = cage_.left_handed ? -1.0 : 1.0](PatchPlace place) {
+          const auto flat = [](Vec3d v) { return Vec2f{to_float(v.x), to_float(v.y)}; };
+          const auto [position, du, dv] = points.at(place);
+          const auto [uv, uv_du, uv_dv] = uvs.at(place);
+          const Vec3f color = to_float(colors.at(place)[0]);
+          return PatchPoint{.position = position,
+                            .tangents = {du, dv},
+                            .normal = normalize_or(cross(du, dv), {}) * outward,
+                            .uv = flat(uv),
+                            .uv_tangents = {flat(uv_du), flat(uv_dv)},
+                            .color = {color.x, color.y, color.z}};
+        };
   }
 
  private:

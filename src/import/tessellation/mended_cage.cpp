@@ -49,12 +49,12 @@ std::vector<uint32_t> first_alike(const std::vector<Vec3f>& points) {
 using Ring = std::vector<uint32_t>;  // Corners.
 
 // `rings_of` gives the faces that take the place of one.
-Cage with_faces_replaced(const Cage& cage,
-                         const std::function<std::vector<Ring>(Ring)>& rings_of) {
+Cage with_faces_replaced(const Cage& cage, const std::function<std::vector<Ring>(Ring)>& rings_of) {
   Cage result = without_faces(cage);
   std::vector<bool> is_hole(cage.face_sizes.size());
   for (const uint32_t face : cage.holes) is_hole[face] = true;
-  for (uint32_t face = 0, first = 0; face < cage.face_sizes.size(); first += cage.face_sizes[face++]) {
+  for (uint32_t face = 0, first = 0; face < cage.face_sizes.size();
+       first += cage.face_sizes[face++]) {
     Ring whole(cage.face_sizes[face]);
     std::iota(whole.begin(), whole.end(), first);
     for (const Ring& ring : rings_of(std::move(whole))) {
@@ -108,8 +108,8 @@ std::vector<bool> find_folds(const Cage& cage) {
   return is_fold;
 }
 
-// Cuts a face from each fold to the corner opposite. A fold that is left in a triangle will be cut in
-// its other face next time.
+// Cuts a face from each fold to the corner opposite. A fold that is left in a triangle will be cut
+// in its other face next time.
 std::vector<Ring> cut_at_folds(Ring face, std::vector<bool>& is_fold) {
   const auto has_fold = [&](uint32_t corner) -> bool { return is_fold[corner]; };
   if (face.size() == 3 && std::ranges::any_of(face, has_fold)) return {};
@@ -145,7 +145,8 @@ Cage welded_triangles(const Cage& cage) {
   }
   // Values that went with the points must stay apart when those are joined.
   const auto index_by_corner = [&](auto& attribute) {
-    if (!attribute.values.empty() && attribute.indices.empty()) attribute.indices = result.face_points;
+    if (!attribute.values.empty() && attribute.indices.empty())
+      attribute.indices = result.face_points;
   };
   index_by_corner(result.uvs);
   index_by_corner(result.colors);
@@ -162,7 +163,8 @@ std::optional<Cage> mended_for_subdivision(const Cage& cage) {
     const Cage& latest = mended ? *mended : cage;
     std::vector<bool> is_fold = find_folds(latest);
     if (std::find(is_fold.begin(), is_fold.end(), true) == is_fold.end()) return mended;
-    mended = with_faces_replaced(latest, [&](Ring ring) { return cut_at_folds(std::move(ring), is_fold); });
+    mended = with_faces_replaced(latest,
+                                 [&](Ring ring) { return cut_at_folds(std::move(ring), is_fold); });
   }
   throw BadInput("too many faces lie on top of each other to be subdivided");
 }

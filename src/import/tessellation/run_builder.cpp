@@ -61,7 +61,8 @@ void for_each_batch(size_t count, size_t batch, size_t threads,
       work(first, min(first + batch, count));
     }
   };
-  const size_t useful = min<size_t>(divide_up(count, batch), tbb::this_task_arena::max_concurrency());
+  const size_t useful =
+      min<size_t>(divide_up(count, batch), tbb::this_task_arena::max_concurrency());
   if (min(threads, useful) <= 1) return take_batches(0);
   // While it waits, this thread must not begin another mesh, with another mesh's memory.
   tbb::this_task_arena::isolate(

@@ -10,7 +10,8 @@ std::array<double, 4> basis_at(Curves::Basis basis, double t) {
   if (basis == kLinear) return {s, t, 0, 0};
   if (basis == kBezier) return {s * s * s, 3 * s * s * t, 3 * s * t * t, t * t * t};
   if (basis == kBspline) {
-    return {s * s * s / 6, 2.0 / 3 - t * t * (1 - t / 2), 2.0 / 3 - s * s * (1 - s / 2), t * t * t / 6};
+    return {s * s * s / 6, 2.0 / 3 - t * t * (1 - t / 2), 2.0 / 3 - s * s * (1 - s / 2),
+            t * t * t / 6};
   }
   return {-s * s * t / 2, s * (1 + t - 1.5 * t * t), t * (1 + s - 1.5 * s * s), -s * t * t / 2};
 }

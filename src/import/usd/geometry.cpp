@@ -23,9 +23,10 @@ void read_subdivision_rules(const Record& record, Cage& cage) {
   const Json fields = record.fields();
   using Boundary = Cage::Boundary;
   using UvRule = Cage::UvRule;
-  cage.boundary = choose<Boundary>(fields["boundary"], {{"none", Boundary::kNone},
-                                                        {"edgeOnly", Boundary::kEdgeOnly},
-                                                        {"edgeAndCorner", Boundary::kEdgeAndCorner}});
+  cage.boundary =
+      choose<Boundary>(fields["boundary"], {{"none", Boundary::kNone},
+                                            {"edgeOnly", Boundary::kEdgeOnly},
+                                            {"edgeAndCorner", Boundary::kEdgeAndCorner}});
   cage.uv_rule = choose<UvRule>(fields["uv_rule"], {{"none", UvRule::kNone},
                                                     {"cornersOnly", UvRule::kCornersOnly},
                                                     {"cornersPlus1", UvRule::kCornersPlus1},

@@ -53,7 +53,8 @@ void Materials::add(const Record& record) {
   }
   for (const auto& [name, member, target] : kWeights) {
     const Rgb fallback = Rgb::gray(surface.*member);
-    surface.*member = saturate(bind(record, name, target, TextureUse::kNumber, fallback, material)).r;
+    surface.*member =
+        saturate(bind(record, name, target, TextureUse::kNumber, fallback, material)).r;
   }
   const Rgb emission = bind(record, "emission", kEmission, TextureUse::kColor, {}, material);
   for (int i = 0; i < 3; ++i) surface.emission[i] = clamp(emission[i], 0.0f, kMaxEmission);

@@ -7,9 +7,9 @@
 
 namespace ferry::usd {
 
-// The prototypes of a stream. USD's may hold instances of others, and Ferry's may not. So an instance
-// in the world becomes one for its prototype's own meshes, and one for each that is nested in it.
-// The geometry is still stored once, and memory goes only to each prototype's own list.
+// The prototypes of a stream. USD's may hold instances of others, and Ferry's may not. So an
+// instance in the world becomes one for its prototype's own meshes, and one for each that is nested
+// in it. The geometry is still stored once, and memory goes only to each prototype's own list.
 class Prototypes {
  public:
   static constexpr int kMaxDepth = 32;

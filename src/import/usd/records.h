@@ -9,8 +9,9 @@
 #include "import/gltf/json.h"
 
 // The stream from the USD translator (translator/) to the baker. Each record is the size of its
-// header and the size of its body, as 64-bit little-endian numbers, then a JSON object, and then the
-// body. Wherever the header needs an array, it has {"offset", "size"} of some bytes of the body.
+// header and the size of its body, as 64-bit little-endian numbers, then a JSON object, and then
+// the body. Wherever the header needs an array, it has {"offset", "size"} of some bytes of the
+// body.
 //
 //   kind        what it holds                                                    read by
 //   material    a `key`, and `inputs` that are each a factor and a texture       materials.h
@@ -22,8 +23,9 @@
 //   error       a `text`; the stream ends here
 //   shot        the camera, the settings and the lights; the stream ends here    stream.h
 //
-// A `place` is the path of a prim. A material comes before the records that name it, and a prototype
-// is complete before it is placed. Nothing in a stream is trusted: whatever is wrong is a BadInput.
+// A `place` is the path of a prim. A material comes before the records that name it, and a
+// prototype is complete before it is placed. Nothing in a stream is trusted: whatever is wrong is a
+// BadInput.
 namespace ferry::usd {
 
 using gltf::Json;

@@ -77,7 +77,8 @@ class StreamReader {
     std::map<std::string, std::string> stored;
     for (const Json& file : fields["images"].elements()) {
       blaming(record.place(), [&] {
-        stored[file["name"].text()] = sink_.add_shot_image(decode_image(open_file(file), kColorImage));
+        stored[file["name"].text()] =
+            sink_.add_shot_image(decode_image(open_file(file), kColorImage));
       });
     }
     for (Light& light : imported.shot.lights) {

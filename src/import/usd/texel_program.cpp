@@ -43,7 +43,8 @@ TexelProgram::Step TexelProgram::read_step(const Json& json, size_t image_count)
     for (size_t row = 0; row < 4; ++row) step.matrix[row] = lanes(json["matrix"], 4 * row);
     step.offset = lanes(json["offset"], 0);
   } else {
-    for (size_t i = 0; i < 2; ++i) step.inputs[i] = index_below(json["inputs"].at(i), steps_.size());
+    for (size_t i = 0; i < 2; ++i)
+      step.inputs[i] = index_below(json["inputs"].at(i), steps_.size());
   }
   return step;
 }

@@ -76,7 +76,7 @@ Texture Textures::read_image(const Json& image) {
 
 std::shared_ptr<const Pattern> Textures::read_pattern(const Json& file, const Json& image) {
   const bool reads_alpha = image["reads_alpha"].boolean_or(false);
-  const ImageUse use{reads_alpha                           ? ImageUse::Kind::kBytes
+  const ImageUse use{reads_alpha                            ? ImageUse::Kind::kBytes
                      : image["is_height"].boolean_or(false) ? ImageUse::Kind::kScalar
                                                             : ImageUse::Kind::kColor,
                      image["srgb"].boolean_or(false)};

@@ -16,8 +16,8 @@ struct Input {
   TextureBinding binding;  // Of that image. It has no target yet.
 };
 
-// Reads the inputs of materials. Each image is opened once, however many of them use it, and none is
-// decoded until the baker wants it.
+// Reads the inputs of materials. Each image is opened once, however many of them use it, and none
+// is decoded until the baker wants it.
 class Textures {
  public:
   explicit Textures(Warnings& warnings) : warnings_(warnings) {}

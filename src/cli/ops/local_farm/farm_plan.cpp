@@ -5,8 +5,8 @@
 #include <random>
 
 #include "base/hash.h"
-#include "cli/ops/etcd/member.h"
 #include "base/system/installation.h"
+#include "cli/ops/etcd/member.h"
 #include "cli/ops/local_farm/memory_cgroup.h"
 
 namespace ferry {

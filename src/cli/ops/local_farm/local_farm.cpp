@@ -9,9 +9,9 @@
 #include <thread>
 
 #include "base/error.h"
+#include "base/system/installation.h"
 #include "base/system/resources.h"
 #include "cli/ops/etcd/etcd_process.h"
-#include "base/system/installation.h"
 #include "cli/ops/local_farm/etcd_members.h"
 #include "cli/ops/local_farm/farm_plan.h"
 #include "cli/ops/local_farm/memory_cgroup.h"

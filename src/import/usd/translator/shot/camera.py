@@ -35,7 +35,7 @@ class Framing:
         resolution = self._settings.get("resolution")
         if not self.has_camera:
             is_z_up = UsdGeom.GetStageUpAxis(self._context.stage.usd) == "Z"
-            return {"camera": {"up": [0, 0, 1] if is_z_up else [0, 1, 0]}} | (
+            return {"camera": {"up": [0, 0, 1], "look_at": [0, 1, 0]} if is_z_up else {}} | (
                 self._window_keys(*resolution) if resolution else {}
             )
         prim = self._context.stage.find(self._path)
