@@ -66,6 +66,8 @@ def uv_texture(shader, output):
     fallback = shader.constant("fallback", (0, 0, 0, 1))
     space = shader.setting("sourceColorSpace", "auto")
     texel = look_up(shader, coordinates_input(shader, "st"), ("wrapS", "wrapT"), space, fallback)
+    if texel is None and not shader.source("fallback"):
+        return None
     value = fallback if texel is None else add(multiply(texel, shader.input("scale", 1)), shader.input("bias", 0))
     return lane(value, LANES[output]) if output in LANES else value
 
@@ -78,7 +80,7 @@ def image(shader, _):
     space = "auto" if shader.types[0].startswith("color") else None
     texel = look_up(shader, uv, ("uaddressmode", "vaddressmode"), space, default)
     if texel is None:
-        return default
+        return shader.input("default")
     return lane(texel, 0) if shader.types[0] == "float" else texel
 
 
