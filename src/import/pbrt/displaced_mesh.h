@@ -1,8 +1,8 @@
 #pragma once
 
 #include "import/pbrt/statement.h"
-#include "import/texture.h"
 #include "import/tessellation/cage.h"
+#include "import/texture.h"
 
 namespace ferry::pbrt {
 

@@ -2,10 +2,12 @@
 
 #include "base/units.h"
 #include "import/bounded_tasks.h"
+#include "import/ies_file.h"
 #include "import/image_file.h"
 #include "import/invertible.h"
 #include "import/usd/geometry.h"
 #include "import/usd/prototypes.h"
+#include "shading/shot_images.h"
 #include "shading/shot_json.h"
 
 namespace ferry::usd {
@@ -15,9 +17,9 @@ constexpr uint64_t kRunMemory = 8 * kMegabyte;  // For the triangles on their wa
 
 // Runs `work`, and starts the message of a BadInput with `place` unless it has that already.
 template <typename Work>
-void blaming(const std::string& place, const Work& work) {
+auto blaming(const std::string& place, const Work& work) {
   try {
-    work();
+    return work();
   } catch (const BadInput& error) {
     if (std::string_view(error.what()).starts_with(place)) throw;
     throw BadInput("{}: {}", place, error.what());
@@ -74,21 +76,28 @@ class StreamReader {
                           .has_camera = fields["has_camera"].boolean_or(false),
                           .emission_may_be_ornament = true,
                           .is_animated = fields["is_animated"].boolean_or(false)};
-    std::map<std::string, std::string> stored;
-    for (const Json& file : fields["images"].elements()) {
-      blaming(record.place(), [&] {
-        stored[file["name"].text()] =
-            sink_.add_shot_image(decode_image(open_file(file), kColorImage));
-      });
-    }
-    for (Light& light : imported.shot.lights) {
-      if (auto* sky = std::get_if<EnvironmentLight>(&light.source)) sky->image = stored[sky->image];
-    }
+    std::map<std::string, Json> files;
+    for (const Json& file : fields["files"].elements()) files.emplace(file["name"].text(), file);
+    std::map<std::pair<std::string, ShotFile>, std::string> stored;
+    for_each_image(imported.shot, [&](std::string& name, ShotFile kind) {
+      if (!files.contains(name)) fields["files"].fail("lacks {:.80}", name);
+      std::string& blob = stored[{name, kind}];
+      if (blob.empty()) blob = store(files.at(name), kind, record.place());
+      name = blob;
+    });
     return imported;
   }
 
  private:
   static constexpr size_t kMostTasks = 256;
+
+  std::string store(const Json& file, ShotFile kind, const std::string& place) {
+    return blaming(place, [&] {
+      const ByteSource bytes = open_file(file);
+      return sink_.add_shot_image(kind == ShotFile::kIesProfile ? decode_ies(bytes)
+                                                                : decode_image(bytes, kColorImage));
+    });
+  }
 
   // Records are tessellated side by side, as long as the sum of what they may need fits.
   template <typename Geometry>

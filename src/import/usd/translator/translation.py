@@ -29,7 +29,7 @@ def translate(request, stream):
             framing.offer(prim)
         writer.add_to_world(prim, scope)
 
-    lights, images = place_lights(context, writer.world.lights, writer.objects)
+    lights, files = place_lights(context, writer.world.lights, writer.objects)
     shot = settings.shot_keys | framing.shot_keys() | {"lights": lights}
     stage.variants.check_all_were_found()
-    stream.write("shot", shot=json.dumps(shot), images=images, has_camera=framing.has_camera, is_animated=context.is_animated)
+    stream.write("shot", shot=json.dumps(shot), files=files, has_camera=framing.has_camera, is_animated=context.is_animated)

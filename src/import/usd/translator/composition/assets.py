@@ -31,5 +31,5 @@ def locate_image(context, attribute):
                     "tiles": tiles}
     elif asset.resolvedPath:
         return locate(context, asset.resolvedPath)
-    context.warn(attribute.GetPrim(), f"the image {asset.path} is missing, so its fallback value is used")
+    context.warn(attribute.GetPrim(), f"{asset.path} is missing, so a default takes its place")
     return None

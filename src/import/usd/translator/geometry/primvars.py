@@ -47,11 +47,16 @@ class Primvars:
             return Primvar("constant", found.flattened().values[:1])
         return found
 
+    def constant(self, prim, name):
+        """A prim's own primvar, if it has just one value."""
+        found = self.read(UsdGeom.PrimvarsAPI(prim).GetPrimvar(name))
+        return found if found and found.is_constant else None
+
     def find(self, prim, name, scope, subset=None):
         """The primvar that a material reads on a prim, or None."""
         for log in self._logs:
             log.add(name)
-        if subset and (own := self.read(UsdGeom.PrimvarsAPI(subset).GetPrimvar(name))) and own.is_constant:
+        if subset and (own := self.constant(subset, name)):
             return own
         primvar = UsdGeom.PrimvarsAPI(prim).FindPrimvarWithInheritance(name)
         if name in scope.instance_primvars:

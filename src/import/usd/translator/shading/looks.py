@@ -56,6 +56,8 @@ class Looks:
 
         def find(name):
             primvar = self._primvars.find(gprim, name, scope, subset)
+            if primvar is None and material:
+                primvar = self._primvars.constant(material.GetPrim(), name)
             if may_vary or primvar is None or primvar.is_constant:
                 return primvar
             self._context.warn(gprim, "the mean of a primvar that varies is used for all the points")

@@ -12,6 +12,8 @@ from shot.linking import Link
 from stream import blaming
 
 CYLINDER_SEGMENTS = 16
+# The lights that can have a cone or a profile, and the angle of a cone that would cut nothing off.
+SHAPED = {"SphereLight": 180, "DiskLight": 90, "RectLight": 90}
 # Each renderer has its own attribute for a light's group.
 GROUP_ATTRIBUTES = ("inputs:lightGroup", "inputs:ri:light:lightGroup", "inputs:karma:light:lpetag", "primvars:arnold:aov")
 # USD's sky has +z in the middle of its image, and Ferry's has -z. Points are rows.
@@ -31,7 +33,7 @@ class Light:
     cone: tuple | None  # The angles at which it starts to fade, and is dark.
     keys: dict  # Those of the shot that do not depend on where it is.
     links: dict  # By the shot's key.
-    sky_image: dict | None = None
+    file: dict | None = None  # A dome's image, or an IES profile.
     sky_turn: numpy.ndarray | None = None
 
 
@@ -83,8 +85,14 @@ def read_light(context, prim):
     )
     if get("specular") not in (0, get("diffuse")):
         context.warn(prim, "a light's diffuse and specular factors can differ only if specular is 0")
-    if UsdLux.LightAPI(prim).GetFiltersRel().GetTargets() or get("shaping:ies:file") or get("shaping:focus"):
-        context.warn(prim, "light filters, IES profiles and focus are ignored")
+    if UsdLux.LightAPI(prim).GetFiltersRel().GetTargets() or get("shaping:focus"):
+        context.warn(prim, "light filters and focus are ignored")
+    if kind in SHAPED and (profile := locate_image(context, prim.GetAttribute("inputs:shaping:ies:file"))):
+        light.file = profile
+        light.cone = light.cone or (180, 180)
+        light.keys |= {"ies": profile["name"], "ies_normalized": bool(get("shaping:ies:normalize"))}
+    if light.cone and kind != "SphereLight":
+        context.warn(prim, "a flat light with a cone or a profile becomes a round spot of the same area")
     if kind == "DomeLight":
         _read_sky(context, prim, light)
     elif get("texture:file"):
@@ -114,10 +122,8 @@ def _keys_of(context, prim, kind):
 
 def _cone_of(context, prim, kind):
     outer = _input(context, prim, "shaping:cone:angle", 180)
-    if outer >= {"SphereLight": 180, "DiskLight": 90, "RectLight": 90}.get(kind, 0):
+    if outer >= SHAPED.get(kind, 0):
         return None
-    if _input(context, prim, "radius", 1) > 0 and not context.get(prim, "treatAsPoint"):
-        context.warn(prim, "a light with a cone shines from a point, so its shadows are sharp")
     outer = max(outer, 1e-3)
     return outer * (1 - min(max(_input(context, prim, "shaping:cone:softness", 0), 0), 1)), outer
 
@@ -126,14 +132,14 @@ def _read_sky(context, prim, light):
     pole = context.get(prim, "poleAxis", "Y")
     is_z_up = (UsdGeom.GetStageUpAxis(prim.GetStage()) if pole == "scene" else pole) == "Z"
     light.sky_turn = SKY_TURN @ Y_TO_Z if is_z_up else SKY_TURN
-    files = (prim.GetAttribute(name) for name in ("inputs:texture:file", "texture:file"))
-    light.sky_image = next(filter(None, (locate_image(context, file) for file in files)), None)
-    if light.sky_image and _input(context, prim, "texture:format") not in ("automatic", "latlong"):
+    attributes = (prim.GetAttribute(name) for name in ("inputs:texture:file", "texture:file"))
+    light.file = next(filter(None, (locate_image(context, attribute) for attribute in attributes)), None)
+    if light.file and _input(context, prim, "texture:format") not in ("automatic", "latlong"):
         context.warn(prim, "a dome's image is taken to be a latitude-longitude map")
 
 
 def place_lights(context, lights, objects):
-    """Returns the shot's lights, and the files of their images by the names that they use."""
+    """Returns the shot's lights, and the files that they name."""
     patterns = {}
     placed = []
     for light, transform in lights:
@@ -148,8 +154,8 @@ def place_lights(context, lights, objects):
                 if patterns[link.key] is not None:
                     keys[key] = patterns[link.key]
         placed.append({key: numpy.asarray(value).tolist() for key, value in keys.items()} | light.keys)
-    images = {light.sky_image["name"]: light.sky_image for light, _ in lights if light.sky_image}
-    return placed, list(images.values())
+    files = {light.file["name"]: light.file for light, _ in lights if light.file}
+    return placed, list(files.values())
 
 
 def _area_light(light, area, seen_area, axes, position, **shape):
@@ -161,8 +167,9 @@ def _area_light(light, area, seen_area, axes, position, **shape):
             return None
         if not light.cone:
             return {"type": "point", "position": position, "intensity": intensity}
-        cone = {"direction": -axes[2], "inner_angle": light.cone[0], "outer_angle": light.cone[1]}
-        return {"type": "spot", "position": position, "intensity": intensity, **cone}
+        radius = math.sqrt(seen_area / math.pi)
+        cone = {"direction": -axes[2], "up": axes[1], "inner_angle": light.cone[0], "outer_angle": light.cone[1]}
+        return {"type": "spot", "position": position, "intensity": intensity, "radius": radius, **cone}
     return {"radiance": light.luminance / area if light.normalize else light.luminance, **shape}
 
 
@@ -212,9 +219,9 @@ def _distant(light, axes, _):
 
 def _dome(light, axes, _):
     keys = {"type": "environment", "radiance": light.luminance}
-    if light.sky_image:
+    if light.file:
         turn = light.sky_turn @ (axes / [[math.hypot(*axis)] for axis in axes])
-        keys |= {"image": light.sky_image["name"], "matrix": turn.T}
+        keys |= {"image": light.file["name"], "matrix": turn.T}
     return keys
 
 
