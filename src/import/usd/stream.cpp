@@ -1,0 +1,150 @@
+#include "import/usd/stream.h"
+
+#include "base/units.h"
+#include "import/bounded_tasks.h"
+#include "import/ies_file.h"
+#include "import/image_file.h"
+#include "import/invertible.h"
+#include "import/usd/geometry.h"
+#include "import/usd/prototypes.h"
+#include "shading/shot_images.h"
+#include "shading/shot_json.h"
+
+namespace ferry::usd {
+namespace {
+
+constexpr uint64_t kRunMemory = 8 * kMegabyte;  // For the triangles on their way to the sink.
+
+// Runs `work`, and starts the message of a BadInput with `place` unless it has that already.
+template <typename Work>
+auto blaming(const std::string& place, const Work& work) {
+  try {
+    return work();
+  } catch (const BadInput& error) {
+    if (std::string_view(error.what()).starts_with(place)) throw;
+    throw BadInput("{}: {}", place, error.what());
+  }
+}
+
+// At least what `tessellate` needs, for a record of that size.
+uint64_t memory_for(const Curves&, uint64_t size) { return kRunMemory + size; }
+uint64_t memory_for(const Cage& cage, uint64_t size) {
+  constexpr uint64_t kPlainFactor = 8;
+  constexpr uint64_t kSubdividedFactor = 48;
+  if (std::ranges::any_of(cage.parts, [](const CagePart& part) { return !!part.displacement; }))
+    return UINT64_MAX;
+  return cage.scheme == Cage::Scheme::kNone ? kPlainFactor * size
+                                            : kRunMemory + kSubdividedFactor * size;
+}
+
+class StreamReader {
+ public:
+  // One record may take a quarter of the memory, and so may the prototypes' lists. The rest is for
+  // tessellating.
+  StreamReader(uint64_t memory, SceneSink& sink, Warnings& warnings)
+      : work_memory_(memory / 2),
+        sink_(sink),
+        warnings_(warnings),
+        materials_(sink_, warnings),
+        prototypes_(sink, memory / 4),
+        tasks_(kMostTasks) {}
+
+  void take(const Record& record) {
+    const std::string& kind = record.kind();
+    if (kind == "material") {
+      blaming(record.place(), [&] { materials_.add(record); });
+    } else if (kind == "mesh") {
+      add_geometry(record, read_cage(record, materials_));
+    } else if (kind == "curves") {
+      add_geometry(record, read_curves(record, materials_));
+    } else if (kind == "instances") {
+      prototypes_.add_instances(record);
+    } else if (kind == "warning") {
+      warnings_.warn(record.place(), record.fields()["text"].text());
+    } else if (kind == "error") {
+      tasks_.finish();
+      throw BadInput("{}: {}", record.place(), record.fields()["text"].text());
+    } else {
+      record.fields()["kind"].fail("\"{:.40}\" is not known", kind);
+    }
+  }
+
+  ImportedShot finish(const Record& record) {
+    tasks_.finish();
+    const Json fields = record.fields();
+    ImportedShot imported{.shot = parse_shot(fields["shot"].text(), record.place()),
+                          .has_camera = fields["has_camera"].boolean_or(false),
+                          .emission_may_be_ornament = true,
+                          .is_animated = fields["is_animated"].boolean_or(false)};
+    std::map<std::string, Json> files;
+    for (const Json& file : fields["files"].elements()) files.emplace(file["name"].text(), file);
+    std::map<std::pair<std::string, ShotFile>, std::string> stored;
+    for_each_image(imported.shot, [&](std::string& name, ShotFile kind) {
+      if (!files.contains(name)) fields["files"].fail("lacks {:.80}", name);
+      std::string& blob = stored[{name, kind}];
+      if (blob.empty()) blob = store(files.at(name), kind, record.place());
+      name = blob;
+    });
+    return imported;
+  }
+
+ private:
+  static constexpr size_t kMostTasks = 256;
+
+  std::string store(const Json& file, ShotFile kind, const std::string& place) {
+    return blaming(place, [&] {
+      const ByteSource bytes = open_file(file);
+      return sink_.add_shot_image(kind == ShotFile::kIesProfile ? decode_ies(bytes)
+                                                                : decode_image(bytes, kColorImage));
+    });
+  }
+
+  // Records are tessellated side by side, as long as the sum of what they may need fits.
+  template <typename Geometry>
+  void add_geometry(const Record& record, Geometry geometry) {
+    const std::vector<Transform> given = record.array<Transform>(record.fields()["transform"]);
+    const AssetKey prototype = prototypes_.receive_geometry(record);
+    const std::optional<Transform> transform = invertible(given.empty() ? Transform{} : given[0]);
+    if (!transform) return;
+
+    const uint64_t memory = min(memory_for(geometry, record.size()), work_memory_);
+    if (promised_ + memory > work_memory_) tasks_.finish();
+    promised_ += memory;
+    tasks_.run([this, geometry = std::move(geometry), transform = *transform, prototype, memory,
+                place = record.place()] {
+      const MeshOutput output = [&](Mesh mesh) {
+        sink_.add_mesh(std::move(mesh), transform, prototype, place);
+      };
+      blaming(place, [&] {
+        if constexpr (std::is_same_v<Geometry, Cage>) {
+          tessellate(geometry, {memory, sink_.scratch()}, output);
+        } else {
+          tessellate(geometry, output);
+        }
+      });
+      promised_ -= memory;
+    });
+  }
+
+  const uint64_t work_memory_;
+  std::atomic<uint64_t> promised_ = 0;  // To the tasks that have not ended.
+  UdimSink sink_;
+  Warnings& warnings_;
+  Materials materials_;
+  Prototypes prototypes_;
+  BoundedTasks tasks_;  // Last, so that its tasks end before what they use does.
+};
+
+}  // namespace
+
+std::optional<ImportedShot> pour_stream(const ReadBytes& read_bytes, const std::string& file,
+                                        uint64_t memory, SceneSink& sink, Warnings& warnings) {
+  StreamReader reader(memory, sink, warnings);
+  while (const std::optional<Record> record = Record::read(read_bytes, memory / 4, file)) {
+    if (record->kind() == "shot") return reader.finish(*record);
+    reader.take(*record);
+  }
+  return std::nullopt;
+}
+
+}  // namespace ferry::usd
