@@ -291,7 +291,7 @@ Cage tangle(Random& random) {
 
 TEST(Cage, AnyTangleOfFacesGivesFiniteTriangles) {
   Random random(1);
-  for (int i = 0; i < (getenv("N") ? atoi(getenv("N")) : 300); ++i) {
+  for (int i = 0; i < 2000; ++i) {
     Tessellated(tangle(random)).for_each_vertex([&](Vec3d p, Vec3d normal, Vec2f uv) {
       ASSERT_TRUE(is_finite(p + normal + Vec3d{uv.x, uv.y, 0})) << i;
     });

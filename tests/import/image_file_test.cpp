@@ -164,7 +164,7 @@ TEST(ImageFile, APngMayStartWithAnEmptyChunk) {
 
 TEST(ImageFile, AnExrsTilesMayNotDwarfIt) {
   const auto probe_with_tiles = [](uint32_t rows) {
-    Bytes file = encode_exr({1, 1, {0, 0, 1, 1}, {{"Y", {1}}}});
+    Bytes file = encode_exr({.width = 1, .height = 1, .window = {0, 0, 1, 1}, .channels = {{"Y", {1}}}});
     const std::array<uint32_t, 3> size_and_sides{9, 4, rows};
     const std::string attribute = std::string("tiles\0tiledesc\0", 15) +
                                   std::string(text_of(bytes_of<uint32_t>(size_and_sides))) + '\0';
@@ -177,7 +177,7 @@ TEST(ImageFile, AnExrsTilesMayNotDwarfIt) {
 
 TEST(ImageFile, AnExrsAttributeMayNotHideAnother) {
   using namespace std::string_literals;
-  Bytes file = encode_exr({1, 1, {0, 0, 1, 1}, {{"Y", {1}}}});
+  Bytes file = encode_exr({.width = 1, .height = 1, .window = {0, 0, 1, 1}, .channels = {{"Y", {1}}}});
   const std::string hidden = "b\0odd\0\0\0\0\x70"s;
   const std::string attribute = "a\0int\0\x0e\0\0\0\0\0\0\0"s + hidden;
   file.insert(file.begin() + 8, attribute.begin(), attribute.end());
