@@ -33,12 +33,12 @@ Session::Print print_for(const Session& session, const Json& request) {
 
 // The RGBA that the page shows, or else the EXR that the job gave, in the mix that it was rendered
 // in. A header says where the pixels belong and what they show.
-WebResponse picture_response(const Session::Print& print, bool as_exr) {
+WebResponse picture_response(const Session::Print& print, const DisplayTable* display, bool as_exr) {
   if (!print.layer.picture) return refusal(404, "there is no such picture now");
   const Picture& picture = *print.layer.picture;
   const PixelRect& window = picture.image.window;
   WebResponse response = private_response(
-      200, as_exr ? std::string(text_of(encode_exr(picture.image))) : picture.develop(print.mix),
+      200, as_exr ? std::string(text_of(encode_exr(picture.image))) : picture.develop(print.mix, display),
       "application/octet-stream");
   response.headers["Ferry-Picture"] =
       to_text({{"serial", print.layer.serial},
@@ -85,7 +85,7 @@ constexpr std::pair<std::string_view, Action> kActions[] = {
 
 WebResponse answer(Session& session, const std::string& route, const Json& request) {
   if (route == "picture" || route == "exr")
-    return picture_response(print_for(session, request), route == "exr");
+    return picture_response(print_for(session, request), session.display(), route == "exr");
   if (route == "pick")
     return json_response(describe(session.pick(request.at("x"), request.at("y"))));
   for (const auto& [name, act] : kActions) {

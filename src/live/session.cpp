@@ -71,6 +71,10 @@ Session::Session(FarmClient& farm, Options options)
                         if (screen_.show(edit, std::move(picture), is_region)) announce();
                       },
                   .on_news = std::bind_front(&Session::take_news, this)}) {
+  if (options_.view) {
+    const ColorSpace space = options_.read_shot(file_.text()).shot.color_space;
+    display_ = std::make_unique<DisplayTable>(*options_.view, space);
+  }
   const std::lock_guard lock(mutex_);
   adopt(saved_);
 }

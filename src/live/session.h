@@ -24,6 +24,7 @@ class Session {
     pb::SubmitRequest order;                                     // See JobChain.
     std::string scene_name;
     NameList objects;
+    std::optional<OcioTransform> view;
   };
 
   // A picture, and all that is needed to develop it without holding the session up.
@@ -42,6 +43,9 @@ class Session {
   void set_on_change(std::function<void()> on_change);
   // Of the screen if `snapshot` is zero. Throws BadInput if there is no such snapshot.
   Print print(uint32_t snapshot, bool is_region) const;
+
+  // Null unless there is an OpenColorIO view.
+  const DisplayTable* display() const { return display_.get(); }
 
   // Renders the file again if it, or a file that it names, has been saved. Returns what is wrong
   // with it, if that is news.
@@ -81,6 +85,7 @@ class Session {
   void announce();
 
   const Options options_;
+  std::unique_ptr<const DisplayTable> display_;
   mutable std::mutex mutex_;
   std::atomic<uint64_t> version_ = 0;
   std::function<void()> on_change_ = [] {};

@@ -44,12 +44,12 @@ SHOT = """// A comment, which saving must keep.
 
 
 class LiveTest(FarmTest):
-    def set_up(self, workers=2, shot=SHOT, **options):
+    def set_up(self, workers=2, shot=SHOT, flags=(), **options):
         self.start_farm(workers, **options)
         self.write("room.pbrt", SCENE)
         self.ferry("bake", "room.pbrt", "-o", "baked")
         self.file = self.write("shots/shot.json", shot)
-        arguments = ("baked", "--shot", "shots/shot.json", "--farm", self.farm.file)
+        arguments = ("baked", "--shot", "shots/shot.json", "--farm", self.farm.file, *flags)
         self.live = self.enterContext(
             LiveSession(FERRY, *arguments, cwd=self.folder, stderr=subprocess.DEVNULL)
         )
@@ -169,6 +169,23 @@ class Files(LiveTest):
         live.ask("save", name="copy.json")
         self.assertEqual(sorted(os.listdir(self.folder / "shots")), ["copy.json", "shot.json"])
         self.assert_ends_as_the_file(1)
+
+    def assert_shows_as_a_png(self, flags, within):
+        shot = SHOT.replace('"spp"', '"color_space": "acescg", "spp"')
+        self.set_up(shot=shot.replace('"intensity": 20', '"intensity": [900, 90, 9]'), flags=flags)
+        self.live.await_end(1)
+        shown = numpy.frombuffer(self.live.picture()[1], numpy.uint8).reshape(200, 400, 4)
+        self.ferry("render", "baked", "--shot", self.file, *flags, "-o", "reference.png")
+        errors = abs(shown[:, :, :3] - read_png(self.folder / "reference.png"))
+        self.assertLessEqual(errors.max(), within)
+        self.assertLess(errors.mean(), 0.2)
+
+    def test_the_picture_follows_the_shots_colour_space(self):
+        self.assert_shows_as_a_png((), within=0)
+
+    def test_the_picture_goes_through_an_ocio_view(self):
+        self.wheel_python("colour")
+        self.assert_shows_as_a_png(("--ocio-display", "sRGB - Display"), within=3)
 
 
 class Farm(LiveTest):

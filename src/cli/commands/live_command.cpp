@@ -4,6 +4,7 @@
 #include "cli/commands/farm_scenes.h"
 #include "cli/ops/signals.h"
 #include "cli/options/artist_option.h"
+#include "cli/options/finishing_options.h"
 #include "cli/options/shot_options.h"
 #include "import/shot_files.h"
 #include "live/live_server.h"
@@ -16,6 +17,7 @@ constexpr std::chrono::milliseconds kPollPeriod{10};
 struct LiveOptions {
   std::string scene;
   ShotOptions shot;
+  FinishingOptions finishing;
   ArtistOption artist;
   FarmOption farm;
   uint16_t port = 0;
@@ -55,7 +57,8 @@ Session::Options session_options(const LiveOptions& options, const SceneOutline&
           [files] { return files->poll(); },
           std::move(order),
           std::filesystem::path(options.scene).filename(),
-          scene.names.objects};
+          scene.names.objects,
+          options.finishing.view()};
 }
 
 void live(const LiveOptions& options) {
@@ -97,6 +100,7 @@ void add_live_command(CLI::App& program) {
   command
       .add_option("--port", options->port, "Of the page, on 127.0.0.1 (default: any that is free)")
       ->type_name("N");
+  options->finishing.add_view_options_to(command);
   options->artist.add_to(command);
   options->farm.add_to(command);
   command.footer("Options such as --spp change what is shown, but are never saved in the file.");

@@ -22,6 +22,10 @@ std::string usual_ocio_config() {
   return studios != nullptr && *studios != '\0' ? studios : "ocio://studio-config-latest";
 }
 
+CLI::Option* add_name(CLI::App& command, const char* option, std::string& name, const char* meaning) {
+  return command.add_option(option, name, meaning)->type_name("NAME")->group(kGroup);
+}
+
 }  // namespace
 
 void FinishingOptions::add_to(CLI::App& command) {
@@ -29,15 +33,17 @@ void FinishingOptions::add_to(CLI::App& command) {
       .add_flag("--denoise", denoise_,
                 "Add the layer `denoised`, which a PNG then shows. The beauty stays exact")
       ->group(kGroup);
-  const auto add = [&](const char* name, const char* form, std::string& text, const char* meaning) {
-    command.add_option(name, text, meaning)->type_name(form)->group(kGroup);
-  };
-  add("--ocio", "FILE", ocio_.config,
-      "An OpenColorIO config, whose default view a PNG then has. The next three use $OCIO without "
-      "it, or else the ACES studio config");
-  add("--ocio-display", "NAME", ocio_.display, "Make a PNG for this display of the config");
-  add("--ocio-view", "NAME", ocio_.view, "Make a PNG through this view of the config");
-  add("--ocio-space", "NAME", ocio_.space, "Convert an EXR's colours to this space of the config");
+  add_view_options_to(command);
+  add_name(command, "--ocio-space", ocio_.space, "Convert an EXR's colours to this space of the config");
+}
+
+void FinishingOptions::add_view_options_to(CLI::App& command) {
+  add_name(command, "--ocio", ocio_.config,
+           "An OpenColorIO config, whose default view a picture then has. The other --ocio options "
+           "use $OCIO without it, or else the ACES studio config")
+      ->type_name("FILE");
+  add_name(command, "--ocio-display", ocio_.display, "Make a picture for this display of the config");
+  add_name(command, "--ocio-view", ocio_.view, "Make a picture through this view of the config");
 }
 
 void FinishingOptions::request_layers(Shot& shot) const {

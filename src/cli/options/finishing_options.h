@@ -14,6 +14,10 @@ class FinishingOptions {
  public:
   // This must outlive the parse.
   void add_to(CLI::App& command);
+  // Only those options that choose a view, for a command that shows pictures and writes none.
+  void add_view_options_to(CLI::App& command);
+  // Nothing if no view was asked for.
+  std::optional<OcioTransform> view() const { return transform_for("picture.png"); }
 
   // Adds the layers that the finishing needs to those that the shot asks for.
   void request_layers(Shot& shot) const;

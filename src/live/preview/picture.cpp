@@ -119,11 +119,13 @@ Picture Picture::remixed(const Mix& wanted) const {
   return flat;
 }
 
-std::string Picture::develop(const Mix& wanted) const {
+std::string Picture::develop(const Mix& wanted, const DisplayTable* display) const {
   const std::vector<Layer> layers = layers_to_add(*this, wanted);
   std::string pixels(4 * image.window.area(), 0);
   tbb::parallel_for(size_t{0}, size_t{image.window.area()}, [&](size_t pixel) {
-    const uint32_t texel = encode_texel(TexelFormat::kSrgb8, {tone_map(sum_at(layers, pixel)), 1});
+    const Rgb light = sum_at(layers, pixel);
+    const uint32_t texel = display ? encode_texel(TexelFormat::kLinear8, {display->signal_of(light)})
+                                   : encode_texel(TexelFormat::kSrgb8, {tone_map(light)});
     std::memcpy(&pixels[4 * pixel], &texel, 4);
   });
   return pixels;

@@ -3,6 +3,7 @@
 #include <map>
 
 #include "base/bytes.h"
+#include "client/finishing/display_table.h"
 #include "render/image.h"
 
 namespace ferry {
@@ -25,8 +26,8 @@ struct Picture {
   bool can_show(const Mix& wanted) const;
   // Its beauty in that mix, with no layers.
   Picture remixed(const Mix& wanted) const;
-  // Tone-mapped as a PNG file would be, as 8-bit RGBA in rows.
-  std::string develop(const Mix& wanted) const;
+  // As 8-bit RGBA in rows. Without a display's table, it is tone-mapped as a PNG file would be.
+  std::string develop(const Mix& wanted, const DisplayTable* display) const;
 
   Image image;
   uint32_t samples = 0;  // That every pixel has.
