@@ -148,6 +148,7 @@ class Dicer {
       bytes += (edge.rate + 1) * sizeof(Vec3f);
     }
     if (shape.GetType() == bfr::Parameterization::QUAD) inner_rates_[face] = quad_rates(patch, part);
+    if (shape.HasSubFaces()) inner_rates_[face] = {polygon_rate(shape, patch, part)};
     return bytes;
   }
 
@@ -165,6 +166,21 @@ class Dicer {
     return {static_cast<uint16_t>(max(u, twist)), static_cast<uint16_t>(max(v, twist))};
   }
 
+  // Twice the rate from the rim to the centre, along a few spokes.
+  uint16_t polygon_rate(bfr::Parameterization shape, const Patch& patch, const CagePart& part) const {
+    constexpr int kMostSpokes = 8;
+    int rate = 1;
+    for (int corner = 0; corner < shape.GetFaceSize(); corner += divide_up(shape.GetFaceSize(), kMostSpokes)) {
+      const auto along_spoke = [&](double t) {
+        PatchPlace place;
+        shape.ConvertNormalizedSubFaceToCoord(corner, PatchPlace{t, t}.data(), place.data());
+        return patch(place);
+      };
+      rate = max(rate, rates_.of_line(sample_line(along_spoke), part));
+    }
+    return static_cast<uint16_t>(min(2 * rate - 1, DicingRates::kMostForDisplacement));
+  }
+
   // As OpenSubdiv takes them: those of the edges, and then one or two for the inside.
   std::vector<int> rates_of(uint32_t face) const {
     std::vector<int> rates(cage_.face_sizes[face]);
@@ -173,6 +189,8 @@ class Dicer {
     }
     if (shape_of(face).GetType() == bfr::Parameterization::QUAD) {
       rates.insert(rates.end(), inner_rates_[face].begin(), inner_rates_[face].end());
+    } else if (shape_of(face).HasSubFaces()) {
+      rates.push_back(inner_rates_[face][0]);
     } else {
       rates.push_back(std::ranges::max(rates));
     }

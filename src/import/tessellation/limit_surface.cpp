@@ -18,6 +18,9 @@ namespace bfr = OpenSubdiv::Bfr;
 namespace far = OpenSubdiv::Far;
 namespace sdc = OpenSubdiv::Sdc;
 
+// What OpenSubdiv works out for a larger face takes megabytes.
+constexpr uint32_t kMostCachedPoints = 12;
+
 const int* as_ints(const std::vector<uint32_t>& indices) {
   return reinterpret_cast<const int*>(indices.data());
 }
@@ -150,15 +153,17 @@ class LimitSurface final : public PatchSource {
         colors_(weld(cage, cage.colors)),
         topology_(make_topology()),
         cache_(cache_bytes),
-        factory_(*topology_, bfr::SurfaceFactory::Options().SetExternalCache(&cache_)) {}
+        factory_(*topology_, bfr::SurfaceFactory::Options().SetExternalCache(&cache_)),
+        uncached_factory_(*topology_, bfr::SurfaceFactory::Options().EnableCaching(false)) {}
 
   bool has_patch(uint32_t face) const override {
     return factory_.FaceHasLimitSurface(static_cast<int>(face));
   }
 
   Patch patch(uint32_t face) const override {
+    const auto& factory = cage_.face_sizes[face] > kMostCachedPoints ? uncached_factory_ : factory_;
     bfr::Surface<double> of_points;
-    if (!factory_.InitVertexSurface(static_cast<int>(face), &of_points)) {
+    if (!factory.InitVertexSurface(static_cast<int>(face), &of_points)) {
       throw BadInput("OpenSubdiv finds no surface for face {}", face);
     }
     int channel = 0;
@@ -166,7 +171,7 @@ class LimitSurface final : public PatchSource {
       if (given.values.empty()) return {};
       if (given.indices.empty()) return {of_points, given.values};
       bfr::Surface<double> of_corners;
-      if (!factory_.InitFaceVaryingSurface(static_cast<int>(face), &of_corners, channel++)) return {};
+      if (!factory.InitFaceVaryingSurface(static_cast<int>(face), &of_corners, channel++)) return {};
       return {of_corners, welded.values};
     };
     Interpolant uvs = interpolant(cage_.uvs, uvs_);
@@ -223,14 +228,11 @@ class LimitSurface final : public PatchSource {
   const std::unique_ptr<far::TopologyRefiner> topology_;
   BoundedCache cache_;
   const bfr::RefinerSurfaceFactory<> factory_;
+  const bfr::RefinerSurfaceFactory<> uncached_factory_;
 };
 
 void check_valences(const Cage& cage) {
   for (const uint32_t size : cage.face_sizes) {
-    if (size > kMostValence) {
-      throw BadInput("a face has {} points, and one that is subdivided may have {}", size,
-                     kMostValence);
-    }
     if (size != 3 && cage.scheme == Cage::Scheme::kLoop) {
       throw BadInput("a face has {} points, and Loop's scheme is only for triangles", size);
     }

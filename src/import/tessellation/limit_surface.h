@@ -4,8 +4,7 @@
 
 namespace ferry {
 
-// No face may have more points than this, and no point more faces. The cost of one grows with the
-// square of that number.
+// No more faces than this may meet at a point. The cost of one grows with the square of that number.
 inline constexpr uint32_t kMostValence = 1024;
 
 // The limit surface of a sound cage, by OpenSubdiv. It refines no more than one face at a time, and
