@@ -110,6 +110,7 @@ the commits that it cites.
 | [area-lights-in-shots](area-lights-in-shots.md) | Are pbrt's area lights baked? | No: they go in the shot. | Moving one changes 130 KB, against 2.5 MB |
 | [coated-colours](coated-colours.md) | Why was coated orange redder than pbrt's? | pbrt is spectral, so the importer fits a spectrum. | Luminance 1.004 of pbrt's, down from 1.040 |
 | [udim-and-tx](udim-and-tx.md) | When is a UDIM tile chosen? | At import, by cutting triangles at tile borders. | 5% more triangles on a ball over 100 tiles |
+| [tessellation](tessellation.md) | How fine are subdivision surfaces and displacement? | As their own curvature needs, one face at a time, with no camera. | 38 M triangles in 67 MB |
 
 ## Clients and operations
 
@@ -122,6 +123,7 @@ the commits that it cites.
 | [verify](verify.md) | How is an image checked if its scene fits on no disk? | The reference renders small crops, and reads the scene from the farm. | 13 s for a 4K frame of 2 G triangles |
 | [client](client.md) † | How does a client get past a frozen coordinator? | It probes on a second connection, and tries each coordinator briefly at its start. | 0.23 s, down from 3.0 |
 | [web-page](web-page.md) † | Where are a browser's previews developed? | On the keepers, at the size at which they are shown. | A watcher costs 0.5 to 1.4% of the workers' time |
+| [live-lighting](live-lighting.md) | How does an edit reach the screen? | As a chain of ordinary jobs from coarse to fine, each of which supersedes the last. | 0.17 to 0.19 s at p95 on a local farm |
 | [display](display.md) | How is a slow viewer kept from slowing the render? | A thread keeps its own copy, and a set of stale tiles. | No cost to the workers that could be measured |
 | [time-accounting](time-accounting.md) † | How does `ferry explain` know where time went? | CPU timers sample what each thread is doing. | Within one point of `perf`, for about 0.1% of the time |
 | [pipeline](pipeline.md) | How do the API's description and clients stay true? | OpenAPI is generated, and completion asks the program. | - |
