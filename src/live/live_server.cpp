@@ -33,13 +33,15 @@ Session::Print print_for(const Session& session, const Json& request) {
 
 // The RGBA that the page shows, or else the EXR that the job gave, in the mix that it was rendered
 // in. A header says where the pixels belong and what they show.
-WebResponse picture_response(const Session::Print& print, const DisplayTable* display, bool as_exr) {
+WebResponse picture_response(const Session::Print& print, const DisplayTable* display,
+                             bool as_exr) {
   if (!print.layer.picture) return refusal(404, "there is no such picture now");
   const Picture& picture = *print.layer.picture;
   const PixelRect& window = picture.image.window;
-  WebResponse response = private_response(
-      200, as_exr ? std::string(text_of(encode_exr(picture.image))) : picture.develop(print.mix, display),
-      "application/octet-stream");
+  WebResponse response = private_response(200,
+                                          as_exr ? std::string(text_of(encode_exr(picture.image)))
+                                                 : picture.develop(print.mix, display),
+                                          "application/octet-stream");
   response.headers["Ferry-Picture"] =
       to_text({{"serial", print.layer.serial},
                {"edit", print.layer.edit},

@@ -5,6 +5,7 @@
 #include "cli/ops/signals.h"
 #include "cli/options/artist_option.h"
 #include "cli/options/finishing_options.h"
+#include "cli/options/options.h"
 #include "cli/options/shot_options.h"
 #include "import/shot_files.h"
 #include "live/live_server.h"
@@ -16,6 +17,7 @@ constexpr std::chrono::milliseconds kPollPeriod{10};
 
 struct LiveOptions {
   std::string scene;
+  ImportOptions import;
   ShotOptions shot;
   FinishingOptions finishing;
   ArtistOption artist;
@@ -30,6 +32,7 @@ SceneOutline find_scene(const LiveOptions& options) {
   if (is_local_scene(name)) {
     const auto check = [&](std::span<const NamedShot> shots) { options.shot.file(shots); };
     name = push_from_disk(farm, {.path = name,
+                                 .import = options.import,
                                  .even_if_held = false,
                                  .check_shots = check,
                                  .muted_warnings = options.shot.moot_warnings()})
@@ -103,6 +106,7 @@ void add_live_command(CLI::App& program) {
   options->finishing.add_view_options_to(command);
   options->artist.add_to(command);
   options->farm.add_to(command);
+  add_import_options(command, options->import);
   command.footer("Options such as --spp change what is shown, but are never saved in the file.");
   command.callback([options] { live(*options); });
 }

@@ -4,7 +4,7 @@
 
 #include "base/error.h"
 #include "base/system/file.h"
-#include "cli/ops/installation.h"
+#include "base/system/installation.h"
 #include "client/finishing/denoiser.h"
 #include "render/image_output.h"
 
@@ -22,7 +22,8 @@ std::string usual_ocio_config() {
   return studios != nullptr && *studios != '\0' ? studios : "ocio://studio-config-latest";
 }
 
-CLI::Option* add_name(CLI::App& command, const char* option, std::string& name, const char* meaning) {
+CLI::Option* add_name(CLI::App& command, const char* option, std::string& name,
+                      const char* meaning) {
   return command.add_option(option, name, meaning)->type_name("NAME")->group(kGroup);
 }
 
@@ -34,7 +35,8 @@ void FinishingOptions::add_to(CLI::App& command) {
                 "Add the layer `denoised`, which a PNG then shows. The beauty stays exact")
       ->group(kGroup);
   add_view_options_to(command);
-  add_name(command, "--ocio-space", ocio_.space, "Convert an EXR's colours to this space of the config");
+  add_name(command, "--ocio-space", ocio_.space,
+           "Convert an EXR's colours to this space of the config");
 }
 
 void FinishingOptions::add_view_options_to(CLI::App& command) {
@@ -42,7 +44,8 @@ void FinishingOptions::add_view_options_to(CLI::App& command) {
            "An OpenColorIO config, whose default view a picture then has. The other --ocio options "
            "use $OCIO without it, or else the ACES studio config")
       ->type_name("FILE");
-  add_name(command, "--ocio-display", ocio_.display, "Make a picture for this display of the config");
+  add_name(command, "--ocio-display", ocio_.display,
+           "Make a picture for this display of the config");
   add_name(command, "--ocio-view", ocio_.view, "Make a picture through this view of the config");
 }
 

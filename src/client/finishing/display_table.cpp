@@ -26,7 +26,8 @@ float place_of(float light) {
 DisplayTable::DisplayTable(const OcioTransform& transform, ColorSpace space) : space_(space) {
   std::vector<Rgb> lights;
   for (uint32_t i = 0; i < kNodes * kNodes * kNodes; ++i) {
-    lights.push_back({light_at(i % kNodes), light_at(i / kNodes % kNodes), light_at(i / kNodes / kNodes)});
+    lights.push_back(
+        {light_at(i % kNodes), light_at(i / kNodes % kNodes), light_at(i / kNodes / kNodes)});
   }
   Image image{.window = {0, 0, kNodes * kNodes, kNodes}, .color_space = space};
   image.set_colors(color_channels(""), lights);

@@ -4,8 +4,8 @@
 
 namespace ferry {
 
-// An OpenColorIO view, sampled once into a three-dimensional lookup table. Starting the library takes
-// longer than a live picture may, and the table is within a few 8-bit levels of it.
+// An OpenColorIO view, sampled once into a three-dimensional lookup table. Starting the library
+// takes longer than a live picture may, and the table is within a few 8-bit levels of it.
 class DisplayTable {
  public:
   // The table covers the colours of that space. Throws as the transform does.

@@ -4,7 +4,8 @@
 
 namespace ferry {
 
-// No more faces than this may meet at a point. The cost of one grows with the square of that number.
+// No more faces than this may meet at a point. The cost of one grows with the square of that
+// number.
 inline constexpr uint32_t kMostValence = 1024;
 
 // The limit surface of a sound cage, by OpenSubdiv. It refines no more than one face at a time, and
