@@ -121,7 +121,7 @@ std::vector<Ring> cut_at_folds(Ring face, std::vector<bool>& is_fold) {
       ++i;
       continue;
     }
-    std::ranges::rotate(ring, fold);
+    std::rotate(ring.begin(), fold, ring.end());
     const auto opposite = ring.begin() + std::ssize(ring) / 2;
     is_fold[ring.front()] = is_fold[*opposite] = false;
     Ring rest(opposite, ring.end());
