@@ -135,6 +135,19 @@ TEST(Cage, CreasesAndCornersPullTheSurfaceToTheCage) {
   EXPECT_NEAR(Tessellated(cage).reach({-1, -1, -1}), 1.5, 1e-6);
 }
 
+// A cap with no crease is a dome, though its edges are short and nearly straight.
+TEST(Cage, TheInsideOfAPolygonIsAsSmoothAsItsEdges) {
+  for (const uint32_t sides : {32, 300}) {
+    const Tessellated surface(drum(sides, 0));
+    EXPECT_EQ(surface.open_edges(), 0);
+    if (sides > 32) continue;
+    for (const Mesh& run : surface.runs) {
+      for (const auto& [a, b, c] : run.triangles)
+        ASSERT_GT(dot(run.normals[a], run.normals[b]), 0.9);
+    }
+  }
+}
+
 TEST(Cage, BoundariesAndHolesFollowTheirRules) {
   Cage cage = grid(4, Scheme::kCatmullClark);
   EXPECT_NEAR(Tessellated(cage).area(), 1, 1e-6);
@@ -259,8 +272,8 @@ TEST(Cage, TheBitsAreTheSameWithAnyCompilerThreadsAndMemory) {
       return sum;
     });
   };
-  EXPECT_EQ(hash(1, kMegabyte), 5074429854012968769U);
-  EXPECT_EQ(hash(4, kGigabyte), 5074429854012968769U);
+  EXPECT_EQ(hash(1, 3 * kMegabyte), 1318131116935773424U);
+  EXPECT_EQ(hash(4, kGigabyte), 1318131116935773424U);
 }
 
 TEST(Cage, APointBetweenOnlyTwoFacesOrTwiceInOneLeavesTheSurfaceClosed) {
@@ -305,7 +318,7 @@ Cage tangle(Random& random) {
 
 TEST(Cage, AnyTangleOfFacesGivesFiniteTriangles) {
   Random random(1);
-  for (int i = 0; i < (getenv("N") ? atoi(getenv("N")) : 300); ++i) {
+  for (int i = 0; i < 2000; ++i) {
     Tessellated(tangle(random)).for_each_vertex([&](Vec3d p, Vec3d normal, Vec2f uv) {
       ASSERT_TRUE(is_finite(p + normal + Vec3d{uv.x, uv.y, 0})) << i;
     });
@@ -323,7 +336,7 @@ TEST(Cage, WrongCountsAndIndicesAreRefused) {
       {[](Cage& cage) { cage.crease_lengths = {2}; }, "creases"},
       {[](Cage& cage) { cage.corner_points = {0}; }, "corners"},
       {[](Cage& cage) { cage.scheme = Scheme::kLoop; }, "only for triangles"},
-      {[](Cage& cage) { cage = drum(1025, 0); }, "may have 1024"}};
+      {[](Cage& cage) { cage.crease_sharpness = {1}; }, "sharpnesses"}};
   for (const auto& [spoil, message] : kFaults) {
     Cage cage = cube();
     spoil(cage);
