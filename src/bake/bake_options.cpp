@@ -11,7 +11,8 @@ constexpr uint64_t kUncountedMemory = 3 * kMegabyte;
 constexpr uint64_t kLeastMemory = 36 * kMegabyte;
 
 uint64_t unclaimed_memory(const BakeOptions& options) {
-  return options.memory - min(options.memory, options.already_held + kUncountedMemory);
+  const uint64_t claimed = options.already_held + options.kept_source + kUncountedMemory;
+  return options.memory - min(options.memory, claimed);
 }
 
 }  // namespace

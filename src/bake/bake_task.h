@@ -27,6 +27,8 @@ struct BakeTask {
 
   BlobId key() const;
   bool is_image() const { return kind == Kind::kTexture || kind == Kind::kMask; }
+  // An image that has not been decoded yet has no key, and its shape is a guess.
+  bool is_unread() const { return is_image() && digest == BlobId{}; }
   // A bound on what running it takes, if the sink assembles a texture on its disk.
   uint64_t memory() const;
   // About how many bytes of blobs it gives.

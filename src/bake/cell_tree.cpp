@@ -29,6 +29,27 @@ CellTree::CellTree(RankSample& sample, uint64_t ample_items, uint64_t region_siz
   grow(root_, std::move(sample.pieces_).sorted(), most_levels);
 }
 
+CellTree::Branch CellTree::branch_over(const Box& box) const {
+  Branch branch;
+  add_to_branch(box, 0, branch);
+  return branch;
+}
+
+// A split that has the whole box on one side changes nothing, and is left out of the hash.
+void CellTree::add_to_branch(const Box& box, size_t node, Branch& branch) const {
+  const auto& [split, next] = nodes_[node];
+  if (!split) {
+    branch.leaves.push_back(next[0]);
+    branch.hash = hash_of(branch.hash);
+    return;
+  }
+  if (split->may_send(box, 0) && split->may_send(box, 1))
+    branch.hash = hash_of(branch.hash, split->hash());
+  for (const int side : {0, 1}) {
+    if (split->may_send(box, side)) add_to_branch(box, next[side], branch);
+  }
+}
+
 size_t CellTree::grow(const Cell& cell, std::span<const ItemPiece> sample, uint32_t levels) {
   const size_t node = nodes_.size();
   const auto count = static_cast<double>(sample.size());

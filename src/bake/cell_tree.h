@@ -10,12 +10,23 @@
 
 namespace ferry {
 
+// All that a sample needs of an item.
+struct SampledItem {
+  uint64_t rank;
+  Box box;
+};
+inline uint64_t rank_of(const SampledItem& item) { return item.rank; }
+inline Box box_of(const SampledItem& item) { return item.box; }
+
 // The pieces of some share of a cell's items: all those below some rank. It is safe to offer from
 // many threads.
 class RankSample {
  public:
   // About `count` in every `out_of`, of a cell with `items` at most.
   RankSample(const Cell& cell, uint64_t items, uint64_t count, uint64_t out_of);
+
+  // Items of a higher rank are passed over.
+  uint64_t last_rank() const { return last_rank_; }
 
   template <typename T>
   void offer(std::span<const T> items) {
@@ -57,6 +68,14 @@ class CellTree {
   // In k-d order.
   const std::vector<Leaf>& leaves() const { return leaves_; }
 
+  // The part of the tree that decides where the items within some box go.
+  struct Branch {
+    std::vector<size_t> leaves;  // Ascending.
+    // If two branches for one box have the same, each item goes to the same places in `leaves`.
+    uint64_t hash = 0;
+  };
+  Branch branch_over(const Box& box) const;
+
   // Calls `reach(leaf)` for each leaf that gets some of the item.
   template <typename T, typename Reach>
   void route(const T& item, const Reach& reach) const {
@@ -70,6 +89,7 @@ class CellTree {
     std::array<size_t, 2> next;  // Nodes; or in a leaf, first its number.
   };
 
+  void add_to_branch(const Box& box, size_t node, Branch& branch) const;
   size_t grow(const Cell& cell, std::span<const ItemPiece> sample, uint32_t levels);
 
   template <typename Reach>

@@ -10,8 +10,7 @@ namespace {
 uint64_t memory_to_bake(const ImageSource& source, AssetKind kind) {
   // The image, its blob and some rows; or the image and its coverage.
   const uint64_t per_texel = kind == AssetKind::kTexture ? 11 : 7;
-  const uint64_t texels = source.texels != 0 ? source.texels : source.memory / sizeof(uint32_t);
-  return max(source.memory, texels * per_texel);
+  return max(source.memory, source.most_texels() * per_texel);
 }
 
 TexelImage decode(const ImageSource& source) {
@@ -88,7 +87,7 @@ std::vector<Asset> ImageBaker::bake(BlobSink& blobs, BakeBudget& budget) {
   const std::vector<AssetKey> all = keys();
   std::vector<Asset> assets(all.size());
   load(all, budget, [&](size_t index, AssetKind kind, const TexelImage& texels) {
-    images_.at(all[index]).source.load = nullptr;
+    images_.at(all[index]).source.load = {};
     assets[index] = kind == AssetKind::kMask ? bake_mask(all[index], texels, blobs)
                                              : bake_texture(all[index], texels, blobs);
   });

@@ -20,6 +20,8 @@ class ImageBaker {
   void require_images_of(const BakedMaterial& material) const;
   // Sorted.
   std::vector<AssetKey> keys() const;
+  const ImageSource& source(AssetKey key) const { return images_.at(key).source; }
+  AssetKind kind(AssetKey key) const { return images_.at(key).kind; }
   // For a message that says there is no room to.
   std::string baking(AssetKey key) const {
     return images_.at(key).source.name + ": baking this image";
@@ -32,6 +34,8 @@ class ImageBaker {
   std::vector<Asset> bake(BlobSink& blobs, BakeBudget& budget);
   // After loading: roughly the mean of a texture's colour, and above zero.
   float mean_of(AssetKey texture) const { return images_.at(texture).mean; }
+  // For one that was loaded elsewhere.
+  void set_mean(AssetKey texture, float mean) { images_.at(texture).mean = mean; }
 
  private:
   struct Image {

@@ -20,6 +20,8 @@ class Inventory {
   // In scene space, and not collapsed.
   void add(std::span<const LooseTriangle> triangles);
   void add(const Instance& instance);
+  // For such triangles that were read elsewhere. None of them may emit.
+  void count(uint64_t triangles) { triangles_ += triangles; }
 
   // Its only assets are the shots' images.
   ScenePart finish();

@@ -62,7 +62,13 @@ MaterialTable::Entry MaterialTable::intern(const Material& material, std::string
 
 void MaterialTable::note_object(std::string_view object) {
   const std::lock_guard lock(mutex_);
-  if (!is_sealed_) names_.objects.add(object);
+  names_.objects.add(object);
+}
+
+void MaterialTable::note_names(const SceneNames& names) {
+  const std::lock_guard lock(mutex_);
+  names_.materials.join(names.materials);
+  names_.objects.join(names.objects);
 }
 
 MaterialTable::Entry MaterialTable::intern(BakedMaterial material) {
@@ -74,7 +80,6 @@ MaterialTable::Entry MaterialTable::intern(BakedMaterial material) {
   const BlobId key = material.fingerprint;
   const std::lock_guard lock(mutex_);
   if (const auto found = entries_.find(key); found != entries_.end()) return found->second;
-  if (is_sealed_) throw BadInput("{} changed while it was being read", material.place);
   materials_.push_back(std::move(material));
   const Entry entry{static_cast<uint32_t>(materials_.size() - 1), materials_.back()};
   return entries_.emplace(key, entry).first->second;

@@ -1,8 +1,8 @@
 #pragma once
 
 #include <tbb/concurrent_unordered_map.h>
+#include <tbb/concurrent_vector.h>
 
-#include <deque>
 #include <mutex>
 #include <optional>
 
@@ -38,24 +38,23 @@ class MaterialTable {
     const BakedMaterial& material;
   };
 
-  // Safe from many threads, while none uses the other members. Throws BadInput.
+  // These four, and looking up a number, are safe from many threads. Interning throws BadInput.
   Entry intern(const Material& material, std::string_view object, const std::string& place);
   Entry intern(BakedMaterial material);
-  // For one that no mesh is a part of. Also safe from many threads.
+  // For one that no mesh is a part of.
   void note_object(std::string_view object);
-  // From now on a new material is BadInput, so the table may be read while materials are looked up.
-  void seal() { is_sealed_ = true; }
+  // For meshes that were read elsewhere.
+  void note_names(const SceneNames& names);
 
   const BakedMaterial& operator[](uint32_t number) const { return materials_[number]; }
-  const std::deque<BakedMaterial>& all() const { return materials_; }
+  const tbb::concurrent_vector<BakedMaterial>& all() const { return materials_; }
   const SceneNames& names() const { return names_; }
 
  private:
   std::mutex mutex_;
-  std::deque<BakedMaterial> materials_;
+  tbb::concurrent_vector<BakedMaterial> materials_;
   tbb::concurrent_unordered_map<BlobId, Entry> entries_;  // By either form's fingerprint.
   SceneNames names_;
-  bool is_sealed_ = false;
 };
 
 }  // namespace ferry

@@ -20,6 +20,8 @@ class SceneSink {
   // that mirrors keeps the outside outside.
   virtual void add_mesh(Mesh mesh, const Transform& transform, AssetKey prototype,
                         const std::string& place) = 0;
+  // Offers meshes that have not been read. If the sink declines, the importer adds them as usual.
+  virtual bool defer(const MeshSource&) { return false; }
   // `id` is not zero, and is the same only for copies: see `instance_id`. A prototype with no
   // triangles draws nothing. Without an `object`, its meshes keep their own.
   virtual void add_instance(uint64_t id, AssetKey prototype, const Transform& to_world,

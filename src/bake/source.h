@@ -7,6 +7,7 @@
 
 #include "base/hash.h"
 #include "base/math/transform.h"
+#include "base/system/stamp.h"
 #include "base/texel_image.h"
 #include "shading/surface_parameters.h"
 #include "shading/texture_binding.h"
@@ -41,13 +42,48 @@ inline uint64_t instance_id(AssetKey prototype, const Transform& to_world,
   return hash_bytes(bytes_of(std::span(&to_world, 1)), prototype ^ hash_text(object)) | 1;
 }
 
+// Makes an image's texels. With a stamp, a push does not call it again while its files are unchanged.
+// A plain function converts to one without a stamp, so a stamp never outlives what it describes.
+class ImageLoader {
+ public:
+  ImageLoader() = default;
+  template <std::invocable Load>
+  ImageLoader(Load load, Stamp stamp = {})  // NOLINT(google-explicit-constructor)
+      : load_(std::move(load)), stamp_(stamp) {}
+
+  TexelImage operator()() const { return load_(); }
+  // It covers all that the texels depend on, but for what the image's key covers.
+  const Stamp& stamp() const { return stamp_; }
+
+ private:
+  std::function<TexelImage()> load_;
+  Stamp stamp_;
+};
+
 // An image that is decoded only when its turn comes, perhaps on another thread.
 struct ImageSource {
+  uint64_t most_texels() const { return texels != 0 ? texels : memory / sizeof(uint32_t); }
+
   AssetKey key = 0;
   std::string name;     // For messages.
   uint64_t memory = 0;  // About how much `load` needs at its peak.
-  std::function<TexelImage()> load;
+  ImageLoader load;
   uint64_t texels = 0;  // If known. Else the image is taken to be as big as `memory` allows.
+};
+
+class SceneSink;
+
+// The meshes of one file, which a sink may read later, or never if it knows them by their stamp.
+struct MeshSource {
+  Stamp stamp;         // It covers all that `pour` gives, but for the material and the placing.
+  uint64_t bytes = 0;  // Of the file, for sharing out the work.
+  std::shared_ptr<const Material> material;
+  Transform transform;
+  AssetKey prototype = 0;
+  std::string place;  // For messages.
+  // Calls `add_mesh` with the above, and nothing else. It may outlive the importer, and may be
+  // called many times, on any thread.
+  std::function<void(SceneSink&)> pour;
 };
 
 }  // namespace ferry

@@ -76,6 +76,13 @@ void ItemDigest::add(const Instance& instance, const BakedPrototype& prototype) 
   ++instances;
 }
 
+void ItemDigest::add(const ItemDigest& other) {
+  sum = {sum.high + other.sum.high, sum.low + other.sum.low};
+  bounds.add(other.bounds);
+  triangles += other.triangles;
+  instances += other.instances;
+}
+
 Bytes encode_chunk(const Items& items, const Survey& survey) {
   FERRY_ASSERT(items.size() <= kMaxChunkItems);
   Numbering<WholeVertex> vertices(items.triangles.size());

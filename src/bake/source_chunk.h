@@ -13,6 +13,8 @@ inline constexpr size_t kMaxChunkItems = 8192;
 struct ItemDigest {
   void add(const LooseTriangle& triangle, const BakedMaterial& material);
   void add(const Instance& instance, const BakedPrototype& prototype);
+  void add(const ItemDigest& other);
+  uint64_t items() const { return triangles + instances; }
 
   BlobId sum;
   Box bounds;

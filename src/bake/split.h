@@ -82,6 +82,14 @@ class Split {
     return box;
   }
 
+  // False only if no piece that lies within the box is sent to that side.
+  bool may_send(const Box& box, int side) const {
+    return side == 1 ? box.upper[axis_] >= plane_ : box.lower[axis_] <= plane_;
+  }
+  uint64_t hash() const {
+    return hash_of(axis_, std::bit_cast<uint32_t>(plane_), clips_, clips_ ? 0 : overlaps_);
+  }
+
   Cell child(const Cell& cell, int side) const {
     return {clip(cell.bounds, side), cell.overlaps + (clips_ ? 0 : 1)};
   }

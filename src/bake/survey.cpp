@@ -31,6 +31,15 @@ constexpr uint64_t kNominalWorkers = 32;
 // Each cut prototype has at least one region, and a farm places only so many.
 constexpr size_t kMostCutPrototypes = 40'000;
 
+constexpr std::string_view kSummaryTag = "FerrySv1";
+
+struct PrototypeSummary {
+  AssetKey key;
+  Box bounds;
+  uint64_t triangles;
+  uint64_t emissive_triangles;
+};
+
 }  // namespace
 
 std::optional<UnplacedInstance> UnplacedInstance::of(uint64_t id, AssetKey prototype,
@@ -105,6 +114,50 @@ void Survey::add_instance(const UnplacedInstance& instance) {
   placings_[instance.prototype].add(instance.to_world);
 }
 
+Bytes Survey::summary() const {
+  std::vector<AssetKey> used;
+  for (const BakedMaterial& material : materials.all()) {
+    for (const TextureBinding& binding : material.all_bindings()) used.push_back(binding.texture);
+  }
+  drop_copies(used, std::identity());
+  std::vector<PrototypeSummary> listed;
+  for (const auto& [key, prototype] : prototypes_) {
+    const BakedPrototype& baked = prototype.baked;
+    listed.push_back({key, baked.bounds, baked.triangles, baked.emissive_triangles});
+  }
+  SectionWriter writer(kSummaryTag);
+  writer.add(used);
+  writer.add_one(uint64_t{materials.all().size()});
+  writer.add(std::vector<Intake>(intakes_.begin(), intakes_.end()));
+  writer.add(listed);
+  materials.names().materials.write(writer);
+  materials.names().objects.write(writer);
+  return std::move(writer).finish();
+}
+
+std::vector<AssetKey> Survey::images_in(ByteView summary) {
+  return SectionReader(summary, kSummaryTag, "a summary").next_copy<AssetKey>();
+}
+
+void Survey::add_summary(ByteView summary, const std::string& place) {
+  SectionReader reader(summary, kSummaryTag, "the summary of " + place);
+  reader.next<AssetKey>();
+  const std::lock_guard lock(mutex_);
+  most_materials_ += reader.next_one<uint64_t>();
+  for (const Intake& intake : reader.next<Intake>()) {
+    intakes_.local().bounds.add(intake.bounds);
+    intakes_.local().counts += intake.counts;
+  }
+  for (const PrototypeSummary& listed : reader.next<PrototypeSummary>()) {
+    Prototype& prototype = prototypes_[listed.key];
+    if (prototype.place.empty()) prototype.place = place;
+    prototype.baked.bounds.add(listed.bounds);
+    prototype.baked.triangles += listed.triangles;
+    prototype.baked.emissive_triangles += listed.emissive_triangles;
+  }
+  materials.note_names({NameList(reader), NameList(reader)});
+}
+
 std::string Survey::add_shot_image(const TexelImage& image, BlobSink& blobs) {
   const Bytes blob = encode_image_blob(image);
   const BlobId id = blobs.put(blob);
@@ -115,7 +168,7 @@ std::string Survey::add_shot_image(const TexelImage& image, BlobSink& blobs) {
 }
 
 void Survey::seal(uint64_t region_size, BakeBudget& budget) {
-  materials.seal();
+  most_materials_ += materials.all().size();
   for (const BakedMaterial& material : materials.all()) images.require_images_of(material);
 
   Bounds bounds;
@@ -138,7 +191,7 @@ void Survey::seal(uint64_t region_size, BakeBudget& budget) {
     prototype.baked.is_cut = prototype.baked.triangles * kTypicalTriangleBytes > largest_whole;
 
   release_free_memory();
-  const uint64_t records = materials.all().size() + images.size() + prototypes_.size();
+  const uint64_t records = most_materials_ + images.size() + prototypes_.size();
   budget.set_aside(records * kRecordMemory,
                    fmt::format("listing {} materials, images and prototypes", records));
 }

@@ -47,11 +47,18 @@ class Survey {
     std::string place;  // Of one of its meshes.
   };
 
-  // These three are safe from many threads.
+  // These four are safe from many threads.
   void add_mesh(const PlacedMesh& mesh, AssetKey prototype, const std::string& place);
   void add_instance(const UnplacedInstance& instance);
+  // Adds what another survey, which had only meshes, gave as its summary.
+  void add_summary(ByteView summary, const std::string& place);
   // Stores it, and returns the name by which a shot refers to it.
   std::string add_shot_image(const TexelImage& image, BlobSink& blobs);
+
+  // Of the meshes so far. It has the names of their materials, but not the materials themselves.
+  Bytes summary() const;
+  // The images that the materials in a summary use.
+  static std::vector<AssetKey> images_in(ByteView summary);
 
   // Ends the additions, and forgets the prototypes that draw nothing. Zero asks for the default.
   void seal(uint64_t region_size, BakeBudget& budget);
@@ -61,6 +68,9 @@ class Survey {
   // They include the world's collapsed triangles, and any copies.
   const SceneCounts& counts() const { return counts_; }
   uint64_t expected_regions() const;
+  // Once it is sealed: no fewer than the scene has.
+  uint64_t most_materials() const { return most_materials_; }
+  uint64_t geometry_bytes() const;
   std::map<AssetKey, Prototype>& prototypes() { return prototypes_; }
   const std::map<AssetKey, Prototype>& prototypes() const { return prototypes_; }
   // Null if it draws nothing.
@@ -101,7 +111,6 @@ class Survey {
     SceneCounts counts;
   };
 
-  uint64_t geometry_bytes() const;
   uint64_t largest_whole_prototype() const;
 
   tbb::enumerable_thread_specific<Intake> intakes_;
@@ -112,6 +121,7 @@ class Survey {
   Vec3d origin_;
   uint64_t region_size_ = 0;
   SceneCounts counts_;
+  uint64_t most_materials_ = 0;
 };
 
 }  // namespace ferry

@@ -46,10 +46,6 @@ HarborPlan::HarborPlan(const HarborOptions& options) : harbor_(options) {
   }
 }
 
-void HarborPlan::send(std::span<const size_t> wanted, const TakeChunk&, const TaskSent& sent) {
-  for (const size_t task : wanted) sent(task);
-}
-
 SceneDescription HarborPlan::join(std::span<const ScenePart> parts) const {
   ScenePart whole;
   for (const ScenePart& part : parts) whole.join(part);

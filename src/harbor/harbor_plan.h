@@ -1,6 +1,6 @@
 #pragma once
 
-#include "bake/task_plan.h"
+#include "bake/plan/task_plan.h"
 #include "harbor/harbor.h"
 
 namespace ferry {
@@ -15,7 +15,6 @@ class HarborPlan final : public TaskPlan {
   const std::vector<BakeTask>& tasks() const override { return tasks_; }
   std::string source_name() const override { return "the harbor"; }
   std::string describe(size_t) const override { return "a part of the harbor"; }
-  void send(std::span<const size_t> wanted, const TakeChunk& take, const TaskSent& sent) override;
   // The result has the harbor's shots.
   SceneDescription join(std::span<const ScenePart> parts) const override;
 

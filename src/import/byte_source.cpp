@@ -17,6 +17,7 @@ ByteSource ByteSource::of_file(const std::filesystem::path& path) {
   ByteSource source;
   source.name_ = path.string();
   source.path_ = path;
+  source.stamp_ = Stamp::of_file(path);
   source.size_ = File::open(path).size();
   return source;
 }
@@ -60,6 +61,7 @@ ByteSource ByteSource::slice(uint64_t offset, uint64_t size, std::string name) c
   part.name_ = std::move(name);
   part.start_ += offset;
   part.size_ = size;
+  part.stamp_ = stamp_.with(hash_of(offset, size));
   return part;
 }
 

@@ -5,6 +5,7 @@
 #include <string>
 
 #include "base/bytes.h"
+#include "base/system/stamp.h"
 
 namespace ferry {
 
@@ -25,6 +26,8 @@ class ByteSource {
   // For messages.
   const std::string& name() const { return name_; }
   uint64_t size() const { return size_; }
+  // Unknown unless the bytes are a file's.
+  const Stamp& stamp() const { return stamp_; }
   bool contains(uint64_t offset, uint64_t size) const {
     return offset <= size_ && size <= size_ - offset;
   }
@@ -43,6 +46,7 @@ class ByteSource {
   Reader reader_;  // Empty for a file that is opened for each read.
   uint64_t start_ = 0;
   uint64_t size_ = 0;
+  Stamp stamp_;
 };
 
 }  // namespace ferry

@@ -40,14 +40,15 @@ ImageHeader probe_image(const ByteSource& file) {
 
 TexelImage decode_image(const ByteSource& file, ImageUse use) {
   TexelWriter writer(file.name(), probe_image(file), use);
-  decoder_for(file).decode(file, writer);
+  decoder_for(file).decode(file.held_open(), writer);
   return std::move(writer).finish();
 }
 
 ImageSource image_source(AssetKey key, const ByteSource& file, ImageUse use) {
   const ImageHeader header = probe_image(file);
-  return {key, file.name(), header.memory, [file, use] { return decode_image(file, use); },
-          uint64_t{header.width} * header.height};
+  const ImageLoader load([file, use] { return decode_image(file, use); },
+                         file.stamp().with(hash_of(use.kind, use.srgb)));
+  return {key, file.name(), header.memory, load, uint64_t{header.width} * header.height};
 }
 
 }  // namespace ferry

@@ -189,6 +189,23 @@ std::vector<const UdimSink::Tiles*> UdimSink::sets_of(const Material& material) 
   return sets;
 }
 
+bool UdimSink::defer(const MeshSource& source) {
+  MeshSource tiled = source;
+  std::map<AssetKey, Tiles> used;
+  const std::vector<const Tiles*> sets = sets_of(*source.material);
+  for (size_t i = 0; i < sets.size(); ++i) {
+    if (sets[i] == nullptr) continue;
+    used[source.material->bindings[i].texture] = *sets[i];
+    for (const auto& [number, key] : *sets[i]) tiled.stamp = tiled.stamp.with(hash_of(number, key));
+  }
+  tiled.pour = [used = std::move(used), pour = source.pour](SceneSink& behind) {
+    UdimSink sink(behind);
+    for (const auto& [set, tiles] : used) sink.add_set(set, tiles);
+    pour(sink);
+  };
+  return behind_.defer(tiled);
+}
+
 void UdimSink::add_mesh(Mesh mesh, const Transform& transform, AssetKey prototype,
                         const std::string& place) {
   const auto pass_on = [&](Mesh part) {

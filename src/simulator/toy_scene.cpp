@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <numeric>
 
-#include "bake/bake_plan.h"
+#include "bake/plan/bake_plan.h"
 #include "bake/part_baker.h"
 #include "harbor/harbor_plan.h"
 #include "protocol/terms.h"
@@ -163,13 +163,17 @@ void pour_yard(SceneSink& sink) {
 
 ToyScene plan_yard() {
   ToyScene scene{"source"};
-  BakePlan plan({scene.name, pour_yard}, {.region_size = kRegionSize}, kGigabyte, scene.blobs);
+  Readers alone;
+  BakePlan plan({scene.name, pour_yard}, {.region_size = kRegionSize}, kGigabyte, scene.blobs, alone);
   for (const BakeTask& task : plan.tasks()) scene.tasks.push_back({task});
   std::vector<size_t> all(scene.tasks.size());
   std::iota(all.begin(), all.end(), 0);
-  plan.send(
-      all, [&](size_t task, Bytes chunk) { scene.tasks[task].chunks.push_back(std::move(chunk)); },
-      [](size_t) {});
+  const auto take = [&](size_t task, Bytes chunk) {
+    scene.tasks[task].chunks.push_back(std::move(chunk));
+  };
+  plan.send_geometry(0, all, take);
+  plan.send_images(
+      0, all, [](size_t) { return true; }, take, [](size_t) {});
   std::vector<ScenePart> parts;
   for (ToyTask& toy : scene.tasks) {
     const auto read = [&](size_t chunk) { return toy.chunks[chunk]; };

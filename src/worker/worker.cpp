@@ -227,7 +227,7 @@ class Worker::Parts {
     replicators_.describe(heartbeat);
     metrics_.describe(heartbeat);
     pb::DiskUse& use = *heartbeat.mutable_disk_use();
-    use.set_temporary(use.temporary() + bakes_.receipts().bytes());
+    use.set_temporary(use.temporary() + bakes_.cached_bytes());
     heartbeat.set_blob_changes(blobs_.changes());
     heartbeat.set_next_job(jobs_.next_job());
   }

@@ -3,14 +3,11 @@
 #include "base/units.h"
 #include "cli/commands/local_scene.h"
 #include "cli/output/progress_bar.h"
-#include "client/farm_bake.h"
+#include "client/bake/farm_bake.h"
 #include "client/jobs.h"
 
 namespace ferry {
 namespace {
-
-// The chunks on their way to the farm.
-constexpr uint64_t kSendingMemory = 12 * kMegabyte;
 
 using Push = std::function<pb::SceneInfo(const OnUploadProgress&)>;
 
@@ -57,6 +54,11 @@ void report(const PushOrder& order, const Pushed& pushed, const BakeProgress& ba
              work, format_size(pushed.sent.copied_bytes), format_size(whole));
 }
 
+void report_reading(const PushOrder& order, const BakeProgress& baked) {
+  if (!order.even_if_held || baked.files == 0) return;
+  fmt::print(stderr, "Read {} of {} mesh and image files.\n", baked.files_read, baked.files);
+}
+
 pb::SceneInfo push_baked_here(FarmClient& farm, const PushOrder& order) {
   const LocalScene local(order.path, order.bake, order.muted_warnings);
   const SceneFolder& folder = local.folder();
@@ -80,29 +82,38 @@ std::optional<pb::SceneInfo> push_baked_there(FarmClient& farm, const PushOrder&
   };
   const TemporaryDraft scratch;
   ProgressBar bar("Baking");
-  FarmBake bake(farm, {order.path.string(), pour, scratch.path()}, options,
+  const std::string name = order.name.empty() ? files.scene_name() : order.name;
+  ReaderGroup readers(farm, order.reader, hash_text(name), [](const std::string& warning) {
+    fmt::print(stderr, "warning: {}\n", warning);
+  });
+  FarmBake bake(farm, readers, {order.path.string(), pour, scratch.path()}, options,
                 [&](const BakeProgress& progress) {
                   bar.update(progress.fraction, fmt::format("{}, {} sent", progress.activity,
                                                             format_size(progress.sent_bytes)));
                 });
-  if (const std::string obstacle = bake.obstacle(); !obstacle.empty()) {
-    bar.finish();
-    fmt::print(stderr, "warning: {}; baking the scene on this machine instead\n", obstacle);
+  std::optional<SceneDescription> scene = bake.bake();
+  bar.finish();
+  if (const std::optional<pb::SceneInfo> pushed = bake.pushed_by_another()) {
+    report_reading(order, bake.progress());
+    fmt::print(stderr, "Sent {} of source.\n", format_size(bake.progress().sent_bytes));
+    return pushed;
+  }
+  if (!scene) {
+    if (readers.count() > 1) throw BadInput("{}; push it without --reader", bake.obstacle());
+    fmt::print(stderr, "warning: {}; baking the scene on this machine instead\n", bake.obstacle());
     return std::nullopt;
   }
-  SceneDescription scene = bake.bake();
-  bar.finish();
-  files.add_shots(scene);
+  files.add_shots(*scene);
   print_warnings(warnings);
-  order.check_shots(scene.shots);
+  order.check_shots(scene->shots);
 
-  Bytes index = encode_index(std::move(scene));
+  Bytes index = encode_index(std::move(*scene));
   const Pushed pushed =
       push_with_progress(farm, order, BlobId::of(index), [&](const OnUploadProgress& show) {
-        return bake.push(std::move(index), order.name.empty() ? files.scene_name() : order.name,
-                         show);
+        return bake.push(std::move(index), name, show);
       });
-  bake.release();
+  bake.finish(pushed.scene);
+  report_reading(order, bake.progress());
   report(order, pushed, bake.progress());
   return pushed.scene;
 }
@@ -112,7 +123,7 @@ std::optional<pb::SceneInfo> push_baked_there(FarmClient& farm, const PushOrder&
 pb::SceneInfo push_from_disk(FarmClient& farm, const PushOrder& order) {
   if (is_source_file(order.path) && std::filesystem::is_regular_file(order.path)) {
     BakeOptions options = order.bake;
-    options.already_held = resident_bytes() + kSendingMemory;
+    options.already_held = resident_bytes() + BakeRound::kLeastMemory;
     const std::optional<pb::SceneInfo> scene =
         tbb::task_arena(options.affordable_threads()).execute([&] {
           limit_allocator_slack(options.memory);
@@ -121,6 +132,8 @@ pb::SceneInfo push_from_disk(FarmClient& farm, const PushOrder& order) {
     if (scene) return *scene;
     release_free_memory();
   }
+  if (order.reader.count > 1)
+    throw BadInput("{}: --reader needs a source file", order.path.string());
   return push_baked_here(farm, order);
 }
 

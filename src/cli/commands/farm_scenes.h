@@ -3,6 +3,7 @@
 #include "bake/bake_options.h"
 #include "base/system/resources.h"
 #include "cli/options/farm_option.h"
+#include "client/bake/reader_group.h"
 #include "client/scene_outline.h"
 #include "client/uploads.h"
 
@@ -13,6 +14,7 @@ struct PushOrder {
   std::filesystem::path path;  // A baked folder, or a source file.
   std::string name;            // If not its own.
   BakeOptions bake{memory_limit() / 2};
+  ReaderPlace reader;
   // A push takes over a name, even if the farm holds the scene already.
   bool even_if_held = true;
   // May throw, so that a slip costs no upload. It may first be shown drafts, and then the real

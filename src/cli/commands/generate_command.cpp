@@ -7,7 +7,7 @@
 #include "cli/options/farm_option.h"
 #include "cli/options/options.h"
 #include "cli/output/progress_bar.h"
-#include "client/farm_bake.h"
+#include "client/bake/farm_bake.h"
 #include "harbor/harbor_plan.h"
 #include "scene/scene_folder.h"
 
@@ -63,20 +63,22 @@ void generate_on_farm(const GenerateOptions& options) {
   auto plan = std::make_unique<HarborPlan>(options.harbor);
   FarmClient farm = options.farm.connect();
   ProgressBar bar("Generating");
-  FarmBake bake(farm, std::move(plan),
+  ReaderGroup alone(farm);
+  FarmBake bake(farm, alone, std::move(plan),
                 [&](const BakeProgress& progress) { bar.update(progress.fraction); });
-  if (const std::string obstacle = bake.obstacle(); !obstacle.empty()) {
+  std::optional<SceneDescription> harbor = bake.bake();
+  if (!harbor) {
     throw BadInput(
         "{}; give the workers more memory, or generate the harbor into a folder and push it",
-        obstacle);
+        bake.obstacle());
   }
-  Bytes index = encode_index(bake.bake());
+  Bytes index = encode_index(std::move(*harbor));
   // Nothing was sent, so the bar has that share left for the workers' copying.
   const double baked = bake.progress().fraction;
   const pb::SceneInfo scene = bake.push(
       std::move(index), options.name.empty() ? options.scene : options.name,
       [&](const UploadProgress& copied) { bar.update(baked + (1 - baked) * copied.fraction); });
-  bake.release();
+  bake.finish(scene);
   bar.finish();
   announce_scene(scene);
 }

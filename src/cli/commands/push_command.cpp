@@ -14,6 +14,14 @@ struct PushOptions {
   FarmOption farm;
 };
 
+ReaderPlace parse_reader(std::string_view text) {
+  const size_t slash = text.find('/');
+  if (slash == std::string_view::npos) throw BadInput("'{}' is not of the form I/N, as 3/16 is", text);
+  const uint64_t count = parse_whole_number(text.substr(slash + 1), 1, ReaderPlace::kMostReaders);
+  const uint64_t number = parse_whole_number(text.substr(0, slash), 1, count);
+  return {static_cast<uint32_t>(number - 1), static_cast<uint32_t>(count)};
+}
+
 void push(const PushOptions& options) {
   FarmClient farm = options.farm.connect();
   const OnInterruption note =
@@ -33,12 +41,22 @@ void add_push_command(CLI::App& program) {
   command
       .add_option("--name", options->order.name, "What to call it there (default: its own name)")
       ->type_name("NAME");
+  add_parsed_option(
+      command, "--reader",
+      [options](const std::string& text) { options->order.reader = parse_reader(text); },
+      "Read only the I-th of N shares of the source's files; run this once for each I from 1 to N")
+      ->type_name("I/N");
+  command.add_flag("--copies", options->order.bake.reads_copies,
+                   "The readers have copies of the files, at one path and with their sizes and "
+                   "modification times, and not one file system");
   add_bake_options(command, options->order.bake);
   options->farm.add_to(command);
   command.footer(
       "It sends only what the farm lacks, and returns once everything is on two workers' disks.\n"
-      "A source file is read here, a few times over, and baked by the workers into the very scene\n"
-      "that `ferry bake` would give. After an edit, only what it touched is sent and baked again.\n"
+      "A source file is read here, and baked by the workers into the very scene that `ferry bake`\n"
+      "would give. After an edit, only the files that it touched are read, sent and baked again.\n"
+      "Several readers share the reading, and each returns once the scene is held. One that dies\n"
+      "can be run again, and the others take over its files if it stays silent for 15 s.\n"
       "A name means the last scene pushed under it.");
   command.callback([options] { push(*options); });
 }

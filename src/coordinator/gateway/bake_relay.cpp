@@ -7,7 +7,9 @@ namespace {
 
 void show_outcomes(GatewayContext& context, const pb::PlaceBake& place, pb::Response answer,
                    const Reply& reply) {
-  if (answer.outcomes().empty()) return reply.send({});
+  pb::ApiResponse response;
+  response.mutable_cached()->Swap(answer.mutable_cached());
+  if (answer.outcomes().empty()) return reply.send(std::move(response));
   pb::GatewayQuery query;
   pb::NoteBaked& note = *query.mutable_note_baked();
   note.set_bake(place.bake());
@@ -15,7 +17,6 @@ void show_outcomes(GatewayContext& context, const pb::PlaceBake& place, pb::Resp
   for (const pb::BakeOutcome& outcome : answer.outcomes()) {
     if (const auto blobs = blobs_of_part(outcome.part())) note.add_parts(pack_ids(*blobs));
   }
-  pb::ApiResponse response;
   response.mutable_outcomes()->Swap(answer.mutable_outcomes());
   context.ask_leader(std::move(query), reply,
                      [reply, response](const pb::GatewayAnswer&) { reply.send(response); });

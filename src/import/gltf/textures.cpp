@@ -40,11 +40,12 @@ bool is_color(TextureTarget target) {
 
 ImageSource recoded(ImageSource source, const Textures::Recoding& recoding) {
   if (!recoding.apply) return source;
-  source.load = [load = source.load, apply = recoding.apply] {
+  const auto recode = [load = source.load, apply = recoding.apply] {
     TexelImage image = load();
     for (uint32_t& texel : image.texels) texel = apply(texel);
     return image;
   };
+  source.load = {recode, source.load.stamp().with(recoding.id)};
   return source;
 }
 

@@ -91,7 +91,7 @@ MeshRecipe ply_recipe(Statement& shape, const Context& context) {
         [&] { return std::make_shared<const SourceMesh>(read_ply(path, context.scratch)); });
   };
   const auto count = [path, place] { return place.blame([&] { return count_ply_faces(path); }); };
-  return {place.text() + ": " + path.string(), make, count, false, path.stem().string()};
+  return {place.text() + ": " + path.string(), make, count, false, path.stem().string(), path};
 }
 
 }  // namespace

@@ -138,6 +138,7 @@ Texture combine(std::string_view operation, TextureUse use, const TexelFunction&
 
   const bool in_place = aligned(a, b, c);
   Pattern result;
+  Stamp stamp{1, 1};
   result.source.key = hash_of(hash_text(operation), use, a.hash(), b.hash(), c.hash()) | 1;
   result.source.name = first->pattern->source.name;
   for (const Texture& input : inputs) {
@@ -150,6 +151,7 @@ Texture combine(std::string_view operation, TextureUse use, const TexelFunction&
         max(result.height, in_place ? from.height : resampled_size(from.height, to.v_axis.y));
     result.source.memory += from.source.memory;
     result.steps += from.steps;
+    stamp = stamp.with(from.source.load.stamp());
   }
   for (const UdimNumber number : tiles_to_combine(inputs)) {
     result.tiles[number] = combine(operation, use, function, tile_of(a, number), tile_of(b, number),
@@ -158,9 +160,10 @@ Texture combine(std::string_view operation, TextureUse use, const TexelFunction&
   }
   result.source.texels = uint64_t{result.width} * result.height;
   result.source.memory += sizeof(uint32_t) * result.source.texels;
-  result.source.load = [inputs, function, use, width = result.width, height = result.height] {
+  const auto load = [inputs, function, use, width = result.width, height = result.height] {
     return evaluate(inputs, function, use, width, height);
   };
+  result.source.load = {load, stamp};
   return {Rgb::gray(1), std::make_shared<Pattern>(std::move(result)),
           in_place ? first->transform : kFlipV, in_place ? first->wrap : Wrap::kRepeat};
 }

@@ -2,6 +2,7 @@
 
 #include <tbb/task_arena.h>
 
+#include "import/ply.h"
 #include "import/scene_digest.h"
 #include "shading/shot_json.h"
 
@@ -61,6 +62,44 @@ bool is_huge(double radius, const ShapeSetting& setting) {
 
 bool needs_uvs(const Material& material) {
   return std::ranges::any_of(material.bindings, &TextureBinding::texture);
+}
+
+// A mesh with all that the graphics state says of it.
+struct MeshJob {
+  void send(const SourceMesh& source, size_t run, SceneSink& sink) const {
+    Mesh mesh = source.run(run);
+    mesh.material = material;
+    mesh.object = recipe.object;
+    if (mesh.uvs.empty() && needs_uvs(*material)) add_default_uvs(mesh);
+    orient(mesh, reversed);
+    sink.add_mesh(std::move(mesh), to_world, prototype, recipe.place);
+  }
+
+  MeshRecipe recipe;
+  std::shared_ptr<const Material> material;
+  Transform to_world;
+  AssetKey prototype;
+  bool reversed;
+};
+
+MeshSource deferred(const std::shared_ptr<const MeshJob>& job, const Place& place) {
+  const auto pour = [job, place](SceneSink& sink) {
+    const std::filesystem::path scratch = sink.scratch();
+    const SourceMesh source = place.blame([&] { return read_ply(job->recipe.ply_file, scratch); });
+    BoundedTasks tasks(task_limit(sink));
+    for (size_t run = 1; run < source.run_count(); ++run)
+      tasks.run([&, run] { job->send(source, run, sink); });
+    if (source.run_count() > 0) job->send(source, 0, sink);
+    tasks.finish();
+  };
+  std::error_code missing;  // Then the stamp is unknown, and the sink declines.
+  return {Stamp::of_file(job->recipe.ply_file).with(job->reversed),
+          std::filesystem::file_size(job->recipe.ply_file, missing),
+          job->material,
+          job->to_world,
+          job->prototype,
+          job->recipe.place,
+          pour};
 }
 
 }  // namespace
@@ -211,31 +250,17 @@ void WorldBuilder::add_light(Light light, const Place& place) {
 }
 
 void WorldBuilder::add_mesh(MeshRecipe recipe, const ShapeSetting& setting) {
-  struct Job {
-    MeshRecipe recipe;
-    std::shared_ptr<const Material> material;
-    Transform to_world;
-    AssetKey prototype;
-    bool reversed;
-  };
-  const auto job =
-      std::make_shared<const Job>(Job{std::move(recipe), setting.surface.to_material(context_.sink),
-                                      setting.to_world, setting.prototype, setting.reversed});
+  const auto job = std::make_shared<const MeshJob>(
+      MeshJob{std::move(recipe), setting.surface.to_material(context_.sink), setting.to_world,
+              setting.prototype, setting.reversed});
+  if (!job->recipe.ply_file.empty() && context_.sink.defer(deferred(job, setting.place))) return;
 
-  const auto send_run = [this, job](const SourceMesh& source, size_t run) {
-    Mesh mesh = source.run(run);
-    mesh.material = job->material;
-    mesh.object = job->recipe.object;
-    if (mesh.uvs.empty() && needs_uvs(*mesh.material)) add_default_uvs(mesh);
-    orient(mesh, job->reversed);
-    context_.sink.add_mesh(std::move(mesh), job->to_world, job->prototype, job->recipe.place);
-  };
-  const auto send_all = [this, job, send_run] {
+  const auto send_all = [this, job] {
     const std::shared_ptr<const SourceMesh> source = job->recipe.make();
     for (size_t run = 1; run < source->run_count(); ++run) {
-      tasks_.run([send_run, source, run] { send_run(*source, run); });
+      tasks_.run([this, job, source, run] { job->send(*source, run, context_.sink); });
     }
-    if (source->run_count() > 0) send_run(*source, 0);
+    if (source->run_count() > 0) job->send(*source, 0, context_.sink);
   };
   if (job->recipe.is_quick) {
     send_all();

@@ -11,6 +11,7 @@ inline constexpr int kMaxOrdersPerRequest = 32;
 inline constexpr int kMaxChunksPerRequest = 256;
 inline constexpr size_t kMaxChunksPerTask = 1 << 15;
 inline constexpr uint64_t kMaxPartBytes = 4 * kMegabyte;
+inline constexpr uint64_t kMaxCacheValueBytes = 512 * kKilobyte;
 // A worker that hears nothing of a round for this long deletes its chunks.
 inline constexpr std::chrono::seconds kRoundSilence{60};
 

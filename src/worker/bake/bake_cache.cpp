@@ -2,77 +2,19 @@
 
 #include "bake/bake_task.h"
 #include "protocol/wire/bake_terms.h"
-#include "store/byte_stream.h"
 
 namespace ferry {
 namespace {
 
-const std::string kFolder = "receipts";
-
-constexpr size_t kMaxReceipts = 1 << 15;
-constexpr uint64_t kMaxBytes = 256 * kMegabyte;
 constexpr Duration kSweepPeriod = 5s;
 constexpr size_t kSweptAtOnce = 256;
 
-std::string file_of(const BlobId& key) { return kFolder + "/" + key.hex(); }
-
 }  // namespace
 
-BakeCache::BakeCache(const WorkerContext& context, Disk& disk) : context_(context), disk_(disk) {
-  for (const Disk::Entry& entry : disk.list(kFolder)) {
-    if (const std::optional<BlobId> key = BlobId::parse(entry.name))
-      bytes_ += sizes_[*key] = entry.bytes;
-  }
+// The kernel's probe covers the baker, so another baker's receipts are not believed.
+BakeCache::BakeCache(const WorkerContext& context, Disk& disk)
+    : context_(context), receipts_(disk, "receipts", context.options.kernel, kMaxPartBytes) {
   lifetime_.every(context.runtime, kSweepPeriod, [this] { sweep(); });
-}
-
-// The kernel's probe covers the baker.
-BlobId BakeCache::seal(const BlobId& key, ByteView part) const {
-  const BlobId id = BlobId::of(part);
-  return {hash_of(id.high, key.high, context_.options.kernel), hash_of(id.low, key.low)};
-}
-
-void BakeCache::write(const BlobId& key, ByteView part) {
-  Bytes receipt;
-  put(receipt, seal(key, part));
-  append(receipt, part);
-  forget(key);
-  std::unique_lock lock(mutex_);
-  if (sizes_.try_emplace(key, receipt.size()).second) bytes_ += receipt.size();
-  while (sizes_.size() > kMaxReceipts || bytes_ > kMaxBytes) {
-    // The next key is as good as one drawn by lot.
-    const auto next = sizes_.upper_bound(key);
-    const BlobId other = (next == sizes_.end() ? sizes_.begin() : next)->first;
-    lock.unlock();
-    forget(other);
-    lock.lock();
-  }
-  lock.unlock();
-  disk_.write_at(file_of(key), 0, receipt);
-}
-
-std::optional<Bytes> BakeCache::read(const BlobId& key) {
-  std::unique_lock lock(mutex_);
-  if (!sizes_.contains(key)) return std::nullopt;
-  Bytes receipt(min<uint64_t>(sizes_.at(key), kMaxPartBytes + sizeof(BlobId)));
-  lock.unlock();
-  try {
-    disk_.read_at(file_of(key), 0, receipt);
-    ByteReader reader(receipt);
-    const auto sealed = reader.get<BlobId>();
-    if (sealed == seal(key, reader.rest()))
-      return Bytes(reader.rest().begin(), reader.rest().end());
-  } catch (const Error& unreadable) {
-    // It is no loss.
-  }
-  forget(key);
-  return std::nullopt;
-}
-
-void BakeCache::forget(const BlobId& key) {
-  disk_.remove(file_of(key));
-  const std::lock_guard lock(mutex_);
-  if (const auto size = sizes_.extract(key)) bytes_ -= size.mapped();
 }
 
 void BakeCache::serve(const pb::FindReceipts& request, const Endpoint::Respond& respond) {
@@ -82,7 +24,7 @@ void BakeCache::serve(const pb::FindReceipts& request, const Endpoint::Respond& 
         pb::Response response;
         uint64_t bytes = 0;
         for (uint32_t task = 0; task < keys.size() && bytes < kMaxPartBytes; ++task) {
-          const std::optional<Bytes> part = read(keys[task]);
+          const std::optional<Bytes> part = receipts_.read(keys[task]);
           if (!part) continue;
           pb::BakeOutcome& outcome = *response.add_outcomes();
           outcome.set_task(task);
@@ -97,28 +39,24 @@ void BakeCache::serve(const pb::FindReceipts& request, const Endpoint::Respond& 
 }
 
 std::vector<BakeCache::MissingBlob> BakeCache::next_doubts() {
-  std::vector<BlobId> keys;
-  std::unique_lock lock(mutex_);
-  for (auto i = sizes_.upper_bound(swept_to_); i != sizes_.end() && keys.size() < kSweptAtOnce; ++i)
-    keys.push_back(i->first);
+  const std::vector<BlobId> keys = receipts_.keys_after(swept_to_, kSweptAtOnce);
   swept_to_ = keys.size() < kSweptAtOnce ? BlobId{} : keys.back();
-  lock.unlock();
 
   std::vector<MissingBlob> doubts;
   for (const BlobId& key : keys) {
-    const std::optional<Bytes> part = read(key);
+    const std::optional<Bytes> part = receipts_.read(key);
     if (!part) continue;
     const std::vector<BlobId> blobs = blobs_of(decode_part(*part, "a receipt"));
     const auto absent =
         std::ranges::find_if(blobs, [&](const BlobId& id) { return !context_.blobs.has(id); });
     if (absent != blobs.end()) doubts.emplace_back(key, *absent);
-    if (blobs.empty()) forget(key);
+    if (blobs.empty()) receipts_.forget(key);
   }
   return doubts;
 }
 
 void BakeCache::sweep() {
-  if (const std::lock_guard lock(mutex_); sizes_.empty() || sweeping_) return;
+  if (receipts_.empty() || sweeping_) return;
   sweeping_ = true;
   context_.runtime.offload(
       Runtime::Pool::kDisk, [this] { return next_doubts(); },
@@ -140,7 +78,7 @@ void BakeCache::settle(std::vector<MissingBlob> doubts) {
     context_.runtime.run_in(
         Runtime::Pool::kDisk,
         [this, lost] {
-          for (const BlobId& key : lost) forget(key);
+          for (const BlobId& key : lost) receipts_.forget(key);
         },
         [this] { sweeping_ = false; });
   };

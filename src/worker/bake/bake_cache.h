@@ -1,6 +1,6 @@
 #pragma once
 
-#include "worker/common/context.h"
+#include "worker/bake/disk_cache.h"
 
 namespace ferry {
 
@@ -12,28 +12,22 @@ class BakeCache {
   BakeCache(const WorkerContext& context, Disk& disk);
 
   // On any thread. `part` is encoded, and its blobs are stored.
-  void write(const BlobId& key, ByteView part);
+  void write(const BlobId& key, ByteView part) { receipts_.write(key, part); }
   void serve(const pb::FindReceipts& request, const Endpoint::Respond& respond);
-  uint64_t bytes() const { return bytes_; }
+  uint64_t bytes() const { return receipts_.bytes(); }
 
  private:
   // A receipt, and one of its blobs that is not on this disk.
   using MissingBlob = std::pair<BlobId, BlobId>;
 
-  // These three block. A receipt that is damaged, or from another baker, is forgotten.
-  std::optional<Bytes> read(const BlobId& key);
-  void forget(const BlobId& key);
+  // It blocks.
   std::vector<MissingBlob> next_doubts();
 
-  BlobId seal(const BlobId& key, ByteView part) const;
   void sweep();
   void settle(std::vector<MissingBlob> doubts);
 
   const WorkerContext& context_;
-  Disk& disk_;
-  std::mutex mutex_;
-  std::map<BlobId, uint64_t> sizes_;
-  std::atomic<uint64_t> bytes_ = 0;
+  DiskCache receipts_;
   BlobId swept_to_;
   bool sweeping_ = false;
   Lifetime lifetime_;

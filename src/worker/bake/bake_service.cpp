@@ -9,7 +9,7 @@ namespace {
 
 const std::string kFolder = "chunks";
 
-constexpr size_t kMaxRounds = 64;
+constexpr size_t kMaxRounds = 512;  // Each reader of a push has one.
 // For orders that wait, and outcomes that no client has yet seen.
 constexpr uint64_t kMaxHeldBytes = 4 * kMegabyte;
 
@@ -48,8 +48,9 @@ void require_room(const Disk& disk, uint64_t bytes) {
 // Where a task's blobs go. What cannot be stored is never taken for a fault in the input.
 class Output final : public BlobSink {
  public:
-  Output(BlobStore& blobs, Disk& disk, std::string scratch)
-      : blobs_(blobs), disk_(disk), scratch_(std::move(scratch)) {}
+  // A blob that is larger than `memory` is assembled in the file `scratch`.
+  Output(BlobStore& blobs, Disk& disk, std::string scratch, uint64_t memory)
+      : blobs_(blobs), disk_(disk), scratch_(std::move(scratch)), memory_(memory) {}
   ~Output() override { disk_.remove(scratch_); }
 
   BlobId put(ByteView blob) override try {
@@ -60,7 +61,7 @@ class Output final : public BlobSink {
   }
 
   BlobId put_in_pieces(uint64_t size, const FillBlob& fill) override {
-    if (size <= kBlobChunkBytes) return BlobSink::put_in_pieces(size, fill);
+    if (size <= max(memory_, kBlobChunkBytes)) return BlobSink::put_in_pieces(size, fill);
     require_room(disk_, 2 * size);
     // Each has a hash, so that the disk cannot change the blob before it has an id.
     std::map<uint64_t, std::pair<size_t, BlobId>> pieces;
@@ -92,17 +93,19 @@ class Output final : public BlobSink {
   BlobStore& blobs_;
   Disk& disk_;
   std::string scratch_;
+  uint64_t memory_;
 };
 
 }  // namespace
 
 BakeService::BakeService(const WorkerContext& context, Disk& disk, MemoryBroker& broker)
-    : context_(context), disk_(disk), broker_(broker), receipts_(context, disk) {
+    : context_(context), disk_(disk), broker_(broker), receipts_(context, disk), summaries_(context, disk) {
   has_strays_ = !disk.list(kFolder).empty();
   lifetime_.every(context.runtime, 1s, [this] { review(); });
 }
 
 void BakeService::serve(pb::BakeWork work, const Endpoint::Respond& respond) {
+  if (work.has_cache()) return summaries_.serve(std::move(*work.mutable_cache()), respond);
   if (work.ends()) {
     has_strays_ |= rounds_.erase(work.round()) > 0;
     review();
@@ -185,6 +188,12 @@ void BakeService::start_waiting() {
   const bool is_tracing = context_.cluster.is_tracing();
   while (!waiting_.empty() && running_ < (is_tracing ? 1 : context_.options.threads)) {
     uint64_t memory = waiting_.front().task.memory();
+    // A texture that is assembled in memory is written to the disk once, and not twice.
+    uint64_t assembly = waiting_.front().task.weight();
+    const uint64_t per_thread = task_memory(context_.budget) / context_.options.threads;
+    if (is_tracing || !waiting_.front().task.is_image() || memory + assembly > per_thread)
+      assembly = 0;
+    memory += assembly;
     if (memory > task_memory(context_.budget)) {
       if (is_tracing || running_ > 0) return;
       memory = broker_.reserve_all();
@@ -195,7 +204,7 @@ void BakeService::start_waiting() {
     ++running_;
     context_.runtime.offload(
         is_tracing ? Runtime::Pool::kDisk : Runtime::Pool::kCompute,
-        [this, order = std::move(waiting_.front())] { return run(order); },
+        [this, assembly, order = std::move(waiting_.front())] { return run(order, assembly); },
         [this, name, memory](Result<pb::BakeOutcome> result) {
           --running_;
           broker_.release(memory);
@@ -205,7 +214,7 @@ void BakeService::start_waiting() {
   }
 }
 
-pb::BakeOutcome BakeService::run(const Order& order) {
+pb::BakeOutcome BakeService::run(const Order& order, uint64_t assembly_memory) {
   pb::BakeOutcome outcome;
   outcome.set_task(order.name.second);
   give_back_free_memory();  // What the scenes have just let go of.
@@ -213,7 +222,7 @@ pb::BakeOutcome BakeService::run(const Order& order) {
     const auto read = [&](size_t index) {
       return read_chunk(disk_, file_of(order.name, order.chunks[index]), order.chunks[index]);
     };
-    Output output(context_.blobs, disk_, file_of(order.name, {}));
+    Output output(context_.blobs, disk_, file_of(order.name, {}), assembly_memory);
     const Bytes part = encode_part(
         run_task(order.task, order.chunks.size(), read, output, context_.options.generator));
     if (part.size() > kMaxPartBytes) throw BadInput("its regions are too many; make them larger");

@@ -4,6 +4,7 @@
 
 #include "bake/bake_task.h"
 #include "worker/bake/bake_cache.h"
+#include "worker/bake/summary_shard.h"
 #include "worker/jobs/memory_broker.h"
 
 namespace ferry {
@@ -17,6 +18,7 @@ class BakeService {
 
   void serve(pb::BakeWork work, const Endpoint::Respond& respond);
   BakeCache& receipts() { return receipts_; }
+  uint64_t cached_bytes() const { return receipts_.bytes() + summaries_.bytes(); }
 
  private:
   using Name = std::pair<uint64_t, uint32_t>;  // A round, and a task's number in it.
@@ -35,7 +37,7 @@ class BakeService {
   pb::Response take_orders(const pb::BakeWork& work, Round& round);
   uint64_t bytes_held() const;
   void start_waiting();
-  pb::BakeOutcome run(const Order& order);
+  pb::BakeOutcome run(const Order& order, uint64_t assembly_memory);
   void finish(const Name& name, pb::BakeOutcome outcome);
   void review();
   void remove_stray_chunks();
@@ -44,6 +46,7 @@ class BakeService {
   Disk& disk_;
   MemoryBroker& broker_;
   BakeCache receipts_;
+  SummaryShard summaries_;
   std::map<uint64_t, Round> rounds_;
   std::deque<Order> waiting_;
   uint32_t running_ = 0;

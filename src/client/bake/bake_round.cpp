@@ -1,4 +1,4 @@
-#include "client/bake_round.h"
+#include "client/bake/bake_round.h"
 
 #include <random>
 #include <thread>
@@ -12,7 +12,10 @@ namespace {
 using namespace std::chrono_literals;
 using Clock = FarmClient::Clock;
 
-constexpr size_t kSendingLanes = 6;
+// A lane holds a request a few times over. Enough of them fill a link in spite of the round trips.
+constexpr uint64_t kLaneMemory = 8 * kMegabyte;
+constexpr size_t kLeastLanes = 6;
+constexpr size_t kMostLanes = 24;
 // A request costs as much as some tens of kilobytes, and chunks may be far smaller.
 constexpr uint64_t kAmpleRequestBytes = 256 * kKilobyte;
 constexpr uint64_t kMostGatheredBytes = 4 * kMegabyte;
@@ -33,39 +36,54 @@ uint64_t draw_number() {
   return high << 32 | random();
 }
 
-BakeRound::BakeRound(FarmClient& farm, uint64_t bake, TaskPlan& plan,
-                     const std::map<size_t, uint32_t>& workers, Handlers handlers)
-    : farm_(farm), plan_(plan), handlers_(std::move(handlers)), bake_(bake) {
-  deliveries_.set_capacity(2);
+BakeRound::BakeRound(const Context& context, uint64_t round, const Dealt& workers)
+    : farm_(context.farm),
+      plan_(context.plan),
+      handlers_(context.handlers),
+      bake_(context.bake),
+      round_(round),
+      lanes_(clamp<size_t>(context.memory / 2 / kLaneMemory, kLeastLanes, kMostLanes)) {
+  // With a long queue, threads that decode images need not wait for their turn to send.
+  const uint64_t spare = context.memory - min(context.memory, lanes_ * kLaneMemory);
+  deliveries_.set_capacity(static_cast<ptrdiff_t>(2 + spare / (2 * kMaxChunkBytes)));
   for (const auto& [task, worker] : workers) {
     tasks_[task] = {worker};
     workers_[worker].last_asked = Clock::now();
   }
 }
 
-void BakeRound::run() {
-  std::vector<size_t> wanted;
-  wanted.reserve(tasks_.size());
-  for (const auto& entry : tasks_) wanted.push_back(entry.first);
-
+void BakeRound::run(const std::function<void()>& feed) {
   std::jthread follower([this] { guarded([this] { follow_workers(); }); });
-  std::vector<std::jthread> lanes;
-  while (lanes.size() < kSendingLanes) lanes.emplace_back([this] { send_chunks(); });
-  guarded([&] {
-    plan_.send(wanted, std::bind_front(&BakeRound::take, this),
-               std::bind_front(&BakeRound::count_down, this));
-  });
-  for (auto& [number, worker] : workers_) {
-    if (!worker.gathered.chunks().empty()) deliveries_.push({number, std::move(worker.gathered)});
-  }
-  for (size_t lane = 0; lane < kSendingLanes; ++lane) deliveries_.push({});
-  lanes.clear();
+  send_all(feed);
   std::unique_lock lock(mutex_);
   all_sent_ = true;
   lock.unlock();
   follower.join();
   end();
   if (error_) std::rethrow_exception(error_);
+}
+
+Delivered BakeRound::deliver(const std::function<void()>& feed) {
+  send_all(feed);
+  if (error_) std::rethrow_exception(error_);
+  Delivered delivered;
+  for (const auto& [number, task] : tasks_) {
+    if (!task.chunks.empty()) delivered.chunks[number] = task.chunks;
+  }
+  for (const auto& [number, worker] : workers_) {
+    if (worker.has_failed) delivered.failed_workers.insert(number);
+  }
+  return delivered;
+}
+
+void BakeRound::send_all(const std::function<void()>& feed) {
+  std::vector<std::jthread> lanes;
+  while (lanes.size() < lanes_) lanes.emplace_back([this] { send_chunks(); });
+  guarded(feed);
+  for (auto& [number, worker] : workers_) {
+    if (!worker.gathered.chunks().empty()) deliveries_.push({number, std::move(worker.gathered)});
+  }
+  for (size_t lane = 0; lane < lanes_; ++lane) deliveries_.push({});
 }
 
 void BakeRound::guarded(const std::function<void()>& step) try { step(); } catch (...) {
@@ -75,6 +93,7 @@ void BakeRound::guarded(const std::function<void()>& step) try { step(); } catch
 
 void BakeRound::take(size_t number, const Bytes& chunk) {
   const BlobId id = BlobId::of(chunk);
+  std::string data(text_of(chunk));
   std::unique_lock lock(mutex_);
   if (error_) std::rethrow_exception(error_);
   Task& task = tasks_.at(number);
@@ -83,7 +102,7 @@ void BakeRound::take(size_t number, const Bytes& chunk) {
   Worker& worker = workers_.at(task.worker);
   pb::SourceChunk& added = *worker.gathered.add_chunks();
   added.set_task(static_cast<uint32_t>(number));
-  added.set_data(chunk.data(), chunk.size());
+  added.set_data(std::move(data));
   worker.gathered_bytes += chunk.size();
   if (worker.gathered_bytes < min(kAmpleRequestBytes, kMostGatheredBytes / workers_.size()) &&
       worker.gathered.chunks_size() < kMaxChunksPerRequest) {
@@ -95,6 +114,13 @@ void BakeRound::take(size_t number, const Bytes& chunk) {
   deliveries_.push(std::move(delivery));
 }
 
+void BakeRound::order(size_t number, std::span<const BlobId> delivered) {
+  std::unique_lock lock(mutex_);
+  std::ranges::copy(delivered, std::back_inserter(tasks_.at(number).chunks));
+  lock.unlock();
+  count_down(number);
+}
+
 void BakeRound::count_down(size_t number) {
   const std::lock_guard lock(mutex_);
   Task& task = tasks_.at(number);
@@ -104,12 +130,16 @@ void BakeRound::count_down(size_t number) {
 void BakeRound::send_chunks() {
   for (Delivery delivery; deliveries_.pop(delivery), !delivery.work.chunks().empty();) {
     guarded([&] {
-      if (!ask(delivery.worker, delivery.work)) return;
+      std::vector<size_t> tasks;
+      uint64_t bytes = 0;
       for (const pb::SourceChunk& chunk : delivery.work.chunks()) {
-        count_down(chunk.task());
-        const std::lock_guard lock(mutex_);
-        handlers_.on_sent(chunk.data().size());
+        tasks.push_back(chunk.task());
+        bytes += chunk.data().size();
       }
+      if (!ask(delivery.worker, std::move(delivery.work))) return;
+      for (const size_t task : tasks) count_down(task);
+      const std::lock_guard lock(mutex_);
+      handlers_.on_sent(bytes);
     });
   }
 }

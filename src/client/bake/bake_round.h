@@ -2,37 +2,53 @@
 
 #include <tbb/concurrent_queue.h>
 
-#include "bake/task_plan.h"
+#include "client/bake/round_messages.h"
 #include "client/farm_client.h"
 
 namespace ferry {
 
 uint64_t draw_number();
 
-// One try at some tasks of a bake. It sends each task's chunks to that task's worker as the source
-// is read, and has it run once they are all there. A worker that fails is left out of the rest of
-// the round, and its tasks are for the next.
+// One process's part in a try at some tasks of a bake. It sends each chunk to its task's worker, and
+// has a task run once its chunks are all there. A worker that fails is left out of the rest of the
+// round, and its tasks are for the next.
 class BakeRound {
  public:
+  // The least that is worth giving it for the chunks on their way.
+  static constexpr uint64_t kLeastMemory = 12 * kMegabyte;
+
   // Called from several threads, one at a time.
   struct Handlers {
     std::function<void(uint64_t bytes)> on_sent;
     std::function<void(size_t task, const std::string& part)> on_baked;
     std::function<void(uint32_t worker, const std::string& why)> on_trouble;
   };
+  // What all the rounds of one bake have in common.
+  struct Context {
+    FarmClient& farm;
+    const TaskPlan& plan;
+    uint64_t bake;
+    uint64_t memory;  // With more, it keeps more requests in flight.
+    Handlers handlers;
+  };
 
-  // `workers` has the tasks that are wanted, and who is to run each.
-  BakeRound(FarmClient& farm, uint64_t bake, TaskPlan& plan,
-            const std::map<size_t, uint32_t>& workers, Handlers handlers);
+  BakeRound(const Context& context, uint64_t round, const Dealt& workers);
 
-  // Throws BadInput if a task says that the source is at fault.
-  void run();
+  // Calls `feed`, and waits for the outcome of each task that it orders. Throws BadInput if a task
+  // says that the source is at fault. Only one process may run a round.
+  void run(const std::function<void()>& feed);
+  // In place of that, for a process that only sends chunks for a round that another runs.
+  Delivered deliver(const std::function<void()>& feed);
+
+  // These two are for the feed, on any threads. `delivered` are chunks that have been sent already.
+  void take(size_t task, const Bytes& chunk);
+  void order(size_t task, std::span<const BlobId> delivered = {});
 
  private:
   struct Task {
     uint32_t worker;
     std::vector<BlobId> chunks;
-    uint32_t outstanding = 1;  // Chunks on their way, and one until the source has given the last.
+    uint32_t outstanding = 1;  // Chunks on their way, and one until it is ordered.
   };
   struct Worker {
     pb::BakeWork gathered;  // Chunks that wait to fill a request.
@@ -48,7 +64,7 @@ class BakeRound {
     pb::BakeWork work;  // With no chunks, it tells a lane to stop.
   };
 
-  void take(size_t task, const Bytes& chunk);
+  void send_all(const std::function<void()>& feed);
   void count_down(size_t task);
   void send_chunks();
   void follow_workers();
@@ -60,10 +76,11 @@ class BakeRound {
   void end();
 
   FarmClient& farm_;
-  TaskPlan& plan_;
+  const TaskPlan& plan_;
   const Handlers handlers_;
   const uint64_t bake_;
-  const uint64_t round_ = draw_number();
+  const uint64_t round_;
+  const size_t lanes_;
   tbb::concurrent_bounded_queue<Delivery> deliveries_;
 
   std::mutex mutex_;

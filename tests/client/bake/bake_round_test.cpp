@@ -1,11 +1,11 @@
-#include "client/bake_round.h"
+#include "client/bake/bake_round.h"
 
 #include <gmock/gmock.h>
 
 #include <future>
 #include <set>
 
-#include "bake/bake_plan.h"
+#include "bake/plan/bake_plan.h"
 #include "protocol/wire/bake_terms.h"
 #include "support/fake_coordinator.h"
 #include "support/hostile_scene.h"
@@ -66,11 +66,13 @@ TEST(BakeRound, RepeatsAnOrderUntilItsOutcomeHasCome) {
                       }});
   };
   NoShotImages shot_images;
-  BakePlan plan({"ball", pour}, {.region_size = 16 * kKilobyte}, kGigabyte, shot_images);
+  Readers alone;
+  BakePlan plan({"ball", pour}, {.region_size = 16 * kKilobyte}, kGigabyte, shot_images, alone);
   ASSERT_TRUE(plan.tasks().at(kImageTask).is_image());
-  std::map<size_t, uint32_t> workers;
+  Dealt workers;
+  std::vector<size_t> wanted;
   for (size_t task = 0; task < plan.tasks().size(); ++task) {
-    if (plan.tasks()[task].weight() > 0) workers[task] = 0;
+    if (plan.tasks()[task].weight() > 0) workers[wanted.emplace_back(task)] = 0;
   }
   ASSERT_GT(workers.size(), 2 * kMaxOrdersPerRequest);
 
@@ -79,10 +81,19 @@ TEST(BakeRound, RepeatsAnOrderUntilItsOutcomeHasCome) {
       [&](const pb::ApiRequest& request) { return worker.serve(request.bake().work()); });
   FarmClient farm({{{leader.url()}}});
   size_t baked = 0;
-  BakeRound(farm, 1, plan, workers,
-            {[](uint64_t) {}, [&](size_t, const std::string&) { ++baked; },
-             [](uint32_t, const std::string& why) { ADD_FAILURE() << why; }})
-      .run();
+  const BakeRound::Handlers handlers{
+      [](uint64_t) {}, [&](size_t, const std::string&) { ++baked; },
+      [](uint32_t, const std::string& why) { ADD_FAILURE() << why; }};
+  BakeRound round({farm, plan, 1, BakeRound::kLeastMemory, handlers}, 1, workers);
+  round.run([&] {
+    const auto take = std::bind_front(&BakeRound::take, &round);
+    plan.send_geometry(0, wanted, take);
+    for (const size_t task : wanted) {
+      if (task != kImageTask) round.order(task);
+    }
+    plan.send_images(
+        0, wanted, [](size_t) { return true; }, take, [&](size_t task) { round.order(task); });
+  });
   EXPECT_EQ(baked, workers.size());
 }
 

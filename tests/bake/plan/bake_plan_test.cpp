@@ -1,4 +1,4 @@
-#include "bake/bake_plan.h"
+#include "bake/plan/bake_plan.h"
 
 #include <gmock/gmock.h>
 #include <tbb/parallel_for_each.h>
@@ -22,7 +22,7 @@ struct Planned {
               [&scene](SceneSink& sink) {
                 tbb::parallel_for_each(scene.calls, [&](const auto& call) { call(sink); });
               }},
-             options, task_memory, blobs) {}
+             options, task_memory, blobs, alone) {}
 
   void send() {
     std::vector<size_t> all(plan.tasks().size());
@@ -30,18 +30,20 @@ struct Planned {
     chunks.assign(all.size(), {});
     std::vector<size_t> told(all.size());
     std::mutex mutex;
-    plan.send(
-        all,
-        [&](size_t task, Bytes chunk) {
-          EXPECT_LE(chunk.size(), kMaxChunkBytes);
-          const std::lock_guard lock(mutex);
-          chunks[task].push_back(std::move(chunk));
-        },
+    const auto take = [&](size_t task, Bytes chunk) {
+      EXPECT_LE(chunk.size(), kMaxChunkBytes);
+      const std::lock_guard lock(mutex);
+      chunks[task].push_back(std::move(chunk));
+    };
+    plan.send_geometry(0, all, take);
+    plan.send_images(
+        0, all, [](size_t) { return true; }, take,
         [&](size_t task) {
           const std::lock_guard lock(mutex);
           told[task] = chunks[task].size();
         });
-    for (const size_t task : all) EXPECT_EQ(told[task], chunks[task].size());
+    for (const size_t task : all)
+      EXPECT_EQ(told[task], plan.tasks()[task].is_image() ? chunks[task].size() : 0);
   }
 
   ScenePart run(const BakeTask& task, const std::vector<Bytes>& own) {
@@ -58,6 +60,7 @@ struct Planned {
   }
 
   KeptBlobs blobs;
+  Readers alone;
   BakePlan plan;
   std::vector<std::vector<Bytes>> chunks;
 };

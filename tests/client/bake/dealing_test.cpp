@@ -1,4 +1,4 @@
-#include "client/farm_bake.h"
+#include "client/bake/dealing.h"
 
 #include <gmock/gmock.h>
 

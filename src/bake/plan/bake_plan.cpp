@@ -1,0 +1,453 @@
+#include "bake/plan/bake_plan.h"
+
+#include "bake/emitters.h"
+#include "bake/partition.h"
+#include "bake/plan/outboxes.h"
+
+namespace ferry {
+namespace {
+
+using Kind = BakeTask::Kind;
+
+// So many that an edit in one place touches a small share of them, if the scene has the regions.
+constexpr uint64_t kLeastCells = 512;
+// A fraction of a second's work.
+constexpr uint64_t kAmpleItems = 1 << 18;
+constexpr uint32_t kMostLevels = 200;
+// For each sampled item: while the tree grows, or beside the importer.
+constexpr uint64_t kSampleMemory = 160;
+// For the items that wait until they fill a chunk.
+constexpr uint64_t kMostWaitingBytes = kGigabyte;
+
+constexpr std::string_view kSampleTag = "FerrySa1";
+constexpr std::string_view kSumsTag = "FerrySu1";
+
+// What one file has for one task.
+struct PartialSum {
+  uint64_t place;  // Of the task, among those that the file's bounds reach.
+  ItemDigest digest;
+};
+
+// The digests of some tasks, to which many threads add.
+class Sums {
+ public:
+  Sums(size_t tasks, const Survey& survey) : survey_(survey), sums_(tasks) {}
+
+  void add(size_t task, const LooseTriangle& triangle) {
+    const std::lock_guard lock(sums_[task].mutex);
+    sums_[task].digest.add(triangle, survey_.materials[triangle.material]);
+  }
+  void add(size_t task, const Instance& instance) {
+    const std::lock_guard lock(sums_[task].mutex);
+    sums_[task].digest.add(instance, survey_.find(instance.prototype)->baked);
+  }
+  // It leaves out the tasks that have nothing.
+  std::vector<PartialSum> all() const {
+    std::vector<PartialSum> all;
+    for (size_t task = 0; task < sums_.size(); ++task) {
+      if (sums_[task].digest.items() > 0) all.push_back({task, sums_[task].digest});
+    }
+    return all;
+  }
+
+ private:
+  struct Sum {
+    tbb::mutex mutex;
+    ItemDigest digest;
+  };
+
+  const Survey& survey_;
+  std::vector<Sum> sums_;
+};
+
+// A plane that clips nothing changes no region, so it must not change a task's key.
+Box without_idle_planes(Box cell, const Box& items) {
+  for (int axis = 0; axis < 3; ++axis) {
+    if (cell.lower[axis] < items.lower[axis]) cell.lower[axis] = -kInfinity;
+    if (cell.upper[axis] > items.upper[axis]) cell.upper[axis] = kInfinity;
+  }
+  return cell;
+}
+
+// Sorted.
+std::vector<AssetKey> images_of_emitters(const MaterialTable& materials) {
+  std::vector<AssetKey> keys;
+  for (const BakedMaterial& material : materials.all()) {
+    for (const TextureBinding& binding : material.bindings) {
+      if (emits(material) && binding.target == TextureTarget::kEmission)
+        keys.push_back(binding.texture);
+    }
+  }
+  drop_copies(keys, std::identity());
+  return keys;
+}
+
+}  // namespace
+
+BakePlan::BakePlan(Source source, const BakeOptions& options, uint64_t task_memory,
+                   BlobSink& shot_images, Readers& readers)
+    : source_(std::move(source)),
+      options_(options),
+      readers_(readers),
+      budget_(options.memory, options.working_memory()),
+      geometry_({.place = source_.name, .pour = source_.pour}, source_.scratch, options,
+                readers.count(), survey_, shot_images),
+      images_(survey_.images, options, budget_, readers, tasks_),
+      facts_(geometry_.files().size()),
+      subjects_(images_.keys()) {
+  uint64_t files = hash_of(images_.hash(), options.region_size);
+  for (const SourceGeometry::File& file : geometry_.files()) files = hash_of(files, file.stamp);
+  readers.meet(files);
+
+  survey_files();
+  survey_.seal(options.region_size, budget_);
+  options.require_room_for_index(survey_.expected_regions(), {});
+  images_.read_ahead(images_of_emitters(survey_.materials));
+
+  Inventory inventory(survey_, budget_);
+  divide(task_memory, inventory);
+  inventory.close_prototypes();
+  sum_up(inventory);
+  rest_ = inventory.finish();
+  find_users_of_images();
+}
+
+std::vector<Bytes> BakePlan::summaries_of(Step step, std::span<const size_t> files,
+                                          const std::function<uint64_t(size_t)>& context,
+                                          const Summarize& make) {
+  SummaryStep summing{hash_of(step)};
+  for (const size_t file : files) {
+    summing.keys.push_back({hash_of(step, context(file)), geometry_.files()[file].stamp});
+    summing.shares.push_back(geometry_.files()[file].share);
+  }
+  summing.read = [&](std::span<const size_t> places) {
+    std::vector<size_t> unknown;
+    for (const size_t place : places) unknown.push_back(files[place]);
+    std::vector<Bytes> summaries(unknown.size());
+    geometry_.for_each(unknown, [&](size_t place, const SourceGeometry::Read& read) {
+      summaries[place] = make(unknown[place], read);
+    });
+    return summaries;
+  };
+  return summarize(readers_, summing);
+}
+
+SourceGeometry::Visitor BakePlan::settling(Step step, ItemVisitor visitor) {
+  const auto count = [this, step](uint64_t items) {
+    constexpr uint64_t kStride = 1 << 14;
+    const uint64_t before = seen_.fetch_add(items);
+    if (before % kStride + items < kStride) return;
+    const uint64_t total = survey_.counts().triangles + survey_.counts().instances;
+    const double share = static_cast<double>(total + 1) / readers_.count();
+    source_.on_progress(step, min(1.0, static_cast<double>(before) / share));
+  };
+  const auto take_mesh = [this, count, take = std::move(visitor.triangles)](
+                             const Mesh& mesh, const Transform& transform, AssetKey key,
+                             const std::string& place) {
+    if (key != 0 && survey_.find(key) == nullptr) return;
+    PlacedMesh(mesh, transform, survey_.materials, place)
+        .settle(key == 0 ? survey_.origin() : Vec3d{},
+                [&](std::span<const LooseTriangle> batch) { take(key, batch); });
+    count(mesh.triangles.size());
+  };
+  const auto take_instance = [this, count,
+                              take = std::move(visitor.instance)](const UnplacedInstance& given) {
+    if (const std::optional<Instance> placed = survey_.settle(given)) take(*placed);
+    count(1);
+  };
+  return {take_mesh, take_instance};
+}
+
+// Every step begins with this.
+void BakePlan::read_root(Step step, ItemVisitor visitor) {
+  seen_ = 0;
+  geometry_.for_each({&SourceGeometry::kRoot, 1}, [&](size_t, const SourceGeometry::Read& read) {
+    read(settling(step, visitor));
+  });
+}
+
+template <typename Take>
+BakePlan::ItemVisitor BakePlan::dealing(Inventory* inventory, const Take& take) const {
+  const auto route = [take](const Space& space, const auto& item) {
+    if (!space.tree) return take(space.first_task, item);
+    space.tree->route(item, [&](size_t leaf) { take(space.first_task + leaf, item); });
+  };
+  return {[this, inventory, route](AssetKey key, std::span<const LooseTriangle> triangles) {
+            if (inventory != nullptr && key == 0) inventory->add(triangles);
+            const Space& space = spaces_.at(key);
+            for (const LooseTriangle& triangle : triangles) route(space, triangle);
+          },
+          [this, inventory, route](const Instance& instance) {
+            if (inventory != nullptr) inventory->add(instance);
+            route(spaces_.at(0), instance);
+          }};
+}
+
+uint64_t BakePlan::hash_of_origin() const {
+  const Vec3d origin = survey_.origin();
+  return hash_bytes(bytes_of(std::span(&origin, 1)));
+}
+
+void BakePlan::survey_files() {
+  source_.on_progress(Step::kSurveying, 0);
+  std::vector<size_t> files;
+  for (size_t file = 1; file < facts_.size(); ++file) files.push_back(file);
+  const auto survey_alone = [](size_t, const SourceGeometry::Read& read) {
+    Survey alone;
+    read({[&](const Mesh& mesh, const Transform& transform, AssetKey key,
+              const std::string& place) {
+      alone.add_mesh(PlacedMesh(mesh, transform, alone.materials, place), key, place);
+    }});
+    return alone.summary();
+  };
+  const std::vector<Bytes> summaries = summaries_of(
+      Step::kSurveying, files, [](size_t) { return 0; }, survey_alone);
+  for (const size_t file : files) {
+    survey_.add_summary(summaries[file - 1], geometry_.files()[file].source.place);
+    facts_[file].images = Survey::images_in(summaries[file - 1]);
+  }
+}
+
+// A power of two, so that a scene that changes a little is still divided in the same places.
+uint64_t BakePlan::ample_items(uint64_t task_memory) const {
+  const uint64_t items = survey_.counts().triangles + survey_.counts().instances;
+  const uint64_t least = std::bit_floor(most_region_items(survey_.region_size()));
+  uint64_t ample = max(least, min(kAmpleItems, std::bit_ceil(items / kLeastCells)));
+  // A cell may turn out half as large again as its sample showed.
+  while (ample > least && 2 * memory_to_bake(ample, survey_.region_size()) > task_memory)
+    ample /= 2;
+  // Readers must agree on the cells, so the memory of one of them has no say.
+  if (readers_.count() > 1) return ample;
+  while (ample < items && items / ample * Split::kSampleSize * kSampleMemory > budget_.available())
+    ample *= 2;
+  return ample;
+}
+
+void BakePlan::divide(uint64_t task_memory, Inventory& inventory) {
+  const uint64_t ample = ample_items(task_memory);
+  std::map<AssetKey, RankSample> samples;
+  uint64_t in_world = survey_.counts().triangles + survey_.counts().instances;
+  for (const auto& [key, prototype] : survey_.prototypes()) {
+    in_world -= prototype.baked.triangles;
+    if (!prototype.baked.is_cut) continue;
+    samples.try_emplace(key, Cell{}, prototype.baked.triangles, Split::kSampleSize, ample);
+  }
+  RankSample& world =
+      samples.try_emplace(0, Cell{}, in_world, Split::kSampleSize, ample).first->second;
+  read_root(Step::kSampling, {[&](AssetKey key, std::span<const LooseTriangle> triangles) {
+                                inventory.add(key, triangles);
+                                if (samples.contains(key)) samples.at(key).offer(triangles);
+                              },
+                              [&](const Instance& instance) { world.offer(std::span(&instance, 1)); }});
+  sample_files(samples, inventory);
+
+  for (auto& [key, sample] : samples) {
+    add_space(key, CellTree(sample, ample, survey_.region_size(), kMostLevels));
+  }
+  for (const auto& [key, prototype] : survey_.prototypes()) {
+    if (!prototype.baked.is_cut) add_space(key, std::nullopt);
+  }
+  budget_.set_aside(tasks_.size() * kRecordMemory, fmt::format("listing {} tasks", tasks_.size()));
+}
+
+void BakePlan::sample_files(std::map<AssetKey, RankSample>& samples, Inventory& inventory) {
+  std::vector<size_t> files;
+  for (size_t file = 1; file < facts_.size(); ++file) {
+    if (samples.contains(space_of(file))) files.push_back(file);
+  }
+  const auto last_rank = [&](size_t file) { return samples.at(space_of(file)).last_rank(); };
+  const auto sample_alone = [&](size_t file, const SourceGeometry::Read& read) {
+    tbb::mutex mutex;
+    Box bounds;
+    uint64_t count = 0;
+    std::vector<SampledItem> chosen;
+    read(settling(Step::kSampling, {[&, last = last_rank(file)](AssetKey, auto triangles) {
+                    const std::lock_guard lock(mutex);
+                    count += triangles.size();
+                    for (const LooseTriangle& triangle : triangles) {
+                      const SampledItem item{rank_of(triangle), box_of(triangle)};
+                      bounds.add(item.box);
+                      if (item.rank <= last) chosen.push_back(item);
+                    }
+                  }}));
+    drop_copies(chosen, &SampledItem::rank);
+    SectionWriter writer(kSampleTag);
+    writer.add_one(bounds);
+    writer.add_one(count);
+    writer.add(chosen);
+    return std::move(writer).finish();
+  };
+  const auto context = [&](size_t file) { return hash_of(hash_of_origin(), last_rank(file)); };
+  std::vector<Bytes> summaries = summaries_of(Step::kSampling, files, context, sample_alone);
+  for (size_t place = 0; const size_t file : files) {
+    const Bytes summary = std::move(summaries[place++]);
+    SectionReader reader(summary, kSampleTag, "a file's sample");
+    facts_[file].bounds = reader.next_one<Box>();
+    const uint64_t count = reader.next_one<uint64_t>();
+    if (space_of(file) == 0) inventory.count(count);
+    samples.at(space_of(file)).offer(reader.next<SampledItem>());
+  }
+}
+
+void BakePlan::add_space(AssetKey key, std::optional<CellTree> tree) {
+  const Space& space = spaces_[key] = {tasks_.size(), std::move(tree)};
+  if (space.tree) {
+    for (const CellTree::Leaf& leaf : space.tree->leaves()) {
+      tasks_.push_back({.region_size = survey_.region_size(),
+                        .cell = leaf.cell,
+                        .most_distinct = leaf.most_items});
+    }
+  } else {
+    tasks_.push_back(
+        {.kind = Kind::kPrototype, .most_distinct = survey_.find(key)->baked.triangles});
+  }
+  subjects_.resize(tasks_.size(), key);
+}
+
+void BakePlan::sum_up(Inventory& inventory) {
+  std::vector<ItemDigest> digests(tasks_.size());
+  Sums of_root(tasks_.size(), survey_);
+  read_root(Step::kSumming,
+            dealing(&inventory, [&](size_t task, const auto& item) { of_root.add(task, item); }));
+  for (const auto& [task, digest] : of_root.all()) {
+    digests[task] = digest;
+    facts_[SourceGeometry::kRoot].items_by_task.emplace_back(task, digest.items());
+  }
+  sum_up_files(digests);
+
+  for (size_t index = 0; index < tasks_.size(); ++index) {
+    BakeTask& task = tasks_[index];
+    if (task.is_image()) continue;
+    const ItemDigest& digest = digests[index];
+    task.digest = digest.sum;
+    task.cell.bounds = without_idle_planes(task.cell.bounds, digest.bounds);
+    task.triangles = digest.triangles;
+    task.instances = digest.instances;
+    task.most_records =
+        static_cast<uint32_t>(min<uint64_t>(task.triangles, survey_.most_materials()) +
+                              min<uint64_t>(task.instances, survey_.prototypes().size()));
+  }
+}
+
+// A file's sums depend only on the planes that cross its bounds, so an edit elsewhere keeps them.
+void BakePlan::sum_up_files(std::vector<ItemDigest>& digests) {
+  std::vector<size_t> files;
+  std::map<size_t, CellTree::Branch> branches;  // Their leaves are numbered as tasks.
+  for (size_t file = 1; file < facts_.size(); ++file) {
+    if (!spaces_.contains(space_of(file))) continue;
+    const Space& space = spaces_.at(space_of(file));
+    CellTree::Branch& branch = branches[files.emplace_back(file)];
+    branch = space.tree ? space.tree->branch_over(facts_[file].bounds) : CellTree::Branch{{0}};
+    for (size_t& leaf : branch.leaves) leaf += space.first_task;
+  }
+  const auto sum_alone = [&](size_t file, const SourceGeometry::Read& read) {
+    const std::vector<size_t>& reached = branches.at(file).leaves;
+    Sums sums(reached.size(), survey_);
+    read(settling(Step::kSumming, dealing(nullptr, [&](size_t task, const auto& item) {
+                    const auto place = std::ranges::lower_bound(reached, task);
+                    require_unchanged(place != reached.end() && *place == task);
+                    sums.add(place - reached.begin(), item);
+                  })));
+    SectionWriter writer(kSumsTag);
+    writer.add(sums.all());
+    return std::move(writer).finish();
+  };
+  const auto context = [&](size_t file) {
+    return hash_of(hash_of_origin(), branches.at(file).hash);
+  };
+  const std::vector<Bytes> summaries = summaries_of(Step::kSumming, files, context, sum_alone);
+  for (size_t index = 0; const size_t file : files) {
+    const std::vector<size_t>& reached = branches.at(file).leaves;
+    SectionReader reader(summaries[index++], kSumsTag, "a file's sums");
+    for (const auto& [place, digest] : reader.next<PartialSum>()) {
+      reader.require(place < reached.size(), "it names a cell that the file does not reach");
+      digests[reached[place]].add(digest);
+      facts_[file].items_by_task.emplace_back(reached[place], digest.items());
+    }
+  }
+}
+
+void BakePlan::require_unchanged(bool is_unchanged) const {
+  if (!is_unchanged) throw BadInput("{}: changed while it was being read", source_.name);
+}
+
+// It is drawn by lot, as the index draws the region that keeps an image.
+void BakePlan::find_users_of_images() {
+  for (const FileFacts& file : facts_) {
+    for (const AssetKey image : file.images) {
+      for (const auto& [task, items] : file.items_by_task) {
+        size_t& user = users_.try_emplace(image, task).first->second;
+        if (hash_of(image, task) > hash_of(image, user)) user = task;
+      }
+    }
+  }
+}
+
+std::optional<size_t> BakePlan::user_of(size_t image) const {
+  const auto user = users_.find(subjects_[image]);
+  if (user == users_.end() || tasks_[user->second].kind != Kind::kCell) return std::nullopt;
+  return user->second;
+}
+
+std::string BakePlan::describe(size_t task) const {
+  if (tasks_[task].is_image()) return survey_.images.baking(subjects_[task]);
+  if (tasks_[task].kind == Kind::kPrototype) return survey_.find(subjects_[task])->baking_whole();
+  return building_regions(survey_.region_size());
+}
+
+void BakePlan::send_geometry(uint32_t share, std::span<const size_t> wanted,
+                             const TakeChunk& take) {
+  std::vector<bool> is_wanted(tasks_.size());
+  for (const size_t task : wanted) is_wanted[task] = true;
+  std::vector<uint64_t> expected(tasks_.size());
+  std::vector<size_t> files;
+  for (size_t file = 0; file < facts_.size(); ++file) {
+    for (const auto& [task, items] : facts_[file].items_by_task) {
+      if (geometry_.files()[file].share != share || !is_wanted[task]) continue;
+      expected[task] += items;
+      if (files.empty() || files.back() != file) files.push_back(file);
+    }
+  }
+  seen_ = 0;
+  source_.on_progress(Step::kSending, 0);
+  Outboxes outboxes(expected, min(options_.working_memory() / 4, kMostWaitingBytes), survey_, take);
+  const auto add = [&](size_t task, const auto& item) { outboxes.add(task, item); };
+  geometry_.for_each(files, [&](size_t, const SourceGeometry::Read& read) {
+    read(settling(Step::kSending, dealing(nullptr, add)));
+  });
+  require_unchanged(outboxes.are_complete());
+}
+
+SceneDescription BakePlan::join(std::span<const ScenePart> parts) const {
+  FERRY_ASSERT(parts.size() == tasks_.size());
+  SceneDescription scene{rest_, survey_.origin()};
+  ScenePart& whole = scene.whole;
+  std::map<AssetKey, std::vector<AssetKey>> assets_of_prototypes;
+  for (size_t task = 0; task < tasks_.size(); ++task) {
+    const AssetKey key = subjects_[task];
+    for (Asset asset : parts[task].assets) {
+      asset.key = key;
+      whole.assets.push_back(asset);
+    }
+    for (const RegionSummary& region : parts[task].regions) {
+      if (tasks_[task].kind == Kind::kPrototype) {
+        whole.assets.push_back({key, region.blob, region.bytes, AssetKind::kPrototype});
+        assets_of_prototypes[key] = region.assets;
+      } else {
+        whole.regions.emplace_back(region).prototype = key;
+      }
+    }
+  }
+  // No cell's task knows what the prototypes in it use.
+  for (RegionSummary& region : whole.regions) {
+    for (const AssetKey key : std::vector(region.assets)) {
+      if (!assets_of_prototypes.contains(key)) continue;
+      std::ranges::copy(assets_of_prototypes.at(key), std::back_inserter(region.assets));
+    }
+    drop_copies(region.assets, std::identity());
+  }
+  options_.require_room_for_index(whole.regions.size(), whole);
+  return scene;
+}
+
+}  // namespace ferry

@@ -1,0 +1,109 @@
+#pragma once
+
+#include "bake/cell_tree.h"
+#include "bake/inventory.h"
+#include "bake/plan/image_plan.h"
+#include "bake/plan/source_geometry.h"
+#include "bake/source_chunk.h"
+
+namespace ferry {
+
+// A bake as tasks for other machines. Joined, their parts are exactly what the Baker gives, however
+// many readers there are and whatever their cache holds. But where the Baker keeps the scene on
+// disk, this goes over the source once for each step: to survey it, to sample it, to sum up each
+// task, and to send those that are wanted. The first three need only a summary of each mesh file,
+// so they skip the files that an earlier push or another reader has read. It works on the threads
+// of the calling TBB arena. See journal/baking-on-the-farm.md and journal/many-readers.md.
+class BakePlan final : public TaskPlan {
+ public:
+  enum class Step { kSurveying, kSampling, kSumming, kSending };
+
+  struct Source {
+    std::string name;  // For messages.
+    // Must give the same scene every time. If it does not, some step throws BadInput.
+    std::function<void(SceneSink&)> pour;
+    std::filesystem::path scratch;  // For the importer.
+    // From many threads. The fraction is of the step, and zero while surveying.
+    std::function<void(Step, double)> on_progress = [](Step, double) {};
+  };
+
+  // Cells are cut to fit `task_memory` if they can be.
+  BakePlan(Source source, const BakeOptions& options, uint64_t task_memory, BlobSink& shot_images,
+           Readers& readers);
+
+  // These two count the images and meshes that have files of their own.
+  size_t file_count() const { return geometry_.files().size() - 1 + images_.file_count(); }
+  size_t files_read() const { return geometry_.files_read() + images_.files_read(); }
+
+  const std::vector<BakeTask>& tasks() const override { return tasks_; }
+  std::string source_name() const override { return source_.name; }
+  std::string describe(size_t task) const override;
+  std::optional<size_t> user_of(size_t image) const override;
+  void send_geometry(uint32_t share, std::span<const size_t> wanted,
+                     const TakeChunk& take) override;
+  void send_images(uint32_t share, std::span<const size_t> wanted, const IsNeeded& is_needed,
+                   const TakeChunk& take, const TaskSent& sent) override {
+    images_.send(share, wanted, is_needed, take, sent);
+  }
+  void learn_of_images() override { images_.learn(); }
+  // The result lacks only its shots.
+  SceneDescription join(std::span<const ScenePart> parts) const override;
+
+ private:
+  // The world, or a prototype.
+  struct Space {
+    size_t first_task;
+    std::optional<CellTree> tree;  // None for a whole prototype.
+  };
+  // What the steps have found out about one file.
+  struct FileFacts {
+    std::vector<AssetKey> images;
+    Box bounds;  // Of its items, if its space is cut.
+    std::vector<std::pair<size_t, uint64_t>> items_by_task;
+  };
+  // These take items that are in their own space, and the key of that, which is zero for the world.
+  struct ItemVisitor {
+    std::function<void(AssetKey, std::span<const LooseTriangle>)> triangles;
+    std::function<void(const Instance&)> instance;
+  };
+  using Summarize = std::function<Bytes(size_t file, const SourceGeometry::Read&)>;
+
+  // `context(file)` is a hash of all that the file's summary depends on, apart from the file.
+  std::vector<Bytes> summaries_of(Step step, std::span<const size_t> files,
+                                  const std::function<uint64_t(size_t file)>& context,
+                                  const Summarize& make);
+  SourceGeometry::Visitor settling(Step step, ItemVisitor visitor);
+  void read_root(Step step, ItemVisitor visitor);
+  // Gives a visitor that calls `take(task, item)` for each task that gets an item.
+  template <typename Take>
+  ItemVisitor dealing(Inventory* inventory, const Take& take) const;
+  AssetKey space_of(size_t file) const { return geometry_.files()[file].source.prototype; }
+  uint64_t hash_of_origin() const;
+  void require_unchanged(bool is_unchanged) const;
+
+  void survey_files();
+  uint64_t ample_items(uint64_t task_memory) const;
+  void divide(uint64_t task_memory, Inventory& inventory);
+  void sample_files(std::map<AssetKey, RankSample>& samples, Inventory& inventory);
+  void add_space(AssetKey key, std::optional<CellTree> tree);
+  void sum_up(Inventory& inventory);
+  void sum_up_files(std::vector<ItemDigest>& digests);
+  void find_users_of_images();
+
+  Source source_;
+  BakeOptions options_;
+  Readers& readers_;
+  BakeBudget budget_;
+  Survey survey_;
+  std::vector<BakeTask> tasks_;
+  SourceGeometry geometry_;
+  ImagePlan images_;
+  std::vector<FileFacts> facts_;
+  std::map<AssetKey, Space> spaces_;
+  std::vector<AssetKey> subjects_;    // Each task's space or image.
+  std::map<AssetKey, size_t> users_;  // Of images.
+  ScenePart rest_;                    // All that comes from no task.
+  std::atomic<uint64_t> seen_ = 0;    // Items, in this step.
+};
+
+}  // namespace ferry

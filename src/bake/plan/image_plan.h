@@ -1,0 +1,51 @@
+#pragma once
+
+#include "bake/bake_options.h"
+#include "bake/image_baker.h"
+#include "bake/plan/readers.h"
+#include "bake/plan/task_plan.h"
+
+namespace ferry {
+
+// The tasks of a source's images. A task's key needs the image's texels, so that of a new or changed
+// file stays unread until the image is sent, and the file is decoded only once. Only images without
+// a stamp, and those that the light table needs, are decoded before that.
+class ImagePlan {
+ public:
+  // It adds the images' tasks to `tasks`, which must be empty, in the order of their keys.
+  ImagePlan(ImageBaker& images, const BakeOptions& options, BakeBudget& budget, Readers& readers,
+            std::vector<BakeTask>& tasks);
+
+  const std::vector<AssetKey>& keys() const { return keys_; }
+  // Of all their stamps.
+  uint64_t hash() const;
+  // These two count only images that have a stamp.
+  size_t file_count() const;
+  size_t files_read() const { return files_read_; }
+
+  // Completes the tasks that the cache knows, those without a stamp, and those of `needed`.
+  void read_ahead(std::span<const AssetKey> needed);
+  // These two are as in TaskPlan.
+  void learn();
+  void send(uint32_t share, std::span<const size_t> wanted, const TaskPlan::IsNeeded& is_needed,
+            const TaskPlan::TakeChunk& take, const TaskPlan::TaskSent& sent);
+
+ private:
+  bool has_stamp(size_t task) const { return summary_keys_[task] != BlobId{}; }
+  void load(std::span<const size_t> tasks,
+            const std::function<void(size_t task, const TexelImage&)>& visit);
+  Bytes summary_of(size_t task) const;
+  void take_summary(size_t task, const Bytes& summary);
+
+  ImageBaker& images_;
+  BakeBudget& budget_;
+  Readers& readers_;
+  std::vector<BakeTask>& tasks_;
+  const uint64_t chunk_bytes_;
+  const std::vector<AssetKey> keys_;
+  std::vector<BlobId> summary_keys_;
+  std::vector<uint32_t> shares_;
+  std::atomic<size_t> files_read_ = 0;
+};
+
+}  // namespace ferry

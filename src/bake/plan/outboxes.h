@@ -1,0 +1,36 @@
+#pragma once
+
+#include <oneapi/tbb/mutex.h>
+
+#include "bake/plan/task_plan.h"
+#include "bake/survey.h"
+
+namespace ferry {
+
+// Gathers items for many tasks at once, within a fixed memory, and hands each task's over in chunks.
+class Outboxes {
+ public:
+  // `expected` has the number of items that will come for each task, or zero if none is wanted.
+  Outboxes(std::span<const uint64_t> expected, uint64_t memory, const Survey& survey,
+           TaskPlan::TakeChunk take);
+
+  // Safe from many threads. T is LooseTriangle or Instance.
+  template <typename T>
+  void add(size_t task, const T& item);
+  // Whether just the expected number has come for every task. All have then been handed over.
+  bool are_complete() const;
+
+ private:
+  struct Outbox {
+    uint64_t full = 0;  // Zero if it is not wanted.
+    tbb::mutex mutex;
+    Items waiting;
+    int64_t unseen = 0;
+  };
+
+  const Survey& survey_;
+  const TaskPlan::TakeChunk take_;
+  std::vector<Outbox> outboxes_;
+};
+
+}  // namespace ferry

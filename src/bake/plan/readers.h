@@ -1,0 +1,61 @@
+#pragma once
+
+#include <functional>
+#include <vector>
+
+#include "base/hash.h"
+
+namespace ferry {
+
+// The processes that read one source together, as one of them sees them, and the cache that they
+// share. The source's files are dealt into as many shares as there are readers. A reader tells the
+// others, and later pushes, what is in a file by storing a summary under the file's stamp.
+// This base class is a reader that is alone and has no cache.
+class Readers {
+ public:
+  struct Entry {
+    BlobId key;
+    Bytes value;  // Never empty.
+  };
+
+  virtual ~Readers() = default;
+
+  virtual uint32_t count() const { return 1; }
+  // Readers that give the same number work together from here on.
+  virtual void meet(uint64_t /*source*/) {}
+  // Returns once every share has been worked on for this step, here or by another reader.
+  virtual void share_out(uint64_t /*step*/, const std::function<void(uint32_t share)>& work) {
+    work(0);
+  }
+
+  // The cache may lose any entry, and its value is then empty. These are safe from many threads.
+  virtual std::vector<Bytes> look_up(std::span<const BlobId> keys) {
+    return std::vector<Bytes>(keys.size());
+  }
+  virtual void store(std::span<const Entry> /*entries*/) {}
+};
+
+// A file that a reader may be given.
+struct SharedFile {
+  uint64_t size;          // In any unit.
+  std::string_view path;  // Only what follows its last slash counts.
+  uint64_t use;           // It tells apart the uses of one file.
+};
+
+// The share of each file. They are dealt in turn, by falling size and then by name, so every reader
+// comes to the same answer whatever its folder is called.
+std::vector<uint32_t> deal_files(std::span<const SharedFile> files, uint32_t shares);
+
+// One step of a plan, which needs a summary of each of some files.
+struct SummaryStep {
+  uint64_t step;
+  std::vector<BlobId> keys;  // Each covers all that its summary depends on.
+  std::vector<uint32_t> shares;
+  // Reads the files at those places in `keys`, and returns their summaries.
+  std::function<std::vector<Bytes>(std::span<const size_t> places)> read;
+};
+
+// Returns the summaries. A file is read only if the cache lacks its summary, and then by one reader.
+std::vector<Bytes> summarize(Readers& readers, const SummaryStep& step);
+
+}  // namespace ferry

@@ -1,0 +1,172 @@
+#include "bake/plan/source_geometry.h"
+
+#include "scene/image_blob.h"
+
+namespace ferry {
+namespace {
+
+// What an importer needs to read one mesh file.
+constexpr uint64_t kFileMemory = 16 * kMegabyte;
+
+uint64_t bytes_held_by(const Mesh& mesh) {
+  // Which covers its arrays for each vertex, and a material of its own.
+  constexpr uint64_t kPerVertex = 40;
+  constexpr uint64_t kPerMesh = 1024;
+  return kPerMesh + mesh.positions.capacity() * kPerVertex + allocated_bytes(mesh.triangles);
+}
+
+}  // namespace
+
+// One reading of one file.
+class SourceGeometry::Sink final : public SceneSink {
+ public:
+  // Only the first reading of the root has these, and takes note of images and other files.
+  struct Listing {
+    Survey& survey;
+    BlobSink& shot_images;
+    std::mutex mutex;
+    std::vector<File> files;
+  };
+
+  Sink(SourceGeometry& geometry, Kept& kept, uint64_t memory, const Visitor& visitor,
+       Listing* listing = nullptr)
+      : geometry_(geometry), kept_(kept), memory_(memory), visitor_(visitor), listing_(listing) {}
+
+  void add_mesh(Mesh mesh, const Transform& transform, AssetKey prototype,
+                const std::string& place) override {
+    visitor_.mesh(mesh, transform, prototype, place);
+    const std::lock_guard lock(kept_.mutex);
+    if (geometry_.reserve(kept_, bytes_held_by(mesh)))
+      kept_.meshes.push_back({std::move(mesh), transform, prototype, place});
+  }
+
+  void add_instance(uint64_t id, AssetKey prototype, const Transform& to_world,
+                    const std::string& place, std::string_view object) override {
+    const auto instance = UnplacedInstance::of(id, prototype, to_world, place, object);
+    if (!instance) return;
+    if (listing_ != nullptr) listing_->survey.materials.note_object(object);
+    visitor_.instance(*instance);
+    const std::lock_guard lock(kept_.mutex);
+    if (geometry_.reserve(kept_, sizeof(*instance))) kept_.instances.push_back(*instance);
+  }
+
+  // The light table is chosen from all emitters at once, so they stay with the root.
+  bool defer(const MeshSource& source) override {
+    if (!source.stamp || !is_black(source.material->parameters.emission)) return false;
+    if (listing_ == nullptr) return true;
+    MaterialTable alone;
+    const BlobId material = alone.intern(*source.material, {}, source.place).material.fingerprint;
+    const uint64_t placing = hash_bytes(bytes_of(std::span(&source.transform, 1)), source.prototype);
+    const uint64_t stamp = geometry_.options_.trusted(source.stamp);
+    const std::lock_guard lock(listing_->mutex);
+    listing_->files.push_back({source, hash_of(stamp, material.low, placing)});
+    return true;
+  }
+
+  void add_texture(ImageSource source) override { add(std::move(source), AssetKind::kTexture); }
+  void add_mask(ImageSource source) override { add(std::move(source), AssetKind::kMask); }
+  std::string add_shot_image(const TexelImage& image) override {
+    if (listing_ == nullptr) return blob_reference({});
+    return listing_->survey.add_shot_image(image, listing_->shot_images);
+  }
+  uint64_t importer_memory() const override { return memory_; }
+  std::filesystem::path scratch() const override { return geometry_.scratch_; }
+
+ private:
+  void add(ImageSource source, AssetKind kind) {
+    if (listing_ != nullptr) listing_->survey.images.add(std::move(source), kind);
+  }
+
+  SourceGeometry& geometry_;
+  Kept& kept_;
+  uint64_t memory_;
+  const Visitor& visitor_;
+  Listing* listing_;
+};
+
+SourceGeometry::SourceGeometry(MeshSource root, std::filesystem::path scratch,
+                               const BakeOptions& options, uint32_t shares, Survey& survey,
+                               BlobSink& shot_images)
+    : scratch_(std::move(scratch)),
+      options_(options),
+      kept_(1),
+      room_(static_cast<int64_t>(options.kept_source)) {
+  const Visitor surveyor{
+      [&](const Mesh& mesh, const Transform& transform, AssetKey key, const std::string& place) {
+        survey.add_mesh(PlacedMesh(mesh, transform, survey.materials, place), key, place);
+      },
+      std::bind_front(&Survey::add_instance, &survey)};
+  Sink::Listing listing{survey, shot_images};
+  Sink sink(*this, kept_[kRoot], options.importer_memory(), surveyor, &listing);
+  root.pour(sink);
+  kept_[kRoot].was_read = true;
+
+  std::ranges::sort(listing.files, {}, &File::stamp);
+  std::vector<SharedFile> shared;
+  for (const File& file : listing.files)
+    shared.push_back({file.source.bytes, file.source.place, file.stamp});
+  const std::vector<uint32_t> dealt = deal_files(shared, shares);
+  files_.push_back({std::move(root)});
+  for (size_t i = 0; i < dealt.size(); ++i)
+    files_.emplace_back(std::move(listing.files[i])).share = dealt[i];
+  kept_.resize(files_.size());
+}
+
+size_t SourceGeometry::files_read() const {
+  return std::ranges::count_if(kept_, &Kept::was_read) - 1;
+}
+
+bool SourceGeometry::reserve(Kept& kept, uint64_t bytes) {
+  if (kept.is_dropped) return false;
+  kept.bytes += bytes;
+  if ((room_ -= static_cast<int64_t>(bytes)) >= 0) return true;
+  kept.is_dropped = true;
+  kept.meshes.clear();
+  kept.instances.clear();
+  room_ += static_cast<int64_t>(kept.bytes);
+  return false;
+}
+
+void SourceGeometry::read(size_t file, uint64_t importer_memory, const Visitor& visitor) {
+  Kept& kept = kept_[file];
+  if (!kept.was_read || kept.is_dropped) {
+    Sink sink(*this, kept, importer_memory, visitor);
+    files_[file].source.pour(sink);
+    kept.was_read = true;
+    return;
+  }
+  const size_t lanes = tbb::this_task_arena::max_concurrency();
+  for_each_index(kept.meshes.size(), lanes, [&](size_t index) {
+    const auto& [mesh, transform, prototype, place] = kept.meshes[index];
+    visitor.mesh(mesh, transform, prototype, place);
+  });
+  constexpr size_t kRun = 4096;
+  for_each_index(divide_up(kept.instances.size(), kRun), lanes, [&](size_t run) {
+    for (size_t i = run * kRun; i < min((run + 1) * kRun, kept.instances.size()); ++i)
+      visitor.instance(kept.instances[i]);
+  });
+}
+
+// The root is read alone, since its importer may take all the memory. The largest files come next.
+void SourceGeometry::for_each(std::span<const size_t> files,
+                              const std::function<void(size_t, const Read&)>& work) {
+  const uint64_t memory = options_.importer_memory();
+  const auto work_on = [&](size_t place, uint64_t its_memory) {
+    work(place, std::bind_front(&SourceGeometry::read, this, files[place], its_memory));
+  };
+  std::vector<size_t> places;
+  for (size_t place = 0; place < files.size(); ++place) {
+    if (files[place] == kRoot) {
+      work_on(place, memory);
+    } else {
+      places.push_back(place);
+    }
+  }
+  std::ranges::sort(places, {}, [&](size_t place) { return ~files_[files[place]].source.bytes; });
+  const size_t most_lanes = min<size_t>(places.size(), tbb::this_task_arena::max_concurrency());
+  const size_t lanes = max<size_t>(1, min(memory / kFileMemory, most_lanes));
+  for_each_index(places.size(), lanes, [&](size_t turn) { work_on(places[turn], memory / lanes); });
+  release_free_memory();
+}
+
+}  // namespace ferry

@@ -1,0 +1,73 @@
+#pragma once
+
+#include <oneapi/tbb/mutex.h>
+
+#include <deque>
+
+#include "bake/bake_options.h"
+#include "bake/plan/readers.h"
+#include "bake/scene_sink.h"
+#include "bake/survey.h"
+
+namespace ferry {
+
+// A source's geometry as files that can each be read alone, as often as a plan needs. The root file
+// has all that the importer does not defer, which includes every instance and emitter. Each other
+// file has meshes of one space. What has been read stays in memory for the next time, if it fits.
+class SourceGeometry {
+ public:
+  static constexpr size_t kRoot = 0;
+
+  struct File {
+    MeshSource source;   // Of the root, only `place` and `pour`.
+    uint64_t stamp = 0;  // Of all that it gives. Zero for the root.
+    uint32_t share = 0;
+  };
+  // These are called from many threads.
+  struct Visitor {
+    std::function<void(const Mesh&, const Transform&, AssetKey, const std::string& place)> mesh;
+    std::function<void(const UnplacedInstance&)> instance;
+  };
+
+  // Reads the root file into `survey`, with the images, and lists the other files.
+  SourceGeometry(MeshSource root, std::filesystem::path scratch, const BakeOptions& options,
+                 uint32_t shares, Survey& survey, BlobSink& shot_images);
+
+  const std::vector<File>& files() const { return files_; }
+  // How many of the others have had to be opened.
+  size_t files_read() const;
+
+  // The visitor is good for one reading of its file, which is made if `read` is called.
+  using Read = std::function<void(const Visitor&)>;
+  // Calls `work(place, read)` for each of the files, in parallel, with its place in `files`.
+  void for_each(std::span<const size_t> files,
+                const std::function<void(size_t place, const Read& read)>& work);
+
+ private:
+  class Sink;
+  struct KeptMesh {
+    Mesh mesh;
+    Transform transform;
+    AssetKey prototype;
+    std::string place;
+  };
+  struct Kept {
+    tbb::mutex mutex;
+    std::deque<KeptMesh> meshes;
+    std::deque<UnplacedInstance> instances;
+    uint64_t bytes = 0;
+    bool was_read = false;
+    bool is_dropped = false;  // There was no room for all of it.
+  };
+
+  void read(size_t file, uint64_t importer_memory, const Visitor& visitor);
+  bool reserve(Kept& kept, uint64_t bytes);
+
+  std::filesystem::path scratch_;
+  BakeOptions options_;
+  std::vector<File> files_;
+  std::deque<Kept> kept_;  // For each file.
+  std::atomic<int64_t> room_;
+};
+
+}  // namespace ferry

@@ -1,0 +1,55 @@
+#include "base/system/stamp.h"
+
+#include <link.h>
+#include <sys/stat.h>
+
+#include <thread>
+
+namespace ferry {
+namespace {
+
+using namespace std::chrono_literals;
+
+std::chrono::nanoseconds since_epoch(const timespec& time) {
+  return std::chrono::seconds(time.tv_sec) + std::chrono::nanoseconds(time.tv_nsec);
+}
+
+// File systems keep times to a tick of the kernel's clock, or else to a second or two.
+void wait_out_tick(const timespec& changed) {
+  const std::chrono::nanoseconds tick = changed.tv_nsec == 0 ? 2s : 10ms;
+  const auto age = std::chrono::system_clock::now().time_since_epoch() - since_epoch(changed);
+  if (age > -tick && age < tick) std::this_thread::sleep_for(tick - age);
+}
+
+}  // namespace
+
+Stamp Stamp::of_file(const std::filesystem::path& path) {
+  std::error_code error;
+  const std::filesystem::path absolute = std::filesystem::absolute(path, error).lexically_normal();
+  struct stat status {};
+  if (error || ::stat(path.c_str(), &status) != 0) return {};
+  wait_out_tick(status.st_ctim);
+  const uint64_t copied = hash_of(hash_text(absolute.native()), status.st_size,
+                                  status.st_mtim.tv_sec, status.st_mtim.tv_nsec);
+  return {hash_of(copied, status.st_ino, status.st_ctim.tv_sec, status.st_ctim.tv_nsec) | 1,
+          copied | 1};
+}
+
+// The program's notes include the linker's build id, which is a hash of all its code.
+uint64_t program_hash() {
+  const auto hash_notes = [](dl_phdr_info* program, size_t, void* result) {
+    uint64_t& hash = *static_cast<uint64_t*>(result);
+    for (const auto& header : std::span(program->dlpi_phdr, program->dlpi_phnum)) {
+      if (header.p_type != PT_NOTE) continue;
+      // NOLINTNEXTLINE(performance-no-int-to-ptr)
+      const auto* notes = reinterpret_cast<const uint8_t*>(program->dlpi_addr + header.p_vaddr);
+      hash = hash_bytes({notes, header.p_memsz}, hash);
+    }
+    return 1;  // The program comes first, and its libraries are left out.
+  };
+  uint64_t hash = 0;
+  dl_iterate_phdr(hash_notes, &hash);
+  return hash;
+}
+
+}  // namespace ferry

@@ -1,0 +1,152 @@
+#include "client/bake/reader_group.h"
+
+#include "base/sections.h"
+#include "base/system/stamp.h"
+#include "client/bake/bake_round.h"
+
+namespace ferry {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr std::string_view kTag = "FerryHb1";
+// Every reader reads every heartbeat, all from one worker, so more readers must beat more slowly.
+constexpr auto kLeastPeriod = 100ms;
+constexpr auto kPeriodPerReader = 8ms;
+
+}  // namespace
+
+ReaderGroup::ReaderGroup(FarmClient& farm, ReaderPlace place, uint64_t purpose, Warn warn)
+    : place_(place),
+      period_(std::max<std::chrono::milliseconds>(kLeastPeriod, kPeriodPerReader * place.count)),
+      warn_(std::move(warn)),
+      id_(place.count == 1 ? draw_number() : hash_of(purpose, place.count)),
+      cache_(farm, program_hash()),
+      peers_(place.count) {
+  own().beat = draw_number();
+}
+
+void ReaderGroup::meet(uint64_t source) {
+  id_ = hash_of(id_, source);
+  if (count() == 1) return;
+  // What the heartbeats were before this reader's first, which any other may act on.
+  exchange_heartbeats();
+  beating_ = std::jthread([this](const std::stop_token& stop) { keep_beating(stop); });
+}
+
+void ReaderGroup::keep_beating(const std::stop_token& stop) try {
+  while (!stop.stop_requested()) {
+    std::this_thread::sleep_for(period_);
+    exchange_heartbeats();
+  }
+} catch (const Error&) {
+  const std::lock_guard lock(mutex_);
+  error_ = std::current_exception();
+}
+
+void ReaderGroup::exchange_heartbeats() {
+  const std::lock_guard in_order(exchange_mutex_);
+  std::vector<BlobId> keys;
+  for (uint32_t reader = 0; reader < count(); ++reader) keys.push_back({reader, id_});
+  const std::vector<Bytes> heartbeats = cache_.look_up(keys);
+
+  SectionWriter writer(kTag);
+  std::unique_lock lock(mutex_);
+  for (uint32_t reader = 0; reader < count(); ++reader) {
+    if (reader != place_.index) hear(reader, heartbeats[reader]);
+  }
+  heard_.notify_all();
+  writer.add_one(++own().beat);
+  writer.add_one(own().notice.round);
+  writer.add(own().notice.scene);
+  writer.add(std::vector(own().done.begin(), own().done.end()));
+  lock.unlock();
+  cache_.store({{{keys[place_.index], std::move(writer).finish()}}});
+}
+
+void ReaderGroup::hear(uint32_t reader, const Bytes& heartbeat) {
+  Heartbeat heard;
+  if (!heartbeat.empty()) {
+    SectionReader sections(heartbeat, kTag, "a reader's heartbeat");
+    heard.beat = sections.next_one<uint64_t>();
+    heard.notice = {sections.next_one<uint64_t>(), sections.next_copy<uint8_t>()};
+    for (const uint64_t work : sections.next<uint64_t>()) heard.done.insert(work);
+  }
+  Peer& peer = peers_[reader];
+  const bool has_changed = heard.beat != 0 && peer.last_beat && heard.beat != *peer.last_beat;
+  if (heard.beat != 0 || !peer.last_beat) peer.last_beat = heard.beat;
+  if (has_changed) {
+    peer = {heard.beat, std::move(heard)};
+  } else if (!is_absent(reader)) {
+    peer.silence += period_;
+    if (is_absent(reader)) {
+      warn_(fmt::format("reader {}/{} has been silent for {} s, so the others take over its files",
+                        reader + 1, count(), kPatience.count()));
+    }
+  }
+}
+
+std::vector<uint32_t> ReaderGroup::present() const {
+  std::vector<uint32_t> readers;
+  for (uint32_t reader = 0; reader < count(); ++reader) {
+    if (!is_absent(reader)) readers.push_back(reader);
+  }
+  return readers;
+}
+
+bool ReaderGroup::drives() const {
+  const std::lock_guard lock(mutex_);
+  return present()[0] == place_.index;
+}
+
+bool ReaderGroup::is_done(uint64_t work) const {
+  return std::ranges::any_of(peers_, [&](const Peer& p) { return p.believed.done.contains(work); });
+}
+
+bool ReaderGroup::do_own_shares(uint64_t step, const std::function<void(uint32_t)>& work) {
+  bool is_all_done = true;
+  std::unique_lock lock(mutex_);
+  for (uint32_t turn = 0; turn < count() && !is_done(step); ++turn) {
+    const uint32_t share = (place_.index + turn) % count();
+    if (is_done(hash_of(step, share))) continue;
+    const std::vector<uint32_t> heirs = present();
+    if ((is_absent(share) ? heirs[share % heirs.size()] : share) != place_.index) {
+      is_all_done = false;
+      continue;
+    }
+    lock.unlock();
+    work(share);
+    lock.lock();
+    own().done.insert(hash_of(step, share));
+  }
+  // A reader that comes later must not wait for shares whose readers have since gone.
+  if (is_all_done) own().done.insert(step);
+  return is_all_done;
+}
+
+void ReaderGroup::await_news() {
+  std::unique_lock lock(mutex_);
+  if (error_) std::rethrow_exception(error_);
+  heard_.wait_for(lock, period_);
+}
+
+void ReaderGroup::share_out(uint64_t step, const std::function<void(uint32_t)>& work) {
+  while (!do_own_shares(step, work)) await_news();
+}
+
+void ReaderGroup::post(Notice notice) {
+  std::unique_lock lock(mutex_);
+  own().notice = std::move(notice);
+  lock.unlock();
+  if (count() > 1) exchange_heartbeats();
+}
+
+ReaderGroup::Notice ReaderGroup::notice() const {
+  const std::lock_guard lock(mutex_);
+  for (const Peer& peer : peers_) {
+    if (!peer.believed.notice.scene.empty()) return peer.believed.notice;
+  }
+  return peers_[present()[0]].believed.notice;
+}
+
+}  // namespace ferry

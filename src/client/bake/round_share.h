@@ -1,0 +1,39 @@
+#pragma once
+
+#include "client/bake/bake_round.h"
+#include "client/bake/reader_group.h"
+
+namespace ferry {
+
+// What one reader does in a round, for the shares of the files that are its own or that it has taken
+// over. Each of the two steps returns whether it has now been done for all shares, and may be
+// called again until it has.
+class RoundShare {
+ public:
+  // Tells the other readers of a round.
+  static void announce(ReaderGroup& readers, const RoundOrders& orders);
+  // Nothing if the cache has lost them. Throws BadInput if they are not for this plan.
+  static std::optional<RoundOrders> look_up(ReaderGroup& readers, uint64_t round,
+                                            const TaskPlan& plan);
+
+  RoundShare(ReaderGroup& readers, TaskPlan& plan, RoundOrders orders, BakeRound::Context context);
+
+  uint64_t round() const { return orders_.round; }
+  // It leaves the chunks with the workers, for the driver to order their tasks.
+  bool send_geometry();
+  // Once that is done for all shares: what they sent together. Nothing if the cache has lost a list.
+  std::optional<Delivered> delivered();
+  bool bake_images();
+
+ private:
+  BlobId key_of_list(uint32_t share) const { return {share + 1, orders_.round}; }
+  void bake_images_of(uint32_t share);
+
+  ReaderGroup& readers_;
+  TaskPlan& plan_;
+  const RoundOrders orders_;
+  const BakeRound::Context context_;
+  std::map<uint32_t, Bytes> own_lists_;
+};
+
+}  // namespace ferry

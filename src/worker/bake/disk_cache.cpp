@@ -1,0 +1,89 @@
+#include "worker/bake/disk_cache.h"
+
+#include "store/byte_stream.h"
+
+namespace ferry {
+namespace {
+
+constexpr size_t kMaxEntries = 1 << 15;
+constexpr uint64_t kMaxBytes = 256 * kMegabyte;
+// Finding the oldest means looking at all, so this share of them goes at once.
+constexpr size_t kEvictedOneIn = 16;
+
+}  // namespace
+
+DiskCache::DiskCache(Disk& disk, std::string folder, uint64_t salt, uint64_t most_value_bytes)
+    : disk_(disk), folder_(std::move(folder)), salt_(salt), most_value_bytes_(most_value_bytes) {
+  for (const Disk::Entry& file : disk.list(folder_)) {
+    if (const std::optional<BlobId> key = BlobId::parse(file.name)) {
+      const uint64_t bytes = clamp<uint64_t>(file.bytes, 1, most_value_bytes + sizeof(BlobId));
+      entries_[*key] = {static_cast<uint32_t>(bytes), ++uses_};
+      bytes_ += bytes;
+    }
+  }
+}
+
+BlobId DiskCache::seal(const BlobId& key, ByteView value) const {
+  const BlobId id = BlobId::of(value);
+  return {hash_of(id.high, key.high, salt_), hash_of(id.low, key.low)};
+}
+
+void DiskCache::write(const BlobId& key, ByteView value) {
+  Bytes file;
+  put(file, seal(key, value));
+  append(file, value);
+  forget(key);
+  std::unique_lock lock(mutex_);
+  if (entries_.try_emplace(key, Entry{static_cast<uint32_t>(file.size()), ++uses_}).second)
+    bytes_ += file.size();
+  lock.unlock();
+  for (const BlobId& oldest : surplus()) forget(oldest);
+  disk_.write_at(file_of(key), 0, file);
+}
+
+std::vector<BlobId> DiskCache::surplus() const {
+  const std::lock_guard lock(mutex_);
+  if (entries_.size() <= kMaxEntries && bytes_ <= kMaxBytes) return {};
+  std::vector<std::pair<uint64_t, const BlobId*>> by_age;
+  for (const auto& [key, entry] : entries_) by_age.emplace_back(entry.last_use, &key);
+  std::ranges::sort(by_age);
+  std::vector<BlobId> keys;
+  for (uint64_t left = bytes_; keys.size() < by_age.size() / kEvictedOneIn || left > kMaxBytes;)
+    left -= entries_.at(keys.emplace_back(*by_age[keys.size()].second)).bytes;
+  return keys;
+}
+
+std::optional<Bytes> DiskCache::read(const BlobId& key) {
+  std::unique_lock lock(mutex_);
+  if (!entries_.contains(key)) return std::nullopt;
+  entries_.at(key).last_use = ++uses_;
+  Bytes file(entries_.at(key).bytes);
+  lock.unlock();
+  try {
+    disk_.read_at(file_of(key), 0, file);
+    ByteReader reader(file);
+    const auto sealed = reader.get<BlobId>();
+    if (sealed == seal(key, reader.rest()))
+      return Bytes(reader.rest().begin(), reader.rest().end());
+  } catch (const Error& unreadable) {
+    // It is no loss.
+  }
+  forget(key);
+  return std::nullopt;
+}
+
+void DiskCache::forget(const BlobId& key) {
+  disk_.remove(file_of(key));
+  const std::lock_guard lock(mutex_);
+  if (const auto entry = entries_.extract(key)) bytes_ -= entry.mapped().bytes;
+}
+
+std::vector<BlobId> DiskCache::keys_after(const BlobId& key, size_t most) const {
+  const std::lock_guard lock(mutex_);
+  std::vector<BlobId> keys;
+  for (auto next = entries_.upper_bound(key); next != entries_.end() && keys.size() < most; ++next)
+    keys.push_back(next->first);
+  return keys;
+}
+
+}  // namespace ferry

@@ -1,0 +1,43 @@
+#pragma once
+
+#include "worker/common/context.h"
+
+namespace ferry {
+
+// Small values by key, each in a file of one folder. Nothing is synced, so a value may be lost, but
+// it is never wrong: one that is damaged, or was written with another `salt`, is forgotten. When the
+// cache is full, the least recently used go. Calls block, and are safe from many threads.
+class DiskCache {
+ public:
+  DiskCache(Disk& disk, std::string folder, uint64_t salt, uint64_t most_value_bytes);
+
+  void write(const BlobId& key, ByteView value);
+  std::optional<Bytes> read(const BlobId& key);
+  void forget(const BlobId& key);
+
+  // These three never wait for the disk.
+  std::vector<BlobId> keys_after(const BlobId& key, size_t most) const;
+  bool empty() const { return bytes_ == 0; }
+  uint64_t bytes() const { return bytes_; }
+
+ private:
+  struct Entry {
+    uint32_t bytes;
+    uint64_t last_use;
+  };
+
+  std::string file_of(const BlobId& key) const { return folder_ + "/" + key.hex(); }
+  BlobId seal(const BlobId& key, ByteView value) const;
+  std::vector<BlobId> surplus() const;
+
+  Disk& disk_;
+  const std::string folder_;
+  const uint64_t salt_;
+  const uint64_t most_value_bytes_;
+  mutable std::mutex mutex_;
+  std::map<BlobId, Entry> entries_;
+  uint64_t uses_ = 0;
+  std::atomic<uint64_t> bytes_ = 0;
+};
+
+}  // namespace ferry

@@ -1,0 +1,26 @@
+#pragma once
+
+#include "worker/bake/disk_cache.h"
+
+namespace ferry {
+
+// This worker's part of the cache through which the readers of a source share what they have read
+// (client/bake/summary_cache.h). The worker gives no meaning to the keys or the values.
+class SummaryShard {
+ public:
+  SummaryShard(const WorkerContext& context, Disk& disk);
+
+  // Stores the request's entries, and then answers with the values of as many of its keys as fit.
+  void serve(pb::CacheAccess access, const Endpoint::Respond& respond);
+  uint64_t bytes() const { return cache_.bytes(); }
+
+ private:
+  pb::Response run(const pb::CacheAccess& access);
+
+  const WorkerContext& context_;
+  DiskCache cache_;
+  std::mutex mutex_;  // So that a value is never read while it is being replaced.
+  uint64_t bytes_in_hand_ = 0;
+};
+
+}  // namespace ferry
