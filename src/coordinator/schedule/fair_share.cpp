@@ -7,19 +7,18 @@
 namespace ferry {
 namespace {
 
-constexpr double kHorizon = FairShare::kHorizon;
-// Whoever is first stays so until this far past the next, since every change cools the caches.
+// The first artist stays first until this far past the next, since every switch cools the caches.
 constexpr double kSlice = 0.5;
-// Nobody saves up or owes more than this, as they would beside a job that cannot fill the farm.
-constexpr double kMostLead = 2 * kHorizon;
+// Leads are capped both ways. They would grow without limit beside a job that cannot fill the farm.
+constexpr double kMostLead = 2 * FairShare::kHorizon;
 // A lesser ratio between two jobs' work could be an error of the estimates.
 constexpr double kClearlyMore = 1.5;
 // A job that goes first for its preview has the farm for its later passes too, until its last
 // tile has a sample and the leader has heard so. A preview therefore counts as at least this much
 // work, and a draft that will end sooner stays ahead of it.
-constexpr double kLeastPreviewWork = kHorizon / 3;
+constexpr double kLeastPreviewWork = FairShare::kHorizon / 3;
 // An artist whose longer jobs have used up the horizon may borrow this much more for brief ones.
-constexpr double kCreditForBriefJobs = kHorizon / 2;
+constexpr double kCreditForBriefJobs = FairShare::kHorizon / 2;
 
 bool is_brief(const Claim& claim) { return claim.work_left < FairShare::kBriefWork; }
 
@@ -28,7 +27,8 @@ double work_to_goal(const Claim& claim) {
   return min(claim.work_left, max(claim.work_to_preview, kLeastPreviewWork));
 }
 
-// By priority, and then as they are, except that a job overtakes those with clearly more work.
+// Sorts by priority and keeps the order otherwise, except that a job overtakes those with clearly
+// more work.
 template <typename Work>
 void put_in_order(std::span<const Claim*> claims, Work work) {
   std::ranges::stable_sort(claims, std::greater(), &Claim::priority);
@@ -42,8 +42,8 @@ void put_in_order(std::span<const Claim*> claims, Work work) {
   }
 }
 
-// One artist's jobs, in the order that they are to end. The oldest of the most urgent stays in hand
-// however many overtake it.
+// Sorts one artist's jobs into the order in which they are to end. To prevent starvation, the
+// oldest job of the highest priority stays among the first kJobsInHand.
 void arrange(std::vector<const Claim*>& queue) {
   const Claim* eldest = std::ranges::max(queue, {}, &Claim::priority);
   put_in_order(queue, [](const Claim& claim) { return claim.work_left; });
@@ -52,20 +52,21 @@ void arrange(std::vector<const Claim*>& queue) {
     std::rotate(queue.begin() + hand - 1, place, place + 1);
 }
 
-// How the line will move if no other job comes. Jobs end in the order of the lead that each takes
-// its artist to, so the time until one ends is all the work that is done below that level.
+// Predicts how the queue will move if no other job comes. Jobs end in the order of the lead to
+// which each takes its artist, so the time until one ends is all the work done below that level.
 class Forecast {
  public:
   void add_artist(double lead) { levels_.push_back({lead}); }
-  // For the last artist. Returns the level at which it ends.
+  // Adds a job of the last artist added, and returns the level at which it ends.
   double add_job(double work) { return levels_.back().emplace_back(levels_.back().back() + work); }
 
   double work_below(double level) const {
     double work = 0;
     for (const std::vector<double>& levels : levels_) {
       const auto unfinished = std::upper_bound(levels.begin() + 1, levels.end(), level);
-      const double reached =
-          unfinished == levels.end() ? levels.back() : max(unfinished[-1], level - kHorizon);
+      const double reached = unfinished == levels.end()
+                                 ? levels.back()
+                                 : max(unfinished[-1], level - FairShare::kHorizon);
       work += reached - levels.front();
     }
     return work;
@@ -102,7 +103,7 @@ std::vector<Place> FairShare::line_up(std::span<const Claim> claims) {
       queue.erase(queue.begin());
     }
     for (const Claim* claim : queue)
-      marks.emplace_back(mark += min(work_to_goal(*claim), kHorizon), claim);
+      marks.emplace_back(mark += min(work_to_goal(*claim), FairShare::kHorizon), claim);
   }
   std::ranges::stable_sort(marks, {}, [](const auto& entry) {
     return std::pair(entry.first, -int64_t{entry.second->priority});

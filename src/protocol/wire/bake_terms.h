@@ -21,7 +21,7 @@ inline uint64_t task_memory(const MemoryBudget& budget) { return budget.scene / 
 // amount. So a small worker runs a generated task alone, with all the memory that frames would use.
 inline uint64_t idle_memory(const MemoryBudget& budget) { return budget.scene + budget.pages; }
 
-// Throws BadInput if there are more.
+// Throws BadInput if there are more than `most` ids.
 inline std::vector<BlobId> unpack_ids(const std::string& packed, size_t most) {
   if (packed.size() > most * sizeof(BlobId)) throw BadInput("a list may have {} ids at most", most);
   return unpack_ids(packed);

@@ -183,8 +183,8 @@ void store(const EmitterBounds& bounds, LightNode& node, uint32_t lane) {
 
 }  // namespace
 
-LightTree::LightTree(std::span<const EmitterBounds> emitters)
-    : slots_(emitters.size(), LightNode::kNoSlot) {
+LightTree::LightTree(std::span<const EmitterBounds> emitters, Shaping shaping)
+    : shaping_(std::move(shaping)), slots_(emitters.size(), LightNode::kNoSlot) {
   FERRY_ASSERT(emitters.size() < LightNode::kNoSlot / LightNode::kWidth);
   for (const EmitterBounds& emitter : emitters) intensity_ += emitter.intensity;
   FERRY_ASSERT(std::isfinite(intensity_));
@@ -212,6 +212,7 @@ LightTree::LightTree(std::span<const EmitterBounds> emitters)
       const uint32_t slot = index * LightNode::kWidth + lane;
       store(enclose(group, emitters), node, lane);
       if (group.items.size() == 1) {
+        if (emitters[group.items[0].emitter].is_shaped) node.shaped_lanes |= 1U << lane;
         node.child[lane++] = LightNode::kEmitter | group.items[0].emitter;
         slots_[group.items[0].emitter] = slot;
       } else {

@@ -11,7 +11,7 @@ constexpr size_t kSweptAtOnce = 256;
 
 }  // namespace
 
-// The kernel's probe covers the baker, so another baker's receipts are not believed.
+// The kernel probe's hash changes with the baker's output, so another baker's receipts are ignored.
 BakeCache::BakeCache(const WorkerContext& context, Disk& disk)
     : context_(context), receipts_(disk, "receipts", context.options.kernel, kMaxPartBytes) {
   lifetime_.every(context.runtime, kSweepPeriod, [this] { sweep(); });
@@ -33,9 +33,7 @@ void BakeCache::serve(const pb::FindReceipts& request, const Endpoint::Respond& 
         }
         return response;
       },
-      [respond](Result<pb::Response> result) {
-        respond(result.value ? std::move(*result.value) : error_response(result.error));
-      });
+      [respond](Result<pb::Response> result) { respond(response_of(std::move(result))); });
 }
 
 std::vector<BakeCache::MissingBlob> BakeCache::next_doubts() {
@@ -66,7 +64,7 @@ void BakeCache::sweep() {
       });
 }
 
-// The blob may only have moved to another worker.
+// Asks the leader about each missing blob, since it may only have moved to another worker.
 void BakeCache::settle(std::vector<MissingBlob> doubts) {
   pb::Request request;
   for (const auto& [key, blob] : doubts) request.mutable_locate_blobs()->add_ids(blob.hex());
@@ -82,7 +80,7 @@ void BakeCache::settle(std::vector<MissingBlob> doubts) {
         },
         [this] { sweeping_ = false; });
   };
-  context_.endpoint.call(context_.cluster.leader, std::move(request), kSweepPeriod,
+  context_.endpoint.call(context_.cluster.leader, std::move(request), kCallTimeout,
                          forget_the_lost);
 }
 

@@ -9,9 +9,10 @@
 
 namespace ferry {
 
-// Keeps the chunks of source that clients send, and runs their tasks onto this worker's disk. A
-// task borrows its memory from the scenes, and runs beside any frame. A chunk is deleted once its
-// task has run, or its round has ended or fallen silent, or the worker has restarted.
+// Stores the chunks of source files that clients send, and runs their bake tasks, which write blobs
+// to this worker's disk. A task borrows its memory from the scenes, and can run while a frame is
+// traced. A chunk is deleted once its task has run, its round has ended or timed out, or the worker
+// has restarted.
 class BakeService {
  public:
   BakeService(const WorkerContext& context, Disk& disk, MemoryBroker& broker);
@@ -29,7 +30,7 @@ class BakeService {
   };
   struct Round {
     Instant last_heard;
-    // The orders that it has taken. Nothing until one has been run.
+    // By task number. An outcome is empty until its task has run.
     std::map<uint32_t, std::optional<pb::BakeOutcome>> outcomes;
   };
 
@@ -37,6 +38,7 @@ class BakeService {
   pb::Response take_orders(const pb::BakeWork& work, Round& round);
   uint64_t bytes_held() const;
   void start_waiting();
+  void rest_after_task(Instant began);
   pb::BakeOutcome run(const Order& order, uint64_t assembly_memory);
   void finish(const Name& name, pb::BakeOutcome outcome);
   void review();
@@ -50,6 +52,7 @@ class BakeService {
   std::map<uint64_t, Round> rounds_;
   std::deque<Order> waiting_;
   uint32_t running_ = 0;
+  Instant rest_until_;  // No task starts beside a frame before this.
   uint64_t bytes_in_hand_ = 0;
   bool has_strays_ = false;
   Lifetime lifetime_;

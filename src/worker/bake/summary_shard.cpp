@@ -22,7 +22,7 @@ void SummaryShard::serve(pb::CacheAccess access, const Endpoint::Respond& respon
       Runtime::Pool::kDisk, [this, access = std::move(access)] { return run(access); },
       [this, bytes, respond](Result<pb::Response> result) {
         bytes_in_hand_ -= bytes;
-        respond(result.value ? std::move(*result.value) : error_response(result.error));
+        respond(response_of(std::move(result)));
       });
 }
 

@@ -5,7 +5,6 @@
 namespace ferry {
 namespace {
 
-constexpr Duration kCallTimeout = 5s;
 // A holder sends a blob as small as this about as quickly as it would send a referral.
 constexpr uint64_t kLeastReferredBytes = 16 * kKilobyte;
 constexpr size_t kMaxReaders = 256;
@@ -13,8 +12,8 @@ constexpr Duration kLongestWait = kChunkTimeout / 2;
 constexpr Duration kAnswerPeriod = 2ms;
 constexpr size_t kMaxCachedBlobs = 64;
 
-// A list of holders may be older than the news that one of them is down, and a frozen worker costs
-// a whole timeout for each blob. Such a holder goes last; it may only be too new to be listed.
+// Puts live holders first. The list may be older than the news that a holder is down, and a frozen
+// holder costs a whole timeout for each blob. The others are kept, since they may have just joined.
 BlobFetcher::Sources live_first(BlobFetcher::Sources holders, const ClusterView& cluster) {
   std::stable_partition(holders.begin(), holders.end(), [&](const Address& holder) {
     return std::ranges::any_of(cluster.live_workers,
@@ -98,18 +97,16 @@ void BlobFetcher::store(const pb::BlobRef& blob, const Sources& sources, const T
     done(error);
   };
   if (const Blob bytes = in_memory(id)) {
-    return context_.runtime.offload(
-        Runtime::Pool::kDisk, [&blobs = context_.blobs, bytes] { return blobs.put(*bytes); },
-        [finish](const Result<BlobId>& result) { finish(result.error); });
+    return context_.runtime.try_in(
+        Runtime::Pool::kDisk, [&blobs = context_.blobs, bytes] { blobs.put(*bytes); }, finish);
   }
   const auto write = [this, blob](uint64_t offset, std::string chunk, const TransferDone& resume) {
-    context_.runtime.offload(
+    context_.runtime.try_in(
         Runtime::Pool::kDisk,
         [&blobs = context_.blobs, blob, offset, chunk = std::move(chunk)] {
           blobs.write_chunk(blob_id(blob), blob.bytes(), offset, bytes_of(chunk));
-          return true;
         },
-        [resume](const Result<bool>& result) { resume(result.error); });
+        resume);
   };
   find_sources(blob, sources, [this, blob, write, finish](Sources found) {
     stream_blob(context_.endpoint, blob, std::move(found), write, finish);
@@ -193,8 +190,8 @@ void BlobFetcher::serve(pb::Request request, Endpoint::Respond respond) {
   answer_readers();
 }
 
-// False if the reader must wait, for its chunk or for room to send it. A chunk is passed on before
-// its blob can be checked, which each receiver does for itself.
+// Returns false if the reader must wait, for its chunk or for room to send it. A chunk is passed on
+// before its blob can be checked, so each receiver checks the whole blob for itself.
 bool BlobFetcher::answer(Reader& reader) {
   const pb::ReadBlob& read = reader.request.read_blob();
   const BlobId id = blob_id(read.blob());
