@@ -227,11 +227,11 @@ BakeRound::Context FarmBake::context_of(const RoundOrders& orders) {
 // The cells are baked while the images are being read. It gives up if another reader takes over.
 void FarmBake::drive_round(const RoundOrders& orders) {
   troubles_.clear();
-  RoundShare::announce(readers_, orders);
   const BakeRound::Context context = context_of(orders);
   RoundShare share(readers_, *plan_, orders, context);
   const auto await = [&](bool (RoundShare::*step)()) {
     for (; readers_.drives(); readers_.await_news()) {
+      share.announce();
       if ((share.*step)()) return true;
     }
     return false;

@@ -3,6 +3,8 @@
 namespace ferry {
 namespace {
 
+constexpr std::chrono::seconds kAnnouncementPeriod{2};
+
 enum Step { kGeometry, kImages };
 
 std::vector<size_t> tasks_of(const Dealt& dealt) {
@@ -13,9 +15,11 @@ std::vector<size_t> tasks_of(const Dealt& dealt) {
 
 }  // namespace
 
-void RoundShare::announce(ReaderGroup& readers, const RoundOrders& orders) {
-  if (readers.count() > 1) readers.store({{{BlobId{0, orders.round}, orders.encode()}}});
-  readers.post({orders.round});
+void RoundShare::announce() {
+  if (readers_.count() == 1 || FarmClient::Clock::now() < next_announcement_) return;
+  readers_.store({{{BlobId{0, orders_.round}, orders_.encode()}}});
+  readers_.post({orders_.round});
+  next_announcement_ = FarmClient::Clock::now() + kAnnouncementPeriod;
 }
 
 std::optional<RoundOrders> RoundShare::look_up(ReaderGroup& readers, uint64_t round,

@@ -10,8 +10,6 @@ namespace ferry {
 // called again until it has.
 class RoundShare {
  public:
-  // Tells the other readers of a round.
-  static void announce(ReaderGroup& readers, const RoundOrders& orders);
   // Nothing if the cache has lost them. Throws BadInput if they are not for this plan.
   static std::optional<RoundOrders> look_up(ReaderGroup& readers, uint64_t round,
                                             const TaskPlan& plan);
@@ -19,6 +17,9 @@ class RoundShare {
   RoundShare(ReaderGroup& readers, TaskPlan& plan, RoundOrders orders, BakeRound::Context context);
 
   uint64_t round() const { return orders_.round; }
+  // Tells the other readers of the round. The cache may lose its orders, so the driver must call
+  // this again and again while it waits for them.
+  void announce();
   // It leaves the chunks with the workers, for the driver to order their tasks.
   bool send_geometry();
   // Once that is done for all shares: what they sent together. Nothing if the cache has lost a list.
@@ -34,6 +35,7 @@ class RoundShare {
   const RoundOrders orders_;
   const BakeRound::Context context_;
   std::map<uint32_t, Bytes> own_lists_;
+  FarmClient::Clock::time_point next_announcement_;
 };
 
 }  // namespace ferry

@@ -6,7 +6,7 @@
 #include <numeric>
 
 #include "base/sampling/random.h"
-#include "test_scene.h"
+#include "bake/test_scene.h"
 
 namespace ferry::testing {
 namespace {
@@ -16,13 +16,41 @@ using ::testing::ThrowsMessage;
 
 constexpr BakeOptions kSmallRegions{.region_size = 16 * kKilobyte};
 
+// One process does every share in turn, and the cache loses only what a test takes from it.
+struct CachingReaders final : Readers {
+  uint32_t count() const override { return shares; }
+  void share_out(uint64_t, const std::function<void(uint32_t)>& work) override {
+    for (uint32_t share = 0; share < shares; ++share) work(share);
+  }
+  std::vector<Bytes> look_up(std::span<const BlobId> keys) override {
+    const std::lock_guard lock(mutex);
+    std::vector<Bytes> values;
+    for (const BlobId& key : keys) values.push_back(cache.contains(key) ? cache.at(key) : Bytes{});
+    return values;
+  }
+  void store(std::span<const Entry> entries) override {
+    const std::lock_guard lock(mutex);
+    for (const auto& [key, value] : entries) cache[key] = value;
+  }
+
+  uint32_t shares = 1;
+  std::mutex mutex;
+  std::map<BlobId, Bytes> cache;
+};
+
+Readers& alone() {
+  static Readers readers;
+  return readers;
+}
+
 struct Planned {
-  Planned(const TestScene& scene, const BakeOptions& options, uint64_t task_memory = kGigabyte)
-      : plan({"scene.pbrt",
+  Planned(const TestScene& scene, const BakeOptions& options, Readers& readers = alone())
+      : shares(readers.count()),
+        plan({"scene.pbrt",
               [&scene](SceneSink& sink) {
                 tbb::parallel_for_each(scene.calls, [&](const auto& call) { call(sink); });
               }},
-             options, task_memory, blobs, alone) {}
+             options, kGigabyte, blobs, readers) {}
 
   void send() {
     std::vector<size_t> all(plan.tasks().size());
@@ -35,13 +63,15 @@ struct Planned {
       const std::lock_guard lock(mutex);
       chunks[task].push_back(std::move(chunk));
     };
-    plan.send_geometry(0, all, take);
-    plan.send_images(
-        0, all, [](size_t) { return true; }, take,
-        [&](size_t task) {
-          const std::lock_guard lock(mutex);
-          told[task] = chunks[task].size();
-        });
+    const auto sent = [&](size_t task) {
+      const std::lock_guard lock(mutex);
+      told[task] = chunks[task].size();
+    };
+    const auto always = [](size_t) { return true; };
+    for (uint32_t share = 0; share < shares; ++share) {
+      plan.send_geometry(share, all, take);
+      plan.send_images(share, all, always, take, sent);
+    }
     for (const size_t task : all)
       EXPECT_EQ(told[task], plan.tasks()[task].is_image() ? chunks[task].size() : 0);
   }
@@ -60,7 +90,7 @@ struct Planned {
   }
 
   KeptBlobs blobs;
-  Readers alone;
+  uint32_t shares;
   BakePlan plan;
   std::vector<std::vector<Bytes>> chunks;
 };
@@ -105,9 +135,95 @@ TEST(BakePlan, GivesTheBakersScene) {
   for (const uint64_t size : {uint64_t{0}, 8 * kKilobyte, 100 * kKilobyte}) {
     const BlobId expected = id_of(Baked(scene, {.region_size = size}).scene);
     EXPECT_EQ(id_of(Planned(scene, {kGigabyte, size}).bake()), expected) << size;
+    const BakeOptions keeping{.region_size = size, .kept_source = kGigabyte};
+    EXPECT_EQ(id_of(Planned(scene, keeping).bake()), expected) << size;
     EXPECT_EQ(id_of(Planned(scene, {40 * kMegabyte, size}).bake()), expected) << size;
   }
   EXPECT_EQ(id_of(Planned({}, {}).bake()), id_of(Baked({}, {}).scene));
+}
+
+// A source whose meshes and images are files, which count how often they are read.
+struct Files {
+  void add_mesh(uint64_t version, const Mesh& mesh, const Transform& transform = {},
+                AssetKey prototype = 0) {
+    const auto pour = [=, this](SceneSink& sink) {
+      ++readings;
+      sink.add_mesh(mesh, transform, prototype, "a file");
+    };
+    const MeshSource source{{version, version}, 0, mesh.material, transform, prototype, "", pour};
+    scene.calls.emplace_back([source](SceneSink& sink) {
+      if (!sink.defer(source)) source.pour(sink);
+    });
+  }
+  void add_image(uint64_t version, ImageSource image) {
+    const auto load = [this, load = image.load] {
+      ++readings;
+      return load();
+    };
+    image.load = {load, {version, version}};
+    scene.calls.emplace_back([image](SceneSink& sink) { sink.add_texture(image); });
+  }
+
+  TestScene scene;
+  std::atomic<int> readings = 0;
+};
+
+// 64 fields, of which one may be edited, a cut prototype, a whole one, and three images.
+void add_farmland(Files& files, uint32_t cells_of_first) {
+  for (int field = 0; field < 64; ++field) {
+    const uint32_t cells = field == 0 ? cells_of_first : 30;
+    Material material = textured(11 + field % 2);
+    material.name = fmt::format("crop {}", field);
+    files.add_mesh(cells, with_material(terrain(0, cells, {}, 10), material),
+                   Transform::translate({70'000.3 + field % 8 * 11, 0, field / 8 * 11.0}));
+  }
+  files.add_mesh(1, with_material(terrain(0, 40, {}, 1), {}), {}, 50);
+  files.add_mesh(2, with_material(quad(0, 1), {}), {}, 51);
+  files.add_mesh(3, with_material(quad(0, 1), {}), {}, 52);
+  Material screen = textured(13, TextureTarget::kEmission);
+  screen.parameters.emission = Rgb::gray(1);
+  files.scene.add(with_material(quad(0, 1), screen), Transform::translate({70'040, 9, 40}));
+  for (const AssetKey key : {50, 51})
+    files.scene.place(key, key, Transform::translate({70'050, 0, 50}));
+  for (const AssetKey key : {11, 12, 13})
+    files.add_image(1, plain_image(key, {Rgb::gray(0.01f * static_cast<float>(key))}));
+}
+
+TEST(BakePlan, GivesTheBakersSceneWhateverTheReadersAndTheirCache) {
+  Files files;
+  add_farmland(files, 30);
+  const BlobId expected = id_of(Baked(files.scene, kSmallRegions).scene);
+  for (const uint32_t shares : {1, 3, 100}) {
+    CachingReaders readers;
+    readers.shares = shares;
+    EXPECT_EQ(id_of(Planned(files.scene, kSmallRegions, readers).bake()), expected);
+    EXPECT_EQ(id_of(Planned(files.scene, kSmallRegions, readers).bake()), expected);
+    std::erase_if(readers.cache, [](const auto& entry) { return entry.first.high % 3 == 0; });
+    EXPECT_EQ(id_of(Planned(files.scene, kSmallRegions, readers).bake()), expected);
+  }
+}
+
+TEST(BakePlan, ReadsAFileOnceIfItHasTheMemory) {
+  Files files;
+  add_farmland(files, 30);
+  Planned(files.scene, {.region_size = 16 * kKilobyte, .kept_source = kGigabyte}).bake();
+  EXPECT_EQ(files.readings, 67 + 3 + 1);  // The image that glows is needed before it is sent.
+}
+
+TEST(BakePlan, AfterAnEditReadsOnlyTheFilesNearIt) {
+  CachingReaders readers;
+  Files before;
+  add_farmland(before, 30);
+  Planned(before.scene, kSmallRegions, readers).bake();
+  before.readings = 0;
+  EXPECT_EQ(Planned(before.scene, kSmallRegions, readers).plan.files_read(), 0);
+  EXPECT_EQ(before.readings, 0);
+
+  Files after;
+  add_farmland(after, 33);
+  Planned planned(after.scene, kSmallRegions, readers);
+  EXPECT_THAT(planned.plan.files_read(), ::testing::AllOf(::testing::Ge(1), ::testing::Le(6)));
+  EXPECT_EQ(id_of(planned.bake()), id_of(Baked(after.scene, kSmallRegions).scene));
 }
 
 TEST(BakePlan, HalvesAChunkOfTooManyMaterials) {
@@ -177,7 +293,7 @@ TEST(BakeTask, MustMakeSense) {
   EXPECT_THROW(BakeTask::decode({}), BadInput);
   expect_refused({.region_size = 0});
   expect_refused({.region_size = 1, .cell = {Box{}}});
-  expect_refused({.region_size = 1, .kind = static_cast<BakeTask::Kind>(4)});
+  expect_refused({.region_size = 1, .kind = static_cast<BakeTask::Kind>(5)});
   expect_refused({.region_size = 1, .triangles = ~uint64_t{0}, .most_distinct = ~uint64_t{0}});
   expect_refused({.kind = BakeTask::Kind::kPrototype});
   expect_refused({.kind = BakeTask::Kind::kTexture, .shape = {1, kMaxTextureSide + 1}});

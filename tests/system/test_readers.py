@@ -1,0 +1,114 @@
+"""Several readers push one source as the scene that `ferry bake` gives, whoever dies or comes late,
+and a second push reads only the files that changed."""
+
+import os
+import re
+import signal
+import sys
+
+from harness import ROOT
+from local_farm import wait_until
+from test_farm_bake import FarmBakeTest
+
+sys.path.append(str(ROOT / "bench"))
+
+from studio_source import StudioSource  # noqa: E402
+
+
+def files_read(stderr):
+    return int(re.search(r"Read (\d+) of", stderr)[1])
+
+
+class ReadersTest(FarmBakeTest):
+    def setUp(self):
+        super().setUp()
+        self.start_farm(4, memory="256MB")
+        self.files = StudioSource(100e6, typical_side=512)
+        self.count = len(self.files.images + self.files.meshes)
+        self.source = self.files.write(self.folder / "studio")
+
+    def reader(self, number, readers, *options):
+        return self.start("push", self.source, "--reader", f"{number}/{readers}", *options)
+
+    def finish(self, pushes):
+        """Returns what each said on standard error."""
+        said = [push.communicate(timeout=self.timeout) for push in pushes]
+        self.assertEqual([push.returncode for push in pushes], [0] * len(pushes), said)
+        self.assertEqual(len({stdout for stdout, _ in said}), 1, said)
+        self.assert_is_the_scene(said[0][0], self.source)
+        return [stderr for _, stderr in said]
+
+    def stopped_while_sending(self, readers):
+        pushes = [self.reader(number + 1, readers) for number in range(readers)]
+        wait_until(lambda: self.kept("chunks") or self.kept("receipts"), "the first chunks")
+        for push in pushes:
+            push.send_signal(signal.SIGSTOP)
+        self.assertEqual(self.status()["scenes"], [], "the scene is too small for this test")
+        return pushes
+
+    def resume(self, pushes):
+        for push in pushes:
+            push.send_signal(signal.SIGCONT)
+        return pushes
+
+
+class Sharing(ReadersTest):
+    def test_each_file_is_read_by_one_reader_and_again_only_if_it_changes(self):
+        said = self.finish([self.reader(number, 3) for number in (1, 2, 3)])
+        self.assertEqual([files_read(one) for one in said], [len(self.files.share(n, 3)) for n in (1, 2, 3)])
+        self.assertRegex(self.ferry("push", self.source).stderr, f"Read 0 of {self.count} .*\nSent nothing")
+
+        self.files.images[7].version += 1
+        self.files.write(self.source.parent)
+        self.assertEqual(sum(map(files_read, self.finish([self.reader(n, 2) for n in (1, 2)]))), 1)
+
+        self.files.meshes[50].version += 1
+        self.files.write(self.source.parent)
+        self.assertLess(files_read(*self.finish([self.reader(1, 1)])), len(self.files.meshes) / 4)
+
+    def test_a_touched_file_is_not_sent_and_an_edit_that_hides_its_time_is_seen(self):
+        self.ferry("push", self.source)
+        for file in self.files.images + self.files.meshes:
+            os.chmod(self.source.parent / file.name, 0o640)
+        self.assertRegex(self.ferry("push", self.source).stderr, f"Read {self.count} of .*\nSent nothing")
+
+        mesh = self.source.parent / self.files.meshes[0].name
+        before = mesh.stat()
+        with open(mesh, "r+b") as opened:
+            opened.seek(len(self.files.meshes[0].layout()[0]))
+            opened.write(bytes(12))
+        os.utime(mesh, ns=(before.st_atime_ns, before.st_mtime_ns))
+        self.finish([self.reader(1, 1)])
+
+    def test_a_removed_scene_is_sent_again_whatever_the_cache_says(self):
+        self.ferry("push", self.source)
+        self.ferry("remove", "studio")
+        wait_until(lambda: not self.kept("blobs"), "the blobs to be collected")
+        for image in self.files.images[::2]:
+            os.chmod(self.source.parent / image.name, 0o640)
+        self.finish([self.reader(number, 2) for number in (1, 2)])
+
+    def test_slips_are_refused(self):
+        for place in ("0/2", "3/2", "2", "1/1000"):
+            self.assert_fails(("push", self.source, "--reader", place), "--reader")
+        self.assert_fails(("push", self.make_harbor(), "--reader", "1/2"), "needs a source file")
+
+
+class Faults(ReadersTest):
+    def test_a_reader_and_then_the_driver_die_and_are_run_again(self):
+        pushes = self.stopped_while_sending(3)
+        for push in pushes[:2]:
+            push.kill()
+        self.finish([self.reader(1, 3), self.reader(2, 3), *self.resume(pushes[2:])])
+
+    def test_the_driver_dies_for_good_and_another_never_starts(self):
+        driver, other = (self.reader(number, 3) for number in (1, 2))
+        wait_until(lambda: self.kept("chunks") or self.kept("receipts"), "the first chunks")
+        driver.kill()
+        self.assertRegex(*self.finish([other]), "(?s)reader 3/3 has been silent.*reader 1/3")
+
+    def test_a_worker_and_the_leader_die(self):
+        pushes = self.stopped_while_sending(3)
+        self.farm.kill(max(self.farm.processes("worker"), key=lambda w: len(self.kept("summaries", [w]))))
+        self.farm.kill(self.farm.leader()[0])
+        self.finish(self.resume(pushes))
