@@ -1,6 +1,7 @@
 #include "bake/baker.h"
 
 #include "bake/inventory.h"
+#include "bake/mesh_files.h"
 #include "bake/spilled_partition.h"
 #include "base/error.h"
 
@@ -10,11 +11,16 @@ namespace {
 // A prototype of many small meshes gets a write buffer, but only so many can.
 constexpr uint64_t kManyMeshes = 256;
 constexpr size_t kMostBuffered = 32;
+// What a deferred file keeps in memory, and the share of the memory that all of them may.
+constexpr uint64_t kDeferredFileMemory = 2 * kKilobyte;
+constexpr uint64_t kDeferredOneIn = 32;
+// The least that a triangle takes while it is sorted on disk: its corners, and its name.
+constexpr uint64_t kLeastSpilledBytes = 44;
 
 }  // namespace
 
 // The scene waits on disk while it is surveyed. The world's triangles do so in double precision,
-// until the origin is known.
+// until the origin is known, unless they have files of their own, which are simply read again.
 struct Baker::State {
   // What one thread is adding to the world.
   struct Intake {
@@ -27,7 +33,10 @@ struct Baker::State {
   };
 
   Pile<LooseTriangle>& pile_for_mesh_of(AssetKey prototype);
+  void read_deferred(const TakeMesh& take);
+  void survey_deferred();
   void seal();
+  void require_disk() const;
   // Stores the whole prototypes, adding them to `assets`, and returns the cells of the others.
   SpilledCells bake_prototypes(BakeContext& context, std::vector<Asset>& assets);
   // Moves the world into a cell in scene space.
@@ -48,6 +57,8 @@ struct Baker::State {
   tbb::mutex mutex;
   std::map<AssetKey, SpilledPrototype> prototypes;
   size_t buffered = 0;
+  std::vector<MeshSource> deferred;
+  std::atomic<uint64_t> deferred_bytes = 0;  // About what they will take on disk.
 };
 
 Baker::Baker(const BakeOptions& options, BlobSink& blobs, std::filesystem::path scratch)
@@ -81,6 +92,14 @@ void Baker::add_mesh(Mesh mesh, const Transform& transform, AssetKey prototype,
   }
 }
 
+bool Baker::defer(const MeshSource& source) {
+  const std::lock_guard lock(state_->mutex);
+  const uint64_t most = state_->options.working_memory() / kDeferredOneIn / kDeferredFileMemory;
+  if (source.prototype != 0 || state_->deferred.size() >= most) return false;
+  state_->deferred.push_back(source);
+  return true;
+}
+
 void Baker::add_instance(uint64_t id, AssetKey prototype, const Transform& to_world,
                          const std::string& place, std::string_view object) {
   if (const auto instance = UnplacedInstance::of(id, prototype, to_world, place, object)) {
@@ -106,6 +125,35 @@ uint64_t Baker::importer_memory() const { return state_->options.importer_memory
 
 std::filesystem::path Baker::scratch() const { return state_->folder; }
 
+void Baker::State::read_deferred(const TakeMesh& take) {
+  std::vector<uint64_t> sizes;
+  for (const MeshSource& source : deferred) sizes.push_back(source.bytes);
+  const uint64_t memory = min(options.importer_memory(), budget.available());
+  for_each_file(sizes, memory, [&](size_t index, uint64_t its_memory) {
+    read_meshes(deferred[index], its_memory, folder, take);
+  });
+}
+
+void Baker::State::survey_deferred() {
+  read_deferred([&](const Mesh& mesh, const Transform& to_world, AssetKey, const std::string& place) {
+    const PlacedMesh placed(mesh, to_world, survey.materials, place);
+    survey.add_mesh(placed, 0, place);
+    const bool has_uvs = !mesh.uvs.empty() && !placed.material().bindings.empty();
+    deferred_bytes += placed.size() * (kLeastSpilledBytes + (has_uvs ? 3 * sizeof(Vec2f) : 0) +
+                                       (mesh.normals.empty() ? 0 : 3 * sizeof(uint32_t)));
+  });
+}
+
+// The disk is fullest when the textures are written and the triangles are being sorted.
+void Baker::State::require_disk() const {
+  const uint64_t needed = deferred_bytes + survey.images.least_baked_bytes();
+  std::error_code unknown;
+  const uint64_t free = std::filesystem::space(folder, unknown).available;
+  if (unknown || needed <= free) return;
+  throw Failure("{}: the disk is too small: baking needs {} more of it, and {} is free",
+                folder.parent_path().parent_path().string(), format_size(needed), format_size(free));
+}
+
 void Baker::State::seal() {
   for (Intake& intake : intakes) {
     intake.triangles.flush();
@@ -115,7 +163,9 @@ void Baker::State::seal() {
   triangles.seal();
   instances.seal();
   for (const auto& [key, prototype] : prototypes) prototype.cell->triangles.seal();
+  survey_deferred();
   survey.seal(options.region_size, budget);
+  require_disk();
 }
 
 SpilledCells Baker::State::bake_prototypes(BakeContext& context, std::vector<Asset>& assets) {
@@ -157,6 +207,13 @@ std::unique_ptr<SpilledCell> Baker::State::settle(Inventory& inventory) {
     inventory.add(settled);
     root->triangles.append(settled);
   });
+  read_deferred([&](const Mesh& mesh, const Transform& to_world, AssetKey, const std::string& place) {
+    PlacedMesh(mesh, to_world, survey.materials, place).settle(survey.origin(), [&](auto batch) {
+      inventory.add(batch);
+      root->triangles.append(batch);
+    });
+  });
+  deferred = std::vector<MeshSource>();
   root->triangles.seal();
 
   root->instances.start_buffering();

@@ -11,12 +11,13 @@ namespace ferry {
 // blobs depend on the scene and the region size alone: not on memory, threads or order of arrival.
 class Baker final : public SceneSink {
  public:
-  // `scratch` is a folder that exists, with room for about 130 bytes a triangle.
+  // `scratch` is a folder that exists, on the disk that gets the blobs.
   Baker(const BakeOptions& options, BlobSink& blobs, std::filesystem::path scratch);
   ~Baker() override;
 
   void add_mesh(Mesh mesh, const Transform& transform, AssetKey prototype,
                 const std::string& place) override;
+  bool defer(const MeshSource& source) override;
   void add_instance(uint64_t id, AssetKey prototype, const Transform& to_world,
                     const std::string& place, std::string_view object = {}) override;
   void add_texture(ImageSource source) override;
@@ -25,8 +26,9 @@ class Baker final : public SceneSink {
   uint64_t importer_memory() const override;
   std::filesystem::path scratch() const override;
 
-  // Call it once, after the last addition, when the importer has given up its memory. Images are
-  // loaded now. The result lacks only its shots.
+  // Call it once, after the last addition, when the importer has given up its memory. Images and
+  // deferred meshes are read now. If the disk has no room for them, it throws Failure before it
+  // writes any. The result lacks only its shots.
   SceneDescription finish();
 
  private:

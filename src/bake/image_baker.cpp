@@ -62,6 +62,14 @@ void ImageBaker::require_images_of(const BakedMaterial& material) const {
   }
 }
 
+// A texture's levels and the borders of its pages add 42%. Masks are far smaller, and are left out.
+uint64_t ImageBaker::least_baked_bytes() const {
+  uint64_t texels = 0;
+  for (const auto& [key, image] : images_)
+    texels += image.kind == AssetKind::kTexture ? image.source.texels : 0;
+  return texels * sizeof(uint32_t) * 7 / 5;
+}
+
 std::vector<AssetKey> ImageBaker::keys() const {
   std::vector<AssetKey> keys;
   keys.reserve(images_.size());

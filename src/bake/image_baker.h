@@ -18,6 +18,8 @@ class ImageBaker {
 
   // Throws BadInput if the material names an image that was not added as that kind.
   void require_images_of(const BakedMaterial& material) const;
+  // For those whose size is known.
+  uint64_t least_baked_bytes() const;
   // Sorted.
   std::vector<AssetKey> keys() const;
   const ImageSource& source(AssetKey key) const { return images_.at(key).source; }

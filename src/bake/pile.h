@@ -17,7 +17,8 @@ namespace ferry {
 inline constexpr size_t kBatchBytes = 120 * kKilobyte;
 
 // Temporary bytes on disk. Its files have no names, so they vanish however the process ends. It is
-// safe to share between threads.
+// safe to share between threads. Large writes leave out the fields that all their records share,
+// such as the normals of flat meshes.
 class Scratch {
  public:
   struct Extent {
@@ -25,14 +26,18 @@ class Scratch {
     uint32_t bytes;
     uint16_t file;
     bool is_slot;  // It starts a space of kBatchBytes, which can be used again.
+    uint8_t stored_words;  // Of each record. Zero if they are stored whole.
   };
 
   explicit Scratch(const std::filesystem::path& folder);
 
-  // Of kBatchBytes at most.
-  Extent write(ByteView bytes);
-  void read(const Extent& extent, void* into) const;
+  // Of kBatchBytes at most, in records of so many four-byte words.
+  Extent write(ByteView bytes, size_t record_words);
+  void read(const Extent& extent, size_t record_words, void* into) const;
   void discard(const Extent& extent);
+  // From now on, what has been discarded goes back to the disk, and not to later writes. No other
+  // thread may be using this.
+  void start_shrinking();
   // Gives all the space back to the disk. Nothing may follow.
   void close() { files_.clear(); }
 
@@ -46,6 +51,7 @@ class Scratch {
   std::array<std::atomic<uint64_t>, kFiles> ends_{};
   tbb::mutex mutex_;
   std::vector<Extent> free_slots_;
+  bool is_shrinking_ = false;
 };
 
 // Records on disk, in batches, in no particular order. First any threads append; then, after
@@ -54,6 +60,8 @@ template <PlainData T>
 class Pile {
  public:
   static constexpr size_t kBatchRecords = kBatchBytes / sizeof(T);
+  static constexpr size_t kWords = sizeof(T) / sizeof(uint32_t);
+  static_assert(alignof(T) % sizeof(uint32_t) == 0 && kWords <= 64);
 
   explicit Pile(Scratch& scratch) : scratch_(scratch) {}
 
@@ -98,7 +106,7 @@ class Pile {
   void read(size_t batch, std::vector<T>& records) const {
     const size_t start = records.size();
     records.resize(start + extents_[batch].bytes / sizeof(T));
-    scratch_.read(extents_[batch], records.data() + start);
+    scratch_.read(extents_[batch], kWords, records.data() + start);
   }
   void take(size_t batch, std::vector<T>& records) {
     read(batch, records);
@@ -108,12 +116,12 @@ class Pile {
  private:
   void write(std::span<const T> records) {
     if (records.empty()) return;
-    const Scratch::Extent extent = scratch_.write(bytes_of(records));
+    const Scratch::Extent extent = scratch_.write(bytes_of(records), kWords);
     const std::lock_guard lock(mutex_);
     size_ += extent.bytes / sizeof(T);
     if (!extent.is_slot && !extents_.empty()) {
       Scratch::Extent& last = extents_.back();
-      if (last.file == extent.file && last.offset + last.bytes == extent.offset &&
+      if (!last.is_slot && last.file == extent.file && last.offset + last.bytes == extent.offset &&
           last.bytes + extent.bytes <= kBatchBytes) {
         last.bytes += extent.bytes;
         return;

@@ -156,6 +156,7 @@ Items SpilledCell::take_items() {
 std::vector<RegionSummary> bake_spilled(SpilledCells cells, const BakeContext& context,
                                         Scratch& scratch, BakeBudget& budget) {
   cells = divide_until_loadable(std::move(cells), context.region_size, scratch, budget);
+  scratch.start_shrinking();  // The regions take the room of the cells that they are made from.
   const std::string what = building_regions(context.region_size);
   std::vector<std::vector<RegionSummary>> baked(cells.size());
   const auto describe = [&](size_t index) {

@@ -23,9 +23,9 @@ class ReadersTest(FarmBakeTest):
     def setUp(self):
         super().setUp()
         self.start_farm(4, memory="256MB")
-        self.files = StudioSource(100e6, typical_side=512)
-        self.count = len(self.files.images + self.files.meshes)
-        self.source = self.files.write(self.folder / "studio")
+        self.studio = StudioSource(100e6, typical_side=512)
+        self.count = len(self.studio.images + self.studio.meshes)
+        self.source = self.studio.write(self.folder / "studio")
 
     def reader(self, number, readers, *options):
         return self.start("push", self.source, "--reader", f"{number}/{readers}", *options)
@@ -55,27 +55,27 @@ class ReadersTest(FarmBakeTest):
 class Sharing(ReadersTest):
     def test_each_file_is_read_by_one_reader_and_again_only_if_it_changes(self):
         said = self.finish([self.reader(number, 3) for number in (1, 2, 3)])
-        self.assertEqual([files_read(one) for one in said], [len(self.files.share(n, 3)) for n in (1, 2, 3)])
+        self.assertEqual([files_read(one) for one in said], [len(self.studio.share(n, 3)) for n in (1, 2, 3)])
         self.assertRegex(self.ferry("push", self.source).stderr, f"Read 0 of {self.count} .*\nSent nothing")
 
-        self.files.images[7].version += 1
-        self.files.write(self.source.parent)
+        self.studio.images[7].version += 1
+        self.studio.write(self.source.parent)
         self.assertEqual(sum(map(files_read, self.finish([self.reader(n, 2) for n in (1, 2)]))), 1)
 
-        self.files.meshes[50].version += 1
-        self.files.write(self.source.parent)
-        self.assertLess(files_read(*self.finish([self.reader(1, 1)])), len(self.files.meshes) / 4)
+        self.studio.meshes[50].version += 1
+        self.studio.write(self.source.parent)
+        self.assertLess(files_read(*self.finish([self.reader(1, 1)])), len(self.studio.meshes) / 4)
 
     def test_a_touched_file_is_not_sent_and_an_edit_that_hides_its_time_is_seen(self):
         self.ferry("push", self.source)
-        for file in self.files.images + self.files.meshes:
+        for file in self.studio.images + self.studio.meshes:
             os.chmod(self.source.parent / file.name, 0o640)
         self.assertRegex(self.ferry("push", self.source).stderr, f"Read {self.count} of .*\nSent nothing")
 
-        mesh = self.source.parent / self.files.meshes[0].name
+        mesh = self.source.parent / self.studio.meshes[0].name
         before = mesh.stat()
         with open(mesh, "r+b") as opened:
-            opened.seek(len(self.files.meshes[0].layout()[0]))
+            opened.seek(len(self.studio.meshes[0].layout()[0]))
             opened.write(bytes(12))
         os.utime(mesh, ns=(before.st_atime_ns, before.st_mtime_ns))
         self.finish([self.reader(1, 1)])
@@ -84,7 +84,7 @@ class Sharing(ReadersTest):
         self.ferry("push", self.source)
         self.ferry("remove", "studio")
         wait_until(lambda: not self.kept("blobs"), "the blobs to be collected")
-        for image in self.files.images[::2]:
+        for image in self.studio.images[::2]:
             os.chmod(self.source.parent / image.name, 0o640)
         self.finish([self.reader(number, 2) for number in (1, 2)])
 

@@ -1,5 +1,6 @@
 """`ferry bake` stays within --memory, and a full disk leaves nothing behind."""
 
+import json
 import resource
 import subprocess
 
@@ -68,25 +69,38 @@ class FullDisk(FerryTest):
         arguments = ("bake", self.source, "-o", "baked")
         self.assert_fails(arguments, "baked", "cannot write", expect=1, preexec_fn=limit_files)
 
-    def test_wherever_the_disk_fills(self):
-        (self.folder / "disk").mkdir()
-
-        def on_disk_of(megabytes, command):
-            script = f"mount -t tmpfs -o size={megabytes}m none disk || exit 99; {command}"
-            arguments = ["unshare", "--map-root-user", "--mount", "sh", "-c", script]
-            return subprocess.run(arguments, cwd=self.folder, capture_output=True, text=True)
-
-        if on_disk_of(1, "true").returncode != 0:
-            self.skipTest("cannot mount a small file system")
+    def bake_on_disk(self, limits):
+        """Its output is the exit status, and what is left on the disk."""
+        (self.folder / "disk").mkdir(exist_ok=True)
         bake = f"'{FERRY}' bake '{self.source}' -o disk/baked --threads 4; echo $?; ls -A disk"
-        # The last sizes to fail have room for the scratch files, but not for the regions too.
-        for megabytes in range(1, 60, 2):
-            result = on_disk_of(megabytes, bake)
+        script = f"mount -t tmpfs -o {limits} none disk || exit 99; {bake}"
+        arguments = ["unshare", "--map-root-user", "--mount", "sh", "-c", script]
+        result = subprocess.run(arguments, cwd=self.folder, capture_output=True, text=True)
+        if result.returncode != 0:
+            self.skipTest("cannot mount a small file system")
+        return result
+
+    def failures_until_it_fits(self, limits):
+        failures = []
+        for limit in limits:
+            result = self.bake_on_disk(limit)
             if result.stdout == "0\nbaked\n":
-                break
+                return failures
             self.assertEqual(result.stdout, "1\n", result.stderr)
-            self.assertIn("No space left", result.stderr)
-            last_failure = result.stderr
-        else:
-            self.fail("the scene never fitted")
-        self.assertIn("blobs", last_failure)
+            self.assertRegex(result.stderr, "No space left|the disk is too small")
+            failures.append(result.stderr)
+        self.fail("the scene never fitted")
+
+    def test_wherever_the_disk_fills(self):
+        failures = self.failures_until_it_fits(f"size={megabytes}m" for megabytes in range(1, 60, 2))
+        self.assertRegex(failures[0], r"the disk is too small: baking needs 15\.\d MB more")
+        # These have room for the scratch files, but not for all the regions too.
+        failures = self.failures_until_it_fits(f"nr_inodes={files}" for files in range(10, 400, 30))
+        self.assertRegex(failures[-1], "blobs.*No space left")
+
+    def test_three_times_the_baked_size_is_enough(self):
+        self.source = write_scene(self.folder, 2_000_000, files=2)
+        self.ferry("bake", self.source, "-o", "baked")
+        size = json.loads(self.ferry("info", "baked", "--json").stdout)["total_bytes"]
+        result = self.bake_on_disk(f"size={3 * size}")
+        self.assertEqual(result.stdout, "0\nbaked\n", result.stderr)

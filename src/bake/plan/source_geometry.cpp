@@ -1,12 +1,10 @@
 #include "bake/plan/source_geometry.h"
 
+#include "bake/mesh_files.h"
 #include "scene/image_blob.h"
 
 namespace ferry {
 namespace {
-
-// What an importer needs to read one mesh file.
-constexpr uint64_t kFileMemory = 16 * kMegabyte;
 
 uint64_t bytes_held_by(const Mesh& mesh) {
   // Which covers its arrays for each vertex, and a material of its own.
@@ -147,7 +145,7 @@ void SourceGeometry::read(size_t file, uint64_t importer_memory, const Visitor& 
   });
 }
 
-// The root is read alone, since its importer may take all the memory. The largest files come next.
+// The root is read alone, since its importer may take all the memory.
 void SourceGeometry::for_each(std::span<const size_t> files,
                               const std::function<void(size_t, const Read&)>& work) {
   const uint64_t memory = options_.importer_memory();
@@ -155,18 +153,16 @@ void SourceGeometry::for_each(std::span<const size_t> files,
     work(place, std::bind_front(&SourceGeometry::read, this, files[place], its_memory));
   };
   std::vector<size_t> places;
+  std::vector<uint64_t> sizes;
   for (size_t place = 0; place < files.size(); ++place) {
     if (files[place] == kRoot) {
       work_on(place, memory);
     } else {
       places.push_back(place);
+      sizes.push_back(files_[files[place]].source.bytes);
     }
   }
-  std::ranges::sort(places, {}, [&](size_t place) { return ~files_[files[place]].source.bytes; });
-  const size_t most_lanes = min<size_t>(places.size(), tbb::this_task_arena::max_concurrency());
-  const size_t lanes = max<size_t>(1, min(memory / kFileMemory, most_lanes));
-  for_each_index(places.size(), lanes, [&](size_t turn) { work_on(places[turn], memory / lanes); });
-  release_free_memory();
+  for_each_file(sizes, memory, [&](size_t i, uint64_t its_memory) { work_on(places[i], its_memory); });
 }
 
 }  // namespace ferry

@@ -100,6 +100,11 @@ void File::start_writeback(uint64_t offset, uint64_t bytes) const {
 
 void File::drop_cache() const { ::posix_fadvise(descriptor_, 0, 0, POSIX_FADV_DONTNEED); }
 
+void File::punch_hole(uint64_t offset, uint64_t bytes) {
+  ::fallocate(descriptor_, FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE, static_cast<off_t>(offset),
+              static_cast<off_t>(bytes));
+}
+
 std::optional<File> try_lock_folder(const fs::path& folder) {
   File lock = File::create(folder / "lock");
   if (::flock(lock.descriptor(), LOCK_EX | LOCK_NB) == 0) return lock;

@@ -36,6 +36,8 @@ class File {
   void start_writeback(uint64_t offset, uint64_t bytes) const;
   // Gives back the page cache that holds the file, so that it does not count as resident.
   void drop_cache() const;
+  // Gives that part's space back to the disk, if the file system can. It may then read as zeros.
+  void punch_hole(uint64_t offset, uint64_t bytes);
 
  private:
   friend class AtomicFile;

@@ -1,6 +1,7 @@
 #include <chrono>
 #include <memory>
 
+#include "base/system/resources.h"
 #include "cli/commands/commands.h"
 #include "cli/commands/local_scene.h"
 #include "cli/options/options.h"
@@ -13,7 +14,7 @@ namespace {
 struct BakeCommandOptions {
   std::vector<std::string> files;
   std::string output;
-  BakeOptions bake;
+  BakeOptions bake{memory_limit() / 2};
   ThreadsOption threads;
 };
 

@@ -58,7 +58,7 @@ CLI::Option* add_image_option(CLI::App& command, std::string& path) {
 
 void add_bake_options(CLI::App& command, BakeOptions& options) {
   add_size_option(command, "--memory", options.memory,
-                  "Stay within this, however large the source is");
+                  "Stay within this, however large the source is (default: half of the machine's)");
   add_size_option(
       command, "--region-size", options.region_size,
       "Cut the geometry into pieces of this size (default: 256KB to 4MB, by the scene)");
