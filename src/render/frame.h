@@ -7,6 +7,7 @@
 #include "scene/scene_index.h"
 #include "shading/camera.h"
 #include "shading/color_conversion.h"
+#include "shading/fog.h"
 #include "shading/lights.h"
 #include "shading/material_overrides.h"
 
@@ -32,9 +33,14 @@ struct Frame {
   FilmLayout film;
   ColorConversion colors{shot};
   Camera camera;
+  MaterialOverrides materials;
   ObjectRules objects;
   Lights lights;
-  MaterialOverrides materials;
+  Fog fog;
+  // Whether anything dims a ray between surfaces.
+  bool has_media = fog.is_there() || materials.medium_count() > 0;
+  // If not, a ray that leaves a surface has no link, no passes and no medium.
+  bool needs_ray_extras = objects.has_light_links() || film.has_passes() || has_media;
 };
 
 // The blobs that a shot's lights name, each once. Throws BadInput if one still names a file.

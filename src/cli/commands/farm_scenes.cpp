@@ -60,7 +60,7 @@ void report_reading(const PushOrder& order, const BakeProgress& baked) {
 }
 
 pb::SceneInfo push_baked_here(FarmClient& farm, const PushOrder& order) {
-  const LocalScene local(order.path, order.bake, order.muted_warnings);
+  const LocalScene local(order.path, order.bake, order.import, order.muted_warnings);
   const SceneFolder& folder = local.folder();
   order.check_shots(folder.index()->shots());
   const Pushed pushed =
@@ -74,7 +74,7 @@ pb::SceneInfo push_baked_here(FarmClient& farm, const PushOrder& order) {
 std::optional<pb::SceneInfo> push_baked_there(FarmClient& farm, const PushOrder& order,
                                               const BakeOptions& options) {
   Warnings warnings(order.muted_warnings);
-  SourceFiles files({&order.path, 1}, warnings);
+  SourceFiles files({&order.path, 1}, warnings, order.import);
   std::once_flag checked;
   const auto pour = [&](SceneSink& sink) {
     files.pour(sink);
@@ -145,7 +145,7 @@ SceneOutline find_on_farm(FarmClient& farm, const FarmOption& option, const std:
   if (std::optional<SceneOutline> found = SceneOutline::look_up(farm, scene))
     return std::move(*found);
   throw BadInput(
-      "{}: is not a baked folder, a .pbrt, .gltf or .glb file, or a scene on the farm; {} lists "
+      "{}: is not a baked folder, a pbrt, glTF or USD file, or a scene on the farm; {} lists "
       "those",
       scene, option.suggest("scenes"));
 }

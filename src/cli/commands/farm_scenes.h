@@ -6,6 +6,7 @@
 #include "client/bake/reader_group.h"
 #include "client/scene_outline.h"
 #include "client/uploads.h"
+#include "import/importer.h"
 
 // Putting a scene on a farm, with progress bars.
 namespace ferry {
@@ -14,6 +15,7 @@ struct PushOrder {
   std::filesystem::path path;  // A baked folder, or a source file.
   std::string name;            // If not its own.
   BakeOptions bake{memory_limit() / 2};
+  ImportOptions import;
   ReaderPlace reader;
   // A push takes over a name, even if the farm holds the scene already.
   bool even_if_held = true;

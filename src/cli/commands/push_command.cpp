@@ -34,8 +34,7 @@ void push(const PushOptions& options) {
 void add_push_command(CLI::App& program) {
   const auto options = std::make_shared<PushOptions>();
   CLI::App& command = *program.add_subcommand("push", "Put a scene on a farm");
-  command
-      .add_option("SCENE", options->order.path, "A baked folder, or a .pbrt, .gltf or .glb file")
+  command.add_option("SCENE", options->order.path, "A baked folder, or a pbrt, glTF or USD file")
       ->type_name("PATH")
       ->required();
   command
@@ -50,6 +49,7 @@ void add_push_command(CLI::App& program) {
                    "The readers have copies of the files, at one path and with their sizes and "
                    "modification times, and not one file system");
   add_bake_options(command, options->order.bake);
+  add_import_options(command, options->order.import);
   options->farm.add_to(command);
   command.footer(
       "It sends only what the farm lacks, and returns once everything is on two workers' disks.\n"

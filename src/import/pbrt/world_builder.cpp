@@ -53,7 +53,8 @@ double mean_triangle_area(const SourceMesh& source, const Transform& to_world) {
 }
 
 bool may_join_shot(const ShapeSetting& setting) {
-  return setting.emitter && setting.prototype == 0 && setting.surface.is_plain();
+  return setting.emitter && setting.prototype == 0 && setting.surface.is_plain() &&
+         !setting.displacement;
 }
 
 bool is_huge(double radius, const ShapeSetting& setting) {
@@ -66,8 +67,7 @@ bool needs_uvs(const Material& material) {
 
 // A mesh with all that the graphics state says of it.
 struct MeshJob {
-  void send(const SourceMesh& source, size_t run, SceneSink& sink) const {
-    Mesh mesh = source.run(run);
+  void send(Mesh mesh, SceneSink& sink) const {
     mesh.material = material;
     mesh.object = recipe.object;
     if (mesh.uvs.empty() && needs_uvs(*material)) add_default_uvs(mesh);
@@ -88,8 +88,8 @@ MeshSource deferred(const std::shared_ptr<const MeshJob>& job, const Place& plac
     const SourceMesh source = place.blame([&] { return read_ply(job->recipe.ply_file, scratch); });
     BoundedTasks tasks(task_limit(sink));
     for (size_t run = 1; run < source.run_count(); ++run)
-      tasks.run([&, run] { job->send(source, run, sink); });
-    if (source.run_count() > 0) job->send(source, 0, sink);
+      tasks.run([&, run] { job->send(source.run(run), sink); });
+    if (source.run_count() > 0) job->send(source.run(0), sink);
     tasks.finish();
   };
   std::error_code missing;  // Then the stamp is unknown, and the sink declines.
@@ -253,14 +253,22 @@ void WorldBuilder::add_mesh(MeshRecipe recipe, const ShapeSetting& setting) {
   const auto job = std::make_shared<const MeshJob>(
       MeshJob{std::move(recipe), setting.surface.to_material(context_.sink), setting.to_world,
               setting.prototype, setting.reversed});
+  if (setting.displacement) {
+    // It may need all the importer's memory, so nothing else is read meanwhile.
+    tasks_.finish();
+    const std::shared_ptr<const SourceMesh> source = job->recipe.make();
+    const Workspace workspace{context_.sink.importer_memory(), context_.scratch};
+    const auto send = [&](Mesh mesh) { job->send(std::move(mesh), context_.sink); };
+    return setting.place.blame([&] { displace(*source, *setting.displacement, workspace, send); });
+  }
   if (!job->recipe.ply_file.empty() && context_.sink.defer(deferred(job, setting.place))) return;
 
   const auto send_all = [this, job] {
     const std::shared_ptr<const SourceMesh> source = job->recipe.make();
     for (size_t run = 1; run < source->run_count(); ++run) {
-      tasks_.run([this, job, source, run] { job->send(*source, run, context_.sink); });
+      tasks_.run([this, job, source, run] { job->send(source->run(run), context_.sink); });
     }
-    if (source->run_count() > 0) job->send(*source, 0, context_.sink);
+    if (source->run_count() > 0) job->send(source->run(0), context_.sink);
   };
   if (job->recipe.is_quick) {
     send_all();

@@ -36,28 +36,28 @@ void BakeCache::serve(const pb::FindReceipts& request, const Endpoint::Respond& 
       [respond](Result<pb::Response> result) { respond(response_of(std::move(result))); });
 }
 
-std::vector<BakeCache::MissingBlob> BakeCache::next_doubts() {
+std::vector<BakeCache::MissingBlob> BakeCache::find_missing_blobs() {
   const std::vector<BlobId> keys = receipts_.keys_after(swept_to_, kSweptAtOnce);
   swept_to_ = keys.size() < kSweptAtOnce ? BlobId{} : keys.back();
 
-  std::vector<MissingBlob> doubts;
+  std::vector<MissingBlob> missing;
   for (const BlobId& key : keys) {
     const std::optional<Bytes> part = receipts_.read(key);
     if (!part) continue;
     const std::vector<BlobId> blobs = blobs_of(decode_part(*part, "a receipt"));
     const auto absent =
         std::ranges::find_if(blobs, [&](const BlobId& id) { return !context_.blobs.has(id); });
-    if (absent != blobs.end()) doubts.emplace_back(key, *absent);
+    if (absent != blobs.end()) missing.emplace_back(key, *absent);
     if (blobs.empty()) receipts_.forget(key);
   }
-  return doubts;
+  return missing;
 }
 
 void BakeCache::sweep() {
   if (receipts_.empty() || sweeping_) return;
   sweeping_ = true;
   context_.runtime.offload(
-      Runtime::Pool::kDisk, [this] { return next_doubts(); },
+      Runtime::Pool::kDisk, [this] { return find_missing_blobs(); },
       [this](Result<std::vector<MissingBlob>> result) {
         sweeping_ = result.value && !result.value->empty();
         if (sweeping_) settle(std::move(*result.value));
@@ -65,13 +65,13 @@ void BakeCache::sweep() {
 }
 
 // Asks the leader about each missing blob, since it may only have moved to another worker.
-void BakeCache::settle(std::vector<MissingBlob> doubts) {
+void BakeCache::settle(std::vector<MissingBlob> missing) {
   pb::Request request;
-  for (const auto& [key, blob] : doubts) request.mutable_locate_blobs()->add_ids(blob.hex());
-  const auto forget_the_lost = [this, doubts = std::move(doubts)](const pb::Response& response) {
+  for (const auto& [key, blob] : missing) request.mutable_locate_blobs()->add_ids(blob.hex());
+  const auto forget_the_lost = [this, missing = std::move(missing)](const pb::Response& response) {
     std::vector<BlobId> lost;
-    for (int i = 0; i < min(response.sources_size(), static_cast<int>(doubts.size())); ++i) {
-      if (response.sources(i).addresses().empty()) lost.push_back(doubts[i].first);
+    for (int i = 0; i < min(response.sources_size(), static_cast<int>(missing.size())); ++i) {
+      if (response.sources(i).addresses().empty()) lost.push_back(missing[i].first);
     }
     context_.runtime.run_in(
         Runtime::Pool::kDisk,

@@ -22,10 +22,10 @@ class BakeCache {
   using MissingBlob = std::pair<BlobId, BlobId>;
 
   // This blocks on the disk.
-  std::vector<MissingBlob> next_doubts();
+  std::vector<MissingBlob> find_missing_blobs();
 
   void sweep();
-  void settle(std::vector<MissingBlob> doubts);
+  void settle(std::vector<MissingBlob> missing);
 
   const WorkerContext& context_;
   DiskCache receipts_;

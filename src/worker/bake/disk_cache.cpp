@@ -23,14 +23,14 @@ DiskCache::DiskCache(Disk& disk, std::string folder, uint64_t salt, uint64_t mos
   }
 }
 
-BlobId DiskCache::seal(const BlobId& key, ByteView value) const {
+BlobId DiskCache::checksum_of(const BlobId& key, ByteView value) const {
   const BlobId id = BlobId::of(value);
   return {hash_of(id.high, key.high, salt_), hash_of(id.low, key.low)};
 }
 
 void DiskCache::write(const BlobId& key, ByteView value) {
   Bytes file;
-  put(file, seal(key, value));
+  put(file, checksum_of(key, value));
   append(file, value);
   forget(key);
   std::unique_lock lock(mutex_);
@@ -62,8 +62,8 @@ std::optional<Bytes> DiskCache::read(const BlobId& key) {
   try {
     disk_.read_at(file_of(key), 0, file);
     ByteReader reader(file);
-    const auto sealed = reader.get<BlobId>();
-    if (sealed == seal(key, reader.rest()))
+    const auto checksum = reader.get<BlobId>();
+    if (checksum == checksum_of(key, reader.rest()))
       return Bytes(reader.rest().begin(), reader.rest().end());
   } catch (const Error& unreadable) {
     // It is no loss.

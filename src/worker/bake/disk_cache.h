@@ -27,7 +27,7 @@ class DiskCache {
   };
 
   std::string file_of(const BlobId& key) const { return folder_ + "/" + key.hex(); }
-  BlobId seal(const BlobId& key, ByteView value) const;
+  BlobId checksum_of(const BlobId& key, ByteView value) const;
   std::vector<BlobId> surplus() const;
 
   Disk& disk_;
