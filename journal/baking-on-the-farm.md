@@ -2,7 +2,7 @@
 
 **Decision.** The client reads the source and deals its triangles into cells. The workers bake the cells, and only cells that have
 changed are sent again.
-**Date:** 2027-01-04. **Status:** in use.
+**Date:** 2027-01-04. **Status:** in use. [many-readers.md](many-readers.md) replaces the four readings of the source.
 
 No machine may need room for the scene, no server may open a client's path, and after an edit to 1% of
 the geometry in one place, under 10% may be sent, baked or copied again. The code is `src/bake/plan/bake_plan.cpp`,

@@ -12,11 +12,14 @@ struct BakeOptions {
   uint64_t region_size = 0;         // Zero: default_region_size of the scene's geometry.
   uint64_t already_held = 0;        // The part of `memory` that the process had before the bake.
   // These two are for a bake on a farm.
-  uint64_t kept_source = 0;  // The part of `memory` that keeps meshes, so as to read them only once.
+  uint64_t kept_source =
+      0;  // The part of `memory` that keeps meshes, so as to read them only once.
   bool reads_copies = false;  // Whether each reader has its own copy of the files.
 
   // The part of a stamp that all readers see alike.
-  uint64_t trusted(const Stamp& stamp) const { return reads_copies ? stamp.of_copies : stamp.exact; }
+  uint64_t trusted(const Stamp& stamp) const {
+    return reads_copies ? stamp.of_copies : stamp.exact;
+  }
 
   // Throws BadInput if there is too little.
   uint64_t working_memory() const;

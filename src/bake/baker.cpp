@@ -135,13 +135,14 @@ void Baker::State::read_deferred(const TakeMesh& take) {
 }
 
 void Baker::State::survey_deferred() {
-  read_deferred([&](const Mesh& mesh, const Transform& to_world, AssetKey, const std::string& place) {
-    const PlacedMesh placed(mesh, to_world, survey.materials, place);
-    survey.add_mesh(placed, 0, place);
-    const bool has_uvs = !mesh.uvs.empty() && !placed.material().bindings.empty();
-    deferred_bytes += placed.size() * (kLeastSpilledBytes + (has_uvs ? 3 * sizeof(Vec2f) : 0) +
-                                       (mesh.normals.empty() ? 0 : 3 * sizeof(uint32_t)));
-  });
+  read_deferred(
+      [&](const Mesh& mesh, const Transform& to_world, AssetKey, const std::string& place) {
+        const PlacedMesh placed(mesh, to_world, survey.materials, place);
+        survey.add_mesh(placed, 0, place);
+        const bool has_uvs = !mesh.uvs.empty() && !placed.material().bindings.empty();
+        deferred_bytes += placed.size() * (kLeastSpilledBytes + (has_uvs ? 3 * sizeof(Vec2f) : 0) +
+                                           (mesh.normals.empty() ? 0 : 3 * sizeof(uint32_t)));
+      });
 }
 
 // The disk is fullest when the textures are written and the triangles are being sorted.
@@ -151,7 +152,8 @@ void Baker::State::require_disk() const {
   const uint64_t free = std::filesystem::space(folder, unknown).available;
   if (unknown || needed <= free) return;
   throw Failure("{}: the disk is too small: baking needs {} more of it, and {} is free",
-                folder.parent_path().parent_path().string(), format_size(needed), format_size(free));
+                folder.parent_path().parent_path().string(), format_size(needed),
+                format_size(free));
 }
 
 void Baker::State::seal() {
@@ -207,7 +209,8 @@ std::unique_ptr<SpilledCell> Baker::State::settle(Inventory& inventory) {
     inventory.add(settled);
     root->triangles.append(settled);
   });
-  read_deferred([&](const Mesh& mesh, const Transform& to_world, AssetKey, const std::string& place) {
+  read_deferred([&](const Mesh& mesh, const Transform& to_world, AssetKey,
+                    const std::string& place) {
     PlacedMesh(mesh, to_world, survey.materials, place).settle(survey.origin(), [&](auto batch) {
       inventory.add(batch);
       root->triangles.append(batch);

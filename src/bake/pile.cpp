@@ -55,7 +55,8 @@ Bytes pack(ByteView records, size_t words, uint64_t mask) {
   uint8_t* to = std::copy_n(records.data(), words * kWord, packed.data() + kMaskBytes);
   const std::vector<Field> fields = fields_of(mask);
   for (size_t start = 0; start < records.size(); start += words * kWord) {
-    for (const Field& field : fields) to = std::copy_n(&records[start + field.offset], field.bytes, to);
+    for (const Field& field : fields)
+      to = std::copy_n(&records[start + field.offset], field.bytes, to);
   }
   return packed;
 }

@@ -25,7 +25,7 @@ class Scratch {
     uint64_t offset;
     uint32_t bytes;
     uint16_t file;
-    bool is_slot;  // It starts a space of kBatchBytes, which can be used again.
+    bool is_slot;          // It starts a space of kBatchBytes, which can be used again.
     uint8_t stored_words;  // Of each record. Zero if they are stored whole.
   };
 

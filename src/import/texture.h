@@ -37,9 +37,10 @@ enum class TextureUse { kColor, kNumber, kCoverage };
 
 using TexelFunction = std::function<Rgb(std::span<const Rgba>)>;
 
-// A function of textures, texel by texel. `operation` names it, for the result's key.
-// It is exact if the inputs are `aligned`; otherwise it holds the unit square of uv, and repeats.
-// UDIM sets are combined tile by tile. Throws BadInput if one meets any image but an aligned set.
+// A function of textures, texel by texel. `operation` names it, with any parameters that it has,
+// since a push takes two results with the same operation and inputs to be equal. It is exact if the
+// inputs are `aligned`; otherwise it holds the unit square of uv, and repeats. UDIM sets are
+// combined tile by tile. Throws BadInput if one meets any image but an aligned set.
 Texture combine(std::string_view operation, TextureUse use, const TexelFunction& function,
                 const std::vector<Texture>& inputs);
 // The same for the colours of up to three.

@@ -3,8 +3,8 @@
 #include <algorithm>
 #include <numeric>
 
-#include "bake/plan/bake_plan.h"
 #include "bake/part_baker.h"
+#include "bake/plan/bake_plan.h"
 #include "harbor/harbor_plan.h"
 #include "protocol/terms.h"
 #include "scene/image_blob.h"
@@ -164,7 +164,8 @@ void pour_yard(SceneSink& sink) {
 ToyScene plan_yard() {
   ToyScene scene{"source"};
   Readers alone;
-  BakePlan plan({scene.name, pour_yard}, {.region_size = kRegionSize}, kGigabyte, scene.blobs, alone);
+  BakePlan plan({scene.name, pour_yard}, {.region_size = kRegionSize}, kGigabyte, scene.blobs,
+                alone);
   for (const BakeTask& task : plan.tasks()) scene.tasks.push_back({task});
   std::vector<size_t> all(scene.tasks.size());
   std::iota(all.begin(), all.end(), 0);

@@ -194,10 +194,10 @@ void BakePlan::survey_files() {
   for (size_t file = 1; file < facts_.size(); ++file) files.push_back(file);
   const auto survey_alone = [](size_t, const SourceGeometry::Read& read) {
     Survey alone;
-    read({[&](const Mesh& mesh, const Transform& transform, AssetKey key,
-              const std::string& place) {
-      alone.add_mesh(PlacedMesh(mesh, transform, alone.materials, place), key, place);
-    }});
+    read(
+        {[&](const Mesh& mesh, const Transform& transform, AssetKey key, const std::string& place) {
+          alone.add_mesh(PlacedMesh(mesh, transform, alone.materials, place), key, place);
+        }});
     return alone.summary();
   };
   const std::vector<Bytes> summaries = summaries_of(
@@ -234,11 +234,12 @@ void BakePlan::divide(uint64_t task_memory, Inventory& inventory) {
   }
   RankSample& world =
       samples.try_emplace(0, Cell{}, in_world, Split::kSampleSize, ample).first->second;
-  read_root(Step::kSampling, {[&](AssetKey key, std::span<const LooseTriangle> triangles) {
-                                inventory.add(key, triangles);
-                                if (samples.contains(key)) samples.at(key).offer(triangles);
-                              },
-                              [&](const Instance& instance) { world.offer(std::span(&instance, 1)); }});
+  read_root(Step::kSampling,
+            {[&](AssetKey key, std::span<const LooseTriangle> triangles) {
+               inventory.add(key, triangles);
+               if (samples.contains(key)) samples.at(key).offer(triangles);
+             },
+             [&](const Instance& instance) { world.offer(std::span(&instance, 1)); }});
   sample_files(samples, inventory);
 
   for (auto& [key, sample] : samples) {

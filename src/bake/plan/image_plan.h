@@ -7,9 +7,9 @@
 
 namespace ferry {
 
-// The tasks of a source's images. A task's key needs the image's texels, so that of a new or changed
-// file stays unread until the image is sent, and the file is decoded only once. Only images without
-// a stamp, and those that the light table needs, are decoded before that.
+// The tasks of a source's images. A task's key needs the image's texels, so that of a new or
+// changed file stays unread until the image is sent, and the file is decoded only once. Only images
+// without a stamp, and those that the light table needs, are decoded before that.
 class ImagePlan {
  public:
   // It adds the images' tasks to `tasks`, which must be empty, in the order of their keys.

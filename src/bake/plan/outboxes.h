@@ -7,7 +7,8 @@
 
 namespace ferry {
 
-// Gathers items for many tasks at once, within a fixed memory, and hands each task's over in chunks.
+// Gathers items for many tasks at once, within a fixed memory, and hands each task's over in
+// chunks.
 class Outboxes {
  public:
   // `expected` has the number of items that will come for each task, or zero if none is wanted.

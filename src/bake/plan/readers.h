@@ -55,7 +55,8 @@ struct SummaryStep {
   std::function<std::vector<Bytes>(std::span<const size_t> places)> read;
 };
 
-// Returns the summaries. A file is read only if the cache lacks its summary, and then by one reader.
+// Returns the summaries. A file is read only if the cache lacks its summary, and then by one
+// reader.
 std::vector<Bytes> summarize(Readers& readers, const SummaryStep& step);
 
 }  // namespace ferry

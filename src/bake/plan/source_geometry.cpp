@@ -54,7 +54,8 @@ class SourceGeometry::Sink final : public SceneSink {
     if (listing_ == nullptr) return true;
     MaterialTable alone;
     const BlobId material = alone.intern(*source.material, {}, source.place).material.fingerprint;
-    const uint64_t placing = hash_bytes(bytes_of(std::span(&source.transform, 1)), source.prototype);
+    const uint64_t placing =
+        hash_bytes(bytes_of(std::span(&source.transform, 1)), source.prototype);
     const uint64_t stamp = geometry_.options_.trusted(source.stamp);
     const std::lock_guard lock(listing_->mutex);
     listing_->files.push_back({source, hash_of(stamp, material.low, placing)});
@@ -162,7 +163,8 @@ void SourceGeometry::for_each(std::span<const size_t> files,
       sizes.push_back(files_[files[place]].source.bytes);
     }
   }
-  for_each_file(sizes, memory, [&](size_t i, uint64_t its_memory) { work_on(places[i], its_memory); });
+  for_each_file(sizes, memory,
+                [&](size_t i, uint64_t its_memory) { work_on(places[i], its_memory); });
 }
 
 }  // namespace ferry

@@ -108,10 +108,9 @@ std::optional<pb::SceneInfo> push_baked_there(FarmClient& farm, const PushOrder&
   order.check_shots(scene->shots);
 
   Bytes index = encode_index(std::move(*scene));
-  const Pushed pushed =
-      push_with_progress(farm, order, BlobId::of(index), [&](const OnUploadProgress& show) {
-        return bake.push(std::move(index), name, show);
-      });
+  const Pushed pushed = push_with_progress(
+      farm, order, BlobId::of(index),
+      [&](const OnUploadProgress& show) { return bake.push(std::move(index), name, show); });
   bake.finish(pushed.scene);
   report_reading(order, bake.progress());
   report(order, pushed, bake.progress());

@@ -16,7 +16,8 @@ struct PushOptions {
 
 ReaderPlace parse_reader(std::string_view text) {
   const size_t slash = text.find('/');
-  if (slash == std::string_view::npos) throw BadInput("'{}' is not of the form I/N, as 3/16 is", text);
+  if (slash == std::string_view::npos)
+    throw BadInput("'{}' is not of the form I/N, as 3/16 is", text);
   const uint64_t count = parse_whole_number(text.substr(slash + 1), 1, ReaderPlace::kMostReaders);
   const uint64_t number = parse_whole_number(text.substr(0, slash), 1, count);
   return {static_cast<uint32_t>(number - 1), static_cast<uint32_t>(count)};

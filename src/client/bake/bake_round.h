@@ -9,9 +9,9 @@ namespace ferry {
 
 uint64_t draw_number();
 
-// One process's part in a try at some tasks of a bake. It sends each chunk to its task's worker, and
-// has a task run once its chunks are all there. A worker that fails is left out of the rest of the
-// round, and its tasks are for the next.
+// One process's part in a try at some tasks of a bake. It sends each chunk to its task's worker,
+// and has a task run once its chunks are all there. A worker that fails is left out of the rest of
+// the round, and its tasks are for the next.
 class BakeRound {
  public:
   // The least that is worth giving it for the chunks on their way.

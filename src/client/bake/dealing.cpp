@@ -33,10 +33,8 @@ uint64_t memory_lent(const pb::BakerInfo& baker, const BakeTask& task) {
   return task.kind == BakeTask::Kind::kGenerated ? baker.idle_memory() : baker.task_memory();
 }
 
-Dealt deal_tasks(std::span<const BakeTask> tasks,
-                                      std::span<const size_t> wanted,
-                                      std::span<const pb::BakerInfo> bakers,
-                                      const std::map<uint32_t, uint64_t>& made) {
+Dealt deal_tasks(std::span<const BakeTask> tasks, std::span<const size_t> wanted,
+                 std::span<const pb::BakerInfo> bakers, const std::map<uint32_t, uint64_t>& made) {
   const auto has_made = [&](const pb::BakerInfo& baker) {
     return static_cast<double>(made.contains(baker.worker()) ? made.at(baker.worker()) : 0);
   };

@@ -20,8 +20,8 @@ Dealt deal_tasks(std::span<const BakeTask> tasks, std::span<const size_t> wanted
                  std::span<const pb::BakerInfo> bakers, const std::map<uint32_t, uint64_t>& made);
 
 // Deals the wanted tasks, but for any that no baker can run. `made` has the tasks that are baked.
-// Blobs mostly stay where they are baked, so cells are dealt evenly by themselves, and an image goes
-// to the worker of a cell that uses it.
+// Blobs mostly stay where they are baked, so cells are dealt evenly by themselves, and an image
+// goes to the worker of a cell that uses it.
 Dealt deal_round(const TaskPlan& plan, std::span<const size_t> wanted,
                  std::span<const pb::BakerInfo> bakers, const Dealt& made);
 

@@ -190,7 +190,8 @@ RoundOrders FarmBake::deal(std::span<const size_t> wanted) const {
 BakeRound::Context FarmBake::context_of(const RoundOrders& orders) {
   const auto weight_of = [&](const Dealt& dealt) {
     double weight = 0;
-    for (const auto& entry : dealt) weight += static_cast<double>(plan_->tasks()[entry.first].weight());
+    for (const auto& entry : dealt)
+      weight += static_cast<double>(plan_->tasks()[entry.first].weight());
     return weight;
   };
   // Chunks are about as large as what is baked from them. Only the driver sees cells being baked.
@@ -198,7 +199,8 @@ BakeRound::Context FarmBake::context_of(const RoundOrders& orders) {
   const double to_bake = weight_of(orders.geometry) + weight_of(orders.images) / readers_.count();
   const double left = 1 - progress_.fraction;
   const auto advance = [left](BakeProgress& progress, double share, uint64_t bytes, double of) {
-    progress.fraction = min(1.0, progress.fraction + left * share * static_cast<double>(bytes) / of);
+    progress.fraction =
+        min(1.0, progress.fraction + left * share * static_cast<double>(bytes) / of);
   };
 
   const auto on_sent = [=, this](uint64_t bytes) {

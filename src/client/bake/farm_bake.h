@@ -16,9 +16,9 @@ struct BakeProgress {
   size_t files_read = 0;
 };
 
-// Has a farm's workers bake a source that this process reads, alone or as one of several readers. It
-// holds none of the blobs but the index and the shots' images. What any bake has left on the farm
-// is neither sent nor baked again, so this is also how one is resumed.
+// Has a farm's workers bake a source that this process reads, alone or as one of several readers.
+// It holds none of the blobs but the index and the shots' images. What any bake has left on the
+// farm is neither sent nor baked again, so this is also how one is resumed.
 //
 // Of several readers, the driver deals the tasks of each round and finishes the push. Every reader
 // sends its share of the geometry, and has its share of the images baked.
@@ -32,7 +32,8 @@ class FarmBake {
   FarmBake(FarmClient& farm, ReaderGroup& readers, BakePlan::Source source, BakeOptions options,
            OnProgress on_progress);
   // For generated tasks, which need no source.
-  FarmBake(FarmClient& farm, ReaderGroup& readers, std::unique_ptr<TaskPlan> plan, OnProgress on_progress);
+  FarmBake(FarmClient& farm, ReaderGroup& readers, std::unique_ptr<TaskPlan> plan,
+           OnProgress on_progress);
 
   // Why no worker can run one of the tasks; empty if they all can be run.
   std::string obstacle() const;
@@ -83,7 +84,7 @@ class FarmBake {
   Kept own_;  // The shots' images, and then the index.
   uint64_t sending_memory_ = BakeRound::kLeastMemory;
   std::unique_ptr<TaskPlan> plan_;
-  const BakePlan* source_plan_ = nullptr;  // The same, unless the tasks are generated.
+  const BakePlan* source_plan_ = nullptr;     // The same, unless the tasks are generated.
   std::map<BlobId, Made> made_;               // By key.
   std::map<uint32_t, std::string> troubles_;  // Of the last round, by worker.
 };

@@ -22,6 +22,7 @@ ReaderGroup::ReaderGroup(FarmClient& farm, ReaderPlace place, uint64_t purpose, 
       warn_(std::move(warn)),
       id_(place.count == 1 ? draw_number() : hash_of(purpose, place.count)),
       cache_(farm, program_hash()),
+      cache_of_all_builds_(farm, 0),
       peers_(place.count) {
   own().beat = draw_number();
 }

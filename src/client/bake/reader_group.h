@@ -36,13 +36,17 @@ class ReaderGroup final : public Readers {
   using Warn = std::function<void(const std::string&)>;
 
   // Readers meet only if they have the same `purpose`.
-  explicit ReaderGroup(FarmClient& farm, ReaderPlace place = {}, uint64_t purpose = 0, Warn warn = {});
+  explicit ReaderGroup(FarmClient& farm, ReaderPlace place = {}, uint64_t purpose = 0,
+                       Warn warn = {});
 
   uint32_t count() const override { return place_.count; }
   void meet(uint64_t source) override;
   void share_out(uint64_t step, const std::function<void(uint32_t share)>& work) override;
   std::vector<Bytes> look_up(std::span<const BlobId> keys) override { return cache_.look_up(keys); }
   void store(std::span<const Entry> entries) override { cache_.store(entries); }
+
+  // What the above store is seen only by this build of Ferry, whose importers it depends on.
+  SummaryCache& cache_of_all_builds() { return cache_of_all_builds_; }
 
   // It is the same for all the readers, once they have met.
   uint64_t id() const { return id_; }
@@ -83,6 +87,7 @@ class ReaderGroup final : public Readers {
   const Warn warn_;
   uint64_t id_;
   SummaryCache cache_;
+  SummaryCache cache_of_all_builds_;
 
   std::mutex exchange_mutex_;  // Keeps this reader's heartbeats in order.
   mutable std::mutex mutex_;

@@ -76,14 +76,15 @@ bool RoundShare::bake_images() {
 // If the mark proves stale, the driver finds no receipt, and wants the image again by its key.
 void RoundShare::bake_images_of(uint32_t share) {
   if (orders_.images.empty()) return;
+  SummaryCache& marks = readers_.cache_of_all_builds();
   const auto mark_of = [&](size_t task) { return plan_.tasks()[task].key(); };
   const auto is_needed = [&](size_t task) {
-    return !orders_.unread.contains(task) || readers_.look_up({{mark_of(task)}})[0].empty();
+    return !orders_.unread.contains(task) || marks.look_up({{mark_of(task)}})[0].empty();
   };
   BakeRound round(context_, draw_number(), orders_.images);
   const auto sent = [&](size_t task) {
     round.order(task);
-    readers_.store({{{mark_of(task), Bytes{1}}}});
+    marks.store({{{mark_of(task), Bytes{1}}}});
   };
   round.run([&] {
     plan_.send_images(share, tasks_of(orders_.images), is_needed,

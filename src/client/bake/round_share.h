@@ -5,8 +5,8 @@
 
 namespace ferry {
 
-// What one reader does in a round, for the shares of the files that are its own or that it has taken
-// over. Each of the two steps returns whether it has now been done for all shares, and may be
+// What one reader does in a round, for the shares of the files that are its own or that it has
+// taken over. Each of the two steps returns whether it has now been done for all shares, and may be
 // called again until it has.
 class RoundShare {
  public:
@@ -22,7 +22,8 @@ class RoundShare {
   void announce();
   // It leaves the chunks with the workers, for the driver to order their tasks.
   bool send_geometry();
-  // Once that is done for all shares: what they sent together. Nothing if the cache has lost a list.
+  // Once that is done for all shares: what they sent together. Nothing if the cache has lost a
+  // list.
   std::optional<Delivered> delivered();
   bool bake_images();
 

@@ -114,7 +114,8 @@ void SummaryCache::by_shard(std::vector<Piece>& pieces,
   std::map<uint32_t, std::vector<Piece*>> shards;
   for (Piece& piece : pieces) shards[piece.key.low % kShards].push_back(&piece);
   const std::vector<std::pair<uint32_t, std::vector<Piece*>>> all(shards.begin(), shards.end());
-  side_by_side(all.size(), kLanes, [&](size_t index) { work(all[index].first, all[index].second); });
+  side_by_side(all.size(), kLanes,
+               [&](size_t index) { work(all[index].first, all[index].second); });
 }
 
 std::optional<pb::ApiResponse> SummaryCache::ask(uint32_t shard, const pb::CacheAccess& access) {

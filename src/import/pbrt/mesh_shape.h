@@ -11,7 +11,7 @@ struct MeshRecipe {
   std::function<uint64_t()> count_faces;  // Cheaply.
   bool is_quick = false;                  // Too little work to be worth a task.
   std::string object;                     // As a Mesh has it.
-  std::filesystem::path ply_file;  // If the triangles are just that file's.
+  std::filesystem::path ply_file;         // If the triangles are just that file's.
 };
 
 // For every shape but the quadrics. Throws BadInput for one that Ferry cannot read.

@@ -38,7 +38,10 @@ std::shared_ptr<const Pattern> read_pattern(AssetKey key, const std::filesystem:
     });
     return use == TextureUse::kCoverage ? spread_alpha(std::move(image)) : std::move(image);
   };
-  const ImageSource source{key, file.name(), header.memory, {load, file.stamp().with(hash_of(use, srgb))},
+  const ImageSource source{key,
+                           file.name(),
+                           header.memory,
+                           {load, file.stamp().with(hash_of(use, srgb))},
                            uint64_t{header.width} * header.height};
   return std::make_shared<Pattern>(Pattern{source, header.width, header.height});
 }

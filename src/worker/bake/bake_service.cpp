@@ -103,7 +103,11 @@ class Output final : public BlobSink {
 }  // namespace
 
 BakeService::BakeService(const WorkerContext& context, Disk& disk, MemoryBroker& broker)
-    : context_(context), disk_(disk), broker_(broker), receipts_(context, disk), summaries_(context, disk) {
+    : context_(context),
+      disk_(disk),
+      broker_(broker),
+      receipts_(context, disk),
+      summaries_(context, disk) {
   has_strays_ = !disk.list(kFolder).empty();
   lifetime_.every(context.runtime, 1s, [this] { review(); });
 }
@@ -225,7 +229,8 @@ void BakeService::rest_after_task(Instant began) {
   if (!context_.cluster.is_tracing() || threads >= kShareBesideFrame) return;
   const Duration rest = (context_.runtime.now() - began) * (kShareBesideFrame - threads) / threads;
   rest_until_ = context_.runtime.now() + std::min(rest, kLongestRest);
-  context_.runtime.after(std::min(rest, kLongestRest), lifetime_.guard([this] { start_waiting(); }));
+  context_.runtime.after(std::min(rest, kLongestRest),
+                         lifetime_.guard([this] { start_waiting(); }));
 }
 
 pb::BakeOutcome BakeService::run(const Order& order, uint64_t assembly_memory) {

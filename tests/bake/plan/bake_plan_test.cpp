@@ -5,8 +5,8 @@
 
 #include <numeric>
 
-#include "base/sampling/random.h"
 #include "bake/test_scene.h"
+#include "base/sampling/random.h"
 
 namespace ferry::testing {
 namespace {

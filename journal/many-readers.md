@@ -1,0 +1,49 @@
+# Many readers, and a second push that reads little
+
+**Decision.** Every step of a bake's plan needs only a small summary of each file. Summaries are cached on the farm under the file's stamp,
+and that one cache is both how a second push skips files and how the readers of one push share their work.
+**Date:** 2027-01-05. **Status:** in use.
+
+## The problem
+
+On 64 workers, `ferry push` took source files at 30 to 45 MB a second, slower than `ferry bake` on eight cores. At that rate 1.5 TB takes
+half a day. The client parsed every mesh four times and decoded every image twice, with six requests of 256 KB in flight, and a push
+after any edit read everything again. A scene's id must not depend on the number of readers, or on what was pushed before.
+
+## The options
+
+These were compared on paper, and only the last was built.
+
+| | Why not |
+|---|---|
+| Readers share the images, and one reads all geometry | At 1.4 µs a triangle, the 350 M triangles of a 100 GB scene take eight cores a minute, at every push. |
+| Readers upload the files, and workers decode and shuffle them | The farm must keep the source, and must run every image parser on clients' bytes. Many images are functions of several files. |
+| A cell's key is the list of files that overlap it | It saves a pass, but an edit to one corner of a large file bakes all its cells again. |
+| Summaries in a cache on the reader's disk | A scheduler puts readers on other machines each time, and they still need a way to talk. |
+| **Summaries in a cache on the workers** | |
+
+A survey is a union of bounds, a sample is a union of the lowest ranks, and a cell's digest is a sum, so each can be put together from files
+in any order. A file's sums are keyed by just the planes that cross its bounds, so an edit elsewhere leaves them valid. The light table is not
+of that kind, and so meshes that glow are read at every push. The code is `src/bake/plan/` and `src/client/bake/`.
+
+## What else it took
+
+- **An image is decoded once.** Its key needs its texels, so a new file is sent without first asking whether the farm has it. A mark in
+  the cache stops a file that was only touched from being sent again.
+- **An image is baked beside a cell that uses it,** which is where it will be kept. For a scene of 958 MB, the workers copied 0.99 GB. Baked
+  anywhere else, each image is copied twice and stored three times.
+- **Readers wait for each other, but not for ever.** A scheduler may never run all of them at once, so a silent reader's share is taken over.
+- **A stamp has the inode and the time of the last status change,** or an edit that sets the modification time back would give an old scene
+  with no warning. Copies on several machines cannot have those alike, so leaving them out is an option, `--copies`.
+
+## What failed
+
+The first fault test that killed a worker hung. That worker had the shard with the round's orders, so the readers waited for the orders and the
+driver for the readers. The driver now writes them again every two seconds while it waits.
+
+## The disk of a local bake
+
+A bake kept each triangle on disk in 128 bytes, and freed nothing until the end, so it needed 4.4 times the 38 bytes that a triangle bakes to.
+PLY files are now read twice, so their triangles are never spilled in double precision, and the disk can be checked first. Batches leave out
+the fields that all their records share, which makes 80 bytes with normals and texture coordinates, and 44 with neither. Cells are freed as their
+regions are written. Meshes from glTF and USD still take up to 116 bytes, so a scene of those with no textures is just over three times.
