@@ -14,7 +14,7 @@ constexpr const char* kOverview = R"(Examples:
 Exit codes: 0 done, 1 failed, 2 bad usage or bad input, 75 refused for now.
 )";
 
-// Each is shown under the command that it runs. A test parses them all.
+// Each example is shown in the help of the command that it runs. A test parses them all.
 constexpr std::string_view kExamples[] = {
     "ferry bake kitchen.gltf -o kitchen",
     "ferry bake day.pbrt night.pbrt -o city --memory 8GB",

@@ -13,7 +13,7 @@ using namespace std::chrono_literals;
 using Clock = FarmClient::Clock;
 
 constexpr size_t kSendingLanes = 6;
-// A request costs as much as some tens of kilobytes, and chunks may be far smaller.
+// Small chunks are gathered into one request, whose overhead is that of some tens of kilobytes.
 constexpr uint64_t kAmpleRequestBytes = 256 * kKilobyte;
 constexpr uint64_t kMostGatheredBytes = 4 * kMegabyte;
 constexpr size_t kAskingLanes = 16;
@@ -21,7 +21,7 @@ constexpr size_t kAskingLanes = 16;
 constexpr auto kAskingPause = 20ms;
 constexpr auto kAskingPausePerWorker = 500us;
 constexpr auto kKeepAlive = kRoundSilence / 6;
-// A worker that is up may be busy, or be about to be called down.
+// A worker that the leader lists as up may be busy, or may be about to be declared down.
 constexpr auto kWorkerPatience = 10s;
 constexpr auto kRetryPause = 50ms;
 
@@ -167,7 +167,7 @@ pb::ApiRequest BakeRound::request_for(uint32_t worker, pb::BakeWork work) const 
   return request;
 }
 
-// Nothing if the worker has failed, now or before.
+// Returns nothing if the worker has failed, now or before.
 std::optional<pb::ApiResponse> BakeRound::ask(uint32_t worker, pb::BakeWork work) {
   const pb::ApiRequest request = request_for(worker, std::move(work));
   for (std::optional<Clock::time_point> deadline;; std::this_thread::sleep_for(kRetryPause)) {

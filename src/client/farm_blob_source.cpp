@@ -15,7 +15,7 @@ using namespace std::chrono_literals;
 constexpr size_t kChunksInFlight = 8;
 constexpr uint64_t kChunksForEachLane = 4;
 constexpr uint32_t kCopiesTried = 3;
-// Together, long enough for the leader to notice a dead worker.
+// All the tries together last long enough for the leader to notice a dead worker.
 constexpr int kTries = 40;
 constexpr auto kRetryPause = 250ms;
 

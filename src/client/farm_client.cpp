@@ -19,10 +19,11 @@ constexpr auto kConnectTimeout = 2s;
 constexpr auto kAnswerTimeout = 40s;  // A leader answers within half a minute.
 constexpr auto kProbeInterval = 600ms;
 constexpr auto kProbeTimeout = 2s;
-// For the requests with which a client follows a frame. They cost little to repeat.
+// This timeout applies to the requests with which a client follows a frame, which are cheap to
+// repeat.
 constexpr auto kShortProbeTimeout = 800ms;
-// For this long after it has failed a probe, a coordinator is sent nothing before a glance
-// succeeds.
+// For this long after a coordinator fails a probe, it gets no request until it passes a quick probe
+// (a glance).
 constexpr auto kSuspicion = 5s;
 constexpr auto kGlanceTimeout = 200ms;
 constexpr int kConnectionsOpenedAhead = 4;  // To each gateway.
@@ -109,9 +110,9 @@ bool FarmClient::open_connections(const std::string& url) {
   return true;
 }
 
-// No one timeout tells a frozen coordinator from a slow disk, so a late answer is awaited only
-// while its coordinator can show, on another connection, that it still leads. A gateway need only
-// answer.
+// No single timeout can tell a frozen coordinator from a slow disk. So the client waits for a late
+// answer only while the coordinator shows, on another connection, that it still leads. For a
+// gateway, any answer to the probe is enough.
 pb::ApiResponse FarmClient::exchange_while_alive(WebClient& connection, const std::string& url,
                                                  const pb::ApiRequest& request) try {
   if (is_suspect(url) && probe(url, kGlanceTimeout) == Presence::kSilent)
@@ -171,7 +172,8 @@ pb::ApiResponse FarmClient::accepted(pb::ApiResponse response) {
   }
 }
 
-// At first it glances at each, or a frozen one that is listed first would hold up every command.
+// The first call probes each coordinator briefly. Otherwise a frozen one that is listed first would
+// hold up every command.
 std::string FarmClient::presumed_leader() {
   const std::lock_guard lock(mutex_);
   if (!leader_.empty()) return leader_;
@@ -182,7 +184,8 @@ std::string FarmClient::presumed_leader() {
   return leader_;
 }
 
-// The turn moves only along the list, so hints that lead nowhere cannot keep any from being tried.
+// Gives up on a coordinator. The listed ones are tried in rotation, and a hint does not advance the
+// rotation, so wrong hints cannot keep any of them from being tried.
 void FarmClient::pass_over(const std::string& url, const std::string& hint) {
   const std::vector<std::string>& listed = options_.farm.coordinators;
   const std::scoped_lock lock(mutex_, idle_mutex_);

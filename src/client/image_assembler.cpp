@@ -43,7 +43,7 @@ std::optional<std::string> ImageAssembler::fetch(const pb::JobInfo& job, uint32_
         std::cmp_less(tile, job.counts_size()) ? job.counts()[static_cast<int>(tile)] : 0;
     return recorded >= least_samples && recorded > samples_[tile];
   };
-  // One lost tile would have its whole batch refused.
+  // Lost tiles are left out, because the farm refuses a whole batch that asks for one.
   std::vector<uint32_t> lost(job.lost_tiles().begin(), job.lost_tiles().end());
   std::ranges::sort(lost);
   std::vector<uint32_t> due;
@@ -104,7 +104,7 @@ void ImageAssembler::take(const pb::TilePixels& pixels, std::span<const uint32_t
   if (outputs_.viewer != nullptr) outputs_.viewer->show(image_, tiles_.rect(tile));
 }
 
-// Of an ordinary picture, this decompresses only about one tile in twenty.
+// For an ordinary picture, the check has seen enough after about one tile in twenty.
 void ImageAssembler::check_darkness(uint32_t tile, ByteView data) {
   if (darkness_.has_seen_enough()) return;
   Image piece = image_.blank(tiles_.rect(tile));

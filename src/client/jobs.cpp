@@ -10,7 +10,7 @@ namespace {
 using namespace std::chrono_literals;
 using Seconds = FarmClient::Seconds;
 
-// Before asking again for the tiles of a finished job that could not be had.
+// The pause before asking again for a finished job's tiles that could not be fetched.
 constexpr Seconds kRetryPause = 50ms;
 
 pb::JobInfo await_news(FarmClient& farm, const pb::JobInfo& job) {

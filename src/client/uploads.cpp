@@ -14,10 +14,11 @@ using Clock = FarmClient::Clock;
 
 constexpr size_t kLanes = 8;
 constexpr auto kIdlePause = 50ms;
-// A farm that answers but makes no headway, as while it gives up on a worker, is waited for this
-// many times as long as one that is silent.
+// A farm may answer but make no progress, as while it gives up on a worker. The client waits this
+// many times as long for it as for a silent farm.
 constexpr double kStallPatience = 4;
-// The farm gives its progress once a round, so bytes sent stand in for it. The rest is its copying.
+// The farm reports progress only once a round, so this share of the progress is measured by the
+// bytes sent. The rest is the farm's own copying.
 constexpr double kSendingShare = 0.9;
 
 class BlobsInMemory final : public BlobSource {
@@ -54,7 +55,8 @@ class Uploader {
         on_progress_(std::move(on_progress)),
         progress_a_byte_(scene_bytes > 0 ? kSendingShare / static_cast<double>(scene_bytes) : 0) {}
 
-  // It gives up, with the answer, if that wants a blob of which `lacks` is true.
+  // Repeats the request, and uploads the blobs that each answer wants, until it wants none. Returns
+  // early if it wants a blob for which `lacks` is true.
   pb::ApiResponse repeat_until_content(
       const pb::ApiRequest& request, const std::function<bool(const pb::WantedBlob&)>& lacks = {}) {
     for (Clock::time_point last_headway = Clock::now();;) {

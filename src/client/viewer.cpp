@@ -23,7 +23,8 @@ constexpr uint32_t kTileSide = 64;
 constexpr size_t kMostPictures = 2;
 constexpr auto kBetweenRounds = 100ms;
 constexpr auto kBetweenTries = 1s;
-// A render that ends sooner waits for the first try, which may never be answered.
+// A render that ends sooner than this still waits this long for the first attempt to connect, which
+// may never be answered.
 constexpr auto kTimeToConnect = 1s;
 constexpr auto kTimeToCatchUp = 2s;
 
@@ -31,16 +32,16 @@ struct Picture {
   std::string name;
   Image image;
   TileGrid grid{image.window, kTileSide};
-  bool is_created = false;   // In the viewer.
-  std::set<uint32_t> stale;  // The tiles that differ there.
-  uint32_t next = 0;         // A round goes through them in order, so that none is starved.
+  bool is_created = false;   // Whether the viewer has this image.
+  std::set<uint32_t> stale;  // The tiles that the viewer has an older version of.
+  uint32_t next = 0;         // Each round sends tiles in order, so that none is starved.
 
   bool is_sent() const { return is_created && stale.empty(); }
   void start_again() {
     is_created = false;
     for (uint32_t tile = 0; tile < grid.count(); ++tile) stale.insert(tile);
   }
-  // Empty at the end of a round.
+  // Returns an empty packet at the end of a round.
   Bytes next_packet() {
     if (!is_created) {
       is_created = true;
@@ -74,7 +75,7 @@ class Viewer::Link {
 
  private:
   void connect_and_send(const HostPort& address);
-  // Waits for one. Empty at the end.
+  // Waits for a packet. Returns an empty one when the viewer is being closed.
   Bytes next_packet();
   void enter(State next) {
     state = next;

@@ -11,7 +11,7 @@ namespace {
 
 // Below this depth every split is by count, which needs at most 28 more levels.
 constexpr int kHeuristicDepth = kMaxBvhDepth - 30;
-// What a split may cost, as a share of leaving the node whole.
+// A split is made only if it costs less than this share of leaving the node whole.
 constexpr float kWorthwhile = 0.9f;
 
 struct Bounds {
@@ -45,7 +45,7 @@ struct Binning {
 struct Split {
   float cost = kInfinity;
   int axis = 0;
-  int bin = 0;  // The first on the right.
+  int bin = 0;  // The first bin on the right of the split.
 };
 
 template <Heuristic kHeuristic>

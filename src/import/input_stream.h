@@ -22,7 +22,7 @@ class InputStream {
     if (end_ - begin_ < count) refill();
     return {window_.get() + begin_, end_ - begin_};
   }
-  // No more than the last `peek` gave.
+  // `count` must be no more than the last `peek` gave.
   void skip(size_t count) { begin_ += count; }
 
   uint64_t offset() const { return window_offset_ + begin_; }

@@ -8,11 +8,11 @@
 
 namespace ferry {
 
-// Of all that decides how the material looks; so not of its name.
+// Hashes all that decides how the material looks, which leaves out its name.
 uint64_t hash_material(const Material& material);
 
-// Stands in front of a sink and sums up the geometry, materials and textures, in a way that does
-// not depend on their order. Files with equal digests differ only in their shots.
+// Wraps a sink and hashes the geometry, materials and textures that pass through, in a way that
+// does not depend on their order. Files with equal digests differ only in their shots.
 class SceneDigest final : public SceneSink {
  public:
   enum class Mode {

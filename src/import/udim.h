@@ -17,7 +17,8 @@ inline constexpr int kUdimColumns = 10;
 // Whether the file's own name has <UDIM>, <udim> or %(UDIM)d where a tile's number goes.
 bool names_udim_set(const std::filesystem::path& path);
 
-// Of the files that such a name stands for. The second throws BadInput if there is none.
+// These look for the files that such a name stands for. The second throws BadInput if there is
+// none.
 bool has_udim_tiles(const std::filesystem::path& path);
 std::map<UdimNumber, std::filesystem::path> find_udim_tiles(const std::filesystem::path& path);
 

@@ -19,7 +19,7 @@ class LiveServer {
 
   // The secret is in the fragment, which a browser sends to nobody.
   std::string url() const;
-  // Answers the requests for news that have waited long. To be called at least once a second.
+  // Answers the long polls that have waited too long. Call it at least once a second.
   void release_old_waiters();
 
  private:

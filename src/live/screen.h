@@ -29,7 +29,7 @@ class Screen {
   const Layer& frame() const { return frame_; }
   const Layer& region() const { return region_; }
   const std::set<std::string>& soloed() const { return soloed_; }
-  // In which the pictures are to be developed.
+  // Returns the mix in which the pictures are to be developed.
   Mix mix() const;
 
  private:

@@ -10,7 +10,8 @@ namespace {
 using asio::ip::tcp;
 
 constexpr Duration kAcceptPause = 100ms;
-constexpr int kSilenceSeconds = 3;  // After which it is handed over all the same.
+// A connection that sends nothing for this long is accepted all the same.
+constexpr int kSilenceSeconds = 3;
 
 // A peer that lost its power is forgotten after a minute.
 constexpr int kQuietSeconds = 30;
@@ -27,7 +28,7 @@ Acceptor::Acceptor(asio::io_context& loop, const HostPort& bind_to, std::optiona
              .resolve(bind_to.host, std::to_string(bind_to.port), tcp::resolver::numeric_service)
              .begin();
     acceptor_.open(local.protocol());
-    // Or a child would keep the port.
+    // Otherwise a child process would keep the port open.
     ::fcntl(acceptor_.native_handle(), F_SETFD, FD_CLOEXEC);
     set_option(acceptor_, IPPROTO_TCP, TCP_DEFER_ACCEPT, kSilenceSeconds);
     // Connections inherit these.
@@ -52,11 +53,12 @@ void Acceptor::open(Handlers handlers) {
   accept_next();
 }
 
-// One a turn, so that a flood of them cannot keep the loop from its other work.
+// Accepts one connection in each turn of the loop, so that a flood cannot starve its other work.
 void Acceptor::accept_next() {
   acceptor_.async_accept(lifetime_.guard([this](std::error_code error, tcp::socket socket) {
     if (error) {
-      // Out of descriptors or memory. The connection stays queued, so trying at once would spin.
+      // The process is out of descriptors or memory. The connection stays queued, so retrying at
+      // once would spin.
       handlers_.on_trouble(error.message());
       pause_.expires_after(kAcceptPause);
       pause_.async_wait(lifetime_.guard([this](std::error_code) { accept_next(); }));

@@ -28,7 +28,7 @@ std::string pem_from(Write write) {
   return {text, size};
 }
 
-// With no issuer, it signs itself.
+// The certificate is self-signed if there is no issuer.
 CertifiedKey issue(const std::string& title, int years, const Extensions& extensions,
                    const CertifiedKey* issuer) {
   const auto key = owned(EVP_PKEY_Q_keygen(nullptr, nullptr, "EC", "P-256"), EVP_PKEY_free);
@@ -44,7 +44,7 @@ CertifiedKey issue(const std::string& title, int years, const Extensions& extens
   checked(X509_NAME_add_entry_by_txt(X509_get_subject_name(issued.get()), "CN", MBSTRING_ASC,
                                      bytes_of(name).data(), static_cast<int>(name.size()), -1, 0));
   checked(X509_set_issuer_name(issued.get(), X509_get_subject_name(signer.get())));
-  // From yesterday, since clocks differ.
+  // It is valid from yesterday, since clocks differ.
   checked(X509_time_adj_ex(X509_getm_notBefore(issued.get()), -1, 0, nullptr));
   checked(X509_time_adj_ex(X509_getm_notAfter(issued.get()), 365 * years, 0, nullptr));
   checked(X509_set_pubkey(issued.get(), key.get()));

@@ -13,13 +13,14 @@ namespace {
 
 using asio::ip::tcp;
 
-// For a connection to be made, and for a peer to take any of what waits for it.
+// How long a connection may take to be made, and how long a peer may go without reading queued
+// data.
 constexpr std::chrono::milliseconds kPatience = 4s;
 constexpr Duration kRedialPause = 100ms;
 constexpr Duration kSweepPeriod = 1s;
 constexpr int kLargestSegment = 65535;
 
-// Nothing unless the address is in numbers, and so needs no name server.
+// Returns nothing unless the address is numeric, and so needs no DNS lookup.
 std::optional<tcp::endpoint> numeric_endpoint(const HostPort& address) {
   std::error_code not_numeric;
   const asio::ip::address host = asio::ip::make_address(address.host, not_numeric);
@@ -62,7 +63,7 @@ void Dialler::send(const Address& to, Bytes message) {
 void Dialler::disconnect(const Address& to) {
   const auto found = links_.find(to);
   if (found == links_.end()) return;
-  // A reset, so that the kernel too lets go of what it holds.
+  // Closes with a reset, so that the kernel frees its buffers too.
   set_option(found->second.socket, SOL_SOCKET, SO_LINGER, linger{1, 0});
   backlog_ -= found->second.backlog;
   links_.erase(found);
@@ -73,7 +74,7 @@ size_t Dialler::backlog(const Address& to) const {
   return found != links_.end() ? found->second.backlog : 0;
 }
 
-// After the pause it is dialled, or forgotten if nothing has been sent.
+// After the pause the link is dialled, or is forgotten if nothing has been sent on it.
 Dialler::Link& Dialler::add_link(const Address& to, Duration pause) {
   Link& link = links_.try_emplace(to, runtime_.loop(), to).first->second;
   runtime_.after(pause, link.lifetime.guard([this, &link] {
@@ -99,7 +100,7 @@ void Dialler::dial(Link& link) {
       }));
 }
 
-// Tries each in turn.
+// Tries each endpoint in turn.
 void Dialler::connect(Link& link, Endpoints endpoints) {
   if (endpoints.empty()) return fail(link);
   const tcp::endpoint first = endpoints.front();
@@ -210,7 +211,8 @@ void Dialler::keep_unsent(Link& link, ByteView bytes) {
   link.unsent = Bytes(bytes.begin(), bytes.end());
 }
 
-// TCP_USER_TIMEOUT covers a peer that is gone. This also covers one that has stopped reading.
+// TCP_USER_TIMEOUT detects a peer that is gone. This deadline also detects one that has stopped
+// reading.
 void Dialler::set_deadline(Link& link) {
   link.deadline.expires_after(kPatience);
   link.deadline.async_wait(link.lifetime.guard([this, &link](std::error_code cancelled) {

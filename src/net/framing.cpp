@@ -8,7 +8,8 @@
 namespace ferry {
 namespace {
 
-// Of the frame that starts there, as far as is known: until its length is whole, that of a length.
+// Returns the size of the frame that begins at `start`. Until its length prefix has arrived whole,
+// returns the size of a prefix.
 size_t frame_size(ByteView start) {
   FrameLength length = 0;
   if (start.size() >= sizeof(length)) std::memcpy(&length, start.data(), sizeof(length));

@@ -19,7 +19,7 @@ std::string identity_of(std::string_view rule, const Address& address) {
 
 }  // namespace
 
-// What OpenSSL calls: a BIO over the session's input and output, and the lookups of the key.
+// OpenSSL's callbacks: a BIO over the session's input and output, and the lookups of the key.
 struct TlsSession::Callbacks {
   static TlsSession& session_of(BIO* bio) { return *static_cast<TlsSession*>(BIO_get_data(bio)); }
 

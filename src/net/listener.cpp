@@ -42,7 +42,7 @@ void Listener::admit(tcp::socket socket, const std::string& from) {
   read(connection);
 }
 
-// One buffer a turn, so that no peer can keep the others waiting.
+// Reads one buffer in each turn of the loop, so that no peer can keep the others waiting.
 void Listener::read(Place connection) {
   const ssize_t count = recv(connection->socket.native_handle(), buffer_.data(), buffer_.size(), 0);
   if (count == 0 || (count < 0 && errno != EAGAIN && errno != EINTR)) {

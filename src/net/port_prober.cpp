@@ -45,7 +45,7 @@ void PortProber::probe(const Address& to, std::function<void(bool)> done) {
 void PortProber::connect(const std::shared_ptr<Probe>& probe,
                          const tcp::resolver::results_type& endpoints) {
   auto judge = lifetime_.guard([probe](std::error_code error) {
-    // To have run out of descriptors says nothing against the peer.
+    // Running out of descriptors here is no evidence that the peer is down.
     if (!error || error == asio::error::no_descriptors) return probe->finish(true);
     if (++probe->failures == probe->sockets.size()) probe->finish(false);
   });

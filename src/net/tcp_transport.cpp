@@ -10,8 +10,8 @@
 namespace ferry {
 namespace {
 
-// For one end of one connection. The kernel doubles it for its own records. Left alone it would
-// grow to megabytes, all of which count against a worker.
+// Returns the socket buffer's size for one end of one connection. The kernel doubles it for its own
+// records. By default it would grow to megabytes, all of which count against a worker's memory.
 int buffer_bytes(uint64_t socket_bytes) {
   return static_cast<int>(
       std::clamp(socket_bytes / (2 * 128) / 2, 16 * kKilobyte, 128 * kKilobyte));

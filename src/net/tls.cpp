@@ -9,9 +9,10 @@
 namespace ferry {
 namespace {
 
-// For TLS 1.2, which is the newest that etcd 3.4 speaks.
+// These are for TLS 1.2, which is the newest that etcd 3.4 speaks.
 constexpr const char* kCiphers = "ECDHE+AESGCM:ECDHE+CHACHA20";
-// Left to choose, a stranger could have each handshake cost many times as much.
+// If any group were allowed, an attacker could choose one that makes each handshake cost many times
+// as much.
 constexpr const char* kKeyExchanges = "X25519:P-256";
 
 template <typename Read, typename Free>

@@ -10,7 +10,7 @@ struct PageFile {
   std::string_view text;
 };
 
-// Those of the folder files/, which the build puts into the program.
+// Returns the files of the folder files/, which the build embeds in the program.
 std::span<const PageFile> page_files();
 
 }  // namespace ferry

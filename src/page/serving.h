@@ -14,12 +14,12 @@ WebResponse response_with(const PageFile& file);
 // Its headers tell a browser to keep no copy, and to let no other site show or run it.
 WebResponse private_response(int status, std::string body, const std::string& media_type);
 
-// Whether a browser sent it for a page that is not this server's own. It would add its user's
-// password to such a request, and can reach its machine's loopback.
+// Whether a browser sent the request for another site's page (cross-site request forgery). A
+// browser adds its user's password to such a request, and can reach its machine's loopback.
 bool is_from_another_site(const RequestHead& head);
 
-// Whether the client knows that it is talking to loopback. If not, it may be a browser that was
-// given a loopback address for someone else's name, and takes this server for that site's own.
+// Whether the Host header names loopback. If not, this may be DNS rebinding: a browser was given a
+// loopback address for another site's name, and takes this server for that site.
 bool is_addressed_to_loopback(const RequestHead& head);
 
 }  // namespace ferry

@@ -10,7 +10,7 @@ constexpr uint64_t kParsingFactor = 6;
 constexpr uint64_t kTileRecordBytes = 160;
 constexpr uint64_t kLeastKeptTiles = 1
                                      << 13;   // A 4K frame, which the program's share has room for.
-constexpr uint64_t kMostKeptTiles = 1 << 20;  // A whole plan is one message.
+constexpr uint64_t kMostKeptTiles = 1 << 20;  // A whole plan must fit in one message.
 
 }  // namespace
 

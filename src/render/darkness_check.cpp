@@ -11,7 +11,7 @@ namespace {
 // A PNG shows this as 2 of 255.
 constexpr float kBlack = 0.003f;
 constexpr float kMiddleGray = 0.18f;
-// A picture is dark unless one pixel in so many is lit, so a small lamp in view does not count.
+// A picture is dark unless one pixel in this many is lit, so a small lamp in view does not count.
 constexpr uint64_t kOneLitIn = 20;
 
 }  // namespace
@@ -57,7 +57,7 @@ std::string DarknessCheck::warning() const {
          "lights may be inside an object, or an area light may face away.";
 }
 
-// What one surface pixel in kOneLitIn reaches.
+// Returns the brightness that one surface pixel in kOneLitIn reaches.
 float DarknessCheck::bright_level() const {
   uint64_t brighter = lit_surfaces_;
   for (auto level = dark_levels_.rbegin(); level != dark_levels_.rend(); ++level) {

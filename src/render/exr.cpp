@@ -113,7 +113,7 @@ void add_color_space(const ColorSpaceFacts& space, Imf::Header& header) {
 Imf::Header header_of(const Image& image) {
   Imf::Header header(box_of({0, 0, image.width, image.height}),
                      box_of(image.window, image.overscan));
-  // Zip is 30% smaller, and takes four times as long: journal/exr-output.md.
+  // Zip would be 30% smaller, but takes four times as long (journal/exr-output.md).
   header.compression() = Imf::RLE_COMPRESSION;
   add_color_space(image.converted_to.value_or(facts_of(image.color_space)), header);
   for (const auto& [name, values] : image.channels) {
@@ -130,7 +130,7 @@ Imf::Header header_of(const Image& image) {
   return header;
 }
 
-// With room for the pixels.
+// Returns an image with the header's channels, and with room for the pixels.
 Image image_of(const Imf::Header& header) {
   if (header.displayWindow().min != Imath::V2i(0, 0))
     throw BadInput("its display window does not start at 0,0");

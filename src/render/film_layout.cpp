@@ -8,7 +8,7 @@ namespace {
 using Source = FilmLayout::Channel::Source;
 
 constexpr uint32_t kAlpha = 3;
-// From the first sum of the passes.
+// These are offsets from the first sum of the passes.
 constexpr uint32_t kDiffuse = 0;
 constexpr uint32_t kSpecular = 3;
 constexpr uint32_t kSumsOfPasses = 6;

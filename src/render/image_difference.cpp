@@ -36,7 +36,7 @@ ChannelDifference compare(std::span<const float> a, std::span<const float> b,
   return difference;
 }
 
-// As the file has it, with the frame's top left at zero.
+// Returns the window in the file's coordinates, where the frame's top left is zero.
 std::array<int64_t, 4> data_window(const Image& image) {
   const int64_t left = image.overscan[0];
   const int64_t top = image.overscan[1];

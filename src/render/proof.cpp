@@ -65,7 +65,7 @@ std::vector<uint16_t> PreviewEncoder::print(const TileSums& tile, uint32_t sampl
   return values;
 }
 
-// A square is developed as one pixel that has all their samples.
+// Each square of pixels is developed as one pixel that has all their samples.
 std::vector<Rgb> PreviewEncoder::means(const TileSums& tile, uint32_t samples) const {
   const PixelRect& rect = tile.rect();
   const TileGrid squares({0, 0, rect.width(), rect.height()}, step_);

@@ -16,7 +16,7 @@ namespace {
 
 constexpr uint64_t kPathsPerTile = 16384;
 constexpr uint64_t kPathsPerTileOfACrop = 256;
-// Code that has not run yet, and the threads' stacks, tiles and heaps.
+// The allowance for code that has not run yet, and for the threads' stacks, tiles and heaps.
 constexpr uint64_t kUncountedMemory = 12 * kMegabyte;
 
 struct Budgets {

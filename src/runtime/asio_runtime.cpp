@@ -30,7 +30,7 @@ struct AsioRuntime::Parts {
   Log log;
   std::mt19937_64 chance = seeded_by_the_system();
   asio::io_context loop{1};
-  // One alarm serves all the timers, so that one which is not the earliest costs no system call.
+  // One system timer serves all the timers, so setting any but the earliest costs no system call.
   asio::steady_timer alarm{loop};
   std::multimap<Instant, Task> timers;
   asio::thread_pool compute;

@@ -19,7 +19,7 @@ std::string as_text(const LogEntry& entry, uint64_t skipped) {
   return skipped == 0 ? line : fmt::format("{} (and {} like it before)", line, skipped);
 }
 
-// Without the opening brace, which the pattern has.
+// Leaves out the opening brace, which the logger's pattern supplies.
 std::string as_json(const LogEntry& entry, uint64_t skipped, const std::string& role,
                     const std::string& node) {
   using Json = nlohmann::ordered_json;

@@ -22,8 +22,8 @@ void RegionPool::keep_to_budget() {
   if (bytes_ > budget_) evict();
 }
 
-// Many at a time, because every eviction makes each reader look its regions up again. That is also
-// how the pool learns which are still in use.
+// Evicts many regions at a time, because every eviction makes each reader look its regions up
+// again. That is also how the pool learns which are still in use.
 void RegionPool::evict() {
   struct Resident {
     uint64_t last_use;
@@ -38,8 +38,8 @@ void RegionPool::evict() {
     }
   }
   std::ranges::sort(residents, {}, &Resident::last_use);
-  // What is evicted beyond need is read again if the scene uses all its regions, so a lone scene
-  // gives up little. One that is displacing another makes its room in fewer steps.
+  // A region that is evicted needlessly must be read again, so a scene that is alone evicts little.
+  // A scene that is displacing another evicts more at each step.
   const uint64_t slack = budget_ / (caches_.size() > 1 ? 8 : 64);
   for (const Resident& resident : residents) {
     if (bytes_ <= budget_ - slack) break;
@@ -179,7 +179,7 @@ void RegionCache::charge_for(std::vector<uint32_t> assets) {
   charged_assets_ = std::move(assets);
 }
 
-// The budget is kept by the sizes in the index, which came from a client.
+// The budget relies on the sizes in the index, which came from a client, so each is checked.
 Bytes RegionCache::read_sized(const BlobId& id, uint64_t bytes, const Read& read) const {
   Bytes blob = read(id);
   if (blob.size() > bytes) throw BadInput("{}: is bigger than the index says", blobs_.name_of(id));

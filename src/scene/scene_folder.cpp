@@ -27,7 +27,7 @@ void make_folder(const fs::path& path) {
   if (error) throw Failure("{}: cannot make the folder: {}", path.string(), error.message());
 }
 
-// Where a new scene may go: nowhere that holds anything but an older scene.
+// A new scene may replace an older scene, but nothing else.
 fs::path checked_destination(const fs::path& given) {
   fs::path folder = fs::weakly_canonical(fs::absolute(given));
   if (!folder.has_filename()) folder = folder.parent_path();
@@ -44,7 +44,7 @@ fs::path checked_destination(const fs::path& given) {
   return folder;
 }
 
-// One call for all the blobs, where a sync of each would take longer than writing them.
+// Syncs all the blobs with one call. A sync of each would take longer than writing them.
 void sync_file_system(const fs::path& folder) {
   const int descriptor = ::open(folder.c_str(), O_RDONLY | O_CLOEXEC);
   const int error = descriptor >= 0 && ::syncfs(descriptor) == 0 ? 0 : errno;
@@ -119,7 +119,7 @@ BlobId SceneFolderWriter::commit(const std::string& name, SceneDescription scene
           bytes_of(manifest.dump(2, ' ', false, nlohmann::json::error_handler_t::replace) + "\n"));
   sync_file_system(draft_.path());
 
-  // An older scene swaps into the draft's place, and goes with it.
+  // An older scene is swapped into the draft's place, and is deleted with the draft.
   const bool swapped =
       fs::exists(checked_destination(folder_)) &&
       ::renameat2(AT_FDCWD, draft_.path().c_str(), AT_FDCWD, folder_.c_str(), RENAME_EXCHANGE) == 0;

@@ -7,7 +7,7 @@ namespace ferry {
 namespace {
 
 constexpr std::string_view kTag = "FerryIx4";
-// The same, but that its light table names no objects.
+// The older format differs only in that its light table names no objects.
 constexpr std::string_view kOlderTag = "FerryIx3";
 
 struct Header {
@@ -38,7 +38,8 @@ Tables make_tables(ScenePart& whole) {
       throw BadInput("the scene's parts have two assets with the key {:016x}", asset.key);
   }
 
-  // Of the regions that use an asset, its home is drawn by lot, so that shared ones spread out.
+  // An asset is stored with one of the regions that use it, chosen at random so that shared assets
+  // spread out.
   std::vector<uint64_t> best_draws(tables.assets.size());
   for (RegionSummary& region : whole.regions) {
     const auto first = static_cast<uint32_t>(tables.companions.size());

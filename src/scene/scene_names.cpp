@@ -4,7 +4,7 @@
 
 namespace ferry {
 
-// Each is its length in a byte, and then its text.
+// Each name is stored as its length in a byte, and then its text.
 NameList::NameList(SectionReader& reader) {
   for (std::string_view rest = text_of(reader.next_bytes()); !rest.empty();) {
     const size_t length = static_cast<uint8_t>(rest[0]);

@@ -4,7 +4,7 @@ namespace ferry::simulator {
 namespace {
 
 constexpr Duration kPatience = 12s;
-// What Coordinator::handle promises, by a clock that may be slow.
+// The time within which Coordinator::handle promises an answer, with a margin for a slow clock.
 constexpr Duration kAnswerLimit = 34s;
 
 pb::ApiResponse no_answer() {

@@ -46,7 +46,7 @@ std::string Hoarder::unfilled() const {
       throw Violation("{} shots have filled the disk of {}", accepted_, worker->name);
   }
   if (is_submitting_) return fmt::format("{} shots were accepted: {}", accepted_, last_heard_);
-  // Each takes two copies, and the farm may leave some of its room unused.
+  // Each shot takes two copies, and the farm may leave some of its room unused.
   if (accepted_ < used_before_.size() * kRoomForShots / kShotBytes / 4)
     throw Violation("only {} shots were accepted: {}", accepted_, last_heard_);
   return {};

@@ -11,7 +11,7 @@ std::vector<Ledger::Item> Ledger::items_in(const std::string& file, ByteView con
   std::vector<Item> items;
   if (!file.starts_with("tiles/")) return items;
   try {
-    // A count, that many rows, their checksum, and the states.
+    // A file of tile states has a count, that many rows, their checksum, and the states.
     constexpr size_t kRowBytes = sizeof(TileStateName) + sizeof(uint64_t);
     ByteReader reader(content);
     ByteReader rows(reader.take(min<uint64_t>(reader.get<uint64_t>(), content.size()) * kRowBytes));
@@ -22,7 +22,7 @@ std::vector<Ledger::Item> Ledger::items_in(const std::string& file, ByteView con
         items.push_back(tile_state(job_number(name.job), name.tile, name.samples));
     }
   } catch (const BadInput&) {
-    // The rest was cut off.
+    // The rest of the file was truncated.
   }
   return items;
 }

@@ -21,7 +21,7 @@ struct Options {
   bool verbose = false;
 };
 
-// In memory that the seeds' processes share.
+// These totals are in memory that the seeds' processes share.
 struct Totals {
   std::atomic<uint64_t> events;
   std::atomic<int64_t> microseconds;
@@ -67,7 +67,7 @@ uint64_t count_failures(const Options& options, Totals& totals) {
 }
 
 int run(const Options& options) {
-  // Once, before the processes part: bad options are refused, and the scenes are baked.
+  // This runs once before forking, to refuse bad options and to bake the scenes.
   options.first.scenario();
   toy_scenes();
   void* shared =

@@ -134,7 +134,8 @@ void Nemesis::inflict(Fault fault, Machine& worker, Machine& leader) {
   }
 }
 
-// One worker's trouble outlasts the storm, so the farm must get round it and cannot sit it out.
+// Gives one worker a fault that outlasts the others, so the farm must work around it and cannot
+// wait it out.
 void Nemesis::cast_out(Machine& worker) {
   const std::vector<Machine*> workers = farm_.remaining(kWorker);
   if (farm_.outcast != nullptr || workers.size() < 2) return;
@@ -155,8 +156,8 @@ void Nemesis::cast_out(Machine& worker) {
   worker.disk.set_failing(kind == 6);
   worker.hardware.slowness = kind == 7 ? kSlowness : 1;
   if (kind == 7) {
-    // A turn takes as long however few its rays, and retries make turns of one or two. With turns
-    // of seconds, a frame would take hours.
+    // A simulated turn takes the same time however few rays it has, and retries make turns of one
+    // or two. If turns took seconds, a frame would take hours.
     for (Machine* any : workers)
       any->hardware.compute_time = std::min<Duration>(any->hardware.compute_time, 20ms);
   }
@@ -167,7 +168,7 @@ void Nemesis::cast_out(Machine& worker) {
   };
 }
 
-// Now and then it stays hung after the storm, as the outcast.
+// Now and then the disk stays hung after the other faults end, and its worker is the outcast.
 void Nemesis::hang_disk(Machine& worker) {
   if (!worker.running || !worker.disk.latency.is_sound()) return;
   const uint32_t kind = timeline_.random().below(4);
@@ -212,7 +213,7 @@ void Nemesis::crash_in_write(Machine& machine) {
   });
 }
 
-// The studio buys another if it must, to keep two failure domains.
+// Another worker is added if that is needed to keep two failure domains.
 void Nemesis::lose_worker(Machine& machine) {
   farm_.lose(machine);
   const auto has_two_domains = [&] {
@@ -225,7 +226,7 @@ void Nemesis::lose_worker(Machine& machine) {
   }
 }
 
-// Every worker that has one region, at once.
+// Takes down, at the same moment, every worker that holds one region.
 void Nemesis::lose_region() {
   const std::span<const ToyScene> scenes = toy_scenes();
   const auto regions = timeline_.one_of(scenes).index->regions();
@@ -297,7 +298,7 @@ Network::Hosts Nemesis::hosts_of(Machine::Role role) {
   return hosts;
 }
 
-// Often the leader alone, or one other.
+// Picks hosts at random, with a bias towards the leader alone or any single machine.
 Network::Hosts Nemesis::some_hosts() {
   Random& random = timeline_.random();
   if (random.chance(0.25f)) return {farm_.leader().name};

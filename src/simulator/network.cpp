@@ -50,7 +50,7 @@ class SimulatedTransport::Link : public std::enable_shared_from_this<Link> {
     if (messages_.size() == 1) carry_at(messages_.front().due);
   }
 
-  // The sender lets go of it. Some of what the socket held is already on its way.
+  // Called when the sender closes the link. Some of what the socket held is already on its way.
   void abandon() {
     size_t kept = 0;
     for (size_t bytes = 0; kept < messages_.size() && timeline_.random().chance(0.7f); ++kept) {

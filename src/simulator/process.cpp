@@ -71,7 +71,7 @@ void Process::occupy_loop(Duration time) {
   if (pools_[static_cast<size_t>(Pool::kCompute)].busy == hardware_.threads) taken_by_loop_ += time;
 }
 
-// Gives the time that the work takes.
+// Does the work now, and returns the simulated time that it takes.
 Duration Process::work_at_once(const Task& work, Duration typical) {
   spent_.reset();
   work();

@@ -50,7 +50,7 @@ Scenario draw(uint64_t seed) {
   return scenario;
 }
 
-// Big jobs on a small, slow farm, so that they last.
+// Puts big jobs on a small, slow farm, so that they last.
 void make_a_flood(Scenario& scenario) {
   scenario.has_flood = true;
   scenario.generates_harbor = false;

@@ -74,7 +74,7 @@ void Wrangler::change_worker(const pb::WorkerInfo& worker) {
   send(nullptr, request);
 }
 
-// A farm that knows only two workers is promised less.
+// A farm that knows only two workers has weaker promises.
 bool Wrangler::may_forget(const std::string& name) {
   const auto stays = [&](const pb::WorkerInfo& other) {
     return other.name() != name && !forgotten_.contains(other.name());
@@ -84,7 +84,7 @@ bool Wrangler::may_forget(const std::string& name) {
   return true;
 }
 
-// This is no fault, so every promise must hold as if nothing had happened.
+// Retiring a worker is not a fault, so every promise must hold as if nothing had happened.
 void Wrangler::retire(const std::string& name) {
   Machine& machine = *std::ranges::find(farm_.machines(), name, &Machine::name);
   std::set<std::string> domains;

@@ -213,7 +213,8 @@ void BlobStore::report_all_again() {
   for (const auto& entry : doubted_) unreported_.insert(entry.first);
 }
 
-// Damage comes in clusters. Found only by rays, it would pause a job once for each blob.
+// Damage comes in clusters, so all blobs are checked again. If each were found only when rays
+// needed it, a job would pause once for each.
 void BlobStore::distrust_all() const {
   if (!unread_.empty()) return;
   for (const auto& entry : listed_) unread_.insert(entry.first);
@@ -231,7 +232,8 @@ bool BlobStore::scrub() {
   const uint64_t size = listed_.contains(id) ? listed_[id] : doubted_[id];
   lock.unlock();
 
-  // A disk that fails to read at all throws. Its blob may yet be the last copy, so it stays.
+  // A disk that fails to read at all throws. The blob may still be the last copy, so it is not
+  // deleted.
   bool intact = false;
   try {
     intact = matches(final_name(id), id, size, {});
@@ -320,7 +322,8 @@ void BlobStore::drop_stalled_uploads() {
   arriving_.clear();
 }
 
-// With the bytes of `in_place` for those of the file, since a second read might give others.
+// Hashes the file, but uses the bytes of `in_place` for the range that they cover, since a second
+// read might give different ones.
 bool BlobStore::matches(const std::string& file, const BlobId& id, uint64_t size,
                         const Part& in_place) const {
   BlobHasher hasher;

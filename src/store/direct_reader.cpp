@@ -20,7 +20,8 @@ namespace {
 constexpr size_t kBlockBytes = 4 * kKilobyte;
 // A read of this much costs about the same as one of a block.
 constexpr size_t kMaxRunBytes = 32 * kKilobyte;
-// All the processes of a machine share 65,536.
+// The queue is short because all the processes of a machine share a limit of 65,536
+// (fs.aio-max-nr).
 constexpr size_t kRunsAtOnce = 32;
 
 uint64_t end_of(const Disk::Piece& piece) { return piece.offset + piece.into.size(); }

@@ -9,11 +9,11 @@ namespace {
 
 using nlohmann::json;
 
-// For a thread to be free, for a connection, and for each silence on it.
+// The timeout for getting a thread, for connecting, and for each silence on a connection.
 constexpr Duration kPatience = 1500ms;
 constexpr Duration kLongestRest = 1s;
-// A slow cluster gets so many times as long as it has lately taken. The limit is under the time
-// after which a leader that cannot write is replaced.
+// For a slow cluster, the timeout is this many times its slowest recent answer. The cap is below
+// the time after which a leader that cannot write is replaced.
 constexpr int kTimesTheSlowest = 4;
 constexpr Duration kMostPatienceWhenSlow = 4s;
 constexpr size_t kMaxPatienceFactor = 6;
@@ -60,12 +60,13 @@ std::string encode(const Transaction& transaction) {
   for (const std::string& prefix : transaction.read_prefixes) {
     add("success", "request_range", range_of(prefix));
   }
-  // Given no operation at all, a member would judge the condition by its own, perhaps stale, copy.
+  // If a transaction has no operation, a member evaluates its condition on its own copy, which may
+  // be stale. So each gets a dummy read.
   add("failure", "request_range", {{"key", to_base64("-")}, {"count_only", true}});
   return request.dump();
 }
 
-// The gateway leaves out every field that is false or empty.
+// etcd's JSON gateway leaves out every field that is false or empty.
 TransactionOutcome decode(const std::string& body) try {
   json answer = json::parse(body);
   if (!answer.contains("header")) throw Failure("its answer is not etcd's");

@@ -32,7 +32,8 @@ constexpr size_t kLeastFlushedBytes = 256 * kKilobyte;
   throw Failure("{}: cannot {}: {}", path.string(), action, error.message());
 }
 
-// Only absence is BadInput. A caller may delete such a file, so lack of descriptors must not be.
+// Only a missing file is BadInput. A caller may delete a file that gives BadInput, so running out
+// of descriptors must not give it.
 File open_file(const fs::path& path, int flags) {
   const int descriptor = open(path.c_str(), flags | O_CLOEXEC, 0666);
   if (descriptor >= 0) return {path, descriptor};
@@ -71,9 +72,9 @@ uint64_t volume_of(const File& file) {
   return hash_of(hash_text(boot), status.st_dev);
 }
 
-// Reads all but the last blocks of a big range past the page cache, and says how many bytes
-// that was. Whole blocks are read to an aligned place within the range, and then moved down. If the
-// file system will not do it, or anything else is wrong, all is left.
+// Reads all but the last blocks of a big range with direct I/O, and returns how many bytes that
+// was. Whole blocks are read to an aligned place within the range, and then moved down. On any
+// failure it returns zero, and the caller reads everything.
 size_t read_bulk_directly(const fs::path& path, uint64_t offset, std::span<uint8_t> into,
                           CallTimer::Call& call) {
   if (into.size() < kLeastDirectBytes) return 0;

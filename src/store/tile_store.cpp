@@ -222,10 +222,12 @@ void TileStore::get(const TileStateName& name, std::function<void(State)> done) 
         if (!state && still != entries_.end() && still->second.file == entry.file) {
           runtime_.warn("a state of tile {} is lost: {}", LogField("tile", name.tile),
                         result.value ? "it is damaged" : result.error);
-          // A read that failed says nothing against the file, so it stays to be tried again.
+          // A failed read does not show that the file is damaged, so the file is kept and tried
+          // again.
           if (!result.value && unreadable_.insert(entry.file).second) ++states_in_file_[entry.file];
           drop(still, std::next(still));
-          // Damage seldom comes alone, and what is not found is not repaired.
+          // Damage comes in clusters, and only damage that is found gets repaired, so scrub at
+          // once.
           if (result.value) scrub(kUrgentScrubGap);
         }
         done(state);

@@ -31,7 +31,8 @@ Words reverse_bits(Words x) {
   return Words(_mm256_shuffle_epi8((low_halves(x) << 4 | low_halves(x >> 4)).native(), swap));
 }
 
-// One to one, with the multipliers that Wellons (2018) found to have the least bias.
+// This hash is a bijection. Its multipliers are those that Wellons (2018) found to have the least
+// bias.
 template <typename Word>
 Word stir(Word x) {
   x = (x ^ x >> 16) * 0x7feb352dU;
@@ -39,7 +40,7 @@ Word stir(Word x) {
   return x ^ x >> 16;
 }
 
-// No two pixels of a frame have the same.
+// No two pixels of a frame get the same key.
 template <typename Word>
 Word key_of_pixel(uint64_t seed, Word x, Word y) {
   const uint64_t salt = hash_of(seed);

@@ -27,7 +27,8 @@ void take_sample(int) {
   last_sample = now;
 }
 
-// If the system has no timer to give, the thread's time goes unexplained, and nothing else is lost.
+// If the system cannot give the thread a timer, its time is reported as unexplained, and nothing
+// else is affected.
 class ThreadTimer {
  public:
   ThreadTimer() {

@@ -122,7 +122,8 @@ File AtomicFile::create_draft(const fs::path& path, Drafting drafting) {
 
 void AtomicFile::commit() {
   const fs::path& path = draft_.path();
-  // A link cannot replace a file, so a nameless draft gets the hidden name first.
+  // link() cannot replace a file, so a nameless draft is first linked under a hidden name, and then
+  // renamed.
   const std::string nameless = fmt::format("{}/{}", kOwnDescriptors, draft_.descriptor());
   if (is_nameless_ && ::linkat(AT_FDCWD, nameless.c_str(), AT_FDCWD, draft_name_.path().c_str(),
                                AT_SYMLINK_FOLLOW) != 0) {

@@ -10,7 +10,7 @@
 namespace ferry {
 namespace {
 
-// From here on, a huge page that is barely used wastes little.
+// From this size on, a huge page that is barely used wastes only a small share of the array.
 constexpr size_t kLeastForHugePages = 128 * kMegabyte;
 constexpr size_t kHugePageBytes = 2 * kMegabyte;
 

@@ -80,7 +80,7 @@ double cpu_seconds_used() { return static_cast<double>(std::clock()) / CLOCKS_PE
 
 uint64_t resident_bytes() { return bytes_in_status("VmRSS:"); }
 
-// Not getrusage, whose peak is inherited from the process that started this one.
+// This avoids getrusage, whose peak is inherited from the parent process.
 uint64_t peak_resident_bytes() { return bytes_in_status("VmHWM:"); }
 
 }  // namespace ferry

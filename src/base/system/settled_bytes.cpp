@@ -15,7 +15,7 @@ namespace {
 
 constexpr size_t kPageBytes = 4096;
 constexpr size_t kHugePageBytes = 512 * kPageBytes;
-// Each takes whole pages, which would waste too much of a smaller one.
+// Packed bytes take whole pages, which would waste too much on anything smaller than this.
 constexpr size_t kLeastPacked = 16 * kPageBytes;
 constexpr size_t kStretchBytes = 32 * kHugePageBytes;
 // A fresh huge page can take milliseconds, so threads fill several stretches at once.
@@ -34,7 +34,7 @@ void give_back(uint8_t* start, size_t bytes) {
 
 }  // namespace
 
-// Addresses that are handed out in order, and only once.
+// A range of addresses, which are handed out in order and never reused.
 class SettledBytes::Stretch {
  public:
   explicit Stretch(size_t bytes) : memory_(bytes + 2 * kHugePageBytes) {

@@ -14,12 +14,12 @@ namespace fs = std::filesystem;
 struct OpenDrafts {
   std::mutex mutex;
   std::set<fs::path> paths;
-  // No pid would do: they repeat, in containers every time, and a process that is killed leaves its
+  // Names are random because pids repeat, in containers every time, and a killed process leaves its
   // drafts behind.
   std::random_device names;
 };
 
-// Never destroyed: a signal may come while the process exits.
+// The list is never destroyed, because a signal may come while the process exits.
 OpenDrafts& open_drafts() {
   static auto* const drafts = new OpenDrafts;
   return *drafts;
@@ -51,7 +51,8 @@ void Draft::abandon_all() {
   OpenDrafts& drafts = open_drafts();
   drafts.mutex.lock();
   for (const fs::path& path : drafts.paths) {
-    // Other threads are still writing. Under a new name it can be neither added to nor committed.
+    // Other threads may still be writing. Once the draft is renamed, they can neither add to it nor
+    // commit it.
     const fs::path abandoned = fs::path(path).replace_extension("abandoned");
     std::error_code ignored;
     fs::rename(path, abandoned, ignored);

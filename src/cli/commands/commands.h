@@ -2,9 +2,9 @@
 
 #include <CLI/CLI.hpp>
 
-// Each adds a subcommand whose callback does the work, and fails by throwing an
-// Error. A command whose output has already said all there is throws CLI::RuntimeError(exit_code).
-// Its examples are in help.cpp, and completion.h says how to name the types of its options.
+// Each function adds a subcommand whose callback does the work, and fails by throwing an Error. A
+// command that has already printed its reason throws CLI::RuntimeError(exit_code). The commands'
+// examples are in help.cpp, and completion.h says how to name the types of their options.
 namespace ferry {
 
 void add_bake_command(CLI::App& program);

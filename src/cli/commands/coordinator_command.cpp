@@ -96,7 +96,7 @@ void run_coordinator(const CoordinatorCommand& command) {
   if (node.secrets) {
     tls = node.secrets->tls_for(advertised.host);
     security = {*tls, node.secrets->tokens()};
-    security->tokens.entries();  // Better to fail now than at every request.
+    security->tokens.entries();  // Reads the tokens now, so that a bad file fails at the start.
   }
   const std::string url = url_of(advertised, tls);
 

@@ -24,7 +24,7 @@ void preview(const JobOptions& options, const std::string& output,
   finishing.check(output);
   FarmClient farm = options.farm.connect();
   const pb::JobInfo job = look_up_job(farm, options.job);
-  // A try that was superseded has the samples that it got to, to compare with the next.
+  // A superseded job's image can still be fetched, to compare with the next try.
   if (job.superseded_by() == 0 || job.progress() == 0) check_not_abandoned(job);
   ImageAssembler assembler(farm, job, {});
   if (const std::optional<std::string> trouble = assembler.fetch(job, 1)) {

@@ -6,10 +6,10 @@
 
 namespace ferry {
 
-// The options of a command that makes jobs, and what it does with them.
+// The options of any command that submits jobs, and the submitting itself.
 class OrderOptions {
  public:
-  // This must outlive the parse.
+  // This object must outlive the parsing of the command line.
   void add_to(CLI::App& command);
 
   // Also checks that the outputs can be written.
@@ -18,9 +18,9 @@ class OrderOptions {
   const FinishingOptions& finishing() const { return delivery_.finishing(); }
   bool detaches() const { return detach_; }
 
-  // With its key, artist and priority.
+  // Returns a request that has the request key, artist and priority filled in.
   pb::SubmitRequest request(FrameNumber frame = {}) const;
-  // Says what job it became.
+  // Submits the request, prints which job it became, and returns the job's number.
   uint32_t place(FarmClient& farm, pb::SubmitRequest request, std::span<const Bytes> images,
                  FrameNumber frame = {}) const;
   void await(FarmClient& farm, uint32_t job, FarmClient::Clock::time_point submitted,

@@ -62,7 +62,8 @@ void announce_removal(const std::string& text, const pb::ApiResponse& response) 
   }
 }
 
-// By id, and with the jobs that were seen, so that a repeat cannot remove anything newer.
+// Names the scene by its id, and lists the jobs that were seen, so that a repeat cannot remove
+// anything newer.
 void remove_scene(const RemoveOptions& options) {
   FarmClient farm = options.farm.connect();
   const pb::FarmInfo info = look_up_farm(farm);

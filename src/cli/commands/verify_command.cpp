@@ -25,7 +25,7 @@ namespace ferry {
 namespace {
 
 // Nearly every path of a big scene needs regions and pages that no other path does, so the time
-// goes by the paths, and small crops check more tiles for it.
+// depends on the number of paths. Small crops check more tiles in the same time.
 constexpr uint64_t kPathsInACrop = 1024;
 // The threads mostly wait for the farm. Each holds on to the regions that its paths are in.
 constexpr uint64_t kMostThreads = 64;
@@ -52,7 +52,7 @@ uint32_t usual_crop_size(uint32_t samples) {
   return side;
 }
 
-// Each lies within one tile, and no tile gets a second crop before every tile has one.
+// Each crop lies within one tile, and no tile gets a second crop before every tile has one.
 std::vector<Crop> draw_crops(const Shot& shot, const VerifyOptions& options) {
   const TileGrid grid = film_tiles(shot);
   const uint32_t side = options.crop_size > 0 ? options.crop_size : usual_crop_size(shot.samples);
@@ -147,7 +147,8 @@ size_t print_differences(std::span<const Crop> crops, std::span<const Image> che
 
 void verify(const VerifyOptions& options) {
   const FarmClient::Clock::time_point start = FarmClient::Clock::now();
-  // The room that an evicted region leaves in one arena is of no use to the threads of another.
+  // Uses one malloc arena, because memory freed in one arena is of no use to the threads of
+  // another.
   mallopt(M_ARENA_MAX, 1);
   FarmClient farm = options.farm.connect();
   const pb::JobInfo job = look_up_job(farm, options.job);

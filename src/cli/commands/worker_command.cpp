@@ -22,7 +22,7 @@ struct WorkerCommand {
   NodeOptions node{.listen = {"127.0.0.1", 7410}};
   std::string data_dir;
   std::vector<std::string> coordinators;
-  std::optional<uint64_t> memory = 512 * kMegabyte;  // Or else the cgroup's limit.
+  std::optional<uint64_t> memory = 512 * kMegabyte;  // If empty, the cgroup's limit is used.
   ThreadsOption threads;
   std::string domain = own_host_name();
 };
@@ -31,16 +31,18 @@ struct WorkerCommand {
 void tune_allocator(int threads, uint64_t memory) {
   // Free space in one arena is of no use to the threads of another.
   mallopt(M_ARENA_MAX, 1 + threads / 4);
-  // Batches of rays stay below this, and regions above. Left alone, it rises to the largest block
-  // that was ever freed, and regions then leave holes in the heap.
-  // But a chunk of a replica passes through several buffers on its way, and each that is mapped
-  // afresh costs hundreds of page faults. A large worker can afford to keep those in the heap.
+  // Sets malloc's mmap threshold, so that batches of rays come from the heap and regions are
+  // mapped. By default the threshold rises to the largest block that was ever freed, and regions
+  // then leave holes in the heap. But a chunk of a replica passes through several buffers, and each
+  // fresh mapping costs hundreds of page faults. A large worker can afford to keep those in the
+  // heap.
   constexpr uint64_t kLargeWorker = 2 * kGigabyte;
   const int least_mapped = memory < kLargeWorker ? 256 * kKilobyte : 4 * kMegabyte;
   mallopt(M_MMAP_THRESHOLD, least_mapped);
   mallopt(M_TRIM_THRESHOLD, 8 * least_mapped);
-  // A huge page makes 2 MB resident for the first byte that is touched, so only what asks for
-  // them may have them. Before Linux 6.18 a process cannot say that, and may have to go without.
+  // A huge page makes 2 MB resident as soon as one byte is touched, so only memory that asks for
+  // huge pages should get them. Before Linux 6.18 a process cannot request that, and may have to go
+  // without any.
   constexpr unsigned long kExceptAdvised = 2;
   std::string setting;
   std::getline(std::ifstream("/sys/kernel/mm/transparent_hugepage/enabled"), setting);

@@ -10,7 +10,7 @@
 namespace ferry {
 namespace {
 
-// More than a heartbeat of a worker that is up can be late.
+// This is more than any delay to the heartbeat of a worker that is up.
 constexpr double kMaxClockOffset = 5;
 constexpr uint64_t kLowDisk = kGigabyte;
 constexpr size_t kMaxListedNames = 8;
@@ -19,7 +19,7 @@ double unix_seconds() {
   return std::chrono::duration<double>(std::chrono::system_clock::now().time_since_epoch()).count();
 }
 
-// Of the workers that match, or nothing.
+// Returns the names of the workers that match, or an empty text.
 template <typename Predicate>
 std::string names_of(const pb::FarmInfo& farm, Predicate matches) {
   std::vector<std::string> names;
@@ -112,7 +112,8 @@ void check_workers(const pb::FarmInfo& farm, Findings& findings) {
   });
 }
 
-// Two copies never share a domain, so one that has most of the workers can use only some of them.
+// Two copies never share a failure domain, so a domain that has most of the workers cannot use all
+// their disks.
 void check_domains(const pb::FarmInfo& farm, Findings& findings) {
   std::map<std::string, size_t> sizes;
   size_t up = 0;
@@ -244,7 +245,7 @@ std::vector<Visit> visit_coordinators(const FarmAddress& farm) {
 }
 
 Findings check_farm(const std::vector<Visit>& visits) {
-  // One that was deposed a moment ago may not know yet.
+  // The newest term wins, because a leader that was deposed a moment ago may not know yet.
   const pb::CoordinatorInfo* newest = nullptr;
   for (const Visit& visit : visits) {
     if (visit.info && (newest == nullptr || visit.info->term() > newest->term()))

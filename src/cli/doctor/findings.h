@@ -5,7 +5,7 @@
 
 namespace ferry {
 
-// What `ferry doctor` has to say, in order. Whatever is wrong comes with what to do about it.
+// What `ferry doctor` reports, in order. Each problem comes with what to do about it.
 class Findings {
  public:
   enum class Verdict {

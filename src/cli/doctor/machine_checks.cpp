@@ -30,7 +30,7 @@ constexpr double kSlowSync = 0.05;
 constexpr size_t kSyncs = 9;
 constexpr timeval kConnectTimeout{2, 0};
 
-// The median. Throws Failure.
+// Returns the median time of a sync. Throws Failure.
 double seconds_to_sync(const fs::path& folder) {
   std::string name = folder / ".ferry-doctor-XXXXXX";
   File file(folder, mkostemp(name.data(), O_CLOEXEC));
@@ -63,7 +63,7 @@ void check_file_system(const fs::path& folder, Findings& findings) {
   }
 }
 
-// Zero, or errno. Throws BadInput if the host has no address.
+// Returns zero, or errno. Throws BadInput if the host has no address.
 int try_socket(const HostPort& address, int (*action)(int, const sockaddr*, socklen_t)) {
   const addrinfo wanted{.ai_socktype = SOCK_STREAM};
   addrinfo* found = nullptr;

@@ -13,7 +13,7 @@
 namespace ferry {
 namespace {
 
-// As given, or else the default that --help shows.
+// Returns the option's value as given, or else the default that --help shows.
 std::string setting(const CLI::App& role, const char* name) {
   const CLI::Option& option = *role.get_option(name);
   return option.empty() ? option.get_default_str() : option.results().back();
@@ -27,7 +27,8 @@ HostPort address_in(const std::string& url) {
   return HostPort::parse(url.substr(url.rfind('/') + 1));
 }
 
-// An etcd member goes on as etcd, with its name first. Debian's own has no arguments.
+// `ferry etcd` replaces itself with etcd, whose first argument is the member's name. Debian's own
+// etcd service has no arguments.
 bool is_running(const std::string& role) {
   return !find_running([&](const Command& command) {
             if (command.size() < 2) return false;
@@ -37,7 +38,7 @@ bool is_running(const std::string& role) {
           }).empty();
 }
 
-// `read` asks for those files that the role will.
+// `read` opens the same files that the role will open.
 void check_secrets(const CLI::App& role, const std::vector<HostPort>& listening,
                    const std::function<void(const Secrets&)>& read, Findings& findings) try {
   if (const std::string folder = setting(role, "--secrets"); !folder.empty()) {

@@ -14,8 +14,8 @@ namespace ferry {
 namespace fs = std::filesystem;
 
 fs::path own_program() {
-  // The kernel mapped no loader if it was the loader that it started, as a bundle's launcher has it
-  // do. That launcher makes its own absolute path our name.
+  // AT_BASE is zero if the kernel started the dynamic loader itself, as a bundle's launcher does.
+  // That launcher passes its own absolute path as this program's name.
   const bool bundled = getauxval(AT_BASE) == 0;
   return fs::canonical(bundled ? program_invocation_name : "/proc/self/exe");
 }

@@ -13,7 +13,7 @@ void rotate(const fs::path& path) {
   const File log = File::open(path);
   Bytes end(kMaxLogBytes);
   log.read_at(log.size() - end.size(), end);
-  fs::resize_file(path, 0);  // First, since the log may be what has filled the disk.
+  fs::resize_file(path, 0);  // This comes first, since the log may be what has filled the disk.
   const size_t cut_line = text_of(end).find('\n') + 1;
   write_file_atomically(path.string() + ".1", ByteView(end).subspan(cut_line));
 }
@@ -34,7 +34,7 @@ std::jthread keep_rotating_logs(const fs::path& folder) {
       try {
         rotate_logs(folder);
       } catch (const std::runtime_error&) {
-        // A log is no reason to stop leading, and the next round tries again.
+        // A failure to rotate must not stop the node, and the next round tries again.
       }
     }
   });

@@ -13,7 +13,8 @@ inline constexpr uint64_t kMaxLogBytes = 4 * kMegabyte;
 // which may be etcd, need not know, so long as they append. A line written meanwhile may be lost.
 void rotate_logs(const std::filesystem::path& folder);
 
-// Does so every few seconds, until the thread is destroyed. Several may tend one folder.
+// Rotates the logs every few seconds, until the thread is destroyed. Several processes may do so in
+// one folder.
 std::jthread keep_rotating_logs(const std::filesystem::path& folder);
 
 }  // namespace ferry

@@ -11,7 +11,7 @@ namespace {
 
 namespace fs = std::filesystem;
 
-// What is made while this lives is private from its first moment.
+// Sets the umask while it lives, so that new files are private from the moment they are created.
 class PrivateFiles {
  public:
   PrivateFiles() = default;
@@ -57,7 +57,7 @@ void Secrets::make(const std::vector<std::string>& hosts) const {
 FarmAddress Secrets::admit(const pb::Caller& bearer,
                            const std::vector<std::string>& coordinators) const {
   FarmAddress farm{coordinators, read_text(authority_file())};
-  farm.tls();  // So that no token is issued for a file that would be of no use.
+  farm.tls();  // Throws now, so that no token is issued for an unusable farm file.
   farm.token = tokens().issue(bearer);
   return farm;
 }

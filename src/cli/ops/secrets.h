@@ -38,11 +38,11 @@ class Secrets {
   std::filesystem::path folder_;
 };
 
-// Throws BadInput if that would open a port to other machines, with nothing to keep strangers out.
+// Throws BadInput if listening there would open a port to other machines without authentication.
 void check_exposure(const std::string& option, const HostPort& listen,
                     const std::optional<Secrets>& secrets);
 
-// Atomically, and for its owner's eyes alone.
+// Writes the file atomically, readable only by its owner.
 void write_secret_file(const std::filesystem::path& path, std::string_view text);
 
 }  // namespace ferry

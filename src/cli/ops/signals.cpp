@@ -15,7 +15,7 @@
 namespace ferry {
 namespace {
 
-// A handler may do next to nothing, so it wakes a thread that may.
+// A signal handler may do almost nothing, so it only wakes a thread, which does the work.
 sem_t interrupted;
 std::atomic<int> interrupting_signal = 0;
 

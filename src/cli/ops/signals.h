@@ -14,7 +14,8 @@ void handle_signals();
 // dies of SIGPIPE without a message, like any other command in a pipeline.
 void die_quietly_if_output_is_unread();
 
-// While it lives, those three signals first run `action`, on another thread. One at a time.
+// While this lives, those three signals first run `action`, on another thread. Only one may exist
+// at a time.
 class OnInterruption {
  public:
   explicit OnInterruption(std::function<void()> action);

@@ -4,10 +4,10 @@
 
 namespace ferry {
 
-// --artist.
+// The option --artist.
 class ArtistOption {
  public:
-  // This must outlive the parse.
+  // This object must outlive the parsing of the command line.
   void add_to(CLI::App& command);
 
   // By default, the user's name.

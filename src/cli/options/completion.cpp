@@ -10,7 +10,7 @@ using Kind = Completion::Kind;
 
 struct Place {
   const CLI::App* command;
-  size_t positionals = 0;                // That have been typed.
+  size_t positionals = 0;                // How many have been typed.
   const CLI::Option* awaited = nullptr;  // Its value comes next.
 };
 
@@ -70,7 +70,7 @@ Completion values(const CLI::Option& option, const std::string& begun) {
   return completion;
 }
 
-// Each means the first sentence of its description.
+// Each option is offered with the first sentence of its description.
 Completion options(const CLI::App& command) {
   Completion completion;
   for (const CLI::Option* option : command.get_options()) {

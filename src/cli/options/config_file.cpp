@@ -13,7 +13,7 @@ namespace {
 
 using Setting = ConfigFile::Setting;
 
-// As it would be typed after its option.
+// Returns the value as it would be typed after its option.
 std::string word_for(const toml::node& value, const std::string& place) {
   if (value.is_string()) return value.as_string()->get();
   if (value.is_integer()) return fmt::to_string(value.as_integer()->get());

@@ -31,7 +31,7 @@ class ConfigFile {
   std::vector<Setting> settings_;  // Those in sections first, since they win.
 };
 
-// --config, for a role.
+// Adds --config to a role's command.
 void add_config_option(CLI::App& role);
 
 }  // namespace ferry

@@ -6,10 +6,10 @@
 
 namespace ferry {
 
-// --display HOST:PORT. Copies share one viewer.
+// The option --display HOST:PORT. Copies of this object share one viewer.
 class DisplayOption {
  public:
-  // This must outlive the parse.
+  // This object must outlive the parsing of the command line.
   void add_to(CLI::App& command);
 
   // Null if the option was not given.

@@ -7,7 +7,7 @@
 // What the commands that talk to a farm share. What the options write to must outlive the parse.
 namespace ferry {
 
-// --farm and --patience.
+// The options --farm and --patience.
 class FarmOption {
  public:
   enum class Waiting { kForAWhile, kForEver };  // Unless --patience says otherwise.

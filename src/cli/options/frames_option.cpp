@@ -13,7 +13,7 @@ namespace {
 constexpr int kLastFrame = 9'999'999;
 constexpr size_t kMaxFrames = 100'000;
 
-// Takes from `text` what is before the first `separator`, and that too.
+// Removes and returns the part of `text` before the first `separator`, and drops the separator.
 std::string_view take_until(std::string_view& text, char separator) {
   const std::string_view taken = text.substr(0, text.find(separator));
   text.remove_prefix(std::min(text.size(), taken.size() + 1));

@@ -10,10 +10,10 @@ namespace ferry {
 // A frame of a sequence; or nothing, for a still.
 using FrameNumber = std::optional<int>;
 
-// --frames 1-24
+// The option --frames, such as --frames 1-24.
 class FramesOption {
  public:
-  // This must outlive the parse.
+  // This object must outlive the parsing of the command line.
   void add_to(CLI::App& command);
 
   // One still, if the option was not given.
@@ -27,7 +27,7 @@ class FramesOption {
 
 // "1-24", "1-99x2" or "1,5,9-12". Throws BadInput.
 std::vector<FrameNumber> parse_frames(std::string_view text);
-// With the frame's number for the last run of '#', padded with zeros to its length.
+// Replaces the last run of '#' with the frame's number, padded with zeros to the same length.
 std::string numbered(std::string path, FrameNumber frame);
 
 }  // namespace ferry

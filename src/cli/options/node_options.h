@@ -9,7 +9,7 @@
 // What `ferry worker` and `ferry coordinator` share.
 namespace ferry {
 
-// A port alone is on loopback. Throws BadInput.
+// A port without a host means loopback. Throws BadInput.
 HostPort parse_address(const std::string& text);
 CLI::Option* add_address_option(CLI::App& command, const std::string& name, HostPort& address,
                                 const std::string& description);
@@ -23,10 +23,11 @@ void add_role_options(CLI::App& command, LogStyle& log);
 struct NodeOptions {
   void add_to(CLI::App& command);
 
-  // By which other machines reach a socket that is bound there.
+  // Returns the name by which other machines reach a socket that is bound there.
   std::string advertised_host(const HostPort& bound) const;
 
-  // Nothing on a farm without secrets. Throws BadInput if that would be open to other machines.
+  // Returns nothing on a farm without secrets. Throws BadInput if such a node would be open to
+  // other machines.
   std::optional<Bits256> farm_key() const;
 
   std::string name = own_host_name();
@@ -36,9 +37,9 @@ struct NodeOptions {
   LogStyle log;
 };
 
-// A node may be killed at any moment, and so has nothing to put in order. It does not even wait for
-// its threads: SIGTERM and SIGINT end it at once, with exit code 0.
-// After a signal `last_words` runs on the loop, and has half a second.
+// A node must survive being killed at any moment, so it needs no orderly shutdown. SIGTERM and
+// SIGINT end it with exit code 0, without waiting for its threads. Before that, `last_words` runs
+// on the loop for at most half a second.
 void run_until_stopped(AsioRuntime& runtime, const std::string& description,
                        const std::function<void()>& last_words = nullptr);
 

@@ -13,7 +13,7 @@
 namespace ferry {
 
 struct ChosenShot {
-  // What a job of it is called: the name of the scene's shot, or of the file without its folder.
+  // Returns the name to give a job: that of the scene's shot, or of the file without its folder.
   std::string label() const;
 
   std::string name;  // Of the scene's shot, or the path of the file.
@@ -23,14 +23,14 @@ struct ChosenShot {
   bool is_from_file = false;
 };
 
-// Throws BadInput, with the names that there are.
+// Throws BadInput, which lists the shots that there are.
 Shot named_shot(std::span<const NamedShot> scene_shots, const std::string& name);
 
-// --shot, --resolution, --spp, --bounces, --seed, --crop and --aovs. Options override a shot file,
-// which overrides the scene's default shot.
+// The options --shot, --resolution, --spp, --bounces, --seed, --crop and --aovs. They override a
+// shot file, which overrides the scene's default shot.
 class ShotOptions {
  public:
-  // This must outlive the parse.
+  // This object must outlive the parsing of the command line.
   void add_to(CLI::App& command);
 
   // A still is at the shot's first keys. Throws BadInput.

@@ -50,7 +50,8 @@ class JobProgress {
   }
 
  private:
-  // On lines of their own, since the bar has no room for a long reason, and a log would miss it.
+  // The reason is printed on lines of its own, since the bar has no room for it, and a log would
+  // miss it.
   void announce_pause(const pb::JobInfo& job) const {
     const bool paused = job.state() == pb::JobInfo::PAUSED;
     if (paused == (state_ == pb::JobInfo::PAUSED)) return;
@@ -64,7 +65,8 @@ class JobProgress {
   double progress_since_ = 0;
 };
 
-// The workers' counters trail the image, so they are read again; but the image is not held hostage.
+// The workers' counters lag behind the image, so they are read again. A failure to read them does
+// not hold up the image.
 pb::JobInfo with_latest_counters(FarmClient& farm, const pb::JobInfo& job) {
   pb::ApiRequest request;
   request.mutable_job()->set_job(job.job());

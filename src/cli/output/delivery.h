@@ -7,16 +7,17 @@
 
 namespace ferry {
 
-// -o, --stats, --display and the finishing options, and the waiting that `submit` and `wait` share.
+// Waits for a job and writes its outputs, for `submit` and `wait`. It owns -o, --stats, --display
+// and the finishing options.
 class Delivery {
  public:
-  // This must outlive the parse.
+  // This object must outlive the parsing of the command line.
   void add_to(CLI::App& command);
 
   // Throws now what would otherwise be found only after the render.
   void check_outputs(const FramesOption& frames = {}) const;
   const FinishingOptions& finishing() const { return finishing_; }
-  // With that frame's number in the names of its files.
+  // Returns a copy that has that frame's number in the names of its files.
   Delivery of(FrameNumber frame) const;
 
   // Shows the job's progress until it is done, then writes what was asked for. `submitted` is when

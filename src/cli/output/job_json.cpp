@@ -9,7 +9,7 @@ using google::protobuf::Descriptor;
 using google::protobuf::FieldDescriptor;
 using Json = nlohmann::ordered_json;
 
-// Protobuf's JSON quotes 64-bit numbers, and shouts the names of enumerators.
+// Protobuf's JSON quotes 64-bit numbers, and writes enumerators in capitals. This undoes both.
 void make_plain(Json& object, const Descriptor& type) {
   for (const auto& member : object.items()) {
     const FieldDescriptor& field = *type.FindFieldByName(member.key());

@@ -19,7 +19,7 @@ constexpr size_t kMaxBarWidth = 30;
 constexpr size_t kMinBarWidth = 10;
 constexpr std::string_view kEraseToEndOfLine = "\x1b[K";
 
-// Short of the last column, so that the line never wraps.
+// Leaves the last column free, so that the line never wraps.
 size_t usable_columns(std::FILE* terminal) {
   winsize size{};
   const bool known = ioctl(fileno(terminal), TIOCGWINSZ, &size) == 0 && size.ws_col > 0;

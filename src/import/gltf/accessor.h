@@ -25,7 +25,7 @@ class Accessor {
   std::vector<float> floats(ElementIds ids) const;
   // The same, but it lets NaN and infinity through.
   std::vector<float> unchecked_floats(ElementIds ids) const;
-  // Of an accessor of unsigned integers, all of which must be below `limit`.
+  // For an accessor of unsigned integers, all of which must be below `limit`.
   std::vector<uint32_t> indices(ElementIds ids, uint64_t limit) const;
 
  private:

@@ -8,7 +8,7 @@ namespace ferry::gltf {
 // Scales, then rotates by a quaternion (x, y, z, w) of any length, then translates.
 Transform compose(Vec3d translation, std::array<double, 4> rotation, Vec3d scale);
 
-// Of sixteen numbers, column by column.
+// Makes a transform from sixteen numbers, column by column.
 template <typename T>
 Transform affine_part(const T* m) {
   return {{{m[0], m[1], m[2]}, {m[4], m[5], m[6]}, {m[8], m[9], m[10]}}, {m[12], m[13], m[14]}};

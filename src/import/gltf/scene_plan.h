@@ -20,8 +20,8 @@ struct PlannedInstances {
   std::string object;
 };
 
-// What is to be read from the buffers, and under which keys. A prototype's depends on no index, so
-// a file that gains a camera, a light or another mesh keeps those that it had.
+// What is to be read from the buffers, and under which keys. A prototype's key depends on no index,
+// so prototypes keep their keys when the file gains a camera, a light or another mesh.
 struct ScenePlan {
   std::vector<PlannedMesh> meshes;
   std::vector<PlannedInstances> instances;

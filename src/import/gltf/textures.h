@@ -27,7 +27,7 @@ class Textures {
   std::optional<TextureBinding> bind(const Json& info, TextureTarget target, uint8_t channel,
                                      const Recoding& recoding);
 
-  // Of the palette that stands in for vertex colours.
+  // Binds the palette texture that stands in for vertex colours.
   TextureBinding bind_palette(TextureTarget target);
 
  private:

@@ -17,7 +17,7 @@ class UriResolver {
   std::string text_without_data(uint64_t max_bytes) const;
 
   ByteSource resolve(const Json& uri) const;
-  // For one whose `file_name` names a UDIM set.
+  // Finds the tiles of a URI whose `file_name` names a UDIM set.
   std::map<UdimNumber, ByteSource> resolve_set(const Json& uri) const;
 
   // The last part of a URI's path; empty for a data URI.

@@ -17,7 +17,7 @@ struct Place {
     throw BadInput("{}: {}", text(), fmt::format(format, std::forward<Args>(args)...));
   }
 
-  // Calls a function that reads another file, and adds this place to its complaints.
+  // Calls a function that reads another file, and adds this place to any error that it throws.
   template <typename Function>
   auto blame(const Function& function) const {
     try {

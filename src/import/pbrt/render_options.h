@@ -15,7 +15,7 @@ struct RenderOptions {
   Statement integrator;
   uint32_t seed = 0;
 
-  // Without lights.
+  // The shot has no lights yet.
   ImportedShot to_shot(const Context& context);
 };
 

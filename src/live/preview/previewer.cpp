@@ -12,10 +12,11 @@ using namespace std::chrono_literals;
 constexpr auto kCoarsePatience = 2s;
 // A pause between edits that is shorter than this is taken to be part of a drag.
 constexpr auto kPauseBeforeRefining = 100ms;
-constexpr auto kPauseBeforeRemaking = 500ms;  // When the screen has a good picture meanwhile.
+constexpr auto kPauseBeforeRemaking = 500ms;  // This applies while the screen has a good picture.
 constexpr auto kPauseAfterRefusal = 1s;
-constexpr auto kSilentWait = 1s;  // Every job waits a moment, and why is of no interest.
-// Fetching an unfinished image costs the keepers time, so it may take only one part in so many.
+// Every job waits a moment, so the reason for a shorter wait is not shown.
+constexpr auto kSilentWait = 1s;
+// Fetching an unfinished image costs the keepers time, so it may take only one part in this many.
 constexpr int kRestPerFetch = 4;
 
 struct Overtaken {};

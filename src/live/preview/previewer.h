@@ -15,7 +15,7 @@ struct Edit {
   // If the artist has chosen a region, only that is refined.
   std::optional<PixelRect> region;
   bool needs_backdrop = false;  // The rest of the frame needs a coarse picture too.
-  // The screen already shows this edit, in a picture of so many paths. Worse ones are not wanted.
+  // The screen already shows this edit, in a picture of this many paths. Coarser ones are skipped.
   uint64_t paths_shown = 0;
 };
 

@@ -16,8 +16,8 @@ class FileWatcher {
   FileWatcher(std::filesystem::path path, std::string text)
       : path_(std::move(path)), text_(std::move(text)) {}
 
-  // The file's text, if that is not what it was. A file that is missing or empty is taken to be in
-  // the middle of a save, and is no news. Throws an Error if the file cannot be read.
+  // Returns the file's text if it has changed. A file that is missing or empty is taken to be in
+  // the middle of a save, and so unchanged. Throws an Error if the file cannot be read.
   std::optional<std::string> poll();
   // Writes the file whole, with the permissions that it has, and through any link to it.
   void save(std::string text);

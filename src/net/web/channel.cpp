@@ -47,7 +47,7 @@ Channel::Progress Channel::write(std::string_view bytes) {
 Channel::Progress Channel::tls_progress(int outcome) const {
   if (outcome > 0) return {static_cast<size_t>(outcome)};
   const int error = SSL_get_error(tls_.get(), outcome);
-  ERR_clear_error();  // Or it would be taken for the next connection's.
+  ERR_clear_error();  // Otherwise the error would be blamed on the next connection.
   if (error == SSL_ERROR_WANT_READ) return {0, Socket::wait_read};
   if (error == SSL_ERROR_WANT_WRITE) return {0, Socket::wait_write};
   return {};

@@ -27,7 +27,8 @@ constexpr uint64_t kLeastRequestWeight = 64 * kKilobyte;
 constexpr int kBadRequest = 400;
 constexpr int kUnavailable = 503;
 
-// What a request that is being served still needs of a server that may have gone.
+// The part of the server that a request still needs while it is being served. It may outlive the
+// server.
 struct BackOffice {
   template <typename Task>
   void help(Task task) {
@@ -37,7 +38,7 @@ struct BackOffice {
 
   std::mutex mutex;
   asio::thread_pool* helpers = nullptr;
-  std::atomic<uint64_t> weight = 0;  // Of the requests that anyone may still answer.
+  std::atomic<uint64_t> weight = 0;  // The total of the requests that may still be answered.
 };
 
 // OpenSSL writes to sockets without MSG_NOSIGNAL.
@@ -67,8 +68,8 @@ struct WebServer::Impl {
   std::thread thread;
 };
 
-// Reads a request, waits for its answer, writes that, and starts again. Whatever may close it is
-// the last thing that a step does.
+// Reads a request, waits for its answer, writes that, and starts again. Any call that may close the
+// connection must be the last thing that a step does.
 class WebServer::Connection {
  public:
   using Place = std::list<Connection>::iterator;
@@ -125,7 +126,8 @@ class WebServer::Connection {
     send("HTTP/1.1 100 Continue\r\n\r\n", &Connection::parse);
   }
 
-  // A request weighs on the server until its Respond is gone, even if its client has hung up.
+  // A request counts against the server's limit until its Respond is destroyed, even if its client
+  // has hung up.
   void serve() {
     const std::shared_ptr<BackOffice>& office = impl_.office;
     const uint64_t weight = std::max(kLeastRequestWeight, parser_->body_bytes());
@@ -178,7 +180,7 @@ class WebServer::Connection {
     slot_.hold(0);
   }
 
-  // To close with a body unread would reset the connection, and lose the answer on its way.
+  // Closing with a body unread would reset the connection, and the client would lose the answer.
   void linger() {
     ::shutdown(socket_.native_handle(), SHUT_WR);
     set_deadline(kLingerTime);
@@ -191,7 +193,7 @@ class WebServer::Connection {
     wait_or_close(progress, &Connection::discard);
   }
 
-  // After the others have had their turn.
+  // Runs the step after the other connections have had their turn.
   void soon(Step step) {
     asio::post(impl_.loop, lifetime_.guard([this, step] { (this->*step)(); }));
   }
@@ -207,7 +209,8 @@ class WebServer::Connection {
     watch_deadline();
   }
 
-  // It cannot be saved up: a peer that stops has the usual patience, however fast it was.
+  // Extends the deadline for bytes transferred. The extension is capped, so a peer that stops has
+  // the usual timeout, however fast it was.
   void earn_time(size_t bytes) {
     deadline_ = std::min(deadline_ + Duration(1s) * static_cast<int64_t>(bytes) /
                                          static_cast<int64_t>(kSlowestBytesPerSecond),
@@ -224,7 +227,7 @@ class WebServer::Connection {
   }
 
   void close() {
-    // A reset, so that the kernel too lets go of what was not read.
+    // Closes with a reset, so that the kernel also frees what the client has not read.
     if (!output_.empty()) set_option(socket_, SOL_SOCKET, SO_LINGER, ::linger{1, 0});
     impl_.connections.erase(place_);
   }

@@ -108,12 +108,12 @@ std::string percent_decode(std::string_view text) {
   return decoded;
 }
 
-// Empty unless the segment is a {field}.
+// Returns an empty name unless the segment is a {field}.
 std::string_view field_named_by(std::string_view segment) {
   return segment.starts_with('{') ? segment.substr(1, segment.size() - 2) : std::string_view();
 }
 
-// An address holds strings, numbers, and numbers separated by commas.
+// A field in a URL is a string, a number, or numbers separated by commas.
 std::string field_text(const Message& message, const FieldDescriptor* field) {
   const auto& fields = *message.GetReflection();
   if (field->is_repeated()) {

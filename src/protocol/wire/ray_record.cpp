@@ -5,14 +5,14 @@ namespace {
 
 enum Tag : uint8_t {
   kWide = 1,
-  kHasEnd = 2,  // A path's hit, or a shadow ray's distance.
+  kHasEnd = 2,  // The record has a path's hit, or a shadow ray's distance.
   kHasClear = 4,
   kFromCamera = 8,
-  kHasGroup = 8,  // Of a shadow ray.
+  kHasGroup = 8,  // The record has a shadow ray's light group.
   kShadow = 16,
   kHasPassed = 32,
   kHasTrailer = 64,
-  kHasSpent = 128,  // Of the shot's clamp.
+  kHasSpent = 128,  // The record says how much of the shot's clamp is spent.
 };
 
 // The first byte of a trailer.
@@ -38,12 +38,12 @@ WordSet words_in_use(const ExtraWords& words) {
   return set;
 }
 
-// From a path's throughput to its end.
+// A path's state runs from its throughput to the end of PathRay.
 constexpr size_t kStateOffset = offsetof(PathRay, throughput);
 constexpr size_t kStateBytes = offsetof(PathRay, clamp_spent) - kStateOffset;
 static_assert(kMaxBounces <= 0xff);
 
-// Zero if no record has such a tag. Of a trailer, only the first byte is counted.
+// Returns zero if no record has such a tag. Of a trailer, only the first byte is counted.
 constexpr size_t size_of(uint8_t tag) {
   const bool has_spent = (tag & kHasSpent) != 0;
   if (has_spent && (tag & (kShadow | kFromCamera)) != 0) return 0;
@@ -68,7 +68,7 @@ constexpr auto kSizes = [] {
   return sizes;
 }();
 
-// After its first byte.
+// Returns the size of a trailer, less its first byte.
 size_t size_of_trailer(uint8_t tag, WordSet extras) {
   const size_t crossings = tag & kCrossingCount;
   if (crossings > PendingInstances::kMaxCrossings)
@@ -104,7 +104,7 @@ uint8_t tag_for(Cursor cursor) {
   return kHasClear | (cursor.passed > 0 ? kHasPassed : 0);
 }
 
-// Zero if the ray needs no trailer.
+// Returns zero if the ray needs no trailer.
 uint8_t trailer_tag_for(const Cursor& cursor, RayRecord::Instances instances, WordSet extras) {
   const PendingInstances* pending = instances.pending;
   const uint8_t parts = (instances.hit != nullptr ? kHasHitInstance : 0) |
@@ -114,7 +114,8 @@ uint8_t trailer_tag_for(const Cursor& cursor, RayRecord::Instances instances, Wo
   return parts | pending->count | (pending->rest.place != InstanceCursor::kEnd ? kHasRest : 0);
 }
 
-// These two move through a record whose size has been settled, and so check nothing.
+// Packer and Unpacker move through a record whose size is already checked, and so check
+// nothing.
 class Packer {
  public:
   Packer(Bytes& out, int tag, const Cursor& cursor, RayRecord::Instances instances,

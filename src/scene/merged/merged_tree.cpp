@@ -40,7 +40,7 @@ bool MergedTree::add_root(const SceneMap::Tree& tree, std::vector<Branch> branch
   return true;
 }
 
-// The largest subtrees of the map that have no merged region in them.
+// Returns the largest subtrees of the map that have no merged region in them.
 std::vector<Branch> MergedTree::unmerged_branches(const SceneMap::Tree& tree) const {
   std::vector<Branch> branches;
   std::vector<bool> has_merged(tree.node_count);

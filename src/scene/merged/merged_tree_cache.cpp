@@ -9,23 +9,24 @@
 namespace ferry {
 namespace {
 
-// Prices are in visits to a region. See journal/merged-tree.md for where they come from.
-// One visit pays for expanding between these many bytes of a blob. A ray gains only if every region
-// on its way is merged, so the more of them are, the more it is worth to merge another.
+// Prices are measured in visits to a region; journal/merged-tree.md derives them. One visit pays
+// for expanding a number of a blob's bytes that lies between these two bounds. A ray gains only if
+// every region on its way is merged, so the more are merged, the more it is worth to merge another.
 constexpr float kLeastBytesPerVisit = 40;
 constexpr float kMostBytesPerVisit = 500;
-// Building the top takes this much for each of its branches, and a failure costs many times that.
+// Building the tree's top costs this much for each of its branches. A failed build is charged many
+// times that.
 constexpr double kPriceOfBranch = 10;
 constexpr double kPenaltyForFailure = 16;
-// The top has one branch for every so many recent visits, and a few for each region in any case.
+// The top has one branch for this many recent visits, and at least a few for each region.
 constexpr float kVisitsPerBranch = 400;
 constexpr uint32_t kLeastBranches = 8;
-// There is at most one for every so many bytes of the regions, so that two tops fit in the arena's
-// reserve.
+// The top has at most one branch for this many bytes of regions, so that two tops fit in the
+// arena's reserve.
 constexpr double kLeastBytesPerBranch = 1536;
 // A visit to a merged region pays this share towards a top that suits the recent visits better.
 constexpr double kShareForBetterTop = 0.01;
-// All visits count half as much whenever they add up to this, which also bounds the top's size.
+// All counts of visits are halved whenever they add up to this, which also bounds the top's size.
 constexpr double kMostRecentVisits = 32e6;
 // A region displaces only those that are this many times colder.
 constexpr float kLoyalty = 4;
@@ -72,7 +73,7 @@ void MergedTreeCache::note(std::span<const RegionVisits> visits) {
   least_worth_ = 0;
 }
 
-// The hottest of the regions just visited that have paid their price.
+// Claims the hottest of the regions just visited whose visits have paid for their expansion.
 std::vector<uint32_t> MergedTreeCache::claim_due(std::span<const RegionVisits> visits,
                                                  RegionFinder& regions) {
   std::vector<uint32_t> due;
@@ -106,7 +107,7 @@ float MergedTreeCache::merged_share(std::span<const RegionVisits> visits) const 
   return static_cast<float>(merged) / static_cast<float>(all);
 }
 
-// Its own, and those of its prototypes that no other region has had expanded.
+// Counts the region's own bytes, and those of its prototypes that are not yet expanded.
 uint64_t MergedTreeCache::bytes_to_expand(uint32_t region) const {
   uint64_t bytes = scene_.regions()[region].bytes;
   for (const uint32_t number : scene_.companions(region)) {
@@ -146,8 +147,8 @@ void MergedTreeCache::expand(uint32_t region, const ResidentRegion& resident) {
   }
 }
 
-// Null if the arena has no room. Two threads may expand one prototype at once, and then the second
-// throws its copy away.
+// Returns null if the arena has no room. Two threads may expand one prototype at once, and then the
+// second throws its copy away.
 std::shared_ptr<const Expansion> MergedTreeCache::prototype(AssetKey key,
                                                             const ResidentRegion& user) {
   std::unique_lock lock(mutex_);
@@ -160,7 +161,7 @@ std::shared_ptr<const Expansion> MergedTreeCache::prototype(AssetKey key,
   return made;
 }
 
-// Lets up to a quarter of the regions go, if they are much colder than this one. Their memory is
+// Evicts up to a quarter of the regions, if they are much colder than this one. Their memory is
 // free only once the tree has been rebuilt, so until then nothing else is expanded.
 void MergedTreeCache::make_room_for(uint32_t region) {
   if (least_worth_ == kInfinity) return;
@@ -180,7 +181,7 @@ void MergedTreeCache::make_room_for(uint32_t region) {
   }
 }
 
-// Beyond the few that each region has in any case.
+// Counts the branches beyond the minimum that each region has.
 double MergedTreeCache::branches_to_share() const {
   return min(recent_visits_ / kVisitsPerBranch,
              static_cast<double>(expanded_bytes_) / kLeastBytesPerBranch);
@@ -193,7 +194,7 @@ double MergedTreeCache::price_of_rebuild() const {
          static_cast<double>(entries_.size());
 }
 
-// Empty unless a new tree has been paid for.
+// Returns no members unless the visits have paid for a new tree.
 MergedTreeCache::Members MergedTreeCache::claim_rebuild() {
   if (is_rebuilding_ || expanded_.empty() || rebuild_credit_ < price_of_rebuild()) return {};
   is_rebuilding_ = true;

@@ -11,7 +11,7 @@ namespace {
 // A leaf is split where the parts have under this share of its area.
 constexpr float kWorthSplitting = 0.6f;
 
-// A top lies in small blocks, so that it fits in the holes that regions leave.
+// A top is stored in small blocks, so that it fits in the holes that evicted regions leave.
 constexpr size_t kNodesInBlock = 64;
 
 // Large triangles that share a leaf with small ones make most of its box empty.

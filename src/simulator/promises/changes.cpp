@@ -50,7 +50,8 @@ class Changes final : public Promise {
                       job.version());
   }
 
-  // Nobody ever sees a try beside the one that it supersedes, nor that one gone without it.
+  // No client ever sees a job running beside the one that it supersedes, nor the old one cancelled
+  // without the new.
   void check_successions(const pb::FarmInfo& farm) const {
     const auto find = [&](uint32_t number) {
       return std::ranges::find(farm.jobs(), number, &pb::JobInfo::job);

@@ -64,7 +64,8 @@ class Disks final : public Promise {
     }
   }
 
-  Time last_excused_ = -kLeaderMemory;  // A hung disk had no healthy majority to be compared with.
+  // When a hung disk last had no healthy majority to be compared with.
+  Time last_excused_ = -kLeaderMemory;
   std::set<std::string> was_hung_;
 };
 

@@ -64,7 +64,7 @@ class Drains final : public Promise {
     }
   }
 
-  // A later state is as good.
+  // A later state of the tile counts as a copy too.
   bool relies_on(uint32_t disk, const Order& order, uint32_t tile, uint32_t count) const {
     if (!truth_.farm.has(disk, Ledger::tile_state(order.job, tile, count))) return false;
     for (;; count = unit_end(count, order.shot.samples)) {

@@ -4,7 +4,7 @@
 namespace ferry::simulator {
 namespace {
 
-// How long a removal, or a worker's word that it has a copy, may be on its way.
+// The longest that a removal, or a worker's report that it has a copy, may be in transit.
 constexpr Duration kLongestDelay = 60s;
 
 class Durability final : public Promise {

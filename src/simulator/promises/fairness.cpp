@@ -4,11 +4,12 @@
 namespace ferry::simulator {
 namespace {
 
-// The farm is held to the rule once nothing has changed for this long.
+// The rule is checked only once nothing has changed for this long.
 constexpr Duration kGrace = 5s;
 // Toy jobs have too few tiles to fill a farm, and what they leave goes to others.
 constexpr double kMostOverAShare = 2;
-// An artist may be served early, and another may have been: in seconds of the whole farm.
+// The most that one artist may be ahead of another, in seconds of the whole farm. One may have been
+// served early and the other late, hence twice the horizon.
 constexpr double kMostAhead = 2 * FairShare::kHorizon;
 
 class Fairness final : public Promise {

@@ -5,7 +5,7 @@
 namespace ferry::simulator {
 namespace {
 
-// The farm is held to the rule once nothing has changed for this long.
+// The rule is checked only once nothing has changed for this long.
 constexpr Duration kGrace = 15s;
 
 class Pauses final : public Promise {

@@ -138,7 +138,8 @@ pb::FarmInfo ScriptedFarm::status() {
   return ask(request).farm();
 }
 
-// It asks the leader what `ferry generate` would, but every order is answered at once.
+// Sends the leader the requests that `ferry generate` would, but the workers finish every task at
+// once.
 void ScriptedFarm::generate_harbor(const std::string& name, uint64_t bytes, uint64_t triangles,
                                    uint32_t textures_per_region) {
   script_.content.textures_per_region = textures_per_region;

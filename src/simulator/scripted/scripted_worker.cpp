@@ -134,7 +134,7 @@ void ScriptedWorker::work() {
   }
 }
 
-// It goes round its tiles of all the frames.
+// The worker cycles through its tiles of all the frames.
 void ScriptedWorker::finish_a_unit() {
   if (turns_.empty()) {
     for (const auto& [job, film] : films_) {

@@ -16,8 +16,8 @@ namespace {
 
 constexpr std::string_view kKnownVersion = "etcd Version: 3.4.";
 
-// Given an authority, a port serves only those who show a certificate from it. --client-cert-auth
-// would add nothing but a warning in the log for every request.
+// Given a certificate authority, etcd serves only clients that show a certificate from it.
+// --client-cert-auth would add nothing but a warning in the log for every request.
 void require_tls(const Secrets& secrets, std::vector<std::string>& command) {
   for (const std::string port : {"--", "--peer-"}) {
     command.insert(command.end(), {port + "cert-file=" + secrets.certificate_file().string(),
@@ -28,7 +28,7 @@ void require_tls(const Secrets& secrets, std::vector<std::string>& command) {
   command.emplace_back("--experimental-peer-skip-client-san-verification");
 }
 
-// It would otherwise let any site's page read it, under any name that was made to lead here.
+// By default etcd lets any site's page read it, through CORS or DNS rebinding.
 void shut_out_browsers(const HostPort& client, std::vector<std::string>& command) {
   command.insert(command.end(), {"--cors=http://nowhere.invalid:1",
                                  "--host-whitelist=127.0.0.1,localhost," + client.host});
@@ -52,10 +52,10 @@ std::vector<std::string> command_for(const MemberSettings& settings, Cluster clu
                                 : "--initial-cluster-state=existing",
        "--pre-vote", "--logger=zap", "--auto-compaction-mode=periodic",
        "--auto-compaction-retention=1m",
-       // It keeps every write since its last snapshot in memory.
+       // etcd keeps every write since its last snapshot in memory.
        "--snapshot-count=5000",
-       // The gate's check is stricter. This one would let a member be removed and then refuse its
-       // successor for seconds, in which the cluster could spare no other.
+       // The gate's own check is stricter. etcd's would let a member be removed and then refuse its
+       // successor for seconds, during which the cluster could not survive another failure.
        "--strict-reconfig-check=false"});
   if (settings.secrets) {
     require_tls(*settings.secrets, command);
@@ -65,7 +65,7 @@ std::vector<std::string> command_for(const MemberSettings& settings, Cluster clu
   return command;
 }
 
-// Prepared beforehand, since nothing may be allocated between fork and exec.
+// The arguments for exec are prepared beforehand, since nothing may be allocated after fork.
 class Invocation {
  public:
   explicit Invocation(std::vector<std::string> command) : command_(std::move(command)) {
@@ -73,7 +73,8 @@ class Invocation {
     arguments_.push_back(nullptr);
   }
 
-  // With no environment: etcd takes settings from it, and refuses those that a flag repeats.
+  // The environment is empty, because etcd takes settings from it and refuses any that a flag
+  // repeats.
   void execute() const { execve(arguments_.front(), arguments_.data(), &arguments_.back()); }
 
  private:
@@ -81,7 +82,7 @@ class Invocation {
   std::vector<char*> arguments_;
 };
 
-// Nothing if the program cannot be run, or fails.
+// Returns nothing if the program cannot be run, or fails.
 std::optional<std::string> output_of(const Invocation& program) {
   std::array<int, 2> ends{};
   if (pipe2(ends.data(), O_CLOEXEC) != 0)
@@ -107,7 +108,7 @@ std::optional<std::string> output_of(const Invocation& program) {
 
 void require_known_etcd(const std::filesystem::path& program) {
   const std::optional<std::string> output = output_of(Invocation({program, "--version"}));
-  // A program that cannot even give its version will say why when it is started in earnest.
+  // If the program cannot even print its version, the real start will report why.
   if (!output || output->starts_with(kKnownVersion)) return;
   throw BadInput(
       "{} says \"{:.80}\", and `ferry etcd` can read the log of etcd 3.4 only. Name a 3.4 with "

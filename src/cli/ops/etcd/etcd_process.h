@@ -29,13 +29,14 @@ enum class Cluster { kNew, kExisting };
 std::vector<std::string> etcd_signature(const std::string& name, const std::string& data_dir);
 
 // Ferry reads a member's write-ahead log to decide whether its vote is safe, and that format is
-// etcd's own business. So this throws BadInput unless the program is a version whose log it knows.
+// internal to etcd. So this throws BadInput unless the program is a version whose log Ferry knows.
 void require_known_etcd(const std::filesystem::path& program);
 
 // Replaces this process with etcd. Throws Failure.
 [[noreturn]] void become_etcd(const MemberSettings& settings, Cluster cluster);
 
-// etcd as a child, to see what it makes of its disk. It is killed with this object or this process.
+// Runs etcd as a child process, to see whether it can work from its disk. The child is killed with
+// this object or this process.
 class TrialRun {
  public:
   TrialRun(MemberSettings settings, const HostPort& listen_client);
@@ -44,7 +45,7 @@ class TrialRun {
   TrialRun& operator=(const TrialRun&) = delete;
 
   bool has_ended();
-  // By someone else, which says nothing about the disk.
+  // Whether another process killed it, which says nothing about the disk.
   bool was_killed() const;
 
  private:

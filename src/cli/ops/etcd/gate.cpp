@@ -16,7 +16,8 @@ using Clock = std::chrono::steady_clock;
 constexpr auto kPollGap = 50ms;
 constexpr auto kTrialTimeout = 60s;
 constexpr auto kRetrialGap = 30s;
-constexpr auto kOutOfSight = 2s;  // Longer than a restart, and well short of the usual grace.
+// This is longer than a restart, and much shorter than the usual grace.
+constexpr auto kOutOfSight = 2s;
 constexpr const char* kHowToVouch =
     ". It cannot tell whether its disk is an old copy. If it is not, run this command once with "
     "--vouch";
@@ -26,10 +27,11 @@ class Gate {
   Gate(const MemberSettings& settings, Log& log)
       : settings_(settings), log_(log), folder_(settings.data_dir) {}
 
-  // Returns when etcd may be started: the member is new, has forgotten nothing, or has caught up.
+  // Returns when etcd may be started, which is when the member is new, has lost no writes, or has
+  // caught up.
   Cluster pass() {
     wait_until_free(settings_.listen_peer);
-    if (folder_.take_leave_to_found() && folder_.log_end().is_empty()) {
+    if (folder_.take_permission_to_found() && folder_.log_end().is_empty()) {
       set_aside();
       say("founding a new cluster");
       return Cluster::kNew;
@@ -39,7 +41,8 @@ class Gate {
       const Verdict verdict = end.is_empty() ? Verdict::kUnfit : try_disk(await_turn(end), end);
       if (verdict == Verdict::kFit) break;
       if (verdict == Verdict::kNotYet) continue;
-      // What stopped etcd may pass, as a full disk does, and the others may need this log.
+      // Whatever stopped etcd may be temporary, like a full disk, and the others may need this log.
+      // So the disk is tried again unless the member can rejoin in time.
       if (rejoin(end.is_empty() ? Clock::time_point::max() : Clock::now() + kRetrialGap)) break;
     }
     return Cluster::kExisting;
@@ -69,7 +72,8 @@ class Gate {
            });
   }
 
-  // In this order, since a member gives notice of its probation before its etcd starts.
+  // Asks etcd first and the lobby second, since a member announces its probation before its etcd
+  // starts.
   std::vector<Sight> look_at_others() const {
     std::vector<Sight> sights;
     for (const EtcdMember& other : settings_.others) {
@@ -78,9 +82,10 @@ class Gate {
     return sights;
   }
 
-  // Members start in the order of their logs, the best first, and the last only once the other two
-  // serve. So the best log is in every election. Only a member that can show that it has forgotten
-  // nothing may tire of waiting, and not while it might elect one that cannot.
+  // Members start in the order of their logs, the most up to date first, and the last only once the
+  // other two serve. So the best log takes part in every election. Only a member whose seal shows
+  // that it has lost no writes may stop waiting for the others, and not while it might elect one
+  // that is on probation.
   Turn await_turn(LogEnd end) {
     const Lobby lobby(settings_, {end});
     std::vector<Clock::time_point> heard(settings_.others.size(), Clock::now());
@@ -124,9 +129,10 @@ class Gate {
     }
   }
 
-  // A member that may have forgotten runs only while both others are in sight, until it has caught
-  // up. Otherwise the best log could leave the election after all. Its lobby stays open, so that
-  // the others see it however long etcd takes to load, and its etcd answers no client but the gate.
+  // A member that may have lost writes is on probation: until it has caught up, it runs only while
+  // both others answer. Otherwise the best log could drop out of the election after all. Its lobby
+  // stays open, so that the others see it however long etcd takes to load, and its etcd answers no
+  // client but the gate.
   Verdict try_disk(Turn turn, LogEnd end) {
     say(turn == Turn::kBehindQuorum ? "the others serve; trying its disk"
                                     : "its turn has come; trying its disk");
@@ -162,8 +168,9 @@ class Gate {
     });
   }
 
-  // etcd's log has checksums, but its store has none. And if the others went on from an old disk,
-  // they may have reused a term, after which Raft takes different logs for the same.
+  // Whether this member's store differs from one that both others agree on. etcd's log has
+  // checksums, but its store has none. And if the others went on from an old disk, they may have
+  // reused a term, after which Raft mistakes different logs for the same.
   bool is_outvoted_at(const EtcdMember& self, uint64_t revision) const {
     const auto is_short = [&](const EtcdMember& other) {
       return other.read_revision().value_or(revision) < revision;
@@ -174,8 +181,8 @@ class Gate {
     return theirs == settings_.others.back().contents_at(revision);
   }
 
-  // Under a new member id, which has promised nothing. Returns false if the others did not serve
-  // in time.
+  // Joins under a new member id, which has cast no votes and acknowledged no writes. Returns false
+  // if the others did not serve in time.
   bool rejoin(Clock::time_point deadline) {
     const Lobby lobby(settings_, {});
     for (; Clock::now() < deadline; std::this_thread::sleep_for(kPollGap)) {
@@ -197,8 +204,9 @@ class Gate {
     return false;
   }
 
-  // Both others are to have applied each change before what follows: a leader ignores the second
-  // while the first is pending, and etcd may ask either for the list of members.
+  // Both other members must apply each change before the next step. A leader ignores a second
+  // change of membership while the first is pending, and etcd may ask either of them for the list
+  // of members.
   void make_room() const {
     const auto let_both_apply = [&] {
       for (const EtcdMember& other : settings_.others) other.read_revision();
@@ -227,7 +235,7 @@ void run_etcd_member(const MemberSettings& settings, Log& log) {
   try {
     MemberFolder(settings.data_dir).seal().affix();
   } catch (const std::runtime_error& error) {
-    // The disk may be full, and the others may need this log all the same.
+    // The disk may be full. etcd starts all the same, because the others may need this log.
     log.write(LogEntry::of(LogEntry::Level::kWarning, "cannot seal its disk: {}", error.what()));
   }
   become_etcd(settings, cluster);

@@ -5,9 +5,10 @@
 
 namespace ferry {
 
-// Raft assumes that a member never forgets, and etcd votes with whatever log it finds. This holds a
-// member back until its vote can do no harm, replaces it if its disk is unfit, and then becomes
-// etcd. It may be killed at any moment. docs/protocol.md has the rules, and why they are enough.
+// Raft assumes that a member never loses writes, but etcd votes with whatever log it finds, even
+// one restored from a backup. The gate holds a member back until its vote can do no harm, replaces
+// the member if its disk is unfit, and then execs etcd. It may be killed at any moment.
+// docs/protocol.md has the rules, and why they are enough.
 [[noreturn]] void run_etcd_member(const MemberSettings& settings, Log& log);
 
 }  // namespace ferry

@@ -6,26 +6,28 @@
 
 namespace ferry {
 
-// While a member waits to start etcd, or tries a disk that may be old, this holds its client port
-// and tells the other members so. Holding the port also shows that no other process is this member.
+// While a member waits to start etcd, or tries a disk that may be old, its lobby holds its client
+// port and tells the other members where its log ends. Holding the port also shows that no other
+// process is this member.
 class Lobby {
  public:
   struct Notice {
     LogEnd end;
-    bool on_probation = false;  // Its etcd has been started, and may have forgotten.
+    bool on_probation = false;  // Its etcd has been started from a disk that may have lost writes.
   };
 
-  // It asks for the same certificate as etcd would. Throws Failure if the port stays taken.
+  // The lobby requires the same client certificate as etcd would. Throws Failure if the port stays
+  // taken.
   Lobby(const MemberSettings& settings, Notice notice);
 
-  // Nothing unless that member is in its lobby.
+  // Returns nothing unless that member is in its lobby.
   static std::optional<Notice> ask(const EtcdMember& member);
 
  private:
   std::optional<WebServer> server_;
 };
 
-// Gives a process that was killed a moment ago time to let go. Throws Failure.
+// Waits for a process that was just killed to release the port. Throws Failure.
 void wait_until_free(const HostPort& listen);
 
 }  // namespace ferry

@@ -7,14 +7,15 @@
 
 namespace ferry {
 
-// With three, the two others are a quorum, and they are all the others. gate.h rests on both.
+// With three members, any member's two peers form a quorum, and are all its peers. The gate
+// (gate.h) relies on both facts.
 constexpr size_t kEtcdMembers = 3;
 
 // An etcd member as others reach it. Each call blocks, for a few seconds at most.
 struct EtcdMember {
-  // "NAME=HOST:PEERPORT:CLIENTPORT". Throws BadInput.
+  // Parses "NAME=HOST:PEERPORT:CLIENTPORT". Throws BadInput.
   static EtcdMember parse(std::string_view text);
-  // One that is known only to its clients, by its URL.
+  // Makes a member of which only the client URL is known.
   static EtcdMember at(const std::string& client_url, const std::optional<Tls>& tls);
   std::string text() const;
   std::string peer_url() const { return url_of(peer, tls); }
@@ -25,11 +26,11 @@ struct EtcdMember {
   // The revision of a linearizable read. A member that gives one is in its leader's term, and has
   // every write that was committed before the call.
   std::optional<uint64_t> read_revision() const;
-  // Every key and value, in a form that is the same for all sound members.
+  // Returns every key and value, in a form that is the same for all undamaged members.
   std::optional<std::string> contents_at(uint64_t revision) const;
 
-  // These change the list of this member's cluster. They throw Failure, and may have worked even
-  // so.
+  // These change the membership of this member's cluster. They throw Failure, and may have taken
+  // effect even so.
   void remove_any_at(const std::string& url) const;
   void add_at(const std::string& url) const;
 

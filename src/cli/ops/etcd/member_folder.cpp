@@ -16,7 +16,7 @@ namespace fs = std::filesystem;
 using google::protobuf::UnknownField;
 
 constexpr const char* kData = "member";
-constexpr const char* kLeaveToFound = "may-found";
+constexpr const char* kPermissionToFound = "may-found";
 
 // A protobuf message, read by field number. What is missing or malformed reads as zero or empty.
 class Fields {
@@ -53,12 +53,12 @@ void follow_record(const Fields& record, LogEnd& end) {
   constexpr uint64_t kSnapshot = 5;
   const uint64_t type = record.integer(1);
   const Fields data(record.bytes(3));
-  // An entry replaces any from its index on, so the last to be written is the end.
+  // A Raft entry replaces all entries from its index on, so the last one written is the log's end.
   if (type == kEntry && data.integer(3) != 0) end = {data.integer(2), data.integer(3)};
   if (type == kSnapshot) end = std::max(end, LogEnd{data.integer(2), data.integer(1)});
 }
 
-// Before each record is a word with its length, and in the top byte that of its padding.
+// Each record follows a word that holds its length, with its padding's length in the top byte.
 void follow_segment(std::string_view rest, LogEnd& end) {
   for (uint64_t word = 0; rest.size() >= sizeof(word);) {
     std::memcpy(&word, rest.data(), sizeof(word));
@@ -84,7 +84,7 @@ LogEnd MemberFolder::log_end() const try {
     if (entry.path().extension() == ".wal") segments.push_back(entry.path());
   }
   std::ranges::sort(segments);
-  // The last may have no entry yet, but the one before it is full.
+  // The last segment may have no entry yet, but the one before it is full.
   if (segments.size() > 2) segments.erase(segments.begin(), segments.end() - 2);
   LogEnd end;
   for (const fs::path& segment : segments) follow_segment(text_of(read_file(segment)), end);
@@ -99,18 +99,18 @@ void MemberFolder::allow_founding() const {
   if (!log_end().is_empty()) {
     throw BadInput("{}: already belongs to an etcd cluster", path_.string());
   }
-  fs::remove(path_ / kLeaveToFound);
-  File leave = File::create(path_ / kLeaveToFound);
-  leave.append(bytes_of(birthmark_of(leave.path())));
-  leave.sync();
+  fs::remove(path_ / kPermissionToFound);
+  File permission = File::create(path_ / kPermissionToFound);
+  permission.append(bytes_of(file_identity(permission.path())));
+  permission.sync();
   sync_folder(path_);
 }
 
-bool MemberFolder::take_leave_to_found() const {
-  const fs::path leave = path_ / kLeaveToFound;
-  if (!fs::exists(leave)) return false;
-  const bool is_original = text_of(read_file(leave)) == birthmark_of(leave);
-  fs::remove(leave);
+bool MemberFolder::take_permission_to_found() const {
+  const fs::path permission = path_ / kPermissionToFound;
+  if (!fs::exists(permission)) return false;
+  const bool is_original = text_of(read_file(permission)) == file_identity(permission);
+  fs::remove(permission);
   sync_folder(path_);
   return is_original;
 }

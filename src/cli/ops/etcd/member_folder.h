@@ -24,14 +24,15 @@ class MemberFolder {
   // Creates it if need be.
   explicit MemberFolder(std::filesystem::path path);
 
-  // As far as the log can be followed. Whether it is sound is for etcd to say.
+  // Reads the log as far as it can be parsed. Only etcd can say whether it is undamaged.
   LogEnd log_end() const;
   Seal seal() const;
 
   // Lets the next start, and only that one, found a cluster. Throws BadInput if there is a log.
   void allow_founding() const;
-  // Whether that was allowed. It no longer is, even after a power loss, or in a restored copy.
-  bool take_leave_to_found() const;
+  // Returns whether founding was allowed, and uses up the permission. It cannot come back after a
+  // power loss, or in a restored copy.
+  bool take_permission_to_found() const;
 
   // Moves etcd's data, if there is any, to the sub-folder that it returns. Nothing is deleted.
   std::optional<std::filesystem::path> set_aside() const;

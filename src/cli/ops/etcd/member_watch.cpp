@@ -15,7 +15,7 @@ MemberWatch::MemberWatch(const std::vector<std::string>& urls, const std::option
     watched.url = url;
     watched.thread =
         std::jthread([&watched, member = EtcdMember::at(url, tls)](const std::stop_token& stop) {
-          // Not at once: a whole farm may be starting.
+          // The first check waits, because the whole farm may be starting.
           while (!stop.stop_requested()) {
             std::this_thread::sleep_for(kGap);
             watched.up = member.read_revision().has_value();

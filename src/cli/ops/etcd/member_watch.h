@@ -12,14 +12,14 @@
 
 namespace ferry {
 
-// Asks each etcd member for a read every few seconds, so that an operator can learn that the farm
-// has none to spare. Nothing else depends on what it finds.
+// Asks each etcd member for a read every few seconds, so that an operator learns when the farm
+// could not survive losing another. Nothing else depends on what it finds.
 class MemberWatch {
  public:
   // Each is "http://HOST:PORT".
   MemberWatch(const std::vector<std::string>& urls, const std::optional<Tls>& tls);
 
-  // From any thread.
+  // Any thread may call this.
   google::protobuf::RepeatedPtrField<pb::EtcdMemberInfo> report() const;
 
  private:

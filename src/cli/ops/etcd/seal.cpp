@@ -14,7 +14,7 @@ namespace {
 
 namespace fs = std::filesystem;
 
-constexpr const char* kWax = "seal";
+constexpr const char* kMarker = "seal";
 constexpr const char* kImprint = "seal-imprint";
 // STATX_MNT_ID_UNIQUE. Before Linux 6.8 there is only the plain id, which the next mount may reuse.
 constexpr unsigned kUniqueMountId = 0x4000;
@@ -30,29 +30,30 @@ struct statx status_of(const fs::path& path) {
 
 auto instant(const statx_timestamp& time) { return std::pair(time.tv_sec, time.tv_nsec); }
 
-std::string imprint_of(const fs::path& wax) {
+std::string imprint_of(const fs::path& marker) {
   std::string boot;
   std::ifstream("/proc/sys/kernel/random/boot_id") >> boot;
-  const struct statx status = status_of(wax);
+  const struct statx status = status_of(marker);
   return fmt::format("boot {} mount {} device {}:{} inode {} changed {}.{:09}\n", boot,
                      status.stx_mnt_id, status.stx_dev_major, status.stx_dev_minor, status.stx_ino,
                      status.stx_ctime.tv_sec, status.stx_ctime.tv_nsec);
 }
 
-// A tool that restores only what differs leaves the wax alone, but backdates what it writes.
-bool was_backdated_since(const fs::path& log, const fs::path& wax) {
+// A tool that restores only the files that differ leaves the marker alone, but backdates the files
+// that it writes.
+bool was_backdated_since(const fs::path& log, const fs::path& marker) {
   fs::path last;
   for (const fs::directory_entry& entry : fs::directory_iterator(log)) {
     if (entry.path().extension() == ".wal") last = std::max(last, entry.path());
   }
   const struct statx segment = status_of(last);
   return instant(segment.stx_ctime) != instant(segment.stx_mtime) &&
-         instant(segment.stx_ctime) > instant(status_of(wax).stx_ctime);
+         instant(segment.stx_ctime) > instant(status_of(marker).stx_ctime);
 }
 
 }  // namespace
 
-std::string birthmark_of(const fs::path& file) {
+std::string file_identity(const fs::path& file) {
   const struct statx status = status_of(file);
   return fmt::format("inode {} born {}.{:09}\n", status.stx_ino, status.stx_btime.tv_sec,
                      status.stx_btime.tv_nsec);
@@ -61,13 +62,13 @@ std::string birthmark_of(const fs::path& file) {
 void Seal::affix() const {
   fs::create_directories(data_);
   fs::permissions(data_, fs::perms::owner_all);
-  write_file_atomically(data_ / kWax, {});
-  write_file_atomically(data_ / kImprint, bytes_of(imprint_of(data_ / kWax)));
+  write_file_atomically(data_ / kMarker, {});
+  write_file_atomically(data_ / kImprint, bytes_of(imprint_of(data_ / kMarker)));
 }
 
 bool Seal::is_intact() const try {
-  return text_of(read_file(data_ / kImprint)) == imprint_of(data_ / kWax) &&
-         !was_backdated_since(data_ / "wal", data_ / kWax);
+  return text_of(read_file(data_ / kImprint)) == imprint_of(data_ / kMarker) &&
+         !was_backdated_since(data_ / "wal", data_ / kMarker);
 } catch (const std::runtime_error&) {
   return false;
 }

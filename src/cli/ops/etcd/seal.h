@@ -5,16 +5,18 @@
 
 namespace ferry {
 
-// Evidence that a member's data is what it left there, and no older copy put in its place. It rests
-// on what no copy can carry: the time at which the kernel last changed an inode. A whole disk can
-// be rolled back with its inodes, but not while it is mounted, so a reboot or a new mount breaks
-// the seal as well. A broken seal proves nothing, and costs only time.
+// Evidence that a member's data is what it left there, and not an older copy put in its place. The
+// seal is an empty marker file, and a record of that file's inode and ctime, which no copy can
+// preserve. A whole disk can be rolled back with its inodes, but not while it is mounted, so a
+// reboot or a new mount breaks the seal as well. A broken seal does not show that anything was
+// lost; it only makes the member start more cautiously.
 class Seal {
  public:
   // The folder that etcd keeps its log and store in.
   explicit Seal(std::filesystem::path data) : data_(std::move(data)) {}
 
-  // The caller knows that the data holds all that this member has ever promised.
+  // The caller must know that the data holds every vote and write that this member has
+  // acknowledged.
   void affix() const;
   bool is_intact() const;
 
@@ -22,7 +24,8 @@ class Seal {
   std::filesystem::path data_;
 };
 
-// Tells a file from a copy of it, even after a reboot. Throws Failure.
-std::string birthmark_of(const std::filesystem::path& file);
+// Returns the file's inode and creation time, which tell it from a copy, even after a reboot.
+// Throws Failure.
+std::string file_identity(const std::filesystem::path& file);
 
 }  // namespace ferry

@@ -9,7 +9,7 @@ namespace ferry {
 // few of them still have their data.
 void prepare_etcd(const FarmRecord& farm);
 
-// Nothing if every member has become etcd, and serves.
+// Returns nothing if every member has started etcd, and serves.
 std::optional<Holdup> find_etcd_holdup(const FarmRecord& farm);
 
 // From then on, a member without data has lost it, and is not just starting for the first time.

@@ -28,7 +28,7 @@ struct FarmProcess {
   std::string name;
   std::string data_dir;
   std::string log;
-  Command command;  // It names its farm: no other farm's process has the same.
+  Command command;  // It names its farm, so it is unique on the machine.
   std::string cgroup;
   pid_t pid = 0;
 };

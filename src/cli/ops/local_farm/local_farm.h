@@ -5,7 +5,7 @@
 // A whole farm on this machine's loopback, with all that it keeps in one folder.
 namespace ferry {
 
-// To a farm's settings, or to the defaults if it is new.
+// Changes to a farm's settings, or to the defaults if the farm is new.
 struct FarmChanges {
   std::optional<uint32_t> workers;
   std::optional<uint64_t> worker_memory;
@@ -19,7 +19,7 @@ struct FarmChanges {
 // running. A farm that is in the folder already is stopped first, and keeps its data.
 FarmRecord start_local_farm(const std::filesystem::path& folder, const FarmChanges& changes);
 
-// Returns how many processes there were, once all have gone.
+// Waits for all the processes to end, and returns how many there were.
 size_t stop_local_farm(const std::filesystem::path& folder);
 
 }  // namespace ferry

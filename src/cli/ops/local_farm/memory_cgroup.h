@@ -9,7 +9,7 @@ namespace ferry {
 // Throws Failure if the caller has none, or may not divide it.
 std::filesystem::path own_memory_cgroup();
 
-// Without swap, which would hide an excess. Throws Failure.
+// The group gets no swap, which would hide an excess. Throws Failure.
 void make_memory_cgroup(const std::filesystem::path& group, uint64_t bytes);
 
 // Does nothing if it is not there, or is still in use.

@@ -22,7 +22,7 @@ std::optional<std::string> ending_of(pid_t child);
 struct RunningProcess {
   static std::optional<RunningProcess> with_pid(pid_t pid);
 
-  // False once it has let go of its files and ports, though it may be waiting to be reaped.
+  // False once the process has released its files and ports, though it may be waiting to be reaped.
   bool is_there() const;
   void signal(int number) const;
 
@@ -30,10 +30,10 @@ struct RunningProcess {
   uint64_t start_time = 0;
 };
 
-// As it was typed. Empty if there is no such process.
+// Returns the command as it was typed, or an empty one if there is no such process.
 Command command_of(pid_t pid);
 
-// Those whose commands are wanted, whoever started them.
+// Returns the processes whose commands match, whoever started them.
 std::vector<RunningProcess> find_running(const std::function<bool(const Command&)>& is_wanted);
 
 // Asks them to end, even if they are stopped, kills those that take longer than `grace`, and waits

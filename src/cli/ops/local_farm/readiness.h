@@ -6,11 +6,12 @@ namespace ferry {
 
 // What keeps a farm from being ready.
 struct Holdup {
-  const FarmProcess& process;  // Whose log may say why.
+  const FarmProcess& process;  // Its log may say why.
   std::string what;
 };
 
-// Nothing if every coordinator answers, and one of them leads and has heard from every worker.
+// Returns nothing if every coordinator answers, and one of them leads and has heard from every
+// worker.
 std::optional<Holdup> find_holdup(const FarmRecord& farm);
 
 }  // namespace ferry
