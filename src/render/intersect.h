@@ -4,12 +4,12 @@
 #include "render/path.h"
 #include "scene/resident_region.h"
 
-// The stages that find what a ray meets. A ray may visit its sites in any order, and any of them
-// again, without changing the outcome.
+// This file has the stages that find what a ray meets. A ray may visit its sites in any order, and
+// any of them again, without changing the outcome.
 namespace ferry {
 
-// The shot's own lights come last, when the scene has cut a ray short or stopped it. A light that
-// is no farther than `hit` replaces it.
+// Tests the shot's own lights, once the scene has given its hit. A light that is no farther than
+// `hit` replaces it.
 Hit with_shot_lights(const Frame& frame, const Ray& ray, const Hit& hit,
                      RayKind kind = RayKind::kSpread, LinkMask unlinked = 0);
 
@@ -43,8 +43,8 @@ inline bool is_sheet(const Region& region, const RegionSurface& surface,
           filter->sheets->makes_sheet(region.materials[surface.material].name));
 }
 
-// Replaces `hit` if a region of the world has a lesser one, or the same one. It leaves out the
-// instances of cut prototypes, which need other regions.
+// Searches one region of the world, and replaces `hit` if the region has a lesser or equal one. It
+// leaves out the instances of cut prototypes, which need other regions.
 void intersect(const SiteGeometry& geometry, const TriangleRay& ray, Hit& hit);
 
 }  // namespace ferry

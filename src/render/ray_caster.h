@@ -8,7 +8,7 @@
 
 namespace ferry {
 
-// One ray's search of the scene, before and after.
+// One ray's search of the scene: the input of a caster, which it updates with the result.
 struct Cast {
   static Cast of_path(const Ray& ray, const Hit& so_far, Cursor cursor = {}) {
     return {ray, so_far, cursor, Goal::kClosestHit};
@@ -37,13 +37,13 @@ struct Cast {
     return cast;
   }
 
-  // Nothing has been searched yet.
+  // Whether nothing has been searched yet.
   bool is_fresh() const { return cursor.site == kNoSite && hit.site == kNoSite; }
 
   Ray ray;
   Hit hit;
-  // Before: where to take the search up, or nowhere to begin it. After: where it had to stop, or
-  // nowhere if it is complete.
+  // On input, where to resume the search, or no site to begin it. On output, where the search had
+  // to stop, or no site if it is complete.
   Cursor cursor;
   Goal goal;
   // The sites of a merged tree have been searched, with all their instances, and `hit` is the best
@@ -55,7 +55,8 @@ struct Cast {
 // Gives a RayCaster its regions. It is asked once for each visit.
 class RegionGate {
  public:
-  // Null if the ray must stop here. It must stay valid until the caster's Reader is released.
+  // Returns null if the ray must stop here. The region must stay valid until the Reader is
+  // released.
   virtual const ResidentRegion* enter(uint32_t region) = 0;
 
  protected:
@@ -69,19 +70,19 @@ class RayCaster {
  public:
   RayCaster(const SceneMap& map, RegionCache::Reader& regions, RegionGate& gate);
 
-  // Throws Failure if a cursor is not on its ray's way, and whatever reading a region throws. The
-  // casts are then in no useful state, but the caster is.
-  // The last few rays of a call are the dearest, so give it all that there are.
-  // `merged` is the tree that `Cast::skips_merged` speaks of.
+  // Casts the rays of both spans. The last few rays of a call are the slowest, so pass all that
+  // there are. `merged` is the tree that Cast::skips_merged refers to. Throws Failure if a cursor
+  // is not on its ray's way, and whatever reading a region throws. The casts are then unusable, but
+  // the caster is not.
   void cast(std::span<Cast> casts, std::span<Cast> more = {}, const MergedTree* merged = nullptr);
 
   // What the casts' hits and cursors refer to. The caller clears it when none of them is in use.
   CarriedInstances& carried() { return carried_; }
   // The region that a cast which has stopped needs next.
   Site next_site(const Cast& cast) const;
-  // A cursor for a new ray that searches this instance before it reads the map. `part` is any part
-  // of its prototype. For a ray that leaves a hit there, that saves coming back from the region
-  // that lists the instance; and a shadow ray that it blocks goes nowhere.
+  // Returns a cursor that has a new ray search this instance before it reads the map. `part` is any
+  // part of its prototype. A ray that leaves a hit in the instance then needs no hop back from the
+  // region that lists it, and a shadow ray that the instance blocks needs no hop at all.
   Cursor start_in_instance(const CarriedInstance& instance, Site part);
 
  private:
