@@ -42,14 +42,16 @@ void limit_allocator_slack(uint64_t limit) {
   const auto threshold = static_cast<int>(clamp(per_thread, 128 * kKilobyte, 16 * kMegabyte));
   mallopt(M_MMAP_THRESHOLD, threshold);
   mallopt(M_TRIM_THRESHOLD, 2 * threshold);
-  // What is free in one heap is of no use to the threads of another, nor to the next phase.
+  // Limits malloc's arenas, because memory freed in one is of no use to another's threads, nor to
+  // the next phase.
   mallopt(M_ARENA_MAX, static_cast<int>(clamp<uint64_t>(limit / (16 * kMegabyte), 1, 1024)));
 }
 
 void release_free_memory() { malloc_trim(0); }
 
 void for_each_index(size_t count, size_t lanes, const std::function<void(size_t)>& body) {
-  // A loop within another that fails must not return as if it were done.
+  // The context is isolated, or a failure in an outer loop would cancel this one, which would
+  // return as if it were done.
   tbb::task_group_context context(tbb::task_group_context::isolated);
   std::atomic<size_t> next = 0;
   const auto lane = [&](size_t) {

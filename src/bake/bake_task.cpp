@@ -11,9 +11,9 @@ namespace {
 
 using ChunkReader = std::function<Bytes(size_t)>;
 
-// A chunk, and the same as items.
+// A chunk is in memory twice: as bytes, and parsed into items.
 constexpr uint64_t kChunkMemory = 2 * kMaxChunkBytes;
-// Far beyond any memory, and far from overflowing.
+// This is far beyond any memory, and yet far from overflowing.
 constexpr uint64_t kMaxCount = uint64_t{1} << 40;
 
 uint64_t texels_of(const BakeTask& task) { return uint64_t{task.shape.width} * task.shape.height; }

@@ -50,7 +50,7 @@ std::optional<RegionSummary> bake_region(const Items& items, const Cell& cell,
 
 using Pending = std::vector<std::pair<Cell, std::vector<ItemPiece>>>;
 
-// Only ranks that were picked to mislead the sample can multiply the pieces like this.
+// Only an input that was crafted to mislead the sampling can multiply the pieces like this.
 void require_few_copies(const Pending& pending, size_t items) {
   size_t pieces = 0;
   for (const auto& entry : pending) pieces += entry.second.size();

@@ -7,7 +7,7 @@ namespace ferry::harbor {
 namespace {
 
 constexpr float kCellsPerSection = 7.1f;  // Of the whole city.
-constexpr float kRise = 0.52f;            // Of the span.
+constexpr float kRise = 0.52f;            // As a share of the span.
 
 }  // namespace
 

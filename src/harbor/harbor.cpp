@@ -70,7 +70,7 @@ std::vector<Instance> place_props(const Model& model, std::span<const BakedProto
   return instances;
 }
 
-// Textures get what this leaves. The regions' true bytes would not do: the picture would then
+// Textures get the bytes that this estimate leaves. With the regions' true sizes, the picture would
 // depend on how the scene is cut.
 uint64_t estimate_geometry_bytes(const Model& model) {
   uint64_t bytes = 100 * model.placements().size();
@@ -165,7 +165,7 @@ ScenePart Harbor::make_part(uint32_t index, BlobSink& blobs) const {
   ScenePart part;
   std::vector<Swatch> swatches;
   double bytes_left = budget.part_bytes;
-  {  // The meshes go before the textures come.
+  {  // This scope frees the meshes before the textures are made.
     Model model = model_plot(state_->plan, state_->plots[index], budget);
     model.spend(budget.part_triangles);
     model.name(fmt::format("plot {}", index));

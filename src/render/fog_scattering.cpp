@@ -10,7 +10,8 @@ namespace {
 constexpr double kEquiangularShare = 0.75;
 // How often the direction to a sky is chosen by the phase function, and not by the sky.
 constexpr float kPhaseShare = 0.5f;
-// The next ray claims this density, and so leaves to light sampling every light that it can reach.
+// The next ray is given this tiny pdf, so that MIS leaves to light sampling every light that it can
+// reach.
 constexpr float kNoClaim = 0x1p-100f;
 
 }  // namespace
@@ -98,7 +99,7 @@ void FogScattering::sample_phase() const {
   }
 }
 
-// Nothing if it lies outside the space in which rays can be traced.
+// Returns nothing if the point lies outside the space in which rays can be traced.
 std::optional<Vec3f> FogScattering::position_at(int lane, double distance) const {
   const Ray& ray = packet_.paths[lane]->ray;
   const Vec3d position = to_double(ray.origin) + to_double(ray.direction) * distance;
@@ -115,7 +116,7 @@ LightSegment FogScattering::segment(int lane) const {
           to_float(median_depth / fog.distance_at(median_depth)), to_float(opacity_[lane])};
 }
 
-// By one of two strategies, and weighed by both (the balance heuristic).
+// Samples the point by one of two strategies, and weighs it by both (the balance heuristic).
 FogScattering::Point FogScattering::choose_point(int lane, const LightSegment& segment,
                                                  const ChosenLight& light, float u) const {
   if (light.probability == 0) return {};
@@ -143,8 +144,8 @@ FogScattering::Point FogScattering::choose_point(int lane, const LightSegment& s
   return position ? Point{*position, to_float(weight)} : Point{};
 }
 
-// A sky is wide, and fog may scatter in a narrow cone. So the lanes that chose a sky take their
-// direction from either, and its density is that of the mixture.
+// A sky is wide, and fog may scatter in a narrow cone. So the lanes that chose a sky sample their
+// direction from either the sky or the phase function, and its pdf is that of the mixture.
 void FogScattering::mix_with_phase(const PerLane<ChosenLight>& chosen, const Receivers& receivers,
                                    Mask by_phase, WideVec2 u, LightSamples& light) const {
   const Mask skies = gather(chosen, &ChosenLight::is_sky);
@@ -167,7 +168,7 @@ void FogScattering::mix_with_phase(const PerLane<ChosenLight>& chosen, const Rec
              light.pdf);
 }
 
-// What fog scatters straight to the camera has met no surface, as emitted light has not.
+// Light that fog scatters straight to the camera has met no surface, so it counts as emission.
 PassSplit FogScattering::passes(int lane) const {
   const PathRay& path = *packet_.paths[lane];
   if (path.bounce > 0 || !frame_.film.has_passes()) return path.extras.passes;

@@ -17,7 +17,7 @@ class FogScattering {
 
   // Next-event estimation. Returns the lanes that lacked a texture page.
   Mask sample_lights(Texturing& texturing) const;
-  // It must come last, since it replaces the next ray that the landing gave.
+  // Call this last, since it replaces the next ray that the surface gave.
   void sample_phase() const;
 
  private:

@@ -16,8 +16,9 @@ struct LaneTexturing {
   int lane;
 };
 
-// The share of a shadow ray's light that gets through the fog or the solid that it starts in. No
-// shadow ray that arrives has left that medium, so all this dimming is known at its birth.
+// The share of a shadow ray's light that gets through the fog or the solid that it starts in. A
+// shadow ray that reaches its light never leaves that medium, so the whole attenuation is known
+// when the ray is made.
 Rgb transmittance_along(const Frame& frame, Ray ray, float distance, Medium medium,
                         LinkSet blockers);
 

@@ -24,7 +24,7 @@ void check_direction(Vec3d direction, const Place& place) {
   if (!std::isnormal(length_squared(direction))) place.fail("must not be zero");
 }
 
-// What the keys of one record must be to each other. For most records there is nothing.
+// Checks the rules that relate several keys of one record. Most records have none.
 void check_relations(const auto& /*record*/, const Place& /*place*/) {}
 
 void check_relations(const CameraSettings& camera, const Place& place) {
@@ -163,7 +163,7 @@ void check_relations(const Shot& shot, const Place& place) {
   }
 }
 
-// Holds every number under each key that it is shown to that key's rule.
+// Checks every number under each key that it visits against that key's rule.
 class Checker {
  public:
   static void check_record(const auto& record, const Place& place) {
@@ -183,7 +183,7 @@ class Checker {
   static void check(const Value& value, const Place& place, Rule rule) {
     using shot_fields::Is;
     if constexpr (std::is_arithmetic_v<Value>) {
-      // A float is held to the ends as a float would be, so that the ends themselves pass.
+      // A float is compared with the limits rounded to float, so that the limits themselves pass.
       using Real = std::conditional_t<Is<Value, float>, float, double>;
       const auto number = static_cast<Real>(value);
       if (number >= static_cast<Real>(rule.least) && number <= static_cast<Real>(rule.most)) return;

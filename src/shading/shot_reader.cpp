@@ -164,7 +164,7 @@ class ObjectReader {
     }
   }
 
-  // A misspelt key is also a missing one, and is the more useful of the two to hear about.
+  // A misspelt key also causes a missing one, and the misspelling is the more useful to report.
   void finish() const {
     for (auto item = json_.begin(); item != json_.end(); ++item) {
       if (std::ranges::find(known_, item.key()) != known_.end()) continue;

@@ -18,7 +18,7 @@ namespace {
 constexpr Duration kInspectionPeriod = 250ms;
 constexpr Duration kTimeToForm = 20s;
 constexpr Duration kLongestStall = 120s;
-// For each order. Workers of 512 KB have windows of a few paths, and take more turns.
+// This is allowed for each order. Workers of 512 KB have windows of a few paths, and so are slow.
 constexpr Duration kTimeToFinish = 120s;
 constexpr Duration kTimeToFinishInTinyWindows = 1200s;
 constexpr Duration kTimeToRepair = 180s;
@@ -120,7 +120,8 @@ class Simulation {
   }
 
   // A lone worker must finish every job that was acknowledged, but may refuse new ones for as long
-  // as it is alone. Those must be taken, and finished within the same limits, once it has company.
+  // as it is alone. Once another worker joins, those must be accepted, and finished within the same
+  // limits.
   void relieve_a_lone_worker() {
     if (!farm_.is_down_to_one() || farm_.outcast->gone || farm_.outcast->hardware.slowness > 1)
       return;
@@ -166,7 +167,7 @@ class Simulation {
     }
   }
 
-  // By default, at any time in the first three quarters of the storm.
+  // By default the order is placed at a random time in the first three quarters of the faults.
   void place(Order& order, std::optional<Duration> delay) {
     Artist& placed =
         artists_.emplace_back(timeline_, farm_, order, scenario_.has(Fault::kFickleClient),
@@ -291,8 +292,8 @@ class Simulation {
     return artist == artists_.end() ? "" : artist->describe();
   }
 
-  // A blob with no copy at all is for an artist to push again, and so is what needs it: the tiles
-  // traced from it, or all that an index names.
+  // A blob with no copy at all is excused, because only a new push can restore it. So is whatever
+  // needs it: the tiles traced from it, or all that an index names.
   std::string missing_copy() const {
     for (const Order& order : orders_) {
       if (order.is_discarded) continue;

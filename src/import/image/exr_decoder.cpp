@@ -97,7 +97,8 @@ uint64_t decoding_memory(const Imf::Header& header, uint32_t width, uint32_t hei
   return (min(kStripRows, height) + 3 * chunk_rows) * width * max(texel_bytes, sizeof(Rgba));
 }
 
-// Opening the file proper allocates by the header's word, so this reads the header alone.
+// Opening the whole file would allocate by the header's unchecked sizes, so this reads the header
+// alone.
 ImageHeader probe(const ByteSource& file) {
   return with_stream(file, [&](ExrStream& stream) {
     std::array<int, 2> magic_and_version{};

@@ -1,5 +1,5 @@
 #include <cstdio>
-// It needs FILE and size_t to be declared.
+// jpeglib.h needs FILE and size_t to be declared first.
 #include <jpeglib.h>
 
 #include "base/error.h"

@@ -136,7 +136,7 @@ std::vector<double> EnvironmentMap::mean_brightness(uint32_t row, uint32_t rows,
 LightSamples EnvironmentMap::sample(const Receivers& receivers, WideVec2 u) const {
   const WideVec3 direction =
       normalize(widen(to_world_) * mapping_.direction(distribution_.sample(u)));
-  // Looking the direction up again gives just what a ray that escapes along it will find.
+  // Looking the direction up again gives exactly what a ray that escapes along it will find.
   const Emissions found = emission(receivers, direction);
   return {direction, kInfinity, found.radiance, found.pdf};
 }

@@ -8,15 +8,16 @@
 namespace ferry {
 namespace {
 
-// A way from a receiver to a lamp.
+// The direction and distance from a receiver to a lamp.
 struct Approach {
   Vec3f direction;
   float distance;
-  float squared_distance;  // That at which a point light would give the same irradiance.
+  // The squared distance at which a point light would give the same irradiance.
+  float squared_distance;
 };
 
-// From the way to a ball's centre, one to anywhere on it, evenly over its cone. From inside, the
-// ball counts as a point that is no nearer than its radius.
+// Turns the approach to a ball's centre into one to a point sampled uniformly over the ball's cone.
+// From inside, the ball counts as a point that is no nearer than its radius.
 Approach spread_over_ball(const Approach& center, float radius, Vec2f u) {
   if (center.distance <= radius) return {center.direction, center.distance, square(radius)};
   const float sine = radius / center.distance;

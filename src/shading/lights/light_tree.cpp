@@ -149,9 +149,9 @@ Floats importance_of_children(const LightNode& node, const LightSegment& segment
   return select(min(intensity, emitted) > 0, max(kTiny, importance), 0);
 }
 
-// Importances as whole numbers of tickets. They add up exactly, so a child is drawn with just the
-// probability that is claimed for it, and no child that has some importance is rounded out. Each
-// lane is a lottery of its own.
+// Rounds importances to whole numbers of tickets. They add up exactly, so a child is drawn with
+// exactly the probability that is reported for it, and no child that has some importance is rounded
+// to zero. Each lane is a lottery of its own.
 class Lottery {
  public:
   struct Winners {
