@@ -14,6 +14,16 @@
 // docs/shots.md describes the JSON form.
 namespace ferry {
 
+// How much the camera's settings change while its shutter is open.
+struct CameraMotion {
+  Vec3d position;
+  Vec3d look_at;
+  Vec3d up;
+  double fov = 0;
+
+  friend bool operator==(const CameraMotion&, const CameraMotion&) = default;
+};
+
 struct CameraSettings {
   enum class FovAxis { kVertical, kHorizontal, kShorter };
 
@@ -27,6 +37,7 @@ struct CameraSettings {
   double focus_distance = 1;
   double orthographic_height = 0;  // Above zero, rays are parallel and this is the view's height.
   double exposure = 1;             // Multiplies all light.
+  CameraMotion motion;
 };
 
 struct PixelFilter {
@@ -149,6 +160,20 @@ struct MaterialOverride {
   std::optional<float> transmission_weight;
   std::optional<float> coat_weight;
   std::optional<float> coat_roughness;
+  std::optional<bool> thin_walled;
+  // What is left of white light that has gone so far through solid glass. No baked glass absorbs.
+  std::optional<Rgb> transmission_color;
+  std::optional<float> transmission_depth;
+};
+
+struct FogSettings {
+  double density = 0;        // The chance of meeting it in each unit of length. Zero is no fog.
+  Rgb color = Rgb::gray(1);  // The share of that light which it scatters. It absorbs the rest.
+  float anisotropy = 0;      // Above zero it scatters light onward, and below zero back.
+  // It is uniform up to here. By default that is the top of the scene, or zero if it has a falloff.
+  std::optional<double> height;
+  double falloff = 0;  // Above that height, its density falls by a factor of e in this distance.
+  Vec3d up{0, 1, 0};
 };
 
 // Pixels, from the top left, ends excluded.
@@ -179,6 +204,8 @@ struct Aovs {
 // The pixels that are rendered beyond each side of the frame: left and right, then above and below.
 using Overscan = std::array<uint32_t, 2>;
 
+inline constexpr double kLeastFov = 1e-4;
+inline constexpr double kMostFov = 179.9;
 inline constexpr uint32_t kMaxResolution = 32768;
 inline constexpr uint32_t kMaxOverscan = 4096;
 inline constexpr uint32_t kMaxBounces = 255;
@@ -191,6 +218,7 @@ inline constexpr size_t kMaxMaterialOverrides = 8192;
 struct Shot {
   CameraSettings camera;
   PixelFilter filter;
+  FogSettings fog;
   std::vector<Light> lights;
   uint32_t width = 1280;
   uint32_t height = 720;

@@ -93,17 +93,27 @@ concept Is = std::is_same_v<std::remove_const_t<T>, Record>;
 
 // Each `describe` calls field(key, value, rule) for every key of a record, const or not.
 
+void describe(Is<CameraMotion> auto& motion, auto& field) {
+  field("position", motion.position, {});
+  field("look_at", motion.look_at, {});
+  field("up", motion.up, {});
+  field("fov", motion.fov, {-180, 180});
+}
+
 void describe(Is<CameraSettings> auto& camera, auto& field) {
   field("position", camera.position, {});
   field("look_at", camera.look_at, {});
   field("up", camera.up, {});
   field("mirrored", camera.mirrored, {});
-  field("fov", camera.fov, {1e-4, 179.9});
+  field("fov", camera.fov, {kLeastFov, kMostFov});
   field("fov_axis", camera.fov_axis, {});
   field("lens_radius", camera.lens_radius, {0});
   field("focus_distance", camera.focus_distance, kLength);
   field("orthographic_height", camera.orthographic_height, {0});
   field("exposure", camera.exposure, {0});
+  if (!std::is_const_v<std::remove_reference_t<decltype(camera)>> ||
+      camera.motion != CameraMotion{})
+    field("motion", camera.motion, {});
 }
 
 void describe(Is<PixelFilter> auto& filter, auto& field) {
@@ -215,6 +225,18 @@ void describe(Is<MaterialOverride> auto& material, auto& field) {
   field("transmission_weight", material.transmission_weight, kShare);
   field("coat_weight", material.coat_weight, kShare);
   field("coat_roughness", material.coat_roughness, kShare);
+  field("thin_walled", material.thin_walled, {});
+  field("transmission_color", material.transmission_color, kShare);
+  field("transmission_depth", material.transmission_depth, kLength);
+}
+
+void describe(Is<FogSettings> auto& fog, auto& field) {
+  field("density", fog.density, {0});
+  field("color", fog.color, kShare);
+  field("anisotropy", fog.anisotropy, {-0.95, 0.95});
+  field("height", fog.height, {});
+  field("falloff", fog.falloff, {0});
+  field("up", fog.up, {});
 }
 
 void describe(Is<Shot> auto& shot, auto& field) {
@@ -238,6 +260,8 @@ void describe(Is<Shot> auto& shot, auto& field) {
   field("convert_colors", shot.convert_colors, {});
   field("filter", shot.filter, {});
   field("camera", shot.camera, {});
+  if (!std::is_const_v<std::remove_reference_t<decltype(shot)>> || shot.fog.density != 0)
+    field("fog", shot.fog, {});
   field("lights", shot.lights, {});
   field("groups", shot.groups, {});
   field("objects", shot.objects, {});
