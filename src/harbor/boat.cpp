@@ -35,6 +35,8 @@ void fit_out_dinghy(Model& model, const Frame& frame, const Hull& hull) {
   }
   model.pole(kTimber, frame, {-1.2f, hull.freeboard, 0.3f}, {1.3f, hull.freeboard + 0.1f, 0.1f},
              0.06f, 0.03f);
+  model.add(Fixture{Fixture::Kind::kLantern,
+                    frame.point({hull.rail(0.45f).x, hull.rail(0.45f).y + 0.05f, 0})});
 }
 
 void add_lifebuoy(Model& model, const Frame& frame) {
@@ -49,6 +51,9 @@ void fit_out_fishing_boat(Model& model, const Frame& frame, const Hull& hull) {
   const Vec3f step = hull.deck_center(0.35f);
   const Vec3f truck = step + Vec3f{0, 5.5f, 0};
   model.pole(kWhitePaint, frame, step, truck, 0.08f, 0.05f);
+  model.add(Fixture{Fixture::Kind::kLantern, frame.point(truck + Vec3f{0, 0.15f, 0})});
+  model.add(Fixture{Fixture::Kind::kDeckLight, frame.point(truck + Vec3f{-0.3f, -0.8f, 0.2f}),
+                    frame.point(step)});
   if (model.detail() < 1) return;
   model.pole(kTimber, frame, step + Vec3f{0, 1.2f, 0}, step + Vec3f{-2.6f, 3.8f, 0}, 0.06f, 0.04f);
   for (const float end : {-1.0f, 1.0f})
@@ -75,6 +80,10 @@ void fit_out_sloop(Model& model, const Frame& frame, const Hull& hull, const Loo
   const Vec3f gooseneck = step + Vec3f{0, 1.5f, 0};
   const Vec3f clew = gooseneck + Vec3f{-hull.length * 0.55f, 0.1f, cloth ? 1.0f : 0};
   model.pole(kWhitePaint, frame, step, truck, 0.08f, 0.045f);
+  model.add(Fixture{Fixture::Kind::kLantern, frame.point(truck + Vec3f{0, 0.15f, 0})});
+  if (cloth)
+    model.add(Fixture{Fixture::Kind::kDeckLight, frame.point(step + Vec3f{0.3f, 0.5f, -1.2f}),
+                      frame.point(mix(clew, truck, 0.6f))});
   model.pole(cloth ? kTimber : Look{Finish::kCanvas, hull.stripe.tint}, frame, gooseneck, clew,
              cloth ? 0.06f : 0.2f, 0.07f);
   if (cloth) {

@@ -95,6 +95,11 @@ void add_gantry_crane(Model& model, const Frame& frame, bool boom_raised) {
     for (const float y : {3.0f, kGirder})
       model.box(kCranePaint, frame, {-6.5f, y - 0.7f, z - 0.5f}, {6.5f, y + 0.7f, z + 0.5f});
   }
+  for (const float x : {-4.0f, 4.0f}) {
+    for (const float z : {-6.0f, 6.0f})
+      model.add(Fixture{Fixture::Kind::kWorkLight, frame.point({x, kGirder - 1, z}),
+                        frame.point({2.5f * x, 0, 2.5f * z})});
+  }
   add_truss(model, frame.moved({0, kGirder - 0.5f, -17}), 24);
   const Frame boom = frame.moved({0, kGirder - 0.5f, 7}).rolled(boom_raised ? -0.17f : 0);
   add_truss(model, boom, 30);

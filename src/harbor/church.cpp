@@ -83,6 +83,12 @@ void add_tower(Model& model, const Frame& frame, float height, uint64_t seed) {
   model.lathe(kIron, belfry, {{1.1f, 1.8f}, {0.7f, 2.4f}, {0.6f, 3.3f}, {0.1f, 3.7f}, {0.1f, 4.5f}},
               8);
 
+  model.add(Fixture{Fixture::Kind::kBeacon, belfry.point({0, 1.2f, 0})});
+  for (const float side : {0.0f, 0.75f}) {
+    const Frame face = belfry.turned(side);
+    model.add(Fixture{Fixture::Kind::kFloodlight, face.point({0, -20, 11}), face.point({0, 2, 3})});
+  }
+
   const Frame top = belfry.moved({0, 6, 0});
   if (random.chance(0.5f)) {
     model.lathe(kVerdigris, top, {{3.6f, 0}, {2.2f, 1.8f}, {0.1f, 13}}, 8, Shading::kFlat);
@@ -115,6 +121,9 @@ void add_church(Model& model, const Frame& frame, uint64_t seed) {
   add_colonnade(model, lantern.scaled(1.7f), 8, 1.8f);
   add_cupola(model, lantern.moved({0, 3.1f, 0}).scaled(1.7f));
   add_finial(model, lantern.moved({0, 5, 0}));
+  for (const float x : {-13.0f, 7.0f})
+    model.add(Fixture{Fixture::Kind::kFloodlight, drum.point({x, -1, 19}), drum.point({0, 9, 0})});
+  model.add(Fixture{Fixture::Kind::kFloodlight, frame.point({0, 3, 24}), frame.point({0, 20, 14})});
   add_tower(model, frame.moved({13, 0, 10}), random.uniform(34, 42), seed);
 }
 

@@ -78,6 +78,12 @@ void add_deckhouse(Model& model, const Frame& frame, Vec3f size, const Look& wal
       model.box({Finish::kGlass, Rgb::gray(0.015f)}, frame.turned(turned ? 0.25f : 0),
                 {left, size.y * 0.55f, -extent.y / 2 - 0.01f},
                 {left + 0.6f * pitch, size.y * 0.85f, extent.y / 2 + 0.01f});
+      for (const float side : {-1.0f, 1.0f}) {
+        const Frame wall = frame.turned(turned ? 0.25f : 0);
+        model.add(
+            Pane{wall.point({left + 0.3f * pitch, size.y * 0.7f, side * (extent.y / 2 + 0.02f)}),
+                 wall.axes.x * (side * 0.6f * pitch), wall.axes.y * (size.y * 0.3f)});
+      }
       if (model.detail() < 4) continue;
       model.box(kTimber, frame.turned(turned ? 0.25f : 0),
                 {left - 0.06f, size.y * 0.55f - 0.06f, -extent.y / 2 - 0.005f},

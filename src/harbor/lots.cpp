@@ -22,4 +22,10 @@ Model model_lot(const Lot& lot, uint32_t texture_variants) {
                        [&](Model& model) { add_lot(model, lot); });
 }
 
+Model sketch_lot(const CityPlan& plan, Cell cell) {
+  Model sketch(0, 0, 1);
+  add_lot(sketch, {plan, cell, 0});
+  return sketch;
+}
+
 }  // namespace ferry::harbor

@@ -24,6 +24,8 @@ inline constexpr float kLotSide = CityPlan::kCellSide;
 void add_lot(Model& model, const Lot& lot);
 // The same, at the most detail that fits the lot's triangles.
 Model model_lot(const Lot& lot, uint32_t texture_variants);
+// The same at the least detail, which is enough to find its lamps.
+Model sketch_lot(const CityPlan& plan, Cell cell);
 
 void add_houses(Model& model, const Lot& lot);
 void add_church_square(Model& model, const Lot& lot);

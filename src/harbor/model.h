@@ -37,6 +37,22 @@ struct Pane {
   Vec3f up;
 };
 
+// A light that only the shot at dusk uses. Nothing is modelled for it.
+struct Fixture {
+  enum class Kind : uint8_t {
+    kLantern,
+    kFestoonBulb,
+    kBeacon,
+    kDeckLight,
+    kFloodlight,
+    kWorkLight
+  };
+
+  Kind kind;
+  Vec3f position;
+  Vec3f target;  // Of the last three kinds, which are spots.
+};
+
 struct SheetPoint {
   Vec3f position;
   Vec2f uv;
@@ -89,6 +105,7 @@ class Model {
   void place(Prop prop, const Frame& frame) { placements_.push_back({prop, frame}); }
   void add(const Bulb& bulb) { bulbs_.push_back(bulb); }
   void add(const Pane& pane) { panes_.push_back(pane); }
+  void add(const Fixture& fixture) { fixtures_.push_back(fixture); }
 
   // Tessellates the reliefs so finely that the model has about `triangles` in all.
   void spend(uint64_t triangles);
@@ -120,6 +137,7 @@ class Model {
   std::span<const Placement> placements() const { return placements_; }
   std::span<const Bulb> bulbs() const { return bulbs_; }
   std::span<const Pane> panes() const { return panes_; }
+  std::span<const Fixture> fixtures() const { return fixtures_; }
 
  private:
   struct Relief {
@@ -153,6 +171,7 @@ class Model {
   std::vector<Placement> placements_;
   std::vector<Bulb> bulbs_;
   std::vector<Pane> panes_;
+  std::vector<Fixture> fixtures_;
 };
 
 }  // namespace ferry::harbor

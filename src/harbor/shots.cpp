@@ -2,7 +2,9 @@
 
 #include <algorithm>
 
+#include "harbor/dusk.h"
 #include "harbor/hall.h"
+#include "harbor/lamps.h"
 #include "harbor/lots.h"
 #include "harbor/noise.h"
 #include "scene/image_blob.h"
@@ -47,13 +49,13 @@ constexpr std::array<Sky, kHourCount> kSkies = {{
      .glow = {0.02f, 0.03f, 0.05f},
      .cloud_light = {0.05f, 0.06f, 0.1f},
      .cloud_shade = {0.015f, 0.02f, 0.045f}},
+    {.toward_sun = {0.62f, 0.2f, -0.78f},
+     .zenith = {0.015f, 0.085f, 0.25f},
+     .horizon = {0.035f, 0.16f, 0.33f},
+     .glow = {0.7f, 0.2f, 0},
+     .cloud_light = {0.3f, 0.2f, 0.24f},
+     .cloud_shade = {0.01f, 0.04f, 0.11f}},
 }};
-
-// To the millimetre, which keeps a shot's text short enough to read.
-Vec3d rounded(Vec3f v) {
-  const auto round = [](double x) { return std::floor(x * 1000 + 0.5) / 1000; };
-  return {round(v.x), round(v.y), round(v.z)};
-}
 
 Shot outdoors(Hour hour, const BlobId& image, Vec3f position, Vec3f look_at, double fov) {
   const Sky& sky = sky_at(hour);
@@ -76,17 +78,6 @@ Shot outdoors(Hour hour, const BlobId& image, Vec3f position, Vec3f look_at, dou
   return shot;
 }
 
-std::vector<Bulb> bulbs_in(const CityPlan& plan, Cell cell) {
-  Model sketch(0, 0, 1);
-  add_lot(sketch, {plan, cell, 0});
-  return {sketch.bulbs().begin(), sketch.bulbs().end()};
-}
-
-Light lamp(const char* name, const Bulb& bulb, Rgb intensity) {
-  const SphereShape sphere = {rounded(bulb.center), rounded({bulb.radius, 0, 0}).x};
-  return {name, AreaLight{sphere, intensity / (kPi * square(bulb.radius))}, name};
-}
-
 Shot waterfront(const BlobId& sky) {
   return outdoors(kGoldenHour, sky, {-4, 6.5f, 156}, {60, 16.5f, 0}, 57);
 }
@@ -107,8 +98,7 @@ void light_windows(Shot& shot, const Lot& lot) {
   for (const Pane& pane : model.panes()) {
     const bool is_shop = pane.up.y > 2.2f;
     if (!random.chance(is_shop ? 0.7f : 0.3f) || std::abs(pane.center.x) > 10) continue;
-    const RectangleShape shape = {rounded(pane.center), rounded(pane.across), rounded(pane.up)};
-    shot.lights.push_back({"windows", AreaLight{shape, pick(kRooms, random)}, "windows"});
+    shot.lights.push_back(lit_window(pane, pick(kRooms, random)));
   }
 }
 
@@ -124,7 +114,8 @@ Shot street(const CityPlan& plan, uint64_t lot_triangles, const BlobId& sky) {
                            [](Cell c) { return square(2 * c.column + 1) + square(2 * c.row + 3); });
   for (const Cell cell : cells) {
     if (shot.lights.size() >= kMaxStreetLamps) break;
-    for (const Bulb& bulb : bulbs_in(plan, cell)) {
+    const Model sketch = sketch_lot(plan, cell);
+    for (const Bulb& bulb : sketch.bulbs()) {
       shot.lights.push_back(
           lamp("lamps", bulb, Rgb{1, 0.58f, 0.25f} * (3600 * square(bulb.radius) * bulb.radius)));
     }
@@ -144,6 +135,15 @@ Shot market(const CityPlan& plan, const BlobId& sky) {
   return shot;
 }
 
+Shot dusk(const CityPlan& plan, uint64_t lot_triangles, const BlobId& sky) {
+  Shot shot = outdoors(kDusk, sky, {-3, 3.6f, 150}, {60, 20, 0}, 60.5);
+  // This puts the afterglow on the left, and a few clouds around the moon.
+  std::get<EnvironmentLight>(shot.lights.front().source).to_world =
+      to_double(Frame{}.turned(0.135f).axes);
+  light_for_dusk(shot, plan, lot_triangles);
+  return shot;
+}
+
 }  // namespace
 
 const Sky& sky_at(Hour hour) { return kSkies[hour]; }
@@ -153,7 +153,8 @@ std::vector<NamedShot> make_shots(const CityPlan& plan, uint64_t lot_triangles,
   return {{"waterfront", shot_to_json(waterfront(skies[kGoldenHour]))},
           {"aerial", shot_to_json(aerial(plan, skies[kAfternoon]))},
           {"street", shot_to_json(street(plan, lot_triangles, skies[kNight]))},
-          {"market", shot_to_json(market(plan, skies[kNoon]))}};
+          {"market", shot_to_json(market(plan, skies[kNoon]))},
+          {"dusk", shot_to_json(dusk(plan, lot_triangles, skies[kDusk]))}};
 }
 
 }  // namespace ferry::harbor

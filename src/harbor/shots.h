@@ -6,11 +6,11 @@
 
 namespace ferry::harbor {
 
-enum Hour : uint32_t { kGoldenHour, kAfternoon, kNoon, kNight, kHourCount };
+enum Hour : uint32_t { kGoldenHour, kAfternoon, kNoon, kNight, kDusk, kHourCount };
 
 const Sky& sky_at(Hour hour);
 
-// waterfront, aerial, street and market. Every lamp and lit window is a light of its shot.
+// waterfront, aerial, street, market and dusk. Every lamp and lit window is a light of its shot.
 std::vector<NamedShot> make_shots(const CityPlan& plan, uint64_t lot_triangles,
                                   const std::array<BlobId, kHourCount>& skies);
 

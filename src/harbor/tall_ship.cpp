@@ -39,7 +39,7 @@ class ShipBuilder {
 
   void add_stays() {
     const Vec3f bow = hull_.deck_center(0.9f);
-    const Vec3f tip = bow + Vec3f{11, 4.2f, 0};
+    const Vec3f tip = bowsprit_tip();
     model_.pole(kSpar, frame_, bow, tip, 0.3f, 0.08f);
     line(tip, {hull_.length * 0.44f, 0.5f, 0}, 0);
     for (int i = 0; i < 3; ++i) {
@@ -69,7 +69,41 @@ class ShipBuilder {
     if (under_sail_) add_sail(model_, frame_, spanker, kSailcloth);
   }
 
+  // Strings of bulbs run from the bowsprit over the mastheads to the stern, and along each rail.
+  void add_fixtures() {
+    Vec3f from = bowsprit_tip();
+    for (const Mast& mast : kMasts) {
+      add_festoon(from, aloft(mast, 1));
+      from = aloft(mast, 1);
+      if (!under_sail_) continue;
+      const Vec3f ahead = hull_.deck_center(mast.along + 0.36f) + Vec3f{0, 2.4f, -2};
+      model_.add(Fixture{Fixture::Kind::kFloodlight, frame_.point(ahead),
+                         frame_.point(aloft(mast, 0.6f))});
+    }
+    add_festoon(from, hull_.rail(-1));
+    for (const float side : {-1.0f, 1.0f}) {
+      for (const float along : {-0.9f, -0.45f, 0.0f, 0.45f, 0.85f})
+        model_.add(
+            Fixture{Fixture::Kind::kLantern,
+                    frame_.point(hull_.rail(along) * Vec3f{1, 1, side} + Vec3f{0, 0.5f, 0})});
+    }
+  }
+
  private:
+  Vec3f bowsprit_tip() const { return hull_.deck_center(0.9f) + Vec3f{11, 4.2f, 0}; }
+
+  void add_festoon(Vec3f from, Vec3f to) {
+    constexpr float kSpacing = 1.1f;
+    constexpr float kSag = 0.045f;  // Of its length.
+    const float span = length(to - from);
+    const int bulbs = static_cast<int>(span / kSpacing);
+    for (int i = 0; i < bulbs; ++i) {
+      const float t = (i + 0.5f) / bulbs;
+      const Vec3f droop = {0, 4 * kSag * span * t * (1 - t), 0};
+      model_.add(Fixture{Fixture::Kind::kFestoonBulb, frame_.point(mix(from, to, t) - droop)});
+    }
+  }
+
   Vec3f aloft(const Mast& mast, float share) const {
     return hull_.deck_center(mast.along) + Vec3f{-0.04f, 1, 0} * (mast.height * share);
   }
@@ -146,6 +180,7 @@ void add_tall_ship(Model& model, const Frame& frame, bool under_sail, uint64_t s
   ShipBuilder builder(model, frame, hull, under_sail);
   for (const Mast& mast : kMasts) builder.add_mast(mast);
   builder.add_stays();
+  builder.add_fixtures();
 
   add_deckhouse(model, frame.moved(hull.deck_center(0.25f)), {5.5f, 2.1f, 3.4f}, kWhitePaint);
   add_deckhouse(model, frame.moved(hull.deck_center(-0.7f)), {4.5f, 1.9f, 4}, kTimber);

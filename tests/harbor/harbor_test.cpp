@@ -7,6 +7,7 @@
 #include "base/error.h"
 #include "base/system/resources.h"
 #include "harbor/budget.h"
+#include "harbor/shots.h"
 #include "shading/shot_json.h"
 
 namespace ferry {
@@ -102,14 +103,23 @@ TEST(Harbor, EveryBlobIsUniqueAndIsUsed) {
   EXPECT_EQ(named, stored);
 }
 
-TEST(Harbor, HasItsFourShotsAndThousandsOfLampsAtNight) {
+TEST(Harbor, HasItsShotsAndThousandsOfLampsAtNight) {
   const Harbor harbor({.size = 2 * kGigabyte});
   Ledger ledger;
   const std::vector<NamedShot> shots = harbor.describe(harbor.make_part(0, ledger)).shots;
   std::vector<std::string> names;
   for (const NamedShot& shot : shots) names.push_back(shot.name);
-  ASSERT_THAT(names, ElementsAre("waterfront", "aerial", "street", "market"));
+  ASSERT_THAT(names, ElementsAre("waterfront", "aerial", "street", "market", "dusk"));
   EXPECT_GE(parse_shot(shots[2].json, "street").lights.size(), 2000U);
+}
+
+// Every worker holds the shots, and every submit fetches them.
+TEST(Harbor, DuskStaysSmallInAHugeCity) {
+  const auto budget = harbor::Budget::of({.size = 1536 * kGigabyte});
+  const harbor::CityPlan plan(budget.side, 0);
+  const std::string json = make_shots(plan, budget.part_triangles, {}).back().json;
+  EXPECT_GE(parse_shot(json, "dusk").lights.size(), 2000U);
+  EXPECT_LT(json.size(), kMegabyte);
 }
 
 TEST(Harbor, RefusesWhatItCannotMake) {
