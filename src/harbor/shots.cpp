@@ -19,6 +19,7 @@ constexpr size_t kMaxStreetLamps = 3000;
 constexpr double kSunDiameter = 5;
 // Several times as bright as a sunlit wall, so that it dims only what would be a firefly.
 constexpr double kClamp = 10;
+constexpr double kClampAtNight = 3;
 
 constexpr std::array<Sky, kHourCount> kSkies = {{
     {.toward_sun = {0.8f, 0.24f, 0.62f},
@@ -108,6 +109,9 @@ Shot street(const CityPlan& plan, uint64_t lot_triangles, const BlobId& sky) {
   const Vec3f start = plan.on_ground(mix(plan.corner({0, 0}), plan.corner({0, -1}), 0.27f));
   Shot shot =
       outdoors(kNight, sky, start + Vec3f{-0.8f, 1.7f, 0}, up_the_hill + Vec3f{0, 2, 0}, 66);
+  shot.clamp = kClampAtNight;
+  // As baked, the cobbles would glint with hundreds of distant lamps, which few samples find.
+  shot.materials = {{.name = "cobbles", .roughness = 0.65f, .specular_weight = 0.7f}};
 
   std::vector<Cell> cells = plan.cells();
   std::ranges::stable_sort(cells, {},

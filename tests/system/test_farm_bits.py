@@ -9,7 +9,7 @@ from local_farm import wait_until
 from made_scenes import MadeSceneTest
 from test_same_bits import FAR, hostile_scene, hostile_shot
 
-HARBOR_SHOTS = ("waterfront", "aerial", "street", "market")
+HARBOR_SHOTS = ("waterfront", "aerial", "street", "market", "dusk")
 # Twelve tiles, some of them cut short; and enough samples for three units of each.
 FRAME = ("--resolution", "100x70", "--spp", 6, *ALL_AOVS)
 CROP = ("--crop", "13,7,80,45")

@@ -1,11 +1,11 @@
-"""`ferry generate harbor`, and what its four shots promise."""
+"""`ferry generate harbor`, and what its shots promise."""
 
 import json
 
 import numpy
 from harness import FerryTest, read_exr
 
-LEAST_RAYS_A_PATH = {"waterfront": 4, "aerial": 4, "street": 4, "market": 8}
+LEAST_RAYS_A_PATH = {"waterfront": 4, "aerial": 4, "street": 4, "market": 8, "dusk": 4}
 
 
 class Shots(FerryTest):

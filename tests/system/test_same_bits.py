@@ -186,7 +186,7 @@ class Harbor(SameBitsTest):
 
     def shots(self, scene, *options, **how):
         options += ("--resolution", "96x54", "--spp", 4)
-        names = ("waterfront", "aerial", "street", "market")
+        names = ("waterfront", "aerial", "street", "market", "dusk")
         return [self.render(scene, "--shot", name, *options, **how) for name in names]
 
     def test_any_cut_threads_and_memory(self):

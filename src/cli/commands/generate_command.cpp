@@ -119,7 +119,7 @@ void add_generate_command(CLI::App& program) {
   options->threads.add_to(command);
   command.footer(
       "The same options make the same scene on any machine. Its shots are waterfront, aerial,\n"
-      "street and market.");
+      "street, market and dusk.");
   command.callback([options] { generate(*options); });
 }
 
