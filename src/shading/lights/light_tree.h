@@ -80,13 +80,13 @@ class LightTree {
  private:
   // Of the children of one node for each lane.
   PerLane<Floats> importances(Mask lanes, Words nodes, const Receivers& receivers) const;
-  Floats shaping_of_children(const LightNode& node, Vec3f point) const;
   PerLane<Floats> importances(Mask lanes, Words nodes, const PerLane<LightSegment>& segments) const;
   // `lit` is receivers or segments.
   template <typename Lit>
   Survey survey_for(Mask lanes, const Lit& lit) const;
   template <typename Lit>
   Choices choose_for(Mask lanes, const Lit& lit, const Survey& survey, Doubles u) const;
+  Floats shaping_of_children(const LightNode& node, Vec3f point) const;
 
   Shaping shaping_;
   std::vector<LightNode> nodes_;  // The root is first.

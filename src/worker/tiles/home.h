@@ -48,6 +48,7 @@ class Home {
   // The numbers of the jobs that are small or nearly done. Each will end when its rays come back,
   // so any delay to them is a delay to an artist.
   std::span<const uint32_t> urgent_jobs() const { return urgent_jobs_; }
+  bool is_urgent(uint32_t job) const { return std::ranges::count(urgent_jobs_, job) > 0; }
   bool has_deferred_urgent_rays() const;
 
  private:
