@@ -12,7 +12,7 @@ first picture that anyone sees of Ferry.
 
 ![The aerial shot](../docs/images/aerial.png) ![The street](../docs/images/street.png) ![The market](../docs/images/market.png)
 
-The fourth shot, the waterfront, heads the README.
+The other two shots look across the port: `waterfront` in the evening sun, and `dusk`, which heads the README.
 
 ## A part is a city block with a budget
 
@@ -47,9 +47,21 @@ Two wrong turns:
 ## Nothing that is baked emits
 
 Lamps and lit windows are lights of the `street` shot (3,200 of them at 20 GB). So an artist can
-change them with `ferry info --shot street`, and the other three shots carry no light table. To find
+change them with `ferry info --shot street`, and the shots by day carry no light table. To find
 them, the nearest cells are modelled again at the least detail. That is why no lamp's place may
 depend on the level of detail.
+
+## The shot at dusk
+
+`dusk` shows the lighting controls: height fog, colour temperatures, spots with a radius, light groups and linking. The models mark where its lanterns,
+strings of bulbs and floodlights go, and gain no geometry. The other shots kept every bit when it was added, at 10 MB and 200 MB.
+
+Only the lamps and windows that its camera faces are lit. That is about 2,400 lights and 570 KB of text, which every worker holds and every submit
+fetches. They take 0.2 s to find.
+
+Three guesses were wrong. A low sun behind the ship, for shafts, washed the whole town out; a dim moon there gives the mist a cool side against the lamps.
+Extra lights in the fog at each lamp, for larger halos, added up to a flat veil; a phase function that scatters more sharply forward (0.8) was better.
+And mist that is thick enough to show a spot's shaft hides the town, so those spots have brighter twins that light the fog alone.
 
 ## Four rays a path is hard outdoors
 
@@ -117,8 +129,7 @@ The hall stops growing at 192 m by 144 m. At 1.5 TB a section is under 3 m wide,
 corner of each of its textures.
 
 A path finds the sun's reflection in the water only by chance. The sun is 5 degrees wide to soften that, and the shots ask for a clamp
-and regularization ([fireflies.md](fireflies.md)). The hillside of the 200 MB harbor has a seam at the waterfront's upper left, which stays
-because benchmarks depend on the geometry.
+and regularization ([fireflies.md](fireflies.md)).
 
 The pictures in docs/images are of the 2 GB harbor, exactly as Ferry wrote them. The three above are from
 `ferry render harbor --shot NAME --resolution 640x360 --spp 512 -o NAME.png`. Until 2027-01-05 the pictures were retouched: rendered at twice

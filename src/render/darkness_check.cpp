@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <bit>
+#include <numbers>
 
 namespace ferry {
 namespace {
@@ -41,19 +42,28 @@ std::string DarknessCheck::warning() const {
   const uint64_t surfaces = lit_surfaces_ + dark_surfaces_;
   if (surfaces > 0 ? lit_surfaces_ * kOneLitIn > surfaces : lit_sky_ > 0) return {};
 
-  const std::string start = "the picture is almost all black: ";
-  if (exposure_ == 0) return start + "the camera's `exposure` is 0.";
-  if (surfaces == 0)
-    return start + "the camera sees nothing but a dark sky. Check its `position` and `look_at`.";
-  if (bounces_ == 0) return start + "with `bounces` at 0, only surfaces that emit are lit.";
-  if (const float level = bright_level(); level > 0) {
-    return start + fmt::format(
-                       "its lights are dim. A camera `exposure` of {:.3g} would bring the brighter "
-                       "surfaces to middle gray.",
-                       exposure_ * kMiddleGray / level);
+  std::string warning = "the picture is almost all black: " + likeliest_reason();
+  if (fog_density_ > 0) {
+    warning += fmt::format(
+        " Check the fog too, which stops half of all light within a distance of {:.3g}.",
+        std::numbers::ln2 / fog_density_);
   }
-  return start +
-         "no light reaches the surfaces in view. The shot may need a light, the camera or the "
+  return warning;
+}
+
+std::string DarknessCheck::likeliest_reason() const {
+  if (exposure_ == 0) return "the camera's `exposure` is 0.";
+  if (lit_surfaces_ + dark_surfaces_ == 0)
+    return "the camera sees nothing but a dark sky or holdouts. Check its `position` and "
+           "`look_at`.";
+  if (bounces_ == 0) return "with `bounces` at 0, only surfaces that emit are lit.";
+  if (const float level = bright_level(); level > 0) {
+    return fmt::format(
+        "its lights are dim. A camera `exposure` of {:.3g} would bring the brighter "
+        "surfaces to middle gray.",
+        exposure_ * kMiddleGray / level);
+  }
+  return "no light reaches the surfaces in view. The shot may need a light, the camera or the "
          "lights may be inside an object, or an area light may face away.";
 }
 

@@ -12,7 +12,10 @@ namespace ferry {
 class DarknessCheck {
  public:
   explicit DarknessCheck(const Shot& shot)
-      : pixels_(shot.window().area()), exposure_(shot.camera.exposure), bounces_(shot.bounces) {}
+      : pixels_(shot.window().area()),
+        exposure_(shot.camera.exposure),
+        bounces_(shot.bounces),
+        fog_density_(shot.fog.density) {}
 
   void add(const Image& piece);
   // Whether the pieces so far are bright enough that the rest need not be added.
@@ -22,11 +25,13 @@ class DarknessCheck {
   std::string warning() const;
 
  private:
+  std::string likeliest_reason() const;
   float bright_level() const;
 
   const uint64_t pixels_;
   const double exposure_;
   const uint32_t bounces_;
+  const double fog_density_;
 
   mutable std::mutex mutex_;
   uint64_t lit_surfaces_ = 0;  // Counts of pixels.
