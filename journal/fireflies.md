@@ -1,7 +1,7 @@
 # Fireflies: a clamp for each path, and regularization from the ray cone
 
 **Decision.** A shot may ask for `clamp` and `regularize`. The clamp is a budget that the path carries, and regularization raises
-roughness to 0.4. The harbor's shots ask for both, with a clamp of 10. **Date:** 2027-01-05. **Status:** in use.
+roughness to 0.4. The harbor's shots ask for both, with a clamp of 10, or 3 in the street. **Date:** 2027-01-05. **Status:** in use.
 
 ## The problem
 
@@ -33,10 +33,56 @@ Mean luminance of the 200 MB harbor's waterfront against the unbiased frame, at 
 
 We expected regularization to keep the light that a clamp loses. It does not here. The sun is 13 degrees above the water, and a rough
 dielectric reflects much less at such an angle than a smooth one. What it buys is the lack of speckle at a clamp high enough to leave
-ordinary indirect light alone. The street loses 0.8%. Its wet cobbles still sparkle, since that is direct light, which neither setting touches.
+ordinary indirect light alone.
 
 A frame that asks for none of this runs 0.3% more instructions than before (the waterfront, counted by Cachegrind), and has the same bits.
 At 1600 x 900 x 256 the waterfront has no speckle, though a faint grain remains on the tall ship's hull.
+
+## The street
+
+At full size the street's wet cobbles still sparkled. That is direct light, which neither setting touches. They mirror hundreds of small lamps up the
+hill, and the light tree takes no account of gloss, so half of their light came from the few rays that hit a lamp by luck. `bench/clean_frames.py` counts
+a speck where a pixel is 32 of 255 brighter than all around it in a frame with another seed. These are of 160 x 120 pixels of cobbles, at 4K and 256 samples:
+
+| The cobbles' roughness | Specks in a million pixels | Grain, of 255 |
+|---|---|---|
+| 0.32, as baked | 12,135 | 23 |
+| 0.5 | 885 | 10 |
+| 0.7 | 0 | 6 |
+
+So the shot now makes them rougher (0.65), and they look dry. That mends the shot and not the renderer, for which a light tree that knows the glossy lobe
+would be needed. Its clamp is now 3, which costs 2% of the frame's light.
+
+Crops of the 2 GB harbor at 4K and 256 samples, each 400 x 260, and whole frames at a small size. The target for luminance is for a whole frame.
+
+| | Specks in a million | With no clamp or regularization | Luminance against that |
+|---|---|---|---|
+| Waterfront: the tall ship's hull | 10 | 20,212 | -10.5% |
+| Waterfront: a near boat | 0 | 20,798 | -10.1% |
+| Waterfront: all, at 384 x 216 | 0 | 9,054 | -4.6% |
+| Street: cobbles | 0 | 11,769 | -7.6% |
+| Street: a balcony beside a lamp | 183 | 1,606 | -3.8% |
+
+The balcony's specks are glints along the edges of its railings. The street's walls keep a fine grain.
+
+## Denoising
+
+The target was less error from 16 samples and the denoiser than from 128 samples without. The error is the mean square of the displayed value, of 255,
+against a frame with another seed. These are of the 2 GB harbor at 960 x 540, one run each, with references of 1,024 samples.
+
+| | Denoised, 16 | Plain, 128 | |
+|---|---|---|---|
+| Kitchen | 44 | 206 | Met |
+| `street`, with wet cobbles | 48 | 137 | Met |
+| `market` | 21 | 34 | Met |
+| `waterfront` | 34 | 25 | Missed |
+| `aerial` | 41 | 14 | Missed |
+
+The relative error agrees in each row. The two that miss are sunlit, so they have little noise, and are full of leaves and tiles that are smaller than a pixel, which the
+denoiser blurs. In a strip of the waterfront at 4K, where those are larger, the two errors are level: 31 and 30.
+
+None of these closed the waterfront's gap, so none was built: guides of 128 samples (31), dividing the albedo's noise out (34), the mean of two runs on
+turned images (34), and mixing a tenth of the noisy frame back in (36).
 
 ## Lights that cast no shadows
 

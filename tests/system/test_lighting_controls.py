@@ -117,7 +117,7 @@ class DarkFrames(MadeSceneTest):
         self.assertIn("no light reaches", self.warning(lights=[sun | {"direction": [0, 1, 0]}]))
         self.assertIn("`bounces`", self.warning(lights=[sun], bounces=0))
         self.assertIn("sees nothing", self.warning(lights=[sun], camera=camera((0, 2, 2), (0, 2, 9))))
-        thick = {"density": 100, "height": 1}
+        thick = {"density": 100, "height": 1, "color": 0}
         self.assertRegex(self.warning(lights=[sun], fog=thick), r"fog.* 0\.00693")
         # The floor has 0.5 / 256, which 92 times makes middle gray.
         self.assertRegex(self.warning(lights=[sun | {"exposure": -8}]), r"`exposure` of 92\.")

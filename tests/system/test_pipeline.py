@@ -188,8 +188,8 @@ class Examples(PipelineTest):
             run = self.run_example(*script, "harbor", "out", "--resolution", 64, 36, "--spp", 6)
             stderr = run.communicate()[1]
             self.assertEqual(run.returncode, 0, stderr)
-            self.assertEqual(len(farm.status()["jobs"]), 8)
-        self.assertEqual(len(list(self.folder.glob("out/*"))), 8)
+            self.assertEqual(len(farm.status()["jobs"]), 10)
+        self.assertEqual(len(list(self.folder.glob("out/*"))), 10)
         self.assert_is_render("out/market.exr", "market", DRAFT | {"spp": 6})
 
     def test_an_opencue_task_outlasts_a_full_farm_and_its_own_death(self):
