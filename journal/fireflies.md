@@ -62,8 +62,9 @@ Crops of the 2 GB harbor at 4K and 256 samples, each 400 x 260, and whole frames
 | Waterfront: all, at 384 x 216 | 0 | 9,054 | -4.6% |
 | Street: cobbles | 0 | 11,769 | -7.6% |
 | Street: a balcony beside a lamp | 183 | 1,606 | -3.8% |
+| Street: all, at 320 x 180 | 104 | 7,014 | -2.2% |
 
-The balcony's specks are glints along the edges of its railings. The street's walls keep a fine grain.
+The balcony's specks are glints along the edges of its railings. The street's walls keep a fine grain, and it misses the benchmark's limit of 20 specks.
 
 ## Denoising
 
