@@ -64,23 +64,26 @@ Crops of the 2 GB harbor at 4K and 256 samples, each 400 x 260, and whole frames
 | Street: a balcony beside a lamp | 183 | 1,606 | -3.8% |
 | Street: all, at 320 x 180 | 104 | 7,014 | -2.2% |
 
-The balcony's specks are glints along the edges of its railings. The street's walls keep a fine grain, and it misses the benchmark's limit of 20 specks.
+The street's walls keep a fine grain, and it misses the benchmark's limit of 20 specks. Making its ironwork and flagstones rougher too gave 144 on the
+balcony and 52 in all, which was not worth the duller look.
 
 ## Denoising
 
 The target was less error from 16 samples and the denoiser than from 128 samples without. The error is the mean square of the displayed value, of 255,
-against a frame with another seed. These are of the 2 GB harbor at 960 x 540, one run each, with references of 1,024 samples.
+against a frame with another seed. These are of the 2 GB harbor at 960 x 540, one run each, with references of 1,024 samples, or 256 for `street` and `dusk`.
+A reference's own noise adds the same to both columns.
 
 | | Denoised, 16 | Plain, 128 | |
 |---|---|---|---|
 | Kitchen | 44 | 206 | Met |
-| `street`, with wet cobbles | 48 | 137 | Met |
+| `street` | 49 | 77 | Met |
+| `dusk` | 186 | 277 | Met |
 | `market` | 21 | 34 | Met |
 | `waterfront` | 34 | 25 | Missed |
 | `aerial` | 41 | 14 | Missed |
 
 The relative error agrees in each row. The two that miss are sunlit, so they have little noise, and are full of leaves and tiles that are smaller than a pixel, which the
-denoiser blurs. In a strip of the waterfront at 4K, where those are larger, the two errors are level: 31 and 30.
+denoiser blurs. In a strip of the frame at 4K, where those are larger, the waterfront's two errors are level (31 and 30), and `aerial` still misses (28 and 16).
 
 None of these closed the waterfront's gap, so none was built: guides of 128 samples (31), dividing the albedo's noise out (34), the mean of two runs on
 turned images (34), and mixing a tenth of the noisy frame back in (36).
