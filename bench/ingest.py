@@ -92,7 +92,7 @@ class Reader:
         return f"{time.monotonic() - began:.1f}"
 
     def frames(self):
-        if self.place[0] == 1:
+        if self.place[0] == 0:
             print("frames alone, the first cold:", *(self.time_frame(self.name) for _ in range(4)), "s", flush=True)
 
     def beside(self):
@@ -101,7 +101,7 @@ class Reader:
         with concurrent.futures.ThreadPoolExecutor() as threads:
             push = threads.submit(self.time_push, "push beside frames", sum(file.layout()[1] for file in changed))
             times = []
-            while self.place[0] == 1 and not push.done():
+            while self.place[0] == 0 and not push.done():
                 times.append(self.time_frame(self.name))
             push.result()
         if times:
@@ -125,10 +125,10 @@ def main():
     parser.add_argument("steps", nargs="+", choices=STEPS, metavar="STEP")
     parser.add_argument("--folder", type=pathlib.Path, required=True, help="for the source files; it is left there")
     parser.add_argument("--farm", help="the farm's file")
-    parser.add_argument("--reader", default="1/1", metavar="I/N")
+    parser.add_argument("--reader", default="0/1", metavar="I/N", help="I is from 0 to N - 1")
     parser.add_argument("--gigabytes", type=float, default=100, help="of source, over all the readers")
     parser.add_argument("--seed", type=int, default=0, help="another gives other files, and another scene")
-    parser.add_argument("--texture-side", type=int, default=4096, help="of most textures")
+    parser.add_argument("--texture-side", type=int, choices=(256, 512, 1024, 2048, 4096), default=4096, help="of most textures")
     parser.add_argument("--spp", type=int, default=64, help="of the frames, which are 1920 x 1080")
     parser.add_argument("--ferry", default=ROOT / "build/ferry")
     options = parser.parse_args()

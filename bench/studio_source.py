@@ -200,11 +200,11 @@ class StudioSource:
         self.text = describe(assets, random)
 
     def share(self, reader, readers):
-        """The files that `ferry push --reader` gives to one, counting from 1. See docs/importing.md."""
+        """The files that `ferry push --reader` gives to one. See docs/importing.md."""
         orders = (sorted(files, key=lambda f: (-f.weight, f.name)) for files in (self.images, self.meshes))
-        return [file for order in orders for file in order[reader - 1 :: readers]]
+        return [file for order in orders for file in order[reader:: readers]]
 
-    def write(self, folder, reader=1, readers=1):
+    def write(self, folder, reader=0, readers=1):
         """Brings the folder up to the files' versions, and returns the pbrt file."""
         own = set(self.share(reader, readers))
         for kind in ("textures", "meshes"):

@@ -39,7 +39,7 @@ class ReadersTest(FarmBakeTest):
         return [stderr for _, stderr in said]
 
     def stopped_while_sending(self, readers):
-        pushes = [self.reader(number + 1, readers) for number in range(readers)]
+        pushes = [self.reader(number, readers) for number in range(readers)]
         wait_until(lambda: self.kept("chunks") or self.kept("receipts"), "the first chunks")
         for push in pushes:
             push.send_signal(signal.SIGSTOP)
@@ -54,17 +54,17 @@ class ReadersTest(FarmBakeTest):
 
 class Sharing(ReadersTest):
     def test_each_file_is_read_by_one_reader_and_again_only_if_it_changes(self):
-        said = self.finish([self.reader(number, 3) for number in (1, 2, 3)])
-        self.assertEqual([files_read(one) for one in said], [len(self.studio.share(n, 3)) for n in (1, 2, 3)])
+        said = self.finish([self.reader(number, 3) for number in range(3)])
+        self.assertEqual([files_read(one) for one in said], [len(self.studio.share(n, 3)) for n in range(3)])
         self.assertRegex(self.ferry("push", self.source).stderr, f"Read 0 of {self.count} .*\nSent nothing")
 
         self.studio.images[7].version += 1
         self.studio.write(self.source.parent)
-        self.assertEqual(sum(map(files_read, self.finish([self.reader(n, 2) for n in (1, 2)]))), 1)
+        self.assertEqual(sum(map(files_read, self.finish([self.reader(n, 2) for n in range(2)]))), 1)
 
         self.studio.meshes[50].version += 1
         self.studio.write(self.source.parent)
-        self.assertLess(files_read(*self.finish([self.reader(1, 1)])), len(self.studio.meshes) / 4)
+        self.assertLess(files_read(*self.finish([self.reader(0, 1)])), len(self.studio.meshes) / 4)
 
     def test_a_touched_file_is_not_sent_and_an_edit_that_hides_its_time_is_seen(self):
         self.ferry("push", self.source)
@@ -78,7 +78,7 @@ class Sharing(ReadersTest):
             opened.seek(len(self.studio.meshes[0].layout()[0]))
             opened.write(bytes(12))
         os.utime(mesh, ns=(before.st_atime_ns, before.st_mtime_ns))
-        self.finish([self.reader(1, 1)])
+        self.finish([self.reader(0, 1)])
 
     def test_a_removed_scene_is_sent_again_whatever_the_cache_says(self):
         self.ferry("push", self.source)
@@ -86,10 +86,10 @@ class Sharing(ReadersTest):
         wait_until(lambda: not self.kept("blobs"), "the blobs to be collected")
         for image in self.studio.images[::2]:
             os.chmod(self.source.parent / image.name, 0o640)
-        self.finish([self.reader(number, 2) for number in (1, 2)])
+        self.finish([self.reader(number, 2) for number in range(2)])
 
     def test_slips_are_refused(self):
-        for place in ("0/2", "3/2", "2", "1/1000"):
+        for place in ("2/2", "0/0", "2", "1/1000"):
             self.assert_fails(("push", self.source, "--reader", place), "--reader")
         self.assert_fails(("push", self.make_harbor(), "--reader", "1/2"), "needs a source file")
 
@@ -99,13 +99,13 @@ class Faults(ReadersTest):
         pushes = self.stopped_while_sending(3)
         for push in pushes[:2]:
             push.kill()
-        self.finish([self.reader(1, 3), self.reader(2, 3), *self.resume(pushes[2:])])
+        self.finish([self.reader(0, 3), self.reader(1, 3), *self.resume(pushes[2:])])
 
     def test_the_driver_dies_for_good_and_another_never_starts(self):
-        driver, other = (self.reader(number, 3) for number in (1, 2))
+        driver, other = (self.reader(number, 3) for number in range(2))
         wait_until(lambda: self.kept("chunks") or self.kept("receipts"), "the first chunks")
         driver.kill()
-        self.assertRegex(*self.finish([other]), "(?s)reader 3/3 has been silent.*reader 1/3")
+        self.assertRegex(*self.finish([other]), "(?s)reader 2/3 has been silent.*reader 0/3")
 
     def test_a_worker_and_the_leader_die(self):
         pushes = self.stopped_while_sending(3)

@@ -110,14 +110,13 @@ void ImagePlan::read_ahead(std::span<const AssetKey> needed) {
     for (size_t place = 0; const Bytes& summary : summarize(readers_, step))
       take_summary(shared[place++], summary);
   }
-  learn();
 }
 
-void ImagePlan::learn() {
+void ImagePlan::learn(std::optional<uint32_t> share) {
   std::vector<size_t> unread;
   std::vector<BlobId> keys;
   for (size_t task = 0; task < keys_.size(); ++task) {
-    if (!tasks_[task].is_unread()) continue;
+    if (!tasks_[task].is_unread() || shares_[task] != share.value_or(shares_[task])) continue;
     unread.push_back(task);
     keys.push_back(summary_keys_[task]);
   }
@@ -133,6 +132,7 @@ void ImagePlan::send(uint32_t share, std::span<const size_t> wanted,
   const auto publish = [&](size_t task) {
     if (has_stamp(task)) readers_.store({{{summary_keys_[task], summary_of(task)}}});
   };
+  learn(share);
   std::vector<size_t> to_load;
   std::vector<bool> was_unread(keys_.size());
   for (const size_t task : wanted) {

@@ -23,10 +23,11 @@ class ImagePlan {
   size_t file_count() const;
   size_t files_read() const { return files_read_; }
 
-  // Completes the tasks that the cache knows, those without a stamp, and those of `needed`.
+  // Completes the tasks of the images that have no stamp, and of those in `needed`.
   void read_ahead(std::span<const AssetKey> needed);
-  // These two are as in TaskPlan.
-  void learn();
+  // Completes the tasks that the cache knows, of one share or of all.
+  void learn(std::optional<uint32_t> share = std::nullopt);
+  // As TaskPlan::send_images.
   void send(uint32_t share, std::span<const size_t> wanted, const TaskPlan::IsNeeded& is_needed,
             const TaskPlan::TakeChunk& take, const TaskPlan::TaskSent& sent);
 

@@ -3,7 +3,51 @@
 #include <algorithm>
 #include <numeric>
 
+#include "base/sections.h"
+
 namespace ferry {
+namespace {
+
+constexpr std::string_view kBundleTag = "FerryBu1";
+
+// Fills in the summaries at those places, from the cache or else from the files.
+void obtain_each(Readers& readers, const SummaryStep& step, std::span<const size_t> places,
+                 std::vector<Bytes>& summaries) {
+  std::vector<BlobId> keys;
+  for (const size_t place : places) keys.push_back(step.keys[place]);
+  std::vector<Bytes> found = readers.look_up(keys);
+  std::vector<size_t> unknown;
+  for (size_t i = 0; i < places.size(); ++i) {
+    if (found[i].empty()) unknown.push_back(places[i]);
+    summaries[places[i]] = std::move(found[i]);
+  }
+  std::vector<Bytes> read = step.read(unknown);
+  std::vector<Readers::Entry> entries;
+  for (size_t i = 0; i < unknown.size(); ++i)
+    entries.push_back({step.keys[unknown[i]], std::move(read[i])});
+  readers.store(entries);
+  for (size_t i = 0; i < unknown.size(); ++i) summaries[unknown[i]] = std::move(entries[i].value);
+}
+
+// A share's summaries are also stored as one bundle, or each reader would look up every file.
+void obtain_share(Readers& readers, const SummaryStep& step, std::span<const size_t> places,
+                  std::vector<Bytes>& summaries) {
+  if (places.empty() || !summaries[places[0]].empty()) return;
+  if (readers.count() == 1) return obtain_each(readers, step, places, summaries);
+  BlobHasher keys;
+  for (const size_t place : places) keys.add(bytes_of(std::span(&step.keys[place], 1)));
+  if (const Bytes bundle = readers.look_up({{keys.id()}})[0]; !bundle.empty()) {
+    SectionReader reader(bundle, kBundleTag, "a bundle of summaries");
+    for (const size_t place : places) summaries[place] = reader.next_copy<uint8_t>();
+    return;
+  }
+  obtain_each(readers, step, places, summaries);
+  SectionWriter writer(kBundleTag);
+  for (const size_t place : places) writer.add(summaries[place]);
+  readers.store({{{keys.id(), std::move(writer).finish()}}});
+}
+
+}  // namespace
 
 std::vector<uint32_t> deal_files(std::span<const SharedFile> files, uint32_t shares) {
   std::vector<size_t> order(files.size());
@@ -19,32 +63,15 @@ std::vector<uint32_t> deal_files(std::span<const SharedFile> files, uint32_t sha
 
 std::vector<Bytes> summarize(Readers& readers, const SummaryStep& step) {
   std::vector<Bytes> summaries(step.keys.size());
-  const auto missing = [&](const std::function<bool(size_t)>& is_meant) {
-    std::vector<size_t> places;
-    for (size_t place = 0; place < summaries.size(); ++place) {
-      if (summaries[place].empty() && is_meant(place)) places.push_back(place);
-    }
-    return places;
+  std::vector<std::vector<size_t>> places(readers.count());
+  for (size_t place = 0; place < step.keys.size(); ++place)
+    places[step.shares[place]].push_back(place);
+  const auto obtain = [&](uint32_t share) {
+    obtain_share(readers, step, places[share], summaries);
   };
-  const auto obtain = [&](const std::function<bool(size_t)>& is_meant) {
-    std::vector<size_t> places = missing(is_meant);
-    std::vector<BlobId> keys;
-    for (const size_t place : places) keys.push_back(step.keys[place]);
-    for (size_t i = 0; Bytes & found : readers.look_up(keys))
-      summaries[places[i++]] = std::move(found);
-
-    places = missing(is_meant);
-    std::vector<Readers::Entry> entries;
-    for (size_t i = 0; Bytes & read : step.read(places))
-      entries.push_back({step.keys[places[i++]], std::move(read)});
-    readers.store(entries);
-    for (size_t i = 0; i < places.size(); ++i) summaries[places[i]] = std::move(entries[i].value);
-  };
-  readers.share_out(step.step, [&](uint32_t share) {
-    obtain([&](size_t place) { return step.shares[place] == share; });
-  });
+  readers.share_out(step.step, obtain);
   // What the others have read is in the cache now. This reader makes up for any that it has lost.
-  obtain([](size_t) { return true; });
+  for (uint32_t share = 0; share < readers.count(); ++share) obtain(share);
   return summaries;
 }
 

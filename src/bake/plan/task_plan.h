@@ -33,7 +33,7 @@ class TaskPlan {
   // chunk. It first asks `is_needed`, once the image's task is no longer unread.
   virtual void send_images(uint32_t /*share*/, std::span<const size_t> /*wanted*/, const IsNeeded&,
                            const TakeChunk&, const TaskSent& /*sent*/) {}
-  // Completes the tasks of the images that other readers have read.
+  // Completes the tasks of the images that another reader, or an earlier push, has read.
   virtual void learn_of_images() {}
 
   // Takes one part for each task.

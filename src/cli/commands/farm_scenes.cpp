@@ -113,7 +113,12 @@ std::optional<pb::SceneInfo> push_baked_there(FarmClient& farm, const PushOrder&
       [&](const OnUploadProgress& show) { return bake.push(std::move(index), name, show); });
   bake.finish(pushed.scene);
   report_reading(order, bake.progress());
-  report(order, pushed, bake.progress());
+  if (readers.count() > 1) {
+    // This reader does not know what the others have sent, or have had baked.
+    fmt::print(stderr, "Sent {} of source.\n", format_size(bake.progress().sent_bytes));
+  } else {
+    report(order, pushed, bake.progress());
+  }
   return pushed.scene;
 }
 

@@ -19,8 +19,8 @@ ReaderPlace parse_reader(std::string_view text) {
   if (slash == std::string_view::npos)
     throw BadInput("'{}' is not of the form I/N, as 3/16 is", text);
   const uint64_t count = parse_whole_number(text.substr(slash + 1), 1, ReaderPlace::kMostReaders);
-  const uint64_t number = parse_whole_number(text.substr(0, slash), 1, count);
-  return {static_cast<uint32_t>(number - 1), static_cast<uint32_t>(count)};
+  const uint64_t index = parse_whole_number(text.substr(0, slash), 0, count - 1);
+  return {static_cast<uint32_t>(index), static_cast<uint32_t>(count)};
 }
 
 void push(const PushOptions& options) {
@@ -44,7 +44,7 @@ void add_push_command(CLI::App& program) {
   add_parsed_option(
       command, "--reader",
       [options](const std::string& text) { options->order.reader = parse_reader(text); },
-      "Read only the I-th of N shares of the source's files; run this once for each I from 1 to N")
+      "Read only share I of the source's files; run this once for each I from 0 to N - 1")
       ->type_name("I/N");
   command.add_flag("--copies", options->order.bake.reads_copies,
                    "The readers have copies of the files, at one path and with their sizes and "

@@ -82,7 +82,7 @@ void ReaderGroup::hear(uint32_t reader, const Bytes& heartbeat) {
     peer.silence += period_;
     if (is_absent(reader)) {
       warn_(fmt::format("reader {}/{} has been silent for {} s, so the others take over its files",
-                        reader + 1, count(), kPatience.count()));
+                        reader, count(), kPatience.count()));
     }
   }
 }
