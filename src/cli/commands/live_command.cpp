@@ -4,6 +4,7 @@
 #include "cli/commands/farm_scenes.h"
 #include "cli/ops/signals.h"
 #include "cli/options/artist_option.h"
+#include "cli/options/finishing_options.h"
 #include "cli/options/options.h"
 #include "cli/options/shot_options.h"
 #include "import/shot_files.h"
@@ -18,6 +19,7 @@ struct LiveOptions {
   std::string scene;
   ImportOptions import;
   ShotOptions shot;
+  FinishingOptions finishing;
   ArtistOption artist;
   FarmOption farm;
   uint16_t port = 0;
@@ -58,7 +60,8 @@ Session::Options session_options(const LiveOptions& options, const SceneOutline&
           [files] { return files->poll(); },
           std::move(order),
           std::filesystem::path(options.scene).filename(),
-          scene.names.objects};
+          scene.names.objects,
+          options.finishing.view()};
 }
 
 void live(const LiveOptions& options) {
@@ -100,6 +103,7 @@ void add_live_command(CLI::App& program) {
   command
       .add_option("--port", options->port, "Of the page, on 127.0.0.1 (default: any that is free)")
       ->type_name("N");
+  options->finishing.add_view_options_to(command);
   options->artist.add_to(command);
   options->farm.add_to(command);
   add_import_options(command, options->import);
