@@ -32,8 +32,8 @@ of that kind, and so meshes that glow are read at every push. The code is `src/b
   the cache stops a file that was only touched from being sent again.
 - **An image is baked beside a cell that uses it,** which is where it will be kept. For a scene of 958 MB, the workers copied 0.99 GB. Baked
   anywhere else, each image is copied twice and stored three times.
-- **A share's summaries are also stored as one bundle.** Without that, each of 16 readers looked up all 9,191 files of a scene, and a push
-  that had nothing to send took 16 s on a loaded machine, against 1.3 s for a lone reader.
+- **A share's summaries are also stored as one bundle.** Without that, each of 16 readers looked up all 9,191 files of a scene, in each step. A push
+  that had nothing to send took 16 s, and with bundles 9 s, in one run each of all 16 on one overloaded machine.
 - **Readers wait for each other, but not for ever.** A scheduler may never run all of them at once, so a silent reader's share is taken over.
 - **A stamp has the inode and the time of the last status change,** or an edit that sets the modification time back would give an old scene
   with no warning. Copies on several machines cannot have those alike, so leaving them out is an option, `--copies`.
