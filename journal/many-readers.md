@@ -43,9 +43,14 @@ of that kind, and so meshes that glow are read at every push. The code is `src/b
 The first fault test that killed a worker hung. That worker had the shard with the round's orders, so the readers waited for the orders and the
 driver for the readers. The driver now writes them again every two seconds while it waits.
 
+## Not done
+
+USD geometry comes from one translator in one stream, so every reader translates the whole stage. Skipping a payload would need a stamp for
+every layer that has an opinion on it, and a summary of its materials, instances and lights as well as of its triangles.
+
 ## The disk of a local bake
 
 A bake kept each triangle on disk in 128 bytes, and freed nothing until the end, so it needed 4.4 times the 38 bytes that a triangle bakes to.
 PLY files are now read twice, so their triangles are never spilled in double precision, and the disk can be checked first. Batches leave out
 the fields that all their records share, which makes 80 bytes with normals and texture coordinates, and 44 with neither. Cells are freed as their
-regions are written. Meshes from glTF and USD still take up to 116 bytes, so a scene of those with no textures is just over three times.
+regions are written. Large glTF primitives are treated alike. Meshes from USD still take up to 116 bytes, so a scene of those with no textures is just over three times.

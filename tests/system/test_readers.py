@@ -6,6 +6,7 @@ import re
 import signal
 import sys
 
+from edited_scenes import as_gltf, terrain
 from harness import ROOT
 from local_farm import wait_until
 from test_farm_bake import FarmBakeTest
@@ -87,6 +88,14 @@ class Sharing(ReadersTest):
         for image in self.studio.images[::2]:
             os.chmod(self.source.parent / image.name, 0o640)
         self.finish([self.reader(number, 2) for number in range(2)])
+
+    def test_the_primitives_of_a_gltf_file_are_shared_too(self):
+        for side in (100, 90):
+            fields = [terrain(f"field {number}", 60, (100 * number, 0), side) for number in range(4)]
+            self.source = as_gltf(self.folder, fields)
+            said = self.finish([self.reader(number, 2) for number in range(2)])
+            self.assertEqual([files_read(one) for one in said], [2, 2])
+        self.assertEqual(files_read(self.ferry("push", self.source).stderr), 0)
 
     def test_slips_are_refused(self):
         for place in ("2/2", "0/0", "2", "1/1000"):

@@ -54,6 +54,11 @@ Document::Document(const std::filesystem::path& path, const Chunks& chunks)
   const Json version = (*this)["asset"]["version"];
   if (!version.text().starts_with("2.")) version.fail("Ferry reads glTF 2, not {}", version.text());
   find_buffers(chunks.binary);
+  stamp_ = chunks.json.stamp();
+  for (const std::optional<ByteSource>& buffer : buffers_) {
+    // A buffer that has no stamp is a data URI, within the file itself.
+    if (buffer && buffer->stamp()) stamp_ = stamp_.with(buffer->stamp());
+  }
 }
 
 void Document::find_buffers(const std::optional<ByteSource>& binary_chunk) {

@@ -20,6 +20,10 @@ class Document {
   const UriResolver& uris() const { return uris_; }
 
   uint64_t buffer_bytes() const { return buffer_bytes_; }
+  // Of the file and all its buffers.
+  const Stamp& stamp() const { return stamp_; }
+  // Whoever holds this may use the document's Json values after the document is gone.
+  std::shared_ptr<const void> keep_json() const { return tree_; }
   // About how much the parsed JSON occupies.
   uint64_t memory() const { return memory_; }
 
@@ -39,6 +43,7 @@ class Document {
   std::vector<std::optional<ByteSource>> buffers_;  // Nothing for one that has no data.
   uint64_t buffer_bytes_ = 0;
   uint64_t memory_ = 0;
+  Stamp stamp_;
 };
 
 }  // namespace ferry::gltf

@@ -14,6 +14,8 @@ namespace {
 // Of triangles or instances, and the most that reading so many takes.
 constexpr uint32_t kRunLength = 1 << 14;
 constexpr uint64_t kRunMemory = 6 * kMegabyte;
+// A smaller primitive costs less to read than to look up.
+constexpr uint32_t kLeastDeferredTriangles = 4096;
 static_assert(kRunLength <= SceneSink::kMaxMeshTriangles);
 
 uint32_t length_of(const PlannedMesh& mesh) { return mesh.primitive.triangle_count(); }
@@ -50,6 +52,33 @@ void pour(const std::vector<Item>& items, SceneSink& sink, BoundedTasks& tasks) 
   }
 }
 
+// The thread that adds the tasks reads a run too.
+size_t task_limit(uint64_t memory) { return max<uint64_t>(memory / kRunMemory, 1) - 1; }
+
+// Offers the mesh to the sink, and returns whether it was taken.
+bool defer(const PlannedMesh& planned, const Document& document, SceneSink& sink) {
+  const Primitive& primitive = planned.primitive;
+  const std::optional<Transform> transform = invertible(planned.transform);
+  // The JSON then stays in memory beside the bake.
+  const bool has_room = document.memory() <= sink.importer_memory() / 16;
+  if (!has_room || !transform || primitive.is_posed() ||
+      primitive.triangle_count() < kLeastDeferredTriangles) {
+    return false;
+  }
+  const auto pour_alone = [alone = std::vector{planned},
+                           json = document.keep_json()](SceneSink& to) {
+    BoundedTasks tasks(task_limit(to.importer_memory()));
+    pour(alone, to, tasks);
+    tasks.finish();
+  };
+  // Its place starts with the file's path as it was given, which the stamp has in full.
+  const std::string_view pointer =
+      std::string_view(primitive.place()).substr(primitive.place().rfind("/meshes/"));
+  return sink.defer({document.stamp().with(hash_of(hash_text(pointer), hash_text(planned.object))),
+                     primitive.triangle_count() * sizeof(Mesh::triangles[0]), primitive.material(),
+                     *transform, planned.prototype, primitive.place(), pour_alone});
+}
+
 }  // namespace
 }  // namespace gltf
 
@@ -70,11 +99,11 @@ ImportedShot import_gltf(const std::filesystem::path& path, SceneSink& sink, War
   ImportedShot shot = gltf::import_shot(document, nodes, warnings);
   UdimSink tiled(sink);
   gltf::Textures textures(document, tiled, warnings);
-  const gltf::ScenePlan plan = gltf::plan_scene(document, nodes, textures, warnings);
+  gltf::ScenePlan plan = gltf::plan_scene(document, nodes, textures, warnings);
 
   const uint64_t spare = memory - min(memory, document.memory());
-  // This thread reads a run too.
-  BoundedTasks tasks(max<uint64_t>(spare / gltf::kRunMemory, 1) - 1);
+  std::erase_if(plan.meshes, [&](const auto& mesh) { return gltf::defer(mesh, document, tiled); });
+  BoundedTasks tasks(gltf::task_limit(spare));
   gltf::pour(plan.meshes, tiled, tasks);
   gltf::pour(plan.instances, sink, tasks);
   tasks.finish();

@@ -21,6 +21,9 @@ class Primitive {
 
   uint32_t triangle_count() const;
   const std::string& place() const { return json_.place(); }
+  const std::shared_ptr<const Material>& material() const { return material_; }
+  // If it is not, its triangles depend only on the document's files, and not on the frame.
+  bool is_posed() const { return skin_ || !morph_targets_.empty(); }
 
   // Triangles [first, first + count), and only the vertices that they use. The id is left zero.
   Mesh read(uint32_t first, uint32_t count) const;
