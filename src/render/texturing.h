@@ -8,7 +8,7 @@ namespace ferry {
 struct TexelRead {
   uint32_t asset = 0;  // An index into the scene's assets.
   TexelQuad quad;
-  std::optional<Texels> texels;  // Nothing until its page has been at hand.
+  std::optional<Texels> texels;  // Empty until its page has been available.
 };
 
 // Where a path's texels come from. Each thread has its own.
@@ -16,7 +16,8 @@ class TexelSource {
  public:
   virtual ~TexelSource() = default;
 
-  // Fills in those whose page is at hand. No other level will do for the rest.
+  // Fills in the reads whose pages are available. Another MIP level is never substituted for the
+  // rest.
   virtual void read(std::span<TexelRead> reads) = 0;
 };
 
@@ -28,9 +29,11 @@ Floats uv_density(const WideVec3& u_gradient, const WideVec3& v_gradient);
 // Eight surfaces after their textures.
 struct TexturedSurfaces {
   PerLane<SurfaceParameters> parameters;
-  WideVec3 normal;  // For shading; outside.
-  Floats bulge;     // As in Surfaces.
-  Mask panes;       // Sheets of glass that were smooth until `regularize` made them rough.
+  WideVec3 normal;          // For shading; outside.
+  Floats bulge;             // As in Surfaces.
+  PerLane<Medium> media{};  // What lies inside each.
+  Mask bumped;              // A bump map or a normal map has changed `normal`.
+  Mask panes;               // Sheets of glass that were smooth until `regularize` made them rough.
 };
 
 // Makes the lookups of eight hits together, and remembers them for any hit that lacks a page.

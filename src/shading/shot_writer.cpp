@@ -55,6 +55,14 @@ class Writer {
     text_ += '}';
   }
 
+  void write(const FogSettings& fog) {
+    write_object([&] { shot_fields::describe(fog, *this); });
+  }
+
+  void write(const CameraMotion& motion) {
+    write_object([&] { shot_fields::describe(motion, *this); });
+  }
+
   void write(const PixelFilter& filter) {
     write_object([&] { shot_fields::describe(filter, *this); });
   }
