@@ -21,6 +21,7 @@ foreach(layer ${layers})
   endif()
 endforeach()
 target_link_libraries(coordinator_test PRIVATE PkgConfig::httplib)
+target_link_libraries(import_test PRIVATE PkgConfig::draco meshoptimizer::meshoptimizer)  # To compress.
 add_dependencies(store_test ferry)  # Which starts its etcd members.
 
 add_subdirectory(fuzz)

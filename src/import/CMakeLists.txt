@@ -5,8 +5,8 @@ find_package(TIFF REQUIRED)
 find_package(ZLIB REQUIRED)
 
 ferry_layer(import USES bake
-  PRIVATE JPEG::JPEG nlohmann_json::nlohmann_json ${OPENSUBDIV} PkgConfig::OpenEXR
-          PkgConfig::png TIFF::TIFF ZLIB::ZLIB)
+  PRIVATE JPEG::JPEG meshoptimizer::meshoptimizer nlohmann_json::nlohmann_json ${OPENSUBDIV}
+          PkgConfig::draco PkgConfig::OpenEXR PkgConfig::png TIFF::TIFF ZLIB::ZLIB)
 
 set(translator ${CMAKE_CURRENT_SOURCE_DIR}/usd/translator)
 file(GLOB_RECURSE modules CONFIGURE_DEPENDS RELATIVE ${translator} ${translator}/*.py)

@@ -34,9 +34,12 @@ class Warnings {
 
 // Which of the scenes that a file can stand for is wanted. A format ignores what it lacks.
 struct ImportOptions {
-  std::optional<double> frame;        // USD's time code. By default it is the file's first.
+  // USD's time code. By default a stage is at its first, and a glTF file is not animated.
+  std::optional<double> frame;
   std::vector<std::string> variants;  // Each is "SET=VARIANT" or "/PRIM{SET=VARIANT}".
   std::string camera;                 // A prim's path.
+  std::string animation;  // The name of the only one of a glTF file's that plays.
+  double frames_per_second = 24;  // For glTF, whose times are seconds.
 };
 
 struct ImportedShot {

@@ -14,8 +14,6 @@ TEST_F(GltfBadInput, EachFaultIsNamedWithItsPlace) {
   const json sound = gltf;
   for (const auto& [path, value, mention] : std::initializer_list<Fault>{
            {"/asset/version", R"("1.0")", "/asset/version: Ferry reads glTF 2"},
-           {"/extensionsRequired", R"(["KHR_draco_mesh_compression"])", "requires KHR_draco"},
-           {"/extensionsRequired", R"(["EXT_meshopt_compression"])", "requires EXT_meshopt"},
            {"/extensionsRequired", R"(["ACME_splines"])", "requires ACME_splines"},
            {"/buffers", R"([{"uri": "absent.bin", "byteLength": 36}])", "absent.bin"},
            {"/buffers", R"([{"uri": "scene.gltf", "byteLength": 99999}])", "is cut short"},
@@ -56,12 +54,6 @@ TEST_F(GltfBadInput, APositionThatIsNotANumber) {
   const std::vector<float> positions{0, 0, 1, 1, 0, 1, 0, std::nanf(""), 1};
   primitive()["attributes"]["POSITION"] = add_accessor("VEC3", positions);
   expect_refusal("/accessors/1: element 2 is NaN");
-}
-
-TEST_F(GltfBadInput, OptionalDracoWithNoFallback) {
-  gltf["accessors"][0].erase("bufferView");
-  primitive()["extensions"]["KHR_draco_mesh_compression"] = json::object();
-  expect_refusal("compressed geometry");
 }
 
 // Any other exception, a failed assertion or a crash fails this.

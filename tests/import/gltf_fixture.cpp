@@ -55,8 +55,9 @@ std::filesystem::path GltfFixture::write() {
 
 void GltfFixture::import(const std::filesystem::path& path) {
   sink = std::make_unique<RecordingSink>();
+  sink->memory = memory;
   Warnings collected;
-  imported = import_gltf(path, *sink, collected);
+  imported = import_gltf(path, *sink, collected, options);
   warnings = collected.messages();
 }
 

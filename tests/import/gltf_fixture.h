@@ -41,6 +41,8 @@ class GltfFixture : public ::testing::Test {
   TemporaryFolder folder;
   json gltf;
   Bytes buffer;
+  ImportOptions options;
+  uint64_t memory = 256 * kMegabyte;
 
   std::unique_ptr<RecordingSink> sink;
   ImportedShot imported;

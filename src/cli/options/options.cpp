@@ -80,7 +80,16 @@ void add_import_options(CLI::App& command, ImportOptions& options) {
     if (!options.frame || !std::isfinite(*options.frame)) throw BadInput("must be a number");
   };
   add_parsed_option(command, "--time", set_time,
-                    "Read a USD stage at this time code (default: its first)")
+                    "Read a USD stage or a glTF file at this frame (default: a stage's first, and "
+                    "glTF's nodes as they are without animation)")
+      ->type_name("N");
+  command.add_option("--animation", options.animation, "Play only this animation of a glTF file")
+      ->type_name("NAME");
+  const auto set_rate = [&options](const std::string& text) {
+    options.frames_per_second = parse_number<double>(text).value_or(0);
+    if (!(options.frames_per_second >= 1e-3)) throw BadInput("must be a positive number");
+  };
+  add_parsed_option(command, "--fps", set_rate, "Frames in a second of a glTF file's animation (default: 24)")
       ->type_name("N");
 }
 

@@ -9,14 +9,7 @@
 namespace ferry::gltf {
 namespace {
 
-enum ComponentType : uint64_t {
-  kByte = 5120,
-  kUnsignedByte = 5121,
-  kShort = 5122,
-  kUnsignedShort = 5123,
-  kUnsignedInt = 5125,
-  kFloat = 5126,
-};
+using enum Accessor::ComponentType;
 
 constexpr uint64_t kMaxStride = 252;
 constexpr uint32_t kSparseBlock = 4096;
@@ -26,27 +19,19 @@ constexpr uint64_t kMaxReadBytes = 128 * kKilobyte;
 // An accessor with no buffer view takes no room, so its count needs a limit of its own.
 constexpr uint64_t kFreeElements = 1 << 16;
 
-uint32_t bytes_of_component(const Json& type) {
-  switch (type.integer()) {
+uint32_t bytes_of_component(uint64_t type, const Json& place) {
+  switch (type) {
     case kByte:
     case kUnsignedByte: return 1;
     case kShort:
     case kUnsignedShort: return 2;
     case kUnsignedInt:
     case kFloat: return 4;
-    default: type.fail("{} is not a component type", type.integer());
+    default: place.fail("{} is not a component type", type);
   }
 }
 
-uint32_t components_of(const Json& type, std::initializer_list<std::string_view> allowed) {
-  const std::string& name = type.text();
-  if (std::ranges::find(allowed, name) == allowed.end()) {
-    type.fail("must be {}, and is {}", *allowed.begin(), name);
-  }
-  if (name == "SCALAR") return 1;
-  const uint32_t side = name.back() - '0';
-  return name.starts_with("MAT") ? side * side : side;
-}
+uint32_t bytes_of_component(const Json& type) { return bytes_of_component(type.integer(), type); }
 
 uint32_t count_of(const Json& count, uint64_t limit) {
   limit = min<uint64_t>(limit, std::numeric_limits<uint32_t>::max());
@@ -103,13 +88,33 @@ std::vector<uint32_t> consecutive_ids(uint32_t first, uint32_t count) {
   return ids;
 }
 
+uint32_t Accessor::components_of(const Json& type, std::initializer_list<std::string_view> allowed) {
+  const std::string& name = type.text();
+  if (std::ranges::find(allowed, name) == allowed.end()) {
+    type.fail("must be {}, and is {}", *allowed.begin(), name);
+  }
+  if (name == "SCALAR") return 1;
+  const uint32_t side = name.back() - '0';
+  return name.starts_with("MAT") ? side * side : side;
+}
+
+Accessor::Accessor(Json json, uint64_t component_type, uint32_t components, ByteSource elements)
+    : json_(std::move(json)),
+      component_type_(component_type),
+      component_bytes_(bytes_of_component(component_type, json_)),
+      components_(components),
+      count_(elements.size() / element_bytes()),
+      normalized_(json_["normalized"].boolean_or(false)),
+      stride_(element_bytes()),
+      dense_(std::move(elements)) {}
+
 Accessor::Accessor(const Document& document, const Json& reference,
                    std::initializer_list<std::string_view> types)
     : json_(reference.element_of(document["accessors"])),
       component_type_(json_["componentType"].integer()),
       component_bytes_(bytes_of_component(json_["componentType"])),
       components_(components_of(json_["type"], types)),
-      count_(count_of(json_["count"], document.buffer_bytes() + kFreeElements)),
+      count_(count_of(json_["count"], json_["bufferView"] ? UINT32_MAX : document.buffer_bytes() + kFreeElements)),
       normalized_(json_["normalized"].boolean_or(false)) {
   if (json_["bufferView"] && count_ > 0) {
     const Json stride = json_["bufferView"].element_of(document["bufferViews"])["byteStride"];

@@ -12,10 +12,24 @@ std::vector<uint32_t> consecutive_ids(uint32_t first, uint32_t count);
 // A typed array in a buffer, of which only the elements asked for are read. Any thread may read.
 class Accessor {
  public:
+enum ComponentType : uint64_t {
+  kByte = 5120,
+  kUnsignedByte = 5121,
+  kShort = 5122,
+  kUnsignedShort = 5123,
+  kUnsignedInt = 5125,
+  kFloat = 5126,
+};
+
+  // Of a type such as "VEC3", which must be one of those allowed.
+  static uint32_t components_of(const Json& type, std::initializer_list<std::string_view> allowed);
+
   // The accessor whose index is `reference`. Its type must be one of `types`, such as "VEC3", and
   // all of it must lie in its buffer.
   Accessor(const Document& document, const Json& reference,
            std::initializer_list<std::string_view> types);
+  // Of elements that were decompressed, and lie one after another.
+  Accessor(Json json, uint64_t component_type, uint32_t components, ByteSource elements);
 
   uint32_t count() const { return count_; }
   uint32_t components() const { return components_; }

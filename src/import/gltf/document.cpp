@@ -3,6 +3,7 @@
 #include <nlohmann/json.hpp>
 
 #include "base/units.h"
+#include "import/gltf/meshopt.h"
 
 namespace ferry::gltf {
 namespace {
@@ -37,11 +38,11 @@ Document::Chunks Document::split(const ByteSource& file) {
   return chunks;
 }
 
-Document::Document(const std::filesystem::path& path)
-    : Document(path, split(ByteSource::of_file(path))) {}
+Document::Document(const std::filesystem::path& path, DecodedStore& decoded)
+    : Document(path, split(ByteSource::of_file(path)), decoded) {}
 
-Document::Document(const std::filesystem::path& path, const Chunks& chunks)
-    : uris_(chunks.json, path.parent_path()) {
+Document::Document(const std::filesystem::path& path, const Chunks& chunks, DecodedStore& decoded)
+    : decoded_(decoded), uris_(chunks.json, path.parent_path()) {
   const std::string text = uris_.text_without_data(kMaxJsonBytes);
   memory_ = text.size() * kMemoryPerJsonByte;
   try {
@@ -72,16 +73,29 @@ void Document::find_buffers(const std::optional<ByteSource>& binary_chunk) {
   }
 }
 
-ByteSource Document::bytes_of_view(const Json& buffer_view) const {
-  const auto& buffer = buffers_[buffer_view["buffer"].index_into((*this)["buffers"])];
-  if (!buffer) buffer_view["buffer"].fail("that buffer has no data, or only compressed data");
-  const uint64_t offset = buffer_view["byteOffset"].integer_or(0);
-  const uint64_t length = buffer_view["byteLength"].integer();
+ByteSource Document::stored_bytes(const Json& range) const {
+  const auto& buffer = buffers_[range["buffer"].index_into((*this)["buffers"])];
+  if (!buffer) range["buffer"].fail("that buffer has no data");
+  const uint64_t offset = range["byteOffset"].integer_or(0);
+  const uint64_t length = range["byteLength"].integer();
   if (!buffer->contains(offset, length)) {
-    buffer_view.fail("{} bytes from byte {} are out of range: its buffer has {}", length, offset,
+    range.fail("{} bytes from byte {} are out of range: its buffer has {}", length, offset,
                      buffer->size());
   }
-  return buffer->slice(offset, length, buffer_view.place());
+  return buffer->slice(offset, length, range.place());
+}
+
+ByteSource Document::bytes_of_view(const Json& buffer_view) const {
+  Json compressed = buffer_view.extension("EXT_meshopt_compression");
+  if (!compressed) compressed = buffer_view.extension("KHR_meshopt_compression");
+  const bool has_plain_copy = buffers_[buffer_view["buffer"].index_into((*this)["buffers"])].has_value();
+  if (!compressed || has_plain_copy) return stored_bytes(buffer_view);
+  const std::lock_guard lock(mutex_);
+  const auto known = decoded_views_.find(buffer_view.place());
+  if (known != decoded_views_.end()) return known->second;
+  const ByteSource decoded = decode_meshopt(compressed, stored_bytes(compressed), decoded_);
+  decoded_views_.emplace(buffer_view.place(), decoded);
+  return decoded;
 }
 
 ByteSource Document::bytes_of_image(const Json& image) const {

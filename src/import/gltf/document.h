@@ -1,7 +1,9 @@
 #pragma once
 
+#include <map>
 #include <optional>
 
+#include "import/gltf/decoded_store.h"
 #include "import/gltf/uri.h"
 
 namespace ferry::gltf {
@@ -10,14 +12,16 @@ namespace ferry::gltf {
 class Document {
  public:
   // Checks that the file is glTF 2, and that every buffer is as long as it is said to be.
-  explicit Document(const std::filesystem::path& path);
+  Document(const std::filesystem::path& path, DecodedStore& decoded);
 
   // A member of the root, such as "meshes".
   Json operator[](std::string_view key) const { return (*root_)[key]; }
 
+  // One that is compressed is decoded the first time.
   ByteSource bytes_of_view(const Json& buffer_view) const;
   ByteSource bytes_of_image(const Json& image) const;
   const UriResolver& uris() const { return uris_; }
+  DecodedStore& decoded() const { return decoded_; }
 
   uint64_t buffer_bytes() const { return buffer_bytes_; }
   // About how much the parsed JSON occupies.
@@ -29,10 +33,14 @@ class Document {
     std::optional<ByteSource> binary;
   };
 
-  Document(const std::filesystem::path& path, const Chunks& chunks);
+  Document(const std::filesystem::path& path, const Chunks& chunks, DecodedStore& decoded);
   static Chunks split(const ByteSource& file);
   void find_buffers(const std::optional<ByteSource>& binary_chunk);
+  ByteSource stored_bytes(const Json& range) const;
 
+  DecodedStore& decoded_;
+  mutable std::mutex mutex_;
+  mutable std::map<std::string, ByteSource> decoded_views_;  // By their places.
   UriResolver uris_;
   std::shared_ptr<const nlohmann::json> tree_;
   std::optional<Json> root_;

@@ -8,6 +8,8 @@ namespace {
 // Those that Ferry reads, and those that change no picture.
 constexpr auto kUnderstood = std::to_array<std::string_view>({
     "EXT_mesh_gpu_instancing",
+    "EXT_meshopt_compression",
+    "KHR_draco_mesh_compression",
     "KHR_lights_punctual",
     "KHR_materials_clearcoat",
     "KHR_materials_diffuse_transmission",
@@ -20,6 +22,7 @@ constexpr auto kUnderstood = std::to_array<std::string_view>({
     "KHR_materials_unlit",
     "KHR_materials_volume",
     "KHR_mesh_quantization",
+    "KHR_meshopt_compression",
     "KHR_node_visibility",
     "KHR_texture_transform",
     "KHR_xmp",

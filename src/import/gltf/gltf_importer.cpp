@@ -54,20 +54,19 @@ void pour(const std::vector<Item>& items, SceneSink& sink, BoundedTasks& tasks) 
 }  // namespace gltf
 
 ImportedShot import_gltf(const std::filesystem::path& path, SceneSink& sink, Warnings& warnings,
-                         const ImportOptions&) {
-  const gltf::Document document(path);
+                         const ImportOptions& options) {
+  gltf::DecodedStore decoded(sink.scratch(), sink.importer_memory());
+  const gltf::Document document(path, decoded);
   gltf::check_extensions(document, warnings);
-  if (document["animations"].size() > 0) {
-    warnings.warn(document["animations"].place(), "animation is ignored");
-  }
   const uint64_t memory = sink.importer_memory();
   if (document.memory() > memory) {
     warnings.warn(path.string(), fmt::format("its JSON takes about {}, which may exceed --memory",
                                              format_size(document.memory())));
   }
 
-  const gltf::NodeTree nodes(document);
+  const gltf::NodeTree nodes(document, gltf::Animation(document, options, warnings));
   ImportedShot shot = gltf::import_shot(document, nodes, warnings);
+  shot.is_animated = document["animations"].size() > 0;
   UdimSink tiled(sink);
   gltf::Textures textures(document, tiled, warnings);
   const gltf::ScenePlan plan = gltf::plan_scene(document, nodes, textures, warnings);

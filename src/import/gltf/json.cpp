@@ -39,6 +39,13 @@ std::vector<Json> Json::elements() const {
   return all;
 }
 
+std::vector<std::string> Json::keys() const {
+  if (!present().is_object()) fail("must be an object");
+  std::vector<std::string> keys;
+  for (const auto& member : value_->items()) keys.push_back(member.key());
+  return keys;
+}
+
 double Json::number() const {
   if (!present().is_number()) fail("must be a number");
   const auto value = value_->get<double>();

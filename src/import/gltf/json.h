@@ -25,6 +25,7 @@ class Json {
   size_t size() const;  // Of an array; zero if absent.
   Json at(size_t index) const;
   std::vector<Json> elements() const;
+  std::vector<std::string> keys() const;  // Of an object.
 
   // Without a fallback, the value must be there. Numbers fit a float.
   double number() const;

@@ -5,13 +5,17 @@
 namespace ferry::gltf {
 namespace {
 
-Transform local_transform(const Json& node) {
+Transform local_transform(const Json& node, size_t index, const Animation& animation) {
   if (const Json matrix = node["matrix"]) {
     return affine_part(matrix.numbers_or(std::vector<double>(16)).data());
   }
-  const std::vector<double> t = node["translation"].numbers_or({0, 0, 0});
-  const std::vector<double> r = node["rotation"].numbers_or({0, 0, 0, 1});
-  const std::vector<double> s = node["scale"].numbers_or({1, 1, 1});
+  const auto value = [&](std::string_view property, std::vector<double> fallback) {
+    const std::vector<double>* animated = animation.value(index, property);
+    return animated != nullptr ? *animated : node[property].numbers_or(std::move(fallback));
+  };
+  const std::vector<double> t = value("translation", {0, 0, 0});
+  const std::vector<double> r = value("rotation", {0, 0, 0, 1});
+  const std::vector<double> s = value("scale", {1, 1, 1});
   return compose({t[0], t[1], t[2]}, {r[0], r[1], r[2], r[3]}, {s[0], s[1], s[2]});
 }
 
@@ -54,7 +58,7 @@ Transform compose(Vec3d translation, std::array<double, 4> rotation, Vec3d scale
           translation};
 }
 
-NodeTree::NodeTree(const Document& document) {
+NodeTree::NodeTree(const Document& document, Animation animation) : animation_(std::move(animation)) {
   const Json nodes = document["nodes"];
   std::vector<size_t> pending = find_roots(nodes);
   std::vector<bool> in_scene = listed_in_scene(document);
@@ -68,7 +72,7 @@ NodeTree::NodeTree(const Document& document) {
     const Json node = nodes.at(index);
     reached[index] = true;
     Transform& to_world = to_world_[index];
-    to_world = to_world * local_transform(node);
+    to_world = to_world * local_transform(node, index, animation_);
     if (!is_finite(to_float(to_world.linear)) || !is_finite(to_float(to_world.translation))) {
       node.fail("its transform is too large");
     }

@@ -1,7 +1,7 @@
 #pragma once
 
 #include "base/math/transform.h"
-#include "import/gltf/document.h"
+#include "import/gltf/animation.h"
 
 namespace ferry::gltf {
 
@@ -18,13 +18,15 @@ Transform affine_part(const T* m) {
 class NodeTree {
  public:
   // Throws BadInput if the nodes are not a forest.
-  explicit NodeTree(const Document& document);
+  NodeTree(const Document& document, Animation animation);
 
   const Transform& to_world(size_t node) const { return to_world_[node]; }
   // Their indices, in increasing order.
   const std::vector<size_t>& shown() const { return shown_; }
+  const Animation& animation() const { return animation_; }
 
  private:
+  Animation animation_;
   std::vector<Transform> to_world_;
   std::vector<size_t> shown_;
 };

@@ -54,61 +54,58 @@ Primitive::Topology Primitive::topology_of(const Json& primitive) {
   }
 }
 
-Primitive::Primitive(const Document& document, const Json& json, const ImportedMaterial& material,
+Primitive::Primitive(const PrimitiveSource& source, const ImportedMaterial& material,
                      const Pose& pose, Warnings& warnings)
-    : json_(json),
-      topology_(topology_of(json)),
+    : json_(source.json()),
+      topology_(source.is_compressed() ? Topology::kList : topology_of(json_)),
       material_(material.material),
-      positions_(document, json["attributes"]["POSITION"], {"VEC3"}),
+      positions_(source.accessor(json_["attributes"]["POSITION"], {"VEC3"})),
+      indices_(source.indices()),
       skin_(pose.skin) {
-  if (const Json draco = json.extension("KHR_draco_mesh_compression")) {
-    if (!positions_.json()["bufferView"]) draco.fail("Ferry can't read compressed geometry");
-  }
-  if (json["indices"]) indices_ = Accessor(document, json["indices"], {"SCALAR"});
   if (topology_ == Topology::kList && index_count() % 3 != 0) {
-    json.fail("its {} corners do not make whole triangles", index_count());
+    json_.fail("its {} corners do not make whole triangles", index_count());
   }
 
-  const Json attributes = json["attributes"];
+  const Json attributes = json_["attributes"];
   const std::string uv_name = fmt::format("TEXCOORD_{}", material.uv_set.value_or(0));
-  normals_ = attribute(document, attributes["NORMAL"], {"VEC3"});
+  normals_ = attribute(source, attributes["NORMAL"], {"VEC3"});
   if (material.uv_set) {
-    uvs_ = attribute(document, attributes[uv_name], {"VEC2"});
+    uvs_ = attribute(source, attributes[uv_name], {"VEC2"});
     if (!uvs_) warnings.warn(attributes.place(), "a textured mesh lacks its texture coordinates");
   }
   if (const Json colors = attributes["COLOR_0"]) {
-    if (material.uses_palette) colors_ = attribute(document, colors, {"VEC3", "VEC4"});
+    if (material.uses_palette) colors_ = attribute(source, colors, {"VEC3", "VEC4"});
     warnings.warn(
         colors.place(),
         "vertex colours are approximated as one a triangle, and ignored on textured meshes");
   }
 
-  for (size_t i = 0; i < min(json["targets"].size(), pose.morph_weights.size()); ++i) {
+  for (size_t i = 0; i < min(json_["targets"].size(), pose.morph_weights.size()); ++i) {
     if (pose.morph_weights[i] == 0) continue;
-    const Json target = json["targets"].at(i);
+    const Json target = json_["targets"].at(i);
     morph_targets_.push_back({static_cast<float>(pose.morph_weights[i]),
-                              attribute(document, target["POSITION"], {"VEC3"}),
-                              attribute(document, target["NORMAL"], {"VEC3"}),
-                              attribute(document, target[uv_name], {"VEC2"})});
+                              attribute(source, target["POSITION"], {"VEC3"}),
+                              attribute(source, target["NORMAL"], {"VEC3"}),
+                              attribute(source, target[uv_name], {"VEC2"})});
   }
-  if (skin_) find_influences(document);
+  if (skin_) find_influences(source);
 }
 
-std::optional<Accessor> Primitive::attribute(const Document& document, const Json& reference,
+std::optional<Accessor> Primitive::attribute(const PrimitiveSource& source, const Json& reference,
                                              std::initializer_list<std::string_view> types) const {
   if (!reference) return std::nullopt;
-  Accessor accessor(document, reference, types);
+  Accessor accessor = source.accessor(reference, types);
   if (accessor.count() != positions_.count()) {
     reference.fail("has {} elements for {} positions", accessor.count(), positions_.count());
   }
   return accessor;
 }
 
-void Primitive::find_influences(const Document& document) {
+void Primitive::find_influences(const PrimitiveSource& source) {
   const Json attributes = json_["attributes"];
   for (int set = 0;; ++set) {
-    auto joints = attribute(document, attributes[fmt::format("JOINTS_{}", set)], {"VEC4"});
-    auto weights = attribute(document, attributes[fmt::format("WEIGHTS_{}", set)], {"VEC4"});
+    auto joints = attribute(source, attributes[fmt::format("JOINTS_{}", set)], {"VEC4"});
+    auto weights = attribute(source, attributes[fmt::format("WEIGHTS_{}", set)], {"VEC4"});
     if (!joints || !weights) return;
     influences_.push_back({std::move(*joints), std::move(*weights)});
   }

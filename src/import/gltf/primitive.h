@@ -1,6 +1,7 @@
 #pragma once
 
 #include "import/gltf/material.h"
+#include "import/gltf/primitive_source.h"
 #include "import/gltf/skin.h"
 
 namespace ferry::gltf {
@@ -15,8 +16,8 @@ struct Pose {
 // alone, however the indices jump about. Any thread may read.
 class Primitive {
  public:
-  // Throws BadInput for points, lines and compressed geometry.
-  Primitive(const Document& document, const Json& json, const ImportedMaterial& material,
+  // Throws BadInput for points and lines.
+  Primitive(const PrimitiveSource& source, const ImportedMaterial& material,
             const Pose& pose, Warnings& warnings);
 
   uint32_t triangle_count() const;
@@ -37,9 +38,9 @@ class Primitive {
 
   static Topology topology_of(const Json& primitive);
   uint32_t index_count() const { return indices_ ? indices_->count() : positions_.count(); }
-  std::optional<Accessor> attribute(const Document& document, const Json& reference,
+  std::optional<Accessor> attribute(const PrimitiveSource& source, const Json& reference,
                                     std::initializer_list<std::string_view> types) const;
-  void find_influences(const Document& document);
+  void find_influences(const PrimitiveSource& source);
   std::vector<uint32_t> read_indices(uint32_t first, uint32_t count) const;
   std::vector<uint32_t> read_corners(uint32_t first, uint32_t count) const;
 

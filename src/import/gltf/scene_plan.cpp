@@ -26,8 +26,7 @@ class Planner {
   ScenePlan plan() && {
     std::map<Shape, std::vector<size_t>> users;
     for (const size_t index : nodes_.shown()) {
-      const Json node = node_at(index);
-      if (node["mesh"]) users[shape_of(node)].push_back(index);
+      if (node_at(index)["mesh"]) users[shape_of(index)].push_back(index);
     }
     for (const auto& [shape, indices] : users) add_shape(shape, indices);
     return std::move(plan_);
@@ -36,12 +35,14 @@ class Planner {
  private:
   Json node_at(size_t index) const { return document_["nodes"].at(index); }
 
-  Shape shape_of(const Json& node) const {
+  Shape shape_of(size_t index) const {
+    const Json node = node_at(index);
     Shape shape{node["mesh"].index_into(document_["meshes"])};
     const Json mesh = document_["meshes"].at(shape.mesh);
     for (const Json& weight : (node["weights"] ? node : mesh)["weights"].elements()) {
       shape.morph_weights.push_back(weight.number());
     }
+    if (const auto* animated = nodes_.animation().value(index, "weights")) shape.morph_weights = *animated;
     if (node["skin"] && mesh["primitives"].at(0)["attributes"]["JOINTS_0"]) {
       shape.skin = node["skin"].index_into(document_["skins"]);
     }
@@ -98,7 +99,7 @@ class Planner {
   void add_primitives(const Json& mesh, const Pose& pose, AssetKey prototype,
                       const Transform& transform, const std::string& object) {
     for (const Json& json : mesh["primitives"].elements()) {
-      Primitive primitive(document_, json, material_of(json), pose, warnings_);
+      Primitive primitive(PrimitiveSource(document_, json), material_of(json), pose, warnings_);
       plan_.meshes.push_back({prototype, transform, std::move(primitive), object});
     }
   }

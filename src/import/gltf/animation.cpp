@@ -1,0 +1,138 @@
+#include "import/gltf/animation.h"
+
+#include <algorithm>
+#include <numeric>
+
+#include "base/math/elementary.h"
+#include "import/gltf/accessor.h"
+
+namespace ferry::gltf {
+namespace {
+
+using Value = std::vector<double>;
+
+constexpr uint32_t kMaxMorphTargets = 1 << 16;
+
+Value weighted_sum(std::initializer_list<std::pair<const Value&, double>> terms) {
+  Value sum(terms.begin()->first.size());
+  for (const auto& [value, weight] : terms) {
+    for (size_t i = 0; i < sum.size(); ++i) sum[i] += value[i] * weight;
+  }
+  return sum;
+}
+
+// By the shorter way round. The result need not be of unit length.
+Value spherical_mix(const Value& a, const Value& b, double t) {
+  const double cosine = std::inner_product(a.begin(), a.end(), b.begin(), 0.0);
+  const double sign = cosine < 0 ? -1 : 1;
+  const double angle = elementary::acos(std::abs(cosine));
+  if (angle < 1e-4) return weighted_sum({{a, 1 - t}, {b, sign * t}});
+  return weighted_sum({{a, elementary::sin((1 - t) * angle)}, {b, sign * elementary::sin(t * angle)}});
+}
+
+// Reads only the keys around the time that it is asked for.
+class Sampler {
+ public:
+  Sampler(const Document& document, const Json& json, std::string_view property)
+      : interpolation_(json["interpolation"].text_or("LINEAR")),
+        is_rotation_(property == "rotation"),
+        times_(document, json["input"], {"SCALAR"}),
+        values_(document, json["output"], {property == "weights" ? "SCALAR" : is_rotation_ ? "VEC4" : "VEC3"}) {
+    if (!is_cubic() && interpolation_ != "LINEAR" && interpolation_ != "STEP") {
+      json["interpolation"].fail("must be LINEAR, STEP or CUBICSPLINE");
+    }
+    const uint64_t slots = uint64_t{times_.count()} * (is_cubic() ? 3 : 1);
+    elements_ = property == "weights" && slots > 0 ? values_.count() / slots : 1;
+    if (slots == 0 || elements_ == 0 || elements_ > kMaxMorphTargets || elements_ * slots != values_.count()) {
+      json.fail("has {} values for {} times", values_.count(), times_.count());
+    }
+  }
+
+  // Before the first key and after the last, it holds still.
+  Value at(double seconds) const {
+    uint32_t key = 0;  // The last that is not later, if there is one.
+    for (uint32_t step = std::bit_floor(times_.count()); step > 0; step /= 2) {
+      if (step < times_.count() - key && time_of(key + step) <= seconds) key += step;
+    }
+    const Value from = value_of(key);
+    if (seconds <= time_of(key) || key + 1 == times_.count() || interpolation_ == "STEP") return from;
+    const Value to = value_of(key + 1);
+    const double span = time_of(key + 1) - time_of(key);
+    const double t = span > 0 ? min((seconds - time_of(key)) / span, 1.0) : 0;
+    const double s = 1 - t;
+    if (is_cubic()) {
+      const Value leaving = slot(3 * key + 2);
+      const Value arriving = slot(3 * key + 3);
+      const Value change = weighted_sum({{to, 1}, {from, -1}});
+      return weighted_sum({{from, 1}, {change, t * t * (3 - 2 * t)}, {leaving, span * t * s * s}, {arriving, -span * t * t * s}});
+    }
+    // What holds still must keep its bits, or it would be baked and sent again.
+    if (from == to) return from;
+    return is_rotation_ ? spherical_mix(from, to, t) : weighted_sum({{from, s}, {to, t}});
+  }
+
+ private:
+  bool is_cubic() const { return interpolation_ == "CUBICSPLINE"; }
+  double time_of(uint32_t key) const { return times_.floats({&key, 1})[0]; }
+  // A cubic key has three slots: the tangent before it, its value, and the tangent after it.
+  Value value_of(uint32_t key) const { return slot(is_cubic() ? 3 * key + 1 : key); }
+  Value slot(uint32_t index) const {
+    const std::vector<float> floats = values_.floats(consecutive_ids(index * elements_, elements_));
+    return {floats.begin(), floats.end()};
+  }
+
+  std::string interpolation_;
+  bool is_rotation_;
+  Accessor times_;
+  Accessor values_;
+  uint32_t elements_ = 1;  // Of `values_`, in each slot.
+};
+
+std::vector<Json> chosen_animations(const Json& all, const std::string& name) {
+  if (name.empty()) return all.elements();
+  std::string names;
+  for (const Json& animation : all.elements()) {
+    const std::string own = animation["name"].text_or("");
+    if (own == name) return {animation};
+    names += fmt::format("{}\"{}\"", names.empty() ? "" : ", ", own);
+  }
+  all.fail("none is named \"{}\"; the file has [{:.500}]", name, names);
+}
+
+}  // namespace
+
+Animation::Animation(const Document& document, const ImportOptions& options, Warnings& warnings) {
+  const std::vector<Json> animations = chosen_animations(document["animations"], options.animation);
+  if (!options.frame) {
+    if (animations.empty()) return;
+    warnings.warn(animations[0].place(), "animation plays only with --frames or --time");
+    return;
+  }
+  // Keys' times are floats, so a frame that was meant to fall on one does so only if rounded too.
+  const double seconds = to_float(*options.frame / options.frames_per_second);
+  for (const Json& animation : animations) {
+    decltype(values_) own;
+    for (const Json& channel : animation["channels"].elements()) {
+      const Json target = channel["target"];
+      const std::string& property = target["path"].text();
+      if (!target["node"] || (property != "translation" && property != "rotation" && property != "scale" && property != "weights")) {
+        warnings.warn(target.place(), "only nodes' transforms and morph weights are animated");
+        continue;
+      }
+      const Sampler sampler(document, channel["sampler"].element_of(animation["samplers"]), property);
+      own[{target["node"].index_into(document["nodes"]), property}] = sampler.at(seconds);
+    }
+    if (std::ranges::any_of(own, [&](const auto& value) { return values_.contains(value.first); })) {
+      warnings.warn(animation.place(), "an animation that moves what an earlier one does is left out; --animation chooses one");
+      continue;
+    }
+    values_.merge(own);
+  }
+}
+
+const std::vector<double>* Animation::value(size_t node, std::string_view property) const {
+  const auto found = values_.find({node, std::string(property)});
+  return found == values_.end() ? nullptr : &found->second;
+}
+
+}  // namespace ferry::gltf

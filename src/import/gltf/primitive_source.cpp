@@ -1,0 +1,99 @@
+#include "import/gltf/primitive_source.h"
+
+#include <draco/compression/decode.h>
+
+namespace ferry::gltf {
+namespace {
+
+constexpr std::string_view kExtension = "KHR_draco_mesh_compression";
+// With the tables that the library builds as it decodes.
+constexpr uint64_t kBytesPerVertex = 256;
+
+// Draco's value, for every point, as the accessor's type of component.
+template <typename Component>
+Bytes values_of(const draco::PointAttribute& attribute, uint32_t points, const Json& reference) {
+  const auto components = static_cast<size_t>(attribute.num_components());
+  Bytes bytes(points * components * sizeof(Component));
+  auto* values = reinterpret_cast<Component*>(bytes.data());
+  for (draco::PointIndex point(0); point < points; ++point, values += components) {
+    const draco::AttributeValueIndex index = attribute.mapped_index(point);
+    if (index >= attribute.size() || !attribute.ConvertValue(index, values)) {
+      reference.fail("Draco has no value of its accessor's type for point {}", point.value());
+    }
+  }
+  return bytes;
+}
+
+}  // namespace
+
+PrimitiveSource::PrimitiveSource(const Document& document, const Json& primitive)
+    : document_(document), primitive_(primitive), extension_(primitive.extension(kExtension)) {
+  if (!extension_) return;
+  const Json positions = primitive["attributes"]["POSITION"].element_of(document["accessors"]);
+  if (positions["bufferView"]) return;
+  decode(positions);
+  for (const std::string& name : extension_["attributes"].keys()) {
+    if (const Json reference = primitive["attributes"][name]) compressed_[reference.integer()] = name;
+  }
+}
+
+void PrimitiveSource::decode(const Json& positions) {
+  const ByteSource view = document_.bytes_of_view(extension_["bufferView"].element_of(document_["bufferViews"]));
+  const uint64_t vertices = min<uint64_t>(positions["count"].integer(), UINT32_MAX);
+  document_.decoded().require_room(extension_, view.size() + vertices * kBytesPerVertex);
+
+  const Bytes compressed = view.read(0, view.size());
+  draco::DecoderBuffer buffer;
+  buffer.Init(reinterpret_cast<const char*>(compressed.data()), compressed.size());
+  try {
+    draco::StatusOr<std::unique_ptr<draco::Mesh>> decoded = draco::Decoder().DecodeMeshFromBuffer(&buffer);
+    if (!decoded.ok()) extension_.fail("Draco cannot decode it: {}", decoded.status().error_msg_string());
+    mesh_ = std::move(decoded).value();
+  } catch (const std::bad_alloc&) {
+    extension_.fail("Draco cannot decode it: it claims to be larger than memory");
+  } catch (const std::length_error&) {
+    extension_.fail("Draco cannot decode it: it claims to be larger than memory");
+  }
+}
+
+PrimitiveSource::~PrimitiveSource() = default;
+
+std::optional<Accessor> PrimitiveSource::indices() const {
+  if (!is_compressed()) {
+    if (!primitive_["indices"]) return std::nullopt;
+    return Accessor(document_, primitive_["indices"], {"SCALAR"});
+  }
+  std::vector<uint32_t> corners;
+  corners.reserve(size_t{3} * mesh_->num_faces());
+  for (draco::FaceIndex face(0); face < mesh_->num_faces(); ++face) {
+    for (const draco::PointIndex& point : mesh_->face(face)) corners.push_back(point.value());
+  }
+  return Accessor(extension_, Accessor::kUnsignedInt, 1, document_.decoded().keep(bytes_of(corners), extension_.place()));
+}
+
+Accessor PrimitiveSource::accessor(const Json& reference, std::initializer_list<std::string_view> types) const {
+  const auto name = compressed_.find(reference.integer());
+  if (name == compressed_.end()) return {document_, reference, types};
+  const Json id = extension_["attributes"][name->second];
+  const Json json = reference.element_of(document_["accessors"]);
+  const uint32_t components = Accessor::components_of(json["type"], types);
+  const draco::PointAttribute* attribute = mesh_->GetAttributeByUniqueId(id.integer());
+  if (attribute == nullptr || attribute->num_components() != components) {
+    id.fail("Draco has no such attribute of {} components", components);
+  }
+  const auto kept = [&](auto component) {
+    const Bytes values = values_of<decltype(component)>(*attribute, mesh_->num_points(), id);
+    return Accessor(json, json["componentType"].integer(), components, document_.decoded().keep(values, json.place()));
+  };
+  switch (json["componentType"].integer()) {
+    case Accessor::kByte: return kept(int8_t{});
+    case Accessor::kUnsignedByte: return kept(uint8_t{});
+    case Accessor::kShort: return kept(int16_t{});
+    case Accessor::kUnsignedShort: return kept(uint16_t{});
+    case Accessor::kUnsignedInt: return kept(uint32_t{});
+    case Accessor::kFloat: return kept(float{});
+    default: json["componentType"].fail("is not a component type");
+  }
+}
+
+}  // namespace ferry::gltf
