@@ -42,7 +42,18 @@ have come. **The street misses 0.7 s.** On that farm, a coarse job takes 0.2 s w
 
 ## An hour of dragging
 
-The run is under way.
+`bench/live.py --soak 60` on three workers, with a 640 x 360 shot (923e19d). It made 216,000 edits, which became 39,000 jobs. All 63 pictures that were checked had
+the right bits.
+
+| Minute | The leader's memory | Jobs kept | Files on the workers | etcd's file |
+|---|---|---|---|---|
+| 0 | 35.5 MB | 1 | 839 | 0.7 MB |
+| 15 | 34.7 MB | 2 | 908 | 8.2 MB |
+| 30 | 34.6 MB | 3 | 943 | 8.2 MB |
+| 45 | 34.6 MB | 6 | 1,149 | 8.6 MB |
+| 60 | 34.6 MB | 4 | 1,015 | 8.8 MB |
+
+No minute had more than 7 jobs or 1,157 files. etcd's file never shrinks, and after the first quarter of an hour it grew only when jobs came faster than before.
 
 ## What a second reading of the page found
 
