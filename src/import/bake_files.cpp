@@ -129,6 +129,8 @@ std::vector<NamedShot> SourceFiles::draft_shots() const {
   return std::move(empty.shots);
 }
 
+bool SourceFiles::is_animated() const { return std::ranges::any_of(shots_, &ImportedShot::is_animated); }
+
 void SourceFiles::add_shots(SceneDescription& scene, Warnings& warnings) const {
   for (size_t i = 0; i < files_.size(); ++i) {
     const Shot shot = complete_shot(shots_.at(i), scene, files_[i].string(), warnings);
@@ -140,6 +142,10 @@ void SourceFiles::add_shots(SceneDescription& scene, Warnings& warnings) const {
 BlobId bake_files(std::span<const fs::path> files, const fs::path& folder, BakeOptions options,
                   Warnings& warnings, const ImportOptions& import) {
   SourceFiles source(files, warnings, import);
+  return bake_files(source, folder, options);
+}
+
+BlobId bake_files(SourceFiles& source, const fs::path& folder, BakeOptions options) {
   options.already_held = resident_bytes();
   return tbb::task_arena(options.affordable_threads()).execute([&] {
     SceneFolderWriter writer(folder);

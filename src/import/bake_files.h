@@ -24,6 +24,8 @@ class SourceFiles {
   void add_shots(SceneDescription& scene) const { add_shots(scene, warnings_); }
   // As they would be in an empty scene: for checking a command's options before the bake.
   std::vector<NamedShot> draft_shots() const;
+  // Whether another frame may give another scene. It is known once they have been poured.
+  bool is_animated() const;
 
  private:
   void add_shots(SceneDescription& scene, Warnings& warnings) const;
@@ -37,6 +39,7 @@ class SourceFiles {
 
 // Bakes source files into a scene folder, and returns the scene's id. The folder appears whole or
 // not at all. It measures `already_held` itself, and uses as many threads as the rest affords.
+BlobId bake_files(SourceFiles& source, const std::filesystem::path& folder, BakeOptions options);
 BlobId bake_files(std::span<const std::filesystem::path> files, const std::filesystem::path& folder,
                   BakeOptions options, Warnings& warnings, const ImportOptions& import = {});
 

@@ -60,6 +60,7 @@ void report(const PushOrder& order, const Pushed& pushed, const BakeProgress& ba
 pb::SceneInfo push_baked_here(FarmClient& farm, const PushOrder& order) {
   const LocalScene local(order.path, order.bake, order.import, order.muted_warnings);
   const SceneFolder& folder = local.folder();
+  if (local.is_animated()) order.on_animated();
   order.check_shots(folder.index()->shots());
   const Pushed pushed =
       push_with_progress(farm, order, folder.index()->id(), [&](const OnUploadProgress& show) {
@@ -76,6 +77,7 @@ std::optional<pb::SceneInfo> push_baked_there(FarmClient& farm, const PushOrder&
   std::once_flag checked;
   const auto pour = [&](SceneSink& sink) {
     files.pour(sink);
+    if (files.is_animated()) order.on_animated();
     std::call_once(checked, [&] { order.check_shots(files.draft_shots()); });
   };
   const TemporaryDraft scratch;

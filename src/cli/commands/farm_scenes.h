@@ -21,6 +21,8 @@ struct PushOrder {
   // ones.
   std::function<void(std::span<const NamedShot>)> check_shots = [](std::span<const NamedShot>) {};
   std::vector<std::string> muted_warnings;
+  // Called if another frame of the source file may give another scene.
+  std::function<void()> on_animated = [] {};
 };
 
 // A source file is baked on the farm, unless some part of it is too much for every worker. It says

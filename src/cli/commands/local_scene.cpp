@@ -3,6 +3,8 @@
 #include <malloc.h>
 #include <sys/stat.h>
 
+#include <set>
+
 namespace ferry {
 
 namespace fs = std::filesystem;
@@ -15,8 +17,9 @@ TemporaryDraft::TemporaryDraft() : Draft(fs::temp_directory_path() / "ferry") {
 }
 
 void print_warnings(const Warnings& warnings) {
+  static std::set<std::string> printed;
   for (const std::string& message : warnings.messages()) {
-    fmt::print(stderr, "warning: {}\n", message);
+    if (printed.insert(message).second) fmt::print(stderr, "warning: {}\n", message);
   }
 }
 
@@ -35,7 +38,9 @@ fs::path LocalScene::baked(const fs::path& path, const BakeOptions& options,
 
   const fs::path& parent = temporary_.emplace().path();
   Warnings warnings(muted_warnings);
-  bake_files({&path, 1}, parent / "scene", options, warnings, import);
+  SourceFiles source({&path, 1}, warnings, import);
+  bake_files(source, parent / "scene", options);
+  is_animated_ = source.is_animated();
   print_warnings(warnings);
   // What the bake freed would otherwise count against what comes next.
   malloc_trim(0);

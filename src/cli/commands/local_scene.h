@@ -14,7 +14,7 @@ class TemporaryDraft : public Draft {
   TemporaryDraft();
 };
 
-// To standard error.
+// To standard error. A warning that an earlier frame of a sequence gave is not printed again.
 void print_warnings(const Warnings& warnings);
 
 // A scene that the command line names by its path. A source file is baked first, on the threads of
@@ -26,6 +26,8 @@ class LocalScene {
              const ImportOptions& import, const std::vector<std::string>& muted_warnings = {});
 
   const SceneFolder& folder() const { return folder_; }
+  // Whether another frame may give another scene.
+  bool is_animated() const { return is_animated_; }
 
  private:
   std::filesystem::path baked(const std::filesystem::path& path, const BakeOptions& options,
@@ -33,6 +35,7 @@ class LocalScene {
                               const std::vector<std::string>& muted_warnings);
 
   std::optional<TemporaryDraft> temporary_;
+  bool is_animated_ = false;
   SceneFolder folder_;
 };
 

@@ -125,15 +125,19 @@ void render(const RenderOptions& options) {
   if (!options.stats.empty()) options.frames.check_output(options.stats);
   const uint64_t memory = options.memory > 0 ? options.memory : memory_limit() / 4 * 3;
 
-  const LocalScene scene(options.scene, {memory}, options.import, options.shot.moot_warnings());
-  // The room that an evicted region leaves in one arena is of no use to the threads of another.
-  mallopt(M_ARENA_MAX, 1);
-  SettledBytes::allow_huge_pages(memory);
-  const Merging merging = options.no_merged_tree ? Merging::kOff : Merging::kOn;
-  Reference reference(scene.folder(), {memory, options.preload, merging});
-  for (const FrameNumber number : options.frames.frames()) {
-    render_frame(options, scene.folder(), reference, number, start);
-    start = Clock::now();
+  const std::vector<FrameNumber>& frames = options.frames.frames();
+  for (auto frame = frames.begin(); frame != frames.end();) {
+    const LocalScene scene(options.scene, {memory}, at_frame(options.import, *frame),
+                           options.shot.moot_warnings());
+    // The room that an evicted region leaves in one arena is of no use to the threads of another.
+    mallopt(M_ARENA_MAX, 1);
+    SettledBytes::allow_huge_pages(memory);
+    const Merging merging = options.no_merged_tree ? Merging::kOff : Merging::kOn;
+    Reference reference(scene.folder(), {memory, options.preload, merging});
+    const auto end = scene.is_animated() && !options.import.frame ? frame + 1 : frames.end();
+    for (; frame != end; ++frame, start = Clock::now()) {
+      render_frame(options, scene.folder(), reference, *frame, start);
+    }
   }
 }
 

@@ -26,6 +26,38 @@ struct SubmitOptions {
   bool supersede = false;
 };
 
+// The scene of each frame. An animated source file gives every frame its own. They are pushed under
+// one name, so that the farm bakes and stores again only what differs from the frame before.
+class FrameScenes {
+ public:
+  FrameScenes(FarmClient& farm, const SubmitOptions& options) : farm_(farm), options_(options) {}
+
+  const SceneOutline& of(FrameNumber frame) {
+    if (scene_ && (!is_animated_ || frame == frame_)) return *scene_;
+    const std::string name = is_local_scene(options_.scene) ? push(frame) : options_.scene;
+    frame_ = frame;
+    return scene_.emplace(find_on_farm(farm_, options_.order.farm(), name));
+  }
+
+ private:
+  std::string push(FrameNumber frame) {
+    const auto check = [&](std::span<const NamedShot> shots) { options_.shot.choose(shots); };
+    return push_from_disk(farm_, {.path = options_.scene,
+                                  .import = at_frame(options_.import, frame),
+                                  .even_if_held = false,
+                                  .check_shots = check,
+                                  .muted_warnings = options_.shot.moot_warnings(),
+                                  .on_animated = [&] { is_animated_ = !options_.import.frame; }})
+        .id();
+  }
+
+  FarmClient& farm_;
+  const SubmitOptions& options_;
+  std::optional<SceneOutline> scene_;
+  FrameNumber frame_;
+  bool is_animated_ = false;
+};
+
 // It names the scene by its id, as a name could come to mean another scene between two tries.
 uint32_t place(FarmClient& farm, const SceneOutline& scene, FrameNumber frame,
                const SubmitOptions& options) {
@@ -41,8 +73,10 @@ uint32_t place(FarmClient& farm, const SceneOutline& scene, FrameNumber frame,
 }
 
 // A refusal is final only if there is no frame of its own to wait for.
-void submit_frames(FarmClient& farm, const SceneOutline& scene, Clock::time_point start,
-                   const SubmitOptions& options) {
+void submit(const SubmitOptions& options) {
+  Clock::time_point start = Clock::now();
+  FarmClient farm = options.order.connect(options.frames);
+  FrameScenes scenes(farm, options);
   struct Placed {
     FrameNumber frame;
     uint32_t job;
@@ -56,6 +90,8 @@ void submit_frames(FarmClient& farm, const SceneOutline& scene, Clock::time_poin
   const std::vector<FrameNumber>& frames = options.frames.frames();
   for (auto frame = frames.begin(); frame != frames.end(); start = Clock::now()) {
     try {
+      const SceneOutline& scene = scenes.of(*frame);
+      if (is_local_scene(options.scene)) start = Clock::now();
       placed.push_back({*frame, place(farm, scene, *frame, options), start});
       ++frame;
     } catch (const RefusedForNow& refusal) {
@@ -67,23 +103,6 @@ void submit_frames(FarmClient& farm, const SceneOutline& scene, Clock::time_poin
     if (placed.size() > (options.order.detaches() ? 0 : kFramesAhead)) deliver_oldest();
   }
   while (!placed.empty()) deliver_oldest();
-}
-
-void submit(const SubmitOptions& options) {
-  Clock::time_point start = Clock::now();
-  FarmClient farm = options.order.connect(options.frames);
-  std::string name = options.scene;
-  if (is_local_scene(name)) {
-    const auto check = [&](std::span<const NamedShot> shots) { options.shot.choose(shots); };
-    name = push_from_disk(farm, {.path = name,
-                                 .import = options.import,
-                                 .even_if_held = false,
-                                 .check_shots = check,
-                                 .muted_warnings = options.shot.moot_warnings()})
-               .id();
-    start = Clock::now();
-  }
-  submit_frames(farm, find_on_farm(farm, options.order.farm(), name), start, options);
 }
 
 }  // namespace

@@ -45,6 +45,11 @@ std::vector<FrameNumber> parse_frames(std::string_view text) {
   return {frames.begin(), frames.end()};
 }
 
+ImportOptions at_frame(ImportOptions options, FrameNumber frame) {
+  if (!options.frame) options.frame = frame;
+  return options;
+}
+
 std::string numbered(std::string path, FrameNumber frame) {
   const size_t last = path.rfind('#');
   if (!frame || last == std::string::npos) return path;
@@ -55,7 +60,7 @@ std::string numbered(std::string path, FrameNumber frame) {
 void FramesOption::add_to(CLI::App& command) {
   add_parsed_option(
       command, "--frames", [this](const std::string& text) { frames_ = parse_frames(text); },
-      "Render these frames of a shot with keys, such as 1-24, 1-99x2 or 1,12,24. Each frame's "
+      "Render these frames of an animated source file, or of a shot with keys, such as 1-24, 1-99x2 or 1,12,24. Each frame's "
       "number replaces #### in the names of the files")
       ->type_name("LIST");
 }

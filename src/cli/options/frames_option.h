@@ -5,6 +5,8 @@
 #include <string>
 #include <vector>
 
+#include "import/importer.h"
+
 namespace ferry {
 
 // A frame of a sequence; or nothing, for a still.
@@ -27,6 +29,8 @@ class FramesOption {
 
 // "1-24", "1-99x2" or "1,5,9-12". Throws BadInput.
 std::vector<FrameNumber> parse_frames(std::string_view text);
+// A source file is read at that frame, unless --time has fixed another.
+ImportOptions at_frame(ImportOptions options, FrameNumber frame);
 // With the frame's number for the last run of '#', padded with zeros to its length.
 std::string numbered(std::string path, FrameNumber frame);
 

@@ -19,6 +19,9 @@ constexpr size_t kRegionsPerTick = 32'768;
 constexpr Duration kDropPeriod = 250ms;
 constexpr Duration kPauseAfterLostIndex = 2s;
 constexpr Duration kReadingTime = 1min;
+// Each frame of an animation leaves a scene with no name, and a day's frames would reach the limit.
+constexpr size_t kCrowd = SceneLibrary::kMaxScenes / 2;
+constexpr Duration kKeepUnusedInACrowd = 10min;
 // A push that is under way sends another request well within this time.
 constexpr Duration kMomentAgo = 5min;
 
@@ -131,10 +134,11 @@ void SceneLibrary::drop_unwanted() {
   next_drop_ = now + kDropPeriod;
   std::set<std::string_view> named;
   for (const auto& entry : ids_by_name_) named.insert(entry.second);
+  Duration keep = context_.options.keep_unused;
+  if (scenes_.size() > kCrowd) keep = std::min(keep, kKeepUnusedInACrowd);
   std::erase_if(scenes_, [&](const auto& entry) {
     const auto& [id, scene] = entry;
-    const bool is_stale =
-        !named.contains(id) && now - scene.last_use() >= context_.options.keep_unused;
+    const bool is_stale = !named.contains(id) && now - scene.last_use() >= keep;
     // Wait for its index to be read, or its blobs would be left behind as strays.
     const bool is_being_read =
         !scene.knows_its_blobs() && scene.has_its_index() && now - scene.last_use() < kReadingTime;

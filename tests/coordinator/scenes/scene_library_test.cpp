@@ -25,6 +25,28 @@ TEST(SceneLibrary, ARemovedSceneCannotBeFoundButStaysUntilItsLastJobHasGone) {
   EXPECT_TRUE(plan.catalog().scenes().empty());
 }
 
+TEST(SceneLibrary, ScenesWithNoNameGoSoonerWhenThereAreMany) {
+  for (const auto& [nameless, left] : {std::pair{511, 512}, {512, 1}}) {
+    LeaderParts leader;
+    Election::Entries entries = LeaderParts::entries();
+    pb::SceneRecord record;
+    record.ParseFromString(entries.at(HeldScene::kPrefix + LeaderParts::scene_id()));
+    record.set_used_at(leader.context.runtime.unix_seconds());
+    for (int frame = 0; frame < nameless; ++frame) {
+      const BlobId id = BlobId::of(bytes_of(std::to_string(frame)));
+      *record.mutable_index() = blob_ref(id, 1000);
+      entries[HeldScene::kPrefix + id.hex()] = record.SerializeAsString();
+    }
+    SceneLibrary library(leader.context, leader.membership, leader.directory, entries);
+    leader.workers.run_for(9min);
+    library.review();
+    EXPECT_EQ(library.scenes().size(), nameless + 1);
+    leader.workers.run_for(2min);
+    library.review();
+    EXPECT_EQ(library.scenes().size(), left);
+  }
+}
+
 TEST(SceneLibrary, OnlyARequestThatWasSentBeforeAChangeToItsOwnSceneIsLate) {
   LeaderParts leader;
   const auto is_late = [&](const std::string& name, const std::string& id, uint64_t version) {

@@ -1,0 +1,81 @@
+"""--frames of source files whose geometry moves."""
+
+import json
+
+import numpy
+from edited_scenes import Cost
+from farm import FarmTest
+from harness import read_exr
+from test_gltf import MATTE, Glb
+from usd_stages import UsdTest, prim, square
+
+FRAME = ("--resolution", "64x64", "--spp", 2)
+
+
+def write_slide(path, side=400):
+    """A small square slides 0.25 a frame in front of a rough wall of many triangles."""
+    glb = Glb()
+    x, y = numpy.meshgrid(*2 * [numpy.linspace(-1, 1, side)])
+    z = numpy.random.default_rng(1).uniform(-1.01, -1, x.shape)
+    first = (numpy.arange(side - 1) + side * numpy.arange(side - 1)[:, None]).reshape(-1, 1)
+    wall = {
+        "attributes": {"POSITION": glb.accessor(numpy.stack([x, y, z], -1).reshape(-1, 3))},
+        "indices": glb.accessor((first + (0, 1, side, 1, side + 1, side)).ravel()),
+    }
+    glb.add("nodes", {"mesh": glb.add("meshes", {"primitives": [wall]})})
+    glb.square({"emissiveFactor": [1, 0, 0], "extensions": MATTE}, scale=[1 / 16] * 3)
+    glb.camera()
+    glb.light({"type": "point", "color": [0, 1, 0]}, translation=[0, 0, 2])
+    times = glb.accessor(numpy.array([[1], [5]]) / 24)
+    glb.json["accessors"][times]["type"] = "SCALAR"
+    places = glb.accessor(numpy.array([[-0.5, 0, -0.9], [0.5, 0, -0.9]]))
+    channel = {"sampler": 0, "target": {"node": 1, "path": "translation"}}
+    glb.add("animations", {"samplers": [{"input": times, "output": places}], "channels": [channel]})
+    glb.write(path)
+
+
+def middle_column(channel):
+    return numpy.average(numpy.arange(channel.shape[1]) + 0.5, weights=(channel > 0.5).sum(axis=0))
+
+
+class Gltf(FarmTest):
+    def test_each_frame_is_its_own_and_the_farm_gets_only_what_moved(self):
+        write_slide(self.folder / "slide.glb")
+        self.start_farm(3)
+        frames = ("slide.glb", *FRAME, "--frames", "1-6")
+        said = self.ferry("submit", *frames, "-o", "farm.#.exr").stderr
+        self.ferry("render", *frames, "-o", "here.#.exr")
+        for frame in range(1, 7):
+            self.assert_same_image(f"farm.{frame}.exr", self.folder / f"here.{frame}.exr")
+            red = read_exr(self.folder / f"farm.{frame}.exr")["R"]
+            self.assertAlmostEqual(middle_column(red), 8 + 8 * min(frame, 5), delta=0.3)
+        self.assert_same_image("farm.3.exr", self.reference("slide.glb", *FRAME, "--time", 3))
+
+        # Nothing moves after the fifth frame.
+        first, *later = [Cost.of(line) for line in said.splitlines() if line.startswith("Sent")]
+        self.assertEqual(len(later), 4, said)
+        for cost in later:
+            self.assertLess(max(cost.shares_of(first)), 0.15, said)
+
+    def test_time_holds_the_scene_still(self):
+        write_slide(self.folder / "slide.glb", side=2)
+        self.ferry("render", "slide.glb", *FRAME, "--time", 2, "--frames", "4-5", "-o", "#.exr")
+        for name in ("4.exr", "5.exr"):
+            self.assertAlmostEqual(middle_column(read_exr(self.folder / name)["R"]), 24, delta=0.3)
+
+
+class Usd(FarmTest, UsdTest):
+    def test_frames_are_time_codes(self):
+        slide = "double3 xformOp:translate.timeSamples = {101: (0, 0, 0), 103: (4, 0, 0)}"
+        order = 'uniform token[] xformOpOrder = ["xformOp:translate"]'
+        stage = self.stage(prim("Xform", "sled", slide, order, square("tile")), prim("Volume", "fog"))
+        self.write("shot.json", json.dumps({"resolution": [64, 32], "spp": 4}))
+        self.start_farm(2)
+        frames = (stage, "--shot", "shot.json", "--frames", "101-103")
+        said = self.ferry("submit", *frames, "-o", "farm.###.exr").stderr
+        self.assertEqual(said.count("/fog"), 1, said)
+        self.ferry("render", *frames, "-o", "here.###.exr")
+        for frame, column in ((101, 4), (102, 20), (103, 36)):
+            self.assert_same_image(f"farm.{frame}.exr", self.folder / f"here.{frame}.exr")
+            alpha = read_exr(self.folder / f"farm.{frame}.exr")["A"]
+            self.assertAlmostEqual(middle_column(alpha), column, delta=0.3)
