@@ -72,7 +72,10 @@ TEST_F(GltfBadInput, AnyValueMayBeReplacedByAnyOther) {
     "cameras": [{"type": "perspective", "perspective": {"yfov": 1, "aspectRatio": 1}}],
     "nodes": [{"children": [1], "camera": 0, "scale": [1, 1, 1]},
               {"mesh": 0, "skin": 0, "weights": [1], "extensions":
-                {"EXT_mesh_gpu_instancing": {"attributes": {"SCALE": 0}}}}]})"_json);
+                {"EXT_mesh_gpu_instancing": {"attributes": {"SCALE": 0}}}}],
+    "animations": [{"samplers": [{"input": 1, "output": 0}],
+                    "channels": [{"sampler": 0, "target": {"node": 0, "path": "translation"}}]}]})"_json);
+  options.frame = 12;
   import();
 
   const json sound = gltf;
