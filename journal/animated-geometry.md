@@ -30,6 +30,6 @@ each frame leaves a scene with no name, which the farm kept for a day, though it
 
 Both libraries decode a whole mesh or buffer view at once. Ferry writes the result to a scratch file, so the rest of the importer reads it by range as before.
 
-Debian's meshoptimizer has one approximate instruction, a reciprocal square root, whose bits differ between makers of CPUs. Disassembling the library found it. It is taken to be
+Debian's meshoptimizer has one approximate instruction, a reciprocal square root, whose bits differ between makers of CPUs. Disassembling the library found it
 in the octahedral filter for normals, so Ferry undoes that filter itself. Draco and OpenSubdiv have no approximate or fused instruction. The ToyCar sample, compressed by
 gltfpack and by Blender's Draco exporter, looks as the original does. Neither decoder crashed on 10,000 damaged files.

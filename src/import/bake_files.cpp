@@ -129,7 +129,9 @@ std::vector<NamedShot> SourceFiles::draft_shots() const {
   return std::move(empty.shots);
 }
 
-bool SourceFiles::is_animated() const { return std::ranges::any_of(shots_, &ImportedShot::is_animated); }
+bool SourceFiles::is_animated() const {
+  return std::ranges::any_of(shots_, &ImportedShot::is_animated);
+}
 
 void SourceFiles::add_shots(SceneDescription& scene, Warnings& warnings) const {
   for (size_t i = 0; i < files_.size(); ++i) {

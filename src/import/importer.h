@@ -38,8 +38,8 @@ struct ImportOptions {
   std::optional<double> frame;
   std::vector<std::string> variants;  // Each is "SET=VARIANT" or "/PRIM{SET=VARIANT}".
   std::string camera;                 // A prim's path.
-  std::string animation;  // The name of the only one of a glTF file's that plays.
-  double frames_per_second = 24;  // For glTF, whose times are seconds.
+  std::string animation;              // The name of the only one of a glTF file's that plays.
+  double frames_per_second = 24;      // For glTF, whose times are seconds.
 };
 
 struct ImportedShot {

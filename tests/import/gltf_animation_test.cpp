@@ -12,7 +12,9 @@ class GltfAnimation : public GltfFixture {
   // The keys are at 1 s and 3 s.
   void animate(const std::string& property, const std::vector<float>& values,
                const std::string& interpolation = "LINEAR", int node = 0) {
-    const std::string type = property == "rotation" ? "VEC4" : property == "weights" ? "SCALAR" : "VEC3";
+    const std::string type = property == "rotation"  ? "VEC4"
+                             : property == "weights" ? "SCALAR"
+                                                     : "VEC3";
     const size_t times = add_accessor<float>("SCALAR", {1, 3});
     const size_t output = add_accessor(type, values);
     gltf["animations"].push_back(
@@ -40,7 +42,8 @@ TEST_F(GltfAnimation, EachInterpolationHoldsStillOutsideItsKeys) {
 
   EXPECT_THAT(corner_at(1.5), IsAt(1, 3, 0));
   EXPECT_THAT(warnings, ElementsAre(HasSubstr("/animations/1: an animation that moves what")));
-  for (const auto& [name, y, z] : {std::tuple{"LINEAR", 3.0, 0.0}, {"STEP", 2, 0}, {"CUBICSPLINE", 2.625, 1.3125}}) {
+  for (const auto& [name, y, z] :
+       {std::tuple{"LINEAR", 3.0, 0.0}, {"STEP", 2, 0}, {"CUBICSPLINE", 2.625, 1.3125}}) {
     options.animation = std::string("translation") + name;
     EXPECT_THAT(corner_at(0), IsAt(1, 2, 0));
     EXPECT_THAT(corner_at(1.5), IsAt(1, y, z));
@@ -53,8 +56,9 @@ TEST_F(GltfAnimation, EachInterpolationHoldsStillOutsideItsKeys) {
 
 TEST_F(GltfAnimation, AParentTurnsEvenlyByTheShorterWayWhileItsChildGrowsAndMorphs) {
   gltf["nodes"].push_back({{"children", {0}}});
-  primitive()["targets"] = {{{"POSITION", add_accessor<float>("VEC3", {0, 0, 0, 5, 0, 0, 0, 0, 0})}},
-                            {{"POSITION", add_accessor<float>("VEC3", {0, 0, 0, 0, 0, 1, 0, 0, 0})}}};
+  primitive()["targets"] = {
+      {{"POSITION", add_accessor<float>("VEC3", {0, 0, 0, 5, 0, 0, 0, 0, 0})}},
+      {{"POSITION", add_accessor<float>("VEC3", {0, 0, 0, 0, 0, 1, 0, 0, 0})}}};
   const float half = std::sqrt(0.5f);
   animate("rotation", {0, 0, 0, 1, 0, 0, -half, -half}, "LINEAR", 1);
   animate("scale", {1, 1, 1, 5, 5, 5});

@@ -26,18 +26,22 @@ class GltfCompression : public GltfFixture {
   }
 
   size_t add_bare_accessor(const char* type, int component_type, size_t count) {
-    gltf["accessors"].push_back({{"type", type}, {"componentType", component_type}, {"count", count}});
+    gltf["accessors"].push_back(
+        {{"type", type}, {"componentType", component_type}, {"count", count}});
     return gltf["accessors"].size() - 1;
   }
 
   void compress_with_draco() {
     draco::TriangleSoupMeshBuilder builder;
     builder.Start(kTriangles);
-    const int normals = builder.AddAttribute(draco::GeometryAttribute::NORMAL, 3, draco::DT_FLOAT32);
-    const int positions = builder.AddAttribute(draco::GeometryAttribute::POSITION, 3, draco::DT_FLOAT32);
+    const int normals =
+        builder.AddAttribute(draco::GeometryAttribute::NORMAL, 3, draco::DT_FLOAT32);
+    const int positions =
+        builder.AddAttribute(draco::GeometryAttribute::POSITION, 3, draco::DT_FLOAT32);
     for (uint32_t i = 0; i < kTriangles; ++i) {
       for (const int attribute : {positions, normals}) {
-        builder.SetAttributeValuesForFace(attribute, draco::FaceIndex(i), &points[0], &points[i + 1], &points[i + 2]);
+        builder.SetAttributeValuesForFace(attribute, draco::FaceIndex(i), &points[0],
+                                          &points[i + 1], &points[i + 2]);
       }
     }
     draco::Encoder encoder;
@@ -46,15 +50,18 @@ class GltfCompression : public GltfFixture {
     draco::EncoderBuffer bytes;
     ASSERT_TRUE(encoder.EncodeMeshToBuffer(*builder.Finalize(), &bytes).ok());
     const size_t view = add_view(bytes_of(std::string_view(bytes.data(), bytes.size())));
-    for (const char* name : {"POSITION", "NORMAL"}) primitive()["attributes"][name] = add_bare_accessor("VEC3", 5126, points.size());
-    primitive()["extensions"]["KHR_draco_mesh_compression"] = {{"bufferView", view}, {"attributes", {{"POSITION", positions}, {"NORMAL", normals}}}};
+    for (const char* name : {"POSITION", "NORMAL"})
+      primitive()["attributes"][name] = add_bare_accessor("VEC3", 5126, points.size());
+    primitive()["extensions"]["KHR_draco_mesh_compression"] = {
+        {"bufferView", view}, {"attributes", {{"POSITION", positions}, {"NORMAL", normals}}}};
   }
 
   // The view is of buffer 1, which has no data.
   size_t add_meshopt(const char* type, int component_type, ByteView encoded, json extension) {
     json& view = gltf["bufferViews"][add_view(encoded)];
     extension.update(view);
-    view = {{"buffer", 1}, {"byteLength", extension["count"].get<int>() * extension["byteStride"].get<int>()}};
+    view = {{"buffer", 1},
+            {"byteLength", extension["count"].get<int>() * extension["byteStride"].get<int>()}};
     if (extension["mode"] == "ATTRIBUTES") view["byteStride"] = extension["byteStride"];
     view["extensions"]["EXT_meshopt_compression"] = extension;
     const size_t accessor = add_bare_accessor(type, component_type, extension["count"]);
@@ -65,8 +72,13 @@ class GltfCompression : public GltfFixture {
   size_t add_vertices(int component_type, ByteView filtered, const char* filter) {
     const size_t stride = filtered.size() / points.size();
     Bytes encoded(meshopt_encodeVertexBufferBound(points.size(), stride));
-    encoded.resize(meshopt_encodeVertexBuffer(encoded.data(), encoded.size(), filtered.data(), points.size(), stride));
-    return add_meshopt("VEC3", component_type, encoded, {{"mode", "ATTRIBUTES"}, {"filter", filter}, {"count", points.size()}, {"byteStride", stride}});
+    encoded.resize(meshopt_encodeVertexBuffer(encoded.data(), encoded.size(), filtered.data(),
+                                              points.size(), stride));
+    return add_meshopt("VEC3", component_type, encoded,
+                       {{"mode", "ATTRIBUTES"},
+                        {"filter", filter},
+                        {"count", points.size()},
+                        {"byteStride", stride}});
   }
 
   void compress_with_meshopt(int normal_bytes) {
@@ -76,15 +88,20 @@ class GltfCompression : public GltfFixture {
     std::vector<float> padded;
     for (const Vec3f point : points) padded.insert(padded.end(), {point.x, point.y, point.z, 0});
     filtered.resize(4 * points.size() * normal_bytes);
-    meshopt_encodeFilterOct(filtered.data(), points.size(), size_t{4} * normal_bytes, 8 * normal_bytes, padded.data());
+    meshopt_encodeFilterOct(filtered.data(), points.size(), size_t{4} * normal_bytes,
+                            8 * normal_bytes, padded.data());
     const size_t normals = add_vertices(5118 + 2 * normal_bytes, filtered, "OCTAHEDRAL");
     gltf["accessors"][normals]["normalized"] = true;
     primitive()["attributes"]["NORMAL"] = normals;
     Bytes encoded(meshopt_encodeIndexBufferBound(corners.size(), points.size()));
-    encoded.resize(meshopt_encodeIndexBuffer(encoded.data(), encoded.size(), corners.data(), corners.size()));
-    primitive()["indices"] = add_meshopt("SCALAR", 5123, encoded, {{"mode", "TRIANGLES"}, {"count", corners.size()}, {"byteStride", 2}});
+    encoded.resize(
+        meshopt_encodeIndexBuffer(encoded.data(), encoded.size(), corners.data(), corners.size()));
+    primitive()["indices"] =
+        add_meshopt("SCALAR", 5123, encoded,
+                    {{"mode", "TRIANGLES"}, {"count", corners.size()}, {"byteStride", 2}});
     write();
-    gltf["buffers"] = {{{"uri", "scene.bin"}, {"byteLength", buffer.size()}}, {{"byteLength", 9999}}};
+    gltf["buffers"] = {{{"uri", "scene.bin"}, {"byteLength", buffer.size()}},
+                       {{"byteLength", 9999}}};
   }
 
   void expect_the_fan(float normal_error) {
@@ -93,7 +110,8 @@ class GltfCompression : public GltfFixture {
     ASSERT_EQ(mesh.triangles.size(), kTriangles);
     double area = 0;
     for (const auto& [a, b, c] : mesh.triangles) {
-      area += cross(mesh.positions[b] - mesh.positions[a], mesh.positions[c] - mesh.positions[a]).z / 2;
+      area +=
+          cross(mesh.positions[b] - mesh.positions[a], mesh.positions[c] - mesh.positions[a]).z / 2;
     }
     EXPECT_NEAR(area, kTriangles * 0.32 * elementary::sin(0.15), 1e-3);
     for (size_t i = 0; i < mesh.positions.size(); ++i) {

@@ -60,7 +60,8 @@ std::string numbered(std::string path, FrameNumber frame) {
 void FramesOption::add_to(CLI::App& command) {
   add_parsed_option(
       command, "--frames", [this](const std::string& text) { frames_ = parse_frames(text); },
-      "Render these frames of an animated source file, or of a shot with keys, such as 1-24, 1-99x2 or 1,12,24. Each frame's "
+      "Render these frames of an animated source file, or of a shot with keys, such as 1-24, "
+      "1-99x2 or 1,12,24. Each frame's "
       "number replaces #### in the names of the files")
       ->type_name("LIST");
 }

@@ -89,7 +89,8 @@ void add_import_options(CLI::App& command, ImportOptions& options) {
     options.frames_per_second = parse_number<double>(text).value_or(0);
     if (!(options.frames_per_second >= 1e-3)) throw BadInput("must be a positive number");
   };
-  add_parsed_option(command, "--fps", set_rate, "Frames in a second of a glTF file's animation (default: 24)")
+  add_parsed_option(command, "--fps", set_rate,
+                    "Frames in a second of a glTF file's animation (default: 24)")
       ->type_name("N");
 }
 

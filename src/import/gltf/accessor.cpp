@@ -88,7 +88,8 @@ std::vector<uint32_t> consecutive_ids(uint32_t first, uint32_t count) {
   return ids;
 }
 
-uint32_t Accessor::components_of(const Json& type, std::initializer_list<std::string_view> allowed) {
+uint32_t Accessor::components_of(const Json& type,
+                                 std::initializer_list<std::string_view> allowed) {
   const std::string& name = type.text();
   if (std::ranges::find(allowed, name) == allowed.end()) {
     type.fail("must be {}, and is {}", *allowed.begin(), name);
@@ -114,7 +115,8 @@ Accessor::Accessor(const Document& document, const Json& reference,
       component_type_(json_["componentType"].integer()),
       component_bytes_(bytes_of_component(json_["componentType"])),
       components_(components_of(json_["type"], types)),
-      count_(count_of(json_["count"], json_["bufferView"] ? UINT32_MAX : document.buffer_bytes() + kFreeElements)),
+      count_(count_of(json_["count"],
+                      json_["bufferView"] ? UINT32_MAX : document.buffer_bytes() + kFreeElements)),
       normalized_(json_["normalized"].boolean_or(false)) {
   if (json_["bufferView"] && count_ > 0) {
     const Json stride = json_["bufferView"].element_of(document["bufferViews"])["byteStride"];

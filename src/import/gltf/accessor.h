@@ -12,14 +12,14 @@ std::vector<uint32_t> consecutive_ids(uint32_t first, uint32_t count);
 // A typed array in a buffer, of which only the elements asked for are read. Any thread may read.
 class Accessor {
  public:
-enum ComponentType : uint64_t {
-  kByte = 5120,
-  kUnsignedByte = 5121,
-  kShort = 5122,
-  kUnsignedShort = 5123,
-  kUnsignedInt = 5125,
-  kFloat = 5126,
-};
+  enum ComponentType : uint64_t {
+    kByte = 5120,
+    kUnsignedByte = 5121,
+    kShort = 5122,
+    kUnsignedShort = 5123,
+    kUnsignedInt = 5125,
+    kFloat = 5126,
+  };
 
   // Of a type such as "VEC3", which must be one of those allowed.
   static uint32_t components_of(const Json& type, std::initializer_list<std::string_view> allowed);

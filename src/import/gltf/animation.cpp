@@ -27,7 +27,8 @@ Value spherical_mix(const Value& a, const Value& b, double t) {
   const double sign = cosine < 0 ? -1 : 1;
   const double angle = elementary::acos(std::abs(cosine));
   if (angle < 1e-4) return weighted_sum({{a, 1 - t}, {b, sign * t}});
-  return weighted_sum({{a, elementary::sin((1 - t) * angle)}, {b, sign * elementary::sin(t * angle)}});
+  return weighted_sum(
+      {{a, elementary::sin((1 - t) * angle)}, {b, sign * elementary::sin(t * angle)}});
 }
 
 // Reads only the keys around the time that it is asked for.
@@ -37,13 +38,17 @@ class Sampler {
       : interpolation_(json["interpolation"].text_or("LINEAR")),
         is_rotation_(property == "rotation"),
         times_(document, json["input"], {"SCALAR"}),
-        values_(document, json["output"], {property == "weights" ? "SCALAR" : is_rotation_ ? "VEC4" : "VEC3"}) {
+        values_(document, json["output"],
+                {property == "weights" ? "SCALAR"
+                 : is_rotation_        ? "VEC4"
+                                       : "VEC3"}) {
     if (!is_cubic() && interpolation_ != "LINEAR" && interpolation_ != "STEP") {
       json["interpolation"].fail("must be LINEAR, STEP or CUBICSPLINE");
     }
     const uint64_t slots = uint64_t{times_.count()} * (is_cubic() ? 3 : 1);
     elements_ = property == "weights" && slots > 0 ? values_.count() / slots : 1;
-    if (slots == 0 || elements_ == 0 || elements_ > kMaxMorphTargets || elements_ * slots != values_.count()) {
+    if (slots == 0 || elements_ == 0 || elements_ > kMaxMorphTargets ||
+        elements_ * slots != values_.count()) {
       json.fail("has {} values for {} times", values_.count(), times_.count());
     }
   }
@@ -55,7 +60,8 @@ class Sampler {
       if (step < times_.count() - key && time_of(key + step) <= seconds) key += step;
     }
     const Value from = value_of(key);
-    if (seconds <= time_of(key) || key + 1 == times_.count() || interpolation_ == "STEP") return from;
+    if (seconds <= time_of(key) || key + 1 == times_.count() || interpolation_ == "STEP")
+      return from;
     const Value to = value_of(key + 1);
     const double span = time_of(key + 1) - time_of(key);
     const double t = span > 0 ? min((seconds - time_of(key)) / span, 1.0) : 0;
@@ -64,7 +70,10 @@ class Sampler {
       const Value leaving = slot(3 * key + 2);
       const Value arriving = slot(3 * key + 3);
       const Value change = weighted_sum({{to, 1}, {from, -1}});
-      return weighted_sum({{from, 1}, {change, t * t * (3 - 2 * t)}, {leaving, span * t * s * s}, {arriving, -span * t * t * s}});
+      return weighted_sum({{from, 1},
+                           {change, t * t * (3 - 2 * t)},
+                           {leaving, span * t * s * s},
+                           {arriving, -span * t * t * s}});
     }
     // What holds still must keep its bits, or it would be baked and sent again.
     if (from == to) return from;
@@ -115,15 +124,20 @@ Animation::Animation(const Document& document, const ImportOptions& options, War
     for (const Json& channel : animation["channels"].elements()) {
       const Json target = channel["target"];
       const std::string& property = target["path"].text();
-      if (!target["node"] || (property != "translation" && property != "rotation" && property != "scale" && property != "weights")) {
+      if (!target["node"] || (property != "translation" && property != "rotation" &&
+                              property != "scale" && property != "weights")) {
         warnings.warn(target.place(), "only nodes' transforms and morph weights are animated");
         continue;
       }
-      const Sampler sampler(document, channel["sampler"].element_of(animation["samplers"]), property);
+      const Sampler sampler(document, channel["sampler"].element_of(animation["samplers"]),
+                            property);
       own[{target["node"].index_into(document["nodes"]), property}] = sampler.at(seconds);
     }
-    if (std::ranges::any_of(own, [&](const auto& value) { return values_.contains(value.first); })) {
-      warnings.warn(animation.place(), "an animation that moves what an earlier one does is left out; --animation chooses one");
+    if (std::ranges::any_of(own,
+                            [&](const auto& value) { return values_.contains(value.first); })) {
+      warnings.warn(
+          animation.place(),
+          "an animation that moves what an earlier one does is left out; --animation chooses one");
       continue;
     }
     values_.merge(own);

@@ -10,7 +10,8 @@ namespace ferry::gltf {
 // The values that a file's animations give its nodes at one time.
 //
 // Exporters write an animation for each object, all meant to play together, or one for each of a
-// character's actions. So all of them play, except any that moves something that an earlier one does.
+// character's actions. So all of them play, except any that moves something that an earlier one
+// does.
 class Animation {
  public:
   // Without a frame in the options, nothing moves.

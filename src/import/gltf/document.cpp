@@ -80,7 +80,7 @@ ByteSource Document::stored_bytes(const Json& range) const {
   const uint64_t length = range["byteLength"].integer();
   if (!buffer->contains(offset, length)) {
     range.fail("{} bytes from byte {} are out of range: its buffer has {}", length, offset,
-                     buffer->size());
+               buffer->size());
   }
   return buffer->slice(offset, length, range.place());
 }
@@ -88,7 +88,8 @@ ByteSource Document::stored_bytes(const Json& range) const {
 ByteSource Document::bytes_of_view(const Json& buffer_view) const {
   Json compressed = buffer_view.extension("EXT_meshopt_compression");
   if (!compressed) compressed = buffer_view.extension("KHR_meshopt_compression");
-  const bool has_plain_copy = buffers_[buffer_view["buffer"].index_into((*this)["buffers"])].has_value();
+  const bool has_plain_copy =
+      buffers_[buffer_view["buffer"].index_into((*this)["buffers"])].has_value();
   if (!compressed || has_plain_copy) return stored_bytes(buffer_view);
   const std::lock_guard lock(mutex_);
   const auto known = decoded_views_.find(buffer_view.place());

@@ -22,7 +22,8 @@ void decode_octahedral(Bytes& bytes) {
     v.z -= std::abs(v.x) + std::abs(v.y);
     for (int axis = 0; axis < 2; ++axis) v[axis] += min(v.z, 0.0) * (v[axis] < 0 ? -1 : 1);
     v = normalize_or(v, {}) * static_cast<double>(std::numeric_limits<Component>::max());
-    for (int axis = 0; axis < 3; ++axis) element[axis] = static_cast<Component>(std::round(v[axis]));
+    for (int axis = 0; axis < 3; ++axis)
+      element[axis] = static_cast<Component>(std::round(v[axis]));
     std::memcpy(&bytes[at], element.data(), sizeof(element));
   }
 }
@@ -43,7 +44,8 @@ void undo_filter(const Json& filter, uint64_t stride, Bytes& bytes) {
 }  // namespace
 
 // The library asserts that the count and the stride suit the mode, so those are checked first.
-ByteSource decode_meshopt(const Json& extension, const ByteSource& compressed, DecodedStore& store) {
+ByteSource decode_meshopt(const Json& extension, const ByteSource& compressed,
+                          DecodedStore& store) {
   const std::string& mode = extension["mode"].text();
   const uint64_t count = extension["count"].integer();
   const uint64_t stride = extension["byteStride"].integer();

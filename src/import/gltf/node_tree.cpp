@@ -58,7 +58,8 @@ Transform compose(Vec3d translation, std::array<double, 4> rotation, Vec3d scale
           translation};
 }
 
-NodeTree::NodeTree(const Document& document, Animation animation) : animation_(std::move(animation)) {
+NodeTree::NodeTree(const Document& document, Animation animation)
+    : animation_(std::move(animation)) {
   const Json nodes = document["nodes"];
   std::vector<size_t> pending = find_roots(nodes);
   std::vector<bool> in_scene = listed_in_scene(document);

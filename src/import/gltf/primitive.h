@@ -17,8 +17,8 @@ struct Pose {
 class Primitive {
  public:
   // Throws BadInput for points and lines.
-  Primitive(const PrimitiveSource& source, const ImportedMaterial& material,
-            const Pose& pose, Warnings& warnings);
+  Primitive(const PrimitiveSource& source, const ImportedMaterial& material, const Pose& pose,
+            Warnings& warnings);
 
   uint32_t triangle_count() const;
   const std::string& place() const { return json_.place(); }

@@ -33,12 +33,14 @@ PrimitiveSource::PrimitiveSource(const Document& document, const Json& primitive
   if (positions["bufferView"]) return;
   decode(positions);
   for (const std::string& name : extension_["attributes"].keys()) {
-    if (const Json reference = primitive["attributes"][name]) compressed_[reference.integer()] = name;
+    if (const Json reference = primitive["attributes"][name])
+      compressed_[reference.integer()] = name;
   }
 }
 
 void PrimitiveSource::decode(const Json& positions) {
-  const ByteSource view = document_.bytes_of_view(extension_["bufferView"].element_of(document_["bufferViews"]));
+  const ByteSource view =
+      document_.bytes_of_view(extension_["bufferView"].element_of(document_["bufferViews"]));
   const uint64_t vertices = min<uint64_t>(positions["count"].integer(), UINT32_MAX);
   document_.decoded().require_room(extension_, view.size() + vertices * kBytesPerVertex);
 
@@ -46,8 +48,10 @@ void PrimitiveSource::decode(const Json& positions) {
   draco::DecoderBuffer buffer;
   buffer.Init(reinterpret_cast<const char*>(compressed.data()), compressed.size());
   try {
-    draco::StatusOr<std::unique_ptr<draco::Mesh>> decoded = draco::Decoder().DecodeMeshFromBuffer(&buffer);
-    if (!decoded.ok()) extension_.fail("Draco cannot decode it: {}", decoded.status().error_msg_string());
+    draco::StatusOr<std::unique_ptr<draco::Mesh>> decoded =
+        draco::Decoder().DecodeMeshFromBuffer(&buffer);
+    if (!decoded.ok())
+      extension_.fail("Draco cannot decode it: {}", decoded.status().error_msg_string());
     mesh_ = std::move(decoded).value();
   } catch (const std::bad_alloc&) {
     extension_.fail("Draco cannot decode it: it claims to be larger than memory");
@@ -68,10 +72,12 @@ std::optional<Accessor> PrimitiveSource::indices() const {
   for (draco::FaceIndex face(0); face < mesh_->num_faces(); ++face) {
     for (const draco::PointIndex& point : mesh_->face(face)) corners.push_back(point.value());
   }
-  return Accessor(extension_, Accessor::kUnsignedInt, 1, document_.decoded().keep(bytes_of(corners), extension_.place()));
+  return Accessor(extension_, Accessor::kUnsignedInt, 1,
+                  document_.decoded().keep(bytes_of(corners), extension_.place()));
 }
 
-Accessor PrimitiveSource::accessor(const Json& reference, std::initializer_list<std::string_view> types) const {
+Accessor PrimitiveSource::accessor(const Json& reference,
+                                   std::initializer_list<std::string_view> types) const {
   const auto name = compressed_.find(reference.integer());
   if (name == compressed_.end()) return {document_, reference, types};
   const Json id = extension_["attributes"][name->second];
@@ -83,7 +89,8 @@ Accessor PrimitiveSource::accessor(const Json& reference, std::initializer_list<
   }
   const auto kept = [&](auto component) {
     const Bytes values = values_of<decltype(component)>(*attribute, mesh_->num_points(), id);
-    return Accessor(json, json["componentType"].integer(), components, document_.decoded().keep(values, json.place()));
+    return Accessor(json, json["componentType"].integer(), components,
+                    document_.decoded().keep(values, json.place()));
   };
   switch (json["componentType"].integer()) {
     case Accessor::kByte: return kept(int8_t{});

@@ -8,9 +8,9 @@ class Mesh;
 
 namespace ferry::gltf {
 
-// Opens a primitive's accessors. If the primitive has KHR_draco_mesh_compression and no uncompressed
-// copy, the Draco library decodes it, and it is in memory while this lasts. The accessors are not, and
-// may outlive this.
+// Opens a primitive's accessors. If the primitive has KHR_draco_mesh_compression and no
+// uncompressed copy, the Draco library decodes it, and it is in memory while this lasts. The
+// accessors are not, and may outlive this.
 class PrimitiveSource {
  public:
   PrimitiveSource(const Document& document, const Json& primitive);

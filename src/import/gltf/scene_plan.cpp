@@ -42,7 +42,8 @@ class Planner {
     for (const Json& weight : (node["weights"] ? node : mesh)["weights"].elements()) {
       shape.morph_weights.push_back(weight.number());
     }
-    if (const auto* animated = nodes_.animation().value(index, "weights")) shape.morph_weights = *animated;
+    if (const auto* animated = nodes_.animation().value(index, "weights"))
+      shape.morph_weights = *animated;
     if (node["skin"] && mesh["primitives"].at(0)["attributes"]["JOINTS_0"]) {
       shape.skin = node["skin"].index_into(document_["skins"]);
     }
