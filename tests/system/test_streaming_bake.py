@@ -98,6 +98,16 @@ class FullDisk(FerryTest):
         failures = self.failures_until_it_fits(f"nr_inodes={files}" for files in range(10, 400, 30))
         self.assertRegex(failures[-1], "blobs.*No space left")
 
+    def test_the_disk_fills_while_a_blob_is_written(self):
+        """The early check leaves out masks, so these disks pass it and fill later."""
+        lines = ["WorldBegin"]
+        for number in range(8):
+            lines.append(f'Texture "{number}" "float" "bilerp" "float v00" {number / 8}')
+            lines.append(f'Translate 3 0 0 Shape "disk" "texture alpha" "{number}"')
+        self.source = self.write("masks.pbrt", "\n".join(lines))
+        failures = self.failures_until_it_fits(f"size={size}k" for size in range(256, 20_000, 256))
+        self.assertRegex("".join(failures), "blobs.*cannot write: No space left")
+
     def test_three_times_the_baked_size_is_enough(self):
         self.source = write_scene(self.folder, 2_000_000, files=2)
         self.ferry("bake", self.source, "-o", "baked")
