@@ -90,6 +90,15 @@ class Removal(FarmTest):
         self.assert_farm_renders(("kept", *DRAFT), self.reference(kept, *DRAFT))
         self.assert_farm_renders(("recut", *DRAFT), self.reference("recut", *DRAFT))
 
+    def test_a_submit_brings_back_a_removed_scene_that_a_job_still_keeps(self):
+        self.start_farm(2)
+        frame = (self.make_harbor("baked", "10MB"), *DRAFT)
+        reference = self.reference(*frame)
+        self.assert_farm_renders(frame, reference)
+        self.ferry("remove", self.scenes()[0]["id"])
+        self.assertEqual([scene["jobs"] for scene in self.scenes() if scene["removed"]], [[1]])
+        self.assert_farm_renders(frame, reference)
+
     def test_a_name_goes_alone_and_an_older_version_and_strays_stay_until_asked_for(self):
         farm = self.start_farm(2)
         older = self.push(self.make_harbor("older", "10MB", "--seed", 1), "harbor")

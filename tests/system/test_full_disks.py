@@ -3,6 +3,7 @@
 import os
 import subprocess
 
+from edited_scenes import as_plys, terrain
 from farm import FarmTest
 from local_farm import wait_until
 from made_scenes import Gltf, MadeSceneTest, ball, lambert
@@ -91,6 +92,19 @@ class SmallDisks(FarmTest, MadeSceneTest):
         frame = ("baked", "--shot", self.write_shot(lights=[{"type": "environment"}]), *TINY_FRAME)
         wait_until(lambda: not any(w["cannot_write"] for w in self.status()["workers"]), "room")
         self.assert_farm_renders(frame, self.reference(*frame))
+
+    def test_one_nearly_full_disk_stops_no_push(self):
+        self.start_small_farm(4, keep_images=3600)
+        disk = self.disks()[0]
+        space = os.statvfs(disk)
+        with open(disk + "/ballast", "wb") as ballast:
+            ballast.write(bytes(space.f_bavail * space.f_frsize - 30 * MEGABYTE))
+        free = lambda: min(int(worker["free_bytes"]) for worker in self.status()["workers"])
+        wait_until(lambda: free() <= 30 * MEGABYTE, "the leader to hear of it")
+        for cells in range(30, 70, 5):
+            source = as_plys(self.folder, [terrain("land", cells)])
+            self.ferry("push", source, "--name", "land", "--region-size", "32KB")
+        self.assert_farm_renders(("land", *TINY_FRAME), self.reference(source, *TINY_FRAME))
 
     def test_a_finished_shot_is_copied_again_when_a_holder_is_lost(self):
         self.start_small_farm(3, keep_images=3600)

@@ -97,6 +97,16 @@ class Sharing(ReadersTest):
             self.assertEqual([files_read(one) for one in said], [2, 2])
         self.assertEqual(files_read(self.ferry("push", self.source).stderr), 0)
 
+    def test_readers_of_two_sources_that_share_their_files_do_not_meet(self):
+        other = self.source.with_name("other.pbrt")
+        other.write_text(self.source.read_text() + 'LightSource "point"\n')
+        pushes = {
+            source: self.start("push", source, "--name", "city", "--reader", f"{number}/2")
+            for number, source in enumerate((self.source, other))
+        }
+        for source, push in pushes.items():
+            self.assert_is_the_scene(push.communicate(timeout=self.timeout)[0], source)
+
     def test_slips_are_refused(self):
         for place in ("2/2", "0/0", "2", "1/1000"):
             self.assert_fails(("push", self.source, "--reader", place), "--reader")

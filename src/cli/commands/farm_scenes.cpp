@@ -1,5 +1,7 @@
 #include "cli/commands/farm_scenes.h"
 
+#include <fmt/format.h>
+
 #include "base/units.h"
 #include "cli/commands/local_scene.h"
 #include "cli/output/progress_bar.h"
@@ -22,7 +24,7 @@ Pushed push_with_progress(FarmClient& farm, const PushOrder& order, const BlobId
   if (!order.even_if_held) {
     const pb::FarmInfo seen = look_up_farm(farm);
     for (const pb::SceneInfo& scene : seen.scenes()) {
-      if (scene.id() == id.hex() && scene.held()) return {scene};
+      if (scene.id() == id.hex() && scene.held() && !scene.removed()) return {scene};
     }
   }
   ProgressBar bar("Pushing");
@@ -72,6 +74,16 @@ pb::SceneInfo push_baked_here(FarmClient& farm, const PushOrder& order) {
   return pushed.scene;
 }
 
+// Two sources may share every mesh and image file, and their readers must still not meet.
+uint64_t purpose_of(const PushOrder& order, const std::string& name) {
+  const ImportOptions& import = order.import;
+  return hash_text(fmt::format(
+      "{}\n{}\n{}\n{}\n{}\n{}\n{}", name,
+      std::filesystem::absolute(order.path).lexically_normal().string(),
+      import.frame ? fmt::to_string(*import.frame) : "", fmt::join(import.variants, "\n"),
+      import.camera, import.animation, import.frames_per_second));
+}
+
 std::optional<pb::SceneInfo> push_baked_there(FarmClient& farm, const PushOrder& order,
                                               const BakeOptions& options) {
   Warnings warnings(order.muted_warnings);
@@ -85,7 +97,7 @@ std::optional<pb::SceneInfo> push_baked_there(FarmClient& farm, const PushOrder&
   const TemporaryDraft scratch;
   ProgressBar bar("Baking");
   const std::string name = order.name.empty() ? files.scene_name() : order.name;
-  ReaderGroup readers(farm, order.reader, hash_text(name), [](const std::string& warning) {
+  ReaderGroup readers(farm, order.reader, purpose_of(order, name), [](const std::string& warning) {
     fmt::print(stderr, "warning: {}\n", warning);
   });
   FarmBake bake(farm, readers, {order.path.string(), pour, scratch.path()}, options,

@@ -2,6 +2,7 @@
 
 #include "bake/bake_task.h"
 #include "coordinator/scenes/placement.h"
+#include "coordinator/scenes/shares.h"
 #include "protocol/wire/bake_terms.h"
 
 namespace ferry {
@@ -14,15 +15,11 @@ constexpr size_t kPartsReleasedAtOnce = 128;
 
 // Throws as check_capacity does. It can only estimate, since the scene has no regions yet.
 void check_room_for(const pb::FindBakedRequest& scene, const Membership& membership) {
-  double all_memory = 0;
-  for (const WorkerNumber worker : membership.writable())
-    all_memory += static_cast<double>(membership[worker].budget().scene);
+  const std::vector<double> shares = fair_shares(membership, scene.new_bytes());
   std::map<WorkerNumber, Burden> burdens;
-  for (const WorkerNumber worker : membership.writable()) {
-    const auto share_of = [&](uint64_t bytes) {
-      return static_cast<uint64_t>(static_cast<double>(min(bytes, kGigabyte * kMegabyte)) *
-                                   static_cast<double>(membership[worker].budget().scene) /
-                                   all_memory);
+  for (size_t place = 0; const WorkerNumber worker : membership.writable()) {
+    const auto share_of = [share = shares[place++]](uint64_t bytes) {
+      return static_cast<uint64_t>(static_cast<double>(min(bytes, kGigabyte * kMegabyte)) * share);
     };
     burdens[worker] = {share_of(scene.geometry_bytes()),
                        share_of(scene.new_bytes()) * membership.copies()};

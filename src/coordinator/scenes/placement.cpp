@@ -16,12 +16,17 @@ constexpr size_t kSecondRuns = 32;
 // quarter takes twice as long. See journal/short-of-memory.md.
 constexpr uint64_t kBearableShortfall = 8;
 
-// The writable workers, each with an arc of a circle as long as its share of a scene.
+// The workers that have a share of a scene, each with an arc of a circle as long as that share.
 class Ring {
  public:
-  Ring(const SceneIndex& scene, const Membership& membership)
-      : workers_(membership.writable()),
-        ends_(fair_shares(membership, scene.geometry_bytes() + scene.texture_bytes())) {
+  Ring(const SceneIndex& scene, const Membership& membership) {
+    const std::vector<double> shares =
+        fair_shares(membership, scene.geometry_bytes() + scene.texture_bytes());
+    for (size_t place = 0; place < shares.size(); ++place) {
+      if (shares[place] <= 0) continue;
+      workers_.push_back(membership.writable()[place]);
+      ends_.push_back(shares[place]);
+    }
     std::partial_sum(ends_.begin(), ends_.end(), ends_.begin());
   }
 
@@ -40,7 +45,7 @@ class Ring {
   }
 
  private:
-  const std::vector<WorkerNumber>& workers_;
+  std::vector<WorkerNumber> workers_;
   std::vector<double> ends_;
 };
 
@@ -201,7 +206,7 @@ Placement place_regions(const SceneIndex& scene, const Membership& membership) {
     WorkerNumber second =
         ring.beyond(first, (static_cast<double>(run) + 0.5) / static_cast<double>(runs));
     if (!membership.are_apart(first, second))
-      second = pick_by_size(membership, hash_of(first, run), first);
+      second = pick_stand_in(membership, hash_of(first, run), first, 1);
     placement.push_back(second == kNoWorker ? Holders{first} : Holders{first, second});
   }
   return placement;

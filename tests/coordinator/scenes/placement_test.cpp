@@ -50,6 +50,21 @@ TEST(Placement, GivesEachWorkerOneRunAndSpreadsItsCopiesOverOtherDomains) {
   EXPECT_EQ(decode_placement(record), placement);
 }
 
+TEST(Placement, GivesNothingToADiskThatHasOnlyItsReserve) {
+  const BakedScene scene = long_scene();
+  for (WorkerNumber workers = 4; workers <= 12; ++workers) {
+    for (WorkerNumber full = 0; full < workers; ++full) {
+      std::vector<std::string> domains;
+      while (domains.size() < workers) domains.push_back(std::to_string(domains.size() / 2));
+      TestMembership membership(domains);
+      membership.heartbeat(full).set_free_bytes(kDiskReserve);
+      membership.run_for(1s);
+      for (const Holders& holders : place_regions(*scene.index(), membership.get()))
+        ASSERT_EQ(std::ranges::count(holders, full), 0) << full << " of " << workers;
+    }
+  }
+}
+
 // Prototypes of 16,000 triangles down to 250, each placed all along a row.
 BakedScene row_of_instances() {
   SourceScene source;
