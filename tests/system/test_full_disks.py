@@ -1,5 +1,6 @@
 """Workers with small disks, and more shots than would fit on them."""
 
+import contextlib
 import os
 import subprocess
 
@@ -43,8 +44,12 @@ class SmallDisks(FarmTest, MadeSceneTest):
 
     def big_blobs(self):
         """The name of each copy of a shot."""
-        files = [file for disk in self.disks() for file in os.scandir(disk + "/blobs")]
-        return sorted(file.name for file in files if file.stat().st_size > MEGABYTE // 2)
+        names = []
+        for file in [file for disk in self.disks() for file in os.scandir(disk + "/blobs")]:
+            with contextlib.suppress(FileNotFoundError):  # It has just been collected.
+                if file.stat().st_size > MEGABYTE // 2:
+                    names.append(file.name)
+        return sorted(names)
 
     def big_shot(self, number):
         places = ([i % 100 - 50.25, 20.5 + number, i // 100 - 50.25] for i in range(15_000))
@@ -99,8 +104,10 @@ class SmallDisks(FarmTest, MadeSceneTest):
         space = os.statvfs(disk)
         with open(disk + "/ballast", "wb") as ballast:
             ballast.write(bytes(space.f_bavail * space.f_frsize - 30 * MEGABYTE))
-        free = lambda: min(int(worker["free_bytes"]) for worker in self.status()["workers"])
-        wait_until(lambda: free() <= 30 * MEGABYTE, "the leader to hear of it")
+        wait_until(
+            lambda: any(int(w["free_bytes"]) <= 30 * MEGABYTE for w in self.status()["workers"]),
+            "the leader to hear of it",
+        )
         for cells in range(30, 70, 5):
             source = as_plys(self.folder, [terrain("land", cells)])
             self.ferry("push", source, "--name", "land", "--region-size", "32KB")
