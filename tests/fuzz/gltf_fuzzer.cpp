@@ -3,6 +3,7 @@
 #include <nlohmann/json.hpp>
 
 #include "fuzz/fuzzer.h"
+#include "fuzz/json_mutation.h"
 #include "fuzz/source_file.h"
 #include "import/gltf/gltf_importer.h"
 #include "store/byte_stream.h"
@@ -36,32 +37,8 @@ std::vector<Bytes> seeds() {
   return {text, as_glb(json::parse(text))};
 }
 
-// Removes a value from the document, or puts another of its values there.
-void graft(json& document, Random& random) {
-  const auto draw = [&](json* value) {
-    while (value->is_structured() && !value->empty() && random.chance(0.85f))
-      value = &*std::next(value->begin(), random.below(value->size()));
-    return value;
-  };
-  json scion = *draw(&document);
-  json& stock = *draw(&document);
-  if (stock.is_structured() && !stock.empty()) {
-    stock.erase(std::next(stock.begin(), random.below(stock.size())));
-  } else {
-    stock = std::move(scion);
-  }
-}
-
-void mutate(Bytes& input, Random& random) {
-  if (random.chance(0.7f)) return mutate_number(input, random);
-  json document = json::parse(input, nullptr, false);
-  if (document.is_discarded()) return mutate_word(input, random);
-  graft(document, random);
-  input = copy_of(document.dump());
-}
-
 }  // namespace
 
-const Target kTarget{attempt, seeds, mutate};
+const Target kTarget{attempt, seeds, mutate_json};
 
 }  // namespace ferry::fuzz

@@ -74,7 +74,7 @@ void bake_and_trace(Importer import, const std::filesystem::path& path) {
               scratch.path());
   SmallSink sink(baker);
   Warnings warnings;
-  ImportedShot imported = import(path, sink, warnings);
+  ImportedShot imported = import(path, sink, warnings, {});
   SceneDescription scene = baker.finish();
   specimen.shot = complete_shot(std::move(imported), scene, path, warnings);
   check_shot(specimen.shot, path);

@@ -36,6 +36,20 @@ class Bundle(FerryTest):
         self.ferry(*render, "-o", "outside.exr")
         inside("diff", "inside.exr", "outside.exr")
 
+    def test_reads_usd_once_the_script_that_it_names_has_installed_the_wheels(self):
+        installed = self.wheel_python("usd").parents[1]
+        ferry = self.bundle("bundle").resolve() / "ferry"
+        bake = ["bake", self.write("cube.usda", '#usda 1.0\ndef Cube "cube" {}'), "-o", "baked"]
+        script = ferry.parent / "tools/install_wheels.sh"
+        self.assert_fails(bake, f"`{script} usd`", expect=1, program=ferry, env={})
+
+        # With the wheels in its place already, the script has nothing to fetch.
+        (ferry.parent / "wheels").mkdir()
+        (ferry.parent / "wheels/usd").symlink_to(installed)
+        said = subprocess.check_output([script, "usd"], env={"PATH": os.environ["PATH"]})
+        self.assertEqual(said, b"")
+        self.assertIn("12 triangles", self.ferry(*bake, program=ferry, env={}).stderr)
+
     def test_runs_through_a_link_on_the_path(self):
         bundle = self.bundle("bundle").resolve()
         (self.folder / "link").symlink_to(bundle / "ferry")

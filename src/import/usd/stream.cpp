@@ -39,14 +39,13 @@ uint64_t memory_for(const Cage& cage, uint64_t size) {
 
 class StreamReader {
  public:
-  // One record may take a quarter of the memory, and so may the prototypes' lists. The rest is for
-  // tessellating.
+  // Half of the memory is for tessellating. The rest is for one record and the prototypes' lists.
   StreamReader(uint64_t memory, SceneSink& sink, Warnings& warnings)
       : work_memory_(memory / 2),
         sink_(sink),
         warnings_(warnings),
         materials_(sink_, warnings),
-        prototypes_(sink, memory / 4),
+        prototypes_(sink, memory / 6),
         tasks_(kMostTasks) {}
 
   void take(const Record& record) {
@@ -140,7 +139,7 @@ class StreamReader {
 std::optional<ImportedShot> pour_stream(const ReadBytes& read_bytes, const std::string& file,
                                         uint64_t memory, SceneSink& sink, Warnings& warnings) {
   StreamReader reader(memory, sink, warnings);
-  while (const std::optional<Record> record = Record::read(read_bytes, memory / 4, file)) {
+  while (const std::optional<Record> record = Record::read(read_bytes, memory / 3, file)) {
     if (record->kind() == "shot") return reader.finish(*record);
     reader.take(*record);
   }

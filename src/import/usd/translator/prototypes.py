@@ -16,7 +16,7 @@ from shading.looks import Looks
 from shot.lights import read_light
 from stream import StageError, blaming, digest
 
-INSTANCES_A_RECORD = 1 << 14
+INSTANCES_A_RECORD = 1 << 12
 READERS = {"Mesh": read_mesh, "BasisCurves": read_curves, **dict.fromkeys(SHAPES, read_shape)}
 
 

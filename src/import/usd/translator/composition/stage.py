@@ -3,9 +3,10 @@
 import os
 import re
 
-from pxr import Pcp, Sdf, Usd, UsdUtils
+from pxr import Pcp, Sdf, Usd, UsdShade, UsdSkel, UsdUtils
 
 from composition.materialx_layers import MaterialXLayers
+from composition.memory import MemoryLimit
 from composition.variants import VariantChoices
 from stream import StageError, blaming
 
@@ -22,12 +23,12 @@ FATAL_ERRORS = {
     Pcp.ErrorType_UnresolvedPrimPath,
     Pcp.ErrorType_VariableExpressionError,
 }
+LARGEST_BATCH = 1024
 ACTIVE_PRIMS = Usd.TraverseInstanceProxies(Usd.PrimIsActive)
 
 
-def resident_bytes():
-    with open("/proc/self/statm") as counts:
-        return int(counts.read().split()[1]) * os.sysconf("SC_PAGE_SIZE")
+def _asset_of(instance):
+    return instance.GetPrototype().GetPath(), instance.GetMetadata("payload"), instance.GetMetadata("variantSelection")
 
 
 class Stage:
@@ -39,22 +40,27 @@ class Stage:
 
     def __init__(self, request, stream):
         self._stream = stream
-        self._memory = request.memory
+        self._memory = MemoryLimit(request.memory)
         self._diagnostics = UsdUtils.CoalescingDiagnosticDelegate()
         self._materialx = MaterialXLayers()
         self._finished = []  # The payloads that may be unloaded.
         self._needed = set()  # Paths that are referred to from elsewhere, and their ancestors.
         self._complete_prototypes = set()
+        self._batch_size = 1
         self.variants = VariantChoices(request.variants)
         self.folder = os.path.dirname(os.path.abspath(request.file))
         with blaming("cannot be opened"):
             self.usd = Usd.Stage.Open(os.path.abspath(request.file), Usd.Stage.LoadNone)
-        self._settle(Sdf.Path.absoluteRootPath)
-        self._resident_after_unloading = resident_bytes()
+        self._settle([Sdf.Path.absoluteRootPath])
+        self._memory.give_back_what_is_free()
 
     def load(self, prim):
-        """Loads a prim's own payload, and returns the prim as it then is."""
-        return prim if prim.IsLoaded() else self._load(prim.GetPath(), Usd.LoadWithoutDescendants)
+        """Loads a prim's own payload, and returns the prim as it then is. An instance, a material and the
+        root of skeletons are of use only whole, so the payloads under those are loaded too."""
+        if not prim.IsLoaded() and not prim.IsInstanceable():
+            prim = self._load([prim.GetPath()], Usd.LoadWithoutDescendants)
+        is_unit = prim.IsInstanceable() or prim.IsA(UsdShade.Material) or prim.IsA(UsdSkel.Root)
+        return self.load_whole(prim) if is_unit else prim
 
     def load_whole(self, prim):
         """Loads every payload at or under a prim, and returns the prim as it then is."""
@@ -62,7 +68,7 @@ class Stage:
         if prim.IsLoaded() and shared in self._complete_prototypes:
             return prim
         if not prim.IsLoaded() or not all(inner.IsLoaded() for inner in Usd.PrimRange(prim, ACTIVE_PRIMS)):
-            return self._load(prim.GetPath(), Usd.LoadWithDescendants)
+            return self._load([prim.GetPath(), *self._later_copies_of(prim)], Usd.LoadWithDescendants)
         if shared:
             self._complete_prototypes.add(shared)
         return prim
@@ -78,8 +84,8 @@ class Stage:
             if not prim:
                 break
             if not prim.IsLoaded():
-                prim = self.load_whole(prim) if prim.IsInstanceable() else self.load(prim)
                 self._finished.append(prefix)
+            prim = self.load(prim)
             if needed_by and not needed_by.HasPrefix(prefix):
                 self._needed.add(prefix)
         return prim
@@ -91,29 +97,47 @@ class Stage:
 
     def unload_if_short_of_memory(self, in_use):
         """The payloads above the path `in_use` stay."""
-        # If the stage is large even without payloads, unloading each at once would only cost time.
-        if resident_bytes() < max(self._memory, self._resident_after_unloading + self._memory // 16):
+        if not self._memory.is_exceeded():
             return
         above = set(in_use.GetParentPath().GetPrefixes())
         paths = [path for path in self._finished if path not in self._needed and path not in above]
         self.usd.LoadAndUnload([], Sdf.Path.RemoveDescendentPaths(paths))
         self._finished.clear()
         self._complete_prototypes.clear()
-        self._resident_after_unloading = min(resident_bytes(), self._resident_after_unloading + self._memory)
+        self._batch_size = max(1, self._batch_size // 4)
+        self._memory.give_back_what_is_free()
 
     def relative_name(self, path):
         """A name for a file that does not depend on where the stage's folder is."""
         return os.path.relpath(path, self.folder)
 
-    def _load(self, path, policy):
-        with blaming(path):
-            self.usd.Load(path, policy)
-        self._settle(path)
-        return self.usd.GetPrimAtPath(path)
+    def _later_copies_of(self, prim):
+        """Nearby siblings that are instances of the same asset, and so take no more memory to load too.
+        USD takes about as long to load all of them at once as to load one."""
+        if not prim.IsInstanceable():
+            return []
+        asset, copies, sibling = _asset_of(prim), [], prim
+        for _ in range(self._batch_size):
+            sibling = sibling.GetFilteredNextSibling(ACTIVE_PRIMS)
+            if not sibling:
+                break
+            if sibling.IsInstanceable() and _asset_of(sibling) == asset:
+                copies.append(sibling.GetPath())
+        self._batch_size = min(2 * self._batch_size, LARGEST_BATCH) if copies else max(self._batch_size // 2, 16)
+        self._finished += copies
+        return copies
 
-    def _settle(self, path):
-        with blaming(path):
-            self.variants.apply_under(self.usd.GetPrimAtPath(path), self._stream)
+    def _load(self, paths, policy):
+        """Returns the first prim."""
+        with blaming(paths[0]):
+            self.usd.LoadAndUnload(paths, [], policy)
+        self._settle(paths)
+        return self.usd.GetPrimAtPath(paths[0])
+
+    def _settle(self, paths):
+        with blaming(paths[0]):
+            for path in paths:
+                self.variants.apply_under(self.usd.GetPrimAtPath(path), self._stream)
             # Listing the errors visits every prim, so it is done only if USD has complained.
             if not self._diagnostics.TakeUncoalescedDiagnostics():
                 return

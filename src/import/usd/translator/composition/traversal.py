@@ -3,7 +3,7 @@
 import dataclasses
 
 import numpy
-from pxr import Sdf, Usd, UsdGeom, UsdShade, UsdSkel
+from pxr import Sdf, UsdGeom, UsdShade, UsdSkel
 
 from composition.stage import ACTIVE_PRIMS
 from stream import blaming
@@ -44,13 +44,11 @@ class Traversal:
         path = prim.GetPath()
         has_payload = prim.HasPayload() or prim.IsInstance() or prim.IsA(UsdSkel.Root)
         with blaming(path):
-            if not prim.IsLoaded() and not self._is_wanted(prim, outer):
+            if prim.IsA(UsdShade.NodeGraph) or not (prim.IsLoaded() or self._is_wanted(prim, outer)):
                 return
-            prim = self._stage.load_whole(prim) if prim.IsInstanceable() else self._stage.load(prim)
-            if prim.IsInstance() or prim.IsA(UsdSkel.Root):  # Its payload may be what makes it one.
-                prim = self._stage.load_whole(prim)
+            prim = self._stage.load(prim)
             is_defined = prim.IsActive() and (prim.GetSpecifier() == Sdf.SpecifierDef or not must_be_defined)
-            is_shown = is_defined and not prim.IsA(UsdShade.NodeGraph) and self._is_visible(prim)
+            is_shown = is_defined and self._is_visible(prim)
             scope = self._scope_of(prim, outer) if is_shown else None
         if is_shown:
             has_children = not prim.IsInstance() and not prim.IsA(UsdGeom.PointInstancer)
@@ -77,13 +75,11 @@ class Traversal:
         if prim.IsA(UsdSkel.Root):
             changes["skeletons"] = UsdSkel.Cache()
             changes["skeletons"].Populate(UsdSkel.Root(prim), ACTIVE_PRIMS)
-        for binding in prim.GetAuthoredPropertiesInNamespace("material:binding") + [
-            prim.GetRelationship("material:binding")
-        ]:
-            if binding and isinstance(binding, Usd.Relationship):
-                if ":collection:" in binding.GetName():
-                    changes["binds_collections"] = True
-                for target in binding.GetForwardedTargets():
+        for link in prim.GetAuthoredRelationships():
+            if link.GetName().startswith("material:binding:") and ":collection:" in link.GetName():
+                changes["binds_collections"] = True
+            if link.GetName().startswith(("material:binding", "skel:")):
+                for target in link.GetForwardedTargets():
                     self._stage.find(target, needed_by=prim.GetPath())
         return dataclasses.replace(outer, **changes)
 
@@ -95,4 +91,5 @@ def purpose_of(prim, outer):
 
 def compose(first, then):
     """The product of transforms, or of stacks of them. BLAS would round it differently on another CPU."""
-    return sum(first[..., :, i, None] * then[..., None, i, :] for i in range(4))
+    terms = first[..., None] * then[..., None, :, :]
+    return terms[..., 0, :] + terms[..., 1, :] + terms[..., 2, :] + terms[..., 3, :]

@@ -124,6 +124,12 @@ def place2d(shader, _):
     return add(uv, pivot)
 
 
+def rotate3d(shader, _):
+    """MaterialX turns clockwise. Blender exports angles as if it did not."""
+    degrees = shader.constant("amount", 0)[0] * (1 if shader.context.is_from_blender else -1)
+    return rotated(shader.input("in", 0), degrees, shader.constant("axis", (0, 1, 0)))
+
+
 def normal_map(shader, _):
     """Normals stay in tangent space, which is where Ferry wants them."""
     x, y = shader.constant("scale", 1)[:2]
@@ -225,9 +231,7 @@ NODES = {
     "texcoord": texcoord,
     "place2d": place2d,
     "rotate2d": lambda shader, _: rotated(shader.input("in", 0), -shader.constant("amount", 0)[0]),
-    "rotate3d": lambda shader, _: rotated(
-        shader.input("in", 0), -shader.constant("amount", 0)[0], shader.constant("axis", (0, 1, 0))
-    ),
+    "rotate3d": rotate3d,
     "normalmap": normal_map,
     "normal": lambda *_: values.lanes((0, 0, 1)),
     "tangent": lambda *_: values.lanes((1, 0, 0)),

@@ -66,6 +66,8 @@ def preview_surface(shader):
     def read(name):
         return shader.input(name, PREVIEW_DEFAULTS[name])
 
+    if shader.context.is_from_blender:
+        shader.warn("Blender writes glass and sheen only if its exporter's MaterialX Network is on")
     surface = {
         "base_color": read("diffuseColor"),
         "roughness": read("roughness"),
@@ -85,13 +87,11 @@ def preview_surface(shader):
     opacity = read("opacity")
     if (threshold := shader.constant("opacityThreshold", 0)[0]) > 0:
         surface["alpha"] = apply("at_least", opacity, threshold)
-    elif is_node(opacity) or shader.setting("opacityMode") == "presence":
+    elif is_node(opacity) or shader.setting("opacityMode") == "presence" or shader.context.is_from_blender:
         surface["alpha"] = opacity
     else:
         surface["transmission_weight"] = subtract(1, opacity)
-        # Blender puts the colour of glass here. Otherwise it is only the colour of the opaque part.
-        if not shader.context.is_from_blender:
-            surface["base_color"] = mix(1, surface["base_color"], opacity)
+        surface["base_color"] = mix(1, surface["base_color"], opacity)
     return surface
 
 

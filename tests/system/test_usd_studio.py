@@ -1,0 +1,91 @@
+"""Stages that others made, on a farm too; Blender's export; and a stage far larger than memory."""
+
+import json
+import subprocess
+
+import numpy
+from farm import FarmTest
+from harness import FERRY, ROOT, read_exr
+from spanning_scene import measure_bake
+from usd_stages import UsdTest
+
+MEGABYTE = 1 << 20
+DRAFT = ("--resolution", "96x64", "--spp", 2)
+# Each stage, its options, and the prims that it is warned of.
+SAMPLES = [
+    ("open-chess-set/chess_set.usda", (), ["King_B"]),
+    ("standard-shader-ball/standard_shader_ball_scene.usda", ("--variant", "example_material=mtlx_glass"), ["sss_bars", "ground"]),
+    ("teapot/DrawModes.usd", (), []),
+    ("intent-vfx/scenes/simpleAssetScene.usd", (), []),
+    ("intent-vfx/scenes/teapotScene_still.usda", (), ["instancer_teapot"]),
+    ("subdivision-creases/Creases_SpinningPyramids.usda", ("--time", 20), []),
+    ("primvar-interpolation/primvar_interpolation.usda", (), []),
+    ("texture-transform/TextureTransformTest.usd", (), []),
+    ("openusd-curves/moreCurves.usda", (), []),
+    ("openusd-geom-subsets/primvars.usda", (), []),
+    ("openusd-udims/usdUdimsScaleAndBias.usda", (), []),
+    ("openusd-velocity-motion/scene.usda", ("--time", 2.5), []),
+    ("ratboy-mohawk/mohawk.usda", (), []),
+    ("arnold-light-linking/data/test.usda", (), ["lambert1"]),
+]
+
+
+class Samples(FarmTest):
+    processors = 4
+
+    def test_each_is_the_same_on_a_farm_and_has_only_its_known_warnings(self):
+        self.wheel_python("usd")
+        self.start_farm(3, memory="512MB")
+        for name, options, prims in SAMPLES:
+            with self.subTest(name):
+                stage = self.sample_scene(f"usd/{name}")
+                said = self.ferry("render", stage, *options, *DRAFT, "--threads", 4, "-o", "here.exr").stderr
+                warnings = [line for line in said.splitlines() if line.startswith(f"warning: {stage}: /")]
+                self.assertEqual([prim for line in warnings for prim in prims if prim in line], prims)
+                self.assertEqual(len(warnings), len(prims), warnings)
+                self.assertGreater(read_exr(self.folder / "here.exr")["A"].mean(), 0.001)
+                self.assert_farm_renders((stage, *options, *DRAFT), "here.exr")
+
+
+class FromBlender(UsdTest):
+    def test_its_lights_and_its_glass_give_what_cycles_gives(self):
+        script = ROOT / "tests/system/blender_export.py"
+        subprocess.run([self.wheel_python("cycles"), script, self.folder], check=True, capture_output=True)
+        kinds = sorted(light["type"] for light in self.shot("stage.usda")["lights"])
+        self.assertEqual(kinds, ["disk", "distant", "environment", "rectangle", "sphere", "spot"])
+
+        ours = self.render("stage.usda", resolution=[256, 144], spp=256).rgb
+        theirs = read_exr(self.folder / "cycles.exr").rgb
+        self.assertEqual(self.warnings, [])
+        # Blocks of 16 x 16 pixels, without the few that have a highlight or a firefly.
+        ratios = numpy.divide(*(numpy.minimum(image, 1).reshape(9, 16, 16, 16, 3).mean((1, 3)) for image in (ours, theirs)))
+        print(abs(ratios - 1).mean(), abs(ratios - 1).max())
+        self.assertLess(abs(ratios - 1).mean(), 0.03)
+        self.assertLess(abs(ratios - 1).max(), 0.25)
+
+
+class LargerThanMemory(UsdTest):
+    processors = 8
+
+    def write_city(self, *arguments):
+        subprocess.run([self.python, ROOT / "tests/system/usd_city.py", self.folder, *map(str, arguments)], check=True)
+        return self.folder / "city.usda"
+
+    def test_a_stage_ten_times_the_memory(self):
+        city = self.write_city(240, 180, "usdc")
+        self.assertGreater(sum(file.stat().st_size for file in self.folder.iterdir()), 10 * 64 * MEGABYTE)
+        bake = measure_bake(FERRY, city, self.folder / "baked", "--memory", "64MB", "--threads", self.processors)
+        # The peak is that of the larger process, which is the translator: USD alone takes 130 MB.
+        self.assert_memory_under(bake.peak_bytes, 180 * MEGABYTE)
+        self.assertEqual(bake.info["instances"], 240)
+        self.assertLess(bake.info["triangles"] - 240 * 2 * 180**2, 1000, "the tree is stored once")
+        self.assertGreater(bake.info["triangles"], 240 * 2 * 180**2)
+
+    def test_the_scene_is_the_same_however_often_payloads_are_unloaded(self):
+        city = self.write_city(40, 60, "usda")
+
+        def baked_id(memory):
+            self.ferry("bake", city, "-o", "baked", "--memory", memory, "--region-size", "256KB")
+            return json.loads(self.ferry("info", "baked", "--json").stdout)["id"]
+
+        self.assertEqual(baked_id("48MB"), baked_id("4GB"))
