@@ -12,7 +12,9 @@ std::optional<EmissiveTriangle> light_of(const LooseTriangle& triangle,
                          .both_sides = material.parameters.emits_both_sides != 0,
                          .object = material.object >> 1};
   for (const TextureBinding& binding : material.bindings) {
-    if (binding.target == TextureTarget::kEmission) light.texture = binding;
+    if (binding.target != TextureTarget::kEmission) continue;
+    light.texture = binding;
+    if (binding.uv_set == 1) light.uvs = triangle.second_uvs;
   }
   return light;
 }

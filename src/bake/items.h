@@ -24,16 +24,28 @@ struct BasicLooseTriangle {
   uint32_t index;
   uint32_t material;  // In the MaterialTable.
   uint64_t mesh;
+  // Zeros unless its material reads them. They come last, so that they can be left off.
+  std::array<Vec2f, 3> second_uvs;
+
+  bool has_second_uvs() const {
+    return std::bit_cast<std::array<uint64_t, 3>>(second_uvs) != std::array<uint64_t, 3>{};
+  }
 };
 
 using LooseTriangle = BasicLooseTriangle<float>;
 // Before the scene's origin is known.
 using UnroundedTriangle = BasicLooseTriangle<double>;
 
-// The bytes of its corners, normals and texture coordinates.
+// The bytes of its corners, normals and first texture coordinates.
 template <typename Real>
 ByteView shape_of(const BasicLooseTriangle<Real>& triangle) {
   return bytes_of(std::span(&triangle, 1)).first(offsetof(BasicLooseTriangle<Real>, index));
+}
+
+// All its bytes, less those of a second set of coordinates that it does not have.
+inline ByteView used_bytes_of(const LooseTriangle& triangle) {
+  return bytes_of(std::span(&triangle, 1))
+      .first(triangle.has_second_uvs() ? sizeof(triangle) : offsetof(LooseTriangle, second_uvs));
 }
 
 inline LooseTriangle rounded(const UnroundedTriangle& triangle, Vec3d origin) {
@@ -43,7 +55,8 @@ inline LooseTriangle rounded(const UnroundedTriangle& triangle, Vec3d origin) {
           triangle.uvs,
           triangle.index,
           triangle.material,
-          triangle.mesh};
+          triangle.mesh,
+          triangle.second_uvs};
 }
 
 // No ray passes the edge test of a triangle with two equal corners, so it can be left out. That is

@@ -7,10 +7,10 @@
 namespace ferry {
 namespace {
 
-bool is_finite(const SurfaceParameters& parameters) {
-  // The two flags read as tiny floats.
-  const auto words =
-      std::bit_cast<std::array<float, sizeof(parameters) / sizeof(float)>>(parameters);
+// Flags and small numbers read as tiny floats.
+template <PlainData T>
+bool has_finite_words(const T& record) {
+  const auto words = std::bit_cast<std::array<float, sizeof(T) / sizeof(float)>>(record);
   return std::ranges::all_of(words, [](float word) { return std::isfinite(word); });
 }
 
@@ -19,25 +19,58 @@ bool is_finite(const TextureBinding& binding) {
   return is_finite(Vec3f{corner.x, corner.y, binding.strength});
 }
 
-BlobId fingerprint_of(NameId name, NameId object, const SurfaceParameters& parameters,
-                      const std::vector<TextureBinding>& bindings) {
-  const uint64_t hash = hash_bytes(bytes_of(std::span(&parameters, 1)), hash_of(name, object));
-  return {hash, hash_bytes(bytes_of(bindings), hash)};
+void check(const Material& material, const std::string& place) {
+  const std::vector<TextureBinding>& bindings = material.bindings;
+  if (!has_finite_words(material.parameters) || !has_finite_words(material.extras) ||
+      !std::ranges::all_of(material.maths, has_finite_words<TextureMath>) ||
+      !std::ranges::all_of(bindings, [](const TextureBinding& b) { return is_finite(b); })) {
+    throw BadInput("{} has a number that is not finite", place);
+  }
+  if (bindings.size() > Material::kMaxBindings)
+    throw BadInput("{} has more than {} textures", place, Material::kMaxBindings);
+  if (!material.maths.empty() && material.maths.size() != bindings.size())
+    throw BadInput("{} has math for only some of its textures", place);
+  for (size_t i = 0; i < bindings.size(); ++i) {
+    const TextureTarget target = bindings[i].target;
+    if (target > TextureTarget::kLast || bindings[i].channel > 3 || bindings[i].uv_set > 1)
+      throw BadInput("{} has a texture that is bound to nothing", place);
+    if (target != TextureTarget::kEmission && target != TextureTarget::kAlpha) continue;
+    if (std::ranges::count(bindings, target, &TextureBinding::target) > 1 ||
+        (!material.maths.empty() && material.maths[i] != TextureMath{})) {
+      throw BadInput("{} needs more than one plain texture for its emission or its cut-out", place);
+    }
+  }
+}
+
+BlobId fingerprint_of(NameId name, NameId object, const Material& material) {
+  uint64_t hash = hash_bytes(bytes_of(std::span(&material.parameters, 1)), hash_of(name, object));
+  if (material.extras != SurfaceExtras{})
+    hash = hash_bytes(bytes_of(std::span(&material.extras, 1)), hash);
+  if (!material.maths.empty()) hash = hash_bytes(bytes_of(material.maths), hash);
+  return {hash, hash_bytes(bytes_of(material.bindings), hash)};
 }
 
 }  // namespace
 
-BakedMaterial::BakedMaterial(NameId material, NameId its_object, const SurfaceParameters& surface,
-                             std::span<const TextureBinding> all, std::string where)
-    : name(material), object(its_object), parameters(surface), place(std::move(where)) {
-  for (const TextureBinding& binding : all) {
-    if (binding.target == TextureTarget::kAlpha) {
-      cut_out = binding;
+BakedMaterial::BakedMaterial(NameId material, NameId its_object, const Material& source,
+                             std::string where)
+    : name(material), object(its_object), parameters(source.parameters), place(std::move(where)) {
+  check(source, place);
+  // Equal extras may differ in the sign of a zero, and must have the same bytes.
+  if (source.extras != extras) extras = source.extras;
+  const bool has_math =
+      std::ranges::any_of(source.maths, [](auto& m) { return m != TextureMath{}; });
+  for (size_t i = 0; i < source.bindings.size(); ++i) {
+    if (source.bindings[i].target == TextureTarget::kAlpha) {
+      cut_out = source.bindings[i];
     } else {
-      bindings.push_back(binding);
+      bindings.push_back(source.bindings[i]);
+      if (has_math) maths.push_back(source.maths[i]);
     }
   }
-  fingerprint = fingerprint_of(name, object, parameters, all_bindings());
+  Material canonical{"", parameters, all_bindings(), maths, extras};
+  if (has_math) canonical.maths.resize(canonical.bindings.size());
+  fingerprint = fingerprint_of(name, object, canonical);
 }
 
 std::vector<TextureBinding> BakedMaterial::all_bindings() const {
@@ -46,14 +79,41 @@ std::vector<TextureBinding> BakedMaterial::all_bindings() const {
   return all;
 }
 
+bool BakedMaterial::needs_uvs(uint8_t uv_set) const {
+  const auto reads_it = [&](const TextureBinding& binding) { return binding.uv_set == uv_set; };
+  return std::ranges::any_of(bindings, reads_it) ||
+         (cut_out && reads_it(*cut_out) && (cut_out->texture != 0 || uv_set != 0)) ||
+         (uv_set == 0 && may_be_anisotropic());
+}
+
+bool BakedMaterial::may_be_anisotropic() const {
+  return extras.is_anisotropic() || std::ranges::any_of(bindings, [](const TextureBinding& b) {
+           return b.target == TextureTarget::kAnisotropy ||
+                  b.target == TextureTarget::kCoatAnisotropy;
+         });
+}
+
+bool BakedMaterial::is_extended() const {
+  return extras != SurfaceExtras{} || !maths.empty() || needs_uvs(1) ||
+         std::ranges::any_of(bindings, [](auto& b) { return b.target > TextureTarget::kAlpha; });
+}
+
+void BakedMaterial::append_extension(std::vector<SurfaceExtras>& all_extras,
+                                     std::vector<TextureMath>& all_maths) const {
+  all_extras.push_back(extras);
+  const size_t end = all_maths.size() + bindings.size() + (cut_out ? 1 : 0);
+  all_maths.insert(all_maths.end(), maths.begin(), maths.end());
+  all_maths.resize(end);
+}
+
 MaterialTable::Entry MaterialTable::intern(const Material& material, std::string_view object,
                                            const std::string& place) {
   if (object.empty()) object = material.name;
   const NameId name = name_id(material.name);
-  const BlobId key = fingerprint_of(name, name_id(object), material.parameters, material.bindings);
+  const BlobId key = fingerprint_of(name, name_id(object), material);
   if (const auto found = entries_.find(key); found != entries_.end()) return found->second;
-  const Entry entry = intern({name, name_id(object), material.parameters, material.bindings,
-                              fmt::format("{}: material \"{}\"", place, material.name)});
+  const Entry entry = intern(
+      {name, name_id(object), material, fmt::format("{}: material \"{}\"", place, material.name)});
   const std::lock_guard lock(mutex_);
   names_.materials.add(material.name);
   names_.objects.add(object);
@@ -66,11 +126,6 @@ void MaterialTable::note_object(std::string_view object) {
 }
 
 MaterialTable::Entry MaterialTable::intern(BakedMaterial material) {
-  const std::vector<TextureBinding> bindings = material.all_bindings();
-  if (!is_finite(material.parameters) ||
-      !std::ranges::all_of(bindings, [](const TextureBinding& b) { return is_finite(b); })) {
-    throw BadInput("{} has a number that is not finite", material.place);
-  }
   const BlobId key = material.fingerprint;
   const std::lock_guard lock(mutex_);
   if (const auto found = entries_.find(key); found != entries_.end()) return found->second;

@@ -13,20 +13,28 @@ namespace ferry {
 
 // A material on one object, as regions store it.
 struct BakedMaterial {
-  BakedMaterial(NameId material, NameId its_object, const SurfaceParameters& surface,
-                std::span<const TextureBinding> all, std::string where);
+  // The source's own name is not used. Throws BadInput that starts with `where`.
+  BakedMaterial(NameId material, NameId its_object, const Material& source, std::string where);
 
   NameId name = 0;
   NameId object = 0;
   SurfaceParameters parameters;
   std::vector<TextureBinding> bindings;  // Without the cut-out.
   std::optional<TextureBinding> cut_out;
+  std::vector<TextureMath> maths;  // One for each of `bindings`, or none if all would be plain.
+  SurfaceExtras extras;
   BlobId fingerprint;  // Of all the above.
   std::string place;   // Of a mesh that uses it, for messages.
 
   // With the cut-out last.
   std::vector<TextureBinding> all_bindings() const;
-  bool needs_uvs() const { return !bindings.empty() || (cut_out && cut_out->texture != 0); }
+  bool needs_uvs(uint8_t uv_set) const;
+  bool may_be_anisotropic() const;
+  // Whether a region that has it must be extended.
+  bool is_extended() const;
+  // Appends its extras, and a math for each of `all_bindings`.
+  void append_extension(std::vector<SurfaceExtras>& all_extras,
+                        std::vector<TextureMath>& all_maths) const;
 };
 
 // A scene's distinct materials. Their numbers follow the order of arrival, so none may reach a

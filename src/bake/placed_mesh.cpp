@@ -11,6 +11,8 @@ namespace {
 
 const Material kPlain;
 
+bool is_usable(Vec2f uv) { return std::isfinite(uv.x) && std::isfinite(uv.y); }
+
 }  // namespace
 
 PlacedMesh::PlacedMesh(const Mesh& mesh, const Transform& transform, MaterialTable& materials,
@@ -19,7 +21,8 @@ PlacedMesh::PlacedMesh(const Mesh& mesh, const Transform& transform, MaterialTab
       transform_(transform),
       material_(materials.intern(mesh.material ? *mesh.material : kPlain, mesh.object, place)),
       mirrors_(transform.mirrors()),
-      keeps_uvs_(!mesh.uvs.empty() && material().needs_uvs()),
+      keeps_uvs_(!mesh.uvs.empty() && material().needs_uvs(0)),
+      keeps_second_uvs_(!mesh.second_uvs.empty() && material().needs_uvs(1)),
       normal_transform_(cofactors(transform.linear)) {
   check(place);
 }
@@ -30,6 +33,10 @@ void PlacedMesh::check(const std::string& place) const {
     if (count == 0 || count == vertices) continue;
     throw BadInput("{}: the mesh has {} positions, but {} normals and {} texture coordinates",
                    place, vertices, mesh_.normals.size(), mesh_.uvs.size());
+  }
+  if (keeps_second_uvs_ && mesh_.second_uvs.size() != vertices) {
+    throw BadInput("{}: the mesh has {} positions, but {} texture coordinates in its second set",
+                   place, vertices, mesh_.second_uvs.size());
   }
   for (size_t index = 0; index < size(); ++index) {
     const uint32_t last = std::ranges::max(mesh_.triangles[index]);
@@ -43,7 +50,8 @@ void PlacedMesh::check(const std::string& place) const {
       throw BadInput("{}: a vertex lands at ({:g}, {:g}, {:g}), which is {}", place, p.x, p.y, p.z,
                      is_finite(p) ? fmt::format("beyond {:g}", kMaxCoordinate) : "not finite");
     }
-    if (keeps_uvs_ && !(std::isfinite(mesh_.uvs[vertex].x) && std::isfinite(mesh_.uvs[vertex].y))) {
+    if ((keeps_uvs_ && !is_usable(mesh_.uvs[vertex])) ||
+        (keeps_second_uvs_ && !is_usable(mesh_.second_uvs[vertex]))) {
       throw BadInput("{}: a vertex has a texture coordinate that is not finite", place);
     }
   }
@@ -75,12 +83,15 @@ UnroundedTriangle PlacedMesh::triangle(size_t index) const {
   for (int corner = 0; const uint32_t vertex : vertices(index)) {
     if (!mesh_.normals.empty()) result.normals[corner] = normal(vertex);
     if (keeps_uvs_) result.uvs[corner] = mesh_.uvs[vertex];
+    if (keeps_second_uvs_) result.second_uvs[corner] = mesh_.second_uvs[vertex];
     ++corner;
   }
   if (std::ranges::min(result.normals) == 0) result.normals = {};
   if (mesh_.id == 0) {
     result.index = kUnnumbered;
     result.mesh = hash_bytes(shape_of(result), material().fingerprint.low);
+    if (keeps_second_uvs_)
+      result.mesh = hash_bytes(bytes_of(std::span<const Vec2f>(result.second_uvs)), result.mesh);
   }
   return result;
 }

@@ -29,6 +29,7 @@ class PlacedMesh {
   MaterialTable::Entry material_;
   bool mirrors_;
   bool keeps_uvs_;
+  bool keeps_second_uvs_;
   Matrix3d normal_transform_;
 };
 

@@ -27,6 +27,11 @@ std::pair<uint64_t, uint32_t> stored_name(const LooseTriangle& triangle,
   return {material.fingerprint.low, static_cast<uint32_t>(triangle.mesh)};
 }
 
+struct VertexAndUv {
+  uint64_t vertex;
+  Vec2f uv;
+};
+
 template <typename T>
 std::vector<T> permuted(const std::vector<T>& records, std::span<const uint32_t> order) {
   std::vector<T> result;
@@ -58,6 +63,7 @@ RegionBuilder::RegionBuilder(const Items& items, std::span<const ItemPiece> piec
     (is_cut ? cut_instance_boxes_ : instance_boxes_).push_back(piece.box);
   }
   add_triangles(items.triangles, pieces);
+  extend(items.triangles, pieces);
 }
 
 void RegionBuilder::add_triangles(std::span<const LooseTriangle> triangles,
@@ -99,6 +105,41 @@ void RegionBuilder::add_triangles(std::span<const LooseTriangle> triangles,
   }
 }
 
+// Adds the arrays of an extended region, if any of its materials needs them.
+void RegionBuilder::extend(std::span<const LooseTriangle> triangles,
+                           std::span<const ItemPiece> pieces) {
+  std::vector<const BakedMaterial*> used(materials_.size());
+  for (const auto& [number, surface] : materials_)
+    used[surface.material] = &context_.materials[number];
+  if (std::ranges::none_of(used, &BakedMaterial::is_extended)) return;
+  for (const BakedMaterial* material : used)
+    material->append_extension(contents_.extras, contents_.maths);
+  if (std::ranges::any_of(used, [](const BakedMaterial* one) { return one->needs_uvs(1); }))
+    add_second_uvs(triangles, pieces);
+}
+
+// Vertices were welded by their first coordinates alone, so this splits those on a seam of the
+// second.
+void RegionBuilder::add_second_uvs(std::span<const LooseTriangle> triangles,
+                                   std::span<const ItemPiece> pieces) {
+  Numbering<VertexAndUv> split(contents_.vertices.size());
+  auto stored = contents_.triangles.begin();
+  for (const ItemPiece& piece : pieces) {
+    if (piece.item >= triangles.size()) continue;
+    for (int corner = 0; uint32_t & vertex : stored++->vertices)
+      vertex = split({vertex, triangles[piece.item].second_uvs[corner++]});
+  }
+  std::vector<uint32_t> origins;
+  origins.reserve(split.records().size());
+  contents_.second_uvs.reserve(split.records().size());
+  for (const auto& [vertex, uv] : split.records()) {
+    origins.push_back(static_cast<uint32_t>(vertex));
+    contents_.second_uvs.push_back(uv);
+  }
+  contents_.vertices = permuted(contents_.vertices, origins);
+  if (!contents_.uvs.empty()) contents_.uvs = permuted(contents_.uvs, origins);
+}
+
 RegionSurface RegionBuilder::surface_of(uint64_t mesh, uint32_t material_number) {
   const auto [entry, is_new] = materials_.try_emplace(material_number);
   RegionSurface& surface = entry->second;
@@ -128,7 +169,7 @@ uint64_t RegionBuilder::expected_bytes() const {
   return kFraming + nodes * sizeof(BvhNode) +
          bytes(contents_.triangles, contents_.vertices, contents_.uvs, contents_.surfaces,
                contents_.materials, contents_.bindings, contents_.instances,
-               contents_.cut_instances);
+               contents_.cut_instances, contents_.extras, contents_.maths, contents_.second_uvs);
 }
 
 // Vertices follow in the order of their first use, so that a leaf touches few cache lines.
@@ -147,7 +188,9 @@ void RegionBuilder::order_triangles(std::span<const uint32_t> order) {
     }
   }
   contents_.vertices = permuted(contents_.vertices, vertex_order);
-  if (!contents_.uvs.empty()) contents_.uvs = permuted(contents_.uvs, vertex_order);
+  for (std::vector<Vec2f>* uvs : {&contents_.uvs, &contents_.second_uvs}) {
+    if (!uvs->empty()) *uvs = permuted(*uvs, vertex_order);
+  }
 }
 
 std::vector<AssetKey> RegionBuilder::assets() const {

@@ -35,6 +35,8 @@ class RegionBuilder {
 
  private:
   void add_triangles(std::span<const LooseTriangle> triangles, std::span<const ItemPiece> pieces);
+  void extend(std::span<const LooseTriangle> triangles, std::span<const ItemPiece> pieces);
+  void add_second_uvs(std::span<const LooseTriangle> triangles, std::span<const ItemPiece> pieces);
   RegionSurface surface_of(uint64_t mesh, uint32_t material_number);
   void order_triangles(std::span<const uint32_t> order);
   std::vector<AssetKey> assets() const;

@@ -17,7 +17,13 @@ namespace ferry {
 struct Material {
   std::string name;
   SurfaceParameters parameters;
-  std::vector<TextureBinding> bindings;  // At most one for each target.
+  std::vector<TextureBinding> bindings;  // They apply in order, and several may have one target.
+  // One for each binding, or none. Emission and the cut-out may each have only one binding, and no
+  // math, because the light table and the hit test read them too.
+  std::vector<TextureMath> maths;
+  SurfaceExtras extras;
+
+  static constexpr size_t kMaxBindings = 32;
 };
 
 // A mesh, or a run of the triangles of one that is too big to hold at once.
@@ -32,6 +38,7 @@ struct Mesh {
   std::vector<Vec2f> uvs;      // One for each position, or none.
   std::vector<std::array<uint32_t, 3>> triangles;  // Counter-clockwise from outside.
   std::string object;  // What it is a part of. If empty, that is named after the material.
+  std::vector<Vec2f> second_uvs;  // One for each position, or none.
 };
 
 // Of all that an instance is, so that no edit renames another.

@@ -5,8 +5,7 @@
 namespace ferry {
 namespace {
 
-constexpr std::string_view kTag = "FerrySc2";
-constexpr uint32_t kMaxBindings = static_cast<uint32_t>(TextureTarget::kAlpha) + 1;
+constexpr std::string_view kTag = "FerrySc3";
 
 struct ChunkTriangle {
   std::array<uint16_t, 3> vertices;
@@ -24,9 +23,8 @@ ChunkInstance chunk_instance(const Instance& instance, const BakedPrototype& pro
   return {instance, prototype.is_cut ? 0 : prototype.triangles};
 }
 
-template <PlainData T>
-void add_to(BlobId& sum, const T& record, const BlobId& salt) {
-  const BlobId id = BlobId::of(bytes_of(std::span(&record, 1)));
+void add_to(BlobId& sum, ByteView record, const BlobId& salt) {
+  const BlobId id = BlobId::of(record);
   sum = {sum.high + scramble(id.high + salt.high), sum.low + scramble(id.low + salt.low)};
 }
 
@@ -35,8 +33,10 @@ bool is_near(Vec3f point) {
   return is_finite(point) && max_component(abs(point)) <= 4 * kMaxCoordinate;
 }
 
+bool is_sound(Vec2f uv) { return is_finite(Vec3f{uv.x, uv.y, 0}); }
+
 bool is_sound(const WholeVertex& whole) {
-  return is_near(whole.vertex.position) && is_finite(Vec3f{whole.uv.x, whole.uv.y, 0});
+  return is_near(whole.vertex.position) && is_sound(whole.uv);
 }
 
 bool is_sound(const Instance& instance) {
@@ -49,8 +49,13 @@ void add_materials(std::span<const uint64_t> numbers, const MaterialTable& table
                    SectionWriter& writer) {
   std::vector<RegionMaterial> materials;
   std::vector<TextureBinding> bindings;
+  std::vector<SurfaceExtras> extras;
+  std::vector<TextureMath> maths;
+  const bool is_extended = std::ranges::any_of(
+      numbers, [&](uint64_t number) { return table[static_cast<uint32_t>(number)].is_extended(); });
   for (const uint64_t number : numbers) {
     const BakedMaterial& material = table[static_cast<uint32_t>(number)];
+    if (is_extended) material.append_extension(extras, maths);
     const std::vector<TextureBinding> own = material.all_bindings();
     materials.push_back({material.name, material.object, static_cast<uint32_t>(bindings.size()),
                          static_cast<uint32_t>(own.size()), material.parameters});
@@ -58,6 +63,17 @@ void add_materials(std::span<const uint64_t> numbers, const MaterialTable& table
   }
   writer.add(materials);
   writer.add(bindings);
+  writer.add(extras);
+  writer.add(maths);
+}
+
+// Three for each triangle, or none if no triangle has any.
+std::vector<Vec2f> second_uvs_of(std::span<const LooseTriangle> triangles) {
+  std::vector<Vec2f> uvs;
+  if (std::ranges::none_of(triangles, &LooseTriangle::has_second_uvs)) return uvs;
+  for (const LooseTriangle& loose : triangles)
+    uvs.insert(uvs.end(), loose.second_uvs.begin(), loose.second_uvs.end());
+  return uvs;
 }
 
 }  // namespace
@@ -65,13 +81,14 @@ void add_materials(std::span<const uint64_t> numbers, const MaterialTable& table
 void ItemDigest::add(const LooseTriangle& triangle, const BakedMaterial& material) {
   LooseTriangle unnumbered = triangle;
   unnumbered.material = 0;
-  add_to(sum, unnumbered, material.fingerprint);
+  add_to(sum, used_bytes_of(unnumbered), material.fingerprint);
   bounds.add(box_of(triangle));
   ++triangles;
 }
 
 void ItemDigest::add(const Instance& instance, const BakedPrototype& prototype) {
-  add_to(sum, chunk_instance(instance, prototype), {});
+  const ChunkInstance record = chunk_instance(instance, prototype);
+  add_to(sum, bytes_of(std::span(&record, 1)), {});
   bounds.add(box_of(instance));
   ++instances;
 }
@@ -102,6 +119,7 @@ Bytes encode_chunk(const Items& items, const Survey& survey) {
   writer.add(vertices.records());
   writer.add(triangles);
   writer.add(indices);
+  writer.add(second_uvs_of(items.triangles));
   writer.add(instances);
   return std::move(writer).finish();
 }
@@ -114,15 +132,28 @@ Items ChunkDecoder::decode(ByteView chunk) {
 std::vector<uint32_t> ChunkDecoder::read_materials(SectionReader& reader) {
   const auto materials = reader.next<RegionMaterial>();
   const auto bindings = reader.next<TextureBinding>();
+  const auto extras = reader.next<SurfaceExtras>();
+  const auto maths = reader.next<TextureMath>();
+  reader.require(
+      extras.empty() || (extras.size() == materials.size() && maths.size() == bindings.size()),
+      "its materials and their extras differ in number");
   std::vector<uint32_t> numbers;
-  for (const RegionMaterial& material : materials) {
-    reader.require(material.binding_count <= kMaxBindings &&
+  for (size_t i = 0; i < materials.size(); ++i) {
+    const RegionMaterial& material = materials[i];
+    reader.require(material.binding_count <= Material::kMaxBindings &&
                        size_t{material.first_binding} + material.binding_count <= bindings.size(),
                    "a material's textures are not there");
-    const auto own = bindings.subspan(material.first_binding, material.binding_count);
+    const auto own = [&]<typename T>(std::span<const T> all) {
+      all = all.subspan(material.first_binding, material.binding_count);
+      return std::vector<T>(all.begin(), all.end());
+    };
+    Material source{"", material.parameters, own(bindings)};
+    if (!extras.empty()) {
+      source.maths = own(maths);
+      source.extras = extras[i];
+    }
     numbers.push_back(
-        materials_.intern({material.name, material.object, material.parameters, own, "a material"})
-            .number);
+        materials_.intern({material.name, material.object, source, "a material"}).number);
     reader.require(has_room(), "it has too many materials");
   }
   return numbers;
@@ -133,10 +164,13 @@ std::vector<LooseTriangle> ChunkDecoder::read_triangles(SectionReader& reader) {
   const auto vertices = reader.next<WholeVertex>();
   const auto records = reader.next<ChunkTriangle>();
   const auto indices = reader.next<uint32_t>();
-  reader.require(
-      records.size() <= kMaxChunkItems && (indices.empty() || indices.size() == records.size()),
-      "it has too many triangles");
+  const auto second_uvs = reader.next<Vec2f>();
+  reader.require(records.size() <= kMaxChunkItems &&
+                     (indices.empty() || indices.size() == records.size()) &&
+                     (second_uvs.empty() || second_uvs.size() == 3 * records.size()),
+                 "it has too many triangles");
   for (const WholeVertex& whole : vertices) reader.require(is_sound(whole), "a vertex is wild");
+  for (const Vec2f uv : second_uvs) reader.require(is_sound(uv), "a vertex is wild");
 
   std::vector<LooseTriangle> triangles(records.size());
   for (size_t i = 0; i < records.size(); ++i) {
@@ -150,6 +184,7 @@ std::vector<LooseTriangle> ChunkDecoder::read_triangles(SectionReader& reader) {
       triangle.corners[corner] = whole.vertex.position;
       triangle.normals[corner] = whole.vertex.normal;
       triangle.uvs[corner] = whole.uv;
+      if (!second_uvs.empty()) triangle.second_uvs[corner] = second_uvs[3 * i + corner];
     }
     triangle.index = indices.empty() ? kUnnumbered : indices[i];
     triangle.material = materials[record.material];

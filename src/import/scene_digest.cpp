@@ -18,7 +18,8 @@ uint64_t hash_records(const std::vector<T>& records) {
 }  // namespace
 
 uint64_t hash_material(const Material& material) {
-  return hash_of(hash_record(material.parameters), hash_records(material.bindings));
+  return hash_of(hash_record(material.parameters), hash_records(material.bindings),
+                 hash_records(material.maths), hash_record(material.extras));
 }
 
 void SceneDigest::add_mesh(Mesh mesh, const Transform& transform, AssetKey prototype,
@@ -26,7 +27,7 @@ void SceneDigest::add_mesh(Mesh mesh, const Transform& transform, AssetKey proto
   sum_ +=
       hash_of(mesh.first_index, prototype, hash_record(transform), hash_material(*mesh.material),
               hash_text(mesh.object), hash_records(mesh.positions), hash_records(mesh.normals),
-              hash_records(mesh.uvs), hash_records(mesh.triangles));
+              hash_records(mesh.uvs), hash_records(mesh.second_uvs), hash_records(mesh.triangles));
   if (mode_ == Mode::kPassEverything)
     behind_.add_mesh(std::move(mesh), transform, prototype, place);
 }

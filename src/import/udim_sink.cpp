@@ -15,7 +15,7 @@ constexpr size_t kMostWaitingTriangles = 4096;
 struct Corner {
   Vec3f position;
   Vec3f normal;
-  Vec2f uv;
+  std::array<Vec2f, 2> uvs;
 };
 using Polygon = std::vector<Corner>;  // Convex.
 
@@ -23,8 +23,11 @@ using Polygon = std::vector<Corner>;  // Convex.
 struct Axis {
   Vec3d coefficients;
   int tiles;
+  uint8_t uv_set;
 
-  double at(const Corner& corner) const { return dot(coefficients, {corner.uv.x, corner.uv.y, 1}); }
+  double at(const Corner& corner) const {
+    return dot(coefficients, {corner.uvs[uv_set].x, corner.uvs[uv_set].y, 1});
+  }
   int side(const Corner& corner, int border) const {
     const double beyond = at(corner) - border;
     return beyond > kOnBorder ? 1 : beyond < -kOnBorder ? -1 : 0;
@@ -45,7 +48,7 @@ Corner crossing(const Corner& below, const Corner& above, const Axis& axis, int 
   const auto t = static_cast<float>((border - axis.at(below)) / (axis.at(above) - axis.at(below)));
   return {mix(below.position, above.position, t),
           mix(normalize_or(below.normal, Vec3f{}), normalize_or(above.normal, Vec3f{}), t),
-          mix(below.uv, above.uv, t)};
+          {mix(below.uvs[0], above.uvs[0], t), mix(below.uvs[1], above.uvs[1], t)}};
 }
 
 // Returns what is below the border, and leaves the rest.
@@ -74,10 +77,11 @@ class Dealer {
     for (size_t i = 0; i < sets_.size(); ++i) {
       if (sets_[i] == nullptr) continue;
       const auto& [u, v, offset] = mesh.material->bindings[i].transform;
+      const uint8_t uv_set = mesh.material->bindings[i].uv_set;
       const int rows = (sets_[i]->rbegin()->first - kFirstUdim) / kUdimColumns + 1;
-      axes_.push_back({{u.x, v.x, offset.x}, kUdimColumns});
+      axes_.push_back({{u.x, v.x, offset.x}, kUdimColumns, uv_set});
       // An image's y runs down, and the rows of a set run up from the bottom of the first.
-      axes_.push_back({{-u.y, -v.y, 1.0 - offset.y}, rows});
+      axes_.push_back({{-u.y, -v.y, 1.0 - offset.y}, rows, uv_set});
     }
   }
 
@@ -88,8 +92,10 @@ class Dealer {
 
  private:
   Corner corner(uint32_t vertex) const {
-    return {mesh_.positions[vertex], mesh_.normals.empty() ? Vec3f{} : mesh_.normals[vertex],
-            mesh_.uvs.empty() ? Vec2f{} : mesh_.uvs[vertex]};
+    const auto at = [&]<typename T>(const std::vector<T>& all) {
+      return all.empty() ? T{} : all[vertex];
+    };
+    return {mesh_.positions[vertex], at(mesh_.normals), {at(mesh_.uvs), at(mesh_.second_uvs)}};
   }
 
   void divide(Polygon polygon, size_t depth) {
@@ -112,7 +118,8 @@ class Dealer {
     for (const Corner& corner : polygon) {
       part.positions.push_back(corner.position);
       if (!mesh_.normals.empty()) part.normals.push_back(corner.normal);
-      part.uvs.push_back(corner.uv);
+      part.uvs.push_back(corner.uvs[0]);
+      if (!mesh_.second_uvs.empty()) part.second_uvs.push_back(corner.uvs[1]);
     }
     for (uint32_t last = first + 2; last < part.positions.size(); ++last, ++waiting_triangles_)
       part.triangles.push_back({first, last - 1, last});
@@ -162,12 +169,14 @@ bool is_sound(const Mesh& mesh) {
   const size_t vertices = mesh.positions.size();
   const auto fits = [&](const auto& array) { return array.empty() || array.size() == vertices; };
   const auto is_usable = [](Vec2f uv) { return is_finite(Vec3f{uv.x, uv.y, 0}); };
-  return fits(mesh.normals) && fits(mesh.uvs) && std::ranges::all_of(mesh.uvs, is_usable) &&
+  return fits(mesh.normals) && fits(mesh.uvs) && fits(mesh.second_uvs) &&
+         std::ranges::all_of(mesh.uvs, is_usable) &&
+         std::ranges::all_of(mesh.second_uvs, is_usable) &&
          std::ranges::all_of(
              mesh.triangles,
              [&](const auto& triangle) { return std::ranges::max(triangle) < vertices; }) &&
          std::ranges::all_of(mesh.material->bindings, [&](const TextureBinding& binding) {
-           return is_usable(binding.transform.point({1, 1}));
+           return binding.uv_set < 2 && is_usable(binding.transform.point({1, 1}));
          });
 }
 

@@ -19,7 +19,7 @@ bool is_cut_out(const ResidentRegion& resident, const Region& geometry,
   float presence = cut_out.strength;
   if (cut_out.texture != 0) {
     const Vec2f uv =
-        interpolate(geometry.corner_uvs(triangle),
+        interpolate(geometry.corner_uvs(triangle, cut_out.uv_set),
                     to_float(barycentric_weights(object_ray, geometry.corners(triangle))));
     presence *= resident.mask(cut_out.texture)
                     .coverage(cut_out.transform.point(uv), cut_out.wrap_u, cut_out.wrap_v);

@@ -54,6 +54,8 @@ class Shader {
   template <typename Shade>
   void with_triangles(std::span<Landing* const> batch, Shade shade_packet);
   Mask apply_materials(const Packet& packet, const Surfaces& surfaces);
+  void finish_extras(const Packet& packet, const Surfaces& surfaces,
+                     PerLane<SurfaceExtras>& extras);
   void dim_shadows(const Packet& packet, const PerLane<HitTriangle>& triangles);
   void shade_triangles(Packet& packet, const PerLane<HitTriangle>& triangles);
   void scatter(const Packet& packet, Mask lacking, const SurfacePoints& point,

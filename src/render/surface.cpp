@@ -27,29 +27,40 @@ struct Placements {
   }
 };
 
-// Returns the lanes that have textures.
-Mask find_materials(const PerLane<HitTriangle>& triangles, Surfaces& surfaces) {
-  uint32_t textured = 0;
+// Returns whether any lane needs its texture coordinates.
+bool find_materials(const PerLane<HitTriangle>& triangles, Surfaces& surfaces) {
+  uint32_t bindings = 0;
+  size_t extras = 0;
   for (int lane = 0; lane < kLaneCount; ++lane) {
     const Region& region = *triangles[lane].region;
     const RegionMaterial& material =
         region.materials[region.surfaces[triangles[lane].triangle->surface].material];
     surfaces.materials[lane] = &material;
+    extras |= region.extras.size();
     const Pose* pose = triangles[lane].pose;
     surfaces.objects[lane] = pose != nullptr && pose->object != 0 ? pose->object : material.object;
     surfaces.bindings[lane] =
         region.bindings.subspan(material.first_binding, material.binding_count);
-    textured |= uint32_t{material.binding_count > 0} << lane;
+    bindings |= material.binding_count;
   }
-  return Mask::of_bits(textured);
+  surfaces.has_extras = surfaces.has_extras || extras != 0;
+  return bindings != 0 || surfaces.has_extras;
 }
 
-WideVec2 corner_uvs(const PerLane<HitTriangle>& triangles, int corner) {
-  return gather([&](int lane) {
-    static constexpr Vec2f kNone;
-    const std::span<const Vec2f> uvs = triangles[lane].region->uvs;
-    return *(uvs.empty() ? &kNone : &uvs[triangles[lane].triangle->vertices[corner]]);
-  });
+// `toward` has the gradients of the second and third corners' weights.
+UvPoints find_uvs(const PerLane<HitTriangle>& triangles, std::span<const Vec2f> Region::*set,
+                  const WideVec3& weights, const std::array<WideVec3, 2>& toward) {
+  const auto at_corner = [&](int corner) {
+    return gather([&](int lane) {
+      static constexpr Vec2f kNone;
+      const std::span<const Vec2f> uvs = triangles[lane].region->*set;
+      return *(uvs.empty() ? &kNone : &uvs[triangles[lane].triangle->vertices[corner]]);
+    });
+  };
+  const std::array uvs = {at_corner(0), at_corner(1), at_corner(2)};
+  return {interpolate(uvs, weights),
+          toward[0] * (uvs[1].x - uvs[0].x) + toward[1] * (uvs[2].x - uvs[0].x),
+          toward[0] * (uvs[1].y - uvs[0].y) + toward[1] * (uvs[2].y - uvs[0].y)};
 }
 
 // The weighted mean of the point's depths under the three corners' tangent planes (Hanika 2021).
@@ -64,7 +75,7 @@ Floats bulge_at(const WideVec3& weights, const CornersOf<Floats>& corners,
 
 // In the space of the regions' own vertices.
 [[gnu::flatten]] void find_local(const PerLane<HitTriangle>& triangles, const WideRay& rays,
-                                 Mask textured, Surfaces& surfaces) {
+                                 bool needs_uvs, Surfaces& surfaces) {
   CornersOf<Floats> corners;
   std::array<Words, 3> packed_normals;
   for (int corner = 0; corner < 3; ++corner) {
@@ -97,17 +108,14 @@ Floats bulge_at(const WideVec3& weights, const CornersOf<Floats>& corners,
   surfaces.bulge =
       select(dot(surfaces.smooth_normal, point.normal) < 0, -surfaces.bulge, surfaces.bulge);
 
-  if (!any(textured)) return;
-  const std::array uvs = {corner_uvs(triangles, 0), corner_uvs(triangles, 1),
-                          corner_uvs(triangles, 2)};
-  surfaces.uv = interpolate(uvs, to_float(weights));
+  if (!needs_uvs) return;
   const Doubles squared = length_squared(area);
-  const WideVec3 toward1 =
-      select(isnormal(squared), to_float(cross(edge2, area) / squared), WideVec3{});
-  const WideVec3 toward2 =
-      select(isnormal(squared), to_float(cross(area, edge1) / squared), WideVec3{});
-  surfaces.u_gradient = toward1 * (uvs[1].x - uvs[0].x) + toward2 * (uvs[2].x - uvs[0].x);
-  surfaces.v_gradient = toward1 * (uvs[1].y - uvs[0].y) + toward2 * (uvs[2].y - uvs[0].y);
+  const std::array toward = {
+      select(isnormal(squared), to_float(cross(edge2, area) / squared), WideVec3{}),
+      select(isnormal(squared), to_float(cross(area, edge1) / squared), WideVec3{})};
+  surfaces.uvs = find_uvs(triangles, &Region::uvs, to_float(weights), toward);
+  if (surfaces.has_extras) [[unlikely]]
+    surfaces.second_uvs = find_uvs(triangles, &Region::second_uvs, to_float(weights), toward);
 }
 
 [[gnu::flatten]] void place_in_world(Mask lanes, const Placements& placements, Surfaces& surfaces) {
@@ -129,9 +137,12 @@ Floats bulge_at(const WideVec3& weights, const CornersOf<Floats>& corners,
   surfaces.smooth_normal =
       select(lanes, normalize_or(m.transposed_times(surfaces.smooth_normal), normal),
              surfaces.smooth_normal);
-  for (WideVec3* gradient : {&surfaces.u_gradient, &surfaces.v_gradient}) {
-    *gradient = select(lanes, m.transposed_times(*gradient), *gradient);
-  }
+  const auto place = [&](UvPoints& uvs) {
+    for (WideVec3* gradient : {&uvs.u_gradient, &uvs.v_gradient})
+      *gradient = select(lanes, m.transposed_times(*gradient), *gradient);
+  };
+  place(surfaces.uvs);
+  if (surfaces.second_uvs) place(*surfaces.second_uvs);
 }
 
 }  // namespace
@@ -174,17 +185,29 @@ void prefetch_surfaces(std::span<const HitTriangle> hits) {
   }
 }
 
-Surfaces::Surfaces(const PerLane<HitTriangle>& triangles, const WideRay& rays) {
-  const Mask textured = find_materials(triangles, *this);
+Surfaces::Surfaces(const PerLane<HitTriangle>& triangles, const WideRay& rays, bool needs_extras)
+    : hits(triangles), has_extras(needs_extras) {
+  const bool needs_uvs = find_materials(triangles, *this);
   const Mask placed = gather([&](int lane) { return triangles[lane].pose != nullptr; });
   if (any(placed)) {
     const Placements placements(triangles);
-    find_local(triangles, placements.in_object_space(placed, rays), textured, *this);
+    find_local(triangles, placements.in_object_space(placed, rays), needs_uvs, *this);
     place_in_world(placed, placements, *this);
   } else {
-    find_local(triangles, rays, textured, *this);
+    find_local(triangles, rays, needs_uvs, *this);
   }
   smooth_normal = select(dot(smooth_normal, point.normal) < 0, -smooth_normal, smooth_normal);
+}
+
+SurfaceExtras Surfaces::extras(int lane) const {
+  const Region& region = *hits[lane].region;
+  return region.is_extended() ? region.extras[materials[lane] - region.materials.data()]
+                              : SurfaceExtras{};
+}
+
+TextureMath Surfaces::math(int lane, const TextureBinding& binding) const {
+  const Region& region = *hits[lane].region;
+  return region.is_extended() ? region.maths[&binding - region.bindings.data()] : TextureMath{};
 }
 
 }  // namespace ferry

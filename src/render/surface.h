@@ -22,20 +22,33 @@ struct HitTriangle {
 // Starts all that Surfaces will read of these on its way from memory.
 void prefetch_surfaces(std::span<const HitTriangle> hits);
 
+// One set of texture coordinates at eight hits, and how they change over the surface.
+struct UvPoints {
+  WideVec2 uv;
+  WideVec3 u_gradient;
+  WideVec3 v_gradient;
+};
+
 // Eight hit triangles, brought into the world. Each is worked out afresh from the ray and the
 // triangle, so it does not depend on which region found the hit.
 struct Surfaces {
-  Surfaces(const PerLane<HitTriangle>& triangles, const WideRay& rays);
+  // The triangles must outlive it. `needs_extras` is for a shot that gives extras to any material.
+  Surfaces(const PerLane<HitTriangle>& triangles, const WideRay& rays, bool needs_extras = false);
+
+  // These two give the defaults for a lane whose region is not extended.
+  SurfaceExtras extras(int lane) const;
+  TextureMath math(int lane, const TextureBinding& binding) const;
+
+  const PerLane<HitTriangle>& hits;
+  bool has_extras;  // If not, every lane has the defaults.
 
   SurfacePoints point;     // Its normal faces outside.
   WideVec3 smooth_normal;  // Also outside.
   // How far outside the flat triangle the curved surface lies that its vertex normals imply. It is
   // negative where that surface is concave.
   Floats bulge;
-  // These three are worked out only for surfaces that have textures.
-  WideVec2 uv;
-  WideVec3 u_gradient;  // How u and v change over the surface.
-  WideVec3 v_gradient;
+  UvPoints uvs;                        // Worked out only if some lane has textures or extras.
+  std::optional<UvPoints> second_uvs;  // Only with `has_extras`.
   PerLane<const RegionMaterial*> materials;
   PerLane<NameId> objects;
   PerLane<std::span<const TextureBinding>> bindings;

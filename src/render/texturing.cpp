@@ -1,38 +1,12 @@
 #include "render/texturing.h"
 
 #include "base/system/activity.h"
+#include "render/texture_targets.h"
 
 namespace ferry {
 namespace {
 
 constexpr float kMaxAnisotropy = 8;
-
-// How the image's own coordinates change over the surface, flattened against the shading normal.
-struct ImageGradients {
-  Vec3f x;
-  Vec3f y;
-
-  ImageGradients(const Surfaces& surfaces, int lane, const UvTransform& transform, Vec3f normal) {
-    const Vec3f u = in_lane(surfaces.u_gradient, lane);
-    const Vec3f v = in_lane(surfaces.v_gradient, lane);
-    const auto flatten = [&](Vec3f w) { return w - normal * dot(w, normal); };
-    x = flatten(u * transform.u_axis.x + v * transform.v_axis.x);
-    y = flatten(u * transform.u_axis.y + v * transform.v_axis.y);
-  }
-};
-
-Vec3f bumped(Vec3f normal, const ImageGradients& image, Vec2f slope) {
-  return normalize_or(normal - image.x * slope.x - image.y * slope.y, normal);
-}
-
-Vec3f normal_mapped(Vec3f normal, const ImageGradients& image, Rgb texel, float strength) {
-  // Maps are made for a tangent that runs along the image's rows, also where the UVs are sheared.
-  const Vec3f up = -normalize_or(image.y, Vec3f{});
-  const Vec3f along = cross(up, normal);
-  const Vec3f right = dot(along, image.x) < 0 ? -along : along;
-  const Vec3f tilt = (right * (2 * texel.r - 1) + up * (2 * texel.g - 1)) * strength;
-  return normalize_or(normal * (2 * texel.b - 1) + tilt, normal);
-}
 
 // How much of the ray's footprint one lookup averages.
 float footprint_share(TextureTarget target, bool is_sharp) {
@@ -43,33 +17,6 @@ float footprint_share(TextureTarget target, bool is_sharp) {
     case TextureTarget::kNormal:
     case TextureTarget::kBump: return is_sharp ? 0.25f : 1;
     default: return 1;
-  }
-}
-
-void apply_patch(const TextureBinding& binding, const TexelPatch& patch, const Surfaces& surfaces,
-                 int lane, SurfaceParameters& p, Vec3f& normal) {
-  const Rgba texel = patch.value();
-  const float number = texel[binding.channel];
-  switch (binding.target) {
-    case TextureTarget::kBaseColor: p.base_color *= texel.color; break;
-    case TextureTarget::kMetalness: p.metalness *= number; break;
-    case TextureTarget::kRoughness: p.roughness *= number; break;
-    case TextureTarget::kSpecularWeight: p.specular_weight *= number; break;
-    case TextureTarget::kSpecularColor: p.specular_color *= texel.color; break;
-    case TextureTarget::kTransmissionWeight: p.transmission_weight *= number; break;
-    case TextureTarget::kDiffuseTransmission: p.diffuse_transmission *= texel.color; break;
-    case TextureTarget::kCoatWeight: p.coat_weight *= number; break;
-    case TextureTarget::kCoatRoughness: p.coat_roughness *= number; break;
-    case TextureTarget::kEmission: p.emission *= texel.color; break;
-    case TextureTarget::kNormal:
-      normal = normal_mapped(normal, {surfaces, lane, binding.transform, normal}, texel.color,
-                             binding.strength);
-      break;
-    case TextureTarget::kBump:
-      normal = bumped(normal, {surfaces, lane, binding.transform, normal},
-                      patch.gradient(binding.channel) * binding.strength);
-      break;
-    case TextureTarget::kAlpha: break;
   }
 }
 
@@ -89,17 +36,19 @@ Mask Texturing::apply(Mask lanes, const Surfaces& surfaces, Floats width, Mask i
                       TexturedSurfaces& result) {
   const ScopedActivity doing(Activity::kTextures);
   FERRY_ASSERT(reads_.empty());
-  const Floats footprint = width * uv_density(surfaces.u_gradient, surfaces.v_gradient);
+  const Floats footprint = width * uv_density(surfaces.uvs.u_gradient, surfaces.uvs.v_gradient);
   for (const int lane : lanes) {
     result.parameters[lane] = surfaces.materials[lane]->parameters;
     for (const TextureBinding& binding : surfaces.bindings[lane]) {
-      purposes_.push_back({&binding, lane, in_lane(surfaces.uv, lane),
+      purposes_.push_back({&binding, lane, in_lane(surfaces.uvs.uv, lane),
                            footprint[lane] * footprint_share(binding.target, is_sharp[lane])});
     }
   }
   result.normal = surfaces.smooth_normal;
   result.bulge = surfaces.bulge;
   result.panes = result.bumped = false;
+  result.extras.reset();
+  if (surfaces.has_extras) start_extras(lanes, surfaces, width, is_sharp, result);
   if (purposes_.empty()) return false;
 
   read_the_rest();
@@ -107,18 +56,45 @@ Mask Texturing::apply(Mask lanes, const Surfaces& surfaces, Floats width, Mask i
   PerLane<Vec3f> normals;
   for (int lane = 0; lane < kLaneCount; ++lane)
     normals[lane] = in_lane(surfaces.smooth_normal, lane);
-  for (size_t i = 0; i < reads_.size(); ++i) {
-    const int lane = purposes_[i].lane;
-    if (reads_[i].texels) {
-      apply_patch(*purposes_[i].binding, decode(reads_[i]), surfaces, lane, result.parameters[lane],
-                  normals[lane]);
-    } else {
-      lacking |= 1U << lane;
+  const auto for_each_patch = [&](auto apply) {
+    for (size_t i = 0; i < reads_.size(); ++i) {
+      if (reads_[i].texels) {
+        apply(*purposes_[i].binding, decode(reads_[i]), purposes_[i].lane);
+      } else {
+        lacking |= 1U << purposes_[i].lane;
+      }
     }
+  };
+  if (surfaces.has_extras) {
+    PerLane<float> mix_weights{};
+    for_each_patch([&](const TextureBinding& binding, const TexelPatch& patch, int lane) {
+      TextureStack{lane, result.parameters[lane], (*result.extras)[lane], normals[lane],
+                   mix_weights[lane]}
+          .apply(binding, surfaces.math(lane, binding), patch,
+                 binding.uv_set == 0 ? surfaces.uvs : *surfaces.second_uvs);
+    });
+  } else {
+    for_each_patch([&](const TextureBinding& binding, const TexelPatch& patch, int lane) {
+      apply_plainly(binding, patch, surfaces.uvs, lane, result.parameters[lane], normals[lane]);
+    });
   }
   result.normal = gather([&](int lane) { return normals[lane]; });
   result.bumped = length_squared(result.normal - surfaces.smooth_normal) > 0;
   return Mask::of_bits(lacking);
+}
+
+// Takes each lane's extras, and points the lookups that need them at the second coordinates.
+void Texturing::start_extras(Mask lanes, const Surfaces& surfaces, Floats width, Mask is_sharp,
+                             TexturedSurfaces& result) {
+  PerLane<SurfaceExtras>& extras = result.extras.emplace();
+  for (const int lane : lanes) extras[lane] = surfaces.extras(lane);
+  const UvPoints& second = *surfaces.second_uvs;
+  const Floats footprint = width * uv_density(second.u_gradient, second.v_gradient);
+  for (auto& [binding, lane, uv, its_footprint] : purposes_) {
+    if (binding->uv_set == 0) continue;
+    uv = in_lane(second.uv, lane);
+    its_footprint = footprint[lane] * footprint_share(binding->target, is_sharp[lane]);
+  }
 }
 
 std::optional<Rgb> Texturing::look_up(int lane, const LightOrigin& place) {

@@ -33,6 +33,8 @@ struct TexturedSurfaces {
   PerLane<Medium> media{};  // What lies inside each.
   Mask bumped;              // A bump map or a normal map has changed `normal`.
   Mask panes;               // Sheets of glass that were smooth until `regularize` made them rough.
+  std::optional<PerLane<SurfaceExtras>> extras;  // Nothing stands for the defaults.
+  WideVec3 tangent;                              // Only with `extras`: see `find_tangents`.
 };
 
 // Makes the lookups of eight hits together, and remembers them for any hit that lacks a page.
@@ -61,6 +63,8 @@ class Texturing {
     float footprint;  // In the mesh's texture coordinates; zero reads the finest level.
   };
 
+  void start_extras(Mask lanes, const Surfaces& surfaces, Floats width, Mask is_sharp,
+                    TexturedSurfaces& result);
   // Makes a read for each purpose that has none yet.
   void read_the_rest();
   TexelPatch decode(const TexelRead& read) const;

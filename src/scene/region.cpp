@@ -8,9 +8,10 @@ namespace ferry {
 namespace {
 
 constexpr std::string_view kTag = "FerryRg2";
+constexpr std::string_view kExtendedTag = "FerryRx1";
 
 template <typename Arrays, typename Visit>
-void for_each_array(Arrays& region, Visit visit) {
+void for_each_array(Arrays& region, bool is_extended, Visit visit) {
   visit(region.triangle_nodes);
   visit(region.triangles);
   visit(region.vertices);
@@ -22,6 +23,23 @@ void for_each_array(Arrays& region, Visit visit) {
   visit(region.instances);
   visit(region.cut_instance_nodes);
   visit(region.cut_instances);
+  if (!is_extended) return;
+  visit(region.extras);
+  visit(region.maths);
+  visit(region.second_uvs);
+}
+
+void check_bindings(const Region& region, const SectionReader& reader) {
+  const bool is_extended = region.is_extended();
+  reader.require(!is_extended || (region.extras.size() == region.materials.size() &&
+                                  region.maths.size() == region.bindings.size()),
+                 "its materials and their extras differ in number");
+  const TextureTarget last = is_extended ? TextureTarget::kLast : TextureTarget::kAlpha;
+  const int uv_sets = is_extended && !region.second_uvs.empty() ? 2 : 1;
+  for (const TextureBinding& binding : region.bindings) {
+    reader.require(binding.target <= last && binding.channel < 4 && binding.uv_set < uv_sets,
+                   "a texture is bound to nothing");
+  }
 }
 
 void check(const Region& region, const SectionReader& reader) {
@@ -29,8 +47,10 @@ void check(const Region& region, const SectionReader& reader) {
                      is_sound_bvh(region.instance_nodes, region.instances.size()) &&
                      is_sound_bvh(region.cut_instance_nodes, region.cut_instances.size(), 1),
                  "a tree leads outside it");
-  reader.require(region.uvs.empty() || region.uvs.size() == region.vertices.size(),
-                 "its vertices and UVs differ in number");
+  for (const size_t count : {region.uvs.size(), region.second_uvs.size()}) {
+    reader.require(count == 0 || count == region.vertices.size(),
+                   "its vertices and UVs differ in number");
+  }
   for (const RegionTriangle& triangle : region.triangles) {
     reader.require(std::ranges::max(triangle.vertices) < region.vertices.size() &&
                        triangle.surface < region.surfaces.size(),
@@ -47,23 +67,22 @@ void check(const Region& region, const SectionReader& reader) {
         size_t{material.first_binding} + material.binding_count <= region.bindings.size(),
         "a material refers to a texture that is not there");
   }
-  for (const TextureBinding& binding : region.bindings) {
-    reader.require(binding.target <= TextureTarget::kAlpha && binding.channel < 4,
-                   "a texture is bound to nothing");
-  }
+  check_bindings(region, reader);
 }
 
 }  // namespace
 
 Bytes encode_region(const RegionContents& contents) {
-  SectionWriter writer(kTag);
-  for_each_array(contents, [&](const auto& array) { writer.add(array); });
+  SectionWriter writer(contents.is_extended() ? kExtendedTag : kTag);
+  for_each_array(contents, contents.is_extended(), [&](const auto& array) { writer.add(array); });
   return std::move(writer).finish();
 }
 
 Region::Region(SettledBytes blob, const std::string& name) : blob_(std::move(blob)) {
-  SectionReader reader(blob_.view(), kTag, name);
-  for_each_array(*this, [&]<typename T>(std::span<const T>& array) { array = reader.next<T>(); });
+  const bool has_extension = text_of(blob_.view()).starts_with(kExtendedTag);
+  SectionReader reader(blob_.view(), has_extension ? kExtendedTag : kTag, name);
+  for_each_array(*this, has_extension,
+                 [&]<typename T>(std::span<const T>& array) { array = reader.next<T>(); });
   check(*this, reader);
   for (const RegionMaterial& material : materials)
     has_sheets_ = has_sheets_ || material.parameters.thin_walled != 0;

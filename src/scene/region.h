@@ -59,6 +59,13 @@ struct RegionArrays {
   Array<Instance> instances;
   Array<BvhNode> cut_instance_nodes;
   Array<Instance> cut_instances;
+
+  // These are stored only in an extended region: one that has a material which needs any of them.
+  Array<SurfaceExtras> extras;  // One for each material.
+  Array<TextureMath> maths;     // One for each binding.
+  Array<Vec2f> second_uvs;      // One for each vertex; or none, and then no binding reads them.
+
+  bool is_extended() const { return !extras.empty(); }
 };
 
 template <typename T>
@@ -88,9 +95,10 @@ class Region : public RegionArrays<ViewedArray> {
   NameId object_of(const RegionSurface& surface, NameId placed_as) const {
     return placed_as != 0 ? placed_as : materials[surface.material].object;
   }
-  std::array<Vec2f, 3> corner_uvs(const RegionTriangle& triangle) const {
-    if (uvs.empty()) return {};
-    return {uvs[triangle.vertices[0]], uvs[triangle.vertices[1]], uvs[triangle.vertices[2]]};
+  std::array<Vec2f, 3> corner_uvs(const RegionTriangle& triangle, uint8_t uv_set) const {
+    const std::span<const Vec2f> set = uv_set == 0 ? uvs : second_uvs;
+    if (set.empty()) return {};
+    return {set[triangle.vertices[0]], set[triangle.vertices[1]], set[triangle.vertices[2]]};
   }
   // Whether it was baked as thin-walled glass. Most regions can answer without reading a material.
   bool is_sheet(const RegionSurface& surface) const {

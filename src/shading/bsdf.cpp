@@ -18,11 +18,13 @@ void Bsdf::for_each_lobe(Visit visit) const {
   if (layers_.specular) visit(*layers_.specular);
   if (layers_.glass) visit(*layers_.glass);
   if (layers_.coat) visit(*layers_.coat);
+  if (layers_.sheen) visit(*layers_.sheen);
 }
 
 Bsdf::Bsdf(Mask lanes, const PerLane<SurfaceParameters>& surfaces, const WideVec3& wo,
-           Mask from_outside, Mask panes)
-    : layers_(lanes, surfaces, {wo.x, wo.y, clamp(wo.z, kLeastCosine, 1)}, from_outside, panes),
+           Mask from_outside, Mask panes, const PerLane<SurfaceExtras>* extras)
+    : layers_(lanes, surfaces, {wo.x, wo.y, clamp(wo.z, kLeastCosine, 1)}, from_outside, panes,
+              extras),
       spreads_through_(!is_black(layers_.diffuse.transmitted)) {
   if (layers_.glass)
     spreads_through_ = spreads_through_ || (spreading(*layers_.glass) && !layers_.glass->pane);

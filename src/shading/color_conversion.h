@@ -29,6 +29,16 @@ class ColorConversion {
     }
   }
 
+  void convert_reflectances(std::span<SurfaceExtras> extras) const {
+    if (!is_needed_) return;
+    for (SurfaceExtras& one : extras) {
+      one.sheen_color = acescg_from_rec709(saturate(one.sheen_color));
+      // White must stay exactly white, since a lane has extras whenever one of its neighbours does.
+      if (one.coat_color != Rgb::gray(1))
+        one.coat_color = acescg_from_rec709(saturate(one.coat_color));
+    }
+  }
+
   // The factor that a texel is on an emitter's radiance, once that radiance has been converted.
   Rgb tint(Rgb texel, Rgb radiance) const {
     if (!is_needed_) return texel;

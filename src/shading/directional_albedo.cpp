@@ -4,6 +4,7 @@
 
 #include "shading/fresnel.h"
 #include "shading/microfacet.h"
+#include "shading/table_axis.h"
 
 namespace ferry {
 namespace {
@@ -30,10 +31,6 @@ float roughness_of_axis(float x) { return square(mix(kLeastRootRoughness, 1.0f, 
 
 Floats axis_of_eta(Floats eta) { return sqrt((eta - 1) / ((eta + 1) * kMostAmplitude)); }
 
-constexpr float node(int index, int nodes) {
-  return static_cast<float>(index) / static_cast<float>(nodes - 1);
-}
-
 constexpr auto kEtaNodes = [] {
   std::array<float, kEtas> etas{};
   for (int e = 0; e < kEtas; ++e) {
@@ -42,17 +39,6 @@ constexpr auto kEtaNodes = [] {
   }
   return etas;
 }();
-
-struct Interval {
-  Words first;
-  Floats along;
-};
-
-Interval locate(Floats x, uint32_t nodes) {
-  const Floats position = saturate(x) * to_float(nodes - 1);
-  const Words first = min(whole_part(position), nodes - 2);
-  return {first, position - to_float(first)};
-}
 
 // The integral of 2 cos E(cos) over the cosine, exact for a curve that is linear between nodes.
 float hemispherical_average(const Curve& curve) {
@@ -117,7 +103,7 @@ std::array<Floats, 2> blend_curves(const Curve* grid, const Cell& cell, Words en
 }
 
 Floats look_up(const Curve* grid, const Cell& cell, Floats cosine) {
-  const Interval c = locate(sqrt(cosine), kCosines);
+  const AxisInterval c = locate(sqrt(cosine), kCosines);
   const std::array<Floats, 2> ends = blend_curves(grid, cell, c.first);
   return min(mix(ends[0], ends[1], c.along), 1);
 }
@@ -180,8 +166,8 @@ struct GlassTables {
 }  // namespace
 
 Floats mirror_albedo(Floats cosine, Floats roughness) {
-  const Interval c = locate(sqrt(cosine), kCosines);
-  const Interval r = locate(axis_of_roughness(roughness), kRoughnesses);
+  const AxisInterval c = locate(sqrt(cosine), kCosines);
+  const AxisInterval r = locate(axis_of_roughness(roughness), kRoughnesses);
   const auto& curves = tables().mirror;
   const auto at = [&](Words curve) {
     return mix(gather([&](int lane) { return curves[curve[lane]][c.first[lane]]; }),
@@ -198,8 +184,8 @@ Floats glass_albedo(Floats cosine, Floats roughness, Floats eta) {
 }
 
 DielectricAlbedo::Cell::Cell(Floats roughness, Floats eta) {
-  const Interval r = locate(axis_of_roughness(roughness), kRoughnesses);
-  const Interval e = locate(axis_of_eta(eta), kEtas);
+  const AxisInterval r = locate(axis_of_roughness(roughness), kRoughnesses);
+  const AxisInterval e = locate(axis_of_eta(eta), kEtas);
   corner = r.first * kEtas + e.first;
   along_roughness = r.along;
   along_eta = e.along;

@@ -1,5 +1,7 @@
 #include "shading/layers.h"
 
+#include "shading/anisotropy.h"
+
 namespace ferry {
 namespace {
 
@@ -14,10 +16,37 @@ constexpr float kMostCoatAbsorption = 100;
 using P = SurfaceParameters;
 using Surfaces = PerLane<SurfaceParameters>;
 
+using Extras = PerLane<SurfaceExtras>;
+
 // A parameter that lies in [0, 1].
-template <typename Member>
-auto unit(const Surfaces& surfaces, Member P::*member) {
+template <typename Record, typename Member>
+auto unit(const PerLane<Record>& surfaces, Member Record::*member) {
   return saturate(gather(surfaces, member));
+}
+
+// The point of view, and what makes a layer's facets anisotropic.
+struct View {
+  const WideVec3& wo;
+  const Extras* extras;
+
+  // Only the `allowed` lanes take the anisotropy.
+  VisibleFacets facets(Floats roughness, float SurfaceExtras::*anisotropy,
+                       Mask allowed = true) const {
+    if (extras == nullptr) return {wo, square(roughness)};
+    const Mask is_gltf = gather(
+        [&](int lane) { return (*extras)[lane].anisotropy_model == AnisotropyModel::kGltf; });
+    return anisotropic_facets(
+        wo, roughness, select(allowed, clamp(gather(*extras, anisotropy), -1, 1), 0), is_gltf);
+  }
+};
+
+// The share of the viewer's light that a dielectric with these facets reflects.
+Floats reflected_by(const Interface& top, const VisibleFacets& facets, Floats eta, Floats weight) {
+  const Floats isotropic = top.reflected(facets.wo().z);
+  if (!any(facets.anisotropic())) return isotropic;
+  return select(facets.anisotropic(),
+                weight * DielectricAlbedo(roughness_in_view(facets), eta)(facets.wo().z),
+                isotropic);
 }
 
 // An opaque layer has no inside to look out from, so an index below one acts as its inverse, which
@@ -87,14 +116,16 @@ struct UnderCoat {
   Floats dielectric = 1;
 };
 
-UnderCoat add_coat(Layers& layers, const Surfaces& surfaces, const WideVec3& wo,
-                   const WideRgb& color, Floats weight) {
+UnderCoat add_coat(Layers& layers, const Surfaces& surfaces, const View& view, const WideRgb& color,
+                   Floats weight) {
+  const WideVec3& wo = view.wo;
   const WideRgb diffuse = layers.diffuse.bare;
   const Floats roughness = unit(surfaces, &P::coat_roughness);
   const Floats eta = layer_eta(gather(surfaces, &P::coat_ior));
   const Interface& top = layers.diffuse.coat.emplace(roughness, eta, 1.0f);
-  const Floats reflected = top.reflected(wo.z);
-  layers.coat = ReflectionLobe{.facets = {wo, square(roughness)},
+  const VisibleFacets facets = view.facets(roughness, &SurfaceExtras::coat_anisotropy);
+  const Floats reflected = reflected_by(top, facets, eta, 1);
+  layers.coat = ReflectionLobe{.facets = facets,
                                .dielectric = WideRgb::gray(weight),
                                .eta = eta,
                                .albedo = weight * max(reflected, kLeastImportance)};
@@ -116,7 +147,7 @@ Floats add_dielectric(Layers& layers, const Surfaces& surfaces, Floats roughness
   lobe.eta = layer_eta(gather(surfaces, &P::ior));
   lobe.dielectric = tint * weight;
   const Interface& top = layers.diffuse.specular.emplace(roughness, lobe.eta, max_component(tint));
-  const Floats reflected = top.reflected(lobe.facets.wo().z);
+  const Floats reflected = reflected_by(top, lobe.facets, lobe.eta, max_component(tint));
   lobe.albedo = lobe.albedo + weight * max(reflected, kLeastImportance * max_component(tint));
   return 1 - reflected;
 }
@@ -126,29 +157,38 @@ Floats add_dielectric(Layers& layers, const Surfaces& surfaces, Floats roughness
 void add_metal(ReflectionLobe& lobe, Floats roughness, const WideRgb& color,
                const WideRgb& edge_tint, const WideRgb& weight) {
   const Floats cosine = lobe.facets.wo().z;
-  const Floats single = select(lobe.facets.smooth(), 1, mirror_albedo(cosine, roughness));
+  Floats single = select(lobe.facets.smooth(), 1, mirror_albedo(cosine, roughness));
+  if (any(lobe.facets.anisotropic()))
+    single = select(lobe.facets.anisotropic(), anisotropic_mirror_albedo(lobe.facets), single);
   lobe.metal = weight * (WideRgb::gray(1) + color * (1 / single - 1));
   lobe.metal_fresnel = MetalFresnel(color, edge_tint);
   lobe.albedo =
       lobe.albedo + average(weight) * max(average(lobe.metal_fresnel(cosine)), kLeastImportance);
 }
 
-GlassLobe make_glass(const Surfaces& surfaces, const WideVec3& wo, Mask from_outside, Mask panes,
+// A sheet is never anisotropic, so that its roughness alone says whether it is a pane.
+GlassLobe make_glass(const Surfaces& surfaces, const View& view, Mask from_outside, Mask panes,
                      Floats weight) {
+  const WideVec3& wo = view.wo;
   const WideRgb color = unit(surfaces, &P::base_color);
   const Floats roughness = unit(surfaces, &P::roughness);
   const Mask solid = gather(surfaces, &P::thin_walled) == 0;
   const Floats stated_ior = gather(surfaces, &P::ior);
   const Floats ior = clamp(stated_ior, 1 / kMostGlassIor, kMostGlassIor);
   const Floats eta = select(solid, select(from_outside, ior, 1 / ior), layer_eta(stated_ior));
-  const VisibleFacets facets(
-      wo, select(solid && abs(ior - 1) < kLeastIndexContrast, 0, square(roughness)));
+  const Mask matched = solid && abs(ior - 1) < kLeastIndexContrast;
+  const VisibleFacets facets =
+      view.facets(select(matched, 0, roughness), &SurfaceExtras::anisotropy, solid && !matched);
 
   const Mask pane = !solid && (facets.smooth() || panes);
   const Mask rough = weight > 0 && !facets.smooth() && !pane;
   Floats single = 1;
-  if (any(rough && solid))
-    single = select(rough && solid, glass_albedo(wo.z, roughness, eta), single);
+  if (any(rough && solid)) {
+    // Anisotropic glass gets back only what its lesser alpha would lose, so that it gains no light.
+    const Floats least =
+        select(facets.anisotropic(), sqrt(min(facets.alphas().x, facets.alphas().y)), roughness);
+    single = select(rough && solid, glass_albedo(wo.z, least, eta), single);
+  }
   if (any(rough && !solid))
     single = select(rough && !solid, mirror_albedo(wo.z, roughness), single);
   // Light crosses a solid's boundary twice.
@@ -156,11 +196,39 @@ GlassLobe make_glass(const Surfaces& surfaces, const WideVec3& wo, Mask from_out
   return {facets, eta, !solid, pane, weight / single, tint};
 }
 
+// Puts the coat's colour on the layers under it, and the sheen over them all. The lobes keep their
+// chances, and a lane that has neither is multiplied by one.
+[[gnu::noinline]] void add_extras(Layers& layers, Mask lanes, const Extras& extras,
+                                  const WideVec3& wo, Floats coating) {
+  WideRgb tint =
+      WideRgb::gray(1) + (unit(extras, &SurfaceExtras::coat_color) - WideRgb::gray(1)) * coating;
+  Floats passed = 1;
+  const WideRgb sheen = select(lanes, unit(extras, &SurfaceExtras::sheen_color), WideRgb{});
+  if (any(!is_black(sheen)))
+    passed =
+        1 -
+        layers.sheen.emplace(wo, sheen, unit(extras, &SurfaceExtras::sheen_roughness)).importance();
+
+  if (layers.coat) layers.coat->dielectric *= passed;
+  if (layers.glass) {
+    layers.glass->weight = layers.glass->weight * passed;
+    layers.glass->tint *= tint;
+  }
+  tint *= passed;
+  if (layers.specular) {
+    layers.specular->dielectric *= tint;
+    layers.specular->metal *= tint;
+  }
+  DiffuseLobe& diffuse = layers.diffuse;
+  for (WideRgb* albedo : {&diffuse.bare, &diffuse.coated, &diffuse.transmitted}) *albedo *= tint;
+}
+
 }  // namespace
 
 // A layer whose weight is zero in some lane multiplies that lane by one, or adds zero to it.
 [[gnu::flatten]] Layers::Layers(Mask lanes, const Surfaces& surfaces, const WideVec3& wo,
-                                Mask from_outside, Mask panes) {
+                                Mask from_outside, Mask panes, const Extras* extras) {
+  const View view{wo, extras};
   const auto weight = [&](float P::*member) { return select(lanes, unit(surfaces, member), 0); };
   const WideRgb color = select(lanes, unit(surfaces, &P::base_color), WideRgb{});
   diffuse.bare = color;
@@ -168,7 +236,7 @@ GlassLobe make_glass(const Surfaces& surfaces, const WideVec3& wo, Mask from_out
   if (any(!is_black(transmitted))) add_transmission(diffuse, transmitted);
   const Floats coating = weight(&P::coat_weight);
   const UnderCoat under =
-      any(coating > 0) ? add_coat(*this, surfaces, wo, color, coating) : UnderCoat{};
+      any(coating > 0) ? add_coat(*this, surfaces, view, color, coating) : UnderCoat{};
 
   const Floats metalness = weight(&P::metalness);
   const Floats transmission = weight(&P::transmission_weight);
@@ -177,17 +245,18 @@ GlassLobe make_glass(const Surfaces& surfaces, const WideVec3& wo, Mask from_out
   if (any(gloss > 0 || metalness > 0)) {
     const Floats roughness = unit(surfaces, &P::roughness);
     const WideRgb tint = unit(surfaces, &P::specular_color);
-    specular = ReflectionLobe{.facets = {wo, square(roughness)}};
+    specular = ReflectionLobe{.facets = view.facets(roughness, &SurfaceExtras::anisotropy)};
     if (any(metalness > 0)) add_metal(*specular, roughness, color, tint, under.metal * metalness);
     if (any(gloss > 0))
       opaque = opaque *
                add_dielectric(*this, surfaces, roughness, tint * gloss, under.dielectric * opaque);
   }
   const Floats clear = under.dielectric * (1 - metalness) * transmission;
-  if (any(clear > 0)) glass = make_glass(surfaces, wo, from_outside, panes, clear);
+  if (any(clear > 0)) glass = make_glass(surfaces, view, from_outside, panes, clear);
   diffuse.bare *= opaque;
   diffuse.coated *= opaque;
   diffuse.transmitted *= opaque;
+  if (extras != nullptr) add_extras(*this, lanes, *extras, wo, coating);
 }
 
 }  // namespace ferry

@@ -3,6 +3,7 @@
 #include "shading/diffuse_lobe.h"
 #include "shading/glass_lobe.h"
 #include "shading/reflection_lobe.h"
+#include "shading/sheen_lobe.h"
 #include "shading/surface_parameters.h"
 
 namespace ferry {
@@ -11,14 +12,15 @@ namespace ferry {
 // those above it do not reflect, so together they never give out more than came in.
 struct Layers {
   // Any parameters will do: each is clamped to its range, and a NaN counts as the low end.
-  // A lobe is there if any of `lanes` has it.
+  // A lobe is there if any of `lanes` has it. `extras` may be null, for the defaults.
   Layers(Mask lanes, const PerLane<SurfaceParameters>& surfaces, const WideVec3& wo,
-         Mask from_outside, Mask panes);
+         Mask from_outside, Mask panes, const PerLane<SurfaceExtras>* extras);
 
   DiffuseLobe diffuse;
   std::optional<ReflectionLobe> specular;  // The metal, and the dielectric over the diffuse.
   std::optional<GlassLobe> glass;
   std::optional<ReflectionLobe> coat;
+  std::optional<SheenLobe> sheen;
 };
 
 }  // namespace ferry

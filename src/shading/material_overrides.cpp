@@ -9,11 +9,20 @@ namespace {
 constexpr float kLeastLeft = 1e-6f;
 constexpr float kFarthest = 1e24f;
 
+void take(const auto& given, auto& value) {
+  if (given) value = *given;
+}
+
+// Onto another override, or onto a surface's extras.
+void lay_extras_over(const MaterialOverride& above, auto& below) {
+  take(above.coat_color, below.coat_color);
+  take(above.sheen_color, below.sheen_color);
+  take(above.sheen_roughness, below.sheen_roughness);
+  take(above.anisotropy, below.anisotropy);
+}
+
 // Onto another override, or onto a surface's parameters.
 void lay_over(const MaterialOverride& above, auto& below) {
-  const auto take = [](const auto& given, auto& value) {
-    if (given) value = *given;
-  };
   take(above.base_color, below.base_color);
   take(above.metalness, below.metalness);
   take(above.roughness, below.roughness);
@@ -24,6 +33,8 @@ void lay_over(const MaterialOverride& above, auto& below) {
   take(above.coat_roughness, below.coat_roughness);
   take(above.thin_walled, below.thin_walled);
   if constexpr (std::is_same_v<decltype(below), MaterialOverride&>) {
+    lay_extras_over(above, below);
+    take(above.anisotropy_rotation, below.anisotropy_rotation);
     take(above.transmission_color, below.transmission_color);
     take(above.transmission_depth, below.transmission_depth);
   }
@@ -50,6 +61,8 @@ void MaterialOverrides::finish(Entry& entry, const ColorConversion& colors) {
   static_assert(kMaxMaterialOverrides < std::numeric_limits<Medium>::max());
   const MaterialOverride& values = entry.values;
   makes_sheets_ = makes_sheets_ || values.thin_walled.value_or(false);
+  sets_extras_ = sets_extras_ || values.coat_color || values.sheen_color ||
+                 values.sheen_roughness || values.anisotropy || values.anisotropy_rotation;
   if (values.transmission_color.value_or(Rgb::gray(1)) == Rgb::gray(1)) return;
   const Rgb left = colors(*values.transmission_color);
   Rgb& absorption = absorptions_.emplace_back();
@@ -69,6 +82,13 @@ Medium MaterialOverrides::apply(NameId name, SurfaceParameters& parameters) cons
   const Entry& entry = entry_of(name);
   lay_over(entry.values, parameters);
   return parameters.thin_walled == 0 && parameters.transmission_weight > 0 ? entry.medium : 0;
+}
+
+void MaterialOverrides::apply(NameId name, SurfaceExtras& extras) const {
+  const MaterialOverride& values = entry_of(name).values;
+  lay_extras_over(values, extras);
+  if (values.anisotropy) extras.anisotropy_model = AnisotropyModel::kOpenPbr;
+  if (values.anisotropy_rotation) extras.anisotropy_rotation = *values.anisotropy_rotation / 360;
 }
 
 Rgb MaterialOverrides::transmittance(Medium medium, float distance) const {

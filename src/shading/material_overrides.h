@@ -23,6 +23,8 @@ class MaterialOverrides {
   // `parameters` are the material's, after its textures. Returns what lies inside the surface, if
   // that is solid glass which absorbs.
   Medium apply(NameId name, SurfaceParameters& parameters) const;
+  bool sets_extras() const { return sets_extras_; }
+  void apply(NameId name, SurfaceExtras& extras) const;
 
   // Whether the shot makes any material thin-walled, and whether it makes this one so.
   bool makes_sheets() const { return makes_sheets_; }
@@ -44,6 +46,7 @@ class MaterialOverrides {
 
   bool is_empty_;
   bool makes_sheets_ = false;
+  bool sets_extras_ = false;
   Entry of_the_rest_;
   std::map<NameId, Entry> by_name_;
   std::vector<Rgb> absorptions_;  // Of each medium, for a unit of length.

@@ -7,25 +7,33 @@ namespace ferry {
 
 inline WideVec3 shading_normal() { return {0, 0, 1}; }
 
-// The isotropic GGX distribution of facet normals as seen from one direction, wo.z > 0, with
-// Smith's height-correlated masking. Light that meets a second facet is lost.
+// The GGX distribution of facet normals as seen from one direction, wo.z > 0, with Smith's
+// height-correlated masking. Light that meets a second facet is lost.
 class VisibleFacets {
  public:
   // Below this alpha a surface is a mirror: its blur would be under a quarter of a degree.
   static constexpr float kLeastAlpha = 2e-3f;
 
-  VisibleFacets(WideVec3 wo, Floats alpha) : wo_(wo), alpha_(alpha), stretched_wo_(stretched(wo)) {}
+  // The alpha along x is `alpha` times `aspect`, and that along y is `alpha` over it.
+  VisibleFacets(WideVec3 wo, Floats alpha, Floats aspect = 1)
+      : wo_(wo), alpha_(alpha), aspect_{aspect, 1 / aspect}, stretched_wo_(stretched(wo)) {}
 
   const WideVec3& wo() const { return wo_; }
   Floats alpha() const { return select(smooth(), 0, alpha_); }
   Mask smooth() const { return alpha_ < kLeastAlpha; }
+  Mask anisotropic() const { return !(aspect_.x == 1); }
+  WideVec2 alphas() const { return aspect_ * alpha_; }
+  // The direction of wo once the surface is stretched to alpha = 1.
+  WideVec3 stretched_view() const {
+    return WideVec3{alphas().x * wo_.x, alphas().y * wo_.y, wo_.z} / stretched_wo_;
+  }
 
   // Stretched to alpha = 1, the surface is a hemisphere, whose reflections fill a spherical cap
   // uniformly (Dupuy and Benyoub 2023).
   WideVec3 sample(WideVec2 u) const {
-    const WideVec3 view = WideVec3{alpha_ * wo_.x, alpha_ * wo_.y, wo_.z} / stretched_wo_;
+    const WideVec3 view = stretched_view();
     const WideVec3 half = view + sample_cone(u, 1 + view.z);
-    return normalize_or({alpha_ * half.x, alpha_ * half.y, half.z}, shading_normal());
+    return normalize_or({alphas().x * half.x, alphas().y * half.y, half.z}, shading_normal());
   }
 
   // The same, but a mirror has only the one normal.
@@ -35,7 +43,7 @@ class VisibleFacets {
 
   // The density of the mirror direction about a sampled normal m.
   Floats reflection_pdf(WideVec3 m) const {
-    const Floats spread = square(m.x) + square(m.y) + square(alpha_ * m.z);
+    const Floats spread = square(m.x * aspect_.y) + square(m.y * aspect_.x) + square(alpha_ * m.z);
     return square(alpha_) / (2 * kPi * square(spread) * (wo_.z + stretched_wo_));
   }
 
@@ -50,11 +58,12 @@ class VisibleFacets {
 
  private:
   Floats stretched(WideVec3 w) const {
-    return sqrt(square(alpha_) * (square(w.x) + square(w.y)) + square(w.z));
+    return sqrt(square(alpha_) * (square(w.x * aspect_.x) + square(w.y * aspect_.y)) + square(w.z));
   }
 
   WideVec3 wo_;
   Floats alpha_;
+  WideVec2 aspect_;
   Floats stretched_wo_;  // The length of wo once the surface is stretched to alpha = 1.
 };
 

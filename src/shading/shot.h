@@ -160,6 +160,11 @@ struct MaterialOverride {
   std::optional<float> transmission_weight;
   std::optional<float> coat_weight;
   std::optional<float> coat_roughness;
+  std::optional<Rgb> coat_color;
+  std::optional<Rgb> sheen_color;
+  std::optional<float> sheen_roughness;
+  std::optional<float> anisotropy;           // By OpenPBR's model.
+  std::optional<float> anisotropy_rotation;  // In degrees.
   std::optional<bool> thin_walled;
   // What is left of white light that has gone so far through solid glass. No baked glass absorbs.
   std::optional<Rgb> transmission_color;

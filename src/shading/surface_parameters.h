@@ -36,4 +36,30 @@ struct SurfaceParameters {
   uint32_t emits_both_sides = 0;
 };
 
+// How an anisotropy and a roughness give the two GGX alphas.
+enum class AnisotropyModel : uint32_t {
+  kOpenPbr,  // The lesser is 1 - anisotropy times the greater, and their mean square is kept.
+  kGltf,     // The lesser is kept, and the greater goes toward one with the anisotropy's square.
+};
+
+// The part of the material that few surfaces use. It is kept apart so that the rest pay nothing for
+// it, and its default values change no bit of a picture. It is stored in blobs, so it has no
+// padding.
+struct SurfaceExtras {
+  Rgb sheen_color;  // Of fibres that stand on top of all the layers, as on velvet.
+  float sheen_roughness = 0.5f;
+
+  // From -1 to 1. Above zero the base is rougher along its tangent, and below zero across it.
+  float anisotropy = 0;
+  float coat_anisotropy = 0;
+  // The tangent's angle in turns, from the direction in which u grows toward that in which v does.
+  float anisotropy_rotation = 0;
+  AnisotropyModel anisotropy_model = AnisotropyModel::kOpenPbr;
+
+  Rgb coat_color = Rgb::gray(1);  // Multiplies the base wherever the coat covers it.
+
+  friend bool operator==(const SurfaceExtras&, const SurfaceExtras&) = default;
+  bool is_anisotropic() const { return anisotropy != 0 || coat_anisotropy != 0; }
+};
+
 }  // namespace ferry

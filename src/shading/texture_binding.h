@@ -1,5 +1,6 @@
 #pragma once
 
+#include "base/math/rgb.h"
 #include "base/math/vector.h"
 
 namespace ferry {
@@ -26,6 +27,17 @@ enum class TextureTarget : uint8_t {
   kBump,    // Height along the normal; `strength` is the length that a value of one stands for.
   kAlpha,   // A cut-out. The key names a mask, which lives with the geometry, or is zero for none.
             // The surface is present with probability value * `strength`.
+
+  // The rest need SurfaceExtras.
+  kSheenColor,
+  kSheenRoughness,
+  kAnisotropy,
+  kCoatAnisotropy,
+  kAnisotropyRotation,
+  kAnisotropyDirection,  // Red and green are a direction, as in a normal map. Its angle is added.
+  kCoatColor,
+  kMixWeight,  // Not a parameter: see TextureBlend::kMix.
+  kLast = kMixWeight,
 };
 
 struct UvTransform {
@@ -42,10 +54,32 @@ struct TextureBinding {
   UvTransform transform;  // From a mesh's coordinates to the image's, whose origin is top left.
   float strength = 1;
   TextureTarget target = TextureTarget::kBaseColor;
-  uint8_t channel = 0;  // Which of red, green, blue and alpha a single number is read from.
+  uint8_t channel : 4 = 0;  // Which of red, green, blue and alpha a single number is read from.
+  uint8_t uv_set : 4 = 0;   // One for a mesh's second set of coordinates.
   Wrap wrap_u = Wrap::kRepeat;
   Wrap wrap_v = Wrap::kRepeat;
 };
 static_assert(sizeof(TextureBinding) == 40);
+
+enum class TextureBlend : uint8_t {
+  kMultiply,
+  kAdd,
+  kMix,  // Toward the value, by the weight that the material's last kMixWeight binding gave.
+};
+
+// For a binding that does more than to multiply its target by a texel. Its value is texel * scale +
+// bias, which is blended into the target. A material's bindings apply in order, so they can stack
+// several images on one target, whatever the coordinates of each.
+struct TextureMath {
+  Rgb scale = Rgb::gray(1);  // A single number uses the red of these two.
+  Rgb bias;
+  TextureBlend blend = TextureBlend::kMultiply;  // Normals, bumps and directions ignore it.
+  uint8_t is_gray = 0;           // A colour takes all three channels from the binding's `channel`.
+  uint8_t is_black_outside = 0;  // Beyond the edges of the image the texel is zero.
+  uint8_t unused = 0;
+
+  friend bool operator==(const TextureMath&, const TextureMath&) = default;
+};
+static_assert(sizeof(TextureMath) == 28);
 
 }  // namespace ferry

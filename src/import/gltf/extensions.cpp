@@ -9,6 +9,7 @@ namespace {
 constexpr auto kUnderstood = std::to_array<std::string_view>({
     "EXT_mesh_gpu_instancing",
     "KHR_lights_punctual",
+    "KHR_materials_anisotropy",
     "KHR_materials_clearcoat",
     "KHR_materials_diffuse_transmission",
     "KHR_materials_emissive_strength",

@@ -33,24 +33,19 @@ Textures::Recoding roughness_of(float glossiness) {
           }};
 }
 
-Textures::Recoding scaled_and_lifted(Rgb scale, Rgb lift) {
-  return {hash_bytes(bytes_of(std::vector{scale, lift})), [scale, lift](uint32_t texel) {
-            const Rgb color = decode_texel(TexelFormat::kSrgb8, texel).color;
-            return encode_texel(TexelFormat::kSrgb8, {color * scale + lift});
-          }};
-}
-
 class MaterialReader {
  public:
   MaterialReader(const Json& json, Textures& textures, Warnings& warnings)
       : json_(json), textures_(textures), warnings_(warnings) {}
 
-  // The first texture bound settles the UV set, so the order is that of what shows most.
+  // Only the first two UV sets that are asked for are kept, so the order is that of what shows
+  // most.
   ImportedMaterial read(bool has_vertex_colors) && {
     const Json pbr = json_["pbrMetallicRoughness"];
     const Json glossy = json_.extension("KHR_materials_pbrSpecularGlossiness");
     const Json color = glossy ? glossy["diffuseFactor"] : pbr["baseColorFactor"];
     const Json texture = glossy ? glossy["diffuseTexture"] : pbr["baseColorTexture"];
+    read_anisotropy();
     read_alpha(color.at(3).factor_or(1), texture);
 
     const bool is_unlit = static_cast<bool>(json_.extension("KHR_materials_unlit"));
@@ -69,12 +64,13 @@ class MaterialReader {
       read_transmission();
       read_diffuse_transmission();
       read_clearcoat();
+      read_sheen();
     }
-    const bool uses_palette = has_vertex_colors && !uv_set_;
+    const bool uses_palette = has_vertex_colors && uv_sets_.empty();
     if (uses_palette)
       bindings_.push_back(textures_.bind_palette(is_unlit ? kEmission : kBaseColor));
-    Material material{json_["name"].text_or(""), surface_, std::move(bindings_)};
-    return {std::make_shared<const Material>(std::move(material)), uv_set_, uses_palette};
+    Material material{json_["name"].text_or(""), surface_, std::move(bindings_), {}, extras_};
+    return {std::make_shared<const Material>(std::move(material)), uv_sets_, uses_palette};
   }
 
  private:
@@ -82,13 +78,16 @@ class MaterialReader {
   TextureBinding* bind(const Json& info, TextureTarget target, Channel channel = kRed,
                        const Textures::Recoding& recoding = {}) {
     if (!info) return nullptr;
-    if (uv_set_ && *uv_set_ != Textures::uv_set(info)) {
-      warn(info, "a mesh has one UV set, so textures that need a second one are left out");
+    const uint64_t set = Textures::uv_set(info);
+    const auto place = static_cast<size_t>(std::ranges::find(uv_sets_, set) - uv_sets_.begin());
+    if (place == 2) {
+      warn(info, "a mesh has two UV sets, so textures that need a third are left out");
       return nullptr;
     }
-    const std::optional<TextureBinding> binding = textures_.bind(info, target, channel, recoding);
+    std::optional<TextureBinding> binding = textures_.bind(info, target, channel, recoding);
     if (!binding) return nullptr;
-    uv_set_ = Textures::uv_set(info);
+    if (place == uv_sets_.size()) uv_sets_.push_back(set);
+    binding->uv_set = place;
     return &bindings_.emplace_back(*binding);
   }
 
@@ -118,7 +117,8 @@ class MaterialReader {
       json_["alphaMode"].fail("must be OPAQUE, MASK or BLEND, and is {}", mode);
     }
     if (presence == 1) return;
-    if (bindings_.empty()) bindings_.push_back({.target = kAlpha});
+    if (bindings_.empty() || bindings_.back().target != kAlpha)
+      bindings_.push_back({.target = kAlpha});
     bindings_.back().strength = presence;
   }
 
@@ -132,19 +132,32 @@ class MaterialReader {
 
   void read_base_color(Rgb color, const Json& texture) {
     surface_.base_color = color;
+    bind(texture, kBaseColor);
+  }
+
+  void read_sheen() {
     const Json sheen = json_.extension("KHR_materials_sheen");
-    const Rgb tint = sheen["sheenColorFactor"].color_or({});
-    if (is_black(tint)) {
-      bind(texture, kBaseColor);
-      return;
-    }
-    warn(sheen, "sheen is approximated by adding its colour to the base colour");
-    // Roughly what such a layer reflects, over all directions.
-    const Rgb albedo = tint * mix(0.05f, 0.2f, sheen["sheenRoughnessFactor"].factor_or(0));
-    const Rgb under = color * (1 - max_component(albedo));
-    const bool is_textured =
-        bind(texture, kBaseColor, kRed, scaled_and_lifted(under, albedo)) != nullptr;
-    surface_.base_color = is_textured ? kWhite : under + albedo;
+    extras_.sheen_color = sheen["sheenColorFactor"].color_or({});
+    if (is_black(extras_.sheen_color)) return;
+    bind(sheen["sheenColorTexture"], kSheenColor);
+    extras_.sheen_roughness =
+        read_weight(sheen["sheenRoughnessFactor"], 0, sheen["sheenRoughnessTexture"],
+                    kSheenRoughness, kAlphaChannel);
+  }
+
+  // It must come first, since tangents follow the first UV set, and glTF's follow the normal map's.
+  void read_anisotropy() {
+    const Json json = json_.extension("KHR_materials_anisotropy");
+    extras_.anisotropy = json["anisotropyStrength"].factor_or(0);
+    if (extras_.anisotropy == 0) return;
+    const Json texture = json["anisotropyTexture"];
+    uv_sets_.push_back(Textures::uv_set(json_["normalTexture"] ? json_["normalTexture"] : texture));
+    extras_.anisotropy_model = AnisotropyModel::kGltf;
+    // It turns toward the top of the image, where v is least.
+    const double turns = -json["anisotropyRotation"].number_or(0) / (2 * std::numbers::pi);
+    extras_.anisotropy_rotation = static_cast<float>(turns - std::floor(turns));
+    bind(texture, kAnisotropy, kBlue);
+    bind(texture, kAnisotropyDirection);
   }
 
   void read_emission() {
@@ -260,7 +273,8 @@ class MaterialReader {
   Warnings& warnings_;
   SurfaceParameters surface_;
   std::vector<TextureBinding> bindings_;
-  std::optional<uint64_t> uv_set_;
+  SurfaceExtras extras_;
+  std::vector<uint64_t> uv_sets_;
 };
 
 }  // namespace

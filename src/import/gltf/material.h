@@ -6,8 +6,8 @@ namespace ferry::gltf {
 
 struct ImportedMaterial {
   std::shared_ptr<const Material> material;
-  std::optional<uint64_t> uv_set;  // The one TEXCOORD set that its bindings read, if they read any.
-  bool uses_palette = false;       // Its mesh's UVs are to be made from vertex colours.
+  std::vector<uint64_t> uv_sets;  // The TEXCOORD sets that are its first and its second, if any.
+  bool uses_palette = false;      // Its mesh's UVs are to be made from vertex colours.
 };
 
 // An absent `json` gives glTF's default material.

@@ -70,11 +70,18 @@ Primitive::Primitive(const Document& document, const Json& json, const ImportedM
   }
 
   const Json attributes = json["attributes"];
-  const std::string uv_name = fmt::format("TEXCOORD_{}", material.uv_set.value_or(0));
+  const auto uv_sets_of = [&](const Json& owner) {
+    UvSets sets;
+    for (size_t i = 0; i < material.uv_sets.size(); ++i)
+      sets[i] =
+          attribute(document, owner[fmt::format("TEXCOORD_{}", material.uv_sets[i])], {"VEC2"});
+    return sets;
+  };
   normals_ = attribute(document, attributes["NORMAL"], {"VEC3"});
-  if (material.uv_set) {
-    uvs_ = attribute(document, attributes[uv_name], {"VEC2"});
-    if (!uvs_) warnings.warn(attributes.place(), "a textured mesh lacks its texture coordinates");
+  uvs_ = uv_sets_of(attributes);
+  for (size_t i = 0; i < material.uv_sets.size(); ++i) {
+    if (!uvs_[i])
+      warnings.warn(attributes.place(), "a textured mesh lacks its texture coordinates");
   }
   if (const Json colors = attributes["COLOR_0"]) {
     if (material.uses_palette) colors_ = attribute(document, colors, {"VEC3", "VEC4"});
@@ -88,8 +95,7 @@ Primitive::Primitive(const Document& document, const Json& json, const ImportedM
     const Json target = json["targets"].at(i);
     morph_targets_.push_back({static_cast<float>(pose.morph_weights[i]),
                               attribute(document, target["POSITION"], {"VEC3"}),
-                              attribute(document, target["NORMAL"], {"VEC3"}),
-                              attribute(document, target[uv_name], {"VEC2"})});
+                              attribute(document, target["NORMAL"], {"VEC3"}), uv_sets_of(target)});
   }
   if (skin_) find_influences(document);
 }
@@ -145,11 +151,13 @@ Mesh Primitive::read(uint32_t first, uint32_t count) const {
   const std::vector<uint32_t> ids = renumber(read_corners(first, count), mesh);
   mesh.positions = read_vectors<Vec3f>(positions_, ids);
   if (normals_) mesh.normals = read_vectors<Vec3f>(*normals_, ids, /*may_be_nan=*/true);
-  if (uvs_) mesh.uvs = read_vectors<Vec2f>(*uvs_, ids);
+  if (uvs_[0]) mesh.uvs = read_vectors<Vec2f>(*uvs_[0], ids);
+  if (uvs_[1]) mesh.second_uvs = read_vectors<Vec2f>(*uvs_[1], ids);
   for (const MorphTarget& target : morph_targets_) {
     displace(mesh.positions, target.positions, target.weight, ids);
     displace(mesh.normals, target.normals, target.weight, ids);
-    displace(mesh.uvs, target.uvs, target.weight, ids);
+    displace(mesh.uvs, target.uvs[0], target.weight, ids);
+    displace(mesh.second_uvs, target.uvs[1], target.weight, ids);
   }
   if (skin_) skin_->pose(mesh, ids, influences_);
   if (colors_) paint_from_palette(mesh, colors_->floats(ids), colors_->components());

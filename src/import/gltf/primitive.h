@@ -28,11 +28,13 @@ class Primitive {
  private:
   enum class Topology { kList, kStrip, kFan };
 
+  using UvSets = std::array<std::optional<Accessor>, 2>;
+
   struct MorphTarget {
     float weight;
     std::optional<Accessor> positions;
     std::optional<Accessor> normals;
-    std::optional<Accessor> uvs;
+    UvSets uvs;
   };
 
   static Topology topology_of(const Json& primitive);
@@ -49,7 +51,7 @@ class Primitive {
   Accessor positions_;
   std::optional<Accessor> indices_;
   std::optional<Accessor> normals_;
-  std::optional<Accessor> uvs_;
+  UvSets uvs_;
   std::optional<Accessor> colors_;
   std::vector<MorphTarget> morph_targets_;
   std::shared_ptr<const Skin> skin_;

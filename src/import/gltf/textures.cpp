@@ -35,7 +35,8 @@ UvTransform uv_transform(const Json& json) {
 
 bool is_color(TextureTarget target) {
   return target == TextureTarget::kBaseColor || target == TextureTarget::kEmission ||
-         target == TextureTarget::kSpecularColor || target == TextureTarget::kDiffuseTransmission;
+         target == TextureTarget::kSpecularColor || target == TextureTarget::kDiffuseTransmission ||
+         target == TextureTarget::kSheenColor;
 }
 
 ImageSource recoded(ImageSource source, const Textures::Recoding& recoding) {

@@ -102,7 +102,8 @@ bool MaterialLibrary::build_exactly(Statement& statement, Surface& surface) {
     surface.base_color = surface.specular_weight = surface.transmission_weight = kOne;
     surface.ior = ior(statement, "eta", 1.5f);
     surface.thin_walled = type == "thindielectric";
-    if (!surface.thin_walled) surface.roughness = roughness(statement, "");
+    if (!surface.thin_walled)
+      std::tie(surface.roughness, surface.anisotropy) = facets(statement, "");
   } else if (type == "diffusetransmission") {
     const Texture scale = Texture::constant(static_cast<float>(statement.number("scale", 1)));
     surface.base_color =
@@ -134,7 +135,7 @@ void MaterialLibrary::approximate(Statement& statement, Surface& surface) {
     }
     surface.base_color = albedo.value_or(Texture::constant(0.8f));
     surface.specular_weight = kOne;
-    surface.roughness = roughness(statement, "");
+    std::tie(surface.roughness, surface.anisotropy) = facets(statement, "");
     surface.ior = ior(statement, "eta", 1.33f);
   } else if (type == "hair") {
     statement.warn(context_, " is approximated by a diffuse surface with a gloss");
@@ -185,12 +186,12 @@ void MaterialLibrary::add_conductor(Statement& statement, Surface& surface,
     surface.base_color = *reflectance;
     surface.specular_color = kOne;
   }
-  surface.roughness = roughness(statement, prefix);
+  std::tie(surface.roughness, surface.anisotropy) = facets(statement, prefix);
 }
 
 void MaterialLibrary::add_coat(Statement& statement, Surface& surface, const std::string& prefix) {
   surface.coat_weight = kOne;
-  surface.coat_roughness = roughness(statement, prefix);
+  std::tie(surface.coat_roughness, surface.coat_anisotropy) = facets(statement, prefix);
   statement.accept({"g", "maxdepth", "nsamples"});
   const Texture thickness = textures_.get(statement, "thickness", TextureUse::kNumber, 0.01f);
   if (!is_black(color(statement, "albedo", 0).factor) || thickness.pattern) {
@@ -205,18 +206,32 @@ Texture MaterialLibrary::color(Statement& statement, std::string_view name, floa
 }
 
 // pbrt's roughness is the GGX alpha or, if it is remapped, the square of that.
-Texture MaterialLibrary::roughness(Statement& statement, const std::string& prefix) {
+std::pair<Texture, Texture> MaterialLibrary::facets(Statement& statement,
+                                                    const std::string& prefix) {
   const auto find = [&](const char* name) {
     return textures_.find(statement, prefix + name, TextureUse::kNumber);
   };
   const Texture both = find("roughness").value_or(Texture{});
   const Texture u = find("uroughness").value_or(both);
   const Texture v = find("vroughness").value_or(both);
-  if (u.hash() != v.hash()) statement.warn(context_, ": anisotropic roughness is averaged");
-  const Texture mean = blend(TextureUse::kNumber, u, v, Texture::constant(0.5f));
   const bool remapped = statement.flag("remaproughness", true);
-  const auto perceptual = [remapped](Rgb r, Rgb, Rgb) { return root(remapped ? root(r) : r); };
-  return combine(remapped ? "fourth root" : "root", TextureUse::kNumber, perceptual, mean);
+  const auto alpha = [remapped](Rgb r) { return remapped ? root(r) : r; };
+  const std::string kind = remapped ? "fourth root" : "root";
+  if (u.hash() == v.hash()) {
+    const auto perceptual = [alpha](Rgb r, Rgb, Rgb) { return root(alpha(r)); };
+    return {combine(kind, TextureUse::kNumber, perceptual, u), {}};
+  }
+  // These invert OpenPBR's mapping.
+  const auto perceptual = [alpha](Rgb a, Rgb b, Rgb) {
+    return root(root((alpha(a) * alpha(a) + alpha(b) * alpha(b)) * 0.5f));
+  };
+  const auto anisotropy = [alpha](Rgb a, Rgb b, Rgb) {
+    const float along = max(alpha(a).g, 0.0f);
+    const float across = max(alpha(b).g, 0.0f);
+    return Rgb::gray(along == across ? 0 : (along - across) / max(along, across));
+  };
+  return {combine(kind + " of two", TextureUse::kNumber, perceptual, u, v),
+          combine(kind + "'s anisotropy", TextureUse::kNumber, anisotropy, u, v)};
 }
 
 float MaterialLibrary::ior(Statement& statement, const std::string& name, float fallback) {

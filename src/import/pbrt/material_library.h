@@ -23,7 +23,8 @@ class MaterialLibrary {
                      float outer_ior);
   void add_coat(Statement& statement, Surface& surface, const std::string& prefix);
   Texture color(Statement& statement, std::string_view name, float fallback);
-  Texture roughness(Statement& statement, const std::string& prefix);
+  // The roughness and the anisotropy.
+  std::pair<Texture, Texture> facets(Statement& statement, const std::string& prefix);
   float ior(Statement& statement, const std::string& name, float fallback);
 
   const Context& context_;

@@ -101,6 +101,10 @@ std::shared_ptr<const Material> Surface::to_material(UdimSink& sink) const {
     parameters.*input.parameter = texture.number();
     bind(texture, input.target);
   }
+  material.extras.anisotropy = anisotropy.number();
+  bind(anisotropy, kAnisotropy);
+  material.extras.coat_anisotropy = coat_anisotropy.number();
+  bind(coat_anisotropy, kCoatAnisotropy);
   parameters.ior = ior;
   parameters.coat_ior = coat_ior;
   parameters.coat_absorption = coat_absorption;
@@ -138,12 +142,14 @@ Surface blend(const Surface& a, const Surface& b, const Texture& amount) {
   if (has_coat(a) != has_coat(b)) {
     const Surface& coated = has_coat(a) ? a : b;
     result.coat_roughness = coated.coat_roughness;
+    result.coat_anisotropy = coated.coat_anisotropy;
     result.coat_ior = coated.coat_ior;
     result.coat_absorption = coated.coat_absorption;
   }
   if (has_gloss(a) != has_gloss(b)) {
     const Surface& glossy = has_gloss(a) ? a : b;
     result.roughness = glossy.roughness;
+    result.anisotropy = glossy.anisotropy;
     result.ior = glossy.ior;
     result.thin_walled = glossy.thin_walled;
   }

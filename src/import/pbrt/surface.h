@@ -17,6 +17,8 @@ struct Surface {
   Texture diffuse_transmission;
   Texture coat_weight;
   Texture coat_roughness;
+  Texture anisotropy;  // These two are from -1 to 1.
+  Texture coat_anisotropy;
   float ior = 1.5f;
   float coat_ior = 1.5f;
   float coat_absorption = 0;

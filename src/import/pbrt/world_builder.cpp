@@ -60,7 +60,8 @@ bool is_huge(double radius, const ShapeSetting& setting) {
 }
 
 bool needs_uvs(const Material& material) {
-  return std::ranges::any_of(material.bindings, &TextureBinding::texture);
+  return std::ranges::any_of(material.bindings, &TextureBinding::texture) ||
+         material.extras.is_anisotropic();
 }
 
 }  // namespace

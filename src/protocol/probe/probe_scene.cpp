@@ -21,7 +21,7 @@ TexelImage noise(uint32_t width, uint32_t height, TexelFormat format) {
 }
 
 TextureBinding bind(Key key, TextureTarget target, uint8_t channel = 0, Wrap wrap = Wrap::kRepeat) {
-  return {key, {{0.9f, 0.2f}, {-0.1f, 0.8f}, {0.3f, 0.1f}}, 0.8f, target, channel, wrap, wrap};
+  return {key, {{0.9f, 0.2f}, {-0.1f, 0.8f}, {0.3f, 0.1f}}, 0.8f, target, channel, 0, wrap, wrap};
 }
 
 std::vector<Material> probe_materials() {

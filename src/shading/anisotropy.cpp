@@ -1,0 +1,114 @@
+#include "shading/anisotropy.h"
+
+#include "shading/table_axis.h"
+
+namespace ferry {
+namespace {
+
+// OpenPBR's greater alpha reaches the square root of two.
+constexpr float kMostAlpha = std::numbers::sqrt2_v<float>;
+
+// The view is given as it is once the surface is stretched to alpha = 1, because the albedo changes
+// slowly with that direction even where one alpha is a hundred times the other.
+class MirrorTable {
+ public:
+  MirrorTable() {
+    float* next = values_.data();
+    for (int x = 0; x < kAlphas; ++x) {
+      for (int y = 0; y < kAlphas; ++y) {
+        for (int azimuth = 0; azimuth < kAzimuths; ++azimuth) {
+          for (int c = 0; c < kCosines; c += kLaneCount, next += kLaneCount)
+            _mm256_storeu_ps(next, integrate(facets_at(x, y, azimuth, c)).native());
+        }
+      }
+    }
+  }
+
+  Floats operator()(const VisibleFacets& facets) const {
+    const WideVec3 view = facets.stretched_view();
+    const AxisInterval x = locate(axis_of_alpha(facets.alphas().x), kAlphas);
+    const AxisInterval y = locate(axis_of_alpha(facets.alphas().y), kAlphas);
+    const AxisInterval azimuth =
+        locate(abs(view.y) / max(abs(view.x) + abs(view.y), 1e-20f), kAzimuths);
+    const AxisInterval cosine = locate(view.z, kCosines);
+    const auto over_views = [&](Words alphas) {
+      return interpolate_along(azimuth, [&](Words a) {
+        return interpolate_along(cosine, [&](Words c) {
+          const Words index = (alphas * kAzimuths + a) * kCosines + c;
+          return gather([&](int lane) { return values_[index[lane]]; });
+        });
+      });
+    };
+    return interpolate_along(x, [&](Words i) {
+      return interpolate_along(y, [&](Words j) { return over_views(i * kAlphas + j); });
+    });
+  }
+
+ private:
+  static constexpr int kAlphas = 12;
+  static constexpr int kAzimuths = 6;
+  static constexpr int kCosines = 16;
+
+  static Floats axis_of_alpha(Floats alpha) { return sqrt(alpha / kMostAlpha); }
+
+  // The lanes are the cosines from `c` on.
+  static VisibleFacets facets_at(int x, int y, int azimuth, int c) {
+    const auto alpha_at = [](int index) {
+      return max(square(node(index, kAlphas)) * kMostAlpha, VisibleFacets::kLeastAlpha);
+    };
+    const Floats cosine = max(gather([&](int lane) { return node(c + lane, kCosines); }), 1e-4f);
+    const Vec3f heading =
+        normalize(Vec3f{1 - node(azimuth, kAzimuths), node(azimuth, kAzimuths), 0});
+    const Floats sine = safe_sqrt(1 - square(cosine));
+    const WideVec3 wo{sine * (heading.x / alpha_at(x)), sine * (heading.y / alpha_at(y)), cosine};
+    return {normalize(wo), std::sqrt(alpha_at(x) * alpha_at(y)),
+            std::sqrt(alpha_at(x) / alpha_at(y))};
+  }
+
+  // Over a Fibonacci lattice of visible normals, crowded toward the distribution's long tail.
+  static Floats integrate(const VisibleFacets& facets) {
+    constexpr int kPoints = 233;
+    constexpr int kStride = 144;
+    Floats sum = 0;
+    for (int i = 0; i < kPoints; ++i) {
+      const float from_tail = (static_cast<float>(i) + 0.5f) / kPoints;
+      const float turns = (static_cast<float>(i * kStride % kPoints) + 0.5f) / kPoints;
+      const WideVec3 wi = reflect(facets.wo(), facets.sample({1 - square(from_tail), turns}));
+      sum = sum + select(wi.z > 0, facets.unshadowed(wi), 0) * (2 * from_tail / kPoints);
+    }
+    return min(sum, 1);
+  }
+
+  std::array<float, size_t{kAlphas} * kAlphas * kAzimuths * kCosines> values_;
+};
+
+}  // namespace
+
+VisibleFacets anisotropic_facets(const WideVec3& wo, Floats roughness, Floats anisotropy,
+                                 Mask is_gltf) {
+  const Floats alpha = square(roughness);
+  const Floats ratio = 1 - abs(anisotropy);
+  const Floats greater = select(is_gltf, mix(alpha, Floats(1), square(anisotropy)),
+                                alpha * sqrt(2 / (1 + square(ratio))));
+  const Floats lesser = max(select(is_gltf, alpha, greater * ratio), VisibleFacets::kLeastAlpha);
+  const Mask differ = abs(anisotropy) > 0 && greater > lesser;
+  const Floats aspect = sqrt(select(anisotropy > 0, greater / lesser, lesser / greater));
+  return {wo, select(differ, max(sqrt(greater * lesser), lesser), alpha),
+          select(differ, aspect, 1)};
+}
+
+Floats roughness_in_view(const VisibleFacets& facets) {
+  // The added term makes the two alphas count alike for a viewer straight above.
+  const WideVec3& wo = facets.wo();
+  const Floats x = square(wo.x) + square(wo.z) / 2;
+  const Floats y = square(wo.y) + square(wo.z) / 2;
+  return min(sqrt(sqrt((x * square(facets.alphas().x) + y * square(facets.alphas().y)) / (x + y))),
+             1);
+}
+
+Floats anisotropic_mirror_albedo(const VisibleFacets& facets) {
+  static const MirrorTable kTable;
+  return kTable(facets);
+}
+
+}  // namespace ferry
