@@ -28,9 +28,13 @@ Floats uv_density(const WideVec3& u_gradient, const WideVec3& v_gradient);
 // Eight surfaces after their textures.
 struct TexturedSurfaces {
   PerLane<SurfaceParameters> parameters;
-  WideVec3 normal;  // For shading; outside.
-  Floats bulge;     // As in Surfaces.
-  Mask panes;       // Sheets of glass that were smooth until `regularize` made them rough.
+  WideVec3 normal;          // For shading; outside.
+  Floats bulge;             // As in Surfaces.
+  PerLane<Medium> media{};  // What lies inside each.
+  Mask bumped;              // A bump map or a normal map has changed `normal`.
+  Mask panes;               // Sheets of glass that were smooth until `regularize` made them rough.
+  std::optional<PerLane<SurfaceExtras>> extras;  // Nothing stands for the defaults.
+  WideVec3 tangent;                              // Only with `extras`: see `find_tangents`.
 };
 
 // Makes the lookups of eight hits together, and remembers them for any hit that lacks a page.
@@ -59,6 +63,8 @@ class Texturing {
     float footprint;  // In the mesh's texture coordinates; zero reads the finest level.
   };
 
+  void start_extras(Mask lanes, const Surfaces& surfaces, Floats width, Mask is_sharp,
+                    TexturedSurfaces& result);
   // Makes a read for each purpose that has none yet.
   void read_the_rest();
   TexelPatch decode(const TexelRead& read) const;

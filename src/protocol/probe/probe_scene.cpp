@@ -21,7 +21,7 @@ TexelImage noise(uint32_t width, uint32_t height, TexelFormat format) {
 }
 
 TextureBinding bind(Key key, TextureTarget target, uint8_t channel = 0, Wrap wrap = Wrap::kRepeat) {
-  return {key, {{0.9f, 0.2f}, {-0.1f, 0.8f}, {0.3f, 0.1f}}, 0.8f, target, channel, wrap, wrap};
+  return {key, {{0.9f, 0.2f}, {-0.1f, 0.8f}, {0.3f, 0.1f}}, 0.8f, target, channel, 0, wrap, wrap};
 }
 
 std::vector<Material> probe_materials() {
@@ -98,7 +98,11 @@ std::vector<Shot> probe_shots(const std::string& sky) {
   Shot plan = pinhole;
   plan.camera = {.position = {1, 9, 1}, .look_at = {}, .orthographic_height = 12};
   plan.filter = {PixelFilter::Shape::kBox, 0.5};
-  return {lens, pinhole, plan};
+  Shot misty = pinhole;
+  misty.camera.motion = {.position = {0.2, 0, 0}, .fov = 3};
+  misty.fog = {.density = 0.1, .color = Rgb::gray(0.9f), .anisotropy = 0.5f, .falloff = 2};
+  misty.materials = {{.name = "*", .transmission_color = Rgb{0.3f, 0.6f, 0.9f}}};
+  return {lens, pinhole, plan, misty};
 }
 
 // An octahedron. Every other one is smooth.
