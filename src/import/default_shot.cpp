@@ -60,6 +60,9 @@ void move_look_at_into_scene(CameraSettings& camera, const SceneDescription& sce
                                          : (double{inside.near} + inside.far) / 2;
   // Any nearer, and rounding would turn the camera.
   if (distance > 0x1p-24 * length(camera.position)) {
+    const Vec3d turn = camera.motion.look_at - camera.motion.position;
+    camera.motion.look_at =
+        camera.motion.position + turn * (distance / length(camera.look_at - camera.position));
     camera.look_at = camera.position + forward * distance;
   }
 }

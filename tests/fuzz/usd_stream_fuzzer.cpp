@@ -1,7 +1,7 @@
 // Any stream from the USD translator is refused, or can be baked and traced.
 //
-// A change to the stream's own bytes seldom gets past the sizes of its records. So an input may also
-// be a JSON list of headers, with each array in its place as {"f32": [...]}, "u32" or "f64".
+// A change to the stream's own bytes seldom gets past the sizes of its records. So an input may
+// also be a JSON list of headers, with each array in its place as {"f32": [...]}, "u32" or "f64".
 
 #include "base/system/file.h"
 #include "fuzz/fuzzer.h"
@@ -24,7 +24,8 @@ void move_to_body(json& value, const char* type, Bytes& body) {
     if constexpr (std::is_integral_v<T>) {
       put(body, std::abs(number) < 0x1p62 ? static_cast<T>(static_cast<int64_t>(number)) : T{});
     } else {
-      put(body, std::abs(number) > std::numeric_limits<T>::max() ? T{INFINITY} : static_cast<T>(number));
+      put(body,
+          std::abs(number) > std::numeric_limits<T>::max() ? T{INFINITY} : static_cast<T>(number));
     }
   }
   value = {{"offset", offset}, {"size", body.size() - offset}};

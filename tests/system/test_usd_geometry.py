@@ -64,6 +64,13 @@ class Geometry(UsdTest):
         self.assert_row(albedo, [RED] * 3)
         self.assert_row(albedo, [BLUE, RED, GREEN], y=1)
 
+    def test_display_colours_at_points_are_interpolated(self):
+        colors = f'color3f[] primvars:displayColor = {[RED, GREEN, BLUE, BLACK] * 2} (interpolation = "vertex")'
+        albedo = self.albedo(self.stage(strip("s", 0, colors)))
+        t = 0.5625  # How far across its cell the pixel is.
+        self.assert_row(albedo, [(1 - t, t, 0), (0, 1 - t, t), (0, 0, 1 - t)], tolerance=0.02)
+        self.assertEqual(self.warnings, [])
+
     def test_handedness_decides_the_side_that_emits_and_mirroring_does_not(self):
         left = 'uniform token orientation = "leftHanded"'
         mirror = 'float3 xformOp:scale = (-1, 1, 1)\nuniform token[] xformOpOrder = ["xformOp:scale"]'

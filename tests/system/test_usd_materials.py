@@ -1,7 +1,7 @@
 """UsdPreviewSurface and MaterialX, in a stage's own shaders and in .mtlx files."""
 
 import numpy
-from usd_stages import BLACK, BLUE, GREEN, RED, UsdTest, bound, cell, glowing, material, prim, shader, square
+from usd_stages import BINDS, BLACK, BLUE, GREEN, RED, UsdTest, at, bound, cell, glowing, material, prim, shader, square
 
 STANDARD, OPEN_PBR = "ND_standard_surface_surfaceshader", "ND_open_pbr_surface_surfaceshader"
 QUARTERS = [[(0, 0, 255), (255, 255, 255)], [(255, 0, 0), (0, 255, 0)]]  # Red is at the origin of uv.
@@ -154,6 +154,55 @@ class MaterialX(MaterialTest):
             for y in range(2):
                 self.assert_row(emission, [case[-1] for case in cases[8 * y : 8 * y + 8]], y, tolerance=0.02)
             self.assert_warned_once("/m15/y: ", "ND_noise2d_color3")
+
+    def test_images_with_different_mappings_and_uv_sets_are_stacked(self):
+        self.image("t.1001.exr", [[(1, 0.5, 0)]])
+        self.image("t.1002.exr", [[(0, 0.5, 1)]])
+        self.image("stripes.exr", [[(0.25, 0.25, 0.25), (0.5, 0.5, 0.5)]])
+        nodes = [
+            shader("tiles", "ND_image_color3", "asset file = @t.<UDIM>.exr@"),
+            shader("uv", "ND_geompropvalue_vector2", 'string geomprop = "detail"'),
+            shader("stripes", "ND_image_float", "asset file = @stripes.exr@", "float2 texcoord <- uv.out"),
+        ]
+        detail = f'texCoord2f[] primvars:detail = {[(0, 0), (2, 0), (2, 1), (0, 1)]} (interpolation = "vertex")'
+        tiles, stripes = numpy.repeat([(1, 0.5, 0), (0, 0.5, 1)], 2, 0), numpy.array([[0.25], [0.5]] * 2)
+        cases = {
+            ("multiply_color3FA", "color3f in1 <- tiles.out", "float in2 <- stripes.out"): tiles * stripes,
+            ("subtract_color3FA", "color3f in1 <- tiles.out", "float in2 <- stripes.out"): (tiles - stripes).clip(0),
+            ("mix_color3", "color3f bg <- tiles.out", f"color3f fg = {GREEN}", "float mix <- stripes.out"):
+                tiles + (GREEN - tiles) * stripes,
+        }
+        for (node, *inputs), expected in cases.items():
+            with self.subTest(node):
+                half = "float base = 0.5", "color3f base_color <- y.out"
+                look = material("m", STANDARD, *half, nodes=[*nodes, shader("y", f"ND_{node}", *inputs)])
+                albedo = self.albedo(self.stage(look, square("s", 0, 0, bound("/m"), detail, size=4, uv_size=2)))
+                self.assert_row(albedo, expected / 2)
+                self.assertEqual(self.warnings, [])
+
+    def test_sheen_anisotropy_and_absorption_are_what_a_shot_would_set(self):
+        metal = "float base_metalness = 1", "float metalness = 1", "float specular_roughness = 0.3"
+        glass = "float transmission_weight = 1", "float specular_roughness = 0"
+        cases = [
+            (STANDARD, [], ["float sheen = 0.5", f"color3f sheen_color = {RED}"], {"sheen_color": [0.5, 0, 0], "sheen_roughness": 0.3}),
+            (STANDARD, metal, ["float specular_anisotropy = 0.75", "float specular_rotation = 0.875"], {"anisotropy": 0.75, "anisotropy_rotation": 45}),
+            (OPEN_PBR, metal, ["float specular_roughness_anisotropy = 0.75", "float3 geometry_tangent = (1, 1, 0)"], {"anisotropy": 0.75, "anisotropy_rotation": 45}),
+            (OPEN_PBR, glass, [f"color3f transmission_color = {RED}", "float transmission_depth = 2"], {"transmission_color": RED, "transmission_depth": 2}),
+        ]
+        self.image("white.png", [[(255, 255, 255)]])
+        lights = [*SKY, {"type": "point", "position": [4, 2, 5], "intensity": 50}]
+        for surface, common, inputs, override in cases:
+            with self.subTest(inputs[0]):
+
+                def render(*more, **shot):
+                    white = ["color3f base_color <- map.rgb", *common, *more]  # So that the mesh keeps its uvs.
+                    look = material("m", surface, *white, nodes=[texture("white.png")])
+                    cube = prim("Cube", "cube", "double size = 3", at(4, 2), bound("/m"), metadata=BINDS)
+                    return self.render(self.stage(look, cube), lights=lights, **shot).rgb
+
+                found = render(*inputs)
+                numpy.testing.assert_allclose(found, render(materials=[{"name": "/m", **override}]), rtol=1e-3)
+                self.assertGreater(abs(found - render()).max(), 0.005)
 
     def test_a_referenced_file_is_composed_and_can_be_overridden(self):
         self.image("library/maps/q.png", QUARTERS)

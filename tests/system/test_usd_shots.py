@@ -45,6 +45,11 @@ class Lights(UsdTest):
         cone = prim("SphereLight", "spot", ABOVE, point, "float inputs:shaping:cone:angle = 8")
         self.assert_row(self.render(self.stage(*WALL, cone))["R"] * math.pi, [1, 0.985, 0])
 
+    def test_an_ies_profile_points_along_minus_z(self):
+        self.write("lamp.ies", "IESNA:LM-63-2002\nTILT=NONE\n1 -1 1 3 1 1 2 0 0 0\n1 1 9\n0 90 180\n0\n3 0 0\n")
+        lamp = inputs(intensity=400, radius=0.01, normalize=1), "asset inputs:shaping:ies:file = @lamp.ies@"
+        self.assertAlmostEqual(self.irradiance("SphereLight", ABOVE, *lamp), 3, delta=0.05)
+
     def test_a_dome_has_plus_z_in_the_middle_and_plus_x_to_the_left(self):
         self.image("sky.exr", [[BLACK, RED, RED, BLUE, BLUE, GREEN, GREEN, BLACK]])
 
@@ -107,6 +112,13 @@ class Cameras(UsdTest):
         self.ferry("render", stage, "--spp", 1, "-o", "plain.exr")
         self.ferry("render", stage, "--spp", 1, "-o", "again.exr", "--shot", self.write("shot.json", json.dumps(shot)))
         self.ferry("diff", "plain.exr", "again.exr")
+
+    def test_a_moving_camera_is_blurred_over_its_shutter(self):
+        slide = "double3 xformOp:translate.timeSamples = {0: (0, 0, 9), 2: (4, 0, 9)}"
+        shutter = 'double shutter:open = -0.25\ndouble shutter:close = 0.25\nuniform token[] xformOpOrder = ["xformOp:translate"]'
+        camera = self.shot(self.layer("pan.usda", *WALL, prim("Camera", "c", slide, shutter)), "--time", 1)["camera"]
+        self.assertEqual(camera["position"], [1.5, 0, 9])
+        self.assertEqual((camera["motion"]["position"], camera["motion"]["look_at"]), ([1, 0, 0], [1, 0, 0]))
 
     def test_a_stage_with_no_camera_is_seen_upright(self):
         for axis, up in {"Y": [0, 1, 0], "Z": [0, 0, 1]}.items():

@@ -63,7 +63,8 @@ void check_faces(const Cage& cage) {
   check_finite("a point", cage.points);
   check_finite("a texture coordinate", cage.uvs.values);
   check_attribute(cage, "texture coordinate", cage.uvs);
-  check_attribute(cage, "colour", cage.colors);
+  check_finite("a second texture coordinate", cage.second_uvs.values);
+  check_attribute(cage, "second texture coordinate", cage.second_uvs);
   FERRY_ASSERT(!cage.parts.empty());
   if (cage.face_parts.empty()) return;
   check_count("faces' materials", cage.face_parts.size(), cage.face_sizes.size());

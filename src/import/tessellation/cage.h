@@ -18,7 +18,6 @@ struct CornerValues {
 struct CagePart {
   std::shared_ptr<const Material> material;
   std::optional<Displacement> displacement;
-  bool uses_palette = false;  // The cage's colours take the place of its uvs: see vertex_colors.h.
 };
 
 // A mesh of polygons, which may be the control cage of a subdivision surface. The fields mean what
@@ -56,7 +55,7 @@ struct Cage {
   std::vector<float> corner_sharpness;
 
   CornerValues<Vec2f> uvs;
-  CornerValues<Rgb> colors;
+  CornerValues<Vec2f> second_uvs;
   CornerValues<Vec3f> normals;  // Only for Scheme::kNone, which is faceted without them.
 
   std::vector<CagePart> parts;

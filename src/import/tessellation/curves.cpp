@@ -122,7 +122,7 @@ class Sweep {
     double radius = max(0.0f, strand_.value(curves_.widths, span, t, 1.0f)) / 2.0;
     // A prism is as wide as a cylinder, on average over all views, if their perimeters are equal.
     if (is_tube_) radius *= std::numbers::pi / sides_ / elementary::sin_cos_turns(0.5 / sides_).sin;
-    const Rgb color = strand_.value(curves_.colors, span, t, {});
+    const Vec2f second_uv = strand_.value(curves_.second_uvs, span, t, {});
     const float u =
         to_float((static_cast<double>(span) + t) / static_cast<double>(strand_.spans()));
     Ring ring;
@@ -132,7 +132,7 @@ class Sweep {
       const Vec3d normal = frame_->to_world({cosine, sine, 0});
       const Vec3d outward = is_tube_ ? normal : frame_->bitangent * (2 * v - 1);
       ring.push_back({to_float(center + outward * radius), to_float(normal),
-                      strand_.value(curves_.uvs, span, t, {u, to_float(v)}), color});
+                      strand_.value(curves_.uvs, span, t, {u, to_float(v)}), second_uv});
     }
     return ring;
   }
@@ -202,14 +202,14 @@ void tessellate(const Curves& curves, const MeshOutput& output) {
   check_values("widths", curves.widths, end);
   check_values("normals", curves.normals, end);
   check_values("texture coordinates", curves.uvs, end);
-  check_values("colours", curves.colors, end);
+  check_values("second texture coordinates", curves.second_uvs, end);
 
   for_each_batch(curves.counts.size(), kCurvesPerBatch, SIZE_MAX, [&](size_t first, size_t last) {
     RunBuilder builder({.material = curves.material,
                         .object = curves.object,
                         .has_normals = true,
                         .has_uvs = true,
-                        .uses_palette = !curves.colors.values.empty()},
+                        .has_second_uvs = !curves.second_uvs.values.empty()},
                        output);
     Strand strand = batch_starts[first / kCurvesPerBatch];
     for (size_t i = first; i < last; ++i, strand = strand.next()) {

@@ -26,7 +26,7 @@ struct Curves {
   Values<float> widths;   // Without them, the width is one.
   Values<Vec3f> normals;  // With them the curves are ribbons, and without them tubes.
   Values<Vec2f> uvs;      // Without them, u runs along each curve and v across it.
-  Values<Rgb> colors;     // If there are any, they take the place of the uvs: see vertex_colors.h.
+  Values<Vec2f> second_uvs;
 
   std::shared_ptr<const Material> material;
   std::string object;

@@ -230,7 +230,7 @@ class Dicer {
       const PatchPoint point = patch(places[index]);
       return RunBuilder::Vertex{
           index < border.size() ? border[index] : displaced(point, part, heights),
-          to_float(displaced_normal(point, part, heights)), point.uv, point.color};
+          to_float(displaced_normal(point, part, heights)), point.uv, point.second_uv};
     });
   }
 

@@ -26,7 +26,7 @@ void build_faces(const Cage& cage, std::span<const uint32_t> faces, bool has_nor
                         .object = cage.object,
                         .has_normals = has_normals,
                         .has_uvs = !cage.uvs.values.empty(),
-                        .uses_palette = part.uses_palette,
+                        .has_second_uvs = !cage.second_uvs.values.empty(),
                         .is_reversed = cage.left_handed},
                        output);
     for (; next < faces.size() && &cage.part_of(faces[next]) == &part; ++next) {

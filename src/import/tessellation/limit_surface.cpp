@@ -150,7 +150,7 @@ class LimitSurface final : public PatchSource {
   LimitSurface(const Cage& cage, uint64_t cache_bytes)
       : cage_(cage),
         uvs_(weld(cage, cage.uvs)),
-        colors_(weld(cage, cage.colors)),
+        second_uvs_(weld(cage, cage.second_uvs)),
         topology_(make_topology()),
         cache_(cache_bytes),
         factory_(*topology_, bfr::SurfaceFactory::Options().SetExternalCache(&cache_)),
@@ -176,21 +176,20 @@ class LimitSurface final : public PatchSource {
       return {of_corners, welded.values};
     };
     Interpolant uvs = interpolant(cage_.uvs, uvs_);
-    Interpolant colors = interpolant(cage_.colors, colors_);
-    return
-        [points = Interpolant(of_points, cage_.points), uvs = std::move(uvs),
-         colors = std::move(colors), outward = cage_.left_handed ? -1.0 : 1.0](PatchPlace place) {
-          const auto flat = [](Vec3d v) { return Vec2f{to_float(v.x), to_float(v.y)}; };
-          const auto [position, du, dv] = points.at(place);
-          const auto [uv, uv_du, uv_dv] = uvs.at(place);
-          const Vec3f color = to_float(colors.at(place)[0]);
-          return PatchPoint{.position = position,
-                            .tangents = {du, dv},
-                            .normal = normalize_or(cross(du, dv), {}) * outward,
-                            .uv = flat(uv),
-                            .uv_tangents = {flat(uv_du), flat(uv_dv)},
-                            .color = {color.x, color.y, color.z}};
-        };
+    Interpolant second_uvs = interpolant(cage_.second_uvs, second_uvs_);
+    return [points = Interpolant(of_points, cage_.points), uvs = std::move(uvs),
+            second_uvs = std::move(second_uvs),
+            outward = cage_.left_handed ? -1.0 : 1.0](PatchPlace place) {
+      const auto flat = [](Vec3d v) { return Vec2f{to_float(v.x), to_float(v.y)}; };
+      const auto [position, du, dv] = points.at(place);
+      const auto [uv, uv_du, uv_dv] = uvs.at(place);
+      return PatchPoint{.position = position,
+                        .tangents = {du, dv},
+                        .normal = normalize_or(cross(du, dv), {}) * outward,
+                        .uv = flat(uv),
+                        .uv_tangents = {flat(uv_du), flat(uv_dv)},
+                        .second_uv = flat(second_uvs.at(place)[0])};
+    };
   }
 
  private:
@@ -203,7 +202,7 @@ class LimitSurface final : public PatchSource {
       channels.back().valueIndices = as_ints(welded.indices);
     };
     add_channel(uvs_);
-    add_channel(colors_);
+    add_channel(second_uvs_);
 
     far::TopologyDescriptor mesh;
     mesh.numVertices = static_cast<int>(cage_.points.size());
@@ -226,7 +225,7 @@ class LimitSurface final : public PatchSource {
 
   const Cage& cage_;
   const CornerValues<Vec2f> uvs_;
-  const CornerValues<Rgb> colors_;
+  const CornerValues<Vec2f> second_uvs_;
   const std::unique_ptr<far::TopologyRefiner> topology_;
   BoundedCache cache_;
   const bfr::RefinerSurfaceFactory<> factory_;

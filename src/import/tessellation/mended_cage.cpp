@@ -12,7 +12,7 @@ namespace {
 
 Cage without_faces(Cage cage) {
   for (auto* list : {&cage.face_sizes, &cage.face_points, &cage.face_parts, &cage.holes,
-                     &cage.uvs.indices, &cage.colors.indices, &cage.normals.indices}) {
+                     &cage.uvs.indices, &cage.second_uvs.indices, &cage.normals.indices}) {
     list->clear();
   }
   return cage;
@@ -28,7 +28,7 @@ void copy_face(const Cage& from, uint32_t face, std::span<const uint32_t> corner
   };
   copy(from.face_points, to.face_points);
   copy(from.uvs.indices, to.uvs.indices);
-  copy(from.colors.indices, to.colors.indices);
+  copy(from.second_uvs.indices, to.second_uvs.indices);
   if (from.scheme == Cage::Scheme::kNone) copy(from.normals.indices, to.normals.indices);
 }
 
@@ -149,7 +149,7 @@ Cage welded_triangles(const Cage& cage) {
       attribute.indices = result.face_points;
   };
   index_by_corner(result.uvs);
-  index_by_corner(result.colors);
+  index_by_corner(result.second_uvs);
   index_by_corner(result.normals);
   const std::vector<uint32_t> welded = first_alike(cage.points);
   for (uint32_t& point : result.face_points) point = welded[point];

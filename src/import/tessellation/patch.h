@@ -13,7 +13,7 @@ struct PatchPoint {
   Vec3d normal;                   // Outward and of unit length, or zero where there is none.
   Vec2f uv;
   std::array<Vec2f, 2> uv_tangents;
-  Rgb color;
+  Vec2f second_uv;
 };
 
 // The undisplaced surface over one face.

@@ -22,7 +22,7 @@ class FlatSurface final : public PatchSource {
       corners[i] = {.position = to_double(cage_.points[cage_.face_points[corner]]),
                     .normal = normalize_or(to_double(cage_.at_corner(cage_.normals, corner)), {}),
                     .uv = cage_.at_corner(cage_.uvs, corner),
-                    .color = cage_.at_corner(cage_.colors, corner)};
+                    .second_uv = cage_.at_corner(cage_.second_uvs, corner)};
     }
     return [corners, outward = cage_.left_handed ? -1.0 : 1.0](PatchPlace place) {
       const auto& [a, b, c] = corners;
@@ -36,7 +36,8 @@ class FlatSurface final : public PatchSource {
           .normal = normalize_or(a.normal * (1 - u - v) + b.normal * u + c.normal * v, facet),
           .uv = a.uv + (b.uv - a.uv) * to_float(u) + (c.uv - a.uv) * to_float(v),
           .uv_tangents = {b.uv - a.uv, c.uv - a.uv},
-          .color = a.color * to_float(1 - u - v) + b.color * to_float(u) + c.color * to_float(v)};
+          .second_uv = a.second_uv * to_float(1 - u - v) + b.second_uv * to_float(u) +
+                       c.second_uv * to_float(v)};
     };
   }
 
@@ -65,7 +66,7 @@ void output_polygons(const Cage& cage, const MeshOutput& output) {
     builder.add(triangles_of(cage, first, size), size, [&](uint32_t i) {
       return RunBuilder::Vertex{
           cage.points[cage.face_points[first + i]], cage.at_corner(cage.normals, first + i),
-          cage.at_corner(cage.uvs, first + i), cage.at_corner(cage.colors, first + i)};
+          cage.at_corner(cage.uvs, first + i), cage.at_corner(cage.second_uvs, first + i)};
     });
   };
   for_each_batch(faces.drawn.size(), kFacesPerBatch, SIZE_MAX, [&](size_t first, size_t end) {

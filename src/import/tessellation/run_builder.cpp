@@ -6,8 +6,6 @@
 #include <atomic>
 #include <utility>
 
-#include "import/vertex_colors.h"
-
 namespace ferry {
 namespace {
 
@@ -23,15 +21,12 @@ void RunBuilder::add(std::span<const Triangle> triangles, size_t count,
     for (uint32_t& corner : triangle) {
       uint32_t& place = places_in_run_[corner];
       if (place == kAbsent) {
-        const auto [position, normal, uv, color] = vertex_at(corner);
+        const auto [position, normal, uv, second_uv] = vertex_at(corner);
         place = run_.positions.size();
         run_.positions.push_back(position);
         if (style_.has_normals) run_.normals.push_back(normal);
-        if (style_.uses_palette) {
-          colors_.insert(colors_.end(), {color.r, color.g, color.b});
-        } else if (style_.has_uvs) {
-          run_.uvs.push_back(uv);
-        }
+        if (style_.has_uvs) run_.uvs.push_back(uv);
+        if (style_.has_second_uvs) run_.second_uvs.push_back(second_uv);
       }
       corner = place;
     }
@@ -45,8 +40,6 @@ void RunBuilder::add(std::span<const Triangle> triangles, size_t count,
 
 void RunBuilder::flush() {
   if (run_.triangles.empty()) return;
-  if (style_.uses_palette) paint_from_palette(run_, colors_, 3);
-  colors_.clear();
   run_.material = style_.material;
   run_.object = style_.object;
   output_(std::exchange(run_, {}));

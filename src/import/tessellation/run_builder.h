@@ -18,7 +18,7 @@ class RunBuilder {
     Vec3f position;
     Vec3f normal;
     Vec2f uv;
-    Rgb color;
+    Vec2f second_uv;
   };
 
   struct Style {
@@ -26,8 +26,8 @@ class RunBuilder {
     std::string_view object;
     bool has_normals = false;
     bool has_uvs = false;
-    bool uses_palette = false;  // The colours take the place of the uvs: see vertex_colors.h.
-    bool is_reversed = false;   // The triangles come clockwise.
+    bool has_second_uvs = false;
+    bool is_reversed = false;  // The triangles come clockwise.
   };
 
   RunBuilder(Style style, const MeshOutput& output) : style_(std::move(style)), output_(output) {}
@@ -42,7 +42,6 @@ class RunBuilder {
   const Style style_;
   const MeshOutput& output_;
   Mesh run_;
-  std::vector<float> colors_;
   std::vector<uint32_t> places_in_run_;
 };
 

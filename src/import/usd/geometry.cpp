@@ -60,7 +60,7 @@ Cage read_cage(const Record& record, const Materials& materials) {
   cage.face_points = record.array<uint32_t>(fields["face_points"]);
   cage.holes = record.array<uint32_t>(fields["holes"]);
   cage.uvs = corner_values<Vec2f>(record, fields["uvs"]);
-  cage.colors = corner_values<Rgb>(record, fields["colors"]);
+  cage.second_uvs = corner_values<Vec2f>(record, fields["second_uvs"]);
   cage.normals = corner_values<Vec3f>(record, fields["normals"]);
   for (const Json& key : fields["materials"].elements()) cage.parts.push_back(materials.find(key));
   if (cage.parts.empty()) fields["materials"].fail("is empty");
@@ -85,7 +85,7 @@ Curves read_curves(const Record& record, const Materials& materials) {
       .widths = curve_values<float>(record, fields["widths"]),
       .normals = curve_values<Vec3f>(record, fields["normals"]),
       .uvs = curve_values<Vec2f>(record, fields["uvs"]),
-      .colors = curve_values<Rgb>(record, fields["colors"]),
+      .second_uvs = curve_values<Vec2f>(record, fields["second_uvs"]),
       .material = materials.find(fields["materials"].at(0)).material,
       .object = object_of(fields)};
 }

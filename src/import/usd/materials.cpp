@@ -1,12 +1,9 @@
 #include "import/usd/materials.h"
 
-#include "import/vertex_colors.h"
-
 namespace ferry::usd {
 namespace {
 
 using enum TextureTarget;
-using P = SurfaceParameters;
 
 constexpr float kMaxEmission = 1e24f;
 constexpr float kMaxIor = 100;
@@ -14,19 +11,31 @@ constexpr float kMaxIor = 100;
 template <typename T>
 struct Parameter {
   std::string_view name;
-  T P::*member;
+  T& value;
   TextureTarget target;
 };
 
-constexpr Parameter<Rgb> kColors[] = {{"base_color", &P::base_color, kBaseColor},
-                                      {"specular_color", &P::specular_color, kSpecularColor}};
-constexpr Parameter<float> kWeights[] = {
-    {"metalness", &P::metalness, kMetalness},
-    {"roughness", &P::roughness, kRoughness},
-    {"specular_weight", &P::specular_weight, kSpecularWeight},
-    {"transmission_weight", &P::transmission_weight, kTransmissionWeight},
-    {"coat_weight", &P::coat_weight, kCoatWeight},
-    {"coat_roughness", &P::coat_roughness, kCoatRoughness}};
+std::vector<Parameter<Rgb>> colors_of(Material& material) {
+  return {{"base_color", material.parameters.base_color, kBaseColor},
+          {"specular_color", material.parameters.specular_color, kSpecularColor},
+          {"coat_color", material.extras.coat_color, kCoatColor},
+          {"sheen_color", material.extras.sheen_color, kSheenColor}};
+}
+
+std::vector<Parameter<float>> weights_of(Material& material) {
+  SurfaceParameters& surface = material.parameters;
+  SurfaceExtras& extras = material.extras;
+  return {{"metalness", surface.metalness, kMetalness},
+          {"roughness", surface.roughness, kRoughness},
+          {"specular_weight", surface.specular_weight, kSpecularWeight},
+          {"transmission_weight", surface.transmission_weight, kTransmissionWeight},
+          {"coat_weight", surface.coat_weight, kCoatWeight},
+          {"coat_roughness", surface.coat_roughness, kCoatRoughness},
+          {"sheen_roughness", extras.sheen_roughness, kSheenRoughness},
+          {"anisotropy", extras.anisotropy, kAnisotropy},
+          {"coat_anisotropy", extras.coat_anisotropy, kCoatAnisotropy},
+          {"anisotropy_rotation", extras.anisotropy_rotation, kAnisotropyRotation}};
+}
 
 void read_constants(const Json& fields, SurfaceParameters& surface) {
   const auto number = [&](std::string_view name, float fallback, float least, float most) {
@@ -45,31 +54,26 @@ void read_constants(const Json& fields, SurfaceParameters& surface) {
 
 void Materials::add(const Record& record) {
   const Json fields = record.fields();
+  const Json inputs = fields["inputs"];
   Material material{fields["name"].text()};
-  SurfaceParameters& surface = material.parameters;
-  for (const auto& [name, member, target] : kColors) {
-    surface.*member =
-        saturate(bind(record, name, target, TextureUse::kColor, surface.*member, material));
+  for (const auto& [name, value, target] : colors_of(material))
+    value = saturate(bind(inputs[name], target, TextureUse::kColor, value, material));
+  for (const auto& [name, value, target] : weights_of(material))
+    value = saturate(bind(inputs[name], target, TextureUse::kNumber, Rgb::gray(value), material)).r;
+  const Rgb emission = bind(inputs["emission"], kEmission, TextureUse::kColor, {}, material);
+  for (int i = 0; i < 3; ++i)
+    material.parameters.emission[i] = clamp(emission[i], 0.0f, kMaxEmission);
+  bind(inputs["normal"], kNormal, TextureUse::kCoverage, {}, material);
+  bind_cut_out(inputs["alpha"], material);
+  read_constants(fields, material.parameters);
+  if (fields["has_vertex_colors"].boolean_or(false)) {
+    for (const Layer& layer : vertex_color_layers()) bind(layer, kBaseColor, material);
   }
-  for (const auto& [name, member, target] : kWeights) {
-    const Rgb fallback = Rgb::gray(surface.*member);
-    surface.*member =
-        saturate(bind(record, name, target, TextureUse::kNumber, fallback, material)).r;
-  }
-  const Rgb emission = bind(record, "emission", kEmission, TextureUse::kColor, {}, material);
-  for (int i = 0; i < 3; ++i) surface.emission[i] = clamp(emission[i], 0.0f, kMaxEmission);
-  bind(record, "normal", kNormal, TextureUse::kCoverage, {}, material);
-  bind_cut_out(record, material);
-  read_constants(fields, surface);
 
-  const bool uses_palette = fields["uses_palette"].boolean_or(false);
-  if (uses_palette) {
-    const ImageSource palette = palette_image();
-    sink_.add_texture(palette);
-    material.bindings.push_back({.texture = palette.key, .target = kBaseColor});
-  }
+  if (std::ranges::all_of(material.maths, [](const TextureMath& m) { return m == TextureMath{}; }))
+    material.maths.clear();
   materials_[fields["key"].text()] = {std::make_shared<const Material>(std::move(material)),
-                                      read_displacement(record), uses_palette};
+                                      read_displacement(inputs["displacement"])};
 }
 
 const CagePart& Materials::find(const Json& key) const {
@@ -78,37 +82,43 @@ const CagePart& Materials::find(const Json& key) const {
   return found->second;
 }
 
-Rgb Materials::bind(const Record& record, std::string_view name, TextureTarget target,
-                    TextureUse use, Rgb fallback, Material& material) {
-  const Json json = record.fields()["inputs"][name];
-  if (!json) return fallback;
-  const auto [texture, binding] = textures_.read(json, use, record.place());
-  if (texture.pattern) {
-    add_images(*texture.pattern, &SceneSink::add_texture, sink_);
-    material.bindings.emplace_back(binding).target = target;
+Rgb Materials::bind(const Json& input, TextureTarget target, TextureUse use, Rgb fallback,
+                    Material& material) {
+  if (!input) return fallback;
+  for (const Json& layer : input["layers"].elements())
+    bind(textures_.read(layer, use), target, material);
+  return rgb_of(input["factor"]);
+}
+
+void Materials::bind(const Layer& layer, TextureTarget target, Material& material) {
+  add_images(*layer.pattern, target == kAlpha ? &SceneSink::add_mask : &SceneSink::add_texture,
+             sink_);
+  material.bindings.emplace_back(layer.binding).target = layer.is_mix_weight ? kMixWeight : target;
+  material.maths.push_back(layer.math);
+}
+
+void Materials::bind_cut_out(const Json& input, Material& material) {
+  const size_t others = material.bindings.size();
+  const float presence =
+      saturate(bind(input, kAlpha, TextureUse::kCoverage, Rgb::gray(1), material)).r;
+  if (presence == 1) return;
+  if (material.bindings.size() == others) {
+    material.bindings.push_back({.target = kAlpha});
+    material.maths.emplace_back();
   }
-  return texture.factor;
+  material.bindings.back().strength = presence;
 }
 
-void Materials::bind_cut_out(const Record& record, Material& material) {
-  const Json json = record.fields()["inputs"]["alpha"];
-  if (!json) return;
-  auto [texture, binding] = textures_.read(json, TextureUse::kCoverage, record.place());
-  binding.target = kAlpha;
-  binding.strength = saturate(texture.factor).r;
-  if (texture.pattern) add_images(*texture.pattern, &SceneSink::add_mask, sink_);
-  if (texture.pattern || binding.strength < 1) material.bindings.push_back(binding);
-}
-
-std::optional<Displacement> Materials::read_displacement(const Record& record) {
-  const Json json = record.fields()["inputs"]["displacement"];
-  if (!json) return std::nullopt;
-  const auto [texture, binding] = textures_.read(json, TextureUse::kNumber, record.place());
-  if (!texture.pattern)
-    return Displacement{.image = udim_gap(1, record.place(), {}), .offset = texture.factor.r};
-  Displacement displacement{.image = texture.pattern->source, .binding = binding};
-  for (const auto& [number, tile] : texture.pattern->tiles)
-    displacement.tiles[number] = tile->source;
+std::optional<Displacement> Materials::read_displacement(const Json& input) {
+  if (!input) return std::nullopt;
+  const Json json = input["layers"].at(0);
+  if (!json) {
+    return Displacement{.image = udim_gap(1, "a constant height", {}),
+                        .offset = rgb_of(input["factor"]).r};
+  }
+  const Layer layer = textures_.read(json, TextureUse::kNumber);
+  Displacement displacement{.image = layer.pattern->source, .binding = layer.binding};
+  for (const auto& [number, tile] : layer.pattern->tiles) displacement.tiles[number] = tile->source;
   return displacement;
 }
 

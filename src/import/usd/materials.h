@@ -8,18 +8,19 @@ namespace ferry::usd {
 // The materials of a stream. Their images go to the sink as they arrive.
 class Materials {
  public:
-  Materials(UdimSink& sink, Warnings& warnings) : sink_(sink), textures_(warnings) {}
+  explicit Materials(UdimSink& sink) : sink_(sink) {}
 
   void add(const Record& record);
   // The material that a record's field names. Throws BadInput if it has not arrived.
   const CagePart& find(const Json& key) const;
 
  private:
-  // Returns the factor, and binds the image if there is one.
-  Rgb bind(const Record& record, std::string_view name, TextureTarget target, TextureUse use,
-           Rgb fallback, Material& material);
-  void bind_cut_out(const Record& record, Material& material);
-  std::optional<Displacement> read_displacement(const Record& record);
+  // Binds the input's layers, and returns the factor that they start from.
+  Rgb bind(const Json& input, TextureTarget target, TextureUse use, Rgb fallback,
+           Material& material);
+  void bind(const Layer& layer, TextureTarget target, Material& material);
+  void bind_cut_out(const Json& input, Material& material);
+  std::optional<Displacement> read_displacement(const Json& input);
 
   UdimSink& sink_;
   Textures textures_;

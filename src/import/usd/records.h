@@ -14,7 +14,7 @@
 // body.
 //
 //   kind        what it holds                                                    read by
-//   material    a `key`, and `inputs` that are each a factor and a texture       materials.h
+//   material    a `key`, and `inputs` that are each a factor and textures        materials.h
 //   mesh        USD's own arrays, for the prototype `into` or else the world     geometry.h
 //   curves      likewise                                                         geometry.h
 //   instances   `transforms` of a `prototype`, for the prototype `into` or else  prototypes.h

@@ -44,7 +44,7 @@ class StreamReader {
       : work_memory_(memory / 2),
         sink_(sink),
         warnings_(warnings),
-        materials_(sink_, warnings),
+        materials_(sink_),
         prototypes_(sink, memory / 6),
         tasks_(kMostTasks) {}
 

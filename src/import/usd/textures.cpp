@@ -6,7 +6,7 @@
 namespace ferry::usd {
 namespace {
 
-constexpr size_t kMaxImagesOfAnInput = 16;
+constexpr size_t kMaxImagesOfALayer = 16;
 constexpr uint64_t kLastUdim = 9999;
 
 Wrap wrap_of(const Json& mode) {
@@ -24,12 +24,38 @@ UvTransform transform_of(const Json& json) {
   return {kFlipV.vector(column(0)), kFlipV.vector(column(1)), kFlipV.point(column(2))};
 }
 
-Rgb rgb_of(const Json& json) {
-  const auto at = [&](size_t index) { return static_cast<float>(json.at(index).number()); };
-  return {at(0), at(1), at(2)};
+// Each texel has its own place in the image as its colour, so that a lookup gives back its uv.
+Layer ramp(uint8_t uv_set) {
+  constexpr uint32_t kSide = 256;
+  const auto load = [uv_set] {
+    TexelImage image{kSide, kSide, TexelFormat::kLinear8};
+    for (uint32_t y = 0; y < kSide; ++y) {
+      for (uint32_t x = 0; x < kSide; ++x)
+        image.texels.push_back(uv_set == 0 ? 0xffff0000 | y << 8 | x : 0xff00ffff | x << 16);
+    }
+    return image;
+  };
+  constexpr uint64_t kTexels = uint64_t{kSide} * kSide;
+  const ImageSource source{hash_of(hash_text("ramp"), uv_set) | 1, "a ramp for vertex colours",
+                           sizeof(uint32_t) * kTexels, load, kTexels};
+  constexpr float kTexel = 1.0f / kSide;
+  const Texture texture{Rgb::gray(1),
+                        std::make_shared<Pattern>(Pattern{source, kSide, kSide}),
+                        {{1 - kTexel, 0}, {0, 1 - kTexel}, {kTexel / 2, kTexel / 2}},
+                        Wrap::kClamp};
+  Layer layer{texture.pattern, texture.binding({})};
+  layer.binding.uv_set = uv_set;
+  return layer;
 }
 
 }  // namespace
+
+Rgb rgb_of(const Json& numbers) {
+  const auto at = [&](size_t index) { return static_cast<float>(numbers.at(index).number()); };
+  return {at(0), at(1), at(2)};
+}
+
+std::array<Layer, 2> vertex_color_layers() { return {ramp(0), ramp(1)}; }
 
 ByteSource open_file(const Json& file) {
   const ByteSource whole = ByteSource::of_file(file["path"].text());
@@ -37,33 +63,34 @@ ByteSource open_file(const Json& file) {
   return whole.slice(file["offset"].integer(), file["size"].integer(), file["name"].text());
 }
 
-Input Textures::read(const Json& input, TextureUse use, const std::string& place) {
-  const Json images = input["images"];
-  Input result{{rgb_of(input["factor"])}};
-  if (images.size() == 0) return result;
-  if (images.size() > kMaxImagesOfAnInput)
-    images.fail("one input may be made from {} images at most", kMaxImagesOfAnInput);
-
+Layer Textures::read(const Json& json, TextureUse use) {
+  const Json images = json["images"];
+  if (images.size() == 0 || images.size() > kMaxImagesOfALayer)
+    images.fail("must have from 1 to {} items", kMaxImagesOfALayer);
   std::vector<Texture> sources;
   for (const Json& image : images.elements()) sources.push_back(read_image(image));
   Texture texture = sources[0];
-  if (const Json steps = input["steps"]) {
+  if (const Json steps = json["steps"]) {
     const TexelProgram program(steps, sources.size());
     texture = combine(fmt::format("{:x}", program.hash()), use, program, sources);
   }
-  texture.factor = result.texture.factor;
 
-  TextureBinding binding = texture.binding({});
-  binding.channel = min<uint64_t>(input["channel"].integer_or(0), 3);
-  binding.strength = static_cast<float>(input["strength"].number_or(1));
-  if (aligned(sources)) {
-    binding.wrap_v = wrap_of(images.at(0)["wraps"].at(1));
-  } else {
-    warnings_.warn(place,
-                   "arithmetic on images with different mappings is resampled over uv from 0 to 1, "
-                   "and repeats");
+  Layer layer{texture.pattern, texture.binding({})};
+  layer.binding.channel = json["channel"].integer_or(0) % 4;
+  layer.binding.uv_set = images.at(0)["uv_set"].integer_or(0) % 2;
+  layer.binding.strength = static_cast<float>(json["strength"].number_or(1));
+  if (aligned(sources)) layer.binding.wrap_v = wrap_of(images.at(0)["wraps"].at(1));
+  if (texture.pattern->tiles.empty())
+    layer.math.is_black_outside = json["is_black_outside"].boolean_or(false) ? 1 : 0;
+  if (const Json blend = json["blend"]) {
+    using enum TextureBlend;
+    layer.is_mix_weight = blend.text() == "weight";
+    layer.math.scale = rgb_of(json["scale"]);
+    layer.math.bias = rgb_of(json["bias"]);
+    layer.math.blend = choose<TextureBlend>(
+        blend, {{"multiply", kMultiply}, {"add", kAdd}, {"mix", kMix}, {"weight", kMultiply}});
   }
-  return {texture, binding};
+  return layer;
 }
 
 Texture Textures::read_image(const Json& image) {

@@ -1,7 +1,6 @@
 #pragma once
 
 #include "import/byte_source.h"
-#include "import/importer.h"
 #include "import/texture.h"
 #include "import/usd/records.h"
 
@@ -10,27 +9,32 @@ namespace ferry::usd {
 // A file that the translator has found, which may be a range of a .usdz.
 ByteSource open_file(const Json& file);
 
-// One input of a material: a factor, and perhaps an image that it multiplies.
-struct Input {
-  Texture texture;
-  TextureBinding binding;  // Of that image. It has no target yet.
+// One of the textures that make up an input of a material.
+struct Layer {
+  std::shared_ptr<const Pattern> pattern;
+  TextureBinding binding;  // It has no target yet.
+  TextureMath math;
+  bool is_mix_weight = false;  // It is the weight of the next layer.
 };
 
-// Reads the inputs of materials. Each image is opened once, however many of them use it, and none
-// is decoded until the baker wants it.
+// Reads the layers that translator/shading/textures.py writes. Each image is opened once, however
+// many of them use it, and none is decoded until the baker wants it.
 class Textures {
  public:
-  explicit Textures(Warnings& warnings) : warnings_(warnings) {}
-
   // `use` decides how an image that is computed from others is stored.
-  Input read(const Json& input, TextureUse use, const std::string& place);
+  Layer read(const Json& json, TextureUse use);
 
  private:
   Texture read_image(const Json& image);
   std::shared_ptr<const Pattern> read_pattern(const Json& file, const Json& image);
 
-  Warnings& warnings_;
   std::map<AssetKey, std::shared_ptr<const Pattern>> patterns_;
 };
+
+// Vertices have no colour. But they have two sets of uv, and with these two layers a surface has
+// the red and green of its first set, and the blue of its second set's u.
+std::array<Layer, 2> vertex_color_layers();
+
+Rgb rgb_of(const Json& numbers);
 
 }  // namespace ferry::usd

@@ -17,7 +17,6 @@ from shot.lights import read_light
 from stream import StageError, blaming, digest
 
 INSTANCES_A_RECORD = 1 << 12
-READERS = {"Mesh": read_mesh, "BasisCurves": read_curves, **dict.fromkeys(SHAPES, read_shape)}
 
 
 @dataclasses.dataclass
@@ -65,6 +64,10 @@ class SceneWriter:
         self.world = Space(None)
         self.objects = []  # The paths of the world's prims that draw something.
 
+    @property
+    def material_overrides(self):
+        return list(self._looks.overrides.values())
+
     def add_to_world(self, prim, scope):
         drew = [self._write(item, self.world) for item in self._items_of(prim, scope)]
         if any(drew):
@@ -83,8 +86,10 @@ class SceneWriter:
 
     def _own_items(self, prim, scope):
         kind = prim.GetTypeName()
-        if kind in READERS:
+        if kind in ("Mesh", "BasisCurves"):
             yield Surface(prim, scope, [self._looks.of(prim, scope, subset) for subset in [None, *subsets_of(prim)]])
+        elif kind in SHAPES:
+            yield Surface(prim, scope, [self._looks.of(prim, scope, may_vary=False)])
         elif kind in ("Sphere", "Points"):
             transforms = sphere_transforms(self._context, self._primvars, prim, scope)
             yield Copies(prim, scope, self._sphere(self._looks.of(prim, scope, may_vary=False)), transforms)
@@ -186,11 +191,15 @@ class SceneWriter:
         return drew
 
     def _write_surface(self, surface, _, fields):
-        read = READERS[surface.prim.GetTypeName()]
-        geometry = read(self._context, self._primvars, surface.prim, surface.scope, surface.looks)
+        kind = surface.prim.GetTypeName()
+        if kind in SHAPES:
+            geometry = read_shape(self._context, surface.prim)
+        else:
+            read = read_mesh if kind == "Mesh" else read_curves
+            geometry = read(self._context, self._primvars, surface.prim, surface.scope, surface.looks)
         if geometry:
             self._context.stream.write(
-                "curves" if read is read_curves else "mesh",
+                "curves" if kind == "BasisCurves" else "mesh",
                 transform=surface.scope.transform[:, :3],
                 materials=[look.key for look in surface.looks],
                 **fields,

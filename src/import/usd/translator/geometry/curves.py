@@ -3,6 +3,7 @@
 import numpy
 
 from geometry.points import points_of
+from geometry.primvars import UV_FIELDS
 
 
 def read_curves(context, primvars, prim, scope, looks):
@@ -12,7 +13,7 @@ def read_curves(context, primvars, prim, scope, looks):
     if not len(points) or not len(counts):
         return None
     [look] = looks
-    uvs = primvars.texture_coordinates(prim, look.uv_primvars[0]) if look.uv_primvars else None
+    uv_sets = [primvars.texture_coordinates(prim, uvs) if isinstance(uvs, str) else uvs for uvs in look.uv_sets]
     return {
         "points": points,
         "counts": counts,
@@ -20,8 +21,7 @@ def read_curves(context, primvars, prim, scope, looks):
         "ends": context.get(prim, "wrap"),
         "widths": _fields_of(primvars.built_in(prim, "widths")),
         "normals": _fields_of(primvars.built_in(prim, "normals")),
-        "uvs": _fields_of(uvs),
-        "colors": _fields_of(look.colors),
+        **{field: _fields_of(uvs) for field, uvs in zip(UV_FIELDS, uv_sets)},
     }
 
 

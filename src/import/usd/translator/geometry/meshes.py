@@ -4,7 +4,7 @@ import numpy
 from pxr import UsdGeom, UsdShade
 
 from geometry.points import points_of
-from geometry.primvars import Primvar
+from geometry.primvars import UV_FIELDS, Primvar
 
 
 def subsets_of(prim):
@@ -36,11 +36,19 @@ def read_mesh(context, primvars, prim, scope, looks):
         # USD's Python cannot skin normals. A posed mesh that had them is shaded smoothly instead.
         fields["normals"] = faces.smooth_normals(points, fields["left_handed"]) if is_posed else faces.fit(normals, 3)
 
-    used = range(len(looks)) if parts is None else numpy.unique(parts)
-    uv_names = {part: looks[part].uv_primvars[0] for part in used if looks[part].uv_primvars}
-    uvs = {name: faces.fit(primvars.texture_coordinates(prim, name), 2) for name in dict.fromkeys(uv_names.values())}
-    fields["uvs"] = faces.merge({part: uvs[name] for part, name in uv_names.items()}, parts)
-    fields["colors"] = faces.merge({part: faces.fit(looks[part].colors, 3) for part in used}, parts)
+    used = range(len(looks)) if parts is None else numpy.unique(parts).tolist()
+    by_name = {}
+
+    def fitted(uv_set):
+        if not isinstance(uv_set, str):
+            return faces.fit(uv_set, 2)
+        if uv_set not in by_name:
+            by_name[uv_set] = faces.fit(primvars.texture_coordinates(prim, uv_set), 2)
+        return by_name[uv_set]
+
+    for number, field in enumerate(UV_FIELDS):
+        by_part = {part: fitted(looks[part].uv_sets[number]) for part in used if len(looks[part].uv_sets) > number}
+        fields[field] = faces.merge(by_part, parts)
     return fields
 
 

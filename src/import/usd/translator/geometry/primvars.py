@@ -6,6 +6,8 @@ import dataclasses
 import numpy
 from pxr import UsdGeom
 
+UV_FIELDS = ("uvs", "second_uvs")  # Of a record.
+
 
 @dataclasses.dataclass(frozen=True)
 class Primvar:
@@ -73,7 +75,7 @@ class Primvars:
             if other.GetTypeName().role == "TextureCoordinate" or other.GetPrimvarName() in ("st", "st0", "uv"):
                 found = found or self.read(other)
         if found is None or found.values.shape[1] < 2:
-            self._context.warn(prim, f'its material has images, but it has no texture coordinates "{name}"')
+            self._context.warn(prim, f'its material needs the texture coordinates "{name}", which it lacks')
             return None
         return dataclasses.replace(found, values=found.values[:, :2])
 

@@ -88,5 +88,5 @@ SHAPES = {
 }
 
 
-def read_shape(context, _primvars, prim, _scope, _looks):
+def read_shape(context, prim):
     return SHAPES[prim.GetTypeName()](lambda name: context.get(prim, name))

@@ -5,7 +5,8 @@ import dataclasses
 from pxr import Sdf, UsdShade
 
 from geometry.primvars import Primvar
-from shading import textures, values
+from shading import values
+from shading.inputs import encode_inputs
 from shading.network import Network, Shader, source_of
 from shading.surfaces import SURFACES, displacement_of, plain_surface
 from shot.lights import glow_of
@@ -13,14 +14,6 @@ from stream import digest
 
 RENDER_CONTEXTS = ("mtlx", "")  # In order of preference.
 DEFAULT_COLOR = 0.5
-USES = {
-    "base_color": textures.COLOR,
-    "specular_color": textures.COLOR,
-    "emission": textures.EMISSION,
-    "normal": textures.NORMAL,
-    "alpha": textures.MASK,
-    "displacement": textures.HEIGHT,
-}  # Every other parameter is a number.
 
 
 @dataclasses.dataclass(frozen=True)
@@ -28,8 +21,8 @@ class Look:
     """A material, as it is on one prim."""
 
     key: str  # Of its record.
-    uv_primvars: tuple  # The names of the texture coordinates that its images use.
-    colors: Primvar | None = None  # Its base colour, if a primvar makes that vary over the prim.
+    # Up to two. Each is the name of a primvar, or else a `Primvar` that stands for vertex colours.
+    uv_sets: tuple
 
 
 class Looks:
@@ -40,6 +33,7 @@ class Looks:
         self._primvars_read = {}  # By each material, in the order of reading.
         self._known = {}
         self._written = set()
+        self.overrides = {}  # For the shot, by name.
 
     def binding_of(self, prim):
         """The material that is bound to a prim, or None, and whether it overrules those of descendants."""
@@ -60,7 +54,7 @@ class Looks:
                 primvar = self._primvars.constant(material.GetPrim(), name)
             if may_vary or primvar is None or primvar.is_constant:
                 return primvar
-            self._context.warn(gprim, "the mean of a primvar that varies is used for all the points")
+            self._context.warn(gprim, "on points and shapes, a primvar that varies gives its mean")
             return Primvar("constant", primvar.flattened().values.mean(axis=0, keepdims=True))
 
         def key_for(names):
@@ -102,32 +96,32 @@ class Looks:
         )
 
     def _write(self, material, surface, reader, emits_both_sides):
-        inputs = {}
-        for name, value in surface.items():
-            try:
-                inputs[name] = textures.encode(value, USES.get(name, textures.NUMBER))
-            except textures.ProceduralTexture:
-                self._context.warn(material.GetPrim(), "patterns that are computed from uv are left out")
-        images = [image for encoded in inputs.values() for image in encoded.get("images", ())]
-        uv_primvars = tuple(dict.fromkeys(image["primvar"] for image in images))
-        if len(uv_primvars) > 1:
-            self._context.warn(material.GetPrim(), "all of a material's images are mapped by its first uv set")
+        place = str(material.GetPath()) if material else "/"
+        name = _name_of(material) if material else "default"
+        if absorption := surface.pop("absorption", None):
+            # It is a setting of the shot, which applies to every material of one name.
+            name += f" ({digest(absorption)[:6]})"
+            self.overrides[name] = {"name": name, **absorption}
+        inputs, uv_sets = encode_inputs(surface, lambda text: self._context.stream.warn(place, text))
+        varies = not uv_sets and not values.is_node(surface["base_color"]) and surface["base_color"].ndim > 1
+        if varies:
+            inputs["base_color"] = {"factor": [1, 1, 1]}
+            red_green, blue = surface["base_color"][:, :2], surface["base_color"][:, [2, 2]]
+            uv_sets = [dataclasses.replace(reader.varying, values=part) for part in (red_green, blue)]
+        others = [value for parameter, value in surface.items() if parameter != "base_color"]
+        if reader.varying and (not varies or any(map(_is_averaged, others))):
+            reader.warn_of_mean()
 
-        color = surface["base_color"]
-        colors = None
-        if not images and color.ndim > 1:
-            colors = dataclasses.replace(reader.varying, values=color[:, :3])
-        fields = {
-            "name": _name_of(material) if material else "default",
-            "inputs": inputs | ({"base_color": {"factor": [1, 1, 1]}} if colors else {}),
-            "emits_both_sides": emits_both_sides,
-            "uses_palette": colors is not None,
-        }
+        fields = {"name": name, "inputs": inputs, "emits_both_sides": emits_both_sides, "has_vertex_colors": varies}
         key = digest(_without_paths(fields))
         if key not in self._written:
             self._written.add(key)
-            self._context.stream.write("material", key=key, place=str(material.GetPath() if material else "/"), **fields)
-        return Look(key, uv_primvars[:1], colors)
+            self._context.stream.write("material", key=key, place=place, **fields)
+        return Look(key, tuple(uv_sets))
+
+
+def _is_averaged(value):
+    return not values.is_node(value) and value.ndim > 1 and bool((value[:, :3] != value[0, :3]).any())
 
 
 class _PrimvarReader:
@@ -147,13 +141,17 @@ class _PrimvarReader:
             return None
         if primvar.is_constant:
             return values.lanes(primvar.values[0])
-        text = "a primvar that varies gives each triangle one colour; with images, or elsewhere, its mean is used"
-        self._context.warn(self._gprim, text)
         primvar = primvar.flattened()
         self.varying = self.varying or primvar
         rows = values.lanes(primvar.values)
         is_alike = (primvar.interpolation, len(rows)) == (self.varying.interpolation, len(self.varying.values))
+        if not is_alike:
+            self.warn_of_mean()
         return rows if is_alike else values.mean(rows)
+
+    def warn_of_mean(self):
+        text = "a primvar can vary only the base colour of a material that has no images; otherwise its mean is used"
+        self._context.warn(self._gprim, text)
 
 
 def _shaders_of(material, network, terminal):

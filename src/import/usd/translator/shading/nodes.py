@@ -127,7 +127,9 @@ def place2d(shader, _):
 def rotate3d(shader, _):
     """MaterialX turns clockwise. Blender exports angles as if it did not."""
     degrees = shader.constant("amount", 0)[0] * (1 if shader.context.is_from_blender else -1)
-    return rotated(shader.input("in", 0), degrees, shader.constant("axis", (0, 1, 0)))
+    axis = shader.input("axis", (0, 1, 0))
+    # An axis that comes from an image is a normal.
+    return rotated(shader.input("in", 0), degrees, (0, 0, 1) if values.is_node(axis) else values.mean(axis))
 
 
 def normal_map(shader, _):

@@ -3,6 +3,8 @@
 Each function of SURFACES takes a `network.Shader`, and gives a dictionary of values (values.py).
 """
 
+import math
+
 from shading import values
 from shading.values import apply, is_constant, is_node, mix, multiply, subtract
 
@@ -25,6 +27,7 @@ LAYERED_INPUTS = [
     ("specular_ior", 1.5, "specular_IOR", 1.5),
     ("specular_roughness_anisotropy", 0, "specular_anisotropy", 0),
     ("specular_rotation", 0, "specular_rotation", 0),
+    ("coat_roughness_anisotropy", 0, "coat_anisotropy", 0),
     ("transmission_weight", 0, "transmission", 0),
     ("transmission_color", 1, "transmission_color", 1),
     ("transmission_depth", 0, "transmission_depth", 0),
@@ -45,6 +48,7 @@ LAYERED_INPUTS = [
     ("geometry_opacity", 1, "opacity", 1),
     ("geometry_thin_walled", 0, "thin_walled", 0),
     ("geometry_normal", FLAT, "normal", FLAT),
+    ("geometry_tangent", (1, 0, 0), "tangent", (1, 0, 0)),
 ]
 LAYERED_SURFACES = {
     "open_pbr_surface": {row[0]: row[:2] for row in LAYERED_INPUTS},
@@ -107,47 +111,75 @@ def specular_workflow(shader, diffuse, specular):
 
 
 def layered_surface(shader):
-    """OpenPBR, or the standard surface."""
-    inputs = LAYERED_SURFACES[shader.category]
+    return LayeredSurface(shader).parameters()
 
-    def read(name):
-        return shader.input(*inputs[name])
 
-    def under(weight, name, otherwise):
-        """The inputs of a layer that is absent are not looked at, so they give no warning."""
-        return values.lanes(otherwise) if is_constant(weight, 0) else read(name)
+class LayeredSurface:
+    """OpenPBR or the standard surface, whose inputs both go by OpenPBR's names here. Those of a layer that
+    is absent are not looked at, so they give no warning."""
 
-    for name, what in IGNORED.items():
-        if not is_constant(read(name), 0):
-            shader.warn(f"{what} is ignored")
-    subsurface, glass, coat, sheen = (
-        read(f"{layer}_weight") for layer in ("subsurface", "transmission", "coat", "fuzz")
-    )
-    if not is_constant(subsurface, 0):
-        shader.warn("subsurface scattering is approximated as diffuse reflection of the same colour")
+    def __init__(self, shader):
+        self._shader = shader
+        self._inputs = LAYERED_SURFACES[shader.category]
 
-    metalness = read("base_metalness")
-    base = multiply(read("base_weight"), read("base_color"))
-    dielectric = mix(base, under(subsurface, "subsurface_color", 0), subsurface)
-    dielectric = mix(dielectric, under(glass, "transmission_color", 1), glass)
-    glow = read("emission_luminance")
-    return {
-        "base_color": mix(dielectric, base, metalness),
-        "metalness": metalness,
-        "roughness": read("specular_roughness"),
-        "specular_weight": read("specular_weight"),
-        "specular_color": read("specular_color"),
-        "ior": shader.constant(*inputs["specular_ior"]),
-        "transmission_weight": glass,
-        "thin_walled": shader.constant(*inputs["geometry_thin_walled"]),
-        "coat_weight": coat,
-        "coat_roughness": under(coat, "coat_roughness", 0),
-        "coat_ior": shader.constant(*inputs["coat_ior"]),
-        "coat_darkening": shader.constant(*inputs["coat_darkening"]),
-        "emission": multiply(glow, under(glow, "emission_color", 0)),
-        "alpha": read("geometry_opacity"),
-        "normal": read("geometry_normal"),
-    }
+    def parameters(self):
+        for name, what in IGNORED.items():
+            if self._has(name):
+                self._shader.warn(f"{what} is ignored")
+        surface = self._base() | {
+            "roughness": self._read("specular_roughness"),
+            "specular_weight": self._read("specular_weight"),
+            "specular_color": self._read("specular_color"),
+            "ior": self._constant("specular_ior"),
+            "thin_walled": self._constant("geometry_thin_walled"),
+            "alpha": self._read("geometry_opacity"),
+            "normal": self._read("geometry_normal"),
+        }
+        if self._has("coat_weight"):
+            surface |= {f"coat_{name}": self._read(f"coat_{name}") for name in ("weight", "color", "roughness")}
+            surface |= {f"coat_{name}": self._constant(f"coat_{name}") for name in ("ior", "darkening")}
+            surface["coat_anisotropy"] = self._read("coat_roughness_anisotropy")
+        if self._has("fuzz_weight"):
+            surface["sheen_color"] = multiply(self._read("fuzz_weight"), self._read("fuzz_color"))
+            surface["sheen_roughness"] = self._read("fuzz_roughness")
+        if self._has("specular_roughness_anisotropy"):
+            surface["anisotropy"] = self._read("specular_roughness_anisotropy")
+            surface["anisotropy_rotation"] = self._rotation()
+        if self._has("emission_luminance"):
+            surface["emission"] = multiply(self._read("emission_luminance"), self._read("emission_color"))
+        return surface
+
+    def _base(self):
+        """Ferry has one colour for the metal, the diffuse part and the glass."""
+        metalness, glass = self._read("base_metalness"), self._read("transmission_weight")
+        surface = {"metalness": metalness, "transmission_weight": glass}
+        dielectric = metal = multiply(self._read("base_weight"), self._read("base_color"))
+        if self._has("subsurface_weight"):
+            self._shader.warn("subsurface scattering is approximated as diffuse reflection of the same colour")
+            dielectric = mix(dielectric, self._read("subsurface_color"), self._read("subsurface_weight"))
+        if self._has("transmission_weight"):
+            depth = self._constant("transmission_depth")[0]
+            absorbs = depth > 0 and not self._has("geometry_thin_walled")
+            if absorbs:
+                color = self._constant("transmission_color")[:3].clip(0, 1)
+                surface["absorption"] = {"transmission_color": color.tolist(), "transmission_depth": depth}
+            dielectric = mix(dielectric, 1 if absorbs else self._read("transmission_color"), glass)
+        return surface | {"base_color": mix(dielectric, metal, metalness)}
+
+    def _rotation(self):
+        """In turns. The standard surface's rotation is clockwise."""
+        x, y, *_ = self._constant("geometry_tangent")
+        turns = subtract(round(math.atan2(y, x) / math.tau, 9), self._read("specular_rotation"))
+        return subtract(turns, apply("floor", turns))
+
+    def _read(self, name):
+        return self._shader.input(*self._inputs[name])
+
+    def _constant(self, name):
+        return self._shader.constant(*self._inputs[name])
+
+    def _has(self, name):
+        return not is_constant(self._read(name), 0)
 
 
 def unlit_surface(shader):

@@ -1,7 +1,8 @@
-"""Writes a value (values.py) as one input of a material: a factor, and perhaps a texture that it multiplies.
+"""Writes a value (values.py) as one input of a material: a `factor`, and `layers` that are blended into it.
 
-Where it can, the texture is an image as it is, which many inputs can then share. Otherwise it is a program
-of `steps`, which Ferry runs on every texel of its `images` while it bakes.
+A layer is one texture lookup. Where it can, it is an image as it is, which many inputs can then share.
+Otherwise it is a program of `steps`, which Ferry runs on every texel of its `images` while it bakes. An input
+has several layers only if its images are mapped in different ways.
 """
 
 import numpy
@@ -9,10 +10,13 @@ import numpy
 from shading import values
 
 COLOR, EMISSION, NUMBER, NORMAL, MASK, HEIGHT = "color", "emission", "number", "normal", "mask", "height"
+MOST_IMAGES = 16  # Of a layer. ../../textures.cpp has the same limit.
+MOST_STEPS = 256  # And ../../texel_program.h this one.
+MOST_LAYERS = 6
 
 
-class ProceduralTexture(Exception):
-    """The value is computed from the texture coordinates themselves."""
+class CannotEncode(Exception):
+    """Its message says what Ferry cannot do."""
 
 
 def encode(value, use):
@@ -20,36 +24,95 @@ def encode(value, use):
         value = values.linear(value, values.IDENTITY / 2, values.ONE / 2)
     if not values.is_node(value):
         return {"factor": values.mean(value)[:3].tolist()}
+    stack = _stack(value) if use in (COLOR, NUMBER) and len(value.mappings) > 1 else None
+    if stack and len(stack) <= MOST_LAYERS:
+        return {"factor": [1, 1, 1], "layers": [_stacked_layer(blend, part, use) for blend, part in stack]}
+    if len(value.mappings) > 1:
+        if any(is_set for _, is_set, *_ in value.mappings) or len({uv for uv, *_ in value.mappings}) > 1:
+            raise CannotEncode("this maths on images with different mappings")
+        return {"factor": [1, 1, 1], "layers": [_computed_layer(value, use) | {"is_resampled": True}]}
+    return _plain_input(value, use) or {"factor": [1, 1, 1], "layers": [_computed_layer(value, use)]}
+
+
+def _stack(value):
+    """The value as pairs of a blend and a part that has one mapping, or None if it cannot be so divided."""
+    if not values.is_node(value):
+        return None
+    if len(value.mappings) == 1:
+        return [("multiply", value)]
+    if value.operation == "linear":
+        source, matrix, offset = values.as_linear(value)
+        scales = numpy.diag(matrix)
+        stack = _stack(source)
+        if not stack or offset.any() or (matrix != numpy.diag(scales)).any():
+            return None
+        return [
+            (blend, _as_node(values.multiply(part, scales), part) if number == 0 or blend in ("add", "mix") else part)
+            for number, (blend, part) in enumerate(stack)
+        ]
+    if value.operation == "mix":
+        back, front, weight = value.inputs
+        below = _stack(_as_node(back, weight))
+        if below and all(len(getattr(part, "mappings", ())) <= 1 for part in (front, weight)):
+            return [*below, ("weight", weight), ("mix", _as_node(front, weight))]
+    if value.operation in ("multiply", "add"):
+        deeper, other = sorted(value.inputs, key=lambda node: -len(node.mappings))
+        if len(other.mappings) == 1 and (below := _stack(deeper)):
+            return [*below, (value.operation, other)]
+    return None
+
+
+def _as_node(value, node):
+    """A layer needs an image, so a constant is written as one that does not matter."""
+    return value if values.is_node(value) else values.Node("linear", [node], matrix=0 * values.IDENTITY, offset=value)
+
+
+def _stacked_layer(blend, value, use):
+    """Its `scale` and `bias` are applied to each lookup, and so may be negative."""
+    use = NUMBER if blend == "weight" else use
     source, matrix, offset = values.as_linear(value)
-    if source.operation == "image" and (plain := _as_plain_image(matrix, offset, use)):
-        return plain | {"images": [_image_for(source, use, reads_alpha=plain.get("channel") == 3)]}
-    if use not in (EMISSION, HEIGHT):
-        value = values.clamp(value)
-    return {"factor": [1, 1, 1], **_Program(value, use).fields}
+    scales = numpy.diag(matrix)
+    if (matrix != numpy.diag(scales)).any():
+        source, scales, offset = value, values.ONE, values.ZERO
+    if source.operation == "image":
+        layer = {"images": [_image_for(source, use, reads_alpha=False)]}
+    else:
+        layer = _Program(source, use).fields
+    return layer | {"blend": blend, "scale": scales[:3].tolist(), "bias": offset[:3].tolist()}
 
 
-def _as_plain_image(matrix, offset, use):
-    """What the material needs besides the image, or None if no factor does what the matrix does."""
+def _computed_layer(value, use):
+    return _Program(value if use in (EMISSION, HEIGHT) else values.clamp(value), use).fields
+
+
+def _plain_input(value, use):
+    """It is None unless the value is an image times a factor that the material can hold."""
+    source, matrix, offset = values.as_linear(value)
+    if source.operation != "image":
+        return None
     scales = numpy.diag(matrix)[:3]
     is_diagonal = numpy.count_nonzero(matrix[:3]) == numpy.count_nonzero(scales)
+    layer = {}
     if use == NORMAL:
-        strength = scales[0]
+        strength = layer["strength"] = scales[0]
         expected = [strength, strength, 1, (1 - strength) / 2, (1 - strength) / 2, 0]
         is_plain = is_diagonal and numpy.allclose([*scales, *offset[:3]], expected)
-        return {"factor": [1, 1, 1], "strength": strength} if is_plain else None
-    if use == NUMBER:
-        channel = int(abs(matrix[0]).argmax())
-        is_plain = numpy.count_nonzero(matrix[0]) == 1 and offset[0] == 0 and 0 < matrix[0, channel] <= 1
-        return {"factor": [matrix[0, channel]] * 3, "channel": channel} if is_plain else None
-    is_in_range = scales.min() >= 0 and (use == EMISSION or scales.max() <= 1)
-    is_plain = use in (COLOR, EMISSION) and is_diagonal and is_in_range and not offset[:3].any()
-    return {"factor": scales.tolist()} if is_plain else None
+    elif use == NUMBER:
+        channel = layer["channel"] = int(abs(matrix[0]).argmax())
+        scales = matrix[0, [channel] * 3]
+        is_plain = numpy.count_nonzero(matrix[0]) == 1 and offset[0] == 0 and 0 < scales[0] <= 1
+    else:
+        is_in_range = scales.min() >= 0 and (use == EMISSION or scales.max() <= 1)
+        is_plain = use in (COLOR, EMISSION) and is_diagonal and is_in_range and not offset[:3].any()
+    layer["images"] = [_image_for(source, use, reads_alpha=layer.get("channel") == 3)]
+    layer["is_black_outside"] = use in (COLOR, NUMBER) and layer["images"][0]["wraps"] == ["black", "black"]
+    return {"factor": scales.tolist(), "layers": [layer]} if is_plain else None
 
 
 def _image_for(node, use, reads_alpha):
     image = node.details["image"]
     srgb = use in (COLOR, EMISSION) if image["srgb"] is None else image["srgb"]
-    return image | {"srgb": srgb, "reads_alpha": bool(reads_alpha)}
+    return image | {"srgb": srgb, "reads_alpha": reads_alpha}
 
 
 class _Program:
@@ -61,6 +124,8 @@ class _Program:
         self._images = []
         self._steps = []
         self._add(value, wanted=[0, 1, 2] if use in (COLOR, EMISSION, NORMAL) else [0])
+        if len(self._images) > MOST_IMAGES or len(self._steps) > MOST_STEPS:
+            raise CannotEncode("so large a network")
         self.fields = {"images": self._images, "steps": self._steps}
 
     def _add(self, value, wanted):
@@ -68,6 +133,8 @@ class _Program:
         if not values.is_node(value):
             self._steps.append({"operation": "constant", "value": value.tolist()})
             return len(self._steps) - 1
+        if value.operation == "mix":
+            return self._add(values.expand_mix(*value.inputs), wanted)
         key = (value.key, *wanted)
         if key not in self._numbers:
             self._steps.append({"operation": value.operation, **self._operands_of(value, wanted)})
@@ -76,10 +143,10 @@ class _Program:
 
     def _operands_of(self, node, wanted):
         if node.operation == "uv":
-            raise ProceduralTexture
+            raise CannotEncode("a pattern that is computed from uv")
         if node.operation == "image":
             image = _image_for(node, self._use, reads_alpha=3 in wanted)
-            image["is_height"] = self._use == HEIGHT and wanted != [1] and wanted != [2]
+            image["is_height"] = self._use == HEIGHT and wanted == [0]
             if image not in self._images:
                 self._images.append(image)
             return {"image": self._images.index(image)}

@@ -31,6 +31,7 @@ OPERATIONS = {
 class Node:
     """Its `operation` is one of OPERATIONS, on two inputs, or
     - "linear": `matrix` times its one input, plus `offset`;
+    - "mix": of its first two inputs, by its third;
     - "image": the texel of `image` at the texture coordinates;
     - "uv": the texture coordinates that are in the primvar `primvar`.
     """
@@ -40,6 +41,12 @@ class Node:
         self.inputs = tuple(value if is_node(value) else mean(value) for value in inputs)
         self.details = details
         self.key = digest(operation, [value.key if is_node(value) else value for value in self.inputs], details)
+        # The ways in which the images that it depends on are laid over a surface.
+        self.mappings = frozenset().union(*(value.mappings for value in self.inputs if is_node(value)))
+        if image := details.get("image"):
+            is_set = "tiles" in image["file"]
+            wraps = () if is_set else image["wraps"]
+            self.mappings = frozenset([(image["primvar"], is_set, *image["transform"], *wraps)])
 
 
 def is_node(value):
@@ -139,6 +146,19 @@ def divide(a, b):
 def mix(a, b, weight):
     if is_same(a, b):
         return a
+    a, b = (value if is_node(value) else lanes(value) for value in (a, b))
+    # Images with different mappings cannot be mixed texel by texel, but Ferry can mix them as it shades.
+    if is_node(weight) and _is_one_number(weight) and len((mixed := Node("mix", [a, b, weight])).mappings) > 1:
+        return mixed
+    return expand_mix(a, b, weight)
+
+
+def _is_one_number(node):
+    _, matrix, offset = as_linear(node)
+    return bool((matrix[:3] == matrix[0]).all() and (offset[:3] == offset[0]).all())
+
+
+def expand_mix(a, b, weight):
     return add(multiply(a, subtract(1, weight)), multiply(b, weight))
 
 

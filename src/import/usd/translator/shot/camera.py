@@ -11,6 +11,11 @@ DEFAULT_WIDTH = 1280
 LENS_UNIT = 0.1  # USD gives apertures and focal lengths in tenths of the stage's unit.
 
 
+def _pose_at(camera, time):
+    _, up, back, position = numpy.array(UsdGeom.Camera(camera).ComputeLocalToWorldTransform(time))[:, :3]
+    return {"position": position, "look_at": position - back / math.hypot(*back), "up": up}
+
+
 class Framing:
     """The camera is the one that is asked for, or that of the render settings, or the stage's first."""
 
@@ -52,15 +57,25 @@ class Framing:
         for path in prim.GetPath().GetPrefixes():
             xformable = UsdGeom.Xformable(prim.GetStage().GetPrimAtPath(path))
             if xformable and xformable.TransformMightBeTimeVarying():
-                self._context.note_motion(prim)
-        right, up, back, position = numpy.array(UsdGeom.Camera(prim).ComputeLocalToWorldTransform(self._context.time))[:, :3]
-        return {
-            "position": position.tolist(),
-            "look_at": (position - back / math.hypot(*back)).tolist(),
-            "up": up.tolist(),
-            "mirrored": bool((numpy.cross(right, up) * back).sum() < 0),
-            "exposure": UsdGeom.Camera(prim).ComputeLinearExposureScale(self._context.time),
+                self._context.is_animated = True
+        now = self._context.time.GetValue()
+        opens, closes = self._shutter(prim)
+        start, end = _pose_at(prim, now + opens), _pose_at(prim, now + closes)
+        keys = {key: value.tolist() for key, value in start.items()}
+        if any((end[key] != start[key]).any() for key in start):
+            keys["motion"] = {key: (end[key] - start[key]).tolist() for key in start}
+        camera = UsdGeom.Camera(prim)
+        self._context.value(camera.GetExposureAttr())  # It may be animated.
+        return keys | {
+            "mirrored": camera.ComputeLocalToWorldTransform(self._context.time).GetDeterminant3() < 0,
+            "exposure": camera.ComputeLinearExposureScale(self._context.time),
         }
+
+    def _shutter(self, prim):
+        """When it opens and closes, in time codes from the frame."""
+        opens, closes = (self._context.get(prim, f"shutter:{name}") for name in ("open", "close"))
+        is_off = self._settings.get("disableMotionBlur") or self._settings.get("instantaneousShutter")
+        return (opens, closes) if closes > opens and not is_off else (0, 0)
 
     def _lens(self, prim, aperture, aspect):
         def get(name):
@@ -100,7 +115,5 @@ class Framing:
             context.warn(prim, "the aperture's offset is ignored")
         if settings.get("pixelAspectRatio", 1) != 1:
             settings.warn("pixelAspectRatio is ignored: pixels are square")
-        is_open = context.get(prim, "shutter:close") > context.get(prim, "shutter:open")
-        blurs = is_open and not settings.get("disableMotionBlur") and not settings.get("instantaneousShutter")
-        if blurs and context.first_moving_prim:
+        if any(self._shutter(prim)) and context.first_moving_prim:
             context.stream.warn(context.first_moving_prim, "it moves while the shutter is open, and is not blurred")

@@ -1,0 +1,46 @@
+"""Encodes all the inputs of a material, and gives its images their sets of texture coordinates."""
+
+from shading import textures, values
+from shading.nodes import DEFAULT_UV
+
+MOST_UV_SETS = 2
+USES = {
+    **dict.fromkeys(("base_color", "specular_color", "coat_color", "sheen_color"), textures.COLOR),
+    "emission": textures.EMISSION,
+    "normal": textures.NORMAL,
+    "alpha": textures.MASK,
+    "displacement": textures.HEIGHT,
+}  # Every other parameter is a number.
+
+
+def encode_inputs(surface, warn):
+    """Returns the inputs, and the names of the primvars that are the mesh's sets of uv."""
+    inputs = {}
+    uv_sets = []
+    # Displacement can use only the first set.
+    for name in sorted(surface, key=lambda name: name != "displacement"):
+        try:
+            encoded = textures.encode(surface[name], USES.get(name, textures.NUMBER))
+            uv_sets = _assign_uv_sets(encoded, uv_sets)
+        except textures.CannotEncode as reason:
+            warn(f"an input that needs {reason} is left out")
+            continue
+        inputs[name] = encoded
+        for layer in encoded.get("layers", ()):
+            if layer.get("is_resampled"):
+                warn("maths on images with different mappings is resampled over uv from 0 to 1, and repeats")
+            if not layer.get("is_black_outside") and any("black" in image["wraps"] for image in layer["images"]):
+                warn("an image that should be black beyond its edges is clamped")
+    # The direction of anisotropy is that of u.
+    is_isotropic = all(values.is_constant(surface.get(name, values.ZERO), 0) for name in ("anisotropy", "coat_anisotropy"))
+    return inputs, uv_sets or ([] if is_isotropic else [DEFAULT_UV])
+
+
+def _assign_uv_sets(encoded, known):
+    images = [image for layer in encoded.get("layers", ()) for image in layer["images"]]
+    uv_sets = list(dict.fromkeys([*known, *(image["primvar"] for image in images)]))
+    if len(uv_sets) > MOST_UV_SETS:
+        raise textures.CannotEncode("a third set of texture coordinates")
+    for image in images:
+        image["uv_set"] = uv_sets.index(image["primvar"])
+    return uv_sets
