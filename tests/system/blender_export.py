@@ -1,9 +1,10 @@
-"""Makes a still life in Blender, and leaves Cycles' render of it, cycles.exr, and its export, stage.usda.
+"""Makes a still life in Blender, and records its export and Cycles' render of it, so that the tests need no Blender:
 
-    build/wheels/cycles/bin/python tests/system/blender_export.py FOLDER
+    build/wheels/cycles/bin/python tests/system/blender_export.py tests/system/blender_still_life
 """
 
 import sys
+import tempfile
 
 import bpy
 
@@ -61,20 +62,22 @@ def build(scene, folder):
     scene.camera = bpy.context.object
 
 
-def main(folder):
+def main(stem, folder):
     bpy.ops.wm.read_factory_settings(use_empty=True)
     scene = bpy.context.scene
     build(scene, folder)
-    scene.render.resolution_x, scene.render.resolution_y = 256, 144
-    scene.render.threads_mode, scene.render.threads = "FIXED", 2
+    scene.render.resolution_x, scene.render.resolution_y = 128, 72
     scene.render.engine = "CYCLES"
-    scene.cycles.samples = 256
+    scene.cycles.samples = 4096
     scene.cycles.use_denoising = scene.cycles.use_adaptive_sampling = False
     scene.cycles.sample_clamp_indirect = scene.cycles.blur_glossy = 0
     scene.render.image_settings.file_format = "OPEN_EXR"
-    scene.render.filepath = f"{folder}/cycles.exr"
+    scene.render.image_settings.color_depth = "16"
+    scene.cycles.pixel_filter_type = "BOX"
+    scene.render.filepath = f"{stem}.exr"
     bpy.ops.render.render(write_still=True)
-    bpy.ops.wm.usd_export(filepath=f"{folder}/stage.usda", generate_materialx_network=True)
+    bpy.ops.wm.usd_export(filepath=f"{stem}.usdz", generate_materialx_network=True)
 
 
-main(sys.argv[1])
+with tempfile.TemporaryDirectory() as scratch:
+    main(sys.argv[1], scratch)

@@ -49,19 +49,19 @@ class Samples(FarmTest):
 
 class FromBlender(UsdTest):
     def test_its_lights_and_its_glass_give_what_cycles_gives(self):
-        script = ROOT / "tests/system/blender_export.py"
-        subprocess.run([self.wheel_python("cycles"), script, self.folder], check=True, capture_output=True)
-        kinds = sorted(light["type"] for light in self.shot("stage.usda")["lights"])
+        """blender_export.py made both files."""
+        stage = ROOT / "tests/system/blender_still_life.usdz"
+        kinds = sorted(light["type"] for light in self.shot(stage)["lights"])
         self.assertEqual(kinds, ["disk", "distant", "environment", "rectangle", "sphere", "spot"])
 
-        ours = self.render("stage.usda", resolution=[256, 144], spp=256).rgb
-        theirs = read_exr(self.folder / "cycles.exr").rgb
+        def blocks(image):
+            """Of 8 x 8 pixels, without the peaks of highlights."""
+            return numpy.minimum(image.rgb, 1).reshape(9, 8, 16, 8, 3).mean((1, 3))
+
+        errors = abs(blocks(self.render(stage, resolution=[128, 72], spp=1024)) / blocks(read_exr(stage.with_suffix(".exr"))) - 1)
         self.assertEqual(self.warnings, [])
-        # Blocks of 16 x 16 pixels, without the few that have a highlight or a firefly.
-        ratios = numpy.divide(*(numpy.minimum(image, 1).reshape(9, 16, 16, 16, 3).mean((1, 3)) for image in (ours, theirs)))
-        print(abs(ratios - 1).mean(), abs(ratios - 1).max())
-        self.assertLess(abs(ratios - 1).mean(), 0.03)
-        self.assertLess(abs(ratios - 1).max(), 0.25)
+        self.assertLess(errors.mean(), 0.03)
+        self.assertLess(errors.max(), 0.2)
 
 
 class LargerThanMemory(UsdTest):

@@ -85,6 +85,7 @@ Layer Textures::read(const Json& json, TextureUse use) {
   if (const Json blend = json["blend"]) {
     using enum TextureBlend;
     layer.is_mix_weight = blend.text() == "weight";
+    layer.math.is_gray = json["is_gray"].boolean_or(false) ? 1 : 0;
     layer.math.scale = rgb_of(json["scale"]);
     layer.math.bias = rgb_of(json["bias"]);
     layer.math.blend = choose<TextureBlend>(

@@ -64,21 +64,32 @@ def _stack(value):
 
 def _as_node(value, node):
     """A layer needs an image, so a constant is written as one that does not matter."""
-    return value if values.is_node(value) else values.Node("linear", [node], matrix=0 * values.IDENTITY, offset=value)
+    if values.is_node(value):
+        return value
+    return values.Node("linear", [values.as_linear(node)[0]], matrix=0 * values.IDENTITY, offset=value)
 
 
 def _stacked_layer(blend, value, use):
     """Its `scale` and `bias` are applied to each lookup, and so may be negative."""
     use = NUMBER if blend == "weight" else use
     source, matrix, offset = values.as_linear(value)
-    scales = numpy.diag(matrix)
-    if (matrix != numpy.diag(scales)).any():
-        source, scales, offset = value, values.ONE, values.ZERO
-    if source.operation == "image":
-        layer = {"images": [_image_for(source, use, reads_alpha=False)]}
+    channels = abs(matrix[:3]).argmax(axis=1)
+    scales = matrix[range(3), channels]
+    is_gray = (channels == channels[0]).all()
+    if numpy.count_nonzero(matrix[:3]) > numpy.count_nonzero(scales) or not (is_gray or _is_diagonal(matrix)):
+        layer, scales, offset = _Program(value, use).fields, values.ONE, values.ZERO
+    elif source.operation == "image":
+        channel = int(channels[0])
+        layer = {"images": [_image_for(source, use, reads_alpha=channel == 3)], "channel": channel}
+        layer["is_gray"] = bool(is_gray)
     else:
-        layer = _Program(source, use).fields
+        layer = _Program(values.lane(source, channels[0]) if is_gray else source, use).fields
     return layer | {"blend": blend, "scale": scales[:3].tolist(), "bias": offset[:3].tolist()}
+
+
+def _is_diagonal(matrix):
+    """As far as red, green and blue go."""
+    return numpy.count_nonzero(matrix[:3]) == numpy.count_nonzero(numpy.diag(matrix)[:3])
 
 
 def _computed_layer(value, use):
@@ -91,7 +102,7 @@ def _plain_input(value, use):
     if source.operation != "image":
         return None
     scales = numpy.diag(matrix)[:3]
-    is_diagonal = numpy.count_nonzero(matrix[:3]) == numpy.count_nonzero(scales)
+    is_diagonal = _is_diagonal(matrix)
     layer = {}
     if use == NORMAL:
         strength = layer["strength"] = scales[0]

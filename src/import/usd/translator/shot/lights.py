@@ -113,8 +113,10 @@ def _keys_of(context, prim, kind):
         "visible_in_reflections": _input(context, prim, "specular") != 0,
         "casts_shadows": bool(_input(context, prim, "shadow:enable", True)),
     }
-    if _input(context, prim, "enableColorTemperature"):
-        keys["temperature"] = min(max(_input(context, prim, "colorTemperature"), 1000), 40000)
+    kelvin = _input(context, prim, "colorTemperature")
+    # Blender enables the temperature of every light, and leaves it at the default if it is not in use.
+    if _input(context, prim, "enableColorTemperature") and not (context.is_from_blender and kelvin == 6500):
+        keys["temperature"] = min(max(kelvin, 1000), 40000)
     if group := next(filter(None, (context.get(prim, name) for name in GROUP_ATTRIBUTES)), None):
         keys["group"] = "".join(letter if letter.isascii() and letter.isalnum() else "_" for letter in group)
     return keys
