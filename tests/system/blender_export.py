@@ -1,6 +1,6 @@
 """Makes a still life in Blender, and records its export and Cycles' render of it, so that the tests need no Blender:
 
-    build/wheels/cycles/bin/python tests/system/blender_export.py tests/system/blender_still_life
+build/wheels/cycles/bin/python tests/system/blender_export.py tests/system/blender_still_life
 """
 
 import sys

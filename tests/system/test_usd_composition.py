@@ -5,13 +5,33 @@ import shutil
 import subprocess
 
 import numpy
-from usd_stages import BINDS, BLACK, BLUE, GREEN, RED, UsdTest, at, bound, cell, colored, glowing, material, prim, shader, square
+from usd_stages import (
+    BINDS,
+    BLACK,
+    BLUE,
+    GREEN,
+    RED,
+    UsdTest,
+    at,
+    bound,
+    cell,
+    colored,
+    glowing,
+    material,
+    prim,
+    shader,
+    square,
+)
 
 INSTANCE = "instanceable = true\nreferences = </asset>\n" + BINDS
 
 
 def variant_set(name, **variants):
-    return f'variantSet "{name}" = {{\n' + "\n".join(f'"{key}" {{\n{body}\n}}' for key, body in variants.items()) + "\n}"
+    return (
+        f'variantSet "{name}" = {{\n'
+        + "\n".join(f'"{key}" {{\n{body}\n}}' for key, body in variants.items())
+        + "\n}"
+    )
 
 
 def instancer(name, positions, indices, *prototypes, more="", targets=("prototypes/a",)):
@@ -28,10 +48,21 @@ def instancer(name, positions, indices, *prototypes, more="", targets=("prototyp
 class Composition(UsdTest):
     def test_payloads_within_payloads_and_a_material_in_a_later_one(self):
         self.layer("inner.usda", prim("Xform", "root", square("s", 1, 0, colored(GREEN))))
-        self.layer("outer.usda", prim("Xform", "root", square("s"), prim("", "inner", metadata="payload = @inner.usda@</root>")))
-        self.layer("looks.usda", prim("Scope", "root", material("red", "UsdPreviewSurface", f"color3f diffuseColor = {RED}")))
+        self.layer(
+            "outer.usda",
+            prim("Xform", "root", square("s"), prim("", "inner", metadata="payload = @inner.usda@</root>")),
+        )
+        self.layer(
+            "looks.usda",
+            prim("Scope", "root", material("red", "UsdPreviewSurface", f"color3f diffuseColor = {RED}")),
+        )
         stage = self.stage(
-            prim("", "set", prim("", "s", bound("/looks/red"), specifier="over"), metadata="payload = @outer.usda@</root>"),
+            prim(
+                "",
+                "set",
+                prim("", "s", bound("/looks/red"), specifier="over"),
+                metadata="payload = @outer.usda@</root>",
+            ),
             prim("", "looks", metadata="payload = @looks.usda@</root>", specifier="over"),
         )
         self.assert_row(self.albedo(stage), [RED, GREEN, BLACK])
@@ -58,9 +89,13 @@ class Composition(UsdTest):
         paints = variant_set("paint", red=colored(RED), green=colored(GREEN), blue=colored(BLUE))
         has_paints = 'variants = {\nstring paint = "red"\n}\nvariantSets = "paint"'
         self.layer("car.usda", prim("Xform", "car", square("body"), paints, metadata=has_paints))
-        stage = self.stage(*(prim("", f"car{x}", at(x, 0), metadata="payload = @car.usda@</car>") for x in range(2)))
+        stage = self.stage(
+            *(prim("", f"car{x}", at(x, 0), metadata="payload = @car.usda@</car>") for x in range(2))
+        )
         self.assert_row(self.albedo(stage), [RED, RED])
-        self.assert_row(self.albedo(stage, "--variant", "paint=green", "--variant", "/car1{paint=blue}"), [GREEN, BLUE])
+        self.assert_row(
+            self.albedo(stage, "--variant", "paint=green", "--variant", "/car1{paint=blue}"), [GREEN, BLUE]
+        )
         self.assert_fails(["bake", stage, "-o", "baked", "--variant", "paint=pink"], "blue, green, red")
         self.assert_fails(["bake", stage, "-o", "baked", "--variant", "/car2{paint=red}"], "/car2 has no such")
 
@@ -89,7 +124,9 @@ class Composition(UsdTest):
         self.layer("here/asset.usda", prim("Xform", "a", look, square("s", 0, 0, bound("/a/m"))))
         self.layer("here/stage.usda", prim("", "copy", metadata="instanceable = true\npayload = @asset.usda@</a>"))
         shutil.copytree(self.folder / "here", self.folder / "over/there")
-        self.assertEqual(self.info("here/stage.usda")["id"], self.info("over/there/stage.usda", "--threads", 1)["id"])
+        self.assertEqual(
+            self.info("here/stage.usda")["id"], self.info("over/there/stage.usda", "--threads", 1)["id"]
+        )
 
 
 class Instances(UsdTest):
@@ -99,7 +136,7 @@ class Instances(UsdTest):
 
     def test_native_instances_share_geometry_unless_they_differ_in_material(self):
         only_last = (
-            'prepend rel collection:last:includes = </set/e/s>\n'
+            "prepend rel collection:last:includes = </set/e/s>\n"
             "rel material:binding:collection:last = [</set.collection:last>, </blue>]"
         )
         stage = self.stage(
@@ -122,7 +159,9 @@ class Instances(UsdTest):
         self.assert_counts(stage, triangles=3 * 2, instances=5)
 
     def test_an_instance_gives_its_primvars_to_its_prototype(self):
-        copies = [prim("", f"c{x}", at(x, 0), colored(c), metadata=INSTANCE) for x, c in enumerate([RED, BLUE, RED])]
+        copies = [
+            prim("", f"c{x}", at(x, 0), colored(c), metadata=INSTANCE) for x, c in enumerate([RED, BLUE, RED])
+        ]
         colors = f'color3f[] primvars:displayColor = {[GREEN, BLUE, GREEN]} (interpolation = "vertex")'
         row = instancer("row", [(3, 0, 0), (4, 0, 0), (5, 0, 0)], [0, 0, 0], square("a"), more=colors)
         stage = self.stage(prim("Xform", "asset", square("s"), specifier="class"), *copies, row)
@@ -130,11 +169,21 @@ class Instances(UsdTest):
         self.assert_counts(stage, triangles=4 * 2, instances=6)
 
     def test_nested_instancers_multiply_and_their_prototypes_are_not_drawn_in_place(self):
-        pair = instancer("a", [(1, 0, 0), (9, 9, 0), (2, 0, 0)], [0, 0, 0], square("a", 0, 1, colored(RED)),
-                         more="int64[] invisibleIds = [1]")
+        pair = instancer(
+            "a",
+            [(1, 0, 0), (9, 9, 0), (2, 0, 0)],
+            [0, 0, 0],
+            square("a", 0, 1, colored(RED)),
+            more="int64[] invisibleIds = [1]",
+        )
         quarter_turn = "quath[] orientations = [(1, 0, 0, 0), (0.70711, 0, 0, 0.70711)]"
         stage = self.stage(
-            prim("Xform", "asset", instancer("outer", [(0, 0, 0), (5, 0, 0)], [0, 0], pair, more=quarter_turn), specifier="class"),
+            prim(
+                "Xform",
+                "asset",
+                instancer("outer", [(0, 0, 0), (5, 0, 0)], [0, 0], pair, more=quarter_turn),
+                specifier="class",
+            ),
             prim("", "first", metadata=INSTANCE),
             prim("", "second", at(3, -1), metadata=INSTANCE),
         )
@@ -170,7 +219,9 @@ class BrokenStages(UsdTest):
         self.assert_refused(self.write("other.usdz", "no zip"))
         self.assert_refused(self.stage(prim("", "p", metadata="payload = @text.usda@</s>")), "text.usda", "/p")
         self.write("bad.mtlx", "<materialx><image></materialx>")
-        self.assert_refused(self.stage(prim("", "looks", metadata="references = @bad.mtlx@")), "bad.mtlx", "line 1")
+        self.assert_refused(
+            self.stage(prim("", "looks", metadata="references = @bad.mtlx@")), "bad.mtlx", "line 1"
+        )
 
     def test_a_prim_that_makes_no_sense_is_named(self):
         cases = {
@@ -195,7 +246,9 @@ class BrokenStages(UsdTest):
             material("wax", "ND_standard_surface_surfaceshader", "float subsurface = 1"),
             square("candle", 2, 0, bound("/wax")),
         )
-        stage.write_text(stage.read_text().replace("token projection", "double shutter:close = 0.5\ntoken projection"))
+        stage.write_text(
+            stage.read_text().replace("token projection", "double shutter:close = 0.5\ntoken projection")
+        )
         self.emission(stage)
         self.assert_warned_once("/fog: volumes")
         self.assert_warned_once("/car/body: ", "not blurred")

@@ -32,7 +32,9 @@ class Geometry(UsdTest):
     def test_subsets_holes_and_the_faces_that_no_subset_has(self):
         looks = [glowing(name, color) for name, color in {"red": RED, "green": GREEN, "blue": BLUE}.items()]
         parts = subset("a", [2], "/green"), subset("b", [0], "/blue")
-        stage = self.stage(*looks, strip("s", 0, bound("/red"), *parts), strip("t", 1, bound("/red"), "int[] holeIndices = [1]"))
+        stage = self.stage(
+            *looks, strip("s", 0, bound("/red"), *parts), strip("t", 1, bound("/red"), "int[] holeIndices = [1]")
+        )
         emission = self.emission(stage)
         self.assert_row(emission, [BLUE, RED, GREEN])
         self.assert_row(emission, [RED, BLACK, RED], y=1)
@@ -85,7 +87,9 @@ class Geometry(UsdTest):
     def test_a_concave_face_covers_only_itself(self):
         outline = [(3, 1, 0), (1, 1, 0), (1, 3, 0), (0, 3, 0), (0, 0, 0), (3, 0, 0)]
         faces = "int[] faceVertexCounts = [6]\nint[] faceVertexIndices = [0, 1, 2, 3, 4, 5]"
-        mesh = prim("Mesh", "l", f"point3f[] points = {outline}", faces, 'uniform token subdivisionScheme = "none"')
+        mesh = prim(
+            "Mesh", "l", f"point3f[] points = {outline}", faces, 'uniform token subdivisionScheme = "none"'
+        )
         self.assertAlmostEqual(self.covered_area(self.stage(mesh)), 5, delta=0.01)
 
     def test_a_mesh_is_subdivided_by_default_and_keeps_its_creases(self):
@@ -96,20 +100,31 @@ class Geometry(UsdTest):
             return self.stage(prim("Mesh", "cube", f"point3f[] points = {corners}", topology, *body))
 
         self.assertAlmostEqual(self.covered_area(cube()), math.pi * 0.85**2, delta=0.1)
-        front = "int[] creaseIndices = [1, 5, 7, 3, 1]\nint[] creaseLengths = [5]\nfloat[] creaseSharpnesses = [10]"
+        front = (
+            "int[] creaseIndices = [1, 5, 7, 3, 1]\nint[] creaseLengths = [5]\nfloat[] creaseSharpnesses = [10]"
+        )
         corners = "int[] cornerIndices = [1, 5, 7, 3]\nfloat[] cornerSharpnesses = [10, 10, 10, 10]"
         self.assertAlmostEqual(self.covered_area(cube(front, corners)), 4, delta=0.02)
 
     def test_displacement_follows_the_image_after_its_scale_and_bias(self):
         self.image("height.exr", [[(0, 0, 0), (1, 1, 1)]])
         clamped = 'token wrapS = "clamp"'
-        texture = shader("map", "UsdUVTexture", "asset file = @height.exr@", clamped, "float4 scale = (3, 3, 3, 1)", "float4 bias = (-1, 0, 0, 0)")
+        texture = shader(
+            "map",
+            "UsdUVTexture",
+            "asset file = @height.exr@",
+            clamped,
+            "float4 scale = (3, 3, 3, 1)",
+            "float4 bias = (-1, 0, 0, 0)",
+        )
         look = material("m", "UsdPreviewSurface", "float displacement <- map.r", nodes=[texture])
-        heights = self.render(self.stage(look, square("s", 0, 0, bound("/m"), size=2)), aovs=["position"])["position.Z"]
+        heights = self.render(self.stage(look, square("s", 0, 0, bound("/m"), size=2)), aovs=["position"])[
+            "position.Z"
+        ]
         self.assert_row(heights, [-1, 2])
 
     def test_shapes_and_curves_have_their_sizes_and_face_outward(self):
-        line = "point3f[] points = [(-1, 0, 0), (1, 0, 0)]\nint[] curveVertexCounts = [2]\nuniform token type = \"linear\""
+        line = 'point3f[] points = [(-1, 0, 0), (1, 0, 0)]\nint[] curveVertexCounts = [2]\nuniform token type = "linear"'
         areas = {
             ("Sphere", "double radius = 1.5"): math.pi * 1.5**2,
             ("Cube", "double size = 3"): 9,
@@ -118,8 +133,11 @@ class Geometry(UsdTest):
             ("Cylinder", 'uniform token axis = "X"\ndouble height = 3'): 6,
             ("Cone", 'uniform token axis = "Y"'): 2,
             ("Capsule", 'uniform token axis = "X"'): 1 + math.pi / 4,
-            ("Points", 'point3f[] points = [(-2, 0, 0), (1, 0, 0)]\nfloat[] widths = [1, 2]'): math.pi * 1.25,
-            ("BasisCurves", f'{line}\nfloat[] widths = [0.5, 1.5]\nnormal3f[] normals = [(0, 0, 1), (0, 0, 1)]'): 2,
+            ("Points", "point3f[] points = [(-2, 0, 0), (1, 0, 0)]\nfloat[] widths = [1, 2]"): math.pi * 1.25,
+            (
+                "BasisCurves",
+                f"{line}\nfloat[] widths = [0.5, 1.5]\nnormal3f[] normals = [(0, 0, 1), (0, 0, 1)]",
+            ): 2,
         }
         for (kind, body), area in areas.items():
             with self.subTest(kind=kind, body=body):
@@ -148,11 +166,23 @@ class Geometry(UsdTest):
             'float[] primvars:skel:jointWeights = [1, 1, 1, 1] (elementSize = 1\ninterpolation = "vertex")',
             'uniform token[] skel:blendShapes = ["up"]\nrel skel:blendShapeTargets = <up>',
             "rel skel:skeleton = </figure/skeleton>",
-            f'normal3f[] normals = {[(1, 0, 0)] * 4}',
-            prim("BlendShape", "up", "uniform vector3f[] offsets = [(0, 2, 0), (0, 2, 0)]\nuniform int[] pointIndices = [2, 3]"),
+            f"normal3f[] normals = {[(1, 0, 0)] * 4}",
+            prim(
+                "BlendShape",
+                "up",
+                "uniform vector3f[] offsets = [(0, 2, 0), (0, 2, 0)]\nuniform int[] pointIndices = [2, 3]",
+            ),
         ).replace('"MaterialBindingAPI"', '"SkelBindingAPI"')
         source = "rel skel:animationSource = </figure/animation>"
-        skeleton = prim("Skeleton", "skeleton", joints, *poses, source, at(0, 1), metadata='prepend apiSchemas = ["SkelBindingAPI"]')
+        skeleton = prim(
+            "Skeleton",
+            "skeleton",
+            joints,
+            *poses,
+            source,
+            at(0, 1),
+            metadata='prepend apiSchemas = ["SkelBindingAPI"]',
+        )
         stage = self.stage(prim("SkelRoot", "figure", skeleton, animation, skinned))
 
         for time, expected in {0: {(0, 1)}, 1: {(x, y) for x in (1, 2, 3) for y in (1, 2)}}.items():

@@ -1,7 +1,22 @@
 """UsdPreviewSurface and MaterialX, in a stage's own shaders and in .mtlx files."""
 
 import numpy
-from usd_stages import BINDS, BLACK, BLUE, GREEN, RED, UsdTest, at, bound, cell, glowing, material, prim, shader, square
+from usd_stages import (
+    BINDS,
+    BLACK,
+    BLUE,
+    GREEN,
+    RED,
+    UsdTest,
+    at,
+    bound,
+    cell,
+    glowing,
+    material,
+    prim,
+    shader,
+    square,
+)
 
 STANDARD, OPEN_PBR = "ND_standard_surface_surfaceshader", "ND_open_pbr_surface_surfaceshader"
 QUARTERS = [[(0, 0, 255), (255, 255, 255)], [(255, 0, 0), (0, 255, 0)]]  # Red is at the origin of uv.
@@ -21,7 +36,9 @@ class MaterialTest(UsdTest):
     def row_of(self, *looks, **size):
         """A square for each material, which must be named m0, m1 and so on."""
         step = size.get("size", 1)
-        return self.stage(*looks, *(square(f"s{i}", i * step, 0, bound(f"/m{i}"), **size) for i in range(len(looks))))
+        return self.stage(
+            *looks, *(square(f"s{i}", i * step, 0, bound(f"/m{i}"), **size) for i in range(len(looks)))
+        )
 
 
 class PreviewSurface(MaterialTest):
@@ -31,10 +48,14 @@ class PreviewSurface(MaterialTest):
 
         def moved(name, *inputs, wrap="repeat"):
             move = shader("move", "UsdTransform2d", "float2 in <- uv.result", *inputs)
-            return emitting(name, uv, move, texture("q.png", "float2 st <- move.result", f'token wrapS = "{wrap}"'))
+            return emitting(
+                name, uv, move, texture("q.png", "float2 st <- move.result", f'token wrapS = "{wrap}"')
+            )
 
         looks = moved("m0"), moved("m1", "float rotation = 90"), moved("m2", "float2 translation = (0.5, 0)")
-        emission = self.emission(self.row_of(*looks, moved("m3", "float2 translation = (1, 0)", wrap="mirror"), size=2))
+        emission = self.emission(
+            self.row_of(*looks, moved("m3", "float2 translation = (1, 0)", wrap="mirror"), size=2)
+        )
         self.assert_row(emission, [RED, GREEN, GREEN, WHITE, GREEN, RED, GREEN, RED])
         self.assert_row(emission, [BLUE, WHITE, RED, BLUE], y=1)
 
@@ -58,7 +79,9 @@ class PreviewSurface(MaterialTest):
     def test_udim_tiles_are_scaled_one_by_one_and_a_gap_has_the_fallback(self):
         for number, color in {1001: (255, 0, 0), 1002: (0, 255, 0), 1011: (255, 255, 255)}.items():
             self.image(f"t.{number}.png", [[color]])
-        look = emitting("m0", texture("t.<UDIM>.png", "float4 bias = (0, 0, 1, 0)", "float4 fallback = (0, 0, 0, 1)"))
+        look = emitting(
+            "m0", texture("t.<UDIM>.png", "float4 bias = (0, 0, 1, 0)", "float4 fallback = (0, 0, 0, 1)")
+        )
         emission = self.emission(self.row_of(look, size=2, uv_size=2))
         self.assert_row(emission, [(1, 0, 1), (0, 1, 1)])
         self.assert_row(emission, [(1, 1, 2), BLUE], y=1)
@@ -85,7 +108,9 @@ class PreviewSurface(MaterialTest):
 
         def tilted(name, green):
             decode = f"float4 scale = (2, {2 * green}, 2, 1)", f"float4 bias = (-1, {-green}, -1, 0)"
-            return material(name, "UsdPreviewSurface", "normal3f normal <- map.rgb", nodes=[texture("tilt.png", *decode)])
+            return material(
+                name, "UsdPreviewSurface", "normal3f normal <- map.rgb", nodes=[texture("tilt.png", *decode)]
+            )
 
         image = self.render(self.row_of(tilted("m0", 1), tilted("m1", -1), size=2), aovs=["normal"])
         normals = numpy.stack([image[f"normal.{axis}"] for axis in "XYZ"], -1)
@@ -130,7 +155,13 @@ class MaterialX(MaterialTest):
             ("divide_color3", "color3f in1 = (1, 1, 1.5)", "color3f in2 <- x.out", (4, 2, 2)),
             ("power_color3FA", "color3f in1 <- x.out", "float in2 = 0.5", (0.5, 0.707, 0.866)),
             ("clamp_color3FA", "color3f in <- x.out", "float low = 0.3", "float high = 0.6", (0.3, 0.5, 0.6)),
-            ("mix_color3_color3", "color3f bg = (1, 1, 1)", "color3f fg = (5, 3, 1)", "color3f mix <- x.out", (2, 2, 1)),
+            (
+                "mix_color3_color3",
+                "color3f bg = (1, 1, 1)",
+                "color3f fg = (5, 3, 1)",
+                "color3f mix <- x.out",
+                (2, 2, 1),
+            ),
             ("remap_color3FA", "color3f in <- x.out", "float inlow = 0.25", "float outhigh = 3", (0, 1, 2)),
             ("invert_color3", "color3f in <- x.out", (0.75, 0.5, 0.25)),
             ("extract_color3", "color3f in <- x.out", "int index = 2", [0.75] * 3),
@@ -148,7 +179,11 @@ class MaterialX(MaterialTest):
             prims = []
             for i, (node, *inputs, _) in enumerate(cases):
                 nodes = [source, shader("y", f"ND_{node}", *inputs)]
-                prims += [material(f"m{i}", STANDARD, "float emission = 1", "color3f emission_color <- y.out", nodes=nodes)]
+                prims += [
+                    material(
+                        f"m{i}", STANDARD, "float emission = 1", "color3f emission_color <- y.out", nodes=nodes
+                    )
+                ]
                 prims += [square(f"s{i}", i % 8, i // 8, bound(f"/m{i}"))]
             emission = self.emission(self.stage(*prims))
             for y in range(2):
@@ -168,9 +203,11 @@ class MaterialX(MaterialTest):
         tiles, stripes = numpy.repeat([(1, 0.5, 0), (0, 0.5, 1)], 2, 0), numpy.array([[0.25], [0.5]] * 2)
         cases = {
             ("multiply_color3FA", "color3f in1 <- tiles.out", "float in2 <- stripes.out"): tiles * stripes,
-            ("subtract_color3FA", "color3f in1 <- tiles.out", "float in2 <- stripes.out"): (tiles - stripes).clip(0),
-            ("mix_color3", "color3f bg <- tiles.out", f"color3f fg = {GREEN}", "float mix <- stripes.out"):
-                tiles + (GREEN - tiles) * stripes,
+            ("subtract_color3FA", "color3f in1 <- tiles.out", "float in2 <- stripes.out"): (tiles - stripes).clip(
+                0
+            ),
+            ("mix_color3", "color3f bg <- tiles.out", f"color3f fg = {GREEN}", "float mix <- stripes.out"): tiles
+            + (GREEN - tiles) * stripes,
         }
         for (node, *inputs), expected in cases.items():
             with self.subTest(node):
@@ -184,10 +221,30 @@ class MaterialX(MaterialTest):
         metal = "float base_metalness = 1", "float metalness = 1", "float specular_roughness = 0.3"
         glass = "float transmission_weight = 1", "float specular_roughness = 0"
         cases = [
-            (STANDARD, [], ["float sheen = 0.5", f"color3f sheen_color = {RED}"], {"sheen_color": [0.5, 0, 0], "sheen_roughness": 0.3}),
-            (STANDARD, metal, ["float specular_anisotropy = 0.75", "float specular_rotation = 0.875"], {"anisotropy": 0.75, "anisotropy_rotation": 45}),
-            (OPEN_PBR, metal, ["float specular_roughness_anisotropy = 0.75", "float3 geometry_tangent = (1, 1, 0)"], {"anisotropy": 0.75, "anisotropy_rotation": 45}),
-            (OPEN_PBR, glass, [f"color3f transmission_color = {RED}", "float transmission_depth = 2"], {"transmission_color": RED, "transmission_depth": 2}),
+            (
+                STANDARD,
+                [],
+                ["float sheen = 0.5", f"color3f sheen_color = {RED}"],
+                {"sheen_color": [0.5, 0, 0], "sheen_roughness": 0.3},
+            ),
+            (
+                STANDARD,
+                metal,
+                ["float specular_anisotropy = 0.75", "float specular_rotation = 0.875"],
+                {"anisotropy": 0.75, "anisotropy_rotation": 45},
+            ),
+            (
+                OPEN_PBR,
+                metal,
+                ["float specular_roughness_anisotropy = 0.75", "float3 geometry_tangent = (1, 1, 0)"],
+                {"anisotropy": 0.75, "anisotropy_rotation": 45},
+            ),
+            (
+                OPEN_PBR,
+                glass,
+                [f"color3f transmission_color = {RED}", "float transmission_depth = 2"],
+                {"transmission_color": RED, "transmission_depth": 2},
+            ),
         ]
         self.image("white.png", [[(255, 255, 255)]])
         lights = [*SKY, {"type": "point", "position": [4, 2, 5], "intensity": 50}]
@@ -227,7 +284,9 @@ class MaterialX(MaterialTest):
             </materialx>""",
         )
         reference = "references = @library/looks.mtlx@</MaterialX/Materials/glow>"
-        looks = prim("", "m0", metadata=reference), prim("", "m1", "float inputs:emission_luminance = 1", metadata=reference)
+        looks = prim("", "m0", metadata=reference), prim(
+            "", "m1", "float inputs:emission_luminance = 1", metadata=reference
+        )
         self.assert_row(self.emission(self.row_of(*looks, size=2)), [RED, GREEN, (2, 0, 0), (0, 2, 0)])
 
     def test_materialx_is_preferred_and_an_unknown_surface_falls_back(self):
@@ -236,6 +295,8 @@ class MaterialX(MaterialTest):
             other = shader("other", surface, "float emission = 1", f"color3f emission_color = {GREEN}")
             return glowing(name, RED).replace('def Shader "surface"', f'{own}\n{other}def Shader "surface"')
 
-        stage = self.row_of(with_both("m0", STANDARD), with_both("m1", "ND_lama_surface"), material("m2", "PxrSurface"))
+        stage = self.row_of(
+            with_both("m0", STANDARD), with_both("m1", "ND_lama_surface"), material("m2", "PxrSurface")
+        )
         self.assert_row(self.emission(stage), [GREEN, RED, BLACK])
         self.assert_warned_once("/m2: ", "displayColor")

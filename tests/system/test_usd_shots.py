@@ -20,7 +20,9 @@ def inputs(**values):
 
 class Lights(UsdTest):
     def irradiance(self, kind, *body):
-        return math.pi * cell(self.render(self.stage(*WALL, prim(kind, "light", *body)), spp=256, bounces=1)["R"], 0, 0)
+        return math.pi * cell(
+            self.render(self.stage(*WALL, prim(kind, "light", *body)), spp=256, bounces=1)["R"], 0, 0
+        )
 
     def test_units_are_nits_and_normalize_divides_by_the_area(self):
         """From ten units away, each gives its luminance times the area that it shows, over a hundred."""
@@ -38,7 +40,9 @@ class Lights(UsdTest):
                 self.assertAlmostEqual(normalized * area / shown, 1, delta=0.03)
 
     def test_a_distant_light_a_point_and_a_cone(self):
-        self.assertAlmostEqual(self.irradiance("DistantLight"), 50000 * math.pi * math.sin(math.radians(0.265)) ** 2, 2)
+        self.assertAlmostEqual(
+            self.irradiance("DistantLight"), 50000 * math.pi * math.sin(math.radians(0.265)) ** 2, 2
+        )
         self.assertAlmostEqual(self.irradiance("DistantLight", inputs(intensity=3, angle=5, normalize=1)), 3, 2)
         point = inputs(intensity=400, radius=0, normalize=1)
         self.assertAlmostEqual(self.irradiance("SphereLight", ABOVE, point), 1, 2)
@@ -67,19 +71,33 @@ class Lights(UsdTest):
         def sun(name, color, *links):
             return prim("DistantLight", name, inputs(intensity=math.pi, angle=0, color=color), *links)
 
-        self.layer("set.usda", prim("Xform", "set", *(square(f"s{x}", x, 0, bound("/set/white")) for x in range(3)), WALL[0]))
+        self.layer(
+            "set.usda",
+            prim("Xform", "set", *(square(f"s{x}", x, 0, bound("/set/white")) for x in range(3)), WALL[0]),
+        )
         stage = self.stage(
             prim("", "set", metadata="payload = @set.usda@</set>"),
             prim("Xform", "roof", at(0, 0, 60), square("s", size=4)),
-            sun("red", RED, "uniform bool collection:lightLink:includeRoot = 0\nrel collection:lightLink:includes = </set>",
-                "rel collection:lightLink:excludes = </set/s1>\nrel collection:shadowLink:excludes = </roof>"),
-            sun("green", GREEN, 'uniform bool collection:lightLink:includeRoot = 0',
-                'uniform pathExpression collection:lightLink:membershipExpression = "//s2"', "bool inputs:shadow:enable = 0"),
+            sun(
+                "red",
+                RED,
+                "uniform bool collection:lightLink:includeRoot = 0\nrel collection:lightLink:includes = </set>",
+                "rel collection:lightLink:excludes = </set/s1>\nrel collection:shadowLink:excludes = </roof>",
+            ),
+            sun(
+                "green",
+                GREEN,
+                "uniform bool collection:lightLink:includeRoot = 0",
+                'uniform pathExpression collection:lightLink:membershipExpression = "//s2"',
+                "bool inputs:shadow:enable = 0",
+            ),
             sun("blue", BLUE),
         )
         self.assert_row(self.render(stage, spp=512).rgb, [RED, BLACK, (1, 1, 0)])
         red = self.shot(stage)["lights"][0]
-        self.assertEqual((red["name"], red["illuminates"], red["shadowed_by"]), ("/red", ["/set/s0", "/set/s2"], ["!/roof/s"]))
+        self.assertEqual(
+            (red["name"], red["illuminates"], red["shadowed_by"]), ("/red", ["/set/s0", "/set/s2"], ["!/roof/s"])
+        )
         self.assert_row(self.render(stage, lights=[red | {"illuminates": ["/set/s1"]}]).rgb, [BLACK, RED, BLACK])
 
     def test_temperature_groups_and_old_names(self):
@@ -97,31 +115,43 @@ class Cameras(UsdTest):
             "settings",
             "rel camera = </hero>\nuniform int2 resolution = (100, 100)\nuniform float4 dataWindowNDC = (0, 0.5, 0.25, 1)",
             "rel products = <product>",
-            prim("RenderProduct", "product", "uniform int2 resolution = (400, 400)\nrel orderedVars = </settings/Z>"),
+            prim(
+                "RenderProduct", "product", "uniform int2 resolution = (400, 400)\nrel orderedVars = </settings/Z>"
+            ),
             prim("RenderVar", "Z", 'uniform string sourceName = "z"'),
         )
-        hero = prim("Camera", "hero", lens, at(1, 2, 9), "float fStop = 4\nfloat focusDistance = 9\nfloat exposure = 1")
+        hero = prim(
+            "Camera", "hero", lens, at(1, 2, 9), "float fStop = 4\nfloat focusDistance = 9\nfloat exposure = 1"
+        )
         stage = self.stage(*WALL, hero, settings)
         shot = self.shot(stage)
-        self.assertEqual((shot["resolution"], shot["crop"], shot["aovs"]), ([400, 400], [0, 0, 100, 200], ["depth"]))
+        self.assertEqual(
+            (shot["resolution"], shot["crop"], shot["aovs"]), ([400, 400], [0, 0, 100, 200], ["depth"])
+        )
         expected = {"position": [1, 2, 9], "fov": 90, "fov_axis": "horizontal", "lens_radius": 0.25, "exposure": 2}
         self.assertEqual({key: shot["camera"][key] for key in expected}, expected)
         self.assertEqual(self.shot(stage, "--camera", "/camera")["camera"]["orthographic_height"], 8)
         self.assert_fails(["shot", stage, "--camera", "/wall"], "/wall: there is no camera")
 
         self.ferry("render", stage, "--spp", 1, "-o", "plain.exr")
-        self.ferry("render", stage, "--spp", 1, "-o", "again.exr", "--shot", self.write("shot.json", json.dumps(shot)))
+        self.ferry(
+            "render", stage, "--spp", 1, "-o", "again.exr", "--shot", self.write("shot.json", json.dumps(shot))
+        )
         self.ferry("diff", "plain.exr", "again.exr")
 
     def test_a_moving_camera_is_blurred_over_its_shutter(self):
         slide = "double3 xformOp:translate.timeSamples = {0: (0, 0, 9), 2: (4, 0, 9)}"
         shutter = 'double shutter:open = -0.25\ndouble shutter:close = 0.25\nuniform token[] xformOpOrder = ["xformOp:translate"]'
-        camera = self.shot(self.layer("pan.usda", *WALL, prim("Camera", "c", slide, shutter)), "--time", 1)["camera"]
+        camera = self.shot(self.layer("pan.usda", *WALL, prim("Camera", "c", slide, shutter)), "--time", 1)[
+            "camera"
+        ]
         self.assertEqual(camera["position"], [1.5, 0, 9])
         self.assertEqual((camera["motion"]["position"], camera["motion"]["look_at"]), ([1, 0, 0], [1, 0, 0]))
 
     def test_a_stage_with_no_camera_is_seen_upright(self):
         for axis, up in {"Y": [0, 1, 0], "Z": [0, 0, 1]}.items():
-            camera = self.shot(self.layer("cube.usda", prim("Cube", "cube"), metadata=f'upAxis = "{axis}"'))["camera"]
+            camera = self.shot(self.layer("cube.usda", prim("Cube", "cube"), metadata=f'upAxis = "{axis}"'))[
+                "camera"
+            ]
             self.assertEqual(camera["up"], up)
             self.assertGreater(numpy.dot(camera["position"], up), 1)

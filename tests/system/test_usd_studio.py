@@ -14,7 +14,11 @@ DRAFT = ("--resolution", "96x64", "--spp", 2)
 # Each stage, its options, and the prims that it is warned of.
 SAMPLES = [
     ("open-chess-set/chess_set.usda", (), ["King_B"]),
-    ("standard-shader-ball/standard_shader_ball_scene.usda", ("--variant", "example_material=mtlx_glass"), ["sss_bars", "ground"]),
+    (
+        "standard-shader-ball/standard_shader_ball_scene.usda",
+        ("--variant", "example_material=mtlx_glass"),
+        ["sss_bars", "ground"],
+    ),
     ("teapot/DrawModes.usd", (), []),
     ("intent-vfx/scenes/simpleAssetScene.usd", (), []),
     ("intent-vfx/scenes/teapotScene_still.usda", (), ["instancer_teapot"]),
@@ -58,7 +62,11 @@ class FromBlender(UsdTest):
             """Of 8 x 8 pixels, without the peaks of highlights."""
             return numpy.minimum(image.rgb, 1).reshape(9, 8, 16, 8, 3).mean((1, 3))
 
-        errors = abs(blocks(self.render(stage, resolution=[128, 72], spp=1024)) / blocks(read_exr(stage.with_suffix(".exr"))) - 1)
+        errors = abs(
+            blocks(self.render(stage, resolution=[128, 72], spp=1024))
+            / blocks(read_exr(stage.with_suffix(".exr")))
+            - 1
+        )
         self.assertEqual(self.warnings, [])
         self.assertLess(errors.mean(), 0.03)
         self.assertLess(errors.max(), 0.2)
@@ -68,7 +76,9 @@ class LargerThanMemory(UsdTest):
     processors = 8
 
     def write_city(self, *arguments):
-        subprocess.run([self.python, ROOT / "tests/system/usd_city.py", self.folder, *map(str, arguments)], check=True)
+        subprocess.run(
+            [self.python, ROOT / "tests/system/usd_city.py", self.folder, *map(str, arguments)], check=True
+        )
         return self.folder / "city.usda"
 
     def test_a_stage_ten_times_the_memory(self):

@@ -30,7 +30,9 @@ def write_terrain(stage, cells, seed):
 
 def write_city(folder, payloads, cells, ending):
     tree = Usd.Stage.CreateNew(f"{folder}/tree.usda")
-    UsdGeom.Cone.Define(tree, UsdGeom.Xform.Define(tree, "/tree").GetPath().AppendChild("crown")).CreateAxisAttr("Y")
+    UsdGeom.Cone.Define(tree, UsdGeom.Xform.Define(tree, "/tree").GetPath().AppendChild("crown")).CreateAxisAttr(
+        "Y"
+    )
     tree.Save()
     looks = Usd.Stage.CreateNew(f"{folder}/looks.usda")
     surface = UsdShade.Shader.Define(looks, "/looks/green/surface")
@@ -53,7 +55,9 @@ def write_city(folder, payloads, cells, ending):
         place = UsdGeom.Xform.Define(city, f"/city/row{number // side}/block{number}")
         place.AddTranslateOp().Set((number % side, 0, -(number // side)))
         place.GetPrim().GetPayloads().AddPayload(f"./block{number}.{ending}", "/block")
-    UsdShade.MaterialBindingAPI.Apply(city.GetPrimAtPath("/city")).GetDirectBindingRel().SetTargets(["/looks/green"])
+    UsdShade.MaterialBindingAPI.Apply(city.GetPrimAtPath("/city")).GetDirectBindingRel().SetTargets(
+        ["/looks/green"]
+    )
     city.DefinePrim("/looks").GetPayloads().AddPayload("./looks.usda", "/looks")
     city.Save()
 

@@ -64,8 +64,12 @@ def shader(name, identifier, *inputs):
         kind, rest = text.split(" ", 1)
         port, connects, source = rest.partition(" <- ")
         node, _, output = source.partition(".")
-        lines.append(f"{kind} inputs:{port}.connect = <../{node}.outputs:{output}>" if connects else f"{kind} inputs:{rest}")
-    outputs = [f"token outputs:{output}" for output in ("out", "surface", "displacement", "result", "rgb", *"rgba")]
+        lines.append(
+            f"{kind} inputs:{port}.connect = <../{node}.outputs:{output}>" if connects else f"{kind} inputs:{rest}"
+        )
+    outputs = [
+        f"token outputs:{output}" for output in ("out", "surface", "displacement", "result", "rgb", *"rgba")
+    ]
     return prim("Shader", name, f'uniform token info:id = "{identifier}"', *lines, *outputs)
 
 
@@ -115,7 +119,9 @@ class UsdTest(FerryTest):
         return read_exr(self.folder / "out.exr")
 
     def albedo(self, stage, *options):
-        image = self.render(stage, *options, aovs=["albedo"], lights=[], materials=[{"name": "*", "specular_weight": 0}])
+        image = self.render(
+            stage, *options, aovs=["albedo"], lights=[], materials=[{"name": "*", "specular_weight": 0}]
+        )
         return numpy.stack([image[f"albedo.{channel}"] for channel in "RGB"], -1)
 
     def emission(self, stage, *options):

@@ -87,7 +87,9 @@ class SceneWriter:
     def _own_items(self, prim, scope):
         kind = prim.GetTypeName()
         if kind in ("Mesh", "BasisCurves"):
-            yield Surface(prim, scope, [self._looks.of(prim, scope, subset) for subset in [None, *subsets_of(prim)]])
+            yield Surface(
+                prim, scope, [self._looks.of(prim, scope, subset) for subset in [None, *subsets_of(prim)]]
+            )
         elif kind in SHAPES:
             yield Surface(prim, scope, [self._looks.of(prim, scope, may_vary=False)])
         elif kind in ("Sphere", "Points"):
@@ -106,7 +108,9 @@ class SceneWriter:
         key = digest("sphere", look.key)
         if key not in self._prototypes:
             self._prototypes[key] = Space(key, has_geometry=True)
-            self._context.stream.write("mesh", place="a sphere", into=key, materials=[look.key], **unit_sphere())
+            self._context.stream.write(
+                "mesh", place="a sphere", into=key, materials=[look.key], **unit_sphere()
+            )
         return self._prototypes[key]
 
     def _native_prototype(self, instance, scope):
@@ -145,7 +149,11 @@ class SceneWriter:
         if any(path == outer for outer, _ in scope.prototypes):
             raise StageError(f"{instancer}: its prototype {path} contains it")
         # Under an instance, it must be the same prototype whichever instance that is.
-        names = [(identity, str(path.MakeRelativePath(outer))) for outer, identity in scope.prototypes if path.HasPrefix(outer)]
+        names = [
+            (identity, str(path.MakeRelativePath(outer)))
+            for outer, identity in scope.prototypes
+            if path.HasPrefix(outer)
+        ]
         identity = digest(names[-1] if names else str(path))
 
         def walk(prim, inner):
@@ -186,7 +194,9 @@ class SceneWriter:
         """Returns whether the item draws anything."""
         with blaming(item.prim.GetPath()):
             fields = {"place": str(item.prim.GetPath()), "into": space.key}
-            drew = (self._write_surface if isinstance(item, Surface) else self._write_copies)(item, space, fields)
+            drew = (self._write_surface if isinstance(item, Surface) else self._write_copies)(
+                item, space, fields
+            )
         space.has_geometry = space.has_geometry or drew
         return drew
 
@@ -210,9 +220,13 @@ class SceneWriter:
     def _write_copies(self, copies, space, fields):
         prototype = copies.prototype
         for first in range(0, len(copies.transforms), INSTANCES_A_RECORD):
-            transforms = compose(copies.transforms[first : first + INSTANCES_A_RECORD], copies.scope.transform)
+            transforms = compose(
+                copies.transforms[first : first + INSTANCES_A_RECORD], copies.scope.transform
+            )
             if prototype.has_geometry:
-                self._context.stream.write("instances", prototype=prototype.key, transforms=transforms[..., :3], **fields)
+                self._context.stream.write(
+                    "instances", prototype=prototype.key, transforms=transforms[..., :3], **fields
+                )
             for light, transform in prototype.lights:
                 space.lights += [(light, placed) for placed in compose(transform, transforms)]
         return prototype.has_geometry and len(copies.transforms) > 0

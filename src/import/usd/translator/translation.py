@@ -30,6 +30,14 @@ def translate(request, stream):
         writer.add_to_world(prim, scope)
 
     lights, files = place_lights(context, writer.world.lights, writer.objects)
-    shot = settings.shot_keys | framing.shot_keys() | {"lights": lights, "materials": writer.material_overrides}
+    shot = (
+        settings.shot_keys | framing.shot_keys() | {"lights": lights, "materials": writer.material_overrides}
+    )
     stage.variants.check_all_were_found()
-    stream.write("shot", shot=json.dumps(shot), files=files, has_camera=framing.has_camera, is_animated=context.is_animated)
+    stream.write(
+        "shot",
+        shot=json.dumps(shot),
+        files=files,
+        has_camera=framing.has_camera,
+        is_animated=context.is_animated,
+    )

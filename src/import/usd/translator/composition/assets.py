@@ -10,7 +10,11 @@ def locate(context, path):
     if inner:
         outer = locate(context, package)
         entry = Sdf.ZipFile.Open(package).GetFileInfo(inner)
-        found |= {"path": outer["path"], "offset": outer.get("offset", 0) + entry.dataOffset, "size": entry.size}
+        found |= {
+            "path": outer["path"],
+            "offset": outer.get("offset", 0) + entry.dataOffset,
+            "size": entry.size,
+        }
     return found
 
 
@@ -27,8 +31,10 @@ def locate_image(context, attribute):
             for path, number in UsdShade.UdimUtils.ResolveUdimTilePaths(asset.path, layer)
         ]
         if tiles:
-            return {"name": context.stage.relative_name(UsdShade.UdimUtils.ResolveUdimPath(asset.path, layer)),
-                    "tiles": tiles}
+            return {
+                "name": context.stage.relative_name(UsdShade.UdimUtils.ResolveUdimPath(asset.path, layer)),
+                "tiles": tiles,
+            }
     elif asset.resolvedPath:
         return locate(context, asset.resolvedPath)
     context.warn(attribute.GetPrim(), f"{asset.path} is missing, so a default takes its place")

@@ -16,7 +16,9 @@ def identity_of(context, instance):
         if is_direct and node.hasSpecs:
             offset = node.mapToRoot.timeOffset
             layer = node.layerStack.identifier.rootLayer
-            name = layer.GetDisplayName() if layer.anonymous else context.stage.relative_name(layer.identifier)
+            name = (
+                layer.GetDisplayName() if layer.anonymous else context.stage.relative_name(layer.identifier)
+            )
             is_variant = node.arcType == Pcp.ArcTypeVariant
             arcs.append((name, str(node.path), is_variant, offset.offset, offset.scale))
         nodes += [(child, is_direct) for child in node.children]

@@ -95,7 +95,9 @@ def read_elements(path, depth=0):
 
     inherit(document, "", "")
     for element in document:
-        yield from read_elements(beside(element.get("href", "")), depth + 1) if element.tag == INCLUDE else [element]
+        yield from (
+            read_elements(beside(element.get("href", "")), depth + 1) if element.tag == INCLUDE else [element]
+        )
 
 
 def parse_value(kind, text):

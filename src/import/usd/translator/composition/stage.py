@@ -28,7 +28,11 @@ ACTIVE_PRIMS = Usd.TraverseInstanceProxies(Usd.PrimIsActive)
 
 
 def _asset_of(instance):
-    return instance.GetPrototype().GetPath(), instance.GetMetadata("payload"), instance.GetMetadata("variantSelection")
+    return (
+        instance.GetPrototype().GetPath(),
+        instance.GetMetadata("payload"),
+        instance.GetMetadata("variantSelection"),
+    )
 
 
 class Stage:
@@ -123,7 +127,9 @@ class Stage:
                 break
             if sibling.IsInstanceable() and _asset_of(sibling) == asset:
                 copies.append(sibling.GetPath())
-        self._batch_size = min(2 * self._batch_size, LARGEST_BATCH) if copies else max(self._batch_size // 2, 16)
+        self._batch_size = (
+            min(2 * self._batch_size, LARGEST_BATCH) if copies else max(self._batch_size // 2, 16)
+        )
         self._finished += copies
         return copies
 

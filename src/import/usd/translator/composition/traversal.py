@@ -69,7 +69,9 @@ class Traversal:
         changes = {"purpose": purpose_of(prim, outer)}
         if xformable := UsdGeom.Xformable(prim):
             local = numpy.array(xformable.GetLocalTransformation(self._context.time))
-            changes["transform"] = local if xformable.GetResetXformStack() else compose(local, outer.transform)
+            changes["transform"] = (
+                local if xformable.GetResetXformStack() else compose(local, outer.transform)
+            )
             if xformable.TransformMightBeTimeVarying():
                 self._context.is_animated = changes["is_moving"] = True
         if prim.IsA(UsdSkel.Root):

@@ -51,7 +51,9 @@ class VariantChoices:
             if choice.variant in choice.offered:
                 continue
             if choice.offered:
-                raise StageError(f"--variant {choice.text}: the set has only {', '.join(sorted(choice.offered))}")
+                raise StageError(
+                    f"--variant {choice.text}: the set has only {', '.join(sorted(choice.offered))}"
+                )
             raise StageError(f"--variant {choice.text}: {choice.prim or 'the stage'} has no such variant set")
 
     def _change(self, prim, stream):

@@ -13,7 +13,9 @@ def read_curves(context, primvars, prim, scope, looks):
     if not len(points) or not len(counts):
         return None
     [look] = looks
-    uv_sets = [primvars.texture_coordinates(prim, uvs) if isinstance(uvs, str) else uvs for uvs in look.uv_sets]
+    uv_sets = [
+        primvars.texture_coordinates(prim, uvs) if isinstance(uvs, str) else uvs for uvs in look.uv_sets
+    ]
     return {
         "points": points,
         "counts": counts,

@@ -17,7 +17,9 @@ class PointInstancer:
         self.prototypes = instancer.GetPrototypesRel().GetForwardedTargets()
         indices = context.indices(prim, "protoIndices")
         if indices.size and indices.max() >= len(self.prototypes):
-            raise ValueError(f"protoIndices has {indices.max()}, but there are {len(self.prototypes)} prototypes")
+            raise ValueError(
+                f"protoIndices has {indices.max()}, but there are {len(self.prototypes)} prototypes"
+            )
         if any(prim.GetAttribute(name).ValueMightBeTimeVarying() for name in VARYING_ATTRIBUTES) or any(
             prim.GetAttribute(name).HasAuthoredValue() for name in ("velocities", "angularVelocities")
         ):
@@ -46,8 +48,11 @@ class PointInstancer:
 
     def variations(self, members, names):
         """Divides instances into groups by their values of some primvars, and returns the groups and whether
-        each has only equal values. A group's first member stands for it, and the first group's is the first."""
-        columns = [values[members] for name, values in self._primvars.items() if name in names and len(values) > 1]
+        each has only equal values. A group's first member stands for it, and the first group's is the first.
+        """
+        columns = [
+            values[members] for name, values in self._primvars.items() if name in names and len(values) > 1
+        ]
         if not columns:
             return [members], True
         rows = numpy.concatenate(columns, axis=1)
@@ -61,7 +66,9 @@ class PointInstancer:
             nearest[to_centre < distances] = centres[-1]
             distances = numpy.fmin(distances, numpy.nan_to_num(to_centre))
         others = numpy.arange(len(rows))
-        groups = [numpy.r_[members[centre], members[(nearest == centre) & (others != centre)]] for centre in centres]
+        groups = [
+            numpy.r_[members[centre], members[(nearest == centre) & (others != centre)]] for centre in centres
+        ]
         return groups, distances.max() == 0
 
 

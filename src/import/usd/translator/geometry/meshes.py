@@ -34,7 +34,9 @@ def read_mesh(context, primvars, prim, scope, looks):
         fields |= _subdivision_rules(context, prim)
     elif normals := primvars.built_in(prim, "normals"):
         # USD's Python cannot skin normals. A posed mesh that had them is shaded smoothly instead.
-        fields["normals"] = faces.smooth_normals(points, fields["left_handed"]) if is_posed else faces.fit(normals, 3)
+        fields["normals"] = (
+            faces.smooth_normals(points, fields["left_handed"]) if is_posed else faces.fit(normals, 3)
+        )
 
     used = range(len(looks)) if parts is None else numpy.unique(parts).tolist()
     by_name = {}
@@ -47,7 +49,9 @@ def read_mesh(context, primvars, prim, scope, looks):
         return by_name[uv_set]
 
     for number, field in enumerate(UV_FIELDS):
-        by_part = {part: fitted(looks[part].uv_sets[number]) for part in used if len(looks[part].uv_sets) > number}
+        by_part = {
+            part: fitted(looks[part].uv_sets[number]) for part in used if len(looks[part].uv_sets) > number
+        }
         fields[field] = faces.merge(by_part, parts)
     return fields
 
@@ -88,7 +92,9 @@ class Faces:
         self.sizes = context.indices(prim, "faceVertexCounts")
         self.points = context.indices(prim, "faceVertexIndices")
         if point_count and self.sizes.sum() != len(self.points):
-            raise ValueError(f"its faces have {self.sizes.sum()} corners, but it has {len(self.points)} indices")
+            raise ValueError(
+                f"its faces have {self.sizes.sum()} corners, but it has {len(self.points)} indices"
+            )
         if point_count and self.points.size and self.points.max() >= point_count:
             raise ValueError(f"a face has the index {self.points.max()}, but there are {point_count} points")
 
@@ -96,15 +102,22 @@ class Faces:
         if primvar is None:
             return None
         needed = {"constant": 1, "uniform": len(self.sizes), "faceVarying": len(self.points)}
-        if primvar.count < needed.get(primvar.interpolation, self._point_count) or primvar.values.shape[1] != width:
+        if (
+            primvar.count < needed.get(primvar.interpolation, self._point_count)
+            or primvar.values.shape[1] != width
+        ):
             self._context.warn(self._prim, "a primvar whose size does not fit its interpolation is ignored")
             return None
         values = primvar.values.astype(numpy.float32, copy=False)
         if primvar.interpolation not in needed:
-            return {"values": Primvar("vertex", values, primvar.indices).flattened().values[: self._point_count]}
+            return {
+                "values": Primvar("vertex", values, primvar.indices).flattened().values[: self._point_count]
+            }
         count = needed[primvar.interpolation]
         indices = numpy.arange(count) if primvar.indices is None else primvar.indices[:count]
-        repeats = {"constant": len(self.points), "uniform": self.sizes, "faceVarying": 1}[primvar.interpolation]
+        repeats = {"constant": len(self.points), "uniform": self.sizes, "faceVarying": 1}[
+            primvar.interpolation
+        ]
         return {"values": values, "indices": numpy.repeat(indices.astype(numpy.uint32), repeats)}
 
     def merge(self, by_part, parts):
@@ -120,7 +133,10 @@ class Faces:
             chosen = corner_parts == part
             indices[chosen] = first + fitted.get("indices", self.points)[chosen]
             first += len(fitted["values"])
-        return {"values": numpy.concatenate([fitted["values"] for fitted in by_part.values()]), "indices": indices}
+        return {
+            "values": numpy.concatenate([fitted["values"] for fitted in by_part.values()]),
+            "indices": indices,
+        }
 
     def smooth_normals(self, points, left_handed):
         """At each point, the sum of the normals of the corners there."""

@@ -27,7 +27,9 @@ def _posed(context, prim, scope, points):
     if not skinning or not pose:
         return None
     animation = pose.GetAnimQuery()
-    if animation and (animation.JointTransformsMightBeTimeVarying() or animation.BlendShapeWeightsMightBeTimeVarying()):
+    if animation and (
+        animation.JointTransformsMightBeTimeVarying() or animation.BlendShapeWeightsMightBeTimeVarying()
+    ):
         context.note_motion(prim)
     if animation and skinning.HasBlendShapes():
         _add_blend_shapes(context, binding, skinning, animation, points)

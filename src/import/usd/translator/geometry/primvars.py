@@ -40,11 +40,15 @@ class Primvars:
         values = numpy.asarray(self._context.value(primvar, ()))
         if values.size == 0 or values.dtype.kind not in "biuf":
             return None
-        rows = values.astype(numpy.float32, copy=False).reshape(len(values) if primvar.GetTypeName().isArray else 1, -1)
+        rows = values.astype(numpy.float32, copy=False).reshape(
+            len(values) if primvar.GetTypeName().isArray else 1, -1
+        )
         indices = numpy.asarray(primvar.GetIndices(self._context.time)) if primvar.IsIndexed() else None
         if indices is not None and indices.size and not 0 <= indices.min() <= indices.max() < len(rows):
             raise ValueError(f"{primvar.GetName()} has an index that is out of range")
-        found = Primvar(primvar.GetInterpolation(), rows, indices if indices is not None and indices.size else None)
+        found = Primvar(
+            primvar.GetInterpolation(), rows, indices if indices is not None and indices.size else None
+        )
         if found.is_constant or len(rows) == 1:
             return Primvar("constant", found.flattened().values[:1])
         return found
@@ -63,7 +67,9 @@ class Primvars:
         primvar = UsdGeom.PrimvarsAPI(prim).FindPrimvarWithInheritance(name)
         if name in scope.instance_primvars:
             prototype, value = scope.instance_primvars[name]
-            if not (primvar and primvar.HasAuthoredValue() and primvar.GetAttr().GetPath().HasPrefix(prototype)):
+            if not (
+                primvar and primvar.HasAuthoredValue() and primvar.GetAttr().GetPath().HasPrefix(prototype)
+            ):
                 return Primvar("constant", value[None])
         return self.read(primvar)
 
@@ -72,7 +78,11 @@ class Primvars:
         primvars = UsdGeom.PrimvarsAPI(prim)
         found = self.read(primvars.FindPrimvarWithInheritance(name))
         for other in primvars.GetPrimvarsWithAuthoredValues() if found is None else ():
-            if other.GetTypeName().role == "TextureCoordinate" or other.GetPrimvarName() in ("st", "st0", "uv"):
+            if other.GetTypeName().role == "TextureCoordinate" or other.GetPrimvarName() in (
+                "st",
+                "st0",
+                "uv",
+            ):
                 found = found or self.read(other)
         if found is None or found.values.shape[1] < 2:
             self._context.warn(prim, f'its material needs the texture coordinates "{name}", which it lacks')

@@ -36,7 +36,9 @@ def _revolved(profile, axis):
     """The profile runs upward. Each of its rows has a radius, a height, and a normal's parts along those."""
     radius, height, out, up = numpy.array(profile, float).T[..., None]
     turns = [2 * math.pi * (step % SEGMENTS) / SEGMENTS for step in range(SEGMENTS + 1)]
-    cos, sin = (numpy.array([round(function(turn), 12) for turn in turns]) for function in (math.cos, math.sin))
+    cos, sin = (
+        numpy.array([round(function(turn), 12) for turn in turns]) for function in (math.cos, math.sin)
+    )
 
     def around(sideways, along):
         vectors = numpy.stack(numpy.broadcast_arrays(sideways * cos, sideways * sin, along), -1)
@@ -67,7 +69,9 @@ def _capsule(get, bottom, top):
 
 def _cube(get):
     points = numpy.array(list(itertools.product((-0.5, 0.5), repeat=3))) * get("size")
-    return _quads(points, [(0, 1, 3, 2), (4, 6, 7, 5), (0, 4, 5, 1), (2, 3, 7, 6), (0, 2, 6, 4), (1, 5, 7, 3)])
+    return _quads(
+        points, [(0, 1, 3, 2), (4, 6, 7, 5), (0, 4, 5, 1), (2, 3, 7, 6), (0, 2, 6, 4), (1, 5, 7, 3)]
+    )
 
 
 def _plane(get):

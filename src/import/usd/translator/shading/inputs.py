@@ -29,10 +29,14 @@ def encode_inputs(surface, warn):
         for layer in encoded.get("layers", ()):
             if layer.get("is_resampled"):
                 warn("maths on images with different mappings is resampled over uv from 0 to 1, and repeats")
-            if not layer.get("is_black_outside") and any("black" in image["wraps"] for image in layer["images"]):
+            if not layer.get("is_black_outside") and any(
+                "black" in image["wraps"] for image in layer["images"]
+            ):
                 warn("an image that should be black beyond its edges is clamped")
     # The direction of anisotropy is that of u.
-    is_isotropic = all(values.is_constant(surface.get(name, values.ZERO), 0) for name in ("anisotropy", "coat_anisotropy"))
+    is_isotropic = all(
+        values.is_constant(surface.get(name, values.ZERO), 0) for name in ("anisotropy", "coat_anisotropy")
+    )
     return inputs, uv_sets or ([] if is_isotropic else [DEFAULT_UV])
 
 

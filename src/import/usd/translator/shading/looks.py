@@ -92,7 +92,8 @@ class Looks:
             self._context.warn(material.GetPrim(), text)
         color, opacity = reader("displayColor"), reader("displayOpacity")
         return plain_surface(
-            values.lanes(DEFAULT_COLOR) if color is None else color, values.ONE if opacity is None else opacity
+            values.lanes(DEFAULT_COLOR) if color is None else color,
+            values.ONE if opacity is None else opacity,
         )
 
     def _write(self, material, surface, reader, emits_both_sides):
@@ -112,7 +113,12 @@ class Looks:
         if reader.varying and (not varies or any(map(_is_averaged, others))):
             reader.warn_of_mean()
 
-        fields = {"name": name, "inputs": inputs, "emits_both_sides": emits_both_sides, "has_vertex_colors": varies}
+        fields = {
+            "name": name,
+            "inputs": inputs,
+            "emits_both_sides": emits_both_sides,
+            "has_vertex_colors": varies,
+        }
         key = digest(_without_paths(fields))
         if key not in self._written:
             self._written.add(key)
@@ -144,7 +150,10 @@ class _PrimvarReader:
         primvar = primvar.flattened()
         self.varying = self.varying or primvar
         rows = values.lanes(primvar.values)
-        is_alike = (primvar.interpolation, len(rows)) == (self.varying.interpolation, len(self.varying.values))
+        is_alike = (primvar.interpolation, len(rows)) == (
+            self.varying.interpolation,
+            len(self.varying.values),
+        )
         if not is_alike:
             self.warn_of_mean()
         return rows if is_alike else values.mean(rows)

@@ -59,7 +59,9 @@ def look_up(shader, uv, wraps, space, fallback):
         "wraps": [WRAPS.get(shader.setting(name), "repeat") for name in wraps],
         "gap": fallback.tolist(),
     }
-    return to_rec709(values.Node("image", image=image), 1 if curve in (None, SRGB_CURVE) else curve, primaries)
+    return to_rec709(
+        values.Node("image", image=image), 1 if curve in (None, SRGB_CURVE) else curve, primaries
+    )
 
 
 def uv_texture(shader, output):
@@ -68,7 +70,9 @@ def uv_texture(shader, output):
     texel = look_up(shader, coordinates_input(shader, "st"), ("wrapS", "wrapT"), space, fallback)
     if texel is None and not shader.source("fallback"):
         return None
-    value = fallback if texel is None else add(multiply(texel, shader.input("scale", 1)), shader.input("bias", 0))
+    value = (
+        fallback if texel is None else add(multiply(texel, shader.input("scale", 1)), shader.input("bias", 0))
+    )
     return lane(value, LANES[output]) if output in LANES else value
 
 
@@ -209,7 +213,9 @@ def unary(function):
 def blend(function):
     def over_background(shader, _):
         back = shader.input("bg", 0)
-        return mix(back, function(shader.input("fg", 0), back), shader.input("mix", float(shader.category != "mix")))
+        return mix(
+            back, function(shader.input("fg", 0), back), shader.input("mix", float(shader.category != "mix"))
+        )
 
     return over_background
 
@@ -255,13 +261,17 @@ NODES = {
     "magnitude": magnitude,
     "normalize": normalize,
     "invert": lambda shader, _: subtract(shader.input("amount", 1), shader.input("in", 0)),
-    "clamp": lambda shader, _: values.clamp(shader.input("in", 0), shader.input("low", 0), shader.input("high", 1)),
+    "clamp": lambda shader, _: values.clamp(
+        shader.input("in", 0), shader.input("low", 0), shader.input("high", 1)
+    ),
     "remap": remap,
     "range": remap,
     "smoothstep": smoothstep,
     "contrast": contrast,
     "luminance": luminance,
-    "saturate": lambda shader, out: mix(luminance(shader, out), shader.input("in", 0), shader.input("amount", 1)),
+    "saturate": lambda shader, out: mix(
+        luminance(shader, out), shader.input("in", 0), shader.input("amount", 1)
+    ),
     "mix": blend(lambda front, _: front),
     "plus": blend(add),
     "minus": blend(lambda front, back: subtract(back, front)),

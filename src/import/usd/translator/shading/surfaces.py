@@ -136,7 +136,9 @@ class LayeredSurface:
             "normal": self._read("geometry_normal"),
         }
         if self._has("coat_weight"):
-            surface |= {f"coat_{name}": self._read(f"coat_{name}") for name in ("weight", "color", "roughness")}
+            surface |= {
+                f"coat_{name}": self._read(f"coat_{name}") for name in ("weight", "color", "roughness")
+            }
             surface |= {f"coat_{name}": self._constant(f"coat_{name}") for name in ("ior", "darkening")}
             surface["coat_anisotropy"] = self._read("coat_roughness_anisotropy")
         if self._has("fuzz_weight"):
@@ -155,7 +157,9 @@ class LayeredSurface:
         surface = {"metalness": metalness, "transmission_weight": glass}
         dielectric = metal = multiply(self._read("base_weight"), self._read("base_color"))
         if self._has("subsurface_weight"):
-            self._shader.warn("subsurface scattering is approximated as diffuse reflection of the same colour")
+            self._shader.warn(
+                "subsurface scattering is approximated as diffuse reflection of the same colour"
+            )
             dielectric = mix(dielectric, self._read("subsurface_color"), self._read("subsurface_weight"))
         if self._has("transmission_weight"):
             depth = self._constant("transmission_depth")[0]

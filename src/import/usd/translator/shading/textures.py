@@ -47,7 +47,14 @@ def _stack(value):
         if not stack or offset.any() or (matrix != numpy.diag(scales)).any():
             return None
         return [
-            (blend, _as_node(values.multiply(part, scales), part) if number == 0 or blend in ("add", "mix") else part)
+            (
+                blend,
+                (
+                    _as_node(values.multiply(part, scales), part)
+                    if number == 0 or blend in ("add", "mix")
+                    else part
+                ),
+            )
             for number, (blend, part) in enumerate(stack)
         ]
     if value.operation == "mix":

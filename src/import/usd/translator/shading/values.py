@@ -40,7 +40,9 @@ class Node:
         self.operation = operation
         self.inputs = tuple(value if is_node(value) else mean(value) for value in inputs)
         self.details = details
-        self.key = digest(operation, [value.key if is_node(value) else value for value in self.inputs], details)
+        self.key = digest(
+            operation, [value.key if is_node(value) else value for value in self.inputs], details
+        )
         # The ways in which the images that it depends on are laid over a surface.
         self.mappings = frozenset().union(*(value.mappings for value in self.inputs if is_node(value)))
         if image := details.get("image"):
@@ -148,7 +150,11 @@ def mix(a, b, weight):
         return a
     a, b = (value if is_node(value) else lanes(value) for value in (a, b))
     # Images with different mappings cannot be mixed texel by texel, but Ferry can mix them as it shades.
-    if is_node(weight) and _is_one_number(weight) and len((mixed := Node("mix", [a, b, weight])).mappings) > 1:
+    if (
+        is_node(weight)
+        and _is_one_number(weight)
+        and len((mixed := Node("mix", [a, b, weight])).mappings) > 1
+    ):
         return mixed
     return expand_mix(a, b, weight)
 

@@ -25,7 +25,9 @@ class Framing:
         if asked_for and not (Sdf.Path.IsValidPathString(asked_for) and asked_for.startswith("/")):
             raise StageError(f"--camera {asked_for}: give a prim's whole path, such as /World/camera")
         # A hidden camera counts, unless it is in a payload: most tools hide their cameras.
-        cameras = (prim.GetPath() for prim in Usd.PrimRange.Stage(context.stage.usd) if prim.IsA(UsdGeom.Camera))
+        cameras = (
+            prim.GetPath() for prim in Usd.PrimRange.Stage(context.stage.usd) if prim.IsA(UsdGeom.Camera)
+        )
         chosen = [Sdf.Path(asked_for)] if asked_for else settings.targets("camera")
         self._path = chosen[0] if chosen else next(cameras, None)
 
@@ -48,7 +50,10 @@ class Framing:
             raise StageError(f"{self._path}: there is no camera at this path")
         with blaming(self._path):
             aperture = [self._context.get(prim, f"{side}Aperture") for side in ("horizontal", "vertical")]
-            width, height = resolution or (DEFAULT_WIDTH, max(1, round(DEFAULT_WIDTH * aperture[1] / aperture[0])))
+            width, height = resolution or (
+                DEFAULT_WIDTH,
+                max(1, round(DEFAULT_WIDTH * aperture[1] / aperture[0])),
+            )
             camera = self._pose(prim) | self._lens(prim, aperture, width / height)
             self._warn_of_what_is_ignored(prim)
             return {"camera": camera} | self._window_keys(width, height)
@@ -83,11 +88,15 @@ class Framing:
 
         policy = self._settings.get("aspectRatioConformPolicy", "expandAperture")
         is_wider = aspect > aperture[0] / aperture[1]
-        keeps_height = {"adjustApertureWidth": True, "adjustApertureHeight": False, "cropAperture": not is_wider}.get(
-            policy, is_wider
-        )
+        keeps_height = {
+            "adjustApertureWidth": True,
+            "adjustApertureHeight": False,
+            "cropAperture": not is_wider,
+        }.get(policy, is_wider)
         if get("projection") == "orthographic":
-            return {"orthographic_height": LENS_UNIT * (aperture[1] if keeps_height else aperture[0] / aspect)}
+            return {
+                "orthographic_height": LENS_UNIT * (aperture[1] if keeps_height else aperture[0] / aspect)
+            }
         lens = {
             # Rounded, since the last bit of an arc tangent depends on the CPU.
             "fov": round(math.degrees(2 * math.atan(aperture[keeps_height] / (2 * get("focalLength")))), 10),
@@ -101,7 +110,9 @@ class Framing:
 
     def _window_keys(self, width, height):
         left, bottom, right, top = self._settings.get("dataWindowNDC", (0, 0, 1, 1))
-        x0, y0, x1, y1 = (round(value) for value in (left * width, (1 - top) * height, right * width, (1 - bottom) * height))
+        x0, y0, x1, y1 = (
+            round(value) for value in (left * width, (1 - top) * height, right * width, (1 - bottom) * height)
+        )
         keys = {"resolution": [width, height]}
         if x0 < 0 or y0 < 0 or x1 > width or y1 > height:
             keys["overscan"] = [max(0, -x0, x1 - width), max(0, -y0, y1 - height)]
@@ -116,4 +127,6 @@ class Framing:
         if settings.get("pixelAspectRatio", 1) != 1:
             settings.warn("pixelAspectRatio is ignored: pixels are square")
         if any(self._shutter(prim)) and context.first_moving_prim:
-            context.stream.warn(context.first_moving_prim, "it moves while the shutter is open, and is not blurred")
+            context.stream.warn(
+                context.first_moving_prim, "it moves while the shutter is open, and is not blurred"
+            )

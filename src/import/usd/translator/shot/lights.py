@@ -15,7 +15,12 @@ CYLINDER_SEGMENTS = 16
 # The lights that can have a cone or a profile, and the angle of a cone that would cut nothing off.
 SHAPED = {"SphereLight": 180, "DiskLight": 90, "RectLight": 90}
 # Each renderer has its own attribute for a light's group.
-GROUP_ATTRIBUTES = ("inputs:lightGroup", "inputs:ri:light:lightGroup", "inputs:karma:light:lpetag", "primvars:arnold:aov")
+GROUP_ATTRIBUTES = (
+    "inputs:lightGroup",
+    "inputs:ri:light:lightGroup",
+    "inputs:karma:light:lpetag",
+    "primvars:arnold:aov",
+)
 # USD's sky has +z in the middle of its image, and Ferry's has -z. Points are rows.
 SKY_TURN = numpy.diag([-1.0, 1, -1])
 Y_TO_Z = numpy.array([[1.0, 0, 0], [0, 0, 1], [0, -1, 0]])
@@ -170,7 +175,12 @@ def _area_light(light, area, seen_area, axes, position, **shape):
         if not light.cone:
             return {"type": "point", "position": position, "intensity": intensity}
         radius = math.sqrt(seen_area / math.pi)
-        cone = {"direction": -axes[2], "up": axes[1], "inner_angle": light.cone[0], "outer_angle": light.cone[1]}
+        cone = {
+            "direction": -axes[2],
+            "up": axes[1],
+            "inner_angle": light.cone[0],
+            "outer_angle": light.cone[1],
+        }
         return {"type": "spot", "position": position, "intensity": intensity, "radius": radius, **cone}
     return {"radiance": light.luminance / area if light.normalize else light.luminance, **shape}
 
@@ -184,7 +194,9 @@ def _sphere(light, axes, position):
 def _disk(light, axes, position):
     radius = light.sizes["radius"] * math.sqrt(math.hypot(*numpy.cross(axes[0], axes[1])))
     area = math.pi * radius**2
-    return _area_light(light, area, area, axes, position, type="disk", center=position, normal=-axes[2], radius=radius)
+    return _area_light(
+        light, area, area, axes, position, type="disk", center=position, normal=-axes[2], radius=radius
+    )
 
 
 def _rectangle(light, axes, position):
@@ -193,7 +205,9 @@ def _rectangle(light, axes, position):
     if (normal * axes[2]).sum() > 0:
         across = -across
     area = math.hypot(*normal)
-    return _area_light(light, area, area, axes, position, type="rectangle", center=position, edge_u=across, edge_v=up)
+    return _area_light(
+        light, area, area, axes, position, type="rectangle", center=position, edge_u=across, edge_v=up
+    )
 
 
 def _cylinder(light, axes, position):
@@ -204,11 +218,15 @@ def _cylinder(light, axes, position):
     ends = [position + axes[0] * light.sizes["length"] * side for side in (-0.5, 0.5)]
     points = numpy.array([end + out * light.sizes["radius"] for end in ends for out in ring])
     pairs = [(step, (step + 1) % count) for step in range(count)]
-    triangles = numpy.array([face for a, b in pairs for face in ((a, b, b + count), (a, b + count, a + count))])
+    triangles = numpy.array(
+        [face for a, b in pairs for face in ((a, b, b + count), (a, b + count, a + count))]
+    )
     if (numpy.cross(axes[0], axes[1]) * axes[2]).sum() < 0:
         triangles = triangles[:, ::-1]
     area = sum(math.hypot(*numpy.cross(b - a, c - a)) for a, b, c in points[triangles]) / 2
-    return _area_light(light, area, area / math.pi, axes, position, type="mesh", positions=points, triangles=triangles)
+    return _area_light(
+        light, area, area / math.pi, axes, position, type="mesh", positions=points, triangles=triangles
+    )
 
 
 def _distant(light, axes, _):

@@ -17,7 +17,9 @@ class Link:
         self._is_expression = not self._query.UsesPathExpansionRuleMap()
         self.includes_everything = not self._is_expression and self._rules == {Sdf.Path("/"): "expandPrims"}
         rules = sorted((str(path), rule) for path, rule in self._rules.items())
-        self.key = str(collection.ResolveCompleteMembershipExpression()) if self._is_expression else repr(rules)
+        self.key = (
+            str(collection.ResolveCompleteMembershipExpression()) if self._is_expression else repr(rules)
+        )
 
     def patterns(self, context, objects):
         """The shorter of the two ways to list the members among the objects, or None for all of them."""
@@ -27,7 +29,9 @@ class Link:
         named = set(objects)
         for path in self._rules:
             if any(str(above) in named for above in path.GetPrefixes()[:-1]) and str(path) not in named:
-                context.stream.warn(self._light, "links apply to a whole instance or mesh, and not to its parts")
+                context.stream.warn(
+                    self._light, "links apply to a whole instance or mesh, and not to its parts"
+                )
         if min(len(members), len(others)) > MOST_NAMES:
             context.stream.warn(self._light, f"a {self._name} that needs over {MOST_NAMES} names is ignored")
             return None

@@ -46,7 +46,9 @@ class RenderSettings:
         if path := stage.usd.GetMetadata("renderSettingsPrimPath"):
             settings = self._keep(Sdf.Path(path))
         else:
-            settings = next((prim for prim in Usd.PrimRange.Stage(stage.usd) if prim.IsA(UsdRender.Settings)), None)
+            settings = next(
+                (prim for prim in Usd.PrimRange.Stage(stage.usd) if prim.IsA(UsdRender.Settings)), None
+            )
         if not settings:
             return []
         products = UsdRender.Settings(settings).GetProductsRel().GetForwardedTargets()
