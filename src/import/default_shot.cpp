@@ -101,12 +101,31 @@ bool is_lit_by_emitters(const ImportedShot& imported, const ScenePart& scene) {
   return total >= kLeastMeanRadiance * 2 * world_bounds(scene).half_area();
 }
 
+// A file may link a light to an object, or set a material, that turns out to have no triangles. A
+// shot may not name those.
+void forget_absent_names(Shot& shot, const SceneNames& names) {
+  std::erase_if(shot.materials, [&](const MaterialOverride& material) {
+    return !names.materials.may_have(material.name);
+  });
+  for (Light& light : shot.lights) {
+    for (std::optional<ObjectPatterns>* list : {&light.illuminates, &light.shadowed_by}) {
+      if (!*list || (*list)->empty()) continue;
+      const bool starts_from_all = (*list)->front().starts_with('!');
+      std::erase_if(**list, [&](std::string_view pattern) {
+        return !names.objects.may_have(pattern.substr(pattern.starts_with('!') ? 1 : 0));
+      });
+      if (starts_from_all && (*list)->empty()) list->reset();
+    }
+  }
+}
+
 }  // namespace
 
 Shot complete_shot(ImportedShot imported, const SceneDescription& scene, const std::string& file,
                    Warnings& warnings) {
   const bool is_lit = !imported.shot.lights.empty() || is_lit_by_emitters(imported, scene.whole);
   Shot shot = std::move(imported.shot);
+  forget_absent_names(shot, scene.whole.names);
   if (imported.has_camera) {
     move_look_at_into_scene(shot.camera, scene);
   } else {

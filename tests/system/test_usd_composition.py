@@ -168,6 +168,15 @@ class Instances(UsdTest):
         self.assert_row(self.albedo(stage), [RED, BLUE, RED, GREEN, BLUE, GREEN])
         self.assert_counts(stage, triangles=4 * 2, instances=6)
 
+    def test_an_instance_gives_its_widths_to_its_prototype(self):
+        dot = prim("Points", "dot", "point3f[] points = [(0.5, 0.5, 0)]", colored(RED))
+        copies = [
+            prim("", f"c{x}", at(x, 0), f"float[] primvars:widths = [{width}]", metadata=INSTANCE)
+            for x, width in enumerate([0.8, 0.01])
+        ]
+        stage = self.stage(prim("Xform", "asset", dot, specifier="class"), *copies)
+        self.assert_row(self.albedo(stage), [RED, BLACK])
+
     def test_nested_instancers_multiply_and_their_prototypes_are_not_drawn_in_place(self):
         pair = instancer(
             "a",
@@ -212,6 +221,16 @@ class BrokenStages(UsdTest):
             self.assert_refused(stage, "gone.usdc", "/last")
         self.assert_refused(self.stage(prim("", "looks", metadata="references = @none.mtlx@")), "none.mtlx")
         self.ferry("info", "baked", "--verify")
+
+    def test_a_missing_value_clip_is_named(self):
+        self.layer("manifest.usda", prim("", "s", "point3f[] points", specifier="over"))
+        clips = """clips = { dictionary default = {
+            asset[] assetPaths = [@frame1.usda@]
+            asset manifestAssetPath = @manifest.usda@
+            string primPath = "/s"
+            double2[] active = [(0, 0)]
+        } }"""
+        self.assert_refused(self.stage(prim("Mesh", "s", metadata=clips)), "/s", "frame1.usda")
 
     def test_a_layer_that_cannot_be_read_is_named(self):
         self.assert_refused(self.write("text.usda", '#usda 1.0\ndef Mesh "s" {\n  what\n'), "text.usda:3")

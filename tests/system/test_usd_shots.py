@@ -100,6 +100,21 @@ class Lights(UsdTest):
         )
         self.assert_row(self.render(stage, lights=[red | {"illuminates": ["/set/s1"]}]).rgb, [BLACK, RED, BLACK])
 
+    def test_a_link_may_name_a_prim_that_draws_nothing(self):
+        sun = inputs(intensity=math.pi, angle=0), "rel collection:lightLink:excludes = </hollow>"
+        stage = self.stage(
+            *WALL,
+            square("a", 5),
+            square("hollow", 6, 0, "int[] holeIndices = [0]"),
+            prim("DistantLight", "sun", *sun),
+        )
+        self.assert_row(self.render(stage)["R"], [1])
+
+    def test_links_beyond_what_a_shot_can_hold_are_warned_of(self):
+        lamps = [prim("SphereLight", f"l{i}", f"rel collection:lightLink:excludes = </s{i}>") for i in range(17)]
+        self.render(self.stage(*lamps, *(square(f"s{i}", i) for i in range(17))))
+        self.assert_warned_once("/l16: ", "lightLink")
+
     def test_temperature_groups_and_old_names(self):
         body = 'float intensity = 7\nbool inputs:enableColorTemperature = 1\nstring inputs:lightGroup = "key"'
         [light] = self.shot(self.stage(*WALL, prim("DiskLight", "old", body, inputs(specular=0))))["lights"]

@@ -54,6 +54,7 @@ class SceneWriter:
 
     def __init__(self, context, traversal, binding_purpose):
         self._context = context
+        self._stream = context.stream
         self._traversal = traversal
         self._primvars = Primvars(context)
         self._looks = Looks(context, self._primvars, binding_purpose)
@@ -74,7 +75,7 @@ class SceneWriter:
             self.objects.append(str(prim.GetPath()))
 
     def _items_of(self, prim, scope):
-        """Writes the materials and the prototypes that a prim needs, and returns what it adds to its space."""
+        """Writes the materials and prototypes that a prim needs, and returns what it adds to its space."""
         with blaming(prim.GetPath()):
             items = list(self._own_items(prim, scope))
             if prim.IsInstance() and not prim.IsA(UsdGeom.PointInstancer):
@@ -87,9 +88,8 @@ class SceneWriter:
     def _own_items(self, prim, scope):
         kind = prim.GetTypeName()
         if kind in ("Mesh", "BasisCurves"):
-            yield Surface(
-                prim, scope, [self._looks.of(prim, scope, subset) for subset in [None, *subsets_of(prim)]]
-            )
+            looks = [self._looks.of(prim, scope, subset) for subset in [None, *subsets_of(prim)]]
+            yield Surface(prim, scope, looks)
         elif kind in SHAPES:
             yield Surface(prim, scope, [self._looks.of(prim, scope, may_vary=False)])
         elif kind in ("Sphere", "Points"):
@@ -108,9 +108,7 @@ class SceneWriter:
         key = digest("sphere", look.key)
         if key not in self._prototypes:
             self._prototypes[key] = Space(key, has_geometry=True)
-            self._context.stream.write(
-                "mesh", place="a sphere", into=key, materials=[look.key], **unit_sphere()
-            )
+            self._stream.write("mesh", place="a sphere", into=key, materials=[look.key], **unit_sphere())
         return self._prototypes[key]
 
     def _native_prototype(self, instance, scope):
@@ -137,7 +135,7 @@ class SceneWriter:
 
             groups, is_exact = instancer.variations(members, prototype_for(members[0]).primvars)
             if not is_exact:
-                text = f"the primvars of a prototype's instances are rounded to {MOST_VARIATIONS} different values"
+                text = f"its instances' primvars are rounded to {MOST_VARIATIONS} values for each prototype"
                 self._context.warn(prim, text)
             for group in groups:
                 yield Copies(prim, scope, prototype_for(group[0]), instancer.transforms[group])
@@ -181,7 +179,9 @@ class SceneWriter:
         )
         with self._primvars.logging() as names:
             items = [item for found in walk(root, inner) for item in self._items_of(*found)]
-        key = digest(identity, scope.purpose, [_signature_of(item) for item in items])
+            # This is the one primvar that an instance can give to change the shape of its prototype.
+            widths = self._primvars.find(root, "widths", scope)
+        key = digest(identity, scope.purpose, widths and widths.values[0], list(map(_signature_of, items)))
         if key not in self._prototypes:
             self._prototypes[key] = Space(key, primvars=frozenset(names))
             for item in items:
@@ -194,13 +194,14 @@ class SceneWriter:
         """Returns whether the item draws anything."""
         with blaming(item.prim.GetPath()):
             fields = {"place": str(item.prim.GetPath()), "into": space.key}
-            drew = (self._write_surface if isinstance(item, Surface) else self._write_copies)(
-                item, space, fields
-            )
+            if isinstance(item, Surface):
+                drew = self._write_surface(item, fields)
+            else:
+                drew = self._write_copies(item, space, fields)
         space.has_geometry = space.has_geometry or drew
         return drew
 
-    def _write_surface(self, surface, _, fields):
+    def _write_surface(self, surface, fields):
         kind = surface.prim.GetTypeName()
         if kind in SHAPES:
             geometry = read_shape(self._context, surface.prim)
@@ -208,7 +209,7 @@ class SceneWriter:
             read = read_mesh if kind == "Mesh" else read_curves
             geometry = read(self._context, self._primvars, surface.prim, surface.scope, surface.looks)
         if geometry:
-            self._context.stream.write(
+            self._stream.write(
                 "curves" if kind == "BasisCurves" else "mesh",
                 transform=surface.scope.transform[:, :3],
                 materials=[look.key for look in surface.looks],
@@ -220,13 +221,11 @@ class SceneWriter:
     def _write_copies(self, copies, space, fields):
         prototype = copies.prototype
         for first in range(0, len(copies.transforms), INSTANCES_A_RECORD):
-            transforms = compose(
-                copies.transforms[first : first + INSTANCES_A_RECORD], copies.scope.transform
-            )
+            batch = copies.transforms[first : first + INSTANCES_A_RECORD]
+            transforms = compose(batch, copies.scope.transform)
             if prototype.has_geometry:
-                self._context.stream.write(
-                    "instances", prototype=prototype.key, transforms=transforms[..., :3], **fields
-                )
+                columns = transforms[..., :3]
+                self._stream.write("instances", prototype=prototype.key, transforms=columns, **fields)
             for light, transform in prototype.lights:
                 space.lights += [(light, placed) for placed in compose(transform, transforms)]
         return prototype.has_geometry and len(copies.transforms) > 0

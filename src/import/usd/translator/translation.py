@@ -28,11 +28,13 @@ def translate(request, stream):
         if prim.IsA(UsdGeom.Camera):
             framing.offer(prim)
         writer.add_to_world(prim, scope)
+        stage.report_complaints(prim.GetPath())
 
     lights, files = place_lights(context, writer.world.lights, writer.objects)
     shot = (
         settings.shot_keys | framing.shot_keys() | {"lights": lights, "materials": writer.material_overrides}
     )
+    stage.report_complaints("/")
     stage.variants.check_all_were_found()
     stream.write(
         "shot",

@@ -23,7 +23,7 @@ FATAL_ERRORS = {
     Pcp.ErrorType_UnresolvedPrimPath,
     Pcp.ErrorType_VariableExpressionError,
 }
-LARGEST_BATCH = 1024
+SMALLEST_BATCH, LARGEST_BATCH = 16, 1024
 ACTIVE_PRIMS = Usd.TraverseInstanceProxies(Usd.PrimIsActive)
 
 
@@ -50,7 +50,8 @@ class Stage:
         self._finished = []  # The payloads that may be unloaded.
         self._needed = set()  # Paths that are referred to from elsewhere, and their ancestors.
         self._complete_prototypes = set()
-        self._batch_size = 1
+        self._batch_size = SMALLEST_BATCH
+        self._complainers = set()
         self.variants = VariantChoices(request.variants)
         self.folder = os.path.dirname(os.path.abspath(request.file))
         with blaming("cannot be opened"):
@@ -106,10 +107,21 @@ class Stage:
         above = set(in_use.GetParentPath().GetPrefixes())
         paths = [path for path in self._finished if path not in self._needed and path not in above]
         self.usd.LoadAndUnload([], Sdf.Path.RemoveDescendentPaths(paths))
+        self._diagnostics.TakeUncoalescedDiagnostics()  # Any errors of composition have been told.
         self._finished.clear()
         self._complete_prototypes.clear()
-        self._batch_size = max(1, self._batch_size // 4)
+        self._batch_size = max(self._batch_size // 4, SMALLEST_BATCH)
         self._memory.give_back_what_is_free()
+
+    def report_complaints(self, place):
+        """Passes on what USD has said while values were read, once for each of its functions."""
+        for complaint in self._diagnostics.TakeUncoalescedDiagnostics():
+            text = " ".join(complaint.commentary.split())
+            if "clip layer" in text:  # Value clips are opened only when they are read.
+                raise StageError(f"{place}: {text}")
+            if complaint.sourceFunction not in self._complainers:
+                self._complainers.add(complaint.sourceFunction)
+                self._stream.warn(place, f"USD says: {text}")
 
     def relative_name(self, path):
         """A name for a file that does not depend on where the stage's folder is."""
@@ -127,14 +139,14 @@ class Stage:
                 break
             if sibling.IsInstanceable() and _asset_of(sibling) == asset:
                 copies.append(sibling.GetPath())
-        self._batch_size = (
-            min(2 * self._batch_size, LARGEST_BATCH) if copies else max(self._batch_size // 2, 16)
-        )
+        wanted = 2 * self._batch_size if copies else self._batch_size // 2
+        self._batch_size = min(max(wanted, SMALLEST_BATCH), LARGEST_BATCH)
         self._finished += copies
         return copies
 
     def _load(self, paths, policy):
         """Returns the first prim."""
+        self.report_complaints(paths[0])
         with blaming(paths[0]):
             self.usd.LoadAndUnload(paths, [], policy)
         self._settle(paths)

@@ -30,7 +30,7 @@ class Looks:
         self._context = context
         self._primvars = primvars
         self._binding_purpose = binding_purpose
-        self._primvars_read = {}  # By each material, in the order of reading.
+        self._primvars_read = {}  # By each material.
         self._known = {}
         self._written = set()
         self.overrides = {}  # For the shot, by name.
@@ -150,16 +150,13 @@ class _PrimvarReader:
         primvar = primvar.flattened()
         self.varying = self.varying or primvar
         rows = values.lanes(primvar.values)
-        is_alike = (primvar.interpolation, len(rows)) == (
-            self.varying.interpolation,
-            len(self.varying.values),
-        )
-        if not is_alike:
-            self.warn_of_mean()
-        return rows if is_alike else values.mean(rows)
+        if primvar.interpolation == self.varying.interpolation and primvar.count == self.varying.count:
+            return rows
+        self.warn_of_mean()
+        return values.mean(rows)
 
     def warn_of_mean(self):
-        text = "a primvar can vary only the base colour of a material that has no images; otherwise its mean is used"
+        text = "a primvar that varies gives its mean, unless it is the base colour and there are no images"
         self._context.warn(self._gprim, text)
 
 

@@ -8,9 +8,10 @@ from pxr import UsdGeom, UsdLux
 
 from composition.assets import locate_image
 from shading import values
-from shot.linking import Link
+from shot.linking import Link, ObjectLists
 from stream import blaming
 
+LINKS = {"illuminates": "lightLink", "shadowed_by": "shadowLink"}
 CYLINDER_SEGMENTS = 16
 # The lights that can have a cone or a profile, and the angle of a cone that would cut nothing off.
 SHAPED = {"SphereLight": 180, "DiskLight": 90, "RectLight": 90}
@@ -77,7 +78,7 @@ def read_light(context, prim):
         if kind != "PortalLight":  # A portal only guides the sampling of a dome.
             context.warn(prim, f"lights of the type {kind or 'LightAPI'} are left out")
         return None
-    links = {"illuminates": Link(prim, "lightLink"), "shadowed_by": Link(prim, "shadowLink")}
+    links = {key: Link(prim, name) for key, name in LINKS.items()}
     light = Light(
         path=str(prim.GetPath()),
         kind=kind,
@@ -147,7 +148,7 @@ def _read_sky(context, prim, light):
 
 def place_lights(context, lights, objects):
     """Returns the shot's lights, and the files that they name."""
-    patterns = {}
+    lists = {key: ObjectLists(context, objects) for key in LINKS}
     placed = []
     for light, transform in lights:
         with blaming(light.path):
@@ -156,10 +157,8 @@ def place_lights(context, lights, objects):
             if keys is None:
                 continue
             for key, link in light.links.items():
-                if link.key not in patterns:
-                    patterns[link.key] = link.patterns(context, objects)
-                if patterns[link.key] is not None:
-                    keys[key] = patterns[link.key]
+                if (patterns := lists[key].patterns_for(link)) is not None:
+                    keys[key] = patterns
         placed.append({key: numpy.asarray(value).tolist() for key, value in keys.items()} | light.keys)
     files = {light.file["name"]: light.file for light, _ in lights if light.file}
     return placed, list(files.values())

@@ -1,47 +1,70 @@
-"""Turns a light's collections into lists of objects."""
+"""Turns the collections of lights into a shot's lists of objects."""
 
 from pxr import Sdf, Usd
 
-MOST_NAMES = 8192  # In one list of a shot.
+MOST_NAMES = 8192  # In one list.
+MOST_LISTS = 16  # Of one kind.
 
 
 class Link:
     """One collection of one light. It outlives the payload that the light is in."""
 
     def __init__(self, light, name):
-        self._light = light.GetPath()
-        self._name = name
+        self.light = light.GetPath()
+        self.name = name
         collection = Usd.CollectionAPI(light, name)
         self._query = collection.ComputeMembershipQuery()
-        self._rules = self._query.GetAsPathExpansionRuleMap()
+        self.rules = self._query.GetAsPathExpansionRuleMap()
         self._is_expression = not self._query.UsesPathExpansionRuleMap()
-        self.includes_everything = not self._is_expression and self._rules == {Sdf.Path("/"): "expandPrims"}
-        rules = sorted((str(path), rule) for path, rule in self._rules.items())
-        self.key = (
-            str(collection.ResolveCompleteMembershipExpression()) if self._is_expression else repr(rules)
-        )
-
-    def patterns(self, context, objects):
-        """The shorter of the two ways to list the members among the objects, or None for all of them."""
-        members, others = [], []
-        for name in objects:
-            (members if self._includes(context.stage, Sdf.Path(name)) else others).append(name)
-        named = set(objects)
-        for path in self._rules:
-            if any(str(above) in named for above in path.GetPrefixes()[:-1]) and str(path) not in named:
-                context.stream.warn(
-                    self._light, "links apply to a whole instance or mesh, and not to its parts"
-                )
-        if min(len(members), len(others)) > MOST_NAMES:
-            context.stream.warn(self._light, f"a {self._name} that needs over {MOST_NAMES} names is ignored")
-            return None
-        if len(members) <= len(others):
-            return members
-        return [f"!{name}" for name in others] or None
-
-    def _includes(self, stage, path):
-        # An expression can ask about the prim itself.
+        self.includes_everything = not self._is_expression and self.rules == {Sdf.Path("/"): "expandPrims"}
+        # Links with equal keys have the same members.
         if self._is_expression:
+            self.key = str(collection.ResolveCompleteMembershipExpression())
+        else:
+            self.key = frozenset(self.rules.items())
+
+    def includes(self, stage, path):
+        if self._is_expression:  # It can ask about the prim itself.
             stage.unload_if_short_of_memory(path)
             stage.find(path)
         return self._query.IsPathIncluded(path)
+
+
+class ObjectLists:
+    """The lists of one kind, among the paths `objects`. They have whole names, because a shot may not have
+    a pattern that could match more objects than a scene lists."""
+
+    def __init__(self, context, objects):
+        self._context = context
+        self._objects = objects
+        self._by_key = {}
+        self._distinct = set()
+
+    def patterns_for(self, link):
+        """It is None if the link stands for every object."""
+        if link.key not in self._by_key:
+            self._by_key[link.key] = self._list(link)
+        return self._by_key[link.key]
+
+    def _list(self, link):
+        members, others = [], []
+        for name in self._objects:
+            (members if link.includes(self._context.stage, Sdf.Path(name)) else others).append(name)
+        objects = set(self._objects)
+        for path in link.rules:
+            if str(path) not in objects and objects.intersection(map(str, path.GetPrefixes())):
+                self._warn(link, "links apply to a whole instance or mesh, and not to its parts")
+        if not others:
+            return None
+        patterns = tuple(members if len(members) <= len(others) else (f"!{name}" for name in others))
+        if len(patterns) > MOST_NAMES:
+            return self._warn(link, f"a {link.name} that needs over {MOST_NAMES} names is ignored")
+        if len(self._distinct | {patterns}) > MOST_LISTS:
+            return self._warn(
+                link, f"every {link.name} after the first {MOST_LISTS} different ones is ignored"
+            )
+        self._distinct.add(patterns)
+        return list(patterns)
+
+    def _warn(self, link, text):
+        self._context.stream.warn(link.light, text)
