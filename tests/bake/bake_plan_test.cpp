@@ -81,6 +81,7 @@ TestScene everything() {
   scene.add(with_material(quad(0, 0.1f), screen), {}, 51);
   scene.add(with_material(terrain(0, 90), glowing(1)), {}, 52);
   scene.add(quad(0, 1), {}, 53);
+  scene.add(with_extras(terrain(0, 40, {0, 9, 0}, 30), 11), far);
   Random random(1);
   for (int i = 0; i < 4002; ++i) {
     const AssetKey key = i < 4000 ? 50 + i % 2 : 52;

@@ -61,6 +61,17 @@ Mesh with_material(Mesh mesh, Material material) {
   return mesh;
 }
 
+Mesh with_extras(Mesh mesh, AssetKey texture) {
+  for (const Vec3f& position : mesh.positions) mesh.second_uvs.push_back({position.z, -position.x});
+  return with_material(std::move(mesh),
+                       {.name = "cloth",
+                        .bindings = {{.strength = 0.5f, .target = TextureTarget::kAlpha},
+                                     {texture},
+                                     {.texture = texture, .uv_set = 1}},
+                        .maths = {{}, {}, {.bias = Rgb::gray(0.1f)}},
+                        .extras = {.sheen_color = Rgb::gray(1)}});
+}
+
 Material glowing(float radiance) {
   return {.name = "glow", .parameters = {.emission = Rgb::gray(radiance)}};
 }

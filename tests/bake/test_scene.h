@@ -25,6 +25,8 @@ Mesh soup(uint64_t id, uint32_t count, float size);
 Mesh quad(uint64_t id, float half_side, float height = 0);
 
 Mesh with_material(Mesh mesh, Material material);
+// Gives it second coordinates, and a material with extras and math that reads them.
+Mesh with_extras(Mesh mesh, AssetKey texture);
 Material glowing(float radiance);
 Material textured(AssetKey key, TextureTarget target = TextureTarget::kBaseColor);
 ImageSource plain_image(AssetKey key, Rgba value, uint32_t side = 8);

@@ -68,14 +68,16 @@ TEST_F(GltfMaterial, TextureTransformsAndWrapModesAreKept) {
   EXPECT_EQ(binding(kBaseColor).wrap_v, Wrap::kMirror);
 }
 
-TEST_F(GltfMaterial, TheBaseColourChoosesTheUvSet) {
-  const SurfaceParameters& surface = import_material(R"({
+TEST_F(GltfMaterial, TheFirstTwoUvSetsAreKept) {
+  import_material(R"({
     "pbrMetallicRoughness": {"baseColorTexture": {"index": 0, "texCoord": 1}},
-    "normalTexture": {"index": 0}, "emissiveTexture": {"index": 0}, "emissiveFactor": [1, 1, 1]})");
+    "emissiveTexture": {"index": 0}, "emissiveFactor": [1, 1, 1],
+    "normalTexture": {"index": 0, "texCoord": 2}})");
   EXPECT_EQ(sink->meshes[0].mesh.uvs.at(1), (Vec2f{6, 5}));
-  EXPECT_EQ(material().bindings.size(), 1);
-  EXPECT_TRUE(is_black(surface.emission));
-  EXPECT_THAT(warnings, ElementsAre(HasSubstr("one UV set")));
+  EXPECT_EQ(sink->meshes[0].mesh.second_uvs.at(1), (Vec2f{1, 0}));
+  EXPECT_EQ(material().bindings.size(), 2);
+  EXPECT_TRUE(binding(kBaseColor).uv_set == 0 && binding(kEmission).uv_set == 1);
+  EXPECT_THAT(warnings, ElementsAre(HasSubstr("two UV sets")));
 }
 
 TEST_F(GltfMaterial, AMaskIsCutWhereAlphaTimesItsFactorReachesTheCutoff) {
@@ -161,26 +163,34 @@ TEST_F(GltfMaterial, VertexColoursPaintAMeshThatHasNoTextures) {
   EXPECT_EQ(sink->meshes[0].mesh.uvs.at(1), (Vec2f{1, 0}));
 }
 
-TEST_F(GltfMaterial, SheenShowsOnBlackCloth) {
-  const SurfaceParameters& surface = import_material(R"({
-    "pbrMetallicRoughness": {"baseColorFactor": [0, 0, 0, 1], "baseColorTexture": {"index": 0}},
-    "extensions": {"KHR_materials_sheen": {"sheenColorFactor": [1, 0, 0]}}})");
-  const Rgba texel = sink->textures.at(binding(kBaseColor).texture).load().at(0, 0);
-  EXPECT_GT(texel.color.r * surface.base_color.r, 0.04);
-  EXPECT_EQ(texel.color.g, 0);
+TEST_F(GltfMaterial, SheenHasItsColourAndItsRoughnessFromAlpha) {
+  import_material(R"({"extensions": {"KHR_materials_sheen": {
+    "sheenColorFactor": [1, 0, 0], "sheenColorTexture": {"index": 0},
+    "sheenRoughnessFactor": 0.25, "sheenRoughnessTexture": {"index": 0}}}})");
+  EXPECT_EQ(material().extras, (SurfaceExtras{{1, 0, 0}, 0.25f}));
+  EXPECT_EQ(sink->textures.at(binding(kSheenColor).texture).load().format, TexelFormat::kSrgb8);
+  EXPECT_TRUE(binding(kSheenRoughness).channel == 3);
+  EXPECT_THAT(warnings, ElementsAre());
+}
+
+TEST_F(GltfMaterial, AnisotropyFollowsTheNormalMapsCoordinates) {
+  import_material(R"({"alphaMode": "BLEND", "normalTexture": {"index": 0, "texCoord": 1},
+    "pbrMetallicRoughness": {"baseColorFactor": [1, 1, 1, 0.5]}, "extensions":
+    {"KHR_materials_anisotropy": {"anisotropyStrength": 1, "anisotropyTexture": {"index": 0}}}})");
+  EXPECT_EQ(sink->meshes[0].mesh.uvs.at(1), (Vec2f{6, 5}));
+  EXPECT_EQ(binding(kAlpha).strength, 0.5f);
 }
 
 TEST_F(GltfMaterial, WhatIsApproximatedOrIgnoredIsSaidOnce) {
-  constexpr const char* kVelvet =
-      R"({"extensions": {"KHR_materials_sheen": {"sheenColorFactor": [1, 0, 0]}}})";
+  constexpr const char* kUnlit = R"({"extensions": {"KHR_materials_unlit": {}}})";
   gltf["animations"] = R"([{}, {}])"_json;
-  gltf["extensionsUsed"] = {"KHR_materials_sheen", "KHR_materials_iridescence"};
+  gltf["extensionsUsed"] = {"KHR_materials_unlit", "KHR_materials_iridescence"};
   gltf["extensionsRequired"] = gltf["extensionsUsed"];
-  gltf["materials"][1] = json::parse(kVelvet);
+  gltf["materials"][1] = json::parse(kUnlit);
   gltf["meshes"][0]["primitives"][1] = json(primitive());
   gltf["meshes"][0]["primitives"][1]["material"] = 1;
-  import_material(kVelvet);
-  EXPECT_THAT(warnings, UnorderedElementsAre(HasSubstr("animation"), HasSubstr("sheen is"),
+  import_material(kUnlit);
+  EXPECT_THAT(warnings, UnorderedElementsAre(HasSubstr("animation"), HasSubstr("unlit materials"),
                                              HasSubstr("iridescence")));
 }
 

@@ -51,6 +51,16 @@ TEST_F(PbrtMaterial, RoughnessIsRemappedUnlessToldNot) {
             std::tuple(0.25f, 1, 0));
 }
 
+TEST_F(PbrtMaterial, TwoRoughnessesMakeACoatAnisotropic) {
+  const float roughness =
+      parameters(R"(Material "coateddiffuse" "float uroughness" 0.01 "float vroughness" 0.49)")
+          .coat_roughness;
+  EXPECT_NEAR(square(roughness), 0.5f, 1e-6);
+  EXPECT_NEAR(only_mesh().mesh.material->extras.coat_anisotropy, -6.0 / 7, 1e-6);
+  EXPECT_FALSE(only_mesh().mesh.uvs.empty());
+  EXPECT_THAT(warnings, ElementsAre());
+}
+
 TEST_F(PbrtMaterial, ACoatActsOnTheSpectrumOfItsBase) {
   const auto base = [&](Rgb c) {
     return parameters(fmt::format(R"(Material "coateddiffuse" "integer maxdepth" 64

@@ -35,6 +35,26 @@ void pour_octahedron(uint64_t seed, SceneSink& behind) {
   sink.add_mesh(std::move(mesh), {}, 0, "here");
 }
 
+TEST(UdimSink, CutsByTheSecondCoordinatesIfTheSetReadsThem) {
+  testing::RecordingSink recorded;
+  UdimSink sink(recorded);
+  sink.add_set(kSet, {{1001, 1001}, {1002, 1002}});
+  sink.add_mesh({.material = std::make_shared<Material>(
+                     Material{.bindings = {{.texture = kSet, .uv_set = 1}}}),
+                 .positions = {{0, 0, 0}, {2, 0, 0}, {0, 1, 0}},
+                 .triangles = {{0, 1, 2}},
+                 .second_uvs = {{0, 0}, {2, 0}, {0, 1}}},
+                {}, 0, "here");
+  ASSERT_EQ(recorded.meshes.size(), 2);
+  for (const auto& [mesh, transform, prototype] : recorded.meshes) {
+    const auto column = static_cast<float>(mesh.material->bindings[0].texture - 1001);
+    for (size_t i = 0; i < mesh.positions.size(); ++i) {
+      EXPECT_EQ(mesh.second_uvs.at(i), (Vec2f{mesh.positions[i].x, mesh.positions[i].y}));
+      EXPECT_LE(std::abs(mesh.second_uvs[i].x - column - 0.5f), 0.5f);
+    }
+  }
+}
+
 TEST(UdimSink, CuttingLeavesAClosedMeshClosed) {
   for (uint64_t seed = 0; seed < 20; ++seed) {
     testing::RecordingSink recorded;

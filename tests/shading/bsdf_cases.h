@@ -34,6 +34,9 @@ class LoneBsdf {
  public:
   LoneBsdf(const SurfaceParameters& surface, Vec3f wo, bool from_outside)
       : bsdf_(Mask::first(1), {surface}, widen(wo), from_outside) {}
+  LoneBsdf(const SurfaceParameters& surface, const SurfaceExtras& extras, Vec3f wo,
+           bool from_outside = true)
+      : LoneBsdf(surface, PerLane<SurfaceExtras>{extras}, wo, from_outside) {}
 
   BsdfValue evaluate(Vec3f wi) const {
     const BsdfValues all = bsdf_.evaluate(widen(wi));
@@ -49,6 +52,11 @@ class LoneBsdf {
   float eta() const { return bsdf_.eta()[0]; }
 
  private:
+  LoneBsdf(const SurfaceParameters& surface, const PerLane<SurfaceExtras>& extras, Vec3f wo,
+           bool from_outside)
+      : bsdf_(Mask::first(1), {surface}, widen(wo), from_outside, false,
+              extras[0] == SurfaceExtras{} ? nullptr : &extras) {}
+
   Bsdf bsdf_;
 };
 
@@ -75,6 +83,7 @@ struct BsdfCase {
   const char* name;
   SurfaceParameters surface;
   bool from_outside = true;
+  SurfaceExtras extras;
 
   friend void PrintTo(const BsdfCase& c, std::ostream* out) { *out << c.name; }
 };
@@ -113,6 +122,18 @@ inline std::vector<BsdfCase> bsdf_cases() {
       {"SmoothGlassInDiffuse", {.roughness = 0, .transmission_weight = 0.5f}},
       {"EverythingFromOutside", everything},
       {"EverythingFromInside", everything, false},
+      {"BrushedMetal", {.base_color = gold, .metalness = 1}, true, {.anisotropy = 0.8f}},
+      {"BrushedMirror",
+       {.metalness = 1, .roughness = 0.15f},
+       true,
+       {.anisotropy = -0.7f, .anisotropy_model = AnisotropyModel::kGltf}},
+      {"BrushedGlassFromOutside", glass, true, {.anisotropy = 0.6f}},
+      {"BrushedGlassFromInside", glass, false, {.anisotropy = -0.6f}},
+      {"Velvet", {.base_color = {}}, true, {.sheen_color = gold, .sheen_roughness = 0.3f}},
+      {"EverythingWithExtras",
+       everything,
+       true,
+       {.sheen_color = gold, .anisotropy = 0.5f, .coat_anisotropy = -0.5f, .coat_color = gold}},
   };
 }
 

@@ -8,7 +8,7 @@ namespace {
 class EveryBsdf : public ::testing::TestWithParam<BsdfCase> {
  protected:
   static LoneBsdf seen_at(float cosine) {
-    return {GetParam().surface, direction_at(cosine), GetParam().from_outside};
+    return {GetParam().surface, GetParam().extras, direction_at(cosine), GetParam().from_outside};
   }
 };
 
@@ -188,6 +188,13 @@ class Hostile {
             flag(),  color(),  number(), number(), number(), number(), number()};
   }
 
+  SurfaceExtras extras() {
+    if (flag()) return {};
+    return {color(),  number(), number(),
+            number(), 0,        flag() ? AnisotropyModel::kGltf : AnisotropyModel::kOpenPbr,
+            color()};
+  }
+
  private:
   float pick(std::initializer_list<float> choices) {
     return choices.begin()[static_cast<size_t>(uniform_() * static_cast<float>(choices.size()))];
@@ -203,7 +210,7 @@ TEST(Bsdf, HostileInputGivesNothingNegativeOrInfinite) {
   for (int i = 0; i < 1'000'000; ++i) {
     const SurfaceParameters surface = hostile.surface();
     const Vec3f wo = direction_at(hostile.cosine());
-    const LoneBsdf bsdf(surface, wo, hostile.flag());
+    const LoneBsdf bsdf(surface, hostile.extras(), wo, hostile.flag());
     ASSERT_TRUE(is_sound(in_lane(albedo({surface}), 0))) << i;
     const Vec3f other = direction_at(hostile.cosine());
     for (const Vec3f wi : {wo, -wo, Vec3f{-wo.x, -wo.y, wo.z}, other, -other}) {
@@ -228,19 +235,21 @@ TEST(Bsdf, NoLaneDependsOnItsNeighbours) {
   const auto numbers = [&] { return gather([&](int) { return hostile.unit(); }); };
   for (size_t i = 0; i < 20'000; ++i) {
     PerLane<SurfaceParameters> surfaces;
+    PerLane<SurfaceExtras> extras;
     for (size_t lane = 0; lane < kLaneCount; ++lane) {
       surfaces[lane] =
           hostile.flag() ? hostile.surface() : cases[(i + lane) % cases.size()].surface;
+      extras[lane] = hostile.flag() ? hostile.extras() : cases[(i + lane) % cases.size()].extras;
     }
     const WideVec3 wo = directions();
     const WideVec3 wi = directions() * Floats(i % 2 == 0 ? 1 : -1);
     const Mask outside = numbers() < 0.5f;
     const std::array u = {numbers(), numbers(), numbers()};
-    const Bsdf together(true, surfaces, wo, outside);
+    const Bsdf together(true, surfaces, wo, outside, false, &extras);
     const BsdfValues values = together.evaluate(wi);
     const BsdfSamples samples = together.sample({u[0], u[1]}, u[2]);
     for (int lane = 0; lane < kLaneCount; ++lane) {
-      const LoneBsdf alone(surfaces[lane], in_lane(wo, lane), outside[lane]);
+      const LoneBsdf alone(surfaces[lane], extras[lane], in_lane(wo, lane), outside[lane]);
       const BsdfValue value = alone.evaluate(in_lane(wi, lane));
       ASSERT_EQ(
           std::tuple(value.value, value.pdf, alone.spreads(), alone.spreads_through(), alone.eta()),

@@ -43,6 +43,7 @@ class Shape:
     triangles: numpy.ndarray
     uvs: numpy.ndarray = None
     normals: numpy.ndarray = None
+    second_uvs: numpy.ndarray = None
 
     def inside_out(self):
         return dataclasses.replace(self, triangles=self.triangles[:, ::-1])
@@ -119,6 +120,7 @@ class Gltf:
     def add(self, shape, material, *matrices, instanced=False):
         """More than one matrix makes instances; so does `instanced`, even for one."""
         arrays = {"POSITION": shape.positions, "TEXCOORD_0": shape.uvs, "NORMAL": shape.normals}
+        arrays["TEXCOORD_1"] = shape.second_uvs
         primitive = {
             "attributes": {k: self._accessor(a, "<f4") for k, a in arrays.items() if a is not None},
             "indices": self._accessor(shape.triangles.reshape(-1, 1), "<u4"),

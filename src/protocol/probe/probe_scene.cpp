@@ -28,6 +28,8 @@ std::vector<Material> probe_materials() {
   using enum TextureTarget;
   constexpr Rgb kAmber{0.9f, 0.6f, 0.2f};
   constexpr Rgb kTeal{0.1f, 0.4f, 0.5f};
+  TextureBinding decal = bind(kColours, kBaseColor);
+  decal.uv_set = 1;
   return {
       {"plastic",
        {.specular_weight = 0.9f, .specular_color = kAmber},
@@ -53,6 +55,18 @@ std::vector<Material> probe_materials() {
       {"plaster", {}, {bind(kHeights, kBump)}},
       {"ember", {.emission = kAmber}, {bind(kGlow, kEmission)}},
       {"lantern", {.emission = kTeal, .emits_both_sides = 1}},
+      {"brushed",
+       {.base_color = kAmber, .metalness = 1},
+       {bind(kData, kAnisotropy), bind(kData, kAnisotropyRotation, 1),
+        bind(kData, kAnisotropyDirection)},
+       {},
+       {.anisotropy = 0.9f, .anisotropy_rotation = 0.3f}},
+      {"satin",
+       {.coat_weight = 0.8f, .coat_roughness = 0.5f},
+       {bind(kData, kMixWeight), decal, bind(kColours, kSheenColor), bind(kData, kSheenRoughness),
+        bind(kData, kCoatAnisotropy), bind(kColours, kCoatColor)},
+       {{}, {kTeal, kTeal, TextureBlend::kMix}, {}, {}, {}, {}},
+       {.sheen_color = kAmber, .coat_anisotropy = -0.7f}},
   };
 }
 
@@ -113,6 +127,7 @@ Mesh stone(size_t number, const Material& material, const Transform& transform) 
     outward[corner / 2] = corner % 2 == 0 ? 1 : -1;
     mesh.positions.push_back(to_float(transform.point(outward)));
     mesh.uvs.push_back({static_cast<float>(outward.x), static_cast<float>(outward.z - outward.y)});
+    mesh.second_uvs.push_back({mesh.uvs.back().y, mesh.uvs.back().x});
     if (number % 2 == 0) mesh.normals.push_back(to_float(outward));
   }
   mesh.triangles = {{0, 2, 4}, {2, 1, 4}, {1, 3, 4}, {3, 0, 4},

@@ -44,7 +44,7 @@ TEST(KernelProbe, ShowsATextureOnEveryTarget) {
       }
     }
   }
-  EXPECT_EQ(shown.size(), static_cast<size_t>(TextureTarget::kAlpha) + 1);
+  EXPECT_EQ(shown.size(), static_cast<size_t>(TextureTarget::kLast) + 1);
 }
 
 TEST(KernelProbe, ShowsEveryKindOfLight) {
