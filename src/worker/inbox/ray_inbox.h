@@ -16,9 +16,13 @@ class RayInbox {
   void add(const Ticket& ticket, ByteView rays);
   void add(const Ticket& ticket, const PathRange& starts);
 
-  // Removes about `rays` rays of the first of `jobs` that has any. To prevent starvation, one call
-  // in four starts instead with the bundle of these jobs that has waited longest.
-  std::vector<Bundle> take(size_t rays, std::span<const uint32_t> jobs);
+  // Removes about `rays_of(job)` rays of the first of `jobs` that has any. To prevent starvation,
+  // one call in four starts instead with the bundle of these jobs that has waited longest.
+  std::vector<Bundle> take(const std::function<size_t(uint32_t job)>& rays_of,
+                           std::span<const uint32_t> jobs);
+  std::vector<Bundle> take(size_t rays, std::span<const uint32_t> jobs) {
+    return take([rays](uint32_t) { return rays; }, jobs);
+  }
 
   // Returns the length of the longest prefix of `jobs` that has fewer than `rays` rays here.
   size_t jobs_with_fewer(size_t rays, std::span<const uint32_t> jobs) const;
