@@ -44,9 +44,11 @@ struct View {
 Floats reflected_by(const Interface& top, const VisibleFacets& facets, Floats eta, Floats weight) {
   const Floats isotropic = top.reflected(facets.wo().z);
   if (!any(facets.anisotropic())) return isotropic;
-  return select(facets.anisotropic(),
-                weight * DielectricAlbedo(roughness_in_view(facets), eta)(facets.wo().z),
-                isotropic);
+  // The mean Fresnel term of a like isotropic surface, times what escapes from these facets.
+  const Floats cosine = facets.wo().z;
+  const Floats roughness = roughness_in_view(facets);
+  const Floats fresnel = min(DielectricAlbedo(roughness, eta)(cosine) / mirror_albedo(cosine, roughness), 1);
+  return select(facets.anisotropic(), weight * fresnel * anisotropic_mirror_albedo(facets), isotropic);
 }
 
 // An opaque layer has no inside to look out from, so an index below one acts as its inverse, which
@@ -183,11 +185,13 @@ GlassLobe make_glass(const Surfaces& surfaces, const View& view, Mask from_outsi
   const Mask pane = !solid && (facets.smooth() || panes);
   const Mask rough = weight > 0 && !facets.smooth() && !pane;
   Floats single = 1;
-  if (any(rough && solid)) {
-    // Anisotropic glass gets back only what its lesser alpha would lose, so that it gains no light.
-    const Floats least =
-        select(facets.anisotropic(), sqrt(min(facets.alphas().x, facets.alphas().y)), roughness);
-    single = select(rough && solid, glass_albedo(wo.z, least, eta), single);
+  if (any(rough && solid))
+    single = select(rough && solid, glass_albedo(wo.z, roughness, eta), single);
+  if (any(facets.anisotropic())) {
+    // There is no table for it, so it gets back the least that an isotropic glass like it loses.
+    const Floats lesser = sqrt(min(facets.alphas().x, facets.alphas().y));
+    const Floats most = max(glass_albedo(wo.z, lesser, eta), glass_albedo(wo.z, roughness_in_view(facets), eta));
+    single = select(facets.anisotropic(), max(single, most), single);
   }
   if (any(rough && !solid))
     single = select(rough && !solid, mirror_albedo(wo.z, roughness), single);

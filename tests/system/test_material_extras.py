@@ -11,7 +11,6 @@ from made_scenes import Gltf, MadeSceneTest, ball, camera, lambert, rotate, scal
 from test_direct_light import ALBEDO, LAMP, PANEL, UP, FloorTest, floor_points, from_panel, from_point, unit
 
 POINT = {"type": "point", "position": LAMP, "intensity": 1}
-SUN = {"type": "distant", "direction": -UP, "irradiance": 1}
 
 
 def with_extension(material, name, **values):
@@ -58,7 +57,7 @@ scene = mi.load_dict({
                        "eta": 1.5, "k": 1}},
     "ball": {"type": "sphere", "center": [-1, -2, 4], "radius": 0.5, "emitter": {"type": "area", "radiance": 20}},
 })
-print(json.dumps(mi.render(scene, spp=8192).numpy().tolist()))
+print(json.dumps(mi.render(scene, spp=65536).numpy().tolist()))
 """
 PLATE = """WorldBegin
 Material "conductor" "rgb eta" [1.5 1.5 1.5] "rgb k" [1 1 1] "float uroughness" 0.04 "float vroughness" 0.15
@@ -104,7 +103,7 @@ class Anisotropy(FloorTest):
             filter={"shape": "box", "radius": 0.5},
             resolution=(8, 8),
             bounces=1,
-            spp=4096,
+            spp=32768,
         ).rgb
         print("over Mitsuba's:", found.mean() / expected.mean(), abs(found - expected).max() / expected.max())
         self.assert_exact(found, expected, 0.02)
@@ -129,7 +128,10 @@ def with_sets_swapped(shape):
 
 
 # Its left half is black and clear, and its right half is white and opaque.
-HALVES = numpy.tile(numpy.repeat([0, 255], 128)[:, None], (4, 1, 4))
+HALVES = numpy.tile(numpy.repeat([0, 255], 128)[:, None], (64, 1, 4))
+LOWER_HALF = numpy.repeat([0, 1], 32).reshape(8, 8)
+FROM_ABOVE = {"resolution": (8, 8), "filter": {"shape": "box", "radius": 0}, "spp": 1}
+FROM_ABOVE["camera"] = camera((0, 1, 0), (0, 0, 0), (0, 0, -1), orthographic_height=2)
 
 
 class SecondUvSet(FloorTest):
@@ -145,20 +147,17 @@ class SecondUvSet(FloorTest):
             material["extensions"].pop("KHR_materials_emissive_strength")
             material["emissiveTexture"] = scene.texture(HALVES) | {"texCoord": 1}
             scene.add(with_sets_swapped(square(4)), material, instanced=instanced)
-            x, _, z = floor_points().transpose(2, 0, 1)
-            found = self.irradiance(scene, SUN)
-            away = (abs(x) > 0.1) & (abs(z) > 0.1)
-            self.assert_exact(found[away], ((x > 0) + (z > 0) * math.pi / ALBEDO)[away])
+            image = self.render(scene, aovs=["albedo"], bounces=0, **FROM_ABOVE)
+            numpy.testing.assert_allclose(image["albedo.G"], ALBEDO * LOWER_HALF.T, atol=1e-6)
+            numpy.testing.assert_allclose(image["G"], LOWER_HALF, atol=1e-6)
 
     def test_a_cut_out_reads_the_second_set(self):
         scene = Gltf()
         # The anisotropy takes the first set, and so leaves the second to the base colour and its alpha.
         material = with_extension(self.half_black(scene, "MASK"), "anisotropy", anisotropyStrength=0.1)
         material["pbrMetallicRoughness"]["baseColorTexture"]["texCoord"] = 1
-        view = camera((0, 1, 0), (0, 0, 0), (0, 0, -1), orthographic_height=2)
         scene.add(with_sets_swapped(square(4)), material)
-        found = self.render(scene, camera=view, resolution=(4, 4), filter={"shape": "box", "radius": 0}, spp=1)["A"]
-        numpy.testing.assert_array_equal(found, numpy.repeat([[0], [0], [1], [1]], 4, 1))
+        numpy.testing.assert_array_equal(self.render(scene, **FROM_ABOVE)["A"], LOWER_HALF)
 
     def test_light_sampling_reads_an_emitters_second_set(self):
         scene = self.floor()
