@@ -27,7 +27,7 @@ The translator is a zip file inside the program, which Python runs from memory. 
 
 | Stage | Version | Translator | Both processes |
 |---|---|---|---|
-@ROW@
+| 400 binary payloads, 2.4 GB, 54 M triangles | Unloading alone (3d29430) | 148 MB | 201 MB |
 | 150 text payloads, 1.6 GB | Unloading alone (3d29430) | 466 MB | 501 MB |
 | The same | With a fixed `mmap` threshold, and `malloc_trim` after unloading | 238 MB | not measured |
 

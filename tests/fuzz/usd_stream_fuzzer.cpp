@@ -28,21 +28,21 @@ void move_to_body(json& value, const char* type, Bytes& body) {
           std::abs(number) > std::numeric_limits<T>::max() ? T{INFINITY} : static_cast<T>(number));
     }
   }
-  value = {{"offset", offset}, {"size", body.size() - offset}};
+  value = json::object({{"offset", offset}, {"size", body.size() - offset}});
 }
 
-void encode_fields(json& value, Bytes& body) {
+void encode_fields(json& value, Bytes& body, int depth = 0) {
+  constexpr int kMaxDepth = 32;
+  if (depth > kMaxDepth) throw Failure("the input is nested too deeply to be encoded");
   move_to_body<float>(value, "f32", body);
   move_to_body<double>(value, "f64", body);
   move_to_body<uint32_t>(value, "u32", body);
   if (!value.is_structured()) return;
-  for (json& member : value) encode_fields(member, body);
+  for (json& member : value) encode_fields(member, body, depth + 1);
 }
 
 Bytes encode(ByteView input) {
-  constexpr int kMaxDepth = 16;
-  const auto is_shallow = [](int depth, json::parse_event_t, json&) { return depth < kMaxDepth; };
-  json headers = json::parse(input, is_shallow, /*allow_exceptions=*/false);
+  json headers = json::parse(input, nullptr, /*allow_exceptions=*/false);
   if (!headers.is_array()) return copy_of(input);
   Bytes stream;
   for (json& header : headers) {

@@ -261,6 +261,12 @@ class MaterialX(MaterialTest):
                 numpy.testing.assert_allclose(found, render(materials=[{"name": "/m", **override}]), rtol=1e-3)
                 self.assertGreater(abs(found - render()).max(), 0.005)
 
+    def test_solid_glass_tints_light_twice(self):
+        glass = "float transmission = 1", "float specular_IOR = 1", "color3f transmission_color = (1, 0.5, 0)"
+        look = material("m", STANDARD, *glass, "float specular_roughness = 0")
+        cube = prim("Cube", "cube", bound("/m"), metadata=BINDS)
+        self.assert_row(self.render(self.stage(look, cube), lights=SKY).rgb, [(1, 0.25, 0)])
+
     def test_a_referenced_file_is_composed_and_can_be_overridden(self):
         self.image("library/maps/q.png", QUARTERS)
         self.write(

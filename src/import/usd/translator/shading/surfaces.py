@@ -167,8 +167,15 @@ class LayeredSurface:
             if absorbs:
                 color = self._constant("transmission_color")[:3].clip(0, 1)
                 surface["absorption"] = {"transmission_color": color.tolist(), "transmission_depth": depth}
-            dielectric = mix(dielectric, 1 if absorbs else self._read("transmission_color"), glass)
+            dielectric = mix(dielectric, 1 if absorbs else self._glass_tint(), glass)
         return surface | {"base_color": mix(dielectric, metal, metalness)}
+
+    def _glass_tint(self):
+        """MaterialX tints light as it enters a solid and again as it leaves. Ferry's tint is that of both
+        together, and so is the colour that Blender exports."""
+        color = self._read("transmission_color")
+        is_whole = self._has("geometry_thin_walled") or self._shader.context.is_from_blender
+        return color if is_whole else multiply(color, color)
 
     def _rotation(self):
         """In turns. The standard surface's rotation is clockwise."""
