@@ -86,12 +86,21 @@ std::vector<ImportedShot> import_all(std::span<const fs::path> files, SceneSink&
 
 bool is_source_file(const fs::path& path) { return find_format(path) != nullptr; }
 
+std::string source_endings() {
+  std::string text;
+  for (const Format& format : kFormats) {
+    if (!text.empty()) text += &format == std::end(kFormats) - 1 ? " or " : ", ";
+    text += format.ending;
+  }
+  return text;
+}
+
 SourceFiles::SourceFiles(std::span<const fs::path> files, Warnings& warnings, ImportOptions options)
     : files_(files.begin(), files.end()), warnings_(warnings), options_(std::move(options)) {
   FERRY_ASSERT(!files.empty());
   for (const fs::path& file : files) {
     if (!is_source_file(file)) {
-      throw BadInput("{}: Ferry can bake only pbrt, glTF and USD files", file.string());
+      throw BadInput("{}: Ferry can bake only a {} file", file.string(), source_endings());
     }
   }
   shot_names_ = shot_names(files);

@@ -9,6 +9,8 @@ namespace ferry {
 
 // Whether its name ends as that of a pbrt, glTF or USD file does.
 bool is_source_file(const std::filesystem::path& path);
+// Those endings, for messages: ".pbrt, .pbrt.gz, ... or .usdz".
+std::string source_endings();
 
 // The files of one scene. One gives the shot "default". Several must differ only in camera and
 // lights, and each gives a shot that is named after it. The scene is named after the first.

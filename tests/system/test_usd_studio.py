@@ -7,7 +7,7 @@ import numpy
 from farm import FarmTest
 from harness import FERRY, ROOT, read_exr
 from spanning_scene import measure_bake
-from usd_stages import UsdTest
+from usd_stages import UsdTest, bound, material, shader, square
 
 MEGABYTE = 1 << 20
 DRAFT = ("--resolution", "96x64", "--spp", 2)
@@ -49,6 +49,27 @@ class Samples(FarmTest):
                 self.assertEqual(len(warnings), len(prims), warnings)
                 self.assertGreater(read_exr(self.folder / "here.exr")["A"].mean(), 0.001)
                 self.assert_farm_renders((stage, *options, *DRAFT), "here.exr")
+
+
+class OnAFarm(FarmTest, UsdTest):
+    def test_readers_share_a_stage_and_a_push_sees_every_edit(self):
+        def write(bias):
+            texture = shader("map", "UsdUVTexture", "asset file = @color.png@", f"float4 bias = (0, 0, {bias}, 0)")
+            look = material("m", "UsdPreviewSurface", "color3f emissiveColor <- map.rgb", nodes=[texture])
+            return self.stage(look, square("s", 0, 0, bound("/m")))
+
+        self.start_farm(2)
+        ids = set()
+        for color, bias in [((255, 0, 0), 0.5), ((0, 255, 0), 0.5), (None, 0.25)]:
+            if color:
+                self.image("color.png", [[color]])
+            stage = write(bias)
+            readers = [self.start("push", stage, "--reader", f"{number}/2") for number in (1, 2)]
+            expected = self.info(stage)["id"]
+            for reader in readers:
+                self.assertIn(expected, reader.communicate(timeout=self.timeout)[0])
+            ids.add(expected)
+        self.assertEqual(len(ids), 3)
 
 
 class FromBlender(UsdTest):

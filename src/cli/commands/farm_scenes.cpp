@@ -144,9 +144,9 @@ SceneOutline find_on_farm(FarmClient& farm, const FarmOption& option, const std:
   if (std::optional<SceneOutline> found = SceneOutline::look_up(farm, scene))
     return std::move(*found);
   throw BadInput(
-      "{}: is not a baked folder, a pbrt, glTF or USD file, or a scene on the farm; {} lists "
+      "{}: is not a baked folder, a {} file, or a scene on the farm; {} lists "
       "those",
-      scene, option.suggest("scenes"));
+      scene, source_endings(), option.suggest("scenes"));
 }
 
 std::string describe_scene(const std::string& name, uint64_t triangles, size_t regions,

@@ -30,7 +30,7 @@ fs::path LocalScene::baked(const fs::path& path, const BakeOptions& options,
   if (SceneFolder::exists_at(path)) return path;
   if (!fs::exists(path)) throw BadInput("{}: there is no such file or folder", path.string());
   if (!is_source_file(path)) {
-    throw BadInput("{}: is neither a baked scene nor a pbrt, glTF or USD file", path.string());
+    throw BadInput("{}: is neither a baked scene nor a {} file", path.string(), source_endings());
   }
 
   const fs::path& parent = temporary_.emplace().path();
