@@ -1,6 +1,6 @@
 # Fog, absorption and camera motion
 
-**Decision:** fog is a closed form in the shot. Every ray is dimmed by it and lights one point in it, and only the path's next ray is left to
+**Decision.** Fog is a closed form in the shot. Every ray is dimmed by it and lights one point in it, and only the path's next ray is left to
 chance. A ray carries the number of the one absorbing solid that it is in. A sample's time is drawn where its camera ray is made.
 **Date:** 2027-01-05. **Status:** in use.
 

@@ -79,8 +79,20 @@ a fifth too bright. There was a second cause. Ferry leans a shading normal back 
 used that normal too, so a steep bump got the light of a gentle one. The diffuse lobe now keeps the bump's own normal, and a plane with a slope of three
 matches Lambert's law to 0.001.
 
-The tester's floor was not at hand. These are the red of the kitchen's two bump maps, over pbrt's, with 4,096 samples and each object's whole
-Cryptomatte:
+The tester's floor was not at hand, so one like it was made: smooth noise as heights, seen from 30 degrees above. The table gives Ferry's direct light over
+that of pbrt's rule, which was evaluated texel by texel. A bump map that is left a metre high, as in Bitterli's scenes, is like the last row.
+
+| RMS slope | Under a sky, before | Now | Under a sun 45 degrees up at the side, before | Now |
+|---|---|---|---|---|
+| 0.3 | 1.00 | 1.00 | 1.01 | 1.00 |
+| 1 | 1.27 | 1.20 | 1.32 | 1.22 |
+| 3 | 1.35 | 1.20 | 1.61 | 1.36 |
+| 30 | 1.45 | 1.05 | 1.70 | 1.09 |
+
+So the old rule gives an error like the tester's. What is left comes from bumps that face away from the viewer. pbrt lights those from behind, so that they
+point into the floor and are nearly black. Ferry turns them about the true normal, as the slopes that would hide them are turned.
+
+These are the red of the kitchen's two bump maps, over pbrt's picture, with 4,096 samples and each object's whole Cryptomatte:
 
 | | Bread bin | Its mean error | Cushion | Its mean error |
 |---|---|---|---|---|
@@ -89,10 +101,13 @@ Cryptomatte:
 | The same, leaning straight toward the true normal | 1.02 | 0.08 | 0.73 | 0.29 |
 | The same, and turning every lobe's normal that faces away | 1.02 | 0.08 | 0.81 | 0.24 |
 
-The cushion got worse, and is not explained. Its bumps are a metre high, so nearly all its normals lie flat along the surface. pbrt lets light through
-such a surface and Ferry does not, which may be the difference.
+The cushion seems to have got worse, and the last two rows were wrong guesses at why. The cause is the MIP level. Its map is white with thin dark lines, and
+is a metre high, so it is flat where a level is white and all but vertical elsewhere. Now that steep slopes count, the level decides its brightness:
 
-We expected the bread bin's lettering to come right too, and it moved away from pbrt's. Its map is a
-set of cliffs. A finer level makes their dark flanks thinner, while pbrt's letters are dark right
-across. Our guess, not tested, is that pbrt's finite differences widen the flanks and that it turns
-black the normals that we lean back toward the viewer.
+| Share of the footprint | 1 | 1/2 | **1/4** | 1/8 | The finest level |
+|---|---|---|---|---|---|
+| Cushion over pbrt's | 1.75 | 1.19 | 0.80 | 0.64 | 0.67 |
+| Bread bin over pbrt's | 0.96 | 1.00 | 1.02 | 1.05 | 1.05 |
+
+pbrt's picture is filtered too, and lies between two of Ferry's levels. The old 1.01 was steep bumps that were too bright, on a level that was darker than
+pbrt's. A quarter is the nearer to the unfiltered surface, so it stays.

@@ -17,17 +17,20 @@ uint64_t hash_records(const std::vector<T>& records) {
 
 }  // namespace
 
+// These hashes name prototypes, so what a scene does not use must not change them.
 uint64_t hash_material(const Material& material) {
-  return hash_of(hash_record(material.parameters), hash_records(material.bindings),
-                 hash_records(material.maths), hash_record(material.extras));
+  const uint64_t hash = hash_of(hash_record(material.parameters), hash_records(material.bindings));
+  if (material.maths.empty() && material.extras == SurfaceExtras{}) return hash;
+  return hash_of(hash, hash_records(material.maths), hash_record(material.extras));
 }
 
 void SceneDigest::add_mesh(Mesh mesh, const Transform& transform, AssetKey prototype,
                            const std::string& place) {
-  sum_ +=
+  const uint64_t hash =
       hash_of(mesh.first_index, prototype, hash_record(transform), hash_material(*mesh.material),
               hash_text(mesh.object), hash_records(mesh.positions), hash_records(mesh.normals),
-              hash_records(mesh.uvs), hash_records(mesh.second_uvs), hash_records(mesh.triangles));
+              hash_records(mesh.uvs), hash_records(mesh.triangles));
+  sum_ += mesh.second_uvs.empty() ? hash : hash_of(hash, hash_records(mesh.second_uvs));
   if (mode_ == Mode::kPassEverything)
     behind_.add_mesh(std::move(mesh), transform, prototype, place);
 }

@@ -47,8 +47,10 @@ Floats reflected_by(const Interface& top, const VisibleFacets& facets, Floats et
   // The mean Fresnel term of a like isotropic surface, times what escapes from these facets.
   const Floats cosine = facets.wo().z;
   const Floats roughness = roughness_in_view(facets);
-  const Floats fresnel = min(DielectricAlbedo(roughness, eta)(cosine) / mirror_albedo(cosine, roughness), 1);
-  return select(facets.anisotropic(), weight * fresnel * anisotropic_mirror_albedo(facets), isotropic);
+  const Floats fresnel =
+      min(DielectricAlbedo(roughness, eta)(cosine) / mirror_albedo(cosine, roughness), 1);
+  return select(facets.anisotropic(), weight * fresnel * anisotropic_mirror_albedo(facets),
+                isotropic);
 }
 
 // An opaque layer has no inside to look out from, so an index below one acts as its inverse, which
@@ -190,7 +192,8 @@ GlassLobe make_glass(const Surfaces& surfaces, const View& view, Mask from_outsi
   if (any(facets.anisotropic())) {
     // There is no table for it, so it gets back the least that an isotropic glass like it loses.
     const Floats lesser = sqrt(min(facets.alphas().x, facets.alphas().y));
-    const Floats most = max(glass_albedo(wo.z, lesser, eta), glass_albedo(wo.z, roughness_in_view(facets), eta));
+    const Floats most =
+        max(glass_albedo(wo.z, lesser, eta), glass_albedo(wo.z, roughness_in_view(facets), eta));
     single = select(facets.anisotropic(), max(single, most), single);
   }
   if (any(rough && !solid))

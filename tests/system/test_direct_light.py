@@ -236,7 +236,7 @@ class ShadingNormals(FloorTest):
 
     def bumpy_floor(self, heights):
         """In pbrt, v runs up the image. Here u runs along 4 units of +x, and v along 8 of +z."""
-        heights = heights.astype(numpy.float32)[:, :, None]
+        heights = numpy.ascontiguousarray(heights, numpy.float32)[:, :, None]
         self.assertTrue(OpenImageIO.ImageBuf(heights).write(str(self.folder / "heights.exr")))
         scene = f"""WorldBegin
             Texture "heights" "float" "imagemap" "string filename" "heights.exr"
@@ -258,6 +258,21 @@ class ShadingNormals(FloorTest):
             sun = {"type": "distant", "direction": -toward, "irradiance": 1}
             found = self.irradiance(self.bumpy_floor(12 * u), sun)
             numpy.testing.assert_allclose(found, max(normal @ toward, 0), atol=1e-3)
+
+    def test_a_floor_of_very_steep_bumps_is_as_dark_as_in_pbrt(self):
+        """pbrt takes the cosine to a bump's own normal, from whichever side of it the viewer is on."""
+        frequencies = numpy.fft.fftfreq(256)
+        noise = numpy.fft.fft2(numpy.random.default_rng(1).normal(size=(256, 256)))
+        heights = 600 * numpy.fft.ifft2(noise * numpy.exp(-800 * (frequencies[:, None] ** 2 + frequencies**2))).real
+        down_rows, along_rows = numpy.gradient(heights, 8 / 256, 4 / 256)
+        normals = unit(numpy.stack([-along_rows, 1 + 0 * heights, down_rows], -1))
+        viewer = unit(numpy.array([0, 1, math.sqrt(3)]))
+        view = camera(9 * viewer, (0, 0, 0), orthographic_height=4)
+        for toward in unit(numpy.array([[0, 1, 1], [1, 1, 0]])):
+            cosines = normals @ toward * numpy.sign(normals @ viewer)
+            sun = {"type": "distant", "direction": -toward, "irradiance": math.pi / ALBEDO}
+            found = self.render(self.bumpy_floor(heights), camera=view, lights=[sun], resolution=(256, 256), spp=2)
+            self.assertAlmostEqual(found["G"].mean() / numpy.maximum(cosines, 0).mean(), 1, delta=0.12)
 
     def test_ridges_as_fine_as_the_pixels_keep_their_slopes(self):
         # Each flank is at 45 degrees, and three quarters of a pixel wide.
