@@ -93,7 +93,8 @@ class Dealer {
  private:
   Corner corner(uint32_t vertex) const {
     const auto at = [&]<typename T>(const std::vector<T>& all) {
-      return all.empty() ? T{} : all[vertex];
+      if (all.empty()) return T{};
+      return all[vertex];
     };
     return {mesh_.positions[vertex], at(mesh_.normals), {at(mesh_.uvs), at(mesh_.second_uvs)}};
   }
