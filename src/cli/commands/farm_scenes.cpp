@@ -62,6 +62,7 @@ void report_reading(const PushOrder& order, const BakeProgress& baked) {
 pb::SceneInfo push_baked_here(FarmClient& farm, const PushOrder& order) {
   const LocalScene local(order.path, order.bake, order.import, order.muted_warnings);
   const SceneFolder& folder = local.folder();
+  if (local.is_animated()) order.on_animated();
   order.check_shots(folder.index()->shots());
   const Pushed pushed =
       push_with_progress(farm, order, folder.index()->id(), [&](const OnUploadProgress& show) {
@@ -78,6 +79,7 @@ std::optional<pb::SceneInfo> push_baked_there(FarmClient& farm, const PushOrder&
   std::once_flag checked;
   const auto pour = [&](SceneSink& sink) {
     files.pour(sink);
+    if (files.is_animated()) order.on_animated();
     std::call_once(checked, [&] { order.check_shots(files.draft_shots()); });
   };
   const TemporaryDraft scratch;
@@ -113,7 +115,12 @@ std::optional<pb::SceneInfo> push_baked_there(FarmClient& farm, const PushOrder&
       [&](const OnUploadProgress& show) { return bake.push(std::move(index), name, show); });
   bake.finish(pushed.scene);
   report_reading(order, bake.progress());
-  report(order, pushed, bake.progress());
+  if (readers.count() > 1) {
+    // This reader does not know what the others have sent, or have had baked.
+    fmt::print(stderr, "Sent {} of source.\n", format_size(bake.progress().sent_bytes));
+  } else {
+    report(order, pushed, bake.progress());
+  }
   return pushed.scene;
 }
 
