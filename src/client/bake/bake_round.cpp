@@ -16,7 +16,7 @@ using Clock = FarmClient::Clock;
 constexpr uint64_t kLaneMemory = 8 * kMegabyte;
 constexpr size_t kLeastLanes = 6;
 constexpr size_t kMostLanes = 24;
-// A request costs as much as some tens of kilobytes, and chunks may be far smaller.
+// Small chunks are gathered into one request, whose overhead is that of some tens of kilobytes.
 constexpr uint64_t kAmpleRequestBytes = 256 * kKilobyte;
 constexpr uint64_t kMostGatheredBytes = 4 * kMegabyte;
 constexpr size_t kAskingLanes = 16;
@@ -24,7 +24,7 @@ constexpr size_t kAskingLanes = 16;
 constexpr auto kAskingPause = 20ms;
 constexpr auto kAskingPausePerWorker = 500us;
 constexpr auto kKeepAlive = kRoundSilence / 6;
-// A worker that is up may be busy, or be about to be called down.
+// A worker that the leader lists as up may be busy, or may be about to be declared down.
 constexpr auto kWorkerPatience = 10s;
 constexpr auto kRetryPause = 50ms;
 
@@ -197,7 +197,7 @@ pb::ApiRequest BakeRound::request_for(uint32_t worker, pb::BakeWork work) const 
   return request;
 }
 
-// Nothing if the worker has failed, now or before.
+// Returns nothing if the worker has failed, now or before.
 std::optional<pb::ApiResponse> BakeRound::ask(uint32_t worker, pb::BakeWork work) {
   const pb::ApiRequest request = request_for(worker, std::move(work));
   for (std::optional<Clock::time_point> deadline;; std::this_thread::sleep_for(kRetryPause)) {
