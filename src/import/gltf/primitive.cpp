@@ -70,8 +70,7 @@ Primitive::Primitive(const PrimitiveSource& source, const ImportedMaterial& mate
   const auto uv_sets_of = [&](const Json& owner) {
     UvSets sets;
     for (size_t i = 0; i < material.uv_sets.size(); ++i)
-      sets[i] =
-          attribute(source, owner[fmt::format("TEXCOORD_{}", material.uv_sets[i])], {"VEC2"});
+      sets[i] = attribute(source, owner[fmt::format("TEXCOORD_{}", material.uv_sets[i])], {"VEC2"});
     return sets;
   };
   normals_ = attribute(source, attributes["NORMAL"], {"VEC3"});
