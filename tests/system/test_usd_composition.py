@@ -247,6 +247,7 @@ class BrokenStages(UsdTest):
             "index 9": square("bad").replace("[0, 1, 2, 3]", "[0, 1, 2, 9]"),
             "5 corners": square("bad").replace("[4]", "[5]"),
             "not finite": square("bad").replace("(1, 1, 0)", "(1, nan, 0)"),
+            "radiance": prim("DiskLight", "bad", "float inputs:intensity = inf"),
             "does not exist": instancer("bad", [(0, 0, 0)], [0]),
             "contains it": instancer("bad", [(0, 0, 0)], [0], targets=["/set"]),
             "protoIndices": instancer("bad", [(0, 0, 0)], [0, 0], square("a")),

@@ -145,6 +145,13 @@ class Geometry(UsdTest):
                 seen = self.render(stage, spp=64, lights=[], bounces=0)["R"].sum() / PIXELS**2
                 self.assertAlmostEqual(seen, area, delta=area / 100)
 
+    def test_the_number_of_a_curves_widths_overrules_their_interpolation(self):
+        points = f"point3f[] points = {[(x, 2, 0) for x in range(1, 5)]}\nint[] curveVertexCounts = [4]"
+        for widths, warnings in (([1, 1], 0), ([1, 1, 1, 1], 0), ([0.5, 1, 1.5], 1)):
+            curve = prim("BasisCurves", "c", points, f'float[] widths = {widths} (interpolation = "uniform")')
+            self.assertAlmostEqual(self.covered_area(self.stage(curve)), 3, delta=0.1)
+            self.assertEqual(len(self.warnings), warnings)
+
     def test_a_skeleton_poses_its_mesh_after_the_blend_shapes(self):
         identity = "((1, 0, 0, 0), (0, 1, 0, 0), (0, 0, 1, 0), (0, 0, 0, 1))"
         joints = 'uniform token[] joints = ["root", "root/arm"]'

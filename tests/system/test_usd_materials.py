@@ -170,6 +170,14 @@ class MaterialX(MaterialTest):
             ("smoothstep_color3", "color3f in <- x.out", (0.156, 0.5, 0.844)),
             ("modulo_color3FA", "color3f in1 <- x.out", "float in2 = 0.375", (0.25, 0.125, 0)),
             ("ifgreater_color3", "float value1 = 0", "color3f in2 <- x.out", (0.25, 0.5, 0.75)),
+            (
+                "colorcorrect_color3",
+                "color3f in <- x.out",
+                "float lift = 0.5",
+                "float exposure = 1",
+                (1.25, 1.5, 1.75),
+            ),
+            ("hsvadjust_color3", "color3f in <- x.out", "float3 amount = (0, 0.5, 2)", (1, 1.25, 1.5)),
             ("noise2d_color3", "color3f in <- x.out", (0.25, 0.5, 0.75)),
         ]
         for source in (
@@ -186,9 +194,9 @@ class MaterialX(MaterialTest):
                 ]
                 prims += [square(f"s{i}", i % 8, i // 8, bound(f"/m{i}"))]
             emission = self.emission(self.stage(*prims))
-            for y in range(2):
+            for y in range(3):
                 self.assert_row(emission, [case[-1] for case in cases[8 * y : 8 * y + 8]], y, tolerance=0.02)
-            self.assert_warned_once("/m15/y: ", "ND_noise2d_color3")
+            self.assert_warned_once("/m17/y: ", "ND_noise2d_color3")
 
     def test_images_with_different_mappings_and_uv_sets_are_stacked(self):
         self.image("t.1001.exr", [[(1, 0.5, 0)]])
@@ -283,7 +291,7 @@ class MaterialX(MaterialTest):
               </nodegraph>
               <open_pbr_surface name="surface" type="surfaceshader">
                 <input name="emission_luminance" type="float" value="0.5"/>
-                <input name="emission_color" type="color3" nodegraph="graph" output="color"/>
+                <input name="emission_color" type="color3" nodegraph="graph" output="color" channels="grb"/>
               </open_pbr_surface>
               <surfacematerial name="glow" type="material">
                 <input name="surfaceshader" type="surfaceshader" nodename="surface"/></surfacematerial>
@@ -293,7 +301,7 @@ class MaterialX(MaterialTest):
         looks = prim("", "m0", metadata=reference), prim(
             "", "m1", "float inputs:emission_luminance = 1", metadata=reference
         )
-        self.assert_row(self.emission(self.row_of(*looks, size=2)), [RED, GREEN, (2, 0, 0), (0, 2, 0)])
+        self.assert_row(self.emission(self.row_of(*looks, size=2)), [GREEN, RED, (0, 2, 0), (2, 0, 0)])
 
     def test_materialx_is_preferred_and_an_unknown_surface_falls_back(self):
         def with_both(name, surface):

@@ -64,7 +64,7 @@ class OnAFarm(FarmTest, UsdTest):
             if color:
                 self.image("color.png", [[color]])
             stage = write(bias)
-            readers = [self.start("push", stage, "--reader", f"{number}/2") for number in (1, 2)]
+            readers = [self.start("push", stage, "--reader", f"{number}/2") for number in range(2)]
             expected = self.info(stage)["id"]
             for reader in readers:
                 self.assertIn(expected, reader.communicate(timeout=self.timeout)[0])

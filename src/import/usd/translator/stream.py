@@ -8,6 +8,16 @@ import struct
 import numpy
 from pxr import Tf
 
+FAULTS_OF_VALUES = (
+    Tf.ErrorException,
+    ArithmeticError,
+    AttributeError,
+    LookupError,
+    RecursionError,
+    TypeError,
+    ValueError,
+)
+
 
 class StageError(Exception):
     """The stage is at fault. The message names the prim or the layer."""
@@ -25,8 +35,16 @@ def blaming(place):
     """An attribute can hold a value of any type and size. One that cannot be used is an error at `place`."""
     try:
         yield
-    except (Tf.ErrorException, ArithmeticError, LookupError, RecursionError, TypeError, ValueError) as error:
+    except FAULTS_OF_VALUES as error:
         raise StageError(f"{place}: {describe(error)}") from error
+
+
+def require_finite(keys):
+    """Returns those keys of a shot, with any array as a list."""
+    for key, value in keys.items():
+        if isinstance(value, (float, list, numpy.ndarray)) and not numpy.isfinite(value).all():
+            raise ValueError(f"its {key} is not finite")
+    return {key: value.tolist() if isinstance(value, numpy.ndarray) else value for key, value in keys.items()}
 
 
 def digest(*parts):

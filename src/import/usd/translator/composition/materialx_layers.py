@@ -1,7 +1,7 @@
 """References to .mtlx files, which the `usd-core` wheel has no plug-in to open."""
 
 import os
-import xml.etree.ElementTree
+from xml.etree import ElementTree
 
 from pxr import Ar, Sdf
 
@@ -65,7 +65,7 @@ def convert(path):
         for element in elements.values():
             if element.tag == "surfacematerial":
                 MaterialWriter(elements, materials, element)
-    except (xml.etree.ElementTree.ParseError, ValueError, RecursionError) as error:
+    except (ElementTree.ParseError, ValueError, RecursionError) as error:
         raise StageError(f"{path}: {error}") from error
     except KeyError as error:
         raise StageError(f"{path}: has no element named {error}") from error
@@ -78,7 +78,7 @@ def read_elements(path, depth=0):
     asset = Ar.GetResolver().OpenAsset(Ar.ResolvedPath(path))
     if not asset or depth > DEEPEST_INCLUDE:
         raise ValueError(f"cannot include {path}")
-    document = xml.etree.ElementTree.fromstring(asset.Read(asset.GetSize(), 0))
+    document = ElementTree.fromstring(asset.Read(asset.GetSize(), 0))
 
     def beside(name):
         package, inner = Ar.SplitPackageRelativePathInner(path)
@@ -125,7 +125,16 @@ class MaterialWriter:
     def _write_port(self, owner, name, port, graph, siblings):
         """`graph` is the prim that holds the nodes that the port can name, and `siblings` their elements."""
         attribute = Sdf.AttributeSpec(owner, name, TYPES.get(port.get("type"), TOKEN))
-        if port.get("nodename"):
+        if port.get("channels"):  # Before MaterialX 1.39, a connection could pick channels.
+            swizzle = ElementTree.Element(
+                "swizzle", name=f"channels_of_{owner.name}_{port.get('name')}", type="color3"
+            )
+            ElementTree.SubElement(swizzle, "input", port.attrib, name="in", channels="")
+            ElementTree.SubElement(
+                swizzle, "input", name="channels", type="string", value=port.get("channels")
+            )
+            connect(attribute, output_of(self._write_node(swizzle, graph, siblings), "out"))
+        elif port.get("nodename"):
             source = self._write_node(siblings[port.get("nodename")], graph, siblings)
             connect(attribute, output_of(source, port.get("output", "out")))
         elif port.get("nodegraph"):

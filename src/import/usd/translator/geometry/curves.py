@@ -12,6 +12,26 @@ def read_curves(context, primvars, prim, scope, looks):
     counts = context.indices(prim, "curveVertexCounts")
     if not len(points) or not len(counts):
         return None
+    basis = "linear" if context.get(prim, "type") == "linear" else context.get(prim, "basis")
+    ends = context.get(prim, "wrap")
+    sizes = {
+        "constant": 1,
+        "vertex": len(points),
+        "varying": _span_ends(counts, basis, ends),
+        "uniform": len(counts),
+    }
+
+    def fields_of(primvar):
+        """Grooms often state the wrong interpolation, so the number of values overrules it."""
+        if primvar is None:
+            return None
+        values = primvar.flattened().values.astype(numpy.float32, copy=False)
+        rates = [rate for rate in (primvar.interpolation, *sizes) if sizes.get(rate) == len(values)]
+        if rates:
+            return {"rate": rates[0], "values": values}
+        context.warn(prim, "a primvar whose size does not fit its curves gives its mean")
+        return {"rate": "constant", "values": values.mean(axis=0)}
+
     [look] = looks
     uv_sets = [
         primvars.texture_coordinates(prim, uvs) if isinstance(uvs, str) else uvs for uvs in look.uv_sets
@@ -19,16 +39,20 @@ def read_curves(context, primvars, prim, scope, looks):
     return {
         "points": points,
         "counts": counts,
-        "basis": "linear" if context.get(prim, "type") == "linear" else context.get(prim, "basis"),
-        "ends": context.get(prim, "wrap"),
-        "widths": _fields_of(primvars.built_in(prim, "widths")),
-        "normals": _fields_of(primvars.built_in(prim, "normals")),
-        **{field: _fields_of(uvs) for field, uvs in zip(UV_FIELDS, uv_sets)},
+        "basis": basis,
+        "ends": ends,
+        "widths": fields_of(primvars.built_in(prim, "widths")),
+        "normals": fields_of(primvars.built_in(prim, "normals")),
+        **{field: fields_of(uvs) for field, uvs in zip(UV_FIELDS, uv_sets)},
     }
 
 
-def _fields_of(primvar):
-    if primvar is None:
-        return None
-    rate = "varying" if primvar.interpolation == "faceVarying" else primvar.interpolation
-    return {"rate": rate, "values": primvar.flattened().values.astype(numpy.float32, copy=False)}
+def _span_ends(counts, basis, ends):
+    """How many values a varying primvar has."""
+    points = counts.astype(numpy.int64)
+    stride = 3 if basis == "bezier" else 1
+    if ends == "periodic":
+        return numpy.where(points < 3, 0, points // stride).sum()
+    if basis == "linear" or (ends == "pinned" and basis != "bezier"):
+        return numpy.maximum(points, 1).sum()
+    return numpy.where(points < 4, 1, (points - 4) // stride + 2).sum()

@@ -47,7 +47,9 @@ class Network:
         if shader.category in NODES:
             return NODES[shader.category](shader, output)
         shader.warn(f"the node {shader.identifier or 'of this shader'} is not supported, and is bypassed")
-        passed_on = (shader.input(name) for name in ("in", "in1", "bg"))
+        if shader.category == "heighttonormal":  # Its input is no normal.
+            return None
+        passed_on = (shader.input(name) for name in ("in", "in1", "bg", "normal"))
         return next((value for value in passed_on if value is not None), None)
 
 

@@ -184,6 +184,30 @@ def luminance(shader, _):
     return values.dot(shader.input("in", 0), shader.input("lumacoeffs", LUMINANCE))
 
 
+def _warn_of_hue(shader, turns):
+    if turns % 1:
+        shader.warn("a change of hue is ignored")
+
+
+def color_correct(shader, _):
+    _warn_of_hue(shader, shader.constant("hue", 0)[0])
+    color = shader.input("in", 1)
+    color = mix(values.dot(color, LUMINANCE), color, shader.input("saturation", 1))
+    if not values.is_constant(gamma := shader.input("gamma", 1), 1):
+        color = apply("power", color, divide(1, gamma))
+    color = multiply(mix(color, 1, shader.input("lift", 0)), shader.input("gain", 1))
+    color = mix(shader.input("contrastpivot", 0.5), color, shader.input("contrast", 1))
+    return multiply(color, apply("power", 2, shader.input("exposure", 0)))
+
+
+def hsv_adjust(shader, _):
+    hue, saturation, value, _ = shader.constant("amount", (0, 1, 1))
+    _warn_of_hue(shader, hue)
+    color = shader.input("in", 0)
+    brightest = apply("max", lane(color, 0), apply("max", lane(color, 1), lane(color, 2)))
+    return multiply(mix(brightest, color, saturation), value)
+
+
 def swizzle(shader, _):
     picks = [LANES.get(letter, letter) for letter in shader.setting("channels", "rgba")]
     numbers = [float(pick) if pick in ("0", "1") else lane(shader.input("in", 0), pick) for pick in picks]
@@ -230,6 +254,7 @@ def separate(shader, output):
 
 NODES = {
     "UsdUVTexture": uv_texture,
+    "UsdUVTexture_23": uv_texture,
     "UsdPrimvarReader": primvar("varname", "fallback"),
     "UsdTransform2d": transform2d,
     "image": image,
@@ -268,6 +293,8 @@ NODES = {
     "range": remap,
     "smoothstep": smoothstep,
     "contrast": contrast,
+    "colorcorrect": color_correct,
+    "hsvadjust": hsv_adjust,
     "luminance": luminance,
     "saturate": lambda shader, out: mix(
         luminance(shader, out), shader.input("in", 0), shader.input("amount", 1)

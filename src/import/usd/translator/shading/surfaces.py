@@ -9,6 +9,7 @@ from shading import values
 from shading.values import apply, is_constant, is_node, mix, multiply, subtract
 
 FLAT = (0, 0, 1)
+PRESENCE = ("presence", 1)  # An opacityMode, as USD and as MaterialX write it.
 PREVIEW_DEFAULTS = {
     "diffuseColor": 0.18, "emissiveColor": 0, "useSpecularWorkflow": 0, "specularColor": 0, "metallic": 0,
     "roughness": 0.5, "clearcoat": 0, "clearcoatRoughness": 0.01, "opacity": 1, "opacityMode": None,
@@ -91,7 +92,7 @@ def preview_surface(shader):
     opacity = read("opacity")
     if (threshold := shader.constant("opacityThreshold", 0)[0]) > 0:
         surface["alpha"] = apply("at_least", opacity, threshold)
-    elif is_node(opacity) or shader.setting("opacityMode") == "presence" or shader.context.is_from_blender:
+    elif is_node(opacity) or shader.setting("opacityMode") in PRESENCE or shader.context.is_from_blender:
         surface["alpha"] = opacity
     else:
         surface["transmission_weight"] = subtract(1, opacity)

@@ -5,7 +5,7 @@ import math
 import numpy
 from pxr import Sdf, Usd, UsdGeom
 
-from stream import StageError, blaming
+from stream import StageError, blaming, require_finite
 
 DEFAULT_WIDTH = 1280
 LENS_UNIT = 0.1  # USD gives apertures and focal lengths in tenths of the stage's unit.
@@ -50,11 +50,13 @@ class Framing:
             raise StageError(f"{self._path}: there is no camera at this path")
         with blaming(self._path):
             aperture = [self._context.get(prim, f"{side}Aperture") for side in ("horizontal", "vertical")]
+            if not min(*aperture, self._context.get(prim, "focalLength")) > 0:
+                raise ValueError("its apertures and its focal length must be positive")
             width, height = resolution or (
                 DEFAULT_WIDTH,
                 max(1, round(DEFAULT_WIDTH * aperture[1] / aperture[0])),
             )
-            camera = self._pose(prim) | self._lens(prim, aperture, width / height)
+            camera = require_finite(self._pose(prim) | self._lens(prim, aperture, width / height))
             self._warn_of_what_is_ignored(prim)
             return {"camera": camera} | self._window_keys(width, height)
 

@@ -9,7 +9,7 @@ from pxr import UsdGeom, UsdLux
 from composition.assets import locate_image
 from shading import values
 from shot.linking import Link, ObjectLists
-from stream import blaming
+from stream import blaming, require_finite
 
 LINKS = {"illuminates": "lightLink", "shadowed_by": "shadowLink"}
 CYLINDER_SEGMENTS = 16
@@ -156,10 +156,11 @@ def place_lights(context, lights, objects):
             keys = PLACERS[light.kind](light, axes, position) if math.hypot(*axes[2]) > 0 else None
             if keys is None:
                 continue
+            keys = require_finite(keys) | light.keys
             for key, link in light.links.items():
                 if (patterns := lists[key].patterns_for(link)) is not None:
                     keys[key] = patterns
-        placed.append({key: numpy.asarray(value).tolist() for key, value in keys.items()} | light.keys)
+        placed.append(keys)
     files = {light.file["name"]: light.file for light, _ in lights if light.file}
     return placed, list(files.values())
 
