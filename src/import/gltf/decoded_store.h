@@ -4,7 +4,7 @@
 
 #include "base/system/file.h"
 #include "import/byte_source.h"
-#include "import/gltf/json.h"
+#include "import/json.h"
 
 namespace ferry::gltf {
 

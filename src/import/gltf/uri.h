@@ -1,7 +1,7 @@
 #pragma once
 
 #include "import/byte_source.h"
-#include "import/gltf/json.h"
+#include "import/json.h"
 #include "import/udim.h"
 
 namespace ferry::gltf {

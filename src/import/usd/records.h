@@ -6,7 +6,7 @@
 #include <optional>
 
 #include "base/bytes.h"
-#include "import/gltf/json.h"
+#include "import/json.h"
 
 // The stream from the USD translator (translator/) to the baker. Each record is the size of its
 // header and the size of its body, as 64-bit little-endian numbers, then a JSON object, and then
@@ -27,8 +27,6 @@
 // prototype is complete before it is placed. Nothing in a stream is trusted: whatever is wrong is a
 // BadInput.
 namespace ferry::usd {
-
-using gltf::Json;
 
 // Fills as much as it can, and returns how much that is. It is less only at the end of the stream.
 using ReadBytes = std::function<size_t(std::span<uint8_t>)>;

@@ -1,8 +1,8 @@
-#include "import/gltf/json.h"
+#include "import/json.h"
 
 #include <nlohmann/json.hpp>
 
-namespace ferry::gltf {
+namespace ferry {
 
 Json::Json(const nlohmann::json& root, const std::string& file) : Json(&root, file + ": ") {
   if (!root.is_object()) throw BadInput("{}: is not glTF: it must be a JSON object", file);
@@ -102,4 +102,4 @@ size_t Json::index_into(const Json& array) const {
   return index;
 }
 
-}  // namespace ferry::gltf
+}  // namespace ferry

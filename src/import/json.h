@@ -7,11 +7,11 @@
 #include "base/error.h"
 #include "base/math/rgb.h"
 
-namespace ferry::gltf {
+namespace ferry {
 
-// A value of the document, or the absence of one, that knows where it is. Whatever is not as asked
-// for is a BadInput that names the file and the path: "car.gltf: /meshes/3/name: must be a string".
-// The members and elements of an absent value are absent too.
+// A value of a JSON document, or the absence of one, that knows where it is. Whatever is not as
+// asked for is a BadInput that names the file and the path: "car.gltf: /meshes/3/name: must be a
+// string". The members and elements of an absent value are absent too.
 class Json {
  public:
   Json(const nlohmann::json& root, const std::string& file);
@@ -59,4 +59,4 @@ class Json {
   std::string place_;
 };
 
-}  // namespace ferry::gltf
+}  // namespace ferry
