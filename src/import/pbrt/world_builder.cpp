@@ -62,7 +62,8 @@ bool is_huge(double radius, const ShapeSetting& setting) {
 }
 
 bool needs_uvs(const Material& material) {
-  return std::ranges::any_of(material.bindings, &TextureBinding::texture);
+  return std::ranges::any_of(material.bindings, &TextureBinding::texture) ||
+         material.extras.is_anisotropic();
 }
 
 // A mesh with all that the graphics state says of it.

@@ -59,7 +59,9 @@ def look_up(shader, uv, wraps, space, fallback):
         "wraps": [WRAPS.get(shader.setting(name), "repeat") for name in wraps],
         "gap": fallback.tolist(),
     }
-    return to_rec709(values.Node("image", image=image), 1 if curve in (None, SRGB_CURVE) else curve, primaries)
+    return to_rec709(
+        values.Node("image", image=image), 1 if curve in (None, SRGB_CURVE) else curve, primaries
+    )
 
 
 def uv_texture(shader, output):
@@ -68,7 +70,9 @@ def uv_texture(shader, output):
     texel = look_up(shader, coordinates_input(shader, "st"), ("wrapS", "wrapT"), space, fallback)
     if texel is None and not shader.source("fallback"):
         return None
-    value = fallback if texel is None else add(multiply(texel, shader.input("scale", 1)), shader.input("bias", 0))
+    value = (
+        fallback if texel is None else add(multiply(texel, shader.input("scale", 1)), shader.input("bias", 0))
+    )
     return lane(value, LANES[output]) if output in LANES else value
 
 
@@ -124,6 +128,14 @@ def place2d(shader, _):
     return add(uv, pivot)
 
 
+def rotate3d(shader, _):
+    """MaterialX turns clockwise. Blender exports angles as if it did not."""
+    degrees = shader.constant("amount", 0)[0] * (1 if shader.context.is_from_blender else -1)
+    axis = shader.input("axis", (0, 1, 0))
+    # An axis that comes from an image is a normal.
+    return rotated(shader.input("in", 0), degrees, (0, 0, 1) if values.is_node(axis) else values.mean(axis))
+
+
 def normal_map(shader, _):
     """Normals stay in tangent space, which is where Ferry wants them."""
     x, y = shader.constant("scale", 1)[:2]
@@ -172,6 +184,30 @@ def luminance(shader, _):
     return values.dot(shader.input("in", 0), shader.input("lumacoeffs", LUMINANCE))
 
 
+def _warn_of_hue(shader, turns):
+    if turns % 1:
+        shader.warn("a change of hue is ignored")
+
+
+def color_correct(shader, _):
+    _warn_of_hue(shader, shader.constant("hue", 0)[0])
+    color = shader.input("in", 1)
+    color = mix(values.dot(color, LUMINANCE), color, shader.input("saturation", 1))
+    if not values.is_constant(gamma := shader.input("gamma", 1), 1):
+        color = apply("power", color, divide(1, gamma))
+    color = multiply(mix(color, 1, shader.input("lift", 0)), shader.input("gain", 1))
+    color = mix(shader.input("contrastpivot", 0.5), color, shader.input("contrast", 1))
+    return multiply(color, apply("power", 2, shader.input("exposure", 0)))
+
+
+def hsv_adjust(shader, _):
+    hue, saturation, value, _ = shader.constant("amount", (0, 1, 1))
+    _warn_of_hue(shader, hue)
+    color = shader.input("in", 0)
+    brightest = apply("max", lane(color, 0), apply("max", lane(color, 1), lane(color, 2)))
+    return multiply(mix(brightest, color, saturation), value)
+
+
 def swizzle(shader, _):
     picks = [LANES.get(letter, letter) for letter in shader.setting("channels", "rgba")]
     numbers = [float(pick) if pick in ("0", "1") else lane(shader.input("in", 0), pick) for pick in picks]
@@ -201,7 +237,9 @@ def unary(function):
 def blend(function):
     def over_background(shader, _):
         back = shader.input("bg", 0)
-        return mix(back, function(shader.input("fg", 0), back), shader.input("mix", float(shader.category != "mix")))
+        return mix(
+            back, function(shader.input("fg", 0), back), shader.input("mix", float(shader.category != "mix"))
+        )
 
     return over_background
 
@@ -216,6 +254,7 @@ def separate(shader, output):
 
 NODES = {
     "UsdUVTexture": uv_texture,
+    "UsdUVTexture_23": uv_texture,
     "UsdPrimvarReader": primvar("varname", "fallback"),
     "UsdTransform2d": transform2d,
     "image": image,
@@ -225,9 +264,7 @@ NODES = {
     "texcoord": texcoord,
     "place2d": place2d,
     "rotate2d": lambda shader, _: rotated(shader.input("in", 0), -shader.constant("amount", 0)[0]),
-    "rotate3d": lambda shader, _: rotated(
-        shader.input("in", 0), -shader.constant("amount", 0)[0], shader.constant("axis", (0, 1, 0))
-    ),
+    "rotate3d": rotate3d,
     "normalmap": normal_map,
     "normal": lambda *_: values.lanes((0, 0, 1)),
     "tangent": lambda *_: values.lanes((1, 0, 0)),
@@ -249,13 +286,19 @@ NODES = {
     "magnitude": magnitude,
     "normalize": normalize,
     "invert": lambda shader, _: subtract(shader.input("amount", 1), shader.input("in", 0)),
-    "clamp": lambda shader, _: values.clamp(shader.input("in", 0), shader.input("low", 0), shader.input("high", 1)),
+    "clamp": lambda shader, _: values.clamp(
+        shader.input("in", 0), shader.input("low", 0), shader.input("high", 1)
+    ),
     "remap": remap,
     "range": remap,
     "smoothstep": smoothstep,
     "contrast": contrast,
+    "colorcorrect": color_correct,
+    "hsvadjust": hsv_adjust,
     "luminance": luminance,
-    "saturate": lambda shader, out: mix(luminance(shader, out), shader.input("in", 0), shader.input("amount", 1)),
+    "saturate": lambda shader, out: mix(
+        luminance(shader, out), shader.input("in", 0), shader.input("amount", 1)
+    ),
     "mix": blend(lambda front, _: front),
     "plus": blend(add),
     "minus": blend(lambda front, back: subtract(back, front)),
