@@ -53,6 +53,12 @@ TEST(Curves, APeriodicCurveClosesWithoutACrack) {
   }
 }
 
+TEST(Curves, ATubeKeepsItsWidthAroundSharpCorners) {
+  const Tessellated frame(curve(Basis::kLinear, Ends::kPeriodic, kSquare, 0.5f));
+  EXPECT_EQ(frame.open_edges(), 0);
+  EXPECT_NEAR(frame.volume(), 8 * kPi / 16, 0.03);
+}
+
 TEST(Curves, RibbonsFaceTheirNormalsAndTakeValuesAtEveryRate) {
   Curves ribbons = curve(Basis::kBezier, Ends::kOpen, kAlongX, 0);
   ribbons.points.insert(ribbons.points.begin(), 2, {});

@@ -89,14 +89,18 @@ class Sweep {
         {});
   }
 
-  // Where two spans meet at an angle, it lies between theirs.
-  Vec3d direction(int64_t span, double t) const {
-    Vec3d sum = direction_within(span, t);
+  // The directions in which the curve arrives at a point and leaves it. They differ at a corner.
+  std::pair<Vec3d, Vec3d> directions(int64_t span, double t) const {
+    const int64_t spans = strand_.spans();
+    const Vec3d own = direction_within(span, t);
     if (t == 0 && (span > 0 || strand_.is_closed())) {
-      sum += direction_within((span + strand_.spans() - 1) % strand_.spans(), 1);
+      return {direction_within((span + spans - 1) % spans, 1), own};
     }
-    return normalize_or(sum, frame_ ? frame_->normal : Vec3d{0, 0, 1});
+    return {own, t == 1 && strand_.is_closed() ? direction_within(0, 0) : own};
   }
+
+  // The cross-section at a corner is slanted, so it is stretched for the tube to keep its width.
+  Vec3d mitered(Vec3d offset) const { return offset + bend_ * (dot(offset, bend_) * stretch_); }
 
   Vec3d given_normal(int64_t span, double t) const {
     return normalize_or(to_double(strand_.value(curves_.normals, span, t, {})), {});
@@ -104,9 +108,17 @@ class Sweep {
 
   // The frame's `normal` is along the curve. A tube's frame turns no more than it must.
   void advance_frame(int64_t span, double t) {
-    const Vec3d along = direction(span, t);
+    constexpr double kMostMiter = 2;
+    const auto [arriving, leaving] = directions(span, t);
+    const Vec3d along = normalize_or(arriving + leaving, frame_ ? frame_->normal : Vec3d{0, 0, 1});
+    bend_ = normalize_or(leaving - arriving, {});
+    stretch_ = clamp(1 / dot(along, leaving), 1.0, kMostMiter) - 1;
+    if (arriving == Vec3d{} || leaving == Vec3d{}) stretch_ = 0;
     Vec3d up = given_normal(span, t);
-    if (up == Vec3d{} && frame_) up = frame_->tangent;
+    if (up == Vec3d{} && frame_) {
+      const Vec3d mirror = normalize_or(frame_->normal + along, {});
+      up = frame_->tangent - mirror * (2 * dot(frame_->tangent, mirror));
+    }
     const Vec3d across = cross(along, up);
     if (length_squared(across) < 1e-12) {
       frame_ = BasisOf<double>::around(along);
@@ -130,7 +142,7 @@ class Sweep {
       const double v = 1.0 * i / sides_;
       const auto [sine, cosine] = elementary::sin_cos_turns(v);
       const Vec3d normal = frame_->to_world({cosine, sine, 0});
-      const Vec3d outward = is_tube_ ? normal : frame_->bitangent * (2 * v - 1);
+      const Vec3d outward = mitered(is_tube_ ? normal : frame_->bitangent * (2 * v - 1));
       ring.push_back({to_float(center + outward * radius), to_float(normal),
                       strand_.value(curves_.uvs, span, t, {u, to_float(v)}), color});
     }
@@ -177,7 +189,10 @@ class Sweep {
   RunBuilder& builder_;
   const bool is_tube_;
   const uint32_t sides_;
+  // These three are of the last cross-section.
   std::optional<BasisOf<double>> frame_;
+  Vec3d bend_;
+  double stretch_ = 0;
 };
 
 template <typename T>
