@@ -51,7 +51,7 @@ class Reader:
         done = self.ferry(*arguments)
         seconds = time.monotonic() - began
         rate = f", {size / 1e9:.1f} GB at {size / 1e6 / seconds:.0f} MB/s" if size else ""
-        said = [line for line in done.stderr.splitlines() if line.startswith(("Read", "Sent", "warn", "Baked"))]
+        said = [line for line in done.stderr.splitlines() if line.startswith(("Read", "Sent", "warn", "Baked", "The second"))]
         identity = done.stdout.split()[-1][:8] if done.stdout else ""
         print(f"{label}: {seconds:.1f} s{rate}, {children_cpu() - cpu:.0f} CPU s. {identity}", *said, flush=True)
 

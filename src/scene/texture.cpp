@@ -105,6 +105,23 @@ struct Taps {
   }
 };
 
+Rgba filtered(const TexelImage& band, uint32_t x, uint32_t y, const Taps& across,
+              const Taps& down) {
+  Rgba sum{{}, 0};
+  if (across.count == 2 && down.count == 2) {  // The usual case, with the same sums as below.
+    const uint32_t* above = &band.texels[size_t{y} * band.width + x];
+    const uint32_t* below = above + band.width;
+    for (const Rgba& texel : decode_texels(band.format, {above[0], above[1], below[0], below[1]}))
+      sum = sum + texel * 0.25f;
+    return sum;
+  }
+  for (uint32_t j = 0; j < down.count; ++j) {
+    for (uint32_t i = 0; i < across.count; ++i)
+      sum = sum + band.at(x + i, y + j) * (across.weights[i] * down.weights[j]);
+  }
+  return sum;
+}
+
 // The texels of the next level that lie under that row of pages.
 std::vector<uint32_t> halve(const TexelImage& band, const Level& fine, uint32_t row) {
   const Level coarse = fine.next();
@@ -113,14 +130,8 @@ std::vector<uint32_t> halve(const TexelImage& band, const Level& fine, uint32_t 
   for (uint32_t y = top; y < min(top + kPageSide / 2, coarse.height); ++y) {
     const Taps down = Taps::of(y, fine.height);
     for (uint32_t x = 0; x < coarse.width; ++x) {
-      const Taps across = Taps::of(x, fine.width);
-      Rgba sum{{}, 0};
-      for (uint32_t j = 0; j < down.count; ++j) {
-        for (uint32_t i = 0; i < across.count; ++i) {
-          sum = sum + band.at(2 * x + i, 2 * (y - top) + j) * (across.weights[i] * down.weights[j]);
-        }
-      }
-      texels.push_back(encode_texel(band.format, sum));
+      const Rgba mean = filtered(band, 2 * x, 2 * (y - top), Taps::of(x, fine.width), down);
+      texels.push_back(encode_texel(band.format, mean));
     }
   }
   return texels;

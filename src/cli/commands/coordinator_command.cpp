@@ -1,3 +1,5 @@
+#include <malloc.h>
+
 #include "cli/commands/commands.h"
 #include "cli/ops/etcd/member_watch.h"
 #include "cli/ops/log_rotation.h"
@@ -85,8 +87,16 @@ void add_limit_options(CLI::App& command, JobLimits& limits) {
       ->default_str(fmt::format("{:.0f}", seconds(limits.keep_images)));
 }
 
+// A chunk passes through several buffers in a gateway, and each that is mapped afresh costs
+// hundreds of page faults.
+void keep_chunks_in_the_heap() {
+  mallopt(M_MMAP_THRESHOLD, 4 * kMegabyte);
+  mallopt(M_TRIM_THRESHOLD, 16 * kMegabyte);
+}
+
 void run_coordinator(const CoordinatorCommand& command) {
   if (command.http.port == 0) throw BadInput("--http: clients need a fixed port, not 0");
+  keep_chunks_in_the_heap();
   const NodeOptions& node = command.node;
   check_exposure("--http", command.http, node.secrets);
   const std::optional<Bits256> key = node.farm_key();

@@ -9,6 +9,9 @@
 namespace ferry {
 namespace {
 
+// It is worth saying, since more workers would shorten it, and more readers would not.
+constexpr std::chrono::seconds kLongCopying{3};
+
 using Push = std::function<pb::SceneInfo(const OnUploadProgress&)>;
 
 struct Pushed {
@@ -109,11 +112,15 @@ std::optional<pb::SceneInfo> push_baked_there(FarmClient& farm, const PushOrder&
   print_warnings(warnings);
   order.check_shots(scene->shots);
 
+  const auto baked_at = FarmClient::Clock::now();
   Bytes index = encode_index(std::move(*scene));
   const Pushed pushed = push_with_progress(
       farm, order, BlobId::of(index),
       [&](const OnUploadProgress& show) { return bake.push(std::move(index), name, show); });
   bake.finish(pushed.scene);
+  if (const FarmClient::Seconds copying = FarmClient::Clock::now() - baked_at;
+      copying > kLongCopying)
+    fmt::print(stderr, "The second copy took {} of this push.\n", format_duration(copying.count()));
   report_reading(order, bake.progress());
   if (readers.count() > 1) {
     // This reader does not know what the others have sent, or have had baked.

@@ -10,21 +10,34 @@ struct Download : std::enable_shared_from_this<Download> {
 
   void try_next_source(const std::string& error) {
     if (next_source == sources.size()) return done(error);
-    source = sources[next_source++];
-    request(0);
+    ++next_source;
+    requested = taken = 0;
+    arrived.clear();
+    request_more();
   }
 
-  void request(uint64_t offset) {
-    pb::Request request;
-    *request.mutable_read_blob()->mutable_blob() = blob;
-    request.mutable_read_blob()->set_offset(offset);
-    endpoint.call(source, std::move(request), kChunkTimeout,
-                  [self = shared_from_this(), offset](pb::Response response) {
-                    self->receive(offset, std::move(response));
-                  });
+  void request_more() {
+    const uint64_t chunks = max<uint64_t>(1, divide_up(blob.bytes(), kBlobChunkBytes));
+    for (; requested < min(chunks, taken + window); ++requested) {
+      pb::Request request;
+      *request.mutable_read_blob()->mutable_blob() = blob;
+      request.mutable_read_blob()->set_offset(requested * kBlobChunkBytes);
+      const auto hear = [self = shared_from_this(), asked = next_source,
+                         chunk = requested](pb::Response response) {
+        if (asked != self->next_source) return;
+        self->arrived[chunk] = std::move(response);
+        if (chunk == self->taken) self->take_next();
+      };
+      endpoint.call(sources[next_source - 1], std::move(request), kChunkTimeout, hear);
+    }
   }
 
-  void receive(uint64_t offset, pb::Response response) {
+  // Answers are dealt with in order, even failures, so the sink never has two calls under way.
+  void take_next() {
+    auto entry = arrived.extract(taken);
+    if (!entry) return;
+    pb::Response& response = entry.mapped();
+    const uint64_t offset = taken * kBlobChunkBytes;
     const uint64_t end = min(offset + kBlobChunkBytes, blob.bytes());
     if (!response.error().empty()) return try_next_source(response.error());
     if (response.data().size() != end - offset)
@@ -32,11 +45,10 @@ struct Download : std::enable_shared_from_this<Download> {
     sink(offset, std::move(*response.mutable_data()),
          [self = shared_from_this(), end](const std::string& error) {
            if (!error.empty()) return self->try_next_source(error);
-           if (end == self->blob.bytes()) {
-             self->done("");
-           } else {
-             self->request(end);
-           }
+           if (end == self->blob.bytes()) return self->done("");
+           ++self->taken;
+           self->request_more();
+           self->take_next();
          });
   }
 
@@ -45,8 +57,13 @@ struct Download : std::enable_shared_from_this<Download> {
   std::vector<Address> sources;
   ChunkSink sink;
   TransferDone done;
+  uint64_t window = 1;
   size_t next_source = 0;
-  Address source;
+  // These count chunks from the present source: those asked for, and those that the sink is done
+  // with.
+  uint64_t requested = 0;
+  uint64_t taken = 0;
+  std::map<uint64_t, pb::Response> arrived;
 };
 
 void upload_from(Endpoint& endpoint, const Address& to, const pb::BlobRef& name,
@@ -69,9 +86,10 @@ void upload_from(Endpoint& endpoint, const Address& to, const pb::BlobRef& name,
 }  // namespace
 
 void stream_blob(Endpoint& endpoint, const pb::BlobRef& blob, std::vector<Address> sources,
-                 ChunkSink sink, TransferDone done) {
+                 ChunkSink sink, TransferDone done, uint32_t window) {
   const auto download = std::make_shared<Download>(endpoint, blob);
   download->sources = std::move(sources);
+  download->window = window;
   download->sink = std::move(sink);
   download->done = std::move(done);
   download->try_next_source(fmt::format("no worker that is up has blob {}", blob.id()));

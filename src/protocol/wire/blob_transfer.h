@@ -15,8 +15,9 @@ using TransferDone = std::function<void(const std::string& error)>;
 using ChunkSink = std::function<void(uint64_t offset, std::string chunk, TransferDone resume)>;
 
 // Streams a blob from the first of `sources` that gives all of it. Each source starts from zero.
+// Up to `window` chunks are on their way or in memory at once.
 void stream_blob(Endpoint& endpoint, const pb::BlobRef& blob, std::vector<Address> sources,
-                 ChunkSink sink, TransferDone done);
+                 ChunkSink sink, TransferDone done, uint32_t window = 1);
 
 // Downloads a blob into `bytes`, which must outlive the transfer. `on_chunk` is called as whole
 // chunks arrive. On success the blob has been checked against its id, off the loop.

@@ -11,6 +11,11 @@ constexpr size_t kMaxReaders = 256;
 constexpr Duration kLongestWait = kChunkTimeout / 2;
 constexpr Duration kAnswerPeriod = 2ms;
 constexpr size_t kMaxCachedBlobs = 64;
+// With one chunk at a time, the two disks and the link would take turns.
+constexpr uint32_t kBulkWindow = 4;
+constexpr int kLeastCopies = 2;
+constexpr int kMostCopies = 8;
+constexpr uint64_t kSendingMemoryPerCopy = 3 * kBulkWindow * kBlobChunkBytes;
 
 // Puts live holders first. The list may be older than the news that a holder is down, and a frozen
 // holder costs a whole timeout for each blob. The others are kept, since they may have just joined.
@@ -84,6 +89,17 @@ void BlobFetcher::cache(const Blob& blob) {
   }
 }
 
+bool BlobFetcher::can_copy_in_bulk() const {
+  return !context_.cluster.is_tracing() &&
+         context_.budget.sending >= kLeastCopies * kSendingMemoryPerCopy;
+}
+
+int BlobFetcher::copies_at_once() const {
+  if (!can_copy_in_bulk()) return kLeastCopies;
+  return static_cast<int>(
+      min<uint64_t>(context_.budget.sending / kSendingMemoryPerCopy, kMostCopies));
+}
+
 void BlobFetcher::store(const pb::BlobRef& blob, const Sources& sources, const TransferDone& done) {
   const BlobId id = blob_id(blob);
   if (context_.blobs.has(id)) return context_.runtime.after({}, [done] { done(""); });
@@ -109,7 +125,8 @@ void BlobFetcher::store(const pb::BlobRef& blob, const Sources& sources, const T
         resume);
   };
   find_sources(blob, sources, [this, blob, write, finish](Sources found) {
-    stream_blob(context_.endpoint, blob, std::move(found), write, finish);
+    stream_blob(context_.endpoint, blob, std::move(found), write, finish,
+                can_copy_in_bulk() ? kBulkWindow : 1);
   });
 }
 

@@ -45,6 +45,9 @@ class BlobFetcher {
   void copy(const pb::CopyBlob& request, const Endpoint::Respond& respond);
   // Answers a peer's read_blob call.
   void serve(pb::Request request, Endpoint::Respond respond);
+  // How many calls to `store` are worth having under way. A large worker that traces nothing copies
+  // as fast as it can. Otherwise the link and the disk are left to the frames.
+  int copies_at_once() const;
 
  private:
   struct Arrival {
@@ -57,6 +60,7 @@ class BlobFetcher {
     Instant until;
   };
 
+  bool can_copy_in_bulk() const;
   Blob in_memory(const BlobId& id) const;
   void find_sources(const pb::BlobRef& blob, Sources holders, std::function<void(Sources)> done);
   void ask_for_referral(const pb::BlobRef& blob, const Sources& holders,

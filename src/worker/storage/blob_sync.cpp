@@ -9,7 +9,6 @@ namespace ferry {
 namespace {
 
 constexpr size_t kBlobsPerRound = 512;
-constexpr int kParallelFetches = 2;
 constexpr Duration kPauseAfterFailure = 1s;
 
 }  // namespace
@@ -171,12 +170,16 @@ void BlobSync::start_round() {
   had_failure_ = false;
   fetcher_.locate(blobs, [this, blobs](std::vector<BlobFetcher::Sources> sources) {
     for (size_t i = 0; i < blobs.size(); ++i) round_.push_back({blobs[i], std::move(sources[i])});
-    fetching_ = kParallelFetches;
-    for (int i = 0; i < kParallelFetches; ++i) fetch_next();
+    fetching_ = fetcher_.copies_at_once();
+    for (int left = fetching_; left > 0; --left) fetch_next();
   });
 }
 
 void BlobSync::fetch_next() {
+  if (fetching_ > fetcher_.copies_at_once()) {
+    --fetching_;
+    return;
+  }
   while (!round_.empty() && round_.front().sources.empty()) {
     had_failure_ = true;
     round_.pop_front();

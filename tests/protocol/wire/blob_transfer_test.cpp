@@ -68,6 +68,47 @@ TEST_F(BlobTransferTest, PassesOverSourcesThatAreGoneOrShortOrWrong) {
   EXPECT_TRUE(download(blob, from).value == blob);
 }
 
+TEST_F(BlobTransferTest, AWindowOfChunksReachesASlowSinkInOrderAndOneAtATime) {
+  constexpr uint32_t kWindow = 3;
+  const Bytes large = noise(7 * kBlobChunkBytes + 7);
+  // It answers each three requests in reverse, and fails from the fifth chunk on.
+  std::vector<std::pair<uint64_t, Endpoint::Respond>> held;
+  TestNode& failing = sources.emplace_back(runtime);
+  failing.serve = [&](const pb::Request& request, const Endpoint::Respond& respond) {
+    held.emplace_back(request.read_blob().offset(), respond);
+    if (held.size() < kWindow) return;
+    for (; !held.empty(); held.pop_back()) {
+      const auto& [offset, answer] = held.back();
+      answer(offset >= 4 * kBlobChunkBytes
+                 ? error_response("the disk is failing")
+                 : data_response(ByteView(large).subspan(offset, kBlobChunkBytes)));
+    }
+  };
+
+  Bytes received;
+  bool is_busy = false;
+  std::vector<uint64_t> chunks;
+  const auto sink = [&](uint64_t offset, const std::string& chunk, const TransferDone& resume) {
+    EXPECT_FALSE(std::exchange(is_busy, true));
+    chunks.push_back(offset / kBlobChunkBytes);
+    received.resize(offset);
+    append(received, bytes_of(chunk));
+    runtime.after(5ms, [&, resume] {
+      is_busy = false;
+      resume("");
+    });
+  };
+  std::vector<std::string> errors;
+  stream_blob(
+      client.endpoint, blob_ref(BlobId::of(large), large.size()),
+      {failing.address(), source_of(large)}, sink,
+      [&](const std::string& error) { errors.push_back(error); }, kWindow);
+  ASSERT_TRUE(run_until(runtime, [&] { return !errors.empty(); }));
+  EXPECT_THAT(errors, ::testing::ElementsAre(""));
+  EXPECT_THAT(chunks, ::testing::ElementsAre(0, 1, 2, 3, 0, 1, 2, 3, 4, 5, 6, 7));
+  EXPECT_TRUE(received == large);
+}
+
 TEST_F(BlobTransferTest, UploadsInOrderAndStopsAtTheFirstError) {
   TestNode worker(runtime);
   Bytes stored;
