@@ -43,7 +43,30 @@ of that kind, and so meshes that glow are read at every push. The code is `src/b
 The first fault test that killed a worker hung. That worker had the shard with the round's orders, so the readers waited for the orders and the
 driver for the readers. The driver now writes them again every two seconds while it waits.
 
+## On real machines
+
+`bench/ingest.py`, on virtual machines of eight cores whose traffic passes through tunnels that use those cores. Each worker has a machine, and so
+has each reader. Times run until both copies are on disk. **Each figure is one run.**
+
+The first try (e148c5a) had six workers and two gateways, and missed every target but two:
+
+| | Source | Seconds | MB/s | A reader's CPU s |
+|---|---|---|---|---|
+| Four readers | 12 GB | 83 | 145 | 74 to 92 |
+| One reader | 6.7 GB | 60 | 111 | 167 |
+| `ferry bake` there, which gave the same id | 6.7 GB | 33 | 200 | 244 |
+| The largest texture changed, of 8,192 x 8,192 | | 18 | | |
+| The largest mesh changed | | 5 | | |
+| A quarter of the textures changed, beside frames | 3.2 GB | 68 | 47 | |
+
+Frames that took 5.4 s alone took 5.2 to 6.9 s beside that push, with a median of 5.5. The bake of 8.6 GB took 10.6 GB of disk at its most.
+
+We had guessed that the readers' cores would be the limit, and they were mostly idle. The workers made the second copy with two blobs at a time, and
+one chunk of each, so the two disks and the link took turns. Now a worker that traces nothing copies up to eight blobs at a time, with four chunks of each in flight.
+
 ## Not done
+
+The second copy starts only when the whole scene is baked, because the leader places regions from the index.
 
 USD geometry comes from one translator in one stream, so every reader translates the whole stage. Skipping a payload would need a stamp for
 every layer that has an opinion on it, and a summary of its materials, instances and lights as well as of its triangles.

@@ -121,3 +121,26 @@ class Faults(ReadersTest):
         self.farm.kill(max(self.farm.processes("worker"), key=lambda w: len(self.kept("summaries", [w]))))
         self.farm.kill(self.farm.leader()[0])
         self.finish(self.resume(pushes))
+
+
+class BulkCopies(FarmBakeTest):
+    """Workers of several threads copy many blobs at once, with several chunks of each in flight."""
+
+    def test_a_worker_dies_while_the_second_copies_are_being_made(self):
+        self.start_farm(4, memory="2GB", threads=4)
+        source = StudioSource(250e6, typical_side=2048).write(self.folder / "studio")
+        push = self.start("push", source)
+        wait_until(lambda: self.status()["scenes"], "the scene's index")
+        workers = self.farm.processes("worker")
+        for worker in workers:
+            os.kill(worker["pid"], signal.SIGSTOP)
+        was_held = self.status()["scenes"][0]["held"]
+        for worker in workers[1:]:
+            os.kill(worker["pid"], signal.SIGCONT)
+        self.farm.kill(workers[0])
+        self.assertFalse(was_held, "the scene is too small for this test")
+
+        stdout, stderr = push.communicate(timeout=self.timeout)
+        self.assertEqual(push.returncode, 0, stderr)
+        self.farm.kill(workers[1])  # Every blob must have a sound second copy.
+        self.assert_is_the_scene(stdout, source)
