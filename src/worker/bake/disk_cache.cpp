@@ -13,7 +13,7 @@ constexpr size_t kEvictedOneIn = 16;
 }  // namespace
 
 DiskCache::DiskCache(Disk& disk, std::string folder, uint64_t salt, uint64_t most_value_bytes)
-    : disk_(disk), folder_(std::move(folder)), salt_(salt), most_value_bytes_(most_value_bytes) {
+    : disk_(disk), folder_(std::move(folder)), salt_(salt) {
   for (const Disk::Entry& file : disk.list(folder_)) {
     if (const std::optional<BlobId> key = BlobId::parse(file.name)) {
       const uint64_t bytes = clamp<uint64_t>(file.bytes, 1, most_value_bytes + sizeof(BlobId));

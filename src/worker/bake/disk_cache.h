@@ -33,7 +33,6 @@ class DiskCache {
   Disk& disk_;
   const std::string folder_;
   const uint64_t salt_;
-  const uint64_t most_value_bytes_;
   mutable std::mutex mutex_;
   std::map<BlobId, Entry> entries_;
   uint64_t uses_ = 0;
