@@ -41,7 +41,8 @@ the commits that it cites.
 |---|---|---|---|
 | [fair-share](fair-share.md) † | In what order do artists' jobs run? | By fair queueing, with a head start for a job that is near its goal. | First previews in 1.1 s at p95, down from 26.3 |
 | [drafts-beside-a-final](drafts-beside-a-final.md) † | Why was a draft slow beside a final? | Replicas followed the final's rays. They now follow the first job in line. | Five small jobs in 10 to 12 s, down from 14 to 15 |
-| [several-scenes](several-scenes.md) | How do scenes share memory? | They share one pool, and take turns when they do not fit. | 2.2 GB read, against 254 GB with no turns |
+| [several-scenes](several-scenes.md) † | How do scenes share memory? | They share one pool, and take turns when they do not fit. | 2.2 GB read, against 254 GB with no turns |
+| [small-jobs-in-a-crowd](small-jobs-in-a-crowd.md) | Why did drafts still miss among thirty artists? | They waited for scenes' turns, and for finals' turns at each hop. | The worst drafts took 1.06 and 0.67 of their limit, down from 1.19 and 1.13 |
 | [admission](admission.md) | Whose job is refused when the farm is full? | An artist may take more only while holding less than is free. | One artist gets half of the queue at most |
 
 ## The control plane and faults

@@ -3,6 +3,8 @@
 **Decision.** Scenes share one pool of memory on each worker, and take turns when they do not fit together.
 **Date:** 2027-01-04. **Status:** in use.
 
+**Since this was written,** small jobs run beside a seated scene if the regions of both fit ([small-jobs-in-a-crowd.md](small-jobs-in-a-crowd.md)).
+
 A worker had one scene loaded, and the leader traced one at a time. So a draft of one scene waited for a final of
 another, however long. All figures are from a machine that was busy with other work: trust the bytes, and of the
 times only large differences.

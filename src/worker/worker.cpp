@@ -49,7 +49,7 @@ class Worker::Parts {
         keeper_(context_, disk, [this](JobId job) { on_film_change(job); }),
         memory_(blobs_, context_.budget),
         replicators_(context_, stats_, storage_.fetcher(), scenes_, memory_),
-        broker_(runtime, memory_, replicators_),
+        broker_(runtime, options_.memory, memory_, replicators_),
         loader_(context_, storage_.fetcher(), scenes_, memory_, broker_,
                 [this](JobId job) { on_loader_change(job); }),
         scheduler_(context_, stats_, loader_, keeper_, [this] { rays_.wake(); }),

@@ -115,7 +115,7 @@ struct WorkerParts {
   PlannedScenes scenes;
   SceneMemory memory{blobs, context.budget};
   Replicators replicators{context, stats, storage.fetcher(), scenes, memory};
-  MemoryBroker broker{process, memory, replicators};
+  MemoryBroker broker{process, options.memory, memory, replicators};
   JobLoader loader{context, storage.fetcher(), scenes, memory, broker, [](JobId) {}};
   RayInbox inbox;
   TileScheduler scheduler{context, stats, loader, keeper, [] {}};

@@ -7,12 +7,18 @@ namespace {
 
 // The caches evict regions and pages without telling the broker, so the broker polls.
 constexpr Duration kIdleReviewPeriod = 100ms;
+constexpr Duration kTrimPeriod = 1s;
 
 }  // namespace
 
-MemoryBroker::MemoryBroker(Runtime& runtime, SceneMemory& memory, Replicators& replicators)
+MemoryBroker::MemoryBroker(Runtime& runtime, uint64_t cap, SceneMemory& memory,
+                           Replicators& replicators)
     : runtime_(runtime), memory_(memory), replicators_(replicators) {
   lifetime_.every(runtime, kIdleReviewPeriod, [this] { make_room(); });
+  lifetime_.every(runtime, kTrimPeriod, [this, cap] {
+    if (!job_demand_.scenes.empty() && runtime_.usage().resident_bytes > cap / 4 * 3)
+      runtime_.run_in(Runtime::Pool::kDisk, give_back_free_memory, [] {});
+  });
 }
 
 void MemoryBroker::set_job_demand(SceneMemory::Demand demand) {

@@ -5,10 +5,12 @@
 namespace ferry {
 
 // Finds memory for jobs, and for other work such as baking, within the budget of SceneMemory. It
-// takes memory from replicas first, and then from the scenes that no job is using.
+// takes memory from replicas first, and then from the scenes that no job is using. Near the
+// cap it also has the allocator return the holes that evicted regions and ended jobs have left.
 class MemoryBroker {
  public:
-  MemoryBroker(Runtime& runtime, SceneMemory& memory, Replicators& replicators);
+  // `cap` is the limit for the whole process.
+  MemoryBroker(Runtime& runtime, uint64_t cap, SceneMemory& memory, Replicators& replicators);
 
   void set_job_demand(SceneMemory::Demand demand);
   // Takes memory from the regions and pages. Returns false if the jobs' frames leave too little.

@@ -14,6 +14,9 @@ constexpr size_t kPathsPerTurn = 1024;
 // take turns of this size. With more threads they are larger, or the loop could not keep up.
 constexpr size_t kRaysBehindAnUrgentJob = 256;
 constexpr size_t kRaysPerThreadBehindAnUrgentJob = 64;
+// A tracer is for one job, and keeps the buffers of its largest turn. So only the most recently
+// used are kept, however many jobs there are.
+constexpr size_t kSpareTracersPerThread = 8;
 // A turn costs two wake-ups and starts with cold caches, so turns of few rays are spaced out.
 constexpr Duration kShortTurnSpacing = 4ms;
 // An artist waits for the first pass, so a worker hurries for this long after tracing some of it.
@@ -178,6 +181,12 @@ std::shared_ptr<Tracer> RayPlane::take_tracer(const LoadedJob& job) {
   return std::make_shared<BundleTracer>(job, self);
 }
 
+void RayPlane::keep_spare(std::shared_ptr<Tracer> tracer) {
+  spare_tracers_.push_back(std::move(tracer));
+  if (spare_tracers_.size() > kSpareTracersPerThread * context_.options.threads)
+    spare_tracers_.erase(spare_tracers_.begin());
+}
+
 void RayPlane::trace(const LoadedJob& job, std::vector<Bundle> bundles,
                      const std::shared_ptr<PageFetcher::Ready>& parked) {
   const std::shared_ptr<Tracer> tracer = take_tracer(job);
@@ -211,7 +220,7 @@ void RayPlane::trace(const LoadedJob& job, std::vector<Bundle> bundles,
                             result.value->retries, time, guest_share});
         }
         const LoadedJob* current = loader_.ready(tracer->job());
-        if (current != nullptr && tracer->serves(*current)) spare_tracers_.push_back(tracer);
+        if (current != nullptr && tracer->serves(*current)) keep_spare(tracer);
         finish_turn(job, *routes, std::move(*result.value), time);
         if (!pump_now_.is_pending()) pump();
       });

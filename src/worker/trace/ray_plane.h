@@ -42,6 +42,7 @@ class RayPlane {
   size_t rays_in_a_turn(uint32_t job, std::span<const uint32_t> lineup) const;
   bool may_start_short_turn();
   std::shared_ptr<Tracer> take_tracer(const LoadedJob& job);
+  void keep_spare(std::shared_ptr<Tracer> tracer);
   void trace(const LoadedJob& job, std::vector<Bundle> bundles,
              const std::shared_ptr<PageFetcher::Ready>& parked);
   void finish_turn(const LoadedJob& job, const Routes& routes, TraceOutput output, Duration length);

@@ -51,7 +51,7 @@ class JobLoaderTest : public ::testing::Test {
   PlannedScenes scenes_;
   SceneMemory memory_{node_.blobs, node_.context.budget};
   Replicators replicators_{node_.context, stats_, node_.storage.fetcher(), scenes_, memory_};
-  MemoryBroker broker_{node_.process, memory_, replicators_};
+  MemoryBroker broker_{node_.process, kGigabyte, memory_, replicators_};
   JobLoader loader_{node_.context, node_.storage.fetcher(), scenes_, memory_, broker_,
                     [](JobId) {}};
 };
