@@ -59,12 +59,25 @@ the real farm did about 5% less work in all.
 
 At 150% a worker came within a megabyte of its cap. The allocator's own figures showed two causes. Up to 28 MB of the heap was holes,
 left by evicted replicas and ended jobs. And the heap in use grew by more than a megabyte for each job being traced, each of which kept
-its own tracers. A worker above three quarters of its cap now returns the holes to the system once a second, and it keeps eight
-spare tracers for each thread.
+its own tracers. A worker now keeps only eight spare tracers for each thread.
+
+The first try (2acd2ac) also returned the holes to the system once a second, whenever a worker was above three quarters of its cap. It
+was run in turn with 133d50f, three times each, on three farms that shared 32 cores, with `--spp 16 --seconds 30`.
+
+| | 133d50f | 2acd2ac |
+|---|---|---|
+| The fullest worker, MB | 143 to 169 | 140 to 149 |
+| The quickest final alone, in the runs on a warm machine | 4.3 to 4.8 s | 5.0 to 6.7 s |
+
+That is too dear, probably because these virtual machines are slow to get memory back. So holes are now returned only when the resident
+size, with the program's file, passes the cap. **That last setting has not been measured,** nor has the limit on tracers by itself.
 
 ## What remains
 
 - The throughput of 1.18 is not explained for certain. That machine timed its jobs alone a quarter faster than the other three did.
   Its finals of `street` then took 1.26 and 1.36 times the CPU time with the same hops, which suggests that it slowed down. But finals of
   the other views also had 5 to 30 times their usual hops, because their views share one room for replicas.
+- In those short runs, whose drafts take only 0.3 to 1 s alone, the drafts' p95 at 70% with a worker lost missed every time, by 1.08 to 3.3.
+  The full benchmark has not been run since these changes.
+- In 5 of those 16 runs a small job took over 10 s on the idle farm, which is the timeout of a call for a blob.
 - A draft of a view that has no replicas is still held up by the few workers that serve it.

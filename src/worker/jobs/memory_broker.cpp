@@ -15,8 +15,10 @@ MemoryBroker::MemoryBroker(Runtime& runtime, uint64_t cap, SceneMemory& memory,
                            Replicators& replicators)
     : runtime_(runtime), memory_(memory), replicators_(replicators) {
   lifetime_.every(runtime, kIdleReviewPeriod, [this] { make_room(); });
+  // This is a last resort, because memory that was returned is slow to get back. The resident size
+  // includes the program's own file, which leaves some warning before a cgroup's limit is reached.
   lifetime_.every(runtime, kTrimPeriod, [this, cap] {
-    if (!job_demand_.scenes.empty() && runtime_.usage().resident_bytes > cap / 4 * 3)
+    if (!job_demand_.scenes.empty() && runtime_.usage().resident_bytes > cap)
       runtime_.run_in(Runtime::Pool::kDisk, give_back_free_memory, [] {});
   });
 }

@@ -5,7 +5,7 @@
 namespace ferry {
 
 // Finds memory for jobs, and for other work such as baking, within the budget of SceneMemory. It
-// takes memory from replicas first, and then from the scenes that no job is using. Near the
+// takes memory from replicas first, and then from the scenes that no job is using. At the
 // cap it also has the allocator return the holes that evicted regions and ended jobs have left.
 class MemoryBroker {
  public:
