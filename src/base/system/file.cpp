@@ -100,6 +100,11 @@ void File::start_writeback(uint64_t offset, uint64_t bytes) const {
 
 void File::drop_cache() const { ::posix_fadvise(descriptor_, 0, 0, POSIX_FADV_DONTNEED); }
 
+void File::punch_hole(uint64_t offset, uint64_t bytes) {
+  ::fallocate(descriptor_, FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE, static_cast<off_t>(offset),
+              static_cast<off_t>(bytes));
+}
+
 std::optional<File> try_lock_folder(const fs::path& folder) {
   File lock = File::create(folder / "lock");
   if (::flock(lock.descriptor(), LOCK_EX | LOCK_NB) == 0) return lock;
@@ -122,7 +127,8 @@ File AtomicFile::create_draft(const fs::path& path, Drafting drafting) {
 
 void AtomicFile::commit() {
   const fs::path& path = draft_.path();
-  // A link cannot replace a file, so a nameless draft gets the hidden name first.
+  // link() cannot replace a file, so a nameless draft is first linked under a hidden name, and then
+  // renamed.
   const std::string nameless = fmt::format("{}/{}", kOwnDescriptors, draft_.descriptor());
   if (is_nameless_ && ::linkat(AT_FDCWD, nameless.c_str(), AT_FDCWD, draft_name_.path().c_str(),
                                AT_SYMLINK_FOLLOW) != 0) {
