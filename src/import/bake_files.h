@@ -19,10 +19,12 @@ class SourceFiles {
               ImportOptions options = {});
 
   std::string scene_name() const;
-  // It may be done again and again. The shots are those of the first time.
+  // Passes the scene to the sink. It may be called repeatedly, and the shots are those of the first
+  // call.
   void pour(SceneSink& sink);
   void add_shots(SceneDescription& scene) const { add_shots(scene, warnings_); }
-  // As they would be in an empty scene: for checking a command's options before the bake.
+  // Returns the shots as they would be in an empty scene, for checking a command's options before
+  // the bake.
   std::vector<NamedShot> draft_shots() const;
 
  private:

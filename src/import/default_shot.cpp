@@ -19,7 +19,8 @@ Box world_bounds(const ScenePart& part) {
   return bounds.empty() ? Box{{-1, -1, -1}, {1, 1, 1}} : bounds;
 }
 
-// From the front, a little to the right and above, as near as has all the box in view.
+// Places the camera in front, a little to the right and above, as near as it can be with the whole
+// box in view.
 void frame(Shot& shot, const SceneDescription& scene) {
   const Box bounds = world_bounds(scene.whole);
   const bool is_z_up = shot.camera.up == Vec3d{0, 0, 1};

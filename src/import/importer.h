@@ -22,7 +22,8 @@ class Warnings {
 
   // Records "place: text", unless this text has been recorded already, at any place.
   void warn(const std::string& place, const std::string& text);
-  // In the order in which they first came, and a last one to say so if there were too many.
+  // Returns the warnings in the order in which they first came. If there were too many, the last
+  // says so.
   std::vector<std::string> messages() const;
 
  private:
@@ -32,7 +33,8 @@ class Warnings {
   bool overflowed_ = false;
 };
 
-// Which of the scenes that a file can stand for is wanted. A format ignores what it lacks.
+// Chooses among the scenes that one file can stand for. An importer ignores options that its format
+// lacks.
 struct ImportOptions {
   std::optional<double> frame;        // USD's time code. By default it is the file's first.
   std::vector<std::string> variants;  // Each is "SET=VARIANT" or "/PRIM{SET=VARIANT}".
@@ -47,9 +49,9 @@ struct ImportedShot {
   bool is_animated = false;  // Whether another frame may give another scene or shot.
 };
 
-// Pours a file's geometry and textures into the sink, on the threads of the calling TBB arena, and
-// returns the rest. Throws BadInput with the file and the place. To read a file's shot without
-// baking it, pass a `SceneDigest` in the mode kShotOnly.
+// Passes a file's geometry and textures to the sink, on the threads of the calling TBB arena, and
+// returns its camera and lights. Throws BadInput with the file and the place. To read a file's shot
+// without baking it, pass a `SceneDigest` in the mode kShotOnly.
 using Importer = ImportedShot (*)(const std::filesystem::path& path, SceneSink& sink,
                                   Warnings& warnings, const ImportOptions& options);
 

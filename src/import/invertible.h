@@ -4,8 +4,8 @@
 
 namespace ferry {
 
-// Files flatten a thing, or hide it, with a scale of zero, which has no inverse. What is flat is
-// given a trace of thickness, and what has no area left is nothing.
+// Files flatten or hide an object with a scale of zero, which has no inverse. This gives a flat
+// object a trace of thickness, and returns nothing for one that has no area left.
 inline std::optional<Transform> invertible(Transform transform) {
   constexpr double kThickness = 1e-5;
   Matrix3d& m = transform.linear;

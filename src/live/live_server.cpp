@@ -148,7 +148,7 @@ void LiveServer::serve(const std::string& route, const std::string& body,
   respond([response = std::move(response)]() mutable { return std::move(response); });
 }
 
-// The version is looked at under the lock, so that a change either shows there or finds the waiter.
+// The version is read under the lock, so a change either shows in it or finds the waiter.
 void LiveServer::await_news(uint64_t version, const WebServer::Respond& respond) {
   const std::lock_guard lock(mutex_);
   if (session_.version() != version) return send_state(respond);
@@ -164,7 +164,7 @@ void LiveServer::send_state(const WebServer::Respond& respond) {
 
 void LiveServer::release_old_waiters() { release_waiters(Clock::now() - kLongestWait); }
 
-// Those that have waited since then, or longer.
+// Answers the requests that have waited since then, or longer.
 void LiveServer::release_waiters(Clock::time_point since) {
   const std::lock_guard lock(mutex_);
   for (; !waiters_.empty() && waiters_.front().since <= since; waiters_.pop_front())

@@ -41,7 +41,8 @@ class Session {
   uint64_t version() const { return version_; }
   // It is called after each change, on any thread and with the session locked.
   void set_on_change(std::function<void()> on_change);
-  // Of the screen if `snapshot` is zero. Throws BadInput if there is no such snapshot.
+  // Returns the snapshot's picture, or the screen's if `snapshot` is zero. Throws BadInput if there
+  // is no such snapshot.
   Print print(uint32_t snapshot, bool is_region) const;
 
   // Null unless there is an OpenColorIO view.

@@ -114,7 +114,7 @@ void run_coordinator(const CoordinatorCommand& command) {
                                    .address = transport.address(),
                                    .on_leader = [&](const Address& at) { gateway.set_leader(at); }};
   Coordinator coordinator(options, runtime, transport, metadata);
-  CoordinatorRegistry colleagues(options, runtime, metadata);
+  CoordinatorRegistry registry(options, runtime, metadata);
   const MemberWatch watch(command.etcd, tls);
   const auto handle = [&](pb::ApiRequest request, Reply::Answer answer) {
     if (is_for_a_gateway(request)) return gateway.handle(std::move(request), std::move(answer));
@@ -122,7 +122,7 @@ void run_coordinator(const CoordinatorCommand& command) {
       coordinator.handle(std::move(request), [&, answer](pb::ApiResponse response) {
         if (response.has_farm()) {
           *response.mutable_farm()->mutable_etcd() = watch.report();
-          for (const std::string& known : colleagues.urls())
+          for (const std::string& known : registry.urls())
             response.mutable_farm()->add_coordinators(known);
         }
         if (response.has_coordinator())

@@ -101,7 +101,7 @@ void add_drain_command(CLI::App& program) {
 void add_forget_command(CLI::App& program) {
   const auto options = std::make_shared<MembershipOptions>();
   CLI::App& command =
-      *program.add_subcommand("forget", "Take a worker that has left for good off the roster");
+      *program.add_subcommand("forget", "Remove a worker that has left for good from the farm");
   options->add_to(command);
   command.footer(
       "It must be down. Nothing is deleted: if it ever comes back, it joins as a new worker.");

@@ -8,9 +8,9 @@
 
 namespace ferry {
 
-// Who has a token: a file with a line "DIGEST ROLE NAME" for each. A token is 256 random bits, so
-// its SHA-256 tells a thief nothing. The file is read for every question, so a change counts at
-// once. Everything here throws BadInput if it cannot be read.
+// The file of tokens, with a line "DIGEST ROLE NAME" for each. A token is 256 random bits, so its
+// SHA-256 digest tells a thief nothing. The file is read for every lookup, so a change takes effect
+// at once. Every method throws BadInput if the file cannot be read.
 class TokenStore {
  public:
   struct Entry {
@@ -22,20 +22,20 @@ class TokenStore {
 
   const std::filesystem::path& file() const { return file_; }
   std::vector<Entry> entries() const;
-  // In a time that says nothing of how near the token came to one.
+  // Finds the token's owner. The comparison takes constant time, to prevent timing attacks.
   static std::optional<pb::Caller> bearer_among(std::span<const Entry> entries,
                                                 std::string_view token);
   std::optional<pb::Caller> bearer_of(std::string_view token) const {
     return bearer_among(entries(), token);
   }
 
-  // The token itself is returned, and kept nowhere.
+  // Returns the new token, of which only the digest is stored.
   std::string issue(const pb::Caller& bearer) const;
-  // All that were issued to that name. Returns how many.
+  // Revokes all the tokens that were issued to that name, and returns how many there were.
   size_t revoke(const std::string& name) const;
 
  private:
-  // Takes its turn with other processes that do.
+  // Rewrites the file under a lock, so that several processes may do so.
   void amend(const std::function<void(std::vector<Entry>&)>& change) const;
 
   std::filesystem::path file_;

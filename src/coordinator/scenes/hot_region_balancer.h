@@ -26,18 +26,18 @@ class HotRegionBalancer {
     uint64_t replica_bytes = 0;                // For each worker.
   };
 
-  // At first it only listens, and adopts the assignments that an earlier leader made. It has no
-  // plan until `review` has returned true.
+  // At first the balancer only listens, and adopts the assignments that an earlier leader made. It
+  // has no plan until `review` has returned true.
   HotRegionBalancer(size_t regions, Instant now)
       : fresh_(regions), forwarded_(regions), time_(regions), last_deal_(now) {}
 
   void hear(WorkerNumber worker, const pb::Traffic& traffic);
   void forget_worker(WorkerNumber worker);
-  // Most of what it has heard of another view is forgotten, or a draft would be over before its own
-  // hot regions stood out.
+  // When the view changes, most of the earlier load figures are forgotten. Otherwise a draft would
+  // be over before its own hot regions stood out.
   void set_view(const std::string& view);
-  // Whether the plan has changed. What it knows fades only as more is heard, so it outlasts a
-  // frame.
+  // Returns whether the plan has changed. Load figures decay only as new ones come in, so they
+  // outlast a frame.
   bool review(const Farm& farm, Instant now);
 
   const pb::ReplicaAssignments& plan() const { return plan_; }

@@ -11,7 +11,7 @@ namespace ferry {
 namespace gltf {
 namespace {
 
-// Of triangles or instances, and the most that reading so many takes.
+// The triangles or instances in one run, and the most memory that reading a run takes.
 constexpr uint32_t kRunLength = 1 << 14;
 constexpr uint64_t kRunMemory = 6 * kMegabyte;
 static_assert(kRunLength <= SceneSink::kMaxMeshTriangles);

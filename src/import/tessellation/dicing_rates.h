@@ -7,8 +7,8 @@ namespace ferry {
 
 // Says into how many segments a line on a cage's surface is cut, which is the line's rate.
 //
-// No camera has a say. So a scene looks right from wherever a shot looks at it, and a mesh that
-// stands still has the same triangles in every frame. See journal/tessellation.md.
+// The rate does not depend on any camera. So a scene looks right from wherever a shot looks at it,
+// and a mesh that stands still has the same triangles in every frame. See journal/tessellation.md.
 class DicingRates {
  public:
   static constexpr int kMostForCurvature = 64;

@@ -4,7 +4,7 @@
 
 namespace ferry {
 
-// Where each face of a sound cage has its corners, and which faces are drawn.
+// Where each face of a valid cage has its corners, and which faces are drawn.
 struct FaceList {
   // It leaves out holes, faces of fewer than three points, and those that `is_drawn` refuses.
   explicit FaceList(

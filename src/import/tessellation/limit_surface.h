@@ -8,7 +8,7 @@ namespace ferry {
 // number.
 inline constexpr uint32_t kMostValence = 1024;
 
-// The limit surface of a sound cage, by OpenSubdiv. It refines no more than one face at a time, and
+// The limit surface of a valid cage, by OpenSubdiv. It refines no more than one face at a time, and
 // keeps about `cache_bytes` of what it has worked out for irregular faces.
 std::unique_ptr<PatchSource> limit_surface(const Cage& cage, uint64_t cache_bytes);
 

@@ -2,7 +2,7 @@
 
 #include "import/tessellation/cage.h"
 
-// Copies of a sound cage whose faces suit the dicer.
+// These make copies of a valid cage whose faces suit the dicer.
 namespace ferry {
 
 // The same surface in triangles. Points that coincide become one, because files part them at seams

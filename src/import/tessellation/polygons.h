@@ -2,16 +2,17 @@
 
 #include "import/tessellation/patch.h"
 
-// Sound cages that are not subdivided.
+// These handle valid cages that are not subdivided.
 namespace ferry {
 
-// Of the face that has `size` corners from `first` on, as numbers of those corners from zero.
+// Triangulates the face that has `size` corners from `first` on. The triangles number those corners
+// from zero.
 std::vector<RunBuilder::Triangle> triangles_of(const Cage& cage, uint32_t first, uint32_t size);
 
 // For a cage that is not displaced either.
 void output_polygons(const Cage& cage, const MeshOutput& output);
 
-// Of a cage of triangles, which must outlive it.
+// Returns the surface of a cage of triangles, which must outlive it.
 std::unique_ptr<PatchSource> flat_surface(const Cage& triangles);
 
 }  // namespace ferry

@@ -7,7 +7,7 @@ namespace ferry {
 // One of some curves, as a function of a span's number and a parameter from 0 to 1 within that.
 class Strand {
  public:
-  // The first of them.
+  // Starts at the first curve.
   explicit Strand(const Curves& curves) : curves_(&curves) {}
 
   Strand next() const;

@@ -3,7 +3,7 @@
 #include "import/tessellation/curves.h"
 #include "import/usd/materials.h"
 
-// The records of meshes and of curves, as `tessellate` takes them. It is what checks their indices.
+// These read the records of meshes and of curves. Their indices are checked later, by `tessellate`.
 namespace ferry::usd {
 
 Cage read_cage(const Record& record, const Materials& materials);

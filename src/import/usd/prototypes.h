@@ -33,7 +33,7 @@ class Prototypes {
     bool has_meshes = false;
     bool is_placed = false;  // It may then change no more, which rules out cycles.
     int depth = 0;
-    uint64_t instances = 0;  // That its nested ones come to.
+    uint64_t instances = 0;  // How many instances its nested prototypes add up to.
     std::vector<Nested> nested;
   };
 

@@ -127,7 +127,7 @@ class StreamReader {
   }
 
   const uint64_t work_memory_;
-  std::atomic<uint64_t> promised_ = 0;  // To the tasks that have not ended.
+  std::atomic<uint64_t> promised_ = 0;  // The memory reserved for tasks that have not ended.
   UdimSink sink_;
   Warnings& warnings_;
   Materials materials_;
