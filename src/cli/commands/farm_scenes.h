@@ -3,6 +3,7 @@
 #include "bake/bake_options.h"
 #include "base/system/resources.h"
 #include "cli/options/farm_option.h"
+#include "client/bake/reader_group.h"
 #include "client/scene_outline.h"
 #include "client/uploads.h"
 #include "import/importer.h"
@@ -15,12 +16,15 @@ struct PushOrder {
   std::string name;            // If not its own.
   BakeOptions bake{memory_limit() / 2};
   ImportOptions import;
+  ReaderPlace reader;
   // A push takes over a name, even if the farm holds the scene already.
   bool even_if_held = true;
   // May throw, so that a slip costs no upload. It may first be shown drafts, and then the real
   // ones.
   std::function<void(std::span<const NamedShot>)> check_shots = [](std::span<const NamedShot>) {};
   std::vector<std::string> muted_warnings;
+  // Called if another frame of the source file may give another scene.
+  std::function<void()> on_animated = [] {};
 };
 
 // A source file is baked on the farm, unless some part of it is too much for every worker. It says

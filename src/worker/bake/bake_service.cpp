@@ -9,9 +9,13 @@ namespace {
 
 const std::string kFolder = "chunks";
 
-constexpr size_t kMaxRounds = 64;
+constexpr size_t kMaxRounds = 512;  // Each reader of a push has one.
 // The memory limit for queued orders, and for outcomes that no client has fetched yet.
 constexpr uint64_t kMaxHeldBytes = 4 * kMegabyte;
+// While a job is traced, baking may take one part in this many of the worker's threads' time.
+constexpr uint32_t kShareBesideFrame = 8;
+// A task that took long may only have waited for the disk.
+constexpr Duration kLongestRest = 5s;
 
 std::string prefix_of(uint64_t round) { return fmt::format("{:016x}", round); }
 
@@ -48,8 +52,9 @@ void require_room(const Disk& disk, uint64_t bytes) {
 // Stores a task's blobs. It reports a disk error as a Failure, so that the input is not blamed.
 class Output final : public BlobSink {
  public:
-  Output(BlobStore& blobs, Disk& disk, std::string scratch)
-      : blobs_(blobs), disk_(disk), scratch_(std::move(scratch)) {}
+  // A blob that is larger than `memory` is assembled in the file `scratch`.
+  Output(BlobStore& blobs, Disk& disk, std::string scratch, uint64_t memory)
+      : blobs_(blobs), disk_(disk), scratch_(std::move(scratch)), memory_(memory) {}
   ~Output() override { disk_.remove(scratch_); }
 
   BlobId put(ByteView blob) override try {
@@ -60,7 +65,7 @@ class Output final : public BlobSink {
   }
 
   BlobId put_in_pieces(uint64_t size, const FillBlob& fill) override {
-    if (size <= kBlobChunkBytes) return BlobSink::put_in_pieces(size, fill);
+    if (size <= max(memory_, kBlobChunkBytes)) return BlobSink::put_in_pieces(size, fill);
     require_room(disk_, 2 * size);
     // Each piece is hashed, to detect damage in the scratch file before the blob has its own id.
     std::map<uint64_t, std::pair<size_t, BlobId>> pieces;
@@ -92,17 +97,23 @@ class Output final : public BlobSink {
   BlobStore& blobs_;
   Disk& disk_;
   std::string scratch_;
+  uint64_t memory_;
 };
 
 }  // namespace
 
 BakeService::BakeService(const WorkerContext& context, Disk& disk, MemoryBroker& broker)
-    : context_(context), disk_(disk), broker_(broker), receipts_(context, disk) {
+    : context_(context),
+      disk_(disk),
+      broker_(broker),
+      receipts_(context, disk),
+      summaries_(context, disk) {
   has_strays_ = !disk.list(kFolder).empty();
   lifetime_.every(context.runtime, 1s, [this] { review(); });
 }
 
 void BakeService::serve(pb::BakeWork work, const Endpoint::Respond& respond) {
+  if (work.has_cache()) return summaries_.serve(std::move(*work.mutable_cache()), respond);
   if (work.ends()) {
     has_strays_ |= rounds_.erase(work.round()) > 0;
     review();
@@ -182,8 +193,16 @@ uint64_t BakeService::bytes_held() const {
 // thread. A task that is too large to run beside a frame waits until it has the worker alone.
 void BakeService::start_waiting() {
   const bool is_tracing = context_.cluster.is_tracing();
+  const Instant now = context_.runtime.now();
+  if (is_tracing && now < rest_until_) return;
   while (!waiting_.empty() && running_ < (is_tracing ? 1 : context_.options.threads)) {
     uint64_t memory = waiting_.front().task.memory();
+    // A texture that is assembled in memory is written to the disk once, and not twice.
+    uint64_t assembly = waiting_.front().task.weight();
+    const uint64_t per_thread = task_memory(context_.budget) / context_.options.threads;
+    if (is_tracing || !waiting_.front().task.is_image() || memory + assembly > per_thread)
+      assembly = 0;
+    memory += assembly;
     if (memory > task_memory(context_.budget)) {
       if (is_tracing || running_ > 0) return;
       memory = broker_.reserve_all();
@@ -194,8 +213,9 @@ void BakeService::start_waiting() {
     ++running_;
     context_.runtime.offload(
         is_tracing ? Runtime::Pool::kDisk : Runtime::Pool::kCompute,
-        [this, order = std::move(waiting_.front())] { return run(order); },
-        [this, name, memory](Result<pb::BakeOutcome> result) {
+        [this, assembly, order = std::move(waiting_.front())] { return run(order, assembly); },
+        [this, name, memory, now](Result<pb::BakeOutcome> result) {
+          rest_after_task(now);
           --running_;
           broker_.release(memory);
           finish(name, std::move(result.value).value());
@@ -204,7 +224,16 @@ void BakeService::start_waiting() {
   }
 }
 
-pb::BakeOutcome BakeService::run(const Order& order) {
+void BakeService::rest_after_task(Instant began) {
+  const uint32_t threads = context_.options.threads;
+  if (!context_.cluster.is_tracing() || threads >= kShareBesideFrame) return;
+  const Duration rest = (context_.runtime.now() - began) * (kShareBesideFrame - threads) / threads;
+  rest_until_ = context_.runtime.now() + std::min(rest, kLongestRest);
+  context_.runtime.after(std::min(rest, kLongestRest),
+                         lifetime_.guard([this] { start_waiting(); }));
+}
+
+pb::BakeOutcome BakeService::run(const Order& order, uint64_t assembly_memory) {
   pb::BakeOutcome outcome;
   outcome.set_task(order.name.second);
   give_back_free_memory();  // The scenes have just freed memory for this task.
@@ -212,7 +241,7 @@ pb::BakeOutcome BakeService::run(const Order& order) {
     const auto read = [&](size_t index) {
       return read_chunk(disk_, file_of(order.name, order.chunks[index]), order.chunks[index]);
     };
-    Output output(context_.blobs, disk_, file_of(order.name, {}));
+    Output output(context_.blobs, disk_, file_of(order.name, {}), assembly_memory);
     const Bytes part = encode_part(
         run_task(order.task, order.chunks.size(), read, output, context_.options.generator));
     if (part.size() > kMaxPartBytes) throw BadInput("its regions are too many; make them larger");
