@@ -16,7 +16,7 @@ struct BakeOptions {
       0;  // The part of `memory` that keeps meshes, so as to read them only once.
   bool reads_copies = false;  // Whether each reader has its own copy of the files.
 
-  // The part of a stamp that all readers see alike.
+  // Returns the part of a file's stamp that is the same for all readers.
   uint64_t trusted(const Stamp& stamp) const {
     return reads_copies ? stamp.of_copies : stamp.exact;
   }

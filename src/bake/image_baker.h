@@ -18,7 +18,7 @@ class ImageBaker {
 
   // Throws BadInput if the material names an image that was not added as that kind.
   void require_images_of(const BakedMaterial& material) const;
-  // For those whose size is known.
+  // Counts only the images whose size is known.
   uint64_t least_baked_bytes() const;
   // Sorted.
   std::vector<AssetKey> keys() const;
@@ -36,7 +36,7 @@ class ImageBaker {
   std::vector<Asset> bake(BlobSink& blobs, BakeBudget& budget);
   // After loading: roughly the mean of a texture's colour, and above zero.
   float mean_of(AssetKey texture) const { return images_.at(texture).mean; }
-  // For one that was loaded elsewhere.
+  // Records the mean of a texture that another process decoded.
   void set_mean(AssetKey texture, float mean) { images_.at(texture).mean = mean; }
 
  private:

@@ -20,7 +20,7 @@ class Inventory {
   // In scene space, and not collapsed.
   void add(std::span<const LooseTriangle> triangles);
   void add(const Instance& instance);
-  // For such triangles that were read elsewhere. None of them may emit.
+  // Counts triangles that another process read. None of them may emit.
   void count(uint64_t triangles) { triangles_ += triangles; }
 
   // Its only assets are the shots' images.

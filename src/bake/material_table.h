@@ -41,9 +41,9 @@ class MaterialTable {
   // These four, and looking up a number, are safe from many threads. Interning throws BadInput.
   Entry intern(const Material& material, std::string_view object, const std::string& place);
   Entry intern(BakedMaterial material);
-  // For one that no mesh is a part of.
+  // Records the name of an object that no mesh is a part of.
   void note_object(std::string_view object);
-  // For meshes that were read elsewhere.
+  // Records the names of meshes that another process read.
   void note_names(const SceneNames& names);
 
   const BakedMaterial& operator[](uint32_t number) const { return materials_[number]; }

@@ -42,9 +42,9 @@ inline uint64_t instance_id(AssetKey prototype, const Transform& to_world,
   return hash_bytes(bytes_of(std::span(&to_world, 1)), prototype ^ hash_text(object)) | 1;
 }
 
-// Makes an image's texels. With a stamp, a push does not call it again while its files are
-// unchanged. A plain function converts to one without a stamp, so a stamp never outlives what it
-// describes.
+// Makes an image's texels. If it has a stamp, a push does not call it again while its files are
+// unchanged. A plain function converts to a loader without a stamp, so wrapping a loader drops a
+// stamp that would no longer be true.
 class ImageLoader {
  public:
   ImageLoader() = default;

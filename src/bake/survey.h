@@ -55,7 +55,8 @@ class Survey {
   // Stores it, and returns the name by which a shot refers to it.
   std::string add_shot_image(const TexelImage& image, BlobSink& blobs);
 
-  // Of the meshes so far. It has the names of their materials, but not the materials themselves.
+  // Summarizes the meshes so far. The summary has their materials' names, but not the materials
+  // themselves.
   Bytes summary() const;
   // The images that the materials in a summary use.
   static std::vector<AssetKey> images_in(ByteView summary);
@@ -68,7 +69,7 @@ class Survey {
   // They include the world's collapsed triangles, and any copies.
   const SceneCounts& counts() const { return counts_; }
   uint64_t expected_regions() const;
-  // Once it is sealed: no fewer than the scene has.
+  // Once the survey is sealed, this is an upper bound on the scene's materials.
   uint64_t most_materials() const { return most_materials_; }
   uint64_t geometry_bytes() const;
   std::map<AssetKey, Prototype>& prototypes() { return prototypes_; }

@@ -8,12 +8,13 @@
 
 namespace ferry {
 
-// A bake as tasks for other machines. Joined, their parts are exactly what the Baker gives, however
-// many readers there are and whatever their cache holds. But where the Baker keeps the scene on
-// disk, this goes over the source once for each step: to survey it, to sample it, to sum up each
-// task, and to send those that are wanted. The first three need only a summary of each mesh file,
-// so they skip the files that an earlier push or another reader has read. It works on the threads
-// of the calling TBB arena. See journal/baking-on-the-farm.md and journal/many-readers.md.
+// Divides a bake into tasks for other machines. Joined, their parts are exactly what the Baker
+// gives, however many readers there are and whatever their cache holds. The Baker keeps the scene
+// on disk, whereas a plan goes over the source four times: to survey it, to sample it, to hash each
+// task, and to send the tasks that are wanted. The first three passes need only a summary of each
+// mesh file, so they skip the files that an earlier push or another reader has read. It works on
+// the threads of the calling TBB arena. See journal/baking-on-the-farm.md and
+// journal/many-readers.md.
 class BakePlan final : public TaskPlan {
  public:
   enum class Step { kSurveying, kSampling, kSumming, kSending };
@@ -23,7 +24,7 @@ class BakePlan final : public TaskPlan {
     // Must give the same scene every time. If it does not, some step throws BadInput.
     std::function<void(SceneSink&)> pour;
     std::filesystem::path scratch;  // For the importer.
-    // From many threads. The fraction is of the step, and zero while surveying.
+    // It is called from many threads. The fraction is of the step, and is zero while surveying.
     std::function<void(Step, double)> on_progress = [](Step, double) {};
   };
 
@@ -102,7 +103,7 @@ class BakePlan final : public TaskPlan {
   std::map<AssetKey, Space> spaces_;
   std::vector<AssetKey> subjects_;    // Each task's space or image.
   std::map<AssetKey, size_t> users_;  // Of images.
-  ScenePart rest_;                    // All that comes from no task.
+  ScenePart rest_;                    // The part of the scene that comes from no task.
   std::atomic<uint64_t> seen_ = 0;    // Items, in this step.
 };
 

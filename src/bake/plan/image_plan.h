@@ -17,7 +17,7 @@ class ImagePlan {
             std::vector<BakeTask>& tasks);
 
   const std::vector<AssetKey>& keys() const { return keys_; }
-  // Of all their stamps.
+  // Returns a hash of all the images' stamps.
   uint64_t hash() const;
   // These two count only images that have a stamp.
   size_t file_count() const;

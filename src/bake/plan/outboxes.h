@@ -18,7 +18,7 @@ class Outboxes {
   // Safe from many threads. T is LooseTriangle or Instance.
   template <typename T>
   void add(size_t task, const T& item);
-  // Whether just the expected number has come for every task. All have then been handed over.
+  // Whether exactly the expected number has come for every task. All have then been handed over.
   bool are_complete() const;
 
  private:

@@ -7,10 +7,10 @@
 
 namespace ferry {
 
-// The processes that read one source together, as one of them sees them, and the cache that they
-// share. The source's files are dealt into as many shares as there are readers. A reader tells the
-// others, and later pushes, what is in a file by storing a summary under the file's stamp.
-// This base class is a reader that is alone and has no cache.
+// The interface to the processes that read one source together, and to the cache that they share.
+// The source's files are divided into as many shares as there are readers. A reader tells the
+// others, and later pushes, what is in a file by storing a summary under the file's stamp. This
+// base class is a reader that is alone and has no cache.
 class Readers {
  public:
   struct Entry {
@@ -42,8 +42,8 @@ struct SharedFile {
   uint64_t use;           // It tells apart the uses of one file.
 };
 
-// The share of each file. They are dealt in turn, by falling size and then by name, so every reader
-// comes to the same answer whatever its folder is called.
+// Returns the share of each file. Files are dealt round-robin, by falling size and then by name, so
+// every reader comes to the same answer whatever its folder is called.
 std::vector<uint32_t> deal_files(std::span<const SharedFile> files, uint32_t shares);
 
 // One step of a plan, which needs a summary of each of some files.

@@ -20,7 +20,7 @@ class SourceGeometry {
 
   struct File {
     MeshSource source;   // Of the root, only `place` and `pour`.
-    uint64_t stamp = 0;  // Of all that it gives. Zero for the root.
+    uint64_t stamp = 0;  // The stamp of all that the file gives. It is zero for the root.
     uint32_t share = 0;
   };
   // These are called from many threads.
@@ -34,7 +34,7 @@ class SourceGeometry {
                  uint32_t shares, Survey& survey, BlobSink& shot_images);
 
   const std::vector<File>& files() const { return files_; }
-  // How many of the others have had to be opened.
+  // How many files besides the root have had to be opened.
   size_t files_read() const;
 
   // The visitor is good for one reading of its file, which is made if `read` is called.

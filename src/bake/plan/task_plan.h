@@ -23,7 +23,8 @@ class TaskPlan {
   // These two are for messages.
   virtual std::string source_name() const = 0;
   virtual std::string describe(size_t task) const = 0;
-  // A cell that uses this image. The image is best baked beside it, where it will be kept.
+  // Returns a cell that uses this image. The image is best baked on that cell's worker, where it
+  // will be kept.
   virtual std::optional<size_t> user_of(size_t /*image*/) const { return std::nullopt; }
 
   // Hands over the chunks that one share of the files has for the wanted tasks, other than images.

@@ -9,12 +9,12 @@ namespace ferry {
 
 uint64_t draw_number();
 
-// One process's part in a try at some tasks of a bake. It sends each chunk to its task's worker,
-// and has a task run once its chunks are all there. A worker that fails is left out of the rest of
-// the round, and its tasks are for the next.
+// One process's part in one round of a bake. It sends each chunk to its task's worker, and has a
+// task run once its chunks are all there. A worker that fails is left out of the rest of the round,
+// and its tasks wait for the next round.
 class BakeRound {
  public:
-  // The least that is worth giving it for the chunks on their way.
+  // The least memory that a round needs for the chunks in flight.
   static constexpr uint64_t kLeastMemory = 12 * kMegabyte;
 
   // Called from several threads, one at a time.
@@ -37,7 +37,7 @@ class BakeRound {
   // Calls `feed`, and waits for the outcome of each task that it orders. Throws BadInput if a task
   // says that the source is at fault. Only one process may run a round.
   void run(const std::function<void()>& feed);
-  // In place of that, for a process that only sends chunks for a round that another runs.
+  // A process that only sends chunks, for a round that another runs, calls this in place of `run`.
   Delivered deliver(const std::function<void()>& feed);
 
   // These two are for the feed, on any threads. `delivered` are chunks that have been sent already.
@@ -53,8 +53,8 @@ class BakeRound {
   struct Worker {
     pb::BakeWork gathered;  // Chunks that wait to fill a request.
     uint64_t gathered_bytes = 0;
-    // Whose outcomes have not come, oldest first. A worker forgets an outcome that a request does
-    // not ask for, so a newer task must never crowd an older one out.
+    // The tasks whose outcomes have not come, oldest first. A worker forgets an outcome that a
+    // request does not ask for, so a newer task must never crowd an older one out.
     std::vector<size_t> ready;
     bool has_failed = false;
     FarmClient::Clock::time_point last_asked;

@@ -35,7 +35,7 @@ class FarmBake {
   FarmBake(FarmClient& farm, ReaderGroup& readers, std::unique_ptr<TaskPlan> plan,
            OnProgress on_progress);
 
-  // Why no worker can run one of the tasks; empty if they all can be run.
+  // Says why no worker can run one of the tasks, or returns an empty text if they all can be run.
   std::string obstacle() const;
   // Returns what the plan joins from the parts. It returns nothing if another reader has pushed the
   // scene, or if an image turns out to be an obstacle.

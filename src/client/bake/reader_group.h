@@ -8,7 +8,7 @@
 
 namespace ferry {
 
-// Which of how many readers a process is. The index counts from zero.
+// This process's index among the readers, from zero, and their number.
 struct ReaderPlace {
   static constexpr uint32_t kMostReaders = 256;
 
@@ -45,7 +45,8 @@ class ReaderGroup final : public Readers {
   std::vector<Bytes> look_up(std::span<const BlobId> keys) override { return cache_.look_up(keys); }
   void store(std::span<const Entry> entries) override { cache_.store(entries); }
 
-  // What the above store is seen only by this build of Ferry, whose importers it depends on.
+  // The methods above store entries that only this build of Ferry sees, because they depend on its
+  // importers. This cache is shared by all builds.
   SummaryCache& cache_of_all_builds() { return cache_of_all_builds_; }
 
   // It is the same for all the readers, once they have met.
@@ -54,10 +55,10 @@ class ReaderGroup final : public Readers {
   // Does this step for each share that is this reader's, unless someone has done it. Returns
   // whether it has now been done for all shares.
   bool do_own_shares(uint64_t step, const std::function<void(uint32_t share)>& work);
-  // Returns when there may be news.
+  // Waits until the other readers' heartbeats may have changed.
   void await_news();
 
-  // The others can see it by the time that this returns.
+  // Publishes the notice. The other readers can see it by the time that this returns.
   void post(Notice notice);
   // The driver's round, and the scene from whichever reader has pushed it.
   Notice notice() const;

@@ -16,7 +16,7 @@ struct RoundOrders {
   uint64_t plan = 0;  // See hash_of_plan.
   Dealt geometry;
   Dealt images;
-  // The images that the driver knew nothing of, and so could not look for on the farm.
+  // The images that the driver had no key for, and so could not look for on the farm.
   std::set<size_t> unread;
 };
 
@@ -29,7 +29,7 @@ struct Delivered {
   std::set<uint32_t> failed_workers;             // They may lack some of their chunks.
 };
 
-// Readers with the same have divided the same geometry into the same tasks.
+// Two readers get the same hash if they have divided the same geometry into the same tasks.
 uint64_t hash_of_plan(const TaskPlan& plan);
 
 }  // namespace ferry

@@ -10,7 +10,8 @@ namespace ferry {
 // called again until it has.
 class RoundShare {
  public:
-  // Nothing if the cache has lost them. Throws BadInput if they are not for this plan.
+  // Returns nothing if the cache has lost the orders. Throws BadInput if they are not for this
+  // plan.
   static std::optional<RoundOrders> look_up(ReaderGroup& readers, uint64_t round,
                                             const TaskPlan& plan);
 
@@ -22,8 +23,8 @@ class RoundShare {
   void announce();
   // It leaves the chunks with the workers, for the driver to order their tasks.
   bool send_geometry();
-  // Once that is done for all shares: what they sent together. Nothing if the cache has lost a
-  // list.
+  // Returns what all shares sent, once `send_geometry` is done for all. Returns nothing if the
+  // cache has lost a list.
   std::optional<Delivered> delivered();
   bool bake_images();
 

@@ -7,7 +7,7 @@ namespace {
 
 constexpr size_t kMaxEntries = 1 << 15;
 constexpr uint64_t kMaxBytes = 256 * kMegabyte;
-// Finding the oldest means looking at all, so this share of them goes at once.
+// Finding the oldest entry means scanning all of them, so one in this many is evicted at once.
 constexpr size_t kEvictedOneIn = 16;
 
 }  // namespace
@@ -66,7 +66,7 @@ std::optional<Bytes> DiskCache::read(const BlobId& key) {
     if (checksum == checksum_of(key, reader.rest()))
       return Bytes(reader.rest().begin(), reader.rest().end());
   } catch (const Error& unreadable) {
-    // It is no loss.
+    // This is only a cache, so a failed write is ignored.
   }
   forget(key);
   return std::nullopt;

@@ -4,9 +4,10 @@
 
 namespace ferry {
 
-// Small values by key, each in a file of one folder. Nothing is synced, so a value may be lost, but
-// it is never wrong: one that is damaged, or was written with another `salt`, is forgotten. When
-// the cache is full, the least recently used go. Calls block, and are safe from many threads.
+// A cache of small values by key, each in a file of one folder. Nothing is synced, so a value may
+// be lost, but it is never wrong: one that is damaged, or was written with another `salt`, is
+// dropped. When the cache is full, the least recently used values are evicted. Calls block, and are
+// safe from many threads.
 class DiskCache {
  public:
   DiskCache(Disk& disk, std::string folder, uint64_t salt, uint64_t most_value_bytes);
