@@ -66,7 +66,7 @@ std::optional<Bytes> DiskCache::read(const BlobId& key) {
     if (checksum == checksum_of(key, reader.rest()))
       return Bytes(reader.rest().begin(), reader.rest().end());
   } catch (const Error& unreadable) {
-    // This is only a cache, so a failed write is ignored.
+    // This is only a cache, so an unreadable value counts as missing.
   }
   forget(key);
   return std::nullopt;
