@@ -16,5 +16,3 @@ target_link_libraries(hop_replay PRIVATE ${libraries})
 
 add_executable(merge_gain merge_gain.cpp)
 target_link_libraries(merge_gain PRIVATE ${libraries})
-add_executable(hop_model hop_model.cpp)
-target_link_libraries(hop_model PRIVATE ${libraries})

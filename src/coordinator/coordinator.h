@@ -6,6 +6,7 @@
 #include "coordinator/scenes/replica_allowance.h"
 #include "net/transport.h"
 #include "protocol/api.pb.h"
+#include "protocol/terms.h"
 #include "runtime/runtime.h"
 #include "store/metadata.h"
 
@@ -21,6 +22,7 @@ struct CoordinatorOptions {
   uint64_t kernel = 0;  // kernel_probe()
   JobLimits limits;
   ReplicaAllowance replicas;
+  uint32_t grid_columns = kRelayGridColumns;  // As the workers have it.
   Duration keep_unused = 24h;  // For scenes that have no name, and blobs that belong to none.
   Address address;             // At which it listens to nodes.
   // Told the `address` of whichever coordinator leads, whenever that changes.

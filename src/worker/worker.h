@@ -3,6 +3,7 @@
 #include <memory>
 
 #include "net/transport.h"
+#include "protocol/terms.h"
 #include "runtime/runtime.h"
 #include "store/disk.h"
 
@@ -22,7 +23,7 @@ struct WorkerOptions {
   // It may not join this farm, for the reason given.
   std::function<void(const std::string&)> on_refused;
   // The width of the relay grid. With this, a worker has 39 links among 400, and 64 among 1,000.
-  uint32_t grid_columns = 24;
+  uint32_t grid_columns = kRelayGridColumns;
   TracerFactory make_tracer;  // If set, it is used in place of BundleTracer.
 };
 

@@ -22,7 +22,7 @@ class HotRegionBalancerTest : public ::testing::Test {
   }
 
   void start_afresh() {
-    balancer_ = HotRegionBalancer(kRegions, now_);
+    balancer_ = HotRegionBalancer(kRegions, grid_columns_, now_);
     while (!review()) continue;
   }
 
@@ -54,13 +54,14 @@ class HotRegionBalancerTest : public ::testing::Test {
 
   std::map<uint32_t, std::vector<uint32_t>> assigned() const {
     std::map<uint32_t, std::vector<uint32_t>> assigned;
-    const pb::ReplicaAssignments& plan = balancer_.plan();
+    const pb::ReplicaAssignments plan = balancer_.plan_for(0);
     for (int i = 0; i < plan.regions_size(); ++i)
       assigned[plan.assignees(i)].push_back(plan.regions(i));
     return assigned;
   }
 
-  HotRegionBalancer balancer_{kRegions, {}};
+  uint32_t grid_columns_ = kWorkers;
+  HotRegionBalancer balancer_{kRegions, grid_columns_, {}};
   std::vector<WorkerNumber> servers_;
   std::vector<WorkerNumber> candidates_ = std::vector<WorkerNumber>(kWorkers);
   uint64_t replica_bytes_ = 100 * kMegabyte;
@@ -114,7 +115,7 @@ TEST_F(HotRegionBalancerTest, AssignmentsTakeAThirdOfAWorkersReplicasAtMost) {
 
 TEST_F(HotRegionBalancerTest, AnAssigneeIsReadyOnlyWhileItSaysThatItHasTheRegion) {
   forward(0, 80, 10'000);
-  const auto ready = [&] { return std::ranges::count(balancer_.plan().ready(), true); };
+  const auto ready = [&] { return std::ranges::count(balancer_.plan_for(0).ready(), true); };
   EXPECT_EQ(ready(), 0);
   pb::Traffic traffic;
   traffic.add_assigned_at_hand(assigned().at(3).front());
@@ -138,14 +139,14 @@ TEST_F(HotRegionBalancerTest, ALostOrRestartedAssigneeIsDroppedAtOnce) {
 }
 
 TEST_F(HotRegionBalancerTest, ANewLeaderKeepsTheAssigneesThatAreAtWork) {
-  balancer_ = HotRegionBalancer(kRegions, now_);
+  balancer_ = HotRegionBalancer(kRegions, grid_columns_, now_);
   pb::Traffic traffic;
   traffic.add_assigned_at_hand(5);
   balancer_.hear(3, traffic);
   EXPECT_FALSE(review());
   EXPECT_TRUE(review());
   EXPECT_EQ(assigned(), (std::map<uint32_t, std::vector<uint32_t>>{{3, {5}}}));
-  EXPECT_TRUE(balancer_.plan().ready(0));
+  EXPECT_TRUE(balancer_.plan_for(0).ready(0));
 }
 
 TEST_F(HotRegionBalancerTest, AssignmentsOutlastAPauseButNotAChangeOfView) {
