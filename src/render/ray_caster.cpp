@@ -2,6 +2,8 @@
 
 #include <utility>
 
+#include "base/knob.h"
+
 namespace ferry {
 namespace {
 
@@ -162,7 +164,11 @@ inline void RayCaster::arrive(int place) {
   Slot& slot = slots_[place];
   const Site site = slot.itinerary.arrive();
   if ((stages_.leaving & bit(place)) != 0) {
-    if (site == kNoSite) return void(stages_.choosing |= bit(place));
+    const bool is_searched = site != kNoSite && slot.cast->skips_merged && merged_->has(site);
+    if (site == kNoSite || (is_searched && FERRY_KNOB(SKIP, 1) != 0)) {
+      stages_.choosing |= bit(place);
+      return;
+    }
     stages_.leaving &= ~bit(place);
     return stop(slot, slot.itinerary.entry(), slot.passed);
   }

@@ -1,5 +1,6 @@
 #include "worker/trace/bundle_tracer.h"
 
+#include "base/knob.h"
 #include "base/system/activity.h"
 
 namespace ferry {
@@ -27,8 +28,8 @@ BundleTracer::BundleTracer(const LoadedJob& job, WorkerNumber self)
       map_(frame_->scene->map()),
       self_(self),
       regions_(scene_->regions),
-      visits_(job.routes->workers.size()),
-      retries_(job.routes->workers.size()),
+      visits_(job.scene->index->regions().size()),
+      retries_(job.scene->index->regions().size()),
       caster_(map_, regions_, *this, *this, visits_),
       shader_(*frame_, *this),
       outbox_(frame_->shot) {}
@@ -52,7 +53,7 @@ TraceOutput BundleTracer::trace(std::span<const Bundle> bundles, const Routes& r
     serve_waiting(evictions);
     output_.visits = visits_.take();
     output_.retries = retries_.take();
-    trees->update(output_.visits, *this);
+    if (FERRY_KNOB(TREE, 1) != 0) trees->update(output_.visits, *this);
   } catch (const Error& error) {
     give_up(bundles, error);
   }
