@@ -1,5 +1,6 @@
 #include "worker/trace/ray_plane.h"
 
+#include "base/knob.h"
 #include "base/system/activity.h"
 #include "worker/trace/bundle_tracer.h"
 
@@ -125,7 +126,8 @@ bool RayPlane::has_room_to_park() const {
 bool RayPlane::start_turn() {
   const bool may_park = has_room_to_park();
   const auto has_pieces = [&](const LoadedJob& job) { return home_.has_first_pass_work(job.id); };
-  if (may_park) home_.feed(kPathsPerTurn, previews_first(loader_, has_pieces));
+  const size_t scale = is_in_a_hurry() ? 1 : static_cast<size_t>(FERRY_KNOB(TURN, 1));
+  if (may_park) home_.feed(kPathsPerTurn * scale, previews_first(loader_, has_pieces));
   const std::vector<uint32_t> lineup = previews_first(
       loader_, [&](const LoadedJob& job) { return inbox_.has_first_pass(job_number(job.id)); });
   if (const std::shared_ptr<PageFetcher::Ready> parked = pages_.take_ready(kRaysPerTurn)) {
@@ -136,7 +138,7 @@ bool RayPlane::start_turn() {
   }
   if (!may_park || !inbox_.has_rays(1, lineup)) return false;
   if (!inbox_.has_rays(kPathsPerTurn, lineup) && !may_start_short_turn()) return false;
-  std::vector<Bundle> bundles = inbox_.take(kRaysPerTurn, lineup);
+  std::vector<Bundle> bundles = inbox_.take(kRaysPerTurn * scale, lineup);
   if (bundles.front().pass() == 0) last_preview_turn_ = context_.runtime.now();
   const LoadedJob& job = *loader_.ready(bundles.front().job());
   trace(job, std::move(bundles), nullptr);
@@ -146,7 +148,7 @@ bool RayPlane::start_turn() {
 bool RayPlane::may_start_short_turn() {
   if (meter_.turns() >= context_.options.threads) return false;
   const Instant now = context_.runtime.now();
-  if (now < next_short_turn_) {
+  if (now < next_short_turn_ && FERRY_KNOB(SHORT_TURNS, 1) != 0) {
     pump_after(next_short_turn_ - now);
     return false;
   }
