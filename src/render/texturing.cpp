@@ -75,18 +75,6 @@ void apply_patch(const TextureBinding& binding, const TexelPatch& patch, const S
 
 }  // namespace
 
-void read_cached_texels(const SceneIndex& scene, const PageCache& pages,
-                        std::span<TexelRead> reads) {
-  const auto texture_of = [&](const TexelRead& read) -> const BlobId& {
-    return scene.assets()[read.asset].asset.blob;
-  };
-  for (const TexelRead& read : reads) pages.prefetch_entry(texture_of(read), read.quad);
-  for (const TexelRead& read : reads) pages.prefetch_texels(texture_of(read), read.quad);
-  for (TexelRead& read : reads) {
-    if (!pages.read(texture_of(read), read.quad, read.texels.emplace())) read.texels.reset();
-  }
-}
-
 Floats uv_density(const WideVec3& u_gradient, const WideVec3& v_gradient) {
   const Floats steepest = max(length_squared(u_gradient), length_squared(v_gradient));
   return sqrt(max(length(cross(u_gradient, v_gradient)), steepest / kMaxAnisotropy));
@@ -105,7 +93,6 @@ Mask Texturing::apply(Mask lanes, const Surfaces& surfaces, Floats width, Mask i
   for (const int lane : lanes) {
     result.parameters[lane] = surfaces.materials[lane]->parameters;
     for (const TextureBinding& binding : surfaces.bindings[lane]) {
-      scene_.prefetch_asset_number(binding.texture);
       purposes_.push_back({&binding, lane, in_lane(surfaces.uv, lane),
                            footprint[lane] * footprint_share(binding.target, is_sharp[lane])});
     }
@@ -151,8 +138,6 @@ std::vector<TexelRead> Texturing::reads_of(int lane) const {
 
 void Texturing::read_the_rest() {
   const size_t known = reads_.size();
-  for (size_t i = known; i < purposes_.size(); ++i)
-    scene_.prefetch_asset(purposes_[i].binding->texture);
   reads_.resize(purposes_.size());
   for (size_t i = known; i < reads_.size(); ++i) {
     reads_[i].asset = scene_.find_asset(purposes_[i].binding->texture, AssetKind::kTexture);

@@ -1,7 +1,6 @@
 #pragma once
 
 #include "render/surface.h"
-#include "scene/page_cache.h"
 
 namespace ferry {
 
@@ -11,10 +10,6 @@ struct TexelRead {
   TexelQuad quad;
   std::optional<Texels> texels;  // Nothing until its page has been at hand.
 };
-
-// Fills in the reads whose pages are in the cache, and empties the others.
-void read_cached_texels(const SceneIndex& scene, const PageCache& pages,
-                        std::span<TexelRead> reads);
 
 // Where a path's texels come from. Each thread has its own.
 class TexelSource {

@@ -3,7 +3,6 @@
 #include <cstring>
 
 #include "base/error.h"
-#include "geometry/simd.h"
 
 namespace ferry {
 namespace {
@@ -45,19 +44,6 @@ bool PageCache::read(const BlobId& texture, const TexelQuad& quad, Texels& texel
   if (version % 2 == 0 && version_.load(std::memory_order_relaxed) == version) return found;
   const std::lock_guard lock(writer_);
   return read_unlocked(key, quad, texels);
-}
-
-void PageCache::prefetch_entry(const BlobId& texture, const TexelQuad& quad) const {
-  const uint64_t mask = index_mask_.load(std::memory_order_acquire);
-  prefetch(&index_[Key::of(texture, quad.page.offset).low & mask]);
-}
-
-void PageCache::prefetch_texels(const BlobId& texture, const TexelQuad& quad) const {
-  const uint32_t slot = find(Key::of(texture, quad.page.offset));
-  if (slot == kNoSlot) return;
-  const std::array<uint32_t, 4> places = quad.places();
-  prefetch(&pages_[slot][places.front()]);
-  prefetch(&pages_[slot][places.back()]);
 }
 
 inline bool PageCache::read_unlocked(const Key& key, const TexelQuad& quad, Texels& texels) const {

@@ -26,11 +26,6 @@ class PageCache {
   }
   bool copy(const BlobId& texture, uint32_t offset, std::span<uint8_t> page) const;
 
-  // A read waits for memory twice: for the index, and then for the texels. These two start those
-  // fetches, so that a caller with many reads can have their waits overlap.
-  void prefetch_entry(const BlobId& texture, const TexelQuad& quad) const;
-  void prefetch_texels(const BlobId& texture, const TexelQuad& quad) const;
-
   // The page must have passed is_intact_page.
   void insert(const BlobId& texture, uint32_t offset, ByteView page);
   // It gives the memory back at once, and does nothing if it is smaller already.

@@ -145,18 +145,6 @@ size_t SceneIndex::place_of(AssetKey key) const {
   return place;
 }
 
-void SceneIndex::prefetch_asset_number(AssetKey key) const {
-  prefetch(&assets_by_key_[scramble(key) & (assets_by_key_.size() - 1)]);
-}
-
-void SceneIndex::prefetch_asset(AssetKey key) const {
-  const uint32_t entry = assets_by_key_[scramble(key) & (assets_by_key_.size() - 1)];
-  if (entry == 0) return;
-  const Asset& asset = assets_[entry - 1].asset;
-  prefetch(&asset.key);
-  prefetch(&asset.shape);
-}
-
 uint32_t SceneIndex::find_asset(AssetKey key, AssetKind kind) const {
   const uint32_t entry = assets_by_key_[place_of(key)];
   if (entry == 0 || assets_[entry - 1].asset.kind != kind) {

@@ -59,9 +59,6 @@ class SceneIndex {
   }
   // Throws BadInput unless the scene has such an asset.
   uint32_t find_asset(AssetKey key, AssetKind kind) const;
-  // Starts the two fetches from memory for which `find_asset` would wait, one for each call.
-  void prefetch_asset_number(AssetKey key) const;
-  void prefetch_asset(AssetKey key) const;
 
   // Of regions, prototypes and masks; and of everything else but the index.
   uint64_t geometry_bytes() const;

@@ -3,7 +3,6 @@
 #include <memory>
 
 #include "net/transport.h"
-#include "protocol/terms.h"
 
 namespace ferry {
 

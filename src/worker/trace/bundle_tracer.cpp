@@ -364,10 +364,11 @@ SiteGeometry BundleTracer::geometry_of(const Hit& hit) {
 }
 
 void BundleTracer::read(std::span<TexelRead> reads) {
-  read_cached_texels(*frame_->scene, scene_->pages, reads);
-  if (held_ == nullptr) return;
   for (auto& [asset, quad, texels] : reads) {
-    if (!texels && !held_->read(asset, quad, texels.emplace())) texels.reset();
+    const bool found =
+        scene_->pages.read(frame_->scene->assets()[asset].asset.blob, quad, texels.emplace()) ||
+        (held_ != nullptr && held_->read(asset, quad, *texels));
+    if (!found) texels.reset();
   }
 }
 
