@@ -174,7 +174,7 @@ class Worker::Parts {
       endpoint_.hang_up(peer.address);
       any_lost = any_lost || !peer.drained;
     }
-    context_.cluster.live_workers = std::move(peers);
+    context_.cluster.set_live_workers(std::move(peers));
     router_.on_live_workers_change();
     if (!any_lost) return;
     home_.on_worker_lost();

@@ -53,10 +53,12 @@ StorageFarm::StorageFarm(WorkerNumber workers, const Stock& stock)
 
 void StorageFarm::start(WorkerNumber worker, std::vector<BlobId> stock) {
   nodes_[worker] = std::make_unique<StorageNode>(world, ledger_, worker, std::move(stock));
+  std::map<WorkerNumber, ClusterView::Peer> peers;
   for (size_t peer = 0; peer < nodes_.size(); ++peer) {
     const auto number = static_cast<WorkerNumber>(peer);
-    nodes_[worker]->context.cluster.live_workers[number] = {name_of(number)};
+    peers[number] = {name_of(number)};
   }
+  nodes_[worker]->context.cluster.set_live_workers(std::move(peers));
   ++incarnations_[worker];
   hear(worker);
 }

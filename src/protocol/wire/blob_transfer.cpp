@@ -9,8 +9,8 @@ struct Download : std::enable_shared_from_this<Download> {
   Download(Endpoint& via, pb::BlobRef wanted) : endpoint(via), blob(std::move(wanted)) {}
 
   void try_next_source(const std::string& error) {
-    if (next_source == sources.size()) return done(error);
-    source = sources[next_source++];
+    if (next_source == route.sources.size()) return done(error);
+    source = route.sources[next_source++];
     request(0);
   }
 
@@ -18,6 +18,7 @@ struct Download : std::enable_shared_from_this<Download> {
     pb::Request request;
     *request.mutable_read_blob()->mutable_blob() = blob;
     request.mutable_read_blob()->set_offset(offset);
+    request.mutable_read_blob()->set_depth(route.depth);
     endpoint.call(source, std::move(request), kChunkTimeout,
                   [self = shared_from_this(), offset](pb::Response response) {
                     self->receive(offset, std::move(response));
@@ -38,7 +39,7 @@ struct Download : std::enable_shared_from_this<Download> {
 
   Endpoint& endpoint;
   pb::BlobRef blob;
-  std::vector<Address> sources;
+  BlobRoute route;
   ChunkSink sink;
   TransferDone done;
   size_t next_source = 0;
@@ -64,16 +65,16 @@ void upload_from(Endpoint& endpoint, const Address& to, const pb::BlobRef& name,
 
 }  // namespace
 
-void stream_blob(Endpoint& endpoint, const pb::BlobRef& blob, std::vector<Address> sources,
+void stream_blob(Endpoint& endpoint, const pb::BlobRef& blob, BlobRoute route,
                  ChunkSink sink, TransferDone done) {
   const auto download = std::make_shared<Download>(endpoint, blob);
-  download->sources = std::move(sources);
+  download->route = std::move(route);
   download->sink = std::move(sink);
   download->done = std::move(done);
   download->try_next_source(fmt::format("no worker that is up has blob {}", blob.id()));
 }
 
-void download_into(Endpoint& endpoint, const pb::BlobRef& blob, std::vector<Address> sources,
+void download_into(Endpoint& endpoint, const pb::BlobRef& blob, BlobRoute route,
                    Bytes& bytes, std::function<void()> on_chunk, TransferDone done) {
   const auto keep = [&runtime = endpoint.runtime(), &bytes, blob, on_chunk = std::move(on_chunk)](
                         uint64_t offset, const std::string& chunk, const TransferDone& resume) {
@@ -90,14 +91,14 @@ void download_into(Endpoint& endpoint, const pb::BlobRef& blob, std::vector<Addr
           resume(fmt::format("blob {} arrived damaged", id));
         });
   };
-  stream_blob(endpoint, blob, std::move(sources), keep, std::move(done));
+  stream_blob(endpoint, blob, std::move(route), keep, std::move(done));
 }
 
 void download_blob(Endpoint& endpoint, const pb::BlobRef& blob, std::vector<Address> sources,
                    std::function<void(Result<Bytes>)> done) {
   const auto bytes = std::make_shared<Bytes>();
   download_into(
-      endpoint, blob, std::move(sources), *bytes, [] {},
+      endpoint, blob, {std::move(sources)}, *bytes, [] {},
       [bytes, done = std::move(done)](const std::string& error) {
         done(error.empty() ? Result<Bytes>{std::move(*bytes)} : Result<Bytes>{std::nullopt, error});
       });

@@ -14,13 +14,19 @@ using TransferDone = std::function<void(const std::string& error)>;
 // Must call `resume` when it is ready for the next chunk, or has failed.
 using ChunkSink = std::function<void(uint64_t offset, std::string chunk, TransferDone resume)>;
 
-// From the first of `sources` that gives all of it; after a failure it starts again from zero.
-void stream_blob(Endpoint& endpoint, const pb::BlobRef& blob, std::vector<Address> sources,
+// Whom to ask for a blob, in order.
+struct BlobRoute {
+  std::vector<Address> sources;
+  uint32_t depth = 0;  // As in pb::ReadBlob.
+};
+
+// From the first source that gives all of it; after a failure it starts again from zero.
+void stream_blob(Endpoint& endpoint, const pb::BlobRef& blob, BlobRoute route,
                  ChunkSink sink, TransferDone done);
 
 // Into `bytes`, which must outlive the transfer. It has whole chunks whenever `on_chunk` is called,
 // and has been checked against its id, off the loop, if the transfer succeeds.
-void download_into(Endpoint& endpoint, const pb::BlobRef& blob, std::vector<Address> sources,
+void download_into(Endpoint& endpoint, const pb::BlobRef& blob, BlobRoute route,
                    Bytes& bytes, std::function<void()> on_chunk, TransferDone done);
 
 // The same, for a caller that wants only the whole.

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <unordered_map>
 #include <vector>
 
 #include "net/transport.h"
@@ -23,8 +24,16 @@ struct ClusterView {
   uint64_t farm = 0;
   WorkerNumber number = kNoWorker;
   uint16_t session = 0;
-  std::map<WorkerNumber, Peer> live_workers;  // The workers that are up.
+  // The workers that are up, by number and by address. `set_live_workers` changes both.
+  std::map<WorkerNumber, Peer> live_workers;
+  std::unordered_map<Address, WorkerNumber> live_numbers;
   std::vector<uint32_t> lineup;  // The numbers of the jobs being traced, the preferred first.
+
+  void set_live_workers(std::map<WorkerNumber, Peer> workers) {
+    live_workers = std::move(workers);
+    live_numbers.clear();
+    for (const auto& [worker, peer] : live_workers) live_numbers[peer.address] = worker;
+  }
 
   // Whether the farm is tracing any job.
   bool is_tracing() const { return !lineup.empty(); }
@@ -32,6 +41,11 @@ struct ClusterView {
   const Address* address_of(uint32_t worker) const {
     const auto found = live_workers.find(static_cast<WorkerNumber>(worker));
     return found == live_workers.end() ? nullptr : &found->second.address;
+  }
+  // kNoWorker if no worker that is up has that address.
+  WorkerNumber number_of(const Address& address) const {
+    const auto found = live_numbers.find(address);
+    return found == live_numbers.end() ? kNoWorker : found->second;
   }
 
   // Scales a timeout that suits a small farm to this one. On a big farm messages wait longer for

@@ -3,6 +3,7 @@
 #include <memory>
 
 #include "net/transport.h"
+#include "protocol/terms.h"
 
 namespace ferry {
 

@@ -4,12 +4,15 @@
 
 #include "worker/flow/relay_grid.h"
 
+#include "base/knob.h"
+
 namespace ferry {
 namespace {
 
 constexpr size_t kFullBatchBytes = 56 * kKilobyte;
 // To carry this much a second time costs as much as a message.
 constexpr size_t kHeavyParcelBytes = 16 * kKilobyte;
+constexpr size_t kParcelsInMemory = 256;
 constexpr size_t kMaxShortcuts = 32;
 constexpr Duration kShortcutMemory = 5s;
 constexpr Duration kLinkMemory = 750ms;
@@ -26,7 +29,7 @@ void put_with_length(Bytes& out, ByteView bytes) {
 ByteView take_with_length(ByteReader& reader) { return reader.take(reader.get<uint32_t>()); }
 
 // Whether it is worth a message to put the peer right.
-bool are_far_apart(Duration a, Duration b) { return std::max(a, b) > 2 * std::min(a, b) + 5ms; }
+bool are_far_apart(Duration a, Duration b) { return FERRY_KNOB(NOTICES, 1) != 0 && std::max(a, b) > 2 * std::min(a, b) + 5ms; }
 
 }  // namespace
 
@@ -58,9 +61,9 @@ size_t BatchRouter::add(WorkerNumber to, const Run& run) {
 }
 
 bool BatchRouter::add(const Address& to, ByteView letter) {
-  const auto number = numbers_.find(to);
-  if (number == numbers_.end()) return false;
-  Parcel& parcel = open_parcel(number->second);
+  const WorkerNumber number = cluster_.number_of(to);
+  if (number == kNoWorker) return false;
+  Parcel& parcel = open_parcel(number);
   put_with_length(parcel.letters, letter);
   note_added(parcel.link, sizeof(uint32_t) + letter.size());
   return true;
@@ -70,6 +73,8 @@ BatchRouter::Parcel& BatchRouter::open_parcel(WorkerNumber to) {
   if (to >= parcels_.size()) parcels_.resize(to + 1);
   Parcel& parcel = parcels_[to];
   if (parcel.link == kNoWorker) {
+    // Growing a buffer from nothing, a ray at a time, would allocate a dozen times.
+    parcel.runs.reserve(min<size_t>(parcel.last_size, options_.memory / kParcelsInMemory));
     parcel.link = first_hop(to);
     links_[parcel.link].parcels.push_back(to);
   }
@@ -160,9 +165,7 @@ void BatchRouter::relay(WorkerNumber to, ByteView parcel) {
 
 void BatchRouter::on_live_workers_change() {
   first_hops_.clear();
-  numbers_.clear();
   for (const auto& [number, peer] : cluster_.live_workers) {
-    numbers_[peer.address] = number;
     while (first_hops_.size() <= number) {
       const auto to = static_cast<WorkerNumber>(first_hops_.size());
       first_hops_.push_back(next_on_grid(cluster_, options_.grid_columns, to));
@@ -172,7 +175,7 @@ void BatchRouter::on_live_workers_change() {
 }
 
 void BatchRouter::on_broken(const Address& peer) {
-  if (numbers_.contains(peer)) report_loss();
+  if (cluster_.number_of(peer) != kNoWorker) report_loss();
 }
 
 void BatchRouter::report_loss() {
@@ -200,7 +203,7 @@ void BatchRouter::flush(WorkerNumber peer) {
   if (has_parcels) link.last_used = runtime_.now();
   Bytes batch = std::exchange(link.relayed, {});
   for (const WorkerNumber to : std::exchange(link.parcels, {})) {
-    if (to != peer && parcels_.at(to).size() >= kHeavyParcelBytes && may_go_direct(to)) {
+    if (to != peer && parcels_.at(to).size() >= kHeavyParcelBytes && FERRY_KNOB(SHORTCUTS, 1) != 0 && may_go_direct(to)) {
       take_shortcut(to);
     } else {
       batch.reserve(link.bytes + kKilobyte);
@@ -240,7 +243,7 @@ bool BatchRouter::may_go_direct(WorkerNumber to) {
 }
 
 void BatchRouter::pack(WorkerNumber to, Bytes& batch) {
-  const Parcel parcel = std::exchange(parcels_[to], {});
+  const Parcel parcel = std::exchange(parcels_[to], {.last_size = parcels_[to].runs.size()});
   batch.reserve(batch.size() + parcel.size() + 64);
   put(batch, to);
   put_with_length(batch, parcel.runs);

@@ -1,7 +1,5 @@
 #pragma once
 
-#include <unordered_map>
-
 #include "protocol/wire/ray_batch.h"
 #include "worker/common/context.h"
 #include "worker/flow/flush_policy.h"
@@ -54,6 +52,7 @@ class BatchRouter {
   struct Parcel {
     Bytes runs;
     Bytes letters;
+    size_t last_size = 0;  // Of the runs that last left for that worker.
     WorkerNumber link = kNoWorker;  // For which it waits.
 
     size_t size() const { return runs.size() + letters.size(); }
@@ -97,7 +96,6 @@ class BatchRouter {
 
   IdleShare idle_share_;
   bool is_in_a_hurry_ = false;
-  std::unordered_map<Address, WorkerNumber> numbers_;
   std::vector<WorkerNumber> first_hops_;       // By the worker that they lead to,
   std::vector<Parcel> parcels_;                // as are these.
   std::map<WorkerNumber, Link> links_;         // Those in use lately.

@@ -1,5 +1,7 @@
 #include "worker/flow/congestion_control.h"
 
+#include "base/knob.h"
+
 namespace ferry {
 namespace {
 
@@ -71,7 +73,7 @@ void CongestionControl::admit(const Run& rays, uint64_t free_memory) {
   const uint64_t pool = context_.budget.queued_rays();
   // Some of the free memory is left for the home's own rays, which may be on their way back.
   uint64_t room = min(pool - min(pool, inbox_.memory()), free_memory / 2);
-  if (inbox_.rays_before(rays.ticket, context_.cluster.lineup) >= 2 * long_queue()) room = 0;
+  if (inbox_.rays_before(rays.ticket, context_.cluster.lineup) >= 2 * long_queue() && FERRY_KNOB(ADMIT, 1) != 0) room = 0;
   ByteView rest = rays.records;
   const size_t admitted = room < rest.size() ? RayRecord::measure(rest, room).bytes : rest.size();
   inbox_.add(rays.ticket, rest.first(admitted));
@@ -93,7 +95,7 @@ void CongestionControl::send_probe(WorkerNumber to, RunKind kind, const Ticket& 
                                    const Probe& probe) {
   if (context_.cluster.address_of(to) == nullptr) return;
   router_.add(to, {ticket, kind, bytes_of(std::span(&probe, 1))});
-  if (probe.is_urgent != 0) router_.send_at_once(to);
+  if (probe.is_urgent != 0 && FERRY_KNOB(URGENT_PROBES, 1) != 0) router_.send_at_once(to);
 }
 
 uint64_t CongestionControl::long_queue() const {

@@ -1,16 +1,10 @@
 #include "worker/inbox/bundle.h"
 
 namespace ferry {
-namespace {
 
-constexpr size_t kMostSpareBytes = 768;
-
-}  // namespace
-
-void Bundle::add(const Ticket& ticket, ByteView records, size_t count) {
-  // The memory that a few more rays take must be about their own size, and not the bundle's.
+void Bundle::add(const Ticket& ticket, ByteView records, size_t count, size_t spare_bytes) {
   const size_t size = rays_.size() + records.size();
-  if (size > rays_.capacity()) rays_.reserve(size + min(rays_.size(), kMostSpareBytes));
+  if (size > rays_.capacity()) rays_.reserve(size + spare_bytes);
   append(rays_, records);
   note_added(ticket, records.size(), count);
 }
@@ -34,7 +28,7 @@ void Bundle::drop_if(const std::function<bool(const Ticket&)>& is_useless) {
   Bundle kept;
   for_each_share([&](const Ticket& ticket, ByteView records) {
     if (!is_useless(ticket))
-      kept.add(ticket, records, RayRecord::measure(records, records.size()).rays);
+      kept.add(ticket, records, RayRecord::measure(records, records.size()).rays, kept.rays_.size());
   });
   *this = std::move(kept);
 }

@@ -27,7 +27,8 @@ class Bundle {
   Bundle(const Ticket& ticket, const PathRange& starts)
       : shares_{{ticket}}, starts_(starts), ray_count_(starts.paths) {}
 
-  void add(const Ticket& ticket, ByteView records, size_t count);
+  // If it must grow for these, it makes room for `spare_bytes` more.
+  void add(const Ticket& ticket, ByteView records, size_t count, size_t spare_bytes = 0);
   // A hit that is final. It has an instance if it is in a part of a cut prototype.
   void add(const Ticket& ticket, const PathRay& path, const Hit& hit,
            const CarriedInstance* instance = nullptr);

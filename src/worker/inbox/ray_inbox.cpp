@@ -5,6 +5,7 @@ namespace {
 
 // Small enough that a turn can be cut to size, even of camera rays.
 constexpr size_t kBundleBytes = 7 * kKilobyte;
+constexpr size_t kSpareShare = 16;
 
 }  // namespace
 
@@ -24,7 +25,10 @@ void RayInbox::add(const Ticket& ticket, ByteView rays) {
       place = bundles_.emplace_hint(place, key, Bundle());
       ++next_serial_;
     }
-    place->second.add(ticket, rays.first(piece.bytes), piece.rays);
+    // Spare room saves allocations, but must stay a small part of the inbox's memory.
+    const size_t filled = place->second.ray_bytes() + piece.bytes;
+    const size_t spare = min(kBundleBytes - min(kBundleBytes, filled), min(4 * filled, memory_ / kSpareShare));
+    place->second.add(ticket, rays.first(piece.bytes), piece.rays, spare);
     account(place->second, 1);
     rays = rays.subspan(piece.bytes);
   }

@@ -64,7 +64,7 @@ void RentOrBuy::note_retries(uint32_t region, uint32_t count) {
 void RentOrBuy::note_stall(Duration time, std::span<const RegionVisits> retries) {
   float all = 0;
   for (const RegionVisits& retry : retries) all += static_cast<float>(retry.count);
-  if (all == 0) return;
+  if (all == 0 || FERRY_KNOB(STALL, 1) == 0) return;
   const float each = min(static_cast<float>(time / kVisitTime) / all, kMostVisitsInARetry);
   for (const auto& [region, count] : retries) visits_[region] += each * static_cast<float>(count);
 }

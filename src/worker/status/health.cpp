@@ -18,10 +18,9 @@ Health::Health(const WorkerContext& context, const ThreadMeter& meter)
 
 void Health::note_broken(const Address& peer) {
   const auto& live_workers = context_.cluster.live_workers;
-  const auto broken =
-      std::ranges::find(live_workers, peer, [](const auto& entry) { return entry.second.address; });
-  if (broken == live_workers.end() || suspects_.contains(broken->first)) return;
-  suspect(broken->first);
+  const WorkerNumber broken = context_.cluster.number_of(peer);
+  if (broken == kNoWorker || suspects_.contains(broken)) return;
+  suspect(broken);
   const uint64_t start = context_.runtime.random() >> 1;
   for (size_t i = 0; i < live_workers.size() && suspects_.size() <= kWitnesses; ++i)
     suspect(std::next(live_workers.begin(), static_cast<int>((start + i) % live_workers.size()))

@@ -17,8 +17,7 @@ constexpr size_t kMaxCachedBlobs = 64;
 // a whole timeout for each blob. Such a holder goes last; it may only be too new to be listed.
 BlobFetcher::Sources live_first(BlobFetcher::Sources holders, const ClusterView& cluster) {
   std::stable_partition(holders.begin(), holders.end(), [&](const Address& holder) {
-    return std::ranges::any_of(cluster.live_workers,
-                               [&](const auto& peer) { return peer.second.address == holder; });
+    return cluster.number_of(holder) != kNoWorker;
   });
   return holders;
 }
@@ -66,9 +65,10 @@ void BlobFetcher::load(const pb::BlobRef& blob, const Loaded& done, const Source
           finish(result.error);
         });
   }
-  const auto download = [this, blob, id, finish](Sources sources) {
+  const auto download = [this, blob, id, finish](BlobRoute route) {
+    arrivals_.at(id).depth = route.depth;
     download_into(
-        context_.endpoint, blob, std::move(sources), *arrivals_.at(id).received,
+        context_.endpoint, blob, std::move(route), *arrivals_.at(id).received,
         [this] { answer_readers(); }, finish);
   };
   if (holders.empty()) return find_sources(blob, {}, download);
@@ -111,8 +111,9 @@ void BlobFetcher::store(const pb::BlobRef& blob, const Sources& sources, const T
         },
         [resume](const Result<bool>& result) { resume(result.error); });
   };
-  find_sources(blob, sources, [this, blob, write, finish](Sources found) {
-    stream_blob(context_.endpoint, blob, std::move(found), write, finish);
+  find_sources(blob, sources, [this, blob, id, write, finish](BlobRoute route) {
+    arrivals_.at(id).depth = route.depth;
+    stream_blob(context_.endpoint, blob, std::move(route), write, finish);
   });
 }
 
@@ -144,8 +145,7 @@ void BlobFetcher::locate(const std::vector<pb::BlobRef>& blobs,
   context_.endpoint.call(context_.cluster.leader, std::move(request), kCallTimeout, hear);
 }
 
-void BlobFetcher::find_sources(const pb::BlobRef& blob, Sources holders,
-                               std::function<void(Sources)> done) {
+void BlobFetcher::find_sources(const pb::BlobRef& blob, Sources holders, const Routed& done) {
   if (holders.empty()) {
     return locate({blob}, [this, blob, done](std::vector<Sources> found) {
       if (found[0].empty()) return done({});
@@ -153,12 +153,12 @@ void BlobFetcher::find_sources(const pb::BlobRef& blob, Sources holders,
     });
   }
   holders = live_first(std::move(holders), context_.cluster);
-  if (blob.bytes() < kLeastReferredBytes) return done(std::move(holders));
+  if (blob.bytes() < kLeastReferredBytes) return done({std::move(holders), 1});
   ask_for_referral(blob, holders, done);
 }
 
 void BlobFetcher::ask_for_referral(const pb::BlobRef& blob, const Sources& holders,
-                                   const std::function<void(Sources)>& done) {
+                                   const Routed& done) {
   pb::Request request;
   request.mutable_find_peers()->set_blob(blob.id());
   request.mutable_find_peers()->set_asker(context_.cluster.number);
@@ -170,7 +170,7 @@ void BlobFetcher::ask_for_referral(const pb::BlobRef& blob, const Sources& holde
       if (const Address* address = context_.cluster.address_of(peer)) sources.push_back(*address);
     }
     sources.insert(sources.end(), holders.begin(), holders.end());
-    done(std::move(sources));
+    done({std::move(sources), static_cast<uint32_t>(response.peers_size()) + 1});
   };
   context_.endpoint.call(holders[0], std::move(request), kCallTimeout, hear);
 }
@@ -203,8 +203,9 @@ bool BlobFetcher::answer(Reader& reader) {
   std::optional<ByteView> bytes;
   if (loaded) bytes = *loaded;
   if (!bytes && find_elsewhere_) bytes = find_elsewhere_(id);
-  const bool is_here = bytes || arrival != arrivals_.end();
-  if (!is_here || context_.runtime.now() >= reader.until) {
+  const bool is_coming =
+      arrival != arrivals_.end() && (read.depth() == 0 || arrival->second.depth < read.depth());
+  if ((!bytes && !is_coming) || context_.runtime.now() >= reader.until) {
     disk_service_.serve(std::move(reader.request), std::move(reader.respond));
     return true;
   }

@@ -13,6 +13,9 @@ namespace ferry {
 // A worker passes each chunk on as it arrives in memory, or the whole blob once it is on disk. If
 // its parent fails, it tries the next ancestor, and in the end every holder.
 //
+// Each holder has a tree of its own, so two workers may each be the other's ancestor. A worker
+// therefore keeps only deeper workers waiting for a chunk, and so no wait goes round in a circle.
+//
 // A blob is fetched once, however many parts of the worker ask for it meanwhile.
 class BlobFetcher {
  public:
@@ -47,9 +50,11 @@ class BlobFetcher {
   void serve(pb::Request request, Endpoint::Respond respond);
 
  private:
+  using Routed = std::function<void(BlobRoute)>;
   struct Arrival {
     std::shared_ptr<Bytes> received;  // So far. Null if it is going to the disk.
     std::vector<Runtime::Task> followers;
+    uint32_t depth = 0;  // In its referral tree, where the holder's children have 1. Zero until then.
   };
   struct Reader {
     pb::Request request;
@@ -58,9 +63,9 @@ class BlobFetcher {
   };
 
   Blob in_memory(const BlobId& id) const;
-  void find_sources(const pb::BlobRef& blob, Sources holders, std::function<void(Sources)> done);
+  void find_sources(const pb::BlobRef& blob, Sources holders, const Routed& done);
   void ask_for_referral(const pb::BlobRef& blob, const Sources& holders,
-                        const std::function<void(Sources)>& done);
+                        const Routed& done);
   void end_arrival(const BlobId& id);
   bool answer(Reader& reader);
   void answer_readers();

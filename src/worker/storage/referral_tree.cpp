@@ -1,5 +1,7 @@
 #include "worker/storage/referral_tree.h"
 
+#include "base/knob.h"
+
 namespace ferry {
 namespace {
 
@@ -27,7 +29,7 @@ std::vector<WorkerNumber> ReferralTree::refer(const BlobId& blob, WorkerNumber a
 
 void ReferralTree::forget_old(Instant now) {
   std::erase_if(crowds_,
-                [&](const auto& entry) { return now - entry.second.last_joined > kCrowdLifetime; });
+                [&](const auto& entry) { return now - entry.second.last_joined > kCrowdLifetime * FERRY_KNOB(CROWD, 1); });
 }
 
 }  // namespace ferry

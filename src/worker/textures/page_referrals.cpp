@@ -1,5 +1,7 @@
 #include "worker/textures/page_referrals.h"
 
+#include "base/knob.h"
+
 namespace ferry {
 namespace {
 
@@ -13,7 +15,7 @@ uint64_t hash_of(const PageName& page) { return ferry::hash_of(page.texture.low,
 }  // namespace
 
 WorkerNumber PageReferrals::refer(const PageName& page, WorkerNumber asker, Instant now) {
-  if (recent_bytes(now) <= burst_) return kNoWorker;
+  if (recent_bytes(now) <= burst_ || FERRY_KNOB(PAGE_REFERRALS, 1) == 0) return kNoWorker;
   const uint64_t hash = hash_of(page);
   Served& served = served_[hash % kRememberedPages];
   if (served.tag != hash >> 32 || served.to == asker || served.referrals == kMaxReferrals)

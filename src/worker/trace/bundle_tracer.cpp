@@ -43,7 +43,8 @@ TraceOutput BundleTracer::trace(std::span<const Bundle> bundles, const Routes& r
   const uint64_t evictions = regions_.evictions();
   try {
     const std::shared_ptr<MergedTreeCache> trees = scene_->regions.merged_trees();
-    caster_.set_tree(trees->tree());
+    const bool merges = recent_hops_ <= FERRY_KNOB(TREE_HOPS, 100) * recent_rays_;
+    caster_.set_tree(merges ? trees->tree() : nullptr);
     for (const Bundle& bundle : bundles) {
       bundle.for_each_share([&](const Ticket& ticket, ByteView records) {
         const Attempt attempt = outbox_.enter(ticket);
@@ -54,7 +55,10 @@ TraceOutput BundleTracer::trace(std::span<const Bundle> bundles, const Routes& r
     serve_waiting(evictions);
     output_.visits = visits_.take();
     output_.retries = retries_.take();
-    if (FERRY_KNOB(TREE, 1) != 0) trees->update(output_.visits, *this);
+    if (merges) trees->update(output_.visits, *this);
+    recent_rays_ = 0.98 * recent_rays_ + static_cast<double>(output_.rays);
+    recent_hops_ = 0.98 * recent_hops_ + static_cast<double>(outbox_.forwarded());
+    for (const RegionVisits& retry : output_.retries) recent_hops_ -= retry.count;
   } catch (const Error& error) {
     give_up(bundles, error);
   }

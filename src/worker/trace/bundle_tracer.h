@@ -78,6 +78,8 @@ class BundleTracer final : public Tracer,
   Wave<ShadowRay> shadows_;
   WaitingRoom waiting_;
   std::optional<uint32_t> admitted_;  // The region that is read when it is needed.
+  double recent_rays_ = 0;
+  double recent_hops_ = 0;
   TraceOutbox outbox_;
   TraceOutput output_;
 };

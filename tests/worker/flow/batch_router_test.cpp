@@ -49,9 +49,10 @@ class LiveWorkers {
     for (WorkerNumber number = 0; number < size; ++number)
       nodes.emplace_back(*this, number,
                          is_grid ? static_cast<uint32_t>(std::ceil(std::sqrt(size))) : size);
+    std::map<WorkerNumber, ClusterView::Peer> peers;
+    for (WorkerNumber peer = 0; peer < size; ++peer) peers[peer] = {std::to_string(peer)};
     for (Node& node : nodes) {
-      for (WorkerNumber peer = 0; peer < size; ++peer)
-        node.cluster.live_workers[peer] = {std::to_string(peer)};
+      node.cluster.set_live_workers(peers);
       node.router.on_live_workers_change();
     }
   }
@@ -78,8 +79,10 @@ class LiveWorkers {
   void set_latency(Duration latency) { network_.latency = latency; }
   void lose(WorkerNumber lost) {
     network_.powered_off.insert(std::to_string(lost));
+    auto peers = nodes.front().cluster.live_workers;
+    peers.erase(lost);
     for (Node& node : nodes) {
-      node.cluster.live_workers.erase(lost);
+      node.cluster.set_live_workers(peers);
       node.endpoint.hang_up(std::to_string(lost));
       node.router.on_live_workers_change();
     }

@@ -82,8 +82,10 @@ TEST_F(BlobFetcherTest, AHolderThatHasGoneDownIsNotWaitedFor) {
   farm_[1].blobs.put(bytes_);
   const BlobFetcher::Sources holders{farm_[1].transport.address(), farm_[0].transport.address()};
   farm_[1].calls.clear();
+  auto peers = farm_[2].context.cluster.live_workers;
+  peers.erase(1);
   for (const WorkerNumber worker : {WorkerNumber{2}, WorkerNumber{3}})
-    farm_[worker].context.cluster.live_workers.erase(1);
+    farm_[worker].context.cluster.set_live_workers(peers);
 
   const BlobId id = blob_id(blob_);
   farm_[2].storage.fetcher().store(blob_, holders, [](const std::string&) {});
@@ -93,6 +95,26 @@ TEST_F(BlobFetcherTest, AHolderThatHasGoneDownIsNotWaitedFor) {
   ASSERT_TRUE(farm_.run_until([&] { return farm_[2].blobs.has(id) && !loaded_.empty(); }));
   EXPECT_EQ(farm_[1].calls[pb::Request::kFindPeers], 0);
   EXPECT_EQ(farm_[1].calls[pb::Request::kReadBlob], 0);
+}
+
+TEST_F(BlobFetcherTest, WorkersThatAreEachOthersParentsInTwoTreesDoNotWaitForEachOther) {
+  farm_[1].blobs.put(bytes_);
+  const auto join = [&](WorkerNumber holder, WorkerNumber asker) {
+    pb::FindPeers request;
+    request.set_blob(blob_.id());
+    request.set_asker(asker);
+    farm_[holder].storage.fetcher().refer(request);
+  };
+  // A holder's third asker is the child of its first.
+  for (const WorkerNumber asker : {2, 4, 3}) join(0, asker);
+  for (const WorkerNumber asker : {3, 4, 2}) join(1, asker);
+  const auto keep = [this](const Result<BlobFetcher::Blob>& result) {
+    loaded_.push_back(result.value.value());
+  };
+  farm_[3].storage.fetcher().load(blob_, keep, {farm_[0].transport.address()});
+  farm_[2].storage.fetcher().load(blob_, keep, {farm_[1].transport.address()});
+  farm_.run_for(1s);
+  EXPECT_EQ(loaded_.size(), 2);
 }
 
 TEST_F(BlobFetcherTest, TheCacheSparesTheNextJobAFetchAndKeepsToItsBudget) {
