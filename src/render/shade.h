@@ -53,7 +53,7 @@ class Shader {
   void with_triangles(std::span<Landing* const> batch, Shade shade_packet);
   Mask apply_materials(const Packet& packet, const Surfaces& surfaces);
   void dim_shadows(const Packet& packet, const PerLane<HitTriangle>& triangles);
-  void shade_triangles(const Packet& packet, const PerLane<HitTriangle>& triangles);
+  void shade_triangles(Packet&& packet, const PerLane<HitTriangle>& triangles);
   void scatter(const Packet& packet, Mask lacking, const SurfacePoints& point,
                const Emissions& emission, const PerLane<NameId>& objects);
   void cross_last_panes(const Packet& packet, Mask lanes, const SurfacePoints& point) const;

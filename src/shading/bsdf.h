@@ -25,6 +25,7 @@ class Bsdf {
 
   // Leaves out delta lobes.
   BsdfValues evaluate(const WideVec3& wi) const;
+  WideRgb evaluate_diffuse(const WideVec3& wi) const { return layers_.diffuse.evaluate(wi).value; }
   BsdfSamples sample(WideVec2 u_direction, Floats u_lobe) const;
 
   // The share of light that goes straight through a pane.

@@ -34,7 +34,11 @@ class Worker::Parts {
                    },
                    [this](const Address& to, ByteView letter) { return router_.add(to, letter); },
                    [this] { router_.report_loss(); }}),
-        context_{options_, runtime, endpoint_, blobs_, {options_.memory, options_.threads}},
+        context_{options_,
+                 runtime,
+                 endpoint_,
+                 blobs_,
+                 {options_.memory, options_.threads, options_.tls_bytes}},
         router_(runtime, endpoint_, context_.cluster,
                 {context_.budget.sending, options_.threads, options_.grid_columns},
                 [this](const Run& run) { rays_.receive(run); }),
@@ -117,8 +121,10 @@ class Worker::Parts {
     cluster.number = static_cast<WorkerNumber>(plan.number());
     cluster.session = static_cast<uint16_t>(plan.session());
     if (plan.has_live_workers()) apply(plan.live_workers(), plan.since() == 0);
-    if (plan.has_lineup())
+    if (plan.has_lineup()) {
       cluster.lineup.assign(plan.lineup().jobs().begin(), plan.lineup().jobs().end());
+      cluster.brief_jobs.assign(plan.lineup().brief().begin(), plan.lineup().brief().end());
+    }
     if (plan.has_job_list()) apply(plan.job_list());
     if (plan.has_catalog()) apply(plan.catalog());
     for (const pb::ScenePlan& scene : plan.scenes()) {

@@ -27,7 +27,8 @@ struct ClusterView {
   // The workers that are up, by number and by address. `set_live_workers` changes both.
   std::map<WorkerNumber, Peer> live_workers;
   std::unordered_map<Address, WorkerNumber> live_numbers;
-  std::vector<uint32_t> lineup;  // The numbers of the jobs being traced, the preferred first.
+  std::vector<uint32_t> lineup;      // The numbers of the jobs being traced, the preferred first.
+  std::vector<uint32_t> brief_jobs;  // Those of them that have little work left.
 
   void set_live_workers(std::map<WorkerNumber, Peer> workers) {
     live_workers = std::move(workers);

@@ -35,6 +35,10 @@ void JobLoader::apply(const pb::JobPlan& plan) {
   if (find(plan.job()) != nullptr) return;
   Job& job = jobs_[job_number(plan.job())] = {plan, {plan.job()}};
   job.plan.clear_tiles();
+  job.plan.clear_shot_text();
+  const ByteView text = bytes_of(plan.shot_text());
+  if (const BlobId id = BlobId::of(text); id.hex() == plan.shot().id())
+    job.blobs[id] = std::make_shared<const Bytes>(text.begin(), text.end());
 }
 
 void JobLoader::forget_job(JobId job) {
@@ -82,10 +86,13 @@ std::vector<uint32_t> JobLoader::lineup() const {
 }
 
 bool JobLoader::is_first_of_its_scene(const LoadedJob& job) const {
-  for (const uint32_t number : lineup()) {
-    if (ready(number)->scene == job.scene) return number == job_number(job.id);
-  }
-  return false;
+  std::vector<uint32_t> jobs = lineup();
+  std::erase_if(jobs, [&](uint32_t number) { return ready(number)->scene != job.scene; });
+  if (jobs.empty()) return false;
+  const auto is_brief = [&](uint32_t number) {
+    return std::ranges::count(context_.cluster.brief_jobs, number) > 0;
+  };
+  return std::ranges::min(jobs, {}, is_brief) == job_number(job.id);
 }
 
 std::vector<JobId> JobLoader::planned() const {
