@@ -2,6 +2,7 @@
 
 #include <vector>
 
+#include "render/impossible_ray.h"
 #include "base/error.h"
 #include "render/path.h"
 #include "scene/step_queue.h"
@@ -71,7 +72,7 @@ class CarriedInstances {
   // Null unless the hit is in a part. Throws Failure if it is, and has no instance here.
   const CarriedInstance* instance_of(const Hit& hit, const SceneMap& map) const {
     if (hit.site >= map.region_count() || !map.is_part(hit.site)) return nullptr;
-    if (hit.instance >= of_hits_.size()) throw Failure("a ray's hit lacks its instance");
+    if (hit.instance >= of_hits_.size()) throw ImpossibleRay("a ray's hit lacks its instance");
     return &of_hits_[hit.instance];
   }
   const Pose* pose_of(const Hit& hit, const SceneMap& map) const {

@@ -14,7 +14,7 @@ constexpr size_t kSitesToReplay = 3;
 constexpr uint64_t bit(int place) { return uint64_t{1} << place; }
 
 void require_region(const SceneMap& map, Site site) {
-  if (site >= map.region_count()) throw Failure("a ray names a region that the scene lacks");
+  if (site >= map.region_count()) throw ImpossibleRay("a ray names a region that the scene lacks");
 }
 
 }  // namespace
@@ -149,7 +149,7 @@ void RayCaster::step_through_map() {
 
   for (const int place : Bits(choosing & ~going_on)) {
     if (slots[place].cursor != kNoSite)
-      throw Failure("a ray names a region that is not on its way");
+      throw ImpossibleRay("a ray names a region that is not on its way");
     if ((stages_.leaving & bit(place)) != 0) {
       stop(slots[place], kInfinity, 0);
     } else {

@@ -69,7 +69,7 @@ class RayCaster {
  public:
   RayCaster(const SceneMap& map, RegionCache::Reader& regions, RegionGate& gate);
 
-  // Throws Failure if a cursor is not on its ray's way, and whatever reading a region throws. The
+  // Throws ImpossibleRay if a cursor is not on its ray's way, and whatever reading a region throws. The
   // casts are then in no useful state, but the caster is.
   // The last few rays of a call are the dearest, so give it all that there are.
   // `merged` is the tree that `Cast::skips_merged` speaks of.

@@ -51,5 +51,13 @@ TEST(LoadSimulation, RaysOnBrokenLinksAreNotLeftToTimeOut) {
   EXPECT_EQ(frame.counters.retried_paths(), frame.counters.dropped_paths());
 }
 
+TEST(LoadSimulation, RaysThatContradictTheSceneEveryTimeFailTheirJob) {
+  LoadScenario load{.workers = 4, .width = 320, .height = 180};
+  load.rounds = {"aerial"};
+  load.fault = kDamageScene;
+  load.fault_at = 0.1;
+  EXPECT_NE(simulate_load(load).front().failure.find("contradicted the scene"), std::string::npos);
+}
+
 }  // namespace
 }  // namespace ferry::simulator

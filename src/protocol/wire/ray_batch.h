@@ -29,6 +29,7 @@ enum class RunKind : uint8_t {
   kSomethingLost,  // For every home, with no ticket: some message was dropped, whosever it was.
   kProbe,  // Asks for a kEcho, which says how long the queue is (worker/flow/send_window.h).
   kEcho,
+  kImpossible,  // As kLost, but because some ray contradicted the scene (render/impossible_ray.h).
 };
 
 struct Run {

@@ -182,6 +182,10 @@ class LoadSimulation {
     request.mutable_job()->set_job(job);
     pb::JobInfo info = ask(request).job();
     for (; info.state() != pb::JobInfo::DONE; info = ask(request).job()) {
+      if (info.state() == pb::JobInfo::FAILED) {
+        report.failure = info.reason();
+        return;
+      }
       if (timeline_.now() - start > kLongestRound)
         throw Violation("job {} stands at {:.0f}%. {}", job, 100 * info.progress(), info.reason());
       pass(kStep);
@@ -218,6 +222,9 @@ class LoadSimulation {
       case LoadScenario::Fault::kNone: return;
       case LoadScenario::Fault::kLoseLeader: return farm_.lose(farm_.leader());
       case LoadScenario::Fault::kBreakLinks: return break_links(hottest_worker());
+      case LoadScenario::Fault::kDamageScene:
+        for (auto& [machine, work] : work_.rbegin()->second) work.meets_impossible_rays = true;
+        return;
       case LoadScenario::Fault::kLoseHottestMachine:
         const std::string domain = hottest_worker().domain;
         for (Machine* machine : farm_.remaining(Machine::Role::kWorker)) {

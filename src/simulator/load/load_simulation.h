@@ -13,7 +13,7 @@ namespace ferry::simulator {
 // their compute turns, messages and loops take CPU time. Only the tracing is a model, so a run
 // shows idleness, retries and queues, and says nothing of pixels, textures or disks.
 struct LoadScenario {
-  enum class Fault { kNone, kLoseHottestMachine, kLoseLeader, kBreakLinks };
+  enum class Fault { kNone, kLoseHottestMachine, kLoseLeader, kBreakLinks, kDamageScene };
 
   uint64_t seed = 1;
   uint32_t workers = 400;
@@ -56,6 +56,7 @@ struct FrameReport {
   double share_traced_again = 0;
   uint64_t longest_queue_bytes = 0;
   pb::JobCounters counters;
+  std::string failure;  // Empty unless the job failed.
 };
 
 // Throws a Violation if a round takes ten minutes.

@@ -10,6 +10,7 @@ namespace ferry::simulator {
 struct TracedWork {
   uint64_t started_paths = 0;
   uint64_t guest_rays = 0;
+  bool meets_impossible_rays = false;  // Set this to make every turn fail.
 };
 
 // Moves paths from region to region as their TrafficModel says, and charges the process for the

@@ -32,12 +32,14 @@ constexpr uint64_t kLeastReleasePerThread = 512;  // Rays, for each pass that ha
 constexpr Duration kPatienceAfterALoss = 1s;
 constexpr Duration kPatience = 12s;
 constexpr uint32_t kMaxDoublings = 4;
+// A piece whose rays contradict the scene this often fails its job. The pauses add up to 5 s.
+constexpr uint32_t kMostImpossibilities = 10;
 // Losses are put down to a worker's death for this long after it.
 constexpr Duration kAftermath = 5s;
 
 }  // namespace
 
-Home::Home(const WorkerContext& context, JobStats& stats, const JobLoader& loader,
+Home::Home(const WorkerContext& context, JobStats& stats, JobLoader& loader,
            TileScheduler& scheduler, WorkStealer& stealer, RayInbox& inbox,
            std::function<void()> wake)
     : context_(context),
@@ -230,6 +232,7 @@ void Home::receive(const Run& run) {
   switch (run.kind) {
     case RunKind::kResults: return add_results_to(task, run.records);
     case RunKind::kReturned: return defer(task, run);
+    case RunKind::kImpossible: return retry_or_fail(task);
     default: return restart(task, &JobCounters::untraceable_paths, true);
   }
 }
@@ -256,6 +259,19 @@ void Home::add_results_to(Tasks::iterator task, ByteView records) {
   stats_.counters(job).finished_paths += attempt.paths();
   close(task);
   relax_window(holdings_[job]);
+}
+
+// Rays that are merely lost are retried for as long as it takes, since the farm may mend.
+void Home::retry_or_fail(Tasks::iterator task) {
+  const Piece piece = task->second.piece;
+  const bool is_hopeless = ++task->second.impossibilities == kMostImpossibilities;
+  restart(task, &JobCounters::untraceable_paths, true);
+  if (!is_hopeless) return;
+  const std::string reason = fmt::format(
+      "the rays of tile {} contradicted the scene {} times in a row, and the workers' logs say how; "
+      "bake the scene again",
+      piece.tile, kMostImpossibilities);
+  context_.runtime.after({}, [this, piece, reason] { loader_.fail(piece.job, reason); });
 }
 
 // Only a finished piece shows that the smaller window has worked. On a slow farm, time alone would

@@ -20,7 +20,7 @@ namespace ferry {
 class Home {
  public:
   // `wake` asks for `feed` to be called soon.
-  Home(const WorkerContext& context, JobStats& stats, const JobLoader& loader,
+  Home(const WorkerContext& context, JobStats& stats, JobLoader& loader,
        TileScheduler& scheduler, WorkStealer& stealer, RayInbox& inbox, std::function<void()> wake);
 
   // Drops the pieces that their keepers no longer want, and looks for more.
@@ -58,6 +58,7 @@ class Home {
     Instant last_news;
     Instant not_before;
     uint32_t restarts = 0;
+    uint32_t impossibilities = 0;
     uint32_t deferred_runs = 0;
   };
   using Tasks = std::map<uint32_t, Task>;  // By the number of the attempt.
@@ -89,6 +90,7 @@ class Home {
 
   Tasks::iterator find(const Ticket& ticket);
   void add_results_to(Tasks::iterator task, ByteView records);
+  void retry_or_fail(Tasks::iterator task);
   void relax_window(Holding& holding) const;
   void defer(Tasks::iterator task, const Run& run);
   void release_deferred();
@@ -98,7 +100,7 @@ class Home {
 
   const WorkerContext& context_;
   JobStats& stats_;
-  const JobLoader& loader_;
+  JobLoader& loader_;
   RayInbox& inbox_;
   std::function<void()> wake_;
   TileScheduler& scheduler_;

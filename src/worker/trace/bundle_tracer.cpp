@@ -59,14 +59,15 @@ TraceOutput BundleTracer::trace(std::span<const Bundle> bundles, const Routes& r
     recent_rays_ = 0.98 * recent_rays_ + static_cast<double>(output_.rays);
     recent_hops_ = 0.98 * recent_hops_ + static_cast<double>(outbox_.forwarded());
     for (const RegionVisits& retry : output_.retries) recent_hops_ -= retry.count;
+    output_.post = outbox_.take();
   } catch (const Error& error) {
-    give_up(bundles, error);
+    discard_rays();
+    output_ = lose_turn(bundles, error);
   }
   regions_.let_go();
   caster_.set_tree(nullptr);
   output_.merged_rays = caster_.take_merged_rays();
   caster_.carried().clear();
-  output_.post = outbox_.take();
   return std::exchange(output_, {});
 }
 
@@ -112,14 +113,14 @@ void BundleTracer::unpack(Attempt attempt, ByteView records) {
     if (RayRecord::is_shadow(reader)) {
       const Cursor cursor = RayRecord::read(reader, shadow, caster_.carried());
       if (shadow.light.group >= frame_->film.groups().names().size())
-        throw Failure("a ray's light is of no group that the shot has");
+        throw ImpossibleRay("a ray's light is of no group that the shot has");
       resume(attempt, shadow, Cast::of_shadow(*frame_, shadow, cursor), shadows_);
       continue;
     }
     const Cursor cursor = RayRecord::read(reader, path, hit, caster_.carried());
-    if (path.scatterings() > frame_->shot.bounces) throw Failure("a ray has bounced too often");
+    if (path.scatterings() > frame_->shot.bounces) throw ImpossibleRay("a ray has bounced too often");
     if (path.extras.retraced_group > frame_->film.groups().names().size())
-      throw Failure("a ray's light is of no group that the shot has");
+      throw ImpossibleRay("a ray's light is of no group that the shot has");
     if (path.bounce == 0) path = start_path(*frame_, path.pixel, path.sample);
     if (cursor.site != kNoSite) {
       resume(attempt, path, Cast::of_path(*frame_, path, hit, cursor), paths_);
@@ -317,23 +318,17 @@ const CarriedInstance* BundleTracer::instance_to_search_first(const Landing& lan
   return first_region_if_abroad(ray) ? instance : nullptr;
 }
 
-// A wave that fails half way leaves no telling which rays were done, so the whole turn is lost.
-void BundleTracer::give_up(std::span<const Bundle> bundles, const Error& error) {
-  output_ = {.error = error.what(), .error_is_final = error.exit_code() == BadInput::kExitCode};
+void BundleTracer::discard_rays() {
   paths_.clear();
   landed_.clear();
   shadows_.clear();
   waiting_ = {};
   admitted_.reset();
   outbox_.clear();
-  for (const Bundle& bundle : bundles) {
-    bundle.for_each_share(
-        [&](const Ticket& ticket, ByteView) { outbox_.report_lost(outbox_.enter(ticket)); });
-  }
 }
 
 WorkerNumber BundleTracer::route_to(Site site) const {
-  if (site >= map_.region_count()) throw Failure("a ray names a region that the scene lacks");
+  if (site >= map_.region_count()) throw ImpossibleRay("a ray names a region that the scene lacks");
   return routes_->workers[site];
 }
 
@@ -363,7 +358,7 @@ const ResidentRegion* BundleTracer::find(uint32_t region) {
 
 SiteGeometry BundleTracer::geometry_of(const Hit& hit) {
   const SiteGeometry geometry{hit.site, caster_.carried().pose_of(hit, map_), resident(hit.site)};
-  if (!has_hit(geometry, hit)) throw Failure("a ray's hit is not in the region that it names");
+  if (!has_hit(geometry, hit)) throw ImpossibleRay("a ray's hit is not in the region that it names");
   return geometry;
 }
 

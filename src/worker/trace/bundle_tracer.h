@@ -47,7 +47,7 @@ class BundleTracer final : public Tracer,
   void shade_landed();
   void carry_on(Attempt attempt, const Landing& landing);
   const CarriedInstance* instance_to_search_first(const Landing& landing);
-  void give_up(std::span<const Bundle> bundles, const Error& error);
+  void discard_rays();
 
   WorkerNumber route_to(Site site) const;
   bool must_wait_for(uint32_t region);

@@ -20,6 +20,10 @@ struct TraceOutput {
   bool error_is_final = false;
 };
 
+// The output of a turn that failed. It leaves no telling which rays were done, so it reports all
+// their attempts lost.
+TraceOutput lose_turn(std::span<const Bundle> bundles, const Error& error);
+
 // Does one turn of a job's work on a compute thread. A worker uses BundleTracer. The simulator can
 // substitute a model, which lets it run frames of billions of paths.
 class Tracer {
