@@ -125,8 +125,8 @@ void Leader::serve(const pb::Request& request, const Endpoint::Respond& respond)
 }
 
 void Leader::handle(const pb::ApiRequest& request, const Reply& reply) {
-  settled_ ? api_.handle(request, reply)
-           : reply.try_again("the new leader is waiting for the workers to report");
+  if (!settled_) return reply.try_again("the new leader is waiting for the workers to report");
+  api_.handle(request, reply);
 }
 
 void Leader::describe(pb::CoordinatorInfo& info) const {
@@ -192,12 +192,7 @@ void Leader::review_jobs() {
 
 // An artist waits for a job's start and for its end, so neither waits for the next tick.
 void Leader::review_jobs_soon() {
-  if (!settled_ || will_review_jobs_) return;
-  will_review_jobs_ = true;
-  context_.runtime.after({}, lifetime_.guard([this] {
-    will_review_jobs_ = false;
-    review_jobs();
-  }));
+  if (settled_) jobs_review_.start(context_.runtime, {}, [this] { review_jobs(); });
 }
 
 void Leader::review_storage() {

@@ -60,7 +60,8 @@ void HotRegionBalancer::hear(WorkerNumber worker, const pb::Traffic& traffic) {
     const auto assignee = std::ranges::find(assignees, worker, &Assignee::worker);
     if (assignee == assignees.end()) continue;
     const bool ready = std::ranges::count(traffic.assigned_at_hand(), region) > 0;
-    changed_ |= std::exchange(assignee->ready, ready) != ready;
+    if (ready != assignee->ready) changed_ = true;
+    assignee->ready = ready;
   }
 }
 
@@ -89,7 +90,8 @@ void HotRegionBalancer::forget_worker(WorkerNumber worker) {
 }
 
 void HotRegionBalancer::set_view(const std::string& view) {
-  if (std::exchange(view_, view) != view) fade(kFadingOfAView);
+  if (view != view_) fade(kFadingOfAView);
+  view_ = view;
 }
 
 bool HotRegionBalancer::review(const Farm& farm, Instant now) {
@@ -107,7 +109,9 @@ bool HotRegionBalancer::review(const Farm& farm, Instant now) {
     last_deal_ = now;
     deal(farm);
   }
-  return std::exchange(changed_, false);
+  const bool has_changed = changed_;
+  changed_ = false;
+  return has_changed;
 }
 
 bool HotRegionBalancer::has_ready_assignee() const {
