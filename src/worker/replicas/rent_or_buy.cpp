@@ -21,7 +21,7 @@ constexpr float kMostVisitsInARetry = 16;
 constexpr float kAssignedVisits = 1e15F;
 constexpr size_t kMaxCandidates = 128;
 
-float price(uint64_t bytes) { return static_cast<float>(bytes) / kRentBytes; }
+float price(uint64_t bytes) { return static_cast<float>(bytes) / kRentBytes * static_cast<float>(FERRY_KNOB(PRICE, 1)); }
 
 }  // namespace
 
@@ -58,7 +58,7 @@ void RentOrBuy::note_work(Duration time) {
 }
 
 void RentOrBuy::note_retries(uint32_t region, uint32_t count) {
-  visits_[region] += kVisitsInARetry * static_cast<float>(count);
+  visits_[region] += static_cast<float>(FERRY_KNOB(RETRY, kVisitsInARetry)) * static_cast<float>(count);
 }
 
 void RentOrBuy::note_stall(Duration time, std::span<const RegionVisits> retries) {

@@ -119,7 +119,7 @@ void RayPlane::pump() {
 // Whether delay to rays and pages would delay an artist, or soon idle a thread.
 bool RayPlane::is_in_a_hurry() const {
   return context_.runtime.now() - last_preview_turn_ < kPreviewHurry ||
-         home_.is_short_of_credit() || pages_.waiting_memory() > context_.budget.parked_rays() / 2;
+         (home_.is_short_of_credit() && FERRY_KNOB(CREDIT_HURRY, 1) != 0) || pages_.waiting_memory() > context_.budget.parked_rays() / 2;
 }
 
 Wait RayPlane::cause_of_waiting() const {
