@@ -7,16 +7,16 @@ switches=("" ROW_PRICE=1e9 ROW_PRICE=0.25 NOTICES=0 SHORTCUTS=0 BACK_OFF=0 ADMIT
   "$OFF" "$CALM")
 small=("" ROW_PRICE=1e9 NOTICES=0 SHORTCUTS=0 BACK_OFF=0 ADMIT=0 URGENT_PROBES=0 STALL=0 CREDIT_HURRY=0 "$OFF" "$CALM")
 case $1 in
-  outdoor) load="--workers 120 --width 2144 --height 1200 --spp 32 waterfront waterfront aerial --drafts 2 --draft-width 536 --draft-height 300"
+  outdoor) load="--workers 96 --width 1920 --height 1080 --spp 32 waterfront waterfront aerial --drafts 2 --draft-width 480 --draft-height 270"
     tight="--workers 192 --memory 96MB --width 1920 --height 1080 --spp 4 waterfront aerial" ;;
-  market) load="--workers 72 --width 1664 --height 936 --spp 32 market"
+  market) load="--workers 72 --width 1664 --height 936 --spp 20 market"
     tight="--workers 192 --memory 96MB --width 1920 --height 1080 --spp 2 market" ;;
 esac
 run() {
   local name=${1/$OFF/OFF}; name=${name/$CALM/CALM}
   # shellcheck disable=SC2046,SC2086
   name=${name:-all}
-  echo "$3${name:0:13}" $(env $(for x in $1; do echo FERRY_TRY_$x; done) timeout 170 build/ferry_load_simulator --replicas 100 \
+  echo "$3${name:0:13}" $(env $(for x in $1; do echo FERRY_TRY_$x; done) timeout 150 build/ferry_load_simulator --replicas 100 \
     --message-cost 200 --seed "$seed" --counters $2 | awk '/rays:/ {print int($6/1000) "k"; next} NR > 1 {printf "%.2f/%.1f/", $2, $3; if ($6+0>0.5) printf "%s/", $6}')
 }
 seed=$2
