@@ -114,6 +114,8 @@ the commits that it cites.
 | Entry | Question | Answer | Key number |
 |---|---|---|---|
 | [bulk-data](bulk-data.md) | How do images and uploads avoid the leader's loop? | Through a gateway on every coordinator. | A 4K fetch takes 0.04 s of that loop, down from 0.21 |
+| [passes](passes.md) | How is light divided into diffuse and specular, with no extra rays? | Each ray carries the share that the first surface gave it. | The passes add up to the beauty exactly |
+| [colour-spaces](colour-spaces.md) | What is rendered in which space? | Colours are baked in Rec. 709, and converted as they are shaded. OpenColorIO acts on the client. | - |
 | [exr-output](exr-output.md) | How soon after the last sample is the file written? | Keepers compress tiles, and the client appends them during the frame. | 0.05 to 0.07 s added to a 4K frame on a local farm |
 | [verify](verify.md) | How is an image checked if its scene fits on no disk? | The reference renders small crops, and reads the scene from the farm. | 13 s for a 4K frame of 2 G triangles |
 | [client](client.md) † | How does a client get past a frozen coordinator? | It probes on a second connection, and tries each coordinator briefly at its start. | 0.23 s, down from 3.0 |

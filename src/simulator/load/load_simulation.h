@@ -5,6 +5,7 @@
 
 #include "base/units.h"
 #include "protocol/control.pb.h"
+#include "protocol/explanation.pb.h"
 #include "simulator/timeline.h"
 
 namespace ferry::simulator {
@@ -57,6 +58,7 @@ struct FrameReport {
   uint64_t longest_queue_bytes = 0;
   pb::JobCounters counters;
   std::string failure;  // Empty unless the job failed.
+  pb::Explanation::Retries retries;  // As `ferry explain` is told of them.
 };
 
 // Throws a Violation if a round takes ten minutes.
